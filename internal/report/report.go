@@ -1,0 +1,94 @@
+// Package report defines what a cluster says about itself. The JSON names are a public interface:
+// fields may be added, but never renamed or removed.
+package report
+
+// Status is the whole cluster at one moment.
+type Status struct {
+	// Healthy means that every acknowledged stripe has all its fragments on nodes that answer.
+	Healthy           bool          `json:"healthy"`
+	Profile           string        `json:"profile"`
+	ToleratedFailures int           `json:"tolerated_failures"`
+	StripesByMissing  map[int]int64 `json:"stripes_by_missing"`
+	StripesByMargin   map[int]int64 `json:"stripes_by_margin"`
+	StoredBytes       int64         `json:"stored_bytes"`     // before coding
+	ThreeSiteBytes    int64         `json:"three_site_bytes"` // of those, stored while a site was out
+	WritableVolumes   int           `json:"writable_volumes"`
+	WritesRefused     string        `json:"writes_refused,omitempty"` // why, if they are
+	Repair            Repair        `json:"repair"`
+	Sites             []Site        `json:"sites"`
+	Links             []Link        `json:"links"`
+}
+
+// Totals count repair since the cluster began. They survive restarts.
+type Totals struct {
+	RebuiltBytes          int64 `json:"rebuilt_bytes"`
+	CrossSiteBytes        int64 `json:"cross_site_bytes"`
+	SameSiteBytes         int64 `json:"same_site_bytes"`
+	OptimumCrossSiteBytes int64 `json:"optimum_cross_site_bytes"`
+	// PlannedCrossSiteBytes is what the profile's plans cost when no helper fails.
+	PlannedCrossSiteBytes int64 `json:"planned_cross_site_bytes"`
+	// What Reed-Solomon would have moved for the same losses: whole fragments, and per-site sums.
+	ReedSolomonBytes     int64 `json:"reed_solomon_bytes"`
+	ReedSolomonSumsBytes int64 `json:"reed_solomon_sums_bytes"`
+	DiskBytes            int64 `json:"disk_bytes"` // read by helpers and written by targets
+	RebuiltFragments     int64 `json:"rebuilt_fragments"`
+}
+
+// Repair is the work done and the work left.
+type Repair struct {
+	Totals
+	RemainingBytes int64   `json:"remaining_bytes"`
+	BytesPerSecond float64 `json:"bytes_per_second"`
+	SecondsLeft    float64 `json:"seconds_left,omitempty"`
+	LimitedBy      string  `json:"limited_by,omitempty"`
+	Queue          []Job   `json:"queue,omitempty"` // the most urgent few, with the Detail option
+	Done           []Job   `json:"done,omitempty"`  // the latest few, with the Detail option
+}
+
+// Job is one site's repair of one volume. Times are Unix milliseconds.
+type Job struct {
+	Site     string `json:"site"`
+	Volume   uint32 `json:"volume"`
+	Missing  int    `json:"missing"` // in all sites
+	Margin   int    `json:"margin"`
+	Bytes    int64  `json:"bytes"`
+	State    string `json:"state"` // running, done, or why it waits
+	Started  int64  `json:"started_ms,omitempty"`
+	Finished int64  `json:"finished_ms,omitempty"`
+}
+
+// Site is one site as its healer sees it.
+type Site struct {
+	Name      string         `json:"name"`
+	Reachable bool           `json:"reachable"`
+	Healer    string         `json:"healer,omitempty"`
+	Gateways  int            `json:"gateways"` // that answer
+	States    map[string]int `json:"nodes_by_state"`
+	Used      int64          `json:"used_bytes"`
+	Capacity  int64          `json:"capacity_bytes"`
+	// LastDeath is when a node of this site last came to count as dead, in Unix milliseconds.
+	LastDeath int64  `json:"last_death_ms,omitempty"`
+	Nodes     []Node `json:"nodes,omitempty"` // with the Detail option
+}
+
+// Node is one storage node.
+type Node struct {
+	Name      string `json:"name"`
+	Rack      string `json:"rack"`
+	State     string `json:"state"` // up, slow, full, silent, dead, catching-up, flapping, draining or drained
+	Slots     int    `json:"slots"`
+	Used      int64  `json:"used_bytes"`
+	Capacity  int64  `json:"capacity_bytes"`
+	DiskBytes int64  `json:"repair_disk_bytes"` // since the node started
+}
+
+// Link is one direction between two sites, as the sending site's gateways count it.
+type Link struct {
+	From            string  `json:"from"`
+	To              string  `json:"to"`
+	Rate            int64   `json:"rate"`          // bytes a second, or 0 for no cap
+	RepairBudget    int64   `json:"repair_budget"` // bytes a second, or 0 for no cap
+	PricePerGB      float64 `json:"price_per_gb"`
+	ForegroundBytes int64   `json:"foreground_bytes"` // since the gateways started
+	RepairBytes     int64   `json:"repair_bytes"`
+}

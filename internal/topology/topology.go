@@ -1,0 +1,107 @@
+// Package topology describes a cluster: its sites, racks, processes, links and prices.
+//
+// A Cluster is immutable once parsed. Sites are numbered in the order of the cluster file and
+// never reordered. A node's id follows from its name, so adding nodes renumbers nothing.
+package topology
+
+import (
+	"hash/crc32"
+	"time"
+)
+
+// SiteID is a site's index in the cluster file.
+type SiteID uint8
+
+// NodeID names a storage node in stored and sent records. Zero means no node.
+type NodeID uint32
+
+// NodeIDOf gives the id of the node with this name.
+func NodeIDOf(name string) NodeID { return NodeID(crc32.ChecksumIEEE([]byte(name))) }
+
+// Role is what a process does, and so what its certificate opens.
+type Role string
+
+// The roles. Admin is an operator's command, not a running process.
+const (
+	Node    Role = "node"
+	Gateway Role = "gateway"
+	Healer  Role = "healer"
+	Meta    Role = "meta"
+	Admin   Role = "admin"
+)
+
+// Cluster is a parsed and checked cluster file.
+type Cluster struct {
+	Name    string
+	Region  string // the S3 region
+	Profile string // the code for new writes
+	PerSite int    // the code's m: fragments in each site, before local parities
+	Sites   []*Site
+	Groups  []*Group // etcd: the cluster map first, then the catalog's groups
+	Links   [][]Link // by sending site, then receiving site; the diagonal prices traffic inside a site
+	Timing  Timing
+
+	RepairShare float64 // of each link, until an operator sets a budget
+	CacheBytes  int64   // each gateway's cache of data read from other sites
+	ScrubRate   int64   // bytes a second that each node reads to find rot
+}
+
+// Site is one data centre.
+type Site struct {
+	ID       SiteID
+	Name     string
+	Proxy    string // if set, the HTTP CONNECT proxy by which this site reaches the others
+	Nodes    []*Process
+	Gateways []*Process
+	Healers  []*Process
+}
+
+// Process is one running program with its own certificate.
+type Process struct {
+	Name string
+	Role Role
+	Site SiteID
+	Addr string // host:port of its mutual-TLS port; for Meta, etcd's client port
+
+	ID       NodeID // Node only
+	Rack     string // Node only: its power domain
+	Capacity int64  // Node only: bytes
+	DiskRate int64  // Node only: bytes a second, or 0 for no cap
+
+	S3Addr      string // Gateway only
+	PeerAddr    string // Meta only: etcd's peer port
+	MetricsAddr string // optional
+}
+
+// Group is one etcd cluster: embedded Members, or the user's own Endpoints.
+type Group struct {
+	Name      string
+	Members   []*Process
+	Endpoints []string
+}
+
+// Link is one direction between two sites.
+type Link struct {
+	Rate       int64   // bytes a second, or 0 for no cap
+	PricePerGB float64 // dollars
+}
+
+// Timing holds the waits that differ between a lab and production.
+type Timing struct {
+	DeadAfter    time.Duration // silence after which a node's slots are rebuilt elsewhere
+	ReclaimAfter time.Duration // how long a replaced version stays readable, for reads under way
+	AbandonAfter time.Duration // age at which an uncommitted write counts as abandoned
+	AuditEvery   time.Duration // how often each volume's lists are compared with the catalog
+}
+
+// Node finds a storage node by id, or returns nil.
+func (c *Cluster) Node(id NodeID) *Process {
+	for _, s := range c.Sites {
+		for _, n := range s.Nodes {
+			if n.ID == id {
+				return n
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,15 @@
+package volume
+
+// ID names a volume, and is never used again.
+type ID uint32
+
+// Epoch counts the changes to a volume. A node that was sealed at an epoch refuses writes made
+// under any earlier one.
+type Epoch uint64
+
+// Slot is one fragment position of one volume: the unit that a node holds and that repair moves.
+type Slot struct {
+	_        struct{} `cbor:",toarray"`
+	Volume   ID
+	Position uint8
+}
