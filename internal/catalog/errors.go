@@ -1,0 +1,28 @@
+package catalog
+
+import "errors"
+
+// Refusals. The change was not made, and never will be.
+var (
+	ErrNoSuchBucket    = errors.New("no such bucket")
+	ErrBucketExists    = errors.New("the bucket already exists")
+	ErrBucketNotEmpty  = errors.New("the bucket is not empty")
+	ErrNoSuchKey       = errors.New("no such key")
+	ErrNoSuchUpload    = errors.New("no such multipart upload")
+	ErrNoSuchAccessKey = errors.New("no such access key")
+	ErrPrecondition    = errors.New("the precondition does not hold")
+	ErrWriteOnce       = errors.New("the bucket forbids overwrites and deletes")
+	ErrPartChanged     = errors.New("a part was replaced while the upload was being completed")
+	ErrAbandoned       = errors.New("the write took so long that it was given up; send it again")
+	ErrInvalid         = errors.New("invalid catalog request")
+)
+
+var (
+	// ErrUnavailable means that etcd did not answer in time, and that nothing was changed.
+	ErrUnavailable = errors.New("the catalog cannot be reached")
+	// ErrUnknown means that a change was sent and no answer came. It may have been made, or be made
+	// later, but at most once.
+	ErrUnknown = errors.New("the catalog did not confirm the change, which may or may not take effect")
+	// ErrCorrupt means that a stored record cannot be read by this version.
+	ErrCorrupt = errors.New("unreadable catalog record")
+)
