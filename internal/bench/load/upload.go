@@ -1,0 +1,87 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+)
+
+// Upload is a multipart upload under way. It is not safe for concurrent use.
+type Upload struct {
+	client *Client
+	object Object
+	id     string
+	parts  []part
+	sent   int64
+}
+
+type part struct {
+	PartNumber int
+	ETag       string
+}
+
+// StartUpload begins a multipart upload of an object.
+func (c *Client) StartUpload(ctx context.Context, o Object) (*Upload, error) {
+	var started struct {
+		ID string `xml:"UploadId"`
+	}
+	r := Request{Method: http.MethodPost, Key: o.Key, Query: url.Values{"uploads": {""}}}
+	if _, err := c.call(ctx, r, &started); err != nil {
+		return nil, err
+	}
+	return &Upload{client: c, object: o, id: started.ID}, nil
+}
+
+// SendParts sends the rest of the object, in parts of partSize bytes.
+func (u *Upload) SendParts(ctx context.Context, partSize int64) error {
+	for u.sent < u.object.Size {
+		number, size := len(u.parts)+1, min(partSize, u.object.Size-u.sent)
+		r := u.request(http.MethodPut)
+		r.Query.Set("partNumber", strconv.Itoa(number))
+		r.Body, r.Size = u.object.Reader(u.sent, size), size
+		header, err := u.client.call(ctx, r, nil)
+		if err != nil {
+			return fmt.Errorf("part %d: %w", number, err)
+		}
+		u.parts = append(u.parts, part{number, header.Get("ETag")})
+		u.sent += size
+	}
+	return nil
+}
+
+// Complete publishes the parts sent as the object.
+func (u *Upload) Complete(ctx context.Context) error {
+	body, err := xml.Marshal(struct {
+		XMLName xml.Name `xml:"CompleteMultipartUpload"`
+		Part    []part
+	}{Part: u.parts})
+	if err != nil {
+		return err
+	}
+	r := u.request(http.MethodPost)
+	r.Body, r.Size = bytes.NewReader(body), int64(len(body))
+
+	// S3 may report a failure to complete in the body of a 200.
+	late := Error{Status: http.StatusOK}
+	if _, err := u.client.call(ctx, r, &late); err != nil {
+		return err
+	}
+	if late.Code != "" {
+		return &late
+	}
+	return nil
+}
+
+// Abort discards the upload.
+func (u *Upload) Abort(ctx context.Context) error {
+	_, err := u.client.call(ctx, u.request(http.MethodDelete), nil)
+	return err
+}
+
+func (u *Upload) request(method string) Request {
+	return Request{Method: method, Key: u.object.Key, Query: url.Values{"uploadId": {u.id}}}
+}
