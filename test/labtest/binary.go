@@ -1,0 +1,83 @@
+// Package labtest runs whole clusters of real processes, and drives them only through S3 and the command line.
+//
+// Each test starts a lab of its own. Tests assert bytes, order and right answers, never speed: a wait ends
+// when its condition holds, and its limit only catches a cluster that is stuck.
+//
+// The environment changes how they run:
+//
+//	REGROW_TEST_RACE=1   build the binary under test with the race detector
+//	REGROW_TEST_LABS=n   run at most n labs at once; the default follows the number of cores
+//	REGROW_TEST_KEEP=1   keep the folder, with all logs, of a lab whose test failed
+package labtest
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"sync"
+	"testing"
+)
+
+var (
+	binDir string
+	// labSlots bounds the labs that run at once. Each is about a hundred processes.
+	labSlots chan struct{}
+)
+
+// Main is the TestMain of a package that starts labs.
+func Main(m *testing.M) {
+	labs, err := strconv.Atoi(os.Getenv("REGROW_TEST_LABS"))
+	if err != nil {
+		labs = runtime.GOMAXPROCS(0) / 6
+	}
+	labSlots = make(chan struct{}, max(labs, 1))
+
+	if binDir, err = os.MkdirTemp("", "regrow-bin-"); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	defer os.RemoveAll(binDir)
+	m.Run()
+}
+
+// Binary builds regrow once, and gives its path.
+func Binary(t *testing.T) string {
+	t.Helper()
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	// The test cache tracks the folders that a test reads, and knows nothing of what a subprocess builds.
+	_, here, _, _ := runtime.Caller(0)
+	root := filepath.Join(here, "../../..")
+	for _, dir := range []string{"cmd", "code", "internal"} {
+		visit := func(_ string, _ fs.DirEntry, err error) error { return err }
+		if err := filepath.WalkDir(filepath.Join(root, dir), visit); err != nil {
+			return "", err
+		}
+	}
+	path := filepath.Join(binDir, "regrow")
+	args := []string{"build", "-o", path}
+	if os.Getenv("REGROW_TEST_RACE") != "" {
+		args = append(args, "-race")
+	}
+	if out, err := exec.Command("go", append(args, root+"/cmd/regrow")...).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building regrow: %w\n%s", err, out)
+	}
+	return path, nil
+})
+
+// Reserve makes the test parallel, and waits until there is room for one more lab.
+func Reserve(t *testing.T) {
+	t.Parallel()
+	labSlots <- struct{}{}
+	t.Cleanup(func() { <-labSlots })
+}

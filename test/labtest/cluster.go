@@ -1,0 +1,285 @@
+package labtest
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/bench/load"
+	"github.com/regrow-archive/regrow/internal/report"
+)
+
+const (
+	// Bucket is the one that Start creates.
+	Bucket = "archive"
+	// stuckAfter ends any one wait. It is far above what a loaded two-core machine needs.
+	stuckAfter = 3 * time.Minute
+)
+
+// Cluster is a running lab. Its methods fail the test on any error, unless they return one.
+type Cluster struct {
+	t       *testing.T
+	Dir     string
+	Sites   []string
+	Clients load.Clients  // one for each gateway, in the order of File.Gateways
+	Stored  []load.Object // every acknowledged object
+	batches uint64        // seeds each fill and each traffic, so that all data is fresh
+}
+
+// File is lab.json.
+type File struct {
+	AccessKey string `json:"access_key"`
+	SecretKey string `json:"secret_key"`
+	Region    string
+	Gateways  []struct{ Site, URL string }
+	Processes []Process
+}
+
+// Process is one entry of lab.json.
+type Process struct {
+	Name, Role, Site, Rack, Addr, Dir string
+	PID                               int
+}
+
+// Start makes the test parallel and runs `regrow lab up` with these flags. The lab has one empty bucket.
+func Start(t *testing.T, flags ...string) *Cluster {
+	t.Helper()
+	Reserve(t)
+	dir, err := os.MkdirTemp("", "regrow-test-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &Cluster{t: t, Dir: dir}
+	t.Cleanup(c.stop)
+	c.Lab("up", flags...)
+
+	f := c.File()
+	creds := load.Credentials{AccessKey: f.AccessKey, SecretKey: f.SecretKey, Region: f.Region}
+	for _, g := range f.Gateways {
+		c.Clients = append(c.Clients, load.NewClient(g.URL, Bucket, creds))
+		if !slices.Contains(c.Sites, g.Site) {
+			c.Sites = append(c.Sites, g.Site)
+		}
+	}
+	c.Must(c.Clients[0].CreateBucket(t.Context()))
+	return c
+}
+
+func (c *Cluster) stop() {
+	c.Clients.Close()
+	if c.t.Failed() {
+		out, err := c.Try("status", "--detail")
+		c.t.Logf("status at the end (%v):\n%s", err, out)
+	}
+	if _, err := c.Try("lab", "down"); err != nil {
+		c.t.Error(err)
+	}
+	c.checkLogs()
+	if c.t.Failed() && os.Getenv("REGROW_TEST_KEEP") != "" {
+		c.t.Logf("kept %s", c.Dir)
+	} else if err := os.RemoveAll(c.Dir); err != nil {
+		c.t.Error(err)
+	}
+}
+
+var (
+	crashLine   = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
+	troubleLine = regexp.MustCompile(`(?m)^.*\b(WARN|ERROR)\b.*$`)
+)
+
+// checkLogs fails the test if a process crashed, and shows the last warnings of a test that failed.
+func (c *Cluster) checkLogs() {
+	var trouble []string
+	_ = filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ".log") || filepath.Base(filepath.Dir(path)) != "logs" {
+			return nil
+		}
+		text, _ := os.ReadFile(path)
+		if at := crashLine.FindIndex(text); at != nil {
+			c.t.Errorf("%s crashed:\n%s", entry.Name(), text[at[0]:min(len(text), at[0]+4000)])
+		}
+		lines := troubleLine.FindAll(text, -1)
+		for _, line := range lines[max(0, len(lines)-5):] {
+			trouble = append(trouble, fmt.Sprintf("%.300s [%s]", line, entry.Name()))
+		}
+		return nil
+	})
+	if c.t.Failed() {
+		slices.Sort(trouble) // lines begin with their time
+		c.t.Logf("last warnings:\n%s", strings.Join(trouble[max(0, len(trouble)-60):], "\n"))
+	}
+}
+
+// Must fails the test on an error.
+func (c *Cluster) Must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// Regrow runs the binary, and gives its standard output.
+func Regrow(t *testing.T, args ...string) ([]byte, error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), 3*stuckAfter)
+	defer cancel()
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, Binary(t), args...)
+	cmd.Stderr = &stderr
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, time.Minute
+	out, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("regrow %s: %w\n%s", strings.Join(args, " "), err, &stderr)
+	}
+	return out, err
+}
+
+// Try runs a command on this lab, which may fail.
+func (c *Cluster) Try(args ...string) ([]byte, error) {
+	c.t.Helper()
+	return Regrow(c.t, slices.Concat(args, []string{"--dir", c.Dir})...)
+}
+
+// Run runs a command on this lab.
+func (c *Cluster) Run(args ...string) []byte {
+	c.t.Helper()
+	out, err := c.Try(args...)
+	c.Must(err)
+	return out
+}
+
+// Lab runs a `regrow lab` command, as in c.Lab("destroy", names...).
+func (c *Cluster) Lab(verb string, args ...string) {
+	c.t.Helper()
+	c.Note("lab %s %s", verb, strings.Join(args, " "))
+	c.Run(append([]string{"lab", verb}, args...)...)
+}
+
+// Note logs a step with the time, to be read beside the processes' logs.
+func (c *Cluster) Note(format string, args ...any) {
+	c.t.Helper()
+	c.t.Logf("%s %.200s", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, args...))
+}
+
+// File reads lab.json.
+func (c *Cluster) File() (f File) {
+	c.t.Helper()
+	data, err := os.ReadFile(filepath.Join(c.Dir, "lab.json"))
+	c.Must(err)
+	c.Must(json.Unmarshal(data, &f))
+	return f
+}
+
+// Processes lists those of one role in one site. An empty role or site stands for all.
+func (c *Cluster) Processes(role, site string) []Process {
+	c.t.Helper()
+	return slices.DeleteFunc(c.File().Processes, func(p Process) bool {
+		return role != "" && p.Role != role || site != "" && p.Site != site
+	})
+}
+
+// Nodes names a site's storage nodes.
+func (c *Cluster) Nodes(site string) []string { return Names(c.Processes("node", site)) }
+
+// Rack names the nodes of a site's nth rack.
+func (c *Cluster) Rack(site string, n int) []string {
+	nodes := c.Processes("node", site)
+	var racks []string
+	for _, p := range nodes {
+		if !slices.Contains(racks, p.Rack) {
+			racks = append(racks, p.Rack)
+		}
+	}
+	return Names(slices.DeleteFunc(nodes, func(p Process) bool { return p.Rack != racks[n] }))
+}
+
+// Names gives the processes' names.
+func Names(processes []Process) []string {
+	names := make([]string, len(processes))
+	for i, p := range processes {
+		names[i] = p.Name
+	}
+	return names
+}
+
+// At gives the clients of these sites' gateways.
+func (c *Cluster) At(sites ...string) (clients load.Clients) {
+	for i, g := range c.File().Gateways {
+		if slices.Contains(sites, g.Site) {
+			clients = append(clients, c.Clients[i])
+		}
+	}
+	return clients
+}
+
+// TryStatus runs `regrow status --detail`, which may fail while the cluster is in trouble.
+func (c *Cluster) TryStatus() (*report.Status, error) {
+	c.t.Helper()
+	out, err := c.Try("status", "--json", "--detail")
+	if err != nil {
+		return nil, err
+	}
+	var s report.Status
+	return &s, json.Unmarshal(out, &s)
+}
+
+// Status gives the first status to be had.
+func (c *Cluster) Status() *report.Status {
+	c.t.Helper()
+	return c.Await("", func(*report.Status) bool { return true })
+}
+
+// Await polls the status until it meets a condition, and returns that status.
+func (c *Cluster) Await(what string, met func(*report.Status) bool) (s *report.Status) {
+	c.t.Helper()
+	c.Eventually(what, func() (err error) {
+		if s, err = c.TryStatus(); err == nil && !met(s) {
+			err = fmt.Errorf("stripes by missing %v, repair limited by %q", s.StripesByMissing, s.Repair.LimitedBy)
+		}
+		return err
+	})
+	return s
+}
+
+// Healed waits until every stripe has all its fragments.
+func (c *Cluster) Healed() *report.Status {
+	c.t.Helper()
+	return c.Await("healthy", func(s *report.Status) bool { return s.Healthy })
+}
+
+// Eventually repeats a check until it passes.
+func (c *Cluster) Eventually(what string, check func() error) {
+	c.t.Helper()
+	for deadline := time.Now().Add(stuckAfter); ; time.Sleep(250 * time.Millisecond) {
+		err := check()
+		if err == nil {
+			break
+		}
+		if time.Now().After(deadline) {
+			c.t.Fatalf("never saw: %s: %v", what, err)
+		}
+	}
+	if what != "" {
+		c.Note("saw: %s", what)
+	}
+}
+
+// Meter gives all the bytes that have crossed between sites, as the links count them.
+func (c *Cluster) Meter() int64 {
+	c.t.Helper()
+	var links struct {
+		Total int64 `json:"total_bytes"`
+	}
+	c.Must(json.Unmarshal(c.Run("lab", "links", "--json"), &links))
+	return links.Total
+}
