@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/bench/load"
-	"github.com/regrow-archive/regrow/internal/report"
 )
 
 const (
@@ -34,6 +33,7 @@ type Cluster struct {
 	Clients load.Clients  // one for each gateway, in the order of File.Gateways
 	Stored  []load.Object // every acknowledged object
 	batches uint64        // seeds each fill and each traffic, so that all data is fresh
+	polls   int           // status calls so far
 }
 
 // File is lab.json.
@@ -220,66 +220,4 @@ func (c *Cluster) At(sites ...string) (clients load.Clients) {
 		}
 	}
 	return clients
-}
-
-// TryStatus runs `regrow status --detail`, which may fail while the cluster is in trouble.
-func (c *Cluster) TryStatus() (*report.Status, error) {
-	c.t.Helper()
-	out, err := c.Try("status", "--json", "--detail")
-	if err != nil {
-		return nil, err
-	}
-	var s report.Status
-	return &s, json.Unmarshal(out, &s)
-}
-
-// Status gives the first status to be had.
-func (c *Cluster) Status() *report.Status {
-	c.t.Helper()
-	return c.Await("", func(*report.Status) bool { return true })
-}
-
-// Await polls the status until it meets a condition, and returns that status.
-func (c *Cluster) Await(what string, met func(*report.Status) bool) (s *report.Status) {
-	c.t.Helper()
-	c.Eventually(what, func() (err error) {
-		if s, err = c.TryStatus(); err == nil && !met(s) {
-			err = fmt.Errorf("stripes by missing %v, repair limited by %q", s.StripesByMissing, s.Repair.LimitedBy)
-		}
-		return err
-	})
-	return s
-}
-
-// Healed waits until every stripe has all its fragments.
-func (c *Cluster) Healed() *report.Status {
-	c.t.Helper()
-	return c.Await("healthy", func(s *report.Status) bool { return s.Healthy })
-}
-
-// Eventually repeats a check until it passes.
-func (c *Cluster) Eventually(what string, check func() error) {
-	c.t.Helper()
-	for deadline := time.Now().Add(stuckAfter); ; time.Sleep(250 * time.Millisecond) {
-		err := check()
-		if err == nil {
-			break
-		}
-		if time.Now().After(deadline) {
-			c.t.Fatalf("never saw: %s: %v", what, err)
-		}
-	}
-	if what != "" {
-		c.Note("saw: %s", what)
-	}
-}
-
-// Meter gives all the bytes that have crossed between sites, as the links count them.
-func (c *Cluster) Meter() int64 {
-	c.t.Helper()
-	var links struct {
-		Total int64 `json:"total_bytes"`
-	}
-	c.Must(json.Unmarshal(c.Run("lab", "links", "--json"), &links))
-	return links.Total
 }

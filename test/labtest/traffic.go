@@ -3,8 +3,10 @@ package labtest
 import (
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/regrow-archive/regrow/internal/bench/load"
+	"github.com/regrow-archive/regrow/internal/report"
 )
 
 var (
@@ -46,6 +48,18 @@ func (c *Cluster) Verify(clients load.Clients) {
 	c.t.Helper()
 	c.Must(clients.GetAll(c.t.Context(), c.Stored, Batch).Err())
 	c.Note("verified %d objects", len(c.Stored))
+}
+
+// VerifyAtTolerance cuts off another site and destroys two more of this site's nodes, which is all that a
+// profile survives, and then reads everything. Only then are this site's fragments sure to be decoded.
+func (c *Cluster) VerifyAtTolerance(site string) {
+	c.t.Helper()
+	others := slices.DeleteFunc(slices.Clone(c.Sites), func(s string) bool { return s == site })
+	cut, kept := others[len(others)-1], append(others[:len(others)-1:len(others)-1], site)
+	up := slices.DeleteFunc(Site(c.Healed(), site).Nodes, func(n report.Node) bool { return n.State != "up" })
+	c.Lab("cut", cut)
+	c.Lab("destroy", up[len(up)-1].Name, up[len(up)-2].Name)
+	c.Verify(c.At(kept...))
 }
 
 // Traffic is open-loop reads and writes in the background.

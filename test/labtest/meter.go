@@ -1,0 +1,58 @@
+package labtest
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// Reading is the link meter at one moment, which lies between Before and After.
+type Reading struct {
+	Before, After time.Time
+	Total         int64 `json:"total_bytes"`
+	Links         []struct {
+		From, To string
+		Bytes    int64
+	}
+}
+
+// Meter gives all the bytes that have crossed between sites, as the links count them.
+func (c *Cluster) Meter() Reading {
+	c.t.Helper()
+	r := Reading{Before: time.Now()}
+	c.Must(json.Unmarshal(c.Run("lab", "links", "--json"), &r))
+	r.After = time.Now()
+	return r
+}
+
+// Gauge measures what a step sends across the links, less what they would have carried without it.
+type Gauge struct {
+	c         *Cluster
+	perSecond float64 // heartbeats
+	perPoll   float64 // the test's own status calls
+}
+
+// Gauge measures the idle links. Nothing else may be going on.
+func (c *Cluster) Gauge() Gauge {
+	c.t.Helper()
+	g := Gauge{c: c}
+	c.Status() // opens the connections that a status call needs
+	const wait, polls = 4 * time.Second, 4
+	g.perSecond = g.Measure(func() { time.Sleep(wait) }) / wait.Seconds()
+	g.perPoll = g.Measure(func() {
+		for range polls {
+			c.Status()
+		}
+	}) / polls
+	c.Note("idle links carry %.0f B/s, and a status call %.0f B", g.perSecond, g.perPoll)
+	return g
+}
+
+// Measure gives the bytes that crossed the links because of step.
+func (g Gauge) Measure(step func()) float64 {
+	g.c.t.Helper()
+	start, polls := g.c.Meter(), g.c.polls
+	step()
+	end := g.c.Meter()
+	idle := g.perSecond*end.After.Sub(start.After).Seconds() + g.perPoll*float64(g.c.polls-polls)
+	return float64(end.Total-start.Total) - idle
+}
