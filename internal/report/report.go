@@ -32,6 +32,27 @@ type Totals struct {
 	ReedSolomonSumsBytes int64 `json:"reed_solomon_sums_bytes"`
 	DiskBytes            int64 `json:"disk_bytes"` // read by helpers and written by targets
 	RebuiltFragments     int64 `json:"rebuilt_fragments"`
+	MovedBytes           int64 `json:"moved_bytes"` // copied by drains and rebalancing, not rebuilt
+}
+
+// Plus gives the sum of two totals.
+func (t Totals) Plus(u Totals) Totals { return t.combine(u, 1) }
+
+// Minus gives the difference of two totals.
+func (t Totals) Minus(u Totals) Totals { return t.combine(u, -1) }
+
+func (t Totals) combine(u Totals, sign int64) Totals {
+	t.RebuiltBytes += sign * u.RebuiltBytes
+	t.CrossSiteBytes += sign * u.CrossSiteBytes
+	t.SameSiteBytes += sign * u.SameSiteBytes
+	t.OptimumCrossSiteBytes += sign * u.OptimumCrossSiteBytes
+	t.PlannedCrossSiteBytes += sign * u.PlannedCrossSiteBytes
+	t.ReedSolomonBytes += sign * u.ReedSolomonBytes
+	t.ReedSolomonSumsBytes += sign * u.ReedSolomonSumsBytes
+	t.DiskBytes += sign * u.DiskBytes
+	t.RebuiltFragments += sign * u.RebuiltFragments
+	t.MovedBytes += sign * u.MovedBytes
+	return t
 }
 
 // Repair is the work done and the work left.
@@ -67,8 +88,10 @@ type Site struct {
 	Used      int64          `json:"used_bytes"`
 	Capacity  int64          `json:"capacity_bytes"`
 	// LastDeath is when a node of this site last came to count as dead, in Unix milliseconds.
-	LastDeath int64  `json:"last_death_ms,omitempty"`
-	Nodes     []Node `json:"nodes,omitempty"` // with the Detail option
+	LastDeath int64 `json:"last_death_ms,omitempty"`
+	// HealedAt is when the site's repair queue last became empty, in Unix milliseconds.
+	HealedAt int64  `json:"healed_ms,omitempty"`
+	Nodes    []Node `json:"nodes,omitempty"` // with the Detail option
 }
 
 // Node is one storage node.

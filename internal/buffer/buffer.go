@@ -1,0 +1,79 @@
+// Package buffer recycles large byte slices and bounds how many bytes are out at once.
+package buffer
+
+import (
+	"context"
+	"math/bits"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Sizes come in four steps to each power of two, so at most a fifth of a buffer is wasted.
+const (
+	minSize = 4 << 10
+	steps   = 4
+)
+
+var pools [64 * steps]sync.Pool
+
+func class(n int) (index, size int) {
+	n = max(n, minSize)
+	shift := bits.Len(uint(n-1)) - 3
+	units := (n-1)>>shift + 1 // 5 to 8
+	return shift*steps + units - 5, units << shift
+}
+
+// Get returns n bytes, which hold whatever their last user left in them.
+func Get(n int) []byte {
+	index, size := class(n)
+	if b, ok := pools[index].Get().(*[]byte); ok {
+		return (*b)[:n]
+	}
+	return make([]byte, n, size)
+}
+
+// Put takes back a slice from Get, which nobody may touch afterwards.
+func Put(b []byte) {
+	if index, size := class(cap(b)); size == cap(b) {
+		pools[index].Put(&b)
+	}
+}
+
+// Rows cuts b into n rows of equal length.
+func Rows(b []byte, n int) [][]byte {
+	rows := make([][]byte, n)
+	length := len(b) / n
+	for i := range rows {
+		rows[i] = b[i*length : (i+1)*length : (i+1)*length]
+	}
+	return rows
+}
+
+// Budget is an allowance of bytes, handed out in order of arrival.
+type Budget struct {
+	size int64
+	free *semaphore.Weighted
+}
+
+// NewBudget returns an allowance of size bytes.
+func NewBudget(size int) *Budget {
+	return &Budget{int64(size), semaphore.NewWeighted(int64(size))}
+}
+
+// Take waits for n bytes. A request for more than the whole budget waits until it can run alone.
+func (b *Budget) Take(ctx context.Context, n int) (release func(), err error) {
+	want := min(int64(n), b.size)
+	if err := b.free.Acquire(ctx, want); err != nil {
+		return nil, err
+	}
+	return func() { b.free.Release(want) }, nil
+}
+
+// TryTake is Take without the wait.
+func (b *Budget) TryTake(n int) (release func(), ok bool) {
+	if !b.free.TryAcquire(int64(n)) {
+		return nil, false
+	}
+	return func() { b.free.Release(int64(n)) }, true
+}

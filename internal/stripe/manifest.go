@@ -1,0 +1,78 @@
+// Package stripe defines the immutable unit of storage: its name, its manifest and its contents.
+//
+// Every fragment of a stripe carries the same manifest:
+//
+//	version (1) | id (18) | part size (4) | sites (1) | m (1) | length of profile (1) | profile |
+//	a digest for each position (8 each)
+//
+// The bytes that are coded are one or more runs, each a piece of some object:
+//
+//	version (1) | length of label (4) | label (CBOR, padded) | checksum (4) | block | block | ...
+//
+// A block is up to 16 KiB of the object and a checksum (4). Each checksum is a crc32c seeded with
+// the stripe's id and the block's offset. The checksums are coded along with the data, so a reader
+// can check any range end to end, however it was decoded and whoever helped. Numbers are big endian.
+package stripe
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/regrow-archive/regrow/code"
+)
+
+const formatVersion = 1
+
+// Digest identifies a fragment's bytes. It guards against rot and bugs; TLS guards against forgers.
+type Digest uint64
+
+// DigestOf hashes a fragment.
+func DigestOf(fragment []byte) Digest { return Digest(xxh3.Hash(fragment)) }
+
+// Manifest says what a stripe is, and what each of its fragments was when it was written.
+type Manifest struct {
+	ID       ID
+	PartSize int
+	Shape    code.Shape
+	Digests  []Digest
+}
+
+// Matches says whether fragment is what was written at position p.
+func (m *Manifest) Matches(p code.Position, fragment []byte) bool {
+	return p >= 0 && int(p) < len(m.Digests) && m.Digests[p] == DigestOf(fragment)
+}
+
+// Marshal gives the stored form.
+func (m *Manifest) Marshal() []byte {
+	b := make([]byte, 0, manifestHead+len(m.Shape.Profile)+8*len(m.Digests))
+	b = append(append(b, formatVersion), m.ID[:]...)
+	b = binary.BigEndian.AppendUint32(b, uint32(m.PartSize))
+	b = append(b, byte(m.Shape.Sites), byte(m.Shape.PerSite), byte(len(m.Shape.Profile)))
+	b = append(b, m.Shape.Profile...)
+	for _, d := range m.Digests {
+		b = binary.BigEndian.AppendUint64(b, uint64(d))
+	}
+	return b
+}
+
+const manifestHead = 1 + len(ID{}) + 4 + 3
+
+// ParseManifest reads the stored form.
+func ParseManifest(b []byte) (*Manifest, error) {
+	if len(b) < manifestHead || b[0] != formatVersion {
+		return nil, errors.New("a manifest is too short or of an unknown version")
+	}
+	m := &Manifest{ID: ID(b[1:19]), PartSize: int(binary.BigEndian.Uint32(b[19:]))}
+	name, rest := int(b[25]), b[manifestHead:]
+	if m.PartSize == 0 || len(rest) < name || (len(rest)-name)%8 != 0 {
+		return nil, errors.New("a manifest is malformed")
+	}
+	m.Shape = code.Shape{Profile: string(rest[:name]), Sites: int(b[23]), PerSite: int(b[24])}
+	m.Digests = make([]Digest, (len(rest)-name)/8)
+	for i := range m.Digests {
+		m.Digests[i] = Digest(binary.BigEndian.Uint64(rest[name+8*i:]))
+	}
+	return m, nil
+}

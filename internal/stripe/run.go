@@ -1,0 +1,106 @@
+package stripe
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// BlockSize is how many of an object's bytes share a checksum.
+	BlockSize = 16 << 10
+	// BlockStride is the distance from one block to the next.
+	BlockStride = BlockSize + sumSize
+	// MaxRun is the most bytes of an object that one run holds.
+	MaxRun = 16 << 20
+
+	sumSize   = 4
+	labelHead = 1 + 4
+)
+
+// ErrChecksum means that bytes are not the ones that were written there.
+var ErrChecksum = errors.New("a block does not match its checksum")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(id ID, offset int, block []byte) uint32 {
+	return crc32.Update(uint32(xxh3.HashSeed(id[:], uint64(offset))), castagnoli, block)
+}
+
+// Framed is the size of n bytes of an object with their checksums.
+func Framed(n int) int { return n + (n+BlockSize-1)/BlockSize*sumSize }
+
+// Room is the size of the label in a run, whatever its Start, Length and Last turn out to be.
+func (l Label) Room() int {
+	l.Start, l.Length, l.Last = math.MaxInt64, math.MaxUint32, true
+	return labelHead + len(l.marshal()) + sumSize
+}
+
+func (l Label) marshal() []byte {
+	b, err := cbor.Marshal(l)
+	if err != nil {
+		panic(err) // strings, numbers and bytes always encode
+	}
+	return b
+}
+
+// SealRun writes the label and the checksums of the run at data[offset:], whose blocks are in
+// place. It returns the offset of the first block.
+func SealRun(id ID, data []byte, offset int, l Label) int {
+	first := offset + l.Room()
+	head := data[offset : first-sumSize]
+	clear(head)
+	head[0] = formatVersion
+	binary.BigEndian.PutUint32(head[1:], uint32(len(head)-labelHead))
+	copy(head[labelHead:], l.marshal())
+	binary.BigEndian.PutUint32(data[first-sumSize:], checksum(id, offset, head))
+	for at, left := first, int(l.Length); left > 0; at, left = at+BlockStride, left-BlockSize {
+		end := at + min(left, BlockSize)
+		binary.BigEndian.PutUint32(data[end:], checksum(id, at, data[at:end]))
+	}
+	return first
+}
+
+// ParseRun reads the label of the run at data[offset:], and gives the offset of its first block.
+// The next run follows Framed(Length) bytes later. It returns nil where the runs end.
+func ParseRun(id ID, data []byte, offset int) (l *Label, first int, err error) {
+	if offset >= len(data) || data[offset] == 0 {
+		return nil, 0, nil
+	}
+	if data[offset] != formatVersion || len(data)-offset < labelHead {
+		return nil, 0, errors.New("a run is too short or of an unknown version")
+	}
+	end := offset + labelHead + int(binary.BigEndian.Uint32(data[offset+1:]))
+	if end+sumSize > len(data) || binary.BigEndian.Uint32(data[end:]) != checksum(id, offset, data[offset:end]) {
+		return nil, 0, ErrChecksum
+	}
+	l = new(Label)
+	if _, err := cbor.UnmarshalFirst(data[offset+labelHead:end], l); err != nil {
+		return nil, 0, err
+	}
+	return l, end + sumSize, nil
+}
+
+// Blocks gives the range of the stripe that holds blocks first to last of the extent.
+func (e Extent) Blocks(first, last int) (offset, length int) {
+	end := min((last+1)*BlockSize, int(e.Length))
+	return int(e.Offset) + first*BlockStride, Framed(end - first*BlockSize)
+}
+
+// OpenBlocks checks the blocks that lay at offset in the stripe, and closes the gaps that their
+// checksums leave. The result shares framed's memory.
+func OpenBlocks(id ID, offset int, framed []byte) ([]byte, error) {
+	n := 0
+	for at := 0; at < len(framed); at += BlockStride {
+		end := min(at+BlockStride, len(framed)) - sumSize
+		if end <= at || binary.BigEndian.Uint32(framed[end:]) != checksum(id, offset+at, framed[at:end]) {
+			return nil, ErrChecksum
+		}
+		n += copy(framed[n:], framed[at:end])
+	}
+	return framed[:n], nil
+}
