@@ -1,0 +1,91 @@
+package s3
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+
+	"github.com/versity/versitygw/s3err"
+)
+
+// A request's body passes through three readers: wire, then versitygw's decoder (which removes chunk framing and
+// checks the payload's hash, its chunks' signatures and its trailer), then payload. The outer two keep the decoder
+// from ever taking a broken connection for the end, or reading without bound.
+
+// framingSlack is how much the decoder may read beyond twice what it is asked for.
+const framingSlack = 16 << 10
+
+// wire is the body as it arrives.
+type wire struct {
+	stream  io.Reader
+	conn    net.Conn
+	pace    pace
+	left    int64 // by Content-Length; negative in HTTP's own chunked encoding
+	framed  bool  // the decoder finds the end by itself, in a last chunk
+	allowed int   // what the decoder may still read in this call
+	ended   bool
+	err     error
+}
+
+func (w *wire) Read(p []byte) (int, error) {
+	switch {
+	case w.err != nil:
+	case w.ended && !w.framed:
+		return 0, io.EOF
+	case w.ended, w.allowed <= 0:
+		// Given io.EOF here, the decoder would accept the final data chunk without checking its signature.
+		w.err = s3err.GetAPIError(s3err.ErrIncompleteBody)
+	default:
+		n, err := w.pace.run(w.conn.SetReadDeadline, w.stream.Read, p)
+		w.left -= int64(n)
+		w.allowed -= n
+		switch {
+		case err == nil:
+		case err == io.EOF && w.left <= 0:
+			w.ended = true
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			w.err = errSlowClient
+		default:
+			w.err = s3err.GetAPIError(s3err.ErrIncompleteBody)
+		}
+		return n, w.err
+	}
+	return 0, w.err
+}
+
+// payload is the decoded body. It reaches io.EOF only after exactly size bytes that passed all the decoder's checks.
+type payload struct {
+	wire    *wire
+	decoder io.Reader
+	size    int64
+	got     int64
+	err     error
+}
+
+func (b *payload) Read(p []byte) (n int, err error) {
+	if b.err != nil || len(p) == 0 {
+		return 0, b.err
+	}
+	defer func() {
+		if recover() != nil { // the decoder slices by a chunk's size without checking its sign
+			n, err = 0, s3err.GetAPIError(s3err.ErrIncompleteBody)
+		}
+		b.err = err
+	}()
+	for n == 0 && err == nil {
+		b.wire.allowed = 2*len(p) + framingSlack
+		n, err = b.decoder.Read(p)
+	}
+	b.got += int64(n)
+	switch {
+	case b.wire.err != nil:
+		return 0, b.wire.err
+	case b.got > b.size, err == io.EOF && b.got < b.size:
+		return 0, s3err.GetAPIError(s3err.ErrContentLengthMismatch)
+	}
+	return n, err
+}
+
+// complete says whether the connection has no more of this body to give.
+func (b *payload) complete() bool { return b.decoder != nil && b.err == io.EOF }

@@ -1,0 +1,103 @@
+package s3
+
+import (
+	"strings"
+
+	"github.com/versity/versitygw/s3err"
+)
+
+const maxBuckets = 10000 // in one answer
+
+// owner is the one account that owns everything. Keys are ways into it.
+type owner struct{ ID, DisplayName string }
+
+var theOwner = &owner{"regrow", "regrow"}
+
+func (s *server) createBucket(r *request) error {
+	if r.hasBody() {
+		claim, err := r.claim()
+		if err != nil {
+			return err
+		}
+		var config struct {
+			LocationConstraint string
+			Other              []element `xml:",any"`
+		}
+		if err := r.readXML(&config, claim); err != nil {
+			return err
+		}
+		if len(config.Other) > 0 {
+			return notImplemented("buckets with %s", config.Other[0].XMLName.Local)
+		}
+		if c := config.LocationConstraint; c != "" && c != s.Region {
+			return s3err.GetInvalidLocationConstraintErr(c)
+		}
+	}
+	if err := s.Catalog.CreateBucket(s.ctx, r.bucket, false); err != nil {
+		return err
+	}
+	r.set("Location", "/"+r.bucket)
+	return nil
+}
+
+func (s *server) deleteBucket(r *request) error {
+	if err := s.Catalog.DeleteBucket(s.ctx, r.bucket); err != nil {
+		return err
+	}
+	return r.noContent()
+}
+
+func (s *server) headBucket(r *request) error {
+	r.set("x-amz-bucket-region", s.Region)
+	_, err := s.Catalog.Bucket(s.ctx, r.bucket)
+	return err
+}
+
+func (s *server) getLocation(r *request) error {
+	if err := s.headBucket(r); err != nil {
+		return err
+	}
+	if s.Region == "us-east-1" { // which S3 has always left unnamed
+		return r.writeXML("LocationConstraint", "")
+	}
+	return r.writeXML("LocationConstraint", s.Region)
+}
+
+// getVersioning says that versioning was never enabled.
+func (s *server) getVersioning(r *request) error {
+	if err := s.headBucket(r); err != nil {
+		return err
+	}
+	return r.writeXML("VersioningConfiguration", "")
+}
+
+// listBuckets names the buckets that the caller may read.
+func (s *server) listBuckets(r *request) error {
+	limit, err := r.count("max-buckets", maxBuckets)
+	if err != nil || limit == 0 {
+		return s3err.GetInvalidArgumentErr(s3err.InvalidArgMaxBuckets, r.query("max-buckets"))
+	}
+	all, err := s.Catalog.Buckets(s.ctx)
+	if err != nil {
+		return err
+	}
+	type entry struct{ Name, CreationDate, BucketRegion string }
+	var result struct {
+		Owner                     *owner
+		Buckets                   struct{ Bucket []entry }
+		Prefix, ContinuationToken string `xml:",omitempty"`
+	}
+	result.Owner, result.Prefix = theOwner, r.query("prefix")
+	after, page := r.query("continuation-token"), &result.Buckets.Bucket
+	for _, b := range all {
+		if b.Name <= after || !strings.HasPrefix(b.Name, result.Prefix) || r.caller.Access(b.Name) < read {
+			continue
+		}
+		if len(*page) == limit {
+			result.ContinuationToken = (*page)[limit-1].Name
+			break
+		}
+		*page = append(*page, entry{b.Name, xmlTime(b.Created), s.Region})
+	}
+	return r.writeXML("ListAllMyBucketsResult", result)
+}

@@ -1,0 +1,90 @@
+package s3
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A client must move stride bytes for each patience that we spend waiting for it, which is about 3 kB/s.
+	// An idle timeout alone would let a byte now and then hold a write's buffers for ever.
+	stride   = 64 << 10
+	patience = 20 * time.Second
+
+	// linger is how long we read and drop the rest of a refused upload. Most clients send the whole body before
+	// they look for an answer, and closing on them would replace our error with "connection reset".
+	linger = 10 * time.Second
+)
+
+// pace is one direction's account of waiting and progress.
+type pace struct {
+	patience time.Duration
+	waited   time.Duration
+	moved    int
+}
+
+// run calls move under the deadline that the account allows.
+func (p *pace) run(setDeadline func(time.Time) error, move func([]byte) (int, error), b []byte) (int, error) {
+	start := time.Now()
+	if err := setDeadline(start.Add(p.patience - p.waited)); err != nil {
+		return 0, err
+	}
+	n, err := move(b)
+	p.waited += time.Since(start)
+	if p.moved += n; p.moved >= stride {
+		p.moved, p.waited = 0, 0
+	}
+	return n, err
+}
+
+// listener hands out clientConns.
+type listener struct {
+	net.Listener
+	patience time.Duration
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &clientConn{Conn: c, out: pace{patience: l.patience}}, nil
+}
+
+// clientConn gives up on a client that takes its answers too slowly. It lies under TLS, if there is any.
+type clientConn struct {
+	net.Conn
+	out    pace
+	unread atomic.Bool // the client may still be sending a body that we refused
+}
+
+func (c *clientConn) Write(b []byte) (int, error) {
+	for sent := 0; ; {
+		n, err := c.out.run(c.SetWriteDeadline, c.Conn.Write, b[sent:])
+		sent += n
+		if onPace := c.out.waited == 0; !onPace || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return sent, err
+		}
+	}
+}
+
+func (c *clientConn) Close() error {
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok && c.unread.Swap(false) {
+		if half.CloseWrite() == nil && c.SetReadDeadline(time.Now().Add(linger)) == nil {
+			io.Copy(io.Discard, c.Conn)
+		}
+	}
+	return c.Conn.Close()
+}
+
+// underlying returns the clientConn beneath a connection that the HTTP server holds.
+func underlying(c net.Conn) *clientConn {
+	if secure, ok := c.(interface{ NetConn() net.Conn }); ok {
+		c = secure.NetConn()
+	}
+	return c.(*clientConn)
+}
