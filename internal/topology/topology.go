@@ -2,6 +2,10 @@
 //
 // A Cluster is immutable once parsed. Sites are numbered in the order of the cluster file and
 // never reordered. A node's id follows from its name, so adding nodes renumbers nothing.
+//
+// The cluster file is YAML, and deploy/cluster.yaml shows every setting. Names and addresses
+// may hold ranges, as in node{001..300}; the ranges of one entry advance together. Every error
+// names its line and what to do about it.
 package topology
 
 import (
@@ -44,6 +48,9 @@ type Cluster struct {
 	RepairShare float64 // of each link, until an operator sets a budget
 	CacheBytes  int64   // each gateway's cache of data read from other sites
 	ScrubRate   int64   // bytes a second that each node reads to find rot
+
+	byName map[string]*Process
+	byID   map[NodeID]*Process
 }
 
 // Site is one data centre.
@@ -95,13 +102,41 @@ type Timing struct {
 }
 
 // Node finds a storage node by id, or returns nil.
-func (c *Cluster) Node(id NodeID) *Process {
+func (c *Cluster) Node(id NodeID) *Process { return c.byID[id] }
+
+// Process finds a process of any role by name, or returns nil.
+func (c *Cluster) Process(name string) *Process { return c.byName[name] }
+
+// Site finds a site by name, or returns nil.
+func (c *Cluster) Site(name string) *Site {
 	for _, s := range c.Sites {
-		for _, n := range s.Nodes {
-			if n.ID == id {
-				return n
-			}
+		if s.Name == name {
+			return s
 		}
 	}
 	return nil
+}
+
+// Processes lists every process: each site's nodes, gateways and healers, then the etcd members.
+func (c *Cluster) Processes() []*Process {
+	var all []*Process
+	for _, s := range c.Sites {
+		all = append(append(append(all, s.Nodes...), s.Gateways...), s.Healers...)
+	}
+	for _, g := range c.Groups {
+		all = append(all, g.Members...)
+	}
+	return all
+}
+
+// Index makes Node and Process work on a Cluster that was put together in code, and returns it.
+func (c *Cluster) Index() *Cluster {
+	c.byName, c.byID = map[string]*Process{}, map[NodeID]*Process{}
+	for _, p := range c.Processes() {
+		c.byName[p.Name] = p
+		if p.Role == Node {
+			c.byID[p.ID] = p
+		}
+	}
+	return c
 }

@@ -1,4 +1,4 @@
-// Package units writes quantities for people. Bytes are decimal, as links and disks are sold.
+// Package units writes quantities for people, and reads theirs. Bytes are decimal, as links and disks are sold.
 package units
 
 import (

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/pki"
+	"github.com/regrow-archive/regrow/internal/topology"
+)
+
+type certsCmd struct {
+	Renew certsRenewCmd `cmd:"" help:"Renew certificates, and issue them to processes that are new in the cluster file."`
+}
+
+func (*certsCmd) Help() string {
+	return "Example:\n\n    regrow certs renew --cluster tidewater/cluster.yaml"
+}
+
+type certsRenewCmd struct {
+	clusterFlags
+	Within time.Duration `help:"Renew only those that expire within this time, such as 2160h; 0s issues only what is missing. By default, all are renewed." default:"-1s" placeholder:"TIME"`
+}
+
+func (*certsRenewCmd) Help() string {
+	return `Run it where pki/authority is kept, then copy each pki/identity/NAME to its machine. Running processes use a new certificate from their next connection on. Certificates that your own authority signed are left alone.
+
+Example:
+
+    regrow certs renew --cluster tidewater/cluster.yaml
+    regrow certs renew --cluster tidewater/cluster.yaml --within 0s    # after adding nodes`
+}
+
+func (c *certsRenewCmd) Run() error {
+	cluster, err := topology.Load(c.path())
+	if err != nil {
+		return err
+	}
+	if c.Within < 0 {
+		c.Within = pki.All
+	}
+	issued, err := pki.Renew(c.path(), cluster, c.Within)
+	if err != nil {
+		return err
+	}
+	return c.print(map[string]any{"issued": issued}, func(w io.Writer) {
+		if len(issued) == 0 {
+			fmt.Fprintln(w, "Every process has a certificate, and none is due.")
+			return
+		}
+		fmt.Fprintf(w, "Issued %d certificates, good until %s. Copy each pki/identity/NAME to its machine.\n",
+			len(issued), issued[0].Expires.Format(time.DateOnly))
+	})
+}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/regrow-archive/regrow/deploy"
+	"github.com/regrow-archive/regrow/internal/pki"
+	"github.com/regrow-archive/regrow/internal/topology"
+)
+
+type initCmd struct {
+	Cluster string `help:"The cluster file." placeholder:"FILE" type:"path" default:"cluster.yaml"`
+	outputFlags
+}
+
+func (*initCmd) Help() string {
+	return `If the cluster file does not exist, init writes a commented one to start from. Otherwise it checks the file, and makes whatever is missing in the pki folder beside it. It never replaces a key that works.
+
+Example:
+
+    regrow init --cluster tidewater/cluster.yaml    # writes the file; edit it
+    regrow init --cluster tidewater/cluster.yaml    # makes tidewater/pki`
+}
+
+func (c *initCmd) Run() error {
+	cluster, err := topology.Load(c.Cluster)
+	if errors.Is(err, fs.ErrNotExist) {
+		return c.writeStarter()
+	} else if err != nil {
+		return err
+	}
+	issued, err := pki.Init(c.Cluster, cluster, true)
+	if err != nil {
+		return err
+	}
+	keyFile, trustFile := pki.RootKeyFile(c.Cluster), pki.S3Authority(c.Cluster)
+	result := map[string]any{"cluster_file": c.Cluster, "issued": issued, "root_key_file": keyFile, "s3_authority": trustFile}
+	return c.print(result, func(w io.Writer) {
+		fmt.Fprintf(w, "Cluster %s has %d sites and %d processes. Issued %d certificates.\n\n",
+			cluster.Name, len(cluster.Sites), len(cluster.Processes()), len(issued))
+		fmt.Fprintf(w, "The first S3 key:\t%s\nS3 clients must trust:\t%s\n\n", keyFile, trustFile)
+		fmt.Fprintln(w, "Keep pki/authority here. Give each machine the cluster file, pki/trust and the pki/identity/NAME")
+		fmt.Fprintln(w, "of its own processes, and give gateways pki/root-key.json too. deploy/README.md has the steps.")
+	})
+}
+
+func (c *initCmd) writeStarter() error {
+	if err := os.MkdirAll(filepath.Dir(c.Cluster), 0o755); err != nil {
+		return err
+	}
+	if err := os.WriteFile(c.Cluster, deploy.ClusterFile, 0o644); err != nil {
+		return err
+	}
+	return c.print(map[string]any{"cluster_file": c.Cluster, "starter": true}, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %s. Describe your sites in it, then run this command again.\n", c.Cluster)
+	})
+}

@@ -1,0 +1,57 @@
+// Command regrow runs and operates an S3 archive that spans several sites.
+//
+// Each command is a struct of flags in a file of its own, with Run(ctx) to do the work and Help to give an
+// example. This package holds flags and printing only.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+type commands struct {
+	// Try it on one machine.
+	Lab  labCmd  `cmd:"" group:"try" help:"Run a whole cluster on this machine, and break it."`
+	Link linkCmd `cmd:"" hidden:"" help:"Stand between a lab's sites."`
+
+	// Plan and set up a cluster.
+	Init  initCmd  `cmd:"" group:"setup" help:"Make a cluster's certificates and its first S3 key."`
+	Certs certsCmd `cmd:"" group:"setup" help:"Look after a cluster's certificates."`
+
+	// Run one process of a cluster.
+
+	// Operate a cluster.
+}
+
+var groups = []kong.Group{
+	{Key: "try", Title: "Try it on one machine:"},
+	{Key: "setup", Title: "Plan and set up a cluster:"},
+	{Key: "run", Title: "Run one process of a cluster:"},
+	{Key: "operate", Title: "Operate a cluster:"},
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
+	command := kong.Parse(&commands{},
+		kong.Name("regrow"),
+		kong.Description("An S3 archive over several sites that rebuilds dead nodes with few bytes between sites."),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.ExplicitGroups(groups),
+		kong.ShortUsageOnError(),
+		kong.Writers(os.Stdout, os.Stderr),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+	)
+	if err := command.Run(); err != nil {
+		fmt.Fprintln(os.Stderr, "regrow:", err)
+		os.Exit(1)
+	}
+}

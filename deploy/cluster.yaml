@@ -1,0 +1,170 @@
+# A regrow cluster: four sites of 300 nodes. Every process reads this same file, and notices changes
+# to it within seconds. Settings that say "default" may be left out.
+#
+# A range such as {001..040} stands for many. The ranges of one entry advance together, so
+# name: "n{1..3}" with addr: "10.0.0.{11..13}:7400" is three nodes.
+
+version: 1
+name: tidewater          # written on every disk; it cannot change later
+region: us-east-1        # what S3 clients sign with (default)
+
+profile: local           # the code for new writes; `regrow plan` compares them (default)
+fragments_per_site: 10   # of each stripe; profile local adds two (default)
+
+repair_share: 0.5        # of each link's rate, until `regrow budget` says otherwise (default)
+scrub_rate: 10MB         # what each node reads a second to find rot (default)
+cache: 0                 # each gateway's memory for data read from other sites (default)
+
+timing:
+  dead_after: 15m        # silence after which a node's fragments are rebuilt elsewhere (default)
+  reclaim_after: 15m     # how long a deleted or replaced object stays, for reads under way (default)
+  abandon_after: 6h      # age at which an unfinished write gives its space back (default)
+  audit_every: 24h       # how often stored fragments are compared with the catalog (default)
+
+links:
+  rate: 40Gbit           # each way between each pair of sites (default: no cap)
+  price_per_gb: 0.02     # dollars; repair and reads prefer the cheaper links (default)
+  inside_price_per_gb: 0 # for traffic inside a site (default)
+  # except:              # each entry is one direction
+  #   - {from: harbor, to: delta, rate: 10Gbit, price_per_gb: 0.05}
+
+# The names and the order of sites cannot change later. Racks and processes may come and go.
+# A process listens on its addr, and the others dial it there. Any process may also have
+# a metrics address, where Prometheus can scrape it.
+sites:
+  - name: harbor
+    # proxy: 10.1.0.1:3128   # if this site reaches the others through an HTTP CONNECT proxy
+
+    # Gateways serve S3 and carry all data between sites. With two, losing one cuts nothing off.
+    gateways:
+      - name: "harbor-gateway{1..4}"
+        addr: "10.1.0.{11..14}:7401"
+        s3: "10.1.0.{11..14}:9000"
+        metrics: "10.1.0.{11..14}:7411"
+
+    # One healer is elected to watch the site and hand out repairs. The other stands by.
+    healers:
+      - {name: "harbor-healer{1..2}", addr: "10.1.0.{21..22}:7402", metrics: "10.1.0.{21..22}:7412"}
+
+    # A rack is a power domain: what fails together. A node is one process with one disk.
+    # Nodes may also have a disk_rate, such as 200MB, to cap what they read and write a second.
+    racks:
+      - name: rack1
+        nodes: [{name: "harbor-node{001..040}", addr: "10.1.1.{1..40}:7400", capacity: 15TB}]
+      - name: rack2
+        nodes: [{name: "harbor-node{041..080}", addr: "10.1.2.{1..40}:7400", capacity: 15TB}]
+      - name: rack3
+        nodes: [{name: "harbor-node{081..120}", addr: "10.1.3.{1..40}:7400", capacity: 15TB}]
+      - name: rack4
+        nodes: [{name: "harbor-node{121..160}", addr: "10.1.4.{1..40}:7400", capacity: 15TB}]
+      - name: rack5
+        nodes: [{name: "harbor-node{161..200}", addr: "10.1.5.{1..40}:7400", capacity: 15TB}]
+      - name: rack6
+        nodes: [{name: "harbor-node{201..240}", addr: "10.1.6.{1..40}:7400", capacity: 15TB}]
+      - name: rack7
+        nodes: [{name: "harbor-node{241..280}", addr: "10.1.7.{1..40}:7400", capacity: 15TB}]
+      - name: rack8
+        nodes: [{name: "harbor-node{281..300}", addr: "10.1.8.{1..20}:7400", capacity: 15TB}]
+
+  - name: mesa
+    gateways:
+      - name: "mesa-gateway{1..4}"
+        addr: "10.2.0.{11..14}:7401"
+        s3: "10.2.0.{11..14}:9000"
+        metrics: "10.2.0.{11..14}:7411"
+    healers:
+      - {name: "mesa-healer{1..2}", addr: "10.2.0.{21..22}:7402", metrics: "10.2.0.{21..22}:7412"}
+    racks:
+      - name: rack1
+        nodes: [{name: "mesa-node{001..040}", addr: "10.2.1.{1..40}:7400", capacity: 15TB}]
+      - name: rack2
+        nodes: [{name: "mesa-node{041..080}", addr: "10.2.2.{1..40}:7400", capacity: 15TB}]
+      - name: rack3
+        nodes: [{name: "mesa-node{081..120}", addr: "10.2.3.{1..40}:7400", capacity: 15TB}]
+      - name: rack4
+        nodes: [{name: "mesa-node{121..160}", addr: "10.2.4.{1..40}:7400", capacity: 15TB}]
+      - name: rack5
+        nodes: [{name: "mesa-node{161..200}", addr: "10.2.5.{1..40}:7400", capacity: 15TB}]
+      - name: rack6
+        nodes: [{name: "mesa-node{201..240}", addr: "10.2.6.{1..40}:7400", capacity: 15TB}]
+      - name: rack7
+        nodes: [{name: "mesa-node{241..280}", addr: "10.2.7.{1..40}:7400", capacity: 15TB}]
+      - name: rack8
+        nodes: [{name: "mesa-node{281..300}", addr: "10.2.8.{1..20}:7400", capacity: 15TB}]
+
+  - name: summit
+    gateways:
+      - name: "summit-gateway{1..4}"
+        addr: "10.3.0.{11..14}:7401"
+        s3: "10.3.0.{11..14}:9000"
+        metrics: "10.3.0.{11..14}:7411"
+    healers:
+      - {name: "summit-healer{1..2}", addr: "10.3.0.{21..22}:7402", metrics: "10.3.0.{21..22}:7412"}
+    racks:
+      - name: rack1
+        nodes: [{name: "summit-node{001..040}", addr: "10.3.1.{1..40}:7400", capacity: 15TB}]
+      - name: rack2
+        nodes: [{name: "summit-node{041..080}", addr: "10.3.2.{1..40}:7400", capacity: 15TB}]
+      - name: rack3
+        nodes: [{name: "summit-node{081..120}", addr: "10.3.3.{1..40}:7400", capacity: 15TB}]
+      - name: rack4
+        nodes: [{name: "summit-node{121..160}", addr: "10.3.4.{1..40}:7400", capacity: 15TB}]
+      - name: rack5
+        nodes: [{name: "summit-node{161..200}", addr: "10.3.5.{1..40}:7400", capacity: 15TB}]
+      - name: rack6
+        nodes: [{name: "summit-node{201..240}", addr: "10.3.6.{1..40}:7400", capacity: 15TB}]
+      - name: rack7
+        nodes: [{name: "summit-node{241..280}", addr: "10.3.7.{1..40}:7400", capacity: 15TB}]
+      - name: rack8
+        nodes: [{name: "summit-node{281..300}", addr: "10.3.8.{1..20}:7400", capacity: 15TB}]
+
+  - name: delta
+    gateways:
+      - name: "delta-gateway{1..4}"
+        addr: "10.4.0.{11..14}:7401"
+        s3: "10.4.0.{11..14}:9000"
+        metrics: "10.4.0.{11..14}:7411"
+    healers:
+      - {name: "delta-healer{1..2}", addr: "10.4.0.{21..22}:7402", metrics: "10.4.0.{21..22}:7412"}
+    racks:
+      - name: rack1
+        nodes: [{name: "delta-node{001..040}", addr: "10.4.1.{1..40}:7400", capacity: 15TB}]
+      - name: rack2
+        nodes: [{name: "delta-node{041..080}", addr: "10.4.2.{1..40}:7400", capacity: 15TB}]
+      - name: rack3
+        nodes: [{name: "delta-node{081..120}", addr: "10.4.3.{1..40}:7400", capacity: 15TB}]
+      - name: rack4
+        nodes: [{name: "delta-node{121..160}", addr: "10.4.4.{1..40}:7400", capacity: 15TB}]
+      - name: rack5
+        nodes: [{name: "delta-node{161..200}", addr: "10.4.5.{1..40}:7400", capacity: 15TB}]
+      - name: rack6
+        nodes: [{name: "delta-node{201..240}", addr: "10.4.6.{1..40}:7400", capacity: 15TB}]
+      - name: rack7
+        nodes: [{name: "delta-node{241..280}", addr: "10.4.7.{1..40}:7400", capacity: 15TB}]
+      - name: rack8
+        nodes: [{name: "delta-node{281..300}", addr: "10.4.8.{1..20}:7400", capacity: 15TB}]
+
+# The metadata. A group of five members, with fewer than half in any site, survives the loss of
+# a site or of any two members. To use your own etcd, give a group endpoints and no members:
+#   endpoints: ["https://etcd1.example.org:2379", "https://etcd2.example.org:2379"]
+etcd:
+  # Which nodes hold which volumes.
+  map:
+    members:
+      - {name: map-1, site: harbor, addr: "10.1.0.31:2379", peer: "10.1.0.31:2380"}
+      - {name: map-2, site: mesa, addr: "10.2.0.31:2379", peer: "10.2.0.31:2380"}
+      - {name: map-3, site: summit, addr: "10.3.0.31:2379", peer: "10.3.0.31:2380"}
+      - {name: map-4, site: delta, addr: "10.4.0.31:2379", peer: "10.4.0.31:2380"}
+      - {name: map-5, site: harbor, addr: "10.1.0.32:2379", peer: "10.1.0.32:2380"}
+
+  # Which stripes make up each object. Keys are hashed over these groups, so the list cannot change
+  # later. Allow one group for every 5 to 10 million objects. With a range in a group's name,
+  # each member entry gives one member to each group.
+  catalog:
+    - name: "catalog{01..32}"
+      members:
+        - {name: "catalog{01..32}-1", site: harbor, addr: "10.1.20.{1..32}:2379", peer: "10.1.20.{1..32}:2380"}
+        - {name: "catalog{01..32}-2", site: mesa, addr: "10.2.20.{1..32}:2379", peer: "10.2.20.{1..32}:2380"}
+        - {name: "catalog{01..32}-3", site: summit, addr: "10.3.20.{1..32}:2379", peer: "10.3.20.{1..32}:2380"}
+        - {name: "catalog{01..32}-4", site: delta, addr: "10.4.20.{1..32}:2379", peer: "10.4.20.{1..32}:2380"}
+        - {name: "catalog{01..32}-5", site: mesa, addr: "10.2.21.{1..32}:2379", peer: "10.2.21.{1..32}:2380"}

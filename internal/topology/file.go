@@ -1,0 +1,92 @@
+package topology
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const pollEvery = time.Second
+
+// File is a cluster file that operators may edit while the cluster runs.
+type File struct {
+	current atomic.Pointer[Cluster]
+}
+
+// Fixed returns a File that always holds c.
+func Fixed(c *Cluster) *File {
+	f := &File{}
+	f.current.Store(c)
+	return f
+}
+
+// Watch loads a cluster file, and loads it again whenever it changes, until ctx ends.
+// A change that is wrong, or that stored data could not follow, is logged and ignored.
+func Watch(ctx context.Context, path string, log *slog.Logger) (*File, error) {
+	seen, _ := os.Stat(path) // before reading, so that a change in between is noticed
+	c, err := Load(path)
+	if err != nil {
+		return nil, err
+	}
+	f := Fixed(c)
+	go func() {
+		tick := time.NewTicker(pollEvery)
+		defer tick.Stop()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-tick.C:
+			}
+			now, err := os.Stat(path)
+			if err != nil || os.SameFile(seen, now) && seen.ModTime().Equal(now.ModTime()) && seen.Size() == now.Size() {
+				continue
+			}
+			seen = now
+			if err := f.reload(path); err != nil {
+				log.Error("ignoring a change to the cluster file", "err", err)
+			} else {
+				log.Info("reloaded the cluster file")
+			}
+		}
+	}()
+	return f, nil
+}
+
+// Cluster returns the last good content of the file. The pointer changes only when the content does.
+func (f *File) Cluster() *Cluster { return f.current.Load() }
+
+func (f *File) reload(path string) error {
+	next, err := Load(path)
+	if err != nil {
+		return err
+	}
+	if err := checkChange(f.Cluster(), next); err != nil {
+		return err
+	}
+	f.current.Store(next)
+	return nil
+}
+
+// checkChange refuses changes that would make stored records mean something else.
+func checkChange(old, next *Cluster) error {
+	switch {
+	case old.Name != next.Name:
+		return fmt.Errorf("the cluster's name is written on its disks; change it back to %s", old.Name)
+	case !slices.EqualFunc(old.Sites, next.Sites, func(a, b *Site) bool { return a.Name == b.Name }):
+		return errors.New("sites cannot be added, removed, renamed or reordered; put them back as they were")
+	case !slices.EqualFunc(old.Groups, next.Groups, func(a, b *Group) bool { return a.Name == b.Name }):
+		return errors.New("keys are hashed over the etcd groups, so their list is fixed; put it back as it was")
+	}
+	for name, was := range old.byName {
+		if is := next.Process(name); is != nil && (is.Role != was.Role || is.Site != was.Site) {
+			return fmt.Errorf("%s cannot change its role or site; remove it, and add a process with a new name", name)
+		}
+	}
+	return nil
+}

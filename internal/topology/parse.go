@@ -1,0 +1,267 @@
+package topology
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"regexp"
+	"strconv"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/regrow-archive/regrow/internal/units"
+)
+
+// Version is the format of the cluster files that this program reads.
+const Version = 1
+
+// MaxSites is the most sites that a cluster may have.
+const MaxSites = 16
+
+const (
+	maxProcesses = 20_000
+	maxGroups    = 256
+)
+
+var (
+	// A name goes into certificates as a host name, and into paths.
+	nameSyntax = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
+	hostSyntax = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?$`)
+)
+
+// Load reads and checks a cluster file.
+func Load(path string) (*Cluster, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster file: %w", err)
+	}
+	return Parse(path, data)
+}
+
+// Parse checks the text of a cluster file. The path only appears in errors.
+func Parse(path string, data []byte) (*Cluster, error) {
+	var root yaml.Node
+	if err := yaml.Unmarshal(data, &root); err != nil {
+		return nil, fmt.Errorf("%s: %w; check the indentation, and quote values that have braces", path, err)
+	}
+	if len(root.Content) == 0 {
+		return nil, fmt.Errorf("%s:1: the file is empty; remove it, and `regrow init` writes one to start from", path)
+	}
+	doc := &document{path: path}
+	p := parser{names: map[string]int{}, addrs: map[string]string{}, ids: map[NodeID]string{}}
+	p.file(value{doc: doc}.child("the file", root.Content[0]))
+	if doc.failed() {
+		return nil, doc.err()
+	}
+	return p.cluster.Index(), nil
+}
+
+type parser struct {
+	cluster Cluster
+	names   map[string]int    // the line of each process
+	addrs   map[string]string // the process that listens on each
+	ids     map[NodeID]string
+}
+
+func (p *parser) file(v value) {
+	v = v.only("version", "name", "region", "profile", "fragments_per_site", "repair_share", "cache", "scrub_rate",
+		"timing", "links", "sites", "etcd")
+	if version := v.need("version", "1"); version.text("") != strconv.Itoa(Version) {
+		if version.present() {
+			v.doc.problems = nil // another version has other settings
+			version.errorf("version is %q, and this regrow reads %d; upgrade regrow", version.text(""), Version)
+		}
+		return
+	}
+	c := &p.cluster
+	c.Name = v.need("name", "archive").name()
+	c.Region = v.get("region").text("us-east-1")
+	c.Profile = v.get("profile").text("local")
+	c.PerSite = v.get("fragments_per_site").integer(10, 1, 64)
+	c.CacheBytes = amount[units.Size](v.get("cache"), 0)
+	c.ScrubRate = amount[units.Speed](v.get("scrub_rate"), 10e6)
+	share := v.get("repair_share")
+	if c.RepairShare = share.number(0.5); c.RepairShare == 0 || c.RepairShare > 1 {
+		share.errorf("repair_share is %v; use a fraction of a link above 0 and up to 1, such as 0.5", c.RepairShare)
+	}
+	t := v.get("timing").only("dead_after", "reclaim_after", "abandon_after", "audit_every")
+	c.Timing = Timing{
+		DeadAfter:    t.get("dead_after").duration(15 * time.Minute),
+		ReclaimAfter: t.get("reclaim_after").duration(15 * time.Minute),
+		AbandonAfter: t.get("abandon_after").duration(6 * time.Hour),
+		AuditEvery:   t.get("audit_every").duration(24 * time.Hour),
+	}
+
+	sites := v.get("sites").list()
+	if len(sites) < 3 || len(sites) > MaxSites {
+		v.get("sites").errorf("there are %d sites; list from 3 to %d under sites", len(sites), MaxSites)
+		return
+	}
+	for _, s := range sites {
+		p.site(s)
+	}
+	p.links(v.get("links"))
+	p.etcd(v.need("etcd", "{map: ..., catalog: [...]}"))
+	if !v.doc.failed() {
+		p.checkProfile(v.get("profile"), sites)
+	}
+}
+
+func (p *parser) site(v value) {
+	v = v.only("name", "proxy", "racks", "gateways", "healers")
+	name := v.need("name", "east")
+	s := &Site{ID: SiteID(len(p.cluster.Sites)), Name: name.name()}
+	if p.cluster.Site(s.Name) != nil {
+		name.errorf("there are two sites named %q; rename one", s.Name)
+	}
+	p.cluster.Sites = append(p.cluster.Sites, s)
+	if proxy := v.get("proxy"); proxy.present() {
+		s.Proxy = proxy.checkAddr(proxy.text(""))
+	}
+	racks := map[string]bool{}
+	for _, r := range v.get("racks").list() {
+		r = r.only("name", "nodes")
+		rack := r.need("name", "rack1").name()
+		if racks[rack] {
+			r.errorf("site %s has two racks named %q; rename one, or list their nodes together", s.Name, rack)
+		}
+		racks[rack] = true
+		for _, e := range r.need("nodes", "[{name: ..., addr: ..., capacity: ...}]").list() {
+			s.Nodes = append(s.Nodes, p.nodes(e, s.ID, rack)...)
+		}
+	}
+	for _, e := range v.get("gateways").list() {
+		s.Gateways = append(s.Gateways, p.processes(e.only("name", "addr", "s3", "metrics"), Gateway, s.ID)...)
+	}
+	for _, e := range v.get("healers").list() {
+		s.Healers = append(s.Healers, p.processes(e.only("name", "addr", "metrics"), Healer, s.ID)...)
+	}
+}
+
+func (p *parser) nodes(v value, site SiteID, rack string) []*Process {
+	v = v.only("name", "addr", "capacity", "disk_rate", "metrics")
+	size := v.need("capacity", "15TB")
+	capacity, rate := amount[units.Size](size, 1), amount[units.Speed](v.get("disk_rate"), 0)
+	if capacity == 0 {
+		size.errorf("capacity is 0; give the bytes that each of these nodes may use, such as 15TB")
+	}
+	nodes := p.processes(v, Node, site)
+	for _, n := range nodes {
+		n.ID, n.Rack, n.Capacity, n.DiskRate = NodeIDOf(n.Name), rack, capacity, rate
+		if other, taken := p.ids[n.ID]; taken && other != n.Name {
+			v.errorf("the names %s and %s give the same node id; rename whichever node is new", other, n.Name)
+		} else if n.ID == 0 && n.Name != "" {
+			v.errorf("the name %s gives node id 0, which is reserved; rename the node", n.Name)
+		}
+		p.ids[n.ID] = n.Name
+	}
+	return nodes
+}
+
+// processes reads one entry, which stands for several processes if it has ranges.
+func (p *parser) processes(v value, role Role, site SiteID) []*Process {
+	name, addr := v.need("name", "east-1").pattern(), v.need("addr", "10.1.0.1:7400").pattern()
+	metrics := v.get("metrics").pattern()
+	var s3, peer pattern
+	switch role {
+	case Gateway:
+		s3 = v.need("s3", "10.1.0.1:9000").pattern()
+	case Meta:
+		peer = v.need("peer", "10.1.0.1:2380").pattern()
+	}
+	n := together(name, addr, metrics, s3, peer)
+	if len(p.names)+n > maxProcesses {
+		v.errorf("the cluster would have more than %d processes; check the range in %q", maxProcesses, name.text(""))
+		return nil
+	}
+	var all []*Process
+	for i, known := 0, len(v.doc.problems); i < n && len(v.doc.problems) == known && known < maxProblems; i++ {
+		q := &Process{Name: name.checkName(name.at(i)), Role: role, Site: site}
+		if line, taken := p.names[q.Name]; taken {
+			name.errorf("%s is already the name of a process on line %d; rename one", q.Name, line)
+		} else if q.Name == string(Admin) {
+			name.errorf("the name %s is kept for operators; choose another", q.Name)
+		}
+		p.names[q.Name] = name.line
+		q.Addr, q.MetricsAddr = p.claim(addr, i, q.Name), p.claim(metrics, i, q.Name)
+		q.S3Addr, q.PeerAddr = p.claim(s3, i, q.Name), p.claim(peer, i, q.Name)
+		all = append(all, q)
+	}
+	return all
+}
+
+// claim gives a process the i-th address of a pattern, if there is one.
+func (p *parser) claim(addrs pattern, i int, name string) string {
+	if !addrs.present() {
+		return ""
+	}
+	addr := addrs.checkAddr(addrs.at(i))
+	if other, taken := p.addrs[addr]; taken {
+		addrs.errorf("%s cannot listen on %s, because %s (line %d) does; change the host or the port",
+			name, addr, other, p.names[other])
+	}
+	p.addrs[addr] = name
+	return addr
+}
+
+func (p *parser) links(v value) {
+	v = v.only("rate", "price_per_gb", "inside_price_per_gb", "except")
+	c := &p.cluster
+	usual := readLink(v, Link{PricePerGB: 0.02})
+	for from := range c.Sites {
+		row := make([]Link, len(c.Sites))
+		for to := range row {
+			row[to] = usual
+		}
+		row[from] = Link{PricePerGB: v.get("inside_price_per_gb").number(0)}
+		c.Links = append(c.Links, row)
+	}
+	for _, e := range v.get("except").list() {
+		e = e.only("from", "to", "rate", "price_per_gb")
+		from, to := p.siteOf(e.need("from", c.Sites[0].Name)), p.siteOf(e.need("to", c.Sites[1].Name))
+		if from == to && !v.doc.failed() {
+			e.errorf("from and to are the same site; use inside_price_per_gb for traffic inside a site")
+		}
+		c.Links[from][to] = readLink(e, c.Links[from][to])
+	}
+}
+
+func readLink(v value, otherwise Link) Link {
+	return Link{
+		Rate:       amount[units.Speed](v.get("rate"), otherwise.Rate),
+		PricePerGB: v.get("price_per_gb").number(otherwise.PricePerGB),
+	}
+}
+
+func (p *parser) siteOf(v value) SiteID {
+	if s := p.cluster.Site(v.text("")); s != nil {
+		return s.ID
+	}
+	if v.present() {
+		v.errorf("there is no site named %q; use a name from sites, such as %s", v.text(""), p.cluster.Sites[0].Name)
+	}
+	return 0
+}
+
+func (v value) name() string { return v.checkName(v.text("")) }
+
+func (v value) checkName(name string) string {
+	if v.present() && !nameSyntax.MatchString(name) {
+		v.errorf("%q cannot be a name; use up to 63 small letters, digits and hyphens, starting with a letter", name)
+	}
+	return name
+}
+
+func (v value) checkAddr(addr string) string {
+	host, port, err := net.SplitHostPort(addr)
+	number, _ := strconv.ParseUint(port, 10, 16)
+	ip := net.ParseIP(host)
+	switch {
+	case err != nil || number == 0 || strconv.FormatUint(number, 10) != port || ip == nil && !hostSyntax.MatchString(host):
+		v.errorf("%q is not an address; write host:port, such as 10.1.0.1:7400", addr)
+	case ip.IsUnspecified() && v.key != "s3" && v.key != "metrics":
+		v.errorf("other processes cannot dial %s; use the address by which they reach this machine", addr)
+	}
+	return addr
+}

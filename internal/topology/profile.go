@@ -1,0 +1,32 @@
+package topology
+
+import (
+	"slices"
+	"strings"
+)
+
+// checkProfile makes sure that every site can hold, serve and heal its share of a stripe.
+func (p *parser) checkProfile(profile value, sites []value) {
+	c := &p.cluster
+	profiles := []string{"rs", "msr", "mbr", "hybrid", "local"}
+	if !slices.Contains(profiles, c.Profile) {
+		profile.errorf("there is no profile %q; use one of %s", c.Profile, strings.Join(profiles, ", "))
+		return
+	}
+	width := c.PerSite
+	if c.Profile == "local" {
+		width += 2
+	}
+	for i, s := range c.Sites {
+		if len(s.Nodes) < width {
+			sites[i].errorf("site %s has %d nodes, and profile %s puts %d fragments of a stripe in each site; "+
+				"add nodes, or lower fragments_per_site", s.Name, len(s.Nodes), c.Profile, width)
+		}
+		if len(s.Gateways) == 0 {
+			sites[i].errorf("site %s has no gateway, so no data could enter or leave it; list two under gateways", s.Name)
+		}
+		if len(s.Healers) == 0 {
+			sites[i].errorf("site %s has no healer, so nothing in it would be repaired; list two under healers", s.Name)
+		}
+	}
+}

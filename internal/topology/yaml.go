@@ -1,0 +1,182 @@
+package topology
+
+import (
+	"encoding"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+const (
+	maxProblems = 20
+	maxValues   = 1 << 20 // aliases let a small file stand for a huge one
+)
+
+// document gathers the problems of one file, so that reading goes on and reports several at once.
+type document struct {
+	path     string
+	problems []error
+	values   int
+}
+
+func (d *document) failed() bool { return len(d.problems) > 0 }
+func (d *document) err() error   { return errors.Join(d.problems...) }
+
+// value is a place in the file. A setting that was left out has no node, and its parent's line.
+type value struct {
+	doc  *document
+	node *yaml.Node
+	key  string
+	line int
+}
+
+func (v value) present() bool { return v.node != nil }
+
+func (v value) errorf(format string, args ...any) {
+	d := v.doc
+	err := fmt.Errorf("%s:%d: %s", d.path, v.line, fmt.Sprintf(format, args...))
+	said := slices.ContainsFunc(d.problems, func(e error) bool { return e.Error() == err.Error() })
+	if !said && len(d.problems) < maxProblems {
+		d.problems = append(d.problems, err)
+	}
+}
+
+func (v value) child(key string, n *yaml.Node) value {
+	c := value{doc: v.doc, key: key, line: n.Line}
+	if n.Kind == yaml.AliasNode {
+		n = n.Alias
+	}
+	if v.doc.values += 1 + len(n.Content); v.doc.values > maxValues {
+		c.errorf("the file is too large; list nodes with ranges such as node{001..300}")
+	} else if n.ShortTag() != "!!null" {
+		c.node = n
+	}
+	return c
+}
+
+// only checks that v is a mapping with no keys but these.
+func (v value) only(keys ...string) value {
+	if !v.present() {
+		return v
+	}
+	if v.node.Kind != yaml.MappingNode {
+		v.errorf("%s must hold settings of the form key: value; the keys are %s", v.key, strings.Join(keys, ", "))
+		v.node = nil
+		return v
+	}
+	seen := make([]bool, len(keys))
+	for i := 0; i < len(v.node.Content); i += 2 {
+		key := v.node.Content[i]
+		at := value{doc: v.doc, line: key.Line}
+		switch k := slices.Index(keys, key.Value); {
+		case k < 0:
+			at.errorf("unknown setting %q in %s; use one of %s", key.Value, v.key, strings.Join(keys, ", "))
+		case seen[k]:
+			at.errorf("%s is set twice; remove one", key.Value)
+		default:
+			seen[k] = true
+		}
+	}
+	return v
+}
+
+// get returns a setting of a mapping that has passed only.
+func (v value) get(key string) value {
+	for i := 0; v.present() && i+1 < len(v.node.Content); i += 2 {
+		if v.node.Content[i].Value == key {
+			return v.child(key, v.node.Content[i+1])
+		}
+	}
+	return value{doc: v.doc, key: key, line: v.line}
+}
+
+// need is get for a setting that has no default.
+func (v value) need(key, example string) value {
+	c := v.get(key)
+	if !c.present() {
+		c.errorf("%s has no %s; add one, such as %s: %s", v.key, key, key, example)
+	}
+	return c
+}
+
+func (v value) list() []value {
+	if !v.present() {
+		return nil
+	}
+	if v.node.Kind != yaml.SequenceNode {
+		v.errorf("%s must be a list; start each entry with a dash", v.key)
+		return nil
+	}
+	entries := make([]value, len(v.node.Content))
+	for i, n := range v.node.Content {
+		entries[i] = v.child("an entry of "+v.key, n)
+	}
+	return entries
+}
+
+func (v value) text(otherwise string) string {
+	if !v.present() {
+		return otherwise
+	}
+	if v.node.Kind != yaml.ScalarNode {
+		v.errorf("%s must be a single value; put it in quotes if it has braces", v.key)
+		return otherwise
+	}
+	return v.node.Value
+}
+
+func (v value) integer(otherwise, least, most int) int {
+	if !v.present() {
+		return otherwise
+	}
+	n, err := strconv.Atoi(v.text(""))
+	if err != nil || n < least || n > most {
+		v.errorf("%s is %q; use a whole number from %d to %d", v.key, v.text(""), least, most)
+		return otherwise
+	}
+	return n
+}
+
+func (v value) number(otherwise float64) float64 {
+	if !v.present() {
+		return otherwise
+	}
+	x, err := strconv.ParseFloat(v.text(""), 64)
+	if err != nil || x < 0 || math.IsNaN(x) || math.IsInf(x, 0) {
+		v.errorf("%s is %q; use a number that is not negative, with no unit", v.key, v.text(""))
+		return otherwise
+	}
+	return x
+}
+
+func (v value) duration(otherwise time.Duration) time.Duration {
+	if !v.present() {
+		return otherwise
+	}
+	d, err := time.ParseDuration(v.text(""))
+	if err != nil || d <= 0 {
+		v.errorf("%s is %q; use a time above zero, such as 30s, 15m or 6h", v.key, v.text(""))
+		return otherwise
+	}
+	return d
+}
+
+// amount reads a units.Size or a units.Speed.
+func amount[T ~int64, P interface {
+	*T
+	encoding.TextUnmarshaler
+}](v value, otherwise int64) int64 {
+	n := T(otherwise)
+	if v.present() {
+		if err := P(&n).UnmarshalText([]byte(v.text(""))); err != nil {
+			v.errorf("%s: %v", v.key, err)
+		}
+	}
+	return int64(n)
+}
