@@ -1,7 +1,7 @@
 package code
 
 // MaxSites is the most sites that a stripe can span.
-const MaxSites = 8
+const MaxSites = 6
 
 // Prices holds the price of a byte from each site to each other one. It is a comparable value.
 // The zero value charges 1 on every link, and nearly nothing inside a site.

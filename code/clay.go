@@ -1,0 +1,123 @@
+package code
+
+import "github.com/regrow-archive/regrow/code/internal/gf"
+
+// clay writes into a graph the decoding of one site's coupled-layer code (Vajha et al., FAST 2018).
+//
+// Node i belongs to pair i/2. In plane z, the node of the pair whose low bit is bit i/2 of z stands alone: its
+// uncoupled symbol is what it stores, U = C. The other has U = C + 2·C', where C' is what its partner stores in
+// the plane with that bit flipped. In every plane the sum of U(i) and the sum of i·U(i) are both zero.
+//
+// It works on demand, so a few planes of a lost node cost a few planes of the others.
+type clay struct {
+	graph  *graph
+	width  int
+	erased [2]int                      // the nodes to decode, where more than one is missing
+	held   func(node, plane int) bool  // whether a part is there to be read
+	get    func(node, plane int) value // a part that is held, or that is missing from a node outside erased
+
+	decoded map[[2]int]value   // by node and plane
+	solved  map[[3]int][]value // by plane and two nodes: their U
+}
+
+const coupling = 2
+
+func alone(node, plane int) bool { return plane>>(node/2)&1 == node&1 }
+
+// flip returns the plane in which the two nodes of a pair have swapped roles.
+func flip(node, plane int) int { return plane ^ 1<<(node/2) }
+
+func newClay(g *graph, width int, erased [2]int, held func(int, int) bool, get func(int, int) value) *clay {
+	return &clay{g, width, erased, held, get, map[[2]int]value{}, map[[3]int][]value{}}
+}
+
+// part returns what a node stores in a plane.
+func (c *clay) part(node, plane int) value {
+	if c.held(node, plane) {
+		return c.get(node, plane)
+	}
+	v, ok := c.decoded[[2]int{node, plane}]
+	if !ok {
+		switch {
+		case c.canRegenerate(node, plane):
+			v = c.regenerate(node, plane)
+		case node == c.erased[0] || node == c.erased[1]:
+			v = c.decode(node, plane)
+		default:
+			v = c.get(node, plane)
+		}
+		c.decoded[[2]int{node, plane}] = v
+	}
+	return v
+}
+
+// regenerate is the cheap repair. It reads only planes in which the lost node stands alone: half of them.
+func (c *clay) regenerate(node, plane int) value {
+	pair := [2]int{node &^ 1, node | 1}
+	if alone(node, plane) {
+		return c.uncoupled(node, plane, pair)
+	}
+	partner, other, half := node^1, flip(node, plane), gf.Div(1, coupling)
+	return c.graph.apply(gf.Matrix{{half, half}}, c.uncoupled(partner, other, pair), c.get(partner, other))[0]
+}
+
+func (c *clay) canRegenerate(node, plane int) bool {
+	if !alone(node, plane) {
+		if plane = flip(node, plane); !c.held(node^1, plane) {
+			return false
+		}
+	}
+	for i := range c.width {
+		if i/2 != node/2 && !(c.held(i, plane) && (alone(i, plane) || c.held(i^1, flip(i, plane)))) {
+			return false
+		}
+	}
+	return true
+}
+
+// decode finds a part of either erased node. The recursion ends, because a plane draws only on planes in which
+// fewer erased nodes stand alone.
+func (c *clay) decode(node, plane int) value {
+	u := c.uncoupled(node, plane, c.erased)
+	partner, other := node^1, flip(node, plane)
+	switch {
+	case alone(node, plane):
+		return u
+	case partner != c.erased[0] && partner != c.erased[1]:
+		return c.graph.apply(gf.Matrix{{1, coupling}}, u, c.part(partner, other))[0]
+	}
+	a := gf.Div(1, 1^gf.Mul(coupling, coupling))
+	b := gf.Mul(a, coupling)
+	both := c.graph.apply(gf.Matrix{{a, b}, {b, a}}, u, c.uncoupled(partner, other, c.erased))
+	c.decoded[[2]int{partner, other}] = both[1]
+	return both[0]
+}
+
+// uncoupled returns U of one of two unknown nodes in a plane, from the parts of all the rest.
+func (c *clay) uncoupled(node, plane int, unknown [2]int) value {
+	key := [3]int{plane, unknown[0], unknown[1]}
+	if c.solved[key] == nil {
+		in := make([]value, 0, 2*c.width)
+		m := gf.NewMatrix(2, 2*c.width)
+		add := func(i int, scale byte, v value) {
+			for row := range m {
+				m[row][len(in)] = gf.Mul(scale, gf.Div(byte(i^unknown[1-row]), byte(unknown[0]^unknown[1])))
+			}
+			in = append(in, v)
+		}
+		for i := range c.width {
+			if i == unknown[0] || i == unknown[1] {
+				continue
+			}
+			add(i, 1, c.part(i, plane))
+			if !alone(i, plane) {
+				add(i, coupling, c.part(i^1, flip(i, plane)))
+			}
+		}
+		c.solved[key] = c.graph.apply(m, in...)
+	}
+	if node == unknown[0] {
+		return c.solved[key][0]
+	}
+	return c.solved[key][1]
+}

@@ -1,0 +1,173 @@
+// Package code is regrow's erasure codes, and the plans that read and repair them. It does no I/O.
+// docs/codes.md explains the construction.
+//
+// # A stripe
+//
+// A stripe is Fragments() fragments of equal length, Width() in each site. A fragment is Parts() parts of equal
+// length, one after another. The data, padded with zeros, is cut into DataParts() parts, which are stored as they
+// are, in order, in the first positions that can hold them. Every other part is a linear combination of those,
+// byte by byte, over GF(2^8).
+//
+// All profiles are one layered code across sites (layer.go), with different top layers (shape.go). The profile
+// "local" stacks many planes of it, one in each part, and gives each site two more fragments, which couple the
+// planes (clay.go). A Shape fixes every stored byte for good: a different code needs a new profile name.
+//
+// # A plan
+//
+// A Plan says which parts each Helper reads, what each site's Source adds up before anything crosses a link, and
+// how the receiver finishes. Whoever runs it needs to know no profile. Plans are immutable, cached and shared,
+// and each was run on a test stripe before it was returned. To replace a helper, plan again, with that helper
+// unusable and with the sources already received.
+//
+// The formats of a Helper and a Source on the wire are in marshal.go.
+package code
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/regrow-archive/regrow/code/internal/gf"
+)
+
+// Code is the code of one Shape. It is immutable, and safe for concurrent use.
+type Code struct {
+	shape  Shape
+	design design
+	outer  *layered
+	width  int
+	planes int
+
+	encoder    func() *encoder
+	completers func() []*Program // for each site, from the parts of its first Share() fragments to the rest
+	probe      func() [][]byte   // the parts of a stripe of random data
+}
+
+var codes sync.Map // from Shape to *Code; there are few valid shapes
+
+// New returns the code of a shape, or the error of Shape.Validate.
+func New(s Shape) (*Code, error) {
+	if c, ok := codes.Load(s); ok {
+		return c.(*Code), nil
+	}
+	if err := s.Validate(); err != nil {
+		return nil, err
+	}
+	c := &Code{shape: s, design: s.design(), width: s.PerSite, planes: 1}
+	c.outer = newLayered(s, c.design)
+	if c.design.coupled {
+		c.width += c.design.spare
+		c.planes = 1 << (c.width / 2)
+	}
+	c.encoder = sync.OnceValue(c.newEncoder)
+	c.completers = sync.OnceValue(c.newCompleters)
+	c.probe = sync.OnceValue(c.newProbe)
+	shared, _ := codes.LoadOrStore(s, c)
+	return shared.(*Code), nil
+}
+
+// Shape returns what New was given.
+func (c *Code) Shape() Shape { return c.shape }
+
+// Width returns the number of fragments in each site.
+func (c *Code) Width() int { return c.width }
+
+// Fragments returns the number of fragments in a stripe.
+func (c *Code) Fragments() int { return c.shape.Sites * c.width }
+
+// Parts returns the number of parts in a fragment.
+func (c *Code) Parts() int { return c.outer.parts * c.planes }
+
+// DataParts returns the number of parts that a stripe's data fills.
+func (c *Code) DataParts() int { return len(c.outer.data) * c.planes }
+
+// Overhead returns the bytes stored for each byte of data.
+func (c *Code) Overhead() float64 { return float64(c.Fragments()*c.Parts()) / float64(c.DataParts()) }
+
+// Tolerance returns how many fragments may be lost, wherever they are. A whole site and any two more may be too.
+func (c *Code) Tolerance() int { return c.design.tolerance }
+
+// Share returns how many of a site's first fragments determine the rest of that site.
+func (c *Code) Share() int { return c.width - c.design.spare }
+
+// Site returns the site of a position.
+func (c *Code) Site(p Position) int { return int(p) / c.width }
+
+// SiteSet returns the positions in a site.
+func (c *Code) SiteSet(site int) Set {
+	var s Set
+	for node := range c.width {
+		s = s.With(c.position(site, node))
+	}
+	return s
+}
+
+// PartSize returns the length of each part in a stripe that holds dataLen bytes. It is at least 1.
+func (c *Code) PartSize(dataLen int) int { return max(1, (dataLen+c.DataParts()-1)/c.DataParts()) }
+
+func (c *Code) position(site, node int) Position { return Position(site*c.width + node) }
+
+// An address is one part of one fragment: position*Parts() + part.
+type address int
+
+func (c *Code) address(p Position, part int) address { return address(int(p)*c.Parts() + part) }
+
+func (c *Code) locate(a address) (p Position, part int) {
+	return Position(int(a) / c.Parts()), int(a) % c.Parts()
+}
+
+// addressOf returns where a symbol of the layered code is stored, in one plane.
+func (c *Code) addressOf(s symbol, plane int) address {
+	site, index := c.outer.site(s), int(s)%c.outer.siteSymbols()
+	return c.address(c.position(site, 0), index*c.planes+plane)
+}
+
+// symbolAt is the inverse of addressOf. It reports false for a Clay parity, which is outside the layered code.
+func (c *Code) symbolAt(a address) (s symbol, plane int, ok bool) {
+	site, offset := int(a)/(c.width*c.Parts()), int(a)%(c.width*c.Parts())
+	index := offset / c.planes
+	return symbol(site*c.outer.siteSymbols() + index), offset % c.planes, index < c.outer.siteSymbols()
+}
+
+// Complete fills in the fragments after the first Share(). fragments holds one site's, one after another.
+func (c *Code) Complete(site int, fragments []byte) {
+	parts := c.width * c.Parts()
+	if len(fragments)%parts != 0 {
+		panic(fmt.Sprintf("code: %d bytes are not %d parts", len(fragments), parts))
+	}
+	if c.design.spare == 0 || len(fragments) == 0 {
+		return
+	}
+	rows, given := split(fragments, len(fragments)/parts), c.Share()*c.Parts()
+	c.completers()[site].Run(rows[given:], rows[:given])
+}
+
+func (c *Code) newCompleters() []*Program {
+	programs := make([]*Program, c.shape.Sites)
+	given := c.Share() * c.Parts()
+	for site := range programs {
+		switch {
+		case !c.design.coupled:
+			first := site * c.outer.siteSymbols()
+			span := gf.NewSpan(len(c.outer.data))
+			for _, v := range c.outer.vectors[first : first+given] {
+				span.Add(v)
+			}
+			m, _ := span.Express(c.outer.vectors[first+given : first+c.outer.siteSymbols()]...)
+			programs[site] = matrixProgram(m)
+		case site > 0:
+			programs[site] = programs[0]
+		default:
+			g := newGraph()
+			in := g.unknowns(given)
+			parities := newClay(g, c.width, [2]int{c.width - 2, c.width - 1},
+				func(node, _ int) bool { return node < c.Share() },
+				func(node, plane int) value { return in[node*c.planes+plane] })
+			var out []value
+			for i := given; i < c.width*c.planes; i++ {
+				out = append(out, parities.part(i/c.planes, i%c.planes))
+			}
+			programs[site] = g.compile(out, in)
+		}
+	}
+	return programs
+}

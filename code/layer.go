@@ -1,0 +1,140 @@
+package code
+
+import "github.com/regrow-archive/regrow/code/internal/gf"
+
+// A layer is a small code across sites: in each part of a fragment, a polynomial in the site's value y.
+type layer struct {
+	// degree is the number of free coefficients in each part of a plain layer.
+	degree int
+	// shared, for a regenerating layer, names the coefficient of each power of y in each part. Its symmetry is
+	// what lets a site be repaired from small pieces.
+	shared [][]int
+}
+
+func plain(k int) layer { return layer{degree: k} }
+
+// The product-matrix codes of Rashmi, Shah and Kumar for four sites, of which two decode and three repair.
+var (
+	minimumBandwidth = layer{shared: [][]int{{0, 1, 2}, {1, 3, 4}, {2, 4}}}
+	minimumStorage   = layer{shared: [][]int{{0, 1, 2}, {1, 3}}}
+)
+
+// coefficients numbers the layer's unknowns from first: one for each part and power of y.
+// It also returns the next free number.
+func (l layer) coefficients(parts, first int) (numbers [][]int, next int) {
+	numbers, next = make([][]int, parts), first
+	for part := range numbers {
+		for power := range l.degree {
+			numbers[part] = append(numbers[part], first+part*l.degree+power)
+		}
+		if l.shared != nil {
+			for _, n := range l.shared[part] {
+				numbers[part] = append(numbers[part], first+n)
+			}
+		}
+		for _, n := range numbers[part] {
+			next = max(next, n+1)
+		}
+	}
+	return numbers, next
+}
+
+// A symbol is one part of one fragment of the layered code, in any plane: (site*PerSite + node)*parts + part.
+type symbol int
+
+// layered is the code across sites, as matrices. A vector says how to make something from the data symbols.
+type layered struct {
+	sites, perSite, parts int
+	data                  []symbol    // the symbols that hold the data as it is, in order
+	vectors               gf.Matrix   // of each symbol
+	pieces                []gf.Matrix // [from][to]: what a site sends to repair another's regenerating layer; or nil
+}
+
+func newLayered(s Shape, d design) *layered {
+	ys := siteValues[s.PerSite][:s.Sites]
+	numbers, unknowns := make([][][]int, len(d.layers)), 0
+	for j, l := range d.layers {
+		numbers[j], unknowns = l.coefficients(d.parts, unknowns)
+	}
+	// addPiece adds to v scale times layer j of the site at y, its parts weighted by the powers of target.
+	addPiece := func(v []byte, scale byte, j int, y, target byte) {
+		for part, powers := range numbers[j] {
+			for power, n := range powers {
+				v[n] ^= gf.Mul(scale, gf.Mul(gf.Pow(target, part), gf.Pow(y, power)))
+			}
+		}
+	}
+
+	c := &layered{sites: s.Sites, perSite: s.PerSite, parts: d.parts}
+	var stored gf.Matrix
+	for site, y := range ys {
+		for x := range 256 {
+			if sitePolynomial(s.PerSite, byte(x)) != y {
+				continue
+			}
+			// A node's parts are its terms of the pieces for the other sites, so that a helper reads only one.
+			for part := range d.parts {
+				v := make([]byte, unknowns)
+				for j := range d.layers {
+					addPiece(v, gf.Pow(byte(x), j), j, y, ys[(site+1+part)%len(ys)])
+				}
+				stored = append(stored, v)
+			}
+		}
+	}
+
+	basis := gf.NewSpan(unknowns)
+	for i, v := range stored {
+		if basis.Add(v) {
+			c.data = append(c.data, symbol(i))
+		}
+	}
+	c.vectors, _ = basis.Express(stored...)
+	for j, l := range d.layers {
+		if l.shared == nil {
+			continue
+		}
+		for _, y := range ys {
+			pieces := gf.NewMatrix(len(ys), unknowns)
+			for to, target := range ys {
+				addPiece(pieces[to], 1, j, y, target)
+			}
+			pieces, _ = basis.Express(pieces...)
+			c.pieces = append(c.pieces, pieces)
+		}
+	}
+	return c
+}
+
+// siteSymbols returns the number of symbols in a site.
+func (c *layered) siteSymbols() int { return c.perSite * c.parts }
+
+func (c *layered) site(s symbol) int { return int(s) / c.siteSymbols() }
+
+// mixed returns the vector of a weighted sum of one site's symbols.
+func (c *layered) mixed(site int, weights []byte) []byte {
+	v := make([]byte, len(c.data))
+	for i, weight := range weights {
+		gf.AddScaled(v, weight, c.vectors[site*c.siteSymbols()+i])
+	}
+	return v
+}
+
+// weigh is the inverse of mixed: it makes each vector from the given symbols of one site, if it can.
+func (c *layered) weigh(from []symbol, vectors ...[]byte) (gf.Matrix, bool) {
+	span := gf.NewSpan(len(c.data))
+	var basis []symbol
+	for _, s := range from {
+		if span.Add(c.vectors[s]) {
+			basis = append(basis, s)
+		}
+	}
+	found, ok := span.Express(vectors...)
+	weights := gf.NewMatrix(len(found), c.siteSymbols())
+	for i, row := range found {
+		for j, s := range basis {
+			weights[i][int(s)%c.siteSymbols()] = row[j]
+		}
+	}
+	return weights, ok
+}

@@ -1,0 +1,175 @@
+package code
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+// ErrUndecodable means that the usable fragments and the sources in hand do not give what is wanted.
+var ErrUndecodable = errors.New("too few fragments to decode")
+
+// Situation is what a plan must work with.
+type Situation struct {
+	Site     int // where the result is wanted; -1 for a reader outside the stripe's sites
+	Unusable Set // lost, or not to be asked
+	Prices   Prices
+	Have     []*Source // already received, from any earlier plans for the same stripe
+}
+
+// Plan is a way to compute some parts of a stripe. It is shared, and must not be changed.
+type Plan struct {
+	Sources []*Source // still to fetch
+	Finish  *Program  // from the rows of each of Situation.Have and then of each of Sources, to what is wanted
+	Cost    Cost      // of Sources
+}
+
+// Cost is traffic, counted in fragments.
+type Cost struct {
+	CrossSite float64 // over the links between sites
+	SameSite  float64 // sent by helpers, inside their sites
+	Disk      float64 // read by helpers
+	Weighted  float64 // CrossSite and SameSite, each byte at its price
+}
+
+type planKey struct {
+	code         *Code
+	want         Set // for a repair
+	first, count int // for a read
+	site         int
+	unusable     Set
+	prices       Prices
+	have         string
+}
+
+// Reads have a cache of their own, or their endless variety would push out the repairs.
+var (
+	repairPlans = newCache[planKey, result[*Plan]](512)
+	readPlans   = newCache[planKey, result[*Plan]](1024)
+)
+
+// PlanRepair plans the rebuilding of fragments, at the least weighted cost that it can find. The outputs are their
+// parts, in position order. A wanted fragment that is usable is simply copied.
+func (c *Code) PlanRepair(want Set, s Situation) (*Plan, error) {
+	return c.cachedPlan(repairPlans, planKey{want: want}, s, func() (*Plan, error) {
+		var addresses []address
+		for p := range want.All() {
+			if int(p) >= c.Fragments() {
+				return nil, fmt.Errorf("code: %v has no position %d", c.shape, p)
+			}
+			for part := range c.Parts() {
+				addresses = append(addresses, c.address(p, part))
+			}
+		}
+		return c.plan(addresses, s, true)
+	})
+}
+
+// PlanRead plans a read of count data parts from first, which are its outputs.
+func (c *Code) PlanRead(first, count int, s Situation) (*Plan, error) {
+	if first < 0 || count < 0 || count > c.DataParts()-first {
+		return nil, fmt.Errorf("code: %v has %d data parts, and not %d from %d", c.shape, c.DataParts(), count, first)
+	}
+	return c.cachedPlan(readPlans, planKey{first: first, count: count}, s, func() (*Plan, error) {
+		addresses := make([]address, count)
+		var remote Set
+		for i := range addresses {
+			addresses[i] = c.addressOf(c.outer.data[(first+i)/c.planes], (first+i)%c.planes)
+			if p, _ := c.locate(addresses[i]); c.Site(p) != s.Site {
+				remote = remote.With(p)
+			}
+		}
+		// The reader's own site tells it nothing about less than a site's worth of other fragments.
+		return c.plan(addresses, s, remote.Len() < c.Share())
+	})
+}
+
+func (c *Code) cachedPlan(plans cache[planKey, result[*Plan]], key planKey, s Situation,
+	plan func() (*Plan, error)) (*Plan, error) {
+	if s.Site < -1 || s.Site >= c.shape.Sites {
+		return nil, fmt.Errorf("code: %v has no site %d", c.shape, s.Site)
+	}
+	var have strings.Builder
+	for _, source := range s.Have {
+		if source.order.code != c {
+			return nil, fmt.Errorf("code: a source in hand is not from a plan for %v", c.shape)
+		}
+		have.Write(source.wire)
+	}
+	key.code, key.site, key.unusable, key.prices, key.have = c, s.Site, s.Unusable, s.Prices, have.String()
+	r := plans.get(key, func() result[*Plan] { return resultOf(plan()) })
+	return r.value, r.err
+}
+
+// plan makes a plan and checks it. With direct, a wanted part that can be fetched is, whatever the prices.
+func (c *Code) plan(want []address, s Situation, direct bool) (*Plan, error) {
+	plan, ok := newPlanner(c, s).plan(want, direct)
+	if !ok {
+		return nil, fmt.Errorf("%w: %v without %v", ErrUndecodable, c.shape, s.Unusable)
+	}
+	if !c.passesProbe(plan, want, s) {
+		return nil, fmt.Errorf("code: a bug made a wrong plan for %v in site %d without %v", c.shape, s.Site, s.Unusable)
+	}
+	fragments := func(rows int) float64 { return float64(rows) / float64(c.Parts()) }
+	var cross, same, disk int
+	for _, source := range plan.Sources {
+		if source.Site != s.Site {
+			cross += source.Rows()
+			plan.Cost.Weighted += fragments(source.Rows()) * s.Prices.of(source.Site, s.Site)
+		}
+		for _, h := range source.Helpers {
+			same += h.Rows()
+			disk += len(h.Parts)
+			plan.Cost.Weighted += fragments(h.Rows()) * s.Prices.of(source.Site, source.Site)
+		}
+	}
+	plan.Cost.CrossSite, plan.Cost.SameSite, plan.Cost.Disk = fragments(cross), fragments(same), fragments(disk)
+	return plan, nil
+}
+
+// Each byte of a part is an independent trial, which a wrong linear map passes once in 256 times.
+const probeSize = 8
+
+func (c *Code) newProbe() [][]byte {
+	data := make([]byte, c.DataParts()*probeSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // never fails
+	stripe := make([]byte, c.Fragments()*c.Parts()*probeSize)
+	c.Encode(stripe, data)
+	return split(stripe, probeSize)
+}
+
+// passesProbe runs a plan, with the very programs that will be used, on a stripe of random data.
+// It shares no reasoning with the planner, and lets a wrong plan through once in 2^64.
+func (c *Code) passesProbe(plan *Plan, want []address, s Situation) bool {
+	stripe := c.probe()
+	run := func(p *Program, in [][]byte) [][]byte {
+		if p == nil {
+			return in
+		}
+		out := split(make([]byte, p.Outputs()*probeSize), probeSize)
+		p.Run(out, in)
+		return out
+	}
+	received := make([][]byte, 0, plan.Finish.Inputs())
+	var sent, read [][]byte
+	for i, source := range slices.Concat(s.Have, plan.Sources) {
+		sent = sent[:0]
+		for _, h := range source.Helpers {
+			if i >= len(s.Have) && s.Unusable.Has(h.Position) {
+				return false
+			}
+			read = slices.Grow(read[:0], len(h.Parts))
+			for _, part := range h.Parts {
+				read = append(read, stripe[c.address(h.Position, part)])
+			}
+			sent = append(sent, run(h.Combine, read)...)
+		}
+		received = append(received, run(source.Sum, sent)...)
+	}
+	return slices.EqualFunc(run(plan.Finish, received), want, func(row []byte, a address) bool {
+		return bytes.Equal(row, stripe[a])
+	})
+}

@@ -1,0 +1,267 @@
+package code
+
+import (
+	"bytes"
+	"slices"
+)
+
+// A planner makes one plan. It gets each wanted part in the nearest way: from what is in hand, from its node,
+// from its site's Clay code, or else from the layered code, where it leaves the choice to a search.
+type planner struct {
+	*Code
+	Situation
+	graph *graph
+
+	inHand    []value // the rows of Have
+	handMixes []mixRows
+	handParts [MaxFragments]mask
+
+	plain    []value            // by address: the parts that are in hand or ordered
+	ordered  [MaxFragments]mask // plain parts
+	mixes    []mixRows          // ordered
+	deferred map[address]value  // left to the layered code
+
+	erased  [MaxSites]mask // nodes that cannot be read
+	repairs [MaxSites]*clay
+}
+
+// mixRows is a mix that is in hand or ordered, with its value in each plane.
+type mixRows struct {
+	site int
+	mix
+	rows []value
+}
+
+func newPlanner(c *Code, s Situation) *planner {
+	p := &planner{Code: c, Situation: s, graph: newGraph(), deferred: map[address]value{},
+		plain: make([]value, c.Fragments()*c.Parts())}
+	receive := func() value {
+		p.inHand = append(p.inHand, p.graph.unknown())
+		return p.inHand[len(p.inHand)-1]
+	}
+	for _, source := range s.Have {
+		for _, a := range source.order.plain {
+			position, part := c.locate(a)
+			p.plain[a] = receive()
+			p.handParts[position] |= 1 << part
+		}
+		for _, m := range source.order.mixes {
+			rows := make([]value, c.planes)
+			for plane := range m.planes.all() {
+				rows[plane] = receive()
+			}
+			p.handMixes = append(p.handMixes, mixRows{source.Site, m, rows})
+		}
+	}
+	for position := range s.Unusable.All() {
+		// A fragment in hand helps to decode in the receiver's own site. Another site's gateway does not have it.
+		site := c.Site(position)
+		if site < c.shape.Sites && (site != s.Site || p.handParts[position] != below(c.Parts())) {
+			p.erased[site] |= 1 << (int(position) % c.width)
+		}
+	}
+	return p
+}
+
+func (p *planner) plan(want []address, direct bool) (*Plan, bool) {
+	var wanted Set
+	for _, a := range want {
+		position, _ := p.locate(a)
+		wanted = wanted.With(position)
+	}
+	out := make([]value, len(want))
+	for i, a := range want {
+		position, part := p.locate(a)
+		site, node := p.Code.Site(position), int(position)%p.width
+		home, layered := site == p.Situation.Site, node < p.shape.PerSite
+		switch {
+		case p.plain[a] != 0:
+			out[i] = p.plain[a]
+		case p.offers(position) && (home || direct || !layered):
+			out[i] = p.obtain(a)
+		case p.design.coupled && (home || !layered):
+			out[i] = p.repair(site, wanted).part(node, part)
+		default:
+			out[i] = p.postpone(a)
+		}
+	}
+	if !p.solveDeferred() {
+		return nil, false
+	}
+	sources, rows := p.sources()
+	return &Plan{Sources: sources, Finish: p.graph.compile(out, append(p.inHand, rows...))}, true
+}
+
+// offers reports whether a site can supply a fragment with no help from the others.
+func (p *planner) offers(position Position) bool {
+	return !p.Unusable.Has(position) || p.design.coupled && p.erased[p.Code.Site(position)].len() <= p.design.spare
+}
+
+// obtain returns a part that its site offers. If it is lost, another site decodes it before sending it.
+func (p *planner) obtain(a address) value {
+	position, part := p.locate(a)
+	if site := p.Code.Site(position); p.plain[a] == 0 && site == p.Situation.Site && p.Unusable.Has(position) {
+		return p.repair(site, Set{}).part(int(position)%p.width, part)
+	}
+	if p.plain[a] == 0 {
+		p.plain[a] = p.graph.unknown()
+		p.ordered[position] |= 1 << part
+	}
+	return p.plain[a]
+}
+
+// postpone returns a stand-in for a part that the layered code is to supply.
+func (p *planner) postpone(a address) value {
+	if p.deferred[a] == 0 {
+		p.deferred[a] = p.graph.unknown()
+	}
+	return p.deferred[a]
+}
+
+// repair returns the receiver's decoder for a site's Clay code. That recovers two nodes, and any further ones come
+// from the layered code. Parities are not in that, so they must be among the two. Nodes that are not wanted come
+// next: a few planes of a wanted one are cheaper to get directly.
+func (p *planner) repair(site int, wanted Set) *clay {
+	if p.repairs[site] != nil {
+		return p.repairs[site]
+	}
+	var parities, unwanted, decoded mask
+	for node := range p.erased[site].all() {
+		if node >= p.shape.PerSite {
+			parities |= 1 << node
+		} else if !wanted.Has(p.position(site, node)) {
+			unwanted |= 1 << node
+		}
+	}
+	for _, node := range slices.Concat(parities.list(), unwanted.list(), p.erased[site].list()) {
+		if decoded.len() < p.design.spare {
+			decoded |= 1 << node
+		}
+	}
+	held := func(node, plane int) bool {
+		position := p.position(site, node)
+		return !p.Unusable.Has(position) || p.handParts[position].has(plane)
+	}
+	p.repairs[site] = newClay(p.graph, p.width, decoded.pair(), held, func(node, plane int) value {
+		a := p.address(p.position(site, node), plane)
+		if held(node, plane) {
+			return p.obtain(a)
+		}
+		return p.postpone(a)
+	})
+	return p.repairs[site]
+}
+
+// solveDeferred gets the postponed parts from the layered code. Planes that pose the same problem share a search.
+func (p *planner) solveDeferred() bool {
+	if len(p.deferred) == 0 {
+		return true
+	}
+	problems := make([]problem, p.planes)
+	for plane := range problems {
+		problems[plane] = p.problem(plane)
+	}
+	solutions := make([]*solution, p.planes)
+	for plane, problem := range problems {
+		if len(problem.want) == 0 {
+			continue
+		}
+		if twin := slices.IndexFunc(problems, problem.equal); twin < plane {
+			solutions[plane] = solutions[twin]
+		} else if solutions[plane] = p.search(problem); solutions[plane] == nil {
+			return false
+		}
+		in := make([]value, len(solutions[plane].terms))
+		for i, t := range solutions[plane].terms {
+			in[i] = p.termValue(t, plane)
+		}
+		for i, v := range p.graph.apply(solutions[plane].weights, in...) {
+			p.graph.bind(p.deferred[p.addressOf(problem.want[i], plane)], v)
+		}
+	}
+	return true
+}
+
+func (p *planner) problem(plane int) problem {
+	var pr problem
+	for s := range symbol(len(p.outer.vectors)) {
+		a := p.addressOf(s, plane)
+		position, _ := p.locate(a)
+		if p.deferred[a] != 0 {
+			pr.want = append(pr.want, s)
+		}
+		// What the receiver's own site offers is counted on anyway; leaving it out keeps planes alike.
+		if p.plain[a] != 0 && !(p.outer.site(s) == p.Situation.Site && p.offers(position)) {
+			pr.known = append(pr.known, s)
+		}
+	}
+	for i, m := range p.handMixes {
+		if m.planes.has(plane) {
+			pr.knownMixes = append(pr.knownMixes, i)
+		}
+	}
+	return pr
+}
+
+// termValue returns a term in one plane, and orders it if it is not in hand.
+func (p *planner) termValue(t term, plane int) value {
+	if t.weights == nil {
+		return p.obtain(p.addressOf(t.symbol, plane))
+	}
+	same := func(m mixRows) bool { return m.site == t.site && bytes.Equal(m.weights, t.weights) }
+	for _, m := range p.handMixes {
+		if m.planes.has(plane) && same(m) {
+			return m.rows[plane]
+		}
+	}
+	i := slices.IndexFunc(p.mixes, same)
+	if i < 0 {
+		i, p.mixes = len(p.mixes), append(p.mixes, mixRows{t.site, mix{0, t.weights}, make([]value, p.planes)})
+	}
+	p.mixes[i].planes |= 1 << plane
+	p.mixes[i].rows[plane] = p.graph.unknown()
+	return p.mixes[i].rows[plane]
+}
+
+// sources turns everything that was ordered into sources, and lists the values of their rows.
+func (p *planner) sources() (sources []*Source, rows []value) {
+	for site := range p.shape.Sites {
+		o := order{code: p.Code, site: site}
+		var nodes mask // that the order draws on
+		send := func() {
+			if nodes&p.erased[site] != 0 {
+				o.erased = p.erased[site]
+			}
+			if nodes != 0 {
+				sources = append(sources, o.source())
+			}
+			o, nodes = order{code: p.Code, site: site}, 0
+		}
+		for node := range p.width {
+			position := p.position(site, node)
+			for part := range p.ordered[position].all() {
+				a := p.address(position, part)
+				o.plain, rows, nodes = append(o.plain, a), append(rows, p.plain[a]), nodes|1<<node
+			}
+			if site == p.Situation.Site {
+				send()
+			}
+		}
+		for _, m := range p.mixes {
+			if m.site != site {
+				continue
+			}
+			o.mixes = append(o.mixes, m.mix)
+			for plane := range m.planes.all() {
+				rows = append(rows, m.rows[plane])
+			}
+			for i, weight := range m.weights {
+				if weight != 0 {
+					nodes |= 1 << (i / p.outer.parts)
+				}
+			}
+		}
+		send()
+	}
+	return sources, rows
+}

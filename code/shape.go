@@ -1,0 +1,118 @@
+package code
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/regrow-archive/regrow/code/internal/gf"
+)
+
+// Shape chooses a code.
+type Shape struct {
+	Profile string
+	Sites   int
+	PerSite int // fragments in each site, not counting the two parities of "local"
+}
+
+// String describes the shape, as in "mbr on 4 sites of 10".
+func (s Shape) String() string {
+	return fmt.Sprintf("%s on %d sites of %d", s.Profile, s.Sites, s.PerSite)
+}
+
+var profiles = []string{"rs", "msr", "mbr", "hybrid", "local"}
+
+// Profiles lists the names of the profiles.
+func Profiles() []string { return slices.Clone(profiles) }
+
+// A design is all that tells one profile from another.
+type design struct {
+	layers    []layer
+	parts     int  // of a fragment, in each plane
+	coupled   bool // each site adds two Clay parities
+	spare     int  // losses that a site repairs by itself
+	tolerance int
+}
+
+func (s Shape) design() design {
+	m := s.PerSite
+	bulk, thin := plain(s.Sites-1), plain(s.Sites-2)
+	top := func(next, last layer) []layer { return append(slices.Repeat([]layer{bulk}, m-2), next, last) }
+	regenerating := s.Sites == 4
+	switch {
+	case s.Profile == "local":
+		return design{layers: top(bulk, bulk), parts: 1, coupled: true, spare: 2, tolerance: m}
+	case s.Profile == "hybrid" && regenerating:
+		return design{layers: top(minimumBandwidth, plain(0)), parts: 3, spare: 1, tolerance: m + 2}
+	case s.Profile == "hybrid":
+		return design{layers: top(thin, plain(0)), parts: 1, spare: 1, tolerance: m + 2}
+	case s.Profile == "mbr" && regenerating:
+		return design{layers: top(thin, minimumBandwidth), parts: 3, tolerance: m + 2}
+	case s.Profile == "msr" && regenerating:
+		return design{layers: top(minimumStorage, thin), parts: 2, tolerance: m + 1}
+	}
+	return design{layers: top(thin, thin), parts: 1, tolerance: m + 2}
+}
+
+// siteValues gives, for each number of fragments in a site, the value of sitePolynomial in each site.
+// They are part of the stored format. Not any will do: with many others, msr fails a site plus two nodes.
+var siteValues = map[int][]byte{
+	3:  {1, 7, 8, 10, 12, 15},
+	4:  {2, 5, 7, 8, 10, 13},
+	5:  {1, 3, 5, 15, 17, 26},
+	8:  {148, 199, 67, 49, 91, 33},
+	10: {1, 3, 36, 44, 114, 124},
+	15: {1, 15, 26, 36, 38, 44},
+	16: {7, 17, 22, 105, 110, 120},
+}
+
+// sitePolynomial has degree m, and takes each of siteValues[m] at m points.
+func sitePolynomial(m int, x byte) byte {
+	switch m {
+	case 10:
+		u := gf.Pow(x, 5)
+		return gf.Mul(u, u^2)
+	case 4, 8, 16:
+		y := byte(1)
+		for root := range byte(m) {
+			y = gf.Mul(y, x^root)
+		}
+		return y
+	}
+	return gf.Pow(x, m)
+}
+
+// possibleShapes lists every shape of a profile. The tests check each of them by rank.
+func possibleShapes(profile string) []Shape {
+	var shapes []Shape
+	for m := range MaxFragments {
+		for sites := 3; sites <= len(siteValues[m]); sites++ {
+			switch {
+			case profile == "local" && (m%2 != 0 || m > 10): // nodes pair up, and each pair doubles the planes
+			case profile != "local" && profile != "rs" && sites > 4: // the regenerating layers have three helpers
+			case profile == "msr" && sites == 4 && m == 16: // we found no site values that survive a site plus two
+			default:
+				shapes = append(shapes, Shape{profile, sites, m})
+			}
+		}
+	}
+	return shapes
+}
+
+// Validate returns nil if the shape has a code, and otherwise an error that names the nearest shapes that do.
+func (s Shape) Validate() error {
+	if !slices.Contains(profiles, s.Profile) {
+		return fmt.Errorf("no profile is called %q: choose one of %s", s.Profile, strings.Join(profiles, ", "))
+	}
+	shapes := possibleShapes(s.Profile)
+	if slices.Contains(shapes, s) {
+		return nil
+	}
+	gap := func(a, b int) int { return max(a-b, b-a) }
+	slices.SortStableFunc(shapes, func(a, b Shape) int {
+		return cmp.Or(cmp.Compare(gap(a.Sites, s.Sites), gap(b.Sites, s.Sites)),
+			cmp.Compare(gap(a.PerSite, s.PerSite), gap(b.PerSite, s.PerSite)))
+	})
+	return fmt.Errorf("there is no code for %v: the nearest are %v and %v", s, shapes[0], shapes[1])
+}
