@@ -44,18 +44,17 @@ type Code struct {
 
 var codes sync.Map // from Shape to *Code; there are few valid shapes
 
-// New returns the code of a shape, or the error of Shape.Validate.
+// New returns the code of a shape, or the error of Shape.Check.
 func New(s Shape) (*Code, error) {
 	if c, ok := codes.Load(s); ok {
 		return c.(*Code), nil
 	}
-	if err := s.Validate(); err != nil {
+	if err := s.Check(); err != nil {
 		return nil, err
 	}
-	c := &Code{shape: s, design: s.design(), width: s.PerSite, planes: 1}
+	c := &Code{shape: s, design: s.design(), width: s.Width(), planes: 1}
 	c.outer = newLayered(s, c.design)
 	if c.design.coupled {
-		c.width += c.design.spare
 		c.planes = 1 << (c.width / 2)
 	}
 	c.encoder = sync.OnceValue(c.newEncoder)
@@ -119,13 +118,6 @@ func (c *Code) locate(a address) (p Position, part int) {
 func (c *Code) addressOf(s symbol, plane int) address {
 	site, index := c.outer.site(s), int(s)%c.outer.siteSymbols()
 	return c.address(c.position(site, 0), index*c.planes+plane)
-}
-
-// symbolAt is the inverse of addressOf. It reports false for a Clay parity, which is outside the layered code.
-func (c *Code) symbolAt(a address) (s symbol, plane int, ok bool) {
-	site, offset := int(a)/(c.width*c.Parts()), int(a)%(c.width*c.Parts())
-	index := offset / c.planes
-	return symbol(site*c.outer.siteSymbols() + index), offset % c.planes, index < c.outer.siteSymbols()
 }
 
 // Complete fills in the fragments after the first Share(). fragments holds one site's, one after another.

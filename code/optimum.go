@@ -2,6 +2,7 @@ package code
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/regrow-archive/regrow/code/internal/simplex"
@@ -25,7 +26,10 @@ func (c *Code) Optimum(lost Set, p Prices) Cost {
 	var total Cost
 	for site, t := range c.countBySite(lost) {
 		if t > 0 {
-			bound := optima.get(optimumKey{c, t, p}, func() []Cost { return c.bound(t, p) })[site]
+			bound := optima.get(optimumKey{c, t, p}, func() []Cost {
+				data := float64(c.DataParts()) / float64(c.Parts())
+				return cheapestTraffic(c.shape.Sites, cuts(c.shape.Sites, c.width, data, t), p)
+			})[site]
 			total.CrossSite += bound.CrossSite
 			total.Weighted += bound.Weighted
 		}
@@ -33,9 +37,17 @@ func (c *Code) Optimum(lost Set, p Prices) Cost {
 	return total
 }
 
-// bound returns each site's optimum for t losses in it.
-func (c *Code) bound(t int, p Prices) []Cost {
-	sites := c.shape.Sites
+// Bound is Optimum's CrossSite at equal prices, for any code that keeps data fragments' worth in width fragments
+// in each of 3 to MaxSites sites. It is infinite if so much data cannot survive a site plus two nodes.
+func Bound(sites, width int, data float64, lostInSite int) float64 {
+	if data > float64((sites-1)*width-2) {
+		return math.Inf(1)
+	}
+	return cheapestTraffic(sites, cuts(sites, width, data, lostInSite), Prices{})[0].CrossSite
+}
+
+// cheapestTraffic returns the traffic into each site that satisfies the cuts at the least total cost.
+func cheapestTraffic(sites int, cuts map[mask]float64, p Prices) []Cost {
 	links := sites * sites // link from*sites+to; those from a site to itself are in no cut, and stay zero
 	// One more variable is at least each site's bill. A tiny price on it and on every byte picks, from equally cheap
 	// answers, the most even one.
@@ -56,7 +68,6 @@ func (c *Code) bound(t int, p Prices) []Cost {
 	costs[links] = tiny
 
 	var constraints []simplex.Constraint
-	cuts := c.cuts(t)
 	for _, cut := range slices.Sorted(maps.Keys(cuts)) {
 		weights := make([]float64, len(costs))
 		for link := range cut.all() {
@@ -86,9 +97,8 @@ func (c *Code) bound(t int, p Prices) []Cost {
 // Let all sites but one lose t fragments in turn, each repaired in time. A site then holds nothing new beyond its
 // survivors and what it received from the sites not before it. Yet together they must hold the data, also if two
 // fragments of the last are gone. So what any group of them falls short by must fit in the room to spare.
-func (c *Code) cuts(t int) map[mask]float64 {
-	sites := c.shape.Sites
-	room := float64((sites-1)*c.width) - float64(c.DataParts())/float64(c.Parts())
+func cuts(sites, width int, data float64, t int) map[mask]float64 {
+	room := float64((sites-1)*width) - data
 	cuts := map[mask]float64{}
 	var extend func(before, links mask, short float64)
 	extend = func(before, links mask, short float64) {

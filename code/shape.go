@@ -21,6 +21,15 @@ func (s Shape) String() string {
 	return fmt.Sprintf("%s on %d sites of %d", s.Profile, s.Sites, s.PerSite)
 }
 
+// Width returns the number of fragments in each site.
+func (s Shape) Width() int {
+	if s.Profile == "local" {
+		return s.PerSite + 2
+	}
+	return s.PerSite
+}
+
+// The order of profiles is part of the wire format.
 var profiles = []string{"rs", "msr", "mbr", "hybrid", "local"}
 
 // Profiles lists the names of the profiles.
@@ -100,8 +109,8 @@ func possibleShapes(profile string) []Shape {
 	return shapes
 }
 
-// Validate returns nil if the shape has a code, and otherwise an error that names the nearest shapes that do.
-func (s Shape) Validate() error {
+// Check returns nil if the shape has a code, and otherwise an error that names the nearest shapes that do.
+func (s Shape) Check() error {
 	if !slices.Contains(profiles, s.Profile) {
 		return fmt.Errorf("no profile is called %q: choose one of %s", s.Profile, strings.Join(profiles, ", "))
 	}
