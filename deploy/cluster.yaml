@@ -28,6 +28,23 @@ links:
   # except:              # each entry is one direction
   #   - {from: harbor, to: delta, rate: 10Gbit, price_per_gb: 0.05}
 
+# Only `regrow plan` reads this. It states what it assumes for whatever is left out.
+workload:
+  stored: 9.6PB
+  object_size: 60MB
+  read_size: 1MB
+  writes_per_second: 2000
+  reads_per_second: 9000
+  peak_write: 5GB        # a second
+  peak_read: 10GB
+  node_losses_per_day: 3
+  heal_node_within: 4h
+  heal_rack_within: 24h
+  # rack_losses_per_year: 1
+  # written_per_year: 9.6PB
+  # read_per_year: 9.6PB
+  # price_per_tb_month: 4  # dollars for a raw terabyte
+
 # The names and the order of sites cannot change later. Racks and processes may come and go.
 # A process listens on its addr, and the others dial it there. Any process may also have
 # a metrics address, where Prometheus can scrape it.

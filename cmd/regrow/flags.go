@@ -11,9 +11,11 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/lab"
 	"github.com/regrow-archive/regrow/internal/link"
+	"github.com/regrow-archive/regrow/internal/metrics"
 	"github.com/regrow-archive/regrow/internal/pki"
 	"github.com/regrow-archive/regrow/internal/route"
 	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/web"
 )
 
 // clusterFlags says which cluster an operator's command is about.
@@ -48,6 +50,7 @@ type role struct {
 	File     *topology.File
 	Self     *topology.Process
 	Identity *pki.Identity
+	Metrics  *metrics.Process // served already, if the process has an address for it
 	Log      *slog.Logger
 }
 
@@ -67,7 +70,28 @@ func (f roleFlags) setup(ctx context.Context, want topology.Role) (*role, error)
 	if r.Identity, err = pki.Load(f.Cluster, f.Name); err != nil {
 		return nil, err
 	}
-	return r, nil
+	cluster := r.File.Cluster()
+	r.Metrics = metrics.New(metrics.Owner{
+		Cluster: cluster.Name, Site: cluster.Sites[r.Self.Site].Name, Name: f.Name, Role: want, Expiry: r.Identity.Expiry,
+	})
+	return r, serveMetrics(ctx, r.Self.MetricsAddr, r.Metrics, r.Log)
+}
+
+// serveMetrics serves in the background, unless addr is empty.
+func serveMetrics(ctx context.Context, addr string, m *metrics.Process, log *slog.Logger) error {
+	if addr == "" {
+		return nil
+	}
+	l, err := web.Listen(route.Local(addr))
+	if err != nil {
+		return fmt.Errorf("%w; check that this machine has that metrics address, and that it is free", err)
+	}
+	go func() {
+		if err := web.Serve(ctx, l, m.Handler(), log); err != nil {
+			log.Error("metrics are no longer served", "err", err)
+		}
+	}()
+	return nil
 }
 
 func (f roleFlags) logger() *slog.Logger {

@@ -67,6 +67,8 @@ type Process struct {
 	State State         `json:"state"`
 	Addr  string        `json:"addr"`
 	Dir   string        `json:"dir"`
+
+	Metrics string `json:"metrics,omitempty"` // the address of /metrics and /healthz
 }
 
 // State says whether a process runs.
@@ -194,8 +196,9 @@ func (s *session) refresh() (err error) {
 	s.info.Processes = []Process{{Name: Link, Role: Link, Addr: s.cluster.Sites[0].Proxy}}
 	for _, p := range s.cluster.Processes() {
 		site := s.cluster.Sites[p.Site].Name
-		s.info.Processes = append(s.info.Processes,
-			Process{Name: p.Name, Role: p.Role, Site: site, Rack: p.Rack, Addr: route.Local(p.Addr)})
+		s.info.Processes = append(s.info.Processes, Process{
+			Name: p.Name, Role: p.Role, Site: site, Rack: p.Rack, Addr: route.Local(p.Addr), Metrics: p.MetricsAddr,
+		})
 		if p.Role == topology.Gateway {
 			s.info.Gateways = append(s.info.Gateways, Gateway{Name: p.Name, Site: site, URL: "http://" + p.S3Addr})
 		}

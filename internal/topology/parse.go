@@ -66,7 +66,7 @@ type parser struct {
 
 func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "profile", "fragments_per_site", "repair_share", "cache", "scrub_rate",
-		"timing", "links", "sites", "etcd")
+		"timing", "links", "sites", "etcd", "workload")
 	if version := v.need("version", "1"); version.text("") != strconv.Itoa(Version) {
 		if version.present() {
 			v.doc.problems = nil // another version has other settings
@@ -92,6 +92,7 @@ func (p *parser) file(v value) {
 		AbandonAfter: t.get("abandon_after").duration(6 * time.Hour),
 		AuditEvery:   t.get("audit_every").duration(24 * time.Hour),
 	}
+	c.Workload = workload(v.get("workload"))
 
 	sites := v.get("sites").list()
 	if len(sites) < 3 || len(sites) > MaxSites {

@@ -45,6 +45,8 @@ type Cluster struct {
 	Links   [][]Link // by sending site, then receiving site; the diagonal prices traffic inside a site
 	Timing  Timing
 
+	Workload Workload
+
 	RepairShare float64 // of each link, until an operator sets a budget
 	CacheBytes  int64   // each gateway's cache of data read from other sites
 	ScrubRate   int64   // bytes a second that each node reads to find rot

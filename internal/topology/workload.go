@@ -1,0 +1,48 @@
+package topology
+
+import (
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/units"
+)
+
+// Workload is what a cluster is expected to hold and to suffer. Only `regrow plan` reads it.
+// Every field is optional: for a zero, the forecast makes an assumption and says so.
+type Workload struct {
+	StoredBytes int64
+	ObjectSize  int64
+	ReadSize    int64 // of a usual read
+
+	WritesPerSecond, ReadsPerSecond float64 // at the peak
+	PeakWriteRate, PeakReadRate     int64   // bytes a second
+	WrittenPerYear, ReadPerYear     int64   // bytes
+
+	NodeLossesPerDay  float64
+	RackLossesPerYear float64
+	HealNodeWithin    time.Duration
+	HealRackWithin    time.Duration
+
+	PricePerTBMonth float64 // dollars for a raw terabyte
+}
+
+func workload(v value) Workload {
+	v = v.only("stored", "object_size", "read_size", "writes_per_second", "reads_per_second", "peak_write", "peak_read",
+		"written_per_year", "read_per_year", "node_losses_per_day", "rack_losses_per_year", "heal_node_within",
+		"heal_rack_within", "price_per_tb_month")
+	return Workload{
+		StoredBytes:       amount[units.Size](v.get("stored"), 0),
+		ObjectSize:        amount[units.Size](v.get("object_size"), 0),
+		ReadSize:          amount[units.Size](v.get("read_size"), 0),
+		WritesPerSecond:   v.get("writes_per_second").number(0),
+		ReadsPerSecond:    v.get("reads_per_second").number(0),
+		PeakWriteRate:     amount[units.Speed](v.get("peak_write"), 0),
+		PeakReadRate:      amount[units.Speed](v.get("peak_read"), 0),
+		WrittenPerYear:    amount[units.Size](v.get("written_per_year"), 0),
+		ReadPerYear:       amount[units.Size](v.get("read_per_year"), 0),
+		NodeLossesPerDay:  v.get("node_losses_per_day").number(0),
+		RackLossesPerYear: v.get("rack_losses_per_year").number(0),
+		HealNodeWithin:    v.get("heal_node_within").duration(0),
+		HealRackWithin:    v.get("heal_rack_within").duration(0),
+		PricePerTBMonth:   v.get("price_per_tb_month").number(0),
+	}
+}
