@@ -1,0 +1,106 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	cachedKeys  = 4096
+	cacheKeyFor = time.Second // the delay of a revocation, beyond the lag of this site's member
+)
+
+// accessRecord has no secret once revoked. It stays, so that a late creation cannot bring it back.
+type accessRecord struct {
+	Secret  string            `cbor:"1,keyasint,omitempty"`
+	Note    string            `cbor:"2,keyasint,omitempty"`
+	Created int64             `cbor:"3,keyasint,omitempty"`
+	Grants  map[string]Access `cbor:"4,keyasint,omitempty"`
+}
+
+type cachedKey struct {
+	key  *AccessKey
+	read time.Time
+}
+
+// decodeAccessKey returns nil for a key that is absent or revoked.
+func decodeAccessKey(kv *keyValue) (*AccessKey, error) {
+	if kv == nil {
+		return nil, nil
+	}
+	r, err := decode[accessRecord](kv.Value)
+	if err != nil || r.Secret == "" {
+		return nil, err
+	}
+	return &AccessKey{string(kv.Key[len(accessSpace):]), r.Secret, r.Note, fromMillis(r.Created), r.Grants}, nil
+}
+
+// CreateAccessKey stores a new key with a random id and secret.
+func (c *Catalog) CreateAccessKey(ctx context.Context, note string, grants map[string]Access) (*AccessKey, error) {
+	k := &AccessKey{
+		ID: "RG" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40],
+		Note: note, Grants: maps.Clone(grants),
+	}
+	c.stamp(&k.Created)
+	value := encode(accessRecord{k.Secret, k.Note, k.Created.UnixMilli(), k.Grants})
+	_, err := c.home().write(ctx, txn{
+		when: []clientv3.Cmp{unchanged(accessSpace+k.ID, nil)},
+		then: []clientv3.Op{clientv3.OpPut(accessSpace+k.ID, value)},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return k, nil
+}
+
+// RevokeAccessKey ends a key. Every gateway refuses it within a few seconds. Doing it twice is no error.
+func (c *Catalog) RevokeAccessKey(ctx context.Context, id string) error {
+	r, err := c.home().write(ctx, txn{
+		when:      []clientv3.Cmp{unchanged(accessSpace+id, nil)},
+		otherwise: []clientv3.Op{clientv3.OpPut(accessSpace+id, encode(accessRecord{}))},
+	})
+	c.accessKeys.Remove(id)
+	if err == nil && r.Succeeded {
+		return ErrNoSuchAccessKey
+	}
+	return err
+}
+
+// AccessKey finds a key, from a short-lived cache or this site's member. The result is shared.
+// A member that has lost its leader does not answer, so it cannot keep a revoked key alive.
+func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err error) {
+	now := c.now()
+	if cached, ok := c.accessKeys.Get(id); ok && now.Sub(cached.read) < cacheKeyFor {
+		return cached.key, nil
+	}
+	err = c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
+		seen, err := c.home().read(ctx, how, one(accessSpace+id))
+		if err != nil {
+			return err
+		}
+		if k, err = decodeAccessKey(seen.first(0)); k == nil && err == nil {
+			return ErrNoSuchAccessKey
+		}
+		return err
+	})
+	if err == nil {
+		c.accessKeys.Add(k.ID, cachedKey{k, now})
+	}
+	return k, err
+}
+
+// AccessKeys lists all keys by id.
+func (c *Catalog) AccessKeys(ctx context.Context) (keys []*AccessKey, err error) {
+	err = c.home().walkLatest(ctx, under(accessSpace), func(kv *keyValue) error {
+		k, err := decodeAccessKey(kv)
+		if k != nil {
+			keys = append(keys, k)
+		}
+		return err
+	})
+	return keys, err
+}

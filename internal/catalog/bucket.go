@@ -1,0 +1,270 @@
+package catalog
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// A bucket's record in group 0 is the truth, and every step in its life is one compare-and-swap
+// there. Each group keeps a copy for its transactions to check. Copies only move forward, and
+// whoever meets one that is not open asks group 0, so a gateway may die at any step. Records and
+// copies outlive their bucket: otherwise a late transaction could bring it back.
+
+type bucketState uint8
+
+const (
+	absent  bucketState = iota
+	open                // takes writes
+	closing             // being deleted, unless a writer opens it again
+)
+
+type bucketRecord struct {
+	Version   uint64      `cbor:"-"` // stored in front, where etcd can compare it
+	State     bucketState `cbor:"1,keyasint"`
+	Born      uint64      `cbor:"2,keyasint"` // the version that created it
+	Created   int64       `cbor:"3,keyasint"`
+	WriteOnce bool        `cbor:"4,keyasint,omitempty"`
+	Spreading bool        `cbor:"5,keyasint,omitempty"` // some group may not enforce WriteOnce yet
+	Writer    uint64      `cbor:"6,keyasint"`           // random, so that a retry knows its own work
+
+	stored *keyValue
+}
+
+const bucketHeaderLen = 1 + 8
+
+func (b bucketRecord) encode() string {
+	return string(binary.BigEndian.AppendUint64([]byte{format}, b.Version)) + encode(b)[1:]
+}
+
+func decodeBucket(kv *keyValue) (bucketRecord, error) {
+	if kv == nil {
+		return bucketRecord{}, nil
+	}
+	if len(kv.Value) < bucketHeaderLen {
+		return bucketRecord{}, fmt.Errorf("%w: a short bucket record", ErrCorrupt)
+	}
+	b, err := decode[bucketRecord](append([]byte{kv.Value[0]}, kv.Value[bucketHeaderLen:]...))
+	b.Version, b.stored = binary.BigEndian.Uint64(kv.Value[1:]), kv
+	return b, err
+}
+
+func (b bucketRecord) public(name string) Bucket {
+	return Bucket{Name: name, Created: fromMillis(b.Created), WriteOnce: b.WriteOnce && !b.Spreading}
+}
+
+// CreateBucket makes a bucket, or returns ErrBucketExists.
+func (c *Catalog) CreateBucket(ctx context.Context, name string, writeOnce bool) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	if name == "" || name == AnyBucket {
+		return fmt.Errorf("%w: %q cannot name a bucket", ErrInvalid, name)
+	}
+	for {
+		old, err := c.readBucket(ctx, name)
+		if err == nil {
+			return ErrBucketExists
+		} else if !errors.Is(err, ErrNoSuchBucket) {
+			return err
+		}
+		b, err := c.advance(ctx, name, old, func(b *bucketRecord) {
+			*b = bucketRecord{State: open, Born: old.Version + 1, Created: c.now().UnixMilli(), WriteOnce: writeOnce}
+		})
+		if err == nil {
+			_ = c.spread(ctx, name, b) // only saves the first writers a trip
+		}
+		if !errors.Is(err, errReread) {
+			return err
+		}
+	}
+}
+
+// DeleteBucket removes a bucket that holds no object. Its uploads end with it.
+func (c *Catalog) DeleteBucket(ctx context.Context, name string) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	for {
+		if err := c.tryDeleteBucket(ctx, name); !errors.Is(err, errReread) {
+			return err
+		}
+	}
+}
+
+func (c *Catalog) tryDeleteBucket(ctx context.Context, name string) error {
+	b, err := c.readBucket(ctx, name)
+	if err != nil {
+		return err
+	}
+	// Look first, so that a mistaken request does not disturb a busy bucket.
+	if err := c.checkEmpty(ctx, name); err != nil {
+		return err
+	}
+	if b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.State = closing }); err != nil {
+		return harmless(err)
+	}
+	if err := c.spread(ctx, name, b); err != nil {
+		return harmless(err)
+	}
+	// No group takes a write now, unless the record moves on, which would fail the last step.
+	if err := c.checkEmpty(ctx, name); err != nil {
+		_ = c.openCopy(ctx, c.home(), name) // or else the next writer does
+		return err
+	}
+	if b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.State = absent }); err != nil {
+		return err
+	}
+	_ = c.spread(ctx, name, b) // only lets Prune end the uploads sooner
+	return nil
+}
+
+// harmless is for a step whose unknown outcome no client could observe.
+func harmless(err error) error {
+	if errors.Is(err, ErrUnknown) {
+		return fmt.Errorf("%w: %v", ErrUnavailable, err)
+	}
+	return err
+}
+
+func (c *Catalog) checkEmpty(ctx context.Context, bucket string) error {
+	return c.eachGroup(func(g *group) error {
+		s := newScanner(g, under(objectKey(bucket, "")), 1)
+		if err := s.fill(ctx); err != nil || len(s.ready) == 0 {
+			return err
+		}
+		return ErrBucketNotEmpty
+	})
+}
+
+// SetWriteOnce forbids overwrites and deletes in a bucket, for good. After ErrUnknown only some
+// keys may be protected, and the bucket does not claim the setting until the call is repeated.
+func (c *Catalog) SetWriteOnce(ctx context.Context, name string) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	for {
+		b, err := c.readBucket(ctx, name)
+		if err != nil || b.public(name).WriteOnce {
+			return err
+		}
+		if !b.WriteOnce {
+			b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.WriteOnce, b.Spreading = true, true })
+		}
+		if err == nil {
+			err = c.spread(ctx, name, b)
+		}
+		if err == nil {
+			_, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.Spreading = false })
+		}
+		if err == nil {
+			return nil
+		} else if !errors.Is(err, errReread) {
+			return unknown(err)
+		}
+	}
+}
+
+// Bucket reads one bucket, linearizably.
+func (c *Catalog) Bucket(ctx context.Context, name string) (*Bucket, error) {
+	b, err := c.readBucket(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return new(b.public(name)), nil
+}
+
+// Buckets lists all buckets by name.
+func (c *Catalog) Buckets(ctx context.Context) (buckets []Bucket, err error) {
+	err = c.home().walkLatest(ctx, under(bucketSpace), func(kv *keyValue) error {
+		b, err := decodeBucket(kv)
+		if b.State != absent {
+			buckets = append(buckets, b.public(string(kv.Key[len(bucketSpace):])))
+		}
+		return err
+	})
+	return buckets, err
+}
+
+// readBucket returns the record also with ErrNoSuchBucket.
+func (c *Catalog) readBucket(ctx context.Context, name string) (bucketRecord, error) {
+	seen, err := c.home().read(ctx, linearizable, one(bucketSpace+name))
+	if err != nil {
+		return bucketRecord{}, err
+	}
+	b, err := decodeBucket(seen.first(0))
+	if err == nil && b.State == absent {
+		err = ErrNoSuchBucket
+	}
+	return b, err
+}
+
+// resolveBucket returns g's copy if that is open, since the bucket then exists. Otherwise it asks
+// group 0.
+func (c *Catalog) resolveBucket(ctx context.Context, g *group, name string, copied *keyValue) (bucketRecord, error) {
+	if b, err := decodeBucket(copied); err != nil || b.State == open {
+		return b, err
+	}
+	b, err := c.readBucket(ctx, name)
+	if err == nil && b.State == open {
+		_ = g.copyBucket(ctx, name, b) // only saves the next reader a trip
+	}
+	return b, err
+}
+
+// advance replaces old with its next version, or returns errReread if another writer came first.
+func (c *Catalog) advance(
+	ctx context.Context, name string, old bucketRecord, edit func(*bucketRecord),
+) (bucketRecord, error) {
+	next, key := old, bucketSpace+name
+	edit(&next)
+	next.Version, next.Writer = old.Version+1, rand.Uint64()
+	get := clientv3.OpGet(key)
+	r, lost, err := c.home().send(ctx, txn{
+		when:      []clientv3.Cmp{unchanged(key, old.stored)},
+		then:      []clientv3.Op{clientv3.OpPut(key, next.encode()), get},
+		otherwise: []clientv3.Op{get},
+	})
+	if err != nil && lost {
+		return old, unknown(err)
+	} else if err != nil {
+		return old, err
+	}
+	now, err := decodeBucket(snapshotOf(r, linearizable).first(len(r.Responses) - 1))
+	switch {
+	case err != nil || now.Writer == next.Writer:
+		return now, err
+	case lost && now.Version > next.Version:
+		return old, unknown(errors.New("the bucket has changed again since"))
+	default:
+		return old, errReread
+	}
+}
+
+// spread brings every group's copy up to b.
+func (c *Catalog) spread(ctx context.Context, name string, b bucketRecord) error {
+	return c.eachGroup(func(g *group) error { return g.copyBucket(ctx, name, b) })
+}
+
+func (g *group) copyBucket(ctx context.Context, name string, b bucketRecord) error {
+	key, value := copySpace+name, b.encode()
+	_, err := g.write(ctx, txn{
+		when:      []clientv3.Cmp{clientv3.Compare(clientv3.Value(key), ">", value[:bucketHeaderLen])},
+		otherwise: []clientv3.Op{clientv3.OpPut(key, value)},
+	})
+	return err
+}
+
+// openCopy lets g take writes for a bucket that exists. A writer wins against a deletion under
+// way, whose gateway may be dead.
+func (c *Catalog) openCopy(ctx context.Context, g *group, name string) error {
+	b, err := c.readBucket(ctx, name)
+	if err == nil && b.State == closing {
+		b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.State = open })
+	}
+	if err == nil {
+		err = g.copyBucket(ctx, name, b)
+	}
+	return harmless(err)
+}

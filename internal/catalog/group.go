@@ -1,0 +1,196 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/stripe"
+)
+
+const (
+	patience   = 5 * time.Second         // for one call, with its retries: longer than an election
+	attemptFor = 1500 * time.Millisecond // after which a request counts as lost
+	retryAfter = 50 * time.Millisecond
+	maxOps     = 128 // etcd's default limit on a transaction
+)
+
+type keyValue = mvccpb.KeyValue
+
+// group is one etcd cluster. All of the package's I/O goes through it.
+type group struct {
+	id       stripe.Group
+	kv       clientv3.KV
+	patience time.Duration
+}
+
+// span is a key, or a range of keys, to read.
+type span struct {
+	from, to string
+	limit    int
+}
+
+func one(key string) span      { return span{from: key} }
+func under(prefix string) span { return span{from: prefix, to: beyond(prefix)} }
+
+type consistency bool
+
+const (
+	local        consistency = false // serializable: whatever this site's member has applied
+	linearizable consistency = true
+)
+
+func gets(how consistency, spans []span) []clientv3.Op {
+	ops := make([]clientv3.Op, len(spans))
+	for i, s := range spans {
+		options := []clientv3.OpOption{clientv3.WithRange(s.to), clientv3.WithLimit(int64(s.limit))}
+		if how == local {
+			options = append(options, clientv3.WithSerializable())
+		}
+		ops[i] = clientv3.OpGet(s.from, options...)
+	}
+	return ops
+}
+
+// snapshot holds the spans of one read, as they all were at one revision.
+type snapshot struct {
+	revision int64
+	how      consistency
+	spans    []*etcdserverpb.ResponseOp
+}
+
+func snapshotOf(r *clientv3.TxnResponse, how consistency) snapshot {
+	return snapshot{r.Header.Revision, how, r.Responses}
+}
+
+func (s snapshot) all(i int) []*keyValue { return s.spans[i].GetResponseRange().Kvs }
+func (s snapshot) more(i int) bool       { return s.spans[i].GetResponseRange().More }
+
+// first returns nil if the span is empty.
+func (s snapshot) first(i int) *keyValue {
+	if kvs := s.all(i); len(kvs) > 0 {
+		return kvs[0]
+	}
+	return nil
+}
+
+// from drops the spans before i.
+func (s snapshot) from(i int) snapshot {
+	s.spans = s.spans[i:]
+	return s
+}
+
+// txn is a transaction. It must be safe to apply twice, or late.
+type txn struct {
+	when            []clientv3.Cmp
+	then, otherwise []clientv3.Op
+}
+
+// unchanged holds while key is as it was read. kv is nil if it was absent.
+func unchanged(key string, kv *keyValue) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "=", kv.GetModRevision())
+}
+
+// unwrittenSince holds if no key that is now in s was written after revision.
+func unwrittenSince(s span, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(s.from), "<", revision+1).WithRange(s.to)
+}
+
+// send repeats t until it is answered. lost says that an unanswered copy may have applied, or may yet.
+func (g *group) send(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost bool, err error) {
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), g.patience)
+	defer cancel()
+	for err = ctx.Err(); ctx.Err() == nil; {
+		attempt, stop := context.WithTimeout(ctx, attemptFor)
+		r, err = g.kv.Txn(attempt).If(t.when...).Then(t.then...).Else(t.otherwise...).Commit()
+		stop()
+		switch {
+		case err == nil:
+			return r, lost, nil
+		case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
+			return nil, lost, fmt.Errorf("%w: %v", ErrInvalid, err)
+		case !errors.Is(err, rpctypes.ErrNoLeader): // which is refused before it is proposed
+			lost = true
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(retryAfter):
+		}
+	}
+	return nil, lost, fmt.Errorf("%w: group %d: %v", ErrUnavailable, g.id, errors.Join(err, context.Cause(ctx)))
+}
+
+// write is send for a caller that does not care which copy applied.
+func (g *group) write(ctx context.Context, t txn) (*clientv3.TxnResponse, error) {
+	r, lost, err := g.send(ctx, t)
+	if err != nil && lost {
+		return nil, unknown(err)
+	}
+	return r, err
+}
+
+// writeAll applies any number of operations, not atomically.
+func (g *group) writeAll(ctx context.Context, ops []clientv3.Op) error {
+	for some := range slices.Chunk(ops, maxOps) {
+		if _, err := g.write(ctx, txn{then: some}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unknown hides the kind of err, which would claim that nothing was changed.
+func unknown(err error) error { return fmt.Errorf("%w: %v", ErrUnknown, err) }
+
+func (g *group) read(ctx context.Context, how consistency, spans ...span) (snapshot, error) {
+	r, _, err := g.send(ctx, txn{then: gets(how, spans)})
+	if err != nil {
+		return snapshot{}, err
+	}
+	return snapshotOf(r, how), nil
+}
+
+// readSince sees at least what revision saw. It crosses a link only if this site's member lags.
+func (g *group) readSince(ctx context.Context, revision int64, spans ...span) (snapshot, error) {
+	s, err := g.read(ctx, local, spans...)
+	if err == nil && s.revision < revision {
+		return g.read(ctx, linearizable, spans...)
+	}
+	return s, err
+}
+
+// walk visits a range of moderate size in pages, none older than revision.
+func (g *group) walk(ctx context.Context, revision int64, s span, visit func(*keyValue) error) error {
+	s.limit = 1000
+	for {
+		page, err := g.readSince(ctx, revision, s)
+		if err != nil {
+			return err
+		}
+		for _, kv := range page.all(0) {
+			if err := visit(kv); err != nil {
+				return err
+			}
+			s.from = after(string(kv.Key))
+		}
+		if !page.more(0) {
+			return nil
+		}
+	}
+}
+
+// walkLatest is a walk that sees every change acknowledged before it began.
+func (g *group) walkLatest(ctx context.Context, s span, visit func(*keyValue) error) error {
+	latest, err := g.read(ctx, linearizable, one(s.from))
+	if err != nil {
+		return err
+	}
+	return g.walk(ctx, latest.revision, s, visit)
+}
