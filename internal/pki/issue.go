@@ -44,12 +44,11 @@ func Init(clusterFile string, c *topology.Cluster, https bool) ([]Issued, error)
 			}
 		}
 	}
-	if missing(f.rootKey()) {
-		if err := f.createRootKey(); err != nil {
-			return nil, err
-		}
+	issued, err := Renew(clusterFile, c, 0)
+	if err == nil && missing(f.rootKey()) {
+		err = f.createRootKey()
 	}
-	return Renew(clusterFile, c, 0)
+	return issued, err
 }
 
 // Renew issues, each with a new key, the certificates that are missing, that no longer fit their process's

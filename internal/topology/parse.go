@@ -198,7 +198,7 @@ func (p *parser) claim(addrs pattern, i int, name string) string {
 		return ""
 	}
 	addr := addrs.checkAddr(addrs.at(i))
-	if other, taken := p.addrs[addr]; taken {
+	if other, taken := p.addrs[addr]; taken && !everyInterface(addr) {
 		addrs.errorf("%s cannot listen on %s, because %s (line %d) does; change the host or the port",
 			name, addr, other, p.names[other])
 	}
@@ -261,8 +261,14 @@ func (v value) checkAddr(addr string) string {
 	switch {
 	case err != nil || number == 0 || strconv.FormatUint(number, 10) != port || ip == nil && !hostSyntax.MatchString(host):
 		v.errorf("%q is not an address; write host:port, such as 10.1.0.1:7400", addr)
-	case ip.IsUnspecified() && v.key != "s3" && v.key != "metrics":
+	case everyInterface(addr) && v.key != "s3" && v.key != "metrics":
 		v.errorf("other processes cannot dial %s; use the address by which they reach this machine", addr)
 	}
 	return addr
+}
+
+// everyInterface reports whether addr is like 0.0.0.0:9000, which processes on different machines can share.
+func everyInterface(addr string) bool {
+	host, _, _ := net.SplitHostPort(addr)
+	return net.ParseIP(host).IsUnspecified()
 }

@@ -58,7 +58,7 @@ func (p pattern) at(i int) string {
 func together(name pattern, others ...pattern) int {
 	n := max(name.count, 1)
 	for _, p := range others {
-		if p.present() && max(p.count, 1) != n {
+		if p.present() && !everyInterface(p.text("")) && max(p.count, 1) != n {
 			p.errorf("%q stands for %d and %s %q for %d; give them ranges of the same length",
 				name.text(""), n, p.key, p.text(""), max(p.count, 1))
 			return 0

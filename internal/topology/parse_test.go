@@ -1,0 +1,197 @@
+package topology
+
+import (
+	"crypto/rand"
+	_ "embed"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/regrow-archive/regrow/deploy"
+)
+
+//go:embed testdata/small.yaml
+var small string
+
+func mustParse(t testing.TB, text string) *Cluster {
+	t.Helper()
+	c, err := Parse("c.yaml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func TestParse(t *testing.T) {
+	c := mustParse(t, small)
+	for _, want := range []Process{
+		{Name: "a-n09", Role: Node, Addr: "host2.a:7002", ID: NodeIDOf("a-n09"), Rack: "r1", Capacity: 15e12},
+		{Name: "b-n12", Role: Node, Site: 1, Addr: "10.2.1.12:7400", ID: NodeIDOf("b-n12"), Rack: "r1", Capacity: 15e12, DiskRate: 200e6},
+		{Name: "a-gw2", Role: Gateway, Addr: "10.1.0.2:7401", S3Addr: "0.0.0.0:9000"},
+		{Name: "cat2-c", Role: Meta, Site: 2, Addr: "10.3.2.2:2379", PeerAddr: "10.3.2.2:2380"},
+	} {
+		if got := c.Process(want.Name); got == nil || *got != want {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
+	}
+	if c.Node(NodeIDOf("c-n3")) != c.Site("c").Nodes[2] || c.Node(0) != nil {
+		t.Error("Node does not find nodes by id")
+	}
+	if g := c.Groups; len(g) != 3 || len(g[0].Endpoints) != 1 || g[2].Name != "cat2" || g[2].Members[1].Name != "cat2-b" {
+		t.Errorf("wrong groups: %+v", g)
+	}
+	if l := c.Links; l[0][2] != (Link{125e6, 0.09}) || l[2][0] != (Link{125e6, 0.02}) || l[1][1] != (Link{}) {
+		t.Errorf("wrong links: %v", l)
+	}
+}
+
+func TestTheExampleStatesTheRealDefaults(t *testing.T) {
+	var bare []string
+	for line := range strings.Lines(string(deploy.ClusterFile)) {
+		if !strings.Contains(line, "(default)") {
+			bare = append(bare, line)
+		}
+	}
+	settings := func(c *Cluster) string {
+		return fmt.Sprint(c.Region, c.Profile, c.PerSite, c.Links, c.Timing, c.RepairShare, c.CacheBytes, c.ScrubRate)
+	}
+	stated, implied := mustParse(t, string(deploy.ClusterFile)), mustParse(t, strings.Join(bare, ""))
+	if settings(stated) != settings(implied) {
+		t.Errorf("stated:  %s\nimplied: %s", settings(stated), settings(implied))
+	}
+	if want := (Timing{15 * time.Minute, 15 * time.Minute, 6 * time.Hour, 24 * time.Hour}); implied.Timing != want {
+		t.Errorf("timing is %v, want %v", implied.Timing, want)
+	}
+}
+
+// collidingNames finds two names with one node id, which takes about 80,000 tries.
+func collidingNames() (string, string) {
+	seen := map[NodeID]string{}
+	for {
+		name := "n" + strings.ToLower(rand.Text())
+		if other, ok := seen[NodeIDOf(name)]; ok {
+			return other, name
+		}
+		seen[NodeIDOf(name)] = name
+	}
+}
+
+func TestErrorsNameTheLineAndTheFix(t *testing.T) {
+	first, second := collidingNames()
+	collision := fmt.Sprintf(`2GiB}, {name: %s, addr: "x:1", capacity: 1}, {name: %s, addr: "x:2", capacity: 1}`, first, second)
+	for _, c := range []struct{ old, new, where, says string }{
+		{"version: 1", "version: 2\nfuture: x", ":1:", "upgrade regrow"},
+		{"version: 1", "", ":2:", "add one, such as version: 1"},
+		{"profile: mbr", "profil: mbr", ":3:", `unknown setting "profil"`},
+		{"profile: mbr", "profile: raid", ":3:", "hybrid"},
+		{"profile: mbr", "name: again", ":3:", "set twice"},
+		{"profile: mbr", "repair_share: 50", ":3:", "such as 0.5"},
+		{"profile: mbr", "timing: {dead_after: 15}", ":3:", "such as 30s"},
+		{"rate: 1Gbit", "rate: 1Gb", ":5:", "bits or bytes"},
+		{"to: c,", "to: z,", ":7:", `no site named "z"`},
+		{"0.09", "NaN", ":7:", "use a number"},
+		{"{7001..7012}", "{7001..7013}", ":14:", "equally long"},
+		{"- name: b\n", "- name: a\n", ":15:", "two sites"},
+		{"name: b-gw", "name: a-gw2", ":17:", "on line 10"},
+		{"name: b-gw", "name: admin", ":17:", "kept for operators"},
+		{"name: b-gw", "name: ../up", ":17:", "cannot be a name"},
+		{`"10.2.0.1:7402"`, `"10.2.0.1:9000"`, ":18:", "because b-gw (line 17) does"},
+		{`"10.2.0.1:7402"`, `"10.2.0.1"`, ":18:", "write host:port"},
+		{`"10.2.0.1:7402"`, `"0.0.0.0:7402"`, ":18:", "cannot dial"},
+		{"10.2.1.{1..12}", "10.2.1.1", ":21:", "ranges of the same length"},
+		{`"c-n{1..12}", addr: "10.3.1.{1..12}`, `"c-n{1..9}", addr: "10.3.1.{1..9}`, ":22:", "has 9 nodes"},
+		{`"c-n{1..12}", addr: "10.3.1.{1..12}`, `"c-n{1..999999}", addr: "h{1..999999}`, ":27:", "more than 20000"},
+		{`healers: [{name: c-healer, addr: "[fd00::3]:7402"}]`, "", ":22:", "no healer"},
+		{"2GiB}", "lots}", ":27:", "like 15TB"},
+		{"2GiB}", collision, ":27:", "same node id"},
+		{"https://etcd", "etcd", ":30:", "not an endpoint"},
+		{"site: c,", "site: b,", ":32:", "would not survive"},
+		{`"cat{1..2}"`, `"cat{1..3}"`, ":34:", "range of the groups' name"},
+		{"links:", "links: [", "line ", "check the indentation"},
+	} {
+		_, err := Parse("c.yaml", []byte(strings.Replace(small, c.old, c.new, 1)))
+		message, _, _ := strings.Cut(fmt.Sprint(err), "\n")
+		if !strings.Contains(message, c.where) || !strings.Contains(message, c.says) {
+			t.Errorf("with %s: got %q, want %s and %q", c.new, message, c.where, c.says)
+		}
+	}
+}
+
+func TestAliasesCannotBlowUp(t *testing.T) {
+	many := func(s string) string { return strings.Repeat(s+",", 2000) }
+	text := "version: 1\nname: x\nsites: [&s {name: a, racks: [&r {name: r, nodes: [&n {name: n}," +
+		many("*n") + "]}," + many("*r") + "]}" + strings.Repeat(",*s", 15) + "]"
+	if _, err := Parse("c.yaml", []byte(text)); err == nil || strings.Count(err.Error(), "\n") >= maxProblems {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestWatchKeepsTheLastGoodFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "cluster.yaml")
+		write := func(text string) {
+			if err := os.WriteFile(path+".new", []byte(text), 0o644); err != nil {
+				t.Fatal(err)
+			}
+			if err := os.Rename(path+".new", path); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(3 * pollEvery / 2)
+		}
+		write(small)
+		f, err := Watch(t.Context(), path, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		first := f.Cluster()
+		for _, bad := range []string{
+			small[:len(small)/2],
+			strings.Replace(small, "name: small", "name: other", 1),
+			strings.NewReplacer("name: b\n", "name: z\n", "site: b", "site: z").Replace(small),
+			strings.ReplaceAll(small, `"cat{1..2}"`, `"dog{1..2}"`),
+			strings.NewReplacer("b-healer", "c-healer", "c-healer", "b-healer").Replace(small),
+		} {
+			if write(bad); f.Cluster() != first {
+				t.Fatalf("took this change:\n%s", bad)
+			}
+		}
+		if write(strings.ReplaceAll(small, "c-n{1..12}", "c-n{2..13}")); f.Cluster().Process("c-n13") == nil {
+			t.Error("missed a new node")
+		}
+	})
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(small))
+	f.Add([]byte("version: 1\nname: &a [*a]\nsites: [~, 1, {}]"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		c, err := Parse("c.yaml", text)
+		if err != nil {
+			if !strings.HasPrefix(err.Error(), "c.yaml:") {
+				t.Fatalf("the error does not name the file: %v", err)
+			}
+			return
+		}
+		if len(c.Sites) < 3 || len(c.Links) != len(c.Sites) || len(c.Groups) < 2 || c.Name == "" {
+			t.Fatalf("took an incomplete cluster: %+v", c)
+		}
+		for _, p := range c.Processes() {
+			if c.Process(p.Name) != p || !nameSyntax.MatchString(p.Name) || p.Addr == "" || int(p.Site) >= len(c.Sites) ||
+				p.Role == Node && (c.Node(p.ID) != p || p.Capacity <= 0 || p.Rack == "") {
+				t.Fatalf("took a bad process: %+v", p)
+			}
+		}
+	})
+}
+
+func BenchmarkParse1200Nodes(b *testing.B) {
+	b.ReportAllocs()
+	for b.Loop() {
+		mustParse(b, string(deploy.ClusterFile))
+	}
+}
