@@ -10,6 +10,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 
@@ -17,7 +18,7 @@ import (
 const Version = 1
 
 // MaxSites is the most sites that a cluster may have.
-const MaxSites = 16
+const MaxSites = code.MaxSites
 
 const (
 	maxProcesses = 20_000

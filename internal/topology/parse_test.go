@@ -125,7 +125,7 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 func TestAliasesCannotBlowUp(t *testing.T) {
 	many := func(s string) string { return strings.Repeat(s+",", 2000) }
 	text := "version: 1\nname: x\nsites: [&s {name: a, racks: [&r {name: r, nodes: [&n {name: n}," +
-		many("*n") + "]}," + many("*r") + "]}" + strings.Repeat(",*s", 15) + "]"
+		many("*n") + "]}," + many("*r") + "]}" + strings.Repeat(",*s", MaxSites-1) + "]"
 	if _, err := Parse("c.yaml", []byte(text)); err == nil || strings.Count(err.Error(), "\n") >= maxProblems {
 		t.Errorf("got %v", err)
 	}

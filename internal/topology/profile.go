@@ -1,22 +1,16 @@
 package topology
 
-import (
-	"slices"
-	"strings"
-)
+import "github.com/regrow-archive/regrow/code"
 
 // checkProfile makes sure that every site can hold, serve and heal its share of a stripe.
 func (p *parser) checkProfile(profile value, sites []value) {
 	c := &p.cluster
-	profiles := []string{"rs", "msr", "mbr", "hybrid", "local"}
-	if !slices.Contains(profiles, c.Profile) {
-		profile.errorf("there is no profile %q; use one of %s", c.Profile, strings.Join(profiles, ", "))
+	shape := code.Shape{Profile: c.Profile, Sites: len(c.Sites), PerSite: c.PerSite}
+	if err := shape.Check(); err != nil {
+		profile.errorf("change profile, fragments_per_site or the number of sites: %v", err)
 		return
 	}
-	width := c.PerSite
-	if c.Profile == "local" {
-		width += 2
-	}
+	width := shape.Width()
 	for i, s := range c.Sites {
 		if len(s.Nodes) < width {
 			sites[i].errorf("site %s has %d nodes, and profile %s puts %d fragments of a stripe in each site; "+

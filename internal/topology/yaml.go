@@ -15,7 +15,7 @@ import (
 
 const (
 	maxProblems = 20
-	maxValues   = 1 << 20 // aliases let a small file stand for a huge one
+	maxValues   = 1 << 19 // aliases let a small file stand for a huge one
 )
 
 // document gathers the problems of one file, so that reading goes on and reports several at once.
@@ -40,9 +40,11 @@ func (v value) present() bool { return v.node != nil }
 
 func (v value) errorf(format string, args ...any) {
 	d := v.doc
+	if len(d.problems) == maxProblems {
+		return
+	}
 	err := fmt.Errorf("%s:%d: %s", d.path, v.line, fmt.Sprintf(format, args...))
-	said := slices.ContainsFunc(d.problems, func(e error) bool { return e.Error() == err.Error() })
-	if !said && len(d.problems) < maxProblems {
+	if !slices.ContainsFunc(d.problems, func(e error) bool { return e.Error() == err.Error() }) {
 		d.problems = append(d.problems, err)
 	}
 }
