@@ -1,0 +1,187 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	ownerPrefix  = "store-"
+	folderFormat = "1"
+	erasedPrefix = "erased-"
+	probePrefix  = "probe-"
+	indexFolder  = "index"
+	pageSize     = 4096
+	anyWrite     = vfs.WriteCategoryUnspecified
+)
+
+// folder is the store's directory. It ignores files that it does not know.
+type folder struct {
+	fs  vfs.FS
+	dir string
+}
+
+func (f folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
+
+func (f folder) names(prefix string) ([]string, error) {
+	names, err := f.fs.List(f.dir)
+	return slices.DeleteFunc(names, func(n string) bool { return !strings.HasPrefix(n, prefix) }), err
+}
+
+func (f folder) sync() error {
+	d, err := f.fs.OpenDir(f.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+func (f folder) touch(name string) error {
+	file, err := f.fs.Create(f.path(name), anyWrite)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func (f folder) remove(name string) error {
+	if err := f.fs.Remove(f.path(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// claim locks the folder, and checks or records its owner.
+func (f folder) claim(cluster, node string) (io.Closer, error) {
+	if err := f.fs.MkdirAll(f.dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := f.fs.Lock(f.path("LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock the folder; is another node using it? %w", err)
+	}
+	owner := ownerPrefix + folderFormat + "," + url.QueryEscape(cluster) + "," + url.QueryEscape(node)
+	if err := f.own(owner); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	probes, _ := f.names(probePrefix) // left by a crash; at worst they stay
+	for _, name := range probes {
+		_ = f.remove(name)
+	}
+	return lock, nil
+}
+
+func (f folder) own(want string) error {
+	names, err := f.names(ownerPrefix)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		switch field := strings.Split(strings.TrimPrefix(name, ownerPrefix), ","); {
+		case name == want || len(field) != 3:
+		case field[0] != folderFormat:
+			return fmt.Errorf("the folder has format %s, and this version reads only %s", field[0], folderFormat)
+		default:
+			return fmt.Errorf("the folder belongs to node %s of cluster %s; give this node its own, or an empty one",
+				field[2], field[1])
+		}
+	}
+	if slices.Contains(names, want) {
+		return nil
+	}
+	// The folder and its parents may be new. One that we may not read is not.
+	for up := f; up.fs.PathDir(up.dir) != up.dir; {
+		up.dir = up.fs.PathDir(up.dir)
+		if err := up.sync(); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+	}
+	return errors.Join(f.touch(want), f.touch(erasedName(0)))
+}
+
+func erasedName(n uint64) string { return erasedPrefix + strconv.FormatUint(n, 10) }
+
+// erased returns the n of erased-<n>. Copying an old folder over this one leaves two.
+func (f folder) erased() (highest uint64, err error) {
+	names, err := f.names(erasedPrefix)
+	for _, name := range names {
+		if n, err := strconv.ParseUint(strings.TrimPrefix(name, erasedPrefix), 10, 64); err == nil {
+			highest = max(highest, n)
+		}
+	}
+	return highest, err
+}
+
+// setErased renames the mark, which works on a full disk.
+func (f folder) setErased(from, to uint64) error {
+	err := f.fs.Rename(f.path(erasedName(from)), f.path(erasedName(to)))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = f.touch(erasedName(to))
+	}
+	return errors.Join(err, f.sync())
+}
+
+// probe finds out whether the disk works at all.
+func (f folder) probe() error {
+	name := fmt.Sprint(probePrefix, rand.Uint64())
+	file, err := f.fs.Create(f.path(name), anyWrite)
+	if err != nil {
+		return err
+	}
+	page := make([]byte, pageSize)
+	_, writeErr := file.WriteAt(page, 0)
+	syncErr := file.SyncData()
+	readErr := errors.Join(file.Close(), f.try(name, func(r vfs.File) error { return readFull(r, page, 0) }))
+	return errors.Join(writeErr, syncErr, readErr, f.remove(name))
+}
+
+// read runs fn on a file. It returns ErrCorrupt if the file is missing, short, or unreadable on a
+// disk that otherwise works: a loose cable must not be taken for the loss of everything behind it.
+func (f folder) read(name string, fn func(vfs.File) error) error {
+	err := f.try(name, fn)
+	lost := errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)
+	if unreadable(err) && f.probe() == nil {
+		err = f.try(name, fn)
+		lost = unreadable(err)
+	}
+	if lost {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+func (f folder) try(name string, fn func(vfs.File) error) error {
+	file, err := f.fs.Open(f.path(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return fn(file)
+}
+
+func readFull(file vfs.File, p []byte, offset int64) error {
+	if n, err := file.ReadAt(p, offset); n < len(p) {
+		return err
+	}
+	return nil
+}
+
+// unreadable says whether err is what a bad sector gives, or a checksum of the file system's own.
+func unreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
+// scarce says whether err is the machine's lack of something, and so no fault of the file.
+func scarce(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}

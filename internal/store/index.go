@@ -1,0 +1,245 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// The first byte of an index key says what it holds. Values are runs of unsigned varints.
+const (
+	fragmentRow = 'f' // key → segment, offset, size of the head, length of the data
+	garbageRow  = 'g' // number → segment, offset and size of each of some extents to erase
+	segmentRow  = 's' // segment → bytes of live records, end of the last record
+	slotRow     = 't' // volume and position → fragments, bytes of data
+	progressRow = 'z' // → segment and offset up to which the log is indexed, first and next garbage number
+)
+
+// An indexError means that the index cannot be used until it is reopened or rebuilt.
+type indexError struct{ error }
+
+func (e indexError) Error() string { return "the index failed: " + e.error.Error() }
+func (e indexError) Unwrap() error { return e.error }
+
+func isIndexError(err error) bool { return errors.As(err, new(indexError)) }
+
+var errMalformed = errors.New("a row is malformed")
+
+// index maps keys to places. Changes need the turn.
+type index struct {
+	db    *pebble.DB
+	fs    *indexFS
+	tally tally
+
+	progress  progress
+	unflushed int64 // bytes of log that a crash would replay
+
+	life   sync.RWMutex // read-held while db is in use
+	closed bool
+	fault  atomic.Pointer[indexError]
+}
+
+type progress struct {
+	indexed                   position
+	firstGarbage, nextGarbage uint64
+}
+
+// openIndex calls alert when the index has detached or failed in the background.
+func openIndex(f folder, alert func()) (*index, error) {
+	x := &index{fs: newIndexFS(f.fs, alert), tally: newTally()}
+	files := pebble.NewFileCache(1, 32)
+	defer files.Unref()
+	o := &pebble.Options{
+		FS:                    x.fs,
+		FormatMajorVersion:    pebble.FormatTableFormatV6, // the first to checksum a table's footer
+		DisableWAL:            true,
+		DisableTableStats:     true,
+		FileCache:             files,
+		CacheSize:             8 << 20,
+		MemTableSize:          1 << 20,
+		LBaseMaxBytes:         8 << 20,
+		MaxManifestFileSize:   16 << 10,
+		L0StopWritesThreshold: 1 << 20, // deletions must go on while a detached index cannot compact
+		Logger:                indexLogger{f},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, errDetached) {
+					_ = x.failed(err)
+					alert()
+				}
+			},
+			DataCorruption: func(pebble.DataCorruptionInfo) {}, // the reader gets the error too
+		},
+	}
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
+		return pebble.UniformDBCompressionSettings(sstable.NoCompression)
+	})
+	// The default scheduler wakes ten times a second, to notice a change of limits that we never make.
+	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	var err error
+	if x.db, err = pebble.Open(f.path(indexFolder), o); err != nil {
+		return nil, indexError{err}
+	}
+	if err := x.load(); err != nil {
+		x.close()
+		return nil, err
+	}
+	return x, nil
+}
+
+func (x *index) load() error {
+	var p [4]uint64
+	if _, err := x.get(x.db, []byte{progressRow}, p[:]); err != nil {
+		return err
+	}
+	x.progress = progress{position{segmentID(p[0]), int64(p[1])}, p[2], p[3]}
+	return x.tally.load(x)
+}
+
+// failed records that the index is beyond use.
+func (x *index) failed(err error) error {
+	if err == nil {
+		return nil
+	}
+	x.fault.CompareAndSwap(nil, &indexError{err})
+	return indexError{err}
+}
+
+// use runs fn while the index is open and sound.
+func (x *index) use(fn func() error) error {
+	x.life.RLock()
+	defer x.life.RUnlock()
+	if fault := x.fault.Load(); fault != nil {
+		return *fault
+	}
+	if x.closed {
+		return indexError{ErrClosed}
+	}
+	return fn()
+}
+
+func (x *index) close() {
+	x.life.Lock()
+	defer x.life.Unlock()
+	if !x.closed {
+		x.closed = true
+		close(x.fs.closing)
+		_ = x.db.Close() // whatever it fails to save is replayed
+	}
+}
+
+// flush makes all changes so far durable, unless the index is detached.
+func (x *index) flush() error { return x.failed(x.db.Flush()) }
+
+func row(kind byte, n uint64) []byte { return binary.BigEndian.AppendUint64([]byte{kind}, n) }
+
+func (k key) row() []byte { return append([]byte{fragmentRow}, k[:]...) }
+
+func encodeValue(fields ...uint64) []byte {
+	value := make([]byte, 0, 32)
+	for _, n := range fields {
+		value = binary.AppendUvarint(value, n)
+	}
+	return value
+}
+
+// decodeValue fills fields from the front of value, and returns the rest.
+func decodeValue(value []byte, fields []uint64) ([]byte, error) {
+	for i := range fields {
+		n, size := binary.Uvarint(value)
+		if size <= 0 {
+			return nil, errMalformed
+		}
+		fields[i], value = n, value[size:]
+	}
+	return value, nil
+}
+
+func (x *index) get(from pebble.Reader, row []byte, fields []uint64) (found bool, err error) {
+	value, closer, err := from.Get(row)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, x.failed(err)
+	}
+	defer closer.Close()
+	_, err = decodeValue(value, fields)
+	return err == nil, x.failed(err)
+}
+
+func placeOf(f [4]uint64) place {
+	return place{position{segmentID(f[0]), int64(f[1])}, int(f[2]), int(f[3])}
+}
+
+func (x *index) find(from pebble.Reader, k key) (p place, found bool, err error) {
+	var fields [4]uint64
+	found, err = x.get(from, k.row(), fields[:])
+	return placeOf(fields), found, err
+}
+
+// rows yields the rows from low up to high, and sets *err if it cannot.
+func (x *index) rows(low, high []byte, err *error) iter.Seq2[[]byte, []byte] {
+	return func(yield func(row, value []byte) bool) {
+		it, openErr := x.db.NewIter(&pebble.IterOptions{LowerBound: low, UpperBound: high})
+		if openErr != nil {
+			*err = x.failed(openErr)
+			return
+		}
+		for it.First(); it.Valid() && yield(it.Key(), it.Value()); {
+			it.Next()
+		}
+		if closeErr := it.Close(); closeErr != nil {
+			*err = x.failed(closeErr)
+		}
+	}
+}
+
+// fragments yields those from first to last inclusive, and sets *err if it cannot.
+func (x *index) fragments(first, last key, err *error) iter.Seq2[key, place] {
+	return func(yield func(key, place) bool) {
+		for row, value := range x.rows(first.row(), append(last.row(), 0), err) {
+			var fields [4]uint64
+			if _, bad := decodeValue(value, fields[:]); bad != nil || len(row) != 1+keySize {
+				*err = x.failed(errMalformed)
+				return
+			}
+			if !yield(key(row[1:]), placeOf(fields)) {
+				return
+			}
+		}
+	}
+}
+
+// garbage returns about limit extents from the front of the queue p, and the number after theirs.
+func (x *index) garbage(p progress, limit int) (extents []extent, next uint64, err error) {
+	for number, value := range x.rows(row(garbageRow, p.firstGarbage), row(garbageRow, p.nextGarbage), &err) {
+		if len(extents) >= limit {
+			return extents, binary.BigEndian.Uint64(number[1:]), nil
+		}
+		for len(value) > 0 {
+			var f [3]uint64
+			if value, err = decodeValue(value, f[:]); err != nil {
+				return nil, 0, x.failed(err)
+			}
+			extents = append(extents, extent{position{segmentID(f[0]), int64(f[1])}, int64(f[2])})
+		}
+	}
+	return extents, p.nextGarbage, err
+}
+
+// indexLogger drops Pebble's chatter. Its errors reach us by other ways.
+type indexLogger struct{ folder folder }
+
+func (indexLogger) Infof(string, ...any)  {}
+func (indexLogger) Errorf(string, ...any) {}
+
+// Fatalf must not return. It takes the index along, so that the next start cannot end the same way.
+func (l indexLogger) Fatalf(format string, args ...any) {
+	panic(errors.Join(fmt.Errorf(format, args...), l.folder.fs.RemoveAll(l.folder.path(indexFolder))))
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+)
+
+// A limit is how far one kind of write may fill the store.
+type limit struct {
+	percent int64 // of the capacity
+	margins int64 // how many margins of the real disk must stay free
+}
+
+var (
+	clientLimit     = limit{percent: 85, margins: 2}
+	repairLimit     = limit{percent: 98, margins: 1}
+	compactionLimit = limit{percent: 100}
+)
+
+const (
+	// The index is charged for rather than measured, so that a write is refused before the index has
+	// grown. An entry takes under 40 bytes, and twice that while Pebble rewrites it.
+	indexBytesPerFragment = 96
+	fixedBytes            = 64 << 10
+
+	maxMargin  = 32 << 20
+	usualWrite = 1 << 20 // with this much room the store is not full, whatever it has refused
+)
+
+// Usage says how much room the store has.
+type Usage struct {
+	Used, Capacity int64
+	Full           bool  // Write would be refused, perhaps because the real disk is full
+	Room           int64 // what Install could still take
+	Failed         error // why the disk cannot be written, other than for lack of room
+}
+
+// Usage is cheap: it makes one system call.
+func (s *Store) Usage() Usage {
+	sp := s.space()
+	u := Usage{Used: sp.used, Capacity: s.capacity, Full: true}
+	switch err := s.writable(); {
+	case err == nil:
+		u.Full = sp.room(clientLimit) <= min(s.refused.Load(), usualWrite)
+		u.Room = sp.room(repairLimit)
+	case !errors.Is(err, ErrFull):
+		u.Failed = err
+	}
+	return u
+}
+
+type space struct{ used, capacity, free, margin int64 }
+
+func (s *Store) space() space {
+	used := fixedBytes + s.log.allocated() + indexBytesPerFragment*s.index.Load().tally.fragments()
+	sp := space{used: used, capacity: s.capacity, free: s.capacity}
+	if disk, err := s.folder.fs.GetDiskUsage(s.folder.dir); err == nil {
+		sp.free, sp.margin = int64(disk.AvailBytes), min(int64(disk.TotalBytes/50), maxMargin)
+	}
+	return sp
+}
+
+func (sp space) room(l limit) int64 {
+	return max(0, min(sp.capacity/100*l.percent-sp.used, sp.free-l.margins*sp.margin))
+}
+
+// fail refuses further writes until the janitor has seen the disk work.
+func (s *Store) fail(err error) {
+	s.mu.Lock()
+	first := s.failure == nil
+	s.failure = err
+	s.mu.Unlock()
+	if first {
+		s.logger.Error("cannot write to the disk; still serving reads", "err", err)
+	}
+	s.wakeJanitor()
+}
+
+// writable returns why fragments cannot be written now, if they cannot.
+func (s *Store) writable() error {
+	s.mu.Lock()
+	err := s.failure
+	s.mu.Unlock()
+	if err == nil {
+		err = s.index.Load().fs.detached()
+	}
+	return writeError(err)
+}
+
+func writeError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}

@@ -1,0 +1,25 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+func punchHole(file vfs.File, offset, length int64) error {
+	if file.Fd() == vfs.InvalidFd {
+		return errors.ErrUnsupported
+	}
+	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+}
+
+func allocatedSize(info fs.FileInfo) int64 {
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		// XFS reserves blocks past the end of a growing file for a while. They are not waste.
+		return min(stat.Blocks*512, (info.Size()+pageSize-1)&^(pageSize-1))
+	}
+	return info.Size()
+}
