@@ -24,6 +24,7 @@ type commands struct {
 	Certs certsCmd `cmd:"" group:"setup" help:"Look after a cluster's certificates."`
 
 	// Run one process of a cluster.
+	Meta metaCmd `cmd:"" group:"run" help:"Run one member of an etcd group, which holds metadata."`
 
 	// Operate a cluster.
 }

@@ -1,0 +1,26 @@
+package main
+
+import (
+	"context"
+
+	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/topology"
+)
+
+type metaCmd struct{ roleFlags }
+
+func (*metaCmd) Help() string {
+	return "A new group forms once all its members have started. A member whose folder is empty, damaged or an old " +
+		"copy rejoins its group by itself.\n\n" +
+		example("regrow meta --cluster /etc/regrow/cluster.yaml --name map-1 --dir /var/lib/regrow/map-1")
+}
+
+func (c *metaCmd) Run(ctx context.Context) error {
+	r, err := c.setup(ctx, topology.Meta)
+	if err != nil {
+		return err
+	}
+	return meta.Run(ctx, meta.Config{
+		Cluster: r.File.Cluster(), Self: r.Self, Identity: r.Identity, Dir: c.Dir, Listen: c.listen, Log: r.Log,
+	})
+}

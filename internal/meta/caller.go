@@ -1,0 +1,128 @@
+package meta
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/regrow-archive/regrow/internal/route"
+	"github.com/regrow-archive/regrow/internal/topology"
+)
+
+// Members put questions to each other as POST /v1/VERB on the peer port, with CBOR both ways.
+const (
+	verbPrefix    = "/v1/"
+	maxMessage    = 4 << 10
+	askTimeout    = 1500 * time.Millisecond // enough for a new connection between sites
+	changeTimeout = 10 * time.Second
+	dialTimeout   = 3 * time.Second
+)
+
+// caller puts questions to a member's peers.
+type caller struct {
+	peers  []*topology.Process
+	client *http.Client
+}
+
+func newCaller(c *topology.Cluster, from topology.SiteID, peers []*topology.Process, creds *credentials) *caller {
+	dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		name, _, _ := net.SplitHostPort(addr)
+		peer := c.Process(name)
+		if peer == nil {
+			return nil, fmt.Errorf("the cluster file has no member %q", name)
+		}
+		conn, err := route.Dial(ctx, c, from, &topology.Process{Site: peer.Site, Addr: peer.PeerAddr})
+		if err != nil {
+			return nil, err
+		}
+		secure := tls.Client(conn, creds.client(name))
+		if err := secure.HandshakeContext(ctx); err != nil {
+			conn.Close()
+			return nil, err
+		}
+		return secure, nil
+	}
+	return &caller{peers, &http.Client{Transport: &http.Transport{DialTLSContext: dial, DisableCompression: true}}}
+}
+
+func call[A any](ctx context.Context, c *caller, peer, verb string, timeout time.Duration, question any) (A, error) {
+	var answer A
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	body, err := cbor.Marshal(question)
+	if err != nil {
+		return answer, err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+peer+verbPrefix+verb, bytes.NewReader(body))
+	if err != nil {
+		return answer, err
+	}
+	req.Header["User-Agent"] = nil
+	resp, err := c.client.Do(req)
+	if err != nil {
+		return answer, err
+	}
+	defer resp.Body.Close()
+	if body, err = io.ReadAll(io.LimitReader(resp.Body, maxMessage)); err != nil {
+		return answer, err
+	}
+	if resp.StatusCode != http.StatusOK {
+		return answer, fmt.Errorf("%s", bytes.TrimSpace(body))
+	}
+	err = cbor.Unmarshal(body, &answer)
+	return answer, err
+}
+
+// callAll asks every peer at once, and returns the answers of those that gave one.
+func callAll[A any](ctx context.Context, c *caller, verb string, timeout time.Duration, question any) []A {
+	var (
+		wg      sync.WaitGroup
+		mu      sync.Mutex
+		answers []A
+	)
+	for _, p := range c.peers {
+		wg.Go(func() {
+			if answer, err := call[A](ctx, c, p.Name, verb, timeout, question); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers = append(answers, answer)
+			}
+		})
+	}
+	wg.Wait()
+	return answers
+}
+
+// answer makes the handler for one verb. The asker has been authenticated.
+func answer[Q, A any](do func(ctx context.Context, asker string, question Q) (A, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var question Q
+		var reply A
+		body, err := io.ReadAll(io.LimitReader(r.Body, maxMessage))
+		if err == nil {
+			err = cbor.Unmarshal(body, &question)
+		}
+		if err == nil {
+			reply, err = do(r.Context(), askerOf(r), question)
+		}
+		if err == nil {
+			body, err = cbor.Marshal(reply)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		w.Header()["Date"], w.Header()["Content-Type"] = nil, nil // these bytes are billed
+		w.Write(body)
+	}
+}

@@ -1,0 +1,188 @@
+package meta
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/etcdserver/txn"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+)
+
+const (
+	maxWrites    = 4096
+	drainTimeout = 2 * time.Second
+	grpcWindow   = 4 << 20 // a fixed window also spares gRPC's pings, which measure the link
+)
+
+// clientPort stands between clients and etcd's own gRPC services.
+type clientPort struct {
+	run     *run
+	barrier *barrier
+	calls   *semaphore.Weighted // one unit for each call under way, so that they can be waited for
+	closing context.Context
+}
+
+// serveClients serves until stop is called, which lets the calls under way finish.
+func serveClients(r *run, listener net.Listener, config *tls.Config) (stop func()) {
+	const maxCalls = 1 << 20
+	ctx, cancel := context.WithCancel(context.Background())
+	closing, refuse := context.WithCancel(ctx)
+	port := &clientPort{run: r, calls: semaphore.NewWeighted(maxCalls), closing: closing}
+	port.barrier = newBarrier(ctx, r.untilNewLeader(r.readIndex), r.untilNewLeader(r.commitNothing))
+	server := v3rpc.Server(r.EtcdServer, config, port.intercept,
+		grpc.InitialWindowSize(grpcWindow), grpc.InitialConnWindowSize(grpcWindow),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingEvery / 2}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
+	go server.Serve(listener)
+	r.serving.Store(true)
+	return func() {
+		defer cancel()
+		r.serving.Store(false)
+		refuse()
+		go server.GracefulStop() // sends clients elsewhere, but would wait for ever for their watches
+		draining, done := context.WithTimeout(ctx, drainTimeout)
+		defer done()
+		if port.calls.Acquire(draining, maxCalls) == nil {
+			port.calls.Release(maxCalls)
+			sleep(draining, heartbeat) // for the last answers to leave
+		}
+		server.Stop()
+	}
+}
+
+func (p *clientPort) intercept(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if p.closing.Err() != nil || !p.calls.TryAcquire(1) {
+		return nil, rpctypes.ErrGRPCNoLeader // which tells the client that nothing was done
+	}
+	defer p.calls.Release(1)
+	switch kindOf(req) {
+	case linearizableRead:
+		if p.run.Lead() == 0 {
+			return nil, rpctypes.ErrGRPCNoLeader
+		}
+		if err := p.barrier.wait(ctx); err != nil {
+			return nil, rpctypes.ErrGRPCLeaderChanged
+		}
+		makeSerializable(req)
+	case write:
+		return p.write(ctx, req, handle)
+	}
+	return handle(ctx, req)
+}
+
+// write gives up on a proposal that a fallen leader has probably taken with it. etcd would wait 7 s.
+func (p *clientPort) write(ctx context.Context, req any, handle grpc.UnaryHandler) (any, error) {
+	if p.run.writes.Acquire(ctx, 1) != nil {
+		return nil, rpctypes.ErrGRPCNoLeader
+	}
+	defer p.run.writes.Release(1)
+	changed := p.run.LeaderChangedNotify()
+	if p.run.Lead() == 0 {
+		return nil, rpctypes.ErrGRPCNoLeader
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		select {
+		case <-ctx.Done():
+		case <-changed:
+			_ = p.barrier.wait(ctx) // if the new leader has the proposal, it is applied by now
+			sleep(ctx, heartbeat)
+			cancel(rpctypes.ErrGRPCTimeoutDueToLeaderFail)
+		}
+	}()
+	resp, err := handle(ctx, req)
+	if cause := context.Cause(ctx); err != nil && cause == rpctypes.ErrGRPCTimeoutDueToLeaderFail {
+		err = cause
+	}
+	return resp, err
+}
+
+// hush holds new writes back until the leader has changed, and returns once none is under way.
+func (r *run) hush(ctx context.Context) error {
+	changed := r.LeaderChangedNotify()
+	if err := r.writes.Acquire(ctx, maxWrites); err != nil {
+		return err
+	}
+	go func() {
+		defer r.writes.Release(maxWrites)
+		select {
+		case <-changed:
+		case <-time.After(hushTimeout + electionTimeout):
+		}
+	}()
+	return nil
+}
+
+// readIndex returns once this member has applied all that was committed when the call began.
+func (r *run) readIndex(ctx context.Context) error {
+	_, err := r.MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
+	return err
+}
+
+// untilNewLeader makes a request through Raft fail when the leader changes, since it is then likely lost.
+func (r *run) untilNewLeader(request func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		changed := r.LeaderChangedNotify()
+		go func() {
+			select {
+			case <-ctx.Done():
+			case <-changed:
+				cancel()
+			}
+		}()
+		return request(ctx)
+	}
+}
+
+// kind says what a request needs of a member, and whether it may be sent twice.
+type kind int
+
+const (
+	localRead kind = iota
+	linearizableRead
+	write
+)
+
+func kindOf(req any) kind {
+	switch r := req.(type) {
+	case *pb.StatusRequest:
+		return localRead
+	case *pb.RangeRequest:
+		if r.Serializable {
+			return localRead
+		}
+		return linearizableRead
+	case *pb.TxnRequest:
+		switch {
+		case !txn.IsTxnReadonly(r):
+			return write
+		case txn.IsTxnSerializable(r):
+			return localRead
+		}
+		return linearizableRead
+	}
+	return write
+}
+
+func makeSerializable(req any) {
+	switch r := req.(type) {
+	case *pb.RangeRequest:
+		r.Serializable = true
+	case *pb.TxnRequest:
+		for _, ops := range [][]*pb.RequestOp{r.Success, r.Failure} {
+			for _, op := range ops {
+				op.GetRequestRange().Serializable = true
+			}
+		}
+	}
+}

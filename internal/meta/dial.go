@@ -1,0 +1,98 @@
+package meta
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net"
+	"net/url"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/namespace"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	grpccreds "google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/regrow-archive/regrow/internal/pki"
+	"github.com/regrow-archive/regrow/internal/route"
+	"github.com/regrow-archive/regrow/internal/topology"
+)
+
+const pingEvery = 10 * time.Second
+
+// Dial returns a client of a group, confined to the keys of this cluster and group. It does not wait for
+// a connection. The client has KV, Watcher and Lease, and no other of etcd's services.
+//
+// It uses a member in its own site while one has a leader, and another member meanwhile. Reads and watches
+// move with it. A write that may have reached a member is never sent again: after an error, its outcome is
+// unknown. When no member has had a leader for 4 s, all but serializable reads fail with code Unavailable.
+func Dial(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity, log *slog.Logger) (*clientv3.Client, error) {
+	endpoints, err := endpointsOf(c, g, from, id)
+	if err != nil {
+		return nil, fmt.Errorf("connect to etcd group %s: %w", g.Name, err)
+	}
+	client := clientv3.NewCtxClient(context.Background())
+	conn := newRouter(client.Ctx(), g.Name, endpoints, log)
+	prefix := c.Name + "/" + g.Name + "/"
+	client.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(conn), client), prefix)
+	client.Watcher = namespace.NewWatcher(clientv3.NewWatchFromWatchClient(pb.NewWatchClient(conn), client), prefix)
+	client.Lease = namespace.NewLease(clientv3.NewLeaseFromLeaseClient(pb.NewLeaseClient(conn), client, pingEvery), prefix)
+	return client, nil
+}
+
+// endpointsOf makes idle connections, in random order so that a site's clients spread over its members.
+func endpointsOf(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity) ([]*endpoint, error) {
+	var endpoints []*endpoint
+	creds, noCreds := loadCredentials(id) // plain HTTP needs none
+	for _, p := range g.Members {
+		if noCreds != nil {
+			return nil, noCreds
+		}
+		dial := func(ctx context.Context, _ string) (net.Conn, error) { return route.Dial(ctx, c, from, p) }
+		conn, err := connect(p.Name, grpccreds.NewTLS(creds.client(p.Name)), grpc.WithContextDialer(dial))
+		if err != nil {
+			return nil, err
+		}
+		endpoints = append(endpoints, &endpoint{name: p.Name, local: p.Site == from, conn: conn})
+	}
+	for _, address := range g.Endpoints {
+		u, err := url.Parse(address)
+		if err != nil {
+			return nil, err
+		}
+		security := insecure.NewCredentials()
+		if u.Scheme != "http" {
+			if noCreds != nil {
+				return nil, noCreds
+			}
+			security = grpccreds.NewTLS(creds.client(""))
+		}
+		conn, err := connect(u.Host, security)
+		if err != nil {
+			return nil, err
+		}
+		endpoints = append(endpoints, &endpoint{name: address, conn: conn})
+	}
+	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
+	return endpoints, nil
+}
+
+func connect(target string, security grpccreds.TransportCredentials, more ...grpc.DialOption) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+target, append(more,
+		grpc.WithTransportCredentials(security),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.2, Jitter: 0.2, MaxDelay: time.Second},
+			MinConnectTimeout: dialTimeout,
+		}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingEvery, Timeout: pingEvery / 2}),
+		grpc.WithIdleTimeout(pingEvery), // or it would redial for ever a member that is no longer wanted
+		grpc.WithInitialWindowSize(grpcWindow), grpc.WithInitialConnWindowSize(grpcWindow),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+	)...)
+}

@@ -1,0 +1,115 @@
+// Package disk reads and prepares an etcd member's folder. Only Tail may be used while etcd runs.
+//
+//	ledger        whose folder this is, and the counts of package guard
+//	crash         Go's report of the last run's crash, if it crashed
+//	member/       etcd's own log and database
+//	history-HEX/  a member/ left from another founding of the group; kept for the operator
+//
+// The ledger is a version byte, a CBOR map, and the CRC-32C of both, big-endian.
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+
+	"github.com/fxamacker/cbor/v2"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/regrow-archive/regrow/internal/atomicfile"
+	"github.com/regrow-archive/regrow/internal/meta/guard"
+)
+
+const ledgerVersion = 1
+
+// ErrDamaged marks files that fail their checks.
+var ErrDamaged = errors.New("damaged")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Folder is the path of a member's folder.
+type Folder string
+
+// Ledger is what a member keeps outside Raft.
+type Ledger struct {
+	Cluster string
+	Member  string
+	History guard.History
+	Voter   bool              // the log is a voter's, and is not known to be old
+	Count   uint64            // this member's
+	Heard   map[string]uint64 // its peers', by name
+}
+
+func (f Folder) path(name string) string { return filepath.Join(string(f), name) }
+
+// Blank says whether the folder holds neither a ledger nor any of etcd's files.
+func (f Folder) Blank() bool {
+	_, noLedger := os.Stat(f.path("ledger"))
+	_, noMember := os.Stat(datadir.ToMemberDir(string(f)))
+	return errors.Is(noLedger, fs.ErrNotExist) && errors.Is(noMember, fs.ErrNotExist)
+}
+
+// ReadLedger returns the ledger, which is zero if there is none.
+func (f Folder) ReadLedger() (Ledger, error) {
+	var l Ledger
+	data, err := os.ReadFile(f.path("ledger"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return l, nil
+	} else if err != nil {
+		return l, err
+	}
+	end := len(data) - crc32.Size
+	if end < 1 || crc32.Checksum(data[:end], castagnoli) != binary.BigEndian.Uint32(data[end:]) {
+		return l, fmt.Errorf("%s is %w", f.path("ledger"), ErrDamaged)
+	}
+	if data[0] != ledgerVersion {
+		return l, fmt.Errorf("%s has format %d; use the regrow that wrote it", f.path("ledger"), data[0])
+	}
+	err = cbor.Unmarshal(data[1:end], &l)
+	return l, err
+}
+
+// WriteLedger replaces the ledger, atomically and durably.
+func (f Folder) WriteLedger(l Ledger) error {
+	body, err := cbor.Marshal(l)
+	if err != nil {
+		return err
+	}
+	data := append([]byte{ledgerVersion}, body...)
+	data = binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
+	if err := atomicfile.Write(f.path("ledger"), data, 0o600); err != nil {
+		return err
+	}
+	return syncDir(string(f))
+}
+
+// RecordCrashes has this process's crash, should it come, written to the folder, and says whether one
+// is recorded already. A flipped bit can crash etcd where no recover reaches.
+func (f Folder) RecordCrashes() (crashed bool, err error) {
+	file, err := os.OpenFile(f.path("crash"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return false, err
+	}
+	return info.Size() > 0, debug.SetCrashOutput(file, debug.CrashOptions{})
+}
+
+// ForgetCrash clears the record, once the database has been replaced or found sound.
+func (f Folder) ForgetCrash() error { return os.Truncate(f.path("crash"), 0) }
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,204 @@
+package meta
+
+import (
+	"context"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/regrow-archive/regrow/internal/meta/disk"
+	"github.com/regrow-archive/regrow/internal/meta/guard"
+	"github.com/regrow-archive/regrow/internal/topology"
+)
+
+const (
+	patience      = 3 * time.Second // for absent peers to answer, and for running ones to hold an election
+	complainEvery = time.Minute
+)
+
+// enter follows the guard's decisions until etcd may start.
+func (m *member) enter(ctx context.Context) error {
+	log, err := m.inspect()
+	if err != nil {
+		return err
+	}
+	began, complainAt := time.Now(), time.Now().Add(2*patience)
+	var w watch
+	for {
+		view := m.look(ctx, log, &w)
+		view.Doubtful = m.doubtful
+		if view.Self.Voter && view.Behind() {
+			if _, err := m.record(func(l *disk.Ledger) { l.Voter = false }); err != nil {
+				return err
+			}
+		}
+		d := guard.Decide(view)
+		if d.Step == guard.Ask {
+			d = m.ask(ctx, d, log)
+		}
+		switch d.Step {
+		case guard.Found:
+			if log, err = m.found(d.History); err != nil {
+				return err
+			}
+			continue
+		case guard.Vote:
+			return m.resume(ctx, d)
+		case guard.Rejoin:
+			place, err := call[admission](ctx, m.caller, d.Leader, "readmit", changeTimeout, struct{}{})
+			if err == nil {
+				m.Log.Warn("rejoining the group as a learner", "because", d.Why)
+				return m.rejoin(ctx, place, view)
+			}
+			d.Why = fmt.Sprintf("%s, and %s did not take it back: %v", d.Why, d.Leader, err)
+		}
+		if time.Now().After(complainAt) {
+			m.Log.Warn("waiting to join the group", "because", d.Why)
+			complainAt = time.Now().Add(complainEvery)
+		}
+		if !sleep(ctx, min(50*time.Millisecond+time.Since(began)/20, time.Second)) {
+			return ctx.Err()
+		}
+	}
+}
+
+// inspect checks the folder, so that the member can say what it holds.
+func (m *member) inspect() (log disk.Log, err error) {
+	if ledger, _ := m.snapshot(); ledger.Voter {
+		var doubtful bool
+		if log, doubtful, err = m.folder.Inspect(ledger.History); err != nil {
+			m.Log.Warn("the folder is damaged", "err", err)
+			if _, err := m.record(func(l *disk.Ledger) { l.Voter = false }); err != nil {
+				return log, err
+			}
+		}
+		m.doubtful = m.doubtful || doubtful
+	}
+	m.holds(log)
+	return log, nil
+}
+
+func (m *member) holds(log disk.Log) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stopped = &guard.Report{Blank: m.folder.Blank(), Term: log.Term, Last: log.Last}
+}
+
+// watch remembers, between looks, since when the same peers have answered and had no leader.
+type watch struct {
+	since    time.Time
+	answered int
+}
+
+// look asks every peer for its report.
+func (m *member) look(ctx context.Context, log disk.Log, w *watch) guard.View {
+	began := time.Now()
+	peers := callAll[guard.Report](ctx, m.caller, "report", askTimeout, struct{}{})
+	led := slices.ContainsFunc(peers, func(p guard.Report) bool { return p.Leader != "" })
+	if led || w.since.IsZero() || len(peers) < w.answered {
+		w.since = began
+	}
+	w.answered = len(peers)
+	ledger, _ := m.snapshot()
+	return guard.View{
+		Self: guard.Report{
+			Name: m.Self.Name, Blank: m.folder.Blank(), History: ledger.History, Voter: ledger.Voter,
+			Term: log.Term, Last: log.Last,
+		},
+		Count: ledger.Count, First: m.group.Members[0].Name == m.Self.Name,
+		Size: len(m.group.Members), Peers: peers, Waited: time.Since(w.since) > patience,
+	}
+}
+
+// ask turns the leader's voucher into the next step.
+func (m *member) ask(ctx context.Context, d guard.Decision, log disk.Log) guard.Decision {
+	voucher, err := call[guard.Voucher](ctx, m.caller, d.Leader, "vouch", askTimeout, log.ID)
+	switch {
+	case err != nil:
+		return guard.Decision{Why: fmt.Sprintf("%s did not vouch for it: %v", d.Leader, err)}
+	case !voucher.Covers(log.Last):
+		return guard.Decision{Step: guard.Rejoin, Leader: d.Leader, Why: "its log lacks what the leader counts on"}
+	}
+	return guard.Decision{Step: guard.Vote, Term: max(d.Term, voucher.Term), Best: true}
+}
+
+// found writes the log with which every founder of this history starts.
+func (m *member) found(history guard.History) (disk.Log, error) {
+	for history == 0 {
+		history = guard.History(rand.Uint64())
+	}
+	founderID := func(p *topology.Process) types.ID {
+		h := fnv.New64a()
+		fmt.Fprint(h, p.Name, "/", history)
+		return types.ID(h.Sum64())
+	}
+	var founders []*membership.Member
+	for _, p := range m.group.Members {
+		founders = append(founders, etcdMember(founderID(p), p))
+	}
+	if err := m.folder.Create(history, founderID(m.Self), founders); err != nil {
+		return disk.Log{}, err
+	}
+	if _, err := m.record(func(l *disk.Ledger) { l.History, l.Voter = history, true }); err != nil {
+		return disk.Log{}, err
+	}
+	m.Log.Info("founding an empty group", "group", m.group.Name)
+	return m.inspect()
+}
+
+// resume prepares to start as the voter that the folder says it is.
+func (m *member) resume(ctx context.Context, d guard.Decision) error {
+	log, err := m.folder.Promise(d.Term)
+	if err != nil {
+		return err
+	}
+	m.holds(log)
+	m.trust(d)
+	return m.count(ctx)
+}
+
+// rejoin prepares to start as the learner that the leader has just added.
+func (m *member) rejoin(ctx context.Context, place admission, view guard.View) error {
+	_, err := m.record(func(l *disk.Ledger) {
+		if l.History != place.History {
+			clear(l.Heard)
+		}
+		l.History, l.Voter = place.History, false
+		for _, p := range view.Peers {
+			l.Count = max(l.Count, p.Heard)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if err := m.folder.Create(place.History, place.ID, nil); err != nil {
+		return err
+	}
+	m.doubtful = false
+	return m.resume(ctx, guard.Decision{Term: place.Term, Best: true})
+}
+
+// trust lets etcd's messages reach the peers that the decision names.
+func (m *member) trust(d guard.Decision) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, p := range m.peers {
+		if (d.Best || slices.Contains(d.Trusted, p.Name)) && !slices.Contains(m.trusted, p.Name) {
+			m.trusted = append(m.trusted, p.Name)
+		}
+	}
+}
+
+// count makes every earlier copy of the folder recognisably old.
+func (m *member) count(ctx context.Context) error {
+	ledger, err := m.record(func(l *disk.Ledger) { l.Count++ })
+	if err == nil {
+		callAll[struct{}](ctx, m.caller, "count", askTimeout, tally{ledger.History, ledger.Count})
+	}
+	return err
+}

@@ -1,0 +1,227 @@
+package meta
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"expvar"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+	"golang.org/x/crypto/bcrypt"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/regrow-archive/regrow/internal/route"
+	"github.com/regrow-archive/regrow/internal/topology"
+)
+
+const (
+	heartbeat       = 100 * time.Millisecond
+	electionTimeout = time.Second // each member waits between one and two of these
+	quotaBytes      = 8 << 30
+	keepRevisions   = 5 * time.Minute
+	maxRequestBytes = 4 << 20
+)
+
+// run is one run of etcd, from its start to its stop.
+type run struct {
+	*etcdserver.EtcdServer
+	peerHandler http.Handler
+	writes      *semaphore.Weighted // one unit for each client's write under way
+	current     atomic.Bool         // it is a voter, and has applied an entry that it proposed in this run
+	serving     atomic.Bool
+}
+
+func (m *member) startEtcd() (r *run, err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("%v", p)
+		}
+	}()
+	server, err := etcdserver.NewServer(m.etcdConfig())
+	if err != nil {
+		return nil, err
+	}
+	r = &run{EtcdServer: server, writes: semaphore.NewWeighted(maxWrites)}
+	r.peerHandler = etcdhttp.NewPeerHandler(server.Logger(), server)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	server.Start()
+	m.run, m.stopped = r, nil
+	return r, nil
+}
+
+func (m *member) stopEtcd(r *run) {
+	m.handOver(r)
+	m.mu.Lock()
+	m.run, m.trusted = nil, nil
+	m.mu.Unlock()
+	r.HardStop()
+}
+
+func (m *member) etcdConfig() config.ServerConfig {
+	certFile, keyFile, caFile := m.Identity.Etcd()
+	self := etcdMember(0, m.Self)
+	logger := zap.New(etcdLog{log: m.Log}, zap.WithFatalHook(zapcore.WriteThenPanic)) // a panic leaves a crash record
+	return config.ServerConfig{
+		Name:        m.Self.Name,
+		DataDir:     m.Dir,
+		PeerURLs:    types.MustNewURLs(self.PeerURLs),
+		ClientURLs:  types.MustNewURLs(self.ClientURLs),
+		PeerTLSInfo: transport.TLSInfo{CertFile: certFile, KeyFile: keyFile, TrustedCAFile: caFile, Logger: logger},
+
+		TickMs:                     uint(heartbeat.Milliseconds()),
+		ElectionTicks:              int(electionTimeout / heartbeat),
+		InitialElectionTickAdvance: true,
+		PreVote:                    true,
+		MaxLearners:                len(m.group.Members),
+
+		SnapshotCount:           etcdserver.DefaultSnapshotCount,
+		SnapshotCatchUpEntries:  50_000, // a member that misses more costs a whole database across a link
+		MaxSnapFiles:            2,
+		MaxWALFiles:             5,
+		QuotaBackendBytes:       quotaBytes,
+		BackendFreelistType:     bolt.FreelistMapType,
+		AutoCompactionMode:      v3compactor.ModePeriodic,
+		AutoCompactionRetention: keepRevisions,
+
+		MaxTxnOps:            1024,
+		MaxRequestBytes:      maxRequestBytes,
+		MaxConcurrentStreams: math.MaxUint32,
+		AuthToken:            "simple",
+		BcryptCost:           uint(bcrypt.DefaultCost),
+
+		Logger:                      logger,
+		WarningApplyDuration:        time.Second,
+		WarningUnaryRequestDuration: 5 * time.Second,
+		ServerFeatureGate:           features.NewDefaultServerFeatureGate(m.Self.Name, logger),
+	}
+}
+
+func etcdMember(id types.ID, p *topology.Process) *membership.Member {
+	return &membership.Member{
+		ID:             id,
+		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{"https://" + p.PeerAddr}},
+		Attributes:     membership.Attributes{Name: p.Name, ClientURLs: []string{"https://" + p.Addr}},
+	}
+}
+
+// useProxy gives etcd, which takes its proxy from the environment, the one in the cluster file.
+func useProxy(c *topology.Cluster, site topology.SiteID, peers []*topology.Process) error {
+	var direct []string
+	for _, p := range peers {
+		if p.Site == site && route.Local(p.PeerAddr) == p.PeerAddr {
+			host, _, _ := net.SplitHostPort(p.PeerAddr)
+			direct = append(direct, host)
+		}
+	}
+	return errors.Join(
+		os.Setenv("HTTPS_PROXY", c.Sites[site].Proxy), os.Unsetenv("https_proxy"),
+		os.Setenv("NO_PROXY", strings.Join(direct, ",")), os.Unsetenv("no_proxy"))
+}
+
+// commitNothing returns once this member has applied an entry proposed after the call began.
+// Listing the alarms is the one request that goes through the log and changes nothing.
+func (r *run) commitNothing(ctx context.Context) error {
+	_, err := r.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
+	return err
+}
+
+func (r *run) nameOf(id types.ID) string {
+	if m := r.Cluster().Member(id); m != nil {
+		return m.Name
+	}
+	return ""
+}
+
+type raftStatus struct {
+	Term    uint64
+	Leader  types.ID
+	Matched map[types.ID]uint64 // on the leader: the last index that each member acknowledged
+}
+
+// status reads Raft's own state. The server's Term is that of the last entry applied, which lags.
+func (r *run) status() (raftStatus, error) {
+	var raw struct {
+		ID, Lead string
+		Term     uint64
+		Progress map[string]struct{ Match uint64 }
+	}
+	if err := json.Unmarshal([]byte(expvar.Get("raft.status").String()), &raw); err != nil {
+		return raftStatus{}, err
+	}
+	if raw.ID != r.MemberID().String() {
+		return raftStatus{}, errStopped
+	}
+	leader, err := types.IDFromString(raw.Lead)
+	s := raftStatus{Term: raw.Term, Leader: leader, Matched: map[types.ID]uint64{}}
+	for hex, progress := range raw.Progress {
+		id, badID := types.IDFromString(hex)
+		s.Matched[id], err = progress.Match, errors.Join(err, badID)
+	}
+	return s, err
+}
+
+// etcdLog passes etcd's log to ours, a level lower: it warns of every retry, and the member itself
+// reports what an operator needs.
+type etcdLog struct {
+	log    *slog.Logger
+	fields []zapcore.Field
+}
+
+func slogLevel(l zapcore.Level) slog.Level {
+	switch {
+	case l > zapcore.ErrorLevel:
+		return slog.LevelError
+	case l == zapcore.ErrorLevel:
+		return slog.LevelWarn
+	case l > zapcore.DebugLevel:
+		return slog.LevelDebug
+	}
+	return slog.LevelDebug - 4
+}
+
+func (e etcdLog) Enabled(l zapcore.Level) bool {
+	return e.log.Enabled(context.Background(), slogLevel(l))
+}
+
+func (e etcdLog) With(fields []zapcore.Field) zapcore.Core {
+	return etcdLog{e.log, append(fields[:len(fields):len(fields)], e.fields...)}
+}
+
+func (e etcdLog) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if e.Enabled(entry.Level) {
+		return checked.AddCore(entry, e)
+	}
+	return checked
+}
+
+func (e etcdLog) Write(entry zapcore.Entry, fields []zapcore.Field) error {
+	values := zapcore.NewMapObjectEncoder()
+	for _, f := range append(fields[:len(fields):len(fields)], e.fields...) {
+		f.AddTo(values)
+	}
+	e.log.Log(context.Background(), slogLevel(entry.Level), "etcd: "+entry.Message, "detail", values.Fields)
+	return nil
+}
+
+func (etcdLog) Sync() error { return nil }

@@ -1,0 +1,121 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
+	"github.com/regrow-archive/regrow/internal/meta/guard"
+)
+
+// hushTimeout bounds how long a leader that is stepping down waits for its peers' writes to finish.
+const hushTimeout = 700 * time.Millisecond
+
+var errNotLeader = errors.New("it is not the leader")
+
+// lead proves that this member leads a quorum now, by committing an entry.
+func (m *member) lead(ctx context.Context) (*run, raftStatus, error) {
+	_, run := m.snapshot()
+	if run == nil {
+		return nil, raftStatus{}, errStopped
+	}
+	before, err := run.status()
+	if err != nil {
+		return nil, before, err
+	}
+	if err := run.commitNothing(ctx); err != nil {
+		return nil, before, err
+	}
+	after, err := run.status()
+	if err == nil && (after.Leader != run.MemberID() || after.Term != before.Term) {
+		err = errNotLeader
+	}
+	return run, after, err
+}
+
+func (m *member) vouch(ctx context.Context, asker string, id types.ID) (guard.Voucher, error) {
+	run, status, err := m.lead(ctx)
+	if err != nil {
+		return guard.Voucher{}, err
+	}
+	known, listed := run.Cluster().Member(id), etcdMember(id, m.peer(asker))
+	voter := known != nil && !known.IsLearner && slices.Equal(known.PeerURLs, listed.PeerURLs)
+	return guard.Voucher{Voter: voter, Term: status.Term, Matched: status.Matched[id]}, nil
+}
+
+// admission is a learner's place in the group.
+type admission struct {
+	History guard.History
+	ID      types.ID
+	Term    uint64
+}
+
+// readmit replaces whichever member has the asker's name by a learner with a new id. Nothing promised
+// under the old id is counted again.
+func (m *member) readmit(ctx context.Context, asker string, _ struct{}) (admission, error) {
+	ctx, done := m.change(ctx)
+	defer done()
+	run, status, err := m.lead(ctx)
+	if err != nil {
+		return admission{}, err
+	}
+	for _, old := range run.Cluster().Members() {
+		if old.Name == asker {
+			if _, err := run.RemoveMember(ctx, uint64(old.ID)); err != nil {
+				return admission{}, err
+			}
+		}
+	}
+	learner := etcdMember(types.ID(rand.Uint64()|1), m.peer(asker))
+	learner.IsLearner = true
+	_, err = run.AddMember(ctx, *learner)
+	return admission{History: guard.History(run.Cluster().ID()), ID: learner.ID, Term: status.Term}, err
+}
+
+func (m *member) promote(ctx context.Context, _ string, id types.ID) (struct{}, error) {
+	ctx, done := m.change(ctx)
+	defer done()
+	run, _, err := m.lead(ctx)
+	if err == nil {
+		_, err = run.PromoteMember(ctx, uint64(id))
+	}
+	return struct{}{}, err
+}
+
+// change takes the turn to change the membership: Raft silently drops a change proposed during another.
+func (m *member) change(ctx context.Context) (_ context.Context, done func()) {
+	m.changing.Lock()
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout/2)
+	return ctx, func() { cancel(); m.changing.Unlock() }
+}
+
+// handOver passes on the leadership, if this member has it. Raft drops what is proposed meanwhile, and
+// a dropped write cannot be told from a slow one, so every member first holds its writes back.
+func (m *member) handOver(run *run) {
+	if run.Leader() != run.MemberID() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), hushTimeout+electionTimeout)
+	defer cancel()
+	go run.hush(ctx)
+	heirs := callAll[types.ID](ctx, m.caller, "hush", hushTimeout, struct{}{})
+	if len(heirs) == 0 {
+		return
+	}
+	if err := run.MoveLeader(ctx, run.Lead(), uint64(heirs[0])); err != nil {
+		m.Log.Warn("no member took over the leadership", "err", err)
+	}
+}
+
+// hush answers with this member's id once it has no write under way, if it is fit to lead.
+func (m *member) hush(ctx context.Context, _ string, _ struct{}) (types.ID, error) {
+	_, run := m.snapshot()
+	if run == nil || !run.serving.Load() {
+		return 0, errStopped
+	}
+	return run.MemberID(), run.hush(ctx)
+}

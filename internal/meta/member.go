@@ -1,0 +1,162 @@
+// Package meta runs the embedded etcd members that hold the cluster map and the catalog, and connects
+// to them or to the user's own.
+//
+// A member owns both of its ports, and etcd runs behind them only when package guard allows it:
+//
+//   - The peer port is always open, to the group's other members alone. It carries the guard's questions,
+//     and Raft for the peers that the member trusts.
+//   - The client port is open only while the member is a voter that has caught up since it started, and
+//     whose database has been compared with its peers'.
+//
+// A process runs one member: etcd publishes its Raft status, and reads its proxy, once for each process.
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/meta/disk"
+	"github.com/regrow-archive/regrow/internal/meta/guard"
+	"github.com/regrow-archive/regrow/internal/pki"
+	"github.com/regrow-archive/regrow/internal/topology"
+)
+
+// Config says which member to run.
+type Config struct {
+	Cluster  *topology.Cluster
+	Self     *topology.Process
+	Identity *pki.Identity
+	Dir      string
+	Listen   func(addr string) (net.Listener, error)
+	Log      *slog.Logger
+}
+
+// member lasts as long as its process, over any number of runs of etcd.
+type member struct {
+	Config
+	group  *topology.Group
+	peers  []*topology.Process
+	folder disk.Folder
+	tls    *credentials
+	caller *caller
+
+	doubtful bool       // the database should be replaced, if the group can spare this member
+	changing sync.Mutex // held by a leader while it changes the membership
+
+	mu      sync.Mutex
+	ledger  disk.Ledger
+	stopped *guard.Report // what the folder holds; nil while that is unknown, or etcd may be changing it
+	run     *run          // nil while etcd is stopped
+	trusted []string      // the peers that may hear from etcd until it has caught up
+}
+
+// Run runs one member until ctx ends, and then hands over its leadership and stops.
+func Run(ctx context.Context, c Config) error {
+	m, err := newMember(c)
+	if err != nil {
+		return err
+	}
+	listener, err := c.Listen(c.Self.PeerAddr)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if err := m.open(); err != nil {
+		return err
+	}
+	server := m.peerServer()
+	defer server.Close()
+	go server.Serve(m.tls.listenToPeers(listener))
+
+	for ctx.Err() == nil {
+		err := m.enter(ctx)
+		if err == nil {
+			err = m.runEtcd(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newMember(c Config) (*member, error) {
+	m := &member{Config: c, folder: disk.Folder(c.Dir)}
+	isSelf := func(p *topology.Process) bool { return p.Name == c.Self.Name }
+	for _, g := range c.Cluster.Groups {
+		if slices.ContainsFunc(g.Members, isSelf) {
+			m.group, m.peers = g, slices.DeleteFunc(slices.Clone(g.Members), isSelf)
+		}
+	}
+	if m.group == nil {
+		return nil, fmt.Errorf("%s is in no etcd group of the cluster file", c.Self.Name)
+	}
+	var err error
+	if m.tls, err = loadCredentials(c.Identity); err != nil {
+		return nil, err
+	}
+	m.caller = newCaller(c.Cluster, c.Self.Site, m.peers, m.tls)
+	return m, useProxy(c.Cluster, c.Self.Site, m.peers)
+}
+
+// open reads the ledger, and refuses a folder that is another member's.
+func (m *member) open() (err error) {
+	if err := os.MkdirAll(m.Dir, 0o700); err != nil {
+		return err
+	}
+	m.ledger, err = m.folder.ReadLedger()
+	if errors.Is(err, disk.ErrDamaged) {
+		m.Log.Warn("the folder is damaged", "err", err)
+	} else if err != nil {
+		return err
+	}
+	cluster := m.Cluster.Name
+	if l := m.ledger; l.Member != "" && (l.Cluster != cluster || l.Member != m.Self.Name) {
+		return fmt.Errorf("%s belongs to %s of cluster %s; give %s its own folder", m.Dir, l.Member, l.Cluster, m.Self.Name)
+	}
+	m.ledger.Cluster, m.ledger.Member = cluster, m.Self.Name
+	m.doubtful, err = m.folder.RecordCrashes()
+	return err
+}
+
+// record changes the ledger durably, and returns what it now holds.
+func (m *member) record(change func(*disk.Ledger)) (disk.Ledger, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	next := m.ledger
+	next.Heard = map[string]uint64{}
+	maps.Copy(next.Heard, m.ledger.Heard)
+	change(&next)
+	if next.History == 0 {
+		return next, nil // a blank folder stays blank
+	}
+	if err := m.folder.WriteLedger(next); err != nil {
+		return next, err
+	}
+	m.ledger = next
+	return next, nil
+}
+
+func (m *member) snapshot() (disk.Ledger, *run) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.ledger, m.run
+}
+
+// sleep reports false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

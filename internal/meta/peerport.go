@@ -1,0 +1,169 @@
+package meta
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/regrow-archive/regrow/internal/meta/disk"
+	"github.com/regrow-archive/regrow/internal/meta/guard"
+	"github.com/regrow-archive/regrow/internal/pki"
+	"github.com/regrow-archive/regrow/internal/topology"
+)
+
+const (
+	// A refused stream is redialled ten times a second, each with a handshake. So it is kept waiting,
+	// for a little less than the 5 s after which the peer gives up.
+	streamWait  = 4 * time.Second
+	maxRaftPost = 8 << 20
+)
+
+var errStopped = errors.New("etcd is not running there")
+
+func (m *member) peerServer() *http.Server {
+	mux := http.NewServeMux()
+	for verb, handler := range map[string]http.HandlerFunc{
+		"report":  answer(m.report),
+		"count":   answer(m.hear),
+		"trusts":  answer(m.trusts),
+		"vouch":   answer(m.vouch),
+		"readmit": answer(m.readmit),
+		"promote": answer(m.promote),
+		"digest":  answer(m.digest),
+		"hush":    answer(m.hush),
+	} {
+		mux.Handle("POST "+verbPrefix+verb, handler)
+	}
+	mux.HandleFunc(rafthttp.RaftStreamPrefix+"/", m.raftStream)
+	mux.HandleFunc(rafthttp.RaftPrefix, m.raftPost)
+	mux.HandleFunc("/", m.toEtcd)
+	return &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if m.peer(askerOf(r)) == nil {
+				http.Error(w, "this port is for the members of "+m.group.Name, http.StatusForbidden)
+				return
+			}
+			mux.ServeHTTP(w, r)
+		}),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(m.Log.Handler(), slog.LevelDebug),
+	}
+}
+
+func askerOf(r *http.Request) string {
+	if name, role := pki.PeerOf(r.TLS); role == topology.Meta {
+		return name
+	}
+	return ""
+}
+
+func (m *member) peer(name string) *topology.Process {
+	for _, p := range m.peers {
+		if p.Name == name {
+			return p
+		}
+	}
+	return nil
+}
+
+func (m *member) toEtcd(w http.ResponseWriter, r *http.Request) {
+	if _, run := m.snapshot(); run != nil {
+		run.peerHandler.ServeHTTP(w, r)
+		return
+	}
+	http.Error(w, errStopped.Error(), http.StatusServiceUnavailable)
+}
+
+// raftStream serves the stream on which a peer reads this member's messages, its votes among them.
+func (m *member) raftStream(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), streamWait)
+	defer cancel()
+	for {
+		if ok, _ := m.trusts(ctx, askerOf(r), struct{}{}); ok {
+			m.toEtcd(w, r)
+			return
+		}
+		if !sleep(ctx, 20*time.Millisecond) {
+			http.Error(w, "not yet", http.StatusServiceUnavailable)
+			return
+		}
+	}
+}
+
+// raftPost takes a single message from a peer that has no stream to send it on. If the peer is
+// withholding that stream, its votes must not arrive this way instead.
+func (m *member) raftPost(w http.ResponseWriter, r *http.Request) {
+	var message raftpb.Message
+	body, err := io.ReadAll(io.LimitReader(r.Body, maxRaftPost))
+	if err != nil || proto.Unmarshal(body, &message) != nil {
+		http.Error(w, "not a Raft message", http.StatusBadRequest)
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+		if ok, _ := call[bool](r.Context(), m.caller, askerOf(r), "trusts", askTimeout, struct{}{}); !ok {
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
+	}
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	m.toEtcd(w, r)
+}
+
+func (m *member) trusts(_ context.Context, asker string, _ struct{}) (bool, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.run != nil && slices.Contains(m.trusted, asker), nil
+}
+
+func (m *member) report(_ context.Context, asker string, _ struct{}) (r guard.Report, err error) {
+	m.mu.Lock()
+	ledger, stopped, run := m.ledger, m.stopped, m.run
+	m.mu.Unlock()
+	switch {
+	case run != nil:
+		status, err := run.status()
+		if err != nil {
+			return r, err
+		}
+		r = guard.Report{Current: run.current.Load(), Leader: run.nameOf(status.Leader), Term: status.Term}
+		if r.Leader == "" {
+			log, err := m.folder.Tail()
+			if err != nil {
+				return r, err
+			}
+			r.Last = log.Last
+		}
+	case stopped != nil:
+		r = *stopped
+	default:
+		return r, errors.New("it is checking its folder")
+	}
+	r.Name, r.History, r.Voter, r.Heard = m.Self.Name, ledger.History, ledger.Voter, ledger.Heard[asker]
+	return r, nil
+}
+
+// tally is a member's count, which means something only within its history.
+type tally struct {
+	History guard.History
+	Count   uint64
+}
+
+func (m *member) hear(_ context.Context, asker string, t tally) (struct{}, error) {
+	_, err := m.record(func(l *disk.Ledger) {
+		if l.History == t.History {
+			l.Heard[asker] = max(l.Heard[asker], t.Count)
+		}
+	})
+	return struct{}{}, err
+}

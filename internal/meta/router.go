@@ -1,0 +1,289 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	probeEvery   = 250 * time.Millisecond
+	probeTimeout = time.Second
+	abandonAfter = 750 * time.Millisecond // of failed probes, for writes on a member that has been replaced
+	outageAfter  = 4 * time.Second        // without a leader, for all calls
+	resendPause  = 20 * time.Millisecond
+)
+
+type health int
+
+const (
+	unknown health = iota // not being probed, or not yet
+	silent
+	leaderless
+	healthy
+)
+
+// endpoint is one member, as a client sees it. The router's lock guards all but the first three fields.
+type endpoint struct {
+	name  string
+	local bool
+	conn  *grpc.ClientConn
+
+	health  health
+	problem error
+	failing time.Time // since when it has not been healthy
+	writes  scope     // ends when the writes sent to it are given up
+}
+
+// scope is a context that is made when first needed, and made anew after it has been ended.
+type scope struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (s *scope) get() context.Context {
+	if s.ctx == nil {
+		s.ctx, s.cancel = context.WithCancel(context.Background())
+	}
+	return s.ctx
+}
+
+func (s *scope) end() {
+	if s.ctx != nil {
+		s.cancel()
+		s.ctx = nil
+	}
+}
+
+// router sends each call to one member of a group. etcd's own balancer takes members in turn, across
+// links, and goes on using a paused one for 10 s or more.
+type router struct {
+	group     string
+	endpoints []*endpoint
+	log       *slog.Logger
+
+	mu      sync.Mutex
+	current *endpoint
+	tenure  scope     // ends when current changes
+	news    scope     // ends when any endpoint's health changes
+	led     time.Time // when current was last known to be healthy
+}
+
+func newRouter(ctx context.Context, group string, endpoints []*endpoint, log *slog.Logger) *router {
+	r := &router{group: group, endpoints: endpoints, log: log, led: time.Now()}
+	for _, e := range endpoints {
+		go r.probe(ctx, e)
+	}
+	return r
+}
+
+// probe keeps an endpoint's health up to date, for as long as that could change the choice.
+func (r *router) probe(ctx context.Context, e *endpoint) {
+	defer e.conn.Close()
+	for ctx.Err() == nil {
+		if wanted, news := r.wants(e); !wanted {
+			select {
+			case <-ctx.Done():
+			case <-news.Done():
+			}
+			continue
+		}
+		attempt, cancel := context.WithTimeout(ctx, probeTimeout)
+		state, err := pb.NewMaintenanceClient(e.conn).Status(attempt, &pb.StatusRequest{})
+		cancel()
+		switch {
+		case ctx.Err() != nil:
+		case err != nil:
+			r.learn(e, silent, err)
+		case state.IsLearner:
+			r.learn(e, silent, rpctypes.ErrGRPCNotSupportedForLearner)
+		case state.Leader == 0:
+			r.learn(e, leaderless, rpctypes.ErrNoLeader)
+		default:
+			r.learn(e, healthy, nil)
+		}
+		sleep(ctx, probeEvery)
+	}
+}
+
+// wants says whether to probe e. Other sites' members are left alone while this site's will do.
+func (r *router) wants(e *endpoint) (bool, context.Context) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	needed := r.current == nil || r.current.health != healthy
+	for _, other := range r.endpoints {
+		needed = needed && !(other.local && other.health == unknown)
+	}
+	if e.local || e == r.current || needed {
+		return true, nil
+	}
+	e.health = unknown
+	return false, r.news.get()
+}
+
+func (r *router) learn(e *endpoint, h health, problem error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	if e.health == healthy && e == r.current {
+		r.led = now
+	}
+	if h != e.health {
+		r.news.end()
+	}
+	if h == healthy || e.health == healthy {
+		e.failing = now
+	}
+	e.health, e.problem = h, problem
+	if next := choose(r.endpoints, r.current); next != r.current {
+		if next != nil && next.health == healthy && (!next.local || r.current != nil && !r.current.local) {
+			r.log.Info("using another etcd member", "group", r.group, "member", next.name)
+		}
+		r.current = next
+		r.tenure.end()
+	}
+	limit := outageAfter
+	if r.current != nil && r.current.health == healthy {
+		limit, r.led = abandonAfter, now
+	}
+	for _, other := range r.endpoints {
+		if other.health != healthy && now.Sub(other.failing) > limit {
+			other.writes.end()
+		}
+	}
+}
+
+// choose prefers a member with a leader, then one in this site, then the one in use. A member without
+// a leader can still serve serializable reads.
+func choose(endpoints []*endpoint, current *endpoint) *endpoint {
+	var best *endpoint
+	bestRank := 0
+	for _, e := range endpoints {
+		rank := 4 * int(e.health)
+		if e.local {
+			rank += 2
+		}
+		if e == current {
+			rank++
+		}
+		if e.health >= leaderless && rank > bestRank {
+			best, bestRank = e, rank
+		}
+	}
+	return best
+}
+
+// pick waits for a member that can take this kind of call, and gives the context that ends when the call
+// should be given up there. Once an outage has lasted, it waits only long enough to pace its caller.
+func (r *router) pick(ctx context.Context, k kind) (*endpoint, context.Context, error) {
+	began := time.Now()
+	for {
+		r.mu.Lock()
+		e, news, wait := r.current, r.news.get(), max(outageAfter-time.Since(r.led), probeEvery-time.Since(began))
+		var until context.Context
+		var err error
+		switch {
+		case e != nil && e.health == healthy && k == write:
+			until = e.writes.get()
+		case e != nil && (e.health == healthy || k == localRead):
+			until = r.tenure.get()
+		case wait <= 0:
+			err = r.outage()
+		}
+		r.mu.Unlock()
+		if until != nil || err != nil {
+			return e, until, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, nil, status.FromContextError(ctx.Err()).Err()
+		case <-news.Done():
+		case <-time.After(wait):
+		}
+	}
+}
+
+func (r *router) outage() error {
+	example := r.endpoints[0]
+	for _, e := range r.endpoints {
+		if e.local {
+			example = e
+		}
+	}
+	return status.Errorf(codes.Unavailable, "no member of etcd group %s can be reached that has a leader (%s: %v)",
+		r.group, example.name, example.problem)
+}
+
+// Invoke sends a read until it is answered, and a write until it may have been acted on.
+func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
+	k := kindOf(req)
+	for giveUp := time.Now().Add(2 * outageAfter); ; {
+		e, until, err := r.pick(ctx, k)
+		if err != nil {
+			return err
+		}
+		attempt, cancel := context.WithCancel(ctx)
+		stop := context.AfterFunc(until, cancel)
+		var reached peer.Peer
+		err = e.conn.Invoke(attempt, method, req, reply, append(opts, grpc.Peer(&reached))...)
+		stop()
+		cancel()
+		if status.Code(err) == codes.Canceled && ctx.Err() == nil && until.Err() != nil {
+			err = status.Errorf(codes.Unavailable, "etcd member %s stopped answering", e.name)
+		}
+		if status.Code(err) != codes.Unavailable {
+			return err
+		}
+		untouched := reached.Addr == nil || errors.Is(err, rpctypes.ErrGRPCNoLeader)
+		if k == write && !untouched || time.Now().After(giveUp) || !sleep(ctx, resendPause) {
+			return err
+		}
+	}
+}
+
+// NewStream opens a watch or a lease's keep-alive. etcd's client opens it again when it fails as Unavailable.
+func (r *router) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+	e, until, err := r.pick(ctx, localRead)
+	if err != nil {
+		return nil, err
+	}
+	attempt, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(until, cancel)
+	context.AfterFunc(attempt, func() { stop() })
+	s := &stream{caller: ctx, cancel: cancel}
+	if s.ClientStream, err = e.conn.NewStream(attempt, desc, method, opts...); err != nil {
+		return nil, s.fail(err)
+	}
+	return s, nil
+}
+
+// stream reports the router's giving up as the member's failure, and not as the caller's wish.
+type stream struct {
+	grpc.ClientStream
+	caller context.Context
+	cancel context.CancelFunc
+}
+
+func (s *stream) RecvMsg(m any) error {
+	if err := s.ClientStream.RecvMsg(m); err != nil {
+		return s.fail(err)
+	}
+	return nil
+}
+
+func (s *stream) fail(err error) error {
+	s.cancel()
+	if status.Code(err) == codes.Canceled && s.caller.Err() == nil {
+		return status.Error(codes.Unavailable, "moving to another etcd member")
+	}
+	return err
+}

@@ -1,0 +1,174 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/meta/disk"
+	"github.com/regrow-archive/regrow/internal/meta/guard"
+)
+
+const (
+	countEvery = 5 * time.Second
+	retryPause = 100 * time.Millisecond
+)
+
+// errReenter ends a run after which the member must face the guard again.
+var errReenter = errors.New("the member must join its group again")
+
+// runEtcd runs etcd until ctx ends or the member must enter again. An error is fatal.
+func (m *member) runEtcd(ctx context.Context) error {
+	run, err := m.startEtcd()
+	if err != nil {
+		// What etcd left open cannot be closed, but a learner starts on new files.
+		if m.doubtful {
+			return err
+		}
+		m.Log.Warn("etcd cannot start from the folder", "err", err)
+		m.doubtful = true
+		return nil
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var wg sync.WaitGroup
+	for _, task := range []func(context.Context) error{
+		func(ctx context.Context) error { return m.work(ctx, run) },
+		m.widenTrust,
+		func(ctx context.Context) error { return m.follow(ctx, run) },
+		m.keepCounting,
+	} {
+		wg.Go(func() {
+			if err := task(ctx); err != nil {
+				cancel(err)
+			}
+		})
+	}
+	wg.Wait()
+	err = context.Cause(ctx)
+	cancel(nil)
+	m.stopEtcd(run)
+	if errors.Is(err, errReenter) {
+		return nil
+	}
+	return err
+}
+
+// work brings the member into service, and keeps it there between bouts of upkeep.
+func (m *member) work(ctx context.Context, run *run) error {
+	if err := catchUp(ctx, run); err != nil {
+		return err
+	}
+	m.trust(guard.Decision{Best: true})
+	ledger, _ := m.snapshot()
+	run.current.Store(ledger.Voter)
+	if err := m.verify(ctx, run); err != nil {
+		return err
+	}
+	if !ledger.Voter {
+		if err := m.becomeVoter(ctx, run); err != nil {
+			return err
+		}
+	}
+	m.doubtful = false
+	if err := m.folder.ForgetCrash(); err != nil {
+		return err
+	}
+	for {
+		listener, err := m.Listen(m.Self.Addr)
+		if err != nil {
+			return err
+		}
+		stop := serveClients(run, listener, m.tls.server())
+		m.Log.Info("serving", "group", m.group.Name, "revision", run.KV().Rev())
+		chore := m.awaitChore(ctx, run)
+		m.handOver(run)
+		stop()
+		if chore == nil {
+			return ctx.Err()
+		}
+		if err := chore(ctx, run); err != nil {
+			return err
+		}
+	}
+}
+
+func catchUp(ctx context.Context, run *run) error {
+	for ctx.Err() == nil {
+		attempt, cancel := context.WithTimeout(ctx, electionTimeout)
+		err := run.commitNothing(attempt)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		sleep(ctx, retryPause)
+	}
+	return ctx.Err()
+}
+
+func (m *member) becomeVoter(ctx context.Context, run *run) error {
+	for {
+		if self := run.Cluster().Member(run.MemberID()); self != nil && !self.IsLearner {
+			_, err := m.record(func(l *disk.Ledger) { l.Voter = true })
+			run.current.Store(err == nil)
+			return err
+		}
+		_, err := call[struct{}](ctx, m.caller, run.nameOf(run.Leader()), "promote", changeTimeout, run.MemberID())
+		if err != nil {
+			m.Log.Debug("not promoted yet", "err", err)
+		}
+		if !sleep(ctx, retryPause) {
+			return ctx.Err()
+		}
+	}
+}
+
+// widenTrust goes on asking the guard while the member trusts only some of its peers, for the ones with
+// the best log may die before they are elected.
+func (m *member) widenTrust(ctx context.Context) error {
+	var w watch
+	for sleep(ctx, electionTimeout/2) {
+		m.mu.Lock()
+		done := len(m.trusted) == len(m.peers)
+		m.mu.Unlock()
+		if done {
+			break
+		}
+		log, err := m.folder.Tail()
+		if err != nil {
+			continue // caught in the middle of a write
+		}
+		view := m.look(ctx, log, &w)
+		if view.Behind() {
+			return errReenter
+		}
+		if d := guard.Decide(view); d.Step == guard.Vote {
+			m.trust(d)
+		}
+	}
+	return nil
+}
+
+func (m *member) keepCounting(ctx context.Context) error {
+	for sleep(ctx, countEvery) {
+		if err := m.count(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// follow logs changes of leader, and notices when etcd stops because the group has removed this member.
+func (m *member) follow(ctx context.Context, run *run) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-run.StopNotify():
+			m.Log.Warn("the group has removed this member")
+			return errReenter
+		case <-run.LeaderChangedNotify():
+			m.Log.Info("the group has a leader", "leader", run.nameOf(run.Leader()))
+		}
+	}
+}
