@@ -110,6 +110,9 @@ func encodePart(p *Part) string {
 }
 
 func decodePart(kv *keyValue) (Part, error) {
+	if len(kv.Key) != len(partSpace)+uploadIDLen+2 {
+		return Part{}, fmt.Errorf("%w: a malformed part key", ErrCorrupt)
+	}
 	r, err := decode[partRecord](kv.Value)
 	number := int(kv.Key[len(kv.Key)-2])<<8 | int(kv.Key[len(kv.Key)-1])
 	return Part{number, r.Size, r.MD5, fromMillis(r.Modified), r.Checksum, r.Extents}, err

@@ -49,10 +49,11 @@ func newWorld(t testing.TB, etcd *clientv3.Client, groups int) *world {
 // call is one request on its way to etcd.
 type call struct {
 	*pb.TxnRequest
-	to pb.KVClient
+	to      pb.KVClient
+	options []grpc.CallOption
 }
 
-func (c *call) send() (*pb.TxnResponse, error) { return c.to.Txn(ctx, c.TxnRequest) }
+func (c *call) send() (*pb.TxnResponse, error) { return c.to.Txn(ctx, c.TxnRequest, c.options...) }
 
 func (c *call) writes() bool {
 	return slices.ContainsFunc(slices.Concat(c.Success, c.Failure), func(op *pb.RequestOp) bool {
@@ -83,11 +84,11 @@ type network struct {
 	deliver func(*call) (*pb.TxnResponse, error)
 }
 
-func (n network) Txn(_ context.Context, r *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
+func (n network) Txn(_ context.Context, r *pb.TxnRequest, options ...grpc.CallOption) (*pb.TxnResponse, error) {
 	if operations(r) > 128 {
 		return nil, rpctypes.ErrGRPCTooManyOps
 	}
-	return n.deliver(&call{proto.CloneOf(r), n.KVClient})
+	return n.deliver(&call{proto.CloneOf(r), n.KVClient, options})
 }
 
 func operations(r *pb.TxnRequest) (nested int) {

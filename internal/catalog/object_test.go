@@ -1,0 +1,201 @@
+package catalog
+
+import (
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+func TestAnObjectComesBackAsCommitted(t *testing.T) {
+	t.Parallel()
+	w := start(t, 3)
+	o := w.object("a/\x00\xff", "content", 320)
+	o.Headers = Headers{ContentType: "image/tiff", Expires: "never", User: map[string]string{"by": "\xe9"}}
+	o.Checksum = Checksum{Algorithm: "CRC32", Value: []byte{1, 2, 3, 4}}
+	w.must(w.Commit(ctx, bucket, o, Condition{}))
+	got, err := w.Lookup(ctx, bucket, o.Key)
+	w.must(err)
+	if o.Version = w.Peek(ctx, bucket, o.Key).Version; !reflect.DeepEqual(got, o) {
+		t.Fatalf("got %+v, want %+v", got, o)
+	}
+	if want := fmt.Sprintf("%x", md5.Sum([]byte("content"))); got.ETag() != want {
+		t.Fatalf("ETag %s, want %s", got.ETag(), want)
+	}
+	_, err = w.Lookup(ctx, bucket, "other")
+	w.want(err, ErrNoSuchKey)
+	_, err = w.Lookup(ctx, bucket+"a", "/\x00\xff")
+	w.want(err, ErrNoSuchBucket)
+}
+
+func TestConditions(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	etag := w.object("", "old", 0).ETag()
+	for i, c := range []struct {
+		cond            Condition
+		absent, present error
+	}{
+		{Condition{}, nil, nil},
+		{Condition{IfAbsent: true}, nil, ErrPrecondition},
+		{Condition{IfMatch: "*"}, ErrNoSuchKey, nil},
+		{Condition{IfMatch: etag}, ErrNoSuchKey, nil},
+		{Condition{IfMatch: "other"}, ErrNoSuchKey, ErrPrecondition},
+	} {
+		key := fmt.Sprint(i)
+		for _, try := range []func() error{
+			func() error { return w.Admit(ctx, bucket, key, c.cond) },
+			func() error { return w.Commit(ctx, bucket, w.object(key, "new", 1), c.cond) },
+			func() error { return w.Delete(ctx, bucket, key, c.cond) },
+		} {
+			w.must(w.Delete(ctx, bucket, key, Condition{}))
+			w.want(try(), c.absent)
+			w.put(key, "old")
+			w.want(try(), c.present)
+		}
+	}
+}
+
+func TestBadExtentsAreRefused(t *testing.T) {
+	t.Parallel()
+	w := start(t, 2)
+	good := w.put(key, "x")
+	short, mixed, foreign := w.object(key, "", 2), w.object(key, "", 2), w.object(key, "", 1)
+	short.Size++
+	mixed.Extents[1] = good.Extents[0]
+	foreign.Extents[0].Stripe[7] ^= 1
+	for _, o := range []*Object{good, short, mixed, foreign} {
+		w.want(w.Commit(ctx, bucket, o, Condition{}), ErrInvalid)
+	}
+}
+
+func TestCommonOperationsTakeOneLinearizableCall(t *testing.T) {
+	t.Parallel()
+	w := start(t, 3)
+	var calls atomic.Int64
+	c := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+		if !c.local() {
+			calls.Add(1)
+		}
+		return c.send()
+	})
+	costs := func(what string, want int64, err error) {
+		t.Helper()
+		if got := calls.Swap(0); got != want || (err != nil && !errors.Is(err, ErrNoSuchKey)) {
+			t.Errorf("%s took %d linearizable calls, want %d; error %v", what, got, want, err)
+		}
+	}
+	o := w.object(key, "second", 4)
+	_, err := c.Lookup(ctx, bucket, key)
+	costs("looking up a missing key", 1, err)
+	costs("admitting", 0, c.Admit(ctx, bucket, key, Condition{}))
+	costs("creating", 1, c.Commit(ctx, bucket, w.object(key, "first", 4), Condition{IfAbsent: true}))
+	costs("overwriting", 1, c.Commit(ctx, bucket, o, Condition{}))
+	c.Peek(ctx, bucket, key)
+	_, err = c.Lookup(ctx, bucket, key)
+	costs("peeking and looking up", 1, err)
+	_, err = c.Settle(ctx, ids(o.Extents), time.Time{})
+	costs("settling live stripes", 0, err)
+	costs("deleting", 1, c.Delete(ctx, bucket, key, Condition{}))
+}
+
+func TestALaggingMemberCausesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	w := start(t, 2)
+	gone, kept := w.put("gone", "x"), w.put("kept", "old")
+	behind := w.lagging()
+	w.must(w.Delete(ctx, bucket, "gone", Condition{}))
+	w.must(w.CreateBucket(ctx, "new", false))
+	newer, u := w.put("kept", "newer"), w.upload("parts")
+	k, err := w.CreateAccessKey(ctx, "", nil)
+	w.must(err)
+
+	got, err := behind.Lookup(ctx, bucket, "kept")
+	if w.must(err); got.ETag() != newer.ETag() || behind.Peek(ctx, bucket, "kept").Version == got.Version {
+		t.Fatal("Lookup is stale, or Peek is not")
+	}
+	w.wantDead(behind, ids(newer.Extents), nil)
+	w.want(behind.Commit(ctx, bucket, w.object("kept", "", 1), Condition{IfMatch: kept.ETag()}), ErrPrecondition)
+	w.must(behind.Admit(ctx, bucket, "gone", Condition{IfAbsent: true}))
+	w.must(behind.Commit(ctx, bucket, w.object("gone", "", 1), Condition{IfAbsent: true}))
+	w.must(behind.Commit(ctx, "new", &Object{Key: key}, Condition{}))
+	_, err = behind.Upload(ctx, bucket, "parts", u.ID)
+	w.must(err)
+	_, err = behind.AccessKey(ctx, k.ID)
+	w.must(err)
+
+	w.must(behind.Commit(ctx, bucket, w.object("kept", "newest", 1), Condition{}))
+	if !slices.Equal(w.released(), ids(gone.Extents, kept.Extents, newer.Extents)) {
+		t.Fatal("the log lacks a version that was replaced unexpectedly")
+	}
+}
+
+// A distant gateway loses every race against a near one. It must not need to win any.
+func TestAWriterOfAHotKeyDoesNotStarve(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	distant := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+		w.put(key, "near")
+		return c.send()
+	}).waiting(10 * time.Second)
+	w.must(distant.Commit(ctx, bucket, w.object(key, "far", 1), Condition{}))
+	w.must(distant.Delete(ctx, bucket, key, Condition{}))
+}
+
+func TestConditionalWritersCountWithoutLosingAStep(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	const writers, each = 8, 15
+	w.must(w.Commit(ctx, bucket, &Object{Key: key}, Condition{}))
+	var all sync.WaitGroup
+	for range writers {
+		all.Go(func() {
+			for won := 0; won < each; {
+				old, err := w.Lookup(ctx, bucket, key)
+				if err == nil {
+					err = w.Commit(ctx, bucket, &Object{Key: key, MD5: [16]byte{old.MD5[0] + 1}}, Condition{IfMatch: old.ETag()})
+				}
+				if err == nil {
+					won++
+				} else if !errors.Is(err, ErrPrecondition) {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	all.Wait()
+	if got := w.Peek(ctx, bucket, key).MD5[0]; got != writers*each {
+		t.Fatalf("counted to %d, want %d", got, writers*each)
+	}
+}
+
+func TestUnknownIsToldFromFailed(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	failWrites := func(times int, err error) *Catalog {
+		return w.gateway(func(c *call) (*pb.TxnResponse, error) {
+			if c.writes() && times > 0 {
+				times--
+				return nil, err
+			}
+			return c.send()
+		})
+	}
+	w.must(failWrites(5, rpctypes.ErrGRPCNoLeader).Commit(ctx, bucket, w.object(key, "", 1), Condition{}))
+
+	err := failWrites(1e6, rpctypes.ErrGRPCNoLeader).waiting(time.Second).Delete(ctx, bucket, key, Condition{})
+	w.want(err, ErrUnavailable)
+	err = failWrites(1e6, errLost).waiting(time.Second).Delete(ctx, bucket, key, Condition{})
+	if w.want(err, ErrUnknown); errors.Is(err, ErrUnavailable) {
+		t.Fatal("an unknown outcome also claims that nothing was changed")
+	}
+}
