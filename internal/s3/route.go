@@ -125,6 +125,9 @@ func route(r *request) (*operation, error) {
 }
 
 func checkHeaders(r *request) error {
+	if r.header("Content-Range") != "" {
+		return notImplemented("writes to a part of an object")
+	}
 	for header, value := range r.http.Request.Header.All() {
 		name, ours := strings.CutPrefix(strings.ToLower(string(header)), "x-amz-")
 		if !ours || strings.HasPrefix(name, "meta-") || strings.HasPrefix(name, "checksum-") {

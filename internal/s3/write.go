@@ -3,7 +3,6 @@ package s3
 import (
 	"cmp"
 	"crypto/md5"
-	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -39,16 +38,17 @@ func (s *server) store(label stripe.Label, body *checked, size int64, publish fu
 	if err != nil {
 		return err
 	}
-	if body.err != io.EOF { // the checks happen at the end
-		err = cmp.Or(body.err, errors.New("the archive did not read the body to its end"))
-	} else {
-		err = publish(stored{size, sum, checksum, extents})
+	refs, written := make([]stripe.Ref, len(extents)), int64(0)
+	for i, e := range extents {
+		refs[i] = stripe.Ref{ID: e.Stripe, Volume: e.Volume}
+		written += int64(e.Length)
 	}
-	if err != nil && len(extents) > 0 {
-		refs := make([]stripe.Ref, len(extents))
-		for i, e := range extents {
-			refs[i] = stripe.Ref{ID: e.Stripe, Volume: e.Volume}
-		}
+	if body.err == io.EOF && written == size {
+		err = publish(stored{size, sum, checksum, extents})
+	} else {
+		err = fmt.Errorf("the archive took %d of %d bytes, and left the body at %w", written, size, body.err)
+	}
+	if err != nil && len(refs) > 0 {
 		// Only a hint, for which the client need not wait: the healers' audit finds what it misses.
 		go s.Catalog.Release(s.ctx, refs)
 	}

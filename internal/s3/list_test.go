@@ -1,0 +1,104 @@
+package s3
+
+import (
+	"net/url"
+	"slices"
+	"testing"
+
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+)
+
+func TestListingsAgreeAtEveryPageSize(t *testing.T) {
+	f := start(t)
+	for _, key := range []string{"a", "d/1", "d/a b+\x01", "d/e/1", "d/e/2", "d/f/1", "d/z", "e"} {
+		f.must(second(f.PutObject(t.Context(), &sdk.PutObjectInput{Bucket: new(bucket), Key: &key})))
+	}
+	want := []string{"d/1", "d/a b+\x01", "d/e/", "d/f/", "d/z"}
+	for limit := int32(1); limit <= 6; limit++ {
+		var got []string
+		add := func(objects []types.Object, prefixes []types.CommonPrefix) {
+			for _, o := range objects {
+				prefixes = append(prefixes, types.CommonPrefix{Prefix: o.Key})
+			}
+			if len(prefixes) > int(limit) {
+				t.Errorf("%d entries on a page of %d", len(prefixes), limit)
+			}
+			for _, p := range prefixes {
+				name, _ := url.QueryUnescape(*p.Prefix)
+				got = append(got, name)
+			}
+		}
+		check := func(version string) {
+			if slices.Sort(got); !slices.Equal(got, want) {
+				t.Errorf("%s, pages of %d: %q", version, limit, got)
+			}
+			got = nil
+		}
+
+		for pages := sdk.NewListObjectsV2Paginator(f, &sdk.ListObjectsV2Input{
+			Bucket: new(bucket), Prefix: new("d/"), Delimiter: new("/"), MaxKeys: &limit, EncodingType: "url",
+		}); pages.HasMorePages(); {
+			page, err := pages.NextPage(t.Context())
+			f.must(err)
+			add(page.Contents, page.CommonPrefixes)
+		}
+		check("V2")
+
+		for marker := ""; ; {
+			page, err := f.ListObjects(t.Context(), &sdk.ListObjectsInput{
+				Bucket: new(bucket), Prefix: new("d/"), Delimiter: new("/"), MaxKeys: &limit, EncodingType: "url",
+				Marker: &marker,
+			})
+			f.must(err)
+			if add(page.Contents, page.CommonPrefixes); !*page.IsTruncated {
+				break
+			}
+			marker, _ = url.QueryUnescape(*page.NextMarker)
+		}
+		check("V1")
+	}
+	f.want(400, "GET", "?max-keys=-1", nil)
+	f.want(400, "GET", "?list-type=2&continuation-token=*", nil)
+}
+
+func TestListUploads(t *testing.T) {
+	f := start(t)
+	var want, got []string
+	for _, key := range []string{"a", "a", "a", "b"} {
+		want = append(want, key+" "+f.createUpload(key, "", "").id)
+	}
+	for pages := sdk.NewListMultipartUploadsPaginator(f, &sdk.ListMultipartUploadsInput{
+		Bucket: new(bucket), MaxUploads: new(int32(2)),
+	}); pages.HasMorePages(); {
+		page, err := pages.NextPage(t.Context())
+		f.must(err)
+		for _, u := range page.Uploads {
+			got = append(got, *u.Key+" "+*u.UploadId)
+		}
+	}
+	if slices.Sort(want); !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestBuckets(t *testing.T) {
+	f := start(t)
+	create := func(name string) error { return second(f.CreateBucket(t.Context(), &sdk.CreateBucketInput{Bucket: &name})) }
+	f.must(create("healthz"))
+	f.refused("BucketAlreadyOwnedByYou", create("healthz"))
+	f.refused("InvalidBucketName", create("No_Such"))
+	f.must(second(f.ListObjectsV2(t.Context(), &sdk.ListObjectsV2Input{Bucket: new("healthz")})))
+	page, err := f.ListBuckets(t.Context(), &sdk.ListBucketsInput{MaxBuckets: new(int32(1))})
+	f.must(err)
+	page, err = f.ListBuckets(t.Context(), &sdk.ListBucketsInput{ContinuationToken: page.ContinuationToken})
+	if f.must(err); len(page.Buckets) != 1 || *page.Buckets[0].Name != bucket {
+		t.Errorf("the second page holds %d buckets", len(page.Buckets))
+	}
+	f.want(204, "DELETE", "", nil)
+	for _, method := range []string{"GET", "PUT", "DELETE"} {
+		if r := f.want(404, method, "/k", nil); r.code != "NoSuchBucket" {
+			t.Errorf("%s: %s", method, r.code)
+		}
+	}
+}
