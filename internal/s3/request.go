@@ -118,9 +118,12 @@ func (r *request) health(err error) {
 	fmt.Fprintln(r.http, "ok")
 }
 
+// ValidBucketName says whether S3 allows a bucket to have this name.
+func ValidBucketName(name string) bool { return utils.IsValidBucketName(name) }
+
 func checkNames(bucket, key string) error {
 	switch {
-	case !utils.IsValidBucketName(bucket):
+	case !ValidBucketName(bucket):
 		return s3err.GetBucketErr(s3err.ErrInvalidBucketName, bucket)
 	case len(key) > maxKeyBytes:
 		return s3err.GetKeyTooLongErr(int64(len(key)), maxKeyBytes)

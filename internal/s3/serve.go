@@ -30,6 +30,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/pki"
 	"github.com/regrow-archive/regrow/internal/stripe"
 )
 
@@ -82,11 +83,13 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 	o.patience = cmp.Or(o.patience, patience)
 	l = listener{l, o.patience}
 	if o.CertFile != "" {
-		cert, err := loadCertificate(o.CertFile, o.KeyFile)
+		pair, err := pki.LoadKeyPair(o.CertFile, o.KeyFile)
 		if err != nil {
 			return fmt.Errorf("s3: %w", err)
 		}
-		l = tls.NewListener(l, &tls.Config{GetCertificate: cert.get, MinVersion: tls.VersionTLS12})
+		l = tls.NewListener(l, &tls.Config{
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.Current(), nil },
+		})
 	}
 
 	work, abandon := context.WithCancel(context.WithoutCancel(ctx))
