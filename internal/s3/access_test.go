@@ -94,7 +94,7 @@ func (f *fixture) presigned(method, path string, body []byte, at time.Time) *htt
 	r, err := http.NewRequest(method, "http://"+f.addr+"/"+bucket+path, nil)
 	f.must(err)
 	r.URL.RawQuery += "&X-Amz-Expires=600"
-	signed, _, err := signer.PresignHTTP(f.Context(), root, r, unsigned, "s3", region, at)
+	signed, _, err := signer().PresignHTTP(f.Context(), root, r, unsigned, "s3", region, at)
 	f.must(err)
 	r, err = http.NewRequest(method, signed, bytes.NewReader(body))
 	f.must(err)

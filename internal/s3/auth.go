@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"strings"
+	"time"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/auth"
@@ -13,6 +15,8 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/catalog"
 )
+
+const maxClockSkew = 15 * time.Minute
 
 // signatures are versitygw's checks, in the four forms that it has them.
 type signatures map[signatureForm]fiber.Handler
@@ -76,6 +80,10 @@ func (s *server) authenticate(r *request) (err error) {
 		return err
 	}
 	if form.presigned {
+		// versitygw would honour a URL from now until a week after any date.
+		if signed, _ := time.Parse("20060102T150405Z", r.query("X-Amz-Date")); time.Until(signed) > maxClockSkew {
+			return refusal(http.StatusForbidden, "AccessDenied", "The URL is not valid yet.")
+		}
 		r.adoptQueryHeaders()
 	}
 	if r.header("X-Amz-Trailer") != "" && !(framed && strings.HasSuffix(payloadHash, "-TRAILER")) {

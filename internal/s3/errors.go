@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 
@@ -19,6 +20,7 @@ var (
 	errMalformedXML = s3err.GetAPIError(s3err.ErrMalformedXML)
 	errNotModified  = s3err.GetAPIError(s3err.ErrNotModified)
 	errPrecondition = s3err.GetAPIError(s3err.ErrPreconditionFailed)
+	errOvertaken    = refusal(http.StatusServiceUnavailable, "SlowDown", "The object is replaced faster than it is read.")
 	errSlowClient   = refusal(http.StatusBadRequest, "RequestTimeout", "The request was sent too slowly.")
 )
 
@@ -86,7 +88,7 @@ func refuseUnparsed(c *fasthttp.RequestCtx, err error) {
 		answer = s3err.GetRequestHeaderSectionTooLargeErr(maxHeaderBytes)
 	} else if e, ok := errors.AsType[net.Error](err); ok && e.Timeout() {
 		answer = errSlowClient
-	} else if c.Request.Header.ContentLength() > 0 {
+	} else if errors.Is(err, io.ErrUnexpectedEOF) {
 		answer = s3err.GetAPIError(s3err.ErrIncompleteBody)
 	}
 	writeError(c, answer, "")

@@ -184,10 +184,13 @@ func (f *fixture) request(method, path string, body []byte, headers ...string) *
 	return f.sign(r, root, time.Now())
 }
 
-var signer = v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
+// signer is new each time, since one remembers keys by their ids and would never use a wrong secret.
+func signer() *v4.Signer {
+	return v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
+}
 
 func (f *fixture) sign(r *http.Request, key aws.Credentials, at time.Time) *http.Request {
-	f.must(signer.SignHTTP(f.Context(), key, r, r.Header.Get("X-Amz-Content-Sha256"), "s3", region, at))
+	f.must(signer().SignHTTP(f.Context(), key, r, r.Header.Get("X-Amz-Content-Sha256"), "s3", region, at))
 	return r
 }
 

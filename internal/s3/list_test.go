@@ -84,7 +84,9 @@ func TestListUploads(t *testing.T) {
 
 func TestBuckets(t *testing.T) {
 	f := start(t)
-	create := func(name string) error { return second(f.CreateBucket(t.Context(), &sdk.CreateBucketInput{Bucket: &name})) }
+	create := func(name string) error {
+		return second(f.CreateBucket(t.Context(), &sdk.CreateBucketInput{Bucket: &name}))
+	}
 	f.must(create("healthz"))
 	f.refused("BucketAlreadyOwnedByYou", create("healthz"))
 	f.refused("InvalidBucketName", create("No_Such"))

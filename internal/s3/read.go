@@ -99,12 +99,14 @@ func (s *server) open(bucket, key string, choose chooser) (*reading, error) {
 			return r, r.err
 		}
 		// The stripes of a version that was replaced since the lookup may have been freed.
-		if o, err = s.Catalog.Lookup(s.ctx, bucket, key); err == nil {
-			if o.Version == r.object.Version || rereads == maxRereads {
-				err = r.err
-			}
-			r = nil
+		switch o, err = s.Catalog.Lookup(s.ctx, bucket, key); {
+		case err != nil:
+		case o.Version == r.object.Version:
+			err = r.err
+		case rereads == maxRereads:
+			err = errOvertaken
 		}
+		r = nil
 	}
 	return nil, err
 }

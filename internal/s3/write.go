@@ -13,14 +13,15 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/stripe"
 )
 
 const (
-	maxWriteBytes         = 5 << 30 // of one PUT, copy or part
-	maxContentHeaderBytes = 2 << 10 // together; versitygw allows user metadata as much again
+	maxWriteBytes    = 5 << 30 // of one PUT, copy or part
+	maxMetadataBytes = 2 << 10 // of user metadata, and as much again of content headers
 )
 
 // stored is bytes that are durable, and that the catalog does not know yet.
@@ -122,8 +123,8 @@ func (r *request) objectHeaders() (h catalog.Headers, err error) {
 	size := 0
 	for _, f := range contentHeaders(&h) {
 		*f.value = r.header(f.name)
-		if size += len(*f.value); size > maxContentHeaderBytes {
-			return h, s3err.GetMetadataTooLargeErr(size, maxContentHeaderBytes)
+		if size += len(*f.value); size > maxMetadataBytes {
+			return h, s3err.GetMetadataTooLargeErr(size, maxMetadataBytes)
 		}
 		if !utf8.ValidString(*f.value) {
 			return h, invalidArgument("%s is not UTF-8.", f.name)
@@ -135,15 +136,29 @@ func (r *request) objectHeaders() (h catalog.Headers, err error) {
 	})
 	h.ContentEncoding = strings.TrimSpace(strings.Join(encodings, ","))
 
-	if h.User, err = utils.GetUserMetaData(&r.http.Request.Header); err != nil {
-		return h, err
-	}
-	for name, value := range h.User {
-		if !utf8.ValidString(name) || !utf8.ValidString(value) {
-			return h, invalidArgument("x-amz-meta-%s is not UTF-8.", name)
+	h.User, err = r.userMetadata()
+	return h, err
+}
+
+func (r *request) userMetadata() (map[string]string, error) {
+	user, size := map[string]string{}, 0
+	for header, value := range r.http.Request.Header.All() {
+		name, ok := strings.CutPrefix(strings.ToLower(string(header)), "x-amz-meta-")
+		if !ok {
+			continue
 		}
+		if size += len(name) + len(value); size > maxMetadataBytes {
+			return nil, s3err.GetMetadataTooLargeErr(size, maxMetadataBytes)
+		}
+		if !httpguts.ValidHeaderFieldName(name) || !utf8.Valid(value) || !httpguts.ValidHeaderFieldValue(string(value)) {
+			return nil, invalidArgument("x-amz-meta-%s must be a valid header, in UTF-8.", name)
+		}
+		if earlier, repeated := user[name]; repeated {
+			user[name] = earlier + ","
+		}
+		user[name] += string(value)
 	}
-	return h, nil
+	return user, nil
 }
 
 // source is what x-amz-copy-source names.
