@@ -106,7 +106,7 @@ func (l *Lab) awaitStarted(ctx context.Context, started []Process) error {
 }
 
 // Slow delays each request to the processes by this much, until it is called with 0. It outlasts their restarts.
-// For an etcd member it delays Raft and the clients in other sites.
+// An etcd member delays its clients, but not the Raft messages on streams that are already open.
 func (l *Lab) Slow(by time.Duration, names ...string) ([]Process, error) {
 	if by < 0 {
 		return nil, errors.New("a delay cannot be negative; use --by 0 to end one")

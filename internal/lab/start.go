@@ -87,9 +87,6 @@ func (s *session) environment(p *Process) []string {
 			env = append(env, v)
 		}
 	}
-	if p.Role == topology.Meta {
-		env = append(env, "HTTPS_PROXY=http://"+s.cluster.Site(p.Site).Proxy)
-	}
 	return append(env, BoardEnv+"="+s.boardFile())
 }
 

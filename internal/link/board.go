@@ -74,6 +74,13 @@ func (b *Board) Carried(from, to topology.SiteID) (bytes, metaBytes int64) {
 	return l.bytes.Load(), l.metaBytes.Load()
 }
 
+func (b *Board) count(from, to topology.SiteID, n int, isMeta bool) {
+	l := &b.shared.links[from][to]
+	if l.bytes.Add(int64(n)); isMeta {
+		l.metaBytes.Add(int64(n))
+	}
+}
+
 // Isolate cuts a site off from all others.
 func (b *Board) Isolate(site topology.SiteID) { b.shared.isolated[site].Store(true) }
 

@@ -8,6 +8,8 @@
 // A cut is silent: bytes, new connections and even closes are held back until the link is mended.
 // Connections inside a site are passed on as they are. The proxy connects to nothing but the cluster's
 // own mutual-TLS ports.
+//
+// Slow processes are made here too, by a listener that each lab process wraps round its ports.
 package link
 
 import (
@@ -100,12 +102,6 @@ func (p *Proxy) tunnel(ctx context.Context, from topology.SiteID, client *net.TC
 	isMeta := target.Role == topology.Meta
 	out := &stream{proxy: p, ctx: ctx, from: from, to: to, isMeta: isMeta, src: client, dst: server}
 	back := &stream{proxy: p, ctx: ctx, from: to, to: from, isMeta: isMeta, src: server, dst: client}
-	if isMeta {
-		// etcd opens its own ports, so a slow member is slowed here. It sends its Raft messages as
-		// answers on streams that its peers opened: delaying this direction delays those too.
-		delay := p.Board.delay(request.Host)
-		back.slowBy = func() time.Duration { return time.Duration(delay.Load()) }
-	}
 	var both sync.WaitGroup
 	both.Go(out.carry)
 	back.carry()
@@ -141,7 +137,6 @@ type stream struct {
 	from, to topology.SiteID
 	src, dst *net.TCPConn
 	isMeta   bool
-	slowBy   func() time.Duration // may be nil
 
 	mu   sync.Mutex // held while admitting, which reads the board
 	done bool
@@ -172,21 +167,13 @@ func (s *stream) admit(n int) time.Time {
 		return time.Time{}
 	}
 	s.awaitLink()
-	due := time.Now()
-	if s.from != s.to {
-		due = s.proxy.shapers[s.from][s.to].book(due, n, s.rate())
-		time.Sleep(time.Until(due) - lookahead)
-		state := &s.proxy.Board.shared.links[s.from][s.to]
-		state.bytes.Add(int64(n))
-		if s.isMeta {
-			state.metaBytes.Add(int64(n))
-		}
-		due = due.Add(s.proxy.RTT / 2)
+	if s.from == s.to {
+		return time.Now()
 	}
-	if s.slowBy != nil {
-		due = due.Add(s.slowBy())
-	}
-	return due
+	leaves := s.proxy.shapers[s.from][s.to].book(time.Now(), n, s.rate())
+	time.Sleep(time.Until(leaves) - lookahead)
+	s.proxy.Board.count(s.from, s.to, n, s.isMeta)
+	return leaves.Add(s.proxy.RTT / 2)
 }
 
 // Write hands bytes that are due to the receiver. A cut also stops those that were already on their way.

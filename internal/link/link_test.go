@@ -49,7 +49,6 @@ func newRig(t testing.TB, role topology.Role, rate int64, rtt time.Duration) *ri
 	t.Cleanup(func() {
 		serving.Wait()
 		r.port.Close()
-		r.Board.Close()
 	})
 	return r
 }
@@ -96,8 +95,8 @@ func TestEveryByteIsCountedOnItsOwnLink(t *testing.T) {
 }
 
 func TestNothingIsFasterThanTheLink(t *testing.T) {
-	const rtt, slow = 60 * time.Millisecond, 100 * time.Millisecond
-	r := newRig(t, topology.Meta, 10e6, rtt)
+	const rtt = 60 * time.Millisecond
+	r := newRig(t, topology.Gateway, 10e6, rtt)
 	var client, server net.Conn
 	for _, step := range []struct {
 		what  string
@@ -107,15 +106,26 @@ func TestNothingIsFasterThanTheLink(t *testing.T) {
 		{"a dial", rtt, func() { client, server = r.connect(t) }},
 		{"a byte", rtt / 2, func() { pass(t, client, server, []byte{1}) }},
 		{"2 MB", rtt/2 + 200*time.Millisecond, func() { pass(t, server, client, make([]byte, 2e6)) }},
-		{"a slow member's answer", rtt/2 + slow, func() {
-			r.Board.SetDelay(r.target.Addr, slow)
-			pass(t, server, client, []byte{1})
-		}},
 	} {
 		start := time.Now()
 		if step.do(); time.Since(start) < step.least {
 			t.Errorf("%s took %v, under %v", step.what, time.Since(start), step.least)
 		}
+	}
+}
+
+func TestAnOpenConnectionIsSlowedFromOutside(t *testing.T) {
+	const by = 100 * time.Millisecond
+	r := newRig(t, topology.Node, 0, 0)
+	r.port = r.Board.Slowable(r.port)
+	client, server := r.connect(t)
+	pass(t, client, server, []byte("before"))
+	outside := must(OpenBoard(r.boardFile))
+	outside.SetDelay(r.target.Addr, by)
+	outside.Close()
+	start := time.Now()
+	if pass(t, client, server, []byte("after")); time.Since(start) < by {
+		t.Errorf("took %v", time.Since(start))
 	}
 }
 

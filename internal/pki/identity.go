@@ -15,6 +15,7 @@
 package pki
 
 import (
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -22,6 +23,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/regrow-archive/regrow/internal/topology"
 )
@@ -35,7 +38,7 @@ const (
 	forS3      purpose = "s3"
 )
 
-const rememberedPeers = 2048
+const rememberedSessions = 2048
 
 // folder is a cluster's pki folder.
 type folder string
@@ -76,7 +79,7 @@ func Load(clusterFile, name string) (*Identity, error) {
 	}
 	id := &Identity{name: name, folder: f, roots: x509.NewCertPool()}
 	id.roots.AddCert(authority)
-	id.sessions = tls.NewLRUClientSessionCache(rememberedPeers)
+	id.sessions = tls.NewLRUClientSessionCache(rememberedSessions)
 	if id.pair, err = LoadKeyPair(f.pair(name, forCluster), f.pair(name, forCluster)); err != nil {
 		return fail(err)
 	}
@@ -91,7 +94,30 @@ func (id *Identity) Server() *tls.Config {
 	c := baseConfig()
 	c.ClientAuth, c.ClientCAs = tls.RequireAndVerifyClientCert, id.roots
 	c.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.pair.Current(), nil }
+	keepSessions(c)
 	return c
+}
+
+// keepSessions makes a ticket the short name of a session that the server remembers. Go's own tickets carry
+// the client's certificates there and back, so that resuming takes more bytes than a full handshake.
+func keepSessions(c *tls.Config) {
+	sessions, _ := lru.New[string, []byte](rememberedSessions) // fails only for a size below 1
+	c.WrapSession = func(_ tls.ConnectionState, s *tls.SessionState) ([]byte, error) {
+		state, err := s.Bytes()
+		if err != nil {
+			return nil, err
+		}
+		ticket := rand.Text()
+		sessions.Add(ticket, state)
+		return []byte(ticket), nil
+	}
+	c.UnwrapSession = func(ticket []byte, _ tls.ConnectionState) (*tls.SessionState, error) {
+		state, known := sessions.Get(string(ticket))
+		if !known {
+			return nil, nil // a full handshake follows
+		}
+		return tls.ParseSessionState(state)
+	}
 }
 
 // Client returns the settings for reaching the named process, at whatever address.

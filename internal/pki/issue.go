@@ -10,12 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/regrow-archive/regrow/internal/route"
 	"github.com/regrow-archive/regrow/internal/topology"
 )
-
-// MetaHost is a name in the certificates of etcd members and in no others, for etcd's peer ports to demand.
-const MetaHost = "meta.regrow.invalid"
 
 // All as the window of Renew renews every certificate, however new.
 const All = 2 * certificateLife
@@ -106,11 +102,8 @@ func templateFor(p *topology.Process, use purpose, now time.Time) *x509.Certific
 	case use == forCluster:
 		t.DNSNames = []string{p.Name}
 	case use == forEtcd && p.Role == topology.Meta:
-		t.DNSNames = []string{p.Name, MetaHost}
-		addHosts(t, p.Addr, p.PeerAddr, route.Local(p.Addr))
-		if route.Local(p.Addr) != p.Addr {
-			addHosts(t, "127.0.0.1:0") // etcd checks where a peer's connection comes from: here, the lab's proxy
-		}
+		t.DNSNames = []string{p.Name}
+		addHosts(t, p.Addr, p.PeerAddr)
 	case use == forEtcd && p.Role != topology.Node:
 		t.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	case use == forS3 && p.Role == topology.Gateway:

@@ -125,8 +125,8 @@ func TestWhatEachAuthorityVouchesFor(t *testing.T) {
 		{"n1", forCluster, forEtcd, "", false},
 		{"m1", forEtcd, forEtcd, "10.0.0.3", true},
 		{"m1", forEtcd, forEtcd, "peer.example.org", true},
-		{"m1", forEtcd, forEtcd, MetaHost, true},
-		{"g1", forEtcd, forEtcd, MetaHost, false},
+		{"m1", forEtcd, forEtcd, "m1", true},
+		{"g1", forEtcd, forEtcd, "g1", false},
 		{"g1", forS3, forS3, "s3.example.org", true},
 		{"g1", forCluster, forS3, "g1", false},
 	} {
@@ -224,9 +224,10 @@ func TestRenewIssuesWhatIsDue(t *testing.T) {
 func BenchmarkHandshake(b *testing.B) {
 	file, _ := newCluster(b, "tidewater", false)
 	for name, change := range map[string]func(*tls.Config){
-		"resumed":              func(*tls.Config) {},
-		"full":                 func(c *tls.Config) { c.SessionTicketsDisabled = true },
-		"full, default curves": func(c *tls.Config) { c.SessionTicketsDisabled, c.CurvePreferences = true, nil },
+		"resumed":               func(*tls.Config) {},
+		"resumed, Go's tickets": func(c *tls.Config) { c.WrapSession, c.UnwrapSession = nil, nil },
+		"full":                  func(c *tls.Config) { c.SessionTicketsDisabled = true },
+		"full, default curves":  func(c *tls.Config) { c.SessionTicketsDisabled, c.CurvePreferences = true, nil },
 	} {
 		b.Run(name, func(b *testing.B) {
 			server, client := must(Load(file, "n1")).Server(), must(Load(file, "g1")).Client("n1")
