@@ -1,0 +1,125 @@
+// Package archive is the write and read path: it turns a stream of bytes into stripes on nodes,
+// and back. It knows nothing of buckets, keys or versions.
+//
+// A write returns only when every fragment of every stripe is durable on its node. If one is not,
+// that stripe is written again to another volume under a new id. A read gives out no byte before
+// its block has matched the checksum that was coded with it.
+package archive
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/buffer"
+	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/gather"
+	"github.com/regrow-archive/regrow/internal/placement"
+	"github.com/regrow-archive/regrow/internal/protocol"
+	"github.com/regrow-archive/regrow/internal/stripe"
+	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/volume"
+)
+
+// Memory that a client can hold for as long as it likes comes from generous budgets, so that slow
+// clients do not starve the others. Coded stripes are held only while nodes store them.
+const (
+	incomingMemory  = 2 << 30
+	outgoingMemory  = 2 << 30
+	readAheadMemory = 512 << 20
+	codedMemory     = 80 << 20
+	smallMemory     = 256 << 20 // for small writes, and again for small reads
+)
+
+// suspicion is how long a node that let us down is avoided: until its healer's view has arrived.
+const suspicion = 1500 * time.Millisecond
+
+// Sites reaches the nodes. It is a relay.
+type Sites interface {
+	Health() *placement.Health
+	Gatherer() *gather.Gatherer
+	Spread(ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
+		patience time.Duration) ([]protocol.Outcome, error)
+}
+
+// Ledger hears of writes that take long, and of stripes that failed. It is the catalog.
+type Ledger interface {
+	Hold(context.Context, stripe.Blob) error
+	Release(context.Context, []stripe.Ref) error
+}
+
+// Config is what an archive needs from outside.
+type Config struct {
+	Cluster func() *topology.Cluster
+	Map     *clustermap.Map
+	Sites   Sites
+	Ledger  Ledger
+	Log     *slog.Logger
+}
+
+// Archive writes and reads through one gateway.
+type Archive struct {
+	Config
+	gatherer                             *gather.Gatherer
+	cache                                *cache
+	incoming, coded, outgoing, readAhead *buffer.Budget
+	smallWrites, smallReads              *buffer.Budget
+
+	mu       sync.Mutex
+	suspects map[topology.NodeID]time.Time
+	packs    map[stripe.Group]*packer
+	choices  choices
+	turn     int
+}
+
+// choices are the writable volumes, with what they were worked out from.
+type choices struct {
+	snapshot *clustermap.Snapshot
+	health   *placement.Health
+	volumes  []*volume.Volume
+	refusal  error
+}
+
+// New returns an archive.
+func New(c Config) *Archive {
+	return &Archive{
+		Config: c, gatherer: c.Sites.Gatherer(), cache: newCache(c.Cluster().CacheBytes),
+		incoming: buffer.NewBudget(incomingMemory), coded: buffer.NewBudget(codedMemory),
+		outgoing: buffer.NewBudget(outgoingMemory), readAhead: buffer.NewBudget(readAheadMemory),
+		smallWrites: buffer.NewBudget(smallMemory), smallReads: buffer.NewBudget(smallMemory),
+		suspects: make(map[topology.NodeID]time.Time), packs: make(map[stripe.Group]*packer),
+	}
+}
+
+// Writable gives the volumes that writes go to now, or says why there are none.
+func (a *Archive) Writable() ([]*volume.Volume, error) {
+	snapshot, health := a.Map.Snapshot(), a.Sites.Health()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if c := &a.choices; c.snapshot != snapshot || c.health != health {
+		c.snapshot, c.health = snapshot, health
+		c.volumes, c.refusal = health.Writable(snapshot.Volumes)
+	}
+	return a.choices.volumes, a.choices.refusal
+}
+
+func (a *Archive) suspect(v *volume.Volume, positions code.Set) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for p := range positions.All() {
+		a.suspects[v.Nodes[p]] = time.Now()
+	}
+}
+
+func (a *Archive) suspected(v *volume.Volume) code.Set {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.suspects, func(_ topology.NodeID, at time.Time) bool { return time.Since(at) > suspicion })
+	if len(a.suspects) == 0 {
+		return code.Set{}
+	}
+	return v.Where(func(n topology.NodeID) bool { return !a.suspects[n].IsZero() })
+}

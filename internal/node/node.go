@@ -1,0 +1,242 @@
+// Package node is the role that stores fragments. It takes writes, computes pieces for others,
+// rebuilds what its healer hands it, and scrubs its disk.
+//
+// A node keeps no map and talks only inside its site. Nothing reaches its store unless it matches
+// the digest that was taken when the stripe was written. It may answer reads from a disk that is
+// an old copy, because a fragment never changes: it is either right or not there.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/buffer"
+	"github.com/regrow-archive/regrow/internal/gather"
+	"github.com/regrow-archive/regrow/internal/pace"
+	"github.com/regrow-archive/regrow/internal/pki"
+	"github.com/regrow-archive/regrow/internal/protocol"
+	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/internal/store"
+	"github.com/regrow-archive/regrow/internal/stripe"
+	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/volume"
+	"github.com/regrow-archive/regrow/internal/wire"
+)
+
+// A node's memory does not depend on the size of a repair.
+const (
+	helpMemory    = 24 << 20 // for each class
+	rebuildMemory = 72 << 20
+)
+
+// Config is what a node needs from outside.
+type Config struct {
+	Cluster  func() *topology.Cluster
+	Self     *topology.Process
+	Identity *pki.Identity
+	Dir      string
+	Log      *slog.Logger
+}
+
+type node struct {
+	Config
+	boot       protocol.Boot
+	store      *store.Store
+	disk       *pace.Gate
+	client     *wire.Client
+	near       *gather.Site
+	helping    [2]*buffer.Budget
+	rebuilding *buffer.Budget
+	totals     report.Counter
+	refusedAt  atomic.Int64 // one more than the bytes in use when a write was last refused for room
+	strays     chan protocol.Stray
+
+	mu     sync.Mutex
+	damage protocol.Damage
+	finds  uint64
+}
+
+// Run serves on l until ctx ends.
+func Run(ctx context.Context, l net.Listener, c Config) error {
+	s, err := store.Open(c.Dir, store.Options{
+		Cluster: c.Cluster().Name, Node: c.Self.Name, Capacity: c.Self.Capacity, Log: c.Log,
+	})
+	if err != nil {
+		return err
+	}
+	n := &node{
+		Config: c, boot: protocol.Boot(rand.Uint64()), store: s, disk: pace.NewGate(c.Self.DiskRate),
+		client:     wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
+		helping:    [2]*buffer.Budget{buffer.NewBudget(helpMemory), buffer.NewBudget(helpMemory)},
+		rebuilding: buffer.NewBudget(rebuildMemory),
+		strays:     make(chan protocol.Stray, 256),
+		damage:     make(protocol.Damage),
+	}
+	defer n.client.Close()
+	n.near = gather.NewSite(gather.OverWire(n.client, c.Cluster, c.Self.Site))
+
+	server := wire.NewServer()
+	protocol.Write.Handle(server, n.write)
+	protocol.Install.Handle(server, n.install)
+	protocol.Help.Handle(server, n.help)
+	protocol.List.Handle(server, n.list)
+	protocol.Rebuild.Handle(server, n.rebuild)
+	protocol.Free.Handle(server, n.free)
+	protocol.PollNode.Handle(server, n.poll)
+
+	ctx, cancel := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	wg.Go(func() { n.scrub(ctx) })
+	wg.Go(func() { n.dropStrays(ctx) })
+	err = server.Serve(ctx, l, c.Identity, c.Log)
+	cancel()
+	wg.Wait()
+	return errors.Join(err, s.Close())
+}
+
+// verified makes a fragment for the store, if data is what the manifest says belongs in the slot.
+func verified(slot volume.Slot, manifest, data []byte) (store.Fragment, error) {
+	m, err := stripe.ParseManifest(manifest)
+	if err != nil {
+		return store.Fragment{}, err
+	}
+	if !m.Matches(code.Position(slot.Position), data) {
+		return store.Fragment{}, fmt.Errorf("position %d of stripe %v: %w", slot.Position, m.ID, errWrongFragment)
+	}
+	return store.Fragment{Slot: slot, Stripe: m.ID, PartSize: m.PartSize, Manifest: manifest, Data: data}, nil
+}
+
+var errWrongFragment = errors.New("the fragment does not match its write-time digest")
+
+func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.Outcome, error) {
+	f, err := verified(q.Slot, q.Manifest, q.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	if err := n.disk.Wait(ctx, pace.Foreground, len(f.Data)); err != nil {
+		return nil, err
+	}
+	switch err := n.store.Write(q.Epoch, f); {
+	case err == nil:
+		return new(protocol.Durable), nil
+	case errors.Is(err, store.ErrSealed):
+		return new(protocol.Sealed), nil
+	case errors.Is(err, store.ErrFull):
+		n.refusedAt.Store(n.store.Usage().Used + 1)
+		return new(protocol.Full), nil
+	default:
+		return nil, err
+	}
+}
+
+func (n *node) install(ctx context.Context, q *protocol.InstallRequest) (*wire.Empty, error) {
+	var fragments []store.Fragment
+	rest := q.Bytes()
+	for _, manifest := range q.Manifests {
+		m, err := stripe.ParseManifest(manifest)
+		if err != nil {
+			return nil, err
+		}
+		if q.Parts < 1 || m.PartSize > len(rest)/q.Parts {
+			return nil, errors.New("the fragments are shorter than their manifests say")
+		}
+		f, err := verified(q.Slot, manifest, rest[:m.PartSize*q.Parts])
+		if err != nil {
+			return nil, err
+		}
+		fragments, rest = append(fragments, f), rest[len(f.Data):]
+	}
+	return new(wire.Empty), n.keep(ctx, fragments)
+}
+
+// keep makes rebuilt fragments durable.
+func (n *node) keep(ctx context.Context, fragments []store.Fragment) error {
+	size := 0
+	for _, f := range fragments {
+		size += len(f.Data)
+	}
+	if err := n.disk.Wait(ctx, pace.Repair, size); err != nil {
+		return err
+	}
+	n.totals.Add(report.Totals{DiskBytes: int64(size)})
+	return n.store.Install(fragments...)
+}
+
+func (n *node) list(_ context.Context, q *protocol.ListRequest) (*protocol.Listing, error) {
+	if q.Epoch != 0 {
+		if err := n.store.Seal(q.Slot.Volume, q.Epoch); err != nil {
+			return nil, err
+		}
+	}
+	entries, err := n.store.List(q.Slot, q.After, protocol.ListPage)
+	return &protocol.Listing{Entries: entries}, err
+}
+
+func (n *node) free(_ context.Context, q *protocol.FreeRequest) (*wire.Empty, error) {
+	return new(wire.Empty), n.store.Delete(q.Slot, q.Stripes...)
+}
+
+func (n *node) poll(_ context.Context, q *protocol.NodePoll) (*protocol.NodeState, error) {
+	for _, stray := range q.Strays {
+		select {
+		case n.strays <- stray:
+		default: // the healer will ask again
+		}
+	}
+	usage := n.store.Usage()
+	refusedAt := n.refusedAt.Load()
+	state := &protocol.NodeState{
+		Used: usage.Used, Room: usage.Room, DiskWait: n.disk.Waited(),
+		// A node that is nearly full is full, so that writers stop trying it. A real disk that is
+		// full may get room without our using less, so that refusal is reported only once.
+		Full: usage.Full || refusedAt > 0 && usage.Used+1 >= refusedAt,
+	}
+	if usage.Used < usage.Capacity/2 {
+		n.refusedAt.CompareAndSwap(refusedAt, 0)
+	}
+	if usage.Failed != nil {
+		state.Broken = usage.Failed.Error()
+	}
+	state.Boot = n.boot
+	state.Totals, state.Polled = n.totals.Poll()
+	for _, s := range n.store.Slots() {
+		state.Slots = append(state.Slots, protocol.SlotUsage{Slot: s.Slot, Stripes: s.Fragments, Bytes: s.Bytes})
+	}
+	n.damaged(n.store.Damaged()...)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	maps.DeleteFunc(n.damage, func(v volume.ID, find uint64) bool { return q.Mended[v] == find })
+	state.Damage = maps.Clone(n.damage)
+	return state, nil
+}
+
+// damaged has the healer told, until it has mended them, that slots have lost fragments.
+func (n *node) damaged(volumes ...volume.ID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, v := range volumes {
+		n.finds++
+		n.damage[v] = n.finds
+	}
+}
+
+func (n *node) dropStrays(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case s := <-n.strays:
+			if err := n.store.DropSlot(s.Slot, s.Epoch); err != nil && !errors.Is(err, store.ErrSealed) {
+				n.Log.Warn("cannot drop a slot", "volume", s.Slot.Volume, "error", err)
+			}
+		}
+	}
+}

@@ -1,0 +1,245 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/buffer"
+	"github.com/regrow-archive/regrow/internal/gather"
+	"github.com/regrow-archive/regrow/internal/pace"
+	"github.com/regrow-archive/regrow/internal/protocol"
+	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/internal/store"
+	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/wire"
+)
+
+// rebuilding is one batch of stripes. All the fragments that a stripe lacks in this site are made
+// here, at once, so that nothing crosses a link twice.
+type rebuilding struct {
+	*node
+	*protocol.RebuildRequest
+	code     *code.Code
+	wanted   code.Set
+	gatherer gather.Gatherer
+}
+
+// rebuild makes fragments, checks them, and has them durable on their holders before it answers.
+func (n *node) rebuild(ctx context.Context, q *protocol.RebuildRequest) (*protocol.Rebuilt, error) {
+	r, err := n.prepare(q)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := r.plan(r.situation(q.Unusable))
+	if err != nil {
+		return nil, err
+	}
+	size := 0
+	for _, s := range q.Stripes {
+		size += int(s.Length)
+	}
+	fragments := plan.Cost.CrossSite + plan.Cost.SameSite + float64(len(q.Wanted))
+	release, err := n.rebuilding.Take(ctx, int(fragments*float64(size)))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	out := buffer.Get(size * len(q.Wanted))
+	defer buffer.Put(out)
+
+	answer := new(protocol.Rebuilt)
+	byHolder := make([][]store.Fragment, len(q.Wanted))
+	made, errs := r.makeAll(ctx, out)
+	for i, s := range q.Stripes {
+		if errs[i] != nil {
+			answer.Failed, answer.Reason = append(answer.Failed, s.ID), errs[i].Error()
+			continue
+		}
+		for w, f := range made[i] {
+			byHolder[w] = append(byHolder[w], f)
+		}
+	}
+	if len(answer.Failed) == len(q.Stripes) {
+		return answer, nil
+	}
+	return answer, r.deliver(ctx, byHolder)
+}
+
+func (n *node) prepare(q *protocol.RebuildRequest) (*rebuilding, error) {
+	if q.Volume == nil || len(q.Wanted) == 0 || len(q.Stripes) > protocol.MaxCuts {
+		return nil, errors.New("a rebuild is out of bounds")
+	}
+	if err := q.Volume.Check(); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(q.Volume.Sites, func(s topology.SiteID) bool { return int(s) >= len(n.Cluster().Sites) }) {
+		return nil, errors.New("the volume has a site that is not in the cluster file")
+	}
+	r := &rebuilding{node: n, RebuildRequest: q, code: q.Volume.Code()}
+	for i, w := range q.Wanted {
+		inOrder := w.Position >= 0 && (i == 0 || w.Position > q.Wanted[i-1].Position)
+		if !inOrder || int(w.Position) >= len(q.Volume.Nodes) || q.Volume.SiteOf(w.Position) != n.Self.Site {
+			return nil, errors.New("the wanted positions are not this site's, in order")
+		}
+		r.wanted = r.wanted.With(w.Position)
+	}
+	size := 0
+	for _, s := range q.Stripes {
+		size += int(s.Length)
+		if s.Length == 0 || int(s.Length)%r.code.Parts() != 0 || size*len(q.Wanted) > protocol.MaxPieceBytes {
+			return nil, errors.New("the stripes have impossible lengths")
+		}
+	}
+	r.gatherer = gather.Gatherer{Site: n.Self.Site, Cluster: n.Cluster, Near: n.near, Far: r.far}
+	return r, nil
+}
+
+func (r *rebuilding) situation(unusable code.Set) code.Situation {
+	return code.Situation{Site: r.Volume.Index(r.Self.Site), Unusable: unusable, Prices: r.Volume.Prices(r.Cluster())}
+}
+
+func (r *rebuilding) plan(s code.Situation) (*code.Plan, error) {
+	return r.code.PlanRepair(r.wanted, s)
+}
+
+// far asks another site through one of this site's gateways. A stripe always goes by the same one,
+// which keeps recent pieces in case this node restarts or is replaced.
+func (r *rebuilding) far(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
+	err := errors.New("no gateway of this site answers")
+	for i := range r.Gateways {
+		gateway := r.Cluster().Process(r.Gateways[(int(q.Batch.Volume)+int(q.From)+i)%len(r.Gateways)])
+		if gateway == nil {
+			continue
+		}
+		var pieces *protocol.Pieces
+		if pieces, err = protocol.Sum.Call(ctx, r.client, wire.Bulk, gateway, q); err == nil {
+			return pieces, nil
+		}
+	}
+	return nil, err
+}
+
+// makeAll gives each stripe's verified fragments, which lie in out, or why there are none.
+func (r *rebuilding) makeAll(ctx context.Context, out []byte) ([][]store.Fragment, []error) {
+	task := gather.Task{
+		Volume: r.Volume, Plan: r.plan, Unusable: r.Unusable, Slow: r.Slow, Patience: r.Patience,
+		Batch: protocol.Batch{Class: pace.Repair, Manifests: true},
+	}
+	for _, s := range r.Stripes {
+		partSize, size := s.Length/uint32(r.code.Parts()), int(s.Length)*len(r.Wanted)
+		task.Batch.Cuts = append(task.Batch.Cuts, protocol.Cut{Stripe: s.ID, PartSize: partSize, Length: partSize})
+		task.Out, out = append(task.Out, out[:size]), out[size:]
+	}
+	made, result := r.attempt(ctx, task)
+	for i, err := range result.Errs {
+		if errors.Is(err, errWrongFragment) {
+			one := task
+			one.Batch.Cuts, one.Out = task.Batch.Cuts[i:i+1], task.Out[i:i+1]
+			made[i], result.Errs[i] = r.outwit(ctx, one)
+		}
+	}
+	return made, result.Errs
+}
+
+func (r *rebuilding) attempt(ctx context.Context, task gather.Task) ([][]store.Fragment, gather.Result) {
+	result := r.gatherer.Run(ctx, task)
+	r.totals.Add(report.Totals{SameSiteBytes: int64(result.NearBytes)})
+	made := make([][]store.Fragment, len(task.Out))
+	for i, out := range task.Out {
+		for w, data := range buffer.Rows(out, len(r.Wanted)) {
+			if result.Errs[i] != nil {
+				break
+			}
+			f, err := verified(r.Volume.Slot(r.Wanted[w].Position), result.Manifests[i], data)
+			if err == nil && f.Stripe != task.Batch.Cuts[i].Stripe {
+				err = fmt.Errorf("the manifest is of stripe %v: %w", f.Stripe, errWrongFragment)
+			}
+			made[i], result.Errs[i] = append(made[i], f), err
+		}
+	}
+	return made, result
+}
+
+// outwit makes one stripe's fragments although a helper gave a wrong piece. First every helper
+// examines its fragment: one that is bad is discarded, and so repaired in its turn. If they are all
+// good, then a helper computes wrongly, and each is left out in turn.
+func (r *rebuilding) outwit(ctx context.Context, task gather.Task) ([]store.Fragment, error) {
+	task.Batch.Check = true
+	made, result := r.attempt(ctx, task)
+	if !errors.Is(result.Errs[0], errWrongFragment) {
+		return made[0], result.Errs[0]
+	}
+	for suspect := range result.Asked.All() {
+		task.Unusable = r.Unusable.With(suspect)
+		if made, again := r.attempt(ctx, task); again.Errs[0] == nil {
+			r.Log.Error("a stripe is right only without one helper, whose fragment looks good",
+				"stripe", task.Batch.Cuts[0].Stripe, "volume", r.Volume.ID, "position", suspect)
+			return made[0], nil
+		}
+	}
+	return nil, result.Errs[0]
+}
+
+// deliver has each holder make its fragments durable.
+func (r *rebuilding) deliver(ctx context.Context, byHolder [][]store.Fragment) error {
+	errs := make([]error, len(byHolder))
+	var wg sync.WaitGroup
+	for w, fragments := range byHolder {
+		wg.Go(func() {
+			if errs[w] = r.send(ctx, r.Wanted[w], fragments); errs[w] == nil {
+				r.count(r.Wanted[w], fragments)
+			}
+		})
+	}
+	wg.Wait()
+	return errors.Join(errs...)
+}
+
+func (r *rebuilding) send(ctx context.Context, to protocol.Holder, fragments []store.Fragment) error {
+	if to.Node == r.Self.ID {
+		return r.keep(ctx, fragments)
+	}
+	holder := r.Cluster().Node(to.Node)
+	if holder == nil || holder.Site != r.Self.Site {
+		return errors.New("a holder is not in this site")
+	}
+	q := &protocol.InstallRequest{Slot: r.Volume.Slot(to.Position), Parts: r.code.Parts()}
+	for _, f := range fragments {
+		q.Manifests, q.Chunks = append(q.Manifests, f.Manifest), append(q.Chunks, f.Data)
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	r.totals.Add(report.Totals{SameSiteBytes: int64(q.Len())})
+	_, err := protocol.Install.Call(ctx, r.client, wire.Bulk, holder, q)
+	return err
+}
+
+// count adds one holder's fragments to the totals, with their share of what the loss could have cost.
+func (r *rebuilding) count(to protocol.Holder, fragments []store.Fragment) {
+	var size int64
+	for _, f := range fragments {
+		size += int64(len(f.Data))
+	}
+	lost := r.wanted.Intersect(r.Unusable)
+	if !lost.Has(to.Position) {
+		r.totals.Add(report.Totals{MovedBytes: size})
+		return
+	}
+	share := func(fragments float64) int64 { return int64(fragments * float64(size) / float64(lost.Len())) }
+	undisturbed := r.situation(lost)
+	whole, withSums := r.code.ReedSolomon(lost.Len())
+	t := report.Totals{
+		RebuiltBytes: size, RebuiltFragments: int64(len(fragments)),
+		OptimumCrossSiteBytes: share(r.code.Optimum(lost, undisturbed.Prices).CrossSite),
+		ReedSolomonBytes:      share(whole), ReedSolomonSumsBytes: share(withSums),
+	}
+	if plan, err := r.code.PlanRepair(lost, undisturbed); err == nil {
+		t.PlannedCrossSiteBytes = share(plan.Cost.CrossSite)
+	}
+	r.totals.Add(t)
+}

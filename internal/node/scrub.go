@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/buffer"
+	"github.com/regrow-archive/regrow/internal/pace"
+	"github.com/regrow-archive/regrow/internal/store"
+	"github.com/regrow-archive/regrow/internal/stripe"
+	"github.com/regrow-archive/regrow/internal/volume"
+)
+
+const (
+	scrubPause = 10 * time.Second // between passes, and before the first
+	scrubPage  = 256
+	seekBytes  = 16 << 10 // what reaching a fragment counts as, so that small ones are paced too
+)
+
+// scrub reads every fragment, again and again. Each pass takes the slots in a new order, so a node
+// that restarts often still gets to all of them.
+func (n *node) scrub(ctx context.Context) {
+	for pace.Sleep(ctx, scrubPause) == nil {
+		rate := n.Cluster().ScrubRate
+		if rate == 0 {
+			continue
+		}
+		gate, slots := pace.NewGate(rate), n.store.Slots()
+		for _, i := range rand.Perm(len(slots)) {
+			if err := n.scrubSlot(ctx, gate, slots[i].Slot); err != nil && ctx.Err() == nil {
+				n.Log.Warn("cannot scrub a slot", "volume", slots[i].Slot.Volume, "error", err)
+			}
+		}
+	}
+}
+
+func (n *node) scrubSlot(ctx context.Context, gate *pace.Gate, slot volume.Slot) error {
+	for after := (stripe.ID{}); ctx.Err() == nil; {
+		entries, err := n.store.List(slot, after, scrubPage)
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		for _, e := range entries {
+			size := int(e.Length)
+			if err := errors.Join(gate.Wait(ctx, pace.Foreground, size+seekBytes), n.disk.Wait(ctx, pace.Repair, size)); err != nil {
+				return err
+			}
+			// What it finds, it reports itself; and a stripe may be freed at any time.
+			_ = n.examine(slot, e.ID, size)
+			after = e.ID
+		}
+	}
+	return ctx.Err()
+}
+
+// examine tests a whole fragment against its write-time digest. One that fails is thrown away, and
+// so repaired like any other loss.
+func (n *node) examine(slot volume.Slot, id stripe.ID, length int) error {
+	data := buffer.Get(length)
+	defer buffer.Put(data)
+	if err := n.store.Read(data, slot, id, length, []store.Span{{Length: length}}); err != nil {
+		return err
+	}
+	manifest, err := n.store.Manifest(slot, id)
+	if err != nil {
+		return err
+	}
+	if _, err = verified(slot, manifest, data); errors.Is(err, errWrongFragment) {
+		n.Log.Error("discarding a fragment", "volume", slot.Volume, "error", err)
+		defer n.damaged(slot.Volume)
+		return errors.Join(err, n.store.Delete(slot, id))
+	}
+	return err
+}

@@ -1,0 +1,190 @@
+// Package relay carries data between sites. It runs in every gateway, and nothing else sends data
+// over a link, so this is the one place where pieces are added up, repair is held to its budget,
+// and bytes are counted.
+//
+// A site's gateways each take an equal share of its links. Any of them can do any job, so losing
+// one does not cut the site off.
+package relay
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/buffer"
+	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/gather"
+	"github.com/regrow-archive/regrow/internal/pace"
+	"github.com/regrow-archive/regrow/internal/placement"
+	"github.com/regrow-archive/regrow/internal/protocol"
+	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/internal/survey"
+	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/wire"
+)
+
+const (
+	sumMemory    = 512 << 20 // for each class
+	queuedRepair = 32 << 20  // made and waiting for each link
+)
+
+// Config is what a relay needs from outside.
+type Config struct {
+	Cluster func() *topology.Cluster
+	Site    topology.SiteID
+	Client  *wire.Client
+	Map     *clustermap.Map
+	Log     *slog.Logger
+}
+
+// Relay is one gateway's side of the links.
+type Relay struct {
+	Config
+	boot    protocol.Boot
+	near    *gather.Site
+	list    survey.List
+	summing [2]*buffer.Budget
+	links   []*link // by receiving site
+	kept    *keep
+	totals  report.Counter
+	writes  pace.Patience
+	health  atomic.Pointer[placement.Health]
+
+	mu     sync.Mutex
+	peers  map[string]*peer
+	told   protocol.GatewayPoll // by the healer
+	toldAt time.Time
+	views  map[topology.SiteID]placement.View // what health was made of
+	basis  *topology.Cluster
+}
+
+// link is this gateway's share of one direction.
+type link struct {
+	spare  *pace.Gate // the whole share, of which clients take what they like
+	budget *pace.Gate
+	queued *buffer.Budget
+	sent   [2]atomic.Int64 // by class
+}
+
+// New returns a relay that answers on the server, once Run is running.
+func New(c Config, server *wire.Server) *Relay {
+	r := &Relay{
+		Config: c, boot: protocol.Boot(rand.Uint64()),
+		near:    gather.NewSite(gather.OverWire(c.Client, c.Cluster, c.Site)),
+		list:    survey.OverWire(c.Client, c.Cluster, c.Site),
+		summing: [2]*buffer.Budget{buffer.NewBudget(sumMemory), buffer.NewBudget(sumMemory)},
+		kept:    newKeep(), writes: pace.Patience{Least: 1500 * time.Millisecond},
+		peers: make(map[string]*peer),
+	}
+	for range c.Cluster().Sites {
+		r.links = append(r.links, &link{spare: pace.NewGate(0), budget: pace.NewGate(0), queued: buffer.NewBudget(queuedRepair)})
+	}
+	r.refresh()
+	protocol.Spread.Handle(server, r.serveSpread)
+	protocol.Sum.Handle(server, r.serveSum)
+	protocol.Survey.Handle(server, func(ctx context.Context, q *protocol.SurveyRequest) (*protocol.SurveyAnswer, error) {
+		return r.list.Answer(ctx, q, r.view().Down)
+	})
+	protocol.Probe.Handle(server, func(context.Context, *wire.Empty) (*placement.View, error) { return new(r.view()), nil })
+	protocol.PollGateway.Handle(server, r.poll)
+	return r
+}
+
+// Gatherer runs plans in this gateway.
+func (r *Relay) Gatherer() *gather.Gatherer {
+	return &gather.Gatherer{Site: r.Site, Cluster: r.Cluster, Near: r.near, Far: r.fetch}
+}
+
+// Health is the cluster as this gateway sees it. The pointer changes only when the health does.
+func (r *Relay) Health() *placement.Health { return r.health.Load() }
+
+func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.GatewayState, error) {
+	r.mu.Lock()
+	r.told, r.toldAt = *q, time.Now()
+	r.mu.Unlock()
+	state := &protocol.GatewayState{Views: r.refresh()}
+	state.Boot = r.boot
+	state.Totals, state.Polled = r.totals.Poll()
+	for _, l := range r.links {
+		state.Sent = append(state.Sent, protocol.Traffic{Foreground: l.sent[pace.Foreground].Load(), Repair: l.sent[pace.Repair].Load()})
+		state.LinkWait += l.budget.Waited() + l.spare.Waited()
+	}
+	return state, nil
+}
+
+// serveSum answers for this site, or passes a node's question on to another.
+func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
+	memory, err := gather.Memory(q)
+	switch {
+	case err != nil:
+		return nil, err
+	case int(q.From) >= len(r.links) || int(q.To) >= len(r.links) || q.From != r.Site && q.To != r.Site:
+		return nil, errors.New("the pieces are neither from this site nor for it")
+	case q.From != r.Site:
+		return r.kept.through(ctx, q, r.fetch)
+	}
+	l, class := r.links[q.To], q.Batch.Class
+	leave := func() {}
+	if class == pace.Repair {
+		if leave, err = l.queued.Take(ctx, answerBytes(q)); err != nil {
+			return nil, err
+		}
+	}
+	pieces, err := r.sum(ctx, q, memory)
+	if err != nil {
+		leave()
+		return nil, err
+	}
+	pieces.OnRelease(leave)
+	switch {
+	case q.To == r.Site:
+	case class == pace.Foreground:
+		l.note(class, pieces.Len())
+	default:
+		pieces.Before = func(n int) error {
+			if err := errors.Join(l.budget.Wait(ctx, class, n), l.spare.Wait(ctx, class, n)); err != nil {
+				return err
+			}
+			l.sent[class].Add(int64(n))
+			r.totals.Add(report.Totals{CrossSiteBytes: int64(n)})
+			return nil
+		}
+	}
+	return pieces, nil
+}
+
+func (r *Relay) sum(ctx context.Context, q *protocol.SumRequest, memory int) (*protocol.Pieces, error) {
+	release, err := r.summing[q.Batch.Class].Take(ctx, memory)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	pieces, received, err := r.near.Sum(ctx, q)
+	if q.Batch.Class == pace.Repair {
+		r.totals.Add(report.Totals{SameSiteBytes: int64(received)})
+	}
+	return pieces, err
+}
+
+// note counts bytes that do not wait for the link's gates.
+func (l *link) note(class pace.Class, n int) {
+	l.sent[class].Add(int64(n))
+	l.spare.Note(n)
+}
+
+// fetch asks another site for its part in a plan.
+func (r *Relay) fetch(ctx context.Context, q *protocol.SumRequest) (pieces *protocol.Pieces, err error) {
+	lane := wire.Bulk
+	if q.Batch.Class == pace.Foreground && answerBytes(q) <= wire.QuickLimit {
+		lane = wire.Quick
+	}
+	err = r.call(ctx, q.From, func(ctx context.Context, gateway *topology.Process) (err error) {
+		pieces, err = protocol.Sum.Call(ctx, r.Client, lane, gateway, q)
+		return err
+	})
+	return pieces, err
+}

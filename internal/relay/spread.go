@@ -1,0 +1,105 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/buffer"
+	"github.com/regrow-archive/regrow/internal/pace"
+	"github.com/regrow-archive/regrow/internal/protocol"
+	"github.com/regrow-archive/regrow/internal/stripe"
+	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/volume"
+	"github.com/regrow-archive/regrow/internal/wire"
+)
+
+// Spread stores a stripe's fragments for one site, and gives an outcome for each. Only the site's
+// share crosses the link: its own parities are made where they are stored.
+func (r *Relay) Spread(
+	ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte, patience time.Duration,
+) ([]protocol.Outcome, error) {
+	index, width := v.Index(site), v.Width()
+	q := &protocol.SpreadRequest{
+		Volume: v.ID, Epoch: v.Epoch, Index: index, Nodes: v.Nodes[index*width : (index+1)*width],
+		Manifest: manifest, Patience: patience,
+	}
+	if site == r.Site {
+		return r.store(ctx, q, fragments), nil
+	}
+	q.Chunks = [][]byte{fragments[:len(fragments)/width*v.Code().Share()]}
+	lane := wire.Bulk
+	if q.Len() <= wire.QuickLimit/4 {
+		lane = wire.Quick
+	}
+	var answer *protocol.Spreading
+	err := r.call(ctx, site, func(ctx context.Context, gateway *topology.Process) (err error) {
+		r.links[site].note(pace.Foreground, q.Len()+len(manifest))
+		answer, err = protocol.Spread.Call(ctx, r.Client, lane, gateway, q)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(answer.Outcomes) != width {
+		return nil, errors.New("a gateway did not answer for every node")
+	}
+	return answer.Outcomes, nil
+}
+
+func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*protocol.Spreading, error) {
+	m, err := stripe.ParseManifest(q.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	c, err := code.New(m.Shape)
+	if err != nil {
+		return nil, err
+	}
+	length := m.PartSize * c.Parts()
+	if len(q.Nodes) != c.Width() || q.Len() != c.Share()*length || q.Index < 0 || q.Index >= m.Shape.Sites {
+		return nil, errors.New("a site's share does not have its manifest's shape")
+	}
+	fragments := q.Bytes()
+	if c.Share() < c.Width() {
+		fragments = buffer.Get(c.Width() * length)
+		defer buffer.Put(fragments)
+		copy(fragments, q.Bytes())
+		c.Complete(q.Index, fragments)
+	}
+	return &protocol.Spreading{Outcomes: r.store(ctx, q, fragments)}, nil
+}
+
+// store hands each of this site's nodes its fragment.
+func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments []byte) []protocol.Outcome {
+	limited, cancel := context.WithTimeout(ctx, r.writes.Limit()+q.Patience)
+	defer cancel()
+	outcomes := make([]protocol.Outcome, len(q.Nodes))
+	var wg sync.WaitGroup
+	for i, fragment := range buffer.Rows(fragments, len(q.Nodes)) {
+		node := r.Cluster().Node(q.Nodes[i])
+		if node == nil || node.Site != r.Site {
+			continue
+		}
+		wg.Go(func() {
+			slot := volume.Slot{Volume: q.Volume, Position: uint8(q.Index*len(q.Nodes) + i)}
+			write := &protocol.WriteRequest{Slot: slot, Epoch: q.Epoch, Manifest: q.Manifest}
+			write.Chunks = [][]byte{fragment}
+			start := time.Now()
+			outcome, err := protocol.Write.Call(limited, r.Client, wire.Bulk, node, write)
+			switch {
+			case err == nil:
+				outcomes[i] = *outcome
+			case limited.Err() != nil && ctx.Err() == nil:
+				outcomes[i] = protocol.Stalled
+			default:
+				return
+			}
+			r.writes.Observe(time.Since(start))
+		})
+	}
+	wg.Wait()
+	return outcomes
+}
