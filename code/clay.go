@@ -2,13 +2,59 @@ package code
 
 import "github.com/regrow-archive/regrow/code/internal/gf"
 
-// clay writes into a graph the decoding of one site's coupled-layer code (Vajha et al., FAST 2018).
+// The coupled-layer code inside a site (Clay; Vajha et al., FAST 2018).
 //
 // Node i belongs to pair i/2. In plane z, the node of the pair whose low bit is bit i/2 of z stands alone: its
 // uncoupled symbol is what it stores, U = C. The other has U = C + 2·C', where C' is what its partner stores in
 // the plane with that bit flipped. In every plane the sum of U(i) and the sum of i·U(i) are both zero.
-//
-// It works on demand, so a few planes of a lost node cost a few planes of the others.
+// The last pair holds the parities.
+const coupling = 2
+
+func alone(node, plane int) bool { return plane>>(node/2)&1 == node&1 }
+
+// flip returns the plane in which the two nodes of a pair have swapped roles.
+func flip(node, plane int) int { return plane ^ 1<<(node/2) }
+
+// weight returns the weight of a node's U in the U of one unknown node, when one other is unknown too.
+func weight(node, unknown, other int) byte { return gf.Div(byte(node^other), byte(unknown^other)) }
+
+// parityWeights gives the parities' U from the other nodes'.
+func parityWeights(width int) gf.Matrix {
+	m := gf.NewMatrix(2, width-2)
+	for node := range width - 2 {
+		m[0][node], m[1][node] = weight(node, width-2, width-1), weight(node, width-1, width-2)
+	}
+	return m
+}
+
+// coupleParities finishes a site whose last two fragments hold parityWeights times the others. It adds the terms
+// that the coupling brings in from other planes. Those come in runs, so it takes far fewer steps than a decoder.
+func coupleParities(fragments [][]byte) {
+	pairs := len(fragments) / 2
+	first, second := len(fragments)-2, len(fragments)-1
+	size := len(fragments[0])
+	for node, fragment := range fragments[:first] {
+		toFirst := gf.Mul(coupling, weight(node^1, first, second))
+		toSecond := gf.Mul(coupling, weight(node^1, second, first))
+		run := size >> (pairs - node/2)
+		for at := 0; at < size; at += 2 * run {
+			from, to := fragment[at+run:][:run], at // from where the node is coupled, to where its partner is
+			if node&1 == 1 {
+				from, to = fragment[at:][:run], at+run
+			}
+			gf.AddScaled(fragments[first][to:], toFirst, from)
+			gf.AddScaled(fragments[second][to:], toSecond, from)
+		}
+	}
+	// The parities now hold U. Where they are coupled, that is a+2b and b+2a.
+	a, b := fragments[first][size/2:], fragments[second][:size/2]
+	gf.AddScaled(a, coupling, b)
+	gf.Scale(a, gf.Div(1, 1^gf.Mul(coupling, coupling)))
+	gf.AddScaled(b, coupling, a)
+}
+
+// clay writes the decoding of one site into a graph. It works on demand, so a few planes of a lost node cost a few
+// planes of the others.
 type clay struct {
 	graph  *graph
 	width  int
@@ -19,13 +65,6 @@ type clay struct {
 	decoded map[[2]int]value   // by node and plane
 	solved  map[[3]int][]value // by plane and two nodes: their U
 }
-
-const coupling = 2
-
-func alone(node, plane int) bool { return plane>>(node/2)&1 == node&1 }
-
-// flip returns the plane in which the two nodes of a pair have swapped roles.
-func flip(node, plane int) int { return plane ^ 1<<(node/2) }
 
 func newClay(g *graph, width int, erased [2]int, held func(int, int) bool, get func(int, int) value) *clay {
 	return &clay{g, width, erased, held, get, map[[2]int]value{}, map[[3]int][]value{}}
@@ -101,7 +140,7 @@ func (c *clay) uncoupled(node, plane int, unknown [2]int) value {
 		m := gf.NewMatrix(2, 2*c.width)
 		add := func(i int, scale byte, v value) {
 			for row := range m {
-				m[row][len(in)] = gf.Mul(scale, gf.Div(byte(i^unknown[1-row]), byte(unknown[0]^unknown[1])))
+				m[row][len(in)] = gf.Mul(scale, weight(i, unknown[row], unknown[1-row]))
 			}
 			in = append(in, v)
 		}

@@ -22,12 +22,7 @@
 // The formats of a Helper and a Source on the wire are in marshal.go.
 package code
 
-import (
-	"fmt"
-	"sync"
-
-	"github.com/regrow-archive/regrow/code/internal/gf"
-)
+import "sync"
 
 // Code is the code of one Shape. It is immutable, and safe for concurrent use.
 type Code struct {
@@ -37,9 +32,8 @@ type Code struct {
 	width  int
 	planes int
 
-	encoder    func() *encoder
-	completers func() []*Program // for each site, from the parts of its first Share() fragments to the rest
-	probe      func() [][]byte   // the parts of a stripe of random data
+	encoder func() *encoder
+	probe   func() [][]byte // the parts of a stripe of random data
 }
 
 var codes sync.Map // from Shape to *Code; there are few valid shapes
@@ -58,7 +52,6 @@ func New(s Shape) (*Code, error) {
 		c.planes = 1 << (c.width / 2)
 	}
 	c.encoder = sync.OnceValue(c.newEncoder)
-	c.completers = sync.OnceValue(c.newCompleters)
 	c.probe = sync.OnceValue(c.newProbe)
 	shared, _ := codes.LoadOrStore(s, c)
 	return shared.(*Code), nil
@@ -118,48 +111,4 @@ func (c *Code) locate(a address) (p Position, part int) {
 func (c *Code) addressOf(s symbol, plane int) address {
 	site, index := c.outer.site(s), int(s)%c.outer.siteSymbols()
 	return c.address(c.position(site, 0), index*c.planes+plane)
-}
-
-// Complete fills in the fragments after the first Share(). fragments holds one site's, one after another.
-func (c *Code) Complete(site int, fragments []byte) {
-	parts := c.width * c.Parts()
-	if len(fragments)%parts != 0 {
-		panic(fmt.Sprintf("code: %d bytes are not %d parts", len(fragments), parts))
-	}
-	if c.design.spare == 0 || len(fragments) == 0 {
-		return
-	}
-	rows, given := split(fragments, len(fragments)/parts), c.Share()*c.Parts()
-	c.completers()[site].Run(rows[given:], rows[:given])
-}
-
-func (c *Code) newCompleters() []*Program {
-	programs := make([]*Program, c.shape.Sites)
-	given := c.Share() * c.Parts()
-	for site := range programs {
-		switch {
-		case !c.design.coupled:
-			first := site * c.outer.siteSymbols()
-			span := gf.NewSpan(len(c.outer.data))
-			for _, v := range c.outer.vectors[first : first+given] {
-				span.Add(v)
-			}
-			m, _ := span.Express(c.outer.vectors[first+given : first+c.outer.siteSymbols()]...)
-			programs[site] = matrixProgram(m)
-		case site > 0:
-			programs[site] = programs[0]
-		default:
-			g := newGraph()
-			in := g.unknowns(given)
-			parities := newClay(g, c.width, [2]int{c.width - 2, c.width - 1},
-				func(node, _ int) bool { return node < c.Share() },
-				func(node, plane int) value { return in[node*c.planes+plane] })
-			var out []value
-			for i := given; i < c.width*c.planes; i++ {
-				out = append(out, parities.part(i/c.planes, i%c.planes))
-			}
-			programs[site] = g.compile(out, in)
-		}
-	}
-	return programs
 }

@@ -7,24 +7,6 @@ import (
 	"github.com/regrow-archive/regrow/code/internal/gf"
 )
 
-// encoder makes, from the data, the other symbols of each site's first Share() fragments.
-type encoder struct {
-	parities []symbol
-	program  *Program
-}
-
-func (c *Code) newEncoder() *encoder {
-	e := new(encoder)
-	var m gf.Matrix
-	for i, v := range c.outer.vectors {
-		if s := symbol(i); i/c.outer.parts%c.outer.perSite < c.Share() && !slices.Contains(c.outer.data, s) {
-			e.parities, m = append(e.parities, s), append(m, v)
-		}
-	}
-	e.program = matrixProgram(m)
-	return e
-}
-
 // Encode overwrites dst with all the fragments of data, in position order.
 // dst must be Fragments()*Parts()*PartSize(len(data)) bytes long, and must not overlap data.
 func (c *Code) Encode(dst, data []byte) {
@@ -32,7 +14,6 @@ func (c *Code) Encode(dst, data []byte) {
 	if want := c.Fragments() * c.Parts() * size; len(dst) != want {
 		panic(fmt.Sprintf("code: %d bytes encode to %d, not %d", len(data), want, len(dst)))
 	}
-	// Every plane has the same layered code, so one row can span them all.
 	row := func(s symbol) []byte { return dst[int(c.addressOf(s, 0))*size:][:c.planes*size] }
 	e := c.encoder()
 	in, out := make([][]byte, len(c.outer.data)), make([][]byte, len(e.parities))
@@ -49,4 +30,124 @@ func (c *Code) Encode(dst, data []byte) {
 	for site, fragments := range split(dst, len(dst)/c.shape.Sites) {
 		c.Complete(site, fragments)
 	}
+}
+
+// Complete fills in the fragments after the first Share(). fragments holds one site's, one after another.
+func (c *Code) Complete(site int, fragments []byte) {
+	parts := c.width * c.Parts()
+	if len(fragments)%parts != 0 {
+		panic(fmt.Sprintf("code: %d bytes are not %d parts", len(fragments), parts))
+	}
+	if c.design.spare == 0 || len(fragments) == 0 {
+		return
+	}
+	rows, given := split(fragments, len(fragments)/(c.width*c.outer.parts)), c.Share()*c.outer.parts
+	c.encoder().spares[site].Run(rows[given:], rows[:given])
+	if c.design.coupled {
+		coupleParities(rows)
+	}
+}
+
+// encoder holds the programs of Encode. Every plane has the same layered code, so each row spans all planes.
+type encoder struct {
+	parities []symbol   // those of each site's first Share() fragments that are not data
+	program  *Program   // from the data to the parities
+	spares   []*Program // for each site, from its first Share() fragments to the rest, before any coupling
+}
+
+func (c *Code) newEncoder() *encoder {
+	e, outer := new(encoder), c.outer
+	given := c.Share() * outer.parts
+	for s := range symbol(len(outer.vectors)) {
+		if int(s)%outer.siteSymbols() < given && !slices.Contains(outer.data, s) {
+			e.parities = append(e.parities, s)
+		}
+	}
+	e.program = outer.encoding(e.parities)
+	for site := range c.shape.Sites {
+		if c.design.coupled {
+			e.spares = append(e.spares, matrixProgram(parityWeights(c.width)))
+		} else if c.design.spare > 0 {
+			symbols := outer.symbolsOf(site)
+			m, _ := gf.SpanOf(pick(outer.vectors, symbols[:given])).Express(pick(outer.vectors, symbols[given:])...)
+			e.spares = append(e.spares, matrixProgram(m))
+		}
+	}
+	return e
+}
+
+// encoding returns the program from the data to the given symbols.
+//
+// In the basis in which nodes store their parts, its matrix is dense. In the layers' own basis each part is a code
+// of its own, but for a few values that the regenerating layer shares. Going there and back halves the work.
+func (c *layered) encoding(parities []symbol) *Program {
+	g := newGraph()
+	data := g.unknowns(len(c.data))
+
+	// The inputs, sorted by part. A node that holds both data and parity stays in its stored basis.
+	values, vectors := make([][]value, c.parts), make([]gf.Matrix, c.parts)
+	for i := 0; i < len(data); {
+		n := 1
+		for i+n < len(data) && c.node(c.data[i+n]) == c.node(c.data[i]) {
+			n++
+		}
+		in, rows := data[i:i+n], gf.Matrix(pick(c.vectors, c.data[i:i+n]))
+		if n == c.parts {
+			back := c.bases[c.site(c.data[i])].Inverse()
+			in, rows = g.apply(back, in...), back.Times(rows)
+		}
+		for part := range in {
+			values[part], vectors[part] = append(values[part], in[part]), append(vectors[part], rows[part])
+		}
+		i += n
+	}
+	inputs := gf.SpanOf(slices.Concat(vectors...))
+
+	// The nodes with parities, in the layers' basis, part by part.
+	var nodes []int
+	targets := make([]gf.Matrix, c.parts)
+	for _, s := range parities {
+		if node := c.node(s); !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+			for part, v := range c.bases[c.site(s)].Inverse().Times(c.vectors[node*c.parts:][:c.parts]) {
+				targets[part] = append(targets[part], v)
+			}
+		}
+	}
+	results := make([][]value, len(nodes))
+	for part := range targets {
+		m, _ := inputs.Express(targets[part]...)
+		for i, v := range applyMostlyOneGroup(g, m, values, part) {
+			results[i] = append(results[i], v)
+		}
+	}
+
+	var out []value
+	for i, node := range nodes {
+		stored := g.apply(c.bases[node/c.perSite], results[i]...)
+		for part, v := range stored {
+			if slices.Contains(parities, symbol(node*c.parts+part)) {
+				out = append(out, v)
+			}
+		}
+	}
+	return g.compile(out, data)
+}
+
+// applyMostlyOneGroup returns m times the groups laid end to end, where m has a low rank outside the main group.
+func applyMostlyOneGroup(g *graph, m gf.Matrix, groups [][]value, main int) []value {
+	var inside, outside []int
+	for i, group := range groups {
+		for range group {
+			if column := len(inside) + len(outside); i == main {
+				inside = append(inside, column)
+			} else {
+				outside = append(outside, column)
+			}
+		}
+	}
+	all := slices.Concat(groups...)
+	shared, leading := m.Columns(outside).Reduced()
+	in := slices.Concat(groups[main], g.apply(shared, pick(all, outside)...))
+	return g.apply(m.Columns(append(inside, pick(outside, leading)...)), in...)
 }

@@ -130,7 +130,7 @@ func evenTile(n int) int {
 	return max(1, (n+tiles-1)/tiles)
 }
 
-func pick[T any](from []T, indexes []int) []T {
+func pick[T any, I ~int](from []T, indexes []I) []T {
 	picked := make([]T, len(indexes))
 	for i, index := range indexes {
 		picked[i] = from[index]

@@ -47,6 +47,7 @@ type layered struct {
 	sites, perSite, parts int
 	data                  []symbol    // the symbols that hold the data as it is, in order
 	vectors               gf.Matrix   // of each symbol
+	bases                 []gf.Matrix // for each site, from the layers' parts to those that its nodes store
 	pieces                []gf.Matrix // [from][to]: what a site sends to repair another's regenerating layer; or nil
 }
 
@@ -68,15 +69,22 @@ func newLayered(s Shape, d design) *layered {
 	c := &layered{sites: s.Sites, perSite: s.PerSite, parts: d.parts}
 	var stored gf.Matrix
 	for site, y := range ys {
+		// A node's parts are its terms of the pieces for the next sites, so that a helper reads only one.
+		target := func(part int) byte { return ys[(site+1+part)%len(ys)] }
+		c.bases = append(c.bases, gf.NewMatrix(d.parts, d.parts))
+		for part, row := range c.bases[site] {
+			for power := range row {
+				row[power] = gf.Pow(target(part), power)
+			}
+		}
 		for x := range 256 {
 			if sitePolynomial(s.PerSite, byte(x)) != y {
 				continue
 			}
-			// A node's parts are its terms of the pieces for the other sites, so that a helper reads only one.
 			for part := range d.parts {
 				v := make([]byte, unknowns)
 				for j := range d.layers {
-					addPiece(v, gf.Pow(byte(x), j), j, y, ys[(site+1+part)%len(ys)])
+					addPiece(v, gf.Pow(byte(x), j), j, y, target(part))
 				}
 				stored = append(stored, v)
 			}
@@ -111,6 +119,17 @@ func (c *layered) siteSymbols() int { return c.perSite * c.parts }
 
 func (c *layered) site(s symbol) int { return int(s) / c.siteSymbols() }
 
+// node counts through all the sites.
+func (c *layered) node(s symbol) int { return int(s) / c.parts }
+
+func (c *layered) symbolsOf(site int) []symbol {
+	symbols := make([]symbol, c.siteSymbols())
+	for i := range symbols {
+		symbols[i] = symbol(site*len(symbols) + i)
+	}
+	return symbols
+}
+
 // mixed returns the vector of a weighted sum of one site's symbols.
 func (c *layered) mixed(site int, weights []byte) []byte {
 	v := make([]byte, len(c.data))
@@ -120,8 +139,8 @@ func (c *layered) mixed(site int, weights []byte) []byte {
 	return v
 }
 
-// weigh is the inverse of mixed: it makes each vector from the given symbols of one site, if it can.
-func (c *layered) weigh(from []symbol, vectors ...[]byte) (gf.Matrix, bool) {
+// weigh is the inverse of mixed: it makes a vector from the given symbols of one site, if it can.
+func (c *layered) weigh(from []symbol, vector []byte) ([]byte, bool) {
 	span := gf.NewSpan(len(c.data))
 	var basis []symbol
 	for _, s := range from {
@@ -129,12 +148,13 @@ func (c *layered) weigh(from []symbol, vectors ...[]byte) (gf.Matrix, bool) {
 			basis = append(basis, s)
 		}
 	}
-	found, ok := span.Express(vectors...)
-	weights := gf.NewMatrix(len(found), c.siteSymbols())
-	for i, row := range found {
-		for j, s := range basis {
-			weights[i][int(s)%c.siteSymbols()] = row[j]
-		}
+	found, ok := span.Express(vector)
+	if !ok {
+		return nil, false
 	}
-	return weights, ok
+	weights := make([]byte, c.siteSymbols())
+	for i, s := range basis {
+		weights[int(s)%len(weights)] = found[0][i]
+	}
+	return weights, true
 }

@@ -48,12 +48,8 @@ func (h *Helper) marshal() ([]byte, error) {
 	if h.Combine == nil {
 		return slices.Clip(appendNumbers(b, 0)), nil
 	}
-	identity := gf.NewMatrix(len(h.Parts), len(h.Parts))
-	for i := range identity {
-		identity[i][i] = 1
-	}
 	weights := gf.NewMatrix(h.Rows(), len(h.Parts))
-	h.Combine.Run(weights, identity)
+	h.Combine.Run(weights, gf.Identity(len(h.Parts)))
 	return slices.Concat(appendNumbers(b, h.Rows()), slices.Concat(weights...)), nil
 }
 

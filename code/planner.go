@@ -16,13 +16,38 @@ type planner struct {
 	handMixes []mixRows
 	handParts [MaxFragments]mask
 
-	plain    []value            // by address: the parts that are in hand or ordered
+	plain    parts              // in hand or ordered
 	ordered  [MaxFragments]mask // plain parts
 	mixes    []mixRows          // ordered
-	deferred map[address]value  // left to the layered code
+	deferred parts              // left to the layered code
 
 	erased  [MaxSites]mask // nodes that cannot be read
 	repairs [MaxSites]*clay
+}
+
+// parts maps addresses to values. It is in pages, because most plans touch few of a stripe's parts.
+type parts []*[pageSize]value
+
+const pageSize = 64
+
+func newParts(c *Code) parts { return make(parts, c.Fragments()*c.Parts()/pageSize+1) }
+
+func (p parts) at(a address) value {
+	if p[a/pageSize] == nil {
+		return 0
+	}
+	return p[a/pageSize][a%pageSize]
+}
+
+func (p parts) set(a address, v value) {
+	if p[a/pageSize] == nil {
+		p[a/pageSize] = new([pageSize]value)
+	}
+	p[a/pageSize][a%pageSize] = v
+}
+
+func (p parts) empty() bool {
+	return !slices.ContainsFunc(p, func(page *[pageSize]value) bool { return page != nil })
 }
 
 // mixRows is a mix that is in hand or ordered, with its value in each plane.
@@ -33,8 +58,7 @@ type mixRows struct {
 }
 
 func newPlanner(c *Code, s Situation) *planner {
-	p := &planner{Code: c, Situation: s, graph: newGraph(), deferred: map[address]value{},
-		plain: make([]value, c.Fragments()*c.Parts())}
+	p := &planner{Code: c, Situation: s, graph: newGraph(), plain: newParts(c), deferred: newParts(c)}
 	receive := func() value {
 		p.inHand = append(p.inHand, p.graph.unknown())
 		return p.inHand[len(p.inHand)-1]
@@ -42,7 +66,7 @@ func newPlanner(c *Code, s Situation) *planner {
 	for _, source := range s.Have {
 		for _, a := range source.order.plain {
 			position, part := c.locate(a)
-			p.plain[a] = receive()
+			p.plain.set(a, receive())
 			p.handParts[position] |= 1 << part
 		}
 		for _, m := range source.order.mixes {
@@ -75,8 +99,8 @@ func (p *planner) plan(want []address, direct bool) (*Plan, bool) {
 		site, node := p.Code.Site(position), int(position)%p.width
 		home, layered := site == p.Situation.Site, node < p.shape.PerSite
 		switch {
-		case p.plain[a] != 0:
-			out[i] = p.plain[a]
+		case p.plain.at(a) != 0:
+			out[i] = p.plain.at(a)
 		case p.offers(position) && (home || direct || !layered):
 			out[i] = p.obtain(a)
 		case p.design.coupled && (home || !layered):
@@ -100,22 +124,22 @@ func (p *planner) offers(position Position) bool {
 // obtain returns a part that its site offers. If it is lost, another site decodes it before sending it.
 func (p *planner) obtain(a address) value {
 	position, part := p.locate(a)
-	if site := p.Code.Site(position); p.plain[a] == 0 && site == p.Situation.Site && p.Unusable.Has(position) {
+	if site := p.Code.Site(position); p.plain.at(a) == 0 && site == p.Situation.Site && p.Unusable.Has(position) {
 		return p.repair(site, Set{}).part(int(position)%p.width, part)
 	}
-	if p.plain[a] == 0 {
-		p.plain[a] = p.graph.unknown()
+	if p.plain.at(a) == 0 {
+		p.plain.set(a, p.graph.unknown())
 		p.ordered[position] |= 1 << part
 	}
-	return p.plain[a]
+	return p.plain.at(a)
 }
 
 // postpone returns a stand-in for a part that the layered code is to supply.
 func (p *planner) postpone(a address) value {
-	if p.deferred[a] == 0 {
-		p.deferred[a] = p.graph.unknown()
+	if p.deferred.at(a) == 0 {
+		p.deferred.set(a, p.graph.unknown())
 	}
-	return p.deferred[a]
+	return p.deferred.at(a)
 }
 
 // repair returns the receiver's decoder for a site's Clay code. That recovers two nodes, and any further ones come
@@ -154,7 +178,7 @@ func (p *planner) repair(site int, wanted Set) *clay {
 
 // solveDeferred gets the postponed parts from the layered code. Planes that pose the same problem share a search.
 func (p *planner) solveDeferred() bool {
-	if len(p.deferred) == 0 {
+	if p.deferred.empty() {
 		return true
 	}
 	problems := make([]problem, p.planes)
@@ -168,7 +192,7 @@ func (p *planner) solveDeferred() bool {
 		}
 		if twin := slices.IndexFunc(problems, problem.equal); twin < plane {
 			solutions[plane] = solutions[twin]
-		} else if solutions[plane] = p.search(problem); solutions[plane] == nil {
+		} else if solutions[plane] = p.solve(problem); solutions[plane] == nil {
 			return false
 		}
 		in := make([]value, len(solutions[plane].terms))
@@ -176,7 +200,7 @@ func (p *planner) solveDeferred() bool {
 			in[i] = p.termValue(t, plane)
 		}
 		for i, v := range p.graph.apply(solutions[plane].weights, in...) {
-			p.graph.bind(p.deferred[p.addressOf(problem.want[i], plane)], v)
+			p.graph.bind(p.deferred.at(p.addressOf(problem.want[i], plane)), v)
 		}
 	}
 	return true
@@ -187,11 +211,11 @@ func (p *planner) problem(plane int) problem {
 	for s := range symbol(len(p.outer.vectors)) {
 		a := p.addressOf(s, plane)
 		position, _ := p.locate(a)
-		if p.deferred[a] != 0 {
+		if p.deferred.at(a) != 0 {
 			pr.want = append(pr.want, s)
 		}
 		// What the receiver's own site offers is counted on anyway; leaving it out keeps planes alike.
-		if p.plain[a] != 0 && !(p.outer.site(s) == p.Situation.Site && p.offers(position)) {
+		if p.plain.at(a) != 0 && !(p.outer.site(s) == p.Situation.Site && p.offers(position)) {
 			pr.known = append(pr.known, s)
 		}
 	}
@@ -241,7 +265,7 @@ func (p *planner) sources() (sources []*Source, rows []value) {
 			position := p.position(site, node)
 			for part := range p.ordered[position].all() {
 				a := p.address(position, part)
-				o.plain, rows, nodes = append(o.plain, a), append(rows, p.plain[a]), nodes|1<<node
+				o.plain, rows, nodes = append(o.plain, a), append(rows, p.plain.at(a)), nodes|1<<node
 			}
 			if site == p.Situation.Site {
 				send()

@@ -66,56 +66,86 @@ func (b basis) with(terms []term) basis {
 	return b
 }
 
-// search returns the cheapest solution that it finds, or nil if there is none.
+// A search looks for the cheapest solution of one problem.
 //
-// Any basis of what is on offer gives one way to write the wanted symbols, and a site then has to send only as
-// many rows as the rank of its share of the weights. Every basis tried starts with what needs no link. It goes on
-// with one of a few openings, and then with whole sites in some order, until it spans what is wanted.
-func (p *planner) search(pr problem) *solution {
-	offered, home := p.offeredSymbols(), p.Situation.Site
-	var free []term
-	for _, s := range pr.known {
-		free = append(free, term{site: p.outer.site(s), symbol: s, known: true})
+// Any basis of what is on offer gives one way to write the wanted symbols, and a site then has to send only as many
+// rows as the rank of its share of the weights. So the search tries a few dozen bases: what is in hand, then one
+// of a few openings, then whole sites in some order, until the wanted symbols are spanned.
+type search struct {
+	*planner
+	targets gf.Matrix
+	offered [][]symbol // by site
+	best    *solution
+}
+
+// solve returns the cheapest solution found, or nil if there is none.
+func (p *planner) solve(pr problem) *solution {
+	s := &search{planner: p, targets: pick(p.outer.vectors, pr.want), offered: p.offeredSymbols()}
+	var known []term
+	for _, symbol := range pr.known {
+		known = append(known, term{site: p.outer.site(symbol), symbol: symbol, known: true})
 	}
 	for _, m := range pick(p.handMixes, pr.knownMixes) {
-		free = append(free, term{site: m.site, weights: m.weights, known: true})
+		known = append(known, term{site: m.site, weights: m.weights, known: true})
 	}
-	if home >= 0 {
-		free = append(free, p.terms(offered[home])...)
-	}
-	start := basis{outer: p.outer, span: gf.NewSpan(len(p.outer.data))}.with(free)
-	var targets gf.Matrix
-	for _, s := range pr.want {
-		targets = append(targets, p.outer.vectors[s])
+	var present []symbol
+	var damaged mask // sites with wanted symbols that are not on offer
+	for _, symbol := range pr.want {
+		if site := p.outer.site(symbol); slices.Contains(s.offered[site], symbol) {
+			present = append(present, symbol)
+		} else {
+			damaged |= 1 << site
+		}
 	}
 
-	var best *solution
-	// try takes sites in turn until the targets are spanned, and then leaves the rest alone.
-	try := func(b basis, sites []int) (solved bool, used int) {
-		for ; ; used++ {
-			if weights, ok := b.span.Express(targets...); ok {
-				if s := p.solution(b.terms, weights); best == nil || s.better(best) {
-					best = s
-				}
-				return true, used
-			}
-			if used == len(sites) {
-				return false, used
-			}
-			b = b.with(p.terms(offered[sites[used]]))
-		}
+	inHand := basis{outer: p.outer, span: gf.NewSpan(len(p.outer.data))}.with(known)
+	free := inHand
+	if home := p.Situation.Site; home >= 0 {
+		free = inHand.with(p.terms(s.offered[home]))
 	}
-	for _, opening := range p.openings(pr.want, offered) {
-		opened := start.with(opening)
-		for _, sites := range p.siteOrders(int(pr.want[0]) / p.outer.parts) {
-			if solved, used := try(opened, sites); !solved {
+	if s.try(free, nil) {
+		return s.best
+	}
+	orders := p.siteOrders(p.outer.node(pr.want[0]))
+	for _, opening := range s.openings(present, damaged, orders[0]) {
+		opened := free.with(opening)
+		if s.try(opened, nil) {
+			continue
+		}
+		for _, sites := range orders {
+			if !s.try(opened, sites) {
 				return nil
-			} else if used == 0 {
-				break
 			}
 		}
 	}
-	return best
+	// A few parts of a regenerating code may follow from their own site and one other. Starting with the
+	// receiver's site would hide that, and read more.
+	if len(pr.want) <= p.outer.parts && damaged != 0 && p.outer.pieces != nil {
+		neighbours := inHand
+		for site := range damaged.all() {
+			neighbours = neighbours.with(p.terms(s.offered[site]))
+		}
+		for _, site := range orders[0] {
+			s.try(neighbours, []int{site})
+		}
+	}
+	return s.best
+}
+
+// try adds sites to a basis until it spans the targets, and reports whether it came to do so.
+func (s *search) try(b basis, sites []int) bool {
+	for {
+		if weights, ok := b.span.Express(s.targets...); ok {
+			if found := s.solution(b.terms, weights); s.best == nil || found.better(s.best) {
+				s.best = found
+			}
+			return true
+		}
+		if len(sites) == 0 {
+			return false
+		}
+		b, sites = b.with(s.terms(s.offered[sites[0]])), sites[1:]
+	}
 }
 
 // offeredSymbols lists what each site offers, with what it would have to decode last.
@@ -139,35 +169,27 @@ func (p *planner) terms(symbols []symbol) []term {
 	return terms
 }
 
-// openings returns the terms worth putting before whole sites: nothing; the wanted symbols that are on offer; and
-// those with the regenerating pieces for the sites whose wanted symbols are not.
-func (p *planner) openings(want []symbol, offered [][]symbol) [][]term {
-	var present []symbol
-	var damaged mask
-	for _, s := range want {
-		if site := p.outer.site(s); slices.Contains(offered[site], s) {
-			present = append(present, s)
-		} else {
-			damaged |= 1 << site
-		}
-	}
-	var pieces []term
-	for to := range damaged.all() {
-		for from, vectors := range p.outer.pieces {
-			if from == to || from == p.Situation.Site {
-				continue
-			}
-			if weights, ok := p.outer.weigh(offered[from], vectors[to]); ok {
-				pieces = append(pieces, term{site: from, weights: weights[0]})
-			}
-		}
-	}
+// openings returns the terms worth putting before whole sites: the wanted symbols that are on offer, with the
+// regenerating pieces for the damaged sites from more and more of the sites; and nothing.
+func (s *search) openings(present []symbol, damaged mask, sites []int) [][]term {
+	terms := s.terms(present)
 	var openings [][]term
-	if pieces != nil {
-		openings = append(openings, append(p.terms(present), pieces...))
+	if len(terms) > 0 {
+		openings = append(openings, terms)
 	}
-	if present != nil {
-		openings = append(openings, p.terms(present))
+	if s.outer.pieces == nil {
+		return append(openings, nil)
+	}
+	for _, from := range sites {
+		before := len(terms)
+		for to := range (damaged &^ (1 << from)).all() {
+			if weights, ok := s.outer.weigh(s.offered[from], s.outer.pieces[from][to]); ok {
+				terms = append(terms, term{site: from, weights: weights})
+			}
+		}
+		if len(terms) > max(before, len(present)+1) { // one piece alone saves nothing
+			openings = append(openings, terms)
+		}
 	}
 	return append(openings, nil)
 }

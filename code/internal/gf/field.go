@@ -42,6 +42,9 @@ func AddScaled(dst []byte, c byte, src []byte) {
 	}
 }
 
+// Scale multiplies v by c.
+func Scale(v []byte, c byte) { simd.GalMulSlice(c, v, v) }
+
 // Leading returns the index of the first element of v that is not zero, or -1.
 func Leading(v []byte) int {
 	for i, c := range v {

@@ -15,6 +15,15 @@ func NewMatrix(rows, columns int) Matrix {
 	return m
 }
 
+// Identity returns the n × n matrix that changes nothing.
+func Identity(n int) Matrix {
+	m := NewMatrix(n, n)
+	for i := range m {
+		m[i][i] = 1
+	}
+	return m
+}
+
 // Columns returns a copy of the given columns of m.
 func (m Matrix) Columns(columns []int) Matrix {
 	picked := NewMatrix(len(m), len(columns))
@@ -24,6 +33,23 @@ func (m Matrix) Columns(columns []int) Matrix {
 		}
 	}
 	return picked
+}
+
+// Times returns m × n.
+func (m Matrix) Times(n Matrix) Matrix {
+	product := NewMatrix(len(m), len(n[0]))
+	for i, row := range m {
+		for j, weight := range row {
+			AddScaled(product[i], weight, n[j])
+		}
+	}
+	return product
+}
+
+// Inverse returns the inverse of a square matrix, or nil if it has none.
+func (m Matrix) Inverse() Matrix {
+	inverse, _ := SpanOf(m).Express(Identity(len(m))...)
+	return inverse
 }
 
 // Support lists the columns of m that are not all zero.
@@ -58,7 +84,7 @@ func (m Matrix) Reduced() (basis Matrix, pivots []int) {
 			continue
 		}
 		rows[rank], rows[rank+found] = rows[rank+found], rows[rank]
-		simd.GalMulSlice(Div(1, rows[rank][column]), rows[rank], rows[rank])
+		Scale(rows[rank], Div(1, rows[rank][column]))
 		for i, row := range rows {
 			if i != rank {
 				AddScaled(row, row[column], rows[rank])
@@ -82,6 +108,15 @@ type Span struct {
 // NewSpan returns the empty span of vectors of the given length.
 func NewSpan(width int) *Span { return &Span{width: width} }
 
+// SpanOf returns the span of the rows of m, which has at least one.
+func SpanOf(m Matrix) *Span {
+	s := NewSpan(len(m[0]))
+	for _, row := range m {
+		s.Add(row)
+	}
+	return s
+}
+
 // Clone returns a span that can grow without changing s.
 func (s *Span) Clone() *Span { return &Span{s.width, slices.Clip(s.rows), slices.Clip(s.pivots)} }
 
@@ -99,7 +134,7 @@ func (s *Span) Add(v []byte) bool {
 		return false
 	}
 	row[s.width+s.Rank()] = 1
-	simd.GalMulSlice(Div(1, row[pivot]), row, row)
+	Scale(row, Div(1, row[pivot]))
 	s.rows, s.pivots = append(s.rows, row), append(s.pivots, pivot)
 	return true
 }
