@@ -27,6 +27,10 @@ type cachedKey struct {
 	read time.Time
 }
 
+func encodeAccessKey(k *AccessKey) string {
+	return encode(accessRecord{k.Secret, k.Note, k.Created.UnixMilli(), k.Grants})
+}
+
 // decodeAccessKey returns nil for a key that is absent or revoked.
 func decodeAccessKey(kv *keyValue) (*AccessKey, error) {
 	if kv == nil {
@@ -45,11 +49,10 @@ func (c *Catalog) CreateAccessKey(ctx context.Context, note string, grants map[s
 		ID: "RG" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40],
 		Note: note, Grants: maps.Clone(grants),
 	}
-	c.stamp(&k.Created)
-	value := encode(accessRecord{k.Secret, k.Note, k.Created.UnixMilli(), k.Grants})
+	c.date(&k.Created)
 	_, err := c.home().write(ctx, txn{
 		when: []clientv3.Cmp{unchanged(accessSpace+k.ID, nil)},
-		then: []clientv3.Op{clientv3.OpPut(accessSpace+k.ID, value)},
+		then: []clientv3.Op{clientv3.OpPut(accessSpace+k.ID, encodeAccessKey(k))},
 	})
 	if err != nil {
 		return nil, err

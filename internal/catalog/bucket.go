@@ -59,8 +59,13 @@ func (b bucketRecord) public(name string) Bucket {
 
 // CreateBucket makes a bucket, or returns ErrBucketExists.
 func (c *Catalog) CreateBucket(ctx context.Context, name string, writeOnce bool) error {
+	return c.createBucket(ctx, Bucket{name, c.now(), writeOnce})
+}
+
+func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
+	name := want.Name
 	if name == "" || name == AnyBucket {
 		return fmt.Errorf("%w: %q cannot name a bucket", ErrInvalid, name)
 	}
@@ -72,7 +77,7 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, writeOnce bool)
 			return err
 		}
 		b, err := c.advance(ctx, name, old, func(b *bucketRecord) {
-			*b = bucketRecord{State: open, Born: old.Version + 1, Created: c.now().UnixMilli(), WriteOnce: writeOnce}
+			*b = bucketRecord{State: open, Born: old.Version + 1, Created: want.Created.UnixMilli(), WriteOnce: want.WriteOnce}
 		})
 		if err == nil {
 			_ = c.spread(ctx, name, b) // only saves the first writers a trip

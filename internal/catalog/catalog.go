@@ -21,6 +21,7 @@
 //	b bucket             this group's copy of the bucket's record
 //	B bucket             the bucket's record (group 0)
 //	k id                 an access key (group 0)
+//	g                    the stamp: which group of how many this is
 //
 // # Invariants
 //
@@ -32,6 +33,7 @@
 //     commit, the reference), and requires that there is none yet.
 //   - Tombstones and receipts are forgotten only behind the floor.
 //   - A group takes writes for a bucket only while its copy says that the bucket is open.
+//   - A group without its stamp answers nothing. An erased one would call every stripe dead.
 //
 // Clocks order the log and choose what to prune. A wrong clock can delay reclaim or make a write
 // fail, and nothing worse.
@@ -61,7 +63,8 @@ type Catalog struct {
 func New(groups []*clientv3.Client) *Catalog {
 	c := &Catalog{now: time.Now}
 	for i, client := range groups {
-		c.groups = append(c.groups, &group{id: stripe.Group(i), kv: client.KV, patience: patience})
+		stamp := encode(stampRecord{Group: i, Of: len(groups)})
+		c.groups = append(c.groups, &group{id: stripe.Group(i), kv: client.KV, stamp: stamp, patience: patience})
 	}
 	c.accessKeys, _ = lru.New[string, cachedKey](cachedKeys) // fails only for a size below 1
 	return c

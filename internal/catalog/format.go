@@ -39,6 +39,15 @@ func decode[T any](value []byte) (record T, err error) {
 // Encode gives the form that goes in stripe.Label.Meta.
 func (h Headers) Encode() []byte { return []byte(encode(h)) }
 
+// ParseHeaders undoes Encode.
+func ParseHeaders(b []byte) (Headers, error) { return decode[Headers](b) }
+
+type stampRecord struct {
+	Group   int    `cbor:"1,keyasint"`
+	Of      int    `cbor:"2,keyasint"`
+	Restore uint64 `cbor:"3,keyasint,omitempty"` // random, while a restore fills the group
+}
+
 type objectRecord struct {
 	Size     int64           `cbor:"1,keyasint"`
 	MD5      [16]byte        `cbor:"2,keyasint"`
@@ -48,6 +57,7 @@ type objectRecord struct {
 	Extents  []stripe.Extent `cbor:"6,keyasint,omitempty"`
 	Upload   string          `cbor:"7,keyasint,omitempty"`
 	Parts    []partRun       `cbor:"8,keyasint,omitempty"`
+	Trace    []stripe.Extent `cbor:"9,keyasint,omitempty"`
 }
 
 // partRun stands for consecutive parts of one size, so that 10,000 parts usually take two entries.
@@ -60,7 +70,7 @@ type partRun struct {
 func encodeObject(o *Object) string {
 	r := objectRecord{
 		Size: o.Size, MD5: o.MD5, Modified: o.Modified.UnixMilli(),
-		Headers: o.Headers, Checksum: o.Checksum, Extents: o.Extents, Upload: o.Upload,
+		Headers: o.Headers, Checksum: o.Checksum, Extents: o.Extents, Upload: o.Upload, Trace: o.Trace,
 	}
 	for i, p := range o.Parts {
 		if i > 0 && o.Parts[i-1] == (PartSize{p.Number - 1, p.Size}) {
@@ -83,7 +93,7 @@ func decodeObject(key string, kv *keyValue) (*Object, error) {
 	}
 	o := &Object{
 		Key: key, Size: r.Size, MD5: r.MD5, Modified: fromMillis(r.Modified), Headers: r.Headers,
-		Checksum: r.Checksum, Extents: r.Extents, Upload: r.Upload, Version: kv.ModRevision,
+		Checksum: r.Checksum, Extents: r.Extents, Upload: r.Upload, Trace: r.Trace, Version: kv.ModRevision,
 	}
 	next := 1
 	for _, run := range r.Parts {

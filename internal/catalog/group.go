@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -19,7 +18,8 @@ const (
 	patience   = 5 * time.Second         // for one call, with its retries: longer than an election
 	attemptFor = 1500 * time.Millisecond // after which a request counts as lost
 	retryAfter = 50 * time.Millisecond
-	maxOps     = 128 // etcd's default limit on a transaction
+	maxOps     = 128     // etcd's default limit on a transaction
+	maxRequest = 1 << 20 // bytes, a little under its default limit
 )
 
 type keyValue = mvccpb.KeyValue
@@ -28,6 +28,7 @@ type keyValue = mvccpb.KeyValue
 type group struct {
 	id       stripe.Group
 	kv       clientv3.KV
+	stamp    string // what the group must say that it is
 	patience time.Duration
 }
 
@@ -103,8 +104,31 @@ func unwrittenSince(s span, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(s.from), "<", revision+1).WithRange(s.to)
 }
 
+// stamped holds if this is the group that it is taken for, and has not been erased.
+func (g *group) stamped() []clientv3.Cmp {
+	return []clientv3.Cmp{clientv3.Compare(clientv3.Value(stampKey), "=", g.stamp)}
+}
+
+func (g *group) errUnstamped() error {
+	return fmt.Errorf("%w: group %d is not set up: the cluster is new, or the group was erased "+
+		"(see `regrow restore --help`), or the cluster file's list of groups has changed", ErrUnavailable, g.id)
+}
+
 // send repeats t until it is answered. lost says that an unanswered copy may have applied, or may yet.
 func (g *group) send(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost bool, err error) {
+	r, lost, err = g.repeat(ctx, txn{when: g.stamped(), then: []clientv3.Op{clientv3.OpTxn(t.when, t.then, t.otherwise)}})
+	if err != nil {
+		return nil, lost, err
+	} else if !r.Succeeded {
+		return nil, lost, g.errUnstamped()
+	}
+	inner := (*clientv3.TxnResponse)(r.Responses[0].GetResponseTxn())
+	inner.Header = r.Header
+	return inner, lost, nil
+}
+
+// repeat is send without the check of the stamp.
+func (g *group) repeat(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost bool, err error) {
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), g.patience)
 	defer cancel()
 	for err = ctx.Err(); ctx.Err() == nil; {
@@ -136,12 +160,19 @@ func (g *group) write(ctx context.Context, t txn) (*clientv3.TxnResponse, error)
 	return r, err
 }
 
-// writeAll applies any number of operations, not atomically.
+// writeAll applies any number of operations in order, not atomically.
 func (g *group) writeAll(ctx context.Context, ops []clientv3.Op) error {
-	for some := range slices.Chunk(ops, maxOps) {
-		if _, err := g.write(ctx, txn{then: some}); err != nil {
+	for len(ops) > 0 {
+		n, size := 1, len(ops[0].ValueBytes())
+		for ; n < min(len(ops), maxOps-1); n++ { // the stamp's check counts as one
+			if size += len(ops[n].KeyBytes()) + len(ops[n].ValueBytes()); size > maxRequest {
+				break
+			}
+		}
+		if _, err := g.write(ctx, txn{then: ops[:n]}); err != nil {
 			return err
 		}
+		ops = ops[n:]
 	}
 	return nil
 }
@@ -150,11 +181,16 @@ func (g *group) writeAll(ctx context.Context, ops []clientv3.Op) error {
 func unknown(err error) error { return fmt.Errorf("%w: %v", ErrUnknown, err) }
 
 func (g *group) read(ctx context.Context, how consistency, spans ...span) (snapshot, error) {
-	r, _, err := g.send(ctx, txn{then: gets(how, spans)})
-	if err != nil {
+	r, _, err := g.repeat(ctx, txn{when: g.stamped(), then: gets(how, spans)})
+	switch {
+	case err != nil:
 		return snapshot{}, err
+	case r.Succeeded:
+		return snapshotOf(r, how), nil
+	case how == local:
+		return g.read(ctx, linearizable, spans...)
 	}
-	return snapshotOf(r, how), nil
+	return snapshot{}, g.errUnstamped()
 }
 
 // readSince sees at least what revision saw. It crosses a link only if this site's member lags.

@@ -42,6 +42,7 @@ func start(t testing.TB, groups int) *world { return newWorld(t, metatest.Start(
 func newWorld(t testing.TB, etcd *clientv3.Client, groups int) *world {
 	w := &world{t: t, etcd: etcd, prefix: fmt.Sprintf("%d/", worlds.Add(1))}
 	w.Catalog = w.open(groups, (*call).send)
+	w.must(w.Format(ctx))
 	w.must(w.CreateBucket(ctx, bucket, false))
 	return w
 }
@@ -60,6 +61,9 @@ func (c *call) writes() bool {
 		return op.GetRequestRange() == nil
 	})
 }
+
+// succeeded looks inside the check of the stamp.
+func succeeded(r *pb.TxnResponse) bool { return r.Responses[0].GetResponseTxn().GetSucceeded() }
 
 func (c *call) local() bool { return !c.writes() && c.Success[0].GetRequestRange().Serializable }
 

@@ -22,6 +22,7 @@ const (
 	copySpace   = "b"
 	bucketSpace = "B"
 	accessSpace = "k"
+	stampKey    = "g"
 
 	holdSuffix    = "h"
 	receiptSuffix = "r"

@@ -20,6 +20,10 @@ func (u *Upload) key() string { return uploadKey(u.Bucket, u.Key, u.ID) }
 
 func (u *Upload) parts() span { return under(partSpace + u.ID) }
 
+func encodeUpload(u *Upload, born uint64) string {
+	return encode(uploadRecord{born, u.Started.UnixMilli(), u.Headers, u.Checksum})
+}
+
 // decodeUpload also says which life of its bucket the upload belongs to.
 func decodeUpload(kv *keyValue) (u *Upload, born uint64, err error) {
 	rest := kv.Key[len(uploadSpace):]
@@ -56,8 +60,7 @@ func (c *Catalog) CreateUpload(ctx context.Context, u *Upload) error {
 	_, err := c.apply(ctx, change{
 		group: g, bucket: u.Bucket,
 		decide: func(_ context.Context, b bucketRecord, _ snapshot) (txn, error) {
-			r := uploadRecord{b.Born, u.Started.UnixMilli(), u.Headers, u.Checksum}
-			return txn{then: putListed(u.key(), encode(r))}, nil
+			return txn{then: putListed(u.key(), encodeUpload(u, b.Born))}, nil
 		},
 	})
 	return err
@@ -86,7 +89,7 @@ func (c *Catalog) PutPart(ctx context.Context, u *Upload, p *Part) error {
 	if err := checkSize(p.Size, p.Extents); err != nil {
 		return err
 	}
-	c.stamp(&p.Modified)
+	c.date(&p.Modified)
 	g, key := c.groupOf(u.Bucket, u.Key), partKey(u.ID, p.Number)
 	var expected *keyValue
 	r, err := c.apply(ctx, change{
@@ -142,13 +145,13 @@ func (c *Catalog) Parts(ctx context.Context, u *Upload, after, limit int) (parts
 }
 
 // Complete publishes the chosen parts, which came from Parts and ascend, as o, and ends the upload.
-// The caller sets o.MD5, o.Headers and o.Checksum; the rest is filled in. ErrPartChanged if one
+// The caller sets o.MD5, Headers, Checksum and Trace; the rest is filled in. ErrPartChanged if a part
 // was replaced meanwhile. A repeated request gets ErrNoSuchUpload: compare Lookup's Object.Upload.
 func (c *Catalog) Complete(ctx context.Context, u *Upload, chosen []Part, o *Object, cond Condition) error {
 	if err := o.assemble(u, chosen); err != nil {
 		return err
 	}
-	c.stamp(&o.Modified)
+	c.date(&o.Modified)
 	g := c.groupOf(u.Bucket, u.Key)
 	s := swap{c: c, bucket: u.Bucket, key: u.Key, cond: cond}
 	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
@@ -168,6 +171,7 @@ func (c *Catalog) Complete(ctx context.Context, u *Upload, chosen []Part, o *Obj
 		return t, err
 	})
 	ch.reads = append(ch.reads, one(u.key()))
+	ch.owner, ch.extents = reference{Bucket: u.Bucket, Key: u.Key}, o.Trace
 	return s.apply(ctx, ch)
 }
 

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -74,11 +75,11 @@ func (c *Catalog) Commit(ctx context.Context, bucket string, o *Object, cond Con
 	if err := checkSize(o.Size, o.Extents); err != nil {
 		return err
 	}
-	c.stamp(&o.Modified)
+	c.date(&o.Modified)
 	o.Upload, o.Parts = "", nil
 	s := swap{c: c, bucket: bucket, key: o.Key, cond: cond}
 	ch := s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) { return s.to(o, b, seen) })
-	ch.owner, ch.extents = reference{Bucket: bucket, Key: o.Key}, o.Extents
+	ch.owner, ch.extents = reference{Bucket: bucket, Key: o.Key}, slices.Concat(o.Extents, o.Trace)
 	return s.apply(ctx, ch)
 }
 
@@ -101,7 +102,8 @@ func checkSize(size int64, extents []stripe.Extent) error {
 	return nil
 }
 
-func (c *Catalog) stamp(t *time.Time) {
+// date sets a time that the caller left zero, and rounds it as it will be stored.
+func (c *Catalog) date(t *time.Time) {
 	if t.IsZero() {
 		*t = c.now()
 	}
@@ -155,9 +157,9 @@ func (s *swap) release(old *Object) []clientv3.Op {
 	case old == nil:
 		return nil
 	case old.paged():
-		return s.c.log(g, logRecord{Upload: old.Upload})
+		return s.c.log(g, logRecord{Refs: refsOf(old.Trace), Upload: old.Upload})
 	default:
-		return s.c.log(g, logRecord{Refs: refsOf(old.Extents)})
+		return s.c.log(g, logRecord{Refs: refsOf(slices.Concat(old.Extents, old.Trace))})
 	}
 }
 
@@ -216,6 +218,11 @@ func (c *Catalog) Peek(ctx context.Context, bucket, key string) *Object {
 
 // paged says that the object's extents are in its upload's part keys, not in its record.
 func (o *Object) paged() bool { return o.Upload != "" && o.Size > 0 && len(o.Extents) == 0 }
+
+func (o *Object) hasPart(number int) bool {
+	_, found := slices.BinarySearchFunc(o.Parts, number, func(p PartSize, n int) int { return p.Number - n })
+	return found
+}
 
 // Extents returns extents that cover a range of o, and the range's offset within them.
 // It asks etcd only for large multipart objects.

@@ -75,6 +75,9 @@ var steps = map[string]step{
 	"putEmpty": func(_ *scene, c *Catalog, _ int) error {
 		return c.Commit(ctx, bucket, &Object{Key: key}, Condition{})
 	},
+	"createEmpty": func(_ *scene, c *Catalog, _ int) error {
+		return c.Commit(ctx, bucket, &Object{Key: key}, Condition{IfAbsent: true})
+	},
 	"delete": func(_ *scene, c *Catalog, _ int) error { return c.Delete(ctx, bucket, key, Condition{}) },
 	"deleteOld": func(s *scene, c *Catalog, _ int) error {
 		return c.Delete(ctx, bucket, key, Condition{IfMatch: s.old.ETag()})
@@ -82,7 +85,9 @@ var steps = map[string]step{
 	"putPart": func(s *scene, c *Catalog, me int) error {
 		return c.PutPart(ctx, s.up, &Part{Number: 1, Size: 100, Extents: s.fresh[me]})
 	},
-	"complete":     func(s *scene, c *Catalog, _ int) error { return c.Complete(ctx, s.up, s.parts, &Object{}, Condition{}) },
+	"complete": func(s *scene, c *Catalog, me int) error {
+		return c.Complete(ctx, s.up, s.parts, &Object{Trace: s.fresh[me]}, Condition{})
+	},
 	"abort":        func(s *scene, c *Catalog, _ int) error { return c.Abort(ctx, s.up) },
 	"deleteBucket": func(_ *scene, c *Catalog, _ int) error { return c.DeleteBucket(ctx, bucket) },
 }
@@ -92,7 +97,7 @@ func (s *scene) listed() (live []stripe.ID, state string) {
 	var extents, parted []stripe.Extent
 	o, errObject := s.Lookup(ctx, bucket, key)
 	if o != nil {
-		extents = o.Extents
+		extents = slices.Concat(o.Extents, o.Trace)
 	}
 	parts, _, errParts := s.Parts(ctx, s.up, 0, 10)
 	for _, p := range parts {
@@ -158,7 +163,7 @@ func (s *scene) play(pair [2]step, path *choices, switches int, lossy bool) (err
 			return nil, errLost
 		}
 		r, err := c.send()
-		if err == nil && r.Succeeded && c.writes() {
+		if err == nil && c.writes() && succeeded(r) {
 			echoes = append(echoes, c)
 		}
 		return r, err
@@ -279,7 +284,8 @@ func TestAnUnansweredWriteAppliesOnceAtMost(t *testing.T) {
 	t.Parallel()
 	etcd := metatest.Start(t)
 	for _, pair := range [][2]string{
-		{"put", "delete"}, {"create", "create"}, {"create", "delete"}, {"replace", "deleteOld"}, {"putEmpty", "delete"},
+		{"put", "delete"}, {"create", "create"}, {"create", "createEmpty"},
+		{"create", "delete"}, {"replace", "deleteOld"}, {"putEmpty", "delete"},
 		{"put", "settleNew"}, {"putPart", "complete"}, {"complete", "delete"}, {"abort", "complete"},
 	} {
 		t.Run(pair[0]+"-"+pair[1], func(t *testing.T) {

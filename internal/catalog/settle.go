@@ -255,8 +255,7 @@ func (r reference) extents(seen snapshot) ([]stripe.Extent, error) {
 		return nil, err
 	}
 	if r.Upload != "" && seen.first(2) != nil {
-		chosen := o != nil && o.Upload == r.Upload &&
-			slices.ContainsFunc(o.Parts, func(p PartSize) bool { return p.Number == int(r.Part) })
+		chosen := o != nil && o.Upload == r.Upload && o.hasPart(int(r.Part))
 		if chosen || seen.first(1) != nil {
 			p, err := decodePart(seen.first(2))
 			return p.Extents, err
@@ -265,7 +264,7 @@ func (r reference) extents(seen snapshot) ([]stripe.Extent, error) {
 	if o == nil {
 		return nil, nil
 	}
-	return o.Extents, nil
+	return slices.Concat(o.Extents, o.Trace), nil
 }
 
 // Hold says that a long write is still going. A write that is silent for hours is given up.

@@ -45,6 +45,7 @@ type Object struct {
 	Headers  Headers
 	Checksum Checksum
 	Extents  []stripe.Extent // nil for a large multipart object: read through Catalog.Extents
+	Trace    []stripe.Extent // where its Trace is stored, if it is multipart or empty
 
 	// The catalog fills in the rest.
 	Upload  string     // the multipart upload that made it, if any

@@ -240,7 +240,8 @@ func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error
 	if err := r.checkWhole(o.Checksum, len(chosen), size); err != nil {
 		return nil, err
 	}
-	return o, s.Catalog.Complete(s.ctx, u, chosen, o, condition)
+	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Meta: u.Headers.Encode()}
+	return o, s.storeTrace(label, o, chosen, func() error { return s.Catalog.Complete(s.ctx, u, chosen, o, condition) })
 }
 
 // checkWhole holds a multipart object to what the request that completes it says about all of it.

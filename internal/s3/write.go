@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/md5"
 	"fmt"
@@ -64,7 +65,25 @@ func (s *server) storeObject(r *request, h catalog.Headers, c catalog.Condition,
 	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode()}
 	return o, s.store(label, body, size, func(b stored) error {
 		o.Size, o.MD5, o.Checksum, o.Extents = b.size, b.md5, b.checksum, b.extents
-		return s.Catalog.Commit(s.ctx, r.bucket, o, c)
+		commit := func() error { return s.Catalog.Commit(s.ctx, r.bucket, o, c) }
+		if o.Size == 0 {
+			return s.storeTrace(label, o, nil, commit)
+		}
+		return commit()
+	})
+}
+
+// storeTrace publishes an object that could not be recovered from its own stripes alone.
+func (s *server) storeTrace(label stripe.Label, o *catalog.Object, chosen []catalog.Part, publish func() error) error {
+	trace := catalog.EncodeTrace(o, chosen)
+	body, err := newChecked(bytes.NewReader(trace), claim{})
+	if err != nil {
+		return err
+	}
+	label.Part = catalog.TracePart
+	return s.store(label, body, int64(len(trace)), func(b stored) error {
+		o.Trace = b.extents
+		return publish()
 	})
 }
 
