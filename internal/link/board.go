@@ -65,7 +65,7 @@ func OpenBoard(path string) (*Board, error) {
 	return b, nil
 }
 
-// Close unmaps the board. Nothing may use it afterwards.
+// Close unmaps the board. One that a Proxy or Slowable has used must stay open for the life of the process.
 func (b *Board) Close() error { return syscall.Munmap(b.memory) }
 
 // Carried says how many bytes have crossed a link, and how many of those were etcd's.

@@ -137,9 +137,6 @@ type stream struct {
 	from, to topology.SiteID
 	src, dst *net.TCPConn
 	isMeta   bool
-
-	mu   sync.Mutex // held while admitting, which reads the board
-	done bool
 }
 
 // carry runs until this direction ends. It only half-closes, so that an answer on its way back still arrives.
@@ -152,20 +149,12 @@ func (s *stream) carry() {
 	line{window: window, quantum: quantum(s.rate()), admit: s.admit}.copy(s, s.src)
 	s.awaitLink()
 	s.dst.CloseWrite()
-	s.mu.Lock()
-	s.done = true
-	s.mu.Unlock()
 }
 
 func (s *stream) rate() int64 { return s.proxy.File.Cluster().Links[s.from][s.to].Rate }
 
 // admit puts n bytes on the wire, and says when they reach the other end.
 func (s *stream) admit(n int) time.Time {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.done {
-		return time.Time{}
-	}
 	s.awaitLink()
 	if s.from == s.to {
 		return time.Now()
