@@ -14,21 +14,19 @@ type certsCmd struct {
 }
 
 func (*certsCmd) Help() string {
-	return "Example:\n\n    regrow certs renew --cluster tidewater/cluster.yaml"
+	return example("regrow certs renew --cluster tidewater/cluster.yaml")
 }
 
 type certsRenewCmd struct {
 	clusterFlags
-	Within time.Duration `help:"Renew only those that expire within this time, such as 2160h; 0s issues only what is missing. By default, all are renewed." default:"-1s" placeholder:"TIME"`
+	Within *time.Duration `help:"Renew only what is missing or expires within this time." placeholder:"2160h"`
 }
 
 func (*certsRenewCmd) Help() string {
-	return `Run it where pki/authority is kept, then copy each pki/identity/NAME to its machine. Running processes use a new certificate from their next connection on. Certificates that your own authority signed are left alone.
-
-Example:
-
-    regrow certs renew --cluster tidewater/cluster.yaml
-    regrow certs renew --cluster tidewater/cluster.yaml --within 0s    # after adding nodes`
+	return "Run it where pki/authority is kept, then copy each pki/identity/NAME to its machine. Running processes " +
+		"use a new certificate from their next connection on. Those that your own authority signed are left alone.\n\n" +
+		example("regrow certs renew --cluster tidewater/cluster.yaml",
+			"regrow certs renew --cluster tidewater/cluster.yaml --within 0s    # after adding nodes")
 }
 
 func (c *certsRenewCmd) Run() error {
@@ -36,10 +34,11 @@ func (c *certsRenewCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if c.Within < 0 {
-		c.Within = pki.All
+	window := pki.All
+	if c.Within != nil {
+		window = *c.Within
 	}
-	issued, err := pki.Renew(c.path(), cluster, c.Within)
+	issued, err := pki.Renew(c.path(), cluster, window)
 	if err != nil {
 		return err
 	}

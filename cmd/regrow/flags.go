@@ -21,7 +21,7 @@ import (
 // clusterFlags says which cluster an operator's command is about.
 type clusterFlags struct {
 	Dir     string `help:"A lab's folder." placeholder:"D" type:"path" xor:"cluster"`
-	Cluster string `help:"A cluster file, with its pki folder beside it (default: $REGROW_CLUSTER, or ./cluster.yaml)." placeholder:"FILE" type:"path" xor:"cluster"`
+	Cluster string `help:"A cluster file (default: $REGROW_CLUSTER, or ./cluster.yaml)." placeholder:"FILE" type:"path" xor:"cluster"`
 	outputFlags
 }
 

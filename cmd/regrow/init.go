@@ -19,12 +19,10 @@ type initCmd struct {
 }
 
 func (*initCmd) Help() string {
-	return `If the cluster file does not exist, init writes a commented one to start from. Otherwise it checks the file, and makes whatever is missing in the pki folder beside it. It never replaces a key that works.
-
-Example:
-
-    regrow init --cluster tidewater/cluster.yaml    # writes the file; edit it
-    regrow init --cluster tidewater/cluster.yaml    # makes tidewater/pki`
+	return "If the cluster file does not exist, init writes a commented one to start from. Otherwise it checks the " +
+		"file, and makes whatever is missing in the pki folder beside it. It never replaces a key that works.\n\n" +
+		example("regrow init --cluster tidewater/cluster.yaml    # writes the file; edit it",
+			"regrow init --cluster tidewater/cluster.yaml    # makes tidewater/pki")
 }
 
 func (c *initCmd) Run() error {
@@ -39,7 +37,9 @@ func (c *initCmd) Run() error {
 		return err
 	}
 	keyFile, trustFile := pki.RootKeyFile(c.Cluster), pki.S3Authority(c.Cluster)
-	result := map[string]any{"cluster_file": c.Cluster, "issued": issued, "root_key_file": keyFile, "s3_authority": trustFile}
+	result := map[string]any{
+		"cluster_file": c.Cluster, "issued": issued, "root_key_file": keyFile, "s3_authority": trustFile,
+	}
 	return c.print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Cluster %s has %d sites and %d processes. Issued %d certificates.\n\n",
 			cluster.Name, len(cluster.Sites), len(cluster.Processes()), len(issued))

@@ -102,7 +102,8 @@ func (c *labUpCmd) Run(ctx context.Context) error {
 		for _, g := range info.Gateways {
 			fmt.Fprintf(w, "%s\t%s\t%s\n", g.Site, g.Name, g.URL)
 		}
-		fmt.Fprintf(w, "\nFor the aws CLI:\teval \"$(regrow lab env --dir %s)\"\nTo stop it:\tregrow lab down --dir %[1]s\n", l.Dir)
+		fmt.Fprintf(w, "\nFor the aws CLI:\teval \"$(regrow lab env --dir %s)\"\n", l.Dir)
+		fmt.Fprintf(w, "To stop it:\tregrow lab down --dir %s\n", l.Dir)
 	})
 }
 

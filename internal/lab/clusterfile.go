@@ -42,7 +42,8 @@ func formatLinks(w io.Writer, c *topology.Cluster) {
 	for _, from := range c.Sites {
 		for _, to := range c.Sites {
 			if l := c.Links[from.ID][to.ID]; from != to && l != usual {
-				fmt.Fprintf(w, "    - {from: %s, to: %s, rate: %d, price_per_gb: %v}\n", from.Name, to.Name, l.Rate, l.PricePerGB)
+				fmt.Fprintf(w, "    - {from: %s, to: %s, rate: %d, price_per_gb: %v}\n",
+					from.Name, to.Name, l.Rate, l.PricePerGB)
 			}
 		}
 	}
@@ -73,7 +74,8 @@ func formatSite(w io.Writer, s *topology.Site) {
 				entry.Name = fmt.Sprintf("%s-node{%03d..%03d}", s.Name, nodeNumber(s, &entry), nodeNumber(s, last))
 				entry.Addr = fmt.Sprintf("%s:{%d..%d}", host, port, port+count-1)
 			}
-			fmt.Fprintf(w, "          - {%s, capacity: %d, disk_rate: %d}\n", formatProcess(&entry), entry.Capacity, entry.DiskRate)
+			fmt.Fprintf(w, "          - {%s, capacity: %d, disk_rate: %d}\n",
+				formatProcess(&entry), entry.Capacity, entry.DiskRate)
 			nodes = nodes[count:]
 		}
 	}

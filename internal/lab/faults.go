@@ -63,7 +63,8 @@ func (s *session) setState(processes []*Process, sig syscall.Signal, want State)
 		return p.State == want || p.State == Stopped
 	})
 	if len(left) > 0 {
-		return fmt.Errorf("%s (pid %d) is not %s after %v; check the disk under it", left[0].Name, left[0].PID, want, killTimeout)
+		return fmt.Errorf("%s (pid %d) is not %s after %v; check the disk under it",
+			left[0].Name, left[0].PID, want, killTimeout)
 	}
 	return nil
 }
@@ -116,7 +117,7 @@ func (l *Lab) Slow(by time.Duration, names ...string) ([]Process, error) {
 			for _, p := range picked {
 				q := s.cluster.Process(p.Name)
 				if q == nil {
-					return errors.New("the link takes no requests of its own; slow a site, or start a lab with a longer --rtt")
+					return errors.New("the link cannot be slowed; slow a site, or start a lab with a longer --rtt")
 				}
 				for _, addr := range []string{q.Addr, q.S3Addr, q.PeerAddr} {
 					if addr != "" {
@@ -175,7 +176,8 @@ func siteNamed(c *topology.Cluster, name string) (*topology.Site, error) {
 	if site := c.Site(name); site != nil {
 		return site, nil
 	}
-	return nil, fmt.Errorf("the lab has no site %q; use one from %s to %s", name, c.Sites[0].Name, c.Sites[len(c.Sites)-1].Name)
+	return nil, fmt.Errorf("the lab has no site %q; use one from %s to %s",
+		name, c.Sites[0].Name, c.Sites[len(c.Sites)-1].Name)
 }
 
 // withBoard needs no lock, since every change to the board is atomic.

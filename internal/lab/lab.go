@@ -227,7 +227,8 @@ func (s *session) pick(names []string) ([]*Process, error) {
 			}
 		}
 		if !found {
-			return nil, fmt.Errorf("the lab has no process, rack or site named %q; `regrow lab ps --dir %s` lists them", name, s.Dir)
+			return nil, fmt.Errorf("the lab has no process, rack or site named %q; `regrow lab ps --dir %s` lists them",
+				name, s.Dir)
 		}
 	}
 	return picked, nil

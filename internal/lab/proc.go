@@ -135,7 +135,8 @@ func (l *Lab) stop(processes []*Process, grace time.Duration) error {
 		return err
 	}
 	if left := await(processes, killTimeout, ended); len(left) > 0 {
-		return fmt.Errorf("%s (pid %d) has outlived SIGKILL by %v; check the disk under it", left[0].Name, left[0].PID, killTimeout)
+		return fmt.Errorf("%s (pid %d) has outlived SIGKILL by %v; check the disk under it",
+			left[0].Name, left[0].PID, killTimeout)
 	}
 	for _, p := range processes {
 		p.State = Stopped

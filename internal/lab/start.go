@@ -92,7 +92,9 @@ func (s *session) environment(p *Process) []string {
 
 // awaitReady polls until every process is ready, and returns the first that was not in time.
 // It fails as soon as one of them exits.
-func (l *Lab) awaitReady(ctx context.Context, processes []Process, limit time.Duration, ready func(Process) bool) (*Process, error) {
+func (l *Lab) awaitReady(
+	ctx context.Context, processes []Process, limit time.Duration, ready func(Process) bool,
+) (*Process, error) {
 	deadline := time.Now().Add(limit)
 	for left, round := processes, 0; len(left) > 0; {
 		if ready(left[0]) {
