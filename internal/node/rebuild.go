@@ -35,15 +35,14 @@ func (n *node) rebuild(ctx context.Context, q *protocol.RebuildRequest) (*protoc
 	if err != nil {
 		return nil, err
 	}
-	plan, err := r.plan(r.situation(q.Unusable))
-	if err != nil {
-		return nil, err
+	fragments := float64(len(q.Wanted))
+	if plan, err := r.plan(r.situation(q.Unusable)); err == nil { // else each stripe fails below
+		fragments += plan.Cost.CrossSite + plan.Cost.SameSite
 	}
 	size := 0
 	for _, s := range q.Stripes {
 		size += int(s.Length)
 	}
-	fragments := plan.Cost.CrossSite + plan.Cost.SameSite + float64(len(q.Wanted))
 	release, err := n.rebuilding.Take(ctx, int(fragments*float64(size)))
 	if err != nil {
 		return nil, err

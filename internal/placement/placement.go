@@ -170,3 +170,9 @@ func (h *Health) roomy() []topology.SiteID {
 		return len(h.nodes(s, down|full)) < h.width
 	})
 }
+
+// Reaches says whether a site can be reached at all.
+func (h *Health) Reaches(site topology.SiteID) bool {
+	_, ok := h.reachable[site]
+	return ok
+}

@@ -1,0 +1,88 @@
+// Package gateway is the role that faces clients and other sites. It puts S3 in front of the catalog
+// and the archive, runs the site's relay, and gathers the cluster's status. It stores nothing.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/archive"
+	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/pki"
+	"github.com/regrow-archive/regrow/internal/protocol"
+	"github.com/regrow-archive/regrow/internal/relay"
+	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/internal/s3"
+	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/wire"
+)
+
+// Config is what a gateway needs from outside.
+type Config struct {
+	Cluster  func() *topology.Cluster
+	Self     *topology.Process
+	Identity *pki.Identity
+	Map      *clustermap.Map
+	S3       s3.Options // with the catalog and the keys; the gateway adds the rest
+	Log      *slog.Logger
+}
+
+// Gateway is the running role.
+type Gateway struct {
+	Config
+	client  *wire.Client
+	server  *wire.Server
+	relay   *relay.Relay
+	archive *archive.Archive
+
+	leaders [256]atomic.Int32             // by site: the healer that answered last
+	saved   atomic.Pointer[report.Totals] // the totals that were last made durable for a status
+}
+
+// New puts a gateway together.
+func New(c Config) *Gateway {
+	g := &Gateway{Config: c, client: wire.NewClient(c.Cluster, c.Self.Site, c.Identity), server: wire.NewServer()}
+	g.relay = relay.New(relay.Config{Cluster: c.Cluster, Site: c.Self.Site, Client: g.client, Map: c.Map, Log: c.Log}, g.server)
+	g.archive = archive.New(archive.Config{Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: c.S3.Catalog, Log: c.Log})
+	g.S3.Archive, g.S3.Live, g.S3.Ready = g.archive, g.Live, g.Ready
+	protocol.Status.Handle(g.server, g.status)
+	return g
+}
+
+// Live is nil once the gateway can read.
+func (g *Gateway) Live() error {
+	if g.Map.Snapshot().Revision == 0 {
+		return errors.New("the cluster map has not been read yet")
+	}
+	return nil
+}
+
+// Ready is nil while it can also write.
+func (g *Gateway) Ready() error {
+	_, err := g.archive.Writable()
+	return err
+}
+
+// Run serves other processes on inside and clients on outside, until ctx ends.
+func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
+	defer g.client.Close()
+	// The clients' last requests need everything else, so that stops after them.
+	rest, stopRest := context.WithCancel(context.WithoutCancel(ctx))
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { g.Map.Follow(rest) })
+	wg.Go(func() { g.relay.Run(rest) })
+	servers, ctx := errgroup.WithContext(ctx)
+	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })
+	servers.Go(func() error {
+		defer stopRest()
+		return s3.Serve(ctx, outside, g.S3)
+	})
+	return servers.Wait()
+}

@@ -1,0 +1,166 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/protocol"
+	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/volume"
+	"github.com/regrow-archive/regrow/internal/wire"
+)
+
+const (
+	reportLimit = 2500 * time.Millisecond
+	// busy is the share of time for which a disk or link must hold repair back to count as its limit.
+	busy = 0.25
+)
+
+func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*report.Status, error) {
+	if err := g.Live(); err != nil {
+		return nil, err
+	}
+	s := g.gather(ctx, *q)
+	// Repair may have ended while the sites were being asked. Whoever sees "healthy" must also see
+	// the final totals, and see them again after a restart.
+	if saved := g.saved.Load(); s.Healthy && (saved == nil || *saved != s.Repair.Totals) {
+		if s = g.gather(ctx, protocol.StatusRequest{Detail: q.Detail, Save: true}); s.Healthy {
+			g.saved.Store(new(s.Repair.Totals))
+		}
+	}
+	volumes, err := g.archive.Writable()
+	if s.WritableVolumes = len(volumes); err != nil {
+		s.WritesRefused = err.Error()
+	}
+	return s, nil
+}
+
+func (g *Gateway) gather(ctx context.Context, q protocol.StatusRequest) *report.Status {
+	c := g.Cluster()
+	reports := make([]*protocol.SiteReport, len(c.Sites))
+	var wg sync.WaitGroup
+	for _, site := range c.Sites {
+		wg.Go(func() { reports[site.ID] = g.ask(ctx, site, &q) })
+	}
+	wg.Wait()
+	return compose(c, g.Map.Snapshot(), reports)
+}
+
+// ask gives nil if no healer of the site leads and answers.
+func (g *Gateway) ask(ctx context.Context, site *topology.Site, q *protocol.StatusRequest) *protocol.SiteReport {
+	first := int(g.leaders[site.ID].Load())
+	for i := first; i < first+len(site.Healers); i++ {
+		limited, cancel := context.WithTimeout(ctx, reportLimit)
+		r, err := protocol.SiteStatus.Call(limited, g.client, wire.Control, site.Healers[i%len(site.Healers)], q)
+		cancel()
+		if err == nil {
+			g.leaders[site.ID].Store(int32(i % len(site.Healers)))
+			return r
+		}
+		if limited.Err() == context.DeadlineExceeded && !g.relay.Health().Reaches(site.ID) {
+			break
+		}
+	}
+	return nil
+}
+
+// compose makes one status of the sites' reports. A site without one counts as having lost everything.
+func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.SiteReport) *report.Status {
+	s := &report.Status{Profile: c.Profile, Healthy: !slices.Contains(reports, nil)}
+	shape := code.Shape{Profile: c.Profile, Sites: min(len(c.Sites), 4), PerSite: c.PerSite}
+	if cd, err := code.New(shape); err == nil {
+		s.ToleratedFailures = cd.Tolerance()
+	}
+	countStripes(s, m, reports, shape.Sites)
+	var linkBusy, diskBusy float32
+	for id, r := range reports {
+		from := topology.SiteID(id)
+		if r == nil {
+			r = &protocol.SiteReport{Site: report.Site{Name: c.Sites[id].Name}, Repair: report.Repair{Totals: m.Totals[from]}}
+		}
+		s.Sites = append(s.Sites, r.Site)
+		addRepair(&s.Repair, &r.Repair)
+		linkBusy, diskBusy = max(linkBusy, r.LinkBusy), max(diskBusy, r.DiskBusy)
+		for _, to := range c.Sites {
+			l := report.Link{
+				From: r.Site.Name, To: to.Name, Rate: c.Links[from][to.ID].Rate, PricePerGB: c.Links[from][to.ID].PricePerGB,
+				RepairBudget: m.Budget(c, clustermap.Link{From: from, To: to.ID}),
+			}
+			if int(to.ID) < len(r.Sent) {
+				l.ForegroundBytes, l.RepairBytes = r.Sent[to.ID].Foreground, r.Sent[to.ID].Repair
+			}
+			if to.ID != from {
+				s.Links = append(s.Links, l)
+			}
+		}
+	}
+	slices.SortStableFunc(s.Repair.Queue, func(a, b report.Job) int { return a.Margin - b.Margin })
+	switch r := &s.Repair; {
+	case r.LimitedBy != "" || r.RemainingBytes == 0:
+	case linkBusy >= max(busy, diskBusy):
+		r.LimitedBy = "the link budget"
+	case diskBusy >= busy:
+		r.LimitedBy = "the disks"
+	default:
+		r.LimitedBy = "no cap: as fast as the machines go"
+	}
+	return s
+}
+
+func addRepair(sum, r *report.Repair) {
+	sum.Totals = sum.Totals.Plus(r.Totals)
+	sum.RemainingBytes += r.RemainingBytes
+	sum.Queue, sum.Done = append(sum.Queue, r.Queue...), append(sum.Done, r.Done...)
+	if sum.LimitedBy == "" {
+		sum.LimitedBy = r.LimitedBy
+	}
+	if r.RemainingBytes > 0 && r.BytesPerSecond > 0 {
+		sum.BytesPerSecond += r.BytesPerSecond
+		sum.SecondsLeft = max(sum.SecondsLeft, float64(r.RemainingBytes)/r.BytesPerSecond)
+	}
+}
+
+func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.SiteReport, sites int) {
+	type tally struct {
+		stripes, bytes int64
+		missing        code.Set
+	}
+	tallies := make(map[volume.ID]tally)
+	for _, r := range reports {
+		if r == nil {
+			continue
+		}
+		for _, v := range r.Volumes {
+			t := tallies[v.Volume]
+			t.stripes, t.bytes = max(t.stripes, v.Stripes), max(t.bytes, v.Bytes)
+			for _, p := range v.Missing {
+				t.missing, s.Healthy = t.missing.With(code.Position(p%code.MaxFragments)), false
+			}
+			tallies[v.Volume] = t
+		}
+	}
+	s.StripesByMissing, s.StripesByMargin = map[int]int64{0: 0}, map[int]int64{}
+	for id, t := range tallies {
+		v := m.Volumes[id]
+		if v == nil || t.stripes == 0 {
+			continue
+		}
+		for _, site := range v.Sites {
+			if reports[site] == nil {
+				t.missing = t.missing.Union(v.Positions(site))
+			}
+		}
+		c := v.Code()
+		s.StripesByMissing[t.missing.Len()] += t.stripes
+		s.StripesByMargin[c.Margin(t.missing)] += t.stripes
+		stored := t.bytes * int64(c.DataParts()) / int64(c.Parts())
+		if s.StoredBytes += stored; len(v.Sites) < sites {
+			s.ThreeSiteBytes += stored
+		}
+	}
+}

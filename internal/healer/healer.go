@@ -1,0 +1,244 @@
+// Package healer is the role that keeps one site whole. It watches the site's nodes, keeps volumes
+// open for writing, has lost slots rebuilt, and frees dead stripes. It moves no data.
+//
+// It watches only its own site, so a site that is merely cut off starts no repair on either side.
+// It asks package schedule what to do and follows package volume's protocol to do it. All that it
+// knows comes from the cluster map and from polls, so a standby takes over with nothing handed on.
+//
+// A slot is doubted from when its node restarts, or reports damage, until a repair that began
+// later has compared it with its peers and filled it in. A doubted slot counts as missing. The map
+// records a node's Boot only once none of its slots is doubted, so a new leader doubts them again
+// unless that work was finished.
+package healer
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/pace"
+	"github.com/regrow-archive/regrow/internal/pki"
+	"github.com/regrow-archive/regrow/internal/protocol"
+	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/internal/schedule"
+	"github.com/regrow-archive/regrow/internal/survey"
+	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/volume"
+	"github.com/regrow-archive/regrow/internal/wire"
+)
+
+const decideEvery = 250 * time.Millisecond
+
+// Config is what a healer needs from outside.
+type Config struct {
+	Cluster  func() *topology.Cluster
+	Self     *topology.Process
+	Identity *pki.Identity
+	Map      *clustermap.Map
+	Catalog  *catalog.Catalog
+	Log      *slog.Logger
+}
+
+// leader is one term's state.
+type leader struct {
+	Config
+	site   topology.SiteID
+	term   *clustermap.Term
+	client *wire.Client
+	list   survey.List
+	began  time.Time
+	wake   chan struct{}
+	tasks  sync.WaitGroup
+
+	contacts  [256]atomic.Int32 // by site: the gateway that last answered a survey
+	recording sync.Mutex
+
+	mu       sync.Mutex
+	nodes    map[topology.NodeID]*member
+	gateways map[string]*gateway
+	work     map[volume.ID]*work
+	doubts   int // raised so far, which numbers them
+	queue    []schedule.Job
+	done     []report.Job
+	totals   report.Totals
+	speed    speedometer
+
+	troubledAt, lastDeath, healedAt time.Time
+}
+
+// work is what is going on with one volume.
+type work struct {
+	doubts   map[topology.NodeID]doubt
+	job      *job
+	sealing  bool
+	failures int
+	trouble  string
+	rests    time.Time // until
+	deferred time.Time // since
+}
+
+// doubt is one reason to compare a slot with its peers.
+type doubt struct {
+	number int
+	damage uint64 // as the node counts it, if that is the reason
+}
+
+// Run stands for election, and serves on l, until ctx ends.
+func Run(ctx context.Context, l net.Listener, c Config) error {
+	client := wire.NewClient(c.Cluster, c.Self.Site, c.Identity)
+	defer client.Close()
+	var current atomic.Pointer[leader]
+	server := wire.NewServer()
+	protocol.SiteStatus.Handle(server, func(ctx context.Context, q *protocol.StatusRequest) (*protocol.SiteReport, error) {
+		if h := current.Load(); h != nil {
+			return h.report(ctx, q)
+		}
+		return nil, errors.New("this healer is a standby")
+	})
+
+	ctx, cancel := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer cancel()
+	wg.Go(func() { c.Map.Follow(ctx) })
+	wg.Go(func() {
+		c.Map.Lead(ctx, c.Self, func(ctx context.Context, term *clustermap.Term) {
+			c.Log.Info("leading the site")
+			h := &leader{
+				Config: c, site: c.Self.Site, term: term, client: client, list: survey.OverWire(client, c.Cluster, c.Self.Site),
+				began: time.Now(), troubledAt: time.Now(), wake: make(chan struct{}, 1),
+				nodes: make(map[topology.NodeID]*member), gateways: make(map[string]*gateway), work: make(map[volume.ID]*work),
+				totals: c.Map.Snapshot().Totals[c.Self.Site],
+			}
+			current.Store(h)
+			h.lead(ctx)
+			current.Store(nil)
+			c.Log.Info("no longer leading")
+		})
+	})
+	return server.Serve(ctx, l, c.Identity, c.Log)
+}
+
+func (h *leader) lead(ctx context.Context) {
+	defer h.tasks.Wait()
+	h.step(ctx)
+	h.repeat(ctx, 100*time.Millisecond, "open volumes", h.opener())
+	h.repeat(ctx, 100*time.Millisecond, "record the nodes' standing", h.recordStandings)
+	h.repeat(ctx, time.Second, "mark full volumes", h.markFull)
+	h.repeat(ctx, 2*time.Second, "record the totals", h.recordTotals)
+	h.repeat(ctx, time.Second, "free released stripes", h.reclaimer())
+	h.repeat(ctx, time.Second, "audit", h.audit)
+	h.repeat(ctx, 10*time.Minute, "prune the catalog", h.Catalog.Prune)
+	for ctx.Err() == nil {
+		_, changed := h.Map.Get()
+		start := time.Now()
+		h.step(ctx)
+		pace.Sleep(ctx, 2*time.Since(start)) // polls and jobs need the lock too
+		select {
+		case <-changed:
+		case <-h.wake:
+		case <-time.After(decideEvery):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (h *leader) repeat(ctx context.Context, pause time.Duration, what string, f func(context.Context) error) {
+	h.tasks.Go(func() {
+		pace.Every(ctx, pause, func() {
+			if err := f(ctx); err != nil && ctx.Err() == nil {
+				h.Log.Warn("cannot "+what, "error", err)
+			}
+		})
+	})
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// step looks at everything, and does what the schedule says.
+func (h *leader) step(ctx context.Context) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := time.Now()
+	h.enrol(ctx)
+	h.judge(now)
+	orders := schedule.Decide(h.situation(h.Map.Snapshot(), now))
+	for _, s := range orders.Seals {
+		h.seal(ctx, s)
+	}
+	for _, id := range orders.Yield {
+		h.work[id].job.yielding = true
+	}
+	for _, id := range orders.Abort {
+		h.work[id].job.abort()
+	}
+	start := make(map[volume.ID]bool, len(orders.Start))
+	for _, id := range orders.Start {
+		start[id] = true
+	}
+	for _, next := range orders.Queue {
+		w := h.workOn(next.Volume)
+		if next.Waits == schedule.ForCheaper && w.deferred.IsZero() {
+			w.deferred = now
+		}
+		if w.job != nil {
+			w.job.Job = next
+		} else if start[next.Volume] {
+			h.start(ctx, w, next)
+		}
+		if !next.Chore {
+			h.troubledAt = now
+		}
+	}
+	if repairing(h.queue) && !repairing(orders.Queue) {
+		h.healedAt = now
+		h.Log.Info("the site is whole")
+	}
+	h.queue = orders.Queue
+	h.speed.note(now, h.totals)
+}
+
+// repairing looks at the head of a queue, since chores come last.
+func repairing(queue []schedule.Job) bool { return len(queue) > 0 && !queue[0].Chore }
+
+func (h *leader) workOn(id volume.ID) *work {
+	if h.work[id] == nil {
+		h.work[id] = &work{doubts: make(map[topology.NodeID]doubt)}
+	}
+	return h.work[id]
+}
+
+func (h *leader) doubt(id volume.ID, node topology.NodeID, damage uint64) {
+	h.doubts++
+	h.workOn(id).doubts[node] = doubt{h.doubts, damage}
+	signal(h.wake)
+}
+
+func (h *leader) seal(ctx context.Context, s schedule.Seal) {
+	w := h.workOn(s.Volume)
+	w.sealing = true
+	h.tasks.Go(func() {
+		err := h.term.Update(ctx, s.Volume, func(v *volume.Volume) (*volume.Volume, error) {
+			return v.Seal(h.site, s.Moves), nil
+		})
+		if err != nil && ctx.Err() == nil {
+			h.Log.Warn("cannot seal", "volume", s.Volume, "error", err)
+			pace.Sleep(ctx, decideEvery)
+		}
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		w.sealing = false
+		signal(h.wake)
+	})
+}

@@ -1,0 +1,351 @@
+package healer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/protocol"
+	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/internal/schedule"
+	"github.com/regrow-archive/regrow/internal/stripe"
+	"github.com/regrow-archive/regrow/internal/survey"
+	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/volume"
+	"github.com/regrow-archive/regrow/internal/wire"
+)
+
+const (
+	batchBytes      = 8 << 20 // that a node takes in for one batch
+	batchesInFlight = 6
+	batchLimit      = 15 * time.Minute
+	surveyLimit     = 5 * time.Second
+	firstRest       = 100 * time.Millisecond
+	longestRest     = 5 * time.Second
+	rememberedJobs  = 1000
+)
+
+var errYielded = errors.New("more urgent work came first")
+
+// job makes this site's slots of one volume complete, and swaps them in. Whatever it has installed
+// stays if it stops, and the next job finds that in the lists.
+type job struct {
+	volume *volume.Volume
+	epoch  volume.Epoch
+	// duties are the positions that the job answers for, with the doubts that it will settle.
+	duties   map[code.Position]doubt
+	holders  []protocol.Holder
+	thorough bool
+	abort    context.CancelFunc
+
+	// The leader's mutex guards the rest.
+	schedule.Job
+	entry    report.Job
+	yielding bool
+	swapping bool
+	crosses  bool
+}
+
+func (h *leader) start(ctx context.Context, w *work, next schedule.Job) {
+	v := h.Map.Snapshot().Volumes[next.Volume]
+	if v == nil || v.HoldOf(h.site) == nil {
+		return
+	}
+	j := &job{volume: v, epoch: v.HoldOf(h.site).Epoch, duties: map[code.Position]doubt{}, thorough: w.failures > 0, Job: next}
+	destined := v.Destined(h.site)
+	for p := range v.Positions(h.site).All() {
+		n, moves := h.nodes[destined[p]], destined[p] != v.Nodes[p]
+		answers := n != nil && n.state() < schedule.Silent
+		if answers || moves {
+			j.holders = append(j.holders, protocol.Holder{Position: p, Node: destined[p]})
+		}
+		if d, doubted := w.doubts[destined[p]]; moves || doubted && answers && n.last.Broken == "" {
+			j.duties[p] = d
+		}
+	}
+	j.entry = h.entry(next)
+	j.entry.Started = time.Now().UnixMilli()
+	ctx, j.abort = context.WithCancel(ctx)
+	w.job = j
+	h.tasks.Go(func() {
+		defer j.abort()
+		err := h.repair(ctx, j)
+		h.finish(w, j, err, ctx.Err() != nil || errors.Is(err, errYielded))
+	})
+}
+
+func (h *leader) finish(w *work, j *job, err error, stopped bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	defer signal(h.wake)
+	w.job = nil
+	if err != nil {
+		if !stopped {
+			h.Log.Warn("a repair failed, and will be tried again", "volume", j.Volume, "error", err)
+			w.trouble, w.rests = err.Error(), time.Now().Add(min(firstRest<<min(w.failures, 10), longestRest))
+			w.failures++
+		}
+		return
+	}
+	w.failures, w.deferred = 0, time.Time{}
+	destined := j.volume.Destined(h.site)
+	for p, d := range j.duties {
+		if n := h.nodes[destined[p]]; n != nil && w.doubts[n.ID] == d {
+			if delete(w.doubts, n.ID); d.damage != 0 {
+				n.mended[j.Volume] = d.damage
+			}
+		}
+	}
+	if j.entry.Bytes > 0 {
+		j.entry.State, j.entry.Finished = "done", time.Now().UnixMilli()
+		h.done = append(h.done[max(0, len(h.done)-rememberedJobs+1):], j.entry)
+	}
+}
+
+func (h *leader) repair(ctx context.Context, j *job) error {
+	var stuck error
+	for after := (stripe.ID{}); after != survey.End && len(j.duties) > 0; {
+		page, err := h.survey(ctx, j, after)
+		if err != nil {
+			return err
+		}
+		batches, err := h.batches(ctx, j, page)
+		if err != nil {
+			return err
+		}
+		left, err := h.rebuild(ctx, j, batches)
+		if err != nil {
+			return err
+		}
+		// One stripe that is out of reach holds up the swap, but not the other stripes.
+		stuck, after = cmp.Or(stuck, left), page.Through
+	}
+	if stuck != nil {
+		return stuck
+	}
+	h.mu.Lock()
+	j.swapping = true
+	h.mu.Unlock()
+	signal(h.wake)
+	return h.term.Update(ctx, j.volume.ID, func(v *volume.Volume) (*volume.Volume, error) { return v.Swap(h.site, j.epoch) })
+}
+
+// survey seals the volume's nodes in every site that answers, and gives a page of the union of their lists.
+func (h *leader) survey(ctx context.Context, j *job, after stripe.ID) (survey.Page, error) {
+	v := j.volume
+	q := survey.Query{Volume: v.ID, Epoch: j.epoch, After: after, Holders: j.holders}
+	var duties code.Set
+	for p := range j.duties {
+		duties = duties.With(p)
+	}
+	if q.Needed = duties; j.thorough {
+		q.Needed = v.Positions(h.site)
+	}
+	page := h.list.Take(ctx, q)
+	if unlisted := duties.Minus(page.Reached); !unlisted.Empty() {
+		return page, fmt.Errorf("the nodes for positions %v did not list their slots", unlisted)
+	}
+
+	h.mu.Lock()
+	views, known := h.views(time.Now())
+	h.mu.Unlock()
+	answers := make([]*protocol.SurveyAnswer, len(v.Sites))
+	var wg sync.WaitGroup
+	for i, site := range v.Sites {
+		if _, reachable := views[site]; site != h.site && (reachable || !known) {
+			question := page.Question(q, v, site, j.thorough)
+			wg.Go(func() { answers[i] = h.askSite(ctx, site, question) })
+		}
+	}
+	wg.Wait()
+	for _, a := range answers {
+		if a != nil {
+			page.Merge(a)
+		}
+	}
+	// A target is sealed, but it never took the writes, so it is no witness.
+	destined := v.Destined(h.site)
+	var unsealed code.Set
+	for p := range code.Position(len(v.Nodes)) {
+		if !page.Reached.Has(p) || destined[p] != v.Nodes[p] {
+			unsealed = unsealed.With(p)
+		}
+	}
+	if !v.Code().Decodable(unsealed) {
+		return page, errors.New("too few nodes could be sealed and listed")
+	}
+	return page, nil
+}
+
+// askSite tries a site's gateways in turn, starting with the one that answered last.
+func (h *leader) askSite(ctx context.Context, site topology.SiteID, q *protocol.SurveyRequest) *protocol.SurveyAnswer {
+	gateways, first := h.Cluster().Sites[site].Gateways, int(h.contacts[site].Load())
+	for i := first; i < first+len(gateways); i++ {
+		limited, cancel := context.WithTimeout(ctx, surveyLimit)
+		answer, err := protocol.Survey.Call(limited, h.client, wire.Control, gateways[i%len(gateways)], q)
+		cancel()
+		if err == nil {
+			h.contacts[site].Store(int32(i % len(gateways)))
+			return answer
+		}
+	}
+	return nil
+}
+
+// batch is stripes that lack the same positions.
+type batch struct {
+	wanted  code.Set
+	stripes []stripe.Entry
+}
+
+// batches works out what the page's stripes lack. A stripe that some holder lacks is most likely a
+// write that the seal cut short, or one that is being freed, so the catalog is asked about it first.
+func (h *leader) batches(ctx context.Context, j *job, page survey.Page) ([]batch, error) {
+	v, destined := j.volume, j.volume.Destined(h.site)
+	listed := page.Reached.Intersect(v.Positions(h.site))
+	var holders, duties code.Set
+	for p := range listed.All() {
+		if destined[p] == v.Nodes[p] {
+			holders = holders.With(p)
+		}
+		if _, ok := j.duties[p]; ok {
+			duties = duties.With(p)
+		}
+	}
+	var partial []stripe.ID
+	for _, s := range page.Stripes {
+		if !holders.Minus(s.Has).Empty() {
+			partial = append(partial, s.ID)
+		}
+	}
+	dead, err := h.Catalog.Settle(ctx, partial, time.Time{})
+	if err != nil {
+		return nil, err
+	}
+	h.free(ctx, v, dead)
+	slices.SortFunc(dead, stripe.ID.Compare)
+
+	var batches []batch
+	open := make(map[code.Set]int)
+	for _, s := range page.Stripes {
+		wanted := duties.Minus(s.Has)
+		if _, isDead := slices.BinarySearchFunc(dead, s.ID, stripe.ID.Compare); isDead {
+			continue
+		}
+		for p := range holders.Minus(s.Has).Minus(duties).All() {
+			h.suspect(v, p)
+		}
+		if wanted.Empty() {
+			continue
+		}
+		if _, ok := open[wanted]; !ok {
+			open[wanted], batches = len(batches), append(batches, batch{wanted: wanted})
+		}
+		batches[open[wanted]].stripes = append(batches[open[wanted]].stripes, s.Entry)
+	}
+	return batches, nil
+}
+
+// suspect doubts a holder that lacks a live stripe without knowing it.
+func (h *leader) suspect(v *volume.Volume, p code.Position) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if _, doubted := h.workOn(v.ID).doubts[v.Nodes[p]]; !doubted {
+		h.doubt(v.ID, v.Nodes[p], 0)
+	}
+}
+
+// rebuild hands the batches out, a few megabytes at a time. left says which live stripes remain.
+func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (left, err error) {
+	var mu sync.Mutex
+	var failed []stripe.ID
+	var reason string
+	calls, callCtx := errgroup.WithContext(ctx)
+	places := make(chan struct{}, batchesInFlight)
+	for _, b := range batches {
+		for len(b.stripes) > 0 && callCtx.Err() == nil && err == nil {
+			places <- struct{}{}
+			var q *protocol.RebuildRequest
+			if q, err = h.request(j, &b); err != nil {
+				break
+			}
+			calls.Go(func() error {
+				defer func() { <-places }()
+				answer, err := h.handOut(callCtx, q)
+				if err == nil && len(answer.Failed) > 0 {
+					mu.Lock()
+					defer mu.Unlock()
+					failed, reason = append(failed, answer.Failed...), answer.Reason
+				}
+				return err
+			})
+		}
+	}
+	if err := errors.Join(calls.Wait(), err, ctx.Err()); err != nil {
+		return nil, err
+	}
+	// A stripe that does not decode may be skipped only once the catalog has recorded it as dead.
+	dead, err := h.Catalog.Settle(ctx, failed, time.Time{})
+	if err == nil && len(dead) < len(failed) {
+		left = fmt.Errorf("%d stripes cannot be rebuilt yet: %s", len(failed)-len(dead), reason)
+	}
+	return left, err
+}
+
+// request takes the next few stripes off a batch, to be rebuilt from the helpers that answer now.
+func (h *leader) request(j *job, b *batch) (*protocol.RebuildRequest, error) {
+	v, destined := j.volume, j.volume.Destined(h.site)
+	h.mu.Lock()
+	q := &protocol.RebuildRequest{Volume: v, Unusable: j.Unusable, Slow: j.Slow, Patience: j.Patience}
+	for _, g := range h.Cluster().Sites[h.site].Gateways {
+		if known := h.gateways[g.Name]; known != nil && known.failures == 0 {
+			q.Gateways = append(q.Gateways, g.Name)
+		}
+	}
+	yielding := j.yielding
+	h.mu.Unlock()
+	if yielding {
+		return nil, errYielded
+	}
+	for p := range b.wanted.All() {
+		if q.Wanted = append(q.Wanted, protocol.Holder{Position: p, Node: destined[p]}); destined[p] == v.Nodes[p] {
+			q.Unusable = q.Unusable.With(p)
+		}
+	}
+	// If there is no plan, the node finds that out too, and the catalog is asked about the stripes.
+	intake := float64(len(v.Nodes))
+	situation := code.Situation{Site: v.Index(h.site), Unusable: q.Unusable, Prices: v.Prices(h.Cluster())}
+	if plan, err := v.Code().PlanRepair(b.wanted, situation); err == nil {
+		intake = plan.Cost.SameSite + plan.Cost.CrossSite
+		if plan.Cost.CrossSite > 0 {
+			h.mu.Lock()
+			j.crosses = true
+			h.mu.Unlock()
+		}
+	}
+	n, size := 1, b.stripes[0].Length
+	for ; n < min(len(b.stripes), protocol.MaxCuts) && float64(size+b.stripes[n].Length)*intake <= batchBytes; n++ {
+		size += b.stripes[n].Length
+	}
+	q.Stripes, b.stripes = b.stripes[:n], b.stripes[n:]
+	return q, nil
+}
+
+// handOut gives a request to one of the nodes that want its fragments. The same stripe always goes
+// to the same one, and they share the work.
+func (h *leader) handOut(ctx context.Context, q *protocol.RebuildRequest) (*protocol.Rebuilt, error) {
+	lead := h.Cluster().Node(q.Wanted[int(q.Stripes[0].ID[15])%len(q.Wanted)].Node)
+	if lead == nil {
+		return nil, errors.New("a target has left the cluster file")
+	}
+	ctx, cancel := context.WithTimeout(ctx, batchLimit)
+	defer cancel()
+	return protocol.Rebuild.Call(ctx, h.client, wire.Bulk, lead, q)
+}
