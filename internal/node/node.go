@@ -79,7 +79,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 		rebuilding: buffer.NewBudget(rebuildMemory),
 		strays:     make(chan protocol.Stray, 256),
 		damage:     make(protocol.Damage),
-		finds: rand.Uint64N(1<<32), // so that a poll meant for the last run mends nothing
+		finds:      rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing
 	}
 	defer n.client.Close()
 	n.near = gather.NewSite(gather.OverWire(n.client, c.Cluster, c.Self.Site))

@@ -114,7 +114,9 @@ func (d *decision) catchingUp(v *Volume) bool {
 	return false
 }
 
-func (l *load) take(bytes int64) { l.bytes, l.Room, l.incoming = l.bytes+bytes, l.Room-bytes, l.incoming+1 }
+func (l *load) take(bytes int64) {
+	l.bytes, l.Room, l.incoming = l.bytes+bytes, l.Room-bytes, l.incoming+1
+}
 
 // stands says whether a move is still a good idea. It is not once the holder is back with its data.
 func (d *decision) stands(job *Job, m volume.Move) bool {

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/regrow-archive/regrow/internal/admin"
+)
+
+type drainCmd struct {
+	Nodes  []string `arg:"" name:"node" help:"The nodes' names."`
+	Cancel bool     `help:"Stop draining, and use the nodes again."`
+	clusterFlags
+}
+
+func (*drainCmd) Help() string {
+	return "The node's slots are copied to others in its site, behind any repair. Once `regrow status --detail` " +
+		"shows it as drained, stop it and take it out of the cluster file.\n\n" +
+		example("regrow drain a-node007 --cluster cluster.yaml")
+}
+
+func (c *drainCmd) Run(ctx context.Context) error {
+	cluster, err := admin.Open(c.path())
+	if err != nil {
+		return err
+	}
+	for _, node := range c.Nodes {
+		if err := cluster.Drain(ctx, node, !c.Cancel); err != nil {
+			return err
+		}
+	}
+	return c.print(map[string]any{"nodes": c.Nodes, "draining": !c.Cancel}, func(w io.Writer) {
+		if c.Cancel {
+			fmt.Fprintf(w, "No longer draining %s.\n", strings.Join(c.Nodes, ", "))
+			return
+		}
+		fmt.Fprintf(w, "Draining %s. Follow it with `regrow status --watch`.\n", strings.Join(c.Nodes, ", "))
+	})
+}
