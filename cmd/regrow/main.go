@@ -24,9 +24,15 @@ type commands struct {
 	Certs certsCmd `cmd:"" group:"setup" help:"Look after a cluster's certificates."`
 
 	// Run one process of a cluster.
-	Meta metaCmd `cmd:"" group:"run" help:"Run one member of an etcd group, which holds metadata."`
+	Node    nodeCmd    `cmd:"" group:"run" help:"Run a node, which stores and rebuilds fragments."`
+	Gateway gatewayCmd `cmd:"" group:"run" help:"Run a gateway, which serves S3 and carries data between sites."`
+	Healer  healerCmd  `cmd:"" group:"run" help:"Run a healer, which watches a site and directs its repair."`
+	Meta    metaCmd    `cmd:"" group:"run" help:"Run one member of an etcd group, which holds metadata."`
 
 	// Operate a cluster.
+	Budget budgetCmd `cmd:"" group:"operate" help:"Set how fast repair may use the links."`
+	Drain  drainCmd  `cmd:"" group:"operate" help:"Move everything off some nodes."`
+	Status statusCmd `cmd:"" group:"operate" help:"Show how the cluster is."`
 }
 
 var groups = []kong.Group{
