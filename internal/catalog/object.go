@@ -21,7 +21,7 @@ func (cond Condition) check(b bucketRecord, old *Object) error {
 		return ErrNoSuchKey
 	case old == nil:
 		return nil
-	case cond.IfAbsent, cond.IfMatch != "" && cond.IfMatch != "*" && cond.IfMatch != old.ETag():
+	case cond.IfAbsent, cond.IfNot == old.ETag(), cond.IfMatch != "" && cond.IfMatch != "*" && cond.IfMatch != old.ETag():
 		return ErrPrecondition
 	case b.WriteOnce:
 		return ErrWriteOnce

@@ -70,6 +70,7 @@ func (o *Object) ETag() string {
 // Condition guards a change to a key. The zero value always holds.
 type Condition struct {
 	IfAbsent bool   // If-None-Match: *
+	IfNot    string // an ETag without quotes that the key must not have
 	IfMatch  string // an ETag without quotes, or "*" for any; ErrNoSuchKey if the key is absent
 }
 

@@ -134,7 +134,7 @@ func TestWhatIsNotOfferedIsRefused(t *testing.T) {
 		{"PUT", "/k", "X-Amz-Storage-Class", "GLACIER"},
 		{"PUT", "/k", "X-Amz-Object-Lock-Legal-Hold", "ON"},
 		{"PUT", "/k", "X-Amz-Write-Offset-Bytes", "5"},
-		{"PUT", "/k", "If-None-Match", `"tag"`},
+		{"PUT", "/k", "If-None-Match", `"one", "two"`},
 		{"PUT", "/k", "Content-Range", "bytes 5-9/10"},
 		{"POST", "/k?uploads", "X-Amz-Object-Lock-Mode", "COMPLIANCE"},
 		{"PUT", "", "X-Amz-Bucket-Object-Lock-Enabled", "true"},

@@ -12,6 +12,7 @@ import (
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
 )
@@ -59,8 +60,13 @@ func (r *request) signed() bool {
 
 // authenticate checks the signature without reading the body, and sets r.caller and r.body.
 func (s *server) authenticate(r *request) (err error) {
-	if !r.signed() {
+	switch {
+	case r.http.IsPost() && len(r.http.Request.Header.MultipartFormBoundary()) > 0 && !r.signed():
+		return notImplemented("uploads from HTML forms")
+	case !r.signed():
 		return errAccessDenied
+	case strings.HasPrefix(r.header("Authorization"), "AWS "):
+		return s3err.GetAPIError(s3err.ErrUnsupportedAuthorizationMechanism)
 	}
 	length := int64(r.http.Request.Header.ContentLength())
 	form := signatureForm{presigned: utils.IsPresignedURLAuth(r.fiber), body: r.hasBody()}

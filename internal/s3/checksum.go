@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"encoding/xml"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -28,13 +29,24 @@ type claim struct {
 }
 
 // claim reads what the request says about its own body.
-func (r *request) claim() (claim, error) {
-	algorithm, values, err := utils.ParseChecksumHeadersAndSdkAlgo(r.fiber)
+func (r *request) claim() (c claim, err error) {
+	values, err := utils.ParseCalculatedChecksumHeaders(r.fiber)
 	if err != nil {
-		return claim{}, err
+		return c, err
 	}
-	asked := strings.ToUpper(r.header("X-Amz-Checksum-Algorithm"))
-	c := claim{cmp.Or(string(algorithm), asked), values[algorithm], r.header("X-Amz-Trailer") != ""}
+	trailer := strings.TrimPrefix(strings.ToLower(r.header("X-Amz-Trailer")), "x-amz-checksum-")
+	c.trailer = trailer != ""
+	names := []string{trailer, r.header("X-Amz-Sdk-Checksum-Algorithm"), r.header("X-Amz-Checksum-Algorithm")}
+	for algorithm, value := range values { // at most one
+		if c.trailer || value == "" {
+			return c, s3err.GetInvalidChecksumHeaderErr("x-amz-checksum-" + strings.ToLower(string(algorithm)))
+		}
+		c.value, names = value, append(names, string(algorithm))
+	}
+	c.algorithm = strings.ToUpper(cmp.Or(names...))
+	if slices.ContainsFunc(names, func(n string) bool { return n != "" && !strings.EqualFold(n, c.algorithm) }) {
+		return c, s3err.GetAPIError(s3err.ErrMultipleChecksumHeaders)
+	}
 	return c, utils.IsChecksumAlgorithmValid(types.ChecksumAlgorithm(c.algorithm))
 }
 

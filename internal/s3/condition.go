@@ -65,13 +65,14 @@ func unquoted(etag string) string { return strings.Trim(etag, `" `) }
 func (r *request) condition() (catalog.Condition, error) {
 	p := r.preconditions("")
 	c := catalog.Condition{IfAbsent: p.noneMatch == "*", IfMatch: unquoted(p.match)}
+	if !c.IfAbsent {
+		c.IfNot = unquoted(strings.TrimPrefix(p.noneMatch, "W/"))
+	}
 	switch {
 	case p.modifiedSince != "" || p.unmodifiedSince != "":
 		return c, notImplemented("changes on condition of a date")
-	case p.noneMatch != "" && (!c.IfAbsent || r.http.IsDelete()):
-		return c, notImplemented("If-None-Match on a change, other than * on a write")
-	case strings.Contains(p.match, ","), p.match != "" && c.IfAbsent:
-		return c, notImplemented("several conditions on one change")
+	case strings.Contains(p.match+p.noneMatch, ","):
+		return c, notImplemented("changes on condition of a list of tags")
 	case p.match != "" && c.IfMatch == "":
 		return c, errPrecondition // no object has an empty tag
 	}

@@ -102,6 +102,7 @@ func (s *server) listObjects(r *request) error {
 	if err != nil {
 		return err
 	}
+	p.head.Prefix = r.query("prefix") // S3 does not encode this one, and so clients do not decode it
 	return r.writeXML("ListBucketResult", struct {
 		Name string
 		listHead

@@ -136,6 +136,7 @@ func TestConditionalWrites(t *testing.T) {
 	etag := f.want(200, "HEAD", "/k", nil).Header.Get("ETag")
 	f.want(412, "PUT", "/k", []byte("no"), "If-Match", `"old"`)
 	f.want(412, "PUT", "/k", []byte("no"), "If-Match", `""`)
+	f.want(412, "PUT", "/k", []byte("no"), "If-None-Match", etag)
 	f.want(404, "PUT", "/absent", []byte("no"), "If-Match", etag)
 	f.want(200, "PUT", "/k", []byte("new"), "If-Match", etag)
 	f.want(412, "DELETE", "/k", nil, "If-Match", etag)

@@ -119,7 +119,10 @@ func (r *request) health(err error) {
 }
 
 // ValidBucketName says whether S3 allows a bucket to have this name.
-func ValidBucketName(name string) bool { return utils.IsValidBucketName(name) }
+func ValidBucketName(name string) bool {
+	labelsWhole := !strings.Contains(name, "..") && !strings.Contains(name, ".-") && !strings.Contains(name, "-.")
+	return labelsWhole && utils.IsValidBucketName(name)
+}
 
 func checkNames(bucket, key string) error {
 	switch {
