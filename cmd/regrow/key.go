@@ -1,0 +1,151 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/admin"
+	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/s3"
+)
+
+type keyCmd struct {
+	Create keyCreateCmd `cmd:"" help:"Make an S3 key for some buckets."`
+	List   keyListCmd   `cmd:"" help:"List the S3 keys, without their secrets."`
+	Revoke keyRevokeCmd `cmd:"" help:"End an S3 key, and the URLs that it signed."`
+}
+
+func (*keyCmd) Help() string {
+	return example("regrow key create --read imagery --note 'tile servers'")
+}
+
+func (f clusterFlags) withCatalog(run func(*catalog.Catalog) error) error {
+	cluster, err := admin.Open(f.path())
+	if err != nil {
+		return err
+	}
+	return cluster.WithCatalog(run)
+}
+
+// keyInfo is a key as it is printed.
+type keyInfo struct {
+	AccessKey string    `json:"access_key"`
+	SecretKey string    `json:"secret_key,omitempty"`
+	Read      []string  `json:"read_only"`
+	Write     []string  `json:"read_write"`
+	Note      string    `json:"note"`
+	Created   time.Time `json:"created"`
+}
+
+func describeKey(k *catalog.AccessKey) keyInfo {
+	info := keyInfo{AccessKey: k.ID, Read: []string{}, Write: []string{}, Note: k.Note, Created: k.Created}
+	for _, bucket := range slices.Sorted(maps.Keys(k.Grants)) {
+		switch k.Grants[bucket] {
+		case catalog.ReadOnly:
+			info.Read = append(info.Read, bucket)
+		case catalog.ReadWrite:
+			info.Write = append(info.Write, bucket)
+		}
+	}
+	return info
+}
+
+type keyCreateCmd struct {
+	clusterFlags
+	Read  []string `help:"Buckets that the key may read and list; '*' for all." placeholder:"BUCKET"`
+	Write []string `help:"Buckets that it may also create, write and delete; '*' for all." placeholder:"BUCKET"`
+	Note  string   `help:"Whose key it is."`
+}
+
+func (*keyCreateCmd) Help() string {
+	return "The secret is shown only now. A bucket's own grant overrides '*'.\n\n" + example(
+		"regrow key create --read imagery --note 'tile servers'",
+		"regrow key create --read '*' --write incoming,scratch --json")
+}
+
+func (c *keyCreateCmd) grants() (map[string]catalog.Access, error) {
+	grants := map[string]catalog.Access{}
+	for access, buckets := range map[catalog.Access][]string{catalog.ReadOnly: c.Read, catalog.ReadWrite: c.Write} {
+		for _, bucket := range buckets {
+			if bucket != catalog.AnyBucket && !s3.ValidBucketName(bucket) {
+				return nil, fmt.Errorf("%q cannot name a bucket; use 3 to 63 of a-z, 0-9, '.' and '-', or '*' for all", bucket)
+			}
+			grants[bucket] = max(grants[bucket], access)
+		}
+	}
+	if len(grants) == 0 {
+		return nil, errors.New("the key would open nothing; add --read BUCKET or --write BUCKET")
+	}
+	return grants, nil
+}
+
+func (c *keyCreateCmd) Run(ctx context.Context) error {
+	grants, err := c.grants()
+	if err != nil {
+		return err
+	}
+	return c.withCatalog(func(cat *catalog.Catalog) error {
+		key, err := cat.CreateAccessKey(ctx, c.Note, grants)
+		if err != nil {
+			return err
+		}
+		info := describeKey(key)
+		info.SecretKey = key.Secret
+		return c.print(info, func(w io.Writer) {
+			fmt.Fprintln(w, "# Keep the secret: it is not shown again.")
+			fmt.Fprintf(w, "export AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\n", key.ID, key.Secret)
+		})
+	})
+}
+
+type keyListCmd struct{ clusterFlags }
+
+func (*keyListCmd) Help() string {
+	return "The root key that `regrow init` made is not among them.\n\n" + example("regrow key list")
+}
+
+func (c *keyListCmd) Run(ctx context.Context) error {
+	return c.withCatalog(func(cat *catalog.Catalog) error {
+		keys, err := cat.AccessKeys(ctx)
+		if err != nil {
+			return err
+		}
+		infos := make([]keyInfo, len(keys))
+		for i, k := range keys {
+			infos[i] = describeKey(k)
+		}
+		return c.print(map[string]any{"keys": infos}, func(w io.Writer) {
+			fmt.Fprintln(w, "KEY\tREAD-ONLY\tREAD-WRITE\tCREATED\tNOTE")
+			for _, k := range infos {
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", k.AccessKey,
+					strings.Join(k.Read, ","), strings.Join(k.Write, ","), k.Created.Format(time.DateOnly), k.Note)
+			}
+		})
+	})
+}
+
+type keyRevokeCmd struct {
+	clusterFlags
+	Key string `arg:"" help:"The key's id, as in AWS_ACCESS_KEY_ID."`
+}
+
+func (*keyRevokeCmd) Help() string { return example("regrow key revoke RG7JQ2M4XKD5TB3AW6ZC") }
+
+func (c *keyRevokeCmd) Run(ctx context.Context) error {
+	return c.withCatalog(func(cat *catalog.Catalog) error {
+		if err := cat.RevokeAccessKey(ctx, c.Key); errors.Is(err, catalog.ErrNoSuchAccessKey) {
+			return fmt.Errorf("there is no key %s; `regrow key list` shows those that can be revoked", c.Key)
+		} else if err != nil {
+			return err
+		}
+		return c.print(map[string]any{"revoked": c.Key}, func(w io.Writer) {
+			fmt.Fprintf(w, "Revoked %s. Every gateway refuses it within a few seconds.\n", c.Key)
+		})
+	})
+}

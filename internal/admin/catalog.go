@@ -1,0 +1,37 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/topology"
+)
+
+// WithCatalog runs f, which must be safe to repeat, from each site in turn until the catalog answers.
+func (c *Client) WithCatalog(f func(*catalog.Catalog) error) (err error) {
+	for _, site := range c.cluster.Sites {
+		err = c.catalogFrom(site.ID, f)
+		if !errors.Is(err, catalog.ErrUnavailable) && !errors.Is(err, catalog.ErrUnknown) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w; check that most of the catalog's members are running", err)
+}
+
+func (c *Client) catalogFrom(site topology.SiteID, f func(*catalog.Catalog) error) error {
+	var groups []*clientv3.Client
+	for _, group := range c.cluster.Groups[1:] {
+		etcd, err := meta.Dial(c.cluster, group, site, c.identity, slog.New(slog.DiscardHandler))
+		if err != nil {
+			return err
+		}
+		defer etcd.Close()
+		groups = append(groups, etcd)
+	}
+	return f(catalog.New(groups))
+}
