@@ -16,8 +16,10 @@ import (
 
 type commands struct {
 	// Try it on one machine.
-	Lab  labCmd  `cmd:"" group:"try" help:"Run a whole cluster on this machine, and break it."`
-	Link linkCmd `cmd:"" hidden:"" help:"Stand between a lab's sites."`
+	Demo  demoCmd  `cmd:"" group:"try" help:"Watch a cluster lose a node and a rack, and heal."`
+	Bench benchCmd `cmd:"" group:"try" help:"Measure healing and serving."`
+	Lab   labCmd   `cmd:"" group:"try" help:"Run a whole cluster on this machine, and break it."`
+	Link  linkCmd  `cmd:"" hidden:"" help:"Stand between a lab's sites."`
 
 	// Plan and set up a cluster.
 	Init  initCmd  `cmd:"" group:"setup" help:"Make a cluster's certificates and its first S3 key."`

@@ -9,10 +9,13 @@ import (
 type Reading struct {
 	Before, After time.Time
 	Total         int64 `json:"total_bytes"`
-	Links         []struct {
-		From, To string
-		Bytes    int64
-	}
+	Links         []Link
+}
+
+// Link is the count of one direction between two sites.
+type Link struct {
+	From, To string
+	Bytes    int64
 }
 
 // Meter gives all the bytes that have crossed between sites, as the links count them.

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+
+	"github.com/regrow-archive/regrow/internal/bench"
+	"github.com/regrow-archive/regrow/internal/lab"
+	"github.com/regrow-archive/regrow/internal/units"
+)
+
+type benchCmd struct {
+	Heal  benchHealCmd  `cmd:"" help:"Destroy nodes of a lab under load, and measure the healing."`
+	Serve benchServeCmd `cmd:"" help:"Send verified load to a lab or to any S3 server."`
+}
+
+func (*benchCmd) Help() string {
+	return example("regrow bench heal --scenario rack", "regrow bench serve --preset ranges")
+}
+
+const benchBucket = "regrow-bench"
+
+// seedFlag makes each run's data fresh, unless a run is to be repeated.
+type seedFlag struct {
+	Seed uint64 `help:"Decides the data, the requests and the failures (default: a random one)."`
+}
+
+func (f seedFlag) seed() uint64 {
+	if f.Seed != 0 {
+		return f.Seed
+	}
+	return 1 + rand.Uint64N(1e9)
+}
+
+// withLab runs work on a lab of its own, and always stops that lab. Without a folder it uses a temporary one.
+func withLab(ctx context.Context, o lab.Options, b *bars, work func(*bench.Cluster) error) (err error) {
+	hint := "the logs are in " + o.Dir + "/logs"
+	if o.Dir == "" {
+		hint = "to keep the logs, run it again with --dir"
+		if o.Dir, err = os.MkdirTemp("", "regrow-"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(o.Dir)) }()
+	}
+	defer func() {
+		b.abandon()
+		if ctx.Err() != nil {
+			err = errors.New("interrupted")
+		} else if err != nil {
+			err = fmt.Errorf("%w; %s", err, hint)
+		}
+	}()
+
+	b.begin("starting %d nodes in %d sites", o.Sites*o.NodesPerSite, o.Sites)
+	l, err := lab.Up(ctx, o)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			b.abandon()
+		}
+		b.begin("stopping the lab")
+		err = errors.Join(err, l.Down())
+		b.end()
+	}()
+	c, err := bench.Connect(ctx, l, benchBucket)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return work(c)
+}
+
+// wrongAnswers fails a command whose run got any. Explicit errors are only reported.
+func wrongAnswers(count int, example string) error {
+	if count == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d answers were wrong, which is a bug in the server; please report it with the seed: %s",
+		count, example)
+}
+
+func printUsage(w io.Writer, roles map[string]bench.Usage) {
+	fmt.Fprintln(w, "\nROLE\tPROCESSES\tCPU\tLARGEST PEAK\tSOCKETS")
+	for _, role := range slices.Sorted(maps.Keys(roles)) {
+		u := roles[role]
+		fmt.Fprintf(w, "%s\t%d\t%.1f s\t%s\t%d\n", role, u.Processes, u.CPUSeconds, units.Bytes(u.PeakRSS), u.Sockets)
+	}
+}

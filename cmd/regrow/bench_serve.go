@@ -1,0 +1,138 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/bench"
+	"github.com/regrow-archive/regrow/internal/bench/load"
+	"github.com/regrow-archive/regrow/internal/lab"
+	"github.com/regrow-archive/regrow/internal/units"
+)
+
+type benchServeCmd struct {
+	Preset     string        `default:"ranges" enum:"large,ranges,mix" help:"The traffic: large, ranges or mix."`
+	Duration   time.Duration `default:"20s" help:"How long the open-loop traffic is measured."`
+	Warmup     time.Duration `default:"5s" help:"How long it runs before that."`
+	Workers    int           `default:"32" help:"Requests at once when flat out; four times that if small."`
+	Data       *units.Size   `help:"How much to store first (default: the preset's)." placeholder:"SIZE"`
+	ObjectSize *units.Size   `help:"The size of a large object (default: the preset's)." placeholder:"SIZE"`
+	ReadRate   *float64      `help:"Reads a second (default: the preset's)." placeholder:"N"`
+	WriteRate  *float64      `help:"Writes a second (default: the preset's)." placeholder:"N"`
+	Zipf       *float64      `help:"The skew of the keys read; 0 is none (default: the preset's)." placeholder:"1.1"`
+	seedFlag
+
+	Endpoint  []string `help:"An S3 server to use instead of a lab. Repeat it for several." placeholder:"URL"`
+	Bucket    string   `default:"regrow-bench" help:"The bucket there; it is made if need be."`
+	AccessKey string   `env:"AWS_ACCESS_KEY_ID" help:"The key for it."`
+	SecretKey string   `env:"AWS_SECRET_ACCESS_KEY" help:"The secret for it."`
+	Region    string   `env:"AWS_REGION,AWS_DEFAULT_REGION" default:"us-east-1" help:"Its region."`
+
+	lab.Options
+	outputFlags
+}
+
+func (*benchServeCmd) Help() string {
+	return `Writes data as fast as it can, sends open-loop traffic, and reads everything back as fast as it can.
+Every byte is verified. It uses the --endpoint servers or the running lab in --dir, and deletes what it
+wrote there. With neither, it starts a lab of its own. The presets send, each second:
+
+    large    4 whole reads and 2 writes of 60 MB
+    ranges   400 reads of 64 KiB to 1 MiB, Zipf 1.1
+    mix      9,000 reads of small objects and ranges, and 2,000 writes under 64 KiB
+
+` + example("regrow bench serve --preset large --link 0 --rtt 0", "regrow bench serve --cache 200MB",
+		"regrow bench serve --preset mix --endpoint http://s3.example:9000 --json")
+}
+
+func (c *benchServeCmd) Validate() error {
+	if len(c.Endpoint) > 0 && (c.AccessKey == "" || c.SecretKey == "") {
+		return errors.New("--endpoint needs a key: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	if c.Data != nil && *c.Data <= 0 || c.ObjectSize != nil && *c.ObjectSize <= 0 {
+		return errors.New("--data and --object-size must be above 0")
+	}
+	return nil
+}
+
+func (c *benchServeCmd) Run(ctx context.Context) error {
+	s := bench.Presets[c.Preset]
+	s.Seed, s.Workers, s.Warmup, s.Length = c.seed(), c.Workers, c.Warmup, c.Duration
+	override(&s.Data, (*int64)(c.Data))
+	override(&s.Sizes.Large, (*int64)(c.ObjectSize))
+	override(&s.Mix.Sizes.Large, (*int64)(c.ObjectSize))
+	override(&s.Mix.ReadRate, c.ReadRate)
+	override(&s.Mix.WriteRate, c.WriteRate)
+	override(&s.Mix.Zipf, c.Zipf)
+
+	var b bars
+	defer b.abandon()
+	served, err := c.serve(ctx, s, &b)
+	if err != nil {
+		return err
+	}
+	b.end()
+	return errors.Join(c.print(served, func(w io.Writer) { printServed(w, served) }),
+		wrongAnswers(served.Wrong, served.ExampleFailure))
+}
+
+func (c *benchServeCmd) serve(ctx context.Context, s bench.Service, b *bars) (served *bench.Served, err error) {
+	if len(c.Endpoint) > 0 {
+		var clients load.Clients
+		creds := load.Credentials{AccessKey: c.AccessKey, SecretKey: c.SecretKey, Region: c.Region}
+		for _, endpoint := range c.Endpoint {
+			clients = append(clients, load.NewClient(endpoint, c.Bucket, creds))
+		}
+		// A key may be allowed to use a bucket but not to make one.
+		if err := clients[0].CreateBucket(ctx); err != nil && load.StatusOf(err) == 0 {
+			return nil, fmt.Errorf("%w; check --endpoint", err)
+		}
+		s.Clean = true
+		return bench.Serve(ctx, clients, nil, s, b.show)
+	}
+	if c.Dir != "" {
+		l, err := lab.Open(c.Dir)
+		if err != nil {
+			return nil, err
+		}
+		cluster, err := bench.Connect(ctx, l, c.Bucket)
+		if err != nil {
+			return nil, err
+		}
+		s.Clean = true
+		return bench.Serve(ctx, cluster.Clients, cluster, s, b.show)
+	}
+	err = withLab(ctx, c.Options, b, func(cluster *bench.Cluster) (err error) {
+		served, err = bench.Serve(ctx, cluster.Clients, cluster, s, b.show)
+		return err
+	})
+	return served, err
+}
+
+func printServed(w io.Writer, s *bench.Served) {
+	fmt.Fprintln(w, "\n\tREQUESTS\tA SECOND\tTHROUGHPUT\tP50\tP99\tFIRST BYTE P50, P99\tFAILED\tWRONG\tCROSS-SITE PER BYTE")
+	row := func(name string, r load.Summary, crossSite *float64) {
+		if r.Requests == 0 {
+			return
+		}
+		firstByte, cross := "-", "-"
+		if r.FirstByteP99 > 0 {
+			firstByte = fmt.Sprintf("%.1f, %.1f ms", r.FirstByteP50, r.FirstByteP99)
+		}
+		if crossSite != nil {
+			cross = fmt.Sprintf("%.3f", *crossSite)
+		}
+		fmt.Fprintf(w, "%s\t%d\t%.0f\t%s\t%.1f ms\t%.1f ms\t%s\t%d\t%d\t%s\n", name, r.Requests, r.PerSecond,
+			units.Rate(r.GBPerSecond*1e9), r.P50, r.P99, firstByte, r.Failed, r.Wrong, cross)
+	}
+	row("PUT, flat out", s.Put.Summary, s.Put.CrossSite)
+	row("GET, flat out", s.Get.Summary, s.Get.CrossSite)
+	row("reads, open-loop", s.Reads, s.CrossSite)
+	row("writes, open-loop", s.Writes, s.CrossSite)
+	fmt.Fprintf(w, "\nSeed %d. In the whole run, %d requests failed and %d answers were wrong. %s\n",
+		s.Seed, s.Failed, s.Wrong, s.ExampleFailure)
+	printUsage(w, s.Roles)
+}

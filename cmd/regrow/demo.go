@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/bench"
+	"github.com/regrow-archive/regrow/internal/bench/load"
+	"github.com/regrow-archive/regrow/internal/lab"
+	"github.com/regrow-archive/regrow/internal/units"
+)
+
+type demoCmd struct {
+	Profile string     `default:"local" help:"The code: rs, msr, mbr, hybrid or local."`
+	Data    units.Size `default:"1.2GB" help:"How much to store. It takes 1.6 times that on disk."`
+	Dir     string     `help:"Keep the lab in this folder (default: a temporary one)." placeholder:"D" type:"path"`
+	outputFlags
+}
+
+func (*demoCmd) Help() string {
+	return "Starts four sites on this machine, stores images, destroys a node and then a rack while clients read, " +
+		"and shows what the healing sent between the sites.\n\n" + example("regrow demo", "regrow demo --profile mbr")
+}
+
+func (c *demoCmd) Run(ctx context.Context) error {
+	o := lab.Defaults()
+	o.Profile, o.Dir, o.DeadAfter = c.Profile, c.Dir, 3*time.Second
+	work := bench.Workload{
+		Seed: seedFlag{}.seed(), Data: max(int64(c.Data), 1), Sizes: load.Sizes{Large: 60e6},
+		ReadRate: min(gentleReadRate(), 40), Quiet: 2 * time.Second,
+	}
+	fmt.Fprintf(os.Stderr, "Four sites on this machine, %s apart. Every byte between them passes a meter.\n\n", o.RTT)
+
+	var b bars
+	var node, rack *bench.Heal
+	err := withLab(ctx, o, &b, func(cluster *bench.Cluster) error {
+		trial, err := bench.NewTrial(ctx, cluster, work, b.show)
+		if err != nil {
+			return err
+		}
+		if node, err = trial.Fail(ctx, bench.Node, 0); err != nil {
+			return err
+		}
+		if rack, err = trial.Fail(ctx, bench.Rack, 1); err != nil {
+			return err
+		}
+		return trial.Verify(ctx, rack)
+	})
+	if err != nil {
+		return err
+	}
+	result := map[string]*bench.Heal{"node": node, "rack": rack}
+	return errors.Join(c.print(result, func(w io.Writer) { printDemo(w, node, rack) }),
+		wrongAnswers(node.WrongReads+rack.WrongReads, node.ExampleFailure+rack.ExampleFailure))
+}
+
+func printDemo(w io.Writer, node, rack *bench.Heal) {
+	fmt.Fprintf(w, "\nClients made %s reads and checked every byte: %d failed, and %d were wrong.\n",
+		units.Count(node.Reads+rack.Reads), node.FailedReads+rack.FailedReads, node.WrongReads+rack.WrongReads)
+	fmt.Fprintf(w, "The node's %s came back in %.1f s, and the rack's %s in %.1f s.\n",
+		units.Bytes(node.RebuiltBytes), node.HealSeconds, units.Bytes(rack.RebuiltBytes), rack.HealSeconds)
+
+	rows := []struct {
+		name string
+		cost func(*bench.Heal) float64
+	}{
+		{"Reed-Solomon, whole fragments", func(h *bench.Heal) float64 { return h.ReedSolomon }},
+		{"Reed-Solomon, per-site sums", func(h *bench.Heal) float64 { return h.ReedSolomonSums }},
+		{"the optimum at this storage", func(h *bench.Heal) float64 { return h.Optimum }},
+		{"regrow " + node.Profile + ", on the meter", func(h *bench.Heal) float64 { return h.CrossSite }},
+	}
+	total := func(cost func(*bench.Heal) float64) float64 {
+		return cost(node)*float64(node.RebuiltBytes) + cost(rack)*float64(rack.RebuiltBytes)
+	}
+	longest := max(total(rows[0].cost), total(rows[3].cost), 1)
+	fmt.Fprintln(w, "\nBETWEEN SITES, PER BYTE REBUILT\t  NODE\t  RACK\t    IN ALL")
+	for _, row := range rows {
+		bar := strings.Repeat("█", int(math.Round(20*total(row.cost)/longest)))
+		fmt.Fprintf(w, "%s\t%6.3f\t%6.3f\t%10s %s\n", row.name, row.cost(node), row.cost(rack), units.Bytes(total(row.cost)), bar)
+	}
+	fmt.Fprintln(w, "\nThe last row is measured, less the links' idle rate and the clients' own traffic.")
+	fmt.Fprintln(w, "The others are calculated for the same losses. Next, try `regrow plan` or `regrow lab --help`.")
+}

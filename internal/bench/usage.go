@@ -1,0 +1,68 @@
+package bench
+
+import (
+	"strings"
+
+	"github.com/prometheus/procfs"
+)
+
+// Usage is what one role's processes took of the machine.
+type Usage struct {
+	Processes  int     `json:"processes"`
+	CPUSeconds float64 `json:"cpu_seconds"`     // all of them, over the measured phase, serving clients too
+	PeakRSS    int64   `json:"peak_rss_bytes"`  // the largest that any one has ever been
+	TotalRSS   int64   `json:"total_rss_bytes"` // at the end; the binary's shared pages count once for each
+	Sockets    int     `json:"sockets"`         // open at the end; a connection has one at either side
+}
+
+// census holds each running process's usage, by pid.
+type census map[int]roleUsage
+
+type roleUsage struct {
+	role string
+	Usage
+}
+
+// add reads a process from /proc. One that is gone, or a system without /proc, adds nothing.
+func (c census) add(role string, pid int) {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return
+	}
+	stat, statErr := proc.Stat()
+	status, statusErr := proc.NewStatus()
+	if statErr != nil || statusErr != nil || status.VmRSS == 0 {
+		return
+	}
+	u := Usage{Processes: 1, CPUSeconds: stat.CPUTime(), PeakRSS: int64(status.VmHWM), TotalRSS: int64(status.VmRSS)}
+	files, _ := proc.FileDescriptorTargets()
+	for _, f := range files {
+		if strings.HasPrefix(f, "socket:") {
+			u.Sockets++
+		}
+	}
+	c[pid] = roleUsage{role, u}
+}
+
+// since takes away the CPU time that had been used at an earlier census.
+func (c census) since(earlier census) census {
+	for pid, u := range c {
+		u.CPUSeconds -= earlier[pid].CPUSeconds
+		c[pid] = u
+	}
+	return c
+}
+
+func (c census) byRole() map[string]Usage {
+	roles := map[string]Usage{}
+	for _, u := range c {
+		sum := roles[u.role]
+		sum.Processes++
+		sum.CPUSeconds += u.CPUSeconds
+		sum.PeakRSS = max(sum.PeakRSS, u.PeakRSS)
+		sum.TotalRSS += u.TotalRSS
+		sum.Sockets += u.Sockets
+		roles[u.role] = sum
+	}
+	return roles
+}
