@@ -104,16 +104,17 @@ func (l *log) append(records []record) error {
 			return err
 		}
 	}
-	w := gatherer{file: l.file, offset: l.end.offset, buffer: gatherBuffers.Get().(*[gatherSize]byte)}
-	defer gatherBuffers.Put(w.buffer)
 	end := l.end
 	for i := range records {
-		r := &records[i]
-		r.at = end
-		r.head.bind(end)
+		records[i].at = end
+		records[i].head.bind(end)
+		end.offset = records[i].place().end()
+	}
+	w := gatherer{file: l.file, offset: l.end.offset, buffer: gatherBuffers.Get().(*[gatherSize]byte)}
+	defer gatherBuffers.Put(w.buffer)
+	for _, r := range records {
 		w.write(r.head)
 		w.write(r.data)
-		end.offset = r.place().end()
 	}
 	err := w.flush()
 	if err == nil {

@@ -149,6 +149,11 @@ func (r *reader) open(file vfs.File, k key, p place) error {
 }
 
 func (r *reader) spans(dst []byte, spans []Span) error {
+	if len(spans) > 2 {
+		// One request to the disk, gaps and all, is quicker than waiting for each span in turn.
+		first, last := spans[0], spans[len(spans)-1]
+		_ = r.file.Prefetch(r.place.offset+int64(len(r.head)+first.Offset), int64(last.Offset+last.Length-first.Offset))
+	}
 	for len(spans) > 0 {
 		run := spans[0]
 		for spans = spans[1:]; len(spans) > 0 && spans[0].Offset == run.Offset+run.Length; spans = spans[1:] {
