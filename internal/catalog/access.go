@@ -81,7 +81,7 @@ func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err e
 		return cached.key, nil
 	}
 	err = c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
-		seen, err := c.home().read(ctx, how, one(accessSpace+id))
+		seen, err := c.home().read(clientv3.WithRequireLeader(ctx), how, one(accessSpace+id))
 		if err != nil {
 			return err
 		}

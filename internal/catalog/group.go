@@ -129,7 +129,7 @@ func (g *group) send(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost 
 
 // repeat is send without the check of the stamp.
 func (g *group) repeat(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost bool, err error) {
-	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), g.patience)
+	ctx, cancel := context.WithTimeout(ctx, g.patience)
 	defer cancel()
 	for err = ctx.Err(); ctx.Err() == nil; {
 		attempt, stop := context.WithTimeout(ctx, attemptFor)
