@@ -69,6 +69,9 @@ func (s *Snapshot) clone() *Snapshot {
 	}
 }
 
+// Founded is false for a new cluster, and for one whose map was lost and is not yet restored in full.
+func (s *Snapshot) Founded() bool { return s.revisions[nextKey] != 0 }
+
 // Budget is the bytes a second that repair may send over a link, or zero for no limit.
 func (s *Snapshot) Budget(c *topology.Cluster, l Link) int64 {
 	if budget, ok := s.budgets[l]; ok {

@@ -45,12 +45,9 @@ func (h *leader) opener() func(context.Context) error {
 		blank := h.blank()
 		h.mu.Unlock()
 		wait := time.Duration(h.site) * openingTurn
-		if len(m.Volumes) == 0 {
+		if !m.Founded() {
 			if !blank {
 				return nil
-			}
-			if err := h.Catalog.Format(ctx); err != nil {
-				return err
 			}
 			// A new cluster is laid out on all its nodes, whichever of them have started yet.
 			for _, s := range c.Sites {
@@ -72,6 +69,9 @@ func (h *leader) opener() func(context.Context) error {
 		}
 		opened := health.Open(m.Volumes, m.NextVolume, n, rng)
 		if shortSince = (time.Time{}); len(opened) == 0 {
+			return nil
+		}
+		if !m.Founded() && !h.foundOrWait(ctx) {
 			return nil
 		}
 		h.Log.Info("opening volumes", "count", len(opened), "sites", health.Sites())
