@@ -16,8 +16,9 @@ import (
 )
 
 type benchCmd struct {
-	Heal  benchHealCmd  `cmd:"" help:"Destroy nodes of a lab under load, and measure the healing."`
-	Serve benchServeCmd `cmd:"" help:"Send verified load to a lab or to any S3 server."`
+	Heal    benchHealCmd    `cmd:"" help:"Destroy nodes of a lab under load, and measure the healing."`
+	Serve   benchServeCmd   `cmd:"" help:"Send verified load to a lab or to any S3 server."`
+	Project benchProjectCmd `cmd:"" help:"Project the time to heal at full size, by simulation."`
 }
 
 func (*benchCmd) Help() string {

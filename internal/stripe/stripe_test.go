@@ -1,0 +1,81 @@
+package stripe
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+)
+
+func sealed(id ID, object []byte) ([]byte, Extent) {
+	label := Label{Bucket: "b", Key: "k", Length: uint32(len(object)), Last: true}
+	data := make([]byte, label.Room()+Framed(len(object)))
+	for i, block := range slices.Collect(slices.Chunk(object, BlockSize)) {
+		copy(data[label.Room()+i*BlockStride:], block)
+	}
+	return data, Extent{Stripe: id, Offset: uint32(SealRun(id, data, 0, label)), Length: label.Length}
+}
+
+func TestAnyBlocksOfARunOpen(t *testing.T) {
+	id := NewBlob(3, time.Now()).Stripe(7)
+	for _, size := range []int{1, BlockSize - 1, BlockSize, BlockSize + 1, 3*BlockSize + 5} {
+		object := make([]byte, size)
+		rand.Read(object)
+		data, e := sealed(id, object)
+		if l, first, err := ParseRun(id, data, 0); err != nil || l.Key != "k" || int(l.Length) != size || first != int(e.Offset) {
+			t.Fatalf("%d bytes: label %+v, %v", size, l, err)
+		}
+		for last := range (size + BlockSize - 1) / BlockSize {
+			for first := range last + 1 {
+				offset, length := e.Blocks(first, last)
+				got, err := OpenBlocks(id, offset, bytes.Clone(data[offset:offset+length]))
+				if err != nil || !bytes.Equal(got, object[first*BlockSize:min(size, (last+1)*BlockSize)]) {
+					t.Fatalf("%d bytes, blocks %d to %d: %v", size, first, last, err)
+				}
+			}
+		}
+	}
+}
+
+func TestBlocksOfAnotherStripeOrPlaceDoNotOpen(t *testing.T) {
+	blob := NewBlob(0, time.Now())
+	data, e := sealed(blob.Stripe(0), make([]byte, 2*BlockSize))
+	offset, length := e.Blocks(0, 0)
+	block := func() []byte { return bytes.Clone(data[offset : offset+length]) }
+	flipped := block()
+	flipped[100] ^= 1
+	_, otherStripe := OpenBlocks(blob.Stripe(1), offset, block())
+	_, otherPlace := OpenBlocks(e.Stripe, offset+BlockStride, block())
+	_, rotten := OpenBlocks(e.Stripe, offset, flipped)
+	_, zeros := OpenBlocks(e.Stripe, offset, make([]byte, length))
+	for i, err := range []error{otherStripe, otherPlace, rotten, zeros} {
+		if !errors.Is(err, ErrChecksum) {
+			t.Errorf("case %d: %v", i, err)
+		}
+	}
+}
+
+func FuzzManifest(f *testing.F) {
+	f.Add((&Manifest{PartSize: 9, Shape: code.Shape{Profile: "mbr", Sites: 4, PerSite: 10}, Digests: []Digest{1, 2}}).Marshal())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if m, err := ParseManifest(b); err == nil && !reflect.DeepEqual(m.Marshal(), b) {
+			t.Fatalf("%x came back as %x", b, m.Marshal())
+		}
+	})
+}
+
+func FuzzRun(f *testing.F) {
+	data, _ := sealed(ID{}, []byte("hello"))
+	f.Add(data, uint16(0))
+	f.Fuzz(func(t *testing.T, b []byte, offset uint16) {
+		if l, first, err := ParseRun(ID{}, b, int(offset)); err == nil && l != nil && first > len(b) {
+			t.Fatal("the first block starts after the end")
+		}
+		OpenBlocks(ID{}, int(offset), b)
+	})
+}

@@ -1,0 +1,67 @@
+package volume
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/topology"
+)
+
+func example() *Volume {
+	v := &Volume{ID: 1, Epoch: 1, Shape: code.Shape{Profile: "mbr", Sites: 4, PerSite: 10}, Sites: []topology.SiteID{2, 3, 0, 1}}
+	for n := range topology.NodeID(40) {
+		v.Nodes = append(v.Nodes, n+1)
+	}
+	return v
+}
+
+func TestSitesHoldIndependentlyAndTheLastReopens(t *testing.T) {
+	open := example()
+	a := open.Seal(2, []Move{{Position: 3, To: 100}})
+	both := a.Seal(0, []Move{{Position: 25, To: 200}})
+	one, err := both.Swap(2, a.Epoch)
+	if err != nil || one.Open() || one.Nodes[3] != 100 || one.Nodes[25] != 26 {
+		t.Fatalf("after the first swap: %+v, %v", one, err)
+	}
+	last, err := one.Swap(0, both.Epoch)
+	if err != nil || !last.Open() || last.Nodes[3] != 100 || last.Nodes[25] != 200 {
+		t.Fatalf("after the second swap: %+v, %v", last, err)
+	}
+	epochs := []Epoch{open.Epoch, a.Epoch, both.Epoch, one.Epoch, last.Epoch}
+	if !slices.Equal(epochs, []Epoch{1, 2, 3, 4, 5}) || open.Nodes[3] != 4 || !open.Open() {
+		t.Fatalf("epochs %v; the first record is now %+v", epochs, open)
+	}
+}
+
+func TestAVoidedRepairCannotSwap(t *testing.T) {
+	listed := example().Seal(2, []Move{{Position: 3, To: 100}})
+	reopened, _ := listed.Swap(2, listed.Epoch)
+	for name, later := range map[string]*Volume{
+		"sealed again":              listed.Seal(2, nil),
+		"reopened":                  reopened,
+		"reopened and sealed again": reopened.Seal(2, []Move{{Position: 3, To: 101}}),
+	} {
+		if _, err := later.Swap(2, listed.Epoch); err == nil {
+			t.Errorf("%s: the old repair swapped", name)
+		}
+	}
+}
+
+func TestCheckRefusesWhatWouldPanic(t *testing.T) {
+	for name, spoil := range map[string]func(*Volume){
+		"profile":      func(v *Volume) { v.Shape.Profile = "x" },
+		"nodes":        func(v *Volume) { v.Nodes = v.Nodes[1:] },
+		"sites":        func(v *Volume) { v.Sites = nil },
+		"position":     func(v *Volume) { v.Holds = []Hold{{Site: 2, Moves: []Move{{Position: 40}}}} },
+		"another site": func(v *Volume) { v.Holds = []Hold{{Site: 2, Moves: []Move{{Position: 10}}}} },
+	} {
+		v := example()
+		if spoil(v); v.Check() == nil {
+			t.Errorf("%s: passed", name)
+		}
+	}
+	if err := example().Check(); err != nil {
+		t.Fatal(err)
+	}
+}
