@@ -89,12 +89,16 @@ func TestEveryShape(t *testing.T) {
 				}
 				ten := mustNew(t, Shape{profile, shape.Sites, 10})
 				usual := must(ten.PlanRepair(SetOf(0), Situation{Unusable: SetOf(0)})).Cost.CrossSite
+				if profile == "rs" {
+					usual = float64(c.DataParts() - (c.Width() - 1))
+				}
 				for p := range everything(c).All() {
 					if !share(int(p), 1+c.Fragments()/4) {
 						continue
 					}
-					if _, cost := s.repair(t, SetOf(p), Situation{Site: c.Site(p), Unusable: SetOf(p)}); !near(cost.CrossSite, usual) {
-						t.Fatalf("rebuilding %d moved %v, and with ten in a site %v", p, cost.CrossSite, usual)
+					_, cost := s.repair(t, SetOf(p), Situation{Site: c.Site(p), Unusable: SetOf(p)})
+					if !near(cost.CrossSite, usual) {
+						t.Fatalf("rebuilding %d moved %v, want %v", p, cost.CrossSite, usual)
 					}
 				}
 			})

@@ -133,12 +133,12 @@ func (c *Code) ReedSolomon(lostInSite int) (whole, withSums float64) {
 	for node := range min(lostInSite, rs.width) {
 		lost = lost.With(Position(node))
 	}
-	if lost.Empty() {
-		return 0, 0
+	traffic := func(style style) float64 {
+		plan, err := rs.planRepair(lost, Situation{Unusable: lost}, style)
+		if err != nil {
+			panic(err) // every code survives a site
+		}
+		return plan.Cost.CrossSite
 	}
-	plan, err := rs.PlanRepair(lost, Situation{Unusable: lost})
-	if err != nil {
-		panic(err) // every code survives a site
-	}
-	return float64(rs.DataParts() - (rs.width - lost.Len())), plan.Cost.CrossSite
+	return traffic(style{noSums: true}), traffic(style{})
 }

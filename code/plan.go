@@ -35,10 +35,17 @@ type Cost struct {
 	Weighted  float64 // CrossSite and SameSite, each byte at its price
 }
 
+// A style limits the plans that are considered.
+type style struct {
+	direct bool // a wanted part that can be fetched is, whatever the prices
+	noSums bool // sites send parts only as they are
+}
+
 type planKey struct {
 	code         *Code
-	want         Set // for a repair
-	first, count int // for a read
+	want         Set   // for a repair
+	style        style // for a repair
+	first, count int   // for a read
 	site         int
 	unusable     Set
 	prices       Prices
@@ -53,8 +60,13 @@ var (
 
 // PlanRepair plans the rebuilding of fragments, at the least weighted cost that it can find. The outputs are their
 // parts, in position order. A wanted fragment that is usable is simply copied.
+// The profile "rs" is the yardstick, and fetches whole fragments.
 func (c *Code) PlanRepair(want Set, s Situation) (*Plan, error) {
-	return c.cachedPlan(repairPlans, planKey{want: want}, s, func() (*Plan, error) {
+	return c.planRepair(want, s, style{direct: true, noSums: c.design.noSums})
+}
+
+func (c *Code) planRepair(want Set, s Situation, style style) (*Plan, error) {
+	return c.cachedPlan(repairPlans, planKey{want: want, style: style}, s, func() (*Plan, error) {
 		var addresses []address
 		for p := range want.All() {
 			if int(p) >= c.Fragments() {
@@ -64,7 +76,7 @@ func (c *Code) PlanRepair(want Set, s Situation) (*Plan, error) {
 				addresses = append(addresses, c.address(p, part))
 			}
 		}
-		return c.plan(addresses, s, true)
+		return c.plan(addresses, s, style)
 	})
 }
 
@@ -83,7 +95,7 @@ func (c *Code) PlanRead(first, count int, s Situation) (*Plan, error) {
 			}
 		}
 		// The reader's own site tells it nothing about less than a site's worth of other fragments.
-		return c.plan(addresses, s, remote.Len() < c.Share())
+		return c.plan(addresses, s, style{direct: remote.Len() < c.Share()})
 	})
 }
 
@@ -104,9 +116,9 @@ func (c *Code) cachedPlan(plans cache[planKey, result[*Plan]], key planKey, s Si
 	return r.value, r.err
 }
 
-// plan makes a plan and checks it. With direct, a wanted part that can be fetched is, whatever the prices.
-func (c *Code) plan(want []address, s Situation, direct bool) (*Plan, error) {
-	plan, ok := newPlanner(c, s).plan(want, direct)
+// plan makes a plan and checks it.
+func (c *Code) plan(want []address, s Situation, style style) (*Plan, error) {
+	plan, ok := newPlanner(c, s, style).plan(want)
 	if !ok {
 		return nil, fmt.Errorf("%w: %v without %v", ErrUndecodable, c.shape, s.Unusable)
 	}

@@ -10,6 +10,7 @@ import (
 type planner struct {
 	*Code
 	Situation
+	style
 	graph *graph
 
 	inHand    []value // the rows of Have
@@ -57,8 +58,8 @@ type mixRows struct {
 	rows []value
 }
 
-func newPlanner(c *Code, s Situation) *planner {
-	p := &planner{Code: c, Situation: s, graph: newGraph(), plain: newParts(c), deferred: newParts(c)}
+func newPlanner(c *Code, s Situation, style style) *planner {
+	p := &planner{Code: c, Situation: s, style: style, graph: newGraph(), plain: newParts(c), deferred: newParts(c)}
 	receive := func() value {
 		p.inHand = append(p.inHand, p.graph.unknown())
 		return p.inHand[len(p.inHand)-1]
@@ -87,7 +88,7 @@ func newPlanner(c *Code, s Situation) *planner {
 	return p
 }
 
-func (p *planner) plan(want []address, direct bool) (*Plan, bool) {
+func (p *planner) plan(want []address) (*Plan, bool) {
 	var wanted Set
 	for _, a := range want {
 		position, _ := p.locate(a)
@@ -101,7 +102,7 @@ func (p *planner) plan(want []address, direct bool) (*Plan, bool) {
 		switch {
 		case p.plain.at(a) != 0:
 			out[i] = p.plain.at(a)
-		case p.offers(position) && (home || direct || !layered):
+		case p.offers(position) && (home || p.direct || !layered):
 			out[i] = p.obtain(a)
 		case p.design.coupled && (home || !layered):
 			out[i] = p.repair(site, wanted).part(node, part)

@@ -27,7 +27,7 @@ type rowCopy struct{ from, to register }
 
 // Long rows are worked through in strips of about this many bytes, so that a step finds in the cache
 // what the steps before it touched.
-const stripSize = 8 << 10
+const stripSize = 16 << 10
 
 // machine is the memory of one run.
 type machine struct {

@@ -21,12 +21,12 @@ func TestTrafficOfEveryLossInASite(t *testing.T) {
 		tolerance      int
 		traffic, bound [3]float64
 	}{
-		{"rs", 4, 10}:     {1.429, 12, [3]float64{2, 4, 7}, [3]float64{1.5, 3, 4.5}},
+		{"rs", 4, 10}:     {1.429, 12, [3]float64{19, 20, 21}, [3]float64{1.5, 3, 4.5}},
 		{"msr", 4, 10}:    {1.429, 11, [3]float64{1.5, 3.5, 6.5}, [3]float64{1.5, 3, 4.5}},
 		{"mbr", 4, 10}:    {1.446, 12, [3]float64{1, 3, 6}, [3]float64{1, 2.5, 4}},
 		{"hybrid", 4, 10}: {1.558, 12, [3]float64{0, 1, 4}, [3]float64{0, 1, 7.0 / 3}},
 		{"local", 4, 10}:  {1.6, 10, [3]float64{0, 0, 3}, [3]float64{0, 0, 1.5}},
-		{"rs", 3, 10}:     {1.667, 12, [3]float64{1, 2, 4}, [3]float64{1, 2, 3}},
+		{"rs", 3, 10}:     {1.667, 12, [3]float64{9, 10, 11}, [3]float64{1, 2, 3}},
 		{"msr", 3, 10}:    {1.667, 12, [3]float64{1, 2, 4}, [3]float64{1, 2, 3}},
 		{"mbr", 3, 10}:    {1.667, 12, [3]float64{1, 2, 4}, [3]float64{1, 2, 3}},
 		{"hybrid", 3, 10}: {1.765, 12, [3]float64{0, 1, 3}, [3]float64{0, 1, 2}},
@@ -76,9 +76,6 @@ func TestTrafficWhenFortyNodesDie(t *testing.T) {
 		for n := 1; n <= c.Width(); n++ {
 			lost = lost.With(Position(n - 1))
 			_, cost := s.repair(t, lost, Situation{Unusable: lost})
-			if profile == "rs" {
-				cost.CrossSite, _ = c.ReedSolomon(n)
-			}
 			inDomain := max(0, 1-math.Abs(float64(n)-mean)) // the whole numbers on either side of the mean
 			atRandom := choose(40, n) * choose(260, c.Width()-n) / choose(300, c.Width())
 			for i, chance := range []float64{inDomain, atRandom} {
@@ -107,7 +104,7 @@ func TestReedSolomonYardstick(t *testing.T) {
 	}
 }
 
-// Each source in turn fails, with those before it in hand.
+// Each source in turn fails, with those before it in hand. By default a loss of two or three tries only one step.
 func TestHelperWithdrawnAtEachStep(t *testing.T) {
 	eachCode(t, func(t *testing.T, c *Code) {
 		s, r, cases := smallStripe(c), seeded(), 0
@@ -153,6 +150,27 @@ func TestHelpersWithdrawnOneAfterAnother(t *testing.T) {
 					}
 				}
 			}
+		}
+	})
+}
+
+// What is in hand may come from any plan at all: a read or a repair, for any site, without any nodes.
+func TestSourcesFromUnrelatedPlans(t *testing.T) {
+	eachCode(t, func(t *testing.T, c *Code) {
+		s, r := smallStripe(c), seeded()
+		var have []*Source
+		for i := range 3000 {
+			if !share(i, 50) {
+				continue
+			}
+			at := Situation{Site: r.IntN(c.shape.Sites+1) - 1, Unusable: bunched(r, c, r.IntN(c.Tolerance()+1)), Have: have}
+			var plan *Plan
+			if first := r.IntN(c.DataParts()); r.IntN(2) == 0 {
+				plan, _ = s.read(t, first, r.IntN(c.DataParts()-first+1)>>r.IntN(5), at)
+			} else {
+				plan, _ = s.repair(t, sample(r, at.Unusable, r.IntN(at.Unusable.Len()+1)), at)
+			}
+			have = slices.DeleteFunc(slices.Concat(have, plan.Sources), func(*Source) bool { return r.IntN(2) == 0 })
 		}
 	})
 }
@@ -211,7 +229,8 @@ func TestWholeSite(t *testing.T) {
 	for profile, want := range map[string]float64{"rs": 28, "msr": 27.5, "mbr": 27, "hybrid": 25, "local": 30} {
 		s := smallStripe(mustNew(t, Shape{profile, 4, 10}))
 		for site := range 4 {
-			if _, cost := s.repair(t, s.SiteSet(site), Situation{Site: site, Unusable: s.SiteSet(site)}); cost.CrossSite != want {
+			lost := s.SiteSet(site)
+			if _, cost := s.repair(t, lost, Situation{Site: site, Unusable: lost}); cost.CrossSite != want {
 				t.Errorf("%s: rebuilding site %d moved %v, want %v", profile, site, cost.CrossSite, want)
 			}
 		}
@@ -248,7 +267,7 @@ func TestPricesChooseTheSites(t *testing.T) {
 		price, weighted float64
 		avoided         bool
 	}{
-		{"rs", 1.1, 2, true},
+		{"rs", 1.1, 19, true},
 		{"mbr", 1.5, 3.5 / 3, false},
 		{"mbr", 10, 4.0 / 3, true},
 		{"msr", 10, 2, true},
@@ -264,16 +283,19 @@ func TestPricesChooseTheSites(t *testing.T) {
 	}
 }
 
-func TestTiesAreSpreadOverSites(t *testing.T) {
-	c := mustNew(t, Shape{"rs", 4, 10})
-	var asked [4]int
-	for p := range c.SiteSet(0).All() {
-		for _, source := range must(c.PlanRepair(SetOf(p), Situation{Unusable: SetOf(p)})).Sources {
-			asked[source.Site]++
+func TestRepairsLoadTheLinksEvenly(t *testing.T) {
+	t.Parallel()
+	for _, profile := range Profiles() {
+		c := mustNew(t, Shape{profile, 4, 10})
+		var rows [4]int
+		for lost := range subsets(c.SiteSet(0), 2) {
+			for _, source := range must(c.PlanRepair(lost, Situation{Unusable: lost})).Sources {
+				rows[source.Site] += source.Rows()
+			}
 		}
-	}
-	if slices.Min(asked[1:]) < 6 {
-		t.Errorf("ten repairs, each from two sites, asked the three %v times", asked[1:])
+		if slices.Max(rows[1:]) > slices.Min(rows[1:])*11/10 {
+			t.Errorf("%s: all the repairs of two fragments take %v rows from the three sites", profile, rows[1:])
+		}
 	}
 }
 

@@ -32,16 +32,27 @@ type solution struct {
 	terms   []term
 	weights gf.Matrix
 
-	price             float64
-	crossing, reading int // rows
-	computing         int // wanted symbols that are not simply a term
+	linkPrice, insidePrice float64
+	crossing, reading      int // rows
+	computing              int // wanted symbols that are not simply a term
 }
 
+// better reports whether a should replace b. A small saving inside sites is not reason enough: it would send every
+// repair over the same links, and links are what a large repair waits for.
 func (a *solution) better(b *solution) bool {
-	if math.Abs(a.price-b.price) > 1e-9*b.price {
-		return a.price < b.price
+	const slack = 1.0 / 5
+	compare := func(x, y, within float64) int {
+		if math.Abs(x-y) <= within {
+			return 0
+		}
+		return cmp.Compare(x, y)
 	}
-	return cmp.Or(a.crossing-b.crossing, a.reading-b.reading, a.computing-b.computing) < 0
+	return cmp.Or(
+		compare(a.linkPrice+a.insidePrice, b.linkPrice+b.insidePrice, 1e-9*b.linkPrice+slack*b.insidePrice),
+		compare(a.linkPrice, b.linkPrice, 1e-9*b.linkPrice),
+		a.crossing-b.crossing,
+		compare(float64(a.reading), float64(b.reading), slack*float64(b.reading)),
+		a.computing-b.computing) < 0
 }
 
 // basis is a span, with the terms that built it.
@@ -89,8 +100,12 @@ func (p *planner) solve(pr problem) *solution {
 		known = append(known, term{site: m.site, weights: m.weights, known: true})
 	}
 	var present []symbol
+	var turn int
 	var damaged mask // sites with wanted symbols that are not on offer
 	for _, symbol := range pr.want {
+		if int(symbol)%p.outer.parts == 0 {
+			turn += p.outer.node(symbol)
+		}
 		if site := p.outer.site(symbol); slices.Contains(s.offered[site], symbol) {
 			present = append(present, symbol)
 		} else {
@@ -106,7 +121,7 @@ func (p *planner) solve(pr problem) *solution {
 	if s.try(free, nil) {
 		return s.best
 	}
-	orders := p.siteOrders(p.outer.node(pr.want[0]))
+	orders := p.siteOrders(turn)
 	for _, opening := range s.openings(present, damaged, orders[0]) {
 		opened := free.with(opening)
 		if s.try(opened, nil) {
@@ -169,29 +184,35 @@ func (p *planner) terms(symbols []symbol) []term {
 	return terms
 }
 
-// openings returns the terms worth putting before whole sites: the wanted symbols that are on offer, with the
-// regenerating pieces for the damaged sites from more and more of the sites; and nothing.
+// openings returns the terms worth putting before whole sites. The longest is the wanted symbols that are on offer,
+// and every site's regenerating pieces for the damaged sites. The others drop the last sites' pieces, or everything.
 func (s *search) openings(present []symbol, damaged mask, sites []int) [][]term {
-	terms := s.terms(present)
-	var openings [][]term
+	terms, openings := s.terms(present), [][]term{nil}
 	if len(terms) > 0 {
 		openings = append(openings, terms)
 	}
-	if s.outer.pieces == nil {
-		return append(openings, nil)
-	}
 	for _, from := range sites {
 		before := len(terms)
-		for to := range (damaged &^ (1 << from)).all() {
-			if weights, ok := s.outer.weigh(s.offered[from], s.outer.pieces[from][to]); ok {
-				terms = append(terms, term{site: from, weights: weights})
-			}
-		}
+		terms = append(terms, s.pieces(from, damaged&^(1<<from))...)
 		if len(terms) > max(before, len(present)+1) { // one piece alone saves nothing
 			openings = append(openings, terms)
 		}
 	}
-	return append(openings, nil)
+	slices.Reverse(openings)
+	return openings
+}
+
+// pieces returns those of a site's regenerating pieces for other sites that it is able to make.
+func (s *search) pieces(from int, targets mask) (terms []term) {
+	if s.outer.pieces == nil {
+		return nil
+	}
+	for to := range targets.all() {
+		if weights, ok := s.outer.weigh(s.offered[from], s.outer.pieces[from][to]); ok {
+			terms = append(terms, term{site: from, weights: weights})
+		}
+	}
+	return terms
 }
 
 // siteOrders returns the other sites sorted by price, and every rotation of that and of its reverse. For three
@@ -229,7 +250,7 @@ func (p *planner) solution(terms []term, weights gf.Matrix) *solution {
 	}
 	read := func(site, rows int) {
 		s.reading += rows
-		s.price += float64(rows) * p.Prices.of(site, site)
+		s.insidePrice += float64(rows) * p.Prices.of(site, site)
 	}
 
 	var shares [MaxSites]gf.Matrix // each wanted symbol's weights for a site's symbols
@@ -255,6 +276,10 @@ func (p *planner) solution(terms []term, weights gf.Matrix) *solution {
 	}
 	for site, share := range shares[:p.shape.Sites] {
 		sums, leading := share.Reduced()
+		if p.noSums && len(sums) > 0 {
+			leading = share.Support()
+			sums = pick(gf.Identity(perSite), leading)
+		}
 		for i, sum := range sums {
 			if gf.Unit(sum) >= 0 {
 				keep(term{site: site, symbol: symbol(site*perSite + leading[i])}, share, leading[i])
@@ -264,7 +289,7 @@ func (p *planner) solution(terms []term, weights gf.Matrix) *solution {
 		}
 		read(site, len(sums.Support()))
 		s.crossing += len(sums)
-		s.price += float64(len(sums)) * p.Prices.of(site, home)
+		s.linkPrice += float64(len(sums)) * p.Prices.of(site, home)
 	}
 	for _, row := range s.weights {
 		if gf.Unit(row) < 0 {

@@ -40,6 +40,7 @@ type design struct {
 	layers    []layer
 	parts     int  // of a fragment, in each plane
 	coupled   bool // each site adds two Clay parities
+	noSums    bool // repairs fetch whole fragments, as Reed-Solomon does elsewhere
 	spare     int  // losses that a site repairs by itself
 	tolerance int
 }
@@ -61,7 +62,7 @@ func (s Shape) design() design {
 	case s.Profile == "msr" && regenerating:
 		return design{layers: top(minimumStorage, thin), parts: 2, tolerance: m + 1}
 	}
-	return design{layers: top(thin, thin), parts: 1, tolerance: m + 2}
+	return design{layers: top(thin, thin), parts: 1, noSums: s.Profile == "rs", tolerance: m + 2}
 }
 
 // siteValues gives, for each number of fragments in a site, the value of sitePolynomial in each site.
