@@ -32,11 +32,12 @@ type commands struct {
 	Meta    metaCmd    `cmd:"" group:"run" help:"Run one member of an etcd group, which holds metadata."`
 
 	// Operate a cluster.
-	Key    keyCmd    `cmd:"" group:"operate" help:"Create, list and revoke S3 keys."`
-	Bucket bucketCmd `cmd:"" group:"operate" help:"List buckets, and make one write-once."`
-	Budget budgetCmd `cmd:"" group:"operate" help:"Set how fast repair may use the links."`
-	Drain  drainCmd  `cmd:"" group:"operate" help:"Move everything off some nodes."`
-	Status statusCmd `cmd:"" group:"operate" help:"Show how the cluster is."`
+	Key     keyCmd     `cmd:"" group:"operate" help:"Create, list and revoke S3 keys."`
+	Bucket  bucketCmd  `cmd:"" group:"operate" help:"List buckets, and make one write-once."`
+	Budget  budgetCmd  `cmd:"" group:"operate" help:"Set how fast repair may use the links."`
+	Drain   drainCmd   `cmd:"" group:"operate" help:"Move everything off some nodes."`
+	Status  statusCmd  `cmd:"" group:"operate" help:"Show how the cluster is."`
+	Console consoleCmd `cmd:"" group:"operate" help:"Serve the web console, and the metrics of the whole cluster."`
 }
 
 var groups = []kong.Group{

@@ -22,5 +22,6 @@ func (c *metaCmd) Run(ctx context.Context) error {
 	}
 	return meta.Run(ctx, meta.Config{
 		Cluster: r.File.Cluster(), Self: r.Self, Identity: r.Identity, Dir: c.Dir, Listen: c.listen, Log: r.Log,
+		SetHealth: r.Metrics.SetHealth,
 	})
 }

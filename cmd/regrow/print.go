@@ -8,10 +8,27 @@ import (
 	"os"
 	"strings"
 	"text/tabwriter"
+	"unicode/utf8"
 )
 
 // example formats command lines for the end of a help text.
 func example(lines ...string) string { return "Example:\n\n    " + strings.Join(lines, "\n    ") }
+
+// paragraph writes text in lines of at most 100 columns. The first starts with lead, and the rest line up under it.
+func paragraph(w io.Writer, lead, text string) {
+	line := lead
+	for word := range strings.FieldsSeq(text) {
+		if len(line) > len(lead) && utf8.RuneCountInString(line+word) > 100 {
+			io.WriteString(w, strings.TrimRight(line, " ")+"\n")
+			line = strings.Repeat(" ", len(lead))
+		}
+		line += word + " "
+	}
+	io.WriteString(w, strings.TrimRight(line, " ")+"\n")
+}
+
+// row writes one line of a table.
+func row(w io.Writer, cells ...string) { io.WriteString(w, "  "+strings.Join(cells, "\t")+"\n") }
 
 // outputFlags chooses between printing for a person and for a program.
 type outputFlags struct {

@@ -40,8 +40,9 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(nodeMemory)
 	}
-	r.Metrics.SetHealth(func() error { return nil })
-	return node.Run(ctx, l, node.Config{Cluster: r.File.Cluster, Self: r.Self, Identity: r.Identity, Dir: c.Dir, Log: r.Log})
+	return node.Run(ctx, l, node.Config{
+		Cluster: r.File.Cluster, Self: r.Self, Identity: r.Identity, Dir: c.Dir, Log: r.Log, SetHealth: r.Metrics.SetHealth,
+	})
 }
 
 type gatewayCmd struct{ roleFlags }
@@ -80,6 +81,7 @@ func (c *gatewayCmd) Run(ctx context.Context) error {
 		Cluster: r.File.Cluster, Self: r.Self, Identity: r.Identity, Map: clusterMap, S3: face, Log: r.Log,
 	})
 	r.Metrics.SetHealth(g.Ready)
+	r.Metrics.Links(r.File.Cluster().Sites, r.Self.Site, g.Sent)
 	return g.Run(ctx, inside, outside)
 }
 

@@ -2,23 +2,185 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/admin"
+	"github.com/regrow-archive/regrow/internal/monitor"
+	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type statusCmd struct {
-	Detail bool `help:"Include every node, and the repair queue."`
 	clusterFlags
+	Detail bool `help:"Also list the racks, the nodes that are not simply up, and the most urgent repairs."`
+	Watch  bool `help:"Ask again every two seconds, until interrupted."`
 }
 
+func (*statusCmd) Help() string {
+	return "It exits with 0 whenever it gets an answer, healthy or not.\n\n" +
+		example("regrow status --dir /tmp/lab --watch", "regrow status --cluster tidewater/cluster.yaml --json")
+}
+
+// pollEvery is how often `status --watch` and the console ask the cluster.
+const pollEvery = 2 * time.Second
+
 func (c *statusCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.path())
+	client, err := admin.Open(c.path())
 	if err != nil {
 		return err
 	}
-	s, err := cluster.Status(ctx, c.Detail)
-	if err != nil {
-		return err
+	defer client.Close()
+	m := monitor.New(ctx, func(ctx context.Context) (*report.Status, error) { return client.Status(ctx, c.Detail) }, 0)
+	for {
+		sample := m.Latest()
+		switch {
+		case !c.Watch && sample.Err != nil:
+			return sample.Err
+		case !c.Watch:
+			return c.show(sample)
+		case ctx.Err() != nil:
+			return nil
+		case sample.Err != nil:
+			fmt.Fprintf(os.Stderr, "%s no answer: %v\n", time.Now().Format(time.TimeOnly), sample.Err)
+		default:
+			if err := c.show(sample); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(pollEvery):
+		}
 	}
-	return outputFlags{JSON: true}.print(s, nil)
+}
+
+func (c *statusCmd) show(sample monitor.Sample) error {
+	s := sample.Status
+	return c.print(s, func(w io.Writer) {
+		if c.Watch {
+			if out, err := os.Stdout.Stat(); err == nil && out.Mode()&os.ModeCharDevice != 0 {
+				fmt.Fprint(w, "\x1b[H\x1b[2J") // start again at the top of the terminal
+			}
+			fmt.Fprintf(w, "\n%s  ", sample.At.Format(time.TimeOnly))
+		}
+		verdict := monitor.Judge(s)
+		paragraph(w, "", verdict.Headline+". "+strings.Join(verdict.Facts, " "))
+		fmt.Fprintf(w, "%s stored. Profile %s survives any %d nodes.\n", units.Bytes(s.StoredBytes), s.Profile, s.ToleratedFailures)
+		printSites(w, s.Sites)
+		printRacks(w, s.Sites)
+		printMargins(w, s)
+		printRepair(w, s)
+		printLinks(w, sample.Flows, c.Watch)
+	})
+}
+
+func printSites(w io.Writer, sites []report.Site) {
+	fmt.Fprintln(w, "\nSites")
+	row(w, "site", "nodes", "used", "gateways", "healer")
+	for _, s := range sites {
+		if !s.Reachable {
+			row(w, s.Name, "cannot be reached", "", "", "")
+			continue
+		}
+		row(w, s.Name, monitor.Census(s.States), units.Bytes(s.Used)+" of "+units.Bytes(s.Capacity), units.Count(s.Gateways), s.Healer)
+	}
+}
+
+func printRacks(w io.Writer, sites []report.Site) {
+	if !slices.ContainsFunc(sites, func(s report.Site) bool { return len(s.Nodes) > 0 }) {
+		return
+	}
+	const named = 4
+	fmt.Fprintln(w, "\nRacks")
+	row(w, "site", "rack", "nodes", "used", "not simply up")
+	for _, site := range sites {
+		for _, rack := range monitor.Racks(site) {
+			states, used := map[string]int{}, int64(0)
+			var unwell []string
+			for _, n := range rack.Nodes {
+				states[n.State]++
+				used += n.Used
+				if n.State != "up" {
+					unwell = append(unwell, fmt.Sprintf("%s (%s)", n.Name, monitor.Plural(n.Slots, "slot")))
+				}
+			}
+			if len(unwell) > named {
+				unwell = append(unwell[:named-1], fmt.Sprintf("and %d more", len(unwell)-named+1))
+			}
+			row(w, site.Name, rack.Name, monitor.Census(states), units.Bytes(used), strings.Join(unwell, ", "))
+		}
+	}
+}
+
+func printMargins(w io.Writer, s *report.Status) {
+	if _, stripes := monitor.LowestMargin(s); stripes == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nStripes, by how many more losses they are sure to survive")
+	row(w, "margin", "stripes")
+	for _, margin := range slices.Sorted(maps.Keys(s.StripesByMargin)) {
+		if n := s.StripesByMargin[margin]; n > 0 {
+			row(w, units.Count(margin), units.Count(n))
+		}
+	}
+}
+
+func printRepair(w io.Writer, s *report.Status) {
+	r := s.Repair
+	if r.RemainingBytes > 0 || len(r.Queue) > 0 {
+		fmt.Fprintf(w, "\nRepair: %s left, at %s", units.Bytes(r.RemainingBytes), units.Rate(r.BytesPerSecond))
+		if r.SecondsLeft > 0 {
+			fmt.Fprintf(w, ", done in %s", units.Seconds(r.SecondsLeft))
+		}
+		fmt.Fprintln(w)
+		if r.LimitedBy != "" {
+			fmt.Fprintln(w, "Limited by:", r.LimitedBy)
+		}
+	}
+	if len(r.Queue) > 0 {
+		row(w, "site", "volume", "missing", "margin", "to rebuild", "state")
+	}
+	for _, j := range r.Queue {
+		row(w, j.Site, fmt.Sprint(j.Volume), units.Count(j.Missing), units.Count(j.Margin), units.Bytes(j.Bytes), j.State)
+	}
+	if r.RebuiltBytes > 0 {
+		fmt.Fprintf(w, "\nRepair traffic between sites, for %s rebuilt so far\n", units.Bytes(r.RebuiltBytes))
+		row(w, "", "per byte", "sent", "cost")
+		for _, c := range monitor.Bill(s) {
+			row(w, c.Name, units.Figure(c.PerRebuilt), units.Bytes(c.Bytes), units.Dollars(c.Dollars))
+		}
+	}
+}
+
+// printLinks gives rates while watching, and otherwise totals, since a rate takes two looks.
+func printLinks(w io.Writer, flows []monitor.Flow, watching bool) {
+	if watching {
+		fmt.Fprintln(w, "\nLinks")
+	} else {
+		fmt.Fprintln(w, "\nLinks, since the gateways started")
+	}
+	row(w, "link", "clients", "repair", "repair budget", "rate")
+	limit := func(rate int64) string {
+		if rate == 0 {
+			return "no cap"
+		}
+		return units.Rate(rate)
+	}
+	for _, f := range flows {
+		clients, repair := units.Bytes(f.ForegroundBytes), units.Bytes(f.RepairBytes)
+		switch {
+		case f.Known:
+			clients, repair = units.Rate(f.Foreground), units.Rate(f.Repair)
+		case watching:
+			clients, repair = "-", "-"
+		}
+		row(w, f.From+" to "+f.To, clients, repair, limit(f.RepairBudget), limit(f.Rate))
+	}
 }

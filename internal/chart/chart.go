@@ -50,8 +50,8 @@ type Point struct {
 
 // Sizes, in SVG's pixels.
 const (
-	panelWidth, height          = 540, 500
-	left, right, top, bottom    = 70, 24, 78, 96
+	panelWidth, height          = 540, 620
+	left, right, top, bottom    = 70, 24, 92, 96
 	textSize, dotRadius, stroke = 12.5, 4.5, 1.75
 )
 
@@ -150,9 +150,11 @@ func (p Panel) draw(c canvas, shift float64) {
 		points := make([]xy, len(s.Points))
 		for i, v := range s.Points {
 			points[i] = place(v.X, v.Y)
-			if s.Style != Line {
-				taken = append(taken, box{points[i].x - dotRadius, points[i].y - dotRadius, 2 * dotRadius, 2 * dotRadius})
+			r := dotRadius
+			if s.Style == Line {
+				r = stroke / 2
 			}
+			taken = append(taken, box{points[i].x - r, points[i].y - r, 2 * r, 2 * r})
 		}
 		s.draw(c, points)
 	}
@@ -186,7 +188,7 @@ func (p Panel) ticks() (xs, ys []float64) {
 	if tallest == 0 {
 		tallest = 1
 	}
-	for y := roundUp(tallest); y > tallest/60; y = roundUp(y / 3) {
+	for y := roundUp(tallest); y > tallest/50; y = roundUp(y / 3) {
 		ys = append(ys, y)
 	}
 	ys = append(ys, 0)
@@ -217,7 +219,7 @@ func (a box) within(b box) bool {
 
 // labelBox finds a free place beside a point: to its right, left, above, or above a corner.
 func labelBox(at xy, w float64, frame box, taken []box) box {
-	const gap, h = dotRadius + 4, textSize
+	const gap, h = dotRadius + 6, textSize
 	beside, above := at.y-h/2, at.y-gap-h
 	places := []box{
 		{at.x + gap, beside, w, h}, {at.x - gap - w, beside, w, h}, {at.x - w/2, above, w, h},
@@ -228,5 +230,5 @@ func labelBox(at xy, w float64, frame box, taken []box) box {
 			return b
 		}
 	}
-	return places[0]
+	return places[2]
 }

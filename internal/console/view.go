@@ -25,6 +25,7 @@ var formats = template.FuncMap{
 	"figure":  units.Figure,
 	"dollars": units.Dollars,
 	"seconds": units.Seconds,
+	"racks":   monitor.Racks,
 	"census":  monitor.Census,
 	"plural":  monitor.Plural[int],
 	"clock":   func(t time.Time) string { return t.UTC().Format("15:04:05 UTC") },
@@ -45,21 +46,9 @@ type view struct {
 	Queue            []report.Job
 	Dense            bool // so many nodes that each must be drawn small
 	States           []string
-	Sites            []siteView
 	Margins          []marginBar
 	Links            []linkRow
 	Bill             []chargeBar
-}
-
-type siteView struct {
-	report.Site
-	Racks []rackView
-}
-
-type rackView struct {
-	Name  string
-	Nodes []report.Node
-	Hurt  bool
 }
 
 // A length is a percentage of a bar's track.
@@ -124,16 +113,6 @@ func newView(cluster string, sample monitor.Sample) *view {
 }
 
 func (v *view) addSite(site report.Site) {
-	view := siteView{Site: site}
-	for _, n := range site.Nodes {
-		i := slices.IndexFunc(view.Racks, func(r rackView) bool { return r.Name == n.Rack })
-		if i < 0 {
-			i, view.Racks = len(view.Racks), append(view.Racks, rackView{Name: n.Rack})
-		}
-		rack := &view.Racks[i]
-		rack.Nodes = append(rack.Nodes, n)
-		rack.Hurt = rack.Hurt || !monitor.Answers(n.State)
-	}
 	for state, n := range site.States {
 		v.Nodes += int64(n)
 		if site.Reachable && monitor.Answers(state) {
@@ -142,7 +121,6 @@ func (v *view) addSite(site report.Site) {
 	}
 	v.Used, v.Capacity = v.Used+site.Used, v.Capacity+site.Capacity
 	v.Dense = v.Dense || len(site.Nodes) > 64
-	v.Sites = append(v.Sites, view)
 }
 
 func (v *view) addMargins(s *report.Status) {

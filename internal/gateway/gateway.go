@@ -69,6 +69,12 @@ func (g *Gateway) Ready() error {
 	return err
 }
 
+// Sent is the bytes that this gateway has sent to a site since it started.
+func (g *Gateway) Sent(to topology.SiteID) (foreground, repair int64) {
+	t := g.relay.Sent(to)
+	return t.Foreground, t.Repair
+}
+
 // Run serves other processes on inside and clients on outside, until ctx ends.
 func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	defer g.client.Close()

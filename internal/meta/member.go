@@ -37,6 +37,8 @@ type Config struct {
 	Dir      string
 	Listen   func(addr string) (net.Listener, error)
 	Log      *slog.Logger
+
+	SetHealth func(check func() error) // optional: is told how to check that the member serves
 }
 
 // member lasts as long as its process, over any number of runs of etcd.
@@ -71,6 +73,9 @@ func Run(ctx context.Context, c Config) error {
 	defer listener.Close()
 	if err := m.open(); err != nil {
 		return err
+	}
+	if c.SetHealth != nil {
+		c.SetHealth(m.health)
 	}
 	server := m.peerServer()
 	defer server.Close()
@@ -143,6 +148,16 @@ func (m *member) record(change func(*disk.Ledger)) (disk.Ledger, error) {
 	}
 	m.ledger = next
 	return next, nil
+}
+
+func (m *member) health() error {
+	switch _, run := m.snapshot(); {
+	case run == nil || !run.serving.Load():
+		return errors.New("not serving: it is starting, catching up, or doing upkeep")
+	case run.Leader() == 0:
+		return errors.New("its group has no leader")
+	}
+	return nil
 }
 
 func (m *member) snapshot() (disk.Ledger, *run) {

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -14,16 +16,24 @@ import (
 // Cluster exports the whole cluster's status. While that cannot be had, only regrow_cluster_up is exported,
 // since old figures would pass for new ones.
 func (p *Process) Cluster(name string, latest func() monitor.Sample) {
-	prometheus.WrapRegistererWith(prometheus.Labels{"cluster": name}, p.registry).MustRegister(cluster(latest))
+	c := &cluster{latest: latest, highest: map[string]int64{}}
+	prometheus.WrapRegistererWith(prometheus.Labels{"cluster": name}, p.registry).MustRegister(c)
 }
 
-type cluster func() monitor.Sample
+type cluster struct {
+	latest func() monitor.Sample
+
+	mu      sync.Mutex
+	highest map[string]int64 // of each counter
+}
 
 // Describe promises nothing, so that registering polls no cluster.
-func (cluster) Describe(chan<- *prometheus.Desc) {}
+func (*cluster) Describe(chan<- *prometheus.Desc) {}
 
-func (latest cluster) Collect(metrics chan<- prometheus.Metric) {
-	out, sample := sink(metrics), latest()
+func (c *cluster) Collect(metrics chan<- prometheus.Metric) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	out, sample := sink{metrics, c.highest}, c.latest()
 	out.gauge("cluster_up", "1 if the cluster's status could be had.", truth(sample.Err == nil))
 	if sample.Err != nil {
 		return
@@ -38,7 +48,10 @@ func (latest cluster) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
-type sink chan<- prometheus.Metric
+type sink struct {
+	metrics chan<- prometheus.Metric
+	highest map[string]int64
+}
 
 // send takes labels as pairs of a name and a value.
 func (out sink) send(kind prometheus.ValueType, name, help string, value float64, labels ...string) {
@@ -46,15 +59,19 @@ func (out sink) send(kind prometheus.ValueType, name, help string, value float64
 	for pair := range slices.Chunk(labels, 2) {
 		set[pair[0]] = pair[1]
 	}
-	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("regrow_"+name, help, nil, set), kind, value)
+	out.metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("regrow_"+name, help, nil, set), kind, value)
 }
 
 func (out sink) gauge(name, help string, value float64, labels ...string) {
 	out.send(prometheus.GaugeValue, name, help, value, labels...)
 }
 
+// counter never falls. A status does, a little, when a site is out and only its saved totals are known;
+// Prometheus would take that for a restart, and count everything again.
 func (out sink) counter(name, help string, value int64, labels ...string) {
-	out.send(prometheus.CounterValue, name, help, float64(value), labels...)
+	key := name + strings.Join(labels, " ")
+	out.highest[key] = max(out.highest[key], value)
+	out.send(prometheus.CounterValue, name, help, float64(out.highest[key]), labels...)
 }
 
 func (out sink) data(s *report.Status) {
@@ -108,9 +125,6 @@ func (out sink) site(s report.Site) {
 }
 
 func (out sink) link(l report.Link) {
-	const help = "Bytes sent from one site to another."
-	out.counter("link_bytes_total", help, l.ForegroundBytes, "from", l.From, "to", l.To, "class", "foreground")
-	out.counter("link_bytes_total", help, l.RepairBytes, "from", l.From, "to", l.To, "class", "repair")
 	if l.Rate > 0 {
 		out.gauge("link_capacity_bytes_per_second", "A link's rate.", float64(l.Rate), "from", l.From, "to", l.To)
 	}

@@ -1,8 +1,8 @@
 // Package metrics is what Prometheus sees. Each process exports its own figures, and the console
 // exports the cluster's, which follow from its status.
 //
-// A metrics port asks for no credentials. So it serves /metrics and /healthz and nothing else, and no
-// label holds a key, a bucket or anything else that a client chose.
+// A metrics port asks for no credentials. So it serves only /metrics, /healthz and, at the console,
+// /targets. No label holds a key, a bucket or anything else that a client chose.
 package metrics
 
 import (
@@ -23,7 +23,7 @@ import (
 // Process is one process's metrics and health.
 type Process struct {
 	registry *prometheus.Registry
-	gatherer prometheus.Gatherer
+	routes   *http.ServeMux
 	own      prometheus.Registerer // adds the labels that say whose a figure is
 	health   atomic.Pointer[func() error]
 }
@@ -37,16 +37,18 @@ type Owner struct {
 
 // New returns the metrics of a process that is still starting.
 func New(o Owner) *Process {
-	p := &Process{registry: prometheus.NewRegistry()}
-	p.gatherer = p.registry
+	p := &Process{registry: prometheus.NewRegistry(), routes: http.NewServeMux()}
+	var all prometheus.Gatherer = p.registry
 	p.own = prometheus.WrapRegistererWith(
 		prometheus.Labels{"cluster": o.Cluster, "site": o.Site, "process": o.Name, "role": string(o.Role)}, p.registry)
 	if o.Role == topology.Meta {
 		// etcd keeps its figures in the default registry, beside the runtime's. In other roles they would be zeros.
-		p.gatherer = prometheus.Gatherers{p.registry, prometheus.DefaultGatherer}
+		all = prometheus.Gatherers{p.registry, prometheus.DefaultGatherer}
 	} else {
 		p.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	}
+	p.routes.Handle("GET /metrics", promhttp.HandlerFor(all, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	p.routes.HandleFunc("GET /healthz", p.healthz)
 	p.SetHealth(func() error { return errors.New("starting") })
 	p.gauge("regrow_process_ready", "1 if /healthz answers 200.", func() float64 { return truth(p.check() == nil) })
 	p.gauge("regrow_certificate_expiry_timestamp_seconds", "When the certificate in use runs out.",
@@ -86,16 +88,32 @@ func (p *Process) S3() func(op string, status int, took time.Duration) {
 	}
 }
 
-// Handler serves /metrics and /healthz.
-func (p *Process) Handler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(p.gatherer, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := p.check(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
+// Links exports what a gateway has sent to each other site. The status has the sums for each site,
+// but those fall when one gateway restarts, which Prometheus would take for a burst.
+func (p *Process) Links(sites []*topology.Site, from topology.SiteID, sent func(to topology.SiteID) (foreground, repair int64)) {
+	for _, to := range sites {
+		if to.ID == from {
+			continue
 		}
-		io.WriteString(w, "ok\n")
-	})
-	return mux
+		for class, bytes := range map[string]func() float64{
+			"foreground": func() float64 { n, _ := sent(to.ID); return float64(n) },
+			"repair":     func() float64 { _, n := sent(to.ID); return float64(n) },
+		} {
+			p.own.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+				Name: "regrow_link_bytes_total", Help: "Bytes sent from one site to another.",
+				ConstLabels: prometheus.Labels{"from": sites[from].Name, "to": to.Name, "class": class},
+			}, bytes))
+		}
+	}
+}
+
+// Handler serves the metrics port.
+func (p *Process) Handler() http.Handler { return p.routes }
+
+func (p *Process) healthz(w http.ResponseWriter, _ *http.Request) {
+	if err := p.check(); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	io.WriteString(w, "ok\n")
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	pollTimeout = 10 * time.Second
+	pollTimeout = 14 * time.Second
 	historyLen  = 150         // samples
 	longestGap  = time.Minute // samples further apart say nothing about the present
 )
@@ -37,6 +37,7 @@ type Flow struct {
 // Monitor polls a cluster when asked, but no more often than its interval, however many ask.
 // A poll reaches every node, so nothing is polled while nobody looks.
 type Monitor struct {
+	ctx      context.Context // not a viewer's, since all of them share a poll
 	poll     func(context.Context) (*report.Status, error)
 	interval time.Duration
 
@@ -45,9 +46,9 @@ type Monitor struct {
 	latest Sample
 }
 
-// New returns a Monitor that gets its answers from poll.
-func New(poll func(context.Context) (*report.Status, error), interval time.Duration) *Monitor {
-	return &Monitor{poll: poll, interval: interval}
+// New returns a Monitor that gets its answers from poll, until ctx ends.
+func New(ctx context.Context, poll func(context.Context) (*report.Status, error), interval time.Duration) *Monitor {
+	return &Monitor{ctx: ctx, poll: poll, interval: interval}
 }
 
 // Latest returns a sample that is no older than the interval, or one that says why there is none.
@@ -57,7 +58,7 @@ func (m *Monitor) Latest() Sample {
 	if time.Since(m.polled) < m.interval {
 		return m.latest
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), pollTimeout)
+	ctx, cancel := context.WithTimeout(m.ctx, pollTimeout)
 	defer cancel()
 	status, err := m.poll(ctx)
 	m.polled = time.Now()

@@ -22,7 +22,7 @@ func counters(gateways int, foreground, repair int64) *report.Status {
 func TestManyViewersShareOnePoll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		polls := 0
-		m := New(func(context.Context) (*report.Status, error) { polls++; return counters(1, 0, 0), nil }, time.Second)
+		m := New(t.Context(), func(context.Context) (*report.Status, error) { polls++; return counters(1, 0, 0), nil }, time.Second)
 		for round := 1; round <= 3; round++ {
 			var viewers sync.WaitGroup
 			for range 50 {
@@ -40,7 +40,7 @@ func TestManyViewersShareOnePoll(t *testing.T) {
 func TestAHungPollEndsAndKeepsTheLastAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hang := false
-		m := New(func(ctx context.Context) (*report.Status, error) {
+		m := New(t.Context(), func(ctx context.Context) (*report.Status, error) {
 			if hang {
 				<-ctx.Done()
 			}

@@ -149,3 +149,26 @@ func Bill(s *report.Status) []Charge {
 
 // Answers reports whether a node in this state answers when it is called.
 func Answers(state string) bool { return state != "silent" && state != "dead" }
+
+// Rack is the nodes of one power domain.
+type Rack struct {
+	Name  string
+	Nodes []report.Node
+}
+
+// Racks groups a site's nodes, keeping their order.
+func Racks(site report.Site) (racks []Rack) {
+	for _, n := range site.Nodes {
+		i := slices.IndexFunc(racks, func(r Rack) bool { return r.Name == n.Rack })
+		if i < 0 {
+			i, racks = len(racks), append(racks, Rack{Name: n.Rack})
+		}
+		racks[i].Nodes = append(racks[i].Nodes, n)
+	}
+	return racks
+}
+
+// Hurt reports whether any of the rack's nodes does not answer.
+func (r Rack) Hurt() bool {
+	return slices.ContainsFunc(r.Nodes, func(n report.Node) bool { return !Answers(n.State) })
+}

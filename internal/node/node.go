@@ -44,6 +44,8 @@ type Config struct {
 	Identity *pki.Identity
 	Dir      string
 	Log      *slog.Logger
+
+	SetHealth func(check func() error) // optional: is told how to check that the disk works
 }
 
 type node struct {
@@ -82,6 +84,9 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 		finds:      rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing
 	}
 	defer n.client.Close()
+	if c.SetHealth != nil {
+		c.SetHealth(func() error { return s.Usage().Failed })
+	}
 	n.near = gather.NewSite(gather.OverWire(n.client, c.Cluster, c.Self.Site))
 
 	server := wire.NewServer()

@@ -102,6 +102,12 @@ func (r *Relay) Gatherer() *gather.Gatherer {
 // Health is the cluster as this gateway sees it. The pointer changes only when the health does.
 func (r *Relay) Health() *placement.Health { return r.health.Load() }
 
+// Sent is what this gateway has sent to a site since it started.
+func (r *Relay) Sent(to topology.SiteID) protocol.Traffic {
+	l := r.links[to]
+	return protocol.Traffic{Foreground: l.sent[pace.Foreground].Load(), Repair: l.sent[pace.Repair].Load()}
+}
+
 func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.GatewayState, error) {
 	r.mu.Lock()
 	r.told, r.toldAt = *q, time.Now()
@@ -109,8 +115,8 @@ func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.Gate
 	state := &protocol.GatewayState{Views: r.refresh()}
 	state.Boot = r.boot
 	state.Totals, state.Polled = r.totals.Poll()
-	for _, l := range r.links {
-		state.Sent = append(state.Sent, protocol.Traffic{Foreground: l.sent[pace.Foreground].Load(), Repair: l.sent[pace.Repair].Load()})
+	for to, l := range r.links {
+		state.Sent = append(state.Sent, r.Sent(topology.SiteID(to)))
 		state.LinkWait += l.budget.Waited() + l.spare.Waited()
 	}
 	return state, nil

@@ -47,8 +47,8 @@ type File struct {
 
 // Process is one entry of lab.json.
 type Process struct {
-	Name, Role, Site, Rack, Addr, Dir string
-	PID                               int
+	Name, Role, Site, Rack, Addr, Dir, Metrics string
+	PID                                        int
 }
 
 // Start makes the test parallel and runs `regrow lab up` with these flags. The lab has one empty bucket.

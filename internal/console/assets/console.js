@@ -3,7 +3,7 @@
 "use strict";
 
 const everyMs = 2000;
-const patienceMs = 15000;
+const patienceMs = 20000;
 
 function patch(old, fresh) {
   const wanted = [...fresh.childNodes];

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+
+	"github.com/regrow-archive/regrow/internal/admin"
+	"github.com/regrow-archive/regrow/internal/console"
+	"github.com/regrow-archive/regrow/internal/metrics"
+	"github.com/regrow-archive/regrow/internal/monitor"
+	"github.com/regrow-archive/regrow/internal/pki"
+	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/web"
+)
+
+type consoleCmd struct {
+	clusterFlags
+	Listen  string `help:"Where to serve it. Any address but loopback needs --tls-cert." default:"127.0.0.1:7480" placeholder:"ADDR"`
+	TLSCert string `help:"A PEM certificate chain, to serve HTTPS. It is read again when it changes." placeholder:"FILE" type:"path"`
+	TLSKey  string `help:"Its key, if that is not in the same file." placeholder:"FILE" type:"path"`
+	Metrics string `help:"Also serve the cluster's metrics to Prometheus here, with no login." placeholder:"ADDR"`
+}
+
+func (*consoleCmd) Help() string {
+	return "Sign in with the cluster's root S3 key. The console only looks: it changes nothing.\n\n" + example(
+		"regrow console --dir /tmp/lab",
+		"regrow console --cluster tidewater/cluster.yaml --listen :7480 --tls-cert console.pem --metrics 127.0.0.1:7410")
+}
+
+func (c *consoleCmd) Run(ctx context.Context) error {
+	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	file, err := topology.Watch(ctx, c.path(), log)
+	if err != nil {
+		return err
+	}
+	o := console.Options{Cluster: file.Cluster().Name, Log: log}
+	if o.AccessKey, o.SecretKey, err = pki.RootKey(c.path()); err != nil {
+		return err
+	}
+	identity, err := pki.Load(c.path(), string(topology.Admin))
+	if err != nil {
+		return err
+	}
+	client, err := admin.Open(c.path())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	// Half the page's interval, so that a page that asks on time never gets the same answer twice.
+	o.Latest = monitor.New(ctx, func(ctx context.Context) (*report.Status, error) { return client.Status(ctx, true) }, pollEvery/2).Latest
+
+	m := metrics.New(metrics.Owner{Cluster: o.Cluster, Name: "console", Role: topology.Admin, Expiry: identity.Expiry})
+	m.SetHealth(func() error { return nil }) // whether the cluster answers is regrow_cluster_up
+	m.Cluster(o.Cluster, o.Latest)
+	m.Targets(file.Cluster)
+	if err := serveMetrics(ctx, c.Metrics, m, log); err != nil {
+		return err
+	}
+
+	l, url, err := console.Listen(c.Listen, c.TLSCert, c.TLSKey)
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	if err := c.print(map[string]string{"url": url}, func(w io.Writer) {
+		fmt.Fprintf(w, "The console is at %s. Sign in with the key in %s.\n", url, pki.RootKeyFile(c.path()))
+	}); err != nil {
+		return err
+	}
+	return web.Serve(ctx, l, console.New(o), log)
+}

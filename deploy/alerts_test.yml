@@ -1,0 +1,177 @@
+# For `promtool test rules`. Each test has one series that must raise the alert, and a near miss that must not.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'regrow_cluster_up{cluster="t"}', values: 1x10 0x10 stale}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 14m, exp_samples: []}
+    alert_rule_test:
+      - alertname: RegrowStatusUnknown
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: page, cluster: t}
+            exp_annotations: &unknown
+              summary: The cluster's status cannot be had, so most other alerts are blind.
+              runbook: docs/runbook.md#regrowstatusunknown
+      - alertname: RegrowStatusUnknown # the console itself is gone
+        eval_time: 30m
+        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: *unknown}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'regrow_lowest_margin{cluster="t"}', values: 1x90}
+      - {series: 'regrow_lowest_margin{cluster="fine"}', values: 2x90}
+      - {series: 'regrow_writes_refused{cluster="t"}', values: 1x90}
+      - {series: 'regrow_writes_refused{cluster="fine"}', values: 0x89 1}
+      - {series: 'regrow_site_reachable{cluster="t", site="a"}', values: 0x90}
+      - {series: 'regrow_site_reachable{cluster="t", site="b"}', values: 1x90}
+      - {series: 'regrow_repair_remaining_seconds{cluster="t"}', values: 100000x90}
+      - {series: 'regrow_repair_remaining_seconds{cluster="fine"}', values: 80000x90}
+      - {series: 'regrow_site_nodes{cluster="t", site="a", state="up"}', values: 270x90}
+      - {series: 'regrow_site_nodes{cluster="t", site="a", state="silent"}', values: 30x90}
+      - {series: 'regrow_site_nodes{cluster="t", site="b", state="up"}', values: 297x90}
+      - {series: 'regrow_site_nodes{cluster="t", site="b", state="dead"}', values: 3x90}
+      - {series: 'regrow_site_used_bytes{cluster="t", site="a"}', values: 82x90}
+      - {series: 'regrow_site_used_bytes{cluster="t", site="b"}', values: 79x90}
+      - {series: 'regrow_site_capacity_bytes{cluster="t", site="a"}', values: 100x90}
+      - {series: 'regrow_site_capacity_bytes{cluster="t", site="b"}', values: 100x90}
+    alert_rule_test:
+      - alertname: RegrowDataAtRisk
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: page, cluster: t}
+            exp_annotations:
+              summary: The most endangered stripes have a margin of 1.
+              runbook: docs/runbook.md#regrowdataatrisk
+      - alertname: RegrowWritesRefused
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: page, cluster: t}
+            exp_annotations:
+              summary: New objects cannot be placed, so writes are refused.
+              runbook: docs/runbook.md#regrowwritesrefused
+      - alertname: RegrowSiteUnreachable
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: page, cluster: t, site: a}
+            exp_annotations:
+              summary: Site a cannot be reached.
+              runbook: docs/runbook.md#regrowsiteunreachable
+      - alertname: RegrowRepairSlow
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: ticket, cluster: t}
+            exp_annotations:
+              summary: At its present rate, repair needs more than a day.
+              runbook: docs/runbook.md#regrowrepairslow
+      - alertname: RegrowManyNodesDown
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: ticket, cluster: t, site: a}
+            exp_annotations:
+              summary: 10% of the nodes of site a do not answer.
+              runbook: docs/runbook.md#regrowmanynodesdown
+      - alertname: RegrowSiteFilling
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: ticket, cluster: t, site: a}
+            exp_annotations:
+              summary: Site a is 82% full. Writes stop at 85%.
+              runbook: docs/runbook.md#regrowsitefilling
+
+  - interval: 1m
+    input_series:
+      - {series: 'regrow_damaged_stripes{cluster="stuck"}', values: 9x90}
+      - {series: 'regrow_repair_rebuilt_bytes_total{cluster="stuck"}', values: 5x90}
+      - {series: 'regrow_site_reachable{cluster="stuck", site="a"}', values: 1x90}
+      - {series: 'regrow_damaged_stripes{cluster="healing"}', values: 9x90}
+      - {series: 'regrow_repair_rebuilt_bytes_total{cluster="healing"}', values: 0+1000000000x90}
+      - {series: 'regrow_site_reachable{cluster="healing", site="a"}', values: 1x90}
+      - {series: 'regrow_repair_cross_site_bytes_total{cluster="healing"}', values: 0+1150000000x90}
+      - {series: 'regrow_repair_yardstick_bytes_total{cluster="healing", yardstick="planned"}', values: 0+1000000000x90}
+      - {series: 'regrow_damaged_stripes{cluster="cut"}', values: 9x90}
+      - {series: 'regrow_repair_rebuilt_bytes_total{cluster="cut"}', values: 5x90}
+      - {series: 'regrow_site_reachable{cluster="cut", site="a"}', values: 0x90}
+      - {series: 'regrow_repair_rebuilt_bytes_total{cluster="dear"}', values: 0+1000000000x90}
+      - {series: 'regrow_repair_cross_site_bytes_total{cluster="dear"}', values: 0+1400000000x90}
+      - {series: 'regrow_repair_yardstick_bytes_total{cluster="dear", yardstick="planned"}', values: 0+1000000000x90}
+    alert_rule_test:
+      - alertname: RegrowRepairStalled
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: page, cluster: stuck}
+            exp_annotations:
+              summary: Stripes have lacked fragments for an hour, and nothing was rebuilt.
+              runbook: docs/runbook.md#regrowrepairstalled
+      - alertname: RegrowRepairOverspends
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: ticket, cluster: dear}
+            exp_annotations:
+              summary: Repair sends far more between sites than its plans call for.
+              runbook: docs/runbook.md#regrowrepairoverspends
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="regrow", instance="gone"}', values: 0x90}
+      - {series: 'up{job="other", instance="not-ours"}', values: 0x90}
+      - {series: 'regrow_process_ready{role="gateway", instance="unwell"}', values: 0x90}
+      - {series: 'regrow_process_ready{role="gateway", instance="well"}', values: 1x90}
+      - {series: 'regrow_s3_requests_total{cluster="t", site="a", code="200"}', values: 0+90x90}
+      - {series: 'regrow_s3_requests_total{cluster="t", site="a", code="503"}', values: 0+10x90}
+      - {series: 'regrow_s3_requests_total{cluster="t", site="b", code="404"}', values: 0+50x90}
+      - {series: 'regrow_s3_requests_total{cluster="t", site="b", code="501"}', values: 0+50x90}
+      - {series: 'regrow_s3_first_byte_seconds_bucket{cluster="t", site="a", op="GetObject", le="0.512"}', values: 0+90x90}
+      - {series: 'regrow_s3_first_byte_seconds_bucket{cluster="t", site="a", op="GetObject", le="2.048"}', values: 0+100x90}
+      - {series: 'regrow_s3_first_byte_seconds_bucket{cluster="t", site="a", op="GetObject", le="+Inf"}', values: 0+100x90}
+      - {series: 'regrow_s3_first_byte_seconds_bucket{cluster="t", site="b", op="PutObject", le="2.048"}', values: 0x90}
+      - {series: 'regrow_s3_first_byte_seconds_bucket{cluster="t", site="b", op="PutObject", le="+Inf"}', values: 0+100x90}
+      - {series: 'etcd_mvcc_db_total_size_in_bytes{job="regrow", instance="big"}', values: 90x90}
+      - {series: 'etcd_server_quota_backend_bytes{job="regrow", instance="big"}', values: 100x90}
+      - {series: 'etcd_mvcc_db_total_size_in_bytes{job="regrow", instance="small"}', values: 70x90}
+      - {series: 'etcd_server_quota_backend_bytes{job="regrow", instance="small"}', values: 100x90}
+      - {series: 'regrow_certificate_expiry_timestamp_seconds{cluster="t"}', values: 2000000x90}
+      - {series: 'regrow_certificate_expiry_timestamp_seconds{cluster="fine"}', values: 3000000x90}
+    alert_rule_test:
+      - alertname: RegrowProcessDown
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: regrow, instance: gone}
+            exp_annotations:
+              summary: The process at gone is down, or cannot do its work.
+              runbook: docs/runbook.md#regrowprocessdown
+          - exp_labels: {severity: ticket, role: gateway, instance: unwell}
+            exp_annotations:
+              summary: The process at unwell is down, or cannot do its work.
+              runbook: docs/runbook.md#regrowprocessdown
+      - alertname: RegrowS3Errors
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: page, cluster: t, site: a}
+            exp_annotations:
+              summary: 10% of S3 requests fail at site a.
+              runbook: docs/runbook.md#regrows3errors
+      - alertname: RegrowSlowReads
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: ticket, cluster: t, site: a}
+            exp_annotations:
+              summary: One read in a hundred at site a waits over a second for its first byte.
+              runbook: docs/runbook.md#regrowslowreads
+      - alertname: RegrowMetadataFilling
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: regrow, instance: big}
+            exp_annotations:
+              summary: The etcd member at big has used 90% of its quota.
+              runbook: docs/runbook.md#regrowmetadatafilling
+      - alertname: RegrowCertificateExpiring
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: ticket, cluster: t}
+            exp_annotations:
+              summary: A certificate runs out within 30 days.
+              runbook: docs/runbook.md#regrowcertificateexpiring
