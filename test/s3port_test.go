@@ -131,12 +131,21 @@ func TestStalledClientsStarveNobody(t *testing.T) {
 	x := startTools(t)
 	x.Fill(60e6, labtest.Images)
 	image, first := x.Stored[0], x.At(x.Sites[0])[:1]
-	var uploads []net.Conn
+	var uploads, downloads []net.Conn
 	for i := range 100 {
 		conn := x.begin("PUT", fmt.Sprint("stalled", i), 60e6, time.Now())
 		x.send(conn, make([]byte, 20_000))
 		uploads = append(uploads, conn)
-		x.begin("GET", image.Key, 0, time.Now()) // and never read
+		downloads = append(downloads, x.begin("GET", image.Key, 0, time.Now()))
+	}
+	// The downloads go just fast enough not to be dropped, and would take most of an hour.
+	for _, conn := range downloads {
+		x.Must(conn.SetDeadline(time.Time{}))
+		go func() {
+			for err := error(nil); err == nil; time.Sleep(10 * time.Second) {
+				_, err = io.CopyN(io.Discard, conn, 200_000)
+			}
+		}()
 	}
 	x.FillAt(first, 60e6, labtest.Images)
 	x.Verify(first)

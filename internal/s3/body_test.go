@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/hmac"
 	"crypto/md5"
@@ -224,4 +225,24 @@ func TestSlowClientsAreDropped(t *testing.T) {
 	c = f.dial(f.request("GET", "/k", nil))
 	f.must(second(c.Read(make([]byte, 1))))
 	f.eventually("a reader that stopped is dropped", func() bool { return f.archive.open.Load() == 0 })
+}
+
+func TestFewSlowReadersHoldTheArchivesMemory(t *testing.T) {
+	f := start(t, func(o *Options) { o.patience = time.Hour })
+	data := random(8 << 20) // more than the sockets' buffers take
+	f.want(200, "PUT", "/k", data)
+	var readers []*http.Response
+	for range slowSeats + 3 {
+		c := f.dial(f.request("GET", "/k", nil, "Range", "bytes=7-"))
+		f.must(c.SetReadBuffer(256 << 10))
+		response, err := http.ReadResponse(bufio.NewReader(c), nil)
+		f.must(err)
+		readers = append(readers, response)
+	}
+	f.eventually("the others have let go", func() bool { return f.archive.open.Load() == slowSeats })
+	for i, r := range readers {
+		if got, err := io.ReadAll(r.Body); err != nil || !bytes.Equal(got, data[7:]) {
+			t.Errorf("reader %d got %d bytes, %v", i, len(got), err)
+		}
+	}
 }

@@ -3,10 +3,8 @@ package s3
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -169,26 +167,9 @@ func (s *server) getObject(r *request) error {
 		return err
 	}
 	r.describe(found.object, found.span)
-	r.http.SetBodyStream(&download{found, s, r.bucket}, int(found.span.length))
+	body := &download{server: s, bucket: r.bucket, object: found.object, rest: found.span, whole: found}
+	r.http.SetBodyStream(body, int(found.span.length))
 	return nil
-}
-
-// download is a reading as the HTTP server sends it. The server breaks the connection if it fails.
-type download struct {
-	*reading
-	server *server
-	bucket string
-}
-
-func (d *download) Read(p []byte) (int, error) { return d.body.Read(p) }
-
-// WriteTo lets the archive write its own buffers to the connection.
-func (d *download) WriteTo(w io.Writer) (int64, error) {
-	n, err := io.Copy(w, d.body)
-	if e, ok := errors.AsType[*net.OpError](err); err != nil && (!ok || e.Op != "write") {
-		d.server.complain("GetObject", d.bucket, d.object.Key, err)
-	}
-	return n, err
 }
 
 func (s *server) headObject(r *request) error {

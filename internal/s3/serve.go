@@ -27,6 +27,7 @@ import (
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
@@ -71,6 +72,7 @@ type server struct {
 	ctx        context.Context // outlives Serve's, until requests have drained
 	fiber      *fiber.App      // only lends versitygw its view of a request
 	signatures signatures
+	slowSeats  *semaphore.Weighted
 	complaints rate.Sometimes
 }
 
@@ -99,6 +101,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		ctx:        work,
 		fiber:      fiber.New(fiber.Config{Immutable: true}),
 		signatures: newSignatures(work, o),
+		slowSeats:  semaphore.NewWeighted(slowSeats),
 		complaints: rate.Sometimes{First: 20, Interval: time.Second},
 	}
 	http := &fasthttp.Server{

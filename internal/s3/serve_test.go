@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"io"
 	"math/big"
 	"net"
@@ -151,20 +152,20 @@ func TestLargeObjectsAreStreamed(t *testing.T) {
 
 func BenchmarkRequests(b *testing.B) {
 	f := start(b, func(o *Options) { o.Archive = void{} })
-	for name, size := range map[string]int64{"4kB": 4e3, "60MB": 60e6} {
+	for _, size := range []int64{4e3, 60e6} {
+		f.transfer("PUT", "/k", size)
 		for _, method := range []string{"PUT", "GET"} {
-			b.Run(method+"/"+name+"/one", func(b *testing.B) {
-				b.SetBytes(size)
-				for b.Loop() {
-					f.transfer(method, "/k", size)
+			send := func() { f.transfer(method, map[string]string{"PUT": "/" + rand.Text(), "GET": "/k"}[method], size) }
+			b.Run(fmt.Sprint(method, "/", size, "/one"), func(b *testing.B) {
+				for b.SetBytes(size); b.Loop(); {
+					send()
 				}
 			})
-			b.Run(method+"/"+name+"/many", func(b *testing.B) {
+			b.Run(fmt.Sprint(method, "/", size, "/many"), func(b *testing.B) {
 				b.SetBytes(size)
 				b.RunParallel(func(pb *testing.PB) {
-					path := "/" + rand.Text()
-					for f.transfer("PUT", path, size); pb.Next(); {
-						f.transfer(method, path, size)
+					for pb.Next() {
+						send()
 					}
 				})
 			})

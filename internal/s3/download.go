@@ -1,0 +1,107 @@
+package s3
+
+import (
+	"cmp"
+	"io"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/buffer"
+	"github.com/regrow-archive/regrow/internal/catalog"
+)
+
+// An open reading holds whole stripes of the archive's memory, which all clients share. So only a few slow clients
+// may keep theirs. The others give it back, and fetch each piece when they are ready for it. That refetches what was
+// read ahead, over billed links, which is why the few are spared.
+const (
+	pieceBytes = 256 << 10
+	lapBytes   = 16 << 20 // a client is slow if we wait for it longer than lapTime while it takes this much
+	lapTime    = 2 * time.Second
+	slowSeats  = 16
+)
+
+// download is the body of a GET. The HTTP server breaks the connection if it fails.
+type download struct {
+	server *server
+	bucket string
+	object *catalog.Object
+	rest   span
+	whole  *reading // of all the rest; nil once given back
+	seated bool     // among the slow clients that keep theirs
+
+	lapSent   int
+	lapWaited time.Duration
+}
+
+// Read fills p, or gives all that is left.
+func (d *download) Read(p []byte) (n int, err error) {
+	if d.rest.length == 0 {
+		return 0, io.EOF
+	}
+	p = p[:min(int64(len(p)), d.rest.length)]
+	from := d.whole
+	if from == nil {
+		piece := span{offset: d.rest.offset, length: int64(len(p))}
+		from = d.server.startReading(d.bucket, d.object, func(*catalog.Object) (span, error) { return piece, nil })
+		defer from.Close()
+		<-from.done
+	}
+	if err = from.err; err == nil {
+		n, err = io.ReadFull(from.body, p)
+	}
+	if err != nil {
+		d.server.complain("GetObject", d.bucket, d.object.Key, err)
+		return n, err
+	}
+	d.rest.offset += int64(n)
+	if d.rest.length -= int64(n); d.rest.length == 0 {
+		d.Close()
+	}
+	return n, nil
+}
+
+// WriteTo is how the HTTP server takes the body.
+func (d *download) WriteTo(w io.Writer) (sent int64, err error) {
+	piece := buffer.Get(int(min(d.rest.length, pieceBytes)))
+	defer buffer.Put(piece)
+	for d.rest.length > 0 && err == nil {
+		n, readErr := d.Read(piece)
+		n, writeErr := d.send(w, piece[:n])
+		sent, err = sent+int64(n), cmp.Or(readErr, writeErr)
+	}
+	return sent, err
+}
+
+// send writes a piece, and deals with the client as soon as it turns out slow.
+func (d *download) send(w io.Writer, piece []byte) (int, error) {
+	if d.whole == nil || d.seated {
+		return w.Write(piece)
+	}
+	start, dealt := time.Now(), make(chan struct{})
+	slow := time.AfterFunc(lapTime-d.lapWaited, func() {
+		defer close(dealt)
+		if d.seated = d.server.slowSeats.TryAcquire(1); !d.seated {
+			d.Close()
+		}
+	})
+	n, err := w.Write(piece)
+	if !slow.Stop() {
+		<-dealt
+	}
+	d.lapWaited += time.Since(start)
+	if d.lapSent += n; d.lapSent >= lapBytes {
+		d.lapSent, d.lapWaited = 0, 0
+	}
+	return n, err
+}
+
+// Close gives back what the download holds.
+func (d *download) Close() error {
+	if d.seated {
+		d.server.slowSeats.Release(1)
+	}
+	if d.whole != nil {
+		d.whole.Close()
+	}
+	d.whole, d.seated = nil, false
+	return nil
+}
