@@ -53,7 +53,7 @@ type progress struct {
 // openIndex calls alert when the index has detached or failed in the background.
 func openIndex(f folder, alert func()) (*index, error) {
 	x := &index{fs: newIndexFS(f.fs, alert), tally: newTally()}
-	files := pebble.NewFileCache(1, 32)
+	files := pebble.NewFileCache(1, 256)
 	defer files.Unref()
 	o := &pebble.Options{
 		FS:                    x.fs,
@@ -61,7 +61,7 @@ func openIndex(f folder, alert func()) (*index, error) {
 		DisableWAL:            true,
 		DisableTableStats:     true,
 		FileCache:             files,
-		CacheSize:             8 << 20,
+		CacheSize:             3 << 20, // with cgo, malloc keeps several times this resident
 		MemTableSize:          1 << 20,
 		LBaseMaxBytes:         8 << 20,
 		MaxManifestFileSize:   16 << 10,

@@ -20,7 +20,7 @@ var (
 
 const (
 	// The index is charged for rather than measured, so that a write is refused before the index has
-	// grown. An entry takes under 40 bytes, and twice that while Pebble rewrites it.
+	// grown. An entry takes about 30 bytes, and more while Pebble rewrites it.
 	indexBytesPerFragment = 96
 	fixedBytes            = 64 << 10
 
