@@ -1,0 +1,84 @@
+// Package model checks protocol.pml exhaustively with spin.
+package model
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// A world bounds the search. Each safeguard is taken out in a world that is safe with it.
+type world struct {
+	name                                string
+	healers, seals, restarts, takeovers int
+	needs                               []string
+}
+
+var worlds = []world{
+	{"one site repairs", 1, 3, 2, 0, []string{
+		"SEAL", "SWAP_GUARD", "TOMBSTONE", "SETTLE", "QUORUM", "DROP_GUARD", "DOUBT_NUMBERS",
+	}},
+	{"a standby takes over", 1, 2, 1, 1, []string{"TERM_GUARD", "WAIT_TO_RECORD"}},
+	{"every site repairs", 3, 3, 0, 0, []string{"WITNESS_GUARD"}},
+	{"two sites repair and a disk is old", 2, 3, 1, 0, nil},
+}
+
+var states = regexp.MustCompile(`\d+ states, stored`)
+
+func TestTheProtocolIsSafe(t *testing.T) {
+	t.Parallel()
+	for _, w := range worlds {
+		t.Run(w.name, func(t *testing.T) {
+			t.Parallel()
+			out := w.search(t)
+			cutShort := strings.Contains(out, "not completed") || strings.Contains(out, "depth too small")
+			if cutShort || !strings.Contains(out, "errors: 0") {
+				t.Fatal(out)
+			}
+			t.Log(states.FindString(out))
+		})
+	}
+}
+
+func TestEachSafeguardIsNeeded(t *testing.T) {
+	t.Parallel()
+	for _, w := range worlds {
+		for _, safeguard := range w.needs {
+			t.Run(safeguard, func(t *testing.T) {
+				t.Parallel()
+				if out := w.search(t, "-DWITHOUT_"+safeguard); !strings.Contains(out, "assertion violated") {
+					t.Fatalf("the check does not miss it:\n%s", out)
+				}
+			})
+		}
+	}
+}
+
+// search returns the verifier's report.
+func (w world) search(t *testing.T, flags ...string) string {
+	dir := t.TempDir()
+	source, err := os.ReadFile("protocol.pml")
+	if err == nil {
+		err = os.WriteFile(filepath.Join(dir, "protocol.pml"), source, 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := func(program string, args ...string) string {
+		cmd := exec.CommandContext(t.Context(), program, args...)
+		cmd.Dir = dir
+		out, err := cmd.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%s: %v (test/run installs what the tests need)\n%s", program, err, out)
+		}
+		return string(out)
+	}
+	bounds := fmt.Sprintf("-DHEALERS=%d -DSEALS=%d -DRESTARTS=%d -DTAKEOVERS=%d", w.healers, w.seals, w.restarts, w.takeovers)
+	run("spin", append(append(flags, strings.Fields(bounds)...), "-a", "protocol.pml")...)
+	run("cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=2048", "-o", "pan", "pan.c")
+	return run(filepath.Join(dir, "pan"), "-m10000", "-w23")
+}
