@@ -22,6 +22,7 @@ type commands struct {
 	Link  linkCmd  `cmd:"" hidden:"" help:"Stand between a lab's sites."`
 
 	// Plan and set up a cluster.
+	Plan  planCmd  `cmd:"" group:"setup" help:"Compare the profiles on a cluster, and recommend one."`
 	Init  initCmd  `cmd:"" group:"setup" help:"Make a cluster's certificates and its first S3 key."`
 	Certs certsCmd `cmd:"" group:"setup" help:"Look after a cluster's certificates."`
 

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/regrow-archive/regrow/deploy"
+	"github.com/regrow-archive/regrow/internal/forecast"
+	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/units"
+)
+
+type planCmd struct {
+	Cluster string `help:"A cluster file (default: Tidewater's, the one that regrow init starts from)." placeholder:"FILE" type:"path"`
+	Plot    string `help:"Also draw the trade-offs, in a .svg or .png file." placeholder:"FILE" type:"path"`
+	outputFlags
+}
+
+func (*planCmd) Help() string {
+	return "It needs no running cluster. The file's workload section says what the cluster must hold and bear.\n\n" +
+		example("regrow plan", "regrow plan --cluster tidewater/cluster.yaml --plot codes.svg")
+}
+
+func (c *planCmd) Run() error {
+	cluster, err := c.load()
+	if err != nil {
+		return err
+	}
+	f, err := forecast.Make(cluster)
+	if err != nil {
+		return err
+	}
+	if c.Plot != "" {
+		if err := plot(f, c.Plot); err != nil {
+			return err
+		}
+	}
+	return c.print(f, func(w io.Writer) {
+		fmt.Fprintln(w, f.Cluster)
+		printProfiles(w, f)
+		printTraffic(w, f)
+		printBills(w, f)
+		printAdvice(w, f)
+	})
+}
+
+func (c *planCmd) load() (*topology.Cluster, error) {
+	if c.Cluster == "" {
+		return topology.Parse("the built-in cluster file", deploy.ClusterFile)
+	}
+	return topology.Load(c.Cluster)
+}
+
+func plot(f *forecast.Forecast, path string) (err error) {
+	var picture []byte
+	switch strings.ToLower(filepath.Ext(path)) {
+	case ".svg":
+		picture = f.Figure().SVG()
+	case ".png":
+		picture, err = f.Figure().PNG()
+	default:
+		err = fmt.Errorf("cannot tell what format %s should have; end its name in .svg or .png", path)
+	}
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, picture, 0o666)
+}
+
+const rivalName = "rs with sums"
+
+func printProfiles(w io.Writer, f *forecast.Forecast) {
+	fmt.Fprintln(w, "\nSpace, and the least time to heal")
+	row(w, "profile", "storage", "usable", "survives", "one node", fmt.Sprint("a rack of ", f.RackNodes),
+		fmt.Sprint(f.RackNodes, " at random"))
+	heal := func(s forecast.Scenario) string {
+		return fmt.Sprintf("%s (%s)", units.Seconds(s.HealSeconds), s.LimitedBy)
+	}
+	for _, p := range f.Profiles {
+		row(w, p.Name, fmt.Sprintf("%.3f×", p.StorageOverhead), units.Bytes(p.UsableBytes),
+			fmt.Sprint("any ", p.ToleratedFailures), heal(p.Node), heal(p.Rack), heal(p.Random))
+	}
+	fmt.Fprintln(w, "  Each also survives a whole site and two more nodes.")
+}
+
+func printTraffic(w io.Writer, f *forecast.Forecast) {
+	fmt.Fprintln(w, "\nBytes between sites (the bound in brackets), for each byte of a fragment and for each byte rebuilt")
+	row(w, "profile", "1 lost in a site", "2 lost", "3 lost", "| a rack", fmt.Sprint(f.RackNodes, " at random"))
+	beside := func(sent, bound float64) string { return units.Figure(sent) + " (" + units.Figure(bound) + ")" }
+	for _, p := range f.Profiles {
+		cells := []string{p.Name}
+		for _, l := range p.Repair[:3] {
+			cells = append(cells, beside(l.CrossSite, l.OptimumCrossSite))
+		}
+		row(w, append(cells,
+			"| "+beside(p.Rack.CrossSite, p.Rack.OptimumCrossSite), beside(p.Random.CrossSite, p.Random.OptimumCrossSite))...)
+	}
+	if r := f.Rival; r != nil {
+		row(w, rivalName, units.Figure(r.Repair[0]), units.Figure(r.Repair[1]), units.Figure(r.Repair[2]),
+			"| "+units.Figure(r.Rack), units.Figure(r.Random))
+		fmt.Fprintln(w, "  The last is the fair rival: Reed-Solomon, when each site adds its pieces up before it sends them.")
+	}
+}
+
+func printBills(w io.Writer, f *forecast.Forecast) {
+	fmt.Fprintln(w, "\nThe yearly bill")
+	line := func(name string, cells ...string) {
+		for i := range cells {
+			cells[i] = fmt.Sprintf("%11s", cells[i])
+		}
+		row(w, append([]string{name}, cells...)...)
+	}
+	bill := func(name string, b forecast.Bill) {
+		d := units.Dollars
+		line(name, d(b.Storage), d(b.Repair), d(b.Writes), d(b.Reads), d(b.Total()))
+	}
+	line("profile", "storage", "repair", "writes", "reads", "total")
+	for _, p := range f.Profiles {
+		bill(p.Name, p.Bill)
+	}
+	if f.Rival != nil {
+		bill(rivalName, f.Rival.Bill)
+	}
+}
+
+func printAdvice(w io.Writer, f *forecast.Forecast) {
+	list := func(title string, items ...string) {
+		if len(items) > 0 {
+			fmt.Fprintln(w, "\n"+title)
+		}
+		for _, item := range items {
+			paragraph(w, "  - ", item)
+		}
+	}
+	list("Assumptions", f.Assumptions...)
+	fmt.Fprintln(w, "\nRecommended:", f.Recommended)
+	paragraph(w, "  ", f.Reason)
+	list("Warnings", f.Warnings...)
+}

@@ -1,0 +1,107 @@
+package forecast
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/regrow-archive/regrow/code"
+)
+
+func (m *model) profile(name string) (Profile, error) {
+	c, err := code.New(code.Shape{Profile: name, Sites: len(m.sites), PerSite: m.perSite})
+	if err != nil {
+		return Profile{}, err
+	}
+	for _, s := range m.sites {
+		if s.nodes < c.Width() {
+			return Profile{}, fmt.Errorf("it needs %d nodes in each site, and %s has %d", c.Width(), s.name, s.nodes)
+		}
+	}
+	r, err := m.planRepairs(c)
+	if err != nil {
+		return Profile{}, err
+	}
+	readCrossSite, readPerGB, err := m.readCost(c)
+	if err != nil {
+		return Profile{}, err
+	}
+
+	node, rack, random := m.failures()
+	p := Profile{
+		Name: name, StorageOverhead: round(c.Overhead()), ToleratedFailures: c.Tolerance(),
+		UsableBytes: math.Floor(m.rawCapacity() * writeLimit / footprint(c, m.load.ObjectSize)),
+		Repair:      r.losses(),
+		Node:        m.scenario(c, r, node),
+		Rack:        m.scenario(c, r, rack),
+		Random:      m.scenario(c, r, random),
+		// A write sends each other site its share, and that site makes its own parities.
+		WriteCrossSite: round(float64((len(m.sites)-1)*c.Share()*c.Parts()) / float64(c.DataParts())),
+		ReadCrossSite:  round(readCrossSite),
+		code:           c,
+	}
+	p.Bill = Bill{
+		Storage: m.rawBytes(c) / terabyte * m.load.PricePerTBMonth * 12,
+		Repair:  m.repairBill(c, p.Node.DollarsPerTB, p.Rack.DollarsPerTB),
+		Writes:  float64(m.load.WrittenPerYear) / gigabyte * p.WriteCrossSite * m.meanPrice(),
+		Reads:   float64(m.load.ReadPerYear) / gigabyte * readPerGB,
+	}
+	p.YearlyCost = p.Bill.Total()
+	return p, nil
+}
+
+// rawBytes is the disk space that the archive takes.
+func (m *model) rawBytes(c *code.Code) float64 {
+	return float64(m.load.StoredBytes) * footprint(c, m.load.ObjectSize)
+}
+
+// diskLoad is what all the disks move for clients that write and read at these rates.
+func (m *model) diskLoad(c *code.Code, writes, reads float64) float64 {
+	return writes*footprint(c, m.load.ObjectSize) + reads
+}
+
+// repairBill prices a year's dead nodes and racks, given the dollars for a terabyte of each.
+func (m *model) repairBill(c *code.Code, nodePerTB, rackPerTB float64) float64 {
+	nodeTB := m.rawBytes(c) / float64(m.nodes()) / terabyte
+	return nodeTB * (m.load.NodeLossesPerDay*365*nodePerTB + m.load.RackLossesPerYear*float64(m.rackNodes)*rackPerTB)
+}
+
+// readCost plans reads of the usual size from every site, at offsets spread evenly over a stripe.
+// It returns the cross-site bytes for each byte read, and the dollars for a gigabyte.
+func (m *model) readCost(c *code.Code) (crossSite, perGB float64, err error) {
+	const offsets = 64
+	data := int(min(m.load.ObjectSize, stripeBytes))
+	length, partSize := int(min(m.load.ReadSize, int64(data))), c.PartSize(data)
+	total := float64(length) * offsets * float64(len(m.sites))
+	for site := range m.sites {
+		for i := range offsets {
+			for _, w := range c.Windows(partSize, (data-length)*(2*i+1)/(2*offsets), length) {
+				plan, err := c.PlanRead(w.First, w.Count, code.Situation{Site: site, Prices: m.prices})
+				if err != nil {
+					return 0, 0, fmt.Errorf("no plan for a healthy read: %w", err)
+				}
+				share := float64(c.Parts()*w.Length) / total
+				crossSite += plan.Cost.CrossSite * share
+				perGB += plan.Cost.Weighted * share
+			}
+		}
+	}
+	return crossSite, perGB, nil
+}
+
+// rival prices Reed-Solomon with per-site sums, which stores, writes and reads just as rs does.
+func (m *model) rival(rs *Profile) *Rival {
+	r := &Rival{Bill: rs.Bill}
+	for lost := 1; lost <= rs.code.Width(); lost++ {
+		_, withSums := rs.code.ReedSolomon(lost)
+		r.Repair = append(r.Repair, withSums)
+	}
+	per := func(f failure) float64 {
+		return m.perRebuilt(f, len(r.Repair), func(_, lost int) float64 { return r.Repair[lost-1] })
+	}
+	node, rack, random := m.failures()
+	r.Node, r.Rack, r.Random = per(node), per(rack), per(random)
+	perTB := m.meanPrice() * terabyte / gigabyte
+	r.Bill.Repair = m.repairBill(rs.code, r.Node*perTB, r.Rack*perTB)
+	r.YearlyCost = r.Bill.Total()
+	return r
+}

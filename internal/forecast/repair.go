@@ -1,0 +1,198 @@
+package forecast
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/regrow-archive/regrow/code"
+)
+
+// odds holds, for each count from zero, the share of a site's stripes that lost that many fragments.
+type odds []float64
+
+// evenOdds is the loss of one power domain, when placement spreads every stripe evenly over the domains.
+// One node is the smallest such domain.
+func evenOdds(width, dead, nodes int) odds {
+	o := make(odds, width+1)
+	least, rest := width*dead/nodes, float64(width*dead%nodes)/float64(nodes)
+	o[least] = 1 - rest
+	if rest > 0 {
+		o[least+1] = rest
+	}
+	return o
+}
+
+// randomOdds is the loss of nodes at random: the hypergeometric distribution.
+func randomOdds(width, dead, nodes int) odds {
+	logChoose := func(n, k int) float64 {
+		a, _ := math.Lgamma(float64(n + 1))
+		b, _ := math.Lgamma(float64(k + 1))
+		c, _ := math.Lgamma(float64(n - k + 1))
+		return a - b - c
+	}
+	o := make(odds, width+1)
+	for t := max(0, width+dead-nodes); t <= min(width, dead); t++ {
+		o[t] = math.Exp(logChoose(dead, t) + logChoose(nodes-dead, width-t) - logChoose(nodes, width))
+	}
+	return o
+}
+
+// perRebuilt turns a cost for each count of losses into the cost of one fragment rebuilt.
+func (o odds) perRebuilt(cost func(lost int) float64) float64 {
+	var sum, rebuilt float64
+	for t := 1; t < len(o); t++ {
+		sum += o[t] * cost(t)
+		rebuilt += o[t] * float64(t)
+	}
+	return sum / rebuilt
+}
+
+// traffic is what the repair of one stripe moves, in fragments.
+type traffic struct {
+	code.Cost
+	optimum code.Cost
+	sent    []float64 // to the wanting site, by each other site
+	read    []float64 // from disk, in each site
+}
+
+// patterns lists a few ways to lose some of a site's fragments. Plans take equally cheap links in turn, as the
+// lost positions change, so there is one way for each link. Large losses are rare, and slow to plan: they get one.
+func patterns(site code.Set, lost, links int) (all []code.Set) {
+	const large = 5
+	positions := slices.Collect(site.All())
+	if lost >= large {
+		links = 1
+	}
+	for _, last := range positions[lost-1 : min(lost-1+links, len(positions))] {
+		all = append(all, code.SetOf(positions[:lost-1]...).With(last))
+	}
+	return all
+}
+
+// planRepair averages the plans for a count of losses in one site.
+func (m *model) planRepair(c *code.Code, to, lost int) (traffic, error) {
+	sets := patterns(c.SiteSet(to), lost, len(m.sites)-1)
+	t := traffic{optimum: c.Optimum(sets[0], m.prices), sent: make([]float64, len(m.sites)), read: make([]float64, len(m.sites))}
+	share := 1 / float64(len(sets))
+	part := share / float64(c.Parts())
+	for _, set := range sets {
+		plan, err := c.PlanRepair(set, code.Situation{Site: to, Unusable: set, Prices: m.prices})
+		if err != nil {
+			return t, fmt.Errorf("no plan for %d lost in site %s: %w", lost, m.sites[to].name, err)
+		}
+		t.CrossSite += share * plan.Cost.CrossSite
+		t.SameSite += share * plan.Cost.SameSite
+		t.Weighted += share * plan.Cost.Weighted
+		for _, s := range plan.Sources {
+			if s.Site != to {
+				t.sent[s.Site] += part * float64(s.Rows())
+			}
+			for _, h := range s.Helpers {
+				t.read[s.Site] += part * float64(len(h.Parts))
+			}
+		}
+	}
+	return t, nil
+}
+
+// repairs holds the traffic of a repair by site, and then by the count of losses there.
+type repairs [][]traffic
+
+func (m *model) planRepairs(c *code.Code) (_ repairs, err error) {
+	all := make(repairs, len(m.sites))
+	for s := range all {
+		all[s] = make([]traffic, c.Width()+1)
+		for lost := 1; lost <= c.Width(); lost++ {
+			if all[s][lost], err = m.planRepair(c, s, lost); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return all, nil
+}
+
+// losses averages the repairs over the sites, which differ only where prices do.
+func (r repairs) losses() []Loss {
+	rows := make([]Loss, len(r[0])-1)
+	for i := range rows {
+		mean := func(of func(traffic) float64) float64 {
+			return meanOver(len(r), func(s int) float64 { return of(r[s][i+1]) })
+		}
+		rows[i] = Loss{
+			LostInSite:       i + 1,
+			CrossSite:        mean(func(t traffic) float64 { return t.CrossSite }),
+			SameSite:         mean(func(t traffic) float64 { return t.SameSite }),
+			OptimumCrossSite: mean(func(t traffic) float64 { return t.optimum.CrossSite }),
+		}
+	}
+	return rows
+}
+
+func meanOver(n int, value func(int) float64) float64 {
+	sum := 0.0
+	for i := range n {
+		sum += value(i)
+	}
+	return round(sum / float64(n))
+}
+
+// failure is some nodes of one site dying together.
+type failure struct {
+	dead int
+	odds func(width, dead, nodes int) odds
+}
+
+func (m *model) failures() (node, rack, random failure) {
+	return failure{1, evenOdds}, failure{m.rackNodes, evenOdds}, failure{m.rackNodes, randomOdds}
+}
+
+func (f failure) in(s site, width int) odds { return f.odds(width, min(f.dead, s.nodes), s.nodes) }
+
+// perRebuilt is the cost of one fragment rebuilt after f, averaged over the sites that it may strike.
+func (m *model) perRebuilt(f failure, width int, cost func(site, lost int) float64) float64 {
+	return meanOver(len(m.sites), func(s int) float64 {
+		return f.in(m.sites[s], width).perRebuilt(func(lost int) float64 { return cost(s, lost) })
+	})
+}
+
+// scenario works out the repair of f, while clients keep up their peak load.
+func (m *model) scenario(c *code.Code, r repairs, f failure) Scenario {
+	width, sites := c.Width(), float64(len(m.sites))
+	siteBytes := m.rawBytes(c) / sites
+	siteLoad := m.diskLoad(c, float64(m.load.PeakWriteRate), float64(m.load.PeakReadRate)) / sites
+	spare := func(diskRate float64) float64 { return max(diskRate-siteLoad, diskRate*repairFloor) }
+	per := func(of func(traffic) float64) float64 {
+		return m.perRebuilt(f, width, func(s, lost int) float64 { return of(r[s][lost]) })
+	}
+	sc := Scenario{
+		CrossSite:        per(func(t traffic) float64 { return t.CrossSite }),
+		SameSite:         per(func(t traffic) float64 { return t.SameSite }),
+		OptimumCrossSite: per(func(t traffic) float64 { return t.optimum.CrossSite }),
+		DollarsPerTB:     per(func(t traffic) float64 { return t.Weighted * terabyte / gigabyte }),
+		OptimumPerTB:     per(func(t traffic) float64 { return t.optimum.Weighted * terabyte / gigabyte }),
+	}
+	limit := func(by string, bytes, rate float64) {
+		if seconds := healSlowdown * bytes / rate; rate > 0 && seconds > sc.HealSeconds {
+			sc.HealSeconds, sc.LimitedBy = seconds, by
+		}
+	}
+	for to, struck := range m.sites {
+		o, deadShare := f.in(struck, width), min(1, float64(f.dead)/float64(struck.nodes))
+		rebuilt := siteBytes * deadShare
+		for from, helper := range m.sites {
+			sent := o.perRebuilt(func(lost int) float64 { return r[to][lost].sent[from] })
+			read := o.perRebuilt(func(lost int) float64 { return r[to][lost].read[from] })
+			switch {
+			case from != to:
+				limit("links", rebuilt*sent, float64(m.links[from][to].Rate)*m.repairShare)
+				limit("disks", rebuilt*read, spare(helper.diskRate))
+			case deadShare < 1: // the survivors both help and take the rebuilt fragments
+				limit("disks", rebuilt*(read+1), spare(helper.diskRate*(1-deadShare)))
+			default: // blank nodes take the place of the whole site
+				limit("disks", rebuilt, spare(helper.diskRate))
+			}
+		}
+	}
+	return sc
+}

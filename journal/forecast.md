@@ -1,0 +1,51 @@
+# What `regrow plan` says, and how it draws
+
+## Figures from plans, not from formulas
+
+The traffic of each profile has a closed form, and typing it in would have taken ten lines. Instead the forecast
+asks package `code` for a real plan for every count of losses in every site, and counts the rows that each site
+would send and the parts that each helper would read. That takes about a second, and it showed three things on
+its first run that a formula would have hidden:
+
+- `rs` came out at 2 / 4 / 7, not 19 / 20 / 21. The planner added pieces up inside each site for every profile,
+  so the yardstick had become its own fair rival.
+- I worked out a rack's heal with `mbr` by hand as 1.25 spread over three links: 21.4 hours. The forecast said 25.8.
+  A second loss needs only two of the three other sites, and at equal prices a plan always picks the same two.
+  So two links carry 0.5 of what is rebuilt and the third 0.25.
+- With one link at 50 times the price, `mbr` went round it for 5/3, where I had expected 4/3.
+
+All three were mended in the planner. The forecast now averages a few patterns of each loss, and gives 21.5 hours.
+
+## The cheapest profile depends on a number that nobody gave us
+
+Tidewater states peaks, not yearly volumes. A year of its peak writes would be 158 PB, sixteen times the archive,
+so the forecast assumes that the archive's size is written once a year, and says so. Then `hybrid` costs $1,070,398
+and `local` $1,076,054: 0.5% apart. `local` stores 2.7% more, but a write sends 1.0 between sites against 1.05.
+With twice the writes, `local` is the cheaper. So the recommendation does not go by the bill, which a guess decides,
+and the text says plainly when another profile is cheaper.
+
+## What share of a disk repair gets
+
+My first model gave repair half of each disk, as it has half of each link. `local` then took 33.6 hours for a rack,
+over the target of 24. But that is not what nodes do: clients go first and repair takes the rest. At Tidewater's
+peak, clients use under a tenth of the disks. The model now does the same, and gives 18.4 hours. The disks' speed is still an assumption
+(200 MB/s), and for `hybrid` and `local` it is the one that sets the time.
+
+## 87% is too kind
+
+40 of 300 nodes fit on the other 260 only below 86.7% full. Repair leaves 2% of each disk free, which makes it
+84.9%, just under the 85% at which writes stop. Tidewater's 9.6 PB would fill 85.5%. The forecast warns of both.
+
+## Drawing
+
+Every one of 1,200 nodes runs this binary. A small program that uses `net/http`, with and without each choice
+(`GODEBUG=inittrace=1` for the second column):
+
+| | binary | allocated at start |
+|---|---|---|
+| no plots | 8.5 MB | 40 kB |
+| gonum/plot | 16.9 MB | 333 kB |
+| our own layout, with x/image to fill shapes and set type | 9.4 MB | 41 kB |
+
+So `internal/chart` lays out the two panels itself. The vertical scale is a square root: a linear one flattens
+everything under Reed-Solomon's 19, and a logarithmic one has no place for zero, which is the point of `local`.
