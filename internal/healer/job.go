@@ -77,7 +77,7 @@ func (h *leader) start(ctx context.Context, w *work, next schedule.Job) {
 	h.tasks.Go(func() {
 		defer j.abort()
 		err := h.repair(ctx, j)
-		h.finish(w, j, err, ctx.Err() != nil || errors.Is(err, errYielded))
+		h.finish(w, j, err, ctx.Err() != nil || errors.Is(err, errYielded) || errors.Is(err, volume.ErrVoided))
 	})
 }
 
@@ -134,7 +134,9 @@ func (h *leader) repair(ctx context.Context, j *job) error {
 	j.swapping = true
 	h.mu.Unlock()
 	signal(h.wake)
-	return h.term.Update(ctx, j.volume.ID, func(v *volume.Volume) (*volume.Volume, error) { return v.Swap(h.site, j.epoch) })
+	return h.term.Update(ctx, j.volume.ID, func(v *volume.Volume) (*volume.Volume, error) {
+		return v.Swap(h.site, j.volume.Epoch)
+	})
 }
 
 // survey seals the volume's nodes in every site that answers, and gives a page of the union of their lists.

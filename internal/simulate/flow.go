@@ -50,9 +50,10 @@ func (w *world) work() {
 		w.CrossSite += n * f.cost.CrossSite
 		w.Disk += n * (f.cost.Disk + float64(len(f.targets)))
 	}
-	for key, j := range w.jobs {
+	for key := range w.jobs {
 		if wanted, _ := w.wanted(key); wanted.Empty() {
-			w.Volumes[key.volume], _ = w.Volumes[key.volume].Swap(key.site, j.epoch)
+			v := w.Volumes[key.volume] // listing it again would take no time here
+			w.Volumes[key.volume], _ = v.Swap(key.site, v.Epoch)
 			delete(w.jobs, key)
 			delete(w.deferred, key)
 		}

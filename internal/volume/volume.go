@@ -10,7 +10,8 @@
 //     least one of them has neither lost a stripe nor forgotten the seal.
 //  3. Rebuild every listed stripe that the catalog has not recorded as dead.
 //  4. Swap: apply the moves and drop the Hold, under a new epoch, but only if the site's Hold is
-//     still the one that was listed under.
+//     still the one that was listed under, and no other site has moved a slot since. A node that
+//     lost its slot to such a move may have dropped it, and so listed nothing.
 //
 // Sites hold a volume independently, and it reopens when the last lets go. Every change of who
 // holds a slot, or is about to, has its own epoch. So an order to drop a slot can name the epoch
@@ -20,6 +21,7 @@
 package volume
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -35,6 +37,7 @@ type Volume struct {
 	Shape code.Shape
 	Sites []topology.SiteID // the real site behind each of the code's
 	Nodes []topology.NodeID // by position
+	Moved Epoch             // when Nodes last changed
 	Holds []Hold
 	Full  bool // it has had its share of data; only a hint to writers
 }
@@ -153,13 +156,19 @@ func (v *Volume) Seal(site topology.SiteID, moves []Move) *Volume {
 	return next
 }
 
-// Swap finishes the repair that a site listed under the given epoch, unless it was voided since.
+// ErrVoided means that a repair must list the volume again. What it has rebuilt stays.
+var ErrVoided = errors.New("the volume has changed since it was listed")
+
+// Swap finishes a site's repair, which listed the volume as it was at the given epoch.
 func (v *Volume) Swap(site topology.SiteID, listed Epoch) (*Volume, error) {
-	if h := v.HoldOf(site); h == nil || h.Epoch != listed {
-		return nil, fmt.Errorf("volume %d is no longer sealed at epoch %d", v.ID, listed)
+	h := v.HoldOf(site)
+	if h == nil || h.Epoch > listed || v.Moved > listed {
+		return nil, fmt.Errorf("volume %d at epoch %d: %w", v.ID, listed, ErrVoided)
 	}
 	next := v.without(site)
-	next.Nodes = v.Destined(site)
+	if len(h.Moves) > 0 {
+		next.Nodes, next.Moved = v.Destined(site), next.Epoch
+	}
 	return next, nil
 }
 

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -24,7 +25,10 @@ func TestSitesHoldIndependentlyAndTheLastReopens(t *testing.T) {
 	if err != nil || one.Open() || one.Nodes[3] != 100 || one.Nodes[25] != 26 {
 		t.Fatalf("after the first swap: %+v, %v", one, err)
 	}
-	last, err := one.Swap(0, both.Epoch)
+	if _, err := one.Swap(0, both.Epoch); !errors.Is(err, ErrVoided) {
+		t.Fatalf("a repair swapped although a node that it listed may have dropped its slot: %v", err)
+	}
+	last, err := one.Swap(0, one.Epoch)
 	if err != nil || !last.Open() || last.Nodes[3] != 100 || last.Nodes[25] != 200 {
 		t.Fatalf("after the second swap: %+v, %v", last, err)
 	}
