@@ -41,6 +41,13 @@ would let a 1 MB read cross in no time.
 
 The uncapped rows vary with the machine's load, except for one connection at 30 ms: that is the window, 16 MiB in 15 ms.
 
+In a real lab serving 60 MB reads, the link process used 0.96 to 1.22 CPU-seconds for each GB carried (four runs of
+about 2 GB, on a machine loaded several times over). We guessed that idle threads were wasting some of it, but
+GOMAXPROCS=4 against 32 gave 1.11 and 0.96 against 1.15 and 1.22: too close to call, so we left it.
+
+To look for a way round the meter, we matched both ends of every open socket in a lab after writes and reads:
+1,191 connections stayed inside a site, 982 had an end at the link, and none went directly between sites.
+
 ## No control port
 
 The plan was a unix socket for cuts and counters, and something else to tell 1,200 processes about delays.
