@@ -17,6 +17,7 @@ import (
 
 type benchCmd struct {
 	Heal    benchHealCmd    `cmd:"" help:"Destroy nodes of a lab under load, and measure the healing."`
+	Catalog benchCatalogCmd `cmd:"" help:"Load the catalog with many keys, and compare it with an empty one."`
 	Serve   benchServeCmd   `cmd:"" help:"Send verified load to a lab or to any S3 server."`
 	Project benchProjectCmd `cmd:"" help:"Project the time to heal at full size, by simulation."`
 }

@@ -35,6 +35,8 @@ type commands struct {
 	// Operate a cluster.
 	Key     keyCmd     `cmd:"" group:"operate" help:"Create, list and revoke S3 keys."`
 	Bucket  bucketCmd  `cmd:"" group:"operate" help:"List buckets, and make one write-once."`
+	Backup  backupCmd  `cmd:"" group:"operate" help:"Save the metadata to a file."`
+	Restore restoreCmd `cmd:"" group:"operate" help:"Rebuild lost metadata from a backup and the fragments."`
 	Budget  budgetCmd  `cmd:"" group:"operate" help:"Set how fast repair may use the links."`
 	Drain   drainCmd   `cmd:"" group:"operate" help:"Move everything off some nodes."`
 	Status  statusCmd  `cmd:"" group:"operate" help:"Show how the cluster is."`

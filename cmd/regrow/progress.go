@@ -28,6 +28,11 @@ func (b *bars) begin(format string, args ...any) {
 	b.show(bench.Stage{Name: fmt.Sprintf(format, args...)}, 0, 0)
 }
 
+// count shows a stage whose progress is not in bytes.
+func (b *bars) count(name string, done, total int) {
+	b.show(bench.Stage{Name: name}, int64(done), int64(total))
+}
+
 // show is a bench.Progress.
 func (b *bars) show(stage bench.Stage, done, total int64) {
 	if stage != b.stage {

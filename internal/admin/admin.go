@@ -149,7 +149,9 @@ func (c *Client) SetBudget(ctx context.Context, from, to string, bytesPerSecond 
 	if len(links) == 0 {
 		return errors.New("a link joins two different sites")
 	}
-	return c.withMap(ctx, func(etcd *clientv3.Client) error { return clustermap.SetBudget(ctx, etcd, links, bytesPerSecond) })
+	return c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
+		return clustermap.SetBudget(ctx, etcd, links, bytesPerSecond)
+	})
 }
 
 // Drain starts or ends moving every slot off a node.
@@ -158,17 +160,19 @@ func (c *Client) Drain(ctx context.Context, node string, drain bool) error {
 	if p == nil || p.Role != topology.Node {
 		return fmt.Errorf("the cluster file has no node named %q; `regrow status --detail` lists them", node)
 	}
-	return c.withMap(ctx, func(etcd *clientv3.Client) error { return clustermap.SetDraining(ctx, etcd, p.ID, drain) })
+	return c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
+		return clustermap.SetDraining(ctx, etcd, p.ID, drain)
+	})
 }
 
 // withMap runs an idempotent f from each site in turn until it works, since one may be cut off.
-func (c *Client) withMap(ctx context.Context, f func(*clientv3.Client) error) (err error) {
+func (c *Client) withMap(ctx context.Context, f func(topology.SiteID, *clientv3.Client) error) (err error) {
 	for _, site := range c.cluster.Sites {
 		var etcd *clientv3.Client
 		if etcd, err = meta.Dial(c.cluster, c.cluster.Groups[0], site.ID, c.identity, slog.New(slog.DiscardHandler)); err != nil {
 			return err
 		}
-		err = f(etcd)
+		err = f(site.ID, etcd)
 		etcd.Close()
 		if err == nil || ctx.Err() != nil {
 			return err

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -8,8 +9,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/recovery"
 	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/wire"
 )
 
 // WithCatalog runs f, which must be safe to repeat, from each site in turn until the catalog answers.
@@ -34,4 +38,20 @@ func (c *Client) catalogFrom(site topology.SiteID, f func(*catalog.Catalog) erro
 		groups = append(groups, etcd)
 	}
 	return f(catalog.New(groups))
+}
+
+// WithMetadata runs f once, from the first site that reaches the cluster map.
+func (c *Client) WithMetadata(ctx context.Context, f func(recovery.Cluster) error) error {
+	var failure error
+	err := c.withMap(ctx, func(site topology.SiteID, etcd *clientv3.Client) error {
+		if _, err := clustermap.Load(ctx, etcd); err != nil {
+			return err
+		}
+		failure = c.catalogFrom(site, func(objects *catalog.Catalog) error {
+			via := func(site topology.SiteID) *wire.Client { return c.clients[site] }
+			return f(recovery.Cluster{File: c.cluster, Map: etcd, Catalog: objects, Via: via})
+		})
+		return nil
+	})
+	return errors.Join(err, failure)
 }

@@ -1,8 +1,9 @@
-// Package atomicfile replaces small files so that a reader sees the old content or the new, never a mix.
+// Package atomicfile replaces files so that a reader sees the old content or the new, never a mix.
 package atomicfile
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -11,12 +12,19 @@ import (
 // Write replaces the file at path. The new content is never readable beyond mode, even for a moment,
 // and reaches the disk before it takes the old content's place.
 func Write(path string, data []byte, mode fs.FileMode) error {
+	return Stream(path, mode, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+}
+
+// Stream is Write for content that is too large to hold. If write fails, the old content stays.
+func Stream(path string, mode fs.FileMode, write func(io.Writer) error) error {
 	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(data)
-	if err = errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err == nil {
+	if err = errors.Join(write(f), f.Chmod(mode), f.Sync(), f.Close()); err == nil {
 		err = os.Rename(f.Name(), path)
 	}
 	if err != nil {

@@ -45,7 +45,8 @@ func (e Entry) Extents() (extents []stripe.Extent) {
 	return extents
 }
 
-func (e Entry) uploadID() string {
+// UploadID names the upload, or the one that made the object, if any.
+func (e Entry) UploadID() string {
 	if e.Upload != nil {
 		return e.Upload.ID
 	}
@@ -70,7 +71,7 @@ func (e Entry) MarshalBinary() ([]byte, error) {
 		r.Value = encodeObject(e.Object)
 	}
 	for _, p := range e.Parts {
-		r.Parts = append(r.Parts, [2]string{partKey(e.uploadID(), p.Number), encodePart(&p)})
+		r.Parts = append(r.Parts, [2]string{partKey(e.UploadID(), p.Number), encodePart(&p)})
 	}
 	return []byte(encode(r)), nil
 }
@@ -153,7 +154,7 @@ func (g *group) export(
 }
 
 func (g *group) addParts(ctx context.Context, revision int64, e *Entry) error {
-	return g.walk(ctx, revision, under(partSpace+e.uploadID()), func(kv *keyValue) error {
+	return g.walk(ctx, revision, under(partSpace+e.UploadID()), func(kv *keyValue) error {
 		p, err := decodePart(kv)
 		if e.Upload != nil || e.Object.hasPart(p.Number) {
 			e.Parts = append(e.Parts, p)

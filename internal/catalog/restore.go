@@ -135,10 +135,10 @@ func (r *Restore) AddBucket(ctx context.Context, want Bucket) error {
 	return err
 }
 
-// AddAccessKeys stores keys, if the group that holds them was lost.
+// AddAccessKeys stores keys. They belong to group 0, which must be among the lost.
 func (r *Restore) AddAccessKeys(ctx context.Context, keys []*AccessKey) error {
 	if !r.lost[0] {
-		return nil
+		return fmt.Errorf("%w: the access keys were not lost", ErrInvalid)
 	}
 	var ops []clientv3.Op
 	for _, k := range keys {
@@ -184,8 +184,8 @@ func (e Entry) puts(born uint64) (ops []clientv3.Op) {
 		ops = putListed(e.Upload.key(), encodeUpload(e.Upload, born))
 	}
 	for _, p := range e.Parts {
-		ops = append(ops, clientv3.OpPut(partKey(e.uploadID(), p.Number), encodePart(&p)))
-		refer(p.Extents, reference{Bucket: e.Bucket, Key: e.Key(), Upload: e.uploadID(), Part: uint16(p.Number)})
+		ops = append(ops, clientv3.OpPut(partKey(e.UploadID(), p.Number), encodePart(&p)))
+		refer(p.Extents, reference{Bucket: e.Bucket, Key: e.Key(), Upload: e.UploadID(), Part: uint16(p.Number)})
 	}
 	return ops
 }

@@ -26,7 +26,10 @@ const (
 	tickKey = "m/tick"
 )
 
-func volumeKey(id volume.ID) string { return fmt.Sprint("m/v/", id) }
+func volumeKey(id volume.ID) string         { return fmt.Sprint("m/v/", id) }
+func drainKey(node topology.NodeID) string  { return fmt.Sprint("m/d/", node) }
+func totalsKey(site topology.SiteID) string { return fmt.Sprint("m/t/", site) }
+func budgetKey(l Link) string               { return fmt.Sprint("m/b/", l.From, "/", l.To) }
 
 // Standing is what a site's healer has concluded about a node.
 type Standing struct {
@@ -160,7 +163,7 @@ func commit(ctx context.Context, etcd *clientv3.Client, guards []clientv3.Cmp, o
 func SetBudget(ctx context.Context, etcd *clientv3.Client, links []Link, budget int64) error {
 	var ops []clientv3.Op
 	for _, l := range links {
-		ops = append(ops, putOrDelete(fmt.Sprint("m/b/", l.From, "/", l.To), budget))
+		ops = append(ops, putOrDelete(budgetKey(l), budget))
 	}
 	_, err := commit(ctx, etcd, nil, ops...)
 	return err
@@ -168,7 +171,7 @@ func SetBudget(ctx context.Context, etcd *clientv3.Client, links []Link, budget 
 
 // SetDraining starts or ends moving every slot off a node.
 func SetDraining(ctx context.Context, etcd *clientv3.Client, node topology.NodeID, draining bool) error {
-	_, err := commit(ctx, etcd, nil, putOrDelete(fmt.Sprint("m/d/", node), draining))
+	_, err := commit(ctx, etcd, nil, putOrDelete(drainKey(node), draining))
 	return err
 }
 

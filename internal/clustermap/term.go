@@ -133,7 +133,7 @@ func (t *Term) SetStandings(ctx context.Context, standings map[topology.NodeID]S
 
 // SetTotals records the site's repair totals.
 func (t *Term) SetTotals(ctx context.Context, totals report.Totals) error {
-	_, err := t.commit(ctx, nil, put(fmt.Sprint("m/t/", t.site), totals))
+	_, err := t.commit(ctx, nil, put(totalsKey(t.site), totals))
 	return err
 }
 

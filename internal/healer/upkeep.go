@@ -42,13 +42,9 @@ func (h *leader) opener() func(context.Context) error {
 		c, m, now := h.Cluster(), h.Map.Snapshot(), time.Now()
 		h.mu.Lock()
 		views, _ := h.views(now)
-		blank := h.blank()
 		h.mu.Unlock()
 		wait := time.Duration(h.site) * openingTurn
 		if !m.Founded() {
-			if !blank {
-				return nil
-			}
 			// A new cluster is laid out on all its nodes, whichever of them have started yet.
 			for _, s := range c.Sites {
 				views[s.ID] = placement.View{}
@@ -77,21 +73,6 @@ func (h *leader) opener() func(context.Context) error {
 		h.Log.Info("opening volumes", "count", len(opened), "sites", health.Sites())
 		return h.term.Create(ctx, m, opened)
 	}
-}
-
-// blank says whether most of the site's nodes have answered, and none holds anything. If the map is
-// empty and they are not, then it was erased, and only a restore may fill it.
-func (h *leader) blank() bool {
-	answered := 0
-	for _, n := range h.nodes {
-		if len(n.slots) > 0 {
-			return false
-		}
-		if !n.askedAt.IsZero() {
-			answered++
-		}
-	}
-	return 2*answered > len(h.nodes)
 }
 
 // markFull turns writers away from volumes that have had their share, and back when half is freed.

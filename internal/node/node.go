@@ -94,6 +94,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	protocol.Install.Handle(server, n.install)
 	protocol.Help.Handle(server, n.help)
 	protocol.List.Handle(server, n.list)
+	protocol.Manifest.Handle(server, n.manifest)
 	protocol.Rebuild.Handle(server, n.rebuild)
 	protocol.Free.Handle(server, n.free)
 	protocol.PollNode.Handle(server, n.poll)
@@ -184,6 +185,11 @@ func (n *node) list(_ context.Context, q *protocol.ListRequest) (*protocol.Listi
 	}
 	entries, err := n.store.List(q.Slot, q.After, protocol.ListPage)
 	return &protocol.Listing{Entries: entries}, err
+}
+
+func (n *node) manifest(_ context.Context, q *protocol.ManifestRequest) (*[]byte, error) {
+	manifest, err := n.store.Manifest(q.Slot, q.Stripe)
+	return &manifest, err
 }
 
 func (n *node) free(_ context.Context, q *protocol.FreeRequest) (*wire.Empty, error) {

@@ -32,6 +32,7 @@ var (
 	Install  = endpoint[InstallRequest, wire.Empty]("install", node)
 	Help     = endpoint[HelpRequest, Pieces]("help", gateway, node, admin)
 	List     = endpoint[ListRequest, Listing]("list", gateway, healer, admin)
+	Manifest = endpoint[ManifestRequest, []byte]("manifest", admin)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
 	Free     = endpoint[FreeRequest, wire.Empty]("free", healer)
 	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
@@ -114,6 +115,12 @@ const ListPage = 4096
 type Listing struct {
 	_       struct{} `cbor:",toarray"`
 	Entries []stripe.Entry
+}
+
+// ManifestRequest asks what a stored fragment is, when no map says so.
+type ManifestRequest struct {
+	Slot   volume.Slot
+	Stripe stripe.ID
 }
 
 // Holder is a node with the position that it is asked about.

@@ -35,9 +35,11 @@ func node(s *Site, id topology.NodeID) *Node {
 }
 
 // position is the i-th of site 0 in the first volume, and holder its node.
-func position(s *Site, i int) code.Position { return slices.Collect(s.Volumes[0].Positions(0).All())[i] }
-func holder(s *Site, i int) *Node           { return node(s, s.Volumes[0].Nodes[position(s, i)]) }
-func moves(s *Site) []volume.Move           { return s.Volumes[0].HoldOf(0).Moves }
+func position(s *Site, i int) code.Position {
+	return slices.Collect(s.Volumes[0].Positions(0).All())[i]
+}
+func holder(s *Site, i int) *Node { return node(s, s.Volumes[0].Nodes[position(s, i)]) }
+func moves(s *Site) []volume.Move { return s.Volumes[0].HoldOf(0).Moves }
 
 // settle carries out the seals, and gives the orders that follow.
 func settle(t *testing.T, s *Site) Orders {

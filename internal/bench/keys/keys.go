@@ -165,7 +165,7 @@ func (b *bench) load(ctx context.Context) error {
 			return err
 		}
 		entries = entries[:0]
-		b.Progress("load", i+1, b.keys)
+		b.Progress("loading objects", i+1, b.keys)
 	}
 	return restore.Finish(ctx)
 }
@@ -174,7 +174,7 @@ func (b *bench) export(ctx context.Context) error {
 	var n int
 	err := b.catalog.Export(ctx, bucket, func(catalog.Entry) error {
 		if n++; n%10_000 == 0 || n == b.keys {
-			b.Progress("export", n, b.keys)
+			b.Progress("exporting them", n, b.keys)
 		}
 		return nil
 	})

@@ -52,7 +52,7 @@ func (b *bench) timeAll(ctx context.Context) (timings []Timing, err error) {
 			return nil, fmt.Errorf("%s: %w", op.name, err)
 		}
 		timings = append(timings, t)
-		b.Progress("measure", i+1, len(operations))
+		b.Progress("timing operations", i+1, len(operations))
 	}
 	return timings, nil
 }
