@@ -58,7 +58,8 @@ func describeObjects(t *testing.T, c *labtest.Cluster) map[string]string {
 			r, err := c.Clients[0].Do(t.Context(), load.Request{Method: http.MethodHead, Key: key})
 			c.Must(err)
 			r.Body.Close()
-			described[key] = fmt.Sprint(r.ContentLength, r.Header["Etag"], r.Header["Content-Type"], r.Header["X-Amz-Meta-Band"])
+			h := r.Header
+			described[key] = fmt.Sprint(r.ContentLength, h["Etag"], h["Content-Type"], h["X-Amz-Meta-Band"])
 		}
 	}
 	return described

@@ -20,7 +20,7 @@ type benchCatalogCmd struct {
 
 func (*benchCatalogCmd) Help() string {
 	return "Each group is a single etcd member in this process, so replication and links are left out. " +
-		"A million objects take under a gigabyte each of disk and memory.\n\n" +
+		"A million objects take about 400 MB of disk and twice that of memory.\n\n" +
 		example("regrow bench catalog --keys 10000000")
 }
 
@@ -35,8 +35,8 @@ func (c *benchCatalogCmd) Run(ctx context.Context) error {
 	}
 	b.end()
 	return c.print(r, func(w io.Writer) {
-		fmt.Fprintf(w, "\tnearly empty\t\t\t%s objects\t\t\n", units.Count(r.Keys))
-		fmt.Fprintln(w, "\tp50 ms\tp99 ms\ta second\tp50 ms\tp99 ms\ta second")
+		fmt.Fprintf(w, "Nearly empty, and then loaded with %s objects:\n\n", units.Count(r.Keys))
+		fmt.Fprintln(w, "\tP50 MS\tP99 MS\tA SECOND\tLOADED P50\tP99\tA SECOND")
 		for i, loaded := range r.Loaded {
 			fmt.Fprint(w, loaded.Operation)
 			for _, t := range []keys.Timing{r.Empty[i], loaded} {

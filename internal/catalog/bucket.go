@@ -77,7 +77,9 @@ func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
 			return err
 		}
 		b, err := c.advance(ctx, name, old, func(b *bucketRecord) {
-			*b = bucketRecord{State: open, Born: old.Version + 1, Created: want.Created.UnixMilli(), WriteOnce: want.WriteOnce}
+			*b = bucketRecord{
+				State: open, Born: old.Version + 1, Created: want.Created.UnixMilli(), WriteOnce: want.WriteOnce,
+			}
 		})
 		if err == nil {
 			_ = c.spread(ctx, name, b) // only saves the first writers a trip

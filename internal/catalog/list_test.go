@@ -107,7 +107,9 @@ func TestListDoesNotMakeEtcdWalkTheBucket(t *testing.T) {
 		}
 		return r, err
 	})
-	for _, q := range []Query{{Limit: 1000}, {Limit: 1000, After: keys[20_000]}, {Limit: 9, Prefix: "tiles/", Delimiter: "/"}} {
+	for _, q := range []Query{
+		{Limit: 1000}, {Limit: 1000, After: keys[20_000]}, {Limit: 9, Prefix: "tiles/", Delimiter: "/"},
+	} {
 		_, err := c.List(ctx, bucket, q)
 		if w.must(err); walked.Load() > 5000 {
 			t.Errorf("%+v walked %d keys", q, walked.Load())

@@ -161,7 +161,8 @@ func TestConditionalWritersCountWithoutLosingAStep(t *testing.T) {
 			for won := 0; won < each; {
 				old, err := w.Lookup(ctx, bucket, key)
 				if err == nil {
-					err = w.Commit(ctx, bucket, &Object{Key: key, MD5: [16]byte{old.MD5[0] + 1}}, Condition{IfMatch: old.ETag()})
+					next := &Object{Key: key, MD5: [16]byte{old.MD5[0] + 1}}
+					err = w.Commit(ctx, bucket, next, Condition{IfMatch: old.ETag()})
 				}
 				if err == nil {
 					won++

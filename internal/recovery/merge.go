@@ -167,8 +167,9 @@ func setAside(e catalog.Entry, groupOf func(bucket, key string) stripe.Group) ca
 	for len(string(old)) > maxOldName {
 		old = old[:len(old)-1]
 	}
+	stem := fmt.Sprintf("%s.%s.%v-%d-", string(old), o.Modified.Format("20060102T150405Z"), first.Stripe, first.Offset)
 	for n := 0; ; n++ {
-		o.Key = fmt.Sprintf("%s.%s.%v-%d-%d", string(old), o.Modified.Format("20060102T150405Z"), first.Stripe, first.Offset, n)
+		o.Key = fmt.Sprint(stem, n)
 		if groupOf(AsideBucket, o.Key) == first.Stripe.Blob().Group() {
 			return catalog.Entry{Bucket: AsideBucket, Object: &o, Parts: e.Parts}
 		}

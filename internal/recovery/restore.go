@@ -128,7 +128,7 @@ func (r *restore) findLost(ctx context.Context) (*clustermap.Snapshot, error) {
 		}
 	}
 	if len(r.report.LostGroups) == 0 {
-		return nil, errors.New("no etcd group is empty, so there is nothing to restore; a restore never replaces live metadata")
+		return nil, errors.New("no etcd group is empty, and a restore never replaces live metadata")
 	}
 	if live.Founded() || r.DryRun {
 		return live, nil
@@ -144,7 +144,7 @@ func (r *restore) checkStopped(ctx context.Context) error {
 			conn, err := route.Dial(ctx, r.File, p.Site, p)
 			if cancel(); err == nil {
 				conn.Close()
-				return fmt.Errorf("%s is running, and may remember the lost map; stop every gateway and healer first", p.Name)
+				return fmt.Errorf("%s is running, and may remember the lost map; stop all gateways and healers", p.Name)
 			}
 		}
 	}
@@ -240,7 +240,7 @@ func (r *restore) scan(ctx context.Context) (writes []*write, err error) {
 	gatherer := newGatherer(r.Cluster)
 	var mu sync.Mutex
 	var failure error
-	err = inParallel(ctx, "reading what the backup lacks", r.Progress, blobs, func(ctx context.Context, blob []source) error {
+	read := func(ctx context.Context, blob []source) error {
 		found, err := readBlob(blob, func(from source) ([]run, error) { return readStripe(ctx, gatherer, from) })
 		mu.Lock()
 		defer mu.Unlock()
@@ -253,7 +253,8 @@ func (r *restore) scan(ctx context.Context) (writes []*write, err error) {
 			}
 		}
 		return ctx.Err()
-	})
+	}
+	err = inParallel(ctx, "reading what the backup lacks", r.Progress, blobs, read)
 	if failure != nil {
 		r.doubt("%d writes cannot be read (%v)", r.report.Unreadable, failure)
 	}

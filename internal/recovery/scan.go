@@ -220,11 +220,12 @@ func readStripe(ctx context.Context, g *gather.Gatherer, from source) (runs []ru
 	v, c := from.volume, from.volume.Code()
 	partSize := from.Length / uint32(c.Parts())
 	data := make([]byte, c.DataParts()*int(partSize))
+	whole := []protocol.Cut{{Stripe: from.ID, PartSize: partSize, Length: partSize}}
 	for _, check := range []bool{false, true} {
 		err = g.Run(ctx, gather.Task{
 			Volume: v.Volume, Out: [][]byte{data}, Patience: callLimit / 20,
 			Unusable: v.Where(func(topology.NodeID) bool { return true }).Minus(v.held),
-			Batch:    protocol.Batch{Cuts: []protocol.Cut{{Stripe: from.ID, PartSize: partSize, Length: partSize}}, Check: check},
+			Batch:    protocol.Batch{Cuts: whole, Check: check},
 			Plan:     func(s code.Situation) (*code.Plan, error) { return c.PlanRead(0, c.DataParts(), s) },
 		}).Errs[0]
 		if err == nil {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"time"
 
@@ -60,55 +61,50 @@ const (
 	perFolder = 1000
 )
 
-// Run measures a catalog of emptyKeys objects, and then one of o.Keys.
-func Run(ctx context.Context, o Options) (*Result, error) {
+// Run loads one catalog with emptyKeys objects and another with o.Keys, and measures them in turn.
+func Run(ctx context.Context, o Options) (r *Result, err error) {
 	if o.Keys < emptyKeys || o.Groups < 1 || o.Samples < 1 {
 		return nil, fmt.Errorf("ask for at least %d keys, one group and one sample", emptyKeys)
 	}
-	empty, err := measure(ctx, o, emptyKeys)
-	if err != nil {
-		return nil, err
-	}
-	r, err := measure(ctx, o, o.Keys)
-	if err != nil {
-		return nil, err
-	}
-	perGroup := o.Keys / o.Groups
-	r.Empty = empty.Loaded
-	r.Projection = Projection{
-		Keys: o.Project, Groups: (o.Project + perGroup - 1) / perGroup,
-		MemberDisk: int64(r.DiskPerKey * float64(perGroup)), MemberMemory: int64(r.MemoryPerKey * float64(perGroup)),
-	}
-	return r, nil
-}
-
-func measure(ctx context.Context, o Options, n int) (r *Result, err error) {
 	dir, err := os.MkdirTemp(o.Dir, "regrow-catalog-")
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	groups, err := startGroups(ctx, dir, o.Groups)
-	defer groups.stop()
-	if err != nil {
-		return nil, err
+	var pair [2]*bench
+	for i, n := range []int{emptyKeys, o.Keys} {
+		groups, err := startGroups(ctx, filepath.Join(dir, fmt.Sprint(i)), o.Groups)
+		defer groups.stop()
+		if err != nil {
+			return nil, err
+		}
+		pair[i] = &bench{Options: o, catalog: catalog.New(groups.clients), keys: n}
+		if r, err = pair[i].fill(ctx, groups); err != nil {
+			return nil, err
+		}
 	}
-	b := &bench{Options: o, catalog: catalog.New(groups.clients), keys: n}
-	r = &Result{Keys: n, Groups: o.Groups}
+	perGroup := max(o.Keys/o.Groups, 1)
+	r.Projection = Projection{
+		Keys: o.Project, Groups: (o.Project + perGroup - 1) / perGroup,
+		MemberDisk: int64(r.DiskPerKey * float64(perGroup)), MemberMemory: int64(r.MemoryPerKey * float64(perGroup)),
+	}
+	r.Empty, r.Loaded, err = compare(ctx, pair)
+	return r, err
+}
 
+// fill loads the catalog, and reads it all back.
+func (b *bench) fill(ctx context.Context, groups *groups) (*Result, error) {
+	r, n := &Result{Keys: b.keys, Groups: b.Groups}, float64(b.keys)
 	heapBefore, began := heap(), time.Now()
 	if err := b.load(ctx); err != nil {
 		return nil, err
 	}
-	r.RestoredPerSecond = float64(n) / time.Since(began).Seconds()
-	r.MemoryPerKey, r.DiskPerKey = (heap()-heapBefore)/float64(n), float64(groups.diskBytes())/float64(n)
+	r.RestoredPerSecond = n / time.Since(began).Seconds()
+	r.MemoryPerKey, r.DiskPerKey = (heap()-heapBefore)/n, float64(groups.diskBytes())/n
 
 	began = time.Now()
-	if err := b.export(ctx); err != nil {
-		return nil, err
-	}
-	r.ExportedPerSecond = float64(n) / time.Since(began).Seconds()
-	r.Loaded, err = b.timeAll(ctx)
+	err := b.export(ctx)
+	r.ExportedPerSecond = n / time.Since(began).Seconds()
 	return r, err
 }
 
@@ -158,7 +154,8 @@ func (b *bench) load(ctx context.Context) error {
 	}
 	var entries []catalog.Entry
 	for i := range b.keys {
-		if entries = append(entries, catalog.Entry{Bucket: bucket, Object: b.object(i)}); len(entries) < 10_000 && i+1 < b.keys {
+		entries = append(entries, catalog.Entry{Bucket: bucket, Object: b.object(i)})
+		if len(entries) < 10_000 && i+1 < b.keys {
 			continue
 		}
 		if err := restore.Add(ctx, entries); err != nil {

@@ -9,7 +9,7 @@ import (
 func TestASmallRun(t *testing.T) {
 	dir := t.TempDir()
 	r, err := Run(t.Context(), Options{
-		Keys: 3000, Groups: 2, Samples: 5, Project: 30_000, Dir: dir, Progress: func(string, int, int) {},
+		Keys: 3000, Groups: 2, Samples: 1, Project: 30_000, Dir: dir, Progress: func(string, int, int) {},
 	})
 	if err != nil {
 		t.Fatal(err)

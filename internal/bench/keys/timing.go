@@ -33,50 +33,70 @@ type operation struct {
 	run    func(context.Context) error
 }
 
-func (b *bench) timeAll(ctx context.Context) (timings []Timing, err error) {
+func (b *bench) operations(ctx context.Context) ([]operation, error) {
 	ids, err := b.someStripes(ctx)
-	if err != nil {
-		return nil, err
-	}
-	operations := []operation{
+	return []operation{
 		{"lookup", 1, b.lookup},
 		{"list 1,000 keys", 20, b.listKeys},
 		{"list 2 folders", 20, b.listFolders},
 		{"settle 1,000 live stripes", 20, func(ctx context.Context) error { return b.settle(ctx, ids) }},
 		{"overwrite", 1, func(ctx context.Context) error { return b.commit(ctx, rand.IntN(b.keys)) }},
 		{"commit a new key", 1, func(ctx context.Context) error { return b.commit(ctx, b.keys+rand.IntN(9e8)) }},
-	}
-	for i, op := range operations {
-		t, err := op.time(ctx, max(b.Samples/op.weight, 1))
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", op.name, err)
-		}
-		timings = append(timings, t)
-		b.Progress("timing operations", i+1, len(operations))
-	}
-	return timings, nil
+	}, err
 }
 
-func (op operation) time(ctx context.Context, samples int) (Timing, error) {
-	ms := make([]float64, samples)
-	for i := range ms {
+// compare lets the two catalogs take short turns, so that whatever else the machine does slows both.
+func compare(ctx context.Context, pair [2]*bench) (empty, loaded []Timing, err error) {
+	const turns = 5
+	var operations [2][]operation
+	for side, b := range pair {
+		if operations[side], err = b.operations(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+	for i, op := range operations[0] {
+		var tallies [2]tally
+		for turn := range 2 * turns {
+			samples := max(pair[0].Samples/op.weight/turns, 1)
+			if err := tallies[turn%2].add(ctx, operations[turn%2][i], samples); err != nil {
+				return nil, nil, fmt.Errorf("%s: %w", op.name, err)
+			}
+		}
+		empty, loaded = append(empty, tallies[0].timing(op.name)), append(loaded, tallies[1].timing(op.name))
+		pair[0].Progress("timing operations", i+1, len(operations[0]))
+	}
+	return empty, loaded, nil
+}
+
+type tally struct {
+	ms      []float64 // with one client
+	crowded int       // operations with many
+	took    time.Duration
+}
+
+func (t *tally) add(ctx context.Context, op operation, samples int) error {
+	for range samples {
 		began := time.Now()
 		if err := op.run(ctx); err != nil {
-			return Timing{}, err
+			return err
 		}
-		ms[i] = time.Since(began).Seconds() * 1000
+		t.ms = append(t.ms, time.Since(began).Seconds()*1000)
 	}
-	slices.Sort(ms)
-
-	const moreSamples = 8
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(Clients)
 	began := time.Now()
-	for range moreSamples * samples {
+	for range 8 * samples {
+		t.crowded++
 		all.Go(func() error { return op.run(ctx) })
 	}
 	err := all.Wait()
-	return Timing{op.name, ms[samples/2], ms[samples*99/100], float64(moreSamples*samples) / time.Since(began).Seconds()}, err
+	t.took += time.Since(began)
+	return err
+}
+
+func (t *tally) timing(name string) Timing {
+	slices.Sort(t.ms)
+	return Timing{name, t.ms[len(t.ms)/2], t.ms[len(t.ms)*99/100], float64(t.crowded) / t.took.Seconds()}
 }
 
 var errWrong = errors.New("wrong answer")
