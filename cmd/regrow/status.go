@@ -147,14 +147,21 @@ func printRepair(w io.Writer, s *report.Status) {
 	if len(r.Queue) > 0 {
 		row(w, "site", "volume", "missing", "margin", "to rebuild", "state")
 	}
-	for _, j := range r.Queue {
+	const shown = 12
+	for _, j := range r.Queue[:min(shown, len(r.Queue))] {
 		row(w, j.Site, fmt.Sprint(j.Volume), units.Count(j.Missing), units.Count(j.Margin), units.Bytes(j.Bytes), j.State)
+	}
+	if len(r.Queue) > shown {
+		fmt.Fprintln(w, "  These are the most urgent. --json lists more.")
 	}
 	if r.RebuiltBytes > 0 {
 		fmt.Fprintf(w, "\nRepair traffic between sites, for %s rebuilt so far\n", units.Bytes(r.RebuiltBytes))
 		row(w, "", "per byte", "sent", "cost")
 		for _, c := range monitor.Bill(s) {
 			row(w, c.Name, units.Figure(c.PerRebuilt), units.Bytes(c.Bytes), units.Dollars(c.Dollars))
+		}
+		if r.RemainingBytes > 0 {
+			fmt.Fprintln(w, "  Measured includes pieces of stripes that are still being rebuilt.")
 		}
 	}
 }

@@ -44,7 +44,10 @@ func Count[N Number](n N) string { return humanize.Comma(int64(math.Round(float6
 
 // Dollars writes cents only where they matter.
 func Dollars(v float64) string {
-	if v > 0 && v < 100 {
+	switch {
+	case v > 0 && v < 0.005:
+		return "<$0.01"
+	case v > 0 && v < 100:
 		return fmt.Sprintf("$%.2f", v)
 	}
 	return "$" + Count(v)

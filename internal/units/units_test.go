@@ -14,6 +14,7 @@ func TestQuantitiesReadWell(t *testing.T) {
 		{Figure(14.54), "14.5"},
 		{Count(1200), "1,200"},
 		{Dollars(0), "$0"},
+		{Dollars(0.001), "<$0.01"},
 		{Dollars(0.02), "$0.02"},
 		{Dollars(737_280.4), "$737,280"},
 		{Percent(0.8667), "87%"},
