@@ -7,6 +7,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/buffer"
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/gateway"
@@ -76,6 +77,9 @@ func (c *gatewayCmd) Run(ctx context.Context) error {
 	outside, err := c.listen(r.Self.S3Addr)
 	if err != nil {
 		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		buffer.CollectSooner()
 	}
 	g := gateway.New(gateway.Config{
 		Cluster: r.File.Cluster, Self: r.Self, Identity: r.Identity, Map: clusterMap, S3: face, Log: r.Log,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/bits"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -13,9 +14,13 @@ import (
 const (
 	minSize = 4 << 10
 	steps   = 4
+	large   = 256 << 10
 )
 
-var pools [64 * steps]sync.Pool
+var (
+	pools  [64 * steps]sync.Pool
+	shared shelf
+)
 
 func class(n int) (index, size int) {
 	n = max(n, minSize)
@@ -27,7 +32,11 @@ func class(n int) (index, size int) {
 // Get returns n bytes, which hold whatever their last user left in them.
 func Get(n int) []byte {
 	index, size := class(n)
-	if b, ok := pools[index].Get().(*[]byte); ok {
+	if size >= large {
+		if b := shared.take(size, time.Now()); b != nil {
+			return b[:n]
+		}
+	} else if b, ok := pools[index].Get().(*[]byte); ok {
 		return (*b)[:n]
 	}
 	return make([]byte, n, size)
@@ -35,7 +44,11 @@ func Get(n int) []byte {
 
 // Put takes back a slice from Get, which nobody may touch afterwards.
 func Put(b []byte) {
-	if index, size := class(cap(b)); size == cap(b) {
+	switch index, size := class(cap(b)); {
+	case size != cap(b):
+	case size >= large:
+		shared.put(b, time.Now())
+	default:
 		pools[index].Put(&b)
 	}
 }

@@ -1,6 +1,9 @@
 package buffer
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestEachSizeHasOneClassThatWastesLittle(t *testing.T) {
 	sizes := make(map[int]int)
@@ -13,5 +16,20 @@ func TestEachSizeHasOneClassThatWastesLittle(t *testing.T) {
 			t.Fatalf("class %d holds both %d and %d", index, known, size)
 		}
 		sizes[index] = size
+	}
+}
+
+func TestStaleBuffersMakeWayForOtherSizes(t *testing.T) {
+	var s shelf
+	start := time.Now()
+	for range 3 {
+		s.put(make([]byte, 10), start)
+	}
+	if s.take(15, start) != nil || len(s.buffers) != 3 {
+		t.Fatalf("%d of 3 buffers that were just in use are left", len(s.buffers))
+	}
+	later := start.Add(2 * inUse)
+	if s.take(15, later) != nil || cap(s.take(10, later)) != 10 || s.take(10, later) != nil {
+		t.Fatal("two stale buffers of 10 bytes should have made way for 15, and left the third")
 	}
 }

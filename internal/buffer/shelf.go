@@ -1,0 +1,82 @@
+package buffer
+
+import (
+	"math"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A large buffer that has lain unused for inUse makes way for one of another size, and for shelfLife, for nothing.
+	inUse     = 100 * time.Millisecond
+	shelfLife = 10 * time.Second
+)
+
+// shelf keeps the large buffers. A sync.Pool would keep one of each size for each core, out of the
+// others' reach, and a single stream that moves between cores would then hold dozens.
+type shelf struct {
+	mu       sync.Mutex
+	buffers  []shelved // the longest unused first
+	sweeping bool
+}
+
+type shelved struct {
+	bytes []byte
+	since time.Time
+}
+
+// take gives a buffer of this capacity. If it has none, it drops as many stale bytes of other sizes.
+func (s *shelf) take(size int, now time.Time) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, b := range slices.Backward(s.buffers) {
+		if cap(b.bytes) == size {
+			s.buffers = slices.Delete(s.buffers, i, i+1)
+			return b.bytes
+		}
+	}
+	s.drop(size, now.Add(-inUse))
+	return nil
+}
+
+func (s *shelf) drop(bytes int, before time.Time) {
+	n := 0
+	for ; n < len(s.buffers) && bytes > 0 && s.buffers[n].since.Before(before); n++ {
+		bytes -= cap(s.buffers[n].bytes)
+	}
+	s.buffers = slices.Delete(s.buffers, 0, n)
+}
+
+func (s *shelf) put(b []byte, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.buffers = append(s.buffers, shelved{b, now})
+	if !s.sweeping {
+		s.sweeping = true
+		time.AfterFunc(shelfLife, s.sweep)
+	}
+}
+
+func (s *shelf) sweep() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.drop(math.MaxInt, time.Now().Add(-shelfLife))
+	if s.sweeping = len(s.buffers) > 0; s.sweeping {
+		time.AfterFunc(shelfLife, s.sweep)
+	}
+}
+
+// CollectSooner suits the garbage collector to a process whose heap is mostly buffers. By default a heap
+// doubles between collections, although buffers cost nothing to scan. From now on it grows by twice what
+// must be scanned, or by 16 MiB if that is more.
+func CollectSooner() {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	metrics.Read(samples)
+	live, scanned := max(samples[0].Value.Uint64(), 1), samples[1].Value.Uint64()
+	debug.SetGCPercent(int(min(max(100*max(2*scanned, 16<<20)/live, 5), 100)))
+	runtime.AddCleanup(new([64]byte), func(struct{}) { CollectSooner() }, struct{}{}) // after the next collection
+}
