@@ -21,6 +21,9 @@ const (
 	smallRead  = 2 << 20
 	readsAhead = 2
 	fetchLimit = 2 * time.Minute
+	// bulkPatience is added before a large read goes round a helper. It asks most of a volume's nodes, so on
+	// a busy cluster one is often a little late, and going round that one costs bytes on the links.
+	bulkPatience = time.Second
 )
 
 // Read gives length bytes from offset in the extents. It returns once the first are verified.
@@ -219,6 +222,9 @@ func (a *Archive) decode(
 			Volume: v, Down: down, Slow: slow, Out: [][]byte{free[:w.Count*w.Length]},
 			Batch: protocol.Batch{Cuts: []protocol.Cut{cut}, Check: check},
 			Plan:  func(s code.Situation) (*code.Plan, error) { return c.PlanRead(w.First, w.Count, s) },
+		}
+		if length > smallRead {
+			task.Patience = bulkPatience
 		}
 		free = free[w.Count*w.Length:]
 		wg.Go(func() { results[i] = a.gatherer.Run(ctx, task) })
