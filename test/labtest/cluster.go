@@ -78,13 +78,12 @@ func Start(t *testing.T, flags ...string) *Cluster {
 func (c *Cluster) stop() {
 	c.Clients.Close()
 	if c.t.Failed() {
-		out, err := c.Try("status", "--detail")
-		c.t.Logf("status at the end (%v):\n%s", err, out)
+		c.logStatus()
 	}
+	c.checkLogs() // before stopping fills them with warnings
 	if _, err := c.Try("lab", "down"); err != nil {
 		c.t.Error(err)
 	}
-	c.checkLogs()
 	if c.t.Failed() && os.Getenv("REGROW_TEST_KEEP") != "" {
 		c.t.Logf("kept %s", c.Dir)
 	} else if err := os.RemoveAll(c.Dir); err != nil {
@@ -94,12 +93,12 @@ func (c *Cluster) stop() {
 
 var (
 	crashLine   = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
-	troubleLine = regexp.MustCompile(`(?m)^.*\b(WARN|ERROR)\b.*$`)
+	troubleLine = regexp.MustCompile(`(?m)^.* level=(?:WARN|ERROR) msg=("[^"]*"|\S*).*$`)
 )
 
 // checkLogs fails the test if a process crashed, and shows the last warnings of a test that failed.
 func (c *Cluster) checkLogs() {
-	var trouble []string
+	trouble := map[string][]string{} // by message
 	_ = filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".log") || filepath.Base(filepath.Dir(path)) != "logs" {
 			return nil
@@ -108,15 +107,18 @@ func (c *Cluster) checkLogs() {
 		if at := crashLine.FindIndex(text); at != nil {
 			c.t.Errorf("%s crashed:\n%s", entry.Name(), text[at[0]:min(len(text), at[0]+4000)])
 		}
-		lines := troubleLine.FindAll(text, -1)
-		for _, line := range lines[max(0, len(lines)-5):] {
-			trouble = append(trouble, fmt.Sprintf("%.300s [%s]", line, entry.Name()))
+		for _, line := range troubleLine.FindAllSubmatch(text, -1) {
+			message := string(line[1])
+			trouble[message] = append(trouble[message], fmt.Sprintf("%.400s", line[0]))
 		}
 		return nil
 	})
-	if c.t.Failed() {
-		slices.Sort(trouble) // lines begin with their time
-		c.t.Logf("last warnings:\n%s", strings.Join(trouble[max(0, len(trouble)-60):], "\n"))
+	var latest []string
+	for _, lines := range trouble {
+		latest = append(latest, fmt.Sprintf("%s (%d like it)", slices.Max(lines), len(lines))) // lines begin with their time
+	}
+	if slices.Sort(latest); c.t.Failed() {
+		c.t.Logf("the last warning of each kind:\n%s", strings.Join(latest, "\n"))
 	}
 }
 

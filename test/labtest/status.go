@@ -86,3 +86,19 @@ func Node(s *report.Status, name string) report.Node {
 	}
 	return report.Node{}
 }
+
+// logStatus shows what is not well.
+func (c *Cluster) logStatus() {
+	s, err := c.TryStatus()
+	if err != nil {
+		c.t.Logf("no status at the end: %v", err)
+		return
+	}
+	c.t.Logf("at the end: healthy %v, stripes by missing %v, %d writable volumes %s",
+		s.Healthy, s.StripesByMissing, s.WritableVolumes, s.WritesRefused)
+	c.t.Logf("repair: %+v, %d bytes left, limited by %q", s.Repair.Totals, s.Repair.RemainingBytes, s.Repair.LimitedBy)
+	c.t.Logf("%d jobs, first %+v", len(s.Repair.Queue), s.Repair.Queue[:min(3, len(s.Repair.Queue))])
+	for _, site := range s.Sites {
+		c.t.Logf("site %s: led by %q, %d gateways, nodes %v", site.Name, site.Healer, site.Gateways, site.States)
+	}
+}
