@@ -15,6 +15,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/bench/load"
 	"github.com/regrow-archive/regrow/internal/recovery"
+	"github.com/regrow-archive/regrow/internal/report"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
@@ -224,4 +225,55 @@ func TestRestoreWithNoBackup(t *testing.T) {
 		t.Fatalf("the objects were\n%v\nand are\n%v", described, got)
 	}
 	c.VerifyAtTolerance(c.Sites[0])
+}
+
+func TestARestoreKeepsWhatItDisplaces(t *testing.T) {
+	c := labtest.Start(t, "--reclaim-after", "1h", "--abandon-after", "1h")
+	ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+	deleted, first := load.Object{Key: "deleted", Size: 5e6}, load.Object{Key: "twice", Size: 1e6}
+	second := load.Object{Key: "twice", Seed: 1, Size: 1e6}
+	c.Must(errors.Join(client.Put(ctx, deleted), client.Delete(ctx, deleted.Key), client.Put(ctx, first)))
+	c.Run("backup", backup)
+	c.Must(client.Put(ctx, second))
+
+	eraseMembers(c, "catalog")
+	if dry, r := restoreMetadata(c, backup, "--dry-run"), restoreMetadata(c, backup); dry.SetAside != 1 || r.SetAside != 1 {
+		t.Fatalf("%+v, after a dry run with %+v", r, dry)
+	}
+	if keys, err := client.List(ctx, ""); err != nil || !slices.Equal(keys, []string{second.Key}) {
+		t.Fatalf("keys %v, error %v", keys, err)
+	}
+	c.Must(client.Get(ctx, second))
+
+	f := c.File()
+	aside := load.NewClient(f.Gateways[0].URL, recovery.AsideBucket,
+		load.Credentials{AccessKey: f.AccessKey, SecretKey: f.SecretKey, Region: f.Region})
+	defer aside.Close()
+	keys, err := aside.List(ctx, labtest.Bucket+"/"+first.Key)
+	if err != nil || len(keys) != 1 {
+		t.Fatalf("set aside %v, error %v", keys, err)
+	}
+	r, err := aside.Do(ctx, load.Request{Method: http.MethodGet, Key: keys[0]})
+	c.Must(err)
+	defer r.Body.Close()
+	c.Must(first.Verify(r.Body, 0, first.Size))
+}
+
+func TestARestoreLeavesOutWhatWasFreedSinceTheBackup(t *testing.T) {
+	c := startEagerLab(t)
+	ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+	kept, deleted := load.Object{Key: "kept", Size: 1e6}, load.Object{Key: "deleted", Size: 1e6}
+	c.Must(errors.Join(client.Put(ctx, kept), client.Put(ctx, deleted)))
+	c.Run("backup", backup)
+	c.Must(client.Delete(ctx, deleted.Key))
+	c.Await("its stripe is freed", func(s *report.Status) bool { return s.Healthy && s.StripesByMissing[0] == 1 })
+
+	eraseMembers(c, "catalog")
+	if r := restoreMetadata(c, backup); !slices.Equal(r.GoneExamples, []string{labtest.Bucket + "/" + deleted.Key}) {
+		t.Fatalf("%+v", r)
+	}
+	if err := client.Get(ctx, deleted); load.StatusOf(err) != http.StatusNotFound {
+		t.Fatalf("the deleted object gives %v", err)
+	}
+	c.Must(client.Get(ctx, kept))
 }

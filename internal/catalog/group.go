@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,7 +17,7 @@ import (
 
 const (
 	patience   = 5 * time.Second         // for one call, with its retries: longer than an election
-	attemptFor = 1500 * time.Millisecond // after which a request counts as lost
+	attemptFor = 1500 * time.Millisecond // after which a write counts as lost, as it is when the leader changes
 	retryAfter = 50 * time.Millisecond
 	maxOps     = 128     // etcd's default limit on a transaction
 	maxRequest = 1 << 20 // bytes, a little under its default limit
@@ -131,8 +132,12 @@ func (g *group) send(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost 
 func (g *group) repeat(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, g.patience)
 	defer cancel()
+	limit := g.patience // etcd does not lose a read, so a slow one is best left to finish
+	if slices.ContainsFunc(slices.Concat(t.then, t.otherwise), func(op clientv3.Op) bool { return !op.IsGet() }) {
+		limit = attemptFor
+	}
 	for err = ctx.Err(); ctx.Err() == nil; {
-		attempt, stop := context.WithTimeout(ctx, attemptFor)
+		attempt, stop := context.WithTimeout(ctx, limit)
 		r, err = g.kv.Txn(attempt).If(t.when...).Then(t.then...).Else(t.otherwise...).Commit()
 		stop()
 		switch {
