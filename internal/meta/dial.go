@@ -32,6 +32,10 @@ const pingEvery = 10 * time.Second
 // It uses a member in its own site while one has a leader, and another member meanwhile. Reads and watches
 // move with it. A write that may have reached a member is never sent again: after an error, its outcome is
 // unknown. When no member has had a leader for 4 s, all but serializable reads fail with code Unavailable.
+//
+// Values are stored with a checksum after them. Callers never see it, but it takes part in comparisons of
+// values by "<" and ">", so these are exact only where neither value is a prefix of the other, or the
+// stored one is the longer.
 func Dial(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity, log *slog.Logger) (*clientv3.Client, error) {
 	endpoints, err := endpointsOf(c, g, from, id)
 	if err != nil {

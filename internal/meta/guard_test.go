@@ -286,10 +286,13 @@ func TestFlippedBitInARunningLeader(t *testing.T) {
 	must(client.Put(t.Context(), "canary", canary))
 	l.advance(0, 1, 2, 3)
 	g.await("the value is in the database", func() bool { return g.flip(leader, "member/snap/db", canary) })
-	g.await("the member has rejoined", func() bool { return g.id(leader) != id })
-	if got := must(client.Get(t.Context(), "canary")); string(got.Kvs[0].Value) != canary {
-		t.Fatalf("read %q", got.Kvs[0].Value)
-	}
+	g.await("the member has rejoined", func() bool {
+		if got := must(client.Get(t.Context(), "canary")); string(got.Kvs[0].Value) != canary {
+			t.Fatalf("read %q", got.Kvs[0].Value)
+		}
+		return g.id(leader) != id
+	})
+	must(g.dialMember(leader).Get(t.Context(), "canary"))
 	l.verify()
 }
 

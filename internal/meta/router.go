@@ -2,7 +2,6 @@ package meta
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 )
 
@@ -21,6 +19,7 @@ const (
 	abandonAfter = 750 * time.Millisecond // of failed probes, for writes on a member that has been replaced
 	outageAfter  = 4 * time.Second        // without a leader, for all calls
 	resendPause  = 20 * time.Millisecond
+	shunFor      = 2 * scrubEvery // after a bad checksum
 )
 
 type health int
@@ -29,6 +28,7 @@ const (
 	unknown health = iota // not being probed, or not yet
 	silent
 	leaderless
+	shunned // healthy, but it lately gave a bad checksum
 	healthy
 )
 
@@ -41,6 +41,7 @@ type endpoint struct {
 	health  health
 	problem error
 	failing time.Time // since when it has not been healthy
+	garbled time.Time // when it last gave a bad checksum
 	writes  scope     // ends when the writes sent to it are given up
 }
 
@@ -134,13 +135,19 @@ func (r *router) learn(e *endpoint, h health, problem error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
-	if e.health == healthy && e == r.current {
+	if problem == errGarbled {
+		e.garbled = now
+	}
+	if h == healthy && now.Sub(e.garbled) < shunFor {
+		h = shunned
+	}
+	if e.health >= shunned && e == r.current {
 		r.led = now
 	}
 	if h != e.health {
 		r.news.end()
 	}
-	if h == healthy || e.health == healthy {
+	if h >= shunned || e.health >= shunned {
 		e.failing = now
 	}
 	e.health, e.problem = h, problem
@@ -152,11 +159,11 @@ func (r *router) learn(e *endpoint, h health, problem error) {
 		r.tenure.end()
 	}
 	limit := outageAfter
-	if r.current != nil && r.current.health == healthy {
+	if r.current != nil && r.current.health >= shunned {
 		limit, r.led = abandonAfter, now
 	}
 	for _, other := range r.endpoints {
-		if other.health != healthy && now.Sub(other.failing) > limit {
+		if other.health < shunned && now.Sub(other.failing) > limit {
 			other.writes.end()
 		}
 	}
@@ -192,9 +199,9 @@ func (r *router) pick(ctx context.Context, k kind) (*endpoint, context.Context, 
 		var until context.Context
 		var err error
 		switch {
-		case e != nil && e.health == healthy && k == write:
+		case e != nil && e.health >= shunned && k == write:
 			until = e.writes.get()
-		case e != nil && (e.health == healthy || k == localRead):
+		case e != nil && (e.health >= shunned || k == localRead):
 			until = r.tenure.get()
 		case wait <= 0:
 			err = r.outage()
@@ -221,69 +228,4 @@ func (r *router) outage() error {
 	}
 	return status.Errorf(codes.Unavailable, "no member of etcd group %s can be reached that has a leader (%s: %v)",
 		r.group, example.name, example.problem)
-}
-
-// Invoke sends a read until it is answered, and a write until it may have been acted on.
-func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
-	k := kindOf(req)
-	for giveUp := time.Now().Add(2 * outageAfter); ; {
-		e, until, err := r.pick(ctx, k)
-		if err != nil {
-			return err
-		}
-		attempt, cancel := context.WithCancel(ctx)
-		stop := context.AfterFunc(until, cancel)
-		var reached peer.Peer
-		err = e.conn.Invoke(attempt, method, req, reply, append(opts, grpc.Peer(&reached))...)
-		stop()
-		cancel()
-		if status.Code(err) == codes.Canceled && ctx.Err() == nil && until.Err() != nil {
-			err = status.Errorf(codes.Unavailable, "etcd member %s stopped answering", e.name)
-		}
-		if status.Code(err) != codes.Unavailable {
-			return err
-		}
-		untouched := reached.Addr == nil || errors.Is(err, rpctypes.ErrGRPCNoLeader)
-		if k == write && !untouched || time.Now().After(giveUp) || !sleep(ctx, resendPause) {
-			return err
-		}
-	}
-}
-
-// NewStream opens a watch or a lease's keep-alive. etcd's client opens it again when it fails as Unavailable.
-func (r *router) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
-	e, until, err := r.pick(ctx, localRead)
-	if err != nil {
-		return nil, err
-	}
-	attempt, cancel := context.WithCancel(ctx)
-	stop := context.AfterFunc(until, cancel)
-	context.AfterFunc(attempt, func() { stop() })
-	s := &stream{caller: ctx, cancel: cancel}
-	if s.ClientStream, err = e.conn.NewStream(attempt, desc, method, opts...); err != nil {
-		return nil, s.fail(err)
-	}
-	return s, nil
-}
-
-// stream reports the router's giving up as the member's failure, and not as the caller's wish.
-type stream struct {
-	grpc.ClientStream
-	caller context.Context
-	cancel context.CancelFunc
-}
-
-func (s *stream) RecvMsg(m any) error {
-	if err := s.ClientStream.RecvMsg(m); err != nil {
-		return s.fail(err)
-	}
-	return nil
-}
-
-func (s *stream) fail(err error) error {
-	s.cancel()
-	if status.Code(err) == codes.Canceled && s.caller.Err() == nil {
-		return status.Error(codes.Unavailable, "moving to another etcd member")
-	}
-	return err
 }

@@ -94,8 +94,13 @@ func (m *member) work(ctx context.Context, run *run) error {
 }
 
 func catchUp(ctx context.Context, run *run) error {
-	for ctx.Err() == nil {
-		attempt, cancel := context.WithTimeout(ctx, electionTimeout)
+	for timeout := 3 * heartbeat; ctx.Err() == nil; {
+		if run.Lead() == 0 {
+			sleep(ctx, heartbeat/10)
+			continue
+		}
+		attempt, cancel := context.WithTimeout(ctx, timeout) // the first is often lost, before the streams are up
+		timeout = min(2*timeout, changeTimeout)
 		err := run.commitNothing(attempt)
 		cancel()
 		if err == nil {
@@ -168,7 +173,9 @@ func (m *member) follow(ctx context.Context, run *run) error {
 			m.Log.Warn("the group has removed this member")
 			return errReenter
 		case <-run.LeaderChangedNotify():
-			m.Log.Info("the group has a leader", "leader", run.nameOf(run.Leader()))
+			if name := run.nameOf(run.Leader()); name != "" { // a learner may not know the names yet
+				m.Log.Info("the group has a leader", "leader", name)
+			}
 		}
 	}
 }

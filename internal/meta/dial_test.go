@@ -1,0 +1,248 @@
+package meta
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+	"google.golang.org/grpc/codes"
+	grpccreds "google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/pki"
+	"github.com/regrow-archive/regrow/internal/route"
+	"github.com/regrow-archive/regrow/internal/topology"
+)
+
+// servedBy names the member that answers a client's serializable read, or gives zero.
+func servedBy(ctx context.Context, client *clientv3.Client) uint64 {
+	got, err := client.Get(ctx, "k", clientv3.WithSerializable())
+	if err != nil {
+		return 0
+	}
+	return got.Header.MemberId
+}
+
+func TestClientLeavesItsMemberAndComesBack(t *testing.T) {
+	g, l := busyGroup(t)
+	local, client, other := g.id(1), g.dial(1), g.dial(2)
+	events := client.Watch(t.Context(), "watched/", clientv3.WithPrefix(), clientv3.WithCreatedNotify())
+	<-events
+	session := must(concurrency.NewSession(client, concurrency.WithTTL(20)))
+	for _, fault := range []struct {
+		name       string
+		begin, end func()
+	}{
+		{"paused", func() { g.signal(syscall.SIGSTOP, 1) }, func() { g.signal(syscall.SIGCONT, 1) }},
+		{"dead", func() { g.kill(1) }, func() { g.start(1) }},
+	} {
+		g.await("the client uses its own site", func() bool { return servedBy(t.Context(), client) == local })
+		fault.begin()
+		l.advance(0, 1, 2, 3)
+		must(other.Put(t.Context(), "watched/"+fault.name, fault.name))
+		if got := <-events; len(got.Events) != 1 || string(got.Events[0].Kv.Value) != fault.name {
+			t.Fatalf("with its member %s, the watch gave %v, %v", fault.name, got.Events, got.Err())
+		}
+		must(client.KeepAliveOnce(t.Context(), session.Lease()))
+		fault.end()
+	}
+	g.await("the client uses its own site", func() bool { return servedBy(t.Context(), client) == local })
+	select {
+	case <-session.Done():
+		t.Fatal("the lease's keep-alive did not follow the client")
+	default:
+	}
+	l.verify()
+}
+
+func TestClientGoesRoundALinkThatIsCutOneWay(t *testing.T) {
+	g, l := busyGroup(t)
+	leader := g.members[g.leader()].Site
+	g.board.SetCut(leader, 1+leader%3, true)
+	l.advance(0, 1, 2, 3)
+	g.board.EndFaults()
+	l.verify()
+}
+
+func TestMinorityAnswersWithErrors(t *testing.T) {
+	g, l := busyGroup(t)
+	site := g.members[g.leader()].Site
+	cut := g.dial(site)
+	must(cut.Put(t.Context(), "before the cut", ""))
+	g.board.Isolate(site)
+	l.advance(int(site+1) % 4)
+	must(g.dial((site+1)%4).Put(t.Context(), "k", "new"))
+
+	if got, err := cut.Get(t.Context(), "k"); status.Code(err) != codes.Unavailable {
+		t.Fatalf("a read in the minority gave %v, %v", got, err)
+	}
+	if _, err := cut.Put(t.Context(), "k", "lost"); status.Code(err) != codes.Unavailable {
+		t.Fatalf("a write in the minority gave %v", err)
+	}
+	must(cut.Get(t.Context(), "k", clientv3.WithSerializable()))
+	g.board.Rejoin(site)
+	l.verify()
+}
+
+func TestPausedLeaderWakesWithNoStaleAnswer(t *testing.T) {
+	g, l := busyGroup(t)
+	leader := g.leader()
+	stuck := must(endpointsOf(g.cluster, &topology.Group{Members: g.members[leader : leader+1]}, 0, g.admin()))[0].conn
+	defer stuck.Close()
+	read := &pb.RangeRequest{Key: []byte("test/map/k")}
+	must(pb.NewKVClient(stuck).Range(t.Context(), read))
+	g.signal(syscall.SIGSTOP, leader)
+	l.advance(0, 1, 2, 3)
+	must(g.dial(g.members[(leader+2)%5].Site).Put(t.Context(), "k", "v"))
+
+	time.AfterFunc(200*time.Millisecond, func() { g.signal(syscall.SIGCONT, leader) }) // with the read in its socket
+	if got, err := pb.NewKVClient(stuck).Range(t.Context(), read); err == nil && got.Count != 1 {
+		t.Fatal("the old leader answered from its own past")
+	}
+	l.verify()
+}
+
+func TestRollingRestartFailsNoCall(t *testing.T) {
+	g, l := busyGroup(t)
+	before := l.failures.Load()
+	for _, i := range everyone {
+		for _, i := range []int{i, g.leader()} {
+			g.stop(i)
+			g.start(i)
+			g.awaitServing(i)
+		}
+	}
+	if n := l.failures.Load() - before; n > 0 {
+		t.Errorf("%d calls failed", n)
+	}
+	l.verify()
+}
+
+func TestOnlyTheRightCertificatesOpenThePorts(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 0)
+	target, node := g.members[0], must(pki.Load(g.file(), "node"))
+	if _, err := Dial(g.cluster, g.cluster.Groups[0], 0, node, slog.Default()); err == nil {
+		t.Error("a node has a certificate for etcd")
+	}
+	admin := must(loadCredentials(g.admin()))
+	asNode := node.Client(target.Name)
+	asNode.RootCAs = admin.roots
+	for _, c := range []struct {
+		who          string
+		config       *tls.Config
+		client, peer bool
+	}{
+		{"a member", must(loadCredentials(must(pki.Load(g.file(), "m1")))).client(target.Name), true, true},
+		{"an operator", admin.client(target.Name), true, false},
+		{"a node", asNode, false, false},
+		{"nobody", &tls.Config{ServerName: target.Name, RootCAs: admin.roots}, false, false},
+		{"another cluster", foreign(t, target.Name, admin.roots), false, false},
+	} {
+		conn := must(connect(route.Local(target.Addr), grpccreds.NewTLS(c.config)))
+		_, err := pb.NewKVClient(conn).Range(t.Context(), &pb.RangeRequest{Key: []byte("k")})
+		if conn.Close(); (err == nil) != c.client {
+			t.Errorf("%s at the client port: %v", c.who, err)
+		}
+		web := http.Client{Transport: &http.Transport{TLSClientConfig: c.config, DisableKeepAlives: true}}
+		resp, err := web.Get("https://" + route.Local(target.PeerAddr) + "/members")
+		if err == nil {
+			resp.Body.Close()
+		}
+		if (err == nil && resp.StatusCode == http.StatusOK) != c.peer {
+			t.Errorf("%s at the peer port: %v, %v", c.who, resp, err)
+		}
+	}
+}
+
+func foreign(t *testing.T, target string, roots *x509.CertPool) *tls.Config {
+	config := must(loadCredentials(must(pki.Load(newGroup(t, 0).file(), "m1")))).client(target)
+	config.RootCAs = roots
+	return config
+}
+
+func TestExternalEndpointsOverTLS(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 0)
+	for _, m := range g.members {
+		m.Addr = route.Local(m.Addr)
+	}
+	must(pki.Renew(g.file(), g.cluster, 0))
+	g.start(everyone...)
+	g.awaitServing(everyone...)
+	own := &topology.Group{Name: "own", Endpoints: []string{"https://127.0.0.1:1", "https://" + g.members[2].Addr}}
+	must(g.dialGroup(own, 0).Put(t.Context(), "k", "v"))
+}
+
+// plainClient reaches the test's own etcd as an external one, with no certificate.
+func plainClient(t *testing.T, raw *clientv3.Client, group string) *clientv3.Client {
+	g := &topology.Group{Name: group, Endpoints: []string{"http://" + raw.Endpoints()[0]}}
+	client := must(Dial(&topology.Cluster{Name: "test"}, g, 0, &pki.Identity{}, slog.New(slog.DiscardHandler)))
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
+func TestGroupsShareExternalEndpoints(t *testing.T) {
+	raw := metatest.Start(t)
+	a, b := plainClient(t, raw, "a"), plainClient(t, raw, "b")
+	must(a.Put(t.Context(), "k", "v"))
+	if n := must(b.Delete(t.Context(), "", clientv3.WithFromKey())).Deleted; n != 0 {
+		t.Fatalf("one group deleted %d keys of another", n)
+	}
+	if got := must(a.Get(t.Context(), "", clientv3.WithPrefix())).Kvs; len(got) != 1 || string(got[0].Key) != "k" {
+		t.Fatalf("read %v", got)
+	}
+}
+
+func TestCallersNeverSeeChecksums(t *testing.T) {
+	raw := metatest.Start(t)
+	transcript := func(c *clientv3.Client) string {
+		ctx := t.Context()
+		var out strings.Builder
+		start := must(c.Put(ctx, "empty", "")).Header.Revision
+		must(c.Put(ctx, "k", "1"))
+		fmt.Fprintf(&out, "%q", must(c.Put(ctx, "k", "2", clientv3.WithPrevKV())).PrevKv.Value)
+		must(c.Put(ctx, "k", "", clientv3.WithIgnoreValue()))
+		is := func(op, v string) clientv3.Cmp { return clientv3.Compare(clientv3.Value("k"), op, v) }
+		when := []clientv3.Cmp{is("=", "2"), is("!=", "1"), is(">", "1"), is(">", ""), is("<", "3")}
+		inner := clientv3.OpTxn(when, []clientv3.Op{clientv3.OpGet("k"), clientv3.OpPut("j", "3")}, nil)
+		for range 2 { // the first must leave the caller's values as they were
+			got := must(c.Txn(ctx).If(when...).Then(inner).Commit())
+			fmt.Fprintf(&out, "%q", got.Responses[0].GetResponseTxn().Responses[0].GetResponseRange().Kvs[0].Value)
+		}
+		fmt.Fprintf(&out, "%q", must(c.Get(ctx, "empty")).Kvs[0].Value)
+		fmt.Fprintf(&out, "%q", must(c.Get(ctx, "k", clientv3.WithKeysOnly())).Kvs[0].Value)
+		fmt.Fprintf(&out, "%q", must(c.Delete(ctx, "j", clientv3.WithPrevKV())).PrevKvs[0].Value)
+		for _, e := range (<-c.Watch(ctx, "j", clientv3.WithRev(start), clientv3.WithPrevKV())).Events {
+			fmt.Fprintf(&out, "%q%q", e.Kv.Value, e.PrevKv.GetValue())
+		}
+		return out.String()
+	}
+	if got, want := transcript(plainClient(t, raw, "a")), transcript(raw); got != want {
+		t.Fatalf("through Dial: %s\nfrom etcd:    %s", got, want)
+	}
+}
+
+func TestBadChecksumIsAnError(t *testing.T) {
+	t.Parallel()
+	raw := metatest.Start(t)
+	client := plainClient(t, raw, "a")
+	must(client.Put(t.Context(), "k", "v"))
+	stored := must(raw.Get(t.Context(), "test/a/k")).Kvs[0].Value
+	must(raw.Put(t.Context(), "test/a/j", string(stored))) // as if a bit of the key had flipped
+	if got, err := client.Get(t.Context(), "j"); status.Code(err) != codes.DataLoss {
+		t.Fatalf("read %v, %v", got, err)
+	}
+	must(client.Get(t.Context(), "k"))
+}

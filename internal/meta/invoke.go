@@ -1,0 +1,102 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+)
+
+// Invoke sends a read until it is answered, and a write until it may have been acted on.
+func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
+	k, garbled := kindOf(req), 0
+	req = addChecksums(req)
+	for giveUp := time.Now().Add(2 * outageAfter); ; {
+		e, until, err := r.pick(ctx, k)
+		if err != nil {
+			return err
+		}
+		attempt, cancel := context.WithCancel(ctx)
+		stop := context.AfterFunc(until, cancel)
+		var reached peer.Peer
+		err = e.conn.Invoke(attempt, method, req, reply, append(opts, grpc.Peer(&reached))...)
+		stop()
+		cancel()
+		if status.Code(err) == codes.Canceled && ctx.Err() == nil && until.Err() != nil {
+			err = status.Errorf(codes.Unavailable, "etcd member %s stopped answering", e.name)
+		}
+		if err == nil && !stripChecksums(reply) {
+			r.shun(ctx, e, until)
+			if garbled++; garbled == 3 {
+				return errChecksum
+			}
+			err = errGarbled
+		}
+		if status.Code(err) != codes.Unavailable {
+			return err
+		}
+		untouched := reached.Addr == nil || errors.Is(err, rpctypes.ErrGRPCNoLeader)
+		if k == write && !untouched || time.Now().After(giveUp) || !sleep(ctx, resendPause) {
+			return err
+		}
+	}
+}
+
+// shun turns away from a member that gave a bad checksum, and gives the probes a moment to find another.
+func (r *router) shun(ctx context.Context, e *endpoint, until context.Context) {
+	r.log.Warn("an etcd member gave a value that fails its checksum", "group", r.group, "member", e.name)
+	r.learn(e, healthy, errGarbled)
+	select {
+	case <-ctx.Done():
+	case <-until.Done():
+	case <-time.After(probeTimeout):
+	}
+}
+
+// NewStream opens a watch or a lease's keep-alive. etcd's client opens it again when it fails as Unavailable.
+func (r *router) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+	e, until, err := r.pick(ctx, localRead)
+	if err != nil {
+		return nil, err
+	}
+	attempt, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(until, cancel)
+	context.AfterFunc(attempt, func() { stop() })
+	s := &stream{caller: ctx, cancel: cancel, shun: func() { r.shun(ctx, e, until) }}
+	if s.ClientStream, err = e.conn.NewStream(attempt, desc, method, opts...); err != nil {
+		return nil, s.fail(err)
+	}
+	return s, nil
+}
+
+// stream reports the router's giving up as the member's failure, and not as the caller's wish.
+type stream struct {
+	grpc.ClientStream
+	caller context.Context
+	cancel context.CancelFunc
+	shun   func()
+}
+
+func (s *stream) RecvMsg(m any) error {
+	if err := s.ClientStream.RecvMsg(m); err != nil {
+		return s.fail(err)
+	}
+	if !stripChecksums(m) {
+		s.shun()
+		return s.fail(errGarbled)
+	}
+	return nil
+}
+
+func (s *stream) fail(err error) error {
+	s.cancel()
+	if status.Code(err) == codes.Canceled && s.caller.Err() == nil {
+		return status.Error(codes.Unavailable, "moving to another etcd member")
+	}
+	return err
+}
