@@ -8,10 +8,9 @@ import (
 )
 
 const (
-	roundsPerTrip = 16 // a read waits for at most this share of a round before its own begins
-	minRoundGap   = 2 * time.Millisecond
-	maxRoundGap   = 50 * time.Millisecond
-	roundTimeout  = 3 * time.Second // with minRoundGap, this bounds the rounds under way
+	roundsPerTrip = 16                    // a read waits for at most this share of a round before its own begins
+	shortTrip     = 16 * time.Millisecond // below it, waiting for two rounds is cheaper than syncing five logs
+	roundTimeout  = 3 * time.Second       // with the two above, this bounds the rounds under way
 )
 
 // barrier makes a local read linearizable: wait returns once the member has applied everything that was
@@ -23,7 +22,7 @@ type barrier struct {
 	readIndex, commit func(context.Context) error
 
 	reading atomic.Bool
-	gap     atomic.Int64
+	trip    atomic.Int64 // the shortest recent ReadIndex round: the network's share, without the queueing
 	wake    chan struct{}
 
 	mu   sync.Mutex
@@ -37,7 +36,6 @@ type round struct {
 
 func newBarrier(ctx context.Context, readIndex, commit func(context.Context) error) *barrier {
 	b := &barrier{readIndex: readIndex, commit: commit, wake: make(chan struct{}, 1)}
-	b.gap.Store(int64(minRoundGap))
 	go b.run(ctx)
 	return b
 }
@@ -70,9 +68,13 @@ func (b *barrier) run(ctx context.Context) {
 		b.next = nil
 		b.mu.Unlock()
 		go b.play(ctx, r)
+		gap := roundTimeout
+		if trip := time.Duration(b.trip.Load()); trip >= shortTrip {
+			gap = trip / roundsPerTrip
+		}
 		select {
 		case <-r.done:
-		case <-time.After(time.Duration(b.gap.Load())):
+		case <-time.After(gap):
 		}
 	}
 }
@@ -88,6 +90,10 @@ func (b *barrier) play(ctx context.Context, r *round) {
 	defer b.reading.Store(false)
 	began := time.Now()
 	if r.err = b.readIndex(ctx); r.err == nil {
-		b.gap.Store(int64(min(max(time.Since(began)/roundsPerTrip, minRoundGap), maxRoundGap)))
+		took := time.Since(began)
+		if last := time.Duration(b.trip.Load()); last > 0 {
+			took = min(took, last+time.Millisecond)
+		}
+		b.trip.Store(int64(took))
 	}
 }

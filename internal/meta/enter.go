@@ -23,10 +23,7 @@ const (
 
 // enter follows the guard's decisions until etcd may start.
 func (m *member) enter(ctx context.Context) error {
-	log, err := m.inspect()
-	if err != nil {
-		return err
-	}
+	log := m.inspect()
 	began, complainAt := time.Now(), time.Now().Add(2*patience)
 	var w watch
 	for {
@@ -43,9 +40,10 @@ func (m *member) enter(ctx context.Context) error {
 		}
 		switch d.Step {
 		case guard.Found:
-			if log, err = m.found(d.History); err != nil {
+			if err := m.found(d.History); err != nil {
 				return err
 			}
+			log = m.inspect()
 			continue
 		case guard.Vote:
 			return m.resume(ctx, d)
@@ -68,24 +66,23 @@ func (m *member) enter(ctx context.Context) error {
 }
 
 // inspect checks the folder, so that the member can say what it holds.
-func (m *member) inspect() (log disk.Log, err error) {
+func (m *member) inspect() (log disk.Log) {
+	var err error
 	if ledger, _ := m.snapshot(); ledger.Voter {
 		var doubtful bool
 		if log, doubtful, err = m.folder.Inspect(ledger.History); err != nil {
 			m.Log.Warn("the folder is damaged", "err", err)
-			if _, err := m.record(func(l *disk.Ledger) { l.Voter = false }); err != nil {
-				return log, err
-			}
 		}
 		m.doubtful = m.doubtful || doubtful
 	}
-	m.holds(log)
-	return log, nil
+	m.holds(log, err != nil)
+	return log
 }
 
-func (m *member) holds(log disk.Log) {
+func (m *member) holds(log disk.Log, damaged bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.damaged = damaged
 	m.stopped = &guard.Report{Blank: m.folder.Blank(), Term: log.Term, Last: log.Last}
 }
 
@@ -107,8 +104,8 @@ func (m *member) look(ctx context.Context, log disk.Log, w *watch) guard.View {
 	ledger, _ := m.snapshot()
 	return guard.View{
 		Self: guard.Report{
-			Name: m.Self.Name, Blank: m.folder.Blank(), History: ledger.History, Voter: ledger.Voter,
-			Term: log.Term, Last: log.Last,
+			Name: m.Self.Name, Blank: m.folder.Blank(), History: ledger.History,
+			Voter: ledger.Voter && !m.damaged, Term: log.Term, Last: log.Last,
 		},
 		Count: ledger.Count, First: m.group.Members[0].Name == m.Self.Name,
 		Size: len(m.group.Members), Peers: peers, Waited: time.Since(w.since) > patience,
@@ -128,7 +125,7 @@ func (m *member) ask(ctx context.Context, d guard.Decision, log disk.Log) guard.
 }
 
 // found writes the log with which every founder of this history starts.
-func (m *member) found(history guard.History) (disk.Log, error) {
+func (m *member) found(history guard.History) error {
 	for history == 0 {
 		history = guard.History(rand.Uint64())
 	}
@@ -141,14 +138,15 @@ func (m *member) found(history guard.History) (disk.Log, error) {
 	for _, p := range m.group.Members {
 		founders = append(founders, etcdMember(founderID(p), p))
 	}
+	m.mu.Lock()
+	m.stopped = nil // half a founder would look like a damaged one
+	m.mu.Unlock()
 	if err := m.folder.Create(history, founderID(m.Self), founders); err != nil {
-		return disk.Log{}, err
-	}
-	if _, err := m.record(func(l *disk.Ledger) { l.History, l.Voter = history, true }); err != nil {
-		return disk.Log{}, err
+		return err
 	}
 	m.Log.Info("founding an empty group", "group", m.group.Name)
-	return m.inspect()
+	_, err := m.record(func(l *disk.Ledger) { l.History, l.Voter = history, true })
+	return err
 }
 
 // resume prepares to start as the voter that the folder says it is.
@@ -157,7 +155,7 @@ func (m *member) resume(ctx context.Context, d guard.Decision) error {
 	if err != nil {
 		return err
 	}
-	m.holds(log)
+	m.holds(log, false)
 	m.trust(d)
 	return m.count(ctx)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -101,8 +102,14 @@ func (m *member) handOver(run *run) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), hushTimeout+electionTimeout)
 	defer cancel()
-	go run.hush(ctx)
+	var own sync.WaitGroup
+	own.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, hushTimeout)
+		defer cancel()
+		_ = run.hush(ctx) // writes that are still under way must take their chance
+	})
 	heirs := callAll[types.ID](ctx, m.caller, "hush", hushTimeout, struct{}{})
+	own.Wait()
 	if len(heirs) == 0 {
 		return
 	}

@@ -25,6 +25,7 @@ const (
 	// for a little less than the 5 s after which the peer gives up.
 	streamWait  = 4 * time.Second
 	maxRaftPost = 8 << 20
+	probeStall  = 10 * time.Minute
 )
 
 var errStopped = errors.New("etcd is not running there")
@@ -45,6 +46,7 @@ func (m *member) peerServer() *http.Server {
 	}
 	mux.HandleFunc(rafthttp.RaftStreamPrefix+"/", m.raftStream)
 	mux.HandleFunc(rafthttp.RaftPrefix, m.raftPost)
+	mux.HandleFunc(rafthttp.ProbingPrefix, stallProbe)
 	mux.HandleFunc("/", m.toEtcd)
 	return &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -120,6 +122,17 @@ func (m *member) raftPost(w http.ResponseWriter, r *http.Request) {
 	m.toEtcd(w, r)
 }
 
+// stallProbe answers etcd's prober very slowly. The prober feeds only a warning and a metric, cannot be
+// turned off, and would make a new TLS connection to every peer every 4 s: most of an idle group's traffic.
+func stallProbe(w http.ResponseWriter, r *http.Request) {
+	for began := time.Now(); time.Since(began) < probeStall; {
+		io.WriteString(w, " ")
+		if http.NewResponseController(w).Flush() != nil || !sleep(r.Context(), rafthttp.ConnReadTimeout*2/3) {
+			return
+		}
+	}
+}
+
 func (m *member) trusts(_ context.Context, asker string, _ struct{}) (bool, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -128,7 +141,7 @@ func (m *member) trusts(_ context.Context, asker string, _ struct{}) (bool, erro
 
 func (m *member) report(_ context.Context, asker string, _ struct{}) (r guard.Report, err error) {
 	m.mu.Lock()
-	ledger, stopped, run := m.ledger, m.stopped, m.run
+	ledger, stopped, run, voter := m.ledger, m.stopped, m.run, m.ledger.Voter && !m.damaged
 	m.mu.Unlock()
 	switch {
 	case run != nil:
@@ -149,7 +162,7 @@ func (m *member) report(_ context.Context, asker string, _ struct{}) (r guard.Re
 	default:
 		return r, errors.New("it is checking its folder")
 	}
-	r.Name, r.History, r.Voter, r.Heard = m.Self.Name, ledger.History, ledger.Voter, ledger.Heard[asker]
+	r.Name, r.History, r.Voter, r.Heard = m.Self.Name, ledger.History, voter, ledger.Heard[asker]
 	return r, nil
 }
 

@@ -60,6 +60,9 @@ const (
 
 // compare sets the member's database beside those of all its peers.
 func (m *member) compare(ctx context.Context, run *run) verdict {
+	if run.readIndex(ctx) != nil { // or it might lack a compaction that its peers have
+		return undecided
+	}
 	began := time.Now()
 	own, err := hash(run, 0)
 	if err != nil {
@@ -77,7 +80,7 @@ func (m *member) compare(ctx context.Context, run *run) verdict {
 }
 
 // verify returns nil once a peer has the same database. A member that is outvoted twice running (once
-// may be a compaction that it has yet to apply) gives its database up, as soon as the group can spare it.
+// may be a compaction at that moment) gives its database up, as soon as the group can spare it.
 func (m *member) verify(ctx context.Context, run *run) error {
 	for strikes := 0; ; {
 		switch m.compare(ctx, run) {
@@ -107,10 +110,8 @@ func (m *member) digest(ctx context.Context, _ string, revision int64) (mvcc.Key
 	if run == nil || !run.current.Load() {
 		return mvcc.KeyValueHash{}, errStopped
 	}
-	if run.KV().Rev() < revision {
-		if err := run.readIndex(ctx); err != nil {
-			return mvcc.KeyValueHash{}, err
-		}
+	if err := run.readIndex(ctx); err != nil {
+		return mvcc.KeyValueHash{}, err
 	}
 	h, err := hash(run, revision)
 	if errors.Is(err, mvcc.ErrFutureRev) {

@@ -1,24 +1,10 @@
 package disk
 
 import (
-	"bytes"
-	"encoding/binary"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
-	"runtime/debug"
-	"time"
 
-	bolt "go.etcd.io/bbolt"
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"go.etcd.io/etcd/server/v3/storage/schema"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 )
@@ -46,53 +32,6 @@ func (f Folder) Inspect(history guard.History) (l Log, doubtful bool, err error)
 		return l, false, fmt.Errorf("the database: %w", err)
 	}
 	return l, applied > l.Last.Index, nil
-}
-
-// checkDatabase returns the index of the last entry applied to it, which is zero if there is no file.
-func checkDatabase(path string) (applied uint64, err error) {
-	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
-		return 0, nil
-	}
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer recoverDamage(&err)
-	db, err := bolt.Open(path, 0o600, &bolt.Options{ReadOnly: true, Timeout: time.Second})
-	if err != nil {
-		return 0, err
-	}
-	defer db.Close()
-	err = db.View(func(tx *bolt.Tx) error {
-		if err := tx.ForEach(checkBucket); err != nil {
-			return err
-		}
-		if meta := tx.Bucket(schema.Meta.Name()); meta != nil {
-			if index := meta.Get(schema.MetaConsistentIndexKeyName); index != nil {
-				applied = binary.BigEndian.Uint64(index)
-			}
-		}
-		return nil
-	})
-	return applied, err
-}
-
-func checkBucket(name []byte, b *bolt.Bucket) error {
-	var previous []byte
-	return b.ForEach(func(key, value []byte) error {
-		if bytes.Compare(previous, key) >= 0 || !bytes.Equal(b.Get(key), value) {
-			return fmt.Errorf("%w: keys out of order in %q", ErrDamaged, name)
-		}
-		previous = key
-		switch {
-		case bytes.Equal(name, schema.Key.Name()):
-			mvcc.BytesToBucketKey(key) // panics on a malformed revision
-			return proto.Unmarshal(value, &mvccpb.KeyValue{})
-		case bytes.Equal(name, schema.Members.Name()):
-			var m membership.Member
-			if json.Unmarshal(value, &m) != nil || m.ID.String() != string(key) || len(m.PeerURLs) != 1 {
-				return fmt.Errorf("%w: a member's record", ErrDamaged)
-			}
-		}
-		return nil
-	})
 }
 
 // recoverDamage turns the panic with which etcd and bbolt meet bad bytes into an error.

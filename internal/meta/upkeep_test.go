@@ -1,0 +1,70 @@
+package meta
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"golang.org/x/sync/errgroup"
+)
+
+// Once the others have restarted from a snapshot, their logs no longer go back to the start.
+func TestLearnerGetsAWholeDatabase(t *testing.T) {
+	g, l := busyGroup(t)
+	client := g.dial(0)
+	var writers errgroup.Group
+	writers.SetLimit(500)
+	for i := range etcdserver.DefaultSnapshotCount {
+		writers.Go(func() error {
+			for t.Context().Err() == nil {
+				if _, err := client.Delete(t.Context(), fmt.Sprint("absent", i)); err == nil {
+					break
+				}
+			}
+			return nil
+		})
+	}
+	must(0, writers.Wait())
+	for i := range everyone {
+		g.await("it has a snapshot", func() bool {
+			return len(must(filepath.Glob(filepath.Join(g.folder(i), "member/snap/*.snap")))) > 0
+		})
+	}
+	rejoined := g.expectRejoin(3)
+	g.kill(everyone...)
+	g.erase(3)
+	g.start(everyone...)
+	rejoined()
+
+	id := g.id(3)
+	g.kill(3)
+	g.start(3)
+	if g.id(3) != id {
+		t.Fatal("it could not restart from the database that it was sent")
+	}
+	l.verify()
+}
+
+func TestMembersDefragmentInTurn(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 0)
+	client, value := g.dial(0), string(make([]byte, 1<<20))
+	for range defragAbove>>20 + 4 {
+		must(client.Put(t.Context(), "big", value))
+	}
+	l := g.load()
+	must(client.Compact(t.Context(), must(client.Delete(t.Context(), "big")).Header.Revision, clientv3.WithCompactPhysical()))
+	shrunk := func(s *pb.StatusResponse) bool { return s != nil && s.DbSize < defragAbove/4 }
+	g.await("the member whose turn it is has shrunk", func() bool {
+		for i := range everyone {
+			if shrunk(g.status(i)) {
+				return true
+			}
+		}
+		return false
+	})
+	l.verify()
+}
