@@ -24,8 +24,7 @@ const (
 // enter follows the guard's decisions until etcd may start.
 func (m *member) enter(ctx context.Context) error {
 	log := m.inspect()
-	began, complainAt := time.Now(), time.Now().Add(2*patience)
-	var w watch
+	w, complainAt := watch{first: time.Now()}, time.Now().Add(2*patience)
 	for {
 		view := m.look(ctx, log, &w)
 		view.Doubtful = m.doubtful
@@ -36,7 +35,7 @@ func (m *member) enter(ctx context.Context) error {
 		}
 		d := guard.Decide(view)
 		if d.Step == guard.Ask {
-			d = m.ask(ctx, d, log)
+			d = m.ask(ctx, d, log, w.timeout())
 		}
 		switch d.Step {
 		case guard.Found:
@@ -59,7 +58,7 @@ func (m *member) enter(ctx context.Context) error {
 			m.Log.Warn("waiting to join the group", "because", d.Why)
 			complainAt = time.Now().Add(complainEvery)
 		}
-		if !sleep(ctx, min(50*time.Millisecond+time.Since(began)/20, time.Second)) {
+		if !sleep(ctx, min(50*time.Millisecond+time.Since(w.first)/20, time.Second)) {
 			return ctx.Err()
 		}
 	}
@@ -88,14 +87,20 @@ func (m *member) holds(log disk.Log, damaged bool) {
 
 // watch remembers, between looks, since when the same peers have answered and had no leader.
 type watch struct {
+	first    time.Time // the first look
 	since    time.Time
 	answered int
+}
+
+// timeout grows as the member waits: its peers may be slow and not absent.
+func (w *watch) timeout() time.Duration {
+	return min(askTimeout+time.Since(w.first)/8, changeTimeout)
 }
 
 // look asks every peer for its report.
 func (m *member) look(ctx context.Context, log disk.Log, w *watch) guard.View {
 	began := time.Now()
-	peers := callAll[guard.Report](ctx, m.caller, "report", askTimeout, struct{}{})
+	peers := callAll[guard.Report](ctx, m.caller, "report", w.timeout(), struct{}{})
 	led := slices.ContainsFunc(peers, func(p guard.Report) bool { return p.Leader != "" })
 	if led || w.since.IsZero() || len(peers) < w.answered {
 		w.since = began
@@ -113,8 +118,8 @@ func (m *member) look(ctx context.Context, log disk.Log, w *watch) guard.View {
 }
 
 // ask turns the leader's voucher into the next step.
-func (m *member) ask(ctx context.Context, d guard.Decision, log disk.Log) guard.Decision {
-	voucher, err := call[guard.Voucher](ctx, m.caller, d.Leader, "vouch", askTimeout, log.ID)
+func (m *member) ask(ctx context.Context, d guard.Decision, log disk.Log, timeout time.Duration) guard.Decision {
+	voucher, err := call[guard.Voucher](ctx, m.caller, d.Leader, "vouch", timeout, log.ID)
 	switch {
 	case err != nil:
 		return guard.Decision{Why: fmt.Sprintf("%s did not vouch for it: %v", d.Leader, err)}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -43,6 +45,7 @@ type launch struct {
 
 func TestMain(m *testing.M) {
 	if os.Getenv(launchEnv) == "" {
+		flag.Set("test.parallel", fmt.Sprint(min(runtime.GOMAXPROCS(0), 6))) // each test runs five processes
 		os.Exit(m.Run())
 	}
 	if err := runLaunch(); err != nil {

@@ -296,6 +296,24 @@ func TestFlippedBitInARunningLeader(t *testing.T) {
 	l.verify()
 }
 
+func TestRotInTheLogIsFoundBeforeARestartNeedsIt(t *testing.T) {
+	g, l := busyGroup(t)
+	must(g.dial(0).Put(t.Context(), "canary", canary))
+	for _, rotten := range [][]int{{0, 1}, {2}} {
+		ids := map[int]uint64{}
+		for _, i := range rotten {
+			ids[i] = g.id(i)
+			g.await("the value is in the log", func() bool { return g.flip(i, "member/wal/*.wal", canary) })
+		}
+		for i, id := range ids {
+			g.await("the member has rejoined", func() bool { return g.id(i) != id })
+		}
+	}
+	g.kill(everyone...)
+	g.start(everyone...)
+	l.verify()
+}
+
 func TestCrashedMemberDoesNotTrustItsDatabase(t *testing.T) {
 	g, l := busyGroup(t)
 	rejoined := g.expectRejoin(3)

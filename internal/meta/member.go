@@ -50,8 +50,9 @@ type member struct {
 	tls    *credentials
 	caller *caller
 
-	doubtful bool       // the database should be replaced, if the group can spare this member
-	changing sync.Mutex // held by a leader while it changes the membership
+	doubtful  bool       // the database should be replaced, if the group can spare this member
+	recording sync.Mutex // held while the ledger is written, so that a slow disk does not silence the member
+	changing  sync.Mutex // held by a leader while it changes the membership
 
 	mu      sync.Mutex
 	ledger  disk.Ledger
@@ -135,11 +136,12 @@ func (m *member) open() (err error) {
 
 // record changes the ledger durably, and returns what it now holds.
 func (m *member) record(change func(*disk.Ledger)) (disk.Ledger, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	next := m.ledger
+	m.recording.Lock()
+	defer m.recording.Unlock()
+	last, _ := m.snapshot()
+	next := last
 	next.Heard = map[string]uint64{}
-	maps.Copy(next.Heard, m.ledger.Heard)
+	maps.Copy(next.Heard, last.Heard)
 	change(&next)
 	if next.History == 0 {
 		return next, nil // a blank folder stays blank
@@ -147,6 +149,8 @@ func (m *member) record(change func(*disk.Ledger)) (disk.Ledger, error) {
 	if err := m.folder.WriteLedger(next); err != nil {
 		return next, err
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.ledger = next
 	return next, nil
 }

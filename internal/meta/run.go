@@ -131,7 +131,7 @@ func (m *member) becomeVoter(ctx context.Context, run *run) error {
 // widenTrust goes on asking the guard while the member trusts only some of its peers, for the ones with
 // the best log may die before they are elected.
 func (m *member) widenTrust(ctx context.Context) error {
-	var w watch
+	w := watch{first: time.Now()}
 	for sleep(ctx, electionTimeout/2) {
 		m.mu.Lock()
 		done := len(m.trusted) == len(m.peers)

@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,16 +11,17 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 	"github.com/regrow-archive/regrow/internal/topology"
 )
 
 const (
-	scrubEvery    = 5 * time.Second // at the most
-	scrubRest     = 1000            // times as long as the last hash took: hashing holds up the member's writes
-	digestTimeout = time.Minute
-	defragTurn    = 2 * time.Minute // members take turns by the clock
-	defragAbove   = 64 << 20        // bytes to be gained
+	scrubEvery  = 5 * time.Second // at the most
+	logRest     = 50              // times as long as reading the log took
+	hashRest    = 1000            // times as long as the last hash took: hashing holds up the member's writes
+	defragTurn  = 2 * time.Minute // members take turns by the clock
+	defragAbove = 64 << 20        // bytes to be gained
 )
 
 // chore is work that a member does with its client port closed.
@@ -27,27 +29,51 @@ type chore func(context.Context, *run) error
 
 // awaitChore watches over a serving member. It returns nil when ctx ends.
 func (m *member) awaitChore(ctx context.Context, run *run) chore {
-	var scrubAt time.Time
-	for sleep(ctx, scrubEvery) {
+	var readLogAt, hashAt time.Time
+	for applied := run.AppliedIndex(); sleep(ctx, scrubEvery); applied = run.AppliedIndex() {
 		if m.needsDefrag(run) && m.spared(ctx) {
 			return m.defrag
 		}
-		if time.Now().Before(scrubAt) || len(m.peers) == 0 {
-			continue
+		if began := time.Now(); began.After(readLogAt) {
+			if err := m.checkLog(ctx, applied); err != nil && m.spared(ctx) {
+				m.Log.Error("the log is damaged; check this machine's disk", "err", err)
+				return m.giveUp
+			}
+			readLogAt = began.Add(logRest * time.Since(began))
 		}
-		began := time.Now()
-		own, err := hash(run, 0)
-		if err != nil {
-			return m.verify
-		}
-		scrubAt = began.Add(scrubRest * time.Since(began))
-		peer := m.peers[rand.IntN(len(m.peers))].Name
-		other, err := call[mvcc.KeyValueHash](ctx, m.caller, peer, "digest", askTimeout+2*time.Since(began), own.Revision)
-		if err == nil && other != own && m.compare(ctx, run) == outvoted {
-			return m.verify
+		if began := time.Now(); began.After(hashAt) && len(m.peers) > 0 {
+			own, err := hash(run, 0)
+			took := time.Since(began)
+			hashAt = began.Add(hashRest * took)
+			peer := m.peers[rand.IntN(len(m.peers))].Name
+			other, silent := call[mvcc.KeyValueHash](ctx, m.caller, peer, "digest", askTimeout+4*took, own.Revision)
+			if (err != nil || silent == nil && other != own) && m.compare(ctx, run, askTimeout) == outvoted {
+				return m.verify
+			}
 		}
 	}
 	return nil
+}
+
+// checkLog reads the log back. etcd would not until it restarts, and rot that had gathered unseen on
+// three members would then stop the group for good.
+func (m *member) checkLog(ctx context.Context, applied uint64) (err error) {
+	for range 3 { // a record that is being written looks damaged
+		var log disk.Log
+		if log, err = m.folder.Tail(); err == nil && log.Last.Index < applied {
+			err = fmt.Errorf("it ends at entry %d, before %d", log.Last.Index, applied)
+		}
+		if err == nil || !sleep(ctx, retryPause) {
+			return nil
+		}
+	}
+	return err
+}
+
+// giveUp has the member replace its files by a copy from the leader.
+func (m *member) giveUp(context.Context, *run) error {
+	m.doubtful = true
+	return errReenter
 }
 
 type verdict int
@@ -59,7 +85,7 @@ const (
 )
 
 // compare sets the member's database beside those of all its peers.
-func (m *member) compare(ctx context.Context, run *run) verdict {
+func (m *member) compare(ctx context.Context, run *run, timeout time.Duration) verdict {
 	if run.readIndex(ctx) != nil { // or it might lack a compaction that its peers have
 		return undecided
 	}
@@ -68,7 +94,7 @@ func (m *member) compare(ctx context.Context, run *run) verdict {
 	if err != nil {
 		return outvoted
 	}
-	timeout := min(askTimeout+4*time.Since(began), digestTimeout)
+	timeout += 4 * time.Since(began)
 	others := callAll[mvcc.KeyValueHash](ctx, m.caller, "digest", timeout, own.Revision)
 	switch {
 	case guard.Outvoted(own, run.current.Load(), others):
@@ -82,8 +108,9 @@ func (m *member) compare(ctx context.Context, run *run) verdict {
 // verify returns nil once a peer has the same database. A member that is outvoted twice running (once
 // may be a compaction at that moment) gives its database up, as soon as the group can spare it.
 func (m *member) verify(ctx context.Context, run *run) error {
+	w := watch{first: time.Now()}
 	for strikes := 0; ; {
-		switch m.compare(ctx, run) {
+		switch m.compare(ctx, run, w.timeout()) {
 		case confirmed:
 			return nil
 		case undecided:
@@ -94,8 +121,7 @@ func (m *member) verify(ctx context.Context, run *run) error {
 			}
 		}
 		if strikes >= 2 && (!run.current.Load() || m.spared(ctx)) {
-			m.doubtful = true
-			return errReenter
+			return m.giveUp(ctx, run)
 		}
 		if !sleep(ctx, min(time.Duration(1+strikes)*retryPause, scrubEvery)) {
 			return ctx.Err()
