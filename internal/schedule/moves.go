@@ -66,6 +66,9 @@ func (d *decision) assign(job *Job) {
 	var moves []volume.Move
 	if hold != nil {
 		moves = slices.DeleteFunc(slices.Clone(hold.Moves), func(m volume.Move) bool { return !d.stands(job, m) })
+		job.needless = slices.ContainsFunc(hold.Moves, func(m volume.Move) bool {
+			return d.node(v.Nodes[m.Position]).State < Silent && !slices.Contains(moves, m)
+		})
 	}
 	stranded := false
 	for p := range job.wanted.All() {

@@ -95,8 +95,9 @@ type Job struct {
 	Patience time.Duration
 	Waits    string // empty if it runs
 
-	from   *Volume
-	wanted code.Set
+	from     *Volume
+	wanted   code.Set
+	needless bool // what runs is rebuilding a slot whose holder is back
 }
 
 // Seal asks for a volume to be held with these moves.
@@ -110,7 +111,7 @@ type Orders struct {
 	Seals []Seal
 	Start []volume.ID
 	Yield []volume.ID // to stop after the batches under way
-	Abort []volume.ID // to stop at once, since those batches will not finish
+	Abort []volume.ID // to stop at once, since those batches will not finish or are not needed
 	Queue []Job       // everything, most urgent first
 }
 
@@ -228,7 +229,7 @@ func (d *decision) dispatch() {
 		switch {
 		case job.Waits == "" && !running:
 			d.Start = append(d.Start, job.Volume)
-		case job.Waits == NoTarget && running:
+		case (job.Waits == NoTarget || job.needless) && running:
 			d.Abort = append(d.Abort, job.Volume)
 		case job.Waits != "" && running:
 			d.Yield = append(d.Yield, job.Volume)

@@ -184,3 +184,17 @@ func TestRebalancingFillsANewRackAndThenStops(t *testing.T) {
 		}
 	}
 }
+
+func TestARunningRepairIsAbortedWhenItsHolderReturns(t *testing.T) {
+	s := site("mbr", 1)
+	holder(s, 0).State = Dead
+	expect(t, s, "")
+	s.Volumes[0].Running = s.Volumes[0].HoldOf(0).Epoch
+	if orders := Decide(s); len(orders.Abort) > 0 {
+		t.Fatalf("%+v", orders)
+	}
+	holder(s, 0).State = Up
+	if orders := Decide(s); len(orders.Abort) != 1 {
+		t.Fatalf("%+v", orders)
+	}
+}
