@@ -50,14 +50,8 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 
 // rollCall returns when each process has answered a new poll or failed one.
 func (h *leader) rollCall(ctx context.Context, asked time.Time) {
-	var pending []*watched
 	h.mu.Lock()
-	for _, n := range h.nodes {
-		pending = append(pending, &n.watched)
-	}
-	for _, g := range h.gateways {
-		pending = append(pending, &g.watched)
-	}
+	pending := h.processes()
 	h.mu.Unlock()
 	for _, w := range pending {
 		signal(w.poke)
@@ -67,6 +61,16 @@ func (h *leader) rollCall(ctx context.Context, asked time.Time) {
 		pending = slices.DeleteFunc(pending, func(w *watched) bool { return w.failures > 0 || w.askedAt.After(asked) })
 		h.mu.Unlock()
 	}
+}
+
+func (h *leader) processes() (all []*watched) {
+	for _, n := range h.nodes {
+		all = append(all, &n.watched)
+	}
+	for _, g := range h.gateways {
+		all = append(all, &g.watched)
+	}
+	return all
 }
 
 // missing gives this site's positions that are doubted, or whose nodes have not answered since then.

@@ -101,12 +101,27 @@ func (h *leader) recordTotals(ctx context.Context) error {
 	h.recording.Lock()
 	defer h.recording.Unlock()
 	h.mu.Lock()
-	totals := h.totals
+	totals, receipts := h.totals, make(map[*watched]protocol.Receipt)
+	for _, w := range h.processes() {
+		if w.meter.Totals != w.meter.Recorded {
+			receipts[w] = protocol.Receipt{Boot: w.meter.Boot, Reading: w.meter.Reading}
+		}
+	}
 	h.mu.Unlock()
 	if totals == h.Map.Snapshot().Totals[h.site] {
 		return nil
 	}
-	return h.term.SetTotals(ctx, totals)
+	if err := h.term.SetTotals(ctx, totals); err != nil {
+		return err
+	}
+	// They are told at once, since a leader that took over before then would count their share again.
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for w, receipt := range receipts {
+		w.receipt = receipt
+		signal(w.poke)
+	}
+	return nil
 }
 
 // reclaimer gives the task that frees, in this site, the stripes of replaced versions and failed writes.

@@ -36,6 +36,7 @@ type watched struct {
 	askedAt  time.Time // when the last poll that was answered began
 	failures int       // in a row
 	meter    protocol.Meter
+	receipt  protocol.Receipt
 	waited   time.Duration // by repair, for its disk or links
 	busy     float32       // the share of recent time for which that grew
 }
@@ -126,7 +127,7 @@ func (h *leader) watch(ctx context.Context, w *watched, p *topology.Process, pol
 
 // answered takes in what every poll brings.
 func (h *leader) answered(w *watched, asked time.Time, m protocol.Meter, waited time.Duration) {
-	since := m.Polled
+	since := m.Recorded
 	if m.Boot == w.meter.Boot {
 		since = w.meter.Totals
 		if elapsed := asked.Sub(w.askedAt); elapsed > 0 {
@@ -140,7 +141,7 @@ func (h *leader) answered(w *watched, asked time.Time, m protocol.Meter, waited 
 
 func (h *leader) pollNode(ctx context.Context, n *member) {
 	h.mu.Lock()
-	q, boot := &protocol.NodePoll{Mended: maps.Clone(n.mended), Strays: h.strays(n)}, n.meter.Boot
+	q, boot := &protocol.NodePoll{Receipt: n.receipt, Mended: maps.Clone(n.mended), Strays: h.strays(n)}, n.meter.Boot
 	h.mu.Unlock()
 
 	asked := time.Now()
@@ -228,7 +229,7 @@ func (h *leader) strays(n *member) (strays []protocol.Stray) {
 func (h *leader) pollGateway(ctx context.Context, g *gateway) {
 	asked := time.Now()
 	h.mu.Lock()
-	g.told = protocol.GatewayPoll{View: h.view(), Gateways: len(h.gateways)}
+	g.told = protocol.GatewayPoll{Receipt: g.receipt, View: h.view(), Gateways: len(h.gateways)}
 	for _, other := range h.gateways {
 		if other != g && other.failures > 0 {
 			g.told.Gateways--

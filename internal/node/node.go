@@ -217,8 +217,7 @@ func (n *node) poll(_ context.Context, q *protocol.NodePoll) (*protocol.NodeStat
 	if usage.Failed != nil {
 		state.Broken = usage.Failed.Error()
 	}
-	state.Boot = n.boot
-	state.Totals, state.Polled = n.totals.Poll()
+	state.Meter = protocol.ReadMeter(n.boot, &n.totals, q.Receipt)
 	for _, s := range n.store.Slots() {
 		state.Slots = append(state.Slots, protocol.SlotUsage{Slot: s.Slot, Stripes: s.Fragments, Bytes: s.Bytes})
 	}

@@ -15,9 +15,24 @@ type Boot uint64
 
 // Meter is one process's share of the repair totals.
 type Meter struct {
-	Boot   Boot
-	Totals report.Totals // since the process started
-	Polled report.Totals // as of the poll before, which is where a newly elected healer starts
+	Boot           Boot
+	report.Reading               // since the process started
+	Recorded       report.Totals // as much of it as is in the cluster map, which is where a newly elected healer starts
+}
+
+// Receipt tells a process which of its readings is part of the totals in the cluster map.
+type Receipt struct {
+	Boot Boot
+	report.Reading
+}
+
+// ReadMeter answers a poll of the process with this boot.
+func ReadMeter(boot Boot, c *report.Counter, r Receipt) Meter {
+	if r.Boot != boot {
+		r = Receipt{}
+	}
+	now, recorded := c.Poll(r.Reading)
+	return Meter{boot, now, recorded}
 }
 
 // Damage counts, for each volume, the times that a node found a fragment bad.
@@ -25,8 +40,9 @@ type Damage map[volume.ID]uint64
 
 // NodePoll is a healer's heartbeat to a node.
 type NodePoll struct {
-	Mended Damage  // the node forgets these, unless it has found more
-	Strays []Stray // slots to delete
+	Receipt Receipt `cbor:",omitzero"`
+	Mended  Damage  // the node forgets these, unless it has found more
+	Strays  []Stray // slots to delete
 }
 
 // Stray is a slot in which the node had no part at the given epoch.
@@ -56,6 +72,7 @@ type SlotUsage struct {
 
 // GatewayPoll is a healer's heartbeat to a gateway.
 type GatewayPoll struct {
+	Receipt  Receipt `cbor:",omitzero"`
 	View     placement.View
 	Gateways int // that answer in this site, and so share its links' budgets
 }

@@ -113,8 +113,7 @@ func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.Gate
 	r.told, r.toldAt = *q, time.Now()
 	r.mu.Unlock()
 	state := &protocol.GatewayState{Views: r.refresh()}
-	state.Boot = r.boot
-	state.Totals, state.Polled = r.totals.Poll()
+	state.Meter = protocol.ReadMeter(r.boot, &r.totals, q.Receipt)
 	for to, l := range r.links {
 		state.Sent = append(state.Sent, r.Sent(topology.SiteID(to)))
 		state.LinkWait += l.budget.Waited() + l.spare.Waited()
