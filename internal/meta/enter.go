@@ -101,8 +101,7 @@ func (w *watch) timeout() time.Duration {
 func (m *member) look(ctx context.Context, log disk.Log, w *watch) guard.View {
 	began := time.Now()
 	peers := callAll[guard.Report](ctx, m.caller, "report", w.timeout(), struct{}{})
-	led := slices.ContainsFunc(peers, func(p guard.Report) bool { return p.Leader != "" })
-	if led || w.since.IsZero() || len(peers) < w.answered {
+	if guard.Led(peers) || w.since.IsZero() || len(peers) < w.answered {
 		w.since = began
 	}
 	w.answered = len(peers)

@@ -220,7 +220,11 @@ func (e etcdLog) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 	for _, f := range append(fields[:len(fields):len(fields)], e.fields...) {
 		f.AddTo(values)
 	}
-	e.log.Log(context.Background(), slogLevel(entry.Level), "etcd: "+entry.Message, "detail", values.Fields)
+	level := slogLevel(entry.Level)
+	if cause, _ := values.Fields["error"].(string); level == slog.LevelWarn && strings.Contains(cause, "context ") {
+		level = slog.LevelDebug // a client gave up
+	}
+	e.log.Log(context.Background(), level, "etcd: "+entry.Message, "detail", values.Fields)
 	return nil
 }
 

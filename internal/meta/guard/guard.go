@@ -19,14 +19,15 @@
 // A committed entry is on three of five members. While at most two are absent, erased or rolled back,
 // one that answers still holds it, so the best log does, and rule 3 elects no leader without it.
 //
-// One window remains, and it takes three faults at once: a member returns with a copy younger than the
-// last count that any answering peer heard, and the only two others that hold its newest entries stay
-// silent for the whole of its wait. That looks exactly like an honest restart with a site down.
+// What remains takes three faults at once. A member returns with a copy taken after the last count that
+// any answering peer heard, and the only two others that hold its newest entries are silent for the
+// whole of its wait, or have forgotten them too. That looks exactly like an honest restart.
 package guard
 
 import (
 	"cmp"
 	"fmt"
+	"slices"
 )
 
 // History names one founding of a group, at random. Logs of different histories cannot be compared.
@@ -93,14 +94,14 @@ func Decide(v View) Decision {
 		return Decision{Step: Found, History: history}
 	}
 	unfit := v.unfit()
-	switch leader, claimed := v.leader(); {
+	switch leader := v.leader(); {
 	case leader != "" && unfit != "":
 		return Decision{Step: Rejoin, Leader: leader, Why: unfit}
 	case leader != "" && v.Doubtful:
 		return Decision{Step: Rejoin, Leader: leader, Why: "its database is in doubt"}
 	case leader != "":
 		return Decision{Step: Ask, Leader: leader, Term: v.term()}
-	case claimed:
+	case Led(v.Peers):
 		return Decision{Why: "its peers follow a leader that it cannot reach"}
 	case v.Self.Blank && !v.Behind():
 		return Decision{Why: "its folder is empty, so it needs either a leader or every other member"}
@@ -151,16 +152,21 @@ func (v View) founding() (History, bool) {
 	return history, v.First == (history == 0)
 }
 
-// leader names the peer that says it leads, and says whether any peer follows anyone.
-func (v View) leader() (name string, claimed bool) {
+// Led says whether any of these members follows a leader. A learner's word does not count: it holds no
+// elections, so it goes on naming one that is dead.
+func Led(peers []Report) bool {
+	return slices.ContainsFunc(peers, func(p Report) bool { return p.Voter && p.Leader != "" })
+}
+
+// leader names the peer that says it leads.
+func (v View) leader() (name string) {
 	var term uint64
 	for _, p := range v.Peers {
-		claimed = claimed || p.Leader != ""
 		if p.Leader == p.Name && p.Term > term {
 			name, term = p.Name, p.Term
 		}
 	}
-	return name, claimed
+	return name
 }
 
 func (v View) election() Decision {

@@ -54,6 +54,9 @@ func TestDecide(t *testing.T) {
 			View{Self: self, Peers: peers{leader, follower}}, Decision{Step: Ask, Leader: "b", Term: 5}},
 		"and waits while it cannot reach it": {
 			View{Self: self, Waited: true, Peers: peers{follower, d, e}}, Decision{}},
+		"a learner never notices that its leader is gone": {
+			View{Self: self, Waited: true, Peers: peers{b, d, with(follower, func(r *Report) { r.Voter = false })}},
+			Decision{Step: Vote, Term: 4, Best: true}},
 		"a running quorum gets time to elect one": {
 			View{Self: self, Peers: peers{running(b), running(c), running(d), e}}, Decision{}},
 		"absent members get time to answer": {
