@@ -1,0 +1,88 @@
+package test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// Budgets, in bytes a second, at which repair all but stands still and at which nothing holds it back.
+const (
+	standstill = 1000
+	plenty     = 60e6
+)
+
+func setBudget(c *labtest.Cluster, bytesPerSecond int64) {
+	c.Note("budget %d B/s", bytesPerSecond)
+	c.Run("budget", fmt.Sprint(bytesPerSecond, "B"))
+}
+
+func TestRepairKeepsToABudgetThatChangesLive(t *testing.T) {
+	const first, second = 2e6, 1e6
+	c := labtest.Start(t, "--profile", "mbr")
+	c.Fill(960e6, labtest.Images)
+	site := c.Sites[1]
+	setBudget(c, first)
+	c.Lab("destroy", slices.Concat(c.Rack(site, 0), c.Rack(site, 1))...)
+	c.Await("repair limited by its budget, with a finish time", func(s *report.Status) bool {
+		return strings.Contains(s.Repair.LimitedBy, "budget") && s.Repair.SecondsLeft > 0 && s.Repair.RebuiltBytes > 0
+	})
+
+	watch := func(budget float64, read func() labtest.Reading) {
+		t.Helper()
+		var readings []labtest.Reading
+		for start := time.Now(); time.Since(start) < 8*time.Second; time.Sleep(200 * time.Millisecond) {
+			readings = append(readings, read())
+		}
+		share := busiest(t, readings) / budget
+		atMost(t, "repair's share of its budget in the busiest 5 s", share, 1.05)
+		atMost(t, "the share that it left unused", 1-share, 0.2)
+	}
+	// Without clients the meter shows repair and heartbeats alone. With them, the gateways' counters tell which is which.
+	watch(first, c.Meter)
+	traffic := c.Load(c.Clients)
+	setBudget(c, second)
+	time.Sleep(time.Second)
+	watch(second, func() labtest.Reading { return repairReading(c) })
+
+	setBudget(c, plenty)
+	c.Healed()
+	traffic.StopClean()
+	c.Verify(c.Clients)
+}
+
+// repairReading is like the meter's, but for repair alone, as the gateways count it.
+func repairReading(c *labtest.Cluster) labtest.Reading {
+	r := labtest.Reading{Before: time.Now()}
+	for _, l := range c.Status().Links {
+		r.Links = append(r.Links, labtest.Link{From: l.From, To: l.To, Bytes: l.RepairBytes})
+	}
+	r.After = time.Now()
+	return r
+}
+
+// busiest gives the highest rate that any link is sure to have kept up for 5 s or more.
+func busiest(t *testing.T, readings []labtest.Reading) (bytesPerSecond float64) {
+	t.Helper()
+	for i, from := range readings {
+		for _, to := range readings[i:] {
+			window := to.After.Sub(from.Before).Seconds()
+			for _, a := range from.Links {
+				for _, b := range to.Links {
+					if window >= 5 && a.From == b.From && a.To == b.To {
+						bytesPerSecond = max(bytesPerSecond, float64(b.Bytes-a.Bytes)/window)
+					}
+				}
+			}
+		}
+	}
+	if bytesPerSecond == 0 {
+		t.Fatal("no link was seen to carry anything over 5 s")
+	}
+	return bytesPerSecond
+}

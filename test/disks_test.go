@@ -1,0 +1,158 @@
+package test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func TestNodesThatReturnAreUsedAndTheirRepairIsCancelled(t *testing.T) {
+	c := labtest.Start(t, "--profile", "mbr")
+	c.Fill(300e6, labtest.Mixed)
+	site := c.Sites[1]
+	rack := c.Rack(site, 0)
+	held := usedBy(c.Healed(), rack...)
+	setBudget(c, 20e3) // enough for the writes that the kill tears, and minutes short for the rack
+	traffic := c.Load(c.Clients)
+	c.Lab("kill", rack...)
+	c.AwaitState("dead", rack...)
+	c.Await("repair under way", func(s *report.Status) bool { return s.Repair.RemainingBytes > 0 })
+	c.Lab("start", rack...)
+	c.Healed()
+	setBudget(c, plenty)
+	back := usedBy(c.AwaitState("up", rack...), rack...)
+	c.Fill(100e6, labtest.Mixed)
+	traffic.StopClean()
+
+	s := c.Healed()
+	atMost(t, "share of the rack's bytes that was rebuilt", float64(s.Repair.RebuiltBytes)/float64(held), 0.2)
+	if usedBy(s, rack...) <= back {
+		t.Error("the nodes that came back take no writes")
+	}
+	c.VerifyAtTolerance(site)
+}
+
+func TestAFlappingNodeDoesNotCauseRepairWithoutEnd(t *testing.T) {
+	c := labtest.Start(t, "--dead-after", "3s")
+	c.Fill(100e6, labtest.Mixed)
+	site := c.Sites[1]
+	flapper := c.Nodes(site)[0]
+	traffic := c.Load(c.Clients)
+	var rebuilt []int64
+	for range 6 {
+		c.Lab("kill", flapper)
+		time.Sleep(4 * time.Second)
+		rebuilt = append(rebuilt, c.Healed().Repair.RebuiltBytes)
+		c.Lab("start", flapper)
+		time.Sleep(2 * time.Second)
+		c.Fill(50e6, labtest.Mixed) // which a node that is trusted again would take its share of
+	}
+	traffic.StopClean()
+	t.Logf("bytes rebuilt after each death: %v", rebuilt)
+	if rebuilt[5] > rebuilt[3] {
+		t.Error("the fifth and sixth deaths still cause repair")
+	}
+	c.VerifyAtTolerance(site)
+}
+
+func TestAnOldOrEmptyDiskCatchesUpBeforeItCounts(t *testing.T) {
+	// The node is never dead for long enough to be replaced, so only its own check can find what it lacks.
+	c := labtest.Start(t, "--dead-after", "10m")
+	site := c.Sites[1]
+	node := c.Processes("node", site)[0]
+	c.Fill(100e6, labtest.Mixed)
+	old := usedBy(c.Healed(), node.Name)
+	copied := filepath.Join(t.TempDir(), "old")
+	c.Lab("kill", node.Name)
+	c.Must(os.CopyFS(copied, os.DirFS(node.Dir)))
+	c.Lab("start", node.Name)
+	c.AwaitState("up", node.Name)
+	c.Fill(300e6, labtest.Mixed)
+
+	// comeBack restarts the node on a disk that holds only so many of its bytes.
+	comeBack := func(holding int64, prepare func()) {
+		t.Helper()
+		// Every site stores the same bytes, unless a node has yet to drop a slot that moved away from it.
+		before := c.Await("healthy, with no stray slots", func(s *report.Status) bool {
+			return s.Healthy && labtest.Site(s, site).Used <= labtest.Site(s, c.Sites[0]).Used+64<<10
+		})
+		lacks := usedBy(before, node.Name) - holding
+		if lacks < 1e6 {
+			t.Fatalf("the node would lack only %d bytes", lacks)
+		}
+		traffic := c.Load(c.Clients)
+		c.Lab("destroy", node.Name)
+		prepare()
+		c.Lab("start", node.Name)
+		rebuilt := c.Healed().Repair.RebuiltBytes - before.Repair.RebuiltBytes
+		atMost(t, "bytes lacking per byte rebuilt when first called healthy", float64(lacks)/float64(rebuilt), 1.05)
+		traffic.StopClean()
+	}
+	comeBack(old, func() { c.Must(os.CopyFS(node.Dir, os.DirFS(copied))) })
+	comeBack(0, func() {})
+	c.VerifyAtTolerance(site)
+}
+
+func TestTheScrubFindsRot(t *testing.T) {
+	c := labtest.Start(t, "--scrub-rate", "20MB")
+	c.Fill(200e6, labtest.Mixed)
+	site := c.Sites[1]
+	rotten := c.Processes("node", site)[:3]
+	for _, p := range rotten {
+		rot(c, p, 1)
+	}
+	// No client reads until then, so it was the scrub that found it.
+	c.Await("the rotten fragments rebuilt", func(s *report.Status) bool {
+		return s.Healthy && s.Repair.RebuiltFragments >= int64(len(rotten))
+	})
+	c.VerifyAtTolerance(site)
+}
+
+func TestRotInAHelperIsNeverPassedOn(t *testing.T) {
+	c := labtest.Start(t, "--profile", "mbr", "--scrub-rate", "1B")
+	c.Fill(200e6, labtest.Mixed)
+	site := c.Sites[1]
+	lost := c.Nodes(site)[0]
+	held := usedBy(c.Healed(), lost)
+	rot(c, c.Processes("node", site)[5], 200)
+	rot(c, c.Processes("node", c.Sites[2])[5], 200)
+	traffic := c.Load(c.Clients)
+	c.Lab("destroy", lost)
+	c.Await("the helpers' fragments rebuilt too", func(s *report.Status) bool {
+		return s.Healthy && s.Repair.RebuiltBytes > held+held/2
+	})
+	traffic.StopClean()
+	c.Verify(c.Clients)
+}
+
+// rot flips bits, evenly spread, in the largest file of a running node.
+func rot(c *labtest.Cluster, node labtest.Process, bits int64) {
+	var largest string
+	var size int64
+	c.Must(filepath.WalkDir(node.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if info, err := entry.Info(); err == nil && info.Size() > size {
+			largest, size = path, info.Size()
+		}
+		return nil
+	}))
+	c.Note("flipping %d bits of %s", bits, largest)
+	f, err := os.OpenFile(largest, os.O_RDWR, 0)
+	c.Must(err)
+	defer f.Close()
+	for i := range bits {
+		b, at := make([]byte, 1), size*(i+1)/(bits+1)
+		_, err := f.ReadAt(b, at)
+		c.Must(err)
+		b[0] ^= 0x10
+		_, err = f.WriteAt(b, at)
+		c.Must(err)
+	}
+}

@@ -1,0 +1,112 @@
+package test
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// midRepair is a cluster about half way through the slowed repair of a rack.
+type midRepair struct {
+	*labtest.Cluster
+	site, helperSite string
+	before, now      *report.Status
+}
+
+// victims picks one process of each kind that a repair depends on.
+var victims = map[string]func(midRepair) string{
+	"helper": func(m midRepair) string {
+		return m.most(m.helperSite, func(n report.Node) int64 { return n.DiskBytes })
+	},
+	"target":  func(m midRepair) string { return m.most(m.site, func(n report.Node) int64 { return n.Used }) },
+	"relay":   func(m midRepair) string { return m.Processes("gateway", m.helperSite)[0].Name },
+	"gateway": func(m midRepair) string { return m.Processes("gateway", m.site)[0].Name },
+	"healer":  func(m midRepair) string { return labtest.Site(m.now, m.site).Healer },
+}
+
+// most names the node of a site whose figure has grown most since the loss.
+func (m midRepair) most(site string, figure func(report.Node) int64) string {
+	growth := func(n report.Node) int64 { return figure(n) - figure(labtest.Node(m.before, n.Name)) }
+	nodes := labtest.Site(m.now, site).Nodes
+	return slices.MaxFunc(nodes, func(a, b report.Node) int { return cmp.Compare(growth(a), growth(b)) }).Name
+}
+
+func TestRepairOutlivesAnyProcess(t *testing.T) {
+	for kind, pick := range victims {
+		t.Run(kind+"/killed", func(t *testing.T) {
+			disturbRepair(t, pick, func(c *labtest.Cluster, victim string) { c.Lab("kill", victim) }, nil)
+		})
+		// It wakes up after its work has been done by others, and must not undo any of it.
+		t.Run(kind+"/paused", func(t *testing.T) {
+			disturbRepair(t, pick,
+				func(c *labtest.Cluster, victim string) { c.Lab("pause", victim) },
+				func(c *labtest.Cluster, victim string) { c.Lab("resume", victim) })
+		})
+	}
+	t.Run("target/restarted", func(t *testing.T) {
+		disturbRepair(t, victims["target"], func(c *labtest.Cluster, victim string) {
+			c.Lab("kill", victim)
+			c.Lab("start", victim)
+		}, nil)
+	})
+}
+
+// disturbRepair applies a fault in mid-repair, under load, and undoes it, if asked, only after the cluster has healed.
+func disturbRepair(t *testing.T, pick func(midRepair) string, fault, undo func(c *labtest.Cluster, victim string)) {
+	c := labtest.Start(t, "--profile", "mbr", "--gateways-per-site", "2")
+	c.Fill(400e6, labtest.Mixed)
+	m := midRepair{Cluster: c, site: c.Sites[1], helperSite: c.Sites[2], before: c.Healed()}
+	lost := c.Rack(m.site, 0)
+	held := usedBy(m.before, lost...)
+
+	traffic := c.Load(append(c.At(c.Sites[0], c.Sites[3]), c.At(m.site)[1])) // not at the gateways that may be hit
+	setBudget(c, 1e6)
+	c.Lab("destroy", lost...)
+	m.now = c.Await("a third rebuilt", func(s *report.Status) bool { return s.Repair.RebuiltBytes >= held/3 })
+	if m.now.Healthy {
+		t.Fatal("the repair was over before it could be disturbed")
+	}
+	victim := pick(m)
+	fault(c, victim)
+	time.Sleep(2 * time.Second)
+	setBudget(c, plenty)
+	repair := c.Healed().Repair
+
+	// What was on its way may be lost. What was finished may not.
+	wasted := float64(repair.CrossSiteBytes) - 1.05*float64(repair.PlannedCrossSiteBytes)
+	atMost(t, "bytes wasted, as a share of those moved before the fault", wasted/float64(m.now.Repair.CrossSiteBytes), 0.5)
+
+	if undo != nil {
+		time.Sleep(2 * deadAfter)
+		undo(c, victim)
+		time.Sleep(deadAfter)
+	}
+	c.Healed()
+	traffic.StopClean()
+	if undo == nil && slices.Contains(labtest.Names(c.Processes("gateway", "")), victim) {
+		c.Lab("start", victim) // for its client
+	}
+	c.VerifyAtTolerance(m.site)
+}
+
+func TestSlowNodesCostFewCrossSiteBytes(t *testing.T) {
+	for _, profile := range []string{"mbr", "hybrid", "local"} {
+		t.Run(profile, func(t *testing.T) {
+			c := labtest.Start(t, "--profile", profile, "--nodes-per-site", "25")
+			site := c.Sites[1]
+			c.Fill(480e6, labtest.Mixed)
+			c.Lab("slow", c.Rack(site, 1)[0], c.Nodes(c.Sites[2])[0], "--by", "500ms") // 2 of 100
+			traffic := c.Load(c.Clients)
+			c.Lab("destroy", c.Rack(site, 0)...)
+			repair := c.Healed().Repair.Totals
+			traffic.StopClean()
+			atMost(t, "cross-site bytes over the plan, per byte rebuilt",
+				perRebuilt(repair, repair.CrossSiteBytes-repair.PlannedCrossSiteBytes), 0.15)
+			c.VerifyAtTolerance(site)
+		})
+	}
+}
