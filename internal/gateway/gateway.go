@@ -47,7 +47,7 @@ type Gateway struct {
 
 // New puts a gateway together.
 func New(c Config) *Gateway {
-	g := &Gateway{Config: c, client: wire.NewClient(c.Cluster, c.Self.Site, c.Identity), server: wire.NewServer()}
+	g := &Gateway{Config: c, client: wire.NewClient(c.Cluster, c.Self.Site, c.Identity), server: wire.NewServer(c.Cluster, c.Self.Site)}
 	g.relay = relay.New(relay.Config{Cluster: c.Cluster, Site: c.Self.Site, Client: g.client, Map: c.Map, Log: c.Log}, g.server)
 	g.archive = archive.New(archive.Config{Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: c.S3.Catalog, Log: c.Log})
 	g.S3.Archive, g.S3.Live, g.S3.Ready = g.archive, g.Live, g.Ready

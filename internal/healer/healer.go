@@ -56,14 +56,18 @@ type leader struct {
 	wake   chan struct{}
 	tasks  sync.WaitGroup
 
-	contacts  [256]atomic.Int32 // by site: the gateway that last answered a survey
-	recording sync.Mutex
+	contacts   [256]atomic.Int32 // by site: the gateway that last answered a survey
+	roundTrips [256]atomic.Int64 // by site: about the least that a survey takes
+	recording  sync.Mutex
+	window     *pace.Window
+	freeing    chan struct{} // one for each batch of stripes that waits to be freed
 
 	mu       sync.Mutex
 	nodes    map[topology.NodeID]*member
 	gateways map[string]*gateway
 	work     map[volume.ID]*work
 	doubts   int // raised so far, which numbers them
+	running  int // jobs
 	queue    []schedule.Job
 	done     []report.Job
 	totals   report.Totals
@@ -94,7 +98,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	client := wire.NewClient(c.Cluster, c.Self.Site, c.Identity)
 	defer client.Close()
 	var current atomic.Pointer[leader]
-	server := wire.NewServer()
+	server := wire.NewServer(c.Cluster, c.Self.Site)
 	protocol.SiteStatus.Handle(server, func(ctx context.Context, q *protocol.StatusRequest) (*protocol.SiteReport, error) {
 		if h := current.Load(); h != nil {
 			return h.report(ctx, q)
@@ -113,6 +117,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 			h := &leader{
 				Config: c, site: c.Self.Site, term: term, client: client, list: survey.OverWire(client, c.Cluster, c.Self.Site),
 				began: time.Now(), troubledAt: time.Now(), wake: make(chan struct{}, 1),
+				window: pace.NewWindow(firstWindow), freeing: make(chan struct{}, pendingFrees),
 				nodes: make(map[topology.NodeID]*member), gateways: make(map[string]*gateway), work: make(map[volume.ID]*work),
 				totals: c.Map.Snapshot().Totals[c.Self.Site],
 			}
@@ -128,6 +133,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 func (h *leader) lead(ctx context.Context) {
 	defer h.tasks.Wait()
 	h.step(ctx)
+	h.tasks.Go(func() { h.probe(ctx) })
 	h.repeat(ctx, 100*time.Millisecond, "open volumes", h.opener())
 	h.repeat(ctx, 100*time.Millisecond, "record the nodes' standing", h.recordStandings)
 	h.repeat(ctx, time.Second, "mark full volumes", h.markFull)

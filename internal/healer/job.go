@@ -73,7 +73,7 @@ func (h *leader) start(ctx context.Context, w *work, next schedule.Job) {
 	j.entry = h.entry(next)
 	j.entry.Started = time.Now().UnixMilli()
 	ctx, j.abort = context.WithCancel(ctx)
-	w.job = j
+	w.job, h.running = j, h.running+1
 	h.tasks.Go(func() {
 		defer j.abort()
 		err := h.repair(ctx, j)
@@ -85,7 +85,7 @@ func (h *leader) finish(w *work, j *job, err error, stopped bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	defer signal(h.wake)
-	w.job = nil
+	w.job, h.running = nil, h.running-1
 	if err != nil {
 		if !stopped {
 			h.Log.Warn("a repair failed, and will be tried again", "volume", j.Volume, "error", err)
@@ -191,9 +191,13 @@ func (h *leader) askSite(ctx context.Context, site topology.SiteID, q *protocol.
 	gateways, first := h.Cluster().Sites[site].Gateways, int(h.contacts[site].Load())
 	for i := first; i < first+len(gateways); i++ {
 		limited, cancel := context.WithTimeout(ctx, surveyLimit)
+		start := time.Now()
 		answer, err := protocol.Survey.Call(limited, h.client, wire.Control, gateways[i%len(gateways)], q)
 		cancel()
 		if err == nil {
+			if took, least := int64(time.Since(start)), h.roundTrips[site].Load(); least == 0 || took < least {
+				h.roundTrips[site].Store(took)
+			}
 			h.contacts[site].Store(int32(i % len(gateways)))
 			return answer
 		}
@@ -231,7 +235,7 @@ func (h *leader) batches(ctx context.Context, j *job, page survey.Page) ([]batch
 	if err != nil {
 		return nil, err
 	}
-	h.free(ctx, v, dead)
+	h.freeLater(v.ID, dead)
 	slices.SortFunc(dead, stripe.ID.Compare)
 
 	var batches []batch
@@ -275,11 +279,13 @@ func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (left, er
 		for len(b.stripes) > 0 && callCtx.Err() == nil && err == nil {
 			places <- struct{}{}
 			var q *protocol.RebuildRequest
-			if q, err = h.request(j, &b); err != nil {
+			var leave func()
+			if q, leave, err = h.request(callCtx, j, &b); err != nil {
 				break
 			}
 			calls.Go(func() error {
 				defer func() { <-places }()
+				defer leave()
 				answer, err := h.handOut(callCtx, q)
 				if err == nil && len(answer.Failed) > 0 {
 					mu.Lock()
@@ -290,7 +296,7 @@ func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (left, er
 			})
 		}
 	}
-	if err := errors.Join(calls.Wait(), err, ctx.Err()); err != nil {
+	if err := cmp.Or(calls.Wait(), err, ctx.Err()); err != nil {
 		return nil, err
 	}
 	// A stripe that does not decode may be skipped only once the catalog has recorded it as dead.
@@ -301,11 +307,12 @@ func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (left, er
 	return left, err
 }
 
-// request takes the next few stripes off a batch, to be rebuilt from the helpers that answer now.
-func (h *leader) request(j *job, b *batch) (*protocol.RebuildRequest, error) {
+// request takes the next few stripes off a batch, to be rebuilt from the helpers that answer now,
+// and waits for their place in the site's window.
+func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.RebuildRequest, leave func(), err error) {
 	v, destined := j.volume, j.volume.Destined(h.site)
 	h.mu.Lock()
-	q := &protocol.RebuildRequest{Volume: v, Unusable: j.Unusable, Slow: j.Slow, Patience: j.Patience}
+	q = &protocol.RebuildRequest{Volume: v, Unusable: j.Unusable, Slow: j.Slow, Patience: j.Patience}
 	for _, g := range h.Cluster().Sites[h.site].Gateways {
 		if known := h.gateways[g.Name]; known != nil && known.failures == 0 {
 			q.Gateways = append(q.Gateways, g.Name)
@@ -314,7 +321,7 @@ func (h *leader) request(j *job, b *batch) (*protocol.RebuildRequest, error) {
 	yielding := j.yielding
 	h.mu.Unlock()
 	if yielding {
-		return nil, errYielded
+		return nil, nil, errYielded
 	}
 	for p := range b.wanted.All() {
 		if q.Wanted = append(q.Wanted, protocol.Holder{Position: p, Node: destined[p]}); destined[p] == v.Nodes[p] {
@@ -322,22 +329,21 @@ func (h *leader) request(j *job, b *batch) (*protocol.RebuildRequest, error) {
 		}
 	}
 	// If there is no plan, the node finds that out too, and the catalog is asked about the stripes.
-	intake := float64(len(v.Nodes))
+	intake, weight := float64(len(v.Nodes)), 1.0
 	situation := code.Situation{Site: v.Index(h.site), Unusable: q.Unusable, Prices: v.Prices(h.Cluster())}
 	if plan, err := v.Code().PlanRepair(b.wanted, situation); err == nil {
 		intake = plan.Cost.SameSite + plan.Cost.CrossSite
-		if plan.Cost.CrossSite > 0 {
-			h.mu.Lock()
-			j.crosses = true
-			h.mu.Unlock()
-		}
+		h.mu.Lock()
+		j.crosses, weight = j.crosses || plan.Cost.CrossSite > 0, h.weight(v, plan, q.Wanted)
+		h.mu.Unlock()
 	}
 	n, size := 1, b.stripes[0].Length
 	for ; n < min(len(b.stripes), protocol.MaxCuts) && float64(size+b.stripes[n].Length)*intake <= batchBytes; n++ {
 		size += b.stripes[n].Length
 	}
 	q.Stripes, b.stripes = b.stripes[:n], b.stripes[n:]
-	return q, nil
+	leave, err = h.window.Enter(ctx, weight)
+	return q, leave, err
 }
 
 // handOut gives a request to one of the nodes that want its fragments. The same stripe always goes

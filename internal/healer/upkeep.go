@@ -30,6 +30,7 @@ const (
 	// narrowAfter is how long a site must be out before volumes are opened without it.
 	narrowAfter  = time.Second
 	settlingIn   = 2 * time.Second // while a whole cluster starts, most of it looks down
+	pendingFrees = 512
 	releasedPage = 2000
 	freeLimit    = 5 * time.Second
 )
@@ -160,6 +161,25 @@ func (h *leader) reclaimer() func(context.Context) error {
 	}
 }
 
+// freeLater is for stripes that were found dead by chance, and may have been replaced a moment ago
+// under a reader. If too many are waiting, the next audit finds them again.
+func (h *leader) freeLater(id volume.ID, dead []stripe.ID) {
+	if len(dead) == 0 {
+		return
+	}
+	select {
+	case h.freeing <- struct{}{}:
+		dead = slices.Clone(dead)
+		time.AfterFunc(h.Cluster().Timing.ReclaimAfter, func() {
+			if v := h.Map.Snapshot().Volumes[id]; v != nil {
+				h.free(context.Background(), v, dead)
+			}
+			<-h.freeing
+		})
+	default:
+	}
+}
+
 // free deletes stripes that the catalog has recorded as dead. The audit deals with nodes that miss it.
 func (h *leader) free(ctx context.Context, v *volume.Volume, dead []stripe.ID) {
 	if len(dead) == 0 {
@@ -224,7 +244,7 @@ func (h *leader) auditVolume(ctx context.Context, v *volume.Volume) error {
 		if err != nil {
 			return err
 		}
-		h.free(ctx, v, dead)
+		h.freeLater(v.ID, dead)
 		for _, id := range dead {
 			delete(lacking, id)
 		}

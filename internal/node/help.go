@@ -7,9 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/buffer"
-	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/protocol"
-	"github.com/regrow-archive/regrow/internal/report"
 	"github.com/regrow-archive/regrow/internal/store"
 	"github.com/regrow-archive/regrow/internal/volume"
 )
@@ -32,12 +30,9 @@ func (n *node) help(ctx context.Context, q *protocol.HelpRequest) (*protocol.Pie
 	if err != nil {
 		return nil, err
 	}
-	if err := n.disk.Wait(ctx, b.Class, read); err != nil {
+	if err := n.useDisk(ctx, b.Class, read); err != nil {
 		release()
 		return nil, err
-	}
-	if b.Class == pace.Repair {
-		n.totals.Add(report.Totals{DiskBytes: int64(read)})
 	}
 
 	pieces := &protocol.Pieces{Tag: b.Tag(q.Helper)}

@@ -16,6 +16,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/buffer"
@@ -59,6 +60,7 @@ type node struct {
 	rebuilding *buffer.Budget
 	totals     report.Counter
 	refusedAt  atomic.Int64 // one more than the bytes in use when a write was last refused for room
+	repairedAt atomic.Int64 // when repair last used the disk, in Unix nanoseconds
 	strays     chan protocol.Stray
 
 	mu     sync.Mutex
@@ -89,7 +91,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	}
 	n.near = gather.NewSite(gather.OverWire(n.client, c.Cluster, c.Self.Site))
 
-	server := wire.NewServer()
+	server := wire.NewServer(c.Cluster, c.Self.Site)
 	protocol.Write.Handle(server, n.write)
 	protocol.Install.Handle(server, n.install)
 	protocol.Help.Handle(server, n.help)
@@ -97,6 +99,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	protocol.Manifest.Handle(server, n.manifest)
 	protocol.Rebuild.Handle(server, n.rebuild)
 	protocol.Free.Handle(server, n.free)
+	protocol.Ping.Handle(server, func(_ context.Context, q *wire.Empty) (*wire.Empty, error) { return q, nil })
 	protocol.PollNode.Handle(server, n.poll)
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -128,7 +131,7 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	if err != nil {
 		return nil, err
 	}
-	if err := n.disk.Wait(ctx, pace.Foreground, len(f.Data)); err != nil {
+	if err := n.useDisk(ctx, pace.Foreground, len(f.Data)); err != nil {
 		return nil, err
 	}
 	switch err := n.store.Write(q.Epoch, f); {
@@ -170,11 +173,20 @@ func (n *node) keep(ctx context.Context, fragments []store.Fragment) error {
 	for _, f := range fragments {
 		size += len(f.Data)
 	}
-	if err := n.disk.Wait(ctx, pace.Repair, size); err != nil {
+	if err := n.useDisk(ctx, pace.Repair, size); err != nil {
 		return err
 	}
-	n.totals.Add(report.Totals{DiskBytes: int64(size)})
 	return n.store.Install(fragments...)
+}
+
+// useDisk waits for the disk's turn to move size bytes.
+func (n *node) useDisk(ctx context.Context, class pace.Class, size int) error {
+	err := n.disk.Wait(ctx, class, size)
+	if err == nil && class == pace.Repair {
+		n.totals.Add(report.Totals{DiskBytes: int64(size)})
+		n.repairedAt.Store(time.Now().UnixNano())
+	}
+	return err
 }
 
 func (n *node) list(_ context.Context, q *protocol.ListRequest) (*protocol.Listing, error) {

@@ -15,8 +15,11 @@ import (
 
 const (
 	scrubPause = 10 * time.Second // between passes, and before the first
-	scrubPage  = 256
-	seekBytes  = 16 << 10 // what reaching a fragment counts as, so that small ones are paced too
+	// Known losses come before the search for unknown ones.
+	scrubYield    = 2 * time.Second
+	scrubSlowdown = 20
+	scrubPage     = 256
+	seekBytes     = 16 << 10 // what reaching a fragment counts as, so that small ones are paced too
 )
 
 // scrub reads every fragment, again and again. Each pass takes the slots in a new order, so a node
@@ -43,8 +46,11 @@ func (n *node) scrubSlot(ctx context.Context, gate *pace.Gate, slot volume.Slot)
 			return err
 		}
 		for _, e := range entries {
-			size := int(e.Length)
-			if err := errors.Join(gate.Wait(ctx, pace.Foreground, size+seekBytes), n.disk.Wait(ctx, pace.Repair, size)); err != nil {
+			size, slower := int(e.Length), 1
+			if time.Since(time.Unix(0, n.repairedAt.Load())) < scrubYield {
+				slower = scrubSlowdown
+			}
+			if err := errors.Join(gate.Wait(ctx, pace.Foreground, slower*(size+seekBytes)), n.disk.Wait(ctx, pace.Repair, size)); err != nil {
 				return err
 			}
 			// What it finds, it reports itself; and a stripe may be freed at any time.

@@ -35,6 +35,7 @@ var (
 	Manifest = endpoint[ManifestRequest, []byte]("manifest", admin)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
 	Free     = endpoint[FreeRequest, wire.Empty]("free", healer)
+	Ping     = endpoint[wire.Empty, wire.Empty]("ping", healer)
 	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
 )
 

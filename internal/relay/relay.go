@@ -28,8 +28,9 @@ import (
 )
 
 const (
-	sumMemory    = 512 << 20 // for each class
-	queuedRepair = 32 << 20  // made and waiting for each link
+	sumMemory     = 512 << 20 // for each class
+	answersAtOnce = 3
+	queuedRepair  = 32 << 20 // made and waiting for each link
 )
 
 // Config is what a relay needs from outside.
@@ -64,10 +65,11 @@ type Relay struct {
 
 // link is this gateway's share of one direction.
 type link struct {
-	spare  *pace.Gate // the whole share, of which clients take what they like
-	budget *pace.Gate
-	queued *buffer.Budget
-	sent   [2]atomic.Int64 // by class
+	spare   *pace.Gate // the whole share, of which clients take what they like
+	budget  *pace.Gate
+	queued  *buffer.Budget
+	sending *buffer.Budget  // in answers
+	sent    [2]atomic.Int64 // by class
 }
 
 // New returns a relay that answers on the server, once Run is running.
@@ -81,7 +83,10 @@ func New(c Config, server *wire.Server) *Relay {
 		peers: make(map[string]*peer),
 	}
 	for range c.Cluster().Sites {
-		r.links = append(r.links, &link{spare: pace.NewGate(0), budget: pace.NewGate(0), queued: buffer.NewBudget(queuedRepair)})
+		r.links = append(r.links, &link{
+			spare: pace.NewGate(0), budget: pace.NewGate(0),
+			queued: buffer.NewBudget(queuedRepair), sending: buffer.NewBudget(answersAtOnce),
+		})
 	}
 	r.refresh()
 	protocol.Spread.Handle(server, r.serveSpread)
@@ -150,7 +155,18 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 	case class == pace.Foreground:
 		l.note(class, pieces.Len())
 	default:
+		// Answers take turns, or a small budget would leave all of them nearly sent for a long time.
+		turn := sync.OnceValue(func() error {
+			done, err := l.sending.Take(ctx, 1)
+			if err == nil {
+				pieces.OnRelease(done)
+			}
+			return err
+		})
 		pieces.Before = func(n int) error {
+			if err := turn(); err != nil {
+				return err
+			}
 			if err := errors.Join(l.budget.Wait(ctx, class, n), l.spare.Wait(ctx, class, n)); err != nil {
 				return err
 			}

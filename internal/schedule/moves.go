@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// rackWeight is how many incoming slots a target may have more than another before a worse
-	// spread over racks is the lesser evil. Rebalancing evens the racks out later.
-	rackWeight = 2
 	// imbalance is how much emptier than its holder a node must stay for a slot to move to it.
 	imbalance = 0.7
 	// rebalancing is the share of the site's nodes that may be receiving a slot for no urgent reason.
@@ -22,8 +19,8 @@ const (
 // load is a node with what it holds and is about to.
 type load struct {
 	Node
-	bytes    int64
-	incoming int
+	bytes int64
+	toil  float64 // the bytes that its disk must move for the queue
 }
 
 func (l *load) fill(more int64) float64 { return float64(l.bytes+more) / float64(max(l.Capacity, 1)) }
@@ -44,7 +41,7 @@ func newDecision(s *Site) *decision {
 		for p := range v.Positions(s.ID).All() {
 			n := d.node(destined[p])
 			if n.bytes += v.Bytes; destined[p] != v.Nodes[p] {
-				n.incoming++
+				n.toil += float64(max(0, v.Bytes-v.Done[p]))
 				n.Room -= max(0, v.Bytes-v.Done[p])
 			}
 		}
@@ -118,7 +115,7 @@ func (d *decision) catchingUp(v *Volume) bool {
 }
 
 func (l *load) take(bytes int64) {
-	l.bytes, l.Room, l.incoming = l.bytes+bytes, l.Room-bytes, l.incoming+1
+	l.bytes, l.Room, l.toil = l.bytes+bytes, l.Room-bytes, l.toil+float64(max(bytes, 1))
 }
 
 // stands says whether a move is still a good idea. It is not once the holder is back with its data.
@@ -130,25 +127,54 @@ func (d *decision) stands(job *Job, m volume.Move) bool {
 	return (needed || m.Rebalance) && !lost && !target.Leaving && !overbooked
 }
 
-// target picks the node that is to hold position p, or nil if none can.
+// forecast adds what each disk must read as a helper, and works out the least that the busiest can
+// get away with. Repair ends when that disk is done.
+func (d *decision) forecast() {
+	total, disks := 0.0, 0
+	for _, job := range d.Queue {
+		v := job.from
+		lost := job.wanted.Intersect(job.Unusable)
+		if total += float64(job.Bytes); lost.Empty() {
+			continue
+		}
+		plan, err := v.Code().PlanRepair(lost, code.Situation{Site: v.Index(d.ID), Unusable: lost})
+		if err != nil {
+			continue
+		}
+		perPart := float64(job.Bytes) / float64(job.wanted.Len()*v.Code().Parts())
+		for _, source := range plan.Sources {
+			if h := source.Helpers[0]; v.Sites[source.Site] == d.ID {
+				d.node(v.Nodes[h.Position]).toil += perPart * float64(len(h.Parts))
+				total += perPart * float64(len(h.Parts))
+			}
+		}
+	}
+	for _, n := range d.loads {
+		if n.State < Silent {
+			disks, d.longest = disks+1, max(d.longest, n.toil)
+		}
+	}
+	d.longest = max(d.longest, total/float64(max(disks, 1)), 1)
+}
+
+// target picks the node that is to hold position p, or nil if none can. No rack gets more than its
+// share if that can be helped. Below that share, the emptiest rack wins unless its node would be
+// the last to finish; rebalancing evens the racks out later.
 func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load {
+	if d.longest == 0 {
+		d.forecast()
+	}
 	taken, inRack := d.occupied(v, moves, p)
 	most := (v.Width() + d.racks - 1) / d.racks
-	score := func(n *load) (s int) {
-		if inRack[n.Rack] >= most {
-			s += 1 << 20 * (1 + inRack[n.Rack] - most)
-		}
-		if n.State == Slow {
-			s += 1 << 10
-		}
-		return s + n.incoming + rackWeight*inRack[n.Rack]
-	}
+	excess := func(n *load) int { return max(0, inRack[n.Rack]+1-most) }
+	overtime := func(n *load) float64 { return max(0, n.toil+float64(v.Bytes)-d.longest) }
 	var best *load
 	for _, n := range d.loads {
 		if taken[n.ID] || n.State >= Silent || n.Leaving || n.Room <= v.Bytes {
 			continue
 		}
-		if best == nil || cmp.Or(score(n)-score(best), cmp.Compare(n.fill(v.Bytes), best.fill(v.Bytes))) < 0 {
+		if best == nil || cmp.Or(excess(n)-excess(best), cmp.Compare(n.State, best.State), cmp.Compare(overtime(n), overtime(best)),
+			inRack[n.Rack]-inRack[best.Rack], cmp.Compare(n.toil, best.toil), cmp.Compare(n.fill(0), best.fill(0))) < 0 {
 			best = n
 		}
 	}

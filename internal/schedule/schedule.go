@@ -118,9 +118,10 @@ type Orders struct {
 type decision struct {
 	*Site
 	Orders
-	nodes map[topology.NodeID]*load
-	loads []*load
-	racks int
+	nodes   map[topology.NodeID]*load
+	loads   []*load
+	racks   int
+	longest float64 // see forecast; zero until a target is needed
 }
 
 // Decide gives the orders for a site.

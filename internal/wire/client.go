@@ -98,7 +98,7 @@ func (c *Client) dial(ctx context.Context, addr, protocol string) (net.Conn, err
 	}
 	config := c.id.Client(name).Clone()
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{protocol}, true
-	conn := tls.Client(raw, config)
+	conn := tls.Client(&corked{Conn: raw}, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/buffer"
 	"github.com/regrow-archive/regrow/internal/pki"
+	"github.com/regrow-archive/regrow/internal/topology"
 )
 
 const (
@@ -24,21 +25,23 @@ const (
 
 // Server answers calls.
 type Server struct {
+	cluster func() *topology.Cluster
+	site    topology.SiteID
 	mux     *http.ServeMux
 	inbound *buffer.Budget
 }
 
-// NewServer returns a server with no endpoints.
-func NewServer() *Server {
-	return &Server{mux: http.NewServeMux(), inbound: buffer.NewBudget(inboundMemory)}
+// NewServer returns a server with no endpoints, for a process in the given site.
+func NewServer(cluster func() *topology.Cluster, site topology.SiteID) *Server {
+	return &Server{cluster: cluster, site: site, mux: http.NewServeMux(), inbound: buffer.NewBudget(inboundMemory)}
 }
 
 // Handle has s answer the endpoint with f.
 func (e Endpoint[Q, A]) Handle(s *Server, f func(context.Context, *Q) (*A, error)) {
 	s.mux.HandleFunc("POST /v1/"+e.Name, func(w http.ResponseWriter, r *http.Request) {
 		w.Header()["Date"], w.Header()["Content-Type"] = nil, nil // bytes between sites are billed
-		if _, role := pki.PeerOf(r.TLS); !slices.Contains(e.Callers, role) {
-			http.Error(w, "this certificate's role may not call "+e.Name, http.StatusForbidden)
+		if name, role := pki.PeerOf(r.TLS); !slices.Contains(e.Callers, role) || !s.knows(name, role) {
+			http.Error(w, "this certificate may not call "+e.Name, http.StatusForbidden)
 			return
 		}
 		if r.ContentLength > smallQuestion {
@@ -67,6 +70,12 @@ func (e Endpoint[Q, A]) Handle(s *Server, f func(context.Context, *Q) (*A, error
 			panic(http.ErrAbortHandler)
 		}
 	})
+}
+
+// knows makes taking a process out of the cluster file revoke its certificate, and keeps nodes to their site.
+func (s *Server) knows(name string, role topology.Role) bool {
+	p := s.cluster().Process(name)
+	return role == topology.Admin || p != nil && p.Role == role && (role != topology.Node || p.Site == s.site)
 }
 
 func reply(w http.ResponseWriter, answer any) error {
@@ -127,7 +136,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, id *pki.Identity, lo
 		}
 	})
 	defer stop()
-	if err := server.ServeTLS(l, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.ServeTLS(corkedListener{l}, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	<-drained
