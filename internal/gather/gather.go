@@ -21,11 +21,10 @@ import (
 	"github.com/regrow-archive/regrow/internal/volume"
 )
 
-const (
-	maxRounds = 16
-	// secondChance is how much longer a helper gets when it has stalled and nobody can replace it.
-	secondChance = 5 * time.Second
-)
+const maxRounds = 16
+
+// secondChance is how much longer a helper gets when it has stalled before and is asked again.
+var secondChance = [...]time.Duration{pace.Foreground: 5 * time.Second, pace.Repair: time.Minute}
 
 // Gatherer runs plans in one process.
 type Gatherer struct {
@@ -161,7 +160,7 @@ func (r *run) plan(g group) (*code.Plan, error) {
 	if err != nil && !r.Down.Empty() {
 		return without(code.Set{})
 	}
-	if err != nil || r.Slow.Intersect(helpersOf(plan.Sources...)).Empty() {
+	if err != nil || r.Slow.Intersect(Helpers(plan.Sources...)).Empty() {
 		return plan, err
 	}
 	quick, err := without(r.Down.Union(r.Slow))
@@ -171,7 +170,8 @@ func (r *run) plan(g group) (*code.Plan, error) {
 	return plan, nil
 }
 
-func helpersOf(sources ...*code.Source) (s code.Set) {
+// Helpers are the positions that some sources read.
+func Helpers(sources ...*code.Source) (s code.Set) {
 	for _, source := range sources {
 		for _, h := range source.Helpers {
 			s = s.With(h.Position)
@@ -208,7 +208,7 @@ func (r *run) fetch(ctx context.Context, source *code.Source, cuts []int, manife
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	helpers := helpersOf(source)
+	helpers := Helpers(source)
 	r.result.Asked = r.result.Asked.Union(helpers)
 	r.result.NearBytes += near
 	var d delivery
@@ -254,6 +254,10 @@ func (r *run) demote(failed, stalled code.Set) {
 		r.result.Troubled = r.result.Troubled.Union(troubled)
 	}
 	r.Unusable = r.Unusable.Union(failed).Union(stalled.Intersect(r.Down))
+	if r.Batch.Class == pace.Repair {
+		// One stall is no reason to pay for a dearer plan.
+		stalled, r.Slow = stalled.Intersect(r.Slow), r.Slow.Union(stalled)
+	}
 	r.Down = r.Down.Union(stalled)
 }
 
@@ -271,8 +275,8 @@ func (r *run) request(source *code.Source, cuts []int, manifests bool) (*protoco
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.Down.Union(r.Slow).Intersect(helpersOf(source)).Empty() {
-		q.Patience += secondChance
+	if !r.Down.Union(r.Slow).Intersect(Helpers(source)).Empty() {
+		q.Patience += secondChance[r.Batch.Class]
 	}
 	return q, err
 }

@@ -43,8 +43,9 @@ func NewSite(help Help) *Site {
 	s := &Site{help: help}
 	s.patience[pace.Foreground][0].Least = 60 * time.Millisecond
 	s.patience[pace.Foreground][1].Least = 150 * time.Millisecond
-	s.patience[pace.Repair][0].Least = time.Second
-	s.patience[pace.Repair][1].Least = time.Second
+	// Repair queues behind clients by design, so a late helper is most likely just busy.
+	s.patience[pace.Repair][0].Least = 10 * time.Second
+	s.patience[pace.Repair][1].Least = 10 * time.Second
 	return s
 }
 

@@ -199,6 +199,10 @@ func (h *leader) step(ctx context.Context) {
 			w.deferred = now
 		}
 		if w.job != nil {
+			// Nodes are patient with helpers, which may only be busy. One that has fallen silent is not.
+			if !next.Unusable.Minus(w.job.Unusable).Intersect(w.job.helpers).Empty() {
+				w.job.abort()
+			}
 			w.job.Job = next
 		} else if start[next.Volume] {
 			h.start(ctx, w, next)

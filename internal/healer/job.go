@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/gather"
 	"github.com/regrow-archive/regrow/internal/protocol"
 	"github.com/regrow-archive/regrow/internal/report"
 	"github.com/regrow-archive/regrow/internal/schedule"
@@ -51,6 +52,7 @@ type job struct {
 	yielding bool
 	swapping bool
 	crosses  bool
+	helpers  code.Set // that its plans have used
 }
 
 func (h *leader) start(ctx context.Context, w *work, next schedule.Job) {
@@ -312,7 +314,7 @@ func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (left, er
 func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.RebuildRequest, leave func(), err error) {
 	v, destined := j.volume, j.volume.Destined(h.site)
 	h.mu.Lock()
-	q = &protocol.RebuildRequest{Volume: v, Unusable: j.Unusable, Slow: j.Slow, Patience: j.Patience}
+	q = &protocol.RebuildRequest{Volume: v, Unusable: j.Unusable, Slow: j.Slow}
 	for _, g := range h.Cluster().Sites[h.site].Gateways {
 		if known := h.gateways[g.Name]; known != nil && known.failures == 0 {
 			q.Gateways = append(q.Gateways, g.Name)
@@ -334,6 +336,7 @@ func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.Reb
 	if plan, err := v.Code().PlanRepair(b.wanted, situation); err == nil {
 		intake = plan.Cost.SameSite + plan.Cost.CrossSite
 		h.mu.Lock()
+		j.helpers = j.helpers.Union(gather.Helpers(plan.Sources...))
 		j.crosses, weight = j.crosses || plan.Cost.CrossSite > 0, h.weight(v, plan, q.Wanted)
 		h.mu.Unlock()
 	}

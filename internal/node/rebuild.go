@@ -126,7 +126,7 @@ func (r *rebuilding) far(ctx context.Context, q *protocol.SumRequest) (*protocol
 // makeAll gives each stripe's verified fragments, which lie in out, or why there are none.
 func (r *rebuilding) makeAll(ctx context.Context, out []byte) ([][]store.Fragment, []error) {
 	task := gather.Task{
-		Volume: r.Volume, Plan: r.plan, Unusable: r.Unusable, Slow: r.Slow, Patience: r.Patience,
+		Volume: r.Volume, Plan: r.plan, Unusable: r.Unusable, Slow: r.Slow,
 		Batch: protocol.Batch{Class: pace.Repair, Manifests: true},
 	}
 	for _, s := range r.Stripes {

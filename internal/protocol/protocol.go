@@ -159,8 +159,7 @@ type RebuildRequest struct {
 	Stripes  []stripe.Entry
 	Unusable code.Set // a wanted position that is not among these is copied
 	Slow     code.Set
-	Patience time.Duration // before a stalled helper is replaced, even by a dearer plan
-	Gateways []string      // of the node's site, that answer
+	Gateways []string // of the node's site, that answer
 }
 
 // Rebuilt lists the stripes that could not be rebuilt. All others are durable on their holders.

@@ -90,9 +90,8 @@ type Job struct {
 	Unusable code.Set
 	Slow     code.Set
 	Margin   int
-	Bytes    int64 // left to rebuild
-	Chore    bool  // nothing is lost: it only moves or releases slots
-	Patience time.Duration
+	Bytes    int64  // left to rebuild
+	Chore    bool   // nothing is lost: it only moves or releases slots
 	Waits    string // empty if it runs
 
 	from     *Volume
@@ -191,10 +190,6 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 	}
 	job.Missing = job.Unusable.Union(doubted)
 	job.Margin = v.Code().Margin(job.Missing)
-	if job.Margin > urgent {
-		job.Patience = d.Cluster.Timing.DeadAfter / 10 * time.Duration(min(job.Margin-urgent, 4))
-	}
-	job.Patience = min(job.Patience, 10*time.Second)
 	return job, true
 }
 
