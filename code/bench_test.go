@@ -67,6 +67,22 @@ func BenchmarkEncode(b *testing.B) {
 	}
 }
 
+// The arithmetic of BenchmarkEncode alone, with the data already in place on both sides.
+func BenchmarkParities(b *testing.B) {
+	eachProfile(b, func(b *testing.B, c *Code) {
+		s := newStripe(c, benchStripe)
+		rs, shards, k := yardstick(b, c, benchStripe)
+		for i, shard := range shards[:k] {
+			copy(shard, s.data[i*len(s.data)/k:])
+		}
+		race(b, benchStripe, func() { c.addParities(s.fragments) }, func() {
+			if err := rs.Encode(shards); err != nil {
+				b.Fatal(err)
+			}
+		})
+	})
+}
+
 // Our side is all the arithmetic of all helpers, gateways and the new node. The goal is 1/2 of-RS.
 func BenchmarkRebuildOne(b *testing.B) {
 	eachProfile(b, func(b *testing.B, c *Code) {

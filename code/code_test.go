@@ -150,3 +150,17 @@ func TestProgramMatchesNaiveProduct(t *testing.T) {
 		}
 	}
 }
+
+func TestCacheDropsTheOldestWhenFull(t *testing.T) {
+	c := newWeighedCache[int](10, func(weight int) int { return weight })
+	var computed []int
+	for _, key := range []int{4, 5, 4, 3, 4, 5, 11, 11} {
+		c.get(key, func() int {
+			computed = append(computed, key)
+			return key
+		})
+	}
+	if !slices.Equal(computed, []int{4, 5, 3, 5, 11, 11}) {
+		t.Errorf("computed %v", computed)
+	}
+}

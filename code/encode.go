@@ -14,21 +14,31 @@ func (c *Code) Encode(dst, data []byte) {
 	if want := c.Fragments() * c.Parts() * size; len(dst) != want {
 		panic(fmt.Sprintf("code: %d bytes encode to %d, not %d", len(data), want, len(dst)))
 	}
-	row := func(s symbol) []byte { return dst[int(c.addressOf(s, 0))*size:][:c.planes*size] }
-	e := c.encoder()
-	in, out := make([][]byte, len(c.outer.data)), make([][]byte, len(e.parities))
-	for i, s := range c.outer.data {
-		in[i] = row(s)
-		n := copy(in[i], data)
-		clear(in[i][n:])
+	for _, row := range c.rowsOf(dst, c.outer.data) {
+		n := copy(row, data)
+		clear(row[n:])
 		data = data[n:]
 	}
-	for i, s := range e.parities {
-		out[i] = row(s)
+	c.addParities(dst)
+}
+
+// rowsOf returns where a stripe holds some symbols. Every plane has the same layered code, so a row spans them all.
+func (c *Code) rowsOf(stripe []byte, symbols []symbol) [][]byte {
+	size := len(stripe) / (c.Fragments() * c.Parts())
+	rows := make([][]byte, len(symbols))
+	for i, s := range symbols {
+		rows[i] = stripe[int(c.addressOf(s, 0))*size:][:c.planes*size]
 	}
-	e.program.Run(out, in)
-	for site, fragments := range split(dst, len(dst)/c.shape.Sites) {
-		c.Complete(site, fragments)
+	return rows
+}
+
+func (c *Code) addParities(stripe []byte) {
+	e := c.encoder()
+	e.program.Run(c.rowsOf(stripe, e.parities), c.rowsOf(stripe, c.outer.data))
+	if c.design.coupled {
+		for site, fragments := range split(stripe, len(stripe)/c.shape.Sites) {
+			c.Complete(site, fragments)
+		}
 	}
 }
 
@@ -48,9 +58,9 @@ func (c *Code) Complete(site int, fragments []byte) {
 	}
 }
 
-// encoder holds the programs of Encode. Every plane has the same layered code, so each row spans all planes.
+// encoder holds the programs of Encode and Complete.
 type encoder struct {
-	parities []symbol   // those of each site's first Share() fragments that are not data
+	parities []symbol   // the symbols that are not data
 	program  *Program   // from the data to the parities
 	spares   []*Program // for each site, from its first Share() fragments to the rest, before any coupling
 }
@@ -59,7 +69,7 @@ func (c *Code) newEncoder() *encoder {
 	e, outer := new(encoder), c.outer
 	given := c.Share() * outer.parts
 	for s := range symbol(len(outer.vectors)) {
-		if int(s)%outer.siteSymbols() < given && !slices.Contains(outer.data, s) {
+		if !slices.Contains(outer.data, s) {
 			e.parities = append(e.parities, s)
 		}
 	}

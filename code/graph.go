@@ -26,7 +26,7 @@ type product struct {
 	in, out []value
 }
 
-var kernels = newCache[string, *gf.Kernel](2048)
+var kernels = newCache[string, *gf.Kernel](1024)
 
 func newGraph() *graph { return &graph{origins: make([]origin, 1, 256)} }
 

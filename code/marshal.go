@@ -24,8 +24,13 @@ const (
 )
 
 var (
-	parsedHelpers = newCache[string, result[*Helper]](1024)
-	parsedSources = newCache[string, result[*Source]](1024)
+	parsedHelpers = newCache[string, result[*Helper]](512)
+	parsedSources = newWeighedCache[string](8<<20, func(r result[*Source]) int {
+		if r.err != nil {
+			return maxMessageSize
+		}
+		return r.value.footprint()
+	})
 
 	errMalformed = errors.New("malformed")
 )
@@ -137,7 +142,8 @@ func ParseSource(b []byte) (*Source, error) {
 	})
 }
 
-func parse[T any](what string, known cache[string, result[*T]], b []byte, read func(*reader) (*T, error)) (*T, error) {
+func parse[T any](what string, known *cache[string, result[*T]], b []byte,
+	read func(*reader) (*T, error)) (*T, error) {
 	if len(b) == 0 || len(b) > maxMessageSize {
 		return nil, fmt.Errorf("code: a %s of %d bytes is %w", what, len(b), errMalformed)
 	}

@@ -80,3 +80,26 @@ func TestBoundAtTheEdges(t *testing.T) {
 		t.Errorf("more data than survives: %v", got)
 	}
 }
+
+// The largest programs, at prices that are equal, wildly apart, and free.
+func TestOptimumOnManySites(t *testing.T) {
+	t.Parallel()
+	r := seeded()
+	for sites := 5; sites <= MaxSites; sites++ {
+		c := mustNew(t, Shape{"local", sites, 10})
+		for n := 3; n <= c.Width(); n++ {
+			if !share(n, 6) {
+				continue
+			}
+			var lost Set
+			for site := range sites {
+				lost = lost.Union(sample(r, c.SiteSet(site), n))
+			}
+			even := c.Optimum(lost, Prices{}).CrossSite
+			uneven := c.Optimum(lost, NewPrices(sites, func(int, int) float64 { return float64(r.IntN(3) << r.IntN(12)) }))
+			if even <= 0 || uneven.CrossSite < even-1e-6 {
+				t.Errorf("%d lost in each of %d sites: %v at equal prices, and %+v at others", n, sites, even, uneven)
+			}
+		}
+	}
+}

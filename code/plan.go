@@ -54,9 +54,21 @@ type planKey struct {
 
 // Reads have a cache of their own, or their endless variety would push out the repairs.
 var (
-	repairPlans = newCache[planKey, result[*Plan]](512)
-	readPlans   = newCache[planKey, result[*Plan]](1024)
+	repairPlans = newWeighedCache[planKey](8<<20, planFootprint)
+	readPlans   = newWeighedCache[planKey](16<<20, planFootprint)
 )
+
+// planFootprint estimates the bytes that a cached plan keeps alive.
+func planFootprint(r result[*Plan]) int {
+	size := 1 << 10 // mostly the key
+	if r.err == nil {
+		size += r.value.Finish.footprint()
+		for _, s := range r.value.Sources {
+			size += s.footprint()
+		}
+	}
+	return size
+}
 
 // PlanRepair plans the rebuilding of fragments, at the least weighted cost that it can find. The outputs are their
 // parts, in position order. A wanted fragment that is usable is simply copied.
@@ -99,7 +111,7 @@ func (c *Code) PlanRead(first, count int, s Situation) (*Plan, error) {
 	})
 }
 
-func (c *Code) cachedPlan(plans cache[planKey, result[*Plan]], key planKey, s Situation,
+func (c *Code) cachedPlan(plans *cache[planKey, result[*Plan]], key planKey, s Situation,
 	plan func() (*Plan, error)) (*Plan, error) {
 	if s.Site < -1 || s.Site >= c.shape.Sites {
 		return nil, fmt.Errorf("code: %v has no site %d", c.shape, s.Site)

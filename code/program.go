@@ -44,6 +44,14 @@ func (p *Program) Inputs() int { return p.inputs }
 // Outputs returns the number of rows that Run writes.
 func (p *Program) Outputs() int { return p.outputs }
 
+// footprint estimates the bytes of memory that p, which may be nil, keeps alive. Its kernels are shared.
+func (p *Program) footprint() int {
+	if p == nil {
+		return 0
+	}
+	return 100 + 100*len(p.steps) + 10*len(p.copies)
+}
+
 // Run overwrites the rows of out and leaves those of in unchanged. All rows must have one length, which may be
 // any, and a row of out must overlap no other row. Run starts no goroutines.
 func (p *Program) Run(out, in [][]byte) {

@@ -47,6 +47,15 @@ func (s *Source) Rows() int { return s.rows }
 // Key is a hash of the source, the same in every process.
 func (s *Source) Key() uint64 { return s.key }
 
+// footprint estimates the bytes of memory that s keeps alive.
+func (s *Source) footprint() int {
+	size := 300 + 4*len(s.wire) + 10*len(s.order.plain) + s.Sum.footprint()
+	for _, h := range s.Helpers {
+		size += 150 + 8*len(h.Parts) + h.Combine.footprint()
+	}
+	return size
+}
+
 // An order says what a site is to send, and leaves out how. Its rows are the plain parts, and then each mix in
 // each of its planes. It is far shorter than the programs that follow from it, so it is what crosses the link.
 type order struct {
