@@ -159,6 +159,35 @@ func TestStalledClientsStarveNobody(t *testing.T) {
 	x.Note("the gateway's peak memory was %d MiB", x.peakMemory()>>20)
 }
 
+func TestALargeObjectPassesThroughLittleMemory(t *testing.T) {
+	x := startTools(t, "--link", "0")
+	gateway, o := x.At(x.Sites[0])[0], load.Object{Key: "mosaic", Size: 2 << 30}
+	x.Must(gateway.Put(t.Context(), o))
+	x.Must(gateway.Get(t.Context(), o))
+	peak, limit := x.peakMemory(), int64(256<<20)
+	if os.Getenv("REGROW_TEST_RACE") != "" {
+		limit *= 6 // the detector's shadow memory
+	}
+	if x.Note("the gateway's peak memory was %d MiB", peak>>20); peak > limit {
+		t.Errorf("that is more than %d MiB", limit>>20)
+	}
+}
+
+func TestStalledUploadsBeyondTheGatewaysMemory(t *testing.T) {
+	x := startTools(t)
+	var uploads []net.Conn
+	for i := range 300 {
+		conn := x.begin("PUT", fmt.Sprint("stalled", i), 60e6, time.Now())
+		x.send(conn, make([]byte, 20_000))
+		uploads = append(uploads, conn)
+	}
+	x.Note("stalled %d uploads", len(uploads))
+	x.FillAt(x.At(x.Sites[0])[:1], 60e6, labtest.Images)
+	for _, conn := range uploads {
+		x.hears("RequestTimeout", conn)
+	}
+}
+
 func (x tools) newKey(grants ...string) load.Credentials {
 	var key struct {
 		Access string `json:"access_key"`

@@ -78,7 +78,7 @@ func (s *server) authenticate(r *request) (err error) {
 	if form.body {
 		r.body.wire = &wire{
 			stream: r.http.RequestBodyStream(), conn: r.http.Conn(), pace: pace{patience: s.patience},
-			left: length, framed: framed,
+			left: length, framed: framed, seats: s.stallSeats,
 		}
 		utils.ContextKeyBodyReader.Set(r.fiber, r.body.wire)
 	}

@@ -5,16 +5,25 @@ import (
 	"io"
 	"net"
 	"os"
+	"time"
 
 	"github.com/versity/versitygw/s3err"
+	"golang.org/x/sync/semaphore"
 )
 
 // A request's body passes through three readers: wire, then versitygw's decoder (which removes chunk framing and
 // checks the payload's hash, its chunks' signatures and its trailer), then payload. The outer two keep the decoder
 // from ever taking a broken connection for the end, or reading without bound.
 
-// framingSlack is how much the decoder may read beyond twice what it is asked for.
-const framingSlack = 16 << 10
+const (
+	// framingSlack is how much the decoder may read beyond twice what it is asked for.
+	framingSlack = 16 << 10
+
+	// An upload holds a stripe of the archive's memory while it waits, and cannot give it back. So only stallSeats
+	// uploads at a time get our full patience. Any other is dropped once a stride takes longer than stallTime.
+	stallTime  = 2 * time.Second
+	stallSeats = 48
+)
 
 // wire is the body as it arrives.
 type wire struct {
@@ -24,6 +33,8 @@ type wire struct {
 	left    int64 // by Content-Length; negative in HTTP's own chunked encoding
 	framed  bool  // the decoder finds the end by itself, in a last chunk
 	allowed int   // what the decoder may still read in this call
+	seats   *semaphore.Weighted
+	seated  bool
 	ended   bool
 	err     error
 }
@@ -37,7 +48,7 @@ func (w *wire) Read(p []byte) (int, error) {
 		// Given io.EOF here, the decoder would accept the final data chunk without checking its signature.
 		w.err = s3err.GetAPIError(s3err.ErrIncompleteBody)
 	default:
-		n, err := w.pace.run(w.conn.SetReadDeadline, w.stream.Read, p)
+		n, err := w.receive(p)
 		w.left -= int64(n)
 		w.allowed -= n
 		switch {
@@ -52,6 +63,20 @@ func (w *wire) Read(p []byte) (int, error) {
 		return n, w.err
 	}
 	return 0, w.err
+}
+
+func (w *wire) receive(p []byte) (n int, err error) {
+	read := func() { n, err = w.pace.run(w.conn.SetReadDeadline, w.stream.Read, p) }
+	if w.seated {
+		read()
+		return n, err
+	}
+	withAlarm(stallTime-w.pace.waited, func() {
+		if w.seated = w.seats.TryAcquire(1); !w.seated {
+			w.conn.SetReadDeadline(time.Now())
+		}
+	}, read)
+	return n, err
 }
 
 // payload is the decoded body. It reaches io.EOF only after exactly size bytes that passed all the decoder's checks.

@@ -246,3 +246,34 @@ func TestFewSlowReadersHoldTheArchivesMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestFewStalledUploadsAreWaitedFor(t *testing.T) {
+	f := start(t, func(o *Options) { o.patience = time.Hour })
+	data := random(prefetched + 1)
+	for range 2 { // the seats come back
+		var conns []net.Conn
+		codes := make(chan string, stallSeats+3)
+		for i := range cap(codes) {
+			c := f.dial(f.request("PUT", fmt.Sprint("/k", i), data))
+			f.must(second(c.Write(data[:prefetched])))
+			conns = append(conns, c)
+			go func() { codes <- f.answerOn(c).code }()
+		}
+		for range 3 {
+			if code := <-codes; code != "RequestTimeout" {
+				t.Errorf("an upload without a seat got %q", code)
+			}
+		}
+		for _, c := range conns {
+			c.Write(data[prefetched:])
+		}
+		for range stallSeats {
+			if code := <-codes; code != "" {
+				t.Errorf("an upload with a seat got %s", code)
+			}
+		}
+		for _, c := range conns {
+			c.Close()
+		}
+	}
+}

@@ -41,6 +41,19 @@ func (p *pace) run(setDeadline func(time.Time) error, move func([]byte) (int, er
 	return n, err
 }
 
+// withAlarm runs wait, and alarm beside it if it takes too long. Both have ended when it returns.
+func withAlarm(after time.Duration, alarm, wait func()) {
+	rung := make(chan struct{})
+	timer := time.AfterFunc(after, func() {
+		defer close(rung)
+		alarm()
+	})
+	wait()
+	if !timer.Stop() {
+		<-rung
+	}
+}
+
 // listener hands out clientConns.
 type listener struct {
 	net.Listener

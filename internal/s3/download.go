@@ -72,21 +72,16 @@ func (d *download) WriteTo(w io.Writer) (sent int64, err error) {
 }
 
 // send writes a piece, and deals with the client as soon as it turns out slow.
-func (d *download) send(w io.Writer, piece []byte) (int, error) {
+func (d *download) send(w io.Writer, piece []byte) (n int, err error) {
 	if d.whole == nil || d.seated {
 		return w.Write(piece)
 	}
-	start, dealt := time.Now(), make(chan struct{})
-	slow := time.AfterFunc(lapTime-d.lapWaited, func() {
-		defer close(dealt)
+	start := time.Now()
+	withAlarm(lapTime-d.lapWaited, func() {
 		if d.seated = d.server.slowSeats.TryAcquire(1); !d.seated {
 			d.Close()
 		}
-	})
-	n, err := w.Write(piece)
-	if !slow.Stop() {
-		<-dealt
-	}
+	}, func() { n, err = w.Write(piece) })
 	d.lapWaited += time.Since(start)
 	if d.lapSent += n; d.lapSent >= lapBytes {
 		d.lapSent, d.lapWaited = 0, 0

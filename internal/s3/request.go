@@ -53,6 +53,9 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 		}
 		writeError(c, told, id)
 	}
+	if w := r.body.wire; w != nil && w.seated {
+		s.stallSeats.Release(1)
+	}
 	if n := c.Request.Header.ContentLength(); r.hasBody() && (n < 0 || n > prefetched) && !r.body.complete() {
 		c.SetConnectionClose()
 		underlying(c.Conn()).unread.Store(true)

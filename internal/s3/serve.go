@@ -72,7 +72,8 @@ type server struct {
 	ctx        context.Context // outlives Serve's, until requests have drained
 	fiber      *fiber.App      // only lends versitygw its view of a request
 	signatures signatures
-	slowSeats  *semaphore.Weighted
+	slowSeats  *semaphore.Weighted // for downloads
+	stallSeats *semaphore.Weighted // for uploads
 	complaints rate.Sometimes
 }
 
@@ -102,6 +103,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		fiber:      fiber.New(fiber.Config{Immutable: true}),
 		signatures: newSignatures(work, o),
 		slowSeats:  semaphore.NewWeighted(slowSeats),
+		stallSeats: semaphore.NewWeighted(stallSeats),
 		complaints: rate.Sometimes{First: 20, Interval: time.Second},
 	}
 	http := &fasthttp.Server{
