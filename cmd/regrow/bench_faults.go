@@ -1,0 +1,83 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/bench/faults"
+)
+
+type benchFaultsCmd struct {
+	Profile string  `default:"by-seed" enum:"by-seed,rs,msr,mbr,hybrid,local" help:"The code. With by-seed, any five seeds in a row cover all five."`
+	Rounds  int     `default:"4" help:"Rounds of about ten faults each."`
+	Rate    float64 `default:"100" help:"Requests a second."`
+	Beyond  bool    `help:"Go past the tolerances, where an answer must be right or an error."`
+	Dir     string  `help:"An empty folder for the lab, its logs and the record (default: kept only on failure)." placeholder:"D" type:"path"`
+	seedFlag
+	outputFlags
+}
+
+func (*benchFaultsCmd) Help() string {
+	return "Starts a lab, and breaks it while clients at every site read and write. " +
+		"Every request and answer is recorded, and checked against the promises in docs/promises.md.\n\n" +
+		example("regrow bench faults --seed 7", "regrow bench faults --profile mbr --beyond")
+}
+
+func (c *benchFaultsCmd) Validate() error {
+	if c.Rounds < 1 || c.Rate <= 0 {
+		return errors.New("--rounds and --rate must be above 0")
+	}
+	return nil
+}
+
+func (c *benchFaultsCmd) Run(ctx context.Context) (err error) {
+	var b bars
+	o := faults.Options{Seed: c.seed(), Profile: c.Profile, Rounds: c.Rounds, Rate: c.Rate, Beyond: c.Beyond, Dir: c.Dir}
+	o.Step = func(name string) { b.begin("%s", name) }
+	if profiles := code.Profiles(); o.Profile == "by-seed" {
+		o.Profile = profiles[o.Seed%uint64(len(profiles))]
+	}
+	if c.Dir == "" {
+		if o.Dir, err = os.MkdirTemp("", "regrow-faults-"); err != nil {
+			return err
+		}
+	}
+	report, err := faults.Run(ctx, o)
+	b.end()
+	if err == nil {
+		err = c.print(report, func(w io.Writer) { printFaults(w, report) })
+	}
+	if err == nil && len(report.Breaches) > 0 {
+		err = errors.New("a promise was broken, which is a bug; please report it")
+	}
+	if c.Dir == "" && (err == nil || ctx.Err() != nil) {
+		return errors.Join(err, os.RemoveAll(o.Dir))
+	} else if err != nil {
+		return fmt.Errorf("seed %d: %w; the logs and history.jsonl are in %s", o.Seed, err, o.Dir)
+	}
+	return nil
+}
+
+func printFaults(w io.Writer, r *faults.Report) {
+	const shown = 5
+	fmt.Fprintf(w, "\nSeed %d, profile %s, %.0f s.\n\n", r.Seed, r.Profile, r.Seconds)
+	fmt.Fprintf(w, "Faults\t%d, of %d kinds\n", r.Faults, len(r.FaultsByKind))
+	fmt.Fprintf(w, "Requests\t%d on %d keys, with %d writes acknowledged and %d errors\n",
+		r.Requests, r.Keys, r.Acknowledged, r.Errors)
+	if !r.Beyond {
+		fmt.Fprintf(w, "One node's repair\t%.3f between sites for each byte rebuilt\n", r.CrossSite)
+		fmt.Fprintf(w, "Fragments checked\t%d\n", r.Fragments)
+		fmt.Fprintf(w, "Longest wait to heal\t%.1f s\n", r.LongestHeal)
+	}
+	fmt.Fprintf(w, "Breaches\t%d\n", len(r.Breaches))
+	for _, breach := range r.Breaches[:min(len(r.Breaches), shown)] {
+		fmt.Fprintf(w, "\n%s: %s\n", breach.Check, breach.What)
+		for _, line := range breach.Evidence {
+			fmt.Fprintln(w, "   ", line)
+		}
+	}
+}
