@@ -103,8 +103,8 @@ func (s *scene) listed() (live []stripe.ID, state string) {
 	for _, p := range parts {
 		parted = append(parted, p.Extents...)
 	}
-	for _, id := range slices.Concat(ids(extents), []stripe.ID{{}}, ids(parted)) {
-		state += s.nickname[id] + ","
+	for _, e := range slices.Concat(extents, []stripe.Extent{{}}, parted) {
+		state += s.nickname[e.Stripe] + ","
 	}
 	return ids(extents, parted), fmt.Sprintf("%s object: %v, upload: %v", state, errObject, errParts)
 }
