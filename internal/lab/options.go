@@ -32,7 +32,7 @@ type Options struct {
 	NodeCapacity     units.Size  `default:"2GiB" help:"What each node may store."`
 	NodeRate         units.Speed `default:"0" help:"Cap on each node's disk, such as 100MB a second; 0 is none."`
 	Cache            units.Size  `default:"0" help:"Each gateway's cache of data from other sites."`
-	Metrics          bool        `help:"Give nodes and etcd members a port for Prometheus, as gateways and healers always have."`
+	Metrics          bool        `help:"Give every process a port for Prometheus, which needs no certificate."`
 
 	Link      units.Speed        `default:"1Gbit" help:"Cap on each direction between two sites; 0 is none."`
 	RTT       time.Duration      `default:"30ms" help:"Round-trip time between sites."`
@@ -201,7 +201,7 @@ func (p *ports) process(name string, role topology.Role, site topology.SiteID) *
 		host := route.LabHost(name, p.host)
 		q.Addr, q.PeerAddr = strings.Replace(q.Addr, p.host, host, 1), strings.Replace(p.next(), p.host, host, 1)
 	}
-	if p.metrics || role == topology.Gateway || role == topology.Healer {
+	if p.metrics {
 		q.MetricsAddr = p.next()
 	}
 	return q

@@ -63,6 +63,9 @@ func (s *session) spawn(p *Process) error {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	p.PID, p.State = cmd.Process.Pid, Running
+	if p.Role == topology.Node {
+		yield(p.PID)
+	}
 	go cmd.Wait() // a caller that lives on must not collect zombies
 
 	// Start returns a moment before the arguments show in /proc. Until then, the next command would miss it.
@@ -72,16 +75,25 @@ func (s *session) spawn(p *Process) error {
 	return nil
 }
 
+// yield lowers a node's claim on the processors. In a real cluster its work could not delay the links, the
+// gateways or etcd, which have machines of their own. A lab works without this, so errors do not matter.
+func yield(pid int) {
+	const nice = 10
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, nice)
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", pid), fmt.Append(nil, nice), 0)
+}
+
 func (s *session) environment(p *Process) []string {
-	var env []string
-	if p.Role == topology.Node {
-		threads := 4
-		if len(s.info.Processes) > largeLab {
-			threads = 2
-		}
-		// First, so that the caller's own setting wins.
-		env = append(env, fmt.Sprintf("GOMAXPROCS=%d", min(threads, runtime.NumCPU())))
+	// Left alone, each process would spin and collect garbage on every core.
+	threads := 4
+	switch {
+	case p.Role == topology.Gateway || p.Role == Link:
+		threads = max(4, runtime.NumCPU()/4)
+	case p.Role == topology.Node && len(s.info.Processes) > largeLab:
+		threads = 2
 	}
+	// First, so that the caller's own setting wins.
+	env := []string{fmt.Sprintf("GOMAXPROCS=%d", min(threads, runtime.NumCPU()))}
 	for _, v := range os.Environ() {
 		if name, _, _ := strings.Cut(v, "="); !strings.HasSuffix(strings.ToUpper(name), "_PROXY") {
 			env = append(env, v)
