@@ -73,6 +73,9 @@ type leader struct {
 	totals   report.Totals
 	speed    speedometer
 
+	applicants []*applicant
+	crossing   int64 // bytes that the admitted batches ask of other sites
+
 	troubledAt, lastDeath, healedAt time.Time
 }
 
@@ -216,6 +219,7 @@ func (h *leader) step(ctx context.Context) {
 		h.Log.Info("the site is whole")
 	}
 	h.queue = orders.Queue
+	h.admitNext()
 	h.speed.note(now, h.totals)
 }
 

@@ -310,7 +310,7 @@ func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (left, er
 }
 
 // request takes the next few stripes off a batch, to be rebuilt from the helpers that answer now,
-// and waits for their place in the site's window.
+// and waits for their turn on the links and their place in the site's window.
 func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.RebuildRequest, leave func(), err error) {
 	v, destined := j.volume, j.volume.Destined(h.site)
 	h.mu.Lock()
@@ -331,10 +331,10 @@ func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.Reb
 		}
 	}
 	// If there is no plan, the node finds that out too, and the catalog is asked about the stripes.
-	intake, weight := float64(len(v.Nodes)), 1.0
+	intake, crossSite, weight := float64(len(v.Nodes)), 0.0, 1.0
 	situation := code.Situation{Site: v.Index(h.site), Unusable: q.Unusable, Prices: v.Prices(h.Cluster())}
 	if plan, err := v.Code().PlanRepair(b.wanted, situation); err == nil {
-		intake = plan.Cost.SameSite + plan.Cost.CrossSite
+		intake, crossSite = plan.Cost.SameSite+plan.Cost.CrossSite, plan.Cost.CrossSite
 		h.mu.Lock()
 		j.helpers = j.helpers.Union(gather.Helpers(plan.Sources...))
 		j.crosses, weight = j.crosses || plan.Cost.CrossSite > 0, h.weight(v, plan, q.Wanted)
@@ -345,8 +345,16 @@ func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.Reb
 		size += b.stripes[n].Length
 	}
 	q.Stripes, b.stripes = b.stripes[:n], b.stripes[n:]
-	leave, err = h.window.Enter(ctx, weight)
-	return q, leave, err
+	leaveLinks, err := h.admit(ctx, j, int64(crossSite*float64(size)))
+	if err != nil {
+		return nil, nil, err
+	}
+	leaveWindow, err := h.window.Enter(ctx, weight)
+	if err != nil {
+		leaveLinks()
+		return nil, nil, err
+	}
+	return q, func() { leaveWindow(); leaveLinks() }, nil
 }
 
 // handOut gives a request to one of the nodes that want its fragments. The same stripe always goes

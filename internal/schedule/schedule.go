@@ -133,7 +133,7 @@ func Decide(s *Site) Orders {
 	}
 	slices.SortFunc(d.Queue, func(a, b Job) int {
 		// Among equals, what runs goes on, and the longest starts first so that all end together.
-		return cmp.Or(urgency(a, b), cmp.Compare(min(b.from.Running, 1), min(a.from.Running, 1)),
+		return cmp.Or(a.Urgency(b), cmp.Compare(min(b.from.Running, 1), min(a.from.Running, 1)),
 			cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Volume, b.Volume))
 	})
 	// Targets are chosen in the same order, so that the last room goes to the most endangered.
@@ -149,7 +149,8 @@ func Decide(s *Site) Orders {
 	return d.Orders
 }
 
-func urgency(a, b Job) int {
+// Urgency is negative if a goes before b, and zero if either may.
+func (a Job) Urgency(b Job) int {
 	chore := func(j Job) int {
 		if j.Chore {
 			return 1
@@ -205,7 +206,7 @@ func (d *decision) dispatch() {
 	ahead, equals := 0, 0
 	for i := range d.Queue {
 		job := &d.Queue[i]
-		if i > 0 && urgency(d.Queue[i-1], *job) != 0 {
+		if i > 0 && d.Queue[i-1].Urgency(*job) != 0 {
 			ahead, equals = ahead+equals, 0
 		}
 		running := job.from.Running != 0
