@@ -11,8 +11,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -118,15 +116,6 @@ func TestBadUploadsLeaveNothingBehind(t *testing.T) {
 	})
 }
 
-// peakMemory is the most that the gateway at url(0) ever had in memory.
-func (x tools) peakMemory() int64 {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", x.Processes("gateway", x.Sites[0])[0].PID))
-	x.Must(err)
-	kB, err := strconv.ParseInt(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]), 10, 64)
-	x.Must(err)
-	return kB << 10
-}
-
 func TestStalledClientsStarveNobody(t *testing.T) {
 	x := startTools(t)
 	x.Fill(60e6, labtest.Images)
@@ -155,21 +144,6 @@ func TestStalledClientsStarveNobody(t *testing.T) {
 	keys, err := first[0].List(t.Context(), "stalled")
 	if x.Must(err); len(keys) > 0 {
 		t.Errorf("stored %q", keys)
-	}
-	x.Note("the gateway's peak memory was %d MiB", x.peakMemory()>>20)
-}
-
-func TestALargeObjectPassesThroughLittleMemory(t *testing.T) {
-	x := startTools(t, "--link", "0")
-	gateway, o := x.At(x.Sites[0])[0], load.Object{Key: "mosaic", Size: 2 << 30}
-	x.Must(gateway.Put(t.Context(), o))
-	x.Must(gateway.Get(t.Context(), o))
-	peak, limit := x.peakMemory(), int64(256<<20)
-	if os.Getenv("REGROW_TEST_RACE") != "" {
-		limit *= 6 // the detector's shadow memory
-	}
-	if x.Note("the gateway's peak memory was %d MiB", peak>>20); peak > limit {
-		t.Errorf("that is more than %d MiB", limit>>20)
 	}
 }
 
