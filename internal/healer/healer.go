@@ -59,7 +59,6 @@ type leader struct {
 	contacts   [256]atomic.Int32 // by site: the gateway that last answered a survey
 	roundTrips [256]atomic.Int64 // by site: about the least that a survey takes
 	recording  sync.Mutex
-	window     *pace.Window
 	freeing    chan struct{} // one for each batch of stripes that waits to be freed
 
 	mu       sync.Mutex
@@ -72,9 +71,9 @@ type leader struct {
 	done     []report.Job
 	totals   report.Totals
 	speed    speedometer
+	throttle throttle
 
-	applicants []*applicant
-	crossing   int64 // bytes that the admitted batches ask of other sites
+	slowElsewhere map[topology.NodeID]bool
 
 	troubledAt, lastDeath, healedAt time.Time
 }
@@ -88,6 +87,7 @@ type work struct {
 	trouble  string
 	rests    time.Time // until
 	deferred time.Time // since
+	readying time.Time // since when it is being sealed or listed, until it asks for its first batch
 }
 
 // doubt is one reason to compare a slot with its peers.
@@ -120,8 +120,9 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 			h := &leader{
 				Config: c, site: c.Self.Site, term: term, client: client, list: survey.OverWire(client, c.Cluster, c.Self.Site),
 				began: time.Now(), troubledAt: time.Now(), wake: make(chan struct{}, 1),
-				window: pace.NewWindow(firstWindow), freeing: make(chan struct{}, pendingFrees),
-				nodes: make(map[topology.NodeID]*member), gateways: make(map[string]*gateway), work: make(map[volume.ID]*work),
+				throttle: throttle{window: pace.Window{Size: firstWindow, Least: leastWindow, Target: probeTarget}},
+				freeing:  make(chan struct{}, pendingFrees),
+				nodes:    make(map[topology.NodeID]*member), gateways: make(map[string]*gateway), work: make(map[volume.ID]*work),
 				totals: c.Map.Snapshot().Totals[c.Self.Site],
 			}
 			current.Store(h)
@@ -143,6 +144,7 @@ func (h *leader) lead(ctx context.Context) {
 	h.repeat(ctx, 2*time.Second, "record the totals", h.recordTotals)
 	h.repeat(ctx, time.Second, "free released stripes", h.reclaimer())
 	h.repeat(ctx, time.Second, "audit", h.audit)
+	h.repeat(ctx, time.Minute, "reach the other sites", h.warm)
 	h.repeat(ctx, 10*time.Minute, "prune the catalog", h.Catalog.Prune)
 	for ctx.Err() == nil {
 		_, changed := h.Map.Get()
@@ -241,7 +243,7 @@ func (h *leader) doubt(id volume.ID, node topology.NodeID, damage uint64) {
 
 func (h *leader) seal(ctx context.Context, s schedule.Seal) {
 	w := h.workOn(s.Volume)
-	w.sealing = true
+	w.sealing, w.readying = true, time.Now()
 	h.tasks.Go(func() {
 		err := h.term.Update(ctx, s.Volume, func(v *volume.Volume) (*volume.Volume, error) {
 			return v.Seal(h.site, s.Moves), nil

@@ -52,6 +52,7 @@ type job struct {
 	yielding bool
 	swapping bool
 	crosses  bool
+	handed   int64    // bytes of the batches admitted so far
 	helpers  code.Set // that its plans have used
 }
 
@@ -75,7 +76,7 @@ func (h *leader) start(ctx context.Context, w *work, next schedule.Job) {
 	j.entry = h.entry(next)
 	j.entry.Started = time.Now().UnixMilli()
 	ctx, j.abort = context.WithCancel(ctx)
-	w.job, h.running = j, h.running+1
+	w.job, w.readying, h.running = j, time.Now(), h.running+1
 	h.tasks.Go(func() {
 		defer j.abort()
 		err := h.repair(ctx, j)
@@ -87,7 +88,7 @@ func (h *leader) finish(w *work, j *job, err error, stopped bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	defer signal(h.wake)
-	w.job, h.running = nil, h.running-1
+	w.job, w.readying, h.running = nil, time.Time{}, h.running-1
 	if err != nil {
 		if !stopped {
 			h.Log.Warn("a repair failed, and will be tried again", "volume", j.Volume, "error", err)
@@ -133,7 +134,7 @@ func (h *leader) repair(ctx context.Context, j *job) error {
 		return stuck
 	}
 	h.mu.Lock()
-	j.swapping = true
+	j.swapping, h.workOn(j.volume.ID).readying = true, time.Time{}
 	h.mu.Unlock()
 	signal(h.wake)
 	return h.term.Update(ctx, j.volume.ID, func(v *volume.Volume) (*volume.Volume, error) {
@@ -204,6 +205,21 @@ func (h *leader) askSite(ctx context.Context, site topology.SiteID, q *protocol.
 			return answer
 		}
 	}
+	return nil
+}
+
+// warm keeps a connection open to each other site, which saves a repair's first survey two round trips.
+func (h *leader) warm(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, surveyLimit)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, site := range h.Cluster().Sites {
+		if site.ID != h.site {
+			contact := site.Gateways[int(h.contacts[site.ID].Load())%len(site.Gateways)]
+			wg.Go(func() { protocol.Probe.Call(ctx, h.client, wire.Control, contact, new(wire.Empty)) })
+		}
+	}
+	wg.Wait()
 	return nil
 }
 
@@ -310,7 +326,7 @@ func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (left, er
 }
 
 // request takes the next few stripes off a batch, to be rebuilt from the helpers that answer now,
-// and waits for their turn on the links and their place in the site's window.
+// and waits for their turn.
 func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.RebuildRequest, leave func(), err error) {
 	v, destined := j.volume, j.volume.Destined(h.site)
 	h.mu.Lock()
@@ -320,11 +336,7 @@ func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.Reb
 			q.Gateways = append(q.Gateways, g.Name)
 		}
 	}
-	yielding := j.yielding
 	h.mu.Unlock()
-	if yielding {
-		return nil, nil, errYielded
-	}
 	for p := range b.wanted.All() {
 		if q.Wanted = append(q.Wanted, protocol.Holder{Position: p, Node: destined[p]}); destined[p] == v.Nodes[p] {
 			q.Unusable = q.Unusable.With(p)
@@ -345,16 +357,10 @@ func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.Reb
 		size += b.stripes[n].Length
 	}
 	q.Stripes, b.stripes = b.stripes[:n], b.stripes[n:]
-	leaveLinks, err := h.admit(ctx, j, int64(crossSite*float64(size)))
-	if err != nil {
-		return nil, nil, err
-	}
-	leaveWindow, err := h.window.Enter(ctx, weight)
-	if err != nil {
-		leaveLinks()
-		return nil, nil, err
-	}
-	return q, func() { leaveWindow(); leaveLinks() }, nil
+	leave, err = h.admit(ctx, &ticket{
+		job: j, bytes: int64(size) * int64(len(q.Wanted)), crossing: int64(crossSite * float64(size)), weight: weight,
+	})
+	return q, leave, err
 }
 
 // handOut gives a request to one of the nodes that want its fragments. The same stripe always goes
@@ -366,5 +372,5 @@ func (h *leader) handOut(ctx context.Context, q *protocol.RebuildRequest) (*prot
 	}
 	ctx, cancel := context.WithTimeout(ctx, batchLimit)
 	defer cancel()
-	return protocol.Rebuild.Call(ctx, h.client, wire.Bulk, lead, q)
+	return protocol.Rebuild.Call(ctx, h.client, wire.Control, lead, q)
 }

@@ -101,7 +101,11 @@ func (h *leader) elsewhere(m *clustermap.Snapshot, now time.Time) func(*volume.V
 			lost[id] = true
 		}
 	}
+	h.slowElsewhere = make(map[topology.NodeID]bool)
 	for site, view := range views {
+		for _, id := range view.Slow {
+			h.slowElsewhere[id] = site != h.site
+		}
 		for _, id := range view.Down {
 			lost[id] = site != h.site
 		}

@@ -1,12 +1,15 @@
 package healer
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/protocol"
 	"github.com/regrow-archive/regrow/internal/schedule"
@@ -14,75 +17,144 @@ import (
 	"github.com/regrow-archive/regrow/internal/wire"
 )
 
-// The site's window counts batches.
-var (
-	firstWindow   = 12.0
-	leastWindow   = 3.0
-	windowPerNode = 2.0
-	probeTarget   = 4 * time.Millisecond
-)
-
 const (
-	probeEvery = 4 * time.Millisecond
-	batchWork  = 40 * time.Millisecond // about how long a batch keeps machines busy
+	// The site's window counts batches.
+	firstWindow   = 16
+	leastWindow   = 3
+	windowPerNode = 2
+	probeTarget   = 8 * time.Millisecond
+	probeEvery    = 4 * time.Millisecond
+	probesAtOnce  = 16
+	batchWork     = 40 * time.Millisecond // about how long a batch keeps machines busy
+
+	// backlog is how much of the links' budgets may be asked for and still to come. What is asked for
+	// cannot be taken back, so a longer queue would keep endangered stripes waiting behind safer ones.
+	backlog = 4 * time.Second
+	// headStart is how long a more urgent job that is still listing keeps the others back.
+	headStart = time.Second
 )
 
-// probe feeds the window while any job runs.
-func (h *leader) probe(ctx context.Context) {
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	outstanding := make(chan struct{}, 16)
-	for ctx.Err() == nil {
-		nodes := h.Cluster().Sites[h.site].Nodes
-		node := nodes[rand.IntN(len(nodes))]
+// throttle is the batches that wait or run. The leader's mutex guards it.
+type throttle struct {
+	window   pace.Window
+	waiting  []*ticket
+	weight   float64 // of those that run
+	crossing int64
+}
+
+// ticket is one batch's claim on the site.
+type ticket struct {
+	job      *job
+	bytes    int64   // that it rebuilds
+	crossing int64   // that it asks of other sites
+	weight   float64 // in the window
+	answer   chan error
+}
+
+// admit waits for a batch's turn. Call leave when it has ended.
+func (h *leader) admit(ctx context.Context, t *ticket) (leave func(), err error) {
+	t.answer = make(chan error, 1)
+	h.mu.Lock()
+	h.throttle.waiting, h.workOn(t.job.Volume).readying = append(h.throttle.waiting, t), time.Time{}
+	h.admitNext()
+	h.mu.Unlock()
+	defer context.AfterFunc(ctx, func() {
 		h.mu.Lock()
-		n, idle := h.nodes[node.ID], h.running == 0
-		up := n != nil && n.state() == schedule.Up
-		h.mu.Unlock()
-		if idle {
-			pace.Sleep(ctx, 10*probeEvery)
+		defer h.mu.Unlock()
+		h.throttle.refuse(ctx.Err(), func(other *ticket) bool { return other == t })
+	})()
+	if err := <-t.answer; err != nil {
+		return nil, err
+	}
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.throttle.weight, h.throttle.crossing = h.throttle.weight-t.weight, h.throttle.crossing-t.crossing
+		h.admitNext()
+	}, nil
+}
+
+// admitNext lets batches go while there is room, those with the least margin first. Jobs that are
+// equally urgent advance in step, which keeps the mix of disks that their targets were chosen for.
+func (h *leader) admitNext() {
+	th := &h.throttle
+	th.refuse(errYielded, func(t *ticket) bool { return t.job.yielding })
+	if len(th.waiting) == 0 || th.weight >= th.window.Size {
+		return
+	}
+	slices.SortStableFunc(th.waiting, func(a, b *ticket) int {
+		return cmp.Or(a.job.Urgency(b.job.Job), cmp.Compare(a.job.progress(), b.job.progress()))
+	})
+	room, listing := h.backlogBytes(), h.listing()
+	th.waiting = slices.DeleteFunc(th.waiting, func(t *ticket) bool {
+		if th.weight >= th.window.Size || t.crossing > 0 && room > 0 && th.crossing >= room ||
+			listing != nil && listing.Urgency(t.job.Job) < 0 {
+			return false
+		}
+		if t.job.handed == 0 {
+			t.job.entry.Started = time.Now().UnixMilli()
+		}
+		th.weight, th.crossing, t.job.handed = th.weight+t.weight, th.crossing+t.crossing, t.job.handed+t.bytes
+		t.answer <- nil
+		return true
+	})
+}
+
+func (th *throttle) refuse(err error, which func(*ticket) bool) {
+	th.waiting = slices.DeleteFunc(th.waiting, func(t *ticket) bool {
+		refused := which(t)
+		if refused {
+			t.answer <- err
+		}
+		return refused
+	})
+}
+
+func (j *job) progress() float64 { return float64(j.handed) / float64(max(j.entry.Bytes, 1)) }
+
+// listing gives the most urgent job that is about to ask for its first batch, or nil.
+func (h *leader) listing() *schedule.Job {
+	for i, next := range h.queue[:min(len(h.queue), 4*len(h.nodes))] {
+		if w := h.work[next.Volume]; w != nil && next.Bytes > 0 && time.Since(w.readying) < headStart {
+			return &h.queue[i]
+		}
+	}
+	return nil
+}
+
+// backlogBytes is zero if a link into this site has no cap.
+func (h *leader) backlogBytes() (bytes int64) {
+	c, m := h.Cluster(), h.Map.Snapshot()
+	for _, from := range c.Sites {
+		if from.ID == h.site {
 			continue
 		}
-		if up {
-			outstanding <- struct{}{}
-			wg.Go(func() {
-				defer func() { <-outstanding }()
-				ctx, cancel := context.WithTimeout(ctx, pollLimit)
-				defer cancel()
-				start := time.Now()
-				if _, err := protocol.Ping.Call(ctx, h.client, wire.Control, node, new(wire.Empty)); err == nil {
-					most := windowPerNode * float64(len(nodes))
-					h.window.Probe(time.Since(start), probeTarget, min(leastWindow, most), most)
-				}
-			})
+		budget := m.Budget(c, clustermap.Link{From: from.ID, To: h.site})
+		if budget == 0 {
+			return 0
 		}
-		pace.Sleep(ctx, probeEvery)
+		bytes += budget * int64(backlog/time.Second)
 	}
+	return bytes
 }
 
 // weight is the share of its time for which a batch will keep anything busy. One that mostly waits,
 // for another site or a slow node, takes little of the window. It needs the mutex.
 func (h *leader) weight(v *volume.Volume, plan *code.Plan, wanted []protocol.Holder) float64 {
-	var idle time.Duration
 	lag := func(n *member) time.Duration {
 		if n == nil || !n.slow {
 			return 0
 		}
 		return n.latencies[0]
 	}
-	views, _ := h.views(time.Now())
+	var idle time.Duration
 	for _, source := range plan.Sources {
 		site := v.Sites[source.Site]
 		for _, helper := range source.Helpers {
 			node := v.Nodes[helper.Position]
-			wait := lag(h.nodes[node])
-			if site != h.site {
-				wait = time.Duration(h.roundTrips[site].Load())
-				for _, slow := range views[site].Slow {
-					if slow == node {
-						wait += 3 * slowPoll
-					}
-				}
+			wait := lag(h.nodes[node]) + time.Duration(h.roundTrips[site].Load())
+			if h.slowElsewhere[node] {
+				wait += 3 * slowPoll // by how much, only its own healer knows
 			}
 			idle = max(idle, wait)
 		}
@@ -91,4 +163,38 @@ func (h *leader) weight(v *volume.Volume, plan *code.Plan, wanted []protocol.Hol
 		idle += lag(h.nodes[w.Node])
 	}
 	return float64(batchWork) / float64(batchWork+idle)
+}
+
+// probe feeds the window while batches run.
+func (h *leader) probe(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	outstanding := make(chan struct{}, probesAtOnce)
+	for pause := probeEvery; pace.Sleep(ctx, pause) == nil; {
+		nodes := h.Cluster().Sites[h.site].Nodes
+		node := nodes[rand.IntN(len(nodes))]
+		h.mu.Lock()
+		n, idle := h.nodes[node.ID], h.running == 0
+		up := n != nil && n.state() == schedule.Up
+		h.throttle.window.Most = windowPerNode * float64(len(nodes))
+		h.mu.Unlock()
+		if pause = probeEvery; idle {
+			pause = 10 * probeEvery
+		} else if up {
+			outstanding <- struct{}{}
+			wg.Go(func() {
+				defer func() { <-outstanding }()
+				ctx, cancel := context.WithTimeout(ctx, pollLimit)
+				defer cancel()
+				start := time.Now()
+				if _, err := protocol.Ping.Call(ctx, h.client, wire.Control, node, new(wire.Empty)); err == nil {
+					took := time.Since(start)
+					h.mu.Lock()
+					defer h.mu.Unlock()
+					h.throttle.window.Probe(took, h.throttle.weight >= h.throttle.window.Size)
+					h.admitNext()
+				}
+			})
+		}
+	}
 }

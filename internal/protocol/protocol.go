@@ -44,7 +44,7 @@ var (
 	Spread      = endpoint[SpreadRequest, Spreading]("spread", gateway)
 	Sum         = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
 	Survey      = endpoint[SurveyRequest, SurveyAnswer]("survey", healer)
-	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway)
+	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer)
 	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
 	Status      = endpoint[StatusRequest, report.Status]("status", admin)
 )

@@ -19,10 +19,10 @@ import (
 )
 
 const (
-	leastJobs = 16
-	// crowding is how many places a job takes from those with more margin. The most endangered
-	// volumes so have the site to themselves, until too few are left to keep it busy.
-	crowding = 4
+	// More jobs run than a site can serve at once, so that the next has listed its stripes before the
+	// last is done. Their batches take turns by Urgency.
+	leastJobs   = 32
+	jobsPerNode = 2
 	// urgent is the margin at or below which repair waits for nothing, whatever it costs.
 	urgent = 2
 )
@@ -199,29 +199,25 @@ func (d *decision) dispatch() {
 	places := 0
 	for _, n := range d.Nodes {
 		if n.State < Silent {
-			places++
+			places += jobsPerNode
 		}
 	}
 	places = max(places, leastJobs)
-	ahead, equals := 0, 0
 	for i := range d.Queue {
 		job := &d.Queue[i]
-		if i > 0 && d.Queue[i-1].Urgency(*job) != 0 {
-			ahead, equals = ahead+equals, 0
-		}
 		running := job.from.Running != 0
 		switch {
 		case job.from.Swapping:
 			continue
 		case job.Waits != "":
-		case crowding*ahead+equals >= places:
+		case places <= 0:
 			job.Waits = Queued
 		default:
 			job.Waits = d.obstacle(job)
 		}
 		// One that is being sealed keeps its place, or a safer one would start only to be stopped.
 		if job.Waits == "" || job.Waits == Sealing && !running {
-			equals++
+			places--
 		}
 		switch {
 		case job.Waits == "" && !running:

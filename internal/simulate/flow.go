@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/schedule"
 	"github.com/regrow-archive/regrow/internal/topology"
 )
 
@@ -18,6 +19,7 @@ type resource struct {
 
 // flow is a job for one step. Its amounts are for each byte of a fragment that it works through.
 type flow struct {
+	job     schedule.Job
 	targets []progress
 	left    float64 // until one of the targets is complete
 	uses    []use
@@ -40,7 +42,16 @@ func (w *world) work() {
 			flows = append(flows, f)
 		}
 	}
-	w.share(flows)
+	slices.SortStableFunc(flows, func(a, b *flow) int { return a.job.Urgency(b.job) })
+	accounts := make(map[resource]*account)
+	for rest := flows; len(rest) > 0; {
+		equals := 1
+		for equals < len(rest) && rest[0].job.Urgency(rest[equals].job) == 0 {
+			equals++
+		}
+		w.share(rest[:equals], accounts)
+		rest = rest[equals:]
+	}
 	for _, f := range flows {
 		n := f.rate * w.Step.Seconds()
 		for _, t := range f.targets {
@@ -79,12 +90,12 @@ func (w *world) flow(key jobKey) *flow {
 	}
 	c := v.Code()
 	plan, err := c.PlanRepair(wanted, code.Situation{
-		Site: v.Index(key.site), Unusable: w.jobs[key].unusable, Prices: v.Prices(w.Cluster),
+		Site: v.Index(key.site), Unusable: w.jobs[key].Unusable, Prices: v.Prices(w.Cluster),
 	})
 	if err != nil {
 		return nil
 	}
-	f := &flow{targets: targets, left: math.Inf(1), cost: plan.Cost}
+	f := &flow{job: w.jobs[key].Job, targets: targets, left: math.Inf(1), cost: plan.Cost}
 	for _, t := range targets {
 		f.left = min(f.left, float64(w.slotBytes)-w.done[t])
 		f.uses = append(f.uses, use{resource{node: t.node}, 1})
@@ -111,10 +122,10 @@ func (w *world) capacity(r resource) float64 {
 	return math.Inf(1)
 }
 
+type account struct{ spare, demand float64 }
+
 // share raises all flows together, and stops each when it meets a limit: max-min fairness.
-func (w *world) share(rising []*flow) {
-	type account struct{ spare, demand float64 }
-	accounts := make(map[resource]*account)
+func (w *world) share(rising []*flow, accounts map[resource]*account) {
 	ledger := make(map[*flow][]*account)
 	for _, f := range rising {
 		for _, u := range f.uses {

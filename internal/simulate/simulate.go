@@ -1,7 +1,7 @@
 // Package simulate heals a cluster of any size on paper, with the real placement, plans and schedule.
 //
 // Only the moving of bytes is modelled. Each running job uses disks and links in the proportions
-// that its plan gives, and jobs share each of them fairly. A run depends on nothing but its Setup.
+// that its plan gives, and jobs that are equally urgent share fairly what the more urgent leave. A run depends on nothing but its Setup.
 package simulate
 
 import (
@@ -97,8 +97,8 @@ type jobKey struct {
 }
 
 type job struct {
-	epoch    volume.Epoch
-	unusable code.Set
+	epoch volume.Epoch
+	schedule.Job
 }
 
 // Run heals until nothing is left to do.
@@ -180,7 +180,7 @@ func (w *world) decide(site *topology.Site) []schedule.Job {
 				w.Starts = append(w.Starts, Start{w.now, next.Volume, next.Margin})
 			}
 			if j := w.jobs[key]; j != nil {
-				j.unusable = next.Unusable
+				j.Job = next
 			}
 		}
 		if len(orders.Seals)+len(orders.Yield)+len(orders.Abort) == 0 {

@@ -26,7 +26,7 @@ const (
 )
 
 // Lane picks the connections for a call to another site, where a new one costs two round trips
-// and some billed kilobytes. Inside a site all lanes are one pool.
+// and some billed kilobytes. Inside a site, Quick and Bulk are one pool.
 type Lane int
 
 // The lanes.
@@ -127,7 +127,7 @@ func (e Endpoint[Q, A]) Call(ctx context.Context, c *Client, lane Lane, to *topo
 	if len(chunks) == 1 {
 		request.Body = inMemory(chunks[0])
 	}
-	if to.Site == c.site {
+	if to.Site == c.site && lane != Control {
 		lane = near
 	}
 	response, err := c.transports[lane].RoundTrip(request)
