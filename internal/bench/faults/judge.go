@@ -127,7 +127,7 @@ var model = porcupine.Model{
 	Step: func(state, input, _ any) (bool, any) { return state.(register).step(input.(event)) },
 }
 
-// seenIn says whether any answer depends on a write.
+// seenIn says whether any answer may depend on a write.
 func seenIn(events []event) func(write event) bool {
 	seen, taken := map[version]bool{}, false
 	for _, e := range events {
@@ -137,21 +137,52 @@ func seenIn(events []event) func(write event) bool {
 	return func(write event) bool { return seen[write.Version] || taken }
 }
 
-func linearizable(events []event) porcupine.CheckResult {
-	seen := seenIn(events)
+func linearizable(events []event) porcupine.CheckResult { return search(simplify(unbound(events))) }
+
+// unbound gives writes of unknown outcome all the time that they may take. A delete is counted from its call on.
+func unbound(events []event) []event {
+	events = slices.Clone(events)
+	for i, e := range events {
+		if e.Outcome == unknown && e.Verb == remove {
+			events[i].Return = e.Call
+		} else if e.Outcome == unknown && e.Verb.stores() {
+			events[i].Return = math.MaxInt64
+		}
+	}
+	return events
+}
+
+// simplify leaves a history that has an order if and only if this one does. A stall makes dozens of requests
+// overlap, and the search takes exponential time in their number.
+func simplify(events []event) []event {
+	events, seen := slices.Clone(events), seenIn(events)
+	for i, w := range events {
+		for _, r := range events {
+			if w.Verb.stores() && reads(r) && r.Version == w.Version && w.Call <= r.Return {
+				events[i].Return = min(events[i].Return, r.Return) // a write is over once somebody has seen it
+			}
+		}
+	}
+	for i := 0; i < len(events); i++ {
+		e := events[i]
+		hidden := e.Verb.stores() && e.Outcome != exists && !seen(e)
+		// If another request lies within this one, this one can happen right beside it.
+		spare := func(inner event) bool {
+			overwrites := inner.Outcome == succeeded && !reads(inner) && inner.Verb != create
+			return e.Call <= inner.Call && inner.Return <= e.Return &&
+				(hidden && e.Verb != create && overwrites || reads(e) && reads(inner) && e.Version == inner.Version)
+		}
+		if hidden && e.Outcome == unknown || slices.ContainsFunc(events[:i], spare) || slices.ContainsFunc(events[i+1:], spare) {
+			events, i = slices.Delete(events, i, i+1), i-1
+		}
+	}
+	return events
+}
+
+func search(events []event) porcupine.CheckResult {
 	var ops []porcupine.Operation
 	for _, e := range events {
-		op := porcupine.Operation{Input: e, Call: int64(e.Call), Return: int64(e.Return)}
-		switch {
-		case e.Outcome != unknown || reads(e):
-		case e.Verb == remove:
-			op.Return = op.Call
-		case !seen(e):
-			continue
-		default:
-			op.Return = math.MaxInt64
-		}
-		ops = append(ops, op)
+		ops = append(ops, porcupine.Operation{Input: e, Call: int64(e.Call), Return: int64(e.Return)})
 	}
 	return porcupine.CheckOperationsTimeout(model, ops, searchLimit)
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/anishathalye/porcupine"
 )
 
 func at(call, ret time.Duration, v verb, n version, o outcome) event {
@@ -77,5 +79,34 @@ func TestJudgeLongHistories(t *testing.T) {
 		if len(breaches) != 1 || len(breaches[0].Evidence) != 3 {
 			t.Fatalf("seed %d: want a write, its successor and the stale read, got %q", seed, breaches)
 		}
+	}
+}
+
+func TestSimplifyingChangesNoVerdict(t *testing.T) {
+	verdicts := map[porcupine.CheckResult]int{}
+	for seed := range uint64(20_000) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		writes := oneOf(r, []verb{put, put, remove}, []verb{put, put, remove}, []verb{create})
+		var events []event
+		for i := range version(8) {
+			call := time.Duration(r.IntN(20))
+			e := at(call, call+time.Duration(r.IntN(12)), oneOf(r, writes...), i+1, oneOf(r, succeeded, succeeded, unknown))
+			switch {
+			case i >= 4:
+				e.Verb, e.Version, e.Outcome, e.Call, e.Return = get, version(r.IntN(3)), succeeded, e.Call+4, e.Return+4
+			case e.Verb == remove:
+				e.Version = 0
+			case e.Verb == create && i > 0:
+				e.Outcome = oneOf(r, exists, unknown, e.Outcome)
+			}
+			events = append(events, e)
+		}
+		want := search(unbound(events))
+		if verdicts[want]++; linearizable(events) != want {
+			t.Fatalf("seed %d: want %s for %q", seed, want, evidence(events...))
+		}
+	}
+	if verdicts[porcupine.Ok] < 1000 || verdicts[porcupine.Illegal] < 1000 {
+		t.Errorf("the histories are too much alike: %v", verdicts)
 	}
 }
