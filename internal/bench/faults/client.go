@@ -301,18 +301,18 @@ func (c *client) list(ctx context.Context, prefix string, pageSize int) event {
 	})
 }
 
-// insist repeats a request until it succeeds, and gives the last answer.
-func insist(ctx context.Context, patience time.Duration, request func(context.Context) event) event {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// insist repeats a request until it has the wanted outcome, and gives the last answer.
+func insist(ctx context.Context, want outcome, request func(context.Context) event) event {
+	ctx, cancel := context.WithTimeout(ctx, servePatience)
 	defer cancel()
 	var last event
 	for {
-		attempt, stop := context.WithTimeout(ctx, patience/2)
+		attempt, stop := context.WithTimeout(ctx, servePatience/2)
 		e := request(attempt)
-		if stop(); ctx.Err() == nil || last.Verb == "" || e.Outcome == succeeded {
+		if stop(); ctx.Err() == nil || last.Verb == "" || e.Outcome == want {
 			last = e
 		}
-		if e.Outcome == succeeded || !sleep(ctx, 200*time.Millisecond) {
+		if e.Outcome == want || !sleep(ctx, 200*time.Millisecond) {
 			return last
 		}
 	}

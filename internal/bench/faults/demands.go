@@ -37,7 +37,7 @@ func (r *run) store(ctx context.Context) error {
 	for i := range oldObjects {
 		c, size := oneOf(r.rand, r.work.clients...), between(r.rand, 4<<20, 24<<20)
 		g.Go(func() error {
-			e := insist(ctx, servePatience, func(ctx context.Context) event { return c.put(ctx, put, oldKey(i), size) })
+			e := insist(ctx, succeeded, func(ctx context.Context) event { return c.put(ctx, put, oldKey(i), size) })
 			if e.Outcome != succeeded {
 				r.breach(checkService, "a new cluster takes no write", e.String())
 				return errStuck
@@ -176,9 +176,20 @@ func (r *run) meterRepair(ctx context.Context) error {
 }
 
 // demandService wants a read and a write from each site that is not out, while the faults are in force.
+// The smallest site sets the capacity, so when one is full the write must be refused for that.
 func (r *run) demandService(ctx context.Context, round round) {
 	var wg sync.WaitGroup
-	served := slices.Clone(round.Out)
+	demand := func(want outcome, request func(context.Context) event) {
+		wg.Go(func() {
+			if e := insist(ctx, want, request); e.Outcome != want {
+				r.breach(checkService, fmt.Sprintf("for %v, no %s at %s was %s", servePatience, e.Verb, e.Gateway, want), e.String())
+			}
+		})
+	}
+	served, writes := slices.Clone(round.Out), succeeded
+	if round.Full {
+		writes = refused
+	}
 	for _, c := range r.work.clients {
 		harmed := slices.ContainsFunc(round.Faults, func(f fault) bool {
 			return f.Lasts == 0 && slices.Contains(f.Targets, c.Name)
@@ -188,16 +199,8 @@ func (r *run) demandService(ctx context.Context, round round) {
 		}
 		served = append(served, c.Site)
 		key := oldKey(r.rand.IntN(oldObjects))
-		for _, request := range []func(context.Context) event{
-			func(ctx context.Context) event { return c.read(ctx, get, key, 0, 0) },
-			func(ctx context.Context) event { return c.put(ctx, put, newKey(r.work.fresh.Add(1)), 100<<10) },
-		} {
-			wg.Go(func() {
-				if e := insist(ctx, servePatience, request); e.Outcome != succeeded {
-					r.breach(checkService, fmt.Sprintf("%s served no %s for %v", c.Name, e.Verb, servePatience), e.String())
-				}
-			})
-		}
+		demand(succeeded, func(ctx context.Context) event { return c.read(ctx, get, key, 0, 0) })
+		demand(writes, func(ctx context.Context) event { return c.put(ctx, put, newKey(r.work.fresh.Add(1)), 100<<10) })
 	}
 	wg.Wait()
 }
@@ -264,10 +267,6 @@ func (r *run) readDegraded(ctx context.Context) error {
 
 // readAll reads and lists every key. Whether an answer is the latest is for the judge to say.
 func (r *run) readAll(ctx context.Context, clients []*client) {
-	patience := servePatience
-	if r.Beyond {
-		patience = 4 * time.Second
-	}
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	var g errgroup.Group
@@ -278,10 +277,10 @@ func (r *run) readAll(ctx context.Context, clients []*client) {
 				return nil
 			}
 			if r.Beyond {
-				ctx, cancel := context.WithTimeout(ctx, patience)
+				ctx, cancel := context.WithTimeout(ctx, 4*time.Second)
 				defer cancel()
 				request(ctx)
-			} else if e := insist(ctx, patience, request); e.Outcome != succeeded && ctx.Err() == nil {
+			} else if e := insist(ctx, succeeded, request); e.Outcome != succeeded && ctx.Err() == nil {
 				giveUp()
 				r.breach(checkKept, e.Key+" cannot be read", e.String())
 			}

@@ -58,6 +58,7 @@ func (f fault) String() string {
 type round struct {
 	Faults []fault
 	Out    []string // the sites whose clients may be refused throughout
+	Full   bool     // a whole site has no room until the round ends
 }
 
 // planner draws rounds. Whatever a round touches counts as lost for all of it, however short the fault.
@@ -202,6 +203,7 @@ func (p *planner) siteOut() {
 	if p.rand.IntN(2) == 0 {
 		p.Faults[0].Lasts = 0
 	}
+	p.Full = p.Faults[0].Harm == fill && p.Faults[0].Lasts == 0
 	p.lost = append(matching(p.lost, func(q lab.Process) bool { return q.Site != sites[0] }), site...)
 	beside := len(in(p.lost, topology.Node, "")) - len(in(site, topology.Node, ""))
 	p.hitSome(nodesBesideSite-beside, topology.Node, func(lab.Process) bool { return true })
