@@ -2,8 +2,10 @@ package test
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/regrow-archive/regrow/internal/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
@@ -21,5 +23,19 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// Here every stripe needs every node. The writes begin before anyone can know that one is dead, so only the wait for
+// its answer keeps them from being acknowledged.
+func TestNoWriteIsAcknowledgedWithoutItsLastFragment(t *testing.T) {
+	c := labtest.Start(t, "--sites=3", "--nodes-per-site=10", "--profile=mbr")
+	objects := load.Dataset("late", 1, 16<<20, load.Sizes{Large: 1 << 20, SmallShare: 0.5})
+	c.Must(c.Clients.PutAll(t.Context(), objects, load.Batch{Workers: 8}).Err())
+
+	c.Must(syscall.Kill(c.Processes("node", "c")[9].PID, syscall.SIGKILL))
+	record := c.Clients.PutAll(t.Context(), objects, load.Batch{Workers: len(objects)})
+	if n := len(record.Acknowledged()); n > 0 {
+		t.Errorf("%d of %d writes were acknowledged with a node dead", n, len(objects))
 	}
 }

@@ -1,0 +1,81 @@
+// Package planted shows that the tests can fail. Each bug is a replacement in the text of one file, which the
+// compiler is given as an overlay, so none is ever in the tree or in the shipped binary.
+//
+// Every run of the tests checks that the bugs can still be planted. To see each one caught, in a few minutes:
+//
+//	go test -tags planted -v ./test/planted
+package planted
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+const root = "../.."
+
+type bug struct {
+	name           string
+	file, old, new string
+	// The test that must fail, and what it must say. A failure for any other reason proves nothing.
+	pkg, test, says string
+}
+
+var bugs = []bug{{
+	name: "an acknowledgement before the last fragment",
+	file: "internal/archive/place.go",
+	old:  "	for i, outcome := range outcomes {\n",
+	new: `	for i, outcome := range outcomes {
+		if outcome != protocol.Durable && slices.Index(outcomes, outcome) == i {
+			continue
+		}
+`,
+	pkg: "test", test: "TestNoWriteIsAcknowledgedWithoutItsLastFragment", says: "were acknowledged with a node dead",
+}, {
+	name: "a missing fsync",
+	file: "internal/store/log.go",
+	old:  "err = l.file.SyncData()",
+	new:  "err = nil",
+	pkg:  "internal/store", test: "TestPowerCutAtEveryStep", says: "FAIL",
+}, {
+	name: "a stale catalog read",
+	file: "internal/catalog/object.go",
+	old:  "c.readInBucket(ctx, linearizable, bucket, key, one(objectKey(bucket, key)))",
+	new:  "c.readInBucket(ctx, local, bucket, key, one(objectKey(bucket, key)))",
+	pkg:  "test", test: "TestPromisesHoldUnderFaults/mbr", says: "linearizable: no order explains",
+}, {
+	name: "reclaim of a live stripe",
+	file: "internal/healer/upkeep.go",
+	old:  "for _, id := range dead {\n				byVolume",
+	new:  "for _, id := range slices.AppendSeq(dead, maps.Keys(homes)) {\n				byVolume",
+	pkg:  "test", test: "TestPromisesHoldUnderFaults/local", says: "nothing lost: ",
+}}
+
+// plant gives the file's text with the bug in it.
+func (b bug) plant(t *testing.T) string {
+	text, err := os.ReadFile(filepath.Join(root, b.file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if n := strings.Count(string(text), b.old); n != 1 {
+		t.Fatalf("%s has %q %d times, not once; plant %s anew", b.file, b.old, n, b.name)
+	}
+	return strings.Replace(string(text), b.old, b.new, 1)
+}
+
+func TestEveryBugHasItsPlaceAndItsTest(t *testing.T) {
+	for _, b := range bugs {
+		b.plant(t)
+		name, _, _ := strings.Cut(b.test, "/")
+		files, _ := filepath.Glob(filepath.Join(root, b.pkg, "*_test.go"))
+		found := false
+		for _, file := range files {
+			text, _ := os.ReadFile(file)
+			found = found || strings.Contains(string(text), "func "+name+"(")
+		}
+		if !found {
+			t.Errorf("%s has no %s to say %q about %s", b.pkg, name, b.says, b.name)
+		}
+	}
+}

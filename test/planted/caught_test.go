@@ -1,0 +1,38 @@
+//go:build planted
+
+package planted
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestEveryBugIsCaught(t *testing.T) {
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
+			dir := t.TempDir()
+			source, err := filepath.Abs(filepath.Join(root, b.file))
+			planted, overlay := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
+			text, _ := json.Marshal(map[string]any{"Replace": map[string]string{source: planted}})
+			err = errors.Join(err, os.WriteFile(planted, []byte(b.plant(t)), 0o600), os.WriteFile(overlay, text, 0o600))
+			if err != nil {
+				t.Fatal(err)
+			}
+			cmd := exec.CommandContext(t.Context(), "go", "test", "-count=1", "-run", b.test, "./"+b.pkg)
+			// In the environment, the overlay also reaches the binary that a test builds for its lab.
+			cmd.Dir = root
+			cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay, "TMPDIR="+dir)
+			out, err := cmd.CombinedOutput()
+			at := strings.Index(string(out), b.says)
+			if err == nil || at < 0 {
+				t.Fatalf("%s did not fail with %q:\n%s", b.test, b.says, out)
+			}
+			t.Logf("%s: %.600s", b.test, out[at:])
+		})
+	}
+}
