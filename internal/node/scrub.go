@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	scrubPause = 10 * time.Second // between passes, and before the first
+	// The pause also comes before the first pass, so it must be short for a node that keeps restarting.
+	scrubPause = time.Second
 	// Known losses come before the search for unknown ones.
 	scrubYield    = 2 * time.Second
 	scrubSlowdown = 20
