@@ -155,14 +155,8 @@ func unbound(events []event) []event {
 // simplify leaves a history that has an order if and only if this one does. A stall makes dozens of requests
 // overlap, and the search takes exponential time in their number.
 func simplify(events []event) []event {
-	events, seen := slices.Clone(events), seenIn(events)
-	for i, w := range events {
-		for _, r := range events {
-			if w.Verb.stores() && reads(r) && r.Version == w.Version && w.Call <= r.Return {
-				events[i].Return = min(events[i].Return, r.Return) // a write is over once somebody has seen it
-			}
-		}
-	}
+	events = fold(events)
+	seen := seenIn(events)
 	for i := 0; i < len(events); i++ {
 		e := events[i]
 		hidden := e.Verb.stores() && e.Outcome != exists && !seen(e)
@@ -177,6 +171,35 @@ func simplify(events []event) []event {
 		}
 	}
 	return events
+}
+
+// fold puts together each put and the reads of its version. Nothing else can come between them, so the version must
+// be current from the first of their returns to the last of their calls. If those are the other way round, one
+// moment between them will do.
+func fold(events []event) []event {
+	kept := slices.Clone(events)
+	for _, w := range events {
+		if w.Verb != put && w.Verb != complete {
+			continue
+		}
+		ours := func(e event) bool { return e.Version == w.Version }
+		firstReturn, lastCall, count := w.Return, w.Call, 0
+		for _, e := range events {
+			if ours(e) {
+				firstReturn, lastCall, count = min(firstReturn, e.Return), max(lastCall, e.Call), count+1
+			}
+		}
+		if count == 1 || firstReturn < w.Call {
+			continue
+		}
+		kept = slices.DeleteFunc(kept, ours)
+		if w.Call, w.Return, w.Outcome = lastCall, firstReturn, succeeded; firstReturn < lastCall {
+			w.Call = firstReturn
+			kept = append(kept, event{Call: lastCall, Return: lastCall, Verb: get, Version: w.Version, Outcome: succeeded})
+		}
+		kept = append(kept, w)
+	}
+	return kept
 }
 
 func search(events []event) porcupine.CheckResult {
