@@ -172,13 +172,12 @@ func (r *run) steps(ctx context.Context) error {
 	}
 	stop := r.work.start(ctx, r.Seed, r.Rate)
 	err := r.rounds(ctx)
-	if stop(); err != nil {
-		return err
-	}
-	if r.Beyond {
+	if stop(); errors.Is(err, errStuck) || err == nil && r.Beyond {
 		r.step("reading what is left")
 		r.readAll(ctx, r.work.clients)
-		return nil
+		return err
+	} else if err != nil {
+		return err
 	}
 	if err := r.readDegraded(ctx); err != nil {
 		return err
