@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/bench"
@@ -23,16 +24,32 @@ type benchServeCmd struct {
 	ReadRate   *float64      `help:"Reads a second (default: the preset's)." placeholder:"N"`
 	WriteRate  *float64      `help:"Writes a second (default: the preset's)." placeholder:"N"`
 	Zipf       *float64      `help:"The skew of the keys read; 0 is none (default: the preset's)." placeholder:"1.1"`
+	Record     string        `help:"Keep what was written, and save every request here for bench verify." placeholder:"FILE"`
 	seedFlag
 
-	Endpoint  []string `help:"An S3 server to use instead of a lab. Repeat it for several." placeholder:"URL"`
-	Bucket    string   `default:"regrow-bench" help:"The bucket there; it is made if need be."`
+	endpointFlags
+	lab.Options
+	outputFlags
+}
+
+// endpointFlags name S3 servers.
+type endpointFlags struct {
+	Endpoint  []string `help:"An S3 server; repeat it for several. HTTPS trusts $$SSL_CERT_FILE." placeholder:"URL"`
+	Bucket    string   `default:"regrow-bench" help:"The bucket there; bench serve makes it if need be."`
 	AccessKey string   `env:"AWS_ACCESS_KEY_ID" help:"The key for it."`
 	SecretKey string   `env:"AWS_SECRET_ACCESS_KEY" help:"The secret for it."`
 	Region    string   `env:"AWS_REGION,AWS_DEFAULT_REGION" default:"us-east-1" help:"Its region."`
+}
 
-	lab.Options
-	outputFlags
+func (f endpointFlags) clients() (clients load.Clients, err error) {
+	if f.AccessKey == "" || f.SecretKey == "" {
+		return nil, errors.New("--endpoint needs a key: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	creds := load.Credentials{AccessKey: f.AccessKey, SecretKey: f.SecretKey, Region: f.Region}
+	for _, endpoint := range f.Endpoint {
+		clients = append(clients, load.NewClient(endpoint, f.Bucket, creds))
+	}
+	return clients, nil
 }
 
 func (*benchServeCmd) Help() string {
@@ -49,8 +66,8 @@ wrote there. With neither, it starts a lab of its own. The presets send, each se
 }
 
 func (c *benchServeCmd) Validate() error {
-	if len(c.Endpoint) > 0 && (c.AccessKey == "" || c.SecretKey == "") {
-		return errors.New("--endpoint needs a key: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	if c.Record != "" && len(c.Endpoint) == 0 {
+		return errors.New("--record needs --endpoint")
 	}
 	if c.Data != nil && *c.Data <= 0 || c.ObjectSize != nil && *c.ObjectSize <= 0 {
 		return errors.New("--data and --object-size must be above 0")
@@ -58,7 +75,7 @@ func (c *benchServeCmd) Validate() error {
 	return nil
 }
 
-func (c *benchServeCmd) Run(ctx context.Context) error {
+func (c *benchServeCmd) Run(ctx context.Context) (err error) {
 	s := bench.Presets[c.Preset]
 	s.Seed, s.Workers, s.Warmup, s.Length = c.seed(), c.Workers, c.Warmup, c.Duration
 	override(&s.Data, (*int64)(c.Data))
@@ -67,6 +84,15 @@ func (c *benchServeCmd) Run(ctx context.Context) error {
 	override(&s.Mix.ReadRate, c.ReadRate)
 	override(&s.Mix.WriteRate, c.WriteRate)
 	override(&s.Mix.Zipf, c.Zipf)
+	if c.Record != "" {
+		// An earlier record may be all that is known of what a server holds.
+		file, refused := os.OpenFile(c.Record, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+		if refused != nil {
+			return fmt.Errorf("%w; give --record a new file", refused)
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+		s.Record = file
+	}
 
 	var b bars
 	defer b.abandon()
@@ -81,16 +107,15 @@ func (c *benchServeCmd) Run(ctx context.Context) error {
 
 func (c *benchServeCmd) serve(ctx context.Context, s bench.Service, b *bars) (served *bench.Served, err error) {
 	if len(c.Endpoint) > 0 {
-		var clients load.Clients
-		creds := load.Credentials{AccessKey: c.AccessKey, SecretKey: c.SecretKey, Region: c.Region}
-		for _, endpoint := range c.Endpoint {
-			clients = append(clients, load.NewClient(endpoint, c.Bucket, creds))
+		clients, err := c.clients()
+		if err != nil {
+			return nil, err
 		}
 		// A key may be allowed to use a bucket but not to make one.
 		if err := clients[0].CreateBucket(ctx); err != nil && load.StatusOf(err) == 0 {
 			return nil, fmt.Errorf("%w; check --endpoint", err)
 		}
-		s.Clean = true
+		s.Clean = c.Record == ""
 		return bench.Serve(ctx, clients, nil, s, b.show)
 	}
 	if c.Dir != "" {

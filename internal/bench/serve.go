@@ -2,7 +2,9 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -18,7 +20,8 @@ type Service struct {
 	Mix     load.Mix // Serve fills in its seed, objects and prefix
 	Warmup  time.Duration
 	Length  time.Duration
-	Clean   bool // delete what was written
+	Clean   bool      // delete what was written
+	Record  io.Writer // if set, gets every request, however the run ends
 }
 
 // Presets are the services that the product is measured by.
@@ -64,11 +67,14 @@ type Transfer struct {
 }
 
 // Serve runs a service against any S3 server. With a lab, which may be nil, it also meters the links.
-func Serve(ctx context.Context, clients load.Clients, lab *Cluster, s Service, progress Progress) (*Served, error) {
+func Serve(ctx context.Context, clients load.Clients, lab *Cluster, s Service, progress Progress) (_ *Served, err error) {
 	r := serving{lab: lab}
 	result := &Served{Seed: s.Seed}
 	prefix := fmt.Sprintf("serve-%x", s.Seed)
 	objects := load.Dataset(prefix, s.Seed, s.Data, s.Sizes)
+	if s.Record != nil {
+		defer func() { err = errors.Join(err, r.all.Save(s.Record)) }()
+	}
 	if s.Clean {
 		defer func() {
 			progress(Stage{Name: "deleting what was written"}, 0, 0)
