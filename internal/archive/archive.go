@@ -17,6 +17,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/buffer"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/gather"
+	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/placement"
 	"github.com/regrow-archive/regrow/internal/protocol"
 	"github.com/regrow-archive/regrow/internal/stripe"
@@ -42,7 +43,7 @@ type Sites interface {
 	Health() *placement.Health
 	Gatherer() *gather.Gatherer
 	Spread(ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
-		patience time.Duration) ([]protocol.Outcome, error)
+		class pace.Class, patience time.Duration) ([]protocol.Outcome, error)
 }
 
 // Ledger hears of writes that take long, and of stripes that failed. It is the catalog.
@@ -57,6 +58,7 @@ type Config struct {
 	Map     *clustermap.Map
 	Sites   Sites
 	Ledger  Ledger
+	Class   pace.Class // of all its reads and writes
 	Log     *slog.Logger
 }
 
@@ -85,8 +87,12 @@ type choices struct {
 
 // New returns an archive.
 func New(c Config) *Archive {
+	var cacheBytes int64
+	if c.Class == pace.Foreground {
+		cacheBytes = c.Cluster().CacheBytes
+	}
 	return &Archive{
-		Config: c, gatherer: c.Sites.Gatherer(), cache: newCache(c.Cluster().CacheBytes),
+		Config: c, gatherer: c.Sites.Gatherer(), cache: newCache(cacheBytes),
 		incoming: buffer.NewBudget(incomingMemory), coded: buffer.NewBudget(codedMemory),
 		outgoing: buffer.NewBudget(outgoingMemory), readAhead: buffer.NewBudget(readAheadMemory),
 		smallWrites: buffer.NewBudget(smallMemory), smallReads: buffer.NewBudget(smallMemory),

@@ -154,7 +154,7 @@ func (a *Archive) attempt(
 	marshalled := manifest.Marshal()
 	for i, fragments := range buffer.Rows(coded, len(v.Sites)) {
 		sites.Go(func() error {
-			outcomes, err := a.Sites.Spread(ctx, v, v.Sites[i], marshalled, fragments, patience)
+			outcomes, err := a.Sites.Spread(ctx, v, v.Sites[i], marshalled, fragments, a.Class, patience)
 			if err != nil || ctx.Err() != nil {
 				return errors.Join(err, ctx.Err())
 			}

@@ -220,7 +220,7 @@ func (a *Archive) decode(
 		cut := protocol.Cut{Stripe: e.Stripe, PartSize: e.PartSize, Offset: uint32(w.Offset), Length: uint32(w.Length)}
 		task := gather.Task{
 			Volume: v, Down: down, Slow: slow, Out: [][]byte{free[:w.Count*w.Length]},
-			Batch: protocol.Batch{Cuts: []protocol.Cut{cut}, Check: check},
+			Batch: protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}, Check: check},
 			Plan:  func(s code.Situation) (*code.Plan, error) { return c.PlanRead(w.First, w.Count, s) },
 		}
 		if length > smallRead {

@@ -1,5 +1,6 @@
 // Package gateway is the role that faces clients and other sites. It puts S3 in front of the catalog
-// and the archive, runs the site's relay, and gathers the cluster's status. It stores nothing.
+// and the archive, runs the site's relay, and gathers the cluster's status. One gateway also recodes.
+// It stores nothing.
 package gateway
 
 import (
@@ -14,8 +15,10 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/archive"
 	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/pki"
 	"github.com/regrow-archive/regrow/internal/protocol"
+	"github.com/regrow-archive/regrow/internal/recode"
 	"github.com/regrow-archive/regrow/internal/relay"
 	"github.com/regrow-archive/regrow/internal/report"
 	"github.com/regrow-archive/regrow/internal/s3"
@@ -40,6 +43,7 @@ type Gateway struct {
 	server  *wire.Server
 	relay   *relay.Relay
 	archive *archive.Archive
+	recoder *recode.Recoder
 
 	leaders [256]atomic.Int32             // by site: the healer that answered last
 	saved   atomic.Pointer[report.Totals] // the totals that were last made durable for a status
@@ -49,7 +53,16 @@ type Gateway struct {
 func New(c Config) *Gateway {
 	g := &Gateway{Config: c, client: wire.NewClient(c.Cluster, c.Self.Site, c.Identity), server: wire.NewServer(c.Cluster, c.Self.Site)}
 	g.relay = relay.New(relay.Config{Cluster: c.Cluster, Site: c.Self.Site, Client: g.client, Map: c.Map, Log: c.Log}, g.server)
-	g.archive = archive.New(archive.Config{Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: c.S3.Catalog, Log: c.Log})
+	archiveFor := func(class pace.Class) *archive.Archive {
+		return archive.New(archive.Config{
+			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: c.S3.Catalog, Class: class, Log: c.Log,
+		})
+	}
+	g.archive = archiveFor(pace.Foreground)
+	g.recoder = &recode.Recoder{
+		Catalog: c.S3.Catalog, Archive: archiveFor(pace.Recode), Narrow: g.narrow, Look: g.outlook,
+		Timing: func() topology.Timing { return c.Cluster().Timing }, Log: c.Log,
+	}
 	g.S3.Archive, g.S3.Live, g.S3.Ready = g.archive, g.Live, g.Ready
 	protocol.Status.Handle(g.server, g.status)
 	return g
@@ -84,6 +97,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	defer wg.Wait()
 	wg.Go(func() { g.Map.Follow(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
+	wg.Go(func() { g.recoder.Run(rest) })
 	servers, ctx := errgroup.WithContext(ctx)
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })
 	servers.Go(func() error {

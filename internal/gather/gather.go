@@ -254,7 +254,7 @@ func (r *run) demote(failed, stalled code.Set) {
 		r.result.Troubled = r.result.Troubled.Union(troubled)
 	}
 	r.Unusable = r.Unusable.Union(failed).Union(stalled.Intersect(r.Down))
-	if r.Batch.Class == pace.Repair {
+	if r.Batch.Class != pace.Foreground {
 		// One stall is no reason to pay for a dearer plan.
 		stalled, r.Slow = stalled.Intersect(r.Slow), r.Slow.Union(stalled)
 	}
@@ -276,7 +276,7 @@ func (r *run) request(source *code.Source, cuts []int, manifests bool) (*protoco
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.Down.Union(r.Slow).Intersect(Helpers(source)).Empty() {
-		q.Patience += secondChance[r.Batch.Class]
+		q.Patience += secondChance[r.Batch.Class.Queue()]
 	}
 	return q, err
 }

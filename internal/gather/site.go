@@ -124,7 +124,7 @@ func (s *Site) ask(ctx context.Context, q *protocol.SumRequest, i int, h *code.H
 	request := &protocol.HelpRequest{Batch: q.Batch, Helper: recipe}
 	request.Batch.Manifests = q.Batch.Manifests && i == 0
 
-	usual := &s.patience[q.Batch.Class][min(1, len(h.Parts)*q.Batch.RowBytes()/largePieces)]
+	usual := &s.patience[q.Batch.Class.Queue()][min(1, len(h.Parts)*q.Batch.RowBytes()/largePieces)]
 	limited, cancel := context.WithTimeout(ctx, usual.Limit()+q.Patience)
 	defer cancel()
 	start := time.Now()

@@ -226,6 +226,16 @@ func (h *leader) strays(n *member) (strays []protocol.Stray) {
 	return strays
 }
 
+// isFirst says that no gateway before g in the cluster file answers.
+func (h *leader) isFirst(g *gateway) bool {
+	for _, p := range h.Cluster().Sites[h.site].Gateways {
+		if other := h.gateways[p.Name]; other == g || other != nil && other.failures == 0 {
+			return other == g
+		}
+	}
+	return false
+}
+
 func (h *leader) pollGateway(ctx context.Context, g *gateway) {
 	asked := time.Now()
 	h.mu.Lock()
@@ -235,6 +245,7 @@ func (h *leader) pollGateway(ctx context.Context, g *gateway) {
 			g.told.Gateways--
 		}
 	}
+	g.told.First = h.isFirst(g)
 	q := g.told
 	h.mu.Unlock()
 

@@ -26,7 +26,7 @@ func (n *node) help(ctx context.Context, q *protocol.HelpRequest) (*protocol.Pie
 		return nil, errors.New("the plan asks for parts that a fragment does not have")
 	}
 	read := len(h.Parts) * b.RowBytes()
-	release, err := n.helping[b.Class].Take(ctx, max(read, h.Rows()*b.RowBytes()))
+	release, err := n.helping[b.Class.Queue()].Take(ctx, max(read, h.Rows()*b.RowBytes()))
 	if err != nil {
 		return nil, err
 	}

@@ -131,7 +131,7 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	if err != nil {
 		return nil, err
 	}
-	if err := n.useDisk(ctx, pace.Foreground, len(f.Data)); err != nil {
+	if err := n.useDisk(ctx, q.Class, len(f.Data)); err != nil {
 		return nil, err
 	}
 	switch err := n.store.Write(q.Epoch, f); {

@@ -18,7 +18,11 @@ type Class uint8
 const (
 	Foreground Class = iota
 	Repair
+	Recode // is paced as repair, but rebuilds nothing, and so stays out of repair's totals
 )
+
+// Queue is the class that this one waits with: Foreground or Repair.
+func (c Class) Queue() Class { return min(c, Repair) }
 
 const (
 	quantum     = 2 * time.Millisecond   // repair takes this much at a time, so a client waits no longer
@@ -73,7 +77,7 @@ func (g *Gate) Wait(ctx context.Context, class Class, n int) error {
 		g.mu.Unlock()
 		return nil
 	}
-	if class == Repair {
+	if class != Foreground {
 		g.mu.Unlock()
 		return g.fillGaps(ctx, n)
 	}

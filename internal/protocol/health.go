@@ -74,7 +74,8 @@ type SlotUsage struct {
 type GatewayPoll struct {
 	Receipt  Receipt `cbor:",omitzero"`
 	View     placement.View
-	Gateways int // that answer in this site, and so share its links' budgets
+	Gateways int  // that answer in this site, and so share its links' budgets
+	First    bool `cbor:",omitzero"` // of those, in the order of the cluster file
 }
 
 // GatewayState is a gateway's answer to it.

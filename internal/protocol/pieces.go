@@ -52,7 +52,7 @@ func (b *Batch) RowBytes() (n int) {
 
 // Validate checks a batch from another process, of which this many rows will be in memory.
 func (b *Batch) Validate(rows int) error {
-	if len(b.Cuts) > MaxCuts || b.Parts < 1 || b.Parts > maxParts || b.Class > pace.Repair {
+	if len(b.Cuts) > MaxCuts || b.Parts < 1 || b.Parts > maxParts || b.Class > pace.Recode {
 		return errors.New("a batch is out of bounds")
 	}
 	for _, c := range b.Cuts {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/placement"
 	"github.com/regrow-archive/regrow/internal/report"
 	"github.com/regrow-archive/regrow/internal/stripe"
@@ -59,6 +60,7 @@ type WriteRequest struct {
 	Slot         volume.Slot
 	Epoch        volume.Epoch
 	Manifest     []byte
+	Class        pace.Class
 }
 
 // Outcome is what became of one fragment of a write.
@@ -84,6 +86,7 @@ type SpreadRequest struct {
 	Nodes        []topology.NodeID
 	Manifest     []byte
 	Patience     time.Duration // as in SumRequest
+	Class        pace.Class
 }
 
 // Spreading has an outcome for each node.

@@ -32,7 +32,7 @@ type upload struct {
 	traces  []*write
 }
 
-func (u *upload) add(p catalog.Part) { u.written[p.Traced()], u.latest[p.Number] = p, p }
+func (u *upload) add(as catalog.TracedPart, p catalog.Part) { u.written[as], u.latest[p.Number] = p, p }
 
 // digest makes objects and uploads of the writes that were found, and of the backup's open uploads.
 func digest(writes []*write, open []catalog.Entry) (map[name]*news, error) {
@@ -53,7 +53,7 @@ func digest(writes []*write, open []catalog.Entry) (map[name]*news, error) {
 	for _, e := range open {
 		u := uploadOf(*e.Upload)
 		for _, p := range e.Parts {
-			u.add(p)
+			u.add(p.Traced(), p)
 		}
 	}
 	for _, w := range slices.SortedFunc(slices.Values(writes), (*write).compare) {
@@ -101,7 +101,10 @@ func (u *upload) take(w *write) {
 		u.traces = append(u.traces, w)
 		return
 	}
-	u.add(catalog.Part{Number: w.label.Part, Size: w.size, MD5: w.md5, Modified: w.time(), Extents: w.extents})
+	origin := catalog.Part{Number: w.label.Part, Size: w.size, Extents: []stripe.Extent{w.origin()}}
+	u.add(origin.Traced(), catalog.Part{
+		Number: w.label.Part, Size: w.size, MD5: w.md5, Modified: w.time(), Extents: w.extents,
+	})
 	u.Checksum = catalog.Checksum{} // the part has none to contribute
 }
 
@@ -136,9 +139,13 @@ func (u *upload) conclude(n *news) error {
 // resolve picks a key's version: the latest, or in a write-once bucket the first. saved is the
 // backup's, or nil. It returns the entries to restore under the key, and those to set aside.
 func (n *news) resolve(saved *catalog.Entry, writeOnce bool) (keep, aside []catalog.Entry) {
-	// An upload that was completed while the backup ran can be in it twice.
+	// An upload that was completed while the backup ran can be in it twice, and an object that was
+	// recoded since is found again.
 	again := func(e catalog.Entry) bool {
-		return saved != nil && saved.Object.Upload != "" && saved.Object.Upload == e.UploadID()
+		if saved == nil || saved.Object.Upload != e.UploadID() {
+			return false
+		}
+		return e.UploadID() != "" || slices.Equal(saved.Extents(), e.Extents())
 	}
 	versions := slices.DeleteFunc(slices.Clone(n.versions), again)
 	if saved != nil {

@@ -63,9 +63,11 @@ type restore struct {
 	lost   []bool // by catalog group
 	stock  inventory
 
-	saved, missing int              // the backup's objects in lost groups, and those not on the nodes
-	open           []catalog.Entry  // its uploads
-	recent         map[writeID]bool // its writes that may be read again
+	saved   int              // the backup's objects in lost groups
+	missing [][]writeID      // for each of those that is not on the nodes, the writes that it lacks
+	found   byOrigin         // in the fragments
+	open    []catalog.Entry  // its uploads
+	recent  map[writeID]bool // its writes that may be read again
 }
 
 // Restore rebuilds whichever of the cluster map and the catalog's groups are empty.
@@ -88,7 +90,11 @@ func Restore(ctx context.Context, c Cluster, o Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	all, err := digest(writes, r.open)
+	r.found = distinct(writes)
+	if missing := len(slices.DeleteFunc(r.missing, r.found.hasAll)); 2*missing > r.saved {
+		r.doubt("%d of the backup's %d objects are on no node", missing, r.saved)
+	}
+	all, err := digest(slices.Collect(maps.Values(r.found)), r.open)
 	if err != nil {
 		return nil, err
 	}
@@ -171,9 +177,6 @@ func (r *restore) survey(ctx context.Context, live *clustermap.Snapshot) error {
 		r.header.Map = live.Saved()
 		err = r.takeCensus(ctx)
 	}
-	if 2*r.missing > r.saved {
-		r.doubt("%d of the backup's %d objects are on no node", r.missing, r.saved)
-	}
 	return err
 }
 
@@ -228,7 +231,13 @@ func (r *restore) claim(i item) error {
 		e.Parts = slices.DeleteFunc(e.Parts, func(p catalog.Part) bool { return !r.stock.has(p.Extents) })
 		r.open = append(r.open, *e)
 	} else if r.saved++; !r.stock.has(extents) {
-		r.missing++
+		var lacks []writeID
+		for _, w := range e.Writes() {
+			if !r.stock.has(w.Extents) {
+				lacks = append(lacks, idOf(w.Extents[0]))
+			}
+		}
+		r.missing = append(r.missing, lacks)
 	}
 	r.Progress("reading the backup", r.saved, 0)
 	return nil
@@ -293,6 +302,7 @@ func (r *restore) merge(all map[name]*news, add func([]catalog.Entry) error) err
 		if !r.wanted(i.Entry) || i.Entry.Object == nil {
 			return nil
 		}
+		r.found.update(i.Entry)
 		return decide(name{i.Entry.Bucket, i.Entry.Key()}, i.Entry)
 	})
 	for _, key := range slices.SortedFunc(maps.Keys(all), compareNames) {

@@ -85,7 +85,15 @@ type write struct {
 	shared   bool
 }
 
-func (w *write) time() time.Time { return w.extents[0].Stripe.Blob().Time().UTC() }
+// origin is where the client's own write began, also if this is a recoded copy of it.
+func (w *write) origin() stripe.Extent {
+	if w.label.Origin != nil {
+		return *w.label.Origin
+	}
+	return w.extents[0]
+}
+
+func (w *write) time() time.Time { return w.origin().Stripe.Blob().Time().UTC() }
 
 func (w *write) compare(other *write) int {
 	a, b := w.extents[0], other.extents[0]

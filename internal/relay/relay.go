@@ -52,7 +52,7 @@ type Relay struct {
 	links   []*link // by receiving site
 	kept    *keep
 	totals  report.Counter
-	writes  pace.Patience
+	writes  [2]pace.Patience // by class
 	health  atomic.Pointer[placement.Health]
 
 	mu     sync.Mutex
@@ -68,7 +68,7 @@ type link struct {
 	spare   *pace.Gate // the whole share, of which clients take what they like
 	budget  *pace.Gate
 	queued  *buffer.Budget
-	sending *buffer.Budget  // in answers
+	sending *buffer.Budget  // in transfers
 	sent    [2]atomic.Int64 // by class
 }
 
@@ -79,9 +79,9 @@ func New(c Config, server *wire.Server) *Relay {
 		near:    gather.NewSite(gather.OverWire(c.Client, c.Cluster, c.Site)),
 		list:    survey.OverWire(c.Client, c.Cluster, c.Site),
 		summing: [2]*buffer.Budget{buffer.NewBudget(sumMemory), buffer.NewBudget(sumMemory)},
-		kept:    newKeep(), writes: pace.Patience{Least: 1500 * time.Millisecond},
-		peers: make(map[string]*peer),
+		kept:    newKeep(), peers: make(map[string]*peer),
 	}
+	r.writes[pace.Foreground].Least, r.writes[pace.Repair].Least = 1500*time.Millisecond, 10*time.Second
 	for range c.Cluster().Sites {
 		r.links = append(r.links, &link{
 			spare: pace.NewGate(0), budget: pace.NewGate(0),
@@ -106,6 +106,13 @@ func (r *Relay) Gatherer() *gather.Gatherer {
 
 // Health is the cluster as this gateway sees it. The pointer changes only when the health does.
 func (r *Relay) Health() *placement.Health { return r.health.Load() }
+
+// First says that this is the first of its site's gateways that answer. Two may think so for a moment.
+func (r *Relay) First() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.told.First && time.Since(r.toldAt) < viewLife
+}
 
 // Sent is what this gateway has sent to a site since it started.
 func (r *Relay) Sent(to topology.SiteID) protocol.Traffic {
@@ -139,7 +146,7 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 	}
 	l, class := r.links[q.To], q.Batch.Class
 	leave := func() {}
-	if class == pace.Repair {
+	if class != pace.Foreground {
 		if leave, err = l.queued.Take(ctx, answerBytes(q)); err != nil {
 			return nil, err
 		}
@@ -153,7 +160,7 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 	switch {
 	case q.To == r.Site:
 	case class == pace.Foreground:
-		l.note(class, pieces.Len())
+		l.note(pieces.Len())
 	default:
 		// Answers take turns, or a small budget would leave all of them nearly sent for a long time.
 		turn := sync.OnceValue(func() error {
@@ -167,19 +174,18 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 			if err := turn(); err != nil {
 				return err
 			}
-			if err := errors.Join(l.budget.Wait(ctx, class, n), l.spare.Wait(ctx, class, n)); err != nil {
-				return err
+			err := l.wait(ctx, n)
+			if err == nil && class == pace.Repair {
+				r.totals.Add(report.Totals{CrossSiteBytes: int64(n)})
 			}
-			l.sent[class].Add(int64(n))
-			r.totals.Add(report.Totals{CrossSiteBytes: int64(n)})
-			return nil
+			return err
 		}
 	}
 	return pieces, nil
 }
 
 func (r *Relay) sum(ctx context.Context, q *protocol.SumRequest, memory int) (*protocol.Pieces, error) {
-	release, err := r.summing[q.Batch.Class].Take(ctx, memory)
+	release, err := r.summing[q.Batch.Class.Queue()].Take(ctx, memory)
 	if err != nil {
 		return nil, err
 	}
@@ -191,10 +197,19 @@ func (r *Relay) sum(ctx context.Context, q *protocol.SumRequest, memory int) (*p
 	return pieces, err
 }
 
-// note counts bytes that do not wait for the link's gates.
-func (l *link) note(class pace.Class, n int) {
-	l.sent[class].Add(int64(n))
+// note counts clients' bytes, which do not wait for the link's gates.
+func (l *link) note(n int) {
+	l.sent[pace.Foreground].Add(int64(n))
 	l.spare.Note(n)
+}
+
+// wait holds all other bytes to the budget, and counts them.
+func (l *link) wait(ctx context.Context, n int) error {
+	err := errors.Join(l.budget.Wait(ctx, pace.Repair, n), l.spare.Wait(ctx, pace.Repair, n))
+	if err == nil {
+		l.sent[pace.Repair].Add(int64(n))
+	}
+	return err
 }
 
 // fetch asks another site for its part in a plan.

@@ -19,24 +19,34 @@ import (
 // Spread stores a stripe's fragments for one site, and gives an outcome for each. Only the site's
 // share crosses the link: its own parities are made where they are stored.
 func (r *Relay) Spread(
-	ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte, patience time.Duration,
+	ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
+	class pace.Class, patience time.Duration,
 ) ([]protocol.Outcome, error) {
 	index, width := v.Index(site), v.Width()
 	q := &protocol.SpreadRequest{
 		Volume: v.ID, Epoch: v.Epoch, Index: index, Nodes: v.Nodes[index*width : (index+1)*width],
-		Manifest: manifest, Patience: patience,
+		Manifest: manifest, Patience: patience, Class: class,
 	}
 	if site == r.Site {
 		return r.store(ctx, q, fragments), nil
 	}
 	q.Chunks = [][]byte{fragments[:len(fragments)/width*v.Code().Share()]}
-	lane := wire.Bulk
-	if q.Len() <= wire.QuickLimit/4 {
+	l, lane := r.links[site], wire.Bulk
+	if class != pace.Foreground {
+		done, err := l.sending.Take(ctx, 1)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+		q.Before = func(n int) error { return l.wait(ctx, n) }
+	} else if q.Len() <= wire.QuickLimit/4 {
 		lane = wire.Quick
 	}
 	var answer *protocol.Spreading
 	err := r.call(ctx, site, func(ctx context.Context, gateway *topology.Process) (err error) {
-		r.links[site].note(pace.Foreground, q.Len()+len(manifest))
+		if class == pace.Foreground {
+			l.note(q.Len() + len(manifest))
+		}
 		answer, err = protocol.Spread.Call(ctx, r.Client, lane, gateway, q)
 		return err
 	})
@@ -74,7 +84,8 @@ func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*pr
 
 // store hands each of this site's nodes its fragment.
 func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments []byte) []protocol.Outcome {
-	limited, cancel := context.WithTimeout(ctx, r.writes.Limit()+q.Patience)
+	usual := &r.writes[q.Class.Queue()]
+	limited, cancel := context.WithTimeout(ctx, usual.Limit()+q.Patience)
 	defer cancel()
 	outcomes := make([]protocol.Outcome, len(q.Nodes))
 	var wg sync.WaitGroup
@@ -85,7 +96,7 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments 
 		}
 		wg.Go(func() {
 			slot := volume.Slot{Volume: q.Volume, Position: uint8(q.Index*len(q.Nodes) + i)}
-			write := &protocol.WriteRequest{Slot: slot, Epoch: q.Epoch, Manifest: q.Manifest}
+			write := &protocol.WriteRequest{Slot: slot, Epoch: q.Epoch, Manifest: q.Manifest, Class: q.Class}
 			write.Chunks = [][]byte{fragment}
 			start := time.Now()
 			outcome, err := protocol.Write.Call(limited, r.Client, wire.Bulk, node, write)
@@ -97,7 +108,7 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments 
 			default:
 				return
 			}
-			r.writes.Observe(time.Since(start))
+			usual.Observe(time.Since(start))
 		})
 	}
 	wg.Wait()

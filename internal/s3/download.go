@@ -19,7 +19,7 @@ const (
 	slowSeats  = 16
 )
 
-// download is the body of a GET. The HTTP server breaks the connection if it fails.
+// download is the body of a GET, or the source of a copy. The HTTP server breaks the connection if it fails.
 type download struct {
 	server *server
 	bucket string
@@ -32,21 +32,19 @@ type download struct {
 	lapWaited time.Duration
 }
 
+func (s *server) download(bucket string, r *reading) *download {
+	return &download{server: s, bucket: bucket, object: r.object, rest: r.span, whole: r}
+}
+
 // Read fills p, or gives all that is left.
 func (d *download) Read(p []byte) (n int, err error) {
 	if d.rest.length == 0 {
 		return 0, io.EOF
 	}
 	p = p[:min(int64(len(p)), d.rest.length)]
-	from := d.whole
-	if from == nil {
-		piece := span{offset: d.rest.offset, length: int64(len(p))}
-		from = d.server.startReading(d.bucket, d.object, func(*catalog.Object) (span, error) { return piece, nil })
-		defer from.Close()
-		<-from.done
-	}
-	if err = from.err; err == nil {
-		n, err = io.ReadFull(from.body, p)
+	n, err = d.fill(p)
+	for moves := 0; err != nil && moves < maxRereads && d.follow(); moves++ {
+		n, err = d.fill(p)
 	}
 	if err != nil {
 		d.server.complain("GetObject", d.bucket, d.object.Key, err)
@@ -57,6 +55,36 @@ func (d *download) Read(p []byte) (n int, err error) {
 		d.Close()
 	}
 	return n, nil
+}
+
+func (d *download) fill(p []byte) (int, error) {
+	from := d.whole
+	if from == nil {
+		from = d.start(int64(len(p)))
+		defer from.Close()
+	}
+	if <-from.done; from.err != nil {
+		return 0, from.err
+	}
+	return io.ReadFull(from.body, p)
+}
+
+func (d *download) start(length int64) *reading {
+	next := span{offset: d.rest.offset, length: length}
+	return d.server.startReading(d.bucket, d.object, func(*catalog.Object) (span, error) { return next, nil })
+}
+
+// follow goes on from the object's new stripes, if it was recoded. The old ones may have been freed.
+func (d *download) follow() bool {
+	now, err := d.server.Catalog.Lookup(d.server.ctx, d.bucket, d.object.Key)
+	if err != nil || !now.Relocates(d.object) {
+		return false
+	}
+	if d.object = now; d.whole != nil {
+		d.whole.Close()
+		d.whole = d.start(d.rest.length)
+	}
+	return true
 }
 
 // WriteTo is how the HTTP server takes the body.

@@ -122,11 +122,11 @@ func (s *server) copyPart(r *request) error {
 		return err
 	}
 	defer original.Close()
-	body, err := newChecked(original.body, claim{algorithm: u.Checksum.Algorithm})
+	body, err := newChecked(original, claim{algorithm: u.Checksum.Algorithm})
 	if err != nil {
 		return err
 	}
-	p, err := s.storePart(u, number, body, original.span.length)
+	p, err := s.storePart(u, number, body, original.rest.length)
 	if err != nil {
 		return err
 	}

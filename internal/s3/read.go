@@ -167,8 +167,7 @@ func (s *server) getObject(r *request) error {
 		return err
 	}
 	r.describe(found.object, found.span)
-	body := &download{server: s, bucket: r.bucket, object: found.object, rest: found.span, whole: found}
-	r.http.SetBodyStream(body, int(found.span.length))
+	r.http.SetBodyStream(s.download(r.bucket, found), int(found.span.length))
 	return nil
 }
 

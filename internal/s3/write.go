@@ -199,14 +199,18 @@ func (r *request) source() (source, error) {
 }
 
 // openSource starts to read what a copy copies: all of the object, or a range such as "bytes=0-99".
-func (s *server) openSource(r *request, from source, byteRange string) (*reading, error) {
+func (s *server) openSource(r *request, from source, byteRange string) (*download, error) {
 	conditions := r.preconditions("X-Amz-Copy-Source-")
-	return s.open(from.bucket, from.key, func(o *catalog.Object) (span, error) {
+	found, err := s.open(from.bucket, from.key, func(o *catalog.Object) (span, error) {
 		if conditions.check(o) != nil {
 			return span{}, errPrecondition
 		}
 		return copySpan(o.Size, byteRange)
 	})
+	if err != nil {
+		return nil, err
+	}
+	return s.download(from.bucket, found), nil
 }
 
 func copySpan(size int64, byteRange string) (span, error) {
@@ -264,11 +268,11 @@ func (s *server) copyObject(r *request) error {
 	if directive == "COPY" {
 		headers = original.object.Headers
 	}
-	body, err := newChecked(original.body, claim{algorithm: cmp.Or(algorithm, original.object.Checksum.Algorithm)})
+	body, err := newChecked(original, claim{algorithm: cmp.Or(algorithm, original.object.Checksum.Algorithm)})
 	if err != nil {
 		return err
 	}
-	o, err := s.storeObject(r, headers, condition, body, original.span.length)
+	o, err := s.storeObject(r, headers, condition, body, original.rest.length)
 	if err != nil {
 		return err
 	}

@@ -85,6 +85,8 @@ type Label struct {
 	Upload string `cbor:"3,keyasint,omitempty"` // a multipart upload's id
 	Part   int    `cbor:"4,keyasint,omitempty"` // and the part's number
 	Meta   []byte `cbor:"5,keyasint,omitempty"` // the object's headers, as the catalog encodes them
+	// Origin is set in a copy made by recoding: the first extent of the write that it stands for.
+	Origin *Extent `cbor:"9,keyasint,omitempty"`
 
 	// The archive fills in the rest.
 	Start  int64  `cbor:"6,keyasint,omitempty"` // the extent's offset in the object or part

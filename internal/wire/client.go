@@ -115,6 +115,9 @@ func (e Endpoint[Q, A]) Call(ctx context.Context, c *Client, lane Lane, to *topo
 	}
 	loan := &loan{chunks: chunks}
 	defer loan.end()
+	if p := payloadOf(q); p != nil {
+		loan.before = p.Before
+	}
 	request := (&http.Request{
 		Method:        http.MethodPost,
 		URL:           &url.URL{Scheme: "https", Host: to.Name, Path: "/v1/" + e.Name},
@@ -159,6 +162,7 @@ func inMemory(b []byte) io.ReadCloser { return io.NopCloser(strings.NewReader(st
 type loan struct {
 	mu     sync.Mutex
 	chunks [][]byte
+	before func(n int) error
 	ended  bool
 }
 
@@ -173,7 +177,18 @@ type loanReader struct {
 	chunk, offset int
 }
 
-func (r *loanReader) Read(p []byte) (n int, err error) {
+func (r *loanReader) Read(p []byte) (int, error) {
+	if r.before == nil {
+		return r.fill(p)
+	}
+	n, err := r.fill(p[:min(len(p), paceStep)])
+	if refusal := r.before(n); refusal != nil {
+		return 0, refusal
+	}
+	return n, err
+}
+
+func (r *loanReader) fill(p []byte) (n int, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for n < len(p) && r.chunk < len(r.chunks) {

@@ -39,7 +39,7 @@ type Empty struct{}
 // received as one chunk. A server releases both the question's and the answer's.
 type Payload struct {
 	Chunks [][]byte
-	// Before, if set on an answer, is called before each few kilobytes go out, to pace or count them.
+	// Before, if set, is called before each few kilobytes go out, to pace or count them.
 	Before func(n int) error
 
 	release []func()
