@@ -229,6 +229,42 @@ func TestWhichVersionIsRestored(t *testing.T) {
 	}
 }
 
+func TestARecodedCopyStandsForItsOriginal(t *testing.T) {
+	copyOf := func(w *write) *write {
+		c := wrote(50+int(w.time().Sub(epoch).Seconds()), w.label.Upload, w.label.Part)
+		c.label.Origin, c.trace = &w.extents[0], w.trace
+		return c
+	}
+	whole, one, two := wrote(10, "", 0), wrote(11, "u", 1), wrote(12, "u", 2)
+	trace := traced(14, "u", one, two)
+	savedWhole := func() *catalog.Entry { return new(objectOf(whole, catalog.Headers{})) }
+	savedUpload := must(catalog.Assemble(&catalog.Upload{Bucket: "b", Key: "k", ID: "u"},
+		[]catalog.Part{{Number: 1, Size: 5, Extents: one.extents}, {Number: 2, Size: 5, Extents: two.extents}},
+		&catalog.Object{Trace: trace.extents}))
+
+	for title, c := range map[string]struct {
+		saved       *catalog.Entry
+		writes      []*write
+		keep, aside string
+	}{
+		"beside its original":   {nil, []*write{copyOf(whole), whole}, "[60]", ""},
+		"after an overwrite":    {nil, []*write{copyOf(whole), wrote(20, "", 0)}, "[20]", "[60]"},
+		"of a saved object":     {savedWhole(), []*write{copyOf(whole)}, "[60]", ""},
+		"saved and overwritten": {savedWhole(), []*write{copyOf(whole), wrote(20, "", 0)}, "[20]", "[60]"},
+		"of a part and a trace": {nil, []*write{one, copyOf(two), copyOf(trace)}, "[11 62 64]", ""},
+		"of a saved part":       {&savedUpload, []*write{copyOf(two)}, "[11 62 14]", ""},
+	} {
+		found := distinct(c.writes)
+		if c.saved != nil {
+			found.update(c.saved)
+		}
+		keep, aside := must(digest(slices.Collect(maps.Values(found)), nil))[name{"b", "k"}].resolve(c.saved, false)
+		if seconds(keep) != c.keep || seconds(aside) != c.aside {
+			t.Errorf("%s: kept %q and set aside %q, want %q and %q", title, seconds(keep), seconds(aside), c.keep, c.aside)
+		}
+	}
+}
+
 func TestASetAsideKeyStaysInItsGroup(t *testing.T) {
 	e := objectOf(wrote(1, "", 0), catalog.Headers{})
 	e.Object.Key = strings.Repeat("é", 512)

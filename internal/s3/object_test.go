@@ -224,6 +224,48 @@ func TestAReadStartsAgainWhenItsVersionIsFreed(t *testing.T) {
 	f.holds("/k", []byte("newer"))
 }
 
+func TestAReadUnderWayFollowsARecodedObject(t *testing.T) {
+	f := start(t)
+	data := bytes.Repeat([]byte("0123456"), 100_000)
+	f.want(200, "PUT", "/k", data)
+	breakMidway := func(meanwhile func()) {
+		f.archive.onRead.Store(new(func(r io.Reader) (io.Reader, error) {
+			f.archive.onRead.Store(nil)
+			meanwhile()
+			return io.MultiReader(io.LimitReader(r, 300_001), iotest.ErrReader(stripe.ErrUnreadable)), nil
+		}))
+	}
+	recode := func() {
+		time.Sleep(100 * time.Millisecond) // for the lookup to confirm the old version
+		o, err := f.catalog.Lookup(t.Context(), bucket, "k")
+		if err == nil {
+			copied, _ := f.archive.Write(t.Context(), f.catalog.Group(bucket, "k"), stripe.Label{}, bytes.NewReader(data), -1)
+			err = f.catalog.Relocate(t.Context(), bucket, o, catalog.Write{Extents: o.Extents}, copied)
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	}
+	breakMidway(recode)
+	f.holds("/k", data)
+	breakMidway(recode)
+	source := new(bucket + "/k")
+	if _, err := f.CopyObject(t.Context(), &sdk.CopyObjectInput{Bucket: new(bucket), Key: new("c"), CopySource: source}); err != nil {
+		t.Fatal(err)
+	}
+	f.holds("/c", data)
+
+	// It must not follow an overwrite, and mix two versions.
+	newer := bytes.Repeat([]byte("x"), len(data))
+	breakMidway(func() { f.want(200, "PUT", "/k", newer) })
+	if got, err := f.GetObject(t.Context(), &sdk.GetObjectInput{Bucket: new(bucket), Key: new("k")}); err == nil {
+		defer got.Body.Close()
+		if body, err := io.ReadAll(got.Body); err == nil && !bytes.Equal(body, newer) {
+			t.Error("a read went on in another version")
+		}
+	}
+}
+
 // laggard is an etcd member whose own copy has stopped at a revision, and whose linearizable reads can be held up.
 type laggard struct {
 	clientv3.KV

@@ -39,17 +39,25 @@ func (c *Client) StartUpload(ctx context.Context, o Object) (*Upload, error) {
 // SendParts sends the rest of the object, in parts of partSize bytes.
 func (u *Upload) SendParts(ctx context.Context, partSize int64) error {
 	for u.sent < u.object.Size {
-		number, size := len(u.parts)+1, min(partSize, u.object.Size-u.sent)
-		r := u.request(http.MethodPut)
-		r.Query.Set("partNumber", strconv.Itoa(number))
-		r.Body, r.Size = u.object.Reader(u.sent, size), size
-		header, err := u.client.call(ctx, r, nil)
-		if err != nil {
-			return fmt.Errorf("part %d: %w", number, err)
+		if err := u.SendPart(ctx, partSize); err != nil {
+			return err
 		}
-		u.parts = append(u.parts, part{number, header.Get("ETag")})
-		u.sent += size
 	}
+	return nil
+}
+
+// SendPart sends the next part, of at most partSize bytes.
+func (u *Upload) SendPart(ctx context.Context, partSize int64) error {
+	number, size := len(u.parts)+1, min(partSize, u.object.Size-u.sent)
+	r := u.request(http.MethodPut)
+	r.Query.Set("partNumber", strconv.Itoa(number))
+	r.Body, r.Size = u.object.Reader(u.sent, size), size
+	header, err := u.client.call(ctx, r, nil)
+	if err != nil {
+		return fmt.Errorf("part %d: %w", number, err)
+	}
+	u.parts = append(u.parts, part{number, header.Get("ETag")})
+	u.sent += size
 	return nil
 }
 
