@@ -3,6 +3,7 @@ package test
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -109,4 +110,15 @@ func TestSlowNodesCostFewCrossSiteBytes(t *testing.T) {
 			c.VerifyAtTolerance(site)
 		})
 	}
+}
+
+func TestHelpersThatQueueForTheirDisksAreNotTakenForStalled(t *testing.T) {
+	c := labtest.Start(t, "--node-rate", "500kB")
+	c.Fill(200e6, labtest.Mixed)
+	traffic := c.Load(c.Clients)
+	c.Lab("destroy", c.Rack(c.Sites[1], 0)...)
+	c.Await("repair limited by the disks", func(s *report.Status) bool { return strings.Contains(s.Repair.LimitedBy, "disk") })
+	repair := c.Healed().Repair.Totals
+	traffic.StopClean()
+	atMost(t, "cross-site bytes per byte rebuilt", perRebuilt(repair, repair.CrossSiteBytes), 0.02)
 }
