@@ -15,11 +15,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/wire"
 )
 
-const (
-	reportLimit = 2500 * time.Millisecond
-	// busy is the share of time for which a disk or link must hold repair back to count as its limit.
-	busy = 0.25
-)
+const reportLimit = 2500 * time.Millisecond
 
 func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*report.Status, error) {
 	if err := g.Live(); err != nil {
@@ -102,9 +98,9 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.Si
 	slices.SortStableFunc(s.Repair.Queue, func(a, b report.Job) int { return a.Margin - b.Margin })
 	switch r := &s.Repair; {
 	case r.LimitedBy != "" || r.RemainingBytes == 0:
-	case linkBusy >= max(busy, diskBusy):
+	case linkBusy >= max(protocol.Busy, diskBusy):
 		r.LimitedBy = "the link budget"
-	case diskBusy >= busy:
+	case diskBusy >= protocol.Busy:
 		r.LimitedBy = "the disks"
 	default:
 		r.LimitedBy = "no cap: as fast as the machines go"

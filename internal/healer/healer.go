@@ -73,6 +73,7 @@ type leader struct {
 	speed    speedometer
 	throttle throttle
 
+	disksBusy     bool
 	slowElsewhere map[topology.NodeID]bool
 
 	troubledAt, lastDeath, healedAt time.Time

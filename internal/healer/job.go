@@ -331,6 +331,7 @@ func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.Reb
 	v, destined := j.volume, j.volume.Destined(h.site)
 	h.mu.Lock()
 	q = &protocol.RebuildRequest{Volume: v, Unusable: j.Unusable, Slow: j.Slow}
+	disksBusy := h.disksBusy
 	for _, g := range h.Cluster().Sites[h.site].Gateways {
 		if known := h.gateways[g.Name]; known != nil && known.failures == 0 {
 			q.Gateways = append(q.Gateways, g.Name)
@@ -344,12 +345,11 @@ func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.Reb
 	}
 	// If there is no plan, the node finds that out too, and the catalog is asked about the stripes.
 	intake, crossSite, weight := float64(len(v.Nodes)), 0.0, 1.0
-	situation := code.Situation{Site: v.Index(h.site), Unusable: q.Unusable, Prices: v.Prices(h.Cluster())}
-	if plan, err := v.Code().PlanRepair(b.wanted, situation); err == nil {
+	if plan := h.plan(q, b.wanted, disksBusy); plan != nil {
 		intake, crossSite = plan.Cost.SameSite+plan.Cost.CrossSite, plan.Cost.CrossSite
 		h.mu.Lock()
 		j.helpers = j.helpers.Union(gather.Helpers(plan.Sources...))
-		j.crosses, weight = j.crosses || plan.Cost.CrossSite > 0, h.weight(v, plan, q.Wanted)
+		j.crosses, weight = j.crosses || crossSite > 0, h.weight(v, plan, q.Wanted)
 		h.mu.Unlock()
 	}
 	n, size := 1, b.stripes[0].Length
@@ -361,6 +361,24 @@ func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.Reb
 		job: j, bytes: int64(size) * int64(len(q.Wanted)), crossing: int64(crossSite * float64(size)), weight: weight,
 	})
 	return q, leave, err
+}
+
+// plan gives the plan that a node will follow, or nil, and leaves in the request the slow helpers
+// that it is to do without. That is never worth bytes on the links. Nor is it worth more reading
+// when the disks are the limit, since other batches then fill the wait.
+func (h *leader) plan(q *protocol.RebuildRequest, wanted code.Set, disksBusy bool) *code.Plan {
+	s := code.Situation{Site: q.Volume.Index(h.site), Unusable: q.Unusable, Prices: q.Volume.Prices(h.Cluster())}
+	plan, err := q.Volume.Code().PlanRepair(wanted, s)
+	if err != nil {
+		return nil
+	}
+	s.Unusable = s.Unusable.Union(q.Slow)
+	quick, err := q.Volume.Code().PlanRepair(wanted, s)
+	if err == nil && quick.Cost.CrossSite <= plan.Cost.CrossSite && (!disksBusy || quick.Cost.Disk <= plan.Cost.Disk) {
+		return quick
+	}
+	q.Slow = code.Set{}
+	return plan
 }
 
 // handOut gives a request to one of the nodes that want its fragments. The same stripe always goes

@@ -284,11 +284,13 @@ func (h *leader) judge(now time.Time) {
 		return now.Sub(n.silentSince)
 	}
 	var latencies []time.Duration
-	dying := false
+	dying, busy := false, float32(0)
 	for _, n := range h.nodes {
 		latencies = append(latencies, n.latencies[0])
+		busy = max(busy, n.busy)
 		dying = dying || !n.dead && silence(n) >= deadAfter
 	}
+	h.disksBusy = busy >= protocol.Busy
 	slices.Sort(latencies)
 	for _, n := range h.nodes {
 		n.slow = min(n.latencies[0], n.latencies[1]) > max(slowPoll, slowRatio*latencies[len(latencies)/2])

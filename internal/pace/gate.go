@@ -83,7 +83,12 @@ func (g *Gate) Wait(ctx context.Context, class Class, n int) error {
 	}
 	done := g.book(time.Now(), n)
 	g.mu.Unlock()
-	return Sleep(ctx, time.Until(done))
+	err := Sleep(ctx, time.Until(done))
+	if g.mu.Lock(); err != nil && g.rate > 0 {
+		g.book(time.Now(), -n) // or requests that were given up would keep the device busy
+	}
+	g.mu.Unlock()
+	return err
 }
 
 // fillGaps books n bytes a quantum at a time, whenever the device is about to fall idle.

@@ -99,6 +99,9 @@ type StatusRequest struct {
 	Save   bool // make the totals durable first
 }
 
+// Busy is the share of time for which a disk or link must hold repair back to count as its limit.
+const Busy = 0.25
+
 // SiteReport is one site's part of the status.
 type SiteReport struct {
 	_      struct{} `cbor:",toarray"`
