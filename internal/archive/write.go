@@ -115,7 +115,7 @@ type source struct {
 
 // fill reads up to limit bytes into blocks, leaving gaps for their checksums.
 func (s *source) fill(blocks []byte, limit int) (n int, last bool, err error) {
-	for at := 0; n < limit && !s.ended; at += stripe.BlockStride {
+	for at := 0; n < limit && (len(s.ahead) > 0 || !s.ended); at += stripe.BlockStride {
 		got, err := s.read(blocks[at : at+min(stripe.BlockSize, limit-n)])
 		if n += got; err != nil {
 			return n, false, err
