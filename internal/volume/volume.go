@@ -149,9 +149,11 @@ func (v *Volume) Destined(site topology.SiteID) []topology.NodeID {
 	return nodes
 }
 
-// Seal gives a site a new hold, which voids its last one.
+// Seal gives a site a new hold, which voids its last one. The moves may have been chosen before a
+// swap, so those to a node that has a position by now are left out.
 func (v *Volume) Seal(site topology.SiteID, moves []Move) *Volume {
 	next := v.without(site)
+	moves = slices.DeleteFunc(slices.Clone(moves), func(m Move) bool { return slices.Contains(v.Nodes, m.To) })
 	next.Holds = append(next.Holds, Hold{Site: site, Epoch: next.Epoch, Moves: moves})
 	return next
 }

@@ -69,3 +69,13 @@ func TestCheckRefusesWhatWouldPanic(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// The healer called a move off and chose its target for another position, but the swap was quicker.
+func TestASealThatLosesToASwapGivesNoNodeTwoSlots(t *testing.T) {
+	listed := example().Seal(2, []Move{{Position: 3, To: 100}})
+	swapped, _ := listed.Swap(2, listed.Epoch)
+	sealed := swapped.Seal(2, []Move{{Position: 5, To: 100}, {Position: 6, To: 101}})
+	if nodes := sealed.Destined(2); nodes[3] != 100 || nodes[5] != 6 || nodes[6] != 101 {
+		t.Fatalf("the nodes will be %v", nodes)
+	}
+}
