@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -182,29 +181,50 @@ func (a *Archive) readBlocks(ctx context.Context, e stripe.Extent, first, last i
 		return nil, nil, false, fmt.Errorf("%w: volume %d is not in this gateway's map", stripe.ErrUnreadable, e.Volume)
 	}
 	offset, length := e.Blocks(first, last)
-	// After a wrong answer, the helpers examine their fragments, and a bad one is left out.
-	for _, check := range []bool{false, true} {
-		if data, memory, crossed, err = a.decode(ctx, v, e, offset, length, check); err == nil {
-			if data, err = stripe.OpenBlocks(e.Stripe, offset, data); err == nil {
-				return data, memory, crossed, nil
+	var asked code.Set
+	try := func(d distrust) (wrong bool) {
+		var r gather.Result
+		if data, memory, r, err = a.decode(ctx, v, e, offset, length, d); err == nil {
+			data, err = stripe.OpenBlocks(e.Stripe, offset, data)
+		}
+		if crossed, asked = r.Crossed, r.Asked; err != nil {
+			buffer.Put(memory)
+		}
+		return errors.Is(err, stripe.ErrChecksum)
+	}
+	// After a wrong answer, the helpers examine their fragments, and a bad one is left out. If they
+	// are all good, then a helper computes wrongly, and each is left out in turn.
+	if try(distrust{}) {
+		a.Log.Error("a read did not match its checksum", "stripe", e.Stripe, "volume", v.ID)
+		if try(distrust{examine: true}) {
+			for suspect := range asked.All() {
+				if try(distrust{without: code.SetOf(suspect)}); err == nil {
+					a.Log.Error("a read is right only without one helper", "volume", v.ID, "position", suspect)
+					a.suspect(v, code.SetOf(suspect))
+					break
+				}
 			}
 		}
-		buffer.Put(memory)
-		if !errors.Is(err, stripe.ErrChecksum) {
-			break
-		}
-		a.Log.Error("a read did not match its checksum", "stripe", e.Stripe, "volume", v.ID)
 	}
-	return nil, nil, false, fmt.Errorf("%w: stripe %v: %w", stripe.ErrUnreadable, e.Stripe, err)
+	if err != nil {
+		return nil, nil, false, fmt.Errorf("%w: stripe %v: %w", stripe.ErrUnreadable, e.Stripe, err)
+	}
+	return data, memory, crossed, nil
+}
+
+// distrust is how a read is repeated after a wrong answer.
+type distrust struct {
+	examine bool
+	without code.Set
 }
 
 // decode gives a range of a stripe's data, not yet verified.
 func (a *Archive) decode(
-	ctx context.Context, v *volume.Volume, e stripe.Extent, offset, length int, check bool,
-) (data, memory []byte, crossed bool, err error) {
+	ctx context.Context, v *volume.Volume, e stripe.Extent, offset, length int, d distrust,
+) (data, memory []byte, all gather.Result, err error) {
 	c, partSize := v.Code(), int(e.PartSize)
 	if offset+length > c.DataParts()*partSize {
-		return nil, nil, false, errors.New("the extent ends after its stripe")
+		return nil, nil, all, errors.New("the extent ends after its stripe")
 	}
 	windows, size := c.Windows(partSize, offset, length), 0
 	for _, w := range windows {
@@ -219,8 +239,8 @@ func (a *Archive) decode(
 	for i, w := range windows {
 		cut := protocol.Cut{Stripe: e.Stripe, PartSize: e.PartSize, Offset: uint32(w.Offset), Length: uint32(w.Length)}
 		task := gather.Task{
-			Volume: v, Down: down, Slow: slow, Out: [][]byte{free[:w.Count*w.Length]},
-			Batch: protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}, Check: check},
+			Volume: v, Unusable: d.without, Down: down, Slow: slow, Out: [][]byte{free[:w.Count*w.Length]},
+			Batch: protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}, Check: d.examine},
 			Plan:  func(s code.Situation) (*code.Plan, error) { return c.PlanRead(w.First, w.Count, s) },
 		}
 		if length > smallRead {
@@ -234,7 +254,7 @@ func (a *Archive) decode(
 		if err = firstError(err, r.Errs[0]); ctx.Err() == nil {
 			a.suspect(v, r.Troubled)
 		}
+		all.Asked, all.Crossed = all.Asked.Union(r.Asked), all.Crossed || r.Crossed
 	}
-	crossed = slices.ContainsFunc(results, func(r gather.Result) bool { return r.Crossed })
-	return memory[offset-windows[0].First*partSize-windows[0].Offset:][:length], memory, crossed, err
+	return memory[offset-windows[0].First*partSize-windows[0].Offset:][:length], memory, all, err
 }
