@@ -206,7 +206,7 @@ func (h *leader) step(ctx context.Context) {
 		}
 		if w.job != nil {
 			// Nodes are patient with helpers, which may only be busy. One that has fallen silent is not.
-			if !next.Unusable.Minus(w.job.Unusable).Intersect(w.job.helpers).Empty() {
+			if !next.Unusable.Minus(w.job.Unusable).Intersect(w.job.helpers).Empty() || h.deserted(w.job) {
 				w.job.abort()
 			}
 			w.job.Job = next
@@ -224,6 +224,17 @@ func (h *leader) step(ctx context.Context) {
 	h.queue = orders.Queue
 	h.admitNext()
 	h.speed.note(now, h.totals)
+}
+
+// deserted says whether a node that a job is filling in has stopped answering, and so may sit on its batches.
+func (h *leader) deserted(j *job) bool {
+	destined := j.volume.Destined(h.site)
+	for p := range j.duties {
+		if n := h.nodes[destined[p]]; !j.swapping && (n == nil || n.state() >= schedule.Silent) {
+			return true
+		}
+	}
+	return false
 }
 
 // repairing looks at the head of a queue, since chores come last.

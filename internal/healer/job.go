@@ -51,7 +51,6 @@ type job struct {
 	entry    report.Job
 	yielding bool
 	swapping bool
-	crosses  bool
 	handed   int64    // bytes of the batches admitted so far
 	helpers  code.Set // that its plans have used
 }
@@ -349,7 +348,7 @@ func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.Reb
 		intake, crossSite = plan.Cost.SameSite+plan.Cost.CrossSite, plan.Cost.CrossSite
 		h.mu.Lock()
 		j.helpers = j.helpers.Union(gather.Helpers(plan.Sources...))
-		j.crosses, weight = j.crosses || crossSite > 0, h.weight(v, plan, q.Wanted)
+		weight = h.weight(v, plan, q.Wanted)
 		h.mu.Unlock()
 	}
 	n, size := 1, b.stripes[0].Length

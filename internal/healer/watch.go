@@ -263,8 +263,9 @@ func (h *leader) pollGateway(ctx context.Context, g *gateway) {
 	if g.failures++; g.failures == 1 && ctx.Err() == nil {
 		h.Log.Warn("a gateway does not answer", "gateway", g.Name, "error", err)
 		for _, w := range h.work {
-			// One that hangs, instead of refusing, takes its share of the batches with it.
-			if w.job != nil && w.job.crosses && limited.Err() != nil {
+			// One that hangs, instead of refusing, takes its share of the batches with it. Any job may
+			// have some there, since a node that loses a helper changes its plan by itself.
+			if w.job != nil && limited.Err() != nil {
 				w.job.abort()
 			}
 		}
