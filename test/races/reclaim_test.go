@@ -1,0 +1,135 @@
+package races
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/protocol"
+	"github.com/regrow-archive/regrow/internal/stripe"
+	"github.com/regrow-archive/regrow/internal/topology"
+)
+
+func (c *cluster) release(v *version) {
+	c.must(c.catalog.Release(c.ctx, []stripe.Ref{{ID: v.stripe(), Volume: theVolume}}))
+}
+
+// A gateway that never heard how its commit went releases the stripes all the same.
+func TestAStripeIsReleasedAfterItsCommit(t *testing.T) {
+	c := start(t, options{})
+	c.release(c.put("key"))
+	c.sweep()
+	c.verify()
+}
+
+func TestACommitComesAfterItsStripeIsReclaimed(t *testing.T) {
+	c := start(t, options{})
+	c.put("key")
+	late := c.write("key")
+	c.release(late)
+	c.sweep()
+	c.freed(late.stripe(), c.everywhere())
+	if err := c.tryCommit(late); !errors.Is(err, catalog.ErrAbandoned) {
+		t.Fatalf("committing a stripe that was freed: %v", err)
+	}
+	c.verify()
+}
+
+func TestACommitComesBetweenAHealersLookAndItsBurial(t *testing.T) {
+	c := start(t, options{})
+	late := c.write("key")
+	burials := hold(c, txn, func(p *topology.Process, q *etcdserverpb.TxnRequest) bool {
+		return strings.Contains(p.Name, "healer") && slices.ContainsFunc(puts(q), func(put *etcdserverpb.PutRequest) bool {
+			return bytes.HasPrefix(put.Key, []byte("catalog/m"))
+		})
+	})
+	c.release(late)
+	c.reclaimAtOnce()
+	burials.await()
+	c.commit(late)
+	burials.open()
+	c.sweep()
+	c.verify()
+}
+
+// packed gives two uncommitted objects that share a stripe.
+func (c *cluster) packed() (a, b *version) {
+	c.eventually("two objects share a stripe", func() bool {
+		first := later(func() (*version, error) { return c.tryWrite("a", content(1000)) })
+		second := later(func() (*version, error) { return c.tryWrite("b", content(1000)) })
+		a, _ = first.wait()
+		b, _ = second.wait()
+		c.must(errors.Join(first.err, second.err))
+		return a.stripe() == b.stripe()
+	})
+	return a, b
+}
+
+func TestOneOfTwoObjectsInAStripeIsDeleted(t *testing.T) {
+	c := start(t, options{})
+	a, b := c.packed()
+	c.commit(a)
+	c.commit(b)
+	c.delete(a.key)
+	c.sweep()
+	c.verify()
+	c.delete(b.key)
+	c.freed(b.stripe(), c.everywhere())
+}
+
+func TestOneOfTwoObjectsInAStripeIsDeletedBeforeTheOtherCommits(t *testing.T) {
+	c := start(t, options{})
+	a, b := c.packed()
+	c.delete(c.commit(a).key)
+	c.sweep()
+	if err := c.tryCommit(b); !errors.Is(err, catalog.ErrAbandoned) {
+		t.Fatalf("committing a stripe that was freed: %v", err)
+	}
+}
+
+func TestAnAuditRacesCommits(t *testing.T) {
+	c := start(t, options{audits: true})
+	c.reclaimAtOnce()
+	lists := hold(c, protocol.List, every)
+	c.put("committed before the audit")
+	abandoned, racing := c.write("abandoned"), []*version{}
+	for i := range 8 {
+		racing = append(racing, c.write(fmt.Sprint("racing ", i)))
+	}
+	lists.await().shut()
+	opened := later(func() (any, error) { lists.open(); return nil, nil })
+	for _, v := range racing {
+		if err := c.tryCommit(v); !errors.Is(err, catalog.ErrAbandoned) {
+			c.must(err)
+			c.want[v.key] = v.data
+		}
+	}
+	opened.wait()
+	c.freed(abandoned.stripe(), c.everywhere())
+	c.verify()
+}
+
+// A repair that finds the old version dead must leave it to its reader all the same.
+func TestAReadOfAReplacedVersionOutlastsARepair(t *testing.T) {
+	c := start(t, options{})
+	var rollBacks []func()
+	for _, name := range []string{"a-node0", "b-node0", "c-node0", "d-node0"} {
+		rollBacks = append(rollBacks, c.copyDisk(name))
+	}
+	old := c.put("key")
+	c.put("key")
+	for _, rollBack := range rollBacks {
+		rollBack()
+		c.settle()
+	}
+	if got, err := c.read(siteA, old.extents, 0, len(old.data)); err != nil || !bytes.Equal(got, old.data) {
+		t.Fatalf("reading a version that was replaced a moment ago: %v", err)
+	}
+	c.verify()
+}

@@ -1,0 +1,105 @@
+package races
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"testing/iotest"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/pace"
+	"github.com/regrow-archive/regrow/internal/protocol"
+	"github.com/regrow-archive/regrow/internal/stripe"
+	"github.com/regrow-archive/regrow/internal/topology"
+)
+
+const smallWrite = 256 << 10 // the archive packs objects up to this size
+
+func around(boundaries ...int) (all []int) {
+	for _, b := range boundaries {
+		all = append(all, b-1, b, b+1)
+	}
+	return all
+}
+
+// readRanges reads between each two of the edges that lie in the object, short ranges first.
+func (c *cluster) readRanges(site topology.SiteID, v *version, edges ...int) {
+	c.t.Helper()
+	edges = slices.DeleteFunc(edges, func(at int) bool { return at < 0 || at > len(v.data) })
+	edges = slices.Compact(slices.Sorted(slices.Values(edges)))
+	for apart := range edges {
+		for i, to := range edges[apart:] {
+			from := edges[i]
+			if got, err := c.read(site, v.extents, from, to-from); err != nil || !bytes.Equal(got, v.data[from:to]) {
+				c.t.Fatalf("bytes %d to %d of %d are wrong: %v", from, to, len(v.data), err)
+			}
+		}
+	}
+	if _, err := c.read(site, v.extents, len(v.data), 1); err == nil {
+		c.t.Fatalf("read past the end of %d bytes", len(v.data))
+	}
+}
+
+func TestPackedObjectsGiveExactBytes(t *testing.T) {
+	for name, o := range map[string]options{
+		"mbr":                          {},
+		"local with a cache":           {shape: code.Shape{Profile: "local", Sites: 3, PerSite: 4}, cache: 64 << 20},
+		"msr with a cache of 3 blocks": {shape: code.Shape{Profile: "msr", Sites: 4, PerSite: 3}, cache: 50_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, o)
+			var writes []*future[*version]
+			for _, size := range around(1, stripe.BlockSize, stripe.BlockStride, 2*stripe.BlockSize, smallWrite) {
+				writes = append(writes, later(func() (*version, error) { return c.tryWrite(fmt.Sprint(size), content(size)) }))
+			}
+			a, b := c.packed()
+			versions := []*version{a, b}
+			for _, w := range writes {
+				v, err := w.wait()
+				c.must(err)
+				versions = append(versions, v)
+			}
+			for _, v := range versions {
+				c.readRanges(siteC, v, append(around(stripe.BlockSize), 0, 1, 2*stripe.BlockSize, len(v.data)-1, len(v.data))...)
+			}
+		})
+	}
+}
+
+func TestCachedBlocksAreNotFetchedAgain(t *testing.T) {
+	c := start(t, options{cache: 64 << 20})
+	v, err := c.tryWrite("key", content(20*stripe.BlockSize+1))
+	c.must(err)
+	for _, block := range []int{3, 4, 9, 20} { // so that the next read has holes to fill
+		c.readRanges(siteD, v, block*stripe.BlockSize, block*stripe.BlockSize+1)
+	}
+	c.readRanges(siteD, v, 0, len(v.data))
+	for _, site := range c.full.Sites[:siteD] {
+		refuse(c, protocol.Sum, func(to *topology.Process, q *protocol.SumRequest) bool {
+			return to.Site == site.ID && q.Batch.Class == pace.Foreground
+		})
+	}
+	c.readRanges(siteD, v, append(around(stripe.BlockSize, 9*stripe.BlockSize), 0, len(v.data))...)
+}
+
+// An HTTP body may give its last byte together with the end, and need not say how long it is.
+func TestStreamsAroundTheLengthOfAStripeGiveExactBytes(t *testing.T) {
+	c := start(t, options{})
+	all := content(stripe.MaxRun + 1)
+	for _, w := range []struct{ size, stated int }{
+		{0, -1}, {1, -1}, {stripe.MaxRun, -1}, {stripe.MaxRun + 1, -1}, {stripe.MaxRun + 1, stripe.MaxRun + 1},
+	} {
+		v, err := patiently(func() (*version, error) {
+			body := io.MultiReader(bytes.NewReader(all[:w.size/2]), iotest.DataErrReader(bytes.NewReader(all[w.size/2:w.size])))
+			extents, err := c.sites[siteA].archive.Write(c.ctx, 0, stripe.Label{}, body, int64(w.stated))
+			return &version{data: all[:w.size], extents: extents}, err
+		})
+		c.must(err)
+		c.readRanges(siteB, v, 0, w.size)
+		if len(v.extents) > 1 {
+			c.readRanges(siteB, v, around(int(v.extents[0].Length))...)
+		}
+	}
+}
