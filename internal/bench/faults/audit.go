@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -79,6 +80,29 @@ func (r *run) audit(ctx context.Context) error {
 	if len(short) > 0 {
 		r.breach(checkWhole, fmt.Sprintf("%d of %d stripes lack fragments, though the status was healthy",
 			len(short), len(live)), short[:min(len(short), 5)]...)
+	}
+	return nil
+}
+
+// findRot reads copies of the disks whose bits were flipped. The status cannot know of rot before the scrub does,
+// and to read through the node would do the scrub's work for it.
+func (r *run) findRot() error {
+	for len(r.rotten) > 0 {
+		node := r.rotten[0]
+		node.Dir = r.inject.copyOf(node)
+		var found error
+		err := r.inject.keepCopies([]string{node.Name})
+		if err == nil {
+			err = r.walk(node, func(s *store.Store, slot volume.Slot, e stripe.Entry) {
+				if _, err := inspect(s, slot, e); err != nil {
+					found = fmt.Errorf("the scrub has not found rot in stripe %s on %s: %w", e.ID, node.Name, err)
+				}
+			})
+		}
+		if err := errors.Join(err, found, os.RemoveAll(node.Dir)); err != nil {
+			return err
+		}
+		r.rotten = r.rotten[1:]
 	}
 	return nil
 }

@@ -116,7 +116,7 @@ func (r *run) awaitHealing(ctx context.Context) error {
 		if !s.Healthy || s.WritesRefused != "" {
 			return errors.New("the status is not healthy, or writes are refused: " + s.WritesRefused)
 		}
-		return nil
+		return r.findRot()
 	})
 	return err
 }

@@ -32,11 +32,6 @@ type injector struct {
 	mu  sync.Mutex
 }
 
-func (j *injector) processes(targets []string) ([]lab.Process, error) {
-	info, err := j.lab.Info()
-	return matching(info.Processes, func(p lab.Process) bool { return slices.Contains(targets, p.Name) }), err
-}
-
 func (j *injector) copyOf(p lab.Process) string { return filepath.Join(j.lab.Dir, "copies", p.Name) }
 
 // keepCopies copies the folders of processes that are frozen meanwhile, as a snapshot of a disk would.
@@ -82,8 +77,8 @@ func (j *injector) do(f fault) error {
 		}
 		return err
 	}
-	victims, err := j.processes(f.Targets)
-	for _, p := range victims {
+	info, err := j.lab.Info()
+	for _, p := range named(info.Processes, f.Targets) {
 		switch {
 		case f.Harm == rot && p.Role == topology.Meta: // etcd checks its files only when it starts
 			err = errors.Join(err, done(j.lab.Kill(p.Name)), flipBits(r, p.Dir))

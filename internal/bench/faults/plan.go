@@ -69,7 +69,7 @@ type planner struct {
 
 	round
 	lost   []lab.Process
-	rotten []lab.Process // status cannot know of rot before the scrub does, so these count in the next round too
+	rotten []lab.Process // rot outside the fragments may stay unnoticed, so these count in the next round too
 }
 
 // plan is the whole schedule. It depends on nothing but the seed and the lab's layout.
@@ -117,6 +117,10 @@ func in(processes []lab.Process, role topology.Role, site string) []lab.Process 
 	return matching(processes, func(p lab.Process) bool {
 		return (role == "" || p.Role == role) && (site == "" || p.Site == site)
 	})
+}
+
+func named(processes []lab.Process, names []string) []lab.Process {
+	return matching(processes, func(p lab.Process) bool { return slices.Contains(names, p.Name) })
 }
 
 func names(processes []lab.Process) (all []string) {

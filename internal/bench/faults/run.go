@@ -36,6 +36,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/admin"
 	"github.com/regrow-archive/regrow/internal/bench/load"
 	"github.com/regrow-archive/regrow/internal/lab"
+	"github.com/regrow-archive/regrow/internal/topology"
 )
 
 const (
@@ -84,6 +85,7 @@ type run struct {
 
 	mu     sync.Mutex
 	report Report
+	rotten []lab.Process // nodes that may have rot that they do not know of
 }
 
 // errStuck ends a run early, after its breach was recorded.
@@ -250,13 +252,16 @@ func (r *run) apply(f fault) error {
 	r.history.note("fault: %s", f)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if f.Harm == rot {
+		r.rotten = append(r.rotten, in(named(r.processes, f.Targets), topology.Node, "")...)
+	}
 	r.report.Faults++
 	r.report.FaultsByKind[r.kindOf(f)]++
 	return err
 }
 
 func (r *run) kindOf(f fault) string {
-	victims := matching(r.processes, func(p lab.Process) bool { return slices.Contains(f.Targets, p.Name) })
+	victims := named(r.processes, f.Targets)
 	switch len(victims) {
 	case 0:
 		return string(f.Harm)
