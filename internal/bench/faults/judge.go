@@ -134,7 +134,8 @@ func seenIn(events []event) func(write event) bool {
 		seen[e.Version] = seen[e.Version] || reads(e)
 		taken = taken || e.Outcome == exists
 	}
-	return func(write event) bool { return seen[write.Version] || taken }
+	winnerKnown := slices.ContainsFunc(events, func(e event) bool { return reads(e) && e.Version != 0 })
+	return func(write event) bool { return seen[write.Version] || taken && (!winnerKnown || write.Outcome != unknown) }
 }
 
 func linearizable(events []event) porcupine.CheckResult { return search(simplify(unbound(events))) }
@@ -163,6 +164,9 @@ func simplify(events []event) []event {
 		// If another request lies within this one, this one can happen right beside it.
 		spare := func(inner event) bool {
 			overwrites := inner.Outcome == succeeded && !reads(inner) && inner.Verb != create
+			if e.Outcome == exists && inner.Outcome == exists {
+				return inner.Return <= e.Return // a key that was created stays
+			}
 			return e.Call <= inner.Call && inner.Return <= e.Return &&
 				(hidden && e.Verb != create && overwrites || reads(e) && reads(inner) && e.Version == inner.Version)
 		}
