@@ -6,17 +6,19 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/bench/faults"
 )
 
 type benchFaultsCmd struct {
-	Profile string  `default:"by-seed" enum:"by-seed,rs,msr,mbr,hybrid,local" help:"The code. With by-seed, any five seeds in a row cover all five."`
-	Rounds  int     `default:"4" help:"Rounds of about ten faults each."`
-	Rate    float64 `default:"100" help:"Requests a second."`
-	Beyond  bool    `help:"Go past the tolerances, where an answer must be right or an error."`
-	Dir     string  `help:"An empty folder for the lab, its logs and the record (default: kept only on failure)." placeholder:"D" type:"path"`
+	Profile string        `default:"by-seed" enum:"by-seed,rs,msr,mbr,hybrid,local" help:"The code. With by-seed, any five seeds in a row cover all five."`
+	Rounds  int           `default:"4" help:"Rounds of about ten faults each."`
+	Rate    float64       `default:"100" help:"Requests a second."`
+	Rest    time.Duration `help:"Calm after each round. With 30s, the next round meets recoding." placeholder:"30s"`
+	Beyond  bool          `help:"Go past the tolerances, where an answer must be right or an error."`
+	Dir     string        `help:"An empty folder for the lab, its logs and the record (default: kept only on failure)." placeholder:"D" type:"path"`
 	seedFlag
 	outputFlags
 }
@@ -36,7 +38,9 @@ func (c *benchFaultsCmd) Validate() error {
 
 func (c *benchFaultsCmd) Run(ctx context.Context) (err error) {
 	var b bars
-	o := faults.Options{Seed: c.seed(), Profile: c.Profile, Rounds: c.Rounds, Rate: c.Rate, Beyond: c.Beyond, Dir: c.Dir}
+	o := faults.Options{
+		Seed: c.seed(), Profile: c.Profile, Rounds: c.Rounds, Rate: c.Rate, Rest: c.Rest, Beyond: c.Beyond, Dir: c.Dir,
+	}
 	o.Step = func(name string) { b.begin("%s", name) }
 	if profiles := code.Profiles(); o.Profile == "by-seed" {
 		o.Profile = profiles[o.Seed%uint64(len(profiles))]

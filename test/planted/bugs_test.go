@@ -37,13 +37,26 @@ var bugs = []bug{{
 	file: "internal/store/log.go",
 	old:  "err = l.file.SyncData()",
 	new:  "err = nil",
-	pkg:  "internal/store", test: "TestPowerCutAtEveryStep", says: "FAIL",
+	pkg:  "internal/store", test: "TestPowerCutAtEveryStep", says: "confirmed fragment",
 }, {
 	name: "a stale catalog read",
 	file: "internal/catalog/object.go",
 	old:  "c.readInBucket(ctx, linearizable, bucket, key, one(objectKey(bucket, key)))",
 	new:  "c.readInBucket(ctx, local, bucket, key, one(objectKey(bucket, key)))",
 	pkg:  "test", test: "TestPromisesHoldUnderFaults/mbr", says: "linearizable: no order explains",
+}, {
+	name: "repair without the seal",
+	file: "internal/node/node.go",
+	old:  "err := n.store.Seal(q.Slot.Volume, q.Epoch)",
+	new:  "err := error(nil)",
+	pkg:  "test/races", test: "TestAnOrderToDropAStrayArrivesAfterTheSlotHasMovedBack",
+	says: "do not have their fragments",
+}, {
+	name: "an install without verification",
+	file: "internal/node/node.go",
+	old:  "if !m.Matches(code.Position(slot.Position), data) {",
+	new:  "if false && !m.Matches(code.Position(slot.Position), data) {",
+	pkg:  "test/races", test: "TestARepairGoesRoundAHelperThatComputesWrongly", says: "wrong pieces, positions",
 }, {
 	name: "reclaim of a live stripe",
 	file: "internal/healer/upkeep.go",

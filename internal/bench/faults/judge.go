@@ -135,7 +135,9 @@ func seenIn(events []event) func(write event) bool {
 		taken = taken || e.Outcome == exists
 	}
 	winnerKnown := slices.ContainsFunc(events, func(e event) bool { return reads(e) && e.Version != 0 })
-	return func(write event) bool { return seen[write.Version] || taken && (!winnerKnown || write.Outcome != unknown) }
+	return func(write event) bool {
+		return seen[write.Version] || taken && (!winnerKnown || write.Outcome != unknown)
+	}
 }
 
 func linearizable(events []event) porcupine.CheckResult { return search(simplify(unbound(events))) }

@@ -50,7 +50,8 @@ type Options struct {
 	Seed    uint64
 	Profile string
 	Rounds  int
-	Rate    float64 // requests a second
+	Rate    float64       // requests a second
+	Rest    time.Duration // between healing and the next round
 	Beyond  bool
 	Dir     string
 	Step    func(name string) // is told of each step as it begins
@@ -206,6 +207,7 @@ func (r *run) rounds(ctx context.Context) error {
 		} else if err := r.awaitHealing(ctx); err != nil {
 			return err
 		}
+		sleep(ctx, r.Rest)
 	}
 	if r.Beyond {
 		return nil
