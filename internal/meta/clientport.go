@@ -10,14 +10,13 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 )
 
 const (
 	maxWrites    = 4096
-	drainTimeout = 2 * time.Second
+	drainTimeout = 4 * time.Second
 	grpcWindow   = 4 << 20 // a fixed window also spares gRPC's pings, which measure the link
 )
 
@@ -25,18 +24,16 @@ const (
 type clientPort struct {
 	run     *run
 	barrier *barrier
-	calls   *semaphore.Weighted // one unit for each call under way, so that they can be waited for
 	closing context.Context
 }
 
 // serveClients serves until stop is called, which lets the calls under way finish.
 func serveClients(r *run, listener net.Listener, config *tls.Config) (stop func()) {
-	const maxCalls = 1 << 20
 	ctx, cancel := context.WithCancel(context.Background())
 	closing, refuse := context.WithCancel(ctx)
-	port := &clientPort{run: r, calls: semaphore.NewWeighted(maxCalls), closing: closing}
+	port := &clientPort{run: r, closing: closing}
 	port.barrier = newBarrier(ctx, r.untilNewLeader(r.readIndex), r.untilNewLeader(r.commitNothing))
-	server := v3rpc.Server(r.EtcdServer, config, port.intercept,
+	server := v3rpc.Server(r.EtcdServer, config, port.call, grpc.ChainStreamInterceptor(port.endWithPort),
 		grpc.InitialWindowSize(grpcWindow), grpc.InitialConnWindowSize(grpcWindow),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingEvery / 2}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
@@ -46,22 +43,31 @@ func serveClients(r *run, listener net.Listener, config *tls.Config) (stop func(
 		defer cancel()
 		r.serving.Store(false)
 		refuse()
-		go server.GracefulStop() // sends clients elsewhere, but would wait for ever for their watches
-		draining, done := context.WithTimeout(ctx, drainTimeout)
-		defer done()
-		if port.calls.Acquire(draining, maxCalls) == nil {
-			port.calls.Release(maxCalls)
-			sleep(draining, heartbeat) // for the last answers to leave
-		}
-		server.Stop()
+		defer time.AfterFunc(drainTimeout, server.Stop).Stop()
+		server.GracefulStop()
 	}
 }
 
-func (p *clientPort) intercept(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	if p.closing.Err() != nil || !p.calls.TryAcquire(1) {
-		return nil, rpctypes.ErrGRPCNoLeader // which tells the client that nothing was done
+// endWithPort ends watches and keep-alives when the port closes, as GracefulStop would wait for them for ever.
+func (p *clientPort) endWithPort(srv any, s grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	ctx, cancel := context.WithCancel(s.Context())
+	defer cancel()
+	defer context.AfterFunc(p.closing, cancel)()
+	err := handle(srv, streamUntil{s, ctx})
+	if p.closing.Err() != nil {
+		return rpctypes.ErrGRPCStopped
 	}
-	defer p.calls.Release(1)
+	return err
+}
+
+type streamUntil struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s streamUntil) Context() context.Context { return s.ctx }
+
+func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	switch kindOf(req) {
 	case linearizableRead:
 		if p.run.Lead() == 0 {
@@ -85,7 +91,7 @@ func (p *clientPort) write(ctx context.Context, req any, handle grpc.UnaryHandle
 	defer p.run.writes.Release(1)
 	changed := p.run.LeaderChangedNotify()
 	if p.run.Lead() == 0 {
-		return nil, rpctypes.ErrGRPCNoLeader
+		return nil, rpctypes.ErrGRPCNoLeader // which tells the client that nothing was done
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -115,7 +121,7 @@ func (r *run) hush(ctx context.Context) error {
 		defer r.writes.Release(maxWrites)
 		select {
 		case <-changed:
-		case <-time.After(hushTimeout + electionTimeout):
+		case <-time.After(hushTimeout + moveTimeout):
 		}
 	}()
 	return nil

@@ -36,7 +36,9 @@ const pingEvery = 10 * time.Second
 // Values are stored with a checksum after them. Callers never see it, but it takes part in comparisons of
 // values by "<" and ">", so these are exact only where neither value is a prefix of the other, or the
 // stored one is the longer.
-func Dial(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity, log *slog.Logger) (*clientv3.Client, error) {
+func Dial(
+	c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity, log *slog.Logger,
+) (*clientv3.Client, error) {
 	endpoints, err := endpointsOf(c, g, from, id)
 	if err != nil {
 		return nil, fmt.Errorf("connect to etcd group %s: %w", g.Name, err)

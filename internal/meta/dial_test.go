@@ -45,6 +45,7 @@ func TestClientLeavesItsMemberAndComesBack(t *testing.T) {
 		begin, end func()
 	}{
 		{"paused", func() { g.signal(syscall.SIGSTOP, 1) }, func() { g.signal(syscall.SIGCONT, 1) }},
+		{"stopped", func() { g.stop(1) }, func() { g.start(1) }},
 		{"dead", func() { g.kill(1) }, func() { g.start(1) }},
 	} {
 		g.await("the client uses its own site", func() bool { return servedBy(t.Context(), client) == local })

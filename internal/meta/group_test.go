@@ -133,7 +133,9 @@ func newGroup(t testing.TB, rtt time.Duration) *group {
 		site := &topology.Site{ID: topology.SiteID(s), Name: fmt.Sprint("site", s), Proxy: fmt.Sprintf("%s:%d", ip, 21000+s)}
 		g.cluster.Sites, g.cluster.Links = append(g.cluster.Sites, site), append(g.cluster.Links, make([]topology.Link, 4))
 	}
-	g.cluster.Sites[0].Nodes = []*topology.Process{{Name: "node", Role: topology.Node, Addr: ip + ":21009"}}
+	g.cluster.Sites[2].Nodes = []*topology.Process{
+		{Name: "node", Role: topology.Node, Site: 2, Addr: route.LabHost("m2", ip) + ":21009"},
+	}
 	for i := range everyone {
 		name := fmt.Sprint("m", i)
 		host := route.LabHost(name, ip)

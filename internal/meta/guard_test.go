@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -338,4 +339,21 @@ func TestAnotherMembersFolderIsRefused(t *testing.T) {
 	if !strings.Contains(g.log(2), "belongs to m1") {
 		t.Fatal("it did not say whose folder it is")
 	}
+}
+
+func TestMemberMovesToAnotherAddress(t *testing.T) {
+	g, l := busyGroup(t)
+	rejoined := g.expectRejoin(2)
+	g.stop(2)
+	moved, edited := *g.members[2], *g.cluster
+	moved.PeerAddr = g.cluster.Process("node").Addr // a port in its site that the links know
+	edited.Groups = []*topology.Group{{Name: "map", Members: slices.Replace(slices.Clone(g.members), 2, 3, &moved)}}
+	g.cluster = edited.Index()
+	for _, i := range []int{0, 1, 3, 4, 2} {
+		g.stop(i)
+		g.start(i)
+		g.awaitServing(i)
+	}
+	rejoined()
+	l.verify()
 }

@@ -59,7 +59,9 @@ func (r *router) shun(ctx context.Context, e *endpoint, until context.Context) {
 }
 
 // NewStream opens a watch or a lease's keep-alive. etcd's client opens it again when it fails as Unavailable.
-func (r *router) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+func (r *router) NewStream(
+	ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption,
+) (grpc.ClientStream, error) {
 	e, until, err := r.pick(ctx, localRead)
 	if err != nil {
 		return nil, err

@@ -13,8 +13,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 )
 
-// hushTimeout bounds how long a leader that is stepping down waits for its peers' writes to finish.
-const hushTimeout = 700 * time.Millisecond
+// A leader that steps down waits this long for the writes under way, and then for its heir.
+const hushTimeout, moveTimeout = 2 * time.Second, 2 * electionTimeout
 
 var errNotLeader = errors.New("it is not the leader")
 
@@ -95,25 +95,30 @@ func (m *member) change(ctx context.Context) (_ context.Context, done func()) {
 }
 
 // handOver passes on the leadership, if this member has it. Raft drops what is proposed meanwhile, and
-// a dropped write cannot be told from a slow one, so every member first holds its writes back.
+// a dropped write cannot be told from a slow one, so every member first holds its writes back. Only
+// those that answer are asked, so that nobody's writes wait for an absent one.
 func (m *member) handOver(run *run) {
 	if run.Leader() != run.MemberID() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), hushTimeout+electionTimeout)
+	present := &caller{client: m.caller.client}
+	for _, r := range callAll[guard.Report](context.Background(), m.caller, "report", askTimeout, struct{}{}) {
+		if p := m.peer(r.Name); p != nil {
+			present.peers = append(present.peers, p)
+		}
+	}
+	hushing, cancel := context.WithTimeout(context.Background(), hushTimeout)
 	defer cancel()
 	var own sync.WaitGroup
-	own.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, hushTimeout)
-		defer cancel()
-		_ = run.hush(ctx) // writes that are still under way must take their chance
-	})
-	heirs := callAll[types.ID](ctx, m.caller, "hush", hushTimeout, struct{}{})
+	own.Go(func() { _ = run.hush(hushing) }) // writes that are still under way after that must take their chance
+	heirs := callAll[types.ID](hushing, present, "hush", hushTimeout, struct{}{})
 	own.Wait()
 	if len(heirs) == 0 {
 		return
 	}
-	if err := run.MoveLeader(ctx, run.Lead(), uint64(heirs[0])); err != nil {
+	moving, cancel := context.WithTimeout(context.Background(), moveTimeout)
+	defer cancel()
+	if err := run.MoveLeader(moving, run.Lead(), uint64(heirs[0])); err != nil {
 		m.Log.Warn("no member took over the leadership", "err", err)
 	}
 }

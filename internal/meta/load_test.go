@@ -61,7 +61,7 @@ func (l *load) write(ctx context.Context, client *clientv3.Client, site int) {
 			w.newest.Store(n)
 			w.count.Add(1)
 		} else if ctx.Err() == nil {
-			l.failures.Add(1)
+			l.fail(err)
 		}
 	}
 }
@@ -74,12 +74,18 @@ func (l *load) read(ctx context.Context, client *clientv3.Client) {
 		switch {
 		case ctx.Err() != nil || n == 0:
 		case err != nil:
-			l.failures.Add(1)
+			l.fail(err)
 		case got.Count != 1 || string(got.Kvs[0].Value) != strconv.FormatInt(n, 10):
 			l.complain("a read of acknowledged key %s gave %v", key(site, n), got.Kvs)
 		default:
 			l.reads.Add(1)
 		}
+	}
+}
+
+func (l *load) fail(err error) {
+	if l.failures.Add(1) == 1 {
+		l.g.t.Logf("%s: the first call to fail: %v", time.Now().Format(time.StampMilli), err)
 	}
 }
 

@@ -158,11 +158,16 @@ func (r *router) learn(e *endpoint, h health, problem error) {
 		r.current = next
 		r.tenure.end()
 	}
-	limit := outageAfter
-	if r.current != nil && r.current.health >= shunned {
-		limit, r.led = abandonAfter, now
+	replaced := r.current != nil && r.current.health >= shunned
+	if replaced {
+		r.led = now
 	}
 	for _, other := range r.endpoints {
+		// A member that refuses connections is either dead, and its calls have failed, or is finishing them.
+		limit := outageAfter
+		if replaced && status.Code(other.problem) != codes.Unavailable {
+			limit = abandonAfter
+		}
 		if other.health < shunned && now.Sub(other.failing) > limit {
 			other.writes.end()
 		}
