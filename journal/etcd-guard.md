@@ -37,8 +37,9 @@ use its hash and act on it ourselves: a member compares with all its peers befor
 The outvoted member rejoins. Until then the client's checksum on each value turns a bad answer into a read elsewhere. It
 covers the key and the value, not the revision numbers beside them.
 
-Hashing holds up the member's writes, so it rests for 1,000 times as long as the last hash took: 5 s in a lab, and by
-that rule about a quarter of an hour for a hash that takes a second. We have not measured it on a large database.
+Hashing holds up the member's writes, so it averages 1 MiB a second: every 5 s in a lab, and every 34 minutes at 2 GiB.
+We have not measured the pause on a large database. The log is read back every 15 s, or rot could gather unseen on three
+members and stop the group at the next power cut.
 
 ## Evidence
 
@@ -46,7 +47,7 @@ that rule about a quarter of an hour for a hash that takes a second. We have not
   of which elects a leader, and none a wrong one. Without the rules 540 can lose the entry.
 - Tests on real processes under load, one for each case (`internal/meta/guard_test.go`).
 - A throwaway script that drew two faults at a time (erase, roll back, kill, pause, cut), in a third of the rounds with
-  every member killed too: SOAK
+  every member killed too: 668 faults in three batches, with no lost write and no stale read.
 - Another that flipped three bits in a stopped member's database, 160 times, half of them in page headers: no crash and no
   lost write; 151 rejoined, and 9 flips were harmless.
 
@@ -74,6 +75,8 @@ shared 32-core machine at load 35 to 55. Seconds until a write succeeds in the s
   down for the 18 s until the site returned. The script above had missed it, because its learners were promoted at once.
 - **Closing a log that was opened for reading always returns an error.** We passed it on, so every running member without
   a leader seemed absent, and two tests deadlocked.
+- **The hash first rested for 1,000 times as long as it had taken.** On a starved machine one test saw no rejoin within a
+  minute of a flip, and a stall of 60 ms during a hash would do that. It now goes by the size of the database.
 - **A run of the tests with 27 groups at once, under the race detector, on a machine at load 240, failed widely.** The
   ledger was synced under the lock that answers peers, and the questions had a fixed timeout; either could make a slow
   member look absent. Both are changed, and the tests now run six groups at a time. We did not repeat that load.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -48,6 +49,7 @@ func TestMain(m *testing.M) {
 		flag.Set("test.parallel", fmt.Sprint(min(runtime.GOMAXPROCS(0), 6))) // each test runs five processes
 		os.Exit(m.Run())
 	}
+	go func() { io.Copy(io.Discard, os.Stdin); os.Exit(1) }()
 	if err := runLaunch(); err != nil {
 		fmt.Fprintln(os.Stderr, "fatal:", err)
 		os.Exit(1)
@@ -110,6 +112,7 @@ type group struct {
 	board     *link.Board
 	processes [5]*process
 	unguarded bool
+	lifeline  *os.File // members exit when its other end closes, as it does if the tests time out
 }
 
 type process struct {
@@ -146,6 +149,10 @@ func newGroup(t testing.TB, rtt time.Duration) *group {
 	}
 	g.cluster.Groups = []*topology.Group{{Name: "map", Members: g.members}}
 	must(pki.Init(g.file(), g.cluster.Index(), false))
+
+	var held *os.File
+	g.lifeline, held, _ = os.Pipe()
+	t.Cleanup(func() { g.lifeline.Close(); held.Close() })
 
 	g.board = must(link.OpenBoard(filepath.Join(g.dir, "board")))
 	proxy := &link.Proxy{File: topology.Fixed(g.cluster), Board: g.board, RTT: rtt, Log: slog.New(slog.DiscardHandler)}
@@ -194,7 +201,7 @@ func (g *group) start(members ...int) {
 		l := launch{Cluster: g.cluster, File: g.file(), Dir: g.folder(i), Name: g.members[i].Name, Unguarded: g.unguarded}
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=2", launchEnv+"="+string(must(json.Marshal(l))))
 		log := must(os.OpenFile(g.folder(i)+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
-		cmd.Stderr = log
+		cmd.Stderr, cmd.Stdin = log, g.lifeline
 		must(0, errors.Join(cmd.Start(), log.Close()))
 		p := &process{cmd.Process, make(chan struct{})}
 		go func() { cmd.Wait(); close(p.exited) }()

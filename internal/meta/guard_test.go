@@ -172,6 +172,9 @@ func forgetfulVoter(t *testing.T, unguarded bool) (wrong []string) {
 	g.unguarded = unguarded
 	g.start(1, 2, 3, 0)
 	if unguarded {
+		g.await("a member without the writes is elected", func() bool { return g.status(2).GetLeader() != 0 })
+		g.kill(everyone...) // such a leader may have crashed on meeting member 1, whose log contradicts its own
+		g.start(0, 2, 3)
 		return l.audit(0)
 	}
 	time.Sleep(longEnough)

@@ -18,8 +18,8 @@ import (
 
 const (
 	scrubEvery  = 5 * time.Second // at the most
-	logRest     = 50              // times as long as reading the log took
-	hashRest    = 1000            // times as long as the last hash took: hashing holds up the member's writes
+	logEvery    = 15 * time.Second
+	hashRate    = 1 << 20         // bytes a second, on average: hashing holds up the member's writes
 	defragTurn  = 2 * time.Minute // members take turns by the clock
 	defragAbove = 64 << 20        // bytes to be gained
 )
@@ -39,12 +39,12 @@ func (m *member) awaitChore(ctx context.Context, run *run) chore {
 				m.Log.Error("the log is damaged; check this machine's disk", "err", err)
 				return m.giveUp
 			}
-			readLogAt = began.Add(logRest * time.Since(began))
+			readLogAt = began.Add(logEvery)
 		}
 		if began := time.Now(); began.After(hashAt) && len(m.peers) > 0 {
 			own, err := hash(run, 0)
 			took := time.Since(began)
-			hashAt = began.Add(hashRest * took)
+			hashAt = began.Add(time.Duration(run.Backend().SizeInUse()/hashRate) * time.Second)
 			peer := m.peers[rand.IntN(len(m.peers))].Name
 			other, silent := call[mvcc.KeyValueHash](ctx, m.caller, peer, "digest", askTimeout+4*took, own.Revision)
 			if (err != nil || silent == nil && other != own) && m.compare(ctx, run, askTimeout) == outvoted {
