@@ -1,0 +1,96 @@
+# How fast repair may go
+
+**Problem.** At the [baseline](baseline.md), read p99 tripled while a rack healed uncapped, and a capped heal took 1.5 times
+what the caps allow. Priority at disks and links was there from the start (`pace.Gate`), and it held: with disks as the
+limit p99 did not move. So the damage came from something that has no gate.
+
+Figures here are single runs of `bench heal` on a 32-core virtual machine whose host had other tenants. They guided the
+work. The repeated, alternating runs are in [docs/performance.md](../docs/performance.md).
+
+## What the first profile showed
+
+A system-wide profile of an uncapped `local` rack: the processors were 80% busy. The largest item, 17%, was page faults
+on receive buffers. Sixteen jobs with six batches each had about 1 GB of buffers in flight, to rebuild 430 MB in all. TLS
+came next, with one `write` and one wake-up for each 16 KiB record. The coding itself was below 2%.
+
+Our guess before looking had been fsync, or the Clay arithmetic. Both were wrong.
+
+## Bounding the work in flight
+
+| option | local rack, uncapped: MB/s | p99, quiet → healing |
+|---|---|---|
+| no bound but six batches a job (baseline; two runs) | 161, 383 | 76 → 341, 135 → 136 |
+| a fixed window of 8 batches for the site | 230 | 84 → 174 |
+| a fixed window of 24 | 228 | 81 → 283 |
+| a window that follows probe delay (b0def12) | 310 | 82 → 173 |
+
+A fixed window also has no right size: 16 nodes and 300 need different ones, and so do 2 cores and 32. So the healer pings
+a random node every 4 ms while repair runs, and shrinks the window when more than a quarter of the pings take over 8 ms.
+A ping meets the same run queues and sockets as a read. A batch that mostly waits, for another site or a slow node, counts
+for a fraction.
+
+We considered running repair on threads of low priority. In Go a starved thread keeps its processor slot, and stalls the
+process's reads and its collector with it, so we did not build that.
+
+The same commit corks TLS records into writes of 192 KiB. We did not measure that apart from the window.
+
+## The lab was part of the tail
+
+The window alone left p99 at twice its quiet value, and shrinking it to 8 did not help. A read makes one hop through a
+node and some twenty through the gateways, the link emulator and etcd. On one machine all of those queued behind the nodes,
+which they cannot do in a real cluster. The lab now starts nodes at nice 10, and gives every role a few threads instead
+of 32 (1161996). Alternating, three runs each, p99 while healing: 226, 111 and 98 ms before; 84, 92 and 97 after; quiet 73 to 100.
+The rate went from 275-355 to 269-284 MB/s. This is a change to the lab and not to the product, and part of the gain over
+the baseline is due to it.
+
+## Waves
+
+Timing each step of each job showed batches flowing at 700 MB/s, but only for half of the heal:
+
+    ms after the deaths    0-320        320-1120     1120-1200    1200-1530   1530-1600
+                           seal, list   15 volumes   list again   15 volumes  swap
+
+The first listing took 200 ms, on cold connections. The second wave could not start listing until the first had nearly
+finished, because the schedule kept safer volumes out while endangered ones ran. With capped disks the same rule left disks idle.
+
+Now twice as many jobs run as there are nodes, so the next ones have listed before they are needed, and order is kept one
+level down: batches are admitted by margin (ce9c9d6). Listing uses the connection that polls keep warm, and takes 100 ms.
+
+## The busiest disk
+
+With capped disks a heal ends when the busiest disk does. Targets were chosen by rack first. In a site of 16 nodes that
+sends a third of all slots to the dead node's rack mate. Now the schedule adds up what each disk must read as a helper,
+and takes the best rack only among the nodes that would not finish last. No rack ever gets more than its share, and
+rebalancing evens out the rest later. Jobs advance in step, so that the mix of disks stays the one that was planned. The
+scrub, which took 8% of a 25 MB/s disk, slows down twentyfold while repair uses it.
+
+| `local`, `--node-rate 25MB --data 4GiB`: heal ÷ limit | reads a second | rack | node |
+|---|---|---|---|
+| baseline | 200 | 1.49 | 1.47 |
+| targets by disk work, scrub yields | 200 | 1.36, 1.41 | |
+| and no waves | 100 | 1.15 | 1.29 |
+
+The last row has half the client load, which the limit does not count, so not all of that step is ours. About 0.25 s of any
+heal is round trips between sites: seal, list, swap. That is 13% of the node run, and nothing at 15 TB.
+
+## Slow helpers
+
+Doing without one slow helper costs `local` nothing on the links, so at first it always did. But it then reads 10 fragments
+and not 5.5, and with capped disks the heal took 1.33 times as long. Now it goes round a slow helper only while the disks
+have time to spare. Otherwise it waits, and other batches fill the wait.
+
+## A wrong guess that broke a promise
+
+A node used to give up on a helper after a time that grew with the margin, one to four seconds in a lab, and then plan again at any
+price. With 1,200 nodes on disks capped at 500 kB/s, helpers that were only queueing looked stalled. A rack with an optimum
+of zero sent 3.1 bytes across the links for each byte rebuilt. A timeout cannot tell busy from broken, and the healer's polls
+can. So a node now waits ten seconds and then a minute, and the healer stops a job as soon as one of its helpers falls silent.
+It then weighs price against margin. The same run now sends nothing.
+
+## What is left
+
+Uncapped, the steady rate is 600 to 700 MB/s, and the processors are the limit: about 25 processor-seconds for each GB rebuilt,
+since 5.5 GB pass through TLS for it. The profile is flat. AES is 11%, socket and file system calls about 25%, scheduling 20%,
+handshakes and page faults 5% each. Batches of 16 MB with a probe target of 30 ms reached 515 MB/s over a whole 20 GiB run against
+442, but took p99 to 1.41 times its quiet value against 1.16, so we kept the smaller ones. To go much faster on one machine
+takes fewer bytes inside the site, which is the code's floor, or no TLS there, which we will not trade.
