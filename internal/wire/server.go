@@ -97,8 +97,8 @@ func reply(w http.ResponseWriter, answer any) error {
 					return err
 				}
 			}
-			if n > smallQuestion/2 {
-				// Nor may a receiver that stalls sit on the answer's.
+			if n > smallQuestion/2 || before != nil {
+				// Nor may a receiver that stalls sit on the answer's. Time spent in before is not its fault.
 				http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Minute))
 			}
 			if _, err := w.Write(chunk[:n]); err != nil {
