@@ -150,5 +150,8 @@ func (p *Pieces) Split(b *Batch, recipe []byte, rows int) ([][]byte, error) {
 		}
 		byCut[i], chunk = chunk[:size:size], chunk[size:]
 	}
+	if len(chunk) > 0 || slices.ContainsFunc(chunks, func(c []byte) bool { return len(c) > 0 }) {
+		return nil, malformed
+	}
 	return byCut, nil
 }
