@@ -92,7 +92,7 @@ func (s *Snapshot) apply(kv *mvccpb.KeyValue, deleted bool) error {
 	switch fields[1] {
 	case "v":
 		if err = set(s.Volumes, volume.ID(id), kv.Value, deleted); err == nil && !deleted {
-			err = check(s.Volumes[volume.ID(id)])
+			err = check(s.Volumes[volume.ID(id)], volume.ID(id))
 		}
 	case "n":
 		err = set(s.Nodes, topology.NodeID(id), kv.Value, deleted)
@@ -112,9 +112,9 @@ func (s *Snapshot) apply(kv *mvccpb.KeyValue, deleted bool) error {
 	return nil
 }
 
-func check(v *volume.Volume) error {
-	if v == nil {
-		return errors.New("it is empty")
+func check(v *volume.Volume, id volume.ID) error {
+	if v == nil || v.ID != id {
+		return errors.New("it is empty, or of another volume")
 	}
 	return v.Check()
 }

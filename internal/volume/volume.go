@@ -67,6 +67,11 @@ func (v *Volume) Check() error {
 	if len(v.Sites) != v.Shape.Sites || len(v.Nodes) != c.Fragments() {
 		return fmt.Errorf("volume %d does not have its profile's shape", v.ID)
 	}
+	for i, site := range v.Sites {
+		if v.Index(site) != i {
+			return fmt.Errorf("volume %d has site %d twice", v.ID, site)
+		}
+	}
 	for _, h := range v.Holds {
 		for _, m := range h.Moves {
 			if m.Position < 0 || int(m.Position) >= len(v.Nodes) || v.SiteOf(m.Position) != h.Site {
