@@ -68,14 +68,7 @@ type node struct {
 	finds  uint64
 }
 
-// Run serves on l until ctx ends.
-func Run(ctx context.Context, l net.Listener, c Config) error {
-	s, err := store.Open(c.Dir, store.Options{
-		Cluster: c.Cluster().Name, Node: c.Self.Name, Capacity: c.Self.Capacity, Log: c.Log,
-	})
-	if err != nil {
-		return err
-	}
+func newNode(c Config, s *store.Store) *node {
 	n := &node{
 		Config: c, boot: protocol.Boot(rand.Uint64()), store: s, disk: pace.NewGate(c.Self.DiskRate),
 		client:     wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
@@ -85,11 +78,23 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 		damage:     make(protocol.Damage),
 		finds:      rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing
 	}
+	n.near = gather.NewSite(gather.OverWire(n.client, c.Cluster, c.Self.Site))
+	return n
+}
+
+// Run serves on l until ctx ends.
+func Run(ctx context.Context, l net.Listener, c Config) error {
+	s, err := store.Open(c.Dir, store.Options{
+		Cluster: c.Cluster().Name, Node: c.Self.Name, Capacity: c.Self.Capacity, Log: c.Log,
+	})
+	if err != nil {
+		return err
+	}
+	n := newNode(c, s)
 	defer n.client.Close()
 	if c.SetHealth != nil {
 		c.SetHealth(func() error { return s.Usage().Failed })
 	}
-	n.near = gather.NewSite(gather.OverWire(n.client, c.Cluster, c.Self.Site))
 
 	server := wire.NewServer(c.Cluster, c.Self.Site)
 	protocol.Write.Handle(server, n.write)
