@@ -1,0 +1,121 @@
+package regrow_test
+
+import (
+	"go/build"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/regrow-archive/regrow/"
+
+type kind int
+
+const (
+	pure        kind = iota // decides, and touches no network, disk or etcd
+	described               // topology, whose types the pure packages use although it also reads the cluster file
+	edge                    // does I/O
+	scaffolding             // builds and measures clusters, and is no part of a running one
+	command
+)
+
+// layers lists every package, from the bottom up. One may import only from the lines above its own.
+var layers = []struct {
+	kind     kind
+	packages string
+}{
+	{pure, "code/internal/gf code/internal/simplex"},
+	{pure, "code units report buffer pace chart meta/guard deploy"},
+	{described, "topology"},
+	{pure, "volume monitor forecast"},
+	{pure, "stripe schedule"},
+	{pure, "placement"},
+	{pure, "simulate"},
+
+	{edge, "atomicfile route web store catalog metrics"},
+	{edge, "pki meta/disk explain recode"},
+	{edge, "wire meta s3 console"},
+	{edge, "protocol"},
+	{edge, "gather survey census clustermap"},
+	{edge, "node relay archive healer recovery"},
+	{edge, "gateway admin"},
+
+	{scaffolding, "link bench/load bench/keys meta/metatest wire/wiretest"},
+	{scaffolding, "lab test/labtest"},
+	{scaffolding, "bench bench/faults"},
+	{command, "cmd/regrow"},
+}
+
+// impure is what a pure package may not import, with all that lies under it.
+var impure = []string{
+	"net", "os", "syscall", "io/fs", "io/ioutil", "path/filepath", "crypto/tls", "golang.org/x/sys", "golang.org/x/net",
+	"go.etcd.io", "google.golang.org/grpc", "github.com/cockroachdb/pebble", "github.com/versity",
+}
+
+func shortName(path string) string {
+	return strings.TrimPrefix(strings.TrimPrefix(path, module), "internal/")
+}
+
+// imports gives what each package imports on any system, leaving out its tests.
+func imports(t *testing.T) map[string][]string {
+	all, everywhere := map[string][]string{}, build.Default
+	everywhere.UseAllFiles = true
+	err := filepath.WalkDir(".", func(dir string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
+		}
+		if name := entry.Name(); name == "testdata" || dir != "." && name[0] == '.' {
+			return fs.SkipDir
+		}
+		if p, _ := everywhere.ImportDir(dir, 0); len(p.GoFiles) > 0 {
+			all[shortName(filepath.ToSlash(dir))] = p.Imports
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return all
+}
+
+func TestImportsRunOneWay(t *testing.T) {
+	all, layerOf := imports(t), map[string]int{}
+	for i, l := range layers {
+		for name := range strings.FieldsSeq(l.packages) {
+			if _, exists := all[name]; !exists {
+				t.Errorf("there is no package %s; take it out of the layers", name)
+			}
+			layerOf[name] = i
+		}
+	}
+	for name, paths := range all {
+		layer, declared := layerOf[name]
+		if !declared {
+			t.Errorf("give package %s its place in the layers", name)
+			continue
+		}
+		for _, path := range paths {
+			if strings.HasPrefix(path, module) && layerOf[shortName(path)] >= layer {
+				t.Errorf("%s imports %s, which is not in an earlier layer", name, shortName(path))
+			}
+			under := func(root string) bool { return strings.HasPrefix(path+"/", root+"/") }
+			if layers[layer].kind == pure && slices.ContainsFunc(impure, under) {
+				t.Errorf("%s is pure, but imports %s", name, path)
+			}
+			if strings.HasPrefix(name, "code") && strings.HasPrefix(path, module+"internal/") {
+				t.Errorf("%s is for others to import, but imports %s", name, path)
+			}
+		}
+	}
+}
+
+// With this order, the test above also keeps I/O out of what the pure packages import, and scaffolding out of the roles.
+func TestPurePackagesComeFirstAndScaffoldingLast(t *testing.T) {
+	for i, l := range layers[1:] {
+		if above := layers[i].kind; above >= edge && l.kind < above {
+			t.Errorf("%s come too late", l.packages)
+		}
+	}
+}
