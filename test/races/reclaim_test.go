@@ -118,6 +118,9 @@ func TestAnAuditRacesCommits(t *testing.T) {
 // A repair that finds the old version dead must leave it to its reader all the same.
 func TestAReadOfAReplacedVersionOutlastsARepair(t *testing.T) {
 	c := start(t, options{})
+	for i := range 3 { // so that the old disks have enough to be filled in where they are
+		c.put(fmt.Sprint("other ", i))
+	}
 	var rollBacks []func()
 	for _, name := range []string{"a-node0", "b-node0", "c-node0", "d-node0"} {
 		rollBacks = append(rollBacks, c.copyDisk(name))

@@ -79,6 +79,9 @@ func (w pausedWrite) finish() {
 	w.c.t.Helper()
 	v, err := w.result.wait()
 	w.c.must(err)
+	if lacking := w.c.lacking(v.extents[0]); !lacking.Empty() {
+		w.c.t.Fatalf("the write of %q was acknowledged, but positions %v do not have it", v.key, lacking)
+	}
 	w.c.commit(v)
 }
 
