@@ -81,10 +81,16 @@ func TestCorkingKeepsEveryByteInOrderAndHoldsLittle(t *testing.T) {
 		for range 1000 {
 			p := record[:sizes[rng.IntN(len(sizes))]] // reused, as TLS does
 			random.Read(p)
-			if n, err := c.Write(p); n != len(p) || err != nil || len(c.held) > corkSize {
-				t.Fatalf("wrote %d of %d with %d held: %v", n, len(p), len(c.held), err)
+			sent = append(sent, p...)
+			n, err := c.Write(p)
+			held := len(sent)
+			for _, size := range under.sizes() {
+				held -= size
 			}
-			if sent = append(sent, p...); rng.IntN(20) == 0 {
+			if n != len(p) || err != nil || held > corkSize {
+				t.Fatalf("wrote %d of %d with %d held: %v", n, len(p), held, err)
+			}
+			if rng.IntN(20) == 0 {
 				expire()
 			}
 		}
