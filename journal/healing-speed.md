@@ -11,7 +11,7 @@ work. The repeated, alternating runs are in [docs/performance.md](../docs/perfor
 
 A system-wide profile of an uncapped `local` rack: the processors were 80% busy. The largest item, 17%, was page faults
 on receive buffers. Sixteen jobs with six batches each had about 1 GB of buffers in flight, to rebuild 430 MB in all. TLS
-came next, with one `write` and one wake-up for each 16 KiB record. The coding itself was below 2%.
+came next, with one `write` and one wake-up for each 16 KiB record. The coding itself was a few percent.
 
 Our guess before looking had been fsync, or the Clay arithmetic. Both were wrong.
 

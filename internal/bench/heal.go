@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -47,10 +48,17 @@ func NewTrial(ctx context.Context, c *Cluster, w Workload, progress Progress) (*
 	t := &Trial{cluster: c, work: w, progress: progress}
 	t.objects = load.Dataset(fmt.Sprintf("heal-%x", w.Seed), w.Seed, w.Data, w.Sizes)
 	loaded := c.Clients.PutAll(ctx, t.objects, batch(progress, "writing", t.objects, 4*len(c.Clients)))
-	if err := loaded.Err(); err != nil {
-		return nil, fmt.Errorf("loading the data: %w", err)
-	}
 	t.loading = loaded.Summary()
+	// Flat out on one disk, etcd can miss a deadline. That is reported, but is not what is being measured.
+	var refused []load.Object
+	for _, s := range loaded {
+		if s.Err != nil {
+			refused = append(refused, s.Object)
+		}
+	}
+	if err := c.Clients.PutAll(ctx, refused, load.Batch{Workers: len(c.Clients)}).Err(); err != nil || ctx.Err() != nil {
+		return nil, fmt.Errorf("loading the data: %w", cmp.Or(ctx.Err(), err))
+	}
 
 	if t.slow = pickSlow(c.Topology, w.SlowShare, w.Seed); len(t.slow) > 0 {
 		if _, err := c.lab.Slow(w.SlowBy, t.slow...); err != nil {
