@@ -16,6 +16,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/placement"
 	"github.com/regrow-archive/regrow/internal/protocol"
+	"github.com/regrow-archive/regrow/internal/report"
 	"github.com/regrow-archive/regrow/internal/schedule"
 	"github.com/regrow-archive/regrow/internal/stripe"
 	"github.com/regrow-archive/regrow/internal/survey"
@@ -102,27 +103,18 @@ func (h *leader) recordTotals(ctx context.Context) error {
 	h.recording.Lock()
 	defer h.recording.Unlock()
 	h.mu.Lock()
-	totals, receipts := h.totals, make(map[*watched]protocol.Receipt)
-	for _, w := range h.processes() {
-		if w.meter.Totals != w.meter.Recorded {
-			receipts[w] = protocol.Receipt{Boot: w.meter.Boot, Reading: w.meter.Reading}
-		}
-	}
-	h.mu.Unlock()
+	totals := h.totals
 	if totals == h.Map.Snapshot().Totals[h.site] {
+		h.mu.Unlock()
 		return nil
 	}
-	if err := h.term.SetTotals(ctx, totals); err != nil {
-		return err
+	for _, w := range h.processes() {
+		w.receipt = protocol.Receipt{Boot: w.meter.Boot, Offer: report.Offer{Reading: w.meter.Reading, In: totals.Mark()}}
 	}
-	// They are told at once, since a leader that took over before then would count their share again.
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for w, receipt := range receipts {
-		w.receipt = receipt
-		signal(w.poke)
-	}
-	return nil
+	h.mu.Unlock()
+	// They are told first, or a leader that took over just after the write would count their share again.
+	h.rollCall(ctx, time.Now())
+	return h.term.SetTotals(ctx, totals)
 }
 
 // reclaimer gives the task that frees, in this site, the stripes of replaced versions and failed writes.

@@ -139,12 +139,20 @@ func (h *leader) answered(w *watched, asked time.Time, m protocol.Meter, waited 
 	w.askedAt, w.failures, w.meter, w.waited = asked, 0, m, waited
 }
 
+func (h *leader) receiptFor(w *watched) protocol.Receipt {
+	r := protocol.Receipt{Saved: h.Map.Snapshot().Totals[h.site].Mark()}
+	if w.meter.Totals != w.meter.Recorded {
+		r.Boot, r.Offer = w.receipt.Boot, w.receipt.Offer
+	}
+	return r
+}
+
 func (h *leader) pollNode(ctx context.Context, n *member) {
+	asked := time.Now()
 	h.mu.Lock()
-	q, boot := &protocol.NodePoll{Receipt: n.receipt, Mended: maps.Clone(n.mended), Strays: h.strays(n)}, n.meter.Boot
+	q, boot := &protocol.NodePoll{Receipt: h.receiptFor(&n.watched), Mended: maps.Clone(n.mended), Strays: h.strays(n)}, n.meter.Boot
 	h.mu.Unlock()
 
-	asked := time.Now()
 	limited, cancel := context.WithTimeout(ctx, pollLimit)
 	defer cancel()
 	state, err := protocol.PollNode.Call(limited, h.client, wire.Control, n.Process, q)
@@ -239,7 +247,7 @@ func (h *leader) isFirst(g *gateway) bool {
 func (h *leader) pollGateway(ctx context.Context, g *gateway) {
 	asked := time.Now()
 	h.mu.Lock()
-	g.told = protocol.GatewayPoll{Receipt: g.receipt, View: h.view(), Gateways: len(h.gateways)}
+	g.told = protocol.GatewayPoll{Receipt: h.receiptFor(&g.watched), View: h.view(), Gateways: len(h.gateways)}
 	for _, other := range h.gateways {
 		if other != g && other.failures > 0 {
 			g.told.Gateways--

@@ -22,16 +22,17 @@ type Meter struct {
 
 // Receipt tells a process which of its readings is part of the totals in the cluster map.
 type Receipt struct {
-	Boot Boot
-	report.Reading
+	Boot  Boot         `cbor:",omitzero"`
+	Offer report.Offer `cbor:",omitzero"` // to the process with that boot
+	Saved report.Mark
 }
 
 // ReadMeter answers a poll of the process with this boot.
 func ReadMeter(boot Boot, c *report.Counter, r Receipt) Meter {
 	if r.Boot != boot {
-		r = Receipt{}
+		r.Offer = report.Offer{}
 	}
-	now, recorded := c.Poll(r.Reading)
+	now, recorded := c.Poll(r.Offer, r.Saved)
 	return Meter{boot, now, recorded}
 }
 

@@ -1,11 +1,15 @@
 package report
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // Counter is Totals that several goroutines add to.
 type Counter struct {
 	mu         sync.Mutex
 	now, saved Reading
+	offers     []Offer
 }
 
 // Add counts more.
@@ -21,13 +25,36 @@ type Reading struct {
 	Number uint64 // later readings have higher ones
 }
 
-// Poll takes the latest reading that the caller has saved. It gives a new one, and the latest that
-// any caller has saved, from which one that takes over can go on counting.
-func (c *Counter) Poll(saved Reading) (now Reading, latest Totals) {
+// Mark names a site's totals. They only grow, so their sum will do.
+type Mark int64
+
+// Mark names these totals.
+func (t Totals) Mark() Mark {
+	return Mark(t.RebuiltBytes + t.CrossSiteBytes + t.SameSiteBytes + t.DiskBytes + t.MovedBytes)
+}
+
+// Offer says that a reading is part of totals that are about to be saved. It comes first because
+// whoever saves them may never learn whether that worked.
+type Offer struct {
+	Reading Reading
+	In      Mark
+}
+
+// keptOffers is more saves than a caller can try before it is replaced.
+const keptOffers = 16
+
+// Poll takes the caller's latest offer, and the mark of the totals that are saved. It gives a new
+// reading, and the latest that is part of those totals, from which one that takes over can go on counting.
+func (c *Counter) Poll(offer Offer, saved Mark) (now Reading, latest Totals) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if saved.Number > c.saved.Number {
-		c.saved = saved
+	if offer.Reading.Number > c.saved.Number && !slices.Contains(c.offers, offer) {
+		c.offers = append(c.offers[max(0, len(c.offers)-keptOffers+1):], offer)
+	}
+	for _, o := range c.offers {
+		if o.In == saved && o.Reading.Number > c.saved.Number {
+			c.saved = o.Reading
+		}
 	}
 	c.now.Number++
 	return c.now, c.saved.Totals
