@@ -243,8 +243,9 @@ func (h *leader) batches(ctx context.Context, j *job, page survey.Page) ([]batch
 		}
 	}
 	var partial []stripe.ID
+	hollow := h.leavesHollow(j)
 	for _, s := range page.Stripes {
-		if !holders.Minus(s.Has).Empty() {
+		if hollow || !holders.Minus(s.Has).Empty() {
 			partial = append(partial, s.ID)
 		}
 	}
@@ -274,6 +275,17 @@ func (h *leader) batches(ctx context.Context, j *job, page survey.Page) ([]batch
 		batches[open[wanted]].stripes = append(batches[open[wanted]].stripes, s.Entry)
 	}
 	return batches, nil
+}
+
+// leavesHollow says that a slot is moving off a node that answers but lacks most of it. That node is not
+// listed, so any stripe may be one that it never took.
+func (h *leader) leavesHollow(j *job) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.ContainsFunc(j.volume.HoldOf(h.site).Moves, func(m volume.Move) bool {
+		n := h.nodes[j.volume.Nodes[m.Position]]
+		return n != nil && n.state() < schedule.Silent && j.Unusable.Has(m.Position)
+	})
 }
 
 // suspect doubts a holder that lacks a live stripe without knowing it.
