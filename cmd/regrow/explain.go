@@ -72,12 +72,12 @@ func (c *explainCmd) printObject(w io.Writer, o *explain.Object) {
 
 func printFragments(w io.Writer, v explain.Volume) {
 	fmt.Fprintf(w, "\nVolume %d, and what rebuilding each fragment takes:\n\n", v.ID)
-	row(w, "#", "SITE", "RACK", "NODE", "STATE", "HELPERS", "IN SITES", "OVER LINKS", "OPTIMUM", "A TB COSTS")
+	row(w, "#", "SITE", "RACK", "NODE", "STATE", "HELPERS", "IN SITES", "OVER LINKS", "A TB COSTS")
 	for _, f := range v.Fragments {
 		cells := []string{fmt.Sprint(f.Position), f.Site, f.Rack, f.Node, f.State}
 		r := f.Repair
 		if r == nil {
-			row(w, append(cells, "too few answer", "", "", "", "")...)
+			row(w, append(cells, "too few answer", "", "", "")...)
 			continue
 		}
 		var helpers []string
@@ -85,6 +85,6 @@ func printFragments(w io.Writer, v explain.Volume) {
 			helpers = append(helpers, fmt.Sprint(len(s.Helpers), " in ", s.Site))
 		}
 		row(w, append(cells, strings.Join(helpers, ", "), units.Bytes(r.SameSiteBytes), units.Bytes(r.CrossSiteBytes),
-			units.Bytes(r.OptimumBytes), units.Dollars(r.Dollars/float64(v.FragmentBytes)*1e12))...)
+			units.Dollars(r.Dollars/float64(v.FragmentBytes)*1e12))...)
 	}
 }

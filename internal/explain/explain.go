@@ -58,7 +58,6 @@ type Repair struct {
 	From           []Source `json:"from"`
 	CrossSiteBytes int64    `json:"cross_site_bytes"`
 	SameSiteBytes  int64    `json:"same_site_bytes"`
-	OptimumBytes   int64    `json:"optimum_cross_site_bytes"`
 	Dollars        float64  `json:"dollars"`
 }
 
@@ -145,7 +144,7 @@ func (f Facts) repair(v *volume.Volume, known *Volume, site topology.SiteID, wan
 	bytes := func(fragments float64) int64 { return int64(fragments*share + 0.5) }
 	r := &Repair{
 		CrossSiteBytes: bytes(plan.Cost.CrossSite), SameSiteBytes: bytes(plan.Cost.SameSite),
-		OptimumBytes: bytes(c.Optimum(want, prices).CrossSite), Dollars: plan.Cost.Weighted * share / 1e9,
+		Dollars: plan.Cost.Weighted * share / 1e9,
 	}
 	rows, helpers := make([]int, len(v.Sites)), make([][]string, len(v.Sites))
 	for _, source := range plan.Sources {
