@@ -14,7 +14,7 @@ import (
 )
 
 type initCmd struct {
-	Cluster string `help:"The cluster file." placeholder:"FILE" type:"path" default:"cluster.yaml"`
+	Cluster string `help:"The cluster file." placeholder:"FILE" type:"path" default:"cluster.yaml" env:"REGROW_CLUSTER"`
 	outputFlags
 }
 
