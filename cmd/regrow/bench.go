@@ -32,7 +32,7 @@ const benchBucket = "regrow-bench"
 
 // seedFlag makes each run's data fresh, unless a run is to be repeated.
 type seedFlag struct {
-	Seed uint64 `help:"Decides the data, the requests and the failures (default: a random one)."`
+	Seed uint64 `help:"Decides the data, the requests and the failures (default: a random one)." placeholder:"N"`
 }
 
 func (f seedFlag) seed() uint64 {

@@ -18,8 +18,8 @@ type benchHealCmd struct {
 	Scenario   bench.Scenario `default:"node" enum:"node,rack,random" help:"A node, a rack, or a random 40 in 300."`
 	Data       units.Size     `default:"8GiB" help:"How much to store first."`
 	ObjectSize units.Size     `default:"60MB" help:"The size of a large object."`
-	SmallShare float64        `help:"The share of objects that are under 64 KiB." placeholder:"0.7"`
-	SlowShare  float64        `help:"The share of nodes that are slow throughout." placeholder:"0.02"`
+	SmallShare float64        `help:"The share of objects that are under 64 KiB, such as 0.7." placeholder:"SHARE"`
+	SlowShare  float64        `help:"The share of nodes that are slow throughout, such as 0.02." placeholder:"SHARE"`
 	SlowBy     time.Duration  `default:"500ms" help:"By how much they delay each request."`
 	ReadRate   *float64       `help:"Range reads a second (default: 12.5 a core, up to 400)." placeholder:"N"`
 	WriteRate  float64        `default:"2" help:"Writes a second."`
@@ -48,13 +48,10 @@ func (c *benchHealCmd) Validate() error {
 	return nil
 }
 
-// gentleReadRate leaves most of this machine to the cluster.
-func gentleReadRate() float64 { return min(400, 12.5*float64(runtime.GOMAXPROCS(0))) }
-
 func (c *benchHealCmd) Run(ctx context.Context) error {
 	work := bench.Workload{
 		Seed: c.seed(), Data: int64(c.Data), Sizes: load.Sizes{Large: int64(c.ObjectSize), SmallShare: c.SmallShare},
-		ReadRate: gentleReadRate(), WriteRate: c.WriteRate, WriteSize: int64(c.WriteSize),
+		ReadRate: min(12.5*float64(runtime.GOMAXPROCS(0)), 400), WriteRate: c.WriteRate, WriteSize: int64(c.WriteSize),
 		SlowShare: c.SlowShare, SlowBy: c.SlowBy, Quiet: c.Quiet,
 	}
 	override(&work.ReadRate, c.ReadRate)
@@ -86,8 +83,8 @@ func override[T any](value, flag *T) {
 }
 
 func printHeal(w io.Writer, h *bench.Heal) {
-	fmt.Fprintf(w, "\nProfile %s lost %d of %d nodes (%s, seed %d).\n\n",
-		h.Profile, len(h.Destroyed), h.Nodes, h.Scenario, h.Seed)
+	fmt.Fprintf(w, "\nProfile %s lost %d of %d nodes, which held %s (%s, seed %d).\n\n",
+		h.Profile, len(h.Destroyed), h.Nodes, units.Bytes(h.LostBytes), h.Scenario, h.Seed)
 	fmt.Fprintf(w, "Rebuilt\t%s in %.2f s, at %s, from %.1f s after the loss\n",
 		units.Bytes(h.RebuiltBytes), h.HealSeconds, units.Rate(h.MBPerSecond*1e6), h.DetectSeconds)
 	if h.LimitSeconds != nil && *h.LimitSeconds > 0 {

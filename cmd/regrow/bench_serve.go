@@ -23,7 +23,7 @@ type benchServeCmd struct {
 	ObjectSize *units.Size   `help:"The size of a large object (default: the preset's)." placeholder:"SIZE"`
 	ReadRate   *float64      `help:"Reads a second (default: the preset's)." placeholder:"N"`
 	WriteRate  *float64      `help:"Writes a second (default: the preset's)." placeholder:"N"`
-	Zipf       *float64      `help:"The skew of the keys read; 0 is none (default: the preset's)." placeholder:"1.1"`
+	Zipf       *float64      `help:"The skew of the keys read; 0 is none (default: the preset's)." placeholder:"S"`
 	Record     string        `help:"Keep what was written, and save every request here for bench verify." placeholder:"FILE"`
 	seedFlag
 

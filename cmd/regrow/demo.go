@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"os"
+	"runtime"
 	"strings"
 	"time"
 
@@ -18,7 +20,7 @@ import (
 
 type demoCmd struct {
 	Profile string     `default:"local" help:"The code: rs, msr, mbr, hybrid or local."`
-	Data    units.Size `default:"1.2GB" help:"How much to store. It takes 1.6 times that on disk."`
+	Data    units.Size `help:"How much to store (default: 180 MB a core, up to 1.2 GB)." placeholder:"SIZE"`
 	Dir     string     `help:"Keep the lab in this folder (default: a temporary one)." placeholder:"D" type:"path"`
 	outputFlags
 }
@@ -31,9 +33,11 @@ func (*demoCmd) Help() string {
 func (c *demoCmd) Run(ctx context.Context) error {
 	o := lab.Defaults()
 	o.Profile, o.Dir, o.DeadAfter = c.Profile, c.Dir, 3*time.Second
+	cores := runtime.GOMAXPROCS(0)
 	work := bench.Workload{
-		Seed: seedFlag{}.seed(), Data: max(int64(c.Data), 1), Sizes: load.Sizes{Large: 60e6},
-		ReadRate: min(gentleReadRate(), 40), Quiet: 2 * time.Second,
+		Seed: seedFlag{}.seed(), Data: cmp.Or(int64(c.Data), min(180e6*int64(cores), 1200e6)),
+		Sizes:    load.Sizes{Large: 60e6},
+		ReadRate: min(4*float64(cores), 40), Quiet: 2 * time.Second,
 	}
 	fmt.Fprintf(os.Stderr, "Four sites on this machine, %s apart. Every byte between them passes a meter.\n\n", o.RTT)
 
@@ -63,6 +67,9 @@ func (c *demoCmd) Run(ctx context.Context) error {
 func printDemo(w io.Writer, node, rack *bench.Heal) {
 	fmt.Fprintf(w, "\nClients made %s reads and checked every byte: %d failed, and %d were wrong.\n",
 		units.Count(node.Reads+rack.Reads), node.FailedReads+rack.FailedReads, node.WrongReads+rack.WrongReads)
+	if failure := cmp.Or(node.ExampleFailure, rack.ExampleFailure); failure != "" {
+		fmt.Fprintln(w, failure)
+	}
 	fmt.Fprintf(w, "The node's %s came back in %.1f s, and the rack's %s in %.1f s.\n",
 		units.Bytes(node.RebuiltBytes), node.HealSeconds, units.Bytes(rack.RebuiltBytes), rack.HealSeconds)
 

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/admin"
@@ -64,7 +65,8 @@ func (c *Cluster) nodes() (count int) {
 // traffic is part of the links' idle rate, and a modest one, since each call reaches every node.
 func (c *Cluster) poll(ctx context.Context, over func(*report.Status) (bool, error)) error {
 	const patience = 10 // failures in a row
-	ticker := time.NewTicker(max(250*time.Millisecond, time.Duration(c.nodes())*time.Millisecond))
+	pause := 32 * time.Millisecond * time.Duration(c.nodes()) / time.Duration(runtime.GOMAXPROCS(0))
+	ticker := time.NewTicker(min(max(pause, 250*time.Millisecond), 2*time.Second))
 	defer ticker.Stop()
 	for failures := 0; ; {
 		select {

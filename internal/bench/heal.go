@@ -133,6 +133,7 @@ type Heal struct {
 	Destroyed []string `json:"destroyed"`
 	Slow      []string `json:"slow,omitempty"`
 
+	LostBytes        int64 `json:"lost_bytes"` // what the nodes had on their disks, as a check on the next
 	RebuiltBytes     int64 `json:"rebuilt_bytes"`
 	RebuiltFragments int64 `json:"rebuilt_fragments"`
 	// CrossSite is from the link meter: see Meter. The other costs are from repair's own counters.
@@ -214,6 +215,11 @@ func (t *Trial) Fail(ctx context.Context, scenario Scenario, site int) (*Heal, e
 		DetectSeconds: w.death.Sub(w.lost).Seconds(), HealSeconds: w.healed.Sub(w.death).Seconds(),
 		LimitSeconds: leastSeconds(c.Topology, site, before, after), LimitedBy: w.limit(),
 		Meter: t.background.explain(p), Load: t.loading, Roles: usage.byRole(),
+	}
+	for _, n := range before.Sites[site].Nodes {
+		if slices.Contains(victims, n.Name) {
+			h.LostBytes += n.Used
+		}
 	}
 	h.setCosts(after.Repair.Minus(before.Repair.Totals))
 	h.setLatencies(t.quiet.Only(load.Read), record.Only(load.Read), w)

@@ -1,0 +1,27 @@
+# What the tests on whole clusters found
+
+The tests in test/ were written from the requirements before there was a cluster to run them on. Six failures were the product's.
+
+| seen | cause | fix |
+|---|---|---|
+| One 1 GiB PUT and GET took a gateway to 975 MiB, against 256. | `sync.Pool` keeps a 20 MB buffer for each core, and the collector let the heap double on top. | One shared list for large buffers and a collector that allows for them: 311 MiB. Stale buffers making way for other sizes, a lower threshold and half the headroom: 233 to 239. |
+| A whole `msr` read sent 0.727 across the links, against 0.72. | On a busy machine a helper was often 150 ms late, and the read went round it. | Reads over 2 MiB wait a second longer: 0.644. |
+| After a healer was killed, 70% of the bytes moved so far seemed wasted. | Nothing was: the totals said 12 MB rebuilt of about 18. They were saved every 2 s, but the new leader counted on from the last poll. | Each poll tells a process which of its readings has been saved, and a new leader starts there. |
+| A rack came back, and the cluster took three more minutes to be healthy at a budget of 20 kB/s. | The running jobs finished their batches first, though nothing needed them. | A job is aborted when its slot's holder returns: 0 bytes rebuilt. |
+| After a second failure at a tiny budget, the most endangered volumes waited over three minutes. | Every running job's batches shared the links equally, and could not be taken back. | The healer asks for only 4 s of the budget, least margin first. With 2 s, repair used 0.91 of a 2 MB/s budget; with 4 s, 0.996. |
+| `rs` showed 2 bytes per byte rebuilt, not 19. | Its plans used per-site sums. | It repairs from whole fragments. |
+
+The order of repair since then, by margin, for 4 dead nodes of 16 (`TestTheMostEndangeredStripesGoFirst`): four volumes at 3,
+eight at 4, then twenty-nine at 5. No stripe lacked two fragments after 10.0 s, and none lacked one after 14.4 s.
+
+## Tests that were wrong
+
+- **An empty disk catches up** compared the bytes rebuilt with what the node had held. That included stray slots, which had
+  moved away a moment before and were not yet dropped. It now waits until they are. Its limit is unchanged.
+- **A new failure reorders the work** wanted two volumes to swap margins, which one rack cannot cause in a stripe four wide.
+  It now wants a volume that was queued to lose margin and leave the queue.
+
+## Failures that were not the product's
+
+In one run two separate labs failed writes in the same second, one of them before any fault. Both labs' logs were empty for
+the next 80 s, timeouts included: the whole machine had stood still. The tests were left as they were.
