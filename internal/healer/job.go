@@ -363,8 +363,10 @@ func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.Reb
 		weight = h.weight(v, plan, q.Wanted)
 		h.mu.Unlock()
 	}
+	// If the plan falls through, a site may have to pass on all its fragments, and holds them twice to do so.
+	most := uint32(min(batchBytes/intake, float64(protocol.MaxPieceBytes/(2*v.Width()))))
 	n, size := 1, b.stripes[0].Length
-	for ; n < min(len(b.stripes), protocol.MaxCuts) && float64(size+b.stripes[n].Length)*intake <= batchBytes; n++ {
+	for ; n < min(len(b.stripes), protocol.MaxCuts) && size+b.stripes[n].Length <= most; n++ {
 		size += b.stripes[n].Length
 	}
 	q.Stripes, b.stripes = b.stripes[:n], b.stripes[n:]

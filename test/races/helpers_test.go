@@ -221,3 +221,21 @@ func TestPiecesInHandAreKeptOverARestartOfTheTarget(t *testing.T) {
 		t.Fatalf("%d bytes crossed the links for a fragment of %d", got, 3*e.PartSize)
 	}
 }
+
+// Batches are cut for copying. Decoding one instead takes several times the pieces, which must still fit in a request.
+func TestADrainEndsAlthoughItsHolderCannotRead(t *testing.T) {
+	c := start(t, options{shape: code.Shape{Profile: "rs", Sites: 3, PerSite: 5}})
+	var extents []stripe.Extent
+	for _, key := range []string{"a", "b", "c", "d"} {
+		v, err := c.tryWrite(key, content(15<<20))
+		c.must(err)
+		extents = append(extents, c.commit(v).extents...)
+	}
+	refuse(c, protocol.Help, at[protocol.HelpRequest](c.holder(0)))
+	c.drain(0)()
+	for _, e := range extents {
+		if lacking := c.lacking(e); !lacking.Empty() {
+			t.Fatalf("positions %v lack a stripe", lacking)
+		}
+	}
+}
