@@ -96,8 +96,8 @@ func TestTheConsoleFollowsARackFailure(t *testing.T) {
 	b.await(fmt.Sprintf(`text("#verdict h2") == "Healthy" && count(".rack .node.up") == %d`, nodes))
 	b.await(`getComputedStyle(document.querySelector(".board")).display == "grid"`)
 
-	// This budget makes the repair last over a minute, and yet lets stripes finish, without which there is no estimate.
-	c.Run("budget", "50kB")
+	// So small a budget keeps the repair going until the test lifts it.
+	c.Run("budget", "5kB")
 	traffic := c.Load(c.Clients)
 	rack := c.Rack(c.Sites[1], 2)
 	c.Lab("destroy", rack...)
