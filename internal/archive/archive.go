@@ -72,7 +72,7 @@ type Archive struct {
 
 	mu       sync.Mutex
 	suspects map[topology.NodeID]time.Time
-	packs    map[stripe.Group]*packer
+	packs    map[stripe.Group]*pack
 	choices  choices
 	turn     int
 }
@@ -96,7 +96,7 @@ func New(c Config) *Archive {
 		incoming: buffer.NewBudget(incomingMemory), coded: buffer.NewBudget(codedMemory),
 		outgoing: buffer.NewBudget(outgoingMemory), readAhead: buffer.NewBudget(readAheadMemory),
 		smallWrites: buffer.NewBudget(smallMemory), smallReads: buffer.NewBudget(smallMemory),
-		suspects: make(map[topology.NodeID]time.Time), packs: make(map[stripe.Group]*packer),
+		suspects: make(map[topology.NodeID]time.Time), packs: make(map[stripe.Group]*pack),
 	}
 }
 

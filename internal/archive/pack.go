@@ -9,21 +9,19 @@ import (
 )
 
 // A stripe costs a call and a sync on every one of its nodes, however small it is. So small objects
-// that arrive together share one. The first goes at once, and then a pack leaves every packEvery.
+// that arrive together share one. A pack fills while the one before it is being stored, so a lone
+// write waits for nothing, and the busier the cluster is, the fewer stripes it gets.
 const (
 	smallWrite = 256 << 10
 	packBytes  = 1 << 20
 	packRuns   = 256
-	packEvery  = 15 * time.Millisecond
+	packWait   = 200 * time.Millisecond // behind a pack that is stuck
 )
 
-// packer collects the small writes of one catalog group. The archive's mutex guards it.
-type packer struct {
-	open *pack
-	sent time.Time
-}
-
+// pack is small writes of one catalog group. The archive's mutex guards it until it is closed.
 type pack struct {
+	closed  bool
+	full    chan struct{}
 	data    []byte
 	runs    []stripe.Label
 	stored  chan struct{}
@@ -62,34 +60,34 @@ func (a *Archive) writeSmall(
 func (a *Archive) join(group stripe.Group, label stripe.Label, run []byte) (p *pack, index int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	k := a.packs[group]
-	if k == nil {
-		k = new(packer)
-		a.packs[group] = k
+	if p = a.packs[group]; p == nil || p.closed {
+		ahead := p
+		p = &pack{full: make(chan struct{}), stored: make(chan struct{})}
+		a.packs[group] = p
+		go a.storePack(group, p, ahead)
 	}
-	if k.open == nil {
-		fresh := &pack{stored: make(chan struct{})}
-		k.open = fresh
-		time.AfterFunc(time.Until(k.sent.Add(packEvery)), func() {
-			a.mu.Lock()
-			if k.sent = time.Now(); k.open == fresh {
-				k.open = nil
-			}
-			a.mu.Unlock()
-			a.storePack(group, fresh)
-		})
-	}
-	p = k.open
 	p.data, p.runs = append(p.data, run...), append(p.runs, label)
 	if len(p.data) >= packBytes || len(p.runs) >= packRuns {
-		k.open = nil
+		p.closed = true
+		close(p.full)
 	}
 	return p, len(p.runs) - 1
 }
 
-func (a *Archive) storePack(group stripe.Group, p *pack) {
+func (a *Archive) storePack(group stripe.Group, p, ahead *pack) {
 	defer close(p.stored)
+	if ahead != nil {
+		select {
+		case <-ahead.stored:
+		case <-p.full:
+		case <-time.After(packWait):
+		}
+	}
+	a.mu.Lock()
+	p.closed = true
+	a.mu.Unlock()
 	b := &blob{id: stripe.NewBlob(group, time.Now())}
 	p.extents, p.err = a.place(context.Background(), b, p.data, p.runs)
+	p.data = nil
 	a.release(b, p.extents)
 }

@@ -277,3 +277,14 @@ func TestFewStalledUploadsAreWaitedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnusedConnectionIsClosedInSilence(t *testing.T) {
+	f := start(t, func(o *Options) { o.patience = time.Second })
+	c, err := net.Dial("tcp", f.addr)
+	f.must(err)
+	defer c.Close()
+	f.must(c.SetDeadline(time.Now().Add(time.Minute)))
+	if said, err := io.ReadAll(c); len(said) > 0 || err != nil {
+		t.Fatalf("it got %q, %v", said, err)
+	}
+}

@@ -82,6 +82,11 @@ func writeError(c *fasthttp.RequestCtx, e s3err.S3Error, requestID string) {
 
 // refuseUnparsed answers a request that never reached handle.
 func refuseUnparsed(c *fasthttp.RequestCtx, err error) {
+	if _, ok := errors.AsType[fasthttp.ErrNothingRead](err); ok {
+		// A client that opened the connection for later would take an error for its first request's answer.
+		underlying(c.Conn()).Close()
+		return
+	}
 	underlying(c.Conn()).unread.Store(true)
 	var answer s3err.S3Error = s3err.GetAPIError(s3err.ErrCannotParseHTTPRequest)
 	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
