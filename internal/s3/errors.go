@@ -82,8 +82,9 @@ func writeError(c *fasthttp.RequestCtx, e s3err.S3Error, requestID string) {
 
 // refuseUnparsed answers a request that never reached handle.
 func refuseUnparsed(c *fasthttp.RequestCtx, err error) {
-	if _, ok := errors.AsType[fasthttp.ErrNothingRead](err); ok {
-		// A client that opened the connection for later would take an error for its first request's answer.
+	if _, bare := err.(net.Error); bare && len(c.Request.Header.RawHeaders()) == 0 {
+		// Not a byte came: fasthttp wraps the error once one has. A client that opened the connection
+		// for later would take an error for its first request's answer.
 		underlying(c.Conn()).Close()
 		return
 	}
