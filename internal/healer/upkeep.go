@@ -90,7 +90,9 @@ func (h *leader) markFull(ctx context.Context) error {
 		size := h.fullest(v).Bytes
 		if v.Full && size < share/2 && h.missing(v, time.Time{}).Empty() || !v.Full && size >= share {
 			updates.Go(func() error {
-				return h.term.Update(ctx, v.ID, func(now *volume.Volume) (*volume.Volume, error) { return now.WithFull(!v.Full), nil })
+				return h.term.Update(ctx, v.ID, func(now *volume.Volume) (*volume.Volume, error) {
+					return now.WithFull(!v.Full), nil
+				})
 			})
 		}
 	}
@@ -183,7 +185,8 @@ func (h *leader) free(ctx context.Context, v *volume.Volume, dead []stripe.ID) {
 	for _, holder := range h.answering(v, v.Destined(h.site)) {
 		if n := h.Cluster().Node(holder.Node); n != nil {
 			wg.Go(func() {
-				protocol.Free.Call(ctx, h.client, wire.Control, n, &protocol.FreeRequest{Slot: v.Slot(holder.Position), Stripes: dead})
+				q := &protocol.FreeRequest{Slot: v.Slot(holder.Position), Stripes: dead}
+				protocol.Free.Call(ctx, h.client, wire.Control, n, q)
 			})
 		}
 	}

@@ -51,7 +51,8 @@ func (n *node) scrubSlot(ctx context.Context, gate *pace.Gate, slot volume.Slot)
 			if time.Since(time.Unix(0, n.repairedAt.Load())) < scrubYield {
 				slower = scrubSlowdown
 			}
-			if err := errors.Join(gate.Wait(ctx, pace.Foreground, slower*(size+seekBytes)), n.disk.Wait(ctx, pace.Repair, size)); err != nil {
+			paced := gate.Wait(ctx, pace.Foreground, slower*(size+seekBytes))
+			if err := errors.Join(paced, n.disk.Wait(ctx, pace.Repair, size)); err != nil {
 				return err
 			}
 			// What it finds, it reports itself; and a stripe may be freed at any time.

@@ -59,7 +59,8 @@ func NewHealth(c *topology.Cluster, views map[topology.SiteID]View) *Health {
 	}
 	for _, site := range c.Sites {
 		view, ok := views[site.ID]
-		for t, nodes := range map[trouble][]topology.NodeID{down: view.Down, slow: view.Slow, full: view.Full, leaving: view.Leaving} {
+		lists := map[trouble][]topology.NodeID{down: view.Down, slow: view.Slow, full: view.Full, leaving: view.Leaving}
+		for t, nodes := range lists {
 			for _, n := range nodes {
 				h.trouble[n] |= t
 			}

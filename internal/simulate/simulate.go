@@ -58,7 +58,8 @@ type Result struct {
 
 // Uniform describes sites that are all alike. Each rack but the last has rackSize nodes.
 func Uniform(profile string, sites, nodesPerSite, rackSize int, capacity, linkRate int64) *topology.Cluster {
-	c := &topology.Cluster{Profile: profile, PerSite: 10, RepairShare: 0.5, Timing: topology.Timing{DeadAfter: 15 * time.Minute}}
+	c := &topology.Cluster{Profile: profile, PerSite: 10, RepairShare: 0.5}
+	c.Timing.DeadAfter = 15 * time.Minute
 	for s := range topology.SiteID(sites) {
 		site := &topology.Site{ID: s, Name: string(rune('a' + s))}
 		for i := range nodesPerSite {
@@ -105,7 +106,8 @@ type job struct {
 func Run(s Setup) (*Result, error) {
 	w := &world{
 		Setup: s, slotBytes: placement.SlotBytes(s.Cluster),
-		dead: map[topology.NodeID]bool{}, done: map[progress]float64{}, jobs: map[jobKey]*job{}, deferred: map[jobKey]time.Duration{},
+		dead: map[topology.NodeID]bool{}, done: map[progress]float64{},
+		jobs: map[jobKey]*job{}, deferred: map[jobKey]time.Duration{},
 	}
 	if err := w.fill(); err != nil {
 		return nil, err
