@@ -16,8 +16,8 @@ import (
 const (
 	probeEvery   = 250 * time.Millisecond
 	probeTimeout = time.Second
-	abandonAfter = 750 * time.Millisecond // of failed probes, for writes on a member that has been replaced
-	outageAfter  = 4 * time.Second        // without a leader, for all calls
+	abandonAfter = probeTimeout    // more, after a failed probe: one may have failed because this process stalled
+	outageAfter  = 4 * time.Second // without a leader, for all calls
 	resendPause  = 20 * time.Millisecond
 	shunFor      = 2 * scrubEvery // after a bad checksum
 )
@@ -99,6 +99,7 @@ func (r *router) probe(ctx context.Context, e *endpoint) {
 			continue
 		}
 		attempt, cancel := context.WithTimeout(ctx, probeTimeout)
+		next := time.Now().Add(probeEvery)
 		state, err := pb.NewMaintenanceClient(e.conn).Status(attempt, &pb.StatusRequest{})
 		cancel()
 		switch {
@@ -112,7 +113,7 @@ func (r *router) probe(ctx context.Context, e *endpoint) {
 		default:
 			r.learn(e, healthy, nil)
 		}
-		sleep(ctx, probeEvery)
+		sleep(ctx, time.Until(next))
 	}
 }
 
