@@ -65,6 +65,8 @@ shared 32-core machine at load 35 to 55. Seconds until a write succeeds in the s
 | all killed and restarted | 0.9 | 1.2 |
 | all erased, until a new group serves | 1.0 | 1.2 |
 
+Clients have since been given one more probe's patience, which adds up to 0.3 s to the two rows of pauses.
+
 ## What went wrong
 
 - **We checked the database with bbolt's cursors, under `recover`.** With flips in page headers, two of two runs ended with
@@ -76,7 +78,12 @@ shared 32-core machine at load 35 to 55. Seconds until a write succeeds in the s
 - **Closing a log that was opened for reading always returns an error.** We passed it on, so every running member without
   a leader seemed absent, and two tests deadlocked.
 - **The hash first rested for 1,000 times as long as it had taken.** On a starved machine one test saw no rejoin within a
-  minute of a flip, and a stall of 60 ms during a hash would do that. It now goes by the size of the database.
+  minute of a flip, and a stall of 60 ms during a hash would do that. It now goes by the size of the database. But the
+  failure came back, and the test was at fault too: bbolt moved the page between its finding the value and flipping it, so
+  the flip missed or struck something else. It now pauses the member, and checks that the flip took hold.
+- **Those stray flips showed what damage to a running member's pages can do.** One crashed it. Once a leader went on
+  leading and answered nothing for a minute, which we take for a cycle of pages and did not catch again. A serving member
+  that applies nothing for two minutes now crashes itself, and rejoins at its next start. Only the timer has a test.
 - **A run of the tests with 27 groups at once, under the race detector, on a machine at load 240, failed widely.** The
   ledger was synced under the lock that answers peers, and the questions had a fixed timeout; either could make a slow
   member look absent. Both are changed, and the tests now run six groups at a time. We did not repeat that load.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/meta/disk"
@@ -289,7 +290,17 @@ func TestFlippedBitInARunningLeader(t *testing.T) {
 	id, client := g.id(leader), g.dial(g.members[leader].Site)
 	must(client.Put(t.Context(), "canary", canary))
 	l.advance(0, 1, 2, 3)
-	g.await("the value is in the database", func() bool { return g.flip(leader, "member/snap/db", canary) })
+	raw := must(endpointsOf(g.cluster, &topology.Group{Members: g.members[leader : leader+1]}, 0, g.admin()))[0].conn
+	defer raw.Close()
+	g.await("the member serves the flipped value", func() bool {
+		g.signal(syscall.SIGSTOP, leader) // bbolt moves pages, so the flip would miss, or strike something else
+		time.Sleep(50 * time.Millisecond)
+		g.flip(leader, "member/snap/db", canary)
+		g.signal(syscall.SIGCONT, leader)
+		got, err := pb.NewKVClient(raw).Range(t.Context(), &pb.RangeRequest{Key: []byte("test/map/canary")})
+		time.Sleep(2 * heartbeat)
+		return err == nil && !bytes.Contains(got.Kvs[0].Value, []byte(canary))
+	})
 	g.await("the member has rejoined", func() bool {
 		if got := must(client.Get(t.Context(), "canary")); string(got.Kvs[0].Value) != canary {
 			t.Fatalf("read %q", got.Kvs[0].Value)

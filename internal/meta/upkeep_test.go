@@ -1,9 +1,11 @@
 package meta
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -46,6 +48,23 @@ func TestLearnerGetsAWholeDatabase(t *testing.T) {
 		t.Fatal("it could not restart from the database that it was sent")
 	}
 	l.verify()
+}
+
+func TestOnlyWorkThatStandsStillIsAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var looks uint64
+		for name, look := range map[string]func() (uint64, bool){
+			"idle":  func() (uint64, bool) { return 7, false },
+			"slow":  func() (uint64, bool) { looks++; return looks / 100, true },
+			"stuck": func() (uint64, bool) { return 7, true },
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*stuckAfter)
+			if got := stalls(ctx, look); got != (name == "stuck") {
+				t.Errorf("%s: %v", name, got)
+			}
+			cancel()
+		}
+	})
 }
 
 func TestMembersDefragmentInTurn(t *testing.T) {
