@@ -44,7 +44,8 @@ func TestABodyIsCutIntoRunsHoweverItArrives(t *testing.T) {
 					t.Fatalf("%s: got %d bytes of %d: %v", name, len(got), size, err)
 				}
 				wrong := errors.New("wrong checksum")
-				if _, err := runs(t, arrive(io.MultiReader(bytes.NewReader(data[:size]), iotest.ErrReader(wrong)))); !errors.Is(err, wrong) {
+				failing := io.MultiReader(bytes.NewReader(data[:size]), iotest.ErrReader(wrong))
+				if _, err := runs(t, arrive(failing)); !errors.Is(err, wrong) {
 					t.Fatalf("%s: an error after %d bytes became %v", name, size, err)
 				}
 			}
