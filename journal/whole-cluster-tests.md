@@ -8,7 +8,7 @@ The tests in test/ were written from the requirements before there was a cluster
 | A whole `msr` read sent 0.727 across the links, against 0.72. | On a busy machine a helper was often 150 ms late, and the read went round it. | Reads over 2 MiB wait a second longer: 0.644. |
 | After a healer was killed, 70% of the bytes moved so far seemed wasted. | Nothing was: the totals said 12 MB rebuilt of about 18. They were saved every 2 s, but the new leader counted on from the last poll. | Each poll tells a process which of its readings has been saved, and a new leader starts there. |
 | A rack came back, and the cluster took three more minutes to be healthy at a budget of 20 kB/s. | The running jobs finished their batches first, though nothing needed them. | A job is aborted when its slot's holder returns: 0 bytes rebuilt. |
-| After a second failure at a tiny budget, the most endangered volumes waited over three minutes. | Every running job's batches shared the links equally, and could not be taken back. | The healer asks for only 4 s of the budget, least margin first. With 2 s, repair used 0.91 of a 2 MB/s budget; with 4 s, 0.996. |
+| After a second failure at a tiny budget, the most endangered volumes waited over three minutes. | Every running job's batches shared the links equally, and could not be taken back. | A job is aborted when a helper falls silent, and the healer asks for only 4 s of the budget, least margin first. With 2 s, repair used 0.91 of a 2 MB/s budget; with 4 s, 0.996. |
 | `rs` showed 2 bytes per byte rebuilt, not 19. | Its plans used per-site sums. | It repairs from whole fragments. |
 
 The order of repair since then, by margin, for 4 dead nodes of 16 (`TestTheMostEndangeredStripesGoFirst`): four volumes at 3,
@@ -23,5 +23,6 @@ eight at 4, then twenty-nine at 5. No stripe lacked two fragments after 10.0 s, 
 
 ## Failures that were not the product's
 
-In one run two separate labs failed writes in the same second, one of them before any fault. Both labs' logs were empty for
-the next 80 s, timeouts included: the whole machine had stood still. The tests were left as they were.
+In one run two separate labs failed writes that were due in the same second, one of them before any fault. Both then logged
+next to nothing for a long time, not even timeouts, and went on about 100 s later. We take it that the whole machine stood
+still. The tests were left as they were.
