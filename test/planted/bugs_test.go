@@ -49,8 +49,7 @@ var bugs = []bug{{
 	file: "internal/node/node.go",
 	old:  "err := n.store.Seal(q.Slot.Volume, q.Epoch)",
 	new:  "err := error(nil)",
-	pkg:  "test/races", test: "TestAnOrderToDropAStrayArrivesAfterTheSlotHasMovedBack",
-	says: "do not have their fragments",
+	pkg:  "test/races", test: "TestAPausedGatewayWakesAtEachStageOfARepair", says: "was acknowledged, but positions",
 }, {
 	name: "an install without verification",
 	file: "internal/node/node.go",

@@ -1,0 +1,84 @@
+# Checking the promises
+
+[docs/promises.md](../docs/promises.md) lists the promises and says what `regrow bench faults` checks. The checker was
+written and pushed before its author read the code under test; the list was typed up just after, from the documents.
+The code was read only to plant bugs and to explain failures.
+
+## Design
+
+**Rounds, not a stream of faults.** An erased disk is a loss until it is healed, and nobody knows beforehand when that
+is. A stream would have to ask the cluster what it may break next, and then the seed would not decide the faults. So a
+round is within the tolerances even if all of it overlaps, and the next waits for healing.
+
+**Reads are a weak test of repair.** With a site and two nodes gone, `local` can still lack fragments in other sites
+and decode. So a run ends by opening the disks, and looking for every fragment of every live stripe.
+
+**The meter comes first, with no clients.** A node holds about 6 MB, so the promise's 0.02 is about 120 kB, which is
+less than the noise of clients and etcd.
+
+## Runs
+
+A run is 4 rounds at 100 requests a second unless said otherwise. The seed picks the profile, so five in a row cover all five.
+"Flagged" runs are explained below.
+
+| seeds | how | runs | faults | requests | acknowledged changes | flagged |
+|---|---|---:|---:|---:|---:|---|
+| 1, 4 | first trials | 2 | 93 | 20,795 | 3,553 | 4 (A, B) |
+| 1001-1060 | 8 cores each | 60 | 2,590 | 433,278 | 94,385 | 6 A, 5 B, 1 C, in 11 runs |
+| 2001-2020 | `--beyond` | 20 | 871 | 117,151 | 25,325 | 3 A |
+| 3001-3020, 3025-3040 | after the first fixes | 36 | 1,552 | 252,724 | 58,511 | 3004 (D) |
+| 4001-4020 | `--rate 400 --rounds 8` | 20 | 1,591 | 806,625 | 190,455 | 8 A; 4013 and 4020 (D) |
+| 12 of 5001-5055 | after D, 4 cores each | 12 | 515 | 102,956 | 24,705 | none |
+| 1018, 1022, 1030, 1039 | again, after B and C | 4 | 178 | 26,873 | 5,781 | none |
+| 4, 1030, 1041, 1050, 3004, 4020 again; 6001-6008; 7001, 7002 and 7004 with `--rest 30s` | after D, on 32 cores at a load of 240 to 420 | 17 | 785 | 213,577 | 50,259 | none |
+
+The other 43 of 5001-5055 were cut off unjudged, when the time on those machines ran out. They were slower than guessed.
+
+No run had a wrong byte, a stale read, a refused write that showed, or a crash. One node's repair, on the meter, for each
+byte rebuilt: `rs` 19.03, `msr` 1.507 to 1.512, `mbr` 1.005 to 1.010, `hybrid` and `local` at most 0.003.
+
+## What failed, and why
+
+One was the system's fault, and three were the checker's. Each replacement kept the seeds, the schedule, the workload
+and the limits.
+
+**A. The search ran out of time** (checker). A stall leaves dozens of requests on the hottest key overlapping, and
+porcupine is exponential in that. An undecided key counts as a breach, so nothing passed unseen. The limit stayed at a
+minute, and the history is now simplified first, in ways that keep the verdict. Dropping requests that contain an
+equivalent one took the worst key from over 60 s to 7.4 s, and still failed at 400 requests a second. Folding each put
+with its reads took every recorded hot key under 0.8 s, and all had an order. `TestSimplifyingChangesNoVerdict`
+compares with the plain search on 20,000 random histories. For the runs at 400 a second only the hottest keys' records
+were kept, so two `once/` keys that timed out there were never decided.
+
+**B. A full site refused writes** (checker). It took a full site for one that is out, and demanded three-site writes.
+The runbook says that the smallest site sets the capacity, and the answer was a prompt 507 that said so. The check now
+demands that 507. Seeds 4, 1018, 1022, 1039, 1041 and 1050 pass.
+
+**C. A node that kept restarting never scrubbed** (system). In seed 1030 rot was still on a disk after 25 s. The scrub
+slept 10 s before each pass, the first included, and the node had been restarted three times. It now sleeps 1 s.
+The seed passes.
+
+**D. The checker went past the tolerance without knowing** (checker). In seeds 3004 and 4020 a key could not be read
+with a site and two nodes down. The logs show a third loss: a flipped bit that the scrub had not reached after 18 s and
+23 s. The answers were explicit errors. In 4013 such rot was still there at the end. The wrong guess was that the scrub
+takes one round at most: it yields to repair, and no document gives it a deadline. Now a round has not healed until a
+copy of the disk reads clean, within the same three minutes. That is a new demand on the scrub. Seeds 3004 and 4020 pass.
+
+For operators, D means that **`healthy` says nothing about rot that the scrub has not reached**. At the default 10 MB a
+second, one pass over 15 TB takes 17 days.
+
+## Planted bugs
+
+`go test -tags planted -v ./test/planted` took 8 minutes on a busy machine, and caught all six.
+
+| bug | caught by | which said |
+|---|---|---|
+| acknowledgement before the last fragment | `TestNoWriteIsAcknowledgedWithoutItsLastFragment` | writes were acknowledged with a node dead |
+| missing fsync | `TestPowerCutAtEveryStep` | a confirmed fragment is gone |
+| stale catalog read | `bench faults` | no order explains `hot/00`: put v27, put v73, and 0.45 s later a head of v27 |
+| repair without the seal | `TestAPausedGatewayWakesAtEachStageOfARepair` | acknowledged, but position 0 does not have it |
+| install without verification | `TestARepairGoesRoundAHelperThatComputesWrongly` | position 0 is wrong |
+| reclaim of a live stripe | `bench faults` | `new/00063` cannot be read |
+
+The last at first gave only "does not heal", since the run stopped there. A stuck run now reads every key before it ends.
+Nobody has shown that random faults would catch the first, fourth and fifth. They need a forced moment, or a liar.
