@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -14,7 +13,6 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -46,7 +44,6 @@ type launch struct {
 
 func TestMain(m *testing.M) {
 	if os.Getenv(launchEnv) == "" {
-		flag.Set("test.parallel", fmt.Sprint(min(runtime.GOMAXPROCS(0), 6))) // each test runs five processes
 		os.Exit(m.Run())
 	}
 	go func() { io.Copy(io.Discard, os.Stdin); os.Exit(1) }()

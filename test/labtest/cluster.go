@@ -80,9 +80,17 @@ func (c *Cluster) stop() {
 	if c.t.Failed() {
 		c.logStatus()
 	}
-	c.checkLogs() // before stopping fills them with warnings
+	warnings := c.lastWarnings() // before stopping fills the logs with more
 	if _, err := c.Try("lab", "down"); err != nil {
 		c.t.Error(err)
+	}
+	for name, text := range c.logs {
+		if at := crashLine.FindIndex(text); at != nil {
+			c.t.Errorf("%s crashed:\n%s", name, text[at[0]:min(len(text), at[0]+4000)])
+		}
+	}
+	if c.t.Failed() {
+		c.t.Logf("the last warning of each kind:\n%s", warnings)
 	}
 	if c.t.Failed() && os.Getenv("REGROW_TEST_KEEP") != "" {
 		c.t.Logf("kept %s", c.Dir)
@@ -96,30 +104,34 @@ var (
 	troubleLine = regexp.MustCompile(`(?m)^.* level=(?:WARN|ERROR) msg=("[^"]*"|\S*).*$`)
 )
 
-// checkLogs fails the test if a process crashed, and shows the last warnings of a test that failed.
-func (c *Cluster) checkLogs() {
-	trouble := map[string][]string{} // by message
+// logs yields the name and text of each process's log.
+func (c *Cluster) logs(yield func(name string, text []byte) bool) {
 	_ = filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".log") || filepath.Base(filepath.Dir(path)) != "logs" {
 			return nil
 		}
-		text, _ := os.ReadFile(path)
-		if at := crashLine.FindIndex(text); at != nil {
-			c.t.Errorf("%s crashed:\n%s", entry.Name(), text[at[0]:min(len(text), at[0]+4000)])
+		if text, _ := os.ReadFile(path); !yield(entry.Name(), text) {
+			return fs.SkipAll
 		}
+		return nil
+	})
+}
+
+// lastWarnings gives the latest line of each kind of warning in the logs.
+func (c *Cluster) lastWarnings() string {
+	trouble := map[string][]string{} // by message
+	for _, text := range c.logs {
 		for _, line := range troubleLine.FindAllSubmatch(text, -1) {
 			message := string(line[1])
 			trouble[message] = append(trouble[message], fmt.Sprintf("%.400s", line[0]))
 		}
-		return nil
-	})
+	}
 	var latest []string
 	for _, lines := range trouble {
 		latest = append(latest, fmt.Sprintf("%s (%d like it)", slices.Max(lines), len(lines))) // lines begin with their time
 	}
-	if slices.Sort(latest); c.t.Failed() {
-		c.t.Logf("the last warning of each kind:\n%s", strings.Join(latest, "\n"))
-	}
+	slices.Sort(latest)
+	return strings.Join(latest, "\n")
 }
 
 // Must fails the test on an error.

@@ -30,7 +30,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/node"
 	"github.com/regrow-archive/regrow/internal/pki"
 	"github.com/regrow-archive/regrow/internal/protocol"
-	"github.com/regrow-archive/regrow/internal/stripe"
 	"github.com/regrow-archive/regrow/internal/topology"
 	"github.com/regrow-archive/regrow/internal/volume"
 	"github.com/regrow-archive/regrow/internal/wire"
@@ -295,21 +294,15 @@ func (c *cluster) poll(name string) (state *protocol.NodeState) {
 	return state
 }
 
-// patiently repeats a call while the cluster says that it is unavailable, as it may on a starved machine.
-func patiently[T any](f func() (T, error)) (T, error) {
+// snapshot is the test's own look at the map. It may time out on a starved machine, and is then repeated.
+func (c *cluster) snapshot() *clustermap.Snapshot {
 	for start := time.Now(); ; {
-		v, err := f()
-		unavailable := errors.Is(err, stripe.ErrNoPlacement) || errors.Is(err, context.DeadlineExceeded)
-		if !unavailable || time.Since(start) > waitLimit {
-			return v, err
+		s, err := clustermap.Load(c.ctx, c.etcd)
+		if !errors.Is(err, context.DeadlineExceeded) || time.Since(start) > waitLimit {
+			c.must(err)
+			return s
 		}
 	}
-}
-
-func (c *cluster) snapshot() *clustermap.Snapshot {
-	s, err := patiently(func() (*clustermap.Snapshot, error) { return clustermap.Load(c.ctx, c.etcd) })
-	c.must(err)
-	return s
 }
 
 func (c *cluster) volume() *volume.Volume { return c.snapshot().Volumes[theVolume] }

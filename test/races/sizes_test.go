@@ -91,12 +91,10 @@ func TestStreamsAroundTheLengthOfAStripeGiveExactBytes(t *testing.T) {
 	for _, w := range []struct{ size, stated int }{
 		{0, -1}, {1, -1}, {stripe.MaxRun, -1}, {stripe.MaxRun + 1, -1}, {stripe.MaxRun + 1, stripe.MaxRun + 1},
 	} {
-		v, err := patiently(func() (*version, error) {
-			body := io.MultiReader(bytes.NewReader(all[:w.size/2]), iotest.DataErrReader(bytes.NewReader(all[w.size/2:w.size])))
-			extents, err := c.sites[siteA].archive.Write(c.ctx, 0, stripe.Label{}, body, int64(w.stated))
-			return &version{data: all[:w.size], extents: extents}, err
-		})
+		body := io.MultiReader(bytes.NewReader(all[:w.size/2]), iotest.DataErrReader(bytes.NewReader(all[w.size/2:w.size])))
+		extents, err := c.sites[siteA].archive.Write(c.ctx, 0, stripe.Label{}, body, int64(w.stated))
 		c.must(err)
+		v := &version{data: all[:w.size], extents: extents}
 		c.readRanges(siteB, v, 0, w.size)
 		if len(v.extents) > 1 {
 			c.readRanges(siteB, v, around(int(v.extents[0].Length))...)
