@@ -4,8 +4,8 @@
 across them to rebuild one. We want that near zero, at no more than 1.6× storage, surviving a site and two nodes.
 
 **The choice** is one polynomial written in layers, of which only the top two differ between profiles, and for `local`
-a Clay code inside each site ([docs/codes.md](../docs/codes.md)). It came from the design study before any code. The
-figures in that page are now counted from real bytes, and match the study's.
+a Clay code inside each site ([docs/codes.md](../docs/codes.md)). It was worked out before any code. The
+figures in that page are now counted from real bytes, and match those calculated then.
 
 ## Set aside
 

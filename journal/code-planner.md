@@ -16,7 +16,7 @@ path of a read.
 Uncached, the repair of one fragment takes 0.1 to 1.3 ms, of three 1 to 6 ms, and a degraded range 0.2 to 1.4 ms
 (`go test -run '^$' -bench Plan ./code`, on a busy machine).
 
-**The check.** The design asked for a check by rank. That would check the planner's algebra and not the programs that
+**The check.** We first meant to check by rank. That would check the planner's algebra and not the programs that
 run. So each plan is run on a stripe of random 8-byte parts, which a wrong linear map passes once in 2⁶⁴.
 
 **The wire.** The program with which a gateway decodes one `local` fragment has 96 steps on 768 rows. Sent as it is,

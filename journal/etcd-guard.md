@@ -86,4 +86,5 @@ Clients have since been given one more probe's patience, which adds up to 0.3 s 
   that applies nothing for two minutes now crashes itself, and rejoins at its next start. Only the timer has a test.
 - **A run of the tests with 27 groups at once, under the race detector, on a machine at load 240, failed widely.** The
   ledger was synced under the lock that answers peers, and the questions had a fixed timeout; either could make a slow
-  member look absent. Both are changed, and the tests now run six groups at a time. We did not repeat that load.
+  member look absent. Both are changed. We did not repeat that load. For a while the tests ran only six groups at a
+  time, which was [undone](changed-tests.md).

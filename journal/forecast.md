@@ -18,7 +18,8 @@ All three were mended in the planner. The forecast now averages a few patterns o
 
 ## The cheapest profile depends on a number that nobody gave us
 
-Tidewater states peaks, not yearly volumes. A year of its peak writes would be 158 PB, sixteen times the archive,
+Tidewater, the archive in [deploy/cluster.yaml](../deploy/cluster.yaml), states peaks, not yearly volumes.
+A year of its peak writes would be 158 PB, sixteen times the archive,
 so the forecast assumes that the archive's size is written once a year, and says so. Then `hybrid` costs $1,070,398
 and `local` $1,076,054: 0.5% apart. `local` stores 2.7% more, but a write sends 1.0 between sites against 1.05.
 With twice the writes, `local` is the cheaper. So the recommendation does not go by the bill, which a guess decides,

@@ -1,6 +1,6 @@
 # What the tests on whole clusters found
 
-The tests in test/ were written from the requirements before there was a cluster to run them on. Six failures were the product's.
+The tests in test/ were written before there was a cluster to run them on. Six failures were the product's.
 
 | seen | cause | fix |
 |---|---|---|
@@ -15,6 +15,8 @@ The order of repair since then, by margin, for 4 dead nodes of 16 (`TestTheMostE
 eight at 4, then twenty-nine at 5. No stripe lacked two fragments after 10.0 s, and none lacked one after 14.4 s.
 
 ## Tests that were wrong
+
+Both replacements were [checked](changed-tests.md).
 
 - **An empty disk catches up** compared the bytes rebuilt with what the node had held. That included stray slots, which had
   moved away a moment before and were not yet dropped. It now waits until they are. Its limit is unchanged.

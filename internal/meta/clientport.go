@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/regrow-archive/regrow/internal/pace"
 )
 
 const (
@@ -100,7 +102,7 @@ func (p *clientPort) write(ctx context.Context, req any, handle grpc.UnaryHandle
 		case <-ctx.Done():
 		case <-changed:
 			_ = p.barrier.wait(ctx) // if the new leader has the proposal, it is applied by now
-			sleep(ctx, heartbeat)
+			pace.Sleep(ctx, heartbeat)
 			cancel(rpctypes.ErrGRPCTimeoutDueToLeaderFail)
 		}
 	}()

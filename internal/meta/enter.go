@@ -13,6 +13,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
+	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/topology"
 )
 
@@ -58,7 +59,7 @@ func (m *member) enter(ctx context.Context) error {
 			m.Log.Warn("waiting to join the group", "because", d.Why)
 			complainAt = time.Now().Add(complainEvery)
 		}
-		if !sleep(ctx, min(50*time.Millisecond+time.Since(w.first)/20, time.Second)) {
+		if pace.Sleep(ctx, min(50*time.Millisecond+time.Since(w.first)/20, time.Second)) != nil {
 			return ctx.Err()
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+
+	"github.com/regrow-archive/regrow/internal/pace"
 )
 
 // Invoke sends a read until it is answered, and a write until it may have been acted on.
@@ -41,7 +43,7 @@ func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts
 			return err
 		}
 		untouched := reached.Addr == nil || errors.Is(err, rpctypes.ErrGRPCNoLeader)
-		if k == write && !untouched || time.Now().After(giveUp) || !sleep(ctx, resendPause) {
+		if k == write && !untouched || time.Now().After(giveUp) || pace.Sleep(ctx, resendPause) != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/topology"
 )
 
@@ -55,7 +56,7 @@ func (g *group) load() *load {
 
 func (l *load) write(ctx context.Context, client *clientv3.Client, site int) {
 	w := &l.writers[site]
-	for n := int64(1); sleep(ctx, 10*time.Millisecond); n++ {
+	for n := int64(1); pace.Sleep(ctx, 10*time.Millisecond) == nil; n++ {
 		if _, err := client.Put(ctx, key(site, n), strconv.FormatInt(n, 10)); err == nil {
 			w.acked = append(w.acked, n)
 			w.newest.Store(n)
@@ -67,7 +68,7 @@ func (l *load) write(ctx context.Context, client *clientv3.Client, site int) {
 }
 
 func (l *load) read(ctx context.Context, client *clientv3.Client) {
-	for sleep(ctx, 10*time.Millisecond) {
+	for pace.Sleep(ctx, 10*time.Millisecond) == nil {
 		site := rand.IntN(len(l.writers))
 		n := l.writers[site].newest.Load()
 		got, err := client.Get(ctx, key(site, n))

@@ -21,7 +21,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
@@ -169,14 +168,4 @@ func (m *member) snapshot() (disk.Ledger, *run) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.ledger, m.run
-}
-
-// sleep reports false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

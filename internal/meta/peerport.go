@@ -16,6 +16,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
+	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/pki"
 	"github.com/regrow-archive/regrow/internal/topology"
 )
@@ -95,7 +96,7 @@ func (m *member) raftStream(w http.ResponseWriter, r *http.Request) {
 			m.toEtcd(w, r)
 			return
 		}
-		if !sleep(ctx, 20*time.Millisecond) {
+		if pace.Sleep(ctx, 20*time.Millisecond) != nil {
 			http.Error(w, "not yet", http.StatusServiceUnavailable)
 			return
 		}
@@ -127,7 +128,7 @@ func (m *member) raftPost(w http.ResponseWriter, r *http.Request) {
 func stallProbe(w http.ResponseWriter, r *http.Request) {
 	for began := time.Now(); time.Since(began) < probeStall; {
 		io.WriteString(w, " ")
-		if http.NewResponseController(w).Flush() != nil || !sleep(r.Context(), rafthttp.ConnReadTimeout*2/3) {
+		if http.NewResponseController(w).Flush() != nil || pace.Sleep(r.Context(), rafthttp.ConnReadTimeout*2/3) != nil {
 			return
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/regrow-archive/regrow/internal/pace"
 )
 
 const (
@@ -113,7 +115,7 @@ func (r *router) probe(ctx context.Context, e *endpoint) {
 		default:
 			r.learn(e, healthy, nil)
 		}
-		sleep(ctx, time.Until(next))
+		pace.Sleep(ctx, time.Until(next))
 	}
 }
 

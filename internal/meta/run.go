@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
+	"github.com/regrow-archive/regrow/internal/pace"
 )
 
 const (
@@ -98,7 +99,7 @@ func (m *member) work(ctx context.Context, run *run) error {
 func catchUp(ctx context.Context, run *run) error {
 	for timeout := 3 * heartbeat; ctx.Err() == nil; {
 		if run.Lead() == 0 {
-			sleep(ctx, heartbeat/10)
+			pace.Sleep(ctx, heartbeat/10)
 			continue
 		}
 		attempt, cancel := context.WithTimeout(ctx, timeout) // the first is often lost, before the streams are up
@@ -108,7 +109,7 @@ func catchUp(ctx context.Context, run *run) error {
 		if err == nil {
 			return nil
 		}
-		sleep(ctx, retryPause)
+		pace.Sleep(ctx, retryPause)
 	}
 	return ctx.Err()
 }
@@ -124,7 +125,7 @@ func (m *member) becomeVoter(ctx context.Context, run *run) error {
 		if err != nil {
 			m.Log.Debug("not promoted yet", "err", err)
 		}
-		if !sleep(ctx, retryPause) {
+		if pace.Sleep(ctx, retryPause) != nil {
 			return ctx.Err()
 		}
 	}
@@ -134,7 +135,7 @@ func (m *member) becomeVoter(ctx context.Context, run *run) error {
 // the best log may die before they are elected.
 func (m *member) widenTrust(ctx context.Context) error {
 	w := watch{first: time.Now()}
-	for sleep(ctx, electionTimeout/2) {
+	for pace.Sleep(ctx, electionTimeout/2) == nil {
 		m.mu.Lock()
 		done := len(m.trusted) == len(m.peers)
 		m.mu.Unlock()
@@ -157,7 +158,7 @@ func (m *member) widenTrust(ctx context.Context) error {
 }
 
 func (m *member) keepCounting(ctx context.Context) error {
-	for sleep(ctx, countEvery) {
+	for pace.Sleep(ctx, countEvery) == nil {
 		if err := m.count(ctx); err != nil {
 			return err
 		}
@@ -182,7 +183,7 @@ func (r *run) crashIfStuck(ctx context.Context) error {
 func stalls(ctx context.Context, look func() (position uint64, waiting bool)) bool {
 	var last uint64
 	for stuck := time.Duration(0); stuck < stuckAfter; stuck += time.Second {
-		if !sleep(ctx, time.Second) {
+		if pace.Sleep(ctx, time.Second) != nil {
 			return false
 		}
 		if position, waiting := look(); !waiting || position != last {

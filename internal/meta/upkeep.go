@@ -13,6 +13,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
+	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/topology"
 )
 
@@ -30,7 +31,7 @@ type chore func(context.Context, *run) error
 // awaitChore watches over a serving member. It returns nil when ctx ends.
 func (m *member) awaitChore(ctx context.Context, run *run) chore {
 	var readLogAt, hashAt time.Time
-	for applied := run.AppliedIndex(); sleep(ctx, scrubEvery); applied = run.AppliedIndex() {
+	for applied := run.AppliedIndex(); pace.Sleep(ctx, scrubEvery) == nil; applied = run.AppliedIndex() {
 		if m.needsDefrag(run) && m.spared(ctx) {
 			return m.defrag
 		}
@@ -63,7 +64,7 @@ func (m *member) checkLog(ctx context.Context, applied uint64) (err error) {
 		if log, err = m.folder.Tail(); err == nil && log.Last.Index < applied {
 			err = fmt.Errorf("it ends at entry %d, before %d", log.Last.Index, applied)
 		}
-		if err == nil || !sleep(ctx, retryPause) {
+		if err == nil || pace.Sleep(ctx, retryPause) != nil {
 			return nil
 		}
 	}
@@ -123,7 +124,7 @@ func (m *member) verify(ctx context.Context, run *run) error {
 		if strikes >= 2 && (!run.current.Load() || m.spared(ctx)) {
 			return m.giveUp(ctx, run)
 		}
-		if !sleep(ctx, min(time.Duration(1+strikes)*retryPause, scrubEvery)) {
+		if pace.Sleep(ctx, min(time.Duration(1+strikes)*retryPause, scrubEvery)) != nil {
 			return ctx.Err()
 		}
 	}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/bench/load"
 	"github.com/regrow-archive/regrow/internal/lab"
+	"github.com/regrow-archive/regrow/internal/pace"
 )
 
 const (
@@ -312,18 +313,8 @@ func insist(ctx context.Context, want outcome, request func(context.Context) eve
 		if stop(); ctx.Err() == nil || last.Verb == "" || e.Outcome == want {
 			last = e
 		}
-		if e.Outcome == want || !sleep(ctx, 200*time.Millisecond) {
+		if e.Outcome == want || pace.Sleep(ctx, 200*time.Millisecond) != nil {
 			return last
 		}
-	}
-}
-
-// sleep reports whether the time passed before the context ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

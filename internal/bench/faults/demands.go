@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/lab"
+	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/report"
 	"github.com/regrow-archive/regrow/internal/topology"
 )
@@ -51,7 +52,7 @@ func (r *run) store(ctx context.Context) error {
 // await polls the status at a steady pace until nothing is amiss, twice in a row.
 func (r *run) await(ctx context.Context, amiss func(*report.Status) error) (*report.Status, error) {
 	began := time.Now()
-	for good := 0; sleep(ctx, pollEvery); {
+	for good := 0; pace.Sleep(ctx, pollEvery) == nil; {
 		s, err := r.admin.Status(ctx, false)
 		if err == nil {
 			err = amiss(s)
@@ -227,7 +228,7 @@ func (r *run) demandRefusal(ctx context.Context) error {
 				}
 			})
 		}
-		sleep(ctx, 3*time.Second)
+		pace.Sleep(ctx, 3*time.Second)
 		wg.Wait()
 		to = r.history.now()
 	})

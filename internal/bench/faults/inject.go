@@ -80,7 +80,7 @@ func (j *injector) do(f fault) error {
 	info, err := j.lab.Info()
 	for _, p := range named(info.Processes, f.Targets) {
 		switch {
-		case f.Harm == rot && p.Role == topology.Meta: // etcd checks its files only when it starts
+		case f.Harm == rot && p.Role == topology.Meta: // a flip under a running member may crash it
 			err = errors.Join(err, done(j.lab.Kill(p.Name)), flipBits(r, p.Dir))
 		case f.Harm == rot:
 			err = errors.Join(err, flipBits(r, p.Dir))

@@ -36,6 +36,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/admin"
 	"github.com/regrow-archive/regrow/internal/bench/load"
 	"github.com/regrow-archive/regrow/internal/lab"
+	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/topology"
 )
 
@@ -203,11 +204,11 @@ func (r *run) rounds(ctx context.Context) error {
 			return err
 		}
 		if r.Beyond && i >= r.Rounds/2 {
-			sleep(ctx, roundLength) // for repair and reclaim to do their worst
+			pace.Sleep(ctx, roundLength) // for repair and reclaim to do their worst
 		} else if err := r.awaitHealing(ctx); err != nil {
 			return err
 		}
-		sleep(ctx, r.Rest)
+		pace.Sleep(ctx, r.Rest)
 	}
 	if r.Beyond {
 		return nil
@@ -231,10 +232,10 @@ func (r *run) play(ctx context.Context, faults []fault, length time.Duration, pe
 	for _, f := range faults {
 		begun.Add(1)
 		g.Go(func() error {
-			sleep(ctx, f.At)
+			pace.Sleep(ctx, f.At)
 			err := r.apply(f)
 			if begun.Done(); f.Lasts > 0 {
-				sleep(ctx, f.Lasts)
+				pace.Sleep(ctx, f.Lasts)
 			} else {
 				<-held.Done()
 			}
@@ -244,7 +245,7 @@ func (r *run) play(ctx context.Context, faults []fault, length time.Duration, pe
 	}
 	begun.Wait()
 	peak()
-	sleep(ctx, time.Until(end))
+	pace.Sleep(ctx, time.Until(end))
 	release()
 	return errors.Join(g.Wait(), ctx.Err())
 }

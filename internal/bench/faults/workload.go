@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/regrow-archive/regrow/internal/pace"
 )
 
 const (
@@ -40,7 +42,7 @@ func (w *workload) start(ctx context.Context, seed uint64, rate float64) (stop f
 		r, busy := rand.New(rand.NewPCG(seed, uint64(100+i))), make(chan struct{}, inFlight)
 		gap := float64(len(w.clients)) / rate * float64(time.Second)
 		wg.Go(func() {
-			for sleep(running, time.Duration(r.ExpFloat64()*gap)) {
+			for pace.Sleep(running, time.Duration(r.ExpFloat64()*gap)) == nil {
 				own := rand.New(rand.NewPCG(r.Uint64(), 0))
 				select {
 				case busy <- struct{}{}:

@@ -1,0 +1,38 @@
+# Tests that were changed
+
+When a fault test fails, we fix the system. If the test itself was wrong, its replacement must be as strict, and someone
+who did not write it checks that. These are the verdicts, from reading each change. An old form marked † was replaced
+before its first commit, and is known only from its author's description.
+
+## Weaker, and put back
+
+| change | what was lost | now |
+|---|---|---|
+| After the machine froze, `test/races` repeated a refused write for 90 s. † | A write that gave up on meeting a seal would have passed, and its second try would have missed the race. | No write is repeated. Only the test's own look at the map is, after a timeout. |
+| After 27 groups at once failed, `internal/meta` ran six at a time. | That load had found [two faults](etcd-guard.md#what-went-wrong), and their fixes never met it. | The limit is gone. |
+| `labtest` read the logs before stopping a lab, to keep its report short. | A panic or a data race while stopping went unseen. | It looks for them after the stop. |
+
+## As strict as before
+
+| test | change | why it holds |
+|---|---|---|
+| `TestClientLeavesItsMemberAndComesBack`, `TestMinorityAnswersWithErrors` † | Distinct keys. | The audit takes a key of version 2 for a write applied twice, and the tests wrote theirs twice. The audit is unchanged, and would still see the minority's write. |
+| `TestWithoutTheGuardAFreshCopyLosesWrites` | Restarts three members before it looks. | It first demands the wrong election, under the same faults as the guarded test, which is unchanged. |
+| `TestFlippedBitInARunningLeader` | Pauses the member to flip. | It now proves that the flip took hold. Damage to other pages, which it used to do by accident, has no test. |
+| `test/races` † | Proxies start with no address. | They had called themselves, and counted bytes twice. No limit changed. |
+| `TestAnOldOrEmptyDiskCatchesUpBeforeItCounts` † | Waits for stray slots to go. | Strays were never to be rebuilt. The limit is still 1.05. |
+| `TestTheMostEndangeredStripesGoFirst` † | A queued volume must lose margin and leave the queue. | The old demand [could not be met](whole-cluster-tests.md#tests-that-were-wrong). At every look, no job may run while a more urgent one waits. |
+| `TestThreeSiteWritesAreRecodedToFour` † | Repair's totals may show moves. | Rebalancing is allowed to run. The totals must be exactly those of copies inside a site, so one recoded byte among them would show. |
+| `TestANodeIsDrainedAndRemoved` † | Counts blocks, not lengths. | Holes leave lengths alone. It also demands that the count was high before the drain. |
+| `TestTheConsoleFollowsARackFailure` | Its budget went from 5 to 50 kB/s. | That hid a fault of the product. The fault was fixed, and the budget is 5 again. |
+| `TestStalledClientsStarveNobody` | Downloads trickle. | They now hold their memory throughout, where before they were dropped. |
+| The catalog's race tests | Name extents in their order. | Sorting by random id made equal outcomes differ, and could hide a wrong order. |
+| `internal/s3` | A new signer for each request. | The old one remembered the right secret, so the wrong one was never tried. |
+| `internal/volume`, `internal/report`, `internal/wire`, `internal/link`, `code` | Follow a change in the product, or measure from outside. | No limit was widened. The figures for `rs` are now those of whole fragments. |
+| The 2 GiB test of a gateway's memory | Removed. | `TestAHugeObjectStreamsThroughLittleMemory` has the same 256 MiB, at 1 GiB, for every gateway. |
+| `bench faults`, a full site | Demands a refusal, not a write. | That is the promise: full disks refuse writes. Reads are demanded as before. |
+| `bench faults`, rot | The next round waits for the scrub. | Rounds had piled up more losses than the tolerance. Rot that is not found is now a breach. |
+| `bench faults`, the judge | Simplifies a history before the search. | `TestSimplifyingChangesNoVerdict` compares it with the plain search on 20,000 histories. Running out of time is still a breach. |
+
+`test/midrepair_test.go` has only gained a test. Two race tests that were made stricter are in
+[races.md](races.md#wrong-guesses).
