@@ -26,13 +26,13 @@ before its first commit, and is known only from its author's description.
 | `TestANodeIsDrainedAndRemoved` † | Counts blocks, not lengths. | Holes leave lengths alone. It also demands that the count was high before the drain. |
 | `TestTheConsoleFollowsARackFailure` | Its budget went from 5 to 50 kB/s. | That hid a fault of the product. The fault was fixed, and the budget is 5 again. |
 | `TestStalledClientsStarveNobody` | Downloads trickle. | They now hold their memory throughout, where before they were dropped. |
-| The catalog's race tests | Name extents in their order. | Sorting by random id made equal outcomes differ, and could hide a wrong order. |
+| The catalog's race tests | Name extents in their order. | Sorting by random id made equal outcomes differ. |
 | `internal/s3` | A new signer for each request. | The old one remembered the right secret, so the wrong one was never tried. |
 | `internal/volume`, `internal/report`, `internal/wire`, `internal/link`, `code` | Follow a change in the product, or measure from outside. | No limit was widened. The figures for `rs` are now those of whole fragments. |
 | The 2 GiB test of a gateway's memory | Removed. | `TestAHugeObjectStreamsThroughLittleMemory` has the same 256 MiB, at 1 GiB, for every gateway. |
-| `bench faults`, a full site | Demands a refusal, not a write. | That is the promise: full disks refuse writes. Reads are demanded as before. |
-| `bench faults`, rot | The next round waits for the scrub. | Rounds had piled up more losses than the tolerance. Rot that is not found is now a breach. |
-| `bench faults`, the judge | Simplifies a history before the search. | `TestSimplifyingChangesNoVerdict` compares it with the plain search on 20,000 histories. Running out of time is still a breach. |
+| `bench faults`, a full site (B) | Demands a refusal, not a write. | That is the promise: full disks refuse writes. Reads are demanded as before. |
+| `bench faults`, rot (D) | The next round waits for the scrub. | Unfound rot had made one loss more than the tolerance. Rot that is not found is now a breach. |
+| `bench faults`, the judge (A) | Simplifies a history before the search. | `TestSimplifyingChangesNoVerdict` compares it with the plain search on 20,000 histories. Running out of time is still a breach. |
 
-`test/midrepair_test.go` has only gained a test. Two race tests that were made stricter are in
-[races.md](races.md#wrong-guesses).
+A, B and D are told in [promise-checks.md](promise-checks.md#what-failed-and-why). `test/midrepair_test.go` has only
+gained a test. Two race tests that were made stricter are in [races.md](races.md#wrong-guesses).
