@@ -205,8 +205,13 @@ func (h *leader) step(ctx context.Context) {
 			w.deferred = now
 		}
 		if w.job != nil {
-			// Nodes are patient with helpers, which may only be busy. One that has fallen silent is not.
-			if !next.Unusable.Minus(w.job.Unusable).Intersect(w.job.helpers).Empty() || h.deserted(w.job) {
+			// Nodes are patient with helpers, which may only be busy. One that has fallen silent is not. But
+			// the pieces already asked for will cross the links anyway, so their batches get the time to use them.
+			if !next.Unusable.Minus(w.job.Unusable).Intersect(w.job.helpers).Empty() {
+				w.job.yielding = true
+				time.AfterFunc(backlog+time.Second, w.job.abort)
+			}
+			if h.deserted(w.job) {
 				w.job.abort()
 			}
 			w.job.Job = next
