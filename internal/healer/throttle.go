@@ -110,6 +110,11 @@ func (th *throttle) refuse(err error, which func(*ticket) bool) {
 	})
 }
 
+// behind says whether a job's next batch would have to wait for a more urgent job's.
+func (th *throttle) behind(j schedule.Job) bool {
+	return slices.ContainsFunc(th.waiting, func(t *ticket) bool { return t.job.Urgency(j) < 0 })
+}
+
 func (j *job) progress() float64 { return float64(j.handed) / float64(max(j.entry.Bytes, 1)) }
 
 // listing gives the most urgent job that is about to ask for its first batch, or nil.
