@@ -209,9 +209,9 @@ func (h *leader) step(ctx context.Context) {
 			// the pieces already asked for will cross the links anyway, so their batches get the time to use them.
 			if !next.Unusable.Minus(w.job.Unusable).Intersect(w.job.helpers).Empty() {
 				w.job.yielding = true
-				time.AfterFunc(backlog+time.Second, w.job.abort)
+				time.AfterFunc(overdue, w.job.abort)
 			}
-			if h.deserted(w.job) {
+			if h.deserted(w.job) || h.throttle.blocks(w.job, now) {
 				w.job.abort()
 			}
 			w.job.Job = next

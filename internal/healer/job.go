@@ -48,11 +48,13 @@ type job struct {
 
 	// The leader's mutex guards the rest.
 	schedule.Job
-	entry    report.Job
-	yielding bool
-	swapping bool
-	handed   int64    // bytes of the batches admitted so far
-	helpers  code.Set // that its plans have used
+	entry      report.Job
+	yielding   bool
+	swapping   bool
+	handed     int64     // bytes of the batches admitted so far
+	crossing   int64     // what those under way ask of other sites
+	admittedAt time.Time // the last one
+	helpers    code.Set  // that its plans have used
 }
 
 func (h *leader) start(ctx context.Context, w *work, next schedule.Job) {

@@ -30,6 +30,7 @@ const (
 	// backlog is how much of the links' budgets may be asked for and still to come. What is asked for
 	// cannot be taken back, so a longer queue would keep endangered stripes waiting behind safer ones.
 	backlog = 4 * time.Second
+	overdue = backlog + time.Second
 	// headStart is how long a more urgent job that is still listing keeps the others back.
 	headStart = time.Second
 )
@@ -70,6 +71,7 @@ func (h *leader) admit(ctx context.Context, t *ticket) (leave func(), err error)
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.throttle.weight, h.throttle.crossing = h.throttle.weight-t.weight, h.throttle.crossing-t.crossing
+		t.job.crossing -= t.crossing
 		h.admitNext()
 	}, nil
 }
@@ -95,6 +97,7 @@ func (h *leader) admitNext() {
 			t.job.entry.Started = time.Now().UnixMilli()
 		}
 		th.weight, th.crossing, t.job.handed = th.weight+t.weight, th.crossing+t.crossing, t.job.handed+t.bytes
+		t.job.crossing, t.job.admittedAt = t.job.crossing+t.crossing, time.Now()
 		t.answer <- nil
 		return true
 	})
@@ -113,6 +116,13 @@ func (th *throttle) refuse(err error, which func(*ticket) bool) {
 // behind says whether a job's next batch would have to wait for a more urgent job's.
 func (th *throttle) behind(j schedule.Job) bool {
 	return slices.ContainsFunc(th.waiting, func(t *ticket) bool { return t.job.Urgency(j) < 0 })
+}
+
+// blocks says whether a job keeps a more urgent one off the links with batches that are overdue, as
+// they are when the budget has just been cut.
+func (th *throttle) blocks(j *job, now time.Time) bool {
+	return j.crossing > 0 && now.Sub(j.admittedAt) > overdue &&
+		slices.ContainsFunc(th.waiting, func(t *ticket) bool { return t.crossing > 0 && t.job.Margin < j.Margin })
 }
 
 func (j *job) progress() float64 { return float64(j.handed) / float64(max(j.entry.Bytes, 1)) }
