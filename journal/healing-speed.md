@@ -53,8 +53,9 @@ Timing each step of each job showed batches flowing at 700 MB/s, but only for ha
 The first listing took 200 ms, on cold connections. The second wave could not start listing until the first had nearly
 finished, because the schedule kept safer volumes out while endangered ones ran. With capped disks the same rule left disks idle.
 
-Now twice as many jobs run as there are nodes, so the next ones have listed before they are needed, and order is kept one
-level down: batches are admitted by margin (ce9c9d6). Listing uses the connection that polls keep warm, and takes 100 ms.
+Now the jobs that are next in the queue list before they are needed, and order is kept one level down: batches are admitted
+by margin (ce9c9d6). At first we simply ran twice as many jobs, all in step. Then a small site had no queue left to reorder, and
+the test of repair order rightly failed. Now the second half takes only the room that the first leaves. Listing uses the connection that polls keep warm, and takes 100 ms.
 
 ## The busiest disk
 

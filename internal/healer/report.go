@@ -175,9 +175,6 @@ func (h *leader) reportRepair(r *report.Repair, detail bool) {
 		entry := h.entry(j)
 		if w := h.work[j.Volume]; w != nil && w.job != nil {
 			entry.Started = w.job.entry.Started
-			if j.Waits == "" && h.throttle.behind(j) {
-				entry.State = schedule.Queued
-			}
 		}
 		r.Queue = append(r.Queue, entry)
 	}

@@ -62,7 +62,7 @@ func (h *leader) describe(v *schedule.Volume, w *work, now time.Time) {
 		}
 	}
 	if v.Sealing = w.sealing; w.job != nil {
-		v.Running, v.Swapping = w.job.epoch, w.job.swapping
+		v.Running, v.Swapping, v.Next = w.job.epoch, w.job.swapping, w.job.Next
 	}
 	if now.Before(w.rests) {
 		v.Trouble = w.trouble

@@ -76,8 +76,8 @@ func (h *leader) admit(ctx context.Context, t *ticket) (leave func(), err error)
 	}, nil
 }
 
-// admitNext lets batches go while there is room, those with the least margin first. Jobs that are
-// equally urgent advance in step, which keeps the mix of disks that their targets were chosen for.
+// admitNext lets batches go while there is room, those with the least margin first. Jobs whose
+// turn it is advance in step, which keeps the mix of disks that their targets were chosen for.
 func (h *leader) admitNext() {
 	th := &h.throttle
 	th.refuse(errYielded, func(t *ticket) bool { return t.job.yielding })
@@ -85,7 +85,7 @@ func (h *leader) admitNext() {
 		return
 	}
 	slices.SortStableFunc(th.waiting, func(a, b *ticket) int {
-		return cmp.Or(a.job.Urgency(b.job.Job), cmp.Compare(a.job.progress(), b.job.progress()))
+		return cmp.Or(a.job.Turn(b.job.Job), cmp.Compare(a.job.progress(), b.job.progress()))
 	})
 	room, listing := h.backlogBytes(), h.listing()
 	th.waiting = slices.DeleteFunc(th.waiting, func(t *ticket) bool {
@@ -111,11 +111,6 @@ func (th *throttle) refuse(err error, which func(*ticket) bool) {
 		}
 		return refused
 	})
-}
-
-// behind says whether a job's next batch would have to wait for a more urgent job's.
-func (th *throttle) behind(j schedule.Job) bool {
-	return slices.ContainsFunc(th.waiting, func(t *ticket) bool { return t.job.Urgency(j) < 0 })
 }
 
 // blocks says whether a job keeps a more urgent one off the links with batches that are overdue, as

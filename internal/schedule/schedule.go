@@ -19,10 +19,8 @@ import (
 )
 
 const (
-	// More jobs run than a site can serve at once, so that the next has listed its stripes before the
-	// last is done. Their batches take turns by Urgency.
-	leastJobs   = 32
-	jobsPerNode = 2
+	// A site runs a job for each node, and at least this many.
+	leastJobs = 16
 	// urgent is the margin at or below which repair waits for nothing, whatever it costs.
 	urgent = 2
 )
@@ -58,6 +56,7 @@ type Volume struct {
 	Elsewhere code.Set                // positions of other sites that are dead or out of reach
 
 	Running  volume.Epoch  // the hold that a job is running under, or zero
+	Next     bool          // that job is queued, and only getting ready
 	Sealing  bool          // a seal is on its way to the map
 	Swapping bool          // its job has only the swap left
 	Trouble  string        // why its last job failed, while it rests
@@ -93,6 +92,9 @@ type Job struct {
 	Bytes    int64  // left to rebuild
 	Chore    bool   // nothing is lost: it only moves or releases slots
 	Waits    string // empty if it runs
+	// Next is for a queued job whose turn is near. It lists its stripes now, so that the site never waits
+	// for that, and takes whatever room the running jobs leave.
+	Next bool
 
 	from     *Volume
 	wanted   code.Set
@@ -133,7 +135,7 @@ func Decide(s *Site) Orders {
 	}
 	slices.SortFunc(d.Queue, func(a, b Job) int {
 		// Among equals, what runs goes on, and the longest starts first so that all end together.
-		return cmp.Or(a.Urgency(b), cmp.Compare(min(b.from.Running, 1), min(a.from.Running, 1)),
+		return cmp.Or(a.Urgency(b), b.from.standing()-a.from.standing(),
 			cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Volume, b.Volume))
 	})
 	// Targets are chosen in the same order, so that the last room goes to the most endangered.
@@ -147,6 +149,30 @@ func Decide(s *Site) Orders {
 		d.rebalance()
 	}
 	return d.Orders
+}
+
+func (v *Volume) standing() int {
+	switch {
+	case v.Running == 0:
+		return 0
+	case v.Next:
+		return 1
+	}
+	return 2
+}
+
+// Started says whether the job should be under way, if only to list its stripes.
+func (a Job) Started() bool { return a.Waits == "" || a.Next }
+
+// Turn orders the batches of jobs that are under way.
+func (a Job) Turn(b Job) int {
+	if urgency := a.Urgency(b); urgency != 0 || a.Next == b.Next {
+		return urgency
+	}
+	if a.Next {
+		return 1
+	}
+	return -1
 }
 
 // Urgency is negative if a goes before b, and zero if either may.
@@ -199,10 +225,11 @@ func (d *decision) dispatch() {
 	places := 0
 	for _, n := range d.Nodes {
 		if n.State < Silent {
-			places += jobsPerNode
+			places++
 		}
 	}
 	places = max(places, leastJobs)
+	next := places
 	for i := range d.Queue {
 		job := &d.Queue[i]
 		running := job.from.Running != 0
@@ -211,7 +238,9 @@ func (d *decision) dispatch() {
 			continue
 		case job.Waits != "":
 		case places <= 0:
-			job.Waits = Queued
+			if job.Waits = Queued; next > 0 && d.obstacle(job) == "" {
+				job.Next, next = true, next-1
+			}
 		default:
 			job.Waits = d.obstacle(job)
 		}
@@ -220,11 +249,11 @@ func (d *decision) dispatch() {
 			places--
 		}
 		switch {
-		case job.Waits == "" && !running:
+		case job.Started() && !running:
 			d.Start = append(d.Start, job.Volume)
 		case (job.Waits == NoTarget || job.needless) && running:
 			d.Abort = append(d.Abort, job.Volume)
-		case job.Waits != "" && running:
+		case !job.Started() && running:
 			d.Yield = append(d.Yield, job.Volume)
 		}
 	}

@@ -42,11 +42,11 @@ func (w *world) work() {
 			flows = append(flows, f)
 		}
 	}
-	slices.SortStableFunc(flows, func(a, b *flow) int { return a.job.Urgency(b.job) })
+	slices.SortStableFunc(flows, func(a, b *flow) int { return a.job.Turn(b.job) })
 	accounts := make(map[resource]*account)
 	for rest := flows; len(rest) > 0; {
 		equals := 1
-		for equals < len(rest) && rest[0].job.Urgency(rest[equals].job) == 0 {
+		for equals < len(rest) && rest[0].job.Turn(rest[equals].job) == 0 {
 			equals++
 		}
 		w.share(rest[:equals], accounts)

@@ -177,7 +177,7 @@ func (w *world) decide(site *topology.Site) []schedule.Job {
 			if _, since := w.deferred[key]; next.Waits == schedule.ForCheaper && !since {
 				w.deferred[key] = w.now
 			}
-			if next.Waits == "" && w.jobs[key] == nil {
+			if next.Started() && w.jobs[key] == nil {
 				w.jobs[key] = &job{epoch: w.Volumes[next.Volume].HoldOf(site.ID).Epoch}
 				w.Starts = append(w.Starts, Start{w.now, next.Volume, next.Margin})
 			}
@@ -212,7 +212,7 @@ func (w *world) situation(site *topology.Site) *schedule.Site {
 			}
 		}
 		if j := w.jobs[jobKey{site.ID, v.ID}]; j != nil {
-			sv.Running = j.epoch
+			sv.Running, sv.Next = j.epoch, j.Next
 		}
 		if since, ok := w.deferred[jobKey{site.ID, v.ID}]; ok {
 			sv.Deferred = w.now - since
