@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -18,6 +19,8 @@ const (
 	// linger is how long we read and drop the rest of a refused upload. Most clients send the whole body before
 	// they look for an answer, and closing on them would replace our error with "connection reset".
 	linger = 10 * time.Second
+
+	acceptPause = 50 * time.Millisecond
 )
 
 // pace is one direction's account of waiting and progress.
@@ -60,12 +63,22 @@ type listener struct {
 	patience time.Duration
 }
 
+// Accept waits out a shortage of descriptors or memory, at which fasthttp would stop serving.
 func (l listener) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
+	for isShortage(err) {
+		time.Sleep(acceptPause)
+		c, err = l.Listener.Accept()
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &clientConn{Conn: c, out: pace{patience: l.patience}}, nil
+}
+
+func isShortage(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errno == syscall.EMFILE || errno == syscall.ENFILE || errno == syscall.ENOBUFS || errno == syscall.ENOMEM
 }
 
 // clientConn gives up on a client that takes its answers too slowly. It lies under TLS, if there is any.
