@@ -44,6 +44,7 @@ type Client struct {
 	cluster    func() *topology.Cluster
 	id         *pki.Identity
 	transports [lanes]*http.Transport
+	turns      turns
 }
 
 // NewClient returns a client for a process in the given site.
@@ -61,7 +62,7 @@ func NewClient(cluster func() *topology.Cluster, site topology.SiteID, id *pki.I
 		protocol := "http/1.1"
 		switch lane {
 		case near:
-			t.MaxIdleConnsPerHost, t.MaxIdleConns, t.IdleConnTimeout = 32, 4096, nearIdle
+			t.MaxIdleConns, t.IdleConnTimeout = 4096, nearIdle
 		case Control, Quick:
 			protocol, t.MaxConnsPerHost, t.HTTP2 = "h2", 1, http2Config()
 			// A cut link sends no resets, so only silence shows that the connection is gone.
@@ -70,6 +71,13 @@ func NewClient(cluster func() *topology.Cluster, site topology.SiteID, id *pki.I
 		t.Protocols.SetHTTP1(protocol != "h2")
 		t.Protocols.SetHTTP2(protocol == "h2")
 		t.DialTLSContext = func(ctx context.Context, _, addr string) (net.Conn, error) {
+			if lane == near {
+				release, err := c.turns.take(ctx, addr)
+				if err != nil {
+					return nil, err
+				}
+				defer release()
+			}
 			return c.dial(ctx, addr, protocol)
 		}
 		c.transports[lane] = t
@@ -118,6 +126,8 @@ func (e Endpoint[Q, A]) Call(ctx context.Context, c *Client, lane Lane, to *topo
 	if p := payloadOf(q); p != nil {
 		loan.before = p.Before
 	}
+	ended := make(chan struct{})
+	defer close(ended)
 	request := (&http.Request{
 		Method:        http.MethodPost,
 		URL:           &url.URL{Scheme: "https", Host: to.Name, Path: "/v1/" + e.Name},
@@ -126,7 +136,7 @@ func (e Endpoint[Q, A]) Call(ctx context.Context, c *Client, lane Lane, to *topo
 		GetBody:       func() (io.ReadCloser, error) { return &loanReader{loan: loan}, nil },
 		// Neither is sent. The first lets net/http try again when a pooled connection has died.
 		Header: http.Header{"Idempotency-Key": nil, "User-Agent": nil},
-	}).WithContext(ctx)
+	}).WithContext(context.WithValue(ctx, callEnded{}, ended))
 	if len(chunks) == 1 {
 		request.Body = inMemory(chunks[0])
 	}
