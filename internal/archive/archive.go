@@ -9,11 +9,9 @@ package archive
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"sync"
 	"time"
 
-	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/buffer"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/gather"
@@ -34,9 +32,6 @@ const (
 	codedMemory     = 80 << 20
 	smallMemory     = 256 << 20 // for small writes, and again for small reads
 )
-
-// suspicion is how long a node that let us down is avoided: until its healer's view has arrived.
-const suspicion = 1500 * time.Millisecond
 
 // Sites reaches the nodes. It is a relay.
 type Sites interface {
@@ -69,12 +64,12 @@ type Archive struct {
 	cache                                *cache
 	incoming, coded, outgoing, readAhead *buffer.Budget
 	smallWrites, smallReads              *buffer.Budget
+	suspects, failedWrites               suspects // the second are among the first
 
-	mu       sync.Mutex
-	suspects map[topology.NodeID]time.Time
-	packs    map[stripe.Group]*pack
-	choices  choices
-	turn     int
+	mu      sync.Mutex
+	packs   map[stripe.Group]*pack
+	choices choices
+	turn    int
 }
 
 // choices are the writable volumes, with what they were worked out from.
@@ -96,7 +91,7 @@ func New(c Config) *Archive {
 		incoming: buffer.NewBudget(incomingMemory), coded: buffer.NewBudget(codedMemory),
 		outgoing: buffer.NewBudget(outgoingMemory), readAhead: buffer.NewBudget(readAheadMemory),
 		smallWrites: buffer.NewBudget(smallMemory), smallReads: buffer.NewBudget(smallMemory),
-		suspects: make(map[topology.NodeID]time.Time), packs: make(map[stripe.Group]*pack),
+		packs: make(map[stripe.Group]*pack),
 	}
 }
 
@@ -110,22 +105,4 @@ func (a *Archive) Writable() ([]*volume.Volume, error) {
 		c.volumes, c.refusal = health.Writable(snapshot.Volumes)
 	}
 	return a.choices.volumes, a.choices.refusal
-}
-
-func (a *Archive) suspect(v *volume.Volume, positions code.Set) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for p := range positions.All() {
-		a.suspects[v.Nodes[p]] = time.Now()
-	}
-}
-
-func (a *Archive) suspected(v *volume.Volume) code.Set {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	maps.DeleteFunc(a.suspects, func(_ topology.NodeID, at time.Time) bool { return time.Since(at) > suspicion })
-	if len(a.suspects) == 0 {
-		return code.Set{}
-	}
-	return v.Where(func(n topology.NodeID) bool { return !a.suspects[n].IsZero() })
 }

@@ -109,11 +109,11 @@ func (a *Archive) choose(ctx context.Context, refused []*volume.Volume) (*volume
 		turn := a.turn
 		a.mu.Unlock()
 		waited := time.Since(start)
-		for i := range volumes {
-			v := volumes[(turn+i)%len(volumes)]
-			if waited > suspicion || !slices.Contains(refused, v) && a.suspected(v).Empty() {
-				return v, nil
-			}
+		if waited > suspicion && len(volumes) > 0 {
+			return volumes[turn%len(volumes)], nil
+		}
+		if v := a.trusted(volumes, refused, turn); v != nil {
+			return v, nil
 		}
 		if err != nil && (waited > volumeWait || waited > refusalWait && a.Sites.Health().Refusal() != nil) {
 			return nil, err
@@ -122,6 +122,19 @@ func (a *Archive) choose(ctx context.Context, refused []*volume.Volume) (*volume
 			return nil, err
 		}
 	}
+}
+
+// trusted gives the next volume that is not to be passed over, or nil. A node that was only late for a read
+// is avoided if possible, but not waited for: on a busy cluster nearly every volume has one.
+func (a *Archive) trusted(volumes, refused []*volume.Volume, turn int) *volume.Volume {
+	for _, avoid := range []*suspects{&a.suspects, &a.failedWrites} {
+		for i := range volumes {
+			if v := volumes[(turn+i)%len(volumes)]; !slices.Contains(refused, v) && avoid.in(v).Empty() {
+				return v
+			}
+		}
+	}
+	return nil
 }
 
 func (a *Archive) attempt(
@@ -182,7 +195,8 @@ func (a *Archive) judge(v *volume.Volume, site int, outcomes []protocol.Outcome)
 		default:
 			err = fmt.Errorf("position %d of volume %d did not answer", p, v.ID)
 		}
-		a.suspect(v, code.SetOf(p))
+		a.suspects.add(v, code.SetOf(p))
+		a.failedWrites.add(v, code.SetOf(p))
 	}
 	return err
 }

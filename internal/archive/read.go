@@ -200,7 +200,7 @@ func (a *Archive) readBlocks(ctx context.Context, e stripe.Extent, first, last i
 			for suspect := range asked.All() {
 				if try(distrust{without: code.SetOf(suspect)}); err == nil {
 					a.Log.Error("a read is right only without one helper", "volume", v.ID, "position", suspect)
-					a.suspect(v, code.SetOf(suspect))
+					a.suspects.add(v, code.SetOf(suspect))
 					break
 				}
 			}
@@ -232,7 +232,7 @@ func (a *Archive) decode(
 	}
 	memory = buffer.Get(size)
 	down, slow := a.Sites.Health().Trouble(v)
-	slow = slow.Union(a.suspected(v))
+	slow = slow.Union(a.suspects.in(v))
 
 	results, free := make([]gather.Result, len(windows)), memory
 	var wg sync.WaitGroup
@@ -252,7 +252,7 @@ func (a *Archive) decode(
 	wg.Wait()
 	for _, r := range results {
 		if err = firstError(err, r.Errs[0]); ctx.Err() == nil {
-			a.suspect(v, r.Troubled)
+			a.suspects.add(v, r.Troubled)
 		}
 		all.Asked, all.Crossed = all.Asked.Union(r.Asked), all.Crossed || r.Crossed
 	}
