@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,6 +50,7 @@ type run struct {
 	writes      *semaphore.Weighted // one unit for each client's write under way
 	current     atomic.Bool         // it is a voter, and has applied an entry that it proposed in this run
 	serving     atomic.Bool
+	readers     sync.Map // the names of the peers that have opened its stream of messages
 }
 
 func (m *member) startEtcd() (r *run, err error) {

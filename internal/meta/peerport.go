@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -28,6 +29,9 @@ const (
 	maxRaftPost = 8 << 20
 	probeStall  = 10 * time.Minute
 )
+
+// messageStream carries all but the leader's appends.
+var messageStream = rafthttp.RaftStreamPrefix + "/message/"
 
 var errStopped = errors.New("etcd is not running there")
 
@@ -93,6 +97,9 @@ func (m *member) raftStream(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	for {
 		if ok, _ := m.trusts(ctx, askerOf(r), struct{}{}); ok {
+			if _, run := m.snapshot(); run != nil && strings.HasPrefix(r.URL.Path, messageStream) {
+				run.readers.Store(askerOf(r), true)
+			}
 			m.toEtcd(w, r)
 			return
 		}

@@ -77,6 +77,9 @@ func (m *member) work(ctx context.Context, run *run) error {
 	if err := m.folder.ForgetCrash(); err != nil {
 		return err
 	}
+	if err := awaitStream(ctx, run); err != nil {
+		return err
+	}
 	for {
 		listener, err := m.Listen(m.Self.Addr)
 		if err != nil {
@@ -112,6 +115,21 @@ func catchUp(ctx context.Context, run *run) error {
 		pace.Sleep(ctx, retryPause)
 	}
 	return ctx.Err()
+}
+
+// awaitStream waits until the leader reads this member's stream. After a power cut it goes on listening
+// to the dead one for 30 s, since etcd's read timeout has no effect. Meanwhile messages go as single posts,
+// a few in each round trip, and most writes proposed here would be dropped. Other members serve better.
+func awaitStream(ctx context.Context, run *run) error {
+	for run.Leader() != run.MemberID() {
+		if _, reads := run.readers.Load(run.nameOf(run.Leader())); reads {
+			return nil
+		}
+		if !sleep(ctx, heartbeat/10) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 func (m *member) becomeVoter(ctx context.Context, run *run) error {
