@@ -125,7 +125,7 @@ func awaitStream(ctx context.Context, run *run) error {
 		if _, reads := run.readers.Load(run.nameOf(run.Leader())); reads {
 			return nil
 		}
-		if !sleep(ctx, heartbeat/10) {
+		if pace.Sleep(ctx, heartbeat/10) != nil {
 			return ctx.Err()
 		}
 	}
