@@ -261,7 +261,12 @@ func (h *leader) doubt(id volume.ID, node topology.NodeID, damage uint64) {
 func (h *leader) seal(ctx context.Context, s schedule.Seal) {
 	w := h.workOn(s.Volume)
 	w.sealing, w.readying = true, time.Now()
+	views, _ := h.views(time.Now())
 	h.tasks.Go(func() {
+		if len(views) < len(h.Cluster().Sites) {
+			// A plan that does without a site is dearer, so that must not be old news.
+			h.rollCall(ctx, time.Now(), topology.Gateway)
+		}
 		err := h.term.Update(ctx, s.Volume, func(v *volume.Volume) (*volume.Volume, error) {
 			return v.Seal(h.site, s.Moves), nil
 		})

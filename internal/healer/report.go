@@ -11,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/protocol"
 	"github.com/regrow-archive/regrow/internal/report"
 	"github.com/regrow-archive/regrow/internal/schedule"
+	"github.com/regrow-archive/regrow/internal/topology"
 	"github.com/regrow-archive/regrow/internal/volume"
 )
 
@@ -23,7 +24,7 @@ const (
 // report polls every process first, so that "healthy" is never old news.
 func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protocol.SiteReport, error) {
 	asked := time.Now()
-	h.rollCall(ctx, asked)
+	h.rollCall(ctx, asked, topology.Node, topology.Gateway)
 	if q.Save {
 		if err := h.recordTotals(ctx); err != nil {
 			return nil, err
@@ -48,10 +49,10 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 	return r, nil
 }
 
-// rollCall returns when each process has answered a new poll or failed one.
-func (h *leader) rollCall(ctx context.Context, asked time.Time) {
+// rollCall returns when each process in those roles has answered a new poll or failed one.
+func (h *leader) rollCall(ctx context.Context, asked time.Time, roles ...topology.Role) {
 	h.mu.Lock()
-	pending := h.processes()
+	pending := slices.DeleteFunc(h.processes(), func(w *watched) bool { return !slices.Contains(roles, w.Role) })
 	h.mu.Unlock()
 	for _, w := range pending {
 		signal(w.poke)

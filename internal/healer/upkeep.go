@@ -115,7 +115,7 @@ func (h *leader) recordTotals(ctx context.Context) error {
 	}
 	h.mu.Unlock()
 	// They are told first, or a leader that took over just after the write would count their share again.
-	h.rollCall(ctx, time.Now())
+	h.rollCall(ctx, time.Now(), topology.Node, topology.Gateway)
 	return h.term.SetTotals(ctx, totals)
 }
 
