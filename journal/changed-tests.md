@@ -37,10 +37,10 @@ before its first commit, and is known only from its author's description.
 A, B and D are told in [promise-checks.md](promise-checks.md#what-failed-and-why). `test/midrepair_test.go` has only
 gained a test. Two race tests that were made stricter are in [races.md](races.md#wrong-guesses).
 
-## Three packages now run alone
+## Two packages now run alone
 
 A full run failed three tests while about 30 packages ran at once with `-race`, beside up to 135 etcd processes. The
-healer was then changed for the third, and `test/run` now runs `internal/meta`, `test/races` and `test` one at a time.
+healer was then changed for the third, and `test/run` was made to run `internal/meta`, `test/races` and `test` one at a time.
 No test file changed. This verdict comes from reading the log and the code; nothing was run for it.
 
 | test | what happened | verdict |
@@ -64,5 +64,7 @@ groups at once. The run as a whole is gentler. For `internal/meta` we accept tha
 a starved client may refuse. A pass there is no sign that anything was mended. For `test/races` we do not: the test was
 right, and the load of the other packages is what found the fault. It should go back among them, or gain a test that
 forces the old view and fails without the fix.
+
+On that verdict `test/races` went back among the others, and `Dial`'s comment was corrected.
 
 The three tests under [Weaker, and put back](#weaker-and-put-back) were read too, and each is as that table says.
