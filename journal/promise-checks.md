@@ -37,6 +37,21 @@ The other 43 of 5001-5055 were cut off unjudged, when the time on those machines
 No run had a wrong byte, a stale read, a refused write that showed, or a crash. One node's repair, on the meter, for each
 byte rebuilt: `rs` 19.03, `msr` 1.507 to 1.512, `mbr` 1.005 to 1.010, `hybrid` and `local` at most 0.003.
 
+## The last check
+
+At `b9b1994`, on fresh seeds, each run once, with 8 cores to itself. Every batch has equal shares of the five profiles.
+**80 seeds and 3,613 faults broke no promise.**
+
+| seeds | how | runs | faults | requests | acknowledged changes | fragments checked | longest wait to heal |
+|---|---|---:|---:|---:|---:|---:|---:|
+| 8001-8060 | | 60 | 2,561 | 419,377 | 96,214 | 1,439,348 | 10 s |
+| 8101-8110 | `--beyond` | 10 | 426 | 58,304 | 12,278 | | |
+| 8201-8205 | `--rest 30s` | 5 | 221 | 114,231 | 28,779 | 433,856 | 8 s |
+| 8301-8305 | `--rate 400 --rounds 8` | 5 | 405 | 266,316 | 64,815 | 799,918 | 52 s |
+
+Seeds 4005, 4013 and 4019, flagged before, passed at that commit too. So did CI's three seeds on two cores, but
+they took 361, 270 and 77 s there.
+
 ## What failed, and why
 
 One was the system's fault, and three were the checker's. Each replacement kept the seeds, the schedule, the workload
