@@ -44,3 +44,5 @@ These were decided on paper, not measured.
 - Stripes that a job or an audit found dead were freed at once. One may have been replaced a second ago, under a reader.
   They now wait as long as any other.
 - A timeout in the node chose dearer plans: see [healing-speed.md](healing-speed.md).
+- A job that had to give way waited for its batches under way, however long they took. With the budget cut to 1 kB/s, a volume
+  that had just lost a third fragment sat behind its own old job for minutes. The test of repair order found it. They now get five seconds.

@@ -190,7 +190,7 @@ func (h *leader) step(ctx context.Context) {
 		h.seal(ctx, s)
 	}
 	for _, id := range orders.Yield {
-		h.work[id].job.yielding = true
+		h.work[id].job.yield()
 	}
 	for _, id := range orders.Abort {
 		h.work[id].job.abort()
@@ -205,11 +205,9 @@ func (h *leader) step(ctx context.Context) {
 			w.deferred = now
 		}
 		if w.job != nil {
-			// Nodes are patient with helpers, which may only be busy. One that has fallen silent is not. But
-			// the pieces already asked for will cross the links anyway, so their batches get the time to use them.
+			// Nodes are patient with helpers, which may only be busy. One that has fallen silent is not.
 			if !next.Unusable.Minus(w.job.Unusable).Intersect(w.job.helpers).Empty() {
-				w.job.yielding = true
-				time.AfterFunc(overdue, w.job.abort)
+				w.job.yield()
 			}
 			if h.deserted(w.job) || h.throttle.blocks(w.job, now) {
 				w.job.abort()

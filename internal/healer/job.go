@@ -85,6 +85,15 @@ func (h *leader) start(ctx context.Context, w *work, next schedule.Job) {
 	})
 }
 
+// yield stops a job. The pieces already asked for will cross the links anyway, so their batches get
+// the time to use them, but no more: under a small budget they could take hours. It needs the mutex.
+func (j *job) yield() {
+	if !j.yielding {
+		j.yielding = true
+		time.AfterFunc(overdue, j.abort)
+	}
+}
+
 func (h *leader) finish(w *work, j *job, err error, stopped bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
