@@ -8,8 +8,9 @@ const (
 	fragmentOverhead = 500      // bytes stored with each fragment: its header and manifest
 	checksumShare    = 0.001    // of a fragment, stored as block checksums
 
-	// healSlowdown is the time that a heal takes over the least that the caps allow. Not yet measured.
-	healSlowdown = 1.0
+	// healSlowdown is the time that a heal takes over the least that the caps allow: the median of the capped runs
+	// in docs/performance.md.
+	healSlowdown = 1.2
 
 	repairFloor = 0.1  // of a disk, which repair gets however busy clients are
 	writeLimit  = 0.85 // of a node's capacity; above it, writes are refused

@@ -108,9 +108,9 @@ func TestBillsAndTimesAgreeWithSumsDoneByHand(t *testing.T) {
 	// A small range lies in one site, which is the reader's one time in four.
 	near(t, "local's reads", local.ReadCrossSite, 0.75, 0.03)
 	// Three links share the load, and repair has half of each one's 5 GB/s.
-	about("mbr's rack", mbr.Rack.HealSeconds, 40*mbrNodeTB*1e12*1.25/3/2.5e9)
+	about("mbr's rack", mbr.Rack.HealSeconds, healSlowdown*40*mbrNodeTB*1e12*1.25/3/2.5e9)
 	// 299 disks read 5.5 and write 1 for each byte, beside a quarter of the peak load.
-	about("local's node", local.Node.HealSeconds, localSiteTB*1e12/300*6.5/(299*200e6-(5e9*1.6+10e9)/4))
+	about("local's node", local.Node.HealSeconds, healSlowdown*localSiteTB*1e12/300*6.5/(299*200e6-(5e9*1.6+10e9)/4))
 	if mbr.Rack.LimitedBy != "links" || local.Node.LimitedBy != "disks" {
 		t.Errorf("the limits are %s and %s", mbr.Rack.LimitedBy, local.Node.LimitedBy)
 	}
