@@ -37,7 +37,7 @@ The other 43 of 5001-5055 were cut off unjudged, when the time on those machines
 No run had a wrong byte, a stale read, a refused write that showed, or a crash. One node's repair, on the meter, for each
 byte rebuilt: `rs` 19.03, `msr` 1.507 to 1.512, `mbr` 1.005 to 1.010, `hybrid` and `local` at most 0.003.
 
-## The last check
+## The check before the last fixes
 
 At `b9b1994`, on fresh seeds, each run once, with 8 cores to itself. Every batch has equal shares of the five profiles.
 **80 seeds and 3,613 faults broke no promise.**
@@ -51,6 +51,20 @@ At `b9b1994`, on fresh seeds, each run once, with 8 cores to itself. Every batch
 
 Seeds 4005, 4013 and 4019, flagged before, passed at that commit too. So did CI's three seeds on two cores, but
 they took 361, 270 and 77 s there.
+
+## The last check
+
+The healer changed twice after `b9b1994`, so someone who wrote none of regrow repeated the check at `19cb236`. Each
+seed was fresh and ran once, alone on one of 30 virtual machines of 8 cores, over its loopback. Both batches have equal
+shares of the five profiles. **60 seeds and 2,596 faults broke no promise.**
+
+| seeds | how | runs | faults | requests | acknowledged changes | fragments checked | longest wait to heal |
+|---|---|---:|---:|---:|---:|---:|---:|
+| 9001-9050 | the defaults | 50 | 2,169 | 367,255 | 83,953 | 1,278,636 | 20 s |
+| 9101-9110 | `--beyond` | 10 | 427 | 61,316 | 12,788 | | |
+
+Of the requests, 45,318 and 13,873 ended in errors, which the checks allow. Torn uploads and requests to dead gateways
+count among them. The runs with `--rest 30s` and `--rate 400` were not repeated.
 
 ## What failed, and why
 
