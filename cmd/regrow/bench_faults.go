@@ -16,7 +16,7 @@ type benchFaultsCmd struct {
 	Profile string        `default:"by-seed" enum:"by-seed,rs,msr,mbr,hybrid,local" help:"The code. With by-seed, any five seeds in a row cover all five."`
 	Rounds  int           `default:"4" help:"Rounds of about ten faults each."`
 	Rate    float64       `default:"100" help:"Requests a second."`
-	Rest    time.Duration `help:"Calm after each round. With 30s, the next round meets recoding." placeholder:"30s"`
+	Rest    time.Duration `help:"Calm after each round. With 30s, the next round meets recoding." placeholder:"DURATION"`
 	Beyond  bool          `help:"Go past the tolerances, where an answer must be right or an error."`
 	Dir     string        `help:"An empty folder for the lab, its logs and the record (default: kept only on failure)." placeholder:"D" type:"path"`
 	seedFlag
