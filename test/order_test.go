@@ -2,11 +2,16 @@ package test
 
 import (
 	"cmp"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/admin"
+	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/recovery"
 	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/internal/volume"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
@@ -37,17 +42,24 @@ func TestTheMostEndangeredStripesGoFirst(t *testing.T) {
 	c.Lab("destroy", first...)
 	before := settled(first...)
 
-	elsewhere := c.Rack(c.Sites[2], 0)
+	// The next two failures are aimed at the volume whose turn comes last.
+	last := before[len(before)-1]
+	if last.State != "queued" {
+		t.Fatalf("no volume has to wait its turn: %+v", before)
+	}
+	elsewhere := holdersOf(t, c, volume.ID(last.Volume), c.Sites[2])[:2]
+	second := slices.DeleteFunc(holdersOf(t, c, volume.ID(last.Volume), site), func(n string) bool { return slices.Contains(first, n) })[:2]
+
 	c.Lab("kill", elsewhere...)
-	if !reordered(before, settled(elsewhere...)) {
+	if !promoted(last, settled(elsewhere...)) {
 		t.Error("losses in another site did not reorder this site's work")
 	}
 	c.Lab("start", elsewhere...)
 	c.AwaitState("up", elsewhere...)
 
-	second := []string{c.Rack(site, 2)[0], c.Rack(site, 3)[0]}
 	c.Lab("destroy", second...)
-	if !reordered(before, settled(second...)) {
+	final := settled(second...)
+	if !promoted(last, final) {
 		t.Error("a new failure did not reorder the work")
 	}
 
@@ -67,7 +79,7 @@ func TestTheMostEndangeredStripesGoFirst(t *testing.T) {
 	if noneLacksTwo.Healthy {
 		t.Error("stripes lacked two fragments until the very end")
 	}
-	checkStartOrder(t, jobsOf(end.Repair.Done, site), released)
+	checkStartOrder(t, final, jobsOf(end.Repair.Done, site), released)
 	c.VerifyAtTolerance(site)
 }
 
@@ -87,16 +99,29 @@ func checkNoneOvertakes(t *testing.T, queue []report.Job) {
 	}
 }
 
-// reordered says whether a volume that had to wait its turn has lost margin, and no longer has to.
-func reordered(before, after []report.Job) bool {
-	for _, was := range before {
-		for _, is := range after {
-			if was.Volume == is.Volume && was.State == "queued" && is.Margin < was.Margin && is.State != "queued" {
-				return true
-			}
+// holdersOf gives a volume's nodes in one site.
+func holdersOf(t *testing.T, c *labtest.Cluster, id volume.ID, site string) (names []string) {
+	client, err := admin.Open(filepath.Join(c.Dir, "cluster.yaml"))
+	c.Must(err)
+	defer client.Close()
+	c.Must(client.WithMetadata(t.Context(), func(metadata recovery.Cluster) error {
+		m, err := clustermap.Load(t.Context(), metadata.Map)
+		if err != nil {
+			return err
 		}
-	}
-	return false
+		for _, node := range m.Volumes[id].Nodes {
+			names = append(names, metadata.File.Node(node).Name)
+		}
+		return nil
+	}))
+	return slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(c.Nodes(site), name) })
+}
+
+// promoted says whether a volume that had to wait its turn has lost margin, and no longer has to.
+func promoted(was report.Job, queue []report.Job) bool {
+	return slices.ContainsFunc(queue, func(is report.Job) bool {
+		return is.Volume == was.Volume && is.Margin < was.Margin && is.State != "queued"
+	})
 }
 
 func mostMissing(s *report.Status) (most int) {
@@ -109,7 +134,7 @@ func mostMissing(s *report.Status) (most int) {
 }
 
 // checkStartOrder shows the volumes' repair order against their margins.
-func checkStartOrder(t *testing.T, done []report.Job, since time.Time) {
+func checkStartOrder(t *testing.T, queue, done []report.Job, since time.Time) {
 	t.Helper()
 	done = slices.DeleteFunc(done, func(j report.Job) bool { return j.Finished < since.UnixMilli() })
 	for i := range done {
@@ -119,6 +144,9 @@ func checkStartOrder(t *testing.T, done []report.Job, since time.Time) {
 	var margins []int
 	for _, j := range done {
 		margins = append(margins, j.Margin)
+		if i := slices.IndexFunc(queue, func(q report.Job) bool { return q.Volume == j.Volume }); i >= 0 && queue[i].Margin != j.Margin {
+			t.Errorf("volume %d had a margin of %d, and its repair is recorded with %d", j.Volume, queue[i].Margin, j.Margin)
+		}
 	}
 	t.Logf("margins in the order of repair: %v", margins)
 	if len(margins) == 0 || !slices.IsSorted(margins) || margins[0] == margins[len(margins)-1] {

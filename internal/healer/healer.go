@@ -209,10 +209,12 @@ func (h *leader) step(ctx context.Context) {
 			if !next.Unusable.Minus(w.job.Unusable).Intersect(w.job.helpers).Empty() {
 				w.job.yield()
 			}
-			if h.deserted(w.job) || h.throttle.blocks(w.job, now) {
+			if h.deserted(w.job) || h.blocks(w.job, now) {
 				w.job.abort()
 			}
-			w.job.Job = next
+			if w.job.Job = next; !w.job.swapping {
+				w.job.entry.Missing, w.job.entry.Margin = next.Missing.Len(), next.Margin
+			}
 		} else if start[next.Volume] {
 			h.start(ctx, w, next)
 		}

@@ -113,11 +113,14 @@ func (th *throttle) refuse(err error, which func(*ticket) bool) {
 	})
 }
 
-// blocks says whether a job keeps a more urgent one off the links with batches that are overdue, as
-// they are when the budget has just been cut.
-func (th *throttle) blocks(j *job, now time.Time) bool {
-	return j.crossing > 0 && now.Sub(j.admittedAt) > overdue &&
-		slices.ContainsFunc(th.waiting, func(t *ticket) bool { return t.crossing > 0 && t.job.Margin < j.Margin })
+// blocks says whether a job keeps a more urgent one off the links with batches that are overdue, or
+// are sure to be, as when the budget has just been cut.
+func (h *leader) blocks(j *job, now time.Time) bool {
+	if j.crossing == 0 || !slices.ContainsFunc(h.throttle.waiting, func(t *ticket) bool { return t.crossing > 0 && t.job.Margin < j.Margin }) {
+		return false
+	}
+	room := h.backlogBytes()
+	return now.Sub(j.admittedAt) > overdue || room > 0 && float64(j.crossing)/float64(room) > overdue.Seconds()/backlog.Seconds()
 }
 
 func (j *job) progress() float64 { return float64(j.handed) / float64(max(j.entry.Bytes, 1)) }
