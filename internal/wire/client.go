@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -26,76 +27,59 @@ const (
 )
 
 // Lane picks the connections for a call to another site, where a new one costs two round trips
-// and some billed kilobytes. Inside a site, Quick and Bulk are one pool.
+// and some billed kilobytes. Inside a site, Quick is Bulk.
 type Lane int
 
 // The lanes.
 const (
 	Control Lane = iota // one shared connection that data never delays
 	Quick               // one shared connection for small transfers
-	Bulk                // a connection for each transfer
-	near
-	lanes
+	Bulk                // a line for each transfer
 )
 
 // Client makes calls from one process.
 type Client struct {
-	site       topology.SiteID
-	cluster    func() *topology.Cluster
-	id         *pki.Identity
-	transports [lanes]*http.Transport
-	turns      turns
+	site      topology.SiteID
+	cluster   func() *topology.Cluster
+	id        *pki.Identity
+	shared    [Bulk]*http.Transport
+	near, far *pool
 }
 
 // NewClient returns a client for a process in the given site.
 func NewClient(cluster func() *topology.Cluster, site topology.SiteID, id *pki.Identity) *Client {
 	c := &Client{site: site, cluster: cluster, id: id}
-	for lane := range lanes {
+	for lane := range c.shared {
 		t := &http.Transport{
-			Protocols:           new(http.Protocols),
-			DisableCompression:  true,
-			MaxIdleConnsPerHost: 64,
-			MaxConnsPerHost:     512,
-			IdleConnTimeout:     farIdle,
-			WriteBufferSize:     16 << 10,
+			Protocols: new(http.Protocols), HTTP2: http2Config(),
+			DisableCompression: true, MaxConnsPerHost: 1, IdleConnTimeout: farIdle,
+			DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+				return c.dial(ctx, strings.TrimSuffix(addr, ":443"), "h2")
+			},
 		}
-		protocol := "http/1.1"
-		switch lane {
-		case near:
-			t.MaxIdleConns, t.IdleConnTimeout = 4096, nearIdle
-		case Control, Quick:
-			protocol, t.MaxConnsPerHost, t.HTTP2 = "h2", 1, http2Config()
-			// A cut link sends no resets, so only silence shows that the connection is gone.
-			t.HTTP2.SendPingTimeout, t.HTTP2.PingTimeout = 15*time.Second, 15*time.Second
-		}
-		t.Protocols.SetHTTP1(protocol != "h2")
-		t.Protocols.SetHTTP2(protocol == "h2")
-		t.DialTLSContext = func(ctx context.Context, _, addr string) (net.Conn, error) {
-			if lane == near {
-				release, err := c.turns.take(ctx, addr)
-				if err != nil {
-					return nil, err
-				}
-				defer release()
-			}
-			return c.dial(ctx, addr, protocol)
-		}
-		c.transports[lane] = t
+		t.Protocols.SetHTTP2(true)
+		// A cut link sends no resets, so only silence shows that the connection is gone.
+		t.HTTP2.SendPingTimeout, t.HTTP2.PingTimeout = 15*time.Second, 15*time.Second
+		c.shared[lane] = t
 	}
+	c.near = &pool{dial: c.dialLine, dialsAtOnce: dialsAtOnce, idleLimit: nearIdle, peers: make(map[string]*peer)}
+	c.far = &pool{dial: c.dialLine, dialsAtOnce: linesToOne, idleLimit: farIdle, peers: make(map[string]*peer)}
 	return c
 }
 
 // Close ends the idle connections.
 func (c *Client) Close() {
-	for _, t := range c.transports {
+	for _, t := range c.shared {
 		t.CloseIdleConnections()
 	}
+	c.near.closeIdle(0)
+	c.far.closeIdle(0)
 }
 
-func (c *Client) dial(ctx context.Context, addr, protocol string) (net.Conn, error) {
+func (c *Client) dial(ctx context.Context, name, protocol string) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialLimit)
 	defer cancel()
-	name, cluster := strings.TrimSuffix(addr, ":443"), c.cluster()
+	cluster := c.cluster()
 	to := cluster.Process(name)
 	if to == nil {
 		return nil, fmt.Errorf("%s is not in the cluster file", name)
@@ -104,7 +88,7 @@ func (c *Client) dial(ctx context.Context, addr, protocol string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	config := c.id.Client(name).Clone()
+	config := c.id.Client(name)
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{protocol}, true
 	conn := tls.Client(&corked{Conn: raw}, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
@@ -114,58 +98,94 @@ func (c *Client) dial(ctx context.Context, addr, protocol string) (net.Conn, err
 	return conn, nil
 }
 
-// Call asks a process, and waits as long as ctx allows. The question's payload is the caller's
-// again on return, and the caller releases the answer's.
-func (e Endpoint[Q, A]) Call(ctx context.Context, c *Client, lane Lane, to *topology.Process, q *Q) (*A, error) {
-	chunks, size, err := encode(q)
+// dialLine outlives the call that wanted the line, since the next will want it too.
+func (c *Client) dialLine(name string) (*line, error) {
+	conn, err := c.dial(context.Background(), name, lineProtocol)
 	if err != nil {
 		return nil, err
 	}
-	loan := &loan{chunks: chunks}
-	defer loan.end()
-	if p := payloadOf(q); p != nil {
-		loan.before = p.Before
+	return newLine(conn), nil
+}
+
+// Call asks a process, and waits as long as ctx allows. The question's payload is the caller's
+// again on return, and the caller releases the answer's.
+func (e Endpoint[Q, A]) Call(ctx context.Context, c *Client, lane Lane, to *topology.Process, q *Q) (*A, error) {
+	answer := new(A)
+	question, err := encode(q)
+	switch {
+	case err != nil:
+	case to.Site == c.site && lane != Control:
+		err = c.near.call(ctx, to.Name, e.Name, question, answer)
+	case lane == Bulk:
+		err = c.far.call(ctx, to.Name, e.Name, question, answer)
+	default:
+		err = post(ctx, c.shared[lane], to.Name, e.Name, question, answer)
 	}
-	ended := make(chan struct{})
-	defer close(ended)
+	if refusal, ok := errors.AsType[*RemoteError](err); ok {
+		refusal.Call, refusal.Process = e.Name, to.Name
+		return nil, refusal
+	} else if err != nil {
+		return nil, fmt.Errorf("%s on %s: %w", e.Name, to.Name, err)
+	}
+	return answer, nil
+}
+
+// call tries again if a line turns out to have died while it lay idle.
+func (p *pool) call(ctx context.Context, to, name string, question encoded, answer any) error {
+	for attempts := 3; ; attempts-- {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		l, err := p.take(ctx, to)
+		if err != nil {
+			return err
+		}
+		stop := context.AfterFunc(ctx, l.hangUp)
+		err = l.ask(name, question, answer)
+		_, refused := err.(*RemoteError)
+		complete, cancelled := err == nil || refused, !stop()
+		if complete && !cancelled {
+			p.give(to, l)
+			return err
+		}
+		stale := !cancelled && !l.idleAt.IsZero() && errors.Is(err, errSilent)
+		if p.discard(to, l, stale); !complete && cancelled {
+			return context.Cause(ctx)
+		}
+		if !stale || attempts == 1 {
+			return err
+		}
+	}
+}
+
+func post(ctx context.Context, t *http.Transport, to, name string, question encoded, answer any) error {
+	loan := &loan{chunks: question.chunks, before: question.before}
+	defer loan.end()
 	request := (&http.Request{
 		Method:        http.MethodPost,
-		URL:           &url.URL{Scheme: "https", Host: to.Name, Path: "/v1/" + e.Name},
-		ContentLength: int64(size),
+		URL:           &url.URL{Scheme: "https", Host: to, Path: "/v1/" + name},
+		ContentLength: int64(question.size),
 		Body:          &loanReader{loan: loan},
 		GetBody:       func() (io.ReadCloser, error) { return &loanReader{loan: loan}, nil },
 		// Neither is sent. The first lets net/http try again when a pooled connection has died.
 		Header: http.Header{"Idempotency-Key": nil, "User-Agent": nil},
-	}).WithContext(context.WithValue(ctx, callEnded{}, ended))
-	if len(chunks) == 1 {
-		request.Body = inMemory(chunks[0])
-	}
-	if to.Site == c.site && lane != Control {
-		lane = near
-	}
-	response, err := c.transports[lane].RoundTrip(request)
+	}).WithContext(ctx)
+	response, err := t.RoundTrip(request)
 	if err != nil {
-		return nil, fmt.Errorf("%s on %s: %w", e.Name, to.Name, err)
+		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, maxError))
-		return nil, &RemoteError{e.Name, to.Name, strings.TrimSpace(string(text))}
+		return &RemoteError{Text: strings.TrimSpace(string(text))}
 	}
-	answer := new(A)
-	if err := Decode(response.Body, response.ContentLength, answer); err != nil {
-		return nil, fmt.Errorf("%s on %s: %w", e.Name, to.Name, err)
-	}
-	return answer, nil
+	return Decode(response.Body, response.ContentLength, answer)
 }
 
 // RemoteError is a refusal by a process that was reached.
 type RemoteError struct{ Call, Process, Text string }
 
 func (e *RemoteError) Error() string { return e.Call + " on " + e.Process + ": " + e.Text }
-
-// inMemory is a body that net/http knows, and so sends in one packet with the header.
-func inMemory(b []byte) io.ReadCloser { return io.NopCloser(strings.NewReader(string(b))) }
 
 // loan lends chunks to net/http, which may go on reading a body after a cancelled call has
 // returned and its buffers have been reused.

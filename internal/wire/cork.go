@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"net"
 	"sync"
 	"time"
@@ -16,13 +17,50 @@ const (
 
 // corked lies under TLS, which makes a system call for each record of 16 KiB, and so wakes the
 // receiver for each. A full record is nearly always followed by more, so it is held back until a
-// short one comes, or for corkDelay at most.
+// short one comes, or for corkDelay at most. For the same reason, a full read is followed by a large one.
 type corked struct {
 	net.Conn
-	mu    sync.Mutex
-	held  []byte
-	timer *time.Timer
-	err   error
+	mu      sync.Mutex
+	held    []byte
+	holding bool // see together
+	timer   *time.Timer
+	err     error
+
+	// TLS reads from one goroutine at a time.
+	flowing       bool
+	ahead, unread []byte
+}
+
+func (c *corked) Read(p []byte) (n int, err error) {
+	if c.ahead == nil && !c.flowing {
+		n, err = c.Conn.Read(p)
+		c.flowing = n == len(p) && n >= fullRecord/2
+		return n, err
+	}
+	if c.ahead == nil {
+		c.ahead = buffer.Get(corkSize)
+		n, err = c.Conn.Read(c.ahead)
+		c.unread, c.flowing = c.ahead[:n], n == corkSize
+	}
+	n = copy(p, c.unread)
+	if c.unread = c.unread[n:]; len(c.unread) == 0 {
+		buffer.Put(c.ahead)
+		c.ahead, c.unread = nil, nil
+	}
+	return n, err
+}
+
+// together holds back all that write writes, short records too, for a writer that knows where its message ends.
+func (c *corked) together(write func() error) error {
+	c.mu.Lock()
+	c.holding = true
+	c.mu.Unlock()
+	err := write()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.holding = false
+	c.flush()
+	return cmp.Or(err, c.err)
 }
 
 func (c *corked) Write(record []byte) (int, error) {
@@ -31,20 +69,18 @@ func (c *corked) Write(record []byte) (int, error) {
 	if len(c.held)+len(record) > corkSize {
 		c.flush()
 	}
+	last := len(record) < fullRecord && !c.holding
 	switch {
 	case c.err != nil:
 		return 0, c.err
-	case c.held == nil && (len(record) < fullRecord || len(record) > corkSize):
+	case c.held == nil && (last || len(record) > corkSize):
 		return c.Conn.Write(record)
 	case c.held == nil:
-		c.held = buffer.Get(corkSize)[:0]
-		if c.timer == nil {
+		if c.held = buffer.Get(corkSize)[:0]; !c.holding {
 			c.timer = time.AfterFunc(corkDelay, c.expire)
-		} else {
-			c.timer.Reset(corkDelay)
 		}
 	}
-	if c.held = append(c.held, record...); len(record) < fullRecord {
+	if c.held = append(c.held, record...); last {
 		c.flush()
 	}
 	return len(record), c.err
@@ -59,8 +95,11 @@ func (c *corked) expire() {
 }
 
 func (c *corked) flush() {
-	if c.held != nil {
+	if c.timer != nil {
 		c.timer.Stop()
+		c.timer = nil
+	}
+	if c.held != nil {
 		_, c.err = c.Conn.Write(c.held)
 		buffer.Put(c.held)
 		c.held = nil

@@ -2,7 +2,10 @@ package wire
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -18,58 +21,71 @@ import (
 const (
 	inboundMemory = 64 << 20 // for the payloads of questions being handled
 	smallQuestion = 32 << 10 // these pass the queue for that memory
-	paceStep      = 32 << 10
 	transferLimit = 10 * time.Minute
 	drainLimit    = 5 * time.Second
 )
 
 // Server answers calls.
 type Server struct {
-	cluster func() *topology.Cluster
-	site    topology.SiteID
-	mux     *http.ServeMux
-	inbound *buffer.Budget
+	cluster   func() *topology.Cluster
+	site      topology.SiteID
+	endpoints map[string]handler
+	inbound   *buffer.Budget
+}
+
+type handler struct {
+	callers []topology.Role
+	run     func(ctx context.Context, size int64, c exchange) (refusal, err error)
+}
+
+// An exchange is the server's end of one call. Reading it gives the question.
+type exchange interface {
+	io.Reader
+	SetReadDeadline(time.Time) error
+	reply(encoded) error
 }
 
 // NewServer returns a server with no endpoints, for a process in the given site.
 func NewServer(cluster func() *topology.Cluster, site topology.SiteID) *Server {
-	return &Server{cluster: cluster, site: site, mux: http.NewServeMux(), inbound: buffer.NewBudget(inboundMemory)}
+	return &Server{cluster: cluster, site: site, endpoints: make(map[string]handler), inbound: buffer.NewBudget(inboundMemory)}
 }
 
-// Handle has s answer the endpoint with f.
+// Handle has s answer the endpoint with f. It must come before Serve.
 func (e Endpoint[Q, A]) Handle(s *Server, f func(context.Context, *Q) (*A, error)) {
-	s.mux.HandleFunc("POST /v1/"+e.Name, func(w http.ResponseWriter, r *http.Request) {
-		w.Header()["Date"], w.Header()["Content-Type"] = nil, nil // bytes between sites are billed
-		if name, role := pki.PeerOf(r.TLS); !slices.Contains(e.Callers, role) || !s.knows(name, role) {
-			http.Error(w, "this certificate may not call "+e.Name, http.StatusForbidden)
-			return
-		}
-		if r.ContentLength > smallQuestion {
-			done, err := s.inbound.Take(r.Context(), int(r.ContentLength))
-			if err != nil {
-				http.Error(w, err.Error(), http.StatusServiceUnavailable)
-				return
-			}
-			defer done()
-			// A sender that stalls must not sit on that memory.
-			http.NewResponseController(w).SetReadDeadline(time.Now().Add(time.Minute))
-		}
+	s.endpoints[e.Name] = handler{e.Callers, func(ctx context.Context, size int64, c exchange) (refusal, err error) {
 		question := new(Q)
-		if err := Decode(r.Body, r.ContentLength, question); err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
-			return
+		if err := Decode(c, size, question); err != nil {
+			return err, nil
 		}
 		defer release(question)
-		answer, err := f(r.Context(), question)
+		answer, err := f(ctx, question)
 		if err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
+			return err, nil
 		}
 		defer release(answer)
-		if err := reply(w, answer); err != nil {
-			panic(http.ErrAbortHandler)
+		m, err := encode(answer)
+		if err != nil {
+			return err, nil
 		}
-	})
+		return nil, c.reply(m)
+	}}
+}
+
+// answer gives a refusal that is still to be sent, or an error if the answer broke off.
+func (s *Server) answer(ctx context.Context, name string, peer *tls.ConnectionState, size int64, c exchange) (refusal, err error) {
+	h := s.endpoints[name]
+	if caller, role := pki.PeerOf(peer); !slices.Contains(h.callers, role) || !s.knows(caller, role) {
+		return fmt.Errorf("this certificate may not call %s", name), nil
+	}
+	if size > smallQuestion {
+		done, err := s.inbound.Take(ctx, int(size))
+		if err != nil {
+			return err, nil
+		}
+		defer done()
+		c.SetReadDeadline(time.Now().Add(stallLimit)) // a sender that stalls must not sit on that memory
+	}
+	return h.run(ctx, size, c)
 }
 
 // knows makes taking a process out of the cluster file revoke its certificate, and keeps nodes to their site.
@@ -78,45 +94,36 @@ func (s *Server) knows(name string, role topology.Role) bool {
 	return role == topology.Admin || p != nil && p.Role == role && (role != topology.Node || p.Site == s.site)
 }
 
-func reply(w http.ResponseWriter, answer any) error {
-	chunks, size, err := encode(answer)
-	if err != nil {
-		return err
+// posted is a call that came over HTTP.
+type posted struct {
+	io.Reader
+	http.ResponseWriter
+	*http.ResponseController
+}
+
+func (p posted) reply(m encoded) error {
+	p.Header().Set("Content-Length", strconv.Itoa(m.size))
+	return m.writeTo(p)
+}
+
+func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
+	w.Header()["Date"], w.Header()["Content-Type"] = nil, nil // bytes between sites are billed
+	refusal, err := s.answer(r.Context(), r.PathValue("name"), r.TLS, r.ContentLength, posted{r.Body, w, http.NewResponseController(w)})
+	if refusal != nil {
+		http.Error(w, refusal.Error(), http.StatusServiceUnavailable)
+	} else if err != nil {
+		panic(http.ErrAbortHandler)
 	}
-	w.Header().Set("Content-Length", strconv.Itoa(size))
-	var before func(int) error
-	if p := payloadOf(answer); p != nil {
-		before = p.Before
-	}
-	for _, chunk := range chunks {
-		for len(chunk) > 0 {
-			n := len(chunk)
-			if before != nil {
-				n = min(n, paceStep)
-				if err := before(n); err != nil {
-					return err
-				}
-			}
-			if n > smallQuestion/2 || before != nil {
-				// Nor may a receiver that stalls sit on the answer's. Time spent in before is not its fault.
-				http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Minute))
-			}
-			if _, err := w.Write(chunk[:n]); err != nil {
-				return err
-			}
-			chunk = chunk[n:]
-		}
-	}
-	return nil
 }
 
 // Serve answers on l until ctx ends, and then lets the calls under way finish.
 func (s *Server) Serve(ctx context.Context, l net.Listener, id *pki.Identity, log *slog.Logger) error {
-	config := id.Server().Clone()
-	config.NextProtos = []string{"h2", "http/1.1"}
-	config.DynamicRecordSizingDisabled = true
+	config, mux := id.Server(), http.NewServeMux()
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{"h2", lineProtocol}, true
+	mux.HandleFunc("POST /v1/{name}", s.servePost)
 	server := &http.Server{
-		Handler:           s.mux,
+		Handler:           mux,
+		Protocols:         new(http.Protocols),
 		TLSConfig:         config,
 		ReadHeaderTimeout: 30 * time.Second,
 		ReadTimeout:       transferLimit,
@@ -125,6 +132,10 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, id *pki.Identity, lo
 		MaxHeaderBytes:    4 << 10,
 		HTTP2:             http2Config(),
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+	}
+	server.Protocols.SetHTTP2(true)
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+		lineProtocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { s.serveLine(ctx, conn) },
 	}
 	drained := make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {

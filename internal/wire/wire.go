@@ -1,11 +1,18 @@
-// Package wire carries calls between processes, over HTTP with mutual TLS.
+// Package wire carries calls between processes, over mutual TLS.
 //
-// A call is a POST to /v1/NAME. Its request and its answer each have the form
+// A question and its answer are each a message. All numbers are big endian.
 //
-//	length of the head (4 bytes, big endian) | head (CBOR) | payload (raw bytes)
+//	length of the head (4 bytes) | head (CBOR) | payload (raw bytes)
 //
-// Any status but 200 carries an error as text. Every call is idempotent, so it may be sent twice,
-// and each endpoint names the roles whose certificates open it.
+// Calls that share a connection use HTTP/2: a POST to /v1/NAME, where any status but 200 carries an
+// error as text. Data moves on lines, which TLS knows as the protocol regrow/1, one call at a time:
+//
+//	question   length of the name (1 byte) | name | size (4 bytes) | message
+//	answer     0 | size (4 bytes) | message
+//	refusal    1 | size (4 bytes) | text
+//
+// Every call is idempotent, so it may be sent twice, and each endpoint names the roles whose
+// certificates open it.
 package wire
 
 import (
@@ -13,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -24,6 +32,8 @@ const (
 	maxHead    = 8 << 20
 	maxPayload = 64 << 20
 	maxError   = 1 << 10
+	paceStep   = 32 << 10
+	stallLimit = time.Minute
 )
 
 // Endpoint is one kind of call, with question Q and answer A.
@@ -95,18 +105,54 @@ func release(message any) {
 	}
 }
 
-func encode(message any) (chunks [][]byte, size int, err error) {
+// encoded is a message that is ready to send.
+type encoded struct {
+	chunks [][]byte
+	size   int
+	before func(n int) error
+}
+
+func encode(message any) (encoded, error) {
 	head, err := cbor.Marshal(message)
 	if err != nil {
-		return nil, 0, err
+		return encoded{}, err
 	}
 	framed := binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(head)), uint32(len(head)))
-	chunks, size = [][]byte{append(framed, head...)}, 4+len(head)
+	m := encoded{chunks: [][]byte{append(framed, head...)}, size: 4 + len(head)}
 	if p := payloadOf(message); p != nil {
-		chunks, size = append(chunks, p.Chunks...), size+p.Len()
+		m.chunks, m.size, m.before = append(m.chunks, p.Chunks...), m.size+p.Len(), p.Before
 	}
-	return chunks, size, nil
+	return m, nil
 }
+
+type deadlineWriter interface {
+	io.Writer
+	SetWriteDeadline(time.Time) error
+}
+
+// writeTo gives each write a deadline of its own. A receiver that stalls must not sit on the
+// message's memory, but time spent in before is not its fault.
+func (m encoded) writeTo(w deadlineWriter) error {
+	for _, chunk := range m.chunks {
+		for len(chunk) > 0 {
+			n := len(chunk)
+			if m.before != nil {
+				n = min(n, paceStep)
+				if err := m.before(n); err != nil {
+					return err
+				}
+			}
+			w.SetWriteDeadline(time.Now().Add(stallLimit))
+			if _, err := w.Write(chunk[:n]); err != nil {
+				return err
+			}
+			chunk = chunk[n:]
+		}
+	}
+	return nil
+}
+
+var errImpossibleSize = errors.New("a message has an impossible size")
 
 // Decode reads one message of the given size.
 func Decode(r io.Reader, size int64, message any) error {
@@ -118,7 +164,7 @@ func Decode(r io.Reader, size int64, message any) error {
 	rest := size - 4 - headSize
 	p := payloadOf(message)
 	if headSize > maxHead || rest < 0 || rest > maxPayload || rest > 0 && p == nil {
-		return errors.New("a message has an impossible size")
+		return errImpossibleSize
 	}
 	head := buffer.Get(int(headSize))
 	defer buffer.Put(head)

@@ -17,8 +17,8 @@ type message struct {
 }
 
 func FuzzDecode(f *testing.F) {
-	chunks, size, _ := encode(&message{Payload{Chunks: [][]byte{{1}, {}, {2, 3}}}, [][]byte{{4}}, map[int]int{5: 6}})
-	valid := bytes.Join(chunks, nil)
+	m, _ := encode(&message{Payload{Chunks: [][]byte{{1}, {}, {2, 3}}}, [][]byte{{4}}, map[int]int{5: 6}})
+	valid, size := bytes.Join(m.chunks, nil), m.size
 	for _, stated := range []int64{int64(size), int64(size) + 1, 0, -1, maxPayload, 1 << 62, -1 << 63} {
 		f.Add(valid, stated)
 	}
@@ -88,7 +88,8 @@ func TestWaitingForTheBudgetDoesNotCountAgainstTheReceiver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &message{Payload: Payload{Chunks: [][]byte{make([]byte, paceStep+1)}}}
 		m.Before = func(int) error { time.Sleep(2 * time.Minute); return nil }
-		if err := reply(&deadlined{httptest.NewRecorder(), time.Now().Add(transferLimit)}, m); err != nil {
+		answer, _ := encode(m)
+		if err := answer.writeTo(&deadlined{httptest.NewRecorder(), time.Now().Add(transferLimit)}); err != nil {
 			t.Fatal(err)
 		}
 	})

@@ -1,0 +1,165 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+)
+
+const (
+	lineProtocol = "regrow/1"
+	// watchAfter is how long a call runs before the server starts to listen for its caller hanging up.
+	watchAfter = 50 * time.Millisecond
+
+	answered = 0
+	refused  = 1
+)
+
+// A line is a connection that carries one call at a time. The caller's goroutine writes the question
+// and reads the answer, and one goroutine serves it. net/http hands each call between five, and
+// waking them cost more than the cipher did.
+type line struct {
+	*tls.Conn
+	under  *corked
+	idleAt time.Time
+}
+
+func newLine(conn *tls.Conn) *line { return &line{Conn: conn, under: conn.NetConn().(*corked)} }
+
+// hangUp is Close without the farewell, which would wait for a peer that has stopped reading.
+func (l *line) hangUp() { l.under.Close() }
+
+// send writes a frame in as few system calls as its pacing allows.
+func (l *line) send(front []byte, m encoded) error {
+	front = append(binary.BigEndian.AppendUint32(front, uint32(m.size)), m.chunks[0]...)
+	m.chunks = append([][]byte{front}, m.chunks[1:]...)
+	if m.before != nil {
+		return m.writeTo(l)
+	}
+	return l.under.together(func() error { return m.writeTo(l) })
+}
+
+func (l *line) readByte() (byte, error) {
+	var b [1]byte
+	_, err := io.ReadFull(l, b[:])
+	return b[0], err
+}
+
+// errSilent marks a failure before the first byte of an answer, which is how a stale line fails.
+var errSilent = errors.New("no answer")
+
+// ask makes one call. The line can be used again if there is no error, or a RemoteError.
+func (l *line) ask(name string, question encoded, answer any) error {
+	err := l.send(append([]byte{byte(len(name))}, name...), question)
+	var front [5]byte
+	if err == nil {
+		_, err = io.ReadFull(l, front[:])
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errSilent, err)
+	}
+	switch size := int64(binary.BigEndian.Uint32(front[1:])); {
+	case front[0] == answered:
+		return Decode(l, size, answer)
+	case front[0] == refused && size <= maxError:
+		text := make([]byte, size)
+		if _, err := io.ReadFull(l, text); err != nil {
+			return err
+		}
+		return &RemoteError{Text: string(text)}
+	}
+	return errors.New("an answer has an unknown form")
+}
+
+// servedLine is the server's end of a line.
+type servedLine struct {
+	*line
+	peer     tls.ConnectionState
+	question io.LimitedReader
+	watch    *time.Timer
+	watching bool
+	next     chan func() (byte, error) // what the watch read
+
+	mu             sync.Mutex
+	busy, stopping bool
+}
+
+// serveLine answers a line's calls until it fails, or until stop has ended and no call is under way.
+func (s *Server) serveLine(stop context.Context, conn *tls.Conn) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	l := &servedLine{line: newLine(conn), peer: conn.ConnectionState(), next: make(chan func() (byte, error), 1)}
+	defer l.hangUp()
+	defer context.AfterFunc(stop, func() { l.update(func() { l.stopping = true }) })()
+	l.watch = time.AfterFunc(time.Hour, func() {
+		first, err := l.readByte()
+		if err != nil {
+			cancel()
+		}
+		l.next <- func() (byte, error) { return first, err }
+	})
+	defer l.watch.Stop()
+	for l.watch.Stop(); ; l.update(func() { l.busy = false }) {
+		l.SetReadDeadline(time.Now().Add(2 * farIdle))
+		read := l.readByte
+		if l.watching && !l.watch.Stop() {
+			read = <-l.next
+		}
+		first, err := read()
+		l.update(func() { l.busy = true })
+		if l.watching = false; err != nil || s.serveCall(ctx, l, int(first)) != nil {
+			return
+		}
+	}
+}
+
+func (l *servedLine) update(change func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if change(); l.stopping && !l.busy {
+		l.hangUp()
+	}
+}
+
+func (s *Server) serveCall(ctx context.Context, l *servedLine, nameLength int) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l.SetDeadline(time.Now().Add(transferLimit))
+	front := make([]byte, nameLength+4)
+	if _, err := io.ReadFull(l.line, front); err != nil {
+		return err
+	}
+	size := int64(binary.BigEndian.Uint32(front[nameLength:]))
+	if size > 4+maxHead+maxPayload {
+		return errImpossibleSize
+	}
+	l.question = io.LimitedReader{R: l.line, N: size}
+	refusal, err := s.answer(ctx, string(front[:nameLength]), &l.peer, size, l)
+	if refusal == nil {
+		return err
+	}
+	if _, err := io.CopyN(io.Discard, &l.question, l.question.N); err != nil {
+		return err
+	}
+	text := []byte(refusal.Error())
+	text = text[:min(len(text), maxError)]
+	return l.send([]byte{refused}, encoded{chunks: [][]byte{text}, size: len(text)})
+}
+
+// Read gives the question, and starts the watch at its end.
+func (l *servedLine) Read(p []byte) (int, error) {
+	n, err := l.question.Read(p)
+	if n > 0 && l.question.N == 0 {
+		l.SetReadDeadline(time.Time{})
+		l.watching = true
+		l.watch.Reset(watchAfter)
+	}
+	return n, err
+}
+
+func (l *servedLine) reply(m encoded) error { return l.send([]byte{answered}, m) }
