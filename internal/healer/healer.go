@@ -121,9 +121,12 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 			h := &leader{
 				Config: c, site: c.Self.Site, term: term, client: client, list: survey.OverWire(client, c.Cluster, c.Self.Site),
 				began: time.Now(), troubledAt: time.Now(), wake: make(chan struct{}, 1),
-				throttle: throttle{window: pace.Window{Size: firstWindow, Least: leastWindow, Target: probeTarget}},
-				freeing:  make(chan struct{}, pendingFrees),
-				nodes:    make(map[topology.NodeID]*member), gateways: make(map[string]*gateway), work: make(map[volume.ID]*work),
+				throttle: throttle{
+					window:  pace.Window{Size: firstWindow, Least: leastWindow, Target: probeTarget},
+					leading: make(map[topology.NodeID]float64),
+				},
+				freeing: make(chan struct{}, pendingFrees),
+				nodes:   make(map[topology.NodeID]*member), gateways: make(map[string]*gateway), work: make(map[volume.ID]*work),
 				totals: c.Map.Snapshot().Totals[c.Self.Site],
 			}
 			current.Store(h)

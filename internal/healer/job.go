@@ -319,14 +319,15 @@ func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (left, er
 		for len(b.stripes) > 0 && callCtx.Err() == nil && err == nil {
 			places <- struct{}{}
 			var q *protocol.RebuildRequest
-			var leave func()
-			if q, leave, err = h.request(callCtx, j, &b); err != nil {
+			var t *ticket
+			q, t = h.request(j, &b)
+			if err = h.admit(callCtx, t); err != nil {
 				break
 			}
 			calls.Go(func() error {
 				defer func() { <-places }()
-				defer leave()
-				answer, err := h.handOut(callCtx, q)
+				answer, err := h.handOut(callCtx, t.lead, q)
+				h.leave(t, answer)
 				if err == nil && len(answer.Failed) > 0 {
 					mu.Lock()
 					defer mu.Unlock()
@@ -347,12 +348,11 @@ func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (left, er
 	return left, err
 }
 
-// request takes the next few stripes off a batch, to be rebuilt from the helpers that answer now,
-// and waits for their turn.
-func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.RebuildRequest, leave func(), err error) {
+// request takes the next few stripes off a batch, to be rebuilt from the helpers that answer now.
+func (h *leader) request(j *job, b *batch) (*protocol.RebuildRequest, *ticket) {
 	v, destined := j.volume, j.volume.Destined(h.site)
 	h.mu.Lock()
-	q = &protocol.RebuildRequest{Volume: v, Unusable: j.Unusable, Slow: j.Slow}
+	q := &protocol.RebuildRequest{Volume: v, Unusable: j.Unusable, Slow: j.Slow}
 	disksBusy := h.disksBusy
 	for _, g := range h.Cluster().Sites[h.site].Gateways {
 		if known := h.gateways[g.Name]; known != nil && known.failures == 0 {
@@ -381,10 +381,9 @@ func (h *leader) request(ctx context.Context, j *job, b *batch) (q *protocol.Reb
 		size += b.stripes[n].Length
 	}
 	q.Stripes, b.stripes = b.stripes[:n], b.stripes[n:]
-	leave, err = h.admit(ctx, &ticket{
-		job: j, bytes: int64(size) * int64(len(q.Wanted)), crossing: int64(crossSite * float64(size)), weight: weight,
-	})
-	return q, leave, err
+	return q, &ticket{
+		job: j, holders: q.Wanted, bytes: int64(size) * int64(len(q.Wanted)), crossing: int64(crossSite * float64(size)), weight: weight,
+	}
 }
 
 // plan gives the plan that a node will follow, or nil, and leaves in the request the slow helpers
@@ -405,10 +404,8 @@ func (h *leader) plan(q *protocol.RebuildRequest, wanted code.Set, disksBusy boo
 	return plan
 }
 
-// handOut gives a request to one of the nodes that want its fragments. The same stripe always goes
-// to the same one, and they share the work.
-func (h *leader) handOut(ctx context.Context, q *protocol.RebuildRequest) (*protocol.Rebuilt, error) {
-	lead := h.Cluster().Node(q.Wanted[int(q.Stripes[0].ID[15])%len(q.Wanted)].Node)
+func (h *leader) handOut(ctx context.Context, to topology.NodeID, q *protocol.RebuildRequest) (*protocol.Rebuilt, error) {
+	lead := h.Cluster().Node(to)
 	if lead == nil {
 		return nil, errors.New("a target has left the cluster file")
 	}

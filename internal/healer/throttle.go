@@ -13,6 +13,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/protocol"
 	"github.com/regrow-archive/regrow/internal/schedule"
+	"github.com/regrow-archive/regrow/internal/topology"
 	"github.com/regrow-archive/regrow/internal/volume"
 	"github.com/regrow-archive/regrow/internal/wire"
 )
@@ -22,6 +23,7 @@ const (
 	firstWindow   = 16
 	leastWindow   = 3
 	windowPerNode = 2
+	mostPerLead   = 4 // or one slow node would collect the whole window
 	probeTarget   = 8 * time.Millisecond
 	probeEvery    = 4 * time.Millisecond
 	probesAtOnce  = 16
@@ -39,21 +41,25 @@ const (
 type throttle struct {
 	window   pace.Window
 	waiting  []*ticket
-	weight   float64 // of those that run
+	running  []*ticket
+	leading  map[topology.NodeID]float64 // their weight, by lead
+	weight   float64                     // and in all
 	crossing int64
 }
 
 // ticket is one batch's claim on the site.
 type ticket struct {
 	job      *job
-	bytes    int64   // that it rebuilds
-	crossing int64   // that it asks of other sites
-	weight   float64 // in the window
+	holders  []protocol.Holder
+	lead     topology.NodeID // the holder that does the work, once it is admitted
+	bytes    int64           // that it rebuilds
+	crossing int64           // that it asks of other sites
+	weight   float64         // in the window
 	answer   chan error
 }
 
 // admit waits for a batch's turn. Call leave when it has ended.
-func (h *leader) admit(ctx context.Context, t *ticket) (leave func(), err error) {
+func (h *leader) admit(ctx context.Context, t *ticket) error {
 	t.answer = make(chan error, 1)
 	h.mu.Lock()
 	h.throttle.waiting, h.workOn(t.job.Volume).readying = append(h.throttle.waiting, t), time.Time{}
@@ -64,16 +70,21 @@ func (h *leader) admit(ctx context.Context, t *ticket) (leave func(), err error)
 		defer h.mu.Unlock()
 		h.throttle.refuse(ctx.Err(), func(other *ticket) bool { return other == t })
 	})()
-	if err := <-t.answer; err != nil {
-		return nil, err
+	return <-t.answer
+}
+
+// leave takes the batch's answer, or nil.
+func (h *leader) leave(t *ticket, answer *protocol.Rebuilt) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if n := h.nodes[t.lead]; n != nil && answer != nil {
+		n.diskLag = answer.DiskLag
 	}
-	return func() {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		h.throttle.weight, h.throttle.crossing = h.throttle.weight-t.weight, h.throttle.crossing-t.crossing
-		t.job.crossing -= t.crossing
-		h.admitNext()
-	}, nil
+	th := &h.throttle
+	th.running = slices.DeleteFunc(th.running, func(other *ticket) bool { return other == t })
+	th.weight, th.crossing, t.job.crossing = th.weight-t.weight, th.crossing-t.crossing, t.job.crossing-t.crossing
+	th.leading[t.lead] -= t.weight
+	h.admitNext()
 }
 
 // admitNext lets batches go while there is room, those with the least margin first. Jobs whose
@@ -93,9 +104,13 @@ func (h *leader) admitNext() {
 			listing != nil && listing.Urgency(t.job.Job) < 0 {
 			return false
 		}
+		t.lead = slices.MinFunc(t.holders, func(a, b protocol.Holder) int { return cmp.Compare(th.leading[a.Node], th.leading[b.Node]) }).Node
 		if t.job.handed == 0 {
 			t.job.entry.Started = time.Now().UnixMilli()
+		} else if th.leading[t.lead] >= mostPerLead {
+			return false
 		}
+		th.running, th.leading[t.lead] = append(th.running, t), th.leading[t.lead]+t.weight
 		th.weight, th.crossing, t.job.handed = th.weight+t.weight, th.crossing+t.crossing, t.job.handed+t.bytes
 		t.job.crossing, t.job.admittedAt = t.job.crossing+t.crossing, time.Now()
 		t.answer <- nil
@@ -178,33 +193,35 @@ func (h *leader) weight(v *volume.Volume, plan *code.Plan, wanted []protocol.Hol
 	return float64(batchWork) / float64(batchWork+idle)
 }
 
-// probe feeds the window while batches run.
+// probe feeds the window while batches run. It asks their leads, since the queues are there.
 func (h *leader) probe(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	outstanding := make(chan struct{}, probesAtOnce)
 	for pause := probeEvery; pace.Sleep(ctx, pause) == nil; {
-		nodes := h.Cluster().Sites[h.site].Nodes
-		node := nodes[rand.IntN(len(nodes))]
+		var n *member
 		h.mu.Lock()
-		n, idle := h.nodes[node.ID], h.running == 0
+		if running := h.throttle.running; len(running) > 0 {
+			n = h.nodes[running[rand.IntN(len(running))].lead]
+		}
 		up := n != nil && n.state() == schedule.Up
-		h.throttle.window.Most = windowPerNode * float64(len(nodes))
-		h.mu.Unlock()
-		if pause = probeEvery; idle {
+		h.throttle.window.Most = windowPerNode * float64(len(h.nodes))
+		if pause = probeEvery; h.running == 0 {
 			pause = 10 * probeEvery
-		} else if up {
+		}
+		h.mu.Unlock()
+		if up {
 			outstanding <- struct{}{}
 			wg.Go(func() {
 				defer func() { <-outstanding }()
 				ctx, cancel := context.WithTimeout(ctx, pollLimit)
 				defer cancel()
 				start := time.Now()
-				if _, err := protocol.Ping.Call(ctx, h.client, wire.Control, node, new(wire.Empty)); err == nil {
+				if _, err := protocol.Ping.Call(ctx, h.client, wire.Control, n.Process, new(wire.Empty)); err == nil {
 					took := time.Since(start)
 					h.mu.Lock()
 					defer h.mu.Unlock()
-					h.throttle.window.Probe(took, h.throttle.weight >= h.throttle.window.Size)
+					h.throttle.window.Probe(took+n.diskLag, h.throttle.weight >= h.throttle.window.Size)
 					h.admitNext()
 				}
 			})

@@ -47,6 +47,7 @@ type member struct {
 	last        protocol.NodeState
 	slots       map[volume.Slot]protocol.SlotUsage
 	latencies   [2]time.Duration
+	diskLag     time.Duration // at its last batch
 	silentSince time.Time
 	slow, dead  bool
 	deaths      []time.Time

@@ -61,6 +61,8 @@ type node struct {
 	totals     report.Counter
 	refusedAt  atomic.Int64 // one more than the bytes in use when a write was last refused for room
 	repairedAt atomic.Int64 // when repair last used the disk, in Unix nanoseconds
+	lag        pace.Lag
+	lastLag    atomic.Int64
 	strays     chan protocol.Stray
 
 	mu     sync.Mutex
@@ -139,7 +141,7 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	if err := n.useDisk(ctx, q.Class, len(f.Data)); err != nil {
 		return nil, err
 	}
-	switch err := n.store.Write(q.Epoch, f); {
+	switch err := n.timed(len(f.Data), func() error { return n.store.Write(q.Epoch, f) }); {
 	case err == nil:
 		return new(protocol.Durable), nil
 	case errors.Is(err, store.ErrSealed):
@@ -181,7 +183,18 @@ func (n *node) keep(ctx context.Context, fragments []store.Fragment) error {
 	if err := n.useDisk(ctx, pace.Repair, size); err != nil {
 		return err
 	}
-	return n.store.Install(fragments...)
+	return n.timed(size, func() error { return n.store.Install(fragments...) })
+}
+
+// timed notes how long a write queued at the disk. The gate cannot know that of a disk that has no
+// stated rate, or that others use too.
+func (n *node) timed(size int, write func() error) error {
+	start := time.Now()
+	err := write()
+	if err == nil {
+		n.lastLag.Store(int64(n.lag.Observe(size, time.Since(start))))
+	}
+	return err
 }
 
 // useDisk waits for the disk's turn to move size bytes.

@@ -66,7 +66,9 @@ func (n *node) rebuild(ctx context.Context, q *protocol.RebuildRequest) (*protoc
 	if len(answer.Failed) == len(q.Stripes) {
 		return answer, nil
 	}
-	return answer, r.deliver(ctx, byHolder)
+	err = r.deliver(ctx, byHolder)
+	answer.DiskLag = time.Duration(n.lastLag.Load())
+	return answer, err
 }
 
 func (n *node) prepare(q *protocol.RebuildRequest) (*rebuilding, error) {

@@ -167,8 +167,9 @@ type RebuildRequest struct {
 
 // Rebuilt lists the stripes that could not be rebuilt. All others are durable on their holders.
 type Rebuilt struct {
-	Failed []stripe.ID
-	Reason string
+	Failed  []stripe.ID
+	Reason  string
+	DiskLag time.Duration // for which the node's latest write queued at its disk
 }
 
 // FreeRequest deletes stripes that the catalog has recorded as dead.
