@@ -2,7 +2,6 @@ package gather
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -20,13 +19,9 @@ import (
 type Help func(context.Context, topology.NodeID, *protocol.HelpRequest) (*protocol.Pieces, error)
 
 // OverWire is the Help of a running process.
-func OverWire(client *wire.Client, cluster func() *topology.Cluster, site topology.SiteID) Help {
+func OverWire(client *wire.Client) Help {
 	return func(ctx context.Context, id topology.NodeID, q *protocol.HelpRequest) (*protocol.Pieces, error) {
-		n := cluster().Node(id)
-		if n == nil || n.Site != site {
-			return nil, errors.New("no such node in this site")
-		}
-		return protocol.Help.Call(ctx, client, wire.Bulk, n, q)
+		return protocol.Help.CallNode(ctx, client, wire.Bulk, id, q)
 	}
 }
 

@@ -59,6 +59,7 @@ type leader struct {
 	contacts   [256]atomic.Int32 // by site: the gateway that last answered a survey
 	roundTrips [256]atomic.Int64 // by site: about the least that a survey takes
 	recording  sync.Mutex
+	surveying  chan struct{} // one for each job that is listing
 	freeing    chan struct{} // one for each batch of stripes that waits to be freed
 
 	mu       sync.Mutex
@@ -119,14 +120,14 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 		c.Map.Lead(ctx, c.Self, func(ctx context.Context, term *clustermap.Term) {
 			c.Log.Info("leading the site")
 			h := &leader{
-				Config: c, site: c.Self.Site, term: term, client: client, list: survey.OverWire(client, c.Cluster, c.Self.Site),
+				Config: c, site: c.Self.Site, term: term, client: client, list: survey.OverWire(client, wire.Control),
 				began: time.Now(), troubledAt: time.Now(), wake: make(chan struct{}, 1),
 				throttle: throttle{
 					window:  pace.Window{Size: firstWindow, Least: leastWindow, Target: probeTarget},
 					leading: make(map[topology.NodeID]float64),
 				},
-				freeing: make(chan struct{}, pendingFrees),
-				nodes:   make(map[topology.NodeID]*member), gateways: make(map[string]*gateway), work: make(map[volume.ID]*work),
+				freeing: make(chan struct{}, pendingFrees), surveying: make(chan struct{}, surveysAtOnce),
+				nodes: make(map[topology.NodeID]*member), gateways: make(map[string]*gateway), work: make(map[volume.ID]*work),
 				totals: c.Map.Snapshot().Totals[c.Self.Site],
 			}
 			current.Store(h)

@@ -28,6 +28,7 @@ const (
 	batchesInFlight = 6
 	batchLimit      = 15 * time.Minute
 	surveyLimit     = 5 * time.Second
+	surveysAtOnce   = 32 // each has all its volume's nodes sync a seal
 	firstRest       = 100 * time.Millisecond
 	longestRest     = 5 * time.Second
 	rememberedJobs  = 1000
@@ -154,6 +155,12 @@ func (h *leader) repair(ctx context.Context, j *job) error {
 
 // survey seals the volume's nodes in every site that answers, and gives a page of the union of their lists.
 func (h *leader) survey(ctx context.Context, j *job, after stripe.ID) (survey.Page, error) {
+	select {
+	case h.surveying <- struct{}{}:
+		defer func() { <-h.surveying }()
+	case <-ctx.Done():
+		return survey.Page{}, ctx.Err()
+	}
 	v := j.volume
 	q := survey.Query{Volume: v.ID, Epoch: j.epoch, After: after, Holders: j.holders}
 	var duties code.Set
@@ -404,12 +411,8 @@ func (h *leader) plan(q *protocol.RebuildRequest, wanted code.Set, disksBusy boo
 	return plan
 }
 
-func (h *leader) handOut(ctx context.Context, to topology.NodeID, q *protocol.RebuildRequest) (*protocol.Rebuilt, error) {
-	lead := h.Cluster().Node(to)
-	if lead == nil {
-		return nil, errors.New("a target has left the cluster file")
-	}
+func (h *leader) handOut(ctx context.Context, lead topology.NodeID, q *protocol.RebuildRequest) (*protocol.Rebuilt, error) {
 	ctx, cancel := context.WithTimeout(ctx, batchLimit)
 	defer cancel()
-	return protocol.Rebuild.Call(ctx, h.client, wire.Control, lead, q)
+	return protocol.Rebuild.CallNode(ctx, h.client, wire.Control, lead, q)
 }

@@ -80,7 +80,7 @@ func newNode(c Config, s *store.Store) *node {
 		damage:     make(protocol.Damage),
 		finds:      rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing
 	}
-	n.near = gather.NewSite(gather.OverWire(n.client, c.Cluster, c.Self.Site))
+	n.near = gather.NewSite(gather.OverWire(n.client))
 	return n
 }
 

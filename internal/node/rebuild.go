@@ -205,10 +205,6 @@ func (r *rebuilding) send(ctx context.Context, to protocol.Holder, fragments []s
 	if to.Node == r.Self.ID {
 		return r.keep(ctx, fragments)
 	}
-	holder := r.Cluster().Node(to.Node)
-	if holder == nil || holder.Site != r.Self.Site {
-		return errors.New("a holder is not in this site")
-	}
 	q := &protocol.InstallRequest{Slot: r.Volume.Slot(to.Position), Parts: r.code.Parts()}
 	for _, f := range fragments {
 		q.Manifests, q.Chunks = append(q.Manifests, f.Manifest), append(q.Chunks, f.Data)
@@ -216,7 +212,7 @@ func (r *rebuilding) send(ctx context.Context, to protocol.Holder, fragments []s
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	r.totals.Add(report.Totals{SameSiteBytes: int64(q.Len())})
-	_, err := protocol.Install.Call(ctx, r.client, wire.Bulk, holder, q)
+	_, err := protocol.Install.CallNode(ctx, r.client, wire.Bulk, to.Node, q)
 	return err
 }
 

@@ -210,7 +210,7 @@ func newGatherer(c Cluster) *gather.Gatherer {
 	file := func() *topology.Cluster { return c.File }
 	var sites []*gather.Site
 	for _, s := range c.File.Sites {
-		sites = append(sites, gather.NewSite(gather.OverWire(c.Via(s.ID), file, s.ID)))
+		sites = append(sites, gather.NewSite(gather.OverWire(c.Via(s.ID))))
 	}
 	return &gather.Gatherer{
 		Cluster: file, Near: sites[0],

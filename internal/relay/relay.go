@@ -76,8 +76,8 @@ type link struct {
 func New(c Config, server *wire.Server) *Relay {
 	r := &Relay{
 		Config: c, boot: protocol.Boot(rand.Uint64()),
-		near:    gather.NewSite(gather.OverWire(c.Client, c.Cluster, c.Site)),
-		list:    survey.OverWire(c.Client, c.Cluster, c.Site),
+		near:    gather.NewSite(gather.OverWire(c.Client)),
+		list:    survey.OverWire(c.Client, wire.Bulk),
 		summing: [2]*buffer.Budget{buffer.NewBudget(sumMemory), buffer.NewBudget(sumMemory)},
 		kept:    newKeep(), peers: make(map[string]*peer),
 	}

@@ -34,14 +34,10 @@ var End = stripe.ID(bytes.Repeat([]byte{0xff}, len(stripe.ID{})))
 // List asks one node of this site for a page of a slot's list.
 type List func(context.Context, topology.NodeID, *protocol.ListRequest) (*protocol.Listing, error)
 
-// OverWire is the List of a running process.
-func OverWire(client *wire.Client, cluster func() *topology.Cluster, site topology.SiteID) List {
+// OverWire is the List of a running process. The lane should be the one that it keeps warm.
+func OverWire(client *wire.Client, lane wire.Lane) List {
 	return func(ctx context.Context, id topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
-		n := cluster().Node(id)
-		if n == nil || n.Site != site {
-			return nil, errors.New("no such node in this site")
-		}
-		return protocol.List.Call(ctx, client, wire.Control, n, q)
+		return protocol.List.CallNode(ctx, client, lane, id, q)
 	}
 }
 

@@ -130,6 +130,15 @@ func (e Endpoint[Q, A]) Call(ctx context.Context, c *Client, lane Lane, to *topo
 	return answer, nil
 }
 
+// CallNode is Call for a node of the client's own site.
+func (e Endpoint[Q, A]) CallNode(ctx context.Context, c *Client, lane Lane, id topology.NodeID, q *Q) (*A, error) {
+	n := c.cluster().Node(id)
+	if n == nil || n.Site != c.site {
+		return nil, fmt.Errorf("%s: this site has no such node in the cluster file", e.Name)
+	}
+	return e.Call(ctx, c, lane, n, q)
+}
+
 // call tries again if a line turns out to have died while it lay idle.
 func (p *pool) call(ctx context.Context, to, name string, question encoded, answer any) error {
 	for attempts := 3; ; attempts-- {
