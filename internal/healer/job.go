@@ -24,14 +24,13 @@ import (
 )
 
 const (
-	batchBytes      = 8 << 20 // that a node takes in for one batch
-	batchesInFlight = 6
-	batchLimit      = 15 * time.Minute
-	surveyLimit     = 5 * time.Second
-	surveysAtOnce   = 32 // each has all its volume's nodes sync a seal
-	firstRest       = 100 * time.Millisecond
-	longestRest     = 5 * time.Second
-	rememberedJobs  = 1000
+	batchBytes     = 16 << 20 // that a node takes in for one batch
+	batchLimit     = 15 * time.Minute
+	surveyLimit    = 5 * time.Second
+	surveysAtOnce  = 32 // each has all its volume's nodes sync a seal
+	firstRest      = 100 * time.Millisecond
+	longestRest    = 5 * time.Second
+	rememberedJobs = 1000
 )
 
 var errYielded = errors.New("more urgent work came first")
@@ -53,7 +52,8 @@ type job struct {
 	yielding   bool
 	swapping   bool
 	handed     int64     // bytes of the batches admitted so far
-	crossing   int64     // what those under way ask of other sites
+	weight     float64   // of those under way
+	crossing   int64     // what they ask of other sites
 	admittedAt time.Time // the last one
 	helpers    code.Set  // that its plans have used
 }
@@ -321,18 +321,13 @@ func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (left, er
 	var failed []stripe.ID
 	var reason string
 	calls, callCtx := errgroup.WithContext(ctx)
-	places := make(chan struct{}, batchesInFlight)
 	for _, b := range batches {
 		for len(b.stripes) > 0 && callCtx.Err() == nil && err == nil {
-			places <- struct{}{}
-			var q *protocol.RebuildRequest
-			var t *ticket
-			q, t = h.request(j, &b)
+			q, t := h.request(j, &b)
 			if err = h.admit(callCtx, t); err != nil {
 				break
 			}
 			calls.Go(func() error {
-				defer func() { <-places }()
 				answer, err := h.handOut(callCtx, t.lead, q)
 				h.leave(t, answer)
 				if err == nil && len(answer.Failed) > 0 {

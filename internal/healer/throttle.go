@@ -3,6 +3,7 @@ package healer
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -19,15 +20,19 @@ import (
 )
 
 const (
-	// The site's window counts batches.
+	// Windows count batches, by weight.
 	firstWindow   = 16
 	leastWindow   = 3
 	windowPerNode = 2
+	mostPerJob    = 6
 	mostPerLead   = 4 // or one slow node would collect the whole window
-	probeTarget   = 8 * time.Millisecond
-	probeEvery    = 4 * time.Millisecond
-	probesAtOnce  = 16
-	batchWork     = 40 * time.Millisecond // about how long a batch keeps machines busy
+	leastWeight   = 1.0 / 16
+
+	probeTarget  = 20 * time.Millisecond
+	syncsPerRead = 3 // that a read may wait for in turn, where etcd shares a disk with nodes
+	probeEvery   = 4 * time.Millisecond
+	probesAtOnce = 16
+	batchWork    = 60 * time.Millisecond // about how long a batch keeps machines busy
 
 	// backlog is how much of the links' budgets may be asked for and still to come. What is asked for
 	// cannot be taken back, so a longer queue would keep endangered stripes waiting behind safer ones.
@@ -83,7 +88,7 @@ func (h *leader) leave(t *ticket, answer *protocol.Rebuilt) {
 	th := &h.throttle
 	th.running = slices.DeleteFunc(th.running, func(other *ticket) bool { return other == t })
 	th.weight, th.crossing, t.job.crossing = th.weight-t.weight, th.crossing-t.crossing, t.job.crossing-t.crossing
-	th.leading[t.lead] -= t.weight
+	th.leading[t.lead], t.job.weight = th.leading[t.lead]-t.weight, t.job.weight-t.weight
 	h.admitNext()
 }
 
@@ -104,18 +109,30 @@ func (h *leader) admitNext() {
 			listing != nil && listing.Urgency(t.job.Job) < 0 {
 			return false
 		}
-		t.lead = slices.MinFunc(t.holders, func(a, b protocol.Holder) int { return cmp.Compare(th.leading[a.Node], th.leading[b.Node]) }).Node
-		if t.job.handed == 0 {
+		// A job's first batch goes to a busy lead too, so that jobs begin in order.
+		if t.lead = h.leadFor(t); t.job.handed == 0 {
 			t.job.entry.Started = time.Now().UnixMilli()
-		} else if th.leading[t.lead] >= mostPerLead {
+		} else if th.leading[t.lead] >= mostPerLead || t.job.weight >= mostPerJob {
 			return false
 		}
 		th.running, th.leading[t.lead] = append(th.running, t), th.leading[t.lead]+t.weight
-		th.weight, th.crossing, t.job.handed = th.weight+t.weight, th.crossing+t.crossing, t.job.handed+t.bytes
+		th.weight, th.crossing = th.weight+t.weight, th.crossing+t.crossing
+		t.job.weight, t.job.handed = t.job.weight+t.weight, t.job.handed+t.bytes
 		t.job.crossing, t.job.admittedAt = t.job.crossing+t.crossing, time.Now()
 		t.answer <- nil
 		return true
 	})
+}
+
+// leadFor picks the holder with the least to do, and a slow one only if there is no other.
+func (h *leader) leadFor(t *ticket) topology.NodeID {
+	load := func(holder protocol.Holder) float64 {
+		if n := h.nodes[holder.Node]; n != nil && n.slow {
+			return math.Inf(1)
+		}
+		return h.throttle.leading[holder.Node]
+	}
+	return slices.MinFunc(t.holders, func(a, b protocol.Holder) int { return cmp.Compare(load(a), load(b)) }).Node
 }
 
 func (th *throttle) refuse(err error, which func(*ticket) bool) {
@@ -190,7 +207,7 @@ func (h *leader) weight(v *volume.Volume, plan *code.Plan, wanted []protocol.Hol
 	for _, w := range wanted {
 		idle += lag(h.nodes[w.Node])
 	}
-	return float64(batchWork) / float64(batchWork+idle)
+	return max(leastWeight, float64(batchWork)/float64(batchWork+idle))
 }
 
 // probe feeds the window while batches run. It asks their leads, since the queues are there.
@@ -221,7 +238,7 @@ func (h *leader) probe(ctx context.Context) {
 					took := time.Since(start)
 					h.mu.Lock()
 					defer h.mu.Unlock()
-					h.throttle.window.Probe(took+n.diskLag, h.throttle.weight >= h.throttle.window.Size)
+					h.throttle.window.Probe(took+syncsPerRead*n.diskLag, h.throttle.weight >= h.throttle.window.Size)
 					h.admitNext()
 				}
 			})

@@ -35,7 +35,8 @@ import (
 // A node's memory does not depend on the size of a repair.
 const (
 	helpMemory    = 24 << 20 // for each class
-	rebuildMemory = 72 << 20
+	gatherMemory  = 72 << 20
+	deliverMemory = 32 << 20 // for rebuilt fragments, which may wait for a slow holder
 )
 
 // Config is what a node needs from outside.
@@ -57,7 +58,8 @@ type node struct {
 	client     *wire.Client
 	near       *gather.Site
 	helping    [2]*buffer.Budget
-	rebuilding *buffer.Budget
+	gathering  *buffer.Budget
+	delivering *buffer.Budget
 	totals     report.Counter
 	refusedAt  atomic.Int64 // one more than the bytes in use when a write was last refused for room
 	repairedAt atomic.Int64 // when repair last used the disk, in Unix nanoseconds
@@ -75,7 +77,8 @@ func newNode(c Config, s *store.Store) *node {
 		Config: c, boot: protocol.Boot(rand.Uint64()), store: s, disk: pace.NewGate(c.Self.DiskRate),
 		client:     wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
 		helping:    [2]*buffer.Budget{buffer.NewBudget(helpMemory), buffer.NewBudget(helpMemory)},
-		rebuilding: buffer.NewBudget(rebuildMemory),
+		gathering:  buffer.NewBudget(gatherMemory),
+		delivering: buffer.NewBudget(deliverMemory),
 		strays:     make(chan protocol.Stray, 256),
 		damage:     make(protocol.Damage),
 		finds:      rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing

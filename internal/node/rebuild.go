@@ -35,25 +35,30 @@ func (n *node) rebuild(ctx context.Context, q *protocol.RebuildRequest) (*protoc
 	if err != nil {
 		return nil, err
 	}
-	fragments := float64(len(q.Wanted))
-	if plan, err := r.plan(r.situation(q.Unusable)); err == nil { // else each stripe fails below
-		fragments += plan.Cost.CrossSite + plan.Cost.SameSite
-	}
 	size := 0
 	for _, s := range q.Stripes {
 		size += int(s.Length)
 	}
-	release, err := n.rebuilding.Take(ctx, int(fragments*float64(size)))
+	release, err := n.delivering.Take(ctx, size*len(q.Wanted))
 	if err != nil {
 		return nil, err
 	}
 	defer release()
+	intake := 0
+	if plan, err := r.plan(r.situation(q.Unusable)); err == nil { // else each stripe fails below
+		intake = int((plan.Cost.CrossSite + plan.Cost.SameSite) * float64(size))
+	}
+	gathered, err := n.gathering.Take(ctx, intake)
+	if err != nil {
+		return nil, err
+	}
 	out := buffer.Get(size * len(q.Wanted))
 	defer buffer.Put(out)
+	made, errs := r.makeAll(ctx, out)
+	gathered()
 
 	answer := new(protocol.Rebuilt)
 	byHolder := make([][]store.Fragment, len(q.Wanted))
-	made, errs := r.makeAll(ctx, out)
 	for i, s := range q.Stripes {
 		if errs[i] != nil {
 			answer.Failed, answer.Reason = append(answer.Failed, s.ID), errs[i].Error()
