@@ -24,6 +24,7 @@ type benchHealCmd struct {
 	ReadRate   *float64       `help:"Range reads a second (default: 12.5 a core, up to 400)." placeholder:"N"`
 	WriteRate  float64        `default:"2" help:"Writes a second."`
 	WriteSize  units.Size     `default:"4MB" help:"The size of those writes."`
+	Cold       bool           `help:"Take the fragments out of the page cache before the loss, and count what the disk reads."`
 	Quiet      time.Duration  `default:"3s" help:"The length of each of the four steps that measure the quiet cluster."`
 	seedFlag
 	lab.Options
@@ -52,7 +53,7 @@ func (c *benchHealCmd) Run(ctx context.Context) error {
 	work := bench.Workload{
 		Seed: c.seed(), Data: int64(c.Data), Sizes: load.Sizes{Large: int64(c.ObjectSize), SmallShare: c.SmallShare},
 		ReadRate: min(12.5*float64(runtime.GOMAXPROCS(0)), 400), WriteRate: c.WriteRate, WriteSize: int64(c.WriteSize),
-		SlowShare: c.SlowShare, SlowBy: c.SlowBy, Quiet: c.Quiet,
+		SlowShare: c.SlowShare, SlowBy: c.SlowBy, Quiet: c.Quiet, Cold: c.Cold,
 	}
 	override(&work.ReadRate, c.ReadRate)
 
@@ -115,6 +116,9 @@ func printHeal(w io.Writer, h *bench.Heal) {
 		{"inside sites", h.SameSite}, {"on disks", h.Disk},
 	} {
 		fmt.Fprintf(w, "%s\t%6.3f\n", row.name, row.bytes)
+	}
+	if r := h.ColdReads; r != nil {
+		fmt.Fprintf(w, "read from the device\t%6.3f, in %d requests\n", float64(r.Bytes)/float64(max(h.RebuiltBytes, 1)), r.Requests)
 	}
 	if h.OverOptimum != nil {
 		fmt.Fprintf(w, "the meter over the optimum\t%6.3f times\n", *h.OverOptimum)

@@ -24,6 +24,7 @@ type Workload struct {
 	WriteSize int64
 	SlowShare float64 // of all nodes, from the end of loading on
 	SlowBy    time.Duration
+	Cold      bool          // the fragments leave the page cache before a failure
 	Quiet     time.Duration // the length of each of the four steps that measure the quiet cluster
 }
 
@@ -137,17 +138,18 @@ type Heal struct {
 	RebuiltBytes     int64 `json:"rebuilt_bytes"`
 	RebuiltFragments int64 `json:"rebuilt_fragments"`
 	// CrossSite is from the link meter: see Meter. The other costs are from repair's own counters.
-	CrossSite       float64  `json:"cross_site_per_rebuilt"`
-	Meter           Meter    `json:"meter"`
-	Counted         float64  `json:"counted_cross_site_per_rebuilt"`
-	Planned         float64  `json:"planned_per_rebuilt"`
-	Optimum         float64  `json:"optimum_per_rebuilt"`
-	OverOptimum     *float64 `json:"factor_over_optimum,omitempty"` // absent when the optimum is zero
-	ReedSolomon     float64  `json:"reed_solomon_per_rebuilt"`
-	ReedSolomonSums float64  `json:"reed_solomon_sums_per_rebuilt"`
-	SameSite        float64  `json:"same_site_per_rebuilt"`
-	Disk            float64  `json:"disk_per_rebuilt"`
-	DiskBytes       int64    `json:"disk_bytes"`
+	CrossSite       float64    `json:"cross_site_per_rebuilt"`
+	Meter           Meter      `json:"meter"`
+	Counted         float64    `json:"counted_cross_site_per_rebuilt"`
+	Planned         float64    `json:"planned_per_rebuilt"`
+	Optimum         float64    `json:"optimum_per_rebuilt"`
+	OverOptimum     *float64   `json:"factor_over_optimum,omitempty"` // absent when the optimum is zero
+	ReedSolomon     float64    `json:"reed_solomon_per_rebuilt"`
+	ReedSolomonSums float64    `json:"reed_solomon_sums_per_rebuilt"`
+	SameSite        float64    `json:"same_site_per_rebuilt"`
+	Disk            float64    `json:"disk_per_rebuilt"`
+	DiskBytes       int64      `json:"disk_bytes"`
+	ColdReads       *DiskReads `json:"cold_reads,omitempty"`
 
 	DetectSeconds float64  `json:"detect_seconds"` // from the loss to the first node counting as dead
 	HealSeconds   float64  `json:"heal_seconds"`   // from then until healthy
@@ -173,6 +175,29 @@ type Heal struct {
 	Roles map[string]Usage `json:"roles"`
 }
 
+// DiskReads is the kernel's count for the whole device. A request is at most one seek.
+type DiskReads struct {
+	Requests int64 `json:"requests"`
+	Bytes    int64 `json:"bytes"`
+}
+
+// chill empties the page cache of a cold trial, and gives a function that tells what was read since.
+func (t *Trial) chill() (since func() *DiskReads, err error) {
+	if !t.work.Cold {
+		return func() *DiskReads { return nil }, nil
+	}
+	dir := t.cluster.lab.Dir
+	evict(dir)
+	before, err := diskReads(dir)
+	return func() *DiskReads {
+		after, err := diskReads(dir)
+		if err != nil {
+			return nil
+		}
+		return &DiskReads{after.Requests - before.Requests, after.Bytes - before.Bytes}
+	}, err
+}
+
 // count adds requests to the totals of reads, writes and failures.
 func (h *Heal) count(r load.Record) {
 	reads, writes := r.Only(load.Read).Summary(), r.Only(load.Write).Summary()
@@ -195,6 +220,10 @@ func (t *Trial) Fail(ctx context.Context, scenario Scenario, site int) (*Heal, e
 		return nil, err
 	}
 	w := &watch{site: site, before: before, progress: t.progress, limits: map[string]int{}, what: describe(victims)}
+	coldReads, err := t.chill()
+	if err != nil {
+		return nil, fmt.Errorf("counting the disk's reads: %w", err)
+	}
 	usage := c.usage()
 	p, record, err := t.run(ctx, true, func() error {
 		w.lost, w.advanced = time.Now(), time.Now()
@@ -214,7 +243,7 @@ func (t *Trial) Fail(ctx context.Context, scenario Scenario, site int) (*Heal, e
 		Profile: after.Profile, Scenario: scenario, Seed: t.work.Seed, Nodes: c.nodes(), Destroyed: victims, Slow: t.slow,
 		DetectSeconds: w.death.Sub(w.lost).Seconds(), HealSeconds: w.healed.Sub(w.death).Seconds(),
 		LimitSeconds: leastSeconds(c.Topology, site, before, after), LimitedBy: w.limit(),
-		Meter: t.background.explain(p), Load: t.loading, Roles: usage.byRole(),
+		Meter: t.background.explain(p), Load: t.loading, Roles: usage.byRole(), ColdReads: coldReads(),
 	}
 	for _, n := range before.Sites[site].Nodes {
 		if slices.Contains(victims, n.Name) {
