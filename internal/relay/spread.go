@@ -38,7 +38,6 @@ func (r *Relay) Spread(
 			return nil, err
 		}
 		defer done()
-		q.Before = func(n int) error { return l.wait(ctx, n) }
 	} else if q.Len() <= wire.QuickLimit/4 {
 		lane = wire.Quick
 	}
@@ -46,6 +45,8 @@ func (r *Relay) Spread(
 	err := r.call(ctx, site, func(ctx context.Context, gateway *topology.Process) (err error) {
 		if class == pace.Foreground {
 			l.note(q.Len() + len(manifest))
+		} else {
+			q.Before = func(n int) error { return l.wait(ctx, n) }
 		}
 		answer, err = protocol.Spread.Call(ctx, r.Client, lane, gateway, q)
 		return err

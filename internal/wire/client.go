@@ -121,9 +121,8 @@ func (e Endpoint[Q, A]) Call(ctx context.Context, c *Client, lane Lane, to *topo
 	default:
 		err = post(ctx, c.shared[lane], to.Name, e.Name, question, answer)
 	}
-	if refusal, ok := errors.AsType[*RemoteError](err); ok {
-		refusal.Call, refusal.Process = e.Name, to.Name
-		return nil, refusal
+	if text, ok := err.(refusalText); ok {
+		return nil, &RemoteError{e.Name, to.Name, string(text)}
 	} else if err != nil {
 		return nil, fmt.Errorf("%s on %s: %w", e.Name, to.Name, err)
 	}
@@ -149,15 +148,20 @@ func (p *pool) call(ctx context.Context, to, name string, question encoded, answ
 		if err != nil {
 			return err
 		}
-		stop := context.AfterFunc(ctx, l.hangUp)
+		if ctx.Err() != nil { // the line came as the wait ended, and is too dear to hang up
+			p.give(to, l)
+			return context.Cause(ctx)
+		}
+		start, stop := time.Now(), context.AfterFunc(ctx, l.hangUp)
 		err = l.ask(name, question, answer)
-		_, refused := err.(*RemoteError)
+		_, refused := err.(refusalText)
 		complete, cancelled := err == nil || refused, !stop()
 		if complete && !cancelled {
 			p.give(to, l)
 			return err
 		}
-		stale := !cancelled && !l.idleAt.IsZero() && errors.Is(err, errSilent)
+		// After stallLimit one end has given up on the other, and would again, at the same cost.
+		stale := !cancelled && !l.idleAt.IsZero() && errors.Is(err, errSilent) && time.Since(start) < stallLimit
 		if p.discard(to, l, stale); !complete && cancelled {
 			return context.Cause(ctx)
 		}
@@ -186,7 +190,7 @@ func post(ctx context.Context, t *http.Transport, to, name string, question enco
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, maxError))
-		return &RemoteError{Text: strings.TrimSpace(string(text))}
+		return refusalText(strings.TrimSpace(string(text)))
 	}
 	return Decode(response.Body, response.ContentLength, answer)
 }
@@ -195,6 +199,11 @@ func post(ctx context.Context, t *http.Transport, to, name string, question enco
 type RemoteError struct{ Call, Process, Text string }
 
 func (e *RemoteError) Error() string { return e.Call + " on " + e.Process + ": " + e.Text }
+
+// refusalText is this call's own refusal. A RemoteError may be another's, as the cause that ended a context.
+type refusalText string
+
+func (r refusalText) Error() string { return string(r) }
 
 // loan lends chunks to net/http, which may go on reading a body after a cancelled call has
 // returned and its buffers have been reused.

@@ -39,7 +39,8 @@ func (l *line) send(front []byte, m encoded) error {
 	front = append(binary.BigEndian.AppendUint32(front, uint32(m.size)), m.chunks[0]...)
 	m.chunks = append([][]byte{front}, m.chunks[1:]...)
 	if m.before != nil {
-		return m.writeTo(l)
+		err := m.writeTo(l)
+		return l.under.together(func() error { return err }) // or hanging up would lose a last, full record
 	}
 	return l.under.together(func() error { return m.writeTo(l) })
 }
@@ -53,9 +54,12 @@ func (l *line) readByte() (byte, error) {
 // errSilent marks a failure before the first byte of an answer, which is how a stale line fails.
 var errSilent = errors.New("no answer")
 
-// ask makes one call. The line can be used again if there is no error, or a RemoteError.
+// ask makes one call. The line can be used again if there is no error, or a refusalText.
 func (l *line) ask(name string, question encoded, answer any) error {
 	err := l.send(append([]byte{byte(len(name))}, name...), question)
+	if errors.Is(err, errHeldBack) {
+		return err
+	}
 	var front [5]byte
 	if err == nil {
 		_, err = io.ReadFull(l, front[:])
@@ -71,7 +75,7 @@ func (l *line) ask(name string, question encoded, answer any) error {
 		if _, err := io.ReadFull(l, text); err != nil {
 			return err
 		}
-		return &RemoteError{Text: string(text)}
+		return refusalText(text)
 	}
 	return errors.New("an answer has an unknown form")
 }

@@ -124,7 +124,7 @@ func (p *pool) offer(to *peer, l *line) {
 	switch l.idleAt = time.Now(); {
 	case len(to.waiting) > 0:
 		to.serve(to.waiting[0], l, nil)
-	case len(to.idle) >= idleToOne || p.idle >= idleInAll:
+	case len(to.idle) >= idleToOne:
 		l.hangUp()
 		to.open--
 	default:
@@ -132,7 +132,21 @@ func (p *pool) offer(to *peer, l *line) {
 			p.sweeping = true
 			time.AfterFunc(p.idleLimit/4, p.sweep)
 		}
+		if p.idle > idleInAll {
+			p.evict(to)
+		}
 	}
+}
+
+// evict ends the longest unused line, or what a burst left behind would make all other calls dial.
+func (p *pool) evict(oldest *peer) {
+	for _, to := range p.peers {
+		if len(to.idle) > 0 && to.idle[0].idleAt.Before(oldest.idle[0].idleAt) {
+			oldest = to
+		}
+	}
+	p.expire(oldest, oldest.idle[0].idleAt)
+	p.tend(oldest)
 }
 
 // discard ends a line. If it was stale, the peer has restarted, and so are its idle ones.

@@ -50,6 +50,7 @@ type Empty struct{}
 type Payload struct {
 	Chunks [][]byte
 	// Before, if set, is called before each few kilobytes go out, to pace or count them.
+	// The call waits for it, so it must return when the call's context ends.
 	Before func(n int) error
 
 	release []func()
@@ -125,6 +126,9 @@ func encode(message any) (encoded, error) {
 	return m, nil
 }
 
+// errHeldBack marks a failure of Before, which says nothing about the connection.
+var errHeldBack = errors.New("held back")
+
 type deadlineWriter interface {
 	io.Writer
 	SetWriteDeadline(time.Time) error
@@ -139,7 +143,7 @@ func (m encoded) writeTo(w deadlineWriter) error {
 			if m.before != nil {
 				n = min(n, paceStep)
 				if err := m.before(n); err != nil {
-					return err
+					return fmt.Errorf("%w: %w", errHeldBack, err)
 				}
 			}
 			w.SetWriteDeadline(time.Now().Add(stallLimit))
