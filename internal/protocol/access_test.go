@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -152,32 +153,69 @@ func TestEachEndpointOpensForItsRolesAlone(t *testing.T) {
 func TestNoEndpointOpensWithoutThisClustersCertificate(t *testing.T) {
 	h := build(t)
 	foreign := certify(t, twoSites()) // with the same names
-	post := func(scheme, endpoint string, from *pki.Identity) bool {
-		config := identity(t, h.file, "admin").Client("server")
-		if config.GetClientCertificate = nil; from != nil {
-			config.GetClientCertificate = from.Client("server").GetClientCertificate
+	for _, way := range []struct {
+		name   string
+		served bool
+		try    func(config *tls.Config, addr, endpoint string) (answered bool)
+	}{
+		{"HTTP/2", true, posts("https", (*http.Protocols).SetHTTP2)},
+		{"a line", true, asks("regrow/1")},
+		{"HTTP/1.1", false, posts("https", (*http.Protocols).SetHTTP1)},
+		{"plain HTTP/1.1", false, posts("http", (*http.Protocols).SetHTTP1)},
+		{"plain HTTP/2", false, posts("http", (*http.Protocols).SetUnencryptedHTTP2)},
+		{"a line that names no protocol", false, asks()},
+		{"a line that names HTTP/1.1", false, asks("http/1.1")},
+		{"a line that names another version", false, asks("regrow/2")},
+	} {
+		try := func(endpoint string, from *pki.Identity) (answered, entered bool) {
+			config := identity(t, h.file, "admin").Client("server")
+			if config.GetClientCertificate = nil; from != nil {
+				config.GetClientCertificate = from.Client("server").GetClientCertificate
+			}
+			return way.try(config, h.server.Addr, endpoint), h.entered.Swap(0) > 0
 		}
-		return posts(config, scheme+"://"+h.server.Addr+"/v1/"+endpoint) || h.entered.Swap(0) > 0
-	}
-	for _, d := range doors {
-		caller := string(d.roles[0])
-		if post("http", d.name, nil) || post("https", d.name, nil) || post("https", d.name, identity(t, foreign, caller)) {
-			t.Errorf("%s opened", d.name)
+		for _, d := range doors {
+			caller := string(d.roles[0])
+			for who, from := range map[string]*pki.Identity{"no": nil, "a foreign": identity(t, foreign, caller)} {
+				if answered, entered := try(d.name, from); answered || entered {
+					t.Errorf("%s opened over %s for %s certificate", d.name, way.name, who)
+				}
+			}
+			if answered, entered := try(d.name, identity(t, h.file, caller)); answered != way.served || entered != way.served {
+				t.Errorf("%s over %s with the right certificate: answered %v, entered %v", d.name, way.name, answered, entered)
+			}
 		}
-		if !post("https", d.name, identity(t, h.file, caller)) {
-			t.Errorf("%s does not open this way even for the right certificate", d.name)
-		}
-		h.entered.Store(0)
 	}
 }
 
-// posts sends a message whose head is CBOR's null.
-func posts(config *tls.Config, url string) (answered bool) {
-	client := http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
-	response, err := client.Post(url, "", strings.NewReader("\x00\x00\x00\x01\xf6"))
-	if err != nil {
-		return false
+// null is a message whose head is CBOR's null.
+const null = "\x00\x00\x00\x01\xf6"
+
+func posts(scheme string, speak func(*http.Protocols, bool)) func(*tls.Config, string, string) bool {
+	return func(config *tls.Config, addr, endpoint string) bool {
+		transport := &http.Transport{TLSClientConfig: config, DisableKeepAlives: true, Protocols: new(http.Protocols)}
+		speak(transport.Protocols, true)
+		response, err := (&http.Client{Transport: transport}).Post(scheme+"://"+addr+"/v1/"+endpoint, "", strings.NewReader(null))
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		return response.StatusCode == http.StatusOK
 	}
-	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
+}
+
+func asks(protocols ...string) func(*tls.Config, string, string) bool {
+	return func(config *tls.Config, addr, endpoint string) bool {
+		config.NextProtos = protocols
+		conn, err := tls.Dial("tcp", addr, config)
+		if err != nil {
+			return false
+		}
+		defer conn.Close()
+		fmt.Fprintf(conn, "%c%s\x00\x00\x00%c%s", len(endpoint), endpoint, len(null), null)
+		conn.CloseWrite() // or a server that wants more would wait for it
+		var kind [1]byte
+		n, _ := conn.Read(kind[:])
+		return n == 1 && kind[0] == 0
+	}
 }

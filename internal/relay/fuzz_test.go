@@ -34,7 +34,7 @@ func FuzzHandlers(f *testing.F) {
 		c.Links = append(c.Links, make([]topology.Link, 3))
 	}
 	cluster, log := func() *topology.Cluster { return c }, slog.New(slog.DiscardHandler)
-	r := New(Config{Cluster: cluster, Map: clustermap.New(nil, log), Log: log}, wire.NewServer(cluster, 0))
+	r := New(Config{Cluster: cluster, Client: wire.NewClient(cluster, 0, nil), Map: clustermap.New(nil, log), Log: log}, wire.NewServer(cluster, 0))
 	r.near = gather.NewSite(obliging)
 
 	shape := code.Shape{Profile: "local", Sites: 3, PerSite: 4}
