@@ -29,6 +29,7 @@ before its first commit, and is known only from its author's description.
 | The catalog's race tests | Name extents in their order. | Sorting by random id made equal outcomes differ. |
 | `internal/s3` | A new signer for each request. | The old one remembered the right secret, so the wrong one was never tried. |
 | `internal/volume`, `internal/report`, `internal/wire`, `internal/link`, `code` | Follow a change in the product, or measure from outside. | No limit was widened. The figures for `rs` are now those of whole fragments. |
+| `FuzzDecode`, `TestWaitingForTheBudgetDoesNotCountAgainstTheReceiver` | Follow `encode`, and call `writeTo` where they called `reply`. | The same seeds, waits and deadline. That a whole call survives such waits is now shown by `TestAnAnswerMayWaitMinutesForTheBudget`. |
 | The 2 GiB test of a gateway's memory | Removed. | `TestAHugeObjectStreamsThroughLittleMemory` has the same 256 MiB, at 1 GiB, for every gateway. |
 | `bench faults`, a full site (B) | Demands a refusal, not a write. | That is the promise: full disks refuse writes. Reads are demanded as before. |
 | `bench faults`, rot (D) | The next round waits for the scrub. | Unfound rot had made one loss more than the tolerance. Rot that is not found is now a breach. |
@@ -36,6 +37,30 @@ before its first commit, and is known only from its author's description.
 
 A, B and D are told in [promise-checks.md](promise-checks.md#what-failed-and-why). `test/midrepair_test.go` has only
 gained a test. Two race tests that were made stricter are in [races.md](races.md#wrong-guesses).
+
+## The order of repair, aimed
+
+`TestTheMostEndangeredStripesGoFirst` failed with margins out of order, because the healer recorded a job under the margin
+that it started with. The product was fixed. The test had also left to luck whether a failure hit a queued volume, and now
+aims two failures at the volume whose turn comes last.
+
+**It is as strict.** It demands of that one volume what it had demanded of any, and that each repair is recorded with its last
+margin. No limit or wait changed. The other site loses two nodes, not a rack. That is the lighter fault but the sharper
+test, since a rack lowers all margins alike.
+
+**One hole is in both forms.** The second failure is judged against the queue from before the first. By then the volume
+may be running, since among equals what runs goes on: in two runs of three it was. That half then shows only a fall in
+margin. The volume should be picked again once the two nodes are back.
+
+It can still fail by luck. These come from reading the code, and none was seen in four runs.
+
+| if | then |
+|---|---|
+| At most 16 volumes are hit. Three runs had 21, 25 and 25. | None is queued. |
+| The last volume, which is the smallest, holds only a few kilobytes. They held 315 to 626 kB. | It is repaired at the standstill, and leaves the queue. |
+| A starved node is silent for a moment just before a swap. | The job is recorded with a lower margin than the queue showed. |
+| An urgent job is aborted, or takes more than `headStart` to list, after the budget is raised. | It starts again behind safer ones. `blocks` aborts even for a batch that waits only for its lead. |
+| A safer job finishes one small batch at the standstill. | `blocks` lets it be, and it counts as the first to start. |
 
 ## Two packages now run alone
 
