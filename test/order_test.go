@@ -42,14 +42,16 @@ func TestTheMostEndangeredStripesGoFirst(t *testing.T) {
 	c.Lab("destroy", first...)
 	before := settled(first...)
 
-	// The next two failures are aimed at the volume whose turn comes last.
-	last := before[len(before)-1]
-	if last.State != "queued" {
-		t.Fatalf("no volume has to wait its turn: %+v", before)
+	// The next two failures are each aimed at the volume whose turn comes last.
+	lastOf := func(queue []report.Job) report.Job {
+		t.Helper()
+		if queue[len(queue)-1].State != "queued" {
+			t.Fatalf("no volume has to wait its turn: %+v", queue)
+		}
+		return queue[len(queue)-1]
 	}
+	last := lastOf(before)
 	elsewhere := holdersOf(t, c, volume.ID(last.Volume), c.Sites[2])[:2]
-	second := slices.DeleteFunc(holdersOf(t, c, volume.ID(last.Volume), site), func(n string) bool { return slices.Contains(first, n) })[:2]
-
 	c.Lab("kill", elsewhere...)
 	if !promoted(last, settled(elsewhere...)) {
 		t.Error("losses in another site did not reorder this site's work")
@@ -57,6 +59,8 @@ func TestTheMostEndangeredStripesGoFirst(t *testing.T) {
 	c.Lab("start", elsewhere...)
 	c.AwaitState("up", elsewhere...)
 
+	last = lastOf(settled(first...))
+	second := slices.DeleteFunc(holdersOf(t, c, volume.ID(last.Volume), site), func(n string) bool { return slices.Contains(first, n) })[:2]
 	c.Lab("destroy", second...)
 	final := settled(second...)
 	if !promoted(last, final) {

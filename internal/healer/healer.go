@@ -59,15 +59,15 @@ type leader struct {
 	contacts   [256]atomic.Int32 // by site: the gateway that last answered a survey
 	roundTrips [256]atomic.Int64 // by site: about the least that a survey takes
 	recording  sync.Mutex
-	surveying  chan struct{} // one for each job that is listing
 	freeing    chan struct{} // one for each batch of stripes that waits to be freed
 
 	mu       sync.Mutex
 	nodes    map[topology.NodeID]*member
 	gateways map[string]*gateway
 	work     map[volume.ID]*work
-	doubts   int // raised so far, which numbers them
-	running  int // jobs
+	doubts   int           // raised so far, which numbers them
+	running  int           // jobs
+	starting map[*job]bool // those that have yet to list
 	queue    []schedule.Job
 	done     []report.Job
 	totals   report.Totals
@@ -126,7 +126,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 					window:  pace.Window{Size: firstWindow, Least: leastWindow, Target: probeTarget},
 					leading: make(map[topology.NodeID]float64),
 				},
-				freeing: make(chan struct{}, pendingFrees), surveying: make(chan struct{}, surveysAtOnce),
+				freeing: make(chan struct{}, pendingFrees), starting: make(map[*job]bool),
 				nodes: make(map[topology.NodeID]*member), gateways: make(map[string]*gateway), work: make(map[volume.ID]*work),
 				totals: c.Map.Snapshot().Totals[c.Self.Site],
 			}
@@ -219,7 +219,7 @@ func (h *leader) step(ctx context.Context) {
 			if w.job.Job = next; !w.job.swapping {
 				w.job.entry.Missing, w.job.entry.Margin = next.Missing.Len(), next.Margin
 			}
-		} else if start[next.Volume] {
+		} else if start[next.Volume] && len(h.starting) < startsAtOnce {
 			h.start(ctx, w, next)
 		}
 		if !next.Chore {

@@ -27,7 +27,7 @@ const (
 	batchBytes     = 16 << 20 // that a node takes in for one batch
 	batchLimit     = 15 * time.Minute
 	surveyLimit    = 5 * time.Second
-	surveysAtOnce  = 32 // each has all its volume's nodes sync a seal
+	startsAtOnce   = 32 // each has all its volume's nodes sync a seal
 	firstRest      = 100 * time.Millisecond
 	longestRest    = 5 * time.Second
 	rememberedJobs = 1000
@@ -79,6 +79,9 @@ func (h *leader) start(ctx context.Context, w *work, next schedule.Job) {
 	j.entry.Started = time.Now().UnixMilli()
 	ctx, j.abort = context.WithCancel(ctx)
 	w.job, w.readying, h.running = j, time.Now(), h.running+1
+	if len(j.duties) > 0 {
+		h.starting[j] = true
+	}
 	h.tasks.Go(func() {
 		defer j.abort()
 		err := h.repair(ctx, j)
@@ -123,10 +126,21 @@ func (h *leader) finish(w *work, j *job, err error, stopped bool) {
 	}
 }
 
+// listed makes room for another job to start.
+func (h *leader) listed(j *job) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.starting[j] {
+		delete(h.starting, j)
+		signal(h.wake)
+	}
+}
+
 func (h *leader) repair(ctx context.Context, j *job) error {
 	var stuck error
 	for after := (stripe.ID{}); after != survey.End && len(j.duties) > 0; {
 		page, err := h.survey(ctx, j, after)
+		h.listed(j)
 		if err != nil {
 			return err
 		}
@@ -155,12 +169,6 @@ func (h *leader) repair(ctx context.Context, j *job) error {
 
 // survey seals the volume's nodes in every site that answers, and gives a page of the union of their lists.
 func (h *leader) survey(ctx context.Context, j *job, after stripe.ID) (survey.Page, error) {
-	select {
-	case h.surveying <- struct{}{}:
-		defer func() { <-h.surveying }()
-	case <-ctx.Done():
-		return survey.Page{}, ctx.Err()
-	}
 	v := j.volume
 	q := survey.Query{Volume: v.ID, Epoch: j.epoch, After: after, Holders: j.holders}
 	var duties code.Set

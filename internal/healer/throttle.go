@@ -83,7 +83,7 @@ func (h *leader) leave(t *ticket, answer *protocol.Rebuilt) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if n := h.nodes[t.lead]; n != nil && answer != nil {
-		n.diskLag = answer.DiskLag
+		n.diskLag, n.lagUntil = answer.DiskLag, time.Now().Add(2*(batchWork+answer.DiskLag))
 	}
 	th := &h.throttle
 	th.running = slices.DeleteFunc(th.running, func(other *ticket) bool { return other == t })
@@ -148,7 +148,8 @@ func (th *throttle) refuse(err error, which func(*ticket) bool) {
 // blocks says whether a job keeps a more urgent one off the links with batches that are overdue, or
 // are sure to be, as when the budget has just been cut.
 func (h *leader) blocks(j *job, now time.Time) bool {
-	if j.crossing == 0 || !slices.ContainsFunc(h.throttle.waiting, func(t *ticket) bool { return t.crossing > 0 && t.job.Margin < j.Margin }) {
+	keptOff := func(t *ticket) bool { return t.crossing > 0 && t.job.Margin < j.Margin && t.job.weight < mostPerJob }
+	if j.crossing == 0 || !slices.ContainsFunc(h.throttle.waiting, keptOff) {
 		return false
 	}
 	room := h.backlogBytes()
@@ -238,7 +239,10 @@ func (h *leader) probe(ctx context.Context) {
 					took := time.Since(start)
 					h.mu.Lock()
 					defer h.mu.Unlock()
-					h.throttle.window.Probe(took+syncsPerRead*n.diskLag, h.throttle.weight >= h.throttle.window.Size)
+					if start.Before(n.lagUntil) {
+						took += syncsPerRead * n.diskLag
+					}
+					h.throttle.window.Probe(took, h.throttle.weight >= h.throttle.window.Size)
 					h.admitNext()
 				}
 			})

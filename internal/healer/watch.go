@@ -48,6 +48,7 @@ type member struct {
 	slots       map[volume.Slot]protocol.SlotUsage
 	latencies   [2]time.Duration
 	diskLag     time.Duration // at its last batch
+	lagUntil    time.Time     // after which that is old news
 	silentSince time.Time
 	slow, dead  bool
 	deaths      []time.Time

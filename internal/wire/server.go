@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -103,6 +104,10 @@ type posted struct {
 
 func (p posted) reply(m encoded) error {
 	p.Header().Set("Content-Length", strconv.Itoa(m.size))
+	if m.size <= smallQuestion && m.before == nil {
+		_, err := p.Write(bytes.Join(m.chunks, nil)) // a deadline would cost HTTP/2 another hand-off
+		return err
+	}
 	return m.writeTo(p)
 }
 
