@@ -30,7 +30,8 @@ const (
 	unknown health = iota // not being probed, or not yet
 	silent
 	leaderless
-	shunned // healthy, but it lately gave a bad checksum
+	shunned // it has a leader, but lately gave a bad checksum
+	slow    // it has a leader, but said so late
 	healthy
 )
 
@@ -42,7 +43,7 @@ type endpoint struct {
 
 	health  health
 	problem error
-	failing time.Time // since when it has not been healthy
+	failing time.Time // since when it has named no leader
 	garbled time.Time // when it last gave a bad checksum
 	writes  scope     // ends when the writes sent to it are given up
 }
@@ -78,7 +79,7 @@ type router struct {
 	current *endpoint
 	tenure  scope     // ends when current changes
 	news    scope     // ends when any endpoint's health changes
-	led     time.Time // when current was last known to be healthy
+	led     time.Time // when current was last known to have a leader
 }
 
 func newRouter(ctx context.Context, group string, endpoints []*endpoint, log *slog.Logger) *router {
@@ -92,31 +93,56 @@ func newRouter(ctx context.Context, group string, endpoints []*endpoint, log *sl
 // probe keeps an endpoint's health up to date, for as long as that could change the choice.
 func (r *router) probe(ctx context.Context, e *endpoint) {
 	defer e.conn.Close()
+	last := unknown
 	for ctx.Err() == nil {
 		if wanted, news := r.wants(e); !wanted {
+			last = unknown
 			select {
 			case <-ctx.Done():
 			case <-news.Done():
 			}
 			continue
 		}
-		attempt, cancel := context.WithTimeout(ctx, probeTimeout)
 		next := time.Now().Add(probeEvery)
-		state, err := pb.NewMaintenanceClient(e.conn).Status(attempt, &pb.StatusRequest{})
-		cancel()
-		switch {
-		case ctx.Err() != nil:
-		case err != nil:
-			r.learn(e, silent, err)
-		case state.IsLearner:
-			r.learn(e, silent, rpctypes.ErrGRPCNotSupportedForLearner)
-		case state.Leader == 0:
-			r.learn(e, leaderless, rpctypes.ErrNoLeader)
-		default:
-			r.learn(e, healthy, nil)
+		h, problem := r.ask(ctx, e, last)
+		if last = h; ctx.Err() == nil {
+			r.learn(e, h, problem)
 		}
 		pace.Sleep(ctx, time.Until(next))
 	}
+}
+
+// ask makes one probe. After probeTimeout the member counts as silent, so that calls move on, but its answer
+// is still awaited: when all members are starved of processor time, a slow one is better than none.
+func (r *router) ask(ctx context.Context, e *endpoint, last health) (health, error) {
+	ctx, cancel := context.WithTimeout(ctx, outageAfter)
+	defer cancel()
+	var state *pb.StatusResponse
+	answered := make(chan error, 1)
+	go func() {
+		var err error
+		state, err = pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{})
+		answered <- err
+	}()
+	var err error
+	h := healthy
+	select {
+	case err = <-answered:
+	case <-time.After(probeTimeout):
+		if last != slow { // or its reads would be cut short by every probe
+			r.learn(e, silent, context.DeadlineExceeded)
+		}
+		h, err = slow, <-answered
+	}
+	switch {
+	case err != nil:
+		return silent, err
+	case state.IsLearner:
+		return silent, rpctypes.ErrGRPCNotSupportedForLearner
+	case state.Leader == 0:
+		return leaderless, rpctypes.ErrNoLeader
+	}
+	return h, nil
 }
 
 // wants says whether to probe e. Other sites' members are left alone while this site's will do.
@@ -141,7 +167,7 @@ func (r *router) learn(e *endpoint, h health, problem error) {
 	if problem == errGarbled {
 		e.garbled = now
 	}
-	if h == healthy && now.Sub(e.garbled) < shunFor {
+	if h > shunned && now.Sub(e.garbled) < shunFor {
 		h = shunned
 	}
 	if e.health >= shunned && e == r.current {
@@ -177,8 +203,8 @@ func (r *router) learn(e *endpoint, h health, problem error) {
 	}
 }
 
-// choose prefers a member with a leader, then one in this site, then the one in use. A member without
-// a leader can still serve serializable reads.
+// choose prefers a member with a leader, then a prompt one, then one in this site, then the one in use. A member
+// without a leader can still serve serializable reads.
 func choose(endpoints []*endpoint, current *endpoint) *endpoint {
 	var best *endpoint
 	bestRank := 0

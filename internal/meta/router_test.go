@@ -1,0 +1,103 @@
+package meta
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/regrow-archive/regrow/internal/pace"
+)
+
+// lagging is a member that has a leader, and takes a set time over every call.
+type lagging struct {
+	pb.UnimplementedKVServer
+	pb.UnimplementedMaintenanceServer
+	lag  atomic.Int64
+	puts atomic.Int32
+}
+
+func (m *lagging) wait(ctx context.Context) error {
+	return pace.Sleep(ctx, time.Duration(m.lag.Load()))
+}
+
+func (m *lagging) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+	return &pb.StatusResponse{Leader: 1}, m.wait(ctx)
+}
+
+func (m *lagging) Range(ctx context.Context, _ *pb.RangeRequest) (*pb.RangeResponse, error) {
+	return &pb.RangeResponse{}, m.wait(ctx)
+}
+
+func (m *lagging) Put(ctx context.Context, _ *pb.PutRequest) (*pb.PutResponse, error) {
+	m.puts.Add(1)
+	return &pb.PutResponse{}, m.wait(ctx)
+}
+
+// laggingGroup gives a client of prompt members, of which the first is in its site.
+func laggingGroup(t *testing.T, size int) (pb.KVClient, []lagging) {
+	members := make([]lagging, size)
+	var endpoints []*endpoint
+	for i := range members {
+		server, port := grpc.NewServer(), bufconn.Listen(1<<16)
+		pb.RegisterKVServer(server, &members[i])
+		pb.RegisterMaintenanceServer(server, &members[i])
+		go server.Serve(port)
+		t.Cleanup(server.Stop)
+		dial := func(ctx context.Context, _ string) (net.Conn, error) { return port.DialContext(ctx) }
+		conn := must(connect("member", insecure.NewCredentials(), grpc.WithContextDialer(dial)))
+		endpoints = append(endpoints, &endpoint{local: i == 0, conn: conn})
+	}
+	client := pb.NewKVClient(newRouter(t.Context(), "map", endpoints, slog.New(slog.DiscardHandler)))
+	time.Sleep(time.Second)
+	return client, members
+}
+
+func TestAStarvedMemberIsUsedUntilItFallsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, members := laggingGroup(t, 1)
+		members[0].lag.Store(int64(3 * probeTimeout))
+		for range 5 {
+			if _, err := client.Put(t.Context(), &pb.PutRequest{}); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := client.Range(t.Context(), &pb.RangeRequest{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		members[0].lag.Store(int64(time.Hour))
+		began := time.Now()
+		_, err := client.Put(t.Context(), &pb.PutRequest{})
+		if took := time.Since(began); status.Code(err) != codes.Unavailable || took > 4*outageAfter {
+			t.Fatalf("a write to a silent member gave %v after %v", err, took)
+		}
+		if n := members[0].puts.Load(); n != 6 {
+			t.Fatalf("6 writes were sent %d times", n)
+		}
+	})
+}
+
+func TestAPromptMemberElsewhereComesBeforeAStarvedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, members := laggingGroup(t, 2)
+		members[0].lag.Store(int64(3 * probeTimeout))
+		time.Sleep(probeEvery + probeTimeout)
+		for range 20 {
+			time.Sleep(probeTimeout / 2)
+			must(client.Put(t.Context(), &pb.PutRequest{}))
+		}
+		if n := members[0].puts.Load(); n > 0 {
+			t.Fatalf("%d writes went to the starved member", n)
+		}
+	})
+}
