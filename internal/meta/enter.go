@@ -46,7 +46,7 @@ func (m *member) enter(ctx context.Context) error {
 			log = m.inspect()
 			continue
 		case guard.Vote:
-			return m.resume(ctx, d)
+			return m.resume(ctx, d, view.Peers)
 		case guard.Rejoin:
 			place, err := call[admission](ctx, m.caller, d.Leader, "readmit", changeTimeout, struct{}{})
 			if err == nil {
@@ -155,7 +155,18 @@ func (m *member) found(history guard.History) error {
 }
 
 // resume prepares to start as the voter that the folder says it is.
-func (m *member) resume(ctx context.Context, d guard.Decision) error {
+func (m *member) resume(ctx context.Context, d guard.Decision, peers []guard.Report) error {
+	// It missed the counts that were sent while it was blank, and a peer that nobody has heard passes for a founder.
+	_, err := m.record(func(l *disk.Ledger) {
+		for _, p := range peers {
+			if p.History == l.History {
+				l.Heard[p.Name] = max(l.Heard[p.Name], p.Count)
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
 	log, err := m.folder.Promise(d.Term)
 	if err != nil {
 		return err
@@ -183,7 +194,7 @@ func (m *member) rejoin(ctx context.Context, place admission, view guard.View) e
 		return err
 	}
 	m.doubtful = false
-	return m.resume(ctx, guard.Decision{Term: place.Term, Best: true})
+	return m.resume(ctx, guard.Decision{Term: place.Term, Best: true}, view.Peers)
 }
 
 // trust lets etcd's messages reach the peers that the decision names.

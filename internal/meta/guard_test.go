@@ -3,6 +3,8 @@ package meta
 import (
 	"bytes"
 	"context"
+	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +17,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/meta/disk"
+	"github.com/regrow-archive/regrow/internal/meta/guard"
 	"github.com/regrow-archive/regrow/internal/topology"
 )
 
@@ -117,6 +120,27 @@ func TestErasedMajorityFoundsNoRival(t *testing.T) {
 	g.expectSilence(0, 1, 2)
 	if wrong := l.audit(); len(wrong) > 0 {
 		t.Fatal(wrong[0])
+	}
+}
+
+func TestALateFounderRemembersThoseThatRanBeforeIt(t *testing.T) {
+	g, ctx := newGroup(t, 0), t.Context()
+	founder := func(i int) *member {
+		c := Config{Cluster: g.cluster, Self: g.members[i], Dir: g.folder(i), Log: slog.New(slog.DiscardHandler)}
+		m := &member{Config: c, group: g.cluster.Groups[0], folder: disk.Folder(c.Dir), caller: &caller{}}
+		must(0, errors.Join(m.open(), m.found(7)))
+		return m
+	}
+	vote := guard.Decision{Term: 1}
+	early := founder(0)
+	must(0, early.resume(ctx, vote, nil)) // its count reaches nobody
+	late := founder(1)
+	must(0, late.resume(ctx, vote, []guard.Report{must(early.report(ctx, "m1", struct{}{}))}))
+
+	erased := guard.View{Self: guard.Report{Blank: true}, Size: 2}
+	erased.Peers = append(erased.Peers, must(late.report(ctx, "m0", struct{}{})))
+	if guard.Decide(erased).Step == guard.Found {
+		t.Fatal("a member that has run and was erased would found the group again, under its old id")
 	}
 }
 

@@ -170,7 +170,8 @@ func (m *member) report(_ context.Context, asker string, _ struct{}) (r guard.Re
 	default:
 		return r, errors.New("it is checking its folder")
 	}
-	r.Name, r.History, r.Voter, r.Heard = m.Self.Name, ledger.History, voter, ledger.Heard[asker]
+	r.Name, r.History, r.Voter = m.Self.Name, ledger.History, voter
+	r.Count, r.Heard = ledger.Count, ledger.Heard[asker]
 	return r, nil
 }
 

@@ -51,6 +51,7 @@ type Report struct {
 	Leader  string   // whom it follows now
 	Term    uint64   // the highest that it has seen
 	Last    Position // given only while it follows no one
+	Count   uint64   // its own
 	Heard   uint64   // the highest count that it has heard from the member that asks
 }
 
