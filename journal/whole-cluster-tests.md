@@ -14,6 +14,15 @@ The tests in test/ were written before there was a cluster to run them on. Six f
 The order of repair since then, by margin, for 4 dead nodes of 16 (`TestTheMostEndangeredStripesGoFirst`): four volumes at 3,
 eight at 4, then twenty-nine at 5. No stripe lacked two fragments after 10.0 s, and none lacked one after 14.4 s.
 
+## Failures that came only now and then
+
+These showed when every test was run many times over, on machines of 8 cores with one lab each.
+
+- **Moves to a new rack sent 31 MB between sites** (`TestANodeAndARackAreAdded`). Each process looks at the cluster file once
+  a second, and refuses a caller that is not in it. The logs showed the healer reading the new file half a second before
+  the last node. The new nodes took the refusals for failed helpers, and went round them. Rebalancing now waits for
+  `dead_after` once a site has grown. A repair or a drain does not wait, and can still pay that price.
+
 ## Tests that were wrong
 
 Both replacements were [checked](changed-tests.md).

@@ -76,7 +76,7 @@ type leader struct {
 	disksBusy     bool
 	slowElsewhere map[topology.NodeID]bool
 
-	troubledAt, lastDeath, healedAt time.Time
+	troubledAt, grownAt, lastDeath, healedAt time.Time
 }
 
 // work is what is going on with one volume.

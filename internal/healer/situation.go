@@ -20,7 +20,9 @@ const calmAfter = 6
 // situation is the schedule's input. It also forgets work on volumes that need none.
 func (h *leader) situation(m *clustermap.Snapshot, now time.Time) *schedule.Site {
 	c := h.Cluster()
-	s := &schedule.Site{ID: h.site, Cluster: c, Calm: now.Sub(h.troubledAt) > calmAfter*c.Timing.DeadAfter}
+	// Nodes refuse a new one until they have read the cluster file, and it would fetch from other sites instead.
+	calm := now.Sub(h.troubledAt) > calmAfter*c.Timing.DeadAfter && now.Sub(h.grownAt) > c.Timing.DeadAfter
+	s := &schedule.Site{ID: h.site, Cluster: c, Calm: calm}
 	for _, p := range c.Sites[h.site].Nodes {
 		if n := h.nodes[p.ID]; n != nil {
 			s.Nodes = append(s.Nodes, schedule.Node{

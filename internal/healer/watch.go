@@ -88,7 +88,7 @@ func (h *leader) enrol(ctx context.Context) {
 	for _, p := range c.Sites[h.site].Nodes {
 		if h.nodes[p.ID] == nil {
 			n := &member{dead: h.Map.Snapshot().Nodes[p.ID].Dead, mended: make(protocol.Damage)}
-			h.nodes[p.ID] = n
+			h.nodes[p.ID], h.grownAt = n, time.Now()
 			h.watch(ctx, &n.watched, p, func(ctx context.Context) { h.pollNode(ctx, n) })
 		}
 	}
