@@ -94,3 +94,12 @@ The test had first excused such rebuilds, and we noticed only because it then fa
 
 A rebuild of the index reads the whole log, and the store answers nothing meanwhile. A disk without hole punching
 frees space by compaction alone, so up to a quarter of a segment may stay wasted.
+
+## A test that raced the janitor
+
+`TestDamageToAnyFile` lost a confirmed fragment in 2 of 22 runs on a busy machine. It lists the fragments, reads them, and
+excuses those that are corrupt if their volumes are reported. Half a second after opening, the janitor compacts the
+damaged segment, and drops and reports the same fragments. One that went between the list and its read was not found,
+rather than corrupt, so the test went on expecting it. A round of upkeep put at that spot fails the same way every time,
+and every fragment that it drops is reported. The test now holds the janitor off for the list and the reads. Its demands
+are the same.

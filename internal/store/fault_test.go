@@ -292,7 +292,13 @@ func TestDamageToAnyFile(t *testing.T) {
 	}
 }
 
-func checkAfterDamage(t *testing.T, s *Store, path string, model promises) {
+// readable gives the fragments that are listed and not corrupt. A compaction also drops what a damaged
+// segment has lost, and must not do so between the list and the reads.
+func readable(t *testing.T, s *Store, path string) map[key]int {
+	if strings.HasSuffix(path, ".seg") {
+		s.upkeep.Lock()
+		defer s.upkeep.Unlock()
+	}
 	lengths, err := listed(s)
 	must(t, err)
 	for k, length := range lengths {
@@ -300,6 +306,11 @@ func checkAfterDamage(t *testing.T, s *Store, path string, model promises) {
 			delete(lengths, k)
 		}
 	}
+	return lengths
+}
+
+func checkAfterDamage(t *testing.T, s *Store, path string, model promises) {
+	lengths := readable(t, s, path)
 	damaged := s.Damaged()
 	for k := range model.versions {
 		if lengths[k] == 0 && strings.HasSuffix(path, ".seg") && slices.Contains(damaged, k.slot().Volume) {
