@@ -28,6 +28,14 @@ The cluster has one volume and no audit. Otherwise a later repair mends the mist
 
 None of them lost data or gave a wrong byte.
 
+## Old news of a helper
+
+In one of 26 runs on a busy machine, a repair never met the wrong fragment that a test had planted in another site. That
+helper had restarted a second before. Every gateway knew that it was back, but a healer hears its gateways twice a
+second, so it could still plan without the helper, at 1.33 fragments between sites and not 1. The log does not prove
+this; `TestARepairDoesNotGoRoundAHelperOnOldNews` gives the healer that old view, and failed six times of six. The healer
+already asked its gateways again before a seal if a site was missing. It now also does so if a helper is.
+
 ## Wrong guesses
 
 Thirteen bugs were planted to see the tests fail. Two tests passed when they should not have. With the seal taken out,

@@ -261,8 +261,8 @@ func (h *leader) seal(ctx context.Context, s schedule.Seal) {
 	w.sealing, w.readying = true, time.Now()
 	views, _ := h.views(time.Now())
 	h.tasks.Go(func() {
-		if len(views) < len(h.Cluster().Sites) {
-			// A plan that does without a site is dearer, so that must not be old news.
+		if len(views) < len(h.Cluster().Sites) || !s.Elsewhere.Empty() {
+			// A plan that does without a site or a helper is dearer, so that must not be old news.
 			h.rollCall(ctx, time.Now(), topology.Gateway)
 		}
 		err := h.term.Update(ctx, s.Volume, func(v *volume.Volume) (*volume.Volume, error) {

@@ -93,7 +93,7 @@ func (d *decision) assign(job *Job) {
 	case v.Sealing:
 		job.Waits = Sealing
 	case hold == nil || !slices.Equal(moves, hold.Moves):
-		d.Seals = append(d.Seals, Seal{v.ID, moves})
+		d.Seals = append(d.Seals, Seal{v.ID, moves, v.Elsewhere})
 		if job.Waits = Sealing; hold != nil && slices.ContainsFunc(hold.Moves, silent) {
 			job.Waits = NoTarget
 		}
@@ -216,7 +216,7 @@ func (d *decision) rebalance() {
 		if m, ok := d.improvement(v); ok {
 			d.node(v.Nodes[m.Position]).bytes -= v.Bytes
 			d.node(m.To).take(v.Bytes)
-			d.Seals, places = append(d.Seals, Seal{v.ID, []volume.Move{m}}), places-1
+			d.Seals, places = append(d.Seals, Seal{v.ID, []volume.Move{m}, v.Elsewhere}), places-1
 		}
 	}
 }

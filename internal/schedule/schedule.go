@@ -103,8 +103,9 @@ type Job struct {
 
 // Seal asks for a volume to be held with these moves.
 type Seal struct {
-	Volume volume.ID
-	Moves  []volume.Move
+	Volume    volume.ID
+	Moves     []volume.Move
+	Elsewhere code.Set // the other sites' losses, as they were taken to be
 }
 
 // Orders are what to do now.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/pace"
+	"github.com/regrow-archive/regrow/internal/placement"
 	"github.com/regrow-archive/regrow/internal/protocol"
 	"github.com/regrow-archive/regrow/internal/store"
 	"github.com/regrow-archive/regrow/internal/stripe"
@@ -238,4 +239,27 @@ func TestADrainEndsAlthoughItsHolderCannotRead(t *testing.T) {
 			t.Fatalf("positions %v lack a stripe", lacking)
 		}
 	}
+}
+
+func TestARepairDoesNotGoRoundAHelperOnOldNews(t *testing.T) {
+	c := start(t, options{})
+	c.put("key")
+	asked := c.tamper(7, func(_ *protocol.HelpRequest, deliver deliverPieces) (*protocol.Pieces, error) { return deliver() })
+	var told atomic.Bool
+	down := placement.View{Down: []topology.NodeID{c.volume().Nodes[7]}}
+	end := intercept(c, protocol.PollGateway, at[protocol.GatewayPoll]("a-gateway0"),
+		func(_ *protocol.GatewayPoll, deliver func() (*protocol.GatewayState, error)) (*protocol.GatewayState, error) {
+			state, err := deliver()
+			if err == nil && !told.Swap(true) {
+				state.Views[siteC] = down
+			}
+			return state, err
+		})
+	c.eventually("the healer is told that the helper is down", told.Load)
+	c.lose(0)()
+	end()
+	if asked.Load() == 0 {
+		t.Fatal("the repair did without a helper that its gateway knew to be up")
+	}
+	c.verify()
 }
