@@ -22,6 +22,10 @@ These showed when every test was run many times over, on machines of 8 cores wit
   a second, and refuses a caller that is not in it. The logs showed the healer reading the new file half a second before
   the last node. The new nodes took the refusals for failed helpers, and went round them. Rebalancing now waits for
   `dead_after` once a site has grown. A repair or a drain does not wait, and can still pay that price.
+- **A second `aws s3 sync` sent ten small files again.** The test wrote them at about 43.4 s and sent them at once. Listings
+  give whole seconds, as Amazon's do, so by the CLI's rule those that arrived before 44.0 were older than their files. Listing
+  milliseconds would mend that, but the CLI dates its downloads in whole seconds, and `--exact-timestamps` would then fetch
+  everything every time. So the test was wrong. It now dates its files in whole seconds too, and still wants no work done.
 
 ## Tests that were wrong
 

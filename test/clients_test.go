@@ -95,6 +95,8 @@ func (x tools) folder(name string) string {
 		path := filepath.Join(x.home, name, file)
 		x.Must(os.MkdirAll(filepath.Dir(path), 0o700))
 		x.Must(os.WriteFile(path, noise(size), 0o600))
+		// S3 dates are whole seconds, so a file would seem newer than a copy made in the same second.
+		x.Must(os.Chtimes(path, time.Time{}, time.Now().Truncate(time.Second)))
 	}
 	return name
 }
