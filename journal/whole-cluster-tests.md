@@ -26,6 +26,8 @@ These showed when every test was run many times over, on machines of 8 cores wit
   give whole seconds, as Amazon's do, so by the CLI's rule those that arrived before 44.0 were older than their files. Listing
   milliseconds would mend that, but the CLI dates its downloads in whole seconds, and `--exact-timestamps` would then fetch
   everything every time. So the test was wrong. It now dates its files in whole seconds too, and still wants no work done.
+- **A full archive answered 503, not 507** (`TestFullDisks`). A write found no open volume, then looked again and found that
+  the disks had just filled up. It gave up for the second reason, and reported the first. It now reports the second.
 
 ## Tests that were wrong
 

@@ -115,7 +115,11 @@ func (a *Archive) choose(ctx context.Context, refused []*volume.Volume) (*volume
 		if v := a.trusted(volumes, refused, turn); v != nil {
 			return v, nil
 		}
-		if err != nil && (waited > volumeWait || waited > refusalWait && a.Sites.Health().Refusal() != nil) {
+		// The refusal is later news than err, which may not know yet that the disks are full.
+		if refusal := a.Sites.Health().Refusal(); err != nil && refusal != nil && waited > refusalWait {
+			return nil, refusal
+		}
+		if err != nil && waited > volumeWait {
 			return nil, err
 		}
 		if err := pace.Sleep(ctx, volumePoll); err != nil {

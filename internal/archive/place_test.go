@@ -1,12 +1,16 @@
 package archive
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/placement"
 	"github.com/regrow-archive/regrow/internal/protocol"
+	"github.com/regrow-archive/regrow/internal/stripe"
 	"github.com/regrow-archive/regrow/internal/topology"
 	"github.com/regrow-archive/regrow/internal/volume"
 )
@@ -33,5 +37,40 @@ func TestWritesWaitForFailedWritesButNotForLateReads(t *testing.T) {
 		expect("both did", nil)
 		time.Sleep(2 * suspicion)
 		expect("later", first)
+	})
+}
+
+// filling is sites whose disks fill up between two looks, once a write has waited long enough to be refused.
+type filling struct {
+	Sites
+	roomy, full   *placement.Health
+	began, looked time.Time
+}
+
+func (f *filling) Health() *placement.Health {
+	if time.Since(f.began) > refusalWait && time.Now().Equal(f.looked) {
+		return f.full
+	}
+	f.looked = time.Now()
+	return f.roomy
+}
+
+func TestAWriteThatIsRefusedForFullDisksSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &topology.Cluster{Profile: "mbr", PerSite: 3}
+		roomy, full := map[topology.SiteID]placement.View{}, map[topology.SiteID]placement.View{}
+		for id := range topology.SiteID(4) {
+			site := &topology.Site{ID: id}
+			for n := range topology.NodeID(3) {
+				site.Nodes = append(site.Nodes, &topology.Process{ID: 3*topology.NodeID(id) + n, Site: id})
+			}
+			c.Sites = append(c.Sites, site)
+			roomy[id], full[id] = placement.View{}, placement.View{Full: []topology.NodeID{site.Nodes[0].ID}}
+		}
+		sites := &filling{roomy: placement.NewHealth(c, roomy), full: placement.NewHealth(c, full), began: time.Now()}
+		a := &Archive{Config: Config{Map: clustermap.New(nil, nil), Sites: sites}}
+		if _, err := a.choose(t.Context(), nil); !errors.Is(err, stripe.ErrNoSpace) {
+			t.Fatalf("got %v", err)
+		}
 	})
 }
