@@ -28,6 +28,10 @@ These showed when every test was run many times over, on machines of 8 cores wit
   everything every time. So the test was wrong. It now dates its files in whole seconds too, and still wants no work done.
 - **A full archive answered 503, not 507** (`TestFullDisks`). A write found no open volume, then looked again and found that
   the disks had just filled up. It gave up for the second reason, and reported the first. It now reports the second.
+- **A repair that was meant to run out of room found enough** (`TestFullDisks`). Twelve nodes can hold their site's share of
+  493 MB. The test's burst of writes stored 492 to 544 MB in 21 runs, and about 484 in the one that failed: near the limit, failed
+  attempts take the last room until they are reclaimed, some 5 s later. The repair was right, and the test had left its own
+  premise to chance. It now adds objects, one at a time, until the premise holds. Freeing failed attempts sooner is not done.
 
 ## Tests that were wrong
 

@@ -167,9 +167,24 @@ func TestFullDisks(t *testing.T) {
 	if len(c.Stored) == len(traffic) {
 		t.Fatal("the cluster took more than it can hold")
 	}
+	// Attempts that failed take room until they are reclaimed, so a burst can be refused a little early.
+	// Repair fills a node to 98%, and twelve nodes of sixteen must be unable to hold what the site has.
+	const siteShare, repairRoom = 1.6 / 4, 12 * 0.98 * (16 << 20)
+	c.Note("the burst stored %d bytes", load.TotalSize(c.Stored))
+	c.Eventually("more than twelve nodes can hold", func() error {
+		for float64(load.TotalSize(c.Stored))*siteShare <= repairRoom {
+			o := c.Fresh(4e6, load.Sizes{Large: 4e6})[0]
+			err := c.Clients[0].Put(ctx, o)
+			if load.StatusOf(err) == http.StatusInsufficientStorage {
+				return err
+			}
+			c.Must(err)
+			c.Stored = append(c.Stored, o)
+		}
+		return nil
+	})
 	c.Verify(c.Clients)
 
-	// Twelve nodes of sixteen cannot hold what the site has.
 	site := c.Sites[0]
 	lost := slices.Concat(c.Rack(site, 0), c.Rack(site, 1))
 	c.Lab("destroy", lost...)
