@@ -36,6 +36,17 @@ second, so it could still plan without the helper, at 1.33 fragments between sit
 this; `TestARepairDoesNotGoRoundAHelperOnOldNews` gives the healer that old view, and failed six times of six. The healer
 already asked its gateways again before a seal if a site was missing. It now also does so if a helper is.
 
+## A read that never met the wrong fragment
+
+`TestAReadFindsAHelperWhoseFragmentIsWrong` once waited in vain for a repair. Its read had been right. There were two ways
+to that, and the log could not tell them apart.
+
+- The holder was 60 ms late, and the read went round it, as it should. With six copies of the test on 8 cores, 58 reads
+  did so. Such a read owes no repair, so the test was wrong. It now repeats the read only until the gateway logs a checksum
+  that does not match, and demands the repair of that very read.
+- The read met the wrong bytes and asked the helpers to examine their fragments, but gave them the same 60 ms, though each
+  must read a whole fragment. Then it went round the guilty one, which kept its fragment. An examination now gets a second more.
+
 ## Wrong guesses
 
 Thirteen bugs were planted to see the tests fail. Two tests passed when they should not have. With the seal taken out,

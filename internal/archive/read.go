@@ -243,7 +243,7 @@ func (a *Archive) decode(
 			Batch: protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}, Check: d.examine},
 			Plan:  func(s code.Situation) (*code.Plan, error) { return c.PlanRead(w.First, w.Count, s) },
 		}
-		if length > smallRead {
+		if length > smallRead || d.examine { // to examine is to read a whole fragment
 			task.Patience = bulkPatience
 		}
 		free = free[w.Count*w.Length:]

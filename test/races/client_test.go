@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
@@ -31,6 +32,15 @@ type gateway struct {
 	c       *cluster
 	self    *topology.Process
 	archive *archive.Archive
+	misled  atomic.Bool // a read has met bytes that did not match their checksum
+}
+
+// Write takes the archive's log.
+func (g *gateway) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("a read did not match its checksum")) {
+		g.misled.Store(true)
+	}
+	return len(line), nil
 }
 
 // sending is a gateway about to send one site its fragments, before any of its timeouts for nodes has begun.
@@ -67,7 +77,7 @@ func (c *cluster) startGateway(p *topology.Process) *gateway {
 	g := &gateway{c: c, self: p}
 	g.Relay = relay.New(relay.Config{Cluster: c.file.Load, Site: p.Site, Client: client, Map: m, Log: log}, server)
 	// What the archive releases, it releases in the background, and so maybe after the test has stopped listening.
-	silent := slog.New(slog.DiscardHandler)
+	silent := slog.New(slog.NewTextHandler(g, nil))
 	g.archive = archive.New(archive.Config{Cluster: c.file.Load, Map: m, Sites: g, Ledger: c.catalog, Log: silent})
 	c.serve(p.Name, func(ctx context.Context, l net.Listener) error {
 		var wg sync.WaitGroup

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/pace"
@@ -72,9 +73,37 @@ func TestAReadFindsAHelperWhoseFragmentIsWrong(t *testing.T) {
 	c := start(t, options{})
 	v := c.put("key")
 	c.spoil(0, v.extents[0])
-	if got, err := c.read(siteA, v.extents, 0, len(v.data)); err != nil || !bytes.Equal(got, v.data) {
-		t.Fatalf("the read was wrong, or failed: %v", err)
-	}
+	c.readUntilMisled(v)
+	c.mended(v.extents[0])
+}
+
+// readUntilMisled stops at the first read that has used a wrong fragment. One that finds its holder late goes round it.
+func (c *cluster) readUntilMisled(v *version) {
+	c.t.Helper()
+	c.eventually("a read meets the wrong fragment", func() bool {
+		if got, err := c.read(siteA, v.extents, 0, len(v.data)); err != nil || !bytes.Equal(got, v.data) {
+			c.t.Fatalf("the read was wrong, or failed: %v", err)
+		}
+		return c.sites[siteA].misled.Load()
+	})
+}
+
+func TestAReadWaitsForAHelperToExamineItsFragment(t *testing.T) {
+	c := start(t, options{})
+	v := c.put("key")
+	c.spoil(0, v.extents[0])
+	var ended atomic.Bool
+	c.tamper(0, func(q *protocol.HelpRequest, deliver deliverPieces) (*protocol.Pieces, error) {
+		if q.Batch.Check {
+			time.Sleep(150 * time.Millisecond) // longer than a read waits for a piece
+		}
+		if q.Batch.Check && ended.Load() {
+			return nil, errors.New("the caller has hung up")
+		}
+		return deliver()
+	})
+	c.readUntilMisled(v)
+	ended.Store(true)
 	c.mended(v.extents[0])
 }
 
