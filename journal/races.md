@@ -47,6 +47,9 @@ to that, and the log could not tell them apart.
 - The read met the wrong bytes and asked the helpers to examine their fragments, but gave them the same 60 ms, though each
   must read a whole fragment. Then it went round the guilty one, which kept its fragment. An examination now gets a second more.
 
+Under that load `TestAReadGoesRoundAHelperThatComputesWrongly` failed once in 90 runs, with right bytes and a helper that
+was never reached. It too now goes on until a read has met a wrong piece.
+
 ## Wrong guesses
 
 Thirteen bugs were planted to see the tests fail. Two tests passed when they should not have. With the seal taken out,

@@ -150,13 +150,16 @@ func TestARepairGoesRoundAHelperThatComputesWrongly(t *testing.T) {
 
 func TestAReadGoesRoundAHelperThatComputesWrongly(t *testing.T) {
 	c := start(t, options{cache: 1 << 20})
-	v := c.put("key")
 	wrong := c.tamper(1, computesWrongly)
-	for range 2 { // the second time from the cache
-		if got, err := c.read(siteA, v.extents, 0, len(v.data)); wrong.Load() == 0 || err != nil || !bytes.Equal(got, v.data) {
-			t.Fatalf("after %d wrong pieces the read was wrong, or failed: %v", wrong.Load(), err)
+	c.eventually("a read meets a wrong piece", func() bool { // one that finds the helper late goes round it
+		v := c.put("key")
+		for range 2 { // the second time from the cache
+			if got, err := c.read(siteA, v.extents, 0, len(v.data)); err != nil || !bytes.Equal(got, v.data) {
+				t.Fatalf("after %d wrong pieces the read was wrong, or failed: %v", wrong.Load(), err)
+			}
 		}
-	}
+		return c.sites[siteA].misled.Load()
+	})
 }
 
 // The helper answers a question about another stripe of the same size. That must show in the piece's
