@@ -28,6 +28,28 @@ The cluster has one volume and no audit. Otherwise a later repair mends the mist
 
 None of them lost data or gave a wrong byte.
 
+## Old news of a helper
+
+In one of 26 runs on a busy machine, a repair never met the wrong fragment that a test had planted in another site. That
+helper had restarted a second before. Every gateway knew that it was back, but a healer hears its gateways twice a
+second, so it could still plan without the helper, at 1.33 fragments between sites and not 1. The log does not prove
+this; `TestARepairDoesNotGoRoundAHelperOnOldNews` gives the healer that old view, and failed six times of six. The healer
+already asked its gateways again before a seal if a site was missing. It now also does so if a helper is.
+
+## A read that never met the wrong fragment
+
+`TestAReadFindsAHelperWhoseFragmentIsWrong` once waited in vain for a repair. Its read had been right. There were two ways
+to that, and the log could not tell them apart.
+
+- The holder was 60 ms late, and the read went round it, as it should. With six copies of the test on 8 cores, 58 reads
+  did so. Such a read owes no repair, so the test was wrong. It now repeats the read only until the gateway logs a checksum
+  that does not match, and demands the repair of that very read.
+- The read met the wrong bytes and asked the helpers to examine their fragments, but gave them the same 60 ms, though each
+  must read a whole fragment. Then it went round the guilty one, which kept its fragment. An examination now gets a second more.
+
+Under that load `TestAReadGoesRoundAHelperThatComputesWrongly` failed once in 90 runs, with right bytes and a helper that
+was never reached. It too now goes on until a read has met a wrong piece.
+
 ## Wrong guesses
 
 Thirteen bugs were planted to see the tests fail. Two tests passed when they should not have. With the seal taken out,

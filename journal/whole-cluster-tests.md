@@ -14,6 +14,25 @@ The tests in test/ were written before there was a cluster to run them on. Six f
 The order of repair since then, by margin, for 4 dead nodes of 16 (`TestTheMostEndangeredStripesGoFirst`): four volumes at 3,
 eight at 4, then twenty-nine at 5. No stripe lacked two fragments after 10.0 s, and none lacked one after 14.4 s.
 
+## Failures that came only now and then
+
+These showed when every test was run many times over, on machines of 8 cores with one lab each.
+
+- **Moves to a new rack sent 31 MB between sites** (`TestANodeAndARackAreAdded`). Each process looks at the cluster file once
+  a second, and refuses a caller that is not in it. The logs showed the healer reading the new file half a second before
+  the last node. The new nodes took the refusals for failed helpers, and went round them. Rebalancing now waits for
+  `dead_after` once a site has grown. A repair or a drain does not wait, and can still pay that price.
+- **A second `aws s3 sync` sent ten small files again.** The test wrote them at about 43.4 s and sent them at once. Listings
+  give whole seconds, as Amazon's do, so by the CLI's rule those that arrived before 44.0 were older than their files. Listing
+  milliseconds would mend that, but the CLI dates its downloads in whole seconds, and `--exact-timestamps` would then fetch
+  everything every time. So the test was wrong. It now dates its files in whole seconds too, and still wants no work done.
+- **A full archive answered 503, not 507** (`TestFullDisks`). A write found no open volume, then looked again and found that
+  the disks had just filled up. It gave up for the second reason, and reported the first. It now reports the second.
+- **A repair that was meant to run out of room found enough** (`TestFullDisks`). Twelve nodes can hold their site's share of
+  493 MB. The test's burst of writes stored 492 to 544 MB in 21 runs, and about 484 in the one that failed: near the limit, failed
+  attempts take the last room until they are reclaimed, some 5 s later. The repair was right, and the test had left its own
+  premise to chance. It now adds objects, one at a time, until the premise holds. Freeing failed attempts sooner is not done.
+
 ## Tests that were wrong
 
 Both replacements were [checked](changed-tests.md).

@@ -77,7 +77,7 @@ type leader struct {
 	disksBusy     bool
 	slowElsewhere map[topology.NodeID]bool
 
-	troubledAt, lastDeath, healedAt time.Time
+	troubledAt, grownAt, lastDeath, healedAt time.Time
 }
 
 // work is what is going on with one volume.
@@ -267,8 +267,8 @@ func (h *leader) seal(ctx context.Context, s schedule.Seal) {
 	w.sealing, w.readying = true, time.Now()
 	views, _ := h.views(time.Now())
 	h.tasks.Go(func() {
-		if len(views) < len(h.Cluster().Sites) {
-			// A plan that does without a site is dearer, so that must not be old news.
+		if len(views) < len(h.Cluster().Sites) || !s.Elsewhere.Empty() {
+			// A plan that does without a site or a helper is dearer, so that must not be old news.
 			h.rollCall(ctx, time.Now(), topology.Gateway)
 		}
 		err := h.term.Update(ctx, s.Volume, func(v *volume.Volume) (*volume.Volume, error) {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/pace"
+	"github.com/regrow-archive/regrow/internal/placement"
 	"github.com/regrow-archive/regrow/internal/protocol"
 	"github.com/regrow-archive/regrow/internal/store"
 	"github.com/regrow-archive/regrow/internal/stripe"
@@ -71,9 +73,37 @@ func TestAReadFindsAHelperWhoseFragmentIsWrong(t *testing.T) {
 	c := start(t, options{})
 	v := c.put("key")
 	c.spoil(0, v.extents[0])
-	if got, err := c.read(siteA, v.extents, 0, len(v.data)); err != nil || !bytes.Equal(got, v.data) {
-		t.Fatalf("the read was wrong, or failed: %v", err)
-	}
+	c.readUntilMisled(v)
+	c.mended(v.extents[0])
+}
+
+// readUntilMisled stops at the first read that has used a wrong fragment. One that finds its holder late goes round it.
+func (c *cluster) readUntilMisled(v *version) {
+	c.t.Helper()
+	c.eventually("a read meets the wrong fragment", func() bool {
+		if got, err := c.read(siteA, v.extents, 0, len(v.data)); err != nil || !bytes.Equal(got, v.data) {
+			c.t.Fatalf("the read was wrong, or failed: %v", err)
+		}
+		return c.sites[siteA].misled.Load()
+	})
+}
+
+func TestAReadWaitsForAHelperToExamineItsFragment(t *testing.T) {
+	c := start(t, options{})
+	v := c.put("key")
+	c.spoil(0, v.extents[0])
+	var ended atomic.Bool
+	c.tamper(0, func(q *protocol.HelpRequest, deliver deliverPieces) (*protocol.Pieces, error) {
+		if q.Batch.Check {
+			time.Sleep(150 * time.Millisecond) // longer than a read waits for a piece
+		}
+		if q.Batch.Check && ended.Load() {
+			return nil, errors.New("the caller has hung up")
+		}
+		return deliver()
+	})
+	c.readUntilMisled(v)
+	ended.Store(true)
 	c.mended(v.extents[0])
 }
 
@@ -120,13 +150,16 @@ func TestARepairGoesRoundAHelperThatComputesWrongly(t *testing.T) {
 
 func TestAReadGoesRoundAHelperThatComputesWrongly(t *testing.T) {
 	c := start(t, options{cache: 1 << 20})
-	v := c.put("key")
 	wrong := c.tamper(1, computesWrongly)
-	for range 2 { // the second time from the cache
-		if got, err := c.read(siteA, v.extents, 0, len(v.data)); wrong.Load() == 0 || err != nil || !bytes.Equal(got, v.data) {
-			t.Fatalf("after %d wrong pieces the read was wrong, or failed: %v", wrong.Load(), err)
+	c.eventually("a read meets a wrong piece", func() bool { // one that finds the helper late goes round it
+		v := c.put("key")
+		for range 2 { // the second time from the cache
+			if got, err := c.read(siteA, v.extents, 0, len(v.data)); err != nil || !bytes.Equal(got, v.data) {
+				t.Fatalf("after %d wrong pieces the read was wrong, or failed: %v", wrong.Load(), err)
+			}
 		}
-	}
+		return c.sites[siteA].misled.Load()
+	})
 }
 
 // The helper answers a question about another stripe of the same size. That must show in the piece's
@@ -238,4 +271,27 @@ func TestADrainEndsAlthoughItsHolderCannotRead(t *testing.T) {
 			t.Fatalf("positions %v lack a stripe", lacking)
 		}
 	}
+}
+
+func TestARepairDoesNotGoRoundAHelperOnOldNews(t *testing.T) {
+	c := start(t, options{})
+	c.put("key")
+	asked := c.tamper(7, func(_ *protocol.HelpRequest, deliver deliverPieces) (*protocol.Pieces, error) { return deliver() })
+	var told atomic.Bool
+	down := placement.View{Down: []topology.NodeID{c.volume().Nodes[7]}}
+	end := intercept(c, protocol.PollGateway, at[protocol.GatewayPoll]("a-gateway0"),
+		func(_ *protocol.GatewayPoll, deliver func() (*protocol.GatewayState, error)) (*protocol.GatewayState, error) {
+			state, err := deliver()
+			if err == nil && !told.Swap(true) {
+				state.Views[siteC] = down
+			}
+			return state, err
+		})
+	c.eventually("the healer is told that the helper is down", told.Load)
+	c.lose(0)()
+	end()
+	if asked.Load() == 0 {
+		t.Fatal("the repair did without a helper that its gateway knew to be up")
+	}
+	c.verify()
 }
