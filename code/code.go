@@ -84,6 +84,12 @@ func (c *Code) Share() int { return c.width - c.design.spare }
 // Site returns the site of a position.
 func (c *Code) Site(p Position) int { return int(p) / c.width }
 
+// Holder returns the position that stores a data part as it is.
+func (c *Code) Holder(dataPart int) Position {
+	p, _ := c.locate(c.addressOf(c.outer.data[dataPart/c.planes], dataPart%c.planes))
+	return p
+}
+
 // SiteSet returns the positions in a site.
 func (c *Code) SiteSet(site int) Set {
 	var s Set

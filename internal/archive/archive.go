@@ -30,15 +30,19 @@ const (
 	outgoingMemory  = 2 << 30
 	readAheadMemory = 512 << 20
 	codedMemory     = 80 << 20
-	smallMemory     = 256 << 20 // for small writes, and again for small reads
+	smallMemory     = 256 << 20 // for small writes, again for small reads, and again for those of other gateways
+	lentMemory      = 512 << 20 // for the large reads of other gateways
 )
 
-// Sites reaches the nodes. It is a relay.
+// Sites reaches the nodes and the other gateways. It is a relay.
 type Sites interface {
 	Health() *placement.Health
 	Gatherer() *gather.Gatherer
 	Spread(ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
 		class pace.Class, patience time.Duration) ([]protocol.Outcome, error)
+	Keeper(stripe.ID) *topology.Process
+	Borrow(context.Context, *topology.Process, *protocol.BlocksRequest) (*protocol.Framed, error)
+	Shun(*topology.Process)
 }
 
 // Ledger hears of writes that take long, and of stripes that failed. It is the catalog.
@@ -61,9 +65,10 @@ type Config struct {
 type Archive struct {
 	Config
 	gatherer                             *gather.Gatherer
-	cache                                *cache
+	cache                                *cache // nil if there is none
 	incoming, coded, outgoing, readAhead *buffer.Budget
 	smallWrites, smallReads              *buffer.Budget
+	small, large                         loans
 	suspects, failedWrites               suspects // the second are among the first
 
 	mu      sync.Mutex
@@ -82,17 +87,19 @@ type choices struct {
 
 // New returns an archive.
 func New(c Config) *Archive {
-	var cacheBytes int64
-	if c.Class == pace.Foreground {
-		cacheBytes = c.Cluster().CacheBytes
-	}
-	return &Archive{
-		Config: c, gatherer: c.Sites.Gatherer(), cache: newCache(cacheBytes),
+	a := &Archive{
+		Config: c, gatherer: c.Sites.Gatherer(),
 		incoming: buffer.NewBudget(incomingMemory), coded: buffer.NewBudget(codedMemory),
 		outgoing: buffer.NewBudget(outgoingMemory), readAhead: buffer.NewBudget(readAheadMemory),
 		smallWrites: buffer.NewBudget(smallMemory), smallReads: buffer.NewBudget(smallMemory),
+		small: loans{memory: buffer.NewBudget(smallMemory), usual: pace.Patience{Least: keeperPatience}},
+		large: loans{memory: buffer.NewBudget(lentMemory), usual: pace.Patience{Least: keeperPatience + 2*bulkPatience}},
 		packs: make(map[stripe.Group]*pack),
 	}
+	if size := c.Cluster().CacheBytes; size > 0 && c.Class == pace.Foreground {
+		a.cache = newCache(size)
+	}
+	return a
 }
 
 // Writable gives the volumes that writes go to now, or says why there are none.

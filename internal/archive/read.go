@@ -161,16 +161,23 @@ func (r *reader) Close() error {
 func (a *Archive) readSpan(ctx context.Context, s span) (data, memory []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
-	first, last := s.offset/stripe.BlockSize, (s.offset+s.length-1)/stripe.BlockSize
-	fetch := func(first, last int) ([]byte, []byte, bool, error) { return a.readBlocks(ctx, s.Extent, first, last) }
-	if data, memory, err = a.cache.through(s.Extent, first, last, fetch); err != nil {
+	v, err := a.volumeOf(ctx, s.Extent)
+	if err != nil {
+		return nil, nil, err
+	}
+	b := blocks{s.Extent, s.offset / stripe.BlockSize, (s.offset + s.length - 1) / stripe.BlockSize}
+	if a.cache == nil {
+		data, memory, err = a.readBlocks(ctx, v, b, stripe.OpenBlocks)
+	} else {
+		data, memory, err = a.readCached(ctx, v, b)
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	return data[s.offset%stripe.BlockSize:][:s.length], memory, nil
 }
 
-// readBlocks gives verified blocks of an extent, and says whether they came over a link.
-func (a *Archive) readBlocks(ctx context.Context, e stripe.Extent, first, last int) (data, memory []byte, crossed bool, err error) {
+func (a *Archive) volumeOf(ctx context.Context, e stripe.Extent) (*volume.Volume, error) {
 	v := a.Map.Snapshot().Volumes[e.Volume]
 	if v == nil {
 		if s, err := a.Map.Sync(ctx); err == nil {
@@ -178,16 +185,37 @@ func (a *Archive) readBlocks(ctx context.Context, e stripe.Extent, first, last i
 		}
 	}
 	if v == nil {
-		return nil, nil, false, fmt.Errorf("%w: volume %d is not in this gateway's map", stripe.ErrUnreadable, e.Volume)
+		return nil, fmt.Errorf("%w: volume %d is not in this gateway's map", stripe.ErrUnreadable, e.Volume)
 	}
-	offset, length := e.Blocks(first, last)
+	return v, nil
+}
+
+// blocks are first to last of an extent.
+type blocks struct {
+	stripe.Extent
+	first, last int
+}
+
+func (b blocks) count() int { return b.last - b.first + 1 }
+
+// framed is the range of the stripe that holds them.
+func (b blocks) framed() (offset, length int) { return b.Blocks(b.first, b.last) }
+
+func (b blocks) large() bool { return b.count() > smallRead/stripe.BlockSize }
+
+// verifier checks the blocks that lay at offset in a stripe, and gives what is wanted of them.
+type verifier func(id stripe.ID, offset int, framed []byte) ([]byte, error)
+
+// readBlocks gives verified blocks from the nodes.
+func (a *Archive) readBlocks(ctx context.Context, v *volume.Volume, b blocks, verify verifier) (data, memory []byte, err error) {
+	e := b.Extent
+	offset, length := b.framed()
 	var asked code.Set
 	try := func(d distrust) (wrong bool) {
-		var r gather.Result
-		if data, memory, r, err = a.decode(ctx, v, e, offset, length, d); err == nil {
-			data, err = stripe.OpenBlocks(e.Stripe, offset, data)
+		if data, memory, asked, err = a.decode(ctx, v, e, offset, length, d); err == nil {
+			data, err = verify(e.Stripe, offset, data)
 		}
-		if crossed, asked = r.Crossed, r.Asked; err != nil {
+		if err != nil {
 			buffer.Put(memory)
 		}
 		return errors.Is(err, stripe.ErrChecksum)
@@ -207,9 +235,9 @@ func (a *Archive) readBlocks(ctx context.Context, e stripe.Extent, first, last i
 		}
 	}
 	if err != nil {
-		return nil, nil, false, fmt.Errorf("%w: stripe %v: %w", stripe.ErrUnreadable, e.Stripe, err)
+		return nil, nil, fmt.Errorf("%w: stripe %v: %w", stripe.ErrUnreadable, e.Stripe, err)
 	}
-	return data, memory, crossed, nil
+	return data, memory, nil
 }
 
 // distrust is how a read is repeated after a wrong answer.
@@ -218,13 +246,13 @@ type distrust struct {
 	without code.Set
 }
 
-// decode gives a range of a stripe's data, not yet verified.
+// decode gives a range of a stripe's data, not yet verified, and the helpers that it asked.
 func (a *Archive) decode(
 	ctx context.Context, v *volume.Volume, e stripe.Extent, offset, length int, d distrust,
-) (data, memory []byte, all gather.Result, err error) {
+) (data, memory []byte, asked code.Set, err error) {
 	c, partSize := v.Code(), int(e.PartSize)
 	if offset+length > c.DataParts()*partSize {
-		return nil, nil, all, errors.New("the extent ends after its stripe")
+		return nil, nil, asked, errors.New("the extent ends after its stripe")
 	}
 	windows, size := c.Windows(partSize, offset, length), 0
 	for _, w := range windows {
@@ -254,7 +282,7 @@ func (a *Archive) decode(
 		if err = firstError(err, r.Errs[0]); ctx.Err() == nil {
 			a.suspects.add(v, r.Troubled)
 		}
-		all.Asked, all.Crossed = all.Asked.Union(r.Asked), all.Crossed || r.Crossed
+		asked = asked.Union(r.Asked)
 	}
-	return memory[offset-windows[0].First*partSize-windows[0].Offset:][:length], memory, all, err
+	return memory[offset-windows[0].First*partSize-windows[0].Offset:][:length], memory, asked, err
 }

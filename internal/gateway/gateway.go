@@ -52,7 +52,9 @@ type Gateway struct {
 // New puts a gateway together.
 func New(c Config) *Gateway {
 	g := &Gateway{Config: c, client: wire.NewClient(c.Cluster, c.Self.Site, c.Identity), server: wire.NewServer(c.Cluster, c.Self.Site)}
-	g.relay = relay.New(relay.Config{Cluster: c.Cluster, Site: c.Self.Site, Client: g.client, Map: c.Map, Log: c.Log}, g.server)
+	g.relay = relay.New(relay.Config{
+		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
+	}, g.server)
 	archiveFor := func(class pace.Class) *archive.Archive {
 		return archive.New(archive.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: c.S3.Catalog, Class: class, Log: c.Log,
@@ -64,6 +66,7 @@ func New(c Config) *Gateway {
 		Timing: func() topology.Timing { return c.Cluster().Timing }, Log: c.Log,
 	}
 	g.S3.Archive, g.S3.Live, g.S3.Ready = g.archive, g.Live, g.Ready
+	protocol.Blocks.Handle(g.server, g.archive.ServeBlocks)
 	protocol.Status.Handle(g.server, g.status)
 	return g
 }

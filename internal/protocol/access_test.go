@@ -50,6 +50,7 @@ var doors = []door{
 	opensFor(PollNode, healer, admin),
 	opensFor(Spread, gateway),
 	opensFor(Sum, gateway, node, admin),
+	opensFor(Blocks, gateway),
 	opensFor(Survey, healer),
 	opensFor(Probe, gateway, healer),
 	opensFor(PollGateway, healer),

@@ -44,6 +44,7 @@ var (
 var (
 	Spread      = endpoint[SpreadRequest, Spreading]("spread", gateway)
 	Sum         = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
+	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
 	Survey      = endpoint[SurveyRequest, SurveyAnswer]("survey", healer)
 	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer)
 	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
@@ -93,6 +94,19 @@ type SpreadRequest struct {
 type Spreading struct {
 	_        struct{} `cbor:",toarray"`
 	Outcomes []Outcome
+}
+
+// BlocksRequest asks a gateway of the same site for blocks First to Last of an extent, through its cache.
+type BlocksRequest struct {
+	_           struct{} `cbor:",toarray"`
+	Extent      stripe.Extent
+	First, Last int
+}
+
+// Framed is blocks as they lie in their stripe, each with its checksum.
+type Framed struct {
+	_            struct{} `cbor:",toarray"`
+	wire.Payload `cbor:"-"`
 }
 
 // InstallRequest hands rebuilt fragments, laid end to end, to the node that is to hold them.

@@ -24,18 +24,20 @@ const (
 	graceLimit = 3 * time.Second // for a call to a gateway that is not known to answer
 )
 
-// peer is a gateway of another site. The relay's mutex guards it.
+// peer is a gateway of another site, or one that shares this site's cache. The relay's mutex guards it.
 type peer struct {
 	*topology.Process
 	view  placement.View
 	calls int
+	// shunned is when it last failed to give what it keeps.
+	shunned time.Time
 	// alive is nil while the peer does not answer. It ends when the peer falls silent, and takes
 	// the calls under way with it: they cannot have a short timeout, since a link may be busy.
 	alive  context.Context
 	silent context.CancelCauseFunc
 }
 
-// Run watches the other sites' gateways and the budgets until ctx ends.
+// Run watches the other gateways and the budgets until ctx ends.
 func (r *Relay) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -44,7 +46,8 @@ func (r *Relay) Run(ctx context.Context) {
 		r.mu.Lock()
 		for _, site := range r.Cluster().Sites {
 			for _, g := range site.Gateways {
-				if site.ID != r.Site && r.peers[g.Name] == nil {
+				needed := site.ID != r.Site || g.Name != r.Name && r.Cluster().CacheBytes > 0
+				if needed && r.peers[g.Name] == nil {
 					p := &peer{Process: g}
 					r.peers[g.Name] = p
 					wg.Go(func() { pace.Every(ctx, probeEvery, func() { r.probe(ctx, p) }) })
@@ -75,7 +78,7 @@ func (r *Relay) probe(ctx context.Context, p *peer) {
 	case err == nil:
 		p.view = *view
 	case p.alive != nil:
-		r.Log.Warn("a gateway of another site does not answer", "gateway", p.Name, "error", err)
+		r.Log.Warn("another gateway does not answer", "gateway", p.Name, "error", err)
 		if ctx.Err() != nil { // one that refuses connections may be finishing its calls
 			p.silent(fmt.Errorf("%s does not answer", p.Name))
 		} else {
@@ -115,7 +118,7 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 	}
 	for _, site := range c.Sites {
 		for _, g := range site.Gateways {
-			if p := r.peers[g.Name]; p != nil && p.alive != nil {
+			if p := r.peers[g.Name]; site.ID != r.Site && p != nil && p.alive != nil {
 				views[site.ID] = p.view
 				break
 			}

@@ -37,6 +37,7 @@ const (
 type Config struct {
 	Cluster func() *topology.Cluster
 	Site    topology.SiteID
+	Name    string // of this gateway
 	Client  *wire.Client
 	Map     *clustermap.Map
 	Log     *slog.Logger

@@ -91,14 +91,24 @@ func (e Extent) Blocks(first, last int) (offset, length int) {
 	return int(e.Offset) + first*BlockStride, Framed(end - first*BlockSize)
 }
 
-// OpenBlocks checks the blocks that lay at offset in the stripe, and closes the gaps that their
-// checksums leave. The result shares framed's memory.
+// CheckBlocks checks the blocks that lay at offset in the stripe.
+func CheckBlocks(id ID, offset int, framed []byte) error {
+	for at := 0; at < len(framed); at += BlockStride {
+		end := min(at+BlockStride, len(framed)) - sumSize
+		if end <= at || binary.BigEndian.Uint32(framed[end:]) != checksum(id, offset+at, framed[at:end]) {
+			return ErrChecksum
+		}
+	}
+	return nil
+}
+
+// OpenBlocks checks blocks, and closes the gaps that their checksums leave. The result shares framed's memory.
 func OpenBlocks(id ID, offset int, framed []byte) ([]byte, error) {
 	n := 0
 	for at := 0; at < len(framed); at += BlockStride {
 		end := min(at+BlockStride, len(framed)) - sumSize
-		if end <= at || binary.BigEndian.Uint32(framed[end:]) != checksum(id, offset+at, framed[at:end]) {
-			return nil, ErrChecksum
+		if err := CheckBlocks(id, offset+at, framed[at:end+sumSize]); err != nil {
+			return nil, err
 		}
 		n += copy(framed[n:], framed[at:end])
 	}

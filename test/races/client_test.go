@@ -65,7 +65,7 @@ func (c *cluster) startGateway(p *topology.Process) *gateway {
 	m, server := clustermap.New(c.etcd, log), wire.NewServer(c.file.Load, p.Site)
 	client := wire.NewClient(c.file.Load, p.Site, id)
 	g := &gateway{c: c, self: p}
-	g.Relay = relay.New(relay.Config{Cluster: c.file.Load, Site: p.Site, Client: client, Map: m, Log: log}, server)
+	g.Relay = relay.New(relay.Config{Cluster: c.file.Load, Site: p.Site, Name: p.Name, Client: client, Map: m, Log: log}, server)
 	// What the archive releases, it releases in the background, and so maybe after the test has stopped listening.
 	silent := slog.New(slog.DiscardHandler)
 	g.archive = archive.New(archive.Config{Cluster: c.file.Load, Map: m, Sites: g, Ledger: c.catalog, Log: silent})
