@@ -42,7 +42,7 @@ type Sites interface {
 		class pace.Class, patience time.Duration) ([]protocol.Outcome, error)
 	Keeper(stripe.ID) *topology.Process
 	Borrow(context.Context, *topology.Process, *protocol.BlocksRequest) (*protocol.Framed, error)
-	Shun(*topology.Process)
+	Shun(keeper *topology.Process, since time.Time)
 }
 
 // Ledger hears of writes that take long, and of stripes that failed. It is the catalog.

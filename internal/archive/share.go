@@ -20,7 +20,7 @@ import (
 // has the client checks those. So a keeper can cost a read time, and nothing else.
 
 // keeperPatience leaves a keeper the time to fetch, and to go round a stalled node.
-const keeperPatience = 500 * time.Millisecond
+const keeperPatience = time.Second
 
 // loans are the reads of one size between gateways.
 type loans struct {
@@ -44,7 +44,7 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 	}
 	offset, length := b.framed()
 	memory = buffer.Get(length)
-	keeper := a.Sites.Keeper(b.Stripe)
+	keeper, asked := a.Sites.Keeper(b.Stripe), time.Now()
 	if keeper != nil {
 		err = a.borrow(ctx, keeper, b, memory)
 	} else if err = a.fill(ctx, v, b, far, memory); err != nil {
@@ -58,9 +58,14 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 		a.Log.Error("cached blocks did not match their checksums", "stripe", b.Stripe)
 	}
 	buffer.Put(memory)
-	// Only a read that works without the keeper shows that the fault was the keeper's.
+	// Only a read that works without the keeper shows that the fault was the keeper's. One that is late but
+	// answers other reads is only busy, and to go round it would make the site busier.
+	late := errors.Is(err, context.DeadlineExceeded)
 	if data, memory, err = a.readBlocks(ctx, v, b, stripe.OpenBlocks); err == nil && keeper != nil {
-		a.Sites.Shun(keeper)
+		if !late {
+			asked = time.Now()
+		}
+		a.Sites.Shun(keeper, asked)
 	}
 	return data, memory, err
 }

@@ -44,15 +44,21 @@ func highest(id stripe.ID, gateways []*topology.Process, usable func(name string
 
 // Borrow asks a keeper for blocks. The caller checks them.
 func (r *Relay) Borrow(ctx context.Context, keeper *topology.Process, q *protocol.BlocksRequest) (*protocol.Framed, error) {
-	return protocol.Blocks.Call(ctx, r.Client, wire.Bulk, keeper, q)
+	answer, err := protocol.Blocks.Call(ctx, r.Client, wire.Bulk, keeper, q)
+	if err == nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.peers[keeper.Name].lent = time.Now()
+	}
+	return answer, err
 }
 
-// Shun gives a keeper's stripes to the other gateways for a while.
-func (r *Relay) Shun(keeper *topology.Process) {
+// Shun gives a keeper's stripes to the other gateways for a while, unless it has answered since the given time.
+func (r *Relay) Shun(keeper *topology.Process, since time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.peers[keeper.Name]
-	if time.Since(p.shunned) > shunFor {
+	if !p.lent.After(since) && time.Since(p.shunned) > shunFor {
 		r.Log.Warn("reading round a gateway whose cache was late, wrong or out of reach", "gateway", p.Name)
 		p.shunned = time.Now()
 	}
