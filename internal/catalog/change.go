@@ -18,6 +18,7 @@ type change struct {
 	owner   reference       // of the extents
 	extents []stripe.Extent // newly written, if any
 	reads   []span
+	guess   *snapshot // if set, stands in for the first read
 
 	// decide makes the transaction from what was read, or refuses. What it is shown may be stale,
 	// so the transaction must check whatever it relies on.
@@ -46,7 +47,7 @@ func (c *Catalog) apply(ctx context.Context, ch change) (*clientv3.TxnResponse, 
 		return nil, err
 	}
 	g, spans := ch.group, ch.spans()
-	seen, err := g.read(ctx, local, spans...)
+	seen, err := ch.firstGuess(ctx)
 	if err == nil && seen.first(seenReceipt) != nil {
 		return nil, fmt.Errorf("%w: these extents were offered before", ErrInvalid)
 	}
@@ -80,6 +81,13 @@ func (c *Catalog) apply(ctx context.Context, ch change) (*clientv3.TxnResponse, 
 		return nil, ch.cancel(ctx, err)
 	}
 	return nil, err
+}
+
+func (ch *change) firstGuess(ctx context.Context) (snapshot, error) {
+	if ch.guess != nil {
+		return *ch.guess, nil
+	}
+	return ch.group.read(ctx, local, ch.spans()...)
 }
 
 // errReread says that the state was put right, and should be read again.

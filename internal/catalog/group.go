@@ -72,7 +72,7 @@ func snapshotOf(r *clientv3.TxnResponse, how consistency) snapshot {
 	return snapshot{r.Header.Revision, how, r.Responses}
 }
 
-func (s snapshot) all(i int) []*keyValue { return s.spans[i].GetResponseRange().Kvs }
+func (s snapshot) all(i int) []*keyValue { return s.spans[i].GetResponseRange().GetKvs() }
 func (s snapshot) more(i int) bool       { return s.spans[i].GetResponseRange().More }
 
 // first returns nil if the span is empty.

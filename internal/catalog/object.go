@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/stripe"
@@ -29,10 +30,26 @@ func (cond Condition) check(b bucketRecord, old *Object) error {
 	return nil
 }
 
+// Admission is a write that was not refused before its body was stored.
+type Admission struct {
+	Condition Condition
+
+	c      *Catalog
+	bucket string
+	guess  *snapshot
+}
+
+// Commit is the catalog's, for the key that was admitted and extents that are new. If that key was absent, it
+// goes by what Admit saw and does not read again. A key that exists may be a hot one, and worth a fresh look.
+func (a *Admission) Commit(ctx context.Context, o *Object) error {
+	return a.c.commit(ctx, a.bucket, o, a.Condition, a.guess)
+}
+
 // Admit says whether Commit would be refused now, so that a doomed body need not be stored.
 // Saying yes crosses no link and promises nothing; a refusal is linearizable.
-func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition) error {
-	return c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
+func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition) (*Admission, error) {
+	a := &Admission{Condition: cond, c: c, bucket: bucket}
+	return a, c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
 		seen, b, err := c.readInBucket(ctx, how, bucket, key, one(objectKey(bucket, key)))
 		if err != nil {
 			return err
@@ -40,6 +57,10 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 		old, err := decodeObject(key, seen.first(0))
 		if err != nil {
 			return err
+		}
+		if copied, err := decodeBucket(seen.first(1)); old == nil && err == nil && copied.State == open {
+			a.guess = &snapshot{how: local, spans: make([]*etcdserverpb.ResponseOp, seenOwn+1)}
+			a.guess.spans[seenBucket] = seen.spans[1]
 		}
 		return cond.check(b, old)
 	})
@@ -72,6 +93,10 @@ func (c *Catalog) readInBucket(
 // wrong. After any error the caller should Release the stripes; that is safe also after ErrUnknown.
 // Extents can be offered only once, so a copy must write its own.
 func (c *Catalog) Commit(ctx context.Context, bucket string, o *Object, cond Condition) error {
+	return c.commit(ctx, bucket, o, cond, nil)
+}
+
+func (c *Catalog) commit(ctx context.Context, bucket string, o *Object, cond Condition, guess *snapshot) error {
 	if err := checkSize(o.Size, o.Extents); err != nil {
 		return err
 	}
@@ -80,6 +105,7 @@ func (c *Catalog) Commit(ctx context.Context, bucket string, o *Object, cond Con
 	s := swap{c: c, bucket: bucket, key: o.Key, cond: cond}
 	ch := s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) { return s.to(o, b, seen) })
 	ch.owner, ch.extents = reference{Bucket: bucket, Key: o.Key}, slices.Concat(o.Extents, o.Trace)
+	ch.guess = guess
 	return s.apply(ctx, ch)
 }
 

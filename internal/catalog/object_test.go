@@ -52,7 +52,7 @@ func TestConditions(t *testing.T) {
 	} {
 		key := fmt.Sprint(i)
 		for _, try := range []func() error{
-			func() error { return w.Admit(ctx, bucket, key, c.cond) },
+			func() error { return errorOf(w.Admit(ctx, bucket, key, c.cond)) },
 			func() error { return w.Commit(ctx, bucket, w.object(key, "new", 1), c.cond) },
 			func() error { return w.Delete(ctx, bucket, key, c.cond) },
 		} {
@@ -96,7 +96,7 @@ func TestCommonOperationsTakeOneLinearizableCall(t *testing.T) {
 	o := w.object(key, "second", 4)
 	_, err := c.Lookup(ctx, bucket, key)
 	costs("looking up a missing key", 1, err)
-	costs("admitting", 0, c.Admit(ctx, bucket, key, Condition{}))
+	costs("admitting", 0, errorOf(c.Admit(ctx, bucket, key, Condition{})))
 	costs("creating", 1, c.Commit(ctx, bucket, w.object(key, "first", 4), Condition{IfAbsent: true}))
 	costs("overwriting", 1, c.Commit(ctx, bucket, o, Condition{}))
 	c.Peek(ctx, bucket, key)
@@ -105,6 +105,52 @@ func TestCommonOperationsTakeOneLinearizableCall(t *testing.T) {
 	_, err = c.Settle(ctx, ids(o.Extents), time.Time{})
 	costs("settling live stripes", 0, err)
 	costs("deleting", 1, c.Delete(ctx, bucket, key, Condition{}))
+}
+
+func errorOf(_ *Admission, err error) error { return err }
+
+func TestAnAdmittedCommitOfANewKeyIsOneCall(t *testing.T) {
+	t.Parallel()
+	w := start(t, 2)
+	var calls atomic.Int64
+	c := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+		calls.Add(1)
+		return c.send()
+	})
+	a, err := c.Admit(ctx, bucket, key, Condition{})
+	w.must(err)
+	calls.Store(0)
+	if w.must(a.Commit(ctx, w.object(key, "new", 1))); calls.Load() != 1 {
+		t.Errorf("it took %d", calls.Load())
+	}
+}
+
+func TestWhatChangesAfterAnAdmissionStillCounts(t *testing.T) {
+	t.Parallel()
+	w := start(t, 2)
+	w.must(w.CreateBucket(ctx, "once", true))
+	w.must(w.CreateBucket(ctx, "doomed", false))
+	admit := func(bucket, key string, cond Condition) *Admission {
+		a, err := w.Admit(ctx, bucket, key, cond)
+		w.must(err)
+		return a
+	}
+	plain, ifAbsent, late := admit(bucket, key, Condition{}), admit(bucket, key, Condition{IfAbsent: true}), admit(bucket, "late", Condition{})
+	once, doomed := admit("once", key, Condition{}), admit("doomed", key, Condition{})
+
+	first := w.put(key, "first")
+	w.want(ifAbsent.Commit(ctx, w.object(key, "second", 1)), ErrPrecondition)
+	w.must(plain.Commit(ctx, w.object(key, "third", 1)))
+	w.wantDead(w.Catalog, ids(first.Extents), ids(first.Extents))
+
+	w.must(w.Commit(ctx, "once", &Object{Key: key}, Condition{}))
+	w.want(once.Commit(ctx, &Object{Key: key}), ErrWriteOnce)
+	w.must(w.DeleteBucket(ctx, "doomed"))
+	w.want(doomed.Commit(ctx, &Object{Key: key}), ErrNoSuchBucket)
+
+	abandoned := w.object("late", "late", 1)
+	w.wantDead(w.Catalog, ids(abandoned.Extents), ids(abandoned.Extents))
+	w.want(late.Commit(ctx, abandoned), ErrAbandoned)
 }
 
 func TestALaggingMemberCausesNoWrongAnswer(t *testing.T) {
@@ -124,7 +170,7 @@ func TestALaggingMemberCausesNoWrongAnswer(t *testing.T) {
 	}
 	w.wantDead(behind, ids(newer.Extents), nil)
 	w.want(behind.Commit(ctx, bucket, w.object("kept", "", 1), Condition{IfMatch: kept.ETag()}), ErrPrecondition)
-	w.must(behind.Admit(ctx, bucket, "gone", Condition{IfAbsent: true}))
+	w.must(errorOf(behind.Admit(ctx, bucket, "gone", Condition{IfAbsent: true})))
 	w.must(behind.Commit(ctx, bucket, w.object("gone", "", 1), Condition{IfAbsent: true}))
 	w.must(behind.Commit(ctx, "new", &Object{Key: key}, Condition{}))
 	_, err = behind.Upload(ctx, bucket, "parts", u.ID)

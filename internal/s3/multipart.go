@@ -39,11 +39,11 @@ func (s *server) createUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	headers, condition, err := s.admit(r)
+	headers, admission, err := s.admit(r)
 	if err != nil {
 		return err
 	}
-	if condition != (catalog.Condition{}) {
+	if admission.Condition != (catalog.Condition{}) {
 		return notImplemented("conditions on the start of an upload; put them on its completion")
 	}
 	u := &catalog.Upload{

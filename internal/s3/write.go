@@ -58,14 +58,14 @@ func (s *server) store(label stripe.Label, body *checked, size int64, publish fu
 }
 
 // storeObject makes a body the new version of the request's key.
-func (s *server) storeObject(r *request, h catalog.Headers, c catalog.Condition, body *checked, size int64) (
+func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission, body *checked, size int64) (
 	*catalog.Object, error,
 ) {
 	o := &catalog.Object{Key: r.key, Headers: h}
 	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode()}
 	return o, s.store(label, body, size, func(b stored) error {
 		o.Size, o.MD5, o.Checksum, o.Extents = b.size, b.md5, b.checksum, b.extents
-		commit := func() error { return s.Catalog.Commit(s.ctx, r.bucket, o, c) }
+		commit := func() error { return a.Commit(s.ctx, o) }
 		if o.Size == 0 {
 			return s.storeTrace(label, o, nil, commit)
 		}
@@ -88,14 +88,16 @@ func (s *server) storeTrace(label stripe.Label, o *catalog.Object, chosen []cata
 }
 
 // admit reads what a write says about its object, and refuses early what the commit would refuse.
-func (s *server) admit(r *request) (h catalog.Headers, c catalog.Condition, err error) {
+func (s *server) admit(r *request) (h catalog.Headers, a *catalog.Admission, err error) {
 	if h, err = r.objectHeaders(); err != nil {
-		return h, c, err
+		return h, nil, err
 	}
-	if c, err = r.condition(); err != nil {
-		return h, c, err
+	c, err := r.condition()
+	if err != nil {
+		return h, nil, err
 	}
-	return h, c, s.Catalog.Admit(s.ctx, r.bucket, r.key, c)
+	a, err = s.Catalog.Admit(s.ctx, r.bucket, r.key, c)
+	return h, a, err
 }
 
 func (s *server) putObject(r *request) error {
@@ -107,11 +109,11 @@ func (s *server) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	headers, condition, err := s.admit(r)
+	headers, admission, err := s.admit(r)
 	if err != nil {
 		return err
 	}
-	o, err := s.storeObject(r, headers, condition, body, r.body.size)
+	o, err := s.storeObject(r, headers, admission, body, r.body.size)
 	if err != nil {
 		return err
 	}
@@ -256,7 +258,7 @@ func (s *server) copyObject(r *request) error {
 	case r.header("X-Amz-Copy-Source-Range") != "":
 		return invalidArgument("Only a part can be copied from a range.")
 	}
-	headers, condition, err := s.admit(r)
+	headers, admission, err := s.admit(r)
 	if err != nil {
 		return err
 	}
@@ -272,7 +274,7 @@ func (s *server) copyObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	o, err := s.storeObject(r, headers, condition, body, original.rest.length)
+	o, err := s.storeObject(r, headers, admission, body, original.rest.length)
 	if err != nil {
 		return err
 	}
