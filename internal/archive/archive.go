@@ -42,7 +42,7 @@ type Sites interface {
 		class pace.Class, patience time.Duration) ([]protocol.Outcome, error)
 	Keeper(stripe.ID) *topology.Process
 	Borrow(context.Context, *topology.Process, *protocol.BlocksRequest) (*protocol.Framed, error)
-	Shun(keeper *topology.Process, since time.Time)
+	Shun(*topology.Process)
 }
 
 // Ledger hears of writes that take long, and of stripes that failed. It is the catalog.
@@ -68,8 +68,9 @@ type Archive struct {
 	cache                                *cache // nil if there is none
 	incoming, coded, outgoing, readAhead *buffer.Budget
 	smallWrites, smallReads              *buffer.Budget
-	small, large                         loans
-	suspects, failedWrites               suspects // the second are among the first
+	// Loans do not share the clients' budgets, or two busy gateways would wait for each other.
+	smallLoans, largeLoans *buffer.Budget
+	suspects, failedWrites suspects // the second are among the first
 
 	mu      sync.Mutex
 	packs   map[stripe.Group]*pack
@@ -92,8 +93,7 @@ func New(c Config) *Archive {
 		incoming: buffer.NewBudget(incomingMemory), coded: buffer.NewBudget(codedMemory),
 		outgoing: buffer.NewBudget(outgoingMemory), readAhead: buffer.NewBudget(readAheadMemory),
 		smallWrites: buffer.NewBudget(smallMemory), smallReads: buffer.NewBudget(smallMemory),
-		small: loans{memory: buffer.NewBudget(smallMemory), usual: pace.Patience{Least: keeperPatience}},
-		large: loans{memory: buffer.NewBudget(lentMemory), usual: pace.Patience{Least: keeperPatience + 2*bulkPatience}},
+		smallLoans: buffer.NewBudget(smallMemory), largeLoans: buffer.NewBudget(lentMemory),
 		packs: make(map[stripe.Group]*pack),
 	}
 	if size := c.Cluster().CacheBytes; size > 0 && c.Class == pace.Foreground {

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/buffer"
-	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/protocol"
 	"github.com/regrow-archive/regrow/internal/stripe"
 	"github.com/regrow-archive/regrow/internal/topology"
@@ -19,23 +17,6 @@ import (
 // from there. Blocks travel and are kept with the checksums that were coded with them, and the gateway that
 // has the client checks those. So a keeper can cost a read time, and nothing else.
 
-// keeperPatience leaves a keeper the time to fetch, and to go round a stalled node.
-const keeperPatience = time.Second
-
-// loans are the reads of one size between gateways.
-type loans struct {
-	// memory is the keeper's. It is apart from that of its clients, or two busy gateways would wait for each other.
-	memory *buffer.Budget
-	usual  pace.Patience // the borrower's
-}
-
-func (a *Archive) loansOf(b blocks) *loans {
-	if b.large() {
-		return &a.large
-	}
-	return &a.small
-}
-
 // readCached gives verified blocks through the site's cache, or else from the nodes.
 func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (data, memory []byte, err error) {
 	far := a.far(v, b)
@@ -44,7 +25,7 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 	}
 	offset, length := b.framed()
 	memory = buffer.Get(length)
-	keeper, asked := a.Sites.Keeper(b.Stripe), time.Now()
+	keeper := a.Sites.Keeper(b.Stripe)
 	if keeper != nil {
 		err = a.borrow(ctx, keeper, b, memory)
 	} else if err = a.fill(ctx, v, b, far, memory); err != nil {
@@ -58,24 +39,16 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 		a.Log.Error("cached blocks did not match their checksums", "stripe", b.Stripe)
 	}
 	buffer.Put(memory)
-	// Only a read that works without the keeper shows that the fault was the keeper's. One that is late but
-	// answers other reads is only busy, and to go round it would make the site busier.
-	late := errors.Is(err, context.DeadlineExceeded)
+	// Only a read that works without the keeper shows that the fault was the keeper's.
 	if data, memory, err = a.readBlocks(ctx, v, b, stripe.OpenBlocks); err == nil && keeper != nil {
-		if !late {
-			asked = time.Now()
-		}
-		a.Sites.Shun(keeper, asked)
+		a.Sites.Shun(keeper)
 	}
 	return data, memory, err
 }
 
 func (a *Archive) borrow(ctx context.Context, keeper *topology.Process, b blocks, framed []byte) error {
-	usual, start := &a.loansOf(b).usual, time.Now()
-	ctx, cancel := context.WithTimeout(ctx, usual.Limit())
-	defer cancel()
 	answer, err := a.Sites.Borrow(ctx, keeper, &protocol.BlocksRequest{Extent: b.Extent, First: b.first, Last: b.last})
-	if usual.Observe(time.Since(start)); err != nil {
+	if err != nil {
 		return err
 	}
 	defer answer.Release()
@@ -102,7 +75,11 @@ func (a *Archive) ServeBlocks(ctx context.Context, q *protocol.BlocksRequest) (*
 		return nil, err
 	}
 	_, length := b.framed()
-	release, err := a.loansOf(b).memory.Take(ctx, 2*length)
+	budget := a.smallLoans
+	if b.large() {
+		budget = a.largeLoans
+	}
+	release, err := budget.Take(ctx, 2*length)
 	if err != nil {
 		return nil, err
 	}

@@ -12,8 +12,11 @@ import (
 	"github.com/regrow-archive/regrow/internal/wire"
 )
 
-// shunFor outlasts the probes that find a gateway silent.
-const shunFor = 5 * time.Second
+const (
+	shunFor = 5 * time.Second
+	// borrowLimit is for a keeper that answers probes and nothing else. A short one would have a busy site read everything twice.
+	borrowLimit = 30 * time.Second
+)
 
 // Keeper is the gateway that caches a stripe for this site, or nil if that is this one. Gateways that
 // disagree about it only cache the stripe twice.
@@ -42,23 +45,26 @@ func highest(id stripe.ID, gateways []*topology.Process, usable func(name string
 	return best
 }
 
-// Borrow asks a keeper for blocks. The caller checks them.
-func (r *Relay) Borrow(ctx context.Context, keeper *topology.Process, q *protocol.BlocksRequest) (*protocol.Framed, error) {
-	answer, err := protocol.Blocks.Call(ctx, r.Client, wire.Bulk, keeper, q)
-	if err == nil {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.peers[keeper.Name].lent = time.Now()
-	}
+// Borrow asks a keeper for blocks, and gives up if it falls silent. The caller checks them.
+func (r *Relay) Borrow(ctx context.Context, keeper *topology.Process, q *protocol.BlocksRequest) (answer *protocol.Framed, err error) {
+	r.mu.Lock()
+	alive := r.peers[keeper.Name].alive
+	r.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, borrowLimit)
+	defer cancel()
+	err = try(ctx, alive, func(ctx context.Context) (err error) {
+		answer, err = protocol.Blocks.Call(ctx, r.Client, wire.Bulk, keeper, q)
+		return err
+	})
 	return answer, err
 }
 
-// Shun gives a keeper's stripes to the other gateways for a while, unless it has answered since the given time.
-func (r *Relay) Shun(keeper *topology.Process, since time.Time) {
+// Shun gives a keeper's stripes to the other gateways for a while.
+func (r *Relay) Shun(keeper *topology.Process) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.peers[keeper.Name]
-	if !p.lent.After(since) && time.Since(p.shunned) > shunFor {
+	if time.Since(p.shunned) > shunFor {
 		r.Log.Warn("reading round a gateway whose cache was late, wrong or out of reach", "gateway", p.Name)
 		p.shunned = time.Now()
 	}

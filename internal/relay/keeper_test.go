@@ -30,23 +30,20 @@ func TestKeepersShareEvenlyAndOnlyALostOnesStripesMove(t *testing.T) {
 	}
 }
 
-func TestOnlyAKeeperThatHasFallenSilentIsShunned(t *testing.T) {
+func TestAShunnedKeeperGetsAnotherChance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		self, other := &topology.Process{Name: "self"}, &topology.Process{Name: "other"}
 		c := &topology.Cluster{Sites: []*topology.Site{{Gateways: []*topology.Process{self, other}}}}
 		r := &Relay{
 			Config: Config{Cluster: func() *topology.Cluster { return c }, Name: self.Name, Log: slog.New(slog.DiscardHandler)},
-			peers:  map[string]*peer{other.Name: {Process: other, alive: t.Context(), lent: time.Now()}},
+			peers:  map[string]*peer{other.Name: {Process: other, alive: t.Context()}},
 		}
 		var id stripe.ID
 		for r.Keeper(id) != other {
 			id[0]++
 		}
-		if r.Shun(other, time.Now().Add(-time.Second)); r.Keeper(id) != other {
-			t.Error("a keeper that answers other reads was shunned")
-		}
-		if r.Shun(other, time.Now()); r.Keeper(id) != nil {
-			t.Error("a silent keeper was not shunned")
+		if r.Shun(other); r.Keeper(id) != nil {
+			t.Error("it is still the keeper")
 		}
 		if time.Sleep(shunFor + 1); r.Keeper(id) != other {
 			t.Error("it got no second chance")

@@ -29,8 +29,8 @@ type peer struct {
 	*topology.Process
 	view  placement.View
 	calls int
-	// When it last answered as a keeper, and when it was last given up on as one.
-	lent, shunned time.Time
+	// shunned is when it last failed as a keeper.
+	shunned time.Time
 	// alive is nil while the peer does not answer. It ends when the peer falls silent, and takes
 	// the calls under way with it: they cannot have a short timeout, since a link may be busy.
 	alive  context.Context
