@@ -13,7 +13,7 @@ fragments_per_site: 10   # of each stripe; profile local adds two (default)
 
 repair_share: 0.5        # of each link's rate, until `regrow budget` says otherwise (default)
 scrub_rate: 10MB         # what each node reads a second to find rot (default)
-cache: 0                 # each gateway's memory for data read from other sites (default)
+cache: 0                 # each gateway's part of its site's cache of other sites' data (default)
 
 timing:
   dead_after: 15m        # silence after which a node's fragments are rebuilt elsewhere (default)

@@ -31,7 +31,7 @@ type Options struct {
 	FragmentsPerSite int         `default:"10" help:"Fragments of a stripe in each site, before local parities."`
 	NodeCapacity     units.Size  `default:"2GiB" help:"What each node may store."`
 	NodeRate         units.Speed `default:"0" help:"Cap on each node's disk, such as 100MB a second; 0 is none."`
-	Cache            units.Size  `default:"0" help:"Each gateway's cache of data from other sites."`
+	Cache            units.Size  `default:"0" help:"Each gateway's part of its site's cache."`
 	Metrics          bool        `help:"Give every process a port for Prometheus, which needs no certificate."`
 
 	Link      units.Speed        `default:"1Gbit" help:"Cap on each direction between two sites; 0 is none."`

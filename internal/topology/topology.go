@@ -48,7 +48,7 @@ type Cluster struct {
 	Workload Workload
 
 	RepairShare float64 // of each link, until an operator sets a budget
-	CacheBytes  int64   // each gateway's cache of data read from other sites
+	CacheBytes  int64   // each gateway's part of its site's cache of data from other sites
 	ScrubRate   int64   // bytes a second that each node reads to find rot
 
 	byName map[string]*Process
