@@ -1,7 +1,7 @@
 # The half round trip of a small PUT
 
 **Problem.** A small PUT took 105 ms at 30 ms a round trip: 3.51 of them, and the goal is 3.5. Three are the protocol's: one to make
-every fragment durable, and two to commit through a member that does not lead. So 15 ms are spent inside sites.
+every fragment durable, and two to commit through a member that does not lead. The other 15 ms are spent inside sites, and in the emulated links.
 
 We timed each step in the gateways, at 10 writes a second. The lab had six cores on a busy host, where the whole took 145 ms, so
 only the proportions count.
