@@ -29,5 +29,6 @@ that need no link are not started.
 | For each running job that needs a link, start one more that needs none, on what the others leave | **20.3** | 15.0 |
 
 We had guessed that the targets were to blame for the 80%. They were not, and that change was dropped. The last row delays no urgent
-job: the links are done at the same hour. It has run only in the simulation, where a less urgent job gets exactly the room that is
-left. The healer shares one window between its batches, and may not do as well. It is not in the schedule yet.
+job: the links are done at the same hour. It is commit 7b9c369, and we took it out again. The simulation gives a less urgent job exactly the room
+that is left. In the real healer, batches that wait for a link also hold the window and their leads' memory, so the extra jobs might get
+nothing, and no lab of ours has enough volumes to tell. A projection should not promise what only the simulation can do.

@@ -230,7 +230,7 @@ func (d *decision) dispatch() {
 		}
 	}
 	places = max(places, leastJobs)
-	next, crossing := places, 0
+	next := places
 	for i := range d.Queue {
 		job := &d.Queue[i]
 		running := job.from.Running != 0
@@ -241,18 +241,13 @@ func (d *decision) dispatch() {
 		case places <= 0:
 			if job.Waits = Queued; next > 0 && d.obstacle(job) == "" {
 				job.Next, next = true, next-1
-			} else if crossing > 0 && !d.crosses(job) && d.obstacle(job) == "" {
-				// A job that waits for a link leaves the disks idle, so one that needs no link runs behind it.
-				job.Next, crossing = true, crossing-1
 			}
 		default:
 			job.Waits = d.obstacle(job)
 		}
 		// One that is being sealed keeps its place, or a safer one would start only to be stopped.
 		if job.Waits == "" || job.Waits == Sealing && !running {
-			if places--; d.crosses(job) {
-				crossing++
-			}
+			places--
 		}
 		switch {
 		case job.Started() && !running:
@@ -263,12 +258,6 @@ func (d *decision) dispatch() {
 			d.Yield = append(d.Yield, job.Volume)
 		}
 	}
-}
-
-// crosses says that the site has lost more of the volume than its own parities make up for.
-func (d *decision) crosses(job *Job) bool {
-	c := job.from.Code()
-	return job.Unusable.Intersect(job.from.Positions(d.ID)).Len() > c.Width()-c.Share()
 }
 
 // obstacle weighs price against margin. When helpers are away but may come back, or are being
