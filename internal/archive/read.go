@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -279,7 +280,7 @@ func (a *Archive) decode(
 	}
 	wg.Wait()
 	for _, r := range results {
-		if err = firstError(err, r.Errs[0]); ctx.Err() == nil {
+		if err = cmp.Or(err, r.Errs[0]); ctx.Err() == nil {
 			a.suspects.add(v, r.Troubled)
 		}
 		asked = asked.Union(r.Asked)

@@ -1,11 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -68,7 +68,7 @@ func (a *Archive) stream(ctx context.Context, b *blob, label stripe.Label, in *s
 	for !label.Last {
 		release, err := a.incoming.Take(ctx, room+run)
 		if err != nil {
-			return nil, firstError(stores.Wait(), err)
+			return nil, cmp.Or(stores.Wait(), err)
 		}
 		data := buffer.Get(room + stripe.Framed(run))
 		n, last, err := in.fill(data[room:], run)
@@ -93,16 +93,9 @@ func (a *Archive) stream(ctx context.Context, b *blob, label stripe.Label, in *s
 	}
 	var all []stripe.Extent
 	for _, extents := range placed {
-		all = slices.Concat(all, *extents)
+		all = append(all, *extents...)
 	}
 	return all, nil
-}
-
-func firstError(err, otherwise error) error {
-	if err != nil {
-		return err
-	}
-	return otherwise
 }
 
 // source is a body that is always read one byte ahead. So the last run is known to be the last, and

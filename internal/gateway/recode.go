@@ -5,24 +5,21 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/regrow-archive/regrow/internal/placement"
 	"github.com/regrow-archive/regrow/internal/protocol"
 	"github.com/regrow-archive/regrow/internal/recode"
-	"github.com/regrow-archive/regrow/internal/topology"
 	"github.com/regrow-archive/regrow/internal/volume"
 )
 
-// fullWidth is the number of sites that a stripe is on, unless one was out when it was written.
-func fullWidth(c *topology.Cluster) int { return min(len(c.Sites), 4) }
-
 func (g *Gateway) narrow(id volume.ID) bool {
 	v := g.Map.Snapshot().Volumes[id]
-	return v != nil && len(v.Sites) < fullWidth(g.Cluster())
+	return v != nil && len(v.Sites) < placement.FullWidth(g.Cluster())
 }
 
 // outlook is clear only in the first site's first gateway. Recoding needs every site, so it
 // loses nothing by depending on that one. A cluster that never had a site out is not even polled.
 func (g *Gateway) outlook(ctx context.Context) recode.Outlook {
-	if g.Self.Site != 0 || !g.relay.First() || g.relay.Health().Sites() < fullWidth(g.Cluster()) ||
+	if g.Self.Site != 0 || !g.relay.First() || g.relay.Health().Sites() < placement.FullWidth(g.Cluster()) ||
 		!slices.ContainsFunc(slices.Collect(maps.Keys(g.Map.Snapshot().Volumes)), g.narrow) {
 		return recode.Outlook{}
 	}

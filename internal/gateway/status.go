@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/placement"
 	"github.com/regrow-archive/regrow/internal/protocol"
 	"github.com/regrow-archive/regrow/internal/report"
 	"github.com/regrow-archive/regrow/internal/topology"
@@ -68,7 +69,7 @@ func (g *Gateway) ask(ctx context.Context, site *topology.Site, q *protocol.Stat
 // compose makes one status of the sites' reports. A site without one counts as having lost everything.
 func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.SiteReport) *report.Status {
 	s := &report.Status{Profile: c.Profile, Healthy: !slices.Contains(reports, nil)}
-	shape := code.Shape{Profile: c.Profile, Sites: fullWidth(c), PerSite: c.PerSite}
+	shape := code.Shape{Profile: c.Profile, Sites: placement.FullWidth(c), PerSite: c.PerSite}
 	if cd, err := code.New(shape); err == nil {
 		s.ToleratedFailures = cd.Tolerance()
 	}

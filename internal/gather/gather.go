@@ -55,7 +55,6 @@ type Result struct {
 	Asked     code.Set
 	Troubled  code.Set // helpers that failed or stalled
 	NearBytes int      // received from this site's nodes
-	Crossed   bool     // whether anything came from another site
 }
 
 // group is cuts that have had the same luck so far, and so share a plan.
@@ -221,7 +220,6 @@ func (r *run) fetch(ctx context.Context, source *code.Source, cuts []int, manife
 		r.Unusable = r.Unusable.Union(r.Volume.Positions(q.From))
 		return delivery{}
 	}
-	r.result.Crossed = r.result.Crossed || q.From != r.Site
 	r.demote(among(helpers, pieces.Failed...), among(helpers, pieces.Stalled...))
 	for _, l := range pieces.Lacks {
 		if d.lacks == nil {

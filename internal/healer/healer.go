@@ -190,8 +190,9 @@ func (h *leader) step(ctx context.Context) {
 	h.enrol(ctx)
 	h.judge(now)
 	orders := schedule.Decide(h.situation(h.Map.Snapshot(), now))
+	views, _ := h.views(now)
 	for _, s := range orders.Seals {
-		h.seal(ctx, s)
+		h.seal(ctx, s, len(views) < len(h.Cluster().Sites) || !s.Elsewhere.Empty())
 	}
 	for _, id := range orders.Yield {
 		h.work[id].job.yield()
@@ -262,12 +263,11 @@ func (h *leader) doubt(id volume.ID, node topology.NodeID, damage uint64) {
 	signal(h.wake)
 }
 
-func (h *leader) seal(ctx context.Context, s schedule.Seal) {
+func (h *leader) seal(ctx context.Context, s schedule.Seal, troubleElsewhere bool) {
 	w := h.workOn(s.Volume)
 	w.sealing, w.readying = true, time.Now()
-	views, _ := h.views(time.Now())
 	h.tasks.Go(func() {
-		if len(views) < len(h.Cluster().Sites) || !s.Elsewhere.Empty() {
+		if troubleElsewhere {
 			// A plan that does without a site or a helper is dearer, so that must not be old news.
 			h.rollCall(ctx, time.Now(), topology.Gateway)
 		}

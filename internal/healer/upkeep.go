@@ -55,7 +55,7 @@ func (h *leader) opener() func(context.Context) error {
 			return nil
 		}
 		health := placement.NewHealth(c, views)
-		if health.Sites() < min(len(c.Sites), 4) {
+		if health.Sites() < placement.FullWidth(c) {
 			wait += narrowAfter
 		}
 		n := health.Shortfall(m.Volumes)

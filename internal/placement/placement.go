@@ -54,7 +54,7 @@ type Health struct {
 // NewHealth takes a view of each site that can be reached.
 func NewHealth(c *topology.Cluster, views map[topology.SiteID]View) *Health {
 	h := &Health{cluster: c, reachable: views, trouble: make(map[topology.NodeID]trouble), width: c.PerSite}
-	if cd, err := code.New(h.shape(min(len(c.Sites), mostSites))); err == nil {
+	if cd, err := code.New(h.shape(FullWidth(c))); err == nil {
 		h.width = cd.Width()
 	}
 	for _, site := range c.Sites {
@@ -99,6 +99,9 @@ func (h *Health) Trouble(v *volume.Volume) (isDown, isSlow code.Set) {
 	}
 	return isDown, isSlow
 }
+
+// FullWidth is the number of sites that a stripe is on, unless one was out when it was written.
+func FullWidth(c *topology.Cluster) int { return min(len(c.Sites), mostSites) }
 
 // Sites is how many sites a write goes to now.
 func (h *Health) Sites() int { return min(len(h.in), mostSites) }
