@@ -67,4 +67,7 @@ forces the old view and fails without the fix.
 
 On that verdict `test/races` went back among the others, and `Dial`'s comment was corrected.
 
+The client's weakness was mended later. A probe that is a second late still moves calls to another member, but its answer
+is awaited for 4 s, and a member that gives it is used while there is no better one (`TestAStarvedMemberIsUsedUntilItFallsSilent`).
+
 The three tests under [Weaker, and put back](#weaker-and-put-back) were read too, and each is as that table says.

@@ -77,7 +77,7 @@ Clients have since been given one more probe's patience, which adds up to 0.3 s 
   down for the 18 s until the site returned. The script above had missed it, because its learners were promoted at once.
 - **For its first 5 s, a group could forget that a member had run.** A founder sends its count as it starts, and a peer
   that is still blank keeps nothing. Erased before its next count, it found that nobody had heard of it, founded the
-  same history again, and voted under its old id. `TestErasedMajorityFoundsNoRival` failed so in about one run of six on
+  same history again, and voted under its old id. `TestErasedMajorityFoundsNoRival` failed so in 3 runs of 24 on
   8 cores. A member now takes up its peers' counts from their reports before it starts, so of any two that have run,
   each knows of the other.
 - **Closing a log that was opened for reading always returns an error.** We passed it on, so every running member without

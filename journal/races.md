@@ -30,7 +30,7 @@ None of them lost data or gave a wrong byte.
 
 ## Old news of a helper
 
-In one of 26 runs on a busy machine, a repair never met the wrong fragment that a test had planted in another site. That
+In two of 32 runs on a busy machine, a repair never met the wrong fragment that a test had planted in another site. That
 helper had restarted a second before. Every gateway knew that it was back, but a healer hears its gateways twice a
 second, so it could still plan without the helper, at 1.33 fragments between sites and not 1. The log does not prove
 this; `TestARepairDoesNotGoRoundAHelperOnOldNews` gives the healer that old view, and failed six times of six. The healer

@@ -97,7 +97,7 @@ frees space by compaction alone, so up to a quarter of a segment may stay wasted
 
 ## A test that raced the janitor
 
-`TestDamageToAnyFile` lost a confirmed fragment in 2 of 22 runs on a busy machine. It lists the fragments, reads them, and
+`TestDamageToAnyFile` lost a confirmed fragment in 2 of 32 runs on a busy machine. It lists the fragments, reads them, and
 excuses those that are corrupt if their volumes are reported. Half a second after opening, the janitor compacts the
 damaged segment, and drops and reports the same fragments. One that went between the list and its read was not found,
 rather than corrupt, so the test went on expecting it. A round of upkeep put at that spot fails the same way every time,

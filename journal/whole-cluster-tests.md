@@ -33,6 +33,13 @@ These showed when every test was run many times over, on machines of 8 cores wit
   attempts take the last room until they are reclaimed, some 5 s later. The repair was right, and the test had left its own
   premise to chance. It now adds objects, one at a time, until the premise holds. Freeing failed attempts sooner is not done.
 
+Two are not explained, and their tests are unchanged.
+
+- `TestRepairOutlivesAnyProcess/gateway/paused` wasted 0.518 against 0.5, in one run of 31. The budget rose a second before the
+  healer noticed the paused gateway and aborted its jobs. We guess that what crossed in that second was fetched again.
+- `TestAnOldOrEmptyDiskCatchesUpBeforeItCounts` waited in vain, in one run of 40, for the site to use at most 64 KiB more than
+  another. The cluster was healthy. It may have been a stray slot, or only pages that dead records share with live ones.
+
 ## Tests that were wrong
 
 Both replacements were [checked](changed-tests.md).
