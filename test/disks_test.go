@@ -66,7 +66,8 @@ func TestAnOldOrEmptyDiskCatchesUpBeforeItCounts(t *testing.T) {
 	site := c.Sites[1]
 	node := c.Processes("node", site)[0]
 	c.Fill(100e6, labtest.Mixed)
-	old := usedBy(c.Healed(), node.Name)
+	c.Healed()
+	old := c.Held(site)[node.Name]
 	copied := filepath.Join(t.TempDir(), "old")
 	c.Lab("kill", node.Name)
 	c.Must(os.CopyFS(copied, os.DirFS(node.Dir)))
@@ -77,11 +78,9 @@ func TestAnOldOrEmptyDiskCatchesUpBeforeItCounts(t *testing.T) {
 	// comeBack restarts the node on a disk that holds only so many of its bytes.
 	comeBack := func(holding int64, prepare func()) {
 		t.Helper()
-		// Every site stores the same bytes, unless a node has yet to drop a slot that moved away from it.
-		before := c.Await("healthy, with no stray slots", func(s *report.Status) bool {
-			return s.Healthy && labtest.Site(s, site).Used <= labtest.Site(s, c.Sites[0]).Used+64<<10
-		})
-		lacks := usedBy(before, node.Name) - holding
+		c.Healed()
+		lacks := c.Held(site)[node.Name] - holding
+		before := c.Healed()
 		if lacks < 1e6 {
 			t.Fatalf("the node would lack only %d bytes", lacks)
 		}
@@ -90,7 +89,7 @@ func TestAnOldOrEmptyDiskCatchesUpBeforeItCounts(t *testing.T) {
 		prepare()
 		c.Lab("start", node.Name)
 		rebuilt := c.Healed().Repair.RebuiltBytes - before.Repair.RebuiltBytes
-		atMost(t, "bytes lacking per byte rebuilt when first called healthy", float64(lacks)/float64(rebuilt), 1.05)
+		atMost(t, "bytes lacking per byte rebuilt when first called healthy", float64(lacks)/float64(rebuilt), 1.01)
 		traffic.StopClean()
 	}
 	comeBack(old, func() { c.Must(os.CopyFS(node.Dir, os.DirFS(copied))) })

@@ -2,14 +2,10 @@ package test
 
 import (
 	"cmp"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/admin"
-	"github.com/regrow-archive/regrow/internal/clustermap"
-	"github.com/regrow-archive/regrow/internal/recovery"
 	"github.com/regrow-archive/regrow/internal/report"
 	"github.com/regrow-archive/regrow/internal/volume"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -51,7 +47,7 @@ func TestTheMostEndangeredStripesGoFirst(t *testing.T) {
 		return queue[len(queue)-1]
 	}
 	last := lastOf(before)
-	elsewhere := holdersOf(t, c, volume.ID(last.Volume), c.Sites[2])[:2]
+	elsewhere := c.Holders(volume.ID(last.Volume), c.Sites[2])[:2]
 	c.Lab("kill", elsewhere...)
 	if !promoted(last, settled(elsewhere...)) {
 		t.Error("losses in another site did not reorder this site's work")
@@ -60,7 +56,7 @@ func TestTheMostEndangeredStripesGoFirst(t *testing.T) {
 	c.AwaitState("up", elsewhere...)
 
 	last = lastOf(settled(first...))
-	second := slices.DeleteFunc(holdersOf(t, c, volume.ID(last.Volume), site), func(n string) bool { return slices.Contains(first, n) })[:2]
+	second := slices.DeleteFunc(c.Holders(volume.ID(last.Volume), site), func(n string) bool { return slices.Contains(first, n) })[:2]
 	c.Lab("destroy", second...)
 	final := settled(second...)
 	if !promoted(last, final) {
@@ -101,24 +97,6 @@ func checkNoneOvertakes(t *testing.T, queue []report.Job) {
 			}
 		}
 	}
-}
-
-// holdersOf gives a volume's nodes in one site.
-func holdersOf(t *testing.T, c *labtest.Cluster, id volume.ID, site string) (names []string) {
-	client, err := admin.Open(filepath.Join(c.Dir, "cluster.yaml"))
-	c.Must(err)
-	defer client.Close()
-	c.Must(client.WithMetadata(t.Context(), func(metadata recovery.Cluster) error {
-		m, err := clustermap.Load(t.Context(), metadata.Map)
-		if err != nil {
-			return err
-		}
-		for _, node := range m.Volumes[id].Nodes {
-			names = append(names, metadata.File.Node(node).Name)
-		}
-		return nil
-	}))
-	return slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(c.Nodes(site), name) })
 }
 
 // promoted says whether a volume that had to wait its turn has lost margin, and no longer has to.

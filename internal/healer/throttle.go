@@ -35,9 +35,10 @@ const (
 	batchWork    = 60 * time.Millisecond // about how long a batch keeps machines busy
 
 	// backlog is how much of the links' budgets may be asked for and still to come. What is asked for
-	// cannot be taken back, so a longer queue would keep endangered stripes waiting behind safer ones.
-	backlog = 4 * time.Second
-	overdue = backlog + time.Second
+	// cannot be taken back, so a longer queue would keep endangered stripes waiting behind safer ones,
+	// and a gateway that hangs would take more paid bytes with it.
+	backlog = 2500 * time.Millisecond
+	overdue = 2 * backlog
 	// headStart is how long a more urgent job that is still listing keeps the others back.
 	headStart = time.Second
 )
@@ -179,7 +180,7 @@ func (h *leader) backlogBytes() (bytes int64) {
 		if budget == 0 {
 			return 0
 		}
-		bytes += budget * int64(backlog/time.Second)
+		bytes += int64(float64(budget) * backlog.Seconds())
 	}
 	return bytes
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
@@ -83,11 +84,18 @@ func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*pr
 	return &protocol.Spreading{Outcomes: r.store(ctx, q, fragments)}, nil
 }
 
-// store hands each of this site's nodes its fragment.
+// sharedStall is how much longer a write waits while most of its nodes are late.
+const sharedStall = 5 * time.Second
+
+// store hands each of this site's nodes its fragment. A node is late by comparison with the others. When all
+// are, the next volume would be no quicker, and the stripe would cross the links again for nothing.
 func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments []byte) []protocol.Outcome {
 	usual := &r.writes[q.Class.Queue()]
-	limited, cancel := context.WithTimeout(ctx, usual.Limit()+q.Patience)
+	limited, cancel := context.WithCancel(ctx)
 	defer cancel()
+	patience, ended := usual.Limit()+q.Patience, new(atomic.Int32)
+	giveUp := time.AfterFunc(patience+sharedStall, cancel)
+	defer giveUp.Stop()
 	outcomes := make([]protocol.Outcome, len(q.Nodes))
 	var wg sync.WaitGroup
 	for i, fragment := range buffer.Rows(fragments, len(q.Nodes)) {
@@ -101,6 +109,9 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments 
 			write.Chunks = [][]byte{fragment}
 			start := time.Now()
 			outcome, err := protocol.Write.Call(limited, r.Client, wire.Bulk, node, write)
+			if int(ended.Add(1)) == (len(q.Nodes)+1)/2 {
+				giveUp.Reset(patience)
+			}
 			switch {
 			case err == nil:
 				outcomes[i] = *outcome

@@ -17,7 +17,7 @@ const (
 
 // corked lies under TLS, which makes a system call for each record of 16 KiB, and so wakes the
 // receiver for each. A full record is nearly always followed by more, so it is held back until a
-// short one comes, or for corkDelay at most. For the same reason, a full read is followed by a large one.
+// short one comes, or for corkDelay at most.
 type corked struct {
 	net.Conn
 	mu      sync.Mutex
@@ -25,29 +25,6 @@ type corked struct {
 	holding bool // see together
 	timer   *time.Timer
 	err     error
-
-	// TLS reads from one goroutine at a time.
-	flowing       bool
-	ahead, unread []byte
-}
-
-func (c *corked) Read(p []byte) (n int, err error) {
-	if c.ahead == nil && !c.flowing {
-		n, err = c.Conn.Read(p)
-		c.flowing = n == len(p) && n >= fullRecord/2
-		return n, err
-	}
-	if c.ahead == nil {
-		c.ahead = buffer.Get(corkSize)
-		n, err = c.Conn.Read(c.ahead)
-		c.unread, c.flowing = c.ahead[:n], n == corkSize
-	}
-	n = copy(p, c.unread)
-	if c.unread = c.unread[n:]; len(c.unread) == 0 {
-		buffer.Put(c.ahead)
-		c.ahead, c.unread = nil, nil
-	}
-	return n, err
 }
 
 // together holds back all that write writes, short records too, for a writer that knows where its message ends.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -105,6 +106,22 @@ func TestAWriteIsNotAcknowledgedBeforeItsLastFragment(t *testing.T) {
 		c.verify()
 		late.open()
 	}
+}
+
+func TestAWriteIsNotSentAgainWhenAllItsNodesAreLate(t *testing.T) {
+	c := start(t, options{})
+	var writes atomic.Int32
+	intercept(c, protocol.Write, func(*topology.Process, *protocol.WriteRequest) bool { return true },
+		func(_ *protocol.WriteRequest, deliver func() (*protocol.Outcome, error)) (*protocol.Outcome, error) {
+			writes.Add(1)
+			time.Sleep(2 * time.Second) // longer than a write waits for one node
+			return deliver()
+		})
+	c.put("key")
+	if sent, fragments := int(writes.Load()), len(c.volume().Nodes); sent != fragments {
+		t.Fatalf("%d fragments took %d writes", fragments, sent)
+	}
+	c.verify()
 }
 
 // The old holder is only drained, so it would gladly take a late write that the new one never sees.

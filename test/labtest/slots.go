@@ -1,0 +1,67 @@
+package labtest
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/regrow-archive/regrow/internal/admin"
+	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/protocol"
+	"github.com/regrow-archive/regrow/internal/recovery"
+	"github.com/regrow-archive/regrow/internal/volume"
+	"github.com/regrow-archive/regrow/internal/wire"
+)
+
+func (c *Cluster) withMap(f func(recovery.Cluster, *clustermap.Snapshot) error) error {
+	client, err := admin.Open(filepath.Join(c.Dir, "cluster.yaml"))
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return client.WithMetadata(c.t.Context(), func(cluster recovery.Cluster) error {
+		m, err := clustermap.Load(c.t.Context(), cluster.Map)
+		if err != nil {
+			return err
+		}
+		return f(cluster, m)
+	})
+}
+
+// Holders gives a volume's nodes in one site.
+func (c *Cluster) Holders(id volume.ID, site string) (names []string) {
+	c.t.Helper()
+	c.Must(c.withMap(func(cluster recovery.Cluster, m *clustermap.Snapshot) error {
+		for _, node := range m.Volumes[id].Nodes {
+			if p := cluster.File.Node(node); cluster.File.Sites[p.Site].Name == site {
+				names = append(names, p.Name)
+			}
+		}
+		return nil
+	}))
+	return names
+}
+
+// Held gives the bytes of each node's fragments, once no node of the site has a slot that the map gives to another.
+func (c *Cluster) Held(site string) (held map[string]int64) {
+	c.t.Helper()
+	c.Eventually("no stray slots", func() error {
+		held = make(map[string]int64)
+		return c.withMap(func(cluster recovery.Cluster, m *clustermap.Snapshot) error {
+			for _, name := range c.Nodes(site) {
+				p := cluster.File.Process(name)
+				state, err := protocol.PollNode.Call(c.t.Context(), cluster.Via(p.Site), wire.Control, p, new(protocol.NodePoll))
+				if err != nil {
+					return err
+				}
+				for _, s := range state.Slots {
+					if v := m.Volumes[s.Slot.Volume]; v == nil || v.Nodes[s.Slot.Position] != p.ID {
+						return fmt.Errorf("%s has %+v", name, s)
+					}
+					held[name] += s.Bytes
+				}
+			}
+			return nil
+		})
+	})
+	return held
+}
