@@ -82,6 +82,7 @@ func (a *Archive) place(ctx context.Context, b *blob, data []byte, runs []stripe
 		if err == nil || ctx.Err() != nil {
 			return extents, err
 		}
+		a.Log.Info("a stripe is written again, to another volume", "cause", err)
 		refused, cause = append(refused, v), err
 	}
 	if errors.Is(cause, stripe.ErrNoSpace) {
@@ -196,6 +197,8 @@ func (a *Archive) judge(v *volume.Volume, site int, outcomes []protocol.Outcome)
 			continue
 		case protocol.Full:
 			err = fmt.Errorf("%w: a node of volume %d has no room", stripe.ErrNoSpace, v.ID)
+		case protocol.Stalled:
+			err = fmt.Errorf("position %d of volume %d was late", p, v.ID)
 		default:
 			err = fmt.Errorf("position %d of volume %d did not answer", p, v.ID)
 		}

@@ -77,7 +77,7 @@ type leader struct {
 	disksBusy     bool
 	slowElsewhere map[topology.NodeID]bool
 
-	troubledAt, grownAt, lastDeath, healedAt time.Time
+	troubledAt, grownAt, servedAt, lastDeath, healedAt time.Time
 }
 
 // work is what is going on with one volume.

@@ -386,6 +386,10 @@ func (h *leader) request(j *job, b *batch) (*protocol.RebuildRequest, *ticket) {
 	}
 	// If the plan falls through, a site may have to pass on all its fragments, and holds them twice to do so.
 	most := uint32(min(batchBytes/intake, float64(protocol.MaxPieceBytes/(2*v.Width()))))
+	if room := h.backlogBytes(); room > 0 && crossSite > 0 {
+		// A batch shows no progress until it ends, and is lost as a whole, so a small budget gets small ones.
+		most = uint32(min(float64(most), float64(room)/backlogBatches/crossSite))
+	}
 	n, size := 1, b.stripes[0].Length
 	for ; n < min(len(b.stripes), protocol.MaxCuts) && size+b.stripes[n].Length <= most; n++ {
 		size += b.stripes[n].Length

@@ -28,17 +28,19 @@ const (
 	mostPerLead   = 4 // or one slow node would collect the whole window
 	leastWeight   = 1.0 / 16
 
-	probeTarget  = 20 * time.Millisecond
-	syncsPerRead = 3 // that a read may wait for in turn, where etcd shares a disk with nodes
-	probeEvery   = 4 * time.Millisecond
-	probesAtOnce = 16
-	batchWork    = 60 * time.Millisecond // about how long a batch keeps machines busy
+	probeTarget   = 20 * time.Millisecond
+	syncsPerRead  = 3               // that a read may wait for in turn, where etcd shares a disk with nodes
+	clientsLinger = 2 * time.Second // without their traffic, after which a queue at the disks holds nobody up
+	probeEvery    = 4 * time.Millisecond
+	probesAtOnce  = 16
+	batchWork     = 60 * time.Millisecond // about how long a batch keeps machines busy
 
 	// backlog is how much of the links' budgets may be asked for and still to come. What is asked for
 	// cannot be taken back, so a longer queue would keep endangered stripes waiting behind safer ones,
 	// and a gateway that hangs would take more paid bytes with it.
-	backlog = 2500 * time.Millisecond
-	overdue = 2 * backlog
+	backlog        = 2500 * time.Millisecond
+	overdue        = 2 * backlog
+	backlogBatches = 16 // at least, unless they are single stripes
 	// headStart is how long a more urgent job that is still listing keeps the others back.
 	headStart = time.Second
 )
@@ -240,7 +242,7 @@ func (h *leader) probe(ctx context.Context) {
 					took := time.Since(start)
 					h.mu.Lock()
 					defer h.mu.Unlock()
-					if start.Before(n.lagUntil) {
+					if start.Before(n.lagUntil) && start.Sub(h.servedAt) < clientsLinger {
 						took += syncsPerRead * n.diskLag
 					}
 					h.throttle.window.Probe(took, h.throttle.weight >= h.throttle.window.Size)

@@ -267,6 +267,9 @@ func (h *leader) pollGateway(ctx context.Context, g *gateway) {
 	defer h.mu.Unlock()
 	if err == nil {
 		h.answered(&g.watched, asked, state.Meter, state.LinkWait)
+		if !slices.EqualFunc(state.Sent, g.last.Sent, func(a, b protocol.Traffic) bool { return a.Foreground == b.Foreground }) {
+			h.servedAt = asked
+		}
 		g.last = *state
 		return
 	}

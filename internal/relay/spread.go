@@ -84,8 +84,11 @@ func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*pr
 	return &protocol.Spreading{Outcomes: r.store(ctx, q, fragments)}, nil
 }
 
-// sharedStall is how much longer a write waits while most of its nodes are late.
-const sharedStall = 5 * time.Second
+// How much longer a write waits for its nodes.
+const (
+	sharedStall     = 5 * time.Second  // while most of them are late
+	patiencePerByte = time.Microsecond // since giving up sends every byte over the links again
+)
 
 // store hands each of this site's nodes its fragment. A node is late by comparison with the others. When all
 // are, the next volume would be no quicker, and the stripe would cross the links again for nothing.
@@ -93,7 +96,7 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments 
 	usual := &r.writes[q.Class.Queue()]
 	limited, cancel := context.WithCancel(ctx)
 	defer cancel()
-	patience, ended := usual.Limit()+q.Patience, new(atomic.Int32)
+	patience, ended := usual.Limit()+q.Patience+patiencePerByte*time.Duration(len(fragments)), new(atomic.Int32)
 	giveUp := time.AfterFunc(patience+sharedStall, cancel)
 	defer giveUp.Stop()
 	outcomes := make([]protocol.Outcome, len(q.Nodes))
