@@ -3,8 +3,9 @@
 The lab shares one kernel, so it can neither lose a page cache nor leave a connection half open. These runs used 64
 virtual machines and the production commands (`regrow init`, then `regrow node`, `gateway`, `healer` and `meta`; not systemd).
 
-**The machines' speeds vary, by up to a factor of two, and their network is tunnelled on their own cores.** Trust
-ratios before rates. An fsync there takes under a millisecond, and a power cut drops unsynced writes but tears no 4 KiB block.
+**The machines' speeds vary, by up to a factor of two, and their network is tunnelled on their own cores.** Two cores
+did 4.0 to 9.0 GB/s of AES, and one machine's figure could nearly double in five minutes. Trust ratios before rates.
+An fsync there takes under a millisecond, and a power cut drops unsynced writes but tears no 4 KiB block.
 
 | in each of four sites | cores each | runs |
 |---|---|---|
@@ -45,26 +46,73 @@ Still open: a member that already serves may get a new leader that is stuck in t
 **After the control, `status` said healthy.** Health compares nodes with each other, and nothing walks from the catalog
 to the nodes. A stripe that every node has lost is noticed only when it is read.
 
+**With the new transport (ce7bfd6),** each client wrote 200 small objects and three of 2 MB a second for 80 s. Site b lost power for
+6 s, and later all four sites within 3 s. All 56,767 acknowledged writes read back exactly through another site. Of the 8,371 that failed,
+25 were whole and the rest absent. While b was out, no other site failed a write. `status` said healthy within 5 s of both restarts.
+
 ## Twice the machines
 
-Six storage machines a site against twelve, with the same nodes and data on each, in 16 MB objects, and no client load. A rack
-is one machine or two, so every stripe lacks two fragments either way. Its power was cut in sites a, b and c in turn. The time is
-from `last_death_ms` to `healed_ms`. `cross_site_bytes` stayed 0.
+Six storage machines a site against twelve, with the same nodes and data on each, in 16 MB objects, no client load and `scrub_rate: 2MB`.
+A rack is one machine or two, so every stripe lacks two fragments either way, and 1.35 or 2.7 GB are rebuilt. The 48 machines were also
+split into two clusters of 24, so both sizes ran on the same ones. Every run began from a copy of the same data, with healers built to log
+their window. The time is from `last_death_ms` to `healed_ms`. "In turn" is a power cut in one site after another, with some overlap, and
+"at once" is SIGKILL in all four. Except in the first row, the two small clusters healed at the same time. The goal is 1.7.
 
-| storage machines | rebuilt | a | b | c | median |
-|---|---|---|---|---|---|
-| 24 | 1.336 GB | 12.1 s, 110 MB/s | 10.4 s, 129 MB/s | 11.3 s, 118 MB/s | 118 MB/s |
-| 48 | 2.668 GB | 12.7 s, 210 MB/s | 16.5 s, 162 MB/s | 13.7 s, 195 MB/s | 195 MB/s |
-| ratio | | 1.90 | 1.26 | 1.65 | **1.65** |
+| the window follows | sites | 24 machines, MB/s | 48 machines, MB/s | ratio of medians | window | machines busy, % |
+|---|---|---|---|---|---|---|
+| the leads, 20 ms (d23540f) | in turn | 108 104 99 106, 98 88 90 104 | 159 148 139 155 | **1.49** | 6 → 9 | 64 → 51 |
+| the same (ce7bfd6) | in turn | 93 109 96 99, 99 93 97 97 | 159 138 140 151 | **1.50** | 6 → 10 | 62 → 52 |
+| the same (d23540f) | at once | 94 94 103 94, 87 87 82 85 | 158 154 153 167 | 1.72 | 6 → 10 | 65 → 57 |
+| any node, 10 ms | in turn | 115 99 102 103, 111 105 96 96 | 188 187 174 190 | **1.83** | 7 → 15 | 66 → 62 |
+| the same | at once | 92 89 86 95, 99 85 89 94 | 170 166 158 170 | 1.86 | 6 → 14 | 69 → 63 |
+| any node, 20 ms | at once | 104 113 108 106, 105 104 113 107 | 198 192 199 195 | 1.85 | 11 → 24 | 73 → 72 |
+| the same, with a lead's disk lag | at once | 92 91 105 99, 101 93 95 92 | 181 182 183 176 | 1.93 | 11 → 21 | 72 → 70 |
+| nothing: at least one batch a node | at once | 96 101 95 97, 99 100 95 107 | 181; three were stopped at 16 s | | 25 → 49 | 81 → 79 |
 
-**The goal was 1.7, and this misses it.** In site a, the storage machines were only 50 to 80% busy at both sizes. During b's slow
-heal, up to five of its nodes counted as slow. My guess, untested, is the healer's window: there is one for a whole site, and
-it shrinks when over a quarter of its probes are late, so a few slow machines hold back the others.
+An earlier build, which probed any node with a target of 8 ms, gave 110, 129 and 118 against 210, 162 and 195, or 1.65.
+
+**The limit was the window.** It was full at least 96% of the time, but twice the machines made it only 1.6 times as large. At 48 they were
+half idle, and none was over 77% busy. Probing any node doubles the window, and the ratio passes 1.7. Our reading is that a lead is often late
+with its own batch, however few others there are, so its delay says little about the site. The healer still probes the leads.
+
+**The next limit is the busiest machine.** With the window held open, one machine in each site was 88 to 100% busy and the idlest 53 to 81%,
+and 24 machines healed no faster. Nodes used only 40% of the busy time. The rest was the tunnel, the kernel and time that the host took.
+
+Wrong guesses:
+
+- That nodes counted as slow held the window back. With probes of the leads, none was slow in any heal.
+- That the disks' lag did. Without it, one site healed at 160 MB/s, as before.
+- That a wider window was free. With any node and 20 ms, the mix below fell seconds behind.
+
+Probing each lead equally often (182 MB/s), or waiting for one shrink to act before the next (182), also helped. Each was tried in one site only.
+
+Not explained: when all four sites heal at once, jobs fail with "too few nodes could be sealed and listed", and succeed when tried again. And
+some heals, mostly with wider windows, sent 0.5 to 2 MB across the links, where the plan is none.
 
 ## 9,000 reads and 2,000 writes a second
 
 Each client ran `bench serve --preset mix --data 256MB --read-rate 2250 --write-rate 500` against its own site's two gateways.
 So the reads are of small, hot data in the page cache, and say nothing about disks. No answer was wrong in any run.
+
+These are single runs of ce7bfd6, with the same seeds and one catalog group. A rack of site a lost power, and 2.8 GB were rebuilt.
+Latencies are over all four clients, and cores are those that the servers used of their 176.
+
+| | | reads: p50, p99, ms | writes: p50, p99, ms | failed | cores: all; nodes, gateways, etcd and healers |
+|---|---|---|---|---|---|
+| no cache | the 10 s before | 82, 143 | 172, 275 | 0 | 75; 15, 19, 6 |
+| | 6 s until dead | 86, 247 | 195, 1,480 | 0 | 80; 18, 21, 7 |
+| | **the heal, 35.2 s** | **91, 377** | **239, 640** | **0** of 388,424 | 89; 21, 24, 7 |
+| `cache: 26MB` | before | 80, 124 | 147, 213 | 0 | 50; 10, 12, 7 |
+| | until dead | 82, 224 | 160, 1,354 | 0 | 49; 9, 12, 7 |
+| | **the heal, 21.6 s** | **83, 273** | **196, 486** | **0** of 237,426 | 58; 12, 12, 7 |
+| no cache; probes of any node, 10 ms | before | 76, 189 | 145, 306 | 0 | 68; 15, 18, 7 |
+| | until dead | 78, 241 | 173, 1,556 | 0 | 72; 15, 20, 7 |
+| | **the heal, 25.7 s** | **82, 279** | **250, 692** | **0** of 283,686 | 92; 22, 25, 7 |
+| no cache; any node, 20 ms, a lead's lag | the heal, 24.4 s | 104, 3,938 | 438, 4,224 | 1,663, which a client did not send | 97; 22, 29, 7 |
+
+The rate holds. Read p99 while healing is 1.5 to 2.6 times that before the loss. In the last run, site b's client, and not a's, had 4,096 requests unanswered.
+
+### The first runs
 
 | run | catalog groups | reads: p50, p99 | writes: p50, p99 | failed |
 |---|---|---|---|---|
@@ -84,7 +132,7 @@ So the reads are of small, hot data in the page cache, and say nothing about dis
 Ranges are over the four clients. During the heal of run 5, the servers used 101 of their 176 cores: nodes 29, gateways 25,
 etcd and healers 6, and the rest for the tunnel and the kernel. With the cache it was 65: nodes 21, gateways 12, etcd and healers 6.
 
-The rate holds, but the tails are long and uneven, even before the rack is lost. Run 1 showed A and B, and run 4 showed C.
+The tails were long and uneven, even before the rack was lost. Run 1 showed A and B, and run 4 showed C.
 
 - **A. Both gateways of a site exited** on `accept4: too many open files`, at a limit of 20,000. fasthttp stops serving at any
   error from Accept but a timeout. Our listener now waits a shortage out.
@@ -102,4 +150,4 @@ What is left, from reading the code and one profile:
 - A read that goes round a late node asks many more nodes and needs a fresh plan (12% of a gateway in run 1), so lateness still feeds itself.
 - Nothing sheds load. Past their capacity, gateways queue.
 
-These runs sent a pack every 15 ms. A pack now fills while the one before it is stored, which has not been run on these machines.
+The first runs sent a pack every 15 ms. A pack now fills while the one before it is stored.
