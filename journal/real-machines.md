@@ -73,7 +73,8 @@ An earlier build, which probed any node with a target of 8 ms, gave 110, 129 and
 
 **The limit was the window.** It was full at least 96% of the time, but twice the machines made it only 1.6 times as large. At 48 they were
 half idle, and none was over 77% busy. Probing any node doubles the window, and the ratio passes 1.7. Our reading is that a lead is often late
-with its own batch, however few others there are, so its delay says little about the site. The healer still probes the leads.
+with its own batch, however few others there are, so its delay says little about the site. So the healer now probes any node, with a target of 10 ms.
+Only recent leads have a disk lag to add, so that counts in fewer probes than it did. We have not measured this where disks are the limit.
 
 **The next limit is the busiest machine.** With the window held open, one machine in each site was 88 to 100% busy and the idlest 53 to 81%,
 and 24 machines healed no faster. Nodes used only 40% of the busy time. The rest was the tunnel, the kernel and time that the host took.

@@ -28,7 +28,7 @@ const (
 	mostPerLead   = 4 // or one slow node would collect the whole window
 	leastWeight   = 1.0 / 16
 
-	probeTarget  = 20 * time.Millisecond
+	probeTarget  = 10 * time.Millisecond
 	syncsPerRead = 3 // that a read may wait for in turn, where etcd shares a disk with nodes
 	probeEvery   = 4 * time.Millisecond
 	probesAtOnce = 16
@@ -212,7 +212,8 @@ func (h *leader) weight(v *volume.Volume, plan *code.Plan, wanted []protocol.Hol
 	return max(leastWeight, float64(batchWork)/float64(batchWork+idle))
 }
 
-// probe feeds the window while batches run. It asks their leads, since the queues are there.
+// probe feeds the window while batches run. It asks any node, as a read would. A window that
+// follows only the leads does not grow with the site: see journal/real-machines.md.
 func (h *leader) probe(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -220,8 +221,8 @@ func (h *leader) probe(ctx context.Context) {
 	for pause := probeEvery; pace.Sleep(ctx, pause) == nil; {
 		var n *member
 		h.mu.Lock()
-		if running := h.throttle.running; len(running) > 0 {
-			n = h.nodes[running[rand.IntN(len(running))].lead]
+		if nodes := h.Cluster().Sites[h.site].Nodes; len(h.throttle.running) > 0 && len(nodes) > 0 {
+			n = h.nodes[nodes[rand.IntN(len(nodes))].ID]
 		}
 		up := n != nil && n.state() == schedule.Up
 		h.throttle.window.Most = windowPerNode * float64(len(h.nodes))
