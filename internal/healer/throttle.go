@@ -28,7 +28,7 @@ const (
 	mostPerLead   = 4 // or one slow node would collect the whole window
 	leastWeight   = 1.0 / 16
 
-	probeTarget   = 20 * time.Millisecond
+	probeTarget   = 10 * time.Millisecond
 	syncsPerRead  = 3               // that a read may wait for in turn, where etcd shares a disk with nodes
 	clientsLinger = 2 * time.Second // without their traffic, after which a queue at the disks holds nobody up
 	probeEvery    = 4 * time.Millisecond
@@ -49,7 +49,7 @@ const (
 type throttle struct {
 	window   pace.Window
 	waiting  []*ticket
-	running  []*ticket
+	running  int
 	leading  map[topology.NodeID]float64 // their weight, by lead
 	weight   float64                     // and in all
 	crossing int64
@@ -89,7 +89,7 @@ func (h *leader) leave(t *ticket, answer *protocol.Rebuilt) {
 		n.diskLag, n.lagUntil = answer.DiskLag, time.Now().Add(2*(batchWork+answer.DiskLag))
 	}
 	th := &h.throttle
-	th.running = slices.DeleteFunc(th.running, func(other *ticket) bool { return other == t })
+	th.running--
 	th.weight, th.crossing, t.job.crossing = th.weight-t.weight, th.crossing-t.crossing, t.job.crossing-t.crossing
 	th.leading[t.lead], t.job.weight = th.leading[t.lead]-t.weight, t.job.weight-t.weight
 	h.admitNext()
@@ -118,7 +118,7 @@ func (h *leader) admitNext() {
 		} else if th.leading[t.lead] >= mostPerLead || t.job.weight >= mostPerJob {
 			return false
 		}
-		th.running, th.leading[t.lead] = append(th.running, t), th.leading[t.lead]+t.weight
+		th.running, th.leading[t.lead] = th.running+1, th.leading[t.lead]+t.weight
 		th.weight, th.crossing = th.weight+t.weight, th.crossing+t.crossing
 		t.job.weight, t.job.handed = t.job.weight+t.weight, t.job.handed+t.bytes
 		t.job.crossing, t.job.admittedAt = t.job.crossing+t.crossing, time.Now()
@@ -214,7 +214,8 @@ func (h *leader) weight(v *volume.Volume, plan *code.Plan, wanted []protocol.Hol
 	return max(leastWeight, float64(batchWork)/float64(batchWork+idle))
 }
 
-// probe feeds the window while batches run. It asks their leads, since the queues are there.
+// probe feeds the window while batches run. It asks any node, as a read would. A window that
+// follows only the leads does not grow with the site: see journal/real-machines.md.
 func (h *leader) probe(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -222,8 +223,8 @@ func (h *leader) probe(ctx context.Context) {
 	for pause := probeEvery; pace.Sleep(ctx, pause) == nil; {
 		var n *member
 		h.mu.Lock()
-		if running := h.throttle.running; len(running) > 0 {
-			n = h.nodes[running[rand.IntN(len(running))].lead]
+		if nodes := h.Cluster().Sites[h.site].Nodes; h.throttle.running > 0 && len(nodes) > 0 {
+			n = h.nodes[nodes[rand.IntN(len(nodes))].ID]
 		}
 		up := n != nil && n.state() == schedule.Up
 		h.throttle.window.Most = windowPerNode * float64(len(h.nodes))
