@@ -52,7 +52,7 @@ At `b9b1994`, on fresh seeds, each run once, with 8 cores to itself. Every batch
 Seeds 4005, 4013 and 4019, flagged before, passed at that commit too. So did CI's three seeds on two cores, but
 they took 361, 270 and 77 s there.
 
-## The last check
+## The check after the healer changed
 
 The healer changed twice after `b9b1994`, so someone who wrote none of regrow repeated the check at `19cb236`. Each
 seed was fresh and ran once, alone on one of 30 virtual machines of 8 cores, over its loopback. Both batches have equal
@@ -66,10 +66,43 @@ shares of the five profiles. **60 seeds and 2,596 faults broke no promise.**
 Of the requests, 45,318 and 13,873 ended in errors, which the checks allow. Torn uploads and requests to dead gateways
 count among them. The runs with `--rest 30s` and `--rate 400` were not repeated.
 
+## The last check
+
+The transport, the cache, the commit of a new key, a write's patience, repair's admission and the etcd client all changed
+after that. So someone who wrote none of regrow repeated the check at `c985b2d`. Each seed was fresh and ran once, alone on
+one of 36 virtual machines of 8 cores, over its loopback. Every run finished. The batches of ten or more have equal shares of
+the five profiles. **112 seeds and 5,185 faults broke no promise.**
+
+| seeds | how | runs | with the cache | faults | requests | acknowledged changes | fragments checked | longest wait to heal |
+|---|---|---:|---:|---:|---:|---:|---:|---:|
+| 12000-12079 | the defaults | 80 | 39 | 3,458 | 705,911 | 165,775 | 2,465,810 | 33 s |
+| 12100-12109 | `--beyond` | 10 | 5 | 422 | 62,060 | 13,357 | | |
+| 12200-12209 | `--rest 30s` | 10 | 4 | 426 | 247,272 | 62,817 | 928,846 | 24 s |
+| 12300-12309 | `--rate 400 --rounds 8` | 10 | 7 | 799 | 573,328 | 139,294 | 1,763,750 | 102 s |
+| 12400, 12401 | `--rate 400 --rest 30s` | 2 | 2 | 80 | 119,317 | 30,173 | 334,840 | 20 s |
+
+Of the 1,707,888 requests, 180,749 ended in errors, which the checks allow. The 102 s, of 180 allowed, were in seed 12309, on a
+machine at a load of 170. One node's repair, on the meter: `rs` 19.03, `msr` 1.504 to 1.507, `mbr` 1.003 to 1.005, `hybrid` and
+`local` at most 0.003. The planted bugs were not run again.
+
+**The test suite did fail.** It looped for 12 minutes on 20 more such machines, with the race detector: 235 runs of the 51
+whole-cluster tests, 18 of `internal/meta`, and 7 of the other packages but for the rule on imports. Two runs were cut off
+unjudged, one of `TestCrossSiteBytes` and one of `TestRepairOutlivesAnyProcess`. Two tests failed, and neither was changed.
+
+- **`TestDamageToAnyFile/truncate,running=true`, in 2 runs of 7** (system). A segment is cut short under a running store. A
+  compaction still scans to the old end, and `scanner.fill` zeroes the whole of the last piece that it cannot read, up to 4 KiB, sound
+  bytes included. So a readable fragment that ends there is dropped. A copy of the test that cut at random places failed 4 times
+  in 110. Each time the fragment had just been read, and ended 72 to 829 bytes before the cut. Its volume was reported, so repair
+  would bring it back. The [race with the janitor](store.md#a-test-that-raced-the-janitor) was therefore not the only cause.
+- **`TestTheMostEndangeredStripesGoFirst`, in 2 runs of 12**, and in 2 of 11 more that were run to count it. The margins of the
+  first repairs were 3 2 3, 5 5 5 5 3, 3 5 3 and 3 4 3, and the rest rose. No job was seen to run while a more urgent one was queued,
+  and every object read back. The cause is not shown. We suspect the smaller batches of `8bc47a2`: a safer job that finishes
+  one at the standstill [counts as the first to start](changed-tests.md#the-order-of-repair-aimed).
+
 ## What failed, and why
 
-One was the system's fault, and three were the checker's. Each replacement kept the seeds, the schedule, the workload
-and the limits.
+In `bench faults`, one failure was the system's fault, and three were the checker's. Each replacement kept the seeds,
+the schedule, the workload and the limits.
 
 **A. The search ran out of time** (checker). A stall leaves dozens of requests on the hottest key overlapping, and
 porcupine is exponential in that. An undecided key counts as a breach, so nothing passed unseen. The limit stayed at a
