@@ -171,6 +171,9 @@ func TestFullDisks(t *testing.T) {
 	// Repair fills a node to 98%, and twelve nodes of sixteen must be unable to hold what the site has.
 	const siteShare, repairRoom = 1.6 / 4, 12 * 0.98 * (16 << 20)
 	c.Note("the burst stored %d bytes", load.TotalSize(c.Stored))
+	if stored := load.TotalSize(c.Stored); stored < 492e6 {
+		t.Errorf("the archive said that it was full at %d bytes, of about 570 MB", stored)
+	}
 	c.Eventually("more than twelve nodes can hold", func() error {
 		for float64(load.TotalSize(c.Stored))*siteShare <= repairRoom {
 			o := c.Fresh(4e6, load.Sizes{Large: 4e6})[0]

@@ -25,6 +25,7 @@ import (
 
 const (
 	batchBytes     = 16 << 20 // that a node takes in for one batch
+	leastBatch     = 64 << 10 // of one position; below it, the calls themselves are much of the bill
 	batchLimit     = 15 * time.Minute
 	surveyLimit    = 5 * time.Second
 	startsAtOnce   = 32 // each has all its volume's nodes sync a seal
@@ -386,13 +387,18 @@ func (h *leader) request(j *job, b *batch) (*protocol.RebuildRequest, *ticket) {
 	}
 	// If the plan falls through, a site may have to pass on all its fragments, and holds them twice to do so.
 	most := uint32(min(batchBytes/intake, float64(protocol.MaxPieceBytes/(2*v.Width()))))
+	enough := most
 	if room := h.backlogBytes(); room > 0 && crossSite > 0 {
 		// A batch shows no progress until it ends, and is lost as a whole, so a small budget gets small ones.
-		most = uint32(min(float64(most), float64(room)/backlogBatches/crossSite))
+		enough = uint32(min(float64(most), float64(room)/backlogBatches/crossSite))
 	}
 	n, size := 1, b.stripes[0].Length
-	for ; n < min(len(b.stripes), protocol.MaxCuts) && size+b.stripes[n].Length <= most; n++ {
-		size += b.stripes[n].Length
+	for ; n < min(len(b.stripes), protocol.MaxCuts); n++ {
+		next := size + b.stripes[n].Length
+		if next > most || next > enough && size >= leastBatch {
+			break
+		}
+		size = next
 	}
 	q.Stripes, b.stripes = b.stripes[:n], b.stripes[n:]
 	return q, &ticket{

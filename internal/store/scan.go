@@ -94,13 +94,19 @@ func (s *scanner) view(n int) ([]byte, error) {
 
 // fill reads p, and closes in on pages that cannot be read, so that they cost only their own records.
 func (s *scanner) fill(p []byte, offset int64) error {
-	err := s.folder.read(s.at.segment.name(), func(f vfs.File) error { return readFull(f, p, offset) })
+	read := 0
+	err := s.folder.read(s.at.segment.name(), func(f vfs.File) (err error) {
+		if read, err = f.ReadAt(p, offset); read == len(p) {
+			return nil
+		}
+		return err
+	})
 	if !errors.Is(err, ErrCorrupt) {
 		return err
 	}
 	if len(p) <= pageSize {
 		s.junk = true
-		clear(p)
+		clear(p[read:]) // a file that was cut short may hold whole records up to the cut
 		return nil
 	}
 	half := len(p) / 2
