@@ -88,10 +88,58 @@ of zero sent 3.1 bytes across the links for each byte rebuilt. A timeout cannot 
 can. So a node now waits ten seconds and then a minute, and the healer stops a job as soon as one of its helpers falls silent.
 It then weighs price against margin. The same run now sends nothing.
 
+## The tail was the disk
+
+We had put the remaining tail, up to 3 times its quiet value, down to the processors. That was wrong: a timeline of the heal showed ten idle
+cores throughout, and with the lab in memory p99 went only from 72-77 to 83-107 ms. A read confirms its version through
+[an empty entry](etcd-latency.md) that five etcd members must sync, and in a lab they sync behind all of repair's writes. A ping touches no disk,
+so the window never knew.
+
+| option | |
+|---|---|
+| Overlap etcd's ReadIndex rounds, which need no sync | etcd runs one at a time, and has no interface for more. |
+| Ask the leader, with plain ReadIndex | A flat tail, but only because every read gets slower: 2.64 round trips at the median. |
+| Run the lab's etcd without fsync | It would hide the same fault on any machine where etcd shares a disk. |
+| **Let the window see the disks** | Each node learns its disk's best from its own writes, and reports how long the last one queued (`pace.Lag`, a663faa). |
+
+It has a price. When the host throttled the disk, the window fell to 3 and a long heal ran at 318 and 356 MB/s, against 614 and 570 before. So the lag now
+counts only while gateways are sending clients' data to other sites. Stalls of 150 ms that are not our doing still show, in quiet runs too.
+
+## Sizes and targets
+
+Three runs each, in turn, of `bench heal --scenario rack --link 0`, with pings sent to the nodes that lead batches:
+
+| batch, ping target | MB/s | p99 while healing, ms |
+|---|---|---|
+| 8 MB, 8 ms | 430, 444, 343 | 87, 81, 249 |
+| 8 MB, 20 ms | 402, 395, 383 | 246, 189, 217 |
+| **16 MB**, 20 ms | 481, 451, 520 | 83, 84, 81 |
+| 8 MB, 30 ms, a larger window | 460, 407, 476 | 99, 89, 85 |
+
+Larger batches make fewer calls and syncs. Under a budget of 5 kB/s they then showed no progress for three minutes, which the console's test
+found, so a batch is now a sixteenth of the links' backlog if that is less, and at least 64 KiB.
+
+Pinging only the leads seemed right, since the queues are there. On [separate machines](real-machines.md#twice-the-machines) it kept the window from growing
+with the site, so pings go to any node again, against 10 ms. That cost one machine some of the gain above.
+
+A batch goes to whichever of its holders has less to do: before, one node led 45 batches and another 9. A job's limit of six batches now counts
+by weight, so one whose target is slow by 500 ms keeps more in flight. With two slow nodes the heal went from 3.0 s to 2.5, against 0.9 without.
+The rest is at least three delays in a row (list, gather, install), and the memory that a lead holds while it waits.
+
 ## What is left
 
-Uncapped, the steady rate is 600 to 700 MB/s, and the processors are the limit: about 25 processor-seconds for each GB rebuilt,
-since 5.5 GB pass through TLS for it. The profile is flat. AES is 11%, socket and file system calls about 25%, scheduling 20%,
-handshakes and page faults 5% each. Batches of 16 MB with a probe target of 30 ms reached 515 MB/s over a whole 20 GiB run against
-442, but took p99 to 1.41 times its quiet value against 1.16, so we kept the smaller ones. To go much faster on one machine
-takes fewer bytes inside the site, which is the code's floor, or no TLS there, which we will not trade.
+With no clients, 20 GiB and the disk out of the way, the rate is 790 to 860 MB/s, and three times Ceph would be 880 to 1,110. One such heal took
+27 processor-seconds in the damaged site for 1,275 MB, which is 7 GB through TLS:
+
+| | seconds |
+|---|---|
+| AES, at both ends | 5.0 |
+| copies, in the kernel and in TLS | 5.6 |
+| the rest of the socket calls | about 3 |
+| scheduling, allocation and page faults | 3.6 |
+| checksums, opening files and the index | about 1.8 |
+| decoding, storing, handshakes and all else | the rest |
+
+The 32 virtual cores encrypt only 11 times as fast as one does. Our own [transport](transport.md) took 8% off a large transfer, and reading ahead
+under TLS nothing. To go much faster takes fewer bytes inside the site, which is the code's floor; or a faster cipher than Go's, and this kernel has no
+TLS of its own; or no TLS inside a site, which we will not trade.

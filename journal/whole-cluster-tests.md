@@ -33,7 +33,11 @@ These showed when every test was run many times over, on machines of 8 cores wit
   attempts take the last room until they are reclaimed, some 5 s later. The repair was right, and the test had left its own
   premise to chance. It now adds objects, one at a time, until the premise holds. Freeing failed attempts sooner is not done.
 
-Two are not explained, and their tests are unchanged.
+- **Repairs seemed to start out of order** (`TestTheMostEndangeredStripesGoFirst`). The healer recorded a job under the margin that it started
+  with, and nodes of another site had come back since. The test now compares each record with the queue, and found seven stale ones before the fix.
+
+The causes of two more are guesses. For the first, the [backlog was cut](repair-protocol.md#what-we-got-wrong). The second test was
+[replaced](changed-tests.md).
 
 - `TestRepairOutlivesAnyProcess/gateway/paused` wasted 0.518 against 0.5, in one run of 31. The budget rose a second before the
   healer noticed the paused gateway and aborted its jobs. We guess that what crossed in that second was fetched again.
