@@ -120,7 +120,7 @@ Larger batches make fewer calls and syncs. Under a budget of 5 kB/s they then sh
 found, so a batch is now a sixteenth of the links' backlog if that is less, and at least 64 KiB.
 
 Pinging only the leads seemed right, since the queues are there. On [separate machines](real-machines.md#twice-the-machines) it kept the window from growing
-with the site, so pings go to any node again, against 10 ms. That cost one machine some of the gain above.
+with the site, so pings go to any node again, against 10 ms. That may have cost one machine some of the gain above.
 
 A batch goes to whichever of its holders has less to do: before, one node led 45 batches and another 9. A job's limit of six batches now counts
 by weight, so one whose target is slow by 500 ms keeps more in flight. With two slow nodes the heal went from 3.0 s to 2.5, against 0.9 without.

@@ -31,7 +31,8 @@ These showed when every test was run many times over, on machines of 8 cores wit
 - **A repair that was meant to run out of room found enough** (`TestFullDisks`). Twelve nodes can hold their site's share of
   493 MB. The test's burst of writes stored 492 to 544 MB in 21 runs, and about 484 in the one that failed: near the limit, failed
   attempts take the last room until they are reclaimed, some 5 s later. The repair was right, and the test had left its own
-  premise to chance. It now adds objects, one at a time, until the premise holds. Freeing failed attempts sooner is not done.
+  premise to chance. It now adds objects, one at a time, until the premise holds. It still fails below 492 MB, since that early
+  refusal is a fault of the product. Freeing failed attempts sooner is not done.
 
 - **Repairs seemed to start out of order** (`TestTheMostEndangeredStripesGoFirst`). The healer recorded a job under the margin that it started
   with, and nodes of another site had come back since. The test now compares each record with the queue, and found seven stale ones before the fix.
