@@ -63,6 +63,10 @@ To be as strict, it must fail if the burst alone stores less than 492 MB, the le
 for the last megabyte. That fails about one run in 22 until the product frees failed attempts sooner, or has a write wait for
 them. A floor chosen to let 484 pass would be a wider limit.
 
+**The floor is back, and the test is as strict.** Since `f9a4dfd` it fails if the burst alone, before any top-up, stores less than
+492 MB. Someone who did not write that checked it. In 61 runs the burst stored 492 to 536 MB, and two were exactly at the floor.
+The product still frees failed attempts no sooner, so a rare failure is to be expected, and will be the product's.
+
 ## An old disk, counted exactly
 
 `TestAnOldOrEmptyDiskCatchesUpBeforeItCounts` waited in vain, once in 40 runs, for a site to use at most 64 KiB more than another.

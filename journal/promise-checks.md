@@ -99,6 +99,35 @@ unjudged, one of `TestCrossSiteBytes` and one of `TestRepairOutlivesAnyProcess`.
   and every object read back. The cause is not shown. We suspect the smaller batches of `8bc47a2`: a safer job that finishes
   one at the standstill [counts as the first to start](changed-tests.md#the-order-of-repair-aimed).
 
+### Again, after those fixes
+
+`f9a4dfd` changed the scan and gave batches a least size, so the check was repeated there, on such machines. Seeds 13000-13047 ran
+once each, with the defaults: 2,093 faults, 411,348 requests (47,499 errors), 96,688 acknowledged changes and 1,425,918 fragments
+checked. The longest wait to heal was 28 s. **47 seeds passed, and seed 13038 (`hybrid`) reported a breach.** It was not run again.
+
+It said "refusal: 36 writes were acknowledged". The evidence points to the checker, which fills a node by setting its capacity to
+1 MiB, "less than any node holds". `b-node007` had been all but emptied after a jam, and held 1,016 KiB even at the end. While
+"full" it began two segments, the first just before the healer opened volumes and writes began to succeed. So its site seems to have
+had its ten nodes with room. No other check failed, that of every fragment on the disks included. The checker is not yet changed.
+
+| test, with the race detector | runs | failures |
+|---|---:|---:|
+| `TestTheMostEndangeredStripesGoFirst` | 127 | 3 |
+| `TestRepairKeepsToABudgetThatChangesLive` | 33 | 3 |
+| the same, at the commit before | 25 | 6 |
+| `TestFullDisks` | 61 | 0 |
+| `TestTheConsoleFollowsARackFailure` | 10 | 0 |
+| `TestRepairOutlivesAnyProcess/gateway`, killed and paused | 11 | 0 |
+| the packages outside `test` and `internal/meta`, with `TestDamageToAnyFile`, but for the rule on imports | 5 | 0 |
+
+Runs still going at the end were not judged. **Two tests still fail now and then**, and neither cause is shown.
+
+- **The order of repair** fails less often than the 4 in 23 above. Once the margins began 3 2 3, as before. Twice it said "losses in
+  another site did not reorder this site's work", which the last check did not see. The least batch may let the smallest volume
+  end at the standstill, but that is a guess.
+- **The budget** was never passed, but under load at 1 MB/s repair left 22%, 29% and 37% of it unused, where 20% is allowed. The
+  commit before left 20 to 29% in its failures, so the least batch did not bring this.
+
 ## What failed, and why
 
 In `bench faults`, one failure was the system's fault, and three were the checker's. Each replacement kept the seeds,
