@@ -21,7 +21,7 @@ import (
 
 const (
 	nodeCapacity = 2 << 30
-	fullCapacity = 1 << 20 // less than any node holds
+	fullCapacity = 64 << 10 // what even an empty store counts as used
 	flipsPerDisk = 8
 )
 
