@@ -104,6 +104,20 @@ It can still fail by luck. These come from reading the code, and none was seen i
 | An urgent job is aborted, or takes more than `headStart` to list, after the budget is raised. | It starts again behind safer ones. `blocks` aborts even for a batch that waits only for its lead. |
 | A safer job finishes one small batch at the standstill. | `blocks` lets it be, and it counts as the first to start. This is likelier now that a batch at the standstill is one stripe. |
 
+## A full disk that had room
+
+`bench faults` filled a node by setting its capacity to 1 MiB, and now sets 64 KiB. In seed 13038 it had reported 36 writes
+acknowledged while two sites were each one node short.
+
+**The old form was wrong.** Of the seven nodes filled in each site, `a-node014` and `b-node007` had rebuilt their indexes some 8 s before,
+having lost fragments. `b-node007` held 1,016 KiB even at the end. Two of its segments ended just past 256 KiB, where only a store with a
+tiny capacity ends them, so it took over 500 kB while "full". Writes were refused until the healer opened volumes on four sites, and the check of
+every fragment on the disks passed. The disk of `a-node014` was not kept, so its room is inferred.
+
+**The new one is as strict**, and its fault is harsher. An empty store counts 64 KiB as used, and clients may fill 85%, repair 98%, so
+no fragment fits. The demands, seeds, schedule and workload are the same. The 64 KiB repeats the store's `fixedBytes`, and no test ties
+the two. The seed passes, with the same counts of faults, but timing decides how empty a node is, so that alone proves little.
+
 ## Two packages now run alone
 
 A full run failed three tests while about 30 packages ran at once with `-race`, beside up to 135 etcd processes. The

@@ -108,7 +108,7 @@ checked. The longest wait to heal was 28 s. **47 seeds passed, and seed 13038 (`
 It said "refusal: 36 writes were acknowledged". The evidence points to the checker, which fills a node by setting its capacity to
 1 MiB, "less than any node holds". `b-node007` had been all but emptied after a jam, and held 1,016 KiB even at the end. While
 "full" it began two segments, the first just before the healer opened volumes and writes began to succeed. So its site seems to have
-had its ten nodes with room. No other check failed, that of every fragment on the disks included. The checker is not yet changed.
+had its ten nodes with room. No other check failed, that of every fragment on the disks included. The checker was changed afterwards.
 
 | test, with the race detector | runs | failures |
 |---|---:|---:|
@@ -127,6 +127,22 @@ Runs still going at the end were not judged. **Two tests still fail now and then
   end at the standstill, but that is a guess.
 - **The budget** was never passed, but under load at 1 MB/s repair left 22%, 29% and 37% of it unused, where 20% is allowed. The
   commit before left 20 to 29% in its failures, so the least batch did not bring this.
+
+### Once more, after the last fixes
+
+`dfd7345` made the checker's [full disk full](changed-tests.md#a-full-disk-that-had-room) and the links' backlog 3.6 s. There, on such machines, seed
+13038 and seeds 14000-14046 ran once each, with the defaults: 2,078 faults, 390,565 requests (45,691 errors), 91,271 acknowledged
+changes and 1,374,234 fragments checked. The longest wait to heal was 30 s. **All 48 passed.**
+
+| test, with the race detector | runs | failures |
+|---|---:|---:|
+| `TestRepairKeepsToABudgetThatChangesLive` | 45 | 0 |
+| `TestRepairOutlivesAnyProcess/gateway/paused` | 30 | 0 |
+| `TestTheMostEndangeredStripesGoFirst` | 17 | 1 |
+
+Runs still going at the end were not judged. A paused gateway wasted 0.08 to 0.46 of what had moved, where 0.5 is allowed, so the
+margin is thin. **The order of repair still fails now and then**, again with "losses in another site did not reorder this site's
+work". The cause is not shown.
 
 ## What failed, and why
 
