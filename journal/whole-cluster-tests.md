@@ -45,6 +45,14 @@ The causes of two more are guesses. For the first, the [backlog was cut](repair-
 - `TestAnOldOrEmptyDiskCatchesUpBeforeItCounts` waited in vain, in one run of 40, for the site to use at most 64 KiB more than
   another. The cluster was healthy. It may have been a stray slot, or only pages that dead records share with live ones.
 
+Two still fail now and then at dfd7345, and are unchanged.
+
+- `TestCrossSiteBytes`, when its five labs write at once and the whole machine stalls. In the last such run 720 MB took 22 s, gateways missed
+  polls of 2.5 s, and up to 1.58 bytes crossed for each one written. We infer that a gateway that misses one probe has its calls under way cancelled, and
+  the stripes sent again. It has not been seen with one lab on a machine.
+- `TestTheMostEndangeredStripesGoFirst`, in 4 of the last 144 runs. Three times the volume that it aims at was not seen to move up, perhaps because it
+  was small enough to be finished. Once a margin of 3 began before one of 2. Every object read back.
+
 ## Tests that were wrong
 
 Both replacements were [checked](changed-tests.md).
