@@ -77,6 +77,22 @@ func TestThreeSiteWritesSurviveAnotherSiteAndTwoNodes(t *testing.T) {
 	c.Verify(c.At(c.Sites[0], c.Sites[1], c.Sites[3]))
 }
 
+// With one site gone, a read needs every other. One that is late for a moment must be waited for.
+func TestReadsOutlastAStallInASiteThatTheyNeed(t *testing.T) {
+	c := labtest.Start(t)
+	c.Fill(100e6, labtest.Mixed)
+	late := labtest.Names(c.Processes("gateway", c.Sites[2]))
+	c.Lab("cut", c.Sites[3])
+	c.Verify(c.At(c.Sites[0]))
+	c.Lab("pause", late...)
+	read := make(chan error)
+	clients := c.At(c.Sites[0])
+	go func() { read <- clients.GetAll(t.Context(), c.Stored, labtest.Batch).Err() }()
+	time.Sleep(4 * time.Second)
+	c.Lab("resume", late...)
+	c.Must(<-read)
+}
+
 func TestTwoSitesOutRefuseWrites(t *testing.T) {
 	c := labtest.Start(t)
 	c.Fill(50e6, labtest.Mixed)

@@ -17,6 +17,8 @@ const (
 	large   = 256 << 10
 )
 
+const pageSize = 4 << 10
+
 var (
 	pools  [64 * steps]sync.Pool
 	shared shelf
@@ -36,10 +38,20 @@ func Get(n int) []byte {
 		if b := shared.take(size, time.Now()); b != nil {
 			return b[:n]
 		}
+		return touched(make([]byte, n, size))
 	} else if b, ok := pools[index].Get().(*[]byte); ok {
 		return (*b)[:n]
 	}
 	return make([]byte, n, size)
+}
+
+// touched takes a new buffer's page faults now. The collector stops the whole process until it can interrupt
+// every thread, and it can interrupt this loop, but not a copy or a SIMD kernel that faults for seconds.
+func touched(b []byte) []byte {
+	for i := 0; i < len(b); i += pageSize {
+		b[i] = 0
+	}
+	return b
 }
 
 // Put takes back a slice from Get, which nobody may touch afterwards.

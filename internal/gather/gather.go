@@ -106,10 +106,10 @@ func (r *run) complete(ctx context.Context, g group, rounds int) {
 		return
 	}
 	deliveries := make([]delivery, len(plan.Sources))
-	herald := r.herald(plan.Sources, g)
+	herald, down := r.herald(plan.Sources, g), r.Down
 	var wg sync.WaitGroup
 	for i, source := range plan.Sources {
-		fetch := func() { deliveries[i] = r.fetch(ctx, source, g.cuts, i == herald) }
+		fetch := func() { deliveries[i] = r.fetch(ctx, source, g.cuts, i == herald, down) }
 		if i == len(plan.Sources)-1 {
 			fetch()
 		} else {
@@ -193,7 +193,8 @@ type delivery struct {
 	lacks map[int]code.Set
 }
 
-func (r *run) fetch(ctx context.Context, source *code.Source, cuts []int, manifests bool) delivery {
+// fetch asks one source. wasDown is what had been given up on when it was planned.
+func (r *run) fetch(ctx context.Context, source *code.Source, cuts []int, manifests bool, wasDown code.Set) delivery {
 	q, err := r.request(source, cuts, manifests)
 	var pieces *protocol.Pieces
 	var near int
@@ -216,8 +217,12 @@ func (r *run) fetch(ctx context.Context, source *code.Source, cuts []int, manife
 		d.byCut, err = pieces.Split(&q.Batch, q.Source, source.Rows())
 	}
 	if err != nil {
-		r.cause = err
-		r.Unusable = r.Unusable.Union(r.Volume.Positions(q.From))
+		// The site may only have been late. If there is no other way, it gets a second chance.
+		site := r.Volume.Positions(q.From)
+		if r.cause = err; site.Minus(wasDown).Empty() {
+			r.Unusable = r.Unusable.Union(site)
+		}
+		r.Down = r.Down.Union(site)
 		return delivery{}
 	}
 	r.demote(among(helpers, pieces.Failed...), among(helpers, pieces.Stalled...))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/protocol"
 	"github.com/regrow-archive/regrow/internal/schedule"
 	"github.com/regrow-archive/regrow/internal/topology"
@@ -155,7 +156,7 @@ func (h *leader) pollNode(ctx context.Context, n *member) {
 	q, boot := &protocol.NodePoll{Receipt: h.receiptFor(&n.watched), Mended: maps.Clone(n.mended), Strays: h.strays(n)}, n.meter.Boot
 	h.mu.Unlock()
 
-	limited, cancel := context.WithTimeout(ctx, pollLimit)
+	limited, cancel := pace.WithRunningLimit(ctx, pollLimit)
 	defer cancel()
 	state, err := protocol.PollNode.Call(limited, h.client, wire.Control, n.Process, q)
 	took := time.Since(asked)
@@ -259,7 +260,7 @@ func (h *leader) pollGateway(ctx context.Context, g *gateway) {
 	q := g.told
 	h.mu.Unlock()
 
-	limited, cancel := context.WithTimeout(ctx, pollLimit)
+	limited, cancel := pace.WithRunningLimit(ctx, pollLimit)
 	defer cancel()
 	state, err := protocol.PollGateway.Call(limited, h.client, wire.Control, g.Process, &q)
 

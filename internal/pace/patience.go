@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -27,4 +28,20 @@ func (p *Patience) Limit() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return min(max(p.Least, 2*p.mean+6*p.spread), 100*p.Least)
+}
+
+// WithRunningLimit is context.WithTimeout by a clock that stops when this process does. A process that was
+// paused or starved has learned nothing about the peer that it was waiting for.
+func WithRunningLimit(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	const ticks = 16
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for range ticks {
+			if Sleep(ctx, limit/ticks) != nil {
+				return
+			}
+		}
+		cancel(context.DeadlineExceeded)
+	}()
+	return ctx, func() { cancel(nil) }
 }

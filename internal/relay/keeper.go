@@ -25,7 +25,7 @@ func (r *Relay) Keeper(id stripe.ID) *topology.Process {
 	defer r.mu.Unlock()
 	g := highest(id, r.Cluster().Sites[r.Site].Gateways, func(name string) bool {
 		p := r.peers[name]
-		return name == r.Name || p != nil && p.alive != nil && time.Since(p.shunned) > shunFor
+		return name == r.Name || p != nil && p.answers && time.Since(p.shunned) > shunFor
 	})
 	if g == nil || g.Name == r.Name {
 		return nil
@@ -46,17 +46,14 @@ func highest(id stripe.ID, gateways []*topology.Process, usable func(name string
 }
 
 // Borrow asks a keeper for blocks, and gives up if it falls silent. The caller checks them.
-func (r *Relay) Borrow(ctx context.Context, keeper *topology.Process, q *protocol.BlocksRequest) (answer *protocol.Framed, err error) {
-	r.mu.Lock()
-	alive := r.peers[keeper.Name].alive
-	r.mu.Unlock()
+func (r *Relay) Borrow(ctx context.Context, keeper *topology.Process, q *protocol.BlocksRequest) (*protocol.Framed, error) {
 	ctx, cancel := context.WithTimeout(ctx, borrowLimit)
 	defer cancel()
-	err = try(ctx, alive, func(ctx context.Context) (err error) {
-		answer, err = protocol.Blocks.Call(ctx, r.Client, wire.Bulk, keeper, q)
-		return err
-	})
-	return answer, err
+	r.mu.Lock()
+	ctx, end := r.begin(ctx, r.peers[keeper.Name], 0)
+	r.mu.Unlock()
+	defer end()
+	return protocol.Blocks.Call(ctx, r.Client, wire.Bulk, keeper, q)
 }
 
 // Shun gives a keeper's stripes to the other gateways for a while.

@@ -36,7 +36,7 @@ func TestAShunnedKeeperGetsAnotherChance(t *testing.T) {
 		c := &topology.Cluster{Sites: []*topology.Site{{Gateways: []*topology.Process{self, other}}}}
 		r := &Relay{
 			Config: Config{Cluster: func() *topology.Cluster { return c }, Name: self.Name, Log: slog.New(slog.DiscardHandler)},
-			peers:  map[string]*peer{other.Name: {Process: other, alive: t.Context()}},
+			peers:  map[string]*peer{other.Name: {Process: other, answers: true}},
 		}
 		var id stripe.ID
 		for r.Keeper(id) != other {

@@ -22,19 +22,43 @@ const (
 	probeLimit = 2 * time.Second
 	viewLife   = 5 * time.Second // without a healer, old news is worse than none
 	graceLimit = 3 * time.Second // for a call to a gateway that is not known to answer
+
+	// patiencePerByte is how much longer a call waits for each byte that giving up would send over the links again.
+	patiencePerByte = time.Microsecond
 )
+
+var errSilent = errors.New("it stopped answering probes")
 
 // peer is a gateway of another site, or one that shares this site's cache. The relay's mutex guards it.
 type peer struct {
 	*topology.Process
-	view  placement.View
-	calls int
-	// shunned is when it last failed as a keeper.
-	shunned time.Time
-	// alive is nil while the peer does not answer. It ends when the peer falls silent, and takes
-	// the calls under way with it: they cannot have a short timeout, since a link may be busy.
-	alive  context.Context
-	silent context.CancelCauseFunc
+	view    placement.View
+	answers bool
+	shunned time.Time // when it last failed as a keeper
+	calls   map[*call]bool
+}
+
+// call is one under way. It cannot have a short timeout, since a link may be busy. So its timer runs only
+// while the peer misses its probes, and a peer that was merely late loses nothing.
+type call struct {
+	patience time.Duration
+	giveUp   *time.Timer
+}
+
+func newPeer(g *topology.Process) *peer { return &peer{Process: g, calls: make(map[*call]bool)} }
+
+func (p *peer) resume() {
+	p.answers = true
+	for c := range p.calls {
+		c.giveUp.Stop()
+	}
+}
+
+func (p *peer) fallSilent(grace time.Duration) {
+	p.answers = false
+	for c := range p.calls {
+		c.giveUp.Reset(grace + c.patience)
+	}
 }
 
 // Run watches the other gateways and the budgets until ctx ends.
@@ -48,7 +72,7 @@ func (r *Relay) Run(ctx context.Context) {
 			for _, g := range site.Gateways {
 				needed := site.ID != r.Site || g.Name != r.Name && r.Cluster().CacheBytes > 0
 				if needed && r.peers[g.Name] == nil {
-					p := &peer{Process: g}
+					p := newPeer(g)
 					r.peers[g.Name] = p
 					wg.Go(func() { pace.Every(ctx, probeEvery, func() { r.probe(ctx, p) }) })
 				}
@@ -66,26 +90,24 @@ func (r *Relay) Run(ctx context.Context) {
 }
 
 func (r *Relay) probe(ctx context.Context, p *peer) {
-	ctx, cancel := context.WithTimeout(ctx, probeLimit)
+	limited, cancel := pace.WithRunningLimit(ctx, probeLimit)
 	defer cancel()
-	view, err := protocol.Probe.Call(ctx, r.Client, wire.Control, p.Process, new(wire.Empty))
+	view, err := protocol.Probe.Call(limited, r.Client, wire.Control, p.Process, new(wire.Empty))
 	r.mu.Lock()
 	switch {
-	case err == nil && p.alive == nil:
-		p.alive, p.silent = context.WithCancelCause(context.Background())
-		go r.warm(p.alive, p.Process)
+	case err == nil && !p.answers:
+		p.resume()
+		go r.warm(ctx, p.Process)
 		fallthrough
 	case err == nil:
 		p.view = *view
-	case p.alive != nil:
+	case p.answers:
 		r.Log.Warn("another gateway does not answer", "gateway", p.Name, "error", err)
-		if ctx.Err() != nil { // one that refuses connections may be finishing its calls
-			p.silent(fmt.Errorf("%s does not answer", p.Name))
-		} else {
-			silent := p.silent
-			time.AfterFunc(graceLimit, func() { silent(err) })
+		if limited.Err() != nil {
+			p.fallSilent(0)
+		} else { // one that refuses connections may be finishing its calls
+			p.fallSilent(graceLimit)
 		}
-		p.alive = nil
 	}
 	r.mu.Unlock()
 	r.refresh()
@@ -93,6 +115,8 @@ func (r *Relay) probe(ctx context.Context, p *peer) {
 
 // warm opens connections before a client has to wait for them.
 func (r *Relay) warm(ctx context.Context, gateway *topology.Process) {
+	ctx, cancel := context.WithTimeout(ctx, graceLimit)
+	defer cancel()
 	var wg sync.WaitGroup
 	for _, lane := range []wire.Lane{wire.Quick, wire.Bulk, wire.Bulk} {
 		wg.Go(func() { protocol.Probe.Call(ctx, r.Client, lane, gateway, new(wire.Empty)) })
@@ -118,7 +142,7 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 	}
 	for _, site := range c.Sites {
 		for _, g := range site.Gateways {
-			if p := r.peers[g.Name]; site.ID != r.Site && p != nil && p.alive != nil {
+			if p := r.peers[g.Name]; site.ID != r.Site && p != nil && p.answers {
 				views[site.ID] = p.view
 				break
 			}
@@ -137,19 +161,22 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 }
 
 // call tries f on a site's gateways, the least busy first, until one can be reached.
-func (r *Relay) call(ctx context.Context, site topology.SiteID, f func(context.Context, *topology.Process) error) error {
+func (r *Relay) call(
+	ctx context.Context, site topology.SiteID, patience time.Duration, f func(context.Context, *topology.Process) error,
+) error {
 	err := fmt.Errorf("no gateway of %s answers", r.Cluster().Sites[site].Name)
 	tried := make(map[*peer]bool, 2)
 	for ctx.Err() == nil {
-		p, alive := r.pick(site, tried)
+		r.mu.Lock()
+		p := r.pick(site, tried)
 		if p == nil {
+			r.mu.Unlock()
 			return err
 		}
-		tried[p] = true
-		err = try(ctx, alive, func(ctx context.Context) error { return f(ctx, p.Process) })
-		r.mu.Lock()
-		p.calls--
+		limited, end := r.begin(ctx, p, patience)
 		r.mu.Unlock()
+		tried[p], err = true, f(limited, p.Process)
+		end()
 		if _, refused := errors.AsType[*wire.RemoteError](err); err == nil || refused {
 			return err
 		}
@@ -157,36 +184,34 @@ func (r *Relay) call(ctx context.Context, site topology.SiteID, f func(context.C
 	return ctx.Err()
 }
 
-func try(ctx, alive context.Context, f func(context.Context) error) error {
-	if alive == nil {
-		ctx, cancel := context.WithTimeout(ctx, graceLimit)
-		defer cancel()
-		return f(ctx)
+// begin gives the context of a call, which outlasts the peer's falling silent by patience. It needs the mutex.
+func (r *Relay) begin(ctx context.Context, p *peer, patience time.Duration) (_ context.Context, end func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	c := &call{patience, time.AfterFunc(graceLimit+patience, func() { cancel(errSilent) })}
+	if p.calls[c] = true; p.answers {
+		c.giveUp.Stop()
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(alive, cancel)()
-	return f(ctx)
+	return ctx, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(p.calls, c)
+		c.giveUp.Stop()
+		cancel(nil)
+	}
 }
 
 // pick prefers gateways that answer. One that does not gets a try only if nobody else was tried:
-// the caller has no other way, and the site may just have come back.
-func (r *Relay) pick(site topology.SiteID, tried map[*peer]bool) (best *peer, alive context.Context) {
+// the caller has no other way, and the site may just have come back. It needs the mutex.
+func (r *Relay) pick(site topology.SiteID, tried map[*peer]bool) (best *peer) {
 	gateways := r.Cluster().Sites[site].Gateways
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	for i, first := 0, rand.IntN(len(gateways)); i < len(gateways); i++ {
 		p := r.peers[gateways[(first+i)%len(gateways)].Name]
-		if p == nil || tried[p] || p.alive == nil && (best != nil || len(tried) > 0) {
+		if p == nil || tried[p] || !p.answers && (best != nil || len(tried) > 0) {
 			continue
 		}
-		if best == nil || best.alive == nil || p.calls < best.calls {
+		if best == nil || !best.answers || len(p.calls) < len(best.calls) {
 			best = p
 		}
 	}
-	if best == nil {
-		return nil, nil
-	}
-	best.calls++
-	return best, best.alive
+	return best
 }

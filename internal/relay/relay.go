@@ -215,11 +215,14 @@ func (l *link) wait(ctx context.Context, n int) error {
 
 // fetch asks another site for its part in a plan.
 func (r *Relay) fetch(ctx context.Context, q *protocol.SumRequest) (pieces *protocol.Pieces, err error) {
-	lane := wire.Bulk
-	if q.Batch.Class == pace.Foreground && answerBytes(q) <= wire.QuickLimit {
-		lane = wire.Quick
+	size, lane := answerBytes(q), wire.Bulk
+	patience := patiencePerByte * time.Duration(size)
+	if q.Batch.Class == pace.Foreground {
+		if patience += q.Patience; size <= wire.QuickLimit {
+			lane = wire.Quick
+		}
 	}
-	err = r.call(ctx, q.From, func(ctx context.Context, gateway *topology.Process) (err error) {
+	err = r.call(ctx, q.From, patience, func(ctx context.Context, gateway *topology.Process) (err error) {
 		pieces, err = protocol.Sum.Call(ctx, r.Client, lane, gateway, q)
 		return err
 	})

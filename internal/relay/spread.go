@@ -43,7 +43,7 @@ func (r *Relay) Spread(
 		lane = wire.Quick
 	}
 	var answer *protocol.Spreading
-	err := r.call(ctx, site, func(ctx context.Context, gateway *topology.Process) (err error) {
+	err := r.call(ctx, site, patience+patiencePerByte*time.Duration(len(fragments)), func(ctx context.Context, gateway *topology.Process) (err error) {
 		if class == pace.Foreground {
 			l.note(q.Len() + len(manifest))
 		} else {
@@ -84,11 +84,8 @@ func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*pr
 	return &protocol.Spreading{Outcomes: r.store(ctx, q, fragments)}, nil
 }
 
-// How much longer a write waits for its nodes.
-const (
-	sharedStall     = 5 * time.Second  // while most of them are late
-	patiencePerByte = time.Microsecond // since giving up sends every byte over the links again
-)
+// sharedStall is how much longer a write waits for its nodes while most of them are late.
+const sharedStall = 5 * time.Second
 
 // store hands each of this site's nodes its fragment. A node is late by comparison with the others. When all
 // are, the next volume would be no quicker, and the stripe would cross the links again for nothing.
@@ -102,16 +99,12 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments 
 	outcomes := make([]protocol.Outcome, len(q.Nodes))
 	var wg sync.WaitGroup
 	for i, fragment := range buffer.Rows(fragments, len(q.Nodes)) {
-		node := r.Cluster().Node(q.Nodes[i])
-		if node == nil || node.Site != r.Site {
-			continue
-		}
 		wg.Go(func() {
 			slot := volume.Slot{Volume: q.Volume, Position: uint8(q.Index*len(q.Nodes) + i)}
 			write := &protocol.WriteRequest{Slot: slot, Epoch: q.Epoch, Manifest: q.Manifest, Class: q.Class}
 			write.Chunks = [][]byte{fragment}
 			start := time.Now()
-			outcome, err := protocol.Write.Call(limited, r.Client, wire.Bulk, node, write)
+			outcome, err := protocol.Write.CallNode(limited, r.Client, wire.Bulk, q.Nodes[i], write)
 			if int(ended.Add(1)) == (len(q.Nodes)+1)/2 {
 				giveUp.Reset(patience)
 			}
