@@ -49,8 +49,8 @@ func TestTheMostEndangeredStripesGoFirst(t *testing.T) {
 	last := lastOf(before)
 	elsewhere := c.Holders(volume.ID(last.Volume), c.Sites[2])[:2]
 	c.Lab("kill", elsewhere...)
-	if !promoted(last, settled(elsewhere...)) {
-		t.Error("losses in another site did not reorder this site's work")
+	if !promoted(c, last, settled(elsewhere...)) {
+		t.Errorf("losses in another site did not reorder this site's work on %+v", last)
 	}
 	c.Lab("start", elsewhere...)
 	c.AwaitState("up", elsewhere...)
@@ -59,8 +59,8 @@ func TestTheMostEndangeredStripesGoFirst(t *testing.T) {
 	second := slices.DeleteFunc(c.Holders(volume.ID(last.Volume), site), func(n string) bool { return slices.Contains(first, n) })[:2]
 	c.Lab("destroy", second...)
 	final := settled(second...)
-	if !promoted(last, final) {
-		t.Error("a new failure did not reorder the work")
+	if !promoted(c, last, final) {
+		t.Errorf("a new failure did not reorder the work on %+v", last)
 	}
 
 	released := time.Now()
@@ -100,9 +100,17 @@ func checkNoneOvertakes(t *testing.T, queue []report.Job) {
 }
 
 // promoted says whether a volume that had to wait its turn has lost margin, and no longer has to.
-func promoted(was report.Job, queue []report.Job) bool {
+// The last in a queue may hold a few hundred bytes, and then even the standstill finishes it once it is first.
+func promoted(c *labtest.Cluster, was report.Job, queue []report.Job) bool {
+	same := func(is report.Job) bool { return is.Volume == was.Volume }
+	if !slices.ContainsFunc(queue, same) {
+		c.Await("its repair recorded", func(s *report.Status) bool {
+			queue = jobsOf(s.Repair.Done, was.Site)
+			return slices.ContainsFunc(queue, same)
+		})
+	}
 	return slices.ContainsFunc(queue, func(is report.Job) bool {
-		return is.Volume == was.Volume && is.Margin < was.Margin && is.State != "queued"
+		return same(is) && is.Margin < was.Margin && is.State != "queued"
 	})
 }
 
@@ -132,6 +140,6 @@ func checkStartOrder(t *testing.T, queue, done []report.Job, since time.Time) {
 	}
 	t.Logf("margins in the order of repair: %v", margins)
 	if len(margins) == 0 || !slices.IsSorted(margins) || margins[0] == margins[len(margins)-1] {
-		t.Error("want margins that rise")
+		t.Errorf("want margins that rise, from %d on: %+v", since.UnixMilli(), done[:min(len(done), 8)])
 	}
 }

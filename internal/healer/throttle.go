@@ -42,7 +42,7 @@ const (
 	overdue        = 5 * time.Second
 	backlogBatches = 16 // at least, unless they are single stripes
 	// headStart is how long a more urgent job that is still listing keeps the others back.
-	headStart = time.Second
+	headStart = surveyLimit
 )
 
 // throttle is the batches that wait or run. The leader's mutex guards it.
@@ -149,10 +149,13 @@ func (th *throttle) refuse(err error, which func(*ticket) bool) {
 }
 
 // blocks says whether a job keeps a more urgent one off the links with batches that are overdue, or
-// are sure to be, as when the budget has just been cut.
+// are sure to be, as when the budget has just been cut. It need not wait for that one to have listed.
 func (h *leader) blocks(j *job, now time.Time) bool {
+	if j.crossing == 0 {
+		return false
+	}
 	keptOff := func(t *ticket) bool { return t.crossing > 0 && t.job.Margin < j.Margin && t.job.weight < mostPerJob }
-	if j.crossing == 0 || !slices.ContainsFunc(h.throttle.waiting, keptOff) {
+	if next := h.listing(); (next == nil || next.Margin >= j.Margin) && !slices.ContainsFunc(h.throttle.waiting, keptOff) {
 		return false
 	}
 	room := h.backlogBytes()
@@ -161,10 +164,11 @@ func (h *leader) blocks(j *job, now time.Time) bool {
 
 func (j *job) progress() float64 { return float64(j.handed) / float64(max(j.entry.Bytes, 1)) }
 
-// listing gives the most urgent job that is about to ask for its first batch, or nil.
+// listing gives the most urgent job that is about to ask for its first batch, or nil. One that has
+// failed may well fail again, and holds nobody up.
 func (h *leader) listing() *schedule.Job {
 	for i, next := range h.queue[:min(len(h.queue), 4*len(h.nodes))] {
-		if w := h.work[next.Volume]; w != nil && next.Bytes > 0 && time.Since(w.readying) < headStart {
+		if w := h.work[next.Volume]; w != nil && next.Bytes > 0 && w.failures == 0 && time.Since(w.readying) < headStart {
 			return &h.queue[i]
 		}
 	}
