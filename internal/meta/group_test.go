@@ -168,7 +168,7 @@ func newGroup(t testing.TB, rtt time.Duration) *group {
 			if strings.Contains(log, "DATA RACE") {
 				t.Errorf("member %d has a data race", i)
 			}
-			if t.Failed() {
+			if t.Failed() || !testing.Verbose() { // a panic has not failed the test yet
 				t.Logf("member %d:\n%s", i, log)
 			}
 		}

@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ const (
 	probeTimeout = time.Second
 	abandonAfter = probeTimeout    // more, after a failed probe: one may have failed because this process stalled
 	outageAfter  = 4 * time.Second // without a leader, for all calls
+	stallLimit   = 2 * outageAfter // that does not count towards it, while no member answers at all
 	resendPause  = 20 * time.Millisecond
 	shunFor      = 2 * scrubEvery // after a bad checksum
 )
@@ -46,6 +48,13 @@ type endpoint struct {
 	failing time.Time // since when it has named no leader
 	garbled time.Time // when it last gave a bad checksum
 	writes  scope     // ends when the writes sent to it are given up
+}
+
+var errLate = status.FromContextError(context.DeadlineExceeded).Err()
+
+// responds is true of a member that refuses connections too.
+func (e *endpoint) responds() bool {
+	return e.health != unknown && status.Code(e.problem) != codes.DeadlineExceeded
 }
 
 // scope is a context that is made when first needed, and made anew after it has been ended.
@@ -80,10 +89,11 @@ type router struct {
 	tenure  scope     // ends when current changes
 	news    scope     // ends when any endpoint's health changes
 	led     time.Time // when current was last known to have a leader
+	heard   time.Time // when any member last answered or refused
 }
 
 func newRouter(ctx context.Context, group string, endpoints []*endpoint, log *slog.Logger) *router {
-	r := &router{group: group, endpoints: endpoints, log: log, led: time.Now()}
+	r := &router{group: group, endpoints: endpoints, log: log, led: time.Now(), heard: time.Now()}
 	for _, e := range endpoints {
 		go r.probe(ctx, e)
 	}
@@ -130,7 +140,7 @@ func (r *router) ask(ctx context.Context, e *endpoint, last health) (health, err
 	case err = <-answered:
 	case <-time.After(probeTimeout):
 		if last != slow { // or its reads would be cut short by every probe
-			r.learn(e, silent, context.DeadlineExceeded)
+			r.learn(e, silent, errLate)
 		}
 		h, err = slow, <-answered
 	}
@@ -186,6 +196,12 @@ func (r *router) learn(e *endpoint, h health, problem error) {
 		}
 		r.current = next
 		r.tenure.end()
+	}
+	// When all are late together, a disk or a machine has stalled, and calls that were not sent can wait.
+	if slices.ContainsFunc(r.endpoints, (*endpoint).responds) {
+		r.heard = now
+	} else if now.Sub(r.heard) < stallLimit {
+		r.led = now
 	}
 	replaced := r.current != nil && r.current.health >= shunned
 	if replaced {

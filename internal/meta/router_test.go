@@ -87,6 +87,27 @@ func TestAStarvedMemberIsUsedUntilItFallsSilent(t *testing.T) {
 	})
 }
 
+func TestCallsWaitOutAStallOfEveryMemberButNotForEver(t *testing.T) {
+	for stall, want := range map[time.Duration]codes.Code{stallLimit: codes.OK, time.Hour: codes.Unavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			client, members := laggingGroup(t, 3)
+			lag := func(d time.Duration) {
+				for i := range members {
+					members[i].lag.Store(int64(d))
+				}
+			}
+			lag(time.Hour)
+			defer time.AfterFunc(stall, func() { lag(0) }).Stop()
+			began := time.Now()
+			time.Sleep(2 * probeTimeout)
+			_, err := client.Put(t.Context(), &pb.PutRequest{})
+			if took := time.Since(began); status.Code(err) != want || took > 4*outageAfter {
+				t.Errorf("in a stall of %v, a write gave %v after %v", stall, err, took)
+			}
+		})
+	}
+}
+
 func TestAPromptMemberElsewhereComesBeforeAStarvedOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, members := laggingGroup(t, 2)
