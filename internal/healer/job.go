@@ -24,8 +24,6 @@ import (
 )
 
 const (
-	batchBytes     = 16 << 20 // that a node takes in for one batch
-	leastBatch     = 64 << 10 // of one position; below it, the calls themselves are much of the bill
 	batchLimit     = 15 * time.Minute
 	surveyLimit    = 5 * time.Second
 	startsAtOnce   = 32 // each has all its volume's nodes sync a seal
@@ -385,24 +383,14 @@ func (h *leader) request(j *job, b *batch) (*protocol.RebuildRequest, *ticket) {
 		weight = h.weight(v, plan, q.Wanted)
 		h.mu.Unlock()
 	}
-	// If the plan falls through, a site may have to pass on all its fragments, and holds them twice to do so.
-	most := uint32(min(batchBytes/intake, float64(protocol.MaxPieceBytes/(2*v.Width()))))
-	enough := most
-	if room := h.backlogBytes(); room > 0 && crossSite > 0 {
-		// A batch shows no progress until it ends, and is lost as a whole, so a small budget gets small ones.
-		enough = uint32(min(float64(most), float64(room)/backlogBatches/crossSite))
-	}
-	n, size := 1, b.stripes[0].Length
-	for ; n < min(len(b.stripes), protocol.MaxCuts); n++ {
-		next := size + b.stripes[n].Length
-		if next > most || next > enough && size >= leastBatch {
-			break
-		}
-		size = next
-	}
+	n, size := schedule.Batching{
+		Intake: intake, CrossSite: crossSite, Backlog: h.backlogBytes(), MostStripes: protocol.MaxCuts,
+		// If the plan falls through, a site may have to pass on all its fragments, and holds them twice to do so.
+		MostBytes: int64(protocol.MaxPieceBytes / (2 * v.Width())),
+	}.Take(b.stripes)
 	q.Stripes, b.stripes = b.stripes[:n], b.stripes[n:]
 	return q, &ticket{
-		job: j, holders: q.Wanted, bytes: int64(size) * int64(len(q.Wanted)), crossing: int64(crossSite * float64(size)), weight: weight,
+		job: j, holders: q.Wanted, bytes: size * int64(len(q.Wanted)), crossing: int64(crossSite * float64(size)), weight: weight,
 	}
 }
 
