@@ -70,7 +70,7 @@ func (a *Archive) stream(ctx context.Context, b *blob, label stripe.Label, in *s
 		if err != nil {
 			return nil, cmp.Or(stores.Wait(), err)
 		}
-		data := buffer.Get(room + stripe.Framed(run))
+		data := buffer.Reserve(room + stripe.Framed(run))
 		n, last, err := in.fill(data[room:], run)
 		label.Start, label.Length, label.Last = label.Start+int64(label.Length), uint32(n), last
 		runs, extents := []stripe.Label{label}, new([]stripe.Extent)

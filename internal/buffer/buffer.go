@@ -33,28 +33,34 @@ func class(n int) (index, size int) {
 
 // Get returns n bytes, which hold whatever their last user left in them.
 func Get(n int) []byte {
-	index, size := class(n)
-	if size >= large {
-		if b := shared.take(size, time.Now()); b != nil {
-			return b[:n]
-		}
-		return touched(make([]byte, n, size))
-	} else if b, ok := pools[index].Get().(*[]byte); ok {
-		return (*b)[:n]
-	}
-	return make([]byte, n, size)
-}
-
-// touched takes a new buffer's page faults now. The collector stops the whole process until it can interrupt
-// every thread, and it can interrupt this loop, but not a copy or a SIMD kernel that faults for seconds.
-func touched(b []byte) []byte {
-	for i := 0; i < len(b); i += pageSize {
+	b, fresh := get(n)
+	// Take the page faults now. The collector stops the whole process until it can interrupt every thread,
+	// and it can interrupt this loop, but not a copy or a SIMD kernel that faults for seconds.
+	for i := 0; fresh && i < n; i += pageSize {
 		b[i] = 0
 	}
 	return b
 }
 
-// Put takes back a slice from Get, which nobody may touch afterwards.
+// Reserve is Get for a buffer that a client fills at its own pace. It takes memory only as it is filled.
+func Reserve(n int) []byte {
+	b, _ := get(n)
+	return b
+}
+
+func get(n int) (b []byte, fresh bool) {
+	index, size := class(n)
+	if size >= large {
+		if b := shared.take(size, time.Now()); b != nil {
+			return b[:n], false
+		}
+	} else if b, ok := pools[index].Get().(*[]byte); ok {
+		return (*b)[:n], false
+	}
+	return make([]byte, n, size), true
+}
+
+// Put takes back a slice from Get or Reserve, which nobody may touch afterwards.
 func Put(b []byte) {
 	switch index, size := class(cap(b)); {
 	case size != cap(b):

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -119,7 +120,9 @@ func (e Endpoint[Q, A]) Call(ctx context.Context, c *Client, lane Lane, to *topo
 	case lane == Bulk:
 		err = c.far.call(ctx, to.Name, e.Name, question, answer)
 	default:
-		err = post(ctx, c.shared[lane], to.Name, e.Name, question, answer)
+		if err = post(ctx, c.shared[lane], to.Name, e.Name, question, answer); errors.Is(err, context.Canceled) {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
 	}
 	if text, ok := err.(refusalText); ok {
 		return nil, &RemoteError{e.Name, to.Name, string(text)}
