@@ -30,8 +30,8 @@ var layers = []struct {
 	{pure, "code units report buffer pace chart meta/guard deploy"},
 	{described, "topology"},
 	{pure, "volume monitor forecast"},
-	{pure, "stripe schedule"},
-	{pure, "placement"},
+	{pure, "stripe"},
+	{pure, "placement schedule"},
 	{pure, "simulate"},
 
 	{edge, "atomicfile route web store catalog metrics"},
