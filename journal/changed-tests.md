@@ -152,3 +152,26 @@ The client's weakness was mended later. A probe that is a second late still move
 is awaited for 4 s, and a member that gives it is used while there is no better one (`TestAStarvedMemberIsUsedUntilItFallsSilent`).
 
 The three tests under [Weaker, and put back](#weaker-and-put-back) were read too, and each is as that table says.
+
+## A promoted volume that is already repaired
+
+`TestTheMostEndangeredStripesGoFirst` failed three times because the volume that it aimed at was not seen promoted. Now, if that
+volume has left the queue, `promoted` waits for the record of its repair, and accepts one with a lower margin. This verdict comes
+from reading the code and the logs of 29 runs.
+
+**The old form was wrong**, in the way [foreseen above](#the-order-of-repair-aimed). The last volume held 192 to 6,030 bytes in 25 of
+58 aims, and a correct healer may finish that at the standstill. That this caused the three failures is not proven: all 29 runs passed.
+
+**The new form is not as strict.** It is the same while the volume is in the queue. Once it has left, two faulty healers pass that failed before.
+
+| a healer that | passes because |
+|---|---|
+| leaves the volume queued, but lets its one small batch past more urgent ones | Every record says `done`, never `queued`, and a queued job's margin is kept up to date too. `checkStartOrder` skips what ended before the budget was raised. |
+| drops the volume from its queue, and repairs it minutes later | The wait is 3 minutes, where the old form looked once after about 2 s. The order is not checked meanwhile. |
+
+For a volume so small, no look at the result tells promotion from luck. The test should aim at the last queued volume that holds
+100 kB or more, which the standstill cannot finish, and keep the old `promoted`. All the other 33 aims held 310 kB or more.
+
+The other changes are as strict. `TestAShunnedKeeperGetsAnotherChance` follows a field's new name, `internal/meta` prints its members'
+logs in more cases, and three messages say more. In the table of layers `schedule` moved up a line, so it may import `stripe`.
+That rule is looser by one import, and both are still pure.
