@@ -38,9 +38,11 @@ func TestTheMostEndangeredStripesGoFirst(t *testing.T) {
 	c.Lab("destroy", first...)
 	before := settled(first...)
 
-	// The next two failures are each aimed at the volume whose turn comes last.
+	// The next two failures are each aimed at the volume whose turn comes last. One of a few hundred bytes
+	// will not do: once it is first, even the standstill finishes it.
 	lastOf := func(queue []report.Job) report.Job {
 		t.Helper()
+		queue = slices.DeleteFunc(slices.Clone(queue), func(j report.Job) bool { return j.Bytes < 100e3 })
 		if queue[len(queue)-1].State != "queued" {
 			t.Fatalf("no volume has to wait its turn: %+v", queue)
 		}
@@ -49,7 +51,7 @@ func TestTheMostEndangeredStripesGoFirst(t *testing.T) {
 	last := lastOf(before)
 	elsewhere := c.Holders(volume.ID(last.Volume), c.Sites[2])[:2]
 	c.Lab("kill", elsewhere...)
-	if !promoted(c, last, settled(elsewhere...)) {
+	if !promoted(last, settled(elsewhere...)) {
 		t.Errorf("losses in another site did not reorder this site's work on %+v", last)
 	}
 	c.Lab("start", elsewhere...)
@@ -59,7 +61,7 @@ func TestTheMostEndangeredStripesGoFirst(t *testing.T) {
 	second := slices.DeleteFunc(c.Holders(volume.ID(last.Volume), site), func(n string) bool { return slices.Contains(first, n) })[:2]
 	c.Lab("destroy", second...)
 	final := settled(second...)
-	if !promoted(c, last, final) {
+	if !promoted(last, final) {
 		t.Errorf("a new failure did not reorder the work on %+v", last)
 	}
 
@@ -100,17 +102,9 @@ func checkNoneOvertakes(t *testing.T, queue []report.Job) {
 }
 
 // promoted says whether a volume that had to wait its turn has lost margin, and no longer has to.
-// The last in a queue may hold a few hundred bytes, and then even the standstill finishes it once it is first.
-func promoted(c *labtest.Cluster, was report.Job, queue []report.Job) bool {
-	same := func(is report.Job) bool { return is.Volume == was.Volume }
-	if !slices.ContainsFunc(queue, same) {
-		c.Await("its repair recorded", func(s *report.Status) bool {
-			queue = jobsOf(s.Repair.Done, was.Site)
-			return slices.ContainsFunc(queue, same)
-		})
-	}
+func promoted(was report.Job, queue []report.Job) bool {
 	return slices.ContainsFunc(queue, func(is report.Job) bool {
-		return same(is) && is.Margin < was.Margin && is.State != "queued"
+		return is.Volume == was.Volume && is.Margin < was.Margin && is.State != "queued"
 	})
 }
 

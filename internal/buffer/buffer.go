@@ -48,6 +48,7 @@ func Reserve(n int) []byte {
 	return b
 }
 
+// get says too whether the buffer is large and new.
 func get(n int) (b []byte, fresh bool) {
 	index, size := class(n)
 	if size >= large {
@@ -57,7 +58,7 @@ func get(n int) (b []byte, fresh bool) {
 	} else if b, ok := pools[index].Get().(*[]byte); ok {
 		return (*b)[:n], false
 	}
-	return make([]byte, n, size), true
+	return make([]byte, n, size), size >= large
 }
 
 // Put takes back a slice from Get or Reserve, which nobody may touch afterwards.

@@ -12,6 +12,7 @@
 package healer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -209,6 +210,9 @@ func (h *leader) step(ctx context.Context) {
 		if next.Waits == schedule.ForCheaper && w.deferred.IsZero() {
 			w.deferred = now
 		}
+		if !next.Started() && next.Waits != schedule.Sealing {
+			w.readying = time.Time{}
+		}
 		if w.job != nil {
 			// Nodes are patient with helpers, which may only be busy. One that has fallen silent is not.
 			if !next.Unusable.Minus(w.job.Unusable).Intersect(w.job.helpers).Empty() {
@@ -265,7 +269,7 @@ func (h *leader) doubt(id volume.ID, node topology.NodeID, damage uint64) {
 
 func (h *leader) seal(ctx context.Context, s schedule.Seal, troubleElsewhere bool) {
 	w := h.workOn(s.Volume)
-	w.sealing, w.readying = true, time.Now()
+	w.sealing, w.readying = true, cmp.Or(w.readying, time.Now()) // a seal that keeps failing gets one head start
 	h.tasks.Go(func() {
 		if troubleElsewhere {
 			// A plan that does without a site or a helper is dearer, so that must not be old news.

@@ -153,21 +153,25 @@ func (h *leader) blocks(j *job, now time.Time) bool {
 	if j.crossing == 0 {
 		return false
 	}
-	keptOff := func(t *ticket) bool { return t.crossing > 0 && t.job.Margin < j.Margin && t.job.weight < mostPerJob }
-	if next := h.listing(); (next == nil || next.Margin >= j.Margin) && !slices.ContainsFunc(h.throttle.waiting, keptOff) {
+	room := h.backlogBytes()
+	if now.Sub(j.admittedAt) <= overdue && (room == 0 || float64(j.crossing)/float64(room) <= overdue.Seconds()/backlog.Seconds()) {
 		return false
 	}
-	room := h.backlogBytes()
-	return now.Sub(j.admittedAt) > overdue || room > 0 && float64(j.crossing)/float64(room) > overdue.Seconds()/backlog.Seconds()
+	// One that has failed may never ask, and would have this job start over at each of its tries.
+	if next := h.listing(); next != nil && next.Margin < j.Margin && h.work[next.Volume].failures == 0 && next.Crosses(h.Cluster(), h.site) {
+		return true
+	}
+	return slices.ContainsFunc(h.throttle.waiting, func(t *ticket) bool {
+		return t.crossing > 0 && t.job.Margin < j.Margin && t.job.weight < mostPerJob
+	})
 }
 
 func (j *job) progress() float64 { return float64(j.handed) / float64(max(j.entry.Bytes, 1)) }
 
-// listing gives the most urgent job that is about to ask for its first batch, or nil. One that has
-// failed may well fail again, and holds nobody up.
+// listing gives the most urgent job that is about to ask for its first batch, or nil.
 func (h *leader) listing() *schedule.Job {
 	for i, next := range h.queue[:min(len(h.queue), 4*len(h.nodes))] {
-		if w := h.work[next.Volume]; w != nil && next.Bytes > 0 && w.failures == 0 && time.Since(w.readying) < headStart {
+		if w := h.work[next.Volume]; w != nil && next.Bytes > 0 && time.Since(w.readying) < headStart {
 			return &h.queue[i]
 		}
 	}

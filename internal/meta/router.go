@@ -89,11 +89,11 @@ type router struct {
 	tenure  scope     // ends when current changes
 	news    scope     // ends when any endpoint's health changes
 	led     time.Time // when current was last known to have a leader
-	heard   time.Time // when any member last answered or refused
+	stalled time.Time // when every member was last late, within stallLimit of that
 }
 
 func newRouter(ctx context.Context, group string, endpoints []*endpoint, log *slog.Logger) *router {
-	r := &router{group: group, endpoints: endpoints, log: log, led: time.Now(), heard: time.Now()}
+	r := &router{group: group, endpoints: endpoints, log: log, led: time.Now()}
 	for _, e := range endpoints {
 		go r.probe(ctx, e)
 	}
@@ -198,10 +198,8 @@ func (r *router) learn(e *endpoint, h health, problem error) {
 		r.tenure.end()
 	}
 	// When all are late together, a disk or a machine has stalled, and calls that were not sent can wait.
-	if slices.ContainsFunc(r.endpoints, (*endpoint).responds) {
-		r.heard = now
-	} else if now.Sub(r.heard) < stallLimit {
-		r.led = now
+	if now.Sub(r.led) < stallLimit && !slices.ContainsFunc(r.endpoints, (*endpoint).responds) {
+		r.stalled = now
 	}
 	replaced := r.current != nil && r.current.health >= shunned
 	if replaced {
@@ -245,7 +243,8 @@ func (r *router) pick(ctx context.Context, k kind) (*endpoint, context.Context, 
 	began := time.Now()
 	for {
 		r.mu.Lock()
-		e, news, wait := r.current, r.news.get(), max(outageAfter-time.Since(r.led), probeEvery-time.Since(began))
+		outage := min(time.Since(r.led), time.Since(r.stalled))
+		e, news, wait := r.current, r.news.get(), max(outageAfter-outage, probeEvery-time.Since(began))
 		var until context.Context
 		var err error
 		switch {

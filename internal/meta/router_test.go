@@ -25,6 +25,7 @@ type lagging struct {
 	pb.UnimplementedMaintenanceServer
 	lag  atomic.Int64
 	puts atomic.Int32
+	lost atomic.Bool // its leader
 }
 
 func (m *lagging) wait(ctx context.Context) error {
@@ -32,6 +33,9 @@ func (m *lagging) wait(ctx context.Context) error {
 }
 
 func (m *lagging) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+	if m.lost.Load() {
+		return &pb.StatusResponse{}, m.wait(ctx)
+	}
 	return &pb.StatusResponse{Leader: 1}, m.wait(ctx)
 }
 
@@ -101,11 +105,27 @@ func TestCallsWaitOutAStallOfEveryMemberButNotForEver(t *testing.T) {
 			began := time.Now()
 			time.Sleep(2 * probeTimeout)
 			_, err := client.Put(t.Context(), &pb.PutRequest{})
-			if took := time.Since(began); status.Code(err) != want || took > 4*outageAfter {
+			if took := time.Since(began); status.Code(err) != want || took > probeTimeout+stallLimit+outageAfter {
 				t.Errorf("in a stall of %v, a write gave %v after %v", stall, err, took)
 			}
 		})
 	}
+}
+
+func TestAStarvedGroupWithNoLeaderIsAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, members := laggingGroup(t, 3)
+		for i := range members {
+			members[i].lost.Store(true)
+			members[i].lag.Store(int64(probeTimeout * 3 / 2))
+		}
+		time.Sleep(2 * probeTimeout)
+		ctx, cancel := context.WithTimeout(t.Context(), stallLimit+outageAfter)
+		defer cancel()
+		if _, err := client.Put(ctx, &pb.PutRequest{}); status.Code(err) != codes.Unavailable {
+			t.Error(err)
+		}
+	})
 }
 
 func TestAPromptMemberElsewhereComesBeforeAStarvedOne(t *testing.T) {

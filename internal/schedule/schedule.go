@@ -165,6 +165,16 @@ func (v *Volume) standing() int {
 // Started says whether the job should be under way, if only to list its stripes.
 func (a Job) Started() bool { return a.Waits == "" || a.Next }
 
+// Crosses says whether the job's plan, as things stand, needs the links into its site.
+func (a Job) Crosses(c *topology.Cluster, site topology.SiteID) bool {
+	v, wanted := a.from, a.wanted.Intersect(a.Unusable)
+	if wanted.Empty() {
+		return false
+	}
+	plan, err := v.Code().PlanRepair(wanted, code.Situation{Site: v.Index(site), Unusable: a.Unusable, Prices: v.Prices(c)})
+	return err == nil && plan.Cost.CrossSite > 0
+}
+
 // Turn orders the batches of jobs that are under way.
 func (a Job) Turn(b Job) int {
 	if urgency := a.Urgency(b); urgency != 0 || a.Next == b.Next {
