@@ -25,6 +25,9 @@ const (
 	volumeWait   = 10 * time.Second // for a healer to open a volume that avoids a new failure
 	refusalWait  = time.Second      // when not even a new volume would help
 	volumePoll   = 20 * time.Millisecond
+	// fullNews is how long the healers take to say which nodes are full. Where one is, others are close,
+	// and each blind attempt leaves fragments that fill more of them.
+	fullNews = 700 * time.Millisecond
 )
 
 // blob hands out the ids of one write, and remembers where each went.
@@ -83,7 +86,9 @@ func (a *Archive) place(ctx context.Context, b *blob, data []byte, runs []stripe
 			return extents, err
 		}
 		a.Log.Info("a stripe is written again, to another volume", "cause", err)
-		refused, cause = append(refused, v), err
+		if refused, cause = append(refused, v), err; errors.Is(err, stripe.ErrNoSpace) {
+			pace.Sleep(ctx, fullNews)
+		}
 	}
 	if errors.Is(cause, stripe.ErrNoSpace) {
 		return nil, cause

@@ -14,8 +14,13 @@ import (
 	"github.com/regrow-archive/regrow/internal/volume"
 )
 
-// calmAfter is how many times DeadAfter the site must be whole before it rebalances.
-const calmAfter = 6
+const (
+	// calmAfter is how many times DeadAfter the site must be whole before it rebalances.
+	calmAfter = 6
+	// leastHollow is what a slot must lack to be given up on. In a young volume, one torn write or one that came
+	// between two polls is most of the bytes, and a mere restart would look like a loss.
+	leastHollow = 256 << 10
+)
 
 // situation is the schedule's input. It also forgets work on volumes that need none.
 func (h *leader) situation(m *clustermap.Snapshot, now time.Time) *schedule.Site {
@@ -56,7 +61,8 @@ func (h *leader) describe(v *schedule.Volume, w *work, now time.Time) {
 		if _, doubted := w.doubts[destined[p]]; doubted {
 			v.Doubted = v.Doubted.With(p)
 		}
-		if _, doubted := w.doubts[v.Nodes[p]]; doubted && 2*h.usage(v.Nodes[p], v.Slot(p)).Bytes < v.Bytes {
+		lacks := v.Bytes - h.usage(v.Nodes[p], v.Slot(p)).Bytes
+		if _, doubted := w.doubts[v.Nodes[p]]; doubted && lacks > max(v.Bytes/2, leastHollow) {
 			v.Hollow = v.Hollow.With(p)
 		}
 		if n := h.nodes[destined[p]]; n == nil || n.state() == schedule.Dead {

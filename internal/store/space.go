@@ -26,6 +26,8 @@ const (
 
 	maxMargin  = 32 << 20
 	usualWrite = 1 << 20 // with this much room the store is not full, whatever it has refused
+	// Writers come several at a time, so after a refusal the store is full until it has room for this many such.
+	roomForWrites = 3
 )
 
 // Usage says how much room the store has.
@@ -42,7 +44,7 @@ func (s *Store) Usage() Usage {
 	u := Usage{Used: sp.used, Capacity: s.capacity, Full: true}
 	switch err := s.writable(); {
 	case err == nil:
-		u.Full = sp.room(clientLimit) <= min(s.refused.Load(), usualWrite)
+		u.Full = sp.room(clientLimit) <= min(roomForWrites*s.refused.Load(), usualWrite)
 		u.Room = sp.room(repairLimit)
 	case !errors.Is(err, ErrFull):
 		u.Failed = err

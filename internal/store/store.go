@@ -94,7 +94,7 @@ type Store struct {
 
 	turn    chan struct{} // holds a token while someone changes the store
 	index   atomic.Pointer[index]
-	refused atomic.Int64 // size of the last request that did not fit; the store is full until it would
+	refused atomic.Int64 // size of the last request that did not fit
 
 	mu      sync.Mutex
 	queue   []*request // waiting for a turn; each has a blocked caller
