@@ -369,18 +369,23 @@ func (h *leader) request(j *job, b *batch) (*protocol.RebuildRequest, *ticket) {
 		}
 	}
 	h.mu.Unlock()
+	t := &ticket{job: j, Burden: schedule.Burden{Weight: 1}}
 	for p := range b.wanted.All() {
+		t.holders = append(t.holders, destined[p])
 		if q.Wanted = append(q.Wanted, protocol.Holder{Position: p, Node: destined[p]}); destined[p] == v.Nodes[p] {
 			q.Unusable = q.Unusable.With(p)
 		}
 	}
 	// If there is no plan, the node finds that out too, and the catalog is asked about the stripes.
-	intake, crossSite, weight := float64(len(v.Nodes)), 0.0, 1.0
+	intake, crossSite := float64(len(v.Nodes)), 0.0
 	if plan := h.plan(q, b.wanted, disksBusy); plan != nil {
 		intake, crossSite = plan.Cost.SameSite+plan.Cost.CrossSite, plan.Cost.CrossSite
+		helpers := gather.Helpers(plan.Sources...)
+		for p := range helpers.Intersect(v.Positions(h.site)).All() {
+			t.helpers = append(t.helpers, v.Nodes[p])
+		}
 		h.mu.Lock()
-		j.helpers = j.helpers.Union(gather.Helpers(plan.Sources...))
-		weight = h.weight(v, plan, q.Wanted)
+		j.helpers, t.Weight = j.helpers.Union(helpers), h.weight(v, plan, q.Wanted)
 		h.mu.Unlock()
 	}
 	n, size := schedule.Batching{
@@ -389,9 +394,8 @@ func (h *leader) request(j *job, b *batch) (*protocol.RebuildRequest, *ticket) {
 		MostBytes: int64(protocol.MaxPieceBytes / (2 * v.Width())),
 	}.Take(b.stripes)
 	q.Stripes, b.stripes = b.stripes[:n], b.stripes[n:]
-	return q, &ticket{
-		job: j, holders: q.Wanted, bytes: size * int64(len(q.Wanted)), crossing: int64(crossSite * float64(size)), weight: weight,
-	}
+	t.bytes, t.Intake, t.crossing = size*int64(len(q.Wanted)), int64(intake*float64(size)), int64(crossSite*float64(size))
+	return q, t
 }
 
 // plan gives the plan that a node will follow, or nil, and leaves in the request the slow helpers

@@ -3,7 +3,6 @@ package healer
 import (
 	"cmp"
 	"context"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -25,7 +24,6 @@ const (
 	leastWindow   = 3
 	windowPerNode = 2
 	mostPerJob    = 6
-	mostPerLead   = 4 // or one slow node would collect the whole window
 	leastWeight   = 1.0 / 16
 
 	probeTarget   = 10 * time.Millisecond
@@ -49,20 +47,20 @@ type throttle struct {
 	window   pace.Window
 	waiting  []*ticket
 	running  int
-	leading  map[topology.NodeID]float64 // their weight, by lead
-	weight   float64                     // and in all
+	leads    schedule.Leads
+	weight   float64
 	crossing int64
 }
 
 // ticket is one batch's claim on the site.
 type ticket struct {
-	job      *job
-	holders  []protocol.Holder
-	lead     topology.NodeID // the holder that does the work, once it is admitted
-	bytes    int64           // that it rebuilds
-	crossing int64           // that it asks of other sites
-	weight   float64         // in the window
-	answer   chan error
+	schedule.Burden  // its weight counts in the window too
+	job              *job
+	holders, helpers []topology.NodeID // in this site
+	lead             topology.NodeID   // one of those, once it is admitted
+	bytes            int64             // that it rebuilds
+	crossing         int64             // that it asks of other sites
+	answer           chan error
 }
 
 // admit waits for a batch's turn. Call leave when it has ended.
@@ -87,11 +85,17 @@ func (h *leader) leave(t *ticket, answer *protocol.Rebuilt) {
 	if n := h.nodes[t.lead]; n != nil && answer != nil {
 		n.diskLag, n.lagUntil = answer.DiskLag, time.Now().Add(2*(batchWork+answer.DiskLag))
 	}
-	th := &h.throttle
-	th.running--
-	th.weight, th.crossing, t.job.crossing = th.weight-t.weight, th.crossing-t.crossing, t.job.crossing-t.crossing
-	th.leading[t.lead], t.job.weight = th.leading[t.lead]-t.weight, t.job.weight-t.weight
+	h.throttle.count(t, -1)
 	h.admitNext()
+}
+
+// count adds a batch to those under way, or with a sign of -1 takes it away.
+func (th *throttle) count(t *ticket, sign int64) {
+	weight, crossing := float64(sign)*t.Weight, sign*t.crossing
+	th.running += int(sign)
+	th.weight, t.job.weight = th.weight+weight, t.job.weight+weight
+	th.crossing, t.job.crossing = th.crossing+crossing, t.job.crossing+crossing
+	th.leads.Add(t.lead, t.Burden, sign)
 }
 
 // admitNext lets batches go while there is room, those with the least margin first. Jobs whose
@@ -112,29 +116,21 @@ func (h *leader) admitNext() {
 			return false
 		}
 		// A job's first batch goes to a busy lead too, so that jobs begin in order.
-		if t.lead = h.leadFor(t); t.job.handed == 0 {
+		lead, free := th.leads.Pick(t.Burden, t.holders, t.helpers)
+		if t.lead = lead; t.job.handed == 0 {
 			t.job.entry.Started = time.Now().UnixMilli()
-		} else if th.leading[t.lead] >= mostPerLead || t.job.weight >= mostPerJob {
+		} else if !free || t.job.weight >= mostPerJob {
 			return false
 		}
-		th.running, th.leading[t.lead] = th.running+1, th.leading[t.lead]+t.weight
-		th.weight, th.crossing = th.weight+t.weight, th.crossing+t.crossing
-		t.job.weight, t.job.handed = t.job.weight+t.weight, t.job.handed+t.bytes
-		t.job.crossing, t.job.admittedAt = t.job.crossing+t.crossing, time.Now()
+		th.count(t, 1)
+		t.job.handed, t.job.admittedAt = t.job.handed+t.bytes, time.Now()
 		t.answer <- nil
 		return true
 	})
 }
 
-// leadFor picks the holder with the least to do, and a slow one only if there is no other.
-func (h *leader) leadFor(t *ticket) topology.NodeID {
-	load := func(holder protocol.Holder) float64 {
-		if n := h.nodes[holder.Node]; n != nil && n.slow {
-			return math.Inf(1)
-		}
-		return h.throttle.leading[holder.Node]
-	}
-	return slices.MinFunc(t.holders, func(a, b protocol.Holder) int { return cmp.Compare(load(a), load(b)) }).Node
+func (h *leader) prompt(id topology.NodeID) bool {
+	return h.nodes[id] != nil && h.nodes[id].state() == schedule.Up
 }
 
 func (th *throttle) refuse(err error, which func(*ticket) bool) {

@@ -35,7 +35,6 @@ import (
 // A node's memory does not depend on the size of a repair.
 const (
 	helpMemory    = 24 << 20 // for each class
-	gatherMemory  = 72 << 20
 	deliverMemory = 32 << 20 // for rebuilt fragments, which may wait for a slow holder
 )
 
@@ -77,7 +76,7 @@ func newNode(c Config, s *store.Store) *node {
 		Config: c, boot: protocol.Boot(rand.Uint64()), store: s, disk: pace.NewGate(c.Self.DiskRate),
 		client:     wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
 		helping:    [2]*buffer.Budget{buffer.NewBudget(helpMemory), buffer.NewBudget(helpMemory)},
-		gathering:  buffer.NewBudget(gatherMemory),
+		gathering:  buffer.NewBudget(protocol.IntakeBytes),
 		delivering: buffer.NewBudget(deliverMemory),
 		strays:     make(chan protocol.Stray, 256),
 		damage:     make(protocol.Damage),

@@ -169,6 +169,9 @@ type SurveyAnswer struct {
 	Entries []stripe.Entry
 }
 
+// IntakeBytes is how many bytes of pieces a node holds for the batches that it leads. Further batches wait.
+const IntakeBytes = 72 << 20
+
 // RebuildRequest has a node make the wanted fragments of some stripes, and get each to its holder.
 type RebuildRequest struct {
 	Volume   *volume.Volume
