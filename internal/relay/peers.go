@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,8 +21,9 @@ import (
 const (
 	probeEvery = 500 * time.Millisecond
 	probeLimit = 2 * time.Second
-	viewLife   = 5 * time.Second // without a healer, old news is worse than none
-	graceLimit = 3 * time.Second // for a call to a gateway that is not known to answer
+	lateAfter  = 400 * time.Millisecond // with a probe, a gateway is sent no more repair
+	viewLife   = 5 * time.Second        // without a healer, old news is worse than none
+	graceLimit = 3 * time.Second        // for a call to a gateway that is not known to answer
 
 	// patiencePerByte is how much longer a call waits for each byte that giving up would send over the links again.
 	patiencePerByte = time.Microsecond
@@ -34,6 +36,7 @@ type peer struct {
 	*topology.Process
 	view    placement.View
 	answers bool
+	owes    time.Time // since when it has left a probe waiting, or zero
 	shunned time.Time // when it last failed as a keeper
 	calls   map[*call]bool
 }
@@ -92,8 +95,14 @@ func (r *Relay) Run(ctx context.Context) {
 func (r *Relay) probe(ctx context.Context, p *peer) {
 	limited, cancel := pace.WithRunningLimit(ctx, probeLimit)
 	defer cancel()
+	r.mu.Lock()
+	p.owes = cmp.Or(p.owes, time.Now())
+	r.mu.Unlock()
 	view, err := protocol.Probe.Call(limited, r.Client, wire.Control, p.Process, new(wire.Empty))
 	r.mu.Lock()
+	if err == nil || limited.Err() == nil {
+		p.owes = time.Time{}
+	}
 	switch {
 	case err == nil && !p.answers:
 		p.resume()
@@ -111,6 +120,30 @@ func (r *Relay) probe(ctx context.Context, p *peer) {
 	}
 	r.mu.Unlock()
 	r.refresh()
+}
+
+// heed holds repair's bytes back while the gateway that asked for them is late. If it hangs, its sockets would
+// still take megabytes, which are paid for and lost. To wait costs nothing, so this begins long before it counts as silent.
+func (r *Relay) heed(ctx context.Context, asker string) error {
+	for {
+		var late time.Duration
+		r.mu.Lock()
+		p := r.peers[asker]
+		if p != nil && !p.owes.IsZero() {
+			late = time.Since(p.owes)
+		}
+		gone := late > graceLimit && !p.answers
+		r.mu.Unlock()
+		switch {
+		case gone:
+			return errSilent
+		case late < lateAfter:
+			return nil
+		}
+		if err := pace.Sleep(ctx, lateAfter/20); err != nil {
+			return err
+		}
+	}
 }
 
 // warm opens connections before a client has to wait for them.

@@ -48,3 +48,25 @@ func TestACallToASilentPeerGoesOnOnlyIfItComesBack(t *testing.T) {
 		})
 	}
 }
+
+func TestRepairWaitsForALateAskerAndGivesUpOnASilentOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPeer(nil)
+		r := &Relay{peers: map[string]*peer{"asker": p}}
+		p.resume()
+		heed := func(want error, after time.Duration, then func()) {
+			t.Helper()
+			began := time.Now()
+			defer time.AfterFunc(time.Minute, func() { r.mu.Lock(); then(); r.mu.Unlock() }).Stop()
+			if err := r.heed(t.Context(), "asker"); err != want || time.Since(began).Round(time.Second) != after {
+				t.Errorf("got %v after %v, want %v after %v", err, time.Since(began), want, after)
+			}
+		}
+		p.owes = time.Now()
+		heed(nil, 0, nil)
+		p.owes = time.Now().Add(-lateAfter)
+		heed(nil, time.Minute, func() { p.owes = time.Time{} })
+		p.owes = time.Now().Add(-lateAfter)
+		heed(errSilent, time.Minute, func() { p.fallSilent(0) })
+	})
+}

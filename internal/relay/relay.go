@@ -172,6 +172,9 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 			return err
 		})
 		pieces.Before = func(n int) error {
+			if err := r.heed(ctx, wire.Caller(ctx)); err != nil {
+				return err
+			}
 			if err := turn(); err != nil {
 				return err
 			}

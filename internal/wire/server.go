@@ -72,12 +72,22 @@ func (e Endpoint[Q, A]) Handle(s *Server, f func(context.Context, *Q) (*A, error
 	}}
 }
 
+type callerKey struct{}
+
+// Caller names the process whose call a handler is serving, as its certificate does.
+func Caller(ctx context.Context) string {
+	name, _ := ctx.Value(callerKey{}).(string)
+	return name
+}
+
 // answer gives a refusal that is still to be sent, or an error if the answer broke off.
 func (s *Server) answer(ctx context.Context, name string, peer *tls.ConnectionState, size int64, c exchange) (refusal, err error) {
 	h := s.endpoints[name]
-	if caller, role := pki.PeerOf(peer); !slices.Contains(h.callers, role) || !s.knows(caller, role) {
+	caller, role := pki.PeerOf(peer)
+	if !slices.Contains(h.callers, role) || !s.knows(caller, role) {
 		return fmt.Errorf("this certificate may not call %s", name), nil
 	}
+	ctx = context.WithValue(ctx, callerKey{}, caller)
 	if size > smallQuestion {
 		done, err := s.inbound.Take(ctx, int(size))
 		if err != nil {
