@@ -36,7 +36,7 @@ const (
 	// backlog is how much of the links' budgets may be asked for and still to come. What is asked for
 	// cannot be taken back, so a longer queue would keep endangered stripes waiting behind safer ones,
 	// and a gateway that hangs would take more paid bytes with it. A shorter one leaves links idle.
-	backlog = 3600 * time.Millisecond
+	backlog = 4 * time.Second
 	overdue = 5 * time.Second
 	// headStart is how long a more urgent job that is still listing keeps the others back.
 	headStart = surveyLimit
