@@ -175,3 +175,5 @@ For a volume so small, no look at the result tells promotion from luck. The test
 The other changes are as strict. `TestAShunnedKeeperGetsAnotherChance` follows a field's new name, `internal/meta` prints its members'
 logs in more cases, and three messages say more. In the table of layers `schedule` moved up a line, so it may import `stripe`.
 That rule is looser by one import, and both are still pure.
+
+**That was done.** `promoted` is back in its old form, and the test aims at the last queued volume of 100 kB or more.

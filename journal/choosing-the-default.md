@@ -28,8 +28,8 @@ random, some stripes lose three or more, and it sent 0.448: twice the optimum of
 ## What slow nodes cost
 
 With no cap on the disks, `local` goes round a slow helper, and reads 10.2 bytes for each one rebuilt where it would read 6.5.
-That heal took 0.5 s. The rack took 1.9 s, against 0.5 s in a like run without slow nodes. We did not trace it; a few calls of 500 ms
-in a row would explain it. With capped disks, and a heal of five seconds, the same slow nodes cost 9%.
+That heal took 0.5 s. The rack took 1.9 s, against 0.5 s in a like run without slow nodes. Much of that was
+[one lead's memory](healing-speed.md#helpers-lead-too), and it now takes 0.9 s. With capped disks, and a heal of five seconds, the same slow nodes cost 9%.
 
 ## The correction to `regrow plan`
 

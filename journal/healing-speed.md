@@ -126,6 +126,27 @@ A batch goes to whichever of its holders has less to do: before, one node led 45
 by weight, so one whose target is slow by 500 ms keeps more in flight. With two slow nodes the heal went from 3.0 s to 2.5, against 0.9 without.
 The rest is at least three delays in a row (list, gather, install), and the memory that a lead holds while it waits.
 
+## Helpers lead too
+
+With two slow nodes, `mbr` took 3.3 to 6.5 s for one node, where its links allow 0.4. It needs every helper in its site, so each batch waits 500 ms, and
+only many at once can hide that. A log of every batch showed 118 handed out in the first 0.2 s, and then a long tail on one node. The sixteen volumes had
+only six targets, and one had four of them. A lead takes in 10 MB for each batch and holds 72 MB, so that node worked through its share seven at a time
+while the rest of the site stood idle.
+
+More memory would break a node's 256 MB. But nothing says that the holder must lead: any node can gather, and pass the fragment on for one more byte
+inside the site. Three runs each, in turn:
+
+| | only holders lead (ed3002d) | **a helper, when the holder's memory is full** | also when the holder is busy |
+|---|---|---|---|
+| `mbr`, a node, 2% slow: s | 5.1, 6.5, 3.3 | **1.5, 1.5, 1.5** | |
+| read p99 meanwhile, ms (72 when quiet) | 75, 73, 75 | 134, 81, 157 | |
+| `local`, a rack, 2% slow: s | 1.6, 2.0, 2.0 | 1.5, 1.4, 1.9 | |
+| `local`, a node, none slow: s | 0.56, 0.66, 0.69 | 0.87, 0.66, 0.79 | 0.80, 0.65, 0.82 |
+
+In the last row the middle column handed nothing to a helper (5.5 bytes inside the site, as before), so we take its difference for noise. The last column
+gained nothing on one machine, where processors are the limit, and was dropped. It is one condition in `schedule.Leads.Pick`, and may pay on separate machines.
+The tail is worse in the short heal: the same work now meets a third as many reads. The bytes between sites did not change.
+
 ## What is left
 
 With no clients, 20 GiB and the disk out of the way, the rate is 790 to 860 MB/s, and three times Ceph would be 880 to 1,110. One such heal took

@@ -45,13 +45,34 @@ The causes of two more are guesses. For the first, the [backlog was cut](repair-
 - `TestAnOldOrEmptyDiskCatchesUpBeforeItCounts` waited in vain, in one run of 40, for the site to use at most 64 KiB more than
   another. The cluster was healthy. It may have been a stray slot, or only pages that dead records share with live ones.
 
-Two still fail now and then at dfd7345, and are unchanged.
+Later rounds found these.
 
-- `TestCrossSiteBytes`, when its five labs write at once and the whole machine stalls. In the last such run 720 MB took 22 s, gateways missed
-  polls of 2.5 s, and up to 1.58 bytes crossed for each one written. We infer that a gateway that misses one probe has its calls under way cancelled, and
-  the stripes sent again. It has not been seen with one lab on a machine.
-- `TestTheMostEndangeredStripesGoFirst`, in 4 of the last 144 runs. Three times the volume that it aims at was not seen to move up, perhaps because it
-  was small enough to be finished. Once a margin of 3 began before one of 2. Every object read back.
+- **Stripes were written twice when the machine stalled** (`TestCrossSiteBytes`), and a paused gateway wasted too much. Both are in [late-or-gone.md](late-or-gone.md).
+- **A safer repair began before a more urgent one** (`TestTheMostEndangeredStripesGoFirst`, once in 144 runs). From the code, we infer that the urgent job was still
+  listing. It kept others back for only 1 s, and cleared the links only once it had a batch. Now it has 5 s, and clears them as it lists. The test's other
+  failure was [its own](changed-tests.md#a-promoted-volume-that-is-already-repaired). It has passed 47 runs of 47 since the first form of both changes.
+- **A rolling restart sent bytes between sites** (`TestCertificatesAreRenewedAndEveryProcessRestarted`, 4 runs of 27 on 4 cores). A log of each such batch showed
+  up to four positions taken for lost, with one node down at a time. A restarted node's slot was given up on if it held under half of the fullest, and in a young
+  volume one torn write is more than that. It must now also lack 256 KiB. Then 38 runs of 38 passed.
+- **A burst was told "full" early** (`TestFullDisks`, at its floor of 492 MB in 2 runs of 27). Each blind attempt at a volume with a full node leaves fragments on
+  the other 47, which fills more of them. Eleven or twelve bursts each:
+
+  | | stored, MB | attempts that failed |
+  |---|---|---|
+  | as it was | 500 to 536 | 48 to 121 |
+  | wait 0.7 s for the healers' news after a refusal | 512 to 528 | 48 to 107 |
+  | and a node stays full until it has room for two such writes | 508 to 532 | 34 to 75 |
+  | **and for three** | 512 to 528 | 22 to 61 |
+
+  The next 21 runs stored 504 to 536 MB. Failed attempts are still freed no sooner.
+
+## Small machines
+
+With one lab at a time on 4 cores, 2 of some 600 runs failed, and both causes are fixed. On 2 cores with 8 GB, the tests that need no outside
+client were run once, over six machines: 35 passed, 4 failed, and the rest were not reached. Three of the machines passed everything. On the other three, a lab's hundred processes with their clients' fixed load were more than they could serve: reads took 7 s, and healthy nodes missed their polls.
+`TestBenchHeal`, `TestTheScrubFindsRot`, `TestANodeIsDrainedAndRemoved` and one seed of `TestPromisesHoldUnderFaults` failed there. That seed reported a cluster
+that did not look healed within three minutes. The scrub found all three flips, but only two fragments were rebuilt;
+we guess that the third was of a failed attempt. No answer was wrong. Gateways shed no load, so an overload feeds itself.
 
 ## Tests that were wrong
 

@@ -1,0 +1,47 @@
+# Late, or gone?
+
+A process cannot tell a peer that is late from one that is gone. Giving up too soon sends paid bytes again, and can fail a read.
+Giving up too late only costs time. We had one rule for gateways: a probe that takes 2 s cancels every call to that peer.
+
+## How we knew that it was wrong
+
+`TestCrossSiteBytes` runs five labs at once, and each writes 720 MB. It failed in about half of all runs, with up to 1.58 bytes between
+sites for each one written, against 1.12. The logs of one such run had 69 missed probes and six stripes written again, though nothing had
+died. In another, with a site and two nodes down, one missed probe made a **read fail** that the tolerance covers.
+
+The machine was spending 85 to 90% of its time in the kernel, on first touches of memory, which are slow in a virtual machine. But only
+gateways missed their polls, and nodes never did. `GODEBUG=gctrace=1` showed why: their collector stopped the world for up to 1.8 s. It must
+interrupt every thread, and cannot interrupt a copy or a SIMD kernel that is faulting its way through 20 MB of new buffer.
+
+## What we did
+
+| change | why |
+|---|---|
+| A new large buffer is touched in a plain loop (`buffer.Get`). | That loop can be interrupted. In the next three runs no gateway stopped for 0.3 s, and no probe was missed. This was the cure, and the rest is slack. |
+| A missed probe starts each call's timer, and an answer stops it. | The timer is a microsecond for each byte at stake: 6 s for a site's part of a stripe, and next to nothing for a small object. |
+| Probes and polls time out by a clock that stops when their own process does. | A prober that stalled used to blame all its peers at once. |
+| A site that failed a read is asked again if there is no other way. | Single helpers already had that second chance. `TestReadsOutlastAStallInASiteThatTheyNeed` pauses such a site for 4 s. |
+| While every etcd member is late, calls that were not sent wait up to 8 s more. | One test's client gave up after 4 s on a member that had not answered. We guess at a stall of the disk, and could not repeat it. |
+| Repair's bytes are held back from a gateway once it is 0.4 s late with a probe. | See below. |
+
+**The price.** When a site is really cut off, a large write that was under way now waits about 8 s, not 2, before it goes to three sites, and other large
+writes of that gateway wait behind it. With two sites gone, a read takes 8 s or more to fail. If a gateway's machine loses power and is back within a call's
+patience, that call waits for TCP to notice.
+
+## Two thresholds, since waiting is free
+
+The sockets of a paused gateway still take megabytes, and those are lost. `TestRepairOutlivesAnyProcess/gateway/paused` allows half of what
+had moved before, and saw up to 0.60. We had traded this against idle links by shortening the healer's backlog, to 3.6 s, and neither
+test had room. But the sender can stop long before anyone may give up, because to hold bytes back loses none. With that, 29 runs
+wasted at most 0.21, and the backlog is 4 s again.
+
+## Wrong guesses
+
+- **We touched every new buffer.** An upload's buffer is filled by its client, so a hundred stalled uploads of 20 kB then took 1.5 GB, and the
+  gateway stalled after all. Those are left alone (`buffer.Reserve`).
+- **The etcd allowance ran from the last answer of any member.** A review showed that a starved group with no leader would renew it for ever. It now
+  runs from the last time that a leader was known.
+- **We first blamed slow nodes**, and gave writes more patience with them. That was a real cause, but the smaller one.
+
+Neither healing nor serving changed speed. In turn with 0d44a62, a rack healed at 295 to 464 MB/s against 344 to 428, PUT ran at 0.92 to 1.08 GB/s against
+1.01 to 1.11, and GET at 2.6 to 3.2 against 2.4 to 2.9.
