@@ -177,3 +177,7 @@ logs in more cases, and three messages say more. In the table of layers `schedul
 That rule is looser by one import, and both are still pure.
 
 **That was done.** `promoted` is back in its old form, and the test aims at the last queued volume of 100 kB or more.
+
+Someone who did not write that change read it, and found it **as strict as the old form**: the demands, limits, waits and load are the same,
+the volume must still be `queued` beforehand, and `checkNoneOvertakes` and `checkStartOrder` still see the small volumes. Those are only no longer
+aimed at, and should the standstill ever finish a larger one, the test fails rather than passes.

@@ -144,6 +144,33 @@ Runs still going at the end were not judged. A paused gateway wasted 0.08 to 0.4
 margin is thin. **The order of repair still fails now and then**, again with "losses in another site did not reorder this site's
 work". The cause is not shown.
 
+## The check after late was told from gone
+
+[Patience with late peers](late-or-gone.md) and [helpers that lead](healing-speed.md#helpers-lead-too) came after that. So someone who
+wrote none of regrow repeated the check at `4885e7f`. Each seed was fresh and ran once, alone on one of 12 virtual machines of 8 cores,
+over its loopback. Every run finished. Half were `local`, and the other profiles had three each. **24 seeds and 1,028 faults broke no promise.**
+
+| seeds | how | runs | faults | requests | acknowledged changes | fragments checked | longest wait to heal |
+|---|---|---:|---:|---:|---:|---:|---:|
+| the rest of 15000-15023 | the defaults | 20 | 856 | 135,750 | 31,053 | 499,088 | 8 s |
+| 15005, 15012, 15018, 15021 | `--beyond` | 4 | 172 | 21,984 | 4,456 | | |
+
+Of the 157,734 requests, 22,955 ended in errors, which the checks allow. One node's repair, on the meter: `rs` 19.03, `msr` 1.506 to 1.508,
+`mbr` 1.005 to 1.006, `hybrid` and `local` at most 0.003. The runs with `--rest 30s` and `--rate 400`, and the planted bugs, were not repeated.
+
+The list still has the design's and the README's promises, every test that it names exists, and the checker did not change. Reading the
+changes showed no way to lose data, answer wrongly or wait for ever. It did show these, none of which was reproduced:
+
+- **No fault is aimed at a helper that leads.** One leads only when a holder has some 72 MB of batches waiting, and the checker's nodes hold too little
+  to make that likely. `TestWhoLeads` covers the choice alone. If such a helper dies, the whole job fails and is tried again. If it hangs, the job yields.
+- **A helper that leads reports its own disk's lag**, not that of the holder which synced, so the window may miss a busy holder.
+- **A lead's memory is not kept for the most urgent batch.** While a large one waits for room, smaller ones of safer jobs can take it.
+- **An emptied slot of up to 256 KiB is rebuilt only in place.** If its node has no room even for repair, it waits, where it used to move.
+- **Repair now needs calls to work both ways.** A gateway sends none to one that leaves its probes unanswered, even if that one's questions arrive.
+  The lab's one-way cut stops the questions or their answers too, so it cannot show this.
+- **An urgent job that fails while it lists holds safer ones back at each try**, for up to 5 s, and then rests for at most 5 s. Several such jobs
+  could leave little time between them. It was so at `0d44a62` too.
+
 ## What failed, and why
 
 In `bench faults`, one failure was the system's fault, and three were the checker's. Each replacement kept the seeds,
