@@ -147,6 +147,10 @@ In the last row the middle column handed nothing to a helper (5.5 bytes inside t
 gained nothing on one machine, where processors are the limit, and was dropped. It is one condition in `schedule.Leads.Pick`, and may pay on separate machines.
 The tail is worse in the short heal: the same work now meets a third as many reads. The bytes between sites did not change.
 
+It may cost a little where nothing is slow. An `mbr` rack with no caps (`--link 0 --data 4GiB --read-rate 200`) healed at 135, 109 and 127 MB/s at 4885e7f,
+against 143, 130 and 142 at 0d44a62, in turn. The 109 came with a busy host. We keep it: a site of 300 always has a slow node, and `local` hands nothing on without one
+or the links to wait for.
+
 ## What is left
 
 With no clients, 20 GiB and the disk out of the way, the rate is 790 to 860 MB/s, and three times Ceph would be 880 to 1,110. One such heal took

@@ -169,7 +169,12 @@ changes showed no way to lose data, answer wrongly or wait for ever. It did show
 - **Repair now needs calls to work both ways.** A gateway sends none to one that leaves its probes unanswered, even if that one's questions arrive.
   The lab's one-way cut stops the questions or their answers too, so it cannot show this.
 - **An urgent job that fails while it lists holds safer ones back at each try**, for up to 5 s, and then rests for at most 5 s. Several such jobs
-  could leave little time between them. It was so at `0d44a62` too.
+  could leave little time between them. At `0d44a62` it was 1 s.
+
+The author then tried the first by hand: `mbr`, 1.8 GB, two nodes slow by 1 s, one destroyed, and two more paused and killed as its repair began. Helpers led
+153 batches, and 7 of those failed. It healed in 57 s, none of 2,060 requests failed, and every object read back with a site and two more nodes down. A second run
+had healed before the faults came, so this is not a test yet. Nine earlier runs, with the nodes slow by 1.5 s, never saw `healthy`, though no repair was left to do:
+**`status` waits 1.5 s for each node, and counts a slower one as missing**, while the healer waits 2.5 s and so leaves it alone.
 
 ## What failed, and why
 

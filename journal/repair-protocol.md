@@ -48,7 +48,8 @@ These were decided on paper, not measured.
   that had just lost a third fragment sat behind its own old job for minutes. The test of repair order found it. They now get five seconds.
 - The links' backlog was 4 s of their budget, and a gateway that hung took its share of that with it: once 0.52 of all that had moved, where
   the test allows 0.5. At 2.5 s two runs wasted 0.12 and 0.21, but a budget of 1 MB/s was then left a fifth to a third unused in 9 runs of 58.
-  It is now 3.6 s, which is a compromise and not a cure: each link needs a queue of its own.
+  It was 3.6 s for a while, and is 4 s now that [a late gateway is sent nothing](late-or-gone.md#two-thresholds-since-waiting-is-free).
+  Under load that still leaves up to 16% of a small budget unused: each link needs a queue of its own.
 - A write gave up on a node after 1.5 s, whatever it would cost to send the stripe again. With five labs on one disk, up to 27% more crossed the links.
   We first guessed that all nodes had stalled at once, and made lateness relative to the others. The log then showed single late nodes. Patience now
   also grows by a second for each megabyte that a site stores, so a paused node can hold a full stripe up for 8 s.
