@@ -66,6 +66,12 @@ Later rounds found these.
 
   The next 21 runs stored 504 to 536 MB. Failed attempts are still freed no sooner.
 
+Two are left, with their tests unchanged.
+
+- **A stall can spoil the meter's calibration.** With two more labs beside its five, `TestCrossSiteBytes` took 8 s over four status calls, and reckoned each at minus 99 kB,
+  presumably for the heartbeats that were not sent meanwhile. It then charged a repair with 0.058 between sites, where repair's own counter said 0.
+- `TestRepairKeepsToABudgetThatChangesLive` leaves up to 0.16 of the budget unused in 26 runs, where 0.2 is allowed.
+
 ## Small machines
 
 With one lab at a time on 4 cores, 2 of some 600 runs failed, and both causes are fixed. On 2 cores with 8 GB, the tests that need no outside
