@@ -209,7 +209,7 @@ second, one pass over 15 TB takes 17 days.
 
 ## Planted bugs
 
-`go test -tags planted -v ./test/planted` took 8 minutes on a busy machine, and caught all six.
+`go test -tags planted -v ./test/planted` takes 6 to 8 minutes, and caught all six, last at `4885e7f`.
 
 | bug | caught by | which said |
 |---|---|---|
