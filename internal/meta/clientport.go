@@ -69,6 +69,14 @@ type streamUntil struct {
 
 func (s streamUntil) Context() context.Context { return s.ctx }
 
+// SendMsg drops etcd's last words: it calls a watch that it is too late to open invalid, and the client believes it.
+func (s streamUntil) SendMsg(m any) error {
+	if err := s.ctx.Err(); err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(m)
+}
+
 func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	switch kindOf(req) {
 	case linearizableRead:

@@ -31,7 +31,8 @@ const pingEvery = 10 * time.Second
 //
 // It uses a member in its own site while one has a leader, and another member meanwhile. Reads and watches
 // move with it. A write that may have reached a member is never sent again: after an error, its outcome is
-// unknown. When for 4 s no member has named a leader, all but serializable reads fail with code Unavailable.
+// unknown. So it stays with a silent member for 8 s, and a caller that can safely repeat it sets a shorter deadline.
+// When for 4 s no member has named a leader, all but serializable reads fail with code Unavailable.
 // While every member is late, as when their disks stall, reads and unsent writes wait up to 8 s longer.
 // A member that takes 1 to 4 s to answer is used only while there is no better one.
 //

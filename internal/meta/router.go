@@ -19,9 +19,9 @@ import (
 const (
 	probeEvery   = 250 * time.Millisecond
 	probeTimeout = time.Second
-	abandonAfter = probeTimeout    // more, after a failed probe: one may have failed because this process stalled
 	outageAfter  = 4 * time.Second // without a leader, for all calls
 	stallLimit   = 2 * outageAfter // that does not count towards it, while no member answers at all
+	abandonAfter = stallLimit      // for writes sent to a member that fell silent: by then etcd has given them up too
 	resendPause  = 20 * time.Millisecond
 	shunFor      = 2 * scrubEvery // after a bad checksum
 )
@@ -201,17 +201,11 @@ func (r *router) learn(e *endpoint, h health, problem error) {
 	if now.Sub(r.led) < stallLimit && !slices.ContainsFunc(r.endpoints, (*endpoint).responds) {
 		r.stalled = now
 	}
-	replaced := r.current != nil && r.current.health >= shunned
-	if replaced {
+	if r.current != nil && r.current.health >= shunned {
 		r.led = now
 	}
 	for _, other := range r.endpoints {
-		// A member that refuses connections is either dead, and its calls have failed, or is finishing them.
-		limit := outageAfter
-		if replaced && status.Code(other.problem) != codes.Unavailable {
-			limit = abandonAfter
-		}
-		if other.health < shunned && now.Sub(other.failing) > limit {
+		if other.health < shunned && now.Sub(other.failing) > abandonAfter {
 			other.writes.end()
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -139,6 +140,26 @@ func TestAPromptMemberElsewhereComesBeforeAStarvedOne(t *testing.T) {
 		}
 		if n := members[0].puts.Load(); n > 0 {
 			t.Fatalf("%d writes went to the starved member", n)
+		}
+	})
+}
+
+func TestAWriteOutlastsAStallOfItsMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, members := laggingGroup(t, 2)
+		members[0].lag.Store(int64(outageAfter + 2*probeTimeout))
+		var late errgroup.Group
+		late.Go(func() error {
+			_, err := client.Put(t.Context(), &pb.PutRequest{})
+			return err
+		})
+		time.Sleep(2 * probeTimeout)
+		must(client.Put(t.Context(), &pb.PutRequest{}))
+		if err := late.Wait(); err != nil {
+			t.Error(err)
+		}
+		if stalled, other := members[0].puts.Load(), members[1].puts.Load(); stalled != 1 || other != 1 {
+			t.Errorf("the stalled member got %d writes and the other %d, want one each", stalled, other)
 		}
 	})
 }
