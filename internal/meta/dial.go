@@ -31,10 +31,10 @@ const pingEvery = 10 * time.Second
 //
 // It uses a member in its own site while one has a leader, and another member meanwhile. Reads and watches
 // move with it. A write that may have reached a member is never sent again: after an error, its outcome is
-// unknown. So it stays with a silent member for 8 s, and a caller that can safely repeat it sets a shorter deadline.
+// unknown. So it stays with a silent member for 12 s, and a caller that can safely repeat it sets a shorter deadline.
 // When for 4 s no member has named a leader, all but serializable reads fail with code Unavailable.
-// While every member is late, as when their disks stall, reads and unsent writes wait up to 8 s longer.
-// A member that takes 1 to 4 s to answer is used only while there is no better one.
+// While members are only late, as when their disks stall, reads and unsent writes wait up to 20 s longer.
+// A member that takes over a second to answer is used only while there is no better one.
 //
 // Values are stored with a checksum after them. Callers never see it, but it takes part in comparisons of
 // values by "<" and ">", so these are exact only where neither value is a prefix of the other, or the
@@ -97,7 +97,7 @@ func connect(target string, security grpccreds.TransportCredentials, more ...grp
 		grpc.WithTransportCredentials(security),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.2, Jitter: 0.2, MaxDelay: time.Second},
-			MinConnectTimeout: dialTimeout,
+			MinConnectTimeout: pingEvery,
 		}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingEvery, Timeout: pingEvery / 2}),
 		grpc.WithIdleTimeout(pingEvery), // or it would redial for ever a member that is no longer wanted

@@ -18,7 +18,7 @@ import (
 func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
 	k, garbled := kindOf(req), 0
 	req = addChecksums(req)
-	for giveUp := time.Now().Add(2 * outageAfter); ; {
+	for giveUp := time.Now().Add(resendFor); ; {
 		e, until, err := r.pick(ctx, k)
 		if err != nil {
 			return err

@@ -16,12 +16,15 @@ import (
 	"github.com/regrow-archive/regrow/internal/pace"
 )
 
+// Lateness moves new calls to another member at once, but fails none for a long time: the client may be the
+// one that is slow. Callers that cannot wait so long have deadlines.
 const (
 	probeEvery   = 250 * time.Millisecond
 	probeTimeout = time.Second
-	outageAfter  = 4 * time.Second // without a leader, for all calls
-	stallLimit   = 2 * outageAfter // that does not count towards it, while no member answers at all
-	abandonAfter = stallLimit      // for writes sent to a member that fell silent: by then etcd has given them up too
+	outageAfter  = 4 * time.Second  // in which members say that they have no leader, or refuse connections
+	stallLimit   = 20 * time.Second // that does not count towards it, while the rest are only late
+	abandonAfter = 12 * time.Second // for the calls at a member that answers no probe
+	resendFor    = 30 * time.Second // to members that take a call and fail it
 	resendPause  = 20 * time.Millisecond
 	shunFor      = 2 * scrubEvery // after a bad checksum
 )
@@ -45,16 +48,16 @@ type endpoint struct {
 
 	health  health
 	problem error
-	failing time.Time // since when it has named no leader
+	heard   time.Time // when it last answered a probe
 	garbled time.Time // when it last gave a bad checksum
 	writes  scope     // ends when the writes sent to it are given up
+	reads   scope     // the same, and when another member is chosen
 }
 
 var errLate = status.FromContextError(context.DeadlineExceeded).Err()
 
-// responds is true of a member that refuses connections too.
-func (e *endpoint) responds() bool {
-	return e.health != unknown && status.Code(e.problem) != codes.DeadlineExceeded
+func (e *endpoint) late() bool {
+	return e.health == unknown || status.Code(e.problem) == codes.DeadlineExceeded
 }
 
 // scope is a context that is made when first needed, and made anew after it has been ended.
@@ -86,10 +89,9 @@ type router struct {
 
 	mu      sync.Mutex
 	current *endpoint
-	tenure  scope     // ends when current changes
 	news    scope     // ends when any endpoint's health changes
 	led     time.Time // when current was last known to have a leader
-	stalled time.Time // when every member was last late, within stallLimit of that
+	stalled time.Time // see noteStall
 }
 
 func newRouter(ctx context.Context, group string, endpoints []*endpoint, log *slog.Logger) *router {
@@ -186,28 +188,35 @@ func (r *router) learn(e *endpoint, h health, problem error) {
 	if h != e.health {
 		r.news.end()
 	}
-	if h >= shunned || e.health >= shunned {
-		e.failing = now
+	if h >= leaderless {
+		e.heard = now
 	}
+	r.noteStall(now)
 	e.health, e.problem = h, problem
 	if next := choose(r.endpoints, r.current); next != r.current {
 		if next != nil && next.health == healthy && (!next.local || r.current != nil && !r.current.local) {
 			r.log.Info("using another etcd member", "group", r.group, "member", next.name)
 		}
 		r.current = next
-		r.tenure.end()
-	}
-	// When all are late together, a disk or a machine has stalled, and calls that were not sent can wait.
-	if now.Sub(r.led) < stallLimit && !slices.ContainsFunc(r.endpoints, (*endpoint).responds) {
-		r.stalled = now
 	}
 	if r.current != nil && r.current.health >= shunned {
 		r.led = now
 	}
 	for _, other := range r.endpoints {
-		if other.health < shunned && now.Sub(other.failing) > abandonAfter {
+		abandoned := other.health < leaderless && now.Sub(other.heard) >= abandonAfter
+		if abandoned {
 			other.writes.end()
 		}
+		if other != r.current && (r.current != nil || abandoned) {
+			other.reads.end()
+		}
+	}
+}
+
+// noteStall holds an outage off while no member says that it has no leader, and one may yet say that it has.
+func (r *router) noteStall(now time.Time) {
+	if r.current == nil && now.Sub(r.led) < stallLimit && slices.ContainsFunc(r.endpoints, (*endpoint).late) {
+		r.stalled = now
 	}
 }
 
@@ -237,6 +246,7 @@ func (r *router) pick(ctx context.Context, k kind) (*endpoint, context.Context, 
 	began := time.Now()
 	for {
 		r.mu.Lock()
+		r.noteStall(time.Now())
 		outage := min(time.Since(r.led), time.Since(r.stalled))
 		e, news, wait := r.current, r.news.get(), max(outageAfter-outage, probeEvery-time.Since(began))
 		var until context.Context
@@ -245,7 +255,7 @@ func (r *router) pick(ctx context.Context, k kind) (*endpoint, context.Context, 
 		case e != nil && e.health >= shunned && k == write:
 			until = e.writes.get()
 		case e != nil && (e.health >= shunned || k == localRead):
-			until = r.tenure.get()
+			until = e.reads.get()
 		case wait <= 0:
 			err = r.outage()
 		}

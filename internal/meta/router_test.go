@@ -163,3 +163,12 @@ func TestAWriteOutlastsAStallOfItsMember(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadStaysWithALateMemberWhileThereIsNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, members := laggingGroup(t, 1)
+		const lag = outageAfter + probeTimeout // so that every probe fails
+		members[0].lag.Store(int64(lag))
+		must(client.Range(t.Context(), &pb.RangeRequest{}))
+	})
+}
