@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -43,11 +44,16 @@ type launch struct {
 }
 
 func TestMain(m *testing.M) {
-	if os.Getenv(launchEnv) == "" {
+	flag.Parse()
+	run := runApart
+	switch {
+	case os.Getenv(launchEnv) != "":
+		go func() { io.Copy(io.Discard, os.Stdin); os.Exit(1) }()
+		run = runLaunch
+	case os.Getenv(apartEnv) != "" || testFlag("list") != "" || testFlag("bench") != "":
 		os.Exit(m.Run())
 	}
-	go func() { io.Copy(io.Discard, os.Stdin); os.Exit(1) }()
-	if err := runLaunch(); err != nil {
+	if err := run(); err != nil {
 		fmt.Fprintln(os.Stderr, "fatal:", err)
 		os.Exit(1)
 	}
