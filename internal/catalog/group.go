@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,12 +13,13 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/pace"
 	"github.com/regrow-archive/regrow/internal/stripe"
 )
 
 const (
-	patience   = 5 * time.Second         // for one call, with its retries: longer than an election
-	attemptFor = 1500 * time.Millisecond // after which a write counts as lost, as it is when the leader changes
+	patience   = 5 * time.Second // for one call, with its retries: longer than an election
+	mostCopies = 3               // of a write that are awaited at once; while none is answered, they are spread over the patience
 	retryAfter = 50 * time.Millisecond
 	maxOps     = 128     // etcd's default limit on a transaction
 	maxRequest = 1 << 20 // bytes, a little under its default limit
@@ -128,29 +130,44 @@ func (g *group) send(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost 
 	return inner, lost, nil
 }
 
-// repeat is send without the check of the stamp.
-func (g *group) repeat(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost bool, err error) {
+type answer struct {
+	*clientv3.TxnResponse
+	err error
+}
+
+// repeat is send without the check of the stamp. A write that is late may have gone with a leader, so a copy
+// follows it. But it is still awaited, or a group that is merely slow would never be heard.
+func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, lost bool, err error) {
+	var copies sync.WaitGroup
+	defer copies.Wait()
 	ctx, cancel := context.WithTimeout(ctx, g.patience)
 	defer cancel()
-	limit := g.patience // etcd does not lose a read, so a slow one is best left to finish
+	late := 2 * g.patience // which is never: etcd does not lose a read
 	if slices.ContainsFunc(slices.Concat(t.then, t.otherwise), func(op clientv3.Op) bool { return !op.IsGet() }) {
-		limit = attemptFor
+		late = g.patience / mostCopies
 	}
-	for err = ctx.Err(); ctx.Err() == nil; {
-		attempt, stop := context.WithTimeout(ctx, limit)
-		r, err = g.kv.Txn(attempt).If(t.when...).Then(t.then...).Else(t.otherwise...).Commit()
-		stop()
-		switch {
-		case err == nil:
-			return r, lost, nil
-		case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
-			return nil, lost, fmt.Errorf("%w: %v", ErrInvalid, err)
-		case !errors.Is(err, rpctypes.ErrNoLeader): // which is refused before it is proposed
-			lost = true
+	answers, awaited := make(chan answer, mostCopies), 0
+	for ctx.Err() == nil || awaited > 0 {
+		if ctx.Err() == nil && awaited < mostCopies {
+			awaited++
+			copies.Go(func() {
+				r, err := g.kv.Txn(ctx).If(t.when...).Then(t.then...).Else(t.otherwise...).Commit()
+				answers <- answer{r, err}
+			})
 		}
 		select {
-		case <-ctx.Done():
-		case <-time.After(retryAfter):
+		case <-time.After(late):
+		case a := <-answers:
+			awaited, err = awaited-1, a.err
+			switch {
+			case err == nil:
+				return a.TxnResponse, lost || awaited > 0, nil
+			case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
+				return nil, lost, fmt.Errorf("%w: %v", ErrInvalid, err)
+			case !errors.Is(err, rpctypes.ErrNoLeader): // which is refused before it is proposed
+				lost = true
+			}
+			pace.Sleep(ctx, retryAfter)
 		}
 	}
 	return nil, lost, fmt.Errorf("%w: group %d: %v", ErrUnavailable, g.id, errors.Join(err, context.Cause(ctx)))
