@@ -99,26 +99,46 @@ func (p *clientPort) write(ctx context.Context, req any, handle grpc.UnaryHandle
 		return nil, rpctypes.ErrGRPCNoLeader
 	}
 	defer p.run.writes.Release(1)
-	changed := p.run.LeaderChangedNotify()
+	outlast := watchTerm(p.run, p.barrier)
 	if p.run.Lead() == 0 {
 		return nil, rpctypes.ErrGRPCNoLeader // which tells the client that nothing was done
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		select {
-		case <-ctx.Done():
-		case <-changed:
-			_ = p.barrier.wait(ctx) // if the new leader has the proposal, it is applied by now
-			pace.Sleep(ctx, heartbeat)
-			cancel(rpctypes.ErrGRPCTimeoutDueToLeaderFail)
-		}
+		outlast(ctx)
+		cancel(rpctypes.ErrGRPCTimeoutDueToLeaderFail)
 	}()
 	resp, err := handle(ctx, req)
 	if cause := context.Cause(ctx); err != nil && cause == rpctypes.ErrGRPCTimeoutDueToLeaderFail {
 		err = cause
 	}
 	return resp, err
+}
+
+// leadership is what a member knows of its leader. Term is that of the last entry applied.
+type leadership interface {
+	Term() uint64
+	LeaderChangedNotify() <-chan struct{}
+}
+
+// watchTerm notes the term. The function returned waits until ctx ends, or all that a later leader took over
+// has been applied. Finding the same leader again, after a few missed heartbeats, loses nothing.
+func watchTerm(l leadership, b *barrier) (outlast func(context.Context)) {
+	term, changed := l.Term(), l.LeaderChangedNotify()
+	return func(ctx context.Context) {
+		for over := false; !over && ctx.Err() == nil; {
+			select {
+			case <-ctx.Done():
+			case <-changed:
+				next, err := l.LeaderChangedNotify(), b.wait(ctx)
+				pace.Sleep(ctx, heartbeat) // for an answer to be taken
+				if err == nil {
+					changed, over = next, l.Term() != term
+				}
+			}
+		}
+	}
 }
 
 // hush holds new writes back until the leader has changed, and returns once none is under way.

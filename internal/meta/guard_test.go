@@ -311,12 +311,14 @@ func TestFlippedBitsInAStoppedMember(t *testing.T) {
 func TestFlippedBitInARunningLeader(t *testing.T) {
 	g, l := busyGroup(t)
 	leader := g.leader()
-	id, client := g.id(leader), g.dial(g.members[leader].Site)
+	client := g.dial(g.members[leader].Site)
 	must(client.Put(t.Context(), "canary", canary))
 	l.advance(0, 1, 2, 3)
 	raw := must(endpointsOf(g.cluster, &topology.Group{Members: g.members[leader : leader+1]}, 0, g.admin()))[0].conn
 	defer raw.Close()
+	var id uint64
 	g.await("the member serves the flipped value", func() bool {
+		id = g.id(leader)                 // it may have found the last flip first, and must be left to rejoin
 		g.signal(syscall.SIGSTOP, leader) // bbolt moves pages, so the flip would miss, or strike something else
 		time.Sleep(50 * time.Millisecond)
 		g.flip(leader, "member/snap/db", canary)

@@ -72,7 +72,10 @@ func TestMembersDefragmentInTurn(t *testing.T) {
 	g := startGroup(t, 0)
 	client, value := g.dial(0), string(make([]byte, 1<<20))
 	for range defragAbove>>20 + 4 {
-		must(client.Put(t.Context(), "big", value))
+		g.await("a large value is stored", func() bool { // an election may fail any one write
+			_, err := client.Put(t.Context(), "big", value)
+			return err == nil
+		})
 	}
 	l := g.load()
 	must(client.Compact(t.Context(), must(client.Delete(t.Context(), "big")).Header.Revision, clientv3.WithCompactPhysical()))

@@ -2,6 +2,7 @@ package labtest
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 )
 
@@ -39,13 +40,14 @@ func (c *Cluster) Gauge() Gauge {
 	c.t.Helper()
 	g := Gauge{c: c}
 	c.Status() // opens the connections that a status call needs
-	const wait, polls = 4 * time.Second, 4
+	const wait, polls = 4 * time.Second, 5
 	g.perSecond = g.Measure(func() { time.Sleep(wait) }) / wait.Seconds()
-	g.perPoll = g.Measure(func() {
-		for range polls {
-			c.Status()
-		}
-	}) / polls
+	var costs []float64
+	for range polls {
+		costs = append(costs, g.Measure(func() { c.Status() }))
+	}
+	slices.Sort(costs)
+	g.perPoll = costs[polls/2] // a call that meets a stall seems to cost less than nothing, since heartbeats stop too
 	c.Note("idle links carry %.0f B/s, and a status call %.0f B", g.perSecond, g.perPoll)
 	return g
 }
