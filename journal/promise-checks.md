@@ -174,8 +174,8 @@ changes showed no way to lose data, answer wrongly or wait for ever. It did show
 The author then tried the first by hand: `mbr`, 1.8 GB, two nodes slow by 1 s, one destroyed, and two more paused and killed as its repair began. Helpers led
 153 batches, and 7 of those failed. It healed in 57 s, none of 2,060 requests failed, and every object read back with a site and two more nodes down. A second run
 had healed before the faults came, so this is not a test yet. Nine earlier runs, with the nodes slow by 1.5 s, never saw `healthy`, though no repair was left to do:
-**`status` waits 1.5 s for each node, and counts a slower one as missing**, while the healer waits 2.5 s and so leaves it alone. A lab with one such node and no other fault
-showed the same, and at 1 s it did so in one look of two.
+`status` waited 1.5 s for each node, and counted a slower one as missing, while the healer waits 2.5 s and so left it alone. A node that is known to be
+so slow now counts as present until a poll fails (`TestANodeThatIsVerySlowIsNotReportedMissing`). If its power is cut, `healthy` is up to 3 s out of date.
 
 ## What failed, and why
 

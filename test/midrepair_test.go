@@ -112,6 +112,18 @@ func TestSlowNodesCostFewCrossSiteBytes(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsVerySlowIsNotReportedMissing(t *testing.T) {
+	c := labtest.Start(t)
+	c.Fill(20e6, labtest.Mixed)
+	node := c.Nodes(c.Sites[1])[0]
+	c.Lab("slow", node, "--by", "1700ms") // later than status waits, sooner than the healer gives up
+	c.Await("healthy, with a slow node", func(s *report.Status) bool { return s.Healthy && labtest.Node(s, node).State == "slow" })
+	c.Lab("kill", node)
+	if s := c.Status(); s.Healthy && s.Repair.RebuiltBytes == 0 {
+		t.Error("the cluster is still called healthy without it")
+	}
+}
+
 func TestHelpersThatQueueForTheirDisksAreNotTakenForStalled(t *testing.T) {
 	c := labtest.Start(t, "--node-rate", "500kB")
 	c.Fill(200e6, labtest.Mixed)

@@ -74,12 +74,18 @@ func (h *leader) processes() (all []*watched) {
 	return all
 }
 
-// missing gives this site's positions that are doubted, or whose nodes have not answered since then.
+// absent says whether a node missed the roll call. One too slow to finish a poll and answer another
+// would miss them all, so it counts as present until a poll fails.
+func (n *member) absent(asked time.Time) bool {
+	return n.state() >= schedule.Silent || n.askedAt.Before(asked) && n.latencies[0] < rollCallLimit/2
+}
+
+// missing gives this site's positions that are doubted, or whose nodes are absent.
 func (h *leader) missing(v *volume.Volume, since time.Time) (s code.Set) {
 	w := h.work[v.ID]
 	for p := range v.Positions(h.site).All() {
 		n := h.nodes[v.Nodes[p]]
-		if n == nil || n.state() >= schedule.Silent || n.askedAt.Before(since) || w != nil && w.doubts[n.ID] != (doubt{}) {
+		if n == nil || n.absent(since) || w != nil && w.doubts[n.ID] != (doubt{}) {
 			s = s.With(p)
 		}
 	}
@@ -141,7 +147,7 @@ func (n *member) label(asked time.Time, doubted, draining bool, slots int) strin
 		return "drained"
 	case n.dead:
 		return "dead"
-	case n.state() == schedule.Silent || n.askedAt.Before(asked):
+	case n.absent(asked):
 		return "silent"
 	case draining || n.last.Broken != "":
 		return "draining"
