@@ -55,5 +55,5 @@ places where a slow machine could lose a write: the member slept 100 ms for its 
 connections (now it ends the watches, and lets gRPC drain); the client gave up on writes to a member that was draining
 because it refused probes; and the leader waited only 0.7 s for writes under way (now 2 s, asking only members that
 answer). Six of six runs then passed, at load 90 to 160. At load 290 three calls failed, at the same instant as one in
-another test's group, so the clients' process had stalled. A client now probes once more before it gives a write up. A stall
-of over 2 s still fails the writes under way, as it must if a paused member is to be left in that time.
+another test's group, so the clients' process had stalled. One more probe before giving a write up only made that rarer.
+We had thought that a paused member could not be left without giving up its writes, and that was [wrong](etcd-patience.md).

@@ -21,7 +21,7 @@ interrupt every thread, and cannot interrupt a copy or a SIMD kernel that is fau
 | A missed probe starts each call's timer, and an answer stops it. | The timer is a microsecond for each byte at stake: 6 s for a site's part of a stripe, and next to nothing for a small object. |
 | Probes and polls time out by a clock that stops when their own process does. | A prober that stalled used to blame all its peers at once. |
 | A site that failed a read is asked again if there is no other way. | Single helpers already had that second chance. `TestReadsOutlastAStallInASiteThatTheyNeed` pauses such a site for 4 s. |
-| While every etcd member is late, calls that were not sent wait up to 8 s more. | One test's client gave up after 4 s on a member that had not answered. We guess at a stall of the disk, and could not repeat it. |
+| While every etcd member is late, calls that were not sent wait up to 8 s more. | One test's client gave up after 4 s on a member that had not answered. We guessed at a stall of the disk, [probably wrongly](etcd-patience.md). |
 | Repair's bytes are held back from a gateway once it is 0.4 s late with a probe. | See below. |
 
 **The price.** When a site is really cut off, a large write that was under way now waits about 8 s, not 2, before it goes to three sites, and other large

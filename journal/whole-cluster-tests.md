@@ -65,12 +65,10 @@ Later rounds found these.
   | **and for three** | 512 to 528 | 22 to 61 |
 
   The next 21 runs stored 504 to 536 MB. Failed attempts are still freed no sooner.
+- **A stall spoiled the meter's calibration.** With two more labs beside its five, `TestCrossSiteBytes` took 8 s over four status calls, and reckoned each at minus 99 kB,
+  presumably for the heartbeats that were not sent meanwhile. It then charged a repair with 0.058 between sites, where repair's own counter said 0. It now takes the median of five.
 
-Two are left, with their tests unchanged.
-
-- **A stall can spoil the meter's calibration.** With two more labs beside its five, `TestCrossSiteBytes` took 8 s over four status calls, and reckoned each at minus 99 kB,
-  presumably for the heartbeats that were not sent meanwhile. It then charged a repair with 0.058 between sites, where repair's own counter said 0.
-- `TestRepairKeepsToABudgetThatChangesLive` leaves up to 0.16 of the budget unused in 26 runs, where 0.2 is allowed.
+One is left, with its test unchanged: `TestRepairKeepsToABudgetThatChangesLive` leaves up to 0.16 of the budget unused in 26 runs, where 0.2 is allowed.
 
 ## Small machines
 
