@@ -181,3 +181,31 @@ That rule is looser by one import, and both are still pure.
 Someone who did not write that change read it, and found it **as strict as the old form**: the demands, limits, waits and load are the same,
 the volume must still be `queued` beforehand, and `checkNoneOvertakes` and `checkStartOrder` still see the small volumes. Those are only no longer
 aimed at, and should the standstill ever finish a larger one, the test fails rather than passes.
+
+## etcd's tests on a busy host
+
+Five changes followed failures on a host that stalled. These verdicts come from reading them, from planted failures, and from
+timing the client on a simulated clock. The package was not run for them, so the counts of runs are their author's.
+
+| change | was the old form wrong? | verdict |
+|---|---|---|
+| Each test of `internal/meta` has its own process. | In part. One process with 27 groups' links and clients stalled for seconds, even in a test with no faults. | **Weaker in one respect.** Demands, limits and the number of groups at once are the same. But no client of a real group is starved now. |
+| `TestMembersDefragmentInTurn` repeats its 68 large writes. | Only if the leader was lost. | **Weaker.** It forgives any error, for a minute a write. No other test here demands that a healthy group takes 1 MiB writes. |
+| `router_test.go` follows `stallLimit`, from 8 to 20 s. | No. The product's promise changed. | **Two limits are wider**, from 13 to 25 s and from 12 to 24 s. The stall that must be survived is longer, which is stricter. |
+| `TestFlippedBitInARunningLeader` waits for the member before each flip. | Yes. It damaged each new copy, so the member could never rejoin. | As strict. The id must now change after the last flip. In both forms a second flip may strike a follower. |
+| The meter takes the median of five status calls. | Yes. No call costs minus 99 kB. | As strict. No limit changed, and one odd call can no longer move the figure either way. |
+
+**Processes.** Moving only the links out did not help (0 of 5 runs), so the starved clients mattered too, and they are the product's.
+A test that pauses a client's process again and again, under load and with the audit, would restore that. With a process each,
+9 runs of 11 passed. A planted failure, panic, race, early exit and hang each failed the package. `-count`, `-v`, `-list` and `-bench`
+work. But `-run 'A/x|B'` passes without running B, a subtest's name is ignored, and `-fuzz` does nothing. `test/run` uses none of these.
+
+**Large writes.** To be as strict, the test should repeat a write only after `Unavailable` and a rise in Raft's term, and fail if that
+happens more than twice or so. Otherwise a group whose large writes depose its leader would pass.
+
+**The wider limits.** A stall of every member is now meant to take that long. `TestAStarvedGroupWithNoLeaderIsAnOutage` is different: its
+members say within 1.5 s that they have no leader, and the refusal went from 10.5 to 22.5 s. It should keep its 12 s, written as a number,
+and the client should meet it.
+
+**Since then.** The runner steps aside for `-fuzz` and for subtests. `TestStarvedClientsAndLinksGetNoWrongAnswer` pauses the clients' process six times, with the audit.
+A large write is repeated only after its leader fell, once for each term, and twice at most. The limit of 12 s is back, and the client meets it.

@@ -163,7 +163,7 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 			case err == nil:
 				return a.TxnResponse, lost || awaited > 0, nil
 			case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
-				return nil, lost, fmt.Errorf("%w: %v", ErrInvalid, err)
+				return nil, lost || awaited > 0, fmt.Errorf("%w: %v", ErrInvalid, err)
 			case !errors.Is(err, rpctypes.ErrNoLeader): // which is refused before it is proposed
 				lost = true
 			}

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -17,12 +19,16 @@ const apartEnv = "META_TEST_APART"
 
 func testFlag(name string) any { return flag.Lookup("test." + name).Value.(flag.Getter).Get() }
 
-// runApart gives each test a process, with as many at once as would otherwise share one. A test's process carries
-// its group's links, and under the race detector thirty groups in one held up each other's packets for seconds.
+// plainTests says whether the flags ask for whole tests and nothing else.
+func plainTests() bool {
+	return testFlag("list") == "" && testFlag("bench") == "" && testFlag("fuzz") == "" && !strings.Contains(testFlag("run").(string), "/")
+}
+
+// runApart gives each test a process, with as many at once as would otherwise share one. Under the race detector,
+// the links and clients of thirty groups in one process held each other up for seconds.
 func runApart() error {
 	self := must(os.Executable())
-	pattern, _, _ := strings.Cut(testFlag("run").(string), "/")
-	names, err := exec.Command(self, "-test.list", cmp.Or(pattern, ".")).Output()
+	names, err := exec.Command(self, "-test.list", cmp.Or(testFlag("run").(string), ".")).Output()
 	if err != nil {
 		return fmt.Errorf("listing the tests: %w", err)
 	}
@@ -34,8 +40,10 @@ func runApart() error {
 			continue
 		}
 		tests.Go(func() error {
+			runtime.LockOSThread() // the child dies with this thread
 			cmd := exec.Command(self, append(slices.Clip(flags), "-test.run=^"+name+"$")...)
 			cmd.Env = append(os.Environ(), apartEnv+"=1")
+			cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 			out, err := cmd.CombinedOutput()
 			os.Stdout.Write(out)
 			if err != nil {

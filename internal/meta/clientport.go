@@ -123,7 +123,7 @@ type leadership interface {
 }
 
 // watchTerm notes the term. The function returned waits until ctx ends, or all that a later leader took over
-// has been applied. Finding the same leader again, after a few missed heartbeats, loses nothing.
+// has been applied. If a member finds the same leader again, after a few missed heartbeats, its proposal may well live.
 func watchTerm(l leadership, b *barrier) (outlast func(context.Context)) {
 	term, changed := l.Term(), l.LeaderChangedNotify()
 	return func(ctx context.Context) {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -126,6 +128,19 @@ func TestRollingRestartFailsNoCall(t *testing.T) {
 	}
 	if n := l.failures.Load() - before; n > 0 {
 		t.Errorf("%d calls failed", n)
+	}
+	l.verify()
+}
+
+func TestStarvedClientsAndLinksGetNoWrongAnswer(t *testing.T) {
+	if os.Getenv(apartEnv) == "" {
+		t.Skip("it would stop the other tests too")
+	}
+	_, l := busyGroup(t)
+	for _, seconds := range []float64{0.5, 1.5, 2.5, 5, 0.2, 1} {
+		script := fmt.Sprintf("kill -STOP $PPID; sleep %v; kill -CONT $PPID", seconds)
+		must(0, exec.Command("sh", "-c", script).Run())
+		l.advance(0, 1, 2, 3)
 	}
 	l.verify()
 }

@@ -50,7 +50,7 @@ func TestMain(m *testing.M) {
 	case os.Getenv(launchEnv) != "":
 		go func() { io.Copy(io.Discard, os.Stdin); os.Exit(1) }()
 		run = runLaunch
-	case os.Getenv(apartEnv) != "" || testFlag("list") != "" || testFlag("bench") != "":
+	case os.Getenv(apartEnv) != "" || !plainTests():
 		os.Exit(m.Run())
 	}
 	if err := run(); err != nil {

@@ -105,28 +105,28 @@ func newRouter(ctx context.Context, group string, endpoints []*endpoint, log *sl
 // probe keeps an endpoint's health up to date, for as long as that could change the choice.
 func (r *router) probe(ctx context.Context, e *endpoint) {
 	defer e.conn.Close()
-	last := unknown
+	tardy := false // its last answer came late
 	for ctx.Err() == nil {
 		if wanted, news := r.wants(e); !wanted {
-			last = unknown
+			tardy = false
 			select {
 			case <-ctx.Done():
 			case <-news.Done():
 			}
 			continue
 		}
-		next := time.Now().Add(probeEvery)
-		h, problem := r.ask(ctx, e, last)
-		if last = h; ctx.Err() == nil {
+		began := time.Now()
+		h, problem := r.ask(ctx, e, tardy)
+		if tardy = h != silent && time.Since(began) >= probeTimeout; ctx.Err() == nil {
 			r.learn(e, h, problem)
 		}
-		pace.Sleep(ctx, time.Until(next))
+		pace.Sleep(ctx, probeEvery-time.Since(began))
 	}
 }
 
 // ask makes one probe. After probeTimeout the member counts as silent, so that calls move on, but its answer
 // is still awaited: when all members are starved of processor time, a slow one is better than none.
-func (r *router) ask(ctx context.Context, e *endpoint, last health) (health, error) {
+func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, error) {
 	ctx, cancel := context.WithTimeout(ctx, outageAfter)
 	defer cancel()
 	var state *pb.StatusResponse
@@ -141,7 +141,7 @@ func (r *router) ask(ctx context.Context, e *endpoint, last health) (health, err
 	select {
 	case err = <-answered:
 	case <-time.After(probeTimeout):
-		if last != slow { // or its reads would be cut short by every probe
+		if !tardy { // or what it said last would be forgotten at every probe
 			r.learn(e, silent, errLate)
 		}
 		h, err = slow, <-answered

@@ -121,7 +121,7 @@ func TestAStarvedGroupWithNoLeaderIsAnOutage(t *testing.T) {
 			members[i].lag.Store(int64(probeTimeout * 3 / 2))
 		}
 		time.Sleep(2 * probeTimeout)
-		ctx, cancel := context.WithTimeout(t.Context(), stallLimit+outageAfter)
+		ctx, cancel := context.WithTimeout(t.Context(), 12*time.Second)
 		defer cancel()
 		if _, err := client.Put(ctx, &pb.PutRequest{}); status.Code(err) != codes.Unavailable {
 			t.Error(err)

@@ -2,12 +2,14 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"golang.org/x/sync/errgroup"
@@ -71,11 +73,15 @@ func TestMembersDefragmentInTurn(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t, 0)
 	client, value := g.dial(0), string(make([]byte, 1<<20))
-	for range defragAbove>>20 + 4 {
-		g.await("a large value is stored", func() bool { // an election may fail any one write
-			_, err := client.Put(t.Context(), "big", value)
-			return err == nil
-		})
+	term := func() uint64 { return g.status(g.leader()).GetRaftTerm() }
+	first, excused := term(), uint64(0)
+	for stored := 0; stored < defragAbove>>20+4; {
+		_, err := client.Put(t.Context(), "big", value)
+		if err == nil {
+			stored++
+		} else if excused++; !errors.Is(err, rpctypes.ErrTimeoutDueToLeaderFail) || excused > min(2, term()-first) {
+			t.Fatal(err) // a stalled machine may cause an election or two, and each may fail one write
+		}
 	}
 	l := g.load()
 	must(client.Compact(t.Context(), must(client.Delete(t.Context(), "big")).Header.Revision, clientv3.WithCompactPhysical()))
