@@ -38,6 +38,9 @@ const (
 	// and a gateway that hangs would take more paid bytes with it. A shorter one leaves links idle.
 	backlog = 4 * time.Second
 	overdue = 5 * time.Second
+	// diskBacklog is how much of the disks' rates batches that need no link may ask for, while others do. A disk
+	// serves repair in turn, so those others would wait in a longer queue, and their links would stand idle.
+	diskBacklog = time.Second
 	// headStart is how long a more urgent job that is still listing keeps the others back.
 	headStart = surveyLimit
 )
@@ -50,6 +53,7 @@ type throttle struct {
 	leads    schedule.Leads
 	weight   float64
 	crossing int64
+	inside   int64 // the intake of those that need no link
 }
 
 // ticket is one batch's claim on the site.
@@ -96,6 +100,9 @@ func (th *throttle) count(t *ticket, sign int64) {
 	th.weight, t.job.weight = th.weight+weight, t.job.weight+weight
 	th.crossing, t.job.crossing = th.crossing+crossing, t.job.crossing+crossing
 	th.leads.Add(t.lead, t.Burden, sign)
+	if t.crossing == 0 {
+		th.inside += sign * t.Intake
+	}
 }
 
 // admitNext lets batches go while there is room, those with the least margin first. Jobs whose
@@ -109,10 +116,11 @@ func (h *leader) admitNext() {
 	slices.SortStableFunc(th.waiting, func(a, b *ticket) int {
 		return cmp.Or(a.job.Turn(b.job.Job), cmp.Compare(a.job.progress(), b.job.progress()))
 	})
-	room, listing := h.backlogBytes(), h.listing()
+	linkRoom, diskRoom, listing := h.backlogBytes(), h.diskBacklogBytes(), h.listing()
 	th.waiting = slices.DeleteFunc(th.waiting, func(t *ticket) bool {
-		if th.weight >= th.window.Size || t.crossing > 0 && room > 0 && th.crossing >= room ||
-			listing != nil && listing.Urgency(t.job.Job) < 0 {
+		linksFull := t.crossing > 0 && linkRoom > 0 && th.crossing >= linkRoom
+		disksFull := t.crossing == 0 && th.crossing > 0 && diskRoom > 0 && th.inside >= diskRoom
+		if th.weight >= th.window.Size || linksFull || disksFull || listing != nil && listing.Urgency(t.job.Job) < 0 {
 			return false
 		}
 		// A job's first batch goes to a busy lead too, so that jobs begin in order.
@@ -154,7 +162,7 @@ func (h *leader) blocks(j *job, now time.Time) bool {
 		return false
 	}
 	// One that has failed may never ask, and would have this job start over at each of its tries.
-	if next := h.listing(); next != nil && next.Margin < j.Margin && h.work[next.Volume].failures == 0 && next.Crosses(h.Cluster(), h.site) {
+	if next := h.listing(); next != nil && next.Margin < j.Margin && h.work[next.Volume].failures == 0 && next.Crosses {
 		return true
 	}
 	return slices.ContainsFunc(h.throttle.waiting, func(t *ticket) bool {
@@ -186,6 +194,16 @@ func (h *leader) backlogBytes() (bytes int64) {
 			return 0
 		}
 		bytes += int64(float64(budget) * backlog.Seconds())
+	}
+	return bytes
+}
+
+// diskBacklogBytes is zero if the site's disks have no caps. The window then sees their queues.
+func (h *leader) diskBacklogBytes() (bytes int64) {
+	for _, n := range h.nodes {
+		if n.state() < schedule.Silent {
+			bytes += int64(float64(n.DiskRate) * diskBacklog.Seconds())
+		}
 	}
 	return bytes
 }

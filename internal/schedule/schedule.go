@@ -90,10 +90,11 @@ type Job struct {
 	Slow     code.Set
 	Margin   int
 	Bytes    int64  // left to rebuild
+	Crosses  bool   // the site has lost more than its own parities make up for, so it needs the links
 	Chore    bool   // nothing is lost: it only moves or releases slots
 	Waits    string // empty if it runs
-	// Next is for a queued job whose turn is near. It lists its stripes now, so that the site never waits
-	// for that, and takes whatever room the running jobs leave.
+	// Next is for a queued job whose turn is near, or that needs no link while those before it wait for one.
+	// It lists its stripes now, so that the site never waits for that, and takes whatever room they leave.
 	Next bool
 
 	from     *Volume
@@ -165,16 +166,6 @@ func (v *Volume) standing() int {
 // Started says whether the job should be under way, if only to list its stripes.
 func (a Job) Started() bool { return a.Waits == "" || a.Next }
 
-// Crosses says whether the job's plan, as things stand, needs the links into its site.
-func (a Job) Crosses(c *topology.Cluster, site topology.SiteID) bool {
-	v, wanted := a.from, a.wanted.Intersect(a.Unusable)
-	if wanted.Empty() {
-		return false
-	}
-	plan, err := v.Code().PlanRepair(wanted, code.Situation{Site: v.Index(site), Unusable: a.Unusable, Prices: v.Prices(c)})
-	return err == nil && plan.Cost.CrossSite > 0
-}
-
 // Turn orders the batches of jobs that are under way.
 func (a Job) Turn(b Job) int {
 	if urgency := a.Urgency(b); urgency != 0 || a.Next == b.Next {
@@ -227,7 +218,9 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 		return job, false
 	}
 	job.Missing = job.Unusable.Union(doubted)
-	job.Margin = v.Code().Margin(job.Missing)
+	c, here := v.Code(), job.Unusable.Intersect(v.Positions(d.ID))
+	job.Margin = c.Margin(job.Missing)
+	job.Crosses = !job.wanted.Intersect(here).Empty() && c.Width()-here.Len() < c.Share()
 	return job, true
 }
 
@@ -240,7 +233,7 @@ func (d *decision) dispatch() {
 		}
 	}
 	places = max(places, leastJobs)
-	next := places
+	next, behind := places, 0
 	for i := range d.Queue {
 		job := &d.Queue[i]
 		running := job.from.Running != 0
@@ -249,15 +242,22 @@ func (d *decision) dispatch() {
 			continue
 		case job.Waits != "":
 		case places <= 0:
-			if job.Waits = Queued; next > 0 && d.obstacle(job) == "" {
-				job.Next, next = true, next-1
+			// Each job that waits for a link leaves disks idle, so one that needs no link may come up behind it.
+			fills := behind > 0 && !job.Crosses && !job.Chore && job.Bytes > 0
+			job.Waits, job.Next = Queued, (next > 0 || fills) && d.obstacle(job) == ""
+			if job.Next && next > 0 {
+				next--
+			} else if job.Next {
+				behind--
 			}
 		default:
 			job.Waits = d.obstacle(job)
 		}
 		// One that is being sealed keeps its place, or a safer one would start only to be stopped.
 		if job.Waits == "" || job.Waits == Sealing && !running {
-			places--
+			if places--; job.Crosses {
+				behind++
+			}
 		}
 		switch {
 		case job.Started() && !running:

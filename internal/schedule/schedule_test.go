@@ -198,3 +198,47 @@ func TestARunningRepairIsAbortedWhenItsHolderReturns(t *testing.T) {
 		t.Fatalf("%+v", orders)
 	}
 }
+
+func TestJobsThatNeedNoLinkComeUpBehindThoseThatWaitForOne(t *testing.T) {
+	for profile, behind := range map[string]int{"local": 16, "mbr": 0} {
+		s := site(profile, 200)
+		for i := range 3 {
+			s.Nodes[2*i].State = Dead
+		}
+		var running, next, overtaking int
+		passed := false
+		for _, job := range settle(t, s).Queue {
+			switch {
+			case !job.Started():
+				passed = true
+			case !job.Next:
+				running++
+			case !passed:
+				next++
+			case job.Crosses:
+				t.Fatalf("%s: %+v would take the links from a more urgent job", profile, job)
+			default:
+				overtaking++
+			}
+		}
+		if running != 16 || next != 16 || overtaking != behind {
+			t.Errorf("%s: %d jobs run, %d are next and %d overtake, want 16, 16 and %d", profile, running, next, overtaking, behind)
+		}
+	}
+}
+
+func TestAJobCrossesJustIfItsPlanDoes(t *testing.T) {
+	for _, profile := range []string{"rs", "msr", "mbr", "hybrid", "local"} {
+		for lost := 1; lost <= 3; lost++ {
+			s := site(profile, 1)
+			for i := range lost {
+				holder(s, i).State = Dead
+			}
+			job, v := settle(t, s).Queue[0], s.Volumes[0]
+			plan, err := v.Code().PlanRepair(job.Missing, code.Situation{Site: v.Index(0), Unusable: job.Unusable})
+			if err != nil || job.Crosses != (plan.Cost.CrossSite > 0) {
+				t.Errorf("%s with %d lost: crosses is %v, error %v", profile, lost, job.Crosses, err)
+			}
+		}
+	}
+}
