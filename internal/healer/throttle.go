@@ -38,6 +38,10 @@ const (
 	// and a gateway that hangs would take more paid bytes with it. A shorter one leaves links idle.
 	backlog = 4 * time.Second
 	overdue = 5 * time.Second
+	// Each gateway has its own queue and share of the budget, and one runs dry if the backlog is only a few
+	// large stripes. So it stretches until there are this many for each.
+	batchesPerGateway = 4
+	mostStretch       = 3
 	// diskBacklog is how much of the disks' rates batches that need no link may ask for, while others do. A disk
 	// serves repair in turn, so those others would wait in a longer queue, and their links would stand idle.
 	diskBacklog = time.Second
@@ -53,6 +57,7 @@ type throttle struct {
 	leads    schedule.Leads
 	weight   float64
 	crossing int64
+	crossers int   // the batches that those bytes are in
 	inside   int64 // the intake of those that need no link
 }
 
@@ -102,6 +107,8 @@ func (th *throttle) count(t *ticket, sign int64) {
 	th.leads.Add(t.lead, t.Burden, sign)
 	if t.crossing == 0 {
 		th.inside += sign * t.Intake
+	} else {
+		th.crossers += int(sign)
 	}
 }
 
@@ -117,8 +124,10 @@ func (h *leader) admitNext() {
 		return cmp.Or(a.job.Turn(b.job.Job), cmp.Compare(a.job.progress(), b.job.progress()))
 	})
 	linkRoom, diskRoom, listing := h.backlogBytes(), h.diskBacklogBytes(), h.listing()
+	enough := batchesPerGateway * len(h.gateways)
 	th.waiting = slices.DeleteFunc(th.waiting, func(t *ticket) bool {
-		linksFull := t.crossing > 0 && linkRoom > 0 && th.crossing >= linkRoom
+		linksFull := t.crossing > 0 && linkRoom > 0 &&
+			(th.crossing >= linkRoom && th.crossers >= enough || th.crossing >= mostStretch*linkRoom)
 		disksFull := t.crossing == 0 && th.crossing > 0 && diskRoom > 0 && th.inside >= diskRoom
 		if th.weight >= th.window.Size || linksFull || disksFull || listing != nil && listing.Urgency(t.job.Job) < 0 {
 			return false
