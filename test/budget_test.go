@@ -2,10 +2,14 @@ package test
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/report"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -24,7 +28,7 @@ func setBudget(c *labtest.Cluster, bytesPerSecond int64) {
 
 func TestRepairKeepsToABudgetThatChangesLive(t *testing.T) {
 	const first, second = 2e6, 1e6
-	c := labtest.Start(t, "--profile", "mbr")
+	c := labtest.Start(t, "--profile", "mbr", "--metrics")
 	c.Fill(960e6, labtest.Images)
 	site := c.Sites[1]
 	setBudget(c, first)
@@ -48,7 +52,7 @@ func TestRepairKeepsToABudgetThatChangesLive(t *testing.T) {
 	traffic := c.Load(c.Clients)
 	setBudget(c, second)
 	time.Sleep(time.Second)
-	watch(second, func() labtest.Reading { return repairReading(c) })
+	watch(second, func() labtest.Reading { return gatewayReading(c, site) })
 
 	setBudget(c, plenty)
 	c.Healed()
@@ -63,6 +67,36 @@ func repairReading(c *labtest.Cluster) labtest.Reading {
 		r.Links = append(r.Links, labtest.Link{From: l.From, To: l.To, Bytes: l.RepairBytes})
 	}
 	r.After = time.Now()
+	return r
+}
+
+// gatewayReading is repairReading for the links into one site, straight from the gateways. A status can take
+// seconds on a busy machine, which leaves the time of its counts too vague to show that a link was kept busy.
+func gatewayReading(c *labtest.Cluster, to string) labtest.Reading {
+	counter := regexp.MustCompile(`(?m)^regrow_link_bytes_total\{class="repair",.*to="` + to + `"\} (\S+)$`)
+	gateways := slices.DeleteFunc(c.Processes("gateway", ""), func(g labtest.Process) bool { return g.Site == to })
+	sent := make([]float64, len(gateways))
+	var scrapes errgroup.Group
+	r := labtest.Reading{Before: time.Now()}
+	for i, g := range gateways {
+		scrapes.Go(func() error {
+			page, err := fetch("http://" + g.Metrics + "/metrics")
+			match := counter.FindStringSubmatch(string(page))
+			if match == nil {
+				return fmt.Errorf("%s does not say what it has sent: %v", g.Name, err)
+			}
+			sent[i], err = strconv.ParseFloat(match[1], 64)
+			return err
+		})
+	}
+	c.Must(scrapes.Wait())
+	r.After = time.Now()
+	for i, g := range gateways {
+		if i == 0 || g.Site != gateways[i-1].Site {
+			r.Links = append(r.Links, labtest.Link{From: g.Site, To: to})
+		}
+		r.Links[len(r.Links)-1].Bytes += int64(sent[i])
+	}
 	return r
 }
 
