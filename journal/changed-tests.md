@@ -209,3 +209,21 @@ and the client should meet it.
 
 **Since then.** The runner steps aside for `-fuzz` and for subtests. `TestStarvedClientsAndLinksGetNoWrongAnswer` pauses the clients' process six times, with the audit.
 A large write is repeated only after its leader fell, once for each term, and twice at most. The limit of 12 s is back, and the client meets it.
+
+## The live budget, read from the gateways
+
+`TestRepairKeepsToABudgetThatChangesLive` now takes its second set of readings from the gateways' `/metrics`, not from `status`.
+This verdict comes from reading. The counts of runs are their author's.
+
+**The old form was wrong.** It divides by the longest window that two readings could span. That can prove a rate too high, but not too low.
+A status call of 2 to 6 s was charged to repair as unused budget. That this caused the first failure, at 0.21, is not proven. The healer was fixed first.
+
+**The new form is weaker in one respect.** The counters, limits, waits and load are the same, and quicker readings make the limit of 1.05 sharper.
+But it reads only the 3 links into the damaged site, where the old form read all 12. Repair that broke the lowered budget on another link would now pass.
+Reading every gateway, for every other site, would restore that. The first set of readings still comes from a command, and a slow one would be charged in the same way.
+
+**The answers to the review of etcd's tests restore what was lost.** A large write is repeated only after a lost leader and a new term, twice at most.
+Real clients are paused under load, with the audit. That test demands right answers and progress, not that every call succeeds. The limit of 12 s is a number again,
+and its test passed 10 runs of 10. With `-fuzz` or a subtest's name, the tests run in one process, and the one that pauses it is skipped.
+
+**Since then.** It reads all twelve links again.

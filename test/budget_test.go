@@ -52,7 +52,7 @@ func TestRepairKeepsToABudgetThatChangesLive(t *testing.T) {
 	traffic := c.Load(c.Clients)
 	setBudget(c, second)
 	time.Sleep(time.Second)
-	watch(second, func() labtest.Reading { return gatewayReading(c, site) })
+	watch(second, func() labtest.Reading { return gatewayReading(c) })
 
 	setBudget(c, plenty)
 	c.Healed()
@@ -70,32 +70,33 @@ func repairReading(c *labtest.Cluster) labtest.Reading {
 	return r
 }
 
-// gatewayReading is repairReading for the links into one site, straight from the gateways. A status can take
-// seconds on a busy machine, which leaves the time of its counts too vague to show that a link was kept busy.
-func gatewayReading(c *labtest.Cluster, to string) labtest.Reading {
-	counter := regexp.MustCompile(`(?m)^regrow_link_bytes_total\{class="repair",.*to="` + to + `"\} (\S+)$`)
-	gateways := slices.DeleteFunc(c.Processes("gateway", ""), func(g labtest.Process) bool { return g.Site == to })
-	sent := make([]float64, len(gateways))
+var repairCounter = regexp.MustCompile(`(?m)^regrow_link_bytes_total\{class="repair",.*to="(\w+)"\} (\S+)$`)
+
+// gatewayReading is repairReading straight from the gateways. A status can take seconds on a busy
+// machine, which leaves the time of its counts too vague to show that a link was kept busy.
+func gatewayReading(c *labtest.Cluster) labtest.Reading {
+	gateways := c.Processes("gateway", "")
+	pages := make([]string, len(gateways))
 	var scrapes errgroup.Group
 	r := labtest.Reading{Before: time.Now()}
 	for i, g := range gateways {
-		scrapes.Go(func() error {
-			page, err := fetch("http://" + g.Metrics + "/metrics")
-			match := counter.FindStringSubmatch(string(page))
-			if match == nil {
-				return fmt.Errorf("%s does not say what it has sent: %v", g.Name, err)
-			}
-			sent[i], err = strconv.ParseFloat(match[1], 64)
+		scrapes.Go(func() (err error) {
+			pages[i], err = fetch("http://" + g.Metrics + "/metrics")
 			return err
 		})
 	}
 	c.Must(scrapes.Wait())
 	r.After = time.Now()
-	for i, g := range gateways {
-		if i == 0 || g.Site != gateways[i-1].Site {
-			r.Links = append(r.Links, labtest.Link{From: g.Site, To: to})
+	sent := map[labtest.Link]float64{}
+	for i, page := range pages {
+		for _, match := range repairCounter.FindAllStringSubmatch(page, -1) {
+			bytes, err := strconv.ParseFloat(match[2], 64)
+			c.Must(err)
+			sent[labtest.Link{From: gateways[i].Site, To: match[1]}] += bytes
 		}
-		r.Links[len(r.Links)-1].Bytes += int64(sent[i])
+	}
+	for link, bytes := range sent {
+		r.Links = append(r.Links, labtest.Link{From: link.From, To: link.To, Bytes: int64(bytes)})
 	}
 	return r
 }

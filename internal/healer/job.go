@@ -394,7 +394,7 @@ func (h *leader) request(j *job, b *batch) (*protocol.RebuildRequest, *ticket) {
 		MostBytes: int64(protocol.MaxPieceBytes / (2 * v.Width())),
 	}.Take(b.stripes)
 	q.Stripes, b.stripes = b.stripes[:n], b.stripes[n:]
-	t.bytes, t.Intake, t.crossing = size*int64(len(q.Wanted)), int64(intake*float64(size)), int64(crossSite*float64(size))
+	t.bytes, t.Intake, t.Crossing = size*int64(len(q.Wanted)), int64(intake*float64(size)), int64(crossSite*float64(size))
 	return q, t
 }
 

@@ -38,12 +38,7 @@ const (
 	// and a gateway that hangs would take more paid bytes with it. A shorter one leaves links idle.
 	backlog = 4 * time.Second
 	overdue = 5 * time.Second
-	// Each gateway has its own queue and share of the budget, and one runs dry if the backlog is only a few
-	// large stripes. So it stretches until there are this many for each.
-	batchesPerGateway = 4
-	mostStretch       = 3
-	// diskBacklog is how much of the disks' rates batches that need no link may ask for, while others do. A disk
-	// serves repair in turn, so those others would wait in a longer queue, and their links would stand idle.
+	// diskBacklog is the same for the disks' rates. At twice this the links idle, and at half the disks.
 	diskBacklog = time.Second
 	// headStart is how long a more urgent job that is still listing keeps the others back.
 	headStart = surveyLimit
@@ -51,14 +46,12 @@ const (
 
 // throttle is the batches that wait or run. The leader's mutex guards it.
 type throttle struct {
-	window   pace.Window
-	waiting  []*ticket
-	running  int
-	leads    schedule.Leads
-	weight   float64
-	crossing int64
-	crossers int   // the batches that those bytes are in
-	inside   int64 // the intake of those that need no link
+	window  pace.Window
+	waiting []*ticket
+	running int
+	leads   schedule.Leads
+	weight  float64
+	backlog schedule.Backlog
 }
 
 // ticket is one batch's claim on the site.
@@ -68,7 +61,6 @@ type ticket struct {
 	holders, helpers []topology.NodeID // in this site
 	lead             topology.NodeID   // one of those, once it is admitted
 	bytes            int64             // that it rebuilds
-	crossing         int64             // that it asks of other sites
 	answer           chan error
 }
 
@@ -100,16 +92,12 @@ func (h *leader) leave(t *ticket, answer *protocol.Rebuilt) {
 
 // count adds a batch to those under way, or with a sign of -1 takes it away.
 func (th *throttle) count(t *ticket, sign int64) {
-	weight, crossing := float64(sign)*t.Weight, sign*t.crossing
+	weight := float64(sign) * t.Weight
 	th.running += int(sign)
 	th.weight, t.job.weight = th.weight+weight, t.job.weight+weight
-	th.crossing, t.job.crossing = th.crossing+crossing, t.job.crossing+crossing
+	t.job.crossing += sign * t.Crossing
+	th.backlog.Add(&t.job.Job, t.Burden, sign)
 	th.leads.Add(t.lead, t.Burden, sign)
-	if t.crossing == 0 {
-		th.inside += sign * t.Intake
-	} else {
-		th.crossers += int(sign)
-	}
 }
 
 // admitNext lets batches go while there is room, those with the least margin first. Jobs whose
@@ -123,13 +111,11 @@ func (h *leader) admitNext() {
 	slices.SortStableFunc(th.waiting, func(a, b *ticket) int {
 		return cmp.Or(a.job.Turn(b.job.Job), cmp.Compare(a.job.progress(), b.job.progress()))
 	})
-	linkRoom, diskRoom, listing := h.backlogBytes(), h.diskBacklogBytes(), h.listing()
-	enough := batchesPerGateway * len(h.gateways)
+	room := schedule.Room{Links: h.backlogBytes(), Disks: h.diskBacklogBytes(), Gateways: len(h.gateways)}
+	listing := h.listing()
 	th.waiting = slices.DeleteFunc(th.waiting, func(t *ticket) bool {
-		linksFull := t.crossing > 0 && linkRoom > 0 &&
-			(th.crossing >= linkRoom && th.crossers >= enough || th.crossing >= mostStretch*linkRoom)
-		disksFull := t.crossing == 0 && th.crossing > 0 && diskRoom > 0 && th.inside >= diskRoom
-		if th.weight >= th.window.Size || linksFull || disksFull || listing != nil && listing.Urgency(t.job.Job) < 0 {
+		if th.weight >= th.window.Size || !th.backlog.Admits(&t.job.Job, t.Burden, room) ||
+			listing != nil && listing.Urgency(t.job.Job) < 0 {
 			return false
 		}
 		// A job's first batch goes to a busy lead too, so that jobs begin in order.
@@ -175,7 +161,7 @@ func (h *leader) blocks(j *job, now time.Time) bool {
 		return true
 	}
 	return slices.ContainsFunc(h.throttle.waiting, func(t *ticket) bool {
-		return t.crossing > 0 && t.job.Margin < j.Margin && t.job.weight < mostPerJob
+		return t.Crossing > 0 && t.job.Margin < j.Margin && t.job.weight < mostPerJob
 	})
 }
 
@@ -207,10 +193,12 @@ func (h *leader) backlogBytes() (bytes int64) {
 	return bytes
 }
 
-// diskBacklogBytes is zero if the site's disks have no caps. The window then sees their queues.
+// diskBacklogBytes is zero if a disk of this site has no cap. The window sees the queues of those.
 func (h *leader) diskBacklogBytes() (bytes int64) {
 	for _, n := range h.nodes {
-		if n.state() < schedule.Silent {
+		if n.DiskRate == 0 {
+			return 0
+		} else if n.state() < schedule.Silent {
 			bytes += int64(float64(n.DiskRate) * diskBacklog.Seconds())
 		}
 	}

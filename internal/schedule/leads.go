@@ -13,8 +13,9 @@ const mostPerLead = 4
 
 // Burden is what batches ask of the node that leads them: it takes the pieces in, and makes the fragments.
 type Burden struct {
-	Weight float64 // a batch that never waits has 1
-	Intake int64   // bytes
+	Weight   float64 // a batch that never waits has 1
+	Intake   int64   // bytes
+	Crossing int64   // of those, from other sites
 }
 
 // Leads shares batches out among a site's nodes.
@@ -31,7 +32,7 @@ func (l *Leads) Add(lead topology.NodeID, batch Burden, sign int64) {
 		l.burdens = make(map[topology.NodeID]Burden)
 	}
 	b := l.burdens[lead]
-	l.burdens[lead] = Burden{b.Weight + float64(sign)*batch.Weight, b.Intake + sign*batch.Intake}
+	l.burdens[lead] = Burden{Weight: b.Weight + float64(sign)*batch.Weight, Intake: b.Intake + sign*batch.Intake}
 }
 
 // Pick gives a batch's lead, and whether that has room for it now. It is the holder with the least to do, and

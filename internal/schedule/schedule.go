@@ -255,7 +255,7 @@ func (d *decision) dispatch() {
 		}
 		// One that is being sealed keeps its place, or a safer one would start only to be stopped.
 		if job.Waits == "" || job.Waits == Sealing && !running {
-			if places--; job.Crosses {
+			if places--; job.Crosses && places >= 0 {
 				behind++
 			}
 		}

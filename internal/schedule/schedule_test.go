@@ -227,6 +227,22 @@ func TestJobsThatNeedNoLinkComeUpBehindThoseThatWaitForOne(t *testing.T) {
 	}
 }
 
+func TestNoJobStartsOnlyToStopWhenTheOtherSealsLand(t *testing.T) {
+	s := site("local", 400)
+	for i := range 3 {
+		s.Nodes[2*i].State = Dead
+	}
+	for i, seal := range Decide(s).Seals {
+		v := &s.Volumes[seal.Volume]
+		if v.Sealing = i%2 == 0; !v.Sealing {
+			v.Volume = v.Seal(0, seal.Moves)
+		}
+	}
+	if n := len(Decide(s).Start); n > 3*16 {
+		t.Errorf("%d jobs start, where 16 may run, 16 be next and 16 come up behind", n)
+	}
+}
+
 func TestAJobCrossesJustIfItsPlanDoes(t *testing.T) {
 	for _, profile := range []string{"rs", "msr", "mbr", "hybrid", "local"} {
 		for lost := 1; lost <= 3; lost++ {
