@@ -94,6 +94,23 @@ func disturbRepair(t *testing.T, pick func(midRepair) string, fault, undo func(c
 	c.VerifyAtTolerance(m.site)
 }
 
+func TestAGatewayThatStallsForSecondsWastesNoBytes(t *testing.T) {
+	c := labtest.Start(t, "--profile", "rs")
+	c.Fill(480e6, labtest.Images)
+	site := c.Sites[1]
+	setBudget(c, 8e6)
+	c.Lab("destroy", c.Nodes(site)[0])
+	c.Await("bytes on the links", func(s *report.Status) bool { return s.Repair.CrossSiteBytes > 10e6 })
+	gateway := c.Processes("gateway", site)[0].Name
+	c.Lab("pause", gateway)
+	time.Sleep(4 * time.Second) // past the limits of a poll and a probe
+	c.Lab("resume", gateway)
+	setBudget(c, plenty)
+	repair := c.Healed().Repair
+	atMost(t, "cross-site bytes for each one planned", float64(repair.CrossSiteBytes)/float64(repair.PlannedCrossSiteBytes), 1.02)
+	c.Verify(c.Clients)
+}
+
 func TestSlowNodesCostFewCrossSiteBytes(t *testing.T) {
 	for _, profile := range []string{"mbr", "hybrid", "local"} {
 		t.Run(profile, func(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 const (
 	pollEvery  = 500 * time.Millisecond
 	pollLimit  = 2500 * time.Millisecond
+	hangLimit  = 8 * time.Second  // for a gateway to come back to the paid bytes that it holds
 	startGrace = 10 * time.Second // for a node that has not answered this leader yet
 
 	slowPoll  = 150 * time.Millisecond
@@ -59,8 +60,9 @@ type member struct {
 // gateway is one of the site's gateways.
 type gateway struct {
 	watched
-	last protocol.GatewayState
-	told protocol.GatewayPoll
+	hangs time.Time // since when, until its batches are given up
+	last  protocol.GatewayState
+	told  protocol.GatewayPoll
 }
 
 func (n *member) state() schedule.State {
@@ -271,15 +273,21 @@ func (h *leader) pollGateway(ctx context.Context, g *gateway) {
 		if !slices.EqualFunc(state.Sent, g.last.Sent, func(a, b protocol.Traffic) bool { return a.Foreground == b.Foreground }) {
 			h.servedAt = asked
 		}
-		g.last = *state
+		g.last, g.hangs = *state, time.Time{}
 		return
 	}
 	if g.failures++; g.failures == 1 && ctx.Err() == nil {
 		h.Log.Warn("a gateway does not answer", "gateway", g.Name, "error", err)
+		if limited.Err() != nil {
+			g.hangs = asked
+		}
+	}
+	// One that hangs, instead of refusing, takes its share of the batches with it. Any job may
+	// have some there, since a node that loses a helper changes its plan by itself.
+	if !g.hangs.IsZero() && time.Since(g.hangs) >= hangLimit {
+		g.hangs = time.Time{}
 		for _, w := range h.work {
-			// One that hangs, instead of refusing, takes its share of the batches with it. Any job may
-			// have some there, since a node that loses a helper changes its plan by itself.
-			if w.job != nil && limited.Err() != nil {
+			if w.job != nil {
 				w.job.abort()
 			}
 		}

@@ -23,6 +23,7 @@ const (
 	probeLimit = 2 * time.Second
 	lateAfter  = 400 * time.Millisecond // with a probe, a gateway is sent no more repair
 	viewLife   = 5 * time.Second        // without a healer, old news is worse than none
+	holdLimit  = 10 * time.Second       // for repair's bytes that a silent gateway has asked for
 	graceLimit = 3 * time.Second        // for a call to a gateway that is not known to answer
 
 	// patiencePerByte is how much longer a call waits for each byte that giving up would send over the links again.
@@ -132,7 +133,7 @@ func (r *Relay) heed(ctx context.Context, asker string) error {
 		if p != nil && !p.owes.IsZero() {
 			late = time.Since(p.owes)
 		}
-		gone := late > graceLimit && !p.answers
+		gone := late > holdLimit && !p.answers
 		r.mu.Unlock()
 		switch {
 		case gone:
