@@ -36,4 +36,4 @@ That heal took 0.5 s. The rack took 1.9 s, against 0.5 s in a like run without s
 It assumed that a heal takes the least time that the caps allow. Seven capped runs took 1.17 to 1.29 times that, so
 `healSlowdown` is now their median, 1.2. Part of the excess is fixed, and would vanish in a heal of hours. But the excess grew with
 the heal (0.3 to 0.5 s for a node, 0.7 to 1.1 s for a rack), so we take it as a factor. The hours quoted in [forecast.md](forecast.md) are from before this.
-It may still be too kind to `mbr`: the simulation's rack takes 38.8 hours, where its bytes over the links' budgets make 26.2.
+It may still be too kind to `mbr`: the simulation's rack takes 38.9 hours, where its bytes over the links' budgets make 26.2.

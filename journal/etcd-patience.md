@@ -1,7 +1,7 @@
 # When a call to etcd is given up
 
 **Problem.** `TestRollingRestartFailsNoCall` failed one write in CI: "m3 stopped answering". Twice before we had answered such a failure by
-lengthening one timeout. This time the host was busy, our cores waited for it 20 to 43% of the time, and `internal/meta` failed 8 runs of 8.
+lengthening one timeout. This time the host was busy, our cores waited for it 20 to 43% of the time, and `internal/meta` failed every run.
 That gave us something to look at.
 
 ## Wrong guesses
@@ -23,7 +23,8 @@ It had judged members by the clock alone, when it was itself the slow one.
 | **Leave it there for 12 s, and let callers be impatient** | The catalog already sent a copy after 1.5 s, so the 2 s had never served a client. A healer's change to the map now waits its full 5 s on a paused member. |
 
 New calls still move after one second. An outage is still declared after 4 s, but only on evidence: a member says that it has no leader, or all refuse
-connections. Lateness alone gets 20 s more. A read stays where it is until there is a better member.
+connections. Lateness alone gets 20 s more. A read stays where it is until there is a better member. A connection has 10 s to form and not 3, which may cost a few seconds
+after a partition.
 
 The catalog had the opposite fault: it cancelled a write to send the copy. A group that took 2 s over every write would have applied them all, and
 been heard on none. It now awaits up to three copies at once.
@@ -40,8 +41,7 @@ No timeout lets Raft work over links that are seconds slow, so the client's fixe
 
 | | runs that passed | seconds |
 |---|---|---|
-| one process, with none or the first of the fixes | 0 of 8 | up to 104 |
-| and slabs of 16 KiB in the links (one of those eight) | 0 of 1 | 104 |
+| one process; four with the first fixes, and one of those with smaller buffers in the links too | 0 of 8 | up to 104 |
 | each group's links in a process of their own | 0 of 5 | 71 to 115 |
 | **each test in a process of its own** | 11 of 13 | 60 to 85 |
 

@@ -35,6 +35,13 @@ had moved before, and saw up to 0.60. We had traded this against idle links by s
 test had room. But the sender can stop long before anyone may give up, because to hold bytes back loses none. With that, 29 runs
 wasted at most 0.21, and the backlog is 4 s again.
 
+## The healer had not learned it
+
+It still stopped every job when one of its own gateways missed one poll, and senders dropped what they held for that gateway after 3 s. In one run of
+`TestCrossSiteBytes` a gateway was silent for about that long, for a reason that we did not find, and `rs` cost 25.8 and not 19. New batches still avoid it at once.
+But the healer now waits 8 s for those that it holds, and senders wait 10. With a gateway paused for 4 s, three runs sent 1.15 to 1.31 times the plan before,
+and 1.00 after (`TestAGatewayThatStallsForSecondsWastesNoBytes`). One that hangs for good wastes no more than it did, at most 0.24 in ten runs, but can hold a link up for 10 s.
+
 ## Wrong guesses
 
 - **We touched every new buffer.** An upload's buffer is filled by its client, so a hundred stalled uploads of 20 kB then took 1.5 GB, and the

@@ -1,6 +1,6 @@
-# Where 24.7 hours go
+# Using links and disks at once
 
-**Problem.** `regrow bench project --scenario random --step 2m` heals 40 random nodes of 300 in 24.7 hours, and the target is
+**Problem.** `regrow bench project --scenario random --step 2m` healed 40 random nodes of 300 in 24.7 hours, and the target is
 24. We added up, step by step, what each disk and link does in that run.
 
 | a volume has lost | rebuilt, TB | the site's disks, for each byte | the links, for each byte |
@@ -29,6 +29,32 @@ that need no link are not started.
 | For each running job that needs a link, start one more that needs none, on what the others leave | **20.3** | 15.0 |
 
 We had guessed that the targets were to blame for the 80%. They were not, and that change was dropped. The last row delays no urgent
-job: the links are done at the same hour. It is commit 7b9c369, and we took it out again. The simulation gives a less urgent job exactly the room
-that is left. In the real healer, batches that wait for a link also hold the window and their leads' memory, so the extra jobs might get
-nothing, and no lab of ours has enough volumes to tell. A projection should not promise what only the simulation can do.
+job: the links are done at the same hour. We first took it out again, for want of a lab that could
+show whether the real healer does as the simulation does. That caution was right.
+
+## The real healer
+
+A lab of 19 small, nearly full nodes a site has enough volumes ([the command](../docs/performance.md#when-both-links-and-disks-are-capped)). Three die.
+Placement differs from run to run, so the time until no stripe lacks three is given as a multiple of what its bytes need on the links.
+Its clock starts at the first byte rebuilt, so it can be a little under 1.
+
+| | heal, s | until no stripe lacks three |
+|---|---|---|
+| as it was | 53 to 60, in six runs | 1.29 to 1.40 |
+| jobs that need no link start behind the others | 54, 51, 50 | **1.75, 1.70, 1.66** |
+| and may ask for 2 s of the disks | 55, 52 | 1.13, 1.20 |
+| for 0.5 s | 56, 57 | 0.94, 0.94 |
+| for 1 s | 52, 55 | 0.92, 0.97 |
+| **1 s, as it is now** | **51, 53, 52** | **0.99, 1.00, 0.96** |
+
+We expected the extra jobs to get too little. They got too much: the most endangered stripes ended last. The healer admits batches by margin, but a disk
+serves them in turn, and the window does not see the queue at a capped disk. An urgent batch waited behind safer ones, up to ten seconds of them by the window's size, and its links stood idle.
+The old schedule had the same fault as soon as such jobs came near its front, and nothing had shown it.
+
+We could have sent each batch's margin to the nodes, and sorted their queues. But a batch also waits for three budgets of memory, and each would need it.
+A short queue needs no sorting, so `schedule.Backlog` bounds what safer batches may ask of the disks while a more urgent one needs a link.
+
+A review found that jobs still being sealed each earned a job behind them: 444 started at once, and 404 stopped again. Only those with a place count now.
+
+**What we still cannot show.** At full size, 4 s of the links is more than the leads' memory holds, so waiting batches may leave the others less room than in
+the simulation. The projection is 20.2 hours, and 24.8 if they get none.

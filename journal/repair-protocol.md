@@ -49,7 +49,9 @@ These were decided on paper, not measured.
 - The links' backlog was 4 s of their budget, and a gateway that hung took its share of that with it: once 0.52 of all that had moved, where
   the test allows 0.5. At 2.5 s two runs wasted 0.12 and 0.21, but a budget of 1 MB/s was then left a fifth to a third unused in 9 runs of 58.
   It was 3.6 s for a while, and is 4 s now that [a late gateway is sent nothing](late-or-gone.md#two-thresholds-since-waiting-is-free).
-  Under load that still leaves up to 16% of a small budget unused: each link needs a queue of its own.
+  Under load that still left up to 21% of a small budget unused. We had thought that each link needed a queue of its own. But 4 s of 1 MB/s is only three or
+  four large stripes, and each of a link's two gateways has half its budget, so one was often idle. The backlog now stretches, up to three times, until there
+  are four batches for each gateway. Unused, in twelve runs each: 0.017 to 0.103 before, 0.010 to 0.023 after. Only the most urgent jobs may stretch it.
 - A write gave up on a node after 1.5 s, whatever it would cost to send the stripe again. With five labs on one disk, up to 27% more crossed the links.
   We first guessed that all nodes had stalled at once, and made lateness relative to the others. The log then showed single late nodes. Patience now
   also grows by a second for each megabyte that a site stores, so a paused node can hold a full stripe up for 8 s.

@@ -67,8 +67,9 @@ Later rounds found these.
   The next 21 runs stored 504 to 536 MB. Failed attempts are still freed no sooner.
 - **A stall spoiled the meter's calibration.** With two more labs beside its five, `TestCrossSiteBytes` took 8 s over four status calls, and reckoned each at minus 99 kB,
   presumably for the heartbeats that were not sent meanwhile. It then charged a repair with 0.058 between sites, where repair's own counter said 0. It now takes the median of five.
-
-One is left, with its test unchanged: `TestRepairKeepsToABudgetThatChangesLive` leaves up to 0.16 of the budget unused in 26 runs, where 0.2 is allowed.
+- **A fifth of a small budget went unused** (`TestRepairKeepsToABudgetThatChangesLive`). The [backlog was too few batches](repair-protocol.md#what-we-got-wrong), and
+  the test also [charged a slow status to repair](changed-tests.md). With twice the usual labs on a machine it still failed 1 run of 12.
+- **A gateway stalled for 3 s, and a third more crossed** (`TestCrossSiteBytes`). The healer [gave its batches up too soon](late-or-gone.md#the-healer-had-not-learned-it).
 
 ## Small machines
 
