@@ -177,6 +177,40 @@ had healed before the faults came, so this is not a test yet. Nine earlier runs,
 `status` waited 1.5 s for each node, and counted a slower one as missing, while the healer waits 2.5 s and so left it alone. A node that is known to be
 so slow now counts as present until a poll fails (`TestANodeThatIsVerySlowIsNotReportedMissing`). If its power is cut, `healthy` is up to 3 s out of date.
 
+## The check after etcd's client grew patient
+
+[Patience with late members](etcd-patience.md), a newer gRPC and a new order of repair came after that. So someone who wrote none of regrow
+repeated the check at `650859b`. Each seed was fresh and ran once, alone on a virtual machine of 8 cores, over its loopback. Every run finished,
+and each profile had five to nine. **35 seeds and 1,431 faults broke no promise.** The last four rows used a changed copy of the checker, which is not kept.
+
+| seeds | how | runs | faults | requests | acknowledged changes | fragments checked | longest wait to heal |
+|---|---|---:|---:|---:|---:|---:|---:|
+| 16000-16018 | the defaults | 19 | 821 | 131,808 | 30,875 | 467,960 | 10 s |
+| 16100-16103 | `--beyond` | 4 | 178 | 22,229 | 4,775 | | |
+| 16200 | `--rest 30s` | 1 | 43 | 22,576 | 5,623 | 81,100 | 8 s |
+| 16304 | `--rate 400 --rounds 8` | 1 | 89 | 49,140 | 12,095 | 165,036 | 17 s |
+| 16400, 16402-16404 | races under late members | 4 | 100 | 159,712 | 45,820 | 300,368 | 8 s |
+| 16504 | the minority side | 1 | 7 | 15,941 | 3,525 | 49,584 | 7 s |
+| 16602-16604, 16609 | disks capped at 10 MB/s, links at 25 | 4 | 178 | 31,000 | 6,984 | 109,294 | 12 s |
+| 16704 | very slow nodes | 1 | 15 | 9,808 | 2,583 | 45,216 | 7 s |
+
+Of the 442,214 requests, 39,136 ended in errors, which the checks allow. One node's repair, on the meter: `rs` 19.03, `msr` 1.505 to 1.508,
+`mbr` 1.004 to 1.006, `hybrid` and `local` at most 0.003. The list still has the design's and the README's promises, every test that it names
+exists, and the checker did not change.
+
+- **Races.** `bench faults` never deletes or overwrites a key that it creates, and does not aim at leaders. So here creates, puts and deletes raced on
+  4,330 keys, while leaders were paused for 0.9 to 14 s, followers and majorities were paused, and members were slow by 1.2 to 3.5 s. A plain search
+  found an order for every key. With the catalog's receipts disabled, it found none for 133 keys. A first plant, which only skipped one look at the
+  receipt, was not caught: the transaction's own guard and `cancel` still stood.
+- **Slow groups.** With every member slow by 1.9 s, 0 to 4% of the racing requests failed, against 31% in one run at `f4e7af8`. At 3.5 s, 36 to 55% still do.
+- **The minority side.** A site was cut off in four ways, for over 28 s each. All 1,120 timed requests to it got a 503 within 5.1 s, as at `f4e7af8`.
+  Reads, lists and deletes can take the whole 5 s however old the cut is.
+- **Very slow nodes.** The status was `healthy` with a node slow by 1, 1.5 or 2.2 s. If the node was then destroyed, the next look said so. If it was
+  paused, two first looks of three still said `healthy`, and every answer by 1.8 s was right.
+
+Nothing showed whether the capped runs ever held a batch back for the disks' sake. The order of repair, slow Raft messages or etcd disks, the test
+suite and the six planted bugs were not checked.
+
 ## What failed, and why
 
 In `bench faults`, one failure was the system's fault, and three were the checker's. Each replacement kept the seeds,
