@@ -42,6 +42,9 @@ It still stopped every job when one of its own gateways missed one poll, and sen
 But the healer now waits 8 s for those that it holds, and senders wait 10. With a gateway paused for 4 s, three runs sent 1.15 to 1.31 times the plan before,
 and 1.00 after (`TestAGatewayThatStallsForSecondsWastesNoBytes`). One that hangs for good wastes no more than it did, at most 0.24 in ten runs, but can hold a link up for 10 s.
 
+Our first form forgot a hang as soon as the gateway answered again, and `TestAGatewayHangsUnderARepairThatChangedItsPlan` never healed: one that is back may have
+lost its calls without a word. Batches from before its return now get 30 s.
+
 ## Wrong guesses
 
 - **We touched every new buffer.** An upload's buffer is filled by its client, so a hundred stalled uploads of 20 kB then took 1.5 GB, and the

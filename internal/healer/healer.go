@@ -123,8 +123,11 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 			h := &leader{
 				Config: c, site: c.Self.Site, term: term, client: client, list: survey.OverWire(client, wire.Control),
 				began: time.Now(), troubledAt: time.Now(), wake: make(chan struct{}, 1),
-				throttle: throttle{window: pace.Window{Size: firstWindow, Least: leastWindow, Target: probeTarget}},
-				freeing:  make(chan struct{}, pendingFrees), starting: make(map[*job]bool),
+				throttle: throttle{
+					window:  pace.Window{Size: firstWindow, Least: leastWindow, Target: probeTarget},
+					running: make(map[*ticket]time.Time),
+				},
+				freeing: make(chan struct{}, pendingFrees), starting: make(map[*job]bool),
 				nodes: make(map[topology.NodeID]*member), gateways: make(map[string]*gateway), work: make(map[volume.ID]*work),
 				totals: c.Map.Snapshot().Totals[c.Self.Site],
 			}

@@ -48,7 +48,7 @@ const (
 type throttle struct {
 	window  pace.Window
 	waiting []*ticket
-	running int
+	running map[*ticket]time.Time // since when
 	leads   schedule.Leads
 	weight  float64
 	backlog schedule.Backlog
@@ -93,7 +93,11 @@ func (h *leader) leave(t *ticket, answer *protocol.Rebuilt) {
 // count adds a batch to those under way, or with a sign of -1 takes it away.
 func (th *throttle) count(t *ticket, sign int64) {
 	weight := float64(sign) * t.Weight
-	th.running += int(sign)
+	if sign > 0 {
+		th.running[t] = time.Now()
+	} else {
+		delete(th.running, t)
+	}
 	th.weight, t.job.weight = th.weight+weight, t.job.weight+weight
 	t.job.crossing += sign * t.Crossing
 	th.backlog.Add(&t.job.Job, t.Burden, sign)
@@ -241,7 +245,7 @@ func (h *leader) probe(ctx context.Context) {
 	for pause := probeEvery; pace.Sleep(ctx, pause) == nil; {
 		var n *member
 		h.mu.Lock()
-		if nodes := h.Cluster().Sites[h.site].Nodes; h.throttle.running > 0 && len(nodes) > 0 {
+		if nodes := h.Cluster().Sites[h.site].Nodes; len(h.throttle.running) > 0 && len(nodes) > 0 {
 			n = h.nodes[nodes[rand.IntN(len(nodes))].ID]
 		}
 		up := n != nil && n.state() == schedule.Up

@@ -20,6 +20,7 @@ const (
 	pollEvery  = 500 * time.Millisecond
 	pollLimit  = 2500 * time.Millisecond
 	hangLimit  = 8 * time.Second  // for a gateway to come back to the paid bytes that it holds
+	drainLimit = 30 * time.Second // for it to finish those batches, once it is back
 	startGrace = 10 * time.Second // for a node that has not answered this leader yet
 
 	slowPoll  = 150 * time.Millisecond
@@ -273,6 +274,9 @@ func (h *leader) pollGateway(ctx context.Context, g *gateway) {
 		if !slices.EqualFunc(state.Sent, g.last.Sent, func(a, b protocol.Traffic) bool { return a.Foreground == b.Foreground }) {
 			h.servedAt = asked
 		}
+		if !g.hangs.IsZero() {
+			h.recheck(asked)
+		}
 		g.last, g.hangs = *state, time.Time{}
 		return
 	}
@@ -292,6 +296,20 @@ func (h *leader) pollGateway(ctx context.Context, g *gateway) {
 			}
 		}
 	}
+}
+
+// recheck stops the jobs whose batches are still not done well after a gateway came back. It may have
+// lost their calls without a word, as a machine does that restarts.
+func (h *leader) recheck(back time.Time) {
+	time.AfterFunc(drainLimit, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		for t, admitted := range h.throttle.running {
+			if admitted.Before(back) {
+				t.job.abort()
+			}
+		}
+	})
 }
 
 // judge decides which nodes are slow and which are dead, and tells the gateways of any change.
