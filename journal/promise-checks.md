@@ -211,6 +211,11 @@ exists, and the checker did not change.
 Nothing showed whether the capped runs ever held a batch back for the disks' sake. The order of repair, slow Raft messages or etcd disks, the test
 suite and the six planted bugs were not checked.
 
+One fix came after that, a [longer wait for a gateway that hangs](late-or-gone.md#the-healer-had-not-learned-it), so someone who wrote none of regrow
+repeated the defaults at `3cb1473`, in the same way. **Seeds 17000-17019, four for each profile, broke no promise** in 854 faults and 139,654 requests,
+and the longest wait to heal was 12 s. Gateways were killed 22 times and paused 34 times, five of them for 9.7 to 11.8 s, which is past the healer's
+new limit, though the logs do not say whether those held any repair.
+
 ## What failed, and why
 
 In `bench faults`, one failure was the system's fault, and three were the checker's. Each replacement kept the seeds,
