@@ -43,7 +43,8 @@ But the healer now waits 8 s for those that it holds, and senders wait 10. With 
 and 1.00 after (`TestAGatewayThatStallsForSecondsWastesNoBytes`). One that hangs for good wastes no more than it did, at most 0.24 in ten runs, but can hold a link up for 10 s.
 
 Our first form forgot a hang as soon as the gateway answered again, and `TestAGatewayHangsUnderARepairThatChangedItsPlan` never healed: one that is back may have
-lost its calls without a word. Batches from before its return now get 30 s.
+lost its calls without a word. Batches from before its return now get 30 s. Not covered: a machine that restarts between two polls, or refuses
+once and then hangs. Its calls wait for TCP to notice. Neither stop is logged.
 
 ## Wrong guesses
 

@@ -216,6 +216,10 @@ repeated the defaults at `3cb1473`, in the same way. **Seeds 17000-17019, four f
 and the longest wait to heal was 12 s. Gateways were killed 22 times and paused 34 times, five of them for 9.7 to 11.8 s, which is past the healer's
 new limit, though the logs do not say whether those held any repair.
 
+After the last fix, `3c17d98`, which stops batches that are not done 30 s after a hung gateway's return, the check was repeated once more: **seeds
+18000-18019, four for each profile, broke no promise** in 857 faults and 135,432 requests. No wait to heal was over 9 s, so they show only that the fix
+does no harm; `TestAGatewayHangsUnderARepairThatChangedItsPlan`, which does reach the 30 s, passed in 10 runs of 10.
+
 ## What failed, and why
 
 In `bench faults`, one failure was the system's fault, and three were the checker's. Each replacement kept the seeds,
