@@ -27,15 +27,15 @@ before its first commit, and is known only from its author's description.
 | `TestTheConsoleFollowsARackFailure` | Its budget went from 5 to 50 kB/s. | That hid a fault of the product. The fault was fixed, and the budget is 5 again. |
 | `TestStalledClientsStarveNobody` | Downloads trickle. | They now hold their memory throughout, where before they were dropped. |
 | The catalog's race tests | Name extents in their order. | Sorting by random id made equal outcomes differ. |
-| `internal/s3` | A new signer for each request. | The old one remembered the right secret, so the wrong one was never tried. |
-| `internal/volume`, `internal/report`, `internal/wire`, `internal/link`, `code` | Follow a change in the product, or measure from outside. | No limit was widened. The figures for `rs` are now those of whole fragments. |
+| `internal/gateway/s3` | A new signer for each request. | The old one remembered the right secret, so the wrong one was never tried. |
+| `internal/cluster/volume`, `internal/cluster/report`, `internal/rpc/wire`, `internal/testbed/link`, `code` | Follow a change in the product, or measure from outside. | No limit was widened. The figures for `rs` are now those of whole fragments. |
 | `FuzzDecode`, `TestWaitingForTheBudgetDoesNotCountAgainstTheReceiver` | Follow `encode`, and call `writeTo` where they called `reply`. | The same seeds, waits and deadline. That a whole call survives such waits is now shown by `TestAnAnswerMayWaitMinutesForTheBudget`. |
 | `TestDamageToAnyFile` | Holds the janitor off while it lists and reads a damaged segment. | It [took a reported loss for a silent one](store.md#a-test-that-raced-the-janitor). A loss is still excused only if it is reported, and the janitor still runs before the last check. |
 | The clients' tests | Date their files in whole seconds. | The CLI was right to send again a file that was newer than its listing. A second sync must still find no work, so a listing that is a second early still fails. |
 | `TestAReadFindsAHelperWhoseFragmentIsWrong` | Reads until one read has met the wrong bytes. | A read that goes round a late holder owes no repair. Every read must be right, and none follows the one that owes it. The product's share of the failure was fixed, and has its own test. |
 | `TestAReadGoesRoundAHelperThatComputesWrongly` | Writes and reads until a checksum has failed. | That proves more than that the helper was asked, and every read must be right. But the cache now keeps only other sites' blocks, and this helper is in the reader's own. A case with a far helper is lacking. |
 | `TestNoEndpointOpensWithoutThisClustersCertificate` | Tries eight ways in, where it tried two. | Stricter. Each old refusal is still demanded. The right certificate must open the two ways that are served, and no other. |
-| `FuzzHandlers` in `internal/relay` | Its relay has a client, as a real one does. | The same handlers, seeds and limit on memory. |
+| `FuzzHandlers` in `internal/gateway/relay` | Its relay has a client, as a real one does. | The same handlers, seeds and limit on memory. |
 | `TestABurstOfCallsToALateNodeDialsLittle` | A stand-in for the dial, and a simulated clock. | The same 100 calls, through the real client and its pool. It wants exactly two dials, where one or two would do. The dials now end well; those that fail are in `TestEveryCallHearsOfAFailedDial`. |
 | The catalog's tests of `Admit` | Drop its new result. | No demand changed. But a PUT now commits through its admission, which only two new tests do. `TestALaggingMemberCausesNoWrongAnswer` should do so too. |
 | The 2 GiB test of a gateway's memory | Removed. | `TestAHugeObjectStreamsThroughLittleMemory` has the same 256 MiB, at 1 GiB, for every gateway. |

@@ -3,7 +3,7 @@
 ## Rendered on the server
 
 The page could have been a script that draws the status's JSON. Then the verdict, the link rates, the bill and the
-units would exist twice, once more in Go for `regrow status`. So `internal/monitor` holds them once, the server
+units would exist twice, once more in Go for `regrow status`. So `internal/ops/monitor` holds them once, the server
 renders the page, and a 40-line script swaps in what changed. Bars are SVG attributes, so the content security
 policy can forbid inline styles. A status polls every node, so all viewers and Prometheus share one poll, a hidden
 tab asks for none, and nothing is polled while nobody looks.

@@ -48,5 +48,5 @@ Every one of 1,200 nodes runs this binary. A small program that uses `net/http`,
 | gonum/plot | 16.9 MB | 333 kB |
 | our own layout, with x/image to fill shapes and set type | 9.4 MB | 41 kB |
 
-So `internal/chart` lays out the two panels itself. The vertical scale is a square root: a linear one flattens
+So `internal/ops/chart` lays out the two panels itself. The vertical scale is a square root: a linear one flattens
 everything under Reed-Solomon's 19, and a logarithmic one has no place for zero, which is the point of `local`.

@@ -27,7 +27,7 @@ Read p99 during repair would then measure our proxy. So messages under 8 KiB may
 and push the queue back by their size. We did not try the single queue. Nor did we use a token bucket: its burst
 would let a 1 MB read cross in no time.
 
-`go test -bench Link -benchtime 3s ./internal/link`, on 32 cores shared with other work (load about 30):
+`go test -bench Link -benchtime 3s ./internal/testbed/link`, on 32 cores shared with other work (load about 30):
 
 | cap | round trip | bulk connections | carried, MB/s | p99 of a 200 B round trip beside them, ms |
 |---|---|---|---|---|

@@ -17,7 +17,7 @@ A shared registry of port ranges needs a place that every user can write. Instea
 127.0.0.0/8, one of 16 million, with ports below the ephemeral range. This ties labs to Linux, as `/proc` already does.
 
 **The cluster file** is the lab's only record of its shape, so that labs exercise what operators use. Every process
-parses it. With ranges, 1,389 processes take 6.7 ms (`go test -bench Parse ./internal/topology`).
+parses it. With ranges, 1,389 processes take 6.7 ms (`go test -bench Parse ./internal/cluster/topology`).
 
 **Figures**, each a single run on 32 cores shared with other work (load 75 to 110):
 

@@ -32,4 +32,4 @@ low by twice its stated noise. So quote the loaded figure only from a run with n
 ## Data
 
 An object's bytes are AES-CTR under a key made from its name and the seed. It is seekable, so ranges are checked without
-keeping anything. One core makes and checks 3.5 GB/s (`go test -bench . ./internal/bench/load`).
+keeping anything. One core makes and checks 3.5 GB/s (`go test -bench . ./internal/testbed/bench/load`).

@@ -21,7 +21,7 @@ may not think of as its interface, and we word the XML answers ourselves.
 
 ## What its checks let through
 
-Found by reading, unless said otherwise. Each has a test in `internal/s3`.
+Found by reading, unless said otherwise. Each has a test in `internal/gateway/s3`.
 
 | | what we do |
 |---|---|
@@ -65,7 +65,7 @@ An upload cannot give its stripe back, so there the few (48) get patience and th
 
 ## Speed of this layer alone
 
-`go test -run '^$' -bench . -benchtime 2s ./internal/s3`, with the client and a one-member etcd in the same process and an
+`go test -run '^$' -bench . -benchtime 2s ./internal/gateway/s3`, with the client and a one-member etcd in the same process and an
 archive that keeps nothing. One run, at load 105 to 130:
 
 | | one at a time | 32 at once |

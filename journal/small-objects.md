@@ -4,7 +4,7 @@
 small it is. Imagery comes with many files under 64 KiB. Repair always batches, up to 1,024 stripes a call. The question was
 whether to pack objects into shared stripes as well, and when a pack should leave.
 
-No packing is df37c06 with `packRuns = 1` in `internal/archive/pack.go`. The machine is that of
+No packing is df37c06 with `packRuns = 1` in `internal/gateway/object/pack.go`. The machine is that of
 [docs/performance.md](../docs/performance.md).
 
 ## Writing

@@ -10,7 +10,7 @@ Figures are from a 32-core VM with one ext4 disk, shared with other work (load 1
 Fragments are appended to segments, one `fdatasync` for each group. The index is Pebble with no write-ahead log of its
 own, since ours can be replayed. Pebble's would have been a second sync for each group; we did not measure that.
 
-`go test -run '^$' -bench 'Install|Plain|Seal' -benchtime 2000x ./internal/store`, two runs:
+`go test -run '^$' -bench 'Install|Plain|Seal' -benchtime 2000x ./internal/node/store`, two runs:
 
 | | store | a plain file, synced as often |
 |---|---|---|
@@ -36,7 +36,7 @@ each group gained nothing (0.94 of the plain files' rate, against 0.97 without; 
 ## Reads
 
 Checksums sit in the head and the data lies unbroken, so a run of parts is one `pread` into the caller's buffer. Blocks
-divide parts evenly, so no other byte is checked. `go test -run '^$' -bench Read ./internal/store`, from the page cache,
+divide parts evenly, so no other byte is checked. `go test -run '^$' -bench Read ./internal/node/store`, from the page cache,
 before the prefetch below:
 
 | of a 559 kB fragment | all | half, 1 run | half, 8 runs | half, 32 runs | 64 KiB | 1 byte |

@@ -3,7 +3,7 @@
 **Problem.** Connections between sites are pooled, but each restart, cut and burst opens new ones, and their
 handshakes are billed like any other byte.
 
-`go test -bench Handshake ./internal/pki`: both ends, mutual TLS 1.3, Ed25519 certificates, on a busy machine.
+`go test -bench Handshake ./internal/rpc/pki`: both ends, mutual TLS 1.3, Ed25519 certificates, on a busy machine.
 
 | | bytes, both ways | time |
 |---|---|---|

@@ -4,7 +4,7 @@
 loops, on waking them and on growing their stacks. A call passes through five goroutines there, and on a virtual machine each wake-up can leave
 the guest. A small read makes up to 30 calls.
 
-`go test -run '^$' -bench Fetch -cpu 8 ./internal/wire`: processor microseconds for a call, both ends, three runs in turn.
+`go test -run '^$' -bench Fetch -cpu 8 ./internal/rpc/wire`: processor microseconds for a call, both ends, three runs in turn.
 
 | | 1 KiB | 64 KiB | 2 MiB |
 |---|---|---|---|

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/regrow-archive/regrow/internal/bench"
+	"github.com/regrow-archive/regrow/internal/testbed/bench"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 

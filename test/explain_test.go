@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/regrow-archive/regrow/internal/bench/load"
-	"github.com/regrow-archive/regrow/internal/explain"
+	"github.com/regrow-archive/regrow/internal/ops/explain"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 

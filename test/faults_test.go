@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/regrow-archive/regrow/internal/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/bench/load"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 

@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/regrow-archive/regrow/internal/bench/load"
-	"github.com/regrow-archive/regrow/internal/pki"
-	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 

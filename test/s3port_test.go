@@ -18,11 +18,11 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
-	"github.com/regrow-archive/regrow/internal/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// The unit tests of internal/s3 try every kind of bad request. These show that the real archive behind it keeps
+// The unit tests of internal/gateway/s3 try every kind of bad request. These show that the real archive behind it keeps
 // nothing of them, and that the commands and the gateways agree on keys.
 
 func (x tools) refused(code string, err error) {

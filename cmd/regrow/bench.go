@@ -10,8 +10,8 @@ import (
 	"os"
 	"slices"
 
-	"github.com/regrow-archive/regrow/internal/bench"
-	"github.com/regrow-archive/regrow/internal/lab"
+	"github.com/regrow-archive/regrow/internal/testbed/bench"
+	"github.com/regrow-archive/regrow/internal/testbed/lab"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 

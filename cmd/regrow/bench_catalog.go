@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/regrow-archive/regrow/internal/bench/keys"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/keys"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/bench/faults"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/faults"
 )
 
 type benchFaultsCmd struct {

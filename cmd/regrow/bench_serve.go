@@ -8,9 +8,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/bench"
-	"github.com/regrow-archive/regrow/internal/bench/load"
-	"github.com/regrow-archive/regrow/internal/lab"
+	"github.com/regrow-archive/regrow/internal/testbed/bench"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/lab"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 

@@ -7,8 +7,8 @@ import (
 	"io"
 	"os"
 
-	"github.com/regrow-archive/regrow/internal/bench"
-	"github.com/regrow-archive/regrow/internal/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bench"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 

@@ -7,7 +7,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 type bucketCmd struct {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/regrow-archive/regrow/internal/admin"
+	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 

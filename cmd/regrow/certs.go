@@ -5,8 +5,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/pki"
-	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 type certsCmd struct {

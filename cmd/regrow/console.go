@@ -7,14 +7,14 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/regrow-archive/regrow/internal/admin"
-	"github.com/regrow-archive/regrow/internal/console"
-	"github.com/regrow-archive/regrow/internal/metrics"
-	"github.com/regrow-archive/regrow/internal/monitor"
-	"github.com/regrow-archive/regrow/internal/pki"
-	"github.com/regrow-archive/regrow/internal/report"
-	"github.com/regrow-archive/regrow/internal/topology"
-	"github.com/regrow-archive/regrow/internal/web"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ops/admin"
+	"github.com/regrow-archive/regrow/internal/ops/console"
+	"github.com/regrow-archive/regrow/internal/ops/metrics"
+	"github.com/regrow-archive/regrow/internal/ops/monitor"
+	"github.com/regrow-archive/regrow/internal/ops/web"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 type consoleCmd struct {

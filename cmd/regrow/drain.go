@@ -6,7 +6,7 @@ import (
 	"io"
 	"strings"
 
-	"github.com/regrow-archive/regrow/internal/admin"
+	"github.com/regrow-archive/regrow/internal/ops/admin"
 )
 
 type drainCmd struct {

@@ -9,13 +9,13 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/regrow-archive/regrow/internal/lab"
-	"github.com/regrow-archive/regrow/internal/link"
-	"github.com/regrow-archive/regrow/internal/metrics"
-	"github.com/regrow-archive/regrow/internal/pki"
-	"github.com/regrow-archive/regrow/internal/route"
-	"github.com/regrow-archive/regrow/internal/topology"
-	"github.com/regrow-archive/regrow/internal/web"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ops/metrics"
+	"github.com/regrow-archive/regrow/internal/ops/web"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/route"
+	"github.com/regrow-archive/regrow/internal/testbed/lab"
+	"github.com/regrow-archive/regrow/internal/testbed/link"
 )
 
 // clusterFlags says which cluster an operator's command is about.

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 
 	"github.com/regrow-archive/regrow/deploy"
-	"github.com/regrow-archive/regrow/internal/pki"
-	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 type initCmd struct {

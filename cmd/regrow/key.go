@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/admin"
-	"github.com/regrow-archive/regrow/internal/catalog"
-	"github.com/regrow-archive/regrow/internal/s3"
+	"github.com/regrow-archive/regrow/internal/gateway/s3"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/ops/admin"
 )
 
 type keyCmd struct {

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/lab"
-	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/testbed/lab"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/lab"
+	"github.com/regrow-archive/regrow/internal/testbed/lab"
 )
 
 // labTargets names the processes that a fault is for.

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/lab"
-	"github.com/regrow-archive/regrow/internal/link"
-	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/testbed/lab"
+	"github.com/regrow-archive/regrow/internal/testbed/link"
 )
 
 type linkCmd struct {

@@ -3,8 +3,8 @@ package main
 import (
 	"context"
 
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta"
-	"github.com/regrow-archive/regrow/internal/topology"
 )
 
 type metaCmd struct{ roleFlags }

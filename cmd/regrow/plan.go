@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/regrow-archive/regrow/deploy"
-	"github.com/regrow-archive/regrow/internal/forecast"
-	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ops/forecast"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 

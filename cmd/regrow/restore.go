@@ -7,7 +7,7 @@ import (
 	"io"
 	"strings"
 
-	"github.com/regrow-archive/regrow/internal/recovery"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 

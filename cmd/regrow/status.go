@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/admin"
-	"github.com/regrow-archive/regrow/internal/monitor"
-	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/ops/admin"
+	"github.com/regrow-archive/regrow/internal/ops/monitor"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 

@@ -13,17 +13,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/regrow-archive/regrow/internal/archive"
-	"github.com/regrow-archive/regrow/internal/clustermap"
-	"github.com/regrow-archive/regrow/internal/pace"
-	"github.com/regrow-archive/regrow/internal/pki"
-	"github.com/regrow-archive/regrow/internal/protocol"
-	"github.com/regrow-archive/regrow/internal/recode"
-	"github.com/regrow-archive/regrow/internal/relay"
-	"github.com/regrow-archive/regrow/internal/report"
-	"github.com/regrow-archive/regrow/internal/s3"
-	"github.com/regrow-archive/regrow/internal/topology"
-	"github.com/regrow-archive/regrow/internal/wire"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/gateway/object"
+	"github.com/regrow-archive/regrow/internal/gateway/recode"
+	"github.com/regrow-archive/regrow/internal/gateway/relay"
+	"github.com/regrow-archive/regrow/internal/gateway/s3"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 // Config is what a gateway needs from outside.
@@ -42,7 +42,7 @@ type Gateway struct {
 	client  *wire.Client
 	server  *wire.Server
 	relay   *relay.Relay
-	archive *archive.Archive
+	archive *object.Archive
 	recoder *recode.Recoder
 
 	leaders [256]atomic.Int32             // by site: the healer that answered last
@@ -55,8 +55,8 @@ func New(c Config) *Gateway {
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
 	}, g.server)
-	archiveFor := func(class pace.Class) *archive.Archive {
-		return archive.New(archive.Config{
+	archiveFor := func(class pace.Class) *object.Archive {
+		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: c.S3.Catalog, Class: class, Log: c.Log,
 		})
 	}

@@ -5,10 +5,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/regrow-archive/regrow/internal/placement"
-	"github.com/regrow-archive/regrow/internal/protocol"
-	"github.com/regrow-archive/regrow/internal/recode"
-	"github.com/regrow-archive/regrow/internal/volume"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/gateway/recode"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
 func (g *Gateway) narrow(id volume.ID) bool {

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/census"
-	"github.com/regrow-archive/regrow/internal/pace"
-	"github.com/regrow-archive/regrow/internal/topology"
-	"github.com/regrow-archive/regrow/internal/wire"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/census"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 const (

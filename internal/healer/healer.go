@@ -21,17 +21,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/catalog"
-	"github.com/regrow-archive/regrow/internal/clustermap"
-	"github.com/regrow-archive/regrow/internal/pace"
-	"github.com/regrow-archive/regrow/internal/pki"
-	"github.com/regrow-archive/regrow/internal/protocol"
-	"github.com/regrow-archive/regrow/internal/report"
-	"github.com/regrow-archive/regrow/internal/schedule"
-	"github.com/regrow-archive/regrow/internal/survey"
-	"github.com/regrow-archive/regrow/internal/topology"
-	"github.com/regrow-archive/regrow/internal/volume"
-	"github.com/regrow-archive/regrow/internal/wire"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/schedule"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 const decideEvery = 250 * time.Millisecond
@@ -52,7 +52,7 @@ type leader struct {
 	site   topology.SiteID
 	term   *clustermap.Term
 	client *wire.Client
-	list   survey.List
+	list   listing.List
 	began  time.Time
 	wake   chan struct{}
 	tasks  sync.WaitGroup
@@ -121,7 +121,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 		c.Map.Lead(ctx, c.Self, func(ctx context.Context, term *clustermap.Term) {
 			c.Log.Info("leading the site")
 			h := &leader{
-				Config: c, site: c.Self.Site, term: term, client: client, list: survey.OverWire(client, wire.Control),
+				Config: c, site: c.Self.Site, term: term, client: client, list: listing.OverWire(client, wire.Control),
 				began: time.Now(), troubledAt: time.Now(), wake: make(chan struct{}, 1),
 				throttle: throttle{
 					window:  pace.Window{Size: firstWindow, Least: leastWindow, Target: probeTarget},

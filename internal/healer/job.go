@@ -12,15 +12,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/gather"
-	"github.com/regrow-archive/regrow/internal/protocol"
-	"github.com/regrow-archive/regrow/internal/report"
-	"github.com/regrow-archive/regrow/internal/schedule"
-	"github.com/regrow-archive/regrow/internal/stripe"
-	"github.com/regrow-archive/regrow/internal/survey"
-	"github.com/regrow-archive/regrow/internal/topology"
-	"github.com/regrow-archive/regrow/internal/volume"
-	"github.com/regrow-archive/regrow/internal/wire"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/schedule"
+	"github.com/regrow-archive/regrow/internal/rpc/gather"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 const (
@@ -137,7 +137,7 @@ func (h *leader) listed(j *job) {
 
 func (h *leader) repair(ctx context.Context, j *job) error {
 	var stuck error
-	for after := (stripe.ID{}); after != survey.End && len(j.duties) > 0; {
+	for after := (stripe.ID{}); after != listing.End && len(j.duties) > 0; {
 		page, err := h.survey(ctx, j, after)
 		h.listed(j)
 		if err != nil {
@@ -167,9 +167,9 @@ func (h *leader) repair(ctx context.Context, j *job) error {
 }
 
 // survey seals the volume's nodes in every site that answers, and gives a page of the union of their lists.
-func (h *leader) survey(ctx context.Context, j *job, after stripe.ID) (survey.Page, error) {
+func (h *leader) survey(ctx context.Context, j *job, after stripe.ID) (listing.Page, error) {
 	v := j.volume
-	q := survey.Query{Volume: v.ID, Epoch: j.epoch, After: after, Holders: j.holders}
+	q := listing.Query{Volume: v.ID, Epoch: j.epoch, After: after, Holders: j.holders}
 	var duties code.Set
 	for p := range j.duties {
 		duties = duties.With(p)
@@ -255,7 +255,7 @@ type batch struct {
 
 // batches works out what the page's stripes lack. A stripe that some holder lacks is most likely a
 // write that the seal cut short, or one that is being freed, so the catalog is asked about it first.
-func (h *leader) batches(ctx context.Context, j *job, page survey.Page) ([]batch, error) {
+func (h *leader) batches(ctx context.Context, j *job, page listing.Page) ([]batch, error) {
 	v, destined := j.volume, j.volume.Destined(h.site)
 	listed := page.Reached.Intersect(v.Positions(h.site))
 	var holders, duties code.Set

@@ -12,17 +12,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/catalog"
-	"github.com/regrow-archive/regrow/internal/pace"
-	"github.com/regrow-archive/regrow/internal/placement"
-	"github.com/regrow-archive/regrow/internal/protocol"
-	"github.com/regrow-archive/regrow/internal/report"
-	"github.com/regrow-archive/regrow/internal/schedule"
-	"github.com/regrow-archive/regrow/internal/stripe"
-	"github.com/regrow-archive/regrow/internal/survey"
-	"github.com/regrow-archive/regrow/internal/topology"
-	"github.com/regrow-archive/regrow/internal/volume"
-	"github.com/regrow-archive/regrow/internal/wire"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/schedule"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 const (
@@ -225,8 +225,8 @@ func (h *leader) audit(ctx context.Context) error {
 
 func (h *leader) auditVolume(ctx context.Context, v *volume.Volume) error {
 	cutoff := time.Now().Add(-h.Cluster().Timing.AbandonAfter)
-	q := survey.Query{Volume: v.ID, Holders: h.answering(v, v.Nodes), Needed: v.Positions(h.site)}
-	for q.After != survey.End && q.After.Blob().Time().Before(cutoff) {
+	q := listing.Query{Volume: v.ID, Holders: h.answering(v, v.Nodes), Needed: v.Positions(h.site)}
+	for q.After != listing.End && q.After.Blob().Time().Before(cutoff) {
 		page := h.list.Take(ctx, q)
 		var old []stripe.ID
 		lacking := make(map[stripe.ID]code.Set)

@@ -13,8 +13,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/regrow-archive/regrow/internal/route"
-	"github.com/regrow-archive/regrow/internal/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
 
 // Members put questions to each other as POST /v1/VERB on the peer port, with CBOR both ways.

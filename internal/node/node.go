@@ -18,18 +18,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/buffer"
-	"github.com/regrow-archive/regrow/internal/gather"
-	"github.com/regrow-archive/regrow/internal/pace"
-	"github.com/regrow-archive/regrow/internal/pki"
-	"github.com/regrow-archive/regrow/internal/protocol"
-	"github.com/regrow-archive/regrow/internal/report"
-	"github.com/regrow-archive/regrow/internal/store"
-	"github.com/regrow-archive/regrow/internal/stripe"
-	"github.com/regrow-archive/regrow/internal/topology"
-	"github.com/regrow-archive/regrow/internal/volume"
-	"github.com/regrow-archive/regrow/internal/wire"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/store"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/gather"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 // A node's memory does not depend on the size of a repair.
@@ -44,6 +46,7 @@ type Config struct {
 	Self     *topology.Process
 	Identity *pki.Identity
 	Dir      string
+	FS       vfs.FS // nil is the machine's own
 	Log      *slog.Logger
 
 	SetHealth func(check func() error) // optional: is told how to check that the disk works
@@ -89,7 +92,7 @@ func newNode(c Config, s *store.Store) *node {
 // Run serves on l until ctx ends.
 func Run(ctx context.Context, l net.Listener, c Config) error {
 	s, err := store.Open(c.Dir, store.Options{
-		Cluster: c.Cluster().Name, Node: c.Self.Name, Capacity: c.Self.Capacity, Log: c.Log,
+		Cluster: c.Cluster().Name, Node: c.Self.Name, Capacity: c.Self.Capacity, FS: c.FS, Log: c.Log,
 	})
 	if err != nil {
 		return err

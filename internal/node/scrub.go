@@ -6,11 +6,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/buffer"
-	"github.com/regrow-archive/regrow/internal/pace"
-	"github.com/regrow-archive/regrow/internal/store"
-	"github.com/regrow-archive/regrow/internal/stripe"
-	"github.com/regrow-archive/regrow/internal/volume"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/store"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
 const (

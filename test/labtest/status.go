@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 )
 
 // TryStatus runs `regrow status --detail`, which may fail while the cluster is in trouble.

@@ -5,8 +5,8 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/regrow-archive/regrow/internal/bench/load"
-	"github.com/regrow-archive/regrow/internal/report"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 )
 
 var (

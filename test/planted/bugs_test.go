@@ -24,7 +24,7 @@ type bug struct {
 
 var bugs = []bug{{
 	name: "an acknowledgement before the last fragment",
-	file: "internal/archive/place.go",
+	file: "internal/gateway/object/place.go",
 	old:  "	for i, outcome := range outcomes {\n",
 	new: `	for i, outcome := range outcomes {
 		if outcome != protocol.Durable && slices.Index(outcomes, outcome) == i {
@@ -34,13 +34,13 @@ var bugs = []bug{{
 	pkg: "test", test: "TestNoWriteIsAcknowledgedWithoutItsLastFragment", says: "were acknowledged with a node dead",
 }, {
 	name: "a missing fsync",
-	file: "internal/store/log.go",
+	file: "internal/node/store/log.go",
 	old:  "err = l.file.SyncData()",
 	new:  "err = nil",
-	pkg:  "internal/store", test: "TestPowerCutAtEveryStep", says: "confirmed fragment",
+	pkg:  "internal/node/store", test: "TestPowerCutAtEveryStep", says: "confirmed fragment",
 }, {
 	name: "a stale catalog read",
-	file: "internal/catalog/object.go",
+	file: "internal/meta/catalog/object.go",
 	old:  "c.readInBucket(ctx, linearizable, bucket, key, one(objectKey(bucket, key)))",
 	new:  "c.readInBucket(ctx, local, bucket, key, one(objectKey(bucket, key)))",
 	pkg:  "test", test: "TestPromisesHoldUnderFaults/mbr", says: "linearizable: no order explains",

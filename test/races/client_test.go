@@ -14,16 +14,16 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/archive"
-	"github.com/regrow-archive/regrow/internal/catalog"
-	"github.com/regrow-archive/regrow/internal/clustermap"
-	"github.com/regrow-archive/regrow/internal/pace"
-	"github.com/regrow-archive/regrow/internal/protocol"
-	"github.com/regrow-archive/regrow/internal/relay"
-	"github.com/regrow-archive/regrow/internal/stripe"
-	"github.com/regrow-archive/regrow/internal/topology"
-	"github.com/regrow-archive/regrow/internal/volume"
-	"github.com/regrow-archive/regrow/internal/wire"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/gateway/object"
+	"github.com/regrow-archive/regrow/internal/gateway/relay"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 // gateway is one without its S3 face.
@@ -31,7 +31,7 @@ type gateway struct {
 	*relay.Relay
 	c       *cluster
 	self    *topology.Process
-	archive *archive.Archive
+	archive *object.Archive
 	misled  atomic.Bool // a read has met bytes that did not match their checksum
 }
 
@@ -78,7 +78,7 @@ func (c *cluster) startGateway(p *topology.Process) *gateway {
 	g.Relay = relay.New(relay.Config{Cluster: c.file.Load, Site: p.Site, Name: p.Name, Client: client, Map: m, Log: log}, server)
 	// What the archive releases, it releases in the background, and so maybe after the test has stopped listening.
 	silent := slog.New(slog.NewTextHandler(g, nil))
-	g.archive = archive.New(archive.Config{Cluster: c.file.Load, Map: m, Sites: g, Ledger: c.catalog, Log: silent})
+	g.archive = object.New(object.Config{Cluster: c.file.Load, Map: m, Sites: g, Ledger: c.catalog, Log: silent})
 	c.serve(p.Name, func(ctx context.Context, l net.Listener) error {
 		var wg sync.WaitGroup
 		defer client.Close()

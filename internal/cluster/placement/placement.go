@@ -1,0 +1,182 @@
+// Package placement decides which volumes take writes, and which nodes make up a new one.
+//
+// A write goes to four sites whenever four can take it, to three while one is out, and otherwise
+// nowhere. Inside a site a volume is spread over racks as evenly as they allow, because a rack
+// that holds fewer of its fragments is cheaper to rebuild.
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+const (
+	leastSites = 3
+	mostSites  = 4
+)
+
+// View is what is wrong in a site, as its healer sees it. Gateways pass it between sites.
+type View struct {
+	_                struct{} `cbor:",toarray"`
+	Down, Slow, Full []topology.NodeID
+	Leaving          []topology.NodeID // still serve, but get no new slots
+}
+
+// Equal says whether two views list the same nodes in the same order.
+func (v View) Equal(w View) bool {
+	return slices.Equal(v.Down, w.Down) && slices.Equal(v.Slow, w.Slow) &&
+		slices.Equal(v.Full, w.Full) && slices.Equal(v.Leaving, w.Leaving)
+}
+
+type trouble uint8
+
+const (
+	down trouble = 1 << iota
+	slow
+	full
+	leaving
+)
+
+// Health is the whole cluster as seen from one place.
+type Health struct {
+	cluster   *topology.Cluster
+	reachable map[topology.SiteID]View
+	trouble   map[topology.NodeID]trouble
+	width     int
+	in        []topology.SiteID // reachable, and with enough nodes that answer
+}
+
+// NewHealth takes a view of each site that can be reached.
+func NewHealth(c *topology.Cluster, views map[topology.SiteID]View) *Health {
+	h := &Health{cluster: c, reachable: views, trouble: make(map[topology.NodeID]trouble), width: c.PerSite}
+	if cd, err := code.New(h.shape(FullWidth(c))); err == nil {
+		h.width = cd.Width()
+	}
+	for _, site := range c.Sites {
+		view, ok := views[site.ID]
+		lists := map[trouble][]topology.NodeID{down: view.Down, slow: view.Slow, full: view.Full, leaving: view.Leaving}
+		for t, nodes := range lists {
+			for _, n := range nodes {
+				h.trouble[n] |= t
+			}
+		}
+		if ok && len(h.nodes(site.ID, down)) >= h.width {
+			h.in = append(h.in, site.ID)
+		}
+	}
+	return h
+}
+
+func (h *Health) shape(sites int) code.Shape {
+	return code.Shape{Profile: h.cluster.Profile, Sites: sites, PerSite: h.cluster.PerSite}
+}
+
+// nodes are a site's nodes that have none of the troubles.
+func (h *Health) nodes(site topology.SiteID, without trouble) (nodes []*topology.Process) {
+	for _, n := range h.cluster.Sites[site].Nodes {
+		if h.trouble[n.ID]&without == 0 {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// Trouble gives the positions of a volume that are out of reach, and those that are slow.
+func (h *Health) Trouble(v *volume.Volume) (isDown, isSlow code.Set) {
+	if len(h.trouble) > 0 {
+		isDown = v.Where(func(n topology.NodeID) bool { return h.trouble[n]&down != 0 })
+		isSlow = v.Where(func(n topology.NodeID) bool { return h.trouble[n]&slow != 0 })
+	}
+	for _, site := range v.Sites {
+		if _, ok := h.reachable[site]; !ok {
+			isDown = isDown.Union(v.Positions(site))
+		}
+	}
+	return isDown, isSlow
+}
+
+// FullWidth is the number of sites that a stripe is on, unless one was out when it was written.
+func FullWidth(c *topology.Cluster) int { return min(len(c.Sites), mostSites) }
+
+// Sites is how many sites a write goes to now.
+func (h *Health) Sites() int { return min(len(h.in), mostSites) }
+
+// How good a volume is for writing, best first.
+const (
+	prime = iota
+	overfull
+	sluggish
+	unwritable
+)
+
+func (h *Health) grade(v *volume.Volume) int {
+	isOut := func(s topology.SiteID) bool { return !slices.Contains(h.in, s) }
+	if !v.Open() || v.Shape != h.shape(h.Sites()) || slices.ContainsFunc(v.Sites, isOut) {
+		return unwritable
+	}
+	var all trouble
+	for _, n := range v.Nodes {
+		if h.cluster.Node(n) == nil {
+			return unwritable
+		}
+		all |= h.trouble[n]
+	}
+	switch {
+	case all&(down|full) != 0:
+		return unwritable
+	case all != 0:
+		return sluggish
+	case v.Full:
+		return overfull
+	}
+	return prime
+}
+
+// Writable gives the best of the volumes that take writes, by id, or says why none does.
+func (h *Health) Writable(volumes map[volume.ID]*volume.Volume) ([]*volume.Volume, error) {
+	var byGrade [unwritable + 1][]*volume.Volume
+	for _, v := range volumes {
+		grade := h.grade(v)
+		byGrade[grade] = append(byGrade[grade], v)
+	}
+	for _, best := range byGrade[:unwritable] {
+		if len(best) > 0 {
+			slices.SortFunc(best, func(a, b *volume.Volume) int { return int(a.ID) - int(b.ID) })
+			return best, nil
+		}
+	}
+	if err := h.Refusal(); err != nil {
+		return nil, err
+	}
+	return nil, fmt.Errorf("%w: no volume is open on nodes that all answer", stripe.ErrNoPlacement)
+}
+
+// Refusal says why not even a new volume could take a write, or is nil.
+func (h *Health) Refusal() error {
+	if len(h.in) < leastSites {
+		return fmt.Errorf("%w: it needs %d sites with %d nodes that answer in each, and has %d",
+			stripe.ErrNoPlacement, leastSites, h.width, len(h.in))
+	}
+	if roomy := h.roomy(); len(roomy) < h.Sites() {
+		return fmt.Errorf("%w: a write needs %d sites with %d nodes that have room in each, and has %d; "+
+			"delete objects or add nodes", stripe.ErrNoSpace, h.Sites(), h.width, len(roomy))
+	}
+	return nil
+}
+
+func (h *Health) roomy() []topology.SiteID {
+	return slices.DeleteFunc(slices.Clone(h.in), func(s topology.SiteID) bool {
+		return len(h.nodes(s, down|full)) < h.width
+	})
+}
+
+// Reaches says whether a site can be reached at all.
+func (h *Health) Reaches(site topology.SiteID) bool {
+	_, ok := h.reachable[site]
+	return ok
+}

@@ -1,0 +1,110 @@
+package placement_test
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/testbed/simulate"
+)
+
+type views = map[topology.SiteID]placement.View
+
+var cluster = simulate.Uniform("local", 4, 16, 2, 2<<30, 0)
+
+func first(site, n int) (ids []topology.NodeID) {
+	for _, node := range cluster.Sites[site].Nodes[:n] {
+		ids = append(ids, node.ID)
+	}
+	return ids
+}
+
+// topUp opens what the healers would.
+func topUp(h *placement.Health, volumes map[volume.ID]*volume.Volume) {
+	for _, v := range h.Open(volumes, volume.ID(len(volumes)), h.Shortfall(volumes), rand.New(rand.NewPCG(1, 2))) {
+		volumes[v.ID] = v
+	}
+}
+
+func fresh() map[volume.ID]*volume.Volume {
+	volumes := make(map[volume.ID]*volume.Volume)
+	topUp(placement.NewHealth(cluster, views{0: {}, 1: {}, 2: {}, 3: {}}), volumes)
+	return volumes
+}
+
+func TestVolumesSpreadEvenlyOverRacksNodesAndSites(t *testing.T) {
+	slots, lastSite := make(map[topology.NodeID]int), make(map[topology.SiteID]int)
+	for _, v := range fresh() {
+		racks := make(map[string]int)
+		for p, n := range v.Nodes {
+			slots[n]++
+			racks[cluster.Node(n).Rack]++
+			if cluster.Node(n).Site != v.Sites[p/12] {
+				t.Fatalf("volume %d has position %d in the wrong site", v.ID, p)
+			}
+		}
+		if counts := slices.Collect(maps.Values(racks)); v.Check() != nil || len(racks) != 32 || slices.Max(counts) != 2 {
+			t.Fatalf("volume %d: %v, racks %v", v.ID, v.Check(), racks)
+		}
+		lastSite[v.Sites[3]]++
+	}
+	if counts := slices.Collect(maps.Values(slots)); len(slots) != 64 || slices.Max(counts) > 13 || slices.Min(counts) < 11 {
+		t.Errorf("slots by node: %v", counts)
+	}
+	if !maps.Equal(lastSite, map[topology.SiteID]int{0: 4, 1: 4, 2: 4, 3: 4}) {
+		t.Errorf("last sites: %v", lastSite)
+	}
+}
+
+func TestWhereWritesGo(t *testing.T) {
+	for name, c := range map[string]struct {
+		views   views
+		sites   int
+		avoid   []topology.NodeID
+		refusal error
+	}{
+		"a rack down":         {views: views{0: {Down: first(0, 2)}, 1: {}, 2: {}, 3: {}}, sites: 4, avoid: first(0, 2)},
+		"slow nodes":          {views: views{0: {}, 1: {Slow: first(1, 3)}, 2: {}, 3: {}}, sites: 4, avoid: first(1, 3)},
+		"too many slow":       {views: views{0: {}, 1: {Slow: first(1, 5)}, 2: {}, 3: {}}, sites: 4},
+		"a site cut off":      {views: views{0: {}, 2: {}, 3: {}}, sites: 3, avoid: first(1, 16)},
+		"a site short":        {views: views{0: {Down: first(0, 5)}, 1: {}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
+		"two sites out":       {views: views{0: {Down: first(0, 5)}, 1: {}, 2: {}}, refusal: stripe.ErrNoPlacement},
+		"a site without room": {views: views{0: {Full: first(0, 5)}, 1: {}, 2: {}, 3: {}}, refusal: stripe.ErrNoSpace},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, volumes := placement.NewHealth(cluster, c.views), fresh()
+			topUp(h, volumes)
+			if more := h.Shortfall(volumes); more != 0 {
+				t.Errorf("%d more volumes are wanted after a top-up", more)
+			}
+			writable, err := h.Writable(volumes)
+			if !errors.Is(err, c.refusal) || (len(writable) == 0) != (c.refusal != nil) {
+				t.Fatalf("%d volumes, %v", len(writable), err)
+			}
+			for _, v := range writable {
+				if bad := v.Where(func(n topology.NodeID) bool { return slices.Contains(c.avoid, n) }); len(v.Sites) != c.sites || !bad.Empty() {
+					t.Errorf("volume %d is on %d sites, with trouble at %v", v.ID, len(v.Sites), bad)
+				}
+			}
+		})
+	}
+}
+
+func TestThreeSiteVolumesRestOnceTheSiteIsBack(t *testing.T) {
+	volumes := fresh()
+	topUp(placement.NewHealth(cluster, views{0: {}, 1: {}, 2: {}}), volumes)
+	for id, v := range volumes {
+		if len(v.Sites) == 4 {
+			volumes[id] = v.Seal(0, nil)
+		}
+	}
+	if writable, err := placement.NewHealth(cluster, views{0: {}, 1: {}, 2: {}, 3: {}}).Writable(volumes); err == nil {
+		t.Fatalf("writes would go to %+v", writable[0])
+	}
+}

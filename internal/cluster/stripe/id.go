@@ -1,0 +1,95 @@
+package stripe
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/hex"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// Group is the index of a catalog group.
+type Group uint16
+
+// Blob names the stripes of one write: 6 bytes of Unix milliseconds, 2 of owning group, 8 random.
+// The time orders lists and ages abandoned writes. Safety never depends on it.
+type Blob [16]byte
+
+// NewBlob returns a name that was never used before.
+func NewBlob(owner Group, now time.Time) Blob {
+	var b Blob
+	binary.BigEndian.PutUint64(b[:], uint64(now.UnixMilli())<<16|uint64(owner))
+	rand.Read(b[8:])
+	return b
+}
+
+// Time is when the write began.
+func (b Blob) Time() time.Time { return time.UnixMilli(int64(binary.BigEndian.Uint64(b[:]) >> 16)) }
+
+// Group is the one catalog group that holds the blob's commit, references and tombstones.
+func (b Blob) Group() Group { return Group(binary.BigEndian.Uint16(b[6:])) }
+
+// Stripe names the blob's seq-th attempt at writing a stripe. Failed attempts leave gaps.
+func (b Blob) Stripe(seq uint16) ID {
+	var id ID
+	copy(id[:], b[:])
+	binary.BigEndian.PutUint16(id[len(b):], seq)
+	return id
+}
+
+// ID names a stripe, and is never used again: its Blob, then 2 bytes of sequence number.
+type ID [18]byte
+
+// Blob is the write that the stripe belongs to.
+func (id ID) Blob() Blob { return Blob(id[:16]) }
+
+// Seq is the stripe's number within its blob.
+func (id ID) Seq() uint16 { return binary.BigEndian.Uint16(id[16:]) }
+
+// Compare orders ids by their bytes, and so by age.
+func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }
+
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// Ref says where a stripe lives.
+type Ref struct {
+	_      struct{} `cbor:",toarray"`
+	ID     ID
+	Volume volume.ID
+}
+
+// Entry is one line of a slot's list.
+type Entry struct {
+	_      struct{} `cbor:",toarray"`
+	ID     ID
+	Length uint32 // of each of the stripe's fragments
+}
+
+// Extent is a run of an object's bytes, stored in one stripe. Small objects may share a stripe,
+// each at its own Offset.
+type Extent struct {
+	_        struct{} `cbor:",toarray"`
+	Stripe   ID
+	Volume   volume.ID
+	PartSize uint32 // the stripe's geometry, so that a read needs no header
+	Offset   uint32 // where in the stripe the run's first block starts
+	Length   uint32 // the object's bytes in the run, without checksums
+}
+
+// Label is stored in front of each extent, so that the catalog can be rebuilt from fragments.
+type Label struct {
+	Bucket string `cbor:"1,keyasint"`
+	Key    string `cbor:"2,keyasint"`
+	Upload string `cbor:"3,keyasint,omitempty"` // a multipart upload's id
+	Part   int    `cbor:"4,keyasint,omitempty"` // and the part's number
+	Meta   []byte `cbor:"5,keyasint,omitempty"` // the object's headers, as the catalog encodes them
+	// Origin is set in a copy made by recoding: the first extent of the write that it stands for.
+	Origin *Extent `cbor:"9,keyasint,omitempty"`
+
+	// The archive fills in the rest.
+	Start  int64  `cbor:"6,keyasint,omitempty"` // the extent's offset in the object or part
+	Length uint32 `cbor:"7,keyasint,omitempty"`
+	Last   bool   `cbor:"8,keyasint,omitempty"`
+}

@@ -1,0 +1,194 @@
+// Package volume is the state machine that keeps writes and repair apart.
+//
+// A volume assigns one node to each fragment position. It is open while no site holds it. A write
+// names the epoch at which its gateway saw the volume open, and counts only if every node takes it.
+// A site repairs its own slots in four steps:
+//
+//  1. Seal: add the site's Hold, with the nodes that are to take slots over, under a new epoch.
+//     Then seal the nodes at that epoch, so that they durably refuse all earlier ones.
+//  2. List: take the union of the sealed nodes' lists. They must be enough to decode, so that at
+//     least one of them has neither lost a stripe nor forgotten the seal.
+//  3. Rebuild every listed stripe that the catalog has not recorded as dead.
+//  4. Swap: apply the moves and drop the Hold, under a new epoch, but only if the site's Hold is
+//     still the one that was listed under, and no other site has moved a slot since. A node that
+//     lost its slot to such a move may have dropped it, and so listed nothing.
+//
+// Sites hold a volume independently, and it reopens when the last lets go. Every change of who
+// holds a slot, or is about to, has its own epoch. So an order to drop a slot can name the epoch
+// at which the node had no part in the volume, and a node that was sealed since then refuses it.
+//
+// A Volume is never changed in place.
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+// Volume is one record of the cluster map.
+type Volume struct {
+	_     struct{} `cbor:",toarray"`
+	ID    ID
+	Epoch Epoch
+	Shape code.Shape
+	Sites []topology.SiteID // the real site behind each of the code's
+	Nodes []topology.NodeID // by position
+	Moved Epoch             // when Nodes last changed
+	Holds []Hold
+	Full  bool // it has had its share of data; only a hint to writers
+}
+
+// Hold is one site's claim to repair a volume.
+type Hold struct {
+	_     struct{} `cbor:",toarray"`
+	Site  topology.SiteID
+	Epoch Epoch
+	Moves []Move
+}
+
+// Move hands a position to another node of the same site.
+type Move struct {
+	_         struct{} `cbor:",toarray"`
+	Position  code.Position
+	To        topology.NodeID
+	Rebalance bool // nothing is wrong with the present holder
+}
+
+// Check says whether a volume from outside the process is safe to use.
+func (v *Volume) Check() error {
+	c, err := code.New(v.Shape)
+	if err != nil {
+		return fmt.Errorf("volume %d: %w", v.ID, err)
+	}
+	if len(v.Sites) != v.Shape.Sites || len(v.Nodes) != c.Fragments() {
+		return fmt.Errorf("volume %d does not have its profile's shape", v.ID)
+	}
+	for i, site := range v.Sites {
+		if v.Index(site) != i {
+			return fmt.Errorf("volume %d has site %d twice", v.ID, site)
+		}
+	}
+	for _, h := range v.Holds {
+		for _, m := range h.Moves {
+			if m.Position < 0 || int(m.Position) >= len(v.Nodes) || v.SiteOf(m.Position) != h.Site {
+				return fmt.Errorf("volume %d moves a position that its site does not have", v.ID)
+			}
+		}
+	}
+	return nil
+}
+
+// Code is the code of a volume that passed Check.
+func (v *Volume) Code() *code.Code {
+	c, err := code.New(v.Shape)
+	if err != nil {
+		panic(err)
+	}
+	return c
+}
+
+// Open says whether the volume takes writes.
+func (v *Volume) Open() bool { return len(v.Holds) == 0 }
+
+// Width is the number of positions in each site.
+func (v *Volume) Width() int { return len(v.Nodes) / len(v.Sites) }
+
+// Index is the code's number for a site, or -1 if the volume has nothing there.
+func (v *Volume) Index(site topology.SiteID) int { return slices.Index(v.Sites, site) }
+
+// SiteOf is where a position is stored.
+func (v *Volume) SiteOf(p code.Position) topology.SiteID { return v.Sites[int(p)/v.Width()] }
+
+// Positions are the ones stored in a site.
+func (v *Volume) Positions(site topology.SiteID) (s code.Set) {
+	if i := v.Index(site); i >= 0 {
+		for p := i * v.Width(); p < (i+1)*v.Width(); p++ {
+			s = s.With(code.Position(p))
+		}
+	}
+	return s
+}
+
+// Where gives the positions whose nodes pass the test.
+func (v *Volume) Where(test func(topology.NodeID) bool) (s code.Set) {
+	for p, n := range v.Nodes {
+		if test(n) {
+			s = s.With(code.Position(p))
+		}
+	}
+	return s
+}
+
+// Slot names one of the volume's positions.
+func (v *Volume) Slot(p code.Position) Slot { return Slot{Volume: v.ID, Position: uint8(p)} }
+
+// Prices are the cluster's, in the code's numbering of sites.
+func (v *Volume) Prices(c *topology.Cluster) code.Prices {
+	return code.NewPrices(len(v.Sites), func(from, to int) float64 {
+		return c.Links[v.Sites[from]][v.Sites[to]].PricePerGB
+	})
+}
+
+// HoldOf returns a site's hold, or nil.
+func (v *Volume) HoldOf(site topology.SiteID) *Hold {
+	if i := slices.IndexFunc(v.Holds, func(h Hold) bool { return h.Site == site }); i >= 0 {
+		return &v.Holds[i]
+	}
+	return nil
+}
+
+// Destined gives the nodes by position as they will be after a site's swap.
+func (v *Volume) Destined(site topology.SiteID) []topology.NodeID {
+	h := v.HoldOf(site)
+	if h == nil || len(h.Moves) == 0 {
+		return v.Nodes
+	}
+	nodes := slices.Clone(v.Nodes)
+	for _, m := range h.Moves {
+		nodes[m.Position] = m.To
+	}
+	return nodes
+}
+
+// Seal gives a site a new hold, which voids its last one. The moves may have been chosen before a
+// swap, so those to a node that has a position by now are left out.
+func (v *Volume) Seal(site topology.SiteID, moves []Move) *Volume {
+	next := v.without(site)
+	moves = slices.DeleteFunc(slices.Clone(moves), func(m Move) bool { return slices.Contains(v.Nodes, m.To) })
+	next.Holds = append(next.Holds, Hold{Site: site, Epoch: next.Epoch, Moves: moves})
+	return next
+}
+
+// ErrVoided means that a repair must list the volume again. What it has rebuilt stays.
+var ErrVoided = errors.New("the volume has changed since it was listed")
+
+// Swap finishes a site's repair, which listed the volume as it was at the given epoch.
+func (v *Volume) Swap(site topology.SiteID, listed Epoch) (*Volume, error) {
+	h := v.HoldOf(site)
+	if h == nil || h.Epoch > listed || v.Moved > listed {
+		return nil, fmt.Errorf("volume %d at epoch %d: %w", v.ID, listed, ErrVoided)
+	}
+	next := v.without(site)
+	if len(h.Moves) > 0 {
+		next.Nodes, next.Moved = v.Destined(site), next.Epoch
+	}
+	return next, nil
+}
+
+// WithFull sets the hint to writers.
+func (v *Volume) WithFull(full bool) *Volume {
+	next := *v
+	next.Full = full
+	return &next
+}
+
+func (v *Volume) without(site topology.SiteID) *Volume {
+	next := *v
+	next.Epoch++
+	next.Holds = slices.DeleteFunc(slices.Clone(v.Holds), func(h Hold) bool { return h.Site == site })
+	return &next
+}

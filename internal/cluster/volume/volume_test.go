@@ -1,0 +1,81 @@
+package volume
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+func example() *Volume {
+	v := &Volume{ID: 1, Epoch: 1, Shape: code.Shape{Profile: "mbr", Sites: 4, PerSite: 10}, Sites: []topology.SiteID{2, 3, 0, 1}}
+	for n := range topology.NodeID(40) {
+		v.Nodes = append(v.Nodes, n+1)
+	}
+	return v
+}
+
+func TestSitesHoldIndependentlyAndTheLastReopens(t *testing.T) {
+	open := example()
+	a := open.Seal(2, []Move{{Position: 3, To: 100}})
+	both := a.Seal(0, []Move{{Position: 25, To: 200}})
+	one, err := both.Swap(2, a.Epoch)
+	if err != nil || one.Open() || one.Nodes[3] != 100 || one.Nodes[25] != 26 {
+		t.Fatalf("after the first swap: %+v, %v", one, err)
+	}
+	if _, err := one.Swap(0, both.Epoch); !errors.Is(err, ErrVoided) {
+		t.Fatalf("a repair swapped although a node that it listed may have dropped its slot: %v", err)
+	}
+	last, err := one.Swap(0, one.Epoch)
+	if err != nil || !last.Open() || last.Nodes[3] != 100 || last.Nodes[25] != 200 {
+		t.Fatalf("after the second swap: %+v, %v", last, err)
+	}
+	epochs := []Epoch{open.Epoch, a.Epoch, both.Epoch, one.Epoch, last.Epoch}
+	if !slices.Equal(epochs, []Epoch{1, 2, 3, 4, 5}) || open.Nodes[3] != 4 || !open.Open() {
+		t.Fatalf("epochs %v; the first record is now %+v", epochs, open)
+	}
+}
+
+func TestAVoidedRepairCannotSwap(t *testing.T) {
+	listed := example().Seal(2, []Move{{Position: 3, To: 100}})
+	reopened, _ := listed.Swap(2, listed.Epoch)
+	for name, later := range map[string]*Volume{
+		"sealed again":              listed.Seal(2, nil),
+		"reopened":                  reopened,
+		"reopened and sealed again": reopened.Seal(2, []Move{{Position: 3, To: 101}}),
+	} {
+		if _, err := later.Swap(2, listed.Epoch); err == nil {
+			t.Errorf("%s: the old repair swapped", name)
+		}
+	}
+}
+
+func TestCheckRefusesWhatWouldPanic(t *testing.T) {
+	for name, spoil := range map[string]func(*Volume){
+		"profile":      func(v *Volume) { v.Shape.Profile = "x" },
+		"nodes":        func(v *Volume) { v.Nodes = v.Nodes[1:] },
+		"sites":        func(v *Volume) { v.Sites = nil },
+		"position":     func(v *Volume) { v.Holds = []Hold{{Site: 2, Moves: []Move{{Position: 40}}}} },
+		"another site": func(v *Volume) { v.Holds = []Hold{{Site: 2, Moves: []Move{{Position: 10}}}} },
+	} {
+		v := example()
+		if spoil(v); v.Check() == nil {
+			t.Errorf("%s: passed", name)
+		}
+	}
+	if err := example().Check(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The healer called a move off and chose its target for another position, but the swap was quicker.
+func TestASealThatLosesToASwapGivesNoNodeTwoSlots(t *testing.T) {
+	listed := example().Seal(2, []Move{{Position: 3, To: 100}})
+	swapped, _ := listed.Swap(2, listed.Epoch)
+	sealed := swapped.Seal(2, []Move{{Position: 5, To: 100}, {Position: 6, To: 101}})
+	if nodes := sealed.Destined(2); nodes[3] != 100 || nodes[5] != 6 || nodes[6] != 101 {
+		t.Fatalf("the nodes will be %v", nodes)
+	}
+}

@@ -1,0 +1,115 @@
+// Package object is the write and read path: it turns a stream of bytes into stripes on nodes,
+// and back. It knows nothing of buckets, keys or versions.
+//
+// A write returns only when every fragment of every stripe is durable on its node. If one is not,
+// that stripe is written again to another volume under a new id. A read gives out no byte before
+// its block has matched the checksum that was coded with it.
+package object
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/gather"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+// Memory that a client can hold for as long as it likes comes from generous budgets, so that slow
+// clients do not starve the others. Coded stripes are held only while nodes store them.
+const (
+	incomingMemory  = 2 << 30
+	outgoingMemory  = 2 << 30
+	readAheadMemory = 512 << 20
+	codedMemory     = 80 << 20
+	smallMemory     = 256 << 20 // for small writes, again for small reads, and again for those of other gateways
+	lentMemory      = 512 << 20 // for the large reads of other gateways
+)
+
+// Sites reaches the nodes and the other gateways. It is a relay.
+type Sites interface {
+	Health() *placement.Health
+	Gatherer() *gather.Gatherer
+	Spread(ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
+		class pace.Class, patience time.Duration) ([]protocol.Outcome, error)
+	Keeper(stripe.ID) *topology.Process
+	Borrow(context.Context, *topology.Process, *protocol.BlocksRequest) (*protocol.Framed, error)
+	Shun(*topology.Process)
+}
+
+// Ledger hears of writes that take long, and of stripes that failed. It is the catalog.
+type Ledger interface {
+	Hold(context.Context, stripe.Blob) error
+	Release(context.Context, []stripe.Ref) error
+}
+
+// Config is what an archive needs from outside.
+type Config struct {
+	Cluster func() *topology.Cluster
+	Map     *clustermap.Map
+	Sites   Sites
+	Ledger  Ledger
+	Class   pace.Class // of all its reads and writes
+	Log     *slog.Logger
+}
+
+// Archive writes and reads through one gateway.
+type Archive struct {
+	Config
+	gatherer                             *gather.Gatherer
+	cache                                *cache // nil if there is none
+	incoming, coded, outgoing, readAhead *buffer.Budget
+	smallWrites, smallReads              *buffer.Budget
+	// Loans do not share the clients' budgets, or two busy gateways would wait for each other.
+	smallLoans, largeLoans *buffer.Budget
+	suspects, failedWrites suspects // the second are among the first
+
+	mu      sync.Mutex
+	packs   map[stripe.Group]*pack
+	choices choices
+	turn    int
+}
+
+// choices are the writable volumes, with what they were worked out from.
+type choices struct {
+	snapshot *clustermap.Snapshot
+	health   *placement.Health
+	volumes  []*volume.Volume
+	refusal  error
+}
+
+// New returns an archive.
+func New(c Config) *Archive {
+	a := &Archive{
+		Config: c, gatherer: c.Sites.Gatherer(),
+		incoming: buffer.NewBudget(incomingMemory), coded: buffer.NewBudget(codedMemory),
+		outgoing: buffer.NewBudget(outgoingMemory), readAhead: buffer.NewBudget(readAheadMemory),
+		smallWrites: buffer.NewBudget(smallMemory), smallReads: buffer.NewBudget(smallMemory),
+		smallLoans: buffer.NewBudget(smallMemory), largeLoans: buffer.NewBudget(lentMemory),
+		packs: make(map[stripe.Group]*pack),
+	}
+	if size := c.Cluster().CacheBytes; size > 0 && c.Class == pace.Foreground {
+		a.cache = newCache(size)
+	}
+	return a
+}
+
+// Writable gives the volumes that writes go to now, or says why there are none.
+func (a *Archive) Writable() ([]*volume.Volume, error) {
+	snapshot, health := a.Map.Snapshot(), a.Sites.Health()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if c := &a.choices; c.snapshot != snapshot || c.health != health {
+		c.snapshot, c.health = snapshot, health
+		c.volumes, c.refusal = health.Writable(snapshot.Volumes)
+	}
+	return a.choices.volumes, a.choices.refusal
+}

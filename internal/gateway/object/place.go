@@ -1,0 +1,214 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+const (
+	maxAttempts  = 12
+	attemptLimit = 2 * time.Minute
+	volumeWait   = 10 * time.Second // for a healer to open a volume that avoids a new failure
+	refusalWait  = time.Second      // when not even a new volume would help
+	volumePoll   = 20 * time.Millisecond
+	// fullNews is how long the healers take to say which nodes are full. Where one is, others are close,
+	// and each blind attempt leaves fragments that fill more of them.
+	fullNews = 700 * time.Millisecond
+)
+
+// blob hands out the ids of one write, and remembers where each went.
+type blob struct {
+	id stripe.Blob
+
+	mu    sync.Mutex
+	tried []stripe.Ref
+}
+
+func (b *blob) next(v volume.ID) (stripe.ID, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.tried) > math.MaxUint16 {
+		return stripe.ID{}, errors.New("the write has too many stripes")
+	}
+	id := b.id.Stripe(uint16(len(b.tried)))
+	b.tried = append(b.tried, stripe.Ref{ID: id, Volume: v})
+	return id, nil
+}
+
+// release tells the ledger of every stripe that was tried and is not among the kept. If that fails,
+// the healers' audit finds them later.
+func (a *Archive) release(b *blob, kept []stripe.Extent) {
+	failed := slices.DeleteFunc(b.tried, func(r stripe.Ref) bool {
+		return slices.ContainsFunc(kept, func(e stripe.Extent) bool { return e.Stripe == r.ID })
+	})
+	if len(failed) == 0 {
+		return
+	}
+	go func() {
+		if err := a.Ledger.Release(context.Background(), failed); err != nil {
+			a.Log.Warn("cannot release the stripes of a failed write", "error", err)
+		}
+	}()
+}
+
+// place makes one stripe durable. Its data is the labelled runs, with room for their labels and
+// checksums. It gives an extent for each run.
+func (a *Archive) place(ctx context.Context, b *blob, data []byte, runs []stripe.Label) ([]stripe.Extent, error) {
+	var refused []*volume.Volume
+	var cause error
+	for attempt := range maxAttempts {
+		release, err := a.takeCoded(ctx, len(data))
+		if err != nil {
+			return nil, err
+		}
+		v, err := a.choose(ctx, refused)
+		if err != nil {
+			release()
+			return nil, errors.Join(err, cause)
+		}
+		extents, err := a.attempt(ctx, b, v, data, runs, time.Duration(attempt)*time.Second)
+		release()
+		if err == nil || ctx.Err() != nil {
+			return extents, err
+		}
+		a.Log.Info("a stripe is written again, to another volume", "cause", err)
+		if refused, cause = append(refused, v), err; errors.Is(err, stripe.ErrNoSpace) {
+			pace.Sleep(ctx, fullNews)
+		}
+	}
+	if errors.Is(cause, stripe.ErrNoSpace) {
+		return nil, cause
+	}
+	return nil, fmt.Errorf("%w: %d volumes were tried, and in the last %w", stripe.ErrNoPlacement, maxAttempts, cause)
+}
+
+// takeCoded waits for the memory of a coded stripe. Small ones do not queue behind large ones: what
+// they take is in proportion to the budget for small writes.
+func (a *Archive) takeCoded(ctx context.Context, size int) (release func(), err error) {
+	if size <= packBytes+2*smallWrite {
+		return func() {}, nil
+	}
+	return a.coded.Take(ctx, size*8/5)
+}
+
+// choose takes the writable volumes in turn. It passes over those that refused this stripe or have a
+// suspect node, but comes back to them if nothing else turns up.
+func (a *Archive) choose(ctx context.Context, refused []*volume.Volume) (*volume.Volume, error) {
+	for start := time.Now(); ; {
+		volumes, err := a.Writable()
+		a.mu.Lock()
+		a.turn++
+		turn := a.turn
+		a.mu.Unlock()
+		waited := time.Since(start)
+		if waited > suspicion && len(volumes) > 0 {
+			return volumes[turn%len(volumes)], nil
+		}
+		if v := a.trusted(volumes, refused, turn); v != nil {
+			return v, nil
+		}
+		// The refusal is later news than err, which may not know yet that the disks are full.
+		if refusal := a.Sites.Health().Refusal(); err != nil && refusal != nil && waited > refusalWait {
+			return nil, refusal
+		}
+		if err != nil && waited > volumeWait {
+			return nil, err
+		}
+		if err := pace.Sleep(ctx, volumePoll); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// trusted gives the next volume that is not to be passed over, or nil. A node that was only late for a read
+// is avoided if possible, but not waited for: on a busy cluster nearly every volume has one.
+func (a *Archive) trusted(volumes, refused []*volume.Volume, turn int) *volume.Volume {
+	for _, avoid := range []*suspects{&a.suspects, &a.failedWrites} {
+		for i := range volumes {
+			if v := volumes[(turn+i)%len(volumes)]; !slices.Contains(refused, v) && avoid.in(v).Empty() {
+				return v
+			}
+		}
+	}
+	return nil
+}
+
+func (a *Archive) attempt(
+	ctx context.Context, b *blob, v *volume.Volume, data []byte, runs []stripe.Label, patience time.Duration,
+) ([]stripe.Extent, error) {
+	id, err := b.next(v.ID)
+	if err != nil {
+		return nil, err
+	}
+	c := v.Code()
+	manifest := stripe.Manifest{ID: id, PartSize: c.PartSize(len(data)), Shape: v.Shape}
+	extents, offset := make([]stripe.Extent, len(runs)), 0
+	for i, label := range runs {
+		offset = stripe.SealRun(id, data, offset, label)
+		extents[i] = stripe.Extent{
+			Stripe: id, Volume: v.ID, PartSize: uint32(manifest.PartSize), Offset: uint32(offset), Length: label.Length,
+		}
+		offset += stripe.Framed(int(label.Length))
+	}
+	coded := buffer.Get(c.Fragments() * c.Parts() * manifest.PartSize)
+	defer buffer.Put(coded)
+	c.Encode(coded, data)
+	for _, fragment := range buffer.Rows(coded, c.Fragments()) {
+		manifest.Digests = append(manifest.Digests, stripe.DigestOf(fragment))
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, attemptLimit)
+	defer cancel()
+	sites, ctx := errgroup.WithContext(ctx)
+	marshalled := manifest.Marshal()
+	for i, fragments := range buffer.Rows(coded, len(v.Sites)) {
+		sites.Go(func() error {
+			outcomes, err := a.Sites.Spread(ctx, v, v.Sites[i], marshalled, fragments, a.Class, patience)
+			if err != nil || ctx.Err() != nil {
+				return errors.Join(err, ctx.Err())
+			}
+			return a.judge(v, i, outcomes)
+		})
+	}
+	if err := sites.Wait(); err != nil {
+		return nil, err
+	}
+	return extents, nil
+}
+
+// judge is nil only if every node of the site has its fragment durable.
+func (a *Archive) judge(v *volume.Volume, site int, outcomes []protocol.Outcome) (err error) {
+	for i, outcome := range outcomes {
+		p := code.Position(site*v.Width() + i)
+		switch outcome {
+		case protocol.Durable:
+			continue
+		case protocol.Sealed:
+			err = fmt.Errorf("volume %d was sealed", v.ID)
+			continue
+		case protocol.Full:
+			err = fmt.Errorf("%w: a node of volume %d has no room", stripe.ErrNoSpace, v.ID)
+		case protocol.Stalled:
+			err = fmt.Errorf("position %d of volume %d was late", p, v.ID)
+		default:
+			err = fmt.Errorf("position %d of volume %d did not answer", p, v.ID)
+		}
+		a.suspects.add(v, code.SetOf(p))
+		a.failedWrites.add(v, code.SetOf(p))
+	}
+	return err
+}

@@ -1,0 +1,76 @@
+package object
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+func TestWritesWaitForFailedWritesButNotForLateReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		volumeOn := func(node topology.NodeID) *volume.Volume {
+			return &volume.Volume{Sites: []topology.SiteID{0}, Nodes: []topology.NodeID{node}}
+		}
+		a, first, second := new(Archive), volumeOn(1), volumeOn(2)
+		expect := func(when string, want *volume.Volume) {
+			t.Helper()
+			if got := a.trusted([]*volume.Volume{first, second}, nil, 0); got != want {
+				t.Fatalf("%s: got %v, want %v", when, got, want)
+			}
+		}
+		a.suspects.add(first, code.SetOf(0))
+		expect("one has a late node", second)
+		a.suspects.add(second, code.SetOf(0))
+		expect("both have", first)
+		a.judge(first, 0, []protocol.Outcome{protocol.Stalled})
+		expect("one failed a write", second)
+		a.judge(second, 0, []protocol.Outcome{protocol.Stalled})
+		expect("both did", nil)
+		time.Sleep(2 * suspicion)
+		expect("later", first)
+	})
+}
+
+// filling is sites whose disks fill up between two looks, once a write has waited long enough to be refused.
+type filling struct {
+	Sites
+	roomy, full   *placement.Health
+	began, looked time.Time
+}
+
+func (f *filling) Health() *placement.Health {
+	if time.Since(f.began) > refusalWait && time.Now().Equal(f.looked) {
+		return f.full
+	}
+	f.looked = time.Now()
+	return f.roomy
+}
+
+func TestAWriteThatIsRefusedForFullDisksSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &topology.Cluster{Profile: "mbr", PerSite: 3}
+		roomy, full := map[topology.SiteID]placement.View{}, map[topology.SiteID]placement.View{}
+		for id := range topology.SiteID(4) {
+			site := &topology.Site{ID: id}
+			for n := range topology.NodeID(3) {
+				site.Nodes = append(site.Nodes, &topology.Process{ID: 3*topology.NodeID(id) + n, Site: id})
+			}
+			c.Sites = append(c.Sites, site)
+			roomy[id], full[id] = placement.View{}, placement.View{Full: []topology.NodeID{site.Nodes[0].ID}}
+		}
+		sites := &filling{roomy: placement.NewHealth(c, roomy), full: placement.NewHealth(c, full), began: time.Now()}
+		a := &Archive{Config: Config{Map: clustermap.New(nil, nil), Sites: sites}}
+		if _, err := a.choose(t.Context(), nil); !errors.Is(err, stripe.ErrNoSpace) {
+			t.Fatalf("got %v", err)
+		}
+	})
+}

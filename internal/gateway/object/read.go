@@ -1,0 +1,289 @@
+package object
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/gather"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+const (
+	smallRead  = 2 << 20
+	readsAhead = 2
+	fetchLimit = 2 * time.Minute
+	// bulkPatience is added before a large read goes round a helper. It asks most of a volume's nodes, so on
+	// a busy cluster one is often a little late, and going round that one costs bytes on the links.
+	bulkPatience = time.Second
+)
+
+// Read gives length bytes from offset in the extents. It returns once the first are verified.
+func (a *Archive) Read(ctx context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error) {
+	r := &reader{archive: a}
+	for _, e := range extents {
+		if n := min(length, int64(e.Length)-offset); n > 0 {
+			r.todo = append(r.todo, span{e, int(offset), int(n)})
+			length -= n
+		}
+		offset = max(0, offset-int64(e.Length))
+	}
+	if length > 0 {
+		return nil, errors.New("the range ends after the object")
+	}
+	r.ctx, r.cancel = context.WithCancel(ctx)
+	if err := r.advance(); err != nil && err != io.EOF {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+// span is a range of one extent.
+type span struct {
+	stripe.Extent
+	offset, length int
+}
+
+// fetch is a span on its way.
+type fetch struct {
+	done    chan struct{}
+	data    []byte
+	err     error
+	release func()
+}
+
+type reader struct {
+	archive *Archive
+	ctx     context.Context
+	cancel  context.CancelFunc
+	todo    []span
+	ahead   []*fetch
+	current *fetch
+}
+
+// advance makes the next span current.
+func (r *reader) advance() error {
+	if r.current != nil {
+		if r.current.err != nil {
+			return r.current.err
+		}
+		r.current.release()
+		r.current = nil
+	}
+	if len(r.ahead) == 0 {
+		if len(r.todo) == 0 {
+			return io.EOF
+		}
+		budget := r.archive.outgoing
+		if r.todo[0].length <= smallRead {
+			budget = r.archive.smallReads
+		}
+		release, err := budget.Take(r.ctx, 2*r.todo[0].length)
+		if err != nil {
+			return err
+		}
+		r.start(release)
+	}
+	for len(r.ahead) <= readsAhead && len(r.todo) > 0 {
+		release, ok := r.archive.readAhead.TryTake(2 * r.todo[0].length)
+		if !ok {
+			break
+		}
+		r.start(release)
+	}
+	r.current, r.ahead = r.ahead[0], r.ahead[1:]
+	<-r.current.done
+	return r.current.err
+}
+
+func (r *reader) start(release func()) {
+	f, s := &fetch{done: make(chan struct{})}, r.todo[0]
+	r.todo, r.ahead = r.todo[1:], append(r.ahead, f)
+	go func() {
+		defer close(f.done)
+		var memory []byte
+		f.data, memory, f.err = r.archive.readSpan(r.ctx, s)
+		f.release = func() {
+			buffer.Put(memory)
+			release()
+		}
+	}()
+}
+
+func (r *reader) Read(p []byte) (int, error) {
+	for r.current == nil || len(r.current.data) == 0 {
+		if err := r.advance(); err != nil {
+			return 0, err
+		}
+	}
+	n := copy(p, r.current.data)
+	r.current.data = r.current.data[n:]
+	return n, nil
+}
+
+func (r *reader) WriteTo(w io.Writer) (total int64, err error) {
+	for err == nil {
+		if r.current != nil && len(r.current.data) > 0 {
+			n, err := w.Write(r.current.data)
+			if total, r.current.data = total+int64(n), r.current.data[n:]; err != nil {
+				return total, err
+			}
+		}
+		err = r.advance()
+	}
+	if err == io.EOF {
+		err = nil
+	}
+	return total, err
+}
+
+func (r *reader) Close() error {
+	r.cancel()
+	for _, f := range append(r.ahead, r.current) {
+		if f != nil {
+			<-f.done
+			f.release()
+		}
+	}
+	r.todo, r.ahead, r.current = nil, nil, nil
+	return nil
+}
+
+// readSpan gives a span's bytes, and the pooled memory that they lie in.
+func (a *Archive) readSpan(ctx context.Context, s span) (data, memory []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
+	defer cancel()
+	v, err := a.volumeOf(ctx, s.Extent)
+	if err != nil {
+		return nil, nil, err
+	}
+	b := blocks{s.Extent, s.offset / stripe.BlockSize, (s.offset + s.length - 1) / stripe.BlockSize}
+	if a.cache == nil {
+		data, memory, err = a.readBlocks(ctx, v, b, stripe.OpenBlocks)
+	} else {
+		data, memory, err = a.readCached(ctx, v, b)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return data[s.offset%stripe.BlockSize:][:s.length], memory, nil
+}
+
+func (a *Archive) volumeOf(ctx context.Context, e stripe.Extent) (*volume.Volume, error) {
+	v := a.Map.Snapshot().Volumes[e.Volume]
+	if v == nil {
+		if s, err := a.Map.Sync(ctx); err == nil {
+			v = s.Volumes[e.Volume]
+		}
+	}
+	if v == nil {
+		return nil, fmt.Errorf("%w: volume %d is not in this gateway's map", stripe.ErrUnreadable, e.Volume)
+	}
+	return v, nil
+}
+
+// blocks are first to last of an extent.
+type blocks struct {
+	stripe.Extent
+	first, last int
+}
+
+func (b blocks) count() int { return b.last - b.first + 1 }
+
+// framed is the range of the stripe that holds them.
+func (b blocks) framed() (offset, length int) { return b.Blocks(b.first, b.last) }
+
+func (b blocks) large() bool { return b.count() > smallRead/stripe.BlockSize }
+
+// verifier checks the blocks that lay at offset in a stripe, and gives what is wanted of them.
+type verifier func(id stripe.ID, offset int, framed []byte) ([]byte, error)
+
+// readBlocks gives verified blocks from the nodes.
+func (a *Archive) readBlocks(ctx context.Context, v *volume.Volume, b blocks, verify verifier) (data, memory []byte, err error) {
+	e := b.Extent
+	offset, length := b.framed()
+	var asked code.Set
+	try := func(d distrust) (wrong bool) {
+		if data, memory, asked, err = a.decode(ctx, v, e, offset, length, d); err == nil {
+			data, err = verify(e.Stripe, offset, data)
+		}
+		if err != nil {
+			buffer.Put(memory)
+		}
+		return errors.Is(err, stripe.ErrChecksum)
+	}
+	// After a wrong answer, the helpers examine their fragments, and a bad one is left out. If they
+	// are all good, then a helper computes wrongly, and each is left out in turn.
+	if try(distrust{}) {
+		a.Log.Error("a read did not match its checksum", "stripe", e.Stripe, "volume", v.ID)
+		if try(distrust{examine: true}) {
+			for suspect := range asked.All() {
+				if try(distrust{without: code.SetOf(suspect)}); err == nil {
+					a.Log.Error("a read is right only without one helper", "volume", v.ID, "position", suspect)
+					a.suspects.add(v, code.SetOf(suspect))
+					break
+				}
+			}
+		}
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: stripe %v: %w", stripe.ErrUnreadable, e.Stripe, err)
+	}
+	return data, memory, nil
+}
+
+// distrust is how a read is repeated after a wrong answer.
+type distrust struct {
+	examine bool
+	without code.Set
+}
+
+// decode gives a range of a stripe's data, not yet verified, and the helpers that it asked.
+func (a *Archive) decode(
+	ctx context.Context, v *volume.Volume, e stripe.Extent, offset, length int, d distrust,
+) (data, memory []byte, asked code.Set, err error) {
+	c, partSize := v.Code(), int(e.PartSize)
+	if offset+length > c.DataParts()*partSize {
+		return nil, nil, asked, errors.New("the extent ends after its stripe")
+	}
+	windows, size := c.Windows(partSize, offset, length), 0
+	for _, w := range windows {
+		size += w.Count * w.Length
+	}
+	memory = buffer.Get(size)
+	down, slow := a.Sites.Health().Trouble(v)
+	slow = slow.Union(a.suspects.in(v))
+
+	results, free := make([]gather.Result, len(windows)), memory
+	var wg sync.WaitGroup
+	for i, w := range windows {
+		cut := protocol.Cut{Stripe: e.Stripe, PartSize: e.PartSize, Offset: uint32(w.Offset), Length: uint32(w.Length)}
+		task := gather.Task{
+			Volume: v, Unusable: d.without, Down: down, Slow: slow, Out: [][]byte{free[:w.Count*w.Length]},
+			Batch: protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}, Check: d.examine},
+			Plan:  func(s code.Situation) (*code.Plan, error) { return c.PlanRead(w.First, w.Count, s) },
+		}
+		if length > smallRead || d.examine { // to examine is to read a whole fragment
+			task.Patience = bulkPatience
+		}
+		free = free[w.Count*w.Length:]
+		wg.Go(func() { results[i] = a.gatherer.Run(ctx, task) })
+	}
+	wg.Wait()
+	for _, r := range results {
+		if err = cmp.Or(err, r.Errs[0]); ctx.Err() == nil {
+			a.suspects.add(v, r.Troubled)
+		}
+		asked = asked.Union(r.Asked)
+	}
+	return memory[offset-windows[0].First*partSize-windows[0].Offset:][:length], memory, asked, err
+}

@@ -1,0 +1,127 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+// A site has one cache. Each stripe has a keeper among the site's gateways, and the others borrow its blocks
+// from there. Blocks travel and are kept with the checksums that were coded with them, and the gateway that
+// has the client checks those. So a keeper can cost a read time, and nothing else.
+
+// readCached gives verified blocks through the site's cache, or else from the nodes.
+func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (data, memory []byte, err error) {
+	far := a.far(v, b)
+	if !slices.Contains(far, true) {
+		return a.readBlocks(ctx, v, b, stripe.OpenBlocks)
+	}
+	offset, length := b.framed()
+	memory = buffer.Get(length)
+	keeper := a.Sites.Keeper(b.Stripe)
+	if keeper != nil {
+		err = a.borrow(ctx, keeper, b, memory)
+	} else if err = a.fill(ctx, v, b, far, memory); err != nil {
+		buffer.Put(memory)
+		return nil, nil, err // the nodes' own answer
+	}
+	if err == nil {
+		if data, err = stripe.OpenBlocks(b.Stripe, offset, memory); err == nil {
+			return data, memory, nil
+		}
+		a.Log.Error("cached blocks did not match their checksums", "stripe", b.Stripe)
+	}
+	buffer.Put(memory)
+	// Only a read that works without the keeper shows that the fault was the keeper's.
+	if data, memory, err = a.readBlocks(ctx, v, b, stripe.OpenBlocks); err == nil && keeper != nil {
+		a.Sites.Shun(keeper)
+	}
+	return data, memory, err
+}
+
+func (a *Archive) borrow(ctx context.Context, keeper *topology.Process, b blocks, framed []byte) error {
+	answer, err := a.Sites.Borrow(ctx, keeper, &protocol.BlocksRequest{Extent: b.Extent, First: b.first, Last: b.last})
+	if err != nil {
+		return err
+	}
+	defer answer.Release()
+	if answer.Len() != len(framed) {
+		return errors.New("the answer has the wrong length")
+	}
+	copy(framed, answer.Bytes())
+	return nil
+}
+
+// ServeBlocks answers another gateway of this site. It never passes the question on.
+func (a *Archive) ServeBlocks(ctx context.Context, q *protocol.BlocksRequest) (*protocol.Framed, error) {
+	b := blocks{q.Extent, q.First, q.Last}
+	switch {
+	case a.cache == nil:
+		return nil, errors.New("this gateway has no cache")
+	case b.first < 0 || b.last < b.first || b.Length == 0 || b.Length > stripe.MaxRun || b.last > int(b.Length-1)/stripe.BlockSize:
+		return nil, errors.New("the extent has no such blocks")
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
+	defer cancel()
+	v, err := a.volumeOf(ctx, b.Extent)
+	if err != nil {
+		return nil, err
+	}
+	_, length := b.framed()
+	budget := a.smallLoans
+	if b.large() {
+		budget = a.largeLoans
+	}
+	release, err := budget.Take(ctx, 2*length)
+	if err != nil {
+		return nil, err
+	}
+	answer := new(protocol.Framed)
+	answer.Chunks = [][]byte{answer.Borrow(length)}
+	answer.OnRelease(release)
+	if err := a.fill(ctx, v, b, a.far(v, b), answer.Bytes()); err != nil {
+		answer.Release()
+		return nil, err
+	}
+	return answer, nil
+}
+
+// fill gets framed blocks through this gateway's own part of the cache.
+func (a *Archive) fill(ctx context.Context, v *volume.Volume, b blocks, far []bool, framed []byte) error {
+	keepFrames := func(id stripe.ID, offset int, framed []byte) ([]byte, error) {
+		return framed, stripe.CheckBlocks(id, offset, framed)
+	}
+	return a.cache.through(ctx, b, far, framed, func(ctx context.Context, run blocks, into []byte) error {
+		data, memory, err := a.readBlocks(ctx, v, run, keepFrames)
+		if err == nil {
+			copy(into, data)
+			buffer.Put(memory)
+		}
+		return err
+	})
+}
+
+// far says of each block whether this site lacks any of it. The others are not worth a place in the cache.
+func (a *Archive) far(v *volume.Volume, b blocks) []bool {
+	down, _ := a.Sites.Health().Trouble(v)
+	return outside(v.Code(), v.Positions(a.gatherer.Site).Minus(down), b)
+}
+
+// outside says of each block whether some of it is stored at other positions than these.
+func outside(c *code.Code, positions code.Set, b blocks) []bool {
+	out, partSize := make([]bool, b.count()), max(1, int(b.PartSize))
+	for i := range out {
+		offset, length := b.Blocks(b.first+i, b.first+i)
+		for part := offset / partSize; part*partSize < offset+length && !out[i]; part++ {
+			out[i] = part >= c.DataParts() || !positions.Has(c.Holder(part))
+		}
+	}
+	return out
+}

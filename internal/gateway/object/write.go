@@ -1,0 +1,138 @@
+package object
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+)
+
+// stripesInFlight is how many stripes of one write are being stored while the next is read.
+const stripesInFlight = 2
+
+// Write reads body to its end, and returns once every stripe is durable. size is the expected
+// length, or -1. The extents belong to one blob, which group owns. The caller commits or releases them.
+func (a *Archive) Write(
+	ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64,
+) ([]stripe.Extent, error) {
+	in := &source{body: body}
+	if size >= 0 && size <= smallWrite {
+		return a.writeSmall(ctx, group, label, in, int(size))
+	}
+	// Do not have a client send gigabytes that are sure to be refused.
+	if _, err := a.choose(ctx, nil); err != nil {
+		return nil, err
+	}
+	b := &blob{id: stripe.NewBlob(group, time.Now())}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go a.hold(ctx, b.id)
+
+	extents, err := a.stream(ctx, b, label, in, runLength(size))
+	a.release(b, extents)
+	return extents, err
+}
+
+// runLength cuts an object into runs of equal length, so that none is tiny.
+func runLength(size int64) int {
+	if size < 0 {
+		return stripe.MaxRun
+	}
+	runs := (size + stripe.MaxRun - 1) / stripe.MaxRun
+	blocks := (size + runs*stripe.BlockSize - 1) / (runs * stripe.BlockSize)
+	return int(blocks) * stripe.BlockSize
+}
+
+// hold keeps a long write from being taken for an abandoned one.
+func (a *Archive) hold(ctx context.Context, b stripe.Blob) {
+	for pace.Sleep(ctx, a.Cluster().Timing.AbandonAfter/4) == nil {
+		if err := a.Ledger.Hold(ctx, b); err != nil && ctx.Err() == nil {
+			a.Log.Warn("cannot record that a long write is still going", "error", err)
+		}
+	}
+}
+
+func (a *Archive) stream(ctx context.Context, b *blob, label stripe.Label, in *source, run int) ([]stripe.Extent, error) {
+	stores, ctx := errgroup.WithContext(ctx)
+	stores.SetLimit(stripesInFlight)
+	var placed []*[]stripe.Extent
+	room := label.Room()
+	for !label.Last {
+		release, err := a.incoming.Take(ctx, room+run)
+		if err != nil {
+			return nil, cmp.Or(stores.Wait(), err)
+		}
+		data := buffer.Reserve(room + stripe.Framed(run))
+		n, last, err := in.fill(data[room:], run)
+		label.Start, label.Length, label.Last = label.Start+int64(label.Length), uint32(n), last
+		runs, extents := []stripe.Label{label}, new([]stripe.Extent)
+		placed = append(placed, extents)
+		stores.Go(func() (failed error) {
+			defer release()
+			defer buffer.Put(data)
+			if err != nil || n == 0 {
+				return err
+			}
+			*extents, failed = a.place(ctx, b, data[:room+stripe.Framed(n)], runs)
+			return failed
+		})
+		if err != nil {
+			break
+		}
+	}
+	if err := stores.Wait(); err != nil {
+		return nil, err
+	}
+	var all []stripe.Extent
+	for _, extents := range placed {
+		all = append(all, *extents...)
+	}
+	return all, nil
+}
+
+// source is a body that is always read one byte ahead. So the last run is known to be the last, and
+// a body whose checksum turns out wrong at its end never gets a last run.
+type source struct {
+	body  io.Reader
+	ahead []byte
+	ended bool
+}
+
+// fill reads up to limit bytes into blocks, leaving gaps for their checksums.
+func (s *source) fill(blocks []byte, limit int) (n int, last bool, err error) {
+	for at := 0; n < limit && (len(s.ahead) > 0 || !s.ended); at += stripe.BlockStride {
+		got, err := s.read(blocks[at : at+min(stripe.BlockSize, limit-n)])
+		if n += got; err != nil {
+			return n, false, err
+		}
+	}
+	next := make([]byte, 1)
+	got, err := s.read(next)
+	s.ahead = next[:got]
+	return n, got == 0, err
+}
+
+// read is not io.ReadFull, which drops an error that comes with the last byte, and cannot tell a
+// body that was cut short from one that ended.
+func (s *source) read(p []byte) (n int, err error) {
+	n = copy(p, s.ahead)
+	s.ahead = nil
+	for n < len(p) && !s.ended {
+		got, err := s.body.Read(p[n:])
+		n += got
+		if s.ended = err == io.EOF; err != nil && !s.ended {
+			return n, fmt.Errorf("reading the body: %w", err)
+		}
+	}
+	return n, nil
+}
+
+var errTooLong = errors.New("the body is longer than its stated length")

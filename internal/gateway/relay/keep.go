@@ -1,0 +1,167 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+const (
+	keptBytes    = 128 << 20
+	keptFor      = time.Minute
+	forwardLimit = 10 * time.Minute // a small budget makes for a long queue
+	keptOverhead = 200
+)
+
+// keep holds on to the repair pieces that last came into this site. If their target restarts or is
+// replaced before it has installed them, they need not cross again.
+type keep struct {
+	mu     sync.Mutex
+	pieces map[uint64]*kept // by the tag of one cut
+	order  []*kept
+	size   int
+}
+
+type kept struct {
+	tag            uint64
+	at             time.Time
+	size           int
+	arrived        chan struct{}
+	rows, manifest []byte // nil if it did not come
+}
+
+func newKeep() *keep { return &keep{pieces: make(map[uint64]*kept)} }
+
+type fetcher func(context.Context, *protocol.SumRequest) (*protocol.Pieces, error)
+
+func rowsOf(q *protocol.SumRequest) int {
+	source, err := code.ParseSource(q.Source)
+	if err != nil {
+		return 0
+	}
+	return source.Rows()
+}
+
+func answerBytes(q *protocol.SumRequest) int { return rowsOf(q) * q.Batch.RowBytes() }
+
+// through answers q from what is kept or on its way, and fetches the rest.
+func (k *keep) through(ctx context.Context, q *protocol.SumRequest, fetch fetcher) (*protocol.Pieces, error) {
+	entries, fresh := k.claim(q)
+	answer := &protocol.Pieces{Tag: q.Batch.Tag(q.Source)}
+	if len(fresh) > 0 {
+		if err := k.fill(ctx, q, fetch, entries, fresh, answer); err != nil {
+			return nil, err
+		}
+		if len(answer.Failed)+len(answer.Stalled) > 0 {
+			return answer, nil
+		}
+	}
+	for i, e := range entries {
+		select {
+		case <-e.arrived:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if e.rows == nil && !slices.Contains(fresh, i) {
+			return fetch(ctx, q) // the fetch that this waited for failed
+		}
+		answer.Chunks = append(answer.Chunks, e.rows)
+		if q.Batch.Manifests {
+			answer.Manifests = append(answer.Manifests, e.manifest)
+		}
+	}
+	return answer, nil
+}
+
+// claim gives an entry for each cut, and says which are new and so the caller's to fill.
+func (k *keep) claim(q *protocol.SumRequest) (entries []*kept, fresh []int) {
+	rows, now := rowsOf(q), time.Now()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for i, cut := range q.Batch.Cuts {
+		one := protocol.Batch{Volume: q.Batch.Volume, Cuts: []protocol.Cut{cut}}
+		tag := one.Tag(q.Source)
+		if q.Batch.Manifests {
+			tag = ^tag
+		}
+		e := k.pieces[tag]
+		if e == nil || q.Batch.Check {
+			e = &kept{tag: tag, at: now, size: rows*int(cut.Length) + keptOverhead, arrived: make(chan struct{})}
+			k.pieces[tag], k.order, k.size = e, append(k.order, e), k.size+e.size
+			fresh = append(fresh, i)
+		}
+		entries = append(entries, e)
+	}
+	k.trim(now)
+	return entries, fresh
+}
+
+// expire frees the memory when repair is over.
+func (k *keep) expire() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.trim(time.Now())
+}
+
+func (k *keep) trim(now time.Time) {
+	for len(k.order) > 0 && (k.size > keptBytes || now.Sub(k.order[0].at) > keptFor) {
+		k.forget(k.order[0])
+		k.size -= k.order[0].size
+		k.order[0], k.order = nil, k.order[1:]
+	}
+}
+
+func (k *keep) forget(e *kept) {
+	if k.pieces[e.tag] == e {
+		delete(k.pieces, e.tag)
+	}
+}
+
+// fill fetches the fresh cuts, and goes on if the asker dies. It notes in answer what did not come.
+func (k *keep) fill(
+	ctx context.Context, q *protocol.SumRequest, fetch fetcher, entries []*kept, fresh []int, answer *protocol.Pieces,
+) error {
+	defer func() {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		for _, i := range fresh {
+			if entries[i].rows == nil {
+				k.forget(entries[i])
+			}
+			close(entries[i].arrived)
+		}
+	}()
+	rest := *q
+	rest.Batch.Cuts = nil
+	for _, i := range fresh {
+		rest.Batch.Cuts = append(rest.Batch.Cuts, q.Batch.Cuts[i])
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), forwardLimit)
+	defer cancel()
+	pieces, err := fetch(ctx, &rest)
+	if err != nil {
+		return err
+	}
+	defer pieces.Release()
+	byCut, err := pieces.Split(&rest.Batch, q.Source, rowsOf(q))
+	if err != nil {
+		return err
+	}
+	if answer.Failed, answer.Stalled = pieces.Failed, pieces.Stalled; len(answer.Failed)+len(answer.Stalled) > 0 {
+		return nil
+	}
+	for _, l := range pieces.Lacks {
+		answer.Lacks = append(answer.Lacks, protocol.Lack{Cut: fresh[l.Cut], Position: l.Position})
+	}
+	for at, i := range fresh {
+		if entries[i].rows = bytes.Clone(byCut[at]); q.Batch.Manifests {
+			entries[i].manifest = pieces.Manifests[at]
+		}
+	}
+	return nil
+}

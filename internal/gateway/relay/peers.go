@@ -1,0 +1,251 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const (
+	probeEvery = 500 * time.Millisecond
+	probeLimit = 2 * time.Second
+	lateAfter  = 400 * time.Millisecond // with a probe, a gateway is sent no more repair
+	viewLife   = 5 * time.Second        // without a healer, old news is worse than none
+	holdLimit  = 10 * time.Second       // for repair's bytes that a silent gateway has asked for
+	graceLimit = 3 * time.Second        // for a call to a gateway that is not known to answer
+
+	// patiencePerByte is how much longer a call waits for each byte that giving up would send over the links again.
+	patiencePerByte = time.Microsecond
+)
+
+var errSilent = errors.New("it stopped answering probes")
+
+// peer is a gateway of another site, or one that shares this site's cache. The relay's mutex guards it.
+type peer struct {
+	*topology.Process
+	view    placement.View
+	answers bool
+	owes    time.Time // since when it has left a probe waiting, or zero
+	shunned time.Time // when it last failed as a keeper
+	calls   map[*call]bool
+}
+
+// call is one under way. It cannot have a short timeout, since a link may be busy. So its timer runs only
+// while the peer misses its probes, and a peer that was merely late loses nothing.
+type call struct {
+	patience time.Duration
+	giveUp   *time.Timer
+}
+
+func newPeer(g *topology.Process) *peer { return &peer{Process: g, calls: make(map[*call]bool)} }
+
+func (p *peer) resume() {
+	p.answers = true
+	for c := range p.calls {
+		c.giveUp.Stop()
+	}
+}
+
+func (p *peer) fallSilent(grace time.Duration) {
+	p.answers = false
+	for c := range p.calls {
+		c.giveUp.Reset(grace + c.patience)
+	}
+}
+
+// Run watches the other gateways and the budgets until ctx ends.
+func (r *Relay) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for ctx.Err() == nil {
+		_, changed := r.Map.Get()
+		r.mu.Lock()
+		for _, site := range r.Cluster().Sites {
+			for _, g := range site.Gateways {
+				needed := site.ID != r.Site || g.Name != r.Name && r.Cluster().CacheBytes > 0
+				if needed && r.peers[g.Name] == nil {
+					p := newPeer(g)
+					r.peers[g.Name] = p
+					wg.Go(func() { pace.Every(ctx, probeEvery, func() { r.probe(ctx, p) }) })
+				}
+			}
+		}
+		r.mu.Unlock()
+		r.refresh()
+		r.kept.expire()
+		select {
+		case <-changed:
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (r *Relay) probe(ctx context.Context, p *peer) {
+	limited, cancel := pace.WithRunningLimit(ctx, probeLimit)
+	defer cancel()
+	r.mu.Lock()
+	p.owes = cmp.Or(p.owes, time.Now())
+	r.mu.Unlock()
+	view, err := protocol.Probe.Call(limited, r.Client, wire.Control, p.Process, new(wire.Empty))
+	r.mu.Lock()
+	if err == nil || limited.Err() == nil {
+		p.owes = time.Time{}
+	}
+	switch {
+	case err == nil && !p.answers:
+		p.resume()
+		go r.warm(ctx, p.Process)
+		fallthrough
+	case err == nil:
+		p.view = *view
+	case p.answers:
+		r.Log.Warn("another gateway does not answer", "gateway", p.Name, "error", err)
+		if limited.Err() != nil {
+			p.fallSilent(0)
+		} else { // one that refuses connections may be finishing its calls
+			p.fallSilent(graceLimit)
+		}
+	}
+	r.mu.Unlock()
+	r.refresh()
+}
+
+// heed holds repair's bytes back while the gateway that asked for them is late. If it hangs, its sockets would
+// still take megabytes, which are paid for and lost. To wait costs nothing, so this begins long before it counts as silent.
+func (r *Relay) heed(ctx context.Context, asker string) error {
+	for {
+		var late time.Duration
+		r.mu.Lock()
+		p := r.peers[asker]
+		if p != nil && !p.owes.IsZero() {
+			late = time.Since(p.owes)
+		}
+		gone := late > holdLimit && !p.answers
+		r.mu.Unlock()
+		switch {
+		case gone:
+			return errSilent
+		case late < lateAfter:
+			return nil
+		}
+		if err := pace.Sleep(ctx, lateAfter/20); err != nil {
+			return err
+		}
+	}
+}
+
+// warm opens connections before a client has to wait for them.
+func (r *Relay) warm(ctx context.Context, gateway *topology.Process) {
+	ctx, cancel := context.WithTimeout(ctx, graceLimit)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, lane := range []wire.Lane{wire.Quick, wire.Bulk, wire.Bulk} {
+		wg.Go(func() { protocol.Probe.Call(ctx, r.Client, lane, gateway, new(wire.Empty)) })
+	}
+	wg.Wait()
+}
+
+func (r *Relay) view() placement.View {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.views[r.Site]
+}
+
+// refresh brings the health and the gates up to date, and gives the views of the reachable sites.
+func (r *Relay) refresh() map[topology.SiteID]placement.View {
+	c, m := r.Cluster(), r.Map.Snapshot()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	views := map[topology.SiteID]placement.View{r.Site: {}}
+	sharers := int64(len(c.Sites[r.Site].Gateways))
+	if time.Since(r.toldAt) < viewLife {
+		views[r.Site], sharers = r.told.View, int64(r.told.Gateways)
+	}
+	for _, site := range c.Sites {
+		for _, g := range site.Gateways {
+			if p := r.peers[g.Name]; site.ID != r.Site && p != nil && p.answers {
+				views[site.ID] = p.view
+				break
+			}
+		}
+	}
+	if c != r.basis || !maps.EqualFunc(views, r.views, placement.View.Equal) {
+		r.views, r.basis = views, c
+		r.health.Store(placement.NewHealth(c, views))
+	}
+	share := func(rate int64) int64 { return (rate + max(sharers, 1) - 1) / max(sharers, 1) }
+	for to, l := range r.links {
+		l.spare.SetRate(share(c.Links[r.Site][to].Rate))
+		l.budget.SetRate(share(m.Budget(c, clustermap.Link{From: r.Site, To: topology.SiteID(to)})))
+	}
+	return views
+}
+
+// call tries f on a site's gateways, the least busy first, until one can be reached.
+func (r *Relay) call(
+	ctx context.Context, site topology.SiteID, patience time.Duration, f func(context.Context, *topology.Process) error,
+) error {
+	err := fmt.Errorf("no gateway of %s answers", r.Cluster().Sites[site].Name)
+	tried := make(map[*peer]bool, 2)
+	for ctx.Err() == nil {
+		r.mu.Lock()
+		p := r.pick(site, tried)
+		if p == nil {
+			r.mu.Unlock()
+			return err
+		}
+		limited, end := r.begin(ctx, p, patience)
+		r.mu.Unlock()
+		tried[p], err = true, f(limited, p.Process)
+		end()
+		if _, refused := errors.AsType[*wire.RemoteError](err); err == nil || refused {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// begin gives the context of a call, which outlasts the peer's falling silent by patience. It needs the mutex.
+func (r *Relay) begin(ctx context.Context, p *peer, patience time.Duration) (_ context.Context, end func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	c := &call{patience, time.AfterFunc(graceLimit+patience, func() { cancel(errSilent) })}
+	if p.calls[c] = true; p.answers {
+		c.giveUp.Stop()
+	}
+	return ctx, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(p.calls, c)
+		c.giveUp.Stop()
+		cancel(nil)
+	}
+}
+
+// pick prefers gateways that answer. One that does not gets a try only if nobody else was tried:
+// the caller has no other way, and the site may just have come back. It needs the mutex.
+func (r *Relay) pick(site topology.SiteID, tried map[*peer]bool) (best *peer) {
+	gateways := r.Cluster().Sites[site].Gateways
+	for i, first := 0, rand.IntN(len(gateways)); i < len(gateways); i++ {
+		p := r.peers[gateways[(first+i)%len(gateways)].Name]
+		if p == nil || tried[p] || !p.answers && (best != nil || len(tried) > 0) {
+			continue
+		}
+		if best == nil || !best.answers || len(p.calls) < len(best.calls) {
+			best = p
+		}
+	}
+	return best
+}

@@ -1,0 +1,233 @@
+// Package relay carries data between sites. It runs in every gateway, and nothing else sends data
+// over a link, so this is the one place where pieces are added up, repair is held to its budget,
+// and bytes are counted.
+//
+// A site's gateways each take an equal share of its links. Any of them can do any job, so losing
+// one does not cut the site off.
+package relay
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/gather"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const (
+	sumMemory     = 512 << 20 // for each class
+	answersAtOnce = 3
+	queuedRepair  = 32 << 20 // made and waiting for each link
+)
+
+// Config is what a relay needs from outside.
+type Config struct {
+	Cluster func() *topology.Cluster
+	Site    topology.SiteID
+	Name    string // of this gateway
+	Client  *wire.Client
+	Map     *clustermap.Map
+	Log     *slog.Logger
+}
+
+// Relay is one gateway's side of the links.
+type Relay struct {
+	Config
+	boot    protocol.Boot
+	near    *gather.Site
+	list    listing.List
+	summing [2]*buffer.Budget
+	links   []*link // by receiving site
+	kept    *keep
+	totals  report.Counter
+	writes  [2]pace.Patience // by class
+	health  atomic.Pointer[placement.Health]
+
+	mu     sync.Mutex
+	peers  map[string]*peer
+	told   protocol.GatewayPoll // by the healer
+	toldAt time.Time
+	views  map[topology.SiteID]placement.View // what health was made of
+	basis  *topology.Cluster
+}
+
+// link is this gateway's share of one direction.
+type link struct {
+	spare   *pace.Gate // the whole share, of which clients take what they like
+	budget  *pace.Gate
+	queued  *buffer.Budget
+	sending *buffer.Budget  // in transfers
+	sent    [2]atomic.Int64 // by class
+}
+
+// New returns a relay that answers on the server, once Run is running.
+func New(c Config, server *wire.Server) *Relay {
+	r := &Relay{
+		Config: c, boot: protocol.Boot(rand.Uint64()),
+		near:    gather.NewSite(gather.OverWire(c.Client)),
+		list:    listing.OverWire(c.Client, wire.Bulk),
+		summing: [2]*buffer.Budget{buffer.NewBudget(sumMemory), buffer.NewBudget(sumMemory)},
+		kept:    newKeep(), peers: make(map[string]*peer),
+	}
+	r.writes[pace.Foreground].Least, r.writes[pace.Repair].Least = 1500*time.Millisecond, 10*time.Second
+	for range c.Cluster().Sites {
+		r.links = append(r.links, &link{
+			spare: pace.NewGate(0), budget: pace.NewGate(0),
+			queued: buffer.NewBudget(queuedRepair), sending: buffer.NewBudget(answersAtOnce),
+		})
+	}
+	r.refresh()
+	protocol.Spread.Handle(server, r.serveSpread)
+	protocol.Sum.Handle(server, r.serveSum)
+	protocol.Survey.Handle(server, func(ctx context.Context, q *protocol.SurveyRequest) (*protocol.SurveyAnswer, error) {
+		return r.list.Answer(ctx, q, r.view().Down)
+	})
+	protocol.Probe.Handle(server, func(context.Context, *wire.Empty) (*placement.View, error) { return new(r.view()), nil })
+	protocol.PollGateway.Handle(server, r.poll)
+	return r
+}
+
+// Gatherer runs plans in this gateway.
+func (r *Relay) Gatherer() *gather.Gatherer {
+	return &gather.Gatherer{Site: r.Site, Cluster: r.Cluster, Near: r.near, Far: r.fetch}
+}
+
+// Health is the cluster as this gateway sees it. The pointer changes only when the health does.
+func (r *Relay) Health() *placement.Health { return r.health.Load() }
+
+// First says that this is the first of its site's gateways that answer. Two may think so for a moment.
+func (r *Relay) First() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.told.First && time.Since(r.toldAt) < viewLife
+}
+
+// Sent is what this gateway has sent to a site since it started.
+func (r *Relay) Sent(to topology.SiteID) protocol.Traffic {
+	l := r.links[to]
+	return protocol.Traffic{Foreground: l.sent[pace.Foreground].Load(), Repair: l.sent[pace.Repair].Load()}
+}
+
+func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.GatewayState, error) {
+	r.mu.Lock()
+	r.told, r.toldAt = *q, time.Now()
+	r.mu.Unlock()
+	state := &protocol.GatewayState{Views: r.refresh()}
+	state.Meter = protocol.ReadMeter(r.boot, &r.totals, q.Receipt)
+	for to, l := range r.links {
+		state.Sent = append(state.Sent, r.Sent(topology.SiteID(to)))
+		state.LinkWait += l.budget.Waited() + l.spare.Waited()
+	}
+	return state, nil
+}
+
+// serveSum answers for this site, or passes a node's question on to another.
+func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
+	memory, err := gather.Memory(q)
+	switch {
+	case err != nil:
+		return nil, err
+	case int(q.From) >= len(r.links) || int(q.To) >= len(r.links) || q.From != r.Site && q.To != r.Site:
+		return nil, errors.New("the pieces are neither from this site nor for it")
+	case q.From != r.Site:
+		return r.kept.through(ctx, q, r.fetch)
+	}
+	l, class := r.links[q.To], q.Batch.Class
+	leave := func() {}
+	if class != pace.Foreground {
+		if leave, err = l.queued.Take(ctx, answerBytes(q)); err != nil {
+			return nil, err
+		}
+	}
+	pieces, err := r.sum(ctx, q, memory)
+	if err != nil {
+		leave()
+		return nil, err
+	}
+	pieces.OnRelease(leave)
+	switch {
+	case q.To == r.Site:
+	case class == pace.Foreground:
+		l.note(pieces.Len())
+	default:
+		// Answers take turns, or a small budget would leave all of them nearly sent for a long time.
+		turn := sync.OnceValue(func() error {
+			done, err := l.sending.Take(ctx, 1)
+			if err == nil {
+				pieces.OnRelease(done)
+			}
+			return err
+		})
+		pieces.Before = func(n int) error {
+			if err := r.heed(ctx, wire.Caller(ctx)); err != nil {
+				return err
+			}
+			if err := turn(); err != nil {
+				return err
+			}
+			err := l.wait(ctx, n)
+			if err == nil && class == pace.Repair {
+				r.totals.Add(report.Totals{CrossSiteBytes: int64(n)})
+			}
+			return err
+		}
+	}
+	return pieces, nil
+}
+
+func (r *Relay) sum(ctx context.Context, q *protocol.SumRequest, memory int) (*protocol.Pieces, error) {
+	release, err := r.summing[q.Batch.Class.Queue()].Take(ctx, memory)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	pieces, received, err := r.near.Sum(ctx, q)
+	if q.Batch.Class == pace.Repair {
+		r.totals.Add(report.Totals{SameSiteBytes: int64(received)})
+	}
+	return pieces, err
+}
+
+// note counts clients' bytes, which do not wait for the link's gates.
+func (l *link) note(n int) {
+	l.sent[pace.Foreground].Add(int64(n))
+	l.spare.Note(n)
+}
+
+// wait holds all other bytes to the budget, and counts them.
+func (l *link) wait(ctx context.Context, n int) error {
+	err := errors.Join(l.budget.Wait(ctx, pace.Repair, n), l.spare.Wait(ctx, pace.Repair, n))
+	if err == nil {
+		l.sent[pace.Repair].Add(int64(n))
+	}
+	return err
+}
+
+// fetch asks another site for its part in a plan.
+func (r *Relay) fetch(ctx context.Context, q *protocol.SumRequest) (pieces *protocol.Pieces, err error) {
+	size, lane := answerBytes(q), wire.Bulk
+	patience := patiencePerByte * time.Duration(size)
+	if q.Batch.Class == pace.Foreground {
+		if patience += q.Patience; size <= wire.QuickLimit {
+			lane = wire.Quick
+		}
+	}
+	err = r.call(ctx, q.From, patience, func(ctx context.Context, gateway *topology.Process) (err error) {
+		pieces, err = protocol.Sum.Call(ctx, r.Client, lane, gateway, q)
+		return err
+	})
+	return pieces, err
+}

@@ -1,0 +1,124 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+// Spread stores a stripe's fragments for one site, and gives an outcome for each. Only the site's
+// share crosses the link: its own parities are made where they are stored.
+func (r *Relay) Spread(
+	ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
+	class pace.Class, patience time.Duration,
+) ([]protocol.Outcome, error) {
+	index, width := v.Index(site), v.Width()
+	q := &protocol.SpreadRequest{
+		Volume: v.ID, Epoch: v.Epoch, Index: index, Nodes: v.Nodes[index*width : (index+1)*width],
+		Manifest: manifest, Patience: patience, Class: class,
+	}
+	if site == r.Site {
+		return r.store(ctx, q, fragments), nil
+	}
+	q.Chunks = [][]byte{fragments[:len(fragments)/width*v.Code().Share()]}
+	l, lane := r.links[site], wire.Bulk
+	if class != pace.Foreground {
+		done, err := l.sending.Take(ctx, 1)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+	} else if q.Len() <= wire.QuickLimit/4 {
+		lane = wire.Quick
+	}
+	var answer *protocol.Spreading
+	err := r.call(ctx, site, patience+patiencePerByte*time.Duration(len(fragments)), func(ctx context.Context, gateway *topology.Process) (err error) {
+		if class == pace.Foreground {
+			l.note(q.Len() + len(manifest))
+		} else {
+			q.Before = func(n int) error { return l.wait(ctx, n) }
+		}
+		answer, err = protocol.Spread.Call(ctx, r.Client, lane, gateway, q)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(answer.Outcomes) != width {
+		return nil, errors.New("a gateway did not answer for every node")
+	}
+	return answer.Outcomes, nil
+}
+
+func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*protocol.Spreading, error) {
+	m, err := stripe.ParseManifest(q.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	c, err := code.New(m.Shape)
+	if err != nil {
+		return nil, err
+	}
+	length := m.PartSize * c.Parts()
+	if len(q.Nodes) != c.Width() || q.Len() != c.Share()*length || q.Index < 0 || q.Index >= m.Shape.Sites {
+		return nil, errors.New("a site's share does not have its manifest's shape")
+	}
+	fragments := q.Bytes()
+	if c.Share() < c.Width() {
+		fragments = buffer.Get(c.Width() * length)
+		defer buffer.Put(fragments)
+		copy(fragments, q.Bytes())
+		c.Complete(q.Index, fragments)
+	}
+	return &protocol.Spreading{Outcomes: r.store(ctx, q, fragments)}, nil
+}
+
+// sharedStall is how much longer a write waits for its nodes while most of them are late.
+const sharedStall = 5 * time.Second
+
+// store hands each of this site's nodes its fragment. A node is late by comparison with the others. When all
+// are, the next volume would be no quicker, and the stripe would cross the links again for nothing.
+func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments []byte) []protocol.Outcome {
+	usual := &r.writes[q.Class.Queue()]
+	limited, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patience, ended := usual.Limit()+q.Patience+patiencePerByte*time.Duration(len(fragments)), new(atomic.Int32)
+	giveUp := time.AfterFunc(patience+sharedStall, cancel)
+	defer giveUp.Stop()
+	outcomes := make([]protocol.Outcome, len(q.Nodes))
+	var wg sync.WaitGroup
+	for i, fragment := range buffer.Rows(fragments, len(q.Nodes)) {
+		wg.Go(func() {
+			slot := volume.Slot{Volume: q.Volume, Position: uint8(q.Index*len(q.Nodes) + i)}
+			write := &protocol.WriteRequest{Slot: slot, Epoch: q.Epoch, Manifest: q.Manifest, Class: q.Class}
+			write.Chunks = [][]byte{fragment}
+			start := time.Now()
+			outcome, err := protocol.Write.CallNode(limited, r.Client, wire.Bulk, q.Nodes[i], write)
+			if int(ended.Add(1)) == (len(q.Nodes)+1)/2 {
+				giveUp.Reset(patience)
+			}
+			switch {
+			case err == nil:
+				outcomes[i] = *outcome
+			case limited.Err() != nil && ctx.Err() == nil:
+				outcomes[i] = protocol.Stalled
+			default:
+				return
+			}
+			usual.Observe(time.Since(start))
+		})
+	}
+	wg.Wait()
+	return outcomes
+}

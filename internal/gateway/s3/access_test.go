@@ -1,0 +1,171 @@
+package s3
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+// example makes a request for an operation, on a key that exists.
+func (f *fixture) example(op operation) *http.Request {
+	path := map[target]string{onObject: "/k"}[op.target]
+	if op.selector != "" {
+		path += "?" + op.selector + "=2"
+	}
+	r := f.request(op.method, path, nil)
+	if op.target == onService {
+		r.URL.Path = "/"
+	}
+	if op.copies {
+		r.Header.Set("X-Amz-Copy-Source", bucket+"/other")
+	}
+	return r
+}
+
+func TestEveryOperationNeedsASignatureAndAGrant(t *testing.T) {
+	f := start(t)
+	f.want(200, "PUT", "/k", []byte("private"))
+	reader := f.key(map[string]catalog.Access{bucket: read})
+	stranger := f.key(map[string]catalog.Access{"elsewhere": write})
+	now := time.Now()
+	for _, op := range operations {
+		bare := f.example(op)
+		bare.Header.Del("Authorization")
+		moved := f.sign(f.example(op), root, now)
+		moved.URL.RawQuery += "&x-changed=1"
+		attempts := map[string]*http.Request{
+			"unsigned":     bare,
+			"changed":      moved,
+			"wrong secret": f.sign(f.example(op), aws.Credentials{AccessKeyID: "ROOT", SecretAccessKey: "guess"}, now),
+			"unknown key":  f.sign(f.example(op), aws.Credentials{AccessKeyID: "NOBODY", SecretAccessKey: "x"}, now),
+			"an hour old":  f.sign(f.example(op), root, now.Add(-time.Hour)),
+		}
+		if op.target != onService {
+			attempts["another bucket's key"] = f.sign(f.example(op), stranger, now)
+		}
+		if op.method != "GET" && op.method != "HEAD" {
+			attempts["read-only key"] = f.sign(f.example(op), reader, now)
+		} else if r := f.send(f.sign(f.example(op), reader, now)); r.StatusCode == 403 {
+			t.Errorf("%s is closed to a read-only key", op.name)
+		}
+		for what, request := range attempts {
+			if r := f.send(request); r.StatusCode != 403 {
+				t.Errorf("%s, %s: %s", op.name, what, r.Status)
+			}
+		}
+	}
+	f.holds("/k", []byte("private"))
+}
+
+func (f *fixture) key(grants map[string]catalog.Access) aws.Credentials {
+	k, err := f.catalog.CreateAccessKey(f.Context(), "", grants)
+	f.must(err)
+	return aws.Credentials{AccessKeyID: k.ID, SecretAccessKey: k.Secret}
+}
+
+func TestAKeySeesOnlyItsBucketsUntilItIsRevoked(t *testing.T) {
+	f := start(t)
+	f.want(200, "PUT", "/k", []byte("private"))
+	key := f.key(map[string]catalog.Access{"own": write})
+	client := f.as(key)
+	f.must(second(client.CreateBucket(t.Context(), &sdk.CreateBucketInput{Bucket: new("own")})))
+	f.refused("AccessDenied", second(client.CopyObject(t.Context(),
+		&sdk.CopyObjectInput{Bucket: new("own"), Key: new("loot"), CopySource: new(bucket + "/k")})))
+	out, err := client.ListBuckets(t.Context(), nil)
+	if f.must(err); len(out.Buckets) != 1 || *out.Buckets[0].Name != "own" {
+		t.Errorf("the key sees %d buckets", len(out.Buckets))
+	}
+	f.must(f.catalog.RevokeAccessKey(t.Context(), key.AccessKeyID))
+	f.eventually("the key is refused", func() bool { return second(client.ListBuckets(t.Context(), nil)) != nil })
+	f.refused("InvalidAccessKeyId", second(client.ListBuckets(t.Context(), nil)))
+}
+
+func (f *fixture) presigned(method, path string, body []byte, at time.Time) *http.Request {
+	r, err := http.NewRequest(method, "http://"+f.addr+"/"+bucket+path, nil)
+	f.must(err)
+	r.URL.RawQuery += "&X-Amz-Expires=600"
+	signed, _, err := signer().PresignHTTP(f.Context(), root, r, unsigned, "s3", region, at)
+	f.must(err)
+	r, err = http.NewRequest(method, signed, bytes.NewReader(body))
+	f.must(err)
+	return r
+}
+
+func TestPresignedURLs(t *testing.T) {
+	f := start(t)
+	now, data := time.Now(), random(100_000)
+	f.rejects("a checksum in the URL", "BadDigest",
+		f.send(f.presigned("PUT", "/k?x-amz-checksum-crc32=AAAAAA%3D%3D", data, now)))
+	f.rejects("an ACL in the URL", "NotImplemented", f.send(f.presigned("PUT", "/k?x-amz-acl=public-read", data, now)))
+	f.rejects("expired", "AccessDenied", f.send(f.presigned("PUT", "/k", data, now.Add(-11*time.Minute))))
+	f.rejects("dated ahead", "AccessDenied", f.send(f.presigned("PUT", "/k", data, now.Add(time.Hour))))
+	r := f.presigned("GET", "/k", data, now)
+	r.Method = "PUT"
+	f.rejects("another method", "SignatureDoesNotMatch", f.send(r))
+	r = f.presigned("PUT", "/k", nil, now)
+	r.Header.Set("X-Amz-Copy-Source", bucket+"/secret")
+	f.rejects("an added header", "AccessDenied", f.send(r))
+
+	f.send(f.presigned("PUT", "/k?x-amz-meta-via=url", data, now))
+	if got := f.send(f.presigned("GET", "/k", nil, now)); !bytes.Equal(got.body, data) ||
+		got.Header.Get("X-Amz-Meta-Via") != "url" {
+		t.Errorf("got %s %v", got.Status, got.Header)
+	}
+}
+
+func TestWhatIsNotOfferedIsRefused(t *testing.T) {
+	f := start(t)
+	for _, c := range [][]string{
+		{"PUT", "/k", "X-Amz-Server-Side-Encryption", "AES256"},
+		{"PUT", "/k", "X-Amz-Server-Side-Encryption-Customer-Algorithm", "AES256"},
+		{"PUT", "/k", "X-Amz-Tagging", "a=b"},
+		{"PUT", "/k", "X-Amz-Acl", "public-read"},
+		{"PUT", "/k", "X-Amz-Grant-Read", "id=someone"},
+		{"PUT", "/k", "X-Amz-Storage-Class", "GLACIER"},
+		{"PUT", "/k", "X-Amz-Object-Lock-Legal-Hold", "ON"},
+		{"PUT", "/k", "X-Amz-Write-Offset-Bytes", "5"},
+		{"PUT", "/k", "If-None-Match", `"one", "two"`},
+		{"PUT", "/k", "Content-Range", "bytes 5-9/10"},
+		{"POST", "/k?uploads", "X-Amz-Object-Lock-Mode", "COMPLIANCE"},
+		{"PUT", "", "X-Amz-Bucket-Object-Lock-Enabled", "true"},
+		{"PUT", "/k?tagging"}, {"PUT", "/k?retention"}, {"PUT", "/k?acl"}, {"PUT", "/k?partNumber=1"},
+		{"PUT", "?versioning"}, {"PUT", "?lifecycle"}, {"PUT", "?encryption"}, {"PUT", "?policy"},
+		{"DELETE", "?cors"}, {"DELETE", "/k?tagging"}, {"DELETE", "/k?versionId=7"},
+		{"GET", "/k?torrent"}, {"GET", "?website"}, {"POST", ""}, {"POST", "/k?restore"}, {"OPTIONS", "/k"},
+	} {
+		f.rejects(strings.Join(c, " "), "NotImplemented", f.send(f.request(c[0], c[1], nil, c[2:]...)))
+	}
+	f.want(200, "HEAD", "", nil)
+}
+
+func TestSecretsReachNoLogAndNoAnswer(t *testing.T) {
+	var log bytes.Buffer
+	f := start(t, func(o *Options) {
+		o.Log = slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	})
+	f.archive.onWrite.Store(new(func() error { return errors.New("an inner detail") }))
+	request := f.presigned("PUT", "/k", []byte("x"), time.Now())
+	answers := f.send(request).body
+	answers = append(answers, f.send(f.sign(f.request("GET", "/k", nil),
+		aws.Credentials{AccessKeyID: "ROOT", SecretAccessKey: "guess"}, time.Now())).body...)
+	f.must(f.stop())
+	if !strings.Contains(log.String(), "an inner detail") || bytes.Contains(answers, []byte("an inner detail")) {
+		t.Errorf("an internal error belongs in the log alone:\n%s\n%s", &log, answers)
+	}
+	io.Copy(&log, bytes.NewReader(answers))
+	for _, secret := range []string{root.SecretAccessKey, request.URL.Query().Get("X-Amz-Signature")} {
+		if strings.Contains(log.String(), secret) {
+			t.Errorf("%s leaked:\n%s", secret, &log)
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+const maxClockSkew = 15 * time.Minute
+
+// signatures are versitygw's checks, in the four forms that it has them.
+type signatures map[signatureForm]fiber.Handler
+
+type signatureForm struct{ presigned, body bool }
+
+func newSignatures(ctx context.Context, o Options) signatures {
+	root := middlewares.RootUserConfig{Access: o.RootAccess, Secret: o.RootSecret}
+	keys := secrets{ctx: ctx, catalog: o.Catalog}
+	s := signatures{}
+	for _, body := range []bool{false, true} {
+		s[signatureForm{false, body}] = middlewares.VerifyV4Signature(root, keys, o.Region, body, true, false)
+		s[signatureForm{true, body}] = middlewares.VerifyPresignedV4Signature(root, keys, o.Region, body)
+	}
+	return s
+}
+
+// secrets lets versitygw look up access keys. Checking a signature needs none of the interface's other methods.
+type secrets struct {
+	auth.IAMService
+	ctx     context.Context
+	catalog *catalog.Catalog
+}
+
+func (s secrets) GetUserAccount(id string) (auth.Account, error) {
+	key, err := s.catalog.AccessKey(s.ctx, id)
+	if errors.Is(err, catalog.ErrNoSuchAccessKey) {
+		return auth.Account{}, auth.ErrNoSuchUser
+	} else if err != nil {
+		return auth.Account{}, err
+	}
+	return auth.Account{Access: key.ID, Secret: key.Secret}, nil
+}
+
+var rootKey = &catalog.AccessKey{Grants: map[string]catalog.Access{catalog.AnyBucket: catalog.ReadWrite}}
+
+func (r *request) signed() bool {
+	return r.header("Authorization") != "" || utils.IsPresignedURLAuth(r.fiber)
+}
+
+// authenticate checks the signature without reading the body, and sets r.caller and r.body.
+func (s *server) authenticate(r *request) (err error) {
+	switch {
+	case r.http.IsPost() && len(r.http.Request.Header.MultipartFormBoundary()) > 0 && !r.signed():
+		return notImplemented("uploads from HTML forms")
+	case !r.signed():
+		return errAccessDenied
+	case strings.HasPrefix(r.header("Authorization"), "AWS "):
+		return s3err.GetAPIError(s3err.ErrUnsupportedAuthorizationMechanism)
+	}
+	length := int64(r.http.Request.Header.ContentLength())
+	form := signatureForm{presigned: utils.IsPresignedURLAuth(r.fiber), body: r.hasBody()}
+	payloadHash := r.header("X-Amz-Content-Sha256")
+	framed := utils.IsStreamingPayload(payloadHash)
+	if form.presigned && framed {
+		return notImplemented("chunked uploads to presigned URLs")
+	}
+	if form.body {
+		r.body.wire = &wire{
+			stream: r.http.RequestBodyStream(), conn: r.http.Conn(), pace: pace{patience: s.patience},
+			left: length, framed: framed, seats: s.stallSeats,
+		}
+		utils.ContextKeyBodyReader.Set(r.fiber, r.body.wire)
+	}
+	if err := s.signatures[form](r.fiber); err != nil {
+		return err
+	}
+	if form.presigned {
+		// versitygw would honour a URL from now until a week after any date.
+		if signed, _ := time.Parse("20060102T150405Z", r.query("X-Amz-Date")); time.Until(signed) > maxClockSkew {
+			return refusal(http.StatusForbidden, "AccessDenied", "The URL is not valid yet.")
+		}
+		r.adoptQueryHeaders()
+	}
+	if r.header("X-Amz-Trailer") != "" && !(framed && strings.HasSuffix(payloadHash, "-TRAILER")) {
+		return invalidArgument("x-amz-trailer needs a chunked upload with a trailer.")
+	}
+	if form.body {
+		if err := r.openBody(form.presigned, payloadHash); err != nil {
+			return err
+		}
+	}
+	if id := utils.ContextKeyAccount.Get(r.fiber).(auth.Account).Access; id != s.RootAccess {
+		r.caller, err = s.Catalog.AccessKey(s.ctx, id)
+		return err
+	}
+	r.caller = rootKey
+	return nil
+}
+
+// openBody takes over the decoder that the signature's check left behind.
+func (r *request) openBody(presigned bool, payloadHash string) (err error) {
+	b := &r.body
+	b.decoder, b.size, b.err = utils.ContextKeyBodyReader.Get(r.fiber).(io.Reader), b.wire.left, nil
+	switch {
+	case b.wire.framed:
+		b.size, err = utils.ParseDecodedContentLength(r.fiber)
+	case presigned && payloadHash != "" && !utils.IsSpecialPayload(payloadHash):
+		b.decoder, err = utils.NewHashReader(b.decoder, payloadHash, utils.HashTypeSha256Hex)
+	}
+	if err == nil && b.size < 0 {
+		return invalidArgument("The body's length must be given, and not be negative.")
+	}
+	return err
+}
+
+// adoptQueryHeaders moves the x-amz headers that a presigned URL carries in its query to where they belong.
+func (r *request) adoptQueryHeaders() {
+	for name, value := range r.http.QueryArgs().All() {
+		if lower := strings.ToLower(string(name)); strings.HasPrefix(lower, "x-amz-") && !presignParameters[lower] {
+			r.http.Request.Header.SetBytesKV(name, value)
+		}
+	}
+}
+
+var presignParameters = map[string]bool{
+	"x-amz-algorithm": true, "x-amz-credential": true, "x-amz-date": true, "x-amz-expires": true,
+	"x-amz-signedheaders": true, "x-amz-signature": true, "x-amz-content-sha256": true,
+}

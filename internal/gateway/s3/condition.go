@@ -1,0 +1,80 @@
+package s3
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+// preconditions are a read's conditional headers.
+type preconditions struct {
+	match, noneMatch, modifiedSince, unmodifiedSince string
+}
+
+func (r *request) preconditions(prefix string) preconditions {
+	return preconditions{
+		match:           r.header(prefix + "If-Match"),
+		noneMatch:       r.header(prefix + "If-None-Match"),
+		modifiedSince:   r.header(prefix + "If-Modified-Since"),
+		unmodifiedSince: r.header(prefix + "If-Unmodified-Since"),
+	}
+}
+
+// check follows RFC 9110, section 13.2.2: a tag overrides its date, and a date that does not parse is ignored.
+func (p preconditions) check(o *catalog.Object) error {
+	modified := o.Modified.Truncate(time.Second)
+	if p.match != "" {
+		if !listsTag(p.match, o.ETag()) {
+			return errPrecondition
+		}
+	} else if since, ok := parseDate(p.unmodifiedSince); ok && modified.After(since) {
+		return errPrecondition
+	}
+	if p.noneMatch != "" {
+		if listsTag(strings.ReplaceAll(p.noneMatch, "W/", ""), o.ETag()) {
+			return errNotModified
+		}
+	} else if since, ok := parseDate(p.modifiedSince); ok && !modified.After(since) {
+		return errNotModified
+	}
+	return nil
+}
+
+func parseDate(text string) (time.Time, bool) {
+	if text == "" {
+		return time.Time{}, false
+	}
+	t, err := http.ParseTime(text)
+	return t, err == nil
+}
+
+func listsTag(list, etag string) bool {
+	for tag := range strings.SplitSeq(list, ",") {
+		if tag = unquoted(tag); tag == "*" || tag == etag {
+			return true
+		}
+	}
+	return false
+}
+
+func unquoted(etag string) string { return strings.Trim(etag, `" `) }
+
+// condition reads the conditional headers of a write or a delete, which the catalog checks as it commits.
+func (r *request) condition() (catalog.Condition, error) {
+	p := r.preconditions("")
+	c := catalog.Condition{IfAbsent: p.noneMatch == "*", IfMatch: unquoted(p.match)}
+	if !c.IfAbsent {
+		c.IfNot = unquoted(strings.TrimPrefix(p.noneMatch, "W/"))
+	}
+	switch {
+	case p.modifiedSince != "" || p.unmodifiedSince != "":
+		return c, notImplemented("changes on condition of a date")
+	case strings.Contains(p.match+p.noneMatch, ","):
+		return c, notImplemented("changes on condition of a list of tags")
+	case p.match != "" && c.IfMatch == "":
+		return c, errPrecondition // no object has an empty tag
+	}
+	return c, nil
+}

@@ -1,0 +1,108 @@
+package s3
+
+import (
+	"cmp"
+	"errors"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+const (
+	maxBatch      = 1000
+	deletesAtOnce = 100
+)
+
+func (s *server) deleteObject(r *request) error {
+	condition, err := r.condition()
+	if err != nil {
+		return err
+	}
+	if err := s.Catalog.Delete(s.ctx, r.bucket, r.key, condition); err != nil {
+		return err
+	}
+	return r.noContent()
+}
+
+// doomed is one key of a batch delete.
+type doomed struct {
+	Key, ETag              string
+	VersionID              string `xml:"VersionId"`
+	Size, LastModifiedTime string
+}
+
+func (d doomed) check(bucket string) error {
+	switch {
+	case d.Key == "":
+		return invalidArgument("The key is empty.")
+	case d.Size != "" || d.LastModifiedTime != "":
+		return notImplemented("deletes on condition of a size or a date")
+	case d.ETag != "" && unquoted(d.ETag) == "":
+		return errPrecondition
+	}
+	return cmp.Or(checkNames(bucket, d.Key), checkVersion(d.VersionID))
+}
+
+func (s *server) deleteObjects(r *request) error {
+	claim, err := r.claim()
+	if err != nil {
+		return err
+	}
+	var batch struct {
+		Quiet  bool
+		Object []doomed
+	}
+	if err := r.readXML(&batch, claim); err != nil {
+		return err
+	}
+	if len(batch.Object) == 0 || len(batch.Object) > maxBatch {
+		return errMalformedXML
+	}
+
+	type outcome struct {
+		Key           string
+		VersionID     string `xml:"VersionId,omitempty"`
+		Code, Message string `xml:",omitempty"`
+	}
+	var result struct{ Deleted, Error []outcome }
+	for i, err := range s.deleteAll(r.bucket, batch.Object) {
+		o := outcome{Key: batch.Object[i].Key, VersionID: batch.Object[i].VersionID}
+		switch {
+		case errors.Is(err, catalog.ErrNoSuchBucket):
+			return err
+		case err != nil:
+			told := translate(err).BaseError()
+			o.Code, o.Message = told.Code, told.Description
+			result.Error = append(result.Error, o)
+		case !batch.Quiet:
+			result.Deleted = append(result.Deleted, o)
+		}
+	}
+	return r.writeXML("DeleteResult", result)
+}
+
+// deleteAll deletes each key by itself. Once the catalog has failed to answer, it does not wait for it again.
+func (s *server) deleteAll(bucket string, keys []doomed) []error {
+	errs := make([]error, len(keys))
+	var down atomic.Bool
+	var g errgroup.Group
+	g.SetLimit(deletesAtOnce)
+	for i, d := range keys {
+		if errs[i] = d.check(bucket); errs[i] != nil {
+			continue
+		}
+		g.Go(func() error {
+			if errs[i] = catalog.ErrUnavailable; !down.Load() {
+				errs[i] = s.Catalog.Delete(s.ctx, bucket, d.Key, catalog.Condition{IfMatch: unquoted(d.ETag)})
+			}
+			if errors.Is(errs[i], catalog.ErrUnavailable) || errors.Is(errs[i], catalog.ErrUnknown) {
+				down.Store(true)
+			}
+			return nil
+		})
+	}
+	g.Wait()
+	return errs
+}

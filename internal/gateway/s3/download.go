@@ -1,0 +1,130 @@
+package s3
+
+import (
+	"cmp"
+	"io"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+)
+
+// An open reading holds whole stripes of the archive's memory, which all clients share. So only a few slow clients
+// may keep theirs. The others give it back, and fetch each piece when they are ready for it. That refetches what was
+// read ahead, over billed links, which is why the few are spared.
+const (
+	pieceBytes = 256 << 10
+	lapBytes   = 16 << 20 // a client is slow if we wait for it longer than lapTime while it takes this much
+	lapTime    = 2 * time.Second
+	slowSeats  = 16
+)
+
+// download is the body of a GET, or the source of a copy. The HTTP server breaks the connection if it fails.
+type download struct {
+	server *server
+	bucket string
+	object *catalog.Object
+	rest   span
+	whole  *reading // of all the rest; nil once given back
+	seated bool     // among the slow clients that keep theirs
+
+	lapSent   int
+	lapWaited time.Duration
+}
+
+func (s *server) download(bucket string, r *reading) *download {
+	return &download{server: s, bucket: bucket, object: r.object, rest: r.span, whole: r}
+}
+
+// Read fills p, or gives all that is left.
+func (d *download) Read(p []byte) (n int, err error) {
+	if d.rest.length == 0 {
+		return 0, io.EOF
+	}
+	p = p[:min(int64(len(p)), d.rest.length)]
+	n, err = d.fill(p)
+	for moves := 0; err != nil && moves < maxRereads && d.follow(); moves++ {
+		n, err = d.fill(p)
+	}
+	if err != nil {
+		d.server.complain("GetObject", d.bucket, d.object.Key, err)
+		return n, err
+	}
+	d.rest.offset += int64(n)
+	if d.rest.length -= int64(n); d.rest.length == 0 {
+		d.Close()
+	}
+	return n, nil
+}
+
+func (d *download) fill(p []byte) (int, error) {
+	from := d.whole
+	if from == nil {
+		from = d.start(int64(len(p)))
+		defer from.Close()
+	}
+	if <-from.done; from.err != nil {
+		return 0, from.err
+	}
+	return io.ReadFull(from.body, p)
+}
+
+func (d *download) start(length int64) *reading {
+	next := span{offset: d.rest.offset, length: length}
+	return d.server.startReading(d.bucket, d.object, func(*catalog.Object) (span, error) { return next, nil })
+}
+
+// follow goes on from the object's new stripes, if it was recoded. The old ones may have been freed.
+func (d *download) follow() bool {
+	now, err := d.server.Catalog.Lookup(d.server.ctx, d.bucket, d.object.Key)
+	if err != nil || !now.Relocates(d.object) {
+		return false
+	}
+	if d.object = now; d.whole != nil {
+		d.whole.Close()
+		d.whole = d.start(d.rest.length)
+	}
+	return true
+}
+
+// WriteTo is how the HTTP server takes the body.
+func (d *download) WriteTo(w io.Writer) (sent int64, err error) {
+	piece := buffer.Get(int(min(d.rest.length, pieceBytes)))
+	defer buffer.Put(piece)
+	for d.rest.length > 0 && err == nil {
+		n, readErr := d.Read(piece)
+		n, writeErr := d.send(w, piece[:n])
+		sent, err = sent+int64(n), cmp.Or(readErr, writeErr)
+	}
+	return sent, err
+}
+
+// send writes a piece, and deals with the client as soon as it turns out slow.
+func (d *download) send(w io.Writer, piece []byte) (n int, err error) {
+	if d.whole == nil || d.seated {
+		return w.Write(piece)
+	}
+	start := time.Now()
+	withAlarm(lapTime-d.lapWaited, func() {
+		if d.seated = d.server.slowSeats.TryAcquire(1); !d.seated {
+			d.Close()
+		}
+	}, func() { n, err = w.Write(piece) })
+	d.lapWaited += time.Since(start)
+	if d.lapSent += n; d.lapSent >= lapBytes {
+		d.lapSent, d.lapWaited = 0, 0
+	}
+	return n, err
+}
+
+// Close gives back what the download holds.
+func (d *download) Close() error {
+	if d.seated {
+		d.server.slowSeats.Release(1)
+	}
+	if d.whole != nil {
+		d.whole.Close()
+	}
+	d.whole, d.seated = nil, false
+	return nil
+}

@@ -1,0 +1,101 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+
+	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+var (
+	errAccessDenied = s3err.GetAPIError(s3err.ErrAccessDenied)
+	errMalformedXML = s3err.GetAPIError(s3err.ErrMalformedXML)
+	errNotModified  = s3err.GetAPIError(s3err.ErrNotModified)
+	errPrecondition = s3err.GetAPIError(s3err.ErrPreconditionFailed)
+	errOvertaken    = refusal(http.StatusServiceUnavailable, "SlowDown", "The object is replaced faster than it is read.")
+	errSlowClient   = refusal(http.StatusBadRequest, "RequestTimeout", "The request was sent too slowly.")
+)
+
+func refusal(status int, code, format string, args ...any) s3err.APIError {
+	return s3err.APIError{HTTPStatusCode: status, Code: code, Description: fmt.Sprintf(format, args...)}
+}
+
+func invalidArgument(format string, args ...any) s3err.APIError {
+	return refusal(http.StatusBadRequest, "InvalidArgument", format, args...)
+}
+
+func notImplemented(format string, args ...any) s3err.APIError {
+	return refusal(http.StatusNotImplemented, "NotImplemented", "This archive does not offer "+format+".", args...)
+}
+
+// answers are the S3 names of the archive's and the catalog's errors. The client also gets their text.
+var answers = []struct {
+	cause  error
+	status int
+	code   string
+}{
+	{catalog.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"},
+	{catalog.ErrNoSuchKey, http.StatusNotFound, "NoSuchKey"},
+	{catalog.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"},
+	{catalog.ErrNoSuchAccessKey, http.StatusForbidden, "InvalidAccessKeyId"},
+	{catalog.ErrBucketExists, http.StatusConflict, "BucketAlreadyOwnedByYou"},
+	{catalog.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
+	{catalog.ErrPrecondition, http.StatusPreconditionFailed, "PreconditionFailed"},
+	{catalog.ErrWriteOnce, http.StatusForbidden, "AccessDenied"},
+	{catalog.ErrPartChanged, http.StatusBadRequest, "InvalidPart"},
+	{catalog.ErrInvalid, http.StatusBadRequest, "InvalidRequest"},
+	{catalog.ErrAbandoned, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{catalog.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{catalog.ErrUnknown, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{stripe.ErrNoSpace, http.StatusInsufficientStorage, "InsufficientStorage"},
+	{stripe.ErrNoPlacement, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{stripe.ErrUnreadable, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{context.DeadlineExceeded, http.StatusServiceUnavailable, "ServiceUnavailable"},
+}
+
+// translate says what the client is told about an error.
+func translate(err error) s3err.S3Error {
+	if known, ok := errors.AsType[s3err.S3Error](err); ok {
+		return known
+	}
+	for _, a := range answers {
+		if errors.Is(err, a.cause) {
+			return refusal(a.status, a.code, "%v", err)
+		}
+	}
+	return s3err.GetAPIError(s3err.ErrInternalError)
+}
+
+func writeError(c *fasthttp.RequestCtx, e s3err.S3Error, requestID string) {
+	c.SetStatusCode(e.StatusCode())
+	c.SetContentType("application/xml")
+	c.SetBody(e.XMLBody(requestID, ""))
+}
+
+// refuseUnparsed answers a request that never reached handle.
+func refuseUnparsed(c *fasthttp.RequestCtx, err error) {
+	if _, bare := err.(net.Error); bare && len(c.Request.Header.RawHeaders()) == 0 {
+		// Not a byte came: fasthttp wraps the error once one has. A client that opened the connection
+		// for later would take an error for its first request's answer.
+		underlying(c.Conn()).Close()
+		return
+	}
+	underlying(c.Conn()).unread.Store(true)
+	var answer s3err.S3Error = s3err.GetAPIError(s3err.ErrCannotParseHTTPRequest)
+	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
+		answer = s3err.GetRequestHeaderSectionTooLargeErr(maxHeaderBytes)
+	} else if e, ok := errors.AsType[net.Error](err); ok && e.Timeout() {
+		answer = errSlowClient
+	} else if errors.Is(err, io.ErrUnexpectedEOF) {
+		answer = s3err.GetAPIError(s3err.ErrIncompleteBody)
+	}
+	writeError(c, answer, "")
+}

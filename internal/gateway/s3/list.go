@@ -1,0 +1,213 @@
+package s3
+
+import (
+	"context"
+	"encoding/base64"
+	"net/url"
+	"strings"
+
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+const (
+	maxPage      = 1000
+	storageClass = "STANDARD"
+)
+
+// listHead is what all listings of keys say.
+type listHead struct {
+	Prefix                  string
+	Delimiter, EncodingType string `xml:",omitempty"`
+	IsTruncated             bool
+	CommonPrefixes          []commonPrefix
+}
+
+type commonPrefix struct{ Prefix string }
+
+// encode gives a key in the encoding that the client asked for, since XML cannot hold every character.
+func (h *listHead) encode(key string) string {
+	if h.EncodingType == "" {
+		return key
+	}
+	return urlEncoding.Replace(url.QueryEscape(key))
+}
+
+var urlEncoding = strings.NewReplacer("+", "%20", "%2F", "/")
+
+// page is a page of keys or uploads, ready to be told.
+type page[T any] struct {
+	*catalog.Page[T]
+	head  listHead
+	limit int
+}
+
+// fetchPage completes q from the request, and runs it.
+func fetchPage[T any](s *server, r *request, limitParam string, q catalog.Query,
+	list func(context.Context, string, catalog.Query) (*catalog.Page[T], error),
+) (p page[T], err error) {
+	q.Prefix, q.Delimiter = r.query("prefix"), r.query("delimiter")
+	if q.Limit, err = r.count(limitParam, maxPage); err != nil {
+		return p, err
+	}
+	h := listHead{EncodingType: r.query("encoding-type")}
+	if h.EncodingType != "" && h.EncodingType != "url" {
+		return p, invalidArgument("encoding-type can only be url.")
+	}
+	found := &catalog.Page[T]{}
+	if q.Limit == 0 {
+		_, err = s.Catalog.Bucket(s.ctx, r.bucket)
+	} else {
+		found, err = list(s.ctx, r.bucket, q)
+	}
+	if err != nil {
+		return p, err
+	}
+	h.Prefix, h.Delimiter, h.IsTruncated = h.encode(q.Prefix), h.encode(q.Delimiter), found.Truncated
+	for _, prefix := range found.Prefixes {
+		h.CommonPrefixes = append(h.CommonPrefixes, commonPrefix{h.encode(prefix)})
+	}
+	if !found.Truncated {
+		found.Next, found.NextUpload = "", ""
+	}
+	return page[T]{found, h, q.Limit}, nil
+}
+
+type objectEntry struct {
+	Key                             string
+	VersionID                       string `xml:"VersionId,omitempty"`
+	IsLatest                        bool   `xml:",omitempty"`
+	LastModified, ETag              string
+	ChecksumAlgorithm, ChecksumType string `xml:",omitempty"`
+	Size                            int64
+	StorageClass                    string
+	Owner                           *owner
+}
+
+func objectEntries(p page[*catalog.Object], owner *owner, version string) []objectEntry {
+	entries := make([]objectEntry, len(p.Entries))
+	for i, o := range p.Entries {
+		entries[i] = objectEntry{
+			Key: p.head.encode(o.Key), VersionID: version, IsLatest: version != "",
+			LastModified: xmlTime(o.Modified), ETag: quoted(o.ETag()),
+			ChecksumAlgorithm: o.Checksum.Algorithm, ChecksumType: checksumType(o.Checksum),
+			Size: o.Size, StorageClass: storageClass, Owner: owner,
+		}
+	}
+	return entries
+}
+
+func (s *server) listObjects(r *request) error {
+	after := r.query("marker")
+	p, err := fetchPage(s, r, "max-keys", catalog.Query{After: after}, s.Catalog.List)
+	if err != nil {
+		return err
+	}
+	p.head.Prefix = r.query("prefix") // S3 does not encode this one, and so clients do not decode it
+	return r.writeXML("ListBucketResult", struct {
+		Name string
+		listHead
+		Marker     string
+		NextMarker string `xml:",omitempty"`
+		MaxKeys    int
+		Contents   []objectEntry
+	}{r.bucket, p.head, p.head.encode(after), p.head.encode(p.Next), p.limit, objectEntries(p, theOwner, "")})
+}
+
+func (s *server) listObjectsV2(r *request) error {
+	if r.query("list-type") != "2" {
+		return invalidArgument("list-type can only be 2.")
+	}
+	after, token := r.query("start-after"), r.query("continuation-token")
+	resume, err := base64.RawURLEncoding.DecodeString(token)
+	if err != nil {
+		return invalidArgument("The continuation token is not one of ours.")
+	}
+	p, err := fetchPage(s, r, "max-keys", catalog.Query{After: max(after, string(resume))}, s.Catalog.List)
+	if err != nil {
+		return err
+	}
+	result := struct {
+		Name string
+		listHead
+		ContinuationToken                 *string
+		StartAfter, NextContinuationToken string `xml:",omitempty"`
+		KeyCount, MaxKeys                 int
+		Contents                          []objectEntry
+	}{
+		Name: r.bucket, listHead: p.head, StartAfter: p.head.encode(after),
+		NextContinuationToken: base64.RawURLEncoding.EncodeToString([]byte(p.Next)),
+		KeyCount:              len(p.Entries) + len(p.Prefixes), MaxKeys: p.limit,
+	}
+	if r.hasQuery("continuation-token") {
+		result.ContinuationToken = &token
+	}
+	var owner *owner
+	if strings.EqualFold(r.query("fetch-owner"), "true") {
+		owner = theOwner
+	}
+	result.Contents = objectEntries(p, owner, "")
+	return r.writeXML("ListBucketResult", result)
+}
+
+// listVersions lists each key's only version, as S3 does for a bucket without versioning. Tools empty buckets so.
+func (s *server) listVersions(r *request) error {
+	after, version := r.query("key-marker"), r.query("version-id-marker")
+	if err := checkVersion(version); err != nil {
+		return err
+	}
+	p, err := fetchPage(s, r, "max-keys", catalog.Query{After: after}, s.Catalog.List)
+	if err != nil {
+		return err
+	}
+	var nextVersion string
+	if p.Truncated {
+		nextVersion = onlyVersion
+	}
+	return r.writeXML("ListVersionsResult", struct {
+		Name string
+		listHead
+		KeyMarker, VersionIdMarker         string
+		NextKeyMarker, NextVersionIdMarker string `xml:",omitempty"`
+		MaxKeys                            int
+		Version                            []objectEntry
+	}{
+		r.bucket, p.head, p.head.encode(after), version, p.head.encode(p.Next), nextVersion, p.limit,
+		objectEntries(p, theOwner, onlyVersion),
+	})
+}
+
+// uploadEntry is what both listings of an upload say about it.
+type uploadEntry struct {
+	Key, UploadId, Initiated        string
+	Initiator, Owner                *owner
+	StorageClass                    string
+	ChecksumAlgorithm, ChecksumType string `xml:",omitempty"`
+}
+
+func newUploadEntry(key string, u *catalog.Upload) uploadEntry {
+	return uploadEntry{
+		key, u.ID, xmlTime(u.Started), theOwner, theOwner, storageClass, u.Checksum.Algorithm, checksumType(u.Checksum),
+	}
+}
+
+func (s *server) listUploads(r *request) error {
+	q := catalog.Query{After: r.query("key-marker")}
+	if q.After != "" {
+		q.AfterUpload = r.query("upload-id-marker")
+	}
+	p, err := fetchPage(s, r, "max-uploads", q, s.Catalog.ListUploads)
+	if err != nil {
+		return err
+	}
+	entries := make([]uploadEntry, len(p.Entries))
+	for i, u := range p.Entries {
+		entries[i] = newUploadEntry(p.head.encode(u.Key), u)
+	}
+	return r.writeXML("ListMultipartUploadsResult", struct {
+		Bucket string
+		listHead
+		KeyMarker, UploadIdMarker, NextKeyMarker, NextUploadIdMarker string
+		MaxUploads                                                   int
+		Upload                                                       []uploadEntry
+	}{r.bucket, p.head, p.head.encode(q.After), q.AfterUpload, p.head.encode(p.Next), p.NextUpload, p.limit, entries})
+}

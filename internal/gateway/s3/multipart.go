@@ -1,0 +1,320 @@
+package s3
+
+import (
+	"crypto/md5"
+	"encoding/hex"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+const minPartBytes = 5 << 20 // of every part but the last
+
+func (r *request) partNumber() (int, error) {
+	n, err := strconv.Atoi(r.query("partNumber"))
+	if err != nil || n < 1 || n > catalog.MaxParts {
+		return 0, s3err.GetInvalidArgumentErr(s3err.InvalidArgPartNumber, r.query("partNumber"))
+	}
+	return n, nil
+}
+
+func (s *server) upload(r *request) (*catalog.Upload, error) {
+	return s.Catalog.Upload(s.ctx, r.bucket, r.key, r.query("uploadId"))
+}
+
+func partTag(p *catalog.Part) string { return hex.EncodeToString(p.MD5[:]) }
+
+func (s *server) createUpload(r *request) error {
+	algorithm, kind, err := utils.ParseCreateMpChecksumHeaders(r.fiber)
+	if err != nil {
+		return err
+	}
+	headers, admission, err := s.admit(r)
+	if err != nil {
+		return err
+	}
+	if admission.Condition != (catalog.Condition{}) {
+		return notImplemented("conditions on the start of an upload; put them on its completion")
+	}
+	u := &catalog.Upload{
+		Bucket: r.bucket, Key: r.key, Headers: headers,
+		Checksum: catalog.Checksum{Algorithm: string(algorithm), Composite: kind == types.ChecksumTypeComposite},
+	}
+	if err := s.Catalog.CreateUpload(s.ctx, u); err != nil {
+		return err
+	}
+	r.set("x-amz-checksum-algorithm", u.Checksum.Algorithm)
+	r.set("x-amz-checksum-type", checksumType(u.Checksum))
+	return r.writeXML("InitiateMultipartUploadResult", struct{ Bucket, Key, UploadId string }{u.Bucket, u.Key, u.ID})
+}
+
+// partOf finds the upload and the number of the part that a request brings.
+func (s *server) partOf(r *request) (*catalog.Upload, int, error) {
+	number, err := r.partNumber()
+	if err != nil {
+		return nil, 0, err
+	}
+	if r.preconditions("") != (preconditions{}) {
+		return nil, 0, notImplemented("conditions on a part; put them on the upload's completion")
+	}
+	u, err := s.upload(r)
+	return u, number, err
+}
+
+func (s *server) storePart(u *catalog.Upload, number int, body *checked, size int64) (*catalog.Part, error) {
+	p := &catalog.Part{Number: number}
+	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: number, Meta: u.Headers.Encode()}
+	return p, s.store(label, body, size, func(b stored) error {
+		p.Size, p.MD5, p.Checksum, p.Extents = b.size, b.md5, b.checksum, b.extents
+		return s.Catalog.PutPart(s.ctx, u, p)
+	})
+}
+
+func (s *server) uploadPart(r *request) error {
+	claim, err := r.claim()
+	if err != nil {
+		return err
+	}
+	u, number, err := s.partOf(r)
+	if err != nil {
+		return err
+	}
+	if want := u.Checksum.Algorithm; want != "" {
+		if claim.algorithm != "" && claim.algorithm != want {
+			return s3err.GetChecksumTypeMismatchErr(types.ChecksumAlgorithm(want), types.ChecksumAlgorithm(claim.algorithm))
+		}
+		claim.algorithm = want
+	}
+	body, err := r.checkedBody(claim)
+	if err != nil {
+		return err
+	}
+	p, err := s.storePart(u, number, body, r.body.size)
+	if err != nil {
+		return err
+	}
+	r.set("ETag", quoted(partTag(p)))
+	r.setChecksum(p.Checksum, 0)
+	return nil
+}
+
+func (s *server) copyPart(r *request) error {
+	from, err := r.source()
+	if err != nil {
+		return err
+	}
+	u, number, err := s.partOf(r)
+	if err != nil {
+		return err
+	}
+	original, err := s.openSource(r, from, r.header("X-Amz-Copy-Source-Range"))
+	if err != nil {
+		return err
+	}
+	defer original.Close()
+	body, err := newChecked(original, claim{algorithm: u.Checksum.Algorithm})
+	if err != nil {
+		return err
+	}
+	p, err := s.storePart(u, number, body, original.rest.length)
+	if err != nil {
+		return err
+	}
+	return r.writeXML("CopyPartResult", copyResult{
+		ETag: quoted(partTag(p)), LastModified: xmlTime(p.Modified), Checksum: checksumElement(p.Checksum, 0),
+	})
+}
+
+// namedPart is a part as the request to complete an upload names it.
+type namedPart struct {
+	PartNumber int
+	ETag       string
+	Checksums  []element `xml:",any"`
+}
+
+func (n namedPart) matches(p *catalog.Part) bool {
+	return unquoted(n.ETag) == partTag(p) && !slices.ContainsFunc(n.Checksums, func(e element) bool {
+		claimed := strings.HasPrefix(e.XMLName.Local, "Checksum") && e.Text != ""
+		return claimed && (e.XMLName.Local != "Checksum"+p.Checksum.Algorithm || e.Text != checksumText(p.Checksum, 0))
+	})
+}
+
+// chooseParts picks the named parts from those uploaded, which ascend.
+func chooseParts(uploadID string, named []namedPart, uploaded []catalog.Part) ([]catalog.Part, error) {
+	chosen := make([]catalog.Part, len(named))
+	for i, n := range named {
+		if i > 0 && n.PartNumber <= named[i-1].PartNumber {
+			return nil, s3err.GetAPIError(s3err.ErrInvalidPartOrder)
+		}
+		at, ok := slices.BinarySearchFunc(uploaded, n.PartNumber, func(p catalog.Part, n int) int { return p.Number - n })
+		if !ok || !n.matches(&uploaded[at]) {
+			return nil, s3err.GetInvalidPartErr(uploadID, int32(n.PartNumber), n.ETag)
+		}
+		chosen[i] = uploaded[at]
+	}
+	for _, p := range chosen[:len(chosen)-1] {
+		if p.Size < minPartBytes {
+			return nil, s3err.GetEntityTooSmallErr(p.Size, minPartBytes)
+		}
+	}
+	return chosen, nil
+}
+
+// joinTags gives the MD5 in a multipart object's ETag.
+func joinTags(named []namedPart) [md5.Size]byte {
+	var sums []byte
+	for _, n := range named {
+		sums, _ = hex.AppendDecode(sums, []byte(unquoted(n.ETag)))
+	}
+	return md5.Sum(sums)
+}
+
+func (s *server) completeUpload(r *request) error {
+	var manifest struct{ Part []namedPart }
+	if err := r.readXML(&manifest, claim{}); err != nil { // checksum headers here speak of the object
+		return err
+	}
+	if len(manifest.Part) == 0 || len(manifest.Part) > catalog.MaxParts {
+		return errMalformedXML
+	}
+	o, err := s.complete(r, manifest.Part)
+	if errors.Is(err, catalog.ErrNoSuchUpload) {
+		// The client may be asking again because our first answer was lost.
+		done, lookupErr := s.Catalog.Lookup(s.ctx, r.bucket, r.key)
+		switch {
+		case lookupErr == nil && done.Upload == r.query("uploadId") && done.MD5 == joinTags(manifest.Part):
+			o, err = done, r.checkWhole(done.Checksum, len(done.Parts), done.Size)
+		case lookupErr != nil && !errors.Is(lookupErr, catalog.ErrNoSuchKey):
+			err = lookupErr
+		}
+	}
+	if err != nil {
+		return err
+	}
+	location := url.URL{Scheme: r.fiber.Scheme(), Host: string(r.http.Host()), Path: r.bucket + "/" + r.key}
+	return r.writeXML("CompleteMultipartUploadResult", struct {
+		Location, Bucket, Key, ETag string
+		Checksum                    *element
+		ChecksumType                string `xml:",omitempty"`
+	}{
+		location.String(), r.bucket, r.key, quoted(o.ETag()),
+		checksumElement(o.Checksum, len(o.Parts)), checksumType(o.Checksum),
+	})
+}
+
+func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error) {
+	condition, err := r.condition()
+	if err != nil {
+		return nil, err
+	}
+	u, err := s.upload(r)
+	if err != nil {
+		return nil, err
+	}
+	uploaded, _, err := s.Catalog.Parts(s.ctx, u, 0, catalog.MaxParts)
+	if err != nil {
+		return nil, err
+	}
+	chosen, err := chooseParts(u.ID, named, uploaded)
+	if err != nil {
+		return nil, err
+	}
+	o := &catalog.Object{Key: u.Key, MD5: joinTags(named), Headers: u.Headers}
+	if o.Checksum, err = joinChecksums(u.Checksum, chosen); err != nil {
+		return nil, err
+	}
+	var size int64
+	for _, p := range chosen {
+		size += p.Size
+	}
+	if err := r.checkWhole(o.Checksum, len(chosen), size); err != nil {
+		return nil, err
+	}
+	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Meta: u.Headers.Encode()}
+	return o, s.storeTrace(label, o, chosen, func() error { return s.Catalog.Complete(s.ctx, u, chosen, o, condition) })
+}
+
+// checkWhole holds a multipart object to what the request that completes it says about all of it.
+func (r *request) checkWhole(c catalog.Checksum, parts int, size int64) error {
+	if want := r.header("X-Amz-Mp-Object-Size"); want != "" && want != strconv.FormatInt(size, 10) {
+		return refusal(http.StatusBadRequest, "InvalidRequest", "The parts hold %d bytes, not %s.", size, want)
+	}
+	if kind := r.header("X-Amz-Checksum-Type"); kind != "" && !strings.EqualFold(kind, checksumType(c)) {
+		return s3err.GetChecksumTypeMismatchOnMpErr(types.ChecksumType(checksumType(c)))
+	}
+	claims, err := utils.ParseCalculatedChecksumHeaders(r.fiber)
+	if err != nil {
+		return err
+	}
+	for algorithm, value := range claims {
+		if string(algorithm) != c.Algorithm {
+			return s3err.GetChecksumTypeMismatchErr(types.ChecksumAlgorithm(c.Algorithm), algorithm)
+		}
+		if value != checksumText(c, parts) && value != b64.EncodeToString(c.Value) {
+			return s3err.GetChecksumBadDigestErr(algorithm)
+		}
+	}
+	return nil
+}
+
+func (s *server) abortUpload(r *request) error {
+	u, err := s.upload(r)
+	if err != nil {
+		return err
+	}
+	if err := s.Catalog.Abort(s.ctx, u); err != nil {
+		return err
+	}
+	return r.noContent()
+}
+
+func (s *server) listParts(r *request) error {
+	limit, err := r.count("max-parts", maxPage)
+	if err != nil {
+		return err
+	}
+	var after int
+	if r.query("part-number-marker") != "" {
+		if after, err = r.count("part-number-marker", catalog.MaxParts); err != nil {
+			return err
+		}
+	}
+	u, err := s.upload(r)
+	if err != nil {
+		return err
+	}
+	parts, more, err := s.Catalog.Parts(s.ctx, u, after, max(limit, 1))
+	if err != nil {
+		return err
+	}
+	type entry struct {
+		PartNumber         int
+		LastModified, ETag string
+		Size               int64
+		Checksum           *element
+	}
+	entries, next := make([]entry, 0, len(parts)), after
+	for _, p := range parts[:min(limit, len(parts))] {
+		entries = append(entries, entry{
+			p.Number, xmlTime(p.Modified), quoted(partTag(&p)), p.Size, checksumElement(p.Checksum, 0),
+		})
+		next = p.Number
+	}
+	return r.writeXML("ListPartsResult", struct {
+		Bucket string
+		uploadEntry
+		PartNumberMarker, NextPartNumberMarker, MaxParts int
+		IsTruncated                                      bool
+		Part                                             []entry
+	}{r.bucket, newUploadEntry(u.Key, u), after, next, limit, more && limit > 0, entries})
+}

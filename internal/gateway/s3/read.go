@@ -1,0 +1,227 @@
+package s3
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+// maxRereads bounds how often a read starts again because its object was replaced under it.
+const maxRereads = 4
+
+// span is the bytes of an object that are wanted.
+type span struct {
+	offset, length int64
+	partial        bool
+}
+
+// A chooser picks the span of a version, or refuses that version. It may be called on any goroutine, at any time.
+type chooser func(*catalog.Object) (span, error)
+
+// reading is a span of one version on its way from the archive. Its other fields are valid once done is closed.
+type reading struct {
+	object *catalog.Object
+	cancel context.CancelFunc
+	done   chan struct{}
+
+	span    span
+	refused bool // by the chooser
+	body    io.ReadCloser
+	err     error
+}
+
+func (s *server) startReading(bucket string, o *catalog.Object, choose chooser) *reading {
+	ctx, cancel := context.WithCancel(s.ctx)
+	r := &reading{object: o, cancel: cancel, done: make(chan struct{}), body: http.NoBody}
+	go func() {
+		defer close(r.done)
+		r.span, r.err = choose(o)
+		if r.refused = r.err != nil; r.refused || r.span.length == 0 {
+			return
+		}
+		extents, offset, err := s.Catalog.Extents(ctx, bucket, o, r.span.offset, r.span.length)
+		if r.err = err; err != nil {
+			return
+		}
+		if body, err := s.Archive.Read(ctx, extents, offset, r.span.length); err != nil {
+			r.err = err
+		} else {
+			r.body = body
+		}
+	}()
+	return r
+}
+
+// Close may be called before the reading is done.
+func (r *reading) Close() error {
+	r.cancel()
+	<-r.done
+	return r.body.Close()
+}
+
+// open starts to read a key's current version. If the chooser refuses it, open returns the reading with the error,
+// closed. The fetch begins from this site's copy of the catalog, which is nearly always right, and is thrown away
+// unless the linearizable lookup names the same version.
+func (s *server) open(bucket, key string, choose chooser) (*reading, error) {
+	var r *reading
+	var race sync.Once
+	go func() {
+		if guess := s.Catalog.Peek(s.ctx, bucket, key); guess != nil {
+			race.Do(func() { r = s.startReading(bucket, guess, choose) })
+		}
+	}()
+	o, err := s.Catalog.Lookup(s.ctx, bucket, key)
+	race.Do(func() {})
+	if r != nil && (err != nil || r.object.Version != o.Version) {
+		go r.Close()
+		r = nil
+	}
+	for rereads := 0; err == nil; rereads++ {
+		if r == nil {
+			r = s.startReading(bucket, o, choose)
+		}
+		if <-r.done; r.err == nil {
+			return r, nil
+		}
+		if r.Close(); r.refused {
+			return r, r.err
+		}
+		// The stripes of a version that was replaced since the lookup may have been freed.
+		switch o, err = s.Catalog.Lookup(s.ctx, bucket, key); {
+		case err != nil:
+		case o.Version == r.object.Version:
+			err = r.err
+		case rereads == maxRereads:
+			err = errOvertaken
+		}
+		r = nil
+	}
+	return nil, err
+}
+
+// chooser reads the conditions, the range and the part number of a GET or a HEAD.
+func (r *request) chooser() (chooser, error) {
+	conditions, byteRange, ifRange := r.preconditions(""), r.header("Range"), r.header("If-Range")
+	var part int
+	if r.hasQuery("partNumber") {
+		var err error
+		if part, err = r.partNumber(); err != nil {
+			return nil, err
+		}
+		if byteRange != "" {
+			return nil, s3err.GetAPIError(s3err.ErrRangeAndPartNumber)
+		}
+	}
+	return func(o *catalog.Object) (span, error) {
+		if err := conditions.check(o); err != nil {
+			return span{}, err
+		}
+		if part > 0 {
+			return partSpan(o, part)
+		}
+		// Only a tag can vouch for a range: two versions may share a date.
+		if ifRange != "" && unquoted(ifRange) != o.ETag() {
+			return span{length: o.Size}, nil
+		}
+		offset, length, partial, err := backend.ParseObjectRange(o.Size, byteRange)
+		return span{offset, length, partial}, err
+	}, nil
+}
+
+// partSpan finds the nth part. An object that was written in one piece has one.
+func partSpan(o *catalog.Object, n int) (span, error) {
+	parts := o.Parts
+	if len(parts) == 0 {
+		parts = []catalog.PartSize{{Size: o.Size}}
+	}
+	if n > len(parts) {
+		return span{}, s3err.GetInvalidPartNumberRangeErr(int32(len(parts)), int32(n))
+	}
+	sp := span{length: parts[n-1].Size, partial: parts[n-1].Size > 0}
+	for _, p := range parts[:n-1] {
+		sp.offset += p.Size
+	}
+	return sp, nil
+}
+
+func (s *server) getObject(r *request) error {
+	choose, err := r.chooser()
+	if err != nil {
+		return err
+	}
+	found, err := s.open(r.bucket, r.key, choose)
+	if found != nil {
+		r.identify(found.object)
+	}
+	if err != nil {
+		return err
+	}
+	r.describe(found.object, found.span)
+	r.http.SetBodyStream(s.download(r.bucket, found), int(found.span.length))
+	return nil
+}
+
+func (s *server) headObject(r *request) error {
+	choose, err := r.chooser()
+	if err != nil {
+		return err
+	}
+	o, err := s.Catalog.Lookup(s.ctx, r.bucket, r.key)
+	if err != nil {
+		return err
+	}
+	r.identify(o)
+	sp, err := choose(o)
+	if err != nil {
+		return err
+	}
+	r.describe(o, sp)
+	r.http.Response.Header.SetContentLength(int(sp.length))
+	return nil
+}
+
+func (r *request) identify(o *catalog.Object) {
+	r.set("ETag", quoted(o.ETag()))
+	r.set("Last-Modified", o.Modified.UTC().Format(http.TimeFormat))
+}
+
+func (r *request) describe(o *catalog.Object, sp span) {
+	r.set("Accept-Ranges", "bytes")
+	h := o.Headers
+	h.ContentType = cmp.Or(h.ContentType, "binary/octet-stream")
+	for _, f := range contentHeaders(&h) {
+		r.set(f.name, cmp.Or(r.query(f.override), *f.value))
+	}
+	for name, value := range h.User {
+		r.http.Response.Header.Set("x-amz-meta-"+name, value)
+	}
+	if r.hasQuery("partNumber") && len(o.Parts) > 0 {
+		r.set("x-amz-mp-parts-count", strconv.Itoa(len(o.Parts)))
+	}
+	if sp.partial {
+		r.http.SetStatusCode(http.StatusPartialContent)
+		r.set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", sp.offset, sp.offset+sp.length-1, o.Size))
+	}
+	if sp.length == o.Size && strings.EqualFold(r.header("X-Amz-Checksum-Mode"), "ENABLED") {
+		r.setChecksum(o.Checksum, len(o.Parts))
+		r.set("x-amz-checksum-type", checksumType(o.Checksum))
+	}
+}
+
+// getTagging says that an object has no tags. The aws CLI asks before it copies a large one.
+func (s *server) getTagging(r *request) error {
+	if _, err := s.Catalog.Lookup(s.ctx, r.bucket, r.key); err != nil {
+		return err
+	}
+	return r.writeXML("Tagging", struct{ TagSet struct{} }{})
+}

@@ -1,0 +1,208 @@
+package s3
+
+import (
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+const (
+	maxKeyBytes = 1024
+	maxXMLBytes = 4 << 20 // enough to name 10,000 parts with their checksums
+	prefetched  = 8 << 10 // the HTTP server has read this much of a body before it calls us
+)
+
+// request is one exchange. It must not be used after its handler returns.
+type request struct {
+	http  *fasthttp.RequestCtx
+	fiber fiber.Ctx
+
+	op          string
+	bucket, key string
+	caller      *catalog.AccessKey
+	body        payload
+}
+
+func (s *server) handle(c *fasthttp.RequestCtx) {
+	start, id := time.Now(), utils.NewS3RequestID()
+	view := s.fiber.AcquireCtx(c)
+	defer s.fiber.ReleaseCtx(view)
+	r := &request{http: c, fiber: view, op: "Other", body: payload{err: io.EOF}}
+	c.Response.Header.DisableNormalizing() // clients keep the case of user metadata's names
+	r.set("x-amz-request-id", id)
+
+	if err := s.answer(r); err != nil {
+		told := translate(err)
+		if told.StatusCode() >= 500 && told.StatusCode() != http.StatusNotImplemented {
+			s.complain(r.op, r.bucket, r.key, err)
+		}
+		writeError(c, told, id)
+	}
+	if w := r.body.wire; w != nil && w.seated {
+		s.stallSeats.Release(1)
+	}
+	if n := c.Request.Header.ContentLength(); r.hasBody() && (n < 0 || n > prefetched) && !r.body.complete() {
+		c.SetConnectionClose()
+		underlying(c.Conn()).unread.Store(true)
+	}
+	if s.Observe != nil && r.op != "" {
+		s.Observe(r.op, c.Response.StatusCode(), time.Since(start))
+	}
+}
+
+func (s *server) answer(r *request) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("panic: %v\n%s", p, debug.Stack())
+		}
+	}()
+	if middlewares.DecodeURL(r.fiber) != nil {
+		return s3err.GetAPIError(s3err.ErrInvalidURI)
+	}
+	path := string(r.http.URI().PathOriginal()) // decoded, with its dots and double slashes
+	r.bucket, r.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if check := s.healthCheck(r, path); check != nil {
+		r.op = ""
+		r.health(check())
+		return nil
+	}
+	if err := s.authenticate(r); err != nil {
+		return err
+	}
+	op, err := route(r)
+	if err != nil {
+		return err
+	}
+	r.op = op.name
+	if op.target != onService {
+		if err := checkNames(r.bucket, r.key); err != nil {
+			return err
+		}
+		if r.caller.Access(r.bucket) < op.needs {
+			return errAccessDenied
+		}
+	}
+	return op.run(s, r)
+}
+
+// healthCheck returns the check that a request asks for, if any. A signed request means a bucket of that name.
+func (s *server) healthCheck(r *request, path string) func() error {
+	switch {
+	case path != "/healthz" && path != "/livez", !r.http.IsGet() && !r.http.IsHead(), r.signed():
+		return nil
+	case path == "/healthz":
+		return s.Ready
+	}
+	return s.Live
+}
+
+func (r *request) health(err error) {
+	r.http.SetContentType("text/plain; charset=utf-8")
+	if err != nil {
+		r.http.SetStatusCode(http.StatusServiceUnavailable)
+		fmt.Fprintln(r.http, err)
+		return
+	}
+	fmt.Fprintln(r.http, "ok")
+}
+
+// ValidBucketName says whether S3 allows a bucket to have this name.
+func ValidBucketName(name string) bool {
+	labelsWhole := !strings.Contains(name, "..") && !strings.Contains(name, ".-") && !strings.Contains(name, "-.")
+	return labelsWhole && utils.IsValidBucketName(name)
+}
+
+func checkNames(bucket, key string) error {
+	switch {
+	case !ValidBucketName(bucket):
+		return s3err.GetBucketErr(s3err.ErrInvalidBucketName, bucket)
+	case len(key) > maxKeyBytes:
+		return s3err.GetKeyTooLongErr(int64(len(key)), maxKeyBytes)
+	case !utf8.ValidString(key) || strings.Contains(key, "\x00"):
+		return s3err.GetAPIError(s3err.ErrInvalidURI)
+	}
+	return nil
+}
+
+func (r *request) header(name string) string { return string(r.http.Request.Header.Peek(name)) }
+func (r *request) query(name string) string  { return string(r.http.QueryArgs().Peek(name)) }
+func (r *request) hasQuery(name string) bool { return r.http.QueryArgs().Has(name) }
+
+func (r *request) hasBody() bool {
+	const chunked = -1
+	n := r.http.Request.Header.ContentLength()
+	return n > 0 || n == chunked
+}
+
+// count reads a query parameter that is a number from 0 up, and caps it at most, which is also its default.
+func (r *request) count(name string, most int) (int, error) {
+	if r.query(name) == "" {
+		return most, nil
+	}
+	n, err := strconv.ParseUint(r.query(name), 10, 31)
+	if err != nil {
+		return 0, invalidArgument("%s must be a whole number from 0 to 2147483647.", name)
+	}
+	return min(int(n), most), nil
+}
+
+// set adds a header to the answer, unless its value is empty.
+func (r *request) set(name, value string) {
+	if value != "" {
+		r.http.Response.Header.Set(name, value)
+	}
+}
+
+// readXML decodes the body, which must match its Content-MD5 and the checksum, if there are any.
+func (r *request) readXML(into any, checksum claim) error {
+	if r.body.size > maxXMLBytes {
+		return s3err.GetMaxMessageLengthExceeded(maxXMLBytes)
+	}
+	body, err := r.checkedBody(checksum)
+	if err != nil {
+		return err
+	}
+	defer body.finish()
+	text, err := io.ReadAll(body)
+	if err != nil {
+		return err
+	}
+	if xml.Unmarshal(text, into) != nil {
+		return errMalformedXML
+	}
+	return nil
+}
+
+// writeXML answers with a document whose root has the given name.
+func (r *request) writeXML(root string, document any) error {
+	r.http.SetContentType("application/xml")
+	r.http.SetBodyString(xml.Header)
+	e := xml.NewEncoder(r.http)
+	name := xml.Name{Space: "http://s3.amazonaws.com/doc/2006-03-01/", Local: root}
+	return errors.Join(e.EncodeElement(document, xml.StartElement{Name: name}), e.Close())
+}
+
+func (r *request) noContent() error {
+	r.http.SetStatusCode(http.StatusNoContent)
+	return nil
+}
+
+func quoted(etag string) string { return `"` + etag + `"` }
+
+// xmlTime keeps whole seconds only, so that listings agree with Last-Modified.
+func xmlTime(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05") + ".000Z" }

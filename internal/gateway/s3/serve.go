@@ -1,0 +1,142 @@
+// Package s3 is the archive's S3 face: it turns requests into calls on the catalog and the archive.
+//
+// versitygw checks signatures, decodes signed chunks and words the errors. Routing and the operations are ours,
+// so that a request costs no catalog round trip but its own.
+//
+// It keeps to these rules:
+//   - Nothing is read or revealed, health aside, before the signature and the key's grant are checked.
+//   - A request with a parameter or an x-amz header that we do not honour is answered NotImplemented.
+//   - A body reaches io.EOF only if it is complete and matches every checksum that came with it.
+//   - No byte of an object is sent before a linearizable lookup has confirmed its version.
+//   - A read that fails after its first byte breaks the connection.
+//
+// docs/s3.md lists the operations and the limits.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+)
+
+// Archive stores and fetches objects' bytes.
+type Archive interface {
+	// Write reads body to io.EOF, and returns once the bytes are durable. After an error nothing stays.
+	Write(ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64) (
+		[]stripe.Extent, error)
+	// Read returns once the first bytes are fetched and verified.
+	Read(ctx context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error)
+}
+
+// Options configure Serve.
+type Options struct {
+	Catalog *catalog.Catalog
+	Archive Archive
+
+	Region                 string
+	RootAccess, RootSecret string // a key that may do everything
+	CertFile, KeyFile      string // empty: plain HTTP. Read again when they are renewed
+
+	Ready, Live func() error                                    // answer GET /healthz and /livez
+	Observe     func(op string, status int, took time.Duration) // as each answer starts; may be nil
+	Log         *slog.Logger
+
+	patience time.Duration // for tests
+}
+
+const (
+	maxConnections = 10000
+	maxHeaderBytes = 16 << 10
+	idleTimeout    = 2 * time.Minute
+	drainTimeout   = 30 * time.Second
+)
+
+type server struct {
+	Options
+	ctx        context.Context // outlives Serve's, until requests have drained
+	fiber      *fiber.App      // only lends versitygw its view of a request
+	signatures signatures
+	slowSeats  *semaphore.Weighted // for downloads
+	stallSeats *semaphore.Weighted // for uploads
+	complaints rate.Sometimes
+}
+
+// Serve answers S3 requests until ctx ends, and then lets those under way finish, for up to 30 s.
+func Serve(ctx context.Context, l net.Listener, o Options) error {
+	defer l.Close()
+	if o.RootAccess == "" || o.RootSecret == "" {
+		return errors.New("s3: the root key is empty")
+	}
+	o.patience = cmp.Or(o.patience, patience)
+	l = listener{l, o.patience}
+	if o.CertFile != "" {
+		pair, err := pki.LoadKeyPair(o.CertFile, o.KeyFile)
+		if err != nil {
+			return fmt.Errorf("s3: %w", err)
+		}
+		l = tls.NewListener(l, &tls.Config{
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.Current(), nil },
+		})
+	}
+
+	work, abandon := context.WithCancel(context.WithoutCancel(ctx))
+	defer abandon()
+	s := &server{
+		Options:    o,
+		ctx:        work,
+		fiber:      fiber.New(fiber.Config{Immutable: true}),
+		signatures: newSignatures(work, o),
+		slowSeats:  semaphore.NewWeighted(slowSeats),
+		stallSeats: semaphore.NewWeighted(stallSeats),
+		complaints: rate.Sometimes{First: 20, Interval: time.Second},
+	}
+	http := &fasthttp.Server{
+		Name:                         "regrow",
+		Handler:                      s.handle,
+		ErrorHandler:                 refuseUnparsed,
+		Concurrency:                  maxConnections,
+		ReadBufferSize:               maxHeaderBytes,
+		WriteBufferSize:              maxHeaderBytes,
+		ReadTimeout:                  o.patience, // for the headers; a body has its pace
+		IdleTimeout:                  idleTimeout,
+		StreamRequestBody:            true,
+		DisablePreParseMultipartForm: true,
+		NoDefaultContentType:         true,
+		CloseOnShutdown:              true,
+		Logger:                       log.New(io.Discard, "", 0), // it quotes requests, signatures included
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- http.Serve(l) }()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("s3: %w", cmp.Or(err, net.ErrClosed))
+	case <-ctx.Done():
+	}
+	drain, stop := context.WithTimeout(work, drainTimeout)
+	defer stop()
+	if err := http.ShutdownWithContext(drain); err != nil {
+		o.Log.Warn("stopped with S3 requests unfinished", "err", err)
+	}
+	return nil
+}
+
+// complain logs a failure of ours, but not thousands of them a second.
+func (s *server) complain(op, bucket, key string, err error) {
+	s.complaints.Do(func() { s.Log.Warn("S3 request failed", "op", op, "bucket", bucket, "key", key, "err", err) })
+}

@@ -1,0 +1,284 @@
+package s3
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/md5"
+	"fmt"
+	"io"
+	"net/url"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+const (
+	maxWriteBytes    = 5 << 30 // of one PUT, copy or part
+	maxMetadataBytes = 2 << 10 // of user metadata, and as much again of content headers
+)
+
+// stored is bytes that are durable, and that the catalog does not know yet.
+type stored struct {
+	size     int64
+	md5      [md5.Size]byte
+	checksum catalog.Checksum
+	extents  []stripe.Extent
+}
+
+// store writes a body to the archive and publishes it, or leaves nothing behind.
+func (s *server) store(label stripe.Label, body *checked, size int64, publish func(stored) error) error {
+	extents, err := s.Archive.Write(s.ctx, s.Catalog.Group(label.Bucket, label.Key), label, body, size)
+	sum, checksum := body.finish()
+	if err != nil {
+		return err
+	}
+	refs, written := make([]stripe.Ref, len(extents)), int64(0)
+	for i, e := range extents {
+		refs[i] = stripe.Ref{ID: e.Stripe, Volume: e.Volume}
+		written += int64(e.Length)
+	}
+	if body.err == io.EOF && written == size {
+		err = publish(stored{size, sum, checksum, extents})
+	} else {
+		err = fmt.Errorf("the archive took %d of %d bytes, and left the body at %w", written, size, body.err)
+	}
+	if err != nil && len(refs) > 0 {
+		// Only a hint, for which the client need not wait: the healers' audit finds what it misses.
+		go s.Catalog.Release(s.ctx, refs)
+	}
+	return err
+}
+
+// storeObject makes a body the new version of the request's key.
+func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission, body *checked, size int64) (
+	*catalog.Object, error,
+) {
+	o := &catalog.Object{Key: r.key, Headers: h}
+	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode()}
+	return o, s.store(label, body, size, func(b stored) error {
+		o.Size, o.MD5, o.Checksum, o.Extents = b.size, b.md5, b.checksum, b.extents
+		commit := func() error { return a.Commit(s.ctx, o) }
+		if o.Size == 0 {
+			return s.storeTrace(label, o, nil, commit)
+		}
+		return commit()
+	})
+}
+
+// storeTrace publishes an object that could not be recovered from its own stripes alone.
+func (s *server) storeTrace(label stripe.Label, o *catalog.Object, chosen []catalog.Part, publish func() error) error {
+	trace := catalog.EncodeTrace(o, chosen)
+	body, err := newChecked(bytes.NewReader(trace), claim{})
+	if err != nil {
+		return err
+	}
+	label.Part = catalog.TracePart
+	return s.store(label, body, int64(len(trace)), func(b stored) error {
+		o.Trace = b.extents
+		return publish()
+	})
+}
+
+// admit reads what a write says about its object, and refuses early what the commit would refuse.
+func (s *server) admit(r *request) (h catalog.Headers, a *catalog.Admission, err error) {
+	if h, err = r.objectHeaders(); err != nil {
+		return h, nil, err
+	}
+	c, err := r.condition()
+	if err != nil {
+		return h, nil, err
+	}
+	a, err = s.Catalog.Admit(s.ctx, r.bucket, r.key, c)
+	return h, a, err
+}
+
+func (s *server) putObject(r *request) error {
+	claim, err := r.claim()
+	if err != nil {
+		return err
+	}
+	body, err := r.checkedBody(claim)
+	if err != nil {
+		return err
+	}
+	headers, admission, err := s.admit(r)
+	if err != nil {
+		return err
+	}
+	o, err := s.storeObject(r, headers, admission, body, r.body.size)
+	if err != nil {
+		return err
+	}
+	r.set("ETag", quoted(o.ETag()))
+	r.setChecksum(o.Checksum, 0)
+	r.set("x-amz-checksum-type", checksumType(o.Checksum))
+	return nil
+}
+
+type contentHeader struct {
+	name, override string // the header, and the query parameter that replaces it in a GET
+	value          *string
+}
+
+func contentHeaders(h *catalog.Headers) [6]contentHeader {
+	return [...]contentHeader{
+		{"Content-Type", "response-content-type", &h.ContentType},
+		{"Content-Encoding", "response-content-encoding", &h.ContentEncoding},
+		{"Content-Disposition", "response-content-disposition", &h.ContentDisposition},
+		{"Content-Language", "response-content-language", &h.ContentLanguage},
+		{"Cache-Control", "response-cache-control", &h.CacheControl},
+		{"Expires", "response-expires", &h.Expires},
+	}
+}
+
+// objectHeaders reads the headers that are kept with an object.
+func (r *request) objectHeaders() (h catalog.Headers, err error) {
+	size := 0
+	for _, f := range contentHeaders(&h) {
+		*f.value = r.header(f.name)
+		if size += len(*f.value); size > maxMetadataBytes {
+			return h, s3err.GetMetadataTooLargeErr(size, maxMetadataBytes)
+		}
+		if !utf8.ValidString(*f.value) {
+			return h, invalidArgument("%s is not UTF-8.", f.name)
+		}
+	}
+	// aws-chunked describes the request, not the object.
+	encodings := slices.DeleteFunc(strings.Split(h.ContentEncoding, ","), func(e string) bool {
+		return strings.TrimSpace(e) == "aws-chunked"
+	})
+	h.ContentEncoding = strings.TrimSpace(strings.Join(encodings, ","))
+
+	h.User, err = r.userMetadata()
+	return h, err
+}
+
+func (r *request) userMetadata() (map[string]string, error) {
+	user, size := map[string]string{}, 0
+	for header, value := range r.http.Request.Header.All() {
+		name, ok := strings.CutPrefix(strings.ToLower(string(header)), "x-amz-meta-")
+		if !ok {
+			continue
+		}
+		if size += len(name) + len(value); size > maxMetadataBytes {
+			return nil, s3err.GetMetadataTooLargeErr(size, maxMetadataBytes)
+		}
+		if !httpguts.ValidHeaderFieldName(name) || !utf8.Valid(value) || !httpguts.ValidHeaderFieldValue(string(value)) {
+			return nil, invalidArgument("x-amz-meta-%s must be a valid header, in UTF-8.", name)
+		}
+		if earlier, repeated := user[name]; repeated {
+			user[name] = earlier + ","
+		}
+		user[name] += string(value)
+	}
+	return user, nil
+}
+
+// source is what x-amz-copy-source names.
+type source struct{ bucket, key string }
+
+func (r *request) source() (source, error) {
+	path, version, _ := strings.Cut(r.header("X-Amz-Copy-Source"), "?versionId=")
+	path, err := url.PathUnescape(path)
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	switch {
+	case err != nil || key == "" || checkNames(bucket, key) != nil:
+		return source{}, invalidArgument("x-amz-copy-source must be a URL-encoded bucket/key.")
+	case r.hasBody():
+		return source{}, s3err.GetAPIError(s3err.ErrNonEmptyRequestBody)
+	case r.caller.Access(bucket) < read:
+		return source{}, errAccessDenied
+	}
+	return source{bucket, key}, checkVersion(version)
+}
+
+// openSource starts to read what a copy copies: all of the object, or a range such as "bytes=0-99".
+func (s *server) openSource(r *request, from source, byteRange string) (*download, error) {
+	conditions := r.preconditions("X-Amz-Copy-Source-")
+	found, err := s.open(from.bucket, from.key, func(o *catalog.Object) (span, error) {
+		if conditions.check(o) != nil {
+			return span{}, errPrecondition
+		}
+		return copySpan(o.Size, byteRange)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.download(from.bucket, found), nil
+}
+
+func copySpan(size int64, byteRange string) (span, error) {
+	sp := span{length: size}
+	if byteRange != "" {
+		var first, last int64
+		fmt.Sscanf(byteRange, "bytes=%d-%d", &first, &last)
+		if first < 0 || last < first || byteRange != fmt.Sprintf("bytes=%d-%d", first, last) {
+			return sp, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceRange, byteRange)
+		}
+		if last >= size {
+			return sp, s3err.GetInvalidRangeErr(byteRange, size)
+		}
+		sp = span{offset: first, length: last - first + 1}
+	}
+	if sp.length > maxWriteBytes {
+		return sp, s3err.GetCopySourceObjectTooLargeErr(maxWriteBytes)
+	}
+	return sp, nil
+}
+
+type copyResult struct {
+	ETag, LastModified string
+	Checksum           *element
+	ChecksumType       string `xml:",omitempty"`
+}
+
+func (s *server) copyObject(r *request) error {
+	from, err := r.source()
+	if err != nil {
+		return err
+	}
+	algorithm := strings.ToUpper(r.header("X-Amz-Checksum-Algorithm"))
+	if err := utils.IsChecksumAlgorithmValid(types.ChecksumAlgorithm(algorithm)); err != nil {
+		return err
+	}
+	directive := cmp.Or(r.header("X-Amz-Metadata-Directive"), "COPY")
+	switch {
+	case directive != "COPY" && directive != "REPLACE":
+		return s3err.GetInvalidArgumentErr(s3err.InvalidArgMetadataDirective, directive)
+	case directive == "COPY" && algorithm == "" && from == source{r.bucket, r.key}:
+		return s3err.GetAPIError(s3err.ErrInvalidCopyDest)
+	case r.header("X-Amz-Copy-Source-Range") != "":
+		return invalidArgument("Only a part can be copied from a range.")
+	}
+	headers, admission, err := s.admit(r)
+	if err != nil {
+		return err
+	}
+	original, err := s.openSource(r, from, "")
+	if err != nil {
+		return err
+	}
+	defer original.Close()
+	if directive == "COPY" {
+		headers = original.object.Headers
+	}
+	body, err := newChecked(original, claim{algorithm: cmp.Or(algorithm, original.object.Checksum.Algorithm)})
+	if err != nil {
+		return err
+	}
+	o, err := s.storeObject(r, headers, admission, body, original.rest.length)
+	if err != nil {
+		return err
+	}
+	return r.writeXML("CopyObjectResult", copyResult{
+		quoted(o.ETag()), xmlTime(o.Modified), checksumElement(o.Checksum, 0), checksumType(o.Checksum),
+	})
+}

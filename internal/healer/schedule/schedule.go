@@ -1,0 +1,306 @@
+// Package schedule decides what one site repairs, where to, and in which order.
+//
+// Decide is a pure function of how things stand, not of what happened: it may be called at any
+// moment, by any healer, and a new failure simply gives a new answer. The healer and the simulation
+// both drive it.
+//
+// The volume with the least margin goes first, counting losses in all sites. Drains come after all
+// repair, and rebalancing only when the site is calm.
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+const (
+	// A site runs a job for each node, and at least this many.
+	leastJobs = 16
+	// urgent is the margin at or below which repair waits for nothing, whatever it costs.
+	urgent = 2
+)
+
+// State is how a node answers.
+type State uint8
+
+// The states, from good to bad.
+const (
+	Up     State = iota
+	Slow         // answers late
+	Silent       // does not answer, but may soon
+	Dead         // has been silent for too long
+)
+
+// Node is one of the site's nodes.
+type Node struct {
+	ID       topology.NodeID
+	Rack     string
+	State    State
+	Leaving  bool // drained, flapping or broken: its slots go elsewhere
+	Room     int64
+	Capacity int64
+}
+
+// Volume is one of the site's volumes.
+type Volume struct {
+	*volume.Volume
+	Bytes     int64                   // in a complete slot
+	Done      map[code.Position]int64 // of those, already on each move's target
+	Doubted   code.Set                // positions whose destined node must be compared with its peers
+	Hollow    code.Set                // positions whose holder answers, but has lost most of the slot
+	Elsewhere code.Set                // positions of other sites that are dead or out of reach
+
+	Running  volume.Epoch  // the hold that a job is running under, or zero
+	Next     bool          // that job is queued, and only getting ready
+	Sealing  bool          // a seal is on its way to the map
+	Swapping bool          // its job has only the swap left
+	Trouble  string        // why its last job failed, while it rests
+	Deferred time.Duration // for which it has waited for a cheaper plan
+}
+
+// Site is everything that Decide looks at.
+type Site struct {
+	ID      topology.SiteID
+	Cluster *topology.Cluster
+	Nodes   []Node
+	Volumes []Volume
+	Calm    bool // nothing has been wrong for a good while
+}
+
+// Why a job is not running.
+const (
+	Queued     = "queued"
+	Sealing    = "sealing"
+	NoRoom     = "no node has room"
+	NoTarget   = "waiting for its target"
+	NoHelpers  = "too few helpers answer"
+	ForCheaper = "waiting for a cheaper plan"
+)
+
+// Job is one volume's need for repair.
+type Job struct {
+	Volume   volume.ID
+	Missing  code.Set // in all sites
+	Unusable code.Set
+	Slow     code.Set
+	Margin   int
+	Bytes    int64  // left to rebuild
+	Crosses  bool   // the site has lost more than its own parities make up for, so it needs the links
+	Chore    bool   // nothing is lost: it only moves or releases slots
+	Waits    string // empty if it runs
+	// Next is for a queued job whose turn is near, or that needs no link while those before it wait for one.
+	// It lists its stripes now, so that the site never waits for that, and takes whatever room they leave.
+	Next bool
+
+	from     *Volume
+	wanted   code.Set
+	needless bool // what runs is rebuilding a slot whose holder is back
+}
+
+// Seal asks for a volume to be held with these moves.
+type Seal struct {
+	Volume    volume.ID
+	Moves     []volume.Move
+	Elsewhere code.Set // the other sites' losses, as they were taken to be
+}
+
+// Orders are what to do now.
+type Orders struct {
+	Seals []Seal
+	Start []volume.ID
+	Yield []volume.ID // to stop after the batches under way
+	Abort []volume.ID // to stop at once, since those batches will not finish or are not needed
+	Queue []Job       // everything, most urgent first
+}
+
+type decision struct {
+	*Site
+	Orders
+	nodes   map[topology.NodeID]*load
+	loads   []*load
+	racks   int
+	longest float64 // see forecast; zero until a target is needed
+}
+
+// Decide gives the orders for a site.
+func Decide(s *Site) Orders {
+	d := newDecision(s)
+	for i := range s.Volumes {
+		if job, needed := d.assess(&s.Volumes[i]); needed {
+			d.Queue = append(d.Queue, job)
+		}
+	}
+	slices.SortFunc(d.Queue, func(a, b Job) int {
+		// Among equals, what runs goes on, and the longest starts first so that all end together.
+		return cmp.Or(a.Urgency(b), b.from.standing()-a.from.standing(),
+			cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Volume, b.Volume))
+	})
+	// Targets are chosen in the same order, so that the last room goes to the most endangered.
+	for i := range d.Queue {
+		if !d.Queue[i].from.Swapping {
+			d.assign(&d.Queue[i])
+		}
+	}
+	d.dispatch()
+	if s.Calm && !slices.ContainsFunc(d.Queue, func(j Job) bool { return !j.Chore }) {
+		d.rebalance()
+	}
+	return d.Orders
+}
+
+func (v *Volume) standing() int {
+	switch {
+	case v.Running == 0:
+		return 0
+	case v.Next:
+		return 1
+	}
+	return 2
+}
+
+// Started says whether the job should be under way, if only to list its stripes.
+func (a Job) Started() bool { return a.Waits == "" || a.Next }
+
+// Turn orders the batches of jobs that are under way.
+func (a Job) Turn(b Job) int {
+	if urgency := a.Urgency(b); urgency != 0 || a.Next == b.Next {
+		return urgency
+	}
+	if a.Next {
+		return 1
+	}
+	return -1
+}
+
+// Urgency is negative if a goes before b, and zero if either may.
+func (a Job) Urgency(b Job) int {
+	chore := func(j Job) int {
+		if j.Chore {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(chore(a)-chore(b), a.Margin-b.Margin, b.Missing.Len()-a.Missing.Len())
+}
+
+// assess says what a volume lacks, and whether this site has anything to do about it.
+func (d *decision) assess(v *Volume) (job Job, needed bool) {
+	job = Job{Volume: v.ID, from: v, Unusable: v.Elsewhere, Chore: true}
+	needed = v.HoldOf(d.ID) != nil || v.Running != 0
+	destined := v.Destined(d.ID)
+	var doubted code.Set
+	for p := range v.Positions(d.ID).All() {
+		holder := d.node(v.Nodes[p])
+		inPlace := destined[p] == v.Nodes[p]
+		switch {
+		case holder.State >= Silent || v.Hollow.Has(p):
+			job.Unusable = job.Unusable.With(p)
+		case inPlace && v.Doubted.Has(p):
+			doubted = doubted.With(p)
+		case holder.State == Slow:
+			job.Slow = job.Slow.With(p)
+		}
+		lost := holder.State == Dead || holder.State < Silent && (v.Hollow.Has(p) || doubted.Has(p))
+		if lost || !inPlace && holder.State == Silent {
+			job.Chore = false
+		}
+		if needed = needed || lost || holder.Leaving; !inPlace || holder.State == Dead || holder.Leaving || v.Hollow.Has(p) {
+			job.wanted = job.wanted.With(p)
+			job.Bytes += max(0, v.Bytes-v.Done[p])
+		}
+	}
+	if !needed {
+		return job, false
+	}
+	job.Missing = job.Unusable.Union(doubted)
+	c, here := v.Code(), job.Unusable.Intersect(v.Positions(d.ID))
+	job.Margin = c.Margin(job.Missing)
+	job.Crosses = !job.wanted.Intersect(here).Empty() && c.Width()-here.Len() < c.Share()
+	return job, true
+}
+
+// dispatch runs the most urgent jobs that can run, and stops the others.
+func (d *decision) dispatch() {
+	places := 0
+	for _, n := range d.Nodes {
+		if n.State < Silent {
+			places++
+		}
+	}
+	places = max(places, leastJobs)
+	next, behind := places, 0
+	for i := range d.Queue {
+		job := &d.Queue[i]
+		running := job.from.Running != 0
+		switch {
+		case job.from.Swapping:
+			continue
+		case job.Waits != "":
+		case places <= 0:
+			// Each job that waits for a link leaves disks idle, so one that needs no link may come up behind it.
+			fills := behind > 0 && !job.Crosses && !job.Chore && job.Bytes > 0
+			job.Waits, job.Next = Queued, (next > 0 || fills) && d.obstacle(job) == ""
+			if job.Next && next > 0 {
+				next--
+			} else if job.Next {
+				behind--
+			}
+		default:
+			job.Waits = d.obstacle(job)
+		}
+		// One that is being sealed keeps its place, or a safer one would start only to be stopped.
+		if job.Waits == "" || job.Waits == Sealing && !running {
+			if places--; job.Crosses && places >= 0 {
+				behind++
+			}
+		}
+		switch {
+		case job.Started() && !running:
+			d.Start = append(d.Start, job.Volume)
+		case (job.Waits == NoTarget || job.needless) && running:
+			d.Abort = append(d.Abort, job.Volume)
+		case !job.Started() && running:
+			d.Yield = append(d.Yield, job.Volume)
+		}
+	}
+}
+
+// obstacle weighs price against margin. When helpers are away but may come back, or are being
+// repaired, a volume with margin to spare lets others go first instead of using a dearer plan.
+func (d *decision) obstacle(job *Job) string {
+	v := job.from
+	if v.Trouble != "" {
+		return v.Trouble
+	}
+	wanted := job.wanted.Intersect(job.Unusable)
+	away := job.Unusable.Minus(wanted)
+	if away.Empty() || wanted.Empty() || v.Bytes == 0 {
+		return ""
+	}
+	c := v.Code()
+	now := code.Situation{Site: v.Index(d.ID), Unusable: job.Unusable, Prices: v.Prices(d.Cluster)}
+	dear, err := c.PlanRepair(wanted, now)
+	if err != nil {
+		return NoHelpers
+	}
+	if v.Deferred >= d.Cluster.Timing.DeadAfter*time.Duration(min(job.Margin-urgent, 4)) {
+		return ""
+	}
+	// Two sites must not wait for each other, so the one with fewer losses goes first.
+	later := now
+	for _, site := range v.Sites {
+		theirs := away.Intersect(v.Positions(site))
+		if site == d.ID || cmp.Or(theirs.Len()-wanted.Len(), int(site)-int(d.ID)) < 0 {
+			later.Unusable = later.Unusable.Minus(theirs)
+		}
+	}
+	if cheap, err := c.PlanRepair(wanted, later); err == nil && cheap.Cost.CrossSite < dear.Cost.CrossSite-1e-9 {
+		return ForCheaper
+	}
+	return ""
+}

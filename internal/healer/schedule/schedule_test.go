@@ -1,0 +1,260 @@
+package schedule_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	. "github.com/regrow-archive/regrow/internal/healer/schedule"
+	"github.com/regrow-archive/regrow/internal/testbed/simulate"
+)
+
+const slotBytes = 1 << 20
+
+// site is site 0 of a healthy cluster with n volumes.
+func site(profile string, n int) *Site {
+	c := simulate.Uniform(profile, 4, 16, 2, 1<<30, 0)
+	s := &Site{Cluster: c}
+	for _, p := range c.Sites[0].Nodes {
+		s.Nodes = append(s.Nodes, Node{ID: p.ID, Rack: p.Rack, Room: 1 << 29, Capacity: p.Capacity})
+	}
+	health := placement.NewHealth(c, map[topology.SiteID]placement.View{0: {}, 1: {}, 2: {}, 3: {}})
+	for _, v := range health.Open(nil, 0, n, rand.New(rand.NewPCG(1, 1))) {
+		s.Volumes = append(s.Volumes, Volume{Volume: v, Bytes: slotBytes})
+	}
+	return s
+}
+
+func node(s *Site, id topology.NodeID) *Node {
+	return &s.Nodes[slices.IndexFunc(s.Nodes, func(n Node) bool { return n.ID == id })]
+}
+
+// position is the i-th of site 0 in the first volume, and holder its node.
+func position(s *Site, i int) code.Position {
+	return slices.Collect(s.Volumes[0].Positions(0).All())[i]
+}
+func holder(s *Site, i int) *Node { return node(s, s.Volumes[0].Nodes[position(s, i)]) }
+func moves(s *Site) []volume.Move { return s.Volumes[0].HoldOf(0).Moves }
+
+// settle carries out the seals, and gives the orders that follow.
+func settle(t *testing.T, s *Site) Orders {
+	t.Helper()
+	for range 5 {
+		orders := Decide(s)
+		if len(orders.Seals) == 0 {
+			return orders
+		}
+		for _, seal := range orders.Seals {
+			s.Volumes[seal.Volume].Volume = s.Volumes[seal.Volume].Seal(0, seal.Moves)
+		}
+	}
+	t.Fatal("the seals never end")
+	return Orders{}
+}
+
+func expect(t *testing.T, s *Site, waits string) {
+	t.Helper()
+	orders := settle(t, s)
+	if len(orders.Queue) != 1 || orders.Queue[0].Waits != waits || (len(orders.Start) == 1) != (waits == "") {
+		t.Fatalf("got %+v, want one job in state %q", orders, waits)
+	}
+}
+
+func TestSilenceAndOtherSitesLossesStartNothing(t *testing.T) {
+	s := site("mbr", 8)
+	s.Nodes[0].State = Silent
+	for i, v := range s.Volumes {
+		s.Volumes[i].Elsewhere = v.Positions(1)
+	}
+	if orders := Decide(s); len(orders.Seals)+len(orders.Queue) > 0 {
+		t.Fatalf("%+v", orders)
+	}
+}
+
+func TestLossesInOneVolumeAreOneJob(t *testing.T) {
+	s := site("mbr", 1)
+	holder(s, 0).State, holder(s, 1).State = Dead, Dead
+	expect(t, s, "")
+	if m := moves(s); len(m) != 2 || m[0].To == m[1].To || slices.Contains(s.Volumes[0].Nodes, m[0].To) {
+		t.Fatalf("%+v", m)
+	}
+}
+
+func TestWaitingForACheaperPlanWeighsPriceAgainstMargin(t *testing.T) {
+	s := site("mbr", 1)
+	holder(s, 0).State, holder(s, 1).State = Dead, Silent
+	expect(t, s, ForCheaper)
+	s.Volumes[0].Deferred = 2 * time.Hour
+	expect(t, s, "")
+	s.Volumes[0].Deferred, s.Volumes[0].Elsewhere = 0, s.Volumes[0].Positions(1)
+	expect(t, s, "")
+
+	// For local, doing without the silent helper costs nothing across the links.
+	s = site("local", 1)
+	holder(s, 0).State, holder(s, 1).State = Dead, Silent
+	expect(t, s, "")
+}
+
+func TestAReturningNodeKeepsItsSlotUnlessItLostItOrFlaps(t *testing.T) {
+	for name, c := range map[string]struct {
+		hollow, flaps bool
+		moves         int
+	}{"intact": {}, "empty": {hollow: true, moves: 1}, "flapping": {flaps: true, moves: 1}} {
+		s := site("local", 1)
+		holder(s, 0).State = Dead
+		expect(t, s, "")
+		holder(s, 0).State, holder(s, 0).Leaving = Up, c.flaps
+		if c.hollow {
+			s.Volumes[0].Hollow = code.SetOf(position(s, 0))
+		}
+		if expect(t, s, ""); len(moves(s)) != c.moves {
+			t.Errorf("%s: %+v", name, moves(s))
+		}
+	}
+}
+
+func TestATargetIsWaitedForOnlyIfItHasWorkToLose(t *testing.T) {
+	s := site("local", 1)
+	holder(s, 0).State = Dead
+	expect(t, s, "")
+	first := moves(s)[0].To
+	node(s, first).State, s.Volumes[0].Done = Silent, map[code.Position]int64{position(s, 0): slotBytes / 2}
+	expect(t, s, NoTarget)
+	node(s, first).State = Dead
+	if expect(t, s, ""); moves(s)[0].To == first {
+		t.Fatal("a dead target was kept")
+	}
+}
+
+func TestRepairWaitsForRoomAndResumes(t *testing.T) {
+	s := site("local", 1)
+	holder(s, 0).State = Dead
+	for i := range s.Nodes {
+		s.Nodes[i].Room = slotBytes / 2
+	}
+	expect(t, s, NoRoom)
+	for i := range s.Nodes {
+		s.Nodes[i].Room = 2 * slotBytes
+	}
+	expect(t, s, "")
+}
+
+func TestADrainWaitsBehindRepair(t *testing.T) {
+	s := site("mbr", 64)
+	s.Nodes[0].State, s.Nodes[5].Leaving = Dead, true
+	orders := settle(t, s)
+	chores := 0
+	for _, job := range orders.Queue {
+		if job.Chore {
+			if chores++; job.Waits != Queued {
+				t.Fatalf("%+v", job)
+			}
+		}
+	}
+	if chores == 0 || len(orders.Start) == 0 {
+		t.Fatalf("%d drains, %d started", chores, len(orders.Start))
+	}
+}
+
+func TestRebalancingFillsANewRackAndThenStops(t *testing.T) {
+	s := site("local", 64)
+	s.Calm = true
+	if orders := Decide(s); len(orders.Seals) > 0 {
+		t.Fatalf("an even site rebalances: %+v", orders.Seals)
+	}
+	s.Nodes = append(s.Nodes, Node{ID: 1, Rack: "new", Room: 1 << 30, Capacity: 1 << 30}, Node{ID: 2, Rack: "new", Room: 1 << 30, Capacity: 1 << 30})
+	moved := 0
+	for seals := Decide(s).Seals; len(seals) > 0; seals = Decide(s).Seals {
+		for _, seal := range seals {
+			sealed := s.Volumes[seal.Volume].Seal(0, seal.Moves)
+			s.Volumes[seal.Volume].Volume, _ = sealed.Swap(0, sealed.Epoch)
+		}
+		if moved += len(seals); moved > 2*len(s.Volumes) {
+			t.Fatal("rebalancing does not end")
+		}
+	}
+	for _, v := range s.Volumes {
+		if !slices.Contains(v.Nodes, 1) && !slices.Contains(v.Nodes, 2) {
+			t.Fatalf("volume %d has nothing in the new rack", v.ID)
+		}
+	}
+}
+
+func TestARunningRepairIsAbortedWhenItsHolderReturns(t *testing.T) {
+	s := site("mbr", 1)
+	holder(s, 0).State = Dead
+	expect(t, s, "")
+	s.Volumes[0].Running = s.Volumes[0].HoldOf(0).Epoch
+	if orders := Decide(s); len(orders.Abort) > 0 {
+		t.Fatalf("%+v", orders)
+	}
+	holder(s, 0).State = Up
+	if orders := Decide(s); len(orders.Abort) != 1 {
+		t.Fatalf("%+v", orders)
+	}
+}
+
+func TestJobsThatNeedNoLinkComeUpBehindThoseThatWaitForOne(t *testing.T) {
+	for profile, behind := range map[string]int{"local": 16, "mbr": 0} {
+		s := site(profile, 200)
+		for i := range 3 {
+			s.Nodes[2*i].State = Dead
+		}
+		var running, next, overtaking int
+		passed := false
+		for _, job := range settle(t, s).Queue {
+			switch {
+			case !job.Started():
+				passed = true
+			case !job.Next:
+				running++
+			case !passed:
+				next++
+			case job.Crosses:
+				t.Fatalf("%s: %+v would take the links from a more urgent job", profile, job)
+			default:
+				overtaking++
+			}
+		}
+		if running != 16 || next != 16 || overtaking != behind {
+			t.Errorf("%s: %d jobs run, %d are next and %d overtake, want 16, 16 and %d", profile, running, next, overtaking, behind)
+		}
+	}
+}
+
+func TestNoJobStartsOnlyToStopWhenTheOtherSealsLand(t *testing.T) {
+	s := site("local", 400)
+	for i := range 3 {
+		s.Nodes[2*i].State = Dead
+	}
+	for i, seal := range Decide(s).Seals {
+		v := &s.Volumes[seal.Volume]
+		if v.Sealing = i%2 == 0; !v.Sealing {
+			v.Volume = v.Seal(0, seal.Moves)
+		}
+	}
+	if n := len(Decide(s).Start); n > 3*16 {
+		t.Errorf("%d jobs start, where 16 may run, 16 be next and 16 come up behind", n)
+	}
+}
+
+func TestAJobCrossesJustIfItsPlanDoes(t *testing.T) {
+	for _, profile := range []string{"rs", "msr", "mbr", "hybrid", "local"} {
+		for lost := 1; lost <= 3; lost++ {
+			s := site(profile, 1)
+			for i := range lost {
+				holder(s, i).State = Dead
+			}
+			job, v := settle(t, s).Queue[0], s.Volumes[0]
+			plan, err := v.Code().PlanRepair(job.Missing, code.Situation{Site: v.Index(0), Unusable: job.Unusable})
+			if err != nil || job.Crosses != (plan.Cost.CrossSite > 0) {
+				t.Errorf("%s with %d lost: crosses is %v, error %v", profile, lost, job.Crosses, err)
+			}
+		}
+	}
+}

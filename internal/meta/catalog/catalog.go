@@ -1,0 +1,94 @@
+// Package catalog maps buckets and keys to stripes, in etcd.
+//
+// Keys are hashed over groups, each a separate etcd cluster. An object, its multipart uploads and
+// the fate of its stripes all live in one group, so that one transaction decides each of them.
+// Group 0 is also the home of buckets and access keys.
+//
+// # Layout
+//
+// A name is a bucket's length, the bucket and the key. Values are a format byte and then CBOR.
+//
+//	o name               the object's record
+//	r blob offset        a reference: who committed this blob, at this offset
+//	u name 0 id          a multipart upload in progress
+//	p id number          one of its parts; a large object keeps them as its table of extents
+//	m blob               a tombstone: the blob's dead stripes
+//	m blob h             a hold: when its writer last said that it was still going
+//	m blob r             the receipt of a change that brought no stripes
+//	f blob               the floor: no change with a blob at or below it is accepted
+//	l blob               the log of released stripes, by time
+//	1 key, 2 key         one in 128 and one in 16,384 of the o and u keys, to narrow listings
+//	b bucket             this group's copy of the bucket's record
+//	B bucket             the bucket's record (group 0)
+//	k id                 an access key (group 0)
+//	g                    the stamp: which group of how many this is
+//
+// # Invariants
+//
+//   - A stripe is alive while the owner that its reference names still lists it. An owner never
+//     takes a stripe back.
+//   - A stripe is dead once a tombstone lists it. Settle writes one only if no reference has
+//     appeared since it looked, and a commit applies only if no tombstone lists its stripes.
+//   - A change applies at most once, however late a copy of it arrives: it writes a receipt (for a
+//     commit, the reference), and requires that there is none yet.
+//   - Tombstones and receipts are forgotten only behind the floor.
+//   - A group takes writes for a bucket only while its copy says that the bucket is open.
+//   - A group without its stamp answers nothing. An erased one would call every stripe dead.
+//
+// Clocks order the log and choose what to prune. A wrong clock can delay reclaim or make a write
+// fail, and nothing worse.
+package catalog
+
+import (
+	"context"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/zeebo/xxh3"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// Catalog is safe for concurrent use. No call waits more than about five seconds for a group that
+// does not answer.
+type Catalog struct {
+	groups     []*group
+	accessKeys *lru.Cache[string, cachedKey]
+	now        func() time.Time
+}
+
+// New returns the catalog kept in these etcd groups. Their number and order must never change.
+func New(groups []*clientv3.Client) *Catalog {
+	c := &Catalog{now: time.Now}
+	for i, client := range groups {
+		stamp := encode(stampRecord{Group: i, Of: len(groups)})
+		c.groups = append(c.groups, &group{id: stripe.Group(i), kv: client.KV, stamp: stamp, patience: patience})
+	}
+	c.accessKeys, _ = lru.New[string, cachedKey](cachedKeys) // fails only for a size below 1
+	return c
+}
+
+// Group is the group that must own the stripes of this key, and of its multipart uploads.
+func (c *Catalog) Group(bucket, key string) stripe.Group {
+	return stripe.Group(xxh3.HashString(name(bucket, key)) % uint64(len(c.groups)))
+}
+
+func (c *Catalog) groupOf(bucket, key string) *group { return c.groups[c.Group(bucket, key)] }
+
+func (c *Catalog) home() *group { return c.groups[0] }
+
+// eachGroup runs f on all groups at once. One that fails does not stop the others.
+func (c *Catalog) eachGroup(f func(*group) error) error {
+	var all errgroup.Group
+	for _, g := range c.groups {
+		all.Go(func() error { return f(g) })
+	}
+	return all.Wait()
+}
+
+// bound limits an operation of several calls to the patience of one.
+func (c *Catalog) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, c.home().patience)
+}

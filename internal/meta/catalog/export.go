@@ -1,0 +1,164 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// Entry is an object or an upload with all that belongs to it. References and samples follow from it.
+type Entry struct {
+	Bucket string
+	Object *Object // either this
+	Upload *Upload // or this
+	Parts  []Part  // an upload's, or those that hold a large object's extents
+}
+
+// Assemble makes the entry of o as Complete would have left it.
+func Assemble(u *Upload, chosen []Part, o *Object) (Entry, error) {
+	e := Entry{Bucket: u.Bucket, Object: o}
+	err := o.assemble(u, chosen)
+	if o.paged() {
+		e.Parts = chosen
+	}
+	return e, err
+}
+
+// Key is the key of the object or upload.
+func (e Entry) Key() string {
+	if e.Upload != nil {
+		return e.Upload.Key
+	}
+	return e.Object.Key
+}
+
+// Extents are all that the entry keeps alive.
+func (e Entry) Extents() (extents []stripe.Extent) {
+	if e.Object != nil {
+		extents = slices.Concat(e.Object.Extents, e.Object.Trace)
+	}
+	for _, p := range e.Parts {
+		extents = append(extents, p.Extents...)
+	}
+	return extents
+}
+
+// UploadID names the upload, or the one that made the object, if any.
+func (e Entry) UploadID() string {
+	if e.Upload != nil {
+		return e.Upload.ID
+	}
+	return e.Object.Upload
+}
+
+// entryRecord holds keys and values as etcd does.
+type entryRecord struct {
+	_           struct{} `cbor:",toarray"`
+	Bucket, Key string
+	Upload      string // if it is one
+	Value       string
+	Parts       [][2]string
+}
+
+// MarshalBinary gives a versioned form.
+func (e Entry) MarshalBinary() ([]byte, error) {
+	r := entryRecord{Bucket: e.Bucket, Key: e.Key()}
+	if e.Upload != nil {
+		r.Upload, r.Value = e.Upload.ID, encodeUpload(e.Upload, 0)
+	} else {
+		r.Value = encodeObject(e.Object)
+	}
+	for _, p := range e.Parts {
+		r.Parts = append(r.Parts, [2]string{partKey(e.UploadID(), p.Number), encodePart(&p)})
+	}
+	return []byte(encode(r)), nil
+}
+
+// UnmarshalBinary undoes MarshalBinary.
+func (e *Entry) UnmarshalBinary(b []byte) error {
+	r, err := decode[entryRecord](b)
+	if err != nil {
+		return err
+	}
+	*e = Entry{Bucket: r.Bucket}
+	if r.Upload != "" {
+		e.Upload, _, err = decodeUpload(&keyValue{Key: []byte(uploadKey(r.Bucket, r.Key, r.Upload)), Value: []byte(r.Value)})
+	} else {
+		e.Object, err = decodeObject(r.Key, &keyValue{Value: []byte(r.Value)})
+	}
+	for i := 0; i < len(r.Parts) && err == nil; i++ {
+		var p Part
+		p, err = decodePart(&keyValue{Key: []byte(r.Parts[i][0]), Value: []byte(r.Parts[i][1])})
+		e.Parts = append(e.Parts, p)
+	}
+	return err
+}
+
+// Export visits a bucket's uploads and then its objects, one group after another, while writes go
+// on. Each is as it was at some time during the call, so an upload that is completed meanwhile may
+// come as both.
+func (c *Catalog) Export(ctx context.Context, bucket string, visit func(Entry) error) error {
+	b, err := c.readBucket(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	for _, g := range c.groups {
+		err := g.export(ctx, uploadSpace+name(bucket, ""), visit, func(kv *keyValue) (*Entry, error) {
+			u, born, err := decodeUpload(kv)
+			if born != b.Born {
+				return nil, err
+			}
+			return &Entry{Bucket: bucket, Upload: u}, err
+		})
+		if err != nil {
+			return err
+		}
+		base := objectKey(bucket, "")
+		err = g.export(ctx, base, visit, func(kv *keyValue) (*Entry, error) {
+			o, err := decodeObject(string(kv.Key[len(base):]), kv)
+			return &Entry{Bucket: bucket, Object: o}, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *group) export(
+	ctx context.Context, prefix string, visit func(Entry) error, parse func(*keyValue) (*Entry, error),
+) error {
+	keys := merger{newScanner(g, under(prefix), maxBatch)}
+	for {
+		kv, err := keys.next(ctx)
+		if kv == nil {
+			return err
+		}
+		e, err := parse(kv)
+		if err != nil {
+			return fmt.Errorf("%q: %w", kv.Key, err)
+		} else if e == nil {
+			continue
+		}
+		if e.Upload != nil || e.Object.paged() {
+			if err := g.addParts(ctx, keys[0].revision, e); err != nil {
+				return err
+			}
+		}
+		if err := visit(*e); err != nil {
+			return err
+		}
+	}
+}
+
+func (g *group) addParts(ctx context.Context, revision int64, e *Entry) error {
+	return g.walk(ctx, revision, under(partSpace+e.UploadID()), func(kv *keyValue) error {
+		p, err := decodePart(kv)
+		if e.Upload != nil || e.Object.hasPart(p.Number) {
+			e.Parts = append(e.Parts, p)
+		}
+		return err
+	})
+}

@@ -1,0 +1,155 @@
+package catalog
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// format is the first byte of every value.
+const format = 1
+
+// The options are constant and valid. Clients' headers need not be UTF-8.
+var (
+	encoder, _ = cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode()
+	decoder, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+)
+
+func encode(record any) string {
+	b, err := encoder.Marshal(record)
+	if err != nil {
+		panic(err) // only for a type that CBOR cannot hold
+	}
+	return string(rune(format)) + string(b)
+}
+
+func decode[T any](value []byte) (record T, err error) {
+	if len(value) == 0 || value[0] != format {
+		return record, fmt.Errorf("%w: not format %d; was it written by a newer version?", ErrCorrupt, format)
+	}
+	if err := decoder.Unmarshal(value[1:], &record); err != nil {
+		return record, fmt.Errorf("%w: %v", ErrCorrupt, err)
+	}
+	return record, nil
+}
+
+// Encode gives the form that goes in stripe.Label.Meta.
+func (h Headers) Encode() []byte { return []byte(encode(h)) }
+
+// ParseHeaders undoes Encode.
+func ParseHeaders(b []byte) (Headers, error) { return decode[Headers](b) }
+
+type stampRecord struct {
+	Group   int    `cbor:"1,keyasint"`
+	Of      int    `cbor:"2,keyasint"`
+	Restore uint64 `cbor:"3,keyasint,omitempty"` // random, while a restore fills the group
+}
+
+type objectRecord struct {
+	Size     int64           `cbor:"1,keyasint"`
+	MD5      [16]byte        `cbor:"2,keyasint"`
+	Modified int64           `cbor:"3,keyasint"`
+	Headers  Headers         `cbor:"4,keyasint,omitempty"`
+	Checksum Checksum        `cbor:"5,keyasint,omitempty"`
+	Extents  []stripe.Extent `cbor:"6,keyasint,omitempty"`
+	Upload   string          `cbor:"7,keyasint,omitempty"`
+	Parts    []partRun       `cbor:"8,keyasint,omitempty"`
+	Trace    []stripe.Extent `cbor:"9,keyasint,omitempty"`
+}
+
+// partRun stands for consecutive parts of one size, so that 10,000 parts usually take two entries.
+type partRun struct {
+	_            struct{} `cbor:",toarray"`
+	First, Count uint16
+	Size         int64
+}
+
+func encodeObject(o *Object) string {
+	r := objectRecord{
+		Size: o.Size, MD5: o.MD5, Modified: o.Modified.UnixMilli(),
+		Headers: o.Headers, Checksum: o.Checksum, Extents: o.Extents, Upload: o.Upload, Trace: o.Trace,
+	}
+	for i, p := range o.Parts {
+		if i > 0 && o.Parts[i-1] == (PartSize{p.Number - 1, p.Size}) {
+			r.Parts[len(r.Parts)-1].Count++
+		} else {
+			r.Parts = append(r.Parts, partRun{First: uint16(p.Number), Count: 1, Size: p.Size})
+		}
+	}
+	return encode(r)
+}
+
+// decodeObject returns nil for a key that is absent.
+func decodeObject(key string, kv *keyValue) (*Object, error) {
+	if kv == nil {
+		return nil, nil
+	}
+	r, err := decode[objectRecord](kv.Value)
+	if err != nil {
+		return nil, err
+	}
+	o := &Object{
+		Key: key, Size: r.Size, MD5: r.MD5, Modified: fromMillis(r.Modified), Headers: r.Headers,
+		Checksum: r.Checksum, Extents: r.Extents, Upload: r.Upload, Trace: r.Trace, Version: kv.ModRevision,
+	}
+	next := 1
+	for _, run := range r.Parts {
+		if int(run.First) < next || int(run.First)+int(run.Count) > MaxParts+1 {
+			return nil, fmt.Errorf("%w: parts out of order", ErrCorrupt)
+		}
+		for next = int(run.First); next < int(run.First)+int(run.Count); next++ {
+			o.Parts = append(o.Parts, PartSize{next, run.Size})
+		}
+	}
+	return o, nil
+}
+
+type partRecord struct {
+	Size     int64           `cbor:"1,keyasint"`
+	MD5      [16]byte        `cbor:"2,keyasint"`
+	Modified int64           `cbor:"3,keyasint"`
+	Checksum Checksum        `cbor:"4,keyasint,omitempty"`
+	Extents  []stripe.Extent `cbor:"5,keyasint,omitempty"`
+}
+
+func encodePart(p *Part) string {
+	return encode(partRecord{p.Size, p.MD5, p.Modified.UnixMilli(), p.Checksum, p.Extents})
+}
+
+func decodePart(kv *keyValue) (Part, error) {
+	if len(kv.Key) != len(partSpace)+uploadIDLen+2 {
+		return Part{}, fmt.Errorf("%w: a malformed part key", ErrCorrupt)
+	}
+	r, err := decode[partRecord](kv.Value)
+	number := int(kv.Key[len(kv.Key)-2])<<8 | int(kv.Key[len(kv.Key)-1])
+	return Part{number, r.Size, r.MD5, fromMillis(r.Modified), r.Checksum, r.Extents}, err
+}
+
+type uploadRecord struct {
+	Born     uint64   `cbor:"1,keyasint"` // of its bucket: the upload does not outlive it
+	Started  int64    `cbor:"2,keyasint"`
+	Headers  Headers  `cbor:"3,keyasint,omitempty"`
+	Checksum Checksum `cbor:"4,keyasint,omitempty"`
+}
+
+// reference names the owner of the stripes that one commit brought.
+type reference struct {
+	_           struct{} `cbor:",toarray"`
+	Bucket, Key string
+	Upload      string
+	Part        uint16
+}
+
+// cancelled takes the place of a reference or a receipt, so that its change can no longer apply.
+var cancelled = encode(reference{})
+
+type logRecord struct {
+	Refs []stripe.Ref `cbor:"1,keyasint,omitempty"`
+	// Upload stands for all stripes of an upload's parts. Those keys are deleted with this entry.
+	Upload string `cbor:"2,keyasint,omitempty"`
+}
+
+func fromMillis(ms int64) time.Time { return time.UnixMilli(ms).UTC() }

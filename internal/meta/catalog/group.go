@@ -1,0 +1,254 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+)
+
+const (
+	patience   = 5 * time.Second // for one call, with its retries: longer than an election
+	mostCopies = 3               // of a write that are awaited at once; while none is answered, they are spread over the patience
+	retryAfter = 50 * time.Millisecond
+	maxOps     = 128     // etcd's default limit on a transaction
+	maxRequest = 1 << 20 // bytes, a little under its default limit
+)
+
+type keyValue = mvccpb.KeyValue
+
+// group is one etcd cluster. All of the package's I/O goes through it.
+type group struct {
+	id       stripe.Group
+	kv       clientv3.KV
+	stamp    string // what the group must say that it is
+	patience time.Duration
+}
+
+// span is a key, or a range of keys, to read.
+type span struct {
+	from, to string
+	limit    int
+}
+
+func one(key string) span      { return span{from: key} }
+func under(prefix string) span { return span{from: prefix, to: beyond(prefix)} }
+
+type consistency bool
+
+const (
+	local        consistency = false // serializable: whatever this site's member has applied
+	linearizable consistency = true
+)
+
+func gets(how consistency, spans []span) []clientv3.Op {
+	ops := make([]clientv3.Op, len(spans))
+	for i, s := range spans {
+		options := []clientv3.OpOption{clientv3.WithRange(s.to), clientv3.WithLimit(int64(s.limit))}
+		if how == local {
+			options = append(options, clientv3.WithSerializable())
+		}
+		ops[i] = clientv3.OpGet(s.from, options...)
+	}
+	return ops
+}
+
+// snapshot holds the spans of one read, as they all were at one revision.
+type snapshot struct {
+	revision int64
+	how      consistency
+	spans    []*etcdserverpb.ResponseOp
+}
+
+func snapshotOf(r *clientv3.TxnResponse, how consistency) snapshot {
+	return snapshot{r.Header.Revision, how, r.Responses}
+}
+
+func (s snapshot) all(i int) []*keyValue { return s.spans[i].GetResponseRange().GetKvs() }
+func (s snapshot) more(i int) bool       { return s.spans[i].GetResponseRange().More }
+
+// first returns nil if the span is empty.
+func (s snapshot) first(i int) *keyValue {
+	if kvs := s.all(i); len(kvs) > 0 {
+		return kvs[0]
+	}
+	return nil
+}
+
+// from drops the spans before i.
+func (s snapshot) from(i int) snapshot {
+	s.spans = s.spans[i:]
+	return s
+}
+
+// txn is a transaction. It must be safe to apply twice, or late.
+type txn struct {
+	when            []clientv3.Cmp
+	then, otherwise []clientv3.Op
+}
+
+// unchanged holds while key is as it was read. kv is nil if it was absent.
+func unchanged(key string, kv *keyValue) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "=", kv.GetModRevision())
+}
+
+// unwrittenSince holds if no key that is now in s was written after revision.
+func unwrittenSince(s span, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(s.from), "<", revision+1).WithRange(s.to)
+}
+
+// stamped holds if this is the group that it is taken for, and has not been erased.
+func (g *group) stamped() []clientv3.Cmp {
+	return []clientv3.Cmp{clientv3.Compare(clientv3.Value(stampKey), "=", g.stamp)}
+}
+
+func (g *group) errUnstamped() error {
+	return fmt.Errorf("%w: group %d is not set up: the cluster is new, or the group was erased "+
+		"(see `regrow restore --help`), or the cluster file's list of groups has changed", ErrUnavailable, g.id)
+}
+
+// send repeats t until it is answered. lost says that an unanswered copy may have applied, or may yet.
+func (g *group) send(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost bool, err error) {
+	r, lost, err = g.repeat(ctx, txn{when: g.stamped(), then: []clientv3.Op{clientv3.OpTxn(t.when, t.then, t.otherwise)}})
+	if err != nil {
+		return nil, lost, err
+	} else if !r.Succeeded {
+		return nil, lost, g.errUnstamped()
+	}
+	inner := (*clientv3.TxnResponse)(r.Responses[0].GetResponseTxn())
+	inner.Header = r.Header
+	return inner, lost, nil
+}
+
+type answer struct {
+	*clientv3.TxnResponse
+	err error
+}
+
+// repeat is send without the check of the stamp. A write that is late may have gone with a leader, so a copy
+// follows it. But it is still awaited, or a group that is merely slow would never be heard.
+func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, lost bool, err error) {
+	var copies sync.WaitGroup
+	defer copies.Wait()
+	ctx, cancel := context.WithTimeout(ctx, g.patience)
+	defer cancel()
+	late := 2 * g.patience // which is never: etcd does not lose a read
+	if slices.ContainsFunc(slices.Concat(t.then, t.otherwise), func(op clientv3.Op) bool { return !op.IsGet() }) {
+		late = g.patience / mostCopies
+	}
+	answers, awaited := make(chan answer, mostCopies), 0
+	for ctx.Err() == nil || awaited > 0 {
+		if ctx.Err() == nil && awaited < mostCopies {
+			awaited++
+			copies.Go(func() {
+				r, err := g.kv.Txn(ctx).If(t.when...).Then(t.then...).Else(t.otherwise...).Commit()
+				answers <- answer{r, err}
+			})
+		}
+		select {
+		case <-time.After(late):
+		case a := <-answers:
+			awaited, err = awaited-1, a.err
+			switch {
+			case err == nil:
+				return a.TxnResponse, lost || awaited > 0, nil
+			case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
+				return nil, lost || awaited > 0, fmt.Errorf("%w: %v", ErrInvalid, err)
+			case !errors.Is(err, rpctypes.ErrNoLeader): // which is refused before it is proposed
+				lost = true
+			}
+			pace.Sleep(ctx, retryAfter)
+		}
+	}
+	return nil, lost, fmt.Errorf("%w: group %d: %v", ErrUnavailable, g.id, errors.Join(err, context.Cause(ctx)))
+}
+
+// write is send for a caller that does not care which copy applied.
+func (g *group) write(ctx context.Context, t txn) (*clientv3.TxnResponse, error) {
+	r, lost, err := g.send(ctx, t)
+	if err != nil && lost {
+		return nil, unknown(err)
+	}
+	return r, err
+}
+
+// writeAll applies any number of operations in order, not atomically.
+func (g *group) writeAll(ctx context.Context, ops []clientv3.Op) error {
+	for len(ops) > 0 {
+		n, size := 1, len(ops[0].ValueBytes())
+		for ; n < min(len(ops), maxOps-1); n++ { // the stamp's check counts as one
+			if size += len(ops[n].KeyBytes()) + len(ops[n].ValueBytes()); size > maxRequest {
+				break
+			}
+		}
+		if _, err := g.write(ctx, txn{then: ops[:n]}); err != nil {
+			return err
+		}
+		ops = ops[n:]
+	}
+	return nil
+}
+
+// unknown hides the kind of err, which would claim that nothing was changed.
+func unknown(err error) error { return fmt.Errorf("%w: %v", ErrUnknown, err) }
+
+func (g *group) read(ctx context.Context, how consistency, spans ...span) (snapshot, error) {
+	r, _, err := g.repeat(ctx, txn{when: g.stamped(), then: gets(how, spans)})
+	switch {
+	case err != nil:
+		return snapshot{}, err
+	case r.Succeeded:
+		return snapshotOf(r, how), nil
+	case how == local:
+		return g.read(ctx, linearizable, spans...)
+	}
+	return snapshot{}, g.errUnstamped()
+}
+
+// readSince sees at least what revision saw. It crosses a link only if this site's member lags.
+func (g *group) readSince(ctx context.Context, revision int64, spans ...span) (snapshot, error) {
+	s, err := g.read(ctx, local, spans...)
+	if err == nil && s.revision < revision {
+		return g.read(ctx, linearizable, spans...)
+	}
+	return s, err
+}
+
+// walk visits a range of moderate size in pages, none older than revision.
+func (g *group) walk(ctx context.Context, revision int64, s span, visit func(*keyValue) error) error {
+	s.limit = 1000
+	for {
+		page, err := g.readSince(ctx, revision, s)
+		if err != nil {
+			return err
+		}
+		for _, kv := range page.all(0) {
+			if err := visit(kv); err != nil {
+				return err
+			}
+			s.from = after(string(kv.Key))
+		}
+		if !page.more(0) {
+			return nil
+		}
+	}
+}
+
+// walkLatest is a walk that sees every change acknowledged before it began.
+func (g *group) walkLatest(ctx context.Context, s span, visit func(*keyValue) error) error {
+	latest, err := g.read(ctx, linearizable, one(s.from))
+	if err != nil {
+		return err
+	}
+	return g.walk(ctx, latest.revision, s, visit)
+}

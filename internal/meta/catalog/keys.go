@@ -1,0 +1,71 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// The first byte of each kind of key. The package comment has the layout.
+const (
+	objectSpace = "o"
+	refSpace    = "r"
+	uploadSpace = "u"
+	partSpace   = "p"
+	markSpace   = "m"
+	floorSpace  = "f"
+	logSpace    = "l"
+	copySpace   = "b"
+	bucketSpace = "B"
+	accessSpace = "k"
+	stampKey    = "g"
+
+	holdSuffix    = "h"
+	receiptSuffix = "r"
+
+	blobLen     = len(stripe.Blob{})
+	uploadIDLen = 2 * blobLen
+)
+
+// name joins a bucket and a key so that no other pair gives the same bytes.
+func name(bucket, key string) string {
+	return string(binary.AppendUvarint(nil, uint64(len(bucket)))) + bucket + key
+}
+
+func objectKey(bucket, key string) string        { return objectSpace + name(bucket, key) }
+func uploadKey(bucket, key, id string) string    { return uploadSpace + name(bucket, key) + "\x00" + id }
+func blobKey(space string, b stripe.Blob) string { return space + string(b[:]) }
+
+func partKey(upload string, number int) string {
+	return string(binary.BigEndian.AppendUint16([]byte(partSpace+upload), uint16(number)))
+}
+
+func refKey(first stripe.Extent) string {
+	return string(binary.BigEndian.AppendUint32([]byte(blobKey(refSpace, first.Stripe.Blob())), first.Offset))
+}
+
+// timeKey sorts after the keys of all blobs older than t, and before the others.
+func timeKey(space string, t time.Time) string {
+	return string(binary.BigEndian.AppendUint64([]byte(space), uint64(max(t.UnixMilli(), 0))<<16))
+}
+
+// blobOf reads the blob from a key that blobKey began.
+func blobOf(key []byte) (b stripe.Blob) {
+	copy(b[:], key[1:])
+	return b
+}
+
+func validUploadID(id string) bool {
+	_, err := hex.DecodeString(id)
+	return err == nil && len(id) == uploadIDLen
+}
+
+// after is the least key greater than key.
+func after(key string) string { return key + "\x00" }
+
+// beyond is the least key greater than all that begin with prefix.
+func beyond(prefix string) string { return clientv3.GetPrefixRangeEnd(prefix) }

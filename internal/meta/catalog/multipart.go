@@ -1,0 +1,232 @@
+package catalog
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// maxInline is the most extents that Complete copies into the record. A larger object (5 TB has
+// over 300,000) leaves them in its part keys.
+const maxInline = 256
+
+func (u *Upload) key() string { return uploadKey(u.Bucket, u.Key, u.ID) }
+
+func (u *Upload) parts() span { return under(partSpace + u.ID) }
+
+func encodeUpload(u *Upload, born uint64) string {
+	return encode(uploadRecord{born, u.Started.UnixMilli(), u.Headers, u.Checksum})
+}
+
+// decodeUpload also says which life of its bucket the upload belongs to.
+func decodeUpload(kv *keyValue) (u *Upload, born uint64, err error) {
+	rest := kv.Key[len(uploadSpace):]
+	n, width := binary.Uvarint(rest)
+	keyEnd := len(rest) - uploadIDLen - 1
+	if width <= 0 || keyEnd < width || n > uint64(keyEnd-width) {
+		return nil, 0, fmt.Errorf("%w: a malformed upload key", ErrCorrupt)
+	}
+	keyStart := width + int(n)
+	r, err := decode[uploadRecord](kv.Value)
+	return &Upload{
+		Bucket: string(rest[width:keyStart]), Key: string(rest[keyStart:keyEnd]), ID: string(rest[keyEnd+1:]),
+		Started: fromMillis(r.Started), Headers: r.Headers, Checksum: r.Checksum,
+	}, r.Born, err
+}
+
+// openUpload returns the upload in kv, unless it has ended or belongs to an earlier bucket.
+func openUpload(b bucketRecord, kv *keyValue) (*Upload, error) {
+	if kv == nil {
+		return nil, ErrNoSuchUpload
+	}
+	u, born, err := decodeUpload(kv)
+	if err == nil && born != b.Born {
+		return nil, ErrNoSuchUpload
+	}
+	return u, err
+}
+
+// CreateUpload starts a multipart upload, and fills in u.ID and u.Started.
+func (c *Catalog) CreateUpload(ctx context.Context, u *Upload) error {
+	g := c.groupOf(u.Bucket, u.Key)
+	id := stripe.NewBlob(g.id, c.now())
+	u.ID, u.Started = hex.EncodeToString(id[:]), id.Time().UTC()
+	_, err := c.apply(ctx, change{
+		group: g, bucket: u.Bucket,
+		decide: func(_ context.Context, b bucketRecord, _ snapshot) (txn, error) {
+			return txn{then: putListed(u.key(), encodeUpload(u, b.Born))}, nil
+		},
+	})
+	return err
+}
+
+// Upload reads an upload in progress. Finding it crosses no link; ErrNoSuchUpload is linearizable.
+func (c *Catalog) Upload(ctx context.Context, bucket, key, id string) (u *Upload, err error) {
+	if !validUploadID(id) {
+		id = "" // which no upload has; a missing bucket is still reported first
+	}
+	err = c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
+		seen, b, err := c.readInBucket(ctx, how, bucket, key, one(uploadKey(bucket, key, id)))
+		if err == nil {
+			u, err = openUpload(b, seen.first(0))
+		}
+		return err
+	})
+	return u, err
+}
+
+// PutPart adds or replaces a part. After an error the caller should Release the stripes.
+func (c *Catalog) PutPart(ctx context.Context, u *Upload, p *Part) error {
+	if p.Number < 1 || p.Number > MaxParts {
+		return fmt.Errorf("%w: part %d is not between 1 and %d", ErrInvalid, p.Number, MaxParts)
+	}
+	if err := checkSize(p.Size, p.Extents); err != nil {
+		return err
+	}
+	c.date(&p.Modified)
+	g, key := c.groupOf(u.Bucket, u.Key), partKey(u.ID, p.Number)
+	var expected *keyValue
+	r, err := c.apply(ctx, change{
+		group: g, bucket: u.Bucket, extents: p.Extents, reads: []span{one(u.key()), one(key)},
+		owner: reference{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: uint16(p.Number)},
+		decide: func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
+			_, err := openUpload(b, seen.first(0))
+			expected = seen.first(1)
+			put := clientv3.OpPut(key, encodePart(p), clientv3.WithPrevKV())
+			return txn{
+				when: []clientv3.Cmp{unchanged(u.key(), seen.first(0))},
+				then: append([]clientv3.Op{put}, c.releasePart(g, expected)...),
+			}, err
+		},
+	})
+	_ = g.writeAll(ctx, c.releasePart(g, surprise(r, expected))) // only a hint
+	return err
+}
+
+func (c *Catalog) releasePart(g *group, kv *keyValue) []clientv3.Op {
+	if kv == nil {
+		return nil
+	}
+	p, _ := decodePart(kv) // an unreadable part names no stripes
+	return c.log(g, logRecord{Refs: refsOf(p.Extents)})
+}
+
+// Parts lists up to limit parts with numbers above after, linearizably. limit may be MaxParts.
+func (c *Catalog) Parts(ctx context.Context, u *Upload, after, limit int) (parts []Part, more bool, err error) {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	keys := u.parts()
+	limit = min(max(limit, 0), MaxParts)
+	keys.from, keys.limit = partKey(u.ID, min(max(after, 0), MaxParts)+1), limit+1
+	seen, b, err := c.readInBucket(ctx, linearizable, u.Bucket, u.Key, one(u.key()), keys)
+	if err != nil {
+		return nil, false, err
+	}
+	if _, err := openUpload(b, seen.first(0)); err != nil {
+		return nil, false, err
+	}
+	for _, kv := range seen.all(1) {
+		if len(parts) == limit {
+			return parts, true, nil
+		}
+		p, err := decodePart(kv)
+		if err != nil {
+			return nil, false, err
+		}
+		parts = append(parts, p)
+	}
+	return parts, false, nil
+}
+
+// Complete publishes the chosen parts, which came from Parts and ascend, as o, and ends the upload.
+// The caller sets o.MD5, Headers, Checksum and Trace; the rest is filled in. ErrPartChanged if a part
+// was replaced meanwhile. A repeated request gets ErrNoSuchUpload: compare Lookup's Object.Upload.
+func (c *Catalog) Complete(ctx context.Context, u *Upload, chosen []Part, o *Object, cond Condition) error {
+	if err := o.assemble(u, chosen); err != nil {
+		return err
+	}
+	c.date(&o.Modified)
+	g := c.groupOf(u.Bucket, u.Key)
+	s := swap{c: c, bucket: u.Bucket, key: u.Key, cond: cond}
+	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
+		if _, err := openUpload(b, seen.first(1)); err != nil {
+			return txn{}, err
+		}
+		unused, err := g.unusedStripes(ctx, seen.revision, u, chosen)
+		if err != nil {
+			return txn{}, err
+		}
+		t, err := s.to(o, b, seen)
+		t.when = append(t.when, unchanged(u.key(), seen.first(1)), unwrittenSince(u.parts(), seen.revision))
+		t.then = slices.Concat(t.then, deleteListed(u.key()), c.log(g, logRecord{Refs: unused}))
+		if !o.paged() {
+			t.then = append(t.then, clientv3.OpDelete(u.parts().from, clientv3.WithPrefix()))
+		}
+		return t, err
+	})
+	ch.reads = append(ch.reads, one(u.key()))
+	ch.owner, ch.extents = reference{Bucket: u.Bucket, Key: u.Key}, o.Trace
+	return s.apply(ctx, ch)
+}
+
+func (o *Object) assemble(u *Upload, chosen []Part) error {
+	if len(chosen) == 0 {
+		return fmt.Errorf("%w: no parts", ErrInvalid)
+	}
+	o.Key, o.Upload, o.Size, o.Parts, o.Extents = u.Key, u.ID, 0, nil, nil
+	for i, p := range chosen {
+		if i > 0 && p.Number <= chosen[i-1].Number {
+			return fmt.Errorf("%w: the parts do not ascend", ErrInvalid)
+		}
+		o.Size += p.Size
+		o.Parts = append(o.Parts, PartSize{p.Number, p.Size})
+		o.Extents = append(o.Extents, p.Extents...)
+	}
+	if len(o.Extents) > maxInline {
+		o.Extents = nil
+	}
+	return nil
+}
+
+// unusedStripes checks that the chosen parts are the stored ones, and returns as many of the
+// others' stripes as fit in a log entry.
+func (g *group) unusedStripes(ctx context.Context, revision int64, u *Upload, chosen []Part) ([]stripe.Ref, error) {
+	var unused []stripe.Ref
+	err := g.walk(ctx, revision, u.parts(), func(kv *keyValue) error {
+		p, err := decodePart(kv)
+		if len(chosen) > 0 && chosen[0].Number == p.Number && slices.Equal(chosen[0].Extents, p.Extents) {
+			chosen = chosen[1:]
+		} else if len(unused) < maxLogged {
+			unused = append(unused, refsOf(p.Extents)...)
+		}
+		return err
+	})
+	if err == nil && len(chosen) > 0 {
+		err = ErrPartChanged
+	}
+	return unused, err
+}
+
+// Abort ends an upload and releases its parts.
+func (c *Catalog) Abort(ctx context.Context, u *Upload) error {
+	g := c.groupOf(u.Bucket, u.Key)
+	_, err := c.apply(ctx, change{
+		group: g, reads: []span{one(u.key())},
+		decide: func(_ context.Context, _ bucketRecord, seen snapshot) (txn, error) {
+			if seen.first(0) == nil {
+				return txn{}, ErrNoSuchUpload
+			}
+			return txn{
+				when: []clientv3.Cmp{unchanged(u.key(), seen.first(0))},
+				then: append(deleteListed(u.key()), c.log(g, logRecord{Upload: u.ID})...),
+			}, nil
+		},
+	})
+	return err
+}

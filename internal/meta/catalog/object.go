@@ -1,0 +1,290 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// peekFor bounds a guess, which is worthless once it is slower than the truth.
+const peekFor = 250 * time.Millisecond
+
+// check says whether a key whose version is old (nil if absent) may be replaced or deleted.
+func (cond Condition) check(b bucketRecord, old *Object) error {
+	switch {
+	case old == nil && cond.IfMatch != "":
+		return ErrNoSuchKey
+	case old == nil:
+		return nil
+	case cond.IfAbsent, cond.IfNot == old.ETag(), cond.IfMatch != "" && cond.IfMatch != "*" && cond.IfMatch != old.ETag():
+		return ErrPrecondition
+	case b.WriteOnce:
+		return ErrWriteOnce
+	}
+	return nil
+}
+
+// Admission is a write that was not refused before its body was stored.
+type Admission struct {
+	Condition Condition
+
+	c      *Catalog
+	bucket string
+	guess  *snapshot
+}
+
+// Commit is the catalog's, for the key that was admitted and extents that are new. If that key was absent, it
+// goes by what Admit saw and does not read again. A key that exists may be a hot one, and worth a fresh look.
+func (a *Admission) Commit(ctx context.Context, o *Object) error {
+	return a.c.commit(ctx, a.bucket, o, a.Condition, a.guess)
+}
+
+// Admit says whether Commit would be refused now, so that a doomed body need not be stored.
+// Saying yes crosses no link and promises nothing; a refusal is linearizable.
+func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition) (*Admission, error) {
+	a := &Admission{Condition: cond, c: c, bucket: bucket}
+	return a, c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
+		seen, b, err := c.readInBucket(ctx, how, bucket, key, one(objectKey(bucket, key)))
+		if err != nil {
+			return err
+		}
+		old, err := decodeObject(key, seen.first(0))
+		if err != nil {
+			return err
+		}
+		if copied, err := decodeBucket(seen.first(1)); old == nil && err == nil && copied.State == open {
+			a.guess = &snapshot{how: local, spans: make([]*etcdserverpb.ResponseOp, seenOwn+1)}
+			a.guess.spans[seenBucket] = seen.spans[1]
+		}
+		return cond.check(b, old)
+	})
+}
+
+// confirmRefusal trusts a local read to say yes, but not to say no.
+func (c *Catalog) confirmRefusal(ctx context.Context, try func(context.Context, consistency) error) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	if err := try(ctx, local); !isRefusal(err) {
+		return err
+	}
+	return try(ctx, linearizable)
+}
+
+// readInBucket reads spans in a key's group, and with them finds the bucket or ErrNoSuchBucket.
+func (c *Catalog) readInBucket(
+	ctx context.Context, how consistency, bucket, key string, spans ...span,
+) (snapshot, bucketRecord, error) {
+	g := c.groupOf(bucket, key)
+	seen, err := g.read(ctx, how, append(spans, one(copySpace+bucket))...)
+	if err != nil {
+		return seen, bucketRecord{}, err
+	}
+	b, err := c.resolveBucket(ctx, g, bucket, seen.first(len(spans)))
+	return seen, b, err
+}
+
+// Commit publishes o as the current version of o.Key, in one linearizable call unless a guess was
+// wrong. After any error the caller should Release the stripes; that is safe also after ErrUnknown.
+// Extents can be offered only once, so a copy must write its own.
+func (c *Catalog) Commit(ctx context.Context, bucket string, o *Object, cond Condition) error {
+	return c.commit(ctx, bucket, o, cond, nil)
+}
+
+func (c *Catalog) commit(ctx context.Context, bucket string, o *Object, cond Condition, guess *snapshot) error {
+	if err := checkSize(o.Size, o.Extents); err != nil {
+		return err
+	}
+	c.date(&o.Modified)
+	o.Upload, o.Parts = "", nil
+	s := swap{c: c, bucket: bucket, key: o.Key, cond: cond}
+	ch := s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) { return s.to(o, b, seen) })
+	ch.owner, ch.extents = reference{Bucket: bucket, Key: o.Key}, slices.Concat(o.Extents, o.Trace)
+	ch.guess = guess
+	return s.apply(ctx, ch)
+}
+
+// Delete removes a key. Without a condition, an absent key is no error.
+func (c *Catalog) Delete(ctx context.Context, bucket, key string, cond Condition) error {
+	s := swap{c: c, bucket: bucket, key: key, cond: cond}
+	return s.apply(ctx, s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
+		return s.to(nil, b, seen)
+	}))
+}
+
+func checkSize(size int64, extents []stripe.Extent) error {
+	var stored int64
+	for _, e := range extents {
+		stored += int64(e.Length)
+	}
+	if stored != size {
+		return fmt.Errorf("%w: the extents hold %d bytes of %d", ErrInvalid, stored, size)
+	}
+	return nil
+}
+
+// date sets a time that the caller left zero, and rounds it as it will be stored.
+func (c *Catalog) date(t *time.Time) {
+	if t.IsZero() {
+		*t = c.now()
+	}
+	*t = fromMillis(t.UnixMilli())
+}
+
+// swap replaces one version of a key with another, or with none.
+//
+// Without a condition it does not compare the old version at all, so writers of a hot key cannot
+// starve each other. It logs the version that it expects to replace, and if etcd reports another,
+// logs that one afterwards.
+type swap struct {
+	c           *Catalog
+	bucket, key string
+	cond        Condition
+	expected    *keyValue
+}
+
+func (s *swap) change(decide func(context.Context, bucketRecord, snapshot) (txn, error)) change {
+	return change{
+		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket,
+		reads: []span{one(objectKey(s.bucket, s.key))}, decide: decide,
+	}
+}
+
+// to is the transaction that leaves next, which is nil for a delete.
+func (s *swap) to(next *Object, b bucketRecord, seen snapshot) (t txn, err error) {
+	key := objectKey(s.bucket, s.key)
+	s.expected = seen.first(0)
+	old, err := decodeObject(s.key, s.expected)
+	if err != nil {
+		return t, err
+	}
+	if err := s.cond.check(b, old); err != nil {
+		return t, err
+	}
+	if s.cond != (Condition{}) || b.WriteOnce {
+		t.when = append(t.when, unchanged(key, s.expected))
+	}
+	if next != nil {
+		t.then = putListed(key, encodeObject(next))
+	} else {
+		t.then = deleteListed(key)
+	}
+	t.then = append(t.then, s.release(old)...)
+	return t, nil
+}
+
+func (s *swap) release(old *Object) []clientv3.Op {
+	switch g := s.c.groupOf(s.bucket, s.key); {
+	case old == nil:
+		return nil
+	case old.paged():
+		return s.c.log(g, logRecord{Refs: refsOf(old.Trace), Upload: old.Upload})
+	default:
+		return s.c.log(g, logRecord{Refs: refsOf(slices.Concat(old.Extents, old.Trace))})
+	}
+}
+
+func (s *swap) apply(ctx context.Context, ch change) error {
+	r, err := s.c.apply(ctx, ch)
+	if replaced := surprise(r, s.expected); replaced != nil {
+		// The log is only a hint. What does not reach it, an audit finds.
+		if old, err := decodeObject(s.key, replaced); err == nil {
+			_ = ch.group.writeAll(ctx, s.release(old))
+		}
+	}
+	return err
+}
+
+// surprise returns what the first operation of r replaced, unless that was expected.
+func surprise(r *clientv3.TxnResponse, expected *keyValue) *keyValue {
+	if r == nil {
+		return nil
+	}
+	replaced := r.Responses[0].GetResponsePut().GetPrevKv()
+	if deleted := r.Responses[0].GetResponseDeleteRange().GetPrevKvs(); len(deleted) > 0 {
+		replaced = deleted[0]
+	}
+	if replaced.GetModRevision() == expected.GetModRevision() {
+		return nil
+	}
+	return replaced
+}
+
+// Lookup reads a key's current version in one linearizable call. If there is none, the error is
+// ErrNoSuchKey or ErrNoSuchBucket, and only the latter costs a second call.
+func (c *Catalog) Lookup(ctx context.Context, bucket, key string) (*Object, error) {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	seen, _, err := c.readInBucket(ctx, linearizable, bucket, key, one(objectKey(bucket, key)))
+	if err != nil {
+		return nil, err
+	}
+	if seen.first(0) == nil {
+		return nil, ErrNoSuchKey
+	}
+	return decodeObject(key, seen.first(0))
+}
+
+// Peek guesses what Lookup will say, without crossing a link, or returns nil. Compare Versions.
+func (c *Catalog) Peek(ctx context.Context, bucket, key string) *Object {
+	ctx, cancel := context.WithTimeout(ctx, peekFor)
+	defer cancel()
+	seen, err := c.groupOf(bucket, key).read(ctx, local, one(objectKey(bucket, key)))
+	if err != nil {
+		return nil
+	}
+	o, _ := decodeObject(key, seen.first(0))
+	return o
+}
+
+// paged says that the object's extents are in its upload's part keys, not in its record.
+func (o *Object) paged() bool { return o.Upload != "" && o.Size > 0 && len(o.Extents) == 0 }
+
+func (o *Object) hasPart(number int) bool {
+	_, found := slices.BinarySearchFunc(o.Parts, number, func(p PartSize, n int) int { return p.Number - n })
+	return found
+}
+
+// Extents returns extents that cover a range of o, and the range's offset within them.
+// It asks etcd only for large multipart objects.
+func (c *Catalog) Extents(
+	ctx context.Context, bucket string, o *Object, offset, length int64,
+) ([]stripe.Extent, int64, error) {
+	if !o.paged() {
+		return o.Extents, offset, nil
+	}
+	var wanted []PartSize
+	var start, skipped int64
+	for _, p := range o.Parts {
+		if start+p.Size <= offset {
+			skipped += p.Size
+		} else if start < offset+length {
+			wanted = append(wanted, p)
+		}
+		start += p.Size
+	}
+	if len(wanted) == 0 {
+		return nil, 0, nil
+	}
+	var extents []stripe.Extent
+	keys := span{from: partKey(o.Upload, wanted[0].Number), to: partKey(o.Upload, wanted[len(wanted)-1].Number+1)}
+	err := c.groupOf(bucket, o.Key).walk(ctx, o.Version, keys, func(kv *keyValue) error {
+		p, err := decodePart(kv)
+		if len(wanted) > 0 && wanted[0] == (PartSize{p.Number, p.Size}) {
+			extents, wanted = append(extents, p.Extents...), wanted[1:]
+		}
+		return err
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	if len(wanted) > 0 {
+		return nil, 0, fmt.Errorf("%w: this version was deleted", ErrNoSuchKey)
+	}
+	return extents, offset - skipped, nil
+}

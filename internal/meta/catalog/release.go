@@ -1,0 +1,99 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// maxLogged is about the most stripes that one log entry names: 100 kB.
+const maxLogged = 4096
+
+func refsOf(extents []stripe.Extent) []stripe.Ref {
+	refs := make([]stripe.Ref, len(extents))
+	for i, e := range extents {
+		refs[i] = stripe.Ref{ID: e.Stripe, Volume: e.Volume}
+	}
+	return refs
+}
+
+// log returns the operation, if one is needed, that appends r to g's log.
+func (c *Catalog) log(g *group, r logRecord) []clientv3.Op {
+	if len(r.Refs) == 0 && r.Upload == "" {
+		return nil
+	}
+	return []clientv3.Op{clientv3.OpPut(blobKey(logSpace, stripe.NewBlob(g.id, c.now())), encode(r))}
+}
+
+// Release logs the stripes of a failed write as probably garbage. Naming a live one does no harm.
+func (c *Catalog) Release(ctx context.Context, refs []stripe.Ref) error {
+	byGroup := make([][]stripe.Ref, len(c.groups))
+	for _, ref := range refs {
+		b := ref.ID.Blob()
+		if err := c.checkOwner(b); err != nil {
+			return err
+		}
+		byGroup[b.Group()] = append(byGroup[b.Group()], ref)
+	}
+	return c.eachGroup(func(g *group) error {
+		for some := range slices.Chunk(byGroup[g.id], maxLogged) {
+			if err := g.writeAll(ctx, c.log(g, logRecord{Refs: some})); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Cursor is a place in the log of released stripes: for each group, the last entry read.
+// The zero value is the start.
+type Cursor []stripe.Blob
+
+// Released reads on in the log, up to the entries made at the time before, without crossing a link.
+// It stops at about limit stripes, but never splits an entry. The log is only a hint: it may name a
+// live stripe, and an entry from a slow clock may land behind the cursor.
+func (c *Catalog) Released(
+	ctx context.Context, after Cursor, before time.Time, limit int,
+) ([]stripe.Ref, Cursor, error) {
+	next := make(Cursor, len(c.groups))
+	copy(next, after)
+	found := make([][]stripe.Ref, len(c.groups))
+	err := c.eachGroup(func(g *group) (err error) {
+		found[g.id], err = g.released(ctx, &next[g.id], before, max(limit/len(c.groups), 1))
+		return err
+	})
+	if err != nil {
+		return nil, after, err
+	}
+	return slices.Concat(found...), next, nil
+}
+
+func (g *group) released(ctx context.Context, at *stripe.Blob, before time.Time, limit int) ([]stripe.Ref, error) {
+	seen, err := g.read(ctx, local, span{after(blobKey(logSpace, *at)), timeKey(logSpace, before), limit})
+	if err != nil {
+		return nil, err
+	}
+	var refs []stripe.Ref
+	for _, kv := range seen.all(0) {
+		r, err := decode[logRecord](kv.Value)
+		refs = append(refs, r.Refs...)
+		if err == nil && r.Upload != "" {
+			err = g.walk(ctx, seen.revision, under(partSpace+r.Upload), func(kv *keyValue) error {
+				p, err := decodePart(kv)
+				refs = append(refs, refsOf(p.Extents)...)
+				return err
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+		if *at = blobOf(kv.Key); len(refs) >= limit {
+			break
+		}
+	}
+	return refs, nil
+}

@@ -1,0 +1,119 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// Write is what one request stored for an object. Its extents are of one blob, and there is at least one.
+type Write struct {
+	Part    int // as in stripe.Label: a part's number, TracePart, or zero for the whole object
+	Extents []stripe.Extent
+}
+
+// Size is the number of bytes that were written.
+func (w Write) Size() (size int64) {
+	for _, e := range w.Extents {
+		size += int64(e.Length)
+	}
+	return size
+}
+
+// Writes are those that make up an entry's object, in order, and then its trace.
+func (e Entry) Writes() (writes []Write) {
+	o := e.Object
+	switch {
+	case o.paged():
+		for _, p := range e.Parts {
+			writes = append(writes, Write{p.Number, p.Extents})
+		}
+	case o.Upload == "":
+		writes = append(writes, Write{0, o.Extents})
+	default:
+		rest := o.Extents
+		for _, p := range o.Parts {
+			n := 0
+			for left := p.Size; left > 0 && n < len(rest); n++ {
+				left -= int64(rest[n].Length)
+			}
+			writes, rest = append(writes, Write{p.Number, rest[:n]}), rest[n:]
+		}
+	}
+	writes = append(writes, Write{TracePart, o.Trace})
+	return slices.DeleteFunc(writes, func(w Write) bool { return len(w.Extents) == 0 })
+}
+
+// Replace puts a copy in the place of one of the object's writes, or says that it has no such write.
+func (e Entry) Replace(old Write, copied []stripe.Extent) bool {
+	lists := []*[]stripe.Extent{&e.Object.Extents, &e.Object.Trace}
+	for i := range e.Parts {
+		if e.Parts[i].Number == old.Part {
+			lists = append(lists, &e.Parts[i].Extents)
+		}
+	}
+	for _, list := range lists {
+		if at := slices.Index(*list, old.Extents[0]); at >= 0 {
+			end := min(at+len(old.Extents), len(*list))
+			if slices.Equal((*list)[at:end], old.Extents) {
+				*list = slices.Concat((*list)[:at], copied, (*list)[end:])
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Relocate moves one of o's writes to a copy of its bytes, and releases the old stripes. Nothing that
+// a client can see changes, so it works in a write-once bucket. It gives ErrPrecondition if the key no
+// longer has that write: stripe ids are never used again, so no other version can. After any error the
+// caller should Release the copy.
+func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Write, copied []stripe.Extent) error {
+	if err := checkSize(old.Size(), copied); err != nil {
+		return err
+	}
+	g, key := c.groupOf(bucket, o.Key), objectKey(bucket, o.Key)
+	ch := change{
+		group: g, bucket: bucket, extents: copied, owner: reference{Bucket: bucket, Key: o.Key}, reads: []span{one(key)},
+	}
+	inPart := o.paged() && old.Part != TracePart
+	if inPart {
+		ch.owner.Upload, ch.owner.Part = o.Upload, uint16(old.Part)
+		ch.reads = append(ch.reads, one(partKey(o.Upload, old.Part)))
+	}
+	ch.decide = func(_ context.Context, _ bucketRecord, seen snapshot) (t txn, err error) {
+		var now Entry
+		if now.Object, err = decodeObject(o.Key, seen.first(0)); err != nil {
+			return t, err
+		} else if now.Object == nil || now.Object.Upload != o.Upload {
+			return t, ErrPrecondition
+		}
+		if inPart && seen.first(1) != nil {
+			now.Parts = make([]Part, 1)
+			if now.Parts[0], err = decodePart(seen.first(1)); err != nil {
+				return t, err
+			}
+		}
+		if !now.Replace(old, copied) {
+			return t, ErrPrecondition
+		}
+		// The record is written even if only a part changes. That guards the part, and tells readers.
+		t.when = []clientv3.Cmp{unchanged(key, seen.first(0))}
+		t.then = append(c.log(g, logRecord{Refs: refsOf(old.Extents)}), clientv3.OpPut(key, encodeObject(now.Object)))
+		for _, p := range now.Parts {
+			t.then = append(t.then, clientv3.OpPut(partKey(o.Upload, p.Number), encodePart(&p)))
+		}
+		return t, nil
+	}
+	_, err := c.apply(ctx, ch)
+	return err
+}
+
+// Relocates says that o is the same object as an earlier Version, with some of its writes moved.
+func (o *Object) Relocates(earlier *Object) bool {
+	return o.Version != earlier.Version && o.Modified.Equal(earlier.Modified) &&
+		o.MD5 == earlier.MD5 && o.Size == earlier.Size && o.Upload == earlier.Upload
+}

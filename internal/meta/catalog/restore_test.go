@@ -1,0 +1,98 @@
+package catalog
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+func (w *world) erase(groups ...int) {
+	for _, i := range groups {
+		_, err := w.groups[i].kv.Delete(ctx, "\x00", clientv3.WithFromKey())
+		w.must(err)
+	}
+}
+
+// export passes each entry through its binary form.
+func (w *world) export() (entries []Entry) {
+	w.must(w.Export(ctx, bucket, func(e Entry) error {
+		b, err := e.MarshalBinary()
+		w.must(err)
+		entries = append(entries, Entry{})
+		return entries[len(entries)-1].UnmarshalBinary(b)
+	}))
+	return entries
+}
+
+func TestAnErasedGroupAnswersNothing(t *testing.T) {
+	t.Parallel()
+	w := start(t, 2)
+	o := w.put(w.keyInEachGroup(bucket)[1], "")
+	_, err := w.open(1, (*call).send).Lookup(ctx, bucket, o.Key) // a cluster file that lacks a group
+	w.want(err, ErrUnavailable)
+
+	w.erase(1)
+	_, err = w.Lookup(ctx, bucket, o.Key)
+	w.want(err, ErrUnavailable)
+	_, err = w.List(ctx, bucket, Query{Limit: 1})
+	w.want(err, ErrUnavailable)
+	_, err = w.Settle(ctx, ids(o.Extents), time.Time{})
+	w.want(err, ErrUnavailable)
+	w.want(w.Commit(ctx, bucket, w.object(o.Key, "", 1), Condition{}), ErrUnavailable)
+	w.want(w.DeleteBucket(ctx, bucket), ErrUnavailable)
+
+	overtaken, err := w.BeginRestore(ctx, []bool{false, true})
+	w.must(err)
+	_, err = w.Settle(ctx, ids(o.Extents), time.Time{})
+	w.want(err, ErrUnavailable)
+	w.want(w.Format(ctx), ErrUnavailable)
+	_, err = w.BeginRestore(ctx, []bool{false, true})
+	w.must(err)
+	w.want(overtaken.Finish(ctx), ErrUnavailable)
+
+	_, err = w.BeginRestore(ctx, []bool{true, false}) // which is not lost
+	w.want(err, ErrUnavailable)
+	_, err = w.Bucket(ctx, bucket)
+	w.must(err)
+}
+
+func TestRestoreOfAnyGroups(t *testing.T) {
+	t.Parallel()
+	w := start(t, 2)
+	var live []stripe.Extent
+	for _, key := range w.keyInEachGroup(bucket) {
+		live = append(live, w.put(key, "").Extents...)
+		live = append(live, w.part(w.upload(key), 3, 2).Extents...)
+	}
+	for key, stripes := range map[string]int{"inline": 2, "paged": maxInline} {
+		u := w.upload(key)
+		chosen, o := []Part{w.part(u, 1, stripes), w.part(u, 3, 1)}, &Object{Trace: w.written(key, 1)}
+		w.part(u, 2, 1)
+		w.must(w.Complete(ctx, u, chosen, o, Condition{}))
+		live = slices.Concat(live, chosen[0].Extents, chosen[1].Extents, o.Trace)
+	}
+	entries := w.export()
+	for _, erased := range [][]int{{0}, {1}, {0, 1}} {
+		late := w.object(w.keyInEachGroup(bucket)[erased[0]], "", 1)
+		w.erase(erased...)
+		lost, err := w.Lost(ctx)
+		w.must(err)
+		r, err := w.later(time.Millisecond).BeginRestore(ctx, lost)
+		w.must(err)
+		w.must(r.Add(ctx, slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool {
+			return !slices.Contains(erased, int(w.Group(bucket, e.Key())))
+		})))
+		w.must(r.Finish(ctx))
+
+		if got := w.export(); len(got) != 6 || !reflect.DeepEqual(got, entries) {
+			t.Fatalf("after losing %v: got %+v, want %+v", erased, got, entries)
+		}
+		w.wantDead(w.Catalog, ids(live), nil)
+		w.want(w.Commit(ctx, bucket, late, Condition{}), ErrAbandoned)
+	}
+}

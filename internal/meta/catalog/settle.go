@@ -1,0 +1,277 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+const (
+	blobsPerCall   = maxOps / 2 // each takes two spans to read, and a nested transaction to bury
+	ownersPerCall  = maxOps / 3
+	settlingAtOnce = 8
+	settleRounds   = 4 // each one lost is another healer's or a writer's progress
+)
+
+// Settle says which of these stripes are dead, and may be freed or skipped for ever. They come back
+// in id order.
+//
+// A committed stripe that its owner still lists is alive, and finding that out crosses no link.
+// Any other is recorded as dead, in a transaction that a late commit loses to. The exception is a
+// blob that was never committed and was held after spareHeldAfter, unless that is zero.
+func (c *Catalog) Settle(ctx context.Context, ids []stripe.ID, spareHeldAfter time.Time) ([]stripe.ID, error) {
+	asked := make(map[stripe.Blob][]uint16)
+	byGroup := make([][]stripe.Blob, len(c.groups))
+	for _, id := range ids {
+		b := id.Blob()
+		if err := c.checkOwner(b); err != nil {
+			return nil, err
+		}
+		if asked[b] == nil {
+			byGroup[b.Group()] = append(byGroup[b.Group()], b)
+		}
+		asked[b] = append(asked[b], id.Seq())
+	}
+	var mu sync.Mutex
+	var dead []stripe.ID
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(settlingAtOnce)
+	for i, blobs := range byGroup {
+		for some := range slices.Chunk(blobs, blobsPerCall) {
+			all.Go(func() error {
+				found, err := c.groups[i].settle(ctx, some, asked, spareHeldAfter)
+				mu.Lock()
+				defer mu.Unlock()
+				dead = append(dead, found...)
+				return err
+			})
+		}
+	}
+	if err := all.Wait(); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(dead, stripe.ID.Compare)
+	return slices.Compact(dead), nil
+}
+
+func (c *Catalog) checkOwner(b stripe.Blob) error {
+	if int(b.Group()) >= len(c.groups) {
+		return fmt.Errorf("%w: blob %x belongs to group %d, but the cluster file has %d catalog groups",
+			ErrInvalid, b, b.Group(), len(c.groups))
+	}
+	return nil
+}
+
+// fate is what a group knows about one blob.
+type fate struct {
+	blob   stripe.Blob
+	buried []uint16
+	held   time.Time
+	claims []claim
+}
+
+// claim is a reference, and the stripes of its blob that the owner still lists.
+type claim struct {
+	key   string
+	blob  stripe.Blob
+	owner reference
+	live  []uint16
+}
+
+// judge splits the asked stripes that are not alive into those already buried and those to bury.
+func (f *fate) judge(asked []uint16, spareHeldAfter time.Time) (buried, doomed []uint16) {
+	spared := len(f.claims) == 0 && !spareHeldAfter.IsZero() && f.held.After(spareHeldAfter)
+	for _, seq := range asked {
+		alive := slices.ContainsFunc(f.claims, func(c claim) bool { return slices.Contains(c.live, seq) })
+		if slices.Contains(f.buried, seq) {
+			buried = append(buried, seq)
+		} else if !alive && !spared {
+			doomed = append(doomed, seq)
+		}
+	}
+	return buried, doomed
+}
+
+// bury adds to the blob's tombstone, unless a commit, a hold or a burial came after revision.
+func (f *fate) bury(doomed []uint16, revision int64) clientv3.Op {
+	marks := blobKey(markSpace, f.blob)
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(f.buried, doomed))))
+	return clientv3.OpTxn([]clientv3.Cmp{
+		unwrittenSince(under(marks), revision),
+		unwrittenSince(under(blobKey(refSpace, f.blob)), revision),
+	}, []clientv3.Op{clientv3.OpPut(marks, encode(all))}, nil)
+}
+
+func (g *group) settle(
+	ctx context.Context, blobs []stripe.Blob, asked map[stripe.Blob][]uint16, spareHeldAfter time.Time,
+) (dead []stripe.ID, err error) {
+	report := func(b stripe.Blob, seqs []uint16) {
+		for _, seq := range seqs {
+			dead = append(dead, b.Stripe(seq))
+		}
+	}
+	var since int64
+	for round := 0; round < settleRounds && len(blobs) > 0; round++ {
+		fates, revision, err := g.fates(ctx, since, blobs)
+		if err != nil {
+			return nil, err
+		}
+		var burials []clientv3.Op
+		var doomed [][]uint16
+		blobs = nil
+		for _, f := range fates {
+			buried, seqs := f.judge(asked[f.blob], spareHeldAfter)
+			report(f.blob, buried)
+			if len(seqs) > 0 {
+				blobs, doomed, burials = append(blobs, f.blob), append(doomed, seqs), append(burials, f.bury(seqs, revision))
+			}
+		}
+		if len(burials) == 0 {
+			break
+		}
+		r, err := g.write(ctx, txn{then: burials})
+		if err != nil {
+			return nil, err
+		}
+		var contested []stripe.Blob
+		for i, b := range blobs {
+			if r.Responses[i].GetResponseTxn().Succeeded {
+				report(b, doomed[i])
+			} else {
+				contested = append(contested, b)
+			}
+		}
+		blobs, since = contested, r.Header.Revision
+	}
+	return dead, nil
+}
+
+// fates reads the marks and references of a few blobs as of one revision, not before since.
+func (g *group) fates(ctx context.Context, since int64, blobs []stripe.Blob) ([]*fate, int64, error) {
+	var spans []span
+	for _, b := range blobs {
+		spans = append(spans, under(blobKey(markSpace, b)), under(blobKey(refSpace, b)))
+	}
+	seen, err := g.readSince(ctx, since, spans...)
+	if err != nil {
+		return nil, 0, err
+	}
+	fates := make([]*fate, len(blobs))
+	var claims []*claim
+	for i, b := range blobs {
+		if fates[i], err = decodeFate(b, seen.all(2*i), seen.all(2*i+1)); err != nil {
+			return nil, 0, err
+		}
+		for j := range fates[i].claims {
+			claims = append(claims, &fates[i].claims[j])
+		}
+	}
+	// An owner read from before its reference was written would seem to have let go.
+	for some := range slices.Chunk(claims, ownersPerCall) {
+		if err := g.askOwners(ctx, seen.revision, some); err != nil {
+			return nil, 0, err
+		}
+	}
+	return fates, seen.revision, nil
+}
+
+func decodeTombstone(kv *keyValue) ([]uint16, error) {
+	if kv == nil {
+		return nil, nil
+	}
+	return decode[[]uint16](kv.Value)
+}
+
+func decodeFate(b stripe.Blob, marks, refs []*keyValue) (f *fate, err error) {
+	f = &fate{blob: b}
+	for _, kv := range marks {
+		switch strings.TrimPrefix(string(kv.Key), blobKey(markSpace, b)) {
+		case "":
+			f.buried, err = decodeTombstone(kv)
+		case holdSuffix:
+			var at int64
+			at, err = decode[int64](kv.Value)
+			f.held = fromMillis(at)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, kv := range refs {
+		owner, err := decode[reference](kv.Value)
+		if err != nil {
+			return nil, err
+		}
+		f.claims = append(f.claims, claim{key: string(kv.Key), blob: b, owner: owner})
+	}
+	return f, nil
+}
+
+// askOwners fills in each claim's live stripes.
+func (g *group) askOwners(ctx context.Context, since int64, claims []*claim) error {
+	var spans []span
+	starts := make([]int, len(claims))
+	for i, c := range claims {
+		starts[i] = len(spans)
+		o := c.owner
+		spans = append(spans, one(objectKey(o.Bucket, o.Key)))
+		if o.Upload != "" {
+			spans = append(spans, one(uploadKey(o.Bucket, o.Key, o.Upload)), one(partKey(o.Upload, int(o.Part))))
+		}
+	}
+	seen, err := g.readSince(ctx, since, spans...)
+	if err != nil {
+		return err
+	}
+	for i, c := range claims {
+		extents, err := c.owner.extents(seen.from(starts[i]))
+		if err != nil {
+			return err
+		}
+		live := make(map[uint16]bool)
+		for _, e := range extents {
+			if e.Stripe.Blob() == c.blob {
+				live[e.Stripe.Seq()] = true
+			}
+		}
+		c.live = slices.Collect(maps.Keys(live))
+	}
+	return nil
+}
+
+// extents returns what the owner lists now, given its object and, for a part, its upload and part.
+func (r reference) extents(seen snapshot) ([]stripe.Extent, error) {
+	o, err := decodeObject(r.Key, seen.first(0))
+	if err != nil {
+		return nil, err
+	}
+	if r.Upload != "" && seen.first(2) != nil {
+		chosen := o != nil && o.Upload == r.Upload && o.hasPart(int(r.Part))
+		if chosen || seen.first(1) != nil {
+			p, err := decodePart(seen.first(2))
+			return p.Extents, err
+		}
+	}
+	if o == nil {
+		return nil, nil
+	}
+	return slices.Concat(o.Extents, o.Trace), nil
+}
+
+// Hold says that a long write is still going. A write that is silent for hours is given up.
+func (c *Catalog) Hold(ctx context.Context, b stripe.Blob) error {
+	if err := c.checkOwner(b); err != nil {
+		return err
+	}
+	hold := clientv3.OpPut(blobKey(markSpace, b)+holdSuffix, encode(c.now().UnixMilli()))
+	return c.groups[b.Group()].writeAll(ctx, []clientv3.Op{hold})
+}

@@ -1,0 +1,126 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+func TestAFailedStripeDoesNotFailItsBlob(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	tried := w.written(key, 4)
+	behind := w.lagging()
+	w.wantDead(w.Catalog, ids(tried[:1]), ids(tried[:1]))
+	w.must(behind.Commit(ctx, bucket, &Object{Key: key, Size: 200, Extents: tried[2:]}, Condition{}))
+	w.wantDead(behind, ids(tried), ids(tried[:2]))
+}
+
+func TestASharedStripeLivesUntilItsLastOwnerGoes(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	shared := w.written(key, 1)
+	at := func(i int) *Object {
+		e := shared[0]
+		e.Offset = uint32(100 * i)
+		return &Object{Key: fmt.Sprint(i), Size: 100, Extents: []stripe.Extent{e}}
+	}
+	const owners = 100
+	for i := range owners {
+		w.must(w.Commit(ctx, bucket, at(i), Condition{}))
+	}
+	for i := range owners - 1 {
+		w.must(w.Delete(ctx, bucket, at(i).Key, Condition{}))
+	}
+	w.wantDead(w.Catalog, ids(shared), nil)
+	w.deleteAndReclaim(at(owners-1).Key, ids(shared))
+	w.want(w.Commit(ctx, bucket, at(owners), Condition{}), ErrAbandoned)
+}
+
+func TestAHoldSparesAWrite(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	o := w.object(key, "", 2)
+	behind := w.lagging()
+	w.must(w.Hold(ctx, o.Extents[0].Stripe.Blob()))
+	if dead, err := behind.Settle(ctx, ids(o.Extents), time.Now().Add(-time.Hour)); err != nil || dead != nil {
+		t.Fatalf("dead %v, error %v", dead, err)
+	}
+	if dead, err := w.Settle(ctx, ids(o.Extents), time.Now().Add(time.Hour)); err != nil || len(dead) != 2 {
+		t.Fatalf("dead %v, error %v", dead, err)
+	}
+	w.want(w.Commit(ctx, bucket, o, Condition{}), ErrAbandoned)
+}
+
+// The references may come from one member and their owners from another, which is further behind.
+func TestSettleDoesNotTrustAnOwnerOlderThanItsReference(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	before, err := w.home().read(ctx, linearizable, one(key))
+	w.must(err)
+	o, calls := w.put(key, ""), 0
+	w.wantDead(w.gateway(func(c *call) (*pb.TxnResponse, error) {
+		if calls++; calls == 1 {
+			return c.send()
+		}
+		return c.sendAt(before.revision)
+	}), ids(o.Extents), nil)
+}
+
+func TestSettleThousands(t *testing.T) {
+	t.Parallel()
+	w := start(t, 3)
+	var live, dead []stripe.Extent
+	for i := range 600 {
+		o := w.object(fmt.Sprint(i), "", 4)
+		if i%2 == 0 {
+			dead = append(dead, o.Extents...)
+		} else {
+			live = append(live, o.Extents...)
+			w.must(w.Commit(ctx, bucket, o, Condition{}))
+		}
+	}
+	w.must(w.Release(ctx, refsOf(dead)))
+	if !slices.Equal(w.released(), ids(dead)) {
+		t.Fatal("the log is not what was released")
+	}
+	if refs, _, err := w.Released(ctx, nil, time.Now().Add(-time.Hour), 10); err != nil || len(refs) > 0 {
+		t.Fatalf("%d stripes were released an hour ago; error %v", len(refs), err)
+	}
+	w.wantDead(w.Catalog, ids(live, dead), ids(dead))
+	w.must(w.later(100 * time.Hour).Prune(ctx))
+	w.wantDead(w.Catalog, ids(live, dead), ids(dead))
+	_, err := w.Settle(ctx, []stripe.ID{stripe.NewBlob(3, time.Now()).Stripe(0)}, time.Time{})
+	w.want(err, ErrInvalid)
+}
+
+func TestTheFloorStandsInForPrunedTombstones(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	late := w.object(key, "", 1)
+	behind := w.lagging()
+	w.wantDead(w.Catalog, ids(late.Extents), ids(late.Extents))
+	w.must(w.later(10 * 365 * 24 * time.Hour).Prune(ctx))
+	if n := w.count(markSpace); n > 0 {
+		t.Fatalf("%d marks were not pruned", n)
+	}
+	w.want(behind.Commit(ctx, bucket, late, Condition{}), ErrAbandoned)
+
+	// A pruner that is ten years ahead has not stopped later writes.
+	w.must(w.later(time.Second).Commit(ctx, bucket, &Object{Key: key}, Condition{}))
+}
+
+func TestTheFloorWaitsForAWriteThatHolds(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	slow := w.object(key, "", 1)
+	w.must(w.later(time.Second).Delete(ctx, bucket, key, Condition{}))
+	w.must(w.later(keepMarks).Hold(ctx, slow.Extents[0].Stripe.Blob()))
+	w.must(w.later(keepMarks + time.Hour).Prune(ctx))
+	w.must(w.Commit(ctx, bucket, slow, Condition{}))
+}

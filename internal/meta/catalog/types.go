@@ -1,0 +1,141 @@
+package catalog
+
+import (
+	"encoding/hex"
+	"strconv"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// MaxParts is the highest part number of a multipart upload.
+const MaxParts = 10000
+
+// Bucket is a namespace of keys.
+type Bucket struct {
+	Name      string
+	Created   time.Time
+	WriteOnce bool // objects can be neither overwritten nor deleted
+}
+
+// Headers are what a client stores with an object and gets back.
+type Headers struct {
+	ContentType        string            `cbor:"1,keyasint,omitempty"`
+	ContentEncoding    string            `cbor:"2,keyasint,omitempty"`
+	ContentDisposition string            `cbor:"3,keyasint,omitempty"`
+	ContentLanguage    string            `cbor:"4,keyasint,omitempty"`
+	CacheControl       string            `cbor:"5,keyasint,omitempty"`
+	Expires            string            `cbor:"6,keyasint,omitempty"`
+	User               map[string]string `cbor:"7,keyasint,omitempty"`
+}
+
+// Checksum is an S3 checksum, kept as given. The zero value means none.
+type Checksum struct {
+	Algorithm string `cbor:"1,keyasint,omitempty"`
+	Value     []byte `cbor:"2,keyasint,omitempty"` // raw, not base64
+	Composite bool   `cbor:"3,keyasint,omitempty"` // a checksum of the parts' checksums
+}
+
+// Object is one version of a key.
+type Object struct {
+	Key      string
+	Size     int64
+	MD5      [16]byte  // of the bytes; for a multipart object, of its parts' MD5s
+	Modified time.Time // kept to the millisecond; set to now by Commit and Complete if zero
+	Headers  Headers
+	Checksum Checksum
+	Extents  []stripe.Extent // nil for a large multipart object: read through Catalog.Extents
+	Trace    []stripe.Extent // where its Trace is stored, if it is multipart or empty
+
+	// The catalog fills in the rest.
+	Upload  string     // the multipart upload that made it, if any
+	Parts   []PartSize // that upload's chosen parts, in order
+	Version int64      // on reads: equal for two reads of a key only if they saw the same version
+}
+
+// PartSize is one part of a completed object.
+type PartSize struct {
+	Number int
+	Size   int64
+}
+
+// ETag is the object's S3 entity tag, without quotes.
+func (o *Object) ETag() string {
+	if len(o.Parts) == 0 {
+		return hex.EncodeToString(o.MD5[:])
+	}
+	return hex.EncodeToString(o.MD5[:]) + "-" + strconv.Itoa(len(o.Parts))
+}
+
+// Condition guards a change to a key. The zero value always holds.
+type Condition struct {
+	IfAbsent bool   // If-None-Match: *
+	IfNot    string // an ETag without quotes that the key must not have
+	IfMatch  string // an ETag without quotes, or "*" for any; ErrNoSuchKey if the key is absent
+}
+
+// Upload is a multipart upload in progress.
+type Upload struct {
+	Bucket, Key string
+	ID          string // a key's uploads sort by age
+	Started     time.Time
+	Headers     Headers
+	Checksum    Checksum // the algorithm and kind asked for, with no value
+}
+
+// Part is one uploaded part.
+type Part struct {
+	Number   int
+	Size     int64
+	MD5      [16]byte
+	Modified time.Time // set to now by PutPart if zero
+	Checksum Checksum
+	Extents  []stripe.Extent
+}
+
+// Query selects a page of a listing.
+type Query struct {
+	Prefix, Delimiter string
+	After             string // only keys and common prefixes greater than this
+	AfterUpload       string // ListUploads only: also the uploads of the key After with a greater id
+	Limit             int    // entries and common prefixes together; at most 1,000
+}
+
+// Page is part of a listing, in key order.
+type Page[T any] struct {
+	Entries   []T
+	Prefixes  []string
+	Truncated bool
+	// If Truncated, the After and AfterUpload of the next page.
+	Next, NextUpload string
+}
+
+// Access is what a key may do in a bucket.
+type Access uint8
+
+// Each level includes those before it.
+const (
+	NoAccess Access = iota
+	ReadOnly
+	ReadWrite
+)
+
+// AnyBucket in AccessKey.Grants stands for every bucket that has no grant of its own.
+const AnyBucket = "*"
+
+// AccessKey is an S3 credential.
+type AccessKey struct {
+	ID      string
+	Secret  string
+	Note    string // whose it is
+	Created time.Time
+	Grants  map[string]Access // by bucket name
+}
+
+// Access says what the key may do in the bucket.
+func (k *AccessKey) Access(bucket string) Access {
+	if a, ok := k.Grants[bucket]; ok {
+		return a
+	}
+	return k.Grants[AnyBucket]
+}

@@ -1,0 +1,167 @@
+// Package clustermap keeps the volumes, and what is known about nodes, in one etcd group.
+//
+//	m/v/ID       a volume
+//	m/n/ID       a node's Standing, written by its site's healer
+//	m/d/ID       present while an operator drains the node
+//	m/b/FROM/TO  a link's repair budget
+//	m/t/SITE     a site's repair totals
+//	m/next       the next volume id
+//	m/tick       written with every change, so that one read tells how far a follower must get
+//	leader/SITE  the healer that leads, under a lease
+//
+// Numbers in keys are decimal. A value is a version byte and CBOR. Readers follow the map by a watch
+// on a member in their own site, and may be behind: nothing that is decided from a Snapshot takes
+// effect unless etcd or a node's seal confirms it.
+package clustermap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+)
+
+const (
+	callLimit  = 5 * time.Second
+	checkEvery = 3 * time.Second
+)
+
+// Map follows the cluster map.
+type Map struct {
+	etcd *clientv3.Client
+	log  *slog.Logger
+
+	mu      sync.Mutex
+	current *Snapshot
+	changed chan struct{}
+}
+
+// New returns a map that is empty until Follow has loaded it.
+func New(etcd *clientv3.Client, log *slog.Logger) *Map {
+	return &Map{etcd: etcd, log: log, current: newSnapshot(), changed: make(chan struct{})}
+}
+
+// Get gives the latest snapshot, and a channel that closes when there is a later one.
+func (m *Map) Get() (*Snapshot, <-chan struct{}) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.current, m.changed
+}
+
+// Snapshot gives the latest snapshot.
+func (m *Map) Snapshot() *Snapshot {
+	s, _ := m.Get()
+	return s
+}
+
+func (m *Map) publish(s *Snapshot) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	close(m.changed)
+	m.current, m.changed = s, make(chan struct{})
+}
+
+// Follow keeps the map up to date until ctx ends.
+func (m *Map) Follow(ctx context.Context) {
+	pace.Every(ctx, 100*time.Millisecond, func() {
+		s, err := Load(ctx, m.etcd)
+		if err == nil {
+			m.publish(s)
+			err = m.watch(ctx, s)
+		}
+		if ctx.Err() == nil {
+			m.log.Warn("reloading the cluster map", "error", err)
+		}
+	})
+}
+
+// Load reads the whole map as it is now.
+func Load(ctx context.Context, etcd *clientv3.Client) (*Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	all, err := etcd.Get(ctx, prefix, clientv3.WithPrefix())
+	if err != nil {
+		return nil, fmt.Errorf("reading the cluster map: %w", err)
+	}
+	s := newSnapshot()
+	s.Revision = all.Header.Revision
+	for _, kv := range all.Kvs {
+		if err := s.apply(kv, false); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+func (m *Map) watch(ctx context.Context, s *Snapshot) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	changes := m.etcd.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(s.Revision+1))
+	check := time.NewTicker(checkEvery)
+	defer check.Stop()
+	for suspect := false; ; {
+		select {
+		case change, ok := <-changes:
+			if !ok || change.Err() != nil {
+				return errors.Join(errors.New("the watch ended"), change.Err())
+			}
+			s, suspect = s.clone(), false
+			for _, e := range change.Events {
+				if err := s.apply(e.Kv, e.Type == clientv3.EventTypeDelete); err != nil {
+					return err
+				}
+				s.Revision = e.Kv.ModRevision
+			}
+			m.publish(s)
+		case <-check.C:
+			// A watch says nothing when it is stuck, or when the group was restored from a backup.
+			tick, err := m.tick(ctx, clientv3.WithSerializable())
+			differs := err == nil && tick != s.revisions[tickKey]
+			if differs && suspect {
+				return errors.New("the watch fell out of step")
+			}
+			suspect = differs
+		}
+	}
+}
+
+func (m *Map) tick(ctx context.Context, opts ...clientv3.OpOption) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	got, err := m.etcd.Get(ctx, tickKey, opts...)
+	if err != nil || len(got.Kvs) == 0 {
+		return 0, err
+	}
+	return got.Kvs[0].ModRevision, nil
+}
+
+// Sync gives a snapshot that has every change made before the call.
+func (m *Map) Sync(ctx context.Context) (*Snapshot, error) {
+	revision, err := m.tick(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("reading the cluster map: %w", err)
+	}
+	return m.await(ctx, max(revision, 1))
+}
+
+func (m *Map) await(ctx context.Context, revision int64) (*Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	for {
+		s, changed := m.Get()
+		if s.Revision >= revision {
+			return s, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("waiting for the cluster map: %w", ctx.Err())
+		}
+	}
+}

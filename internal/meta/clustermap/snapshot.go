@@ -1,0 +1,183 @@
+package clustermap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+const (
+	formatVersion = 1
+
+	prefix  = "m/"
+	nextKey = "m/next"
+	tickKey = "m/tick"
+)
+
+func volumeKey(id volume.ID) string         { return fmt.Sprint("m/v/", id) }
+func drainKey(node topology.NodeID) string  { return fmt.Sprint("m/d/", node) }
+func totalsKey(site topology.SiteID) string { return fmt.Sprint("m/t/", site) }
+func budgetKey(l Link) string               { return fmt.Sprint("m/b/", l.From, "/", l.To) }
+
+// Standing is what a site's healer has concluded about a node.
+type Standing struct {
+	_    struct{} `cbor:",toarray"`
+	Dead bool
+	Boot protocol.Boot // the last one whose slots were all compared with their peers'
+}
+
+// Link is one direction between two sites.
+type Link struct{ From, To topology.SiteID }
+
+// Snapshot is the map at one revision. It is never changed.
+type Snapshot struct {
+	Revision   int64 // zero until the map is loaded
+	Volumes    map[volume.ID]*volume.Volume
+	NextVolume volume.ID
+	Nodes      map[topology.NodeID]Standing
+	Draining   map[topology.NodeID]bool
+	Totals     map[topology.SiteID]report.Totals
+
+	budgets   map[Link]int64
+	revisions map[string]int64
+}
+
+func newSnapshot() *Snapshot {
+	return &Snapshot{
+		NextVolume: 1,
+		Volumes:    map[volume.ID]*volume.Volume{}, Nodes: map[topology.NodeID]Standing{},
+		Draining: map[topology.NodeID]bool{}, Totals: map[topology.SiteID]report.Totals{},
+		budgets: map[Link]int64{}, revisions: map[string]int64{},
+	}
+}
+
+func (s *Snapshot) clone() *Snapshot {
+	return &Snapshot{
+		Revision: s.Revision, NextVolume: s.NextVolume,
+		Volumes: maps.Clone(s.Volumes), Nodes: maps.Clone(s.Nodes),
+		Draining: maps.Clone(s.Draining), Totals: maps.Clone(s.Totals),
+		budgets: maps.Clone(s.budgets), revisions: maps.Clone(s.revisions),
+	}
+}
+
+// Founded is false for a new cluster, and for one whose map was lost and is not yet restored in full.
+func (s *Snapshot) Founded() bool { return s.revisions[nextKey] != 0 }
+
+// Budget is the bytes a second that repair may send over a link, or zero for no limit.
+func (s *Snapshot) Budget(c *topology.Cluster, l Link) int64 {
+	if budget, ok := s.budgets[l]; ok {
+		return budget
+	}
+	return int64(c.RepairShare * float64(c.Links[l.From][l.To].Rate))
+}
+
+func (s *Snapshot) apply(kv *mvccpb.KeyValue, deleted bool) error {
+	key := string(kv.Key)
+	s.revisions[key] = kv.ModRevision
+	fields := append(strings.Split(key, "/"), "", "")
+	id, _ := strconv.ParseUint(fields[2], 10, 32)
+	var err error
+	switch fields[1] {
+	case "v":
+		if err = set(s.Volumes, volume.ID(id), kv.Value, deleted); err == nil && !deleted {
+			err = check(s.Volumes[volume.ID(id)], volume.ID(id))
+		}
+	case "n":
+		err = set(s.Nodes, topology.NodeID(id), kv.Value, deleted)
+	case "d":
+		err = set(s.Draining, topology.NodeID(id), kv.Value, deleted)
+	case "t":
+		err = set(s.Totals, topology.SiteID(id), kv.Value, deleted)
+	case "b":
+		to, _ := strconv.ParseUint(fields[3], 10, 8)
+		err = set(s.budgets, Link{topology.SiteID(id), topology.SiteID(to)}, kv.Value, deleted)
+	case "next":
+		err = decode(kv.Value, &s.NextVolume)
+	}
+	if err != nil {
+		return fmt.Errorf("the cluster map's record %s: %w", key, err)
+	}
+	return nil
+}
+
+func check(v *volume.Volume, id volume.ID) error {
+	if v == nil || v.ID != id {
+		return errors.New("it is empty, or of another volume")
+	}
+	return v.Check()
+}
+
+func set[K comparable, V any](m map[K]V, key K, value []byte, deleted bool) error {
+	if deleted {
+		delete(m, key)
+		return nil
+	}
+	var v V
+	err := decode(value, &v)
+	m[key] = v
+	return err
+}
+
+func decode(b []byte, into any) error {
+	if len(b) == 0 || b[0] != formatVersion {
+		return errors.New("it has an unknown version; upgrade this process")
+	}
+	return cbor.Unmarshal(b[1:], into)
+}
+
+func put(key string, value any) clientv3.Op {
+	b, err := cbor.Marshal(value)
+	if err != nil {
+		panic(err) // the records are plain data
+	}
+	return clientv3.OpPut(key, string(append([]byte{formatVersion}, b...)))
+}
+
+// commit is the one way in which the map changes.
+func commit(ctx context.Context, etcd *clientv3.Client, guards []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	done, err := etcd.Txn(ctx).If(guards...).Then(append(ops, clientv3.OpPut(tickKey, ""))...).Commit()
+	if err != nil {
+		return nil, fmt.Errorf("changing the cluster map: %w", err)
+	}
+	if !done.Succeeded {
+		return nil, errors.New("the cluster map was changed by another healer")
+	}
+	return done, nil
+}
+
+// SetBudget sets the repair budget of some links, in bytes a second. Zero restores the default.
+func SetBudget(ctx context.Context, etcd *clientv3.Client, links []Link, budget int64) error {
+	var ops []clientv3.Op
+	for _, l := range links {
+		ops = append(ops, putOrDelete(budgetKey(l), budget))
+	}
+	_, err := commit(ctx, etcd, nil, ops...)
+	return err
+}
+
+// SetDraining starts or ends moving every slot off a node.
+func SetDraining(ctx context.Context, etcd *clientv3.Client, node topology.NodeID, draining bool) error {
+	_, err := commit(ctx, etcd, nil, putOrDelete(drainKey(node), draining))
+	return err
+}
+
+func putOrDelete[V comparable](key string, value V) clientv3.Op {
+	if value == *new(V) {
+		return clientv3.OpDelete(key)
+	}
+	return put(key, value)
+}

@@ -1,0 +1,219 @@
+package clustermap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+)
+
+const (
+	leaseSeconds = 4
+	standbyPoll  = 250 * time.Millisecond
+	maxBatch     = 60 // etcd allows 128 operations by default, nested ones included
+	committers   = 4
+	batchWindow  = 2 * time.Millisecond
+	maxConflicts = 16
+)
+
+// Term is one healer's time as its site's leader. Each change that it makes is conditional on its
+// still leading, so a healer that was paused and wakes up much later changes nothing.
+type Term struct {
+	m       *Map
+	site    topology.SiteID
+	leading clientv3.Cmp
+	swaps   chan *swap
+}
+
+// Lead calls lead each time that the healer is elected, with a context that ends with the term.
+func (m *Map) Lead(ctx context.Context, self *topology.Process, lead func(context.Context, *Term)) {
+	pace.Every(ctx, standbyPoll, func() {
+		if err := m.campaign(ctx, self, lead); err != nil && ctx.Err() == nil {
+			m.log.Warn("cannot stand for election", "error", err)
+		}
+	})
+}
+
+func (m *Map) campaign(ctx context.Context, self *topology.Process, lead func(context.Context, *Term)) error {
+	key := fmt.Sprint("leader/", self.Site)
+	limited, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	got, err := m.etcd.Get(limited, key, clientv3.WithSerializable())
+	if err != nil {
+		return err
+	}
+	var old int64
+	if len(got.Kvs) > 0 {
+		if string(got.Kvs[0].Value) != self.Name {
+			return nil
+		}
+		old = got.Kvs[0].ModRevision // our own last term, which we need not wait out
+	}
+	lease, err := m.etcd.Grant(limited, leaseSeconds)
+	if err != nil {
+		return err
+	}
+	won, err := m.etcd.Txn(limited).If(unchanged(key, old)).
+		Then(clientv3.OpPut(key, self.Name, clientv3.WithLease(lease.ID))).Commit()
+	if err != nil || !won.Succeeded {
+		return err
+	}
+	session, err := concurrency.NewSession(m.etcd, concurrency.WithLease(lease.ID), concurrency.WithTTL(2))
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	if _, err := m.Sync(ctx); err != nil {
+		return err
+	}
+
+	t := &Term{m: m, site: self.Site, leading: unchanged(key, won.Header.Revision), swaps: make(chan *swap)}
+	ctx, end := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer end()
+	wg.Go(func() { t.batch(ctx) })
+	wg.Go(func() {
+		select {
+		case <-session.Done():
+			end()
+		case <-ctx.Done():
+		}
+	})
+	lead(ctx, t)
+	return nil
+}
+
+func unchanged(key string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
+}
+
+// commit returns once this process's snapshot has the change.
+func (t *Term) commit(ctx context.Context, guards []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	done, err := commit(ctx, t.m.etcd, append(guards, t.leading), ops...)
+	if err == nil {
+		_, err = t.m.await(ctx, done.Header.Revision)
+	}
+	return done, err
+}
+
+// Create adds volumes that were numbered from the snapshot, unless another site was quicker.
+func (t *Term) Create(ctx context.Context, from *Snapshot, volumes []*volume.Volume) error {
+	ops := []clientv3.Op{put(nextKey, from.NextVolume+volume.ID(len(volumes)))}
+	for _, v := range volumes {
+		ops = append(ops, put(volumeKey(v.ID), v))
+	}
+	_, err := t.commit(ctx, []clientv3.Cmp{unchanged(nextKey, from.revisions[nextKey])}, ops...)
+	return err
+}
+
+// SetStandings records what the healer has concluded about some of its nodes.
+func (t *Term) SetStandings(ctx context.Context, standings map[topology.NodeID]Standing) error {
+	var ops []clientv3.Op
+	for id, s := range standings {
+		ops = append(ops, put(fmt.Sprint("m/n/", id), s))
+	}
+	for batch := range slices.Chunk(ops, 2*maxBatch) {
+		if _, err := t.commit(ctx, nil, batch...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SetTotals records the site's repair totals.
+func (t *Term) SetTotals(ctx context.Context, totals report.Totals) error {
+	_, err := t.commit(ctx, nil, put(totalsKey(t.site), totals))
+	return err
+}
+
+// swap is one compare-and-swap of a volume's record.
+type swap struct {
+	id   volume.ID
+	op   clientv3.Op
+	done chan error
+}
+
+var errConflict = errors.New("the volume keeps changing")
+
+// Update replaces a volume with change's result, atomically. Calls made at about the same time
+// share a transaction. After an error the change may or may not have happened.
+func (t *Term) Update(ctx context.Context, id volume.ID, change func(*volume.Volume) (*volume.Volume, error)) error {
+	for range maxConflicts {
+		s, key := t.m.Snapshot(), volumeKey(id)
+		if s.Volumes[id] == nil {
+			return fmt.Errorf("there is no volume %d", id)
+		}
+		next, err := change(s.Volumes[id])
+		if err != nil {
+			return err
+		}
+		op := clientv3.OpTxn([]clientv3.Cmp{unchanged(key, s.revisions[key])}, []clientv3.Op{put(key, next)}, nil)
+		request := &swap{id: id, op: op, done: make(chan error, 1)}
+		select {
+		case t.swaps <- request:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := <-request.done; !errors.Is(err, errConflict) {
+			return err
+		}
+	}
+	return errConflict
+}
+
+func (t *Term) batch(ctx context.Context) {
+	busy := make(chan struct{}, committers)
+	for {
+		var batch []*swap
+		select {
+		case first := <-t.swaps:
+			batch = append(batch, first)
+		case <-ctx.Done():
+			return
+		}
+		pace.Sleep(ctx, batchWindow)
+		busy <- struct{}{}
+		for more := true; more && len(batch) < maxBatch; {
+			select {
+			case next := <-t.swaps:
+				if slices.ContainsFunc(batch, func(s *swap) bool { return s.id == next.id }) {
+					next.done <- errConflict
+				} else {
+					batch = append(batch, next)
+				}
+			default:
+				more = false
+			}
+		}
+		go func() {
+			defer func() { <-busy }()
+			t.commitSwaps(ctx, batch)
+		}()
+	}
+}
+
+func (t *Term) commitSwaps(ctx context.Context, batch []*swap) {
+	ops := make([]clientv3.Op, len(batch))
+	for i, s := range batch {
+		ops[i] = s.op
+	}
+	done, err := t.commit(ctx, nil, ops...)
+	for i, s := range batch {
+		if err == nil && !done.Responses[i].GetResponseTxn().Succeeded {
+			s.done <- errConflict
+		} else {
+			s.done <- err
+		}
+	}
+}

@@ -1,0 +1,229 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+const (
+	maxChange = 1024     // fragments, so that a change stays small beside the memtable
+	maxReplay = 64 << 20 // bytes of log, so that a start after a crash is quick
+)
+
+// A change edits the index and its tallies, in atomic steps that each leave them in agreement.
+// After an error it does nothing more, and edit returns the error.
+type change struct {
+	x        *index
+	batch    *pebble.Batch
+	progress progress
+	slots    map[volume.Slot]SlotUsage
+	segments map[segmentID]segmentTally
+	garbage  []byte
+	err      error
+}
+
+// edit applies what fn changes, also if fn then fails.
+func (x *index) edit(fn func(*change) error) error {
+	return x.use(func() error {
+		c := &change{
+			x: x, batch: x.db.NewIndexedBatch(), progress: x.progress,
+			slots: map[volume.Slot]SlotUsage{}, segments: map[segmentID]segmentTally{},
+		}
+		defer c.batch.Close()
+		err := fn(c)
+		if !c.batch.Empty() || len(c.segments) > 0 || c.progress != x.progress {
+			c.apply()
+		}
+		return cmp.Or(c.err, err)
+	})
+}
+
+func (c *change) find(k key) (p place, found bool) {
+	if c.err == nil {
+		p, found, c.err = c.x.find(c.batch, k)
+	}
+	return p, found
+}
+
+// put indexes the next record of the log. A copy that it replaces becomes garbage.
+func (c *change) put(k key, p place) {
+	if old, found := c.find(k); found {
+		c.discard(k, old)
+	}
+	c.set(k.row(), encodeValue(uint64(p.segment), uint64(p.offset), uint64(p.headSize), uint64(p.length)))
+	c.count(k, p, +1)
+	c.progress.indexed = position{p.segment, p.end()}
+	c.x.unflushed += p.size()
+	c.step()
+}
+
+// remove takes out the fragment that lies at p.
+func (c *change) remove(k key, p place) {
+	c.set(k.row(), nil)
+	c.discard(k, p)
+	c.step()
+}
+
+// shorten notes that segments end no later than their files do.
+func (c *change) shorten(lengths map[segmentID]int64) {
+	c.apply()
+	for id, t := range c.x.tally.segments {
+		if t.end > lengths[id] {
+			c.segments[id] = segmentTally{t.live, lengths[id]}
+		}
+	}
+}
+
+// collected drops the garbage before number next.
+func (c *change) collected(next uint64) {
+	for ; c.progress.firstGarbage < next; c.progress.firstGarbage++ {
+		c.set(row(garbageRow, c.progress.firstGarbage), nil)
+	}
+}
+
+func (c *change) discard(k key, p place) {
+	c.garbage = append(c.garbage, encodeValue(uint64(p.segment), uint64(p.offset), uint64(p.size()))...)
+	c.count(k, p, -1)
+}
+
+func (c *change) count(k key, p place, sign int64) {
+	slot, ok := c.slots[k.slot()]
+	if !ok {
+		slot = c.x.tally.slots[k.slot()]
+	}
+	c.slots[k.slot()] = SlotUsage{k.slot(), slot.Fragments + sign, slot.Bytes + sign*int64(p.length)}
+	segment, ok := c.segments[p.segment]
+	if !ok {
+		segment = c.x.tally.segments[p.segment]
+	}
+	c.segments[p.segment] = segmentTally{segment.live + sign*p.size(), max(segment.end, p.end())}
+}
+
+// set deletes the row if value is nil.
+func (c *change) set(row, value []byte) {
+	switch {
+	case c.err != nil:
+	case value == nil:
+		c.err = c.x.failed(c.batch.Delete(row, nil))
+	default:
+		c.err = c.x.failed(c.batch.Set(row, value, nil))
+	}
+}
+
+func (c *change) setTally(row []byte, a, b int64) {
+	if a <= 0 {
+		c.set(row, nil)
+	} else {
+		c.set(row, encodeValue(uint64(a), uint64(b)))
+	}
+}
+
+func (c *change) step() {
+	if c.batch.Count() >= maxChange {
+		c.apply()
+	}
+}
+
+func (c *change) apply() {
+	if len(c.garbage) > 0 {
+		c.set(row(garbageRow, c.progress.nextGarbage), c.garbage)
+		c.progress.nextGarbage++
+	}
+	for slot, u := range c.slots {
+		c.setTally(row(slotRow, slotNumber(slot)), u.Fragments, u.Bytes)
+	}
+	for id, t := range c.segments {
+		c.setTally(row(segmentRow, uint64(id)), t.live, t.end)
+	}
+	p := c.progress
+	c.set([]byte{progressRow},
+		encodeValue(uint64(p.indexed.segment), uint64(p.indexed.offset), p.firstGarbage, p.nextGarbage))
+	if c.err == nil {
+		c.err = c.x.failed(c.batch.Commit(pebble.NoSync))
+	}
+	if c.err != nil {
+		return
+	}
+	c.x.progress = p
+	c.x.tally.update(c.slots, c.segments)
+	c.batch.Reset()
+	clear(c.slots)
+	clear(c.segments)
+	c.garbage = c.garbage[:0]
+	if c.x.unflushed >= maxReplay {
+		c.x.unflushed = 0
+		_, err := c.x.db.AsyncFlush()
+		c.err = c.x.failed(err)
+	}
+}
+
+func slotNumber(s volume.Slot) uint64 { return uint64(s.Volume)<<8 | uint64(s.Position) }
+
+// tally is the part of the index that is also kept in memory: a row for each slot and each segment
+// that holds anything. The holder of the turn may read it without the lock.
+type tally struct {
+	mu       sync.Mutex
+	slots    map[volume.Slot]SlotUsage
+	segments map[segmentID]segmentTally
+	total    int64 // fragments
+}
+
+type segmentTally struct{ live, end int64 }
+
+func newTally() tally {
+	return tally{slots: map[volume.Slot]SlotUsage{}, segments: map[segmentID]segmentTally{}}
+}
+
+func (t *tally) load(x *index) (err error) {
+	for row, value := range x.rows([]byte{segmentRow}, []byte{slotRow + 1}, &err) {
+		var f [2]uint64
+		if _, err := decodeValue(value, f[:]); err != nil || len(row) != 9 {
+			return x.failed(errMalformed)
+		}
+		if n := binary.BigEndian.Uint64(row[1:]); row[0] == segmentRow {
+			t.segments[segmentID(n)] = segmentTally{int64(f[0]), int64(f[1])}
+		} else {
+			slot := volume.Slot{Volume: volume.ID(n >> 8), Position: uint8(n)}
+			t.slots[slot] = SlotUsage{slot, int64(f[0]), int64(f[1])}
+			t.total += int64(f[0])
+		}
+	}
+	return err
+}
+
+func (t *tally) update(slots map[volume.Slot]SlotUsage, segments map[segmentID]segmentTally) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for slot, u := range slots {
+		t.total += u.Fragments - t.slots[slot].Fragments
+		if t.slots[slot] = u; u.Fragments <= 0 {
+			delete(t.slots, slot)
+		}
+	}
+	for id, s := range segments {
+		if t.segments[id] = s; s.live <= 0 {
+			delete(t.segments, id)
+		}
+	}
+}
+
+func (t *tally) fragments() int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.total
+}
+
+func (t *tally) slotUsage() []SlotUsage {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.SortedFunc(maps.Values(t.slots), func(a, b SlotUsage) int {
+		return cmp.Compare(slotNumber(a.Slot), slotNumber(b.Slot))
+	})
+}

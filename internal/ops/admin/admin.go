@@ -1,0 +1,182 @@
+// Package admin is an operator's side of a cluster. It holds the admin certificate, asks gateways
+// how things are, and changes settings in the cluster map.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const (
+	statusLimit = 12 * time.Second
+	// nextGatewayAfter is when a status that has not come is asked for in another site as well.
+	nextGatewayAfter = 2 * time.Second
+)
+
+// Client operates one cluster.
+type Client struct {
+	cluster  *topology.Cluster
+	identity *pki.Identity
+	clients  []*wire.Client // by site: an operator reaches each directly
+
+	mu       sync.Mutex
+	gateways []*topology.Process // the last that gave a good answer first
+}
+
+// Open reads a cluster file and the admin certificate beside it. It connects to nothing yet.
+func Open(clusterFile string) (*Client, error) {
+	cluster, err := topology.Load(clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{cluster: cluster}
+	if c.identity, err = pki.Load(clusterFile, "admin"); err != nil {
+		return nil, err
+	}
+	turn := make(map[*topology.Process]int)
+	for _, site := range cluster.Sites {
+		c.clients = append(c.clients, wire.NewClient(func() *topology.Cluster { return cluster }, site.ID, c.identity))
+		for i, g := range site.Gateways {
+			c.gateways, turn[g] = append(c.gateways, g), i
+		}
+	}
+	slices.SortStableFunc(c.gateways, func(a, b *topology.Process) int { return turn[a] - turn[b] })
+	return c, nil
+}
+
+// Close ends the idle connections.
+func (c *Client) Close() {
+	for _, client := range c.clients {
+		client.Close()
+	}
+}
+
+// Cluster is the cluster file.
+func (c *Client) Cluster() *topology.Cluster { return c.cluster }
+
+// Status polls every node now. It prefers the word of a gateway that reaches most of the sites.
+func (c *Client) Status(ctx context.Context, detail bool) (*report.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusLimit)
+	defer cancel()
+	type answer struct {
+		from   *topology.Process
+		status *report.Status
+		err    error
+	}
+	c.mu.Lock()
+	unasked := slices.Clone(c.gateways)
+	c.mu.Unlock()
+	answers := make(chan answer, len(unasked))
+	var best answer
+	for waiting := 0; len(unasked)+waiting > 0; {
+		var impatience <-chan time.Time
+		if len(unasked) > 0 {
+			g := unasked[0]
+			unasked, waiting, impatience = unasked[1:], waiting+1, time.After(nextGatewayAfter)
+			go func() {
+				s, err := protocol.Status.Call(ctx, c.clients[g.Site], wire.Control, g, &protocol.StatusRequest{Detail: detail})
+				answers <- answer{g, s, err}
+			}()
+		}
+		select {
+		case <-impatience:
+		case a := <-answers:
+			if waiting--; reached(a.status) > reached(best.status) || best.status == nil {
+				best = a
+			}
+			if 2*reached(a.status) > len(c.cluster.Sites) {
+				c.prefer(a.from)
+				return a.status, nil
+			}
+		}
+	}
+	if best.status == nil {
+		return nil, fmt.Errorf("no gateway answers (%w); check that the cluster is running", best.err)
+	}
+	return best.status, nil
+}
+
+func reached(s *report.Status) (sites int) {
+	if s == nil {
+		return 0
+	}
+	for _, site := range s.Sites {
+		if site.Reachable {
+			sites++
+		}
+	}
+	return sites
+}
+
+func (c *Client) prefer(g *topology.Process) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := slices.Index(c.gateways, g)
+	c.gateways = slices.Concat(c.gateways[i:], c.gateways[:i])
+}
+
+// SetBudget sets how many bytes a second repair may send over the links from one site to another.
+// An empty name means every site, and a budget of zero restores the cluster file's share.
+func (c *Client) SetBudget(ctx context.Context, from, to string, bytesPerSecond int64) error {
+	for _, name := range []string{from, to} {
+		if name != "" && c.cluster.Site(name) == nil {
+			return fmt.Errorf("the cluster file has no site named %q", name)
+		}
+	}
+	var links []clustermap.Link
+	for _, a := range c.cluster.Sites {
+		for _, b := range c.cluster.Sites {
+			if a != b && (from == "" || from == a.Name) && (to == "" || to == b.Name) {
+				links = append(links, clustermap.Link{From: a.ID, To: b.ID})
+			}
+		}
+	}
+	if len(links) == 0 {
+		return errors.New("a link joins two different sites")
+	}
+	return c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
+		return clustermap.SetBudget(ctx, etcd, links, bytesPerSecond)
+	})
+}
+
+// Drain starts or ends moving every slot off a node.
+func (c *Client) Drain(ctx context.Context, node string, drain bool) error {
+	p := c.cluster.Process(node)
+	if p == nil || p.Role != topology.Node {
+		return fmt.Errorf("the cluster file has no node named %q; `regrow status --detail` lists them", node)
+	}
+	return c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
+		return clustermap.SetDraining(ctx, etcd, p.ID, drain)
+	})
+}
+
+// withMap runs an idempotent f from each site in turn until it works, since one may be cut off.
+func (c *Client) withMap(ctx context.Context, f func(topology.SiteID, *clientv3.Client) error) (err error) {
+	for _, site := range c.cluster.Sites {
+		var etcd *clientv3.Client
+		if etcd, err = meta.Dial(c.cluster, c.cluster.Groups[0], site.ID, c.identity, slog.New(slog.DiscardHandler)); err != nil {
+			return err
+		}
+		err = f(site.ID, etcd)
+		etcd.Close()
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w; check that most of the map's members are running", err)
+}

@@ -1,0 +1,57 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+// WithCatalog runs f, which must be safe to repeat, from each site in turn until the catalog answers.
+func (c *Client) WithCatalog(f func(*catalog.Catalog) error) (err error) {
+	for _, site := range c.cluster.Sites {
+		err = c.catalogFrom(site.ID, f)
+		if !errors.Is(err, catalog.ErrUnavailable) && !errors.Is(err, catalog.ErrUnknown) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w; check that most of the catalog's members are running", err)
+}
+
+func (c *Client) catalogFrom(site topology.SiteID, f func(*catalog.Catalog) error) error {
+	var groups []*clientv3.Client
+	for _, group := range c.cluster.Groups[1:] {
+		etcd, err := meta.Dial(c.cluster, group, site, c.identity, slog.New(slog.DiscardHandler))
+		if err != nil {
+			return err
+		}
+		defer etcd.Close()
+		groups = append(groups, etcd)
+	}
+	return f(catalog.New(groups))
+}
+
+// WithMetadata runs f once, from the first site that reaches the cluster map.
+func (c *Client) WithMetadata(ctx context.Context, f func(recovery.Cluster) error) error {
+	var failure error
+	err := c.withMap(ctx, func(site topology.SiteID, etcd *clientv3.Client) error {
+		if _, err := clustermap.Load(ctx, etcd); err != nil {
+			return err
+		}
+		failure = c.catalogFrom(site, func(objects *catalog.Catalog) error {
+			via := func(site topology.SiteID) *wire.Client { return c.clients[site] }
+			return f(recovery.Cluster{File: c.cluster, Map: etcd, Catalog: objects, Via: via})
+		})
+		return nil
+	})
+	return errors.Join(err, failure)
+}

@@ -1,0 +1,182 @@
+package console
+
+import (
+	"fmt"
+	"html/template"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/ops/monitor"
+	"github.com/regrow-archive/regrow/internal/units"
+)
+
+const queueRows = 6
+
+// formats are the templates' functions.
+var formats = template.FuncMap{
+	"bytes":   units.Bytes[int64],
+	"rate":    units.Rate[float64],
+	"limit":   units.Rate[int64],
+	"count":   units.Count[int64],
+	"figure":  units.Figure,
+	"dollars": units.Dollars,
+	"seconds": units.Seconds,
+	"racks":   monitor.Racks,
+	"census":  monitor.Census,
+	"plural":  monitor.Plural[int],
+	"clock":   func(t time.Time) string { return t.UTC().Format("15:04:05 UTC") },
+	"share":   func(part, whole int64) string { return units.Percent(float64(part) / float64(max(1, whole))) },
+}
+
+// view is a sample arranged for the page.
+type view struct {
+	monitor.Sample
+	Cluster string
+	Verdict monitor.Verdict
+
+	Answering, Nodes int64
+	Used, Capacity   int64
+	Lowest           marginBar
+	Finish           string
+	Trend            string // the points of an SVG polyline
+	Queue            []report.Job
+	Dense            bool // so many nodes that each must be drawn small
+	States           []string
+	Margins          []marginBar
+	Links            []linkRow
+	Bill             []chargeBar
+}
+
+// A length is a percentage of a bar's track.
+type (
+	marginBar struct {
+		Margin  int
+		Stripes int64
+		Level   monitor.Level
+		Length  float64
+	}
+	chargeBar struct {
+		monitor.Charge
+		Length float64
+	}
+	linkRow struct {
+		From string
+		To   []*linkBar // nil on the diagonal
+	}
+	linkBar struct {
+		monitor.Flow
+		ForegroundLength, RepairLength float64
+	}
+)
+
+// length never rounds something down to an invisible nothing.
+func length(part, whole float64) float64 {
+	if part <= 0 || whole <= 0 {
+		return 0
+	}
+	return math.Round(10*min(100, max(0.8, 100*part/whole))) / 10
+}
+
+func newView(cluster string, sample monitor.Sample) *view {
+	v := &view{Sample: sample, Cluster: cluster, States: monitor.States}
+	s := sample.Status
+	if s == nil {
+		return v
+	}
+	v.Verdict = monitor.Judge(s)
+	for _, site := range s.Sites {
+		v.addSite(site)
+	}
+	v.addMargins(s)
+	v.addLinks(s)
+	v.Trend = trend(sample.Remaining)
+	v.Queue = s.Repair.Queue[:min(queueRows, len(s.Repair.Queue))]
+	if left := s.Repair.SecondsLeft; left > 0 {
+		layout := "15:04 UTC"
+		if left > 12*3600 {
+			layout = "2 Jan 15:04 UTC"
+		}
+		v.Finish = sample.At.Add(time.Duration(min(left, 1e9)) * time.Second).UTC().Format(layout)
+	}
+	bill, dearest := monitor.Bill(s), int64(0)
+	for _, c := range bill {
+		dearest = max(dearest, c.Bytes)
+	}
+	for _, c := range bill {
+		v.Bill = append(v.Bill, chargeBar{c, length(float64(c.Bytes), float64(dearest))})
+	}
+	return v
+}
+
+func (v *view) addSite(site report.Site) {
+	for state, n := range site.States {
+		v.Nodes += int64(n)
+		if site.Reachable && monitor.Answers(state) {
+			v.Answering += int64(n)
+		}
+	}
+	v.Used, v.Capacity = v.Used+site.Used, v.Capacity+site.Capacity
+	v.Dense = v.Dense || len(site.Nodes) > 64
+}
+
+func (v *view) addMargins(s *report.Status) {
+	most := int64(0)
+	for _, n := range s.StripesByMargin {
+		most = max(most, n)
+	}
+	for _, margin := range slices.Sorted(maps.Keys(s.StripesByMargin)) {
+		n, level := s.StripesByMargin[margin], monitor.Good
+		switch {
+		case n == 0:
+			continue
+		case margin <= monitor.ThinMargin:
+			level = monitor.Danger
+		case margin < s.ToleratedFailures && !s.Healthy:
+			level = monitor.Warning
+		}
+		v.Margins = append(v.Margins, marginBar{margin, n, level, length(float64(n), float64(most))})
+	}
+	if len(v.Margins) > 0 {
+		v.Lowest = v.Margins[0]
+	}
+}
+
+// addLinks draws a link against its cap, or against the busiest link if it has none.
+func (v *view) addLinks(s *report.Status) {
+	busiest := 0.0
+	for _, f := range v.Flows {
+		busiest = max(busiest, f.Foreground+f.Repair)
+	}
+	for _, from := range s.Sites {
+		row := linkRow{From: from.Name, To: make([]*linkBar, len(s.Sites))}
+		for _, f := range v.Flows {
+			to := slices.IndexFunc(s.Sites, func(s report.Site) bool { return s.Name == f.To })
+			if f.From != from.Name || to < 0 {
+				continue
+			}
+			track := busiest
+			if f.Rate > 0 {
+				track = max(float64(f.Rate), f.Foreground+f.Repair)
+			}
+			row.To[to] = &linkBar{f, length(f.Foreground, track), length(f.Repair, track)}
+		}
+		v.Links = append(v.Links, row)
+	}
+}
+
+// trend draws values in a box of 100 by 100, or nothing if there is nothing to see.
+func trend(values []int64) string {
+	if len(values) < 2 || slices.Max(values) <= 0 {
+		return ""
+	}
+	var points strings.Builder
+	top := float64(slices.Max(values))
+	for i, value := range values {
+		fmt.Fprintf(&points, "%.1f,%.1f ", 100*float64(i)/float64(len(values)-1), 100-96*float64(value)/top)
+	}
+	return points.String()
+}

@@ -1,0 +1,197 @@
+package forecast
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/regrow-archive/regrow/deploy"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+// tidewater forecasts the built-in cluster, after an edit.
+func tidewater(edit func(*topology.Cluster)) *Forecast {
+	c, err := topology.Parse("cluster.yaml", deploy.ClusterFile)
+	if err != nil {
+		panic(err)
+	}
+	edit(c)
+	f, err := Make(c)
+	if err != nil {
+		panic(err)
+	}
+	if _, err := json.Marshal(f); err != nil { // as it would for NaN or infinity
+		panic(err)
+	}
+	return f
+}
+
+var asItIs = sync.OnceValue(func() *Forecast { return tidewater(func(*topology.Cluster) {}) })
+
+func near(t *testing.T, what string, got, want, within float64) {
+	t.Helper()
+	if !(math.Abs(got-want) <= within) {
+		t.Errorf("%s is %v, want %v", what, got, want)
+	}
+}
+
+func warns(f *Forecast, text string) bool {
+	return slices.ContainsFunc(f.Warnings, func(w string) bool { return strings.Contains(w, text) })
+}
+
+func TestTidewaterGetsThePublishedTables(t *testing.T) {
+	f := asItIs()
+	for name, want := range map[string]struct {
+		storage        float64
+		rows           int
+		sent, optimums [5]float64 // for 1, 2 and 3 lost, and for each byte rebuilt of a rack and at random
+	}{
+		"rs":     {1.429, 10, [5]float64{19, 20, 21, 14.5, 11.3}, [5]float64{1.5, 3, 4.5, 1.5, 1.51}},
+		"msr":    {1.429, 10, [5]float64{1.5, 3.5, 6.5, 1.63, 1.84}, [5]float64{1.5, 3, 4.5, 1.5, 1.51}},
+		"mbr":    {1.446, 10, [5]float64{1, 3, 6, 1.25, 1.55}, [5]float64{1, 2.5, 4, 1.13, 1.22}},
+		"hybrid": {1.558, 10, [5]float64{0, 1, 4, 0.25, 0.68}, [5]float64{0, 1, 2.33, 0.25, 0.47}},
+		"local":  {1.600, 12, [5]float64{0, 0, 3, 0, 0.53}, [5]float64{0, 0, 1.5, 0, 0.26}},
+	} {
+		p := f.Profile(name)
+		near(t, name+"'s storage", p.StorageOverhead, want.storage, 0.0005)
+		if len(p.Repair) != want.rows {
+			t.Errorf("%s has %d rows", name, len(p.Repair))
+		}
+		var sent, optimums []float64
+		for _, l := range p.Repair[:3] {
+			sent, optimums = append(sent, l.CrossSite), append(optimums, l.OptimumCrossSite)
+		}
+		sent = append(sent, p.Rack.CrossSite, p.Random.CrossSite)
+		optimums = append(optimums, p.Rack.OptimumCrossSite, p.Random.OptimumCrossSite)
+		for i := range sent { // the tables have three figures
+			near(t, fmt.Sprint(name, "'s column ", i), sent[i], want.sent[i], 0.0051*max(1, want.sent[i]))
+			near(t, fmt.Sprint(name, "'s optimum ", i), optimums[i], want.optimums[i], 0.0051)
+		}
+	}
+	if got := f.Rival.Repair[:3]; !slices.Equal(got, []float64{2, 4, 7}) {
+		t.Errorf("Reed-Solomon with sums sends %v", got)
+	}
+}
+
+func TestOddsAgreeWithDrawingNodes(t *testing.T) {
+	const width, dead, nodes, draws = 10, 40, 300, 20_000
+	random, drawn := rand.New(rand.NewPCG(1, 2)), make(odds, width+1)
+	for range draws {
+		lost := 0
+		for _, node := range random.Perm(nodes)[:width] {
+			if node < dead {
+				lost++
+			}
+		}
+		drawn[lost] += 1.0 / draws
+	}
+	for lost, want := range drawn {
+		near(t, fmt.Sprint("the odds of ", lost), randomOdds(width, dead, nodes)[lost], want, 0.01)
+	}
+}
+
+func TestBillsAndTimesAgreeWithSumsDoneByHand(t *testing.T) {
+	f := asItIs()
+	about := func(what string, got, want float64) { t.Helper(); near(t, what, got, want, want/200) }
+	const mbrNodeTB, localSiteTB = 9600 * 1.446 / 1200, 9600 * 1.6 / 4
+	mbr, local := f.Profile("mbr"), f.Profile("local")
+	about("mbr's storage", mbr.Bill.Storage, 9600*1.446*4*12)
+	about("mbr's repair", mbr.Bill.Repair, mbrNodeTB*(3*365*1+40*1.25)*20)
+	about("local's writes", local.Bill.Writes, 9600*1*20)
+	// A small range lies in one site, which is the reader's one time in four.
+	near(t, "local's reads", local.ReadCrossSite, 0.75, 0.03)
+	// Three links share the load, and repair has half of each one's 5 GB/s.
+	about("mbr's rack", mbr.Rack.HealSeconds, healSlowdown*40*mbrNodeTB*1e12*1.25/3/2.5e9)
+	// 299 disks read 5.5 and write 1 for each byte, beside a quarter of the peak load.
+	about("local's node", local.Node.HealSeconds, healSlowdown*localSiteTB*1e12/300*6.5/(299*200e6-(5e9*1.6+10e9)/4))
+	if mbr.Rack.LimitedBy != "links" || local.Node.LimitedBy != "disks" {
+		t.Errorf("the limits are %s and %s", mbr.Rack.LimitedBy, local.Node.LimitedBy)
+	}
+}
+
+func TestTheAdviceSaysWhenAnotherProfileIsCheaper(t *testing.T) {
+	f := asItIs()
+	if f.Recommended != "local" || f.Cheapest != "hybrid" || !strings.Contains(f.Reason, "hybrid costs $") {
+		t.Errorf("%s, and %s is cheapest: %s", f.Recommended, f.Cheapest, f.Reason)
+	}
+	// local sends the least for a write, so more writes turn the order round.
+	f = tidewater(func(c *topology.Cluster) { c.Workload.WrittenPerYear = 2 * c.Workload.StoredBytes })
+	if f.Cheapest != "local" || !strings.Contains(f.Reason, "also has the lowest bill") {
+		t.Errorf("%s is cheapest: %s", f.Cheapest, f.Reason)
+	}
+}
+
+func TestRecommendationKeepsToTheStorageLimitAndBreaksTiesByTime(t *testing.T) {
+	profile := func(name string, storage, crossSite, seconds float64) Profile {
+		return Profile{Name: name, StorageOverhead: storage, YearlyCost: 1, Random: Scenario{CrossSite: crossSite, HealSeconds: seconds}}
+	}
+	f := Forecast{Profiles: []Profile{
+		profile("fat", 1.61, 0, 1), profile("chatty", 1.4, 2, 1), profile("slow", 1.5, 1, 9), profile("quick", 1.6, 1, 8),
+	}}
+	if f.recommend(); f.Recommended != "quick" {
+		t.Error(f.Reason)
+	}
+}
+
+func TestWarningsComeOnlyWhenTheLoadDoesNotFit(t *testing.T) {
+	for _, text := range []string{"(120 GB/s) cannot fit the links", "carry 60 GB/s", "18 PB raw holds 9.54 PB", "Above 87% full"} {
+		if !warns(asItIs(), text) {
+			t.Errorf("no warning says %q: %q", text, asItIs().Warnings)
+		}
+	}
+	modest := func(c *topology.Cluster) { c.Workload.WritesPerSecond, c.Workload.StoredBytes = 80, 8e15 }
+	if f := tidewater(modest); len(f.Warnings) > 0 {
+		t.Errorf("a load that fits got %q", f.Warnings)
+	}
+	f := tidewater(func(c *topology.Cluster) {
+		modest(c)
+		for _, n := range c.Sites[2].Nodes {
+			n.DiskRate = 10e6
+		}
+	})
+	if !warns(f, "cannot fit the disks") || !warns(f, "the target is 24 h. The disks are the limit") {
+		t.Errorf("slow disks got %q", f.Warnings)
+	}
+}
+
+func TestADearLinkRaisesTheBillOnlyWherePlansCannotAvoidIt(t *testing.T) {
+	f := tidewater(func(c *topology.Cluster) { c.Links[1][0].PricePerGB = 1 })
+	for _, p := range f.Profiles {
+		if p.Random.DollarsPerTB < p.Random.OptimumPerTB {
+			t.Errorf("%s beats its optimum: %+v", p.Name, p.Random)
+		}
+	}
+	// Site 0 does better to ask two sites for 4/3 than three for 1.
+	near(t, "mbr's dollars for one node", f.Profile("mbr").Node.DollarsPerTB, 20*(4.0/3+3)/4, 0.01)
+}
+
+func TestOddClustersGetAnAnswer(t *testing.T) {
+	f := tidewater(func(c *topology.Cluster) {
+		c.Sites, c.Links, c.Workload = c.Sites[:3], c.Links[:3], topology.Workload{}
+		for i := range c.Links {
+			c.Links[i] = make([]topology.Link, 3) // free, and with no cap
+			c.Sites[i].Nodes = c.Sites[i].Nodes[:11]
+		}
+	})
+	if !strings.Contains(f.Reason, "No profile stays within 1.6×") || f.Profile("local") != nil ||
+		!warns(f, "it needs 12 nodes in each site") || !warns(f, "cannot rebuild a rack of 11") {
+		t.Errorf("%s\n%q", f.Reason, f.Warnings)
+	}
+	if bytes.Contains(f.Figure().SVG(), []byte("NaN")) {
+		t.Error("the plot has a point that is nowhere")
+	}
+}
+
+func TestThePictureInTheDocsIsCurrent(t *testing.T) {
+	committed, err := os.ReadFile("../../../docs/codes.svg")
+	if err != nil || !bytes.Equal(committed, asItIs().Figure().SVG()) {
+		t.Errorf("run `regrow plan --plot docs/codes.svg` (%v)", err)
+	}
+}

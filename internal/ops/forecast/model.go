@@ -1,0 +1,166 @@
+package forecast
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/units"
+)
+
+// What is assumed where the cluster file is silent.
+const (
+	assumedPricePerTBMonth = 4
+	assumedDiskRate        = 200e6
+	assumedObjectSize      = 60e6
+	assumedYearlyLossShare = 0.05 // of the nodes
+	assumedRackLosses      = 1    // a year
+)
+
+const gigabyte, terabyte = 1e9, 1e12
+
+// model is a cluster with every gap filled by a stated assumption.
+type model struct {
+	name        string
+	perSite     int
+	sites       []site
+	links       [][]topology.Link
+	prices      code.Prices // dollars a gigabyte
+	repairShare float64
+	rackNodes   int // in the largest rack
+	load        topology.Workload
+	assumptions []string
+}
+
+// site is the sum of a site's nodes.
+type site struct {
+	name     string
+	nodes    int
+	capacity float64
+	diskRate float64
+}
+
+func newModel(c *topology.Cluster) *model {
+	m := &model{name: c.Name, perSite: c.PerSite, links: c.Links, repairShare: c.RepairShare, load: c.Workload}
+	m.prices = code.NewPrices(len(c.Sites), func(from, to int) float64 { return c.Links[from][to].PricePerGB })
+	m.statePrices()
+	m.addSites(c.Sites)
+	m.completeLoad()
+	return m
+}
+
+func (m *model) assume(format string, args ...any) {
+	m.assumptions = append(m.assumptions, fmt.Sprintf(format, args...))
+}
+
+// statePrices lists the prices among the assumptions even when the file gives them, since every bill rests on them.
+func (m *model) statePrices() {
+	lo, hi := math.Inf(1), 0.0
+	for l := range m.crossLinks() {
+		lo, hi = min(lo, l.PricePerGB), max(hi, l.PricePerGB)
+	}
+	if lo == hi {
+		m.assume("Traffic between sites costs $%v a GB.", lo)
+	} else {
+		m.assume("Traffic between sites costs from $%v to $%v a GB.", lo, hi)
+	}
+	m.load.PricePerTBMonth = cmp.Or(m.load.PricePerTBMonth, assumedPricePerTBMonth)
+	m.assume("Storage costs $%v a raw TB-month, for the bytes that are in use.", m.load.PricePerTBMonth)
+}
+
+func (m *model) addSites(sites []*topology.Site) {
+	assumed := false
+	for _, s := range sites {
+		sum := site{name: s.Name, nodes: len(s.Nodes)}
+		racks := map[string]int{}
+		for _, n := range s.Nodes {
+			sum.capacity += float64(n.Capacity)
+			sum.diskRate += float64(cmp.Or(n.DiskRate, assumedDiskRate))
+			assumed = assumed || n.DiskRate == 0
+			racks[n.Rack]++
+			m.rackNodes = max(m.rackNodes, racks[n.Rack])
+		}
+		m.sites = append(m.sites, sum)
+	}
+	if assumed {
+		m.assume("A node's disk moves %s.", units.Rate(assumedDiskRate))
+	}
+	m.assume("Repair gets %s of each link, and what the peak load leaves of each disk.", units.Percent(m.repairShare))
+}
+
+func (m *model) completeLoad() {
+	w := &m.load
+	if w.ObjectSize == 0 {
+		w.ObjectSize = assumedObjectSize
+		m.assume("Objects are %s each.", units.Bytes(w.ObjectSize))
+	}
+	if w.ReadSize == 0 {
+		w.ReadSize = w.ObjectSize
+		m.assume("Objects are read whole.")
+	}
+	if w.StoredBytes == 0 {
+		w.StoredBytes = int64(min(m.rawCapacity()/2/maxOverhead, math.MaxInt64/2))
+		m.assume("The archive holds %s, which fills half of the disks at %v×.", units.Bytes(w.StoredBytes), maxOverhead)
+	}
+	if w.WrittenPerYear == 0 {
+		w.WrittenPerYear = w.StoredBytes
+		m.assume("As much as the archive holds is written each year.")
+	}
+	if w.ReadPerYear == 0 {
+		w.ReadPerYear = w.StoredBytes
+		m.assume("As much as the archive holds is read each year, evenly from all sites, with no cache.")
+	}
+	if w.NodeLossesPerDay == 0 {
+		w.NodeLossesPerDay = assumedYearlyLossShare * float64(m.nodes()) / 365
+		m.assume("%s of the nodes die each year.", units.Percent(assumedYearlyLossShare))
+	}
+	if w.RackLossesPerYear == 0 {
+		w.RackLossesPerYear = assumedRackLosses
+		m.assume("One rack is destroyed each year.")
+	}
+}
+
+// crossLinks yields every directed link between two different sites.
+func (m *model) crossLinks() iter.Seq[topology.Link] {
+	return func(yield func(topology.Link) bool) {
+		for from, row := range m.links {
+			for to, l := range row {
+				if from != to && !yield(l) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// meanPrice is the dollars for a gigabyte that is spread evenly over the links.
+func (m *model) meanPrice() (price float64) {
+	for l := range m.crossLinks() {
+		price += l.PricePerGB
+	}
+	return price / float64(len(m.sites)*(len(m.sites)-1))
+}
+
+func (m *model) nodes() (n int) {
+	for _, s := range m.sites {
+		n += s.nodes
+	}
+	return n
+}
+
+// smallest is the site that fills first, since every site takes an equal share of each stripe.
+func (m *model) smallest() site {
+	return slices.MinFunc(m.sites, func(a, b site) int { return cmp.Compare(a.capacity, b.capacity) })
+}
+
+// rawCapacity leaves out what larger sites have beyond the smallest, which no stripe can use.
+func (m *model) rawCapacity() float64 { return m.smallest().capacity * float64(len(m.sites)) }
+
+func (m *model) describe() string {
+	return fmt.Sprintf("%s: %d sites, %s nodes, %s raw, racks of up to %d nodes, %s to store",
+		m.name, len(m.sites), units.Count(m.nodes()), units.Bytes(m.rawCapacity()), m.rackNodes, units.Bytes(m.load.StoredBytes))
+}

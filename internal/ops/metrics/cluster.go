@@ -1,0 +1,135 @@
+package metrics
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/ops/monitor"
+)
+
+// Cluster exports the whole cluster's status. While that cannot be had, only regrow_cluster_up is exported,
+// since old figures would pass for new ones.
+func (p *Process) Cluster(name string, latest func() monitor.Sample) {
+	c := &cluster{latest: latest, highest: map[string]int64{}}
+	prometheus.WrapRegistererWith(prometheus.Labels{"cluster": name}, p.registry).MustRegister(c)
+}
+
+type cluster struct {
+	latest func() monitor.Sample
+
+	mu      sync.Mutex
+	highest map[string]int64 // of each counter
+}
+
+// Describe promises nothing, so that registering polls no cluster.
+func (*cluster) Describe(chan<- *prometheus.Desc) {}
+
+func (c *cluster) Collect(metrics chan<- prometheus.Metric) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	out, sample := sink{metrics, c.highest}, c.latest()
+	out.gauge("cluster_up", "1 if the cluster's status could be had.", truth(sample.Err == nil))
+	if sample.Err != nil {
+		return
+	}
+	out.data(sample.Status)
+	out.repair(sample.Status.Repair)
+	for _, site := range sample.Status.Sites {
+		out.site(site)
+	}
+	for _, link := range sample.Status.Links {
+		out.link(link)
+	}
+}
+
+type sink struct {
+	metrics chan<- prometheus.Metric
+	highest map[string]int64
+}
+
+// send takes labels as pairs of a name and a value.
+func (out sink) send(kind prometheus.ValueType, name, help string, value float64, labels ...string) {
+	set := prometheus.Labels{}
+	for pair := range slices.Chunk(labels, 2) {
+		set[pair[0]] = pair[1]
+	}
+	out.metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("regrow_"+name, help, nil, set), kind, value)
+}
+
+func (out sink) gauge(name, help string, value float64, labels ...string) {
+	out.send(prometheus.GaugeValue, name, help, value, labels...)
+}
+
+// counter never falls. A status does, a little, when a site is out and only its saved totals are known;
+// Prometheus would take that for a restart, and count everything again.
+func (out sink) counter(name, help string, value int64, labels ...string) {
+	key := name + strings.Join(labels, " ")
+	out.highest[key] = max(out.highest[key], value)
+	out.send(prometheus.CounterValue, name, help, float64(out.highest[key]), labels...)
+}
+
+func (out sink) data(s *report.Status) {
+	out.gauge("healthy", "1 if every stripe has all its fragments on nodes that answer.", truth(s.Healthy))
+	out.gauge("stored_bytes", "Bytes stored, before coding.", float64(s.StoredBytes))
+	out.gauge("three_site_bytes", "Bytes stored on three sites, while one was out.", float64(s.ThreeSiteBytes))
+	out.gauge("writable_volumes", "Volumes that take writes.", float64(s.WritableVolumes))
+	out.gauge("writes_refused", "1 if writes are refused.", truth(s.WritesRefused != ""))
+	out.gauge("damaged_stripes", "Stripes that lack a fragment.", float64(monitor.Damaged(s)))
+	for margin, n := range s.StripesByMargin {
+		out.gauge("stripes", "Stripes, by how many more losses they are sure to survive.", float64(n),
+			"margin", strconv.Itoa(margin))
+	}
+	if margin, stripes := monitor.LowestMargin(s); stripes > 0 {
+		out.gauge("lowest_margin", "The margin of the most endangered stripe.", float64(margin))
+	}
+}
+
+func (out sink) repair(r report.Repair) {
+	out.gauge("repair_remaining_bytes", "Bytes left to rebuild.", float64(r.RemainingBytes))
+	out.gauge("repair_remaining_seconds", "Time left at the present rate, or 0 if there is no estimate.", r.SecondsLeft)
+	out.counter("repair_rebuilt_bytes_total", "Bytes of fragments rebuilt.", r.RebuiltBytes)
+	out.counter("repair_cross_site_bytes_total", "Bytes that repair sent between sites.", r.CrossSiteBytes)
+	out.counter("repair_same_site_bytes_total", "Bytes that repair sent inside sites.", r.SameSiteBytes)
+	out.counter("repair_disk_bytes_total", "Bytes that repair read and wrote.", r.DiskBytes)
+	for yardstick, bytes := range map[string]int64{
+		"optimum": r.OptimumCrossSiteBytes, "planned": r.PlannedCrossSiteBytes,
+		"reed_solomon": r.ReedSolomonBytes, "reed_solomon_sums": r.ReedSolomonSumsBytes,
+	} {
+		out.counter("repair_yardstick_bytes_total", "What the same repairs would send between sites, by another measure.",
+			bytes, "yardstick", yardstick)
+	}
+}
+
+func (out sink) site(s report.Site) {
+	out.gauge("site_reachable", "1 if the site answers.", truth(s.Reachable), "site", s.Name)
+	if !s.Reachable {
+		return
+	}
+	out.gauge("site_gateways", "Gateways that answer.", float64(s.Gateways), "site", s.Name)
+	out.gauge("site_used_bytes", "Disk space in use.", float64(s.Used), "site", s.Name)
+	out.gauge("site_capacity_bytes", "Disk space in all.", float64(s.Capacity), "site", s.Name)
+	states := map[string]int{}
+	for _, state := range monitor.States {
+		states[state] = 0
+	}
+	maps.Copy(states, s.States)
+	for state, n := range states {
+		out.gauge("site_nodes", "Nodes, by state.", float64(n), "site", s.Name, "state", state)
+	}
+}
+
+func (out sink) link(l report.Link) {
+	if l.Rate > 0 {
+		out.gauge("link_capacity_bytes_per_second", "A link's rate.", float64(l.Rate), "from", l.From, "to", l.To)
+	}
+	if l.RepairBudget > 0 {
+		out.gauge("link_repair_budget_bytes_per_second", "What repair may take of a link.", float64(l.RepairBudget),
+			"from", l.From, "to", l.To)
+	}
+}

@@ -1,0 +1,99 @@
+// Package monitor turns a cluster's status into what an operator wants to know: one verdict, the
+// traffic on each link, and the repair bill. The console, `regrow status` and the metrics all say
+// the same because they all ask here.
+package monitor
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+)
+
+const (
+	pollTimeout = 14 * time.Second
+	historyLen  = 150         // samples
+	longestGap  = time.Minute // samples further apart say nothing about the present
+)
+
+// Sample is one look at the cluster. It is shared, so do not change it.
+type Sample struct {
+	Status    *report.Status // the latest answer, or nil if there has been none
+	At        time.Time      // of that answer
+	Err       error          // if the latest poll failed, in which case Status is old
+	Flows     []Flow         // one for each of Status.Links
+	Remaining []int64        // bytes left to repair at the latest few answers, oldest first
+}
+
+// Flow is a link's traffic since the answer before, in bytes a second.
+type Flow struct {
+	report.Link
+	Known              bool // false until there are two answers that can be compared
+	Foreground, Repair float64
+}
+
+// Monitor polls a cluster when asked, but no more often than its interval, however many ask.
+// A poll reaches every node, so nothing is polled while nobody looks.
+type Monitor struct {
+	ctx      context.Context // not a viewer's, since all of them share a poll
+	poll     func(context.Context) (*report.Status, error)
+	interval time.Duration
+
+	mu     sync.Mutex // held through a poll, so that those who wait share its answer
+	polled time.Time
+	latest Sample
+}
+
+// New returns a Monitor that gets its answers from poll, until ctx ends.
+func New(ctx context.Context, poll func(context.Context) (*report.Status, error), interval time.Duration) *Monitor {
+	return &Monitor{ctx: ctx, poll: poll, interval: interval}
+}
+
+// Latest returns a sample that is no older than the interval, or one that says why there is none.
+func (m *Monitor) Latest() Sample {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Since(m.polled) < m.interval {
+		return m.latest
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, pollTimeout)
+	defer cancel()
+	status, err := m.poll(ctx)
+	m.polled = time.Now()
+	if err != nil {
+		m.latest.Err = err
+	} else {
+		m.latest = m.latest.next(status, m.polled)
+	}
+	return m.latest
+}
+
+func (s Sample) next(status *report.Status, at time.Time) Sample {
+	if at.Sub(s.At) > longestGap {
+		s = Sample{}
+	}
+	kept := s.Remaining[max(0, len(s.Remaining)+1-historyLen):]
+	next := Sample{Status: status, At: at, Remaining: append(slices.Clone(kept), status.Repair.RemainingBytes)}
+	for _, link := range status.Links {
+		flow := Flow{Link: link}
+		i := slices.IndexFunc(s.Flows, func(f Flow) bool { return f.From == link.From && f.To == link.To })
+		// The counters are sums over the gateways that answer, so they jump when one comes or goes.
+		if i >= 0 && gateways(s.Status) == gateways(status) {
+			foreground, repair := link.ForegroundBytes-s.Flows[i].ForegroundBytes, link.RepairBytes-s.Flows[i].RepairBytes
+			if seconds := at.Sub(s.At).Seconds(); foreground >= 0 && repair >= 0 && seconds > 0 {
+				flow.Known, flow.Foreground, flow.Repair = true, float64(foreground)/seconds, float64(repair)/seconds
+			}
+		}
+		next.Flows = append(next.Flows, flow)
+	}
+	return next
+}
+
+func gateways(s *report.Status) (n int) {
+	for _, site := range s.Sites {
+		n += site.Gateways
+	}
+	return n
+}

@@ -1,0 +1,174 @@
+package monitor
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/units"
+)
+
+// States lists what a node can be, from well to gone.
+var States = []string{"up", "slow", "full", "catching-up", "draining", "drained", "flapping", "silent", "dead"}
+
+// Level is how much attention a cluster needs.
+type Level string
+
+// The levels.
+const (
+	Good    Level = "good"
+	Warning Level = "warning"
+	Danger  Level = "danger"
+)
+
+// ThinMargin is the margin at or below which a stripe is in danger: a site that is out leaves two.
+const ThinMargin = 1
+
+// Verdict is the state of a cluster in a few words, and the facts behind them.
+type Verdict struct {
+	Level    Level
+	Headline string
+	Facts    []string
+}
+
+// Judge sums a status up. Only a status that calls itself healthy can be Good.
+func Judge(s *report.Status) Verdict {
+	v := Verdict{Level: Warning}
+	fact := func(format string, args ...any) { v.Facts = append(v.Facts, fmt.Sprintf(format, args...)) }
+	unreachable := false
+	for _, site := range s.Sites {
+		switch gone := site.States["dead"] + site.States["silent"]; {
+		case !site.Reachable:
+			unreachable = true
+			fact("Site %s cannot be reached.", site.Name)
+		case gone > 0:
+			fact("Site %s has no answer from %s.", site.Name, Plural(gone, "node"))
+		}
+	}
+	margin, stripes := LowestMargin(s)
+	if damaged := Damaged(s); damaged > 0 {
+		fact("Fragments are missing from %s.", Plural(damaged, "stripe"))
+	} else if s.Healthy {
+		fact("Every stripe has all its fragments.")
+	}
+	if s.WritesRefused != "" {
+		fact("Writes are refused: %s.", strings.TrimSuffix(s.WritesRefused, "."))
+	}
+	if s.ThreeSiteBytes > 0 {
+		fact("%s is stored on three sites.", units.Bytes(s.ThreeSiteBytes))
+	}
+
+	switch {
+	case stripes > 0 && margin < 0:
+		v.Level, v.Headline = Danger, "Some data may be unreadable"
+	case stripes > 0 && margin <= ThinMargin:
+		v.Level, v.Headline = Danger, "Some data is at risk"
+	case s.WritesRefused != "":
+		v.Level, v.Headline = Danger, "Writes are refused"
+	case unreachable:
+		v.Headline = "A site is out"
+	case s.Healthy:
+		v.Level, v.Headline = Good, "Healthy"
+	case s.Repair.BytesPerSecond > 0:
+		v.Headline = "Healing"
+	default:
+		v.Headline = "Degraded"
+	}
+	return v
+}
+
+// LowestMargin returns the margin of the most endangered stripes, and how many they are.
+func LowestMargin(s *report.Status) (margin int, stripes int64) {
+	for _, m := range slices.Sorted(maps.Keys(s.StripesByMargin)) {
+		if n := s.StripesByMargin[m]; n > 0 {
+			return m, n
+		}
+	}
+	return 0, 0
+}
+
+// Damaged counts the stripes that lack a fragment.
+func Damaged(s *report.Status) (stripes int64) {
+	for missing, n := range s.StripesByMissing {
+		if missing > 0 {
+			stripes += n
+		}
+	}
+	return stripes
+}
+
+// Plural writes a count of things, as in "1 node" and "1,200 nodes".
+func Plural[N units.Number](n N, thing string) string {
+	if n != 1 {
+		thing += "s"
+	}
+	return units.Count(n) + " " + thing
+}
+
+// Census writes counts of nodes by state, as in "260 up, 40 dead".
+func Census(states map[string]int) string {
+	var parts []string
+	for _, state := range slices.SortedFunc(maps.Keys(states), func(a, b string) int {
+		return cmp.Or(cmp.Compare(slices.Index(States, a), slices.Index(States, b)), cmp.Compare(a, b))
+	}) {
+		if n := states[state]; n > 0 {
+			parts = append(parts, units.Count(n)+" "+state)
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+// Charge is the cross-site traffic of all repairs so far, as it was or as it might have been.
+type Charge struct {
+	Name       string
+	Bytes      int64
+	PerRebuilt float64
+	Dollars    float64 // at the mean price of the links
+}
+
+// Bill sets the repair traffic that was measured, first, beside its yardsticks.
+func Bill(s *report.Status) []Charge {
+	pricePerByte := 0.0
+	for _, l := range s.Links {
+		pricePerByte += l.PricePerGB / 1e9 / float64(len(s.Links))
+	}
+	charge := func(name string, bytes int64) Charge {
+		perRebuilt := float64(bytes) / float64(max(1, s.Repair.RebuiltBytes))
+		return Charge{name, bytes, perRebuilt, float64(bytes) * pricePerByte}
+	}
+	return []Charge{
+		charge("Measured", s.Repair.CrossSiteBytes),
+		charge("Optimum", s.Repair.OptimumCrossSiteBytes),
+		charge("Reed-Solomon, summed in each site", s.Repair.ReedSolomonSumsBytes),
+		charge("Reed-Solomon", s.Repair.ReedSolomonBytes),
+	}
+}
+
+// Answers reports whether a node in this state answers when it is called.
+func Answers(state string) bool { return state != "silent" && state != "dead" }
+
+// Rack is the nodes of one power domain.
+type Rack struct {
+	Name  string
+	Nodes []report.Node
+}
+
+// Racks groups a site's nodes, keeping their order.
+func Racks(site report.Site) (racks []Rack) {
+	for _, n := range site.Nodes {
+		i := slices.IndexFunc(racks, func(r Rack) bool { return r.Name == n.Rack })
+		if i < 0 {
+			i, racks = len(racks), append(racks, Rack{Name: n.Rack})
+		}
+		racks[i].Nodes = append(racks[i].Nodes, n)
+	}
+	return racks
+}
+
+// Hurt reports whether any of the rack's nodes does not answer.
+func (r Rack) Hurt() bool {
+	return slices.ContainsFunc(r.Nodes, func(n report.Node) bool { return !Answers(n.State) })
+}

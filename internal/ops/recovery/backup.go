@@ -1,0 +1,90 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/atomicfile"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+)
+
+const releasedPage = 10_000
+
+// Saved says what a backup holds.
+type Saved struct {
+	Began      time.Time `json:"began"`
+	Volumes    int       `json:"volumes"`
+	Buckets    int       `json:"buckets"`
+	AccessKeys int       `json:"access_keys"`
+	Objects    int       `json:"objects"`
+	Uploads    int       `json:"uploads"`
+}
+
+// Backup writes the metadata to a file, while the cluster serves. The file holds every change that
+// was acknowledged before the call, and secrets. A failed backup leaves an older file as it was.
+func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Saved, error) {
+	h := &header{Cluster: c.File.Name, Groups: len(c.File.Groups) - 1, Began: time.Now()}
+	m, err := clustermap.Load(ctx, c.Map)
+	if err != nil {
+		return nil, err
+	}
+	lost, err := c.Catalog.Lost(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !m.Founded() || slices.Contains(lost, true) {
+		return nil, errors.New("the cluster is not set up yet, or has lost metadata and needs `regrow restore`")
+	}
+	h.Map = m.Saved()
+	if h.Buckets, err = c.Catalog.Buckets(ctx); err != nil {
+		return nil, err
+	}
+	if h.AccessKeys, err = c.Catalog.AccessKeys(ctx); err != nil {
+		return nil, err
+	}
+	saved := &Saved{Began: h.Began, Volumes: len(m.Volumes), Buckets: len(h.Buckets), AccessKeys: len(h.AccessKeys)}
+	return saved, atomicfile.Stream(path, 0o600, func(w io.Writer) error {
+		return writeBackup(w, h, func(add func(item) error) error {
+			// The log comes first. A stripe released later may hold an object that the export misses.
+			if err := addReleased(ctx, c.Catalog, add); err != nil {
+				return err
+			}
+			return addEntries(ctx, c.Catalog, h.Buckets, func(e catalog.Entry) error {
+				if e.Object != nil {
+					saved.Objects++
+				} else {
+					saved.Uploads++
+				}
+				progress("saving the catalog", saved.Objects, 0)
+				return add(item{Entry: &e})
+			})
+		})
+	})
+}
+
+func addReleased(ctx context.Context, c *catalog.Catalog, add func(item) error) error {
+	var at catalog.Cursor
+	for now := time.Now(); ; {
+		refs, next, err := c.Released(ctx, at, now, releasedPage)
+		if err != nil || slices.Equal(at, next) {
+			return err
+		}
+		if err := add(item{Released: refs}); err != nil {
+			return err
+		}
+		at = next
+	}
+}
+
+func addEntries(ctx context.Context, c *catalog.Catalog, buckets []catalog.Bucket, add func(catalog.Entry) error) error {
+	for _, b := range buckets {
+		if err := c.Export(ctx, b.Name, add); err != nil && !errors.Is(err, catalog.ErrNoSuchBucket) {
+			return err
+		}
+	}
+	return nil
+}

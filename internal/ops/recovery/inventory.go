@@ -1,0 +1,189 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/census"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const (
+	callLimit = 2 * time.Minute
+	atOnce    = 8
+)
+
+// stock is what the nodes have of one volume.
+type stock struct {
+	*volume.Volume
+	held    code.Set
+	stripes []listed // those of lost groups that can be decoded, in id order
+
+	partial  int // stripes that cannot be decoded: failed writes, or half freed
+	doubtful int // those of them that silent nodes might complete
+}
+
+type listed struct {
+	stripe.Entry
+	claimed  bool // the backup names an owner
+	released bool // its log says that an owner had let go
+}
+
+type inventory map[volume.ID]*stock
+
+// find returns nil for a stripe that is not there.
+func (in inventory) find(id stripe.ID, v volume.ID) *listed {
+	s := in[v]
+	if s == nil {
+		return nil
+	}
+	if i, ok := slices.BinarySearchFunc(s.stripes, id, func(l listed, id stripe.ID) int { return l.ID.Compare(id) }); ok {
+		return &s.stripes[i]
+	}
+	return nil
+}
+
+func (in inventory) has(extents []stripe.Extent) bool {
+	return !slices.ContainsFunc(extents, func(e stripe.Extent) bool { return in.find(e.Stripe, e.Volume) == nil })
+}
+
+// inParallel runs f on each of the items, and reports progress.
+func inParallel[T any](
+	ctx context.Context, step string, progress Progress, items []T, f func(context.Context, T) error,
+) error {
+	var mu sync.Mutex
+	var done int
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(atOnce)
+	for _, item := range items {
+		all.Go(func() error {
+			err := f(ctx, item)
+			mu.Lock()
+			defer mu.Unlock()
+			done++
+			progress(step, done, len(items))
+			return err
+		})
+	}
+	return all.Wait()
+}
+
+// takeInventory finds every volume that holds anything, and lists the stripes of the lost groups.
+func (r *restore) takeInventory(ctx context.Context, nodes census.Census, was map[volume.ID]*volume.Volume) error {
+	holdings := make(map[volume.ID][]census.Holding)
+	var ids []volume.ID
+	for _, h := range nodes.Holdings {
+		if id := h.Slot.Volume; holdings[id] == nil {
+			ids, r.stock[id] = append(ids, id), &stock{}
+		}
+		holdings[h.Slot.Volume] = append(holdings[h.Slot.Volume], h)
+	}
+	silent := make([]int, len(r.File.Sites))
+	for _, site := range r.File.Sites {
+		silent[site.ID] = nodes.SilentIn(site.ID)
+	}
+	return inParallel(ctx, "listing the volumes", r.Progress, ids, func(ctx context.Context, id volume.ID) error {
+		shape, err := r.shapeOf(ctx, holdings[id], was[id])
+		s := r.stock[id]
+		if err == nil {
+			s.Volume, s.held, err = layOut(r.File, shape, holdings[id], was[id])
+		}
+		if err == nil && slices.Contains(r.lost, true) {
+			err = r.list(ctx, s, silent)
+		}
+		if err != nil {
+			return fmt.Errorf("volume %d: %w", id, err)
+		}
+		return nil
+	})
+}
+
+// shapeOf reads a fragment's manifest, unless the volume is known.
+func (r *restore) shapeOf(ctx context.Context, holdings []census.Holding, was *volume.Volume) (code.Shape, error) {
+	if was != nil {
+		return was.Shape, nil
+	}
+	var failure error
+	for _, h := range holdings {
+		m, err := r.firstManifest(ctx, h)
+		if failure = err; err == nil {
+			return m.Shape, nil
+		}
+	}
+	return code.Shape{}, fmt.Errorf("no manifest can be read: %w", failure)
+}
+
+func (r *restore) firstManifest(ctx context.Context, h census.Holding) (*stripe.Manifest, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	listing, err := r.listSlot(ctx, h.Node.ID, &protocol.ListRequest{Slot: h.Slot})
+	if err != nil {
+		return nil, err
+	} else if len(listing.Entries) == 0 {
+		return nil, errors.New("the slot has been emptied")
+	}
+	q := &protocol.ManifestRequest{Slot: h.Slot, Stripe: listing.Entries[0].ID}
+	manifest, err := protocol.Manifest.Call(ctx, r.Via(h.Node.Site), wire.Control, h.Node, q)
+	if err != nil {
+		return nil, err
+	}
+	return stripe.ParseManifest(*manifest)
+}
+
+func (r *restore) listSlot(ctx context.Context, id topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
+	n := r.File.Node(id)
+	return protocol.List.Call(ctx, r.Via(n.Site), wire.Control, n, q)
+}
+
+func (r *restore) list(ctx context.Context, s *stock, silent []int) error {
+	q := listing.Query{Volume: s.ID, Needed: s.held}
+	for p := range s.held.All() {
+		q.Holders = append(q.Holders, protocol.Holder{Position: p, Node: s.Nodes[p]})
+	}
+	for q.After != listing.End {
+		page := listing.List(r.listSlot).Take(ctx, q)
+		for p := range s.held.Minus(page.Reached).All() {
+			return fmt.Errorf("%s has stopped answering", r.File.Node(s.Nodes[p]).Name)
+		}
+		for _, found := range page.Stripes {
+			g := int(found.ID.Blob().Group())
+			if g >= len(r.lost) {
+				return fmt.Errorf("a stripe belongs to catalog group %d, which the cluster file lacks", g)
+			} else if r.lost[g] {
+				s.note(found, silent)
+			}
+		}
+		q.After = page.Through
+	}
+	return nil
+}
+
+// note takes in the next stripe. silent counts each site's nodes that did not answer.
+func (s *stock) note(found listing.Stripe, silent []int) {
+	c := s.Code()
+	missing := s.Where(func(topology.NodeID) bool { return true }).Minus(found.Has)
+	if c.Decodable(missing) {
+		s.stripes = append(s.stripes, listed{Entry: found.Entry})
+		return
+	}
+	s.partial++
+	hidden := 0
+	for _, site := range s.Sites {
+		hidden += min(silent[site], missing.Intersect(s.Positions(site)).Len())
+	}
+	if hidden > 0 && (found.Has.Len()+hidden)*c.Parts() >= c.DataParts() {
+		s.doubtful++
+	}
+}

@@ -1,0 +1,124 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/census"
+)
+
+// layOut works out a volume's record from the nodes that hold its slots, and says which positions
+// have such a node. The others get one that holds nothing, for the healers to fill. was is the
+// record at the backup, or nil. Its slots may have moved since, so it only breaks ties.
+func layOut(
+	c *topology.Cluster, shape code.Shape, holdings []census.Holding, was *volume.Volume,
+) (v *volume.Volume, held code.Set, err error) {
+	coder, err := code.New(shape)
+	if err != nil {
+		return nil, held, err
+	}
+	v = &volume.Volume{ID: holdings[0].Slot.Volume, Shape: shape, Nodes: make([]topology.NodeID, coder.Fragments())}
+	holdings = slices.DeleteFunc(slices.Clone(holdings), func(h census.Holding) bool {
+		return int(h.Slot.Position) >= len(v.Nodes)
+	})
+	// A slot that was moved may linger on its old node, or be only half there on its new one.
+	moved := func(h census.Holding) int {
+		if was != nil && was.Nodes[h.Slot.Position] == h.Node.ID {
+			return 0
+		}
+		return 1
+	}
+	slices.SortFunc(holdings, func(a, b census.Holding) int {
+		return cmp.Or(cmp.Compare(b.Stripes, a.Stripes), moved(a)-moved(b), cmp.Compare(a.Node.ID, b.Node.ID))
+	})
+	if was != nil {
+		v.Sites, v.Full = was.Sites, was.Full
+	} else if v.Sites, err = sitesOf(c, coder, holdings); err != nil {
+		return nil, held, err
+	}
+	for _, h := range holdings {
+		p := code.Position(h.Slot.Position)
+		if !held.Has(p) && h.Node.Site == v.SiteOf(p) && !slices.Contains(v.Nodes, h.Node.ID) {
+			v.Nodes[p], held = h.Node.ID, held.With(p)
+		}
+	}
+	for p := range v.Where(func(n topology.NodeID) bool { return n == 0 }).All() {
+		if v.Nodes[p] = standIn(c, v, p, was); v.Nodes[p] == 0 {
+			return nil, held, fmt.Errorf("the cluster file has too few nodes in one of the sites of volume %d", v.ID)
+		}
+	}
+	return v, held, nil
+}
+
+// sitesOf finds the real site behind each of the code's. One that holds nothing gets a spare site.
+func sitesOf(c *topology.Cluster, coder *code.Code, holdings []census.Holding) ([]topology.SiteID, error) {
+	found := make(map[int]topology.SiteID)
+	spare := slices.Clone(c.Sites)
+	for _, h := range holdings {
+		index, at := coder.Site(code.Position(h.Slot.Position)), slices.Index(spare, c.Sites[h.Node.Site])
+		if _, known := found[index]; !known && at >= 0 {
+			found[index], spare = h.Node.Site, slices.Delete(spare, at, at+1)
+		}
+	}
+	sites := make([]topology.SiteID, coder.Shape().Sites)
+	for index := range sites {
+		if site, known := found[index]; known {
+			sites[index] = site
+		} else if len(spare) > 0 {
+			sites[index], spare = spare[0].ID, spare[1:]
+		} else {
+			return nil, fmt.Errorf("a volume lies in %d sites, and the cluster file has %d", len(sites), len(c.Sites))
+		}
+	}
+	return sites, nil
+}
+
+// standIn picks the node that had a position before, which may only be silent, or else one in the
+// rack that has least of the volume. It returns zero if there is none.
+func standIn(c *topology.Cluster, v *volume.Volume, p code.Position, was *volume.Volume) topology.NodeID {
+	if int(v.SiteOf(p)) >= len(c.Sites) {
+		return 0
+	}
+	var free []*topology.Process
+	inRack := make(map[string]int)
+	for _, n := range c.Sites[v.SiteOf(p)].Nodes {
+		if slices.Contains(v.Nodes, n.ID) {
+			inRack[n.Rack]++
+		} else if free = append(free, n); was != nil && was.Nodes[p] == n.ID {
+			return n.ID
+		}
+	}
+	if len(free) == 0 {
+		return 0
+	}
+	turn := int(v.ID) % len(free) // so that volumes do not all pick the same
+	free = slices.Concat(free[turn:], free[:turn])
+	return slices.MinFunc(free, func(a, b *topology.Process) int { return inRack[a.Rack] - inRack[b.Rack] }).ID
+}
+
+// newGeneration gives the map to restore. The epochs and volume ids that were used after the backup
+// are unknown, so both leap far ahead: epochs by the clock, so that a second restore from the same
+// backup passes the first, and ids by a random gap.
+func newGeneration(was clustermap.Saved, found map[volume.ID]*stock, now time.Time) clustermap.Saved {
+	const epochsPerSecond, leastGap = 1 << 20, 1 << 16
+	epoch := volume.Epoch(now.Unix()) * epochsPerSecond
+	for _, v := range was.Volumes {
+		epoch = max(epoch, v.Epoch+epochsPerSecond)
+	}
+	next := was
+	next.Volumes = make(map[volume.ID]*volume.Volume, len(found))
+	for id, s := range found {
+		v := *s.Volume
+		v.Epoch = epoch
+		next.Volumes[id], next.NextVolume = &v, max(next.NextVolume, id)
+	}
+	next.NextVolume += leastGap + rand.N[volume.ID](16*leastGap)
+	return next
+}

@@ -1,0 +1,188 @@
+package recovery
+
+import (
+	"cmp"
+	"crypto/md5"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+// AsideBucket gets the versions that a restore found whole but did not make current. Fragments do
+// not say which write was committed last, so the guess must not destroy anything.
+const AsideBucket = "regrow-set-aside"
+
+type name struct{ bucket, key string }
+
+// news is what is known of one key apart from its object in the backup.
+type news struct {
+	versions []catalog.Entry
+	suspects []catalog.Entry // probably deleted before the backup
+	uploads  []catalog.Entry // never completed
+}
+
+// upload collects a multipart upload's parts, from the backup and from fragments.
+type upload struct {
+	catalog.Upload
+	written map[catalog.TracedPart]catalog.Part
+	latest  map[int]catalog.Part
+	traces  []*write
+}
+
+func (u *upload) add(as catalog.TracedPart, p catalog.Part) { u.written[as], u.latest[p.Number] = p, p }
+
+// digest makes objects and uploads of the writes that were found, and of the backup's open uploads.
+func digest(writes []*write, open []catalog.Entry) (map[name]*news, error) {
+	all := make(map[name]*news)
+	about := func(bucket, key string) *news {
+		if all[name{bucket, key}] == nil {
+			all[name{bucket, key}] = &news{}
+		}
+		return all[name{bucket, key}]
+	}
+	uploads := make(map[string]*upload)
+	uploadOf := func(u catalog.Upload) *upload {
+		if uploads[u.ID] == nil {
+			uploads[u.ID] = &upload{u, make(map[catalog.TracedPart]catalog.Part), make(map[int]catalog.Part), nil}
+		}
+		return uploads[u.ID]
+	}
+	for _, e := range open {
+		u := uploadOf(*e.Upload)
+		for _, p := range e.Parts {
+			u.add(p.Traced(), p)
+		}
+	}
+	for _, w := range slices.SortedFunc(slices.Values(writes), (*write).compare) {
+		l := w.label
+		headers, err := catalog.ParseHeaders(l.Meta)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("the label of %s/%s: %w", l.Bucket, l.Key, err)
+		case w.released && !w.shared:
+		case l.Upload == "":
+			about(l.Bucket, l.Key).add(w, objectOf(w, headers))
+		default:
+			uploadOf(catalog.Upload{Bucket: l.Bucket, Key: l.Key, ID: l.Upload, Started: w.time(), Headers: headers}).take(w)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(uploads)) {
+		u := uploads[id]
+		if err := u.conclude(about(u.Bucket, u.Key)); err != nil {
+			return nil, fmt.Errorf("an upload to %s/%s: %w", u.Bucket, u.Key, err)
+		}
+	}
+	return all, nil
+}
+
+func (n *news) add(w *write, e catalog.Entry) {
+	if w.released {
+		n.suspects = append(n.suspects, e)
+	} else {
+		n.versions = append(n.versions, e)
+	}
+}
+
+func objectOf(w *write, headers catalog.Headers) catalog.Entry {
+	o := &catalog.Object{Key: w.label.Key, Modified: w.time(), Headers: headers}
+	if w.label.Part == catalog.TracePart {
+		o.MD5, o.Trace = md5.Sum(nil), w.extents
+	} else {
+		o.MD5, o.Size, o.Extents = w.md5, w.size, w.extents
+	}
+	return catalog.Entry{Bucket: w.label.Bucket, Object: o}
+}
+
+func (u *upload) take(w *write) {
+	if w.label.Part == catalog.TracePart {
+		u.traces = append(u.traces, w)
+		return
+	}
+	origin := catalog.Part{Number: w.label.Part, Size: w.size, Extents: []stripe.Extent{w.origin()}}
+	u.add(origin.Traced(), catalog.Part{
+		Number: w.label.Part, Size: w.size, MD5: w.md5, Modified: w.time(), Extents: w.extents,
+	})
+	u.Checksum = catalog.Checksum{} // the part has none to contribute
+}
+
+// conclude makes an object of an upload whose trace and chosen parts are all there. An upload with
+// no trace stays open. With a trace and a part missing, the object was deleted and is half freed.
+func (u *upload) conclude(n *news) error {
+	if len(u.traces) == 0 {
+		parts := slices.SortedFunc(maps.Values(u.latest), func(a, b catalog.Part) int { return a.Number - b.Number })
+		n.uploads = append(n.uploads, catalog.Entry{Bucket: u.Bucket, Upload: &u.Upload, Parts: parts})
+		return nil
+	}
+	w := u.traces[len(u.traces)-1] // an earlier one is of a request that failed, or of the same one
+	trace, err := catalog.ParseTrace(w.trace)
+	if err != nil {
+		return err
+	}
+	chosen := make([]catalog.Part, len(trace.Parts))
+	for i, traced := range trace.Parts {
+		p, found := u.written[traced]
+		if !found && traced.Size > 0 {
+			return nil
+		}
+		chosen[i], chosen[i].Number = p, traced.Number
+	}
+	e, err := catalog.Assemble(&u.Upload, chosen, &catalog.Object{
+		MD5: trace.MD5, Checksum: trace.Checksum, Modified: w.time(), Headers: u.Headers, Trace: w.extents,
+	})
+	n.add(w, e)
+	return err
+}
+
+// resolve picks a key's version: the latest, or in a write-once bucket the first. saved is the
+// backup's, or nil. It returns the entries to restore under the key, and those to set aside.
+func (n *news) resolve(saved *catalog.Entry, writeOnce bool) (keep, aside []catalog.Entry) {
+	// An upload that was completed while the backup ran can be in it twice, and an object that was
+	// recoded since is found again.
+	again := func(e catalog.Entry) bool {
+		if saved == nil || saved.Object.Upload != e.UploadID() {
+			return false
+		}
+		return e.UploadID() != "" || slices.Equal(saved.Extents(), e.Extents())
+	}
+	versions := slices.DeleteFunc(slices.Clone(n.versions), again)
+	if saved != nil {
+		versions = slices.Insert(versions, 0, *saved)
+	}
+	unordered := versions
+	if writeOnce && saved != nil {
+		unordered = versions[1:]
+	}
+	slices.SortStableFunc(unordered, func(a, b catalog.Entry) int { return a.Object.Modified.Compare(b.Object.Modified) })
+	if !writeOnce {
+		slices.Reverse(versions)
+	}
+	current := min(1, len(versions))
+	keep = slices.Concat(versions[:current], slices.DeleteFunc(slices.Clone(n.uploads), again))
+	aside = slices.Concat(versions[current:], slices.DeleteFunc(slices.Clone(n.suspects), again))
+	return keep, slices.DeleteFunc(aside, func(e catalog.Entry) bool { return e.Object.Size == 0 })
+}
+
+// setAside renames an object into AsideBucket. Its stripes belong to one group, so the last number
+// of the new key is whichever puts it in that group.
+func setAside(e catalog.Entry, groupOf func(bucket, key string) stripe.Group) catalog.Entry {
+	const maxOldName = 900 // S3 allows 1,024 bytes
+	o, first := *e.Object, e.Extents()[0]
+	old := []rune(e.Bucket + "/" + o.Key)
+	for len(string(old)) > maxOldName {
+		old = old[:len(old)-1]
+	}
+	stem := fmt.Sprintf("%s.%s.%v-%d-", string(old), o.Modified.Format("20060102T150405Z"), first.Stripe, first.Offset)
+	for n := 0; ; n++ {
+		o.Key = fmt.Sprint(stem, n)
+		if groupOf(AsideBucket, o.Key) == first.Stripe.Blob().Group() {
+			return catalog.Entry{Bucket: AsideBucket, Object: &o, Parts: e.Parts}
+		}
+	}
+}
+
+func compareNames(a, b name) int {
+	return cmp.Or(cmp.Compare(a.bucket, b.bucket), cmp.Compare(a.key, b.key))
+}

@@ -1,0 +1,33 @@
+// Package recovery backs up the metadata, and rebuilds it from a backup and the nodes.
+//
+// The nodes are the truth about what exists. They say which slots they hold, a fragment's manifest
+// gives its volume's shape, and the label in front of each run of bytes names its object. A backup
+// saves reading every stripe, and has what no fragment does: access keys, settings, and the fact
+// that something was deleted before it was taken.
+//
+// A restore fills only those etcd groups that are empty, and never writes to a node. It decides
+// everything before it changes anything. Until its last step the groups answer no one, so nothing
+// can be freed, and a restore that fails is simply run again.
+//
+// A backup file is a line of text with the format's version, and then gzip of a sequence of CBOR
+// values: a header, the stripes that had been released, the catalog's entries, and an end mark.
+package recovery
+
+import (
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+// Cluster is how an operator reaches a cluster.
+type Cluster struct {
+	File    *topology.Cluster
+	Map     *clientv3.Client
+	Catalog *catalog.Catalog
+	Via     func(topology.SiteID) *wire.Client
+}
+
+// Progress is told how far a step has come, by one caller at a time. A total of zero is unknown.
+type Progress func(step string, done, total int)

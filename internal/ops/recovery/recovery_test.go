@@ -1,0 +1,334 @@
+package recovery
+
+import (
+	"bytes"
+	"crypto/md5"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/census"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+var (
+	epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	shape = code.Shape{Profile: "rs", Sites: 4, PerSite: 10}
+)
+
+func at(second int) time.Time { return epoch.Add(time.Duration(second) * time.Second) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// fourSites has 12 nodes in 4 racks in each.
+func fourSites() *topology.Cluster {
+	c := &topology.Cluster{PerSite: 10}
+	for s := range topology.SiteID(4) {
+		site := &topology.Site{ID: s}
+		for i := range 12 {
+			name := fmt.Sprint(s, "-", i)
+			n := &topology.Process{Name: name, Site: s, ID: topology.NodeIDOf(name), Rack: fmt.Sprint(i % 4)}
+			site.Nodes = append(site.Nodes, n)
+		}
+		c.Sites = append(c.Sites, site)
+	}
+	return c
+}
+
+func holding(n *topology.Process, position int, stripes int64) census.Holding {
+	slot := volume.Slot{Volume: 5, Position: uint8(position)}
+	return census.Holding{Node: n, SlotUsage: protocol.SlotUsage{Slot: slot, Stripes: stripes}}
+}
+
+func TestLayOutFollowsTheNodes(t *testing.T) {
+	c := fourSites()
+	var holdings []census.Holding
+	for index, site := range []int{2, 0, 3} { // site 1 is blank
+		for i := range 10 {
+			holdings = append(holdings, holding(c.Sites[site].Nodes[i], 10*index+i, 7))
+		}
+	}
+	holdings = append(holdings,
+		holding(c.Sites[2].Nodes[10], 0, 3), // an old copy
+		holding(c.Sites[2].Nodes[11], 1, 9), // the slot has moved here
+		holding(c.Sites[0].Nodes[11], 2, 1), // in the wrong site
+		holding(c.Sites[0].Nodes[11], 99, 1))
+	v, held, err := layOut(c, shape, holdings, nil)
+	if err != nil || v.Check() != nil {
+		t.Fatal(err, v.Check())
+	}
+	if !slices.Equal(v.Sites, []topology.SiteID{2, 0, 3, 1}) || held.Len() != 30 ||
+		v.Nodes[0] != c.Sites[2].Nodes[0].ID || v.Nodes[1] != c.Sites[2].Nodes[11].ID {
+		t.Fatalf("%+v, held %v", v, held)
+	}
+	inRack := map[string]int{}
+	for _, n := range c.Sites[1].Nodes {
+		if slices.Contains(v.Nodes[30:], n.ID) {
+			inRack[n.Rack]++
+		}
+	}
+	if counts := slices.Sorted(maps.Values(inRack)); !slices.Equal(counts, []int{2, 2, 3, 3}) {
+		t.Fatalf("the blank site's racks got %v", counts)
+	}
+
+	// A node that is only silent keeps its slot.
+	again, _, err := layOut(c, shape, slices.Delete(holdings, 5, 6), v)
+	if err != nil || !slices.Equal(again.Nodes, v.Nodes) {
+		t.Fatalf("%+v, error %v", again, err)
+	}
+}
+
+func stockOf(c *topology.Cluster) *stock {
+	v, _, err := layOut(c, shape, []census.Holding{holding(c.Sites[0].Nodes[0], 0, 1)}, nil)
+	return &stock{Volume: must(v, err)}
+}
+
+func TestAStripeThatSilentNodesMightCompleteIsInDoubt(t *testing.T) {
+	for _, c := range []struct {
+		have                       int
+		silent                     []int
+		present, partial, doubtful int
+	}{
+		{30, []int{0, 0, 0, 12}, 1, 0, 0},
+		{20, []int{0, 0, 0, 0}, 0, 1, 0},
+		{20, []int{0, 0, 0, 12}, 0, 1, 1},
+		{3, []int{0, 0, 0, 12}, 0, 1, 0},
+	} {
+		s, found := stockOf(fourSites()), listing.Stripe{}
+		for p := range code.Position(c.have) {
+			found.Has = found.Has.With(p)
+		}
+		if s.note(found, c.silent); len(s.stripes) != c.present || s.partial != c.partial || s.doubtful != c.doubtful {
+			t.Errorf("%+v: got %d, %d, %d", c, len(s.stripes), s.partial, s.doubtful)
+		}
+	}
+}
+
+func TestEachGenerationPassesTheLast(t *testing.T) {
+	s := stockOf(fourSites())
+	s.Epoch = 40
+	was := clustermap.Saved{Volumes: map[volume.ID]*volume.Volume{5: s.Volume}, NextVolume: 3}
+	first, second := newGeneration(was, inventory{5: s}, at(0)), newGeneration(was, inventory{5: s}, at(1))
+	if a, b := first.Volumes[5].Epoch, second.Volumes[5].Epoch; a < 1e6 || b < a+1e6 || first.NextVolume < 60_000 {
+		t.Fatalf("epochs %d and %d, next volume %d", a, b, first.NextVolume)
+	}
+}
+
+func TestReadBlobJoinsRunsInAnyOrder(t *testing.T) {
+	b := stripe.NewBlob(0, epoch)
+	const text = "abcdefghi"
+	for name, c := range map[string]struct{ starts, want []int }{
+		"in order":        {[]int{0, 3, 6}, []int{0, 1, 2}},
+		"first retried":   {[]int{3, 0, 6}, []int{1, 0, 2}},
+		"a failed double": {[]int{0, 3, 0, 6}, []int{2, 1, 3}},
+		"no last run":     {[]int{0, 3}, nil},
+		"a gap":           {[]int{0, 6}, nil},
+	} {
+		var sources []source
+		for seq := range c.starts {
+			sources = append(sources, source{listed: listed{Entry: stripe.Entry{ID: b.Stripe(uint16(seq))}}})
+		}
+		writes := must(readBlob(sources, func(from source) ([]run, error) {
+			start := c.starts[from.ID.Seq()]
+			label := stripe.Label{Key: "k", Start: int64(start), Length: 3, Last: start == 6}
+			data := make([]byte, 200)
+			copy(data[label.Room():], text[start:start+3])
+			stripe.SealRun(from.ID, data, 0, label)
+			return openStripe(from.ID, 1, 1, data)
+		}))
+		var got []int
+		for _, w := range writes {
+			for _, e := range w.extents {
+				got = append(got, int(e.Stripe.Seq()))
+			}
+			if w.md5 != md5.Sum([]byte(text)) || w.size != 9 {
+				t.Errorf("%s: wrong MD5 or size", name)
+			}
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: stripes %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func wrote(second int, upload string, part int) *write {
+	return &write{
+		label:   stripe.Label{Bucket: "b", Key: "k", Upload: upload, Part: part, Meta: catalog.Headers{}.Encode()},
+		extents: []stripe.Extent{{Stripe: stripe.NewBlob(1, at(second)).Stripe(0), Length: 5}}, size: 5,
+	}
+}
+
+func traced(second int, upload string, parts ...*write) *write {
+	var chosen []catalog.Part
+	for _, p := range parts {
+		chosen = append(chosen, catalog.Part{Number: p.label.Part, Size: p.size, Extents: p.extents})
+	}
+	w := wrote(second, upload, catalog.TracePart)
+	w.trace = catalog.EncodeTrace(&catalog.Object{}, chosen)
+	return w
+}
+
+// seconds describes entries by when their stripes were written.
+func seconds(entries []catalog.Entry) string {
+	var all []string
+	for _, e := range entries {
+		var times []int
+		for _, x := range e.Extents() {
+			times = append(times, int(x.Stripe.Blob().Time().Sub(epoch).Seconds()))
+		}
+		all = append(all, map[bool]string{true: "open"}[e.Upload != nil]+fmt.Sprint(times))
+	}
+	return strings.Join(all, " ")
+}
+
+func TestWhichVersionIsRestored(t *testing.T) {
+	saved := objectOf(wrote(10, "", 0), catalog.Headers{})
+	one, oneAgain, two := wrote(11, "u", 1), wrote(12, "u", 1), wrote(13, "u", 2)
+	savedUpload := must(catalog.Assemble(&catalog.Upload{Bucket: "b", Key: "k", ID: "u"},
+		[]catalog.Part{{Number: 1, Size: 5, Extents: one.extents}}, &catalog.Object{}))
+	garbage, maybeGarbage := wrote(20, "", 0), wrote(21, "", 0)
+	garbage.released, maybeGarbage.released, maybeGarbage.shared = true, true, true
+
+	for title, c := range map[string]struct {
+		saved       *catalog.Entry
+		writes      []*write
+		writeOnce   bool
+		keep, aside string
+	}{
+		"the latest":               {&saved, []*write{wrote(30, "", 0), wrote(20, "", 0)}, false, "[30]", "[20] [10]"},
+		"not an older write":       {&saved, []*write{wrote(5, "", 0)}, false, "[10]", "[5]"},
+		"write-once, saved":        {&saved, []*write{wrote(5, "", 0), wrote(20, "", 0)}, true, "[10]", "[5] [20]"},
+		"write-once, new":          {nil, []*write{wrote(30, "", 0), wrote(20, "", 0)}, true, "[20]", "[30]"},
+		"deleted before":           {nil, []*write{garbage, maybeGarbage}, false, "", "[21]"},
+		"the parts that it chose":  {nil, []*write{one, oneAgain, two, traced(14, "u", one, two)}, false, "[11 13 14]", ""},
+		"an upload never finished": {&saved, []*write{one, oneAgain, two}, false, "[10] open[12 13]", ""},
+		"a half-freed upload":      {nil, []*write{two, traced(14, "u", one, two)}, false, "", ""},
+		"completed twice":          {nil, []*write{one, traced(14, "u", one), traced(15, "u", one)}, false, "[11 15]", ""},
+		"completed in the backup":  {&savedUpload, []*write{two}, false, "[11]", ""},
+	} {
+		keep, aside := must(digest(c.writes, nil))[name{"b", "k"}].resolve(c.saved, c.writeOnce)
+		if seconds(keep) != c.keep || seconds(aside) != c.aside {
+			t.Errorf("%s: kept %q and set aside %q, want %q and %q", title, seconds(keep), seconds(aside), c.keep, c.aside)
+		}
+	}
+}
+
+func TestARecodedCopyStandsForItsOriginal(t *testing.T) {
+	copyOf := func(w *write) *write {
+		c := wrote(50+int(w.time().Sub(epoch).Seconds()), w.label.Upload, w.label.Part)
+		c.label.Origin, c.trace = &w.extents[0], w.trace
+		return c
+	}
+	whole, one, two := wrote(10, "", 0), wrote(11, "u", 1), wrote(12, "u", 2)
+	trace := traced(14, "u", one, two)
+	savedWhole := func() *catalog.Entry { return new(objectOf(whole, catalog.Headers{})) }
+	savedUpload := must(catalog.Assemble(&catalog.Upload{Bucket: "b", Key: "k", ID: "u"},
+		[]catalog.Part{{Number: 1, Size: 5, Extents: one.extents}, {Number: 2, Size: 5, Extents: two.extents}},
+		&catalog.Object{Trace: trace.extents}))
+
+	for title, c := range map[string]struct {
+		saved       *catalog.Entry
+		writes      []*write
+		keep, aside string
+	}{
+		"beside its original":   {nil, []*write{copyOf(whole), whole}, "[60]", ""},
+		"after an overwrite":    {nil, []*write{copyOf(whole), wrote(20, "", 0)}, "[20]", "[60]"},
+		"of a saved object":     {savedWhole(), []*write{copyOf(whole)}, "[60]", ""},
+		"saved and overwritten": {savedWhole(), []*write{copyOf(whole), wrote(20, "", 0)}, "[20]", "[60]"},
+		"of a part and a trace": {nil, []*write{one, copyOf(two), copyOf(trace)}, "[11 62 64]", ""},
+		"of a saved part":       {&savedUpload, []*write{copyOf(two)}, "[11 62 14]", ""},
+	} {
+		found := distinct(c.writes)
+		if c.saved != nil {
+			found.update(c.saved)
+		}
+		keep, aside := must(digest(slices.Collect(maps.Values(found)), nil))[name{"b", "k"}].resolve(c.saved, false)
+		if seconds(keep) != c.keep || seconds(aside) != c.aside {
+			t.Errorf("%s: kept %q and set aside %q, want %q and %q", title, seconds(keep), seconds(aside), c.keep, c.aside)
+		}
+	}
+}
+
+func TestASetAsideKeyStaysInItsGroup(t *testing.T) {
+	e := objectOf(wrote(1, "", 0), catalog.Headers{})
+	e.Object.Key = strings.Repeat("é", 512)
+	groupOf := func(_, key string) stripe.Group { return stripe.Group(key[len(key)-1] % 7) }
+	if got := setAside(e, groupOf); groupOf(got.Bucket, got.Key()) != 1 || len(got.Key()) > 1024 || got.Key() == e.Key() {
+		t.Fatalf("set aside as %s", got.Key())
+	}
+}
+
+func sampleBackup() (file []byte, h *header, items []item) {
+	e := objectOf(wrote(1, "", 0), catalog.Headers{ContentType: "image/tiff"})
+	h = &header{
+		Cluster: "c", Groups: 2, Began: at(2).Add(time.Millisecond), Buckets: []catalog.Bucket{{Name: "b", Created: epoch}},
+		Map: clustermap.Saved{
+			Volumes: map[volume.ID]*volume.Volume{5: stockOf(fourSites()).Volume},
+			Budgets: map[clustermap.Link]int64{{From: 1, To: 2}: 3},
+		},
+	}
+	items = []item{{Released: []stripe.Ref{{Volume: 5}}}, {Entry: &e}}
+	var b bytes.Buffer
+	must(0, writeBackup(&b, h, func(add func(item) error) error {
+		must(0, add(items[0]))
+		return add(items[1])
+	}))
+	return b.Bytes(), h, items
+}
+
+func readAll(file []byte) (h *header, items []item, err error) {
+	err = readBackup(bytes.NewReader(file),
+		func(read *header) error { h = read; return nil },
+		func(i item) error { items = append(items, i); return nil })
+	return h, items, err
+}
+
+func TestADamagedBackupIsNeverMisread(t *testing.T) {
+	file, wantHeader, wantItems := sampleBackup()
+	right := func(file []byte) (bool, error) {
+		h, items, err := readAll(file)
+		return reflect.DeepEqual(h, wantHeader) && reflect.DeepEqual(items, wantItems), err
+	}
+	if ok, err := right(file); !ok || err != nil {
+		t.Fatalf("the whole file is not read back; error %v", err)
+	}
+	for i := range file {
+		if _, err := right(file[:i]); err == nil {
+			t.Fatalf("the first %d bytes of %d passed for a backup", i, len(file))
+		}
+		flipped := bytes.Clone(file)
+		flipped[i] ^= 4
+		if ok, err := right(flipped); !ok && err == nil {
+			t.Fatalf("a flip in byte %d was misread", i)
+		}
+	}
+}
+
+func FuzzBackup(f *testing.F) {
+	file, _, _ := sampleBackup()
+	f.Add(file)
+	f.Fuzz(func(_ *testing.T, file []byte) {
+		_, items, _ := readAll(file)
+		for _, i := range items {
+			if i.Entry != nil {
+				i.Entry.Key()
+			}
+		}
+	})
+}

@@ -1,0 +1,246 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"hash"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/gather"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+// Small objects share a stripe and are committed one by one, so a backup may have only some of them.
+// Small stripes from about its time are therefore read even though it knows them.
+const (
+	sharedStripeBytes = 4 << 20
+	recentFor         = 10 * time.Minute // allows for clocks that differ
+)
+
+// source is a stripe to read.
+type source struct {
+	listed
+	volume *stock
+}
+
+// unknown returns, by blob and in order, the stripes that may hold a write which the backup lacks.
+func (in inventory) unknown(recent time.Time) map[stripe.Blob][]source {
+	mayStraddle := func(s *stock, l listed) bool {
+		return l.ID.Blob().Time().After(recent) && int(l.Length)/s.Code().Parts()*s.Code().DataParts() <= sharedStripeBytes
+	}
+	blobs := make(map[stripe.Blob][]source)
+	for _, s := range in {
+		for _, l := range s.stripes {
+			if !l.claimed && !l.released || mayStraddle(s, l) {
+				blobs[l.ID.Blob()] = append(blobs[l.ID.Blob()], source{l, s})
+			}
+		}
+	}
+	for _, s := range in {
+		for _, l := range s.stripes {
+			if l.claimed && !mayStraddle(s, l) {
+				delete(blobs, l.ID.Blob()) // its other stripes are attempts that failed
+			}
+		}
+	}
+	for _, sources := range blobs {
+		slices.SortFunc(sources, func(a, b source) int { return a.ID.Compare(b.ID) })
+	}
+	return blobs
+}
+
+// run is one labelled piece of a stripe.
+type run struct {
+	label  stripe.Label
+	extent stripe.Extent
+	data   []byte
+}
+
+// writeID names one object, part or trace as it was written. All its runs have the same offset.
+type writeID struct {
+	blob   stripe.Blob
+	offset uint32
+}
+
+func idOf(e stripe.Extent) writeID { return writeID{e.Stripe.Blob(), e.Offset} }
+
+// write is all the bytes that one request stored.
+type write struct {
+	label    stripe.Label
+	extents  []stripe.Extent
+	size     int64
+	md5      [md5.Size]byte
+	trace    []byte // its bytes, if it is a catalog.Trace
+	released bool   // the backup says that it, or a write in the same stripe, was garbage
+	shared   bool
+}
+
+// origin is where the client's own write began, also if this is a recoded copy of it.
+func (w *write) origin() stripe.Extent {
+	if w.label.Origin != nil {
+		return *w.label.Origin
+	}
+	return w.extents[0]
+}
+
+func (w *write) time() time.Time { return w.origin().Stripe.Blob().Time().UTC() }
+
+func (w *write) compare(other *write) int {
+	a, b := w.extents[0], other.extents[0]
+	return cmp.Or(a.Stripe.Compare(b.Stripe), cmp.Compare(a.Offset, b.Offset))
+}
+
+// assembly is a write whose runs are being collected.
+type assembly struct {
+	pieces map[int64]piece // by start
+	hash   hash.Hash
+	hashed int64
+	trace  []byte
+}
+
+type piece struct {
+	run    // without its data
+	from   source
+	shared bool
+}
+
+// absorb hashes a run if it is the next.
+func (a *assembly) absorb(r run) {
+	if r.label.Start == a.hashed {
+		a.hash.Write(r.data)
+		a.hashed += int64(len(r.data))
+		if r.label.Part == catalog.TracePart {
+			a.trace = append(a.trace, r.data...)
+		}
+	}
+}
+
+// readBlob returns the writes in a blob of which every byte is there. A run that was tried more than
+// once is taken from its last stripe, since the others failed.
+func readBlob(sources []source, read func(source) ([]run, error)) (writes []*write, err error) {
+	assemblies := make(map[uint32]*assembly)
+	for _, from := range sources {
+		runs, err := read(from)
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range runs {
+			a := assemblies[r.extent.Offset]
+			if a == nil {
+				a = &assembly{pieces: make(map[int64]piece), hash: md5.New()}
+				assemblies[r.extent.Offset] = a
+			}
+			a.absorb(r)
+			a.pieces[r.label.Start] = piece{run{label: r.label, extent: r.extent}, from, len(runs) > 1}
+		}
+	}
+	for _, offset := range slices.Sorted(maps.Keys(assemblies)) {
+		w, err := assemblies[offset].finish(read)
+		if err != nil {
+			return nil, err
+		} else if w != nil {
+			writes = append(writes, w)
+		}
+	}
+	return writes, nil
+}
+
+// finish returns nil if a run is missing. It reads again those that came out of order.
+func (a *assembly) finish(read func(source) ([]run, error)) (*write, error) {
+	w := &write{}
+	var late []piece
+	for !w.label.Last {
+		p, found := a.pieces[w.size]
+		if !found || p.extent.Length == 0 {
+			return nil, nil
+		}
+		if w.size >= a.hashed {
+			late = append(late, p)
+		}
+		w.label, w.extents, w.size = p.label, append(w.extents, p.extent), w.size+int64(p.extent.Length)
+		w.released, w.shared = w.released || p.from.released, p.shared
+	}
+	for _, p := range late {
+		runs, err := read(p.from)
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range runs {
+			if r.extent == p.extent {
+				a.absorb(r)
+			}
+		}
+	}
+	w.md5, w.trace = [md5.Size]byte(a.hash.Sum(nil)), a.trace
+	return w, nil
+}
+
+// openStripe verifies a stripe's data and splits it into runs, which share its memory.
+func openStripe(id stripe.ID, v volume.ID, partSize int, data []byte) (runs []run, err error) {
+	for offset := 0; ; {
+		label, first, err := stripe.ParseRun(id, data, offset)
+		if label == nil {
+			return runs, err
+		}
+		if offset = first + stripe.Framed(int(label.Length)); offset > len(data) {
+			return nil, errors.New("a run ends after its stripe")
+		}
+		r := run{label: *label, extent: stripe.Extent{
+			Stripe: id, Volume: v, PartSize: uint32(partSize), Offset: uint32(first), Length: label.Length,
+		}}
+		if r.data, err = stripe.OpenBlocks(id, first, data[first:offset]); err != nil {
+			return nil, err
+		}
+		runs = append(runs, r)
+	}
+}
+
+// newGatherer asks every site's nodes itself, since no gateway is running.
+func newGatherer(c Cluster) *gather.Gatherer {
+	file := func() *topology.Cluster { return c.File }
+	var sites []*gather.Site
+	for _, s := range c.File.Sites {
+		sites = append(sites, gather.NewSite(gather.OverWire(c.Via(s.ID))))
+	}
+	return &gather.Gatherer{
+		Cluster: file, Near: sites[0],
+		Far: func(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
+			pieces, _, err := sites[q.From].Sum(ctx, q)
+			return pieces, err
+		},
+	}
+}
+
+// readStripe decodes a whole stripe. After a wrong checksum, it has the nodes examine their fragments.
+func readStripe(ctx context.Context, g *gather.Gatherer, from source) (runs []run, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	v, c := from.volume, from.volume.Code()
+	partSize := from.Length / uint32(c.Parts())
+	data := make([]byte, c.DataParts()*int(partSize))
+	whole := []protocol.Cut{{Stripe: from.ID, PartSize: partSize, Length: partSize}}
+	for _, check := range []bool{false, true} {
+		err = g.Run(ctx, gather.Task{
+			Volume: v.Volume, Out: [][]byte{data}, Patience: callLimit / 20,
+			Unusable: v.Where(func(topology.NodeID) bool { return true }).Minus(v.held),
+			Batch:    protocol.Batch{Cuts: whole, Check: check},
+			Plan:     func(s code.Situation) (*code.Plan, error) { return c.PlanRead(0, c.DataParts(), s) },
+		}).Errs[0]
+		if err == nil {
+			if runs, err = openStripe(from.ID, v.ID, int(partSize), data); err == nil {
+				return runs, nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("stripe %v of volume %d cannot be read: %w", from.ID, v.ID, err)
+}

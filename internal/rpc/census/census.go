@@ -1,0 +1,90 @@
+// Package census asks every node, in every site, which slots it holds.
+//
+// The cluster map normally says that. A census is for when the map is empty, which means either that
+// the cluster is new or that its metadata was lost. Only the nodes can tell which.
+package census
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const (
+	pollLimit   = 3 * time.Second
+	pollsAtOnce = 32 // in each site
+)
+
+// Census is what the nodes said.
+type Census struct {
+	Holdings []Holding
+	Silent   []*topology.Process
+}
+
+// Holding is a slot that is not empty.
+type Holding struct {
+	Node *topology.Process
+	protocol.SlotUsage
+}
+
+// Take polls the nodes of some sites. via gives the client by which to reach each.
+func Take(ctx context.Context, sites []*topology.Site, via func(topology.SiteID) *wire.Client) Census {
+	var c Census
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	poll := func(n *topology.Process) {
+		ctx, cancel := context.WithTimeout(ctx, pollLimit)
+		defer cancel()
+		state, err := protocol.PollNode.Call(ctx, via(n.Site), wire.Control, n, &protocol.NodePoll{})
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			c.Silent = append(c.Silent, n)
+			return
+		}
+		for _, s := range state.Slots {
+			c.Holdings = append(c.Holdings, Holding{n, s})
+		}
+	}
+	for _, site := range sites {
+		all.Go(func() {
+			var polls errgroup.Group
+			polls.SetLimit(pollsAtOnce)
+			for _, n := range site.Nodes {
+				polls.Go(func() error { poll(n); return nil })
+			}
+			polls.Wait()
+		})
+	}
+	all.Wait()
+	return c
+}
+
+// SilentIn counts a site's nodes that did not answer.
+func (c Census) SilentIn(site topology.SiteID) int {
+	return len(slices.DeleteFunc(slices.Clone(c.Silent), func(n *topology.Process) bool { return n.Site != site }))
+}
+
+// Conclusive is nil if no volume can have escaped a census of all sites. A volume fills PerSite
+// nodes in each of three sites or more. So if just one site has that many silent nodes, and one
+// more was erased, it is still seen.
+func (c Census) Conclusive(cluster *topology.Cluster) error {
+	var hidden []string
+	for _, site := range cluster.Sites {
+		if c.SilentIn(site.ID) >= cluster.PerSite {
+			hidden = append(hidden, site.Name)
+		}
+	}
+	if len(hidden) > 1 {
+		return fmt.Errorf("%d nodes do not answer, too many in each of the sites %v", len(c.Silent), hidden)
+	}
+	return nil
+}

@@ -1,0 +1,285 @@
+// Package gather runs plans: it fetches the pieces that a plan asks for and computes its outputs.
+//
+// Reads, repairs, drains and rebalancing all come through here. When a helper fails, stalls or
+// lacks a stripe, the stripes concerned are planned again with the pieces in hand, so nothing is
+// fetched twice. A stripe's trouble never holds up the rest of its batch. Callers check the outputs.
+package gather
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+const maxRounds = 16
+
+// secondChance is how much longer a helper gets when it has stalled before and is asked again.
+var secondChance = [...]time.Duration{pace.Foreground: 5 * time.Second, pace.Repair: time.Minute}
+
+// Gatherer runs plans in one process.
+type Gatherer struct {
+	Site    topology.SiteID
+	Cluster func() *topology.Cluster
+	Near    *Site
+	// Far asks another site, through the gateways.
+	Far func(context.Context, *protocol.SumRequest) (*protocol.Pieces, error)
+}
+
+// Task is the same outputs of several stripes of one volume.
+type Task struct {
+	Volume *volume.Volume
+	Batch  protocol.Batch
+	Plan   func(code.Situation) (*code.Plan, error)
+	Out    [][]byte // for each cut, where its output rows go
+
+	Unusable code.Set // never asked
+	Down     code.Set // asked only if there is no other way
+	Slow     code.Set // avoided by reads, and by repair where that sends no more across the links
+	Patience time.Duration
+}
+
+// Result is how a task went.
+type Result struct {
+	Errs      []error  // by cut
+	Manifests [][]byte // by cut, if the batch asked for them
+	Asked     code.Set
+	Troubled  code.Set // helpers that failed or stalled
+	NearBytes int      // received from this site's nodes
+}
+
+// group is cuts that have had the same luck so far, and so share a plan.
+type group struct {
+	cuts  []int
+	lacks code.Set
+	have  []*code.Source
+}
+
+type run struct {
+	*Gatherer
+	Task
+	prices code.Prices
+	rows   [][][]byte // by cut: the rows of its group's sources in hand
+
+	mu     sync.Mutex // guards what follows, and the task's three sets
+	result Result
+	held   []*protocol.Pieces
+	cause  error
+}
+
+// Run fills the task's outputs.
+func (g *Gatherer) Run(ctx context.Context, t Task) Result {
+	n := len(t.Batch.Cuts)
+	r := &run{Gatherer: g, Task: t, prices: t.Volume.Prices(g.Cluster()), rows: make([][][]byte, n)}
+	r.Batch.Volume, r.Batch.Parts = t.Volume.ID, t.Volume.Code().Parts()
+	r.result = Result{Errs: make([]error, n), Manifests: make([][]byte, n)}
+	all := group{cuts: make([]int, n)}
+	for i := range n {
+		all.cuts[i] = i
+	}
+	r.complete(ctx, all, maxRounds)
+	for _, p := range r.held {
+		p.Release()
+	}
+	return r.result
+}
+
+// complete fetches one round of pieces for a group, and then starts over for those that still need more.
+func (r *run) complete(ctx context.Context, g group, rounds int) {
+	plan, err := r.plan(g)
+	if err == nil && rounds == 0 {
+		err = errors.New("helpers kept failing")
+	}
+	if err = errors.Join(ctx.Err(), err); err != nil {
+		for _, cut := range g.cuts {
+			r.result.Errs[cut] = errors.Join(err, r.cause)
+		}
+		return
+	}
+	deliveries := make([]delivery, len(plan.Sources))
+	herald, down := r.herald(plan.Sources, g), r.Down
+	var wg sync.WaitGroup
+	for i, source := range plan.Sources {
+		fetch := func() { deliveries[i] = r.fetch(ctx, source, g.cuts, i == herald, down) }
+		if i == len(plan.Sources)-1 {
+			fetch()
+		} else {
+			wg.Go(fetch)
+		}
+	}
+	wg.Wait()
+
+	var unlucky []group
+	for at, cut := range g.cuts {
+		next := group{lacks: g.lacks, have: slices.Clip(g.have)}
+		for i, d := range deliveries {
+			next.lacks = next.lacks.Union(d.lacks[at])
+			if d.byCut != nil && d.byCut[at] != nil {
+				next.have = append(next.have, plan.Sources[i])
+				r.rows[cut] = append(r.rows[cut], buffer.Rows(d.byCut[at], plan.Sources[i].Rows())...)
+			}
+		}
+		if len(next.have) == len(g.have)+len(plan.Sources) {
+			plan.Finish.Run(buffer.Rows(r.Out[cut], plan.Finish.Outputs()), r.rows[cut])
+		} else {
+			unlucky = join(unlucky, next, cut)
+		}
+	}
+	for _, next := range unlucky {
+		r.complete(ctx, next, rounds-1)
+	}
+}
+
+func join(groups []group, like group, cut int) []group {
+	i := slices.IndexFunc(groups, func(g group) bool { return g.lacks == like.lacks && slices.Equal(g.have, like.have) })
+	if i < 0 {
+		i, groups = len(groups), append(groups, like)
+	}
+	groups[i].cuts = append(groups[i].cuts, cut)
+	return groups
+}
+
+// plan does without doubtful helpers as far as it can.
+func (r *run) plan(g group) (*code.Plan, error) {
+	without := func(doubtful code.Set) (*code.Plan, error) {
+		return r.Plan(code.Situation{
+			Site: r.Volume.Index(r.Site), Unusable: r.Unusable.Union(g.lacks).Union(doubtful), Prices: r.prices, Have: g.have,
+		})
+	}
+	plan, err := without(r.Down)
+	if err != nil && !r.Down.Empty() {
+		return without(code.Set{})
+	}
+	if err != nil || r.Slow.Intersect(Helpers(plan.Sources...)).Empty() {
+		return plan, err
+	}
+	quick, err := without(r.Down.Union(r.Slow))
+	if err == nil && (r.Batch.Class == pace.Foreground || quick.Cost.CrossSite <= plan.Cost.CrossSite+1e-9) {
+		return quick, nil
+	}
+	return plan, nil
+}
+
+// Helpers are the positions that some sources read.
+func Helpers(sources ...*code.Source) (s code.Set) {
+	for _, source := range sources {
+		for _, h := range source.Helpers {
+			s = s.With(h.Position)
+		}
+	}
+	return s
+}
+
+// herald picks the source that also sends the manifests, in this site if possible, or gives -1.
+func (r *run) herald(sources []*code.Source, g group) int {
+	if !r.Batch.Manifests || !slices.ContainsFunc(g.cuts, func(cut int) bool { return r.result.Manifests[cut] == nil }) {
+		return -1
+	}
+	return max(0, slices.IndexFunc(sources, func(s *code.Source) bool { return r.Volume.Sites[s.Site] == r.Site }))
+}
+
+// delivery is what one source gave for the cuts of a group.
+type delivery struct {
+	byCut [][]byte
+	lacks map[int]code.Set
+}
+
+// fetch asks one source. wasDown is what had been given up on when it was planned.
+func (r *run) fetch(ctx context.Context, source *code.Source, cuts []int, manifests bool, wasDown code.Set) delivery {
+	q, err := r.request(source, cuts, manifests)
+	var pieces *protocol.Pieces
+	var near int
+	switch {
+	case err != nil:
+	case q.From == r.Site:
+		pieces, near, err = r.Near.Sum(ctx, q)
+	default:
+		pieces, err = r.Far(ctx, q)
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	helpers := Helpers(source)
+	r.result.Asked = r.result.Asked.Union(helpers)
+	r.result.NearBytes += near
+	var d delivery
+	if err == nil {
+		r.held = append(r.held, pieces)
+		d.byCut, err = pieces.Split(&q.Batch, q.Source, source.Rows())
+	}
+	if err != nil {
+		// The site may only have been late. If there is no other way, it gets a second chance.
+		site := r.Volume.Positions(q.From)
+		if r.cause = err; site.Minus(wasDown).Empty() {
+			r.Unusable = r.Unusable.Union(site)
+		}
+		r.Down = r.Down.Union(site)
+		return delivery{}
+	}
+	r.demote(among(helpers, pieces.Failed...), among(helpers, pieces.Stalled...))
+	for _, l := range pieces.Lacks {
+		if d.lacks == nil {
+			d.lacks = make(map[int]code.Set)
+		}
+		d.lacks[l.Cut] = d.lacks[l.Cut].Union(among(helpers, l.Position))
+	}
+	for at, cut := range cuts {
+		if manifests && d.byCut[at] != nil {
+			r.result.Manifests[cut] = pieces.Manifests[at]
+		}
+	}
+	return d
+}
+
+// among keeps the positions, named by another process, that are in s.
+func among(s code.Set, positions ...code.Position) (kept code.Set) {
+	for p := range s.All() {
+		if slices.Contains(positions, p) {
+			kept = kept.With(p)
+		}
+	}
+	return kept
+}
+
+// demote gives up on helpers that failed, and on those that stalled on their second chance.
+func (r *run) demote(failed, stalled code.Set) {
+	if troubled := failed.Union(stalled); !troubled.Empty() {
+		r.cause = fmt.Errorf("no answer from positions %v of volume %d", troubled, r.Volume.ID)
+		r.result.Troubled = r.result.Troubled.Union(troubled)
+	}
+	r.Unusable = r.Unusable.Union(failed).Union(stalled.Intersect(r.Down))
+	if r.Batch.Class != pace.Foreground {
+		// One stall is no reason to pay for a dearer plan.
+		stalled, r.Slow = stalled.Intersect(r.Slow), r.Slow.Union(stalled)
+	}
+	r.Down = r.Down.Union(stalled)
+}
+
+func (r *run) request(source *code.Source, cuts []int, manifests bool) (*protocol.SumRequest, error) {
+	recipe, err := source.MarshalBinary()
+	q := &protocol.SumRequest{
+		Batch: r.Batch, Source: recipe, From: r.Volume.Sites[source.Site], To: r.Site, Patience: r.Patience,
+	}
+	q.Batch.Manifests, q.Batch.Cuts = manifests, make([]protocol.Cut, len(cuts))
+	for i, cut := range cuts {
+		q.Batch.Cuts[i] = r.Batch.Cuts[cut]
+	}
+	for _, h := range source.Helpers {
+		q.Nodes = append(q.Nodes, r.Volume.Nodes[h.Position])
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.Down.Union(r.Slow).Intersect(Helpers(source)).Empty() {
+		q.Patience += secondChance[r.Batch.Class.Queue()]
+	}
+	return q, err
+}

@@ -1,0 +1,171 @@
+package gather
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+// Help asks one node of this site for its pieces.
+type Help func(context.Context, topology.NodeID, *protocol.HelpRequest) (*protocol.Pieces, error)
+
+// OverWire is the Help of a running process.
+func OverWire(client *wire.Client) Help {
+	return func(ctx context.Context, id topology.NodeID, q *protocol.HelpRequest) (*protocol.Pieces, error) {
+		return protocol.Help.CallNode(ctx, client, wire.Bulk, id, q)
+	}
+}
+
+// Site asks the helpers of its own site, and adds their pieces up.
+type Site struct {
+	help     Help
+	patience [2][2]pace.Patience // by class, and by whether the pieces are large
+}
+
+const largePieces = 256 << 10
+
+// NewSite returns a Site that reaches its nodes by help.
+func NewSite(help Help) *Site {
+	s := &Site{help: help}
+	s.patience[pace.Foreground][0].Least = 60 * time.Millisecond
+	s.patience[pace.Foreground][1].Least = 150 * time.Millisecond
+	// Repair queues behind clients by design, so a late helper is most likely just busy.
+	s.patience[pace.Repair][0].Least = 10 * time.Second
+	s.patience[pace.Repair][1].Least = 10 * time.Second
+	return s
+}
+
+// Memory is how many bytes Sum holds for a request, which it checks.
+func Memory(q *protocol.SumRequest) (int, error) {
+	source, err := code.ParseSource(q.Source)
+	if err != nil {
+		return 0, err
+	}
+	if len(q.Nodes) != len(source.Helpers) {
+		return 0, fmt.Errorf("%d nodes for %d helpers", len(q.Nodes), len(source.Helpers))
+	}
+	rows := source.Rows()
+	for _, h := range source.Helpers {
+		rows += h.Rows()
+	}
+	return rows * q.Batch.RowBytes(), q.Batch.Validate(rows)
+}
+
+// Sum gives this site's part in a plan, and the bytes that its helpers sent for it.
+func (s *Site) Sum(ctx context.Context, q *protocol.SumRequest) (sum *protocol.Pieces, received int, err error) {
+	if _, err := Memory(q); err != nil {
+		return nil, 0, err
+	}
+	source, _ := code.ParseSource(q.Source)
+	terms := make([]term, len(source.Helpers))
+	var wg sync.WaitGroup
+	for i := 1; i < len(terms); i++ {
+		wg.Go(func() { terms[i] = s.ask(ctx, q, i, source.Helpers[i]) })
+	}
+	terms[0] = s.ask(ctx, q, 0, source.Helpers[0])
+	wg.Wait()
+
+	sum = &protocol.Pieces{Tag: q.Batch.Tag(q.Source)}
+	for i, t := range terms {
+		switch position := source.Helpers[i].Position; {
+		case t.stalled:
+			sum.Stalled = append(sum.Stalled, position)
+		case t.pieces == nil:
+			sum.Failed = append(sum.Failed, position)
+		default:
+			received += t.pieces.Len()
+			for _, l := range t.pieces.Lacks {
+				sum.Lacks = append(sum.Lacks, protocol.Lack{Cut: l.Cut, Position: position})
+			}
+		}
+	}
+	if len(sum.Failed)+len(sum.Stalled) == 0 {
+		sum.Manifests = terms[0].pieces.Manifests
+		if len(terms) == 1 && source.Sum == nil {
+			sum.Payload = terms[0].pieces.Payload
+			return sum, received, nil
+		}
+		add(sum, source, terms)
+	}
+	for _, t := range terms {
+		if t.pieces != nil {
+			t.pieces.Release()
+		}
+	}
+	return sum, received, nil
+}
+
+// term is one helper's answer.
+type term struct {
+	pieces  *protocol.Pieces // nil if it failed or stalled
+	byCut   [][]byte
+	stalled bool
+}
+
+func (s *Site) ask(ctx context.Context, q *protocol.SumRequest, i int, h *code.Helper) term {
+	recipe, err := h.MarshalBinary()
+	if err != nil {
+		return term{}
+	}
+	request := &protocol.HelpRequest{Batch: q.Batch, Helper: recipe}
+	request.Batch.Manifests = q.Batch.Manifests && i == 0
+
+	usual := &s.patience[q.Batch.Class.Queue()][min(1, len(h.Parts)*q.Batch.RowBytes()/largePieces)]
+	limited, cancel := context.WithTimeout(ctx, usual.Limit()+q.Patience)
+	defer cancel()
+	start := time.Now()
+	pieces, err := s.help(limited, q.Nodes[i], request)
+	stalled := err != nil && limited.Err() != nil
+	if ctx.Err() == nil && (err == nil || stalled) {
+		usual.Observe(time.Since(start))
+	}
+	if err != nil {
+		return term{stalled: stalled}
+	}
+	byCut, err := pieces.Split(&request.Batch, recipe, h.Rows())
+	if err != nil || len(pieces.Failed)+len(pieces.Stalled) > 0 {
+		pieces.Release()
+		return term{}
+	}
+	return term{pieces: pieces, byCut: byCut}
+}
+
+// add fills in the payload for every cut that no helper lacks.
+func add(sum *protocol.Pieces, source *code.Source, terms []term) {
+	var complete []int
+	size := 0
+	for cut, first := range terms[0].byCut {
+		if !slices.ContainsFunc(terms, func(t term) bool { return t.byCut[cut] == nil }) {
+			complete = append(complete, cut)
+			size += len(first) / source.Helpers[0].Rows() * source.Rows()
+		}
+	}
+	free := sum.Borrow(size)
+	sum.Chunks = [][]byte{free}
+	var in [][]byte
+	for _, cut := range complete {
+		in = in[:0]
+		for i, t := range terms {
+			in = append(in, buffer.Rows(t.byCut[cut], source.Helpers[i].Rows())...)
+		}
+		n := len(in[0]) * source.Rows()
+		out := buffer.Rows(free[:n], source.Rows())
+		free = free[n:]
+		if source.Sum != nil {
+			source.Sum.Run(out, in)
+			continue
+		}
+		for i := range out {
+			copy(out[i], in[i])
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package pki
+
+import (
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+// All as the window of Renew renews every certificate, however new.
+const All = 2 * certificateLife
+
+const parallelIssues = 32 // each waits for the disk
+
+// Issued describes a certificate that was just written.
+type Issued struct {
+	Name    string    `json:"name"`
+	File    string    `json:"file"`
+	Expires time.Time `json:"expires"`
+}
+
+// Init makes whatever the cluster still lacks: the authorities, the first S3 key, and certificates for its
+// processes and for operators. It replaces no key that works. Without https, gateways serve plain HTTP.
+func Init(clusterFile string, c *topology.Cluster, https bool) ([]Issued, error) {
+	f := folderOf(clusterFile)
+	purposes := []purpose{forCluster, forEtcd}
+	if https {
+		purposes = append(purposes, forS3)
+	}
+	for _, p := range purposes {
+		if missing(f.trust(p)) {
+			if err := f.createAuthority(c.Name, p); err != nil {
+				return nil, err
+			}
+		}
+	}
+	issued, err := Renew(clusterFile, c, 0)
+	if err == nil && missing(f.rootKey()) {
+		err = f.createRootKey()
+	}
+	return issued, err
+}
+
+// Renew issues, each with a new key, the certificates that are missing, that no longer fit their process's
+// role or hosts, or that expire within the window. It leaves alone those that the user's own authority signed.
+func Renew(clusterFile string, c *topology.Cluster, window time.Duration) ([]Issued, error) {
+	f := folderOf(clusterFile)
+	var authorities []*authority
+	for _, p := range []purpose{forCluster, forEtcd, forS3} {
+		if p != forCluster && missing(f.signer(p)) {
+			continue // plain HTTP, or the user's own etcd authority
+		}
+		a, err := f.loadAuthority(p)
+		if err != nil {
+			return nil, err
+		}
+		authorities = append(authorities, a)
+	}
+	issued := []Issued{}
+	var g errgroup.Group
+	g.SetLimit(parallelIssues)
+	now := time.Now()
+	for _, p := range append(c.Processes(), &topology.Process{Name: string(topology.Admin), Role: topology.Admin}) {
+		for _, a := range authorities {
+			path, want := f.pair(p.Name, a.purpose), templateFor(p, a.purpose, now)
+			if want != nil && a.due(path, want, now.Add(window)) {
+				issued = append(issued, Issued{Name: p.Name, File: path, Expires: want.NotAfter})
+				g.Go(func() error { return a.issue(path, want) })
+			}
+		}
+	}
+	return issued, g.Wait()
+}
+
+// due reports whether the certificate at path should be replaced with one like want.
+func (a *authority) due(path string, want *x509.Certificate, validUntil time.Time) bool {
+	have, err := readCertificate(path)
+	if err != nil {
+		return !os.IsPermission(err)
+	}
+	if have.CheckSignatureFrom(a.cert) != nil {
+		// Under our authority's name it is left over from an earlier authority, and useless.
+		return have.Issuer.String() == a.cert.Subject.String()
+	}
+	return have.NotAfter.Before(validUntil) || have.Subject.String() != want.Subject.String() ||
+		!slices.Equal(have.DNSNames, want.DNSNames) || !slices.EqualFunc(have.IPAddresses, want.IPAddresses, net.IP.Equal)
+}
+
+// templateFor describes a process's certificate for a purpose, or returns nil if it must not have one.
+func templateFor(p *topology.Process, use purpose, now time.Time) *x509.Certificate {
+	t := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: p.Name, OrganizationalUnit: []string{string(p.Role)}},
+		NotBefore: now.Add(-clockSkew), NotAfter: now.Add(certificateLife).Truncate(time.Second),
+	}
+	switch {
+	case use == forCluster:
+		t.DNSNames = []string{p.Name}
+	case use == forEtcd && p.Role == topology.Meta:
+		t.DNSNames = []string{p.Name}
+		addHosts(t, p.Addr, p.PeerAddr)
+	case use == forEtcd && p.Role != topology.Node:
+		t.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	case use == forS3 && p.Role == topology.Gateway:
+		t.ExtKeyUsage, t.KeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}, x509.KeyUsageDigitalSignature
+		t.DNSNames = []string{p.Name}
+		addHosts(t, p.S3Addr, p.Addr)
+	default:
+		return nil
+	}
+	return t
+}
+
+func addHosts(t *x509.Certificate, addrs ...string) {
+	for _, addr := range addrs {
+		host, _, _ := net.SplitHostPort(addr)
+		switch ip := net.ParseIP(host); {
+		case ip == nil && host != "" && !slices.Contains(t.DNSNames, host):
+			t.DNSNames = append(t.DNSNames, host)
+		case ip != nil && !ip.IsUnspecified() && !slices.ContainsFunc(t.IPAddresses, ip.Equal):
+			t.IPAddresses = append(t.IPAddresses, ip)
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// Boot is drawn at random when a process starts. A node cannot tell that its disk is an old copy,
+// so with a new Boot none of its slots counts until it has been compared with its peers'.
+type Boot uint64
+
+// Meter is one process's share of the repair totals.
+type Meter struct {
+	Boot           Boot
+	report.Reading               // since the process started
+	Recorded       report.Totals // as much of it as is in the cluster map, which is where a newly elected healer starts
+}
+
+// Receipt tells a process which of its readings is part of the totals in the cluster map.
+type Receipt struct {
+	Boot  Boot         `cbor:",omitzero"`
+	Offer report.Offer `cbor:",omitzero"` // to the process with that boot
+	Saved report.Mark
+}
+
+// ReadMeter answers a poll of the process with this boot.
+func ReadMeter(boot Boot, c *report.Counter, r Receipt) Meter {
+	if r.Boot != boot {
+		r.Offer = report.Offer{}
+	}
+	now, recorded := c.Poll(r.Offer, r.Saved)
+	return Meter{boot, now, recorded}
+}
+
+// Damage counts, for each volume, the times that a node found a fragment bad.
+type Damage map[volume.ID]uint64
+
+// NodePoll is a healer's heartbeat to a node.
+type NodePoll struct {
+	Receipt Receipt `cbor:",omitzero"`
+	Mended  Damage  // the node forgets these, unless it has found more
+	Strays  []Stray // slots to delete
+}
+
+// Stray is a slot in which the node had no part at the given epoch.
+type Stray struct {
+	_     struct{} `cbor:",toarray"`
+	Slot  volume.Slot
+	Epoch volume.Epoch
+}
+
+// NodeState is a node's answer to it.
+type NodeState struct {
+	Meter
+	Used, Room int64
+	Full       bool   // it refuses writes
+	Broken     string // why its disk cannot be written at all
+	Slots      []SlotUsage
+	Damage     Damage
+	DiskWait   time.Duration // for which its disk has held repair back, since it started
+}
+
+// SlotUsage is what a node has in one slot.
+type SlotUsage struct {
+	_              struct{} `cbor:",toarray"`
+	Slot           volume.Slot
+	Stripes, Bytes int64
+}
+
+// GatewayPoll is a healer's heartbeat to a gateway.
+type GatewayPoll struct {
+	Receipt  Receipt `cbor:",omitzero"`
+	View     placement.View
+	Gateways int  // that answer in this site, and so share its links' budgets
+	First    bool `cbor:",omitzero"` // of those, in the order of the cluster file
+}
+
+// GatewayState is a gateway's answer to it.
+type GatewayState struct {
+	Meter
+	Views    map[topology.SiteID]placement.View // of the other sites that it can reach
+	Sent     []Traffic                          // by receiving site
+	LinkWait time.Duration                      // for which its links have held repair back, since it started
+}
+
+// Traffic is the bytes sent over one link.
+type Traffic struct {
+	_                  struct{} `cbor:",toarray"`
+	Foreground, Repair int64
+}
+
+// StatusRequest asks how things are right now.
+type StatusRequest struct {
+	_      struct{} `cbor:",toarray"`
+	Detail bool
+	Save   bool // make the totals durable first
+}
+
+// Busy is the share of time for which a disk or link must hold repair back to count as its limit.
+const Busy = 0.25
+
+// SiteReport is one site's part of the status.
+type SiteReport struct {
+	_      struct{} `cbor:",toarray"`
+	Site   report.Site
+	Repair report.Repair
+	Sent   []Traffic
+	// The share of the last seconds for which the busiest link and disk held repair back.
+	LinkBusy, DiskBusy float32
+	Volumes            []VolumeReport // those that hold anything, or may
+}
+
+// VolumeReport is the state of one site's slots of a volume.
+type VolumeReport struct {
+	_              struct{} `cbor:",toarray"`
+	Volume         volume.ID
+	Stripes, Bytes int64  // in the fullest slot
+	Missing        []byte // positions
+}

@@ -1,0 +1,157 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+// Bounds on one request for pieces.
+const (
+	MaxCuts       = 1024
+	MaxPieceBytes = 48 << 20
+	maxPartSize   = 16 << 20
+	maxParts      = 1 << 12
+)
+
+// Cut picks the same bytes out of every part of one stripe.
+type Cut struct {
+	_                        struct{} `cbor:",toarray"`
+	Stripe                   stripe.ID
+	PartSize, Offset, Length uint32
+}
+
+// Batch is what the helpers of one plan are all asked about.
+type Batch struct {
+	_         struct{} `cbor:",toarray"`
+	Class     pace.Class
+	Volume    volume.ID
+	Parts     int // in each fragment
+	Cuts      []Cut
+	Manifests bool // send each stripe's manifest too
+	Check     bool // first test each fragment against its digest, because someone gave a wrong piece
+}
+
+// RowBytes is the size of one row of every cut.
+func (b *Batch) RowBytes() (n int) {
+	for _, c := range b.Cuts {
+		n += int(c.Length)
+	}
+	return n
+}
+
+// Validate checks a batch from another process, of which this many rows will be in memory.
+func (b *Batch) Validate(rows int) error {
+	if len(b.Cuts) > MaxCuts || b.Parts < 1 || b.Parts > maxParts || b.Class > pace.Recode {
+		return errors.New("a batch is out of bounds")
+	}
+	for _, c := range b.Cuts {
+		if c.Length == 0 || int(c.PartSize)*b.Parts > maxPartSize || int(c.Offset)+int(c.Length) > int(c.PartSize) {
+			return errors.New("a cut lies outside its part")
+		}
+	}
+	if rows*b.RowBytes() > MaxPieceBytes {
+		return errors.New("a batch is too large")
+	}
+	return nil
+}
+
+// Tag names the pieces that a helper or a site makes of the batch by following the recipe, which
+// includes its positions.
+func (b *Batch) Tag(recipe []byte) uint64 {
+	named := binary.BigEndian.AppendUint32(slices.Clip(recipe), uint32(b.Volume))
+	for _, c := range b.Cuts {
+		named = append(named, c.Stripe[:]...)
+		named = binary.BigEndian.AppendUint64(named, uint64(c.Offset)<<32|uint64(c.Length))
+	}
+	return xxh3.Hash(named)
+}
+
+// HelpRequest asks a node for its part in a plan.
+type HelpRequest struct {
+	_      struct{} `cbor:",toarray"`
+	Batch  Batch
+	Helper []byte // a code.Helper
+}
+
+// SumRequest asks a site for its part in a plan.
+type SumRequest struct {
+	_        struct{} `cbor:",toarray"`
+	Batch    Batch
+	Source   []byte            // a code.Source
+	Nodes    []topology.NodeID // one for each of its helpers
+	From, To topology.SiteID   // the helpers' site, and the asker's
+	// Patience is how long to wait for a helper, beyond what is usual where the helper is.
+	Patience time.Duration
+}
+
+// Pieces answers both. The payload has the rows of each cut in turn, leaving out those that some
+// helper lacks. If a helper failed or stalled, there is no payload.
+type Pieces struct {
+	_            struct{} `cbor:",toarray"`
+	wire.Payload `cbor:"-"`
+	Tag          uint64
+	Failed       []code.Position
+	Stalled      []code.Position
+	Lacks        []Lack
+	Manifests    [][]byte // by cut
+}
+
+// Lack says that a helper has no good fragment of one stripe.
+type Lack struct {
+	_        struct{} `cbor:",toarray"`
+	Cut      int
+	Position code.Position
+}
+
+// Split checks that these are the pieces that were asked for, and gives each cut's bytes, or nil
+// for one that is not there.
+func (p *Pieces) Split(b *Batch, recipe []byte, rows int) ([][]byte, error) {
+	if p.Tag != b.Tag(recipe) {
+		return nil, errors.New("pieces were made for another stripe, position or plan")
+	}
+	byCut := make([][]byte, len(b.Cuts))
+	if len(p.Failed)+len(p.Stalled) > 0 {
+		return byCut, nil
+	}
+	malformed := errors.New("pieces do not have the shape that was asked for")
+	lacking := make([]bool, len(b.Cuts))
+	for _, l := range p.Lacks {
+		if l.Cut < 0 || l.Cut >= len(b.Cuts) {
+			return nil, malformed
+		}
+		lacking[l.Cut] = true
+	}
+	if b.Manifests && len(p.Manifests) != len(b.Cuts) {
+		return nil, malformed
+	}
+	var chunk []byte
+	chunks := p.Chunks
+	for i, c := range b.Cuts {
+		if lacking[i] {
+			continue
+		}
+		for len(chunk) == 0 && len(chunks) > 0 {
+			chunk, chunks = chunks[0], chunks[1:]
+		}
+		size := rows * int(c.Length)
+		if len(chunk) < size {
+			return nil, malformed
+		}
+		byCut[i], chunk = chunk[:size:size], chunk[size:]
+	}
+	if len(chunk) > 0 || slices.ContainsFunc(chunks, func(c []byte) bool { return len(c) > 0 }) {
+		return nil, malformed
+	}
+	return byCut, nil
+}

@@ -1,0 +1,196 @@
+// Package protocol lists every call that one process makes to another, and who may make it.
+//
+// Nodes never start a conversation outside their site, and can ask a gateway for nothing but pieces.
+package protocol
+
+import (
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const (
+	node    = topology.Node
+	gateway = topology.Gateway
+	healer  = topology.Healer
+	admin   = topology.Admin
+)
+
+func endpoint[Q, A any](name string, callers ...topology.Role) wire.Endpoint[Q, A] {
+	return wire.Endpoint[Q, A]{Name: name, Callers: callers}
+}
+
+// What a node answers.
+var (
+	Write    = endpoint[WriteRequest, Outcome]("write", gateway)
+	Install  = endpoint[InstallRequest, wire.Empty]("install", node)
+	Help     = endpoint[HelpRequest, Pieces]("help", gateway, node, admin)
+	List     = endpoint[ListRequest, Listing]("list", gateway, healer, admin)
+	Manifest = endpoint[ManifestRequest, []byte]("manifest", admin)
+	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
+	Free     = endpoint[FreeRequest, wire.Empty]("free", healer)
+	Ping     = endpoint[wire.Empty, wire.Empty]("ping", healer)
+	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
+)
+
+// What a gateway answers.
+var (
+	Spread      = endpoint[SpreadRequest, Spreading]("spread", gateway)
+	Sum         = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
+	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
+	Survey      = endpoint[SurveyRequest, SurveyAnswer]("survey", healer)
+	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer)
+	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
+	Status      = endpoint[StatusRequest, report.Status]("status", admin)
+)
+
+// SiteStatus is what a healer answers, while it leads.
+var SiteStatus = endpoint[StatusRequest, SiteReport]("site-status", gateway)
+
+// WriteRequest stores a client's fragment, which is the payload.
+type WriteRequest struct {
+	_            struct{} `cbor:",toarray"`
+	wire.Payload `cbor:"-"`
+	Slot         volume.Slot
+	Epoch        volume.Epoch
+	Manifest     []byte
+	Class        pace.Class
+}
+
+// Outcome is what became of one fragment of a write.
+type Outcome uint8
+
+// The outcomes. The zero value is not success.
+const (
+	Failed Outcome = iota
+	Durable
+	Sealed
+	Full
+	Stalled
+)
+
+// SpreadRequest stores one site's fragments of a stripe. The payload is the site's share, from
+// which its gateway makes the rest.
+type SpreadRequest struct {
+	_            struct{} `cbor:",toarray"`
+	wire.Payload `cbor:"-"`
+	Volume       volume.ID
+	Epoch        volume.Epoch
+	Index        int // the code's number for the site
+	Nodes        []topology.NodeID
+	Manifest     []byte
+	Patience     time.Duration // as in SumRequest
+	Class        pace.Class
+}
+
+// Spreading has an outcome for each node.
+type Spreading struct {
+	_        struct{} `cbor:",toarray"`
+	Outcomes []Outcome
+}
+
+// BlocksRequest asks a gateway of the same site for blocks First to Last of an extent, through its cache.
+type BlocksRequest struct {
+	_           struct{} `cbor:",toarray"`
+	Extent      stripe.Extent
+	First, Last int
+}
+
+// Framed is blocks as they lie in their stripe, each with its checksum.
+type Framed struct {
+	_            struct{} `cbor:",toarray"`
+	wire.Payload `cbor:"-"`
+}
+
+// InstallRequest hands rebuilt fragments, laid end to end, to the node that is to hold them.
+type InstallRequest struct {
+	_            struct{} `cbor:",toarray"`
+	wire.Payload `cbor:"-"`
+	Slot         volume.Slot
+	Parts        int
+	Manifests    [][]byte
+}
+
+// ListRequest seals a slot's volume, unless the epoch is zero, and then lists the slot.
+type ListRequest struct {
+	_     struct{} `cbor:",toarray"`
+	Slot  volume.Slot
+	Epoch volume.Epoch
+	After stripe.ID
+}
+
+// ListPage is the length of a listing that does not reach the slot's end.
+const ListPage = 4096
+
+// Listing is a slot's stripes in order.
+type Listing struct {
+	_       struct{} `cbor:",toarray"`
+	Entries []stripe.Entry
+}
+
+// ManifestRequest asks what a stored fragment is, when no map says so.
+type ManifestRequest struct {
+	Slot   volume.Slot
+	Stripe stripe.ID
+}
+
+// Holder is a node with the position that it is asked about.
+type Holder struct {
+	_        struct{} `cbor:",toarray"`
+	Position code.Position
+	Node     topology.NodeID
+}
+
+// SurveyRequest has another site seal and list its slots of a volume, and say what it has in
+// (After, Through] that the asker may not.
+type SurveyRequest struct {
+	_              struct{} `cbor:",toarray"`
+	Volume         volume.ID
+	Epoch          volume.Epoch
+	First          code.Position
+	Nodes          []topology.NodeID // from position First on
+	After, Through []byte            // stripe ids; empty for the two ends
+	Digests        []uint64          // of the asker's list, by bucket
+	Thorough       bool              // wait for slow nodes too
+}
+
+// SurveyAnswer has the entries of the buckets that differ.
+type SurveyAnswer struct {
+	_       struct{} `cbor:",toarray"`
+	Reached code.Set
+	Through []byte // earlier than asked, if the lists were too long
+	Entries []stripe.Entry
+}
+
+// IntakeBytes is how many bytes of pieces a node holds for the batches that it leads. Further batches wait.
+const IntakeBytes = 72 << 20
+
+// RebuildRequest has a node make the wanted fragments of some stripes, and get each to its holder.
+type RebuildRequest struct {
+	Volume   *volume.Volume
+	Wanted   []Holder // in position order
+	Stripes  []stripe.Entry
+	Unusable code.Set // a wanted position that is not among these is copied
+	Slow     code.Set
+	Gateways []string // of the node's site, that answer
+}
+
+// Rebuilt lists the stripes that could not be rebuilt. All others are durable on their holders.
+type Rebuilt struct {
+	Failed  []stripe.ID
+	Reason  string
+	DiskLag time.Duration // for which the node's latest write queued at its disk
+}
+
+// FreeRequest deletes stripes that the catalog has recorded as dead.
+type FreeRequest struct {
+	Slot    volume.Slot
+	Stripes []stripe.ID
+}

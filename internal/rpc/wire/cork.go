@@ -1,0 +1,94 @@
+package wire
+
+import (
+	"cmp"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+)
+
+const (
+	fullRecord = 16 << 10
+	corkSize   = 192 << 10
+	corkDelay  = 500 * time.Microsecond
+)
+
+// corked lies under TLS, which makes a system call for each record of 16 KiB, and so wakes the
+// receiver for each. A full record is nearly always followed by more, so it is held back until a
+// short one comes, or for corkDelay at most.
+type corked struct {
+	net.Conn
+	mu      sync.Mutex
+	held    []byte
+	holding bool // see together
+	timer   *time.Timer
+	err     error
+}
+
+// together holds back all that write writes, short records too, for a writer that knows where its message ends.
+func (c *corked) together(write func() error) error {
+	c.mu.Lock()
+	c.holding = true
+	c.mu.Unlock()
+	err := write()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.holding = false
+	c.flush()
+	return cmp.Or(err, c.err)
+}
+
+func (c *corked) Write(record []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.held)+len(record) > corkSize {
+		c.flush()
+	}
+	last := len(record) < fullRecord && !c.holding
+	switch {
+	case c.err != nil:
+		return 0, c.err
+	case c.held == nil && (last || len(record) > corkSize):
+		return c.Conn.Write(record)
+	case c.held == nil:
+		if c.held = buffer.Get(corkSize)[:0]; !c.holding {
+			c.timer = time.AfterFunc(corkDelay, c.expire)
+		}
+	}
+	if c.held = append(c.held, record...); last {
+		c.flush()
+	}
+	return len(record), c.err
+}
+
+func (c *corked) expire() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.flush(); c.err != nil {
+		c.Conn.Close() // the writer may be waiting for an answer by now
+	}
+}
+
+func (c *corked) flush() {
+	if c.timer != nil {
+		c.timer.Stop()
+		c.timer = nil
+	}
+	if c.held != nil {
+		_, c.err = c.Conn.Write(c.held)
+		buffer.Put(c.held)
+		c.held = nil
+	}
+}
+
+type corkedListener struct{ net.Listener }
+
+func (l corkedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &corked{Conn: conn}, nil
+}

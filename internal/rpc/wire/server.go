@@ -1,0 +1,179 @@
+package wire
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+)
+
+const (
+	inboundMemory = 64 << 20 // for the payloads of questions being handled
+	smallQuestion = 32 << 10 // these pass the queue for that memory
+	transferLimit = 10 * time.Minute
+	drainLimit    = 5 * time.Second
+)
+
+// Server answers calls.
+type Server struct {
+	cluster   func() *topology.Cluster
+	site      topology.SiteID
+	endpoints map[string]handler
+	inbound   *buffer.Budget
+}
+
+type handler struct {
+	callers []topology.Role
+	run     func(ctx context.Context, size int64, c exchange) (refusal, err error)
+}
+
+// An exchange is the server's end of one call. Reading it gives the question.
+type exchange interface {
+	io.Reader
+	SetReadDeadline(time.Time) error
+	reply(encoded) error
+}
+
+// NewServer returns a server with no endpoints, for a process in the given site.
+func NewServer(cluster func() *topology.Cluster, site topology.SiteID) *Server {
+	return &Server{cluster: cluster, site: site, endpoints: make(map[string]handler), inbound: buffer.NewBudget(inboundMemory)}
+}
+
+// Handle has s answer the endpoint with f. It must come before Serve.
+func (e Endpoint[Q, A]) Handle(s *Server, f func(context.Context, *Q) (*A, error)) {
+	s.endpoints[e.Name] = handler{e.Callers, func(ctx context.Context, size int64, c exchange) (refusal, err error) {
+		question := new(Q)
+		if err := Decode(c, size, question); err != nil {
+			return err, nil
+		}
+		defer release(question)
+		answer, err := f(ctx, question)
+		if err != nil {
+			return err, nil
+		}
+		defer release(answer)
+		m, err := encode(answer)
+		if err != nil {
+			return err, nil
+		}
+		return nil, c.reply(m)
+	}}
+}
+
+type callerKey struct{}
+
+// Caller names the process whose call a handler is serving, as its certificate does.
+func Caller(ctx context.Context) string {
+	name, _ := ctx.Value(callerKey{}).(string)
+	return name
+}
+
+// answer gives a refusal that is still to be sent, or an error if the answer broke off.
+func (s *Server) answer(ctx context.Context, name string, peer *tls.ConnectionState, size int64, c exchange) (refusal, err error) {
+	h := s.endpoints[name]
+	caller, role := pki.PeerOf(peer)
+	if !slices.Contains(h.callers, role) || !s.knows(caller, role) {
+		return fmt.Errorf("this certificate may not call %s", name), nil
+	}
+	ctx = context.WithValue(ctx, callerKey{}, caller)
+	if size > smallQuestion {
+		done, err := s.inbound.Take(ctx, int(size))
+		if err != nil {
+			return err, nil
+		}
+		defer done()
+		c.SetReadDeadline(time.Now().Add(stallLimit)) // a sender that stalls must not sit on that memory
+	}
+	return h.run(ctx, size, c)
+}
+
+// knows makes taking a process out of the cluster file revoke its certificate, and keeps nodes to their site.
+func (s *Server) knows(name string, role topology.Role) bool {
+	p := s.cluster().Process(name)
+	return role == topology.Admin || p != nil && p.Role == role && (role != topology.Node || p.Site == s.site)
+}
+
+// posted is a call that came over HTTP.
+type posted struct {
+	io.Reader
+	http.ResponseWriter
+	*http.ResponseController
+}
+
+func (p posted) reply(m encoded) error {
+	p.Header().Set("Content-Length", strconv.Itoa(m.size))
+	if m.size <= smallQuestion && m.before == nil {
+		_, err := p.Write(bytes.Join(m.chunks, nil)) // a deadline would cost HTTP/2 another hand-off
+		return err
+	}
+	return m.writeTo(p)
+}
+
+func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
+	w.Header()["Date"], w.Header()["Content-Type"] = nil, nil // bytes between sites are billed
+	refusal, err := s.answer(r.Context(), r.PathValue("name"), r.TLS, r.ContentLength, posted{r.Body, w, http.NewResponseController(w)})
+	if refusal != nil {
+		http.Error(w, refusal.Error(), http.StatusServiceUnavailable)
+	} else if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// Serve answers on l until ctx ends, and then lets the calls under way finish.
+func (s *Server) Serve(ctx context.Context, l net.Listener, id *pki.Identity, log *slog.Logger) error {
+	config, mux := id.Server(), http.NewServeMux()
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{"h2", lineProtocol}, true
+	mux.HandleFunc("POST /v1/{name}", s.servePost)
+	server := &http.Server{
+		Handler:           mux,
+		Protocols:         new(http.Protocols),
+		TLSConfig:         config,
+		ReadHeaderTimeout: 30 * time.Second,
+		ReadTimeout:       transferLimit,
+		WriteTimeout:      transferLimit,
+		IdleTimeout:       2 * farIdle,
+		MaxHeaderBytes:    4 << 10,
+		HTTP2:             http2Config(),
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+	}
+	server.Protocols.SetHTTP2(true)
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+		lineProtocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { s.serveLine(ctx, conn) },
+	}
+	drained := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		defer close(drained)
+		grace, cancel := context.WithTimeout(context.Background(), drainLimit)
+		defer cancel()
+		if server.Shutdown(grace) != nil {
+			server.Close()
+		}
+	})
+	defer stop()
+	if err := server.ServeTLS(corkedListener{l}, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	<-drained
+	return nil
+}
+
+func http2Config() *http.HTTP2Config {
+	return &http.HTTP2Config{
+		MaxConcurrentStreams:          2000,
+		MaxReadFrameSize:              256 << 10,
+		MaxReceiveBufferPerConnection: 4<<20 - 1,
+		MaxReceiveBufferPerStream:     4<<20 - 1,
+	}
+}

@@ -1,0 +1,295 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+)
+
+// p99Samples is the fewest reads from which a p99 is taken.
+const p99Samples = 400
+
+// Workload is the data that a Trial stores, and the clients' traffic while it heals.
+type Workload struct {
+	Seed      uint64
+	Data      int64
+	Sizes     load.Sizes
+	ReadRate  float64 // ranges of 64 KiB to 1 MiB, Zipf 1.1
+	WriteRate float64
+	WriteSize int64
+	SlowShare float64 // of all nodes, from the end of loading on
+	SlowBy    time.Duration
+	Cold      bool          // the fragments leave the page cache before a failure
+	Quiet     time.Duration // the length of each of the four steps that measure the quiet cluster
+}
+
+// Trial is a loaded lab whose quiet behaviour is known, ready to lose nodes.
+type Trial struct {
+	cluster  *Cluster
+	work     Workload
+	progress Progress
+	objects  []load.Object // the data set
+	written  []load.Object // acknowledged since
+	slow     []string
+	phases   uint64
+
+	uncounted  load.Record // requests that are in no Heal yet
+	loading    load.Summary
+	quiet      load.Record
+	background background
+}
+
+// NewTrial loads the data, and measures the links and the reads while nothing is wrong.
+func NewTrial(ctx context.Context, c *Cluster, w Workload, progress Progress) (*Trial, error) {
+	t := &Trial{cluster: c, work: w, progress: progress}
+	t.objects = load.Dataset(fmt.Sprintf("heal-%x", w.Seed), w.Seed, w.Data, w.Sizes)
+	loaded := c.Clients.PutAll(ctx, t.objects, batch(progress, "writing", t.objects, 4*len(c.Clients)))
+	t.loading = loaded.Summary()
+	// Flat out on one disk, etcd can miss a deadline. That is reported, but is not what is being measured.
+	var refused []load.Object
+	for _, s := range loaded {
+		if s.Err != nil {
+			refused = append(refused, s.Object)
+		}
+	}
+	if err := c.Clients.PutAll(ctx, refused, load.Batch{Workers: len(c.Clients)}).Err(); err != nil || ctx.Err() != nil {
+		return nil, fmt.Errorf("loading the data: %w", cmp.Or(ctx.Err(), err))
+	}
+
+	if t.slow = pickSlow(c.Topology, w.SlowShare, w.Seed); len(t.slow) > 0 {
+		if _, err := c.lab.Slow(w.SlowBy, t.slow...); err != nil {
+			return nil, err
+		}
+	}
+	return t, t.calibrate(ctx)
+}
+
+// calibrate runs four steps: a warm-up, two under load, and one idle.
+func (t *Trial) calibrate(ctx context.Context) error {
+	loaded := []bool{true, true, true, false}
+	if t.work.ReadRate == 0 && t.work.WriteRate == 0 {
+		loaded = []bool{false, false}
+	}
+	total := t.work.Quiet * time.Duration(len(loaded))
+	var steps []phase
+	for i, withClients := range loaded {
+		start := time.Now()
+		p, record, err := t.run(ctx, withClients, func() error { return nil }, func(*report.Status) (bool, error) {
+			spent := min(time.Since(start), t.work.Quiet)
+			t.progress(Stage{Name: "measuring the quiet cluster"}, int64(t.work.Quiet*time.Duration(i)+spent), int64(total))
+			return spent == t.work.Quiet, nil
+		})
+		if err != nil {
+			return err
+		}
+		if i > 0 {
+			steps, t.quiet = append(steps, p), append(t.quiet, record...)
+		}
+	}
+	t.background = calibrate(steps[len(steps)-1], steps[:len(steps)-1])
+	return nil
+}
+
+// run meters one phase: it starts the clients, calls begin, and polls the status until over says so.
+// No request is under way at either end, so the meter and the gateways' counters cover the same bytes.
+func (t *Trial) run(ctx context.Context, withClients bool, begin func() error,
+	over func(*report.Status) (bool, error)) (phase, load.Record, error) {
+	start, err := t.cluster.snapshot(ctx)
+	if err != nil {
+		return phase{}, nil, err
+	}
+	t.phases++
+	mix := load.Mix{
+		Seed:    t.work.Seed<<8 + t.phases,
+		Objects: t.objects, Zipf: 1.1, Range: load.Span{Min: 64 << 10, Max: 1 << 20},
+		Prefix: "live", Sizes: load.Sizes{Large: t.work.WriteSize, SmallShare: t.work.Sizes.SmallShare},
+	}
+	if withClients {
+		mix.ReadRate, mix.WriteRate = t.work.ReadRate, t.work.WriteRate
+	}
+	traffic := t.cluster.Clients.Start(ctx, mix)
+	if err = begin(); err == nil {
+		err = t.cluster.poll(ctx, over)
+	}
+	record := traffic.Stop()
+	t.written, t.uncounted = append(t.written, record.Acknowledged()...), append(t.uncounted, record...)
+	if err != nil {
+		return phase{}, nil, err
+	}
+	end, err := t.cluster.snapshot(ctx)
+	return between(start, end, len(record)), record, err
+}
+
+// Heal is the outcome of one failure. The JSON names are a public interface.
+type Heal struct {
+	Profile   string   `json:"profile"`
+	Scenario  Scenario `json:"scenario"`
+	Seed      uint64   `json:"seed"`
+	Nodes     int      `json:"nodes"`
+	Destroyed []string `json:"destroyed"`
+	Slow      []string `json:"slow,omitempty"`
+
+	LostBytes        int64 `json:"lost_bytes"` // what the nodes had on their disks, as a check on the next
+	RebuiltBytes     int64 `json:"rebuilt_bytes"`
+	RebuiltFragments int64 `json:"rebuilt_fragments"`
+	// CrossSite is from the link meter: see Meter. The other costs are from repair's own counters.
+	CrossSite       float64    `json:"cross_site_per_rebuilt"`
+	Meter           Meter      `json:"meter"`
+	Counted         float64    `json:"counted_cross_site_per_rebuilt"`
+	Planned         float64    `json:"planned_per_rebuilt"`
+	Optimum         float64    `json:"optimum_per_rebuilt"`
+	OverOptimum     *float64   `json:"factor_over_optimum,omitempty"` // absent when the optimum is zero
+	ReedSolomon     float64    `json:"reed_solomon_per_rebuilt"`
+	ReedSolomonSums float64    `json:"reed_solomon_sums_per_rebuilt"`
+	SameSite        float64    `json:"same_site_per_rebuilt"`
+	Disk            float64    `json:"disk_per_rebuilt"`
+	DiskBytes       int64      `json:"disk_bytes"`
+	ColdReads       *DiskReads `json:"cold_reads,omitempty"`
+
+	DetectSeconds float64  `json:"detect_seconds"` // from the loss to the first node counting as dead
+	HealSeconds   float64  `json:"heal_seconds"`   // from then until healthy
+	LimitSeconds  *float64 `json:"limit_seconds,omitempty"`
+	MBPerSecond   float64  `json:"rebuilt_mb_per_second"`
+	LimitedBy     string   `json:"limited_by,omitempty"` // what status said most often
+
+	QuietP99     float64 `json:"read_p99_quiet_ms"`
+	DetectingP99 float64 `json:"read_p99_detecting_ms"`
+	HealingP99   float64 `json:"read_p99_healing_ms"`
+	HealingReads int     `json:"healing_reads"`
+	// BorrowedReads were due just before the healing began, and make up the numbers for its p99.
+	BorrowedReads int `json:"borrowed_reads,omitempty"`
+
+	Reads          int    `json:"reads"`
+	WrongReads     int    `json:"wrong_reads"`
+	FailedReads    int    `json:"failed_reads"`
+	Writes         int    `json:"writes"`
+	FailedWrites   int    `json:"failed_writes"`
+	ExampleFailure string `json:"example_failure,omitempty"`
+
+	Load  load.Summary     `json:"load"`
+	Roles map[string]Usage `json:"roles"`
+}
+
+// DiskReads is the kernel's count for the whole device. A request is at most one seek.
+type DiskReads struct {
+	Requests int64 `json:"requests"`
+	Bytes    int64 `json:"bytes"`
+}
+
+// chill empties the page cache of a cold trial, and gives a function that tells what was read since.
+func (t *Trial) chill() (since func() *DiskReads, err error) {
+	if !t.work.Cold {
+		return func() *DiskReads { return nil }, nil
+	}
+	dir := t.cluster.lab.Dir
+	evict(dir)
+	before, err := diskReads(dir)
+	return func() *DiskReads {
+		after, err := diskReads(dir)
+		if err != nil {
+			return nil
+		}
+		return &DiskReads{after.Requests - before.Requests, after.Bytes - before.Bytes}
+	}, err
+}
+
+// count adds requests to the totals of reads, writes and failures.
+func (h *Heal) count(r load.Record) {
+	reads, writes := r.Only(load.Read).Summary(), r.Only(load.Write).Summary()
+	h.Reads += reads.Requests
+	h.WrongReads += reads.Wrong
+	h.FailedReads += reads.Failed
+	h.Writes += writes.Requests
+	h.FailedWrites += writes.Failed
+	if err := r.Err(); err != nil && (h.ExampleFailure == "" || reads.Wrong > 0) {
+		h.ExampleFailure = err.Error()
+	}
+}
+
+// Fail destroys nodes of one site, under load, and waits until the cluster has healed.
+func (t *Trial) Fail(ctx context.Context, scenario Scenario, site int) (*Heal, error) {
+	c := t.cluster
+	victims := scenario.pick(c.Topology.Sites[site], t.slow, t.work.Seed)
+	before, err := c.admin.Status(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	w := &watch{site: site, before: before, progress: t.progress, limits: map[string]int{}, what: describe(victims)}
+	coldReads, err := t.chill()
+	if err != nil {
+		return nil, fmt.Errorf("counting the disk's reads: %w", err)
+	}
+	usage := c.usage()
+	p, record, err := t.run(ctx, true, func() error {
+		w.lost, w.advanced = time.Now(), time.Now()
+		_, err := c.lab.Destroy(victims...)
+		return err
+	}, w.observe)
+	if err != nil {
+		return nil, err
+	}
+	usage = c.usage().since(usage)
+	after, err := c.admin.Status(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+
+	h := &Heal{
+		Profile: after.Profile, Scenario: scenario, Seed: t.work.Seed, Nodes: c.nodes(), Destroyed: victims, Slow: t.slow,
+		DetectSeconds: w.death.Sub(w.lost).Seconds(), HealSeconds: w.healed.Sub(w.death).Seconds(),
+		LimitSeconds: leastSeconds(c.Topology, site, before, after), LimitedBy: w.limit(),
+		Meter: t.background.explain(p), Load: t.loading, Roles: usage.byRole(), ColdReads: coldReads(),
+	}
+	for _, n := range before.Sites[site].Nodes {
+		if slices.Contains(victims, n.Name) {
+			h.LostBytes += n.Used
+		}
+	}
+	h.setCosts(after.Repair.Minus(before.Repair.Totals))
+	h.setLatencies(t.quiet.Only(load.Read), record.Only(load.Read), w)
+	h.count(t.uncounted)
+	t.uncounted = nil
+	return h, nil
+}
+
+// Verify reads every byte that was acknowledged, and counts those reads in a failure's outcome.
+func (t *Trial) Verify(ctx context.Context, h *Heal) error {
+	objects, clients := slices.Concat(t.objects, t.written), t.cluster.Clients
+	h.count(clients.GetAll(ctx, objects, batch(t.progress, "verifying every byte", objects, 4*len(clients))))
+	return ctx.Err()
+}
+
+func (h *Heal) setCosts(t report.Totals) {
+	h.RebuiltBytes = t.RebuiltBytes
+	h.RebuiltFragments = t.RebuiltFragments
+	h.DiskBytes = t.DiskBytes
+	perRebuilt := func(bytes int64) float64 { return ratio(bytes, h.RebuiltBytes) }
+
+	h.CrossSite = perRebuilt(max(h.Meter.RepairBytes, 0))
+	h.Counted = perRebuilt(t.CrossSiteBytes)
+	h.Planned = perRebuilt(t.PlannedCrossSiteBytes)
+	h.Optimum = perRebuilt(t.OptimumCrossSiteBytes)
+	h.ReedSolomon = perRebuilt(t.ReedSolomonBytes)
+	h.ReedSolomonSums = perRebuilt(t.ReedSolomonSumsBytes)
+	h.SameSite = perRebuilt(t.SameSiteBytes)
+	h.Disk = perRebuilt(h.DiskBytes)
+	if h.Optimum > 0 {
+		h.OverOptimum = new(h.CrossSite / h.Optimum)
+	}
+	h.MBPerSecond = float64(h.RebuiltBytes) / 1e6 / max(h.HealSeconds, 0.001)
+}
+
+// setLatencies takes the reads in the order of their due times.
+func (h *Heal) setLatencies(quiet, reads load.Record, w *watch) {
+	h.QuietP99 = quiet.Summary().P99
+	h.DetectingP99 = reads.Between(w.lost, w.death).Summary().P99
+	h.HealingReads = len(reads.Between(w.death, w.healed))
+	degraded := reads.Between(w.lost, w.healed)
+	sample := degraded[max(0, len(degraded)-max(h.HealingReads, p99Samples)):]
+	h.HealingP99, h.BorrowedReads = sample.Summary().P99, len(sample)-h.HealingReads
+}

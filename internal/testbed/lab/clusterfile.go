@@ -1,0 +1,132 @@
+package lab
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+// format writes a lab's cluster as the file that an operator would have written.
+func format(c *topology.Cluster) []byte {
+	w := &bytes.Buffer{}
+	t := c.Timing
+	fmt.Fprintf(w, "# A lab's cluster file. `regrow lab add-node` and `remove-node` write it anew.\n")
+	fmt.Fprintf(w, "version: %d\nname: %s\nregion: %s\n", topology.Version, c.Name, c.Region)
+	fmt.Fprintf(w, "profile: %q\nfragments_per_site: %d\n", c.Profile, c.PerSite)
+	fmt.Fprintf(w, "repair_share: %v\nscrub_rate: %d\ncache: %d\n", c.RepairShare, c.ScrubRate, c.CacheBytes)
+	fmt.Fprintf(w, "timing: {dead_after: %v, reclaim_after: %v, abandon_after: %v, audit_every: %v}\n",
+		t.DeadAfter, t.ReclaimAfter, t.AbandonAfter, t.AuditEvery)
+	formatLinks(w, c)
+	fmt.Fprintln(w, "sites:")
+	for _, s := range c.Sites {
+		formatSite(w, s)
+	}
+	fmt.Fprintln(w, "etcd:\n  map:")
+	formatGroup(w, "    ", c, c.Groups[0])
+	fmt.Fprintln(w, "  catalog:")
+	for _, g := range c.Groups[1:] {
+		fmt.Fprintf(w, "    - name: %s\n", g.Name)
+		formatGroup(w, "      ", c, g)
+	}
+	return w.Bytes()
+}
+
+func formatLinks(w io.Writer, c *topology.Cluster) {
+	usual := topology.Link{Rate: c.Links[0][1].Rate, PricePerGB: pricePerGB}
+	fmt.Fprintf(w, "links:\n  rate: %d\n  price_per_gb: %v\n  inside_price_per_gb: %v\n  except:\n",
+		usual.Rate, usual.PricePerGB, c.Links[0][0].PricePerGB)
+	for _, from := range c.Sites {
+		for _, to := range c.Sites {
+			if l := c.Links[from.ID][to.ID]; from != to && l != usual {
+				fmt.Fprintf(w, "    - {from: %s, to: %s, rate: %d, price_per_gb: %v}\n",
+					from.Name, to.Name, l.Rate, l.PricePerGB)
+			}
+		}
+	}
+}
+
+func formatSite(w io.Writer, s *topology.Site) {
+	fmt.Fprintf(w, "  - name: %s\n    proxy: %q\n    gateways:\n", s.Name, s.Proxy)
+	for _, p := range s.Gateways {
+		fmt.Fprintf(w, "      - {%s}\n", formatProcess(p))
+	}
+	fmt.Fprintln(w, "    healers:")
+	for _, p := range s.Healers {
+		fmt.Fprintf(w, "      - {%s}\n", formatProcess(p))
+	}
+	fmt.Fprintln(w, "    racks:")
+	for _, rack := range racksOf(s) {
+		fmt.Fprintf(w, "      - name: %q\n        nodes:\n", rack)
+		nodes := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *topology.Process) bool { return n.Rack != rack })
+		// Every process parses the file, and ranges make that several times faster in a large lab.
+		for len(nodes) > 0 {
+			count := 1
+			for count < len(nodes) && follows(s, nodes[count-1], nodes[count]) {
+				count++
+			}
+			entry := *nodes[0]
+			if last := nodes[count-1]; count > 1 {
+				host, port := splitAddr(entry.Addr)
+				entry.Name = fmt.Sprintf("%s-node{%03d..%03d}", s.Name, nodeNumber(s, &entry), nodeNumber(s, last))
+				entry.Addr = fmt.Sprintf("%s:{%d..%d}", host, port, port+count-1)
+			}
+			fmt.Fprintf(w, "          - {%s, capacity: %d, disk_rate: %d}\n",
+				formatProcess(&entry), entry.Capacity, entry.DiskRate)
+			nodes = nodes[count:]
+		}
+	}
+}
+
+// follows reports whether b is a with the next number and the next port.
+func follows(s *topology.Site, a, b *topology.Process) bool {
+	host, port := splitAddr(a.Addr)
+	next, number := *a, nodeNumber(s, a)
+	next.Name, next.ID, next.Addr = nodeName(s, number+1), b.ID, fmt.Sprintf("%s:%d", host, port+1)
+	return a.Name == nodeName(s, number) && next == *b
+}
+
+// nodeNumber undoes nodeName, and gives 0 for any other name.
+func nodeNumber(s *topology.Site, n *topology.Process) (number int) {
+	fmt.Sscanf(n.Name, s.Name+"-node%d", &number)
+	return number
+}
+
+func racksOf(s *topology.Site) []string {
+	var racks []string
+	for _, n := range s.Nodes {
+		if !slices.Contains(racks, n.Rack) {
+			racks = append(racks, n.Rack)
+		}
+	}
+	return racks
+}
+
+func formatGroup(w io.Writer, indent string, c *topology.Cluster, g *topology.Group) {
+	if len(g.Members) == 0 {
+		fmt.Fprintf(w, "%sendpoints:\n", indent)
+	} else {
+		fmt.Fprintf(w, "%smembers:\n", indent)
+	}
+	for _, url := range g.Endpoints {
+		fmt.Fprintf(w, "%s  - %q\n", indent, url)
+	}
+	for _, m := range g.Members {
+		fmt.Fprintf(w, "%s  - {%s, site: %s}\n", indent, formatProcess(m), c.Sites[m.Site].Name)
+	}
+}
+
+func formatProcess(p *topology.Process) string {
+	var fields []string
+	for _, f := range [][2]string{
+		{"name", p.Name}, {"addr", p.Addr}, {"s3", p.S3Addr}, {"peer", p.PeerAddr}, {"metrics", p.MetricsAddr},
+	} {
+		if f[1] != "" {
+			fields = append(fields, fmt.Sprintf("%s: %q", f[0], f[1]))
+		}
+	}
+	return strings.Join(fields, ", ")
+}

@@ -1,0 +1,214 @@
+package lab
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/route"
+	"github.com/regrow-archive/regrow/internal/units"
+)
+
+// Options describes a new lab. Commands embed it as flags; other callers start from Defaults.
+type Options struct {
+	Dir string `help:"The lab's folder." placeholder:"D" type:"path"`
+
+	Sites            int         `default:"4" help:"Number of sites, named a, b, c and so on."`
+	NodesPerSite     int         `default:"16" help:"Storage nodes in each site."`
+	RacksPerSite     int         `default:"8" help:"Racks (power domains) in each site."`
+	GatewaysPerSite  int         `default:"2" help:"Gateways in each site."`
+	CatalogGroups    int         `default:"1" help:"etcd groups for the catalog, of five members each."`
+	Etcd             []string    `help:"Use this etcd for all groups, and start none." placeholder:"URL"`
+	Profile          string      `default:"local" help:"The code: rs, msr, mbr, hybrid or local."`
+	FragmentsPerSite int         `default:"10" help:"Fragments of a stripe in each site, before local parities."`
+	NodeCapacity     units.Size  `default:"2GiB" help:"What each node may store."`
+	NodeRate         units.Speed `default:"0" help:"Cap on each node's disk, such as 100MB a second; 0 is none."`
+	Cache            units.Size  `default:"0" help:"Each gateway's part of its site's cache."`
+	Metrics          bool        `help:"Give every process a port for Prometheus, which needs no certificate."`
+
+	Link      units.Speed        `default:"1Gbit" help:"Cap on each direction between two sites; 0 is none."`
+	RTT       time.Duration      `default:"30ms" help:"Round-trip time between sites."`
+	LinkPrice map[string]float64 `help:"Dollars a GB, each way, between two sites; the rest cost 0.02." placeholder:"a:d=0.08"`
+
+	DeadAfter    time.Duration `default:"5s" help:"Silence after which a node is rebuilt."`
+	ReclaimAfter time.Duration `default:"5s" help:"How long deleted and replaced objects keep their space."`
+	AbandonAfter time.Duration `default:"60s" help:"Age at which an unfinished write gives its space back."`
+	AuditEvery   time.Duration `default:"60s" help:"How often fragments are compared with the catalog."`
+	ScrubRate    units.Speed   `default:"2MB" help:"What each node reads a second to find rot."`
+
+	Binary   string    `kong:"-"` // the regrow program; by default, the running one
+	Progress io.Writer `kong:"-"` // gets a line for each step, if set
+}
+
+// Defaults returns the options of `regrow lab up` without flags.
+func Defaults() Options {
+	var o Options
+	if err := kong.ApplyDefaults(&o); err != nil {
+		panic(err) // a mistake in the tags above
+	}
+	return o
+}
+
+const (
+	clusterName     = "lab"
+	healersPerSite  = 2
+	membersPerGroup = 5
+	pricePerGB      = 0.02
+
+	// Ports stay below the range from which Linux gives them to outgoing connections.
+	firstPort, lastFirstPort, lastPort = 10_000, 20_000, 32_767
+)
+
+func (o Options) check() error {
+	switch {
+	case o.Sites < 3 || o.Sites > topology.MaxSites:
+		return fmt.Errorf("--sites must be from 3 to %d", topology.MaxSites)
+	case min(o.NodesPerSite, o.RacksPerSite, o.GatewaysPerSite, o.CatalogGroups) < 1:
+		return errors.New("--nodes-per-site, --racks-per-site, --gateways-per-site and --catalog-groups must be at least 1")
+	case max(o.NodesPerSite, o.GatewaysPerSite, o.CatalogGroups) > lastPort-lastFirstPort:
+		return errTooLarge
+	case o.RTT < 0:
+		return errors.New("--rtt cannot be negative; use 0 for no delay")
+	}
+	return nil
+}
+
+var errTooLarge = errors.New("a lab of that size needs more ports than one address has; use fewer nodes")
+
+// cluster lays out a new lab.
+func (o Options) cluster() (*topology.Cluster, error) {
+	if err := o.check(); err != nil {
+		return nil, err
+	}
+	// A loopback address of its own keeps the lab clear of all others, even of those that are down for now.
+	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))
+	ports := &ports{host: host, last: firstPort + rand.N(lastFirstPort-firstPort), metrics: o.Metrics}
+	c := &topology.Cluster{
+		Name: clusterName, Region: "us-east-1", Profile: o.Profile, PerSite: o.FragmentsPerSite,
+		RepairShare: 0.5, CacheBytes: int64(o.Cache), ScrubRate: int64(o.ScrubRate),
+		Timing: topology.Timing{
+			DeadAfter: o.DeadAfter, ReclaimAfter: o.ReclaimAfter, AbandonAfter: o.AbandonAfter, AuditEvery: o.AuditEvery,
+		},
+	}
+	for id := range topology.SiteID(o.Sites) {
+		c.Sites = append(c.Sites, o.site(id, ports))
+	}
+	c.Groups = append(c.Groups, o.group(topology.MapGroup, 0, ports))
+	for g := 1; g <= o.CatalogGroups; g++ {
+		c.Groups = append(c.Groups, o.group("catalog"+strconv.Itoa(g), g, ports))
+	}
+	return c, errors.Join(ports.err, o.links(c))
+}
+
+func (o Options) site(id topology.SiteID, ports *ports) *topology.Site {
+	s := &topology.Site{ID: id, Name: string(rune('a' + id)), Proxy: ports.next()}
+	for i := 1; i <= o.GatewaysPerSite; i++ {
+		s.Gateways = append(s.Gateways, ports.process(fmt.Sprintf("%s-gateway%d", s.Name, i), topology.Gateway, id))
+	}
+	for i := 1; i <= healersPerSite; i++ {
+		s.Healers = append(s.Healers, ports.process(fmt.Sprintf("%s-healer%d", s.Name, i), topology.Healer, id))
+	}
+	racks := min(o.RacksPerSite, o.NodesPerSite)
+	for i := range o.NodesPerSite {
+		n := ports.process(nodeName(s, i+1), topology.Node, id)
+		n.Rack = rackName(s, 1+i*racks/o.NodesPerSite)
+		n.Capacity, n.DiskRate = int64(o.NodeCapacity), int64(o.NodeRate)
+		s.Nodes = append(s.Nodes, n)
+	}
+	return s
+}
+
+func nodeName(s *topology.Site, number int) string { return fmt.Sprintf("%s-node%03d", s.Name, number) }
+func rackName(s *topology.Site, number int) string { return fmt.Sprintf("%s-rack%d", s.Name, number) }
+
+// group deals members round the sites. Each group starts one site further on, to even out the fifth members.
+func (o Options) group(name string, index int, ports *ports) *topology.Group {
+	g := &topology.Group{Name: name, Endpoints: o.Etcd}
+	for i := 0; i < membersPerGroup && len(o.Etcd) == 0; i++ {
+		site := topology.SiteID((index + i) % o.Sites)
+		g.Members = append(g.Members, ports.process(fmt.Sprintf("%s-%d", name, i+1), topology.Meta, site))
+	}
+	return g
+}
+
+func (o Options) links(c *topology.Cluster) error {
+	for from := range c.Sites {
+		c.Links = append(c.Links, make([]topology.Link, o.Sites))
+		for to := range c.Sites {
+			if from != to {
+				c.Links[from][to] = topology.Link{Rate: int64(o.Link), PricePerGB: pricePerGB}
+			}
+		}
+	}
+	for pair, price := range o.LinkPrice {
+		first, second, _ := strings.Cut(pair, ":")
+		a, b := c.Site(first), c.Site(second)
+		if a == nil || b == nil || a == b {
+			return fmt.Errorf("%q is not two sites of the lab; write --link-price a:c=0.08", pair)
+		}
+		c.Links[a.ID][b.ID].PricePerGB, c.Links[b.ID][a.ID].PricePerGB = price, price
+	}
+	return nil
+}
+
+// ports hands out a lab's addresses in order.
+type ports struct {
+	host    string
+	last    int
+	metrics bool
+	err     error
+}
+
+// portsAfter continues where a cluster's addresses end.
+func portsAfter(c *topology.Cluster) *ports {
+	p := &ports{metrics: c.Sites[0].Nodes[0].MetricsAddr != ""}
+	p.host, _ = splitAddr(c.Sites[0].Proxy)
+	for _, q := range c.Processes() {
+		for _, addr := range []string{q.Addr, q.S3Addr, q.PeerAddr, q.MetricsAddr} {
+			_, port := splitAddr(addr)
+			p.last = max(p.last, port)
+		}
+	}
+	return p
+}
+
+// next passes over ports that another program has opened for all addresses.
+func (p *ports) next() string {
+	for p.last++; p.last <= lastPort; p.last++ {
+		addr := net.JoinHostPort(p.host, strconv.Itoa(p.last))
+		if !listening(addr) {
+			return addr
+		}
+	}
+	p.err = errTooLarge
+	return ""
+}
+
+func (p *ports) process(name string, role topology.Role, site topology.SiteID) *topology.Process {
+	q := &topology.Process{Name: name, Role: role, Site: site, Addr: p.next()}
+	switch role {
+	case topology.Gateway:
+		q.S3Addr = p.next()
+	case topology.Meta:
+		host := route.LabHost(name, p.host)
+		q.Addr, q.PeerAddr = strings.Replace(q.Addr, p.host, host, 1), strings.Replace(p.next(), p.host, host, 1)
+	}
+	if p.metrics {
+		q.MetricsAddr = p.next()
+	}
+	return q
+}
+
+func splitAddr(addr string) (host string, port int) {
+	host, number, _ := net.SplitHostPort(addr)
+	port, _ = strconv.Atoi(number)
+	return host, port
+}
