@@ -73,12 +73,21 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		verdict := monitor.Judge(s)
 		paragraph(w, "", verdict.Headline+". "+strings.Join(verdict.Facts, " "))
 		fmt.Fprintf(w, "%s stored. Profile %s survives any %d nodes.\n", units.Bytes(s.StoredBytes), s.Profile, s.ToleratedFailures)
+		printProblems(w, s.Problems)
 		printSites(w, s.Sites)
 		printRacks(w, s.Sites)
 		printMargins(w, s)
 		printRepair(w, s)
 		printLinks(w, sample.Flows, c.Watch)
 	})
+}
+
+func printProblems(w io.Writer, problems []report.Problem) {
+	for _, p := range problems {
+		fmt.Fprintln(w)
+		paragraph(w, "", strings.ToUpper(string(p.Severity))+": "+p.Text)
+		paragraph(w, "  ", p.Action)
+	}
 }
 
 func printSites(w io.Writer, sites []report.Site) {

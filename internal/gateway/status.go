@@ -68,7 +68,7 @@ func (g *Gateway) ask(ctx context.Context, site *topology.Site, q *protocol.Stat
 
 // compose makes one status of the sites' reports. A site without one counts as having lost everything.
 func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.SiteReport) *report.Status {
-	s := &report.Status{Profile: c.Profile, Healthy: !slices.Contains(reports, nil)}
+	s := &report.Status{Profile: c.Profile, Healthy: !slices.Contains(reports, nil), Problems: []report.Problem{}}
 	shape := code.Shape{Profile: c.Profile, Sites: placement.FullWidth(c), PerSite: c.PerSite}
 	if cd, err := code.New(shape); err == nil {
 		s.ToleratedFailures = cd.Tolerance()
@@ -81,6 +81,7 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.Si
 			r = &protocol.SiteReport{Site: report.Site{Name: c.Sites[id].Name}, Repair: report.Repair{Totals: m.Totals[from]}}
 		}
 		s.Sites = append(s.Sites, r.Site)
+		s.Add(r.Problems...)
 		addRepair(&s.Repair, &r.Repair)
 		linkBusy, diskBusy = max(linkBusy, r.LinkBusy), max(diskBusy, r.DiskBusy)
 		for _, to := range c.Sites {

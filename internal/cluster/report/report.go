@@ -4,8 +4,10 @@ package report
 
 // Status is the whole cluster at one moment.
 type Status struct {
-	// Healthy means that every acknowledged stripe has all its fragments on nodes that answer.
+	// Healthy means that every acknowledged stripe has all its fragments on nodes that answer,
+	// and that no problem is an Error.
 	Healthy           bool          `json:"healthy"`
+	Problems          []Problem     `json:"problems"`
 	Profile           string        `json:"profile"`
 	ToleratedFailures int           `json:"tolerated_failures"`
 	StripesByMissing  map[int]int64 `json:"stripes_by_missing"`

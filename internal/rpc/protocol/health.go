@@ -112,6 +112,7 @@ type SiteReport struct {
 	// The share of the last seconds for which the busiest link and disk held repair back.
 	LinkBusy, DiskBusy float32
 	Volumes            []VolumeReport // those that hold anything, or may
+	Problems           []report.Problem
 }
 
 // VolumeReport is the state of one site's slots of a volume.
