@@ -39,6 +39,7 @@ var layers = []struct {
 	{edge, "rpc/wire meta gateway/s3 ops/console"},
 	{edge, "rpc/protocol"},
 	{edge, "rpc/gather rpc/listing rpc/census meta/clustermap"},
+	{edge, "healer/reclaim"},
 	{edge, "node gateway/relay gateway/object healer ops/recovery"},
 	{edge, "gateway ops/admin"},
 

@@ -24,6 +24,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/reclaim"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -60,7 +61,7 @@ type leader struct {
 	contacts   [256]atomic.Int32 // by site: the gateway that last answered a survey
 	roundTrips [256]atomic.Int64 // by site: about the least that a survey takes
 	recording  sync.Mutex
-	freeing    chan struct{} // one for each batch of stripes that waits to be freed
+	reclaim    *reclaim.Reclaimer
 
 	mu       sync.Mutex
 	nodes    map[topology.NodeID]*member
@@ -127,11 +128,14 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 					window:  pace.Window{Size: firstWindow, Least: leastWindow, Target: probeTarget},
 					running: make(map[*ticket]time.Time),
 				},
-				freeing: make(chan struct{}, pendingFrees), starting: make(map[*job]bool),
-				nodes: make(map[topology.NodeID]*member), gateways: make(map[string]*gateway), work: make(map[volume.ID]*work),
+				starting: make(map[*job]bool),
+				nodes:    make(map[topology.NodeID]*member), gateways: make(map[string]*gateway), work: make(map[volume.ID]*work),
 				totals: c.Map.Snapshot().Totals[c.Self.Site],
 			}
 			h.throttle.leads = schedule.Leads{Memory: protocol.IntakeBytes, Prompt: h.prompt}
+			h.reclaim = reclaim.New(reclaim.Config{
+				Cluster: c.Cluster, Self: h.site, Site: h, Map: c.Map, Term: term, Catalog: c.Catalog, Client: client, Log: c.Log,
+			})
 			current.Store(h)
 			h.lead(ctx)
 			current.Store(nil)
@@ -149,10 +153,8 @@ func (h *leader) lead(ctx context.Context) {
 	h.repeat(ctx, 100*time.Millisecond, "record the nodes' standing", h.recordStandings)
 	h.repeat(ctx, time.Second, "mark full volumes", h.markFull)
 	h.repeat(ctx, 2*time.Second, "record the totals", h.recordTotals)
-	h.repeat(ctx, time.Second, "free released stripes", h.reclaimer())
-	h.repeat(ctx, time.Second, "audit", h.audit)
+	h.tasks.Go(func() { h.reclaim.Run(ctx) })
 	h.repeat(ctx, time.Minute, "reach the other sites", h.warm)
-	h.repeat(ctx, 10*time.Minute, "prune the catalog", h.Catalog.Prune)
 	for ctx.Err() == nil {
 		_, changed := h.Map.Get()
 		start := time.Now()

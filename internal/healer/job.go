@@ -274,12 +274,10 @@ func (h *leader) batches(ctx context.Context, j *job, page listing.Page) ([]batc
 			partial = append(partial, s.ID)
 		}
 	}
-	dead, err := h.Catalog.Settle(ctx, partial, time.Time{})
+	dead, err := h.reclaim.Settle(ctx, v.ID, partial)
 	if err != nil {
 		return nil, err
 	}
-	h.freeLater(v.ID, dead)
-	slices.SortFunc(dead, stripe.ID.Compare)
 
 	var batches []batch
 	open := make(map[code.Set]int)
@@ -289,7 +287,7 @@ func (h *leader) batches(ctx context.Context, j *job, page listing.Page) ([]batc
 			continue
 		}
 		for p := range holders.Minus(s.Has).Minus(duties).All() {
-			h.suspect(v, p)
+			h.Doubt(v, p)
 		}
 		if wanted.Empty() {
 			continue
@@ -311,15 +309,6 @@ func (h *leader) leavesHollow(j *job) bool {
 		n := h.nodes[j.volume.Nodes[m.Position]]
 		return n != nil && n.state() < schedule.Silent && j.Unusable.Has(m.Position)
 	})
-}
-
-// suspect doubts a holder that lacks a live stripe without knowing it.
-func (h *leader) suspect(v *volume.Volume, p code.Position) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if _, doubted := h.workOn(v.ID).doubts[v.Nodes[p]]; !doubted {
-		h.doubt(v.ID, v.Nodes[p], 0)
-	}
 }
 
 // rebuild hands the batches out, a few megabytes at a time. left says which live stripes remain.
@@ -350,7 +339,7 @@ func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (left, er
 		return nil, err
 	}
 	// A stripe that does not decode may be skipped only once the catalog has recorded it as dead.
-	dead, err := h.Catalog.Settle(ctx, failed, time.Time{})
+	dead, err := h.reclaim.Settle(ctx, j.volume.ID, failed)
 	if err == nil && len(dead) < len(failed) {
 		left = fmt.Errorf("%d stripes cannot be rebuilt yet: %s", len(failed)-len(dead), reason)
 	}

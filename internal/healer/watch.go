@@ -154,9 +154,9 @@ func (h *leader) receiptFor(w *watched) protocol.Receipt {
 }
 
 func (h *leader) pollNode(ctx context.Context, n *member) {
-	asked := time.Now()
+	asked, strays := time.Now(), h.reclaim.Strays(n.ID)
 	h.mu.Lock()
-	q, boot := &protocol.NodePoll{Receipt: h.receiptFor(&n.watched), Mended: maps.Clone(n.mended), Strays: h.strays(n)}, n.meter.Boot
+	q, boot := &protocol.NodePoll{Receipt: h.receiptFor(&n.watched), Mended: maps.Clone(n.mended), Strays: strays}, n.meter.Boot
 	h.mu.Unlock()
 
 	limited, cancel := pace.WithRunningLimit(ctx, pollLimit)
@@ -222,22 +222,6 @@ func (h *leader) raiseDoubts(n *member, restarted bool) {
 
 func (h *leader) involves(v *volume.Volume, node topology.NodeID) bool {
 	return slices.Contains(v.Nodes, node) || slices.Contains(v.Destined(h.site), node)
-}
-
-// strays are the slots that a node has but is not meant to. Until the volume is whole without
-// them, they may be the best copy left.
-func (h *leader) strays(n *member) (strays []protocol.Stray) {
-	volumes := h.Map.Snapshot().Volumes
-	for slot := range n.slots {
-		v := volumes[slot.Volume]
-		if v == nil || int(slot.Position) >= len(v.Nodes) || v.Nodes[slot.Position] == n.ID {
-			continue
-		}
-		if v.HoldOf(h.site) == nil && h.missing(v, time.Time{}).Empty() {
-			strays = append(strays, protocol.Stray{Slot: slot, Epoch: v.Epoch})
-		}
-	}
-	return strays
 }
 
 // isFirst says that no gateway before g in the cluster file answers.

@@ -58,7 +58,7 @@ var bugs = []bug{{
 	pkg:  "test/races", test: "TestARepairGoesRoundAHelperThatComputesWrongly", says: "wrong pieces, positions",
 }, {
 	name: "reclaim of a live stripe",
-	file: "internal/healer/upkeep.go",
+	file: "internal/healer/reclaim/free.go",
 	old:  "for _, id := range dead {\n				byVolume",
 	new:  "for _, id := range slices.AppendSeq(dead, maps.Keys(homes)) {\n				byVolume",
 	pkg:  "test", test: "TestPromisesHoldUnderFaults/local", says: "nothing lost: ",
