@@ -28,7 +28,7 @@ func TestASiteHasOneCacheAndNoReadDependsOnIt(t *testing.T) {
 	ctx, clients, other := t.Context(), c.At("a"), c.Processes("gateway", "a")[1].Name
 	reader, sizes := clients[:1], load.Sizes{Large: 1e6, SmallShare: 0.3}
 
-	// On a starved machine a keeper may be passed over as slow, so each try has fresh objects.
+	// On a starved machine a cache owner may be passed over as slow, so each try has fresh objects.
 	shared := func() {
 		t.Helper()
 		c.Eventually("what one gateway has read, the other reads without the links", func() error {
@@ -60,7 +60,7 @@ func TestASiteHasOneCacheAndNoReadDependsOnIt(t *testing.T) {
 		"its blocks reversed": reversedBlocks,
 	} {
 		lies, stop := impersonate(t, c, other, lie)
-		c.Eventually("a keeper answers with "+name, func() error {
+		c.Eventually("a cache owner answers with "+name, func() error {
 			if c.Verify(reader); lies.Load() == 0 {
 				return errors.New("it has not been asked")
 			}

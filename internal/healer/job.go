@@ -19,6 +19,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
 	"github.com/regrow-archive/regrow/internal/rpc/gather"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -392,13 +393,13 @@ func (h *leader) request(j *job, b *batch) (*protocol.RebuildRequest, *ticket) {
 // when the disks are the limit, since other batches then fill the wait.
 func (h *leader) plan(q *protocol.RebuildRequest, wanted code.Set, disksBusy bool) *code.Plan {
 	s := code.Situation{Site: q.Volume.Index(h.site), Unusable: q.Unusable, Prices: q.Volume.Prices(h.Cluster())}
-	plan, err := q.Volume.Code().PlanRepair(wanted, s)
+	planner := gather.Planner(func(s code.Situation) (*code.Plan, error) { return q.Volume.Code().PlanRepair(wanted, s) })
+	plan, err := planner(s)
 	if err != nil {
 		return nil
 	}
-	s.Unusable = s.Unusable.Union(q.Slow)
-	quick, err := q.Volume.Code().PlanRepair(wanted, s)
-	if err == nil && quick.Cost.CrossSite <= plan.Cost.CrossSite && (!disksBusy || quick.Cost.Disk <= plan.Cost.Disk) {
+	quick, _ := planner.AvoidSlow(s, q.Slow, pace.Repair)
+	if q.Slow.Intersect(gather.Helpers(quick.Sources...)).Empty() && (!disksBusy || quick.Cost.Disk <= plan.Cost.Disk) {
 		return quick
 	}
 	q.Slow = code.Set{}

@@ -146,7 +146,7 @@ func (r *rebuilding) makeAll(ctx context.Context, out []byte) ([][]store.Fragmen
 		if errors.Is(err, errWrongFragment) {
 			one := task
 			one.Batch.Cuts, one.Out = task.Batch.Cuts[i:i+1], task.Out[i:i+1]
-			made[i], result.Errs[i] = r.outwit(ctx, one)
+			made[i], result.Errs[i] = r.retryWrong(ctx, one)
 		}
 	}
 	return made, result.Errs
@@ -171,24 +171,18 @@ func (r *rebuilding) attempt(ctx context.Context, task gather.Task) ([][]store.F
 	return made, result
 }
 
-// outwit makes one stripe's fragments although a helper gave a wrong piece. First every helper
-// examines its fragment: one that is bad is discarded, and so repaired in its turn. If they are all
-// good, then a helper computes wrongly, and each is left out in turn.
-func (r *rebuilding) outwit(ctx context.Context, task gather.Task) ([]store.Fragment, error) {
-	task.Batch.Check = true
-	made, result := r.attempt(ctx, task)
-	if !errors.Is(result.Errs[0], errWrongFragment) {
-		return made[0], result.Errs[0]
+// retryWrong makes one stripe's fragments although a helper gave a wrong piece.
+func (r *rebuilding) retryWrong(ctx context.Context, task gather.Task) (fragments []store.Fragment, err error) {
+	faulty, err := gather.RetryWrong(errWrongFragment, func(d gather.Distrust) (code.Set, error) {
+		made, result := r.attempt(ctx, d.Apply(task))
+		fragments = made[0]
+		return result.Asked, result.Errs[0]
+	})
+	if !faulty.Empty() {
+		r.Log.Error("a stripe is right only without one helper, whose fragment looks good",
+			"stripe", task.Batch.Cuts[0].Stripe, "volume", r.Volume.ID, "position", faulty)
 	}
-	for suspect := range result.Asked.All() {
-		task.Unusable = r.Unusable.With(suspect)
-		if made, again := r.attempt(ctx, task); again.Errs[0] == nil {
-			r.Log.Error("a stripe is right only without one helper, whose fragment looks good",
-				"stripe", task.Batch.Cuts[0].Stripe, "volume", r.Volume.ID, "position", suspect)
-			return made[0], nil
-		}
-	}
-	return nil, result.Errs[0]
+	return fragments, err
 }
 
 // deliver has each holder make its fragments durable.

@@ -53,7 +53,7 @@ var send = wire.Endpoint[sending, []protocol.Outcome]{Name: "send"}
 
 func (g *gateway) Spread(
 	ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
-	class pace.Class, patience time.Duration,
+	class pace.Class, extraWait time.Duration,
 ) ([]protocol.Outcome, error) {
 	m, err := stripe.ParseManifest(manifest)
 	if err != nil {
@@ -61,7 +61,7 @@ func (g *gateway) Spread(
 	}
 	outcomes, err := apply(ctx, g.c, send.Name, g.self, &sending{site, m.ID},
 		func(ctx context.Context) (*[]protocol.Outcome, error) {
-			outcomes, err := g.Relay.Spread(ctx, v, site, manifest, fragments, class, patience)
+			outcomes, err := g.Relay.Spread(ctx, v, site, manifest, fragments, class, extraWait)
 			return &outcomes, err
 		})
 	if err != nil {

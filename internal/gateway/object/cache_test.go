@@ -148,7 +148,7 @@ func TestABlockIsFarJustIfItsPlanCrossesALink(t *testing.T) {
 	}
 }
 
-func TestAKeeperRefusesBlocksThatTheExtentLacks(t *testing.T) {
+func TestACacheOwnerRefusesBlocksThatTheExtentLacks(t *testing.T) {
 	a, one := &Archive{cache: newCache(1 << 20)}, stripe.Extent{Length: stripe.BlockSize}
 	for _, q := range []protocol.BlocksRequest{
 		{}, {Extent: one, First: -1}, {Extent: one, Last: 1}, {Extent: one, First: 1}, {Extent: stripe.Extent{Length: 1 << 31}},

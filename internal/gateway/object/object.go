@@ -31,7 +31,7 @@ const (
 	readAheadMemory = 512 << 20
 	codedMemory     = 80 << 20
 	smallMemory     = 256 << 20 // for small writes, again for small reads, and again for those of other gateways
-	lentMemory      = 512 << 20 // for the large reads of other gateways
+	peerReadMemory  = 512 << 20 // for the large reads of other gateways
 )
 
 // Sites reaches the nodes and the other gateways. It is a relay.
@@ -39,10 +39,10 @@ type Sites interface {
 	Health() *placement.Health
 	Gatherer() *gather.Gatherer
 	Spread(ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
-		class pace.Class, patience time.Duration) ([]protocol.Outcome, error)
-	Keeper(stripe.ID) *topology.Process
-	Borrow(context.Context, *topology.Process, *protocol.BlocksRequest) (*protocol.Framed, error)
-	Shun(*topology.Process)
+		class pace.Class, extraWait time.Duration) ([]protocol.Outcome, error)
+	CacheOwner(stripe.ID) *topology.Process
+	FetchBlocks(context.Context, *topology.Process, *protocol.BlocksRequest) (*protocol.Framed, error)
+	AvoidCacheOwner(*topology.Process)
 }
 
 // Ledger hears of writes that take long, and of stripes that failed. It is the catalog.
@@ -68,9 +68,9 @@ type Archive struct {
 	cache                                *cache // nil if there is none
 	incoming, coded, outgoing, readAhead *buffer.Budget
 	smallWrites, smallReads              *buffer.Budget
-	// Loans do not share the clients' budgets, or two busy gateways would wait for each other.
-	smallLoans, largeLoans *buffer.Budget
-	suspects, failedWrites suspects // the second are among the first
+	// Reads for other gateways do not share the clients' budgets, or two busy gateways would wait for each other.
+	smallPeerReads, largePeerReads *buffer.Budget
+	suspects, failedWrites         suspects // the second are among the first
 
 	mu      sync.Mutex
 	packs   map[stripe.Group]*pack
@@ -93,7 +93,7 @@ func New(c Config) *Archive {
 		incoming: buffer.NewBudget(incomingMemory), coded: buffer.NewBudget(codedMemory),
 		outgoing: buffer.NewBudget(outgoingMemory), readAhead: buffer.NewBudget(readAheadMemory),
 		smallWrites: buffer.NewBudget(smallMemory), smallReads: buffer.NewBudget(smallMemory),
-		smallLoans: buffer.NewBudget(smallMemory), largeLoans: buffer.NewBudget(lentMemory),
+		smallPeerReads: buffer.NewBudget(smallMemory), largePeerReads: buffer.NewBudget(peerReadMemory),
 		packs: make(map[stripe.Group]*pack),
 	}
 	if size := c.Cluster().CacheBytes; size > 0 && c.Class == pace.Foreground {

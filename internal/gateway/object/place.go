@@ -148,7 +148,7 @@ func (a *Archive) trusted(volumes, refused []*volume.Volume, turn int) *volume.V
 }
 
 func (a *Archive) attempt(
-	ctx context.Context, b *blob, v *volume.Volume, data []byte, runs []stripe.Label, patience time.Duration,
+	ctx context.Context, b *blob, v *volume.Volume, data []byte, runs []stripe.Label, extraWait time.Duration,
 ) ([]stripe.Extent, error) {
 	id, err := b.next(v.ID)
 	if err != nil {
@@ -177,7 +177,7 @@ func (a *Archive) attempt(
 	marshalled := manifest.Marshal()
 	for i, fragments := range buffer.Rows(coded, len(v.Sites)) {
 		sites.Go(func() error {
-			outcomes, err := a.Sites.Spread(ctx, v, v.Sites[i], marshalled, fragments, a.Class, patience)
+			outcomes, err := a.Sites.Spread(ctx, v, v.Sites[i], marshalled, fragments, a.Class, extraWait)
 			if err != nil || ctx.Err() != nil {
 				return errors.Join(err, ctx.Err())
 			}

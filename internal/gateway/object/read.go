@@ -21,9 +21,9 @@ const (
 	smallRead  = 2 << 20
 	readsAhead = 2
 	fetchLimit = 2 * time.Minute
-	// bulkPatience is added before a large read goes round a helper. It asks most of a volume's nodes, so on
+	// largeReadWait is added before a large read goes round a helper. It asks most of a volume's nodes, so on
 	// a busy cluster one is often a little late, and going round that one costs bytes on the links.
-	bulkPatience = time.Second
+	largeReadWait = time.Second
 )
 
 // Read gives length bytes from offset in the extents. It returns once the first are verified.
@@ -211,28 +211,21 @@ type verifier func(id stripe.ID, offset int, framed []byte) ([]byte, error)
 func (a *Archive) readBlocks(ctx context.Context, v *volume.Volume, b blocks, verify verifier) (data, memory []byte, err error) {
 	e := b.Extent
 	offset, length := b.framed()
-	var asked code.Set
-	try := func(d distrust) (wrong bool) {
+	attempt := func(d gather.Distrust) (asked code.Set, err error) {
 		if data, memory, asked, err = a.decode(ctx, v, e, offset, length, d); err == nil {
 			data, err = verify(e.Stripe, offset, data)
 		}
 		if err != nil {
 			buffer.Put(memory)
 		}
-		return errors.Is(err, stripe.ErrChecksum)
+		return asked, err
 	}
-	// After a wrong answer, the helpers examine their fragments, and a bad one is left out. If they
-	// are all good, then a helper computes wrongly, and each is left out in turn.
-	if try(distrust{}) {
+	if _, err = attempt(gather.Distrust{}); errors.Is(err, stripe.ErrChecksum) {
 		a.Log.Error("a read did not match its checksum", "stripe", e.Stripe, "volume", v.ID)
-		if try(distrust{examine: true}) {
-			for suspect := range asked.All() {
-				if try(distrust{without: code.SetOf(suspect)}); err == nil {
-					a.Log.Error("a read is right only without one helper", "volume", v.ID, "position", suspect)
-					a.suspects.add(v, code.SetOf(suspect))
-					break
-				}
-			}
+		var faulty code.Set
+		if faulty, err = gather.RetryWrong(stripe.ErrChecksum, attempt); !faulty.Empty() {
+			a.Log.Error("a read is right only without one helper", "volume", v.ID, "position", faulty)
+			a.suspects.add(v, faulty)
 		}
 	}
 	if err != nil {
@@ -241,15 +234,9 @@ func (a *Archive) readBlocks(ctx context.Context, v *volume.Volume, b blocks, ve
 	return data, memory, nil
 }
 
-// distrust is how a read is repeated after a wrong answer.
-type distrust struct {
-	examine bool
-	without code.Set
-}
-
 // decode gives a range of a stripe's data, not yet verified, and the helpers that it asked.
 func (a *Archive) decode(
-	ctx context.Context, v *volume.Volume, e stripe.Extent, offset, length int, d distrust,
+	ctx context.Context, v *volume.Volume, e stripe.Extent, offset, length int, d gather.Distrust,
 ) (data, memory []byte, asked code.Set, err error) {
 	c, partSize := v.Code(), int(e.PartSize)
 	if offset+length > c.DataParts()*partSize {
@@ -268,15 +255,15 @@ func (a *Archive) decode(
 	for i, w := range windows {
 		cut := protocol.Cut{Stripe: e.Stripe, PartSize: e.PartSize, Offset: uint32(w.Offset), Length: uint32(w.Length)}
 		task := gather.Task{
-			Volume: v, Unusable: d.without, Down: down, Slow: slow, Out: [][]byte{free[:w.Count*w.Length]},
-			Batch: protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}, Check: d.examine},
+			Volume: v, Down: down, Slow: slow, Out: [][]byte{free[:w.Count*w.Length]},
+			Batch: protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}},
 			Plan:  func(s code.Situation) (*code.Plan, error) { return c.PlanRead(w.First, w.Count, s) },
 		}
-		if length > smallRead || d.examine { // to examine is to read a whole fragment
-			task.Patience = bulkPatience
+		if length > smallRead || d.Examine { // to examine is to read a whole fragment
+			task.ExtraWait = largeReadWait
 		}
 		free = free[w.Count*w.Length:]
-		wg.Go(func() { results[i] = a.gatherer.Run(ctx, task) })
+		wg.Go(func() { results[i] = a.gatherer.Run(ctx, d.Apply(task)) })
 	}
 	wg.Wait()
 	for _, r := range results {

@@ -13,9 +13,9 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
-// A site has one cache. Each stripe has a keeper among the site's gateways, and the others borrow its blocks
+// A site has one cache. Each stripe has a cache owner among the site's gateways, and the others fetch its blocks
 // from there. Blocks travel and are kept with the checksums that were coded with them, and the gateway that
-// has the client checks those. So a keeper can cost a read time, and nothing else.
+// has the client checks those. So a cache owner can cost a read time, and nothing else.
 
 // readCached gives verified blocks through the site's cache, or else from the nodes.
 func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (data, memory []byte, err error) {
@@ -25,9 +25,9 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 	}
 	offset, length := b.framed()
 	memory = buffer.Get(length)
-	keeper := a.Sites.Keeper(b.Stripe)
-	if keeper != nil {
-		err = a.borrow(ctx, keeper, b, memory)
+	owner := a.Sites.CacheOwner(b.Stripe)
+	if owner != nil {
+		err = a.fetchFromOwner(ctx, owner, b, memory)
 	} else if err = a.fill(ctx, v, b, far, memory); err != nil {
 		buffer.Put(memory)
 		return nil, nil, err // the nodes' own answer
@@ -39,15 +39,15 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 		a.Log.Error("cached blocks did not match their checksums", "stripe", b.Stripe)
 	}
 	buffer.Put(memory)
-	// Only a read that works without the keeper shows that the fault was the keeper's.
-	if data, memory, err = a.readBlocks(ctx, v, b, stripe.OpenBlocks); err == nil && keeper != nil {
-		a.Sites.Shun(keeper)
+	// Only a read that works without the owner shows that the fault was the owner's.
+	if data, memory, err = a.readBlocks(ctx, v, b, stripe.OpenBlocks); err == nil && owner != nil {
+		a.Sites.AvoidCacheOwner(owner)
 	}
 	return data, memory, err
 }
 
-func (a *Archive) borrow(ctx context.Context, keeper *topology.Process, b blocks, framed []byte) error {
-	answer, err := a.Sites.Borrow(ctx, keeper, &protocol.BlocksRequest{Extent: b.Extent, First: b.first, Last: b.last})
+func (a *Archive) fetchFromOwner(ctx context.Context, owner *topology.Process, b blocks, framed []byte) error {
+	answer, err := a.Sites.FetchBlocks(ctx, owner, &protocol.BlocksRequest{Extent: b.Extent, First: b.first, Last: b.last})
 	if err != nil {
 		return err
 	}
@@ -75,9 +75,9 @@ func (a *Archive) ServeBlocks(ctx context.Context, q *protocol.BlocksRequest) (*
 		return nil, err
 	}
 	_, length := b.framed()
-	budget := a.smallLoans
+	budget := a.smallPeerReads
 	if b.large() {
-		budget = a.largeLoans
+		budget = a.largePeerReads
 	}
 	release, err := budget.Take(ctx, 2*length)
 	if err != nil {

@@ -26,8 +26,8 @@ const (
 	holdLimit  = 10 * time.Second       // for repair's bytes that a silent gateway has asked for
 	graceLimit = 3 * time.Second        // for a call to a gateway that is not known to answer
 
-	// patiencePerByte is how much longer a call waits for each byte that giving up would send over the links again.
-	patiencePerByte = time.Microsecond
+	// waitPerByte is how much longer a call waits for each byte that giving up would send over the links again.
+	waitPerByte = time.Microsecond
 )
 
 var errSilent = errors.New("it stopped answering probes")
@@ -35,18 +35,18 @@ var errSilent = errors.New("it stopped answering probes")
 // peer is a gateway of another site, or one that shares this site's cache. The relay's mutex guards it.
 type peer struct {
 	*topology.Process
-	view    placement.View
-	answers bool
-	owes    time.Time // since when it has left a probe waiting, or zero
-	shunned time.Time // when it last failed as a keeper
-	calls   map[*call]bool
+	view     placement.View
+	answers  bool
+	probedAt time.Time // since when it has left a probe waiting, or zero
+	avoided  time.Time // when it last failed as a cache owner
+	calls    map[*call]bool
 }
 
 // call is one under way. It cannot have a short timeout, since a link may be busy. So its timer runs only
 // while the peer misses its probes, and a peer that was merely late loses nothing.
 type call struct {
-	patience time.Duration
-	giveUp   *time.Timer
+	extraWait time.Duration
+	giveUp    *time.Timer
 }
 
 func newPeer(g *topology.Process) *peer { return &peer{Process: g, calls: make(map[*call]bool)} }
@@ -61,7 +61,7 @@ func (p *peer) resume() {
 func (p *peer) fallSilent(grace time.Duration) {
 	p.answers = false
 	for c := range p.calls {
-		c.giveUp.Reset(grace + c.patience)
+		c.giveUp.Reset(grace + c.extraWait)
 	}
 }
 
@@ -84,7 +84,7 @@ func (r *Relay) Run(ctx context.Context) {
 		}
 		r.mu.Unlock()
 		r.refresh()
-		r.kept.expire()
+		r.recent.expire()
 		select {
 		case <-changed:
 		case <-time.After(time.Second):
@@ -97,12 +97,12 @@ func (r *Relay) probe(ctx context.Context, p *peer) {
 	limited, cancel := pace.WithRunningLimit(ctx, probeLimit)
 	defer cancel()
 	r.mu.Lock()
-	p.owes = cmp.Or(p.owes, time.Now())
+	p.probedAt = cmp.Or(p.probedAt, time.Now())
 	r.mu.Unlock()
 	view, err := protocol.Probe.Call(limited, r.Client, wire.Control, p.Process, new(wire.Empty))
 	r.mu.Lock()
 	if err == nil || limited.Err() == nil {
-		p.owes = time.Time{}
+		p.probedAt = time.Time{}
 	}
 	switch {
 	case err == nil && !p.answers:
@@ -123,15 +123,15 @@ func (r *Relay) probe(ctx context.Context, p *peer) {
 	r.refresh()
 }
 
-// heed holds repair's bytes back while the gateway that asked for them is late. If it hangs, its sockets would
+// holdBack holds repair's bytes back while the gateway that asked for them is late. If it hangs, its sockets would
 // still take megabytes, which are paid for and lost. To wait costs nothing, so this begins long before it counts as silent.
-func (r *Relay) heed(ctx context.Context, asker string) error {
+func (r *Relay) holdBack(ctx context.Context, asker string) error {
 	for {
 		var late time.Duration
 		r.mu.Lock()
 		p := r.peers[asker]
-		if p != nil && !p.owes.IsZero() {
-			late = time.Since(p.owes)
+		if p != nil && !p.probedAt.IsZero() {
+			late = time.Since(p.probedAt)
 		}
 		gone := late > holdLimit && !p.answers
 		r.mu.Unlock()
@@ -196,7 +196,7 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 
 // call tries f on a site's gateways, the least busy first, until one can be reached.
 func (r *Relay) call(
-	ctx context.Context, site topology.SiteID, patience time.Duration, f func(context.Context, *topology.Process) error,
+	ctx context.Context, site topology.SiteID, extraWait time.Duration, f func(context.Context, *topology.Process) error,
 ) error {
 	err := fmt.Errorf("no gateway of %s answers", r.Cluster().Sites[site].Name)
 	tried := make(map[*peer]bool, 2)
@@ -207,7 +207,7 @@ func (r *Relay) call(
 			r.mu.Unlock()
 			return err
 		}
-		limited, end := r.begin(ctx, p, patience)
+		limited, end := r.begin(ctx, p, extraWait)
 		r.mu.Unlock()
 		tried[p], err = true, f(limited, p.Process)
 		end()
@@ -218,10 +218,10 @@ func (r *Relay) call(
 	return ctx.Err()
 }
 
-// begin gives the context of a call, which outlasts the peer's falling silent by patience. It needs the mutex.
-func (r *Relay) begin(ctx context.Context, p *peer, patience time.Duration) (_ context.Context, end func()) {
+// begin gives the context of a call, which outlasts the peer's falling silent by extraWait. It needs the mutex.
+func (r *Relay) begin(ctx context.Context, p *peer, extraWait time.Duration) (_ context.Context, end func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	c := &call{patience, time.AfterFunc(graceLimit+patience, func() { cancel(errSilent) })}
+	c := &call{extraWait, time.AfterFunc(graceLimit+extraWait, func() { cancel(errSilent) })}
 	if p.calls[c] = true; p.answers {
 		c.giveUp.Stop()
 	}

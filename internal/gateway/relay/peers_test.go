@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestACallOutlastsAMissedProbeByItsPatience(t *testing.T) {
+func TestACallOutlastsAMissedProbeByItsExtraWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, p := new(Relay), newPeer(nil)
 		p.resume()
@@ -54,19 +54,19 @@ func TestRepairWaitsForALateAskerAndGivesUpOnASilentOne(t *testing.T) {
 		p := newPeer(nil)
 		r := &Relay{peers: map[string]*peer{"asker": p}}
 		p.resume()
-		heed := func(want error, after time.Duration, then func()) {
+		holdBack := func(want error, after time.Duration, then func()) {
 			t.Helper()
 			began := time.Now()
 			defer time.AfterFunc(time.Minute, func() { r.mu.Lock(); then(); r.mu.Unlock() }).Stop()
-			if err := r.heed(t.Context(), "asker"); err != want || time.Since(began).Round(time.Second) != after {
+			if err := r.holdBack(t.Context(), "asker"); err != want || time.Since(began).Round(time.Second) != after {
 				t.Errorf("got %v after %v, want %v after %v", err, time.Since(began), want, after)
 			}
 		}
-		p.owes = time.Now()
-		heed(nil, 0, nil)
-		p.owes = time.Now().Add(-lateAfter)
-		heed(nil, time.Minute, func() { p.owes = time.Time{} })
-		p.owes = time.Now().Add(-lateAfter)
-		heed(errSilent, time.Minute, func() { p.fallSilent(0) })
+		p.probedAt = time.Now()
+		holdBack(nil, 0, nil)
+		p.probedAt = time.Now().Add(-lateAfter)
+		holdBack(nil, time.Minute, func() { p.probedAt = time.Time{} })
+		p.probedAt = time.Now().Add(-lateAfter)
+		holdBack(errSilent, time.Minute, func() { p.fallSilent(0) })
 	})
 }

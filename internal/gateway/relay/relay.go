@@ -51,9 +51,9 @@ type Relay struct {
 	list    listing.List
 	summing [2]*buffer.Budget
 	links   []*link // by receiving site
-	kept    *keep
+	recent  *recentPieces
 	totals  report.Counter
-	writes  [2]pace.Patience // by class
+	writes  [2]pace.Timeout // by class
 	health  atomic.Pointer[placement.Health]
 
 	mu     sync.Mutex
@@ -80,7 +80,7 @@ func New(c Config, server *wire.Server) *Relay {
 		near:    gather.NewSite(gather.OverWire(c.Client)),
 		list:    listing.OverWire(c.Client, wire.Bulk),
 		summing: [2]*buffer.Budget{buffer.NewBudget(sumMemory), buffer.NewBudget(sumMemory)},
-		kept:    newKeep(), peers: make(map[string]*peer),
+		recent:  newRecentPieces(), peers: make(map[string]*peer),
 	}
 	r.writes[pace.Foreground].Least, r.writes[pace.Repair].Least = 1500*time.Millisecond, 10*time.Second
 	for range c.Cluster().Sites {
@@ -143,7 +143,7 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 	case int(q.From) >= len(r.links) || int(q.To) >= len(r.links) || q.From != r.Site && q.To != r.Site:
 		return nil, errors.New("the pieces are neither from this site nor for it")
 	case q.From != r.Site:
-		return r.kept.through(ctx, q, r.fetch)
+		return r.recent.through(ctx, q, r.fetch)
 	}
 	l, class := r.links[q.To], q.Batch.Class
 	leave := func() {}
@@ -172,7 +172,7 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 			return err
 		})
 		pieces.Before = func(n int) error {
-			if err := r.heed(ctx, wire.Caller(ctx)); err != nil {
+			if err := r.holdBack(ctx, wire.Caller(ctx)); err != nil {
 				return err
 			}
 			if err := turn(); err != nil {
@@ -219,13 +219,13 @@ func (l *link) wait(ctx context.Context, n int) error {
 // fetch asks another site for its part in a plan.
 func (r *Relay) fetch(ctx context.Context, q *protocol.SumRequest) (pieces *protocol.Pieces, err error) {
 	size, lane := answerBytes(q), wire.Bulk
-	patience := patiencePerByte * time.Duration(size)
+	extraWait := waitPerByte * time.Duration(size)
 	if q.Batch.Class == pace.Foreground {
-		if patience += q.Patience; size <= wire.QuickLimit {
+		if extraWait += q.ExtraWait; size <= wire.QuickLimit {
 			lane = wire.Quick
 		}
 	}
-	err = r.call(ctx, q.From, patience, func(ctx context.Context, gateway *topology.Process) (err error) {
+	err = r.call(ctx, q.From, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
 		pieces, err = protocol.Sum.Call(ctx, r.Client, lane, gateway, q)
 		return err
 	})

@@ -21,12 +21,12 @@ import (
 // share crosses the link: its own parities are made where they are stored.
 func (r *Relay) Spread(
 	ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
-	class pace.Class, patience time.Duration,
+	class pace.Class, extraWait time.Duration,
 ) ([]protocol.Outcome, error) {
 	index, width := v.Index(site), v.Width()
 	q := &protocol.SpreadRequest{
 		Volume: v.ID, Epoch: v.Epoch, Index: index, Nodes: v.Nodes[index*width : (index+1)*width],
-		Manifest: manifest, Patience: patience, Class: class,
+		Manifest: manifest, ExtraWait: extraWait, Class: class,
 	}
 	if site == r.Site {
 		return r.store(ctx, q, fragments), nil
@@ -43,7 +43,7 @@ func (r *Relay) Spread(
 		lane = wire.Quick
 	}
 	var answer *protocol.Spreading
-	err := r.call(ctx, site, patience+patiencePerByte*time.Duration(len(fragments)), func(ctx context.Context, gateway *topology.Process) (err error) {
+	err := r.call(ctx, site, extraWait+waitPerByte*time.Duration(len(fragments)), func(ctx context.Context, gateway *topology.Process) (err error) {
 		if class == pace.Foreground {
 			l.note(q.Len() + len(manifest))
 		} else {
@@ -93,8 +93,8 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments 
 	usual := &r.writes[q.Class.Queue()]
 	limited, cancel := context.WithCancel(ctx)
 	defer cancel()
-	patience, ended := usual.Limit()+q.Patience+patiencePerByte*time.Duration(len(fragments)), new(atomic.Int32)
-	giveUp := time.AfterFunc(patience+sharedStall, cancel)
+	extraWait, ended := usual.Limit()+q.ExtraWait+waitPerByte*time.Duration(len(fragments)), new(atomic.Int32)
+	giveUp := time.AfterFunc(extraWait+sharedStall, cancel)
 	defer giveUp.Stop()
 	outcomes := make([]protocol.Outcome, len(q.Nodes))
 	var wg sync.WaitGroup
@@ -106,7 +106,7 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments 
 			start := time.Now()
 			outcome, err := protocol.Write.CallNode(limited, r.Client, wire.Bulk, q.Nodes[i], write)
 			if int(ended.Add(1)) == (len(q.Nodes)+1)/2 {
-				giveUp.Reset(patience)
+				giveUp.Reset(extraWait)
 			}
 			switch {
 			case err == nil:

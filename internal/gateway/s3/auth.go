@@ -77,7 +77,7 @@ func (s *server) authenticate(r *request) (err error) {
 	}
 	if form.body {
 		r.body.wire = &wire{
-			stream: r.http.RequestBodyStream(), conn: r.http.Conn(), pace: pace{patience: s.patience},
+			stream: r.http.RequestBodyStream(), conn: r.http.Conn(), pace: pace{timeout: s.timeout},
 			left: length, framed: framed, seats: s.stallSeats,
 		}
 		utils.ContextKeyBodyReader.Set(r.fiber, r.body.wire)

@@ -20,7 +20,7 @@ const (
 	framingSlack = 16 << 10
 
 	// An upload holds a stripe of the archive's memory while it waits, and cannot give it back. So only stallSeats
-	// uploads at a time get our full patience. Any other is dropped once a stride takes longer than stallTime.
+	// uploads at a time get our full timeout. Any other is dropped once a stride takes longer than stallTime.
 	stallTime  = 2 * time.Second
 	stallSeats = 48
 )

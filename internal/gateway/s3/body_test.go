@@ -200,7 +200,7 @@ func TestOversizedRequestsAreRefusedUnread(t *testing.T) {
 }
 
 func TestSlowClientsAreDropped(t *testing.T) {
-	f := start(t, func(o *Options) { o.patience = time.Second })
+	f := start(t, func(o *Options) { o.timeout = time.Second })
 	trickle := func(c net.Conn) reply {
 		go func() {
 			for range time.Tick(50 * time.Millisecond) {
@@ -228,7 +228,7 @@ func TestSlowClientsAreDropped(t *testing.T) {
 }
 
 func TestFewSlowReadersHoldTheArchivesMemory(t *testing.T) {
-	f := start(t, func(o *Options) { o.patience = time.Hour })
+	f := start(t, func(o *Options) { o.timeout = time.Hour })
 	data := random(8 << 20) // more than the sockets' buffers take
 	f.want(200, "PUT", "/k", data)
 	var readers []*http.Response
@@ -248,7 +248,7 @@ func TestFewSlowReadersHoldTheArchivesMemory(t *testing.T) {
 }
 
 func TestFewStalledUploadsAreWaitedFor(t *testing.T) {
-	f := start(t, func(o *Options) { o.patience = time.Hour })
+	f := start(t, func(o *Options) { o.timeout = time.Hour })
 	data := random(prefetched + 1)
 	for range 2 { // the seats come back
 		var conns []net.Conn
@@ -279,7 +279,7 @@ func TestFewStalledUploadsAreWaitedFor(t *testing.T) {
 }
 
 func TestAnUnusedConnectionIsClosedInSilence(t *testing.T) {
-	f := start(t, func(o *Options) { o.patience = time.Second })
+	f := start(t, func(o *Options) { o.timeout = time.Second })
 	c, err := net.Dial("tcp", f.addr)
 	f.must(err)
 	defer c.Close()

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// A client must move stride bytes for each patience that we spend waiting for it, which is about 3 kB/s.
+	// A client must move stride bytes for each clientTimeout that we spend waiting for it, which is about 3 kB/s.
 	// An idle timeout alone would let a byte now and then hold a write's buffers for ever.
-	stride   = 64 << 10
-	patience = 20 * time.Second
+	stride        = 64 << 10
+	clientTimeout = 20 * time.Second
 
 	// linger is how long we read and drop the rest of a refused upload. Most clients send the whole body before
 	// they look for an answer, and closing on them would replace our error with "connection reset".
@@ -25,15 +25,15 @@ const (
 
 // pace is one direction's account of waiting and progress.
 type pace struct {
-	patience time.Duration
-	waited   time.Duration
-	moved    int
+	timeout time.Duration
+	waited  time.Duration
+	moved   int
 }
 
 // run calls move under the deadline that the account allows.
 func (p *pace) run(setDeadline func(time.Time) error, move func([]byte) (int, error), b []byte) (int, error) {
 	start := time.Now()
-	if err := setDeadline(start.Add(p.patience - p.waited)); err != nil {
+	if err := setDeadline(start.Add(p.timeout - p.waited)); err != nil {
 		return 0, err
 	}
 	n, err := move(b)
@@ -60,7 +60,7 @@ func withAlarm(after time.Duration, alarm, wait func()) {
 // listener hands out clientConns.
 type listener struct {
 	net.Listener
-	patience time.Duration
+	timeout time.Duration
 }
 
 // Accept waits out a shortage of descriptors or memory, at which fasthttp would stop serving.
@@ -73,7 +73,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &clientConn{Conn: c, out: pace{patience: l.patience}}, nil
+	return &clientConn{Conn: c, out: pace{timeout: l.timeout}}, nil
 }
 
 func isShortage(err error) bool {

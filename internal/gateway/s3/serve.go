@@ -57,7 +57,7 @@ type Options struct {
 	Observe     func(op string, status int, took time.Duration) // as each answer starts; may be nil
 	Log         *slog.Logger
 
-	patience time.Duration // for tests
+	timeout time.Duration // for tests
 }
 
 const (
@@ -83,8 +83,8 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 	if o.RootAccess == "" || o.RootSecret == "" {
 		return errors.New("s3: the root key is empty")
 	}
-	o.patience = cmp.Or(o.patience, patience)
-	l = listener{l, o.patience}
+	o.timeout = cmp.Or(o.timeout, clientTimeout)
+	l = listener{l, o.timeout}
 	if o.CertFile != "" {
 		pair, err := pki.LoadKeyPair(o.CertFile, o.KeyFile)
 		if err != nil {
@@ -113,7 +113,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		Concurrency:                  maxConnections,
 		ReadBufferSize:               maxHeaderBytes,
 		WriteBufferSize:              maxHeaderBytes,
-		ReadTimeout:                  o.patience, // for the headers; a body has its pace
+		ReadTimeout:                  o.timeout, // for the headers; a body has its pace
 		IdleTimeout:                  idleTimeout,
 		StreamRequestBody:            true,
 		DisablePreParseMultipartForm: true,

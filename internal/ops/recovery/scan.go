@@ -231,7 +231,7 @@ func readStripe(ctx context.Context, g *gather.Gatherer, from source) (runs []ru
 	whole := []protocol.Cut{{Stripe: from.ID, PartSize: partSize, Length: partSize}}
 	for _, check := range []bool{false, true} {
 		err = g.Run(ctx, gather.Task{
-			Volume: v.Volume, Out: [][]byte{data}, Patience: callLimit / 20,
+			Volume: v.Volume, Out: [][]byte{data}, ExtraWait: callLimit / 20,
 			Unusable: v.Where(func(topology.NodeID) bool { return true }).Minus(v.held),
 			Batch:    protocol.Batch{Cuts: whole, Check: check},
 			Plan:     func(s code.Situation) (*code.Plan, error) { return c.PlanRead(0, c.DataParts(), s) },

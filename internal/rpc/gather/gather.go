@@ -39,13 +39,13 @@ type Gatherer struct {
 type Task struct {
 	Volume *volume.Volume
 	Batch  protocol.Batch
-	Plan   func(code.Situation) (*code.Plan, error)
+	Plan   Planner
 	Out    [][]byte // for each cut, where its output rows go
 
-	Unusable code.Set // never asked
-	Down     code.Set // asked only if there is no other way
-	Slow     code.Set // avoided by reads, and by repair where that sends no more across the links
-	Patience time.Duration
+	Unusable  code.Set // never asked
+	Down      code.Set // asked only if there is no other way
+	Slow      code.Set // avoided by reads, and by repair where that sends no more across the links
+	ExtraWait time.Duration
 }
 
 // Result is how a task went.
@@ -106,10 +106,10 @@ func (r *run) complete(ctx context.Context, g group, rounds int) {
 		return
 	}
 	deliveries := make([]delivery, len(plan.Sources))
-	herald, down := r.herald(plan.Sources, g), r.Down
+	withManifests, down := r.manifestSource(plan.Sources, g), r.Down
 	var wg sync.WaitGroup
 	for i, source := range plan.Sources {
-		fetch := func() { deliveries[i] = r.fetch(ctx, source, g.cuts, i == herald, down) }
+		fetch := func() { deliveries[i] = r.fetch(ctx, source, g.cuts, i == withManifests, down) }
 		if i == len(plan.Sources)-1 {
 			fetch()
 		} else {
@@ -150,23 +150,16 @@ func join(groups []group, like group, cut int) []group {
 
 // plan does without doubtful helpers as far as it can.
 func (r *run) plan(g group) (*code.Plan, error) {
-	without := func(doubtful code.Set) (*code.Plan, error) {
-		return r.Plan(code.Situation{
+	without := func(doubtful code.Set) code.Situation {
+		return code.Situation{
 			Site: r.Volume.Index(r.Site), Unusable: r.Unusable.Union(g.lacks).Union(doubtful), Prices: r.prices, Have: g.have,
-		})
+		}
 	}
-	plan, err := without(r.Down)
+	plan, err := r.Plan.AvoidSlow(without(r.Down), r.Slow, r.Batch.Class)
 	if err != nil && !r.Down.Empty() {
-		return without(code.Set{})
+		return r.Plan(without(code.Set{}))
 	}
-	if err != nil || r.Slow.Intersect(Helpers(plan.Sources...)).Empty() {
-		return plan, err
-	}
-	quick, err := without(r.Down.Union(r.Slow))
-	if err == nil && (r.Batch.Class == pace.Foreground || quick.Cost.CrossSite <= plan.Cost.CrossSite+1e-9) {
-		return quick, nil
-	}
-	return plan, nil
+	return plan, err
 }
 
 // Helpers are the positions that some sources read.
@@ -179,8 +172,8 @@ func Helpers(sources ...*code.Source) (s code.Set) {
 	return s
 }
 
-// herald picks the source that also sends the manifests, in this site if possible, or gives -1.
-func (r *run) herald(sources []*code.Source, g group) int {
+// manifestSource picks the source that also sends the manifests, in this site if possible, or gives -1.
+func (r *run) manifestSource(sources []*code.Source, g group) int {
 	if !r.Batch.Manifests || !slices.ContainsFunc(g.cuts, func(cut int) bool { return r.result.Manifests[cut] == nil }) {
 		return -1
 	}
@@ -267,7 +260,7 @@ func (r *run) demote(failed, stalled code.Set) {
 func (r *run) request(source *code.Source, cuts []int, manifests bool) (*protocol.SumRequest, error) {
 	recipe, err := source.MarshalBinary()
 	q := &protocol.SumRequest{
-		Batch: r.Batch, Source: recipe, From: r.Volume.Sites[source.Site], To: r.Site, Patience: r.Patience,
+		Batch: r.Batch, Source: recipe, From: r.Volume.Sites[source.Site], To: r.Site, ExtraWait: r.ExtraWait,
 	}
 	q.Batch.Manifests, q.Batch.Cuts = manifests, make([]protocol.Cut, len(cuts))
 	for i, cut := range cuts {
@@ -279,7 +272,7 @@ func (r *run) request(source *code.Source, cuts []int, manifests bool) (*protoco
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.Down.Union(r.Slow).Intersect(Helpers(source)).Empty() {
-		q.Patience += secondChance[r.Batch.Class.Queue()]
+		q.ExtraWait += secondChance[r.Batch.Class.Queue()]
 	}
 	return q, err
 }

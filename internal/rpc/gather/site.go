@@ -28,7 +28,7 @@ func OverWire(client *wire.Client) Help {
 // Site asks the helpers of its own site, and adds their pieces up.
 type Site struct {
 	help     Help
-	patience [2][2]pace.Patience // by class, and by whether the pieces are large
+	timeouts [2][2]pace.Timeout // by class, and by whether the pieces are large
 }
 
 const largePieces = 256 << 10
@@ -36,11 +36,11 @@ const largePieces = 256 << 10
 // NewSite returns a Site that reaches its nodes by help.
 func NewSite(help Help) *Site {
 	s := &Site{help: help}
-	s.patience[pace.Foreground][0].Least = 60 * time.Millisecond
-	s.patience[pace.Foreground][1].Least = 150 * time.Millisecond
+	s.timeouts[pace.Foreground][0].Least = 60 * time.Millisecond
+	s.timeouts[pace.Foreground][1].Least = 150 * time.Millisecond
 	// Repair queues behind clients by design, so a late helper is most likely just busy.
-	s.patience[pace.Repair][0].Least = 10 * time.Second
-	s.patience[pace.Repair][1].Least = 10 * time.Second
+	s.timeouts[pace.Repair][0].Least = 10 * time.Second
+	s.timeouts[pace.Repair][1].Least = 10 * time.Second
 	return s
 }
 
@@ -119,8 +119,8 @@ func (s *Site) ask(ctx context.Context, q *protocol.SumRequest, i int, h *code.H
 	request := &protocol.HelpRequest{Batch: q.Batch, Helper: recipe}
 	request.Batch.Manifests = q.Batch.Manifests && i == 0
 
-	usual := &s.patience[q.Batch.Class.Queue()][min(1, len(h.Parts)*q.Batch.RowBytes()/largePieces)]
-	limited, cancel := context.WithTimeout(ctx, usual.Limit()+q.Patience)
+	usual := &s.timeouts[q.Batch.Class.Queue()][min(1, len(h.Parts)*q.Batch.RowBytes()/largePieces)]
+	limited, cancel := context.WithTimeout(ctx, usual.Limit()+q.ExtraWait)
 	defer cancel()
 	start := time.Now()
 	pieces, err := s.help(limited, q.Nodes[i], request)

@@ -79,8 +79,8 @@ func TestRepairTakesWhatNotedTrafficLeaves(t *testing.T) {
 	})
 }
 
-func TestPatienceFollowsTheUsualButNotTheRare(t *testing.T) {
-	p := Patience{Least: 50 * time.Millisecond}
+func TestTimeoutFollowsTheUsualButNotTheRare(t *testing.T) {
+	p := Timeout{Least: 50 * time.Millisecond}
 	for range 200 {
 		p.Observe(time.Millisecond)
 	}

@@ -91,8 +91,8 @@ type SumRequest struct {
 	Source   []byte            // a code.Source
 	Nodes    []topology.NodeID // one for each of its helpers
 	From, To topology.SiteID   // the helpers' site, and the asker's
-	// Patience is how long to wait for a helper, beyond what is usual where the helper is.
-	Patience time.Duration
+	// ExtraWait is how long to wait for a helper, beyond what is usual where the helper is.
+	ExtraWait time.Duration
 }
 
 // Pieces answers both. The payload has the rows of each cut in turn, leaving out those that some

@@ -86,7 +86,7 @@ type SpreadRequest struct {
 	Index        int // the code's number for the site
 	Nodes        []topology.NodeID
 	Manifest     []byte
-	Patience     time.Duration // as in SumRequest
+	ExtraWait    time.Duration // as in SumRequest
 	Class        pace.Class
 }
 

@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// Patience learns how long calls usually take, in the way that TCP sets its timeout. A busy
+// Timeout learns how long calls usually take, in the way that TCP sets its timeout. A busy
 // cluster is then not mistaken for a stalled one, which would only add to its load.
-type Patience struct {
+type Timeout struct {
 	Least time.Duration
 
 	mu           sync.Mutex
@@ -16,18 +16,18 @@ type Patience struct {
 }
 
 // Observe records a call that took d, or was given up after d.
-func (p *Patience) Observe(d time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.spread += ((d - p.mean).Abs() - p.spread) / 32
-	p.mean += (d - p.mean) / 32
+func (t *Timeout) Observe(d time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.spread += ((d - t.mean).Abs() - t.spread) / 32
+	t.mean += (d - t.mean) / 32
 }
 
 // Limit is the time after which a call counts as stalled.
-func (p *Patience) Limit() time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return min(max(p.Least, 2*p.mean+6*p.spread), 100*p.Least)
+func (t *Timeout) Limit() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return min(max(t.Least, 2*t.mean+6*t.spread), 100*t.Least)
 }
 
 // WithRunningLimit is context.WithTimeout by a clock that stops when this process does. A process that was

@@ -18,16 +18,16 @@ const (
 	keptOverhead = 200
 )
 
-// keep holds on to the repair pieces that last came into this site. If their target restarts or is
+// recentPieces holds on to the repair pieces that last came into this site. If their target restarts or is
 // replaced before it has installed them, they need not cross again.
-type keep struct {
+type recentPieces struct {
 	mu     sync.Mutex
-	pieces map[uint64]*kept // by the tag of one cut
-	order  []*kept
+	pieces map[uint64]*recentPiece // by the tag of one cut
+	order  []*recentPiece
 	size   int
 }
 
-type kept struct {
+type recentPiece struct {
 	tag            uint64
 	at             time.Time
 	size           int
@@ -35,7 +35,7 @@ type kept struct {
 	rows, manifest []byte // nil if it did not come
 }
 
-func newKeep() *keep { return &keep{pieces: make(map[uint64]*kept)} }
+func newRecentPieces() *recentPieces { return &recentPieces{pieces: make(map[uint64]*recentPiece)} }
 
 type fetcher func(context.Context, *protocol.SumRequest) (*protocol.Pieces, error)
 
@@ -50,7 +50,7 @@ func rowsOf(q *protocol.SumRequest) int {
 func answerBytes(q *protocol.SumRequest) int { return rowsOf(q) * q.Batch.RowBytes() }
 
 // through answers q from what is kept or on its way, and fetches the rest.
-func (k *keep) through(ctx context.Context, q *protocol.SumRequest, fetch fetcher) (*protocol.Pieces, error) {
+func (k *recentPieces) through(ctx context.Context, q *protocol.SumRequest, fetch fetcher) (*protocol.Pieces, error) {
 	entries, fresh := k.claim(q)
 	answer := &protocol.Pieces{Tag: q.Batch.Tag(q.Source)}
 	if len(fresh) > 0 {
@@ -79,7 +79,7 @@ func (k *keep) through(ctx context.Context, q *protocol.SumRequest, fetch fetche
 }
 
 // claim gives an entry for each cut, and says which are new and so the caller's to fill.
-func (k *keep) claim(q *protocol.SumRequest) (entries []*kept, fresh []int) {
+func (k *recentPieces) claim(q *protocol.SumRequest) (entries []*recentPiece, fresh []int) {
 	rows, now := rowsOf(q), time.Now()
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -91,7 +91,7 @@ func (k *keep) claim(q *protocol.SumRequest) (entries []*kept, fresh []int) {
 		}
 		e := k.pieces[tag]
 		if e == nil || q.Batch.Check {
-			e = &kept{tag: tag, at: now, size: rows*int(cut.Length) + keptOverhead, arrived: make(chan struct{})}
+			e = &recentPiece{tag: tag, at: now, size: rows*int(cut.Length) + keptOverhead, arrived: make(chan struct{})}
 			k.pieces[tag], k.order, k.size = e, append(k.order, e), k.size+e.size
 			fresh = append(fresh, i)
 		}
@@ -102,13 +102,13 @@ func (k *keep) claim(q *protocol.SumRequest) (entries []*kept, fresh []int) {
 }
 
 // expire frees the memory when repair is over.
-func (k *keep) expire() {
+func (k *recentPieces) expire() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.trim(time.Now())
 }
 
-func (k *keep) trim(now time.Time) {
+func (k *recentPieces) trim(now time.Time) {
 	for len(k.order) > 0 && (k.size > keptBytes || now.Sub(k.order[0].at) > keptFor) {
 		k.forget(k.order[0])
 		k.size -= k.order[0].size
@@ -116,15 +116,15 @@ func (k *keep) trim(now time.Time) {
 	}
 }
 
-func (k *keep) forget(e *kept) {
+func (k *recentPieces) forget(e *recentPiece) {
 	if k.pieces[e.tag] == e {
 		delete(k.pieces, e.tag)
 	}
 }
 
 // fill fetches the fresh cuts, and goes on if the asker dies. It notes in answer what did not come.
-func (k *keep) fill(
-	ctx context.Context, q *protocol.SumRequest, fetch fetcher, entries []*kept, fresh []int, answer *protocol.Pieces,
+func (k *recentPieces) fill(
+	ctx context.Context, q *protocol.SumRequest, fetch fetcher, entries []*recentPiece, fresh []int, answer *protocol.Pieces,
 ) error {
 	defer func() {
 		k.mu.Lock()

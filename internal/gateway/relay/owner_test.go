@@ -11,7 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
-func TestKeepersShareEvenlyAndOnlyALostOnesStripesMove(t *testing.T) {
+func TestCacheOwnersShareEvenlyAndOnlyALostOnesStripesMove(t *testing.T) {
 	gateways := []*topology.Process{{Name: "a-gateway1"}, {Name: "a-gateway2"}, {Name: "a-gateway3"}}
 	kept := map[string]int{}
 	for n := range uint16(3000) {
@@ -30,7 +30,7 @@ func TestKeepersShareEvenlyAndOnlyALostOnesStripesMove(t *testing.T) {
 	}
 }
 
-func TestAShunnedKeeperGetsAnotherChance(t *testing.T) {
+func TestAnAvoidedCacheOwnerGetsAnotherChance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		self, other := &topology.Process{Name: "self"}, &topology.Process{Name: "other"}
 		c := &topology.Cluster{Sites: []*topology.Site{{Gateways: []*topology.Process{self, other}}}}
@@ -39,13 +39,13 @@ func TestAShunnedKeeperGetsAnotherChance(t *testing.T) {
 			peers:  map[string]*peer{other.Name: {Process: other, answers: true}},
 		}
 		var id stripe.ID
-		for r.Keeper(id) != other {
+		for r.CacheOwner(id) != other {
 			id[0]++
 		}
-		if r.Shun(other); r.Keeper(id) != nil {
-			t.Error("it is still the keeper")
+		if r.AvoidCacheOwner(other); r.CacheOwner(id) != nil {
+			t.Error("it is still the owner")
 		}
-		if time.Sleep(shunFor + 1); r.Keeper(id) != other {
+		if time.Sleep(avoidFor + 1); r.CacheOwner(id) != other {
 			t.Error("it got no second chance")
 		}
 	})

@@ -13,19 +13,19 @@ import (
 )
 
 const (
-	shunFor = 5 * time.Second
-	// borrowLimit is for a keeper that answers probes and nothing else. A short one would have a busy site read everything twice.
-	borrowLimit = 30 * time.Second
+	avoidFor = 5 * time.Second
+	// fetchBlocksLimit is for a cache owner that answers probes and nothing else. A short one would have a busy site read everything twice.
+	fetchBlocksLimit = 30 * time.Second
 )
 
-// Keeper is the gateway that caches a stripe for this site, or nil if that is this one. Gateways that
+// CacheOwner is the gateway that caches a stripe for this site, or nil if that is this one. Gateways that
 // disagree about it only cache the stripe twice.
-func (r *Relay) Keeper(id stripe.ID) *topology.Process {
+func (r *Relay) CacheOwner(id stripe.ID) *topology.Process {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	g := highest(id, r.Cluster().Sites[r.Site].Gateways, func(name string) bool {
 		p := r.peers[name]
-		return name == r.Name || p != nil && p.answers && time.Since(p.shunned) > shunFor
+		return name == r.Name || p != nil && p.answers && time.Since(p.avoided) > avoidFor
 	})
 	if g == nil || g.Name == r.Name {
 		return nil
@@ -45,24 +45,24 @@ func highest(id stripe.ID, gateways []*topology.Process, usable func(name string
 	return best
 }
 
-// Borrow asks a keeper for blocks, and gives up if it falls silent. The caller checks them.
-func (r *Relay) Borrow(ctx context.Context, keeper *topology.Process, q *protocol.BlocksRequest) (*protocol.Framed, error) {
-	ctx, cancel := context.WithTimeout(ctx, borrowLimit)
+// FetchBlocks asks a cache owner for blocks, and gives up if it falls silent. The caller checks them.
+func (r *Relay) FetchBlocks(ctx context.Context, owner *topology.Process, q *protocol.BlocksRequest) (*protocol.Framed, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchBlocksLimit)
 	defer cancel()
 	r.mu.Lock()
-	ctx, end := r.begin(ctx, r.peers[keeper.Name], 0)
+	ctx, end := r.begin(ctx, r.peers[owner.Name], 0)
 	r.mu.Unlock()
 	defer end()
-	return protocol.Blocks.Call(ctx, r.Client, wire.Bulk, keeper, q)
+	return protocol.Blocks.Call(ctx, r.Client, wire.Bulk, owner, q)
 }
 
-// Shun gives a keeper's stripes to the other gateways for a while.
-func (r *Relay) Shun(keeper *topology.Process) {
+// AvoidCacheOwner gives a cache owner's stripes to the other gateways for a while.
+func (r *Relay) AvoidCacheOwner(owner *topology.Process) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	p := r.peers[keeper.Name]
-	if time.Since(p.shunned) > shunFor {
+	p := r.peers[owner.Name]
+	if time.Since(p.avoided) > avoidFor {
 		r.Log.Warn("reading round a gateway whose cache was late, wrong or out of reach", "gateway", p.Name)
-		p.shunned = time.Now()
+		p.avoided = time.Now()
 	}
 }

@@ -1,0 +1,56 @@
+package gather
+
+import (
+	"errors"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+)
+
+// Planner makes the plan for a situation.
+type Planner func(code.Situation) (*code.Plan, error)
+
+// AvoidSlow plans without the slow helpers where that is worth it. For a client it always is. For other work it is
+// only if no more bytes cross between sites.
+func (plan Planner) AvoidSlow(s code.Situation, slow code.Set, class pace.Class) (*code.Plan, error) {
+	cheapest, err := plan(s)
+	if err != nil || slow.Intersect(Helpers(cheapest.Sources...)).Empty() {
+		return cheapest, err
+	}
+	s.Unusable = s.Unusable.Union(slow)
+	quick, err := plan(s)
+	if err == nil && (class == pace.Foreground || quick.Cost.CrossSite <= cheapest.Cost.CrossSite+1e-9) {
+		return quick, nil
+	}
+	return cheapest, nil
+}
+
+// Distrust is how a task is repeated after its output turned out wrong.
+type Distrust struct {
+	Examine bool     // each helper first tests its fragment against its digest
+	Without code.Set // helpers that are left out
+}
+
+// Apply gives the task to run.
+func (d Distrust) Apply(t Task) Task {
+	t.Batch.Check, t.Unusable = d.Examine, t.Unusable.Union(d.Without)
+	return t
+}
+
+// RetryWrong gets a right output although some helper gave a wrong piece. attempt runs the task again, checks the
+// output, and gives the helpers that it asked, and an error that is wrong if the check failed.
+//
+// First every helper examines its fragment: one that is bad is discarded, and so repaired in its turn. If all are
+// good, then a helper computes wrongly, and each is left out in turn. That one is returned.
+func RetryWrong(wrong error, attempt func(Distrust) (asked code.Set, err error)) (faulty code.Set, err error) {
+	asked, err := attempt(Distrust{Examine: true})
+	if !errors.Is(err, wrong) {
+		return code.Set{}, err
+	}
+	for suspect := range asked.All() {
+		if _, err := attempt(Distrust{Without: code.SetOf(suspect)}); err == nil {
+			return code.SetOf(suspect), nil
+		}
+	}
+	return code.Set{}, err
+}
