@@ -42,6 +42,7 @@ var layers = []struct {
 	{edge, "healer/reclaim"},
 	{edge, "node gateway/relay gateway/object healer ops/recovery"},
 	{edge, "gateway ops/admin"},
+	{edge, "role"},
 
 	{scaffolding, "testbed/link testbed/bench/load testbed/bench/keys meta/metatest rpc/wire/wiretest"},
 	{scaffolding, "testbed/lab test/labtest"},

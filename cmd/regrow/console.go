@@ -33,7 +33,7 @@ func (*consoleCmd) Help() string {
 
 func (c *consoleCmd) Run(ctx context.Context) error {
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	file, err := topology.Watch(ctx, c.path(), log)
+	file, err := topology.Watch(ctx, c.path(), nil, log)
 	if err != nil {
 		return err
 	}

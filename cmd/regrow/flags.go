@@ -12,7 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/metrics"
 	"github.com/regrow-archive/regrow/internal/ops/web"
-	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/role"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
 	"github.com/regrow-archive/regrow/internal/testbed/link"
@@ -45,36 +45,18 @@ type roleFlags struct {
 	JSON     bool       `help:"Log in JSON."`
 }
 
-// role is what every long-running process starts from.
-type role struct {
-	File     *topology.File
-	Self     *topology.Process
-	Identity *pki.Identity
-	Metrics  *metrics.Process // served already, if the process has an address for it
-	Log      *slog.Logger
-}
-
-// setup reads the cluster file and the certificate of the process, which the file must list in this role.
-func (f roleFlags) setup(ctx context.Context, want topology.Role) (*role, error) {
-	r := &role{Log: f.logger()}
-	var err error
-	if r.File, err = topology.Watch(ctx, f.Cluster, r.Log); err != nil {
-		return nil, err
-	}
-	if r.Self = r.File.Cluster().Process(f.Name); r.Self == nil {
-		return nil, fmt.Errorf("%s lists no process named %q; check --name, or add the process to the file", f.Cluster, f.Name)
-	}
-	if r.Self.Role != want {
-		return nil, fmt.Errorf("%s is a %s, not a %s; start it with `regrow %[2]s`", f.Name, r.Self.Role, want)
-	}
-	if r.Identity, err = pki.Load(f.Cluster, f.Name); err != nil {
-		return nil, err
-	}
-	cluster := r.File.Cluster()
-	r.Metrics = metrics.New(metrics.Owner{
-		Cluster: cluster.Name, Site: cluster.Sites[r.Self.Site].Name, Name: f.Name, Role: want, Expiry: r.Identity.Expiry,
+// run serves until ctx ends. The cluster file must list the process in this role.
+func (f roleFlags) run(ctx context.Context, want topology.Role) error {
+	p, err := role.Open(ctx, role.Config{
+		ClusterFile: f.Cluster, Name: f.Name, Role: want, Dir: f.Dir, Listen: f.listen, Log: f.logger(),
 	})
-	return r, serveMetrics(ctx, r.Self.MetricsAddr, r.Metrics, r.Log)
+	if err != nil {
+		return err
+	}
+	if err := serveMetrics(ctx, p.Self.MetricsAddr, p.Metrics, p.Log); err != nil {
+		return err
+	}
+	return p.Run(ctx)
 }
 
 // serveMetrics serves in the background, unless addr is empty.

@@ -31,7 +31,7 @@ func (c *linkCmd) Run(ctx context.Context) error {
 		return err
 	}
 	proxy := &link.Proxy{Board: board, RTT: c.RTT, Log: c.logger()}
-	if proxy.File, err = topology.Watch(ctx, c.Cluster, proxy.Log); err != nil {
+	if proxy.File, err = topology.Watch(ctx, c.Cluster, nil, proxy.Log); err != nil {
 		return err
 	}
 	var sites sync.WaitGroup

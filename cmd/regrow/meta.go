@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta"
 )
 
 type metaCmd struct{ roleFlags }
@@ -15,13 +14,4 @@ func (*metaCmd) Help() string {
 		example("regrow meta --cluster /etc/regrow/cluster.yaml --name map-1 --dir /var/lib/regrow/map-1")
 }
 
-func (c *metaCmd) Run(ctx context.Context) error {
-	r, err := c.setup(ctx, topology.Meta)
-	if err != nil {
-		return err
-	}
-	return meta.Run(ctx, meta.Config{
-		Cluster: r.File.Cluster(), Self: r.Self, Identity: r.Identity, Dir: c.Dir, Listen: c.listen, Log: r.Log,
-		SetHealth: r.Metrics.SetHealth,
-	})
-}
+func (c *metaCmd) Run(ctx context.Context) error { return c.run(ctx, topology.Meta) }

@@ -27,12 +27,13 @@ func Fixed(c *Cluster) *File {
 
 // Watch loads a cluster file, and loads it again whenever it changes, until ctx ends.
 // A change that is wrong, or that stored data could not follow, is logged and ignored.
-func Watch(ctx context.Context, path string, log *slog.Logger) (*File, error) {
+func Watch(ctx context.Context, path string, network Network, log *slog.Logger) (*File, error) {
 	seen, _ := os.Stat(path) // before reading, so that a change in between is noticed
 	c, err := Load(path)
 	if err != nil {
 		return nil, err
 	}
+	c.Network = network
 	f := Fixed(c)
 	go func() {
 		tick := time.NewTicker(pollEvery)
@@ -69,6 +70,7 @@ func (f *File) reload(path string) error {
 	if err := checkChange(f.Cluster(), next); err != nil {
 		return err
 	}
+	next.Network = f.Cluster().Network
 	f.current.Store(next)
 	return nil
 }

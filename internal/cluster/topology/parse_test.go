@@ -144,7 +144,7 @@ func TestWatchKeepsTheLastGoodFile(t *testing.T) {
 			time.Sleep(3 * pollEvery / 2)
 		}
 		write(small)
-		f, err := Watch(t.Context(), path, slog.New(slog.DiscardHandler))
+		f, err := Watch(t.Context(), path, nil, slog.New(slog.DiscardHandler))
 		if err != nil {
 			t.Fatal(err)
 		}

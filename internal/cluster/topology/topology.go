@@ -9,7 +9,9 @@
 package topology
 
 import (
+	"context"
 	"hash/crc32"
+	"net"
 	"time"
 )
 
@@ -51,8 +53,15 @@ type Cluster struct {
 	CacheBytes  int64   // each gateway's part of its site's cache of data from other sites
 	ScrubRate   int64   // bytes a second that each node reads to find rot
 
+	Network Network // not in the file; nil is TCP
+
 	byName map[string]*Process
 	byID   map[NodeID]*Process
+}
+
+// Network connects one process to the others, in place of TCP. Simulated clusters give each process its own.
+type Network interface {
+	Dial(ctx context.Context, from SiteID, addr string) (net.Conn, error)
 }
 
 // Site is one data centre.

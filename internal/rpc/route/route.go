@@ -28,6 +28,9 @@ const (
 func Dial(ctx context.Context, c *topology.Cluster, from topology.SiteID, to *topology.Process) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	if c.Network != nil {
+		return c.Network.Dial(ctx, from, to.Addr)
+	}
 	var dialer net.Dialer
 	proxy := c.Sites[from].Proxy
 	if proxy == "" || to.Site == from {

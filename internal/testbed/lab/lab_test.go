@@ -227,7 +227,7 @@ func TestTheClusterFileSaysWhatTheOptionsDid(t *testing.T) {
 	} {
 		o := Defaults()
 		change(&o)
-		want := must(o.cluster())
+		want := must(o.Cluster())
 		for _, p := range want.Processes() {
 			if p.Role == topology.Node {
 				p.ID = topology.NodeIDOf(p.Name)

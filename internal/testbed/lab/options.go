@@ -83,8 +83,8 @@ func (o Options) check() error {
 
 var errTooLarge = errors.New("a lab of that size needs more ports than one address has; use fewer nodes")
 
-// cluster lays out a new lab.
-func (o Options) cluster() (*topology.Cluster, error) {
+// Cluster lays out a new lab.
+func (o Options) Cluster() (*topology.Cluster, error) {
 	if err := o.check(); err != nil {
 		return nil, err
 	}

@@ -40,7 +40,7 @@ func (l *Lab) AddNodes(ctx context.Context, siteName, rack string, count int) ([
 		if ports.err != nil {
 			return ports.err
 		}
-		return l.writeCluster(s.cluster)
+		return WriteCluster(l.ClusterFile(), s.cluster)
 	})
 	if err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func (l *Lab) RemoveNodes(names ...string) ([]Process, error) {
 			site := s.cluster.Site(p.Site)
 			site.Nodes = slices.DeleteFunc(site.Nodes, func(n *topology.Process) bool { return n.Name == p.Name })
 		}
-		if err := l.writeCluster(s.cluster); err != nil {
+		if err := WriteCluster(l.ClusterFile(), s.cluster); err != nil {
 			return err
 		}
 		if err := s.destroy(picked); err != nil {

@@ -88,7 +88,7 @@ func (l *Lab) create(o Options) (isNew bool, err error) {
 	if c, err := topology.Load(l.ClusterFile()); !errors.Is(err, os.ErrNotExist) && (err != nil || c.Name != clusterName) {
 		return false, fmt.Errorf("%s is not a lab's, and a lab would overwrite it; use another folder", l.ClusterFile())
 	}
-	c, err := o.cluster()
+	c, err := o.Cluster()
 	if err != nil {
 		return false, err
 	}
@@ -96,23 +96,23 @@ func (l *Lab) create(o Options) (isNew bool, err error) {
 	if err := l.stopAll(0); err != nil {
 		return false, err
 	}
-	if err := l.writeCluster(c); err != nil {
+	if err := WriteCluster(l.ClusterFile(), c); err != nil {
 		return false, err
 	}
 	return true, l.writeInfo(Info{Version: infoVersion, RTT: o.RTT, Binary: l.Binary})
 }
 
-// writeCluster checks c as any cluster file is checked, issues the certificates that it lacks, and publishes it.
-func (l *Lab) writeCluster(c *topology.Cluster) error {
+// WriteCluster checks c as any cluster file is checked, issues the certificates that it lacks, and publishes it.
+func WriteCluster(file string, c *topology.Cluster) error {
 	text := format(c)
 	checked, err := topology.Parse("cluster.yaml", text)
 	if err != nil {
 		return fmt.Errorf("that would not make a working cluster; change the flags that stand for these settings:\n%w", err)
 	}
-	if _, err := pki.Init(l.ClusterFile(), checked, false); err != nil {
+	if _, err := pki.Init(file, checked, false); err != nil {
 		return err
 	}
-	return atomicfile.Write(l.ClusterFile(), text, 0o644)
+	return atomicfile.Write(file, text, 0o644)
 }
 
 func (l *Lab) awaitService(ctx context.Context, info Info, isNew bool, progress io.Writer) error {

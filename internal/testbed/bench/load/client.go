@@ -47,6 +47,11 @@ func NewClient(endpoint, bucket string, creds Credentials) *Client {
 	}
 }
 
+// DialWith replaces TCP. It must come before the first request.
+func (c *Client) DialWith(dial func(ctx context.Context, network, addr string) (net.Conn, error)) {
+	c.http.Transport.(*http.Transport).DialContext = dial
+}
+
 // Close drops the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 

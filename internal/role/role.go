@@ -1,0 +1,160 @@
+// Package role puts one process of a cluster together, from the cluster file and the process's name.
+// The command line and the simulated clusters both start here, so tests run what operators run.
+//
+// It changes nothing that belongs to the whole program, such as signals or the garbage collector.
+package role
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/gateway"
+	"github.com/regrow-archive/regrow/internal/gateway/s3"
+	"github.com/regrow-archive/regrow/internal/healer"
+	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/node"
+	"github.com/regrow-archive/regrow/internal/ops/metrics"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+)
+
+// Config says which process to run, and on what.
+type Config struct {
+	ClusterFile string // with its pki folder beside it
+	Name        string
+	Role        topology.Role
+	Dir         string
+	Listen      func(addr string) (net.Listener, error)
+	Network     topology.Network // nil is TCP
+	FS          vfs.FS           // for a node; nil is the real disk
+	Log         *slog.Logger
+}
+
+// Process is a process that is ready to run.
+type Process struct {
+	Config
+	Cluster  func() *topology.Cluster
+	Self     *topology.Process
+	Identity *pki.Identity
+	Metrics  *metrics.Process
+}
+
+// Open reads the process's certificate, and follows the cluster file until ctx ends.
+func Open(ctx context.Context, c Config) (*Process, error) {
+	file, err := topology.Watch(ctx, c.ClusterFile, c.Network, c.Log)
+	if err != nil {
+		return nil, err
+	}
+	cluster := file.Cluster()
+	p := &Process{Config: c, Cluster: file.Cluster, Self: cluster.Process(c.Name)}
+	if p.Self == nil {
+		return nil, fmt.Errorf("%s lists no process named %q; check --name, or add the process to the file", c.ClusterFile, c.Name)
+	}
+	if p.Self.Role != c.Role {
+		return nil, fmt.Errorf("%s is a %s, not a %s; start it with `regrow %[2]s`", c.Name, p.Self.Role, c.Role)
+	}
+	if p.Identity, err = pki.Load(c.ClusterFile, c.Name); err != nil {
+		return nil, err
+	}
+	p.Metrics = metrics.New(metrics.Owner{
+		Cluster: cluster.Name, Site: cluster.Sites[p.Self.Site].Name, Name: c.Name, Role: c.Role, Expiry: p.Identity.Expiry,
+	})
+	return p, nil
+}
+
+// Run serves until ctx ends.
+func (p *Process) Run(ctx context.Context) error {
+	switch p.Role {
+	case topology.Node:
+		return p.node(ctx)
+	case topology.Gateway:
+		return p.gateway(ctx)
+	case topology.Healer:
+		return p.healer(ctx)
+	}
+	return meta.Run(ctx, meta.Config{
+		Cluster: p.Cluster(), Self: p.Self, Identity: p.Identity, Dir: p.Dir, Listen: p.Listen, Log: p.Log,
+		SetHealth: p.Metrics.SetHealth,
+	})
+}
+
+func (p *Process) node(ctx context.Context) error {
+	l, err := p.Listen(p.Self.Addr)
+	if err != nil {
+		return err
+	}
+	return node.Run(ctx, l, node.Config{
+		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Dir: p.Dir, FS: p.FS, Log: p.Log, SetHealth: p.Metrics.SetHealth,
+	})
+}
+
+func (p *Process) gateway(ctx context.Context) error {
+	clusterMap, objects, hangUp, err := p.metadata()
+	if err != nil {
+		return err
+	}
+	defer hangUp()
+	face := s3.Options{Catalog: objects, Region: p.Cluster().Region, Observe: p.Metrics.S3(), Log: p.Log}
+	if face.RootAccess, face.RootSecret, err = pki.RootKey(p.ClusterFile); err != nil {
+		return err
+	}
+	if cert, key, ok := pki.S3(p.ClusterFile, p.Name); ok {
+		face.CertFile, face.KeyFile = cert, key
+	}
+	inside, err := p.Listen(p.Self.Addr)
+	if err != nil {
+		return err
+	}
+	outside, err := p.Listen(p.Self.S3Addr)
+	if err != nil {
+		return err
+	}
+	g := gateway.New(gateway.Config{
+		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Map: clusterMap, S3: face, Log: p.Log,
+	})
+	p.Metrics.SetHealth(g.Ready)
+	p.Metrics.Links(p.Cluster().Sites, p.Self.Site, g.Sent)
+	return g.Run(ctx, inside, outside)
+}
+
+func (p *Process) healer(ctx context.Context) error {
+	clusterMap, objects, hangUp, err := p.metadata()
+	if err != nil {
+		return err
+	}
+	defer hangUp()
+	l, err := p.Listen(p.Self.Addr)
+	if err != nil {
+		return err
+	}
+	p.Metrics.SetHealth(func() error { return nil })
+	return healer.Run(ctx, l, healer.Config{
+		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Map: clusterMap, Catalog: objects, Log: p.Log,
+	})
+}
+
+// metadata dials every etcd group.
+func (p *Process) metadata() (_ *clustermap.Map, _ *catalog.Catalog, hangUp func(), _ error) {
+	var clients []*clientv3.Client
+	hangUp = func() {
+		for _, client := range clients {
+			client.Close()
+		}
+	}
+	for _, group := range p.Cluster().Groups {
+		client, err := meta.Dial(p.Cluster(), group, p.Self.Site, p.Identity, p.Log)
+		if err != nil {
+			hangUp()
+			return nil, nil, nil, err
+		}
+		clients = append(clients, client)
+	}
+	return clustermap.New(clients[0], p.Log), catalog.New(clients[1:]), hangUp, nil
+}
