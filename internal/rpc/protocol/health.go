@@ -62,6 +62,15 @@ type NodeState struct {
 	Slots      []SlotUsage
 	Damage     Damage
 	DiskWait   time.Duration // for which its disk has held repair back, since it started
+	DiskTime   DiskTime
+	Stalled    time.Duration // for which the disk has had a call under way without finishing any
+	Recovering bool          // the index is being rebuilt: the node serves nothing, and Slots may be incomplete
+}
+
+// DiskTime is how long a disk has worked for each kind of user, since its node started.
+type DiskTime struct {
+	_                       struct{}      `cbor:",toarray"`
+	Clients, Repair, Upkeep time.Duration // upkeep is the scrub, compaction and recoding
 }
 
 // SlotUsage is what a node has in one slot.
@@ -69,6 +78,7 @@ type SlotUsage struct {
 	_              struct{} `cbor:",toarray"`
 	Slot           volume.Slot
 	Stripes, Bytes int64
+	Digest         uint64 // the sum of the XXH3 of the stripes' ids, so equal lists have equal digests
 }
 
 // GatewayPoll is a healer's heartbeat to a gateway.

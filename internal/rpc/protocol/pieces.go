@@ -40,6 +40,7 @@ type Batch struct {
 	Cuts      []Cut
 	Manifests bool // send each stripe's manifest too
 	Check     bool // first test each fragment against its digest, because someone gave a wrong piece
+	Margin    int  // of a repair; disks serve the least first
 }
 
 // RowBytes is the size of one row of every cut.

@@ -180,13 +180,16 @@ type RebuildRequest struct {
 	Unusable code.Set // a wanted position that is not among these is copied
 	Slow     code.Set
 	Gateways []string // of the node's site, that answer
+	Margin   int      // disks serve the least first
+	Urgent   bool     // a helper that fails or stalls may be replaced even by bytes from other sites
 }
 
 // Rebuilt lists the stripes that could not be rebuilt. All others are durable on their holders.
 type Rebuilt struct {
-	Failed  []stripe.ID
-	Reason  string
-	DiskLag time.Duration // for which the node's latest write queued at its disk
+	Failed    []stripe.ID
+	Postponed []stripe.ID // a helper is away, and doing without it would send more between sites
+	Reason    string
+	DiskLag   time.Duration // for which the node's latest write queued at its disk
 }
 
 // FreeRequest deletes stripes that the catalog has recorded as dead.
