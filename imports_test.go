@@ -44,7 +44,7 @@ var layers = []struct {
 	{edge, "gateway ops/admin"},
 	{edge, "role"},
 
-	{scaffolding, "testbed/link testbed/bench/load testbed/bench/keys meta/metatest rpc/wire/wiretest"},
+	{scaffolding, "testbed/disk testbed/link testbed/bench/load testbed/bench/keys meta/metatest rpc/wire/wiretest"},
 	{scaffolding, "testbed/lab test/labtest"},
 	{scaffolding, "testbed/bench testbed/bench/faults"},
 	{command, "cmd/regrow"},

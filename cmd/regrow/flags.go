@@ -53,6 +53,11 @@ func (f roleFlags) run(ctx context.Context, want topology.Role) error {
 	if err != nil {
 		return err
 	}
+	if want == topology.Node {
+		if p.FS, err = lab.Mount(p.Self, f.Dir); err != nil {
+			return err
+		}
+	}
 	if err := serveMetrics(ctx, p.Self.MetricsAddr, p.Metrics, p.Log); err != nil {
 		return err
 	}

@@ -10,6 +10,11 @@ import (
 )
 
 func punchHole(file vfs.File, offset, length int64) error {
+	if own, ok := file.(interface {
+		PunchHole(offset, length int64) error
+	}); ok {
+		return own.PunchHole(offset, length)
+	}
 	if file.Fd() == vfs.InvalidFd {
 		return errors.ErrUnsupported
 	}

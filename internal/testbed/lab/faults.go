@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/testbed/disk"
 	"github.com/regrow-archive/regrow/internal/testbed/link"
 )
 
@@ -35,7 +36,7 @@ func (s *session) destroy(processes []*Process) error {
 	err := s.stop(processes, 0)
 	for _, p := range processes {
 		if p.State == Stopped {
-			err = errors.Join(err, os.RemoveAll(p.Dir))
+			err = errors.Join(err, os.RemoveAll(p.Dir), os.RemoveAll(s.panelFile(p.Name)))
 		}
 	}
 	return err
@@ -46,9 +47,18 @@ func (l *Lab) Pause(names ...string) ([]Process, error) {
 	return l.each(names, func(s *session, picked []*Process) error { return s.setState(picked, syscall.SIGSTOP, Paused) })
 }
 
-// Resume wakes paused processes.
-func (l *Lab) Resume(names ...string) ([]Process, error) {
-	return l.each(names, func(s *session, picked []*Process) error { return s.setState(picked, syscall.SIGCONT, Running) })
+// Resume wakes paused processes and hung disks.
+func (l *Lab) Resume(names ...string) ([]Process, error) { return l.each(names, (*session).resume) }
+
+func (s *session) resume(processes []*Process) error {
+	err := s.setState(processes, syscall.SIGCONT, Running)
+	for _, p := range processes {
+		err = errors.Join(err, s.withPanel(s.info.Disk, *p, func(panel *disk.Panel) error {
+			panel.SetHung(false)
+			return nil
+		}))
+	}
+	return err
 }
 
 // setState sends a signal, and waits until it has had its effect. Stopped processes stay so.

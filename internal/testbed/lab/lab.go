@@ -5,6 +5,7 @@
 //	cluster.yaml, pki/   as in production, and shared by all the lab's processes
 //	lab.json             keys, S3 URLs and processes, for outside programs (see Info)
 //	board                the links' counters, cuts and delays (see link.Board)
+//	disks/NAME           each node's disk faults and counters (see disk.Panel)
 //	data/NAME/           each process's own folder
 //	logs/NAME.log        what it printed, over all its runs
 //
@@ -45,6 +46,7 @@ type Info struct {
 	SecretKey string        `json:"secret_key"`
 	Region    string        `json:"region"`
 	RTT       time.Duration `json:"rtt_ns"`
+	Disk      DiskKind      `json:"disk"`
 	Binary    string        `json:"binary"`
 	Gateways  []Gateway     `json:"gateways"`
 	Processes []Process     `json:"processes"`

@@ -30,6 +30,7 @@ type Options struct {
 	Profile          string      `default:"local" help:"The code: rs, msr, mbr, hybrid or local."`
 	FragmentsPerSite int         `default:"10" help:"Fragments of a stripe in each site, before local parities."`
 	NodeCapacity     units.Size  `default:"2GiB" help:"What each node may store."`
+	Disk             DiskKind    `default:"own" enum:"own,hdd" help:"Each node's disk: the machine's own, or hdd, a model of a spinning one."`
 	NodeRate         units.Speed `default:"0" help:"Cap on each node's disk, such as 100MB a second; 0 is none."`
 	Cache            units.Size  `default:"0" help:"Each gateway's part of its site's cache."`
 	Metrics          bool        `help:"Give every process a port for Prometheus, which needs no certificate."`

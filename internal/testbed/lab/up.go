@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/atomicfile"
@@ -56,7 +55,7 @@ func Up(ctx context.Context, o Options) (*Lab, error) {
 		} else {
 			fmt.Fprintf(o.Progress, "Restarting the lab in %s, with its own settings and data\n", dir)
 		}
-		err := errors.Join(s.start(s.all()), s.setState(s.all(), syscall.SIGCONT, Running))
+		err := errors.Join(s.start(s.all()), s.resume(s.all()))
 		info = s.info
 		return err
 	})
@@ -96,10 +95,13 @@ func (l *Lab) create(o Options) (isNew bool, err error) {
 	if err := l.stopAll(0); err != nil {
 		return false, err
 	}
+	if err := os.RemoveAll(l.panelFile("")); err != nil {
+		return false, err
+	}
 	if err := WriteCluster(l.ClusterFile(), c); err != nil {
 		return false, err
 	}
-	return true, l.writeInfo(Info{Version: infoVersion, RTT: o.RTT, Binary: l.Binary})
+	return true, l.writeInfo(Info{Version: infoVersion, RTT: o.RTT, Disk: o.Disk, Binary: l.Binary})
 }
 
 // WriteCluster checks c as any cluster file is checked, issues the certificates that it lacks, and publishes it.
@@ -157,7 +159,7 @@ func (l *Lab) awaitService(ctx context.Context, info Info, isNew bool, progress 
 	return err
 }
 
-// Down stops every process, paused ones too, and ends all cuts and delays. The data stays.
+// Down stops every process, paused ones too, and ends all cuts, delays and hangs. The data stays.
 func (l *Lab) Down() error {
 	unlock, err := l.lock()
 	if err != nil {
@@ -172,8 +174,12 @@ func (l *Lab) Down() error {
 	if err != nil {
 		return err
 	}
-	for i := range info.Processes {
+	for i, p := range info.Processes {
 		info.Processes[i].State = Stopped
+		err = errors.Join(err, l.withPanel(info.Disk, p, info.Disk.restore))
+	}
+	if err != nil {
+		return err
 	}
 	board, err := link.OpenBoard(l.boardFile())
 	if err != nil {

@@ -1,0 +1,187 @@
+package lab
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/testbed/disk"
+)
+
+// DiskKind says what a lab's nodes store on. Either kind can hang, slow down and have bad sectors.
+type DiskKind string
+
+// The kinds of disk.
+const (
+	OwnDisk DiskKind = "own" // the machine's
+	HDD     DiskKind = "hdd" // the reference disk of package disk
+)
+
+// factor is how long a sound disk of this kind takes, beside the reference disk.
+func (k DiskKind) factor() float64 {
+	if k == HDD {
+		return 1
+	}
+	return 0
+}
+
+// restore ends a disk's hang and its slowness.
+func (k DiskKind) restore(panel *disk.Panel) error {
+	panel.SetHung(false)
+	panel.SetFactor(k.factor())
+	return nil
+}
+
+func (l *Lab) panelFile(name string) string { return filepath.Join(l.Dir, "disks", name) }
+
+func (l *Lab) mapPanel(kind DiskKind, name string) (_ *disk.Panel, unmap func() error, _ error) {
+	if err := os.MkdirAll(l.panelFile(""), 0o700); err != nil {
+		return nil, nil, err
+	}
+	_, isNew := os.Stat(l.panelFile(name))
+	panel, unmap, err := disk.MapPanel(l.panelFile(name))
+	if err == nil && isNew != nil {
+		panel.SetFactor(kind.factor())
+	}
+	return panel, unmap, err
+}
+
+// withPanel runs f on the panel of a process's disk, if it is a node.
+func (l *Lab) withPanel(kind DiskKind, p Process, f func(*disk.Panel) error) error {
+	if p.Role != topology.Node {
+		return nil
+	}
+	panel, unmap, err := l.mapPanel(kind, p.Name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f(panel), unmap())
+}
+
+// Mount returns the file system that a node is to store on: the machine's own, unless a lab started this process.
+func Mount(node *topology.Process, dir string) (vfs.FS, error) {
+	board := os.Getenv(BoardEnv)
+	if board == "" {
+		return vfs.Default, nil
+	}
+	l := &Lab{Dir: filepath.Dir(board)}
+	info, err := l.readInfo()
+	if err != nil {
+		return nil, err
+	}
+	panel, _, err := l.mapPanel(info.Disk, node.Name)
+	if err != nil {
+		return nil, err
+	}
+	modelled := info.Disk == HDD
+	return disk.Open(vfs.Default, disk.Options{
+		Dir: dir, Size: node.Capacity, Panel: panel, KeepLayout: modelled, SkipSync: modelled,
+	})
+}
+
+// eachDisk runs f on the disks of the nodes among the named processes, and returns those nodes.
+func (l *Lab) eachDisk(names []string, f func(*session, Process, *disk.Panel) error) ([]Process, error) {
+	nodes, err := l.each(names, func(s *session, picked []*Process) (err error) {
+		for _, p := range picked {
+			err = errors.Join(err, l.withPanel(s.info.Disk, *p, func(panel *disk.Panel) error { return f(s, *p, panel) }))
+		}
+		return err
+	})
+	nodes = slices.DeleteFunc(nodes, func(p Process) bool { return p.Role != topology.Node })
+	if err == nil && len(nodes) == 0 {
+		err = errors.New("only a node's disk can be given faults; name a node, a rack or a site")
+	}
+	return nodes, err
+}
+
+// Hang blocks the nodes' file calls until Resume. They still answer the network. It outlasts their restarts.
+func (l *Lab) Hang(names ...string) ([]Process, error) {
+	return l.eachDisk(names, func(_ *session, _ Process, panel *disk.Panel) error {
+		panel.SetHung(true)
+		return nil
+	})
+}
+
+// SlowDisk makes the nodes' disks take factor times as long as the reference disk, until it is called with 0.
+func (l *Lab) SlowDisk(factor float64, names ...string) ([]Process, error) {
+	if !(factor >= 0 && factor <= 1e6) {
+		return nil, errors.New("--factor must be from 0 to a million; 2 is half speed, and 0 ends the fault")
+	}
+	return l.eachDisk(names, func(s *session, _ Process, panel *disk.Panel) error {
+		if panel.SetFactor(factor); factor == 0 {
+			panel.SetFactor(s.info.Disk.factor())
+		}
+		return nil
+	})
+}
+
+// Hurry makes the nodes' disks take no time, until SlowDisk is called with 0. They still lay files out.
+func (l *Lab) Hurry(names ...string) ([]Process, error) {
+	return l.eachDisk(names, func(_ *session, _ Process, panel *disk.Panel) error {
+		panel.SetFactor(0)
+		return nil
+	})
+}
+
+// ErrNothingStored is why a disk cannot be given bad sectors yet.
+var ErrNothingStored = errors.New("has no such files yet; store something first")
+
+// BadSectors spoils count sectors on each node's disk, drawn from the bytes of its index or else of its other files.
+// A count of 0 mends them all.
+func (l *Lab) BadSectors(count int, index bool, random *rand.Rand, names ...string) ([]Process, error) {
+	return l.eachDisk(names, func(_ *session, p Process, panel *disk.Panel) error {
+		if count <= 0 {
+			panel.MendAll()
+			return nil
+		}
+		sizes, err := disk.Files(vfs.Default, p.Dir)
+		if err != nil {
+			return err
+		}
+		maps.DeleteFunc(sizes, func(name string, _ int64) bool { return disk.InIndex(name) != index })
+		files, total := slices.Sorted(maps.Keys(sizes)), int64(0)
+		for _, size := range sizes {
+			total += size
+		}
+		if total == 0 {
+			return fmt.Errorf("%s %w", p.Name, ErrNothingStored)
+		}
+		for range count {
+			i, offset := 0, random.Int64N(total)
+			for ; offset >= sizes[files[i]]; i++ {
+				offset -= sizes[files[i]]
+			}
+			if err := panel.Spoil(files[i], offset); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Disk is the state of one node's disk, and the work that it has done since it was new.
+type Disk struct {
+	Node   string  `json:"node"`
+	Hung   bool    `json:"hung"`
+	Factor float64 `json:"factor"`
+	disk.Counters
+}
+
+// Disks reads the panels of the nodes among the given processes. It takes no lock, and costs the nodes nothing.
+func (l *Lab) Disks(processes []Process) (disks []Disk, err error) {
+	info, err := l.readInfo()
+	for _, p := range processes {
+		err = errors.Join(err, l.withPanel(info.Disk, p, func(panel *disk.Panel) error {
+			disks = append(disks, Disk{Node: p.Name, Hung: panel.Hung(), Factor: panel.Factor(), Counters: panel.Counters()})
+			return nil
+		}))
+	}
+	return disks, err
+}
