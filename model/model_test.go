@@ -20,10 +20,10 @@ type world struct {
 
 var worlds = []world{
 	{"one site repairs", 1, 3, 2, 0, []string{
-		"SEAL", "SWAP_GUARD", "TOMBSTONE", "SETTLE", "QUORUM", "DROP_GUARD", "DOUBT_NUMBERS",
+		"SEAL", "SWAP_GUARD", "TOMBSTONE", "SETTLE", "QUORUM", "DROP_GUARD", "DOUBT_NUMBERS", "GAP",
 	}},
 	{"a standby takes over", 1, 2, 1, 1, []string{"TERM_GUARD", "WAIT_TO_RECORD"}},
-	{"every site repairs", 3, 3, 0, 0, []string{"WITNESS_GUARD"}},
+	{"every site repairs", 3, 3, 0, 0, []string{"WITNESS_GUARD", "NAMES"}},
 	{"two sites repair and a disk is old", 2, 3, 1, 0, nil},
 }
 

@@ -15,6 +15,7 @@
 #define node(site, which) (2 * (site) + (which))
 #define holder(site) node(site, which[site])
 #define spare(site) node(site, 1 - which[site])
+#define gaps (gap[0] || gap[1] || gap[2])
 #define involved(n) (holder(n / 2) == n || moving[n / 2])
 
 /* The cluster map. */
@@ -23,6 +24,7 @@ bit which[SITES];     /* of its two nodes holds the site's position */
 byte hold[SITES];     /* the epoch of the site's hold, or 0 */
 bit moving[SITES];    /* the hold hands the position to the spare */
 byte moved;           /* the epoch at which a position last changed hands */
+bit gap[SITES];       /* the site's gap names the stripe */
 bit unrecorded[NODES]; /* the node's Boot in the map is not its present one */
 
 /* The nodes' disks. */
@@ -94,7 +96,7 @@ inline for_node(n) {
 	:: d_step { condemned && has[n] -> has[n] = 0 }
 
 	/* DropSlot, however late. An order under the last epoch possible does all that earlier ones do. */
-	:: d_step { has[n] && !hold[n / 2] && holder(n / 2) != n -> has[n] = 0 }
+	:: d_step { has[n] && !hold[n / 2] && !gaps && holder(n / 2) != n -> has[n] = 0 }
 #ifdef WITHOUT_DROP_GUARD
 	:: d_step { has[n] && stray[n] -> has[n] = 0 }
 #else
@@ -144,7 +146,7 @@ inline for_site(site) {
 	:: atomic {
 		seals && site < HEALERS && (site <= begun || TAKEOVERS) ->
 		seals--; begun = begun + (site == begun);
-		stray[spare(site)] = (hold[site] -> stray[spare(site)] : epoch);
+		stray[spare(site)] = (hold[site] || gaps -> stray[spare(site)] : epoch);
 		epoch++;
 		hold[site] = epoch;
 		if
@@ -222,7 +224,7 @@ inline ask(other) {
 /* The jobs of one term of one site's healer. Each works from the map as it was at its start. */
 proctype jobs(byte site, mine) {
 	byte listed, then_moved, nodes[SITES], target, asked, witnesses;
-	bit duty, found, lacks, done;
+	bit duty, found, lacks, done, excused;
 next_job:
 	atomic {
 		hold[site] && term[site] == mine ->
@@ -230,7 +232,10 @@ next_job:
 		nodes[0] = holder(0); nodes[1] = holder(1); nodes[2] = holder(2);
 		target = (moving[site] -> spare(site) : holder(site));
 		settling[site] = doubted[target];
-		duty = moving[site] || doubted[target];
+		duty = moving[site] || doubted[target] || gaps;
+#ifndef WITHOUT_NAMES
+		found = gaps;
+#endif
 		done = !duty
 	}
 	if
@@ -263,6 +268,8 @@ next_job:
 			settle(); done = condemned
 #endif
 		}
+		/* It is alive, and the healer has given up on too many of its helpers, rightly or not. */
+		:: d_step { found && lacks && alive -> excused = 1; done = 1 }
 		fi
 	fi;
 	atomic { /* Volume.Swap, and the end of the job */
@@ -272,12 +279,15 @@ next_job:
 			moved = (moving[site] -> epoch : moved);
 			which[site] = which[site] ^ moving[site];
 			hold[site] = 0; moving[site] = 0;
+#ifndef WITHOUT_GAP
+			gap[site] = (duty -> excused : gap[site]);
+#endif
 			doubted[target] = doubted[target] && !settling[site]
 		:: else
 		fi;
 		settling[site] = settling[site] && term[site] != mine;
 		listed = 0; then_moved = 0; nodes[0] = 0; nodes[1] = 0; nodes[2] = 0; target = 0;
-		duty = 0; found = 0; lacks = 0; done = 0
+		duty = 0; found = 0; lacks = 0; done = 0; excused = 0
 	}
 	goto next_job
 }
@@ -293,9 +303,9 @@ init {
 	}
 }
 
-/* An acknowledged stripe is on each of its volume's nodes, unless that node's healer knows better or
- * will at its next poll. And nobody has been told that it may be freed. */
-#define accounted(n) (has[n] || unseen[n] || doubted[n])
+/* An acknowledged stripe is on each of its volume's nodes, unless the map records that it is not, or
+ * that node's healer knows better or will at its next poll. And nobody has been told that it may be freed. */
+#define accounted(n) (has[n] || unseen[n] || doubted[n] || gap[n / 2])
 
 never {
 	do

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -74,6 +76,7 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.Si
 		s.ToleratedFailures = cd.Tolerance()
 	}
 	countStripes(s, m, reports, shape.Sites)
+	countLost(s, reports)
 	var linkBusy, diskBusy float32
 	for id, r := range reports {
 		from := topology.SiteID(id)
@@ -160,5 +163,27 @@ func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.
 		if s.StoredBytes += stored; len(v.Sites) < sites {
 			s.ThreeSiteBytes += stored
 		}
+	}
+}
+
+// countLost takes the healers' word, since this gateway's map may be behind a swap that they have reported.
+func countLost(s *report.Status, reports []*protocol.SiteReport) {
+	lost := make(map[volume.ID]int64)
+	for _, r := range reports {
+		for i := 0; r != nil && i < len(r.Volumes); i++ {
+			if v := r.Volumes[i]; v.Lost > lost[v.Volume] {
+				s.LostStripes += v.Lost - lost[v.Volume]
+				lost[v.Volume] = v.Lost
+			}
+		}
+	}
+	if s.LostStripes > 0 {
+		s.Add(report.Problem{
+			Kind: "lost-stripes", Severity: report.Error,
+			Text: fmt.Sprintf("Too few fragments are left to rebuild some stripes: %d, the first in volume %d. Repair has gone on without them.",
+				s.LostStripes, slices.Min(slices.Collect(maps.Keys(lost)))),
+			Action: "Start any node that still has its old disk, and repair will use it. `regrow check` names the objects: " +
+				"otherwise upload them again or delete them.",
+		})
 	}
 }

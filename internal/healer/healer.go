@@ -91,6 +91,8 @@ type work struct {
 	trouble  string
 	rests    time.Time // until
 	deferred time.Time // since
+	failing  time.Time // since when its jobs have left stripes behind
+	compared time.Time // when its last job ended well
 	readying time.Time // since when it is being sealed or listed, until it asks for its first batch
 }
 

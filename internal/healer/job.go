@@ -44,6 +44,7 @@ type job struct {
 	duties   map[code.Position]doubt
 	holders  []protocol.Holder
 	thorough bool
+	findings volume.Findings
 	abort    context.CancelFunc
 
 	// The leader's mutex guards the rest.
@@ -63,7 +64,7 @@ func (h *leader) start(ctx context.Context, w *work, next schedule.Job) {
 	if v == nil || v.HoldOf(h.site) == nil {
 		return
 	}
-	j := &job{volume: v, epoch: v.HoldOf(h.site).Epoch, duties: map[code.Position]doubt{}, thorough: w.failures > 0, Job: next}
+	j := &job{volume: v, epoch: v.HoldOf(h.site).Epoch, duties: map[code.Position]doubt{}, thorough: w.failures > 0 || len(v.Gaps) > 0, Job: next}
 	destined := v.Destined(h.site)
 	for p := range v.Positions(h.site).All() {
 		n, moves := h.nodes[destined[p]], destined[p] != v.Nodes[p]
@@ -71,8 +72,8 @@ func (h *leader) start(ctx context.Context, w *work, next schedule.Job) {
 		if answers || moves {
 			j.holders = append(j.holders, protocol.Holder{Position: p, Node: destined[p]})
 		}
-		if d, doubted := w.doubts[destined[p]]; moves || doubted && answers && n.last.Broken == "" {
-			j.duties[p] = d
+		if d, doubted := w.doubts[destined[p]]; moves || (doubted || len(v.Gaps) > 0) && answers && n.last.Broken == "" {
+			j.duties[p], j.findings.Compared = d, j.findings.Compared.With(p)
 		}
 	}
 	j.entry = h.entry(next)
@@ -111,7 +112,7 @@ func (h *leader) finish(w *work, j *job, err error, stopped bool) {
 		}
 		return
 	}
-	w.failures, w.deferred = 0, time.Time{}
+	w.failures, w.deferred, w.failing, w.compared = 0, time.Time{}, time.Time{}, time.Now()
 	destined := j.volume.Destined(h.site)
 	for p, d := range j.duties {
 		if n := h.nodes[destined[p]]; n != nil && w.doubts[n.ID] == d {
@@ -138,7 +139,7 @@ func (h *leader) listed(j *job) {
 
 func (h *leader) repair(ctx context.Context, j *job) error {
 	var stuck error
-	for after := (stripe.ID{}); after != listing.End && len(j.duties) > 0; {
+	for after, again := (stripe.ID{}), false; after != listing.End && len(j.duties) > 0; {
 		page, err := h.survey(ctx, j, after)
 		h.listed(j)
 		if err != nil {
@@ -148,12 +149,15 @@ func (h *leader) repair(ctx context.Context, j *job) error {
 		if err != nil {
 			return err
 		}
-		left, err := h.rebuild(ctx, j, batches)
+		failures, err := h.rebuild(ctx, j, batches)
 		if err != nil {
 			return err
 		}
-		// One stripe that is out of reach holds up the swap, but not the other stripes.
-		stuck, after = cmp.Or(stuck, left), page.Through
+		if again = !again && h.salvage(ctx, j, failures); again {
+			continue
+		}
+		// A stripe whose helpers are away holds up the swap, but not the other stripes.
+		stuck, after = cmp.Or(stuck, h.excuse(j, failures)), page.Through
 	}
 	if stuck != nil {
 		return stuck
@@ -163,7 +167,7 @@ func (h *leader) repair(ctx context.Context, j *job) error {
 	h.mu.Unlock()
 	signal(h.wake)
 	return h.term.Update(ctx, j.volume.ID, func(v *volume.Volume) (*volume.Volume, error) {
-		return v.Swap(h.site, j.volume.Epoch)
+		return v.Swap(h.site, j.volume.Epoch, j.findings)
 	})
 }
 
@@ -200,6 +204,8 @@ func (h *leader) survey(ctx context.Context, j *job, after stripe.ID) (listing.P
 			page.Merge(a)
 		}
 	}
+	page.Include(after, v.Named())
+	j.findings.Unlisted = j.findings.Unlisted.Union(v.Everywhere().Minus(page.Reached))
 	// A target is sealed, but it never took the writes, so it is no witness.
 	destined := v.Destined(h.site)
 	var unsealed code.Set
@@ -312,11 +318,9 @@ func (h *leader) leavesHollow(j *job) bool {
 	})
 }
 
-// rebuild hands the batches out, a few megabytes at a time. left says which live stripes remain.
-func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (left, err error) {
+// rebuild hands the batches out, a few megabytes at a time. It gives the live stripes that remain.
+func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (failures []failure, err error) {
 	var mu sync.Mutex
-	var failed []stripe.ID
-	var reason string
 	calls, callCtx := errgroup.WithContext(ctx)
 	for _, b := range batches {
 		for len(b.stripes) > 0 && callCtx.Err() == nil && err == nil {
@@ -330,7 +334,7 @@ func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (left, er
 				if err == nil && len(answer.Failed) > 0 {
 					mu.Lock()
 					defer mu.Unlock()
-					failed, reason = append(failed, answer.Failed...), answer.Reason
+					failures = append(failures, failuresOf(q, b.wanted, answer)...)
 				}
 				return err
 			})
@@ -340,11 +344,12 @@ func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (left, er
 		return nil, err
 	}
 	// A stripe that does not decode may be skipped only once the catalog has recorded it as dead.
-	dead, err := h.reclaim.Settle(ctx, j.volume.ID, failed)
-	if err == nil && len(dead) < len(failed) {
-		left = fmt.Errorf("%d stripes cannot be rebuilt yet: %s", len(failed)-len(dead), reason)
+	failed := make([]stripe.ID, len(failures))
+	for i, f := range failures {
+		failed[i] = f.ID
 	}
-	return left, err
+	dead, err := h.reclaim.Settle(ctx, j.volume.ID, failed)
+	return slices.DeleteFunc(failures, func(f failure) bool { return slices.Contains(dead, f.ID) }), err
 }
 
 // request takes the next few stripes off a batch, to be rebuilt from the helpers that answer now.

@@ -38,11 +38,11 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 	h.reportRepair(&r.Repair, q.Detail)
 	for _, v := range m.Volumes {
 		usage := h.fullest(v)
-		entry := protocol.VolumeReport{Volume: v.ID, Stripes: usage.Stripes, Bytes: usage.Bytes}
+		entry := protocol.VolumeReport{Volume: v.ID, Stripes: usage.Stripes, Bytes: usage.Bytes, Lost: v.Lost()}
 		for p := range h.missing(v, asked).All() {
 			entry.Missing = append(entry.Missing, byte(p))
 		}
-		if entry.Stripes > 0 || len(entry.Missing) > 0 {
+		if entry.Stripes > 0 || len(entry.Missing) > 0 || entry.Lost > 0 {
 			r.Volumes = append(r.Volumes, entry)
 		}
 	}

@@ -41,6 +41,9 @@ func (h *leader) situation(m *clustermap.Snapshot, now time.Time) *schedule.Site
 			continue
 		}
 		sv := schedule.Volume{Volume: v, Bytes: h.fullest(v).Bytes, Elsewhere: elsewhere(v)}
+		if len(v.Gaps) > 0 {
+			sv.Retry = now.Sub(h.workOn(v.ID).compared) >= v.RetryAfter(c.Timing.DeadAfter)
+		}
 		if w := h.work[v.ID]; w != nil {
 			h.describe(&sv, w, now)
 		}
@@ -78,7 +81,7 @@ func (h *leader) describe(v *schedule.Volume, w *work, now time.Time) {
 	if !w.deferred.IsZero() {
 		v.Deferred = now.Sub(w.deferred)
 	}
-	if w.job == nil && !w.sealing && len(w.doubts) == 0 && v.HoldOf(h.site) == nil {
+	if w.job == nil && !w.sealing && len(w.doubts) == 0 && v.HoldOf(h.site) == nil && len(v.Gaps) == 0 {
 		delete(h.work, v.ID)
 	}
 }

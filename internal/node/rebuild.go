@@ -54,14 +54,14 @@ func (n *node) rebuild(ctx context.Context, q *protocol.RebuildRequest) (*protoc
 	}
 	out := buffer.Get(size * len(q.Wanted))
 	defer buffer.Put(out)
-	made, errs := r.makeAll(ctx, out)
+	made, result := r.makeAll(ctx, out)
 	gathered()
 
 	answer := new(protocol.Rebuilt)
 	byHolder := make([][]store.Fragment, len(q.Wanted))
 	for i, s := range q.Stripes {
-		if errs[i] != nil {
-			answer.Failed, answer.Reason = append(answer.Failed, s.ID), errs[i].Error()
+		if err := result.Errs[i]; err != nil {
+			answer.Failed, answer.Lacks, answer.Reason = append(answer.Failed, s.ID), append(answer.Lacks, result.Lacks[i]), err.Error()
 			continue
 		}
 		for w, f := range made[i] {
@@ -131,7 +131,7 @@ func (r *rebuilding) far(ctx context.Context, q *protocol.SumRequest) (*protocol
 }
 
 // makeAll gives each stripe's verified fragments, which lie in out, or why there are none.
-func (r *rebuilding) makeAll(ctx context.Context, out []byte) ([][]store.Fragment, []error) {
+func (r *rebuilding) makeAll(ctx context.Context, out []byte) ([][]store.Fragment, gather.Result) {
 	task := gather.Task{
 		Volume: r.Volume, Plan: r.plan, Unusable: r.Unusable, Slow: r.Slow,
 		Batch: protocol.Batch{Class: pace.Repair, Manifests: true},
@@ -148,8 +148,11 @@ func (r *rebuilding) makeAll(ctx context.Context, out []byte) ([][]store.Fragmen
 			one.Batch.Cuts, one.Out = task.Batch.Cuts[i:i+1], task.Out[i:i+1]
 			made[i], result.Errs[i] = r.retryWrong(ctx, one)
 		}
+		if errors.Is(result.Errs[i], errWrongFragment) {
+			result.Lacks[i] = r.Volume.Everywhere() // no choice of helpers gives the right bytes
+		}
 	}
-	return made, result.Errs
+	return made, result
 }
 
 func (r *rebuilding) attempt(ctx context.Context, task gather.Task) ([][]store.Fragment, gather.Result) {

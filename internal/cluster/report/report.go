@@ -12,6 +12,7 @@ type Status struct {
 	ToleratedFailures int           `json:"tolerated_failures"`
 	StripesByMissing  map[int]int64 `json:"stripes_by_missing"`
 	StripesByMargin   map[int]int64 `json:"stripes_by_margin"`
+	LostStripes       int64         `json:"lost_stripes"`     // that repair has too few fragments of
 	StoredBytes       int64         `json:"stored_bytes"`     // before coding
 	ThreeSiteBytes    int64         `json:"three_site_bytes"` // of those, stored while a site was out
 	WritableVolumes   int           `json:"writable_volumes"`

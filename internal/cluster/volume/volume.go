@@ -8,7 +8,8 @@
 //     Then seal the nodes at that epoch, so that they durably refuse all earlier ones.
 //  2. List: take the union of the sealed nodes' lists. They must be enough to decode, so that at
 //     least one of them has neither lost a stripe nor forgotten the seal.
-//  3. Rebuild every listed stripe that the catalog has not recorded as dead.
+//  3. Rebuild every listed stripe that the catalog has not recorded as dead. A live one
+//     that too few fragments remain of is recorded in the site's Gap instead.
 //  4. Swap: apply the moves and drop the Hold, under a new epoch, but only if the site's Hold is
 //     still the one that was listed under, and no other site has moved a slot since. A node that
 //     lost its slot to such a move may have dropped it, and so listed nothing.
@@ -39,6 +40,7 @@ type Volume struct {
 	Nodes []topology.NodeID // by position
 	Moved Epoch             // when Nodes last changed
 	Holds []Hold
+	Gaps  []Gap
 	Full  bool // it has had its share of data; only a hint to writers
 }
 
@@ -79,6 +81,11 @@ func (v *Volume) Check() error {
 			}
 		}
 	}
+	for _, g := range v.Gaps {
+		if g.Positions.Empty() || !g.Positions.Minus(v.Positions(g.Site)).Empty() || len(g.Named) > MostNamed {
+			return fmt.Errorf("volume %d has a gap that is out of bounds", v.ID)
+		}
+	}
 	return nil
 }
 
@@ -112,6 +119,9 @@ func (v *Volume) Positions(site topology.SiteID) (s code.Set) {
 	}
 	return s
 }
+
+// Everywhere is all the positions.
+func (v *Volume) Everywhere() code.Set { return v.Where(func(topology.NodeID) bool { return true }) }
 
 // Where gives the positions whose nodes pass the test.
 func (v *Volume) Where(test func(topology.NodeID) bool) (s code.Set) {
@@ -167,12 +177,13 @@ func (v *Volume) Seal(site topology.SiteID, moves []Move) *Volume {
 var ErrVoided = errors.New("the volume has changed since it was listed")
 
 // Swap finishes a site's repair, which listed the volume as it was at the given epoch.
-func (v *Volume) Swap(site topology.SiteID, listed Epoch) (*Volume, error) {
+func (v *Volume) Swap(site topology.SiteID, listed Epoch, found Findings) (*Volume, error) {
 	h := v.HoldOf(site)
 	if h == nil || h.Epoch > listed || v.Moved > listed {
 		return nil, fmt.Errorf("volume %d at epoch %d: %w", v.ID, listed, ErrVoided)
 	}
 	next := v.without(site)
+	next.Gaps = v.gapsAfter(site, found)
 	if len(h.Moves) > 0 {
 		next.Nodes, next.Moved = v.Destined(site), next.Epoch
 	}

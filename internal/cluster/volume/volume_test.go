@@ -21,14 +21,14 @@ func TestSitesHoldIndependentlyAndTheLastReopens(t *testing.T) {
 	open := example()
 	a := open.Seal(2, []Move{{Position: 3, To: 100}})
 	both := a.Seal(0, []Move{{Position: 25, To: 200}})
-	one, err := both.Swap(2, a.Epoch)
+	one, err := both.Swap(2, a.Epoch, Findings{})
 	if err != nil || one.Open() || one.Nodes[3] != 100 || one.Nodes[25] != 26 {
 		t.Fatalf("after the first swap: %+v, %v", one, err)
 	}
-	if _, err := one.Swap(0, both.Epoch); !errors.Is(err, ErrVoided) {
+	if _, err := one.Swap(0, both.Epoch, Findings{}); !errors.Is(err, ErrVoided) {
 		t.Fatalf("a repair swapped although a node that it listed may have dropped its slot: %v", err)
 	}
-	last, err := one.Swap(0, one.Epoch)
+	last, err := one.Swap(0, one.Epoch, Findings{})
 	if err != nil || !last.Open() || last.Nodes[3] != 100 || last.Nodes[25] != 200 {
 		t.Fatalf("after the second swap: %+v, %v", last, err)
 	}
@@ -40,13 +40,13 @@ func TestSitesHoldIndependentlyAndTheLastReopens(t *testing.T) {
 
 func TestAVoidedRepairCannotSwap(t *testing.T) {
 	listed := example().Seal(2, []Move{{Position: 3, To: 100}})
-	reopened, _ := listed.Swap(2, listed.Epoch)
+	reopened, _ := listed.Swap(2, listed.Epoch, Findings{})
 	for name, later := range map[string]*Volume{
 		"sealed again":              listed.Seal(2, nil),
 		"reopened":                  reopened,
 		"reopened and sealed again": reopened.Seal(2, []Move{{Position: 3, To: 101}}),
 	} {
-		if _, err := later.Swap(2, listed.Epoch); err == nil {
+		if _, err := later.Swap(2, listed.Epoch, Findings{}); err == nil {
 			t.Errorf("%s: the old repair swapped", name)
 		}
 	}
@@ -73,7 +73,7 @@ func TestCheckRefusesWhatWouldPanic(t *testing.T) {
 // The healer called a move off and chose its target for another position, but the swap was quicker.
 func TestASealThatLosesToASwapGivesNoNodeTwoSlots(t *testing.T) {
 	listed := example().Seal(2, []Move{{Position: 3, To: 100}})
-	swapped, _ := listed.Swap(2, listed.Epoch)
+	swapped, _ := listed.Swap(2, listed.Epoch, Findings{})
 	sealed := swapped.Seal(2, []Move{{Position: 5, To: 100}, {Position: 6, To: 101}})
 	if nodes := sealed.Destined(2); nodes[3] != 100 || nodes[5] != 6 || nodes[6] != 101 {
 		t.Fatalf("the nodes will be %v", nodes)

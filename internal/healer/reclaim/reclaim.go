@@ -91,7 +91,7 @@ func (r *Reclaimer) Strays(node topology.NodeID) (strays []protocol.Stray) {
 		if v == nil || int(s.Slot.Position) >= len(v.Nodes) || v.Nodes[s.Slot.Position] == node {
 			continue
 		}
-		if v.HoldOf(r.Self) == nil && r.Site.Whole(v) {
+		if v.DropsStrays(r.Self) && r.Site.Whole(v) {
 			strays = append(strays, protocol.Stray{Slot: s.Slot, Epoch: v.Epoch})
 		}
 	}

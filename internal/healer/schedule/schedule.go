@@ -54,6 +54,7 @@ type Volume struct {
 	Doubted   code.Set                // positions whose destined node must be compared with its peers
 	Hollow    code.Set                // positions whose holder answers, but has lost most of the slot
 	Elsewhere code.Set                // positions of other sites that are dead or out of reach
+	Retry     bool                    // it is time for another attempt at the stripes in its gaps
 
 	Running  volume.Epoch  // the hold that a job is running under, or zero
 	Next     bool          // that job is queued, and only getting ready
@@ -191,7 +192,7 @@ func (a Job) Urgency(b Job) int {
 // assess says what a volume lacks, and whether this site has anything to do about it.
 func (d *decision) assess(v *Volume) (job Job, needed bool) {
 	job = Job{Volume: v.ID, from: v, Unusable: v.Elsewhere, Chore: true}
-	needed = v.HoldOf(d.ID) != nil || v.Running != 0
+	needed = v.HoldOf(d.ID) != nil || v.Running != 0 || v.Retry
 	destined := v.Destined(d.ID)
 	var doubted code.Set
 	for p := range v.Positions(d.ID).All() {

@@ -172,7 +172,7 @@ func TestRebalancingFillsANewRackAndThenStops(t *testing.T) {
 	for seals := Decide(s).Seals; len(seals) > 0; seals = Decide(s).Seals {
 		for _, seal := range seals {
 			sealed := s.Volumes[seal.Volume].Seal(0, seal.Moves)
-			s.Volumes[seal.Volume].Volume, _ = sealed.Swap(0, sealed.Epoch)
+			s.Volumes[seal.Volume].Volume, _ = sealed.Swap(0, sealed.Epoch, volume.Findings{})
 		}
 		if moved += len(seals); moved > 2*len(s.Volumes) {
 			t.Fatal("rebalancing does not end")

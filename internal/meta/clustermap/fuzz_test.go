@@ -40,7 +40,7 @@ func FuzzRecords(f *testing.F) {
 			var all code.Set
 			for _, site := range v.Sites {
 				all = all.Union(v.Positions(site))
-				if swapped, err := v.Swap(site, v.Epoch); err == nil && swapped.Check() != nil {
+				if swapped, err := v.Swap(site, v.Epoch, volume.Findings{}); err == nil && swapped.Check() != nil {
 					t.Fatalf("a swap spoilt %+v", v)
 				}
 			}

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 
 	prefix  = "m/"
 	nextKey = "m/next"
@@ -132,7 +132,7 @@ func set[K comparable, V any](m map[K]V, key K, value []byte, deleted bool) erro
 
 func decode(b []byte, into any) error {
 	if len(b) == 0 || b[0] != formatVersion {
-		return errors.New("it has an unknown version; upgrade this process")
+		return errors.New("it was written by another version of regrow, which this one cannot read")
 	}
 	return cbor.Unmarshal(b[1:], into)
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 )
 
-const magic = "regrow backup 1\n"
+const magic = "regrow backup 2\n"
 
 // The options are constant and valid.
 var (
@@ -63,7 +63,7 @@ var errDamaged = errors.New("the backup is damaged or cut short")
 func readBackup(r io.Reader, begin func(*header) error, visit func(item) error) error {
 	buffered := bufio.NewReaderSize(r, 1<<20)
 	if line, _ := buffered.ReadSlice('\n'); string(line) != magic {
-		return errors.New("the file is not a backup, or is from a newer version of regrow")
+		return errors.New("the file is not a backup, or is from another version of regrow")
 	}
 	zipped, err := gzip.NewReader(buffered)
 	if err != nil {

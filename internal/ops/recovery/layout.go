@@ -39,7 +39,7 @@ func layOut(
 		return cmp.Or(cmp.Compare(b.Stripes, a.Stripes), moved(a)-moved(b), cmp.Compare(a.Node.ID, b.Node.ID))
 	})
 	if was != nil {
-		v.Sites, v.Full = was.Sites, was.Full
+		v.Sites, v.Full, v.Gaps = was.Sites, was.Full, was.Gaps
 	} else if v.Sites, err = sitesOf(c, coder, holdings); err != nil {
 		return nil, held, err
 	}

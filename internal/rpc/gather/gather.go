@@ -50,8 +50,9 @@ type Task struct {
 
 // Result is how a task went.
 type Result struct {
-	Errs      []error  // by cut
-	Manifests [][]byte // by cut, if the batch asked for them
+	Errs      []error    // by cut
+	Lacks     []code.Set // by cut, if it has an error: the helpers that said they have no good fragment
+	Manifests [][]byte   // by cut, if the batch asked for them
 	Asked     code.Set
 	Troubled  code.Set // helpers that failed or stalled
 	NearBytes int      // received from this site's nodes
@@ -81,7 +82,7 @@ func (g *Gatherer) Run(ctx context.Context, t Task) Result {
 	n := len(t.Batch.Cuts)
 	r := &run{Gatherer: g, Task: t, prices: t.Volume.Prices(g.Cluster()), rows: make([][][]byte, n)}
 	r.Batch.Volume, r.Batch.Parts = t.Volume.ID, t.Volume.Code().Parts()
-	r.result = Result{Errs: make([]error, n), Manifests: make([][]byte, n)}
+	r.result = Result{Errs: make([]error, n), Lacks: make([]code.Set, n), Manifests: make([][]byte, n)}
 	all := group{cuts: make([]int, n)}
 	for i := range n {
 		all.cuts[i] = i
@@ -101,7 +102,7 @@ func (r *run) complete(ctx context.Context, g group, rounds int) {
 	}
 	if err = errors.Join(ctx.Err(), err); err != nil {
 		for _, cut := range g.cuts {
-			r.result.Errs[cut] = errors.Join(err, r.cause)
+			r.result.Errs[cut], r.result.Lacks[cut] = errors.Join(err, r.cause), g.lacks
 		}
 		return
 	}

@@ -131,4 +131,5 @@ type VolumeReport struct {
 	Volume         volume.ID
 	Stripes, Bytes int64  // in the fullest slot
 	Missing        []byte // positions
+	Lost           int64  // stripes that repair has recorded in the volume's gaps
 }

@@ -187,6 +187,7 @@ type RebuildRequest struct {
 // Rebuilt lists the stripes that could not be rebuilt. All others are durable on their holders.
 type Rebuilt struct {
 	Failed    []stripe.ID
+	Lacks     []code.Set  // for each of Failed, the helpers that were found to have no good fragment of it
 	Postponed []stripe.ID // a helper is away, and doing without it would send more between sites
 	Reason    string
 	DiskLag   time.Duration // for which the node's latest write queued at its disk

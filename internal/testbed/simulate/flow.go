@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
 )
 
@@ -64,7 +65,7 @@ func (w *world) work() {
 	for key := range w.jobs {
 		if wanted, _ := w.wanted(key); wanted.Empty() {
 			v := w.Volumes[key.volume] // listing it again would take no time here
-			w.Volumes[key.volume], _ = v.Swap(key.site, v.Epoch)
+			w.Volumes[key.volume], _ = v.Swap(key.site, v.Epoch, volume.Findings{})
 			delete(w.jobs, key)
 			delete(w.deferred, key)
 		}
