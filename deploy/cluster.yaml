@@ -8,6 +8,10 @@ version: 1
 name: tidewater          # written on every disk; it cannot change later
 region: us-east-1        # what S3 clients sign with (default)
 
+# The names by which S3 clients reach the gateways, as through a load balancer. BUCKET.NAME is then a virtual
+# host. Gateways also answer to IP addresses and to their own hosts, and refuse any other name.
+# domains: [s3.tidewater.example.org]
+
 profile: local           # the code for new writes; `regrow plan` compares them (default)
 fragments_per_site: 10   # of each stripe; profile local adds two (default)
 

@@ -226,6 +226,13 @@ func TestS3cmd(t *testing.T) {
 	x.Must(os.Mkdir(filepath.Join(x.home, "out"), 0o700))
 	s3cmd(2, "sync", "s3://second/", "out/")
 	x.same("in", "out")
+
+	// Not every resolver knows BUCKET.localhost, so the gateway is also named as the proxy.
+	port := x.url(0)[strings.LastIndex(x.url(0), ":"):]
+	x.run([]string{"http_proxy=" + x.url(0)}, "s3cmd", "--no-ssl", "--host", "localhost"+port, "--region", x.key.Region,
+		"--host-bucket", "%(bucket)s.localhost"+port, "--stop-on-error", "sync", "--delete-removed", "s3://second/", "out/")
+	x.same("in", "out")
+
 	s3cmd(3, "del", "--recursive", "--force", s3URL)
 	s3cmd(3, "rb", "--recursive", "--force", "s3://second")
 	x.empty()

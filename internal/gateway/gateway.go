@@ -65,7 +65,7 @@ func New(c Config) *Gateway {
 		Catalog: c.S3.Catalog, Archive: archiveFor(pace.Recode), Narrow: g.narrow, Look: g.outlook,
 		Timing: func() topology.Timing { return c.Cluster().Timing }, Log: c.Log,
 	}
-	g.S3.Archive, g.S3.Live, g.S3.Ready = g.archive, g.Live, g.Ready
+	g.S3.Cluster, g.S3.Archive, g.S3.Live, g.S3.Ready = c.Cluster, g.archive, g.Live, g.Ready
 	protocol.Blocks.Handle(g.server, g.archive.ServeBlocks)
 	protocol.Status.Handle(g.server, g.status)
 	return g

@@ -66,7 +66,7 @@ type parser struct {
 }
 
 func (p *parser) file(v value) {
-	v = v.only("version", "name", "region", "profile", "fragments_per_site", "repair_share", "cache", "scrub_rate",
+	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "repair_share", "cache", "scrub_rate",
 		"timing", "links", "sites", "etcd", "workload")
 	if version := v.need("version", "1"); version.text("") != strconv.Itoa(Version) {
 		if version.present() {
@@ -103,6 +103,7 @@ func (p *parser) file(v value) {
 	for _, s := range sites {
 		p.site(s)
 	}
+	p.domains(v.get("domains"))
 	p.links(v.get("links"))
 	p.etcd(v.need("etcd", "{map: ..., catalog: [...]}"))
 	if !v.doc.failed() {

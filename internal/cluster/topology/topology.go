@@ -39,9 +39,10 @@ const (
 // Cluster is a parsed and checked cluster file.
 type Cluster struct {
 	Name    string
-	Region  string // the S3 region
-	Profile string // the code for new writes
-	PerSite int    // the code's m: fragments in each site, before local parities
+	Region  string   // the S3 region
+	Domains []string // the names by which S3 clients reach the gateways; BUCKET.DOMAIN is a virtual host
+	Profile string   // the code for new writes
+	PerSite int      // the code's m: fragments in each site, before local parities
 	Sites   []*Site
 	Groups  []*Group // etcd: the cluster map first, then the catalog's groups
 	Links   [][]Link // by sending site, then receiving site; the diagonal prices traffic inside a site

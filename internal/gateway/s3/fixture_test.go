@@ -24,6 +24,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
@@ -110,6 +111,7 @@ func start(t testing.TB, configure ...func(*Options)) *fixture {
 	f := &fixture{TB: t, addr: l.Addr().String(), archive: &memory{}}
 	healthy := func() error { return nil }
 	o := Options{
+		Cluster: func() *topology.Cluster { return new(topology.Cluster) },
 		Archive: f.archive, Region: region, RootAccess: root.AccessKeyID, RootSecret: root.SecretAccessKey,
 		Ready: healthy, Live: healthy, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}

@@ -201,7 +201,7 @@ func (s *server) completeUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	location := url.URL{Scheme: r.fiber.Scheme(), Host: string(r.http.Host()), Path: r.bucket + "/" + r.key}
+	location := url.URL{Scheme: r.fiber.Scheme(), Host: string(r.http.Host()), Path: r.path()}
 	return r.writeXML("CompleteMultipartUploadResult", struct {
 		Location, Bucket, Key, ETag string
 		Checksum                    *element

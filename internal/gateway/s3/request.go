@@ -74,12 +74,22 @@ func (s *server) answer(r *request) (err error) {
 	if middlewares.DecodeURL(r.fiber) != nil {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
-	path := string(r.http.URI().PathOriginal()) // decoded, with its dots and double slashes
-	r.bucket, r.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
-	if check := s.healthCheck(r, path); check != nil {
+	host := string(r.http.Host())
+	hosted, known := s.Cluster().BucketOfHost(host)
+	if check := s.healthCheck(r); check != nil && hosted == "" {
 		r.op = ""
 		r.health(check())
 		return nil
+	}
+	switch path := strings.TrimPrefix(r.path(), "/"); {
+	case !known:
+		return unknownHost(host)
+	case !strings.EqualFold(host, r.header("Host")): // only one of them is signed
+		return invalidArgument("The request line and the Host header name different hosts.")
+	case hosted != "":
+		r.bucket, r.key = hosted, path
+	default:
+		r.bucket, r.key, _ = strings.Cut(path, "/")
 	}
 	if err := s.authenticate(r); err != nil {
 		return err
@@ -100,9 +110,17 @@ func (s *server) answer(r *request) (err error) {
 	return op.run(s, r)
 }
 
+// path is decoded, and keeps its dots and double slashes.
+func (r *request) path() string { return string(r.http.URI().PathOriginal()) }
+
+func unknownHost(host string) error {
+	return refusal(http.StatusBadRequest, "InvalidRequest", "This archive does not know the host %s, so it "+
+		"cannot tell which bucket is meant. Its operator can add the endpoint's name to domains in the cluster file.", host)
+}
+
 // healthCheck returns the check that a request asks for, if any. A signed request means a bucket of that name.
-func (s *server) healthCheck(r *request, path string) func() error {
-	switch {
+func (s *server) healthCheck(r *request) func() error {
+	switch path := r.path(); {
 	case path != "/healthz" && path != "/livez", !r.http.IsGet() && !r.http.IsHead(), r.signed():
 		return nil
 	case path == "/healthz":

@@ -6,6 +6,7 @@
 // It keeps to these rules:
 //   - Nothing is read or revealed, health aside, before the signature and the key's grant are checked.
 //   - A request with a parameter or an x-amz header that we do not honour is answered NotImplemented.
+//   - A request to a host that we do not know is refused, since its bucket may be in the host or in the path.
 //   - A body reaches io.EOF only if it is complete and matches every checksum that came with it.
 //   - No byte of an object is sent before a linearizable lookup has confirmed its version.
 //   - A read that fails after its first byte breaks the connection.
@@ -31,6 +32,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
@@ -49,6 +51,7 @@ type Options struct {
 	Catalog *catalog.Catalog
 	Archive Archive
 
+	Cluster                func() *topology.Cluster // for its hosts
 	Region                 string
 	RootAccess, RootSecret string // a key that may do everything
 	CertFile, KeyFile      string // empty: plain HTTP. Read again when they are renewed

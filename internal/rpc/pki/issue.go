@@ -68,7 +68,7 @@ func Renew(clusterFile string, c *topology.Cluster, window time.Duration) ([]Iss
 	now := time.Now()
 	for _, p := range append(c.Processes(), &topology.Process{Name: string(topology.Admin), Role: topology.Admin}) {
 		for _, a := range authorities {
-			path, want := f.pair(p.Name, a.purpose), templateFor(p, a.purpose, now)
+			path, want := f.pair(p.Name, a.purpose), templateFor(p, a.purpose, c.Domains, now)
 			if want != nil && a.due(path, want, now.Add(window)) {
 				issued = append(issued, Issued{Name: p.Name, File: path, Expires: want.NotAfter})
 				g.Go(func() error { return a.issue(path, want) })
@@ -93,7 +93,7 @@ func (a *authority) due(path string, want *x509.Certificate, validUntil time.Tim
 }
 
 // templateFor describes a process's certificate for a purpose, or returns nil if it must not have one.
-func templateFor(p *topology.Process, use purpose, now time.Time) *x509.Certificate {
+func templateFor(p *topology.Process, use purpose, domains []string, now time.Time) *x509.Certificate {
 	t := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: p.Name, OrganizationalUnit: []string{string(p.Role)}},
 		NotBefore: now.Add(-clockSkew), NotAfter: now.Add(certificateLife).Truncate(time.Second),
@@ -109,6 +109,9 @@ func templateFor(p *topology.Process, use purpose, now time.Time) *x509.Certific
 	case use == forS3 && p.Role == topology.Gateway:
 		t.ExtKeyUsage, t.KeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}, x509.KeyUsageDigitalSignature
 		t.DNSNames = []string{p.Name}
+		for _, domain := range domains {
+			t.DNSNames = append(t.DNSNames, domain, "*."+domain)
+		}
 		addHosts(t, p.S3Addr, p.Addr)
 	default:
 		return nil
