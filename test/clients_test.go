@@ -228,9 +228,11 @@ func TestS3cmd(t *testing.T) {
 	x.same("in", "out")
 
 	// Not every resolver knows BUCKET.localhost, so the gateway is also named as the proxy.
-	port := x.url(0)[strings.LastIndex(x.url(0), ":"):]
-	x.run([]string{"http_proxy=" + x.url(0)}, "s3cmd", "--no-ssl", "--host", "localhost"+port, "--region", x.key.Region,
-		"--host-bucket", "%(bucket)s.localhost"+port, "--stop-on-error", "sync", "--delete-removed", "s3://second/", "out/")
+	address, port, _ := strings.Cut(strings.TrimPrefix(x.url(0), "http://"), ":")
+	x.Must(os.WriteFile(filepath.Join(x.home, "virtual.cfg"), fmt.Appendf(nil,
+		"[default]\nproxy_host = %s\nproxy_port = %s\nhost_base = localhost\nhost_bucket = %%(bucket)s.localhost\n", address, port), 0o600))
+	x.run(nil, "s3cmd", "--config", "virtual.cfg", "--no-ssl", "--region", x.key.Region, "--stop-on-error",
+		"sync", "--delete-removed", "s3://second/", "out/")
 	x.same("in", "out")
 
 	s3cmd(3, "del", "--recursive", "--force", s3URL)

@@ -53,6 +53,7 @@ func (f roleFlags) run(ctx context.Context, want topology.Role) error {
 	if err != nil {
 		return err
 	}
+	p.Listen = lab.AlsoOnLocalhost(p.Self, p.Listen)
 	if want == topology.Node {
 		if p.FS, err = lab.Mount(p.Self, f.Dir); err != nil {
 			return err
