@@ -128,8 +128,8 @@ func addRepair(sum, r *report.Repair) {
 
 func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.SiteReport, sites int) {
 	type tally struct {
-		stripes, bytes int64
-		missing        code.Set
+		stripes, bytes, lost int64
+		missing              code.Set
 	}
 	tallies := make(map[volume.ID]tally)
 	for _, r := range reports {
@@ -138,7 +138,7 @@ func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.
 		}
 		for _, v := range r.Volumes {
 			t := tallies[v.Volume]
-			t.stripes, t.bytes = max(t.stripes, v.Stripes), max(t.bytes, v.Bytes)
+			t.stripes, t.bytes, t.lost = max(t.stripes, v.Stripes, v.Lost), max(t.bytes, v.Bytes), max(t.lost, v.Lost)
 			for _, p := range v.Missing {
 				t.missing, s.Healthy = t.missing.With(code.Position(p%code.MaxFragments)), false
 			}
@@ -157,8 +157,17 @@ func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.
 			}
 		}
 		c := v.Code()
-		s.StripesByMissing[t.missing.Len()] += t.stripes
-		s.StripesByMargin[c.Margin(t.missing)] += t.stripes
+		count := func(missing code.Set, margin int, stripes int64) {
+			if stripes > 0 {
+				s.StripesByMissing[missing.Len()] += stripes
+				s.StripesByMargin[margin] += stripes
+			}
+		}
+		count(t.missing, c.Margin(t.missing), t.stripes-t.lost)
+		for _, g := range v.Gaps {
+			t.missing = t.missing.Union(g.Positions)
+		}
+		count(t.missing, -1, t.lost)
 		stored := t.bytes * int64(c.DataParts()) / int64(c.Parts())
 		if s.StoredBytes += stored; len(v.Sites) < sites {
 			s.ThreeSiteBytes += stored
