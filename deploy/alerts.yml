@@ -12,6 +12,24 @@ groups:
           summary: The cluster's status cannot be had, so most other alerts are blind.
           runbook: docs/runbook.md#regrowstatusunknown
 
+      # These two carry every problem that `regrow status` lists, such as a metadata group without its quorum
+      # (no-quorum), a quota that is running out (quota-low) or an object that cannot be read (unreadable).
+      - alert: RegrowProblem
+        expr: max by (cluster, kind) (regrow_problems{severity="error"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The cluster is not healthy: {{ $labels.kind }}. `regrow status` says what to run."
+          runbook: docs/runbook.md#regrowproblem
+
+      - alert: RegrowWarning
+        expr: max by (cluster, kind) (regrow_problems{severity="warning"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "There is still margin, but it is shrinking: {{ $labels.kind }}. `regrow status` says what to run."
+          runbook: docs/runbook.md#regrowwarning
+
       - alert: RegrowDataAtRisk
         expr: min by (cluster) (regrow_lowest_margin) <= 1
         for: 1m

@@ -175,3 +175,26 @@ tests:
             exp_annotations:
               summary: A certificate runs out within 30 days.
               runbook: docs/runbook.md#regrowcertificateexpiring
+
+  - interval: 1m
+    input_series:
+      - {series: 'regrow_problems{cluster="t", kind="none", severity="error"}', values: 0x20}
+      - {series: 'regrow_problems{cluster="t", kind="none", severity="warning"}', values: 0x20}
+      - {series: 'regrow_problems{cluster="t", kind="no-quorum", severity="error"}', values: 1x20}
+      - {series: 'regrow_problems{cluster="t", kind="quota-low", severity="warning"}', values: 2x20}
+      - {series: 'regrow_problems{cluster="t", kind="member-down", severity="warning"}', values: _x15 1x5} # a restart
+    alert_rule_test:
+      - alertname: RegrowProblem
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page, cluster: t, kind: no-quorum}
+            exp_annotations:
+              summary: "The cluster is not healthy: no-quorum. `regrow status` says what to run."
+              runbook: docs/runbook.md#regrowproblem
+      - alertname: RegrowWarning
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, cluster: t, kind: quota-low}
+            exp_annotations:
+              summary: "There is still margin, but it is shrinking: quota-low. `regrow status` says what to run."
+              runbook: docs/runbook.md#regrowwarning

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -41,7 +42,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		sample := m.Latest()
 		switch {
 		case !c.Watch && sample.Err != nil:
-			return sample.Err
+			return errors.Join(sample.Err, c.print(monitor.Unknown(sample.Err), func(io.Writer) {}))
 		case !c.Watch:
 			return c.show(sample)
 		case ctx.Err() != nil:
@@ -75,6 +76,7 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		fmt.Fprintf(w, "%s stored. Profile %s survives any %d nodes.\n", units.Bytes(s.StoredBytes), s.Profile, s.ToleratedFailures)
 		printProblems(w, s.Problems)
 		printSites(w, s.Sites)
+		printMetadata(w, s.Metadata)
 		printRacks(w, s.Sites)
 		printMargins(w, s)
 		printRepair(w, s)
@@ -99,6 +101,14 @@ func printSites(w io.Writer, sites []report.Site) {
 			continue
 		}
 		row(w, s.Name, monitor.Census(s.States), units.Bytes(s.Used)+" of "+units.Bytes(s.Capacity), units.Count(s.Gateways), s.Healer)
+	}
+}
+
+func printMetadata(w io.Writer, groups []report.Group) {
+	fmt.Fprintln(w, "\nMetadata")
+	row(w, "group", "members up", "objects", "used", "state")
+	for _, g := range groups {
+		row(w, g.Name, fmt.Sprint(g.MembersUp, " of ", g.Members), monitor.Objects(g), monitor.Space(g), monitor.GroupState(g))
 	}
 }
 

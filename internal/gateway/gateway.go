@@ -19,6 +19,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/recode"
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
+	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
@@ -31,6 +32,7 @@ type Config struct {
 	Cluster  func() *topology.Cluster
 	Self     *topology.Process
 	Identity *pki.Identity
+	Groups   meta.Conns // in the order of the cluster file
 	Map      *clustermap.Map
 	S3       s3.Options // with the catalog and the keys; the gateway adds the rest
 	Log      *slog.Logger
@@ -71,7 +73,7 @@ func New(c Config) *Gateway {
 	return g
 }
 
-// Live is nil once the gateway can read.
+// Live is nil once the gateway has started, and so reads whatever the metadata and the nodes can give.
 func (g *Gateway) Live() error {
 	if g.Map.Snapshot().Revision == 0 {
 		return errors.New("the cluster map has not been read yet")
@@ -79,10 +81,10 @@ func (g *Gateway) Live() error {
 	return nil
 }
 
-// Ready is nil while it can also write.
+// Ready is nil while it can also write any key.
 func (g *Gateway) Ready() error {
 	_, err := g.archive.Writable()
-	return err
+	return errors.Join(g.Groups.Ready(), err)
 }
 
 // Sent is the bytes that this gateway has sent to a site since it started.

@@ -21,14 +21,23 @@ import (
 const reportLimit = 2500 * time.Millisecond
 
 func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*report.Status, error) {
-	if err := g.Live(); err != nil {
-		return nil, err
+	var groups []report.Group
+	var examined sync.WaitGroup
+	examined.Go(func() { groups = g.examineGroups(ctx) })
+	look := func(q protocol.StatusRequest) *report.Status {
+		s := g.gather(ctx, q)
+		examined.Wait()
+		s.Metadata = groups
+		for _, group := range groups {
+			s.Add(group.Problems()...)
+		}
+		return s
 	}
-	s := g.gather(ctx, *q)
+	s := look(*q)
 	// Repair may have ended while the sites were being asked. Whoever sees "healthy" must also see
 	// the final totals, and see them again after a restart.
 	if saved := g.saved.Load(); s.Healthy && (saved == nil || *saved != s.Repair.Totals) {
-		if s = g.gather(ctx, protocol.StatusRequest{Detail: q.Detail, Save: true}); s.Healthy {
+		if s = look(protocol.StatusRequest{Detail: q.Detail, Save: true}); s.Healthy {
 			g.saved.Store(new(s.Repair.Totals))
 		}
 	}

@@ -26,7 +26,25 @@ import (
 
 const pingEvery = 10 * time.Second
 
-// Dial returns a client of a group, confined to the keys of this cluster and group. It does not wait for
+// Conn is a client of a group that can also tell how the group is.
+type Conn struct {
+	*clientv3.Client
+	router   *router
+	external bool
+}
+
+// Dial is Connect for a caller that only uses the keys.
+func Dial(
+	c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity, log *slog.Logger,
+) (*clientv3.Client, error) {
+	conn, err := Connect(c, g, from, id, log)
+	if err != nil {
+		return nil, err
+	}
+	return conn.Client, nil
+}
+
+// Connect returns a client of a group, confined to the keys of this cluster and group. It does not wait for
 // a connection. The client has KV, Watcher and Lease, and no other of etcd's services.
 //
 // It uses a member in its own site while one has a leader, and another member meanwhile. Reads and watches
@@ -39,9 +57,7 @@ const pingEvery = 10 * time.Second
 // Values are stored with a checksum after them. Callers never see it, but it takes part in comparisons of
 // values by "<" and ">", so these are exact only where neither value is a prefix of the other, or the
 // stored one is the longer.
-func Dial(
-	c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity, log *slog.Logger,
-) (*clientv3.Client, error) {
+func Connect(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity, log *slog.Logger) (*Conn, error) {
 	endpoints, err := endpointsOf(c, g, from, id)
 	if err != nil {
 		return nil, fmt.Errorf("connect to etcd group %s: %w", g.Name, err)
@@ -52,7 +68,7 @@ func Dial(
 	client.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(conn), client), prefix)
 	client.Watcher = namespace.NewWatcher(clientv3.NewWatchFromWatchClient(pb.NewWatchClient(conn), client), prefix)
 	client.Lease = namespace.NewLease(clientv3.NewLeaseFromLeaseClient(pb.NewLeaseClient(conn), client, pingEvery), prefix)
-	return client, nil
+	return &Conn{client, conn, len(g.Endpoints) > 0}, nil
 }
 
 // endpointsOf makes idle connections, in random order so that a site's clients spread over its members.

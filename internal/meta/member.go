@@ -160,6 +160,8 @@ func (m *member) health() error {
 		return errors.New("not serving: it is starting, catching up, or doing upkeep")
 	case run.Leader() == 0:
 		return errors.New("its group has no leader")
+	case len(run.Alarms()) > 0:
+		return errors.New("its group refuses writes, since a member has reached its quota or is corrupt")
 	}
 	return nil
 }

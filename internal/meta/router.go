@@ -48,6 +48,7 @@ type endpoint struct {
 
 	health  health
 	problem error
+	alarm   error     // with which it would refuse a write
 	heard   time.Time // when it last answered a probe
 	garbled time.Time // when it last gave a bad checksum
 	writes  scope     // ends when the writes sent to it are given up
@@ -154,6 +155,9 @@ func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, erro
 	case state.Leader == 0:
 		return leaderless, rpctypes.ErrNoLeader
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e.alarm = alarmOf(state)
 	return h, nil
 }
 

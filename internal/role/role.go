@@ -96,11 +96,11 @@ func (p *Process) node(ctx context.Context) error {
 }
 
 func (p *Process) gateway(ctx context.Context) error {
-	clusterMap, objects, hangUp, err := p.metadata()
+	groups, clusterMap, objects, err := p.metadata()
 	if err != nil {
 		return err
 	}
-	defer hangUp()
+	defer groups.Close()
 	face := s3.Options{Catalog: objects, Region: p.Cluster().Region, Observe: p.Metrics.S3(), Log: p.Log}
 	if face.RootAccess, face.RootSecret, err = pki.RootKey(p.ClusterFile); err != nil {
 		return err
@@ -117,7 +117,7 @@ func (p *Process) gateway(ctx context.Context) error {
 		return err
 	}
 	g := gateway.New(gateway.Config{
-		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Map: clusterMap, S3: face, Log: p.Log,
+		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Groups: groups, Map: clusterMap, S3: face, Log: p.Log,
 	})
 	p.Metrics.SetHealth(g.Ready)
 	p.Metrics.Links(p.Cluster().Sites, p.Self.Site, g.Sent)
@@ -125,36 +125,31 @@ func (p *Process) gateway(ctx context.Context) error {
 }
 
 func (p *Process) healer(ctx context.Context) error {
-	clusterMap, objects, hangUp, err := p.metadata()
+	groups, clusterMap, objects, err := p.metadata()
 	if err != nil {
 		return err
 	}
-	defer hangUp()
+	defer groups.Close()
 	l, err := p.Listen(p.Self.Addr)
 	if err != nil {
 		return err
 	}
-	p.Metrics.SetHealth(func() error { return nil })
+	p.Metrics.SetHealth(groups.Ready)
 	return healer.Run(ctx, l, healer.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Map: clusterMap, Catalog: objects, Log: p.Log,
 	})
 }
 
 // metadata dials every etcd group.
-func (p *Process) metadata() (_ *clustermap.Map, _ *catalog.Catalog, hangUp func(), _ error) {
+func (p *Process) metadata() (groups meta.Conns, _ *clustermap.Map, _ *catalog.Catalog, _ error) {
 	var clients []*clientv3.Client
-	hangUp = func() {
-		for _, client := range clients {
-			client.Close()
-		}
-	}
 	for _, group := range p.Cluster().Groups {
-		client, err := meta.Dial(p.Cluster(), group, p.Self.Site, p.Identity, p.Log)
+		conn, err := meta.Connect(p.Cluster(), group, p.Self.Site, p.Identity, p.Log)
 		if err != nil {
-			hangUp()
+			groups.Close()
 			return nil, nil, nil, err
 		}
-		clients = append(clients, client)
+		groups, clients = append(groups, conn), append(clients, conn.Client)
 	}
-	return clustermap.New(clients[0], p.Log), catalog.New(clients[1:]), hangUp, nil
+	return groups, clustermap.New(clients[0], p.Log), catalog.New(clients[1:]), nil
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Start runs an empty member until the test ends, and returns a client of it.
-func Start(t testing.TB) *clientv3.Client {
+func Start(t testing.TB, changes ...func(*embed.Config)) *clientv3.Client {
 	t.Helper()
 	anyPort := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	cfg := embed.NewConfig()
@@ -25,6 +25,9 @@ func Start(t testing.TB) *clientv3.Client {
 	cfg.UnsafeNoFsync = true
 	cfg.EnableGRPCGateway = false
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
+	for _, change := range changes {
+		change(cfg)
+	}
 
 	member, err := embed.StartEtcd(cfg)
 	if err != nil {

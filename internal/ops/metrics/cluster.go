@@ -39,6 +39,10 @@ func (c *cluster) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	out.data(sample.Status)
+	out.problems(sample.Status.Problems)
+	for _, group := range sample.Status.Metadata {
+		out.group(group)
+	}
 	out.repair(sample.Status.Repair)
 	for _, site := range sample.Status.Sites {
 		out.site(site)
@@ -75,7 +79,7 @@ func (out sink) counter(name, help string, value int64, labels ...string) {
 }
 
 func (out sink) data(s *report.Status) {
-	out.gauge("healthy", "1 if every stripe has all its fragments on nodes that answer.", truth(s.Healthy))
+	out.gauge("healthy", "1 if every stripe has all its fragments on nodes that answer, and no problem is an error.", truth(s.Healthy))
 	out.gauge("stored_bytes", "Bytes stored, before coding.", float64(s.StoredBytes))
 	out.gauge("three_site_bytes", "Bytes stored on three sites, while one was out.", float64(s.ThreeSiteBytes))
 	out.gauge("writable_volumes", "Volumes that take writes.", float64(s.WritableVolumes))
@@ -88,6 +92,28 @@ func (out sink) data(s *report.Status) {
 	if margin, stripes := monitor.LowestMargin(s); stripes > 0 {
 		out.gauge("lowest_margin", "The margin of the most endangered stripe.", float64(margin))
 	}
+}
+
+// problems always has a series for each severity, so that "none" differs from "not exported".
+func (out sink) problems(problems []report.Problem) {
+	counts := map[report.Problem]int{{Kind: "none", Severity: report.Error}: 0, {Kind: "none", Severity: report.Warning}: 0}
+	for _, p := range problems {
+		counts[report.Problem{Kind: p.Kind, Severity: p.Severity}]++
+	}
+	for p, n := range counts {
+		out.gauge("problems", "Problems that the status lists.", float64(n), "kind", string(p.Kind), "severity", string(p.Severity))
+	}
+}
+
+func (out sink) group(g report.Group) {
+	gauge := func(name, help string, value float64) { out.gauge("metadata_"+name, help, value, "group", g.Name) }
+	gauge("members", "Members of an etcd group.", float64(g.Members))
+	gauge("members_up", "Members that answer.", float64(g.MembersUp))
+	gauge("quorum", "1 if the group has its quorum.", truth(g.Quorum))
+	gauge("writable", "1 if the group took a trial write.", truth(g.Writable()))
+	gauge("objects", "Objects in the group.", float64(g.Objects))
+	gauge("used_bytes", "The size of the largest member's database.", float64(g.Used))
+	gauge("quota_bytes", "The size at which the group refuses writes, or 0 if that is unknown.", float64(g.Quota))
 }
 
 func (out sink) repair(r report.Repair) {

@@ -39,8 +39,13 @@ func Judge(s *report.Status) Verdict {
 	v := Verdict{Level: Warning}
 	fact := func(format string, args ...any) { v.Facts = append(v.Facts, fmt.Sprintf(format, args...)) }
 	unreachable := false
+	leaderless := len(s.Metadata) > 0 && !s.Metadata[0].Quorum
+	if leaderless {
+		fact("No healer can lead without the map's quorum, so nothing is known of the nodes.")
+	}
 	for _, site := range s.Sites {
 		switch gone := site.States["dead"] + site.States["silent"]; {
+		case leaderless:
 		case !site.Reachable:
 			unreachable = true
 			fact("Site %s cannot be reached.", site.Name)
@@ -61,15 +66,22 @@ func Judge(s *report.Status) Verdict {
 		fact("%s is stored on three sites.", units.Bytes(s.ThreeSiteBytes))
 	}
 
+	severe := func(p report.Problem) bool { return p.Severity == report.Error }
 	switch {
+	case slices.ContainsFunc(s.Metadata, func(g report.Group) bool { return !g.Writable() }):
+		v.Level, v.Headline = Danger, "Metadata is out of service"
 	case stripes > 0 && margin < 0:
 		v.Level, v.Headline = Danger, "Some data may be unreadable"
 	case stripes > 0 && margin <= ThinMargin:
 		v.Level, v.Headline = Danger, "Some data is at risk"
 	case s.WritesRefused != "":
 		v.Level, v.Headline = Danger, "Writes are refused"
+	case slices.ContainsFunc(s.Problems, severe):
+		v.Level, v.Headline = Danger, "Not healthy"
 	case unreachable:
 		v.Headline = "A site is out"
+	case s.Healthy && len(s.Problems) > 0:
+		v.Headline = "Healthy, with " + Plural(len(s.Problems), "warning")
 	case s.Healthy:
 		v.Level, v.Headline = Good, "Healthy"
 	case s.Repair.BytesPerSecond > 0:
@@ -78,6 +90,45 @@ func Judge(s *report.Status) Verdict {
 		v.Headline = "Degraded"
 	}
 	return v
+}
+
+// Unknown stands for the status of a cluster that gives none.
+func Unknown(why error) *report.Status {
+	s := new(report.Status)
+	s.Add(report.Problem{
+		Kind: "no-answer", Severity: report.Error, Text: fmt.Sprintf("The status cannot be had: %v.", why),
+		Action: "Run `regrow status` from another site, or start a gateway with `regrow gateway`.",
+	})
+	return s
+}
+
+// GroupState says in a few words whether a metadata group works.
+func GroupState(g report.Group) string {
+	switch {
+	case !g.Quorum:
+		return "no quorum"
+	case g.Full:
+		return "full"
+	case !g.Writable():
+		return "takes no writes"
+	}
+	return "takes writes"
+}
+
+// Objects writes a metadata group's count of objects, which is not known without its quorum.
+func Objects(g report.Group) string {
+	if !g.Quorum {
+		return "unknown"
+	}
+	return units.Count(g.Objects)
+}
+
+// Space writes what a metadata group uses, as in "2.1 GB of 8.6 GB".
+func Space(g report.Group) string {
+	if g.Quota == 0 {
+		return units.Bytes(g.Used)
+	}
+	return units.Bytes(g.Used) + " of " + units.Bytes(g.Quota)
 }
 
 // LowestMargin returns the margin of the most endangered stripes, and how many they are.

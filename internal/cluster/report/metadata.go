@@ -1,0 +1,71 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Group is one etcd group: the cluster map's, or one of the catalog's.
+type Group struct {
+	Name      string   `json:"group"`
+	External  bool     `json:"external,omitempty"`
+	Members   int      `json:"members"` // of an external group, the endpoints in the cluster file
+	MembersUp int      `json:"members_up"`
+	Down      []string `json:"down,omitempty"`
+	Objects   int64    `json:"objects"`     // exact up to about 50,000, and then estimated from a sample
+	Used      int64    `json:"used_bytes"`  // by the largest member, since any one that is full stops the group
+	Quota     int64    `json:"quota_bytes"` // 0 if no member tells
+	Quorum    bool     `json:"quorum"`
+	Full      bool     `json:"full,omitempty"`
+	Refusal   string   `json:"writes_refused,omitempty"` // why, if they are
+}
+
+// The kinds of problem that a group can have.
+const (
+	NoQuorum    Kind = "no-quorum"
+	QuotaFull   Kind = "quota-full"
+	NotWritable Kind = "not-writable"
+	MemberDown  Kind = "member-down"
+	QuotaLow    Kind = "quota-low"
+)
+
+// quotaWarning is the percentage of its quota from which a group is warned of.
+const quotaWarning = 80
+
+// Writable says whether the group took a write.
+func (g Group) Writable() bool { return g.Quorum && g.Refusal == "" }
+
+// Problems gives what stops the group now, or else what will if nothing is done.
+func (g Group) Problems() (problems []Problem) {
+	add := func(kind Kind, severity Severity, action, format string, args ...any) {
+		text := "Metadata group " + g.Name + " " + fmt.Sprintf(format, args...)
+		problems = append(problems, Problem{Kind: kind, Severity: severity, Subject: g.Name, Text: text, Action: action})
+	}
+	start := "Start them with `regrow meta`, or mend their network. A member with an empty folder rejoins by itself."
+	shrink := "Members compact and defragment by themselves: read the log of the largest, and restart it with `regrow meta`. " +
+		"If all are large, the group holds too many objects."
+	if g.External {
+		start = "Find out why with `etcdctl endpoint status`, and start them."
+		shrink = "Run `etcdctl compact` and `etcdctl defrag`, or raise its quota. If it is full, then run `etcdctl alarm disarm`."
+	}
+	up := fmt.Sprintf("%d of its %d members answer", g.MembersUp, g.Members)
+	if len(g.Down) > 0 {
+		up += ". Down: " + strings.Join(g.Down, ", ")
+	}
+	switch {
+	case !g.Quorum:
+		add(NoQuorum, Error, start+" If most are lost for good, see `regrow restore --help`.", "has no quorum: %s.", up)
+	case g.Full:
+		add(QuotaFull, Error, shrink, "has reached its quota, and refuses writes.")
+	case g.Refusal != "":
+		add(NotWritable, Error, "Read its members' logs, and check their disks. If it was erased, see `regrow restore --help`.",
+			"takes no writes: %s.", g.Refusal)
+	}
+	if g.Quorum && len(g.Down) > 0 {
+		add(MemberDown, Warning, start, "still has its quorum, but only %s.", up)
+	}
+	if !g.Full && g.Quota > 0 && 100*g.Used >= quotaWarning*g.Quota {
+		add(QuotaLow, Warning, shrink, "has used %d%% of its quota. At 100%% it refuses writes.", 100*g.Used/g.Quota)
+	}
+	return problems
+}

@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+var errMapEmpty = errors.New("it is empty, so the cluster is new or the map was erased")
+
+// examineGroups tries every etcd group. One that takes writes but is not in use, as when it was erased,
+// counts as refusing them.
+func (g *Gateway) examineGroups(ctx context.Context) []report.Group {
+	groups := make([]report.Group, len(g.Groups))
+	var wg sync.WaitGroup
+	for i, conn := range g.Groups {
+		wg.Go(func() {
+			group := conn.Examine(ctx)
+			var err error
+			switch m := g.Map.Snapshot(); {
+			case i == 0 && m.Revision == 0:
+				err = g.Live()
+			case i == 0 && !m.Founded():
+				err = errMapEmpty
+			case i > 0 && group.Quorum:
+				group.Objects, err = g.S3.Catalog.Objects(ctx, stripe.Group(i-1))
+			}
+			if err != nil && group.Refusal == "" {
+				group.Refusal = err.Error()
+			}
+			groups[i] = group
+		})
+	}
+	wg.Wait()
+	return groups
+}

@@ -1,0 +1,130 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+)
+
+const trialLimit = 5 * time.Second // longer than an election
+
+// Ready is nil while the group has a leader and has raised no alarm. It goes by the probes that choose a
+// member, so it sends nothing, and takes a few seconds to notice an outage.
+func (c *Conn) Ready() error {
+	r := c.router
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case time.Since(r.led) >= outageAfter:
+		return fmt.Errorf("metadata group %s has no quorum that can be reached", r.group)
+	case r.current != nil && r.current.alarm != nil:
+		return fmt.Errorf("metadata group %s refuses writes: %w", r.group, r.current.alarm)
+	}
+	return nil
+}
+
+// Conns are clients of all of a cluster's groups.
+type Conns []*Conn
+
+// Ready is nil while every group is.
+func (all Conns) Ready() (err error) {
+	for _, c := range all {
+		err = errors.Join(err, c.Ready())
+	}
+	return err
+}
+
+// Close ends their connections.
+func (all Conns) Close() {
+	for _, c := range all {
+		c.Close()
+	}
+}
+
+// alarmOf gives the error with which a member would refuse a write, although it has a leader.
+func alarmOf(state *pb.StatusResponse) error {
+	raised := func(alarm pb.AlarmType) bool {
+		return slices.ContainsFunc(state.Errors, func(text string) bool { return strings.Contains(text, alarm.String()) })
+	}
+	switch {
+	case raised(pb.AlarmType_NOSPACE), state.DbSizeQuota > 0 && state.DbSize >= state.DbSizeQuota:
+		return rpctypes.ErrNoSpace
+	case raised(pb.AlarmType_CORRUPT):
+		return rpctypes.ErrCorrupt
+	}
+	return nil
+}
+
+// Examine asks every member how it is, and tries a write. It counts no objects.
+func (c *Conn) Examine(ctx context.Context) report.Group {
+	ctx, cancel := context.WithTimeout(ctx, trialLimit)
+	defer cancel()
+	written := make(chan error, 1)
+	go func() { written <- c.tryWrite(ctx) }()
+
+	endpoints := c.router.endpoints
+	g := report.Group{Name: c.router.group, External: c.external, Members: len(endpoints)}
+	led := false
+	for i, state := range askAll(ctx, endpoints) {
+		if state == nil || state.IsLearner {
+			g.Down = append(g.Down, endpoints[i].name)
+			continue
+		}
+		g.MembersUp, g.Used, led = g.MembersUp+1, max(g.Used, state.DbSize), led || state.Leader != 0
+		if quota := state.DbSizeQuota; quota > 0 && (g.Quota == 0 || quota < g.Quota) {
+			g.Quota = quota
+		}
+	}
+	slices.Sort(g.Down)
+	if !led && c.Ready() != nil {
+		cancel() // an outage that is known already is not waited out again
+	}
+	// Members go on naming a leader for a while after it has lost its quorum, so only the write proves one.
+	err := <-written
+	g.Full = errors.Is(err, rpctypes.ErrNoSpace)
+	if g.Quorum = err == nil || led && 2*g.MembersUp > g.Members; err != nil {
+		g.Refusal = err.Error()
+	}
+	return g
+}
+
+// askAll gives each member's state, or nil.
+func askAll(ctx context.Context, endpoints []*endpoint) []*pb.StatusResponse {
+	ctx, cancel := pace.WithRunningLimit(ctx, askTimeout)
+	defer cancel()
+	states := make([]*pb.StatusResponse, len(endpoints))
+	var wg sync.WaitGroup
+	for i, e := range endpoints {
+		wg.Go(func() { states[i], _ = pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{}) })
+	}
+	wg.Wait()
+	return states
+}
+
+// tryWrite sends a put under a condition that never holds. It passes the quota, the alarms and a quorum's logs
+// as any write does, and changes nothing.
+func (c *Conn) tryWrite(ctx context.Context) error {
+	const key = "trial"
+	for {
+		attempt, cancel := context.WithTimeout(ctx, trialLimit*2/3) // the first may be lost with a leader
+		_, err := c.Txn(attempt).If(clientv3.Compare(clientv3.Version(key), "<", 0)).Then(clientv3.OpPut(key, "")).Commit()
+		cancel()
+		if err == nil || errors.Is(err, rpctypes.ErrNoSpace) || errors.Is(err, rpctypes.ErrCorrupt) {
+			return err
+		}
+		if pace.Sleep(ctx, retryPause) != nil {
+			return fmt.Errorf("a trial write failed: %w", err)
+		}
+	}
+}

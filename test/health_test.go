@@ -1,0 +1,94 @@
+package test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// awaitProblem waits until the status lists a problem, and checks that it says what to do.
+func awaitProblem(t *testing.T, c *labtest.Cluster, kind report.Kind, subject string) *report.Status {
+	t.Helper()
+	is := func(p report.Problem) bool { return p.Kind == kind && p.Subject == subject }
+	s := c.Await(fmt.Sprint(kind, " ", subject), func(s *report.Status) bool { return slices.ContainsFunc(s.Problems, is) })
+	if p := s.Problems[slices.IndexFunc(s.Problems, is)]; !strings.Contains(p.Action, "`") {
+		t.Errorf("%+v names nothing to run", p)
+	}
+	return s
+}
+
+// awaitHealthz waits until every gateway's /healthz fails, or passes.
+func awaitHealthz(c *labtest.Cluster, passes bool) {
+	c.Eventually(fmt.Sprint("/healthz passes: ", passes), func() error {
+		for _, g := range c.File().Gateways {
+			if _, err := fetch(g.URL + "/healthz"); (err == nil) != passes {
+				return fmt.Errorf("%s: %v", g.URL, err)
+			}
+		}
+		return nil
+	})
+}
+
+func TestAGroupWithoutItsQuorumIsNotHealthy(t *testing.T) {
+	c := labtest.Start(t)
+	objects := c.Fill(5e6, labtest.Mixed)
+	for i, group := range []string{"map", "catalog1"} {
+		members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool {
+			return !strings.HasPrefix(name, group+"-")
+		})
+		g := c.Await("all members", func(s *report.Status) bool { return s.Healthy && len(s.Problems) == 0 }).Metadata[i]
+		if g.Name != group || g.Members != 5 || g.MembersUp != 5 || g.Objects != int64(i*len(objects)) || g.Used == 0 || g.Quota != 8<<30 {
+			t.Errorf("with %d objects: %+v", len(objects), g)
+		}
+
+		c.Lab("kill", members[0])
+		awaitProblem(t, c, report.MemberDown, group)
+		c.Await("healthy with 4 members", func(s *report.Status) bool { return s.Healthy && s.Metadata[i].MembersUp == 4 })
+
+		c.Lab("kill", members[1:3]...)
+		if c.Status().Healthy {
+			t.Errorf("healthy with 3 of %s's 5 members down", group)
+		}
+		awaitHealthz(c, false)
+		if s := awaitProblem(t, c, report.NoQuorum, group); s.Healthy || s.Metadata[i].MembersUp > 2 {
+			t.Errorf("healthy %v, with %+v", s.Healthy, s.Metadata[i])
+		}
+		c.Lab("start", members[:3]...)
+		awaitHealthz(c, true)
+	}
+}
+
+func TestAnExternalGroupWarnsBeforeItIsFullAndIsNotHealthyAfter(t *testing.T) {
+	const quota = 8 << 20
+	etcd := metatest.Start(t, func(c *embed.Config) { c.QuotaBackendBytes = quota })
+	c := labtest.Start(t, "--etcd", "http://"+etcd.Endpoints()[0])
+	if g := c.Healed().Metadata[1]; g.Members != 1 || g.MembersUp != 1 || g.Quota != quota {
+		t.Errorf("%+v", g)
+	}
+	fillTo := func(size int64) {
+		for {
+			state, err := etcd.Status(t.Context(), etcd.Endpoints()[0])
+			if c.Must(err); state.DbSize >= size || len(state.Errors) > 0 {
+				return
+			}
+			_, _ = etcd.Put(t.Context(), "filler", strings.Repeat("x", 32<<10)) // a refusal raises the alarm
+			_, _ = etcd.HashKV(t.Context(), etcd.Endpoints()[0], 0)             // commits, so that the size is up to date
+		}
+	}
+	fillTo(quota * 82 / 100)
+	awaitProblem(t, c, report.QuotaLow, "catalog1")
+	c.Healed()
+
+	fillTo(2 * quota)
+	if s := awaitProblem(t, c, report.QuotaFull, "catalog1"); s.Healthy {
+		t.Error("healthy with the quota full")
+	}
+	awaitHealthz(c, false)
+}
