@@ -44,8 +44,10 @@ var layers = []struct {
 	{edge, "gateway ops/admin"},
 	{edge, "role"},
 
-	{scaffolding, "testbed/disk testbed/link testbed/bench/load testbed/bench/keys meta/metatest rpc/wire/wiretest"},
-	{scaffolding, "testbed/lab test/labtest"},
+	{scaffolding, "testbed/disk testbed/link testbed/sim/network testbed/bench/load testbed/bench/keys meta/metatest rpc/wire/wiretest"},
+	{scaffolding, "testbed/lab testbed/sim/etcd"},
+	{scaffolding, "testbed/sim"},
+	{scaffolding, "test/labtest"},
 	{scaffolding, "testbed/bench testbed/bench/faults"},
 	{command, "cmd/regrow"},
 }

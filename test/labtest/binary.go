@@ -1,11 +1,13 @@
-// Package labtest runs whole clusters of real processes, and drives them only through S3 and the command line.
+// Package labtest runs whole clusters, and drives them through S3 and the command line. Each test has its own.
 //
-// Each test starts a lab of its own. Tests assert bytes, order and right answers, never speed: a wait ends
-// when its condition holds, and its limit only catches a cluster that is stuck.
+// Start gives a lab of real processes. Such a test asserts bytes and right answers, never speed: a wait ends when its
+// condition holds, and its limit only catches a cluster that is stuck. Simulate gives the same cluster in virtual time,
+// for a test that asserts an order, a rate or a timeout. docs/testing.md has more.
 //
 // The environment changes how they run:
 //
 //	REGROW_TEST_RACE=1   build the binary under test with the race detector
+//	REGROW_TEST_REAL=1   give simulated tests real processes; those that use Cluster.Sim then fail
 //	REGROW_TEST_LABS=n   run at most n labs at once; the default follows the number of cores
 //	REGROW_TEST_KEEP=1   keep the folder, with all logs, of a lab whose test failed
 package labtest
@@ -26,6 +28,8 @@ var (
 	binDir string
 	// labSlots bounds the labs that run at once. Each is about a hundred processes.
 	labSlots chan struct{}
+	// simulations bounds the simulated clusters, each of which keeps about two cores busy.
+	simulations = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 )
 
 // Main is the TestMain of a package that starts labs.
@@ -78,6 +82,10 @@ var build = sync.OnceValues(func() (string, error) {
 // Reserve makes the test parallel, and waits until there is room for one more lab.
 func Reserve(t *testing.T) {
 	t.Parallel()
-	labSlots <- struct{}{}
-	t.Cleanup(func() { <-labSlots })
+	take(t, labSlots)
+}
+
+func take(t *testing.T, slots chan struct{}) {
+	slots <- struct{}{}
+	t.Cleanup(func() { <-slots })
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/sim"
 )
 
 const (
@@ -29,6 +30,7 @@ const (
 type Cluster struct {
 	t       *testing.T
 	Dir     string
+	Sim     *sim.Cluster // nil for real processes
 	Sites   []string
 	Clients load.Clients  // one for each gateway, in the order of File.Gateways
 	Stored  []load.Object // every acknowledged object
@@ -55,24 +57,36 @@ type Process struct {
 func Start(t *testing.T, flags ...string) *Cluster {
 	t.Helper()
 	Reserve(t)
+	c := newCluster(t)
+	t.Cleanup(c.stop)
+	c.Lab("up", flags...)
+	c.connect()
+	return c
+}
+
+func newCluster(t *testing.T) *Cluster {
 	dir, err := os.MkdirTemp("", "regrow-test-")
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &Cluster{t: t, Dir: dir}
-	t.Cleanup(c.stop)
-	c.Lab("up", flags...)
+	return &Cluster{t: t, Dir: dir}
+}
 
+// connect makes the clients and their bucket.
+func (c *Cluster) connect() {
 	f := c.File()
 	creds := load.Credentials{AccessKey: f.AccessKey, SecretKey: f.SecretKey, Region: f.Region}
 	for _, g := range f.Gateways {
-		c.Clients = append(c.Clients, load.NewClient(g.URL, Bucket, creds))
+		client := load.NewClient(g.URL, Bucket, creds)
+		if c.Sim != nil {
+			client.DialWith(c.Sim.DialS3(g.Site))
+		}
+		c.Clients = append(c.Clients, client)
 		if !slices.Contains(c.Sites, g.Site) {
 			c.Sites = append(c.Sites, g.Site)
 		}
 	}
-	c.Must(c.Clients[0].CreateBucket(t.Context()))
-	return c
+	c.Must(c.Clients[0].CreateBucket(c.t.Context()))
 }
 
 func (c *Cluster) stop() {
@@ -161,6 +175,9 @@ func Regrow(t *testing.T, args ...string) ([]byte, error) {
 // Try runs a command on this lab, which may fail.
 func (c *Cluster) Try(args ...string) ([]byte, error) {
 	c.t.Helper()
+	if c.Sim != nil {
+		return c.simulate(args)
+	}
 	return Regrow(c.t, slices.Concat(args, []string{"--dir", c.Dir})...)
 }
 
@@ -188,10 +205,21 @@ func (c *Cluster) Note(format string, args ...any) {
 // File reads lab.json.
 func (c *Cluster) File() (f File) {
 	c.t.Helper()
-	data, err := os.ReadFile(filepath.Join(c.Dir, "lab.json"))
+	data, err := c.info()
 	c.Must(err)
 	c.Must(json.Unmarshal(data, &f))
 	return f
+}
+
+func (c *Cluster) info() ([]byte, error) {
+	if c.Sim == nil {
+		return os.ReadFile(filepath.Join(c.Dir, "lab.json"))
+	}
+	info, err := c.Sim.Info()
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(info)
 }
 
 // Processes lists those of one role in one site. An empty role or site stands for all.

@@ -12,8 +12,15 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
+func (c *Cluster) admin() (*admin.Client, error) {
+	if c.Sim != nil {
+		return c.Sim.Admin()
+	}
+	return admin.Open(filepath.Join(c.Dir, "cluster.yaml"))
+}
+
 func (c *Cluster) withMap(f func(recovery.Cluster, *clustermap.Snapshot) error) error {
-	client, err := admin.Open(filepath.Join(c.Dir, "cluster.yaml"))
+	client, err := c.admin()
 	if err != nil {
 		return err
 	}

@@ -72,6 +72,9 @@ type Traffic struct {
 func (c *Cluster) Load(clients load.Clients) Traffic {
 	c.batches++
 	scale := float64(min(runtime.GOMAXPROCS(0), 8))
+	if c.Sim != nil {
+		scale = 8
+	}
 	return Traffic{c, clients.Start(c.t.Context(), load.Mix{
 		Seed:     c.batches,
 		ReadRate: 3 * scale, Objects: c.Stored, Zipf: 1.1, Range: Ranges,

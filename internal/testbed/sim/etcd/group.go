@@ -1,0 +1,171 @@
+// Package etcd stands in for an etcd group in virtual time. Its members serve etcd's own gRPC API over TLS, so the
+// roles reach them through their real client, which picks a member, moves on and gives up as it always does.
+//
+// There is no Raft. The members share one history, and each has applied it up to some revision. A member leads
+// while it reaches a majority, and a new one takes over after an election's time. A member that does not reach
+// the leader falls behind, and serves only serializable reads. A commit takes the round trips that it would,
+// but sends no bytes between members. History is never compacted, and requests are not checked for their size.
+package etcd
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/regrow-archive/regrow/internal/testbed/sim/network"
+)
+
+const election = time.Second
+
+// Group is the state that a group's members share.
+type Group struct {
+	network *network.Network
+	size    int
+
+	mu      sync.Mutex
+	store   *store
+	leases  []*lease // by id, from 1
+	members []*member
+	leader  *member
+	elected time.Time // when the leader starts to lead
+}
+
+type lease struct {
+	seconds int64
+	timer   *time.Timer // nil once it has ended
+}
+
+// New makes an empty group of so many members, none of them running.
+func New(n *network.Network, size int) *Group {
+	return &Group{network: n, size: size, store: newStore()}
+}
+
+// Revision is that of the last commit.
+func (g *Group) Revision() int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.store.revision
+}
+
+// RollBack forgets all commits after a revision, as if every member had been given an old copy of its disk.
+// Revision 1 is an empty group. No member may be running.
+func (g *Group) RollBack(revision int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.store = g.store.until(revision)
+	for _, kv := range g.store.at(revision, nil, []byte{0}) {
+		if kv.Lease != 0 {
+			g.renew(kv.Lease)
+		}
+	}
+}
+
+// Leader names the member that leads, or is empty.
+func (g *Group) Leader() string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if leader := g.lead(); leader != nil {
+		return leader.name
+	}
+	return ""
+}
+
+// lead gives the leader, and calls an election if there is none.
+func (g *Group) lead() *member {
+	if g.leader == nil || !g.hasMajority(g.leader) {
+		g.leader = nil
+		if i := slices.IndexFunc(g.members, g.hasMajority); i >= 0 {
+			g.leader, g.elected = g.members[i], time.Now().Add(election)
+			for i, l := range g.leases { // a new leader gives every lease its full time again
+				if l.timer != nil {
+					g.renew(int64(i + 1))
+				}
+			}
+		}
+	}
+	if time.Now().Before(g.elected) {
+		return nil
+	}
+	return g.leader
+}
+
+func (g *Group) hasMajority(m *member) bool {
+	votes := 0
+	for _, other := range g.members {
+		if g.inTouch(m, other) {
+			votes++
+		}
+	}
+	return 2*votes > g.size
+}
+
+func (g *Group) inTouch(a, b *member) bool {
+	return a != nil && b != nil && a.host.Answers() && b.host.Answers() && g.network.Joined(a.site, b.site)
+}
+
+// quorumTrip is how long the leader takes to hear from a majority.
+func (g *Group) quorumTrip() time.Duration {
+	var trips []time.Duration
+	for _, m := range g.members {
+		if g.inTouch(g.leader, m) {
+			trips = append(trips, 2*g.network.Delay(g.leader.site, m.site))
+		}
+	}
+	slices.Sort(trips)
+	return trips[min(g.size/2, len(trips)-1)]
+}
+
+// commit applies a transaction at the leader, and lets the news travel to the others.
+func (g *Group) commit(t *pb.TxnRequest) *pb.TxnResponse {
+	s, before := g.store, g.store.revision
+	r := s.txn(t, before)
+	for _, m := range g.members {
+		if revision := s.revision; revision > before && g.inTouch(g.leader, m) {
+			time.AfterFunc(g.network.Delay(g.leader.site, m.site), func() {
+				g.mu.Lock()
+				defer g.mu.Unlock()
+				m.apply(revision)
+			})
+		}
+	}
+	return r
+}
+
+func (g *Group) lease(id int64) *lease {
+	if id < 1 || id > int64(len(g.leases)) || g.leases[id-1].timer == nil {
+		return nil
+	}
+	return g.leases[id-1]
+}
+
+func (g *Group) renew(id int64) {
+	l := g.leases[id-1]
+	var timer *time.Timer
+	timer = time.AfterFunc(time.Duration(l.seconds)*time.Second, func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if g.lead() != nil && l.timer == timer {
+			g.revoke(id)
+		} else if l.timer == timer && g.leader != nil {
+			g.renew(id)
+		}
+	})
+	l.timer = timer
+}
+
+func (g *Group) revoke(id int64) {
+	g.leases[id-1].timer = nil
+	t := new(pb.TxnRequest)
+	for _, kv := range g.store.at(g.store.revision, nil, []byte{0}) {
+		if kv.Lease == id {
+			t.Success = append(t.Success, deleteOp(&pb.DeleteRangeRequest{Key: kv.Key}))
+		}
+	}
+	g.commit(t)
+}
+
+func deleteOp(q *pb.DeleteRangeRequest) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: q}}
+}

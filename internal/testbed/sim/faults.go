@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/testbed/lab"
+)
+
+// In the methods below, a name is that of a process, of a rack for its nodes, or of a site for all its processes.
+
+// each runs the steps in turn, each on all the named processes.
+func (c *Cluster) each(names []string, steps ...func(*process) error) (err error) {
+	var picked []*process
+	for _, name := range names {
+		before := len(picked)
+		for _, p := range c.file.Processes() {
+			if name == p.Name || name != "" && name == p.Rack || name == c.file.Sites[p.Site].Name {
+				picked = append(picked, c.processes[p.Name])
+			}
+		}
+		if len(picked) == before {
+			return fmt.Errorf("the cluster has no process, rack or site named %q", name)
+		}
+	}
+	for _, step := range steps {
+		for _, p := range picked {
+			err = errors.Join(err, step(p))
+		}
+	}
+	return err
+}
+
+func kill(p *process) error {
+	p.kill()
+	return nil
+}
+
+// Kill ends processes, and keeps their folders.
+func (c *Cluster) Kill(names ...string) error { return c.each(names, kill) }
+
+// Destroy kills processes and erases their folders. An etcd member has none; see etcd.Group.RollBack.
+func (c *Cluster) Destroy(names ...string) error {
+	return c.each(names, kill, func(p *process) error {
+		p.awaitEnd()
+		return p.files.RemoveAll(c.dirOf(p))
+	})
+}
+
+// PowerCut kills processes, and loses half of what their disks had not synced.
+func (c *Cluster) PowerCut(random *rand.Rand, names ...string) error {
+	if !c.options.InMemory {
+		return errors.New("only a cluster that is InMemory knows what was synced")
+	}
+	return c.each(names, func(p *process) error {
+		if p.host != nil {
+			p.host.SetPaused(true) // so that it confirms nothing that the copy lacks
+		}
+		p.files = p.files.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+		return kill(p)
+	})
+}
+
+// Start runs stopped processes on whatever their folders hold, and waits a while for them to listen.
+func (c *Cluster) Start(names ...string) error {
+	deadline := time.Now().Add(10 * time.Second)
+	return c.each(names, c.start, func(p *process) error {
+		for !c.Network.Listening(p.Addr) && time.Now().Before(deadline) {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return nil
+	})
+}
+
+// Restart lets processes finish what they are doing, as SIGTERM does, and starts them again.
+func (c *Cluster) Restart(names ...string) error {
+	stop := func(p *process) error {
+		if p.state != lab.Stopped {
+			p.host.SetPaused(false)
+			p.stop()
+			p.state = lab.Stopped
+		}
+		return nil
+	}
+	return errors.Join(c.each(names, stop), c.Start(names...))
+}
+
+// Pause silences processes. Their ports stay open, and nothing answers.
+func (c *Cluster) Pause(names ...string) error { return c.setState(names, lab.Paused) }
+
+// Resume undoes Pause.
+func (c *Cluster) Resume(names ...string) error { return c.setState(names, lab.Running) }
+
+func (c *Cluster) setState(names []string, state lab.State) error {
+	return c.each(names, func(p *process) error {
+		if p.state != lab.Stopped {
+			p.state = state
+			p.host.SetPaused(state == lab.Paused)
+		}
+		return nil
+	})
+}
+
+// Slow delays each request to the processes by this much, until it is called with 0.
+func (c *Cluster) Slow(by time.Duration, names ...string) error {
+	return c.each(names, func(p *process) error {
+		c.Network.Slow(p.Addr, by)
+		c.Network.Slow(p.S3Addr, by)
+		return nil
+	})
+}
+
+// AddNodes adds nodes like the site's first one to the cluster file, and starts them.
+// They go into the named rack, or into a new one if rack is empty.
+func (c *Cluster) AddNodes(siteName, rack string, count int) error {
+	site := c.file.Site(siteName)
+	if site == nil {
+		return fmt.Errorf("the cluster has no site %q", siteName)
+	}
+	if rack == "" {
+		rack = fmt.Sprintf("%s-rack%d", site.Name, len(c.processes))
+	}
+	var names []string
+	for number := 1; len(names) < count; number++ {
+		n := *site.Nodes[0]
+		if n.Name = fmt.Sprintf("%s-node%03d", site.Name, number); c.processes[n.Name] == nil {
+			n.ID, n.Addr, n.MetricsAddr, n.Rack = topology.NodeIDOf(n.Name), n.Name+":1", "", rack
+			site.Nodes, names = append(site.Nodes, &n), append(names, n.Name)
+		}
+	}
+	return errors.Join(c.publish(), c.Start(names...))
+}
+
+// RemoveNodes destroys nodes or racks, and takes them out of the cluster file.
+func (c *Cluster) RemoveNodes(names ...string) error {
+	return errors.Join(c.Destroy(names...), c.each(names, func(p *process) error {
+		site := c.file.Sites[p.Site]
+		site.Nodes = slices.DeleteFunc(site.Nodes, func(n *topology.Process) bool { return n == p.Process })
+		return nil
+	}), c.publish())
+}

@@ -1,0 +1,256 @@
+// Package sim runs a whole cluster inside one testing/synctest bubble, where time passes only while every goroutine
+// waits. Processors are then infinitely fast, so an order, a rate or a timeout is the same on a busy machine.
+//
+// Nodes, gateways and healers are the real ones, put together by package role, with their TLS, S3 and etcd clients.
+// Three things stand in for the real: the network (package network), etcd's members (package etcd) and the time
+// that disks take (package disk). The cluster has a lab's options, names, folder and faults.
+//
+// It cannot show memory use or back-pressure between processes. A paused process hears and says nothing, but its
+// timers run. A killed one is cut off at once, and then shuts down in good order. Runs do not replay exactly,
+// because the order of goroutines within an instant is the Go scheduler's.
+//
+// The clock stops for good if a goroutine waits for a sync.Mutex whose holder waits for the clock.
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ops/admin"
+	"github.com/regrow-archive/regrow/internal/role"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/testbed/disk"
+	"github.com/regrow-archive/regrow/internal/testbed/lab"
+	"github.com/regrow-archive/regrow/internal/testbed/sim/etcd"
+	"github.com/regrow-archive/regrow/internal/testbed/sim/network"
+)
+
+// Options describes a new cluster.
+type Options struct {
+	lab.Options
+	InMemory bool       `help:"Keep the nodes' files in memory, where PowerCut can lose what was not synced."`
+	LogLevel slog.Level `default:"info" help:"The least level to log."`
+}
+
+// Cluster is a running cluster. Its methods are for one goroutine at a time.
+type Cluster struct {
+	Network *network.Network
+
+	options   Options
+	file      *topology.Cluster
+	groups    map[string]*etcd.Group
+	processes map[string]*process
+	client    *network.Host
+	failures  chan error
+}
+
+// process is what outlives a run: the disk and its faults.
+type process struct {
+	*topology.Process
+	files vfs.FS
+	panel *disk.Panel
+
+	host  *network.Host // the rest is of its latest run
+	stop  context.CancelFunc
+	ended chan struct{}
+	state lab.State
+}
+
+// Up starts every process in the empty folder o.Dir. They take a few seconds to serve.
+func Up(o Options) (*Cluster, error) {
+	file, err := o.Cluster()
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{
+		Network: network.New(file.Links, o.RTT), options: o, file: file,
+		groups: map[string]*etcd.Group{}, processes: map[string]*process{}, failures: make(chan error, 1),
+	}
+	c.client = c.Network.Client()
+	for _, g := range file.Groups {
+		c.groups[g.Name] = etcd.New(c.Network, len(g.Members))
+	}
+	if err := errors.Join(os.MkdirAll(filepath.Join(o.Dir, "logs"), 0o700), c.publish()); err != nil {
+		return nil, err
+	}
+	return c, c.Start(c.sites()...)
+}
+
+// publish writes the cluster file, and makes room for the processes that are new in it.
+func (c *Cluster) publish() error {
+	for _, p := range c.file.Index().Processes() {
+		if c.processes[p.Name] == nil {
+			fresh := &process{Process: p, files: vfs.Default, panel: new(disk.Panel), state: lab.Stopped}
+			if c.options.InMemory {
+				fresh.files = vfs.NewCrashableMem()
+			}
+			if c.options.Disk == "hdd" {
+				fresh.panel = disk.Reference()
+			}
+			c.processes[p.Name] = fresh
+		}
+	}
+	return lab.WriteCluster(c.ClusterFile(), c.file)
+}
+
+// Down stops everything. It reports the first process that had ended by itself, if any did.
+func (c *Cluster) Down() error {
+	c.client.Kill()
+	for _, p := range c.processes {
+		p.kill()
+	}
+	for _, p := range c.processes {
+		p.awaitEnd()
+	}
+	time.Sleep(time.Hour) // a bubble may not end while anything waits for a timer
+	select {
+	case err := <-c.failures:
+		return err
+	default:
+		return nil
+	}
+}
+
+func (c *Cluster) sites() (names []string) {
+	for _, s := range c.file.Sites {
+		names = append(names, s.Name)
+	}
+	return names
+}
+
+// ClusterFile names the cluster file.
+func (c *Cluster) ClusterFile() string { return filepath.Join(c.options.Dir, "cluster.yaml") }
+
+// Topology is the content of the cluster file.
+func (c *Cluster) Topology() *topology.Cluster { return c.file }
+
+func (c *Cluster) dirOf(p *process) string { return filepath.Join(c.options.Dir, "data", p.Name) }
+
+// Info describes the cluster as lab.json would.
+func (c *Cluster) Info() (info lab.Info, err error) {
+	info.Region, info.RTT = c.file.Region, c.options.RTT
+	for _, p := range c.file.Processes() {
+		site, running := c.file.Sites[p.Site].Name, c.processes[p.Name]
+		info.Processes = append(info.Processes, lab.Process{
+			Name: p.Name, Role: p.Role, Site: site, Rack: p.Rack, State: running.state, Addr: p.Addr, Dir: c.dirOf(running),
+		})
+		if p.Role == topology.Gateway {
+			info.Gateways = append(info.Gateways, lab.Gateway{Name: p.Name, Site: site, URL: "http://" + p.S3Addr})
+		}
+	}
+	info.AccessKey, info.SecretKey, err = pki.RootKey(c.ClusterFile())
+	return info, err
+}
+
+// Links reads the meter, which does not count what etcd's members would send each other.
+func (c *Cluster) Links() (m lab.Meter) {
+	for _, from := range c.file.Sites {
+		for _, to := range c.file.Sites {
+			if from != to {
+				t := lab.Traffic{From: from.Name, To: to.Name, Bytes: c.Network.Carried(from.ID, to.ID)}
+				m.Links, m.TotalBytes = append(m.Links, t), m.TotalBytes+t.Bytes
+			}
+		}
+	}
+	return m
+}
+
+// DialS3 gives the dialer of a client that stands in a site. It suits an http.Transport.
+func (c *Cluster) DialS3(site string) func(ctx context.Context, _, addr string) (net.Conn, error) {
+	from := c.file.Site(site).ID
+	return func(ctx context.Context, _, addr string) (net.Conn, error) { return c.client.Dial(ctx, from, addr) }
+}
+
+// Admin opens an operator's client, which the caller closes.
+func (c *Cluster) Admin() (*admin.Client, error) {
+	client, err := admin.Open(c.ClusterFile())
+	if err == nil {
+		client.Cluster().Network = c.Network.Host(0)
+	}
+	return client, err
+}
+
+// Etcd gives a group by its name, such as "map" or "catalog1".
+func (c *Cluster) Etcd(group string) *etcd.Group { return c.groups[group] }
+
+// Disk gives the faults and counters of a node's disk. They outlast the node's restarts.
+func (c *Cluster) Disk(node string) *disk.Panel { return c.processes[node].panel }
+
+func (c *Cluster) start(p *process) error {
+	if p.state != lab.Stopped {
+		return nil
+	}
+	p.awaitEnd()
+	log, err := os.OpenFile(filepath.Join(c.options.Dir, "logs", p.Name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	host, ended := c.Network.Host(p.Site), make(chan struct{})
+	p.host, p.stop, p.ended, p.state = host, stop, ended, lab.Running
+	config := role.Config{
+		ClusterFile: c.ClusterFile(), Name: p.Name, Role: p.Role, Dir: c.dirOf(p), Listen: host.Listen, Network: host, FS: p.files,
+		Log: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: c.options.LogLevel})).With("process", p.Name),
+	}
+	go func() {
+		defer close(ended)
+		defer log.Close()
+		defer host.Kill()
+		if err := c.run(ctx, p, config, host); ctx.Err() == nil {
+			config.Log.Error("exited", "err", err)
+			select {
+			case c.failures <- fmt.Errorf("%s exited: %w", p.Name, err):
+			default:
+			}
+		}
+	}()
+	return nil
+}
+
+func (c *Cluster) run(ctx context.Context, p *process, config role.Config, host *network.Host) error {
+	if p.Role == topology.Node {
+		d, err := disk.Open(config.FS, disk.Options{Dir: config.Dir, Size: p.Capacity, Panel: p.panel, SkipSync: !c.options.InMemory})
+		if err != nil {
+			return err
+		}
+		defer d.Close()
+		config.FS = d
+	}
+	opened, err := role.Open(ctx, config)
+	if err != nil {
+		return err
+	}
+	for _, g := range opened.Cluster().Groups {
+		if slices.ContainsFunc(g.Members, func(m *topology.Process) bool { return m.Name == p.Name }) {
+			return c.groups[g.Name].Serve(ctx, opened.Self, opened.Identity, host)
+		}
+	}
+	return opened.Run(ctx)
+}
+
+func (p *process) kill() {
+	if p.state != lab.Stopped {
+		p.stop()
+		p.host.Kill()
+		p.state = lab.Stopped
+	}
+}
+
+// awaitEnd waits until the last run has let go of the disk, which it cannot while that hangs.
+func (p *process) awaitEnd() {
+	if p.ended != nil {
+		defer p.panel.SetHung(p.panel.Hung())
+		p.panel.SetHung(false)
+		<-p.ended
+	}
+}

@@ -1,0 +1,93 @@
+package labtest
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+// inProcess, if set, keeps a simulated test in the process that `go test` started, for a profiler or a debugger.
+const inProcess = "REGROW_TEST_IN_PROCESS"
+
+// inBubble runs f in virtual time, in a copy of the test binary that runs nothing else. Libraries keep channels and
+// timers in global pools, and the runtime ends a program in which one of those passes from bubble to bubble.
+func inBubble(t *testing.T, f func(*testing.T)) {
+	t.Helper()
+	if os.Getenv(inProcess) != "" {
+		new(fasthttp.ResponseHeader).Header() // starts a goroutine that never ends, which must not be the bubble's
+		var beats atomic.Int64
+		go watchClock(t, &beats)
+		synctest.Test(t, func(t *testing.T) {
+			done := make(chan struct{})
+			t.Cleanup(func() { close(done) })
+			go beat(&beats, done)
+			f(t)
+		})
+		return
+	}
+	t.Parallel()
+	take(t, simulations)
+	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	// Virtual time is the same at any priority, and the labs' time is not.
+	cmd := exec.CommandContext(t.Context(), "nice", "-n", "19", os.Args[0], "-test.v", "-test.run", pattern)
+	if deadline, ok := t.Deadline(); ok {
+		cmd.Args = append(cmd.Args, fmt.Sprint("-test.timeout=", time.Until(deadline)))
+	}
+	cmd.Env = append(os.Environ(), inProcess+"=1", fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), 4)))
+	out, err := cmd.CombinedOutput()
+	if ran := bytes.Contains(out, []byte("--- PASS: "+t.Name()+" ")); err != nil || !ran {
+		t.Fail()
+	}
+	t.Logf("%s", testChatter.ReplaceAll(out, nil))
+}
+
+var testChatter = regexp.MustCompile(`(?m)^ *(=== |--- |PASS$|FAIL$).*\n`)
+
+func beat(beats *atomic.Int64, done <-chan struct{}) {
+	for {
+		select {
+		case <-done:
+			return
+		case <-time.After(time.Second):
+			beats.Add(1)
+		}
+	}
+}
+
+var (
+	busy       = regexp.MustCompile(`(?m)^goroutine \d+ .*\[(running|runnable|syscall|IO wait|GC |preempted|copystack).*synctest bubble`)
+	notDurable = regexp.MustCompile(`(?m)^goroutine \d+ .*\[[^(\n]*synctest bubble.*\n(.+\n)+`)
+)
+
+// watchClock ends the process, and says why, if nothing runs in the bubble and yet its clock stands still.
+func watchClock(t *testing.T, beats *atomic.Int64) {
+	for seen, idle := int64(-1), 0; ; seen = beats.Load() {
+		select {
+		case <-t.Context().Done():
+			return
+		case <-time.After(5 * time.Second):
+		}
+		if beats.Load() != seen {
+			idle = 0
+			continue
+		}
+		stacks := make([]byte, 128<<20)
+		if stacks = stacks[:runtime.Stack(stacks, true)]; busy.Match(stacks) {
+			idle = 0
+		} else if idle++; idle == 2 {
+			fmt.Printf("The virtual clock has stopped, because of these goroutines. Is a sync.Mutex held across a wait?\n\n%s",
+				bytes.Join(notDurable.FindAll(stacks, 8), []byte("\n")))
+			os.Exit(1)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package labtest
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/sim"
+	"github.com/regrow-archive/regrow/internal/units"
+)
+
+// Simulate makes the test parallel, and runs its body on a cluster in virtual time (see package sim). The flags are
+// those of `regrow lab up` and sim.Options. The cluster has one empty bucket.
+func Simulate(t *testing.T, flags string, body func(*testing.T, *Cluster)) {
+	t.Helper()
+	if os.Getenv("REGROW_TEST_REAL") != "" {
+		body(t, Start(t, strings.Fields(flags)...))
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t)
+		var o sim.Options
+		_, err := kong.Must(&o).Parse(append(strings.Fields(flags), "--dir", c.Dir))
+		c.Must(err)
+		c.Sim, err = sim.Up(o)
+		c.Must(err)
+		t.Cleanup(c.stop)
+		c.Await("", func(s *report.Status) bool { return s.Healthy && s.WritableVolumes > 0 && s.WritesRefused == "" })
+		time.Sleep(time.Second) // for the other gateways to hear of it
+		c.connect()
+		body(t, c)
+	})
+}
+
+type names struct {
+	Names []string `arg:""`
+}
+
+// commands is as much of the command line as a simulated cluster has.
+type commands struct {
+	Status struct{ JSON, Detail bool } `cmd:""`
+	Drain  names                       `cmd:""`
+	Budget struct {
+		Rate units.Speed `arg:""`
+	} `cmd:""`
+	Lab struct {
+		By    time.Duration
+		Rack  string
+		Count int `default:"1"`
+		JSON  bool
+		Verb  string   `arg:""`
+		Names []string `arg:"" optional:""`
+	} `cmd:""`
+}
+
+// simulate does what the command line would, and gives what it would print as JSON.
+func (c *Cluster) simulate(args []string) ([]byte, error) {
+	var line commands
+	if _, err := kong.Must(&line).Parse(args); err != nil {
+		return nil, fmt.Errorf("a simulated cluster cannot run %q (%w); add it to labtest, or use c.Sim", args, err)
+	}
+	if args[0] == "lab" {
+		if line.Lab.Verb == "links" {
+			return json.Marshal(c.Sim.Links())
+		}
+		return nil, c.simulateLab(line)
+	}
+	client, err := c.admin()
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	ctx := context.Background() // the test's own has ended when a failure is reported
+	switch args[0] {
+	case "budget":
+		return nil, client.SetBudget(ctx, "", "", int64(line.Budget.Rate))
+	case "drain":
+		return nil, client.Drain(ctx, line.Drain.Names[0], true)
+	}
+	s, err := client.Status(ctx, line.Status.Detail)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(s)
+}
+
+func (c *Cluster) simulateLab(line commands) error {
+	s, l := c.Sim, line.Lab
+	if f := map[string]func(...string) error{
+		"kill": s.Kill, "destroy": s.Destroy, "start": s.Start, "restart": s.Restart,
+		"pause": s.Pause, "resume": s.Resume, "remove-node": s.RemoveNodes,
+	}[l.Verb]; f != nil {
+		return f(l.Names...)
+	}
+	switch l.Verb {
+	case "down":
+		return s.Down()
+	case "slow":
+		return s.Slow(l.By, l.Names...)
+	case "add-node":
+		return s.AddNodes(l.Names[0], l.Rack, l.Count)
+	case "cut":
+		s.Network.Isolate(s.Topology().Site(l.Names[0]).ID)
+	case "join":
+		s.Network.Rejoin(s.Topology().Site(l.Names[0]).ID)
+	default:
+		return fmt.Errorf("a simulated cluster cannot run `lab %s`; add it to labtest, or use c.Sim", l.Verb)
+	}
+	return nil
+}
