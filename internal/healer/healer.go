@@ -60,7 +60,7 @@ type leader struct {
 
 	contacts   [256]atomic.Int32 // by site: the gateway that last answered a survey
 	roundTrips [256]atomic.Int64 // by site: about the least that a survey takes
-	recording  sync.Mutex
+	recording  chan struct{}
 	reclaim    *reclaim.Reclaimer
 
 	mu       sync.Mutex
@@ -130,8 +130,8 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 					window:  pace.Window{Size: firstWindow, Least: leastWindow, Target: probeTarget},
 					running: make(map[*ticket]time.Time),
 				},
-				starting: make(map[*job]bool),
-				nodes:    make(map[topology.NodeID]*member), gateways: make(map[string]*gateway), work: make(map[volume.ID]*work),
+				recording: make(chan struct{}, 1), starting: make(map[*job]bool),
+				nodes: make(map[topology.NodeID]*member), gateways: make(map[string]*gateway), work: make(map[volume.ID]*work),
 				totals: c.Map.Snapshot().Totals[c.Self.Site],
 			}
 			h.throttle.leads = schedule.Leads{Memory: protocol.IntakeBytes, Prompt: h.prompt}

@@ -88,8 +88,8 @@ func (h *leader) markFull(ctx context.Context) error {
 
 // recordTotals is called from two places, and a late write must not undo an earlier one.
 func (h *leader) recordTotals(ctx context.Context) error {
-	h.recording.Lock()
-	defer h.recording.Unlock()
+	h.recording <- struct{}{}
+	defer func() { <-h.recording }()
 	h.mu.Lock()
 	totals := h.totals
 	if totals == h.Map.Snapshot().Totals[h.site] {

@@ -12,8 +12,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/valyala/fasthttp"
 )
 
 // inProcess, if set, keeps a simulated test in the process that `go test` started, for a profiler or a debugger.
@@ -24,7 +22,6 @@ const inProcess = "REGROW_TEST_IN_PROCESS"
 func inBubble(t *testing.T, f func(*testing.T)) {
 	t.Helper()
 	if os.Getenv(inProcess) != "" {
-		new(fasthttp.ResponseHeader).Header() // starts a goroutine that never ends, which must not be the bubble's
 		var beats atomic.Int64
 		go watchClock(t, &beats)
 		synctest.Test(t, func(t *testing.T) {
@@ -48,7 +45,7 @@ func inBubble(t *testing.T, f func(*testing.T)) {
 	if ran := bytes.Contains(out, []byte("--- PASS: "+t.Name()+" ")); err != nil || !ran {
 		t.Fail()
 	}
-	t.Logf("%s", testChatter.ReplaceAll(out, nil))
+	t.Output().Write(testChatter.ReplaceAll(out, nil))
 }
 
 var testChatter = regexp.MustCompile(`(?m)^ *(=== |--- |PASS$|FAIL$).*\n`)
