@@ -12,89 +12,92 @@ import (
 )
 
 func TestNodesThatReturnAreUsedAndTheirRepairIsCancelled(t *testing.T) {
-	c := labtest.Start(t, "--profile", "mbr")
-	c.Fill(300e6, labtest.Mixed)
-	site := c.Sites[1]
-	rack := c.Rack(site, 0)
-	held := usedBy(c.Healed(), rack...)
-	setBudget(c, 20e3) // enough for the writes that the kill tears, and minutes short for the rack
-	traffic := c.Load(c.Clients)
-	c.Lab("kill", rack...)
-	c.AwaitState("dead", rack...)
-	c.Await("repair under way", func(s *report.Status) bool { return s.Repair.RemainingBytes > 0 })
-	c.Lab("start", rack...)
-	c.Healed()
-	setBudget(c, plenty)
-	back := usedBy(c.AwaitState("up", rack...), rack...)
-	c.Fill(100e6, labtest.Mixed)
-	traffic.StopClean()
+	labtest.Both(t, "--profile mbr", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(300e6, labtest.Mixed)
+		site := c.Sites[1]
+		rack := c.Rack(site, 0)
+		held := usedBy(c.Healed(), rack...)
+		setBudget(c, 20e3) // enough for the writes that the kill tears, and minutes short for the rack
+		traffic := c.Load(c.Clients)
+		c.Lab("kill", rack...)
+		c.AwaitState("dead", rack...)
+		c.Await("repair under way", func(s *report.Status) bool { return s.Repair.RemainingBytes > 0 })
+		c.Lab("start", rack...)
+		c.Healed()
+		setBudget(c, plenty)
+		back := usedBy(c.AwaitState("up", rack...), rack...)
+		c.Fill(100e6, labtest.Mixed)
+		traffic.StopClean()
 
-	s := c.Healed()
-	atMost(t, "share of the rack's bytes that was rebuilt", float64(s.Repair.RebuiltBytes)/float64(held), 0.2)
-	if usedBy(s, rack...) <= back {
-		t.Error("the nodes that came back take no writes")
-	}
-	c.VerifyAtTolerance(site)
+		s := c.Healed()
+		atMost(t, "share of the rack's bytes that was rebuilt", float64(s.Repair.RebuiltBytes)/float64(held), 0.2)
+		if usedBy(s, rack...) <= back {
+			t.Error("the nodes that came back take no writes")
+		}
+		c.VerifyAtTolerance(site)
+	})
 }
 
 func TestAFlappingNodeDoesNotCauseRepairWithoutEnd(t *testing.T) {
-	c := labtest.Start(t, "--dead-after", "3s")
-	c.Fill(100e6, labtest.Mixed)
-	site := c.Sites[1]
-	flapper := c.Nodes(site)[0]
-	traffic := c.Load(c.Clients)
-	var rebuilt []int64
-	for range 6 {
-		c.Lab("kill", flapper)
-		time.Sleep(4 * time.Second)
-		rebuilt = append(rebuilt, c.Healed().Repair.RebuiltBytes)
-		c.Lab("start", flapper)
-		time.Sleep(2 * time.Second)
-		c.Fill(50e6, labtest.Mixed) // which a node that is trusted again would take its share of
-	}
-	traffic.StopClean()
-	t.Logf("bytes rebuilt after each death: %v", rebuilt)
-	if rebuilt[5] > rebuilt[3] {
-		t.Error("the fifth and sixth deaths still cause repair")
-	}
-	c.VerifyAtTolerance(site)
+	labtest.Both(t, "--dead-after 3s", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(100e6, labtest.Mixed)
+		site := c.Sites[1]
+		flapper := c.Nodes(site)[0]
+		traffic := c.Load(c.Clients)
+		var rebuilt []int64
+		for range 6 {
+			c.Lab("kill", flapper)
+			time.Sleep(4 * time.Second)
+			rebuilt = append(rebuilt, c.Healed().Repair.RebuiltBytes)
+			c.Lab("start", flapper)
+			time.Sleep(2 * time.Second)
+			c.Fill(50e6, labtest.Mixed) // which a node that is trusted again would take its share of
+		}
+		traffic.StopClean()
+		t.Logf("bytes rebuilt after each death: %v", rebuilt)
+		if rebuilt[5] > rebuilt[3] {
+			t.Error("the fifth and sixth deaths still cause repair")
+		}
+		c.VerifyAtTolerance(site)
+	})
 }
 
 func TestAnOldOrEmptyDiskCatchesUpBeforeItCounts(t *testing.T) {
 	// The node is never dead for long enough to be replaced, so only its own check can find what it lacks.
-	c := labtest.Start(t, "--dead-after", "10m")
-	site := c.Sites[1]
-	node := c.Processes("node", site)[0]
-	c.Fill(100e6, labtest.Mixed)
-	c.Healed()
-	old := c.Held(site)[node.Name]
-	copied := filepath.Join(t.TempDir(), "old")
-	c.Lab("kill", node.Name)
-	c.Must(os.CopyFS(copied, os.DirFS(node.Dir)))
-	c.Lab("start", node.Name)
-	c.AwaitState("up", node.Name)
-	c.Fill(300e6, labtest.Mixed)
-
-	// comeBack restarts the node on a disk that holds only so many of its bytes.
-	comeBack := func(holding int64, prepare func()) {
-		t.Helper()
+	labtest.Both(t, "--dead-after 10m", func(t *testing.T, c *labtest.Cluster) {
+		site := c.Sites[1]
+		node := c.Processes("node", site)[0]
+		c.Fill(100e6, labtest.Mixed)
 		c.Healed()
-		lacks := c.Held(site)[node.Name] - holding
-		before := c.Healed()
-		if lacks < 1e6 {
-			t.Fatalf("the node would lack only %d bytes", lacks)
-		}
-		traffic := c.Load(c.Clients)
-		c.Lab("destroy", node.Name)
-		prepare()
+		old := c.Held(site)[node.Name]
+		copied := filepath.Join(t.TempDir(), "old")
+		c.Lab("kill", node.Name)
+		c.Must(os.CopyFS(copied, os.DirFS(node.Dir)))
 		c.Lab("start", node.Name)
-		rebuilt := c.Healed().Repair.RebuiltBytes - before.Repair.RebuiltBytes
-		atMost(t, "bytes lacking per byte rebuilt when first called healthy", float64(lacks)/float64(rebuilt), 1.01)
-		traffic.StopClean()
-	}
-	comeBack(old, func() { c.Must(os.CopyFS(node.Dir, os.DirFS(copied))) })
-	comeBack(0, func() {})
-	c.VerifyAtTolerance(site)
+		c.AwaitState("up", node.Name)
+		c.Fill(300e6, labtest.Mixed)
+
+		// comeBack restarts the node on a disk that holds only so many of its bytes.
+		comeBack := func(holding int64, prepare func()) {
+			t.Helper()
+			c.Healed()
+			lacks := c.Held(site)[node.Name] - holding
+			before := c.Healed()
+			if lacks < 1e6 {
+				t.Fatalf("the node would lack only %d bytes", lacks)
+			}
+			traffic := c.Load(c.Clients)
+			c.Lab("destroy", node.Name)
+			prepare()
+			c.Lab("start", node.Name)
+			rebuilt := c.Healed().Repair.RebuiltBytes - before.Repair.RebuiltBytes
+			atMost(t, "bytes lacking per byte rebuilt when first called healthy", float64(lacks)/float64(rebuilt), 1.01)
+			traffic.StopClean()
+		}
+		comeBack(old, func() { c.Must(os.CopyFS(node.Dir, os.DirFS(copied))) })
+		comeBack(0, func() {})
+		c.VerifyAtTolerance(site)
+	})
 }
 
 func TestTheScrubFindsRot(t *testing.T) {

@@ -152,24 +152,25 @@ func diskBlocks(c *labtest.Cluster) (bytes int64) {
 }
 
 func TestLosingAGatewayDoesNotCutItsSiteOff(t *testing.T) {
-	c := labtest.Start(t, "--profile", "mbr", "--gateways-per-site", "2")
-	c.Fill(200e6, labtest.Mixed)
-	var victims []string
-	var survivors load.Clients
-	for i, site := range c.Sites {
-		victims = append(victims, c.Processes("gateway", site)[i%2].Name)
-		survivors = append(survivors, c.At(site)[1-i%2])
-	}
-	traffic := c.Load(survivors)
-	time.Sleep(time.Second)
-	c.Lab("kill", victims...)
-	c.FillAt(survivors, 50e6, labtest.Mixed)
-	c.Lab("destroy", c.Nodes(c.Sites[1])[0]) // its repair needs all three other sites
-	s := c.Healed()
-	traffic.StopClean()
-	c.Verify(survivors)
-	if s.ThreeSiteBytes > 0 {
-		t.Errorf("%d bytes were stored as if a site were out", s.ThreeSiteBytes)
-	}
-	atMost(t, "cross-site bytes per byte rebuilt", perRebuilt(s.Repair.Totals, s.Repair.CrossSiteBytes), 1.05+0.02)
+	labtest.Both(t, "--profile mbr --gateways-per-site 2", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(200e6, labtest.Mixed)
+		var victims []string
+		var survivors load.Clients
+		for i, site := range c.Sites {
+			victims = append(victims, c.Processes("gateway", site)[i%2].Name)
+			survivors = append(survivors, c.At(site)[1-i%2])
+		}
+		traffic := c.Load(survivors)
+		time.Sleep(time.Second)
+		c.Lab("kill", victims...)
+		c.FillAt(survivors, 50e6, labtest.Mixed)
+		c.Lab("destroy", c.Nodes(c.Sites[1])[0]) // its repair needs all three other sites
+		s := c.Healed()
+		traffic.StopClean()
+		c.Verify(survivors)
+		if s.ThreeSiteBytes > 0 {
+			t.Errorf("%d bytes were stored as if a site were out", s.ThreeSiteBytes)
+		}
+		atMost(t, "cross-site bytes per byte rebuilt", perRebuilt(s.Repair.Totals, s.Repair.CrossSiteBytes), 1.05+0.02)
+	})
 }

@@ -15,30 +15,31 @@ func TestCrossSiteBytes(t *testing.T) {
 	// The bounds for one lost fragment are typed in, so that the cluster does not mark its own work.
 	for profile, optimum := range map[string]float64{"rs": 1.5, "msr": 1.5, "mbr": 1, "hybrid": 0, "local": 0} {
 		t.Run(profile, func(t *testing.T) {
-			c := labtest.Start(t, "--profile", profile)
-			c.Fill(240e6, labtest.Images) // opens the connections
-			gauge := c.Gauge()
+			labtest.Both(t, "--profile "+profile, func(t *testing.T, c *labtest.Cluster) {
+				c.Fill(240e6, labtest.Images) // opens the connections
+				gauge := c.Gauge()
 
-			var objects []load.Object
-			written := gauge.Measure(func() { objects = c.Fill(720e6, labtest.Images) })
-			atMost(t, "cross-site bytes per byte written", written/720e6, 1.12)
-			read := gauge.Measure(func() { c.Must(c.Clients.GetAll(t.Context(), objects, labtest.Batch).Err()) })
-			atMost(t, "cross-site bytes per byte read whole", read/720e6, 0.72)
-			for _, length := range []int64{64 << 10, 200_000, 1 << 20} {
-				t.Logf("ranges of %d bytes", length)
-				atMost(t, "cross-site bytes per byte of a range", rangeCost(t, c, gauge, length), 2)
-			}
+				var objects []load.Object
+				written := gauge.Measure(func() { objects = c.Fill(720e6, labtest.Images) })
+				atMost(t, "cross-site bytes per byte written", written/720e6, 1.12)
+				read := gauge.Measure(func() { c.Must(c.Clients.GetAll(t.Context(), objects, labtest.Batch).Err()) })
+				atMost(t, "cross-site bytes per byte read whole", read/720e6, 0.72)
+				for _, length := range []int64{64 << 10, 200_000, 1 << 20} {
+					t.Logf("ranges of %d bytes", length)
+					atMost(t, "cross-site bytes per byte of a range", rangeCost(t, c, gauge, length), 2)
+				}
 
-			metered, repair := meterRepair(t, c, gauge, c.Nodes(c.Sites[1])[:1])
-			if got := perRebuilt(repair, repair.OptimumCrossSiteBytes); math.Abs(got-optimum) > 0.001 {
-				t.Errorf("status gives the optimum as %.3f, want %.3f", got, optimum)
-			}
-			if profile == "rs" {
-				atMost(t, "distance from 19 per byte rebuilt", math.Abs(metered-19), 1)
-			} else {
-				atMost(t, "cross-site bytes per byte rebuilt", metered, 1.05*optimum+0.02)
-			}
-			c.VerifyAtTolerance(c.Sites[1])
+				metered, repair := meterRepair(t, c, gauge, c.Nodes(c.Sites[1])[:1])
+				if got := perRebuilt(repair, repair.OptimumCrossSiteBytes); math.Abs(got-optimum) > 0.001 {
+					t.Errorf("status gives the optimum as %.3f, want %.3f", got, optimum)
+				}
+				if profile == "rs" {
+					atMost(t, "distance from 19 per byte rebuilt", math.Abs(metered-19), 1)
+				} else {
+					atMost(t, "cross-site bytes per byte rebuilt", metered, 1.05*optimum+0.02)
+				}
+				c.VerifyAtTolerance(c.Sites[1])
+			})
 		})
 	}
 }
@@ -48,23 +49,24 @@ func TestSeveralLossesCostWhatWasPlanned(t *testing.T) {
 	for _, profile := range []string{"mbr", "local"} {
 		for _, scenario := range []string{"rack", "random"} {
 			t.Run(profile+"/"+scenario, func(t *testing.T) {
-				c := labtest.Start(t, "--profile", profile, "--nodes-per-site", "24")
-				c.Fill(840e6, labtest.Images)
-				site := c.Sites[2]
-				lost := c.Rack(site, 0)
-				if scenario == "random" {
-					lost = c.Nodes(site)
-					rand.New(rand.NewPCG(1, 1)).Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] })
-					lost = lost[:4]
-				}
-				metered, repair := meterRepair(t, c, c.Gauge(), lost)
-				planned := perRebuilt(repair, repair.PlannedCrossSiteBytes)
-				atMost(t, "cross-site bytes per byte rebuilt", metered, 1.05*planned+0.02)
-				if scenario == "rack" {
-					// A rack holds at most two fragments of a stripe, and those are repaired together.
-					atMost(t, "planned cost", planned, map[string]float64{"mbr": 1.5, "local": 0}[profile]+0.001)
-				}
-				c.VerifyAtTolerance(site)
+				labtest.Both(t, "--profile "+profile+" --nodes-per-site 24", func(t *testing.T, c *labtest.Cluster) {
+					c.Fill(840e6, labtest.Images)
+					site := c.Sites[2]
+					lost := c.Rack(site, 0)
+					if scenario == "random" {
+						lost = c.Nodes(site)
+						rand.New(rand.NewPCG(1, 1)).Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] })
+						lost = lost[:4]
+					}
+					metered, repair := meterRepair(t, c, c.Gauge(), lost)
+					planned := perRebuilt(repair, repair.PlannedCrossSiteBytes)
+					atMost(t, "cross-site bytes per byte rebuilt", metered, 1.05*planned+0.02)
+					if scenario == "rack" {
+						// A rack holds at most two fragments of a stripe, and those are repaired together.
+						atMost(t, "planned cost", planned, map[string]float64{"mbr": 1.5, "local": 0}[profile]+0.001)
+					}
+					c.VerifyAtTolerance(site)
+				})
 			})
 		}
 	}

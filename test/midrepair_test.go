@@ -58,96 +58,101 @@ func TestRepairOutlivesAnyProcess(t *testing.T) {
 
 // disturbRepair applies a fault in mid-repair, under load, and undoes it, if asked, only after the cluster has healed.
 func disturbRepair(t *testing.T, pick func(midRepair) string, fault, undo func(c *labtest.Cluster, victim string)) {
-	c := labtest.Start(t, "--profile", "mbr", "--gateways-per-site", "2")
-	c.Fill(400e6, labtest.Mixed)
-	m := midRepair{Cluster: c, site: c.Sites[1], helperSite: c.Sites[2], before: c.Healed()}
-	lost := c.Rack(m.site, 0)
-	held := usedBy(m.before, lost...)
+	labtest.Both(t, "--profile mbr --gateways-per-site 2", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(400e6, labtest.Mixed)
+		m := midRepair{Cluster: c, site: c.Sites[1], helperSite: c.Sites[2], before: c.Healed()}
+		lost := c.Rack(m.site, 0)
+		held := usedBy(m.before, lost...)
 
-	traffic := c.Load(append(c.At(c.Sites[0], c.Sites[3]), c.At(m.site)[1])) // not at the gateways that may be hit
-	setBudget(c, 1e6)
-	c.Lab("destroy", lost...)
-	m.now = c.Await("a third rebuilt", func(s *report.Status) bool { return s.Repair.RebuiltBytes >= held/3 })
-	if m.now.Healthy {
-		t.Fatal("the repair was over before it could be disturbed")
-	}
-	victim := pick(m)
-	fault(c, victim)
-	time.Sleep(2 * time.Second)
-	setBudget(c, plenty)
-	repair := c.Healed().Repair
+		traffic := c.Load(append(c.At(c.Sites[0], c.Sites[3]), c.At(m.site)[1])) // not at the gateways that may be hit
+		setBudget(c, 1e6)
+		c.Lab("destroy", lost...)
+		m.now = c.Await("a third rebuilt", func(s *report.Status) bool { return s.Repair.RebuiltBytes >= held/3 })
+		if m.now.Healthy {
+			t.Fatal("the repair was over before it could be disturbed")
+		}
+		victim := pick(m)
+		fault(c, victim)
+		time.Sleep(2 * time.Second)
+		setBudget(c, plenty)
+		repair := c.Healed().Repair
 
-	// What was on its way may be lost. What was finished may not.
-	wasted := float64(repair.CrossSiteBytes) - 1.05*float64(repair.PlannedCrossSiteBytes)
-	atMost(t, "bytes wasted, as a share of those moved before the fault", wasted/float64(m.now.Repair.CrossSiteBytes), 0.5)
+		// What was on its way may be lost. What was finished may not.
+		wasted := float64(repair.CrossSiteBytes) - 1.05*float64(repair.PlannedCrossSiteBytes)
+		atMost(t, "bytes wasted, as a share of those moved before the fault", wasted/float64(m.now.Repair.CrossSiteBytes), 0.5)
 
-	if undo != nil {
-		time.Sleep(2 * deadAfter)
-		undo(c, victim)
-		time.Sleep(deadAfter)
-	}
-	c.Healed()
-	traffic.StopClean()
-	if undo == nil && slices.Contains(labtest.Names(c.Processes("gateway", "")), victim) {
-		c.Lab("start", victim) // for its client
-	}
-	c.VerifyAtTolerance(m.site)
+		if undo != nil {
+			time.Sleep(2 * deadAfter)
+			undo(c, victim)
+			time.Sleep(deadAfter)
+		}
+		c.Healed()
+		traffic.StopClean()
+		if undo == nil && slices.Contains(labtest.Names(c.Processes("gateway", "")), victim) {
+			c.Lab("start", victim) // for its client
+		}
+		c.VerifyAtTolerance(m.site)
+	})
 }
 
 func TestAGatewayThatStallsForSecondsWastesNoBytes(t *testing.T) {
-	c := labtest.Start(t, "--profile", "rs")
-	c.Fill(480e6, labtest.Images)
-	site := c.Sites[1]
-	setBudget(c, 8e6)
-	c.Lab("destroy", c.Nodes(site)[0])
-	c.Await("bytes on the links", func(s *report.Status) bool { return s.Repair.CrossSiteBytes > 10e6 })
-	gateway := c.Processes("gateway", site)[0].Name
-	c.Lab("pause", gateway)
-	time.Sleep(4 * time.Second) // past the limits of a poll and a probe
-	c.Lab("resume", gateway)
-	setBudget(c, plenty)
-	repair := c.Healed().Repair
-	atMost(t, "cross-site bytes for each one planned", float64(repair.CrossSiteBytes)/float64(repair.PlannedCrossSiteBytes), 1.02)
-	c.Verify(c.Clients)
+	labtest.Both(t, "--profile rs", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(480e6, labtest.Images)
+		site := c.Sites[1]
+		setBudget(c, 8e6)
+		c.Lab("destroy", c.Nodes(site)[0])
+		c.Await("bytes on the links", func(s *report.Status) bool { return s.Repair.CrossSiteBytes > 10e6 })
+		gateway := c.Processes("gateway", site)[0].Name
+		c.Lab("pause", gateway)
+		time.Sleep(4 * time.Second) // past the limits of a poll and a probe
+		c.Lab("resume", gateway)
+		setBudget(c, plenty)
+		repair := c.Healed().Repair
+		atMost(t, "cross-site bytes for each one planned", float64(repair.CrossSiteBytes)/float64(repair.PlannedCrossSiteBytes), 1.02)
+		c.Verify(c.Clients)
+	})
 }
 
 func TestSlowNodesCostFewCrossSiteBytes(t *testing.T) {
 	for _, profile := range []string{"mbr", "hybrid", "local"} {
 		t.Run(profile, func(t *testing.T) {
-			c := labtest.Start(t, "--profile", profile, "--nodes-per-site", "25")
-			site := c.Sites[1]
-			c.Fill(480e6, labtest.Mixed)
-			c.Lab("slow", c.Rack(site, 1)[0], c.Nodes(c.Sites[2])[0], "--by", "500ms") // 2 of 100
-			traffic := c.Load(c.Clients)
-			c.Lab("destroy", c.Rack(site, 0)...)
-			repair := c.Healed().Repair.Totals
-			traffic.StopClean()
-			atMost(t, "cross-site bytes over the plan, per byte rebuilt",
-				perRebuilt(repair, repair.CrossSiteBytes-repair.PlannedCrossSiteBytes), 0.15)
-			c.VerifyAtTolerance(site)
+			labtest.Both(t, "--profile "+profile+" --nodes-per-site 25", func(t *testing.T, c *labtest.Cluster) {
+				site := c.Sites[1]
+				c.Fill(480e6, labtest.Mixed)
+				c.Lab("slow", c.Rack(site, 1)[0], c.Nodes(c.Sites[2])[0], "--by", "500ms") // 2 of 100
+				traffic := c.Load(c.Clients)
+				c.Lab("destroy", c.Rack(site, 0)...)
+				repair := c.Healed().Repair.Totals
+				traffic.StopClean()
+				atMost(t, "cross-site bytes over the plan, per byte rebuilt",
+					perRebuilt(repair, repair.CrossSiteBytes-repair.PlannedCrossSiteBytes), 0.15)
+				c.VerifyAtTolerance(site)
+			})
 		})
 	}
 }
 
 func TestANodeThatIsVerySlowIsNotReportedMissing(t *testing.T) {
-	c := labtest.Start(t)
-	c.Fill(20e6, labtest.Mixed)
-	node := c.Nodes(c.Sites[1])[0]
-	c.Lab("slow", node, "--by", "1700ms") // later than status waits, sooner than the healer gives up
-	c.Await("healthy, with a slow node", func(s *report.Status) bool { return s.Healthy && labtest.Node(s, node).State == "slow" })
-	c.Lab("kill", node)
-	if s := c.Status(); s.Healthy && s.Repair.RebuiltBytes == 0 {
-		t.Error("the cluster is still called healthy without it")
-	}
+	labtest.Both(t, "", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(20e6, labtest.Mixed)
+		node := c.Nodes(c.Sites[1])[0]
+		c.Lab("slow", node, "--by", "1700ms") // later than status waits, sooner than the healer gives up
+		c.Await("healthy, with a slow node", func(s *report.Status) bool { return s.Healthy && labtest.Node(s, node).State == "slow" })
+		c.Lab("kill", node)
+		if s := c.Status(); s.Healthy && s.Repair.RebuiltBytes == 0 {
+			t.Error("the cluster is still called healthy without it")
+		}
+	})
 }
 
 func TestHelpersThatQueueForTheirDisksAreNotTakenForStalled(t *testing.T) {
-	c := labtest.Start(t, "--node-rate", "500kB")
-	c.Fill(200e6, labtest.Mixed)
-	traffic := c.Load(c.Clients)
-	c.Lab("destroy", c.Rack(c.Sites[1], 0)...)
-	c.Await("repair limited by the disks", func(s *report.Status) bool { return strings.Contains(s.Repair.LimitedBy, "disk") })
-	repair := c.Healed().Repair.Totals
-	traffic.StopClean()
-	atMost(t, "cross-site bytes per byte rebuilt", perRebuilt(repair, repair.CrossSiteBytes), 0.02)
+	labtest.Both(t, "--node-rate 500kB", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(200e6, labtest.Mixed)
+		traffic := c.Load(c.Clients)
+		c.Lab("destroy", c.Rack(c.Sites[1], 0)...)
+		c.Await("repair limited by the disks", func(s *report.Status) bool { return strings.Contains(s.Repair.LimitedBy, "disk") })
+		repair := c.Healed().Repair.Totals
+		traffic.StopClean()
+		atMost(t, "cross-site bytes per byte rebuilt", perRebuilt(repair, repair.CrossSiteBytes), 0.02)
+	})
 }

@@ -15,36 +15,37 @@ import (
 )
 
 func TestANodeAndARackAreAdded(t *testing.T) {
-	c := labtest.Start(t)
-	c.Fill(300e6, labtest.Mixed)
-	site, gauge := c.Sites[1], c.Gauge()
-	old := c.Processes("node", site)
-	// Rebalancing stops once no node is much emptier than another.
-	filled := func(s *report.Status) bool {
-		nodes := labtest.Site(s, site).Nodes
-		mean := labtest.Site(s, site).Used / int64(max(len(nodes), 1))
-		return s.Healthy && len(nodes) == len(c.Nodes(site)) && s.Repair.RemainingBytes == 0 &&
-			!slices.ContainsFunc(nodes, func(n report.Node) bool { return n.Used < mean/2 })
-	}
+	labtest.Both(t, "", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(300e6, labtest.Mixed)
+		site, gauge := c.Sites[1], c.Gauge()
+		old := c.Processes("node", site)
+		// Rebalancing stops once no node is much emptier than another.
+		filled := func(s *report.Status) bool {
+			nodes := labtest.Site(s, site).Nodes
+			mean := labtest.Site(s, site).Used / int64(max(len(nodes), 1))
+			return s.Healthy && len(nodes) == len(c.Nodes(site)) && s.Repair.RemainingBytes == 0 &&
+				!slices.ContainsFunc(nodes, func(n report.Node) bool { return n.Used < mean/2 })
+		}
 
-	// With no clients, the meter shows all that a move sends between sites.
-	var s *report.Status
-	crossed := gauge.Measure(func() {
-		c.Lab("add-node", site, "--rack", old[0].Rack)
-		s = c.Await("slots on the new node", filled)
+		// With no clients, the meter shows all that a move sends between sites.
+		var s *report.Status
+		crossed := gauge.Measure(func() {
+			c.Lab("add-node", site, "--rack", old[0].Rack)
+			s = c.Await("slots on the new node", filled)
+		})
+		atMost(t, "bytes on the links per byte moved", crossed/float64(s.Repair.MovedBytes), 0.1)
+
+		traffic := c.Load(c.Clients)
+		c.Lab("add-node", site, "--count", "2")
+		moved := s.Repair.MovedBytes
+		s = c.Await("slots on the new rack", filled)
+		traffic.StopClean()
+		if s.Repair.MovedBytes == moved {
+			t.Error("nothing moved to the new rack")
+		}
+		onlyMoved(t, s)
+		c.VerifyAtTolerance(site)
 	})
-	atMost(t, "bytes on the links per byte moved", crossed/float64(s.Repair.MovedBytes), 0.1)
-
-	traffic := c.Load(c.Clients)
-	c.Lab("add-node", site, "--count", "2")
-	moved := s.Repair.MovedBytes
-	s = c.Await("slots on the new rack", filled)
-	traffic.StopClean()
-	if s.Repair.MovedBytes == moved {
-		t.Error("nothing moved to the new rack")
-	}
-	onlyMoved(t, s)
-	c.VerifyAtTolerance(site)
 }
 
 // onlyMoved requires that nothing was rebuilt, and that no piece left its site.
@@ -56,32 +57,33 @@ func onlyMoved(t *testing.T, s *report.Status) {
 }
 
 func TestANodeIsDrainedAndRemoved(t *testing.T) {
-	c := labtest.Start(t)
-	c.Fill(300e6, labtest.Mixed)
-	site := c.Sites[2]
-	node := c.Processes("node", site)[0]
-	held := labtest.Node(c.Healed(), node.Name).Used
-	atMost(t, "bytes held per byte on its disk", float64(held)/float64(folderBytes(node.Dir)), 1.1)
-	traffic := c.Load(c.Clients)
+	labtest.Both(t, "", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(300e6, labtest.Mixed)
+		site := c.Sites[2]
+		node := c.Processes("node", site)[0]
+		held := labtest.Node(c.Healed(), node.Name).Used
+		atMost(t, "bytes held per byte on its disk", float64(held)/float64(folderBytes(node.Dir)), 1.1)
+		traffic := c.Load(c.Clients)
 
-	c.Run("drain", node.Name)
-	c.AwaitState("drained", node.Name)
-	c.Await("its space returned", func(s *report.Status) bool {
-		return labtest.Node(s, node.Name).Used < held/10 && folderBytes(node.Dir) < held/10
+		c.Run("drain", node.Name)
+		c.AwaitState("drained", node.Name)
+		c.Await("its space returned", func(s *report.Status) bool {
+			return labtest.Node(s, node.Name).Used < held/10 && folderBytes(node.Dir) < held/10
+		})
+		c.Lab("destroy", node.Name)
+		if s := c.Status(); !s.Healthy {
+			t.Errorf("without the drained node, stripes by missing are %v", s.StripesByMissing)
+		}
+		c.Lab("remove-node", node.Name)
+		s := c.Await("the node forgotten", func(s *report.Status) bool {
+			return s.Healthy && len(labtest.Site(s, site).Nodes) == len(c.Nodes(site))
+		})
+		c.Fill(20e6, labtest.Mixed)
+		traffic.StopClean()
+		atMost(t, "bytes held per byte moved", float64(held)/float64(s.Repair.MovedBytes), 1.1)
+		onlyMoved(t, s)
+		c.VerifyAtTolerance(site)
 	})
-	c.Lab("destroy", node.Name)
-	if s := c.Status(); !s.Healthy {
-		t.Errorf("without the drained node, stripes by missing are %v", s.StripesByMissing)
-	}
-	c.Lab("remove-node", node.Name)
-	s := c.Await("the node forgotten", func(s *report.Status) bool {
-		return s.Healthy && len(labtest.Site(s, site).Nodes) == len(c.Nodes(site))
-	})
-	c.Fill(20e6, labtest.Mixed)
-	traffic.StopClean()
-	atMost(t, "bytes held per byte moved", float64(held)/float64(s.Repair.MovedBytes), 1.1)
-	onlyMoved(t, s)
-	c.VerifyAtTolerance(site)
 }
 
 // folderBytes is the disk space under dir. Files may have holes, and come and go.

@@ -13,76 +13,77 @@ import (
 
 func TestTheMostEndangeredStripesGoFirst(t *testing.T) {
 	// Narrow stripes and small disks make more volumes than a site repairs at once.
-	c := labtest.Start(t, "--profile", "mbr", "--fragments-per-site", "4", "--node-capacity", "256MiB")
-	for range 4 {
-		c.Fill(200e6, labtest.Mixed)
-		time.Sleep(2 * time.Second) // for full volumes to be replaced
-	}
-	site := c.Sites[1]
-	traffic := c.Load(c.Clients)
-	setBudget(c, standstill)
+	labtest.Both(t, "--profile mbr --fragments-per-site 4 --node-capacity 256MiB", func(t *testing.T, c *labtest.Cluster) {
+		for range 4 {
+			c.Fill(200e6, labtest.Mixed)
+			time.Sleep(2 * time.Second) // for full volumes to be replaced
+		}
+		site := c.Sites[1]
+		traffic := c.Load(c.Clients)
+		setBudget(c, standstill)
 
-	// settled waits until the site's queue reflects a failure, and checks its order.
-	settled := func(dead ...string) []report.Job {
-		t.Helper()
-		c.AwaitState("dead", dead...)
-		time.Sleep(2 * time.Second)
-		s := c.Await("every job sealed", func(s *report.Status) bool {
-			return !slices.ContainsFunc(s.Repair.Queue, func(j report.Job) bool { return j.State == "sealing" })
+		// settled waits until the site's queue reflects a failure, and checks its order.
+		settled := func(dead ...string) []report.Job {
+			t.Helper()
+			c.AwaitState("dead", dead...)
+			time.Sleep(2 * time.Second)
+			s := c.Await("every job sealed", func(s *report.Status) bool {
+				return !slices.ContainsFunc(s.Repair.Queue, func(j report.Job) bool { return j.State == "sealing" })
+			})
+			queue := jobsOf(s.Repair.Queue, site)
+			checkNoneOvertakes(t, queue)
+			return queue
+		}
+		first := []string{c.Rack(site, 0)[0], c.Rack(site, 1)[0]}
+		c.Lab("destroy", first...)
+		before := settled(first...)
+
+		// The next two failures are each aimed at the volume whose turn comes last. One of a few hundred bytes
+		// will not do: once it is first, even the standstill finishes it.
+		lastOf := func(queue []report.Job) report.Job {
+			t.Helper()
+			queue = slices.DeleteFunc(slices.Clone(queue), func(j report.Job) bool { return j.Bytes < 100e3 })
+			if queue[len(queue)-1].State != "queued" {
+				t.Fatalf("no volume has to wait its turn: %+v", queue)
+			}
+			return queue[len(queue)-1]
+		}
+		last := lastOf(before)
+		elsewhere := c.Holders(volume.ID(last.Volume), c.Sites[2])[:2]
+		c.Lab("kill", elsewhere...)
+		if !promoted(last, settled(elsewhere...)) {
+			t.Errorf("losses in another site did not reorder this site's work on %+v", last)
+		}
+		c.Lab("start", elsewhere...)
+		c.AwaitState("up", elsewhere...)
+
+		last = lastOf(settled(first...))
+		second := slices.DeleteFunc(c.Holders(volume.ID(last.Volume), site), func(n string) bool { return slices.Contains(first, n) })[:2]
+		c.Lab("destroy", second...)
+		final := settled(second...)
+		if !promoted(last, final) {
+			t.Errorf("a new failure did not reorder the work on %+v", last)
+		}
+
+		released := time.Now()
+		setBudget(c, 3e6)
+		var noneLacksTwo *report.Status
+		end := c.Await("healthy", func(s *report.Status) bool {
+			checkNoneOvertakes(t, jobsOf(s.Repair.Queue, site))
+			if noneLacksTwo == nil && mostMissing(s) < 2 {
+				noneLacksTwo = s
+				t.Logf("no stripe lacks two after %s, with %d that lack one", time.Since(released), s.StripesByMissing[1])
+			}
+			return s.Healthy
 		})
-		queue := jobsOf(s.Repair.Queue, site)
-		checkNoneOvertakes(t, queue)
-		return queue
-	}
-	first := []string{c.Rack(site, 0)[0], c.Rack(site, 1)[0]}
-	c.Lab("destroy", first...)
-	before := settled(first...)
-
-	// The next two failures are each aimed at the volume whose turn comes last. One of a few hundred bytes
-	// will not do: once it is first, even the standstill finishes it.
-	lastOf := func(queue []report.Job) report.Job {
-		t.Helper()
-		queue = slices.DeleteFunc(slices.Clone(queue), func(j report.Job) bool { return j.Bytes < 100e3 })
-		if queue[len(queue)-1].State != "queued" {
-			t.Fatalf("no volume has to wait its turn: %+v", queue)
+		t.Logf("healthy after %s", time.Since(released))
+		traffic.StopClean()
+		if noneLacksTwo.Healthy {
+			t.Error("stripes lacked two fragments until the very end")
 		}
-		return queue[len(queue)-1]
-	}
-	last := lastOf(before)
-	elsewhere := c.Holders(volume.ID(last.Volume), c.Sites[2])[:2]
-	c.Lab("kill", elsewhere...)
-	if !promoted(last, settled(elsewhere...)) {
-		t.Errorf("losses in another site did not reorder this site's work on %+v", last)
-	}
-	c.Lab("start", elsewhere...)
-	c.AwaitState("up", elsewhere...)
-
-	last = lastOf(settled(first...))
-	second := slices.DeleteFunc(c.Holders(volume.ID(last.Volume), site), func(n string) bool { return slices.Contains(first, n) })[:2]
-	c.Lab("destroy", second...)
-	final := settled(second...)
-	if !promoted(last, final) {
-		t.Errorf("a new failure did not reorder the work on %+v", last)
-	}
-
-	released := time.Now()
-	setBudget(c, 3e6)
-	var noneLacksTwo *report.Status
-	end := c.Await("healthy", func(s *report.Status) bool {
-		checkNoneOvertakes(t, jobsOf(s.Repair.Queue, site))
-		if noneLacksTwo == nil && mostMissing(s) < 2 {
-			noneLacksTwo = s
-			t.Logf("no stripe lacks two after %s, with %d that lack one", time.Since(released), s.StripesByMissing[1])
-		}
-		return s.Healthy
+		checkStartOrder(t, final, jobsOf(end.Repair.Done, site), released)
+		c.VerifyAtTolerance(site)
 	})
-	t.Logf("healthy after %s", time.Since(released))
-	traffic.StopClean()
-	if noneLacksTwo.Healthy {
-		t.Error("stripes lacked two fragments until the very end")
-	}
-	checkStartOrder(t, final, jobsOf(end.Repair.Done, site), released)
-	c.VerifyAtTolerance(site)
 }
 
 // jobsOf keeps one site's jobs that have something to rebuild.

@@ -115,3 +115,11 @@ func (c *Cluster) simulateLab(line commands) error {
 	}
 	return nil
 }
+
+// Both runs a test that is on its way to virtual time, on real processes too. It gives way to Simulate once someone
+// other than its author has seen both forms catch the same planted bug.
+func Both(t *testing.T, flags string, body func(*testing.T, *Cluster)) {
+	t.Parallel()
+	t.Run("real", func(t *testing.T) { body(t, Start(t, strings.Fields(flags)...)) })
+	t.Run("virtual", func(t *testing.T) { Simulate(t, flags, body) })
+}
