@@ -124,11 +124,14 @@ func (m *member) open() (err error) {
 	} else if err != nil {
 		return err
 	}
-	cluster := m.Cluster.Name
-	if l := m.ledger; l.Member != "" && (l.Cluster != cluster || l.Member != m.Self.Name) {
-		return fmt.Errorf("%s belongs to %s of cluster %s; give %s its own folder", m.Dir, l.Member, l.Cluster, m.Self.Name)
+	if l := m.ledger; l.Member != "" && (l.Stamp.Cluster != m.Cluster.Name || l.Group != m.group.Name || l.Member != m.Self.Name) {
+		return fmt.Errorf("%s belongs to %s of group %s in cluster %s; give %s of group %s its own folder",
+			m.Dir, l.Member, l.Group, l.Stamp.Cluster, m.Self.Name, m.group.Name)
 	}
-	m.ledger.Cluster, m.ledger.Member = cluster, m.Self.Name
+	if err := m.ledger.Stamp.Check(m.Cluster); err != nil {
+		return fmt.Errorf("the folder %s: %w", m.Dir, err)
+	}
+	m.ledger.Stamp, m.ledger.Group, m.ledger.Member = m.Cluster.Stamp(), m.group.Name, m.Self.Name
 	m.doubtful, err = m.folder.RecordCrashes()
 	return err
 }

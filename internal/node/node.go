@@ -97,6 +97,9 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	if err != nil {
 		return err
 	}
+	if err := checkStamp(c); err != nil {
+		return errors.Join(err, s.Close())
+	}
 	n := newNode(c, s)
 	defer n.client.Close()
 	if c.SetHealth != nil {
@@ -252,6 +255,7 @@ func (n *node) poll(_ context.Context, q *protocol.NodePoll) (*protocol.NodeStat
 	if usage.Failed != nil {
 		state.Broken = usage.Failed.Error()
 	}
+	state.Stamp = n.Cluster().Stamp().Digest()
 	state.Meter = protocol.ReadMeter(n.boot, &n.totals, q.Receipt)
 	for _, s := range n.store.Slots() {
 		state.Slots = append(state.Slots, protocol.SlotUsage{Slot: s.Slot, Stripes: s.Fragments, Bytes: s.Bytes})

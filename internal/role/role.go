@@ -6,6 +6,7 @@ package role
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -44,6 +45,8 @@ type Process struct {
 	Self     *topology.Process
 	Identity *pki.Identity
 	Metrics  *metrics.Process
+
+	stop context.CancelCauseFunc
 }
 
 // Open reads the process's certificate, and follows the cluster file until ctx ends.
@@ -69,8 +72,18 @@ func Open(ctx context.Context, c Config) (*Process, error) {
 	return p, nil
 }
 
-// Run serves until ctx ends.
+// Run serves until ctx ends, or until the cluster map shows that the cluster file is wrong.
 func (p *Process) Run(ctx context.Context) error {
+	ctx, p.stop = context.WithCancelCause(ctx)
+	defer p.stop(nil)
+	err := p.serve(ctx)
+	if cause := context.Cause(ctx); errors.Is(cause, topology.ErrStamp) {
+		return cause
+	}
+	return err
+}
+
+func (p *Process) serve(ctx context.Context) error {
 	switch p.Role {
 	case topology.Node:
 		return p.node(ctx)
@@ -151,5 +164,7 @@ func (p *Process) metadata() (groups meta.Conns, _ *clustermap.Map, _ *catalog.C
 		}
 		groups, clients = append(groups, conn), append(clients, conn.Client)
 	}
-	return groups, clustermap.New(clients[0], p.Log), catalog.New(clients[1:]), nil
+	clusterMap := clustermap.New(clients[0], p.Log)
+	clusterMap.RequireStamp(p.Cluster(), p.stop)
+	return groups, clusterMap, catalog.New(clients[1:]), nil
 }

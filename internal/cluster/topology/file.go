@@ -2,11 +2,10 @@ package topology
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -16,11 +15,12 @@ const pollEvery = time.Second
 // File is a cluster file that operators may edit while the cluster runs.
 type File struct {
 	current atomic.Pointer[Cluster]
+	seen    map[string]*Process // removed ones too, since the map may still name them
 }
 
 // Fixed returns a File that always holds c.
 func Fixed(c *Cluster) *File {
-	f := &File{}
+	f := &File{seen: map[string]*Process{}}
 	f.current.Store(c)
 	return f
 }
@@ -67,7 +67,7 @@ func (f *File) reload(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := checkChange(f.Cluster(), next); err != nil {
+	if err := f.checkChange(next); err != nil {
 		return err
 	}
 	next.Network = f.Cluster().Network
@@ -76,16 +76,12 @@ func (f *File) reload(path string) error {
 }
 
 // checkChange refuses changes that would make stored records mean something else.
-func checkChange(old, next *Cluster) error {
-	switch {
-	case old.Name != next.Name:
-		return fmt.Errorf("the cluster's name is written on its disks; change it back to %s", old.Name)
-	case !slices.EqualFunc(old.Sites, next.Sites, func(a, b *Site) bool { return a.Name == b.Name }):
-		return errors.New("sites cannot be added, removed, renamed or reordered; put them back as they were")
-	case !slices.EqualFunc(old.Groups, next.Groups, func(a, b *Group) bool { return a.Name == b.Name }):
-		return errors.New("keys are hashed over the etcd groups, so their list is fixed; put it back as it was")
+func (f *File) checkChange(next *Cluster) error {
+	if err := f.Cluster().Stamp().Check(next); err != nil {
+		return err
 	}
-	for name, was := range old.byName {
+	maps.Copy(f.seen, f.Cluster().byName)
+	for name, was := range f.seen {
 		if is := next.Process(name); is != nil && (is.Role != was.Role || is.Site != was.Site) {
 			return fmt.Errorf("%s cannot change its role or site; remove it, and add a process with a new name", name)
 		}

@@ -163,6 +163,10 @@ func TestWatchKeepsTheLastGoodFile(t *testing.T) {
 		if write(strings.ReplaceAll(small, "c-n{1..12}", "c-n{2..13}")); f.Cluster().Process("c-n13") == nil {
 			t.Error("missed a new node")
 		}
+		moved := strings.NewReplacer("c-n{1..12}", "c-n{2..13}", "b-healer", "c-n1").Replace(small)
+		if write(moved); f.Cluster().Process("c-n1") != nil {
+			t.Error("took a removed node's name for a process of another site")
+		}
 	})
 }
 

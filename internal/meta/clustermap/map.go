@@ -6,6 +6,7 @@
 //	m/b/FROM/TO  a link's repair budget
 //	m/t/SITE     a site's repair totals
 //	m/next       the next volume id
+//	m/stamp      what may never change in the cluster file
 //	m/tick       written with every change, so that one read tells how far a follower must get
 //	leader/SITE  the healer that leads, under a lease
 //
@@ -24,6 +25,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
@@ -36,6 +38,9 @@ const (
 type Map struct {
 	etcd *clientv3.Client
 	log  *slog.Logger
+
+	file   *topology.Cluster // as it was at the start; nil if nothing is required
+	refuse func(error)
 
 	mu      sync.Mutex
 	current *Snapshot
@@ -61,6 +66,9 @@ func (m *Map) Snapshot() *Snapshot {
 }
 
 func (m *Map) publish(s *Snapshot) {
+	if !m.admits(s) {
+		return
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	close(m.changed)

@@ -20,16 +20,17 @@ type Saved struct {
 	Draining   map[topology.NodeID]bool
 	Budgets    map[Link]int64
 	Totals     map[topology.SiteID]report.Totals
+	Stamp      topology.Stamp
 }
 
 // Saved shares the snapshot's memory.
 func (s *Snapshot) Saved() Saved {
-	return Saved{s.Volumes, s.NextVolume, s.Draining, s.budgets, s.Totals}
+	return Saved{s.Volumes, s.NextVolume, s.Draining, s.budgets, s.Totals, s.Stamp}
 }
 
 // Restore fills a map that is not Founded, and founds it in the last step.
 func Restore(ctx context.Context, etcd *clientv3.Client, s Saved) error {
-	var ops []clientv3.Op
+	ops := []clientv3.Op{put(stampKey, s.Stamp)}
 	for id, v := range s.Volumes {
 		ops = append(ops, put(volumeKey(id), v))
 	}

@@ -44,6 +44,7 @@ type Link struct{ From, To topology.SiteID }
 // Snapshot is the map at one revision. It is never changed.
 type Snapshot struct {
 	Revision   int64 // zero until the map is loaded
+	Stamp      topology.Stamp
 	Volumes    map[volume.ID]*volume.Volume
 	NextVolume volume.ID
 	Nodes      map[topology.NodeID]Standing
@@ -65,7 +66,7 @@ func newSnapshot() *Snapshot {
 
 func (s *Snapshot) clone() *Snapshot {
 	return &Snapshot{
-		Revision: s.Revision, NextVolume: s.NextVolume,
+		Revision: s.Revision, Stamp: s.Stamp, NextVolume: s.NextVolume,
 		Volumes: maps.Clone(s.Volumes), Nodes: maps.Clone(s.Nodes),
 		Draining: maps.Clone(s.Draining), Totals: maps.Clone(s.Totals),
 		budgets: maps.Clone(s.budgets), revisions: maps.Clone(s.revisions),
@@ -103,6 +104,12 @@ func (s *Snapshot) apply(kv *mvccpb.KeyValue, deleted bool) error {
 	case "b":
 		to, _ := strconv.ParseUint(fields[3], 10, 8)
 		err = set(s.budgets, Link{topology.SiteID(id), topology.SiteID(to)}, kv.Value, deleted)
+	case "stamp":
+		var stamp topology.Stamp // not into the last one, whose lists earlier snapshots share
+		if !deleted {
+			err = decode(kv.Value, &stamp)
+		}
+		s.Stamp = stamp
 	case "next":
 		err = decode(kv.Value, &s.NextVolume)
 	}

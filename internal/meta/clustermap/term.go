@@ -109,7 +109,7 @@ func (t *Term) commit(ctx context.Context, guards []clientv3.Cmp, ops ...clientv
 
 // Create adds volumes that were numbered from the snapshot, unless another site was quicker.
 func (t *Term) Create(ctx context.Context, from *Snapshot, volumes []*volume.Volume) error {
-	ops := []clientv3.Op{put(nextKey, from.NextVolume+volume.ID(len(volumes)))}
+	ops := append(t.m.stamping(from), put(nextKey, from.NextVolume+volume.ID(len(volumes))))
 	for _, v := range volumes {
 		ops = append(ops, put(volumeKey(v.ID), v))
 	}

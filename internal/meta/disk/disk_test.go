@@ -23,7 +23,7 @@ func check(t *testing.T, err error) {
 
 func TestLedgerNoticesEveryFlippedBit(t *testing.T) {
 	f := Folder(t.TempDir())
-	want := Ledger{Cluster: "c", Member: "m", History: 7, Voter: true, Count: 3, Heard: map[string]uint64{"n": 4}}
+	want := Ledger{Group: "c", Member: "m", History: 7, Voter: true, Count: 3, Heard: map[string]uint64{"n": 4}}
 	check(t, f.WriteLedger(want))
 	if got, err := f.ReadLedger(); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("read %+v, %v", got, err)

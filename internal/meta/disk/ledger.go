@@ -22,10 +22,11 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/regrow-archive/regrow/internal/atomicfile"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 )
 
-const ledgerVersion = 1
+const ledgerVersion = 2
 
 // ErrDamaged marks files that fail their checks.
 var ErrDamaged = errors.New("damaged")
@@ -37,7 +38,8 @@ type Folder string
 
 // Ledger is what a member keeps outside Raft.
 type Ledger struct {
-	Cluster string
+	Stamp   topology.Stamp
+	Group   string
 	Member  string
 	History guard.History
 	Voter   bool              // the log is a voter's, and is not known to be old

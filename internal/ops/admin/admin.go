@@ -172,9 +172,11 @@ func (c *Client) withMap(ctx context.Context, f func(topology.SiteID, *clientv3.
 		if etcd, err = meta.Dial(c.cluster, c.cluster.Groups[0], site.ID, c.identity, slog.New(slog.DiscardHandler)); err != nil {
 			return err
 		}
-		err = f(site.ID, etcd)
+		if err = clustermap.CheckStamp(ctx, etcd, c.cluster); err == nil {
+			err = f(site.ID, etcd)
+		}
 		etcd.Close()
-		if err == nil || ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil || errors.Is(err, topology.ErrStamp) {
 			return err
 		}
 	}

@@ -183,6 +183,10 @@ func (r *restore) survey(ctx context.Context, live *clustermap.Snapshot) error {
 func (r *restore) takeCensus(ctx context.Context) error {
 	r.Progress("asking the nodes", 0, 0)
 	nodes := census.Take(ctx, r.File.Sites, r.Via)
+	if err := errors.Join(r.header.Map.Stamp.Check(r.File), nodes.Fits(r.File)); err != nil {
+		return err
+	}
+	r.header.Map.Stamp = r.File.Stamp()
 	for _, n := range nodes.Silent {
 		r.report.SilentNodes = append(r.report.SilentNodes, n.Name)
 	}

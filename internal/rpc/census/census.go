@@ -27,6 +27,7 @@ const (
 type Census struct {
 	Holdings []Holding
 	Silent   []*topology.Process
+	stamps   map[uint32]*topology.Process // a node for each
 }
 
 // Holding is a slot that is not empty.
@@ -37,7 +38,7 @@ type Holding struct {
 
 // Take polls the nodes of some sites. via gives the client by which to reach each.
 func Take(ctx context.Context, sites []*topology.Site, via func(topology.SiteID) *wire.Client) Census {
-	var c Census
+	c := Census{stamps: make(map[uint32]*topology.Process)}
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	poll := func(n *topology.Process) {
@@ -50,6 +51,7 @@ func Take(ctx context.Context, sites []*topology.Site, via func(topology.SiteID)
 			c.Silent = append(c.Silent, n)
 			return
 		}
+		c.stamps[state.Stamp] = n
 		for _, s := range state.Slots {
 			c.Holdings = append(c.Holdings, Holding{n, s})
 		}
@@ -73,10 +75,23 @@ func (c Census) SilentIn(site topology.SiteID) int {
 	return len(slices.DeleteFunc(slices.Clone(c.Silent), func(n *topology.Process) bool { return n.Site != site }))
 }
 
+// Fits refuses a cluster file that is not the one with which the nodes' disks were stamped.
+func (c Census) Fits(cluster *topology.Cluster) error {
+	for stamp, n := range c.stamps {
+		if stamp != cluster.Stamp().Digest() {
+			return fmt.Errorf("%w: its sites or etcd groups are not those of %s; use the file that the nodes have", topology.ErrStamp, n.Name)
+		}
+	}
+	return nil
+}
+
 // Conclusive is nil if no volume can have escaped a census of all sites. A volume fills PerSite
 // nodes in each of three sites or more. So if just one site has that many silent nodes, and one
 // more was erased, it is still seen.
 func (c Census) Conclusive(cluster *topology.Cluster) error {
+	if err := c.Fits(cluster); err != nil {
+		return err
+	}
 	var hidden []string
 	for _, site := range cluster.Sites {
 		if c.SilentIn(site.ID) >= cluster.PerSite {

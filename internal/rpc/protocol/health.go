@@ -56,6 +56,7 @@ type Stray struct {
 // NodeState is a node's answer to it.
 type NodeState struct {
 	Meter
+	Stamp      uint32 // the digest of its disk's topology.Stamp
 	Used, Room int64
 	Full       bool   // it refuses writes
 	Broken     string // why its disk cannot be written at all

@@ -1,0 +1,67 @@
+package clustermap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+const stampKey = "m/stamp"
+
+// RequireStamp has the map publish nothing that the process's cluster file does not fit, and call refuse instead. It also
+// gives the stamp for a map that this process founds. It must come before Follow.
+func (m *Map) RequireStamp(c *topology.Cluster, refuse func(error)) { m.file, m.refuse = c, refuse }
+
+// admits checks the nodes' sites only at the start. Later the file may have changed, and it guards those itself.
+func (m *Map) admits(s *Snapshot) bool {
+	if m.file == nil {
+		return true
+	}
+	err := s.Stamp.Check(m.file)
+	if err == nil && m.Snapshot().Revision == 0 {
+		err = s.checkSites(m.file)
+	}
+	if err != nil {
+		m.refuse(fmt.Errorf("the cluster map: %w", err))
+	}
+	return err == nil
+}
+
+// checkSites refuses a file that has a node in another site than its slots.
+func (s *Snapshot) checkSites(c *topology.Cluster) error {
+	for _, v := range s.Volumes {
+		for p, id := range v.Nodes {
+			if n, site := c.Node(id), v.Sites[p/v.Width()]; n != nil && n.Site != site {
+				return fmt.Errorf("%w: %s holds data for another site than %s; put it back, or give it a new name",
+					topology.ErrStamp, n.Name, c.Sites[n.Site].Name)
+			}
+		}
+	}
+	return nil
+}
+
+// stamping is what a transaction that makes volumes must add. Only such a one stamps the map: a healer makes the first
+// volumes after it has heard that the nodes have its own stamp.
+func (m *Map) stamping(from *Snapshot) []clientv3.Op {
+	if m.file == nil || from.revisions[stampKey] != 0 {
+		return nil
+	}
+	return []clientv3.Op{put(stampKey, m.file.Stamp())}
+}
+
+// CheckStamp refuses a cluster file that does not fit the map, for a command that does not follow it.
+func CheckStamp(ctx context.Context, etcd *clientv3.Client, c *topology.Cluster) error {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	got, err := etcd.Get(ctx, stampKey, clientv3.WithSerializable())
+	if err != nil || len(got.Kvs) == 0 {
+		return err
+	}
+	var stamp topology.Stamp
+	err = decode(got.Kvs[0].Value, &stamp)
+	return errors.Join(err, stamp.Check(c))
+}

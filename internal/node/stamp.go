@@ -1,0 +1,100 @@
+package node
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+// The file "stamp" in a node's folder is: version (1) | diskStamp (CBOR) | CRC-32 of both (4, big endian).
+const (
+	stampFile    = "stamp"
+	stampVersion = 1
+	maxStamp     = 1 << 20
+)
+
+// diskStamp is what the cluster file said when the disk was first used.
+type diskStamp struct {
+	topology.Stamp
+	Site string
+}
+
+// checkStamp refuses a cluster file that does not fit the disk, and stamps a disk that is new. A stamp that has
+// rotted or cannot be written is no reason to withhold a disk's fragments: the other copies still guard the file.
+func checkStamp(c Config) error {
+	files, cluster := c.FS, c.Cluster()
+	if files == nil {
+		files = vfs.Default
+	}
+	site := cluster.Sites[c.Self.Site].Name
+	data, err := readStamp(files, c.Dir)
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			c.Log.Warn("stamping the disk again", "error", err)
+		}
+		if err := writeStamp(files, c.Dir, diskStamp{cluster.Stamp(), site}); err != nil {
+			c.Log.Error("cannot stamp the disk", "error", err)
+		}
+		return nil
+	}
+	var was diskStamp
+	if data[0] != stampVersion || cbor.Unmarshal(data[1:], &was) != nil {
+		return fmt.Errorf("%s was stamped by another version of regrow; use that version", c.Dir)
+	}
+	if err = was.Check(cluster); err == nil && was.Site != site {
+		err = fmt.Errorf("%w: %s was in site %s, and the file has it in %s; put it back, or add it under a new name on an empty disk",
+			topology.ErrStamp, c.Self.Name, was.Site, site)
+	}
+	if err != nil {
+		return fmt.Errorf("the disk at %s: %w", c.Dir, err)
+	}
+	return nil
+}
+
+// readStamp gives the file without its checksum.
+func readStamp(files vfs.FS, dir string) ([]byte, error) {
+	f, err := files.Open(files.PathJoin(dir, stampFile))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, maxStamp))
+	if err != nil {
+		return nil, err
+	}
+	end := len(data) - crc32.Size
+	if end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
+		return nil, errors.New("its stamp fails its checksum")
+	}
+	return data[:end], nil
+}
+
+// writeStamp need not be atomic: a torn stamp fails its checksum, and no data has been taken under it.
+func writeStamp(files vfs.FS, dir string, s diskStamp) error {
+	body, err := cbor.Marshal(s)
+	if err != nil {
+		return err
+	}
+	data := append([]byte{stampVersion}, body...)
+	f, err := files.Create(files.PathJoin(dir, stampFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	folder, err := files.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
