@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -15,17 +18,23 @@ import (
 )
 
 type benchHealCmd struct {
-	Scenario   bench.Scenario `default:"node" enum:"node,rack,random" help:"A node, a rack, or a random 40 in 300."`
-	Data       units.Size     `default:"8GiB" help:"How much to store first."`
-	ObjectSize units.Size     `default:"60MB" help:"The size of a large object."`
-	SmallShare float64        `help:"The share of objects that are under 64 KiB, such as 0.7." placeholder:"SHARE"`
-	SlowShare  float64        `help:"The share of nodes that are slow throughout, such as 0.02." placeholder:"SHARE"`
-	SlowBy     time.Duration  `default:"500ms" help:"By how much they delay each request."`
-	ReadRate   *float64       `help:"Range reads a second (default: 12.5 a core, up to 400)." placeholder:"N"`
-	WriteRate  float64        `default:"2" help:"Writes a second."`
-	WriteSize  units.Size     `default:"4MB" help:"The size of those writes."`
-	Cold       bool           `help:"Take the fragments out of the page cache before the loss, and count what the disk reads."`
-	Quiet      time.Duration  `default:"3s" help:"The length of each of the four steps that measure the quiet cluster."`
+	Scenario       bench.Scenario `default:"node" enum:"node,rack,random" help:"A node, a rack, or a random 40 in 300."`
+	Load           bench.Load     `default:"ranges" enum:"ranges,tidewater,none" help:"The clients: ranges at the rates below, Tidewater's peak for each node, or none."`
+	LargeOnly      bool           `help:"Leave the small objects, and the images sent in parts, out of --load tidewater."`
+	Data           units.Size     `default:"8GiB" help:"How much to store first (with --disk hdd: 2 GiB a core, up to 64)."`
+	ObjectSize     units.Size     `default:"60MB" help:"The size of a large object."`
+	SmallShare     float64        `help:"The share of objects that are under 64 KiB, such as 0.7." placeholder:"SHARE"`
+	PartsShare     float64        `help:"The share of large objects that are uploaded in 8 MiB parts (with all of --load tidewater: 0.5)." placeholder:"SHARE"`
+	Aged           bool           `help:"First delete a third at random, write as much again, and heal once."`
+	Dense          bool           `help:"With --disk hdd: store incompressible data, which takes 1.5 times --data of the machine's disk."`
+	HalfSpeedDisks int            `help:"With --disk hdd: how many surviving disks of the damaged site run at half speed." placeholder:"N"`
+	SlowShare      float64        `help:"The share of nodes that are slow throughout, such as 0.02." placeholder:"SHARE"`
+	SlowBy         time.Duration  `default:"500ms" help:"By how much they delay each request."`
+	ReadRate       *float64       `help:"Range reads a second (default: 12.5 a core, up to 400)." placeholder:"N"`
+	WriteRate      float64        `default:"2" help:"Writes a second."`
+	WriteSize      units.Size     `default:"4MB" help:"The size of those writes."`
+	Cold           bool           `help:"Take the fragments out of the page cache before the loss, and count what the disk reads."`
+	Quiet          time.Duration  `default:"3s" help:"The length of each of the four steps that measure the quiet cluster."`
 	seedFlag
 	lab.Options
 	outputFlags
@@ -36,6 +45,7 @@ func (*benchHealCmd) Help() string {
 		"The cross-site figure is the link meter's, less the idle rate and the clients' traffic; " +
 		"with both rates at 0 it needs no estimate. The lab is always stopped, and its folder is kept only with --dir.\n\n" +
 		example("regrow bench heal --scenario rack --profile mbr --data 2GiB",
+			"regrow bench heal --scenario rack --disk hdd --load tidewater --large-only",
 			"regrow bench heal --scenario random --nodes-per-site 300 --json")
 }
 
@@ -45,13 +55,48 @@ func (c *benchHealCmd) Validate() error {
 		return errors.New("--data, --object-size and --quiet must be above 0")
 	case c.SmallShare < 0 || c.SmallShare > 1 || c.SlowShare < 0 || c.SlowShare > 0.5:
 		return errors.New("--small-share must be from 0 to 1, and --slow-share from 0 to 0.5")
+	case c.PartsShare < 0 || c.PartsShare > 1:
+		return errors.New("--parts-share must be from 0 to 1")
+	case c.HalfSpeedDisks < 0 || c.HalfSpeedDisks > 0 && c.Disk != lab.HDD:
+		return errors.New("--half-speed-disks takes a count, and needs --disk hdd")
 	}
 	return nil
 }
 
-func (c *benchHealCmd) Run(ctx context.Context) error {
+// suitDefaults adapts the flags that were not given to the load and the disk.
+func (c *benchHealCmd) suitDefaults(command *kong.Context) {
+	unset := func(flag string) bool {
+		return !slices.ContainsFunc(command.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == flag })
+	}
+	if unset("parts-share") && c.Load == bench.Tidewater && !c.LargeOnly {
+		c.PartsShare = 0.5
+	}
+	if c.Disk != lab.HDD {
+		return
+	}
+	if unset("data") && !c.Dense {
+		c.Data = units.Size(min(2*runtime.NumCPU(), 64)) << 30
+	}
+	if unset("node-capacity") {
+		c.NodeCapacity = 64 << 30 // a slot gets a 256th, and must be long for its repair to be like a real one's
+	}
+	if unset("scrub-rate") {
+		c.ScrubRate = 12.5e6 // 15 TB in 14 days
+	}
+	if unset("quiet") && c.Load != bench.NoLoad {
+		c.Quiet = 5 * time.Second
+	}
+	// The platter fits the data and not the capacity, or no freed block would ever be used again. Coding makes
+	// 1.5 times the data, the disks are two-thirds full, and open slots need room to grow.
+	c.Platter = int64(c.Data)*9/4/int64(max(c.Sites*c.NodesPerSite, 1)) + 1<<30
+	c.Thin = !c.Dense
+}
+
+func (c *benchHealCmd) Run(ctx context.Context, command *kong.Context) error {
+	c.suitDefaults(command)
 	work := bench.Workload{
-		Seed: c.seed(), Data: int64(c.Data), Sizes: load.Sizes{Large: int64(c.ObjectSize), SmallShare: c.SmallShare},
+		Seed: c.seed(), Data: int64(c.Data), Aged: c.Aged, Load: c.Load, LargeOnly: c.LargeOnly, HalfSpeed: c.HalfSpeedDisks,
+		Sizes:    load.Sizes{Large: int64(c.ObjectSize), SmallShare: c.SmallShare, PartsShare: c.PartsShare, Thin: c.Thin},
 		ReadRate: min(12.5*float64(runtime.GOMAXPROCS(0)), 400), WriteRate: c.WriteRate, WriteSize: int64(c.WriteSize),
 		SlowShare: c.SlowShare, SlowBy: c.SlowBy, Quiet: c.Quiet, Cold: c.Cold,
 	}
@@ -64,9 +109,19 @@ func (c *benchHealCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		var earlier *bench.Heal
+		if c.Aged {
+			if earlier, err = trial.Fail(ctx, c.Scenario, 0); err != nil {
+				return err
+			}
+			if err := wrongAnswers(earlier.WrongReads, earlier.ExampleFailure); err != nil {
+				return err
+			}
+		}
 		if heal, err = trial.Fail(ctx, c.Scenario, 0); err != nil {
 			return err
 		}
+		heal.Earlier = earlier
 		return trial.Verify(ctx, heal)
 	})
 	if err != nil {
@@ -101,9 +156,18 @@ func printHeal(w io.Writer, h *bench.Heal) {
 	}
 	fmt.Fprintf(w, ")\nReads\t%d, with %d failed and %d wrong\n", h.Reads, h.FailedReads, h.WrongReads)
 	fmt.Fprintf(w, "Writes\t%d, with %d failed\n", h.Writes, h.FailedWrites)
+	if p := h.LargePuts; p != nil {
+		fmt.Fprintf(w, "Large PUTs\t%d done while %d were offered; the median took %.0f ms quiet, and %.0f ms healing\n",
+			p.Done, p.Offered, p.QuietP50, p.HealingP50)
+	}
 	if h.ExampleFailure != "" {
 		fmt.Fprintf(w, "Failures\t%s\n", h.ExampleFailure)
 	}
+	if h.MachineLoad > 1 {
+		fmt.Fprintf(w, "The machine\thad a load of %.1f for each core, and may have set the pace\n", h.MachineLoad)
+	}
+	printDisks(w, h)
+	printTimeline(w, h.Timeline)
 
 	fmt.Fprintln(w, "\nFOR EACH BYTE REBUILT\tBYTES")
 	for _, row := range []struct {
@@ -129,4 +193,36 @@ func printHeal(w io.Writer, h *bench.Heal) {
 		units.Bytes(m.TotalBytes), units.Bytes(m.MetaBytes), units.Bytes(m.IdleBytes), units.Bytes(m.ClientBytes),
 		units.Bytes(m.ClientOverheadBytes), units.Bytes(m.NoiseBytes))
 	printUsage(w, h.Roles)
+}
+
+func printDisks(w io.Writer, h *bench.Heal) {
+	d := h.Disks
+	if d == nil {
+		return
+	}
+	fmt.Fprintf(w, "\nThe site's %d surviving disks are modelled, and the lost slots held %s each.\n", d.Surviving, units.Bytes(h.SlotBytes))
+	fmt.Fprintf(w, "Rebuilt\t%.1f MB/s for each disk", d.MBPerDiskSecond)
+	if h.Earlier != nil {
+		fmt.Fprintf(w, " (%.1f in the heal before)", h.Earlier.MBPerDiskSecond)
+	}
+	fmt.Fprintf(w, "\nFor each MB\t%.2f accesses (%.2f for syncs), %.1f short gaps, and %.2f MB read or written\n",
+		d.AccessesPerMB, d.SyncsPerMB, d.SkipsPerMB, d.MovedPerRebuilt)
+	fmt.Fprintf(w, "Their time\t%.0f%% clients, %.0f%% repair, %.0f%% scrub, %.0f%% idle; in all, %.0f%% seeking\n",
+		100*d.Time.Clients, 100*d.Time.Repair, 100*d.Time.Scrub, 100*d.Time.Idle, 100*d.Seeking)
+	fmt.Fprintf(w, "Streaming\t%.0f%% of the time that clients left went on moving repair's bytes\n", 100*d.Streaming)
+	fmt.Fprintf(w, "Busy\t%.0f%% for the busiest, and %.0f%% for all before the loss\n", 100*d.Busiest, 100*d.QuietBusy)
+}
+
+func printTimeline(w io.Writer, moments []bench.Moment) {
+	fmt.Fprint(w, "\nSECOND\tREBUILT\tREAD P99")
+	if len(moments) > 0 && moments[0].DiskTime != nil {
+		fmt.Fprint(w, "\tCLIENTS\tREPAIR\tSCRUB\tIDLE")
+	}
+	for _, m := range moments {
+		fmt.Fprintf(w, "\n%.1f\t%s\t%.0f ms", m.Second, units.Rate(m.MBPerSecond*1e6), m.ReadP99)
+		if t := m.DiskTime; t != nil {
+			fmt.Fprintf(w, "\t%.0f%%\t%.0f%%\t%.0f%%\t%.0f%%", 100*t.Clients, 100*t.Repair, 100*t.Scrub, 100*t.Idle)
+		}
+	}
+	fmt.Fprintln(w)
 }

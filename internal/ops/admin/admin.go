@@ -130,6 +130,17 @@ func (c *Client) prefer(g *topology.Process) {
 	c.gateways = slices.Concat(c.gateways[i:], c.gateways[:i])
 }
 
+// NodeState asks one node what its healer would.
+func (c *Client) NodeState(ctx context.Context, node string) (*protocol.NodeState, error) {
+	p := c.cluster.Process(node)
+	if p == nil {
+		return nil, fmt.Errorf("the cluster file has no node named %q", node)
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusLimit)
+	defer cancel()
+	return protocol.PollNode.Call(ctx, c.clients[p.Site], wire.Control, p, new(protocol.NodePoll))
+}
+
 // SetBudget sets how many bytes a second repair may send over the links from one site to another.
 // An empty name means every site, and a budget of zero restores the cluster file's share.
 func (c *Client) SetBudget(ctx context.Context, from, to string, bytesPerSecond int64) error {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -23,8 +24,9 @@ type Cluster struct {
 	Topology *topology.Cluster
 	Clients  load.Clients
 
-	lab   *lab.Lab
-	admin *admin.Client
+	lab      *lab.Lab
+	admin    *admin.Client
+	modelled bool // its disks
 }
 
 // Connect makes a bucket in a running lab.
@@ -33,7 +35,7 @@ func Connect(ctx context.Context, l *lab.Lab, bucket string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{lab: l}
+	c := &Cluster{lab: l, modelled: info.Disk == lab.HDD}
 	if c.admin, err = admin.Open(l.ClusterFile()); err != nil {
 		return nil, err
 	}
@@ -59,6 +61,15 @@ func (c *Cluster) nodes() (count int) {
 		count += len(site.Nodes)
 	}
 	return count
+}
+
+// modelledDisks lists the running nodes of a site that are not among the victims, if their disks are modelled.
+func (c *Cluster) modelledDisks(site int, victims []string) ([]lab.Process, error) {
+	info, err := c.lab.Info()
+	return slices.DeleteFunc(info.Processes, func(p lab.Process) bool {
+		return !c.modelled || p.Role != topology.Node || p.Site != c.Topology.Sites[site].Name ||
+			p.State != lab.Running || slices.Contains(victims, p.Name)
+	}), err
 }
 
 // poll shows the status to over until that is satisfied. It keeps a steady pace, so that its own

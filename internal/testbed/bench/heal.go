@@ -8,59 +8,41 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 )
 
 // p99Samples is the fewest reads from which a p99 is taken.
 const p99Samples = 400
 
-// Workload is the data that a Trial stores, and the clients' traffic while it heals.
-type Workload struct {
-	Seed      uint64
-	Data      int64
-	Sizes     load.Sizes
-	ReadRate  float64 // ranges of 64 KiB to 1 MiB, Zipf 1.1
-	WriteRate float64
-	WriteSize int64
-	SlowShare float64 // of all nodes, from the end of loading on
-	SlowBy    time.Duration
-	Cold      bool          // the fragments leave the page cache before a failure
-	Quiet     time.Duration // the length of each of the four steps that measure the quiet cluster
-}
-
 // Trial is a loaded lab whose quiet behaviour is known, ready to lose nodes.
 type Trial struct {
-	cluster  *Cluster
-	work     Workload
-	progress Progress
-	objects  []load.Object // the data set
-	written  []load.Object // acknowledged since
-	slow     []string
-	phases   uint64
+	cluster   *Cluster
+	work      Workload
+	progress  Progress
+	objects   []load.Object // the data set
+	small     []load.Object // what Tidewater reads beside it
+	written   []load.Object // acknowledged since
+	slow      []string
+	destroyed []string
+	phases    uint64
 
 	uncounted  load.Record // requests that are in no Heal yet
 	loading    load.Summary
 	quiet      load.Record
+	quietBusy  float64 // the first site's disks
 	background background
 }
 
-// NewTrial loads the data, and measures the links and the reads while nothing is wrong.
+// NewTrial loads the data, and measures the links and the reads while nothing is wrong and the scrub rests.
 func NewTrial(ctx context.Context, c *Cluster, w Workload, progress Progress) (*Trial, error) {
 	t := &Trial{cluster: c, work: w, progress: progress}
-	t.objects = load.Dataset(fmt.Sprintf("heal-%x", w.Seed), w.Seed, w.Data, w.Sizes)
-	loaded := c.Clients.PutAll(ctx, t.objects, batch(progress, "writing", t.objects, 4*len(c.Clients)))
-	t.loading = loaded.Summary()
-	// Flat out on one disk, etcd can miss a deadline. That is reported, but is not what is being measured.
-	var refused []load.Object
-	for _, s := range loaded {
-		if s.Err != nil {
-			refused = append(refused, s.Object)
-		}
+	if err := c.scrub(false); err != nil {
+		return nil, err
 	}
-	if err := c.Clients.PutAll(ctx, refused, load.Batch{Workers: len(c.Clients)}).Err(); err != nil || ctx.Err() != nil {
-		return nil, fmt.Errorf("loading the data: %w", cmp.Or(ctx.Err(), err))
+	if err := c.flatOut(func() error { return t.fill(ctx) }); err != nil {
+		return nil, err
 	}
-
 	if t.slow = pickSlow(c.Topology, w.SlowShare, w.Seed); len(t.slow) > 0 {
 		if _, err := c.lab.Slow(w.SlowBy, t.slow...); err != nil {
 			return nil, err
@@ -72,9 +54,19 @@ func NewTrial(ctx context.Context, c *Cluster, w Workload, progress Progress) (*
 // calibrate runs four steps: a warm-up, two under load, and one idle.
 func (t *Trial) calibrate(ctx context.Context) error {
 	loaded := []bool{true, true, true, false}
-	if t.work.ReadRate == 0 && t.work.WriteRate == 0 {
+	if t.mixes() == nil {
 		loaded = []bool{false, false}
 	}
+	disks, err := t.cluster.modelledDisks(0, nil)
+	if err != nil {
+		return err
+	}
+	stop := t.cluster.logDisks(ctx, disks)
+	defer func() {
+		if logs := stop(); len(logs) > 0 && len(t.quiet) > 0 {
+			t.quietBusy = 1 - workBetween(logs, t.quiet[0].Due, t.quiet[0].Due.Add(t.work.Quiet)).time.Idle
+		}
+	}()
 	total := t.work.Quiet * time.Duration(len(loaded))
 	var steps []phase
 	for i, withClients := range loaded {
@@ -95,6 +87,8 @@ func (t *Trial) calibrate(ctx context.Context) error {
 	return nil
 }
 
+func (t *Trial) mixes() []load.Mix { return t.work.mixes(t.cluster.nodes(), t.objects, t.small) }
+
 // run meters one phase: it starts the clients, calls begin, and polls the status until over says so.
 // No request is under way at either end, so the meter and the gateways' counters cover the same bytes.
 func (t *Trial) run(ctx context.Context, withClients bool, begin func() error,
@@ -103,16 +97,15 @@ func (t *Trial) run(ctx context.Context, withClients bool, begin func() error,
 	if err != nil {
 		return phase{}, nil, err
 	}
-	t.phases++
-	mix := load.Mix{
-		Seed:    t.work.Seed<<8 + t.phases,
-		Objects: t.objects, Zipf: 1.1, Range: load.Span{Min: 64 << 10, Max: 1 << 20},
-		Prefix: "live", Sizes: load.Sizes{Large: t.work.WriteSize, SmallShare: t.work.Sizes.SmallShare},
-	}
+	var mixes []load.Mix
 	if withClients {
-		mix.ReadRate, mix.WriteRate = t.work.ReadRate, t.work.WriteRate
+		mixes = t.mixes()
 	}
-	traffic := t.cluster.Clients.Start(ctx, mix)
+	t.phases++
+	for i := range mixes {
+		mixes[i].Seed, mixes[i].Prefix = t.work.Seed<<8+uint64(i)<<6+t.phases, "live"
+	}
+	traffic := t.cluster.Clients.Start(ctx, mixes...)
 	if err = begin(); err == nil {
 		err = t.cluster.poll(ctx, over)
 	}
@@ -133,6 +126,10 @@ type Heal struct {
 	Nodes     int      `json:"nodes"`
 	Destroyed []string `json:"destroyed"`
 	Slow      []string `json:"slow,omitempty"`
+	HalfSpeed []string `json:"half_speed_disks,omitempty"`
+	Traffic   Load     `json:"client_load"`
+	Thin      bool     `json:"thin"`            // the large objects were nearly all zeros
+	SlotBytes int64    `json:"mean_slot_bytes"` // on the destroyed nodes
 
 	LostBytes        int64 `json:"lost_bytes"` // what the nodes had on their disks, as a check on the next
 	RebuiltBytes     int64 `json:"rebuilt_bytes"`
@@ -156,13 +153,17 @@ type Heal struct {
 	LimitSeconds  *float64 `json:"limit_seconds,omitempty"`
 	MBPerSecond   float64  `json:"rebuilt_mb_per_second"`
 	LimitedBy     string   `json:"limited_by,omitempty"` // what status said most often
+	*Disks
+	Timeline []Moment `json:"timeline"`
 
 	QuietP99     float64 `json:"read_p99_quiet_ms"`
 	DetectingP99 float64 `json:"read_p99_detecting_ms"`
 	HealingP99   float64 `json:"read_p99_healing_ms"`
+	QuietReads   int     `json:"quiet_reads"`
 	HealingReads int     `json:"healing_reads"`
 	// BorrowedReads were due just before the healing began, and make up the numbers for its p99.
-	BorrowedReads int `json:"borrowed_reads,omitempty"`
+	BorrowedReads int   `json:"borrowed_reads,omitempty"`
+	LargePuts     *Puts `json:"large_puts,omitempty"`
 
 	Reads          int    `json:"reads"`
 	WrongReads     int    `json:"wrong_reads"`
@@ -173,6 +174,10 @@ type Heal struct {
 
 	Load  load.Summary     `json:"load"`
 	Roles map[string]Usage `json:"roles"`
+	// MachineLoad is the load average for each core at the end. Above 1, the machine may have set the pace.
+	MachineLoad float64 `json:"machine_load"`
+
+	Earlier *Heal `json:"earlier_heal,omitempty"` // that aged the store
 }
 
 // DiskReads is the kernel's count for the whole device. A request is at most one seek.
@@ -214,7 +219,26 @@ func (h *Heal) count(r load.Record) {
 // Fail destroys nodes of one site, under load, and waits until the cluster has healed.
 func (t *Trial) Fail(ctx context.Context, scenario Scenario, site int) (*Heal, error) {
 	c := t.cluster
-	victims := scenario.pick(c.Topology.Sites[site], t.slow, t.work.Seed)
+	left := *c.Topology.Sites[site]
+	left.Nodes = slices.DeleteFunc(slices.Clone(left.Nodes), func(n *topology.Process) bool {
+		return slices.Contains(t.destroyed, n.Name)
+	})
+	victims := scenario.pick(&left, t.slow, t.work.Seed)
+	t.destroyed = append(t.destroyed, victims...)
+	disks, err := c.modelledDisks(site, victims)
+	if err != nil {
+		return nil, err
+	}
+	var halved []string
+	for _, d := range disks[:min(t.work.HalfSpeed, len(disks))] {
+		if _, err := c.lab.SlowDisk(2, d.Name); err != nil {
+			return nil, err
+		}
+		halved = append(halved, d.Name)
+	}
+	if err := c.scrub(true); err != nil {
+		return nil, err
+	}
 	before, err := c.admin.Status(ctx, true)
 	if err != nil {
 		return nil, err
@@ -224,12 +248,13 @@ func (t *Trial) Fail(ctx context.Context, scenario Scenario, site int) (*Heal, e
 	if err != nil {
 		return nil, fmt.Errorf("counting the disk's reads: %w", err)
 	}
-	usage := c.usage()
+	usage, stop := c.usage(), c.logDisks(ctx, disks)
 	p, record, err := t.run(ctx, true, func() error {
 		w.lost, w.advanced = time.Now(), time.Now()
 		_, err := c.lab.Destroy(victims...)
 		return err
 	}, w.observe)
+	logs := stop()
 	if err != nil {
 		return nil, err
 	}
@@ -244,13 +269,21 @@ func (t *Trial) Fail(ctx context.Context, scenario Scenario, site int) (*Heal, e
 		DetectSeconds: w.death.Sub(w.lost).Seconds(), HealSeconds: w.healed.Sub(w.death).Seconds(),
 		LimitSeconds: leastSeconds(c.Topology, site, before, after), LimitedBy: w.limit(),
 		Meter: t.background.explain(p), Load: t.loading, Roles: usage.byRole(), ColdReads: coldReads(),
+		HalfSpeed: halved, Traffic: cmp.Or(t.work.Load, Ranges), Thin: t.work.Sizes.Thin, MachineLoad: machineLoad(),
+		Timeline: timeline(w, record.Only(load.Read), logs), LargePuts: largePuts(t.quiet, record, w.death, w.healed),
 	}
+	slots := 0
 	for _, n := range before.Sites[site].Nodes {
 		if slices.Contains(victims, n.Name) {
-			h.LostBytes += n.Used
+			h.LostBytes, slots = h.LostBytes+n.Used, slots+n.Slots
 		}
 	}
 	h.setCosts(after.Repair.Minus(before.Repair.Totals))
+	h.SlotBytes = h.RebuiltBytes / int64(max(slots, 1))
+	if len(logs) > 0 {
+		h.Disks = summarize(logs, w.death, w.healed, h.RebuiltBytes)
+		h.QuietBusy = t.quietBusy
+	}
 	h.setLatencies(t.quiet.Only(load.Read), record.Only(load.Read), w)
 	h.count(t.uncounted)
 	t.uncounted = nil
@@ -259,9 +292,15 @@ func (t *Trial) Fail(ctx context.Context, scenario Scenario, site int) (*Heal, e
 
 // Verify reads every byte that was acknowledged, and counts those reads in a failure's outcome.
 func (t *Trial) Verify(ctx context.Context, h *Heal) error {
-	objects, clients := slices.Concat(t.objects, t.written), t.cluster.Clients
-	h.count(clients.GetAll(ctx, objects, batch(t.progress, "verifying every byte", objects, 4*len(clients))))
-	return ctx.Err()
+	objects, clients := slices.Concat(t.objects, t.small, t.written), t.cluster.Clients
+	if err := t.cluster.scrub(false); err != nil {
+		return err
+	}
+	err := t.cluster.flatOut(func() error {
+		h.count(clients.GetAll(ctx, objects, batch(t.progress, "verifying every byte", objects, 4*len(clients))))
+		return ctx.Err()
+	})
+	return cmp.Or(err, t.cluster.scrub(true))
 }
 
 func (h *Heal) setCosts(t report.Totals) {
@@ -286,7 +325,7 @@ func (h *Heal) setCosts(t report.Totals) {
 
 // setLatencies takes the reads in the order of their due times.
 func (h *Heal) setLatencies(quiet, reads load.Record, w *watch) {
-	h.QuietP99 = quiet.Summary().P99
+	h.QuietP99, h.QuietReads = quiet.Summary().P99, len(quiet)
 	h.DetectingP99 = reads.Between(w.lost, w.death).Summary().P99
 	h.HealingReads = len(reads.Between(w.death, w.healed))
 	degraded := reads.Between(w.lost, w.healed)

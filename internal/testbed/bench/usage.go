@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"runtime"
 	"strings"
 
 	"github.com/prometheus/procfs"
@@ -65,4 +66,14 @@ func (c census) byRole() map[string]Usage {
 		roles[u.role] = sum
 	}
 	return roles
+}
+
+// machineLoad is the last minute's load average for each core, or 0 if the system does not say.
+func machineLoad() float64 {
+	if fs, err := procfs.NewDefaultFS(); err == nil {
+		if load, err := fs.LoadAvg(); err == nil {
+			return load.Load1 / float64(runtime.NumCPU())
+		}
+	}
+	return 0
 }

@@ -24,6 +24,7 @@ type watch struct {
 	polled              time.Time
 	advanced            time.Time // when repair last made progress
 	rebuilt             int64
+	history             series
 	limits              map[string]int
 }
 
@@ -33,9 +34,10 @@ func (w *watch) observe(s *report.Status) (over bool, err error) {
 	if death := time.UnixMilli(s.Sites[w.site].LastDeath); w.death.IsZero() && death.After(w.lost) {
 		w.death = death
 	}
-	if rebuilt := s.Repair.RebuiltBytes - w.before.Repair.RebuiltBytes; rebuilt > w.rebuilt {
-		w.rebuilt, w.advanced = rebuilt, now
+	if bytes := s.Repair.RebuiltBytes - w.before.Repair.RebuiltBytes; bytes > w.rebuilt {
+		w.rebuilt, w.advanced = bytes, now
 	}
+	w.history.add(now, reading{rebuilt: float64(w.rebuilt)})
 	if w.death.IsZero() {
 		w.progress(Stage{Name: "destroyed " + w.what + ", waiting"}, 0, 0)
 	} else {

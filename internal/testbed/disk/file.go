@@ -157,10 +157,15 @@ func (f *file) Preallocate(offset, length int64) error {
 // PunchHole zeroes a range and frees its whole blocks, if the file system below can.
 func (f *file) PunchHole(offset, length int64) error {
 	f.begin()
-	if f.Fd() == vfs.InvalidFd {
-		return errors.ErrUnsupported
+	err := errors.ErrUnsupported
+	if below, ok := f.File.(interface {
+		PunchHole(offset, length int64) error
+	}); ok {
+		err = below.PunchHole(offset, length)
+	} else if f.Fd() != vfs.InvalidFd {
+		err = punchHole(f.Fd(), offset, length)
 	}
-	if err := punchHole(f.Fd(), offset, length); err != nil {
+	if err != nil {
 		return err
 	}
 	defer f.disk.lock()()
@@ -172,12 +177,16 @@ func (f *file) PunchHole(offset, length int64) error {
 // Truncate also frees what was preallocated past the end. A file in memory can only keep its size.
 func (f *file) Truncate(size int64) error {
 	f.begin()
-	if f.Fd() != vfs.InvalidFd {
-		if err := syscall.Ftruncate(int(f.Fd()), size); err != nil {
-			return err
-		}
-	} else if info, err := f.Stat(); err != nil || info.Size() != size {
-		return errors.Join(err, errors.ErrUnsupported)
+	info, err := f.Stat()
+	if below, ok := f.File.(interface{ Truncate(size int64) error }); ok {
+		err = below.Truncate(size)
+	} else if f.Fd() != vfs.InvalidFd {
+		err = syscall.Ftruncate(int(f.Fd()), size)
+	} else if err == nil && info.Size() != size {
+		err = errors.ErrUnsupported
+	}
+	if err != nil {
+		return err
 	}
 	defer f.disk.lock()()
 	f.disk.platter.release(f.inode, size, maxFileSize)

@@ -25,10 +25,11 @@ type extent struct {
 func (e extent) fileEnd() int64 { return e.offset + e.length }
 
 type inode struct {
-	name    string   // empty if the file is not on the platter, or no longer
-	extents []extent // by offset
-	dirty   []run
-	written time.Time // when the write that SyncTo started ends
+	name      string   // empty if the file is not on the platter, or no longer
+	extents   []extent // by offset
+	allocated int64
+	dirty     []run
+	written   time.Time // when the write that SyncTo started ends
 }
 
 // after returns the index of the first extent that ends after offset.
@@ -134,7 +135,7 @@ func (p *platter) place(f *inode, e extent) {
 	}
 	rest := []run{{p.gaps[g].at, e.at - p.gaps[g].at}, {e.end(), p.gaps[g].end() - e.end()}}
 	p.gaps = slices.Replace(p.gaps, g, g+1, slices.DeleteFunc(rest, func(r run) bool { return r.length == 0 })...)
-	p.rover = e.end()
+	p.rover, f.allocated = e.end(), f.allocated+e.length
 	if i := f.after(e.offset); i > 0 && f.extents[i-1].fileEnd() == e.offset && f.extents[i-1].end() == e.at {
 		f.extents[i-1].length += e.length
 	} else {
@@ -152,6 +153,7 @@ func (p *platter) release(f *inode, from, to int64) {
 	}
 	for _, r := range runs {
 		p.free(r)
+		f.allocated -= r.length
 	}
 	i := f.after(from)
 	first, last := f.extents[i], f.extents[i+len(runs)-1]

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/testbed/disk"
+	"github.com/regrow-archive/regrow/internal/testbed/thin"
 )
 
 // DiskKind says what a lab's nodes store on. Either kind can hang, slow down and have bad sectors.
@@ -65,6 +67,14 @@ func (l *Lab) withPanel(kind DiskKind, p Process, f func(*disk.Panel) error) err
 	return errors.Join(f(panel), unmap())
 }
 
+// medium is what lies below the nodes' disks.
+func (info Info) medium() vfs.FS {
+	if info.Thin {
+		return thin.New(".seg")
+	}
+	return vfs.Default
+}
+
 // Mount returns the file system that a node is to store on: the machine's own, unless a lab started this process.
 func Mount(node *topology.Process, dir string) (vfs.FS, error) {
 	board := os.Getenv(BoardEnv)
@@ -81,8 +91,8 @@ func Mount(node *topology.Process, dir string) (vfs.FS, error) {
 		return nil, err
 	}
 	modelled := info.Disk == HDD
-	return disk.Open(vfs.Default, disk.Options{
-		Dir: dir, Size: node.Capacity, Panel: panel, KeepLayout: modelled, SkipSync: modelled,
+	return disk.Open(info.medium(), disk.Options{
+		Dir: dir, Size: cmp.Or(info.Platter, node.Capacity), Panel: panel, KeepLayout: modelled, SkipSync: modelled,
 	})
 }
 
@@ -136,12 +146,12 @@ var ErrNothingStored = errors.New("has no such files yet; store something first"
 // BadSectors spoils count sectors on each node's disk, drawn from the bytes of its index or else of its other files.
 // A count of 0 mends them all.
 func (l *Lab) BadSectors(count int, index bool, random *rand.Rand, names ...string) ([]Process, error) {
-	return l.eachDisk(names, func(_ *session, p Process, panel *disk.Panel) error {
+	return l.eachDisk(names, func(s *session, p Process, panel *disk.Panel) error {
 		if count <= 0 {
 			panel.MendAll()
 			return nil
 		}
-		sizes, err := disk.Files(vfs.Default, p.Dir)
+		sizes, err := disk.Files(s.info.medium(), p.Dir)
 		if err != nil {
 			return err
 		}

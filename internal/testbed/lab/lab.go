@@ -47,6 +47,8 @@ type Info struct {
 	Region    string        `json:"region"`
 	RTT       time.Duration `json:"rtt_ns"`
 	Disk      DiskKind      `json:"disk"`
+	Platter   int64         `json:"platter_bytes,omitempty"`
+	Thin      bool          `json:"thin,omitempty"`
 	Binary    string        `json:"binary"`
 	Gateways  []Gateway     `json:"gateways"`
 	Processes []Process     `json:"processes"`

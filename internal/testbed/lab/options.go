@@ -45,6 +45,8 @@ type Options struct {
 	AuditEvery   time.Duration `default:"60s" help:"How often fragments are compared with the catalog."`
 	ScrubRate    units.Speed   `default:"2MB" help:"What each node reads a second to find rot."`
 
+	Platter  int64     `kong:"-"` // the size of a modelled disk, if it is not NodeCapacity
+	Thin     bool      `kong:"-"` // the nodes' fragments lie on package thin
 	Binary   string    `kong:"-"` // the regrow program; by default, the running one
 	Progress io.Writer `kong:"-"` // gets a line for each step, if set
 }

@@ -9,6 +9,14 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
+// Edit changes the cluster file. Running processes follow within a second or so.
+func (l *Lab) Edit(edit func(*topology.Cluster)) error {
+	return l.change(func(s *session) error {
+		edit(s.cluster)
+		return WriteCluster(l.ClusterFile(), s.cluster)
+	})
+}
+
 // AddNodes adds nodes like the site's first one to the cluster file, and starts them.
 // They go into the named rack, or into a new one if rack is empty.
 func (l *Lab) AddNodes(ctx context.Context, siteName, rack string, count int) ([]Process, error) {

@@ -101,7 +101,9 @@ func (l *Lab) create(o Options) (isNew bool, err error) {
 	if err := WriteCluster(l.ClusterFile(), c); err != nil {
 		return false, err
 	}
-	return true, l.writeInfo(Info{Version: infoVersion, RTT: o.RTT, Disk: o.Disk, Binary: l.Binary})
+	return true, l.writeInfo(Info{
+		Version: infoVersion, RTT: o.RTT, Disk: o.Disk, Platter: o.Platter, Thin: o.Thin, Binary: l.Binary,
+	})
 }
 
 // WriteCluster checks c as any cluster file is checked, issues the certificates that it lacks, and publishes it.

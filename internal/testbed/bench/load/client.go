@@ -148,6 +148,9 @@ func (c *Client) CreateBucket(ctx context.Context) error {
 
 // Put writes an object.
 func (c *Client) Put(ctx context.Context, o Object) error {
+	if o.InParts {
+		return c.putInParts(ctx, o)
+	}
 	_, err := c.call(ctx, Request{Method: http.MethodPut, Key: o.Key, Body: o.Reader(0, o.Size), Size: o.Size}, nil)
 	return err
 }

@@ -27,6 +27,9 @@ type Object struct {
 	Key  string
 	Seed uint64
 	Size int64
+
+	Thin    bool // it is nearly all zeros, though any 64 KiB of it are its own
+	InParts bool // Put sends it as the aws CLI would
 }
 
 // keystream gives the object's bytes from offset on. AES-CTR is seekable, incompressible and fast.
@@ -35,6 +38,9 @@ func (o Object) keystream(offset int64) cipher.Stream {
 	block, err := aes.NewCipher(key[:16])
 	if err != nil {
 		panic(err) // only a wrong key length fails
+	}
+	if o.Thin {
+		return &thinStream{block: block, offset: offset}
 	}
 	var counter, skipped [aes.BlockSize]byte
 	binary.BigEndian.PutUint64(counter[8:], uint64(offset/aes.BlockSize))
@@ -103,13 +109,15 @@ func (s Span) draw(r *rand.Rand) int64 {
 type Sizes struct {
 	Large      int64
 	SmallShare float64 // of the objects, not of the bytes; they hold 1 to 64 KiB
+	PartsShare float64 // of the large ones, that are uploaded in parts
+	Thin       bool    // the large ones are
 }
 
-func (s Sizes) draw(r *rand.Rand) int64 {
+func (s Sizes) draw(r *rand.Rand, key string, seed uint64) Object {
 	if r.Float64() < s.SmallShare {
-		return Span{1 << 10, 64<<10 - 1}.draw(r)
+		return Object{Key: key, Seed: seed, Size: Span{1 << 10, 64<<10 - 1}.draw(r)}
 	}
-	return s.Large
+	return Object{Key: key, Seed: seed, Size: s.Large, Thin: s.Thin, InParts: s.PartsShare > 0 && r.Float64() < s.PartsShare}
 }
 
 // Dataset names objects under prefix that hold at least total bytes. Equal arguments give equal objects.
@@ -117,7 +125,7 @@ func Dataset(prefix string, seed uint64, total int64, sizes Sizes) []Object {
 	r := rand.New(rand.NewPCG(seed, 0))
 	var objects []Object
 	for total > 0 {
-		o := Object{Key: fmt.Sprintf("%s/%07d", prefix, len(objects)), Seed: seed, Size: sizes.draw(r)}
+		o := sizes.draw(r, fmt.Sprintf("%s/%07d", prefix, len(objects)), seed)
 		objects = append(objects, o)
 		total -= max(o.Size, 1)
 	}

@@ -119,11 +119,18 @@ type Traffic struct {
 	record Record
 }
 
-// Start sends the mix until Stop. Cancelling ctx also breaks off the requests under way.
-func (cs Clients) Start(ctx context.Context, m Mix) *Traffic {
+// Start sends the mixes until Stop. Cancelling ctx also breaks off the requests under way.
+func (cs Clients) Start(ctx context.Context, mixes ...Mix) *Traffic {
 	schedule, stop := context.WithCancel(ctx)
 	t := &Traffic{stop: stop, inFlight: make(chan struct{}, maxInFlight)}
+	for _, m := range mixes {
+		t.start(ctx, schedule, cs, m)
+	}
+	return t
+}
 
+// start sends a mix until schedule ends.
+func (t *Traffic) start(ctx, schedule context.Context, cs Clients, m Mix) {
 	if len(m.Objects) > 0 {
 		r := rand.New(rand.NewPCG(m.Seed, uint64(Read)))
 		popular := newZipf(len(m.Objects), m.Zipf)
@@ -140,10 +147,9 @@ func (cs Clients) Start(ctx context.Context, m Mix) *Traffic {
 	r := rand.New(rand.NewPCG(m.Seed, uint64(Write)))
 	t.schedule(schedule, Write, m.WriteRate, r, func(n int, due time.Time) func() Sample {
 		c := cs[r.IntN(len(cs))]
-		o := Object{Key: fmt.Sprintf("%s/%x-%07d", m.Prefix, m.Seed, n), Seed: m.Seed, Size: m.Sizes.draw(r)}
+		o := m.Sizes.draw(r, fmt.Sprintf("%s/%x-%07d", m.Prefix, m.Seed, n), m.Seed)
 		return func() Sample { return write(ctx, c, o, due) }
 	})
-	return t
 }
 
 // schedule starts the requests that next makes, at their due times, whatever became of earlier ones.

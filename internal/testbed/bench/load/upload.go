@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Upload is a multipart upload under way. It is not safe for concurrent use.
@@ -48,17 +51,46 @@ func (u *Upload) SendParts(ctx context.Context, partSize int64) error {
 
 // SendPart sends the next part, of at most partSize bytes.
 func (u *Upload) SendPart(ctx context.Context, partSize int64) error {
-	number, size := len(u.parts)+1, min(partSize, u.object.Size-u.sent)
+	size := min(partSize, u.object.Size-u.sent)
+	p, err := u.send(ctx, len(u.parts)+1, u.sent, size)
+	if err == nil {
+		u.parts, u.sent = append(u.parts, p), u.sent+size
+	}
+	return err
+}
+
+func (u *Upload) send(ctx context.Context, number int, offset, size int64) (part, error) {
 	r := u.request(http.MethodPut)
 	r.Query.Set("partNumber", strconv.Itoa(number))
-	r.Body, r.Size = u.object.Reader(u.sent, size), size
+	r.Body, r.Size = u.object.Reader(offset, size), size
 	header, err := u.client.call(ctx, r, nil)
 	if err != nil {
-		return fmt.Errorf("part %d: %w", number, err)
+		return part{}, fmt.Errorf("part %d: %w", number, err)
 	}
-	u.parts = append(u.parts, part{number, header.Get("ETag")})
-	u.sent += size
-	return nil
+	return part{number, header.Get("ETag")}, nil
+}
+
+// putInParts has the aws CLI's defaults.
+func (c *Client) putInParts(ctx context.Context, o Object) error {
+	const partSize, atOnce = 8 << 20, 10
+	u, err := c.StartUpload(ctx, o)
+	if err != nil {
+		return err
+	}
+	u.parts = make([]part, max(1, (o.Size+partSize-1)/partSize))
+	var sends errgroup.Group
+	sends.SetLimit(atOnce)
+	for i := range u.parts {
+		sends.Go(func() (err error) {
+			offset := int64(i) * partSize
+			u.parts[i], err = u.send(ctx, i+1, offset, min(partSize, o.Size-offset))
+			return err
+		})
+	}
+	if err := sends.Wait(); err != nil {
+		return errors.Join(err, u.Abort(ctx))
+	}
+	return u.Complete(ctx)
 }
 
 // Complete publishes the parts sent as the object.

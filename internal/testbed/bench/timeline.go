@@ -1,0 +1,70 @@
+package bench
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+)
+
+const (
+	timelineSteps = 20 // at most, of whole seconds
+	largeObject   = 1 << 20
+)
+
+// Moment is one step of a heal's timeline.
+type Moment struct {
+	Second      float64   `json:"second"` // at which it ends, from when the nodes counted as dead
+	MBPerSecond float64   `json:"rebuilt_mb_per_second"`
+	Reads       int       `json:"reads"`
+	ReadP99     float64   `json:"read_p99_ms"`
+	DiskTime    *DiskTime `json:"disk_time,omitempty"`
+}
+
+func timeline(w *watch, reads load.Record, disks []diskLog) (moments []Moment) {
+	step := (w.healed.Sub(w.death)/timelineSteps + time.Second).Truncate(time.Second)
+	for from := w.death; from.Before(w.healed); from = from.Add(step) {
+		to := from.Add(min(step, w.healed.Sub(from)))
+		due := reads.Between(from, to).Summary()
+		m := Moment{
+			Second: to.Sub(w.death).Seconds(), Reads: due.Requests, ReadP99: due.P99,
+			MBPerSecond: w.history.between(from, to)[rebuilt] / 1e6 / to.Sub(from).Seconds(),
+		}
+		if len(disks) > 0 {
+			m.DiskTime = new(workBetween(disks, from, to).time)
+		}
+		moments = append(moments, m)
+	}
+	return moments
+}
+
+// Puts compares the large writes that were offered while healing with those that were acknowledged in that time.
+// If the cluster keeps up, about as many are under way at the end as at the start.
+type Puts struct {
+	Offered    int     `json:"offered"`
+	Done       int     `json:"done"`
+	Failed     int     `json:"failed"` // of those offered, whenever
+	QuietP50   float64 `json:"p50_quiet_ms"`
+	HealingP50 float64 `json:"p50_healing_ms"`
+	HealingP99 float64 `json:"p99_healing_ms"`
+}
+
+func largePuts(quiet, all load.Record, from, to time.Time) *Puts {
+	large := func(r load.Record) load.Record {
+		return slices.DeleteFunc(r.Only(load.Write), func(s load.Sample) bool { return s.Bytes < largeObject })
+	}
+	if all = large(all); len(all) == 0 {
+		return nil
+	}
+	offered := all.Between(from, to).Summary()
+	p := &Puts{
+		Offered: offered.Requests, Failed: offered.Failed,
+		QuietP50: large(quiet).Summary().P50, HealingP50: offered.P50, HealingP99: offered.P99,
+	}
+	for _, s := range all {
+		if answered := s.Due.Add(s.Latency); s.Err == nil && !answered.Before(from) && answered.Before(to) {
+			p.Done++
+		}
+	}
+	return p
+}
