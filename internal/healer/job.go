@@ -274,14 +274,17 @@ func (h *leader) batches(ctx context.Context, j *job, page listing.Page) ([]batc
 			duties = duties.With(p)
 		}
 	}
-	var partial []stripe.ID
+	var partial []listing.Stripe
 	hollow := h.leavesHollow(j)
+	h.mu.Lock()
+	sound := holders.Minus(h.missing(v, time.Time{}))
+	h.mu.Unlock()
 	for _, s := range page.Stripes {
 		if hollow || !holders.Minus(s.Has).Empty() {
-			partial = append(partial, s.ID)
+			partial = append(partial, s)
 		}
 	}
-	dead, err := h.reclaim.Settle(ctx, v.ID, partial)
+	dead, err := h.reclaim.Sift(ctx, v, partial, sound)
 	if err != nil {
 		return nil, err
 	}

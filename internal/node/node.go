@@ -131,7 +131,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 func verified(slot volume.Slot, manifest, data []byte) (store.Fragment, error) {
 	m, err := stripe.ParseManifest(manifest)
 	if err != nil {
-		return store.Fragment{}, err
+		return store.Fragment{}, fmt.Errorf("%w: %w", errWrongFragment, err)
 	}
 	if !m.Matches(code.Position(slot.Position), data) {
 		return store.Fragment{}, fmt.Errorf("position %d of stripe %v: %w", slot.Position, m.ID, errWrongFragment)
@@ -221,7 +221,7 @@ func (n *node) list(_ context.Context, q *protocol.ListRequest) (*protocol.Listi
 			return nil, err
 		}
 	}
-	entries, err := n.store.List(q.Slot, q.After, protocol.ListPage)
+	entries, err := n.store.List(q.Slot, q.After, protocol.PageOf(q.Limit))
 	return &protocol.Listing{Entries: entries}, err
 }
 

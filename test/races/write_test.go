@@ -198,14 +198,25 @@ func TestADeleteAndItsReclaimComeAtEachStageOfARepair(t *testing.T) {
 	}
 }
 
-// The repair cannot tell a rolled-back disk from a write that the seal cut short, so it must bury the stripe to skip it.
-func TestACommitComesAfterARepairHasSkippedItsStripe(t *testing.T) {
+// A slow PUT has stripes that are whole long before it commits. A repair must carry them along.
+func TestACommitComesAfterARepairHasMendedItsStripe(t *testing.T) {
 	c := start(t, options{})
 	c.put("key")
 	rollBack := c.copyDisk(c.holder(1))
 	late := c.write("key")
 	rollBack()
 	c.settle()
+	c.commit(late)
+	c.verify()
+}
+
+// A holder that nobody doubts lacks the stripe, as after a write that the seal cut short. The repair must bury it to skip it.
+func TestACommitComesAfterARepairHasSkippedItsStripe(t *testing.T) {
+	c := start(t, options{})
+	c.put("key")
+	late := c.write("key")
+	c.erase(late.stripe(), code.SetOf(1))
+	c.lose(0)()
 	if err := c.tryCommit(late); !errors.Is(err, catalog.ErrAbandoned) {
 		t.Fatalf("committing a stripe that lacks a fragment: %v", err)
 	}

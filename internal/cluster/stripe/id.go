@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"time"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
@@ -65,6 +66,12 @@ type Entry struct {
 	_      struct{} `cbor:",toarray"`
 	ID     ID
 	Length uint32 // of each of the stripe's fragments
+}
+
+// Possible says whether a stripe of this code can have fragments of the entry's length.
+func (e Entry) Possible(c *code.Code) bool {
+	const mostData = MaxRun + MaxRun/4 // with its label and checksums, and to spare
+	return e.Length > 0 && int(e.Length)%c.Parts() == 0 && int(e.Length) <= c.Parts()*c.PartSize(mostData)
 }
 
 // Extent is a run of an object's bytes, stored in one stripe. Small objects may share a stripe,

@@ -53,7 +53,7 @@ func runLength(size int64) int {
 
 // hold keeps a long write from being taken for an abandoned one.
 func (a *Archive) hold(ctx context.Context, b stripe.Blob) {
-	for pace.Sleep(ctx, a.Cluster().Timing.AbandonAfter/4) == nil {
+	for pace.Sleep(ctx, min(a.Cluster().Timing.AbandonAfter/4, time.Hour)) == nil {
 		if err := a.Ledger.Hold(ctx, b); err != nil && ctx.Err() == nil {
 			a.Log.Warn("cannot record that a long write is still going", "error", err)
 		}

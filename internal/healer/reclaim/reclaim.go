@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -73,13 +72,6 @@ func (r *Reclaimer) Run(ctx context.Context) {
 	repeat(time.Second, "audit", r.audit)
 	repeat(10*time.Minute, "prune the catalog", r.Catalog.Prune)
 	tasks.Wait()
-}
-
-// Settle says, in id order, which of a volume's stripes a repair may skip for ever, and sees to their freeing.
-func (r *Reclaimer) Settle(ctx context.Context, v volume.ID, ids []stripe.ID) ([]stripe.ID, error) {
-	dead, err := r.Catalog.Settle(ctx, ids, time.Time{})
-	r.freeLater(v, dead)
-	return dead, err
 }
 
 // Strays are the slots that a node is to drop, for its next poll. It has them but is not meant to.

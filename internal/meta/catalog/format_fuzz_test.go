@@ -4,9 +4,9 @@ import (
 	"errors"
 	"reflect"
 	"testing"
-	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"time"
 )
 
 func sampleObject() *Object {
@@ -58,10 +58,10 @@ func FuzzRecords(f *testing.F) {
 		_, errPart := decodePart(kv)
 		_, _, errUpload := decodeUpload(kv)
 		_, errKey := decodeAccessKey(kv)
-		_, errFate := decodeFate(stripe.Blob{}, nil, []*keyValue{kv})
+		_, errOwner := decode[reference](value)
 		_, errTombstone := decodeTombstone(kv)
 		_, errLog := decode[logRecord](value)
-		for _, err := range []error{errObject, errBucket, errPart, errUpload, errKey, errFate, errTombstone, errLog} {
+		for _, err := range []error{errObject, errBucket, errPart, errUpload, errKey, errOwner, errTombstone, errLog} {
 			if err != nil && !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("%v is not ErrCorrupt", err)
 			}

@@ -46,7 +46,7 @@ func (c *Catalog) expireUploads(ctx context.Context, g *group, now time.Time) er
 	return g.walk(ctx, 0, under(uploadSpace), func(kv *keyValue) error {
 		u, born, err := decodeUpload(kv)
 		if err != nil {
-			return err
+			return nil // nobody can tell its age
 		}
 		b, known := buckets[u.Bucket]
 		if !known {
@@ -77,8 +77,8 @@ func (g *group) activeSince(ctx context.Context, u *Upload, t time.Time) (active
 	}
 	err = g.walk(ctx, 0, u.parts(), func(kv *keyValue) error {
 		p, err := decodePart(kv)
-		active = active || p.Modified.After(t)
-		return err
+		active = active || err != nil || p.Modified.After(t)
+		return nil
 	})
 	return active, err
 }
@@ -92,10 +92,7 @@ func (g *group) trimLog(ctx context.Context, now time.Time) (more bool, err erro
 	var ops []clientv3.Op
 	var last string
 	for _, kv := range seen.all(0) {
-		r, err := decode[logRecord](kv.Value)
-		if err != nil {
-			return false, err
-		}
+		r, _ := decode[logRecord](kv.Value) // an unreadable entry stands for nothing
 		if last = string(kv.Key); r.Upload != "" {
 			ops = append(ops, clientv3.OpDelete(partSpace+r.Upload, clientv3.WithPrefix()))
 		}
@@ -118,13 +115,13 @@ func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err e
 	floor := blobKey(floorSpace, last)
 	ops := []clientv3.Op{clientv3.OpPut(floor, ""), clientv3.OpDelete(floorSpace, clientv3.WithRange(floor))}
 	for some := range slices.Chunk(buried, blobsPerCall) {
-		fates, _, err := g.fates(ctx, seen.revision, some)
+		histories, _, err := g.histories(ctx, seen.revision, some)
 		if err != nil {
 			return false, err
 		}
-		for _, f := range fates {
-			for _, c := range f.claims {
-				if len(c.live) == 0 {
+		for _, h := range histories {
+			for _, c := range h.claims {
+				if len(c.live) == 0 && !c.garbled {
 					ops = append(ops, clientv3.OpDelete(c.key))
 				}
 			}

@@ -79,17 +79,17 @@ func (g *group) released(ctx context.Context, at *stripe.Blob, before time.Time,
 	}
 	var refs []stripe.Ref
 	for _, kv := range seen.all(0) {
-		r, err := decode[logRecord](kv.Value)
+		r, _ := decode[logRecord](kv.Value) // what an unreadable record would have named, an audit finds
 		refs = append(refs, r.Refs...)
-		if err == nil && r.Upload != "" {
-			err = g.walk(ctx, seen.revision, under(partSpace+r.Upload), func(kv *keyValue) error {
-				p, err := decodePart(kv)
+		if r.Upload != "" {
+			err := g.walk(ctx, seen.revision, under(partSpace+r.Upload), func(kv *keyValue) error {
+				p, _ := decodePart(kv)
 				refs = append(refs, refsOf(p.Extents)...)
-				return err
+				return nil
 			})
-		}
-		if err != nil {
-			return nil, err
+			if err != nil {
+				return nil, err
+			}
 		}
 		if *at = blobOf(kv.Key); len(refs) >= limit {
 			break

@@ -28,39 +28,63 @@ const (
 // A committed stripe that its owner still lists is alive, and finding that out crosses no link.
 // Any other is recorded as dead, in a transaction that a late commit loses to. The exception is a
 // blob that was never committed and was held after spareHeldAfter, unless that is zero.
+// A blob with a record that cannot be read is left alone.
 func (c *Catalog) Settle(ctx context.Context, ids []stripe.ID, spareHeldAfter time.Time) ([]stripe.ID, error) {
+	var mu sync.Mutex
+	var dead []stripe.ID
+	ownerless, err := c.eachBatch(ctx, ids, blobsPerCall, func(ctx context.Context, g *group, b batch) error {
+		found, err := g.settle(ctx, b.blobs, b.asked, spareHeldAfter)
+		mu.Lock()
+		defer mu.Unlock()
+		dead = append(dead, found...)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	dead = append(dead, ownerless...)
+	slices.SortFunc(dead, stripe.ID.Compare)
+	return slices.Compact(dead), nil
+}
+
+// batch is some blobs of one group, and the stripes of each that were asked about.
+type batch struct {
+	blobs []stripe.Blob
+	asked map[stripe.Blob][]uint16
+}
+
+// eachBatch calls f, a few at once, on up to size blobs in the order of ids. It returns the ids that name
+// a group which does not exist. Only a faulty node can have made those up, and no commit can ever name them.
+func (c *Catalog) eachBatch(
+	ctx context.Context, ids []stripe.ID, size int, f func(context.Context, *group, batch) error,
+) (ownerless []stripe.ID, _ error) {
 	asked := make(map[stripe.Blob][]uint16)
 	byGroup := make([][]stripe.Blob, len(c.groups))
 	for _, id := range ids {
 		b := id.Blob()
-		if err := c.checkOwner(b); err != nil {
-			return nil, err
+		if c.checkOwner(b) != nil {
+			ownerless = append(ownerless, id)
+			continue
 		}
 		if asked[b] == nil {
 			byGroup[b.Group()] = append(byGroup[b.Group()], b)
 		}
 		asked[b] = append(asked[b], id.Seq())
 	}
-	var mu sync.Mutex
-	var dead []stripe.ID
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(settlingAtOnce)
+	if len(ownerless) > 0 {
+		all.Go(func() error { // the stamp confirms that there are no more groups than this process knows
+			_, err := c.home().read(ctx, linearizable, one(stampKey))
+			return err
+		})
+	}
 	for i, blobs := range byGroup {
-		for some := range slices.Chunk(blobs, blobsPerCall) {
-			all.Go(func() error {
-				found, err := c.groups[i].settle(ctx, some, asked, spareHeldAfter)
-				mu.Lock()
-				defer mu.Unlock()
-				dead = append(dead, found...)
-				return err
-			})
+		for some := range slices.Chunk(blobs, size) {
+			all.Go(func() error { return f(ctx, c.groups[i], batch{some, asked}) })
 		}
 	}
-	if err := all.Wait(); err != nil {
-		return nil, err
-	}
-	slices.SortFunc(dead, stripe.ID.Compare)
-	return slices.Compact(dead), nil
+	return ownerless, all.Wait()
 }
 
 func (c *Catalog) checkOwner(b stripe.Blob) error {
@@ -71,12 +95,13 @@ func (c *Catalog) checkOwner(b stripe.Blob) error {
 	return nil
 }
 
-// fate is what a group knows about one blob.
-type fate struct {
-	blob   stripe.Blob
-	buried []uint16
-	held   time.Time
-	claims []claim
+// history is what a group knows about one blob.
+type history struct {
+	blob    stripe.Blob
+	buried  []uint16
+	held    time.Time
+	claims  []claim
+	garbled bool // its tombstone cannot be read
 }
 
 // claim is a reference, and the stripes of its blob that the owner still lists.
@@ -85,16 +110,16 @@ type claim struct {
 	blob  stripe.Blob
 	owner reference
 	live  []uint16
+
+	garbled bool // it, or its owner's record, cannot be read
 }
 
 // judge splits the asked stripes that are not alive into those already buried and those to bury.
-func (f *fate) judge(asked []uint16, spareHeldAfter time.Time) (buried, doomed []uint16) {
-	spared := len(f.claims) == 0 && !spareHeldAfter.IsZero() && f.held.After(spareHeldAfter)
+func (h *history) judge(asked []uint16, spareHeldAfter time.Time) (buried, doomed []uint16) {
 	for _, seq := range asked {
-		alive := slices.ContainsFunc(f.claims, func(c claim) bool { return slices.Contains(c.live, seq) })
-		if slices.Contains(f.buried, seq) {
+		if slices.Contains(h.buried, seq) {
 			buried = append(buried, seq)
-		} else if !alive && !spared {
+		} else if h.fate(seq, spareHeldAfter) != Alive {
 			doomed = append(doomed, seq)
 		}
 	}
@@ -102,12 +127,12 @@ func (f *fate) judge(asked []uint16, spareHeldAfter time.Time) (buried, doomed [
 }
 
 // bury adds to the blob's tombstone, unless a commit, a hold or a burial came after revision.
-func (f *fate) bury(doomed []uint16, revision int64) clientv3.Op {
-	marks := blobKey(markSpace, f.blob)
-	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(f.buried, doomed))))
+func (h *history) bury(doomed []uint16, revision int64) clientv3.Op {
+	marks := blobKey(markSpace, h.blob)
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.buried, doomed))))
 	return clientv3.OpTxn([]clientv3.Cmp{
 		unwrittenSince(under(marks), revision),
-		unwrittenSince(under(blobKey(refSpace, f.blob)), revision),
+		unwrittenSince(under(blobKey(refSpace, h.blob)), revision),
 	}, []clientv3.Op{clientv3.OpPut(marks, encode(all))}, nil)
 }
 
@@ -121,18 +146,18 @@ func (g *group) settle(
 	}
 	var since int64
 	for round := 0; round < settleRounds && len(blobs) > 0; round++ {
-		fates, revision, err := g.fates(ctx, since, blobs)
+		histories, revision, err := g.histories(ctx, since, blobs)
 		if err != nil {
 			return nil, err
 		}
 		var burials []clientv3.Op
 		var doomed [][]uint16
 		blobs = nil
-		for _, f := range fates {
-			buried, seqs := f.judge(asked[f.blob], spareHeldAfter)
-			report(f.blob, buried)
+		for _, h := range histories {
+			buried, seqs := h.judge(asked[h.blob], spareHeldAfter)
+			report(h.blob, buried)
 			if len(seqs) > 0 {
-				blobs, doomed, burials = append(blobs, f.blob), append(doomed, seqs), append(burials, f.bury(seqs, revision))
+				blobs, doomed, burials = append(blobs, h.blob), append(doomed, seqs), append(burials, h.bury(seqs, revision))
 			}
 		}
 		if len(burials) == 0 {
@@ -155,8 +180,8 @@ func (g *group) settle(
 	return dead, nil
 }
 
-// fates reads the marks and references of a few blobs as of one revision, not before since.
-func (g *group) fates(ctx context.Context, since int64, blobs []stripe.Blob) ([]*fate, int64, error) {
+// histories reads the marks and references of a few blobs as of one revision, not before since.
+func (g *group) histories(ctx context.Context, since int64, blobs []stripe.Blob) ([]*history, int64, error) {
 	var spans []span
 	for _, b := range blobs {
 		spans = append(spans, under(blobKey(markSpace, b)), under(blobKey(refSpace, b)))
@@ -165,14 +190,12 @@ func (g *group) fates(ctx context.Context, since int64, blobs []stripe.Blob) ([]
 	if err != nil {
 		return nil, 0, err
 	}
-	fates := make([]*fate, len(blobs))
+	histories := make([]*history, len(blobs))
 	var claims []*claim
 	for i, b := range blobs {
-		if fates[i], err = decodeFate(b, seen.all(2*i), seen.all(2*i+1)); err != nil {
-			return nil, 0, err
-		}
-		for j := range fates[i].claims {
-			claims = append(claims, &fates[i].claims[j])
+		histories[i] = decodeHistory(b, seen.all(2*i), seen.all(2*i+1))
+		for j := range histories[i].claims {
+			claims = append(claims, &histories[i].claims[j])
 		}
 	}
 	// An owner read from before its reference was written would seem to have let go.
@@ -181,7 +204,7 @@ func (g *group) fates(ctx context.Context, since int64, blobs []stripe.Blob) ([]
 			return nil, 0, err
 		}
 	}
-	return fates, seen.revision, nil
+	return histories, seen.revision, nil
 }
 
 func decodeTombstone(kv *keyValue) ([]uint16, error) {
@@ -191,29 +214,25 @@ func decodeTombstone(kv *keyValue) ([]uint16, error) {
 	return decode[[]uint16](kv.Value)
 }
 
-func decodeFate(b stripe.Blob, marks, refs []*keyValue) (f *fate, err error) {
-	f = &fate{blob: b}
+func decodeHistory(b stripe.Blob, marks, refs []*keyValue) *history {
+	h := &history{blob: b}
 	for _, kv := range marks {
 		switch strings.TrimPrefix(string(kv.Key), blobKey(markSpace, b)) {
 		case "":
-			f.buried, err = decodeTombstone(kv)
+			buried, err := decodeTombstone(kv)
+			if h.garbled = err != nil; err == nil {
+				h.buried = buried
+			}
 		case holdSuffix:
-			var at int64
-			at, err = decode[int64](kv.Value)
-			f.held = fromMillis(at)
-		}
-		if err != nil {
-			return nil, err
+			at, _ := decode[int64](kv.Value) // an unreadable hold holds nothing
+			h.held = fromMillis(at)
 		}
 	}
 	for _, kv := range refs {
 		owner, err := decode[reference](kv.Value)
-		if err != nil {
-			return nil, err
-		}
-		f.claims = append(f.claims, claim{key: string(kv.Key), blob: b, owner: owner})
+		h.claims = append(h.claims, claim{key: string(kv.Key), blob: b, owner: owner, garbled: err != nil})
 	}
-	return f, nil
+	return h
 }
 
 // askOwners fills in each claim's live stripes.
@@ -234,9 +253,7 @@ func (g *group) askOwners(ctx context.Context, since int64, claims []*claim) err
 	}
 	for i, c := range claims {
 		extents, err := c.owner.extents(seen.from(starts[i]))
-		if err != nil {
-			return err
-		}
+		c.garbled = c.garbled || err != nil
 		live := make(map[uint16]bool)
 		for _, e := range extents {
 			if e.Stripe.Blob() == c.blob {

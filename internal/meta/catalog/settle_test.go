@@ -95,8 +95,6 @@ func TestSettleThousands(t *testing.T) {
 	w.wantDead(w.Catalog, ids(live, dead), ids(dead))
 	w.must(w.later(100 * time.Hour).Prune(ctx))
 	w.wantDead(w.Catalog, ids(live, dead), ids(dead))
-	_, err := w.Settle(ctx, []stripe.ID{stripe.NewBlob(3, time.Now()).Stripe(0)}, time.Time{})
-	w.want(err, ErrInvalid)
 }
 
 func TestTheFloorStandsInForPrunedTombstones(t *testing.T) {

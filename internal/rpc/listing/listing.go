@@ -3,6 +3,8 @@
 //
 // Lists do not cross a link. The asker hashes its entries into buckets and sends a digest of each,
 // and the other site answers with its entries in the buckets that differ.
+//
+// Whatever a faulty node or site answers, a page ascends, has each stripe once, and ends after it begins.
 package listing
 
 import (
@@ -48,12 +50,15 @@ type Query struct {
 	After   stripe.ID
 	Holders []protocol.Holder
 	Needed  code.Set // positions that are waited for even if they lag
+	Limit   int      // of each node's entries; zero is protocol.ListPage
 }
 
 // Stripe is one entry of the union, and who has it.
 type Stripe struct {
 	stripe.Entry
 	Has code.Set
+
+	votes int // nodes of this site, and other sites, that give it this length
 }
 
 // Page is the union of the reached positions' lists in (After, Through].
@@ -61,6 +66,9 @@ type Page struct {
 	Reached code.Set
 	Through stripe.ID
 	Stripes []Stripe
+
+	after    stripe.ID
+	outvoted []Stripe // listed with another length than most give
 }
 
 // Take seals and lists.
@@ -78,7 +86,7 @@ func (list List) Take(ctx context.Context, q Query) Page {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), listLimit)
 			defer cancel()
 			slot := volume.Slot{Volume: q.Volume, Position: uint8(h.Position)}
-			listing, _ := list(ctx, h.Node, &protocol.ListRequest{Slot: slot, Epoch: q.Epoch, After: q.After})
+			listing, _ := list(ctx, h.Node, &protocol.ListRequest{Slot: slot, Epoch: q.Epoch, After: q.After, Limit: q.Limit})
 			answers <- answer{h.Position, listing}
 		}()
 	}
@@ -89,54 +97,55 @@ func (list List) Take(ctx context.Context, q Query) Page {
 		case a := <-answers:
 			pending = pending.Without(a.position)
 			if a.listing != nil {
-				lists[a.position] = a.listing.Entries
+				lists[a.position] = ascending(a.listing.Entries, q.After)
 			}
 			if enough == nil && 4*pending.Len() <= len(q.Holders) && pending.Intersect(q.Needed).Empty() {
 				enough = time.After(stragglers)
 			}
 		case <-enough:
-			return union(lists)
+			return union(lists, q)
 		case <-ctx.Done():
-			return union(lists)
+			return union(lists, q)
 		}
 	}
-	return union(lists)
+	return union(lists, q)
 }
 
-func union(lists map[code.Position][]stripe.Entry) Page {
-	page := Page{Through: End}
-	index := make(map[stripe.ID]int)
+func union(lists map[code.Position][]stripe.Entry, q Query) Page {
+	page := Page{Through: End, after: q.After}
+	index := make(map[stripe.Entry]int)
 	for p, entries := range lists {
 		page.Reached = page.Reached.With(p)
-		if n := len(entries); n >= protocol.ListPage && entries[n-1].ID.Compare(page.Through) < 0 {
+		if n := len(entries); n >= protocol.PageOf(q.Limit) && entries[n-1].ID.Compare(page.Through) < 0 {
 			page.Through = entries[n-1].ID
 		}
 		for _, e := range entries {
-			i, known := index[e.ID]
+			i, known := index[e]
 			if !known {
 				i = len(page.Stripes)
-				index[e.ID], page.Stripes = i, append(page.Stripes, Stripe{Entry: e})
+				index[e], page.Stripes = i, append(page.Stripes, Stripe{Entry: e})
 			}
 			page.Stripes[i].Has = page.Stripes[i].Has.With(p)
+			page.Stripes[i].votes++
 		}
 	}
 	page.trim(page.Through)
 	return page
 }
 
-// trim sorts the page, and ends it at through if that is earlier.
+// trim sorts the page, leaves each stripe once, and ends it at through if that is earlier.
 func (p *Page) trim(through stripe.ID) {
-	if through.Compare(p.Through) < 0 {
+	if through.Compare(p.Through) < 0 && through.Compare(p.after) > 0 {
 		p.Through = through
 	}
-	p.Stripes = slices.DeleteFunc(p.Stripes, func(s Stripe) bool { return s.ID.Compare(p.Through) > 0 })
-	slices.SortStableFunc(p.Stripes, func(a, b Stripe) int { return a.ID.Compare(b.ID) })
+	outside := func(s Stripe) bool { return s.ID.Compare(p.after) <= 0 || s.ID.Compare(p.Through) > 0 }
+	p.Stripes, p.outvoted = elect(slices.DeleteFunc(append(p.Stripes, p.outvoted...), outside))
 }
 
 func (p *Page) digests(buckets int) []uint64 {
 	sums := make([]uint64, buckets)
 	for _, s := range p.Stripes {
-		sums[bucket(s.ID, buckets)] += xxh3.Hash(s.ID[:])
+		sums[bucket(s.ID, buckets)] += xxh3.HashSeed(s.ID[:], uint64(s.Length))
 	}
 	return sums
 }
@@ -184,11 +193,10 @@ func (list List) Answer(
 // Merge adds another site's answer, whose stripes nobody here has unless they are listed already.
 func (p *Page) Merge(a *protocol.SurveyAnswer) {
 	for _, e := range a.Entries {
-		p.Stripes = append(p.Stripes, Stripe{Entry: e})
+		p.Stripes = append(p.Stripes, Stripe{Entry: e, votes: 1})
 	}
 	p.Reached = p.Reached.Union(a.Reached)
 	p.trim(expand(a.Through, End))
-	p.Stripes = slices.CompactFunc(p.Stripes, func(a, b Stripe) bool { return a.ID == b.ID })
 }
 
 // Include adds those of the stripes that belong on the page, which began after the given id, whether or not

@@ -124,10 +124,19 @@ type ListRequest struct {
 	Slot  volume.Slot
 	Epoch volume.Epoch
 	After stripe.ID
+	Limit int // see PageOf
 }
 
 // ListPage is the length of a listing that does not reach the slot's end.
 const ListPage = 4096
+
+// PageOf is that length for a request with this limit, which may be zero.
+func PageOf(limit int) int {
+	if limit <= 0 {
+		return ListPage
+	}
+	return min(limit, ListPage)
+}
 
 // Listing is a slot's stripes in order.
 type Listing struct {

@@ -1,0 +1,47 @@
+package reclaim
+
+import (
+	"context"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+)
+
+// Sift says, in id order, which stripes a repair need not rebuild, out of those that some holder lacks. sound are the
+// holders that were sealed and listed, and that nobody doubts.
+//
+// A stripe that one of those lacks is of a torn write, unless it is committed, so it is buried. Any other
+// uncommitted stripe may be whole and belong to a slow write, so it is rebuilt like a live one.
+func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listing.Stripe, sound code.Set) ([]stripe.ID, error) {
+	var doomed, others []stripe.ID
+	c := v.Code()
+	for _, s := range lacking {
+		if torn := !sound.Minus(s.Has).Empty(); torn || !s.Possible(c) {
+			doomed = append(doomed, s.ID)
+		} else {
+			others = append(others, s.ID)
+		}
+	}
+	fates, err := r.Catalog.Fates(ctx, others, time.Time{})
+	if err != nil {
+		return nil, err
+	}
+	for id, fate := range fates {
+		if fate != catalog.Unreferenced {
+			doomed = append(doomed, id)
+		}
+	}
+	return r.Settle(ctx, v.ID, doomed)
+}
+
+// Settle buries those of a volume's stripes that are not committed, so that a repair may skip them for ever.
+// It gives them in id order, and sees to their freeing.
+func (r *Reclaimer) Settle(ctx context.Context, v volume.ID, ids []stripe.ID) ([]stripe.ID, error) {
+	dead, err := r.Catalog.Settle(ctx, ids, time.Time{})
+	r.freeLater(v, dead)
+	return dead, err
+}

@@ -1,0 +1,109 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// Fate is what the catalog can say of a stripe.
+type Fate uint8
+
+// The fates.
+const (
+	// Alive is listed by its owner, or may yet be: its writer says that it is still going.
+	Alive Fate = iota
+	// Unreferenced is listed by nobody, and no record says why. It may be of a write that is about to commit
+	// or was given up, of an object that was deleted long or a moment ago, or of one that the catalog has lost.
+	Unreferenced
+	// Buried was never committed, as far as is known, and is recorded as dead.
+	Buried
+	// Discarded was committed and then recorded as dead, or its write was committed without it.
+	Discarded
+)
+
+func (h *history) fate(seq uint16, heldAfter time.Time) Fate {
+	anyClaim := func(f func(claim) bool) bool { return slices.ContainsFunc(h.claims, f) }
+	switch buried := slices.Contains(h.buried, seq); {
+	case buried && len(h.claims) > 0:
+		return Discarded
+	case buried:
+		return Buried
+	case h.garbled || anyClaim(func(c claim) bool { return c.garbled || slices.Contains(c.live, seq) }):
+		return Alive
+	case anyClaim(func(c claim) bool { return len(c.live) > 0 }):
+		return Discarded
+	case len(h.claims) == 0 && !heldAfter.IsZero() && h.held.After(heldAfter):
+		return Alive
+	}
+	return Unreferenced
+}
+
+// Fates gives the fate of each of these stripes that is not Alive. It takes three reads for each blob, changes
+// nothing, and may be behind: only Settle allows a stripe to be freed or skipped. heldAfter is as there.
+func (c *Catalog) Fates(ctx context.Context, ids []stripe.ID, heldAfter time.Time) (map[stripe.ID]Fate, error) {
+	var mu sync.Mutex
+	fates := make(map[stripe.ID]Fate)
+	ownerless, err := c.eachBatch(ctx, ids, blobsPerCall, func(ctx context.Context, g *group, b batch) error {
+		histories, _, err := g.histories(ctx, 0, b.blobs)
+		mu.Lock()
+		defer mu.Unlock()
+		for _, h := range histories {
+			for _, seq := range b.asked[h.blob] {
+				if fate := h.fate(seq, heldAfter); fate != Alive {
+					fates[h.blob.Stripe(seq)] = fate
+				}
+			}
+		}
+		return err
+	})
+	for _, id := range ownerless {
+		fates[id] = Buried
+	}
+	return fates, err
+}
+
+// etcd counts the whole of a range whatever the limit, so a range spans few blobs, although each may have many references.
+const blobsPerRange, refsPerPage = 1024, 4096
+
+// Unclaimed gives those of the stripes, which must ascend, whose blob has no reference. It reads all the references
+// from the first blob to the last as a range, so it is cheap only if few other blobs lie between them.
+func (c *Catalog) Unclaimed(ctx context.Context, ids []stripe.ID) ([]stripe.ID, error) {
+	var mu sync.Mutex
+	var unclaimed []stripe.ID
+	ownerless, err := c.eachBatch(ctx, ids, blobsPerRange, func(ctx context.Context, g *group, b batch) error {
+		blobs, err := g.unclaimed(ctx, b.blobs)
+		mu.Lock()
+		defer mu.Unlock()
+		for _, blob := range blobs {
+			for _, seq := range b.asked[blob] {
+				unclaimed = append(unclaimed, blob.Stripe(seq))
+			}
+		}
+		return err
+	})
+	return append(unclaimed, ownerless...), err
+}
+
+func (g *group) unclaimed(ctx context.Context, blobs []stripe.Blob) (unclaimed []stripe.Blob, err error) {
+	for len(blobs) > 0 {
+		seen, err := g.read(ctx, local, span{blobKey(refSpace, blobs[0]), beyond(blobKey(refSpace, blobs[len(blobs)-1])), refsPerPage})
+		if err != nil {
+			return nil, err
+		}
+		for _, kv := range seen.all(0) {
+			for claimed := blobOf(kv.Key); len(blobs) > 0 && string(blobs[0][:]) <= string(claimed[:]); blobs = blobs[1:] {
+				if blobs[0] != claimed {
+					unclaimed = append(unclaimed, blobs[0])
+				}
+			}
+		}
+		if !seen.more(0) {
+			break
+		}
+	}
+	return append(unclaimed, blobs...), nil
+}
