@@ -35,12 +35,11 @@ func inBubble(t *testing.T, f func(*testing.T)) {
 	t.Parallel()
 	take(t, simulations)
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	// Virtual time is the same at any priority, and the labs' time is not.
-	cmd := exec.CommandContext(t.Context(), "nice", "-n", "19", os.Args[0], "-test.v", "-test.run", pattern)
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", pattern)
 	if deadline, ok := t.Deadline(); ok {
 		cmd.Args = append(cmd.Args, fmt.Sprint("-test.timeout=", time.Until(deadline)))
 	}
-	cmd.Env = append(os.Environ(), inProcess+"=1", fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), 4)))
+	cmd.Env = append(os.Environ(), inProcess+"=1", fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), 3)))
 	out, err := cmd.CombinedOutput()
 	if ran := bytes.Contains(out, []byte("--- PASS: "+t.Name()+" ")); err != nil || !ran {
 		t.Fail()

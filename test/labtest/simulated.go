@@ -20,7 +20,7 @@ import (
 // those of `regrow lab up` and sim.Options. The cluster has one empty bucket.
 func Simulate(t *testing.T, flags string, body func(*testing.T, *Cluster)) {
 	t.Helper()
-	if os.Getenv("REGROW_TEST_REAL") != "" {
+	if os.Getenv("REGROW_TEST_REAL") == "1" {
 		body(t, Start(t, strings.Fields(flags)...))
 		return
 	}
@@ -117,9 +117,13 @@ func (c *Cluster) simulateLab(line commands) error {
 }
 
 // Both runs a test that is on its way to virtual time, on real processes too. It gives way to Simulate once someone
-// other than its author has seen both forms catch the same planted bug.
+// other than its author has seen both forms catch the same planted bug. REGROW_TEST_REAL=0 or 1 picks one form.
 func Both(t *testing.T, flags string, body func(*testing.T, *Cluster)) {
 	t.Parallel()
-	t.Run("real", func(t *testing.T) { body(t, Start(t, strings.Fields(flags)...)) })
-	t.Run("virtual", func(t *testing.T) { Simulate(t, flags, body) })
+	if os.Getenv("REGROW_TEST_REAL") != "0" {
+		t.Run("real", func(t *testing.T) { body(t, Start(t, strings.Fields(flags)...)) })
+	}
+	if os.Getenv("REGROW_TEST_REAL") != "1" {
+		t.Run("virtual", func(t *testing.T) { Simulate(t, flags, body) })
+	}
 }

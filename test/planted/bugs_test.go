@@ -9,6 +9,7 @@ package planted
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -18,7 +19,7 @@ const root = "../.."
 type bug struct {
 	name           string
 	file, old, new string
-	// The test that must fail, and what it must say. A failure for any other reason proves nothing.
+	// The test that must fail, and a pattern of what it must say. A failure for any other reason proves nothing.
 	pkg, test, says string
 }
 
@@ -77,7 +78,7 @@ func (b bug) plant(t *testing.T) string {
 }
 
 func TestEveryBugHasItsPlaceAndItsTest(t *testing.T) {
-	for _, b := range bugs {
+	for _, b := range slices.Concat(bugs, timingBugs) {
 		b.plant(t)
 		name, _, _ := strings.Cut(b.test, "/")
 		files, _ := filepath.Glob(filepath.Join(root, b.pkg, "*_test.go"))

@@ -8,13 +8,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
+	"regexp"
+	"slices"
 	"testing"
 )
 
 func TestEveryBugIsCaught(t *testing.T) {
-	for _, b := range bugs {
+	for _, b := range slices.Concat(bugs, timingBugs) {
 		t.Run(b.name, func(t *testing.T) {
+			t.Parallel()
 			dir := t.TempDir()
 			source, err := filepath.Abs(filepath.Join(root, b.file))
 			planted, overlay := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
@@ -28,11 +30,11 @@ func TestEveryBugIsCaught(t *testing.T) {
 			cmd.Dir = root
 			cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay, "TMPDIR="+dir)
 			out, err := cmd.CombinedOutput()
-			at := strings.Index(string(out), b.says)
-			if err == nil || at < 0 {
+			at := regexp.MustCompile(b.says).FindIndex(out)
+			if err == nil || at == nil {
 				t.Fatalf("%s did not fail with %q:\n%s", b.test, b.says, out)
 			}
-			t.Logf("%s: %.600s", b.test, out[at:])
+			t.Logf("%s: %.600s", b.test, out[at[0]:])
 		})
 	}
 }

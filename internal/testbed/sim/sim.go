@@ -152,7 +152,7 @@ func (c *Cluster) Info() (info lab.Info, err error) {
 	return info, err
 }
 
-// Links reads the meter, which does not count what etcd's members would send each other.
+// Links reads the meter.
 func (c *Cluster) Links() (m lab.Meter) {
 	for _, from := range c.file.Sites {
 		for _, to := range c.file.Sites {

@@ -4,7 +4,7 @@
 // There is no Raft. The members share one history, and each has applied it up to some revision. A member leads
 // while it reaches a majority, and a new one takes over after an election's time. A member that does not reach
 // the leader falls behind, and serves only serializable reads. A commit takes the round trips that it would,
-// but sends no bytes between members. History is never compacted, and requests are not checked for their size.
+// and its messages are put on the links' meter, though heartbeats are not. History is never compacted, and requests are not checked for their size.
 package etcd
 
 import (
@@ -17,7 +17,10 @@ import (
 	"github.com/regrow-archive/regrow/internal/testbed/sim/network"
 )
 
-const election = time.Second
+const (
+	election = time.Second
+	envelope = 100 // bytes: about a Raft message with no entry, in its TLS record
+)
 
 // Group is the state that a group's members share.
 type Group struct {
@@ -117,6 +120,20 @@ func (g *Group) quorumTrip() time.Duration {
 	return trips[min(g.size/2, len(trips)-1)]
 }
 
+// charge meters the way to the leader and back, and two rounds with each follower: the entry, and that it is committed.
+func (g *Group) charge(from *member, size int) {
+	exchange := func(a, b *member, rounds int) {
+		g.network.Charge(a.site, b.site, rounds*envelope+size)
+		g.network.Charge(b.site, a.site, rounds*envelope)
+	}
+	exchange(from, g.leader, 1)
+	for _, m := range g.members {
+		if g.inTouch(g.leader, m) {
+			exchange(g.leader, m, 2)
+		}
+	}
+}
+
 // commit applies a transaction at the leader, and lets the news travel to the others.
 func (g *Group) commit(t *pb.TxnRequest) *pb.TxnResponse {
 	s, before := g.store, g.store.revision
@@ -148,7 +165,7 @@ func (g *Group) renew(id int64) {
 		defer g.mu.Unlock()
 		if g.lead() != nil && l.timer == timer {
 			g.revoke(id)
-		} else if l.timer == timer && g.leader != nil {
+		} else if g.leader != nil && l.timer == timer { // an election is under way
 			g.renew(id)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
@@ -91,8 +92,8 @@ func (m *member) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse,
 	return &pb.StatusResponse{Leader: 1}, nil
 }
 
-// agree runs f under the group's lock, once the request has reached the leader and a majority has answered.
-func (m *member) agree(ctx context.Context, f func() error) error {
+// agree runs f under the group's lock, once an entry of this size has reached the leader and a majority has answered.
+func (m *member) agree(ctx context.Context, size int, f func() error) error {
 	g := m.g
 	g.mu.Lock()
 	if !m.led() {
@@ -100,6 +101,7 @@ func (m *member) agree(ctx context.Context, f func() error) error {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	hop, trip := g.network.Delay(m.site, g.leader.site), g.quorumTrip()
+	g.charge(m, size)
 	g.mu.Unlock()
 	time.Sleep(hop + trip) // a proposal goes on, whatever becomes of its caller
 
@@ -130,7 +132,11 @@ func (m *member) Txn(ctx context.Context, t *pb.TxnRequest) (r *pb.TxnResponse, 
 		}
 		return g.store.txn(t, m.applied), nil
 	}
-	err = m.agree(ctx, func() error {
+	size := 0
+	if !txn.IsTxnReadonly(t) {
+		size = proto.Size(t)
+	}
+	err = m.agree(ctx, size, func() error {
 		err := g.check(t, g.store.revision)
 		if err == nil {
 			r = g.commit(t)
@@ -177,7 +183,7 @@ func (m *member) DeleteRange(ctx context.Context, q *pb.DeleteRangeRequest) (*pb
 
 func (m *member) LeaseGrant(ctx context.Context, q *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
 	r := &pb.LeaseGrantResponse{TTL: q.TTL}
-	err := m.agree(ctx, func() error {
+	err := m.agree(ctx, 0, func() error {
 		m.g.leases = append(m.g.leases, &lease{seconds: q.TTL})
 		r.ID = int64(len(m.g.leases))
 		m.g.renew(r.ID)
@@ -187,7 +193,7 @@ func (m *member) LeaseGrant(ctx context.Context, q *pb.LeaseGrantRequest) (*pb.L
 }
 
 func (m *member) LeaseRevoke(ctx context.Context, q *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
-	return new(pb.LeaseRevokeResponse), m.agree(ctx, func() error {
+	return new(pb.LeaseRevokeResponse), m.agree(ctx, 0, func() error {
 		if m.g.lease(q.ID) == nil {
 			return rpctypes.ErrGRPCLeaseNotFound
 		}
@@ -203,7 +209,7 @@ func (m *member) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 			return err
 		}
 		r := &pb.LeaseKeepAliveResponse{ID: q.ID}
-		err = m.agree(stream.Context(), func() error {
+		err = m.agree(stream.Context(), 0, func() error {
 			if l := m.g.lease(q.ID); l != nil {
 				r.TTL = l.seconds
 				m.g.renew(q.ID)

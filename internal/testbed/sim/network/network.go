@@ -73,6 +73,15 @@ func (n *Network) Carried(from, to topology.SiteID) int64 {
 	return n.links[from][to].carried
 }
 
+// Charge adds to the meter of a link, for traffic that is not simulated.
+func (n *Network) Charge(from, to topology.SiteID, bytes int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if from != to {
+		n.links[from][to].carried += int64(bytes)
+	}
+}
+
 // Joined says whether bytes pass both ways between two sites.
 func (n *Network) Joined(a, b topology.SiteID) bool {
 	n.mu.Lock()
