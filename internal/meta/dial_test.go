@@ -118,6 +118,21 @@ func TestPausedLeaderWakesWithNoStaleAnswer(t *testing.T) {
 
 func TestRollingRestartFailsNoCall(t *testing.T) {
 	g, l := busyGroup(t)
+	restartInTurn(t, g, l)
+}
+
+// An election that nobody asked for may fail writes, and a busy machine can cause one by holding a leader up for a
+// second. Here that takes ten, so every change of leader is a handover, and one that goes wrong leaves a long outage.
+func TestPlannedRestartsFailNoCall(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, testRTT)
+	g.election = 10 * time.Second
+	g.start(everyone...)
+	g.awaitServing(everyone...)
+	restartInTurn(t, g, g.load())
+}
+
+func restartInTurn(t *testing.T, g *group, l *load) {
 	before := l.failures.Load()
 	for _, i := range everyone {
 		for _, i := range []int{i, g.leader()} {

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -92,7 +93,7 @@ func (m *member) etcdConfig() config.ServerConfig {
 		PeerTLSInfo: transport.TLSInfo{CertFile: certFile, KeyFile: keyFile, TrustedCAFile: caFile, Logger: logger},
 
 		TickMs:                     uint(heartbeat.Milliseconds()),
-		ElectionTicks:              int(electionTimeout / heartbeat),
+		ElectionTicks:              int(cmp.Or(m.electionTimeout, electionTimeout) / heartbeat),
 		InitialElectionTickAdvance: true,
 		PreVote:                    true,
 		MaxLearners:                len(m.group.Members),

@@ -41,6 +41,7 @@ type launch struct {
 	File, Dir string
 	Name      string
 	Unguarded bool
+	Election  time.Duration
 }
 
 func TestMain(m *testing.M) {
@@ -73,7 +74,7 @@ func runLaunch() error {
 	var level slog.Level
 	_ = level.UnmarshalText([]byte(os.Getenv("REGROW_LOG_LEVEL")))
 	c := Config{
-		Cluster: l.Cluster.Index(), Identity: id, Dir: l.Dir,
+		Cluster: l.Cluster.Index(), Identity: id, Dir: l.Dir, electionTimeout: l.Election,
 		Listen: func(addr string) (net.Listener, error) { return net.Listen("tcp", route.Local(addr)) },
 		Log:    slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
 	}
@@ -115,7 +116,8 @@ type group struct {
 	board     *link.Board
 	processes [5]*process
 	unguarded bool
-	lifeline  *os.File // members exit when its other end closes, as it does if the tests time out
+	election  time.Duration // the timeout, if not the usual one
+	lifeline  *os.File      // members exit when its other end closes, as it does if the tests time out
 }
 
 type process struct {
@@ -201,7 +203,7 @@ func (g *group) log(i int) string {
 func (g *group) start(members ...int) {
 	for _, i := range members {
 		cmd := exec.Command(must(os.Executable()))
-		l := launch{Cluster: g.cluster, File: g.file(), Dir: g.folder(i), Name: g.members[i].Name, Unguarded: g.unguarded}
+		l := launch{Cluster: g.cluster, File: g.file(), Dir: g.folder(i), Name: g.members[i].Name, Unguarded: g.unguarded, Election: g.election}
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=2", launchEnv+"="+string(must(json.Marshal(l))))
 		log := must(os.OpenFile(g.folder(i)+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 		cmd.Stderr, cmd.Stdin = log, g.lifeline

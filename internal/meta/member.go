@@ -21,6 +21,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/disk"
@@ -38,6 +39,8 @@ type Config struct {
 	Log      *slog.Logger
 
 	SetHealth func(check func() error) // optional: is told how to check that the member serves
+
+	electionTimeout time.Duration // for tests
 }
 
 // member lasts as long as its process, over any number of runs of etcd.

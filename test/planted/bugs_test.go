@@ -58,6 +58,18 @@ var bugs = []bug{{
 	new:  "if false && !m.Matches(code.Position(slot.Position), data) {",
 	pkg:  "test/races", test: "TestARepairGoesRoundAHelperThatComputesWrongly", says: "wrong pieces, positions",
 }, {
+	name: "a leader that stops without a handover",
+	file: "internal/meta/run.go",
+	old:  "m.handOver(run)",
+	new:  "",
+	pkg:  "internal/meta", test: "TestPlannedRestartsFailNoCall", says: `\d+ calls failed`,
+}, {
+	name: "a handover with writes under way",
+	file: "internal/meta/clientport.go",
+	old:  "if p.run.writes.Acquire(ctx, 1) != nil {\n\t\treturn nil, rpctypes.ErrGRPCNoLeader\n\t}\n\tdefer p.run.writes.Release(1)",
+	new:  "",
+	pkg:  "internal/meta", test: "TestPlannedRestartsFailNoCall", says: `\d+ calls failed`,
+}, {
 	name: "reclaim of a live stripe",
 	file: "internal/healer/reclaim/free.go",
 	old:  "for _, id := range dead {\n				byVolume",
