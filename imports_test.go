@@ -34,6 +34,7 @@ var layers = []struct {
 	{pure, "cluster/placement healer/schedule"},
 	{pure, "testbed/simulate"},
 
+	{edge, "node/queue"},
 	{edge, "atomicfile rpc/route ops/web node/store meta/catalog ops/metrics"},
 	{edge, "rpc/pki meta/disk ops/explain gateway/recode"},
 	{edge, "rpc/wire meta gateway/s3 ops/console"},

@@ -1,9 +1,10 @@
 package test
 
 import (
-	"io/fs"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -132,29 +133,27 @@ func TestRotInAHelperIsNeverPassedOn(t *testing.T) {
 	c.Verify(c.Clients)
 }
 
-// rot flips bits, evenly spread, in the largest file of a running node.
+// rot flips bits, evenly spread over the fragments' files of a running node.
 func rot(c *labtest.Cluster, node labtest.Process, bits int64) {
-	var largest string
-	var size int64
-	c.Must(filepath.WalkDir(node.Dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		if info, err := entry.Info(); err == nil && info.Size() > size {
-			largest, size = path, info.Size()
-		}
-		return nil
-	}))
-	c.Note("flipping %d bits of %s", bits, largest)
-	f, err := os.OpenFile(largest, os.O_RDWR, 0)
+	paths, err := filepath.Glob(filepath.Join(node.Dir, "*.seg"))
 	c.Must(err)
-	defer f.Close()
+	starts := []int64{0} // as if the files were laid end to end
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		c.Must(err)
+		starts = append(starts, starts[len(starts)-1]+info.Size())
+	}
+	c.Note("flipping %d bits of %d files of %s", bits, len(paths), node.Name)
 	for i := range bits {
-		b, at := make([]byte, 1), size*(i+1)/(bits+1)
-		_, err := f.ReadAt(b, at)
+		at := starts[len(paths)] * (i + 1) / (bits + 1)
+		file := slices.IndexFunc(starts, func(start int64) bool { return start > at }) - 1
+		f, err := os.OpenFile(paths[file], os.O_RDWR, 0)
+		c.Must(err)
+		b := make([]byte, 1)
+		_, err = f.ReadAt(b, at-starts[file])
 		c.Must(err)
 		b[0] ^= 0x10
-		_, err = f.WriteAt(b, at)
-		c.Must(err)
+		_, err = f.WriteAt(b, at-starts[file])
+		c.Must(errors.Join(err, f.Close()))
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // nodeMemory is where a node's garbage collector starts to work harder, unless GOMEMLIMIT says otherwise.
-const nodeMemory = 180 << 20
+const nodeMemory = 440 << 20
 
 type nodeCmd struct{ roleFlags }
 

@@ -359,7 +359,7 @@ func (h *leader) rebuild(ctx context.Context, j *job, batches []batch) (failures
 func (h *leader) request(j *job, b *batch) (*protocol.RebuildRequest, *ticket) {
 	v, destined := j.volume, j.volume.Destined(h.site)
 	h.mu.Lock()
-	q := &protocol.RebuildRequest{Volume: v, Unusable: j.Unusable, Slow: j.Slow}
+	q := &protocol.RebuildRequest{Volume: v, Unusable: j.Unusable, Slow: j.Slow, Margin: j.Margin, Urgent: true}
 	disksBusy := h.disksBusy
 	for _, g := range h.Cluster().Sites[h.site].Gateways {
 		if known := h.gateways[g.Name]; known != nil && known.failures == 0 {

@@ -187,7 +187,7 @@ func (h *leader) pollNode(ctx context.Context, n *member) {
 	if n.dead {
 		h.Log.Info("a dead node is back", "node", n.Name)
 	}
-	h.answered(&n.watched, asked, state.Meter, state.DiskWait)
+	h.answered(&n.watched, asked, state.Meter, state.DiskTime.Clients+state.DiskTime.Repair)
 	n.last, n.dead, n.latencies = *state, false, [2]time.Duration{took, n.latencies[0]}
 	n.slots = make(map[volume.Slot]protocol.SlotUsage, len(state.Slots))
 	for _, s := range state.Slots {

@@ -11,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/queue"
 	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/gather"
@@ -30,7 +31,7 @@ func alone(f *testing.F, v *volume.Volume) (n *node, m *stripe.Manifest, fragmen
 		f.Fatal(err)
 	}
 	f.Cleanup(func() { s.Close() })
-	n = newNode(Config{Cluster: func() *topology.Cluster { return c }, Self: self, Log: slog.New(slog.DiscardHandler)}, s)
+	n = newNode(Config{Cluster: func() *topology.Cluster { return c }, Self: self, Log: slog.New(slog.DiscardHandler)}, s, queue.New(0))
 	n.near = gather.NewSite(func(ctx context.Context, _ topology.NodeID, q *protocol.HelpRequest) (*protocol.Pieces, error) {
 		return n.help(ctx, q)
 	})

@@ -6,13 +6,17 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/queue"
 	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
-// help computes this node's part in a plan.
+// help computes this node's part in a plan. A Lack is about one fragment. If the disk or the index is
+// at fault the whole call fails, so that nobody takes the fragments for lost.
 func (n *node) help(ctx context.Context, q *protocol.HelpRequest) (*protocol.Pieces, error) {
 	h, err := code.ParseHelper(q.Helper)
 	if err != nil {
@@ -25,63 +29,103 @@ func (n *node) help(ctx context.Context, q *protocol.HelpRequest) (*protocol.Pie
 	if len(h.Parts) == 0 || slices.Max(h.Parts) >= b.Parts {
 		return nil, errors.New("the plan asks for parts that a fragment does not have")
 	}
-	read := len(h.Parts) * b.RowBytes()
-	release, err := n.helping[b.Class.Queue()].Take(ctx, max(read, h.Rows()*b.RowBytes()))
-	if err != nil {
-		return nil, err
+	if n.store.Recovering() {
+		return nil, store.ErrRecovering
 	}
-	if err := n.useDisk(ctx, b.Class, read); err != nil {
-		release()
-		return nil, err
-	}
-
 	pieces := &protocol.Pieces{Tag: b.Tag(q.Helper)}
-	pieces.OnRelease(release)
-	if b.Manifests {
-		pieces.Manifests = make([][]byte, len(b.Cuts))
+	wants, parts, err := n.readParts(ctx, pieces, b, h)
+	if err != nil {
+		pieces.Release()
+		return nil, err
 	}
-	slot := volume.Slot{Volume: b.Volume, Position: uint8(h.Position)}
-	out, used := pieces.Borrow(h.Rows()*b.RowBytes()), 0
-	for i, cut := range b.Cuts {
-		size := h.Rows() * int(cut.Length)
-		err := n.piece(out[used:used+size], slot, b, cut, h)
-		if err == nil && b.Manifests {
-			pieces.Manifests[i], err = n.store.Manifest(slot, cut.Stripe)
+	out := parts
+	if h.Combine != nil {
+		out = buffer.Get(h.Rows() * b.RowBytes())
+		defer buffer.Put(parts)
+	}
+	pieces.OnRelease(func() { buffer.Put(out) })
+	used := 0
+	for i, w := range wants {
+		if b.Manifests {
+			pieces.Manifests = append(pieces.Manifests, w.Manifest)
 		}
-		if err != nil {
+		if w.Err != nil {
 			pieces.Lacks = append(pieces.Lacks, protocol.Lack{Cut: i, Position: h.Position})
 			continue
 		}
-		used += size
+		piece := out[used : used+h.Rows()*int(b.Cuts[i].Length)]
+		if h.Combine != nil {
+			h.Combine.Run(buffer.Rows(piece, h.Rows()), buffer.Rows(w.Dst, len(h.Parts)))
+		} else if len(pieces.Lacks) > 0 {
+			copy(piece, w.Dst) // closes the gap
+		}
+		used += len(piece)
 	}
 	pieces.Chunks = [][]byte{out[:used]}
 	return pieces, nil
 }
 
-func (n *node) piece(out []byte, slot volume.Slot, b *protocol.Batch, cut protocol.Cut, h *code.Helper) error {
-	length := b.Parts * int(cut.PartSize)
-	if b.Check {
-		if err := n.examine(slot, cut.Stripe, length); err != nil {
-			return err
+// readParts reads the helper's parts of each cut into one buffer, which the caller puts back.
+// The memory is allowed for until the pieces are released.
+func (n *node) readParts(
+	ctx context.Context, pieces *protocol.Pieces, b *protocol.Batch, h *code.Helper,
+) (wants []store.Want, parts []byte, err error) {
+	// The turn comes before the memory, so that urgent work does not wait for the memory of work that waits for it.
+	var turn *queue.Turn
+	if b.Class != pace.Foreground {
+		if turn, err = n.disk.Take(ctx, priority(b.Class, b.Margin)); err != nil {
+			return nil, nil, err
 		}
+		defer turn.End()
 	}
-	spans := make([]store.Span, 0, len(h.Parts))
+	size, memory := len(h.Parts)*b.RowBytes(), h.Rows()*b.RowBytes()
+	if h.Combine != nil {
+		memory += size
+	}
+	release, err := n.helping[b.Class.Queue()].Take(ctx, memory)
+	if err != nil {
+		return nil, nil, err
+	}
+	pieces.OnRelease(release)
+
+	parts = buffer.Reserve(size)
+	free, slot := parts, volume.Slot{Volume: b.Volume, Position: uint8(h.Position)}
+	for _, cut := range b.Cuts {
+		w := store.Want{Stripe: cut.Stripe, Length: b.Parts * int(cut.PartSize), Spans: spans(cut, h), WithManifest: b.Manifests}
+		w.Dst, free = free[:len(h.Parts)*int(cut.Length)], free[len(h.Parts)*int(cut.Length):]
+		wants = append(wants, w)
+	}
+	sweep := func() error {
+		for i := 0; b.Check && i < len(wants); i++ {
+			if err := n.examine(turn, slot, wants[i].Entry()); err != nil {
+				return err
+			}
+		}
+		return n.store.Sweep(turn, slot, wants)
+	}
+	if turn == nil {
+		err = n.disk.Do(ctx, queue.Client, size, sweep)
+	} else {
+		err = sweep()
+	}
+	if err != nil {
+		buffer.Put(parts)
+		return nil, nil, err
+	}
+	if b.Class == pace.Repair {
+		n.totals.Add(report.Totals{DiskBytes: int64(size)})
+	}
+	return wants, parts, nil
+}
+
+func spans(cut protocol.Cut, h *code.Helper) (all []store.Span) {
 	for _, part := range h.Parts {
 		span := store.Span{Offset: part*int(cut.PartSize) + int(cut.Offset), Length: int(cut.Length)}
-		if last := len(spans) - 1; last >= 0 && spans[last].Offset+spans[last].Length == span.Offset {
-			spans[last].Length += span.Length
+		if last := len(all) - 1; last >= 0 && all[last].Offset+all[last].Length == span.Offset {
+			all[last].Length += span.Length
 		} else {
-			spans = append(spans, span)
+			all = append(all, span)
 		}
 	}
-	if h.Combine == nil {
-		return n.store.Read(out, slot, cut.Stripe, length, spans)
-	}
-	parts := buffer.Get(len(h.Parts) * int(cut.Length))
-	defer buffer.Put(parts)
-	if err := n.store.Read(parts, slot, cut.Stripe, length, spans); err != nil {
-		return err
-	}
-	h.Combine.Run(buffer.Rows(out, h.Rows()), buffer.Rows(parts, len(h.Parts)))
-	return nil
+	return all
 }

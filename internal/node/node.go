@@ -16,7 +16,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,6 +24,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/queue"
 	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/gather"
@@ -36,8 +36,9 @@ import (
 
 // A node's memory does not depend on the size of a repair.
 const (
-	helpMemory    = 24 << 20 // for each class
-	deliverMemory = 32 << 20 // for rebuilt fragments, which may wait for a slow holder
+	clientMemory  = 24 << 20 // for the pieces of clients' reads
+	helpMemory    = 64 << 20 // for other pieces: a run that is being read, and those on their way
+	deliverMemory = 80 << 20 // for rebuilt fragments, which may wait for a slow holder
 )
 
 // Config is what a node needs from outside.
@@ -56,7 +57,7 @@ type node struct {
 	Config
 	boot       protocol.Boot
 	store      *store.Store
-	disk       *pace.Gate
+	disk       *queue.Queue
 	client     *wire.Client
 	near       *gather.Site
 	helping    [2]*buffer.Budget
@@ -64,9 +65,6 @@ type node struct {
 	delivering *buffer.Budget
 	totals     report.Counter
 	refusedAt  atomic.Int64 // one more than the bytes in use when a write was last refused for room
-	repairedAt atomic.Int64 // when repair last used the disk, in Unix nanoseconds
-	lag        pace.Lag
-	lastLag    atomic.Int64
 	strays     chan protocol.Stray
 
 	mu     sync.Mutex
@@ -74,11 +72,11 @@ type node struct {
 	finds  uint64
 }
 
-func newNode(c Config, s *store.Store) *node {
+func newNode(c Config, s *store.Store, disk *queue.Queue) *node {
 	n := &node{
-		Config: c, boot: protocol.Boot(rand.Uint64()), store: s, disk: pace.NewGate(c.Self.DiskRate),
+		Config: c, boot: protocol.Boot(rand.Uint64()), store: s, disk: disk,
 		client:     wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
-		helping:    [2]*buffer.Budget{buffer.NewBudget(helpMemory), buffer.NewBudget(helpMemory)},
+		helping:    [2]*buffer.Budget{buffer.NewBudget(clientMemory), buffer.NewBudget(helpMemory)},
 		gathering:  buffer.NewBudget(protocol.IntakeBytes),
 		delivering: buffer.NewBudget(deliverMemory),
 		strays:     make(chan protocol.Stray, 256),
@@ -91,8 +89,10 @@ func newNode(c Config, s *store.Store) *node {
 
 // Run serves on l until ctx ends.
 func Run(ctx context.Context, l net.Listener, c Config) error {
+	disk := queue.New(c.Self.DiskRate)
 	s, err := store.Open(c.Dir, store.Options{
 		Cluster: c.Cluster().Name, Node: c.Self.Name, Capacity: c.Self.Capacity, FS: c.FS, Log: c.Log,
+		Queue: disk, Patience: indexPatience,
 	})
 	if err != nil {
 		return err
@@ -100,10 +100,10 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	if err := checkStamp(c); err != nil {
 		return errors.Join(err, s.Close())
 	}
-	n := newNode(c, s)
+	n := newNode(c, s, disk)
 	defer n.client.Close()
 	if c.SetHealth != nil {
-		c.SetHealth(func() error { return s.Usage().Failed })
+		c.SetHealth(n.health)
 	}
 
 	server := wire.NewServer(c.Cluster, c.Self.Site)
@@ -120,6 +120,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	wg.Go(func() { n.scrub(ctx) })
+	wg.Go(func() { n.probe(ctx) })
 	wg.Go(func() { n.dropStrays(ctx) })
 	err = server.Serve(ctx, l, c.Identity, c.Log)
 	cancel()
@@ -146,10 +147,7 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	if err != nil {
 		return nil, err
 	}
-	if err := n.useDisk(ctx, q.Class, len(f.Data)); err != nil {
-		return nil, err
-	}
-	switch err := n.timed(len(f.Data), func() error { return n.store.Write(q.Epoch, f) }); {
+	switch err := n.writeFor(ctx, q.Class, len(f.Data), func() error { return n.store.Write(q.Epoch, f) }); {
 	case err == nil:
 		return new(protocol.Durable), nil
 	case errors.Is(err, store.ErrSealed):
@@ -160,6 +158,18 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	default:
 		return nil, err
 	}
+}
+
+func (n *node) writeFor(ctx context.Context, class pace.Class, size int, write func() error) error {
+	if class == pace.Foreground {
+		return n.disk.Do(ctx, queue.Client, size, write)
+	}
+	turn, err := n.disk.Take(ctx, priority(class, 0))
+	if err != nil {
+		return err
+	}
+	defer turn.End()
+	return turn.Slice(size, write)
 }
 
 func (n *node) install(ctx context.Context, q *protocol.InstallRequest) (*wire.Empty, error) {
@@ -179,45 +189,26 @@ func (n *node) install(ctx context.Context, q *protocol.InstallRequest) (*wire.E
 		}
 		fragments, rest = append(fragments, f), rest[len(f.Data):]
 	}
-	return new(wire.Empty), n.keep(ctx, fragments)
+	return new(wire.Empty), n.installHere(ctx, fragments)
 }
 
-// keep makes rebuilt fragments durable.
-func (n *node) keep(ctx context.Context, fragments []store.Fragment) error {
-	size := 0
-	for _, f := range fragments {
-		size += len(f.Data)
-	}
-	if err := n.useDisk(ctx, pace.Repair, size); err != nil {
+// installHere makes rebuilt fragments durable.
+func (n *node) installHere(ctx context.Context, fragments []store.Fragment) error {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return n.timed(size, func() error { return n.store.Install(fragments...) })
-}
-
-// timed notes how long a write queued at the disk. The gate cannot know that of a disk that has no
-// stated rate, or that others use too.
-func (n *node) timed(size int, write func() error) error {
-	start := time.Now()
-	err := write()
-	if err == nil {
-		n.lastLag.Store(int64(n.lag.Observe(size, time.Since(start))))
+	if err := n.store.Install(fragments...); err != nil {
+		return err
 	}
-	return err
-}
-
-// useDisk waits for the disk's turn to move size bytes.
-func (n *node) useDisk(ctx context.Context, class pace.Class, size int) error {
-	err := n.disk.Wait(ctx, class, size)
-	if err == nil && class == pace.Repair {
-		n.totals.Add(report.Totals{DiskBytes: int64(size)})
-		n.repairedAt.Store(time.Now().UnixNano())
+	for _, f := range fragments {
+		n.totals.Add(report.Totals{DiskBytes: int64(len(f.Data))})
 	}
-	return err
+	return nil
 }
 
-func (n *node) list(_ context.Context, q *protocol.ListRequest) (*protocol.Listing, error) {
+func (n *node) list(ctx context.Context, q *protocol.ListRequest) (*protocol.Listing, error) {
 	if q.Epoch != 0 {
-		if err := n.store.Seal(q.Slot.Volume, q.Epoch); err != nil {
+		if err := n.forHealer(ctx, func() error { return n.store.Seal(q.Slot.Volume, q.Epoch) }); err != nil {
 			return nil, err
 		}
 	}
@@ -230,8 +221,8 @@ func (n *node) manifest(_ context.Context, q *protocol.ManifestRequest) (*[]byte
 	return &manifest, err
 }
 
-func (n *node) free(_ context.Context, q *protocol.FreeRequest) (*wire.Empty, error) {
-	return new(wire.Empty), n.store.Delete(q.Slot, q.Stripes...)
+func (n *node) free(ctx context.Context, q *protocol.FreeRequest) (*wire.Empty, error) {
+	return new(wire.Empty), n.forHealer(ctx, func() error { return n.store.Delete(q.Slot, q.Stripes...) })
 }
 
 func (n *node) poll(_ context.Context, q *protocol.NodePoll) (*protocol.NodeState, error) {
@@ -244,7 +235,7 @@ func (n *node) poll(_ context.Context, q *protocol.NodePoll) (*protocol.NodeStat
 	usage := n.store.Usage()
 	refusedAt := n.refusedAt.Load()
 	state := &protocol.NodeState{
-		Used: usage.Used, Room: usage.Room, DiskWait: n.disk.Waited(),
+		Used: usage.Used, Room: usage.Room,
 		// A node that is nearly full is full, so that writers stop trying it. A real disk that is
 		// full may get room without our using less, so that refusal is reported only once.
 		Full: usage.Full || refusedAt > 0 && usage.Used+1 >= refusedAt,
@@ -256,9 +247,10 @@ func (n *node) poll(_ context.Context, q *protocol.NodePoll) (*protocol.NodeStat
 		state.Broken = usage.Failed.Error()
 	}
 	state.Stamp = n.Cluster().Stamp().Digest()
+	n.describeDisk(state)
 	state.Meter = protocol.ReadMeter(n.boot, &n.totals, q.Receipt)
 	for _, s := range n.store.Slots() {
-		state.Slots = append(state.Slots, protocol.SlotUsage{Slot: s.Slot, Stripes: s.Fragments, Bytes: s.Bytes})
+		state.Slots = append(state.Slots, protocol.SlotUsage{Slot: s.Slot, Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest})
 	}
 	n.damaged(n.store.Damaged()...)
 	n.mu.Lock()

@@ -35,18 +35,15 @@ func (n *node) rebuild(ctx context.Context, q *protocol.RebuildRequest) (*protoc
 	if err != nil {
 		return nil, err
 	}
-	size := 0
-	for _, s := range q.Stripes {
-		size += int(s.Length)
-	}
+	size := bytesOf(q.Stripes)
 	release, err := n.delivering.Take(ctx, size*len(q.Wanted))
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	intake := 0
-	if plan, err := r.plan(r.situation(q.Unusable)); err == nil { // else each stripe fails below
-		intake = int((plan.Cost.CrossSite + plan.Cost.SameSite) * float64(size))
+	if plan, err := gather.Planner(r.plan).AvoidSlow(r.situation(q.Unusable), q.Slow, pace.Repair); err == nil { // else each stripe fails below
+		intake = int(gather.Intake(plan, q.Volume.Index(n.Self.Site)) * float64(size))
 	}
 	gathered, err := n.gathering.Take(ctx, intake)
 	if err != nil {
@@ -60,6 +57,10 @@ func (n *node) rebuild(ctx context.Context, q *protocol.RebuildRequest) (*protoc
 	answer := new(protocol.Rebuilt)
 	byHolder := make([][]store.Fragment, len(q.Wanted))
 	for i, s := range q.Stripes {
+		if errors.Is(result.Errs[i], gather.ErrPostponed) {
+			answer.Postponed = append(answer.Postponed, s.ID)
+			continue
+		}
 		if err := result.Errs[i]; err != nil {
 			answer.Failed, answer.Lacks, answer.Reason = append(answer.Failed, s.ID), append(answer.Lacks, result.Lacks[i]), err.Error()
 			continue
@@ -68,12 +69,10 @@ func (n *node) rebuild(ctx context.Context, q *protocol.RebuildRequest) (*protoc
 			byHolder[w] = append(byHolder[w], f)
 		}
 	}
-	if len(answer.Failed) == len(q.Stripes) {
+	if len(byHolder[0]) == 0 {
 		return answer, nil
 	}
-	err = r.deliver(ctx, byHolder)
-	answer.DiskLag = time.Duration(n.lastLag.Load())
-	return answer, err
+	return answer, r.deliver(ctx, byHolder)
 }
 
 func (n *node) prepare(q *protocol.RebuildRequest) (*rebuilding, error) {
@@ -133,8 +132,8 @@ func (r *rebuilding) far(ctx context.Context, q *protocol.SumRequest) (*protocol
 // makeAll gives each stripe's verified fragments, which lie in out, or why there are none.
 func (r *rebuilding) makeAll(ctx context.Context, out []byte) ([][]store.Fragment, gather.Result) {
 	task := gather.Task{
-		Volume: r.Volume, Plan: r.plan, Unusable: r.Unusable, Slow: r.Slow,
-		Batch: protocol.Batch{Class: pace.Repair, Manifests: true},
+		Volume: r.Volume, Plan: r.plan, Unusable: r.Unusable, Slow: r.Slow, Frugal: !r.Urgent,
+		Batch: protocol.Batch{Class: pace.Repair, Manifests: true, Margin: r.Margin},
 	}
 	for _, s := range r.Stripes {
 		partSize, size := s.Length/uint32(r.code.Parts()), int(s.Length)*len(r.Wanted)
@@ -205,7 +204,7 @@ func (r *rebuilding) deliver(ctx context.Context, byHolder [][]store.Fragment) e
 
 func (r *rebuilding) send(ctx context.Context, to protocol.Holder, fragments []store.Fragment) error {
 	if to.Node == r.Self.ID {
-		return r.keep(ctx, fragments)
+		return r.installHere(ctx, fragments)
 	}
 	q := &protocol.InstallRequest{Slot: r.Volume.Slot(to.Position), Parts: r.code.Parts()}
 	for _, f := range fragments {

@@ -3,82 +3,131 @@ package node
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/queue"
 	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
 const (
-	// The pause also comes before the first pass, so it must be short for a node that keeps restarting.
-	scrubPause = time.Second
-	// Known losses come before the search for unknown ones.
-	scrubYield    = 2 * time.Second
-	scrubSlowdown = 20
-	scrubPage     = 256
-	seekBytes     = 16 << 10 // what reaching a fragment counts as, so that small ones are paced too
+	scrubRun   = 32 << 20
+	leastRun   = 16 << 10 // what a run counts as, so that tiny slots are paced too
+	scrubTick  = 250 * time.Millisecond
+	scrubPause = time.Second // between passes
 )
 
-// scrub reads every fragment, again and again. Each pass takes the slots in a new order, so a node
-// that restarts often still gets to all of them.
+// scrub reads every fragment, a run at a time, again and again. It goes on from the store's bookmark,
+// so a node that restarts often still gets to all of them.
 func (n *node) scrub(ctx context.Context) {
-	for pace.Sleep(ctx, scrubPause) == nil {
-		rate := n.Cluster().ScrubRate
-		if rate == 0 {
-			continue
+	for began := time.Now(); ctx.Err() == nil; {
+		slot, run, err := n.nextRun()
+		if err == nil && len(run) > 0 {
+			began = n.awaitScrub(ctx, began, run)
+			err = n.scrubRun(ctx, slot, run)
 		}
-		gate, slots := pace.NewGate(rate), n.store.Slots()
-		for _, i := range rand.Perm(len(slots)) {
-			if err := n.scrubSlot(ctx, gate, slots[i].Slot); err != nil && ctx.Err() == nil {
-				n.Log.Warn("cannot scrub a slot", "volume", slots[i].Slot.Volume, "error", err)
-			}
+		if err != nil && !errors.Is(err, store.ErrRecovering) && ctx.Err() == nil {
+			n.Log.Warn("cannot scrub", "volume", slot.Volume, "error", err)
+		}
+		if err != nil || len(run) == 0 {
+			pace.Sleep(ctx, scrubPause)
 		}
 	}
 }
 
-func (n *node) scrubSlot(ctx context.Context, gate *pace.Gate, slot volume.Slot) error {
-	for after := (stripe.ID{}); ctx.Err() == nil; {
-		entries, err := n.store.List(slot, after, scrubPage)
-		if err != nil || len(entries) == 0 {
-			return err
+// nextRun gives the fragments after the bookmark. At the end of a pass it gives none, and rewinds.
+func (n *node) nextRun() (volume.Slot, []stripe.Entry, error) {
+	slot, after := n.store.Bookmark()
+	slots := n.store.Slots()
+	first, _ := slices.BinarySearchFunc(slots, slot, func(u store.SlotUsage, s volume.Slot) int { return u.Slot.Compare(s) })
+	for _, u := range slots[first:] {
+		if u.Slot != slot {
+			after = stripe.ID{}
 		}
-		for _, e := range entries {
-			size, slower := int(e.Length), 1
-			if time.Since(time.Unix(0, n.repairedAt.Load())) < scrubYield {
-				slower = scrubSlowdown
+		run, err := n.store.List(u.Slot, after, protocol.MaxCuts)
+		if err != nil {
+			return u.Slot, nil, err
+		}
+		for i, size := 0, 0; i < len(run); i++ {
+			if size += int(run[i].Length); size > scrubRun {
+				run = run[:i]
 			}
-			paced := gate.Wait(ctx, pace.Foreground, slower*(size+seekBytes))
-			if err := errors.Join(paced, n.disk.Wait(ctx, pace.Repair, size)); err != nil {
-				return err
-			}
-			// What it finds, it reports itself; and a stripe may be freed at any time.
-			_ = n.examine(slot, e.ID, size)
-			after = e.ID
+		}
+		if len(run) > 0 {
+			return u.Slot, run, nil
 		}
 	}
-	return ctx.Err()
+	if n.store.Recovering() {
+		return slot, nil, store.ErrRecovering
+	}
+	return slot, nil, n.store.SetBookmark(volume.Slot{}, stripe.ID{})
 }
 
-// examine tests a whole fragment against its write-time digest. One that fails is thrown away, and
-// so repaired like any other loss.
-func (n *node) examine(slot volume.Slot, id stripe.ID, length int) error {
-	data := buffer.Get(length)
-	defer buffer.Put(data)
-	if err := n.store.Read(data, slot, id, length, []store.Span{{Length: length}}); err != nil {
-		return err
+// awaitScrub returns when the rate, which may change meanwhile, allows a run after the one that began then.
+func (n *node) awaitScrub(ctx context.Context, began time.Time, run []stripe.Entry) time.Time {
+	size := float64(max(bytesOf(run), leastRun))
+	for {
+		wait := scrubTick
+		if rate := n.Cluster().ScrubRate; rate > 0 {
+			wait = min(wait, time.Duration(size/float64(rate)*float64(time.Second))-time.Since(began))
+		}
+		if wait <= 0 || pace.Sleep(ctx, wait) != nil {
+			return time.Now()
+		}
 	}
-	manifest, err := n.store.Manifest(slot, id)
+}
+
+func (n *node) scrubRun(ctx context.Context, slot volume.Slot, run []stripe.Entry) error {
+	turn, err := n.disk.Take(ctx, queue.Priority{Class: queue.Upkeep})
 	if err != nil {
 		return err
 	}
-	if _, err = verified(slot, manifest, data); errors.Is(err, errWrongFragment) {
-		n.Log.Error("discarding a fragment", "volume", slot.Volume, "error", err)
-		defer n.damaged(slot.Volume)
-		return errors.Join(err, n.store.Delete(slot, id))
+	defer turn.End()
+	// The bookmark moves on even after an error, or one bad run would keep the scrub from all the others.
+	err = n.examine(turn, slot, run...)
+	if ctx.Err() != nil || errors.Is(err, store.ErrRecovering) {
+		return err
 	}
-	return err
+	return errors.Join(err, turn.Slice(0, func() error { return n.store.SetBookmark(slot, run[len(run)-1].ID) }))
+}
+
+func bytesOf(run []stripe.Entry) (size int) {
+	for _, e := range run {
+		size += int(e.Length)
+	}
+	return size
+}
+
+// examine tests whole fragments against their write-time digests. One that fails is thrown away, and so
+// repaired like any other loss. It is no error if one is not there: a stripe may be freed at any time.
+func (n *node) examine(turn *queue.Turn, slot volume.Slot, run ...stripe.Entry) error {
+	data := buffer.Reserve(bytesOf(run))
+	defer buffer.Put(data)
+	wants, free := make([]store.Want, len(run)), data
+	for i, e := range run {
+		size := int(e.Length)
+		wants[i] = store.Want{Stripe: e.ID, Length: size, Spans: []store.Span{{Length: size}}, Dst: free[:size], WithManifest: true}
+		free = free[size:]
+	}
+	if err := n.store.Sweep(turn, slot, wants); err != nil {
+		return err
+	}
+	for _, w := range wants {
+		if w.Err != nil {
+			continue
+		}
+		if _, err := verified(slot, w.Manifest, w.Dst); errors.Is(err, errWrongFragment) {
+			n.Log.Error("discarding a fragment", "volume", slot.Volume, "error", err)
+			err = n.store.Delete(slot, w.Stripe)
+			if n.damaged(slot.Volume); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

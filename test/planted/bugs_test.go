@@ -35,8 +35,8 @@ var bugs = []bug{{
 	pkg: "test", test: "TestNoWriteIsAcknowledgedWithoutItsLastFragment", says: "were acknowledged with a node dead",
 }, {
 	name: "a missing fsync",
-	file: "internal/node/store/log.go",
-	old:  "err = l.file.SyncData()",
+	file: "internal/node/store/tail.go",
+	old:  "err = t.file.SyncData()",
 	new:  "err = nil",
 	pkg:  "internal/node/store", test: "TestPowerCutAtEveryStep", says: "confirmed fragment",
 }, {
@@ -48,8 +48,8 @@ var bugs = []bug{{
 }, {
 	name: "repair without the seal",
 	file: "internal/node/node.go",
-	old:  "err := n.store.Seal(q.Slot.Volume, q.Epoch)",
-	new:  "err := error(nil)",
+	old:  "return n.store.Seal(q.Slot.Volume, q.Epoch)",
+	new:  "return nil",
 	pkg:  "test/races", test: "TestAPausedGatewayWakesAtEachStageOfARepair", says: "was acknowledged, but positions",
 }, {
 	name: "an install without verification",

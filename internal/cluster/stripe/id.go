@@ -7,6 +7,8 @@ import (
 	"encoding/hex"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
@@ -51,6 +53,9 @@ func (id ID) Seq() uint16 { return binary.BigEndian.Uint16(id[16:]) }
 
 // Compare orders ids by their bytes, and so by age.
 func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }
+
+// Hash is the id's share of a list's digest, which is their sum.
+func (id ID) Hash() uint64 { return xxh3.Hash(id[:]) }
 
 func (id ID) String() string { return hex.EncodeToString(id[:]) }
 

@@ -1,5 +1,7 @@
 package volume
 
+import "cmp"
+
 // ID names a volume, and is never used again.
 type ID uint32
 
@@ -12,4 +14,9 @@ type Slot struct {
 	_        struct{} `cbor:",toarray"`
 	Volume   ID
 	Position uint8
+}
+
+// Compare orders slots by volume, and then by position.
+func (s Slot) Compare(other Slot) int {
+	return cmp.Or(cmp.Compare(s.Volume, other.Volume), cmp.Compare(s.Position, other.Position))
 }

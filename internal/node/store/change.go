@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	maxChange = 1024     // fragments, so that a change stays small beside the memtable
-	maxReplay = 64 << 20 // bytes of log, so that a start after a crash is quick
+	maxChange = 1024      // fragments, so that a change stays small beside the memtable
+	maxReplay = 256 << 20 // bytes of log, so that a start after a crash is quick
 )
 
 // A change edits the index and its tallies, in atomic steps that each leave them in agreement.
@@ -52,16 +52,41 @@ func (c *change) find(k key) (p place, found bool) {
 	return p, found
 }
 
-// put indexes the next record of the log. A copy that it replaces becomes garbage.
+// put indexes the next record of a segment. Of two copies, the one with the lower serial becomes garbage.
 func (c *change) put(k key, p place) {
-	if old, found := c.find(k); found {
+	old, found := c.find(k)
+	if found && old.serial > p.serial {
+		c.skip(p)
+		return
+	}
+	if found {
 		c.discard(k, old)
 	}
-	c.set(k.row(), encodeValue(uint64(p.segment), uint64(p.offset), uint64(p.headSize), uint64(p.length)))
+	c.set(k.row(), p.value())
 	c.count(k, p, +1)
-	c.progress.indexed = position{p.segment, p.end()}
+	c.progress.serial = max(c.progress.serial, p.serial)
 	c.x.unflushed += p.size()
 	c.step()
+}
+
+// skip makes the next record of a segment garbage.
+func (c *change) skip(p place) {
+	c.toErase(p)
+	c.passed(p.segment, p.end())
+	c.step()
+}
+
+// passed notes that a segment is indexed up to end.
+func (c *change) passed(id segmentID, end int64) {
+	t := c.segment(id)
+	c.segments[id] = segmentTally{t.live, max(t.end, end)}
+}
+
+func (c *change) segment(id segmentID) segmentTally {
+	if t, ok := c.segments[id]; ok {
+		return t
+	}
+	return c.x.tally.segments[id]
 }
 
 // remove takes out the fragment that lies at p.
@@ -71,7 +96,7 @@ func (c *change) remove(k key, p place) {
 	c.step()
 }
 
-// shorten notes that segments end no later than their files do.
+// shorten notes that segments end no later than their files do, and so forgets those that have none.
 func (c *change) shorten(lengths map[segmentID]int64) {
 	c.apply()
 	for id, t := range c.x.tally.segments {
@@ -89,8 +114,12 @@ func (c *change) collected(next uint64) {
 }
 
 func (c *change) discard(k key, p place) {
-	c.garbage = append(c.garbage, encodeValue(uint64(p.segment), uint64(p.offset), uint64(p.size()))...)
+	c.toErase(p)
 	c.count(k, p, -1)
+}
+
+func (c *change) toErase(p place) {
+	c.garbage = append(c.garbage, encodeValue(uint64(p.segment), uint64(p.offset), uint64(p.size()))...)
 }
 
 func (c *change) count(k key, p place, sign int64) {
@@ -98,12 +127,11 @@ func (c *change) count(k key, p place, sign int64) {
 	if !ok {
 		slot = c.x.tally.slots[k.slot()]
 	}
-	c.slots[k.slot()] = SlotUsage{k.slot(), slot.Fragments + sign, slot.Bytes + sign*int64(p.length)}
-	segment, ok := c.segments[p.segment]
-	if !ok {
-		segment = c.x.tally.segments[p.segment]
+	c.slots[k.slot()] = SlotUsage{
+		k.slot(), slot.Fragments + sign, slot.Bytes + sign*int64(p.length), slot.Digest + uint64(sign)*k.stripe().Hash(),
 	}
-	c.segments[p.segment] = segmentTally{segment.live + sign*p.size(), max(segment.end, p.end())}
+	t := c.segment(p.segment)
+	c.segments[p.segment] = segmentTally{t.live + sign*p.size(), max(t.end, p.end())}
 }
 
 // set deletes the row if value is nil.
@@ -117,11 +145,11 @@ func (c *change) set(row, value []byte) {
 	}
 }
 
-func (c *change) setTally(row []byte, a, b int64) {
-	if a <= 0 {
-		c.set(row, nil)
+func (c *change) setTally(row []byte, kept bool, fields ...uint64) {
+	if kept {
+		c.set(row, encodeValue(fields...))
 	} else {
-		c.set(row, encodeValue(uint64(a), uint64(b)))
+		c.set(row, nil)
 	}
 }
 
@@ -137,14 +165,13 @@ func (c *change) apply() {
 		c.progress.nextGarbage++
 	}
 	for slot, u := range c.slots {
-		c.setTally(row(slotRow, slotNumber(slot)), u.Fragments, u.Bytes)
+		c.setTally(row(slotRow, slotNumber(slot)), u.Fragments > 0, uint64(u.Fragments), uint64(u.Bytes), u.Digest)
 	}
 	for id, t := range c.segments {
-		c.setTally(row(segmentRow, uint64(id)), t.live, t.end)
+		c.setTally(row(segmentRow, uint64(id)), t.end > 0, uint64(t.live), uint64(t.end))
 	}
 	p := c.progress
-	c.set([]byte{progressRow},
-		encodeValue(uint64(p.indexed.segment), uint64(p.indexed.offset), p.firstGarbage, p.nextGarbage))
+	c.set([]byte{progressRow}, encodeValue(uint64(p.serial), p.firstGarbage, p.nextGarbage))
 	if c.err == nil {
 		c.err = c.x.failed(c.batch.Commit(pebble.NoSync))
 	}
@@ -166,8 +193,8 @@ func (c *change) apply() {
 
 func slotNumber(s volume.Slot) uint64 { return uint64(s.Volume)<<8 | uint64(s.Position) }
 
-// tally is the part of the index that is also kept in memory: a row for each slot and each segment
-// that holds anything. The holder of the turn may read it without the lock.
+// tally is the part of the index that is also kept in memory: a row for each slot that holds anything,
+// and for each segment. The holder of the turn may read it without the lock.
 type tally struct {
 	mu       sync.Mutex
 	slots    map[volume.Slot]SlotUsage
@@ -183,15 +210,19 @@ func newTally() tally {
 
 func (t *tally) load(x *index) (err error) {
 	for row, value := range x.rows([]byte{segmentRow}, []byte{slotRow + 1}, &err) {
-		var f [2]uint64
-		if _, err := decodeValue(value, f[:]); err != nil || len(row) != 9 {
+		var f [3]uint64
+		fields := f[:]
+		if row[0] == segmentRow {
+			fields = f[:2]
+		}
+		if _, err := decodeValue(value, fields); err != nil || len(row) != 9 {
 			return x.failed(errMalformed)
 		}
 		if n := binary.BigEndian.Uint64(row[1:]); row[0] == segmentRow {
 			t.segments[segmentID(n)] = segmentTally{int64(f[0]), int64(f[1])}
 		} else {
 			slot := volume.Slot{Volume: volume.ID(n >> 8), Position: uint8(n)}
-			t.slots[slot] = SlotUsage{slot, int64(f[0]), int64(f[1])}
+			t.slots[slot] = SlotUsage{slot, int64(f[0]), int64(f[1]), f[2]}
 			t.total += int64(f[0])
 		}
 	}
@@ -208,7 +239,7 @@ func (t *tally) update(slots map[volume.Slot]SlotUsage, segments map[segmentID]s
 		}
 	}
 	for id, s := range segments {
-		if t.segments[id] = s; s.live <= 0 {
+		if t.segments[id] = s; s.end <= 0 {
 			delete(t.segments, id)
 		}
 	}
@@ -224,6 +255,6 @@ func (t *tally) slotUsage() []SlotUsage {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.SortedFunc(maps.Values(t.slots), func(a, b SlotUsage) int {
-		return cmp.Compare(slotNumber(a.Slot), slotNumber(b.Slot))
+		return a.Slot.Compare(b.Slot)
 	})
 }

@@ -168,13 +168,13 @@ func TestAGroupTornAtAnyByte(t *testing.T) {
 	first, model := fragment(1, 0, 1, 30), newPromises()
 	must(t, s.Write(0, first))
 	model.versions[keyOf(first.Slot, first.Stripe)] = 1
-	from, before := s.log.end, disk.CrashClone(vfs.CrashCloneCfg{})
+	from, path := whereIs(t, s, first)
+	before := disk.CrashClone(vfs.CrashCloneCfg{})
 	s.upkeep.Lock() // the janitor would erase the first copy
 	defer s.upkeep.Unlock()
 	must(t, s.Write(0, fragment(1, 0, 2, 30), fragment(1, 1, 2, 60)))
-	path := s.folder.path(from.segment.name())
 	whole := readFile(t, disk, path)
-	for size := int(from.offset); size < len(whole); size++ {
+	for size := int(from.end()); size < len(whole); size++ {
 		torn := before.CrashClone(vfs.CrashCloneCfg{})
 		writeFile(t, torn, path, append(whole[:size:size], make([]byte, size%2*(len(whole)-size))...))
 		s := open(t, memDir, options(torn, 8<<20))

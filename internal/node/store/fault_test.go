@@ -150,8 +150,9 @@ func TestABadSectorCostsOneFragmentAndADeadDiskNone(t *testing.T) {
 	t.Parallel()
 	disk := newFaultyDisk()
 	s := open(t, memDir, options(disk, 8<<20))
-	bad, good := fragment(1, 1, 1, 100), fragment(2, 1, 1, 100)
-	must(t, s.Write(0, bad, good))
+	bad, neighbour, good := fragment(1, 1, 1, 100), fragment(1, 2, 1, 100), fragment(2, 1, 1, 100)
+	must(t, s.Write(0, bad, neighbour, good))
+	_, path := whereIs(t, s, bad)
 	disk.set(func(errorfs.Op) error { return syscall.EIO })
 	_, err := s.Manifest(bad.Slot, bad.Stripe)
 	wantErr(t, err, syscall.EIO)
@@ -161,15 +162,17 @@ func TestABadSectorCostsOneFragmentAndADeadDiskNone(t *testing.T) {
 	wantStored(t, s, bad, good)
 
 	disk.set(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 && strings.HasSuffix(op.Path, ".seg") {
+		if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 && op.Path == path {
 			return syscall.EIO
 		}
 		return nil
 	})
-	_, err = s.Manifest(bad.Slot, bad.Stripe)
-	wantErr(t, err, ErrCorrupt)
-	wantStored(t, s, good)
-	if damaged := s.Damaged(); !slices.Equal(damaged, []volume.ID{1}) || len(s.Slots()) != 1 {
+	both := []Want{{Stripe: bad.Stripe, WithManifest: true}, {Stripe: neighbour.Stripe, WithManifest: true}}
+	must(t, s.Sweep(nil, bad.Slot, both))
+	wantErr(t, both[0].Err, ErrCorrupt)
+	must(t, both[1].Err)
+	wantStored(t, s, neighbour, good)
+	if damaged := s.Damaged(); !slices.Equal(damaged, []volume.ID{1}) || s.Slots()[0].Fragments != 1 {
 		t.Errorf("damaged: %v, slots: %v", damaged, s.Slots())
 	}
 }
@@ -181,12 +184,11 @@ func TestEveryBitOfARecordIsChecked(t *testing.T) {
 	s.upkeep.Lock() // or a compaction may find the rot before the read does
 	defer s.upkeep.Unlock()
 	k := keyOf(f.Slot, f.Stripe)
-	for bit := 0; bit < 8*(len(headOf(&f))+len(f.Data)); bit += 3 {
+	for bit := 0; bit < 8*f.size(); bit += 3 {
 		must(t, s.Install(f))
-		p, err := s.find(k)
-		must(t, err)
-		flip(t, disk, s.folder.path(p.segment.name()), 8*p.offset+int64(bit))
-		_, err = readBack(s, k, len(f.Data))
+		p, path := whereIs(t, s, f)
+		flip(t, disk, path, 8*p.offset+int64(bit))
+		_, err := readBack(s, k, len(f.Data))
 		wantErr(t, err, ErrCorrupt)
 		list, err := s.List(f.Slot, stripe.ID{}, 1)
 		if err != nil || len(list) > 0 || !slices.Equal(s.Damaged(), []volume.ID{1}) {
@@ -200,11 +202,13 @@ func TestMisdirectedBlocksAreCaught(t *testing.T) {
 	b.Slot.Position++
 	copy(a.Data[1000:], a.Data)
 	b.Data = a.Data
-	sums := func(f Fragment) []byte { return headOf(&f)[headerSize+len(f.Manifest):] }
-	if slices.Equal(sums(a)[:crcSize], sums(a)[crcSize:]) || slices.Equal(sums(a), sums(b)) {
+	sum := func(f Fragment, block int) string {
+		return string(appendRecord(nil, &f)[headerSize+len(f.Manifest)+block*(1000+crcSize)+1000:][:crcSize])
+	}
+	if sum(a, 0) == sum(a, 1) || sum(a, 0) == sum(b, 0) {
 		t.Error("the same bytes have the same checksum in another block or position")
 	}
-	h := headOf(&a)
+	h := appendRecord(nil, &a)
 	h.bind(position{7, 100})
 	if !h.valid(position{7, 100}) || h.valid(position{7, 101}) || h.valid(position{8, 100}) {
 		t.Error("a head is not bound to its place")
@@ -214,10 +218,11 @@ func TestMisdirectedBlocksAreCaught(t *testing.T) {
 func TestCompactionDropsRotAndReportsIt(t *testing.T) {
 	disk := vfs.NewMem()
 	s := open(t, memDir, options(disk, 8<<20))
-	rotten, sound := fragment(1, 1, 1, 500), fragment(2, 1, 1, 500)
-	must(t, s.Write(0, rotten, sound, fragment(3, 1, 1, 2*minWaste)))
-	flip(t, disk, s.folder.path(s.log.end.segment.name()), 8*keyAt)
-	must(t, s.DropSlot(slotOf(3), 0))
+	rotten, sound, dead := fragment(1, 1, 1, 500), fragment(1, 2, 1, 500), fragment(1, 3, 1, 2*minWaste)
+	must(t, s.Write(0, rotten, sound, dead, fragment(2, 1, 1, 500)))
+	_, path := whereIs(t, s, rotten)
+	flip(t, disk, path, 8*keyAt)
+	must(t, s.Delete(dead.Slot, dead.Stripe))
 	must(t, settle(s))
 	wantStored(t, s, sound)
 	if damaged := s.Damaged(); !slices.Equal(damaged, []volume.ID{1}) || s.log.allocated() > pageSize {

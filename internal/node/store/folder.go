@@ -17,8 +17,9 @@ import (
 
 const (
 	ownerPrefix  = "store-"
-	folderFormat = "1"
+	folderFormat = "2"
 	erasedPrefix = "erased-"
+	scrubPrefix  = "scrubbed-"
 	probePrefix  = "probe-"
 	indexFolder  = "index"
 	pageSize     = 4096
@@ -90,7 +91,8 @@ func (f folder) own(want string) error {
 		switch field := strings.Split(strings.TrimPrefix(name, ownerPrefix), ","); {
 		case name == want || len(field) != 3:
 		case field[0] != folderFormat:
-			return fmt.Errorf("the folder has format %s, and this version reads only %s", field[0], folderFormat)
+			return fmt.Errorf("the folder has format %s, and this version reads only %s; "+
+				"run the version that wrote it, or give this node an empty folder and let it be rebuilt", field[0], folderFormat)
 		default:
 			return fmt.Errorf("the folder belongs to node %s of cluster %s; give this node its own, or an empty one",
 				field[2], field[1])
@@ -161,7 +163,7 @@ func (f folder) read(name string, fn func(vfs.File) error) error {
 }
 
 func (f folder) try(name string, fn func(vfs.File) error) error {
-	file, err := f.fs.Open(f.path(name))
+	file, err := f.fs.Open(f.path(name), vfs.RandomReadsOption) // no read-ahead: we ask for all that we want
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 // Whatever surrounds a record, the scanner finds it, and finds nothing that was not written.
 func FuzzSegment(f *testing.F) {
 	other := fragment(2, 2, 2, 40)
-	lookalike := append(headOf(&other), other.Data...)
+	lookalike := appendRecord(nil, &other)
 	f.Add([]byte{}, []byte("data"), []byte{}, 1)
 	f.Add([]byte(lookalike), []byte(lookalike), []byte(lookalike[:60]), 7)
 	f.Add(make([]byte, 5000), make([]byte, 20000), []byte(magic), 9000)
@@ -22,15 +22,15 @@ func FuzzSegment(f *testing.F) {
 		if frag.check() != nil {
 			return
 		}
-		dir, at, h := folder{fs: vfs.NewMem()}, position{1<<32 | 0x5eed, int64(len(before))}, headOf(&frag)
+		dir, at, h := folder{fs: vfs.NewMem()}, position{1<<32 | 0x5eed, int64(len(before))}, appendRecord(nil, &frag)
 		h.bind(at)
-		segment := slices.Concat(before, h, data, after)
-		writeFile(t, dir.fs, at.segment.name(), segment)
-		scan := scanner{folder: dir, at: position{segment: at.segment}, size: int64(len(segment))}
-		if r, err := scan.next(); err != nil || r.at != at || !bytes.Equal(r.data, data) {
-			t.Fatalf("found a record at %v, want %v: %v", r.at, at, err)
+		segment := slices.Concat(before, []byte(h), after)
+		writeFile(t, dir.fs, "segment", segment)
+		scan := scanner{folder: dir, name: "segment", via: atOnce, at: position{segment: at.segment}, size: int64(len(segment))}
+		if r, p, err := scan.next(); err != nil || p.position != at || !bytes.Equal(r, h) {
+			t.Fatalf("found a record at %v, want %v: %v", p.position, at, err)
 		}
-		if _, err := scan.next(); !errors.Is(err, io.EOF) || scan.junk != (!allZero(before) || !allZero(after)) {
+		if _, _, err := scan.next(); !errors.Is(err, io.EOF) || scan.junk != (!allZero(before) || !allZero(after)) {
 			t.Fatalf("after the record: junk %v, %v", scan.junk, err)
 		}
 	})
@@ -39,17 +39,17 @@ func FuzzSegment(f *testing.F) {
 // A head with a right checksum and any fields at all is safe to use.
 func FuzzHead(f *testing.F) {
 	frag := fragment(1, 3, 1, 3000)
-	f.Add([]byte(headOf(&frag)))
+	f.Add([]byte(appendRecord(nil, &frag)[:headerSize+len(frag.Manifest)]))
 	f.Fuzz(func(t *testing.T, p []byte) {
-		size := headSize(p)
+		size := record(p).headSize()
 		if size == 0 || size > len(p) {
 			return
 		}
-		h := head(bytes.Clone(p[:size]))
+		h := record(bytes.Clone(p[:size]))
 		if h.bind(position{}); !h.valid(position{}) || len(h.manifest()) != h.manifestSize() {
 			t.Fatal("a bound head is not valid")
 		}
-		b := h.blocks()
+		b := h.place(position{}).blocks()
 		for n, offset := 0, 0; offset < h.length(); n++ {
 			got, start, end := b.around(offset)
 			if got != n || n >= b.count() || start != offset || end <= start || end-start > maxBlock {

@@ -18,7 +18,10 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
-const memDir = "/disk/node"
+const (
+	memDir   = "/disk/node"
+	anyEpoch = ^volume.Epoch(0)
+)
 
 func options(fs vfs.FS, capacity int64) Options {
 	return Options{Cluster: "cluster", Node: "node", Capacity: capacity, FS: fs}
@@ -70,6 +73,14 @@ func contents(k key, manifest []byte, length int) []byte {
 	return data
 }
 
+// whereIs gives a fragment's place, and the path of its segment.
+func whereIs(t testing.TB, s *Store, f Fragment) (place, string) {
+	t.Helper()
+	p, err := s.find(keyOf(f.Slot, f.Stripe))
+	must(t, err)
+	return p, s.folder.path(p.segment.name(f.Slot))
+}
+
 var errWrongBytes = errors.New("the store returned wrong bytes")
 
 // readBack reads a whole fragment, checks it, and returns its version.
@@ -117,6 +128,7 @@ func listed(s *Store) (map[key]int, error) {
 				}
 				after, lengths[keyOf(want.Slot, e.ID)] = e.ID, int(e.Length)
 				got.Fragments, got.Bytes = got.Fragments+1, got.Bytes+int64(e.Length)
+				got.Digest += e.ID.Hash()
 			}
 		}
 		if got != want {

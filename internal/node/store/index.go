@@ -14,11 +14,11 @@ import (
 
 // The first byte of an index key says what it holds. Values are runs of unsigned varints.
 const (
-	fragmentRow = 'f' // key → segment, offset, size of the head, length of the data
+	fragmentRow = 'f' // key → segment, offset, size of the head, length of the data, part size, serial
 	garbageRow  = 'g' // number → segment, offset and size of each of some extents to erase
-	segmentRow  = 's' // segment → bytes of live records, end of the last record
-	slotRow     = 't' // volume and position → fragments, bytes of data
-	progressRow = 'z' // → segment and offset up to which the log is indexed, first and next garbage number
+	segmentRow  = 's' // segment → bytes of live records, offset up to which it is indexed
+	slotRow     = 't' // volume and position → fragments, bytes of data, digest
+	progressRow = 'z' // → highest serial, first and next garbage number
 )
 
 // An indexError means that the index cannot be used until it is reopened or rebuilt.
@@ -46,7 +46,7 @@ type index struct {
 }
 
 type progress struct {
-	indexed                   position
+	serial                    serial
 	firstGarbage, nextGarbage uint64
 }
 
@@ -93,12 +93,17 @@ func openIndex(f folder, alert func()) (*index, error) {
 	return x, nil
 }
 
+// noIndex stands in until a store's first index is ready.
+func noIndex() *index {
+	return &index{fs: newIndexFS(nil, nil), tally: newTally(), closed: true}
+}
+
 func (x *index) load() error {
-	var p [4]uint64
+	var p [3]uint64
 	if _, err := x.get(x.db, []byte{progressRow}, p[:]); err != nil {
 		return err
 	}
-	x.progress = progress{position{segmentID(p[0]), int64(p[1])}, p[2], p[3]}
+	x.progress = progress{serial(p[0]), p[1], p[2]}
 	return x.tally.load(x)
 }
 
@@ -173,14 +178,32 @@ func (x *index) get(from pebble.Reader, row []byte, fields []uint64) (found bool
 	return err == nil, x.failed(err)
 }
 
-func placeOf(f [4]uint64) place {
-	return place{position{segmentID(f[0]), int64(f[1])}, int(f[2]), int(f[3])}
+type placeFields [6]uint64
+
+func (f placeFields) place() place {
+	return place{position{segmentID(f[0]), int64(f[1])}, int(f[2]), int(f[3]), int(f[4]), serial(f[5])}
+}
+
+func (p place) value() []byte {
+	return encodeValue(uint64(p.segment), uint64(p.offset), uint64(p.headSize), uint64(p.length), uint64(p.partSize), uint64(p.serial))
 }
 
 func (x *index) find(from pebble.Reader, k key) (p place, found bool, err error) {
-	var fields [4]uint64
+	var fields placeFields
 	found, err = x.get(from, k.row(), fields[:])
-	return placeOf(fields), found, err
+	return fields.place(), found, err
+}
+
+// locate gives a fragment's place, or ErrNotFound.
+func (x *index) locate(k key) (p place, err error) {
+	err = x.use(func() (err error) {
+		var found bool
+		if p, found, err = x.find(x.db, k); err == nil && !found {
+			return ErrNotFound
+		}
+		return err
+	})
+	return p, err
 }
 
 // rows yields the rows from low up to high, and sets *err if it cannot.
@@ -204,12 +227,12 @@ func (x *index) rows(low, high []byte, err *error) iter.Seq2[[]byte, []byte] {
 func (x *index) fragments(first, last key, err *error) iter.Seq2[key, place] {
 	return func(yield func(key, place) bool) {
 		for row, value := range x.rows(first.row(), append(last.row(), 0), err) {
-			var fields [4]uint64
+			var fields placeFields
 			if _, bad := decodeValue(value, fields[:]); bad != nil || len(row) != 1+keySize {
 				*err = x.failed(errMalformed)
 				return
 			}
-			if !yield(key(row[1:]), placeOf(fields)) {
+			if !yield(key(row[1:]), fields.place()) {
 				return
 			}
 		}

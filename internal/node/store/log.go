@@ -4,58 +4,82 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
-	"strconv"
-	"strings"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
 const (
 	minSegment = 256 << 10
-	maxSegment = 256 << 20
-	gatherSize = 128 << 10 // pieces of up to a quarter of this are copied together, to save system calls
+	maxSegment = 1 << 30
+	maxTails   = 64 // a node takes writes in a few slots at a time
 )
 
 // A segmentID is a sequence number above 32 random bits. With those, no record is valid in another
 // segment, not even in one that an old copy of the folder gave the same number.
 type segmentID uint64
 
-func (id segmentID) name() string { return fmt.Sprintf("%016x.seg", uint64(id)) }
-
-func parseSegment(name string) (segmentID, bool) {
-	n, err := strconv.ParseUint(strings.TrimSuffix(name, ".seg"), 16, 64)
-	return segmentID(n), err == nil && n != 0 && segmentID(n).name() == name
+func (id segmentID) name(slot volume.Slot) string {
+	return fmt.Sprintf("%d-%d-%016x.seg", slot.Volume, slot.Position, uint64(id))
 }
 
-// log is the segments, and the disk space that they take. Appending and rolling need the turn.
+func parseSegment(name string) (id segmentID, slot volume.Slot, ok bool) {
+	_, err := fmt.Sscanf(name, "%d-%d-%16x.seg", &slot.Volume, &slot.Position, &id)
+	return id, slot, err == nil && id != 0 && id.name(slot) == name
+}
+
+// segment is one file of the log. It holds records of one slot.
+type segment struct {
+	slot      volume.Slot
+	allocated int64 // so without holes
+}
+
+// A stream is one writer's records of one slot. Each has segments of its own, so that a run that
+// repair or compaction writes is not broken up by the others.
+type stream struct {
+	slot   volume.Slot
+	writer writer
+}
+
+type writer uint8
+
+const (
+	clients writer = iota
+	repair
+	compaction
+)
+
+// log is the segments, and the disk space that they take.
 type log struct {
 	folder      folder
 	segmentSize int64
+	reserveStep int64
 
-	file   vfs.File // the active segment; nil until there is something to append
-	end    position // of the active segment; zero if there is none
-	newest segmentID
-
-	mu    sync.Mutex
-	sizes map[segmentID]int64 // allocated, so without holes
-	total int64
+	mu       sync.Mutex
+	segments map[segmentID]segment
+	total    int64
+	newest   segmentID
+	tails    []*tail // the longest unused first
 }
 
 func newLog(f folder, capacity int64) *log {
-	return &log{folder: f, segmentSize: min(max(capacity/32, minSegment), maxSegment)}
+	return &log{folder: f, segmentSize: min(max(capacity/32, minSegment), maxSegment), reserveStep: min(capacity/64, maxReserve)}
 }
 
-// survey finds the segments on the disk, and returns their lengths.
+// survey finds the segments on the disk, and returns their lengths. No tail may be open.
 func (l *log) survey() (map[segmentID]int64, error) {
 	names, err := l.folder.names("")
 	if err != nil {
 		return nil, err
 	}
-	lengths, sizes, total := map[segmentID]int64{}, map[segmentID]int64{}, int64(0)
+	lengths, segments, total := map[segmentID]int64{}, map[segmentID]segment{}, int64(0)
 	for _, name := range names {
-		id, ok := parseSegment(name)
+		id, slot, ok := parseSegment(name)
 		if !ok {
 			continue
 		}
@@ -63,13 +87,20 @@ func (l *log) survey() (map[segmentID]int64, error) {
 		if err != nil {
 			return nil, err
 		}
-		lengths[id], sizes[id] = info.Size(), allocatedSize(info)
-		total += sizes[id]
-		l.newest = max(l.newest, id)
+		if reservesAhead(info) { // it was a tail when its process died
+			if file, err := l.folder.fs.OpenReadWrite(l.folder.path(name), anyWrite); err == nil {
+				_ = errors.Join(truncate(file, info.Size()), file.Close()) // at worst the room stays reserved
+			}
+		}
+		lengths[id], segments[id] = info.Size(), segment{slot, allocatedSize(info)}
+		total += segments[id].allocated
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.sizes, l.total = sizes, total
+	l.segments, l.total = segments, total
+	for id := range segments {
+		l.newest = max(l.newest, id)
+	}
 	return lengths, nil
 }
 
@@ -79,73 +110,106 @@ func (l *log) allocated() int64 {
 	return l.total
 }
 
-// measure notes what a segment takes now.
-func (l *log) measure(id segmentID, file vfs.File) {
+func (l *log) list() map[segmentID]segment {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if info, err := file.Stat(); err == nil {
-		l.total += allocatedSize(info) - l.sizes[id]
-		l.sizes[id] = allocatedSize(info)
-	}
+	return maps.Clone(l.segments)
 }
 
-// roll ends the active segment.
-func (l *log) roll() {
-	if l.file != nil {
-		_ = l.file.Close() // all that counts was synced
-	}
-	l.file, l.end = nil, position{}
-}
-
-// append makes the records durable, and sets their positions.
-func (l *log) append(records []record) error {
-	if l.file == nil || l.end.offset >= l.segmentSize {
-		if err := l.begin(); err != nil {
-			return err
+// measure notes what a segment takes now.
+func (l *log) measure(id segmentID, slot volume.Slot, file vfs.File) {
+	info, err := file.Stat()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	size := l.segments[id].allocated
+	if err == nil {
+		size = allocatedSize(info)
+		if t := l.tailOf(id); t != nil { // the room reserved ahead would hide its holes
+			size = min(size, roundUp(info.Size())-t.punched)
 		}
 	}
-	end := l.end
-	for i := range records {
-		records[i].at = end
-		records[i].head.bind(end)
-		end.offset = records[i].place().end()
+	l.total += size - l.segments[id].allocated
+	l.segments[id] = segment{slot, size}
+}
+
+func (l *log) tailOf(id segmentID) *tail {
+	if i := slices.IndexFunc(l.tails, func(t *tail) bool { return t.id == id }); i >= 0 {
+		return l.tails[i]
 	}
-	w := gatherer{file: l.file, offset: l.end.offset, buffer: gatherBuffers.Get().(*[gatherSize]byte)}
-	defer gatherBuffers.Put(w.buffer)
-	for _, r := range records {
-		w.write(r.head)
-		w.write(r.data)
-	}
-	err := w.flush()
-	if err == nil {
-		err = l.file.SyncData()
-	}
-	if err != nil {
-		// After a failed sync the page cache may show records that the disk lacks, and that a replay
-		// would put in the place of good ones.
-		_ = zero(l.file, l.end.offset, end.offset-l.end.offset)
-		l.measure(end.segment, l.file)
-		l.roll()
-		return err
-	}
-	l.measure(end.segment, l.file)
-	l.end = end
 	return nil
 }
 
-func (l *log) begin() error {
-	l.roll()
-	l.newest = (l.newest>>32+1)<<32 | segmentID(rand.Uint32())
-	file, err := l.folder.fs.Create(l.folder.path(l.newest.name()), anyWrite)
-	if err != nil {
-		return err
+// borrow gives a stream's tail, until giveBack. Each writer borrows a slot's once at a time.
+func (l *log) borrow(s stream) (*tail, error) {
+	l.mu.Lock()
+	var t *tail
+	if i := slices.IndexFunc(l.tails, func(t *tail) bool { return t.stream == s }); i >= 0 {
+		t = l.tails[i]
+		l.tails = slices.Delete(l.tails, i, i+1)
+	} else {
+		l.newest = (l.newest>>32+1)<<32 | segmentID(rand.Uint32())
+		t = &tail{log: l, stream: s, id: l.newest}
 	}
-	l.measure(l.newest, file)
-	if err := l.folder.sync(); err != nil {
-		return errors.Join(err, file.Close())
+	t.borrowed, l.tails = true, append(l.tails, t)
+	l.mu.Unlock()
+	if t.file != nil {
+		return t, nil
 	}
-	l.file, l.end = file, position{segment: l.newest}
-	return nil
+	if err := t.create(); err != nil {
+		t.broken = true
+		l.giveBack(t)
+		return nil, err
+	}
+	return t, nil
+}
+
+// giveBack is called once the index has what was appended, so that a segment that is not borrowed and
+// has nothing live is empty.
+func (l *log) giveBack(t *tail) {
+	l.mu.Lock()
+	ended, oldest := t.broken || t.end >= l.segmentSize, l.tails[0]
+	t.borrowed = false
+	crowded := len(l.tails) > maxTails
+	l.mu.Unlock()
+	l.roll(func(other *tail) bool { return ended && other == t || crowded && other == oldest })
+}
+
+// roll ends some of the tails that are not borrowed.
+func (l *log) roll(which func(*tail) bool) {
+	var ended []*tail
+	l.mu.Lock()
+	l.tails = slices.DeleteFunc(l.tails, func(t *tail) bool {
+		if t.borrowed || !which(t) {
+			return false
+		}
+		ended = append(ended, t)
+		return true
+	})
+	l.mu.Unlock()
+	for _, t := range ended {
+		t.close()
+	}
+}
+
+func (l *log) rollAll() { l.roll(func(*tail) bool { return true }) }
+
+// finish sees to it that nothing more is appended to a segment, unless that is being done right now.
+func (l *log) finish(id segmentID) (finished bool) {
+	l.roll(func(t *tail) bool { return t.id == id })
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.tailOf(id) == nil
+}
+
+// tailEnds gives, for each segment that may still grow, an offset before which it will not change.
+func (l *log) tailEnds(indexed map[segmentID]segmentTally) map[segmentID]int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ends := make(map[segmentID]int64, len(l.tails))
+	for _, t := range l.tails {
+		ends[t.id] = indexed[t.id].end
+	}
+	return ends
 }
 
 // An extent is a range of a segment.
@@ -154,96 +218,64 @@ type extent struct {
 	size int64
 }
 
-// erase zeroes extents of one segment, and frees each page below settled that this leaves all zero.
-// The pages from there on may be appended to.
-func (l *log) erase(id segmentID, extents []extent, settled int64) error {
-	path := l.folder.path(id.name())
+// erase zeroes an extent, and frees each page below settled that this leaves all zero. The pages from
+// there on may be appended to.
+func (l *log) erase(slot volume.Slot, e extent, settled int64) error {
+	path := l.folder.path(e.segment.name(slot))
 	if _, err := l.folder.fs.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	file, err := l.folder.fs.OpenReadWrite(path, anyWrite)
+	file, err := l.folder.fs.OpenReadWrite(path, anyWrite, vfs.RandomReadsOption)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	defer l.measure(id, file)
+	defer l.measure(e.segment, slot, file)
 	page := make([]byte, pageSize)
 	blank := func(from, to int64) bool {
 		return to <= settled && readFull(file, page[:to-from], from) == nil && allZero(page[:to-from])
 	}
-	for _, e := range extents {
-		from, to := e.offset, e.offset+e.size
-		if down := from &^ (pageSize - 1); blank(down, from) {
-			from = down
-		}
-		if up := (to + pageSize - 1) &^ (pageSize - 1); blank(to, up) {
-			to = up
-		}
-		if err := zero(file, from, to-from); err != nil {
-			return err
-		}
+	from, to := e.offset, e.offset+e.size
+	if blank(roundDown(from), from) {
+		from = roundDown(from)
 	}
-	return nil
-}
-
-func (l *log) remove(id segmentID) error {
-	if err := l.folder.remove(id.name()); err != nil {
-		return err
+	if blank(to, roundUp(to)) {
+		to = roundUp(to)
 	}
+	punched, err := zero(file, from, to-from)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.total -= l.sizes[id]
-	delete(l.sizes, id)
-	return nil
+	if t := l.tailOf(e.segment); t != nil && punched {
+		t.punched += max(0, roundDown(to)-roundUp(from))
+	}
+	return err
+}
+
+func roundDown(n int64) int64 { return n &^ (pageSize - 1) }
+func roundUp(n int64) int64   { return roundDown(n + pageSize - 1) }
+
+// remove takes away finished segments.
+func (l *log) remove(segments map[segmentID]segment) error {
+	for id, s := range segments {
+		if err := l.folder.remove(id.name(s.slot)); err != nil {
+			return err
+		}
+		l.mu.Lock()
+		l.total -= l.segments[id].allocated
+		delete(l.segments, id)
+		l.mu.Unlock()
+	}
+	return l.folder.sync()
 }
 
 // zero punches a hole. Where the file system cannot, it writes zeros, and compaction frees the space.
-func zero(file vfs.File, offset, length int64) error {
-	err := punchHole(file, offset, length)
-	if !errors.Is(err, errors.ErrUnsupported) {
-		return err
+func zero(file vfs.File, offset, length int64) (punched bool, err error) {
+	if err := punchHole(file, offset, length); !errors.Is(err, errors.ErrUnsupported) {
+		return err == nil, err
 	}
-	zeros := make([]byte, min(length, gatherSize))
-	for end := offset + length; offset < end; offset += gatherSize {
-		if _, err := file.WriteAt(zeros[:min(end-offset, gatherSize)], offset); err != nil {
-			return err
-		}
+	zeros := make([]byte, min(length, 128<<10))
+	for end := offset + length; offset < end && err == nil; offset += int64(len(zeros)) {
+		_, err = file.WriteAt(zeros[:min(end-offset, int64(len(zeros)))], offset)
 	}
-	return nil
-}
-
-var gatherBuffers = sync.Pool{New: func() any { return new([gatherSize]byte) }}
-
-// A gatherer writes pieces one after another, the large ones without copying them.
-type gatherer struct {
-	file   vfs.File
-	offset int64
-	buffer *[gatherSize]byte
-	filled int
-	err    error
-}
-
-func (g *gatherer) write(p []byte) {
-	large := len(p) > gatherSize/4
-	if large || g.filled+len(p) > gatherSize {
-		_ = g.flush() // the error is kept
-	}
-	if large {
-		g.put(p)
-	} else {
-		g.filled += copy(g.buffer[g.filled:], p)
-	}
-}
-
-func (g *gatherer) flush() error {
-	g.put(g.buffer[:g.filled])
-	g.filled = 0
-	return g.err
-}
-
-func (g *gatherer) put(p []byte) {
-	if g.err == nil && len(p) > 0 {
-		_, g.err = g.file.WriteAt(p, g.offset)
-		g.offset += int64(len(p))
-	}
+	return false, err
 }

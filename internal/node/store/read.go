@@ -2,20 +2,22 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/queue"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 )
 
 const (
-	smallRecord  = 16 << 10 // is read in one piece, whatever is wanted of it
-	readAttempts = 8        // each after the first means that the fragment moved while it was read
+	maxGap       = 3 << 19 // is read through, since a disk that seeks passes over it no faster
+	readAttempts = 8       // each after the first means that the fragment moved while it was read
 )
 
 // List returns up to limit of the slot's durable fragments whose ids come after the given one, in order.
@@ -40,75 +42,127 @@ func (s *Store) List(slot volume.Slot, after stripe.ID, limit int) (entries []st
 	return entries, nil
 }
 
-// Read lays the spans of a fragment end to end in dst. They must ascend, and lie within length,
-// which is the fragment's length as the caller knows it. After an error dst holds nothing of use.
-// A fragment that is found corrupt is dropped, so that repair sees it as missing.
-func (s *Store) Read(dst []byte, slot volume.Slot, id stripe.ID, length int, spans []Span) error {
-	end, room := 0, len(dst)
-	for _, span := range spans {
-		if span.Offset < end || span.Length < 0 || span.Length > length-span.Offset || span.Length > room {
+// Want is what to read of one fragment.
+type Want struct {
+	Stripe       stripe.ID
+	Length       int    // the fragment's, as the caller knows it; zero if only the manifest is wanted
+	Spans        []Span // ascending
+	Dst          []byte // where the spans are laid end to end; after an error it holds nothing of use
+	WithManifest bool
+
+	Manifest []byte
+	Err      error
+}
+
+// Entry names the wanted fragment as a list would.
+func (w *Want) Entry() stripe.Entry { return stripe.Entry{ID: w.Stripe, Length: uint32(w.Length)} }
+
+func (w *Want) check() error {
+	end, room := 0, len(w.Dst)
+	for _, span := range w.Spans {
+		if span.Offset < end || span.Length < 0 || span.Length > w.Length-span.Offset || span.Length > room {
 			return fmt.Errorf("cannot read %d bytes at %d, after byte %d, of a fragment of %d, with room for %d",
-				span.Length, span.Offset, end, length, room)
+				span.Length, span.Offset, end, w.Length, room)
 		}
 		end, room = span.Offset+span.Length, room-span.Length
 	}
-	return s.withRecord(keyOf(slot, id), func(r *reader) error {
-		if r.place.length != length {
-			return fmt.Errorf("%w: stripe %v has one of %d bytes, not %d", ErrNotFound, id, r.place.length, length)
-		}
-		return r.spans(dst, spans)
-	})
+	return nil
+}
+
+// Read is Sweep for spans of one fragment, outside any turn.
+func (s *Store) Read(dst []byte, slot volume.Slot, id stripe.ID, length int, spans []Span) error {
+	w := []Want{{Stripe: id, Length: length, Spans: spans, Dst: dst}}
+	return cmp.Or(s.Sweep(nil, slot, w), w[0].Err)
 }
 
 // Manifest returns what was stored with the fragment.
-func (s *Store) Manifest(slot volume.Slot, id stripe.ID) (manifest []byte, err error) {
-	err = s.withRecord(keyOf(slot, id), func(r *reader) error {
-		manifest = bytes.Clone(r.head.manifest())
-		return nil
-	})
-	return manifest, err
+func (s *Store) Manifest(slot volume.Slot, id stripe.ID) ([]byte, error) {
+	w := []Want{{Stripe: id, WithManifest: true}}
+	err := s.Sweep(nil, slot, w)
+	return w[0].Manifest, cmp.Or(err, w[0].Err)
 }
 
-// withRecord runs fn on the record that the index names. It holds no lock meanwhile, so the record
-// may be replaced and erased under it. That looks like rot, until the index is asked again.
-func (s *Store) withRecord(k key, fn func(*reader) error) error {
-	r := readers.Get().(*reader)
-	defer readers.Put(r)
-	var suspect place
-	var rot error
-	for range readAttempts {
-		p, err := s.find(k)
-		if err != nil {
-			return err
-		}
-		if p == suspect {
-			return s.dropRotten(k, p, rot)
-		}
-		err = s.folder.read(p.segment.name(), func(file vfs.File) error {
-			if err := r.open(file, k, p); err != nil {
-				return err
-			}
-			return fn(r)
-		})
-		if !errors.Is(err, ErrCorrupt) {
-			return err
-		}
-		suspect, rot = p, err
+// Sweep reads fragments of one slot in the order in which they lie on the disk, in slices of the turn,
+// or at once if that is nil. A fragment that is found corrupt is dropped, so that repair sees it as
+// missing. A want's error is about its fragment, and Sweep's own is about the store or the turn.
+func (s *Store) Sweep(turn *queue.Turn, slot volume.Slot, wants []Want) error {
+	via := via(atOnce)
+	if turn != nil {
+		via = turn.Slice
 	}
-	return fmt.Errorf("stripe %v was rewritten faster than it could be read", k.stripe())
+	var found []*target
+	for i := range wants {
+		t := &target{Want: &wants[i], key: keyOf(slot, wants[i].Stripe)}
+		if t.Err = t.check(); t.Err != nil {
+			continue
+		}
+		if err := s.locate(t); err != nil {
+			return err
+		} else if t.Err == nil {
+			found = append(found, t)
+		}
+	}
+	slices.SortFunc(found, func(a, b *target) int {
+		return cmp.Or(cmp.Compare(a.place.segment, b.place.segment), cmp.Compare(a.place.offset, b.place.offset))
+	})
+	if err := s.readSlices(via, slicesOf(found...)); err != nil {
+		return err
+	}
+	for _, t := range found {
+		if err := s.retry(via, t); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A target is a want whose record has been found.
+type target struct {
+	*Want
+	key   key
+	place place
+}
+
+func (s *Store) locate(t *target) (err error) {
+	t.place, err = s.find(t.key)
+	switch t.Err = nil; {
+	case errors.Is(err, ErrNotFound):
+		t.Err = err
+	case err != nil:
+		return err
+	case t.Length != 0 && t.Length != t.place.length:
+		t.Err = fmt.Errorf("%w: stripe %v has one of %d bytes, not %d", ErrNotFound, t.Stripe, t.place.length, t.Length)
+	}
+	return nil
 }
 
 func (s *Store) find(k key) (p place, err error) {
-	err = s.withIndex(func(x *index) error {
-		return x.use(func() (err error) {
-			var found bool
-			if p, found, err = x.find(x.db, k); err == nil && !found {
-				return ErrNotFound
-			}
-			return err
-		})
-	})
+	err = s.withIndex(func(x *index) (err error) { p, err = x.locate(k); return err })
 	return p, err
+}
+
+// retry looks into a fragment that seemed corrupt. The fault may have been a neighbour's, so it is read
+// alone. And no lock is held during a read, so it may have been replaced and erased meanwhile.
+func (s *Store) retry(via via, t *target) error {
+	var suspect place
+	for attempt := 0; errors.Is(t.Err, ErrCorrupt); attempt++ {
+		rot := t.Err
+		if err := s.locate(t); err != nil || t.Err != nil {
+			return err
+		}
+		if t.place == suspect {
+			t.Err = s.dropRotten(t.key, t.place, rot)
+			return nil
+		}
+		if attempt == readAttempts {
+			return fmt.Errorf("stripe %v was rewritten faster than it could be read", t.Stripe)
+		}
+		suspect = t.place
+		if err := s.readSlices(via, slicesOf(t)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Store) dropRotten(k key, p place, rot error) error {
@@ -122,81 +176,106 @@ func (s *Store) dropRotten(k key, p place, rot error) error {
 	}))
 }
 
-var readers = sync.Pool{New: func() any { return new(reader) }}
+// A slice is one read of a segment, and the pieces of records that it is for.
+type slice struct {
+	extent
+	pieces []piece
+	wanted int // bytes
 
-// A reader reads one record.
-type reader struct {
-	file  vfs.File
-	place place
-	head  head
-	front []byte // the head, and all the data of a small record
-	block [maxBlock]byte
+	bytes []byte
+	err   error
 }
 
-func (r *reader) open(file vfs.File, k key, p place) error {
-	size := p.headSize
-	if p.size() <= smallRecord {
-		size += p.length
-	}
-	r.file, r.place, r.front = file, p, slices.Grow(r.front[:0], size)[:size]
-	if err := readFull(file, r.front, p.offset); err != nil {
-		return err
-	}
-	if r.head = r.front[:p.headSize]; !r.head.valid(p.position) || r.head.key() != k {
-		return fmt.Errorf("%w: its head does not match its checksum", ErrCorrupt)
-	}
-	return nil
+// A piece is a head, or a block with its checksum.
+type piece struct {
+	target *target
+	offset int64
+	size   int
+	block  int    // -1 for the head
+	skip   int    // of the block's bytes, before those that are wanted
+	dst    []byte // where those go
 }
 
-func (r *reader) spans(dst []byte, spans []Span) error {
-	if len(spans) > 2 {
-		// One request to the disk, gaps and all, is quicker than waiting for each span in turn.
-		first, last := spans[0], spans[len(spans)-1]
-		_ = r.file.Prefetch(r.place.offset+int64(len(r.head)+first.Offset), int64(last.Offset+last.Length-first.Offset))
-	}
-	for len(spans) > 0 {
-		run := spans[0]
-		for spans = spans[1:]; len(spans) > 0 && spans[0].Offset == run.Offset+run.Length; spans = spans[1:] {
-			run.Length += spans[0].Length
+// slicesOf plans the reads for targets that are in the order of the disk.
+func slicesOf(targets ...*target) (all []*slice) {
+	add := func(p piece) {
+		end := p.offset + int64(p.size)
+		var last *slice
+		if len(all) > 0 {
+			last = all[len(all)-1]
 		}
-		if err := r.run(dst[:run.Length], run.Offset); err != nil {
+		at := position{p.target.place.segment, p.offset}
+		near := last != nil && last.segment == at.segment && at.offset >= last.offset && at.offset <= last.offset+last.size+maxGap
+		if !near || end-last.offset > queue.SliceBytes {
+			if near { // carry straight on, so that the disk sees one run
+				at.offset = min(at.offset, last.offset+last.size)
+			}
+			last = &slice{extent: extent{position: at}}
+			all = append(all, last)
+		}
+		last.size, last.pieces, last.wanted = max(last.size, end-last.offset), append(last.pieces, p), last.wanted+len(p.dst)
+	}
+	for _, t := range targets {
+		if t.WithManifest {
+			add(piece{target: t, offset: t.place.offset, size: t.place.headSize, block: -1})
+		}
+		blocks, body, dst := t.place.blocks(), t.place.offset+int64(t.place.headSize), t.Dst
+		for _, span := range t.Spans {
+			for offset, stop := span.Offset, span.Offset+span.Length; offset < stop; {
+				n, start, end := blocks.around(offset)
+				size := min(end, stop) - offset
+				add(piece{t, body + int64(start+crcSize*n), end - start + crcSize, n, offset - start, dst[:size]})
+				offset, dst = offset+size, dst[size:]
+			}
+		}
+	}
+	return all
+}
+
+// readSlices checks each slice while the next is read, so that the disk does not wait for the processor.
+func (s *Store) readSlices(via via, all []*slice) error {
+	unpack := (*slice).unpack
+	if len(all) > 1 {
+		read, done := make(chan *slice, 1), make(chan struct{})
+		go func() {
+			defer close(done)
+			for sl := range read {
+				sl.unpack()
+			}
+		}()
+		defer func() { close(read); <-done }()
+		unpack = func(sl *slice) { read <- sl }
+	}
+	for _, sl := range all {
+		sl.bytes = buffer.Get(int(sl.size))
+		err := via(sl.wanted, func() error {
+			return s.folder.read(sl.segment.name(sl.pieces[0].target.key.slot()), func(f vfs.File) error {
+				return readFull(f, sl.bytes, sl.offset)
+			})
+		})
+		if err != nil && !errors.Is(err, ErrCorrupt) {
+			buffer.Put(sl.bytes)
 			return err
 		}
-		dst = dst[run.Length:]
+		sl.err = err
+		unpack(sl)
 	}
 	return nil
 }
 
-// run reads whole blocks straight into dst, and those at its ragged ends by way of r.block.
-func (r *reader) run(dst []byte, offset int) error {
-	blocks, stop := r.head.blocks(), offset+len(dst)
-	for len(dst) > 0 {
-		_, start, end := blocks.around(offset)
-		var n int
-		if start < offset || end > stop {
-			if err := r.blocks(r.block[:end-start], start); err != nil {
-				return err
-			}
-			n = copy(dst, r.block[offset-start:end-start])
-		} else {
-			n = len(dst)
-			if _, lastStart, lastEnd := blocks.around(stop - 1); lastEnd > stop {
-				n = lastStart - offset
-			}
-			if err := r.blocks(dst[:n], offset); err != nil {
-				return err
-			}
+func (sl *slice) unpack() {
+	defer buffer.Put(sl.bytes)
+	for _, p := range sl.pieces {
+		t, framed := p.target, sl.bytes[p.offset-sl.offset:][:p.size]
+		switch t.Err = cmp.Or(t.Err, sl.err); {
+		case t.Err != nil:
+		case p.block >= 0:
+			t.Err = checkBlock(t.key.sum(), p.block, framed)
+			copy(p.dst, framed[p.skip:])
+		case record(framed).valid(t.place.position) && record(framed).key() == t.key:
+			t.Manifest = bytes.Clone(record(framed).manifest())
+		default:
+			t.Err = fmt.Errorf("%w: its head does not match its checksum", ErrCorrupt)
 		}
-		dst, offset = dst[n:], offset+n
 	}
-	return nil
-}
-
-func (r *reader) blocks(dst []byte, offset int) error {
-	if data := r.front[len(r.head):]; len(data) > 0 {
-		copy(dst, data[offset:])
-	} else if err := readFull(r.file, dst, r.place.offset+int64(len(r.head)+offset)); err != nil {
-		return err
-	}
-	return r.head.verify(dst, offset)
 }

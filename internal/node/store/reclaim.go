@@ -1,21 +1,29 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"io"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/regrow-archive/regrow/internal/node/queue"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 )
 
 const (
 	upkeepPause = 500 * time.Millisecond // lets deletions share a flush, and spaces the probes of a failed disk
 	maxErase    = 16 << 10               // extents in a round
-	maxMove     = 4 << 20                // bytes that a compaction moves in a round
-	minWaste    = 16 * pageSize          // is not worth a compaction
+	maxMove     = 16 << 20               // bytes that a compaction moves in a round
+
+	// A segment is compacted if it takes a quarter more room than its records need, or if a sweep would
+	// spend a sixteenth of its time passing over holes, unless there is too little of either to matter.
+	wasteShare, minWaste = 4, 16 * pageSize
+	holesShare, minHoles = 16, 1 << 20
 )
+
+var upkeep = queue.Priority{Class: queue.Upkeep}
 
 func (s *Store) wakeJanitor() {
 	select {
@@ -24,17 +32,17 @@ func (s *Store) wakeJanitor() {
 	}
 }
 
-// keepUp is the janitor, and the store's only goroutine. It sleeps while there is nothing to do.
+// keepUp is the janitor. It sleeps while there is nothing to do.
 func (s *Store) keepUp() {
 	for {
 		select {
 		case <-s.wake:
-		case <-s.closing:
+		case <-s.life.Done():
 			return
 		}
 		select {
 		case <-time.After(upkeepPause):
-		case <-s.closing:
+		case <-s.life.Done():
 			return
 		}
 		for more := true; more && !s.closed(); {
@@ -89,102 +97,124 @@ func (s *Store) resume(x *index) error {
 
 // collect erases some garbage, removes empty segments, and says whether it did anything.
 func (s *Store) collect(x *index) (bool, error) {
-	endTurn := s.takeTurn()
-	queue, active, empty := x.progress, s.log.end, s.emptySegments(x)
-	endTurn()
+	s.turn.Lock()
+	pending, segments := x.progress, s.log.list()
+	empty, settled := map[segmentID]segment{}, s.log.tailEnds(x.tally.segments)
+	for id, segment := range segments {
+		if x.tally.segments[id].live == 0 && s.log.finish(id) {
+			empty[id] = segment
+		}
+	}
+	s.turn.Unlock()
 	var extents []extent
 	var next uint64
 	err := x.use(func() (err error) {
-		extents, next, err = x.garbage(queue, maxErase)
+		extents, next, err = x.garbage(pending, maxErase)
 		return err
 	})
 	if err != nil || len(extents)+len(empty) == 0 {
 		return false, err
 	}
-	if queue.nextGarbage > s.erased {
-		// A detached index flushes to memory. Then the mark shows that the one on the disk is stale.
-		if err := x.use(x.flush); err != nil {
-			return false, err
-		}
-		if err := s.folder.setErased(s.erased, queue.nextGarbage); err != nil {
-			return false, err
-		}
-		s.erased = queue.nextGarbage
-	}
-	for _, id := range empty {
-		if err := s.log.remove(id); err != nil {
-			return false, err
-		}
-	}
-	if err := s.erase(extents, active); err != nil {
+	turn, err := s.queue.Take(s.life, upkeep)
+	if err != nil {
 		return false, err
 	}
-	err = s.editIndex(x, func(c *change) error { c.collected(next); return nil })
+	defer turn.End()
+	if err := turn.Slice(0, func() error { return s.markErased(x, pending.nextGarbage) }); err != nil {
+		return false, err
+	}
+	if len(empty) > 0 {
+		if err := turn.Slice(0, func() error { return s.log.remove(empty) }); err != nil {
+			return false, err
+		}
+	}
+	for _, e := range joined(extents) {
+		segment, exists := segments[e.segment]
+		if _, removed := empty[e.segment]; removed || !exists {
+			continue
+		}
+		err := turn.Slice(0, func() error { return s.log.erase(segment.slot, e, cmp.Or(settled[e.segment], math.MaxInt64)) })
+		if err != nil {
+			return false, err
+		}
+	}
+	turn.End()
+	err = s.editIndex(x, func(c *change) error {
+		c.collected(next)
+		for id := range empty {
+			c.segments[id] = segmentTally{}
+		}
+		return nil
+	})
 	return err == nil, err
 }
 
-func (s *Store) emptySegments(x *index) (empty []segmentID) {
-	s.log.mu.Lock()
-	defer s.log.mu.Unlock()
-	for id := range s.log.sizes {
-		if id != s.log.end.segment && x.tally.segments[id].live == 0 {
-			empty = append(empty, id)
-		}
+// markErased makes the deletions before a garbage number durable.
+func (s *Store) markErased(x *index, next uint64) error {
+	if next <= s.erased {
+		return nil
 	}
-	return empty
-}
-
-// erase joins neighbouring extents, and erases them a segment at a time.
-func (s *Store) erase(extents []extent, active position) error {
-	slices.SortFunc(extents, func(a, b extent) int { return cmp.Compare(a.offset, b.offset) })
-	runs := map[segmentID][]extent{}
-	for _, e := range extents {
-		if r := runs[e.segment]; len(r) > 0 && r[len(r)-1].offset+r[len(r)-1].size == e.offset {
-			r[len(r)-1].size += e.size
-		} else {
-			runs[e.segment] = append(r, e)
-		}
+	// A detached index flushes to memory. Then the mark shows that the one on the disk is stale.
+	if err := x.use(x.flush); err != nil {
+		return err
 	}
-	for id, extents := range runs {
-		settled := int64(math.MaxInt64)
-		if id == active.segment {
-			settled = active.offset
-		}
-		if err := s.log.erase(id, extents, settled); err != nil {
-			return err
-		}
+	if err := s.folder.setErased(s.erased, next); err != nil {
+		return err
 	}
+	s.erased = next
 	return nil
 }
 
-// compact frees what holes cannot: pages that dead records share with live ones. Each round copies
-// a few live records to the end of the log. Their old pages are freed before the next round, so that
-// this needs hardly any room.
+// joined sorts extents, and joins those that touch.
+func joined(extents []extent) (runs []extent) {
+	slices.SortFunc(extents, func(a, b extent) int {
+		return cmp.Or(cmp.Compare(a.segment, b.segment), cmp.Compare(a.offset, b.offset))
+	})
+	for _, e := range extents {
+		if last := len(runs) - 1; last >= 0 && (position{runs[last].segment, runs[last].offset + runs[last].size}) == e.position {
+			runs[last].size += e.size
+		} else {
+			runs = append(runs, e)
+		}
+	}
+	return runs
+}
+
+// compact closes up a segment's live records, so that they stream again and share no pages with dead
+// ones. Each round copies a run of them, in order, to a new segment. Their old pages are freed before
+// the next round, so that this needs hardly any room.
 func (s *Store) compact(x *index) (more bool, err error) {
 	if s.compacting.segment == 0 {
 		if s.compacting.segment = s.mostWasteful(x); s.compacting.segment == 0 {
 			return false, nil
 		}
 	}
-	endTurn := s.takeTurn()
-	scan := scanner{folder: s.folder, at: s.compacting, size: x.tally.segments[s.compacting.segment].end}
-	endTurn()
-	var records []record
-	for size := int64(0); size < min(maxMove, s.capacity/200+1); {
-		r, err := scan.next()
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return false, err
-		}
-		records = append(records, record{bytes.Clone(r.head), bytes.Clone(r.data), r.at})
-		size += r.place().size()
-	}
-	if len(records) == 0 {
-		err = s.dropUnmoved(x, s.compacting.segment)
+	id := s.compacting.segment
+	s.turn.Lock()
+	slot, tally := s.log.list()[id].slot, x.tally.segments[id]
+	s.turn.Unlock()
+	scan := scanner{folder: s.folder, name: id.name(slot), at: s.compacting, size: tally.end}
+	b, from, err := s.readLive(&scan)
+	defer func() { buffer.Put(b.bytes) }()
+	switch {
+	case err != nil:
+	case len(from) > 0:
+		err = s.appendRun(x, compaction, b, func(c *change, i int) {
+			if now, _ := c.find(b.records[i].key()); now == from[i] {
+				c.put(b.records[i].key(), b.places[i])
+			} else {
+				c.skip(b.places[i])
+			}
+		})
+	default: // what is left could not be read
+		err = s.editIndex(x, func(c *change) error {
+			if c.segment(id).live == 0 {
+				return nil
+			}
+			return s.dropLost(c, slot, func(p place) bool { return p.segment == id })
+		})
+		s.log.roll(func(t *tail) bool { return t.stream.writer == compaction })
 		scan.at = position{}
-	} else {
-		err = s.move(x, records)
 	}
 	if err == nil {
 		s.compacting = scan.at
@@ -192,49 +222,56 @@ func (s *Store) compact(x *index) (more bool, err error) {
 	return err == nil, err
 }
 
-// mostWasteful returns the segment that wastes most among those that waste over a quarter, or 0.
-func (s *Store) mostWasteful(x *index) (worst segmentID) {
-	defer s.takeTurn()()
-	s.log.mu.Lock()
-	defer s.log.mu.Unlock()
-	most := int64(minWaste)
-	for id, size := range s.log.sizes {
-		if waste := size - x.tally.segments[id].live; waste > most && waste > size/4 {
-			worst, most = id, waste
+// readLive gives the next records that the index points to, and where they lie. It gives none only at the end.
+func (s *Store) readLive(scan *scanner) (b *batch, from []place, err error) {
+	most := int(min(maxMove, s.capacity/200+1))
+	b = &batch{bytes: buffer.Get(most)[:0]}
+	turn, err := s.queue.Take(s.life, upkeep)
+	if err != nil {
+		return b, nil, err
+	}
+	defer turn.End()
+	for scan.via = turn.Slice; ; {
+		r, p, err := scan.next()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return b, nil, err
+		}
+		if len(from) > 0 && len(b.bytes)+len(r) > most {
+			scan.at = p.position
+			break
+		}
+		if now, err := s.index.Load().locate(r.key()); err != nil && !errors.Is(err, ErrNotFound) {
+			return b, nil, err
+		} else if now == p {
+			b.bytes, from = append(b.bytes, r...), append(from, p)
 		}
 	}
-	if worst != 0 && worst == s.log.end.segment {
-		s.log.roll()
+	rest := b.bytes
+	for _, p := range from {
+		b.records, rest = append(b.records, rest[:p.size()]), rest[p.size():]
+	}
+	return b, from, nil
+}
+
+// mostWasteful returns the segment that most needs compacting, or 0.
+func (s *Store) mostWasteful(x *index) (worst segmentID) {
+	s.turn.Lock()
+	defer s.turn.Unlock()
+	var most int64
+	for id, segment := range s.log.list() {
+		t := x.tally.segments[id]
+		waste, holes := segment.allocated-t.live, t.end-t.live
+		// A segment that is being written takes room that is not indexed yet, so only its holes count as waste.
+		wasteful := min(waste, holes) > max(minWaste, segment.allocated/wasteShare)
+		if (wasteful || holes > max(minHoles, t.end/holesShare)) && holes > most {
+			worst, most = id, holes
+		}
+	}
+	if worst != 0 && !s.log.finish(worst) {
+		s.wakeJanitor()
+		return 0
 	}
 	return worst
-}
-
-// move copies those of the records that the index still points to.
-func (s *Store) move(x *index, records []record) error {
-	defer s.takeTurn()()
-	err := x.edit(func(c *change) error {
-		records = slices.DeleteFunc(records, func(r record) bool {
-			p, _ := c.find(r.head.key())
-			return p != r.place()
-		})
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	r, space := request{records: records, epoch: anyEpoch, limit: compactionLimit}, s.space()
-	if err := s.admit(&r, &space, s.writable()); err != nil {
-		return err
-	}
-	return s.commit(x, records)
-}
-
-// dropUnmoved drops what a compaction left behind in a segment: the records that it could not read.
-func (s *Store) dropUnmoved(x *index, id segmentID) error {
-	return s.editIndex(x, func(c *change) error {
-		if x.tally.segments[id].live == 0 {
-			return nil
-		}
-		return s.dropWhere(c, func(p place) bool { return p.segment == id })
-	})
 }

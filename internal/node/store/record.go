@@ -11,23 +11,26 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
-// A segment is a run of records, with zeros where records were erased. A record is a head and then
-// the fragment's data, unbroken, so that a read lands straight in the caller's buffer. The head is,
-// in big-endian:
+// A segment is a run of records, with zeros where records were erased. A record is a head and a body.
+// The head is, in big-endian:
 //
-//	 4  "rgf" and the format version, 1
+//	 4  "rgf" and the format version, 2
 //	 8  XXH3 of the rest of the head, seeded with the segment's id and the record's offset
+//	 8  serial: of two records for one fragment, the one with the higher counts
 //	23  key: volume (4), position (1), stripe (18)
 //	12  part size, length of the data, length of the manifest
 //	    the manifest
-//	    4 bytes for each block: its CRC-32C, seeded with the key and the block's number
 //
-// The seed holds random bits that no client sees, so a search for the next record after damage
+// The body is the data in blocks, each followed by its CRC-32C (4), seeded with the key and the block's
+// number. So a range is one access to the disk, wherever the head is.
+//
+// The head's seed holds random bits that no client sees, so a search for the next record after damage
 // cannot be fooled by an object that looks like one.
 const (
-	magic      = "rgf\x01"
+	magic      = "rgf\x02"
 	sumAt      = 4
-	keyAt      = sumAt + 8
+	serialAt   = sumAt + 8
+	keyAt      = serialAt + 8
 	keySize    = 4 + 1 + len(stripe.ID{})
 	sizesAt    = keyAt + keySize
 	headerSize = sizesAt + 12
@@ -86,15 +89,26 @@ func (b blocks) around(offset int) (n, start, end int) {
 	return unit*b.perUnit + within, start, min(start+b.size, (unit+1)*b.unit, b.length)
 }
 
+// framed is the size of the blocks with their checksums.
+func (b blocks) framed() int { return b.length + crcSize*b.count() }
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func (k key) sum() uint32 { return crc32.Checksum(k[:], castagnoli) }
 
 // blockSum binds a block to its place: seeds that differ always give sums that differ.
 func blockSum(keySum uint32, n int, block []byte) uint32 {
 	return crc32.Update(keySum+uint32(n), castagnoli, block)
 }
 
-// A head is the encoded front of a record.
-type head []byte
+// checkBlock checks block n of a fragment, given with its checksum.
+func checkBlock(keySum uint32, n int, framed []byte) error {
+	end := len(framed) - crcSize
+	if blockSum(keySum, n, framed[:end]) != binary.BigEndian.Uint32(framed[end:]) {
+		return fmt.Errorf("%w: block %d does not match its checksum", ErrCorrupt, n)
+	}
+	return nil
+}
 
 func (f *Fragment) check() error {
 	if len(f.Data) < 1 || len(f.Data) > MaxData || f.PartSize < 1 || f.PartSize > MaxData ||
@@ -105,76 +119,83 @@ func (f *Fragment) check() error {
 	return nil
 }
 
-// headOf encodes a checked fragment's head, but for the sum that bind adds.
-func headOf(f *Fragment) head {
+// size is that of a checked fragment's record.
+func (f *Fragment) size() int {
+	return headerSize + len(f.Manifest) + blocksOf(f.PartSize, len(f.Data)).framed()
+}
+
+// A record is a head and, unless it says otherwise, the body.
+type record []byte
+
+// appendRecord encodes a checked fragment, but for its serial and the sum that bind adds.
+func appendRecord(r []byte, f *Fragment) record {
 	k, b := keyOf(f.Slot, f.Stripe), blocksOf(f.PartSize, len(f.Data))
-	h := make(head, keyAt, headerSize+len(f.Manifest)+crcSize*b.count())
-	copy(h, magic)
-	h = append(h, k[:]...)
+	r = append(append(r, magic...), make([]byte, keyAt-sumAt)...)
+	r = append(r, k[:]...)
 	for _, size := range [...]int{f.PartSize, len(f.Data), len(f.Manifest)} {
-		h = binary.BigEndian.AppendUint32(h, uint32(size))
+		r = binary.BigEndian.AppendUint32(r, uint32(size))
 	}
-	h = append(h, f.Manifest...)
-	keySum := h.keySum()
-	for offset := 0; offset < len(f.Data); {
+	r = append(r, f.Manifest...)
+	for keySum, offset := k.sum(), 0; offset < len(f.Data); {
 		n, _, end := b.around(offset)
-		h = binary.BigEndian.AppendUint32(h, blockSum(keySum, n, f.Data[offset:end]))
+		r = binary.BigEndian.AppendUint32(append(r, f.Data[offset:end]...), blockSum(keySum, n, f.Data[offset:end]))
 		offset = end
 	}
-	return h
+	return r
 }
 
-// headSize returns the length of the head that p starts with, or 0 if p starts with none.
-func headSize(p []byte) int {
-	h := head(p)
-	if len(h) < headerSize || string(h[:sumAt]) != magic || h.partSize() < 1 || h.partSize() > MaxData ||
-		h.length() < 1 || h.length() > MaxData || h.manifestSize() > MaxManifest {
+// headSize returns the length of the head that r starts with, or 0 if r starts with none.
+func (r record) headSize() int {
+	if len(r) < headerSize || string(r[:sumAt]) != magic || r.partSize() < 1 || r.partSize() > MaxData ||
+		r.length() < 1 || r.length() > MaxData || r.manifestSize() > MaxManifest {
 		return 0
 	}
-	return headerSize + h.manifestSize() + crcSize*h.blocks().count()
+	return headerSize + r.manifestSize()
 }
 
-func (h head) sum(at position) uint64 {
-	return xxh3.HashSeed(h[keyAt:], uint64(at.segment)^uint64(at.offset)*0x9e3779b97f4a7c15)
+func (r record) sum(at position) uint64 {
+	return xxh3.HashSeed(r[serialAt:r.headSize()], uint64(at.segment)^uint64(at.offset)*0x9e3779b97f4a7c15)
 }
 
 // bind makes the head valid at one place in the log, and nowhere else.
-func (h head) bind(at position) { binary.BigEndian.PutUint64(h[sumAt:], h.sum(at)) }
+func (r record) bind(at position) { binary.BigEndian.PutUint64(r[sumAt:], r.sum(at)) }
 
-// valid says whether h is exactly a head that was bound to this place. The methods below need it to be.
-func (h head) valid(at position) bool {
-	return len(h) >= headerSize && headSize(h) == len(h) && binary.BigEndian.Uint64(h[sumAt:]) == h.sum(at)
+// valid says whether r starts with a head that was bound to this place. The methods below need only the head.
+func (r record) valid(at position) bool {
+	size := r.headSize()
+	return size > 0 && size <= len(r) && binary.BigEndian.Uint64(r[sumAt:]) == r.sum(at)
 }
 
-func (h head) key() key          { return key(h[keyAt:sizesAt]) }
-func (h head) keySum() uint32    { return crc32.Checksum(h[keyAt:sizesAt], castagnoli) }
-func (h head) partSize() int     { return int(binary.BigEndian.Uint32(h[sizesAt:])) }
-func (h head) length() int       { return int(binary.BigEndian.Uint32(h[sizesAt+4:])) }
-func (h head) manifestSize() int { return int(binary.BigEndian.Uint32(h[sizesAt+8:])) }
-func (h head) manifest() []byte  { return h[headerSize:][:h.manifestSize()] }
-func (h head) blocks() blocks    { return blocksOf(h.partSize(), h.length()) }
+func (r record) setSerial(n serial) { binary.BigEndian.PutUint64(r[serialAt:], uint64(n)) }
+func (r record) serial() serial     { return serial(binary.BigEndian.Uint64(r[serialAt:])) }
+func (r record) key() key           { return key(r[keyAt:sizesAt]) }
+func (r record) partSize() int      { return int(binary.BigEndian.Uint32(r[sizesAt:])) }
+func (r record) length() int        { return int(binary.BigEndian.Uint32(r[sizesAt+4:])) }
+func (r record) manifestSize() int  { return int(binary.BigEndian.Uint32(r[sizesAt+8:])) }
+func (r record) manifest() []byte   { return r[headerSize:][:r.manifestSize()] }
 
-// verify checks data, which is whole blocks of the fragment from offset on.
-func (h head) verify(data []byte, offset int) error {
-	b, keySum, sums := h.blocks(), h.keySum(), h[headerSize+h.manifestSize():]
-	for len(data) > 0 {
-		n, _, end := b.around(offset)
-		if blockSum(keySum, n, data[:end-offset]) != binary.BigEndian.Uint32(sums[crcSize*n:]) {
-			return fmt.Errorf("%w: block %d does not match its checksum", ErrCorrupt, n)
-		}
-		data, offset = data[end-offset:], end
+func (r record) place(at position) place {
+	return place{at, r.headSize(), r.length(), r.partSize(), r.serial()}
+}
+
+// sound says whether the body is all there and matches its checksums.
+func (r record) sound() bool {
+	b, keySum, body := blocksOf(r.partSize(), r.length()), r.key().sum(), r[r.headSize():]
+	if len(body) != b.framed() {
+		return false
 	}
-	return nil
+	for offset := 0; offset < b.length; {
+		n, _, end := b.around(offset)
+		if checkBlock(keySum, n, body[offset+crcSize*n:end+crcSize*(n+1)]) != nil {
+			return false
+		}
+		offset = end
+	}
+	return true
 }
 
-// A record is a fragment on its way into or out of the log.
-type record struct {
-	head head
-	data []byte
-	at   position // where it is, once it is anywhere
-}
-
-func (r *record) place() place { return place{r.at, len(r.head), len(r.data)} }
+// A serial counts a store's writes. A copy made by compaction keeps its original's.
+type serial uint64
 
 // A position is an offset in a segment.
 type position struct {
@@ -182,11 +203,13 @@ type position struct {
 	offset  int64
 }
 
-// A place is where a record lies.
+// A place is where a record lies, with all that is needed to read a range of it.
 type place struct {
 	position
-	headSize, length int
+	headSize, length, partSize int
+	serial                     serial
 }
 
-func (p place) size() int64 { return int64(p.headSize + p.length) }
-func (p place) end() int64  { return p.offset + p.size() }
+func (p place) blocks() blocks { return blocksOf(p.partSize, p.length) }
+func (p place) size() int64    { return int64(p.headSize + p.blocks().framed()) }
+func (p place) end() int64     { return p.offset + p.size() }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,18 +17,57 @@ var errStale = errors.New("it lists fragments that have since been erased")
 // withIndex runs fn. If the index fails under it, that is mended and fn runs once more.
 func (s *Store) withIndex(fn func(*index) error) error {
 	x := s.index.Load()
-	if err := fn(x); !isIndexError(err) {
-		return err
+	if !s.Recovering() {
+		if err := fn(x); !isIndexError(err) {
+			return err
+		}
 	}
-	s.upkeep.Lock()
-	err := s.replace(x)
-	s.upkeep.Unlock()
-	if err != nil {
-		s.wakeJanitor()
+	if err := s.mend(x); err != nil {
 		return err
 	}
 	return fn(s.index.Load())
 }
+
+// A mending is one attempt to replace the index.
+type mending struct {
+	done chan struct{}
+	err  error
+}
+
+// mend has x replaced. That may take hours, so it goes on in the background if the caller cannot wait.
+func (s *Store) mend(x *index) error {
+	s.mu.Lock()
+	m := s.mending
+	if m == nil {
+		m = &mending{done: make(chan struct{})}
+		s.mending = m
+		go func() {
+			defer close(m.done)
+			s.upkeep.Lock()
+			defer s.upkeep.Unlock()
+			if m.err = s.replace(x); m.err != nil {
+				s.wakeJanitor()
+			}
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.mending = nil
+		}()
+	}
+	s.mu.Unlock()
+	var impatient <-chan time.Time
+	if s.patience > 0 {
+		impatient = time.After(s.patience)
+	}
+	select {
+	case <-m.done:
+		return m.err
+	case <-impatient:
+		return ErrRecovering
+	}
+}
+
+// Recovering says that the store has no index just now. Slots may then be out of date, or empty.
+func (s *Store) Recovering() bool { return s.recovering.Load() }
 
 // replace closes x and recovers a new index, unless someone already has. It needs the upkeep lock.
 func (s *Store) replace(x *index) error {
@@ -37,15 +77,22 @@ func (s *Store) replace(x *index) error {
 	if s.index.Load() != x {
 		return nil
 	}
-	defer s.takeTurn()()
+	s.recovering.Store(true)
+	s.installing.Lock()
+	defer s.installing.Unlock()
+	s.turn.Lock()
+	defer s.turn.Unlock()
 	x.close()
-	s.log.roll()
+	s.log.rollAll()
 	s.compacting = position{}
 	defer s.wakeJanitor()
-	if fault := x.fault.Load(); fault != nil && !scarce(fault) {
-		return s.recover(fault)
+	var fault error
+	if f := x.fault.Load(); f != nil && !scarce(f) {
+		fault = f
 	}
-	return s.recover(nil)
+	err := s.recover(fault)
+	s.recovering.Store(err != nil)
+	return err
 }
 
 // recover brings the index on the disk up to date. If that is beyond use, or fault says so, it
@@ -56,11 +103,15 @@ func (s *Store) recover(fault error) error {
 			return fault
 		}
 	}
-	s.logger.Warn("rebuilding the index from the segments", "err", fault)
+	s.logger.Warn("rebuilding the index from the segments; the node serves nothing until that is done", "err", fault)
 	if err := s.folder.fs.RemoveAll(s.folder.path(indexFolder)); err != nil {
 		return err
 	}
-	return s.catchUp(true)
+	err := s.catchUp(true)
+	if err == nil {
+		s.logger.Info("the index is whole again")
+	}
+	return err
 }
 
 func (s *Store) catchUp(fresh bool) error {
@@ -72,89 +123,97 @@ func (s *Store) catchUp(fresh bool) error {
 	if err != nil {
 		return err
 	}
-	unsure := fresh
 	err = x.edit(func(c *change) error {
 		if fresh {
 			c.progress.firstGarbage, c.progress.nextGarbage = s.erased, s.erased
 		} else if c.progress.nextGarbage < s.erased {
 			return indexError{errStale}
 		}
-		s.log.newest = max(s.log.newest, c.progress.indexed.segment)
 		if err := s.dropCutOff(c, lengths); err != nil {
 			return err
 		}
-		junk, err := s.replay(c, lengths)
-		unsure = unsure || junk
-		return err
+		return s.replay(c, lengths)
 	})
 	if err != nil {
 		x.close()
 		return err
 	}
-	if old := s.index.Swap(x); unsure {
+	s.serial.Store(max(s.serial.Load(), uint64(x.progress.serial)))
+	if old := s.index.Swap(x); fresh {
 		s.suspectAll(old, x)
 	}
 	return nil
 }
 
-// dropCutOff drops the fragments of segments that are missing or have been cut short.
+// dropCutOff drops the fragments of segments that are missing or have been cut short. A file that is
+// gone no longer names its slot, so this walks the whole index.
 func (s *Store) dropCutOff(c *change, lengths map[segmentID]int64) error {
+	lost := false
 	for id, t := range c.x.tally.segments {
-		if t.end > lengths[id] {
-			err := s.dropWhere(c, func(p place) bool { return p.end() > lengths[p.segment] })
-			c.shorten(lengths)
+		lost = lost || t.live > 0 && t.end > lengths[id]
+	}
+	if lost {
+		for _, u := range c.x.tally.slotUsage() {
+			if err := s.dropLost(c, u.Slot, func(p place) bool { return p.end() > lengths[p.segment] }); err != nil {
+				return err
+			}
+		}
+	}
+	c.shorten(lengths)
+	return nil
+}
+
+func (s *Store) dropLost(c *change, slot volume.Slot, lost func(place) bool) error {
+	return c.removeWhere(slot, func(_ key, p place) bool {
+		if lost(p) {
+			s.markDamaged(slot.Volume)
+		}
+		return lost(p)
+	})
+}
+
+// replay indexes each segment from where the index ends.
+func (s *Store) replay(c *change, lengths map[segmentID]int64) error {
+	segments := s.log.list()
+	for _, id := range slices.Sorted(maps.Keys(lengths)) {
+		slot := segments[id].slot
+		scan := scanner{folder: s.folder, name: id.name(slot), via: s.unlessClosed, at: position{id, c.segment(id).end}, size: lengths[id]}
+		if scan.at.offset >= scan.size {
+			continue
+		}
+		// A killed process leaves records in the page cache that it never made durable.
+		if err := s.folder.try(scan.name, vfs.File.SyncData); err != nil {
+			s.fail(err)
+		}
+		r, p, err := scan.next()
+		for ; err == nil && c.err == nil; r, p, err = scan.next() {
+			if r.key().slot() == slot {
+				c.put(r.key(), p)
+			}
+		}
+		if !errors.Is(err, io.EOF) {
 			return err
+		}
+		if c.passed(id, scan.size); scan.junk {
+			s.markDamaged(slot.Volume)
 		}
 	}
 	return nil
 }
 
-// dropWhere walks the whole index, so it is kept for damage that nothing else can trace.
-func (s *Store) dropWhere(c *change, lost func(place) bool) (err error) {
-	last := keyOf(volume.Slot{Volume: ^volume.ID(0), Position: 0xff}, lastStripe)
-	for k, p := range c.x.fragments(key{}, last, &err) {
-		if lost(p) {
-			c.remove(k, p)
-			s.markDamaged(k.slot().Volume)
-		}
+// unlessClosed is the via of a replay, which has the disk to itself.
+func (s *Store) unlessClosed(_ int, call func() error) error {
+	if s.closed() {
+		return ErrClosed
 	}
-	return err
-}
-
-// replay indexes the log from where the index ends, and says whether any of it was unreadable.
-func (s *Store) replay(c *change, lengths map[segmentID]int64) (junk bool, err error) {
-	from := c.progress.indexed
-	for _, id := range slices.Sorted(maps.Keys(lengths)) {
-		scan := scanner{folder: s.folder, at: position{segment: id}, size: lengths[id]}
-		if id == from.segment {
-			scan.at = from
-		}
-		if id < from.segment || scan.at.offset >= scan.size {
-			continue
-		}
-		// A killed process leaves records in the page cache that it never made durable.
-		if err := s.folder.try(id.name(), vfs.File.SyncData); err != nil {
-			s.fail(err)
-		}
-		r, err := scan.next()
-		for ; err == nil && c.err == nil; r, err = scan.next() {
-			c.put(r.head.key(), r.place())
-		}
-		if !errors.Is(err, io.EOF) {
-			return false, err
-		}
-		junk = junk || scan.junk
-	}
-	return junk, nil
+	return call()
 }
 
 // suspectAll reports every volume that the store has heard of.
 func (s *Store) suspectAll(indexes ...*index) {
 	for _, x := range indexes {
-		if x != nil {
-			for slot := range x.tally.slots {
-				s.markDamaged(slot.Volume)
-			}
+		for slot := range x.tally.slots {
+			s.markDamaged(slot.Volume)
 		}
 	}
 	for _, seal := range s.seals.rows {

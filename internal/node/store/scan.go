@@ -4,15 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-)
 
-const scanWindow = 1 << 20
+	"github.com/regrow-archive/regrow/internal/node/queue"
+)
 
 // A scanner finds the sound records of one segment, whatever lies between them.
 type scanner struct {
 	folder folder
+	name   string
+	via    via
 	at     position // of the next byte to look at
 	size   int64
 	junk   bool // whether it has passed anything but records and zeros
@@ -22,41 +25,40 @@ type scanner struct {
 }
 
 // next returns io.EOF at the end. The record's bytes are good until the next call.
-func (s *scanner) next() (record, error) {
+func (s *scanner) next() (record, place, error) {
 	for s.at.offset < s.size {
 		r, err := s.record()
 		if err != nil {
-			return record{}, err
+			return nil, place{}, err
 		}
-		if r.head == nil {
+		if r == nil {
 			if err := s.skip(); err != nil {
-				return record{}, err
+				return nil, place{}, err
 			}
 			continue
 		}
-		s.at.offset = r.place().end()
-		if len(r.data) == r.head.length() && r.head.verify(r.data, 0) == nil {
-			return r, nil
+		p := r.place(s.at)
+		if s.at.offset = p.end(); r.sound() {
+			return r, p, nil
 		}
 		s.junk = true
 	}
-	return record{}, io.EOF
+	return nil, place{}, io.EOF
 }
 
-// record returns the record that starts here, if a valid head does. Its data may be short or rotten.
+// record returns the record that starts here, if a valid head does. Its body may be short or rotten.
 func (s *scanner) record() (record, error) {
-	p, err := s.view(headerSize)
-	size := headSize(p)
-	if err != nil || size == 0 {
-		return record{}, err
+	r, err := s.view(headerSize)
+	if err != nil || r.headSize() == 0 {
+		return nil, err
 	}
-	if p, err = s.view(size); err != nil || !head(p).valid(s.at) {
-		return record{}, err
+	if r, err = s.view(r.headSize()); err != nil || !r.valid(s.at) {
+		return nil, err
 	}
-	if p, err = s.view(size + head(p).length()); err != nil || !head(p[:size]).valid(s.at) {
-		return record{}, err // the view was read afresh, and may have changed
+	if r, err = s.view(int(r.place(s.at).size())); err != nil || !r.valid(s.at) {
+		return nil, err
 	}
-	return record{head: p[:size], data: p[size:], at: s.at}, nil
+	return r, nil
 }
 
 // skip moves on by at least a byte, to where the next record could start.
@@ -74,28 +76,29 @@ func (s *scanner) skip() error {
 	return nil
 }
 
-// view returns the next n bytes, or as many as there are.
-func (s *scanner) view(n int) ([]byte, error) {
-	left := s.size - s.at.offset
-	n = int(min(int64(n), left))
-	if s.at.offset+int64(n) > s.start+int64(len(s.window)) {
-		size := int(min(int64(n+scanWindow), left))
-		if cap(s.window) < size {
-			s.window = make([]byte, size, size+size/2)
-		}
-		s.window, s.start = s.window[:size], s.at.offset
-		if err := s.fill(s.window, s.start); err != nil {
-			s.window = s.window[:0]
+// view returns the next n bytes, or as many as there are. It reads on from where it last stopped, so
+// that the disk never has to go back.
+func (s *scanner) view(n int) (record, error) {
+	end := min(s.at.offset+int64(n), s.size)
+	if read := s.start + int64(len(s.window)); end > read {
+		s.window = append(s.window[:0], s.window[min(s.at.offset, read)-s.start:]...)
+		s.start = s.at.offset
+	}
+	for read := s.start + int64(len(s.window)); read < end; read = s.start + int64(len(s.window)) {
+		more := int(min(queue.SliceBytes, s.size-read))
+		s.window = slices.Grow(s.window, more)
+		if err := s.via(more, func() error { return s.fill(s.window[len(s.window):][:more], read) }); err != nil {
 			return nil, err
 		}
+		s.window = s.window[:len(s.window)+more]
 	}
-	return s.window[s.at.offset-s.start:][:n], nil
+	return s.window[s.at.offset-s.start : end-s.start], nil
 }
 
 // fill reads p, and closes in on pages that cannot be read, so that they cost only their own records.
 func (s *scanner) fill(p []byte, offset int64) error {
 	read := 0
-	err := s.folder.read(s.at.segment.name(), func(f vfs.File) (err error) {
+	err := s.folder.read(s.name, func(f vfs.File) (err error) {
 		if read, err = f.ReadAt(p, offset); read == len(p) {
 			return nil
 		}

@@ -10,16 +10,22 @@ import (
 func TestAScanKeepsARecordThatEndsWhereItsFileWasCut(t *testing.T) {
 	f := folder{fs: vfs.Default, dir: t.TempDir()}
 	l := newLog(f, 1<<30)
-	defer l.roll()
+	defer l.rollAll()
 	_, err := l.survey()
 	must(t, err)
 	fragment := Fragment{PartSize: 100, Data: make([]byte, 100)}
-	records := []record{{head: headOf(&fragment), data: fragment.Data}, {head: headOf(&fragment), data: fragment.Data}}
-	must(t, l.append(records))
-	must(t, os.Truncate(f.path(l.end.segment.name()), records[1].at.offset))
+	batches, release, err := encode([]Fragment{fragment, fragment})
+	must(t, err)
+	defer release()
+	tail, err := l.borrow(stream{})
+	must(t, err)
+	defer l.giveBack(tail)
+	must(t, tail.append(atOnce, 0, batches...))
+	name, places := tail.id.name(fragment.Slot), batches[0].places
+	must(t, os.Truncate(f.path(name), places[1].offset))
 
-	scan := scanner{folder: f, at: records[0].at, size: l.end.offset}
-	if r, err := scan.next(); err != nil || r.at != records[0].at {
-		t.Fatalf("found a record at %+v: %v", r.at, err)
+	scan := scanner{folder: f, name: name, via: atOnce, at: places[0].position, size: tail.end}
+	if _, p, err := scan.next(); err != nil || p != places[0] {
+		t.Fatalf("found a record at %+v: %v", p, err)
 	}
 }

@@ -20,7 +20,7 @@ var (
 
 const (
 	// The index is charged for rather than measured, so that a write is refused before the index has
-	// grown. An entry takes about 30 bytes, and more while Pebble rewrites it.
+	// grown. An entry takes about 40 bytes, and more while Pebble rewrites it.
 	indexBytesPerFragment = 96
 	fixedBytes            = 64 << 10
 
@@ -38,7 +38,7 @@ type Usage struct {
 	Failed         error // why the disk cannot be written, other than for lack of room
 }
 
-// Usage is cheap: it makes one system call.
+// Usage does not touch the disk.
 func (s *Store) Usage() Usage {
 	sp := s.space()
 	u := Usage{Used: sp.used, Capacity: s.capacity, Full: true}
@@ -55,12 +55,43 @@ func (s *Store) Usage() Usage {
 type space struct{ used, capacity, free, margin int64 }
 
 func (s *Store) space() space {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	used := fixedBytes + s.log.allocated() + indexBytesPerFragment*s.index.Load().tally.fragments()
-	sp := space{used: used, capacity: s.capacity, free: s.capacity}
+	return space{used: used + s.promised, capacity: s.capacity, free: s.free - s.promised, margin: s.margin}
+}
+
+// measureFree asks the file system how much room it has.
+func (s *Store) measureFree() {
+	free, margin := s.capacity, int64(0)
 	if disk, err := s.folder.fs.GetDiskUsage(s.folder.dir); err == nil {
-		sp.free, sp.margin = int64(disk.AvailBytes), min(int64(disk.TotalBytes/50), maxMargin)
+		free, margin = int64(disk.AvailBytes), min(int64(disk.TotalBytes/50), maxMargin)
 	}
-	return sp
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.free, s.margin = free, margin
+}
+
+// promise counts size bytes as used until release, or says why they do not fit. It needs the turn.
+func (s *Store) promise(size int64, l limit) (release func(), err error) {
+	if err := s.writable(); err != nil {
+		return nil, err
+	}
+	sp := s.space()
+	if room := sp.room(l); size > room {
+		s.refused.Store(size)
+		if size > sp.free-l.margins*sp.margin {
+			s.log.rollAll() // which gives back the room that was reserved ahead
+		}
+		return nil, fmt.Errorf("%w: %d bytes do not fit in %d", ErrFull, size, room)
+	}
+	add := func(n int64) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.promised += n
+	}
+	add(size)
+	return func() { add(-size) }, nil
 }
 
 func (sp space) room(l limit) int64 {

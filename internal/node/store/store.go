@@ -1,56 +1,67 @@
 // Package store is one node's disk: a log of fragments, an index into it, and the volumes' seals.
 // It knows nothing of codes.
 //
+// Repair and the scrub read whole slots, so each slot has files of its own, and lies in them in long
+// runs, in about the order in which it is listed. Compaction keeps it so.
+//
 // # The folder
 //
-//	store-1,<cluster>,<node>   empty; its name gives the format version and the owner
-//	<16 hex digits>.seg        segments: the log, cut into files (formats in record.go)
-//	index/                     Pebble, without a write-ahead log (keys in index.go)
-//	erased-<n>                 empty; the index's garbage up to number n may be gone from the log
-//	seals.a, seals.b           two copies of the seal table (seals.go)
+//	store-2,<cluster>,<node>         empty; its name gives the format version and the owner
+//	<volume>-<position>-<id>.seg     segments: the log, cut into files (formats in record.go)
+//	index/                           Pebble, without a write-ahead log (keys in index.go)
+//	erased-<n>                       empty; the index's garbage up to number n may be gone from the log
+//	scrubbed-<key>                   empty; the scrub's bookmark
+//	seals.a, seals.b                 two copies of the seal table (seals.go)
 //	LOCK
 //
 // Facts that must outlive rot are kept in names, where a flipped bit or a truncation cannot reach.
 //
 // # Invariants
 //
-//  1. The log is the truth. Writers share one append and one fdatasync, and only then does the index
-//     show their fragments. Of two records for one fragment, the later one counts.
+//  1. The log is the truth. The index shows a fragment only once its record is synced. Of two records
+//     for one fragment, the one with the higher serial counts.
 //  2. The index is a cache of the log. What reaches the disk is always a prefix of its changes, with
-//     the position in the log that this prefix covers. Opening replays the log from there. An index
-//     that is unreadable, or older than erased-<n>, is rebuilt by replaying all of it.
+//     how much of each segment this prefix covers. Opening replays the segments from there. An index
+//     that is unreadable, or older than erased-<n>, is rebuilt by replaying all of them.
 //  3. A deletion changes the index alone, so it cannot be replayed against a later copy, and a crash
 //     may undo it. The bytes are erased only after it is durable, so a fragment that comes back is whole.
-//  4. A segment is appended to by one run of one process, and never after a failed write or sync.
-//  5. Changes take turns. A write is checked against the seals and indexed within one turn, so a seal
-//     comes wholly before it or wholly after it.
+//  4. A segment is appended to by one writer in one run of one process, and never after a failed write or sync.
+//  5. Changes to the index and the seals take turns. A client's write is checked against the seals and
+//     indexed within one turn, so a seal comes wholly before it or wholly after it.
 //  6. No byte is returned unless its block's checksum, which is bound to its fragment and place, holds.
 package store
 
 import (
 	"cmp"
+	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/queue"
 )
 
 // Why a call was refused. Each may be wrapped.
 var (
-	ErrSealed   = errors.New("the volume was sealed at a later epoch")
-	ErrFull     = errors.New("the disk is full")
-	ErrNotFound = errors.New("no such fragment")
-	ErrCorrupt  = errors.New("the fragment is corrupt")
-	ErrClosed   = errors.New("the store is closed")
+	ErrSealed     = errors.New("the volume was sealed at a later epoch")
+	ErrFull       = errors.New("the disk is full")
+	ErrNotFound   = errors.New("no such fragment")
+	ErrCorrupt    = errors.New("the fragment is corrupt")
+	ErrClosed     = errors.New("the store is closed")
+	ErrRecovering = errors.New("the index is being rebuilt")
 )
 
 // Options says whose store it is and how large it may grow.
@@ -59,6 +70,9 @@ type Options struct {
 	Capacity      int64        // bytes of disk, the index included
 	FS            vfs.FS       // nil is the real disk
 	Log           *slog.Logger // nil logs nothing
+	Queue         *queue.Queue // in which installs and upkeep take their turns; nil is one of the store's own
+	// Patience is how long Open and other calls wait for the index to be recovered. Zero is as long as it takes.
+	Patience time.Duration
 }
 
 // Fragment is one position of one stripe.
@@ -76,62 +90,79 @@ type Span struct{ Offset, Length int }
 // SlotUsage is what one slot holds.
 type SlotUsage struct {
 	Slot             volume.Slot
-	Fragments, Bytes int64 // of Data
+	Fragments, Bytes int64  // of Data
+	Digest           uint64 // the sum of the stripes' hashes
 }
+
+// A lock is a mutex that may be held across calls to the disk, and waited for in a select.
+type lock chan struct{}
+
+func (l lock) Lock()   { l <- struct{}{} }
+func (l lock) Unlock() { <-l }
 
 // Store is safe for concurrent use. Its locks are taken in the order in which they are declared.
 type Store struct {
 	folder   folder
-	lock     io.Closer
+	claim    io.Closer
 	capacity int64
+	patience time.Duration
 	logger   *slog.Logger
+	queue    *queue.Queue
 	log      *log
 	seals    *seals
 
-	upkeep     sync.Mutex // held to reclaim space or to replace the index
-	erased     uint64     // the number in erased-<n>
-	compacting position   // how far a compaction has come; zero if there is none
+	upkeep     lock     // held to reclaim space or to replace the index
+	erased     uint64   // the number in erased-<n>
+	compacting position // how far a compaction has come; zero if there is none
 
-	turn    chan struct{} // holds a token while someone changes the store
-	index   atomic.Pointer[index]
-	refused atomic.Int64 // size of the last request that did not fit
+	installing lock
 
-	mu      sync.Mutex
-	queue   []*request // waiting for a turn; each has a blocked caller
-	failure error      // the last failed write, until the disk works again
-	damaged map[volume.ID]struct{}
+	turn       lock // held to change the index or the seals
+	index      atomic.Pointer[index]
+	recovering atomic.Bool
+	serial     atomic.Uint64
+	refused    atomic.Int64 // size of the last request that did not fit
+
+	mu                     sync.Mutex
+	requests               []*request // waiting for a turn; each has a blocked caller
+	failure                error      // the last failed write, until the disk works again
+	damaged                map[volume.ID]struct{}
+	mending                *mending
+	bookmark               key
+	free, margin, promised int64 // see space.go
 
 	wake      chan struct{}
-	closing   chan struct{}
+	life      context.Context
+	end       context.CancelFunc
 	closeOnce sync.Once
 	janitor   sync.WaitGroup
 }
 
 // Open opens the store in dir, and formats a folder that holds none. It refuses a folder that is in
 // use, or that belongs to another cluster or node. It repairs what it can, and reports the rest
-// through Damaged.
+// through Damaged. With Options.Patience, it may return while the store is still Recovering.
 func Open(dir string, o Options) (*Store, error) {
 	if o.Cluster == "" || o.Node == "" || o.Capacity <= 0 {
 		return nil, errors.New("a store needs a cluster, a node and a capacity")
 	}
 	s := &Store{
 		folder:   folder{fs: cmp.Or(o.FS, vfs.Default), dir: dir},
-		capacity: o.Capacity,
-		logger:   cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
-		turn:     make(chan struct{}, 1),
-		damaged:  map[volume.ID]struct{}{},
-		wake:     make(chan struct{}, 1),
-		closing:  make(chan struct{}),
+		capacity: o.Capacity, patience: o.Patience,
+		logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
+		queue:  cmp.Or(o.Queue, queue.New(0)),
+		upkeep: make(lock, 1), installing: make(lock, 1), turn: make(lock, 1),
+		damaged: map[volume.ID]struct{}{},
+		wake:    make(chan struct{}, 1),
 	}
+	s.life, s.end = context.WithCancel(context.Background())
 	var err error
-	if s.lock, err = s.folder.claim(o.Cluster, o.Node); err != nil {
+	if s.claim, err = s.folder.claim(o.Cluster, o.Node); err != nil {
 		return nil, fmt.Errorf("open store %s: %w", dir, err)
 	}
-	if err := s.load(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open store %s: %w", dir, err), s.lock.Close())
+	if err := s.load(); err != nil && !errors.Is(err, ErrRecovering) {
+		return nil, errors.Join(fmt.Errorf("open store %s: %w", dir, err), s.claim.Close())
 	}
 	s.janitor.Go(s.keepUp)
-	s.wakeJanitor()
 	return s, nil
 }
 
@@ -142,47 +173,82 @@ func (s *Store) load() (err error) {
 	if s.erased, err = s.folder.erased(); err != nil {
 		return err
 	}
+	bookmarks, err := s.folder.names(scrubPrefix)
+	if err != nil {
+		return err
+	}
+	for _, name := range bookmarks {
+		k, _ := hex.DecodeString(strings.TrimPrefix(name, scrubPrefix))
+		copy(s.bookmark[:], k)
+	}
 	// A killed process leaves names and seals in the page cache that it never made durable.
 	if err := errors.Join(s.seals.save(), s.folder.sync()); err != nil {
 		s.fail(err)
 	}
 	s.log = newLog(s.folder, s.capacity)
-	return s.recover(nil)
+	s.measureFree()
+	s.index.Store(noIndex())
+	s.recovering.Store(true)
+	return s.mend(s.index.Load())
 }
 
 // Close waits for calls under way. Later ones get ErrClosed.
 func (s *Store) Close() error {
 	err := ErrClosed
 	s.closeOnce.Do(func() {
-		close(s.closing)
+		s.end()
 		s.janitor.Wait()
-		s.upkeep.Lock()
-		defer s.upkeep.Unlock()
-		defer s.takeTurn()()
-		s.log.roll()
+		for _, l := range []lock{s.upkeep, s.installing, s.turn} {
+			l.Lock()
+			defer l.Unlock()
+		}
+		s.log.rollAll()
 		x := s.index.Load()
 		if err := x.use(x.flush); err != nil {
 			s.logger.Warn("the next start will replay more of the log", "err", err)
 		}
 		x.close()
-		err = s.lock.Close()
+		err = s.claim.Close()
 	})
 	return err
 }
 
-func (s *Store) closed() bool {
-	select {
-	case <-s.closing:
-		return true
-	default:
-		return false
-	}
+func (s *Store) closed() bool { return s.life.Err() != nil }
+
+// Bookmark gives the fragment that SetBookmark last named, in this run or an earlier one.
+func (s *Store) Bookmark() (volume.Slot, stripe.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.bookmark.slot(), s.bookmark.stripe()
 }
 
-// takeTurn waits for the sole right to change the store.
-func (s *Store) takeTurn() (end func()) {
-	s.turn <- struct{}{}
-	return func() { <-s.turn }
+// SetBookmark is for one caller, the scrub. It does not sync, so a power cut may take it back a little.
+func (s *Store) SetBookmark(slot volume.Slot, id stripe.ID) error {
+	s.mu.Lock()
+	from, to := s.bookmark, keyOf(slot, id)
+	s.bookmark = to
+	s.mu.Unlock()
+	name := func(k key) string { return scrubPrefix + hex.EncodeToString(k[:]) }
+	if from == to {
+		return nil
+	}
+	err := s.folder.fs.Rename(s.folder.path(name(from)), s.folder.path(name(to)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.folder.touch(name(to))
+	}
+	return err
+}
+
+// Probe looks at the free space again. If read is set, it also reads a page from the disk itself.
+func (s *Store) Probe(read bool) {
+	s.measureFree()
+	if read {
+		// Only whether it returns is of interest: errors show in the calls that matter.
+		_ = s.folder.try(sealFiles[0], func(f vfs.File) error {
+			uncache(f)
+			return readFull(f, make([]byte, pageSize), 0)
+		})
+	}
 }
 
 // Slots returns the slots that hold anything, in order. It does not touch the disk.

@@ -2,22 +2,119 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/queue"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 )
 
 // Write stores a client's fragments, and returns once they are durable. It refuses all of them with
 // ErrSealed if a volume was sealed at a later epoch, and with ErrFull above 85% of the capacity.
-// It replaces stored copies, and does not keep the fragments' bytes.
+// It replaces stored copies, and does not keep the fragments' bytes. The caller gives it its place
+// in the disk's queue.
 func (s *Store) Write(epoch volume.Epoch, frags ...Fragment) error {
-	return s.store(request{epoch: epoch, limit: clientLimit}, frags)
+	batches, release, err := encode(frags)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return s.withIndex(func(*index) error { return s.submit(request{batches: batches, epoch: epoch}) })
 }
 
-// Install is Write for repair: it ignores seals, and may fill the store to 98%.
+// Install is Write for repair. It ignores seals, may fill the store to 98%, and takes a turn of its own
+// in the disk's queue, in which each slot's fragments become one run.
 func (s *Store) Install(frags ...Fragment) error {
-	return s.store(request{epoch: anyEpoch, limit: repairLimit}, frags)
+	return s.withIndex(func(*index) error {
+		s.installing.Lock()
+		defer s.installing.Unlock()
+		batches, release, err := encode(frags) // under the lock, so that one run at a time is held twice
+		if err != nil {
+			return err
+		}
+		defer release()
+		for _, b := range batches {
+			s.number(b)
+			if err := s.appendRun(s.index.Load(), repair, b, func(c *change, i int) { c.put(b.records[i].key(), b.places[i]) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// appendRun writes a batch as background work, and then calls index for each record. It has the
+// store's turn only before and after, so clients' writes go on meanwhile.
+func (s *Store) appendRun(x *index, w writer, b *batch, index func(c *change, i int)) error {
+	limit, priority := repairLimit, queue.Install
+	if w == compaction {
+		limit, priority = compactionLimit, upkeep
+	}
+	s.turn.Lock()
+	s.measureFree()
+	release, err := s.promise(b.charge(), limit)
+	s.turn.Unlock()
+	if err != nil {
+		return err
+	}
+	defer release()
+	turn, err := s.queue.Take(s.life, priority)
+	if err != nil {
+		return ErrClosed
+	}
+	defer turn.End()
+	var t *tail
+	if err = turn.Slice(0, func() (err error) { t, err = s.log.borrow(stream{b.slot(), w}); return err }); err == nil {
+		defer s.log.giveBack(t)
+		err = t.append(turn.Slice, s.space().free, b)
+	}
+	if turn.End(); errors.Is(err, context.Canceled) {
+		return ErrClosed
+	} else if err != nil {
+		s.fail(err)
+		return writeError(err)
+	}
+	return s.editIndex(x, func(c *change) error {
+		for i := range b.records {
+			index(c, i)
+		}
+		return nil
+	})
+}
+
+// encode makes a batch of each run of fragments that have the same slot.
+func encode(frags []Fragment) (batches []*batch, release func(), err error) {
+	size := 0
+	for i := range frags {
+		if err := frags[i].check(); err != nil {
+			return nil, nil, err
+		}
+		size += frags[i].size()
+	}
+	all := buffer.Get(size)
+	free := all
+	for i := range frags {
+		if i == 0 || frags[i].Slot != frags[i-1].Slot {
+			batches = append(batches, &batch{bytes: free[:0]})
+		}
+		b, r := batches[len(batches)-1], appendRecord(free[:0], &frags[i])
+		b.bytes, b.records, free = b.bytes[:len(b.bytes)+len(r)], append(b.records, r), free[len(r):]
+	}
+	return batches, func() { buffer.Put(all) }, nil
+}
+
+func (b *batch) slot() volume.Slot { return b.records[0].key().slot() }
+func (b *batch) charge() int64     { return int64(len(b.bytes) + indexBytesPerFragment*len(b.records)) }
+
+func (s *Store) number(b *batch) {
+	for _, r := range b.records {
+		r.setSerial(serial(s.serial.Add(1)))
+	}
 }
 
 // Seal durably refuses writes to the volume under epochs before e. When it returns, each such write
@@ -26,7 +123,7 @@ func (s *Store) Seal(v volume.ID, e volume.Epoch) error {
 	if s.seals.get(v).saved >= e {
 		return nil
 	}
-	return s.submit(request{seal: &seal{volume: v, epoch: e}})
+	return s.withIndex(func(*index) error { return s.submit(request{seal: &seal{volume: v, epoch: e}}) })
 }
 
 // Delete removes fragments, if they are there. Their space comes back within seconds. Until then a
@@ -45,18 +142,21 @@ func (s *Store) Delete(slot volume.Slot, ids ...stripe.ID) error {
 // DropSlot deletes all of a slot, unless its volume was sealed at a later epoch than e. The seal stays.
 func (s *Store) DropSlot(slot volume.Slot, e volume.Epoch) error {
 	return s.edit(func(c *change) error {
-		err := s.checkSeal(slot.Volume, e)
-		if err != nil {
+		if err := s.checkSeal(slot.Volume, e); err != nil {
 			return err
 		}
-		for k, p := range c.x.fragments(keyOf(slot, stripe.ID{}), keyOf(slot, lastStripe), &err) {
-			c.remove(k, p)
-		}
-		return err
+		return c.removeWhere(slot, func(key, place) bool { return true })
 	})
 }
 
-const anyEpoch = ^volume.Epoch(0)
+func (c *change) removeWhere(slot volume.Slot, which func(key, place) bool) (err error) {
+	for k, p := range c.x.fragments(keyOf(slot, stripe.ID{}), keyOf(slot, lastStripe), &err) {
+		if which(k, p) {
+			c.remove(k, p)
+		}
+	}
+	return err
+}
 
 var lastStripe = stripe.ID(bytes.Repeat([]byte{0xff}, len(stripe.ID{})))
 
@@ -69,59 +169,53 @@ func (s *Store) checkSeal(v volume.ID, e volume.Epoch) error {
 
 // edit makes a change to the index, in a turn of its own.
 func (s *Store) edit(fn func(*change) error) error {
-	defer s.wakeJanitor()
 	return s.withIndex(func(x *index) error { return s.editIndex(x, fn) })
 }
 
 func (s *Store) editIndex(x *index, fn func(*change) error) error {
-	defer s.takeTurn()()
-	return x.edit(fn)
+	s.turn.Lock()
+	defer s.turn.Unlock()
+	return s.editInTurn(x, fn)
 }
 
-// A request is fragments to store, or a seal.
+func (s *Store) editInTurn(x *index, fn func(*change) error) error {
+	garbage := x.progress.nextGarbage
+	err := x.edit(fn)
+	if x.progress.nextGarbage != garbage {
+		s.wakeJanitor()
+	}
+	return err
+}
+
+// A request is a client's fragments, or a seal.
 type request struct {
-	records []record
+	batches []*batch
 	epoch   volume.Epoch
-	limit   limit
 	seal    *seal
 
 	err  error
 	done chan struct{}
 }
 
-func (s *Store) store(r request, frags []Fragment) error {
-	if len(frags) == 0 {
-		return nil
-	}
-	r.records = make([]record, len(frags))
-	for i := range frags {
-		if err := frags[i].check(); err != nil {
-			return err
-		}
-		r.records[i] = record{head: headOf(&frags[i]), data: frags[i].Data}
-	}
-	return s.withIndex(func(*index) error { return s.submit(r) })
-}
-
 // submit is group commit without a goroutine of its own: whoever gets the turn serves all who wait.
 func (s *Store) submit(r request) error {
 	r.done = make(chan struct{})
 	s.mu.Lock()
-	s.queue = append(s.queue, &r)
+	s.requests = append(s.requests, &r)
 	s.mu.Unlock()
 	select {
 	case <-r.done:
 	case s.turn <- struct{}{}:
-		s.serveQueue()
-		<-s.turn
+		s.serveRequests()
+		s.turn.Unlock()
 	}
 	return r.err
 }
 
-func (s *Store) serveQueue() {
+func (s *Store) serveRequests() {
 	s.mu.Lock()
-	group := s.queue
-	s.queue = nil
+	group := s.requests
+	s.requests = nil
 	s.mu.Unlock()
 	var writes, seals []*request
 	for _, r := range group {
@@ -143,60 +237,79 @@ func (s *Store) commitWrites(group []*request) {
 	if len(group) == 0 {
 		return
 	}
-	var records []record
+	s.measureFree()
+	bySlot := map[volume.Slot][]*batch{}
 	var admitted []*request
-	space, unwritable := s.space(), s.writable()
 	for _, r := range group {
-		if r.err = s.admit(r, &space, unwritable); r.err == nil {
-			records, admitted = append(records, r.records...), append(admitted, r)
+		var size int64
+		for _, b := range r.batches {
+			size, r.err = size+b.charge(), cmp.Or(r.err, s.checkSeal(b.slot().Volume, r.epoch))
 		}
+		if r.err != nil {
+			continue
+		}
+		var release func()
+		if release, r.err = s.promise(size, clientLimit); r.err != nil {
+			continue
+		}
+		defer release()
+		for _, b := range r.batches {
+			s.number(b)
+			bySlot[b.slot()] = append(bySlot[b.slot()], b)
+		}
+		admitted = append(admitted, r)
 	}
-	err := s.commit(s.index.Load(), records)
+	err := s.commit(s.index.Load(), bySlot)
 	for _, r := range admitted {
 		r.err = err
 	}
 }
 
-// admit charges the request to space, or says why it is refused.
-func (s *Store) admit(r *request, space *space, unwritable error) error {
-	var size int64
-	for i := range r.records {
-		if err := s.checkSeal(r.records[i].head.key().slot().Volume, r.epoch); err != nil {
-			return err
-		}
-		size += r.records[i].place().size() + indexBytesPerFragment
+// commit appends to all the slots at once, and indexes what became durable. It needs the turn.
+func (s *Store) commit(x *index, bySlot map[volume.Slot][]*batch) error {
+	if err := x.use(func() error { return nil }); err != nil {
+		return err
 	}
-	if unwritable != nil {
-		return unwritable
+	type outcome struct {
+		batches []*batch
+		tail    *tail
+		err     error
 	}
-	if room := space.room(r.limit); size > room {
-		s.refused.Store(size)
-		return fmt.Errorf("%w: %d bytes do not fit in %d", ErrFull, size, room)
+	outcomes, free := make([]outcome, 0, len(bySlot)), s.space().free
+	var appends sync.WaitGroup
+	for slot, batches := range bySlot {
+		outcomes = append(outcomes, outcome{batches: batches})
+		o := &outcomes[len(outcomes)-1]
+		appends.Go(func() {
+			if o.tail, o.err = s.log.borrow(stream{slot, clients}); o.err == nil {
+				o.err = o.tail.append(atOnce, free, batches...)
+			}
+		})
 	}
-	space.used, space.free = space.used+size, space.free-size
-	return nil
-}
-
-// commit appends records and indexes them. It needs the turn.
-func (s *Store) commit(x *index, records []record) error {
-	if len(records) == 0 {
-		return nil
-	}
-	garbage := x.progress.nextGarbage
-	err := x.edit(func(c *change) error {
-		if err := s.log.append(records); err != nil {
-			s.fail(err)
-			return writeError(err)
-		}
-		for i := range records {
-			c.put(records[i].head.key(), records[i].place())
+	appends.Wait()
+	var failure error
+	err := s.editInTurn(x, func(c *change) error {
+		for _, o := range outcomes {
+			if o.err != nil {
+				continue
+			}
+			for _, b := range o.batches {
+				for i, r := range b.records {
+					c.put(r.key(), b.places[i])
+				}
+			}
 		}
 		return nil
 	})
-	if x.progress.nextGarbage != garbage {
-		s.wakeJanitor()
+	for _, o := range outcomes {
+		if failure = cmp.Or(failure, o.err); o.tail != nil {
+			s.log.giveBack(o.tail)
+		}
 	}
-	return err
+	if failure != nil {
+		s.fail(failure)
+	}
+	return cmp.Or(writeError(failure), err)
 }
 
 func (s *Store) commitSeals(group []*request) {

@@ -47,7 +47,7 @@ func Take(ctx context.Context, sites []*topology.Site, via func(topology.SiteID)
 		state, err := protocol.PollNode.Call(ctx, via(n.Site), wire.Control, n, &protocol.NodePoll{})
 		mu.Lock()
 		defer mu.Unlock()
-		if err != nil {
+		if err != nil || state.Recovering {
 			c.Silent = append(c.Silent, n)
 			return
 		}

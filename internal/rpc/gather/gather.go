@@ -23,6 +23,9 @@ import (
 
 const maxRounds = 16
 
+// ErrPostponed is a frugal task's error for stripes that only a dearer plan could make just now.
+var ErrPostponed = errors.New("a helper is away, and doing without it would send more between sites")
+
 // secondChance is how much longer a helper gets when it has stalled before and is asked again.
 var secondChance = [...]time.Duration{pace.Foreground: 5 * time.Second, pace.Repair: time.Minute}
 
@@ -46,6 +49,7 @@ type Task struct {
 	Down      code.Set // asked only if there is no other way
 	Slow      code.Set // avoided by reads, and by repair where that sends no more across the links
 	ExtraWait time.Duration
+	Frugal    bool // no more may cross between sites because a helper failed or stalled
 }
 
 // Result is how a task went.
@@ -69,18 +73,18 @@ type run struct {
 	*Gatherer
 	Task
 	prices code.Prices
+	lost   code.Set   // what was unusable from the start
 	rows   [][][]byte // by cut: the rows of its group's sources in hand
 
 	mu     sync.Mutex // guards what follows, and the task's three sets
 	result Result
-	held   []*protocol.Pieces
 	cause  error
 }
 
 // Run fills the task's outputs.
 func (g *Gatherer) Run(ctx context.Context, t Task) Result {
 	n := len(t.Batch.Cuts)
-	r := &run{Gatherer: g, Task: t, prices: t.Volume.Prices(g.Cluster()), rows: make([][][]byte, n)}
+	r := &run{Gatherer: g, Task: t, lost: t.Unusable, prices: t.Volume.Prices(g.Cluster()), rows: make([][][]byte, n)}
 	r.Batch.Volume, r.Batch.Parts = t.Volume.ID, t.Volume.Code().Parts()
 	r.result = Result{Errs: make([]error, n), Lacks: make([]code.Set, n), Manifests: make([][]byte, n)}
 	all := group{cuts: make([]int, n)}
@@ -88,9 +92,6 @@ func (g *Gatherer) Run(ctx context.Context, t Task) Result {
 		all.cuts[i] = i
 	}
 	r.complete(ctx, all, maxRounds)
-	for _, p := range r.held {
-		p.Release()
-	}
 	return r.result
 }
 
@@ -106,7 +107,19 @@ func (r *run) complete(ctx context.Context, g group, rounds int) {
 		}
 		return
 	}
+	if half := len(g.cuts) / 2; half > 0 && !r.fits(plan, g) {
+		r.complete(ctx, group{g.cuts[:half], g.lacks, g.have}, rounds)
+		r.complete(ctx, group{g.cuts[half:], g.lacks, g.have}, rounds)
+		return
+	}
 	deliveries := make([]delivery, len(plan.Sources))
+	defer func() {
+		for _, d := range deliveries {
+			if d.pieces != nil {
+				d.pieces.Release()
+			}
+		}
+	}()
 	withManifests, down := r.manifestSource(plan.Sources, g), r.Down
 	var wg sync.WaitGroup
 	for i, source := range plan.Sources {
@@ -140,6 +153,23 @@ func (r *run) complete(ctx context.Context, g group, rounds int) {
 	}
 }
 
+// fits says whether a group's pieces can be fetched in one go. A batch was sized for its first plan, and
+// those pieces are still held if it needs a second.
+func (r *run) fits(plan *code.Plan, g group) bool {
+	row, room := 0, protocol.BatchBytes
+	for _, cut := range g.cuts {
+		row += int(r.Batch.Cuts[cut].Length)
+	}
+	if len(g.have) > 0 {
+		room = protocol.MaxPieceBytes
+	}
+	tooLarge := func(s *code.Source) bool {
+		largest, held := rowsOf(s)
+		return largest*row > protocol.MaxPieceBytes || held*row > protocol.BatchBytes
+	}
+	return Intake(plan, r.Volume.Index(r.Site))*float64(row*r.Batch.Parts) <= float64(room) && !slices.ContainsFunc(plan.Sources, tooLarge)
+}
+
 func join(groups []group, like group, cut int) []group {
 	i := slices.IndexFunc(groups, func(g group) bool { return g.lacks == like.lacks && slices.Equal(g.have, like.have) })
 	if i < 0 {
@@ -158,7 +188,14 @@ func (r *run) plan(g group) (*code.Plan, error) {
 	}
 	plan, err := r.Plan.AvoidSlow(without(r.Down), r.Slow, r.Batch.Class)
 	if err != nil && !r.Down.Empty() {
-		return r.Plan(without(code.Set{}))
+		plan, err = r.Plan(without(code.Set{}))
+	}
+	if r.Frugal && r.cause != nil {
+		s := without(code.Set{})
+		s.Unusable = r.lost.Union(g.lacks)
+		if patient, none := r.Plan(s); none == nil && (err != nil || plan.Cost.CrossSite > patient.Cost.CrossSite+1e-9) {
+			return nil, ErrPostponed
+		}
 	}
 	return plan, err
 }
@@ -183,8 +220,9 @@ func (r *run) manifestSource(sources []*code.Source, g group) int {
 
 // delivery is what one source gave for the cuts of a group.
 type delivery struct {
-	byCut [][]byte
-	lacks map[int]code.Set
+	pieces *protocol.Pieces
+	byCut  [][]byte
+	lacks  map[int]code.Set
 }
 
 // fetch asks one source. wasDown is what had been given up on when it was planned.
@@ -207,7 +245,7 @@ func (r *run) fetch(ctx context.Context, source *code.Source, cuts []int, manife
 	r.result.NearBytes += near
 	var d delivery
 	if err == nil {
-		r.held = append(r.held, pieces)
+		d.pieces = pieces
 		d.byCut, err = pieces.Split(&q.Batch, q.Source, source.Rows())
 	}
 	if err != nil {
@@ -217,7 +255,7 @@ func (r *run) fetch(ctx context.Context, source *code.Source, cuts []int, manife
 			r.Unusable = r.Unusable.Union(site)
 		}
 		r.Down = r.Down.Union(site)
-		return delivery{}
+		return delivery{pieces: d.pieces}
 	}
 	r.demote(among(helpers, pieces.Failed...), among(helpers, pieces.Stalled...))
 	for _, l := range pieces.Lacks {

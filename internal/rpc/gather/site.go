@@ -2,6 +2,7 @@ package gather
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -31,7 +32,11 @@ type Site struct {
 	timeouts [2][2]pace.Timeout // by class, and by whether the pieces are large
 }
 
-const largePieces = 256 << 10
+const (
+	largePieces = 256 << 10
+	// A run of repair queues behind others of its size, so the wait for it grows with its bytes.
+	runWaitPerByte = 4 * time.Microsecond
+)
 
 // NewSite returns a Site that reaches its nodes by help.
 func NewSite(help Help) *Site {
@@ -53,11 +58,20 @@ func Memory(q *protocol.SumRequest) (int, error) {
 	if len(q.Nodes) != len(source.Helpers) {
 		return 0, fmt.Errorf("%d nodes for %d helpers", len(q.Nodes), len(source.Helpers))
 	}
-	rows := source.Rows()
-	for _, h := range source.Helpers {
-		rows += h.Rows()
+	largest, held := rowsOf(source)
+	if held*q.Batch.RowBytes() > protocol.BatchBytes {
+		return 0, errors.New("a sum is too large")
 	}
-	return rows * q.Batch.RowBytes(), q.Batch.Validate(rows)
+	return held * q.Batch.RowBytes(), q.Batch.Validate(largest)
+}
+
+// rowsOf gives the most rows in any one read or message for a source, and those that its sum holds.
+func rowsOf(s *code.Source) (largest, held int) {
+	largest, held = s.Rows(), s.Rows()
+	for _, h := range s.Helpers {
+		largest, held = max(largest, h.Rows(), len(h.Parts)), held+h.Rows()
+	}
+	return largest, held
 }
 
 // Sum gives this site's part in a plan, and the bytes that its helpers sent for it.
@@ -120,7 +134,11 @@ func (s *Site) ask(ctx context.Context, q *protocol.SumRequest, i int, h *code.H
 	request.Batch.Manifests = q.Batch.Manifests && i == 0
 
 	usual := &s.timeouts[q.Batch.Class.Queue()][min(1, len(h.Parts)*q.Batch.RowBytes()/largePieces)]
-	limited, cancel := context.WithTimeout(ctx, usual.Limit()+q.ExtraWait)
+	limit := usual.Limit() + q.ExtraWait
+	if q.Batch.Class != pace.Foreground {
+		limit += runWaitPerByte * time.Duration(len(h.Parts)*q.Batch.RowBytes())
+	}
+	limited, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	start := time.Now()
 	pieces, err := s.help(limited, q.Nodes[i], request)

@@ -62,7 +62,6 @@ type NodeState struct {
 	Broken     string // why its disk cannot be written at all
 	Slots      []SlotUsage
 	Damage     Damage
-	DiskWait   time.Duration // for which its disk has held repair back, since it started
 	DiskTime   DiskTime
 	Stalled    time.Duration // for which the disk has had a call under way without finishing any
 	Recovering bool          // the index is being rebuilt: the node serves nothing, and Slots may be incomplete

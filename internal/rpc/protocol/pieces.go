@@ -18,7 +18,7 @@ import (
 
 // Bounds on one request for pieces.
 const (
-	MaxCuts       = 1024
+	MaxCuts       = 4096
 	MaxPieceBytes = 48 << 20
 	maxPartSize   = 16 << 20
 	maxParts      = 1 << 12

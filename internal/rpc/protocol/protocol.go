@@ -178,8 +178,12 @@ type SurveyAnswer struct {
 	Entries []stripe.Entry
 }
 
-// IntakeBytes is how many bytes of pieces a node holds for the batches that it leads. Further batches wait.
-const IntakeBytes = 72 << 20
+// A batch is one run of each helper's slot, and a disk that seeks needs long ones. So they are as large
+// as a node's memory allows.
+const (
+	BatchBytes  = 192 << 20 // of pieces for one batch
+	IntakeBytes = 256 << 20 // for all that a node works on at once; further batches wait
+)
 
 // RebuildRequest has a node make the wanted fragments of some stripes, and get each to its holder.
 type RebuildRequest struct {

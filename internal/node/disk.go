@@ -1,0 +1,61 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/node/queue"
+	"github.com/regrow-archive/regrow/internal/node/store"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+const (
+	probeEvery = time.Second
+	hungAfter  = 10 * time.Second // for the health endpoint; the healer has its own judgement
+	// indexPatience is how long a call waits for the index to be recovered. Rebuilding it takes hours.
+	indexPatience = 2 * time.Second
+)
+
+// priority is the place in the disk's queue of work that is not a client's.
+func priority(class pace.Class, margin int) queue.Priority {
+	if class == pace.Recode {
+		return queue.Priority{Class: queue.Recode}
+	}
+	return queue.Priority{Class: queue.Repair, Margin: margin}
+}
+
+// forHealer makes a short call on the healer's behalf. It waits for no turn, but the queue sees it, so
+// that a disk that hangs under it is noticed.
+func (n *node) forHealer(ctx context.Context, call func() error) error {
+	return n.disk.Do(ctx, queue.Repair, 0, call)
+}
+
+// probe gives an idle disk something to do, so that a node's health rests on completed calls to its disk.
+func (n *node) probe(ctx context.Context) {
+	for pace.Sleep(ctx, probeEvery) == nil {
+		idle := n.disk.State().Idle >= probeEvery
+		_ = n.disk.Do(ctx, queue.Upkeep, 0, func() error { n.store.Probe(idle); return nil }) // if it is refused, there are calls enough
+	}
+}
+
+// health is nil if the disk works.
+func (n *node) health() error {
+	if n.store.Recovering() {
+		return store.ErrRecovering
+	}
+	if stalled := n.disk.State().Stalled; stalled > hungAfter {
+		return fmt.Errorf("the disk has finished no call for %v", stalled.Round(time.Second))
+	}
+	return n.store.Usage().Failed
+}
+
+// describeDisk never waits for the disk.
+func (n *node) describeDisk(state *protocol.NodeState) {
+	s := n.disk.State()
+	state.Stalled, state.Recovering = s.Stalled, n.store.Recovering()
+	state.DiskTime = protocol.DiskTime{
+		Clients: s.Spent[queue.Client], Repair: s.Spent[queue.Repair], Upkeep: s.Spent[queue.Recode] + s.Spent[queue.Upkeep],
+	}
+}

@@ -1,0 +1,185 @@
+package queue
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const sliceTime = 10 * time.Millisecond
+
+// arm is a disk that serves one call at a time, in order of arrival.
+type arm chan struct{}
+
+func (a arm) takes(d time.Duration) func() error {
+	return func() error {
+		a <- struct{}{}
+		time.Sleep(d)
+		<-a
+		return nil
+	}
+}
+
+// stream takes turns of sixteen slices until ctx ends.
+func stream(ctx context.Context, q *Queue, p Priority, slice func() error) {
+	for ctx.Err() == nil {
+		turn, err := q.Take(ctx, p)
+		for i := 0; err == nil && i < 16; i++ {
+			err = turn.Slice(SliceBytes, slice)
+		}
+		turn.End()
+	}
+}
+
+// run keeps the loops going for a virtual time, and gives each class's share of it.
+func run(q *Queue, d time.Duration, loops ...func(context.Context)) (shares [classes]float64) {
+	ctx, cancel := context.WithTimeout(context.Background(), d)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, loop := range loops {
+		wg.Go(func() { loop(ctx) })
+	}
+	wg.Wait()
+	for class, spent := range q.State().Spent {
+		shares[class] = spent.Seconds() / d.Seconds()
+	}
+	return shares
+}
+
+func TestAClientWaitsForOneSliceAtMostAndRepairGetsAllTheRest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, disk := New(0), make(arm, 1)
+		repair := func(ctx context.Context) { stream(ctx, q, Priority{Class: Repair}, disk.takes(sliceTime)) }
+		var longest time.Duration
+		shares := run(q, time.Minute, repair, repair, repair, func(ctx context.Context) {
+			for ; ctx.Err() == nil; time.Sleep(37 * time.Millisecond) {
+				start := time.Now()
+				_ = q.Do(ctx, Client, 0, func() error { return errors.Join(disk.takes(8*time.Millisecond)(), disk.takes(8*time.Millisecond)()) })
+				longest = max(longest, time.Since(start)-16*time.Millisecond)
+			}
+		})
+		if longest > sliceTime || shares[Client] < 0.2 || shares[Client]+shares[Repair] < 0.99 {
+			t.Errorf("a client waited for %v, and the shares are %.2f", longest, shares)
+		}
+	})
+}
+
+func TestNobodyStarves(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		clients int
+		least   [classes]float64
+	}{
+		{"under repair", 0, [classes]float64{Repair: 0.9, Recode: 0.04, Upkeep: 0.008}},
+		{"under clients", 2, [classes]float64{Client: 0.9, Repair: 0.05, Recode: 0.002, Upkeep: 0.0005}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			q, disk := New(0), make(arm, 1)
+			var loops []func(context.Context)
+			for _, class := range []Class{Repair, Repair, Recode, Upkeep} {
+				loops = append(loops, func(ctx context.Context) { stream(ctx, q, Priority{Class: class}, disk.takes(sliceTime)) })
+			}
+			for range c.clients {
+				loops = append(loops, func(ctx context.Context) {
+					for ctx.Err() == nil {
+						_ = q.Do(ctx, Client, 0, disk.takes(sliceTime))
+					}
+				})
+			}
+			shares := run(q, 10*time.Minute, loops...)
+			for class, least := range c.least {
+				if shares[class] < least {
+					t.Errorf("%s, the shares are %.3f, and should be at least %.3f", c.name, shares, c.least)
+				}
+			}
+		})
+	}
+}
+
+func TestTurnsGoByClassThenMarginThenArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := New(0)
+		first, _ := q.Take(t.Context(), Priority{Class: Repair})
+		var order []int
+		for i, p := range []Priority{{Class: Upkeep}, {Repair, 9}, {Class: Recode}, {Repair, 8}, Install, {Repair, 8}} {
+			go func() {
+				turn, _ := q.Take(t.Context(), p)
+				order = append(order, i)
+				turn.End()
+			}()
+			synctest.Wait()
+		}
+		first.End()
+		synctest.Wait()
+		if want := []int{4, 3, 5, 1, 2, 0}; !slices.Equal(order, want) {
+			t.Errorf("served in the order %v, want %v", order, want)
+		}
+	})
+}
+
+func TestRepairBreaksOffTheScrubAtTheNextSlice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, disk := New(0), make(arm, 1)
+		run(q, time.Second, func(ctx context.Context) { stream(ctx, q, Priority{Class: Upkeep}, disk.takes(sliceTime)) },
+			func(ctx context.Context) {
+				time.Sleep(sliceTime / 2)
+				start := time.Now()
+				turn, _ := q.Take(ctx, Priority{Class: Repair})
+				if turn.End(); time.Since(start) > sliceTime {
+					t.Errorf("repair waited for %v", time.Since(start))
+				}
+			})
+	})
+}
+
+func TestAWaitThatIsGivenUpHoldsNobodyUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := New(0)
+		first, _ := q.Take(t.Context(), Install)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := q.Take(ctx, Install); err == nil {
+			t.Fatal("two turns at once")
+		}
+		first.End()
+		if _, err := q.Take(t.Context(), Priority{Class: Upkeep}); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestAHungDiskIsToldFromABusyOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, disk := New(0), make(arm, 1)
+		for range maxCalls {
+			go q.Do(t.Context(), Client, 0, disk.takes(sliceTime))
+		}
+		synctest.Wait()
+		if err := q.Do(t.Context(), Client, 0, nil); !errors.Is(err, ErrBusy) {
+			t.Errorf("one call too many: %v", err)
+		}
+		time.Sleep(5 * time.Second)
+		if stalled := q.State().Stalled; stalled > sliceTime {
+			t.Errorf("a disk with a long queue has stalled for %v", stalled)
+		}
+		time.Sleep(time.Minute)
+
+		hung := make(chan struct{})
+		defer close(hung)
+		go q.Do(t.Context(), Client, 0, func() error { <-hung; return nil })
+		time.Sleep(5 * time.Second)
+		_ = q.Do(t.Context(), Client, 0, func() error { return nil }) // from the page cache
+		if stalled := q.State().Stalled; stalled != 5*time.Second {
+			t.Errorf("a hung disk has stalled for %v", stalled)
+		}
+		time.Sleep(stuckAfter)
+		_ = q.Do(t.Context(), Client, 0, disk.takes(sliceTime))
+		if stalled := q.State().Stalled; stalled < 5*time.Second {
+			t.Errorf("with one call stuck for good, the disk has stalled for %v", stalled)
+		}
+	})
+}
