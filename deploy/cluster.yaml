@@ -16,7 +16,7 @@ profile: local           # the code for new writes; `regrow plan` compares them 
 fragments_per_site: 10   # of each stripe; profile local adds two (default)
 
 repair_share: 0.5        # of each link's rate, until `regrow budget` says otherwise (default)
-scrub_rate: 10MB         # what each node reads a second to find rot (default)
+# scrub_rate: 20MB       # what each node reads a second to find rot (default: the largest disk in 12 days)
 cache: 0                 # each gateway's part of its site's cache of other sites' data (default)
 
 timing:

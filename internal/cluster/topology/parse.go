@@ -81,7 +81,6 @@ func (p *parser) file(v value) {
 	c.Profile = v.get("profile").text("local")
 	c.PerSite = v.get("fragments_per_site").integer(10, 1, 64)
 	c.CacheBytes = amount[units.Size](v.get("cache"), 0)
-	c.ScrubRate = amount[units.Speed](v.get("scrub_rate"), 10e6)
 	share := v.get("repair_share")
 	if c.RepairShare = share.number(0.5); c.RepairShare == 0 || c.RepairShare > 1 {
 		share.errorf("repair_share is %v; use a fraction of a link above 0 and up to 1, such as 0.5", c.RepairShare)
@@ -103,12 +102,22 @@ func (p *parser) file(v value) {
 	for _, s := range sites {
 		p.site(s)
 	}
+	c.ScrubRate = amount[units.Speed](v.get("scrub_rate"), c.usualScrubRate())
 	p.domains(v.get("domains"))
 	p.links(v.get("links"))
 	p.etcd(v.need("etcd", "{map: ..., catalog: [...]}"))
 	if !v.doc.failed() {
 		p.checkProfile(v.get("profile"), sites)
 	}
+}
+
+// usualScrubRate gets through the largest disk in twelve days, which leaves two for the heals that come first.
+func (c *Cluster) usualScrubRate() int64 {
+	rate := int64(1e6)
+	for _, p := range c.Processes() {
+		rate = max(rate, p.Capacity/(12*24*3600))
+	}
+	return rate
 }
 
 func (p *parser) site(v value) {
