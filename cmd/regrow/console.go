@@ -38,14 +38,14 @@ func (c *consoleCmd) Run(ctx context.Context) error {
 		return err
 	}
 	o := console.Options{Cluster: file.Cluster().Name, Log: log}
-	if o.AccessKey, o.SecretKey, err = pki.RootKey(c.path()); err != nil {
+	if o.Login, err = pki.Login(c.path()); err != nil {
 		return err
 	}
-	identity, err := pki.Load(c.path(), string(topology.Admin))
+	identity, err := pki.Load(c.path(), string(topology.Console))
 	if err != nil {
 		return err
 	}
-	client, err := admin.Open(c.path())
+	client, err := admin.OpenAs(c.path(), topology.Console)
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func (c *consoleCmd) Run(ctx context.Context) error {
 	// Half the page's interval, so that a page that asks on time never gets the same answer twice.
 	o.Latest = monitor.New(ctx, func(ctx context.Context) (*report.Status, error) { return client.Status(ctx, true) }, pollEvery/2).Latest
 
-	m := metrics.New(metrics.Owner{Cluster: o.Cluster, Name: "console", Role: topology.Admin, Expiry: identity.Expiry})
+	m := metrics.New(metrics.Owner{Cluster: o.Cluster, Name: "console", Role: topology.Console, Expiry: identity.Expiry})
 	m.SetHealth(func() error { return nil }) // whether the cluster answers is regrow_cluster_up
 	m.Cluster(o.Cluster, o.Latest)
 	m.Targets(file.Cluster)

@@ -25,17 +25,18 @@ const (
 // clientPort stands between clients and etcd's own gRPC services.
 type clientPort struct {
 	run     *run
+	access  access
 	barrier *barrier
 	closing context.Context
 }
 
 // serveClients serves until stop is called, which lets the calls under way finish.
-func serveClients(r *run, listener net.Listener, config *tls.Config) (stop func()) {
+func serveClients(r *run, listener net.Listener, config *tls.Config, a access) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	closing, refuse := context.WithCancel(ctx)
-	port := &clientPort{run: r, closing: closing}
+	port := &clientPort{run: r, access: a, closing: closing}
 	port.barrier = newBarrier(ctx, r.untilNewLeader(r.readIndex), r.untilNewLeader(r.commitNothing))
-	server := v3rpc.Server(r.EtcdServer, config, port.call, grpc.ChainStreamInterceptor(port.endWithPort),
+	server := v3rpc.Server(r.EtcdServer, config, port.call, grpc.ChainStreamInterceptor(a.checkStream, port.endWithPort),
 		grpc.InitialWindowSize(grpcWindow), grpc.InitialConnWindowSize(grpcWindow),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingEvery / 2}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
@@ -78,6 +79,9 @@ func (s streamUntil) SendMsg(m any) error {
 }
 
 func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if err := p.access.check(ctx, req); err != nil {
+		return nil, err
+	}
 	switch kindOf(req) {
 	case linearizableRead:
 		if p.run.Lead() == 0 {

@@ -64,12 +64,14 @@ func Connect(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *p
 	}
 	client := clientv3.NewCtxClient(context.Background())
 	conn := newRouter(client.Ctx(), g.Name, endpoints, log)
-	prefix := c.Name + "/" + g.Name + "/"
+	prefix := namespaceOf(c, g)
 	client.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(conn), client), prefix)
 	client.Watcher = namespace.NewWatcher(clientv3.NewWatchFromWatchClient(pb.NewWatchClient(conn), client), prefix)
 	client.Lease = namespace.NewLease(clientv3.NewLeaseFromLeaseClient(pb.NewLeaseClient(conn), client, pingEvery), prefix)
 	return &Conn{client, conn, len(g.Endpoints) > 0}, nil
 }
+
+func namespaceOf(c *topology.Cluster, g *topology.Group) string { return c.Name + "/" + g.Name + "/" }
 
 // endpointsOf makes idle connections, in random order so that a site's clients spread over its members.
 func endpointsOf(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity) ([]*endpoint, error) {

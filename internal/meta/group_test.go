@@ -102,7 +102,7 @@ func runUnguarded(ctx context.Context, c Config) error {
 		return err
 	}
 	go m.peerServer().Serve(m.tls.listenToPeers(peers))
-	serveClients(run, clients, m.tls.server())
+	serveClients(run, clients, m.tls.server(), access{})
 	<-ctx.Done()
 	return nil
 }

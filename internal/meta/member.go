@@ -6,7 +6,7 @@
 //   - The peer port is always open, to the group's other members alone. It carries the guard's questions,
 //     and Raft for the peers that the member trusts.
 //   - The client port is open only while the member is a voter that has caught up since it started, and
-//     whose database has been compared with its peers'.
+//     whose database has been compared with its peers'. It keeps healers from some of the keys.
 //
 // A process runs one member: etcd publishes its Raft status, and reads its proxy, once for each process.
 package meta
@@ -36,6 +36,7 @@ type Config struct {
 	Identity *pki.Identity
 	Dir      string
 	Listen   func(addr string) (net.Listener, error)
+	Healers  Restrictions
 	Log      *slog.Logger
 
 	SetHealth func(check func() error) // optional: is told how to check that the member serves

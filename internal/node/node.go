@@ -116,6 +116,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	protocol.Free.Handle(server, n.free)
 	protocol.Ping.Handle(server, func(_ context.Context, q *wire.Empty) (*wire.Empty, error) { return q, nil })
 	protocol.PollNode.Handle(server, n.poll)
+	protocol.Census.Handle(server, n.census)
 
 	ctx, cancel := context.WithCancel(ctx)
 	var wg sync.WaitGroup
@@ -246,18 +247,30 @@ func (n *node) poll(_ context.Context, q *protocol.NodePoll) (*protocol.NodeStat
 	if usage.Failed != nil {
 		state.Broken = usage.Failed.Error()
 	}
-	state.Stamp = n.Cluster().Stamp().Digest()
 	n.describeDisk(state)
 	state.Meter = protocol.ReadMeter(n.boot, &n.totals, q.Receipt)
-	for _, s := range n.store.Slots() {
-		state.Slots = append(state.Slots, protocol.SlotUsage{Slot: s.Slot, Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest})
-	}
+	state.Slots = n.slots()
 	n.damaged(n.store.Damaged()...)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	maps.DeleteFunc(n.damage, func(v volume.ID, find uint64) bool { return q.Mended[v] == find })
 	state.Damage = maps.Clone(n.damage)
 	return state, nil
+}
+
+func (n *node) slots() (slots []protocol.SlotUsage) {
+	for _, s := range n.store.Slots() {
+		slots = append(slots, protocol.SlotUsage{Slot: s.Slot, Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest})
+	}
+	return slots
+}
+
+func (n *node) census(context.Context, *wire.Empty) (*protocol.Holdings, error) {
+	var state protocol.NodeState
+	if n.describeDisk(&state); state.Recovering {
+		return nil, errors.New("the index is being rebuilt, so the slots are not all known")
+	}
+	return &protocol.Holdings{Stamp: n.Cluster().Stamp().Digest(), Slots: n.slots()}, nil
 }
 
 // damaged has the healer told, until it has mended them, that slots have lost fragments.

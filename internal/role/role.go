@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -94,8 +95,16 @@ func (p *Process) serve(ctx context.Context) error {
 	}
 	return meta.Run(ctx, meta.Config{
 		Cluster: p.Cluster(), Self: p.Self, Identity: p.Identity, Dir: p.Dir, Listen: p.Listen, Log: p.Log,
-		SetHealth: p.Metrics.SetHealth,
+		Healers: p.restrictions(), SetHealth: p.Metrics.SetHealth,
 	})
+}
+
+// restrictions are what this etcd member keeps healers from.
+func (p *Process) restrictions() meta.Restrictions {
+	if slices.ContainsFunc(p.Cluster().Groups[0].Members, func(m *topology.Process) bool { return m.Name == p.Name }) {
+		return meta.Restrictions{ReadOnly: clustermap.OperatorPrefixes()}
+	}
+	return meta.Restrictions{ReadOnly: catalog.ClientPrefixes(), Secret: catalog.SecretPrefixes()}
 }
 
 func (p *Process) node(ctx context.Context) error {

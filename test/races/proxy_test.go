@@ -41,6 +41,7 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener) {
 	pass(x, protocol.Free)
 	pass(x, protocol.Ping)
 	pass(x, protocol.PollNode)
+	pass(x, protocol.Census)
 	pass(x, protocol.Spread)
 	pass(x, protocol.Sum)
 	pass(x, protocol.Survey)

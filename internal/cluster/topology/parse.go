@@ -192,7 +192,7 @@ func (p *parser) processes(v value, role Role, site SiteID) []*Process {
 		q := &Process{Name: name.checkName(name.at(i)), Role: role, Site: site}
 		if line, taken := p.names[q.Name]; taken {
 			name.errorf("%s is already the name of a process on line %d; rename one", q.Name, line)
-		} else if q.Name == string(Admin) {
+		} else if q.Name == string(Admin) || q.Name == string(Console) {
 			name.errorf("the name %s is kept for operators; choose another", q.Name)
 		}
 		p.names[q.Name] = name.line

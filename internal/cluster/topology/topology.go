@@ -27,13 +27,14 @@ func NodeIDOf(name string) NodeID { return NodeID(crc32.ChecksumIEEE([]byte(name
 // Role is what a process does, and so what its certificate opens.
 type Role string
 
-// The roles. Admin is an operator's command, not a running process.
+// The roles. Admin is an operator's command, and Console may only look. Neither is listed in the cluster file.
 const (
 	Node    Role = "node"
 	Gateway Role = "gateway"
 	Healer  Role = "healer"
 	Meta    Role = "meta"
 	Admin   Role = "admin"
+	Console Role = "console"
 )
 
 // Cluster is a parsed and checked cluster file.

@@ -31,6 +31,12 @@ const (
 	uploadIDLen = 2 * blobLen
 )
 
+// ClientPrefixes hold the records that only clients and operators change.
+func ClientPrefixes() []string { return []string{objectSpace, bucketSpace, copySpace} }
+
+// SecretPrefixes hold the S3 secrets.
+func SecretPrefixes() []string { return []string{accessSpace} }
+
 // name joins a bucket and a key so that no other pair gives the same bytes.
 func name(bucket, key string) string {
 	return string(binary.AppendUvarint(nil, uint64(len(bucket)))) + bucket + key

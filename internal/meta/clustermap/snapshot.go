@@ -31,6 +31,9 @@ func drainKey(node topology.NodeID) string  { return fmt.Sprint("m/d/", node) }
 func totalsKey(site topology.SiteID) string { return fmt.Sprint("m/t/", site) }
 func budgetKey(l Link) string               { return fmt.Sprint("m/b/", l.From, "/", l.To) }
 
+// OperatorPrefixes hold the records that only operators change.
+func OperatorPrefixes() []string { return []string{"m/d/", "m/b/"} }
+
 // Standing is what a site's healer has concluded about a node.
 type Standing struct {
 	_    struct{} `cbor:",toarray"`

@@ -39,13 +39,16 @@ type Client struct {
 }
 
 // Open reads a cluster file and the admin certificate beside it. It connects to nothing yet.
-func Open(clusterFile string) (*Client, error) {
+func Open(clusterFile string) (*Client, error) { return OpenAs(clusterFile, topology.Admin) }
+
+// OpenAs is Open with the certificate of that role. The console's is good for Status alone.
+func OpenAs(clusterFile string, role topology.Role) (*Client, error) {
 	cluster, err := topology.Load(clusterFile)
 	if err != nil {
 		return nil, err
 	}
 	c := &Client{cluster: cluster}
-	if c.identity, err = pki.Load(clusterFile, "admin"); err != nil {
+	if c.identity, err = pki.Load(clusterFile, string(role)); err != nil {
 		return nil, err
 	}
 	turn := make(map[*topology.Process]int)

@@ -20,10 +20,10 @@ var assets embed.FS
 
 // Options configures a console.
 type Options struct {
-	Cluster              string // its name
-	AccessKey, SecretKey string // the login
-	Latest               func() monitor.Sample
-	Log                  *slog.Logger
+	Cluster string // its name
+	Login   func(access, secret string) bool
+	Latest  func() monitor.Sample
+	Log     *slog.Logger
 }
 
 type console struct {
@@ -37,7 +37,7 @@ func New(o Options) http.Handler {
 	c := &console{
 		Options: o,
 		pages:   template.Must(template.New("").Funcs(formats).ParseFS(assets, "assets/*.html")),
-		gate:    newGate(o.AccessKey, o.SecretKey),
+		gate:    newGate(),
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", c.home)
@@ -81,7 +81,7 @@ func (c *console) login(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	r.Body = http.MaxBytesReader(w, r.Body, 4096)
-	if !c.gate.fits(r.PostFormValue("access"), r.PostFormValue("secret")) {
+	if !c.Login(r.PostFormValue("access"), r.PostFormValue("secret")) {
 		c.Log.Warn("console login refused", "from", r.RemoteAddr)
 		c.render(w, http.StatusUnauthorized, "login", "That is not this cluster's root key.")
 		return

@@ -64,7 +64,7 @@ type visitor struct {
 
 func visit(sample monitor.Sample) *visitor {
 	return &visitor{addr: "192.0.2.1:1000", console: New(Options{
-		Cluster: "tidewater", AccessKey: access, SecretKey: secret, Log: slog.New(slog.DiscardHandler),
+		Cluster: "tidewater", Login: func(a, s string) bool { return a == access && s == secret }, Log: slog.New(slog.DiscardHandler),
 		Latest: func() monitor.Sample { return sample },
 	})}
 }

@@ -3,7 +3,6 @@ package console
 import (
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/subtle"
 	"net/http"
 	"net/netip"
 	"time"
@@ -28,13 +27,12 @@ func digestOf(secret string) digest { return sha256.Sum256([]byte(secret)) }
 
 // gate keeps the sessions, in memory: a restart signs everyone out.
 type gate struct {
-	access, secret digest
-	sessions       *lru.Cache[digest, time.Time] // when each ends
-	tries          *lru.Cache[netip.Prefix, *rate.Limiter]
+	sessions *lru.Cache[digest, time.Time] // when each ends
+	tries    *lru.Cache[netip.Prefix, *rate.Limiter]
 }
 
-func newGate(access, secret string) *gate {
-	g := &gate{access: digestOf(access), secret: digestOf(secret)}
+func newGate() *gate {
+	g := new(gate)
 	g.sessions, _ = lru.New[digest, time.Time](maxSessions) // fails only for a size below 1
 	g.tries, _ = lru.New[netip.Prefix, *rate.Limiter](maxAddresses)
 	return g
@@ -50,11 +48,6 @@ func (g *gate) mayTry(remote string) bool {
 		limiter = known
 	}
 	return limiter.Allow()
-}
-
-func (g *gate) fits(access, secret string) bool {
-	a, s := digestOf(access), digestOf(secret)
-	return secret != "" && subtle.ConstantTimeCompare(a[:], g.access[:])&subtle.ConstantTimeCompare(s[:], g.secret[:]) == 1
 }
 
 func (g *gate) open(w http.ResponseWriter, r *http.Request) {

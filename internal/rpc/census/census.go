@@ -44,10 +44,10 @@ func Take(ctx context.Context, sites []*topology.Site, via func(topology.SiteID)
 	poll := func(n *topology.Process) {
 		ctx, cancel := context.WithTimeout(ctx, pollLimit)
 		defer cancel()
-		state, err := protocol.PollNode.Call(ctx, via(n.Site), wire.Control, n, &protocol.NodePoll{})
+		state, err := protocol.Census.Call(ctx, via(n.Site), wire.Control, n, new(wire.Empty))
 		mu.Lock()
 		defer mu.Unlock()
-		if err != nil || state.Recovering {
+		if err != nil {
 			c.Silent = append(c.Silent, n)
 			return
 		}

@@ -5,8 +5,9 @@
 //	authority/{cluster,etcd,s3}.key   sign everything else; they stay with the operator
 //	trust/{cluster,etcd,s3}.crt       the three authorities; public
 //	identity/NAME/cluster.pem         a process's key and certificate for regrow's own ports
-//	identity/NAME/etcd.pem            the same for etcd; no storage node has one
+//	identity/NAME/etcd.pem            the same for etcd; no storage node has one, nor the console
 //	identity/NAME/s3.pem              the same for a gateway's HTTPS
+//	identity/console/login            a hash of the first S3 key, by which the console knows it
 //	root-key.json                     the first S3 key; gateways and operators only
 //
 // A machine needs trust/ and the identities of its own processes. A key and its certificate share a
@@ -65,7 +66,7 @@ type Identity struct {
 	sessions tls.ClientSessionCache
 }
 
-// Load reads the identity of the named process, or of operators if the name is "admin".
+// Load reads the identity of the named process, or of operators or the console if the name is "admin" or "console".
 // New connections use a renewed certificate as soon as it is in place.
 func Load(clusterFile, name string) (*Identity, error) {
 	f := folderOf(clusterFile)

@@ -44,6 +44,9 @@ func Init(clusterFile string, c *topology.Cluster, https bool) ([]Issued, error)
 	if err == nil && missing(f.rootKey()) {
 		err = f.createRootKey()
 	}
+	if err == nil {
+		err = writeLogin(clusterFile)
+	}
 	return issued, err
 }
 
@@ -66,7 +69,8 @@ func Renew(clusterFile string, c *topology.Cluster, window time.Duration) ([]Iss
 	var g errgroup.Group
 	g.SetLimit(parallelIssues)
 	now := time.Now()
-	for _, p := range append(c.Processes(), &topology.Process{Name: string(topology.Admin), Role: topology.Admin}) {
+	unlisted := func(r topology.Role) *topology.Process { return &topology.Process{Name: string(r), Role: r} }
+	for _, p := range append(c.Processes(), unlisted(topology.Admin), unlisted(topology.Console)) {
 		for _, a := range authorities {
 			path, want := f.pair(p.Name, a.purpose), templateFor(p, a.purpose, c.Domains, now)
 			if want != nil && a.due(path, want, now.Add(window)) {
@@ -104,7 +108,7 @@ func templateFor(p *topology.Process, use purpose, domains []string, now time.Ti
 	case use == forEtcd && p.Role == topology.Meta:
 		t.DNSNames = []string{p.Name}
 		addHosts(t, p.Addr, p.PeerAddr)
-	case use == forEtcd && p.Role != topology.Node:
+	case use == forEtcd && p.Role != topology.Node && p.Role != topology.Console:
 		t.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	case use == forS3 && p.Role == topology.Gateway:
 		t.ExtKeyUsage, t.KeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}, x509.KeyUsageDigitalSignature

@@ -157,7 +157,7 @@ func TestSecretsArePrivateAndNeverTheSame(t *testing.T) {
 		return nil
 	})
 	otherFile, _ := newCluster(t, "x", true)
-	if _, other, _ := RootKey(otherFile); secrets != 12 || len(secret) != 40 || other == secret {
+	if _, other, _ := RootKey(otherFile); secrets != 13 || len(secret) != 40 || other == secret {
 		t.Errorf("found %d secret files, and the keys %q and %q", secrets, secret, other)
 	}
 	issued := must(Init(file, c, true))

@@ -2,9 +2,14 @@ package pki
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
 const rootKeyVersion = 1
@@ -40,4 +45,33 @@ func RootKey(clusterFile string) (access, secret string, err error) {
 			path, rootKeyVersion)
 	}
 	return key.Access, key.Secret, nil
+}
+
+func (f folder) login() string {
+	return filepath.Join(string(f), "identity", string(topology.Console), "login")
+}
+
+// loginOf needs no salt and no slow hash, since the secret is 200 random bits.
+func loginOf(access, secret string) []byte {
+	return fmt.Appendf(nil, "sha256:%x\n", sha256.Sum256(fmt.Appendf(nil, "%q %q", access, secret)))
+}
+
+func writeLogin(clusterFile string) error {
+	access, secret, err := RootKey(clusterFile)
+	if err != nil {
+		return err
+	}
+	return write(folderOf(clusterFile).login(), loginOf(access, secret), secretMode)
+}
+
+// Login gives the console its test of the first S3 key. The key itself would let it delete everything.
+func Login(clusterFile string) (fits func(access, secret string) bool, err error) {
+	want, err := os.ReadFile(folderOf(clusterFile).login())
+	if err != nil {
+		return nil, fmt.Errorf("read the console's login: %w; run `regrow init` where the authority is kept, "+
+			"and copy pki/identity/console next to the cluster file", err)
+	}
+	return func(access, secret string) bool {
+		return subtle.ConstantTimeCompare(loginOf(access, secret), want) == 1
+	}, nil
 }

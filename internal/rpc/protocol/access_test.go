@@ -49,13 +49,14 @@ var doors = []door{
 	opensFor(Free, healer),
 	opensFor(Ping, healer),
 	opensFor(PollNode, healer, admin),
+	opensFor(Census, healer, farHealer, admin),
 	opensFor(Spread, gateway),
 	opensFor(Sum, gateway, node, admin),
 	opensFor(Blocks, gateway),
-	opensFor(Survey, healer),
-	opensFor(Probe, gateway, healer),
+	opensFor(Survey, healer, farHealer),
+	opensFor(Probe, gateway, healer, farHealer),
 	opensFor(PollGateway, healer),
-	opensFor(Status, admin),
+	opensFor(Status, admin, console),
 	opensFor(SiteStatus, gateway),
 }
 
@@ -96,7 +97,7 @@ func twoSites() *topology.Cluster {
 		Nodes:    slices.Concat(one("server", node, 0), one("node", node, 0), one("removed", node, 0)),
 		Gateways: slices.Concat(one("gateway", gateway, 0), one("demoted", gateway, 0)),
 		Healers:  one("healer", healer, 0),
-	}, {ID: 1, Nodes: one("far", node, 1)}}, Groups: []*topology.Group{{Members: one("meta", topology.Meta, 0)}}}).Index()
+	}, {ID: 1, Nodes: one("far", node, 1), Healers: one("far-healer", healer, 1)}}, Groups: []*topology.Group{{Members: one("meta", topology.Meta, 0)}}}).Index()
 }
 
 func certify(t *testing.T, c *topology.Cluster) (file string) {
@@ -134,7 +135,7 @@ func TestEachEndpointOpensForItsRolesAlone(t *testing.T) {
 	h := build(t)
 	for name, role := range map[string]topology.Role{
 		"node": node, "gateway": gateway, "healer": healer, "admin": admin, "meta": topology.Meta,
-		"far": "a node of another site", "removed": "no longer in the file", "demoted": "no longer a gateway",
+		"console": console, "far-healer": farHealer, "far": "a node of another site", "removed": "no longer in the file", "demoted": "no longer a gateway",
 	} {
 		client := wire.NewClient(func() *topology.Cluster { return h.cluster }, 0, identity(t, h.file, name))
 		defer client.Close()

@@ -56,7 +56,6 @@ type Stray struct {
 // NodeState is a node's answer to it.
 type NodeState struct {
 	Meter
-	Stamp      uint32 // the digest of its disk's topology.Stamp
 	Used, Room int64
 	Full       bool   // it refuses writes
 	Broken     string // why its disk cannot be written at all
@@ -71,6 +70,12 @@ type NodeState struct {
 type DiskTime struct {
 	_                       struct{}      `cbor:",toarray"`
 	Clients, Repair, Upkeep time.Duration // upkeep is the scrub, compaction and recoding
+}
+
+// Holdings is what a node has, for those who cannot ask the cluster map.
+type Holdings struct {
+	Stamp uint32 // the digest of its disk's topology.Stamp
+	Slots []SlotUsage
 }
 
 // SlotUsage is what a node has in one slot.

@@ -1,6 +1,7 @@
 // Package protocol lists every call that one process makes to another, and who may make it.
 //
-// Nodes never start a conversation outside their site, and can ask a gateway for nothing but pieces.
+// Nodes never start a conversation outside their site, and can ask a gateway for nothing but pieces. Only a site's own
+// healers can have anything erased in it, and the console can ask for nothing but the status.
 package protocol
 
 import (
@@ -21,6 +22,9 @@ const (
 	gateway = topology.Gateway
 	healer  = topology.Healer
 	admin   = topology.Admin
+	console = topology.Console
+
+	farHealer = wire.FarHealer
 )
 
 func endpoint[Q, A any](name string, callers ...topology.Role) wire.Endpoint[Q, A] {
@@ -38,6 +42,7 @@ var (
 	Free     = endpoint[FreeRequest, wire.Empty]("free", healer)
 	Ping     = endpoint[wire.Empty, wire.Empty]("ping", healer)
 	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
+	Census   = endpoint[wire.Empty, Holdings]("census", healer, farHealer, admin)
 )
 
 // What a gateway answers.
@@ -45,10 +50,10 @@ var (
 	Spread      = endpoint[SpreadRequest, Spreading]("spread", gateway)
 	Sum         = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
 	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
-	Survey      = endpoint[SurveyRequest, SurveyAnswer]("survey", healer)
-	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer)
+	Survey      = endpoint[SurveyRequest, SurveyAnswer]("survey", healer, farHealer)
+	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer, farHealer)
 	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
-	Status      = endpoint[StatusRequest, report.Status]("status", admin)
+	Status      = endpoint[StatusRequest, report.Status]("status", admin, console)
 )
 
 // SiteStatus is what a healer answers, while it leads.

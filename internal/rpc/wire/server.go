@@ -84,7 +84,7 @@ func Caller(ctx context.Context) string {
 func (s *Server) answer(ctx context.Context, name string, peer *tls.ConnectionState, size int64, c exchange) (refusal, err error) {
 	h := s.endpoints[name]
 	caller, role := pki.PeerOf(peer)
-	if !slices.Contains(h.callers, role) || !s.knows(caller, role) {
+	if !slices.Contains(h.callers, s.standing(caller, role)) {
 		return fmt.Errorf("this certificate may not call %s", name), nil
 	}
 	ctx = context.WithValue(ctx, callerKey{}, caller)
@@ -99,10 +99,20 @@ func (s *Server) answer(ctx context.Context, name string, peer *tls.ConnectionSt
 	return h.run(ctx, size, c)
 }
 
-// knows makes taking a process out of the cluster file revoke its certificate, and keeps nodes to their site.
-func (s *Server) knows(name string, role topology.Role) bool {
-	p := s.cluster().Process(name)
-	return role == topology.Admin || p != nil && p.Role == role && (role != topology.Node || p.Site == s.site)
+// FarHealer is the role, among an endpoint's callers, of a healer of another site than the server's.
+const FarHealer topology.Role = "healer of another site"
+
+// standing is the role that a certificate has here, if any. So taking a process out of the cluster file revokes its
+// certificate, and nodes and healers are kept to their site.
+func (s *Server) standing(name string, role topology.Role) topology.Role {
+	switch p := s.cluster().Process(name); {
+	case role == topology.Admin, role == topology.Console:
+	case p == nil, p.Role != role, p.Site != s.site && role == topology.Node:
+		return ""
+	case p.Site != s.site && role == topology.Healer:
+		return FarHealer
+	}
+	return role
 }
 
 // posted is a call that came over HTTP.

@@ -1,0 +1,111 @@
+package meta
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpccreds "google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+)
+
+// Restrictions are the prefixes of a group's keys that healers may not change, or not even read.
+type Restrictions struct{ ReadOnly, Secret []string }
+
+// access decides what a certificate may ask of a member. etcd's own users and roles would do the same, but they
+// live in the database, and a group that was erased would come back open to all.
+type access struct {
+	namespace string
+	healers   Restrictions
+}
+
+func (a access) check(ctx context.Context, request any) error {
+	var role topology.Role
+	if p, ok := peer.FromContext(ctx); ok {
+		if info, ok := p.AuthInfo.(grpccreds.TLSInfo); ok {
+			_, role = pki.PeerOf(&info.State)
+		}
+	}
+	if !a.allows(role, request) {
+		return status.Errorf(codes.PermissionDenied, "the certificate of a %s does not allow this request to etcd", role)
+	}
+	return nil
+}
+
+func (a access) allows(role topology.Role, request any) bool {
+	switch role {
+	case topology.Admin, topology.Gateway, topology.Meta:
+		return true
+	case topology.Healer:
+		return a.allowsHealer(request)
+	}
+	return false
+}
+
+func (a access) allowsHealer(request any) bool {
+	switch r := request.(type) {
+	case *pb.StatusRequest, *pb.LeaseGrantRequest, *pb.LeaseKeepAliveRequest, *pb.LeaseRevokeRequest:
+		return true
+	case *pb.RangeRequest:
+		return r == nil || a.mayRead(r.Key, r.RangeEnd)
+	case *pb.PutRequest:
+		return r == nil || a.mayWrite(r.Key, nil)
+	case *pb.DeleteRangeRequest:
+		return r == nil || a.mayWrite(r.Key, r.RangeEnd)
+	case *pb.WatchRequest:
+		w := r.GetCreateRequest()
+		return w == nil || a.mayRead(w.Key, w.RangeEnd)
+	case *pb.TxnRequest:
+		guessesSecret := func(c *pb.Compare) bool { return !a.mayRead(c.Key, c.RangeEnd) }
+		refused := func(op *pb.RequestOp) bool {
+			parts := []any{op.GetRequestRange(), op.GetRequestPut(), op.GetRequestDeleteRange(), op.GetRequestTxn()}
+			return slices.ContainsFunc(parts, func(part any) bool { return !a.allowsHealer(part) })
+		}
+		return !slices.ContainsFunc(r.GetCompare(), guessesSecret) &&
+			!slices.ContainsFunc(r.GetSuccess(), refused) && !slices.ContainsFunc(r.GetFailure(), refused)
+	}
+	return false // snapshots, compaction, alarms, membership
+}
+
+func (a access) mayRead(key, end []byte) bool { return !a.touches(a.healers.Secret, key, end) }
+
+func (a access) mayWrite(key, end []byte) bool {
+	return a.mayRead(key, end) && !a.touches(a.healers.ReadOnly, key, end)
+}
+
+// touches says whether one of etcd's ranges has a key under any of the prefixes.
+func (a access) touches(prefixes []string, key, end []byte) bool {
+	const noEnd = "\x00"
+	return slices.ContainsFunc(prefixes, func(prefix string) bool {
+		prefix = a.namespace + prefix
+		if len(end) == 0 {
+			return strings.HasPrefix(string(key), prefix)
+		}
+		return string(key) < clientv3.GetPrefixRangeEnd(prefix) && (string(end) > prefix || string(end) == noEnd)
+	})
+}
+
+// checkStream checks each request of a stream as it arrives.
+func (a access) checkStream(srv any, s grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	return handle(srv, checkedStream{s, a})
+}
+
+type checkedStream struct {
+	grpc.ServerStream
+	access access
+}
+
+func (s checkedStream) RecvMsg(request any) error {
+	if err := s.ServerStream.RecvMsg(request); err != nil {
+		return err
+	}
+	return s.access.check(s.Context(), request)
+}
