@@ -146,15 +146,10 @@ func TestEveryEtcdMemberIsErased(t *testing.T) {
 	if _, err := c.Try("backup", backup); err == nil {
 		t.Fatal("a good backup was replaced by one of nothing")
 	}
-	if _, err := c.Try("restore", backup); err == nil {
-		t.Fatal("the map was restored under running gateways")
-	}
 
-	c.Lab("kill", gatewaysAndHealers(c)...)
 	if r := restoreMetadata(c, backup); r.FromBackup == 0 || r.FromFragments == 0 || r.Uploads != 1 || r.Gone != 0 {
 		t.Fatalf("%+v", r)
 	}
-	c.Lab("start", gatewaysAndHealers(c)...)
 	restored := time.Now()
 	c.Healed()
 	c.Verify(c.Clients)

@@ -13,6 +13,7 @@ import (
 type bucketCmd struct {
 	List      bucketListCmd      `cmd:"" help:"List the buckets, and say which are write-once."`
 	WriteOnce bucketWriteOnceCmd `cmd:"" help:"Forbid overwrites and deletes in a bucket, for good."`
+	Confirm   bucketConfirmCmd   `cmd:"" help:"Allow overwrites and deletes again after a restore."`
 }
 
 func (*bucketCmd) Help() string {
@@ -31,13 +32,18 @@ func (c *bucketListCmd) Run(ctx context.Context) error {
 		}
 		rows := make([]map[string]any, len(buckets))
 		for i, b := range buckets {
-			rows[i] = map[string]any{"name": b.Name, "created": b.Created, "write_once": b.WriteOnce}
+			rows[i] = map[string]any{"name": b.Name, "created": b.Created, "write_once": b.WriteOnce, "unconfirmed": b.Unconfirmed}
 		}
 		return c.print(map[string]any{"buckets": rows}, func(w io.Writer) {
 			fmt.Fprintln(w, "BUCKET\tCREATED\tOVERWRITES AND DELETES")
-			rule := map[bool]string{false: "allowed", true: "forbidden"}
 			for _, b := range buckets {
-				fmt.Fprintf(w, "%s\t%s\t%s\n", b.Name, b.Created.Format(time.DateOnly), rule[b.WriteOnce])
+				rule := "allowed"
+				if b.WriteOnce {
+					rule = "forbidden"
+				} else if b.Unconfirmed {
+					rule = "forbidden until `regrow bucket confirm`"
+				}
+				fmt.Fprintf(w, "%s\t%s\t%s\n", b.Name, b.Created.Format(time.DateOnly), rule)
 			}
 		})
 	})
@@ -57,6 +63,9 @@ func (c *bucketWriteOnceCmd) Run(ctx context.Context) error {
 		if err := cat.SetWriteOnce(ctx, c.Bucket); errors.Is(err, catalog.ErrNoSuchBucket) {
 			return fmt.Errorf("there is no bucket %s; make it first, as with `aws s3 mb s3://%[1]s`", c.Bucket)
 		} else if err != nil {
+			return err
+		}
+		if err := c.witness(ctx, cat); err != nil {
 			return err
 		}
 		return c.print(map[string]any{"name": c.Bucket, "write_once": true}, func(w io.Writer) {

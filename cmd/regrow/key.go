@@ -16,9 +16,10 @@ import (
 )
 
 type keyCmd struct {
-	Create keyCreateCmd `cmd:"" help:"Make an S3 key for some buckets."`
-	List   keyListCmd   `cmd:"" help:"List the S3 keys, without their secrets."`
-	Revoke keyRevokeCmd `cmd:"" help:"End an S3 key, and the URLs that it signed."`
+	Create  keyCreateCmd  `cmd:"" help:"Make an S3 key for some buckets."`
+	List    keyListCmd    `cmd:"" help:"List the S3 keys, without their secrets."`
+	Revoke  keyRevokeCmd  `cmd:"" help:"End an S3 key, and the URLs that it signed."`
+	Confirm keyConfirmCmd `cmd:"" help:"Let S3 keys work again after a restore."`
 }
 
 func (*keyCmd) Help() string {
@@ -35,16 +36,17 @@ func (f clusterFlags) withCatalog(run func(*catalog.Catalog) error) error {
 
 // keyInfo is a key as it is printed.
 type keyInfo struct {
-	AccessKey string    `json:"access_key"`
-	SecretKey string    `json:"secret_key,omitempty"`
-	Read      []string  `json:"read_only"`
-	Write     []string  `json:"read_write"`
-	Note      string    `json:"note"`
-	Created   time.Time `json:"created"`
+	AccessKey   string    `json:"access_key"`
+	SecretKey   string    `json:"secret_key,omitempty"`
+	Read        []string  `json:"read_only"`
+	Write       []string  `json:"read_write"`
+	Note        string    `json:"note"`
+	Created     time.Time `json:"created"`
+	Unconfirmed bool      `json:"unconfirmed"` // since a restore, and so it opens nothing
 }
 
 func describeKey(k *catalog.AccessKey) keyInfo {
-	info := keyInfo{AccessKey: k.ID, Read: []string{}, Write: []string{}, Note: k.Note, Created: k.Created}
+	info := keyInfo{AccessKey: k.ID, Read: []string{}, Write: []string{}, Note: k.Note, Created: k.Created, Unconfirmed: k.Unconfirmed}
 	for _, bucket := range slices.Sorted(maps.Keys(k.Grants)) {
 		switch k.Grants[bucket] {
 		case catalog.ReadOnly:
@@ -121,9 +123,10 @@ func (c *keyListCmd) Run(ctx context.Context) error {
 			infos[i] = describeKey(k)
 		}
 		return c.print(map[string]any{"keys": infos}, func(w io.Writer) {
-			fmt.Fprintln(w, "KEY\tREAD-ONLY\tREAD-WRITE\tCREATED\tNOTE")
+			fmt.Fprintln(w, "KEY\tSTATE\tREAD-ONLY\tREAD-WRITE\tCREATED\tNOTE")
+			state := map[bool]string{false: "works", true: "unconfirmed"}
 			for _, k := range infos {
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", k.AccessKey,
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", k.AccessKey, state[k.Unconfirmed],
 					strings.Join(k.Read, ","), strings.Join(k.Write, ","), k.Created.Format(time.DateOnly), k.Note)
 			}
 		})
@@ -142,6 +145,9 @@ func (c *keyRevokeCmd) Run(ctx context.Context) error {
 		if err := cat.RevokeAccessKey(ctx, c.Key); errors.Is(err, catalog.ErrNoSuchAccessKey) {
 			return fmt.Errorf("there is no key %s; `regrow key list` shows those that can be revoked", c.Key)
 		} else if err != nil {
+			return err
+		}
+		if err := c.witness(ctx, cat); err != nil {
 			return err
 		}
 		return c.print(map[string]any{"revoked": c.Key}, func(w io.Writer) {

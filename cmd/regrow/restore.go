@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
@@ -12,17 +13,18 @@ import (
 )
 
 type restoreCmd struct {
-	File       string `arg:"" optional:"" help:"The latest file from 'regrow backup'." type:"existingfile"`
-	NoBackup   bool   `help:"There is no backup: read every stripe instead."`
-	DryRun     bool   `help:"Report what would be restored, and change nothing."`
-	AcceptLoss bool   `help:"Go on although some data may be on nodes that do not answer. If they return, it is freed."`
+	File       string   `arg:"" optional:"" help:"The latest file from 'regrow backup'." type:"existingfile"`
+	NoBackup   bool     `help:"There is no backup: read every stripe instead."`
+	Group      []string `help:"Also merge into these etcd groups, although they do not seem to be behind." placeholder:"NAME"`
+	DryRun     bool     `help:"Report what would be restored, and change nothing."`
+	AcceptLoss bool     `help:"Go on although some data may be on nodes that do not answer. If they return, it is freed."`
 	clusterFlags
 }
 
 func (*restoreCmd) Help() string {
-	return "Fills the etcd groups that are empty, and leaves the others alone. Start the nodes and the empty " +
-		"members first. If the cluster map was lost, stop the gateways and healers until this is done. " +
-		"Objects written since the backup are read from the fragments. See docs/recovery.md for the limits.\n\n" +
+	return "Fills the etcd groups that are empty, merges into those that have gone back in time, and leaves the others " +
+		"alone. The nodes and the members must be running, and gateways and healers may be. Objects that neither " +
+		"the group nor the backup has are read from the fragments. See docs/recovery.md for the limits.\n\n" +
 		example("regrow restore /backups/regrow-2027-01-04 --dry-run", "regrow restore /backups/regrow-2027-01-04")
 }
 
@@ -33,7 +35,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	var r *recovery.Report
 	err := c.withMetadata(ctx, func(cluster recovery.Cluster, progress recovery.Progress) (err error) {
 		r, err = recovery.Restore(ctx, cluster, recovery.Options{
-			Backup: c.File, DryRun: c.DryRun, AcceptLoss: c.AcceptLoss, Progress: progress,
+			Backup: c.File, Merge: c.Group, DryRun: c.DryRun, AcceptLoss: c.AcceptLoss, Progress: progress,
 		})
 		return err
 	})
@@ -48,17 +50,18 @@ func (c *restoreCmd) describe(w io.Writer, r *recovery.Report) {
 	if c.DryRun {
 		verb = "Would restore"
 	}
-	fmt.Fprintf(w, "%s %s:\n", verb, strings.Join(r.LostGroups, ", "))
+	fmt.Fprintf(w, "%s %s:\n", verb, strings.Join(slices.Concat(r.LostGroups, r.MergedGroups), ", "))
 	for _, row := range []struct {
 		count int
 		what  string
 	}{
 		{r.Volumes, "volumes found on the nodes"},
+		{r.Kept, "objects that the groups still had"},
 		{r.FromBackup, "objects from the backup"},
 		{r.FromFragments, "objects from the fragments, for which " + units.Bytes(r.ReadBytes) + " was read"},
 		{r.Uploads, "multipart uploads still open"},
 		{r.SetAside, "other versions, in the bucket " + recovery.AsideBucket},
-		{r.Gone, "objects of the backup that are on no node, as after a delete"},
+		{r.Gone, "objects that are on no node, as after a delete"},
 		{r.Partial, "partial stripes, which will be freed"},
 	} {
 		fmt.Fprintf(w, "  %s\t%s\n", units.Count(row.count), row.what)
@@ -73,9 +76,14 @@ func (c *restoreCmd) describe(w io.Writer, r *recovery.Report) {
 		fmt.Fprintf(w, "Data may be lost: %s.\n", doubt)
 	}
 	if r.AccessKeys > 0 {
-		fmt.Fprintln(w, "S3 keys are as they were at the backup. Check `regrow key list` for any revoked since.")
+		fmt.Fprintf(w, "%d S3 keys open nothing for now, since any may have been revoked. "+
+			"See `regrow key list`, and run `regrow key confirm` for those that are to work.\n", r.AccessKeys)
+	}
+	if len(r.UnconfirmedBuckets) > 0 {
+		fmt.Fprintf(w, "These buckets refuse overwrites and deletes for now, since any may have been made write-once: %s. "+
+			"Run `regrow bucket write-once` or `regrow bucket confirm` for each.\n", strings.Join(r.UnconfirmedBuckets, ", "))
 	}
 	if !c.DryRun {
-		fmt.Fprintln(w, "Start any gateways and healers that are stopped, and then take a new backup.")
+		fmt.Fprintln(w, "Take a new backup.")
 	}
 }

@@ -101,6 +101,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { g.Map.Follow(rest) })
+	wg.Go(func() { g.S3.Catalog.Watch(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
 	wg.Go(func() { g.recoder.Run(rest) })
 	servers, ctx := errgroup.WithContext(ctx)

@@ -24,6 +24,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/attest"
 	"github.com/regrow-archive/regrow/internal/healer/reclaim"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -119,6 +120,10 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer cancel()
+	attester := attest.New(attest.Config{
+		Cluster: c.Cluster, Site: c.Self.Site, Client: client, Map: c.Map, Catalog: c.Catalog.Fences(), Log: c.Log,
+	})
+	wg.Go(func() { attester.Run(ctx) })
 	wg.Go(func() { c.Map.Follow(ctx) })
 	wg.Go(func() {
 		c.Map.Lead(ctx, c.Self, func(ctx context.Context, term *clustermap.Term) {

@@ -26,6 +26,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/node/queue"
 	"github.com/regrow-archive/regrow/internal/node/store"
+	"github.com/regrow-archive/regrow/internal/node/witness"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/gather"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
@@ -57,6 +58,7 @@ type node struct {
 	Config
 	boot       protocol.Boot
 	store      *store.Store
+	witness    *witness.Witness
 	disk       *queue.Queue
 	client     *wire.Client
 	near       *gather.Site
@@ -74,7 +76,7 @@ type node struct {
 
 func newNode(c Config, s *store.Store, disk *queue.Queue) *node {
 	n := &node{
-		Config: c, boot: protocol.Boot(rand.Uint64()), store: s, disk: disk,
+		Config: c, boot: protocol.Boot(rand.Uint64()), store: s, disk: disk, witness: witness.Open(c.FS, c.Dir),
 		client:     wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
 		helping:    [2]*buffer.Budget{buffer.NewBudget(clientMemory), buffer.NewBudget(helpMemory)},
 		gathering:  buffer.NewBudget(protocol.IntakeBytes),
@@ -115,6 +117,8 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	protocol.Rebuild.Handle(server, n.rebuild)
 	protocol.Free.Handle(server, n.free)
 	protocol.Ping.Handle(server, func(_ context.Context, q *wire.Empty) (*wire.Empty, error) { return q, nil })
+	protocol.Witness.Handle(server, n.testify)
+	protocol.SealAll.Handle(server, n.sealAll)
 	protocol.PollNode.Handle(server, n.poll)
 	protocol.Census.Handle(server, n.census)
 
@@ -148,7 +152,8 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	if err != nil {
 		return nil, err
 	}
-	switch err := n.writeFor(ctx, q.Class, len(f.Data), func() error { return n.store.Write(q.Epoch, f) }); {
+	write := func() error { return n.store.Write(q.Epoch, f) }
+	switch err := n.inEra(q.Epoch, func() error { return n.writeFor(ctx, q.Class, len(f.Data), write) }); {
 	case err == nil:
 		return new(protocol.Durable), nil
 	case errors.Is(err, store.ErrSealed):
@@ -289,7 +294,8 @@ func (n *node) dropStrays(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case s := <-n.strays:
-			if err := n.store.DropSlot(s.Slot, s.Epoch); err != nil && !errors.Is(err, store.ErrSealed) {
+			err := n.inEra(s.Epoch, func() error { return n.store.DropSlot(s.Slot, s.Epoch) })
+			if err != nil && !errors.Is(err, store.ErrSealed) {
 				n.Log.Warn("cannot drop a slot", "volume", s.Slot.Volume, "error", err)
 			}
 		}

@@ -42,6 +42,7 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener) {
 	pass(x, protocol.Ping)
 	pass(x, protocol.PollNode)
 	pass(x, protocol.Census)
+	pass(x, protocol.Witness)
 	pass(x, protocol.Spread)
 	pass(x, protocol.Sum)
 	pass(x, protocol.Survey)

@@ -8,6 +8,7 @@ package object
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -105,6 +106,9 @@ func New(c Config) *Archive {
 // Writable gives the volumes that writes go to now, or says why there are none.
 func (a *Archive) Writable() ([]*volume.Volume, error) {
 	snapshot, health := a.Map.Snapshot(), a.Sites.Health()
+	if err := snapshot.Refusal(); err != nil {
+		return nil, fmt.Errorf("%w: %w", stripe.ErrNoPlacement, err)
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if c := &a.choices; c.snapshot != snapshot || c.health != health {

@@ -20,6 +20,8 @@ type accessRecord struct {
 	Note    string            `cbor:"2,keyasint,omitempty"`
 	Created int64             `cbor:"3,keyasint,omitempty"`
 	Grants  map[string]Access `cbor:"4,keyasint,omitempty"`
+
+	Unconfirmed bool `cbor:"5,keyasint,omitempty"`
 }
 
 type cachedKey struct {
@@ -28,7 +30,7 @@ type cachedKey struct {
 }
 
 func encodeAccessKey(k *AccessKey) string {
-	return encode(accessRecord{k.Secret, k.Note, k.Created.UnixMilli(), k.Grants})
+	return encode(accessRecord{k.Secret, k.Note, k.Created.UnixMilli(), k.Grants, k.Unconfirmed})
 }
 
 // decodeAccessKey returns nil for a key that is absent or revoked.
@@ -40,7 +42,7 @@ func decodeAccessKey(kv *keyValue) (*AccessKey, error) {
 	if err != nil || r.Secret == "" {
 		return nil, err
 	}
-	return &AccessKey{string(kv.Key[len(accessSpace):]), r.Secret, r.Note, fromMillis(r.Created), r.Grants}, nil
+	return &AccessKey{string(kv.Key[len(accessSpace):]), r.Secret, r.Note, fromMillis(r.Created), r.Grants, r.Unconfirmed}, nil
 }
 
 // CreateAccessKey stores a new key with a random id and secret.
@@ -73,6 +75,31 @@ func (c *Catalog) RevokeAccessKey(ctx context.Context, id string) error {
 	return err
 }
 
+// ConfirmAccessKey lets a key work again after a restore. Doing it twice is no error.
+func (c *Catalog) ConfirmAccessKey(ctx context.Context, id string) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	for key := accessSpace + id; ; {
+		seen, err := c.home().read(ctx, linearizable, one(key))
+		if err != nil {
+			return err
+		}
+		k, err := decodeAccessKey(seen.first(0))
+		if err == nil && k == nil {
+			return ErrNoSuchAccessKey
+		} else if err != nil || !k.Unconfirmed {
+			return err
+		}
+		k.Unconfirmed = false
+		_, err = c.home().write(ctx, txn{
+			when: []clientv3.Cmp{unchanged(key, seen.first(0))}, then: []clientv3.Op{clientv3.OpPut(key, encodeAccessKey(k))},
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
 // AccessKey finds a key, from a short-lived cache or this site's member. The result is shared.
 // A member that has lost its leader does not answer, so it cannot keep a revoked key alive.
 func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err error) {
@@ -85,7 +112,8 @@ func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err e
 		if err != nil {
 			return err
 		}
-		if k, err = decodeAccessKey(seen.first(0)); k == nil && err == nil {
+		if k, err = decodeAccessKey(seen.first(0)); err == nil && (k == nil || k.Unconfirmed) {
+			k = nil
 			return ErrNoSuchAccessKey
 		}
 		return err
@@ -96,7 +124,7 @@ func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err e
 	return k, err
 }
 
-// AccessKeys lists all keys by id.
+// AccessKeys lists all keys by id, the unconfirmed ones too.
 func (c *Catalog) AccessKeys(ctx context.Context) (keys []*AccessKey, err error) {
 	err = c.home().walkLatest(ctx, under(accessSpace), func(kv *keyValue) error {
 		k, err := decodeAccessKey(kv)

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 )
 
 // A bucket's record in group 0 is the truth, and every step in its life is one compare-and-swap
@@ -32,6 +34,8 @@ type bucketRecord struct {
 	Spreading bool        `cbor:"5,keyasint,omitempty"` // some group may not enforce WriteOnce yet
 	Writer    uint64      `cbor:"6,keyasint"`           // random, so that a retry knows its own work
 
+	Unconfirmed bool `cbor:"7,keyasint,omitempty"`
+
 	stored *keyValue
 }
 
@@ -54,12 +58,13 @@ func decodeBucket(kv *keyValue) (bucketRecord, error) {
 }
 
 func (b bucketRecord) public(name string) Bucket {
-	return Bucket{Name: name, Created: fromMillis(b.Created), WriteOnce: b.WriteOnce && !b.Spreading}
+	writeOnce := b.WriteOnce && !b.Spreading
+	return Bucket{Name: name, Created: fromMillis(b.Created), WriteOnce: writeOnce, Unconfirmed: b.Unconfirmed && !writeOnce}
 }
 
 // CreateBucket makes a bucket, or returns ErrBucketExists.
 func (c *Catalog) CreateBucket(ctx context.Context, name string, writeOnce bool) error {
-	return c.createBucket(ctx, Bucket{name, c.now(), writeOnce})
+	return c.createBucket(ctx, Bucket{Name: name, Created: c.now(), WriteOnce: writeOnce})
 }
 
 func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
@@ -173,6 +178,24 @@ func (c *Catalog) SetWriteOnce(ctx context.Context, name string) error {
 	}
 }
 
+// ConfirmBucket says that a bucket which a restore left Unconfirmed is not meant to be write-once. After an
+// error only some keys may be open again, until the call is repeated.
+func (c *Catalog) ConfirmBucket(ctx context.Context, name string) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	for {
+		b, err := c.readBucket(ctx, name)
+		if err == nil && b.Unconfirmed {
+			b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.Unconfirmed = false })
+		}
+		if err == nil {
+			return c.spread(ctx, name, b)
+		} else if !errors.Is(err, errReread) {
+			return err
+		}
+	}
+}
+
 // Bucket reads one bucket, linearizably.
 func (c *Catalog) Bucket(ctx context.Context, name string) (*Bucket, error) {
 	b, err := c.readBucket(ctx, name)
@@ -228,9 +251,13 @@ func (c *Catalog) advance(
 	edit(&next)
 	next.Version, next.Writer = old.Version+1, rand.Uint64()
 	get := clientv3.OpGet(key)
+	then := []clientv3.Op{clientv3.OpPut(key, next.encode())}
+	if next.public(name).WriteOnce && !old.public(name).WriteOnce {
+		then = append(then, c.home().fence.SetNote(lineage.Note(next.Writer)))
+	}
 	r, lost, err := c.home().send(ctx, txn{
 		when:      []clientv3.Cmp{unchanged(key, old.stored)},
-		then:      []clientv3.Op{clientv3.OpPut(key, next.encode()), get},
+		then:      append(then, get),
 		otherwise: []clientv3.Op{get},
 	})
 	if err != nil && lost {

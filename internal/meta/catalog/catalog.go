@@ -22,6 +22,7 @@
 //	B bucket             the bucket's record (group 0)
 //	k id                 an access key (group 0)
 //	g                    the stamp: which group of how many this is
+//	~                    package fence's
 //
 // # Invariants
 //
@@ -34,6 +35,7 @@
 //   - Tombstones and receipts are forgotten only behind the floor.
 //   - A group takes writes for a bucket only while its copy says that the bucket is open.
 //   - A group without its stamp answers nothing. An erased one would call every stripe dead.
+//   - Nor does a group that is fenced, because it has gone back in time.
 //
 // Clocks order the log and choose what to prune. A wrong clock can delay reclaim or make a write
 // fail, and nothing worse.
@@ -49,6 +51,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/fence"
 )
 
 // Catalog is safe for concurrent use. No call waits more than about five seconds for a group that
@@ -64,7 +67,11 @@ func New(groups []*clientv3.Client) *Catalog {
 	c := &Catalog{now: time.Now}
 	for i, client := range groups {
 		stamp := encode(stampRecord{Group: i, Of: len(groups)})
-		c.groups = append(c.groups, &group{id: stripe.Group(i), kv: client.KV, stamp: stamp, patience: patience})
+		f := fence.New(client.KV, statePrefix, historyPrefix)
+		c.groups = append(c.groups, &group{
+			id: stripe.Group(i), kv: client.KV, stamp: stamp, patience: patience, fence: f, memory: new(memory),
+			usable: []clientv3.Cmp{clientv3.Compare(clientv3.Value(stampKey), "=", stamp), f.Open()},
+		})
 	}
 	c.accessKeys, _ = lru.New[string, cachedKey](cachedKeys) // fails only for a size below 1
 	return c

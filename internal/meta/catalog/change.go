@@ -69,9 +69,11 @@ func (c *Catalog) apply(ctx context.Context, ch change) (*clientv3.TxnResponse, 
 			break
 		}
 		t.otherwise = gets(linearizable, spans)
+		era := g.memory.era.Load()
 		r, lost, sendErr := g.send(ctx, t)
 		inDoubt, err = inDoubt || lost, sendErr
 		if err == nil && r.Succeeded {
+			g.memory.remember(era, &ch, r.Header.Revision)
 			return r, nil
 		} else if err == nil {
 			seen = snapshotOf(r, linearizable)
@@ -110,15 +112,15 @@ func (ch *change) identify(c *Catalog) error {
 	return nil
 }
 
-// floors is where a floor that refuses this change would be.
-func (ch *change) floors() span {
-	return span{from: blobKey(floorSpace, ch.blob), to: beyond(floorSpace)}
+// floorsFrom is where a floor that refuses a change with this blob would be.
+func floorsFrom(b stripe.Blob) span {
+	return span{from: blobKey(floorSpace, b), to: beyond(floorSpace)}
 }
 
 func (ch *change) spans() []span {
 	common := []span{
 		seenReceipt:   one(ch.receipt),
-		seenFloor:     ch.floors(),
+		seenFloor:     floorsFrom(ch.blob),
 		seenTombstone: one(blobKey(markSpace, ch.blob)),
 		seenBucket:    one(copySpace + ch.bucket),
 	}
@@ -127,7 +129,7 @@ func (ch *change) spans() []span {
 
 // firstTime holds if the change has not applied, and its receipt cannot have been forgotten.
 func (ch *change) firstTime() []clientv3.Cmp {
-	return []clientv3.Cmp{unchanged(ch.receipt, nil), unwrittenSince(ch.floors(), 0)}
+	return []clientv3.Cmp{unchanged(ch.receipt, nil), unwrittenSince(floorsFrom(ch.blob), 0)}
 }
 
 // prepare adds what every change must check to the change's own transaction.

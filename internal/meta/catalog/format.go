@@ -43,9 +43,8 @@ func (h Headers) Encode() []byte { return []byte(encode(h)) }
 func ParseHeaders(b []byte) (Headers, error) { return decode[Headers](b) }
 
 type stampRecord struct {
-	Group   int    `cbor:"1,keyasint"`
-	Of      int    `cbor:"2,keyasint"`
-	Restore uint64 `cbor:"3,keyasint,omitempty"` // random, while a restore fills the group
+	Group int `cbor:"1,keyasint"`
+	Of    int `cbor:"2,keyasint"`
 }
 
 type objectRecord struct {

@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/fence"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
@@ -22,6 +23,7 @@ const (
 	mostCopies = 3               // of a write that are awaited at once; while none is answered, they are spread over the patience
 	retryAfter = 50 * time.Millisecond
 	maxOps     = 128     // etcd's default limit on a transaction
+	maxGuards  = 3       // conditions that come on top of any transaction, and count as operations
 	maxRequest = 1 << 20 // bytes, a little under its default limit
 )
 
@@ -33,6 +35,9 @@ type group struct {
 	kv       clientv3.KV
 	stamp    string // what the group must say that it is
 	patience time.Duration
+	fence    *fence.Group
+	usable   []clientv3.Cmp // hold if it is the group that it is taken for, and neither erased nor fenced
+	memory   *memory
 }
 
 // span is a key, or a range of keys, to read.
@@ -107,11 +112,6 @@ func unwrittenSince(s span, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(s.from), "<", revision+1).WithRange(s.to)
 }
 
-// stamped holds if this is the group that it is taken for, and has not been erased.
-func (g *group) stamped() []clientv3.Cmp {
-	return []clientv3.Cmp{clientv3.Compare(clientv3.Value(stampKey), "=", g.stamp)}
-}
-
 func (g *group) errUnstamped() error {
 	return fmt.Errorf("%w: group %d is not set up: the cluster is new, or the group was erased "+
 		"(see `regrow restore --help`), or the cluster file's list of groups has changed", ErrUnavailable, g.id)
@@ -119,11 +119,9 @@ func (g *group) errUnstamped() error {
 
 // send repeats t until it is answered. lost says that an unanswered copy may have applied, or may yet.
 func (g *group) send(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost bool, err error) {
-	r, lost, err = g.repeat(ctx, txn{when: g.stamped(), then: []clientv3.Op{clientv3.OpTxn(t.when, t.then, t.otherwise)}})
+	r, lost, err = g.guarded(ctx, clientv3.OpTxn(t.when, t.then, t.otherwise))
 	if err != nil {
 		return nil, lost, err
-	} else if !r.Succeeded {
-		return nil, lost, g.errUnstamped()
 	}
 	inner := (*clientv3.TxnResponse)(r.Responses[0].GetResponseTxn())
 	inner.Header = r.Header
@@ -135,7 +133,7 @@ type answer struct {
 	err error
 }
 
-// repeat is send without the check of the stamp. A write that is late may have gone with a leader, so a copy
+// repeat is send with no check that the group is usable. A write that is late may have gone with a leader, so a copy
 // follows it. But it is still awaited, or a group that is merely slow would never be heard.
 func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, lost bool, err error) {
 	var copies sync.WaitGroup
@@ -186,7 +184,7 @@ func (g *group) write(ctx context.Context, t txn) (*clientv3.TxnResponse, error)
 func (g *group) writeAll(ctx context.Context, ops []clientv3.Op) error {
 	for len(ops) > 0 {
 		n, size := 1, len(ops[0].ValueBytes())
-		for ; n < min(len(ops), maxOps-1); n++ { // the stamp's check counts as one
+		for ; n < min(len(ops), maxOps-maxGuards); n++ {
 			if size += len(ops[n].KeyBytes()) + len(ops[n].ValueBytes()); size > maxRequest {
 				break
 			}
@@ -203,16 +201,19 @@ func (g *group) writeAll(ctx context.Context, ops []clientv3.Op) error {
 func unknown(err error) error { return fmt.Errorf("%w: %v", ErrUnknown, err) }
 
 func (g *group) read(ctx context.Context, how consistency, spans ...span) (snapshot, error) {
-	r, _, err := g.repeat(ctx, txn{when: g.stamped(), then: gets(how, spans)})
-	switch {
-	case err != nil:
-		return snapshot{}, err
-	case r.Succeeded:
-		return snapshotOf(r, how), nil
-	case how == local:
-		return g.read(ctx, linearizable, spans...)
+	if how == local {
+		r, _, err := g.repeat(ctx, txn{when: g.usable, then: gets(local, spans)})
+		if err != nil {
+			return snapshot{}, err
+		} else if r.Succeeded {
+			return snapshotOf(r, local), nil
+		}
 	}
-	return snapshot{}, g.errUnstamped()
+	r, _, err := g.guarded(ctx, gets(linearizable, spans)...)
+	if err != nil {
+		return snapshot{}, err
+	}
+	return snapshotOf(r, linearizable), nil
 }
 
 // readSince sees at least what revision saw. It crosses a link only if this site's member lags.

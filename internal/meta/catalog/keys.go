@@ -24,6 +24,10 @@ const (
 	accessSpace = "k"
 	stampKey    = "g"
 
+	fenceSpace    = "~" // which sorts last
+	statePrefix   = fenceSpace + "s/"
+	historyPrefix = fenceSpace + "h/"
+
 	holdSuffix    = "h"
 	receiptSuffix = "r"
 

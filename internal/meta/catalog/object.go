@@ -26,6 +26,8 @@ func (cond Condition) check(b bucketRecord, old *Object) error {
 		return ErrPrecondition
 	case b.WriteOnce:
 		return ErrWriteOnce
+	case b.Unconfirmed:
+		return fmt.Errorf("%w until an operator confirms its settings after a restore", ErrWriteOnce)
 	}
 	return nil
 }
@@ -166,7 +168,7 @@ func (s *swap) to(next *Object, b bucketRecord, seen snapshot) (t txn, err error
 	if err := s.cond.check(b, old); err != nil {
 		return t, err
 	}
-	if s.cond != (Condition{}) || b.WriteOnce {
+	if s.cond != (Condition{}) || b.WriteOnce || b.Unconfirmed {
 		t.when = append(t.when, unchanged(key, s.expected))
 	}
 	if next != nil {

@@ -1,15 +1,17 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/fence"
 )
 
 // Format stamps the groups of a new cluster, which answer nothing until then. The caller must know
@@ -17,7 +19,7 @@ import (
 func (c *Catalog) Format(ctx context.Context) error {
 	return c.eachGroup(func(g *group) error {
 		_, _, err := g.repeat(ctx, txn{
-			when: []clientv3.Cmp{unchanged(stampKey, nil)},
+			when: []clientv3.Cmp{unchanged(stampKey, nil), g.fence.Open()},
 			then: []clientv3.Op{clientv3.OpPut(stampKey, g.stamp)},
 		})
 		if err == nil {
@@ -27,7 +29,7 @@ func (c *Catalog) Format(ctx context.Context) error {
 	})
 }
 
-// Lost says which groups are empty, or were left by a restore that did not finish.
+// Lost says which groups are empty, or were and have been left by a restore that did not finish.
 func (c *Catalog) Lost(ctx context.Context) ([]bool, error) {
 	lost := make([]bool, len(c.groups))
 	return lost, c.eachGroup(func(g *group) error {
@@ -40,7 +42,7 @@ func (c *Catalog) Lost(ctx context.Context) ([]bool, error) {
 			return nil
 		}
 		stamp, err := decode[stampRecord](kv.Value)
-		if err == nil && stamp.Restore == 0 {
+		if err == nil {
 			err = fmt.Errorf("%w: the cluster file's group %d of %d was set up as %d of %d",
 				ErrInvalid, g.id, len(c.groups), stamp.Group, stamp.Of)
 		}
@@ -48,112 +50,166 @@ func (c *Catalog) Lost(ctx context.Context) ([]bool, error) {
 	})
 }
 
-// Restore fills lost groups. They answer no one else until it is finished.
+// Restore fills lost groups, and merges into fenced ones. They answer no one else until it is finished.
+//
+// If it fails, what it wrote to a lost group is thrown away by the next, and what it wrote to a fenced one is
+// taken for the group's own. So Add writes an entry's record last, when all that belongs to it is there.
 type Restore struct {
+	// Era is the least that the groups are to begin. Note is for group 0.
+	Era  lineage.Era
+	Note lineage.Note
+	// Unconfirmed says that any bucket may have been made write-once without the restore's knowing.
+	Unconfirmed bool
+
 	public *Catalog
-	own    *Catalog // the same groups, the lost ones under this restore's stamp
-	lost   []bool
+	own    *Catalog // the same groups, the claimed ones usable by this restore alone
+	claims []*fence.Claim
+	empty  []bool
 	born   map[string]uint64 // of the buckets
 }
 
-// BeginRestore takes over the groups that Lost reported, and empties them. An earlier restore that
-// is still running fails from then on.
-func (c *Catalog) BeginRestore(ctx context.Context, lost []bool) (*Restore, error) {
-	r := &Restore{public: c, own: &Catalog{now: c.now}, lost: lost, born: make(map[string]uint64)}
+// BeginRestore takes over these groups, which must be Lost or fenced. An earlier restore that is still running
+// fails from then on.
+func (c *Catalog) BeginRestore(ctx context.Context, groups []bool) (_ *Restore, err error) {
+	r := &Restore{public: c, own: &Catalog{now: c.now}, born: make(map[string]uint64)}
+	r.claims, r.empty = make([]*fence.Claim, len(groups)), make([]bool, len(groups))
 	for _, g := range c.groups {
 		own := *g
-		if lost[g.id] {
-			own.stamp = encode(stampRecord{int(g.id), len(c.groups), rand.Uint64() | 1})
+		if groups[g.id] {
+			if r.claims[g.id], err = g.fence.Claim(ctx, stampKey); err != nil {
+				return nil, fmt.Errorf("%w: group %d: %v", ErrUnavailable, g.id, err)
+			}
+			own.usable, own.memory = []clientv3.Cmp{r.claims[g.id].Held()}, new(memory)
 		}
 		r.own.groups = append(r.own.groups, &own)
 	}
-	err := r.eachLost(func(g *group) error {
-		_, _, err := g.repeat(ctx, txn{
-			when:      c.groups[g.id].stamped(),
-			otherwise: []clientv3.Op{clientv3.OpPut(stampKey, g.stamp)},
+	err = r.eachClaimed(func(g *group) error {
+		emptied, err := g.write(ctx, txn{
+			when: []clientv3.Cmp{unchanged(stampKey, nil)},
+			then: []clientv3.Op{clientv3.OpDelete("\x00", clientv3.WithRange(fenceSpace))},
 		})
-		if err != nil {
-			return err
-		}
-		return g.writeAll(ctx, []clientv3.Op{
-			clientv3.OpDelete("\x00", clientv3.WithRange(stampKey)),
-			clientv3.OpDelete(after(stampKey), clientv3.WithRange("\xff")),
-		})
+		r.empty[g.id] = err == nil && emptied.Succeeded
+		return err
 	})
-	if err == nil && lost[0] {
+	if err == nil {
 		err = r.recallBuckets(ctx)
 	}
 	return r, err
 }
 
-func (r *Restore) eachLost(f func(*group) error) error {
+// eachClaimed runs f on the claimed groups at once. A group whose claim was not taken, or has been, fails it.
+func (r *Restore) eachClaimed(f func(*group) error) error {
 	return r.own.eachGroup(func(g *group) error {
-		if !r.lost[g.id] {
+		if r.claims[g.id] == nil {
 			return nil
 		}
-		return f(g)
+		if err := f(g); err != nil {
+			return fmt.Errorf("restoring group %d: %w", g.id, err)
+		}
+		return nil
 	})
 }
 
-// recallBuckets rebuilds the buckets' records from the copies in the groups that survived.
+// recallBuckets makes each bucket's record and copies agree. If group 0 is among those restored, its own may be
+// behind the others' copies.
 func (r *Restore) recallBuckets(ctx context.Context) error {
 	latest := make(map[string]bucketRecord)
-	for _, g := range r.own.groups {
-		err := g.walkLatest(ctx, under(copySpace), func(kv *keyValue) error {
+	recall := func(g *group, space string) error {
+		return g.walkLatest(ctx, under(space), func(kv *keyValue) error {
 			b, err := decodeBucket(kv)
-			if name := string(kv.Key[len(copySpace):]); b.Version > latest[name].Version {
-				latest[name] = b
-			}
+			name := string(kv.Key[len(space):])
+			latest[name] = laterBucket(latest[name], b)
 			return err
 		})
-		if err != nil {
-			return err
+	}
+	err := recall(r.own.home(), bucketSpace)
+	for _, g := range r.own.groups {
+		if err == nil && r.claims[0] != nil {
+			err = recall(g, copySpace)
 		}
 	}
 	for name, b := range latest {
-		b.Version += 1 << 20 // past any copy that is still on its way
-		if b.State == closing {
-			b.State = open
+		if err == nil && r.claims[0] != nil {
+			b.Version += 1 << 20 // past any copy that is still on its way
+			if b.State == closing {
+				b.State = open
+			}
+			err = r.own.home().writeAll(ctx, []clientv3.Op{clientv3.OpPut(bucketSpace+name, b.encode())})
 		}
-		if err := r.own.home().writeAll(ctx, []clientv3.Op{clientv3.OpPut(bucketSpace+name, b.encode())}); err != nil {
-			return err
-		}
-		if err := r.own.spread(ctx, name, b); err != nil {
-			return err
+		if err == nil {
+			err = r.own.spread(ctx, name, b)
 		}
 	}
-	return nil
+	return err
 }
 
-// AddBucket creates a bucket, unless it exists.
+// laterBucket merges two records of a name. After a rollback their versions may be of different histories, so
+// a bucket that both have stays write-once if either says so.
+func laterBucket(a, b bucketRecord) bucketRecord {
+	if b.Version > a.Version {
+		a, b = b, a
+	}
+	if a.State != absent && b.State != absent && b.WriteOnce && !a.WriteOnce {
+		a.WriteOnce = a.Created == b.Created
+		a.Unconfirmed = !a.WriteOnce
+	}
+	return a
+}
+
+// AddBucket creates a bucket, or gives the one that exists the restrictions that want has.
 func (r *Restore) AddBucket(ctx context.Context, want Bucket) error {
 	if err := r.own.createBucket(ctx, want); err != nil && !errors.Is(err, ErrBucketExists) {
 		return err
 	}
 	b, err := r.own.readBucket(ctx, want.Name)
+	if err != nil {
+		return err
+	}
 	r.born[want.Name] = b.Born
-	return err
+	next := laterBucket(b, bucketRecord{State: open, Created: want.Created.UnixMilli(), WriteOnce: want.WriteOnce})
+	next.Unconfirmed = cmp.Or(next.Unconfirmed, want.Unconfirmed)
+	if next == b {
+		return nil
+	}
+	if b, err = r.own.advance(ctx, want.Name, b, func(b *bucketRecord) { *b = next }); err != nil {
+		return err
+	}
+	return r.own.spread(ctx, want.Name, b)
 }
 
-// AddAccessKeys stores keys. They belong to group 0, which must be among the lost.
-func (r *Restore) AddAccessKeys(ctx context.Context, keys []*AccessKey) error {
-	if !r.lost[0] {
-		return fmt.Errorf("%w: the access keys were not lost", ErrInvalid)
+// AddAccessKeys stores those keys that group 0 knows nothing of, and makes all that it has Unconfirmed. It says
+// how many there are. Group 0 must be among the restored.
+func (r *Restore) AddAccessKeys(ctx context.Context, keys []*AccessKey) (int, error) {
+	if r.claims[0] == nil {
+		return 0, fmt.Errorf("%w: the access keys were not lost", ErrInvalid)
+	}
+	all := make(map[string]*AccessKey) // nil if revoked
+	for _, k := range keys {
+		all[k.ID] = new(*k)
+	}
+	err := r.own.home().walkLatest(ctx, under(accessSpace), func(kv *keyValue) (err error) {
+		all[string(kv.Key[len(accessSpace):])], err = decodeAccessKey(kv)
+		return err
+	})
+	if err != nil {
+		return 0, err
 	}
 	var ops []clientv3.Op
-	for _, k := range keys {
-		ops = append(ops, clientv3.OpPut(accessSpace+k.ID, encodeAccessKey(k)))
+	for id, k := range all {
+		if k != nil {
+			k.Unconfirmed = true
+			ops = append(ops, clientv3.OpPut(accessSpace+id, encodeAccessKey(k)))
+		}
 	}
-	return r.own.home().writeAll(ctx, ops)
+	return len(ops), r.own.home().writeAll(ctx, ops)
 }
 
-// Add stores entries of lost groups, each key once. Their buckets are created as needed.
+// Add stores entries of the restored groups, in order and each key once. Their buckets are created as needed.
 func (r *Restore) Add(ctx context.Context, entries []Entry) error {
-	ops := make([][]clientv3.Op, len(r.lost))
 	for _, e := range entries {
 		g := r.own.Group(e.Bucket, e.Key())
 		foreign := func(x stripe.Extent) bool { return x.Stripe.Blob().Group() != g }
-		if !r.lost[g] || slices.ContainsFunc(e.Extents(), foreign) {
+		if r.claims[g] == nil || slices.ContainsFunc(e.Extents(), foreign) {
 			return fmt.Errorf("%w: %s/%s does not belong in a lost group", ErrInvalid, e.Bucket, e.Key())
 		}
 		if _, known := r.born[e.Bucket]; !known {
@@ -161,9 +217,22 @@ func (r *Restore) Add(ctx context.Context, entries []Entry) error {
 				return err
 			}
 		}
-		ops[g] = append(ops[g], e.puts(r.born[e.Bucket])...)
 	}
-	return r.eachLost(func(g *group) error { return g.writeAll(ctx, ops[g.id]) })
+	return r.edit(ctx, entries, func(e Entry) (ops []clientv3.Op) {
+		if !r.empty[r.own.Group(e.Bucket, e.Key())] { // it may have buried the stripes while it was behind
+			for _, b := range blobsOf(e.Extents()) {
+				ops = append(ops, clientv3.OpDelete(blobKey(markSpace, b)))
+			}
+		}
+		return append(ops, e.puts(r.born[e.Bucket])...)
+	})
+}
+
+func blobsOf(extents []stripe.Extent) (blobs []stripe.Blob) {
+	for _, x := range extents {
+		blobs = append(blobs, x.Stripe.Blob())
+	}
+	return slices.Compact(blobs)
 }
 
 // puts writes the entry, with a reference for each of its blobs.
@@ -171,34 +240,74 @@ func (e Entry) puts(born uint64) (ops []clientv3.Op) {
 	refer := func(extents []stripe.Extent, owner reference) {
 		referred := make(map[stripe.Blob]bool)
 		for _, x := range extents {
-			if !referred[x.Stripe.Blob()] {
-				referred[x.Stripe.Blob()] = true
+			if b := x.Stripe.Blob(); !referred[b] {
+				referred[b] = true
 				ops = append(ops, clientv3.OpPut(refKey(x), encode(owner)))
 			}
 		}
 	}
-	if o := e.Object; o != nil {
-		ops = putListed(objectKey(e.Bucket, o.Key), encodeObject(o))
-		refer(slices.Concat(o.Extents, o.Trace), reference{Bucket: e.Bucket, Key: o.Key})
-	} else {
-		ops = putListed(e.Upload.key(), encodeUpload(e.Upload, born))
-	}
 	for _, p := range e.Parts {
-		ops = append(ops, clientv3.OpPut(partKey(e.UploadID(), p.Number), encodePart(&p)))
 		refer(p.Extents, reference{Bucket: e.Bucket, Key: e.Key(), Upload: e.UploadID(), Part: uint16(p.Number)})
+		ops = append(ops, clientv3.OpPut(partKey(e.UploadID(), p.Number), encodePart(&p)))
 	}
-	return ops
+	if o := e.Object; o != nil {
+		refer(slices.Concat(o.Extents, o.Trace), reference{Bucket: e.Bucket, Key: o.Key})
+		return append(ops, putListed(objectKey(e.Bucket, o.Key), encodeObject(o))...)
+	}
+	return append(ops, putListed(e.Upload.key(), encodeUpload(e.Upload, born))...)
 }
 
-// Finish opens the groups. From then on, any of their stripes that was not added is dead. Their
-// tombstones are gone, so a floor refuses the writes that began before now.
+// Remove deletes the records of entries of the restored groups.
+func (r *Restore) Remove(ctx context.Context, entries []Entry) error {
+	return r.edit(ctx, entries, func(e Entry) []clientv3.Op {
+		if e.Upload != nil {
+			return deleteListed(e.Upload.key())
+		}
+		return deleteListed(objectKey(e.Bucket, e.Key()))
+	})
+}
+
+// RemoveParts deletes the Parts that they list.
+func (r *Restore) RemoveParts(ctx context.Context, entries []Entry) error {
+	return r.edit(ctx, entries, func(e Entry) (ops []clientv3.Op) {
+		for _, p := range e.Parts {
+			ops = append(ops, clientv3.OpDelete(partKey(e.UploadID(), p.Number)))
+		}
+		return ops
+	})
+}
+
+func (r *Restore) edit(ctx context.Context, entries []Entry, how func(Entry) []clientv3.Op) error {
+	ops := make([][]clientv3.Op, len(r.claims))
+	for _, e := range entries {
+		g := r.own.Group(e.Bucket, e.Key())
+		ops[g] = append(ops[g], how(e)...)
+	}
+	return r.eachClaimed(func(g *group) error { return g.writeAll(ctx, ops[g.id]) })
+}
+
+// Finish opens the groups. From then on, any of their stripes that they do not list is dead. They have lost
+// tombstones, so a floor refuses the writes that began before now.
 func (r *Restore) Finish(ctx context.Context) error {
-	return r.eachLost(func(g *group) error {
-		_, _, err := g.repeat(ctx, txn{when: g.stamped(), then: []clientv3.Op{
-			clientv3.OpPut(timeKey(floorSpace, r.own.now()), ""),
-			clientv3.OpPut(stampKey, r.public.groups[g.id].stamp),
-		}})
-		if err == nil {
+	if r.Unconfirmed {
+		buckets, err := r.own.Buckets(ctx)
+		for _, b := range buckets {
+			if b.Unconfirmed = !b.WriteOnce; err == nil {
+				err = r.AddBucket(ctx, b)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.eachClaimed(func(g *group) error {
+		h, err := g.fence.Read(ctx, nil)
+		if err != nil {
+			return fmt.Errorf("%w: %v", ErrUnavailable, err)
+		}
+		ops := append(r.claims[g.id].Lift(max(r.Era, h.Head.Era+1)),
+			g.fence.SetNote(r.Note), clientv3.OpPut(timeKey(floorSpace, r.own.now()), ""), clientv3.OpPut(stampKey, g.stamp))
+		if _, _, err = g.repeat(ctx, txn{when: g.usable, then: ops}); err == nil {
 			_, err = r.public.groups[g.id].read(ctx, linearizable, one(stampKey))
 		}
 		return err

@@ -16,6 +16,9 @@ type Bucket struct {
 	Name      string
 	Created   time.Time
 	WriteOnce bool // objects can be neither overwritten nor deleted
+	// Unconfirmed has the same effect, until an operator says that the bucket is not meant to be write-once.
+	// A restore sets it if it cannot know.
+	Unconfirmed bool
 }
 
 // Headers are what a client stores with an object and gets back.
@@ -130,6 +133,8 @@ type AccessKey struct {
 	Note    string // whose it is
 	Created time.Time
 	Grants  map[string]Access // by bucket name
+	// Unconfirmed is set by a restore, which cannot know whether the key was revoked. Such a key opens nothing.
+	Unconfirmed bool
 }
 
 // Access says what the key may do in the bucket.

@@ -7,7 +7,9 @@
 //	m/t/SITE     a site's repair totals
 //	m/next       the next volume id
 //	m/stamp      what may never change in the cluster file
-//	m/tick       written with every change, so that one read tells how far a follower must get
+//	m/tick       a random number, written with every change, so that a follower knows if it has missed one
+//	m/s/...      the fence and the era, which package fence keeps
+//	history/...  its tokens, which are not followed
 //	leader/SITE  the healer that leads, under a lease
 //
 // Numbers in keys are decimal. A value is a version byte and CBOR. Readers follow the map by a watch
@@ -25,6 +27,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
@@ -36,8 +39,9 @@ const (
 
 // Map follows the cluster map.
 type Map struct {
-	etcd *clientv3.Client
-	log  *slog.Logger
+	etcd     *clientv3.Client
+	log      *slog.Logger
+	required func(context.Context) (lineage.Token, error)
 
 	file   *topology.Cluster // as it was at the start; nil if nothing is required
 	refuse func(error)
@@ -79,6 +83,10 @@ func (m *Map) publish(s *Snapshot) {
 func (m *Map) Follow(ctx context.Context) {
 	pace.Every(ctx, 100*time.Millisecond, func() {
 		s, err := Load(ctx, m.etcd)
+		if err == nil && s.Fenced == "" && s.behind(m.Snapshot()) {
+			s.Fenced = "a gateway or a healer has read changes that it lacks"
+			err = m.Fence().Fence(ctx, s.Era, s.Fenced)
+		}
 		if err == nil {
 			m.publish(s)
 			err = m.watch(ctx, s)
@@ -88,6 +96,9 @@ func (m *Map) Follow(ctx context.Context) {
 		}
 	})
 }
+
+// Load reads the whole map from a quorum, and leaves the snapshot alone.
+func (m *Map) Load(ctx context.Context) (*Snapshot, error) { return Load(ctx, m.etcd) }
 
 // Load reads the whole map as it is now.
 func Load(ctx context.Context, etcd *clientv3.Client) (*Snapshot, error) {
@@ -110,7 +121,7 @@ func Load(ctx context.Context, etcd *clientv3.Client) (*Snapshot, error) {
 func (m *Map) watch(ctx context.Context, s *Snapshot) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	changes := m.etcd.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(s.Revision+1))
+	changes := m.etcd.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(s.Revision+1), clientv3.WithPrevKV())
 	check := time.NewTicker(checkEvery)
 	defer check.Stop()
 	for suspect := false; ; {
@@ -121,6 +132,9 @@ func (m *Map) watch(ctx context.Context, s *Snapshot) error {
 			}
 			s, suspect = s.clone(), false
 			for _, e := range change.Events {
+				if !s.follows(e) {
+					return errors.New("the watch has skipped a change")
+				}
 				if err := s.apply(e.Kv, e.Type == clientv3.EventTypeDelete); err != nil {
 					return err
 				}
@@ -130,7 +144,7 @@ func (m *Map) watch(ctx context.Context, s *Snapshot) error {
 		case <-check.C:
 			// A watch says nothing when it is stuck, or when the group was restored from a backup.
 			tick, err := m.tick(ctx, clientv3.WithSerializable())
-			differs := err == nil && tick != s.revisions[tickKey]
+			differs := err == nil && tick != s.changedAt()
 			if differs && suspect {
 				return errors.New("the watch fell out of step")
 			}
@@ -139,14 +153,21 @@ func (m *Map) watch(ctx context.Context, s *Snapshot) error {
 	}
 }
 
-func (m *Map) tick(ctx context.Context, opts ...clientv3.OpOption) (int64, error) {
+// tick gives the revision of the last change.
+func (m *Map) tick(ctx context.Context, opts ...clientv3.OpOption) (revision int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	got, err := m.etcd.Get(ctx, tickKey, opts...)
-	if err != nil || len(got.Kvs) == 0 {
+	got, err := m.etcd.Txn(ctx).
+		Then(clientv3.OpGet(tickKey, opts...), clientv3.OpGet(statePrefix, append(opts, clientv3.WithPrefix())...)).Commit()
+	if err != nil {
 		return 0, err
 	}
-	return got.Kvs[0].ModRevision, nil
+	for _, r := range got.Responses {
+		for _, kv := range r.GetResponseRange().Kvs {
+			revision = max(revision, kv.ModRevision)
+		}
+	}
+	return revision, nil
 }
 
 // Sync gives a snapshot that has every change made before the call.

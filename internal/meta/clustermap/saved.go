@@ -7,6 +7,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -21,14 +22,15 @@ type Saved struct {
 	Budgets    map[Link]int64
 	Totals     map[topology.SiteID]report.Totals
 	Stamp      topology.Stamp
+	Era        lineage.Era
 }
 
 // Saved shares the snapshot's memory.
 func (s *Snapshot) Saved() Saved {
-	return Saved{s.Volumes, s.NextVolume, s.Draining, s.budgets, s.Totals, s.Stamp}
+	return Saved{s.Volumes, s.NextVolume, s.Draining, s.budgets, s.Totals, s.Stamp, s.Era}
 }
 
-// Restore fills a map that is not Founded, and founds it in the last step.
+// Restore replaces a map that is fenced or not Founded, and opens it in the last step.
 func Restore(ctx context.Context, etcd *clientv3.Client, s Saved) error {
 	ops := []clientv3.Op{put(stampKey, s.Stamp)}
 	for id, v := range s.Volumes {
@@ -43,8 +45,22 @@ func Restore(ctx context.Context, etcd *clientv3.Client, s Saved) error {
 	for site, totals := range s.Totals {
 		ops = append(ops, put(totalsKey(site), totals))
 	}
-	for batch := range slices.Chunk(append(ops, put(nextKey, s.NextVolume)), 2*maxBatch) {
-		if _, err := commit(ctx, etcd, []clientv3.Cmp{unchanged(nextKey, 0)}, batch...); err != nil {
+	claim, err := FenceOf(etcd).Claim(ctx, nextKey)
+	if err != nil {
+		return fmt.Errorf("restoring the cluster map: %w", err)
+	}
+	old, err := Load(ctx, etcd)
+	if err != nil {
+		return err
+	}
+	for id := range old.Volumes {
+		if s.Volumes[id] == nil {
+			ops = append(ops, clientv3.OpDelete(volumeKey(id)))
+		}
+	}
+	last := append(claim.Lift(s.Era), clientv3.OpDelete(standingPrefix, clientv3.WithPrefix()), put(nextKey, s.NextVolume))
+	for _, batch := range append(slices.Collect(slices.Chunk(ops, 2*maxBatch)), last) {
+		if _, err := commit(ctx, etcd, []clientv3.Cmp{claim.Held()}, batch...); err != nil {
 			return fmt.Errorf("restoring the cluster map: %w", err)
 		}
 	}

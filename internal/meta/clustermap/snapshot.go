@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 
@@ -12,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -24,6 +26,10 @@ const (
 	prefix  = "m/"
 	nextKey = "m/next"
 	tickKey = "m/tick"
+
+	standingPrefix = "m/n/"
+	statePrefix    = "m/s/"
+	historyPrefix  = "history/"
 )
 
 func volumeKey(id volume.ID) string         { return fmt.Sprint("m/v/", id) }
@@ -53,9 +59,12 @@ type Snapshot struct {
 	Nodes      map[topology.NodeID]Standing
 	Draining   map[topology.NodeID]bool
 	Totals     map[topology.SiteID]report.Totals
+	Era        lineage.Era // which is also the first epoch that may be used
+	Fenced     string      // why, if the map has gone back in time
 
-	budgets   map[Link]int64
-	revisions map[string]int64
+	tick, state *mvccpb.KeyValue // the tick, and whichever of the fence's keys changed last
+	budgets     map[Link]int64
+	revisions   map[string]int64
 }
 
 func newSnapshot() *Snapshot {
@@ -70,6 +79,7 @@ func newSnapshot() *Snapshot {
 func (s *Snapshot) clone() *Snapshot {
 	return &Snapshot{
 		Revision: s.Revision, Stamp: s.Stamp, NextVolume: s.NextVolume,
+		Era: s.Era, Fenced: s.Fenced, tick: s.tick, state: s.state,
 		Volumes: maps.Clone(s.Volumes), Nodes: maps.Clone(s.Nodes),
 		Draining: maps.Clone(s.Draining), Totals: maps.Clone(s.Totals),
 		budgets: maps.Clone(s.budgets), revisions: maps.Clone(s.revisions),
@@ -113,6 +123,10 @@ func (s *Snapshot) apply(kv *mvccpb.KeyValue, deleted bool) error {
 			err = decode(kv.Value, &stamp)
 		}
 		s.Stamp = stamp
+	case "tick":
+		s.tick = kv
+	case "s":
+		err = s.applyState(kv, deleted)
 	case "next":
 		err = decode(kv.Value, &s.NextVolume)
 	}
@@ -159,12 +173,12 @@ func put(key string, value any) clientv3.Op {
 func commit(ctx context.Context, etcd *clientv3.Client, guards []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	done, err := etcd.Txn(ctx).If(guards...).Then(append(ops, clientv3.OpPut(tickKey, ""))...).Commit()
+	done, err := etcd.Txn(ctx).If(guards...).Then(append(ops, put(tickKey, rand.Uint64()))...).Commit()
 	if err != nil {
 		return nil, fmt.Errorf("changing the cluster map: %w", err)
 	}
 	if !done.Succeeded {
-		return nil, errors.New("the cluster map was changed by another healer")
+		return nil, errors.New("the cluster map was changed by another healer, or is fenced (see `regrow status`)")
 	}
 	return done, nil
 }
@@ -175,13 +189,13 @@ func SetBudget(ctx context.Context, etcd *clientv3.Client, links []Link, budget 
 	for _, l := range links {
 		ops = append(ops, putOrDelete(budgetKey(l), budget))
 	}
-	_, err := commit(ctx, etcd, nil, ops...)
+	_, err := commit(ctx, etcd, unfenced(etcd), ops...)
 	return err
 }
 
 // SetDraining starts or ends moving every slot off a node.
 func SetDraining(ctx context.Context, etcd *clientv3.Client, node topology.NodeID, draining bool) error {
-	_, err := commit(ctx, etcd, nil, putOrDelete(drainKey(node), draining))
+	_, err := commit(ctx, etcd, unfenced(etcd), putOrDelete(drainKey(node), draining))
 	return err
 }
 

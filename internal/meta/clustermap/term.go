@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -27,11 +28,13 @@ const (
 )
 
 // Term is one healer's time as its site's leader. Each change that it makes is conditional on its
-// still leading, so a healer that was paused and wakes up much later changes nothing.
+// still leading, so a healer that was paused and wakes up much later changes nothing. A term also ends when the
+// map is fenced or restored. In a fenced map a healer still leads, and so reports, but changes nothing.
 type Term struct {
 	m       *Map
 	site    topology.SiteID
 	leading clientv3.Cmp
+	began   *Snapshot
 	swaps   chan *swap
 }
 
@@ -73,21 +76,27 @@ func (m *Map) campaign(ctx context.Context, self *topology.Process, lead func(co
 		return err
 	}
 	defer session.Close()
-	if _, err := m.Sync(ctx); err != nil {
+	began, err := m.Sync(ctx)
+	if err != nil {
 		return err
 	}
 
-	t := &Term{m: m, site: self.Site, leading: unchanged(key, won.Header.Revision), swaps: make(chan *swap)}
+	t := &Term{m: m, site: self.Site, began: began, leading: unchanged(key, won.Header.Revision), swaps: make(chan *swap)}
 	ctx, end := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer end()
 	wg.Go(func() { t.batch(ctx) })
 	wg.Go(func() {
-		select {
-		case <-session.Done():
-			end()
-		case <-ctx.Done():
+		defer end()
+		for s, changed := m.Get(); s.Era == began.Era && s.Fenced == began.Fenced; s, changed = m.Get() {
+			select {
+			case <-changed:
+			case <-session.Done():
+				return
+			case <-ctx.Done():
+				return
+			}
 		}
 	})
 	lead(ctx, t)
@@ -100,7 +109,12 @@ func unchanged(key string, revision int64) clientv3.Cmp {
 
 // commit returns once this process's snapshot has the change.
 func (t *Term) commit(ctx context.Context, guards []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
-	done, err := commit(ctx, t.m.etcd, append(guards, t.leading), ops...)
+	if err := t.began.Refusal(); err != nil {
+		pace.Sleep(ctx, time.Second) // trying again sooner would only fill the log
+		return nil, err
+	}
+	f := t.m.Fence()
+	done, err := commit(ctx, t.m.etcd, append(guards, t.leading, f.Open(), f.Holds(lineage.Token{Era: t.began.Era})), ops...)
 	if err == nil {
 		_, err = t.m.await(ctx, done.Header.Revision)
 	}
@@ -111,9 +125,11 @@ func (t *Term) commit(ctx context.Context, guards []clientv3.Cmp, ops ...clientv
 func (t *Term) Create(ctx context.Context, from *Snapshot, volumes []*volume.Volume) error {
 	ops := append(t.m.stamping(from), put(nextKey, from.NextVolume+volume.ID(len(volumes))))
 	for _, v := range volumes {
-		ops = append(ops, put(volumeKey(v.ID), v))
+		first := *v
+		first.Epoch = max(v.Epoch, volume.Epoch(from.Era))
+		ops = append(ops, put(volumeKey(v.ID), &first))
 	}
-	_, err := t.commit(ctx, []clientv3.Cmp{unchanged(nextKey, from.revisions[nextKey])}, ops...)
+	_, err := t.commitCurrent(ctx, []clientv3.Cmp{unchanged(nextKey, from.revisions[nextKey])}, ops...)
 	return err
 }
 
@@ -121,7 +137,7 @@ func (t *Term) Create(ctx context.Context, from *Snapshot, volumes []*volume.Vol
 func (t *Term) SetStandings(ctx context.Context, standings map[topology.NodeID]Standing) error {
 	var ops []clientv3.Op
 	for id, s := range standings {
-		ops = append(ops, put(fmt.Sprint("m/n/", id), s))
+		ops = append(ops, put(fmt.Sprint(standingPrefix, id), s))
 	}
 	for batch := range slices.Chunk(ops, 2*maxBatch) {
 		if _, err := t.commit(ctx, nil, batch...); err != nil {
@@ -208,7 +224,7 @@ func (t *Term) commitSwaps(ctx context.Context, batch []*swap) {
 	for i, s := range batch {
 		ops[i] = s.op
 	}
-	done, err := t.commit(ctx, nil, ops...)
+	done, err := t.commitCurrent(ctx, nil, ops...)
 	for i, s := range batch {
 		if err == nil && !done.Responses[i].GetResponseTxn().Succeeded {
 			s.done <- errConflict

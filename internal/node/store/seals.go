@@ -125,3 +125,6 @@ func (s *seals) overwrite(name string, table []byte) error {
 	}
 	return file.SyncData()
 }
+
+// Sealed is the epoch at which a volume was last sealed, or zero.
+func (s *Store) Sealed(v volume.ID) volume.Epoch { return s.seals.get(v).epoch }

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/atomicfile"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/meta/fence"
 )
 
 const releasedPage = 10_000
@@ -38,6 +40,16 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 	}
 	if !m.Founded() || slices.Contains(lost, true) {
 		return nil, errors.New("the cluster is not set up yet, or has lost metadata and needs `regrow restore`")
+	}
+	for i, g := range c.fences() {
+		past, err := g.Read(ctx, nil)
+		if err != nil {
+			return nil, err
+		} else if past.Doubt() != "" {
+			return nil, fmt.Errorf("group %s: %s", c.File.Groups[i].Name, fence.Describe(past))
+		} else if i == home {
+			h.Note = past.Note
+		}
 	}
 	h.Map = m.Saved()
 	if h.Buckets, err = c.Catalog.Buckets(ctx); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -31,6 +32,7 @@ type header struct {
 	Groups     int
 	Began      time.Time
 	Map        clustermap.Saved
+	Note       lineage.Note // read before the buckets
 	Buckets    []catalog.Bucket
 	AccessKeys []*catalog.AccessKey
 }

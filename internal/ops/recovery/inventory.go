@@ -100,7 +100,7 @@ func (r *restore) takeInventory(ctx context.Context, nodes census.Census, was ma
 		if err == nil {
 			s.Volume, s.held, err = layOut(r.File, shape, holdings[id], was[id])
 		}
-		if err == nil && slices.Contains(r.lost, true) {
+		if err == nil && slices.Contains(r.restoring(), true) {
 			err = r.list(ctx, s, silent)
 		}
 		if err != nil {
@@ -159,9 +159,9 @@ func (r *restore) list(ctx context.Context, s *stock, silent []int) error {
 		}
 		for _, found := range page.Stripes {
 			g := int(found.ID.Blob().Group())
-			if g >= len(r.lost) {
+			if g >= len(r.catalog()) {
 				return fmt.Errorf("a stripe belongs to catalog group %d, which the cluster file lacks", g)
-			} else if r.lost[g] {
+			} else if r.catalog()[g].restored() {
 				s.note(found, silent)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -103,16 +104,24 @@ func standIn(c *topology.Cluster, v *volume.Volume, p code.Position, was *volume
 	return slices.MinFunc(free, func(a, b *topology.Process) int { return inRack[a.Rack] - inRack[b.Rack] }).ID
 }
 
-// newGeneration gives the map to restore. The epochs and volume ids that were used after the backup
-// are unknown, so both leap far ahead: epochs by the clock, so that a second restore from the same
-// backup passes the first, and ids by a random gap.
-func newGeneration(was clustermap.Saved, found map[volume.ID]*stock, now time.Time) clustermap.Saved {
-	const epochsPerSecond, leastGap = 1 << 20, 1 << 16
-	epoch := volume.Epoch(now.Unix()) * epochsPerSecond
+const epochsPerSecond = 1 << 20
+
+// firstEpoch is far ahead of all that the map and the nodes know. For the sake of nodes that do not answer it also
+// follows the clock, so that a second restore from the same backup passes the first.
+func firstEpoch(was clustermap.Saved, known volume.Epoch, now time.Time) volume.Epoch {
+	epoch := max(volume.Epoch(now.Unix())*epochsPerSecond, max(known, volume.Epoch(was.Era))+epochsPerSecond)
 	for _, v := range was.Volumes {
 		epoch = max(epoch, v.Epoch+epochsPerSecond)
 	}
+	return epoch
+}
+
+// newGeneration gives the map to restore. The volume ids that were used after the backup are unknown, so they
+// leap ahead by a random gap.
+func newGeneration(was clustermap.Saved, found map[volume.ID]*stock, epoch volume.Epoch) clustermap.Saved {
+	const leastGap = 1 << 16
 	next := was
+	next.Era = lineage.Era(epoch)
 	next.Volumes = make(map[volume.ID]*volume.Volume, len(found))
 	for id, s := range found {
 		v := *s.Volume

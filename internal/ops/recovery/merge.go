@@ -136,17 +136,24 @@ func (u *upload) conclude(n *news) error {
 	return err
 }
 
+// same says that e is the object again. An upload that was completed while the backup ran can be in it twice,
+// and an object that was recoded since is found again.
+func same(object, e catalog.Entry) bool {
+	return object.Object.Upload == e.UploadID() && (e.UploadID() != "" || slices.Equal(object.Extents(), e.Extents()))
+}
+
+// offer adds a version whose record is known, in the place of whatever was made of its fragments.
+func (n *news) offer(object catalog.Entry) {
+	for _, list := range []*[]catalog.Entry{&n.versions, &n.suspects, &n.uploads} {
+		*list = slices.DeleteFunc(*list, func(e catalog.Entry) bool { return same(object, e) })
+	}
+	n.versions = append(n.versions, object)
+}
+
 // resolve picks a key's version: the latest, or in a write-once bucket the first. saved is the
 // backup's, or nil. It returns the entries to restore under the key, and those to set aside.
 func (n *news) resolve(saved *catalog.Entry, writeOnce bool) (keep, aside []catalog.Entry) {
-	// An upload that was completed while the backup ran can be in it twice, and an object that was
-	// recoded since is found again.
-	again := func(e catalog.Entry) bool {
-		if saved == nil || saved.Object.Upload != e.UploadID() {
-			return false
-		}
-		return e.UploadID() != "" || slices.Equal(saved.Extents(), e.Extents())
-	}
+	again := func(e catalog.Entry) bool { return saved != nil && same(*saved, e) }
 	versions := slices.DeleteFunc(slices.Clone(n.versions), again)
 	if saved != nil {
 		versions = slices.Insert(versions, 0, *saved)

@@ -5,9 +5,13 @@
 // saves reading every stripe, and has what no fragment does: access keys, settings, and the fact
 // that something was deleted before it was taken.
 //
-// A restore fills only those etcd groups that are empty, and never writes to a node. It decides
-// everything before it changes anything. Until its last step the groups answer no one, so nothing
-// can be freed, and a restore that fails is simply run again.
+// A restore fills the etcd groups that are empty, and merges into those that have gone back in time: what
+// such a group still holds takes the place of the backup. It changes no fragment. It decides everything
+// before it changes any record. Until its last step the groups answer no one, so nothing can be freed,
+// and a restore that fails is simply run again.
+//
+// A restore never widens access. S3 keys that it restores open nothing, and buckets that may have been made
+// write-once are treated so, until an operator confirms them.
 //
 // A backup file is a line of text with the format's version, and then gzip of a sequence of CBOR
 // values: a header, the stripes that had been released, the catalog's entries, and an end mark.

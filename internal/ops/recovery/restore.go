@@ -12,21 +12,22 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/census"
-	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
 
 const (
 	addAtOnce   = 5000
 	maxExamples = 20
-	dialLimit   = 2 * time.Second
 )
 
 // Options say what to restore from, and how.
 type Options struct {
-	Backup     string // a file; without one, every stripe is read
+	Backup     string   // a file; without one, every stripe is read
+	Merge      []string // groups to merge into although they do not seem to be behind
 	DryRun     bool
 	AcceptLoss bool // go on although some data may be out of reach. It will be freed if it returns
 	Progress   Progress
@@ -34,17 +35,20 @@ type Options struct {
 
 // Report says what a restore did, or would do.
 type Report struct {
-	LostGroups  []string `json:"lost_groups"`
-	SilentNodes []string `json:"silent_nodes"`
-	Volumes     int      `json:"volumes"`
+	LostGroups   []string `json:"lost_groups"`
+	MergedGroups []string `json:"merged_groups"` // which were live but behind
+	SilentNodes  []string `json:"silent_nodes"`
+	Volumes      int      `json:"volumes"`
 
-	FromBackup    int `json:"objects_from_backup"`
-	FromFragments int `json:"objects_from_fragments"`
-	Uploads       int `json:"open_uploads"`
-	SetAside      int `json:"versions_set_aside"`
-	AccessKeys    int `json:"access_keys"`
+	FromBackup         int      `json:"objects_from_backup"`
+	Kept               int      `json:"objects_kept"` // as the merged groups had them
+	FromFragments      int      `json:"objects_from_fragments"`
+	Uploads            int      `json:"open_uploads"`
+	SetAside           int      `json:"versions_set_aside"`
+	AccessKeys         int      `json:"access_keys"` // all of which await confirmation
+	UnconfirmedBuckets []string `json:"unconfirmed_buckets"`
 
-	// The backup's objects that are on no node, and have no later version.
+	// The backup's or the merged groups' objects that are on no node, and have no later version.
 	Gone         int      `json:"objects_gone"`
 	GoneExamples []string `json:"objects_gone_examples"`
 
@@ -60,55 +64,78 @@ type restore struct {
 	backup *os.File // read twice, and its name may meanwhile go to a newer one
 	report Report
 	header header
-	lost   []bool // by catalog group
+	said   testimonies
+	groups []group      // as in the cluster file
+	epoch  volume.Epoch // the first of the new map, and the era of every group that is restored
 	stock  inventory
 
-	saved   int              // the backup's objects in lost groups
+	saved   int              // the backup's objects in empty groups
 	missing [][]writeID      // for each of those that is not on the nodes, the writes that it lacks
 	found   byOrigin         // in the fragments
-	open    []catalog.Entry  // its uploads
+	open    []catalog.Entry  // its uploads, and those of the groups that are behind
+	decayed []catalog.Entry  // of the latter, with the parts that are on no node
+	offered []catalog.Entry  // its objects that a group which is behind does not have
 	recent  map[writeID]bool // its writes that may be read again
 }
 
-// Restore rebuilds whichever of the cluster map and the catalog's groups are empty.
-func Restore(ctx context.Context, c Cluster, o Options) (*Report, error) {
+// Restore rebuilds whichever of the cluster map and the catalog's groups are empty or behind the nodes.
+func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 	r := &restore{Cluster: c, Options: o, stock: make(inventory), recent: make(map[writeID]bool)}
-	live, err := r.findLost(ctx)
-	if err != nil {
-		return nil, err
-	}
 	if o.Backup != "" {
 		if r.backup, err = os.Open(o.Backup); err != nil {
 			return nil, err
 		}
 		defer r.backup.Close()
 	}
-	if err := r.survey(ctx, live); err != nil {
+	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
-	writes, err := r.scan(ctx)
-	if err != nil {
+	if err := r.survey(ctx); err != nil {
 		return nil, err
 	}
-	r.found = distinct(writes)
-	if missing := len(slices.DeleteFunc(r.missing, r.found.hasAll)); 2*missing > r.saved {
-		r.doubt("%d of the backup's %d objects are on no node", missing, r.saved)
-	}
-	all, err := digest(slices.Collect(maps.Values(r.found)), r.open)
+	all, err := r.collect(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if r.DryRun {
-		return &r.report, r.merge(all, func([]catalog.Entry) error { return nil })
+		return &r.report, r.merge(ctx, all, rehearsal{})
 	}
 	if len(r.report.Doubts) > 0 && !r.AcceptLoss {
-		return nil, fmt.Errorf("nothing was changed, because %s. Start the nodes that are down, or, "+
+		return nil, fmt.Errorf("no record was changed, because %s. Start the nodes that are down, or, "+
 			"if that data is gone for good, add --accept-loss", r.report.Doubts[0])
 	}
-	if err := r.fillCatalog(ctx, all); err != nil || live.Founded() {
-		return &r.report, err
+	// The map comes first, so that the catalog never names a volume which it lacks.
+	if r.groups[0].restored() {
+		if err := clustermap.Restore(ctx, r.Map, newGeneration(r.header.Map, r.stock, r.epoch)); err != nil {
+			return nil, err
+		}
 	}
-	return &r.report, clustermap.Restore(ctx, r.Map, newGeneration(r.header.Map, r.stock, time.Now()))
+	return &r.report, r.fillCatalog(ctx, all)
+}
+
+// errHeaderOnly ends a reading of the backup early.
+var errHeaderOnly = errors.New("only the header was wanted")
+
+// prepare reads the backup's header, finds the groups to restore, and stops them.
+func (r *restore) prepare(ctx context.Context) error {
+	err := r.read(func(h *header) error { r.header = *h; return errHeaderOnly }, nil)
+	if h, groups := r.header, len(r.File.Groups)-home; err != nil && !errors.Is(err, errHeaderOnly) {
+		return err
+	} else if r.backup != nil && (h.Cluster != r.File.Name || h.Groups != groups) {
+		return fmt.Errorf("the backup is of cluster %q with %d catalog groups, not of %q with %d", h.Cluster, h.Groups, r.File.Name, groups)
+	}
+	live, err := r.diagnose(ctx)
+	if err != nil {
+		return err
+	}
+	if live.Founded() || r.backup == nil {
+		r.header.Map = live.Saved()
+	}
+	r.epoch = firstEpoch(r.header.Map, max(r.said.latest(), volume.Epoch(live.Era)), time.Now())
+	if err := r.header.Map.Stamp.Check(r.File); err != nil || r.DryRun {
+		return err
+	}
+	return r.freeze(ctx)
 }
 
 // read goes through the backup, if there is one.
@@ -119,38 +146,16 @@ func (r *restore) read(begin func(*header) error, visit func(item) error) error 
 	return readBackup(io.NewSectionReader(r.backup, 0, math.MaxInt64), begin, visit)
 }
 
-// findLost returns the map as it is now.
-func (r *restore) findLost(ctx context.Context) (*clustermap.Snapshot, error) {
-	live, err := clustermap.Load(ctx, r.Map)
-	if err != nil {
-		return nil, err
-	}
-	if r.lost, err = r.Catalog.Lost(ctx); err != nil {
-		return nil, err
-	}
-	for i, lost := range slices.Concat([]bool{!live.Founded()}, r.lost) {
-		if lost {
-			r.report.LostGroups = append(r.report.LostGroups, r.File.Groups[i].Name)
-		}
-	}
-	if len(r.report.LostGroups) == 0 {
-		return nil, errors.New("no etcd group is empty, and a restore never replaces live metadata")
-	}
-	if live.Founded() || r.DryRun {
-		return live, nil
-	}
-	return live, r.checkStopped(ctx)
+func (r *restore) readItems(visit func(item) error) error {
+	return r.read(func(*header) error { return nil }, visit)
 }
 
-// checkStopped makes sure that no process still acts on the lost map.
-func (r *restore) checkStopped(ctx context.Context) error {
-	for _, site := range r.File.Sites {
-		for _, p := range slices.Concat(site.Gateways, site.Healers) {
-			ctx, cancel := context.WithTimeout(ctx, dialLimit)
-			conn, err := route.Dial(ctx, r.File, p.Site, p)
-			if cancel(); err == nil {
-				conn.Close()
-				return fmt.Errorf("%s is running, and may remember the lost map; stop all gateways and healers", p.Name)
+// eachBehind visits the catalog's groups that are behind.
+func (r *restore) eachBehind(visit func(stripe.Group, catalog.Salvage) error) error {
+	for id, g := range r.catalog() {
+		if g.behind {
+			if err := visit(stripe.Group(id), r.Catalog.Salvage(stripe.Group(id))); err != nil {
+				return fmt.Errorf("group %s: %w", g.name, err)
 			}
 		}
 	}
@@ -161,29 +166,57 @@ func (r *restore) doubt(format string, args ...any) {
 	r.report.Doubts = append(r.report.Doubts, fmt.Sprintf(format, args...))
 }
 
-// survey finds what the nodes hold, and which of it the backup accounts for.
-func (r *restore) survey(ctx context.Context, live *clustermap.Snapshot) error {
-	err := r.read(func(h *header) error {
-		if h.Cluster != r.File.Name || h.Groups != len(r.lost) {
-			return fmt.Errorf("the backup is of cluster %q with %d catalog groups, not of %q with %d",
-				h.Cluster, h.Groups, r.File.Name, len(r.lost))
-		}
-		if r.header = *h; live.Founded() {
-			r.header.Map = live.Saved()
-		}
-		return r.takeCensus(ctx)
-	}, r.claim)
-	if r.backup == nil {
-		r.header.Map = live.Saved()
-		err = r.takeCensus(ctx)
+// survey finds what the nodes hold, and which of it the groups that are behind and the backup account for.
+func (r *restore) survey(ctx context.Context) error {
+	if err := r.takeCensus(ctx); err != nil {
+		return err
+	}
+	err := r.eachBehind(func(_ stripe.Group, live catalog.Salvage) error {
+		var n int
+		return errors.Join(live.Released(ctx, r.release), live.Export(ctx, func(e catalog.Entry) error {
+			n++
+			r.Progress("reading a group that is behind", n, 0)
+			r.takeLive(e)
+			return nil
+		}))
+	})
+	if err == nil {
+		err = r.readItems(r.takeSaved)
+	}
+	if err == nil {
+		// The backup may be older than the group, and have what was deleted since.
+		r.offered, err = undecided(ctx, r, r.offered, func(e catalog.Entry) stripe.Extent { return last(e.Writes()).Extents[0] })
+	}
+	for _, e := range r.offered {
+		r.claim(e, true)
 	}
 	return err
 }
 
+func last[T any](list []T) T { return list[len(list)-1] }
+
+// undecided drops the items whose write a group that is behind had already committed or refused.
+func undecided[T any](ctx context.Context, r *restore, items []T, first func(T) stripe.Extent) ([]T, error) {
+	known := make(map[writeID]bool)
+	err := r.eachBehind(func(id stripe.Group, live catalog.Salvage) error {
+		var firsts []stripe.Extent
+		for _, item := range items {
+			if x := first(item); x.Stripe.Blob().Group() == id {
+				firsts = append(firsts, x)
+			}
+		}
+		decided, err := live.Decided(ctx, firsts)
+		for i, is := range decided {
+			known[idOf(firsts[i])] = is
+		}
+		return err
+	})
+	return slices.DeleteFunc(items, func(item T) bool { return known[idOf(first(item))] }), err
+}
+
 func (r *restore) takeCensus(ctx context.Context) error {
-	r.Progress("asking the nodes", 0, 0)
 	nodes := census.Take(ctx, r.File.Sites, r.Via)
-	if err := errors.Join(r.header.Map.Stamp.Check(r.File), nodes.Fits(r.File)); err != nil {
+	if err := nodes.Fits(r.File); err != nil {
 		return err
 	}
 	r.header.Map.Stamp = r.File.Stamp()
@@ -207,49 +240,113 @@ func (r *restore) takeCensus(ctx context.Context) error {
 	return nil
 }
 
-func (r *restore) wanted(e *catalog.Entry) bool {
-	return e != nil && r.lost[r.Catalog.Group(e.Bucket, e.Key())]
+func (r *restore) groupOf(bucket, key string) group { return r.catalog()[r.Catalog.Group(bucket, key)] }
+
+// isRecent says that only some of a blob's writes may be among the records that its group starts from.
+func (r *restore) isRecent(b stripe.Blob) bool {
+	return b.Time().After(r.catalog()[b.Group()].savedAt.Add(-recentFor))
 }
 
-// claim marks the stripes that an item of the backup names.
-func (r *restore) claim(i item) error {
-	for _, ref := range i.Released {
+func (r *restore) release(refs []stripe.Ref) error {
+	for _, ref := range refs {
 		if l := r.stock.find(ref.ID, ref.Volume); l != nil {
 			l.released = true
 		}
 	}
-	e := i.Entry
-	if !r.wanted(e) {
-		return nil
-	}
-	extents := e.Extents()
-	for _, x := range extents {
+	return nil
+}
+
+// claim marks the stripes that an entry names.
+func (r *restore) claim(e catalog.Entry, ofBackup bool) {
+	for _, x := range e.Extents() {
 		if l := r.stock.find(x.Stripe, x.Volume); l != nil {
 			l.claimed = true
-		}
-		if x.Stripe.Blob().Time().After(r.header.Began.Add(-recentFor)) {
-			r.recent[idOf(x)] = true
-		}
-	}
-	if e.Upload != nil {
-		e.Parts = slices.DeleteFunc(e.Parts, func(p catalog.Part) bool { return !r.stock.has(p.Extents) })
-		r.open = append(r.open, *e)
-	} else if r.saved++; !r.stock.has(extents) {
-		var lacks []writeID
-		for _, w := range e.Writes() {
-			if !r.stock.has(w.Extents) {
-				lacks = append(lacks, idOf(w.Extents[0]))
+			if ofBackup && r.isRecent(x.Stripe.Blob()) {
+				r.recent[idOf(x)] = true
 			}
 		}
-		r.missing = append(r.missing, lacks)
 	}
-	r.Progress("reading the backup", r.saved, 0)
+}
+
+// reopen notes an upload with the parts that are on the nodes, and returns it with the others.
+func (r *restore) reopen(e catalog.Entry) (decayed catalog.Entry) {
+	there := func(p catalog.Part) bool { return r.stock.has(p.Extents) }
+	decayed = catalog.Entry{Bucket: e.Bucket, Upload: e.Upload, Parts: slices.DeleteFunc(slices.Clone(e.Parts), there)}
+	e.Parts = slices.DeleteFunc(e.Parts, func(p catalog.Part) bool { return !there(p) })
+	r.open = append(r.open, e)
+	return decayed
+}
+
+// takeLive takes in an entry of a group that is behind.
+func (r *restore) takeLive(e catalog.Entry) {
+	if r.claim(e, false); e.Upload != nil {
+		r.decayed = append(r.decayed, r.reopen(e))
+	}
+}
+
+// takeSaved takes in an item of the backup.
+func (r *restore) takeSaved(i item) error {
+	if i.Entry == nil {
+		return r.release(i.Released)
+	}
+	e := *i.Entry
+	switch g, extents := r.groupOf(e.Bucket, e.Key()), e.Extents(); {
+	case g.behind:
+		unclaimed := func(x stripe.Extent) bool { return !r.stock.find(x.Stripe, x.Volume).claimed }
+		if e.Object != nil && r.stock.has(extents) && slices.ContainsFunc(extents, unclaimed) {
+			r.offered = append(r.offered, e)
+		}
+	case !g.empty:
+	case e.Upload != nil:
+		r.claim(e, true)
+		r.reopen(e)
+	default:
+		r.claim(e, true)
+		if r.saved++; !r.stock.has(extents) {
+			var lacks []writeID
+			for _, w := range e.Writes() {
+				if !r.stock.has(w.Extents) {
+					lacks = append(lacks, idOf(w.Extents[0]))
+				}
+			}
+			r.missing = append(r.missing, lacks)
+		}
+		r.Progress("reading the backup", r.saved, 0)
+	}
 	return nil
+}
+
+// collect gives, by key, all that is known apart from the records that the groups start from.
+func (r *restore) collect(ctx context.Context) (map[name]*news, error) {
+	writes, err := r.scan(ctx)
+	if err == nil {
+		writes, err = undecided(ctx, r, writes, func(w *write) stripe.Extent { return w.extents[0] })
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.found = distinct(writes)
+	if missing := len(slices.DeleteFunc(r.missing, r.found.hasAll)); 2*missing > r.saved {
+		r.doubt("%d of the backup's %d objects are on no node", missing, r.saved)
+	}
+	all, err := digest(slices.Collect(maps.Values(r.found)), r.open)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range r.offered {
+		key := name{e.Bucket, e.Key()}
+		if all[key] == nil {
+			all[key] = new(news)
+		}
+		r.found.update(&e)
+		all[key].offer(e)
+	}
+	return all, nil
 }
 
 // scan reads the writes that the backup lacks.
 func (r *restore) scan(ctx context.Context) (writes []*write, err error) {
-	blobs := slices.Collect(maps.Values(r.stock.unknown(r.header.Began.Add(-recentFor))))
+	blobs := slices.Collect(maps.Values(r.stock.unknown(r.isRecent)))
 	gatherer := newGatherer(r.Cluster)
 	var mu sync.Mutex
 	var failure error
@@ -272,95 +369,4 @@ func (r *restore) scan(ctx context.Context) (writes []*write, err error) {
 		r.doubt("%d writes cannot be read (%v)", r.report.Unreadable, failure)
 	}
 	return writes, err
-}
-
-// merge goes through the backup again, and passes on in batches all that the lost groups are to hold.
-func (r *restore) merge(all map[name]*news, add func([]catalog.Entry) error) error {
-	writeOnce := make(map[string]bool)
-	for _, b := range r.header.Buckets {
-		writeOnce[b.Name] = b.WriteOnce
-	}
-	var batch []catalog.Entry
-	decide := func(key name, saved *catalog.Entry) (err error) {
-		n := all[key]
-		if delete(all, key); n == nil {
-			n = &news{}
-		}
-		if saved != nil && !r.stock.has(saved.Extents()) {
-			if saved = nil; len(n.versions) == 0 {
-				r.report.noteGone(key)
-			}
-		}
-		keep, aside := n.resolve(saved, writeOnce[key.bucket])
-		r.report.count(keep, aside, saved)
-		for _, e := range aside {
-			keep = append(keep, setAside(e, r.Catalog.Group))
-		}
-		if batch = append(batch, keep...); len(batch) >= addAtOnce {
-			err, batch = add(batch), nil
-		}
-		r.Progress("filling the catalog", r.report.FromBackup, r.saved)
-		return err
-	}
-	err := r.read(func(*header) error { return nil }, func(i item) error {
-		if !r.wanted(i.Entry) || i.Entry.Object == nil {
-			return nil
-		}
-		r.found.update(i.Entry)
-		return decide(name{i.Entry.Bucket, i.Entry.Key()}, i.Entry)
-	})
-	for _, key := range slices.SortedFunc(maps.Keys(all), compareNames) {
-		if err == nil {
-			err = decide(key, nil)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return add(batch)
-}
-
-func (r *Report) noteGone(key name) {
-	if r.Gone++; len(r.GoneExamples) < maxExamples {
-		r.GoneExamples = append(r.GoneExamples, key.bucket+"/"+key.key)
-	}
-}
-
-func (r *Report) count(keep, aside []catalog.Entry, saved *catalog.Entry) {
-	r.SetAside += len(aside)
-	for _, e := range keep {
-		switch {
-		case e.Upload != nil:
-			r.Uploads++
-		case saved != nil && e.Object == saved.Object:
-			r.FromBackup++
-		default:
-			r.FromFragments++
-		}
-	}
-}
-
-func (r *restore) fillCatalog(ctx context.Context, all map[name]*news) error {
-	if !slices.Contains(r.lost, true) {
-		return nil
-	}
-	into, err := r.Catalog.BeginRestore(ctx, r.lost)
-	if err != nil {
-		return err
-	}
-	if r.lost[0] {
-		for _, b := range r.header.Buckets {
-			if err := into.AddBucket(ctx, b); err != nil {
-				return err
-			}
-		}
-		if err := into.AddAccessKeys(ctx, r.header.AccessKeys); err != nil {
-			return err
-		}
-		r.report.AccessKeys = len(r.header.AccessKeys)
-	}
-	if err := r.merge(all, func(batch []catalog.Entry) error { return into.Add(ctx, batch) }); err != nil {
-		return err
-	}
-	return into.Finish(ctx)
 }

@@ -34,9 +34,9 @@ type source struct {
 }
 
 // unknown returns, by blob and in order, the stripes that may hold a write which the backup lacks.
-func (in inventory) unknown(recent time.Time) map[stripe.Blob][]source {
+func (in inventory) unknown(recent func(stripe.Blob) bool) map[stripe.Blob][]source {
 	mayStraddle := func(s *stock, l listed) bool {
-		return l.ID.Blob().Time().After(recent) && int(l.Length)/s.Code().Parts()*s.Code().DataParts() <= sharedStripeBytes
+		return recent(l.ID.Blob()) && int(l.Length)/s.Code().Parts()*s.Code().DataParts() <= sharedStripeBytes
 	}
 	blobs := make(map[stripe.Blob][]source)
 	for _, s := range in {

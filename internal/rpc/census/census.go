@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -40,10 +41,7 @@ type Holding struct {
 func Take(ctx context.Context, sites []*topology.Site, via func(topology.SiteID) *wire.Client) Census {
 	c := Census{stamps: make(map[uint32]*topology.Process)}
 	var mu sync.Mutex
-	var all sync.WaitGroup
-	poll := func(n *topology.Process) {
-		ctx, cancel := context.WithTimeout(ctx, pollLimit)
-		defer cancel()
+	each(ctx, sites, func(ctx context.Context, n *topology.Process) {
 		state, err := protocol.Census.Call(ctx, via(n.Site), wire.Control, n, new(wire.Empty))
 		mu.Lock()
 		defer mu.Unlock()
@@ -55,19 +53,51 @@ func Take(ctx context.Context, sites []*topology.Site, via func(topology.SiteID)
 		for _, s := range state.Slots {
 			c.Holdings = append(c.Holdings, Holding{n, s})
 		}
-	}
+	})
+	return c
+}
+
+// Testimonies asks the nodes what they know of the metadata's history. Those that do not answer are left out.
+func Testimonies(
+	ctx context.Context, sites []*topology.Site, via func(topology.SiteID) *wire.Client,
+) map[*topology.Process]*protocol.Testimony {
+	said := make(map[*topology.Process]*protocol.Testimony)
+	var mu sync.Mutex
+	each(ctx, sites, func(ctx context.Context, n *topology.Process) {
+		if t, err := protocol.Witness.Call(ctx, via(n.Site), wire.Control, n, new(protocol.WitnessRequest)); err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			said[n] = t
+		}
+	})
+	return said
+}
+
+// SealAll has the nodes refuse all earlier epochs. A write needs every node of its volume, so one that obeys is enough.
+func SealAll(ctx context.Context, sites []*topology.Site, via func(topology.SiteID) *wire.Client, e volume.Epoch) {
+	each(ctx, sites, func(ctx context.Context, n *topology.Process) {
+		protocol.SealAll.Call(ctx, via(n.Site), wire.Control, n, &protocol.SealAllRequest{Epoch: e})
+	})
+}
+
+func each(ctx context.Context, sites []*topology.Site, call func(context.Context, *topology.Process)) {
+	var all sync.WaitGroup
 	for _, site := range sites {
 		all.Go(func() {
-			var polls errgroup.Group
-			polls.SetLimit(pollsAtOnce)
+			var calls errgroup.Group
+			calls.SetLimit(pollsAtOnce)
 			for _, n := range site.Nodes {
-				polls.Go(func() error { poll(n); return nil })
+				calls.Go(func() error {
+					ctx, cancel := context.WithTimeout(ctx, pollLimit)
+					defer cancel()
+					call(ctx, n)
+					return nil
+				})
 			}
-			polls.Wait()
+			calls.Wait()
 		})
 	}
 	all.Wait()
-	return c
 }
 
 // SilentIn counts a site's nodes that did not answer.

@@ -48,6 +48,8 @@ var doors = []door{
 	opensFor(Rebuild, healer),
 	opensFor(Free, healer),
 	opensFor(Ping, healer),
+	opensFor(Witness, healer, admin),
+	opensFor(SealAll, admin),
 	opensFor(PollNode, healer, admin),
 	opensFor(Census, healer, farHealer, admin),
 	opensFor(Spread, gateway),

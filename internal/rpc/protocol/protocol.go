@@ -41,6 +41,8 @@ var (
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
 	Free     = endpoint[FreeRequest, wire.Empty]("free", healer)
 	Ping     = endpoint[wire.Empty, wire.Empty]("ping", healer)
+	Witness  = endpoint[WitnessRequest, Testimony]("witness", healer, admin)
+	SealAll  = endpoint[SealAllRequest, wire.Empty]("seal-all", admin)
 	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
 	Census   = endpoint[wire.Empty, Holdings]("census", healer, farHealer, admin)
 )

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/ops/admin"
+)
+
+const witnessLimit = 20 * time.Second
+
+// witness waits until the nodes know of a restriction that was just made, so that no rollback can undo it unnoticed.
+// The restriction holds either way, so it is no failure if they cannot be told.
+func (f clusterFlags) witness(ctx context.Context, cat *catalog.Catalog) error {
+	cluster, err := admin.Open(f.path())
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	ctx, cancel := context.WithTimeout(ctx, witnessLimit)
+	defer cancel()
+	if err := cat.Fences()[0].Await(ctx, len(cluster.Cluster().Sites)); err != nil {
+		fmt.Fprintf(os.Stderr, "The change is in force, but the nodes do not know of it yet (%v). If the catalog is lost "+
+			"before healers and nodes run in two sites, make it again after the restore.\n", err)
+	}
+	return nil
+}
+
+// confirm confirms the named things, or with all those that list gives.
+func (f clusterFlags) confirm(
+	named []string, all bool, list func(*catalog.Catalog) ([]string, error), one func(*catalog.Catalog, string) error,
+) error {
+	if all == (len(named) > 0) {
+		return errors.New("name what to confirm, or say --all")
+	}
+	return f.withCatalog(func(cat *catalog.Catalog) (err error) {
+		if all {
+			if named, err = list(cat); err != nil {
+				return err
+			}
+		}
+		for _, name := range named {
+			if err := one(cat, name); err != nil {
+				return fmt.Errorf("%s: %w; see `regrow key list` and `regrow bucket list`", name, err)
+			}
+		}
+		return f.print(map[string]any{"confirmed": append([]string{}, named...)}, func(w io.Writer) {
+			fmt.Fprintf(w, "Confirmed %d: %s\n", len(named), strings.Join(named, ", "))
+		})
+	})
+}
+
+type keyConfirmCmd struct {
+	clusterFlags
+	Keys []string `arg:"" optional:"" help:"The keys' ids."`
+	All  bool     `help:"Every key. First revoke again those that were revoked before the restore."`
+}
+
+func (*keyConfirmCmd) Help() string {
+	return "A restore cannot know which keys were revoked in the time that was lost, so none works until it is confirmed.\n\n" +
+		example("regrow key confirm RG7JQ2M4XKD5TB3AW6ZC")
+}
+
+func (c *keyConfirmCmd) Run(ctx context.Context) error {
+	return c.confirm(c.Keys, c.All, func(cat *catalog.Catalog) (ids []string, _ error) {
+		keys, err := cat.AccessKeys(ctx)
+		for _, k := range keys {
+			ids = append(ids, k.ID)
+		}
+		return ids, err
+	}, func(cat *catalog.Catalog, id string) error { return cat.ConfirmAccessKey(ctx, id) })
+}
+
+type bucketConfirmCmd struct {
+	clusterFlags
+	Buckets []string `arg:"" optional:"" help:"The buckets' names."`
+	All     bool     `help:"Every bucket. First make write-once again those that were so before the restore."`
+}
+
+func (*bucketConfirmCmd) Help() string {
+	return "If a bucket was made write-once in the time that a restore lost, it cannot know which, and treats all as write-once. " +
+		"This says that a bucket is not. It does not open one that is.\n\n" + example("regrow bucket confirm scratch incoming")
+}
+
+func (c *bucketConfirmCmd) Run(ctx context.Context) error {
+	return c.confirm(c.Buckets, c.All, func(cat *catalog.Catalog) (names []string, _ error) {
+		buckets, err := cat.Buckets(ctx)
+		for _, b := range buckets {
+			names = append(names, b.Name)
+		}
+		return names, err
+	}, func(cat *catalog.Catalog, name string) error { return cat.ConfirmBucket(ctx, name) })
+}

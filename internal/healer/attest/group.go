@@ -1,0 +1,218 @@
+package attest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+)
+
+const (
+	lookEvery = 250 * time.Millisecond // at this site's member
+	// Unless someone waits for a token, each healer draws its own pause, so that they seldom collide. The
+	// shortest of eight is about two seconds.
+	leastPause, pauseSpread = 1500 * time.Millisecond, 4 * time.Second
+	// After a longer gap between two looks, tokens may have come and been rolled back unseen.
+	gapLimit  = 5 * time.Second
+	warnEvery = time.Minute
+)
+
+// group is the watch on one etcd group.
+type group struct {
+	*Attester
+	id   lineage.Group
+	etcd *fence.Group
+
+	mintAt time.Time // only run uses these two
+	warnAt map[slog.Level]time.Time
+
+	mu      sync.Mutex
+	seen    *lineage.History // nil until the first look
+	seenAt  time.Time
+	since   lineage.Token // the Head when the present unbroken watch began
+	wanted  lineage.Token // someone waits for a later one
+	changed chan struct{}
+}
+
+func newGroup(a *Attester, id lineage.Group, etcd *fence.Group) *group {
+	return &group{Attester: a, id: id, etcd: etcd, warnAt: make(map[slog.Level]time.Time), changed: make(chan struct{})}
+}
+
+// latest gives the last reading, and a channel that closes at the next.
+func (g *group) latest() (*lineage.History, <-chan struct{}) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.seen, g.changed
+}
+
+func (g *group) run(ctx context.Context) {
+	pace.Sleep(ctx, rand.N(lookEvery))
+	pace.Every(ctx, lookEvery, func() {
+		if err := g.step(ctx); err != nil && ctx.Err() == nil {
+			g.warn(slog.LevelWarn, "cannot check the history of an etcd group", "error", err)
+		}
+	})
+}
+
+func (g *group) warn(level slog.Level, message string, args ...any) {
+	if time.Now().After(g.warnAt[level]) {
+		g.warnAt[level] = time.Now().Add(warnEvery)
+		g.Log.Log(context.Background(), level, message, append(args, "group", g.id)...)
+	}
+}
+
+func (g *group) step(ctx context.Context) error {
+	said, enough := g.nodes.testimonies() // before the group is read, or a new token would seem lost
+	h, err := g.look(ctx, said)
+	if err != nil {
+		return err
+	}
+	if h.Doubt() != "" {
+		g.warn(slog.LevelError, "an etcd group is behind: "+fence.Describe(h))
+	}
+	if h.Fence != "" {
+		return nil
+	} else if len(h.Objections) >= min(lineage.Quorum, len(g.Cluster().Sites)) {
+		return g.etcd.Fence(ctx, h.Head.Era, h.Doubt())
+	} else if h.Objections[g.Site] != "" {
+		return nil
+	}
+	ahead, err := g.ahead(ctx, h, said)
+	switch {
+	case err != nil:
+		return err
+	case ahead >= lineage.Quorum:
+		why := fmt.Sprintf("%d nodes of site %s know of changes that it lacks", ahead, g.Cluster().Sites[g.Site].Name)
+		return g.etcd.Object(ctx, g.Site, h.Head.Era, why)
+	case !enough:
+		return nil
+	}
+	held := said.held(g.id, h)
+	if max(held.Seq, h.Vouched[g.Site]) < h.Head.Seq && g.nodes.hand(ctx, g.id, h, said) {
+		held = h.Head
+	}
+	if held.Seq > h.Vouched[g.Site] {
+		return g.etcd.Vouch(ctx, g.Site, held)
+	} else if g.due(h) {
+		return g.etcd.Mint(ctx, h)
+	}
+	return nil
+}
+
+// look reads the group. It asks a quorum only after a gap, or if this site's member lacks something.
+func (g *group) look(ctx context.Context, said testimonies) (h *lineage.History, err error) {
+	old, _ := g.latest()
+	asked := time.Now()
+	if unbroken := asked.Sub(g.seenAt) < gapLimit; unbroken {
+		if h, err = g.etcd.Peek(ctx, old); err != nil {
+			return nil, err
+		}
+	}
+	if h == nil || h.Lacks(old.Head) || h.Doubt() == "" && said.lackedBy(g.id, h) >= lineage.Quorum {
+		if h, err = g.etcd.Read(ctx, old); err != nil {
+			return nil, err
+		}
+	}
+	if old != nil && h.Lacks(old.Head) && h.Fence == "" {
+		why := fmt.Sprintf("a healer of site %s has read changes that it lacks", g.Cluster().Sites[g.Site].Name)
+		if err := g.etcd.Fence(ctx, h.Head.Era, why); err != nil {
+			return nil, err
+		}
+		h.Fence = why
+	}
+	if old == nil || h.Head != old.Head {
+		g.mintAt = time.Now().Add(leastPause + rand.N(pauseSpread))
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if old == nil || time.Since(g.seenAt) >= gapLimit || h.Fence != "" {
+		g.since, g.wanted = h.Head, h.Head
+	}
+	close(g.changed)
+	g.seen, g.seenAt, g.changed = h, asked, make(chan struct{})
+	return h, nil
+}
+
+// ahead counts the nodes that know of something which the group lacks.
+func (g *group) ahead(ctx context.Context, h *lineage.History, said testimonies) (int, error) {
+	n := said.lackedBy(g.id, h)
+	if g != g.groups[0] || said.lackedByMap(g.Map.Snapshot()) < lineage.Quorum {
+		return n, nil
+	}
+	// The ids and epochs on the nodes show even a rollback that is too short to lose a token.
+	m, err := g.Map.Load(ctx)
+	if err != nil || m.Era != h.Head.Era {
+		return 0, errors.Join(err, errors.New("the map is being read again"))
+	}
+	return max(n, said.lackedByMap(m)), nil
+}
+
+func (g *group) due(h *lineage.History) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return !h.Head.After(g.wanted) || time.Now().After(g.mintAt)
+}
+
+// trusted waits until the group has been confirmed during the present unbroken watch, and gives its Head. What is
+// committed on condition that the group still holds that, cannot be part of a history that has gone back.
+func (g *group) trusted(ctx context.Context) (lineage.Token, error) {
+	for {
+		g.mu.Lock()
+		h, since, recent, changed := g.seen, g.since, time.Since(g.seenAt) < gapLimit, g.changed
+		g.mu.Unlock()
+		if recent && h.Fence == "" && h.Confirmed(len(g.Cluster().Sites)).After(since) {
+			return h.Head, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return lineage.Token{}, fmt.Errorf("%d sites have not confirmed that it is current: %w", lineage.Quorum, ctx.Err())
+		}
+	}
+}
+
+// confirm waits for a confirmed token that is later than the call, in the history that began is of.
+func (g *group) confirm(ctx context.Context, began *lineage.History) error {
+	if began == nil {
+		return errors.New("it has not been read yet")
+	}
+	first, err := g.etcd.Read(ctx, began)
+	if err != nil {
+		return err
+	} else if first.Doubt() != "" {
+		return errors.New(fence.Describe(first))
+	} else if first.Head.Era != began.Head.Era || first.Lacks(began.Head) {
+		return errRestored
+	}
+	g.mu.Lock()
+	if first.Head.After(g.wanted) {
+		g.wanted = first.Head
+	}
+	g.mu.Unlock()
+	for {
+		h, changed := g.latest()
+		switch {
+		case h.Doubt() != "":
+			return errors.New(fence.Describe(h))
+		case !h.Confirmed(len(g.Cluster().Sites)).After(first.Head):
+		case h.Head.Era != first.Head.Era || h.Lacks(first.Head):
+			return errRestored
+		default:
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+var errRestored = errors.New("it has been rolled back or restored meanwhile")

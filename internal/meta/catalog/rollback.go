@@ -1,0 +1,125 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+)
+
+// The healers' tokens are seconds apart, and a rollback between two of them loses none. But every change
+// writes a receipt, which is as good as a token. So a gateway remembers the receipt of its last change, makes it
+// a condition of all that it asks of a quorum, and fences the group if it is gone.
+
+const recheckEvery = 2 * time.Second
+
+// memory is what this process knows about a group at first hand.
+type memory struct {
+	era  atomic.Pointer[lineage.Era] // as of a moment ago; nil unless Watch runs
+	last atomic.Pointer[receipt]
+}
+
+type receipt struct {
+	key      string
+	blob     stripe.Blob
+	era      lineage.Era // not later than the one in which it was written
+	revision int64
+}
+
+// Fences gives each group's history.
+func (c *Catalog) Fences() (fences []*fence.Group) {
+	for _, g := range c.groups {
+		fences = append(fences, g.fence)
+	}
+	return fences
+}
+
+// Watch fences a group that loses a change which was made through c, even while c is idle. It ends with ctx.
+func (c *Catalog) Watch(ctx context.Context) {
+	var wg sync.WaitGroup
+	for _, g := range c.groups {
+		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { g.watch(ctx) }) })
+	}
+	wg.Wait()
+}
+
+// watch asks only this site's member while all is well. A failure is for the next call to report.
+func (g *group) watch(ctx context.Context) {
+	h, err := g.fence.State(ctx)
+	if err != nil {
+		return
+	}
+	if known := g.memory.era.Load(); known == nil || *known < h.Head.Era {
+		g.memory.era.Store(&h.Head.Era)
+	}
+	if last := g.memory.last.Load(); last != nil && h.Fence == "" {
+		r, _, err := g.repeat(ctx, txn{then: gets(local, []span{one(last.key)})})
+		if err == nil && (snapshotOf(r, local).first(0) == nil || last.era != h.Head.Era) {
+			_ = g.examine(ctx, last)
+		}
+	}
+}
+
+// remember keeps the latest receipt. era is what memory had before the change was sent.
+func (m *memory) remember(era *lineage.Era, ch *change, revision int64) {
+	for last := m.last.Load(); era != nil && (last == nil || last.revision < revision); last = m.last.Load() {
+		m.last.CompareAndSwap(last, &receipt{ch.receipt, ch.blob, *era, revision})
+	}
+}
+
+// guarded has a quorum apply operations, if the group is usable and has not gone back.
+func (g *group) guarded(ctx context.Context, ops ...clientv3.Op) (_ *clientv3.TxnResponse, lost bool, _ error) {
+	for again := true; ; again = false {
+		when, last := g.usable, g.memory.last.Load()
+		if last != nil {
+			when = append(slices.Clip(when), clientv3.Compare(clientv3.CreateRevision(last.key), ">", 0))
+		}
+		r, unanswered, err := g.repeat(ctx, txn{when: when, then: ops})
+		if lost = lost || unanswered; err != nil || r.Succeeded {
+			return r, lost, err
+		}
+		if err := g.examine(ctx, last); err != nil {
+			return nil, lost, err
+		} else if last == nil || !again {
+			return nil, lost, g.errUnstamped()
+		}
+	}
+}
+
+// examine asks a quorum why the group is not as it was expected, and gives an error if it is fenced, or is now.
+// A receipt that may rightly be gone, behind the floor or after a restore, is forgotten.
+func (g *group) examine(ctx context.Context, last *receipt) error {
+	spans := []span{under(statePrefix)}
+	if last != nil {
+		spans = append(spans, one(last.key), floorsFrom(last.blob))
+	}
+	r, _, err := g.repeat(ctx, txn{then: gets(linearizable, spans)})
+	if err != nil {
+		return err
+	}
+	seen := snapshotOf(r, linearizable)
+	h, err := g.fence.Parse(seen.all(0))
+	switch {
+	case err != nil || last == nil || h.Fence != "":
+	case h.Head.Era > last.era || h.Head.Era == last.era && seen.first(2) != nil:
+		g.memory.last.CompareAndSwap(last, nil)
+	case h.Head.Era < last.era || seen.first(1) == nil:
+		h.Fence = "a gateway has acknowledged a write that it lacks"
+		err = g.fence.Fence(ctx, h.Head.Era, h.Fence)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: group %d: %v", ErrUnavailable, g.id, err)
+	} else if h.Fence != "" {
+		return fmt.Errorf("%w: group %d: %s", ErrUnavailable, g.id, fence.Describe(h))
+	}
+	return nil
+}

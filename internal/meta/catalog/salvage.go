@@ -1,0 +1,103 @@
+package catalog
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// Salvage reads what one group still holds, although it may be fenced.
+type Salvage struct{ group *group }
+
+// Salvage is for a restore, which merges into the group.
+func (c *Catalog) Salvage(id stripe.Group) Salvage {
+	g := *c.groups[id]
+	g.usable, g.memory = nil, new(memory)
+	return Salvage{&g}
+}
+
+// Export visits the group's uploads and then its objects. It does not go by the list of buckets, which may be behind.
+func (s Salvage) Export(ctx context.Context, visit func(Entry) error) error {
+	err := s.group.export(ctx, uploadSpace, visit, func(kv *keyValue) (*Entry, error) {
+		u, born, err := decodeUpload(kv)
+		if err != nil {
+			return nil, err
+		}
+		seen, err := s.group.read(ctx, linearizable, one(copySpace+u.Bucket))
+		if err != nil {
+			return nil, err
+		}
+		if b, err := decodeBucket(seen.first(0)); err != nil || b.State == absent || b.Born != born {
+			return nil, err
+		}
+		return &Entry{Bucket: u.Bucket, Upload: u}, nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.group.export(ctx, objectSpace, visit, func(kv *keyValue) (*Entry, error) {
+		size, n := binary.Uvarint(kv.Key[len(objectSpace):])
+		rest := string(kv.Key[len(objectSpace)+max(n, 0):])
+		if n <= 0 || size > uint64(len(rest)) {
+			return nil, fmt.Errorf("%w: a malformed object key", ErrCorrupt)
+		}
+		o, err := decodeObject(rest[size:], kv)
+		return &Entry{Bucket: rest[:size], Object: o}, err
+	})
+}
+
+// WriteOnce visits the buckets that the group takes to be write-once.
+func (s Salvage) WriteOnce(ctx context.Context, visit func(bucket string)) error {
+	return s.group.walkLatest(ctx, under(copySpace), func(kv *keyValue) error {
+		b, err := decodeBucket(kv)
+		if b.State != absent && b.WriteOnce {
+			visit(string(kv.Key[len(copySpace):]))
+		}
+		return err
+	})
+}
+
+// Released visits all stripes in the group's log.
+func (s Salvage) Released(ctx context.Context, visit func([]stripe.Ref) error) error {
+	const page = 10_000
+	end := time.UnixMilli(1<<48 - 1)
+	for at := (stripe.Blob{}); ; {
+		before := at
+		refs, err := s.group.released(ctx, &at, end, page)
+		if err == nil && at != before {
+			err = visit(refs)
+		}
+		if err != nil || at == before {
+			return err
+		}
+	}
+}
+
+// Decided says, of the writes that begin with these extents, whether the group had committed or refused each before
+// it was fenced. So one that it does not list now was deleted or replaced, and not lost.
+func (s Salvage) Decided(ctx context.Context, firsts []stripe.Extent) (decided []bool, _ error) {
+	h, err := s.group.fence.Read(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	for some := range slices.Chunk(firsts, maxOps) {
+		spans := make([]span, len(some))
+		for i, x := range some {
+			spans[i] = one(refKey(x))
+		}
+		seen, err := s.group.readSince(ctx, h.FencedAt, spans...)
+		if err != nil {
+			return nil, err
+		}
+		for i := range some {
+			// A later one was written by a restore that failed, perhaps before it wrote the object.
+			ref := seen.first(i)
+			decided = append(decided, ref != nil && (h.Fence == "" || ref.CreateRevision < h.FencedAt))
+		}
+	}
+	return decided, nil
+}

@@ -1,0 +1,95 @@
+package clustermap
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/fence"
+)
+
+// FenceOf gives the history of the map's group.
+func FenceOf(etcd clientv3.KV) *fence.Group { return fence.New(etcd, statePrefix, historyPrefix) }
+
+// Fence gives the history of the map's group.
+func (m *Map) Fence() *fence.Group { return FenceOf(m.etcd) }
+
+func unfenced(etcd clientv3.KV) []clientv3.Cmp { return []clientv3.Cmp{FenceOf(etcd).Open()} }
+
+// RequireToken has each change that gives out a volume id or an epoch wait for a token that is known to be
+// current, and apply only if the map still holds that. Call it before Lead.
+func (m *Map) RequireToken(current func(context.Context) (lineage.Token, error)) {
+	m.required = current
+}
+
+// commitCurrent is commit for a change that gives out an id or an epoch.
+func (t *Term) commitCurrent(ctx context.Context, guards []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	if t.m.required != nil {
+		limited, cancel := context.WithTimeout(ctx, callLimit)
+		defer cancel()
+		token, err := t.m.required(limited)
+		if err != nil {
+			return nil, fmt.Errorf("the cluster map cannot be changed: %w", err)
+		}
+		guards = append(guards, t.m.Fence().Holds(token))
+	}
+	return t.commit(ctx, guards, ops...)
+}
+
+// Refusal is nil unless the map is fenced.
+func (s *Snapshot) Refusal() error {
+	if s.Fenced == "" {
+		return nil
+	}
+	return errors.New("the cluster map: " + fence.Describe(&lineage.History{Fence: s.Fenced}))
+}
+
+func (s *Snapshot) applyState(kv *mvccpb.KeyValue, deleted bool) error {
+	if kv.ModRevision > s.state.GetModRevision() {
+		s.state = kv
+	}
+	if deleted { // which only the fence ever is
+		s.Fenced = ""
+		return nil
+	}
+	h, err := FenceOf(nil).Parse([]*mvccpb.KeyValue{kv})
+	if err == nil {
+		s.Era, s.Fenced = max(s.Era, h.Head.Era), cmp.Or(h.Fence, s.Fenced)
+	}
+	return err
+}
+
+// changedAt is the revision of the last change.
+func (s *Snapshot) changedAt() int64 { return max(s.tick.GetModRevision(), s.state.GetModRevision()) }
+
+// follows says that a change of the tick comes right after the snapshot. A watch goes on by revision, so after
+// a rollback it brings the changes of another history.
+func (s *Snapshot) follows(e *clientv3.Event) bool {
+	return string(e.Kv.Key) != tickKey || bytes.Equal(e.PrevKv.GetValue(), s.tick.GetValue())
+}
+
+// behind says that s, which a quorum gave, lacks changes that an earlier snapshot has.
+func (s *Snapshot) behind(earlier *Snapshot) bool {
+	if s.Era != earlier.Era {
+		return s.Era < earlier.Era
+	}
+	now, then := s.tick.GetVersion(), earlier.tick.GetVersion()
+	return now < then || now == then && !bytes.Equal(s.tick.GetValue(), earlier.tick.GetValue())
+}
+
+// Lacks says that a node's volumes, with their seals, or its first epoch are later than the snapshot.
+func (s *Snapshot) Lacks(seals map[volume.ID]volume.Epoch, first volume.Epoch) bool {
+	for id, sealed := range seals {
+		if v := s.Volumes[id]; id >= s.NextVolume || v != nil && sealed > v.Epoch {
+			return true
+		}
+	}
+	return first > volume.Epoch(s.Era)
+}

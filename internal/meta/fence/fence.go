@@ -1,0 +1,287 @@
+// Package fence keeps a group's history, and its fence, in that etcd group. Package lineage has the rules.
+// It needs nothing but transactions, so it works on an external etcd too.
+//
+// The group's owner chooses two prefixes. What is under the first seldom changes, and may be watched.
+//
+//	STATE fence       present while the group is fenced: why, and which restore has claimed it
+//	STATE era         absent until the first restore
+//	STATE note        the latest lineage.Note
+//	LOG a/head        the latest token
+//	LOG a/v/SITE      the Seq that the site has vouched for
+//	LOG a/o/SITE      its objection
+//	LOG t/ERA SEQ     the last lineage.Kept tokens, in hex
+//
+// A value is a version byte and CBOR. Every write is conditional on the history that it was decided
+// from, so one that arrives after a rollback or a restore does nothing.
+package fence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+)
+
+const (
+	formatVersion = 1
+	callLimit     = 5 * time.Second
+	awaitPoll     = 100 * time.Millisecond
+
+	// Remedy says what an operator is to do about a group that is fenced or in doubt.
+	Remedy = "nothing is freed until `regrow restore` has run, with the latest backup or with --no-backup"
+)
+
+// Group is one etcd group's history.
+type Group struct {
+	kv         clientv3.KV
+	state, log string
+}
+
+// New keeps a history under two prefixes that the group uses for nothing else.
+func New(kv clientv3.KV, state, log string) *Group { return &Group{kv, state, log} }
+
+func (g *Group) fenceKey() string { return g.state + "fence" }
+func (g *Group) eraKey() string   { return g.state + "era" }
+func (g *Group) noteKey() string  { return g.state + "note" }
+func (g *Group) headKey() string  { return g.log + "a/head" }
+
+func (g *Group) tokenKey(era lineage.Era, seq uint64) string {
+	return fmt.Sprintf("%st/%016x%016x", g.log, era, seq)
+}
+
+type fenceRecord struct {
+	_       struct{} `cbor:",toarray"`
+	Reason  string
+	Restore uint64 // random, or zero until one begins
+}
+
+func encode(value any) string {
+	b, err := cbor.Marshal(value)
+	if err != nil {
+		panic(err) // the records are plain data
+	}
+	return string(rune(formatVersion)) + string(b)
+}
+
+func decode(kv *mvccpb.KeyValue, into any) error {
+	if len(kv.Value) == 0 || kv.Value[0] != formatVersion {
+		return fmt.Errorf("the record %s has an unknown version; upgrade this process", kv.Key)
+	}
+	return cbor.Unmarshal(kv.Value[1:], into)
+}
+
+// is holds while key has the value. A zero value is stored as no key at all.
+func is[V comparable](key string, value V) clientv3.Cmp {
+	if value == *new(V) {
+		return clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
+	}
+	return clientv3.Compare(clientv3.Value(key), "=", encode(value))
+}
+
+func set[V comparable](key string, value V) clientv3.Op {
+	if value == *new(V) {
+		return clientv3.OpDelete(key)
+	}
+	return clientv3.OpPut(key, encode(value))
+}
+
+// Open holds while the group is not fenced. Whoever uses the group makes that a condition.
+func (g *Group) Open() clientv3.Cmp { return is(g.fenceKey(), fenceRecord{}) }
+
+// Holds holds while the group has a token, which must be among the last lineage.Kept.
+func (g *Group) Holds(t lineage.Token) clientv3.Cmp {
+	if t.Seq == 0 {
+		return is(g.eraKey(), t.Era)
+	}
+	return is(g.tokenKey(t.Era, t.Seq), t)
+}
+
+// Parse makes a history of some of its keys.
+func (g *Group) Parse(kvs []*mvccpb.KeyValue) (*lineage.History, error) {
+	h := &lineage.History{Vouched: map[topology.SiteID]uint64{}, Objections: map[topology.SiteID]string{}}
+	for _, kv := range kvs {
+		if err := g.parse(h, kv); err != nil {
+			return nil, err
+		}
+	}
+	return h, nil
+}
+
+func (g *Group) parse(h *lineage.History, kv *mvccpb.KeyValue) (err error) {
+	key := string(kv.Key)
+	site, _ := strconv.ParseUint(key[strings.LastIndexByte(key, '/')+1:], 10, 8)
+	switch {
+	case key == g.fenceKey():
+		var f fenceRecord
+		err = decode(kv, &f)
+		h.Fence, h.FencedAt = f.Reason, kv.CreateRevision
+	case key == g.eraKey():
+		err = decode(kv, &h.Head.Era)
+	case key == g.noteKey():
+		err = decode(kv, &h.Note)
+	case key == g.headKey():
+		err = decode(kv, &h.Head)
+	case strings.HasPrefix(key, g.log+"a/v/"):
+		var seq uint64
+		err = decode(kv, &seq)
+		h.Vouched[topology.SiteID(site)] = seq
+	case strings.HasPrefix(key, g.log+"a/o/"):
+		var why string
+		err = decode(kv, &why)
+		h.Objections[topology.SiteID(site)] = why
+	case strings.HasPrefix(key, g.log+"t/"):
+		h.Tokens = append(h.Tokens, lineage.Token{})
+		err = decode(kv, &h.Tokens[len(h.Tokens)-1])
+	}
+	return err
+}
+
+// Read asks a quorum. If there is an earlier reading, it fetches only the tokens since.
+func (g *Group) Read(ctx context.Context, earlier *lineage.History) (*lineage.History, error) {
+	return g.read(ctx, earlier)
+}
+
+// Peek is Read from this site's member, which may lag.
+func (g *Group) Peek(ctx context.Context, earlier *lineage.History) (*lineage.History, error) {
+	return g.read(ctx, earlier, clientv3.WithSerializable())
+}
+
+func (g *Group) read(ctx context.Context, earlier *lineage.History, how ...clientv3.OpOption) (*lineage.History, error) {
+	if earlier == nil {
+		earlier = new(lineage.History)
+	}
+	get := func(from, prefix string) clientv3.Op {
+		return clientv3.OpGet(from, append(how, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)))...)
+	}
+	r, err := g.do(ctx, nil,
+		get(g.state, g.state), get(g.log+"a/", g.log+"a/"), get(g.tokenKey(earlier.Head.Era, earlier.Head.Seq), g.log+"t/"))
+	if err != nil {
+		return nil, err
+	}
+	var kvs []*mvccpb.KeyValue
+	for _, op := range r.Responses {
+		kvs = append(kvs, op.GetResponseRange().GetKvs()...)
+	}
+	h, err := g.Parse(kvs)
+	if err == nil {
+		h.Extend(earlier)
+	}
+	return h, err
+}
+
+func (g *Group) do(ctx context.Context, when []clientv3.Cmp, then ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	return g.kv.Txn(ctx).If(when...).Then(then...).Commit()
+}
+
+// State is Peek without the tokens.
+func (g *Group) State(ctx context.Context) (*lineage.History, error) {
+	return g.Peek(ctx, &lineage.History{Head: lineage.Token{Era: ^lineage.Era(0)}})
+}
+
+// Trouble is empty if this site's member knows nothing against the group. Otherwise it says what is wrong
+// and what to run.
+func (g *Group) Trouble(ctx context.Context) (string, error) {
+	h, err := g.State(ctx)
+	if err != nil || h.Doubt() == "" {
+		return "", err
+	}
+	return Describe(h), nil
+}
+
+// Describe says what is wrong with a group that is in Doubt, and what to run.
+func Describe(h *lineage.History) string {
+	if h.Fence == "" {
+		return fmt.Sprintf("it may have gone back in time (%s), so %s", h.Doubt(), Remedy)
+	}
+	return fmt.Sprintf("it is fenced, because it was erased or has gone back in time (%s); %s", h.Fence, Remedy)
+}
+
+// Mint commits the token after h's Head, unless another healer was quicker.
+func (g *Group) Mint(ctx context.Context, h *lineage.History) error {
+	t := lineage.Token{
+		Era: h.Head.Era, Seq: h.Head.Seq + 1, Random: rand.Uint64(), Note: h.Note, Millis: time.Now().UnixMilli(),
+	}
+	key := g.tokenKey(t.Era, t.Seq)
+	ops := []clientv3.Op{clientv3.OpPut(key, encode(t)), clientv3.OpPut(g.headKey(), encode(t))}
+	if t.Seq > lineage.Kept {
+		ops = append(ops, clientv3.OpDelete(g.tokenKey(t.Era, t.Seq-lineage.Kept)))
+	}
+	head := h.Head
+	if head.Seq == 0 {
+		head = lineage.Token{}
+	}
+	_, err := g.do(ctx, []clientv3.Cmp{g.Open(), g.Holds(h.Head), is(g.headKey(), head), is(g.noteKey(), h.Note)}, ops...)
+	return err
+}
+
+// Vouch records that the group, up to t, lacks nothing that a site's nodes hold, and that they have t.
+func (g *Group) Vouch(ctx context.Context, site topology.SiteID, t lineage.Token) error {
+	_, err := g.do(ctx, []clientv3.Cmp{g.Holds(t)}, clientv3.OpPut(fmt.Sprint(g.log, "a/v/", site), encode(t.Seq)))
+	return err
+}
+
+// Object records that the group, in this era, lacks something that a site's nodes hold.
+func (g *Group) Object(ctx context.Context, site topology.SiteID, era lineage.Era, why string) error {
+	_, err := g.do(ctx, []clientv3.Cmp{is(g.eraKey(), era)}, clientv3.OpPut(fmt.Sprint(g.log, "a/o/", site), encode(why)))
+	return err
+}
+
+// Fence closes the group, unless it is closed already or has been restored since this era.
+func (g *Group) Fence(ctx context.Context, era lineage.Era, why string) error {
+	_, err := g.do(ctx, []clientv3.Cmp{g.Open(), is(g.eraKey(), era)}, clientv3.OpPut(g.fenceKey(), encode(fenceRecord{Reason: why})))
+	return err
+}
+
+// SetNote is for the transaction that restricts access.
+func (g *Group) SetNote(note lineage.Note) clientv3.Op { return set(g.noteKey(), note) }
+
+// Await returns once a token that was made after the call began is confirmed, in a cluster of so many sites.
+func (g *Group) Await(ctx context.Context, sites int) error {
+	first, err := g.Read(ctx, nil)
+	for h := first; err == nil; h, err = g.Peek(ctx, h) {
+		if h.Doubt() != "" {
+			return errors.New(Describe(h))
+		} else if h.Confirmed(sites).After(first.Head) {
+			return nil
+		}
+		pace.Sleep(ctx, awaitPoll)
+	}
+	return err
+}
+
+// Claim is one restore's hold on a fenced group.
+type Claim struct {
+	group  *Group
+	record fenceRecord
+}
+
+// Claim takes a group for a restore, if it is fenced or lacks the key that every working one has. Otherwise
+// Held never holds. An earlier restore that is still running fails from then on.
+func (g *Group) Claim(ctx context.Context, founded string) (*Claim, error) {
+	c := &Claim{g, fenceRecord{Reason: "a restore has begun, and not finished", Restore: rand.Uint64() | 1}}
+	working := []clientv3.Cmp{g.Open(), clientv3.Compare(clientv3.CreateRevision(founded), ">", 0)}
+	_, err := g.do(ctx, nil, clientv3.OpTxn(working, nil, []clientv3.Op{clientv3.OpPut(g.fenceKey(), encode(c.record))}))
+	return c, err
+}
+
+// Held takes the place of Open in the restore's own transactions.
+func (c *Claim) Held() clientv3.Cmp { return is(c.group.fenceKey(), c.record) }
+
+// Lift is for the restore's last transaction. The era must be later than any that the nodes know.
+func (c *Claim) Lift(era lineage.Era) []clientv3.Op {
+	g := c.group
+	return []clientv3.Op{clientv3.OpDelete(g.fenceKey()), set(g.eraKey(), era), clientv3.OpDelete(g.log, clientv3.WithPrefix())}
+}

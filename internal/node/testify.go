@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/store"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+func (n *node) testify(_ context.Context, q *protocol.WitnessRequest) (*protocol.Testimony, error) {
+	if q.New.Seq != 0 {
+		if err := n.witness.Replace(q.Group, q.Old, q.New); err != nil {
+			return nil, err
+		}
+	}
+	t := &protocol.Testimony{Tokens: n.witness.Tokens(), FirstEpoch: n.witness.FirstEpoch(), Seals: map[volume.ID]volume.Epoch{}}
+	for _, s := range n.store.Slots() {
+		t.Seals[s.Slot.Volume] = n.store.Sealed(s.Slot.Volume)
+	}
+	return t, nil
+}
+
+func (n *node) sealAll(_ context.Context, q *protocol.SealAllRequest) (*wire.Empty, error) {
+	return new(wire.Empty), n.witness.SealAll(q.Epoch)
+}
+
+// inEra refuses a change whose epoch is of a map that a restore has replaced. It looks again afterwards,
+// because the restore may have listed the node while the change waited for the disk.
+func (n *node) inEra(e volume.Epoch, change func() error) (err error) {
+	if e >= n.witness.FirstEpoch() {
+		err = change()
+	}
+	if e < n.witness.FirstEpoch() {
+		return fmt.Errorf("%w: epoch %d is from before the map was restored", store.ErrSealed, e)
+	}
+	return err
+}

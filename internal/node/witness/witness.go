@@ -1,0 +1,155 @@
+// Package witness is a node's memory of the metadata's history: the last token that it was given for each
+// etcd group, and the epoch at which a restore sealed all volumes. Package lineage says what they are for.
+//
+// They are kept in the files witness.a and witness.b, in the node's folder, which are overwritten in turn. That
+// takes one access and no new room, and a torn write leaves the other. A file is a CRC-32C (4 bytes) of the
+// length (4) and the body that follow it. The body is a version byte and CBOR. Loading takes the later
+// sound one. If there is none the node knows nothing, as on a new disk, and other nodes must speak.
+package witness
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"maps"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+const (
+	formatVersion = 1
+	headerLen     = 8
+	pageSize      = 4096
+	maxGroups     = 4096
+	maxName       = 128
+	maxFile       = 1 << 20
+)
+
+var (
+	files      = [...]string{"witness.a", "witness.b"}
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+type record struct {
+	_          struct{} `cbor:",toarray"`
+	Saves      uint64
+	Tokens     map[lineage.Group]lineage.Token
+	FirstEpoch volume.Epoch
+}
+
+// Witness is safe for concurrent use. It tells only what is durable.
+type Witness struct {
+	fs     vfs.FS
+	dir    string
+	saved  atomic.Pointer[record]
+	turn   chan struct{}
+	synced [len(files)]bool // its name is durable
+}
+
+// Open loads what a folder holds. A nil fs is the machine's own.
+func Open(fs vfs.FS, dir string) *Witness {
+	if fs == nil {
+		fs = vfs.Default
+	}
+	w := &Witness{fs: fs, dir: dir, turn: make(chan struct{}, 1)}
+	w.saved.Store(&record{Tokens: map[lineage.Group]lineage.Token{}})
+	for _, name := range files {
+		body := w.read(name)
+		var r record
+		if len(body) > 0 && body[0] == formatVersion && cbor.Unmarshal(body[1:], &r) == nil && r.Saves > w.saved.Load().Saves {
+			w.saved.Store(&r)
+		}
+	}
+	return w
+}
+
+// read gives nil for a file that is missing, unreadable or torn.
+func (w *Witness) read(name string) []byte {
+	file, err := w.fs.Open(w.fs.PathJoin(w.dir, name))
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	b, _ := io.ReadAll(io.LimitReader(file, maxFile))
+	if len(b) < headerLen {
+		return nil
+	}
+	end := headerLen + int(binary.BigEndian.Uint32(b[4:]))
+	if end > len(b) || crc32.Checksum(b[4:end], castagnoli) != binary.BigEndian.Uint32(b) {
+		return nil
+	}
+	return b[headerLen:end]
+}
+
+// Tokens are the last of each group. The result is shared.
+func (w *Witness) Tokens() map[lineage.Group]lineage.Token { return w.saved.Load().Tokens }
+
+// FirstEpoch is the earliest epoch that the node still accepts, in any volume.
+func (w *Witness) FirstEpoch() volume.Epoch { return w.saved.Load().FirstEpoch }
+
+// Replace keeps a later token in the place of old. It does nothing if the node has some other than old.
+func (w *Witness) Replace(g lineage.Group, old, later lineage.Token) error {
+	return w.change(func(r *record) bool {
+		held, known := r.Tokens[g]
+		if held != old || !later.After(old) || !known && (len(r.Tokens) >= maxGroups || len(g) > maxName) {
+			return false
+		}
+		r.Tokens[g] = later
+		return true
+	})
+}
+
+// SealAll raises FirstEpoch.
+func (w *Witness) SealAll(e volume.Epoch) error {
+	return w.change(func(r *record) bool {
+		r.FirstEpoch = max(r.FirstEpoch, e)
+		return true
+	})
+}
+
+func (w *Witness) change(edit func(*record) bool) error {
+	w.turn <- struct{}{}
+	defer func() { <-w.turn }()
+	next := *w.saved.Load()
+	next.Saves, next.Tokens = next.Saves+1, maps.Clone(next.Tokens)
+	if !edit(&next) {
+		return nil
+	}
+	body, err := cbor.Marshal(next)
+	if err != nil {
+		return err
+	}
+	page := make([]byte, ((headerLen+1+len(body))/pageSize+1)*pageSize)
+	page[headerLen] = formatVersion
+	end := headerLen + 1 + copy(page[headerLen+1:], body)
+	binary.BigEndian.PutUint32(page[4:], uint32(end-headerLen))
+	binary.BigEndian.PutUint32(page, crc32.Checksum(page[4:end], castagnoli))
+	if err := w.write(int(next.Saves%uint64(len(files))), page); err != nil {
+		return err
+	}
+	w.saved.Store(&next)
+	return nil
+}
+
+func (w *Witness) write(which int, page []byte) error {
+	file, err := w.fs.OpenReadWrite(w.fs.PathJoin(w.dir, files[which]), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(page, 0)
+	if err = errors.Join(err, file.SyncData(), file.Close()); err != nil || w.synced[which] {
+		return err
+	}
+	dir, err := w.fs.OpenDir(w.dir)
+	if err == nil {
+		err = errors.Join(dir.Sync(), dir.Close())
+	}
+	w.synced[which] = err == nil
+	return err
+}

@@ -1,0 +1,24 @@
+package protocol
+
+import (
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// WitnessRequest asks what a node knows of the metadata's history, and may give it a token to keep.
+type WitnessRequest struct {
+	Group lineage.Group `cbor:",omitzero"`
+	// New takes the place of Old. A token that the caller has not seen may be the proof of a rollback, and stays.
+	Old, New lineage.Token `cbor:",omitzero"`
+}
+
+// Testimony is what a node has on its disk that came from the metadata.
+type Testimony struct {
+	Tokens     map[lineage.Group]lineage.Token
+	Seals      map[volume.ID]volume.Epoch // of the volumes in which it holds anything; zero if never sealed
+	FirstEpoch volume.Epoch               // of the last restore of the map
+}
+
+// SealAllRequest seals every volume, also those that the node has not heard of. A restore of the map
+// sends it before it looks what the nodes hold.
+type SealAllRequest struct{ Epoch volume.Epoch }
