@@ -27,11 +27,12 @@ var layers = []struct {
 	packages string
 }{
 	{pure, "code/internal/gf code/internal/simplex"},
-	{pure, "code units cluster/report rpc/buffer rpc/pace ops/chart meta/guard deploy"},
+	{pure, "code units cluster/report cluster/health rpc/buffer rpc/pace ops/chart meta/guard deploy"},
 	{described, "cluster/topology"},
 	{pure, "cluster/lineage cluster/volume ops/monitor ops/forecast"},
 	{pure, "cluster/stripe"},
 	{pure, "cluster/placement healer/schedule"},
+	{pure, "healer/core"},
 	{pure, "testbed/simulate"},
 
 	{edge, "meta/fence node/queue node/witness"},

@@ -27,6 +27,19 @@ type Plan struct {
 	Cost    Cost      // of Sources
 }
 
+// Intake is what the receiver takes in, in fragments. site is its own.
+func (p *Plan) Intake(site int) float64 {
+	all, near := 0, 0
+	for _, s := range p.Sources {
+		for _, h := range s.Helpers {
+			if all += h.Rows(); s.Site == site {
+				near += h.Rows()
+			}
+		}
+	}
+	return p.Cost.CrossSite + p.Cost.SameSite*float64(near)/float64(max(all, 1))
+}
+
 // Cost is traffic, counted in fragments.
 type Cost struct {
 	CrossSite float64 // over the links between sites

@@ -75,7 +75,7 @@ groups:
 
       - alert: RegrowManyNodesDown
         expr: >
-          sum by (cluster, site) (regrow_site_nodes{state=~"silent|dead"})
+          sum by (cluster, site) (regrow_site_nodes{state=~"recovering|hung|silent|dead"})
           / sum by (cluster, site) (regrow_site_nodes) > 0.05
         for: 5m
         labels: {severity: ticket}

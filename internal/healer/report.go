@@ -2,15 +2,17 @@ package healer
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
@@ -24,20 +26,19 @@ const (
 // report polls every process first, so that "healthy" is never old news.
 func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protocol.SiteReport, error) {
 	asked := time.Now()
-	h.rollCall(ctx, asked, topology.Node, topology.Gateway)
+	h.rollCall(ctx, asked)
 	if q.Save {
 		if err := h.recordTotals(ctx); err != nil {
 			return nil, err
 		}
 	}
-	h.mu.Lock()
+	h.lock()
 	defer h.mu.Unlock()
-	m := h.Map.Snapshot()
 	r := &protocol.SiteReport{Sent: make([]protocol.Traffic, len(h.Cluster().Sites))}
-	h.reportProcesses(r, m, asked, q.Detail)
+	h.reportProcesses(r, asked, q.Detail)
 	h.reportRepair(&r.Repair, q.Detail)
-	for _, v := range m.Volumes {
-		usage := h.fullest(v)
+	for _, v := range h.snapshot.Volumes {
+		usage := h.core.Fullest(v)
 		entry := protocol.VolumeReport{Volume: v.ID, Stripes: usage.Stripes, Bytes: usage.Bytes, Lost: v.Lost()}
 		for p := range h.missing(v, asked).All() {
 			entry.Missing = append(entry.Missing, byte(p))
@@ -49,43 +50,32 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 	return r, nil
 }
 
-// rollCall returns when each process in those roles has answered a new poll or failed one.
-func (h *leader) rollCall(ctx context.Context, asked time.Time, roles ...topology.Role) {
-	h.mu.Lock()
-	pending := slices.DeleteFunc(h.processes(), func(w *watched) bool { return !slices.Contains(roles, w.Role) })
+// rollCall returns when each process has answered a new poll, or is known to fail them.
+func (h *leader) rollCall(ctx context.Context, asked time.Time) {
+	h.lock()
+	pending := slices.Collect(maps.Values(h.polled))
 	h.mu.Unlock()
 	for _, w := range pending {
 		signal(w.poke)
 	}
 	for len(pending) > 0 && time.Since(asked) < rollCallLimit && pace.Sleep(ctx, 2*time.Millisecond) == nil {
-		h.mu.Lock()
-		pending = slices.DeleteFunc(pending, func(w *watched) bool { return w.failures > 0 || w.askedAt.After(asked) })
+		h.lock()
+		pending = slices.DeleteFunc(pending, func(w *polled) bool { return w.failed || w.askedAt.After(asked) })
 		h.mu.Unlock()
 	}
 }
 
-func (h *leader) processes() (all []*watched) {
-	for _, n := range h.nodes {
-		all = append(all, &n.watched)
-	}
-	for _, g := range h.gateways {
-		all = append(all, &g.watched)
-	}
-	return all
-}
-
-// absent says whether a node missed the roll call. One too slow to finish a poll and answer another
+// missed says whether a node missed the roll call. One too slow to finish a poll and answer another
 // would miss them all, so it counts as present until a poll fails.
-func (n *member) absent(asked time.Time) bool {
-	return n.state() >= schedule.Silent || n.askedAt.Before(asked) && n.latencies[0] < rollCallLimit/2
+func (w *polled) missed(asked time.Time) bool {
+	return w == nil || w.askedAt.Before(asked) && w.took < rollCallLimit/2
 }
 
-// missing gives this site's positions that are doubted, or whose nodes are absent.
-func (h *leader) missing(v *volume.Volume, since time.Time) (s code.Set) {
-	w := h.work[v.ID]
-	for p := range v.Positions(h.site).All() {
-		n := h.nodes[v.Nodes[p]]
-		if n == nil || n.absent(since) || w != nil && w.doubts[n.ID] != (doubt{}) {
+// missing gives this site's positions that the core counts as missing, or whose nodes missed the roll call.
+func (h *leader) missing(v *volume.Volume, asked time.Time) code.Set {
+	s := h.core.Missing(v)
+	for p := range v.Positions(h.site).Minus(s).All() {
+		if h.polled[h.cluster.Node(v.Nodes[p]).Name].missed(asked) {
 			s = s.With(p)
 		}
 	}
@@ -99,65 +89,74 @@ func unixMilli(t time.Time) int64 {
 	return t.UnixMilli()
 }
 
-func (h *leader) reportProcesses(r *protocol.SiteReport, m *clustermap.Snapshot, asked time.Time, detail bool) {
-	site := h.Cluster().Sites[h.site]
+func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail bool) {
+	site := h.cluster.Sites[h.site]
 	r.Site = report.Site{
 		Name: site.Name, Reachable: true, Healer: h.Self.Name, States: make(map[string]int),
-		LastDeath: unixMilli(h.lastDeath), HealedAt: unixMilli(h.healedAt),
+		LastDeath: unixMilli(h.core.LastDeath()), HealedAt: unixMilli(h.core.HealedAt()),
 	}
-	slots := make(map[*member]int)
-	for _, v := range m.Volumes {
+	slots := make(map[topology.NodeID]int)
+	for _, v := range h.snapshot.Volumes {
 		for p := range v.Positions(h.site).All() {
-			slots[h.nodes[v.Nodes[p]]]++
+			slots[v.Nodes[p]]++
 		}
 	}
-	doubted := h.doubted()
 	for _, p := range site.Nodes {
-		n := h.nodes[p.ID]
-		if n == nil {
+		w := h.polled[p.Name]
+		if w == nil {
 			continue
 		}
-		state := n.label(asked, doubted[n.ID], m.Draining[n.ID], slots[n])
+		judged := h.core.Node(p.ID)
+		state := label(w, judged, asked, h.snapshot.Draining[p.ID], slots[p.ID])
 		r.Site.States[state]++
-		if n.state() < schedule.Silent {
-			r.Site.Used, r.Site.Capacity = r.Site.Used+n.last.Used, r.Site.Capacity+p.Capacity
-			r.DiskBusy = max(r.DiskBusy, n.busy)
+		if judged.State.Present() {
+			r.Site.Used, r.Site.Capacity = r.Site.Used+w.node.Used, r.Site.Capacity+p.Capacity
+			r.DiskBusy = max(r.DiskBusy, w.busy)
 		}
 		if detail {
 			r.Site.Nodes = append(r.Site.Nodes, report.Node{
-				Name: p.Name, Rack: p.Rack, State: state, Slots: slots[n], Used: n.last.Used, Capacity: p.Capacity,
-				DiskBytes: n.meter.Totals.DiskBytes,
+				Name: p.Name, Rack: p.Rack, State: state, Slots: slots[p.ID], Used: w.node.Used, Capacity: p.Capacity,
+				DiskBytes: w.meter.Totals.DiskBytes,
 			})
 		}
 	}
-	for _, g := range h.gateways {
-		if g.answers(asked) {
-			r.Site.Gateways, r.LinkBusy = r.Site.Gateways+1, max(r.LinkBusy, g.busy)
+	for _, p := range site.Gateways {
+		w := h.polled[p.Name]
+		if w == nil {
+			continue
 		}
-		for to, t := range g.last.Sent[:min(len(g.last.Sent), len(r.Sent))] {
+		if !w.failed && !w.askedAt.IsZero() {
+			r.Site.Gateways, r.LinkBusy = r.Site.Gateways+1, max(r.LinkBusy, w.busy)
+		}
+		for to, t := range w.gateway.Sent[:min(len(w.gateway.Sent), len(r.Sent))] {
 			r.Sent[to].Foreground += t.Foreground
 			r.Sent[to].Repair += t.Repair
 		}
 	}
 }
 
-func (n *member) label(asked time.Time, doubted, draining bool, slots int) string {
+// label is the one word that the status has for a node.
+func label(w *polled, n core.NodeStatus, asked time.Time, draining bool, slots int) string {
 	switch {
 	case draining && slots == 0:
 		return "drained"
-	case n.dead:
+	case n.Fault == health.Recovering: // even once it counts as dead, so that nobody pulls it out
+		return string(n.Fault)
+	case n.State == health.Dead:
 		return "dead"
-	case n.absent(asked):
-		return "silent"
-	case draining || n.last.Broken != "":
+	case n.State == health.Absent:
+		return string(n.Fault)
+	case w.missed(asked):
+		return string(health.Silent)
+	case draining || w.node.Broken != "":
 		return "draining"
-	case n.flapping():
+	case n.Flapping:
 		return "flapping"
-	case doubted:
+	case n.Unverified:
 		return "catching-up"
-	case n.slow:
+	case n.State == health.Slow:
 		return "slow"
-	case n.last.Full:
+	case w.node.Full:
 		return "full"
 	}
 	return "up"
@@ -165,38 +164,22 @@ func (n *member) label(asked time.Time, doubted, draining bool, slots int) strin
 
 func (h *leader) reportRepair(r *report.Repair, detail bool) {
 	r.Totals, r.BytesPerSecond = h.totals, h.speed.rate()
-	running := false
-	for _, j := range h.queue {
+	queue, running := h.core.Queue(), false
+	for _, j := range queue {
 		r.RemainingBytes += j.Bytes
-		if running = running || j.Waits == ""; r.LimitedBy == "" && j.Waits != schedule.Queued {
-			r.LimitedBy = j.Waits
+		if running = running || j.Order.Waits == ""; r.LimitedBy == "" && j.Order.Waits != schedule.Queued {
+			r.LimitedBy = j.Order.Waits
 		}
 	}
 	if running {
 		r.LimitedBy = "" // the gateway works it out, from all the sites' disks and links
 	}
-	if !detail {
-		return
-	}
-	for _, j := range h.queue[:min(len(h.queue), reportedJobs)] {
-		entry := h.entry(j)
-		if w := h.work[j.Volume]; w != nil && w.job != nil {
-			entry.Started = w.job.entry.Started
+	if detail {
+		for _, j := range queue[:min(len(queue), reportedJobs)] {
+			r.Queue = append(r.Queue, j.Job)
 		}
-		r.Queue = append(r.Queue, entry)
+		r.Done = h.core.Finished()
 	}
-	r.Done = slices.Clone(h.done)
-}
-
-func (h *leader) entry(j schedule.Job) report.Job {
-	entry := report.Job{
-		Site: h.Cluster().Sites[h.site].Name, Volume: uint32(j.Volume), Missing: j.Missing.Len(), Margin: j.Margin,
-		Bytes: j.Bytes, State: j.Waits,
-	}
-	if entry.State == "" {
-		entry.State = "running"
-	}
-	return entry
 }
 
 // speedometer gives the recent rate of repair.
@@ -208,7 +191,7 @@ type sample struct {
 }
 
 func (s *speedometer) note(now time.Time, t report.Totals) {
-	if n := len(s.samples); n > 0 && now.Sub(s.samples[n-1].at) < decideEvery {
+	if n := len(s.samples); n > 0 && now.Sub(s.samples[n-1].at) < tickEvery {
 		return
 	}
 	s.samples = append(s.samples, sample{now, t.RebuiltBytes + t.MovedBytes})

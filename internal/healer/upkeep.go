@@ -9,7 +9,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
@@ -28,8 +27,8 @@ func (h *leader) opener() func(context.Context) error {
 	var shortSince time.Time
 	return func(ctx context.Context) error {
 		c, m, now := h.Cluster(), h.Map.Snapshot(), time.Now()
-		h.mu.Lock()
-		views, _ := h.views(now)
+		h.lock()
+		views, _ := h.core.Views()
 		h.mu.Unlock()
 		wait := time.Duration(h.site) * openingTurn
 		if !m.Founded() {
@@ -68,13 +67,13 @@ func (h *leader) opener() func(context.Context) error {
 func (h *leader) markFull(ctx context.Context) error {
 	share := placement.SlotBytes(h.Cluster())
 	updates, ctx := errgroup.WithContext(ctx)
-	h.mu.Lock()
+	h.lock()
 	for _, v := range h.Map.Snapshot().Volumes {
 		if v.Sites[0] != h.site {
 			continue
 		}
-		size := h.fullest(v).Bytes
-		if v.Full && size < share/2 && h.missing(v, time.Time{}).Empty() || !v.Full && size >= share {
+		size := h.core.Fullest(v).Bytes
+		if v.Full && size < share/2 && h.core.Missing(v).Empty() || !v.Full && size >= share {
 			updates.Go(func() error {
 				return h.term.Update(ctx, v.ID, func(now *volume.Volume) (*volume.Volume, error) {
 					return now.WithFull(!v.Full), nil
@@ -90,17 +89,17 @@ func (h *leader) markFull(ctx context.Context) error {
 func (h *leader) recordTotals(ctx context.Context) error {
 	h.recording <- struct{}{}
 	defer func() { <-h.recording }()
-	h.mu.Lock()
+	h.lock()
 	totals := h.totals
 	if totals == h.Map.Snapshot().Totals[h.site] {
 		h.mu.Unlock()
 		return nil
 	}
-	for _, w := range h.processes() {
+	for _, w := range h.polled {
 		w.receipt = protocol.Receipt{Boot: w.meter.Boot, Offer: report.Offer{Reading: w.meter.Reading, In: totals.Mark()}}
 	}
 	h.mu.Unlock()
 	// They are told first, or a leader that took over just after the write would count their share again.
-	h.rollCall(ctx, time.Now(), topology.Node, topology.Gateway)
+	h.rollCall(ctx, time.Now())
 	return h.term.SetTotals(ctx, totals)
 }

@@ -116,7 +116,6 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	protocol.Manifest.Handle(server, n.manifest)
 	protocol.Rebuild.Handle(server, n.rebuild)
 	protocol.Free.Handle(server, n.free)
-	protocol.Ping.Handle(server, func(_ context.Context, q *wire.Empty) (*wire.Empty, error) { return q, nil })
 	protocol.Witness.Handle(server, n.testify)
 	protocol.SealAll.Handle(server, n.sealAll)
 	protocol.PollNode.Handle(server, n.poll)

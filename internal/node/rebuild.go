@@ -43,7 +43,7 @@ func (n *node) rebuild(ctx context.Context, q *protocol.RebuildRequest) (*protoc
 	defer release()
 	intake := 0
 	if plan, err := gather.Planner(r.plan).AvoidSlow(r.situation(q.Unusable), q.Slow, pace.Repair); err == nil { // else each stripe fails below
-		intake = int(gather.Intake(plan, q.Volume.Index(n.Self.Site)) * float64(size))
+		intake = int(plan.Intake(q.Volume.Index(n.Self.Site)) * float64(size))
 	}
 	gathered, err := n.gathering.Take(ctx, intake)
 	if err != nil {

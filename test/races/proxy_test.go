@@ -39,7 +39,6 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener) {
 	pass(x, protocol.List)
 	pass(x, protocol.Rebuild)
 	pass(x, protocol.Free)
-	pass(x, protocol.Ping)
 	pass(x, protocol.PollNode)
 	pass(x, protocol.Census)
 	pass(x, protocol.Witness)

@@ -102,7 +102,7 @@ type Site struct {
 type Node struct {
 	Name      string `json:"name"`
 	Rack      string `json:"rack"`
-	State     string `json:"state"` // up, slow, full, silent, dead, catching-up, flapping, draining or drained
+	State     string `json:"state"` // up, slow, full, silent, hung, recovering, dead, catching-up, flapping, draining or drained
 	Slots     int    `json:"slots"`
 	Used      int64  `json:"used_bytes"`
 	Capacity  int64  `json:"capacity_bytes"`

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
@@ -20,7 +21,7 @@ const (
 type load struct {
 	Node
 	bytes int64
-	toil  float64 // the bytes that its disk must move for the queue
+	work  float64 // the bytes that its disk must move for the queue
 }
 
 func (l *load) fill(more int64) float64 { return float64(l.bytes+more) / float64(max(l.Capacity, 1)) }
@@ -31,7 +32,7 @@ func newDecision(s *Site) *decision {
 	for _, n := range s.Nodes {
 		d.loads = append(d.loads, &load{Node: n})
 		d.nodes[n.ID] = d.loads[len(d.loads)-1]
-		if n.State < Silent && !n.Leaving {
+		if n.State.Present() && !n.Leaving {
 			racks[n.Rack] = true
 		}
 	}
@@ -41,7 +42,7 @@ func newDecision(s *Site) *decision {
 		for p := range v.Positions(s.ID).All() {
 			n := d.node(destined[p])
 			if n.bytes += v.Bytes; destined[p] != v.Nodes[p] {
-				n.toil += float64(max(0, v.Bytes-v.Done[p]))
+				n.work += float64(max(0, v.Bytes-v.Done[p]))
 				n.Room -= max(0, v.Bytes-v.Done[p])
 			}
 		}
@@ -54,7 +55,7 @@ func (d *decision) node(id topology.NodeID) *load {
 	if n := d.nodes[id]; n != nil {
 		return n
 	}
-	return &load{Node: Node{ID: id, State: Dead}}
+	return &load{Node: Node{ID: id, State: health.Dead}}
 }
 
 // assign settles where a job's slots go, and asks for a seal if that is not what the hold says.
@@ -63,16 +64,16 @@ func (d *decision) assign(job *Job) {
 	var moves []volume.Move
 	if hold != nil {
 		moves = slices.DeleteFunc(slices.Clone(hold.Moves), func(m volume.Move) bool { return !d.stands(job, m) })
-		job.needless = slices.ContainsFunc(hold.Moves, func(m volume.Move) bool {
-			return d.node(v.Nodes[m.Position]).State < Silent && !slices.Contains(moves, m)
+		job.Needless = slices.ContainsFunc(hold.Moves, func(m volume.Move) bool {
+			return d.node(v.Nodes[m.Position]).State.Present() && !slices.Contains(moves, m)
 		})
 	}
 	stranded := false
 	for p := range job.wanted.All() {
 		holder := d.node(v.Nodes[p])
-		mustMove := holder.State == Dead || holder.Leaving
-		// Under a hold, a hollow slot that has no move is already being rebuilt in place.
-		mayMove := v.Hollow.Has(p) && (hold == nil || holder.Room < v.Bytes-v.Done[p])
+		mustMove := holder.State == health.Dead || holder.Leaving
+		// Under a hold, an emptied slot that has no move is already being rebuilt in place.
+		mayMove := v.Emptied.Has(p) && (hold == nil || holder.Room < v.Bytes-v.Done[p])
 		if !mustMove && !mayMove || slices.ContainsFunc(moves, func(m volume.Move) bool { return m.Position == p }) {
 			continue
 		}
@@ -86,28 +87,28 @@ func (d *decision) assign(job *Job) {
 			target.take(v.Bytes)
 		}
 	}
-	silent := func(m volume.Move) bool { return d.node(m.To).State >= Silent }
+	absent := func(m volume.Move) bool { return !d.node(m.To).State.Present() }
 	switch {
-	case stranded && len(moves) == 0 && hold == nil && !d.catchingUp(v):
+	case stranded && len(moves) == 0 && hold == nil && !d.verifies(v):
 		job.Waits = NoRoom
 	case v.Sealing:
 		job.Waits = Sealing
 	case hold == nil || !slices.Equal(moves, hold.Moves):
-		d.Seals = append(d.Seals, Seal{v.ID, moves, v.Elsewhere})
-		if job.Waits = Sealing; hold != nil && slices.ContainsFunc(hold.Moves, silent) {
+		d.Seals = append(d.Seals, Seal{v.ID, moves})
+		if job.Waits = Sealing; hold != nil && slices.ContainsFunc(hold.Moves, absent) {
 			job.Waits = NoTarget
 		}
-	case slices.ContainsFunc(moves, silent):
+	case slices.ContainsFunc(moves, absent):
 		job.Waits = NoTarget
 	case v.Running != 0 && v.Running != hold.Epoch:
 		job.Waits = Sealing
 	}
 }
 
-// catchingUp says whether a node that answers has a slot of v to compare.
-func (d *decision) catchingUp(v *Volume) bool {
-	for p := range v.Doubted.All() {
-		if n := d.node(v.Nodes[p]); n.State < Silent && !n.Leaving && !v.Hollow.Has(p) {
+// verifies says whether a node that answers has a slot of v to compare.
+func (d *decision) verifies(v *Volume) bool {
+	for p := range v.Unverified.All() {
+		if n := d.node(v.Nodes[p]); n.State.Present() && !n.Leaving && !v.Emptied.Has(p) {
 			return true
 		}
 	}
@@ -115,15 +116,15 @@ func (d *decision) catchingUp(v *Volume) bool {
 }
 
 func (l *load) take(bytes int64) {
-	l.bytes, l.Room, l.toil = l.bytes+bytes, l.Room-bytes, l.toil+float64(max(bytes, 1))
+	l.bytes, l.Room, l.work = l.bytes+bytes, l.Room-bytes, l.work+float64(max(bytes, 1))
 }
 
 // stands says whether a move is still a good idea. It is not once the holder is back with its data.
 func (d *decision) stands(job *Job, m volume.Move) bool {
 	v, holder, target := job.from, d.node(job.from.Nodes[m.Position]), d.node(m.To)
-	needed := holder.State >= Silent || holder.Leaving || v.Hollow.Has(m.Position)
-	overbooked := target.Room < 0 && v.Trouble != ""
-	lost := target.State == Dead || target.State == Silent && (job.Margin <= urgent || v.Done[m.Position] == 0)
+	needed := !holder.State.Present() || holder.Leaving || v.Emptied.Has(m.Position)
+	overbooked := target.Room < 0 && v.Failing
+	lost := target.State == health.Dead || target.State == health.Absent && (job.Urgent || v.Done[m.Position] == 0)
 	return (needed || m.Rebalance) && !lost && !target.Leaving && !overbooked
 }
 
@@ -137,21 +138,19 @@ func (d *decision) forecast() {
 		if total += float64(job.Bytes); lost.Empty() {
 			continue
 		}
-		plan, err := v.Code().PlanRepair(lost, code.Situation{Site: v.Index(d.ID), Unusable: lost})
-		if err != nil {
+		plan := d.Plans.For(d.Cluster, d.ID, v.Volume).Plan(lost, lost)
+		if plan == nil {
 			continue
 		}
-		perPart := float64(job.Bytes) / float64(job.wanted.Len()*v.Code().Parts())
-		for _, source := range plan.Sources {
-			if h := source.Helpers[0]; v.Sites[source.Site] == d.ID {
-				d.node(v.Nodes[h.Position]).toil += perPart * float64(len(h.Parts))
-				total += perPart * float64(len(h.Parts))
-			}
+		for _, read := range plan.Reads {
+			bytes := read.Span * float64(job.Bytes) / float64(job.wanted.Len())
+			d.node(v.Nodes[read.Position]).work += bytes
+			total += bytes
 		}
 	}
 	for _, n := range d.loads {
-		if n.State < Silent {
-			disks, d.longest = disks+1, max(d.longest, n.toil)
+		if n.State.Present() {
+			disks, d.longest = disks+1, max(d.longest, n.work)
 		}
 	}
 	d.longest = max(d.longest, total/float64(max(disks, 1)), 1)
@@ -167,14 +166,14 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 	taken, inRack := d.occupied(v, moves, p)
 	most := (v.Width() + d.racks - 1) / d.racks
 	excess := func(n *load) int { return max(0, inRack[n.Rack]+1-most) }
-	overtime := func(n *load) float64 { return max(0, n.toil+float64(v.Bytes)-d.longest) }
+	overtime := func(n *load) float64 { return max(0, n.work+float64(v.Bytes)-d.longest) }
 	var best *load
 	for _, n := range d.loads {
-		if taken[n.ID] || n.State >= Silent || n.Leaving || n.Room <= v.Bytes {
+		if taken[n.ID] || !n.State.Present() || n.Leaving || n.Room <= v.Bytes {
 			continue
 		}
 		if best == nil || cmp.Or(excess(n)-excess(best), cmp.Compare(n.State, best.State), cmp.Compare(overtime(n), overtime(best)),
-			inRack[n.Rack]-inRack[best.Rack], cmp.Compare(n.toil, best.toil), cmp.Compare(n.fill(0), best.fill(0))) < 0 {
+			inRack[n.Rack]-inRack[best.Rack], cmp.Compare(n.work, best.work), cmp.Compare(n.fill(0), best.fill(0))) < 0 {
 			best = n
 		}
 	}
@@ -192,7 +191,7 @@ func (d *decision) occupied(v *Volume, moves []volume.Move, p code.Position) (ma
 			n = moves[i].To
 			taken[n] = true
 		}
-		if node := d.node(n); node.State != Dead {
+		if node := d.node(n); node.State != health.Dead {
 			inRack[node.Rack]++
 		}
 	}
@@ -203,20 +202,20 @@ func (d *decision) occupied(v *Volume, moves []volume.Move, p code.Position) (ma
 func (d *decision) rebalance() {
 	emptiest := make(map[string]*load)
 	for _, n := range d.loads {
-		if e := emptiest[n.Rack]; n.State == Up && !n.Leaving && (e == nil || n.fill(0) < e.fill(0)) {
+		if e := emptiest[n.Rack]; n.State == health.Up && !n.Leaving && (e == nil || n.fill(0) < e.fill(0)) {
 			emptiest[n.Rack] = n
 		}
 	}
 	places := max(1, len(d.Nodes)/rebalancing) - len(d.Queue)
 	for i := 0; i < len(d.Volumes) && places > 0; i++ {
 		v := &d.Volumes[i]
-		if v.Bytes == 0 || v.Sealing || !v.Open() || !v.Elsewhere.Empty() || !d.unbalanced(v, emptiest) {
+		if v.Bytes == 0 || v.Sealing || !v.Open() || !v.DeadElsewhere.Union(v.AbsentElsewhere).Empty() || !d.unbalanced(v, emptiest) {
 			continue
 		}
 		if m, ok := d.improvement(v); ok {
 			d.node(v.Nodes[m.Position]).bytes -= v.Bytes
 			d.node(m.To).take(v.Bytes)
-			d.Seals, places = append(d.Seals, Seal{v.ID, []volume.Move{m}, v.Elsewhere}), places-1
+			d.Seals, places = append(d.Seals, Seal{v.ID, []volume.Move{m}}), places-1
 		}
 	}
 }
@@ -246,7 +245,7 @@ func (d *decision) improvement(v *Volume) (best volume.Move, found bool) {
 		holder := d.node(v.Nodes[p])
 		taken, inRack := d.occupied(v, nil, p)
 		for _, n := range d.loads {
-			if n == holder || taken[n.ID] || n.State != Up || n.Leaving || holder.State != Up || n.Room < 2*v.Bytes+n.Capacity/5 {
+			if n == holder || taken[n.ID] || n.State != health.Up || n.Leaving || holder.State != health.Up || n.Room < 2*v.Bytes+n.Capacity/5 {
 				continue
 			}
 			racks, fill := inRack[holder.Rack]-inRack[n.Rack], imbalance*holder.fill(-v.Bytes)-n.fill(v.Bytes)

@@ -1,8 +1,7 @@
 // Package schedule decides what one site repairs, where to, and in which order.
 //
 // Decide is a pure function of how things stand, not of what happened: it may be called at any
-// moment, by any healer, and a new failure simply gives a new answer. The healer and the simulation
-// both drive it.
+// moment, by any healer, and a new failure simply gives a new answer. Package core calls it.
 //
 // The volume with the least margin goes first, counting losses in all sites. Drains come after all
 // repair, and rebalancing only when the site is calm.
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
@@ -21,26 +21,18 @@ import (
 const (
 	// A site runs a job for each node, and at least this many.
 	leastJobs = 16
-	// urgent is the margin at or below which repair waits for nothing, whatever it costs.
-	urgent = 2
-)
-
-// State is how a node answers.
-type State uint8
-
-// The states, from good to bad.
-const (
-	Up     State = iota
-	Slow         // answers late
-	Silent       // does not answer, but may soon
-	Dead         // has been silent for too long
+	// SafeMargin is the least margin at which repair waits for an absent helper instead of paying for a link.
+	// A stripe that has lost one whole site and nothing else still has it.
+	SafeMargin = 2
+	// mostDeferral is for how many times dead_after a volume may wait for another site's repair.
+	mostDeferral = 4
 )
 
 // Node is one of the site's nodes.
 type Node struct {
 	ID       topology.NodeID
 	Rack     string
-	State    State
+	State    health.State
 	Leaving  bool // drained, flapping or broken: its slots go elsewhere
 	Room     int64
 	Capacity int64
@@ -49,18 +41,20 @@ type Node struct {
 // Volume is one of the site's volumes.
 type Volume struct {
 	*volume.Volume
-	Bytes     int64                   // in a complete slot
-	Done      map[code.Position]int64 // of those, already on each move's target
-	Doubted   code.Set                // positions whose destined node must be compared with its peers
-	Hollow    code.Set                // positions whose holder answers, but has lost most of the slot
-	Elsewhere code.Set                // positions of other sites that are dead or out of reach
-	Retry     bool                    // it is time for another attempt at the stripes in its gaps
+	Bytes      int64                   // in a complete slot
+	Done       map[code.Position]int64 // of those, already on each move's target
+	Unverified code.Set                // positions whose destined node must be compared with its peers
+	Emptied    code.Set                // positions whose holder answers, but has lost most of the slot
+	Retry      bool                    // it is time for another attempt at the stripes in its gaps
+
+	DeadElsewhere, AbsentElsewhere code.Set // positions of other sites
 
 	Running  volume.Epoch  // the hold that a job is running under, or zero
 	Next     bool          // that job is queued, and only getting ready
 	Sealing  bool          // a seal is on its way to the map
 	Swapping bool          // its job has only the swap left
-	Trouble  string        // why its last job failed, while it rests
+	Failing  bool          // its job has made no progress since a setback
+	Trouble  string        // that setback, while it rests
 	Deferred time.Duration // for which it has waited for a cheaper plan
 }
 
@@ -71,6 +65,7 @@ type Site struct {
 	Nodes   []Node
 	Volumes []Volume
 	Calm    bool // nothing has been wrong for a good while
+	Plans   *Plans
 }
 
 // Why a job is not running.
@@ -80,43 +75,42 @@ const (
 	NoRoom     = "no node has room"
 	NoTarget   = "waiting for its target"
 	NoHelpers  = "too few helpers answer"
-	ForCheaper = "waiting for a cheaper plan"
+	ForHelper  = "waiting for an absent helper"
+	ForCheaper = "waiting for a cheaper plan" // which another site's repair will bring
 )
 
 // Job is one volume's need for repair.
 type Job struct {
 	Volume   volume.ID
 	Missing  code.Set // in all sites
-	Unusable code.Set
-	Slow     code.Set
+	Unusable code.Set // of those, all but the unverified
+	Absent   code.Set // of those, the ones that may be back soon
 	Margin   int
+	Urgent   bool   // the unusable positions leave less than SafeMargin
 	Bytes    int64  // left to rebuild
 	Crosses  bool   // the site has lost more than its own parities make up for, so it needs the links
 	Chore    bool   // nothing is lost: it only moves or releases slots
 	Waits    string // empty if it runs
 	// Next is for a queued job whose turn is near, or that needs no link while those before it wait for one.
 	// It lists its stripes now, so that the site never waits for that, and takes whatever room they leave.
-	Next bool
+	Next     bool
+	Needless bool // its hold moves a slot whose holder is back
 
-	from     *Volume
-	wanted   code.Set
-	needless bool // what runs is rebuilding a slot whose holder is back
+	from   *Volume
+	wanted code.Set
 }
 
 // Seal asks for a volume to be held with these moves.
 type Seal struct {
-	Volume    volume.ID
-	Moves     []volume.Move
-	Elsewhere code.Set // the other sites' losses, as they were taken to be
+	Volume volume.ID
+	Moves  []volume.Move
 }
 
 // Orders are what to do now.
 type Orders struct {
 	Seals []Seal
 	Start []volume.ID
-	Yield []volume.ID // to stop after the batches under way
-	Abort []volume.ID // to stop at once, since those batches will not finish or are not needed
-	Queue []Job       // everything, most urgent first
+	Queue []Job // everything, most urgent first; a job that runs and is not Started is to stop
 }
 
 type decision struct {
@@ -191,26 +185,26 @@ func (a Job) Urgency(b Job) int {
 
 // assess says what a volume lacks, and whether this site has anything to do about it.
 func (d *decision) assess(v *Volume) (job Job, needed bool) {
-	job = Job{Volume: v.ID, from: v, Unusable: v.Elsewhere, Chore: true}
+	job = Job{Volume: v.ID, from: v, Unusable: v.DeadElsewhere.Union(v.AbsentElsewhere), Absent: v.AbsentElsewhere, Chore: true}
 	needed = v.HoldOf(d.ID) != nil || v.Running != 0 || v.Retry
 	destined := v.Destined(d.ID)
-	var doubted code.Set
+	var unverified code.Set
 	for p := range v.Positions(d.ID).All() {
-		holder := d.node(v.Nodes[p])
-		inPlace := destined[p] == v.Nodes[p]
+		holder, stays := d.node(v.Nodes[p]), destined[p] == v.Nodes[p]
 		switch {
-		case holder.State >= Silent || v.Hollow.Has(p):
+		case holder.State == health.Dead || v.Emptied.Has(p):
 			job.Unusable = job.Unusable.With(p)
-		case inPlace && v.Doubted.Has(p):
-			doubted = doubted.With(p)
-		case holder.State == Slow:
-			job.Slow = job.Slow.With(p)
+		case holder.State == health.Absent:
+			job.Unusable, job.Absent = job.Unusable.With(p), job.Absent.With(p)
+		case stays && v.Unverified.Has(p):
+			unverified = unverified.With(p)
 		}
-		lost := holder.State == Dead || holder.State < Silent && (v.Hollow.Has(p) || doubted.Has(p))
-		if lost || !inPlace && holder.State == Silent {
+		lost := holder.State == health.Dead || holder.State.Present() && (v.Emptied.Has(p) || unverified.Has(p))
+		if lost || !stays && holder.State == health.Absent {
 			job.Chore = false
 		}
-		if needed = needed || lost || holder.Leaving; !inPlace || holder.State == Dead || holder.Leaving || v.Hollow.Has(p) {
+		needed = needed || lost || holder.Leaving
+		if !stays || holder.State == health.Dead || holder.Leaving || v.Emptied.Has(p) {
 			job.wanted = job.wanted.With(p)
 			job.Bytes += max(0, v.Bytes-v.Done[p])
 		}
@@ -218,9 +212,10 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 	if !needed {
 		return job, false
 	}
-	job.Missing = job.Unusable.Union(doubted)
+	job.Missing = job.Unusable.Union(unverified)
 	c, here := v.Code(), job.Unusable.Intersect(v.Positions(d.ID))
 	job.Margin = c.Margin(job.Missing)
+	job.Urgent = job.Margin < SafeMargin && c.Margin(job.Unusable) < SafeMargin
 	job.Crosses = !job.wanted.Intersect(here).Empty() && c.Width()-here.Len() < c.Share()
 	return job, true
 }
@@ -229,7 +224,7 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 func (d *decision) dispatch() {
 	places := 0
 	for _, n := range d.Nodes {
-		if n.State < Silent {
+		if n.State.Present() {
 			places++
 		}
 	}
@@ -260,47 +255,37 @@ func (d *decision) dispatch() {
 				behind++
 			}
 		}
-		switch {
-		case job.Started() && !running:
+		if job.Started() && !running {
 			d.Start = append(d.Start, job.Volume)
-		case (job.Waits == NoTarget || job.needless) && running:
-			d.Abort = append(d.Abort, job.Volume)
-		case !job.Started() && running:
-			d.Yield = append(d.Yield, job.Volume)
 		}
 	}
 }
 
-// obstacle weighs price against margin. When helpers are away but may come back, or are being
-// repaired, a volume with margin to spare lets others go first instead of using a dearer plan.
+// obstacle weighs price against margin. A volume with margin to spare lets others go first instead of using
+// a dearer plan: for as long as a helper is only absent, and for a while if another site is repairing one.
 func (d *decision) obstacle(job *Job) string {
 	v := job.from
 	if v.Trouble != "" {
 		return v.Trouble
 	}
 	wanted := job.wanted.Intersect(job.Unusable)
-	away := job.Unusable.Minus(wanted)
-	if away.Empty() || wanted.Empty() || v.Bytes == 0 {
+	if wanted.Empty() || v.Bytes == 0 || job.Absent.Empty() && v.DeadElsewhere.Empty() {
 		return ""
 	}
-	c := v.Code()
-	now := code.Situation{Site: v.Index(d.ID), Unusable: job.Unusable, Prices: v.Prices(d.Cluster)}
-	dear, err := c.PlanRepair(wanted, now)
-	if err != nil {
-		return NoHelpers
-	}
-	if v.Deferred >= d.Cluster.Timing.DeadAfter*time.Duration(min(job.Margin-urgent, 4)) {
-		return ""
+	planner := d.Plans.For(d.Cluster, d.ID, v.Volume)
+	plan, wait := planner.Choose(wanted, job.Unusable, job.Absent, job.Urgent)
+	if plan == nil || v.Deferred >= d.Cluster.Timing.DeadAfter*time.Duration(min(job.Margin-SafeMargin, mostDeferral)) {
+		return wait
 	}
 	// Two sites must not wait for each other, so the one with fewer losses goes first.
-	later := now
+	later := job.Unusable
 	for _, site := range v.Sites {
-		theirs := away.Intersect(v.Positions(site))
-		if site == d.ID || cmp.Or(theirs.Len()-wanted.Len(), int(site)-int(d.ID)) < 0 {
-			later.Unusable = later.Unusable.Minus(theirs)
+		theirs := v.DeadElsewhere.Intersect(v.Positions(site))
+		if cmp.Or(theirs.Len()-wanted.Len(), int(site)-int(d.ID)) < 0 {
+			later = later.Minus(theirs)
 		}
 	}
-	if cheap, err := c.PlanRepair(wanted, later); err == nil && cheap.Cost.CrossSite < dear.Cost.CrossSite-1e-9 {
+	if plan.CrossSite > 0 && cheaper(planner.Plan(wanted, later), plan) {
 		return ForCheaper
 	}
 	return ""

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -19,12 +20,12 @@ const slotBytes = 1 << 20
 // site is site 0 of a healthy cluster with n volumes.
 func site(profile string, n int) *Site {
 	c := simulate.Uniform(profile, 4, 16, 2, 1<<30, 0)
-	s := &Site{Cluster: c}
+	s := &Site{Cluster: c, Plans: new(Plans)}
 	for _, p := range c.Sites[0].Nodes {
 		s.Nodes = append(s.Nodes, Node{ID: p.ID, Rack: p.Rack, Room: 1 << 29, Capacity: p.Capacity})
 	}
-	health := placement.NewHealth(c, map[topology.SiteID]placement.View{0: {}, 1: {}, 2: {}, 3: {}})
-	for _, v := range health.Open(nil, 0, n, rand.New(rand.NewPCG(1, 1))) {
+	placer := placement.NewHealth(c, map[topology.SiteID]placement.View{0: {}, 1: {}, 2: {}, 3: {}})
+	for _, v := range placer.Open(nil, 0, n, rand.New(rand.NewPCG(1, 1))) {
 		s.Volumes = append(s.Volumes, Volume{Volume: v, Bytes: slotBytes})
 	}
 	return s
@@ -67,9 +68,9 @@ func expect(t *testing.T, s *Site, waits string) {
 
 func TestSilenceAndOtherSitesLossesStartNothing(t *testing.T) {
 	s := site("mbr", 8)
-	s.Nodes[0].State = Silent
+	s.Nodes[0].State = health.Absent
 	for i, v := range s.Volumes {
-		s.Volumes[i].Elsewhere = v.Positions(1)
+		s.Volumes[i].DeadElsewhere = v.Positions(1)
 	}
 	if orders := Decide(s); len(orders.Seals)+len(orders.Queue) > 0 {
 		t.Fatalf("%+v", orders)
@@ -78,7 +79,7 @@ func TestSilenceAndOtherSitesLossesStartNothing(t *testing.T) {
 
 func TestLossesInOneVolumeAreOneJob(t *testing.T) {
 	s := site("mbr", 1)
-	holder(s, 0).State, holder(s, 1).State = Dead, Dead
+	holder(s, 0).State, holder(s, 1).State = health.Dead, health.Dead
 	expect(t, s, "")
 	if m := moves(s); len(m) != 2 || m[0].To == m[1].To || slices.Contains(s.Volumes[0].Nodes, m[0].To) {
 		t.Fatalf("%+v", m)
@@ -87,30 +88,41 @@ func TestLossesInOneVolumeAreOneJob(t *testing.T) {
 
 func TestWaitingForACheaperPlanWeighsPriceAgainstMargin(t *testing.T) {
 	s := site("mbr", 1)
-	holder(s, 0).State, holder(s, 1).State = Dead, Silent
-	expect(t, s, ForCheaper)
+	holder(s, 0).State, holder(s, 1).State = health.Dead, health.Absent
+	expect(t, s, ForHelper)
 	s.Volumes[0].Deferred = 2 * time.Hour
+	expect(t, s, ForHelper)
+	s.Volumes[0].Deferred, s.Volumes[0].AbsentElsewhere = 0, s.Volumes[0].Positions(1)
 	expect(t, s, "")
-	s.Volumes[0].Deferred, s.Volumes[0].Elsewhere = 0, s.Volumes[0].Positions(1)
+
+	// Another site's repair is waited for too, but not for ever, and not by both sites.
+	s = site("mbr", 1)
+	v := &s.Volumes[0]
+	holder(s, 0).State, holder(s, 1).State = health.Dead, health.Dead
+	v.DeadElsewhere = code.SetOf(slices.Collect(v.Positions(1).All())[0])
+	expect(t, s, ForCheaper)
+	v.Deferred = 2 * time.Hour
+	expect(t, s, "")
+	v.Deferred, holder(s, 1).State = 0, health.Up
 	expect(t, s, "")
 
 	// For local, doing without the silent helper costs nothing across the links.
 	s = site("local", 1)
-	holder(s, 0).State, holder(s, 1).State = Dead, Silent
+	holder(s, 0).State, holder(s, 1).State = health.Dead, health.Absent
 	expect(t, s, "")
 }
 
 func TestAReturningNodeKeepsItsSlotUnlessItLostItOrFlaps(t *testing.T) {
 	for name, c := range map[string]struct {
-		hollow, flaps bool
-		moves         int
-	}{"intact": {}, "empty": {hollow: true, moves: 1}, "flapping": {flaps: true, moves: 1}} {
+		emptied, flaps bool
+		moves          int
+	}{"intact": {}, "empty": {emptied: true, moves: 1}, "flapping": {flaps: true, moves: 1}} {
 		s := site("local", 1)
-		holder(s, 0).State = Dead
+		holder(s, 0).State = health.Dead
 		expect(t, s, "")
-		holder(s, 0).State, holder(s, 0).Leaving = Up, c.flaps
-		if c.hollow {
-			s.Volumes[0].Hollow = code.SetOf(position(s, 0))
+		holder(s, 0).State, holder(s, 0).Leaving = health.Up, c.flaps
+		if c.emptied {
+			s.Volumes[0].Emptied = code.SetOf(position(s, 0))
 		}
 		if expect(t, s, ""); len(moves(s)) != c.moves {
 			t.Errorf("%s: %+v", name, moves(s))
@@ -120,12 +132,12 @@ func TestAReturningNodeKeepsItsSlotUnlessItLostItOrFlaps(t *testing.T) {
 
 func TestATargetIsWaitedForOnlyIfItHasWorkToLose(t *testing.T) {
 	s := site("local", 1)
-	holder(s, 0).State = Dead
+	holder(s, 0).State = health.Dead
 	expect(t, s, "")
 	first := moves(s)[0].To
-	node(s, first).State, s.Volumes[0].Done = Silent, map[code.Position]int64{position(s, 0): slotBytes / 2}
+	node(s, first).State, s.Volumes[0].Done = health.Absent, map[code.Position]int64{position(s, 0): slotBytes / 2}
 	expect(t, s, NoTarget)
-	node(s, first).State = Dead
+	node(s, first).State = health.Dead
 	if expect(t, s, ""); moves(s)[0].To == first {
 		t.Fatal("a dead target was kept")
 	}
@@ -133,7 +145,7 @@ func TestATargetIsWaitedForOnlyIfItHasWorkToLose(t *testing.T) {
 
 func TestRepairWaitsForRoomAndResumes(t *testing.T) {
 	s := site("local", 1)
-	holder(s, 0).State = Dead
+	holder(s, 0).State = health.Dead
 	for i := range s.Nodes {
 		s.Nodes[i].Room = slotBytes / 2
 	}
@@ -146,7 +158,7 @@ func TestRepairWaitsForRoomAndResumes(t *testing.T) {
 
 func TestADrainWaitsBehindRepair(t *testing.T) {
 	s := site("mbr", 64)
-	s.Nodes[0].State, s.Nodes[5].Leaving = Dead, true
+	s.Nodes[0].State, s.Nodes[5].Leaving = health.Dead, true
 	orders := settle(t, s)
 	chores := 0
 	for _, job := range orders.Queue {
@@ -187,14 +199,14 @@ func TestRebalancingFillsANewRackAndThenStops(t *testing.T) {
 
 func TestARunningRepairIsAbortedWhenItsHolderReturns(t *testing.T) {
 	s := site("mbr", 1)
-	holder(s, 0).State = Dead
+	holder(s, 0).State = health.Dead
 	expect(t, s, "")
 	s.Volumes[0].Running = s.Volumes[0].HoldOf(0).Epoch
-	if orders := Decide(s); len(orders.Abort) > 0 {
+	if orders := Decide(s); orders.Queue[0].Needless {
 		t.Fatalf("%+v", orders)
 	}
-	holder(s, 0).State = Up
-	if orders := Decide(s); len(orders.Abort) != 1 {
+	holder(s, 0).State = health.Up
+	if orders := Decide(s); !orders.Queue[0].Needless {
 		t.Fatalf("%+v", orders)
 	}
 }
@@ -203,7 +215,7 @@ func TestJobsThatNeedNoLinkComeUpBehindThoseThatWaitForOne(t *testing.T) {
 	for profile, behind := range map[string]int{"local": 16, "mbr": 0} {
 		s := site(profile, 200)
 		for i := range 3 {
-			s.Nodes[2*i].State = Dead
+			s.Nodes[2*i].State = health.Dead
 		}
 		var running, next, overtaking int
 		passed := false
@@ -230,7 +242,7 @@ func TestJobsThatNeedNoLinkComeUpBehindThoseThatWaitForOne(t *testing.T) {
 func TestNoJobStartsOnlyToStopWhenTheOtherSealsLand(t *testing.T) {
 	s := site("local", 400)
 	for i := range 3 {
-		s.Nodes[2*i].State = Dead
+		s.Nodes[2*i].State = health.Dead
 	}
 	for i, seal := range Decide(s).Seals {
 		v := &s.Volumes[seal.Volume]
@@ -248,7 +260,7 @@ func TestAJobCrossesJustIfItsPlanDoes(t *testing.T) {
 		for lost := 1; lost <= 3; lost++ {
 			s := site(profile, 1)
 			for i := range lost {
-				holder(s, i).State = Dead
+				holder(s, i).State = health.Dead
 			}
 			job, v := settle(t, s).Queue[0], s.Volumes[0]
 			plan, err := v.Code().PlanRepair(job.Missing, code.Situation{Site: v.Index(0), Unusable: job.Unusable})

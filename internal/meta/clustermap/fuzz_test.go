@@ -7,6 +7,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -23,7 +24,7 @@ func FuzzRecords(f *testing.F) {
 	for _, op := range []clientv3.Op{
 		put(volumeKey(1), v.Seal(0, []volume.Move{{Position: 4, To: 10}})),
 		put(volumeKey(1), nil), put(volumeKey(2), v), put(volumeKey(1), &twice),
-		put("m/n/1", Standing{Dead: true, Boot: 1}), put(drainKey(1), true), put(totalsKey(1), report.Totals{}),
+		put("m/n/1", health.Standing{Dead: true, Boot: 1}), put(drainKey(1), true), put(totalsKey(1), report.Totals{}),
 		put(budgetKey(Link{0, 1}), 1000), put(nextKey, 2),
 	} {
 		f.Add(op.KeyBytes()[len(prefix):], op.ValueBytes())

@@ -1,7 +1,7 @@
 // Package clustermap keeps the volumes, and what is known about nodes, in one etcd group.
 //
 //	m/v/ID       a volume
-//	m/n/ID       a node's Standing, written by its site's healer
+//	m/n/ID       a node's health.Standing, written by its site's healer
 //	m/d/ID       present while an operator drains the node
 //	m/b/FROM/TO  a link's repair budget
 //	m/t/SITE     a site's repair totals

@@ -13,11 +13,11 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
 const (
@@ -40,13 +40,6 @@ func budgetKey(l Link) string               { return fmt.Sprint("m/b/", l.From, 
 // OperatorPrefixes hold the records that only operators change.
 func OperatorPrefixes() []string { return []string{"m/d/", "m/b/"} }
 
-// Standing is what a site's healer has concluded about a node.
-type Standing struct {
-	_    struct{} `cbor:",toarray"`
-	Dead bool
-	Boot protocol.Boot // the last one whose slots were all compared with their peers'
-}
-
 // Link is one direction between two sites.
 type Link struct{ From, To topology.SiteID }
 
@@ -56,7 +49,7 @@ type Snapshot struct {
 	Stamp      topology.Stamp
 	Volumes    map[volume.ID]*volume.Volume
 	NextVolume volume.ID
-	Nodes      map[topology.NodeID]Standing
+	Nodes      map[topology.NodeID]health.Standing
 	Draining   map[topology.NodeID]bool
 	Totals     map[topology.SiteID]report.Totals
 	Era        lineage.Era // which is also the first epoch that may be used
@@ -70,7 +63,7 @@ type Snapshot struct {
 func newSnapshot() *Snapshot {
 	return &Snapshot{
 		NextVolume: 1,
-		Volumes:    map[volume.ID]*volume.Volume{}, Nodes: map[topology.NodeID]Standing{},
+		Volumes:    map[volume.ID]*volume.Volume{}, Nodes: map[topology.NodeID]health.Standing{},
 		Draining: map[topology.NodeID]bool{}, Totals: map[topology.SiteID]report.Totals{},
 		budgets: map[Link]int64{}, revisions: map[string]int64{},
 	}

@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -134,7 +135,7 @@ func (t *Term) Create(ctx context.Context, from *Snapshot, volumes []*volume.Vol
 }
 
 // SetStandings records what the healer has concluded about some of its nodes.
-func (t *Term) SetStandings(ctx context.Context, standings map[topology.NodeID]Standing) error {
+func (t *Term) SetStandings(ctx context.Context, standings map[topology.NodeID]health.Standing) error {
 	var ops []clientv3.Op
 	for id, s := range standings {
 		ops = append(ops, put(fmt.Sprint(standingPrefix, id), s))

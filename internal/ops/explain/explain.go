@@ -118,7 +118,7 @@ func (f Facts) volume(v *volume.Volume, extents []stripe.Extent, states map[stri
 			at.Rack, at.Node, at.State = n.Rack, n.Name, cmp.Or(states[n.Name], "unreachable")
 		}
 		// As in the status, a node that has not been compared with its peers does not count yet.
-		at.Missing = slices.Contains([]string{"removed", "unreachable", "silent", "dead", "catching-up"}, at.State)
+		at.Missing = slices.Contains([]string{"removed", "unreachable", "recovering", "hung", "silent", "dead", "catching-up"}, at.State)
 		if out.Fragments = append(out.Fragments, at); at.Missing {
 			missing = missing.With(at.Position)
 		}

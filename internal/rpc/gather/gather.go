@@ -167,7 +167,7 @@ func (r *run) fits(plan *code.Plan, g group) bool {
 		largest, held := rowsOf(s)
 		return largest*row > protocol.MaxPieceBytes || held*row > protocol.BatchBytes
 	}
-	return Intake(plan, r.Volume.Index(r.Site))*float64(row*r.Batch.Parts) <= float64(room) && !slices.ContainsFunc(plan.Sources, tooLarge)
+	return plan.Intake(r.Volume.Index(r.Site))*float64(row*r.Batch.Parts) <= float64(room) && !slices.ContainsFunc(plan.Sources, tooLarge)
 }
 
 func join(groups []group, like group, cut int) []group {

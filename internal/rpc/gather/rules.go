@@ -25,19 +25,6 @@ func (plan Planner) AvoidSlow(s code.Situation, slow code.Set, class pace.Class)
 	return cheapest, nil
 }
 
-// Intake is what the process that runs a plan receives, in fragments. site is its own, in the code's numbering.
-func Intake(plan *code.Plan, site int) float64 {
-	all, near := 0, 0
-	for _, s := range plan.Sources {
-		for _, h := range s.Helpers {
-			if all += h.Rows(); s.Site == site {
-				near += h.Rows()
-			}
-		}
-	}
-	return plan.Cost.CrossSite + plan.Cost.SameSite*float64(near)/float64(max(all, 1))
-}
-
 // Distrust is how a task is repeated after its output turned out wrong.
 type Distrust struct {
 	Examine bool     // each helper first tests its fragment against its digest

@@ -199,17 +199,6 @@ func (p *Page) Merge(a *protocol.SurveyAnswer) {
 	p.trim(expand(a.Through, End))
 }
 
-// Include adds those of the stripes that belong on the page, which began after the given id, whether or not
-// anyone has listed them.
-func (p *Page) Include(after stripe.ID, stripes []volume.Stripe) {
-	for _, s := range stripes {
-		if after.Compare(s.ID) < 0 {
-			p.Stripes = append(p.Stripes, Stripe{Entry: stripe.Entry{ID: s.ID, Length: s.Length}})
-		}
-	}
-	p.Merge(new(protocol.SurveyAnswer))
-}
-
 func abridge(id, usual stripe.ID) []byte {
 	if id == usual {
 		return nil

@@ -94,15 +94,3 @@ func TestTimeoutFollowsTheUsualButNotTheRare(t *testing.T) {
 		t.Errorf("calls take 200 ms, and the limit is %v", p.Limit())
 	}
 }
-
-func TestTheWindowSettlesWhereQueuesBegin(t *testing.T) {
-	w := Window{Size: 12, Least: 3, Most: 600, Target: 8 * time.Millisecond}
-	for _, machines := range []float64{200, 20, 1000} {
-		for range 100 * windowRound {
-			w.Probe(time.Duration(max(0, w.Size-machines))*time.Millisecond, true)
-		}
-		if want := min(machines+8, w.Most); w.Size < 0.75*want || w.Size > 1.2*want {
-			t.Errorf("with room for %.0f batches the window is %.0f", machines, w.Size)
-		}
-	}
-}

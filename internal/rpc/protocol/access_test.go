@@ -47,7 +47,6 @@ var doors = []door{
 	opensFor(Manifest, admin),
 	opensFor(Rebuild, healer),
 	opensFor(Free, healer),
-	opensFor(Ping, healer),
 	opensFor(Witness, healer, admin),
 	opensFor(SealAll, admin),
 	opensFor(PollNode, healer, admin),

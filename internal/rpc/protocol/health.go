@@ -3,15 +3,15 @@ package protocol
 import (
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
-// Boot is drawn at random when a process starts. A node cannot tell that its disk is an old copy,
-// so with a new Boot none of its slots counts until it has been compared with its peers'.
-type Boot uint64
+// Boot names one run of a process.
+type Boot = health.Boot
 
 // Meter is one process's share of the repair totals.
 type Meter struct {

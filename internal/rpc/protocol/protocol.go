@@ -40,7 +40,6 @@ var (
 	Manifest = endpoint[ManifestRequest, []byte]("manifest", admin)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
 	Free     = endpoint[FreeRequest, wire.Empty]("free", healer)
-	Ping     = endpoint[wire.Empty, wire.Empty]("ping", healer)
 	Witness  = endpoint[WitnessRequest, Testimony]("witness", healer, admin)
 	SealAll  = endpoint[SealAllRequest, wire.Empty]("seal-all", admin)
 	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
@@ -210,7 +209,6 @@ type Rebuilt struct {
 	Lacks     []code.Set  // for each of Failed, the helpers that were found to have no good fragment of it
 	Postponed []stripe.ID // a helper is away, and doing without it would send more between sites
 	Reason    string
-	DiskLag   time.Duration // for which the node's latest write queued at its disk
 }
 
 // FreeRequest deletes stripes that the catalog has recorded as dead.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -79,6 +80,7 @@ func Uniform(profile string, sites, nodesPerSite, rackSize int, capacity, linkRa
 type world struct {
 	Setup
 	Result
+	plans     schedule.Plans
 	now       time.Duration
 	slotBytes int64
 	dead      map[topology.NodeID]bool
@@ -169,11 +171,11 @@ func (w *world) decide(site *topology.Site) []schedule.Job {
 		for _, s := range orders.Seals {
 			w.Volumes[s.Volume] = w.Volumes[s.Volume].Seal(site.ID, s.Moves)
 		}
-		for _, id := range slices.Concat(orders.Yield, orders.Abort) {
-			delete(w.jobs, jobKey{site.ID, id})
-		}
 		for _, next := range orders.Queue {
 			key := jobKey{site.ID, next.Volume}
+			if !next.Started() {
+				delete(w.jobs, key)
+			}
 			if _, since := w.deferred[key]; next.Waits == schedule.ForCheaper && !since {
 				w.deferred[key] = w.now
 			}
@@ -185,14 +187,14 @@ func (w *world) decide(site *topology.Site) []schedule.Job {
 				j.Job = next
 			}
 		}
-		if len(orders.Seals)+len(orders.Yield)+len(orders.Abort) == 0 {
+		if len(orders.Seals) == 0 {
 			return orders.Queue
 		}
 	}
 }
 
 func (w *world) situation(site *topology.Site) *schedule.Site {
-	s := &schedule.Site{ID: site.ID, Cluster: w.Cluster}
+	s := &schedule.Site{ID: site.ID, Cluster: w.Cluster, Plans: &w.plans}
 	used := make(map[topology.NodeID]int64)
 	for _, v := range w.Volumes {
 		here := v.Positions(site.ID)
@@ -200,7 +202,7 @@ func (w *world) situation(site *topology.Site) *schedule.Site {
 			continue
 		}
 		sv := schedule.Volume{Volume: v, Bytes: w.slotBytes}
-		sv.Elsewhere = v.Where(func(n topology.NodeID) bool { return w.dead[n] }).Minus(here)
+		sv.DeadElsewhere = v.Where(func(n topology.NodeID) bool { return w.dead[n] }).Minus(here)
 		for p := range here.All() {
 			used[v.Nodes[p]] += w.slotBytes
 		}
@@ -222,7 +224,7 @@ func (w *world) situation(site *topology.Site) *schedule.Site {
 	for _, n := range site.Nodes {
 		node := schedule.Node{ID: n.ID, Rack: n.Rack, Room: n.Capacity*98/100 - used[n.ID], Capacity: n.Capacity}
 		if w.dead[n.ID] {
-			node.State = schedule.Dead
+			node.State = health.Dead
 		}
 		s.Nodes = append(s.Nodes, node)
 	}

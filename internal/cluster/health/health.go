@@ -1,0 +1,190 @@
+// Package health is the one judgement of whether a peer can be relied on. It does no I/O and reads
+// no clock: the caller says what it observed, and when.
+//
+// A peer is absent while it does not answer, while its disk finishes nothing, and while it rebuilds
+// its index. All three count alike. Each peer has an account of its absence, which grows while it
+// is absent and shrinks twice as fast while it is present, and the peer is dead once the account
+// reaches the cluster's dead_after. So one long absence kills it, and so do many short ones, if they
+// are more than two thirds of the time. The account is kept in the cluster map as a duration, so a
+// new leader goes on from where the last one stopped, whatever its clock says.
+//
+// Each peer also has one estimate of its latency, and is slow if that is far above its group's.
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// AnswerLimit is how long a process may take to answer a poll, and a disk to finish any call.
+	AnswerLimit = 2500 * time.Millisecond
+
+	forgiveness = 2                // how much faster presence shrinks the account than absence grows it
+	startGrace  = 10 * time.Second // for a peer that nobody has missed before, and that may be starting too
+
+	slowLatency = 150 * time.Millisecond
+	slowRatio   = 5 // times the group's median
+
+	// A peer is flapping if it has died this often within flapWindow times dead_after.
+	flaps      = 3
+	flapWindow = 24
+)
+
+// State is how far a peer can be relied on.
+type State uint8
+
+// The states, from good to bad.
+const (
+	Up     State = iota
+	Slow         // present, but late
+	Absent       // of no use now, but may be soon
+	Dead         // has been absent for too long
+)
+
+func (s State) String() string { return [...]string{"up", "slow", "absent", "dead"}[s] }
+
+// Present says whether the peer can be given work.
+func (s State) Present() bool { return s <= Slow }
+
+// Fault is why a peer is absent, in the word that the status uses. It is empty for one that is present.
+type Fault string
+
+// The faults.
+const (
+	Silent     Fault = "silent"     // the process does not answer
+	Hung       Fault = "hung"       // the process answers, but its disk does not
+	Recovering Fault = "recovering" // the process answers, but is rebuilding its index
+)
+
+// Observation is the outcome of one poll.
+type Observation struct {
+	Answered   bool
+	Took       time.Duration
+	Stalled    time.Duration // for which the peer's disk has finished nothing that it was asked
+	Recovering bool
+}
+
+func (o Observation) fault() Fault {
+	switch {
+	case !o.Answered:
+		return Silent
+	case o.Stalled >= AnswerLimit:
+		return Hung
+	case o.Recovering:
+		return Recovering
+	}
+	return ""
+}
+
+// Boot is drawn at random when a process starts. A node cannot tell that its disk is an old copy,
+// so with a new Boot none of its slots counts until it has been compared with its peers'.
+type Boot uint64
+
+// Standing is what the cluster map records of a node, for the other sites and for the next leader.
+type Standing struct {
+	_       struct{} `cbor:",toarray"`
+	Dead    bool
+	Boot    Boot // the last one whose slots were all compared with their peers'
+	Absence time.Duration
+}
+
+// Peer is what is known of one peer. Make it with New.
+type Peer struct {
+	state   State
+	fault   Fault
+	misses  int              // observations in a row that found it absent
+	took    [2]time.Duration // by the last two answers
+	absence time.Duration    // the account, as of the last observation
+	at      time.Time        // of that
+	grace   time.Duration
+	deaths  []time.Time
+}
+
+// New returns a peer that has not been observed yet, and so is absent, or dead if it was before.
+func New(was Standing) *Peer {
+	p := &Peer{state: Absent, fault: Silent, absence: was.Absence}
+	if was.Dead {
+		p.state = Dead
+	}
+	if was.Absence == 0 {
+		p.grace = startGrace
+	}
+	return p
+}
+
+// State is the judgement.
+func (p *Peer) State() State { return p.state }
+
+// Fault is what the last observation found wrong.
+func (p *Peer) Fault() Fault { return p.fault }
+
+// Observed says whether there has been any observation.
+func (p *Peer) Observed() bool { return !p.at.IsZero() }
+
+// Missed says whether the peer is known to be of no use, as opposed to not observed yet.
+func (p *Peer) Missed() bool { return p.state == Dead || p.misses > 0 }
+
+// Flapping says that the peer has died too often to be trusted with data.
+func (p *Peer) Flapping() bool { return len(p.deaths) >= flaps }
+
+// Latency is the better of the last two answers, since one late answer may be the observer's own delay.
+func (p *Peer) Latency() time.Duration { return min(p.took[0], p.took[1]) }
+
+// Absence is the account. For the same reason, it takes two misses for the time since the last to count.
+func (p *Peer) Absence(now time.Time) time.Duration {
+	if p.misses < 2 {
+		return p.absence
+	}
+	return p.absence + now.Sub(p.at)
+}
+
+// Observe takes in a poll. A peer is absent or present at once, but only Judge finds it slow or dead.
+func (p *Peer) Observe(now time.Time, o Observation, deadAfter time.Duration) {
+	p.fault = o.fault()
+	switch {
+	case p.misses > 0 && p.fault != "":
+		p.absence += now.Sub(p.at)
+	case p.misses == 0 && p.Observed():
+		p.absence -= forgiveness * now.Sub(p.at)
+	}
+	p.absence, p.at = min(max(p.absence, 0), deadAfter+p.grace), now
+	if p.fault != "" {
+		p.misses++
+		p.state = max(p.state, Absent)
+		return
+	}
+	if p.state != Dead && p.grace > 0 {
+		p.absence = max(0, p.absence-p.grace)
+	}
+	p.misses, p.grace, p.took = 0, 0, [2]time.Duration{o.Took, p.took[0]}
+	// A peer that crashes in a loop must not call off its own repair each time that it starts.
+	if !p.state.Present() && (p.state != Dead || !p.Flapping() || p.absence <= deadAfter/2) {
+		p.state = Up
+	}
+}
+
+// Judge decides which of a group of like peers are slow, and which are dead.
+func Judge(now time.Time, group []*Peer, deadAfter time.Duration) {
+	overdue := func(p *Peer, limit time.Duration) bool {
+		return p.state == Absent && p.misses >= 2 && p.Absence(now)-p.grace >= limit
+	}
+	dying := slices.ContainsFunc(group, func(p *Peer) bool { return overdue(p, deadAfter) })
+	latencies := make([]time.Duration, len(group))
+	for i, p := range group {
+		latencies[i] = p.Latency()
+	}
+	slices.Sort(latencies)
+	for _, p := range group {
+		p.deaths = slices.DeleteFunc(p.deaths, func(at time.Time) bool { return now.Sub(at) > flapWindow*deadAfter })
+		switch {
+		case dying && overdue(p, deadAfter*3/4): // peers that failed together are rebuilt together
+			p.state, p.deaths = Dead, append(p.deaths, now)
+		case !p.state.Present():
+		case p.Latency() > max(slowLatency, slowRatio*latencies[len(latencies)/2]):
+			p.state = Slow
+		default:
+			p.state = Up
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package core
+
+import (
+	"cmp"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// batch is the head of a run, with what it will ask of the site.
+type batch struct {
+	run
+	volume   *volume.Volume
+	unusable code.Set
+	margin   int
+
+	helpers  code.Set // in all sites
+	holders  []*node
+	reads    []diskLoad // of this site's helpers
+	worker   *node      // one of all those, once it is sent
+	size     int64      // in one position
+	intake   int64      // the bytes of pieces that its worker takes in
+	crossing int64      // of those, from other sites
+}
+
+type diskLoad struct {
+	node  *node
+	bytes int64
+}
+
+// needs says whether the batch reads any of the positions. A former holder stands outside the volume.
+func (b *batch) needs(positions code.Set) bool {
+	return b.former == 0 && !b.helpers.Intersect(positions).Empty()
+}
+
+// cutBatch plans a job's next batch for the helpers that are present now, unless it has one or is to wait for them.
+func (c *Core) cutBatch(j *job) {
+	p := j.pass
+	if p.next != nil || len(p.runs) == 0 {
+		return
+	}
+	b := &batch{run: p.runs[0], volume: p.volume, margin: j.order.Margin}
+	lost := p.staying(b.wanted)
+	b.unusable = j.order.Unusable.Union(lost)
+	absent := j.order.Absent.Minus(lost)
+	if b.former != 0 {
+		at := p.holders(b.wanted)[0].Position
+		b.volume, b.unusable, absent = p.volume.Through(at, b.former), p.volume.Everywhere().Without(at), code.Set{}
+	}
+	plan, wait := c.plans.For(c.world.Cluster, c.site, b.volume).Choose(b.wanted, b.unusable, absent, j.order.Urgent)
+	if wait != "" {
+		c.stop(j, BatchPostponed, wait)
+		return
+	}
+
+	// Without any plan the batch is sent all the same, and comes back as failures that the catalog is asked about.
+	intake, crossSite := float64(len(b.volume.Nodes)), 0.0
+	if plan != nil {
+		b.helpers, intake, crossSite = plan.Helpers, plan.Intake, plan.CrossSite
+	}
+	c.limit(b, intake, crossSite)
+	b.intake, b.crossing = int64(intake*float64(b.size)), int64(crossSite*float64(b.size))
+	for _, h := range p.holders(b.wanted) {
+		if c.byID[h.Node] == nil {
+			c.stop(j, TargetAbsent, "")
+			return
+		}
+		b.holders = append(b.holders, c.byID[h.Node])
+	}
+	if plan != nil {
+		for _, read := range plan.Reads {
+			if n := c.byID[b.volume.Nodes[read.Position]]; n != nil {
+				b.reads = append(b.reads, diskLoad{n, int64(read.Span * float64(b.size))})
+			}
+		}
+	}
+	p.next = b
+}
+
+// limit leaves a batch as many of its stripes as the tuning allows, and at least one.
+func (c *Core) limit(b *batch, intake, crossSite float64) {
+	t := &c.tuning
+	most := min(t.RunBytes, t.BatchOutput/int64(b.wanted.Len()), int64(float64(t.BatchIntake)/intake))
+	enough := most
+	if room := c.linkRoom(); room > 0 && crossSite > 0 {
+		enough = int64(float64(room/t.LinkBatches) / crossSite)
+	}
+	n := 1
+	for b.size = int64(b.stripes[0].Length); n < min(len(b.stripes), t.BatchStripes); n++ {
+		next := b.size + int64(b.stripes[n].Length)
+		if next > most || next > enough && b.size >= t.LeastRun {
+			break
+		}
+		b.size = next
+	}
+	b.stripes = b.stripes[:n:n]
+}
+
+// sendBatch hands a job's next batch to a worker.
+func (c *Core) sendBatch(j *job, worker *node) {
+	p, b := j.pass, j.pass.next
+	if p.runs[0].stripes = p.runs[0].stripes[len(b.stripes):]; len(p.runs[0].stripes) == 0 {
+		p.runs = p.runs[1:]
+	}
+	if !p.begun {
+		p.entry.Started = c.now.UnixMilli()
+	}
+	p.next, p.begun, p.sentAt, b.worker = nil, true, c.now, worker
+	c.send(Rebuild{
+		Call: c.begin(j, &call{batch: b}), Worker: worker.ID, Volume: b.volume, Wanted: p.holders(b.wanted), Stripes: b.stripes,
+		Unusable: b.unusable, Gateways: c.Gateways(), Margin: b.margin, Urgent: j.order.Urgent || j.postponed >= c.tuning.Postponements,
+	})
+	c.advance(j)
+}
+
+func (e Rebuilt) applyTo(c *Core) {
+	k := c.answered(e.Call)
+	if k == nil {
+		return
+	}
+	j, p, b := k.job, k.job.pass, k.batch
+	switch {
+	case e.Err != nil:
+		p.rewind(b.after)
+		c.stop(j, BatchFailed, e.Err.Error())
+	case b.former != 0: // the next listing shows what it brought
+	case len(e.Postponed) > 0:
+		p.rewind(b.after)
+		c.stop(j, BatchPostponed, cmp.Or(e.Why, "it did not answer the worker"))
+	case len(e.Failed) > 0 && j.state == Stopping:
+		p.rewind(b.after)
+	case len(e.Failed) > 0:
+		p.noteFailures(b, e)
+	case j.state != Stopping:
+		if j.setbacks = 0; j.postponed < c.tuning.Postponements {
+			j.postponed = 0
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package core
+
+import (
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// Command is something for the driver to do: one of the types in this file.
+type Command interface{ isCommand() }
+
+// Call ties an answer to its command. One Core never uses a number twice.
+type Call uint64
+
+// Seal applies volume.Volume.Seal to the map's record, if this healer still leads. Done answers it.
+type Seal struct {
+	Call   Call
+	Volume volume.ID
+	Moves  []volume.Move
+}
+
+// List seals the volume's nodes at Epoch, and takes one page of the union of their lists. Listed answers it.
+type List struct {
+	Call     Call
+	Volume   *volume.Volume
+	Epoch    volume.Epoch
+	After    stripe.ID
+	Holders  []Holder          // this site's nodes to ask
+	Needed   code.Set          // the positions among those to wait for, even if they lag
+	Sites    []topology.SiteID // the other sites to ask
+	Thorough bool              // wait for every node, and leave no stripe out
+}
+
+// Holder is the node that has a position, or is to get it.
+type Holder struct {
+	Position code.Position
+	Node     topology.NodeID
+}
+
+// Sift asks the catalog which of some stripes, that a holder lacks, are dead for good and so need no repair. One that is
+// not committed is made dead if a sound holder lacks it, since the seal has cut its write short. Settled answers it.
+type Sift struct {
+	Call    Call
+	Volume  *volume.Volume
+	Stripes []Stripe
+	Sound   code.Set // the listed holders that are verified
+}
+
+// Settle asks the same of stripes that could not be rebuilt. All that are not committed are made dead. Settled answers it.
+type Settle struct {
+	Call    Call
+	Volume  volume.ID
+	Stripes []stripe.ID
+}
+
+// Rebuild hands a batch to its worker. Rebuilt answers it.
+type Rebuild struct {
+	Call     Call
+	Worker   topology.NodeID
+	Volume   *volume.Volume
+	Wanted   []Holder // in position order
+	Stripes  []stripe.Entry
+	Unusable code.Set // a wanted position that is not among these is copied
+	Gateways []string // of this site, that answer
+	Margin   int      // disks serve the least first
+	Urgent   bool     // a helper that fails may be replaced even by bytes from other sites
+}
+
+// Swap applies volume.Volume.Swap to the map's record, if this healer still leads. Done answers it.
+type Swap struct {
+	Call     Call
+	Volume   volume.ID
+	Listed   volume.Epoch
+	Findings volume.Findings
+}
+
+// Record writes some nodes' standings to the map, if this healer still leads. Done answers it.
+type Record struct {
+	Call      Call
+	Standings map[topology.NodeID]health.Standing
+}
+
+// Cancel says that a call's answer is no longer wanted.
+type Cancel struct{ Call Call }
+
+// Log is a line for the operator.
+type Log struct {
+	Warning bool
+	Message string
+	Args    []any // keys and values, as for log/slog
+}
+
+func (Seal) isCommand()    {}
+func (List) isCommand()    {}
+func (Sift) isCommand()    {}
+func (Settle) isCommand()  {}
+func (Rebuild) isCommand() {}
+func (Swap) isCommand()    {}
+func (Record) isCommand()  {}
+func (Cancel) isCommand()  {}
+func (Log) isCommand()     {}

@@ -1,0 +1,161 @@
+package core
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/schedule"
+)
+
+// Core is one healer's knowledge, for one term as its site's leader. It is not safe for concurrent use.
+type Core struct {
+	site   topology.SiteID
+	tuning Tuning
+	plans  schedule.Plans
+
+	// What it has been told.
+	world      MapChanged
+	nodes      []*node // in the order of the cluster file, as are gateways and sites
+	byID       map[topology.NodeID]*node
+	gateways   []*gateway
+	sites      []*health.Peer
+	unverified map[volume.ID][]mark
+	lastMark   uint64
+
+	// What it is doing.
+	jobs      map[volume.ID]*job
+	queue     []*job // all that are needed, most urgent first, as of the last Tick
+	active    []*job // those of them that may send batches, or are about to, in turn
+	calls     map[Call]*call
+	lastCall  Call
+	recording Call // the Record under way, or zero
+	links     linkQueue
+	history   history
+
+	// The present step.
+	now     time.Time
+	out     []Command
+	touched *job
+	stale   bool
+}
+
+// history is what the status and the rebalancing want to know of the past.
+type history struct {
+	begun                                    bool // every peer has been polled
+	troubledAt, grownAt, lastDeath, healedAt time.Time
+	done                                     []report.Job
+}
+
+// call is a command that has yet to be answered.
+type call struct {
+	id    Call
+	job   *job
+	batch *batch  // for a Rebuild
+	page  *Listed // for a Sift
+}
+
+// New returns the core of a healer that has just come to lead a site.
+func New(site topology.SiteID, tuning Tuning) *Core {
+	return &Core{
+		site: site, tuning: tuning,
+		unverified: make(map[volume.ID][]mark), jobs: make(map[volume.ID]*job), calls: make(map[Call]*call),
+	}
+}
+
+// Step takes in one event, and gives the commands that follow from it, in order. Time must not go back.
+func (c *Core) Step(now time.Time, e Event) []Command {
+	c.now, c.out, c.touched = now, nil, nil
+	e.applyTo(c)
+	if c.touched != nil {
+		c.advance(c.touched)
+		c.dispatch()
+	}
+	if err := c.check(e); err != nil {
+		panic(fmt.Sprintf("healer core: after %T: %v", e, err))
+	}
+	return c.out
+}
+
+// Stale says that something has happened since the last Tick which the schedule should see soon.
+func (c *Core) Stale() bool { return c.stale }
+
+func (e MapChanged) applyTo(c *Core) {
+	before := c.world.Cluster
+	c.world, c.stale = e, true
+	if e.Cluster != before {
+		c.enrol()
+	}
+}
+
+func (Tick) applyTo(c *Core) {
+	c.stale = false
+	c.judge()
+	// Until each peer has been polled, it would look absent, and the last leader's targets would be given up.
+	if c.history.begun = c.history.begun || c.allPolled(); !c.history.begun {
+		return
+	}
+	c.follow(schedule.Decide(c.situation()))
+	c.dispatch()
+	c.record()
+}
+
+func (e Done) applyTo(c *Core) {
+	if e.Call == c.recording {
+		if c.recording = 0; e.Err != nil {
+			c.warn("cannot record the nodes' standing", "error", e.Err)
+		}
+	} else if k := c.answered(e.Call); k != nil && k.job.state == Sealing {
+		c.sealed(k.job, e.Err)
+	} else if k != nil {
+		c.swapped(k.job, e.Err)
+	}
+}
+
+// begin numbers a job's call.
+func (c *Core) begin(j *job, k *call) Call {
+	c.lastCall++
+	k.id, k.job = c.lastCall, j
+	c.calls[k.id], j.calls = k, append(j.calls, k)
+	if k.batch != nil {
+		c.book(k.batch, 1)
+	}
+	return k.id
+}
+
+// answered ends a call and gives it, or nil if it had been cancelled.
+func (c *Core) answered(id Call) *call {
+	k := c.calls[id]
+	if k != nil {
+		c.end(k)
+		c.touched = k.job
+	}
+	return k
+}
+
+func (c *Core) end(k *call) {
+	delete(c.calls, k.id)
+	k.job.calls = without(k.job.calls, k)
+	if k.batch != nil {
+		c.book(k.batch, -1)
+	}
+}
+
+func without[T comparable](all []T, one T) (rest []T) {
+	for _, x := range all {
+		if x != one {
+			rest = append(rest, x)
+		}
+	}
+	return rest
+}
+
+func (c *Core) send(command Command) { c.out = append(c.out, command) }
+
+func (c *Core) note(message string, args ...any) { c.send(Log{false, message, args}) }
+func (c *Core) warn(message string, args ...any) { c.send(Log{true, message, args}) }
+
+func (c *Core) deadAfter() time.Duration { return c.world.Cluster.Timing.DeadAfter }

@@ -1,0 +1,167 @@
+package core
+
+import (
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+)
+
+// margins is more than the most losses that any profile tolerates.
+const margins = 16
+
+// booking is what the batches under way ask of one node.
+type booking struct {
+	memory int64
+	disk   [margins]int64 // by margin: of batches with at most that, which its disk serves first
+}
+
+// linkQueue is what they ask of the links into this site. Links serve repair in turn and know nothing
+// of margins, so urgent work goes first only as long as this is short.
+type linkQueue struct {
+	bytes   int64
+	batches int
+}
+
+func (b *batch) level() int { return min(max(b.margin, 0), margins-1) }
+
+// book counts a batch as under way, or with a sign of -1 no longer.
+func (c *Core) book(b *batch, sign int64) {
+	b.worker.booked.memory += sign * b.intake
+	queue := func(n *node, bytes int64) {
+		for level := b.level(); level < margins; level++ {
+			n.booked.disk[level] += sign * bytes
+		}
+	}
+	for _, n := range b.holders {
+		queue(n, b.size)
+	}
+	for _, read := range b.reads {
+		queue(read.node, read.bytes)
+	}
+	if b.crossing > 0 {
+		c.links.bytes, c.links.batches = c.links.bytes+sign*b.crossing, c.links.batches+int(sign)
+	}
+}
+
+// dispatch sends batches for as long as any fits.
+func (c *Core) dispatch() {
+	for j, worker := c.pick(); j != nil; j, worker = c.pick() {
+		c.sendBatch(j, worker)
+	}
+}
+
+// pick gives the job whose batch goes next: the most urgent that has room, and among equals the one with the
+// fewest calls under way. Jobs so advance in step, which keeps the mix of disks that their targets were chosen for.
+func (c *Core) pick() (best *job, worker *node) {
+	var unbegun, crosser *job // the most urgent that is about to begin, and that is on the links
+	for _, j := range c.active {
+		if best != nil && j.turn > best.turn {
+			break
+		}
+		if crosser == nil && c.links.batches > 0 && j.crossing() > 0 {
+			crosser = j
+		}
+		if j.pass == nil || j.pass.next == nil {
+			if unbegun == nil && c.gettingReady(j) {
+				unbegun = j
+			}
+			continue
+		}
+		switch b := j.pass.next; {
+		case len(j.calls) >= c.tuning.JobBatches || best != nil && len(j.calls) >= len(best.calls):
+		case !j.pass.begun && outranks(unbegun, j):
+		case !c.linksHaveRoom(b, !outranks(crosser, j)): // a safer job that needs no link may use the disks meanwhile
+		default:
+			if w := c.workerFor(b); w != nil && c.disksHaveRoom(b) {
+				best, worker = j, w
+			} else if unbegun == nil && !j.pass.begun {
+				unbegun = j
+			}
+		}
+	}
+	return best, worker
+}
+
+func outranks(a, b *job) bool { return a != nil && a.order.Urgency(b.order) < 0 }
+
+// gettingReady says that a job will soon ask for its first batch. One that has had a setback may never.
+func (c *Core) gettingReady(j *job) bool {
+	return (j.state == Waiting || j.state == Sealing || j.state == Listing) && j.order.Bytes > 0 && j.setbacks == 0 &&
+		c.now.Sub(j.since) < c.tuning.HeadStart
+}
+
+// workerFor gives the holder with the most free memory, or nil. Batches that mostly wait fill a holder's memory long
+// before they keep it busy, so a helper may work in its place, at the cost of passing the fragments on.
+func (c *Core) workerFor(b *batch) (best *node) {
+	consider := func(n *node, worst health.State) {
+		fits := n.booked.memory == 0 || n.booked.memory+b.intake <= c.tuning.WorkerMemory
+		if fits && n.State() <= worst && (best == nil || n.State() < best.State() ||
+			n.State() == best.State() && n.booked.memory < best.booked.memory) {
+			best = n
+		}
+	}
+	for _, n := range b.holders {
+		consider(n, health.Slow)
+	}
+	if best == nil && b.former == 0 {
+		for _, read := range b.reads {
+			consider(read.node, health.Up)
+		}
+	}
+	return best
+}
+
+func (c *Core) disksHaveRoom(b *batch) bool {
+	for _, n := range b.holders {
+		if n.booked.disk[b.level()] >= c.tuning.DiskQueue {
+			return false
+		}
+	}
+	for _, read := range b.reads {
+		if read.node.booked.disk[b.level()] >= c.tuning.DiskQueue {
+			return false
+		}
+	}
+	return true
+}
+
+// linkRoom is how many bytes may be asked of the links at once, or zero for any number.
+func (c *Core) linkRoom() int64 {
+	return int64(float64(c.world.LinkBudget) * c.tuning.LinkQueue.Seconds())
+}
+
+func (c *Core) linksHaveRoom(b *batch, mayStretch bool) bool {
+	room := c.linkRoom()
+	if b.crossing == 0 || room == 0 || c.links.bytes < room {
+		return true
+	}
+	return mayStretch && c.links.batches < c.tuning.GatewayBatches*len(c.gateways) && c.links.bytes < c.tuning.LinkStretch*room
+}
+
+// crossing is what a job's batches under way ask of the links.
+func (j *job) crossing() (bytes int64) {
+	for _, k := range j.calls {
+		if k.batch != nil {
+			bytes += k.batch.crossing
+		}
+	}
+	return bytes
+}
+
+// linkContender is the most urgent job that waits for the links or is about to, or nil.
+func (c *Core) linkContender() *job {
+	for _, j := range c.active {
+		if j.pass != nil && j.pass.next != nil && j.pass.next.crossing > 0 && !c.linksHaveRoom(j.pass.next, false) ||
+			j.order.Crosses && c.gettingReady(j) {
+			return j
+		}
+	}
+	return nil
+}
+
+// blocksLinks says whether a job keeps a more endangered one waiting with batches that are overdue, or
+// are sure to be, as when the budget has just been cut.
+func (c *Core) blocksLinks(j, contender *job) bool {
+	if contender == nil || contender.order.Margin >= j.order.Margin || j.crossing() == 0 || c.world.LinkBudget == 0 {
+		return false
+	}
+	return c.now.Sub(j.pass.sentAt) > c.tuning.Grace || float64(j.crossing()) > float64(c.world.LinkBudget)*c.tuning.Grace.Seconds()
+}

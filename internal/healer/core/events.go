@@ -1,0 +1,97 @@
+package core
+
+import (
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// Event is something that has happened: one of the types in this file.
+type Event interface{ applyTo(*Core) }
+
+// Tick has the core judge its peers, and ask the schedule what to do.
+type Tick struct{}
+
+// MapChanged is the cluster file and the cluster map as they are now.
+type MapChanged struct {
+	Cluster   *topology.Cluster
+	Volumes   map[volume.ID]*volume.Volume
+	Standings map[topology.NodeID]health.Standing
+	Draining  map[topology.NodeID]bool
+	// LinkBudget is the bytes a second that repair may bring into this site, or zero if any link has no cap.
+	LinkBudget int64
+}
+
+// NodePolled is the outcome of a poll. If the Boot is new, the core must first have been given a map that
+// was read after the answer came, so that it knows every volume that the node's last run took writes for.
+type NodePolled struct {
+	Node topology.NodeID
+	health.Observation
+	Boot   health.Boot
+	Room   int64
+	Full   bool // it refuses writes
+	Broken bool // its disk cannot be written at all
+	Slots  []Usage
+	Damage map[volume.ID]uint64 // changes whenever the node finds another bad fragment; see Core.Mended
+}
+
+// Usage is what a node has in one slot.
+type Usage struct {
+	Slot           volume.Slot
+	Stripes, Bytes int64
+}
+
+// GatewayPolled is the outcome of a poll.
+type GatewayPolled struct {
+	Gateway string
+	health.Observation
+	TimedOut bool                               // as opposed to refusing the call
+	Views    map[topology.SiteID]placement.View // of the other sites that it can reach
+}
+
+// Suspected says that a holder was found to lack a live stripe without knowing it.
+type Suspected struct {
+	Volume volume.ID
+	Node   topology.NodeID
+}
+
+// Listed answers List with the union of the reached positions' lists in (After, Through].
+type Listed struct {
+	Call    Call
+	Reached code.Set // the positions, in all sites, that were sealed and listed
+	Through stripe.ID
+	Last    bool     // no list goes on after Through
+	Stripes []Stripe // in order; unless the List was thorough, those that all of Holders have may be left out
+}
+
+// Stripe is one line of a listing.
+type Stripe struct {
+	stripe.Entry
+	Has code.Set // of this site's positions
+}
+
+// Settled answers Sift and Settle.
+type Settled struct {
+	Call Call
+	Err  error
+	Dead []stripe.ID
+}
+
+// Rebuilt answers Rebuild. Without an error, every stripe that it does not name is durable on its holders.
+type Rebuilt struct {
+	Call      Call
+	Err       error
+	Failed    []stripe.ID
+	Lacks     []code.Set  // for each of those, the helpers that said they have no good fragment
+	Postponed []stripe.ID // a helper did not answer, and doing without it would send more between sites
+	Why       string
+}
+
+// Done answers Seal, Swap and Record. Without an error, the core must first have been given a map with the change.
+type Done struct {
+	Call Call
+	Err  error
+}

@@ -1,0 +1,108 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// failure is a stripe that a batch could not rebuild. A job lists no further while it has any. Once its other
+// batches are done, it drops those that the catalog calls dead, and tries the rest at their former holders.
+// What fails even then is recorded as a gap if waiting would not cure it, and otherwise holds up the swap.
+type failure struct {
+	stripe.Entry
+	after         stripe.ID // as in run
+	wanted, lacks code.Set
+	why           string
+}
+
+func (p *pass) noteFailures(b *batch, answer Rebuilt) {
+	index := make(map[stripe.ID]int, len(answer.Failed))
+	for i, id := range answer.Failed {
+		index[id] = i
+	}
+	for _, s := range b.stripes {
+		if i, failed := index[s.ID]; failed {
+			f := failure{Entry: s, after: b.after, wanted: b.wanted, why: answer.Why}
+			if i < len(answer.Lacks) {
+				f.lacks = answer.Lacks[i]
+			}
+			p.failures = append(p.failures, f)
+		}
+	}
+}
+
+// forgetFailures has them listed again.
+func (p *pass) forgetFailures() {
+	for _, f := range p.failures {
+		p.rewind(f.after)
+	}
+	p.failures = nil
+}
+
+func (c *Core) settleFailures(j *job) {
+	failures := j.pass.failures
+	slices.SortFunc(failures, func(a, b failure) int { return a.ID.Compare(b.ID) })
+	ids := make([]stripe.ID, len(failures))
+	for i, f := range failures {
+		ids[i] = f.ID
+	}
+	c.enter(j, Settling)
+	c.send(Settle{Call: c.begin(j, new(call)), Volume: j.id, Stripes: ids})
+}
+
+// takeFailures goes on from the catalog's answer.
+func (c *Core) takeFailures(j *job, dead map[stripe.ID]bool) {
+	p := j.pass
+	p.failures = slices.DeleteFunc(p.failures, func(f failure) bool { return dead[f.ID] })
+	if p.runs = c.salvage(p); len(p.runs) > 0 {
+		p.salvaged = p.failures[len(p.failures)-1].ID
+		c.enter(j, Salvaging)
+		return
+	}
+	c.excuse(j)
+	c.enter(j, Rebuilding)
+}
+
+// salvage gives runs that copy the failed stripes from every other node that still has the slot.
+func (c *Core) salvage(p *pass) (runs []run) {
+	for at := range p.duties.All() {
+		r := run{wanted: code.SetOf(at), after: p.cursor}
+		for _, f := range p.failures {
+			if f.wanted.Has(at) && f.ID.Compare(p.salvaged) > 0 {
+				r.stripes = append(r.stripes, f.Entry)
+			}
+		}
+		for _, n := range c.nodes {
+			if len(r.stripes) > 0 && n.ID != p.destined[at] && n.State().Present() && n.slots[p.volume.Slot(at)].Stripes > 0 {
+				r.former = n.ID
+				runs = append(runs, r)
+			}
+		}
+	}
+	return runs
+}
+
+// excuse lets the job go on without the stripes that too few fragments remain of. One whose helpers are
+// only absent holds up the swap, but not the other stripes.
+func (c *Core) excuse(j *job) {
+	p, left := j.pass, 0
+	removed := p.volume.Where(func(id topology.NodeID) bool { return c.world.Cluster.Node(id) == nil })
+	lost := j.order.Unusable.Minus(j.order.Absent).Union(removed)
+	for _, f := range p.failures {
+		s := volume.Stripe{ID: f.ID, Length: f.Length}
+		if p.volume.Excuses(s, f.wanted, lost.Union(f.lacks).Union(p.staying(f.wanted))) {
+			p.findings.Add(p.volume, s, f.wanted)
+		} else if left++; left == 1 {
+			p.stuck = fmt.Sprintf("stripe %v: %s", f.ID, f.why)
+		}
+	}
+	if excused := len(p.failures) - left; excused > 0 {
+		c.warn("a repair goes on without stripes that have too few fragments", "volume", j.id, "stripes", excused)
+	}
+	p.failures = nil
+}

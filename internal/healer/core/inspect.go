@@ -1,0 +1,127 @@
+package core
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/schedule"
+)
+
+// The methods in this file change nothing.
+
+// NodeStatus is what the core thinks of one of the site's nodes.
+type NodeStatus struct {
+	State                health.State
+	Fault                health.Fault
+	Flapping, Unverified bool
+}
+
+// Node takes one that is not in the cluster file for dead.
+func (c *Core) Node(id topology.NodeID) NodeStatus {
+	n := c.byID[id]
+	if n == nil {
+		return NodeStatus{State: health.Dead}
+	}
+	return NodeStatus{n.State(), n.Fault(), n.Flapping(), n.marks > 0}
+}
+
+// Mended is the damage that a node may forget, for its next poll.
+func (c *Core) Mended(id topology.NodeID) map[volume.ID]uint64 {
+	if n := c.byID[id]; n != nil {
+		return maps.Clone(n.mended)
+	}
+	return nil
+}
+
+// Gateways are this site's that answer, in the order of the cluster file.
+func (c *Core) Gateways() (names []string) {
+	for _, g := range c.gateways {
+		if !g.Missed() {
+			names = append(names, g.name)
+		}
+	}
+	return names
+}
+
+// View is what is wrong in this site, for its gateways to pass on.
+func (c *Core) View() (v placement.View) {
+	for _, n := range c.nodes {
+		switch {
+		case n.Missed():
+			v.Down = append(v.Down, n.ID)
+		case n.full || n.broken:
+			v.Full = append(v.Full, n.ID)
+		case n.State() == health.Slow:
+			v.Slow = append(v.Slow, n.ID)
+		case c.leaving(n):
+			v.Leaving = append(v.Leaving, n.ID)
+		}
+	}
+	return v
+}
+
+// Views has this site's, and that of each site that one of its gateways reaches. With no gateway
+// to ask, nothing is known of the others.
+func (c *Core) Views() (views map[topology.SiteID]placement.View, known bool) {
+	views = make(map[topology.SiteID]placement.View)
+	for _, g := range c.gateways {
+		if g.State().Present() {
+			maps.Copy(views, g.views)
+			known = true
+		}
+	}
+	views[c.site] = c.View()
+	return views, known
+}
+
+// Missing gives this site's positions that are unverified, or whose nodes are absent or dead.
+func (c *Core) Missing(v *volume.Volume) (s code.Set) {
+	for p := range v.Positions(c.site).All() {
+		if !c.present(v.Nodes[p]) || c.markOf(v.ID, v.Nodes[p]) != (mark{}) {
+			s = s.With(p)
+		}
+	}
+	return s
+}
+
+// Fullest stands for a complete slot of the volume.
+func (c *Core) Fullest(v *volume.Volume) (most Usage) {
+	for p := range v.Positions(c.site).All() {
+		if u := c.usage(v.Nodes[p], v.Slot(p)); u.Bytes > most.Bytes {
+			most = u
+		}
+	}
+	return most
+}
+
+// JobStatus is one job that is needed.
+type JobStatus struct {
+	report.Job
+	State State
+	Order schedule.Job
+}
+
+// Queue gives the jobs, most urgent first as of the last Tick.
+func (c *Core) Queue() []JobStatus {
+	queue := make([]JobStatus, len(c.queue))
+	for i, j := range c.queue {
+		queue[i] = JobStatus{c.entry(j), j.state, j.order}
+	}
+	return queue
+}
+
+// Finished gives the latest jobs that rebuilt anything, oldest first.
+func (c *Core) Finished() []report.Job { return slices.Clone(c.history.done) }
+
+// LastDeath is when a node last came to count as dead, or zero.
+func (c *Core) LastDeath() time.Time { return c.history.lastDeath }
+
+// HealedAt is when the last repair ended, or zero.
+func (c *Core) HealedAt() time.Time { return c.history.healedAt }

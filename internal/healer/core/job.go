@@ -1,0 +1,235 @@
+package core
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/schedule"
+)
+
+// State is where a job stands.
+type State uint8
+
+// The states.
+const (
+	Waiting    State = iota // for the schedule to give it a hold or a turn
+	Resting                 // after a setback
+	Sealing                 // its hold is on its way to the map
+	Listing                 // it has yet to get its first page
+	Rebuilding              // it hands out batches, and lists a page ahead
+	Settling                // it asks the catalog about stripes that failed
+	Salvaging               // it copies such stripes from their former holders
+	Swapping                // its swap is on its way to the map
+	Stopping                // it waits for its last batches
+)
+
+func (s State) String() string {
+	return [...]string{"waiting", "resting", "sealing", "listing", "rebuilding", "settling", "salvaging", "swapping", "stopping"}[s]
+}
+
+// underWay is true of the states in which a job works under a hold.
+func (s State) underWay() bool { return s >= Listing }
+
+// job is the repair of one volume.
+type job struct {
+	id    volume.ID
+	state State
+	since time.Time    // in that state
+	order schedule.Job // the schedule's last word on it
+	turn  int          // equal for jobs whose batches may go in any order
+	pass  *pass        // kept over a stop, so that it can resume
+	calls []*call
+
+	deadline  time.Time // while Stopping: when its batches are cancelled, or zero
+	retry     time.Time // when the rest after its last setback ends
+	trouble   string    // that setback
+	setbacks  int       // since it last made progress
+	postponed int       // how many of those a helper caused that seemed well
+
+	deferred time.Time // since when it has waited for another site's repair
+	finished time.Time // when its last pass ended well
+}
+
+func (c *Core) jobOf(id volume.ID) *job {
+	if c.jobs[id] == nil {
+		c.jobs[id] = &job{id: id, since: c.now}
+	}
+	return c.jobs[id]
+}
+
+func (c *Core) enter(j *job, s State) {
+	// The schedule has a place to give away, or a job to start, whenever one of these ends or begins.
+	c.stale = c.stale || j.state == Listing || s <= Resting || s == Swapping
+	j.state, j.since = s, c.now
+}
+
+// follow carries out the schedule's orders.
+func (c *Core) follow(orders schedule.Orders) {
+	wasRepairing := c.repairing()
+	c.takeQueue(orders.Queue)
+	if c.repairing() {
+		c.history.troubledAt = c.now
+	} else if wasRepairing {
+		c.history.healedAt = c.now
+		c.note("the site is whole")
+	}
+
+	contender, listing := c.linkContender(), 0
+	for _, j := range c.queue {
+		if j.state == Resting && !c.now.Before(j.retry) {
+			j.state = Waiting
+		}
+		if j.state.underWay() && j.state != Swapping {
+			c.review(j, contender)
+			c.advance(j)
+		}
+		if j.state == Listing {
+			listing++
+		}
+	}
+	for _, s := range orders.Seals {
+		if j := c.jobOf(s.Volume); j.state == Waiting || j.state == Resting && !c.now.Before(j.retry) {
+			j.pass = nil
+			c.enter(j, Sealing)
+			c.send(Seal{c.begin(j, new(call)), s.Volume, s.Moves})
+		}
+	}
+	for _, id := range orders.Start {
+		if j := c.jobs[id]; j.state == Waiting && listing < c.tuning.ListsAtOnce {
+			listing++
+			c.start(j)
+		}
+	}
+}
+
+// takeQueue gives each job its order, and forgets those that are no longer needed.
+func (c *Core) takeQueue(queue []schedule.Job) {
+	c.queue, c.active = c.queue[:0], c.active[:0]
+	needed := make(map[volume.ID]bool, len(queue))
+	for _, order := range queue {
+		j := c.jobOf(order.Volume)
+		j.order, needed[j.id] = order, true
+		if order.Waits == schedule.ForCheaper && j.deferred.IsZero() {
+			j.deferred = c.now
+		}
+		if !order.Absent.Empty() && j.postponed < c.tuning.Postponements {
+			j.postponed = 0 // that explains them, and the helper will be back or dead
+		}
+		c.queue = append(c.queue, j)
+		if order.Started() || order.Waits == schedule.Sealing {
+			c.active = append(c.active, j)
+		}
+	}
+	slices.SortStableFunc(c.active, func(a, b *job) int { return a.order.Turn(b.order) })
+	for i, j := range c.active {
+		if j.turn = i; i > 0 && j.order.Turn(c.active[i-1].order) == 0 {
+			j.turn = c.active[i-1].turn
+		}
+	}
+	for id, j := range c.jobs {
+		// One whose volume has a gap is kept, for the time of its last attempt.
+		v := c.world.Volumes[id]
+		if !needed[id] && len(j.calls) == 0 && !c.now.Before(j.retry) && (v == nil || len(v.Gaps) == 0) {
+			delete(c.jobs, id)
+		}
+	}
+}
+
+// repairing looks at the head of the queue, since chores come last.
+func (c *Core) repairing() bool { return len(c.queue) > 0 && !c.queue[0].order.Chore }
+
+func (c *Core) sealed(j *job, err error) {
+	if err != nil {
+		c.stop(j, SealFailed, err.Error())
+		return
+	}
+	c.enter(j, Waiting)
+}
+
+// start begins a pass over the volume, or resumes the last one if that answers for the same slots under the same hold.
+func (c *Core) start(j *job) {
+	if fresh := c.newPass(j); j.pass == nil || !j.pass.sameAs(fresh) {
+		j.pass = fresh
+	}
+	j.pass.entry.Started, j.pass.begun = c.now.UnixMilli(), false
+	c.enter(j, Listing)
+	c.advance(j)
+}
+
+// advance takes a job as far as it can go without an answer. Only dispatch sends its batches.
+func (c *Core) advance(j *job) {
+	p := j.pass
+	if j.state == Rebuilding || j.state == Salvaging {
+		c.cutBatch(j)
+	}
+	idle := len(j.calls) == 0 && p != nil && len(p.runs) == 0
+	switch j.state {
+	case Stopping:
+		c.finishStopping(j)
+	case Salvaging:
+		if idle {
+			p.forgetFailures()
+			c.enter(j, Rebuilding)
+			c.list(j)
+		}
+	case Listing, Rebuilding:
+		switch {
+		case len(p.failures) > 0:
+			if idle {
+				c.settleFailures(j)
+			}
+		case !p.listedAll:
+			if !j.awaitsPage() && p.pending() < c.tuning.BatchStripes {
+				c.list(j)
+			}
+		case idle && p.stuck != "":
+			c.stop(j, StripesLeft, p.stuck)
+			j.pass = nil
+		case idle:
+			c.enter(j, Swapping)
+			c.send(Swap{c.begin(j, new(call)), j.id, p.volume.Epoch, p.findings})
+		}
+	}
+}
+
+func (c *Core) swapped(j *job, err error) {
+	if errors.Is(err, volume.ErrVoided) {
+		c.stop(j, VolumeChanged, "")
+		return
+	} else if err != nil {
+		c.stop(j, SwapFailed, err.Error())
+		return
+	}
+	p := j.pass
+	for _, m := range p.marks {
+		if c.unmark(j.id, m) && m.damage != 0 {
+			m.node.mended[j.id] = m.damage
+		}
+	}
+	if p.entry.Bytes > 0 {
+		p.entry.State, p.entry.Finished = "done", c.now.UnixMilli()
+		done := c.history.done
+		c.history.done = append(done[max(0, len(done)-c.tuning.RememberedJobs+1):], p.entry)
+	}
+	*j = job{id: j.id, order: j.order, turn: j.turn, finished: c.now}
+	j.order.Bytes = 0
+	c.enter(j, Waiting)
+}
+
+// entry is the job as the status shows it.
+func (c *Core) entry(j *job) report.Job {
+	entry := report.Job{
+		Site: c.world.Cluster.Sites[c.site].Name, Volume: uint32(j.id), Missing: j.order.Missing.Len(), Margin: j.order.Margin,
+		Bytes: j.order.Bytes, State: j.order.Waits,
+	}
+	if entry.State == "" {
+		entry.State = "running"
+	}
+	if j.state.underWay() {
+		entry.Started = j.pass.entry.Started
+	}
+	return entry
+}

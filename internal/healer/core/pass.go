@@ -1,0 +1,228 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// pass is a job's way through its volume's stripes, in order, under one hold.
+type pass struct {
+	volume   *volume.Volume // as it was when the pass began
+	epoch    volume.Epoch   // of the hold
+	destined []topology.NodeID
+	duties   code.Set // the positions that it makes complete
+	marks    []mark   // which it clears by that
+
+	// Every stripe up to cursor is complete, dead, among the findings, or in a run, a batch or a failure.
+	cursor    stripe.ID
+	listedAll bool
+	runs      []run
+	next      *batch // cut from the first run, and not yet sent
+	failures  []failure
+	salvaged  stripe.ID // the last stripe that former holders have been asked for
+	stuck     string    // why some stripe holds up the swap
+	findings  volume.Findings
+
+	entry  report.Job
+	begun  bool      // it has sent a batch since it was last started
+	sentAt time.Time // the last one
+}
+
+// run is stripes of one page that lack the same positions.
+type run struct {
+	after   stripe.ID // where to list from to find them again
+	wanted  code.Set
+	stripes []stripe.Entry
+	former  topology.NodeID // when salvaging: the node to copy from
+}
+
+func (c *Core) newPass(j *job) *pass {
+	v := c.world.Volumes[j.id]
+	p := &pass{volume: v, epoch: v.HoldOf(c.site).Epoch, destined: v.Destined(c.site), entry: c.entry(j)}
+	for at := range v.Positions(c.site).All() {
+		id := p.destined[at]
+		m := c.markOf(v.ID, id)
+		if id != v.Nodes[at] || (m != mark{} || len(v.Gaps) > 0) && c.present(id) && !c.byID[id].broken {
+			p.duties, p.marks = p.duties.With(at), append(p.marks, m)
+		}
+	}
+	p.findings.Compared, p.listedAll = p.duties, p.duties.Empty()
+	return p
+}
+
+// sameAs says whether all that p has done counts for a pass that would begin now.
+func (p *pass) sameAs(fresh *pass) bool {
+	return p.epoch == fresh.epoch && fresh.volume.Moved <= p.volume.Epoch && p.duties == fresh.duties && slices.Equal(p.marks, fresh.marks)
+}
+
+func (p *pass) holders(positions code.Set) (holders []Holder) {
+	for at := range positions.All() {
+		holders = append(holders, Holder{at, p.destined[at]})
+	}
+	return holders
+}
+
+// staying are those of the positions that keep their node.
+func (p *pass) staying(positions code.Set) (s code.Set) {
+	for at := range positions.All() {
+		if p.destined[at] == p.volume.Nodes[at] {
+			s = s.With(at)
+		}
+	}
+	return s
+}
+
+func (p *pass) pending() (stripes int) {
+	for _, r := range p.runs {
+		stripes += len(r.stripes)
+	}
+	return stripes
+}
+
+// rewind has the stripes after a point listed again. The lists then show what is still to do.
+func (p *pass) rewind(after stripe.ID) {
+	if p.listedAll = false; after.Compare(p.cursor) < 0 {
+		p.cursor = after
+	}
+}
+
+// dropWork forgets what was listed and is not under way.
+func (p *pass) dropWork() {
+	for _, r := range p.runs {
+		p.rewind(r.after)
+	}
+	p.runs, p.next = nil, nil
+	p.forgetFailures()
+}
+
+func (j *job) awaitsPage() bool {
+	return slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch == nil })
+}
+
+// list asks for the next page.
+func (c *Core) list(j *job) {
+	p, v := j.pass, j.pass.volume
+	q := List{Volume: v, Epoch: p.epoch, After: p.cursor, Needed: p.duties, Thorough: j.setbacks > 0 || len(v.Gaps) > 0}
+	if q.Thorough {
+		q.Needed = v.Positions(c.site)
+	}
+	q.Holders = slices.DeleteFunc(p.holders(v.Positions(c.site)), func(h Holder) bool {
+		return !c.present(h.Node) && !p.duties.Has(h.Position)
+	})
+	known := len(c.Gateways()) > 0
+	for _, site := range v.Sites {
+		if site != c.site && (!known || c.sites[site].State().Present()) {
+			q.Sites = append(q.Sites, site)
+		}
+	}
+	q.Call = c.begin(j, new(call))
+	c.send(q)
+}
+
+func (e Listed) applyTo(c *Core) {
+	k := c.answered(e.Call)
+	if k == nil {
+		return
+	}
+	j, p, v := k.job, k.job.pass, k.job.pass.volume
+	if unlisted := p.duties.Minus(e.Reached); !unlisted.Empty() {
+		c.stop(j, ListFailed, fmt.Sprintf("the nodes for positions %v did not answer", unlisted))
+		return
+	}
+	// A target is sealed too, but it never took the writes, so it is no witness.
+	witnesses := p.staying(e.Reached)
+	if !v.Code().Decodable(v.Everywhere().Minus(witnesses)) {
+		c.stop(j, ListFailed, "too few nodes could be sealed")
+		return
+	}
+	p.findings.Unlisted = p.findings.Unlisted.Union(v.Everywhere().Minus(e.Reached))
+	e.Stripes = withNamed(e, p.cursor, v.Named())
+
+	// A stripe that some holder lacks is most likely one that is being freed, or a write that the seal cut
+	// short. A holder that is being replaced for lacking most of its slot is not listed, and may lack any.
+	holders := witnesses.Intersect(v.Positions(c.site))
+	suspectAll := slices.ContainsFunc(v.HoldOf(c.site).Moves, func(m volume.Move) bool {
+		return c.present(v.Nodes[m.Position]) && j.order.Unusable.Has(m.Position)
+	})
+	var partial []Stripe
+	for _, s := range e.Stripes {
+		if suspectAll || !holders.Minus(s.Has).Empty() {
+			partial = append(partial, s)
+		}
+	}
+	if len(partial) == 0 {
+		c.takePage(j, &e, nil)
+		return
+	}
+	unverified := v.Where(func(id topology.NodeID) bool { return c.markOf(v.ID, id) != mark{} })
+	c.send(Sift{c.begin(j, &call{page: &e}), v, partial, holders.Minus(unverified)})
+}
+
+// withNamed adds to a page the stripes that a gap names, which no list may have any more.
+func withNamed(page Listed, after stripe.ID, named []volume.Stripe) []Stripe {
+	stripes := page.Stripes
+	for _, s := range named {
+		id := stripe.ID(s.ID)
+		i, listed := slices.BinarySearchFunc(stripes, id, func(s Stripe, id stripe.ID) int { return s.ID.Compare(id) })
+		if !listed && id.Compare(after) > 0 && (page.Last || id.Compare(page.Through) <= 0) {
+			stripes = slices.Insert(slices.Clip(stripes), i, Stripe{Entry: stripe.Entry{ID: id, Length: s.Length}})
+		}
+	}
+	return stripes
+}
+
+func (e Settled) applyTo(c *Core) {
+	k := c.answered(e.Call)
+	if k == nil {
+		return
+	}
+	if e.Err != nil {
+		c.stop(k.job, CatalogFailed, e.Err.Error())
+		return
+	}
+	dead := make(map[stripe.ID]bool, len(e.Dead))
+	for _, id := range e.Dead {
+		dead[id] = true
+	}
+	if k.page != nil {
+		c.takePage(k.job, k.page, dead)
+	} else {
+		c.takeFailures(k.job, dead)
+	}
+}
+
+// takePage sorts a page's live stripes into runs.
+func (c *Core) takePage(j *job, page *Listed, dead map[stripe.ID]bool) {
+	p, first := j.pass, len(j.pass.runs)
+	others := page.Reached.Intersect(p.volume.Positions(c.site)).Minus(p.duties)
+	var lacking code.Set
+	for _, s := range page.Stripes {
+		if dead[s.ID] {
+			continue
+		}
+		lacking = lacking.Union(others.Minus(s.Has))
+		wanted := p.duties.Minus(s.Has)
+		if wanted.Empty() {
+			continue
+		}
+		i := first + slices.IndexFunc(p.runs[first:], func(r run) bool { return r.wanted == wanted })
+		if i < first {
+			i, p.runs = len(p.runs), append(p.runs, run{after: p.cursor, wanted: wanted})
+		}
+		p.runs[i].stripes = append(p.runs[i].stripes, s.Entry)
+	}
+	for _, h := range p.holders(lacking) {
+		Suspected{j.id, h.Node}.applyTo(c)
+	}
+	p.cursor, p.listedAll = page.Through, page.Last
+	if j.state == Listing {
+		c.enter(j, Rebuilding)
+	}
+}

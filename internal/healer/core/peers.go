@@ -1,0 +1,188 @@
+package core
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// node is one of the site's nodes.
+type node struct {
+	*topology.Process
+	*health.Peer
+
+	// As of the last poll that found it present.
+	boot         health.Boot
+	room         int64
+	full, broken bool
+	slots        map[volume.Slot]Usage
+
+	verified health.Boot          // the last boot whose slots were all compared with their peers'
+	marks    int                  // its unverified slots
+	mended   map[volume.ID]uint64 // damage that is repaired, and that it still reports
+	booked   booking
+}
+
+// gateway is one of the site's gateways.
+type gateway struct {
+	name string
+	*health.Peer
+	views map[topology.SiteID]placement.View
+
+	// After it has let a poll time out: the last call that it may have lost, and when that is given up.
+	mayHaveLost Call
+	giveUp      time.Time
+}
+
+// enrol follows the cluster file.
+func (c *Core) enrol() {
+	site, old, oldGateways := c.world.Cluster.Sites[c.site], c.byID, c.gateways
+	c.nodes, c.byID, c.gateways = nil, make(map[topology.NodeID]*node, len(site.Nodes)), nil
+	for _, p := range site.Nodes {
+		n := old[p.ID]
+		if n == nil {
+			was := c.world.Standings[p.ID]
+			n = &node{Peer: health.New(was), verified: was.Boot, slots: map[volume.Slot]Usage{}, mended: map[volume.ID]uint64{}}
+			c.history.grownAt = c.now
+		}
+		n.Process = p
+		c.nodes, c.byID[p.ID] = append(c.nodes, n), n
+	}
+	for _, p := range site.Gateways {
+		g := &gateway{name: p.Name, Peer: health.New(health.Standing{})}
+		if i := slices.IndexFunc(oldGateways, func(g *gateway) bool { return g.name == p.Name }); i >= 0 {
+			g = oldGateways[i]
+		}
+		c.gateways = append(c.gateways, g)
+	}
+	for len(c.sites) < len(c.world.Cluster.Sites) {
+		c.sites = append(c.sites, health.New(health.Standing{}))
+	}
+}
+
+func (e NodePolled) applyTo(c *Core) {
+	n := c.byID[e.Node]
+	if n == nil {
+		return
+	}
+	was, missed := n.State(), n.Missed()
+	n.Observe(c.now, e.Observation, c.deadAfter())
+	switch {
+	case n.Missed() && !missed:
+		c.warn("a node is absent", "node", n.Name, "fault", n.Fault())
+	case missed && !n.Missed():
+		c.note("a node is back", "node", n.Name, "was", was)
+	}
+	c.stale = c.stale || n.State() != was || n.Missed() != missed
+	if e.Recovering {
+		n.boot, n.verified = 0, 0 // the new index may lack anything, as after a restart
+	}
+	if !n.State().Present() {
+		return
+	}
+	n.room, n.full, n.broken = e.Room, e.Full, e.Broken
+	clear(n.slots)
+	for _, s := range e.Slots {
+		n.slots[s.Slot] = s
+	}
+	c.noteBoot(n, e.Boot)
+	c.noteDamage(n, e.Damage)
+}
+
+func (e GatewayPolled) applyTo(c *Core) {
+	i := slices.IndexFunc(c.gateways, func(g *gateway) bool { return g.name == e.Gateway })
+	if i < 0 {
+		return
+	}
+	g := c.gateways[i]
+	missed := g.Missed()
+	g.Observe(c.now, e.Observation, c.deadAfter())
+	c.stale = c.stale || !c.history.begun || !maps.EqualFunc(g.views, e.Views, placement.View.Equal)
+	g.views = e.Views
+	switch {
+	case g.Missed() && !missed:
+		c.warn("a gateway does not answer", "gateway", g.name)
+		// Any batch may have calls there, since a worker that loses a helper changes its plan by itself.
+		if e.TimedOut {
+			g.mayHaveLost, g.giveUp = c.lastCall, c.now.Add(c.tuning.GatewayHang-e.Took)
+		}
+	case missed && !g.Missed() && c.now.Before(g.giveUp):
+		g.giveUp = c.now.Add(c.tuning.GatewayDrain)
+	}
+}
+
+// lostByGateway says whether a call should be given up because a gateway hung while it was under way.
+func (c *Core) lostByGateway(k *call) bool {
+	return k.batch != nil && slices.ContainsFunc(c.gateways, func(g *gateway) bool {
+		return k.id <= g.mayHaveLost && !c.now.Before(g.giveUp)
+	})
+}
+
+func (c *Core) allPolled() bool {
+	return !slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.Observed() }) &&
+		!slices.ContainsFunc(c.gateways, func(g *gateway) bool { return !g.Observed() })
+}
+
+// judge finds the slow and the dead among this site's nodes, and among the other sites as wholes.
+func (c *Core) judge() {
+	peers, was := make([]*health.Peer, len(c.nodes)), make([]health.State, len(c.nodes))
+	for i, n := range c.nodes {
+		peers[i], was[i] = n.Peer, n.State()
+	}
+	health.Judge(c.now, peers, c.deadAfter())
+	for i, n := range c.nodes {
+		if n.State() == health.Dead && was[i] != health.Dead {
+			c.history.lastDeath = c.now
+			c.warn("a node is dead", "node", n.Name, "fault", n.Fault(), "flapping", n.Flapping())
+		}
+	}
+	if views, known := c.Views(); known {
+		for id, site := range c.sites {
+			_, reached := views[topology.SiteID(id)]
+			site.Observe(c.now, health.Observation{Answered: reached}, c.deadAfter())
+		}
+		health.Judge(c.now, c.sites, c.deadAfter())
+	}
+}
+
+// record tells the other sites of deaths, and the next leader of absences and of nodes that are verified.
+func (c *Core) record() {
+	changes, due := make(map[topology.NodeID]health.Standing), false
+	for _, n := range c.nodes {
+		if n.marks == 0 && n.boot != 0 {
+			n.verified = n.boot
+		}
+		is := health.Standing{Dead: n.State() == health.Dead, Boot: n.verified, Absence: min(n.Absence(c.now), c.deadAfter())}
+		if was := c.world.Standings[n.ID]; is != was {
+			changes[n.ID] = is
+			due = due || is.Dead != was.Dead || is.Boot != was.Boot || is.Absence == 0 ||
+				(is.Absence-was.Absence).Abs() >= c.tuning.RecordEvery
+		}
+	}
+	if due && c.recording == 0 {
+		c.lastCall++
+		c.recording = c.lastCall
+		c.send(Record{c.recording, changes})
+	}
+}
+
+// present says whether a node is in the cluster file and can be given work.
+func (c *Core) present(id topology.NodeID) bool {
+	n := c.byID[id]
+	return n != nil && n.State().Present()
+}
+
+// leaving says that a node's slots are to go elsewhere.
+func (c *Core) leaving(n *node) bool { return c.world.Draining[n.ID] || n.Flapping() || n.broken }
+
+func (c *Core) usage(id topology.NodeID, slot volume.Slot) Usage {
+	if n := c.byID[id]; n != nil {
+		return n.slots[slot]
+	}
+	return Usage{}
+}

@@ -1,0 +1,146 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/schedule"
+)
+
+// volumes are those that have slots in this site, by id.
+func (c *Core) volumes() []*volume.Volume {
+	all := make([]*volume.Volume, 0, len(c.world.Volumes))
+	for _, v := range c.world.Volumes {
+		if v.Index(c.site) >= 0 {
+			all = append(all, v)
+		}
+	}
+	slices.SortFunc(all, func(a, b *volume.Volume) int { return cmp.Compare(a.ID, b.ID) })
+	return all
+}
+
+// situation is the schedule's input.
+func (c *Core) situation() *schedule.Site {
+	past := &c.history
+	past.troubledAt = cmp.Or(past.troubledAt, c.now)
+	s := &schedule.Site{
+		ID: c.site, Cluster: c.world.Cluster, Plans: &c.plans,
+		// Nodes refuse a new one until they have read the cluster file.
+		Calm: c.now.Sub(past.troubledAt) > time.Duration(c.tuning.CalmAfter)*c.deadAfter() && c.now.Sub(past.grownAt) > c.deadAfter(),
+	}
+	for _, n := range c.nodes {
+		s.Nodes = append(s.Nodes, schedule.Node{
+			ID: n.ID, Rack: n.Rack, State: n.State(), Leaving: c.leaving(n), Room: n.room, Capacity: n.Capacity,
+		})
+	}
+	elsewhere, volumes := c.elsewhere(), c.volumes()
+	s.Volumes = make([]schedule.Volume, len(volumes))
+	for i, v := range volumes {
+		sv := &s.Volumes[i]
+		sv.Volume, sv.Bytes = v, c.Fullest(v).Bytes
+		sv.DeadElsewhere, sv.AbsentElsewhere = elsewhere.of(v, c.site)
+		j := c.jobs[v.ID]
+		if j == nil || j.state != Sealing {
+			c.dropIdleMarks(v)
+		}
+		if len(c.unverified[v.ID]) > 0 || v.HoldOf(c.site) != nil {
+			c.describeSlots(sv)
+		}
+		if j != nil {
+			c.describeJob(sv, j)
+		}
+		sv.Retry = len(v.Gaps) > 0 && (j == nil || c.now.Sub(j.finished) >= v.RetryAfter(c.deadAfter()))
+	}
+	return s
+}
+
+func (c *Core) describeSlots(v *schedule.Volume) {
+	destined := v.Destined(c.site)
+	v.Done = make(map[code.Position]int64)
+	for p := range v.Positions(c.site).All() {
+		unverified := c.markOf(v.ID, destined[p]) != mark{}
+		if unverified {
+			v.Unverified = v.Unverified.With(p)
+		}
+		if c.markOf(v.ID, v.Nodes[p]) != (mark{}) && v.Bytes-c.usage(v.Nodes[p], v.Slot(p)).Bytes > max(v.Bytes/2, c.tuning.LeastEmptied) {
+			v.Emptied = v.Emptied.With(p)
+		}
+		if n := c.byID[destined[p]]; n != nil && n.State() != health.Dead && (unverified || n.ID != v.Nodes[p]) {
+			v.Done[p] = n.slots[v.Slot(p)].Bytes
+		}
+	}
+}
+
+func (c *Core) describeJob(v *schedule.Volume, j *job) {
+	v.Sealing, v.Swapping, v.Failing = j.state == Sealing, j.state == Swapping, j.setbacks > 0
+	if j.state.underWay() {
+		v.Running, v.Next = j.pass.epoch, j.order.Next
+	}
+	if j.state == Resting && c.now.Before(j.retry) {
+		v.Trouble = j.trouble
+	}
+	if !j.deferred.IsZero() {
+		v.Deferred = c.now.Sub(j.deferred)
+	}
+}
+
+// troubles are the other sites' nodes, and the whole sites, that are absent or dead.
+type troubles struct {
+	nodes map[topology.NodeID]health.State
+	sites map[topology.SiteID]health.State
+}
+
+// elsewhere takes absences from the gateways, and deaths from the map.
+func (c *Core) elsewhere() troubles {
+	t := troubles{make(map[topology.NodeID]health.State), make(map[topology.SiteID]health.State)}
+	views, known := c.Views()
+	for _, site := range c.world.Cluster.Sites {
+		if site.ID == c.site {
+			continue
+		}
+		if state := c.sites[site.ID].State(); known && !state.Present() {
+			t.sites[site.ID] = state
+		}
+		for _, id := range views[site.ID].Down {
+			t.nodes[id] = health.Absent
+		}
+	}
+	for id, standing := range c.world.Standings {
+		if standing.Dead && c.byID[id] == nil {
+			t.nodes[id] = health.Dead
+		}
+	}
+	for _, v := range c.world.Volumes {
+		// A node that has left the cluster file has no standing, and its site's hold says that it is being replaced.
+		for _, hold := range v.Holds {
+			for _, m := range hold.Moves {
+				if id := v.Nodes[m.Position]; hold.Site != c.site && c.world.Cluster.Node(id) == nil {
+					t.nodes[id] = health.Dead
+				}
+			}
+		}
+	}
+	return t
+}
+
+func (t troubles) of(v *volume.Volume, here topology.SiteID) (dead, absent code.Set) {
+	if len(t.nodes)+len(t.sites) == 0 {
+		return dead, absent
+	}
+	for i, site := range v.Sites {
+		for p := code.Position(i * v.Width()); site != here && int(p) < (i+1)*v.Width(); p++ {
+			switch max(t.sites[site], t.nodes[v.Nodes[p]]) {
+			case health.Dead:
+				dead = dead.With(p)
+			case health.Absent:
+				absent = absent.With(p)
+			}
+		}
+	}
+	return dead, absent
+}

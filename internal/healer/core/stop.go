@@ -1,0 +1,142 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/healer/schedule"
+)
+
+// Reason is why a job stops before its swap.
+type Reason uint8
+
+// The reasons.
+const (
+	GivesWay Reason = iota
+	VolumeChanged
+	HelperAbsent
+	HolderReturned
+	TargetAbsent
+	BlocksLinks
+	GatewayHung
+
+	SealFailed
+	ListFailed
+	CatalogFailed
+	BatchFailed
+	BatchPostponed
+	StripesLeft
+	SwapFailed
+)
+
+// What becomes of a stopping job's batches.
+type ending uint8
+
+const (
+	cancel  ending = iota // they will not finish, or are not wanted
+	shorten               // they get Tuning.Grace, since their pieces cross the links anyway
+	finish                // nothing is wrong with them
+)
+
+// reasons says what each Reason means. After a setback the job rests, and its next listing waits for every node.
+var reasons = [...]struct {
+	text    string
+	batches ending
+	setback bool
+}{
+	GivesWay:       {"the schedule has it wait", shorten, false},
+	VolumeChanged:  {"the volume's hold or nodes have changed", shorten, false},
+	HelperAbsent:   {"a helper is absent", shorten, false},
+	HolderReturned: {"the holder is back with its data", cancel, false},
+	TargetAbsent:   {"a node that it fills is absent", cancel, false},
+	BlocksLinks:    {"it keeps a more urgent job off the links", cancel, false},
+	GatewayHung:    {"a gateway may have lost its calls", cancel, false},
+
+	SealFailed:     {"cannot seal", finish, true},
+	ListFailed:     {"cannot list", finish, true},
+	CatalogFailed:  {"cannot ask the catalog", finish, true},
+	BatchFailed:    {"a batch failed", finish, true},
+	BatchPostponed: {"waiting for a helper", finish, true},
+	StripesLeft:    {"some stripes cannot be rebuilt yet", finish, true},
+	SwapFailed:     {"cannot swap", finish, true},
+}
+
+func (r Reason) String() string { return reasons[r].text }
+
+// review stops a job that is under way if anything since the last Tick calls for that.
+func (c *Core) review(j, linkContender *job) {
+	p, order := j.pass, j.order
+	p.entry.Missing, p.entry.Margin = order.Missing.Len(), order.Margin
+	p.next = nil // it was planned for other helpers, or another budget
+	v := c.world.Volumes[j.id]
+	hold := v.HoldOf(c.site)
+	switch {
+	case order.Needless:
+		c.stop(j, HolderReturned, "")
+	case slices.ContainsFunc(p.holders(p.duties), func(h Holder) bool { return !c.present(h.Node) }):
+		c.stop(j, TargetAbsent, "")
+	case slices.ContainsFunc(j.calls, c.lostByGateway):
+		c.stop(j, GatewayHung, "")
+	case c.blocksLinks(j, linkContender):
+		c.stop(j, BlocksLinks, "")
+	case hold == nil || hold.Epoch != p.epoch || v.Moved > p.volume.Epoch || order.Waits == schedule.Sealing:
+		c.stop(j, VolumeChanged, "")
+	case slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch != nil && k.batch.needs(order.Unusable) }):
+		c.stop(j, HelperAbsent, "")
+	case !order.Started():
+		c.stop(j, GivesWay, order.Waits)
+	}
+}
+
+// stop is the only way in which a job ends early. A second reason can only hurry it.
+func (c *Core) stop(j *job, why Reason, detail string) {
+	reason := reasons[why]
+	if j.state != Stopping {
+		args := []any{"volume", j.id, "was", j.state, "reason", why}
+		if j.trouble = reason.text; detail != "" {
+			args, j.trouble = append(args, "detail", detail), reason.text+": "+detail
+		}
+		c.send(Log{reason.setback, "a repair stops", args})
+		if reason.setback {
+			j.retry = c.now.Add(min(c.tuning.FirstRest<<min(j.setbacks, 16), c.tuning.LongestRest))
+			j.setbacks++
+		}
+		if why == BatchPostponed {
+			j.postponed++
+		}
+		if j.pass != nil {
+			j.pass.dropWork()
+		}
+		j.deadline = time.Time{}
+		c.enter(j, Stopping)
+	}
+	switch reason.batches {
+	case cancel:
+		j.deadline = c.now
+	case shorten:
+		j.deadline = cmp.Or(j.deadline, c.now.Add(c.tuning.Grace))
+	}
+	c.finishStopping(j)
+}
+
+// finishStopping cancels what has had its time, and lets the job go once nothing is under way.
+func (c *Core) finishStopping(j *job) {
+	for _, k := range j.calls {
+		if k.batch != nil && (j.deadline.IsZero() || c.now.Before(j.deadline)) {
+			continue
+		}
+		if k.batch != nil {
+			j.pass.rewind(k.batch.after)
+		}
+		c.end(k)
+		c.send(Cancel{k.id})
+	}
+	switch {
+	case len(j.calls) > 0:
+	case c.now.Before(j.retry):
+		c.enter(j, Resting)
+	default:
+		c.enter(j, Waiting)
+	}
+}

@@ -1,0 +1,78 @@
+package core
+
+import "time"
+
+// Tuning is every number that shapes the core's behaviour. Safety depends on none of them. Those that
+// judge a peer are in package health, and those that order and place jobs are in package schedule.
+type Tuning struct {
+	// WorkerMemory is how many bytes of pieces a node holds for the batches that it works on.
+	WorkerMemory int64
+	// RunBytes bounds a batch's bytes in one position. A helper reads them in one sweep, and at this size
+	// the seek before it is a twentieth of the time.
+	RunBytes int64
+	// These bound the bytes that a batch takes in, those that it makes, and its stripes, as the protocol does.
+	BatchIntake, BatchOutput int64
+	BatchStripes             int
+	// JobBatches is how many batches one job may have under way.
+	JobBatches int
+	// DiskQueue is how many bytes may be asked of one disk by batches that are at least as urgent as the next.
+	// It keeps a slow disk from tying up the memory of every worker.
+	DiskQueue int64
+
+	// LinkQueue is how far ahead the links' budget may be booked. What is asked for cannot be taken back, so a
+	// longer queue keeps endangered stripes behind safer ones, and a gateway that hangs takes more paid bytes
+	// with it. A shorter one leaves links idle.
+	LinkQueue time.Duration
+	// LinkBatches is how many batches should fit in that queue, since a batch shows no progress until it
+	// ends and is lost as a whole. LeastRun bounds that from below, where the calls become much of the bill.
+	LinkBatches int64
+	LeastRun    int64
+	// Each gateway has its own share of the budget, and one runs dry if the queue is a few large stripes. So for the
+	// most urgent jobs the queue stretches, up to LinkStretch times, until there are GatewayBatches for each gateway.
+	GatewayBatches int
+	LinkStretch    int64
+
+	// ListsAtOnce is how many jobs may be on their first page, for which all of a volume's nodes sync a seal.
+	ListsAtOnce int
+	// HeadStart is how long a job that is being sealed or listed keeps less urgent ones from beginning.
+	HeadStart time.Duration
+	// Grace is how long the batches of a job that gives way may go on, to use pieces that are paid for.
+	Grace time.Duration
+	// A job rests after a setback: for FirstRest, and twice as long each time until it makes progress.
+	FirstRest, LongestRest time.Duration
+	// Postponements is how many times in a row a job's batches may be put off by a helper that seems well,
+	// before that helper is done without at any price. The rests in between add up to more than it takes
+	// for news of an absent node to come from another site.
+	Postponements int
+
+	// A gateway that lets a poll time out may have lost the calls that it held. The batches that were under way are
+	// given up GatewayHang later if it is still silent, and otherwise GatewayDrain after its return.
+	GatewayHang, GatewayDrain time.Duration
+
+	// RecordEvery is by how much a node's absence must differ from the map's before it is written again.
+	RecordEvery time.Duration
+	// CalmAfter is for how many times dead_after the site must be whole before it rebalances.
+	CalmAfter int
+	// LeastEmptied is what a slot must lack to be rebuilt as a whole. In a young volume one torn write is
+	// most of the bytes, and a mere restart would look like a loss.
+	LeastEmptied int64
+	// RememberedJobs is how many finished jobs the status lists.
+	RememberedJobs int
+}
+
+// Defaults is the tuning of a real cluster.
+func Defaults() Tuning {
+	return Tuning{
+		WorkerMemory: 256 << 20, RunBytes: 32 << 20, BatchIntake: 192 << 20, BatchOutput: 48 << 20, BatchStripes: 4096,
+		JobBatches: 8, DiskQueue: 512 << 20,
+
+		LinkQueue: 4 * time.Second, LinkBatches: 16, LeastRun: 64 << 10, GatewayBatches: 4, LinkStretch: 3,
+
+		ListsAtOnce: 64, HeadStart: 5 * time.Second, Grace: 5 * time.Second,
+		FirstRest: 100 * time.Millisecond, LongestRest: 5 * time.Second, Postponements: 8,
+
+		GatewayHang: 8 * time.Second, GatewayDrain: 30 * time.Second,
+
+		RecordEvery: time.Second, CalmAfter: 6, LeastEmptied: 256 << 10, RememberedJobs: 1000,
+	}
+}

@@ -1,0 +1,93 @@
+package healer
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/core"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const batchLimit = 15 * time.Minute
+
+// execute carries out one of the core's commands. It needs the mutex, and does not wait.
+func (h *leader) execute(command core.Command) {
+	switch q := command.(type) {
+	case core.Seal:
+		h.update(q.Call, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Seal(h.site, q.Moves), nil })
+	case core.Swap:
+		h.update(q.Call, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Swap(h.site, q.Listed, q.Findings) })
+	case core.Record:
+		h.call(q.Call, func(ctx context.Context) core.Event {
+			return core.Done{Call: q.Call, Err: h.term.SetStandings(ctx, q.Standings)}
+		})
+	case core.List:
+		h.call(q.Call, func(ctx context.Context) core.Event { return h.listPage(ctx, q) })
+	case core.Sift:
+		h.call(q.Call, func(ctx context.Context) core.Event {
+			stripes := make([]listing.Stripe, len(q.Stripes))
+			for i, s := range q.Stripes {
+				stripes[i] = listing.Stripe{Entry: s.Entry, Has: s.Has}
+			}
+			dead, err := h.reclaim.Sift(ctx, q.Volume, stripes, q.Sound)
+			return core.Settled{Call: q.Call, Err: err, Dead: dead}
+		})
+	case core.Settle:
+		h.call(q.Call, func(ctx context.Context) core.Event {
+			dead, err := h.reclaim.Settle(ctx, q.Volume, q.Stripes)
+			return core.Settled{Call: q.Call, Err: err, Dead: dead}
+		})
+	case core.Rebuild:
+		h.call(q.Call, func(ctx context.Context) core.Event { return h.rebuild(ctx, q) })
+	case core.Cancel:
+		h.calls[q.Call]()
+	case core.Log:
+		level := slog.LevelInfo
+		if q.Warning {
+			level = slog.LevelWarn
+		}
+		h.Log.Log(h.ctx, level, q.Message, q.Args...)
+	}
+}
+
+// call runs f in the background, and gives the core its answer.
+func (h *leader) call(id core.Call, f func(context.Context) core.Event) {
+	ctx, cancel := context.WithCancel(h.ctx)
+	h.calls[id] = cancel
+	h.tasks.Go(func() {
+		defer cancel()
+		answer := f(ctx)
+		h.lock()
+		defer h.mu.Unlock()
+		h.step(answer)
+		delete(h.calls, id)
+	})
+}
+
+func (h *leader) update(id core.Call, v volume.ID, change func(*volume.Volume) (*volume.Volume, error)) {
+	h.call(id, func(ctx context.Context) core.Event { return core.Done{Call: id, Err: h.term.Update(ctx, v, change)} })
+}
+
+func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
+	ctx, cancel := context.WithTimeout(ctx, batchLimit)
+	defer cancel()
+	a, err := protocol.Rebuild.CallNode(ctx, h.client, wire.Control, q.Worker, &protocol.RebuildRequest{
+		Volume: q.Volume, Wanted: holders(q.Wanted), Stripes: q.Stripes, Unusable: q.Unusable, Gateways: q.Gateways,
+		Margin: q.Margin, Urgent: q.Urgent,
+	})
+	if err != nil {
+		return core.Rebuilt{Call: q.Call, Err: err}
+	}
+	return core.Rebuilt{Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Why: a.Reason}
+}
+
+func holders(from []core.Holder) (to []protocol.Holder) {
+	for _, h := range from {
+		to = append(to, protocol.Holder{Position: h.Position, Node: h.Node})
+	}
+	return to
+}

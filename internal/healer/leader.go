@@ -1,0 +1,151 @@
+package healer
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/healer/core"
+	"github.com/regrow-archive/regrow/internal/healer/reclaim"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const tickEvery = 250 * time.Millisecond
+
+// leader is one term: a core, and the calls and polls that feed it.
+type leader struct {
+	Config
+	ctx     context.Context // ends with the term
+	site    topology.SiteID
+	term    *clustermap.Term
+	client  *wire.Client
+	list    listing.List
+	reclaim *reclaim.Reclaimer
+	began   time.Time
+	wake    chan struct{}
+	tasks   sync.WaitGroup
+
+	contacts  [256]atomic.Int32 // by site: the gateway that last answered
+	recording chan struct{}     // held while the totals are saved
+
+	mu       sync.Mutex // taken by lock
+	core     *core.Core
+	cluster  *topology.Cluster // as the core has them
+	snapshot *clustermap.Snapshot
+	calls    map[core.Call]context.CancelFunc
+	polled   map[string]*polled
+	totals   report.Totals
+	speed    speedometer
+}
+
+func newLeader(ctx context.Context, c Config, term *clustermap.Term, client *wire.Client) *leader {
+	return &leader{
+		Config: c, ctx: ctx, site: c.Self.Site, term: term, client: client, list: listing.OverWire(client, wire.Control),
+		began: time.Now(), wake: make(chan struct{}, 1), recording: make(chan struct{}, 1),
+		core: core.New(c.Self.Site, tuning()), calls: make(map[core.Call]context.CancelFunc), polled: make(map[string]*polled),
+		totals: c.Map.Snapshot().Totals[c.Self.Site],
+	}
+}
+
+// tuning keeps batches within what the nodes accept.
+func tuning() core.Tuning {
+	t := core.Defaults()
+	t.WorkerMemory, t.BatchIntake = protocol.IntakeBytes, protocol.BatchBytes
+	t.BatchOutput, t.BatchStripes = protocol.MaxPieceBytes, protocol.MaxCuts
+	return t
+}
+
+// lead returns when the term is over, and all its tasks have ended.
+func (h *leader) lead(ctx context.Context) {
+	defer h.tasks.Wait()
+	h.repeat(ctx, 100*time.Millisecond, "open volumes", h.opener())
+	h.repeat(ctx, time.Second, "mark full volumes", h.markFull)
+	h.repeat(ctx, 2*time.Second, "record the totals", h.recordTotals)
+	h.repeat(ctx, time.Minute, "reach the other sites", h.warm)
+	h.tasks.Go(func() { h.reclaim.Run(ctx) })
+	for ctx.Err() == nil {
+		_, changed := h.Map.Get()
+		start := time.Now()
+		h.tick()
+		pace.Sleep(ctx, 2*time.Since(start)) // answers need the core too
+		select {
+		case <-changed:
+		case <-h.wake:
+		case <-time.After(tickEvery):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (h *leader) tick() {
+	h.lock()
+	defer h.mu.Unlock()
+	h.enrol(h.ctx)
+	h.step(core.Tick{})
+	h.announce()
+	h.speed.note(time.Now(), h.totals)
+}
+
+// lock takes the mutex, and brings the core up to date with the cluster file and the map.
+func (h *leader) lock() {
+	h.mu.Lock()
+	c, m := h.Cluster(), h.Map.Snapshot()
+	if c == h.cluster && m == h.snapshot {
+		return
+	}
+	h.cluster, h.snapshot = c, m
+	h.step(core.MapChanged{Cluster: c, Volumes: m.Volumes, Standings: m.Nodes, Draining: m.Draining, LinkBudget: linkBudget(c, m, h.site)})
+}
+
+// step gives the core an event, and carries out what it says. It needs the mutex.
+func (h *leader) step(e core.Event) {
+	commands := h.core.Step(time.Now(), e)
+	if h.ctx.Err() != nil {
+		return // the term is over, and calls fail for that reason
+	}
+	for _, command := range commands {
+		h.execute(command)
+	}
+	if h.core.Stale() {
+		signal(h.wake)
+	}
+}
+
+// linkBudget is as in core.MapChanged.
+func linkBudget(c *topology.Cluster, m *clustermap.Snapshot, to topology.SiteID) (sum int64) {
+	for _, from := range c.Sites {
+		if from.ID == to {
+			continue
+		}
+		budget := m.Budget(c, clustermap.Link{From: from.ID, To: to})
+		if budget == 0 {
+			return 0
+		}
+		sum += budget
+	}
+	return sum
+}
+
+func (h *leader) repeat(ctx context.Context, pause time.Duration, what string, f func(context.Context) error) {
+	h.tasks.Go(func() {
+		pace.Every(ctx, pause, func() {
+			if err := f(ctx); err != nil && ctx.Err() == nil {
+				h.Log.Warn("cannot "+what, "error", err)
+			}
+		})
+	})
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,69 @@
+package healer
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/healer/core"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const siteLimit = 5 * time.Second // for one gateway of another site to answer
+
+// listPage seals the volume's nodes in every site that answers, and gives a page of the union of their lists.
+func (h *leader) listPage(ctx context.Context, q core.List) core.Listed {
+	query := listing.Query{Volume: q.Volume.ID, Epoch: q.Epoch, After: q.After, Holders: holders(q.Holders), Needed: q.Needed}
+	page := h.list.Take(ctx, query)
+	answers := make([]*protocol.SurveyAnswer, len(q.Sites))
+	var wg sync.WaitGroup
+	for i, site := range q.Sites {
+		question := page.Question(query, q.Volume, site, q.Thorough)
+		wg.Go(func() { answers[i] = h.askSite(ctx, site, question) })
+	}
+	wg.Wait()
+	for _, a := range answers {
+		if a != nil {
+			page.Merge(a)
+		}
+	}
+	e := core.Listed{Call: q.Call, Reached: page.Reached, Through: page.Through, Last: page.Through == listing.End}
+	e.Stripes = make([]core.Stripe, len(page.Stripes))
+	for i, s := range page.Stripes {
+		e.Stripes[i] = core.Stripe{Entry: s.Entry, Has: s.Has}
+	}
+	return e
+}
+
+// askSite tries a site's gateways in turn, starting with the one that answered last. It gives nil if none does.
+func (h *leader) askSite(ctx context.Context, site topology.SiteID, q *protocol.SurveyRequest) *protocol.SurveyAnswer {
+	gateways, first := h.Cluster().Sites[site].Gateways, int(h.contacts[site].Load())
+	for i := first; i < first+len(gateways); i++ {
+		limited, cancel := context.WithTimeout(ctx, siteLimit)
+		answer, err := protocol.Survey.Call(limited, h.client, wire.Control, gateways[i%len(gateways)], q)
+		cancel()
+		if err == nil {
+			h.contacts[site].Store(int32(i % len(gateways)))
+			return answer
+		}
+	}
+	return nil
+}
+
+// warm keeps a connection open to each other site, which saves a repair's first listing two round trips.
+func (h *leader) warm(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, siteLimit)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, site := range h.Cluster().Sites {
+		if site.ID != h.site {
+			contact := site.Gateways[int(h.contacts[site.ID].Load())%len(site.Gateways)]
+			wg.Go(func() { protocol.Probe.Call(ctx, h.client, wire.Control, contact, new(wire.Empty)) })
+		}
+	}
+	wg.Wait()
+	return nil
+}

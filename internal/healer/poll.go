@@ -1,0 +1,173 @@
+package healer
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/healer/core"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const pollEvery = 500 * time.Millisecond
+
+// polled is one of the site's nodes or gateways, with what its polls bring besides news for the core.
+type polled struct {
+	*topology.Process
+	poke chan struct{}
+	stop context.CancelFunc
+
+	askedAt time.Time     // when the last poll that was answered began
+	took    time.Duration // that poll
+	failed  bool          // the last poll of all
+	meter   protocol.Meter
+	receipt protocol.Receipt
+	waited  time.Duration // for which its disk has worked, or its links have held repair back
+	busy    float32       // the share of recent time for which that grew
+
+	node    protocol.NodeState
+	gateway protocol.GatewayState
+	told    protocol.GatewayPoll
+}
+
+// enrol starts and stops polling as the cluster file changes. It needs the mutex.
+func (h *leader) enrol(ctx context.Context) {
+	site := h.cluster.Sites[h.site]
+	for _, p := range slices.Concat(site.Nodes, site.Gateways) {
+		if h.polled[p.Name] == nil {
+			w := &polled{Process: p, poke: make(chan struct{}, 1)}
+			ctx, stop := context.WithCancel(ctx)
+			h.polled[p.Name], w.stop = w, stop
+			h.tasks.Go(func() { h.watch(ctx, w) })
+		}
+	}
+	maps.DeleteFunc(h.polled, func(name string, w *polled) bool {
+		removed := h.cluster.Process(name) == nil
+		if removed {
+			w.stop()
+		}
+		return removed
+	})
+}
+
+func (h *leader) watch(ctx context.Context, w *polled) {
+	for ctx.Err() == nil {
+		if w.Role == topology.Node {
+			h.pollNode(ctx, w)
+		} else {
+			h.pollGateway(ctx, w)
+		}
+		select {
+		case <-w.poke:
+		case <-time.After(pollEvery*3/4 + rand.N(pollEvery/2)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (h *leader) pollNode(ctx context.Context, w *polled) {
+	asked, strays := time.Now(), h.reclaim.Strays(w.ID)
+	h.lock()
+	q, boot := &protocol.NodePoll{Receipt: h.receiptFor(w), Mended: h.core.Mended(w.ID), Strays: strays}, w.meter.Boot
+	h.mu.Unlock()
+
+	limited, cancel := pace.WithRunningLimit(ctx, health.AnswerLimit)
+	defer cancel()
+	state, err := protocol.PollNode.Call(limited, h.client, wire.Control, w.Process, q)
+	e := core.NodePolled{Node: w.ID, Observation: health.Observation{Took: time.Since(asked)}}
+	if err == nil && state.Boot != boot && state.Boot != h.Map.Snapshot().Nodes[w.ID].Boot {
+		_, err = h.Map.Sync(ctx) // as core.NodePolled demands
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	h.lock()
+	defer h.mu.Unlock()
+	if h.noteOutcome(w, err) {
+		h.noteAnswer(w, asked, e.Took, state.Meter, state.DiskTime.Clients+state.DiskTime.Repair)
+		w.node = *state
+		e.Answered, e.Stalled, e.Recovering = true, state.Stalled, state.Recovering
+		e.Boot, e.Room, e.Full, e.Broken, e.Damage = state.Boot, state.Room, state.Full, state.Broken != "", state.Damage
+		e.Slots = make([]core.Usage, len(state.Slots))
+		for i, s := range state.Slots {
+			e.Slots[i] = core.Usage{Slot: s.Slot, Stripes: s.Stripes, Bytes: s.Bytes}
+		}
+	}
+	h.step(e)
+}
+
+func (h *leader) pollGateway(ctx context.Context, w *polled) {
+	asked := time.Now()
+	h.lock()
+	// It shares the links' budgets with the others that answer.
+	answering := h.core.Gateways()
+	sharers := slices.DeleteFunc(slices.Clone(h.cluster.Sites[h.site].Gateways), func(g *topology.Process) bool {
+		return g.Name != w.Name && !slices.Contains(answering, g.Name)
+	})
+	first := len(sharers) > 0 && sharers[0].Name == w.Name
+	w.told = protocol.GatewayPoll{Receipt: h.receiptFor(w), View: h.core.View(), Gateways: len(sharers), First: first}
+	q := w.told
+	h.mu.Unlock()
+
+	limited, cancel := pace.WithRunningLimit(ctx, health.AnswerLimit)
+	defer cancel()
+	state, err := protocol.PollGateway.Call(limited, h.client, wire.Control, w.Process, &q)
+	if ctx.Err() != nil {
+		return
+	}
+	e := core.GatewayPolled{Gateway: w.Name, Observation: health.Observation{Took: time.Since(asked)}, TimedOut: limited.Err() != nil}
+	h.lock()
+	defer h.mu.Unlock()
+	if h.noteOutcome(w, err) {
+		h.noteAnswer(w, asked, e.Took, state.Meter, state.LinkWait)
+		w.gateway, e.Answered, e.Views = *state, true, state.Views
+	}
+	h.step(e)
+}
+
+// noteOutcome says whether a poll was answered.
+func (h *leader) noteOutcome(w *polled, err error) bool {
+	if err != nil && !w.failed {
+		h.Log.Info("a poll failed", "peer", w.Name, "error", err)
+	}
+	w.failed = err != nil
+	return err == nil
+}
+
+// noteAnswer adds a process's share to the site's totals.
+func (h *leader) noteAnswer(w *polled, asked time.Time, took time.Duration, m protocol.Meter, waited time.Duration) {
+	since := m.Recorded
+	if m.Boot == w.meter.Boot {
+		since = w.meter.Totals
+		if elapsed := asked.Sub(w.askedAt); elapsed > 0 {
+			weight := float32(min(1, elapsed.Seconds()))
+			w.busy += weight * (min(1, float32(waited-w.waited)/float32(elapsed)) - w.busy)
+		}
+	}
+	h.totals = h.totals.Plus(m.Totals.Minus(since))
+	w.askedAt, w.took, w.meter, w.waited = asked, took, m, waited
+}
+
+func (h *leader) receiptFor(w *polled) protocol.Receipt {
+	r := protocol.Receipt{Saved: h.snapshot.Totals[h.site].Mark()}
+	if w.meter.Totals != w.meter.Recorded {
+		r.Boot, r.Offer = w.receipt.Boot, w.receipt.Offer
+	}
+	return r
+}
+
+// announce has the gateways polled at once if the site's view has changed. It needs the mutex.
+func (h *leader) announce() {
+	view := h.core.View()
+	for _, g := range h.cluster.Sites[h.site].Gateways {
+		if w := h.polled[g.Name]; w != nil && !w.told.View.Equal(view) {
+			signal(w.poke)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+const mostPlans = 1 << 16
+
+// Plan is what a code.Plan asks of disks and links. Amounts are for each byte of one position.
+type Plan struct {
+	Helpers   code.Set // in all sites
+	Reads     []Read   // in the site that repairs
+	Intake    float64  // by the worker
+	CrossSite float64  // of that
+}
+
+// Read is one helper's part.
+type Read struct {
+	Position code.Position
+	Span     float64 // from the first byte that it reads to the last, which is what a spinning disk passes over
+}
+
+// Plans remembers plans in outline. A rack's repair uses more of them than package code keeps in full.
+// The zero value is ready to use.
+type Plans struct{ known map[planKey]*Plan }
+
+type planKey struct {
+	code             *code.Code
+	site             int
+	prices           code.Prices
+	wanted, unusable code.Set
+}
+
+// Planner plans one site's repairs of one volume.
+type Planner struct {
+	plans *Plans
+	key   planKey
+}
+
+// For returns the planner of a site's repairs of a volume.
+func (p *Plans) For(c *topology.Cluster, site topology.SiteID, v *volume.Volume) Planner {
+	return Planner{p, planKey{code: v.Code(), site: v.Index(site), prices: v.Prices(c)}}
+}
+
+// Plan gives the cheapest way to make the wanted positions, or nil if there is none.
+func (p Planner) Plan(wanted, unusable code.Set) *Plan {
+	key := p.key
+	key.wanted, key.unusable = wanted, unusable
+	plan, known := p.plans.known[key]
+	if !known {
+		if p.plans.known == nil || len(p.plans.known) >= mostPlans {
+			p.plans.known = make(map[planKey]*Plan)
+		}
+		plan = key.outline()
+		p.plans.known[key] = plan
+	}
+	return plan
+}
+
+func (k *planKey) outline() *Plan {
+	full, err := k.code.PlanRepair(k.wanted, code.Situation{Site: k.site, Unusable: k.unusable, Prices: k.prices})
+	if err != nil {
+		return nil
+	}
+	plan := &Plan{Intake: full.Intake(k.site), CrossSite: full.Cost.CrossSite}
+	for _, source := range full.Sources {
+		for _, h := range source.Helpers {
+			if plan.Helpers = plan.Helpers.With(h.Position); source.Site == k.site {
+				span := slices.Max(h.Parts) - slices.Min(h.Parts) + 1
+				plan.Reads = append(plan.Reads, Read{h.Position, float64(span) / float64(k.code.Parts())})
+			}
+		}
+	}
+	return plan
+}
+
+// Choose is the rule that no byte crosses a link for impatience. It gives the plan that does without all the
+// unusable positions, or else says why it is better to wait for those of them that are only absent: there is no
+// plan without them, or it sends more between sites and the repair is not urgent. It gives neither if waiting is no use.
+func (p Planner) Choose(wanted, unusable, absent code.Set, urgent bool) (plan *Plan, wait string) {
+	plan = p.Plan(wanted, unusable)
+	if absent.Empty() || plan != nil && (urgent || plan.CrossSite == 0) {
+		return plan, ""
+	}
+	switch later := p.Plan(wanted, unusable.Minus(absent)); {
+	case plan == nil && later != nil:
+		return nil, NoHelpers
+	case cheaper(later, plan):
+		return nil, ForHelper
+	}
+	return plan, ""
+}
+
+func cheaper(a, b *Plan) bool { return a != nil && b != nil && a.CrossSite < b.CrossSite-1e-9 }
