@@ -11,6 +11,7 @@ import (
 
 // Each run checks docs/promises.md against its record. A failure names the folder that it kept.
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
 	for _, flags := range []string{
 		"--seed=1 --profile=local --rounds=2",
 		"--seed=2 --profile=mbr --rounds=2",

@@ -12,6 +12,7 @@ import (
 
 // TestCrossSiteBytes meters each profile's writes, reads and repair of one node, and then proves the repair.
 func TestCrossSiteBytes(t *testing.T) {
+	t.Parallel()
 	// The bounds for one lost fragment are typed in, so that the cluster does not mark its own work.
 	for profile, optimum := range map[string]float64{"rs": 1.5, "msr": 1.5, "mbr": 1, "hybrid": 0, "local": 0} {
 		t.Run(profile, func(t *testing.T) {
@@ -46,6 +47,7 @@ func TestCrossSiteBytes(t *testing.T) {
 
 // TestSeveralLossesCostWhatWasPlanned loses a rack, or nodes at random, of a site with 24 nodes in 8 racks.
 func TestSeveralLossesCostWhatWasPlanned(t *testing.T) {
+	t.Parallel()
 	for _, profile := range []string{"mbr", "local"} {
 		for _, scenario := range []string{"rack", "random"} {
 			t.Run(profile+"/"+scenario, func(t *testing.T) {

@@ -36,63 +36,82 @@ func (m midRepair) most(site string, figure func(report.Node) int64) string {
 	return slices.MaxFunc(nodes, func(a, b report.Node) int { return cmp.Compare(growth(a), growth(b)) }).Name
 }
 
-func TestRepairOutlivesAnyProcess(t *testing.T) {
-	for kind, pick := range victims {
-		t.Run(kind+"/killed", func(t *testing.T) {
-			disturbRepair(t, pick, func(c *labtest.Cluster, victim string) { c.Lab("kill", victim) }, nil)
-		})
-		// It wakes up after its work has been done by others, and must not undo any of it.
-		t.Run(kind+"/paused", func(t *testing.T) {
-			disturbRepair(t, pick,
-				func(c *labtest.Cluster, victim string) { c.Lab("pause", victim) },
-				func(c *labtest.Cluster, victim string) { c.Lab("resume", victim) })
-		})
-	}
-	t.Run("target/restarted", func(t *testing.T) {
-		disturbRepair(t, victims["target"], func(c *labtest.Cluster, victim string) {
-			c.Lab("kill", victim)
-			c.Lab("start", victim)
-		}, nil)
-	})
+// A fault is applied in mid-repair. If it has an undo, that comes only after the cluster has healed, so the victim wakes
+// up after its work has been done by others, and must not undo any of it.
+type fault struct {
+	apply []string
+	undo  string
 }
 
-// disturbRepair applies a fault in mid-repair, under load, and undoes it, if asked, only after the cluster has healed.
-func disturbRepair(t *testing.T, pick func(midRepair) string, fault, undo func(c *labtest.Cluster, victim string)) {
-	labtest.Both(t, "--profile mbr --gateways-per-site 2", func(t *testing.T, c *labtest.Cluster) {
-		c.Fill(400e6, labtest.Mixed)
-		m := midRepair{Cluster: c, site: c.Sites[1], helperSite: c.Sites[2], before: c.Healed()}
-		lost := c.Rack(m.site, 0)
-		held := usedBy(m.before, lost...)
+var faults = map[string]fault{
+	"killed":    {apply: []string{"kill"}},
+	"paused":    {apply: []string{"pause"}, undo: "resume"},
+	"restarted": {apply: []string{"kill", "start"}},
+}
 
-		traffic := c.Load(append(c.At(c.Sites[0], c.Sites[3]), c.At(m.site)[1])) // not at the gateways that may be hit
-		setBudget(c, 1e6)
-		c.Lab("destroy", lost...)
-		m.now = c.Await("a third rebuilt", func(s *report.Status) bool { return s.Repair.RebuiltBytes >= held/3 })
-		if m.now.Healthy {
-			t.Fatal("the repair was over before it could be disturbed")
-		}
-		victim := pick(m)
-		fault(c, victim)
-		time.Sleep(2 * time.Second)
-		setBudget(c, plenty)
-		repair := c.Healed().Repair
+const twoGateways = "--profile mbr --gateways-per-site 2"
 
-		// What was on its way may be lost. What was finished may not.
-		wasted := float64(repair.CrossSiteBytes) - 1.05*float64(repair.PlannedCrossSiteBytes)
-		atMost(t, "bytes wasted, as a share of those moved before the fault", wasted/float64(m.now.Repair.CrossSiteBytes), 0.5)
+func TestRepairOutlivesAnyProcess(t *testing.T) {
+	t.Parallel()
+	cases := []string{"target/restarted"}
+	for kind := range victims {
+		cases = append(cases, kind+"/killed", kind+"/paused")
+	}
+	for _, name := range cases {
+		t.Run(name, func(t *testing.T) {
+			labtest.Both(t, twoGateways, func(t *testing.T, c *labtest.Cluster) {
+				atMost(t, "bytes wasted, as a share of those moved before the fault", disturbRepair(t, c, name), 0.5)
+			})
+		})
+	}
+}
 
-		if undo != nil {
-			time.Sleep(2 * deadAfter)
-			undo(c, victim)
-			time.Sleep(deadAfter)
-		}
-		c.Healed()
-		traffic.StopClean()
-		if undo == nil && slices.Contains(labtest.Names(c.Processes("gateway", "")), victim) {
-			c.Lab("start", victim) // for its client
-		}
-		c.VerifyAtTolerance(m.site)
-	})
+// In virtual time, a paused process's timers go on, and a killed node closes its files.
+func TestRepairOutlivesSIGSTOPAndSIGKILL(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"healer/paused", "gateway/paused", "target/paused", "target/restarted"} {
+		t.Run(name, func(t *testing.T) { disturbRepair(t, labtest.Start(t, strings.Fields(twoGateways)...), name) })
+	}
+}
+
+// disturbRepair runs a case, named victim/fault, under load. It gives the bytes wasted for each one moved before the fault.
+func disturbRepair(t *testing.T, c *labtest.Cluster, name string) float64 {
+	kind, what, _ := strings.Cut(name, "/")
+	c.Fill(400e6, labtest.Mixed)
+	m := midRepair{Cluster: c, site: c.Sites[1], helperSite: c.Sites[2], before: c.Healed()}
+	lost := c.Rack(m.site, 0)
+	held := usedBy(m.before, lost...)
+
+	traffic := c.Load(append(c.At(c.Sites[0], c.Sites[3]), c.At(m.site)[1])) // not at the gateways that may be hit
+	setBudget(c, 1e6)
+	c.Lab("destroy", lost...)
+	m.now = c.Await("a third rebuilt", func(s *report.Status) bool { return s.Repair.RebuiltBytes >= held/3 })
+	if m.now.Healthy {
+		t.Fatal("the repair was over before it could be disturbed")
+	}
+	victim, fault := victims[kind](m), faults[what]
+	for _, verb := range fault.apply {
+		c.Lab(verb, victim)
+	}
+	time.Sleep(2 * time.Second)
+	setBudget(c, plenty)
+	repair := c.Healed().Repair
+
+	if fault.undo != "" {
+		time.Sleep(2 * deadAfter)
+		c.Lab(fault.undo, victim)
+		time.Sleep(deadAfter)
+	}
+	c.Healed()
+	traffic.StopClean()
+	if fault.undo == "" && slices.Contains(labtest.Names(c.Processes("gateway", "")), victim) {
+		c.Lab("start", victim) // for its client
+	}
+	c.VerifyAtTolerance(m.site)
+
+	// What was on its way may be lost. What was finished may not.
+	wasted := float64(repair.CrossSiteBytes) - 1.05*float64(repair.PlannedCrossSiteBytes)
+	return wasted / float64(m.now.Repair.CrossSiteBytes)
 }
 
 func TestAGatewayThatStallsForSecondsWastesNoBytes(t *testing.T) {
@@ -114,6 +133,7 @@ func TestAGatewayThatStallsForSecondsWastesNoBytes(t *testing.T) {
 }
 
 func TestSlowNodesCostFewCrossSiteBytes(t *testing.T) {
+	t.Parallel()
 	for _, profile := range []string{"mbr", "hybrid", "local"} {
 		t.Run(profile, func(t *testing.T) {
 			labtest.Both(t, "--profile "+profile+" --nodes-per-site 25", func(t *testing.T, c *labtest.Cluster) {

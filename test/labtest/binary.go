@@ -8,11 +8,12 @@
 //
 //	REGROW_TEST_RACE=1   build the binary under test with the race detector
 //	REGROW_TEST_REAL=1   give simulated tests real processes; those that use Cluster.Sim then fail
-//	REGROW_TEST_LABS=n   run at most n labs at once; the default follows the number of cores
+//	REGROW_TEST_LABS=n   run n labs at once; the default follows the number of cores
 //	REGROW_TEST_KEEP=1   keep the folder, with all logs, of a lab whose test failed
 package labtest
 
 import (
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
@@ -22,24 +23,24 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+
+	"golang.org/x/sync/semaphore"
 )
+
+// The cores that a cluster keeps busy. A lab is about a hundred processes, which mostly wait, but must not wait for a core.
+const labCores, simulationCores = 4, 2
 
 var (
 	binDir string
-	// labSlots bounds the labs that run at once. Each is about a hundred processes.
-	labSlots chan struct{}
-	// simulations bounds the simulated clusters, each of which keeps about two cores busy.
-	simulations = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+	// cores is shared out to the clusters that run at once.
+	cores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
 )
 
 // Main is the TestMain of a package that starts labs.
 func Main(m *testing.M) {
-	labs, err := strconv.Atoi(os.Getenv("REGROW_TEST_LABS"))
-	if err != nil {
-		labs = runtime.GOMAXPROCS(0) / 6
-	}
-	labSlots = make(chan struct{}, max(labs, 1))
-
+	// Unless -parallel is given, cores is the only limit. Tests that wait for it would otherwise keep others from it.
+	flag.Set("test.parallel", "1000")
+	var err error
 	if binDir, err = os.MkdirTemp("", "regrow-bin-"); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
@@ -81,11 +82,18 @@ var build = sync.OnceValues(func() (string, error) {
 
 // Reserve makes the test parallel, and waits until there is room for one more lab.
 func Reserve(t *testing.T) {
-	t.Parallel()
-	take(t, labSlots)
+	if labs, _ := strconv.Atoi(os.Getenv("REGROW_TEST_LABS")); labs > 0 {
+		reserve(t, max(runtime.GOMAXPROCS(0)/labs, 1))
+	} else {
+		reserve(t, labCores)
+	}
 }
 
-func take(t *testing.T, slots chan struct{}) {
-	slots <- struct{}{}
-	t.Cleanup(func() { <-slots })
+func reserve(t *testing.T, want int) {
+	t.Parallel()
+	n := int64(min(want, runtime.GOMAXPROCS(0)))
+	if err := cores.Acquire(t.Context(), n); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { cores.Release(n) })
 }

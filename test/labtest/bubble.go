@@ -32,14 +32,13 @@ func inBubble(t *testing.T, f func(*testing.T)) {
 		})
 		return
 	}
-	t.Parallel()
-	take(t, simulations)
+	reserve(t, simulationCores)
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", pattern)
 	if deadline, ok := t.Deadline(); ok {
 		cmd.Args = append(cmd.Args, fmt.Sprint("-test.timeout=", time.Until(deadline)))
 	}
-	cmd.Env = append(os.Environ(), inProcess+"=1", fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), 3)))
+	cmd.Env = append(os.Environ(), inProcess+"=1", fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), simulationCores+1)))
 	out, err := cmd.CombinedOutput()
 	if ran := bytes.Contains(out, []byte("--- PASS: "+t.Name()+" ")); err != nil || !ran {
 		t.Fail()

@@ -12,6 +12,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/testbed/sim"
 	"github.com/regrow-archive/regrow/internal/units"
 )
@@ -45,8 +47,16 @@ type names struct {
 
 // commands is as much of the command line as a simulated cluster has.
 type commands struct {
-	Status struct{ JSON, Detail bool } `cmd:""`
-	Drain  names                       `cmd:""`
+	Status  struct{ JSON, Detail bool } `cmd:""`
+	Drain   names                       `cmd:""`
+	Backup  names                       `cmd:""`
+	Restore struct {
+		JSON, NoBackup bool
+		File           string `arg:"" optional:""`
+	} `cmd:""`
+	Bucket struct {
+		WriteOnce names `cmd:""`
+	} `cmd:""`
 	Budget struct {
 		Rate units.Speed `arg:""`
 	} `cmd:""`
@@ -78,17 +88,32 @@ func (c *Cluster) simulate(args []string) ([]byte, error) {
 	}
 	defer client.Close()
 	ctx := context.Background() // the test's own has ended when a failure is reported
+	var result any
+	quiet := func(string, int, int) {}
 	switch args[0] {
+	case "status":
+		result, err = client.Status(ctx, line.Status.Detail)
 	case "budget":
-		return nil, client.SetBudget(ctx, "", "", int64(line.Budget.Rate))
+		err = client.SetBudget(ctx, "", "", int64(line.Budget.Rate))
 	case "drain":
-		return nil, client.Drain(ctx, line.Drain.Names[0], true)
+		err = client.Drain(ctx, line.Drain.Names[0], true)
+	case "bucket":
+		err = client.WithCatalog(func(cat *catalog.Catalog) error { return cat.SetWriteOnce(ctx, line.Bucket.WriteOnce.Names[0]) })
+	case "backup":
+		err = client.WithMetadata(ctx, func(cluster recovery.Cluster) (err error) {
+			result, err = recovery.Backup(ctx, cluster, line.Backup.Names[0], quiet)
+			return err
+		})
+	case "restore":
+		err = client.WithMetadata(ctx, func(cluster recovery.Cluster) (err error) {
+			result, err = recovery.Restore(ctx, cluster, recovery.Options{Backup: line.Restore.File, Progress: quiet})
+			return err
+		})
 	}
-	s, err := client.Status(ctx, line.Status.Detail)
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(s)
+	return json.Marshal(result)
 }
 
 func (c *Cluster) simulateLab(line commands) error {

@@ -45,10 +45,13 @@ func kill(p *process) error {
 // Kill ends processes, and keeps their folders.
 func (c *Cluster) Kill(names ...string) error { return c.each(names, kill) }
 
-// Destroy kills processes and erases their folders. An etcd member has none; see etcd.Group.RollBack.
+// Destroy kills processes and erases their folders. An etcd group is empty once all its members have lost theirs.
 func (c *Cluster) Destroy(names ...string) error {
 	return c.each(names, kill, func(p *process) error {
 		p.awaitEnd()
+		if p.group != nil {
+			p.group.Erase(p.Name)
+		}
 		return p.files.RemoveAll(c.dirOf(p))
 	})
 }

@@ -20,7 +20,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,6 +58,7 @@ type process struct {
 	*topology.Process
 	files vfs.FS
 	panel *disk.Panel
+	group *etcd.Group // of a member
 
 	host  *network.Host // the rest is of its latest run
 	stop  context.CancelFunc
@@ -77,11 +77,14 @@ func Up(o Options) (*Cluster, error) {
 		groups: map[string]*etcd.Group{}, processes: map[string]*process{}, failures: make(chan error, 1),
 	}
 	c.client = c.Network.Client()
-	for _, g := range file.Groups {
-		c.groups[g.Name] = etcd.New(c.Network, len(g.Members))
-	}
 	if err := errors.Join(os.MkdirAll(filepath.Join(o.Dir, "logs"), 0o700), c.publish()); err != nil {
 		return nil, err
+	}
+	for _, g := range file.Groups {
+		c.groups[g.Name] = etcd.New(c.Network, len(g.Members))
+		for _, member := range g.Members {
+			c.processes[member.Name].group = c.groups[g.Name]
+		}
 	}
 	return c, c.Start(c.sites()...)
 }
@@ -230,10 +233,8 @@ func (c *Cluster) run(ctx context.Context, p *process, config role.Config, host 
 	if err != nil {
 		return err
 	}
-	for _, g := range opened.Cluster().Groups {
-		if slices.ContainsFunc(g.Members, func(m *topology.Process) bool { return m.Name == p.Name }) {
-			return c.groups[g.Name].Serve(ctx, opened.Self, opened.Identity, host)
-		}
+	if p.group != nil {
+		return p.group.Serve(ctx, opened.Self, opened.Identity, host)
 	}
 	return opened.Run(ctx)
 }

@@ -65,6 +65,15 @@ func (g *Group) RollBack(revision int64) {
 	}
 }
 
+// Erase takes the disk of a member that is not running. It gets a copy when it starts, unless no member has one left.
+func (g *Group) Erase(name string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.members = slices.DeleteFunc(g.members, func(m *member) bool { return m.name == name }); len(g.members) == 0 {
+		g.store = newStore()
+	}
+}
+
 // Leader names the member that leads, or is empty.
 func (g *Group) Leader() string {
 	g.mu.Lock()
