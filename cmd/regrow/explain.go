@@ -51,10 +51,18 @@ func (c *explainCmd) printObject(w io.Writer, o *explain.Object) {
 		fmt.Fprintln(w, "It is empty, so the catalog has all of it.")
 		return
 	}
-	if margin := o.Volumes[0].Margin; margin >= 0 {
-		fmt.Fprintf(w, "Margin %d: it is sure to survive that many more lost fragments.\n\n", margin)
+	if o.Read {
+		fmt.Fprintln(w, "The nodes have just read their fragments of it.")
 	} else {
-		fmt.Fprint(w, "No margin: it may be unreadable until some of the missing nodes are back.\n\n")
+		fmt.Fprintln(w, "The nodes have just looked its fragments up. `regrow check --read` reads them.")
+	}
+	switch margin := o.Volumes[0].Margin; {
+	case !o.Readable:
+		fmt.Fprint(w, "It cannot be read, unless nodes that are away come back with its fragments.\n\n")
+	case margin >= 0:
+		fmt.Fprintf(w, "Margin %d: it is sure to survive that many more lost fragments.\n\n", margin)
+	default:
+		fmt.Fprint(w, "No margin: the next loss may make it unreadable.\n\n")
 	}
 	row(w, "VOLUME", "PROFILE", "SITES", "STRIPES", "ON EACH NODE", "MISSING", "MARGIN")
 	for _, v := range o.Volumes {
@@ -75,9 +83,12 @@ func printFragments(w io.Writer, v explain.Volume) {
 	row(w, "#", "SITE", "RACK", "NODE", "STATE", "HELPERS", "IN SITES", "OVER LINKS", "A TB COSTS")
 	for _, f := range v.Fragments {
 		cells := []string{fmt.Sprint(f.Position), f.Site, f.Rack, f.Node, f.State}
+		if f.Lacks > 0 {
+			cells[len(cells)-1] += fmt.Sprintf(", lacks %d of %d", f.Lacks, len(v.Stripes))
+		}
 		r := f.Repair
 		if r == nil {
-			row(w, append(cells, "too few answer", "", "", "")...)
+			row(w, append(cells, "too few are left", "", "", "")...)
 			continue
 		}
 		var helpers []string

@@ -40,6 +40,7 @@ type commands struct {
 	Budget  budgetCmd  `cmd:"" group:"operate" help:"Set how fast repair may use the links."`
 	Drain   drainCmd   `cmd:"" group:"operate" help:"Move everything off some nodes."`
 	Status  statusCmd  `cmd:"" group:"operate" help:"Show how the cluster is."`
+	Check   checkCmd   `cmd:"" group:"operate" help:"Name the objects that are unreadable or lack a fragment."`
 	Explain explainCmd `cmd:"" group:"operate" help:"Show where an object is, and what repairing it would take."`
 	Console consoleCmd `cmd:"" group:"operate" help:"Serve the web console, and the metrics of the whole cluster."`
 }

@@ -1,6 +1,6 @@
 // Package gateway is the role that faces clients and other sites. It puts S3 in front of the catalog
-// and the archive, runs the site's relay, and gathers the cluster's status. One gateway also recodes.
-// It stores nothing.
+// and the archive, runs the site's relay, and gathers the cluster's status. One gateway in each
+// site also checks the catalog against the nodes, and one in all recodes. It stores nothing.
 package gateway
 
 import (
@@ -15,6 +15,8 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/gateway/check"
+	"github.com/regrow-archive/regrow/internal/gateway/expiry"
 	"github.com/regrow-archive/regrow/internal/gateway/object"
 	"github.com/regrow-archive/regrow/internal/gateway/recode"
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
@@ -41,11 +43,13 @@ type Config struct {
 // Gateway is the running role.
 type Gateway struct {
 	Config
-	client  *wire.Client
-	server  *wire.Server
-	relay   *relay.Relay
-	archive *object.Archive
-	recoder *recode.Recoder
+	client       *wire.Client
+	server       *wire.Server
+	relay        *relay.Relay
+	archive      *object.Archive
+	recoder      *recode.Recoder
+	patrol       *check.Patrol
+	certificates expiry.Watch
 
 	leaders [256]atomic.Int32             // by site: the healer that answered last
 	saved   atomic.Pointer[report.Totals] // the totals that were last made durable for a status
@@ -66,6 +70,10 @@ func New(c Config) *Gateway {
 	g.recoder = &recode.Recoder{
 		Catalog: c.S3.Catalog, Archive: archiveFor(pace.Recode), Narrow: g.narrow, Look: g.outlook,
 		Timing: func() topology.Timing { return c.Cluster().Timing }, Log: c.Log,
+	}
+	g.patrol = g.newPatrol()
+	g.certificates = expiry.Watch{
+		Cluster: c.Cluster, Site: c.Self.Site, OnDuty: g.relay.First, HTTPS: c.S3.CertFile != "", Records: c.Map.Records(),
 	}
 	g.S3.Cluster, g.S3.Archive, g.S3.Live, g.S3.Ready = c.Cluster, g.archive, g.Live, g.Ready
 	protocol.Blocks.Handle(g.server, g.archive.ServeBlocks)
@@ -105,6 +113,8 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	wg.Go(func() { g.relay.Run(rest) })
 	wg.Go(func() { g.recoder.Run(rest) })
 	servers, ctx := errgroup.WithContext(ctx)
+	wg.Go(func() { g.patrol.Run(ctx) })
+	wg.Go(func() { g.certificates.Run(ctx) })
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })
 	servers.Go(func() error {
 		defer stopRest()

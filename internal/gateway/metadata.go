@@ -1,12 +1,15 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
 var errMapEmpty = errors.New("it is empty, so the cluster is new or the map was erased")
@@ -36,4 +39,21 @@ func (g *Gateway) examineGroups(ctx context.Context) []report.Group {
 	}
 	wg.Wait()
 	return groups
+}
+
+// addRecords adds what the sites have found in the background. It comes after the trial write, which has brought
+// this site's member up to date.
+func (g *Gateway) addRecords(ctx context.Context, s *report.Status) {
+	if s.Metadata[0].MembersUp == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportLimit)
+	defer cancel()
+	err := cmp.Or(g.patrol.Register.Report(ctx, g.Cluster(), s), g.certificates.Report(ctx, s))
+	if err != nil && s.Healthy {
+		s.Add(report.Problem{
+			Kind: report.NoAnswer, Severity: report.Error, Subject: topology.MapGroup,
+			Text: fmt.Sprintf("The list of unreadable objects cannot be had: %v.", err), Action: "Run `regrow status` again.",
+		})
+	}
 }

@@ -31,6 +31,7 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 		for _, group := range groups {
 			s.Add(group.Problems()...)
 		}
+		g.addRecords(ctx, s)
 		return s
 	}
 	s := look(*q)

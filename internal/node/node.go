@@ -113,6 +113,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	protocol.Install.Handle(server, n.install)
 	protocol.Help.Handle(server, n.help)
 	protocol.List.Handle(server, n.list)
+	protocol.Have.Handle(server, n.have)
 	protocol.Manifest.Handle(server, n.manifest)
 	protocol.Rebuild.Handle(server, n.rebuild)
 	protocol.Free.Handle(server, n.free)

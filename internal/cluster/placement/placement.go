@@ -86,6 +86,9 @@ func (h *Health) nodes(site topology.SiteID, without trouble) (nodes []*topology
 	return nodes
 }
 
+// Down says that a node's healer has no answer from it.
+func (h *Health) Down(n topology.NodeID) bool { return h.trouble[n]&down != 0 }
+
 // Trouble gives the positions of a volume that are out of reach, and those that are slow.
 func (h *Health) Trouble(v *volume.Volume) (isDown, isSlow code.Set) {
 	if len(h.trouble) > 0 {

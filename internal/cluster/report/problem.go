@@ -18,6 +18,9 @@ const (
 // docs/runbook.md lists them.
 type Kind string
 
+// NoAnswer is the kind of problem of a status that is missing, in part or in full.
+const NoAnswer Kind = "no-answer"
+
 // Problem is something that an operator should know, with what to do about it.
 type Problem struct {
 	Kind     Kind     `json:"kind"`

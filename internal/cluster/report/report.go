@@ -18,6 +18,7 @@ type Status struct {
 	WritableVolumes   int           `json:"writable_volumes"`
 	WritesRefused     string        `json:"writes_refused,omitempty"` // why, if they are
 	Repair            Repair        `json:"repair"`
+	Check             Check         `json:"check"`
 	Metadata          []Group       `json:"metadata"`
 	Sites             []Site        `json:"sites"`
 	Links             []Link        `json:"links"`

@@ -74,6 +74,14 @@ func (c *Client) Cluster() *topology.Cluster { return c.cluster }
 
 // Status polls every node now. It prefers the word of a gateway that reaches most of the sites.
 func (c *Client) Status(ctx context.Context, detail bool) (*report.Status, error) {
+	s, err := c.askGateways(ctx, detail)
+	if err == nil {
+		s.Add(report.Expiring("this command or console", c.identity.Expiry(), time.Now())...)
+	}
+	return s, err
+}
+
+func (c *Client) askGateways(ctx context.Context, detail bool) (*report.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusLimit)
 	defer cancel()
 	type answer struct {

@@ -2,32 +2,49 @@ package admin
 
 import (
 	"context"
+	"errors"
 
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/gateway/check"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/explain"
-	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
-// Explain describes the current version of an object.
+// readUpTo is the size of the largest object whose fragments Explain has read. For others it asks the indexes.
+const readUpTo = 1 << 30
+
+// Explain describes the current version of an object, as the nodes have it.
 func (c *Client) Explain(ctx context.Context, bucket, key string) (explained *explain.Object, err error) {
-	status, err := c.Status(ctx, true)
-	if err != nil {
+	facts := explain.Facts{Cluster: c.cluster}
+	if facts.Status, err = c.Status(ctx, true); err != nil {
 		return nil, err
 	}
-	err = c.WithMetadata(ctx, func(metadata recovery.Cluster) error {
-		o, err := metadata.Catalog.Lookup(ctx, bucket, key)
+	err = c.withChecker(ctx, func(checker *check.Checker, _ check.Register) error {
+		o, err := checker.Catalog.Lookup(ctx, bucket, key)
 		if err != nil {
 			return err
 		}
-		extents, _, err := metadata.Catalog.Extents(ctx, bucket, o, 0, o.Size)
+		stored := catalog.Stored{Name: catalog.Name{Bucket: bucket, Key: key}, Version: o.Version}
+		if stored.Extents, _, err = checker.Catalog.Extents(ctx, bucket, o, 0, o.Size); err != nil {
+			return err
+		}
+		depth := protocol.InIndex
+		if facts.Read = o.Size <= readUpTo; facts.Read {
+			depth = protocol.OnDisk
+		}
+		found, err := checker.Examine(ctx, []catalog.Stored{stored}, depth)
 		if err != nil {
 			return err
 		}
-		m, err := clustermap.Load(ctx, metadata.Map) // after the object, so that it has all its volumes
-		if err != nil {
-			return err
+		facts.Volumes = checker.Map.Snapshot().Volumes
+		for _, f := range found {
+			if f.Version != o.Version {
+				return errors.New("the object was replaced meanwhile; run this again")
+			}
+			facts.Volumes, facts.Silent, facts.Lacking = f.Seen.Volumes, f.Seen.Silent, f.Seen.Lacking
+			facts.Unreadable = f.Grade == check.Unreadable
 		}
-		explained, err = explain.Facts{Cluster: c.cluster, Volumes: m.Volumes, Status: status}.Explain(bucket, o, extents)
+		explained, err = facts.Explain(bucket, o, stored.Extents)
 		return err
 	})
 	return explained, err

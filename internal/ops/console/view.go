@@ -136,7 +136,7 @@ func (v *view) addMargins(s *report.Status) {
 		switch {
 		case n == 0:
 			continue
-		case margin <= monitor.ThinMargin:
+		case margin <= report.ThinMargin:
 			level = monitor.Danger
 		case margin < s.ToleratedFailures && !s.Healthy:
 			level = monitor.Warning

@@ -25,7 +25,9 @@ type Object struct {
 	Size     int64     `json:"size"`
 	ETag     string    `json:"etag"`
 	Modified time.Time `json:"modified"`
-	Volumes  []Volume  `json:"volumes"` // the least margin first; none for an empty object
+	Readable bool      `json:"readable"`
+	Read     bool      `json:"fragments_read"` // and compared with their digests; otherwise the nodes' indexes were asked
+	Volumes  []Volume  `json:"volumes"`        // the least margin first; none for an empty object
 }
 
 // Volume is those of an object's stripes that lie on the same nodes. A small object shares its stripe
@@ -36,8 +38,8 @@ type Volume struct {
 	Sites         []string   `json:"sites"`
 	Stripes       []string   `json:"stripes"`
 	FragmentBytes int64      `json:"fragment_bytes"` // at each position, over all these stripes
-	Missing       int        `json:"missing"`
-	Margin        int        `json:"margin"` // negative if it may not be readable
+	Missing       int        `json:"missing"`        // of the stripe with the least margin, as are the fragments'
+	Margin        int        `json:"margin"`         // negative if it may not be readable
 	Fragments     []Fragment `json:"fragments"`
 }
 
@@ -49,6 +51,7 @@ type Fragment struct {
 	Node     string        `json:"node"`
 	State    string        `json:"state"` // the node's, as in the status, or unreachable or removed
 	Missing  bool          `json:"missing"`
+	Lacks    int           `json:"lacks"`  // how many of these stripes the node has no good fragment of
 	Repair   *Repair       `json:"repair"` // nil if it cannot be rebuilt from the nodes that answer
 }
 
@@ -73,6 +76,11 @@ type Facts struct {
 	Cluster *topology.Cluster
 	Volumes map[volume.ID]*volume.Volume
 	Status  *report.Status // in detail
+
+	// What the nodes said when they were asked for the object's fragments.
+	Silent           map[volume.ID]code.Set
+	Lacking          map[stripe.ID]code.Set
+	Read, Unreadable bool
 }
 
 // Explain describes an object that has these extents.
@@ -91,6 +99,7 @@ func (f Facts) Explain(bucket string, o *catalog.Object, extents []stripe.Extent
 		}
 	}
 	all := &Object{Bucket: bucket, Key: o.Key, Size: o.Size, ETag: o.ETag(), Modified: o.Modified, Volumes: []Volume{}}
+	all.Readable, all.Read = !f.Unreadable, f.Read
 	for id, extents := range byVolume {
 		v := f.Volumes[id]
 		if v == nil {
@@ -111,7 +120,7 @@ func (f Facts) volume(v *volume.Volume, extents []stripe.Extent, states map[stri
 		out.Stripes = append(out.Stripes, e.Stripe.String())
 		out.FragmentBytes += int64(e.PartSize) * int64(v.Code().Parts())
 	}
-	var missing code.Set
+	var away code.Set
 	for i, id := range v.Nodes {
 		at := Fragment{Position: code.Position(i), Site: out.Sites[i/v.Width()], State: "removed"}
 		if n := f.Cluster.Node(id); n != nil {
@@ -119,14 +128,30 @@ func (f Facts) volume(v *volume.Volume, extents []stripe.Extent, states map[stri
 		}
 		// As in the status, a node that has not been compared with its peers does not count yet.
 		at.Missing = slices.Contains([]string{"removed", "unreachable", "recovering", "hung", "silent", "dead", "catching-up"}, at.State)
+		if !at.Missing && f.Silent[v.ID].Has(at.Position) {
+			at.State, at.Missing = "silent", true
+		}
 		if out.Fragments = append(out.Fragments, at); at.Missing {
-			missing = missing.With(at.Position)
+			away = away.With(at.Position)
+		}
+	}
+	missing := away
+	for _, e := range extents {
+		for i, at := range out.Fragments {
+			if f.Lacking[e.Stripe].Has(at.Position) {
+				out.Fragments[i].Lacks++
+			}
+		}
+		lost := away.Union(f.Lacking[e.Stripe])
+		if cmp.Or(v.Code().Margin(lost)-v.Code().Margin(missing), missing.Len()-lost.Len()) < 0 {
+			missing = lost
 		}
 	}
 	out.Missing, out.Margin = missing.Len(), v.Code().Margin(missing)
 	for i, at := range out.Fragments {
 		want := code.SetOf(at.Position)
-		if at.Missing {
+		if missing.Has(at.Position) {
+			out.Fragments[i].Missing = true
 			want = missing.Intersect(v.Positions(v.SiteOf(at.Position)))
 		}
 		out.Fragments[i].Repair = f.repair(v, &out, v.SiteOf(at.Position), want, missing.Union(want))

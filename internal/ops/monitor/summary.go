@@ -24,9 +24,6 @@ const (
 	Danger  Level = "danger"
 )
 
-// ThinMargin is the margin at or below which a stripe is in danger: a site that is out leaves two.
-const ThinMargin = 1
-
 // Verdict is the state of a cluster in a few words, and the facts behind them.
 type Verdict struct {
 	Level    Level
@@ -70,9 +67,11 @@ func Judge(s *report.Status) Verdict {
 	switch {
 	case slices.ContainsFunc(s.Metadata, func(g report.Group) bool { return !g.Writable() }):
 		v.Level, v.Headline = Danger, "Metadata is out of service"
+	case len(s.Check.Unreadable) > 0:
+		v.Level, v.Headline = Danger, "Some objects cannot be read"
 	case stripes > 0 && margin < 0:
 		v.Level, v.Headline = Danger, "Some data may be unreadable"
-	case stripes > 0 && margin <= ThinMargin:
+	case stripes > 0 && margin <= report.ThinMargin:
 		v.Level, v.Headline = Danger, "Some data is at risk"
 	case s.WritesRefused != "":
 		v.Level, v.Headline = Danger, "Writes are refused"
@@ -96,7 +95,7 @@ func Judge(s *report.Status) Verdict {
 func Unknown(why error) *report.Status {
 	s := new(report.Status)
 	s.Add(report.Problem{
-		Kind: "no-answer", Severity: report.Error, Text: fmt.Sprintf("The status cannot be had: %v.", why),
+		Kind: report.NoAnswer, Severity: report.Error, Text: fmt.Sprintf("The status cannot be had: %v.", why),
 		Action: "Run `regrow status` from another site, or start a gateway with `regrow gateway`.",
 	})
 	return s

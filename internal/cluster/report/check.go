@@ -1,0 +1,24 @@
+package report
+
+// ThinMargin is the margin at or below which a stripe is in danger: a site that is out leaves two.
+const ThinMargin = 1
+
+// The kinds of problem that the check from the catalog to the disks finds.
+const (
+	Unreadable Kind = "unreadable"
+	InDanger   Kind = "in-danger"
+)
+
+// Check is what that check knows. It names up to 100 objects of each kind, as BUCKET/KEY.
+type Check struct {
+	Unreadable []string `json:"unreadable"`
+	InDanger   []string `json:"in_danger"`
+	Passes     []Pass   `json:"passes"`
+}
+
+// Pass is how far one site has come, as of the last minute.
+type Pass struct {
+	Site     string `json:"site"`
+	Checked  int64  `json:"checked"`                    // objects, in the pass under way
+	Finished int64  `json:"last_finished_ms,omitempty"` // the pass before, in Unix milliseconds
+}

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/gateway/check"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+var (
+	errCutOff     = errors.New("this site is cut off from the others")
+	errOutOfReach = errors.New("that site cannot be reached")
+)
+
+// newPatrol also has the gateway answer the checks of other sites and of operators.
+func (g *Gateway) newPatrol() *check.Patrol {
+	here := check.Site{
+		Have: func(ctx context.Context, id topology.NodeID, q *protocol.HaveRequest) (*protocol.Absent, error) {
+			return protocol.Have.CallNode(ctx, g.client, wire.Bulk, id, q)
+		},
+		Down: func(id topology.NodeID) bool { return g.relay.Health().Down(id) },
+	}
+	protocol.Inspect.Handle(g.server, func(ctx context.Context, q *protocol.InspectRequest) (*protocol.Inspection, error) {
+		// An operator reaches a site directly, but its fragments are of no use to clients unless other sites do too.
+		if g.sitesReached() < 2 {
+			return nil, errCutOff
+		}
+		return here.Inspect(ctx, q)
+	})
+	elsewhere := &check.Gateways{Cluster: g.Cluster, Via: func(topology.SiteID) *wire.Client { return g.client }}
+	inspect := func(ctx context.Context, site topology.SiteID, q *protocol.InspectRequest) (*protocol.Inspection, error) {
+		if site == g.Self.Site {
+			return here.Inspect(ctx, q)
+		} else if !g.relay.Health().Reaches(site) {
+			return nil, errOutOfReach
+		}
+		return elsewhere.Inspect(ctx, site, q)
+	}
+	return &check.Patrol{
+		Checker:  check.Checker{Catalog: g.S3.Catalog, Map: g.Map, Inspect: inspect},
+		Register: check.Register{Records: g.Map.Records()},
+		Cluster:  g.Cluster, Site: g.Self.Site, OnDuty: g.relay.First, Down: g.knownDown, Log: g.Log,
+	}
+}
+
+// sitesReached counts this one too.
+func (g *Gateway) sitesReached() (n int) {
+	for _, site := range g.Cluster().Sites {
+		if g.relay.Health().Reaches(site.ID) {
+			n++
+		}
+	}
+	return n
+}
+
+// knownDown knows of nothing while this gateway does not reach most sites, since the fault is then likely its own.
+func (g *Gateway) knownDown(v *volume.Volume) code.Set {
+	c := g.Cluster()
+	if 2*g.sitesReached() <= len(c.Sites) {
+		return code.Set{}
+	}
+	down, _ := g.relay.Health().Trouble(v)
+	return down.Union(v.Where(func(id topology.NodeID) bool { return c.Node(id) == nil }))
+}

@@ -1,0 +1,96 @@
+package check
+
+import (
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+// Grade is the state of an object, which is that of its worst extent.
+type Grade uint8
+
+// The grades, from best to worst.
+const (
+	Whole      Grade = iota
+	Degraded         // a fragment is missing
+	InDanger         // and so many that two more could be too many
+	Unreadable       // a read of all its bytes would fail
+)
+
+func gradeExtent(c *code.Code, e stripe.Extent, lost code.Set) Grade {
+	if lost.Empty() {
+		return Whole
+	}
+	switch margin := c.Margin(lost); {
+	case margin > report.ThinMargin:
+		return Degraded
+	case margin >= 0 || c.Decodable(lost):
+		return InDanger
+	}
+	// A small object may lie wholly in what is left of its stripe.
+	for _, w := range c.Windows(int(max(e.PartSize, 1)), int(e.Offset), stripe.Framed(int(e.Length))) {
+		if _, err := c.PlanRead(w.First, w.Count, code.Situation{Unusable: lost}); err != nil {
+			return Unreadable
+		}
+	}
+	return InDanger
+}
+
+// Sighting is what nodes said about some stripes, while the map had these volumes.
+type Sighting struct {
+	Volumes map[volume.ID]*volume.Volume
+	protocol.Inspection
+}
+
+func newSighting(volumes map[volume.ID]*volume.Volume) *Sighting {
+	return &Sighting{volumes, protocol.Inspection{Silent: map[volume.ID]code.Set{}, Lacking: map[stripe.ID]code.Set{}}}
+}
+
+func (s *Sighting) merge(more *protocol.Inspection) {
+	s.Took += more.Took
+	for id, positions := range more.Silent {
+		s.Silent[id] = s.Silent[id].Union(positions)
+	}
+	for id, positions := range more.Lacking {
+		s.Lacking[id] = s.Lacking[id].Union(positions)
+	}
+}
+
+// silent gives the positions of a volume that were asked and did not answer.
+func (s *Sighting) silent(v *volume.Volume) code.Set { return s.Silent[v.ID] }
+
+// grade counts as lost what nodes said that they lack, and the positions that are away.
+func (s *Sighting) grade(o catalog.Stored, away func(*volume.Volume) code.Set) (worst Grade) {
+	if o.Corrupt {
+		return Unreadable
+	}
+	for _, e := range o.Extents {
+		v := s.Volumes[e.Volume]
+		if v == nil {
+			return Unreadable
+		}
+		if worst = max(worst, gradeExtent(v.Code(), e, s.Lacking[e.Stripe].Union(away(v)))); worst == Unreadable {
+			break
+		}
+	}
+	return worst
+}
+
+// lacks says whether a node that answered lacks a fragment of o.
+func (s *Sighting) lacks(o catalog.Stored) bool {
+	return s.grade(o, func(*volume.Volume) code.Set { return code.Set{} }) > Whole
+}
+
+// outdated says whether the map has since moved a slot of o, so that the wrong node may have been asked.
+func (s *Sighting) outdated(o catalog.Stored, now map[volume.ID]*volume.Volume) bool {
+	for _, e := range o.Extents {
+		was, is := s.Volumes[e.Volume], now[e.Volume]
+		if (was == nil) != (is == nil) || was != nil && was.Moved != is.Moved {
+			return true
+		}
+	}
+	return false
+}

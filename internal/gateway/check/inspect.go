@@ -1,0 +1,126 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const (
+	nodeLimit = 10 * time.Second
+	downLimit = 500 * time.Millisecond // for a node that its healer calls down, which may be old news
+	siteLimit = nodeLimit + 3*time.Second
+	// A site that gave no answer is left alone for so many times as long as that took.
+	siteBackoff = 4
+)
+
+// Site asks the nodes of the gateway's own site.
+type Site struct {
+	Have func(context.Context, topology.NodeID, *protocol.HaveRequest) (*protocol.Absent, error)
+	Down func(topology.NodeID) bool
+}
+
+// Inspect makes one call to each node that has a part in the question.
+func (s Site) Inspect(ctx context.Context, q *protocol.InspectRequest) (*protocol.Inspection, error) {
+	questions, stripes := make(map[topology.NodeID]*protocol.HaveRequest), 0
+	for _, v := range q.Volumes {
+		stripes += max(1, len(v.Stripes))
+		if stripes > protocol.MaxInspected || v.First < 0 || int(v.First) > code.MaxFragments-len(v.Nodes) {
+			return nil, errors.New("an inspection is out of bounds")
+		}
+		for i, node := range v.Nodes {
+			if questions[node] == nil {
+				questions[node] = &protocol.HaveRequest{Depth: q.Depth}
+			}
+			slot := volume.Slot{Volume: v.Volume, Position: uint8(int(v.First) + i)}
+			questions[node].Slots = append(questions[node].Slots, protocol.SlotStripes{Slot: slot, Stripes: v.Stripes})
+		}
+	}
+	all := &protocol.Inspection{Silent: map[volume.ID]code.Set{}, Lacking: map[stripe.ID]code.Set{}}
+	var mu sync.Mutex
+	var nodes sync.WaitGroup
+	var took []time.Duration // in ascending order
+	began := time.Now()
+	for node, q := range questions {
+		nodes.Go(func() {
+			limit := nodeLimit
+			if s.Down(node) {
+				limit = downLimit
+			}
+			ctx, cancel := pace.WithRunningLimit(ctx, limit)
+			defer cancel()
+			absent, err := s.Have(ctx, node, q)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				took = append(took, time.Since(began))
+			}
+			for i, asked := range q.Slots {
+				v, p := asked.Slot.Volume, code.Position(asked.Slot.Position)
+				if err != nil || len(absent.Stripes) != len(q.Slots) {
+					all.Silent[v] = all.Silent[v].With(p)
+					continue
+				}
+				for _, id := range absent.Stripes[i] {
+					all.Lacking[id] = all.Lacking[id].With(p)
+				}
+			}
+		})
+	}
+	nodes.Wait()
+	if len(took) > 0 {
+		all.Took = took[len(took)/2]
+	}
+	return all, nil
+}
+
+// Gateways asks other sites, each through the gateway that answered last.
+type Gateways struct {
+	Cluster func() *topology.Cluster
+	Via     func(topology.SiteID) *wire.Client
+
+	mu    sync.Mutex
+	sites [256]contact
+}
+
+type contact struct {
+	gateway int
+	retryAt time.Time
+}
+
+// Inspect is a Checker's.
+func (g *Gateways) Inspect(ctx context.Context, site topology.SiteID, q *protocol.InspectRequest) (*protocol.Inspection, error) {
+	g.mu.Lock()
+	known, began := g.sites[site], time.Now()
+	g.mu.Unlock()
+	defer func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.sites[site] = known
+	}()
+	silent := fmt.Errorf("no gateway of site %d answers", site)
+	if began.Before(known.retryAt) || int(site) >= len(g.Cluster().Sites) {
+		return nil, silent
+	}
+	gateways := g.Cluster().Sites[site].Gateways
+	for range gateways {
+		limited, cancel := pace.WithRunningLimit(ctx, siteLimit)
+		answer, err := protocol.Inspect.Call(limited, g.Via(site), wire.Quick, gateways[known.gateway%len(gateways)], q)
+		if cancel(); err == nil {
+			return answer, nil
+		}
+		known.gateway++
+	}
+	known.retryAt = time.Now().Add(siteBackoff * time.Since(began))
+	return nil, silent
+}

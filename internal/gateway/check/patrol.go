@@ -1,0 +1,179 @@
+package check
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+const (
+	stepEvery = time.Second
+	// lookupsPerStep is about each node's share. A 15 TB disk has 24 million fragments, so a pass takes three days.
+	lookupsPerStep = 100
+	// An index that is not in memory makes each of those a seek. So the patrol rests for many times as long as they took.
+	restRatio     = 20
+	longestRest   = 30 * time.Second
+	recheckAtOnce = 16
+	saveEvery     = time.Minute
+)
+
+// Patrol checks the whole catalog against its own site's nodes, again and again.
+//
+// It reads the site's own replica, so while all is well only its place crosses a link, once a minute. It turns to
+// the other sites when a node here lacks a fragment, or so many nodes are down that an object may be in danger.
+// Whatever is lost is lost in some site, whose patrol sees it.
+type Patrol struct {
+	Checker
+	Register Register
+	Cluster  func() *topology.Cluster
+	Site     topology.SiteID
+	OnDuty   func() bool                   // one gateway in each site is; two only repeat each other's work
+	Down     func(*volume.Volume) code.Set // the positions, in all sites, that are known to be out of reach
+	Log      *slog.Logger
+
+	progress *progress // nil until it is loaded
+	savedAt  time.Time
+	took     time.Duration // the last step's lookups
+	demanded map[volume.ID]time.Time
+	alarms   rate.Sometimes
+}
+
+// Run patrols while this gateway is on duty, until ctx ends.
+func (p *Patrol) Run(ctx context.Context) {
+	complaints := rate.Sometimes{Interval: time.Minute}
+	p.alarms.Interval = time.Minute
+	for pace.Sleep(ctx, min(max(stepEvery, restRatio*p.took), longestRest)) == nil {
+		if !p.OnDuty() {
+			p.progress = nil
+		} else if err := p.step(ctx); err != nil && ctx.Err() == nil {
+			complaints.Do(func() { p.Log.Warn("cannot check the catalog against the nodes", "error", err) })
+		}
+	}
+}
+
+func (p *Patrol) step(ctx context.Context) error {
+	if p.progress == nil {
+		saved := new(progress)
+		if err := p.Register.Read(ctx, progressKey(p.Site), saved); err != nil {
+			return err
+		}
+		p.progress, p.demanded = saved, make(map[volume.ID]time.Time)
+	}
+	list, err := p.Register.list(ctx)
+	if err != nil {
+		return err
+	}
+	grades := make(map[catalog.Name]Grade)
+	if err := p.recheck(ctx, list, grades); err != nil {
+		return err
+	}
+
+	c, walk := p.Cluster(), catalog.Walk{Local: true, Place: p.progress.Place}
+	objects, done, err := p.Catalog.Next(ctx, &walk, lookupsPerStep*len(c.Sites[p.Site].Nodes)/c.PerSite)
+	if err != nil {
+		return err
+	}
+	here, checked := p.Look(ctx, objects, protocol.InIndex, &p.Site), int64(len(objects))
+	p.took = here.Took
+	objects = slices.DeleteFunc(objects, func(o catalog.Stored) bool {
+		listed := slices.ContainsFunc(list, func(e entry) bool { return e.Name == o.Name })
+		return listed || !here.lacks(o) && here.grade(o, p.Down) < InDanger
+	})
+	if err := p.regrade(ctx, objects, grades); err != nil {
+		return err
+	}
+
+	// One write has both what was mended and what was found, so that the list is never empty in between. While
+	// it has no room for all that is unreadable here, the pass waits, and so nothing that was found is forgotten.
+	if complete, err := p.Register.enter(ctx, grades); err != nil || !complete {
+		return err
+	}
+	if p.progress.Place, p.progress.Checked = walk.Place, p.progress.Checked+checked; done {
+		p.progress.Checked, p.progress.Finished = 0, time.Now().UnixMilli()
+	}
+	if time.Since(p.savedAt) < saveEvery {
+		return nil
+	}
+	p.savedAt = time.Now()
+	return clustermap.UpdateRecord(ctx, p.Register.Records, progressKey(p.Site), func(progress) progress { return *p.progress })
+}
+
+// recheck examines a few of the listed objects, and goes on to more while some have got better.
+func (p *Patrol) recheck(ctx context.Context, list []entry, grades map[catalog.Name]Grade) error {
+	list = slices.Clone(list)
+	rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	for some := range slices.Chunk(list, recheckAtOnce) {
+		var names []catalog.Name
+		for _, e := range some {
+			names, grades[e.Name] = append(names, e.Name), e.Grade
+		}
+		current, err := p.Catalog.Current(ctx, names)
+		if err != nil {
+			return err
+		}
+		if err := p.regrade(ctx, slices.Collect(maps.Values(current)), grades); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(some, func(e entry) bool { return grades[e.Name] < e.Grade }) {
+			break
+		}
+	}
+	return nil
+}
+
+// regrade examines objects in every site, and updates their grades. A node that gave no answer but is not
+// known to be down is no evidence either way: it makes no grade worse, and none better.
+func (p *Patrol) regrade(ctx context.Context, objects []catalog.Stored, grades map[catalog.Name]Grade) error {
+	found, err := p.Examine(ctx, objects, protocol.InIndex)
+	if err != nil {
+		return err
+	}
+	before := maps.Clone(grades)
+	for _, o := range objects {
+		grades[o.Name] = Whole
+	}
+	for _, f := range found {
+		sure := f.Seen.grade(f.Stored, func(v *volume.Volume) code.Set { return f.Seen.silent(v).Intersect(p.Down(v)) })
+		if grades[f.Name] = min(max(before[f.Name], sure), f.Grade); sure == Unreadable && before[f.Name] != Unreadable {
+			p.alarms.Do(func() { p.Log.Error("an object cannot be read; `regrow check` names them all", "object", f.Name) })
+		}
+	}
+	p.demand(ctx, found)
+	return nil
+}
+
+// demand has nodes here report the fragments that they lack without knowing it, so that the healer rebuilds them.
+// It asks once in AuditEvery for a volume, since a repair may find that it cannot.
+func (p *Patrol) demand(ctx context.Context, found []Finding) {
+	maps.DeleteFunc(p.demanded, func(_ volume.ID, at time.Time) bool { return time.Since(at) > p.Cluster().Timing.AuditEvery })
+	var wanted catalog.Stored
+	for _, f := range found {
+		if f.Grade == Unreadable {
+			continue
+		}
+		for _, e := range f.Extents {
+			v := f.Seen.Volumes[e.Volume]
+			lacking := f.Seen.Lacking[e.Stripe].Intersect(v.Positions(p.Site))
+			if !lacking.Empty() && v.HoldOf(p.Site) == nil && p.demanded[v.ID].IsZero() {
+				wanted.Extents = append(wanted.Extents, e)
+			}
+		}
+	}
+	for _, e := range wanted.Extents {
+		p.demanded[e.Volume] = time.Now()
+	}
+	p.Look(ctx, []catalog.Stored{wanted}, protocol.Demand, &p.Site)
+}

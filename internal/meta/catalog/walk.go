@@ -1,0 +1,135 @@
+package catalog
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// Name is an object's bucket and key.
+type Name struct {
+	_           struct{} `cbor:",toarray"`
+	Bucket, Key string
+}
+
+func (n Name) String() string { return n.Bucket + "/" + n.Key }
+
+// Stored is where one version of an object has its bytes.
+type Stored struct {
+	Name
+	Version int64 // as in Object; zero if there is no such object
+	Extents []stripe.Extent
+	Corrupt bool // its record cannot be read, so nobody knows
+}
+
+// Place is how far a walk has come. The zero value is the start.
+type Place struct {
+	_     struct{} `cbor:",toarray"`
+	Group stripe.Group
+	After []byte
+}
+
+// Walk is a pass over objects, one group after another.
+type Walk struct {
+	Bucket, Prefix string // empty for all
+	// Local reads only this site's members, so the walk crosses no link but may be a little behind.
+	Local bool
+	Place
+}
+
+// Next gives the walk's next objects, until they have about so many extents, and moves its Place past them.
+// At the end it reports done, and is back at the start. After an error the Place is as it was.
+func (c *Catalog) Next(ctx context.Context, w *Walk, extents int) (objects []Stored, done bool, err error) {
+	for at := w.Place; int(at.Group) < len(c.groups); at = (Place{Group: at.Group + 1}) {
+		g, keys := c.groups[at.Group], under(objectSpace)
+		if w.Bucket != "" {
+			keys = under(objectKey(w.Bucket, w.Prefix))
+		}
+		keys.from = max(keys.from, after(string(at.After)))
+		scan := newScanner(g, keys, max(extents, minBatch))
+		if w.Local {
+			scan.revision = 1
+		}
+		for {
+			kv, err := merger{scan}.next(ctx)
+			if err != nil {
+				return nil, false, err
+			} else if kv == nil {
+				break
+			}
+			o, err := g.stored(ctx, scan.revision, nameOf(kv.Key), kv)
+			if err != nil {
+				return nil, false, err
+			}
+			if objects, extents = append(objects, o), extents-max(1, len(o.Extents)); extents <= 0 {
+				w.Place = Place{Group: at.Group, After: kv.Key}
+				return objects, false, nil
+			}
+		}
+	}
+	w.Place = Place{}
+	return objects, true, nil
+}
+
+// nameOf undoes objectKey. A malformed key is given as it is, in no bucket.
+func nameOf(key []byte) Name {
+	size, n := binary.Uvarint(key[len(objectSpace):])
+	if rest := key[len(objectSpace)+max(n, 0):]; n > 0 && size <= uint64(len(rest)) {
+		return Name{Bucket: string(rest[:size]), Key: string(rest[size:])}
+	}
+	return Name{Key: string(key)}
+}
+
+// Current gives the version that each object has now, in one linearizable read for many.
+func (c *Catalog) Current(ctx context.Context, names []Name) (map[Name]Stored, error) {
+	byGroup := make(map[*group][]Name)
+	for _, n := range names {
+		g := c.groupOf(n.Bucket, n.Key)
+		byGroup[g] = append(byGroup[g], n)
+	}
+	current := make(map[Name]Stored, len(names))
+	for g, names := range byGroup {
+		var revision int64
+		for some := range slices.Chunk(names, maxOps/2) {
+			var spans []span
+			for _, n := range some {
+				spans = append(spans, one(objectKey(n.Bucket, n.Key)))
+			}
+			var seen snapshot
+			var err error
+			if revision == 0 {
+				seen, err = g.read(ctx, linearizable, spans...)
+			} else {
+				seen, err = g.readSince(ctx, revision, spans...)
+			}
+			for i := 0; i < len(some) && err == nil; i++ {
+				current[some[i]], err = g.stored(ctx, seen.revision, some[i], seen.first(i))
+			}
+			if revision = seen.revision; err != nil {
+				return nil, err
+			}
+		}
+	}
+	return current, nil
+}
+
+func (g *group) stored(ctx context.Context, revision int64, n Name, kv *keyValue) (Stored, error) {
+	s := Stored{Name: n, Version: kv.GetModRevision()}
+	o, err := decodeObject(n.Key, kv)
+	if o != nil {
+		e := Entry{Object: o}
+		if o.paged() {
+			err = g.addParts(ctx, revision, &e)
+		}
+		o.Trace = nil // no read needs it
+		s.Extents = e.Extents()
+		s.Corrupt = checkSize(o.Size, s.Extents) != nil
+	}
+	if errors.Is(err, ErrCorrupt) {
+		s.Corrupt, err = true, nil
+	}
+	return s, err
+}

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/queue"
+	"github.com/regrow-archive/regrow/internal/node/store"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+// have says which fragments are not here. A store that cannot tell is an error, and no lack.
+func (n *node) have(ctx context.Context, q *protocol.HaveRequest) (*protocol.Absent, error) {
+	if n.disk.State().Stalled > hungAfter {
+		return nil, errors.New("the disk hangs") // its index may still answer, from memory
+	}
+	absent := &protocol.Absent{Stripes: make([][]stripe.ID, len(q.Slots))}
+	for i, s := range q.Slots {
+		for _, id := range s.Stripes {
+			if err := n.lookFor(ctx, s.Slot, id, q.Depth); errors.Is(err, store.ErrNotFound) {
+				absent.Stripes[i] = append(absent.Stripes[i], id)
+			} else if err = cmp.Or(err, ctx.Err()); err != nil {
+				return nil, err
+			}
+		}
+		if q.Depth == protocol.Demand && len(absent.Stripes[i]) > 0 {
+			n.damaged(s.Slot.Volume)
+		}
+	}
+	return absent, nil
+}
+
+func (n *node) lookFor(ctx context.Context, slot volume.Slot, id stripe.ID, depth protocol.Depth) error {
+	length, err := n.store.Length(slot, id)
+	if err != nil || depth != protocol.OnDisk {
+		return err
+	}
+	// An operator is waiting, as a client would be.
+	read := func() error { return n.examine(nil, slot, stripe.Entry{ID: id, Length: uint32(length)}) }
+	if err := n.disk.Do(ctx, queue.Client, length, read); err != nil {
+		return err
+	}
+	_, err = n.store.Length(slot, id) // a bad one has been thrown away
+	return err
+}

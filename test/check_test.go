@@ -1,0 +1,169 @@
+package test
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/gateway/check"
+	"github.com/regrow-archive/regrow/internal/ops/explain"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func pathsOf(objects ...load.Object) (paths []string) {
+	for _, o := range objects {
+		paths = append(paths, labtest.Bucket+"/"+o.Key)
+	}
+	return slices.Sorted(slices.Values(paths))
+}
+
+func TestWithEveryFragmentErasedNothingSaysHealthy(t *testing.T) {
+	c := labtest.Start(t, "--catalog-groups", "2")
+	first, second := c.Fill(10e6, labtest.Mixed), c.Fill(10e6, labtest.Mixed)
+	run := func(args ...string) (r check.Result, failed bool) {
+		out, err := c.Try(append([]string{"check", "--json"}, args...)...)
+		c.Must(json.Unmarshal(out, &r))
+		return r, err != nil
+	}
+	c.Healed()
+	if r, failed := run("--read"); failed || r.Checked != int64(len(c.Stored)) || len(r.Unreadable)+len(r.Degraded) > 0 {
+		t.Errorf("of %d whole objects: %+v", len(c.Stored), r)
+	}
+	c.Lab("cut", "d")
+	c.Eventually("a site that is cut off counts as missing", func() error {
+		if r, failed := run(); failed || !slices.Equal(r.Degraded, pathsOf(c.Stored...)) {
+			return fmt.Errorf("%+v", r)
+		}
+		return nil
+	})
+	c.Lab("join", "d")
+	c.Healed()
+
+	// The gateways are down meanwhile, so that it is the empty disks that give it away, and not their silence.
+	nodes, gateways := c.Nodes(""), labtest.Names(c.Processes("gateway", ""))
+	c.Lab("kill", gateways...)
+	c.Lab("destroy", nodes...)
+	c.Lab("start", slices.Concat(nodes, gateways)...)
+	c.AwaitState("up", nodes...)
+	s := c.Await("every object named", func(s *report.Status) bool { return len(s.Check.Unreadable) == len(c.Stored) })
+	if s.Healthy || !strings.Contains(string(c.Run("status")), s.Check.Unreadable[0]) {
+		t.Errorf("healthy %v, with\n%s", s.Healthy, c.Run("status"))
+	}
+	prefix, _, _ := strings.Cut(second[0].Key, "/")
+	if r, failed := run(labtest.Bucket + "/" + prefix + "/"); !failed || !slices.Equal(r.Unreadable, pathsOf(second...)) {
+		t.Errorf("under %s: %+v", prefix, r)
+	}
+	var e explain.Object
+	c.Must(json.Unmarshal(c.Run("explain", pathsOf(first[0])[0], "--json"), &e))
+	if v := e.Volumes[0]; e.Readable || v.Margin >= 0 || v.Missing != len(v.Fragments) {
+		t.Errorf("explain says readable %v, with %d missing and a margin of %d", e.Readable, v.Missing, v.Margin)
+	}
+
+	awaitHealthz(c, true)
+	c.Must(c.Clients.PutAll(t.Context(), first, labtest.Batch).Err())
+	if c.Status().Healthy {
+		t.Error("healthy with only half uploaded again")
+	}
+	for _, o := range second {
+		c.Must(c.Clients[0].Delete(t.Context(), o.Key))
+	}
+	c.Healed()
+}
+
+// eraseQuietly frees an object's fragments in some sites, as a healer with a bug would. No node calls that damage.
+func eraseQuietly(t *testing.T, c *labtest.Cluster, o load.Object, sites ...string) {
+	operator, err := c.Sim.Admin()
+	c.Must(err)
+	defer operator.Close()
+	e, err := operator.Explain(t.Context(), labtest.Bucket, o.Key)
+	c.Must(err)
+	cluster, v := operator.Cluster(), e.Volumes[0]
+	id, err := hex.DecodeString(v.Stripes[0])
+	c.Must(err)
+	for _, name := range sites {
+		site := cluster.Site(name)
+		identity, err := pki.Load(c.Sim.ClusterFile(), site.Healers[0].Name)
+		c.Must(err)
+		client := wire.NewClient(func() *topology.Cluster { return cluster }, site.ID, identity)
+		defer client.Close()
+		for _, f := range v.Fragments {
+			if f.Site == name {
+				q := &protocol.FreeRequest{Slot: volume.Slot{Volume: v.ID, Position: uint8(f.Position)}, Stripes: []stripe.ID{stripe.ID(id)}}
+				_, err := protocol.Free.Call(t.Context(), client, wire.Control, cluster.Process(f.Node), q)
+				c.Must(err)
+			}
+		}
+	}
+}
+
+const fewNodes = "--nodes-per-site 8 --fragments-per-site 4 --profile mbr"
+
+func TestWhatAWholeSiteLacksIsRebuiltAndWhatAllLackIsNamed(t *testing.T) {
+	labtest.Simulate(t, fewNodes, func(t *testing.T, c *labtest.Cluster) {
+		objects := c.Fill(20e6, load.Sizes{Large: 2e6})
+		c.Healed()
+		eraseQuietly(t, c, objects[0], "b")
+		c.Await("rebuilt", func(s *report.Status) bool { return s.Repair.RebuiltFragments == 4 && s.Healthy })
+
+		eraseQuietly(t, c, objects[1], "a", "b", "c")
+		erased := time.Now()
+		s := awaitProblem(t, c, report.Unreadable, "")
+		atMost(t, "seconds until it is known", time.Since(erased).Seconds(), 3)
+		if s.Healthy || !slices.Equal(s.Check.Unreadable, pathsOf(objects[1])) {
+			t.Errorf("healthy %v, with %+v", s.Healthy, s.Check)
+		}
+		c.Must(c.Clients[0].Put(t.Context(), objects[1]))
+		c.Healed()
+		c.VerifyAtTolerance("b")
+	})
+}
+
+func TestOverwritesDeletesRepairAndRecodingRaiseNoAlarm(t *testing.T) {
+	labtest.Simulate(t, fewNodes+" --reclaim-after 1ms", func(t *testing.T, c *labtest.Cluster) {
+		operator, err := c.Sim.Admin()
+		c.Must(err)
+		defer operator.Close()
+		objects := c.Fill(2e6, load.Sizes{Large: 100e3})
+		for round := range 24 {
+			switch round {
+			case 2:
+				c.Lab("destroy", c.Nodes("a")[0])
+			case 8:
+				c.Lab("cut", "d")
+			case 14:
+				c.Lab("join", "d")
+			}
+			changed := make(chan struct{})
+			go func() { // errors are to be expected while a site goes, and change nothing here
+				defer close(changed)
+				for i, o := range objects[round%2*10:][:4] {
+					if (i+round)%3 == 0 {
+						_ = c.At("a")[0].Delete(t.Context(), o.Key)
+					} else {
+						_ = c.At("b")[0].Put(t.Context(), o)
+					}
+				}
+			}()
+			r, err := operator.Check(t.Context(), "", "", protocol.InIndex, func(int64) {})
+			c.Must(err)
+			<-changed
+			time.Sleep(time.Second)
+			if named := c.Status().Check.Unreadable; len(r.Unreadable)+len(named) > 0 {
+				t.Fatalf("in round %d, check names %v and status %v", round, r.Unreadable, named)
+			}
+		}
+		c.Await("no warning left", func(s *report.Status) bool { return s.Healthy && len(s.Problems) == 0 && s.ThreeSiteBytes == 0 })
+	})
+}
