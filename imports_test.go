@@ -27,7 +27,7 @@ var layers = []struct {
 	packages string
 }{
 	{pure, "code/internal/gf code/internal/simplex"},
-	{pure, "code units cluster/report cluster/health rpc/buffer rpc/pace ops/chart meta/guard deploy"},
+	{pure, "code units cluster/report cluster/health rpc/buffer rpc/pace meta/guard deploy"},
 	{described, "cluster/topology"},
 	{pure, "cluster/lineage cluster/volume ops/monitor ops/forecast"},
 	{pure, "cluster/stripe"},

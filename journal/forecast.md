@@ -48,5 +48,20 @@ Every one of 1,200 nodes runs this binary. A small program that uses `net/http`,
 | gonum/plot | 16.9 MB | 333 kB |
 | our own layout, with x/image to fill shapes and set type | 9.4 MB | 41 kB |
 
-So `internal/ops/chart` lays out the two panels itself. The vertical scale is a square root: a linear one flattens
-everything under Reed-Solomon's 19, and a logarithmic one has no place for zero, which is the point of `local`.
+So at first we laid the panels out ourselves, in 364 lines with a rasteriser and a search for free places for labels. That was
+code to keep that is not our idea, and it has since been replaced with gonum/plot. go-analyze/charts was the other candidate, and
+was not tried. Measured on the real binary, and on an idle node of a lab (`/proc/PID/smaps_rollup`):
+
+| | binary | resident | of that, the node's own | proportional share |
+|---|---|---|---|---|
+| our own layout | 71.3 MB | 59 MB | 10.3 MB | 11.1 MB |
+| gonum/plot | 78.7 MB | 65 MB | 10.3 MB | 11.3 MB |
+
+The growth is pages of the binary, which the nodes of a machine share.
+
+The library does not keep labels apart, and three points lie almost on top of each other. So a profile is now a shape and a colour,
+and each failure has a row of its own. The first picture had three faults that no test saw: ticks at 1.43, 1.53 and 1.62, titles
+at different heights (from `plot.Align`), and a legend that ran into its own samples in a browser that lacked the library's font.
+
+The vertical scale is a square root: a linear one flattens everything under Reed-Solomon's 19, and a logarithmic one has no
+place for zero, which is the point of `local`.

@@ -54,16 +54,8 @@ func (c *planCmd) load() (*topology.Cluster, error) {
 	return topology.Load(c.Cluster)
 }
 
-func plot(f *forecast.Forecast, path string) (err error) {
-	var picture []byte
-	switch strings.ToLower(filepath.Ext(path)) {
-	case ".svg":
-		picture = f.Figure().SVG()
-	case ".png":
-		picture, err = f.Figure().PNG()
-	default:
-		err = fmt.Errorf("cannot tell what format %s should have; end its name in .svg or .png", path)
-	}
+func plot(f *forecast.Forecast, path string) error {
+	picture, err := f.Plot(strings.ToLower(strings.TrimPrefix(filepath.Ext(path), ".")))
 	if err != nil {
 		return err
 	}

@@ -184,14 +184,14 @@ func TestOddClustersGetAnAnswer(t *testing.T) {
 		!warns(f, "it needs 12 nodes in each site") || !warns(f, "cannot rebuild a rack of 11") {
 		t.Errorf("%s\n%q", f.Reason, f.Warnings)
 	}
-	if bytes.Contains(f.Figure().SVG(), []byte("NaN")) {
-		t.Error("the plot has a point that is nowhere")
+	if picture, err := f.Plot("svg"); err != nil || bytes.Contains(picture, []byte("NaN")) {
+		t.Errorf("the plot has a point that is nowhere (%v)", err)
 	}
 }
 
 func TestThePictureInTheDocsIsCurrent(t *testing.T) {
 	committed, err := os.ReadFile("../../../docs/codes.svg")
-	if err != nil || !bytes.Equal(committed, asItIs().Figure().SVG()) {
+	if picture, _ := asItIs().Plot("svg"); err != nil || !bytes.Equal(committed, picture) {
 		t.Errorf("run `regrow plan --plot docs/codes.svg` (%v)", err)
 	}
 }
