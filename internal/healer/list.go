@@ -16,20 +16,10 @@ const siteLimit = 5 * time.Second // for one gateway of another site to answer
 
 // listPage seals the volume's nodes in every site that answers, and gives a page of the union of their lists.
 func (h *leader) listPage(ctx context.Context, q core.List) core.Listed {
-	query := listing.Query{Volume: q.Volume.ID, Epoch: q.Epoch, After: q.After, Holders: holders(q.Holders), Needed: q.Needed}
-	page := h.list.Take(ctx, query)
-	answers := make([]*protocol.SurveyAnswer, len(q.Sites))
-	var wg sync.WaitGroup
-	for i, site := range q.Sites {
-		question := page.Question(query, q.Volume, site, q.Thorough)
-		wg.Go(func() { answers[i] = h.askSite(ctx, site, question) })
-	}
-	wg.Wait()
-	for _, a := range answers {
-		if a != nil {
-			page.Merge(a)
-		}
-	}
+	page := h.list.Compare(ctx, listing.Comparison{
+		Query: listing.Query{Volume: q.Volume.ID, Epoch: q.Epoch, After: q.After, Holders: holders(q.Holders), Needed: q.Needed},
+		Of:    q.Volume, Sites: q.Sites, Ask: h.askSite, Thorough: q.Thorough,
+	})
 	e := core.Listed{Call: q.Call, Reached: page.Reached, Through: page.Through, Last: page.Through == listing.End}
 	e.Stripes = make([]core.Stripe, len(page.Stripes))
 	for i, s := range page.Stripes {

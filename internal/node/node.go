@@ -218,8 +218,13 @@ func (n *node) list(ctx context.Context, q *protocol.ListRequest) (*protocol.Lis
 			return nil, err
 		}
 	}
-	entries, err := n.store.List(q.Slot, q.After, protocol.PageOf(q.Limit))
-	return &protocol.Listing{Entries: entries}, err
+	limit := protocol.PageOf(q.Limit)
+	if q.OnlySummary {
+		limit = 0 // which still fails while there is no index
+	}
+	entries, err := n.store.List(q.Slot, q.After, limit)
+	s := n.store.Slot(q.Slot)
+	return &protocol.Listing{Entries: entries, Summary: &protocol.Summary{Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest}}, err
 }
 
 func (n *node) manifest(_ context.Context, q *protocol.ManifestRequest) (*[]byte, error) {

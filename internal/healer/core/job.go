@@ -74,7 +74,7 @@ func (c *Core) follow(orders schedule.Orders) {
 		c.history.troubledAt = c.now
 	} else if wasRepairing {
 		c.history.healedAt = c.now
-		c.note("the site is whole")
+		c.note("no repair is left")
 	}
 
 	contender, listing := c.linkContender(), 0

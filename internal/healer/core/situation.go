@@ -63,14 +63,13 @@ func (c *Core) describeSlots(v *schedule.Volume) {
 	destined := v.Destined(c.site)
 	v.Done = make(map[code.Position]int64)
 	for p := range v.Positions(c.site).All() {
-		unverified := c.markOf(v.ID, destined[p]) != mark{}
-		if unverified {
+		if c.markOf(v.ID, v.Nodes[p]) != (mark{}) {
 			v.Unverified = v.Unverified.With(p)
+			if v.Bytes-c.usage(v.Nodes[p], v.Slot(p)).Bytes > max(v.Bytes/2, c.tuning.LeastEmptied) {
+				v.Emptied = v.Emptied.With(p)
+			}
 		}
-		if c.markOf(v.ID, v.Nodes[p]) != (mark{}) && v.Bytes-c.usage(v.Nodes[p], v.Slot(p)).Bytes > max(v.Bytes/2, c.tuning.LeastEmptied) {
-			v.Emptied = v.Emptied.With(p)
-		}
-		if n := c.byID[destined[p]]; n != nil && n.State() != health.Dead && (unverified || n.ID != v.Nodes[p]) {
+		if n := c.byID[destined[p]]; n != nil && n.State() != health.Dead && (v.Unverified.Has(p) || n.ID != v.Nodes[p]) {
 			v.Done[p] = n.slots[v.Slot(p)].Bytes
 		}
 	}

@@ -43,7 +43,7 @@ type Volume struct {
 	*volume.Volume
 	Bytes      int64                   // in a complete slot
 	Done       map[code.Position]int64 // of those, already on each move's target
-	Unverified code.Set                // positions whose destined node must be compared with its peers
+	Unverified code.Set                // positions whose holder must be compared with its peers
 	Emptied    code.Set                // positions whose holder answers, but has lost most of the slot
 	Retry      bool                    // it is time for another attempt at the stripes in its gaps
 
@@ -196,7 +196,7 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 			job.Unusable = job.Unusable.With(p)
 		case holder.State == health.Absent:
 			job.Unusable, job.Absent = job.Unusable.With(p), job.Absent.With(p)
-		case stays && v.Unverified.Has(p):
+		case v.Unverified.Has(p):
 			unverified = unverified.With(p)
 		}
 		lost := holder.State == health.Dead || holder.State.Present() && (v.Emptied.Has(p) || unverified.Has(p))

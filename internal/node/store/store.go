@@ -254,6 +254,14 @@ func (s *Store) Probe(read bool) {
 // Slots returns the slots that hold anything, in order. It does not touch the disk.
 func (s *Store) Slots() []SlotUsage { return s.index.Load().tally.slotUsage() }
 
+// Slot is one of those, or has no fragments.
+func (s *Store) Slot(slot volume.Slot) SlotUsage {
+	t := &s.index.Load().tally
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.slots[slot]
+}
+
 // Damaged returns the volumes in which the store has dropped fragments by itself since the last call.
 // Where rot left no trace of whose fragment it was, that is all of them.
 func (s *Store) Damaged() []volume.ID {

@@ -1,8 +1,12 @@
 // Package listing seals and lists a site's slots of one volume, a page at a time, and compares the
 // result between sites.
 //
-// Lists do not cross a link. The asker hashes its entries into buckets and sends a digest of each,
-// and the other site answers with its entries in the buckets that differ.
+// Slots are listed only where they differ. Each node seals first, so that no write can complete any more, and
+// then gives its slot's summary: the count, the bytes and a running digest of the ids. If those agree in all
+// sites, that is the end of it. Otherwise two nodes list for all that share their summary.
+//
+// Lists do not cross a link. The asker sends the summaries of the slots that it has listed, and a digest of each
+// bucket of its entries. Only a site that has some other slot lists, and it answers with the buckets that differ.
 //
 // Whatever a faulty node or site answers, a page ascends, has each stripe once, and ends after it begins.
 package listing
@@ -10,11 +14,8 @@ package listing
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -27,7 +28,6 @@ import (
 const (
 	listLimit  = 15 * time.Second
 	stragglers = 40 * time.Millisecond // how long the last few nodes get, unless they are needed
-	bucketSize = 32
 )
 
 // End comes after every stripe's id.
@@ -68,16 +68,28 @@ type Page struct {
 	Stripes []Stripe
 
 	after    stripe.ID
-	outvoted []Stripe // listed with another length than most give
+	known    []protocol.Summary // of slots whose stripes are all on the page, as far as it reaches
+	outvoted []Stripe           // listed with another length than most give
 }
 
-// Take seals and lists.
+// reply is one node's answer.
+type reply struct {
+	protocol.Holder
+	*protocol.Listing
+}
+
+// Take seals and lists every holder.
 func (list List) Take(ctx context.Context, q Query) Page {
-	type answer struct {
-		position code.Position
-		listing  *protocol.Listing
+	lists := make(map[code.Position][]stripe.Entry)
+	for _, r := range list.ask(ctx, q, false) {
+		lists[r.Position] = r.Entries
 	}
-	answers := make(chan answer, len(q.Holders))
+	return union(lists, q)
+}
+
+// ask gives the replies of the holders that answer in time, in the order in which they came.
+func (list List) ask(ctx context.Context, q Query, onlySummary bool) (replies []reply) {
+	answers := make(chan reply, len(q.Holders))
 	var pending code.Set
 	for _, h := range q.Holders {
 		pending = pending.With(h.Position)
@@ -86,29 +98,29 @@ func (list List) Take(ctx context.Context, q Query) Page {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), listLimit)
 			defer cancel()
 			slot := volume.Slot{Volume: q.Volume, Position: uint8(h.Position)}
-			listing, _ := list(ctx, h.Node, &protocol.ListRequest{Slot: slot, Epoch: q.Epoch, After: q.After, Limit: q.Limit})
-			answers <- answer{h.Position, listing}
+			listing, _ := list(ctx, h.Node, &protocol.ListRequest{Slot: slot, Epoch: q.Epoch, After: q.After, Limit: q.Limit, OnlySummary: onlySummary})
+			answers <- reply{h, listing}
 		}()
 	}
-	lists := make(map[code.Position][]stripe.Entry)
 	var enough <-chan time.Time
 	for !pending.Empty() {
 		select {
-		case a := <-answers:
-			pending = pending.Without(a.position)
-			if a.listing != nil {
-				lists[a.position] = ascending(a.listing.Entries, q.After)
+		case r := <-answers:
+			pending = pending.Without(r.Position)
+			if r.Listing != nil {
+				r.Entries = ascending(r.Entries, q.After)
+				replies = append(replies, r)
 			}
 			if enough == nil && 4*pending.Len() <= len(q.Holders) && pending.Intersect(q.Needed).Empty() {
 				enough = time.After(stragglers)
 			}
 		case <-enough:
-			return union(lists, q)
+			return replies
 		case <-ctx.Done():
-			return union(lists, q)
+			return replies
 		}
 	}
-	return union(lists, q)
+	return replies
 }
 
 func union(lists map[code.Position][]stripe.Entry, q Query) Page {
@@ -140,73 +152,4 @@ func (p *Page) trim(through stripe.ID) {
 	}
 	outside := func(s Stripe) bool { return s.ID.Compare(p.after) <= 0 || s.ID.Compare(p.Through) > 0 }
 	p.Stripes, p.outvoted = elect(slices.DeleteFunc(append(p.Stripes, p.outvoted...), outside))
-}
-
-func (p *Page) digests(buckets int) []uint64 {
-	sums := make([]uint64, buckets)
-	for _, s := range p.Stripes {
-		sums[bucket(s.ID, buckets)] += xxh3.HashSeed(s.ID[:], uint64(s.Length))
-	}
-	return sums
-}
-
-func bucket(id stripe.ID, buckets int) int { return int(xxh3.HashSeed(id[:], 1) % uint64(buckets)) }
-
-// Question asks another site what it has that this page does not.
-func (p *Page) Question(q Query, v *volume.Volume, site topology.SiteID, thorough bool) *protocol.SurveyRequest {
-	first := v.Index(site) * v.Width()
-	return &protocol.SurveyRequest{
-		Volume: q.Volume, Epoch: q.Epoch, First: code.Position(first), Nodes: v.Nodes[first : first+v.Width()],
-		After: abridge(q.After, stripe.ID{}), Through: abridge(p.Through, End),
-		Digests: p.digests(1 + len(p.Stripes)/bucketSize), Thorough: thorough,
-	}
-}
-
-// Answer surveys this site for another, leaving out the nodes that are known to be down.
-func (list List) Answer(
-	ctx context.Context, r *protocol.SurveyRequest, down []topology.NodeID,
-) (*protocol.SurveyAnswer, error) {
-	if len(r.Digests) == 0 || r.First < 0 || r.First > code.MaxFragments || int(r.First)+len(r.Nodes) > code.MaxFragments {
-		return nil, errors.New("a survey is out of bounds")
-	}
-	q := Query{Volume: r.Volume, Epoch: r.Epoch, After: expand(r.After, stripe.ID{})}
-	for i, n := range r.Nodes {
-		if p := r.First + code.Position(i); !slices.Contains(down, n) {
-			q.Holders = append(q.Holders, protocol.Holder{Position: p, Node: n})
-			if r.Thorough {
-				q.Needed = q.Needed.With(p)
-			}
-		}
-	}
-	page := list.Take(ctx, q)
-	page.trim(expand(r.Through, End))
-	answer := &protocol.SurveyAnswer{Reached: page.Reached, Through: abridge(page.Through, End)}
-	ours := page.digests(len(r.Digests))
-	for _, s := range page.Stripes {
-		if b := bucket(s.ID, len(ours)); ours[b] != r.Digests[b] {
-			answer.Entries = append(answer.Entries, s.Entry)
-		}
-	}
-	return answer, nil
-}
-
-// Merge adds another site's answer, whose stripes nobody here has unless they are listed already.
-func (p *Page) Merge(a *protocol.SurveyAnswer) {
-	for _, e := range a.Entries {
-		p.Stripes = append(p.Stripes, Stripe{Entry: e, votes: 1})
-	}
-	p.Reached = p.Reached.Union(a.Reached)
-	p.trim(expand(a.Through, End))
-}
-
-func abridge(id, usual stripe.ID) []byte {
-	if id == usual {
-		return nil
-	}
-	return id[:]
-}
-
-func expand(b []byte, usual stripe.ID) stripe.ID {
-	copy(usual[:], b)
-	return usual
 }

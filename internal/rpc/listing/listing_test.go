@@ -3,8 +3,11 @@ package listing
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
@@ -24,33 +27,105 @@ func entries(n int) (all []stripe.Entry) {
 	return all
 }
 
-// union pages through site 0 and compares with site 1. It gives the entries, and how many crossed.
-func unionOf(t *testing.T, disks map[topology.NodeID][]stripe.Entry) (all []Stripe, crossed int) {
-	list := List(func(_ context.Context, n topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
-		disk, ok := disks[n]
-		if !ok || q.Epoch != 9 {
-			return nil, errors.New("down")
-		}
-		disk = slices.DeleteFunc(slices.Clone(disk), func(e stripe.Entry) bool { return e.ID.Compare(q.After) <= 0 })
-		return &protocol.Listing{Entries: disk[:min(len(disk), protocol.ListPage)]}, nil
-	})
-	q := Query{Epoch: 9, Needed: code.SetOf(0, 1, 2)}
-	for p := range code.Position(3) {
-		q.Holders = append(q.Holders, protocol.Holder{Position: p, Node: twoSites.Nodes[p]})
+// sites are nodes with their lists. They count the entries that nodes have listed, and those that have crossed.
+type sites struct {
+	disks           map[topology.NodeID][]stripe.Entry
+	beforeListing   func(topology.NodeID) // called between a node's summary and its list
+	mu              sync.Mutex
+	listed, crossed int
+}
+
+func (s *sites) list(_ context.Context, n topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.beforeListing != nil && !q.OnlySummary {
+		s.beforeListing(n)
 	}
-	for q.After != End {
-		page := list.Take(t.Context(), q)
-		answer, err := list.Answer(t.Context(), page.Question(q, twoSites, 1, true), nil)
-		if err != nil {
-			t.Fatal(err)
+	disk, ok := s.disks[n]
+	if !ok || q.Epoch != 9 {
+		return nil, errors.New("down")
+	}
+	l := &protocol.Listing{Summary: &protocol.Summary{Stripes: int64(len(disk))}}
+	for _, e := range disk {
+		l.Summary.Digest += e.ID.Hash()
+		if !q.OnlySummary && e.ID.Compare(q.After) > 0 && len(l.Entries) < protocol.ListPage {
+			l.Entries = append(l.Entries, e)
 		}
-		page.Merge(answer)
-		if page.Reached.Len() != len(disks) {
+	}
+	s.listed += len(l.Entries)
+	return l, nil
+}
+
+// union pages through site 0 and compares with site 1.
+func (s *sites) union(t *testing.T, v *volume.Volume, needed code.Set, thorough bool) (all []Stripe) {
+	c := Comparison{Query: Query{Epoch: 9, Needed: needed}, Of: v, Sites: []topology.SiteID{1}, Thorough: thorough}
+	for p := range v.Positions(0).All() {
+		c.Holders = append(c.Holders, protocol.Holder{Position: p, Node: v.Nodes[p]})
+	}
+	c.Ask = func(ctx context.Context, _ topology.SiteID, q *protocol.SurveyRequest) *protocol.SurveyAnswer {
+		answer, err := List(s.list).Answer(ctx, q, nil)
+		if err != nil {
+			t.Error(err)
+			return nil
+		}
+		s.crossed += len(answer.Entries)
+		return answer
+	}
+	for c.After != End {
+		page := List(s.list).Compare(t.Context(), c)
+		if page.Reached.Len() != len(s.disks) {
 			t.Fatalf("reached %v", page.Reached)
 		}
-		all, crossed, q.After = append(all, page.Stripes...), crossed+len(answer.Entries), page.Through
+		all, c.After = append(all, page.Stripes...), page.Through
 	}
-	return all, crossed
+	return all
+}
+
+func unionOf(t *testing.T, disks map[topology.NodeID][]stripe.Entry) (all []Stripe, crossed int) {
+	s := &sites{disks: disks}
+	return s.union(t, twoSites, code.SetOf(0, 1, 2), true), s.crossed
+}
+
+func TestSlotsAreListedOnlyWhereTheyDiffer(t *testing.T) {
+	all := entries(100)
+	v := &volume.Volume{Sites: []topology.SiteID{0, 1}}
+	for id := range topology.NodeID(24) {
+		v.Nodes = append(v.Nodes, id)
+	}
+	type disks = map[topology.NodeID][]stripe.Entry
+	for name, c := range map[string]struct {
+		odd            disks // the others have all
+		rollBack       bool  // the nodes that are asked first lose a stripe once they have given their summaries
+		lacked, listed int   // by position 0, and by all nodes together
+	}{
+		"a clean restart":            {},
+		"a new target":               {odd: disks{0: nil}, lacked: 100, listed: 200},
+		"a torn write":               {odd: disks{0: all[1:]}, lacked: 1, listed: 299},
+		"an empty slot far away":     {odd: disks{20: nil}},
+		"only a far node has it all": {odd: disks{20: entries(101)}, lacked: 101, listed: 601},
+		"slots that change":          {odd: disks{0: nil}, rollBack: true, lacked: 100, listed: 1098},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { // so that no node is late
+				s := &sites{disks: disks{}}
+				for _, id := range v.Nodes {
+					s.disks[id] = all
+				}
+				maps.Copy(s.disks, c.odd)
+				if changed := 0; c.rollBack {
+					s.beforeListing = func(n topology.NodeID) {
+						if changed++; changed <= 2 {
+							s.disks[n] = all[1:]
+						}
+					}
+				}
+				lacked := slices.DeleteFunc(s.union(t, v, code.SetOf(0), false), func(s Stripe) bool { return s.Has.Has(0) })
+				if len(lacked) != c.lacked || s.listed > c.listed {
+					t.Errorf("position 0 is found to lack %d by listing %d entries, want %d and %d", len(lacked), s.listed, c.lacked, c.listed)
+				}
+			})
+		})
+	}
 }
 
 func TestTheUnionHasEveryStripeOnceAndOnlyDifferencesCross(t *testing.T) {

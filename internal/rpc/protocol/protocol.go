@@ -128,11 +128,12 @@ type InstallRequest struct {
 
 // ListRequest seals a slot's volume, unless the epoch is zero, and then lists the slot.
 type ListRequest struct {
-	_     struct{} `cbor:",toarray"`
-	Slot  volume.Slot
-	Epoch volume.Epoch
-	After stripe.ID
-	Limit int // see PageOf
+	_           struct{} `cbor:",toarray"`
+	Slot        volume.Slot
+	Epoch       volume.Epoch
+	After       stripe.ID
+	Limit       int // see PageOf
+	OnlySummary bool
 }
 
 // ListPage is the length of a listing that does not reach the slot's end.
@@ -150,6 +151,14 @@ func PageOf(limit int) int {
 type Listing struct {
 	_       struct{} `cbor:",toarray"`
 	Entries []stripe.Entry
+	Summary *Summary // of the whole slot, taken after the entries
+}
+
+// Summary is equal for slots that hold the same stripes.
+type Summary struct {
+	_              struct{} `cbor:",toarray"`
+	Stripes, Bytes int64
+	Digest         uint64 // as in SlotUsage
 }
 
 // ManifestRequest asks what a stored fragment is, when no map says so.
@@ -174,7 +183,8 @@ type SurveyRequest struct {
 	First          code.Position
 	Nodes          []topology.NodeID // from position First on
 	After, Through []byte            // stripe ids; empty for the two ends
-	Digests        []uint64          // of the asker's list, by bucket
+	Known          []Summary         // of slots that the asker has listed
+	Digests        []uint64          // of its list, by bucket; without them it asks only whether any slot differs
 	Thorough       bool              // wait for slow nodes too
 }
 
@@ -182,6 +192,7 @@ type SurveyRequest struct {
 type SurveyAnswer struct {
 	_       struct{} `cbor:",toarray"`
 	Reached code.Set
+	Differs bool   // some slot is neither known nor empty
 	Through []byte // earlier than asked, if the lists were too long
 	Entries []stripe.Entry
 }

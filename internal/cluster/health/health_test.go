@@ -1,0 +1,91 @@
+package health
+
+import (
+	"testing"
+	"time"
+)
+
+const (
+	deadAfter = time.Minute
+	pollEvery = 500 * time.Millisecond
+)
+
+var well, silent = Observation{Answered: true, Took: time.Millisecond}, Observation{}
+
+// watch polls a peer for a while, beside two that are well. It gives when the peer was first dead, or zero.
+func watch(p *Peer, length time.Duration, poll func(time.Duration) Observation) (died time.Duration) {
+	group := []*Peer{p, New(Standing{}), New(Standing{})}
+	for t := time.Duration(0); t < length; t += pollEvery {
+		now := time.Unix(1, 0).Add(t)
+		p.Observe(now, poll(t), deadAfter)
+		group[1].Observe(now, well, deadAfter)
+		group[2].Observe(now, well, deadAfter)
+		if Judge(now, group, deadAfter); p.State() == Dead && died == 0 {
+			died = t
+		}
+	}
+	return died
+}
+
+// cycle is well for the first part of each period.
+func cycle(up, period time.Duration, otherwise Observation) func(time.Duration) Observation {
+	return func(t time.Duration) Observation {
+		if t%period < up {
+			return well
+		}
+		return otherwise
+	}
+}
+
+func TestWhatKillsAPeer(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct {
+		poll func(time.Duration) Observation
+		died time.Duration
+		end  State
+	}{
+		"silence":                          {cycle(s, time.Hour, silent), 61 * s, Dead},
+		"a hung disk":                      {cycle(s, time.Hour, Observation{Answered: true, Stalled: AnswerLimit}), 61 * s, Dead},
+		"an index that is being rebuilt":   {cycle(s, time.Hour, Observation{Answered: true, Recovering: true}), 61 * s, Dead},
+		"never starting":                   {cycle(0, time.Hour, silent), 70 * s, Dead},
+		"a crash loop":                     {cycle(s, 12*s, silent), 82 * s, Dead},
+		"not long pauses, half the time":   {cycle(50*s, 100*s, silent), 0, Absent},
+		"not a disk that is slow at times": {cycle(s, time.Hour, Observation{Answered: true, Stalled: s}), 0, Up},
+		"not late answers":                 {cycle(s, time.Hour, Observation{Answered: true, Took: 2 * s}), 0, Slow},
+	} {
+		p := New(Standing{})
+		if died := watch(p, 10*deadAfter, c.poll); died != c.died || p.State() != c.end {
+			t.Errorf("%s: dead after %v and %v in the end, want %v and %v", name, died, p.State(), c.died, c.end)
+		}
+	}
+}
+
+func TestAPeerInACrashLoopStaysDeadUntilItHasProvedItself(t *testing.T) {
+	p, loop := New(Standing{}), cycle(time.Second, 12*time.Second, silent)
+	watch(p, 5*deadAfter+deadAfter/2, func(at time.Duration) Observation {
+		if at > 2*deadAfter && at <= 5*deadAfter && p.State() != Dead {
+			t.Fatalf("it is %v at %v", p.State(), at)
+		}
+		if at >= 5*deadAfter {
+			return well
+		}
+		return loop(at)
+	})
+	if p.State() != Up || !p.Flapping() {
+		t.Errorf("once it runs steadily it is %v, and flapping is %t", p.State(), p.Flapping())
+	}
+}
+
+func TestAPauseOfTheObserverCountsForNothing(t *testing.T) {
+	p, now := New(Standing{}), time.Unix(1, 0)
+	p.Observe(now, well, deadAfter)
+	p.Observe(now, silent, deadAfter)
+	now = now.Add(time.Hour)
+	Judge(now, []*Peer{p}, deadAfter)
+	if p.State() == Dead {
+		t.Fatal("one missed poll killed it")
+	}
+	if p.Observe(now, well, deadAfter); p.Absence(now) != 0 {
+		t.Errorf("it has %v on its account", p.Absence(now))
+	}
+}

@@ -1,0 +1,251 @@
+package core_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/core"
+)
+
+const (
+	pollEvery   = 500 * time.Millisecond
+	stripeBytes = 1 << 20
+)
+
+// model is the least of a cluster that can answer site a's core. Calls take no time unless they are held.
+// Node i of site s is called "s" + i, and stripes are numbered from 1 in each volume.
+type model struct {
+	core.MapChanged
+	core    *core.Core
+	tuning  core.Tuning
+	now     time.Duration
+	stripes byte // in each volume
+	page    int
+
+	nodes       map[topology.NodeID]*modelNode // of site a
+	views       map[topology.SiteID]placement.View
+	gatewayHung bool
+	dead        map[byte]bool // in the catalog
+	unreadable  map[byte]bool // at all of a volume's holders
+	postponing  bool
+
+	held    map[string]bool // kinds of command
+	pending []core.Command
+	quiet   []string // kinds that the transcript leaves out
+	out     strings.Builder
+}
+
+type modelNode struct {
+	health.Observation
+	boot   health.Boot
+	slots  map[volume.Slot]map[byte]bool
+	damage map[volume.ID]uint64
+}
+
+func id(n byte) stripe.ID { return stripe.ID{n} }
+
+// newModel puts volume v on each site's nodes from the v-th on.
+func newModel(shape code.Shape, nodes, volumes, stripes int) *model {
+	c := &topology.Cluster{Profile: shape.Profile, PerSite: shape.PerSite, Timing: topology.Timing{DeadAfter: 10 * time.Second}}
+	m := &model{
+		MapChanged: core.MapChanged{
+			Cluster: c, Volumes: map[volume.ID]*volume.Volume{},
+			Standings: map[topology.NodeID]health.Standing{}, Draining: map[topology.NodeID]bool{},
+		},
+		tuning: core.Defaults(), stripes: byte(stripes), page: stripes,
+		nodes: map[topology.NodeID]*modelNode{}, views: map[topology.SiteID]placement.View{},
+		dead: map[byte]bool{}, unreadable: map[byte]bool{}, held: map[string]bool{},
+	}
+	for s := range topology.SiteID(shape.Sites) {
+		site := &topology.Site{ID: s, Name: string(rune('a' + s)), Gateways: []*topology.Process{{Name: fmt.Sprint("gateway", s)}}}
+		for i := range nodes {
+			name := fmt.Sprint(site.Name, i+1)
+			site.Nodes = append(site.Nodes, &topology.Process{Name: name, Role: topology.Node, Site: s, ID: topology.NodeIDOf(name), Capacity: 1 << 40})
+		}
+		links := slices.Repeat([]topology.Link{{PricePerGB: 0.02}}, shape.Sites)
+		links[s].PricePerGB = 0
+		c.Sites, c.Links, m.views[s] = append(c.Sites, site), append(c.Links, links), placement.View{}
+	}
+	for _, p := range c.Index().Sites[0].Nodes {
+		m.nodes[p.ID] = &modelNode{Observation: health.Observation{Answered: true}, boot: 1, slots: map[volume.Slot]map[byte]bool{}}
+		m.Standings[p.ID] = health.Standing{Boot: 1}
+	}
+	for n := range volumes {
+		v := &volume.Volume{ID: volume.ID(n + 1), Epoch: 1, Shape: shape}
+		for _, site := range c.Sites {
+			v.Sites = append(v.Sites, site.ID)
+			for i := range shape.Width() {
+				v.Nodes = append(v.Nodes, site.Nodes[(n+i)%nodes].ID)
+			}
+		}
+		for p := range v.Positions(0).All() {
+			for s := range m.stripes {
+				m.install(v.Nodes[p], v.Slot(p), s+1)
+			}
+		}
+		m.Volumes[v.ID] = v
+	}
+	return m
+}
+
+func (m *model) install(node topology.NodeID, slot volume.Slot, s byte) {
+	slots := m.nodes[node].slots
+	if slots[slot] == nil {
+		slots[slot] = map[byte]bool{}
+	}
+	slots[slot][s] = true
+}
+
+func (m *model) elect() {
+	m.core, m.pending = core.New(0, m.tuning), nil
+	m.publish()
+}
+
+func (m *model) publish() {
+	e := m.MapChanged
+	e.Volumes, e.Standings, e.Draining = maps.Clone(e.Volumes), maps.Clone(e.Standings), maps.Clone(e.Draining)
+	m.step(e)
+}
+
+func (m *model) step(e core.Event) {
+	for _, command := range m.core.Step(time.Unix(0, 0).Add(m.now), e) {
+		if line := m.describe(command); line != "" && !slices.Contains(m.quiet, kind(command)) {
+			fmt.Fprintf(&m.out, "%5.1fs  %s\n", m.now.Seconds(), line)
+		}
+		switch q := command.(type) {
+		case core.Log:
+		case core.Cancel:
+			m.pending = slices.DeleteFunc(m.pending, func(p core.Command) bool { return callOf(p) == q.Call })
+		default:
+			m.pending = append(m.pending, command)
+		}
+	}
+}
+
+// run polls and ticks for a while, and answers every call that is not held.
+func (m *model) run(length time.Duration) {
+	for end := m.now + length; ; m.now += pollEvery {
+		m.poll()
+		for m.step(core.Tick{}); m.answerOne() || m.core.Stale(); {
+			if m.core.Stale() {
+				m.step(core.Tick{})
+			}
+		}
+		if m.now >= end {
+			return
+		}
+	}
+}
+
+func (m *model) poll() {
+	for _, p := range m.Cluster.Sites[0].Nodes {
+		n, mended := m.nodes[p.ID], m.core.Mended(p.ID)
+		maps.DeleteFunc(n.damage, func(v volume.ID, count uint64) bool { return mended[v] == count })
+		e := core.NodePolled{Node: p.ID, Observation: n.Observation, Boot: n.boot, Room: 1 << 39, Damage: maps.Clone(n.damage)}
+		for slot, stripes := range n.slots {
+			e.Slots = append(e.Slots, core.Usage{Slot: slot, Stripes: int64(len(stripes)), Bytes: int64(len(stripes)) * stripeBytes})
+		}
+		m.step(e)
+	}
+	e := core.GatewayPolled{Gateway: "gateway0", Observation: health.Observation{Answered: true}, Views: maps.Clone(m.views)}
+	if m.gatewayHung {
+		e = core.GatewayPolled{Gateway: "gateway0", TimedOut: true}
+	}
+	m.step(e)
+}
+
+func (m *model) answerOne() bool {
+	i := slices.IndexFunc(m.pending, func(c core.Command) bool { return !m.held[kind(c)] })
+	if i >= 0 {
+		m.answer(i, nil)
+	}
+	return i >= 0
+}
+
+// answer ends a pending call. It takes effect even if err is given, as when the answer is lost.
+func (m *model) answer(i int, err error) {
+	command := m.pending[i]
+	m.pending = slices.Delete(m.pending, i, i+1)
+	switch q := command.(type) {
+	case core.Seal:
+		m.Volumes[q.Volume] = m.Volumes[q.Volume].Seal(0, q.Moves)
+		m.publish()
+		m.step(core.Done{Call: q.Call, Err: err})
+	case core.Swap:
+		next, voided := m.Volumes[q.Volume].Swap(0, q.Listed, q.Findings)
+		if voided == nil {
+			m.Volumes[q.Volume] = next
+			m.publish()
+		}
+		m.step(core.Done{Call: q.Call, Err: errors.Join(err, voided)})
+	case core.Record:
+		maps.Copy(m.Standings, q.Standings)
+		m.publish()
+		m.step(core.Done{Call: q.Call, Err: err})
+	case core.List:
+		m.step(m.list(q))
+	case core.Sift:
+		m.step(core.Settled{Call: q.Call, Err: err, Dead: m.deadStripes()})
+	case core.Settle:
+		m.step(core.Settled{Call: q.Call, Err: err, Dead: m.deadStripes()})
+	case core.Rebuild:
+		e := m.rebuild(q)
+		e.Err = err
+		m.step(e)
+	}
+}
+
+func (m *model) deadStripes() (dead []stripe.ID) {
+	for s := range m.dead {
+		dead = append(dead, id(s))
+	}
+	return dead
+}
+
+func (m *model) list(q core.List) core.Listed {
+	last := min(int(q.After[0])+m.page, int(m.stripes))
+	e := core.Listed{Call: q.Call, Through: id(byte(last)), Last: last == int(m.stripes)}
+	for _, site := range q.Sites {
+		e.Reached = e.Reached.Union(q.Volume.Positions(site))
+	}
+	for s := int(q.After[0]) + 1; s <= last; s++ {
+		line := core.Stripe{Entry: stripe.Entry{ID: id(byte(s)), Length: stripeBytes}}
+		for _, h := range q.Holders {
+			if n := m.nodes[h.Node]; n.Answered {
+				if e.Reached = e.Reached.With(h.Position); n.slots[q.Volume.Slot(h.Position)][byte(s)] {
+					line.Has = line.Has.With(h.Position)
+				}
+			}
+		}
+		e.Stripes = append(e.Stripes, line)
+	}
+	return e
+}
+
+func (m *model) rebuild(q core.Rebuild) core.Rebuilt {
+	e, first := core.Rebuilt{Call: q.Call}, q.Wanted[0].Position
+	for _, s := range q.Stripes {
+		copied := !q.Unusable.Has(first) && m.nodes[q.Volume.Nodes[first]].slots[q.Volume.Slot(first)][s.ID[0]]
+		switch {
+		case m.postponing && !q.Urgent:
+			e.Postponed = append(e.Postponed, s.ID)
+		case m.unreadable[s.ID[0]] && !copied:
+			e.Failed, e.Lacks = append(e.Failed, s.ID), append(e.Lacks, q.Volume.Everywhere())
+		default:
+			for _, h := range q.Wanted {
+				m.install(h.Node, q.Volume.Slot(h.Position), s.ID[0])
+			}
+		}
+	}
+	return e
+}

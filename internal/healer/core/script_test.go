@@ -1,0 +1,217 @@
+package core_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/core"
+)
+
+// TestScripts runs the stories in testdata. `go test -rewrite` records their output anew; read the difference.
+//
+//	cluster [profile=mbr] [per-site=3] [nodes=5] [volumes=1] [stripes=4] [page=all] [batch=all] [quiet=(kinds)]
+//	run DURATION    does what the lines below it say (see model.do), and then lets time pass
+//	queue           shows the jobs
+//
+// Stripes have 1 MiB in each position, nodes are dead after 10 s, and polls come every half second.
+func TestScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		var m *model
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			switch d.Cmd {
+			case "cluster":
+				m = cluster(t, d)
+			case "run":
+				for line := range strings.Lines(d.Input) {
+					words := strings.Fields(line)
+					m.do(t, words[0], words[1:])
+				}
+				length, err := time.ParseDuration(d.CmdArgs[0].Key)
+				if err != nil {
+					t.Fatal(err)
+				}
+				m.run(length)
+			case "queue":
+				for _, j := range m.core.Queue() {
+					fmt.Fprintf(&m.out, "v%d: margin %d, %v (%s)\n", j.Volume, j.Margin, j.State, j.Job.State)
+				}
+			default:
+				t.Fatalf("there is no command %q", d.Cmd)
+			}
+			defer m.out.Reset()
+			return m.out.String()
+		})
+	})
+}
+
+func cluster(t *testing.T, d *datadriven.TestData) *model {
+	shape, nodes, volumes, stripes, batch := code.Shape{Profile: "mbr", Sites: 4, PerSite: 3}, 5, 1, 4, 0
+	d.MaybeScanArgs(t, "profile", &shape.Profile)
+	for name, into := range map[string]*int{"per-site": &shape.PerSite, "nodes": &nodes, "volumes": &volumes, "stripes": &stripes, "batch": &batch} {
+		d.MaybeScanArgs(t, name, into)
+	}
+	m := newModel(shape, nodes, volumes, stripes)
+	if batch > 0 {
+		m.tuning.BatchStripes, m.tuning.JobBatches = batch, 3
+	}
+	d.MaybeScanArgs(t, "page", &m.page)
+	d.MaybeScanArgs(t, "quiet", &m.quiet)
+	m.elect()
+	m.run(0)
+	return m
+}
+
+// do is one line of a story.
+func (m *model) do(t *testing.T, verb string, args []string) {
+	number := func(i int) int {
+		n, err := strconv.Atoi(args[i])
+		if err != nil {
+			t.Fatal(err)
+		}
+		return n
+	}
+	each := func(f func(*modelNode)) {
+		for _, name := range args {
+			f(m.nodes[topology.NodeIDOf(name)])
+		}
+	}
+	switch verb {
+	case "kill":
+		each(func(n *modelNode) { n.Answered = false })
+	case "start":
+		each(func(n *modelNode) { n.Observation, n.boot = health.Observation{Answered: true}, n.boot+1 })
+	case "hang":
+		each(func(n *modelNode) { n.Stalled = time.Minute })
+	case "erase":
+		each(func(n *modelNode) { clear(n.slots) })
+	case "lose", "rot": // NODE STRIPE, of volume 1; a node knows of rot
+		n := m.nodes[topology.NodeIDOf(args[0])]
+		for slot, stripes := range n.slots {
+			if slot.Volume == 1 {
+				delete(stripes, byte(number(1)))
+			}
+		}
+		if verb == "rot" {
+			n.damage = map[volume.ID]uint64{1: uint64(number(1))}
+		}
+	case "delete":
+		m.dead[byte(number(0))] = true
+	case "unreadable":
+		m.unreadable[byte(number(0))] = true
+	case "postpone": // every batch that is not urgent
+		m.postponing = true
+	case "far-absent": // in site b; with no names, none is
+		var view placement.View
+		for _, name := range args {
+			view.Down = append(view.Down, topology.NodeIDOf(name))
+		}
+		m.views[1] = view
+	case "far-dead":
+		for _, name := range args {
+			m.Standings[topology.NodeIDOf(name)] = health.Standing{Dead: true}
+		}
+		m.publish()
+	case "cut":
+		delete(m.views, m.Cluster.Site(args[0]).ID)
+	case "gateway":
+		m.gatewayHung = args[0] == "hangs"
+	case "budget": // bytes a second
+		m.LinkBudget = int64(number(0))
+		m.publish()
+	case "elect":
+		m.elect()
+	case "hold", "release": // a kind of command
+		m.held[args[0]] = verb == "hold"
+	case "answer": // so many of the calls that are held
+		for range number(0) {
+			m.answer(0, nil)
+		}
+	case "lose-answer":
+		m.answer(0, errors.New("no answer"))
+	default:
+		t.Fatalf("there is no verb %q", verb)
+	}
+}
+
+func kind(c core.Command) string { return strings.ToLower(reflect.TypeOf(c).Name()) }
+
+func callOf(c core.Command) core.Call {
+	return reflect.ValueOf(c).FieldByName("Call").Interface().(core.Call)
+}
+
+func (m *model) name(id topology.NodeID) string { return m.Cluster.Node(id).Name }
+
+func (m *model) names(v *volume.Volume, positions code.Set) (names []string) {
+	for p := range positions.All() {
+		names = append(names, m.name(v.Nodes[p]))
+	}
+	return names
+}
+
+// describe gives a command's line in the transcript.
+func (m *model) describe(command core.Command) (line string) {
+	add := func(condition bool, format string, args ...any) {
+		if condition {
+			line += fmt.Sprintf(format, args...)
+		}
+	}
+	switch q := command.(type) {
+	case core.Seal:
+		add(true, "seal v%d", q.Volume)
+		for _, move := range q.Moves {
+			add(true, ", %s moves to %s", m.name(m.Volumes[q.Volume].Nodes[move.Position]), m.name(move.To))
+		}
+	case core.List:
+		add(true, "list v%d", q.Volume.ID)
+		add(q.After[0] > 0, " after %d", q.After[0])
+		add(q.Thorough, ", thoroughly")
+	case core.Sift:
+		add(true, "sift %d stripes of v%d", len(q.Stripes), q.Volume.ID)
+	case core.Settle:
+		add(true, "settle %d stripes of v%d", len(q.Stripes), q.Volume)
+	case core.Rebuild:
+		first, last := q.Stripes[0].ID[0], q.Stripes[len(q.Stripes)-1].ID[0]
+		add(true, "rebuild v%d stripe %d", q.Volume.ID, first)
+		add(last != first, "-%d", last)
+		for _, h := range q.Wanted {
+			add(true, " for %s", m.name(h.Node))
+			add(!q.Unusable.Has(h.Position), " from %s", m.name(q.Volume.Nodes[h.Position]))
+		}
+		add(q.Unusable.Has(q.Wanted[0].Position), " without %s", strings.Join(m.names(q.Volume, q.Unusable), " "))
+		add(q.Urgent, ", urgent")
+	case core.Swap:
+		add(true, "swap v%d", q.Volume)
+	case core.Record: // but not each growth of an absence
+		for _, id := range slices.SortedFunc(maps.Keys(q.Standings), func(a, b topology.NodeID) int { return strings.Compare(m.name(a), m.name(b)) }) {
+			is, was := q.Standings[id], m.Standings[id]
+			add(is.Dead != was.Dead, " %s dead=%t", m.name(id), is.Dead)
+			add(is.Boot != was.Boot, " %s verified", m.name(id))
+		}
+		if line != "" {
+			line = "record" + line
+		}
+	case core.Cancel:
+		add(true, "cancel a call")
+	case core.Log:
+		add(true, "# %s:", q.Message)
+		for pair := range slices.Chunk(q.Args, 2) {
+			add(true, " %v=%q", pair[0], fmt.Sprint(pair[1]))
+		}
+		line = strings.TrimSuffix(line, ":")
+	}
+	return line
+}

@@ -1,0 +1,191 @@
+package listing
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+const bucketSize = 32
+
+// Comparison is one page of a volume in every site.
+type Comparison struct {
+	Query
+	Of    *volume.Volume
+	Sites []topology.SiteID // the others
+	// Ask has one of them call Answer, and gives nil if it cannot be reached.
+	Ask func(context.Context, topology.SiteID, *protocol.SurveyRequest) *protocol.SurveyAnswer
+	// Thorough has them wait for every node, and the page filled in even if all slots agree.
+	Thorough bool
+}
+
+// Compare seals the nodes of every site, and gives the union of their lists. If all the slots agree there
+// is nothing to repair, and the page is empty and reaches to the End.
+func (list List) Compare(ctx context.Context, c Comparison) Page {
+	slots := list.summarize(ctx, c.Query)
+	if !c.Thorough && len(slots) > 0 && !slices.ContainsFunc(slots, func(s reply) bool { return !s.matches(slots[0]) }) {
+		page := Page{Reached: positions(slots), Through: End, after: c.After, known: []protocol.Summary{*slots[0].Summary}}
+		if differ := page.consult(ctx, c, nil); !differ {
+			return page
+		}
+	}
+	page := list.takeDistinct(ctx, c.Query, slots)
+	page.consult(ctx, c, page.digests(1+len(page.Stripes)/bucketSize))
+	return page
+}
+
+// summarize seals the nodes, and gives their slots' summaries, the quickest first.
+func (list List) summarize(ctx context.Context, q Query) []reply { return list.ask(ctx, q, true) }
+
+func (r reply) matches(other reply) bool {
+	return r.Summary != nil && other.Summary != nil && *r.Summary == *other.Summary
+}
+
+func (r reply) empty() bool { return r.Summary != nil && r.Summary.Stripes == 0 }
+
+func positions(replies []reply) (s code.Set) {
+	for _, r := range replies {
+		s = s.With(r.Position)
+	}
+	return s
+}
+
+// takeDistinct is Take with two lists for all the slots that have one summary. Needed positions always speak
+// for themselves. So does everyone else, if those two differ or their slots have changed meanwhile.
+func (list List) takeDistinct(ctx context.Context, q Query, slots []reply) Page {
+	var asked, spared []reply
+	lists := make(map[code.Position][]stripe.Entry)
+	for _, s := range slots {
+		switch {
+		case s.empty():
+			lists[s.Position] = nil
+		case q.Needed.Has(s.Position) || len(alike(asked, s)) < 2:
+			asked = append(asked, s)
+		default:
+			spared = append(spared, s)
+		}
+	}
+	replies := list.ask(ctx, q.of(asked), false)
+	var unspoken []reply
+	for _, s := range spared {
+		if two := alike(replies, s); len(two) >= 2 && slices.Equal(two[0].Entries, two[1].Entries) {
+			lists[s.Position] = two[0].Entries
+		} else {
+			unspoken = append(unspoken, s)
+		}
+	}
+	var known []protocol.Summary
+	for _, r := range append(replies, list.ask(ctx, q.of(unspoken), false)...) {
+		lists[r.Position] = r.Entries
+		steady := slices.ContainsFunc(slots, func(s reply) bool { return s.Position == r.Position && s.matches(r) })
+		if steady && !slices.Contains(known, *r.Summary) {
+			known = append(known, *r.Summary)
+		}
+	}
+	page := union(lists, q)
+	page.known = known
+	return page
+}
+
+func alike(replies []reply, to reply) []reply {
+	return slices.DeleteFunc(slices.Clone(replies), func(r reply) bool { return !r.matches(to) })
+}
+
+// of is the query for some of its holders.
+func (q Query) of(replies []reply) Query {
+	q.Holders = nil
+	for _, r := range replies {
+		q.Holders = append(q.Holders, r.Holder)
+	}
+	return q
+}
+
+// consult adds what the other sites have and the page does not. Without digests it only learns whether there is any.
+func (p *Page) consult(ctx context.Context, c Comparison, digests []uint64) (differ bool) {
+	answers := make([]*protocol.SurveyAnswer, len(c.Sites))
+	var wg sync.WaitGroup
+	for i, site := range c.Sites {
+		first := c.Of.Index(site) * c.Of.Width()
+		question := &protocol.SurveyRequest{
+			Volume: c.Volume, Epoch: c.Epoch, First: code.Position(first), Nodes: c.Of.Nodes[first : first+c.Of.Width()],
+			After: abridge(c.After, stripe.ID{}), Through: abridge(p.Through, End), Known: p.known, Digests: digests, Thorough: c.Thorough,
+		}
+		wg.Go(func() { answers[i] = c.Ask(ctx, site, question) })
+	}
+	wg.Wait()
+	for _, a := range answers {
+		if a == nil {
+			continue
+		}
+		for _, e := range a.Entries { // which nobody here has, unless they are listed already
+			p.Stripes = append(p.Stripes, Stripe{Entry: e, votes: 1})
+		}
+		p.Reached, differ = p.Reached.Union(a.Reached), differ || a.Differs
+		p.trim(expand(a.Through, End))
+	}
+	return differ
+}
+
+// Answer does this site's part in another's comparison, leaving out the nodes that are known to be down.
+func (list List) Answer(ctx context.Context, r *protocol.SurveyRequest, down []topology.NodeID) (*protocol.SurveyAnswer, error) {
+	if r.First < 0 || r.First > code.MaxFragments || int(r.First)+len(r.Nodes) > code.MaxFragments {
+		return nil, errors.New("a comparison is out of bounds")
+	}
+	q := Query{Volume: r.Volume, Epoch: r.Epoch, After: expand(r.After, stripe.ID{})}
+	for i, n := range r.Nodes {
+		if p := r.First + code.Position(i); !slices.Contains(down, n) {
+			q.Holders = append(q.Holders, protocol.Holder{Position: p, Node: n})
+			if r.Thorough {
+				q.Needed = q.Needed.With(p)
+			}
+		}
+	}
+	slots := list.summarize(ctx, q)
+	differs := slices.ContainsFunc(slots, func(s reply) bool {
+		return s.Summary == nil || !s.empty() && !slices.Contains(r.Known, *s.Summary)
+	})
+	if !differs || len(r.Digests) == 0 {
+		return &protocol.SurveyAnswer{Reached: positions(slots), Differs: differs}, nil
+	}
+	page := list.takeDistinct(ctx, q, slots)
+	page.trim(expand(r.Through, End))
+	answer := &protocol.SurveyAnswer{Reached: page.Reached, Differs: true, Through: abridge(page.Through, End)}
+	ours := page.digests(len(r.Digests))
+	for _, s := range page.Stripes {
+		if b := bucket(s.ID, len(ours)); ours[b] != r.Digests[b] {
+			answer.Entries = append(answer.Entries, s.Entry)
+		}
+	}
+	return answer, nil
+}
+
+func (p *Page) digests(buckets int) []uint64 {
+	sums := make([]uint64, buckets)
+	for _, s := range p.Stripes {
+		sums[bucket(s.ID, buckets)] += xxh3.HashSeed(s.ID[:], uint64(s.Length))
+	}
+	return sums
+}
+
+func bucket(id stripe.ID, buckets int) int { return int(xxh3.HashSeed(id[:], 1) % uint64(buckets)) }
+
+func abridge(id, usual stripe.ID) []byte {
+	if id == usual {
+		return nil
+	}
+	return id[:]
+}
+
+func expand(b []byte, usual stripe.ID) stripe.ID {
+	copy(usual[:], b)
+	return usual
+}
