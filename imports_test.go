@@ -29,7 +29,7 @@ var layers = []struct {
 	{pure, "code/internal/gf code/internal/simplex"},
 	{pure, "code units cluster/report cluster/health rpc/buffer rpc/pace meta/guard deploy"},
 	{described, "cluster/topology"},
-	{pure, "cluster/lineage cluster/volume ops/monitor ops/forecast"},
+	{pure, "cluster/lineage cluster/volume gateway/memory ops/monitor ops/forecast"},
 	{pure, "cluster/stripe"},
 	{pure, "cluster/placement healer/schedule"},
 	{pure, "healer/core"},

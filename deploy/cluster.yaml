@@ -18,6 +18,7 @@ fragments_per_site: 10   # of each stripe; profile local adds two (default)
 repair_share: 0.5        # of each link's rate, until `regrow budget` says otherwise (default)
 # scrub_rate: 20MB       # what each node reads a second to find rot (default: the largest disk in 12 days)
 cache: 0                 # each gateway's part of its site's cache of other sites' data (default)
+gateway_memory: 16GiB    # the most that a gateway uses beside its cache, and only under load; 2GiB or more (default)
 
 timing:
   dead_after: 15m        # silence after which a node's fragments are rebuilt elsewhere (default)

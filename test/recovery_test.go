@@ -74,7 +74,7 @@ func writeOddObjects(t *testing.T, c *labtest.Cluster, when string) {
 		return c.Stored[len(c.Stored)-1]
 	}
 	c.Must(client.Put(ctx, object("empty", 0)))
-	c.Must(client.Put(ctx, object("three-stripes", 35e6)))
+	c.Must(client.Put(ctx, object("two-stripes", 68e6)))
 	u, err := client.StartUpload(ctx, object("multipart", 10<<20+99))
 	c.Must(err)
 	c.Must(errors.Join(u.SendParts(ctx, 5<<20), u.Complete(ctx)))

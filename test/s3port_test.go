@@ -85,7 +85,7 @@ func TestBadUploadsLeaveNothingBehind(t *testing.T) {
 	x := startTools(t)
 	x.Fill(3e6, labtest.Mixed)
 	key, before := x.Stored[0].Key, x.usedBytes()
-	data := noise(50 << 20) // several stripes are durable before the fault shows
+	data := noise(130 << 20) // several stripes are durable before the fault shows
 
 	torn := x.begin("PUT", key, int64(len(data))+1, time.Now())
 	x.send(torn, data)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/metrics"
@@ -54,6 +55,9 @@ func (f roleFlags) run(ctx context.Context, want topology.Role) error {
 		return err
 	}
 	p.Listen = lab.AlsoOnLocalhost(p.Self, p.Listen)
+	if c := p.Cluster(); want == topology.Gateway && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit((c.GatewayMemory + c.CacheBytes) / 10 * 9) // the runtime does not count the program itself
+	}
 	if want == topology.Node {
 		if p.FS, err = lab.Mount(p.Self, f.Dir); err != nil {
 			return err

@@ -14,9 +14,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/gateway/check"
 	"github.com/regrow-archive/regrow/internal/gateway/expiry"
+	"github.com/regrow-archive/regrow/internal/gateway/memory"
 	"github.com/regrow-archive/regrow/internal/gateway/object"
 	"github.com/regrow-archive/regrow/internal/gateway/recode"
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
@@ -76,6 +78,8 @@ func New(c Config) *Gateway {
 		Cluster: c.Cluster, Site: c.Self.Site, OnDuty: g.relay.First, HTTPS: c.S3.CertFile != "", Records: c.Map.Records(),
 	}
 	g.S3.Cluster, g.S3.Archive, g.S3.Live, g.S3.Ready = c.Cluster, g.archive, g.Live, g.Ready
+	m := memory.Of(c.Cluster()) // slow clients may hold half
+	g.S3.SlowUploads, g.S3.SlowDownloads = m.Uploads/2/object.ShortRun, max(m.LargeDownloads/2/(2*stripe.MaxRun), 1)
 	protocol.Blocks.Handle(g.server, g.archive.ServeBlocks)
 	protocol.Status.Handle(g.server, g.status)
 	return g

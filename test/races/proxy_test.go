@@ -34,6 +34,7 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener) {
 		c.t.Cleanup(x.clients[as.Role].Close)
 	}
 	pass(x, protocol.Write)
+	pass(x, protocol.ProbeNode)
 	pass(x, protocol.Install)
 	pass(x, protocol.Help)
 	pass(x, protocol.List)

@@ -11,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/gateway/object"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
@@ -89,7 +90,8 @@ func TestStreamsAroundTheLengthOfAStripeGiveExactBytes(t *testing.T) {
 	c := start(t, options{})
 	all := content(stripe.MaxRun + 1)
 	for _, w := range []struct{ size, stated int }{
-		{0, -1}, {1, -1}, {stripe.MaxRun, -1}, {stripe.MaxRun + 1, -1}, {stripe.MaxRun + 1, stripe.MaxRun + 1},
+		{0, -1}, {1, -1}, {object.ShortRun, -1}, {object.ShortRun + 1, -1}, {object.ShortRun + 1, object.ShortRun + 1},
+		{stripe.MaxRun + 1, stripe.MaxRun + 1},
 	} {
 		body := io.MultiReader(bytes.NewReader(all[:w.size/2]), iotest.DataErrReader(bytes.NewReader(all[w.size/2:w.size])))
 		extents, err := c.sites[siteA].archive.Write(c.ctx, 0, stripe.Label{}, body, int64(w.stated))

@@ -16,7 +16,7 @@ const (
 	// BlockStride is the distance from one block to the next.
 	BlockStride = BlockSize + sumSize
 	// MaxRun is the most bytes of an object that one run holds.
-	MaxRun = 16 << 20
+	MaxRun = 64 << 20
 
 	sumSize   = 4
 	labelHead = 1 + 4

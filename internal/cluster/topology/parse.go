@@ -67,7 +67,7 @@ type parser struct {
 
 func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "repair_share", "cache", "scrub_rate",
-		"timing", "links", "sites", "etcd", "workload")
+		"gateway_memory", "timing", "links", "sites", "etcd", "workload")
 	if version := v.need("version", "1"); version.text("") != strconv.Itoa(Version) {
 		if version.present() {
 			v.doc.problems = nil // another version has other settings
@@ -81,6 +81,10 @@ func (p *parser) file(v value) {
 	c.Profile = v.get("profile").text("local")
 	c.PerSite = v.get("fragments_per_site").integer(10, 1, 64)
 	c.CacheBytes = amount[units.Size](v.get("cache"), 0)
+	memory := v.get("gateway_memory")
+	if c.GatewayMemory = amount[units.Size](memory, DefaultGatewayMemory); c.GatewayMemory < leastGatewayMemory {
+		memory.errorf("gateway_memory is %s; use 2GiB or more, which is taken only as it is needed", memory.text(""))
+	}
 	share := v.get("repair_share")
 	if c.RepairShare = share.number(0.5); c.RepairShare == 0 || c.RepairShare > 1 {
 		share.errorf("repair_share is %v; use a fraction of a link above 0 and up to 1, such as 0.5", c.RepairShare)

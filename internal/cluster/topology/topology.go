@@ -51,9 +51,10 @@ type Cluster struct {
 
 	Workload Workload
 
-	RepairShare float64 // of each link, until an operator sets a budget
-	CacheBytes  int64   // each gateway's part of its site's cache of data from other sites
-	ScrubRate   int64   // bytes a second that each node reads to find rot
+	RepairShare   float64 // of each link, until an operator sets a budget
+	CacheBytes    int64   // each gateway's part of its site's cache of data from other sites
+	GatewayMemory int64   // what each gateway may use beside its cache, from its next start
+	ScrubRate     int64   // bytes a second that each node reads to find rot
 
 	Network Network // not in the file; nil is TCP
 
@@ -65,6 +66,12 @@ type Cluster struct {
 type Network interface {
 	Dial(ctx context.Context, from SiteID, addr string) (net.Conn, error)
 }
+
+// The default is what 16 gateways need for 5 GB/s of writes, when a stripe takes seconds to store.
+const (
+	DefaultGatewayMemory = 16 << 30
+	leastGatewayMemory   = 2 << 30
+)
 
 // Site is one data centre.
 type Site struct {

@@ -17,22 +17,12 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/gateway/memory"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/gather"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
-)
-
-// Memory that a client can hold for as long as it likes comes from generous budgets, so that slow
-// clients do not starve the others. Coded stripes are held only while nodes store them.
-const (
-	incomingMemory  = 2 << 30
-	outgoingMemory  = 2 << 30
-	readAheadMemory = 512 << 20
-	codedMemory     = 80 << 20
-	smallMemory     = 256 << 20 // for small writes, again for small reads, and again for those of other gateways
-	peerReadMemory  = 512 << 20 // for the large reads of other gateways
 )
 
 // Sites reaches the nodes and the other gateways. It is a relay.
@@ -65,10 +55,11 @@ type Config struct {
 // Archive writes and reads through one gateway.
 type Archive struct {
 	Config
-	gatherer                             *gather.Gatherer
-	cache                                *cache // nil if there is none
-	incoming, coded, outgoing, readAhead *buffer.Budget
-	smallWrites, smallReads              *buffer.Budget
+	gatherer                     *gather.Gatherer
+	cache                        *cache // nil if there is none
+	uploads, largeUploads, coded *buffer.Budget
+	reads, largeReads            *buffer.Budget
+	smallWrites, smallReads      *buffer.Budget
 	// Reads for other gateways do not share the clients' budgets, or two busy gateways would wait for each other.
 	smallPeerReads, largePeerReads *buffer.Budget
 	suspects, failedWrites         suspects // the second are among the first
@@ -89,12 +80,13 @@ type choices struct {
 
 // New returns an archive.
 func New(c Config) *Archive {
+	m := memory.Of(c.Cluster())
 	a := &Archive{
 		Config: c, gatherer: c.Sites.Gatherer(),
-		incoming: buffer.NewBudget(incomingMemory), coded: buffer.NewBudget(codedMemory),
-		outgoing: buffer.NewBudget(outgoingMemory), readAhead: buffer.NewBudget(readAheadMemory),
-		smallWrites: buffer.NewBudget(smallMemory), smallReads: buffer.NewBudget(smallMemory),
-		smallPeerReads: buffer.NewBudget(smallMemory), largePeerReads: buffer.NewBudget(peerReadMemory),
+		uploads: buffer.NewBudget(m.Uploads), largeUploads: buffer.NewBudget(m.LargeUploads), coded: buffer.NewBudget(m.Coded),
+		reads: buffer.NewBudget(m.Downloads), largeReads: buffer.NewBudget(m.LargeDownloads),
+		smallWrites: buffer.NewBudget(m.SmallUploads), smallReads: buffer.NewBudget(m.SmallDownloads),
+		smallPeerReads: buffer.NewBudget(m.PeerSmall), largePeerReads: buffer.NewBudget(m.PeerLarge),
 		packs: make(map[stripe.Group]*pack),
 	}
 	if size := c.Cluster().CacheBytes; size > 0 && c.Class == pace.Foreground {

@@ -102,7 +102,7 @@ func (a *Archive) takeCoded(ctx context.Context, size int) (release func(), err 
 	if size <= packBytes+2*smallWrite {
 		return func() {}, nil
 	}
-	return a.coded.Take(ctx, size*8/5)
+	return a.coded.Take(ctx, size*2) // 1.6 to 2 times, by the profile and the number of sites
 }
 
 // choose takes the writable volumes in turn. It passes over those that refused this stripe or have a

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,9 +19,10 @@ import (
 )
 
 const (
-	smallRead  = 2 << 20
-	readsAhead = 2
-	fetchLimit = 2 * time.Minute
+	smallRead       = 2 << 20
+	readsAhead      = 2
+	fetchLimit      = 2 * time.Minute
+	wholeStripeWait = 2 * time.Second
 	// largeReadWait is added before a large read goes round a helper. It asks most of a volume's nodes, so on
 	// a busy cluster one is often a little late, and going round that one costs bytes on the links.
 	largeReadWait = time.Second
@@ -62,12 +64,13 @@ type fetch struct {
 }
 
 type reader struct {
-	archive *Archive
-	ctx     context.Context
-	cancel  context.CancelFunc
-	todo    []span
-	ahead   []*fetch
-	current *fetch
+	archive  *Archive
+	ctx      context.Context
+	cancel   context.CancelFunc
+	todo     []span
+	ahead    []*fetch
+	current  *fetch
+	cutShort bool // it has waited for a whole stripe's memory in vain, and does not again
 }
 
 // advance makes the next span current.
@@ -83,18 +86,14 @@ func (r *reader) advance() error {
 		if len(r.todo) == 0 {
 			return io.EOF
 		}
-		budget := r.archive.outgoing
-		if r.todo[0].length <= smallRead {
-			budget = r.archive.smallReads
-		}
-		release, err := budget.Take(r.ctx, 2*r.todo[0].length)
+		release, err := r.reserve()
 		if err != nil {
 			return err
 		}
 		r.start(release)
 	}
 	for len(r.ahead) <= readsAhead && len(r.todo) > 0 {
-		release, ok := r.archive.readAhead.TryTake(2 * r.todo[0].length)
+		release, ok := r.archive.largeReads.TryTake(2 * r.todo[0].length)
 		if !ok {
 			break
 		}
@@ -103,6 +102,28 @@ func (r *reader) advance() error {
 	r.current, r.ahead = r.ahead[0], r.ahead[1:]
 	<-r.current.done
 	return r.current.err
+}
+
+// reserve waits for the memory of the next span: twice its length, for the pieces and what is made of them. A long
+// stripe is cheapest to read whole. But if slow clients hold all the memory for those, the span is cut short.
+func (r *reader) reserve() (release func(), err error) {
+	s := r.todo[0]
+	if s.length <= smallRead {
+		return r.archive.smallReads.Take(r.ctx, 2*s.length)
+	}
+	if s.length > ShortRun && !r.cutShort {
+		ctx, cancel := context.WithTimeout(r.ctx, wholeStripeWait)
+		defer cancel()
+		if release, err := r.archive.largeReads.Take(ctx, 2*s.length); err == nil {
+			return release, nil
+		}
+		r.cutShort = true
+	}
+	if s.length > ShortRun {
+		n := evenRun(int64(s.length), ShortRun)
+		r.todo = slices.Replace(r.todo, 0, 1, span{s.Extent, s.offset, n}, span{s.Extent, s.offset + n, s.length - n})
+	}
+	return r.archive.reads.Take(r.ctx, 2*r.todo[0].length)
 }
 
 func (r *reader) start(release func()) {

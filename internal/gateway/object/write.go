@@ -1,7 +1,6 @@
 package object
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
@@ -36,19 +34,9 @@ func (a *Archive) Write(
 	defer cancel()
 	go a.hold(ctx, b.id)
 
-	extents, err := a.stream(ctx, b, label, in, runLength(size))
+	extents, err := a.stream(ctx, b, label, in, size)
 	a.release(b, extents)
 	return extents, err
-}
-
-// runLength cuts an object into runs of equal length, so that none is tiny.
-func runLength(size int64) int {
-	if size < 0 {
-		return stripe.MaxRun
-	}
-	runs := (size + stripe.MaxRun - 1) / stripe.MaxRun
-	blocks := (size + runs*stripe.BlockSize - 1) / (runs * stripe.BlockSize)
-	return int(blocks) * stripe.BlockSize
 }
 
 // hold keeps a long write from being taken for an abandoned one.
@@ -60,33 +48,29 @@ func (a *Archive) hold(ctx context.Context, b stripe.Blob) {
 	}
 }
 
-func (a *Archive) stream(ctx context.Context, b *blob, label stripe.Label, in *source, run int) ([]stripe.Extent, error) {
+func (a *Archive) stream(ctx context.Context, b *blob, label stripe.Label, in *source, size int64) ([]stripe.Extent, error) {
 	stores, ctx := errgroup.WithContext(ctx)
 	stores.SetLimit(stripesInFlight)
 	var placed []*[]stripe.Extent
-	room := label.Room()
+	room, longest := label.Room(), longestRun(a.Cluster().Profile, a.Cluster().PerSite)
 	for !label.Last {
-		release, err := a.incoming.Take(ctx, room+run)
+		label.Start += int64(label.Length)
+		short, long := runLengths(size, label.Start, longest)
+		r, err := a.readRun(ctx, in, room, short, long)
 		if err != nil {
-			return nil, cmp.Or(stores.Wait(), err)
-		}
-		data := buffer.Reserve(room + stripe.Framed(run))
-		n, last, err := in.fill(data[room:], run)
-		label.Start, label.Length, label.Last = label.Start+int64(label.Length), uint32(n), last
-		runs, extents := []stripe.Label{label}, new([]stripe.Extent)
-		placed = append(placed, extents)
-		stores.Go(func() (failed error) {
-			defer release()
-			defer buffer.Put(data)
-			if err != nil || n == 0 {
-				return err
-			}
-			*extents, failed = a.place(ctx, b, data[:room+stripe.Framed(n)], runs)
-			return failed
-		})
-		if err != nil {
+			stores.Go(func() error { return err })
 			break
 		}
+		label.Length, label.Last = uint32(r.length), r.last
+		runs, extents := []stripe.Label{label}, new([]stripe.Extent)
+		placed = append(placed, extents)
+		stores.Go(func() (err error) {
+			defer r.free()
+			if r.length > 0 {
+				*extents, err = a.place(ctx, b, r.data, runs)
+			}
+			return err
+		})
 	}
 	if err := stores.Wait(); err != nil {
 		return nil, err

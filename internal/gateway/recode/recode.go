@@ -33,7 +33,7 @@ import (
 // Copies share the budget, so few are under way, and each ends well within the archive's time limits.
 // Many small ones must be, to be packed together.
 const (
-	bytesAtOnce = 2 * stripe.MaxRun
+	bytesAtOnce = 32 << 20
 	leastWeight = bytesAtOnce / 128
 )
 
@@ -98,7 +98,7 @@ func (r *Recoder) pass(ctx context.Context) (copiedBytes, failedBytes int64, err
 			if !r.narrow(w.Extents) {
 				continue
 			}
-			weight := min(max(w.Size(), leastWeight), stripe.MaxRun)
+			weight := min(max(w.Size(), leastWeight), bytesAtOnce/2)
 			if err := room.Acquire(ctx, weight); err != nil {
 				return err
 			}

@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	keptBytes    = 128 << 20
 	keptFor      = time.Minute
 	forwardLimit = 10 * time.Minute // a small budget makes for a long queue
 	keptOverhead = 200
@@ -21,10 +20,10 @@ const (
 // recentPieces holds on to the repair pieces that last came into this site. If their target restarts or is
 // replaced before it has installed them, they need not cross again.
 type recentPieces struct {
-	mu     sync.Mutex
-	pieces map[uint64]*recentPiece // by the tag of one cut
-	order  []*recentPiece
-	size   int
+	mu          sync.Mutex
+	pieces      map[uint64]*recentPiece // by the tag of one cut
+	order       []*recentPiece
+	size, limit int
 }
 
 type recentPiece struct {
@@ -35,7 +34,9 @@ type recentPiece struct {
 	rows, manifest []byte // nil if it did not come
 }
 
-func newRecentPieces() *recentPieces { return &recentPieces{pieces: make(map[uint64]*recentPiece)} }
+func newRecentPieces(limit int) *recentPieces {
+	return &recentPieces{pieces: make(map[uint64]*recentPiece), limit: limit}
+}
 
 type fetcher func(context.Context, *protocol.SumRequest) (*protocol.Pieces, error)
 
@@ -109,7 +110,7 @@ func (k *recentPieces) expire() {
 }
 
 func (k *recentPieces) trim(now time.Time) {
-	for len(k.order) > 0 && (k.size > keptBytes || now.Sub(k.order[0].at) > keptFor) {
+	for len(k.order) > 0 && (k.size > k.limit || now.Sub(k.order[0].at) > keptFor) {
 		k.forget(k.order[0])
 		k.size -= k.order[0].size
 		k.order[0], k.order = nil, k.order[1:]

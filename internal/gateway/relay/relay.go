@@ -18,6 +18,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/gateway/memory"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/gather"
@@ -28,9 +29,8 @@ import (
 )
 
 const (
-	sumMemory     = 512 << 20 // for each class
 	answersAtOnce = 3
-	queuedRepair  = 32 << 20 // made and waiting for each link
+	smallAnswer   = 1 << 20 // these pass the queue for memory: the asker has few under way
 )
 
 // Config is what a relay needs from outside.
@@ -56,12 +56,13 @@ type Relay struct {
 	writes  [2]pace.Timeout // by class
 	health  atomic.Pointer[placement.Health]
 
-	mu     sync.Mutex
-	peers  map[string]*peer
-	told   protocol.GatewayPoll // by the healer
-	toldAt time.Time
-	views  map[topology.SiteID]placement.View // what health was made of
-	basis  *topology.Cluster
+	mu      sync.Mutex
+	peers   map[string]*peer
+	answers map[string]*buffer.Budget // by who asked
+	told    protocol.GatewayPoll      // by the healer
+	toldAt  time.Time
+	views   map[topology.SiteID]placement.View // what health was made of
+	basis   *topology.Cluster
 }
 
 // link is this gateway's share of one direction.
@@ -75,20 +76,22 @@ type link struct {
 
 // New returns a relay that answers on the server, once Run is running.
 func New(c Config, server *wire.Server) *Relay {
+	m := memory.Of(c.Cluster())
 	r := &Relay{
 		Config: c, boot: protocol.Boot(rand.Uint64()),
 		near:    gather.NewSite(gather.OverWire(c.Client)),
 		list:    listing.OverWire(c.Client, wire.Bulk),
-		summing: [2]*buffer.Budget{buffer.NewBudget(sumMemory), buffer.NewBudget(sumMemory)},
-		recent:  newRecentPieces(), peers: make(map[string]*peer),
+		summing: [2]*buffer.Budget{pace.Foreground: buffer.NewBudget(m.Sums), pace.Repair: buffer.NewBudget(m.RepairSums)},
+		recent:  newRecentPieces(m.RecentPieces), peers: make(map[string]*peer), answers: make(map[string]*buffer.Budget),
 	}
 	r.writes[pace.Foreground].Least, r.writes[pace.Repair].Least = 1500*time.Millisecond, 10*time.Second
 	for range c.Cluster().Sites {
 		r.links = append(r.links, &link{
 			spare: pace.NewGate(0), budget: pace.NewGate(0),
-			queued: buffer.NewBudget(queuedRepair), sending: buffer.NewBudget(answersAtOnce),
+			queued: buffer.NewBudget(m.RepairAnswers / max(len(c.Cluster().Sites)-1, 1)), sending: buffer.NewBudget(answersAtOnce),
 		})
 	}
+	server.LimitQuestions(m.Received / 2) // each is copied once, to add the local parities
 	r.refresh()
 	protocol.Spread.Handle(server, r.serveSpread)
 	protocol.Sum.Handle(server, r.serveSum)
@@ -136,7 +139,7 @@ func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.Gate
 
 // serveSum answers for this site, or passes a node's question on to another.
 func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
-	memory, err := gather.Memory(q)
+	held, err := gather.Memory(q)
 	switch {
 	case err != nil:
 		return nil, err
@@ -147,12 +150,15 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 	}
 	l, class := r.links[q.To], q.Batch.Class
 	leave := func() {}
-	if class != pace.Foreground {
-		if leave, err = l.queued.Take(ctx, answerBytes(q)); err != nil {
-			return nil, err
-		}
+	if size := answerBytes(q); class != pace.Foreground {
+		leave, err = l.queued.Take(ctx, size)
+	} else if size > smallAnswer {
+		leave, err = r.answersTo(wire.Caller(ctx)).Take(ctx, size)
 	}
-	pieces, err := r.sum(ctx, q, memory)
+	if err != nil {
+		return nil, err
+	}
+	pieces, err := r.sum(ctx, q, held)
 	if err != nil {
 		leave()
 		return nil, err
@@ -188,8 +194,24 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 	return pieces, nil
 }
 
-func (r *Relay) sum(ctx context.Context, q *protocol.SumRequest, memory int) (*protocol.Pieces, error) {
-	release, err := r.summing[q.Batch.Class.Queue()].Take(ctx, memory)
+// answersTo is one asker's part of the memory for answers. One that stops reading then holds up nobody else.
+func (r *Relay) answersTo(asker string) *buffer.Budget {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.answers[asker] == nil {
+		c, askers := r.Cluster(), 0
+		for _, site := range c.Sites {
+			if site.ID != r.Site {
+				askers += len(site.Gateways)
+			}
+		}
+		r.answers[asker] = buffer.NewBudget(memory.Of(c).Answers / max(askers, 1))
+	}
+	return r.answers[asker]
+}
+
+func (r *Relay) sum(ctx context.Context, q *protocol.SumRequest, held int) (*protocol.Pieces, error) {
+	release, err := r.summing[q.Batch.Class.Queue()].Take(ctx, held)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,11 +40,12 @@ func (r *Relay) Spread(
 			return nil, err
 		}
 		defer done()
+		extraWait += waitPerByte * time.Duration(len(fragments)) // no client is waiting, and the bytes are paid for
 	} else if q.Len() <= wire.QuickLimit/4 {
 		lane = wire.Quick
 	}
 	var answer *protocol.Spreading
-	err := r.call(ctx, site, extraWait+waitPerByte*time.Duration(len(fragments)), func(ctx context.Context, gateway *topology.Process) (err error) {
+	err := r.call(ctx, site, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
 		if class == pace.Foreground {
 			l.note(q.Len() + len(manifest))
 		} else {
@@ -79,13 +81,18 @@ func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*pr
 		fragments = buffer.Get(c.Width() * length)
 		defer buffer.Put(fragments)
 		copy(fragments, q.Bytes())
+		q.Release()
 		c.Complete(q.Index, fragments)
 	}
 	return &protocol.Spreading{Outcomes: r.store(ctx, q, fragments)}, nil
 }
 
-// sharedStall is how much longer a write waits for its nodes while most of them are late.
-const sharedStall = 5 * time.Second
+const (
+	// sharedStall is how much longer a write waits for its nodes while most of them are late.
+	sharedStall = 5 * time.Second
+	// nodeProbeLimit is for a question that needs no disk, and stays inside the site.
+	nodeProbeLimit = 1500 * time.Millisecond
+)
 
 // store hands each of this site's nodes its fragment. A node is late by comparison with the others. When all
 // are, the next volume would be no quicker, and the stripe would cross the links again for nothing.
@@ -104,14 +111,19 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments 
 			write := &protocol.WriteRequest{Slot: slot, Epoch: q.Epoch, Manifest: q.Manifest, Class: q.Class}
 			write.Chunks = [][]byte{fragment}
 			start := time.Now()
-			outcome, err := protocol.Write.CallNode(limited, r.Client, wire.Bulk, q.Nodes[i], write)
+			call, abandon := context.WithCancel(limited)
+			defer abandon()
+			if q.Class == pace.Foreground {
+				defer time.AfterFunc(probeEvery, func() { r.awaitSilence(call, q.Nodes[i], q.ExtraWait); abandon() }).Stop()
+			}
+			outcome, err := protocol.Write.CallNode(call, r.Client, wire.Bulk, q.Nodes[i], write)
 			if int(ended.Add(1)) == (len(q.Nodes)+1)/2 {
 				giveUp.Reset(extraWait)
 			}
 			switch {
 			case err == nil:
 				outcomes[i] = *outcome
-			case limited.Err() != nil && ctx.Err() == nil:
+			case call.Err() != nil && ctx.Err() == nil:
 				outcomes[i] = protocol.Stalled
 			default:
 				return
@@ -121,4 +133,18 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments 
 	}
 	wg.Wait()
 	return outcomes
+}
+
+// awaitSilence returns when a node that is late with a write turns out to be gone, or when ctx ends. A busy disk may
+// take many seconds and is worth the wait, but a node that does not answer at all is not. Its healer, who also sees
+// a disk that hangs, takes a second longer to say so.
+func (r *Relay) awaitSilence(ctx context.Context, node topology.NodeID, extraWait time.Duration) {
+	for !slices.Contains(r.view().Down, node) {
+		limited, cancel := pace.WithRunningLimit(ctx, nodeProbeLimit+extraWait)
+		_, err := protocol.ProbeNode.CallNode(limited, r.Client, wire.Control, node, new(wire.Empty))
+		silent := err != nil && limited.Err() != nil
+		if cancel(); silent || pace.Sleep(ctx, probeEvery) != nil {
+			return
+		}
+	}
 }

@@ -19,10 +19,9 @@ const (
 	// framingSlack is how much the decoder may read beyond twice what it is asked for.
 	framingSlack = 16 << 10
 
-	// An upload holds a stripe of the archive's memory while it waits, and cannot give it back. So only stallSeats
-	// uploads at a time get our full timeout. Any other is dropped once a stride takes longer than stallTime.
-	stallTime  = 2 * time.Second
-	stallSeats = 48
+	// An upload holds a stripe of the archive's memory while it waits, and cannot give it back. So only
+	// SlowUploads at a time get our full timeout. Any other is dropped once a stride takes longer than stallTime.
+	stallTime = 2 * time.Second
 )
 
 // wire is the body as it arrives.

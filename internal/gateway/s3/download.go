@@ -16,7 +16,6 @@ const (
 	pieceBytes = 256 << 10
 	lapBytes   = 16 << 20 // a client is slow if we wait for it longer than lapTime while it takes this much
 	lapTime    = 2 * time.Second
-	slowSeats  = 16
 )
 
 // download is the body of a GET, or the source of a copy. The HTTP server breaks the connection if it fails.

@@ -33,6 +33,8 @@ const (
 	region   = "us-east-1"
 	bucket   = "images"
 	unsigned = "UNSIGNED-PAYLOAD"
+
+	stallSeats, slowSeats = 48, 16
 )
 
 var root = aws.Credentials{AccessKeyID: "ROOT", SecretAccessKey: "the-root-secret"}
@@ -113,6 +115,7 @@ func start(t testing.TB, configure ...func(*Options)) *fixture {
 	o := Options{
 		Cluster: func() *topology.Cluster { return new(topology.Cluster) },
 		Archive: f.archive, Region: region, RootAccess: root.AccessKeyID, RootSecret: root.SecretAccessKey,
+		SlowUploads: stallSeats, SlowDownloads: slowSeats,
 		Ready: healthy, Live: healthy, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	for _, c := range configure {

@@ -56,6 +56,9 @@ type Options struct {
 	RootAccess, RootSecret string // a key that may do everything
 	CertFile, KeyFile      string // empty: plain HTTP. Read again when they are renewed
 
+	// How many slow clients may keep the archive's memory. Each holds a stripe.
+	SlowUploads, SlowDownloads int
+
 	Ready, Live func() error                                    // answer GET /healthz and /livez
 	Observe     func(op string, status int, took time.Duration) // as each answer starts; may be nil
 	Log         *slog.Logger
@@ -105,8 +108,8 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		ctx:        work,
 		fiber:      fiber.New(fiber.Config{Immutable: true}),
 		signatures: newSignatures(work, o),
-		slowSeats:  semaphore.NewWeighted(slowSeats),
-		stallSeats: semaphore.NewWeighted(stallSeats),
+		slowSeats:  semaphore.NewWeighted(int64(o.SlowDownloads)),
+		stallSeats: semaphore.NewWeighted(int64(o.SlowUploads)),
 		complaints: rate.Sometimes{First: 20, Interval: time.Second},
 	}
 	http := &fasthttp.Server{

@@ -41,6 +41,7 @@ func opensFor[Q, A any](e wire.Endpoint[Q, A], roles ...topology.Role) door {
 
 var doors = []door{
 	opensFor(Write, gateway),
+	opensFor(ProbeNode, gateway),
 	opensFor(Install, node),
 	opensFor(Help, gateway, node, admin),
 	opensFor(List, gateway, healer, admin),

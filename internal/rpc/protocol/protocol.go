@@ -45,6 +45,8 @@ var (
 	SealAll  = endpoint[SealAllRequest, wire.Empty]("seal-all", admin)
 	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
 	Census   = endpoint[wire.Empty, Holdings]("census", healer, farHealer, admin)
+
+	ProbeNode = endpoint[wire.Empty, wire.Empty]("probe-node", gateway)
 )
 
 // What a gateway answers.

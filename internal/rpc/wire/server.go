@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	inboundMemory = 64 << 20 // for the payloads of questions being handled
+	inboundMemory = 64 << 20 // unless LimitQuestions says otherwise
 	smallQuestion = 32 << 10 // these pass the queue for that memory
 	transferLimit = 10 * time.Minute
 	drainLimit    = 5 * time.Second
@@ -50,6 +50,9 @@ type exchange interface {
 func NewServer(cluster func() *topology.Cluster, site topology.SiteID) *Server {
 	return &Server{cluster: cluster, site: site, endpoints: make(map[string]handler), inbound: buffer.NewBudget(inboundMemory)}
 }
+
+// LimitQuestions sets the memory for the payloads of questions being handled. It must come before Serve.
+func (s *Server) LimitQuestions(bytes int) { s.inbound = buffer.NewBudget(bytes) }
 
 // Handle has s answer the endpoint with f. It must come before Serve.
 func (e Endpoint[Q, A]) Handle(s *Server, f func(context.Context, *Q) (*A, error)) {

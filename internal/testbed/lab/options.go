@@ -33,6 +33,7 @@ type Options struct {
 	Disk             DiskKind    `default:"own" enum:"own,hdd" help:"Each node's disk: the machine's own, or hdd, a model of a spinning one."`
 	NodeRate         units.Speed `default:"0" help:"Cap on each node's disk, such as 100MB a second; 0 is none."`
 	Cache            units.Size  `default:"0" help:"Each gateway's part of its site's cache."`
+	GatewayMemory    units.Size  `default:"16GiB" help:"The most that each gateway uses beside its cache, and only under load."`
 	Metrics          bool        `help:"Give every process a port for Prometheus, which needs no certificate."`
 
 	Link      units.Speed        `default:"1Gbit" help:"Cap on each direction between two sites; 0 is none."`
@@ -96,7 +97,7 @@ func (o Options) Cluster() (*topology.Cluster, error) {
 	ports := &ports{host: host, last: firstPort + rand.N(lastFirstPort-firstPort), metrics: o.Metrics}
 	c := &topology.Cluster{
 		Name: clusterName, Region: "us-east-1", Profile: o.Profile, PerSite: o.FragmentsPerSite,
-		RepairShare: 0.5, CacheBytes: int64(o.Cache), ScrubRate: int64(o.ScrubRate),
+		RepairShare: 0.5, CacheBytes: int64(o.Cache), GatewayMemory: int64(o.GatewayMemory), ScrubRate: int64(o.ScrubRate),
 		Timing: topology.Timing{
 			DeadAfter: o.DeadAfter, ReclaimAfter: o.ReclaimAfter, AbandonAfter: o.AbandonAfter, AuditEvery: o.AuditEvery,
 		},

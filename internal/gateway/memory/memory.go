@@ -1,0 +1,54 @@
+// Package memory divides a gateway's memory among its uses.
+//
+// Each use has a share of its own, so that none can starve another, and no two gateways can wait for each other
+// in a circle. A share is a limit: nothing is allocated before it is needed. Together they come to three quarters
+// of the setting. The rest is for connections, the rounding of buffers' sizes and the garbage collector.
+package memory
+
+import (
+	"cmp"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+// Shares are in bytes.
+type Shares struct {
+	Uploads      int // clients' bytes until they are stored, for stripes of up to 16 MiB
+	LargeUploads int // the same for larger stripes
+	SmallUploads int // objects that are packed together, in all their forms
+	Coded        int // stripes whose fragments are being stored
+	Received     int // other gateways' fragments for this site's nodes, with their local parities
+
+	Downloads      int // up to 16 MiB at a time for each client
+	LargeDownloads int // more than that, and reading ahead
+	SmallDownloads int
+	PeerSmall      int // reads through this gateway's cache, for the site's other gateways
+	PeerLarge      int
+
+	Sums    int // pieces being added up for other sites' reads
+	Answers int // those sums until they are sent
+
+	RepairSums    int
+	RepairAnswers int
+	RecentPieces  int
+	Recoding      int
+}
+
+// Of gives the shares of a cluster's gateways.
+func Of(c *topology.Cluster) Shares {
+	var s Shares
+	weights := map[*int]int{
+		&s.Uploads: 12, &s.LargeUploads: 18, &s.SmallUploads: 2, &s.Coded: 20, &s.Received: 20,
+		&s.Downloads: 12, &s.SmallDownloads: 2, &s.LargeDownloads: 20, &s.PeerSmall: 2, &s.PeerLarge: 4,
+		&s.Sums: 4, &s.Answers: 8,
+		&s.RepairSums: 4, &s.RepairAnswers: 2, &s.RecentPieces: 2, &s.Recoding: 10,
+	}
+	all := 0
+	for _, w := range weights {
+		all += w
+	}
+	for share, w := range weights {
+		*share = int(cmp.Or(c.GatewayMemory, topology.DefaultGatewayMemory)) / 4 * 3 / all * w
+	}
+	return s
+}

@@ -1,0 +1,66 @@
+package object
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+func TestAnImageIsOneStripeWhileThereIsMemory(t *testing.T) {
+	const room = 100
+	data := bytes.Repeat([]byte("0123456789a"), (longestInLongRuns+11)/11)
+	for _, c := range []struct{ size, stated, spare, runs int }{
+		{60e6, 60e6, 1 << 30, 1},
+		{60e6, 60e6, 1 << 20, 4},
+		{60e6, 60e6, 50e6, 2}, // the rest fits after a short run
+		{60e6, -1, 1 << 30, 4},
+		{stripe.MaxRun, stripe.MaxRun, 1 << 30, 1},
+		{stripe.MaxRun + 1, stripe.MaxRun + 1, 1 << 30, 2},
+		{longestInLongRuns + 1, longestInLongRuns + 1, 1 << 30, 9},
+	} {
+		a := &Archive{uploads: buffer.NewBudget(ShortRun), largeUploads: buffer.NewBudget(c.spare)}
+		in, done, runs := &source{body: bytes.NewReader(data[:c.size])}, 0, 0
+		for last := false; !last; runs++ {
+			short, long := runLengths(int64(c.stated), int64(done), longestRun("local", 10))
+			r, err := a.readRun(t.Context(), in, room, short, long)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for block := range slices.Chunk(r.data[room:], stripe.BlockStride) {
+				block = block[:len(block)-(stripe.BlockStride-stripe.BlockSize)]
+				if !bytes.HasPrefix(data[done:], block) {
+					t.Fatalf("%+v: wrong bytes at %d", c, done)
+				}
+				done += len(block)
+			}
+			last = r.last
+			r.free()
+		}
+		if _, returned := a.largeUploads.TryTake(c.spare); done != c.size || runs != c.runs || !returned {
+			t.Errorf("%+v: got %d bytes in %d runs; the memory came back: %v", c, done, runs, returned)
+		}
+	}
+}
+
+func TestASitesFragmentsOfTheLongestRunFitOneMessage(t *testing.T) {
+	for _, profile := range []string{"rs", "msr", "mbr", "hybrid", "local"} {
+		for perSite := 1; perSite <= 64; perSite++ {
+			for sites := 3; sites <= 4; sites++ {
+				c, err := code.New(code.Shape{Profile: profile, Sites: sites, PerSite: perSite})
+				if err != nil {
+					continue
+				}
+				const label = 16 << 10
+				run := longestRun(profile, perSite)
+				if site := c.Width() * c.Parts() * c.PartSize(label+stripe.Framed(run)); site > protocol.MaxPieceBytes || perSite >= 10 && run < 60e6 {
+					t.Errorf("%s with %d in each of %d sites: a run of %d bytes puts %d in a site", profile, perSite, sites, run, site)
+				}
+			}
+		}
+	}
+}

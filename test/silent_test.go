@@ -1,0 +1,24 @@
+package test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func TestASilentDeathHoldsLargePutsForThreeSeconds(t *testing.T) {
+	for what, victim := range map[string]string{"near node": "a-node001", "far node": "b-node001", "far gateway": "b-gateway1"} {
+		t.Run(what, func(t *testing.T) {
+			labtest.Simulate(t, "--link 0 --dead-after 10m", func(t *testing.T, c *labtest.Cluster) {
+				c.Lab("pause", victim)
+				puts := c.Clients[:1].PutAll(t.Context(), c.Fresh(180e6, labtest.Images), labtest.Batch)
+				c.Must(puts.Err())
+				worst := time.Duration(puts.Summary().Max * float64(time.Millisecond))
+				if t.Log("the slowest PUT took", worst); worst < time.Second || worst > 3*time.Second {
+					t.Errorf("it should have met the dead process, and taken from 1 to 3 s")
+				}
+			})
+		})
+	}
+}
