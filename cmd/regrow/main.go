@@ -39,6 +39,7 @@ type commands struct {
 	Restore restoreCmd `cmd:"" group:"operate" help:"Rebuild lost metadata from a backup and the fragments."`
 	Budget  budgetCmd  `cmd:"" group:"operate" help:"Set how fast repair may use the links."`
 	Drain   drainCmd   `cmd:"" group:"operate" help:"Move everything off some nodes."`
+	Reclaim reclaimCmd `cmd:"" group:"operate" help:"Let the erasing of unreferenced data go on after it has stopped."`
 	Status  statusCmd  `cmd:"" group:"operate" help:"Show how the cluster is."`
 	Check   checkCmd   `cmd:"" group:"operate" help:"Name the objects that are unreadable or lack a fragment."`
 	Explain explainCmd `cmd:"" group:"operate" help:"Show where an object is, and what repairing it would take."`

@@ -63,6 +63,7 @@ func (c *restoreCmd) describe(w io.Writer, r *recovery.Report) {
 		{r.SetAside, "other versions, in the bucket " + recovery.AsideBucket},
 		{r.Gone, "objects that are on no node, as after a delete"},
 		{r.Partial, "partial stripes, which will be freed"},
+		{r.Malformed, "malformed entries, which were left out"},
 	} {
 		fmt.Fprintf(w, "  %s\t%s\n", units.Count(row.count), row.what)
 	}

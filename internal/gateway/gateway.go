@@ -25,6 +25,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/clock"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -39,6 +40,7 @@ type Config struct {
 	Groups   meta.Conns // in the order of the cluster file
 	Map      *clustermap.Map
 	S3       s3.Options // with the catalog and the keys; the gateway adds the rest
+	Wall     clock.Wall
 	Log      *slog.Logger
 }
 
@@ -47,6 +49,7 @@ type Gateway struct {
 	Config
 	client       *wire.Client
 	server       *wire.Server
+	clock        *clock.Clock
 	relay        *relay.Relay
 	archive      *object.Archive
 	recoder      *recode.Recoder
@@ -60,17 +63,20 @@ type Gateway struct {
 // New puts a gateway together.
 func New(c Config) *Gateway {
 	g := &Gateway{Config: c, client: wire.NewClient(c.Cluster, c.Self.Site, c.Identity), server: wire.NewServer(c.Cluster, c.Self.Site)}
+	c.Wall.Serve(g.server)
+	g.clock = clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(g.client)})
+	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock)
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
 	}, g.server)
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
-			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: c.S3.Catalog, Class: class, Log: c.Log,
+			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: g.S3.Catalog, Class: class, Log: c.Log,
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
 	g.recoder = &recode.Recoder{
-		Catalog: c.S3.Catalog, Archive: archiveFor(pace.Recode), Narrow: g.narrow, Look: g.outlook,
+		Catalog: g.S3.Catalog, Archive: archiveFor(pace.Recode), Narrow: g.narrow, Look: g.outlook,
 		Timing: func() topology.Timing { return c.Cluster().Timing }, Log: c.Log,
 	}
 	g.patrol = g.newPatrol()
@@ -114,6 +120,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	defer wg.Wait()
 	wg.Go(func() { g.Map.Follow(rest) })
 	wg.Go(func() { g.S3.Catalog.Watch(rest) })
+	wg.Go(func() { g.clock.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
 	wg.Go(func() { g.recoder.Run(rest) })
 	servers, ctx := errgroup.WithContext(ctx)

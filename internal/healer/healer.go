@@ -20,6 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/healer/reclaim"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/clock"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -32,6 +33,7 @@ type Config struct {
 	Identity *pki.Identity
 	Map      *clustermap.Map
 	Catalog  *catalog.Catalog
+	Wall     clock.Wall
 	Log      *slog.Logger
 }
 
@@ -52,8 +54,10 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer cancel()
+	sites := clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(client)})
+	wg.Go(func() { sites.Run(ctx) })
 	attester := attest.New(attest.Config{
-		Cluster: c.Cluster, Site: c.Self.Site, Client: client, Map: c.Map, Catalog: c.Catalog.Fences(), Log: c.Log,
+		Cluster: c.Cluster, Site: c.Self.Site, Client: client, Map: c.Map, Catalog: c.Catalog.Fences(), Clock: sites, Log: c.Log,
 	})
 	wg.Go(func() { attester.Run(ctx) })
 	wg.Go(func() { c.Map.Follow(ctx) })
@@ -62,7 +66,8 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 			c.Log.Info("leading the site")
 			h := newLeader(ctx, c, term, client)
 			h.reclaim = reclaim.New(reclaim.Config{
-				Cluster: c.Cluster, Self: h.site, Site: h, Map: c.Map, Term: term, Catalog: c.Catalog, Client: client, Log: c.Log,
+				Cluster: c.Cluster, Self: c.Self, Clock: sites, Begin: attester.Begin, Site: h,
+				Map: c.Map, Term: term, Catalog: c.Catalog, Client: client, Log: c.Log,
 			})
 			current.Store(h)
 			h.lead(ctx)

@@ -32,9 +32,10 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 			return nil, err
 		}
 	}
+	r := &protocol.SiteReport{Sent: make([]protocol.Traffic, len(h.Cluster().Sites))}
+	defer h.reclaim.Report(r) // last, without the lock
 	h.lock()
 	defer h.mu.Unlock()
-	r := &protocol.SiteReport{Sent: make([]protocol.Traffic, len(h.Cluster().Sites))}
 	h.reportProcesses(r, asked, q.Detail)
 	h.reportRepair(&r.Repair, q.Detail)
 	for _, v := range h.snapshot.Volumes {

@@ -24,6 +24,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/node"
 	"github.com/regrow-archive/regrow/internal/ops/metrics"
+	"github.com/regrow-archive/regrow/internal/rpc/clock"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -36,6 +37,7 @@ type Config struct {
 	Listen      func(addr string) (net.Listener, error)
 	Network     topology.Network // nil is TCP
 	FS          vfs.FS           // for a node; nil is the real disk
+	Wall        clock.Wall       // nil is the machine's
 	Log         *slog.Logger
 }
 
@@ -139,7 +141,7 @@ func (p *Process) gateway(ctx context.Context) error {
 		return err
 	}
 	g := gateway.New(gateway.Config{
-		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Groups: groups, Map: clusterMap, S3: face, Log: p.Log,
+		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Groups: groups, Map: clusterMap, S3: face, Wall: p.Wall, Log: p.Log,
 	})
 	p.Metrics.SetHealth(g.Ready)
 	p.Metrics.Links(p.Cluster().Sites, p.Self.Site, g.Sent)
@@ -158,7 +160,7 @@ func (p *Process) healer(ctx context.Context) error {
 	}
 	p.Metrics.SetHealth(groups.Ready)
 	return healer.Run(ctx, l, healer.Config{
-		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Map: clusterMap, Catalog: objects, Log: p.Log,
+		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Map: clusterMap, Catalog: objects, Wall: p.Wall, Log: p.Log,
 	})
 }
 

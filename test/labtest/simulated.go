@@ -57,7 +57,8 @@ type commands struct {
 	Bucket struct {
 		WriteOnce names `cmd:""`
 	} `cmd:""`
-	Budget struct {
+	Reclaim names `cmd:""`
+	Budget  struct {
 		Rate units.Speed `arg:""`
 	} `cmd:""`
 	Lab struct {
@@ -95,6 +96,8 @@ func (c *Cluster) simulate(args []string) ([]byte, error) {
 		result, err = client.Status(ctx, line.Status.Detail)
 	case "budget":
 		err = client.SetBudget(ctx, "", "", int64(line.Budget.Rate))
+	case "reclaim":
+		_, err = client.ResumeErasing(ctx, "")
 	case "drain":
 		err = client.Drain(ctx, line.Drain.Names[0], true)
 	case "bucket":

@@ -72,8 +72,8 @@ var bugs = []bug{{
 }, {
 	name: "reclaim of a live stripe",
 	file: "internal/healer/reclaim/free.go",
-	old:  "for _, id := range dead {\n				byVolume",
-	new:  "for _, id := range slices.AppendSeq(dead, maps.Keys(homes)) {\n				byVolume",
+	old:  "dead, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareHeldAfter)",
+	new:  "dead, err := slices.Collect(maps.Keys(homes)), error(nil)",
 	pkg:  "test", test: "TestPromisesHoldUnderFaults/local", says: "nothing lost: ",
 }}
 

@@ -21,6 +21,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/clock"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -75,6 +76,7 @@ func (c *cluster) startGateway(p *topology.Process) *gateway {
 	m, server := clustermap.New(c.etcd, log), wire.NewServer(c.file.Load, p.Site)
 	client := wire.NewClient(c.file.Load, p.Site, id)
 	g := &gateway{c: c, self: p}
+	clock.Wall(nil).Serve(server)
 	g.Relay = relay.New(relay.Config{Cluster: c.file.Load, Site: p.Site, Name: p.Name, Client: client, Map: m, Log: log}, server)
 	// What the archive releases, it releases in the background, and so maybe after the test has stopped listening.
 	silent := slog.New(slog.NewTextHandler(g, nil))

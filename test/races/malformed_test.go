@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -22,8 +23,7 @@ func (c *cluster) forge(id stripe.ID, size int, positions code.Set) {
 
 func TestForgedFragmentsStopNeitherRepairNorTheAudit(t *testing.T) {
 	c := start(t, options{})
-	c.put("kept")
-	parts := c.volume().Code().Parts()
+	kept, parts := c.put("kept"), c.volume().Code().Parts()
 	forged := []stripe.ID{stripe.NewBlob(999, time.Now()).Stripe(0), stripe.NewBlob(0, time.Now().Add(never)).Stripe(0)}
 	for _, id := range forged {
 		c.forge(id, 64*parts, code.SetOf(0, 1, 2, 3))
@@ -31,6 +31,12 @@ func TestForgedFragmentsStopNeitherRepairNorTheAudit(t *testing.T) {
 	c.lose(0)()
 	c.lose(6)()
 	c.verify()
+
+	c.edit(&c.file, func(f *topology.Cluster) { f.Timing = topology.Timing{DeadAfter: never, AbandonAfter: time.Second} })
+	c.freed(forged[0], c.everywhere())
+	if !c.lists(c.holder(0), 0, kept.stripe()) {
+		t.Fatal("the audit took a live stripe too")
+	}
 }
 
 func TestAMalformedListStopsNoRepair(t *testing.T) {

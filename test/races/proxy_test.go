@@ -47,6 +47,7 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener) {
 	pass(x, protocol.Sum)
 	pass(x, protocol.Survey)
 	pass(x, protocol.Probe)
+	pass(x, protocol.Time)
 	pass(x, protocol.PollGateway)
 	id, log := c.identity(p.Name), c.log(p.Name)
 	c.run("proxy of "+p.Name, func(ctx context.Context) error { return x.server.Serve(ctx, l, id, log) })

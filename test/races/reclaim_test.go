@@ -13,6 +13,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -135,4 +136,23 @@ func TestAReadOfAReplacedVersionOutlastsARepair(t *testing.T) {
 		t.Fatalf("reading a version that was replaced a moment ago: %v", err)
 	}
 	c.verify()
+}
+
+func TestASlotThatNoSwapExplainsIsHeld(t *testing.T) {
+	c := start(t, options{spares: 1})
+	c.edit(&c.file, func(f *topology.Cluster) { f.Timing.Grace = never })
+	kept, first := c.put("kept"), c.holder(0)
+	data, manifest := c.fragment(c.full.Process(c.holder(1)), c.volume(), 1, kept.extents[0])
+	c.drain(0)()
+	c.must(c.install(first, 1, data, manifest))
+	c.eventually("the copy that the swap left is dropped", func() bool { return !c.lists(first, 0, kept.stripe()) })
+	c.eventually("the other one is held", func() bool {
+		notes, err := clustermap.Notes(c.ctx, c.etcd, siteA, "held/")
+		return err == nil && len(notes) == 1
+	})
+	if c.sweep(); !c.lists(first, 1, kept.stripe()) {
+		t.Fatal("it was dropped within its grace period")
+	}
+	c.edit(&c.file, func(f *topology.Cluster) { f.Timing.Grace = 0 })
+	c.eventually("it is dropped after that", func() bool { return !c.lists(first, 1, kept.stripe()) })
 }

@@ -50,7 +50,7 @@ type Token struct {
 	Millis int64 // when it was made. Safety never depends on it
 }
 
-// Time is when the token was made, by its maker's clock.
+// Time is when the token was made, by the cluster's time. It is long ago if the maker did not know that yet.
 func (t Token) Time() time.Time { return time.UnixMilli(t.Millis) }
 
 // After orders tokens by their places.

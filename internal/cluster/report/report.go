@@ -97,6 +97,24 @@ type Site struct {
 	// HealedAt is when the site's repair queue last became empty, in Unix milliseconds.
 	HealedAt int64  `json:"healed_ms,omitempty"`
 	Nodes    []Node `json:"nodes,omitempty"` // with the Detail option
+	// ClockSkew is how far ahead the worst clock of the leading healer and the gateways is, in milliseconds.
+	ClockSkew    int64        `json:"clock_skew_ms"`
+	Unreferenced Unreferenced `json:"unreferenced"`
+	Audit        Audit        `json:"audit"`
+}
+
+// Unreferenced is what a site keeps for the grace period although nothing refers to it.
+type Unreferenced struct {
+	Stripes int64 `json:"stripes"` // with those in the slots
+	Slots   int   `json:"slots"`
+	Bytes   int64 `json:"bytes"`           // on the site's disks
+	Stopped bool  `json:"erasing_stopped"` // because there is an unusual amount
+}
+
+// Audit is how far a site has come in comparing its disks with the catalog, the oldest stripes first.
+type Audit struct {
+	Passes  uint64 `json:"passes"`
+	Stripes int64  `json:"stripes"` // so far in this pass
 }
 
 // Node is one storage node.

@@ -89,11 +89,12 @@ func (p *parser) file(v value) {
 	if c.RepairShare = share.number(0.5); c.RepairShare == 0 || c.RepairShare > 1 {
 		share.errorf("repair_share is %v; use a fraction of a link above 0 and up to 1, such as 0.5", c.RepairShare)
 	}
-	t := v.get("timing").only("dead_after", "reclaim_after", "abandon_after", "audit_every")
+	t := v.get("timing").only("dead_after", "reclaim_after", "abandon_after", "grace_period", "audit_every")
 	c.Timing = Timing{
 		DeadAfter:    t.get("dead_after").duration(15 * time.Minute),
 		ReclaimAfter: t.get("reclaim_after").duration(15 * time.Minute),
 		AbandonAfter: t.get("abandon_after").duration(6 * time.Hour),
+		Grace:        t.get("grace_period").duration(7 * 24 * time.Hour),
 		AuditEvery:   t.get("audit_every").duration(24 * time.Hour),
 	}
 	c.Workload = workload(v.get("workload"))

@@ -118,6 +118,7 @@ type Timing struct {
 	DeadAfter    time.Duration // silence after which a node's slots are rebuilt elsewhere
 	ReclaimAfter time.Duration // how long a replaced version stays readable, for reads under way
 	AbandonAfter time.Duration // age at which an uncommitted write counts as abandoned
+	Grace        time.Duration // how long data that nothing refers to is kept before it is erased
 	AuditEvery   time.Duration // how often each volume's lists are compared with the catalog
 }
 

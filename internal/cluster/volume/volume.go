@@ -32,16 +32,17 @@ import (
 
 // Volume is one record of the cluster map.
 type Volume struct {
-	_     struct{} `cbor:",toarray"`
-	ID    ID
-	Epoch Epoch
-	Shape code.Shape
-	Sites []topology.SiteID // the real site behind each of the code's
-	Nodes []topology.NodeID // by position
-	Moved Epoch             // when Nodes last changed
-	Holds []Hold
-	Gaps  []Gap
-	Full  bool // it has had its share of data; only a hint to writers
+	_      struct{} `cbor:",toarray"`
+	ID     ID
+	Epoch  Epoch
+	Shape  code.Shape
+	Sites  []topology.SiteID // the real site behind each of the code's
+	Nodes  []topology.NodeID // by position
+	Moved  Epoch             // when Nodes last changed
+	Holds  []Hold
+	Gaps   []Gap
+	Former []Former // the latest last
+	Full   bool     // it has had its share of data; only a hint to writers
 }
 
 // Hold is one site's claim to repair a volume.
@@ -168,6 +169,9 @@ func (v *Volume) Destined(site topology.SiteID) []topology.NodeID {
 // swap, so those to a node that has a position by now are left out.
 func (v *Volume) Seal(site topology.SiteID, moves []Move) *Volume {
 	next := v.without(site)
+	if voided := v.HoldOf(site); voided != nil {
+		next.Former = v.formerAfter(voided.Moves, v.Destined(site))
+	}
 	moves = slices.DeleteFunc(slices.Clone(moves), func(m Move) bool { return slices.Contains(v.Nodes, m.To) })
 	next.Holds = append(next.Holds, Hold{Site: site, Epoch: next.Epoch, Moves: moves})
 	return next
@@ -186,6 +190,7 @@ func (v *Volume) Swap(site topology.SiteID, listed Epoch, found Findings) (*Volu
 	next.Gaps = v.gapsAfter(site, found)
 	if len(h.Moves) > 0 {
 		next.Nodes, next.Moved = v.Destined(site), next.Epoch
+		next.Former = v.formerAfter(h.Moves, v.Nodes)
 	}
 	return next, nil
 }

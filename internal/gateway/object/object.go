@@ -36,8 +36,9 @@ type Sites interface {
 	AvoidCacheOwner(*topology.Process)
 }
 
-// Ledger hears of writes that take long, and of stripes that failed. It is the catalog.
+// Ledger names writes, and hears of those that take long and of stripes that failed. It is the catalog.
 type Ledger interface {
+	NewBlob(context.Context, stripe.Group) (stripe.Blob, error)
 	Hold(context.Context, stripe.Blob) error
 	Release(context.Context, []stripe.Ref) error
 }

@@ -86,8 +86,10 @@ func (a *Archive) storePack(group stripe.Group, p, ahead *pack) {
 	a.mu.Lock()
 	p.closed = true
 	a.mu.Unlock()
-	b := &blob{id: stripe.NewBlob(group, time.Now())}
-	p.extents, p.err = a.place(context.Background(), b, p.data, p.runs)
+	b := new(blob)
+	if b.id, p.err = a.Ledger.NewBlob(context.Background(), group); p.err == nil {
+		p.extents, p.err = a.place(context.Background(), b, p.data, p.runs)
+	}
 	p.data = nil
 	a.release(b, p.extents)
 }

@@ -29,7 +29,11 @@ func (a *Archive) Write(
 	if _, err := a.choose(ctx, nil); err != nil {
 		return nil, err
 	}
-	b := &blob{id: stripe.NewBlob(group, time.Now())}
+	id, err := a.Ledger.NewBlob(ctx, group)
+	if err != nil {
+		return nil, err
+	}
+	b := &blob{id: id}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go a.hold(ctx, b.id)

@@ -20,6 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/rpc/clock"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
@@ -32,6 +33,7 @@ type Config struct {
 	Client  *wire.Client
 	Map     *clustermap.Map
 	Catalog []*fence.Group
+	Clock   *clock.Clock
 	Log     *slog.Logger
 }
 

@@ -101,7 +101,7 @@ func (g *group) step(ctx context.Context) error {
 	if held.Seq > h.Vouched[g.Site] {
 		return g.etcd.Vouch(ctx, g.Site, held)
 	} else if g.due(h) {
-		return g.etcd.Mint(ctx, h)
+		return g.etcd.Mint(ctx, h, g.Clock.AtLeast())
 	}
 	return nil
 }

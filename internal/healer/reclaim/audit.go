@@ -2,62 +2,168 @@ package reclaim
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
-// audit goes through the site's volumes once in AuditEvery. It frees stripes that were never
-// committed or whose release was missed, and finds fragments that a node lacks without knowing it.
-func (r *Reclaimer) audit(ctx context.Context) error {
-	var errs []error
-	ids := slices.Collect(maps.Keys(r.Map.Snapshot().Volumes))
-	for _, id := range ids {
-		if err := pace.Sleep(ctx, r.Cluster().Timing.AuditEvery/time.Duration(len(ids))); err != nil {
-			return err
-		}
-		if v := r.Map.Snapshot().Volumes[id]; v != nil && v.Index(r.Self) >= 0 && len(errs) < 3 {
-			if err := r.auditVolume(ctx, v); err != nil {
-				errs = append(errs, err)
-			}
-		}
-	}
-	return errors.Join(errs...)
+const (
+	listsAtOnce = 8
+	leastRun    = 4096 // stripes that are compared at once
+
+	// A reference shows that a blob was committed, but not that its owner still lists each stripe. That can be
+	// untrue without a word in the log if a gateway died at the wrong moment. So each pass also asks the owners of
+	// about inDepth stripes, in turn, and none waits more than mostTurns passes.
+	inDepth   = 100_000
+	mostTurns = 64
+)
+
+// auditor goes through all the site's stripes once in AuditEvery. It finds those that nothing refers to, and
+// fragments that a node lacks without knowing it.
+type auditor struct {
+	*Reclaimer
+	sweep *sweep    // nil between passes, and after an error
+	due   time.Time // the next run
 }
 
-func (r *Reclaimer) auditVolume(ctx context.Context, v *volume.Volume) error {
-	cutoff := time.Now().Add(-r.Cluster().Timing.AbandonAfter)
-	q := listing.Query{Volume: v.ID, Holders: r.answering(v, v.Nodes), Needed: v.Positions(r.Self)}
-	for q.After != listing.End && q.After.Blob().Time().Before(cutoff) {
-		page := r.list.Take(ctx, q)
-		var old []stripe.ID
-		lacking := make(map[stripe.ID]code.Set)
-		for _, s := range page.Stripes {
-			if s.ID.Blob().Time().Before(cutoff) {
-				old, lacking[s.ID] = append(old, s.ID), page.Reached.Minus(s.Has)
-			}
+func (a *auditor) audit(ctx context.Context) error {
+	for ctx.Err() == nil {
+		p, every := a.saved(), a.Cluster().Timing.AuditEvery
+		a.mu.Lock()
+		stripes := a.stripes
+		a.mu.Unlock()
+		between := p.Through == stripe.ID{}
+		if between && p.Served-p.PassBegan < every || time.Now().Before(a.due) || stripes == 0 || !a.mostAnswer() {
+			return nil
 		}
-		dead, err := r.Catalog.Settle(ctx, old, cutoff)
+		if a.sweep == nil {
+			a.sweep = newSweep(slices.Collect(maps.Keys(a.Map.Snapshot().Volumes)), p.Through)
+		}
+		began, turns := time.Now(), uint64(min(1+stripes/inDepth, mostTurns))
+		n, through, err := a.run(ctx, func(b stripe.Blob) bool { return xxh3.Hash(b[:])%turns == p.Passes%turns })
 		if err != nil {
+			a.sweep = nil
 			return err
 		}
-		r.freeLater(v.ID, dead)
-		for _, id := range dead {
-			delete(lacking, id)
+		a.mu.Lock()
+		if between {
+			a.progress.PassBegan = p.Served
 		}
-		for _, positions := range lacking {
-			for p := range positions.All() {
-				r.Site.Doubt(v, p)
-			}
+		a.progress.Through, a.progress.Audited = through, p.Audited+int64(n)
+		if through == listing.End {
+			a.progress.Through, a.progress.Audited, a.progress.Passes, a.sweep = stripe.ID{}, 0, p.Passes+1, nil
 		}
-		q.After = page.Through
+		a.mu.Unlock()
+		if a.sweep == nil {
+			return nil
+		}
+		if lateFrom := began.Add(-2 * tick); a.due.Before(lateFrom) {
+			a.due = lateFrom // waiting for a tick is made up for, but no outage is
+		}
+		a.due = a.due.Add(time.Duration(float64(every) * min(1, float64(n)/float64(stripes))))
 	}
 	return nil
+}
+
+// mostAnswer keeps a pass from running through volumes that cannot be listed, as when a leader is new.
+func (a *auditor) mostAnswer() bool {
+	nodes := a.Cluster().Sites[a.Self.Site].Nodes
+	answering := slices.DeleteFunc(slices.Clone(nodes), func(n *topology.Process) bool { return !a.Site.Answers(n.ID) })
+	return 2*len(answering) > len(nodes)
+}
+
+// run compares the sweep's next stripes with the catalog's references.
+func (a *auditor) run(ctx context.Context, itsTurn func(stripe.Blob) bool) (n int, through stripe.ID, _ error) {
+	var refs []stripe.Ref
+	for len(refs) < leastRun && through != listing.End {
+		var mu sync.Mutex
+		lists, ctx := errgroup.WithContext(ctx)
+		lists.SetLimit(listsAtOnce)
+		for _, q := range a.sweep.wanted() {
+			lists.Go(func() error {
+				ids, through, err := a.page(ctx, q, itsTurn)
+				mu.Lock()
+				defer mu.Unlock()
+				a.sweep.add(q, ids, through)
+				return err
+			})
+		}
+		if err := lists.Wait(); err != nil {
+			return 0, through, err
+		}
+		var more []stripe.Ref
+		more, through = a.sweep.take()
+		refs = append(refs, more...)
+	}
+	unclaimed, err := a.Catalog.Unclaimed(ctx, idsOf(refs))
+	slices.SortFunc(unclaimed, stripe.ID.Compare)
+	for _, ref := range refs {
+		if _, found := slices.BinarySearchFunc(unclaimed, ref.ID, stripe.ID.Compare); found {
+			a.suspect(ref)
+		}
+	}
+	return len(refs), through, err
+}
+
+// page lists part of a volume, but for the writes that may still be going. It asks the catalog at once about
+// the stripes that some node lacks, and about those whose turn it is.
+func (a *auditor) page(
+	ctx context.Context, q listing.Query, itsTurn func(stripe.Blob) bool,
+) (ids []stripe.ID, through stripe.ID, _ error) {
+	v := a.Map.Snapshot().Volumes[q.Volume]
+	if v == nil {
+		return nil, listing.End, nil
+	}
+	q.Holders, q.Needed = a.answering(v, v.Nodes), v.Positions(a.Self.Site)
+	now, young := a.Clock.Now(), a.Cluster().Timing.AbandonAfter
+	page := a.list.Take(ctx, q)
+	lacking := make(map[stripe.ID]code.Set)
+	for _, s := range page.Stripes {
+		if now.Sub(s.ID.Blob().Time()).Abs() <= young {
+			continue
+		}
+		ids = append(ids, s.ID)
+		if lacks := page.Reached.Minus(s.Has); !lacks.Empty() || itsTurn(s.ID.Blob()) {
+			lacking[s.ID] = lacks
+		}
+	}
+	fates, err := a.Catalog.Fates(ctx, slices.Collect(maps.Keys(lacking)), a.abandoned())
+	if err != nil {
+		return nil, q.After, err
+	}
+	a.conclude(v, lacking, fates)
+	return ids, page.Through, ctx.Err()
+}
+
+func (a *auditor) conclude(v *volume.Volume, lacking map[stripe.ID]code.Set, fates map[stripe.ID]catalog.Fate) {
+	var doubted code.Set
+	for id, lacks := range lacking {
+		if fates[id] == catalog.Alive {
+			doubted = doubted.Union(lacks)
+		} else {
+			a.suspect(stripe.Ref{ID: id, Volume: v.ID})
+		}
+	}
+	for p := range doubted.All() {
+		a.Site.Doubt(v, p)
+	}
+}
+
+func idsOf(refs []stripe.Ref) []stripe.ID {
+	ids := make([]stripe.ID, len(refs))
+	for i, ref := range refs {
+		ids[i] = ref.ID
+	}
+	return ids
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,81 +18,118 @@ import (
 )
 
 const (
-	pendingFrees = 512
-	releasedPage = 2000
+	releasedPage = 8000
 	freeLimit    = 5 * time.Second
+	freesAtOnce  = 16
+	leastRewind  = 5 * time.Second
 )
 
-// follower gives the task that frees, in this site, the stripes of replaced versions and failed writes.
-func (r *Reclaimer) follower() func(context.Context) error {
-	var cursor catalog.Cursor
-	return func(ctx context.Context) error {
-		for {
-			refs, next, err := r.Catalog.Released(ctx, cursor, time.Now().Add(-r.Cluster().Timing.ReclaimAfter), releasedPage)
-			if err != nil {
-				return err
-			}
-			homes := make(map[stripe.ID]volume.ID, len(refs))
-			for _, ref := range refs {
-				homes[ref.ID] = ref.Volume
-			}
-			dead, err := r.Catalog.Settle(ctx, slices.Collect(maps.Keys(homes)), time.Time{})
-			if err != nil {
-				return err
-			}
-			byVolume := make(map[volume.ID][]stripe.ID)
-			for _, id := range dead {
-				byVolume[homes[id]] = append(byVolume[homes[id]], id)
-			}
-			var frees errgroup.Group
-			frees.SetLimit(16)
-			for id, stripes := range byVolume {
-				if v := r.Map.Snapshot().Volumes[id]; v != nil {
-					frees.Go(func() error { r.free(ctx, v, stripes); return nil })
-				}
-			}
-			frees.Wait()
-			if cursor = next; len(refs) == 0 {
-				return nil
-			}
+// follower frees the stripes that the catalog's log releases. The saved cursor stays before the first page that
+// most of some volume's nodes missed, and the follower goes back there now and then. Otherwise those deleted
+// stripes would look whole and unreferenced.
+type follower struct {
+	*Reclaimer
+	ahead  catalog.Cursor // of the saved one, after such a page
+	missed time.Time
+}
+
+func (f *follower) follow(ctx context.Context) error {
+	wait := f.Cluster().Timing.ReclaimAfter
+	if f.missed.IsZero() || time.Since(f.missed) > max(wait, leastRewind) {
+		f.ahead, f.missed = f.saved().Log, time.Time{}
+	}
+	for {
+		through := time.Now().Add(-wait)
+		refs, next, err := f.Catalog.Released(ctx, f.ahead, f.Clock.Now().Add(-wait), releasedPage)
+		if err != nil {
+			return err
+		}
+		missed, err := f.erase(ctx, refs, time.Time{})
+		if err != nil {
+			return err
+		}
+		if len(missed) > 0 && f.missed.IsZero() {
+			f.missed = time.Now()
+		}
+		done := slices.Equal(next, f.ahead)
+		f.ahead = next
+		f.mu.Lock()
+		if f.missed.IsZero() {
+			f.progress.Log = next
+		}
+		if done {
+			f.followed = through
+		}
+		f.mu.Unlock()
+		if done {
+			return nil
 		}
 	}
 }
 
-// freeLater is for stripes that were found dead by chance, and may have been replaced a moment ago
-// under a reader. If too many are waiting, the next audit finds them again.
-func (r *Reclaimer) freeLater(id volume.ID, dead []stripe.ID) {
-	if len(dead) == 0 {
-		return
+// erase has the catalog record the stripes as dead, and frees those of which it does. It gives the volumes in
+// which most nodes missed that. The audit finds what a few nodes are left with.
+func (r *Reclaimer) erase(ctx context.Context, refs []stripe.Ref, spareHeldAfter time.Time) (missed []volume.ID, _ error) {
+	if len(refs) == 0 {
+		return nil, nil
 	}
-	select {
-	case r.freeing <- struct{}{}:
-		dead = slices.Clone(dead)
-		time.AfterFunc(r.Cluster().Timing.ReclaimAfter, func() {
-			if v := r.Map.Snapshot().Volumes[id]; v != nil {
-				r.free(context.Background(), v, dead)
+	homes := make(map[stripe.ID][]volume.ID, len(refs)) // several only for a forged stripe
+	for _, ref := range refs {
+		homes[ref.ID] = append(homes[ref.ID], ref.Volume)
+	}
+	dead, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareHeldAfter)
+	if err != nil {
+		return nil, err
+	}
+	byVolume := make(map[volume.ID][]stripe.ID)
+	for _, id := range dead {
+		for _, home := range homes[id] {
+			byVolume[home] = append(byVolume[home], id)
+		}
+	}
+	var mu sync.Mutex
+	var frees errgroup.Group
+	frees.SetLimit(freesAtOnce)
+	for id, stripes := range byVolume {
+		frees.Go(func() error {
+			if v := r.Map.Snapshot().Volumes[id]; v != nil && v.Index(r.Self.Site) >= 0 && !r.free(ctx, v, stripes) {
+				mu.Lock()
+				defer mu.Unlock()
+				missed = append(missed, id)
 			}
-			<-r.freeing
+			return nil
 		})
-	default:
 	}
+	return missed, frees.Wait()
 }
 
-// free deletes stripes that the catalog has recorded as dead. The audit deals with nodes that miss it.
-func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID) {
-	if len(dead) == 0 {
-		return
+// settle is the catalog's, on the word of a catalog that is not behind the nodes.
+func (r *Reclaimer) settle(ctx context.Context, ids []stripe.ID, spareHeldAfter time.Time) ([]stripe.ID, error) {
+	confirm := r.Begin()
+	dead, err := r.Catalog.Settle(ctx, ids, spareHeldAfter)
+	if err == nil && len(dead) > 0 {
+		err = confirm(ctx)
 	}
+	if err != nil {
+		return nil, err
+	}
+	return dead, nil
+}
+
+// free deletes dead stripes, and says whether most of the site's nodes did.
+func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID) bool {
 	ctx, cancel := context.WithTimeout(ctx, freeLimit)
 	defer cancel()
+	var done atomic.Int32
 	var wg sync.WaitGroup
-	for _, holder := range r.answering(v, v.Destined(r.Self)) {
-		if n := r.Cluster().Node(holder.Node); n != nil {
-			wg.Go(func() {
-				q := &protocol.FreeRequest{Slot: v.Slot(holder.Position), Stripes: dead}
-				protocol.Free.Call(ctx, r.Client, wire.Control, n, q)
-			})
-		}
+	for _, holder := range r.answering(v, v.Destined(r.Self.Site)) {
+		wg.Go(func() {
+			q := &protocol.FreeRequest{Slot: v.Slot(holder.Position), Stripes: dead}
+			if _, err := protocol.Free.CallNode(ctx, r.Client, wire.Control, holder.Node, q); err == nil {
+				done.Add(1)
+			}
+		})
 	}
 	wg.Wait()
+	return 2*int(done.Load()) > v.Width()
 }

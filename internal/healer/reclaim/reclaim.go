@@ -1,5 +1,26 @@
 // Package reclaim is the only part of a healer that erases anything: dead stripes, slots that have
-// moved elsewhere, and the catalog's old records.
+// moved elsewhere, and the catalog's old records. There are two ways to be erased.
+//
+//   - By a record. The catalog logs the stripes that a delete, an overwrite, recoding or a failed write lets go,
+//     and they are freed once their readers have had time. A volume names the nodes that a swap left with a copy,
+//     and those drop it once the volume is whole without them.
+//   - By silence. The audit and repair find stripes that nothing refers to, and polls find slots that no swap
+//     explains. That is also what lost metadata looks like, so they go into quarantine for the grace period. There
+//     they are not buried, and are repaired like any other. If there is an unusual amount, nothing leaves the
+//     quarantine until an operator says so.
+//
+// Either way the metadata is asked once more just before, and must not be behind the nodes.
+//
+// # Notes
+//
+// A leader leaves these in the cluster map. Losing them only starts the audit and the grace periods again.
+//
+//	progress     how long the site has had a leader, and how far the audit and the log have been read
+//	held/VOLUME  what is in quarantine, and since when
+//	resume       an operator's word that all that was held before some time may go
+//
+// Times in notes count the time for which the site has had a leader, by the leaders' monotonic clocks. So no wall
+// clock can shorten a grace period, and neither can an outage during which nobody could have seen the alert.
 package reclaim
 
 import (
@@ -8,15 +29,23 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/clock"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const (
+	tick       = 500 * time.Millisecond
+	pruneEvery = 10 * time.Minute
 )
 
 // Site is what the rest of the healer knows about its nodes. Any goroutine may call it.
@@ -34,68 +63,96 @@ type Site interface {
 // Config is what a Reclaimer needs from outside.
 type Config struct {
 	Cluster func() *topology.Cluster
-	Self    topology.SiteID
+	Self    *topology.Process
 	Site    Site
 	Map     *clustermap.Map
 	Term    *clustermap.Term
 	Catalog *catalog.Catalog
 	Client  *wire.Client
+	Clock   *clock.Clock
 	Log     *slog.Logger
+
+	// Begin is called before metadata is read. Nothing is erased on its word unless confirm then succeeds.
+	Begin func() (confirm func(context.Context) error)
 }
 
 // Reclaimer frees one site's space for one leader's term. Its methods call Site, so the caller
 // must hold no lock that Site takes.
 type Reclaimer struct {
 	Config
-	list    listing.List
-	freeing chan struct{} // one for each batch of stripes that waits to be freed
+	list listing.List
+
+	mu       sync.Mutex
+	progress progress
+	loaded   time.Time // when progress.Served was as the last leader left it
+	followed time.Time // all that was released before then has been freed
+	suspects []suspect // the oldest first
+	stripes  int64     // about how many the site has
+	held     tally
+	drops    map[topology.NodeID][]protocol.Stray
 }
 
 // New returns a Reclaimer that does nothing until it is run.
 func New(c Config) *Reclaimer {
-	return &Reclaimer{Config: c, list: listing.OverWire(c.Client, wire.Control), freeing: make(chan struct{}, pendingFrees)}
+	c.Catalog = c.Catalog.WithClock(c.Clock)
+	return &Reclaimer{Config: c, list: listing.OverWire(c.Client, wire.Control)}
 }
 
 // Run works until ctx ends.
 func (r *Reclaimer) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	repeat := func(pause time.Duration, what string, f func(context.Context) error) {
-		tasks.Go(func() {
-			pace.Every(ctx, pause, func() {
-				if err := f(ctx); err != nil && ctx.Err() == nil {
-					r.Log.Warn("cannot "+what, "error", err)
-				}
-			})
-		})
+		tasks.Go(func() { pace.Every(ctx, pause, r.logged(ctx, what, f)) })
 	}
-	repeat(time.Second, "free released stripes", r.follower())
-	repeat(time.Second, "audit", r.audit)
-	repeat(10*time.Minute, "prune the catalog", r.Catalog.Prune)
-	tasks.Wait()
+	var k *keeper
+	load := r.logged(ctx, "read the last leader's notes", func(ctx context.Context) (err error) {
+		k, err = r.load(ctx)
+		return err
+	})
+	for load(); k == nil; load() {
+		if pace.Sleep(ctx, tick) != nil {
+			return
+		}
+	}
+	repeat(tick, "look after the quarantine", k.round)
+	if r.Clock.Await(ctx) == nil {
+		repeat(2*tick, "free released stripes", (&follower{Reclaimer: r}).follow)
+		repeat(tick, "audit", (&auditor{Reclaimer: r}).audit)
+		repeat(pruneEvery, "prune the catalog", r.prune)
+	}
 }
 
-// Strays are the slots that a node is to drop, for its next poll. It has them but is not meant to.
-// Until the volume is whole without them, they may be the best copy left.
-func (r *Reclaimer) Strays(node topology.NodeID) (strays []protocol.Stray) {
-	volumes := r.Map.Snapshot().Volumes
-	for _, s := range r.Site.Slots(node) {
-		v := volumes[s.Slot.Volume]
-		if v == nil || int(s.Slot.Position) >= len(v.Nodes) || v.Nodes[s.Slot.Position] == node {
-			continue
-		}
-		if v.DropsStrays(r.Self) && r.Site.Whole(v) {
-			strays = append(strays, protocol.Stray{Slot: s.Slot, Epoch: v.Epoch})
+// logged warns of f's failures, once a minute at most.
+func (r *Reclaimer) logged(ctx context.Context, what string, f func(context.Context) error) func() {
+	seldom := rate.Sometimes{Interval: time.Minute}
+	return func() {
+		if err := f(ctx); err != nil && ctx.Err() == nil {
+			seldom.Do(func() { r.Log.Warn("cannot "+what, "error", err) })
 		}
 	}
-	return strays
+}
+
+// prune confirms first, because an old copy of the catalog would have it abort uploads that were completed since.
+// It waits for that, or a leader that began too early would not prune for minutes.
+func (r *Reclaimer) prune(ctx context.Context) error {
+	for r.Begin()(ctx) != nil {
+		if err := pace.Sleep(ctx, 10*tick); err != nil {
+			return err
+		}
+	}
+	return r.Catalog.Prune(ctx)
 }
 
 // answering picks this site's nodes that answer out of a volume's.
 func (r *Reclaimer) answering(v *volume.Volume, nodes []topology.NodeID) (holders []protocol.Holder) {
-	for p := range v.Positions(r.Self).All() {
+	for p := range v.Positions(r.Self.Site).All() {
 		if r.Site.Answers(nodes[p]) {
 			holders = append(holders, protocol.Holder{Position: p, Node: nodes[p]})
 		}
 	}
 	return holders
 }
+
+// abandoned is the time before which a write must have been last heard of to count as given up.
+func (r *Reclaimer) abandoned() time.Time { return r.Clock.Now().Add(-r.Cluster().Timing.AbandonAfter) }

@@ -41,7 +41,9 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 // Settle buries those of a volume's stripes that are not committed, so that a repair may skip them for ever.
 // It gives them in id order, and sees to their freeing.
 func (r *Reclaimer) Settle(ctx context.Context, v volume.ID, ids []stripe.ID) ([]stripe.ID, error) {
-	dead, err := r.Catalog.Settle(ctx, ids, time.Time{})
-	r.freeLater(v, dead)
+	dead, err := r.settle(ctx, ids, time.Time{})
+	for _, id := range dead {
+		r.suspect(stripe.Ref{ID: id, Volume: v})
+	}
 	return dead, err
 }

@@ -104,7 +104,7 @@ func (c *Catalog) ConfirmAccessKey(ctx context.Context, id string) error {
 // A member that has lost its leader does not answer, so it cannot keep a revoked key alive.
 func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err error) {
 	now := c.now()
-	if cached, ok := c.accessKeys.Get(id); ok && now.Sub(cached.read) < cacheKeyFor {
+	if cached, ok := c.accessKeys.Get(id); ok && now.Sub(cached.read).Abs() < cacheKeyFor {
 		return cached.key, nil
 	}
 	err = c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {

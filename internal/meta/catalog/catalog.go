@@ -37,12 +37,13 @@
 //   - A group without its stamp answers nothing. An erased one would call every stripe dead.
 //   - Nor does a group that is fenced, because it has gone back in time.
 //
-// Clocks order the log and choose what to prune. A wrong clock can delay reclaim or make a write
-// fail, and nothing worse.
+// The cluster's time (see WithClock) dates blobs, orders the log and chooses what to prune. If most sites' clocks
+// are wrong, reclaim is delayed or writes under way fail, and nothing worse.
 package catalog
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -60,6 +61,7 @@ type Catalog struct {
 	groups     []*group
 	accessKeys *lru.Cache[string, cachedKey]
 	now        func() time.Time
+	awaitClock func(context.Context) error // nil if now is the machine's
 }
 
 // New returns the catalog kept in these etcd groups. Their number and order must never change.
@@ -69,7 +71,7 @@ func New(groups []*clientv3.Client) *Catalog {
 		stamp := encode(stampRecord{Group: i, Of: len(groups)})
 		f := fence.New(client.KV, statePrefix, historyPrefix)
 		c.groups = append(c.groups, &group{
-			id: stripe.Group(i), kv: client.KV, stamp: stamp, patience: patience, fence: f, memory: new(memory),
+			id: stripe.Group(i), kv: client.KV, stamp: stamp, patience: patience, fence: f, memory: new(memory), floor: new(atomic.Int64),
 			usable: []clientv3.Cmp{clientv3.Compare(clientv3.Value(stampKey), "=", stamp), f.Open()},
 		})
 	}

@@ -43,7 +43,7 @@ const (
 func (c *Catalog) apply(ctx context.Context, ch change) (*clientv3.TxnResponse, error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	if err := ch.identify(c); err != nil {
+	if err := ch.identify(ctx, c); err != nil {
 		return nil, err
 	}
 	g, spans := ch.group, ch.spans()
@@ -98,11 +98,11 @@ var errReread = errors.New("read again")
 func isRefusal(err error) bool { return err != nil && !errors.Is(err, ErrUnavailable) }
 
 // identify chooses the change's receipt. With stripes, their reference serves as one.
-func (ch *change) identify(c *Catalog) error {
+func (ch *change) identify(ctx context.Context, c *Catalog) (err error) {
 	if len(ch.extents) == 0 {
-		ch.blob = stripe.NewBlob(ch.group.id, c.now())
+		ch.blob, err = c.NewBlob(ctx, ch.group.id)
 		ch.receipt, ch.owner = blobKey(markSpace, ch.blob)+receiptSuffix, reference{Key: "done"}
-		return nil
+		return err
 	}
 	ch.blob, ch.receipt = ch.extents[0].Stripe.Blob(), refKey(ch.extents[0])
 	foreign := func(e stripe.Extent) bool { return e.Stripe.Blob() != ch.blob }
@@ -139,6 +139,9 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 		return txn{}, err
 	}
 	isDead := func(e stripe.Extent) bool { return slices.Contains(dead, e.Stripe.Seq()) }
+	for _, floor := range seen.all(seenFloor) {
+		ch.group.floor.Store(blobOf(floor.Key).Time().UnixMilli())
+	}
 	if seen.first(seenFloor) != nil || slices.ContainsFunc(ch.extents, isDead) {
 		return txn{}, ErrAbandoned
 	}

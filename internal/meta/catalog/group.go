@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -38,6 +39,7 @@ type group struct {
 	fence    *fence.Group
 	usable   []clientv3.Cmp // hold if it is the group that it is taken for, and neither erased nor fenced
 	memory   *memory
+	floor    *atomic.Int64 // the time, in Unix milliseconds, of the last floor that refused a change
 }
 
 // span is a key, or a range of keys, to read.

@@ -55,9 +55,12 @@ func openUpload(b bucketRecord, kv *keyValue) (*Upload, error) {
 // CreateUpload starts a multipart upload, and fills in u.ID and u.Started.
 func (c *Catalog) CreateUpload(ctx context.Context, u *Upload) error {
 	g := c.groupOf(u.Bucket, u.Key)
-	id := stripe.NewBlob(g.id, c.now())
+	id, err := c.NewBlob(ctx, g.id)
+	if err != nil {
+		return err
+	}
 	u.ID, u.Started = hex.EncodeToString(id[:]), id.Time().UTC()
-	_, err := c.apply(ctx, change{
+	_, err = c.apply(ctx, change{
 		group: g, bucket: u.Bucket,
 		decide: func(_ context.Context, b bucketRecord, _ snapshot) (txn, error) {
 			return txn{then: putListed(u.key(), encodeUpload(u, b.Born))}, nil

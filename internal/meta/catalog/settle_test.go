@@ -122,3 +122,17 @@ func TestTheFloorWaitsForAWriteThatHolds(t *testing.T) {
 	w.must(w.later(keepMarks + time.Hour).Prune(ctx))
 	w.must(w.Commit(ctx, bucket, slow, Condition{}))
 }
+
+func TestWritesGoOnUnderAFloorInTheFuture(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	ahead := w.later(48 * time.Hour)
+	w.must(ahead.Delete(ctx, bucket, key, Condition{}))
+	w.must(w.later(55 * time.Hour).Prune(ctx))
+
+	w.want(w.Commit(ctx, bucket, w.object(key, "", 1), Condition{}), ErrAbandoned)
+	b, err := w.NewBlob(ctx, 0)
+	w.must(err)
+	w.must(w.Commit(ctx, bucket, &Object{Key: key, Size: 1, Extents: []stripe.Extent{{Stripe: b.Stripe(0), Length: 1}}}, Condition{}))
+	w.must(w.Delete(ctx, bucket, key, Condition{}))
+}

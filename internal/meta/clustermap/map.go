@@ -11,6 +11,7 @@
 //	m/s/...      the fence and the era, which package fence keeps
 //	history/...  its tokens, which are not followed
 //	leader/SITE  the healer that leads, under a lease
+//	notes/SITE/… what that healer keeps for its successors
 //
 // Numbers in keys are decimal. A value is a version byte and CBOR. Readers follow the map by a watch
 // on a member in their own site, and may be behind: nothing that is decided from a Snapshot takes

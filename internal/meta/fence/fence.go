@@ -210,9 +210,9 @@ func Describe(h *lineage.History) string {
 }
 
 // Mint commits the token after h's Head, unless another healer was quicker.
-func (g *Group) Mint(ctx context.Context, h *lineage.History) error {
+func (g *Group) Mint(ctx context.Context, h *lineage.History, now time.Time) error {
 	t := lineage.Token{
-		Era: h.Head.Era, Seq: h.Head.Seq + 1, Random: rand.Uint64(), Note: h.Note, Millis: time.Now().UnixMilli(),
+		Era: h.Head.Era, Seq: h.Head.Seq + 1, Random: rand.Uint64(), Note: h.Note, Millis: now.UnixMilli(),
 	}
 	key := g.tokenKey(t.Era, t.Seq)
 	ops := []clientv3.Op{clientv3.OpPut(key, encode(t)), clientv3.OpPut(g.headKey(), encode(t))}

@@ -140,6 +140,11 @@ func (out sink) site(s report.Site) {
 	out.gauge("site_gateways", "Gateways that answer.", float64(s.Gateways), "site", s.Name)
 	out.gauge("site_used_bytes", "Disk space in use.", float64(s.Used), "site", s.Name)
 	out.gauge("site_capacity_bytes", "Disk space in all.", float64(s.Capacity), "site", s.Name)
+	out.gauge("site_clock_skew_seconds", "How far ahead the site's worst clock is.", float64(s.ClockSkew)/1000, "site", s.Name)
+	out.gauge("site_unreferenced_stripes", "Stripes kept for the grace period.", float64(s.Unreferenced.Stripes), "site", s.Name)
+	out.gauge("site_unreferenced_bytes", "Disk space that they take.", float64(s.Unreferenced.Bytes), "site", s.Name)
+	out.gauge("site_erasing_stopped", "1 if an unusual amount is unreferenced.", truth(s.Unreferenced.Stopped), "site", s.Name)
+	out.counter("site_audit_passes_total", "Times that all disks were compared with the catalog.", int64(s.Audit.Passes), "site", s.Name)
 	states := map[string]int{}
 	for _, state := range monitor.States {
 		states[state] = 0

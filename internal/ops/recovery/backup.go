@@ -12,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/rpc/clock"
 )
 
 const releasedPage = 10_000
@@ -29,7 +30,7 @@ type Saved struct {
 // Backup writes the metadata to a file, while the cluster serves. The file holds every change that
 // was acknowledged before the call, and secrets. A failed backup leaves an older file as it was.
 func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Saved, error) {
-	h := &header{Cluster: c.File.Name, Groups: len(c.File.Groups) - 1, Began: time.Now()}
+	h := &header{Cluster: c.File.Name, Groups: len(c.File.Groups) - 1, Began: c.clock(ctx).Now()}
 	m, err := clustermap.Load(ctx, c.Map)
 	if err != nil {
 		return nil, err
@@ -62,7 +63,7 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 	return saved, atomicfile.Stream(path, 0o600, func(w io.Writer) error {
 		return writeBackup(w, h, func(add func(item) error) error {
 			// The log comes first. A stripe released later may hold an object that the export misses.
-			if err := addReleased(ctx, c.Catalog, add); err != nil {
+			if err := addReleased(ctx, c.Catalog, h.Began.Add(clock.Tolerance), add); err != nil {
 				return err
 			}
 			return addEntries(ctx, c.Catalog, h.Buckets, func(e catalog.Entry) error {
@@ -78,10 +79,9 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 	})
 }
 
-func addReleased(ctx context.Context, c *catalog.Catalog, add func(item) error) error {
-	var at catalog.Cursor
-	for now := time.Now(); ; {
-		refs, next, err := c.Released(ctx, at, now, releasedPage)
+func addReleased(ctx context.Context, c *catalog.Catalog, before time.Time, add func(item) error) error {
+	for at := catalog.Cursor(nil); ; {
+		refs, next, err := c.Released(ctx, at, before, releasedPage)
 		if err != nil || slices.Equal(at, next) {
 			return err
 		}

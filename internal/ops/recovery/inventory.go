@@ -31,8 +31,9 @@ type stock struct {
 	held    code.Set
 	stripes []listed // those of lost groups that can be decoded, in id order
 
-	partial  int // stripes that cannot be decoded: failed writes, or half freed
-	doubtful int // those of them that silent nodes might complete
+	partial   int // stripes that cannot be decoded: failed writes, or half freed
+	malformed int // stripes of no group, or of an impossible length
+	doubtful  int // those of them that silent nodes might complete
 }
 
 type listed struct {
@@ -90,6 +91,16 @@ func (r *restore) takeInventory(ctx context.Context, nodes census.Census, was ma
 		}
 		holdings[h.Slot.Volume] = append(holdings[h.Slot.Volume], h)
 	}
+	// A node can have its neighbours store anything, but not another site's.
+	ids = slices.DeleteFunc(ids, func(id volume.ID) bool {
+		elsewhere := func(h census.Holding) bool { return h.Node.Site != holdings[id][0].Node.Site }
+		if was[id] != nil || slices.ContainsFunc(holdings[id], elsewhere) {
+			return false
+		}
+		r.report.Malformed++
+		delete(r.stock, id)
+		return true
+	})
 	silent := make([]int, len(r.File.Sites))
 	for _, site := range r.File.Sites {
 		silent[site.ID] = nodes.SilentIn(site.ID)
@@ -110,25 +121,36 @@ func (r *restore) takeInventory(ctx context.Context, nodes census.Census, was ma
 	})
 }
 
-// shapeOf reads a fragment's manifest, unless the volume is known.
-func (r *restore) shapeOf(ctx context.Context, holdings []census.Holding, was *volume.Volume) (code.Shape, error) {
+// shapeOf gives the shape that most slots' first manifests have, unless the volume is known.
+func (r *restore) shapeOf(ctx context.Context, holdings []census.Holding, was *volume.Volume) (best code.Shape, failure error) {
 	if was != nil {
 		return was.Shape, nil
 	}
-	var failure error
+	votes := make(map[code.Shape]int)
 	for _, h := range holdings {
 		m, err := r.firstManifest(ctx, h)
-		if failure = err; err == nil {
-			return m.Shape, nil
+		if err == nil {
+			_, err = code.New(m.Shape)
+		}
+		if err != nil {
+			failure = err
+		} else if votes[m.Shape]++; votes[m.Shape] > votes[best] {
+			best = m.Shape
+		}
+		if 2*votes[best] > len(holdings) {
+			break
 		}
 	}
-	return code.Shape{}, fmt.Errorf("no manifest can be read: %w", failure)
+	if len(votes) == 0 {
+		return best, fmt.Errorf("no manifest can be read: %w", failure)
+	}
+	return best, nil
 }
 
 func (r *restore) firstManifest(ctx context.Context, h census.Holding) (*stripe.Manifest, error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	listing, err := r.listSlot(ctx, h.Node.ID, &protocol.ListRequest{Slot: h.Slot})
+	listing, err := r.listSlot(ctx, h.Node.ID, &protocol.ListRequest{Slot: h.Slot, Limit: 1})
 	if err != nil {
 		return nil, err
 	} else if len(listing.Entries) == 0 {
@@ -159,8 +181,8 @@ func (r *restore) list(ctx context.Context, s *stock, silent []int) error {
 		}
 		for _, found := range page.Stripes {
 			g := int(found.ID.Blob().Group())
-			if g >= len(r.catalog()) {
-				return fmt.Errorf("a stripe belongs to catalog group %d, which the cluster file lacks", g)
+			if g >= len(r.catalog()) || !found.Possible(s.Code()) {
+				s.malformed++
 			} else if r.catalog()[g].restored() {
 				s.note(found, silent)
 			}

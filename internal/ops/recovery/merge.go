@@ -21,6 +21,7 @@ type name struct{ bucket, key string }
 type news struct {
 	versions []catalog.Entry
 	suspects []catalog.Entry // probably deleted before the backup
+	disowned []catalog.Entry // deleted without a trace, or lost
 	uploads  []catalog.Entry // never completed
 }
 
@@ -35,8 +36,9 @@ type upload struct {
 func (u *upload) add(as catalog.TracedPart, p catalog.Part) { u.written[as], u.latest[p.Number] = p, p }
 
 // digest makes objects and uploads of the writes that were found, and of the backup's open uploads.
-func digest(writes []*write, open []catalog.Entry) (map[name]*news, error) {
-	all := make(map[name]*news)
+// It leaves out those that make no sense, and names one of them in its error.
+func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseless error) {
+	all = make(map[name]*news)
 	about := func(bucket, key string) *news {
 		if all[name{bucket, key}] == nil {
 			all[name{bucket, key}] = &news{}
@@ -61,7 +63,7 @@ func digest(writes []*write, open []catalog.Entry) (map[name]*news, error) {
 		headers, err := catalog.ParseHeaders(l.Meta)
 		switch {
 		case err != nil:
-			return nil, fmt.Errorf("the label of %s/%s: %w", l.Bucket, l.Key, err)
+			senseless = fmt.Errorf("the label of %s/%s: %w", l.Bucket, l.Key, err)
 		case w.released && !w.shared:
 		case l.Upload == "":
 			about(l.Bucket, l.Key).add(w, objectOf(w, headers))
@@ -72,14 +74,16 @@ func digest(writes []*write, open []catalog.Entry) (map[name]*news, error) {
 	for _, id := range slices.Sorted(maps.Keys(uploads)) {
 		u := uploads[id]
 		if err := u.conclude(about(u.Bucket, u.Key)); err != nil {
-			return nil, fmt.Errorf("an upload to %s/%s: %w", u.Bucket, u.Key, err)
+			senseless = fmt.Errorf("an upload to %s/%s: %w", u.Bucket, u.Key, err)
 		}
 	}
-	return all, nil
+	return all, senseless
 }
 
 func (n *news) add(w *write, e catalog.Entry) {
-	if w.released {
+	if w.disowned {
+		n.disowned = append(n.disowned, e)
+	} else if w.released {
 		n.suspects = append(n.suspects, e)
 	} else {
 		n.versions = append(n.versions, e)
@@ -144,7 +148,7 @@ func same(object, e catalog.Entry) bool {
 
 // offer adds a version whose record is known, in the place of whatever was made of its fragments.
 func (n *news) offer(object catalog.Entry) {
-	for _, list := range []*[]catalog.Entry{&n.versions, &n.suspects, &n.uploads} {
+	for _, list := range []*[]catalog.Entry{&n.versions, &n.suspects, &n.disowned, &n.uploads} {
 		*list = slices.DeleteFunc(*list, func(e catalog.Entry) bool { return same(object, e) })
 	}
 	n.versions = append(n.versions, object)
@@ -168,7 +172,7 @@ func (n *news) resolve(saved *catalog.Entry, writeOnce bool) (keep, aside []cata
 	}
 	current := min(1, len(versions))
 	keep = slices.Concat(versions[:current], slices.DeleteFunc(slices.Clone(n.uploads), again))
-	aside = slices.Concat(versions[current:], slices.DeleteFunc(slices.Clone(n.suspects), again))
+	aside = slices.Concat(versions[current:], slices.DeleteFunc(slices.Concat(n.suspects, n.disowned), again))
 	return keep, slices.DeleteFunc(aside, func(e catalog.Entry) bool { return e.Object.Size == 0 })
 }
 

@@ -18,10 +18,14 @@
 package recovery
 
 import (
+	"context"
+	"time"
+
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/clock"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
@@ -31,6 +35,20 @@ type Cluster struct {
 	Map     *clientv3.Client
 	Catalog *catalog.Catalog
 	Via     func(topology.SiteID) *wire.Client
+}
+
+// clock goes by the gateways' clocks if enough of them run, and otherwise by this machine's.
+func (c Cluster) clock(ctx context.Context) *clock.Clock {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	sites := clock.New(clock.Config{
+		Cluster: func() *topology.Cluster { return c.File },
+		Read: func(ctx context.Context, g *topology.Process) (time.Time, error) {
+			return clock.OverWire(c.Via(g.Site))(ctx, g)
+		},
+	})
+	sites.Set(ctx)
+	return sites
 }
 
 // Progress is told how far a step has come, by one caller at a time. A total of zero is unknown.

@@ -53,7 +53,8 @@ type Report struct {
 	GoneExamples []string `json:"objects_gone_examples"`
 
 	ReadBytes  int64    `json:"read_bytes"`
-	Partial    int      `json:"partial_stripes"` // which cannot be decoded, and will be freed
+	Partial    int      `json:"partial_stripes"`   // which cannot be decoded, and will be freed
+	Malformed  int      `json:"malformed_entries"` // stripes, writes and volumes that no gateway can have written
 	Unreadable int      `json:"unreadable_writes"`
 	Doubts     []string `json:"doubts"` // what needs AcceptLoss
 }
@@ -80,6 +81,7 @@ type restore struct {
 
 // Restore rebuilds whichever of the cluster map and the catalog's groups are empty or behind the nodes.
 func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
+	c.Catalog = c.Catalog.WithClock(c.clock(ctx))
 	r := &restore{Cluster: c, Options: o, stock: make(inventory), recent: make(map[writeID]bool)}
 	if o.Backup != "" {
 		if r.backup, err = os.Open(o.Backup); err != nil {
@@ -233,6 +235,7 @@ func (r *restore) takeCensus(ctx context.Context) error {
 	var doubtful int
 	for _, s := range r.stock {
 		r.report.Partial, doubtful = r.report.Partial+s.partial, doubtful+s.doubtful
+		r.report.Malformed += s.malformed
 	}
 	if r.report.Volumes = len(r.stock); doubtful > 0 {
 		r.doubt("%d stripes cannot be decoded without the %d nodes that do not answer", doubtful, len(nodes.Silent))
@@ -320,7 +323,7 @@ func (r *restore) takeSaved(i item) error {
 func (r *restore) collect(ctx context.Context) (map[name]*news, error) {
 	writes, err := r.scan(ctx)
 	if err == nil {
-		writes, err = undecided(ctx, r, writes, func(w *write) stripe.Extent { return w.extents[0] })
+		writes, err = r.stillOpen(ctx, writes)
 	}
 	if err != nil {
 		return nil, err
@@ -331,7 +334,7 @@ func (r *restore) collect(ctx context.Context) (map[name]*news, error) {
 	}
 	all, err := digest(slices.Collect(maps.Values(r.found)), r.open)
 	if err != nil {
-		return nil, err
+		r.doubt("some writes make no sense (%v)", err)
 	}
 	for _, e := range r.offered {
 		key := name{e.Bucket, e.Key()}
@@ -342,6 +345,22 @@ func (r *restore) collect(ctx context.Context) (map[name]*news, error) {
 		all[key].offer(e)
 	}
 	return all, nil
+}
+
+// stillOpen drops the writes that a group which is behind had decided. But if nothing says what became of one, it is
+// what the healers hold as unreferenced: the group may have lost its record.
+func (r *restore) stillOpen(ctx context.Context, writes []*write) ([]*write, error) {
+	open, err := undecided(ctx, r, slices.Clone(writes), func(w *write) stripe.Extent { return w.extents[0] })
+	isOpen := make(map[*write]bool, len(open))
+	for _, w := range open {
+		isOpen[w] = true
+	}
+	for _, w := range writes {
+		if x := w.extents[0]; !isOpen[w] && !w.released && !r.stock.find(x.Stripe, x.Volume).claimed {
+			w.disowned, open = true, append(open, w)
+		}
+	}
+	return open, err
 }
 
 // scan reads the writes that the backup lacks.
@@ -358,7 +377,9 @@ func (r *restore) scan(ctx context.Context) (writes []*write, err error) {
 			r.report.Unreadable, failure = r.report.Unreadable+1, err
 		}
 		for _, w := range found {
-			if r.report.ReadBytes += w.size; !r.recent[idOf(w.extents[0])] {
+			if l := w.label; r.Catalog.Group(l.Bucket, l.Key) != w.extents[0].Stripe.Blob().Group() {
+				r.report.Malformed++
+			} else if r.report.ReadBytes += w.size; !r.recent[idOf(w.extents[0])] {
 				writes = append(writes, w)
 			}
 		}

@@ -83,6 +83,7 @@ type write struct {
 	trace    []byte // its bytes, if it is a catalog.Trace
 	released bool   // the backup says that it, or a write in the same stripe, was garbage
 	shared   bool
+	disowned bool // its group committed it, and neither lists nor released it
 }
 
 // origin is where the client's own write began, also if this is a recoded copy of it.

@@ -59,6 +59,7 @@ var doors = []door{
 	opensFor(Survey, healer, farHealer),
 	opensFor(Probe, gateway, healer, farHealer),
 	opensFor(Inspect, gateway, admin),
+	opensFor(Time, gateway, healer, farHealer, admin),
 	opensFor(PollGateway, healer),
 	opensFor(Status, admin, console),
 	opensFor(SiteStatus, gateway),

@@ -57,6 +57,7 @@ var (
 	Survey      = endpoint[SurveyRequest, SurveyAnswer]("survey", healer, farHealer)
 	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer, farHealer)
 	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin)
+	Time        = endpoint[wire.Empty, int64]("time", gateway, healer, farHealer, admin) // by its own clock, in Unix milliseconds
 	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
 	Status      = endpoint[StatusRequest, report.Status]("status", admin, console)
 )

@@ -20,8 +20,8 @@ func format(c *topology.Cluster) []byte {
 	fmt.Fprintf(w, "profile: %q\nfragments_per_site: %d\n", c.Profile, c.PerSite)
 	fmt.Fprintf(w, "repair_share: %v\nscrub_rate: %d\ncache: %d\n", c.RepairShare, c.ScrubRate, c.CacheBytes)
 	fmt.Fprintf(w, "gateway_memory: %d\n", c.GatewayMemory)
-	fmt.Fprintf(w, "timing: {dead_after: %v, reclaim_after: %v, abandon_after: %v, audit_every: %v}\n",
-		t.DeadAfter, t.ReclaimAfter, t.AbandonAfter, t.AuditEvery)
+	fmt.Fprintf(w, "timing: {dead_after: %v, reclaim_after: %v, abandon_after: %v, grace_period: %v, audit_every: %v}\n",
+		t.DeadAfter, t.ReclaimAfter, t.AbandonAfter, t.Grace, t.AuditEvery)
 	formatLinks(w, c)
 	fmt.Fprintln(w, "sites:")
 	for _, s := range c.Sites {

@@ -42,7 +42,8 @@ type Options struct {
 
 	DeadAfter    time.Duration `default:"5s" help:"Silence after which a node is rebuilt."`
 	ReclaimAfter time.Duration `default:"5s" help:"How long deleted and replaced objects keep their space."`
-	AbandonAfter time.Duration `default:"60s" help:"Age at which an unfinished write gives its space back."`
+	AbandonAfter time.Duration `default:"60s" help:"Age at which an unfinished write counts as abandoned."`
+	GracePeriod  time.Duration `default:"60s" help:"How long data that nothing refers to is kept before it is erased."`
 	AuditEvery   time.Duration `default:"60s" help:"How often fragments are compared with the catalog."`
 	ScrubRate    units.Speed   `default:"2MB" help:"What each node reads a second to find rot."`
 
@@ -100,6 +101,7 @@ func (o Options) Cluster() (*topology.Cluster, error) {
 		RepairShare: 0.5, CacheBytes: int64(o.Cache), GatewayMemory: int64(o.GatewayMemory), ScrubRate: int64(o.ScrubRate),
 		Timing: topology.Timing{
 			DeadAfter: o.DeadAfter, ReclaimAfter: o.ReclaimAfter, AbandonAfter: o.AbandonAfter, AuditEvery: o.AuditEvery,
+			Grace: o.GracePeriod,
 		},
 	}
 	for id := range topology.SiteID(o.Sites) {

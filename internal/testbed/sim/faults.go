@@ -148,3 +148,9 @@ func (c *Cluster) RemoveNodes(names ...string) error {
 		return nil
 	}), c.publish())
 }
+
+// Skew steps the wall clocks of gateways and healers to be ahead by this much, also after restarts. The clocks that
+// TLS and S3 signatures are checked by stay right.
+func (c *Cluster) Skew(by time.Duration, names ...string) error {
+	return c.each(names, func(p *process) error { p.skew.Store(int64(by)); return nil })
+}

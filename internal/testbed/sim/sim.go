@@ -20,6 +20,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,7 +59,8 @@ type process struct {
 	*topology.Process
 	files vfs.FS
 	panel *disk.Panel
-	group *etcd.Group // of a member
+	skew  atomic.Int64 // by which its wall clock is ahead
+	group *etcd.Group  // of a member
 
 	host  *network.Host // the rest is of its latest run
 	stop  context.CancelFunc
@@ -203,7 +205,8 @@ func (c *Cluster) start(p *process) error {
 	p.host, p.stop, p.ended, p.state = host, stop, ended, lab.Running
 	config := role.Config{
 		ClusterFile: c.ClusterFile(), Name: p.Name, Role: p.Role, Dir: c.dirOf(p), Listen: host.Listen, Network: host, FS: p.files,
-		Log: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: c.options.LogLevel})).With("process", p.Name),
+		Wall: func() time.Time { return time.Now().Add(time.Duration(p.skew.Load())) },
+		Log:  slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: c.options.LogLevel})).With("process", p.Name),
 	}
 	go func() {
 		defer close(ended)

@@ -126,6 +126,7 @@ func (o Options) lab() lab.Options {
 	l := lab.Defaults()
 	l.Dir, l.Profile, l.NodeCapacity = o.Dir, o.Profile, nodeCapacity
 	l.Metrics = true // which gives each node a line of its own in the cluster file
+	l.GracePeriod = 2 * time.Second
 	l.ReclaimAfter, l.AbandonAfter, l.AuditEvery, l.ScrubRate = 2*time.Second, 15*time.Second, 15*time.Second, 4e6
 	r := rand.New(rand.NewPCG(o.Seed, 3))
 	l.CatalogGroups = oneOf(r, 1, 1, 2)

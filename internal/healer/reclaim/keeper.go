@@ -1,0 +1,207 @@
+package reclaim
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+)
+
+const (
+	mostSuspects = 256 << 10 // any more are found again by the next audit
+	perRound     = 8000      // stripes that are examined, and that are erased
+	perReview    = 256
+)
+
+// suspect is a stripe that seemed not to be alive.
+type suspect struct {
+	stripe.Ref
+	at time.Time
+}
+
+// suspect has a stripe examined once the log has been followed up to now. By then a delete would have explained it,
+// and its readers have had their time.
+func (r *Reclaimer) suspect(ref stripe.Ref) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.suspects) < mostSuspects {
+		r.suspects = append(r.suspects, suspect{ref, time.Now()})
+	}
+}
+
+func (r *Reclaimer) ripeSuspects() (refs []stripe.Ref) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for ; len(r.suspects) > 0 && len(refs) < perRound && r.suspects[0].at.Before(r.followed); r.suspects = r.suspects[1:] {
+		refs = append(refs, r.suspects[0].Ref)
+	}
+	return refs
+}
+
+// keeper is the one task that changes the quarantine.
+type keeper struct {
+	*Reclaimer
+	*quarantine
+	last       progress     // as saved. Grace periods end by this, so a leader that was deposed ends none
+	unreviewed []stripe.Ref // while erasing is stopped
+}
+
+func (k *keeper) round(ctx context.Context) error {
+	confirm := k.Begin()
+	strays := k.findStrays()
+	errs := []error{k.examine(ctx, k.ripeSuspects())}
+	if k.last.Stopped {
+		errs = append(errs, k.review(ctx), k.heed(ctx))
+	}
+	k.weigh()
+	if err := k.save(ctx); err != nil {
+		return err
+	}
+	due := k.last.Served - k.Cluster().Timing.Grace
+	if k.last.Stopped {
+		due = math.MinInt64
+	}
+	return errors.Join(append(errs, k.drop(ctx, strays, due, confirm), k.expire(ctx, due))...)
+}
+
+// examine frees the suspects whose death is on record, and holds those that nothing refers to.
+func (k *keeper) examine(ctx context.Context, suspects []stripe.Ref) error {
+	discarded, found, err := k.investigate(ctx, suspects)
+	if err != nil {
+		return err
+	}
+	for id, stripes := range found {
+		if added := k.hold(id, stripes, k.saved().Served); len(added) > 0 {
+			k.Log.Warn("holding stripes that nothing refers to", "volume", id, "stripes", len(added),
+				"first", added[0].ID, "last", added[len(added)-1].ID, "grace", k.Cluster().Timing.Grace)
+		}
+	}
+	_, err = k.erase(ctx, discarded, k.abandoned())
+	return err
+}
+
+// review lets go of held stripes that a restore has given an owner, or that are gone, a few at a time.
+func (k *keeper) review(ctx context.Context) error {
+	if len(k.unreviewed) == 0 {
+		k.unreviewed = k.heldStripes(math.MaxInt64, mostInSite, k.mostAnswerFor)
+	}
+	refs := slices.Clone(k.unreviewed[:min(perReview, len(k.unreviewed))])
+	k.unreviewed = k.unreviewed[len(refs):]
+	refs = slices.DeleteFunc(refs, func(ref stripe.Ref) bool { return !k.mostAnswerFor(ref.Volume) })
+	_, found, err := k.investigate(ctx, refs)
+	if err != nil {
+		return err
+	}
+	k.forget(slices.DeleteFunc(refs, func(ref stripe.Ref) bool {
+		return slices.ContainsFunc(found[ref.Volume], func(s heldStripe) bool { return s.ID == ref.ID })
+	}))
+	return nil
+}
+
+// investigate sorts out the stripes that are not alive. It asks the catalog first and the nodes after, so that one
+// which was deleted, freed and forgotten meanwhile is not taken for unreferenced.
+func (r *Reclaimer) investigate(
+	ctx context.Context, refs []stripe.Ref,
+) (discarded []stripe.Ref, unreferenced map[volume.ID][]heldStripe, _ error) {
+	fates, err := r.Catalog.Fates(ctx, idsOf(refs), r.abandoned())
+	if err != nil {
+		return nil, nil, err
+	}
+	silent := make(map[volume.ID]map[stripe.ID]bool)
+	for _, ref := range refs {
+		if fate := fates[ref.ID]; fate == catalog.Discarded {
+			discarded = append(discarded, ref)
+		} else if fate != catalog.Alive {
+			if silent[ref.Volume] == nil {
+				silent[ref.Volume] = make(map[stripe.ID]bool)
+			}
+			silent[ref.Volume][ref.ID] = fate == catalog.Buried
+		}
+	}
+	unreferenced = make(map[volume.ID][]heldStripe)
+	var mu sync.Mutex
+	var lists errgroup.Group
+	lists.SetLimit(listsAtOnce)
+	for id, buried := range silent {
+		lists.Go(func() error {
+			found, err := r.find(ctx, id, buried)
+			mu.Lock()
+			defer mu.Unlock()
+			unreferenced[id] = found
+			return err
+		})
+	}
+	return discarded, unreferenced, lists.Wait()
+}
+
+// find gives those of the stripes that some node has. Each comes with whether the catalog has buried it.
+func (r *Reclaimer) find(ctx context.Context, id volume.ID, buried map[stripe.ID]bool) (found []heldStripe, _ error) {
+	v := r.Map.Snapshot().Volumes[id]
+	for ids := slices.SortedFunc(maps.Keys(buried), stripe.ID.Compare); len(ids) > 0 && v != nil; {
+		q := listing.Query{
+			Volume: id, After: before(ids[0]), Limit: firstPage + len(ids), Holders: r.answering(v, v.Nodes), Needed: v.Positions(r.Self.Site),
+		}
+		page := r.list.Take(ctx, q)
+		for _, s := range page.Stripes {
+			if isBuried, asked := buried[s.ID]; asked {
+				whole := !isBuried && 2*s.Has.Len() > page.Reached.Len()
+				found = append(found, heldStripe{ID: s.ID, Bytes: int64(s.Length) * int64(s.Has.Len()), Whole: whole})
+			}
+		}
+		ids = slices.DeleteFunc(ids, func(id stripe.ID) bool { return id.Compare(page.Through) <= 0 })
+	}
+	return found, ctx.Err()
+}
+
+// before is the id just before this one.
+func before(id stripe.ID) stripe.ID {
+	for i := len(id) - 1; i >= 0; i-- {
+		if id[i]--; id[i] != 0xff {
+			return id
+		}
+	}
+	return stripe.ID{}
+}
+
+func (r *Reclaimer) mostAnswerFor(id volume.ID) bool {
+	v := r.Map.Snapshot().Volumes[id]
+	return v == nil || 2*len(r.answering(v, v.Nodes)) > v.Positions(r.Self.Site).Len()
+}
+
+// weigh stops or starts the erasing.
+func (k *keeper) weigh() {
+	p := k.saved()
+	t := k.tally(p.Accepted)
+	k.mu.Lock()
+	stopped := t.unusual(k.stripes, p.Stopped)
+	k.held, k.progress.Stopped = t, stopped
+	k.mu.Unlock()
+	if stopped && !p.Stopped {
+		k.Log.Error("nothing refers to an unusual amount of data, so none of it is erased; see `regrow status`", "stripes", t.alarming)
+	} else if !stopped && p.Stopped {
+		k.Log.Info("unreferenced data is erased again once its grace period is over")
+	}
+}
+
+// expire erases the stripes that have been held since due or earlier, unless something refers to them by now.
+func (k *keeper) expire(ctx context.Context, due time.Duration) error {
+	refs := k.heldStripes(due, perRound, k.mostAnswerFor)
+	missed, err := k.erase(ctx, refs, k.abandoned())
+	if err != nil || len(refs) == 0 {
+		return err
+	}
+	refs = slices.DeleteFunc(refs, func(ref stripe.Ref) bool { return slices.Contains(missed, ref.Volume) })
+	k.Log.Info("the grace period of some stripes is over, and those that nothing refers to are erased", "stripes", len(refs))
+	k.forget(refs)
+	return nil
+}

@@ -1,0 +1,121 @@
+package reclaim
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+)
+
+const (
+	progressNote = "progress"
+	resumeNote   = "resume"
+	heldNote     = "held/"
+
+	saveEvery = 10 * time.Second // and so the most work that a new leader repeats
+)
+
+// progress is what a leader hands on, besides the quarantine.
+type progress struct {
+	Served time.Duration // for how long the site has had a leader. The other times are on this scale
+	Log    catalog.Cursor
+
+	Passes    uint64
+	PassBegan time.Duration
+	Through   stripe.ID // zero between passes
+	Audited   int64     // stripes up to there
+
+	Stopped  bool
+	Accepted time.Duration // an operator has accepted all that was held before
+}
+
+// saved is the progress as it would be saved now.
+func (r *Reclaimer) saved() progress {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.progress
+	p.Served += time.Since(r.loaded)
+	return p
+}
+
+// load takes a note that cannot be read for absent.
+func (r *Reclaimer) load(ctx context.Context) (*keeper, error) {
+	notes, err := r.Term.Notes(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	var p progress
+	if notes[progressNote].Decode(&p) != nil {
+		p = progress{}
+	}
+	volumes := make(map[volume.ID]*held)
+	for name, note := range notes {
+		id, err := strconv.ParseUint(strings.TrimPrefix(name, heldNote), 10, 32)
+		if h := new(held); err == nil && note.Decode(h) == nil {
+			volumes[volume.ID(id)] = h
+		}
+	}
+	k := &keeper{Reclaimer: r, quarantine: newQuarantine(volumes), last: p}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.progress, r.loaded, r.held = p, time.Now(), k.tally(p.Accepted)
+	return k, nil
+}
+
+// save writes the progress before the quarantine, whose times must not be ahead of it.
+func (k *keeper) save(ctx context.Context) error {
+	p, notes := k.saved(), make(map[string]any)
+	for id, h := range k.changes() {
+		if notes[fmt.Sprint(heldNote, id)] = nil; h != nil {
+			notes[fmt.Sprint(heldNote, id)] = h
+		}
+	}
+	if len(notes) == 0 && p.Stopped == k.last.Stopped && p.Served-k.last.Served < saveEvery {
+		return nil
+	}
+	if err := k.Term.SetNotes(ctx, map[string]any{progressNote: p}); err != nil {
+		return err
+	}
+	if err := k.Term.SetNotes(ctx, notes); err != nil {
+		return err
+	}
+	k.last = p
+	clear(k.changed)
+	return nil
+}
+
+// Resume is an operator's word that nothing which a site now holds is wanted. Each part is then erased when its grace
+// period ends. It says whether erasing had stopped there.
+func Resume(ctx context.Context, etcd *clientv3.Client, site topology.SiteID) (stopped bool, _ error) {
+	notes, err := clustermap.Notes(ctx, etcd, site, progressNote)
+	if err != nil || notes[""] == nil {
+		return false, err
+	}
+	var p progress
+	if err := notes[""].Decode(&p); err != nil || !p.Stopped {
+		return false, err
+	}
+	return true, clustermap.LeaveNote(ctx, etcd, site, resumeNote, p.Served+1)
+}
+
+// heed looks for that word.
+func (k *keeper) heed(ctx context.Context) error {
+	notes, err := k.Term.Notes(ctx, resumeNote)
+	var accepted time.Duration
+	if err != nil || notes[""].Decode(&accepted) != nil || accepted > k.last.Served+1 {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.progress.Accepted = max(k.progress.Accepted, accepted)
+	return nil
+}

@@ -1,0 +1,204 @@
+package reclaim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+const (
+	// An unusual amount is more than one in a hundred of the site's stripes, within these bounds. The least is a
+	// few gateways' writes under way.
+	leastUnusual, mostUnusual = 128, 8000
+
+	// What does not fit is left alone, and found again by a later audit. Leftovers get only half of the room, so
+	// they cannot keep an unusual amount from being seen.
+	mostInVolume = 16 << 10
+	mostInSite   = 512 << 10
+)
+
+// quarantine is what a site keeps although nothing refers to it. It only keeps the books. Its times are progress.Served.
+type quarantine struct {
+	volumes map[volume.ID]*held
+	changed map[volume.ID]bool // since they were saved
+	size    int                // of all the lists of stripes
+}
+
+// held is one volume's note.
+type held struct {
+	Stripes []heldStripe
+	Slots   []heldSlot
+}
+
+type heldStripe struct {
+	_     struct{} `cbor:",toarray"`
+	ID    stripe.ID
+	Bytes int64 // in this site
+	Since time.Duration
+	// Whole says that it is on most nodes and not recorded as dead, like an object that the catalog has lost. Any
+	// other is a leftover: of a torn write, or of a delete that a node missed.
+	Whole bool
+}
+
+type heldSlot struct {
+	_              struct{} `cbor:",toarray"`
+	Node           topology.NodeID
+	Position       uint8
+	Stripes, Bytes int64
+	Since          time.Duration
+}
+
+// stray is a slot on a node that is not meant to have it.
+type stray struct {
+	node topology.NodeID
+	protocol.SlotUsage
+}
+
+func (h heldSlot) is(s stray) bool { return h.Node == s.node && h.Position == s.Slot.Position }
+
+func newQuarantine(saved map[volume.ID]*held) *quarantine {
+	q := &quarantine{volumes: saved, changed: make(map[volume.ID]bool)}
+	for _, h := range saved {
+		q.size += len(h.Stripes)
+	}
+	return q
+}
+
+// of is a volume's note, which is about to change.
+func (q *quarantine) of(id volume.ID) *held {
+	if q.changed[id] = true; q.volumes[id] == nil {
+		q.volumes[id] = new(held)
+	}
+	return q.volumes[id]
+}
+
+// hold begins the grace period of the stripes that are not held yet, as far as there is room, and gives those.
+func (q *quarantine) hold(id volume.ID, stripes []heldStripe, now time.Duration) (added []heldStripe) {
+	known := make(map[stripe.ID]bool)
+	if h := q.volumes[id]; h != nil {
+		for _, s := range h.Stripes {
+			known[s.ID] = true
+		}
+	}
+	for _, s := range stripes {
+		share := 2
+		if s.Whole {
+			share = 1
+		}
+		if !known[s.ID] && len(known) < mostInVolume/share && q.size < mostInSite/share {
+			s.Since, known[s.ID] = now, true
+			added, q.size = append(added, s), q.size+1
+		}
+	}
+	if len(added) > 0 {
+		q.of(id).Stripes = append(q.of(id).Stripes, added...)
+	}
+	return added
+}
+
+// forget ends the holding of stripes that are gone, or wanted after all.
+func (q *quarantine) forget(refs []stripe.Ref) {
+	gone, volumes := make(map[stripe.Ref]bool), make(map[volume.ID]bool)
+	for _, ref := range refs {
+		gone[ref], volumes[ref.Volume] = true, true
+	}
+	for id := range volumes {
+		h := q.of(id)
+		before := len(h.Stripes)
+		h.Stripes = slices.DeleteFunc(h.Stripes, func(s heldStripe) bool { return gone[stripe.Ref{ID: s.ID, Volume: id}] })
+		q.size -= before - len(h.Stripes)
+	}
+}
+
+// heldStripes gives up to limit of those that have been held since through or earlier, in the volumes that pass the test.
+func (q *quarantine) heldStripes(through time.Duration, limit int, test func(volume.ID) bool) (refs []stripe.Ref) {
+	for id, h := range q.volumes {
+		if len(h.Stripes) == 0 || h.Stripes[0].Since > through || !test(id) {
+			continue
+		}
+		for _, s := range h.Stripes {
+			if s.Since <= through && len(refs) < limit {
+				refs = append(refs, stripe.Ref{ID: s.ID, Volume: id})
+			}
+		}
+	}
+	return refs
+}
+
+// holdSlots makes these the slots that are held on the nodes that were heard from, and gives those whose grace
+// period begins. It begins again for one that has grown.
+func (q *quarantine) holdSlots(strays []stray, heard func(topology.NodeID) bool, now time.Duration) (added []stray) {
+	byVolume := make(map[volume.ID][]stray)
+	for _, s := range strays {
+		byVolume[s.Slot.Volume] = append(byVolume[s.Slot.Volume], s)
+	}
+	for id, h := range q.volumes {
+		outdated := func(old heldSlot) bool {
+			return heard(old.Node) && !slices.ContainsFunc(byVolume[id], func(s stray) bool { return old.is(s) && s.Stripes <= old.Stripes })
+		}
+		if slices.ContainsFunc(h.Slots, outdated) {
+			q.of(id).Slots = slices.DeleteFunc(h.Slots, outdated)
+		}
+	}
+	for _, s := range strays {
+		if id := s.Slot.Volume; !q.heldSince(s, now) {
+			h := heldSlot{Node: s.node, Position: s.Slot.Position, Stripes: s.Stripes, Bytes: s.Bytes, Since: now}
+			q.of(id).Slots, added = append(q.of(id).Slots, h), append(added, s)
+		}
+	}
+	return added
+}
+
+// heldSince says whether a slot has been held since through or earlier.
+func (q *quarantine) heldSince(s stray, through time.Duration) bool {
+	h := q.volumes[s.Slot.Volume]
+	return h != nil && slices.ContainsFunc(h.Slots, func(old heldSlot) bool { return old.is(s) && old.Since <= through })
+}
+
+// changes gives the notes to save. An empty one is to be deleted.
+func (q *quarantine) changes() map[volume.ID]*held {
+	maps.DeleteFunc(q.volumes, func(_ volume.ID, h *held) bool { return len(h.Stripes)+len(h.Slots) == 0 })
+	notes := make(map[volume.ID]*held, len(q.changed))
+	for id := range q.changed {
+		notes[id] = q.volumes[id]
+	}
+	return notes
+}
+
+// tally is how much is held.
+type tally struct {
+	stripes, bytes int64
+	slots          int
+	alarming       int64 // stripes that are whole or in a slot, and that no operator has accepted
+}
+
+func (q *quarantine) tally(accepted time.Duration) (t tally) {
+	add := func(stripes, bytes int64, alarming bool) {
+		if t.stripes, t.bytes = t.stripes+stripes, t.bytes+bytes; alarming {
+			t.alarming += stripes
+		}
+	}
+	for _, h := range q.volumes {
+		for _, s := range h.Stripes {
+			add(1, s.Bytes, s.Whole && s.Since >= accepted)
+		}
+		for _, s := range h.Slots {
+			add(s.Stripes, s.Bytes, s.Since >= accepted)
+		}
+		t.slots += len(h.Slots)
+	}
+	return t
+}
+
+// unusual says whether erasing must stop, in a site with this many stripes. Once it has, the site's growth does not start it again.
+func (t tally) unusual(stripes int64, stopped bool) bool {
+	if stopped {
+		return t.alarming > leastUnusual
+	}
+	return t.alarming > min(max(stripes/100, leastUnusual), mostUnusual)
+}

@@ -1,0 +1,44 @@
+package reclaim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/rpc/clock"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/units"
+)
+
+// Report adds to the site's part of the status.
+func (r *Reclaimer) Report(to *protocol.SiteReport) {
+	site := r.Cluster().Sites[r.Self.Site].Name
+	process, ahead := r.Clock.Skew()
+	if to.Site.ClockSkew = ahead.Milliseconds(); ahead.Abs() > 2*clock.Tolerance {
+		way := "ahead of"
+		if ahead < 0 {
+			way = "behind"
+		}
+		to.Problems = append(to.Problems, report.Problem{
+			Kind: "clock-skew", Severity: report.Warning, Subject: site,
+			Text: fmt.Sprintf("The clock of %s is %v %s the other sites'. The cluster goes by theirs.",
+				process, ahead.Abs().Round(time.Second), way),
+			Action: fmt.Sprintf("Put the clocks of site %s right. Its gateways may refuse clients' signatures until then.", site),
+		})
+	}
+
+	r.mu.Lock()
+	p, held := r.progress, r.held
+	r.mu.Unlock()
+	to.Site.Audit = report.Audit{Passes: p.Passes, Stripes: p.Audited}
+	to.Site.Unreferenced = report.Unreferenced{Stripes: held.stripes, Slots: held.slots, Bytes: held.bytes, Stopped: p.Stopped}
+	if p.Stopped {
+		to.Problems = append(to.Problems, report.Problem{
+			Kind: "unreferenced-data", Severity: report.Warning, Subject: site,
+			Text: fmt.Sprintf("Site %s has %s stripes that nothing refers to. That is unusual, and the metadata may have "+
+				"lost them, so they are not erased.", site, units.Count(held.alarming)),
+			Action: "If objects are missing, run `regrow restore --group NAME` for each catalog group. " +
+				"If nothing is missing, run `regrow reclaim resume`.",
+		})
+	}
+}

@@ -1,0 +1,83 @@
+package reclaim
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+// Strays are the slots that a node is to drop, for its next poll.
+func (r *Reclaimer) Strays(node topology.NodeID) []protocol.Stray {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	drops := r.drops[node]
+	delete(r.drops, node)
+	return drops
+}
+
+// sighting is a stray, with its volume as it was when the node had no part in it.
+type sighting struct {
+	stray
+	volume    *volume.Volume
+	explained bool
+}
+
+// findStrays goes through what the nodes have. It puts the strays that no swap explains into quarantine, and
+// counts the site's stripes.
+func (k *keeper) findStrays() (all []sighting) {
+	c, volumes := k.Cluster(), k.Map.Snapshot().Volumes
+	var unexplained []stray
+	var stripes float64
+	heard := make(map[topology.NodeID]bool)
+	for _, n := range c.Sites[k.Self.Site].Nodes {
+		heard[n.ID] = k.Site.Answers(n.ID)
+		for _, s := range k.Site.Slots(n.ID) {
+			v, p := volumes[s.Slot.Volume], code.Position(s.Slot.Position)
+			switch {
+			case v == nil: // the map may be behind
+			case int(p) < len(v.Nodes) && (v.Nodes[p] == n.ID || v.Destined(k.Self.Site)[p] == n.ID):
+				stripes += float64(s.Stripes) / float64(v.Width())
+			case heard[n.ID]:
+				seen := sighting{stray{n.ID, s}, v, v.Explains(p, n.ID) || s.Stripes == 0}
+				if all = append(all, seen); !seen.explained {
+					unexplained = append(unexplained, seen.stray)
+				}
+			}
+		}
+	}
+	known := func(n topology.NodeID) bool { return heard[n] || c.Node(n) == nil }
+	for _, s := range k.holdSlots(unexplained, known, k.saved().Served) {
+		k.Log.Warn("holding a slot that nothing refers to", "node", c.Node(s.node).Name, "volume", s.Slot.Volume,
+			"position", s.Slot.Position, "stripes", s.Stripes, "grace", c.Timing.Grace)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.stripes = int64(math.Ceil(stripes))
+	return all
+}
+
+// drop orders the strays dropped that are explained, or have been held since due or earlier. Until its volume is
+// whole without it, a stray may be the best copy left.
+func (k *keeper) drop(ctx context.Context, strays []sighting, due time.Duration, confirm func(context.Context) error) (err error) {
+	drops := make(map[topology.NodeID][]protocol.Stray)
+	for _, s := range strays {
+		v := k.Map.Snapshot().Volumes[s.Slot.Volume]
+		if v == s.volume && (s.explained || k.heldSince(s.stray, due)) && v.DropsStrays(k.Self.Site) && k.Site.Whole(v) {
+			drops[s.node] = append(drops[s.node], protocol.Stray{Slot: s.Slot, Epoch: v.Epoch})
+		}
+	}
+	if len(drops) > 0 {
+		err = confirm(ctx)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.drops = drops; err != nil {
+		k.drops = nil
+	}
+	return err
+}

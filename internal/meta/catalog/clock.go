@@ -1,0 +1,36 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// Clock is the cluster's time.
+type Clock interface {
+	Now() time.Time
+	// Await returns once Now can be trusted.
+	Await(context.Context) error
+}
+
+// WithClock gives the same catalog, going by clock instead of this machine's.
+func (c *Catalog) WithClock(clock Clock) *Catalog {
+	dated := *c
+	dated.now, dated.awaitClock = clock.Now, clock.Await
+	return &dated
+}
+
+// NewBlob names a write that begins now. If a write has been refused by a floor in the future, which takes the
+// clocks of several sites to be wrong, the name is dated after that floor, so that writes go on.
+func (c *Catalog) NewBlob(ctx context.Context, owner stripe.Group) (stripe.Blob, error) {
+	if c.awaitClock != nil {
+		ctx, cancel := c.bound(ctx)
+		defer cancel()
+		if err := c.awaitClock(ctx); err != nil {
+			return stripe.Blob{}, fmt.Errorf("%w: too few sites answer to tell the time", ErrUnavailable)
+		}
+	}
+	return stripe.NewBlob(owner, fromMillis(max(c.now().UnixMilli(), c.groups[owner].floor.Load()+1))), nil
+}

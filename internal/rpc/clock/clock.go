@@ -1,0 +1,203 @@
+// Package clock gives a process the cluster's time: the median of the sites' clocks, which no one site can move.
+//
+// Everything that dates a write, or lets something expire, goes by this time. Safety depends on no clock, but a
+// write that is dated wrongly is given up too early or refused.
+//
+// A process reads one gateway's clock in every other site, and its own clock speaks for its site. Between readings
+// the time is carried by the monotonic clock, so it survives both a partition and a step of the machine's clock.
+package clock
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const (
+	// Tolerance is how far clocks may differ and still agree. A process whose own clock is that near goes by it.
+	Tolerance = 5 * time.Second
+
+	readLimit  = 4 * time.Second // a reading is wrong by at most half of this
+	readEvery  = 10 * time.Second
+	retryEvery = 200 * time.Millisecond // until the sites have agreed once
+)
+
+// Wall is a machine's own clock. nil is time.Now.
+type Wall func() time.Time
+
+func (w Wall) now() time.Time {
+	if w == nil {
+		return time.Now().Round(0)
+	}
+	return w().Round(0)
+}
+
+// Serve lets other processes read the clock.
+func (w Wall) Serve(s *wire.Server) {
+	protocol.Time.Handle(s, func(context.Context, *wire.Empty) (*int64, error) { return new(w.now().UnixMilli()), nil })
+}
+
+// Read asks a gateway what its own clock says.
+type Read func(context.Context, *topology.Process) (time.Time, error)
+
+// OverWire is the Read of a running process.
+func OverWire(client *wire.Client) Read {
+	return func(ctx context.Context, gateway *topology.Process) (time.Time, error) {
+		ms, err := protocol.Time.Call(ctx, client, wire.Control, gateway, new(wire.Empty))
+		if err != nil {
+			return time.Time{}, err
+		}
+		return time.UnixMilli(*ms), nil
+	}
+}
+
+// Config is what a Clock needs from outside.
+type Config struct {
+	Cluster func() *topology.Cluster
+	Self    *topology.Process // nil for an operator's command, whose clock has no say
+	Wall    Wall
+	Read    Read
+}
+
+// Clock is safe for concurrent use.
+type Clock struct {
+	Config
+	began  time.Time     // for its monotonic part. Each reading is kept as what that clock would have said then
+	agreed chan struct{} // closed once origin is set
+
+	mu       sync.Mutex
+	origin   time.Time
+	gateways map[string]time.Time // of this site
+}
+
+// New returns a clock that follows the machine's until the sites have agreed.
+func New(c Config) *Clock { return &Clock{Config: c, began: time.Now(), agreed: make(chan struct{})} }
+
+// Run keeps the clock set until ctx ends.
+func (c *Clock) Run(ctx context.Context) {
+	for pause := time.Duration(0); pace.Sleep(ctx, pause) == nil; {
+		if pause = retryEvery; c.Set(ctx) {
+			pause = readEvery
+		}
+	}
+}
+
+// Set reads the sites' clocks once, and says whether they have ever agreed.
+func (c *Clock) Set(ctx context.Context) bool {
+	var votes []time.Time // c.mu guards both
+	gateways := make(map[string]time.Time)
+	if c.Self != nil {
+		votes = append(votes, c.Wall.now().Add(-time.Since(c.began)))
+	}
+	var wg sync.WaitGroup
+	for _, site := range c.Cluster().Sites {
+		wg.Go(func() {
+			for _, g := range site.Gateways {
+				origin, ok := c.read(ctx, g)
+				c.mu.Lock()
+				own := c.Self != nil && site.ID == c.Self.Site
+				if ok && own {
+					gateways[g.Name] = origin
+				} else if ok {
+					votes = append(votes, origin)
+					c.adopt(votes) // at once, since a site that is out takes seconds not to answer
+				}
+				c.mu.Unlock()
+				if ok && !own {
+					return
+				}
+			}
+		})
+	}
+	wg.Wait()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.gateways = gateways
+	return !c.origin.IsZero()
+}
+
+func (c *Clock) read(ctx context.Context, g *topology.Process) (origin time.Time, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, readLimit)
+	defer cancel()
+	asked := time.Since(c.began)
+	said, err := c.Read(ctx, g)
+	took := time.Since(c.began) - asked
+	return said.Add(-asked - took/2), err == nil && took <= readLimit
+}
+
+func (c *Clock) adopt(votes []time.Time) {
+	origin, ok := agree(votes)
+	if !ok {
+		return
+	}
+	if c.origin.IsZero() {
+		close(c.agreed)
+	}
+	c.origin = origin
+}
+
+// agree gives a time that lies among the right ones if at most one vote is wrong. Of two middle votes it takes the
+// earlier, which lets less expire. Two votes alone decide only if they are alike.
+func agree(votes []time.Time) (time.Time, bool) {
+	votes = slices.SortedFunc(slices.Values(votes), time.Time.Compare)
+	if len(votes) < 2 || len(votes) == 2 && votes[1].Sub(votes[0]) > Tolerance {
+		return time.Time{}, false
+	}
+	return votes[(len(votes)-1)/2], true
+}
+
+// Await returns once Now is the cluster's time.
+func (c *Clock) Await(ctx context.Context) error {
+	select {
+	case <-c.agreed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Now is the cluster's time. It has no monotonic part, so it is not for timeouts.
+func (c *Clock) Now() time.Time {
+	c.mu.Lock()
+	origin := c.origin
+	c.mu.Unlock()
+	wall, agreed := c.Wall.now(), origin.Add(time.Since(c.began))
+	if origin.IsZero() || wall.Sub(agreed).Abs() <= Tolerance {
+		return wall
+	}
+	return agreed
+}
+
+// AtLeast is Now if the sites have agreed, and otherwise the start of 1970. So it is never in the future.
+func (c *Clock) AtLeast() time.Time {
+	select {
+	case <-c.agreed:
+		return c.Now()
+	default:
+		return time.UnixMilli(0)
+	}
+}
+
+// Skew names the clock that is furthest from the cluster's time, out of this process's and those of its site's
+// gateways, and says how far ahead it is. It names none until the sites have agreed.
+func (c *Clock) Skew() (process string, ahead time.Duration) {
+	own := c.Wall.now().Add(-time.Since(c.began))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.origin.IsZero() {
+		return "", 0
+	}
+	process, ahead = c.Self.Name, own.Sub(c.origin)
+	for name, origin := range c.gateways {
+		if skew := origin.Sub(c.origin); skew.Abs() > ahead.Abs() {
+			process, ahead = name, skew
+		}
+	}
+	return process, ahead
+}

@@ -1,0 +1,238 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+const (
+	tinySites = "--nodes-per-site 5 --racks-per-site 5 --fragments-per-site 3 --profile mbr --gateways-per-site 1"
+	eager     = tinySites + " --reclaim-after 1s --abandon-after 4s --audit-every 2s"
+	day       = 24 * time.Hour
+)
+
+// putEach writes small objects one after the other, so that each has a stripe of its own.
+func putEach(t *testing.T, c *labtest.Cluster, prefix string, n int) (objects []load.Object) {
+	for i := range n {
+		objects = append(objects, load.Object{Key: fmt.Sprint(prefix, i), Seed: uint64(i), Size: 2000})
+		c.Must(c.Clients[i%len(c.Clients)].Put(t.Context(), objects[i]))
+	}
+	return objects
+}
+
+// loseRecords deletes the catalog's records of the objects with a prefix, and perhaps the references to their
+// stripes, as a bug or a slip of the hand might.
+func loseRecords(t *testing.T, c *labtest.Cluster, prefix string, references bool) {
+	operator, err := c.Sim.Admin()
+	c.Must(err)
+	defer operator.Close()
+	identity, err := pki.Load(c.Sim.ClusterFile(), "admin")
+	c.Must(err)
+	etcd, err := meta.Dial(operator.Cluster(), operator.Cluster().Groups[1], 0, identity, slog.New(slog.DiscardHandler))
+	c.Must(err)
+	defer etcd.Close()
+	all, err := etcd.Get(t.Context(), "o", clientv3.WithRange("s"))
+	c.Must(err)
+	for _, kv := range all.Kvs {
+		if kv.Key[0] == 'o' && strings.Contains(string(kv.Key), prefix) || references && strings.Contains(string(kv.Value), prefix) {
+			_, err := etcd.Delete(t.Context(), string(kv.Key))
+			c.Must(err)
+		}
+	}
+}
+
+func everySite(met func(report.Site) bool) func(*report.Status) bool {
+	return func(s *report.Status) bool {
+		return !slices.ContainsFunc(s.Sites, func(site report.Site) bool { return !site.Reachable || !met(site) })
+	}
+}
+
+func holds(stripes int64, stopped bool) func(*report.Status) bool {
+	return everySite(func(s report.Site) bool {
+		return s.Unreferenced.Stripes == stripes && s.Unreferenced.Stopped == stopped
+	})
+}
+
+func has(stripes int64) func(*report.Status) bool {
+	return func(s *report.Status) bool { return s.Healthy && s.StripesByMissing[0] == stripes }
+}
+
+func warns(s *report.Status, kind report.Kind) bool {
+	return slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return p.Kind == kind })
+}
+
+func TestAGracePeriodOutlastsLeadersAndClocks(t *testing.T) {
+	labtest.Simulate(t, eager+" --grace-period 60s", func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = putEach(t, c, "kept/", 5)
+		putEach(t, c, "lost/", 10)
+		loseRecords(t, c, "lost/", false)
+		lostAt := time.Now()
+		c.Await("the lost objects are held", holds(10, false))
+
+		// No leader lasts for the grace period, and then even most clocks are wrong.
+		c.Must(c.Sim.Skew(30*day, "a", "b", "c"))
+		for erased := false; !erased; {
+			c.Lab("restart", labtest.Names(c.Processes("healer", ""))...)
+			time.Sleep(25 * time.Second)
+			erased = !holds(10, false)(c.Healed())
+			if took := time.Since(lostAt); erased && took < time.Minute || took > 3*time.Minute {
+				t.Fatalf("after %v, erasing has begun: %v", took, erased)
+			}
+		}
+		c.Await("they are erased", has(5))
+		c.Verify(c.Clients)
+	})
+}
+
+func TestAnUnusualAmountStopsTheErasing(t *testing.T) {
+	labtest.Simulate(t, eager+" --grace-period 10s", func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = putEach(t, c, "wanted/", 140)
+		putEach(t, c, "doubtful/", 10)
+		loseRecords(t, c, "wanted/", true)
+		loseRecords(t, c, "doubtful/", false) // which looks like a delete that was not logged
+		c.Await("erasing has stopped", holds(150, true))
+		c.Lab("restart", labtest.Names(c.Processes("healer", ""))...)
+		c.Lab("destroy", c.Nodes("b")[0]) // what is held is repaired too
+		time.Sleep(30 * time.Second)
+		if s := c.Await("all is still there", has(150)); !warns(s, "unreferenced-data") {
+			t.Fatalf("the problems are %+v", s.Problems)
+		}
+
+		operator, err := c.Sim.Admin()
+		c.Must(err)
+		defer operator.Close()
+		c.Must(operator.WithMetadata(t.Context(), func(cluster recovery.Cluster) error {
+			r, err := recovery.Restore(t.Context(), cluster, recovery.Options{Merge: []string{"catalog1"}, Progress: func(string, int, int) {}})
+			if err == nil && (r.FromFragments != 140 || r.SetAside != 10) {
+				t.Errorf("restored %+v", r)
+			}
+			return err
+		}))
+		c.Await("erasing goes on by itself", everySite(func(s report.Site) bool { return !s.Unreferenced.Stopped }))
+		c.Await("nothing is held", holds(0, false))
+		c.Verify(c.Clients)
+
+		putEach(t, c, "unwanted/", 150)
+		loseRecords(t, c, "unwanted/", false)
+		c.Await("erasing has stopped again", holds(150, true))
+		c.Run("reclaim", "resume")
+		c.Await("the unwanted objects are erased", has(150))
+		c.Verify(c.Clients)
+	})
+}
+
+func TestDeletesAndSwapsAreNotHeld(t *testing.T) {
+	labtest.Simulate(t, eager+" --grace-period 1000h --reclaim-after 10s", func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = putEach(t, c, "kept/", 150)
+		doomed, away := putEach(t, c, "doomed/", 150), c.Nodes("a")[0]
+		c.Lab("kill", away)
+		c.Run("drain", c.Nodes("b")[0])
+		for _, o := range doomed {
+			c.Must(c.Clients[0].Delete(t.Context(), o.Key))
+		}
+		c.Await("the deleted objects are freed", func(s *report.Status) bool {
+			if !everySite(func(s report.Site) bool { return s.Unreferenced.Stripes == 0 })(s) {
+				t.Fatalf("something is held: %+v", s.Sites)
+			}
+			return has(150)(s)
+		})
+		c.Lab("start", away)
+		c.Healed()
+		c.Held("a")
+		c.Held("b")
+		c.Verify(c.Clients)
+	})
+}
+
+func TestOneSitesClockExpiresNothingAndStopsNobody(t *testing.T) {
+	labtest.Simulate(t, eager+" --grace-period 1ms", func(t *testing.T, c *labtest.Cluster) {
+		ctx := t.Context()
+		prune := func() { // as each new leader does at once
+			c.Lab("restart", labtest.Names(c.Processes("healer", ""))...)
+			time.Sleep(15 * time.Second)
+		}
+		for i, skew := range []time.Duration{2 * day, 2*day + 7*time.Hour, 30 * day, -30 * day, 0} {
+			c.Must(c.Sim.Skew(skew, "c"))
+			c.Lab("restart", labtest.Names(c.Processes("gateway", "c"))...)
+			c.Await("all gateways are back", everySite(func(s report.Site) bool { return s.Gateways == 1 }))
+			time.Sleep(2 * time.Second)
+			var finish []func() error
+			for _, site := range []string{"a", "c"} {
+				client, prefix := c.At(site)[0], fmt.Sprint(site, i)
+				parts, slow := load.Object{Key: prefix + "-parts", Size: 1000}, load.Object{Key: prefix + "-slow", Size: 17 << 20}
+				u, err := client.StartUpload(ctx, parts)
+				c.Must(err)
+				c.Must(errors.Join(u.SendParts(ctx, 5<<20), client.Delete(ctx, "absent")))
+				c.Stored, finish = append(c.Stored, parts), append(finish, func() error { return u.Complete(ctx) })
+				if skew == 30*day && site == "a" || skew < 0 && site == "c" {
+					c.Stored, finish = append(c.Stored, slow), append(finish, putSlowly(t, client, slow))
+				}
+			}
+			prune()
+			for _, f := range finish {
+				c.Must(f())
+			}
+			c.Stored = append(c.Stored, putEach(t, c, fmt.Sprint("after-", i, "-"), 4)...)
+			s := c.Healed()
+			shown := time.Duration(labtest.Site(s, "c").ClockSkew) * time.Millisecond
+			if (shown-skew).Abs() > time.Second || warns(s, "clock-skew") != (skew != 0) || labtest.Site(s, "a").ClockSkew/1000 != 0 {
+				t.Fatalf("with a skew of %v, the status shows %v and the problems %+v", skew, shown, s.Problems)
+			}
+		}
+		c.Verify(c.Clients)
+	})
+}
+
+// putSlowly sends most of an object, so that its first stripe is stored, and gives a function that sends the rest.
+func putSlowly(t *testing.T, client *load.Client, o load.Object) (finish func() error) {
+	body, feed := io.Pipe()
+	done := make(chan error, 1)
+	go func() {
+		r, err := client.Do(t.Context(), load.Request{Method: http.MethodPut, Key: o.Key, Body: body, Size: o.Size})
+		if err == nil {
+			r.Body.Close()
+		}
+		body.Close()
+		done <- err
+	}()
+	content := o.Reader(0, o.Size)
+	io.CopyN(feed, content, o.Size-1000)
+	return func() error {
+		io.Copy(feed, content)
+		feed.Close()
+		return <-done
+	}
+}
+
+func TestASlowPutOutlastsTheRepairOfItsStripes(t *testing.T) {
+	labtest.Simulate(t, eager+" --grace-period 1ms", func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = []load.Object{{Key: "slow", Size: 17 << 20}}
+		finish := putSlowly(t, c.Clients[0], c.Stored[0])
+		c.Await("its first stripe is stored", has(1))
+		for _, site := range c.Sites {
+			fullest := slices.MaxFunc(labtest.Site(c.Status(), site).Nodes, func(a, b report.Node) int { return int(a.Used - b.Used) })
+			c.Lab("destroy", fullest.Name)
+			c.Lab("start", fullest.Name)
+		}
+		c.Await("it is rebuilt in every site", func(s *report.Status) bool { return s.Healthy && s.Repair.RebuiltFragments == 4 })
+		time.Sleep(10 * time.Second) // for audits of a write that is older than abandon_after
+		c.Must(finish())
+		c.Verify(c.Clients)
+	})
+}
