@@ -33,7 +33,6 @@ var layers = []struct {
 	{pure, "cluster/stripe"},
 	{pure, "cluster/placement healer/schedule"},
 	{pure, "healer/core"},
-	{pure, "testbed/simulate"},
 
 	{edge, "meta/fence node/queue node/witness"},
 	{edge, "atomicfile rpc/route ops/web node/store meta/catalog ops/metrics"},
@@ -47,7 +46,7 @@ var layers = []struct {
 	{edge, "role"},
 
 	{scaffolding, "testbed/disk testbed/thin testbed/link testbed/sim/network testbed/bench/load testbed/bench/keys meta/metatest rpc/wire/wiretest"},
-	{scaffolding, "testbed/lab testbed/sim/etcd"},
+	{scaffolding, "testbed/lab testbed/sim/etcd testbed/simulate"},
 	{scaffolding, "testbed/sim"},
 	{scaffolding, "test/labtest"},
 	{scaffolding, "testbed/bench testbed/bench/faults"},

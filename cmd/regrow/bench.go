@@ -16,12 +16,13 @@ import (
 )
 
 type benchCmd struct {
-	Heal    benchHealCmd    `cmd:"" help:"Destroy nodes of a lab under load, and measure the healing."`
-	Catalog benchCatalogCmd `cmd:"" help:"Load the catalog with many keys, and compare it with an empty one."`
-	Serve   benchServeCmd   `cmd:"" help:"Send verified load to a lab or to any S3 server."`
-	Verify  benchVerifyCmd  `cmd:"" help:"Read back every write that bench serve recorded."`
-	Faults  benchFaultsCmd  `cmd:"" help:"Break a lab under load, and check every promise against what clients saw."`
-	Project benchProjectCmd `cmd:"" help:"Project the time to heal at full size, by simulation."`
+	Heal     benchHealCmd     `cmd:"" help:"Destroy nodes of a lab under load, and measure the healing."`
+	Catalog  benchCatalogCmd  `cmd:"" help:"Load the catalog with many keys, and compare it with an empty one."`
+	Serve    benchServeCmd    `cmd:"" help:"Send verified load to a lab or to any S3 server."`
+	Verify   benchVerifyCmd   `cmd:"" help:"Read back every write that bench serve recorded."`
+	Faults   benchFaultsCmd   `cmd:"" help:"Break a lab under load, and check every promise against what clients saw."`
+	Project  benchProjectCmd  `cmd:"" help:"Project the time to heal at full size, by simulation."`
+	Simulate benchSimulateCmd `cmd:"" help:"Run the healer in a seeded model of a cluster, under thousands of faults."`
 }
 
 func (*benchCmd) Help() string {

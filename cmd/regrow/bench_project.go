@@ -2,65 +2,94 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"time"
 
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/testbed/simulate"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type benchProjectCmd struct {
-	Scenario     string        `help:"What dies: one node, one rack, or as many nodes of one site at random." enum:"node,rack,random" default:"rack"`
-	Profile      string        `help:"The code." default:"local"`
-	NodesPerSite int           `help:"Nodes in each of the four sites." default:"300"`
-	RackSize     int           `help:"Nodes in a rack." default:"40"`
-	Holds        units.Size    `help:"What each node holds. It is 80% full." default:"15TB"`
-	Link         units.Speed   `help:"Each link, of which repair gets half." default:"40Gbit"`
-	NodeRate     units.Speed   `help:"What each node's disk has to spare for repair." default:"200MB"`
-	JobRate      units.Speed   `help:"What one volume's repair can do with no caps." default:"100MB"`
-	Step         time.Duration `help:"Simulated time between decisions." default:"30s"`
-	Seed         uint64        `help:"For placement, and for the nodes that die." default:"1"`
+	Scenario     string      `help:"What is lost: one node, one rack, as many nodes of one site at random, or all the disks of a site." enum:"node,rack,random,site" default:"rack"`
+	Load         string      `help:"What clients ask for meanwhile: Tidewater's peak, or nothing." enum:"tidewater,none" default:"none"`
+	LargeOnly    bool        `help:"Of that load, only the ranges and the images that come as one PUT."`
+	Profile      string      `help:"The code." default:"local"`
+	NodesPerSite int         `help:"Nodes in each of the four sites." default:"300"`
+	RackSize     int         `help:"Nodes in a rack." default:"40"`
+	Holds        units.Size  `help:"What each node holds. It is 80% full." default:"15TB"`
+	Volumes      int         `help:"The number of volumes that hold that, if they are not full, as in a lab." placeholder:"N"`
+	Link         units.Speed `help:"Each link, of which repair gets half." default:"40Gbit"`
+	Work         units.Size  `help:"If more than this is lost, all slots are shortened alike and the times scaled up. More is slower and closer." default:"8TB"`
+	Seed         uint64      `help:"For placement, and for the nodes that die." default:"1"`
 	outputFlags
 }
 
 func (*benchProjectCmd) Help() string {
-	return "This is a projection, not a measurement: the real placement, plans and schedule run on a model of " +
-		"disks and links.\n\n" + example("regrow bench project --scenario rack --profile mbr")
+	return "This is a projection, not a measurement: the healer's real core, with the real placement and plans, runs on a model of " +
+		"spinning disks, links, memory and clients.\n\n" + example("regrow bench project --scenario rack --load tidewater --large-only",
+		"regrow bench project --nodes-per-site 16 --rack-size 2 --holds 1.7GB --volumes 16 --link 1Gbit")
 }
 
-func (c *benchProjectCmd) Run(context.Context) error {
-	if c.RackSize < 1 || c.RackSize > c.NodesPerSite || c.Step <= 0 {
-		return fmt.Errorf("--rack-size must be from 1 to --nodes-per-site, and --step above zero")
+func (c *benchProjectCmd) Validate() error {
+	if c.RackSize < 1 || c.RackSize > c.NodesPerSite || c.Holds <= 0 || c.Work <= 0 || c.Volumes < 0 {
+		return errors.New("--rack-size must be from 1 to --nodes-per-site, and --holds, --work and --volumes above 0")
 	}
+	return nil
+}
+
+func (c *benchProjectCmd) setup() (s simulate.Setup, err error) {
 	const fill = 0.8
-	cluster := simulate.Uniform(c.Profile, 4, c.NodesPerSite, c.RackSize, int64(float64(c.Holds)/fill), int64(c.Link))
+	s = simulate.Setup{
+		Cluster: simulate.Uniform(c.Profile, 4, c.NodesPerSite, c.RackSize, int64(float64(c.Holds)/fill), int64(c.Link)),
+		Seed:    c.Seed, Replaced: c.Scenario == "site", MostBytes: float64(c.Work),
+	}
+	if s.Volumes, s.Slot, err = simulate.FullVolumes(s.Cluster, fill); c.Volumes > 0 {
+		s.Volumes, s.Slot = c.Volumes, s.Slot*int64(s.Volumes)/int64(c.Volumes)
+	}
+	if c.Load == "tidewater" && c.LargeOnly {
+		s.Load = simulate.LargeOnly
+	} else if c.Load == "tidewater" {
+		s.Load = simulate.Tidewater
+	}
 	order := rand.New(rand.NewPCG(c.Seed, 1)).Perm(c.NodesPerSite)
-	var dead []topology.NodeID
-	for i := range map[string]int{"node": 1, "rack": c.RackSize, "random": c.RackSize}[c.Scenario] {
+	for i := range map[string]int{"node": 1, "rack": c.RackSize, "random": c.RackSize, "site": c.NodesPerSite}[c.Scenario] {
 		if c.Scenario == "random" {
 			i = order[i]
 		}
-		dead = append(dead, cluster.Sites[0].Nodes[i].ID)
+		s.Lost = append(s.Lost, s.Cluster.Sites[0].Nodes[i].ID)
 	}
-	r, err := simulate.Run(simulate.Setup{
-		Cluster: cluster, Seed: c.Seed, Fill: fill, DiskRate: float64(c.NodeRate), JobRate: float64(c.JobRate),
-		Step: c.Step, Events: []simulate.Event{{Nodes: dead}},
-	})
+	return s, err
+}
+
+func (c *benchProjectCmd) Run(ctx context.Context) error {
+	s, err := c.setup()
 	if err != nil {
 		return err
 	}
+	r, err := simulate.Project(ctx, s)
+	if err != nil {
+		return err
+	}
+	perDisk := r.Rebuilt / 1e6 / r.Healed.Seconds() / float64(r.Disks)
 	return c.print(map[string]any{
 		"projection": true, "rebuilt_bytes": int64(r.Rebuilt), "heal_seconds": r.Healed.Seconds(),
 		"none_lacks_two_seconds": r.NoneLacksTwo.Seconds(), "cross_site_per_rebuilt": r.CrossSite / r.Rebuilt,
-		"disk_per_rebuilt": r.Disk / r.Rebuilt,
+		"disk_per_rebuilt": r.Disk / r.Rebuilt, "rebuilt_mb_per_disk_second": perDisk, "slots_shortened_by": r.Shortened,
+		"clients_disk_share": r.Clients,
+		"busy":               map[string]float64{"mean_disk": r.MeanDisk, "busiest_disk": r.BusiestDisk, "busiest_link": r.BusiestLink},
 	}, func(w io.Writer) {
-		fmt.Fprintf(w, "Projected for %s, with %d dead:\n", c.Profile, len(dead))
-		fmt.Fprintf(w, "rebuilt\t%s\n", units.Bytes(r.Rebuilt))
+		fmt.Fprintf(w, "Projected for %s, with %d of %d nodes lost:\n", c.Profile, len(s.Lost), 4*c.NodesPerSite)
+		fmt.Fprintf(w, "rebuilt\t%s, at %.1f MB/s for each of %d disks\n", units.Bytes(r.Rebuilt), perDisk, r.Disks)
 		fmt.Fprintf(w, "healed after\t%s\n", units.Seconds(r.Healed.Seconds()))
 		fmt.Fprintf(w, "no stripe lacks two after\t%s\n", units.Seconds(r.NoneLacksTwo.Seconds()))
 		fmt.Fprintf(w, "for each byte rebuilt\t%.2f across sites, %.1f on disks\n", r.CrossSite/r.Rebuilt, r.Disk/r.Rebuilt)
+		fmt.Fprintf(w, "time with repair to do\t%.0f%% on the mean disk, %.0f%% on the busiest, %.0f%% on the busiest link\n",
+			100*r.MeanDisk, 100*r.BusiestDisk, 100*r.BusiestLink)
+		fmt.Fprintf(w, "clients ask for\t%.0f%% of the site's disk time, at first\n", 100*r.Clients)
+		if r.Clients >= 1 {
+			fmt.Fprintln(w, "\nThat is more than there is, so clients would time out. Repair keeps a tenth of the time.")
+		}
 	})
 }

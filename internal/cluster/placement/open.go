@@ -102,17 +102,25 @@ func (h *Health) spread(site topology.SiteID, slots map[topology.NodeID]int, rng
 		return nil
 	}
 	rng.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	load := func(n *topology.Process) float64 { return float64(slots[n.ID]+1) / float64(n.Capacity) }
-	inRack := make(map[string]int)
+	type candidate struct {
+		id     topology.NodeID
+		load   float64
+		inRack *int
+	}
+	racks, left := make(map[string]*int), make([]candidate, len(candidates))
+	for i, n := range candidates {
+		if racks[n.Rack] == nil {
+			racks[n.Rack] = new(int)
+		}
+		left[i] = candidate{n.ID, float64(slots[n.ID]+1) / float64(n.Capacity), racks[n.Rack]}
+	}
 	chosen := make([]topology.NodeID, h.width)
 	for _, position := range rng.Perm(h.width) {
-		best := slices.MinFunc(candidates, func(a, b *topology.Process) int {
-			return cmp.Or(inRack[a.Rack]-inRack[b.Rack], cmp.Compare(load(a), load(b)))
-		})
-		candidates = slices.DeleteFunc(candidates, func(n *topology.Process) bool { return n == best })
-		chosen[position] = best.ID
-		inRack[best.Rack]++
-		slots[best.ID]++
+		best := slices.MinFunc(left, func(a, b candidate) int { return cmp.Or(*a.inRack-*b.inRack, cmp.Compare(a.load, b.load)) })
+		left = slices.DeleteFunc(left, func(n candidate) bool { return n.id == best.id })
+		chosen[position] = best.id
+		*best.inRack++
+		slots[best.id]++
 	}
 	return chosen
 }

@@ -78,7 +78,7 @@ func (c *Core) salvage(p *pass) (runs []run) {
 			}
 		}
 		for _, n := range c.nodes {
-			if len(r.stripes) > 0 && n.ID != p.destined[at] && n.State().Present() && n.slots[p.volume.Slot(at)].Stripes > 0 {
+			if len(r.stripes) > 0 && n.ID != p.destined[at] && n.State().Present() && c.usage(n.ID, p.volume.Slot(at)).Stripes > 0 {
 				r.former = n.ID
 				runs = append(runs, r)
 			}

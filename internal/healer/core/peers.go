@@ -20,13 +20,18 @@ type node struct {
 	boot         health.Boot
 	room         int64
 	full, broken bool
-	slots        map[volume.Slot]Usage
+	slots        map[slotKey]Usage
 
 	verified health.Boot          // the last boot whose slots were all compared with their peers'
 	marks    int                  // its unverified slots
 	mended   map[volume.ID]uint64 // damage that is repaired, and that it still reports
 	booked   booking
 }
+
+// slotKey is a volume.Slot as one word. A Tick looks up every slot of the site, and a map does that faster for a word.
+type slotKey uint64
+
+func keyOf(s volume.Slot) slotKey { return slotKey(s.Volume)<<8 | slotKey(s.Position) }
 
 // gateway is one of the site's gateways.
 type gateway struct {
@@ -47,7 +52,7 @@ func (c *Core) enrol() {
 		n := old[p.ID]
 		if n == nil {
 			was := c.world.Standings[p.ID]
-			n = &node{Peer: health.New(was), verified: was.Boot, slots: map[volume.Slot]Usage{}, mended: map[volume.ID]uint64{}}
+			n = &node{Peer: health.New(was), verified: was.Boot, slots: map[slotKey]Usage{}, mended: map[volume.ID]uint64{}}
 			c.history.grownAt = c.now
 		}
 		n.Process = p
@@ -88,7 +93,7 @@ func (e NodePolled) applyTo(c *Core) {
 	n.room, n.full, n.broken = e.Room, e.Full, e.Broken
 	clear(n.slots)
 	for _, s := range e.Slots {
-		n.slots[s.Slot] = s
+		n.slots[keyOf(s.Slot)] = s
 	}
 	c.noteBoot(n, e.Boot)
 	c.noteDamage(n, e.Damage)
@@ -182,7 +187,7 @@ func (c *Core) leaving(n *node) bool { return c.world.Draining[n.ID] || n.Flappi
 
 func (c *Core) usage(id topology.NodeID, slot volume.Slot) Usage {
 	if n := c.byID[id]; n != nil {
-		return n.slots[slot]
+		return n.slots[keyOf(slot)]
 	}
 	return Usage{}
 }

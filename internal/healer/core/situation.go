@@ -70,7 +70,7 @@ func (c *Core) describeSlots(v *schedule.Volume) {
 			}
 		}
 		if n := c.byID[destined[p]]; n != nil && n.State() != health.Dead && (v.Unverified.Has(p) || n.ID != v.Nodes[p]) {
-			v.Done[p] = n.slots[v.Slot(p)].Bytes
+			v.Done[p] = n.slots[keyOf(v.Slot(p))].Bytes
 		}
 	}
 }

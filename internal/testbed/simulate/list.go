@@ -1,0 +1,87 @@
+package simulate
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/healer/core"
+)
+
+const listLimit = 15 * time.Second
+
+// list seals each node and takes its list, at whatever moment the request gets there. It does without the last
+// quarter of the nodes, unless they are needed.
+func (h *leader) list(k *call, q core.List) {
+	w, v := h.w, q.Volume
+	holders := slices.Clone(q.Holders)
+	for _, id := range q.Sites {
+		for p := range v.Positions(id).All() {
+			if !slices.Contains(w.sites[id].view.Down, v.Nodes[p]) {
+				holders = append(holders, core.Holder{Position: p, Node: v.Nodes[p]})
+			}
+		}
+	}
+	var pending, reached code.Set
+	lists, over := make([]set, len(v.Nodes)), false
+	finish := func() {
+		if !over {
+			over = true
+			k.answer(h.page(q, reached, lists))
+			lists = nil
+		}
+	}
+	w.after(listLimit, finish)
+	for _, holder := range holders {
+		n, p := w.nodes[holder.Node], holder.Position
+		pending = pending.With(p)
+		var list set
+		n.call(h.site, func(reply func(bool)) {
+			n.seals[v.ID] = max(n.seals[v.ID], q.Epoch)
+			if s := n.slots[v.Slot(p)]; s != nil {
+				list = s.copy().has
+			}
+			reply(true)
+		}, func(ok bool) {
+			if pending = pending.Without(p); ok && !over {
+				reached, lists[p] = reached.With(p), list
+			}
+			if pending.Empty() {
+				finish()
+			} else if !q.Thorough && 4*pending.Len() <= len(holders) && pending.Intersect(q.Needed).Empty() {
+				w.after(4*w.far, finish)
+			}
+		})
+	}
+}
+
+// page is the start of the union of the lists.
+func (h *leader) page(q core.List, reached code.Set, lists []set) core.Listed {
+	v, lengths := q.Volume, h.w.catalog[q.Volume.ID].lengths
+	e, here := core.Listed{Call: q.Call, Reached: reached, Last: true}, reached.Intersect(v.Positions(h.site.ID))
+	var asked code.Set
+	for _, holder := range q.Holders {
+		asked = asked.With(holder.Position)
+	}
+	for n, listed := number(q.After)+1, 0; n < len(lengths); n++ {
+		if !slices.ContainsFunc(lists, func(s set) bool { return s.has(n) }) {
+			continue
+		}
+		if listed++; listed > h.w.page {
+			e.Last = false
+			return e
+		}
+		s := core.Stripe{Entry: stripe.Entry{ID: stripeID(v.ID, n), Length: lengths[n]}}
+		for p := range here.All() {
+			if lists[p].has(n) {
+				s.Has = s.Has.With(p)
+			}
+		}
+		if e.Through = s.ID; q.Thorough || s.Has != asked {
+			e.Stripes = append(e.Stripes, s)
+		}
+	}
+	e.Through = stripeID(v.ID, 1<<31)
+	return e
+}

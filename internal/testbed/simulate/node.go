@@ -1,0 +1,187 @@
+package simulate
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/core"
+)
+
+const (
+	// installRank puts a disk's writes before its reads, which are ranked by their margin.
+	installRank = math.MinInt
+	// keepAlive is how long it may take to find that a connection is dead.
+	keepAlive = 15 * time.Second
+)
+
+// node is one storage node.
+type node struct {
+	*topology.Process
+	w *world
+	contents
+	disk    queue
+	clients share
+
+	boot                           health.Boot
+	down, paused, hung, recovering bool
+	hungSince                      time.Duration
+	lag                            time.Duration // of each answer
+	calls                          uint64
+	serving                        map[uint64]func(ok bool) // how to answer each call under way
+	held                           []func()                 // calls that wait for it to wake, or for its disk
+	damage                         map[volume.ID]uint64
+	finds                          uint64
+	tainted                        time.Duration // until when a write that it took and lost may yet commit
+	broken                         bool          // a fault is at work on it
+	backup                         *contents     // an old copy of its disk
+
+	intake  int64    // the bytes of pieces that it holds as a worker
+	stalled []func() // batches that wait for that memory
+}
+
+// contents are what a disk holds.
+type contents struct {
+	slots map[volume.Slot]*slot
+	seals map[volume.ID]volume.Epoch
+}
+
+func blank() contents {
+	return contents{make(map[volume.Slot]*slot), make(map[volume.ID]volume.Epoch)}
+}
+
+func (c contents) copy() contents {
+	next := contents{maps.Clone(c.slots), maps.Clone(c.seals)}
+	for name, s := range next.slots {
+		next.slots[name] = s.copy()
+	}
+	return next
+}
+
+// stripes are those in a slot, which may not exist.
+func (c contents) stripes(name volume.Slot) set {
+	if s := c.slots[name]; s != nil {
+		return s.has
+	}
+	return nil
+}
+
+func (w *world) newNode(p *topology.Process) *node {
+	n := &node{Process: p, w: w, contents: blank(), disk: queue{w: w}, serving: make(map[uint64]func(bool))}
+	n.start()
+	return n
+}
+
+func (n *node) site() *site { return n.w.sites[n.Site] }
+
+func (n *node) works() bool { return !n.down && !n.paused && !n.hung && !n.recovering }
+
+func (n *node) start() {
+	n.down, n.boot, n.damage = false, health.Boot(n.w.rng.Uint64()|1), make(map[volume.ID]uint64)
+}
+
+// kill leaves the disk as it is. Those who wait for the node find their connections closed, sooner or later.
+func (n *node) kill() {
+	for _, id := range slices.Sorted(maps.Keys(n.serving)) {
+		reply := n.serving[id]
+		n.w.after(n.w.between(0, keepAlive), func() { reply(false) })
+	}
+	clear(n.serving)
+	n.down, n.paused, n.recovering, n.boot = true, false, false, 0
+	n.held, n.disk.waiting, n.intake, n.stalled = nil, nil, 0, nil
+}
+
+// wake lets the held calls try again.
+func (n *node) wake() {
+	held := n.held
+	n.held = nil
+	for _, f := range held {
+		f()
+	}
+}
+
+// whenAble runs f once the process and its disk both work, unless the process has ended since it had that boot.
+func (n *node) whenAble(boot health.Boot, f func()) {
+	switch {
+	case n.boot != boot:
+	case n.paused || n.hung:
+		n.held = append(n.held, func() { n.whenAble(boot, f) })
+	default:
+		f()
+	}
+}
+
+// call has the node serve a request that needs its disk. serve ends by calling reply, and the caller then learns
+// whether it went well. A node that is down or recovering refuses. Any call may never be answered.
+func (n *node) call(from *site, serve func(reply func(ok bool)), answer func(ok bool)) {
+	reply := func(ok bool) { n.w.send(n.site(), from, func() { answer(ok) }) }
+	n.w.send(from, n.site(), func() {
+		if n.down || n.recovering {
+			reply(false)
+			return
+		}
+		n.calls++
+		id, boot := n.calls, n.boot
+		n.serving[id] = reply
+		begin := func() {
+			n.whenAble(boot, func() {
+				serve(func(ok bool) {
+					delete(n.serving, id)
+					reply(ok)
+				})
+			})
+		}
+		if n.lag > 0 {
+			n.w.after(n.lag, begin)
+		} else {
+			begin()
+		}
+	})
+}
+
+// useDisk reads or writes one run in its turn, which takes no time if it is no longer wanted.
+func (n *node) useDisk(rank int, bytes int64, wanted func() bool, done func()) {
+	boot := n.boot
+	n.disk.add(turn{rank, func() time.Duration {
+		if !wanted() {
+			return 0
+		}
+		n.w.totals.disk += float64(bytes)
+		return n.clients.runTime(bytes, rank == installRank)
+	}, func() { n.whenAble(boot, done) }})
+}
+
+func (n *node) store(name volume.Slot, stripe int) {
+	if n.slots[name] == nil {
+		n.slots[name] = new(slot)
+	}
+	n.slots[name].add(stripe, n.w.catalog[name.Volume].lengths[stripe])
+}
+
+func (n *node) erase(name volume.Slot, stripe int) {
+	if s := n.slots[name]; s != nil {
+		s.remove(stripe, n.w.catalog[name.Volume].lengths[stripe])
+	}
+}
+
+// state is the answer to a poll, which never waits for the disk.
+func (n *node) state(mended map[volume.ID]uint64) core.NodePolled {
+	maps.DeleteFunc(n.damage, func(v volume.ID, find uint64) bool { return mended[v] == find })
+	e := core.NodePolled{Node: n.ID, Boot: n.boot, Room: n.Capacity * 98 / 100, Damage: maps.Clone(n.damage)}
+	if e.Answered, e.Recovering = true, n.recovering; n.hung {
+		e.Stalled = n.w.now - n.hungSince
+	}
+	if n.recovering {
+		return e
+	}
+	e.Slots = make([]core.Usage, 0, len(n.slots))
+	for name, s := range n.slots {
+		e.Room, e.Slots = e.Room-s.bytes, append(e.Slots, core.Usage{Slot: name, Stripes: s.stripes, Bytes: s.bytes})
+	}
+	slices.SortFunc(e.Slots, func(a, b core.Usage) int { return a.Slot.Compare(b.Slot) })
+	return e
+}

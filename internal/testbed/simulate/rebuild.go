@@ -1,0 +1,251 @@
+package simulate
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/healer/core"
+	"github.com/regrow-archive/regrow/internal/healer/schedule"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+const (
+	// A worker waits this long for a helper or a holder, and longer for each byte that it asked of it.
+	helperLimit        = 10 * time.Second
+	helperLimitPerByte = 4 * time.Microsecond
+	// workerRate is the bytes of pieces that a worker takes in and computes on in a second: a 10 Gbit/s port.
+	workerRate = 1.25e9
+)
+
+// batch is a core.Rebuild at its worker.
+type batch struct {
+	core.Rebuild
+	w       *world
+	call    *call
+	worker  *node
+	boot    health.Boot
+	planner schedule.Planner
+	wanted  code.Set
+	failed  code.Set // helpers that did not answer
+	made    []stripe.Entry
+	answer  core.Rebuilt
+}
+
+func (h *leader) rebuild(k *call, q core.Rebuild) {
+	w := h.w
+	b := &batch{
+		Rebuild: q, w: w, call: k, worker: w.nodes[q.Worker], planner: w.plans.For(w.cluster, h.site.ID, q.Volume),
+		answer: core.Rebuilt{Call: q.Call},
+	}
+	for _, holder := range q.Wanted {
+		b.wanted = b.wanted.With(holder.Position)
+	}
+	b.worker.call(h.site, b.run, func(ok bool) {
+		if !ok {
+			b.answer = core.Rebuilt{Call: q.Call, Err: errRefused}
+		}
+		k.answer(b.answer)
+	})
+}
+
+func bytesOf(stripes []stripe.Entry) (size int64) {
+	for _, s := range stripes {
+		size += int64(s.Length)
+	}
+	return size
+}
+
+func (b *batch) needed() bool { return !b.call.abandoned && b.worker.boot == b.boot }
+
+// run waits for memory, makes what it can, and installs that.
+func (b *batch) run(reply func(bool)) {
+	n, intake := b.worker, int64(0)
+	if plan := b.planner.Plan(b.wanted, b.Unusable); plan != nil {
+		intake = int64(plan.Intake * float64(bytesOf(b.Stripes)))
+	}
+	if b.boot = n.boot; !b.needed() {
+		reply(false)
+		return
+	}
+	if n.intake > 0 && n.intake+intake > protocol.IntakeBytes {
+		n.stalled = append(n.stalled, func() { b.run(reply) })
+		return
+	}
+	n.intake += intake
+	b.gather([]group{{stripes: b.Stripes}}, func() {
+		n.intake -= intake
+		stalled := n.stalled
+		n.stalled = nil
+		for _, retry := range stalled {
+			retry()
+		}
+		b.install(reply)
+	})
+}
+
+// group is stripes that the same helpers have said they lack.
+type group struct {
+	stripes []stripe.Entry
+	lacks   code.Set
+}
+
+// gather takes the groups in turn, and plans again for the stripes that a helper lacked or failed to send.
+func (b *batch) gather(groups []group, done func()) {
+	if len(groups) == 0 || !b.needed() {
+		done()
+		return
+	}
+	g, rest := groups[0], groups[1:]
+	plan := b.planner.Plan(b.wanted, b.Unusable.Union(g.lacks).Union(b.failed))
+	patient := b.planner.Plan(b.wanted, b.Unusable.Union(g.lacks))
+	switch {
+	case !b.Urgent && patient != nil && (plan == nil || plan.CrossSite > patient.CrossSite+1e-9):
+		for _, s := range g.stripes {
+			b.answer.Postponed = append(b.answer.Postponed, s.ID)
+		}
+	case plan == nil:
+		for _, s := range g.stripes {
+			b.answer.Failed, b.answer.Lacks = append(b.answer.Failed, s.ID), append(b.answer.Lacks, g.lacks)
+		}
+		b.answer.Why = "too few fragments to decode"
+	default:
+		b.fetch(plan, g, func(lacks []code.Set, answered bool) { b.gather(append(rest, b.sort(g, lacks, answered)...), done) })
+		return
+	}
+	b.gather(rest, done)
+}
+
+// sort keeps the stripes of which every piece came, and gives the others in new groups.
+func (b *batch) sort(g group, lacks []code.Set, answered bool) (again []group) {
+	for i, s := range g.stripes {
+		if answered && lacks[i].Empty() {
+			b.made = append(b.made, s)
+			continue
+		}
+		all := g.lacks.Union(lacks[i])
+		at := slices.IndexFunc(again, func(g group) bool { return g.lacks == all })
+		if at < 0 {
+			at, again = len(again), append(again, group{lacks: all})
+		}
+		again[at].stripes = append(again[at].stripes, s)
+	}
+	return again
+}
+
+// fetch has each helper sweep its run. Another site's pieces cross its link together, once they are all read.
+// done learns which helpers lack each stripe, and whether all of them answered.
+func (b *batch) fetch(plan *schedule.Plan, g group, done func(lacks []code.Set, answered bool)) {
+	w, v, home, size := b.w, b.Volume, b.worker.site(), bytesOf(g.stripes)
+	if w.onBatch != nil {
+		w.onBatch(home, b.Rebuild, plan, g.lacks)
+	}
+	lacks, pending, refused, over := make([]code.Set, len(g.stripes)), plan.Helpers, code.Set{}, false
+	wanted := func() bool { return !over && b.needed() }
+	finish := func() {
+		if !over {
+			over, b.failed = true, b.failed.Union(pending).Union(refused)
+			w.after(seconds(plan.Intake*float64(size)/workerRate), func() {
+				b.worker.whenAble(b.boot, func() { done(lacks, pending.Union(refused).Empty()) })
+			})
+		}
+	}
+	arrived := func(helpers code.Set) {
+		if over {
+			return
+		}
+		if pending = pending.Minus(helpers); pending.Empty() {
+			finish()
+		}
+	}
+	b.limit(helperLimit+helperLimitPerByte*time.Duration(size), finish)
+
+	senders := slices.DeleteFunc(slices.Clone(v.Sites), func(s topology.SiteID) bool {
+		return s == home.ID || plan.Helpers.Intersect(v.Positions(s)).Empty()
+	})
+	for _, id := range v.Sites {
+		from, helpers := w.sites[id], plan.Helpers.Intersect(v.Positions(id))
+		if from != home && (len(b.Gateways) == 0 || home.paused[b.Gateways[(int(v.ID)+int(id))%len(b.Gateways)]]) {
+			continue
+		}
+		reading := helpers
+		for p := range helpers.All() {
+			n := w.nodes[v.Nodes[p]]
+			n.call(home, func(reply func(bool)) {
+				n.useDisk(b.Margin, size, wanted, func() {
+					has := n.stripes(v.Slot(p))
+					for i, s := range g.stripes {
+						if !over && !has.has(number(s.ID)) {
+							lacks[i] = lacks[i].With(p)
+						}
+					}
+					reply(true)
+				})
+			}, func(ok bool) {
+				if reading = reading.Without(p); !ok && !over {
+					refused = refused.With(p)
+				}
+				switch {
+				case from == home:
+					arrived(code.SetOf(p))
+				case !reading.Empty():
+				case !refused.Intersect(helpers).Empty():
+					arrived(helpers)
+				default:
+					b.cross(from, plan.CrossSite*float64(size)/float64(len(senders)), wanted, func() { arrived(helpers) })
+				}
+			})
+		}
+	}
+}
+
+// limit has f run after d, or sooner once the batch is of no more use.
+func (b *batch) limit(d time.Duration, f func()) {
+	b.w.after(d, f)
+	b.call.onAbandon = f
+}
+
+func (b *batch) cross(from *site, bytes float64, wanted func() bool, done func()) {
+	w, home := b.w, b.worker.site()
+	home.links[from.ID].add(turn{done: done, takes: func() time.Duration {
+		if !wanted() {
+			return 0
+		}
+		w.totals.crossSite += bytes
+		if rate := w.cluster.Links[from.ID][home.ID].Rate; rate > 0 {
+			return seconds(bytes / (w.cluster.RepairShare * float64(rate)))
+		}
+		return 0
+	}})
+}
+
+// install has each holder write the fragments as one run.
+func (b *batch) install(reply func(bool)) {
+	if len(b.made) == 0 || !b.needed() {
+		reply(b.needed())
+		return
+	}
+	w, size, left := b.w, bytesOf(b.made), len(b.Wanted)
+	installed := func(ok bool) {
+		if left--; left == 0 || left > 0 && !ok {
+			left = 0
+			b.worker.whenAble(b.boot, func() { reply(ok) })
+		}
+	}
+	b.limit(time.Minute, func() { installed(false) })
+	for _, holder := range b.Wanted {
+		n := w.nodes[holder.Node]
+		n.call(b.worker.site(), func(reply func(bool)) {
+			n.useDisk(installRank, size, func() bool { return true }, func() {
+				for _, s := range b.made {
+					n.store(b.Volume.Slot(holder.Position), number(s.ID))
+				}
+				w.totals.rebuilt += float64(size)
+				reply(true)
+			})
+		}, installed)
+	}
+}

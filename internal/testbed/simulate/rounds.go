@@ -1,0 +1,398 @@
+package simulate
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/core"
+	"github.com/regrow-archive/regrow/internal/healer/schedule"
+)
+
+const (
+	deadAfter        = 10 * time.Second
+	stripesPerVolume = 24
+	// healLimit is how long the cluster gets to become whole. A heal takes about a minute, and a node that
+	// has flapped is not given slots for four.
+	healLimit = 10 * time.Minute
+)
+
+// Outcome is what happened in one run.
+type Outcome struct {
+	Seed        uint64         `json:"seed"`
+	Cluster     string         `json:"cluster"`
+	Faults      int            `json:"faults"`
+	TraceDigest string         `json:"trace_digest"` // of every fault and command, with its time
+	ByKind      map[string]int `json:"faults_by_kind"`
+	Rounds      map[string]int `json:"rounds"`
+	Seconds     float64        `json:"simulated_seconds"`
+	Writes      int            `json:"acknowledged_writes"`
+	Batches     int            `json:"batches"`
+	Swaps       int            `json:"swaps"`
+	Violation   string         `json:"violation,omitempty"`
+}
+
+// A round breaks a whole cluster in some way, and makes its own demands. Then its faults end, and the cluster must become whole.
+type round struct {
+	name string
+	play func(*run)
+}
+
+var storm = round{"a storm", func(r *run) { r.storm(500) }}
+
+var rounds = []round{
+	{"the most endangered go first", (*run).order},
+	{"a hung disk is replaced", func(r *run) { r.outlast(hang) }},
+	{"no byte crosses a link for impatience", (*run).patience},
+	{"a node that crashes in a loop is replaced", func(r *run) { r.outlast(crashLoop) }},
+	{"a bad stripe is left behind, and then mended", (*run).badStripe},
+	{"a dead node is replaced although leaders keep changing", (*run).churn},
+	storm,
+	storm,
+	{"a whole cluster comes to rest", (*run).rest},
+	storm,
+	storm,
+}
+
+type run struct {
+	*world
+	ends    []func() // of this round's faults
+	clients bool     // they write and delete
+}
+
+// shapes are the clusters that a seed chooses from. Small codes reach their limits sooner, and plan faster.
+var shapes = []struct {
+	profile               string
+	sites, perSite, nodes int
+}{
+	{"local", 4, 4, 10}, {"mbr", 4, 3, 7}, {"local", 4, 10, 16}, {"hybrid", 4, 4, 8}, {"local", 3, 4, 10}, {"msr", 4, 4, 8}, {"rs", 4, 3, 7},
+}
+
+// Run plays rounds until so many faults have struck, or a demand is not met. The log may be nil.
+func Run(ctx context.Context, seed uint64, faults int, log io.Writer) (*Outcome, error) {
+	r, err := newRun(seed, log)
+	if err != nil {
+		return nil, err
+	}
+	c := r.cluster
+	o := &Outcome{
+		Seed: seed, Cluster: fmt.Sprintf("%s, %d sites of %d nodes", c.Profile, len(c.Sites), len(c.Sites[0].Nodes)),
+		ByKind: r.faults, Rounds: make(map[string]int),
+	}
+	for i := 0; o.Faults < faults && o.Violation == "" && ctx.Err() == nil; i++ {
+		next := rounds[i%len(rounds)]
+		o.Rounds[next.name]++
+		if r.play(next); r.err != nil {
+			o.Violation = fmt.Sprintf("in the round %q, %v", next.name, r.err)
+		}
+		o.Faults = 0
+		for _, n := range r.faults {
+			o.Faults += n
+		}
+	}
+	o.TraceDigest, o.Seconds = fmt.Sprintf("%016x", r.trace.Sum64()), r.now.Seconds()
+	o.Writes, o.Batches, o.Swaps = r.totals.writes, r.totals.batches, r.totals.swaps
+	return o, ctx.Err()
+}
+
+func newRun(seed uint64, log io.Writer) (*run, error) {
+	rng, shape := rand.New(rand.NewPCG(seed, 1)), shapes[seed%uint64(len(shapes))]
+	c := Uniform(shape.profile, shape.sites, shape.nodes, 2, 1<<36, []int64{0, 125e6, 1e9}[rng.IntN(3)])
+	c.PerSite, c.Timing.DeadAfter = shape.perSite, deadAfter
+	// Safety depends on no tuning, and small numbers bring out what happens at the ends of pages and batches.
+	p := pacing{
+		tuning: core.Defaults(), pollEvery: 500 * time.Millisecond, tickEvery: time.Second, tickAfter: 100 * time.Millisecond,
+		near: 200 * time.Microsecond, far: 15 * time.Millisecond, page: 4 << rng.IntN(5),
+	}
+	p.tuning.BatchStripes, p.tuning.JobBatches = 2<<rng.IntN(6), 2<<rng.IntN(3)
+	w, err := newWorld(c, 8+rng.IntN(20), seed, p)
+	if err != nil {
+		return nil, err
+	}
+	w.log = log
+	for v := range w.volumes {
+		lengths := make([]uint32, stripesPerVolume)
+		for i := range lengths {
+			lengths[i] = w.fragmentLength()
+		}
+		w.fill(lengths, v)
+	}
+	for _, s := range w.sites {
+		w.elect(s)
+	}
+	r := &run{world: w}
+	w.every(200*time.Millisecond, func() bool {
+		if r.clients {
+			w.write()
+			w.delete()
+		}
+		v := w.latest.volumes[volume.ID(w.rng.IntN(len(w.catalog)))]
+		w.checkVolume(v)
+		w.audit(pick(w, w.sites), v)
+		return true
+	})
+	return r, nil
+}
+
+func (r *run) play(next round) {
+	defer func() {
+		if broken := recover(); broken != nil { // the core checks its own invariants
+			r.fail("%v", broken)
+		}
+	}()
+	r.say("ROUND %s", next.name)
+	r.clients = true
+	next.play(r)
+	r.onBatch, r.onSwap = nil, nil
+	r.endFaults()
+	r.demand(r.unhealed)
+}
+
+// strike injects a fault that lasts until the end of the round, or until what it gives is called.
+func (r *run) strike(f fault, n *node) (end func()) {
+	if end = r.inject(f, n); end != nil {
+		r.ends = append(r.ends, end)
+	}
+	return end
+}
+
+func (r *run) endFaults() {
+	for _, end := range r.ends {
+		end()
+	}
+	r.ends = nil
+}
+
+// demand lets time pass until nothing is wrong with any volume.
+func (r *run) demand(wrong func(*volume.Volume) string) {
+	for deadline := r.now + healLimit; r.err == nil; r.pass(time.Second) {
+		first := ""
+		for v := range r.volumes {
+			if first = wrong(v); first != "" {
+				break
+			}
+		}
+		if first == "" {
+			return
+		} else if r.now > deadline {
+			r.fail("the repair does not end: %s; %s", first, r.queues())
+		}
+	}
+}
+
+// calm waits until no node counts as flapping and no slot is being moved, so that a round's demands are about its own faults.
+func (r *run) calm() {
+	r.demand(func(v *volume.Volume) string {
+		for _, s := range r.sites {
+			if s.leader == nil || len(s.leader.core.View().Leaving)+len(s.leader.core.View().Down) > 0 {
+				return s.Name + " has no leader, or does not trust all its nodes"
+			}
+		}
+		return r.unhealed(v)
+	})
+	r.pass(deadAfter) // for the accounts of absence to run down
+	r.demand(r.unhealed)
+}
+
+// holder picks a node that has slots.
+func (r *run) holder(s *site) *node {
+	v := r.latest.volumes[volume.ID(r.rng.IntN(len(r.catalog)))]
+	return r.nodes[v.Nodes[pick(r.world, slices.Collect(v.Positions(s.ID).All()))]]
+}
+
+// storm has faults of every kind overlap, often in one site. Some find their node broken already.
+func (r *run) storm(faults int) {
+	worst, gap := pick(r.world, r.sites), r.between(time.Second/2, 4*time.Second)
+	for range faults {
+		s := worst
+		if r.chance(0.6) {
+			s = pick(r.world, r.sites)
+		}
+		if end := r.strike(pick(r.world, anyFault), pick(r.world, s.nodes)); end != nil {
+			r.after(r.between(0, pick(r.world, []time.Duration{time.Second, deadAfter, 6 * deadAfter})), end)
+		}
+		r.pass(r.between(0, gap))
+	}
+}
+
+// replaced demands that a node's slots are rebuilt elsewhere while its fault lasts.
+func (r *run) replaced(n *node) {
+	r.demand(func(v *volume.Volume) string {
+		if slices.Contains(v.Nodes, n.ID) {
+			return fmt.Sprintf("volume %d is still on %s", v.ID, n.Name)
+		}
+		return r.unhealed(v)
+	})
+}
+
+func (r *run) outlast(f fault) {
+	r.calm()
+	n := r.holder(pick(r.world, r.sites))
+	r.strike(f, n)
+	r.replaced(n)
+}
+
+// churn lets no leader last as long as dead_after.
+func (r *run) churn() {
+	r.calm()
+	s, over := pick(r.world, r.sites), false
+	n := r.holder(s)
+	r.strike(crash, n)
+	r.every(deadAfter*3/4, func() bool {
+		if !over {
+			if end := r.inject(newLeader, pick(r.world, slices.DeleteFunc(slices.Clone(s.nodes), func(m *node) bool { return m == n }))); end != nil {
+				end()
+			}
+		}
+		return !over
+	})
+	r.replaced(n)
+	over = true
+}
+
+// rest demands that rebalancing ends.
+func (r *run) rest() {
+	r.clients = false
+	r.calm()
+	r.pass(healLimit / 2)
+	seals := r.totals.seals
+	if r.pass(healLimit / 10); r.totals.seals > seals {
+		r.fail("volumes are still being sealed, with nothing wrong")
+	}
+}
+
+// patience has helpers in any site pause, restart and lag for less than dead_after, while one node is rebuilt. Unless a
+// stripe is short of margin, no plan may then send more between sites than the one that does without that node alone.
+func (r *run) patience() {
+	r.calm()
+	lost, away := r.holder(pick(r.world, r.sites)), make(map[topology.NodeID]bool)
+	r.onBatch = func(s *site, q core.Rebuild, plan *schedule.Plan, lacks code.Set) {
+		v := q.Volume
+		gone := v.Where(func(id topology.NodeID) bool { return id == lost.ID }).Union(lacks)
+		var wanted code.Set
+		for _, h := range q.Wanted {
+			if wanted = wanted.With(h.Position); h.Node == v.Nodes[h.Position] {
+				return // a write that a restart cut short
+			}
+		}
+		if v.Code().Margin(gone.Union(v.Where(func(id topology.NodeID) bool { return away[id] }))) < schedule.SafeMargin {
+			return
+		}
+		if least := r.plans.For(r.cluster, s.ID, v).Plan(wanted, gone); plan.CrossSite > least.CrossSite+1e-9 {
+			r.fail("impatience: volume %d is rebuilt for %.2f across sites, where waiting would cost %.2f (without %v, urgent %v)",
+				v.ID, plan.CrossSite, least.CrossSite, q.Unusable, q.Urgent)
+		}
+	}
+	r.onSwap = func(_ *site, v *volume.Volume) {
+		if len(v.Gaps) > 0 {
+			r.fail("impatience: a stripe of volume %d was given up while its helpers were only away", v.ID)
+		}
+	}
+	r.clients = false
+	r.pass(2 * longestStall)
+	r.strike(destroy, lost)
+	r.pass(deadAfter - time.Second)
+	for range 12 {
+		n := pick(r.world, lost.site().nodes)
+		if r.chance(0.3) {
+			n = pick(r.world, pick(r.world, r.sites).nodes)
+		}
+		if away[n.ID] {
+			continue
+		}
+		if end := r.strike(pick(r.world, []fault{pause, crash, hang, slow}), n); end != nil {
+			away[n.ID] = true
+			r.after(r.between(0, deadAfter*2/3), end)
+			r.after(2*deadAfter, func() { delete(away, n.ID) })
+		}
+		r.pass(r.between(0, 2*time.Second))
+	}
+	r.replaced(lost)
+}
+
+// order stops three nodes of a site at once.
+func (r *run) order() {
+	r.clients = false
+	r.calm()
+	s := pick(r.world, r.sites)
+	r.elect(s) // a new leader does not rebalance for a while
+	r.demand(r.unhealed)
+	var victims []topology.NodeID
+	for len(victims) < 3 {
+		if n := r.holder(s); r.strike(crash, n) != nil {
+			victims = append(victims, n.ID)
+		}
+	}
+	r.inOrder(s, victims)
+}
+
+// inOrder demands that nodes which have just stopped are replaced, and that no volume begins before one with less
+// margin, except that one which needs no link may use the disks while the other waits for a link.
+func (r *run) inOrder(s *site, victims []topology.NodeID) {
+	type repair struct {
+		id      volume.ID
+		margin  int
+		crosses bool
+	}
+	var repairs []repair
+	for v := range r.volumes {
+		if lost := v.Where(func(id topology.NodeID) bool { return slices.Contains(victims, id) }); !lost.Empty() {
+			repairs = append(repairs, repair{v.ID, v.Code().Margin(lost), r.plans.For(r.cluster, s.ID, v).Plan(lost, lost).CrossSite > 0})
+		}
+	}
+	sent := make(map[volume.ID]time.Duration)
+	r.onRebuild = func(by *site, q core.Rebuild) {
+		if _, begun := sent[q.Volume.ID]; by == s && !begun {
+			sent[q.Volume.ID] = r.now
+		}
+	}
+	for _, id := range victims {
+		r.replaced(r.nodes[id])
+	}
+	r.onRebuild = nil
+	for _, a := range repairs {
+		for _, b := range repairs {
+			if a.margin < b.margin && sent[b.id] < sent[a.id] && (b.crosses || !a.crosses) {
+				r.fail("out of order: volume %d, with margin %d, began %v before volume %d, with margin %d",
+					b.id, b.margin, sent[a.id]-sent[b.id], a.id, a.margin)
+			}
+		}
+	}
+}
+
+// badStripe leaves a stripe just enough fragments, and stops a node that has one. The rest of the volume must be
+// repaired without it, and the stripe must be mended once the node is back.
+func (r *run) badStripe() {
+	r.clients = false
+	r.calm()
+	v := r.latest.volumes[volume.ID(r.rng.IntN(len(r.catalog)))]
+	l := r.catalog[v.ID]
+	stripe, order := pick(r.world, l.alive.minus(nil)), r.rng.Perm(len(v.Nodes))
+	var erased code.Set
+	for _, p := range order {
+		if p := code.Position(p); v.Code().Decodable(erased.With(p)) {
+			erased = erased.With(p)
+		}
+	}
+	for p := range erased.All() {
+		r.nodes[v.Nodes[p]].erase(v.Slot(p), stripe)
+	}
+	l.hidden[stripe] = erased
+	r.faults["bad stripe"]++
+	n := r.nodes[v.Nodes[pick(r.world, slices.Collect(v.Everywhere().Minus(erased).All()))]]
+	r.say("FAULT stripe %d of volume %d is erased from positions %v", stripe, v.ID, erased)
+	r.strike(crash, n)
+	r.demand(func(v *volume.Volume) string {
+		if slices.Contains(v.Nodes, n.ID) {
+			return fmt.Sprintf("volume %d is still on %s", v.ID, n.Name)
+		}
+		return ""
+	})
+	r.pass(r.between(0, 3*deadAfter))
+}
