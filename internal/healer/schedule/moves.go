@@ -124,7 +124,8 @@ func (d *decision) stands(job *Job, m volume.Move) bool {
 	v, holder, target := job.from, d.node(job.from.Nodes[m.Position]), d.node(m.To)
 	needed := !holder.State.Present() || holder.Leaving || v.Emptied.Has(m.Position)
 	overbooked := target.Room < 0 && v.Failing
-	lost := target.State == health.Dead || target.State == health.Absent && (job.Urgent || v.Done[m.Position] == 0)
+	// An absent target is waited for. Or else, when many nodes restart, the first to return would get every slot.
+	lost := target.State == health.Dead || target.State == health.Absent && job.Urgent
 	return (needed || m.Rebalance) && !lost && !target.Leaving && !overbooked
 }
 

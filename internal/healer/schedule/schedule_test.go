@@ -130,7 +130,7 @@ func TestAReturningNodeKeepsItsSlotUnlessItLostItOrFlaps(t *testing.T) {
 	}
 }
 
-func TestATargetIsWaitedForOnlyIfItHasWorkToLose(t *testing.T) {
+func TestATargetIsWaitedForUntilItIsDead(t *testing.T) {
 	s := site("local", 1)
 	holder(s, 0).State = health.Dead
 	expect(t, s, "")

@@ -1,0 +1,119 @@
+package test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// These tests wait for minutes, which costs little only with few nodes.
+const idlesCheaply = "--nodes-per-site 8 --fragments-per-site 4 --gateways-per-site 1"
+
+var smallFiles = load.Sizes{Large: 300e3, SmallShare: 0.5}
+
+// replaced says whether a node's slots have all been rebuilt elsewhere.
+func replaced(s *report.Status, node string) bool {
+	n := labtest.Node(s, node)
+	return n.Name == node && n.Slots == 0 && s.Healthy
+}
+
+func TestADiskThatHangsIsReplaced(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply+" --disk hdd --dead-after 15s", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(20e6, smallFiles)
+		site := c.Sites[1]
+		hung, lost := c.Nodes(site)[0], c.Nodes(site)[2]
+		c.Healed()
+		c.Sim.Disk(hung).SetHung(true)
+		time.Sleep(5 * time.Second) // with no clients, so the node has to find out by itself
+		if s := c.Status(); s.Healthy || labtest.Node(s, hung).State != "hung" {
+			t.Fatalf("after 5 s healthy is %t, and the node is %q", s.Healthy, labtest.Node(s, hung).State)
+		}
+		start := time.Now()
+		c.Fill(2e6, smallFiles)
+		c.Verify(c.Clients)
+		atMost(t, "seconds to write some objects and read them all", time.Since(start).Seconds(), 5)
+
+		c.Lab("destroy", lost) // whose repair would use it as a helper
+		c.Await("both replaced", func(s *report.Status) bool { return replaced(s, hung) && replaced(s, lost) })
+		c.Sim.Disk(hung).SetHung(false)
+		c.AwaitState("up", hung)
+		c.Verify(c.Clients)
+	})
+}
+
+func TestANodeThatCrashesInALoopIsReplaced(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply+" --dead-after 15s", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(20e6, smallFiles)
+		node := c.Nodes(c.Sites[1])[0]
+		for crashes := 0; !replaced(c.Status(), node); crashes++ {
+			if crashes == 6 {
+				t.Fatal("it still has its slots, after being absent for four times dead_after")
+			}
+			c.Lab("kill", node)
+			time.Sleep(11 * time.Second)
+			c.Lab("start", node)
+			time.Sleep(time.Second)
+		}
+		c.VerifyAtTolerance(c.Sites[1])
+	})
+}
+
+func TestADeadNodeIsReplacedWhileItsSitesLinkBlinks(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply+" --dead-after 20s", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(20e6, smallFiles)
+		site := c.Sites[3]
+		node := c.Nodes(site)[0]
+		c.Lab("destroy", node)
+		for blinks := 0; !replaced(c.Status(), node); blinks++ {
+			if blinks == 6 {
+				t.Fatal("it still has its slots")
+			}
+			c.Lab("cut", site)
+			time.Sleep(6 * time.Second) // so that the healer's lease runs out
+			c.Lab("join", site)
+			time.Sleep(12 * time.Second)
+		}
+		c.VerifyAtTolerance(site)
+	})
+}
+
+// Promise 5, while helpers are slow, pause and restart. Each absence is shorter than dead_after.
+func TestNoByteCrossesALinkForImpatience(t *testing.T) {
+	for _, profile := range []string{"local", "mbr"} {
+		t.Run(profile, func(t *testing.T) {
+			flags := "--node-rate 100kB --dead-after 20s --profile " + profile
+			labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
+				c.Fill(60e6, load.Sizes{Large: 2e6})
+				site := c.Sites[1]
+				lost, here, there := c.Nodes(site)[0], c.Nodes(site)[1:], c.Nodes(c.Sites[2])
+				c.Lab("slow", here[0], "--by", "500ms")
+				c.Lab("destroy", lost)
+				c.Await("repair under way", func(s *report.Status) bool { return s.Repair.RemainingBytes > 0 })
+				away := func(stop, start string, length time.Duration, nodes ...string) {
+					t.Helper()
+					if c.Status().Repair.RemainingBytes == 0 {
+						t.Fatalf("the repair was over before %v could %s", nodes, stop)
+					}
+					c.Lab(stop, nodes...)
+					time.Sleep(length)
+					for _, n := range nodes {
+						c.Lab(start, n)
+						time.Sleep(300 * time.Millisecond)
+					}
+					time.Sleep(time.Second)
+				}
+				away("kill", "start", 2*time.Second, here...)
+				away("pause", "resume", 12*time.Second, here[2], here[4], here[6], there[0])
+				away("kill", "start", 4*time.Second, there[1], there[3], here[1], here[3])
+
+				repair := c.Healed().Repair.Totals
+				optimum := perRebuilt(repair, repair.OptimumCrossSiteBytes)
+				atMost(t, "cross-site bytes per byte rebuilt", perRebuilt(repair, repair.CrossSiteBytes), 1.05*optimum+0.02)
+				c.Must(c.Clients.GetAll(t.Context(), c.Stored, 2).Err()) // these disks are too slow for more at once
+			})
+		})
+	}
+}
