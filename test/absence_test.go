@@ -112,7 +112,7 @@ func TestNoByteCrossesALinkForImpatience(t *testing.T) {
 				repair := c.Healed().Repair.Totals
 				optimum := perRebuilt(repair, repair.OptimumCrossSiteBytes)
 				atMost(t, "cross-site bytes per byte rebuilt", perRebuilt(repair, repair.CrossSiteBytes), 1.05*optimum+0.02)
-				c.Must(c.Clients.GetAll(t.Context(), c.Stored, 2).Err()) // these disks are too slow for more at once
+				c.Must(c.Clients.GetAll(t.Context(), c.Stored, load.Batch{Workers: 2}).Err()) // these disks are too slow for more at once
 			})
 		})
 	}

@@ -29,11 +29,11 @@ func (h *leader) listPage(ctx context.Context, q core.List) core.Listed {
 }
 
 // askSite tries a site's gateways in turn, starting with the one that answered last. It gives nil if none does.
-func (h *leader) askSite(ctx context.Context, site topology.SiteID, q *protocol.SurveyRequest) *protocol.SurveyAnswer {
+func (h *leader) askSite(ctx context.Context, site topology.SiteID, q *protocol.CompareRequest) *protocol.CompareAnswer {
 	gateways, first := h.Cluster().Sites[site].Gateways, int(h.contacts[site].Load())
 	for i := first; i < first+len(gateways); i++ {
 		limited, cancel := context.WithTimeout(ctx, siteLimit)
-		answer, err := protocol.Survey.Call(limited, h.client, wire.Control, gateways[i%len(gateways)], q)
+		answer, err := protocol.Compare.Call(limited, h.client, wire.Control, gateways[i%len(gateways)], q)
 		cancel()
 		if err == nil {
 			h.contacts[site].Store(int32(i % len(gateways)))

@@ -32,8 +32,8 @@ func (h *leader) Whole(v *volume.Volume) bool {
 	return h.core.Missing(v).Empty()
 }
 
-// Doubt is part of reclaim.Site.
-func (h *leader) Doubt(v *volume.Volume, p code.Position) {
+// Suspect is part of reclaim.Site.
+func (h *leader) Suspect(v *volume.Volume, p code.Position) {
 	h.lock()
 	defer h.mu.Unlock()
 	h.step(core.Suspected{Volume: v.ID, Node: v.Nodes[p]})

@@ -45,7 +45,7 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener) {
 	pass(x, protocol.Witness)
 	pass(x, protocol.Spread)
 	pass(x, protocol.Sum)
-	pass(x, protocol.Survey)
+	pass(x, protocol.Compare)
 	pass(x, protocol.Probe)
 	pass(x, protocol.Time)
 	pass(x, protocol.PollGateway)

@@ -24,7 +24,7 @@ type stage struct {
 
 var stages = []stage{
 	{"between the map's seal and the nodes'", func(c *cluster) *gate { return hold(c, protocol.List, every) }},
-	{"between one site's list and the others'", func(c *cluster) *gate { return hold(c, protocol.Survey, every) }},
+	{"between one site's list and the others'", func(c *cluster) *gate { return hold(c, protocol.Compare, every) }},
 	{"between list and rebuild", func(c *cluster) *gate { return hold(c, protocol.Rebuild, every) }},
 	{"between rebuild and swap", holdSwap},
 	{"after the swap", nil},
@@ -250,13 +250,13 @@ func TestAnOldDiskForgetsItsSealAndTakesALateWrite(t *testing.T) {
 func TestARepairDoesNotSwapWhileTooFewNodesAreSealed(t *testing.T) {
 	c := start(t, options{})
 	c.put("old")
-	var surveys atomic.Int32
-	reconnect := refuse(c, protocol.Survey, func(p *topology.Process, _ *protocol.SurveyRequest) bool {
-		surveys.Add(1)
+	var comparisons atomic.Int32
+	reconnect := refuse(c, protocol.Compare, func(p *topology.Process, _ *protocol.CompareRequest) bool {
+		comparisons.Add(1)
 		return p.Site != siteB
 	})
 	first, finish := c.holder(0), c.drain(0)
-	c.eventually("the repair has tried thrice, or swapped", func() bool { return surveys.Load() >= 9 || c.holder(0) != first })
+	c.eventually("the repair has tried thrice, or swapped", func() bool { return comparisons.Load() >= 9 || c.holder(0) != first })
 	if c.holder(0) != first {
 		t.Fatal("the repair swapped with 5 of 12 nodes as its witnesses")
 	}

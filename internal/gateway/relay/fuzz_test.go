@@ -48,9 +48,9 @@ func FuzzHandlers(f *testing.F) {
 	handlers := []wiretest.Handler{
 		wiretest.Handle(r.serveSpread, &protocol.SpreadRequest{Nodes: make([]topology.NodeID, 6), Manifest: manifest.Marshal()},
 			make([]byte, cd.Share()*cd.Parts())...),
-		wiretest.Handle(func(ctx context.Context, q *protocol.SurveyRequest) (*protocol.SurveyAnswer, error) {
+		wiretest.Handle(func(ctx context.Context, q *protocol.CompareRequest) (*protocol.CompareAnswer, error) {
 			return r.list.Answer(ctx, q, nil)
-		}, &protocol.SurveyRequest{Nodes: make([]topology.NodeID, 6), After: []byte{1}, Digests: []uint64{1}}),
+		}, &protocol.CompareRequest{Nodes: make([]topology.NodeID, 6), After: []byte{1}, Digests: []uint64{1}}),
 		wiretest.Handle(r.poll, &protocol.GatewayPoll{Gateways: 1}),
 	}
 	for _, source := range plan.Sources {

@@ -95,7 +95,7 @@ func New(c Config, server *wire.Server) *Relay {
 	r.refresh()
 	protocol.Spread.Handle(server, r.serveSpread)
 	protocol.Sum.Handle(server, r.serveSum)
-	protocol.Survey.Handle(server, func(ctx context.Context, q *protocol.SurveyRequest) (*protocol.SurveyAnswer, error) {
+	protocol.Compare.Handle(server, func(ctx context.Context, q *protocol.CompareRequest) (*protocol.CompareAnswer, error) {
 		return r.list.Answer(ctx, q, r.view().Down)
 	})
 	protocol.Probe.Handle(server, func(context.Context, *wire.Empty) (*placement.View, error) { return new(r.view()), nil })

@@ -147,16 +147,16 @@ func (a *auditor) page(
 }
 
 func (a *auditor) conclude(v *volume.Volume, lacking map[stripe.ID]code.Set, fates map[stripe.ID]catalog.Fate) {
-	var doubted code.Set
+	var suspects code.Set
 	for id, lacks := range lacking {
 		if fates[id] == catalog.Alive {
-			doubted = doubted.Union(lacks)
+			suspects = suspects.Union(lacks)
 		} else {
 			a.suspect(stripe.Ref{ID: id, Volume: v.ID})
 		}
 	}
-	for p := range doubted.All() {
-		a.Site.Doubt(v, p)
+	for p := range suspects.All() {
+		a.Site.Suspect(v, p)
 	}
 }
 

@@ -54,10 +54,10 @@ type Site interface {
 	Answers(topology.NodeID) bool
 	// Slots is what a node held at that poll.
 	Slots(topology.NodeID) []protocol.SlotUsage
-	// Whole says that each of the site's slots of a volume is on a node that answers, and none is doubted.
+	// Whole says that each of the site's slots of a volume is on a node that answers, and none is unverified.
 	Whole(*volume.Volume) bool
-	// Doubt has a slot compared with its peers and filled in, unless that is due already.
-	Doubt(*volume.Volume, code.Position)
+	// Suspect has a slot compared with its peers and filled in, unless that is due already.
+	Suspect(*volume.Volume, code.Position)
 }
 
 // Config is what a Reclaimer needs from outside.

@@ -12,7 +12,7 @@ import (
 )
 
 // Sift says, in id order, which stripes a repair need not rebuild, out of those that some holder lacks. sound are the
-// holders that were sealed and listed, and that nobody doubts.
+// holders that were sealed and listed, and are verified.
 //
 // A stripe that one of those lacks is of a torn write, unless it is committed, so it is buried. Any other
 // uncommitted stripe may be whole and belong to a slow write, so it is rebuilt like a live one.

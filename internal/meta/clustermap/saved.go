@@ -14,7 +14,7 @@ import (
 )
 
 // Saved is the map as a backup keeps it. It leaves out the nodes' standing, so after a restore the
-// healers doubt every slot and compare it with its peers.
+// healers compare every slot with its peers.
 type Saved struct {
 	Volumes    map[volume.ID]*volume.Volume
 	NextVolume volume.ID

@@ -23,7 +23,7 @@ type Comparison struct {
 	Of    *volume.Volume
 	Sites []topology.SiteID // the others
 	// Ask has one of them call Answer, and gives nil if it cannot be reached.
-	Ask func(context.Context, topology.SiteID, *protocol.SurveyRequest) *protocol.SurveyAnswer
+	Ask func(context.Context, topology.SiteID, *protocol.CompareRequest) *protocol.CompareAnswer
 	// Thorough has them wait for every node, and the page filled in even if all slots agree.
 	Thorough bool
 }
@@ -111,11 +111,11 @@ func (q Query) of(replies []reply) Query {
 
 // consult adds what the other sites have and the page does not. Without digests it only learns whether there is any.
 func (p *Page) consult(ctx context.Context, c Comparison, digests []uint64) (differ bool) {
-	answers := make([]*protocol.SurveyAnswer, len(c.Sites))
+	answers := make([]*protocol.CompareAnswer, len(c.Sites))
 	var wg sync.WaitGroup
 	for i, site := range c.Sites {
 		first := c.Of.Index(site) * c.Of.Width()
-		question := &protocol.SurveyRequest{
+		question := &protocol.CompareRequest{
 			Volume: c.Volume, Epoch: c.Epoch, First: code.Position(first), Nodes: c.Of.Nodes[first : first+c.Of.Width()],
 			After: abridge(c.After, stripe.ID{}), Through: abridge(p.Through, End), Known: p.known, Digests: digests, Thorough: c.Thorough,
 		}
@@ -136,7 +136,7 @@ func (p *Page) consult(ctx context.Context, c Comparison, digests []uint64) (dif
 }
 
 // Answer does this site's part in another's comparison, leaving out the nodes that are known to be down.
-func (list List) Answer(ctx context.Context, r *protocol.SurveyRequest, down []topology.NodeID) (*protocol.SurveyAnswer, error) {
+func (list List) Answer(ctx context.Context, r *protocol.CompareRequest, down []topology.NodeID) (*protocol.CompareAnswer, error) {
 	if r.First < 0 || r.First > code.MaxFragments || int(r.First)+len(r.Nodes) > code.MaxFragments {
 		return nil, errors.New("a comparison is out of bounds")
 	}
@@ -154,11 +154,11 @@ func (list List) Answer(ctx context.Context, r *protocol.SurveyRequest, down []t
 		return s.Summary == nil || !s.empty() && !slices.Contains(r.Known, *s.Summary)
 	})
 	if !differs || len(r.Digests) == 0 {
-		return &protocol.SurveyAnswer{Reached: positions(slots), Differs: differs}, nil
+		return &protocol.CompareAnswer{Reached: positions(slots), Differs: differs}, nil
 	}
 	page := list.takeDistinct(ctx, q, slots)
 	page.trim(expand(r.Through, End))
-	answer := &protocol.SurveyAnswer{Reached: page.Reached, Differs: true, Through: abridge(page.Through, End)}
+	answer := &protocol.CompareAnswer{Reached: page.Reached, Differs: true, Through: abridge(page.Through, End)}
 	ours := page.digests(len(r.Digests))
 	for _, s := range page.Stripes {
 		if b := bucket(s.ID, len(ours)); ours[b] != r.Digests[b] {

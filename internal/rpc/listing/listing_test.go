@@ -62,7 +62,7 @@ func (s *sites) union(t *testing.T, v *volume.Volume, needed code.Set, thorough 
 	for p := range v.Positions(0).All() {
 		c.Holders = append(c.Holders, protocol.Holder{Position: p, Node: v.Nodes[p]})
 	}
-	c.Ask = func(ctx context.Context, _ topology.SiteID, q *protocol.SurveyRequest) *protocol.SurveyAnswer {
+	c.Ask = func(ctx context.Context, _ topology.SiteID, q *protocol.CompareRequest) *protocol.CompareAnswer {
 		answer, err := List(s.list).Answer(ctx, q, nil)
 		if err != nil {
 			t.Error(err)

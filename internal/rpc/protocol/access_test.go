@@ -56,7 +56,7 @@ var doors = []door{
 	opensFor(Spread, gateway),
 	opensFor(Sum, gateway, node, admin),
 	opensFor(Blocks, gateway),
-	opensFor(Survey, healer, farHealer),
+	opensFor(Compare, healer, farHealer),
 	opensFor(Probe, gateway, healer, farHealer),
 	opensFor(Inspect, gateway, admin),
 	opensFor(Time, gateway, healer, farHealer, admin),

@@ -54,7 +54,7 @@ var (
 	Spread      = endpoint[SpreadRequest, Spreading]("spread", gateway)
 	Sum         = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
 	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
-	Survey      = endpoint[SurveyRequest, SurveyAnswer]("survey", healer, farHealer)
+	Compare     = endpoint[CompareRequest, CompareAnswer]("compare", healer, farHealer)
 	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer, farHealer)
 	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin)
 	Time        = endpoint[wire.Empty, int64]("time", gateway, healer, farHealer, admin) // by its own clock, in Unix milliseconds
@@ -177,9 +177,9 @@ type Holder struct {
 	Node     topology.NodeID
 }
 
-// SurveyRequest has another site seal and list its slots of a volume, and say what it has in
+// CompareRequest has another site seal and list its slots of a volume, and say what it has in
 // (After, Through] that the asker may not.
-type SurveyRequest struct {
+type CompareRequest struct {
 	_              struct{} `cbor:",toarray"`
 	Volume         volume.ID
 	Epoch          volume.Epoch
@@ -191,8 +191,8 @@ type SurveyRequest struct {
 	Thorough       bool              // wait for slow nodes too
 }
 
-// SurveyAnswer has the entries of the buckets that differ.
-type SurveyAnswer struct {
+// CompareAnswer has the entries of the buckets that differ.
+type CompareAnswer struct {
 	_       struct{} `cbor:",toarray"`
 	Reached code.Set
 	Differs bool   // some slot is neither known nor empty
