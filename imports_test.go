@@ -29,9 +29,9 @@ var layers = []struct {
 	{pure, "code/internal/gf code/internal/simplex"},
 	{pure, "code units cluster/report cluster/health rpc/buffer rpc/pace meta/guard deploy"},
 	{described, "cluster/topology"},
-	{pure, "cluster/lineage cluster/volume gateway/memory ops/monitor ops/forecast"},
+	{pure, "cluster/lineage cluster/volume gateway/memory ops/monitor"},
 	{pure, "cluster/stripe"},
-	{pure, "cluster/placement healer/schedule"},
+	{pure, "cluster/placement healer/schedule healer/progress ops/forecast"},
 	{pure, "healer/core"},
 
 	{edge, "meta/fence node/queue node/witness"},

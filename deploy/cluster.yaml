@@ -49,6 +49,7 @@ workload:
   # rack_losses_per_year: 1
   # written_per_year: 9.6PB
   # read_per_year: 9.6PB
+  # disk_access: 8ms       # what a seek costs; about 100us for solid-state disks
   # price_per_tb_month: 4  # dollars for a raw terabyte
 
 # The names and the order of sites cannot change later. Racks and processes may come and go.

@@ -65,7 +65,7 @@ func plot(f *forecast.Forecast, path string) error {
 const rivalName = "rs with sums"
 
 func printProfiles(w io.Writer, f *forecast.Forecast) {
-	fmt.Fprintln(w, "\nSpace, and the least time to heal")
+	fmt.Fprintln(w, "\nSpace, and the time to heal while clients keep up their peak")
 	row(w, "profile", "storage", "usable", "survives", "one node", fmt.Sprint("a rack of ", f.RackNodes),
 		fmt.Sprint(f.RackNodes, " at random"))
 	heal := func(s forecast.Scenario) string {
@@ -76,6 +76,13 @@ func printProfiles(w io.Writer, f *forecast.Forecast) {
 			fmt.Sprint("any ", p.ToleratedFailures), heal(p.Node), heal(p.Rack), heal(p.Random))
 	}
 	fmt.Fprintln(w, "  Each also survives a whole site and two more nodes.")
+
+	fmt.Fprintln(w, "\nThe clients' share of the disks' time, and the time to heal with no clients")
+	row(w, "profile", "all well", "a rack lost", "| one node", "a rack", fmt.Sprint(f.RackNodes, " at random"))
+	for _, p := range f.Profiles {
+		row(w, p.Name, units.Percent(p.ClientShare), units.Percent(p.Rack.ClientShare),
+			"| "+units.Seconds(p.Node.IdleHealSeconds), units.Seconds(p.Rack.IdleHealSeconds), units.Seconds(p.Random.IdleHealSeconds))
+	}
 }
 
 func printTraffic(w io.Writer, f *forecast.Forecast) {

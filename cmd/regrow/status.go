@@ -76,6 +76,7 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		fmt.Fprintf(w, "%s stored. Profile %s survives any %d nodes.\n", units.Bytes(s.StoredBytes), s.Profile, s.ToleratedFailures)
 		printProblems(w, s.Problems)
 		printSites(w, s.Sites)
+		printDiskTime(w, s.Sites)
 		printMetadata(w, s.Metadata)
 		printRacks(w, s.Sites)
 		printMargins(w, s)
@@ -102,6 +103,16 @@ func printSites(w io.Writer, sites []report.Site) {
 		}
 		row(w, s.Name, monitor.Census(s.States), units.Bytes(s.Used)+" of "+units.Bytes(s.Capacity), units.Count(s.Gateways), s.Healer,
 			fmt.Sprintf("%+.1f s", float64(s.ClockSkew)/1000), units.Bytes(s.Unreferenced.Bytes))
+	}
+}
+
+func printDiskTime(w io.Writer, sites []report.Site) {
+	fmt.Fprintln(w, "\nDisk time, in the last few seconds")
+	row(w, "site", "on average", "the busiest disk", "")
+	for _, s := range sites {
+		if s.Reachable {
+			row(w, s.Name, monitor.DiskTime(s.Disks.Mean), monitor.DiskTime(s.Disks.Busiest), s.Disks.BusiestNode)
+		}
 	}
 }
 

@@ -87,7 +87,7 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.Si
 	}
 	countStripes(s, m, reports, shape.Sites)
 	countLost(s, reports)
-	var linkBusy, diskBusy float32
+	var linkWait float32
 	for id, r := range reports {
 		from := topology.SiteID(id)
 		if r == nil {
@@ -96,7 +96,7 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.Si
 		s.Sites = append(s.Sites, r.Site)
 		s.Add(r.Problems...)
 		addRepair(&s.Repair, &r.Repair)
-		linkBusy, diskBusy = max(linkBusy, r.LinkBusy), max(diskBusy, r.DiskBusy)
+		linkWait = max(linkWait, r.LinkWait)
 		for _, to := range c.Sites {
 			l := report.Link{
 				From: r.Site.Name, To: to.Name, Rate: c.Links[from][to.ID].Rate, PricePerGB: c.Links[from][to.ID].PricePerGB,
@@ -111,14 +111,8 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.Si
 		}
 	}
 	slices.SortStableFunc(s.Repair.Queue, func(a, b report.Job) int { return a.Margin - b.Margin })
-	switch r := &s.Repair; {
-	case r.LimitedBy != "" || r.RemainingBytes == 0:
-	case linkBusy >= max(protocol.Busy, diskBusy):
-		r.LimitedBy = "the link budget"
-	case diskBusy >= protocol.Busy:
-		r.LimitedBy = "the disks"
-	default:
-		r.LimitedBy = "no cap: as fast as the machines go"
+	if r := &s.Repair; r.LimitedBy == "" && r.RemainingBytes > 0 {
+		r.LimitedBy = report.Limit(s.Sites, linkWait)
 	}
 	return s
 }
@@ -130,9 +124,9 @@ func addRepair(sum, r *report.Repair) {
 	if sum.LimitedBy == "" {
 		sum.LimitedBy = r.LimitedBy
 	}
-	if r.RemainingBytes > 0 && r.BytesPerSecond > 0 {
+	if r.RemainingBytes > 0 {
 		sum.BytesPerSecond += r.BytesPerSecond
-		sum.SecondsLeft = max(sum.SecondsLeft, float64(r.RemainingBytes)/r.BytesPerSecond)
+		sum.SecondsLeft = max(sum.SecondsLeft, r.SecondsLeft)
 	}
 }
 

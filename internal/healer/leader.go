@@ -9,6 +9,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/healer/core"
+	"github.com/regrow-archive/regrow/internal/healer/progress"
 	"github.com/regrow-archive/regrow/internal/healer/reclaim"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
@@ -43,6 +44,8 @@ type leader struct {
 	polled   map[string]*polled
 	totals   report.Totals
 	speed    speedometer
+	swept    int64 // by the site's disks, since the estimate last looked
+	estimate progress.Estimate
 }
 
 func newLeader(ctx context.Context, c Config, term *clustermap.Term, client *wire.Client) *leader {
@@ -68,6 +71,7 @@ func (h *leader) lead(ctx context.Context) {
 	h.repeat(ctx, 100*time.Millisecond, "open volumes", h.opener())
 	h.repeat(ctx, time.Second, "mark full volumes", h.markFull)
 	h.repeat(ctx, 2*time.Second, "record the totals", h.recordTotals)
+	h.repeat(ctx, pollEvery, "estimate the time left", h.estimator())
 	h.repeat(ctx, time.Minute, "reach the other sites", h.warm)
 	h.tasks.Go(func() { h.reclaim.Run(ctx) })
 	for ctx.Err() == nil {

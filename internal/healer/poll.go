@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
@@ -23,13 +24,13 @@ type polled struct {
 	poke chan struct{}
 	stop context.CancelFunc
 
-	askedAt time.Time     // when the last poll that was answered began
-	took    time.Duration // that poll
-	failed  bool          // the last poll of all
-	meter   protocol.Meter
-	receipt protocol.Receipt
-	waited  time.Duration // for which its disk has worked, or its links have held repair back
-	busy    float32       // the share of recent time for which that grew
+	askedAt  time.Time     // when the last poll that was answered began
+	took     time.Duration // that poll
+	failed   bool          // the last poll of all
+	meter    protocol.Meter
+	receipt  protocol.Receipt
+	disk     report.DiskUse // a node's, lately
+	linkWait float32        // the share of recent time for which a gateway's links have held repair back
 
 	node    protocol.NodeState
 	gateway protocol.GatewayState
@@ -90,7 +91,12 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 	h.lock()
 	defer h.mu.Unlock()
 	if h.noteOutcome(w, err) {
-		h.noteAnswer(w, asked, e.Took, state.Meter, state.DiskTime.Clients+state.DiskTime.Repair)
+		was, is := w.node.DiskTime, state.DiskTime
+		elapsed := h.noteAnswer(w, asked, e.Took, state.Meter)
+		w.disk = w.disk.After(elapsed, is.Clients-was.Clients, is.Repair-was.Repair, is.Upkeep-was.Upkeep)
+		if elapsed > 0 {
+			h.swept += state.Swept - w.node.Swept
+		}
 		w.node = *state
 		e.Answered, e.Stalled, e.Recovering = true, state.Stalled, state.Recovering
 		e.Boot, e.Room, e.Full, e.Broken, e.Damage = state.Boot, state.Room, state.Full, state.Broken != "", state.Damage
@@ -125,7 +131,10 @@ func (h *leader) pollGateway(ctx context.Context, w *polled) {
 	h.lock()
 	defer h.mu.Unlock()
 	if h.noteOutcome(w, err) {
-		h.noteAnswer(w, asked, e.Took, state.Meter, state.LinkWait)
+		if elapsed := h.noteAnswer(w, asked, e.Took, state.Meter); elapsed > 0 {
+			share := min(1, float32(state.LinkWait-w.gateway.LinkWait)/float32(elapsed))
+			w.linkWait += float32(min(1, elapsed.Seconds())) * (share - w.linkWait)
+		}
 		w.gateway, e.Answered, e.Views = *state, true, state.Views
 	}
 	h.step(e)
@@ -140,18 +149,16 @@ func (h *leader) noteOutcome(w *polled, err error) bool {
 	return err == nil
 }
 
-// noteAnswer adds a process's share to the site's totals.
-func (h *leader) noteAnswer(w *polled, asked time.Time, took time.Duration, m protocol.Meter, waited time.Duration) {
+// noteAnswer adds a process's share to the site's totals. It gives the time since the last answer, or zero if
+// that was from another run of the process.
+func (h *leader) noteAnswer(w *polled, asked time.Time, took time.Duration, m protocol.Meter) (elapsed time.Duration) {
 	since := m.Recorded
 	if m.Boot == w.meter.Boot {
-		since = w.meter.Totals
-		if elapsed := asked.Sub(w.askedAt); elapsed > 0 {
-			weight := float32(min(1, elapsed.Seconds()))
-			w.busy += weight * (min(1, float32(waited-w.waited)/float32(elapsed)) - w.busy)
-		}
+		since, elapsed = w.meter.Totals, asked.Sub(w.askedAt)
 	}
 	h.totals = h.totals.Plus(m.Totals.Minus(since))
-	w.askedAt, w.took, w.meter, w.waited = asked, took, m, waited
+	w.askedAt, w.took, w.meter = asked, took, m
+	return elapsed
 }
 
 func (h *leader) receiptFor(w *polled) protocol.Receipt {

@@ -112,7 +112,7 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		r.Site.States[state]++
 		if judged.State.Present() {
 			r.Site.Used, r.Site.Capacity = r.Site.Used+w.node.Used, r.Site.Capacity+p.Capacity
-			r.DiskBusy = max(r.DiskBusy, w.busy)
+			r.Site.Disks.Add(p.Name, w.disk)
 		}
 		if detail {
 			r.Site.Nodes = append(r.Site.Nodes, report.Node{
@@ -127,7 +127,7 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 			continue
 		}
 		if !w.failed && !w.askedAt.IsZero() {
-			r.Site.Gateways, r.LinkBusy = r.Site.Gateways+1, max(r.LinkBusy, w.busy)
+			r.Site.Gateways, r.LinkWait = r.Site.Gateways+1, max(r.LinkWait, w.linkWait)
 		}
 		for to, t := range w.gateway.Sent[:min(len(w.gateway.Sent), len(r.Sent))] {
 			r.Sent[to].Foreground += t.Foreground
@@ -164,7 +164,7 @@ func label(w *polled, n core.NodeStatus, asked time.Time, draining bool, slots i
 }
 
 func (h *leader) reportRepair(r *report.Repair, detail bool) {
-	r.Totals, r.BytesPerSecond = h.totals, h.speed.rate()
+	r.Totals, r.BytesPerSecond, r.SecondsLeft = h.totals, h.speed.rate(), h.estimate.SecondsLeft()
 	queue, running := h.core.Queue(), false
 	for _, j := range queue {
 		r.RemainingBytes += j.Bytes

@@ -114,6 +114,7 @@ func (n *node) readParts(
 	}
 	if b.Class == pace.Repair {
 		n.totals.Add(report.Totals{DiskBytes: int64(size)})
+		n.swept.Add(int64(b.Parts * b.RowBytes()))
 	}
 	return wants, parts, nil
 }

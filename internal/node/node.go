@@ -66,6 +66,7 @@ type node struct {
 	gathering  *buffer.Budget
 	delivering *buffer.Budget
 	totals     report.Counter
+	swept      atomic.Int64
 	refusedAt  atomic.Int64 // one more than the bytes in use when a write was last refused for room
 	strays     chan protocol.Stray
 
@@ -209,6 +210,7 @@ func (n *node) installHere(ctx context.Context, fragments []store.Fragment) erro
 	}
 	for _, f := range fragments {
 		n.totals.Add(report.Totals{DiskBytes: int64(len(f.Data))})
+		n.swept.Add(int64(len(f.Data)))
 	}
 	return nil
 }
@@ -259,6 +261,7 @@ func (n *node) poll(_ context.Context, q *protocol.NodePoll) (*protocol.NodeStat
 		state.Broken = usage.Failed.Error()
 	}
 	n.describeDisk(state)
+	state.Swept = n.swept.Load()
 	state.Meter = protocol.ReadMeter(n.boot, &n.totals, q.Receipt)
 	state.Slots = n.slots()
 	n.damaged(n.store.Damaged()...)

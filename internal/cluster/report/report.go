@@ -92,6 +92,7 @@ type Site struct {
 	States    map[string]int `json:"nodes_by_state"`
 	Used      int64          `json:"used_bytes"`
 	Capacity  int64          `json:"capacity_bytes"`
+	Disks     Disks          `json:"disk_time"`
 	// LastDeath is when a node of this site last came to count as dead, in Unix milliseconds.
 	LastDeath int64 `json:"last_death_ms,omitempty"`
 	// HealedAt is when the site's repair queue last became empty, in Unix milliseconds.

@@ -22,13 +22,14 @@ type Workload struct {
 	HealNodeWithin    time.Duration
 	HealRackWithin    time.Duration
 
-	PricePerTBMonth float64 // dollars for a raw terabyte
+	DiskAccess      time.Duration // what a seek costs
+	PricePerTBMonth float64       // dollars for a raw terabyte
 }
 
 func workload(v value) Workload {
 	v = v.only("stored", "object_size", "read_size", "writes_per_second", "reads_per_second", "peak_write", "peak_read",
 		"written_per_year", "read_per_year", "node_losses_per_day", "rack_losses_per_year", "heal_node_within",
-		"heal_rack_within", "price_per_tb_month")
+		"heal_rack_within", "disk_access", "price_per_tb_month")
 	return Workload{
 		StoredBytes:       amount[units.Size](v.get("stored"), 0),
 		ObjectSize:        amount[units.Size](v.get("object_size"), 0),
@@ -43,6 +44,7 @@ func workload(v value) Workload {
 		RackLossesPerYear: v.get("rack_losses_per_year").number(0),
 		HealNodeWithin:    v.get("heal_node_within").duration(0),
 		HealRackWithin:    v.get("heal_rack_within").duration(0),
+		DiskAccess:        v.get("disk_access").duration(0),
 		PricePerTBMonth:   v.get("price_per_tb_month").number(0),
 	}
 }

@@ -29,6 +29,7 @@ var formats = template.FuncMap{
 	"census":  monitor.Census,
 	"space":   monitor.Space,
 	"objects": monitor.Objects,
+	"disks":   monitor.DiskTime,
 	"state":   monitor.GroupState,
 	"plural":  monitor.Plural[int],
 	"clock":   func(t time.Time) string { return t.UTC().Format("15:04:05 UTC") },

@@ -4,8 +4,8 @@
 // shape and prices, which are the plans that the nodes run. What the plans cannot know is either
 // an assumption, listed in the result, or one of the corrections in corrections.go.
 //
-// Times to heal are the least that the link budgets and the disks allow. They leave out the
-// network inside a site, and processors.
+// Times to heal are what the link budgets and the disks allow. A disk's time goes on seeks and on bytes, and
+// clients have it first (disks.go). The network inside a site, and processors, are left out.
 package forecast
 
 import (
@@ -54,7 +54,11 @@ type Profile struct {
 	WriteCrossSite float64 `json:"cross_site_per_written"`
 	ReadCrossSite  float64 `json:"cross_site_per_read"`
 
-	code *code.Code
+	// ClientShare is how much of the disks' time the peak load takes while nothing is lost.
+	ClientShare float64 `json:"client_disk_share"`
+
+	code    *code.Code
+	clients clients
 }
 
 // Loss is the traffic, in fragments, that repairs one stripe.
@@ -74,6 +78,9 @@ type Scenario struct {
 	OptimumPerTB     float64 `json:"optimum_dollars_per_tb_rebuilt"`
 	HealSeconds      float64 `json:"heal_seconds"` // in the site where it takes longest
 	LimitedBy        string  `json:"limited_by"`   // links or disks
+	IdleHealSeconds  float64 `json:"heal_seconds_without_clients"`
+	// ClientShare is how much of the survivors' time clients ask for at the start, degraded reads included.
+	ClientShare float64 `json:"client_disk_share"`
 }
 
 // Bill is a year's dollars.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/regrow-archive/regrow/deploy"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -108,12 +109,28 @@ func TestBillsAndTimesAgreeWithSumsDoneByHand(t *testing.T) {
 	// A small range lies in one site, which is the reader's one time in four.
 	near(t, "local's reads", local.ReadCrossSite, 0.75, 0.03)
 	// Three links share the load, and repair has half of each one's 5 GB/s.
-	about("mbr's rack", mbr.Rack.HealSeconds, healSlowdown*40*mbrNodeTB*1e12*1.25/3/2.5e9)
-	// 299 disks read 5.5 and write 1 for each byte, beside a quarter of the peak load.
-	about("local's node", local.Node.HealSeconds, healSlowdown*localSiteTB*1e12/300*6.5/(299*200e6-(5e9*1.6+10e9)/4))
-	if mbr.Rack.LimitedBy != "links" || local.Node.LimitedBy != "disks" {
-		t.Errorf("the limits are %s and %s", mbr.Rack.LimitedBy, local.Node.LimitedBy)
+	about("mbr's rack", mbr.Rack.IdleHealSeconds, healSlowdown*40*mbrNodeTB*1e12*1.25/3/2.5e9)
+	// 299 disks pass over 11 whole slots and write one, and seek once in each run.
+	streaming := runBytes / (runBytes/200e6 + 0.008)
+	about("local's node", local.Node.IdleHealSeconds, healSlowdown*localSiteTB*1e12/300*12/(299*streaming))
+	if rs := f.Profile("rs"); rs.Rack.LimitedBy != "links" || local.Node.LimitedBy != "disks" {
+		t.Errorf("the limits are %s and %s", rs.Rack.LimitedBy, local.Node.LimitedBy)
 	}
+	// An image is 48 fragments, each written and synced. A fragment holds 2 MB, so a range touches one and a half.
+	writes, reads := 5e9/60e6*(48*2*0.008+60e6*1.6/200e6), 9000*(1.5*0.008+1e6/200e6)
+	near(t, "the clients' share of local's disks", local.ClientShare, (writes+reads)/1200, 0.01)
+	// With a rack lost, 13% of what ranges want is on dead nodes, and takes 11 disks to work out.
+	near(t, "their share with a rack lost", local.Rack.ClientShare, (writes+reads*(1+40.0/300*11))/4/260, 0.03)
+	if least := local.Rack.IdleHealSeconds / (1 - local.ClientShare); local.Rack.HealSeconds < least {
+		t.Errorf("a rack takes %v s beside clients, who leave time for no less than %v", local.Rack.HealSeconds, least)
+	}
+}
+
+func TestASliceThatAClientInterruptsCostsASeek(t *testing.T) {
+	m, s := &model{access: 0.008}, site{nodes: 1, diskRate: 200e6}
+	// Clients that take four fifths of the time come in nearly every slice.
+	near(t, "bytes a second", m.repairRate(s, work{accesses: 100}), 0.2*sliceBytes/(sliceBytes/200e6+0.85*0.008), 0.5e6)
+	near(t, "beside too many clients", m.repairRate(s, work{accesses: 1000}), repairFloor*sliceBytes/(sliceBytes/200e6+0.008), 1)
 }
 
 func TestTheAdviceSaysWhenAnotherProfileIsCheaper(t *testing.T) {
@@ -122,7 +139,7 @@ func TestTheAdviceSaysWhenAnotherProfileIsCheaper(t *testing.T) {
 		t.Errorf("%s, and %s is cheapest: %s", f.Recommended, f.Cheapest, f.Reason)
 	}
 	// local sends the least for a write, so more writes turn the order round.
-	f = tidewater(func(c *topology.Cluster) { c.Workload.WrittenPerYear = 2 * c.Workload.StoredBytes })
+	f = tidewater(func(c *topology.Cluster) { c.Workload.WrittenPerYear = 3 * c.Workload.StoredBytes })
 	if f.Cheapest != "local" || !strings.Contains(f.Reason, "also has the lowest bill") {
 		t.Errorf("%s is cheapest: %s", f.Cheapest, f.Reason)
 	}
@@ -141,13 +158,16 @@ func TestRecommendationKeepsToTheStorageLimitAndBreaksTiesByTime(t *testing.T) {
 }
 
 func TestWarningsComeOnlyWhenTheLoadDoesNotFit(t *testing.T) {
-	for _, text := range []string{"(120 GB/s) cannot fit the links", "carry 60 GB/s", "18 PB raw holds 9.54 PB", "Above 87% full"} {
+	for _, text := range []string{"(120 GB/s) cannot fit the links", "carry 60 GB/s", "18 PB raw holds 9.55 PB", "Above 87% full"} {
 		if !warns(asItIs(), text) {
 			t.Errorf("no warning says %q: %q", text, asItIs().Warnings)
 		}
 	}
 	modest := func(c *topology.Cluster) { c.Workload.WritesPerSecond, c.Workload.StoredBytes = 80, 8e15 }
-	if f := tidewater(modest); len(f.Warnings) > 0 {
+	if f := tidewater(modest); len(f.Warnings) != 2 || !warns(f, "the target is 24 h. The disks are the limit") {
+		t.Errorf("spinning disks under this load miss both targets for 40 nodes, but got %q", f.Warnings)
+	}
+	if f := tidewater(func(c *topology.Cluster) { modest(c); c.Workload.DiskAccess = 100 * time.Microsecond }); len(f.Warnings) > 0 {
 		t.Errorf("a load that fits got %q", f.Warnings)
 	}
 	f := tidewater(func(c *topology.Cluster) {

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -16,6 +17,7 @@ import (
 const (
 	assumedPricePerTBMonth = 4
 	assumedDiskRate        = 200e6
+	assumedAccess          = 8 * time.Millisecond
 	assumedObjectSize      = 60e6
 	assumedYearlyLossShare = 0.05 // of the nodes
 	assumedRackLosses      = 1    // a year
@@ -31,7 +33,8 @@ type model struct {
 	links       [][]topology.Link
 	prices      code.Prices // dollars a gigabyte
 	repairShare float64
-	rackNodes   int // in the largest rack
+	access      float64 // seconds for a seek
+	rackNodes   int     // in the largest rack
 	load        topology.Workload
 	assumptions []string
 }
@@ -43,6 +46,8 @@ type site struct {
 	capacity float64
 	diskRate float64
 }
+
+func (s site) meanRate() float64 { return s.diskRate / float64(s.nodes) }
 
 func newModel(c *topology.Cluster) *model {
 	m := &model{name: c.Name, perSite: c.PerSite, links: c.Links, repairShare: c.RepairShare, load: c.Workload}
@@ -89,7 +94,11 @@ func (m *model) addSites(sites []*topology.Site) {
 	if assumed {
 		m.assume("A node's disk moves %s.", units.Rate(assumedDiskRate))
 	}
-	m.assume("Repair gets %s of each link, and what the peak load leaves of each disk.", units.Percent(m.repairShare))
+	if m.access = cmp.Or(m.load.DiskAccess, assumedAccess).Seconds(); m.load.DiskAccess == 0 {
+		m.assume("The disks spin, and an access costs %v.", assumedAccess)
+	}
+	m.assume("Repair gets %s of each link, and the time that clients leave of each disk. They keep up their peak throughout.",
+		units.Percent(m.repairShare))
 }
 
 func (m *model) completeLoad() {
@@ -98,6 +107,7 @@ func (m *model) completeLoad() {
 		w.ObjectSize = assumedObjectSize
 		m.assume("Objects are %s each.", units.Bytes(w.ObjectSize))
 	}
+	m.assume("Each object comes in one PUT. For uploads in parts, give a part's size as object_size.")
 	if w.ReadSize == 0 {
 		w.ReadSize = w.ObjectSize
 		m.assume("Objects are read whole.")

@@ -26,18 +26,25 @@ func (m *model) profile(name string) (Profile, error) {
 		return Profile{}, err
 	}
 
+	load, err := m.clientWork(c)
+	if err != nil {
+		return Profile{}, err
+	}
+
 	node, rack, random := m.failures()
 	p := Profile{
 		Name: name, StorageOverhead: round(c.Overhead()), ToleratedFailures: c.Tolerance(),
 		UsableBytes: math.Floor(m.rawCapacity() * writeLimit / footprint(c, m.load.ObjectSize)),
 		Repair:      r.losses(),
-		Node:        m.scenario(c, r, node),
-		Rack:        m.scenario(c, r, rack),
-		Random:      m.scenario(c, r, random),
+		Node:        m.scenario(c, r, load, node),
+		Rack:        m.scenario(c, r, load, rack),
+		Random:      m.scenario(c, r, load, random),
 		// A write sends each other site its share, and that site makes its own parities.
 		WriteCrossSite: round(float64((len(m.sites)-1)*c.Share()*c.Parts()) / float64(c.DataParts())),
 		ReadCrossSite:  round(readCrossSite),
+		ClientShare:    m.diskShare(load.at(m.peak())),
 		code:           c,
+		clients:        load,
 	}
 	p.Bill = Bill{
 		Storage: m.rawBytes(c) / terabyte * m.load.PricePerTBMonth * 12,
@@ -54,9 +61,12 @@ func (m *model) rawBytes(c *code.Code) float64 {
 	return float64(m.load.StoredBytes) * footprint(c, m.load.ObjectSize)
 }
 
-// diskLoad is what all the disks move for clients that write and read at these rates.
-func (m *model) diskLoad(c *code.Code, writes, reads float64) float64 {
-	return writes*footprint(c, m.load.ObjectSize) + reads
+// diskShare is how much of the disks' time this work for each second takes, in the site that has least.
+func (m *model) diskShare(w work) (share float64) {
+	for _, s := range m.sites {
+		share = max(share, m.seconds(w, s)/float64(len(m.sites)*s.nodes))
+	}
+	return share
 }
 
 // repairBill prices a year's dead nodes and racks, given the dollars for a terabyte of each.
@@ -69,7 +79,7 @@ func (m *model) repairBill(c *code.Code, nodePerTB, rackPerTB float64) float64 {
 // It returns the cross-site bytes for each byte read, and the dollars for a gigabyte.
 func (m *model) readCost(c *code.Code) (crossSite, perGB float64, err error) {
 	const offsets = 64
-	data := int(min(m.load.ObjectSize, stripeBytes))
+	_, data := cut(m.load.ObjectSize)
 	length, partSize := int(min(m.load.ReadSize, int64(data))), c.PartSize(data)
 	total := float64(length) * offsets * float64(len(m.sites))
 	for site := range m.sites {

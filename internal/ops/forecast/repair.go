@@ -53,7 +53,7 @@ type traffic struct {
 	code.Cost
 	optimum code.Cost
 	sent    []float64 // to the wanting site, by each other site
-	read    []float64 // from disk, in each site
+	read    []float64 // what the disks pass over, in each site
 }
 
 // patterns lists a few ways to lose some of a site's fragments. Plans take equally cheap links in turn, as the
@@ -89,7 +89,7 @@ func (m *model) planRepair(c *code.Code, to, lost int) (traffic, error) {
 				t.sent[s.Site] += part * float64(s.Rows())
 			}
 			for _, h := range s.Helpers {
-				t.read[s.Site] += part * float64(len(h.Parts))
+				t.read[s.Site] += share * m.swept(c, h, m.sites[s.Site])
 			}
 		}
 	}
@@ -156,12 +156,9 @@ func (m *model) perRebuilt(f failure, width int, cost func(site, lost int) float
 	})
 }
 
-// scenario works out the repair of f, while clients keep up their peak load.
-func (m *model) scenario(c *code.Code, r repairs, f failure) Scenario {
-	width, sites := c.Width(), float64(len(m.sites))
-	siteBytes := m.rawBytes(c) / sites
-	siteLoad := m.diskLoad(c, float64(m.load.PeakWriteRate), float64(m.load.PeakReadRate)) / sites
-	spare := func(diskRate float64) float64 { return max(diskRate-siteLoad, diskRate*repairFloor) }
+// scenario works out the repair of f.
+func (m *model) scenario(c *code.Code, r repairs, load clients, f failure) Scenario {
+	width := c.Width()
 	per := func(of func(traffic) float64) float64 {
 		return m.perRebuilt(f, width, func(s, lost int) float64 { return of(r[s][lost]) })
 	}
@@ -172,27 +169,39 @@ func (m *model) scenario(c *code.Code, r repairs, f failure) Scenario {
 		DollarsPerTB:     per(func(t traffic) float64 { return t.Weighted * terabyte / gigabyte }),
 		OptimumPerTB:     per(func(t traffic) float64 { return t.optimum.Weighted * terabyte / gigabyte }),
 	}
-	limit := func(by string, bytes, rate float64) {
-		if seconds := healSlowdown * bytes / rate; rate > 0 && seconds > sc.HealSeconds {
-			sc.HealSeconds, sc.LimitedBy = seconds, by
+	sc.HealSeconds, sc.LimitedBy, sc.ClientShare = m.heal(c, r, f, load, m.peak())
+	sc.IdleHealSeconds, _, _ = m.heal(c, r, f, load, rates{})
+	return sc
+}
+
+// heal gives the time that f takes in the site where that is longest, while clients keep up these rates.
+func (m *model) heal(c *code.Code, r repairs, f failure, load clients, at rates) (seconds float64, limitedBy string, clientShare float64) {
+	limit := func(by string, least float64) {
+		if healSlowdown*least > seconds {
+			seconds, limitedBy = healSlowdown*least, by
 		}
 	}
+	sites := float64(len(m.sites))
+	steady := load.at(at).times(1 / sites)
 	for to, struck := range m.sites {
-		o, deadShare := f.in(struck, width), min(1, float64(f.dead)/float64(struck.nodes))
-		rebuilt := siteBytes * deadShare
+		o, deadShare := f.in(struck, c.Width()), min(1, float64(f.dead)/float64(struck.nodes))
+		rebuilt, degradedReads := m.rawBytes(c)/sites*deadShare, at.reads*deadShare
 		for from, helper := range m.sites {
 			sent := o.perRebuilt(func(lost int) float64 { return r[to][lost].sent[from] })
 			read := o.perRebuilt(func(lost int) float64 { return r[to][lost].read[from] })
-			switch {
-			case from != to:
-				limit("links", rebuilt*sent, float64(m.links[from][to].Rate)*m.repairShare)
-				limit("disks", rebuilt*read, spare(helper.diskRate))
-			case deadShare < 1: // the survivors both help and take the rebuilt fragments
-				limit("disks", rebuilt*(read+1), spare(helper.diskRate*(1-deadShare)))
-			default: // blank nodes take the place of the whole site
-				limit("disks", rebuilt, spare(helper.diskRate))
+			disks, degraded := float64(helper.nodes), load.degradedElsewhere.times(degradedReads/(sites-1))
+			if from == to { // the survivors both help and take the rebuilt fragments
+				if read, degraded = read+1, load.degradedThere.times(degradedReads); deadShare < 1 {
+					disks *= 1 - deadShare
+				} else { // blank nodes take the place of the whole site
+					degraded = work{}
+				}
+				clientShare = max(clientShare, m.seconds(steady.plus(degraded), helper)/disks)
+			} else if budget := float64(m.links[from][to].Rate) * m.repairShare; budget > 0 {
+				limit("links", rebuilt*sent/budget)
 			}
+			limit("disks", m.sweepSeconds(helper, disks, rebuilt*read, steady, degraded))
 		}
 	}
-	return sc
+	return seconds, limitedBy, clientShare
 }

@@ -24,8 +24,10 @@ func (m *model) warnings(p *Profile) []string {
 		{fmt.Sprintf("A loss of %d nodes at random", m.rackNodes), p.Random, m.load.HealRackWithin},
 	} {
 		if goal.within > 0 && goal.sc.HealSeconds > goal.within.Seconds() {
-			warn("%s takes at least %s to heal with %s, and the target is %s. The %s are the limit.", goal.what,
-				units.Seconds(goal.sc.HealSeconds), p.Name, units.Seconds(goal.within.Seconds()), goal.sc.LimitedBy)
+			warn("%s takes about %s to heal with %s, and the target is %s. The %s are the limit. Clients ask for %s of the "+
+				"survivors' time at first. With no clients it takes %s.", goal.what, units.Seconds(goal.sc.HealSeconds), p.Name,
+				units.Seconds(goal.within.Seconds()), goal.sc.LimitedBy, units.Percent(goal.sc.ClientShare),
+				units.Seconds(goal.sc.IdleHealSeconds))
 		}
 	}
 	return all
@@ -34,26 +36,23 @@ func (m *model) warnings(p *Profile) []string {
 // checkLoad holds the peaks against the links and the disks. Load spreads evenly, so the slowest of each decides.
 func (m *model) checkLoad(p *Profile, warn func(string, ...any)) {
 	w, sites := m.load, float64(len(m.sites))
-	links, disks := math.Inf(1), math.Inf(1)
+	links := math.Inf(1)
 	for l := range m.crossLinks() {
 		if l.Rate > 0 {
 			links = min(links, float64(l.Rate)*sites*(sites-1))
 		}
 	}
-	for _, s := range m.sites {
-		disks = min(disks, s.diskRate*sites)
-	}
 	check := func(what string, writes, reads float64) (fits bool) {
-		crossing, stored := writes*p.WriteCrossSite+reads*p.ReadCrossSite, m.diskLoad(p.code, writes, reads)
+		crossing := writes*p.WriteCrossSite + reads*p.ReadCrossSite
+		busy := m.diskShare(p.clients.at(rates{writes / float64(w.ObjectSize), reads / float64(w.ReadSize)}))
 		if crossing > links {
 			warn("%s cannot fit the links. They would have to carry %s, and all together they carry %s.",
 				what, units.Rate(crossing), units.Rate(links))
 		}
-		if stored > disks {
-			warn("%s cannot fit the disks. They would have to move %s, and all together they move %s.",
-				what, units.Rate(stored), units.Rate(disks))
+		if busy > 1 {
+			warn("%s cannot fit the disks. With its seeks, it would take %s of their time.", what, units.Percent(busy))
 		}
-		return crossing <= links && stored <= disks
+		return crossing <= links && busy <= 1
 	}
 
 	writes, reads := w.WritesPerSecond*float64(w.ObjectSize), w.ReadsPerSecond*float64(w.ReadSize)

@@ -145,6 +145,10 @@ func (out sink) site(s report.Site) {
 	out.gauge("site_unreferenced_bytes", "Disk space that they take.", float64(s.Unreferenced.Bytes), "site", s.Name)
 	out.gauge("site_erasing_stopped", "1 if an unusual amount is unreferenced.", truth(s.Unreferenced.Stopped), "site", s.Name)
 	out.counter("site_audit_passes_total", "Times that all disks were compared with the catalog.", int64(s.Audit.Passes), "site", s.Name)
+	for class, share := range map[string]float32{"clients": s.Disks.Mean.Clients, "repair": s.Disks.Mean.Repair, "upkeep": s.Disks.Mean.Upkeep} {
+		out.gauge("site_disk_time_ratio", "The share of its time that the average disk spends on each kind of work.", float64(share),
+			"site", s.Name, "class", class)
+	}
 	states := map[string]int{}
 	for _, state := range monitor.States {
 		states[state] = 0

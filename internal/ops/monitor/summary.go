@@ -122,6 +122,11 @@ func Objects(g report.Group) string {
 	return units.Count(g.Objects)
 }
 
+// DiskTime writes where a disk's time goes, as in "30% clients, 65% repair".
+func DiskTime(u report.DiskUse) string {
+	return units.Percent(float64(u.Clients)) + " clients, " + units.Percent(float64(u.Repair)) + " repair"
+}
+
 // Space writes what a metadata group uses, as in "2.1 GB of 8.6 GB".
 func Space(g report.Group) string {
 	if g.Quota == 0 {

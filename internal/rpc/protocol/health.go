@@ -62,6 +62,7 @@ type NodeState struct {
 	Slots      []SlotUsage
 	Damage     Damage
 	DiskTime   DiskTime
+	Swept      int64         // bytes of whole fragments that repair has read from or written, since the node started
 	Stalled    time.Duration // for which the disk has had a call under way without finishing any
 	Recovering bool          // the index is being rebuilt: the node serves nothing, and Slots may be incomplete
 }
@@ -115,19 +116,15 @@ type StatusRequest struct {
 	Save   bool // make the totals durable first
 }
 
-// Busy is the share of time for which a disk or link must hold repair back to count as its limit.
-const Busy = 0.25
-
 // SiteReport is one site's part of the status.
 type SiteReport struct {
-	_      struct{} `cbor:",toarray"`
-	Site   report.Site
-	Repair report.Repair
-	Sent   []Traffic
-	// The share of the last seconds for which the busiest link and disk held repair back.
-	LinkBusy, DiskBusy float32
-	Volumes            []VolumeReport // those that hold anything, or may
-	Problems           []report.Problem
+	_        struct{} `cbor:",toarray"`
+	Site     report.Site
+	Repair   report.Repair
+	Sent     []Traffic
+	LinkWait float32        // the share of the last seconds for which the most loaded link held repair back
+	Volumes  []VolumeReport // those that hold anything, or may
+	Problems []report.Problem
 }
 
 // VolumeReport is the state of one site's slots of a volume.
