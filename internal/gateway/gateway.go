@@ -1,6 +1,6 @@
 // Package gateway is the role that faces clients and other sites. It puts S3 in front of the catalog
 // and the archive, runs the site's relay, and gathers the cluster's status. One gateway in each
-// site also checks the catalog against the nodes, and one in all recodes. It stores nothing.
+// site also checks the catalog against the nodes, and they share the recoding. It stores nothing.
 package gateway
 
 import (
@@ -75,10 +75,7 @@ func New(c Config) *Gateway {
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
-	g.recoder = &recode.Recoder{
-		Catalog: g.S3.Catalog, Archive: archiveFor(pace.Recode), Narrow: g.narrow, Look: g.outlook,
-		Timing: func() topology.Timing { return c.Cluster().Timing }, Log: c.Log,
-	}
+	g.recoder = g.newRecoder(archiveFor(pace.Recode))
 	g.patrol = g.newPatrol()
 	g.certificates = expiry.Watch{
 		Cluster: c.Cluster, Site: c.Self.Site, OnDuty: g.relay.First, HTTPS: c.S3.CertFile != "", Records: c.Map.Records(),

@@ -31,7 +31,8 @@ type Shares struct {
 	RepairSums    int
 	RepairAnswers int
 	RecentPieces  int
-	Recoding      int
+	Recoding      int // its copies
+	RecodeSums    int // and the sums for other gateways' copies, until they are sent
 }
 
 // Of gives the shares of a cluster's gateways.
@@ -41,7 +42,7 @@ func Of(c *topology.Cluster) Shares {
 		&s.Uploads: 12, &s.LargeUploads: 18, &s.SmallUploads: 2, &s.Coded: 20, &s.Received: 20,
 		&s.Downloads: 12, &s.SmallDownloads: 2, &s.LargeDownloads: 20, &s.PeerSmall: 2, &s.PeerLarge: 4,
 		&s.Sums: 4, &s.Answers: 8,
-		&s.RepairSums: 4, &s.RepairAnswers: 2, &s.RecentPieces: 2, &s.Recoding: 10,
+		&s.RepairSums: 4, &s.RepairAnswers: 2, &s.RecentPieces: 2, &s.Recoding: 8, &s.RecodeSums: 2,
 	}
 	all := 0
 	for _, w := range weights {

@@ -96,6 +96,14 @@ func New(c Config) *Archive {
 	return a
 }
 
+// stripeLimit is the time for one attempt to store or fetch a stripe. All but clients wait for the links' budget.
+func (a *Archive) stripeLimit() time.Duration {
+	if a.Class == pace.Foreground {
+		return 2 * time.Minute
+	}
+	return 10 * time.Minute
+}
+
 // Writable gives the volumes that writes go to now, or says why there are none.
 func (a *Archive) Writable() ([]*volume.Volume, error) {
 	snapshot, health := a.Map.Snapshot(), a.Sites.Health()

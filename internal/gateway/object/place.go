@@ -20,11 +20,10 @@ import (
 )
 
 const (
-	maxAttempts  = 12
-	attemptLimit = 2 * time.Minute
-	volumeWait   = 10 * time.Second // for a healer to open a volume that avoids a new failure
-	refusalWait  = time.Second      // when not even a new volume would help
-	volumePoll   = 20 * time.Millisecond
+	maxAttempts = 12
+	volumeWait  = 10 * time.Second // for a healer to open a volume that avoids a new failure
+	refusalWait = time.Second      // when not even a new volume would help
+	volumePoll  = 20 * time.Millisecond
 	// fullNews is how long the healers take to say which nodes are full. Where one is, others are close,
 	// and each blind attempt leaves fragments that fill more of them.
 	fullNews = 700 * time.Millisecond
@@ -171,7 +170,7 @@ func (a *Archive) attempt(
 		manifest.Digests = append(manifest.Digests, stripe.DigestOf(fragment))
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, attemptLimit)
+	ctx, cancel := context.WithTimeout(ctx, a.stripeLimit())
 	defer cancel()
 	sites, ctx := errgroup.WithContext(ctx)
 	marshalled := manifest.Marshal()

@@ -21,7 +21,6 @@ import (
 const (
 	smallRead       = 2 << 20
 	readsAhead      = 2
-	fetchLimit      = 2 * time.Minute
 	wholeStripeWait = 2 * time.Second
 	// largeReadWait is added before a large read goes round a helper. It asks most of a volume's nodes, so on
 	// a busy cluster one is often a little late, and going round that one costs bytes on the links.
@@ -181,7 +180,7 @@ func (r *reader) Close() error {
 
 // readSpan gives a span's bytes, and the pooled memory that they lie in.
 func (a *Archive) readSpan(ctx context.Context, s span) (data, memory []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
+	ctx, cancel := context.WithTimeout(ctx, a.stripeLimit())
 	defer cancel()
 	v, err := a.volumeOf(ctx, s.Extent)
 	if err != nil {

@@ -68,7 +68,7 @@ func (a *Archive) ServeBlocks(ctx context.Context, q *protocol.BlocksRequest) (*
 	case b.first < 0 || b.last < b.first || b.Length == 0 || b.Length > stripe.MaxRun || b.last > int(b.Length-1)/stripe.BlockSize:
 		return nil, errors.New("the extent has no such blocks")
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
+	ctx, cancel := context.WithTimeout(ctx, a.stripeLimit())
 	defer cancel()
 	v, err := a.volumeOf(ctx, b.Extent)
 	if err != nil {

@@ -13,24 +13,18 @@ const (
 	lookEvery = 10 * time.Second
 )
 
-// Outlook is the cluster at one moment.
-type Outlook struct {
-	Clear bool // it is healthy, and this gateway is the one to recode
-	Work  bool // something is stored on three sites
-}
-
 // watch keeps the calm up to date.
 func (r *Recoder) watch(ctx context.Context) {
 	defer r.calm.set(false)
 	var clearSince time.Time
 	for ctx.Err() == nil {
-		o, deadAfter := r.Look(ctx), r.Timing().DeadAfter
-		if !o.Clear {
+		in, deadAfter := r.SitesIn(), r.Timing().DeadAfter
+		if !in {
 			clearSince = time.Time{}
 		} else if clearSince.IsZero() {
 			clearSince = time.Now()
 		}
-		r.calm.set(o.Clear && o.Work && time.Since(clearSince) >= calmAfter*deadAfter)
+		r.calm.set(in && time.Since(clearSince) >= calmAfter*deadAfter)
 		pace.Sleep(ctx, min(deadAfter/2, lookEvery))
 	}
 }

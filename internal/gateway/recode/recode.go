@@ -8,8 +8,12 @@
 // A copy's label names the write that it stands for, so that a restore does not take it for a new
 // version. The parts of an unfinished upload are left until it is completed.
 //
-// It keeps no state but its place in a pass, and it runs only while the cluster has been whole, with
-// nothing to repair, for a while.
+// The catalog is dealt out to the gateways in shards, and each shard's cursor is stored, so a gateway that
+// restarts or takes a shard over goes on where the last one stopped. Gateways that disagree about who has a
+// shard are two recoders.
+//
+// It runs once every site has been in for a while, also during a heal. The disks' queues and the links then
+// give it a small share.
 package recode
 
 import (
@@ -28,13 +32,18 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
-// Copies share the budget, so few are under way, and each ends well within the archive's time limits.
-// Many small ones must be, to be packed together.
 const (
-	bytesAtOnce = 32 << 20
-	leastWeight = bytesAtOnce / 128
+	// A copy holds its bytes as pieces, decoded, as an upload, and coded. A long one holds two stripes at a time.
+	memoryPerByte = 5
+	mostWeight    = 2 * stripe.MaxRun
+	// Copies share the links' budget, so few large ones are under way. Many small ones must be, to be packed together.
+	copiesAtOnce = 128
+
+	pageObjects = 1024
+	saveEvery   = time.Minute // while nothing is copied
 )
 
 // Archive stores and fetches bytes, in the traffic class of recoding.
@@ -47,12 +56,17 @@ type Archive interface {
 type Recoder struct {
 	Catalog *catalog.Catalog
 	Archive Archive
-	Narrow  func(volume.ID) bool // whether a volume is on three sites
-	Look    func(context.Context) Outlook
+	Cursors Cursors
+	Memory  int
+	Narrow  func(volume.ID) bool       // whether a volume is on three sites
+	Shards  func() []Shard             // this gateway's, just now
+	SitesIn func() bool                // whether writes go to four sites
+	Work    func(context.Context) bool // whether anything is stored on three. It asks every site
 	Timing  func() topology.Timing
 	Log     *slog.Logger
 
-	calm calm
+	calm           calm
+	copied, failed atomic.Int64 // bytes, in this pass
 }
 
 // Run recodes whenever there is reason to, until ctx ends.
@@ -60,70 +74,94 @@ func (r *Recoder) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { r.watch(ctx) })
-	var rest time.Duration
 	for {
 		spell, err := r.calm.await(ctx)
 		if err != nil {
 			return
 		}
-		copied, failed, err := r.pass(ctx)
+		r.during(spell)
+	}
+}
+
+// during makes passes until the calm ends. What is left on three sites after one may be garbage that is not freed
+// yet, or unfinished uploads, so the rests grow while nothing is copied.
+func (r *Recoder) during(ctx context.Context) {
+	for rest := time.Duration(0); ctx.Err() == nil; {
+		shards := r.Shards()
+		var copied, failed int64
+		var err error
+		if len(shards) > 0 && r.Work(ctx) {
+			copied, failed, err = r.pass(ctx, shards)
+		}
 		if ctx.Err() == nil && (copied+failed > 0 || err != nil) {
 			r.Log.Info("went through the catalog to recode", "bytes", copied, "failed_bytes", failed, "error", err)
 		}
-		// What is left on three sites may be garbage that is not freed yet, or unfinished uploads.
 		t := r.Timing()
 		if rest = min(2*rest, t.AuditEvery); copied > 0 || rest == 0 {
 			rest = t.ReclaimAfter + t.DeadAfter
 		}
-		select {
-		case <-time.After(rest):
-		case <-spell.Done():
-			rest = 0
+		for end := time.Now().Add(rest); ctx.Err() == nil && time.Now().Before(end) && slices.Equal(shards, r.Shards()); {
+			pace.Sleep(ctx, min(time.Until(end), lookEvery))
 		}
 	}
 }
 
-// pass goes through every object once. It pauses, and gives up the copies under way, when the calm ends.
-func (r *Recoder) pass(ctx context.Context) (copiedBytes, failedBytes int64, err error) {
-	buckets, err := r.Catalog.Buckets(ctx)
-	var copied, failed atomic.Int64
-	var wg sync.WaitGroup
-	var complaint sync.Once
-	room := semaphore.NewWeighted(bytesAtOnce)
-	visit := func(e catalog.Entry) error {
-		if e.Object == nil {
-			return nil
+// pass takes each shard from its cursor to its end.
+func (r *Recoder) pass(ctx context.Context, shards []Shard) (copied, failed int64, err error) {
+	for _, s := range shards {
+		err = errors.Join(err, r.walk(ctx, s))
+	}
+	return r.copied.Swap(0), r.failed.Swap(0), err
+}
+
+// walk stops early if the shard goes to another gateway. The cursor passes only objects that have had their turn.
+func (r *Recoder) walk(ctx context.Context, s Shard) error {
+	after, err := r.Cursors.Load(ctx, s)
+	for saved := time.Now(); err == nil && slices.Contains(r.Shards(), s); {
+		var page []catalog.Entry
+		if page, after, err = r.Catalog.Page(ctx, s.Group, after, pageObjects); err != nil {
+			return err
 		}
+		before := r.copied.Load()
+		r.copyAll(ctx, slices.DeleteFunc(page, func(e catalog.Entry) bool { return !s.has(e.Key()) }))
+		if err = ctx.Err(); err == nil && (after == nil || r.copied.Load() > before || time.Since(saved) > saveEvery) {
+			err, saved = r.Cursors.Save(ctx, s, after), time.Now()
+		}
+		if after == nil {
+			break
+		}
+	}
+	return err
+}
+
+// copyAll recodes the narrow writes of some objects. One that fails waits for the next pass.
+func (r *Recoder) copyAll(ctx context.Context, entries []catalog.Entry) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	var complaint sync.Once
+	size := int64(r.Memory / memoryPerByte)
+	room := semaphore.NewWeighted(size)
+	for _, e := range entries {
 		for _, w := range e.Writes() {
 			if !r.narrow(w.Extents) {
 				continue
 			}
-			weight := min(max(w.Size(), leastWeight), bytesAtOnce/2)
-			if err := room.Acquire(ctx, weight); err != nil {
-				return err
-			}
-			spell, err := r.calm.await(ctx)
-			if err != nil {
-				return err
+			weight := min(max(w.Size(), size/copiesAtOnce), mostWeight, size)
+			if room.Acquire(ctx, weight) != nil {
+				return
 			}
 			wg.Go(func() {
 				defer room.Release(weight)
-				switch err := r.recode(spell, e, w); {
+				switch err := r.recode(ctx, e, w); {
 				case err == nil:
-					copied.Add(w.Size())
-				case !errors.Is(err, catalog.ErrPrecondition) && spell.Err() == nil:
-					failed.Add(w.Size())
+					r.copied.Add(w.Size())
+				case !errors.Is(err, catalog.ErrPrecondition) && ctx.Err() == nil:
+					r.failed.Add(w.Size())
 					complaint.Do(func() { r.Log.Warn("cannot recode", "bucket", e.Bucket, "key", e.Key(), "error", err) })
 				}
 			})
 		}
-		return nil
 	}
-	for _, b := range buckets {
-		err = errors.Join(err, r.Catalog.Export(ctx, b.Name, visit))
-	}
-	wg.Wait()
-	return copied.Load(), failed.Load(), err
 }
 
 func (r *Recoder) narrow(extents []stripe.Extent) bool {

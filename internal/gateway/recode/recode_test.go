@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -37,6 +39,7 @@ type world struct {
 	*testing.T
 	*catalog.Catalog
 
+	cursors sync.Map
 	mu      sync.Mutex
 	stripes map[stripe.ID][]byte
 	labels  map[stripe.ID]stripe.Label
@@ -118,16 +121,26 @@ func (w *world) upload(key, text string, volumes ...volume.ID) {
 	w.must(w.Complete(w.Context(), u, parts, &catalog.Object{Trace: w.store("trace", three)}, catalog.Condition{}))
 }
 
+func (w *world) Load(_ context.Context, s Shard) ([]byte, error) {
+	after, _ := w.cursors.LoadOrStore(s, []byte(nil))
+	return after.([]byte), nil
+}
+
+func (w *world) Save(_ context.Context, s Shard, after []byte) error {
+	w.cursors.Store(s, after)
+	return nil
+}
+
 func (w *world) recoder() *Recoder {
 	return &Recoder{
-		Catalog: w.Catalog, Archive: w, Narrow: func(v volume.ID) bool { return v == three }, Log: slog.New(slog.DiscardHandler),
+		Catalog: w.Catalog, Archive: w, Cursors: w, Memory: 1 << 30, Narrow: func(v volume.ID) bool { return v == three },
+		Shards: func() []Shard { return []Shard{{Of: 1}} }, Log: slog.New(slog.DiscardHandler),
 	}
 }
 
 func (w *world) pass() (failed int64) {
 	r := w.recoder()
-	r.calm.set(true)
-	_, failed, err := r.pass(w.Context())
+	_, failed, err := r.pass(w.Context(), r.Shards())
 	if err != nil {
 		w.Error(err)
 	}
@@ -257,12 +270,70 @@ func TestACopyOnThreeSitesIsThrownAway(t *testing.T) {
 	}
 }
 
-func TestItWaitsForCalmAndYieldsToRepair(t *testing.T) {
+func TestAnotherGatewayGoesOnWhereOneStopped(t *testing.T) {
+	w := newWorld(t, false)
+	var puts errgroup.Group
+	puts.SetLimit(64)
+	for i := range pageObjects + 10 {
+		puts.Go(func() error { return w.put(fmt.Sprintf("%05d", i), "ab", four) })
+	}
+	w.must(errors.Join(puts.Wait(), w.put("00000", "ab", three), w.put("last", "ab", three)))
+
+	// The first stops in its second page.
+	ctx, stop := context.WithCancel(t.Context())
+	first := w.recoder()
+	first.Narrow = func(v volume.ID) bool {
+		if after, _ := w.Load(ctx, Shard{Of: 1}); after != nil {
+			stop()
+		}
+		return v == three
+	}
+	if copied, _, err := first.pass(ctx, first.Shards()); copied != 2 || !errors.Is(err, context.Canceled) {
+		t.Fatalf("it copied %d bytes: %v", copied, err)
+	}
+	second, seen := w.recoder(), 0
+	second.Memory = memoryPerByte // one copy at a time
+	second.Narrow = func(v volume.ID) bool { seen++; return v == three }
+	copied, _, err := second.pass(t.Context(), second.Shards())
+	if after, _ := w.Load(ctx, Shard{Of: 1}); copied != 2 || err != nil || seen > 20 || after != nil {
+		t.Errorf("it looked at %d stripes, copied %d bytes and stopped at %q: %v", seen, copied, after, err)
+	}
+}
+
+func TestEveryKeyHasOneWorkerAndTheWorkIsEven(t *testing.T) {
+	for _, c := range []struct{ groups, workers, dead int }{{1, 6, 0}, {32, 12, 0}, {4, 12, 0}, {1, 6, 2}, {32, 12, 1}} {
+		var workers []string
+		for i := range c.workers {
+			workers = append(workers, fmt.Sprint(i))
+		}
+		const keys = 600
+		alive, takers := workers[c.dead:], make(map[string]int)
+		for _, worker := range alive {
+			taken := 0
+			for _, s := range Assign(c.groups, workers, func(w string) bool { return slices.Contains(alive, w) }, worker) {
+				for i := range keys {
+					if s.has(fmt.Sprint(i)) {
+						takers[fmt.Sprint(s.Group, "/", i)]++
+						taken++
+					}
+				}
+			}
+			if even := c.groups * keys / c.workers; taken < even/2 || taken > (1+c.dead)*even*3/2 {
+				t.Errorf("%+v: worker %s has %d keys, and an even share is %d", c, worker, taken, even)
+			}
+		}
+		if len(takers) != c.groups*keys || slices.Max(slices.Collect(maps.Values(takers))) != 1 {
+			t.Errorf("%+v: some key has no worker, or two", c)
+		}
+	}
+}
+
+func TestItWaitsUntilEverySiteHasBeenInForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var clear atomic.Bool
 		r := &Recoder{
-			Look:   func(context.Context) Outlook { return Outlook{Clear: clear.Load(), Work: true} },
-			Timing: func() topology.Timing { return topology.Timing{DeadAfter: 10 * time.Minute} },
+			SitesIn: clear.Load,
+			Timing:  func() topology.Timing { return topology.Timing{DeadAfter: 10 * time.Minute} },
 		}
 		go r.watch(t.Context())
 		start := time.Now()

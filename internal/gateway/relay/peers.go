@@ -32,7 +32,7 @@ const (
 
 var errSilent = errors.New("it stopped answering probes")
 
-// peer is a gateway of another site, or one that shares this site's cache. The relay's mutex guards it.
+// peer is another gateway. The relay's mutex guards it.
 type peer struct {
 	*topology.Process
 	view     placement.View
@@ -74,8 +74,7 @@ func (r *Relay) Run(ctx context.Context) {
 		r.mu.Lock()
 		for _, site := range r.Cluster().Sites {
 			for _, g := range site.Gateways {
-				needed := site.ID != r.Site || g.Name != r.Name && r.Cluster().CacheBytes > 0
-				if needed && r.peers[g.Name] == nil {
+				if g.Name != r.Name && r.peers[g.Name] == nil {
 					p := newPeer(g)
 					r.peers[g.Name] = p
 					wg.Go(func() { pace.Every(ctx, probeEvery, func() { r.probe(ctx, p) }) })
@@ -156,6 +155,13 @@ func (r *Relay) warm(ctx context.Context, gateway *topology.Process) {
 		wg.Go(func() { protocol.Probe.Call(ctx, r.Client, lane, gateway, new(wire.Empty)) })
 	}
 	wg.Wait()
+}
+
+// Answers says whether another gateway answers this one's probes.
+func (r *Relay) Answers(gateway string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.peers[gateway] != nil && r.peers[gateway].answers
 }
 
 func (r *Relay) view() placement.View {

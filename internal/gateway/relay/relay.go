@@ -29,8 +29,11 @@ import (
 )
 
 const (
-	answersAtOnce = 3
-	smallAnswer   = 1 << 20 // these pass the queue for memory: the asker has few under way
+	// Transfers that are under way on a link share its budget equally. So recoding has the whole of it while
+	// repair wants none, and a quarter while repair wants all.
+	repairsAtOnce, recodesAtOnce = 3, 1
+
+	smallAnswer = 1 << 20 // these pass the queue for memory: the asker has few under way
 )
 
 // Config is what a relay needs from outside.
@@ -49,7 +52,7 @@ type Relay struct {
 	boot    protocol.Boot
 	near    *gather.Site
 	list    listing.List
-	summing [2]*buffer.Budget
+	summing [pace.Recode + 1]*buffer.Budget
 	links   []*link // by receiving site
 	recent  *recentPieces
 	totals  report.Counter
@@ -67,28 +70,39 @@ type Relay struct {
 
 // link is this gateway's share of one direction.
 type link struct {
-	spare   *pace.Gate // the whole share, of which clients take what they like
-	budget  *pace.Gate
-	queued  *buffer.Budget
-	sending *buffer.Budget  // in transfers
-	sent    [2]atomic.Int64 // by class
+	spare  *pace.Gate // the whole share, of which clients take what they like
+	budget *pace.Gate
+	queues [pace.Recode + 1]queue // by class, but clients have none
+	sent   [2]atomic.Int64        // by class
+}
+
+// queue is one class's transfers on a link.
+type queue struct {
+	made    *buffer.Budget // bytes that wait
+	sending *buffer.Budget // transfers under way
 }
 
 // New returns a relay that answers on the server, once Run is running.
 func New(c Config, server *wire.Server) *Relay {
-	m := memory.Of(c.Cluster())
+	m, links := memory.Of(c.Cluster()), max(len(c.Cluster().Sites)-1, 1)
 	r := &Relay{
 		Config: c, boot: protocol.Boot(rand.Uint64()),
-		near:    gather.NewSite(gather.OverWire(c.Client)),
-		list:    listing.OverWire(c.Client, wire.Bulk),
-		summing: [2]*buffer.Budget{pace.Foreground: buffer.NewBudget(m.Sums), pace.Repair: buffer.NewBudget(m.RepairSums)},
-		recent:  newRecentPieces(m.RecentPieces), peers: make(map[string]*peer), answers: make(map[string]*buffer.Budget),
+		near: gather.NewSite(gather.OverWire(c.Client)),
+		list: listing.OverWire(c.Client, wire.Bulk),
+		summing: [...]*buffer.Budget{
+			pace.Foreground: buffer.NewBudget(m.Sums), pace.Repair: buffer.NewBudget(m.RepairSums),
+			pace.Recode: buffer.NewBudget(m.RecodeSums / 2),
+		},
+		recent: newRecentPieces(m.RecentPieces), peers: make(map[string]*peer), answers: make(map[string]*buffer.Budget),
 	}
 	r.writes[pace.Foreground].Least, r.writes[pace.Repair].Least = 1500*time.Millisecond, 10*time.Second
 	for range c.Cluster().Sites {
 		r.links = append(r.links, &link{
 			spare: pace.NewGate(0), budget: pace.NewGate(0),
-			queued: buffer.NewBudget(m.RepairAnswers / max(len(c.Cluster().Sites)-1, 1)), sending: buffer.NewBudget(answersAtOnce),
+			queues: [...]queue{
+				pace.Repair: {buffer.NewBudget(m.RepairAnswers / links), buffer.NewBudget(repairsAtOnce)},
+				pace.Recode: {buffer.NewBudget(m.RecodeSums / 2 / links), buffer.NewBudget(recodesAtOnce)},
+			},
 		})
 	}
 	server.LimitQuestions(m.Received / 2) // each is copied once, to add the local parities
@@ -151,7 +165,7 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 	l, class := r.links[q.To], q.Batch.Class
 	leave := func() {}
 	if size := answerBytes(q); class != pace.Foreground {
-		leave, err = l.queued.Take(ctx, size)
+		leave, err = l.queues[class].made.Take(ctx, size)
 	} else if size > smallAnswer {
 		leave, err = r.answersTo(wire.Caller(ctx)).Take(ctx, size)
 	}
@@ -171,7 +185,7 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 	default:
 		// Answers take turns, or a small budget would leave all of them nearly sent for a long time.
 		turn := sync.OnceValue(func() error {
-			done, err := l.sending.Take(ctx, 1)
+			done, err := l.queues[class].sending.Take(ctx, 1)
 			if err == nil {
 				pieces.OnRelease(done)
 			}
@@ -211,7 +225,7 @@ func (r *Relay) answersTo(asker string) *buffer.Budget {
 }
 
 func (r *Relay) sum(ctx context.Context, q *protocol.SumRequest, held int) (*protocol.Pieces, error) {
-	release, err := r.summing[q.Batch.Class.Queue()].Take(ctx, held)
+	release, err := r.summing[q.Batch.Class].Take(ctx, held)
 	if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func (r *Relay) Spread(
 	q.Chunks = [][]byte{fragments[:len(fragments)/width*v.Code().Share()]}
 	l, lane := r.links[site], wire.Bulk
 	if class != pace.Foreground {
-		done, err := l.sending.Take(ctx, 1)
+		done, err := l.queues[class].sending.Take(ctx, 1)
 		if err != nil {
 			return nil, err
 		}

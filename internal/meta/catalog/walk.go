@@ -74,6 +74,32 @@ func (c *Catalog) Next(ctx context.Context, w *Walk, extents int) (objects []Sto
 	return objects, true, nil
 }
 
+// Page gives up to n of a group's objects after a place, from this site's member, and the place after them. That is
+// nil at the start and at the end. Records that cannot be read are left out.
+func (c *Catalog) Page(ctx context.Context, group stripe.Group, place []byte, n int) (entries []Entry, next []byte, err error) {
+	g, keys := c.groups[group], under(objectSpace)
+	keys.from = max(keys.from, after(string(place)))
+	scan := newScanner(g, keys, max(n, minBatch))
+	scan.revision = 1
+	for range n {
+		kv, err := merger{scan}.next(ctx)
+		if kv == nil {
+			return entries, nil, err
+		}
+		name := nameOf(kv.Key)
+		e := Entry{Bucket: name.Bucket}
+		if e.Object, err = decodeObject(name.Key, kv); err == nil && e.Object.paged() {
+			err = g.addParts(ctx, scan.revision, &e)
+		}
+		if next = kv.Key; err == nil {
+			entries = append(entries, e)
+		} else if !errors.Is(err, ErrCorrupt) {
+			return nil, nil, err
+		}
+	}
+	return entries, next, nil
+}
+
 // nameOf undoes objectKey. A malformed key is given as it is, in no bucket.
 func nameOf(key []byte) Name {
 	size, n := binary.Uvarint(key[len(objectSpace):])
