@@ -38,9 +38,26 @@ sending a site's share at once would send megabytes in a burst, so a request's b
 159 MB were recoded with 242 MB on the links, 1.5 bytes for each. The busiest 5 s of any link used 0.98 of a 5 MB/s
 budget. None of 1,405 client requests failed.
 
+## Many gateways, and during a heal
+
+At first one gateway did it all, kept its place only in memory, and ran only while nothing needed repair. With three deaths a day and heals
+of a day, a large cluster is seldom in that state. `TestRecodingIsSharedOutAndNotStarvedByALongHeal` has a heal that fills its links, and
+1 MB on three sites. The old recoder finished at 3:07 of virtual time, after the heal. Now it finishes at 0:57, with the heal still going.
+
+**Sharing it out.** If every gateway read the whole catalog and kept its own keys, 300 million objects would be read 12 times. If each took whole
+groups, a cluster with one group would have one worker. So a shard is a group, sliced by hash only when there are more workers than groups. Leases
+on shards would balance better, but a second worker on a shard only wastes a copy, so the shards are simply dealt out among the gateways that answer.
+The site that was out takes no part, since it would have to fetch every byte.
+
+**Its share of a link.** The first idea was a second rate limit, for the times when repair is active. But a slowed transfer would then sit in one of the
+link's three places and hold repair up. Transfers under way already share the budget equally. So recoding got one place of its own beside
+repair's three, which gives it a quarter of a contested link and all of an idle one, with no new limit or timer.
+
+Two virtual runs of `TestThreeSiteWritesAreRecodedToFour` then sent 1.73 and 1.50 bytes for each one recoded. We have the log of the second only. It
+shows a stripe written again because its volume was sealed under it. One such stripe of 45 MB would account for the first.
+
 ## What it does not do well
 
-It finds its work by reading the whole catalog, from its own site's members. Listing the three-site volumes would cost
-in proportion to the work, but its site is not in those volumes if it was the one that was out. And one gateway does it
-all, with its share of the budget. Dividing the catalog's groups among gateways is the next step if a long outage needs
-it. Neither was measured at size.
+It finds its work by reading the catalog, from its own site's members. Listing the three-site volumes would cost in proportion to the
+work, but would give stripes and not the objects that name them. A few large objects can all fall to one gateway: in the run above one had 161 of
+the 192 MB. None of it was measured at size.
