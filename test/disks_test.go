@@ -59,6 +59,11 @@ func TestAFlappingNodeDoesNotCauseRepairWithoutEnd(t *testing.T) {
 		if rebuilt[5] > rebuilt[3] {
 			t.Error("the fifth and sixth deaths still cause repair")
 		}
+		// Few volumes open meanwhile, so a trusted node may still have had no data. Rebalancing would now give it some.
+		time.Sleep(25 * time.Second)
+		if slots := labtest.Node(c.Healed(), flapper).Slots; slots > 0 {
+			t.Errorf("the node is trusted with %d slots", slots)
+		}
 		c.VerifyAtTolerance(site)
 	})
 }
