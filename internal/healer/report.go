@@ -61,7 +61,7 @@ func (h *leader) rollCall(ctx context.Context, asked time.Time) {
 	}
 	for len(pending) > 0 && time.Since(asked) < rollCallLimit && pace.Sleep(ctx, 2*time.Millisecond) == nil {
 		h.lock()
-		pending = slices.DeleteFunc(pending, func(w *polled) bool { return w.failed || w.askedAt.After(asked) })
+		pending = slices.DeleteFunc(pending, func(w *polled) bool { return w.failed || !w.askedAt.Before(asked) })
 		h.mu.Unlock()
 	}
 }
