@@ -10,6 +10,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/fence"
 )
 
 var errMapEmpty = errors.New("it is empty, so the cluster is new or the map was erased")
@@ -18,6 +19,7 @@ var errMapEmpty = errors.New("it is empty, so the cluster is new or the map was 
 // counts as refusing them.
 func (g *Gateway) examineGroups(ctx context.Context) []report.Group {
 	groups := make([]report.Group, len(g.Groups))
+	fences := append([]*fence.Group{g.Map.Fence()}, g.S3.Catalog.Fences()...)
 	var wg sync.WaitGroup
 	for i, conn := range g.Groups {
 		wg.Go(func() {
@@ -33,6 +35,13 @@ func (g *Gateway) examineGroups(ctx context.Context) []report.Group {
 			}
 			if err != nil && group.Refusal == "" {
 				group.Refusal = err.Error()
+			}
+			if group.Quorum {
+				if h, failure := fences[i].State(ctx); failure == nil {
+					group.Behind, group.Fenced = h.Doubt(), h.Fence != ""
+				} else if group.Refusal == "" {
+					group.Refusal = failure.Error()
+				}
 			}
 			groups[i] = group
 		})

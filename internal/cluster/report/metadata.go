@@ -18,6 +18,8 @@ type Group struct {
 	Quorum    bool     `json:"quorum"`
 	Full      bool     `json:"full,omitempty"`
 	Refusal   string   `json:"writes_refused,omitempty"` // why, if they are
+	Behind    string   `json:"behind,omitempty"`         // the evidence, if it has gone back in time or was erased
+	Fenced    bool     `json:"fenced,omitempty"`         // for that reason
 }
 
 // The kinds of problem that a group can have.
@@ -25,6 +27,7 @@ const (
 	NoQuorum    Kind = "no-quorum"
 	QuotaFull   Kind = "quota-full"
 	NotWritable Kind = "not-writable"
+	Behind      Kind = "metadata-behind"
 	MemberDown  Kind = "member-down"
 	QuotaLow    Kind = "quota-low"
 )
@@ -33,7 +36,7 @@ const (
 const quotaWarning = 80
 
 // Writable says whether the group took a write.
-func (g Group) Writable() bool { return g.Quorum && g.Refusal == "" }
+func (g Group) Writable() bool { return g.Quorum && g.Refusal == "" && !g.Fenced }
 
 // Problems gives what stops the group now, or else what will if nothing is done.
 func (g Group) Problems() (problems []Problem) {
@@ -44,6 +47,7 @@ func (g Group) Problems() (problems []Problem) {
 	start := "Start them with `regrow meta`, or mend their network. A member with an empty folder rejoins by itself."
 	shrink := "Members compact and defragment by themselves: read the log of the largest, and restart it with `regrow meta`. " +
 		"If all are large, the group holds too many objects."
+	restore := "Run `regrow restore FILE` with the latest backup, or `regrow restore --no-backup`. Nothing needs to be stopped first."
 	if g.External {
 		start = "Find out why with `etcdctl endpoint status`, and start them."
 		shrink = "Run `etcdctl compact` and `etcdctl defrag`, or raise its quota. If it is full, then run `etcdctl alarm disarm`."
@@ -55,6 +59,10 @@ func (g Group) Problems() (problems []Problem) {
 	switch {
 	case !g.Quorum:
 		add(NoQuorum, Error, start+" If most are lost for good, see `regrow restore --help`.", "has no quorum: %s.", up)
+	case g.Fenced:
+		add(Behind, Error, restore, "was erased or has gone back in time: %s. It is fenced, and nothing is freed.", g.Behind)
+	case g.Behind != "":
+		add(Behind, Error, restore, "may have gone back in time: %s. It still answers, but nothing is freed.", g.Behind)
 	case g.Full:
 		add(QuotaFull, Error, shrink, "has reached its quota, and refuses writes.")
 	case g.Refusal != "":

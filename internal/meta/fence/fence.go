@@ -38,8 +38,8 @@ const (
 	callLimit     = 5 * time.Second
 	awaitPoll     = 100 * time.Millisecond
 
-	// Remedy says what an operator is to do about a group that is fenced or in doubt.
-	Remedy = "nothing is freed until `regrow restore` has run, with the latest backup or with --no-backup"
+	// remedy says what an operator is to do about a group that is fenced or in doubt.
+	remedy = "nothing is freed until `regrow restore` has run, with the latest backup or with --no-backup"
 )
 
 // Group is one etcd group's history.
@@ -191,22 +191,12 @@ func (g *Group) State(ctx context.Context) (*lineage.History, error) {
 	return g.Peek(ctx, &lineage.History{Head: lineage.Token{Era: ^lineage.Era(0)}})
 }
 
-// Trouble is empty if this site's member knows nothing against the group. Otherwise it says what is wrong
-// and what to run.
-func (g *Group) Trouble(ctx context.Context) (string, error) {
-	h, err := g.State(ctx)
-	if err != nil || h.Doubt() == "" {
-		return "", err
-	}
-	return Describe(h), nil
-}
-
 // Describe says what is wrong with a group that is in Doubt, and what to run.
 func Describe(h *lineage.History) string {
 	if h.Fence == "" {
-		return fmt.Sprintf("it may have gone back in time (%s), so %s", h.Doubt(), Remedy)
+		return fmt.Sprintf("it may have gone back in time (%s), so %s", h.Doubt(), remedy)
 	}
-	return fmt.Sprintf("it is fenced, because it was erased or has gone back in time (%s); %s", h.Fence, Remedy)
+	return fmt.Sprintf("it is fenced, because it was erased or has gone back in time (%s); %s", h.Fence, remedy)
 }
 
 // Mint commits the token after h's Head, unless another healer was quicker.

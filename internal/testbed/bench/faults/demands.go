@@ -57,6 +57,10 @@ func (r *run) await(ctx context.Context, amiss func(*report.Status) error) (*rep
 		if err == nil {
 			err = amiss(s)
 		}
+		if groups := fenced(s); len(groups) > 0 && !r.Beyond {
+			r.breach(checkFence, fmt.Sprintf("a false alarm: %v are fenced", groups))
+			return nil, errStuck
+		}
 		if good++; err != nil {
 			good = 0
 		}
@@ -263,11 +267,11 @@ func (r *run) readDegraded(ctx context.Context) error {
 		{Harm: kill, Targets: names(shuffled(r.rand, others)[:nodesBesideSite])},
 	}
 	clients := slices.DeleteFunc(slices.Clone(r.work.clients), func(c *client) bool { return c.Site == site })
-	return r.play(ctx, faults, 0, func() { r.readAll(ctx, clients) })
+	return r.play(ctx, faults, 0, func() { r.readAll(ctx, clients, true) })
 }
 
 // readAll reads and lists every key. Whether an answer is the latest is for the judge to say.
-func (r *run) readAll(ctx context.Context, clients []*client) {
+func (r *run) readAll(ctx context.Context, clients []*client, demanded bool) {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	var g errgroup.Group
@@ -277,7 +281,7 @@ func (r *run) readAll(ctx context.Context, clients []*client) {
 			if ctx.Err() != nil {
 				return nil
 			}
-			if r.Beyond {
+			if !demanded {
 				ctx, cancel := context.WithTimeout(ctx, 4*time.Second)
 				defer cancel()
 				request(ctx)

@@ -20,6 +20,7 @@ const (
 	checkHealing = "heals"
 	checkWhole   = "every fragment"
 	checkTraffic = "cross-site factor"
+	checkFence   = "rollback noticed"
 	checkCrash   = "no crash"
 )
 

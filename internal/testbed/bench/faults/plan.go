@@ -234,7 +234,8 @@ func (p *planner) scatter() {
 	}
 }
 
-// disaster goes past the tolerances. It rolls no etcd member back: nothing could tell a majority of old copies.
+// disaster goes past the tolerances. It rolls no etcd member back: a majority of old copies needs a restore,
+// which run.rollBackGroups makes.
 func (p *planner) disaster(last bool) {
 	nodes := shuffled(p.rand, in(p.processes, topology.Node, ""))
 	for batch := range slices.Chunk(nodes[:len(nodes)*3/4], 8) {

@@ -13,7 +13,8 @@
 //  5. Once the status is healthy again, look for every fragment on the disks.
 //  6. Judge the record.
 //
-// Beyond the tolerances it has only the rounds, a last reading, and the judgement.
+// Beyond the tolerances it starts whole etcd groups on old copies and restores them. Then it has only the rounds,
+// a last reading, and the judgement.
 //
 // Its time limits only catch a cluster that is stuck.
 package faults
@@ -73,6 +74,7 @@ type Report struct {
 	Fragments    int            `json:"fragments_checked"`      // on the disks, at the end
 	CrossSite    float64        `json:"cross_site_per_rebuilt"` // on the meter, for the first node
 	LongestHeal  float64        `json:"longest_heal_seconds"`
+	FenceSeconds float64        `json:"fence_seconds,omitempty"` // from starting etcd on old copies until the status says so
 	Breaches     []Breach       `json:"breaches"`
 }
 
@@ -174,12 +176,14 @@ func (r *run) steps(ctx context.Context) error {
 		if err := r.meterRepair(ctx); err != nil {
 			return err
 		}
+	} else if err := r.rollBackGroups(ctx); err != nil {
+		return err
 	}
 	stop := r.work.start(ctx, r.Seed, r.Rate)
 	err := r.rounds(ctx)
 	if stop(); errors.Is(err, errStuck) || err == nil && r.Beyond {
 		r.step("reading what is left")
-		r.readAll(ctx, r.work.clients)
+		r.readAll(ctx, r.work.clients, false)
 		return err
 	} else if err != nil {
 		return err

@@ -1,0 +1,275 @@
+package test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// A small cluster that would soon free whatever its metadata does not know.
+const eager = "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --profile mbr " +
+	"--reclaim-after 1s --abandon-after 5s --audit-every 1s"
+
+const (
+	fenceWithin   = 30 * time.Second
+	chanceForHarm = 20 * time.Second
+)
+
+func putSmall(t *testing.T, c *labtest.Cluster, prefix string, n int) (objects []load.Object) {
+	for i := range n {
+		objects = append(objects, load.Object{Key: fmt.Sprint(prefix, "/", i), Seed: uint64(len(c.Stored) + i), Size: 3000})
+	}
+	awaitWrites(t, c)
+	c.Must(c.Clients.PutAll(t.Context(), objects, labtest.Batch).Err())
+	c.Stored = append(c.Stored, objects...)
+	return objects
+}
+
+// awaitWrites waits until every gateway takes them. The probes overwrite each other, and are not verified.
+func awaitWrites(t *testing.T, c *labtest.Cluster) {
+	for _, client := range c.Clients {
+		c.Eventually("", func() error { return client.Put(t.Context(), load.Object{Key: "probe"}) })
+	}
+}
+
+// awaitFence is for virtual time, in which a limit is no matter of luck.
+func awaitFence(t *testing.T, c *labtest.Cluster, group string) {
+	began := time.Now()
+	if c.AwaitFence(group); c.Sim != nil && time.Since(began) > fenceWithin {
+		t.Errorf("%s was fenced after %v", group, time.Since(began))
+	}
+	t.Logf("%s was fenced after %v", group, time.Since(began))
+}
+
+func clientOf(c *labtest.Cluster, bucket string, creds load.Credentials) *load.Client {
+	f := c.File()
+	if creds.Region = f.Region; creds.AccessKey == "" {
+		creds.AccessKey, creds.SecretKey = f.AccessKey, f.SecretKey
+	}
+	client := load.NewClient(f.Gateways[0].URL, bucket, creds)
+	if c.Sim != nil {
+		client.DialWith(c.Sim.DialS3(f.Gateways[0].Site))
+	}
+	return client
+}
+
+func wantSetAside(t *testing.T, c *labtest.Cluster, o load.Object) {
+	aside := clientOf(c, recovery.AsideBucket, load.Credentials{})
+	defer aside.Close()
+	keys, err := aside.List(t.Context(), labtest.Bucket+"/"+o.Key+".")
+	if err != nil || len(keys) != 1 {
+		t.Fatalf("set aside for %s: %v, error %v", o.Key, keys, err)
+	}
+	r, err := aside.Do(t.Context(), load.Request{Method: http.MethodGet, Key: keys[0]})
+	c.Must(err)
+	defer r.Body.Close()
+	c.Must(o.Verify(r.Body, 0, o.Size))
+}
+
+// No process remembers the lost history, so only the nodes' disks can tell. The healers start last, by when the
+// group has passed its old revision.
+func TestACatalogGoesBackAndTakesMoreWritesThanItLost(t *testing.T) {
+	labtest.Simulate(t, eager, func(t *testing.T, c *labtest.Cluster) {
+		ctx, client := t.Context(), c.Clients[0]
+		putSmall(t, c, "before", 20)
+		deleted, replaced := load.Object{Key: "deleted", Size: 1e6}, load.Object{Key: "replaced", Size: 1e6}
+		straddling, unfinished := load.Object{Key: "straddling", Size: 6e6}, load.Object{Key: "unfinished", Size: 6e6}
+		c.Must(errors.Join(client.Put(ctx, deleted), client.Put(ctx, replaced)))
+		completed, err := client.StartUpload(ctx, straddling)
+		c.Must(err)
+		open, err := client.StartUpload(ctx, unfinished)
+		c.Must(err)
+		c.Must(errors.Join(completed.SendPart(ctx, 5<<20), open.SendPart(ctx, 5<<20)))
+
+		rollBack := c.CopyGroup("catalog1")
+		putSmall(t, c, "lost", 100)
+		replaced.Seed++
+		lostSide, liveSide := load.Object{Key: "both", Seed: 1, Size: 4000}, load.Object{Key: "both", Seed: 2, Size: 4000}
+		c.Must(errors.Join(client.Put(ctx, lostSide), client.Put(ctx, replaced), client.Delete(ctx, deleted.Key),
+			completed.SendPart(ctx, 5<<20), completed.Complete(ctx), open.SendPart(ctx, 5<<20)))
+		time.Sleep(10 * time.Second) // in which the old versions are freed
+		c.Stored = append(c.Stored, replaced, straddling)
+		lostRevision := c.Sim.Etcd("catalog1").Revision()
+
+		c.Lab("kill", append(gatewaysAndHealers(c), labtest.Names(c.Processes("node", ""))...)...)
+		rollBack()
+		c.Lab("start", labtest.Names(slices.Concat(c.Processes("node", ""), c.Processes("gateway", "")))...)
+		putSmall(t, c, "after", 300)
+		c.Must(client.Put(ctx, liveSide))
+		c.Stored = append(c.Stored, liveSide)
+		if now := c.Sim.Etcd("catalog1").Revision(); now <= lostRevision {
+			t.Fatalf("the group is at revision %d, and was at %d", now, lostRevision)
+		}
+		c.Lab("start", labtest.Names(c.Processes("healer", ""))...)
+		awaitFence(t, c, "catalog1")
+		time.Sleep(chanceForHarm)
+		for _, err := range []error{client.Get(ctx, straddling), client.Put(ctx, deleted)} {
+			if load.StatusOf(err) != http.StatusServiceUnavailable {
+				t.Fatalf("from a fenced group, a request got %v", err)
+			}
+		}
+
+		if r := restoreMetadata(c, "--no-backup"); !slices.Equal(r.MergedGroups, []string{"catalog1"}) || r.Uploads != 1 {
+			t.Fatalf("%+v", r)
+		}
+		if err := client.Get(ctx, deleted); load.StatusOf(err) != http.StatusNotFound {
+			t.Errorf("an object that was deleted and freed gives %v", err)
+		}
+		c.Must(open.Complete(ctx))
+		c.Stored = append(c.Stored, unfinished)
+		c.Verify(c.Clients)
+		wantSetAside(t, c, lostSide)
+
+		// Once more, to a copy from after the restore, while everything runs.
+		again := c.CopyGroup("catalog1")
+		putSmall(t, c, "lost-again", 50)
+		again()
+		awaitFence(t, c, "catalog1")
+		restoreMetadata(c, "--no-backup")
+		time.Sleep(chanceForHarm)
+		c.Healed()
+		c.Verify(c.Clients)
+		wantSetAside(t, c, lostSide)
+	})
+}
+
+// With the healers stopped, no token is lost.
+func TestACatalogGoesBackBetweenTwoTokens(t *testing.T) {
+	labtest.Simulate(t, eager, func(t *testing.T, c *labtest.Cluster) {
+		healers := labtest.Names(c.Processes("healer", ""))
+		c.Lab("kill", healers...)
+		rollBack := c.CopyGroup("catalog1")
+		lost := putSmall(t, c, "lost", 20)
+		rollBack()
+		if err := c.Clients[0].Get(t.Context(), lost[0]); load.StatusOf(err) != http.StatusServiceUnavailable {
+			t.Errorf("a gateway that has lost a write answers %v", err)
+		}
+		c.Lab("start", healers...)
+		awaitFence(t, c, "catalog1")
+		restoreMetadata(c, "--no-backup")
+		c.Healed()
+		c.Verify(c.Clients)
+	})
+}
+
+func TestTheMapGoesBack(t *testing.T) {
+	labtest.Simulate(t, eager, func(t *testing.T, c *labtest.Cluster) {
+		putSmall(t, c, "before", 20)
+		// Each round moves slots, opens volumes and writes to them, and then loses all that.
+		for round, everythingStops := range []bool{true, false} {
+			c.Healed()
+			copied := c.Map()
+			rollBack := c.CopyGroup("map")
+			dead := c.Nodes(c.Sites[round])[:2]
+			c.Lab("destroy", dead...)
+			c.AwaitState("dead", dead...)
+			putSmall(t, c, fmt.Sprint("lost", round), 100)
+			c.Lab("start", dead...)
+			c.Await("all are up", func(s *report.Status) bool { return s.Healthy && labtest.Node(s, dead[1]).State == "up" })
+			lost := c.Map()
+			if lost.NextVolume == copied.NextVolume {
+				t.Fatal("no volume was opened")
+			}
+
+			if others := append(gatewaysAndHealers(c), labtest.Names(c.Processes("node", ""))...); everythingStops {
+				c.Lab("kill", others...)
+				rollBack()
+				before := c.Map()
+				c.Lab("start", others...)
+				awaitFence(t, c, "map")
+				sameEpoch := func(a, b *volume.Volume) bool { return a.Epoch == b.Epoch }
+				if !maps.EqualFunc(before.Volumes, c.Map().Volumes, sameEpoch) {
+					t.Error("an id or an epoch was given out before the fence")
+				}
+			} else {
+				rollBack()
+				awaitFence(t, c, "map")
+			}
+			time.Sleep(chanceForHarm)
+			if err := c.Clients[0].Put(t.Context(), load.Object{Key: "refused", Size: 10}); load.StatusOf(err) != http.StatusServiceUnavailable {
+				t.Errorf("with the map fenced, a write got %v", err)
+			}
+
+			restoreMetadata(c, "--no-backup")
+			putSmall(t, c, fmt.Sprint("after", round), 50)
+			c.Healed()
+			for id, v := range c.Map().Volumes {
+				if old := lost.Volumes[id]; old != nil && v.Epoch <= old.Epoch || old == nil && id < lost.NextVolume {
+					t.Errorf("volume %d is at epoch %d, after %+v", id, v.Epoch, old)
+				}
+			}
+			c.Verify(c.Clients)
+		}
+		time.Sleep(chanceForHarm)
+		c.VerifyAtTolerance(c.Sites[0])
+	})
+}
+
+// On real members. The backup is older than the copy, and both are older than the restrictions.
+func TestARestoreNeverWidensAccess(t *testing.T) {
+	c := labtest.Start(t, strings.Fields(eager)...)
+	ctx, root, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+	newKey := func() (string, *load.Client) {
+		var key struct {
+			ID     string `json:"access_key"`
+			Secret string `json:"secret_key"`
+		}
+		c.Must(json.Unmarshal(c.Run("key", "create", "--write", "*", "--json"), &key))
+		client := clientOf(c, labtest.Bucket, load.Credentials{AccessKey: key.ID, SecretKey: key.Secret})
+		t.Cleanup(client.Close)
+		return key.ID, client
+	}
+	forbidden := func(what string, err error) {
+		t.Helper()
+		if load.StatusOf(err) != http.StatusForbidden {
+			t.Errorf("%s got %v", what, err)
+		}
+	}
+	scratch, temporary := clientOf(c, "scratch", load.Credentials{}), load.Object{Key: "temporary", Size: 10}
+	defer scratch.Close()
+	c.Must(errors.Join(scratch.CreateBucket(ctx), scratch.Put(ctx, temporary)))
+	kept := putSmall(t, c, "before", 5)[0]
+	revokedID, revoked := newKey()
+	goodID, good := newKey()
+	c.Run("backup", backup)
+	rollBack := c.CopyGroup("catalog1")
+	putSmall(t, c, "lost", 200)
+	c.Run("key", "revoke", revokedID)
+	c.Run("bucket", "write-once", labtest.Bucket)
+
+	for _, lose := range []func(){rollBack, func() { eraseMembers(c, "catalog1") }} {
+		lose()
+		awaitFence(t, c, "catalog1")
+		if _, err := c.Try("backup", backup); err == nil {
+			t.Fatal("a good backup was replaced by one of a fenced group")
+		}
+		if r := restoreMetadata(c, backup); r.AccessKeys != 2 || !slices.Contains(r.UnconfirmedBuckets, labtest.Bucket) {
+			t.Fatalf("%+v", r)
+		}
+		c.Verify(c.Clients)
+		forbidden("the revoked key", revoked.Get(ctx, kept))
+		forbidden("a key that is not confirmed", good.Get(ctx, kept))
+		forbidden("a delete in the write-once bucket", root.Delete(ctx, kept.Key))
+		forbidden("a delete in a bucket that is not confirmed", scratch.Delete(ctx, temporary.Key))
+
+		c.Run("key", "confirm", goodID)
+		c.Run("bucket", "write-once", labtest.Bucket)
+		c.Run("bucket", "confirm", "--all")
+		c.Must(errors.Join(good.Get(ctx, kept), scratch.Put(ctx, temporary)))
+		forbidden("the revoked key", revoked.Get(ctx, kept))
+		forbidden("a delete in the write-once bucket", good.Delete(ctx, kept.Key))
+	}
+}
