@@ -1,4 +1,4 @@
-// Package model checks protocol.pml exhaustively with spin.
+// Package model checks protocol.pml and rollback.pml exhaustively with spin.
 package model
 
 import (
@@ -13,18 +13,27 @@ import (
 
 // A world bounds the search. Each safeguard is taken out in a world that is safe with it.
 type world struct {
-	name                                string
-	healers, seals, restarts, takeovers int
-	needs                               []string
+	name, file, bounds string
+	needs              []string
+}
+
+func repairs(name string, healers, seals, restarts, takeovers int, needs []string) world {
+	bounds := fmt.Sprintf("-DHEALERS=%d -DSEALS=%d -DRESTARTS=%d -DTAKEOVERS=%d", healers, seals, restarts, takeovers)
+	return world{name, "protocol.pml", bounds, needs}
 }
 
 var worlds = []world{
-	{"one site repairs", 1, 3, 2, 0, []string{
+	repairs("one site repairs", 1, 3, 2, 0, []string{
 		"SEAL", "SWAP_GUARD", "TOMBSTONE", "SETTLE", "QUORUM", "DROP_GUARD", "DOUBT_NUMBERS", "GAP",
+	}),
+	repairs("a standby takes over", 1, 2, 1, 1, []string{"TERM_GUARD", "WAIT_TO_RECORD"}),
+	repairs("every site repairs", 3, 3, 0, 0, []string{"WITNESS_GUARD", "NAMES"}),
+	repairs("two sites repair and a disk is old", 2, 3, 1, 0, nil),
+	{"a group goes back", "rollback.pml", "-DTOKENS=2 -DROLLBACKS=1 -DERASING=1", []string{
+		"RANDOM", "TWO_SITES", "LATER_TOKEN", "SAME_HISTORY", "COMPARE", "NODES_FIRST", "UNBURY",
 	}},
-	{"a standby takes over", 1, 2, 1, 1, []string{"TERM_GUARD", "WAIT_TO_RECORD"}},
-	{"every site repairs", 3, 3, 0, 0, []string{"WITNESS_GUARD", "NAMES"}},
-	{"two sites repair and a disk is old", 2, 3, 1, 0, nil},
+	{"it goes back again", "rollback.pml", "-DTOKENS=2 -DROLLBACKS=2 -DERASING=1", nil},
+	{"the map goes back", "rollback.pml", "-DTOKENS=2 -DROLLBACKS=1 -DERASING=0", nil},
 }
 
 var states = regexp.MustCompile(`\d+ states, stored`)
@@ -61,9 +70,9 @@ func TestEachSafeguardIsNeeded(t *testing.T) {
 // search returns the verifier's report.
 func (w world) search(t *testing.T, flags ...string) string {
 	dir := t.TempDir()
-	source, err := os.ReadFile("protocol.pml")
+	source, err := os.ReadFile(w.file)
 	if err == nil {
-		err = os.WriteFile(filepath.Join(dir, "protocol.pml"), source, 0o600)
+		err = os.WriteFile(filepath.Join(dir, w.file), source, 0o600)
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -77,8 +86,7 @@ func (w world) search(t *testing.T, flags ...string) string {
 		}
 		return string(out)
 	}
-	bounds := fmt.Sprintf("-DHEALERS=%d -DSEALS=%d -DRESTARTS=%d -DTAKEOVERS=%d", w.healers, w.seals, w.restarts, w.takeovers)
-	run("spin", append(append(flags, strings.Fields(bounds)...), "-a", "protocol.pml")...)
+	run("spin", append(append(flags, strings.Fields(w.bounds)...), "-a", w.file)...)
 	run("cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=2048", "-o", "pan", "pan.c")
 	return run(filepath.Join(dir, "pan"), "-m10000", "-w23")
 }

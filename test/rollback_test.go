@@ -1,6 +1,8 @@
 package test
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,9 +14,16 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/metatest"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -79,6 +88,32 @@ func wantSetAside(t *testing.T, c *labtest.Cluster, o load.Object) {
 	c.Must(o.Verify(r.Body, 0, o.Size))
 }
 
+// restoreInFits breaks the restore off a little later each time, once it has begun to write.
+func restoreInFits(t *testing.T, c *labtest.Cluster) {
+	client, err := c.Sim.Admin()
+	c.Must(err)
+	defer client.Close()
+	for fits := range 40 {
+		ctx, cancel := context.WithCancel(t.Context())
+		progress := func(step string, _, _ int) {
+			if step == "filling the catalog" {
+				time.AfterFunc(time.Duration(1+fits)*25*time.Millisecond, cancel)
+			}
+		}
+		err = client.WithMetadata(t.Context(), func(cluster recovery.Cluster) error {
+			_, err := recovery.Restore(ctx, cluster, recovery.Options{Progress: progress})
+			return err
+		})
+		cancel()
+		// One that is broken off at its last step may have finished.
+		if !slices.ContainsFunc(c.Status().Metadata, func(g report.Group) bool { return g.Fenced }) && fits > 1 {
+			t.Logf("the restore was broken off %d times", fits)
+			return
+		}
+	}
+	t.Fatalf("the restore was never broken off, or never finished: %v", err)
+}
+
 // No process remembers the lost history, so only the nodes' disks can tell. The healers start last, by when the
 // group has passed its old revision.
 func TestACatalogGoesBackAndTakesMoreWritesThanItLost(t *testing.T) {
@@ -122,11 +157,12 @@ func TestACatalogGoesBackAndTakesMoreWritesThanItLost(t *testing.T) {
 			}
 		}
 
-		if r := restoreMetadata(c, "--no-backup"); !slices.Equal(r.MergedGroups, []string{"catalog1"}) || r.Uploads != 1 {
-			t.Fatalf("%+v", r)
-		}
+		restoreInFits(t, c)
 		if err := client.Get(ctx, deleted); load.StatusOf(err) != http.StatusNotFound {
 			t.Errorf("an object that was deleted and freed gives %v", err)
+		}
+		if err := completed.Abort(ctx); load.StatusOf(err) != http.StatusNotFound {
+			t.Errorf("an upload that was completed can be aborted: %v", err)
 		}
 		c.Must(open.Complete(ctx))
 		c.Stored = append(c.Stored, unfinished)
@@ -216,6 +252,71 @@ func TestTheMapGoesBack(t *testing.T) {
 		time.Sleep(chanceForHarm)
 		c.VerifyAtTolerance(c.Sites[0])
 	})
+}
+
+// Only a rollback, a disk from another cluster or a lie puts a token on a node that its group lacks.
+func TestOneSiteCannotFenceAGroup(t *testing.T) {
+	labtest.Simulate(t, eager, func(t *testing.T, c *labtest.Cluster) {
+		client, err := c.Sim.Admin()
+		c.Must(err)
+		defer client.Close()
+		forge := func(name string) {
+			c.Must(client.WithMetadata(t.Context(), func(cluster recovery.Cluster) error {
+				node, q := cluster.File.Process(name), &protocol.WitnessRequest{Group: "catalog1", New: lineage.Token{Seq: 1 << 40}}
+				for q.Old != q.New {
+					said, err := protocol.Witness.Call(t.Context(), cluster.Via(node.Site), wire.Control, node, q)
+					if err != nil {
+						return err
+					}
+					q.Old = said.Tokens[q.Group]
+				}
+				return nil
+			}))
+			time.Sleep(10 * time.Second)
+			putSmall(t, c, name, 5)
+		}
+		forge(c.Nodes("a")[0])
+		forge(c.Nodes("b")[0])
+		c.Healed()
+		forge(c.Nodes("a")[1])
+		if s := c.Status(); s.Healthy || s.Metadata[1].Behind == "" || s.Metadata[1].Fenced {
+			t.Fatalf("with one site objecting: %+v", s.Metadata)
+		}
+		restoreMetadata(c, "--no-backup")
+		time.Sleep(10 * time.Second)
+		c.Healed()
+		c.Verify(c.Clients)
+	})
+}
+
+// The keys are put back by writing them, so the revision never falls.
+func TestAnExternalEtcdGoesBack(t *testing.T) {
+	etcd := metatest.Start(t)
+	c := labtest.Start(t, append(strings.Fields(eager), "--etcd", "http://"+etcd.Endpoints()[0])...)
+	catalog := func() (all []*mvccpb.KeyValue) {
+		r, err := etcd.Get(t.Context(), "\x00", clientv3.WithFromKey())
+		c.Must(err)
+		return slices.DeleteFunc(r.Kvs, func(kv *mvccpb.KeyValue) bool { return !bytes.Contains(kv.Key, []byte("/catalog1/")) })
+	}
+	putSmall(t, c, "before", 5)
+	copied := catalog()
+	putSmall(t, c, "lost", 50)
+	c.Run("bucket", "write-once", labtest.Bucket) // which waits until the nodes have a later token
+
+	c.Lab("kill", gatewaysAndHealers(c)...)
+	for _, kv := range catalog() {
+		_, err := etcd.Delete(t.Context(), string(kv.Key))
+		c.Must(err)
+	}
+	for _, kv := range copied {
+		_, err := etcd.Put(t.Context(), string(kv.Key), string(kv.Value))
+		c.Must(err)
+	}
+	c.Lab("start", gatewaysAndHealers(c)...)
+	awaitFence(t, c, "catalog1")
+	restoreMetadata(c, "--no-backup")
+	c.Healed()
+	c.Verify(c.Clients)
 }
 
 // On real members. The backup is older than the copy, and both are older than the restrictions.

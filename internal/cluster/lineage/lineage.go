@@ -6,8 +6,8 @@
 // of its nodes. A group that lacks a token which was once committed to it has gone back.
 //
 //   - A site vouches for a token once it has seen that the group lacks nothing that its nodes hold, and
-//     has given them the token. With Quorum sites, the token is confirmed: whatever the group held
-//     before it is part of the one true history, and losing that will be noticed.
+//     has given them the token. With Quorum sites, the token is confirmed: the group lacks nothing
+//     that had reached all sites but one, and losing what it has now will be noticed.
 //   - A site objects if Quorum of its nodes hold what the group lacks. One objection stops all erasing.
 //     Quorum of them fence the group, which then answers nothing.
 //   - A process that has itself read what the group now lacks fences it alone.
