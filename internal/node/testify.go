@@ -10,21 +10,24 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
-func (n *node) testify(_ context.Context, q *protocol.WitnessRequest) (*protocol.Testimony, error) {
+func (n *node) testify(ctx context.Context, q *protocol.WitnessRequest) (*protocol.Testimony, error) {
 	if q.New.Seq != 0 {
-		if err := n.witness.Replace(q.Group, q.Old, q.New); err != nil {
+		if err := n.witness.Replace(ctx, q.Group, q.Old, q.New); err != nil {
 			return nil, err
 		}
 	}
-	t := &protocol.Testimony{Tokens: n.witness.Tokens(), FirstEpoch: n.witness.FirstEpoch(), Seals: map[volume.ID]volume.Epoch{}}
+	w := n.witness
+	t := &protocol.Testimony{Tokens: w.Tokens(), Newest: w.Newest(), FirstEpoch: w.FirstEpoch(), Seals: map[volume.ID]volume.Epoch{}}
 	for _, s := range n.store.Slots() {
-		t.Seals[s.Slot.Volume] = n.store.Sealed(s.Slot.Volume)
+		if sealed := n.store.Sealed(s.Slot.Volume); sealed != 0 {
+			t.Seals[s.Slot.Volume] = sealed
+		}
 	}
 	return t, nil
 }
 
-func (n *node) sealAll(_ context.Context, q *protocol.SealAllRequest) (*wire.Empty, error) {
-	return new(wire.Empty), n.witness.SealAll(q.Epoch)
+func (n *node) sealAll(ctx context.Context, q *protocol.SealAllRequest) (*wire.Empty, error) {
+	return new(wire.Empty), n.witness.SealAll(ctx, q.Epoch)
 }
 
 // inEra refuses a change whose epoch is of a map that a restore has replaced. It looks again afterwards,

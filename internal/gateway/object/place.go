@@ -124,7 +124,7 @@ func (a *Archive) choose(ctx context.Context, refused []*volume.Volume) (*volume
 		if refusal := a.Sites.Health().Refusal(); err != nil && refusal != nil && waited > refusalWait {
 			return nil, refusal
 		}
-		if err != nil && waited > volumeWait {
+		if err != nil && (waited > volumeWait || a.Map.Snapshot().Fenced != "") {
 			return nil, err
 		}
 		if err := pace.Sleep(ctx, volumePoll); err != nil {

@@ -143,7 +143,7 @@ func (g *group) look(ctx context.Context, said testimonies) (h *lineage.History,
 // ahead counts the nodes that know of something which the group lacks.
 func (g *group) ahead(ctx context.Context, h *lineage.History, said testimonies) (int, error) {
 	n := said.lackedBy(g.id, h)
-	if g != g.groups[0] || said.lackedByMap(g.Map.Snapshot()) < lineage.Quorum {
+	if g != g.groups[0] || said.count(g.Map.Snapshot().Lacks) < lineage.Quorum {
 		return n, nil
 	}
 	// The ids and epochs on the nodes show even a rollback that is too short to lose a token.
@@ -151,7 +151,7 @@ func (g *group) ahead(ctx context.Context, h *lineage.History, said testimonies)
 	if err != nil || m.Era != h.Head.Era {
 		return 0, errors.Join(err, errors.New("the map is being read again"))
 	}
-	return max(n, said.lackedByMap(m)), nil
+	return max(n, said.count(m.Lacks)), nil
 }
 
 func (g *group) due(h *lineage.History) bool {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -40,11 +39,6 @@ func (said testimonies) count(holds func(*protocol.Testimony) bool) (n int) {
 // lackedBy counts the nodes whose token the group lacks.
 func (said testimonies) lackedBy(g lineage.Group, h *lineage.History) int {
 	return said.count(func(t *protocol.Testimony) bool { return h.Lacks(t.Tokens[g]) })
-}
-
-// lackedByMap counts the nodes that hold an id or an epoch which the map has yet to give out.
-func (said testimonies) lackedByMap(m *clustermap.Snapshot) int {
-	return said.count(func(t *protocol.Testimony) bool { return m.Lacks(t.Seals, t.FirstEpoch) })
 }
 
 // held is the latest of h's tokens that enough nodes have reached to object later, or zero.

@@ -13,6 +13,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
 // FenceOf gives the history of the map's group.
@@ -84,12 +85,12 @@ func (s *Snapshot) behind(earlier *Snapshot) bool {
 	return now < then || now == then && !bytes.Equal(s.tick.GetValue(), earlier.tick.GetValue())
 }
 
-// Lacks says that a node's volumes, with their seals, or its first epoch are later than the snapshot.
-func (s *Snapshot) Lacks(seals map[volume.ID]volume.Epoch, first volume.Epoch) bool {
-	for id, sealed := range seals {
+// Lacks says that a node knows of a volume id or an epoch that the snapshot has yet to give out.
+func (s *Snapshot) Lacks(t *protocol.Testimony) bool {
+	for id, sealed := range t.Seals {
 		if v := s.Volumes[id]; id >= s.NextVolume || v != nil && sealed > v.Epoch {
 			return true
 		}
 	}
-	return first > volume.Epoch(s.Era)
+	return t.Newest >= s.NextVolume || t.FirstEpoch > volume.Epoch(s.Era)
 }

@@ -1,5 +1,6 @@
 // Package witness is a node's memory of the metadata's history: the last token that it was given for each
-// etcd group, and the epoch at which a restore sealed all volumes. Package lineage says what they are for.
+// etcd group, the newest volume that a gateway has written to, and the epoch at which a restore sealed all
+// volumes. Package lineage says what they are for.
 //
 // They are kept in the files witness.a and witness.b, in the node's folder, which are overwritten in turn. That
 // takes one access and no new room, and a torn write leaves the other. A file is a CRC-32C (4 bytes) of the
@@ -8,6 +9,7 @@
 package witness
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -41,6 +43,7 @@ type record struct {
 	Saves      uint64
 	Tokens     map[lineage.Group]lineage.Token
 	FirstEpoch volume.Epoch
+	Newest     volume.ID
 }
 
 // Witness is safe for concurrent use. It tells only what is durable.
@@ -94,8 +97,8 @@ func (w *Witness) Tokens() map[lineage.Group]lineage.Token { return w.saved.Load
 func (w *Witness) FirstEpoch() volume.Epoch { return w.saved.Load().FirstEpoch }
 
 // Replace keeps a later token in the place of old. It does nothing if the node has some other than old.
-func (w *Witness) Replace(g lineage.Group, old, later lineage.Token) error {
-	return w.change(func(r *record) bool {
+func (w *Witness) Replace(ctx context.Context, g lineage.Group, old, later lineage.Token) error {
+	return w.change(ctx, func(r *record) bool {
 		held, known := r.Tokens[g]
 		if held != old || !later.After(old) || !known && (len(r.Tokens) >= maxGroups || len(g) > maxName) {
 			return false
@@ -105,16 +108,35 @@ func (w *Witness) Replace(g lineage.Group, old, later lineage.Token) error {
 	})
 }
 
+// Newest is the highest volume id that was noted.
+func (w *Witness) Newest() volume.ID { return w.saved.Load().Newest }
+
+// Note comes before a gateway's write to a volume. The slots would not do as evidence: any node can install one.
+func (w *Witness) Note(ctx context.Context, v volume.ID) error {
+	if v <= w.Newest() {
+		return nil
+	}
+	return w.change(ctx, func(r *record) bool {
+		later := v > r.Newest
+		r.Newest = v
+		return later
+	})
+}
+
 // SealAll raises FirstEpoch.
-func (w *Witness) SealAll(e volume.Epoch) error {
-	return w.change(func(r *record) bool {
+func (w *Witness) SealAll(ctx context.Context, e volume.Epoch) error {
+	return w.change(ctx, func(r *record) bool {
 		r.FirstEpoch = max(r.FirstEpoch, e)
 		return true
 	})
 }
 
-func (w *Witness) change(edit func(*record) bool) error {
-	w.turn <- struct{}{}
+func (w *Witness) change(ctx context.Context, edit func(*record) bool) error {
+	select {
+	case w.turn <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	defer func() { <-w.turn }()
 	next := *w.saved.Load()
 	next.Saves, next.Tokens = next.Saves+1, maps.Clone(next.Tokens)

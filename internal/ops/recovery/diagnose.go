@@ -70,7 +70,7 @@ func (r *restore) diagnose(ctx context.Context) (*clustermap.Snapshot, error) {
 		}
 		var ahead int
 		for _, t := range r.said {
-			if g.history.Lacks(t.Tokens[g.name]) || i < home && live.Lacks(t.Seals, t.FirstEpoch) {
+			if g.history.Lacks(t.Tokens[g.name]) || i < home && live.Lacks(t) {
 				ahead++
 			}
 		}

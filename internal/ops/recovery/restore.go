@@ -133,6 +133,9 @@ func (r *restore) prepare(ctx context.Context) error {
 	if live.Founded() || r.backup == nil {
 		r.header.Map = live.Saved()
 	}
+	for _, t := range r.said {
+		r.header.Map.NextVolume = max(r.header.Map.NextVolume, t.Newest)
+	}
 	r.epoch = firstEpoch(r.header.Map, max(r.said.latest(), volume.Epoch(live.Era)), time.Now())
 	if err := r.header.Map.Stamp.Check(r.File); err != nil || r.DryRun {
 		return err

@@ -15,7 +15,8 @@ type WitnessRequest struct {
 // Testimony is what a node has on its disk that came from the metadata.
 type Testimony struct {
 	Tokens     map[lineage.Group]lineage.Token
-	Seals      map[volume.ID]volume.Epoch // of the volumes in which it holds anything; zero if never sealed
+	Seals      map[volume.ID]volume.Epoch // of the volumes in which it holds anything
+	Newest     volume.ID                  // that a gateway has written to
 	FirstEpoch volume.Epoch               // of the last restore of the map
 }
 
