@@ -29,8 +29,8 @@ import (
 )
 
 // A small cluster that would soon free whatever its metadata does not know.
-const eager = "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --profile mbr " +
-	"--reclaim-after 1s --abandon-after 5s --audit-every 1s"
+const smallAndEager = "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --profile mbr " +
+	"--reclaim-after 1s --abandon-after 5s --audit-every 1s --grace-period 1s"
 
 const (
 	fenceWithin   = 30 * time.Second
@@ -117,7 +117,7 @@ func restoreInFits(t *testing.T, c *labtest.Cluster) {
 // No process remembers the lost history, so only the nodes' disks can tell. The healers start last, by when the
 // group has passed its old revision.
 func TestACatalogGoesBackAndTakesMoreWritesThanItLost(t *testing.T) {
-	labtest.Simulate(t, eager, func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, smallAndEager, func(t *testing.T, c *labtest.Cluster) {
 		ctx, client := t.Context(), c.Clients[0]
 		putSmall(t, c, "before", 20)
 		deleted, replaced := load.Object{Key: "deleted", Size: 1e6}, load.Object{Key: "replaced", Size: 1e6}
@@ -184,7 +184,7 @@ func TestACatalogGoesBackAndTakesMoreWritesThanItLost(t *testing.T) {
 
 // With the healers stopped, no token is lost.
 func TestACatalogGoesBackBetweenTwoTokens(t *testing.T) {
-	labtest.Simulate(t, eager, func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, smallAndEager, func(t *testing.T, c *labtest.Cluster) {
 		healers := labtest.Names(c.Processes("healer", ""))
 		c.Lab("kill", healers...)
 		rollBack := c.CopyGroup("catalog1")
@@ -202,19 +202,19 @@ func TestACatalogGoesBackBetweenTwoTokens(t *testing.T) {
 }
 
 func TestTheMapGoesBack(t *testing.T) {
-	labtest.Simulate(t, eager, func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, smallAndEager, func(t *testing.T, c *labtest.Cluster) {
 		putSmall(t, c, "before", 20)
 		// Each round moves slots, opens volumes and writes to them, and then loses all that.
 		for round, everythingStops := range []bool{true, false} {
 			c.Healed()
 			copied := c.Map()
 			rollBack := c.CopyGroup("map")
-			dead := c.Nodes(c.Sites[round])[:2]
+			dead := c.Nodes(c.Sites[round])[:3] // too many for any volume with this site to take writes
 			c.Lab("destroy", dead...)
 			c.AwaitState("dead", dead...)
 			putSmall(t, c, fmt.Sprint("lost", round), 100)
 			c.Lab("start", dead...)
-			c.Await("all are up", func(s *report.Status) bool { return s.Healthy && labtest.Node(s, dead[1]).State == "up" })
+			c.Await("all are up", func(s *report.Status) bool { return s.Healthy && labtest.Node(s, dead[2]).State == "up" })
 			lost := c.Map()
 			if lost.NextVolume == copied.NextVolume {
 				t.Fatal("no volume was opened")
@@ -256,7 +256,7 @@ func TestTheMapGoesBack(t *testing.T) {
 
 // Only a rollback, a disk from another cluster or a lie puts a token on a node that its group lacks.
 func TestOneSiteCannotFenceAGroup(t *testing.T) {
-	labtest.Simulate(t, eager, func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, smallAndEager, func(t *testing.T, c *labtest.Cluster) {
 		client, err := c.Sim.Admin()
 		c.Must(err)
 		defer client.Close()
@@ -292,7 +292,7 @@ func TestOneSiteCannotFenceAGroup(t *testing.T) {
 // The keys are put back by writing them, so the revision never falls.
 func TestAnExternalEtcdGoesBack(t *testing.T) {
 	etcd := metatest.Start(t)
-	c := labtest.Start(t, append(strings.Fields(eager), "--etcd", "http://"+etcd.Endpoints()[0])...)
+	c := labtest.Start(t, append(strings.Fields(smallAndEager), "--etcd", "http://"+etcd.Endpoints()[0])...)
 	catalog := func() (all []*mvccpb.KeyValue) {
 		r, err := etcd.Get(t.Context(), "\x00", clientv3.WithFromKey())
 		c.Must(err)
@@ -321,7 +321,7 @@ func TestAnExternalEtcdGoesBack(t *testing.T) {
 
 // On real members. The backup is older than the copy, and both are older than the restrictions.
 func TestARestoreNeverWidensAccess(t *testing.T) {
-	c := labtest.Start(t, strings.Fields(eager)...)
+	c := labtest.Start(t, strings.Fields(smallAndEager)...)
 	ctx, root, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
 	newKey := func() (string, *load.Client) {
 		var key struct {

@@ -32,7 +32,7 @@ func (m *Map) RequireToken(current func(context.Context) (lineage.Token, error))
 
 // commitCurrent is commit for a change that gives out an id or an epoch.
 func (t *Term) commitCurrent(ctx context.Context, guards []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
-	if t.m.required != nil {
+	if t.m.required != nil && t.began.Fenced == "" {
 		limited, cancel := context.WithTimeout(ctx, callLimit)
 		defer cancel()
 		token, err := t.m.required(limited)
