@@ -10,7 +10,7 @@ import (
 )
 
 // nodeMemory is where a node's garbage collector starts to work harder, unless GOMEMLIMIT says otherwise.
-const nodeMemory = 440 << 20
+const nodeMemory = 400 << 20
 
 type nodeCmd struct{ roleFlags }
 
@@ -22,6 +22,9 @@ func (*nodeCmd) Help() string {
 func (c *nodeCmd) Run(ctx context.Context) error {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(nodeMemory)
+	}
+	if os.Getenv("GOGC") == "" {
+		buffer.CollectSooner()
 	}
 	return c.run(ctx, topology.Node)
 }

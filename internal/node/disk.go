@@ -54,7 +54,7 @@ func (n *node) health() error {
 // describeDisk never waits for the disk.
 func (n *node) describeDisk(state *protocol.NodeState) {
 	s := n.disk.State()
-	state.Stalled, state.Recovering = s.Stalled, n.store.Recovering()
+	state.Stalled, state.Recovering, state.Seeks = s.Stalled, n.store.Recovering(), s.Seeks
 	state.DiskTime = protocol.DiskTime{
 		Clients: s.Spent[queue.Client], Repair: s.Spent[queue.Repair], Upkeep: s.Spent[queue.Recode] + s.Spent[queue.Upkeep],
 	}

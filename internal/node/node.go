@@ -228,9 +228,10 @@ func (n *node) list(ctx context.Context, q *protocol.ListRequest) (*protocol.Lis
 	if q.OnlySummary {
 		limit = 0 // which still fails while there is no index
 	}
-	entries, err := n.store.List(q.Slot, q.After, limit)
+	entries, arrivals, err := n.store.ListArrivals(q.Slot, q.After, limit)
 	s := n.store.Slot(q.Slot)
-	return &protocol.Listing{Entries: entries, Summary: &protocol.Summary{Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest}}, err
+	summary := &protocol.Summary{Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest}
+	return &protocol.Listing{Entries: entries, Arrivals: arrivals, Summary: summary}, err
 }
 
 func (n *node) manifest(_ context.Context, q *protocol.ManifestRequest) (*[]byte, error) {

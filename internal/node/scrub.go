@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	scrubRun   = 32 << 20
+	scrubRun   = 32 << 20 // on a disk that seeks
 	leastRun   = 16 << 10 // what a run counts as, so that tiny slots are paced too
 	scrubTick  = 250 * time.Millisecond
 	scrubPause = time.Second // between passes
@@ -43,7 +43,10 @@ func (n *node) scrub(ctx context.Context) {
 // nextRun gives the fragments after the bookmark. At the end of a pass it gives none, and rewinds.
 func (n *node) nextRun() (volume.Slot, []stripe.Entry, error) {
 	slot, after := n.store.Bookmark()
-	slots := n.store.Slots()
+	slots, most := n.store.Slots(), queue.SliceBytes
+	if n.disk.State().Seeks {
+		most = scrubRun
+	}
 	first, _ := slices.BinarySearchFunc(slots, slot, func(u store.SlotUsage, s volume.Slot) int { return u.Slot.Compare(s) })
 	for _, u := range slots[first:] {
 		if u.Slot != slot {
@@ -54,7 +57,7 @@ func (n *node) nextRun() (volume.Slot, []stripe.Entry, error) {
 			return u.Slot, nil, err
 		}
 		for i, size := 0, 0; i < len(run); i++ {
-			if size += int(run[i].Length); size > scrubRun {
+			if size += int(run[i].Length); size > most && i > 0 {
 				run = run[:i]
 			}
 		}

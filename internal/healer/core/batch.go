@@ -12,6 +12,7 @@ type batch struct {
 	run
 	volume   *volume.Volume
 	unusable code.Set
+	spared   code.Set
 	margin   int
 
 	helpers  code.Set // in all sites
@@ -47,11 +48,13 @@ func (c *Core) cutBatch(j *job) {
 		at := p.holders(b.wanted)[0].Position
 		b.volume, b.unusable, absent = p.volume.Through(at, b.former), p.volume.Everywhere().Without(at), code.Set{}
 	}
-	plan, wait := c.plans.For(c.world.Cluster, c.site, b.volume).Choose(b.wanted, b.unusable, absent, j.order.Urgent)
+	planner := c.plans.For(c.world.Cluster, c.site, b.volume)
+	plan, wait := planner.Choose(b.wanted, b.unusable, absent, j.order.Urgent)
 	if wait != "" {
 		c.stop(j, BatchPostponed, wait)
 		return
 	}
+	plan, b.spared = c.spare(b, planner, plan)
 
 	// Without any plan the batch is sent all the same, and comes back as failures that the catalog is asked about.
 	intake, crossSite := float64(len(b.volume.Nodes)), 0.0
@@ -80,7 +83,8 @@ func (c *Core) cutBatch(j *job) {
 // limit leaves a batch as many of its stripes as the tuning allows, and at least one.
 func (c *Core) limit(b *batch, intake, crossSite float64) {
 	t := &c.tuning
-	most := min(t.RunBytes, t.BatchOutput/int64(b.wanted.Len()), int64(float64(t.BatchIntake)/intake))
+	memory, _ := c.memory()
+	most := min(t.RunBytes, t.BatchOutput/int64(b.wanted.Len()), int64(float64(memory)/intake))
 	enough := most
 	if room := c.linkRoom(); room > 0 && crossSite > 0 {
 		enough = int64(float64(room/t.LinkBatches) / crossSite)
@@ -106,9 +110,10 @@ func (c *Core) sendBatch(j *job, worker *node) {
 		p.entry.Started = c.now.UnixMilli()
 	}
 	p.next, p.begun, p.sentAt, b.worker = nil, true, c.now, worker
+	b.addWork()
 	c.send(Rebuild{
 		Call: c.begin(j, &call{batch: b}), Worker: worker.ID, Volume: b.volume, Wanted: p.holders(b.wanted), Stripes: b.stripes,
-		Unusable: b.unusable, Gateways: c.Gateways(), Margin: b.margin, Urgent: j.order.Urgent || j.postponed >= c.tuning.Postponements,
+		Unusable: b.unusable, Spare: b.spared, Gateways: c.Gateways(), Margin: b.margin, Urgent: j.order.Urgent || j.postponed >= c.tuning.Postponements,
 	})
 	c.advance(j)
 }

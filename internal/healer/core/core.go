@@ -34,6 +34,7 @@ type Core struct {
 	lastCall  Call
 	recording Call // the Record under way, or zero
 	links     linkQueue
+	seeks     bool // the site's disks do, as of the last Tick
 	history   history
 
 	// The present step.

@@ -91,8 +91,9 @@ func (c *Core) gettingReady(j *job) bool {
 // workerFor gives the holder with the most free memory, or nil. Batches that mostly wait fill a holder's memory long
 // before they keep it busy, so a helper may work in its place, at the cost of passing the fragments on.
 func (c *Core) workerFor(b *batch) (best *node) {
+	_, memory := c.memory()
 	consider := func(n *node, worst health.State) {
-		fits := n.booked.memory == 0 || n.booked.memory+b.intake <= c.tuning.WorkerMemory
+		fits := n.booked.memory == 0 || n.booked.memory+b.intake <= memory
 		if fits && n.State() <= worst && (best == nil || n.State() < best.State() ||
 			n.State() == best.State() && n.booked.memory < best.booked.memory) {
 			best = n

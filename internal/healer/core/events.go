@@ -34,6 +34,7 @@ type NodePolled struct {
 	Room   int64
 	Full   bool // it refuses writes
 	Broken bool // its disk cannot be written at all
+	Seeks  bool // its disk reads as slowly as a spinning one
 	Slots  []Usage
 	Damage map[volume.ID]uint64 // changes whenever the node finds another bad fragment; see Core.Mended
 }
@@ -70,7 +71,8 @@ type Listed struct {
 // Stripe is one line of a listing.
 type Stripe struct {
 	stripe.Entry
-	Has code.Set // of this site's positions
+	Has     code.Set // of this site's positions
+	Arrival uint64   // grows in the order in which the stripes lie on the disks
 }
 
 // Settled answers Sift and Settle.

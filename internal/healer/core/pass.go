@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -198,12 +199,13 @@ func (e Settled) applyTo(c *Core) {
 	}
 }
 
-// takePage sorts a page's live stripes into runs.
+// takePage sorts a page's live stripes into runs, in the order of the disks.
 func (c *Core) takePage(j *job, page *Listed, dead map[stripe.ID]bool) {
 	p, first := j.pass, len(j.pass.runs)
 	others := page.Reached.Intersect(p.volume.Positions(c.site)).Minus(p.duties)
 	var lacking code.Set
-	for _, s := range page.Stripes {
+	byArrival := func(a, b Stripe) int { return cmp.Compare(a.Arrival, b.Arrival) }
+	for _, s := range slices.SortedStableFunc(slices.Values(page.Stripes), byArrival) {
 		if dead[s.ID] {
 			continue
 		}

@@ -20,12 +20,14 @@ type node struct {
 	boot         health.Boot
 	room         int64
 	full, broken bool
+	seeks        bool
 	slots        map[slotKey]Usage
 
 	verified health.Boot          // the last boot whose slots were all compared with their peers'
 	marks    int                  // its unverified slots
 	mended   map[volume.ID]uint64 // damage that is repaired, and that it still reports
 	booked   booking
+	work     workload
 }
 
 // slotKey is a volume.Slot as one word. A Tick looks up every slot of the site, and a map does that faster for a word.
@@ -90,7 +92,7 @@ func (e NodePolled) applyTo(c *Core) {
 	if !n.State().Present() {
 		return
 	}
-	n.room, n.full, n.broken = e.Room, e.Full, e.Broken
+	n.room, n.full, n.broken, n.seeks = e.Room, e.Full, e.Broken, e.Seeks
 	clear(n.slots)
 	for _, s := range e.Slots {
 		n.slots[keyOf(s.Slot)] = s

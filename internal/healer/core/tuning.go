@@ -13,6 +13,9 @@ type Tuning struct {
 	// These bound the bytes that a batch takes in, those that it makes, and its stripes, as the protocol does.
 	BatchIntake, BatchOutput int64
 	BatchStripes             int
+	// ShortIntake and ShortMemory take the place of BatchIntake and WorkerMemory where disks do not seek. The processors
+	// are then the limit, and they do best with batches that stay in their caches.
+	ShortIntake, ShortMemory int64
 	// JobBatches is how many batches one job may have under way.
 	JobBatches int
 	// DiskQueue is how many bytes may be asked of one disk by batches that are at least as urgent as the next.
@@ -64,7 +67,7 @@ type Tuning struct {
 func Defaults() Tuning {
 	return Tuning{
 		WorkerMemory: 256 << 20, RunBytes: 32 << 20, BatchIntake: 192 << 20, BatchOutput: 48 << 20, BatchStripes: 4096,
-		JobBatches: 8, DiskQueue: 512 << 20,
+		ShortIntake: 24 << 20, ShortMemory: 72 << 20, JobBatches: 8, DiskQueue: 512 << 20,
 
 		LinkQueue: 4 * time.Second, LinkBatches: 16, LeastRun: 64 << 10, GatewayBatches: 4, LinkStretch: 3,
 

@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -44,8 +45,9 @@ type Priority struct {
 // Install is for writing what repair has made. It comes before all reading, since it frees memory.
 var Install = Priority{Repair, math.MinInt}
 
-// SliceBytes is 10 ms of a spinning disk, or about one seek.
-const SliceBytes = 2 << 20
+// SliceBytes is 20 ms of a spinning disk. Each client that comes between two slices costs a seek back, so at half
+// this size a busy disk streams a tenth less. At twice the size, reads wait too long.
+const SliceBytes = 4 << 20
 
 const (
 	// A slice lets clients go first for at most this many times as long as the last slice took.
@@ -59,6 +61,9 @@ const (
 
 	// A call that ends sooner than this may have been served from memory, and says nothing of the disk.
 	leastAccess = time.Millisecond
+	// A read is slow if it takes longer than this, and than slowPerByte for each byte, which is 500 MB a second.
+	slowRead    = 2 * time.Millisecond
+	slowPerByte = 2 * time.Nanosecond
 	// A call that is older than this is stuck, even if others end.
 	stuckAfter = time.Minute
 )
@@ -81,6 +86,7 @@ type Queue struct {
 	lastTurn  [classes]time.Duration
 	lastSlice time.Duration
 	spent     [classes]time.Duration
+	slowReads uint16 // a bit for each of the last reads in turns
 	chargedAt time.Time
 	workedAt  time.Time // when a call last ended that had been to the disk
 }
@@ -146,6 +152,7 @@ func (q *Queue) charge() (now time.Time) {
 type State struct {
 	Spent   [classes]time.Duration // by class, since the start
 	Stalled time.Duration          // for which there has been a call under way, and none has ended
+	Seeks   bool                   // most of the last reads in turns were slow; a vote, since a starved process sees a few slow ones on any disk
 	Idle    time.Duration          // for which there has been none, and none has been to the disk
 }
 
@@ -154,11 +161,23 @@ func (q *Queue) State() State {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := q.charge()
+	s := State{Spent: q.spent, Seeks: bits.OnesCount16(q.slowReads) >= 8}
 	if len(q.calls) == 0 {
-		return State{Spent: q.spent, Idle: now.Sub(q.workedAt)}
+		s.Idle = now.Sub(q.workedAt)
+	} else {
+		oldest := now.Sub(q.calls[0].began)
+		s.Stalled = max(min(oldest, now.Sub(q.workedAt)), oldest-stuckAfter)
 	}
-	oldest := now.Sub(q.calls[0].began)
-	return State{Spent: q.spent, Stalled: max(min(oldest, now.Sub(q.workedAt)), oldest-stuckAfter)}
+	return s
+}
+
+// NoteRead tells the queue how long the read of a slice took.
+func (q *Queue) NoteRead(bytes int, took time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.slowReads <<= 1; took > max(slowRead, time.Duration(bytes)*slowPerByte) {
+		q.slowReads++
+	}
 }
 
 // A Turn is the right to use the disk for background work.

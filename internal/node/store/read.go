@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,25 +22,32 @@ const (
 )
 
 // List returns up to limit of the slot's durable fragments whose ids come after the given one, in order.
-func (s *Store) List(slot volume.Slot, after stripe.ID, limit int) (entries []stripe.Entry, err error) {
+func (s *Store) List(slot volume.Slot, after stripe.ID, limit int) ([]stripe.Entry, error) {
+	entries, _, err := s.ListArrivals(slot, after, limit)
+	return entries, err
+}
+
+// ListArrivals is List with a number for each fragment, which grows in the order in which they lie in their runs.
+func (s *Store) ListArrivals(slot volume.Slot, after stripe.ID, limit int) (entries []stripe.Entry, arrivals []uint64, err error) {
 	err = s.withIndex(func(x *index) error {
 		return x.use(func() (err error) {
-			entries = entries[:0]
+			entries, arrivals = entries[:0], arrivals[:0]
 			for k, p := range x.fragments(keyOf(slot, after), keyOf(slot, lastStripe), &err) {
 				if len(entries) >= limit {
 					break
 				}
 				if k.stripe() != after {
 					entries = append(entries, stripe.Entry{ID: k.stripe(), Length: uint32(p.length)})
+					arrivals = append(arrivals, uint64(p.serial))
 				}
 			}
 			return err
 		})
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return entries, nil
+	return entries, arrivals, nil
 }
 
 // Want is what to read of one fragment.
@@ -86,10 +94,6 @@ func (s *Store) Manifest(slot volume.Slot, id stripe.ID) ([]byte, error) {
 // or at once if that is nil. A fragment that is found corrupt is dropped, so that repair sees it as
 // missing. A want's error is about its fragment, and Sweep's own is about the store or the turn.
 func (s *Store) Sweep(turn *queue.Turn, slot volume.Slot, wants []Want) error {
-	via := via(atOnce)
-	if turn != nil {
-		via = turn.Slice
-	}
 	var found []*target
 	for i := range wants {
 		t := &target{Want: &wants[i], key: keyOf(slot, wants[i].Stripe)}
@@ -105,11 +109,11 @@ func (s *Store) Sweep(turn *queue.Turn, slot volume.Slot, wants []Want) error {
 	slices.SortFunc(found, func(a, b *target) int {
 		return cmp.Or(cmp.Compare(a.place.segment, b.place.segment), cmp.Compare(a.place.offset, b.place.offset))
 	})
-	if err := s.readSlices(via, slicesOf(found...)); err != nil {
+	if err := s.readSlices(turn, slicesOf(found...)); err != nil {
 		return err
 	}
 	for _, t := range found {
-		if err := s.retry(via, t); err != nil {
+		if err := s.retry(turn, t); err != nil {
 			return err
 		}
 	}
@@ -143,7 +147,7 @@ func (s *Store) find(k key) (p place, err error) {
 
 // retry looks into a fragment that seemed corrupt. The fault may have been a neighbour's, so it is read
 // alone. And no lock is held during a read, so it may have been replaced and erased meanwhile.
-func (s *Store) retry(via via, t *target) error {
+func (s *Store) retry(turn *queue.Turn, t *target) error {
 	var suspect place
 	for attempt := 0; errors.Is(t.Err, ErrCorrupt); attempt++ {
 		rot := t.Err
@@ -158,7 +162,7 @@ func (s *Store) retry(via via, t *target) error {
 			return fmt.Errorf("stripe %v was rewritten faster than it could be read", t.Stripe)
 		}
 		suspect = t.place
-		if err := s.readSlices(via, slicesOf(t)); err != nil {
+		if err := s.readSlices(turn, slicesOf(t)); err != nil {
 			return err
 		}
 	}
@@ -233,7 +237,11 @@ func slicesOf(targets ...*target) (all []*slice) {
 }
 
 // readSlices checks each slice while the next is read, so that the disk does not wait for the processor.
-func (s *Store) readSlices(via via, all []*slice) error {
+func (s *Store) readSlices(turn *queue.Turn, all []*slice) error {
+	via := atOnce
+	if turn != nil {
+		via = turn.Slice
+	}
 	unpack := (*slice).unpack
 	if len(all) > 1 {
 		read, done := make(chan *slice, 1), make(chan struct{})
@@ -249,6 +257,9 @@ func (s *Store) readSlices(via via, all []*slice) error {
 	for _, sl := range all {
 		sl.bytes = buffer.Get(int(sl.size))
 		err := via(sl.wanted, func() error {
+			if start := time.Now(); turn != nil {
+				defer func() { s.queue.NoteRead(len(sl.bytes), time.Since(start)) }()
+			}
 			return s.folder.read(sl.segment.name(sl.pieces[0].target.key.slot()), func(f vfs.File) error {
 				return readFull(f, sl.bytes, sl.offset)
 			})

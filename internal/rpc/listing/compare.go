@@ -84,7 +84,8 @@ func (list List) takeDistinct(ctx context.Context, q Query, slots []reply) Page 
 		}
 	}
 	var known []protocol.Summary
-	for _, r := range append(replies, list.ask(ctx, q.of(unspoken), false)...) {
+	replies = append(replies, list.ask(ctx, q.of(unspoken), false)...)
+	for _, r := range replies {
 		lists[r.Position] = r.Entries
 		steady := slices.ContainsFunc(slots, func(s reply) bool { return s.Position == r.Position && s.matches(r) })
 		if steady && !slices.Contains(known, *r.Summary) {
@@ -92,8 +93,21 @@ func (list List) takeDistinct(ctx context.Context, q Query, slots []reply) Page 
 		}
 	}
 	page := union(lists, q)
-	page.known = known
+	page.known, page.Arrivals = known, arrivals(replies)
 	return page
+}
+
+// arrivals takes the word of the longest list. A wrong word costs only seeks.
+func arrivals(replies []reply) map[stripe.ID]uint64 {
+	if len(replies) == 0 {
+		return nil
+	}
+	r := slices.MaxFunc(replies, func(a, b reply) int { return len(a.Entries) - len(b.Entries) })
+	order := make(map[stripe.ID]uint64, len(r.Entries))
+	for i := range min(len(r.Entries), len(r.Arrivals)) {
+		order[r.Entries[i].ID] = r.Arrivals[i]
+	}
+	return order
 }
 
 func alike(replies []reply, to reply) []reply {

@@ -66,6 +66,9 @@ type Page struct {
 	Reached code.Set
 	Through stripe.ID
 	Stripes []Stripe
+	// Arrivals is the order in which the stripes lie on one node's disk. A stripe reaches all its nodes at about the
+	// same time, so it holds for the others too. That of the ids does not: a write is named long before it arrives.
+	Arrivals map[stripe.ID]uint64
 
 	after    stripe.ID
 	known    []protocol.Summary // of slots whose stripes are all on the page, as far as it reaches

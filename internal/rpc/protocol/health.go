@@ -64,6 +64,7 @@ type NodeState struct {
 	DiskTime   DiskTime
 	Swept      int64         // bytes of whole fragments that repair has read from or written, since the node started
 	Stalled    time.Duration // for which the disk has had a call under way without finishing any
+	Seeks      bool          // its recent runs were read as slowly as a spinning disk reads
 	Recovering bool          // the index is being rebuilt: the node serves nothing, and Slots may be incomplete
 }
 

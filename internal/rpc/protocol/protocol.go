@@ -152,9 +152,10 @@ func PageOf(limit int) int {
 
 // Listing is a slot's stripes in order.
 type Listing struct {
-	_       struct{} `cbor:",toarray"`
-	Entries []stripe.Entry
-	Summary *Summary // of the whole slot, taken after the entries
+	_        struct{} `cbor:",toarray"`
+	Entries  []stripe.Entry
+	Arrivals []uint64 // for each entry; they grow in the order in which the fragments lie on the disk
+	Summary  *Summary // of the whole slot, taken after the entries
 }
 
 // Summary is equal for slots that hold the same stripes.
