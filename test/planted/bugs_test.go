@@ -90,7 +90,7 @@ func (b bug) plant(t *testing.T) string {
 }
 
 func TestEveryBugHasItsPlaceAndItsTest(t *testing.T) {
-	for _, b := range slices.Concat(bugs, timingBugs) {
+	for _, b := range slices.Concat(bugs, timingBugs, schedulingBugs) {
 		b.plant(t)
 		name, _, _ := strings.Cut(b.test, "/")
 		files, _ := filepath.Glob(filepath.Join(root, b.pkg, "*_test.go"))

@@ -14,7 +14,7 @@ import (
 )
 
 func TestEveryBugIsCaught(t *testing.T) {
-	for _, b := range slices.Concat(bugs, timingBugs) {
+	for _, b := range slices.Concat(bugs, timingBugs, schedulingBugs) {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()

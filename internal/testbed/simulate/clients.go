@@ -13,7 +13,7 @@ import (
 // It counts only if every node takes its fragment, and the stripe has not been buried meanwhile.
 func (w *world) write() {
 	from := pick(w, w.sites)
-	v := w.latest.volumes[volume.ID(w.rng.IntN(len(w.catalog)))]
+	v := w.anyVolume()
 	if !v.Open() {
 		return
 	}

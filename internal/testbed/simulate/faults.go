@@ -131,7 +131,7 @@ var (
 	}}
 
 	anyFault = []fault{
-		crash, crash, pause, hang, slow, crashLoop, destroy, destroy, rollBack, badIndex, rot, hiddenLoss, drain,
+		crash, crash, pause, hang, slow, crashLoop, destroy, destroy, rollBack, badIndex, rot, rot, hiddenLoss, drain,
 		newLeader, newLeader, cut, noise, pauseGateway,
 	}
 )
@@ -155,17 +155,22 @@ func (w *world) replaceDisk(n *node, with contents) (end func()) {
 	return n.start
 }
 
-// loseFragment erases an acknowledged stripe from one of the slots that the map gives to a node.
+// loseFragment erases an acknowledged stripe from a slot that a node has or is to get, if possible one under repair.
 func (w *world) loseFragment(n *node) (v *volume.Volume, p code.Position, stripe int, ok bool) {
-	v = w.latest.volumes[volume.ID(w.rng.IntN(len(w.catalog)))]
-	p = code.Position(slices.Index(v.Nodes, n.ID))
+	if v = w.latest.volumes[n.site().repaired]; !slices.Contains(v.Destined(n.Site), n.ID) {
+		v = w.anyVolume()
+	}
+	p = code.Position(slices.Index(v.Destined(n.Site), n.ID))
 	if p < 0 || !w.mayLose(n) {
 		return nil, 0, 0, false
 	}
-	stripe = pick(w, w.catalog[v.ID].alive.minus(nil))
-	had := n.stripes(v.Slot(p)).has(stripe)
+	there := slices.DeleteFunc(w.catalog[v.ID].alive.minus(nil), func(stripe int) bool { return !n.stripes(v.Slot(p)).has(stripe) })
+	if len(there) == 0 {
+		return nil, 0, 0, false
+	}
+	stripe = pick(w, there)
 	n.erase(v.Slot(p), stripe)
-	return v, p, stripe, had
+	return v, p, stripe, true
 }
 
 // inject strikes a node that no other fault is at work on, and gives what ends that, or nil.

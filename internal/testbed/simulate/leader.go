@@ -39,10 +39,10 @@ type leader struct {
 
 // call is a command under way.
 type call struct {
-	h         *leader
-	id        core.Call
-	abandoned bool // and whoever works on it has been told
-	onAbandon func()
+	h                   *leader
+	id                  core.Call
+	abandoned           bool // and whoever works on it has been told
+	onAbandon, onAnswer func()
 }
 
 // elect ends the site's term, and begins another.
@@ -128,6 +128,7 @@ func (h *leader) carryOut(command core.Command) {
 	case core.Swap:
 		w.note(2, uint64(q.Call), uint64(q.Volume), uint64(q.Listed))
 		h.update(q.Call, func() error { return w.swap(h.site, q) })
+		h.calls[q.Call].onAnswer = func() { w.checkVolume(w.latest.volumes[q.Volume]) }
 	case core.Record:
 		w.note(3, uint64(q.Call), uint64(len(q.Standings)))
 		h.update(q.Call, func() error {
@@ -152,7 +153,8 @@ func (h *leader) carryOut(command core.Command) {
 		h.settle(q.Call, q.Volume, q.Stripes, func(stripe.ID) bool { return true })
 	case core.Rebuild:
 		w.note(7, uint64(q.Call), uint64(q.Volume.ID), uint64(q.Worker), uint64(number(q.Stripes[0].ID)), uint64(len(q.Stripes)))
-		if w.totals.batches++; w.onRebuild != nil {
+		w.totals.batches, h.site.repaired = w.totals.batches+1, q.Volume.ID
+		if w.onRebuild != nil {
 			w.onRebuild(h.site, q)
 		}
 		h.rebuild(h.begin(q.Call, batchLimit, core.Rebuilt{Call: q.Call, Err: errLate}), q)
@@ -186,7 +188,9 @@ func (h *leader) begin(id core.Call, limit time.Duration, late core.Event) *call
 func (k *call) answer(e core.Event) {
 	if k.h.calls[k.id] == k {
 		delete(k.h.calls, k.id)
-		k.h.step(e)
+		if k.h.step(e); k.onAnswer != nil {
+			k.onAnswer()
+		}
 	}
 }
 

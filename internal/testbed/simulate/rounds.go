@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	deadAfter        = 10 * time.Second
+	deadAfter        = 15 * time.Second // longer than a node that crashes in a loop is ever down
 	stripesPerVolume = 24
 	// healLimit is how long the cluster gets to become whole. A heal takes about a minute, and a node that
-	// has flapped is not given slots for four.
-	healLimit = 10 * time.Minute
+	// has flapped is not given slots for six.
+	healLimit = 12 * time.Minute
 )
 
 // Outcome is what happened in one run.
@@ -132,7 +132,7 @@ func newRun(seed uint64, log io.Writer) (*run, error) {
 			w.write()
 			w.delete()
 		}
-		v := w.latest.volumes[volume.ID(w.rng.IntN(len(w.catalog)))]
+		v := w.anyVolume()
 		w.checkVolume(v)
 		w.audit(pick(w, w.sites), v)
 		return true
@@ -202,11 +202,11 @@ func (r *run) calm() {
 
 // holder picks a node that has slots.
 func (r *run) holder(s *site) *node {
-	v := r.latest.volumes[volume.ID(r.rng.IntN(len(r.catalog)))]
+	v := r.anyVolume()
 	return r.nodes[v.Nodes[pick(r.world, slices.Collect(v.Positions(s.ID).All()))]]
 }
 
-// storm has faults of every kind overlap, often in one site. Some find their node broken already.
+// storm has faults of every kind overlap, often in one site and on the volume that it is repairing. Some find their node broken already.
 func (r *run) storm(faults int) {
 	worst, gap := pick(r.world, r.sites), r.between(time.Second/2, 4*time.Second)
 	for range faults {
@@ -214,7 +214,14 @@ func (r *run) storm(faults int) {
 		if r.chance(0.6) {
 			s = pick(r.world, r.sites)
 		}
-		if end := r.strike(pick(r.world, anyFault), pick(r.world, s.nodes)); end != nil {
+		n := pick(r.world, s.nodes)
+		if v := r.latest.volumes[s.repaired]; r.chance(0.5) {
+			n = r.nodes[v.Destined(s.ID)[pick(r.world, slices.Collect(v.Positions(s.ID).All()))]]
+			if hold := v.HoldOf(s.ID); hold != nil && len(hold.Moves) > 0 && r.chance(0.5) {
+				n = r.nodes[hold.Moves[0].To]
+			}
+		}
+		if end := r.strike(pick(r.world, anyFault), n); end != nil {
 			r.after(r.between(0, pick(r.world, []time.Duration{time.Second, deadAfter, 6 * deadAfter})), end)
 		}
 		r.pass(r.between(0, gap))
@@ -371,7 +378,7 @@ func (r *run) inOrder(s *site, victims []topology.NodeID) {
 func (r *run) badStripe() {
 	r.clients = false
 	r.calm()
-	v := r.latest.volumes[volume.ID(r.rng.IntN(len(r.catalog)))]
+	v := r.anyVolume()
 	l := r.catalog[v.ID]
 	stripe, order := pick(r.world, l.alive.minus(nil)), r.rng.Perm(len(v.Nodes))
 	var erased code.Set

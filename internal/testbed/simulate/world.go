@@ -64,13 +64,14 @@ type totals struct {
 
 type site struct {
 	*topology.Site
-	nodes  []*node
-	links  []*queue        // into this site, by sender
-	paused map[string]bool // of its gateways
-	leader *leader         // or nil
-	view   placement.View  // as its gateways last heard it
-	cut    bool
-	noisy  bool // some of its messages are lost, and some very late
+	nodes    []*node
+	links    []*queue        // into this site, by sender
+	paused   map[string]bool // of its gateways
+	leader   *leader         // or nil
+	view     placement.View  // as its gateways last heard it
+	repaired volume.ID       // the last that a batch was sent for
+	cut      bool
+	noisy    bool // some of its messages are lost, and some very late
 }
 
 // clusterMap is one revision of the map. It is never changed.
@@ -149,6 +150,10 @@ func (w *world) volumes(yield func(*volume.Volume) bool) {
 			return
 		}
 	}
+}
+
+func (w *world) anyVolume() *volume.Volume {
+	return w.latest.volumes[volume.ID(w.rng.IntN(len(w.catalog)))]
 }
 
 // commit makes the map's next revision, and sends it to every leader.

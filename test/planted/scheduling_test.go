@@ -1,0 +1,32 @@
+package planted
+
+// inSimulator is a bug in the healer's decisions, which a few hundred simulated faults must bring out.
+func inSimulator(name, file, old, new, says string) bug {
+	return bug{
+		name: name, file: "internal/" + file, old: old, new: new,
+		pkg: "internal/testbed/simulate", test: "TestTheCoreWithstandsFaults", says: says,
+	}
+}
+
+var schedulingBugs = []bug{
+	inSimulator("scheduling: the safest volume first", "healer/schedule/schedule.go",
+		"a.Margin-b.Margin, b.Missing.Len()-a.Missing.Len()", "b.Margin-a.Margin", "out of order: "),
+	inSimulator("scheduling: no wait for an absent helper", "healer/schedule/plans.go",
+		"return nil, ForHelper", `return plan, ""`, "impatience: "),
+	inSimulator("scheduling: a hung disk counts as present", "cluster/health/health.go",
+		"case o.Stalled >= AnswerLimit:", "case false:", `a hung disk is replaced.* the repair does not end`),
+	inSimulator("scheduling: each answer clears a node's absence", "cluster/health/health.go",
+		"p.absence -= forgiveness * now.Sub(p.at)", "p.absence = 0", `crashes in a loop.* the repair does not end`),
+	inSimulator("scheduling: each leader starts the clock again", "cluster/health/health.go",
+		"fault: Silent, absence: was.Absence}", "fault: Silent}", `leaders keep changing.* the repair does not end`),
+	inSimulator("scheduling: a cancelled batch counts as done", "healer/core/stop.go",
+		"j.pass.rewind(k.batch.after)", "", "nobody knows that"),
+	inSimulator("scheduling: a postponed batch counts as done", "healer/core/batch.go",
+		"case len(e.Postponed) > 0:", "case false:", "nobody knows that"),
+	inSimulator("scheduling: a job clears a mark that is newer than its listing", "healer/core/job.go",
+		"if c.unmark(j.id, m) &&", "if m.node != nil && c.unmark(j.id, c.markOf(j.id, m.node.ID)) &&", "nobody knows that"),
+	inSimulator("scheduling: no copy from a former holder", "healer/core/failures.go",
+		"p.runs = c.salvage(p);", "p.runs = nil;", `a bad stripe.* the repair does not end`),
+	inSimulator("scheduling: rebalancing without a gain", "healer/schedule/moves.go",
+		"imbalance = 0.7", "imbalance = 2", "still being sealed|the repair does not end"),
+}
