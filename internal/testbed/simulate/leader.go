@@ -175,7 +175,7 @@ func (h *leader) begin(id core.Call, limit time.Duration, late core.Event) *call
 	k := &call{h: h, id: id}
 	h.calls[id] = k
 	if late != nil {
-		h.w.after(limit, func() {
+		h.w.limit(limit, func() {
 			if h.calls[id] == k {
 				k.answer(late)
 				k.abandon()
@@ -272,7 +272,7 @@ func (h *leader) poll(ask func(answer func(func(health.Observation))), silent fu
 			w.after(w.between(w.pollEvery*3/4, w.pollEvery*5/4), again)
 		}
 	}
-	w.after(health.AnswerLimit, func() { end(silent) })
+	w.limit(health.AnswerLimit, func() { end(silent) })
 	w.send(h.site, h.site, func() {
 		ask(func(report func(health.Observation)) { w.send(h.site, h.site, func() { end(report) }) })
 	})

@@ -32,7 +32,7 @@ func (h *leader) list(k *call, q core.List) {
 			lists = nil
 		}
 	}
-	w.after(listLimit, finish)
+	w.limit(listLimit, finish)
 	for _, holder := range holders {
 		n, p := w.nodes[holder.Node], holder.Position
 		pending = pending.With(p)

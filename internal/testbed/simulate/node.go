@@ -171,7 +171,7 @@ func (n *node) erase(name volume.Slot, stripe int) {
 // state is the answer to a poll, which never waits for the disk.
 func (n *node) state(mended map[volume.ID]uint64) core.NodePolled {
 	maps.DeleteFunc(n.damage, func(v volume.ID, find uint64) bool { return mended[v] == find })
-	e := core.NodePolled{Node: n.ID, Seeks: true, Boot: n.boot, Room: n.Capacity * 98 / 100, Damage: maps.Clone(n.damage)}
+	e := core.NodePolled{Node: n.ID, Boot: n.boot, Seeks: n.w.seeks, Room: n.Capacity * 98 / 100, Damage: maps.Clone(n.damage)}
 	if e.Answered, e.Recovering = true, n.recovering; n.hung {
 		e.Stalled = n.w.now - n.hungSince
 	}

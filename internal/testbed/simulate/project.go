@@ -72,7 +72,7 @@ func Project(ctx context.Context, s Setup) (*Projection, error) {
 	if s.Volumes < 1 || len(s.Lost) == 0 {
 		return nil, errors.New("there is no data, or nothing is lost")
 	}
-	w, err := newWorld(s.Cluster, s.Volumes, s.Seed, pacing{tuning: core.Defaults(), page: protocol.ListPage})
+	w, err := newWorld(s.Cluster, s.Volumes, s.Seed, pacing{tuning: core.Defaults(), seeks: true, faultless: true, page: protocol.ListPage})
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ func tidewater(t *testing.T, profile string) *run {
 	c.Timing.DeadAfter = 5 * time.Second
 	w, err := newWorld(c, 640, 1, pacing{
 		tuning: core.Defaults(), pollEvery: time.Second, tickEvery: time.Second, tickAfter: time.Second / 4,
-		near: 200 * time.Microsecond, far: 15 * time.Millisecond, page: 4096,
+		near: 200 * time.Microsecond, far: 15 * time.Millisecond, page: 4096, seeks: true,
 	})
 	if err != nil {
 		t.Fatal(err)

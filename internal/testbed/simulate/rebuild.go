@@ -61,10 +61,22 @@ func bytesOf(stripes []stripe.Entry) (size int64) {
 
 func (b *batch) needed() bool { return !b.call.abandoned && b.worker.boot == b.boot }
 
+// plan does without the spared helpers too, if that sends no more between sites.
+func (b *batch) plan(unusable code.Set) *schedule.Plan {
+	plan := b.planner.Plan(b.wanted, unusable)
+	if plan == nil || plan.Helpers.Intersect(b.Spare).Empty() {
+		return plan
+	}
+	if other := b.planner.Plan(b.wanted, unusable.Union(b.Spare)); other != nil && other.CrossSite <= plan.CrossSite+1e-9 {
+		return other
+	}
+	return plan
+}
+
 // run waits for memory, makes what it can, and installs that.
 func (b *batch) run(reply func(bool)) {
 	n, intake := b.worker, int64(0)
-	if plan := b.planner.Plan(b.wanted, b.Unusable); plan != nil {
+	if plan := b.plan(b.Unusable); plan != nil {
 		intake = int64(plan.Intake * float64(bytesOf(b.Stripes)))
 	}
 	if b.boot = n.boot; !b.needed() {
@@ -100,7 +112,7 @@ func (b *batch) gather(groups []group, done func()) {
 		return
 	}
 	g, rest := groups[0], groups[1:]
-	plan := b.planner.Plan(b.wanted, b.Unusable.Union(g.lacks).Union(b.failed))
+	plan := b.plan(b.Unusable.Union(g.lacks).Union(b.failed))
 	patient := b.planner.Plan(b.wanted, b.Unusable.Union(g.lacks))
 	switch {
 	case !b.Urgent && patient != nil && (plan == nil || plan.CrossSite > patient.CrossSite+1e-9):
@@ -204,7 +216,7 @@ func (b *batch) fetch(plan *schedule.Plan, g group, done func(lacks []code.Set, 
 
 // limit has f run after d, or sooner once the batch is of no more use.
 func (b *batch) limit(d time.Duration, f func()) {
-	b.w.after(d, f)
+	b.w.limit(d, f)
 	b.call.onAbandon = f
 }
 

@@ -108,7 +108,7 @@ func newRun(seed uint64, log io.Writer) (*run, error) {
 	// Safety depends on no tuning, and small numbers bring out what happens at the ends of pages and batches.
 	p := pacing{
 		tuning: core.Defaults(), pollEvery: 500 * time.Millisecond, tickEvery: time.Second, tickAfter: 100 * time.Millisecond,
-		near: 200 * time.Microsecond, far: 15 * time.Millisecond, page: 4 << rng.IntN(5),
+		near: 200 * time.Microsecond, far: 15 * time.Millisecond, page: 4 << rng.IntN(5), seeks: rng.IntN(4) > 0,
 	}
 	p.tuning.BatchStripes, p.tuning.JobBatches = 2<<rng.IntN(6), 2<<rng.IntN(3)
 	w, err := newWorld(c, 8+rng.IntN(20), seed, p)

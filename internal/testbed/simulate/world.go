@@ -54,7 +54,9 @@ type pacing struct {
 	tickEvery time.Duration
 	tickAfter time.Duration // the core has turned stale
 	near, far time.Duration // for a message inside a site, and between two
-	page      int           // stripes in a listing
+	faultless bool
+	seeks     bool // the nodes say that their disks do
+	page      int  // stripes in a listing
 }
 
 type totals struct {
@@ -199,6 +201,13 @@ func pick[T any](w *world, all []T) T { return all[w.rng.IntN(len(all))] }
 func (w *world) after(d time.Duration, f func()) {
 	w.booked++
 	w.timetable.push(event{w.now + d, w.booked, f})
+}
+
+// limit is after, for a time limit. Where nothing fails those are never reached, and would be most of the timetable.
+func (w *world) limit(d time.Duration, f func()) {
+	if !w.faultless {
+		w.after(d, f)
+	}
 }
 
 // every runs f at about this interval, for as long as it says so.
