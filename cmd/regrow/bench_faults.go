@@ -15,6 +15,7 @@ import (
 type benchFaultsCmd struct {
 	Profile string        `default:"by-seed" enum:"by-seed,rs,msr,mbr,hybrid,local" help:"The code. With by-seed, any five seeds in a row cover all five."`
 	Rounds  int           `default:"4" help:"Rounds of about ten faults each."`
+	Ailing  *int          `help:"More rounds, of hung, slow and rotten disks and of faults for etcd leaders (default: a third of --rounds)." placeholder:"N"`
 	Rate    float64       `default:"100" help:"Requests a second."`
 	Rest    time.Duration `help:"Calm after each round. With 30s, the next round meets recoding." placeholder:"DURATION"`
 	Beyond  bool          `help:"Go past the tolerances, where an answer must be right or an error."`
@@ -30,8 +31,12 @@ func (*benchFaultsCmd) Help() string {
 }
 
 func (c *benchFaultsCmd) Validate() error {
-	if c.Rounds < 1 || c.Rate <= 0 {
-		return errors.New("--rounds and --rate must be above 0")
+	ailing := c.Ailing != nil && *c.Ailing > 0
+	switch {
+	case c.Rounds < 0 || c.Rounds == 0 && !ailing || c.Rate <= 0:
+		return errors.New("--rate must be above 0, and so must --rounds or --ailing")
+	case ailing && c.Beyond:
+		return errors.New("--ailing rounds stay within the tolerances; leave out --beyond")
 	}
 	return nil
 }
@@ -41,6 +46,8 @@ func (c *benchFaultsCmd) Run(ctx context.Context) (err error) {
 	o := faults.Options{
 		Seed: c.seed(), Profile: c.Profile, Rounds: c.Rounds, Rate: c.Rate, Rest: c.Rest, Beyond: c.Beyond, Dir: c.Dir,
 	}
+	o.Ailing = c.Rounds / 3
+	override(&o.Ailing, c.Ailing)
 	o.Step = func(name string) { b.begin("%s", name) }
 	if profiles := code.Profiles(); o.Profile == "by-seed" {
 		o.Profile = profiles[o.Seed%uint64(len(profiles))]

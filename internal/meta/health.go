@@ -75,13 +75,16 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 
 	endpoints := c.router.endpoints
 	g := report.Group{Name: c.router.group, External: c.external, Members: len(endpoints)}
-	led := false
+	led, term := false, uint64(0)
 	for i, state := range askAll(ctx, endpoints) {
 		if state == nil || state.IsLearner {
 			g.Down = append(g.Down, endpoints[i].name)
 			continue
 		}
 		g.MembersUp, g.Used, led = g.MembersUp+1, max(g.Used, state.DbSize), led || state.Leader != 0
+		if state.Leader != 0 && state.Leader == state.Header.GetMemberId() && state.RaftTerm >= term {
+			g.Leader, term = endpoints[i].name, state.RaftTerm
+		}
 		if quota := state.DbSizeQuota; quota > 0 && (g.Quota == 0 || quota < g.Quota) {
 			g.Quota = quota
 		}

@@ -11,6 +11,7 @@ type Group struct {
 	External  bool     `json:"external,omitempty"`
 	Members   int      `json:"members"` // of an external group, the endpoints in the cluster file
 	MembersUp int      `json:"members_up"`
+	Leader    string   `json:"leader,omitempty"`
 	Down      []string `json:"down,omitempty"`
 	Objects   int64    `json:"objects"`     // exact up to about 50,000, and then estimated from a sample
 	Used      int64    `json:"used_bytes"`  // by the largest member, since any one that is full stops the group

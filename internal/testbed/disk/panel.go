@@ -103,6 +103,12 @@ func (p *Panel) eachBad(name string, f func(offset int64, entry *atomic.Uint64))
 	}
 }
 
+// Bad gives the offsets of a file's bad sectors.
+func (p *Panel) Bad(name string) (offsets []int64) {
+	p.eachBad(name, func(offset int64, _ *atomic.Uint64) { offsets = append(offsets, offset) })
+	return offsets
+}
+
 func (p *Panel) firstBad(name string, from, to int64) (first int64, found bool) {
 	first = to
 	p.eachBad(name, func(offset int64, _ *atomic.Uint64) {

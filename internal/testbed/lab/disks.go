@@ -176,6 +176,26 @@ func (l *Lab) BadSectors(count int, index bool, random *rand.Rand, names ...stri
 	})
 }
 
+// Sector is a block of a file in a node's folder.
+type Sector struct {
+	File   string
+	Offset int64
+}
+
+// Sectors lists the bad sectors that a node's disk still has.
+func (l *Lab) Sectors(node string) (bad []Sector, err error) {
+	_, err = l.eachDisk([]string{node}, func(s *session, p Process, panel *disk.Panel) error {
+		files, err := disk.Files(s.info.medium(), p.Dir)
+		for file := range files {
+			for _, offset := range panel.Bad(file) {
+				bad = append(bad, Sector{file, offset})
+			}
+		}
+		return err
+	})
+	return bad, err
+}
+
 // Disk is the state of one node's disk, and the work that it has done since it was new.
 type Disk struct {
 	Node   string  `json:"node"`

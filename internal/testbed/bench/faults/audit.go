@@ -84,7 +84,7 @@ func (r *run) audit(ctx context.Context) error {
 	return nil
 }
 
-// findRot reads copies of the disks whose bits were flipped. The status cannot know of rot before the scrub does,
+// findRot reads copies of the disks with flipped bits or bad sectors. The status cannot know of rot before the scrub does,
 // and to read through the node would do the scrub's work for it.
 func (r *run) findRot() error {
 	for len(r.rotten) > 0 {
@@ -92,6 +92,9 @@ func (r *run) findRot() error {
 		node.Dir = r.inject.copyOf(node)
 		var found error
 		err := r.inject.keepCopies([]string{node.Name})
+		if err == nil {
+			err = r.inject.spoilCopy(node)
+		}
 		if err == nil {
 			err = r.walk(node, func(s *store.Store, slot volume.Slot, e stripe.Entry) {
 				if _, err := inspect(s, slot, e); err != nil {

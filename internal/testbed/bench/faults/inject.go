@@ -64,6 +64,12 @@ func (j *injector) do(f fault) error {
 		return done(j.lab.Slow(time.Duration(100+r.IntN(900))*time.Millisecond, f.Targets...))
 	case erase:
 		return done(j.lab.Destroy(f.Targets...))
+	case hang:
+		return done(j.lab.Hang(f.Targets...))
+	case slowDisk:
+		return done(j.lab.SlowDisk(float64(2+r.IntN(19)), f.Targets...))
+	case badSectors, badIndex:
+		return j.spoil(f, r)
 	case fill:
 		return j.setCapacity(f.Targets, fullCapacity)
 	case cutSite:
@@ -95,8 +101,10 @@ func (j *injector) undo(f fault) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	switch f.Harm {
-	case pause:
+	case pause, hang:
 		return done(j.lab.Resume(f.Targets...))
+	case slowDisk:
+		return done(j.lab.SlowDisk(0, f.Targets...))
 	case slow:
 		return done(j.lab.Slow(0, f.Targets...))
 	case fill:

@@ -43,6 +43,7 @@ const (
 type fault struct {
 	Harm      harm
 	Targets   []string
+	Leader    bool // the target is an etcd group, and stands for whichever member leads it at the time
 	At, Lasts time.Duration
 	Seed      uint64 // for the details: which bits, how slow
 }

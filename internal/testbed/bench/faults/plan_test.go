@@ -79,3 +79,31 @@ func TestPlansStayWithinTheTolerances(t *testing.T) {
 		}
 	}
 }
+
+func TestAilingRoundsStayWithinTheTolerances(t *testing.T) {
+	processes := layout()
+	for seed := range uint64(100) {
+		before := plan(seed, processes, 2, false)
+		rounds := append(before[1:], planAiling(seed, processes, before, 2)...)
+		for i, round := range rounds[1:] {
+			lost, kinds := map[string]int{}, map[harm]bool{}
+			for j, f := range slices.Concat(round.Faults, rounds[i].Faults) {
+				if j < len(round.Faults) {
+					if kinds[f.Harm] = true; f.Leader {
+						lost[f.Targets[0]]++
+					}
+				} else if f.Harm != rot && f.Harm != badSectors && f.Harm != badIndex {
+					continue
+				}
+				for _, p := range in(named(processes, f.Targets), topology.Node, "") {
+					lost[""]++
+					lost[p.Site]++
+				}
+			}
+			if lost[""] > 10 || max(lost["a"], lost["b"], lost["c"], lost["d"]) > 4 || lost["group0"] != 2 || lost["group1"] != 2 ||
+				!kinds[hang] || !kinds[slowDisk] || !kinds[badSectors] || !kinds[badIndex] {
+				t.Fatalf("seed %d, round %d loses %v: %v", seed, i, lost, round)
+			}
+		}
+	}
+}

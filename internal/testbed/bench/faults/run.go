@@ -7,7 +7,8 @@
 //
 //  1. Store some data, destroy one node, and meter its repair.
 //  2. Start the clients. In each round, apply faults that stay within the tolerances together, demand that reads and
-//     writes go on, undo the faults, and wait until the cluster has healed.
+//     writes go on, undo the faults, and wait until the cluster has healed. The last rounds are of disks that
+//     hang, slow down or have bad sectors, and of faults for etcd leaders.
 //  3. Leave two sites one node short of a stripe, and demand that every write is refused.
 //  4. Read every key with a site and two more nodes gone.
 //  5. Once the status is healthy again, look for every fragment on the disks.
@@ -20,6 +21,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +54,7 @@ type Options struct {
 	Seed    uint64
 	Profile string
 	Rounds  int
+	Ailing  int           // more rounds, of failing disks and etcd leaders; none if Beyond
 	Rate    float64       // requests a second
 	Rest    time.Duration // between healing and the next round
 	Beyond  bool
@@ -198,14 +201,20 @@ func (r *run) steps(ctx context.Context) error {
 }
 
 func (r *run) rounds(ctx context.Context) error {
-	for i, round := range plan(r.Seed, r.processes, r.Rounds, r.Beyond) {
+	rounds := plan(r.Seed, r.processes, r.Rounds, r.Beyond)
+	if !r.Beyond {
+		rounds = append(rounds, planAiling(r.Seed, r.processes, rounds, r.Ailing)...)
+	}
+	for i, round := range rounds {
 		r.step("round %d: %s, and %d more faults", i+1, round.Faults[0], len(round.Faults)-1)
+		var stuck error
 		err := r.play(ctx, round.Faults, roundLength, func() {
 			if !r.Beyond {
 				r.demandService(ctx, round)
+				stuck = r.demandRebuilding(ctx, round)
 			}
 		})
-		if err != nil {
+		if err := cmp.Or(err, stuck); err != nil {
 			return err
 		}
 		if r.Beyond && i >= r.Rounds/2 {
@@ -238,7 +247,12 @@ func (r *run) play(ctx context.Context, faults []fault, length time.Duration, pe
 		begun.Add(1)
 		g.Go(func() error {
 			pace.Sleep(ctx, f.At)
-			err := r.apply(f)
+			f, err := r.aim(ctx, f)
+			if err != nil {
+				begun.Done()
+				return err
+			}
+			err = r.apply(f)
 			if begun.Done(); f.Lasts > 0 {
 				pace.Sleep(ctx, f.Lasts)
 			} else {
@@ -260,7 +274,7 @@ func (r *run) apply(f fault) error {
 	r.history.note("fault: %s", f)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if f.Harm == rot {
+	if f.Harm == rot || f.Harm == badSectors {
 		r.rotten = append(r.rotten, in(named(r.processes, f.Targets), topology.Node, "")...)
 	}
 	r.report.Faults++
@@ -269,6 +283,9 @@ func (r *run) apply(f fault) error {
 }
 
 func (r *run) kindOf(f fault) string {
+	if f.Leader {
+		return string(f.Harm) + " etcd leader"
+	}
 	victims := named(r.processes, f.Targets)
 	switch len(victims) {
 	case 0:
