@@ -17,6 +17,7 @@ import (
 
 type benchCmd struct {
 	Heal     benchHealCmd     `cmd:"" help:"Destroy nodes of a lab under load, and measure the healing."`
+	Restart  benchRestartCmd  `cmd:"" help:"Time a restart and the return of a rack, with the true number of stripes."`
 	Catalog  benchCatalogCmd  `cmd:"" help:"Load the catalog with many keys, and compare it with an empty one."`
 	Serve    benchServeCmd    `cmd:"" help:"Send verified load to a lab or to any S3 server."`
 	Verify   benchVerifyCmd   `cmd:"" help:"Read back every write that bench serve recorded."`

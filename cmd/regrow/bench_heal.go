@@ -55,6 +55,8 @@ func (c *benchHealCmd) Validate() error {
 		return errors.New("--data, --object-size and --quiet must be above 0")
 	case c.SmallShare < 0 || c.SmallShare > 1 || c.SlowShare < 0 || c.SlowShare > 0.5:
 		return errors.New("--small-share must be from 0 to 1, and --slow-share from 0 to 0.5")
+	case c.FullSize:
+		return errors.New("a full-size lab's stripes have no bytes to heal; use `regrow bench restart` or `regrow bench project`")
 	case c.PartsShare < 0 || c.PartsShare > 1:
 		return errors.New("--parts-share must be from 0 to 1")
 	case c.HalfSpeedDisks < 0 || c.HalfSpeedDisks > 0 && c.Disk != lab.HDD:

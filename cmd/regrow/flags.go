@@ -17,6 +17,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
 	"github.com/regrow-archive/regrow/internal/testbed/link"
+	"github.com/regrow-archive/regrow/internal/testbed/phantom"
 )
 
 // clusterFlags says which cluster an operator's command is about.
@@ -58,8 +59,11 @@ func (f roleFlags) run(ctx context.Context, want topology.Role) error {
 	if c := p.Cluster(); want == topology.Gateway && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit((c.GatewayMemory + c.CacheBytes) / 10 * 9) // the runtime does not count the program itself
 	}
-	if want == topology.Node {
-		if p.FS, err = lab.Mount(p.Self, f.Dir); err != nil {
+	if board := os.Getenv(lab.BoardEnv); board != "" && want == topology.Node {
+		if p.FS, err = lab.Mount(board, p.Self, f.Dir); err != nil {
+			return err
+		}
+		if p.Inventory, err = phantom.Load(f.Dir); err != nil {
 			return err
 		}
 	}

@@ -51,7 +51,8 @@ type Config struct {
 	FS       vfs.FS // nil is the machine's own
 	Log      *slog.Logger
 
-	SetHealth func(check func() error) // optional: is told how to check that the disk works
+	SetHealth func(check func() error)  // optional: is told how to check that the disk works
+	Inventory func(Inventory) Inventory // optional: lets a full-size lab list stripes that have no bytes
 }
 
 type node struct {
@@ -228,8 +229,8 @@ func (n *node) list(ctx context.Context, q *protocol.ListRequest) (*protocol.Lis
 	if q.OnlySummary {
 		limit = 0 // which still fails while there is no index
 	}
-	entries, arrivals, err := n.store.ListArrivals(q.Slot, q.After, limit)
-	s := n.store.Slot(q.Slot)
+	entries, arrivals, err := n.inventory().ListArrivals(q.Slot, q.After, limit)
+	s := n.inventory().Slot(q.Slot)
 	summary := &protocol.Summary{Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest}
 	return &protocol.Listing{Entries: entries, Arrivals: arrivals, Summary: summary}, err
 }
@@ -250,7 +251,7 @@ func (n *node) poll(_ context.Context, q *protocol.NodePoll) (*protocol.NodeStat
 		default: // the healer will ask again
 		}
 	}
-	usage := n.store.Usage()
+	usage := n.inventory().Usage()
 	refusedAt := n.refusedAt.Load()
 	state := &protocol.NodeState{
 		Used: usage.Used, Room: usage.Room,
@@ -277,7 +278,7 @@ func (n *node) poll(_ context.Context, q *protocol.NodePoll) (*protocol.NodeStat
 }
 
 func (n *node) slots() (slots []protocol.SlotUsage) {
-	for _, s := range n.store.Slots() {
+	for _, s := range n.inventory().Slots() {
 		slots = append(slots, protocol.SlotUsage{Slot: s.Slot, Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest})
 	}
 	return slots

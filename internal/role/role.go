@@ -35,9 +35,10 @@ type Config struct {
 	Role        topology.Role
 	Dir         string
 	Listen      func(addr string) (net.Listener, error)
-	Network     topology.Network // nil is TCP
-	FS          vfs.FS           // for a node; nil is the real disk
-	Wall        clock.Wall       // nil is the machine's
+	Network     topology.Network                    // nil is TCP
+	FS          vfs.FS                              // for a node; nil is the real disk
+	Wall        clock.Wall                          // nil is the machine's
+	Inventory   func(node.Inventory) node.Inventory // for a node of a full-size lab
 	Log         *slog.Logger
 }
 
@@ -116,6 +117,7 @@ func (p *Process) node(ctx context.Context) error {
 	}
 	return node.Run(ctx, l, node.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Dir: p.Dir, FS: p.FS, Log: p.Log, SetHealth: p.Metrics.SetHealth,
+		Inventory: p.Inventory,
 	})
 }
 

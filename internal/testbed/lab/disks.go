@@ -75,12 +75,8 @@ func (info Info) medium() vfs.FS {
 	return vfs.Default
 }
 
-// Mount returns the file system that a node is to store on: the machine's own, unless a lab started this process.
-func Mount(node *topology.Process, dir string) (vfs.FS, error) {
-	board := os.Getenv(BoardEnv)
-	if board == "" {
-		return vfs.Default, nil
-	}
+// Mount returns the file system that a node is to store on, in the lab that has this board.
+func Mount(board string, node *topology.Process, dir string) (vfs.FS, error) {
 	l := &Lab{Dir: filepath.Dir(board)}
 	info, err := l.readInfo()
 	if err != nil {

@@ -34,6 +34,7 @@ type Options struct {
 	NodeRate         units.Speed `default:"0" help:"Cap on each node's disk, such as 100MB a second; 0 is none."`
 	Cache            units.Size  `default:"0" help:"Each gateway's part of its site's cache."`
 	GatewayMemory    units.Size  `default:"16GiB" help:"The most that each gateway uses beside its cache, and only under load."`
+	FullSize         bool        `help:"Give each node 15 TB and its true number of stripes, which are listed but have no bytes."`
 	Metrics          bool        `help:"Give every process a port for Prometheus, which needs no certificate."`
 
 	Link      units.Speed        `default:"1Gbit" help:"Cap on each direction between two sites; 0 is none."`

@@ -44,6 +44,9 @@ func Up(ctx context.Context, o Options) (*Lab, error) {
 	if l.Binary, err = filepath.Abs(o.Binary); err != nil {
 		return nil, err
 	}
+	if o.FullSize {
+		o = o.fullSize()
+	}
 	isNew, err := l.create(o)
 	if err != nil {
 		return nil, err
@@ -61,6 +64,12 @@ func Up(ctx context.Context, o Options) (*Lab, error) {
 	})
 	if err == nil {
 		err = l.awaitService(ctx, info, isNew, o.Progress)
+	}
+	if err == nil && isNew && o.FullSize {
+		fmt.Fprintln(o.Progress, "Adding the phantom volumes")
+		if err = l.change(func(s *session) error { return s.addPhantoms(ctx) }); err == nil {
+			_, err = Up(ctx, o)
+		}
 	}
 	if err != nil {
 		if isNew {

@@ -1,0 +1,57 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/testbed/phantom"
+)
+
+// fullSize changes what phantoms cannot bear: they are too large for a small node, cannot be rebuilt, and would all
+// be found unreferenced by the audit.
+func (o Options) fullSize() Options {
+	o.NodeCapacity, o.AuditEvery, o.DeadAfter = phantom.NodeCapacity, 365*24*time.Hour, max(o.DeadAfter, time.Hour)
+	return o
+}
+
+// addPhantoms takes the place of a healer for long enough to add the volumes. It leaves nodes and healers stopped.
+func (s *session) addPhantoms(ctx context.Context) error {
+	var stopped []*Process
+	for _, p := range s.all() {
+		if p.Role == topology.Node || p.Role == topology.Healer {
+			stopped = append(stopped, p)
+		}
+	}
+	if err := s.stop(stopped, 0); err != nil {
+		return err
+	}
+	healer, log := s.cluster.Sites[0].Healers[0], slog.New(slog.DiscardHandler)
+	identity, err := pki.Load(s.ClusterFile(), healer.Name)
+	if err != nil {
+		return err
+	}
+	etcd, err := meta.Dial(s.cluster, s.cluster.Groups[0], healer.Site, identity, log)
+	if err != nil {
+		return err
+	}
+	defer etcd.Close()
+	ctx, done := context.WithTimeout(ctx, upTimeout)
+	defer done()
+	m := clustermap.New(etcd, log)
+	go m.Follow(ctx)
+	err = errors.New("the cluster map did not take the phantom volumes in time")
+	m.Lead(ctx, healer, func(ctx context.Context, term *clustermap.Term) {
+		defer done()
+		err = phantom.Create(ctx, s.cluster, m, term, func(n *topology.Process) string {
+			return filepath.Join(s.Dir, "data", n.Name)
+		})
+	})
+	return err
+}
