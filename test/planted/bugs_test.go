@@ -46,6 +46,12 @@ var bugs = []bug{{
 	new:  "c.readInBucket(ctx, local, bucket, key, one(objectKey(bucket, key)))",
 	pkg:  "test", test: "TestPromisesHoldUnderFaults/mbr", says: "linearizable: no order explains",
 }, {
+	name: "a node that hides its hung disk",
+	file: "internal/node/disk.go",
+	old:  "= s.Stalled, ",
+	new:  "= 0, ",
+	pkg:  "test", test: "TestPromisesHoldUnderFaults/ailing", says: "heals: after 3m0s",
+}, {
 	name: "repair without the seal",
 	file: "internal/node/node.go",
 	old:  "return n.store.Seal(q.Slot.Volume, q.Epoch)",
