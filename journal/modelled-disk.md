@@ -70,7 +70,7 @@ find out how much of that is the model's dearer sync and how much the shared mac
 
 ## Full size
 
-The experiment that came first faked the whole store, and had hooks in eight packages so that phantom stripes could be rebuilt. A restart
+The experiment that came first faked the whole store, and changed nine packages of the product so that phantom stripes could be rebuilt. A restart
 and a returning rack rebuild nothing, so `testbed/phantom` fakes only what a node says that it holds, through one interface of four methods.
 
 Its first run was on a build that still compared whole lists. A lab of 64 nodes and 32 million stripes was not healthy six minutes after its
