@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,10 +15,15 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta"
-	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -39,10 +46,10 @@ func putEach(t *testing.T, c *labtest.Cluster, prefix string, n int) (objects []
 // loseRecords deletes the catalog's records of the objects with a prefix, and perhaps the references to their
 // stripes, as a bug or a slip of the hand might.
 func loseRecords(t *testing.T, c *labtest.Cluster, prefix string, references bool) {
-	operator, err := c.Sim.Admin()
+	operator, err := c.Admin()
 	c.Must(err)
 	defer operator.Close()
-	identity, err := pki.Load(c.Sim.ClusterFile(), "admin")
+	identity, err := pki.Load(filepath.Join(c.Dir, "cluster.yaml"), "admin")
 	c.Must(err)
 	etcd, err := meta.Dial(operator.Cluster(), operator.Cluster().Groups[1], 0, identity, slog.New(slog.DiscardHandler))
 	c.Must(err)
@@ -114,16 +121,9 @@ func TestAnUnusualAmountStopsTheErasing(t *testing.T) {
 			t.Fatalf("the problems are %+v", s.Problems)
 		}
 
-		operator, err := c.Sim.Admin()
-		c.Must(err)
-		defer operator.Close()
-		c.Must(operator.WithMetadata(t.Context(), func(cluster recovery.Cluster) error {
-			r, err := recovery.Restore(t.Context(), cluster, recovery.Options{Merge: []string{"catalog1"}, Progress: func(string, int, int) {}})
-			if err == nil && (r.FromFragments != 140 || r.SetAside != 10) {
-				t.Errorf("restored %+v", r)
-			}
-			return err
-		}))
+		if r := restoreMetadata(c, "--no-backup", "--group", "catalog1"); r.FromFragments != 140 || r.SetAside != 10 {
+			t.Errorf("restored %+v", r)
+		}
 		c.Await("erasing goes on by itself", everySite(func(s report.Site) bool { return !s.Unreferenced.Stopped }))
 		c.Await("nothing is held", holds(0, false))
 		c.Verify(c.Clients)
@@ -233,6 +233,41 @@ func TestASlowPutOutlastsTheRepairOfItsStripes(t *testing.T) {
 		c.Await("it is rebuilt in every site", func(s *report.Status) bool { return s.Healthy && s.Repair.RebuiltFragments == 4 })
 		time.Sleep(10 * time.Second) // for audits of a write that is older than abandon_after
 		c.Must(finish())
+		c.Verify(c.Clients)
+	})
+}
+
+func TestForgedFragmentsStopNoRestore(t *testing.T) {
+	labtest.Simulate(t, tinySites, func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = putEach(t, c, "kept/", 20)
+		operator, err := c.Admin()
+		c.Must(err)
+		defer operator.Close()
+		file := operator.Cluster()
+		identity, err := pki.Load(filepath.Join(c.Dir, "cluster.yaml"), file.Sites[0].Nodes[0].Name)
+		c.Must(err)
+		rogue := wire.NewClient(func() *topology.Cluster { return file }, 0, identity)
+		defer rogue.Close()
+		for _, n := range file.Sites[0].Nodes {
+			state, err := operator.NodeState(t.Context(), n.Name)
+			c.Must(err)
+			for _, s := range append(state.Slots, protocol.SlotUsage{Slot: volume.Slot{Volume: math.MaxUint32}}) {
+				data := make([]byte, 77)
+				m := stripe.Manifest{
+					ID: stripe.NewBlob(999, time.UnixMilli(1)).Stripe(0), PartSize: len(data), Shape: code.Shape{Profile: "forged"},
+					Digests: slices.Repeat([]stripe.Digest{stripe.DigestOf(data)}, 12),
+				}
+				q := &protocol.InstallRequest{Slot: s.Slot, Parts: 1, Manifests: [][]byte{m.Marshal()}}
+				q.Chunks = [][]byte{data}
+				_, err := protocol.Install.Call(t.Context(), rogue, wire.Bulk, n, q)
+				c.Must(err)
+			}
+		}
+		eraseMembers(c, "")
+		if r := restoreMetadata(c, "--no-backup"); r.FromFragments != len(c.Stored) || r.Malformed == 0 {
+			t.Errorf("restored %+v", r)
+		}
+		c.Healed()
 		c.Verify(c.Clients)
 	})
 }

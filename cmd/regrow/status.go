@@ -95,14 +95,14 @@ func printProblems(w io.Writer, problems []report.Problem) {
 
 func printSites(w io.Writer, sites []report.Site) {
 	fmt.Fprintln(w, "\nSites")
-	row(w, "site", "nodes", "used", "gateways", "healer", "clock", "unreferenced")
+	row(w, "site", "nodes", "used", "gateways", "healer", "clock skew", "unreferenced")
 	for _, s := range sites {
 		if !s.Reachable {
 			row(w, s.Name, "cannot be reached", "", "", "", "", "")
 			continue
 		}
 		row(w, s.Name, monitor.Census(s.States), units.Bytes(s.Used)+" of "+units.Bytes(s.Capacity), units.Count(s.Gateways), s.Healer,
-			fmt.Sprintf("%+.1f s", float64(s.ClockSkew)/1000), units.Bytes(s.Unreferenced.Bytes))
+			(time.Duration(s.ClockSkew) * time.Millisecond).Round(100*time.Millisecond).String(), units.Bytes(s.Unreferenced.Bytes))
 	}
 }
 

@@ -52,6 +52,7 @@ type commands struct {
 	Backup  names                       `cmd:""`
 	Restore struct {
 		JSON, NoBackup bool
+		Group          []string
 		File           string `arg:"" optional:""`
 	} `cmd:""`
 	Bucket struct {
@@ -83,7 +84,7 @@ func (c *Cluster) simulate(args []string) ([]byte, error) {
 		}
 		return nil, c.simulateLab(line)
 	}
-	client, err := c.admin()
+	client, err := c.Admin()
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +110,7 @@ func (c *Cluster) simulate(args []string) ([]byte, error) {
 		})
 	case "restore":
 		err = client.WithMetadata(ctx, func(cluster recovery.Cluster) (err error) {
-			result, err = recovery.Restore(ctx, cluster, recovery.Options{Backup: line.Restore.File, Progress: quiet})
+			result, err = recovery.Restore(ctx, cluster, recovery.Options{Backup: line.Restore.File, Merge: line.Restore.Group, Progress: quiet})
 			return err
 		})
 	}

@@ -12,7 +12,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
-func (c *Cluster) admin() (*admin.Client, error) {
+// Admin opens an operator's client, which the caller closes.
+func (c *Cluster) Admin() (*admin.Client, error) {
 	if c.Sim != nil {
 		return c.Sim.Admin()
 	}
@@ -20,7 +21,7 @@ func (c *Cluster) admin() (*admin.Client, error) {
 }
 
 func (c *Cluster) withMap(f func(recovery.Cluster, *clustermap.Snapshot) error) error {
-	client, err := c.admin()
+	client, err := c.Admin()
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,40 @@
+# Holding what nothing refers to
+
+**The problem.** After the catalog was put back from an old copy, the audit erased 200 acknowledged objects, and logged nothing.
+The fence now catches that cause. But a bug or a slip of the hand can lose records too, and the healer believed silence as
+readily as a record. The options below were weighed on paper; only the last of each was built.
+
+## Where to keep the hold
+
+| option | why not |
+|---|---|
+| Bury the stripe, and free it later from a second log | Repair skips buried stripes, so what is held would decay. A slow write would be refused, too. |
+| A digest for each volume of "the unreferenced set" | Small, but to check it at the end takes point reads of the whole volume, and one new leftover restarts the period for all. |
+| **Ids, in a note for each volume in the cluster map, and no tombstone** | It must be bounded: 524,288 in a site. What does not fit is not erased, so the bound errs on the safe side. |
+
+## What the period is counted in
+
+The cluster's time (see [clocks](clocks.md)) would resist one site's clock. But a cluster that is off for a week would wake up with every
+period over, and nobody would have seen the alert. So the note counts the time for which the site has had a leader, and a period ends
+only by the count that has been *saved*. A deposed leader cannot save, so it ends nothing.
+
+## What counts as unusual
+
+The hard part is that deletes must not count, and a delete soon leaves no trace: an old object's tombstone and reference are pruned within ten minutes.
+
+- A deleted object looks unreferenced until the log is followed. So a suspect is examined only once the follower has passed the moment of suspicion.
+- A node that missed a delete has the stripe alone. It is held, but only stripes on most of their nodes count.
+- The follower used to move on even if no node had heard it, as when a site starts and its healer is first. Those stripes would look whole and
+  unreferenced. Its cursor now stays behind such a page. Blocking there was rejected: one volume without its nodes would stop all deletes from freeing space.
+- A stray slot after a swap is ordinary, and a returning node has terabytes of them. We first thought of comparing its contents with the new holder's, but
+  deletes since the swap make them differ. So a volume remembers its former holders.
+
+A floor of 128 stripes keeps a killed gateway from raising the alert in a small cluster. In `regrow bench faults --seed 3 --profile mbr --rounds 2`,
+with 23 faults, one site held 4 stripes in all, and none alerted.
+
+## What the tests found
+
+We took it that a restore would bring back whatever was held. It did not: with the object's record gone and its reference still there, the restore
+took the write for deleted, and 150 held objects stayed lost. It now sets such writes aside, unless the log says that they were released.
+
+A test that deleted the references of a gateway's latest writes got the group fenced, rightly: the gateway knew that it had acknowledged them.
