@@ -26,7 +26,7 @@ The median cannot help if most sites are wrong together. For that, a gateway tha
 ## Evidence
 
 `TestOneSitesClockExpiresNothingAndStopsNobody` steps one site through +2 days, +2 days and 7 hours, +30 days, -30 days and back. With the median
-switched off it fails at the second step, with the 503 of the report.
+switched off it fails at the second step, with a 503 for a write that was "given up".
 
 That test injects only the clock that we chose to read, so it could not show a use that we had missed. So we also built the binary with a `time.Now`
 that adds an offset from the environment, and restarted one site of a lab 30 days ahead: nodes, etcd members and all. The upload survived, `status`

@@ -26,3 +26,7 @@ rubbish for a manifest. Impossible lengths were survived, and so was a wrong len
 | A manifest that does not parse | A wrong piece, so the helper is left out. |
 | A catalog record that does not parse | Its stripes count as alive, and the log, the audit and pruning step over it. |
 | In a restore | The shape that most slots give wins. Foreign stripes, and unknown volumes that only one site has, are counted and left out. |
+
+The test of the restore found one more. Two nodes with a forged slot in a volume that the map had never given out made their site object to the map's
+history. Repair waited for that history to be confirmed before it skipped any dead stripe, so it stopped in all four sites. Slots are no longer
+evidence against the map, and repair now skips torn writes without confirmation, since a sound node already shows that they were never acknowledged.

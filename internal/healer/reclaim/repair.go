@@ -16,6 +16,9 @@ import (
 //
 // A stripe that one of those lacks is of a torn write, unless it is committed, so it is buried. Any other
 // uncommitted stripe may be whole and belong to a slow write, so it is rebuilt like a live one.
+//
+// Torn writes are common, and the nodes bear the catalog out on them. So they are skipped without waiting for the
+// metadata's history to be confirmed, which one site or one group that is down could keep every repair from.
 func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listing.Stripe, sound code.Set) ([]stripe.ID, error) {
 	var doomed, others []stripe.ID
 	c := v.Code()
@@ -30,20 +33,30 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 	if err != nil {
 		return nil, err
 	}
+	settle := r.Catalog.Settle
 	for id, fate := range fates {
 		if fate != catalog.Unreferenced {
 			doomed = append(doomed, id)
 		}
+		if fate == catalog.Buried { // perhaps by a Settle that was never confirmed
+			settle = r.settle
+		}
 	}
-	return r.Settle(ctx, v.ID, doomed)
+	dead, err := settle(ctx, doomed, time.Time{})
+	r.suspectAll(v.ID, dead)
+	return dead, err
 }
 
-// Settle buries those of a volume's stripes that are not committed, so that a repair may skip them for ever.
-// It gives them in id order, and sees to their freeing.
+// Settle buries those of a volume's stripes that are not committed, so that a repair which failed to rebuild them
+// may skip them for ever. It gives them in id order, and sees to their freeing.
 func (r *Reclaimer) Settle(ctx context.Context, v volume.ID, ids []stripe.ID) ([]stripe.ID, error) {
 	dead, err := r.settle(ctx, ids, time.Time{})
-	for _, id := range dead {
+	r.suspectAll(v, dead)
+	return dead, err
+}
+
+func (r *Reclaimer) suspectAll(v volume.ID, ids []stripe.ID) {
+	for _, id := range ids {
 		r.suspect(stripe.Ref{ID: id, Volume: v})
 	}
-	return dead, err
 }
