@@ -354,6 +354,13 @@ func TestARestoreNeverWidensAccess(t *testing.T) {
 	for _, lose := range []func(){rollBack, func() { eraseMembers(c, "catalog1") }} {
 		lose()
 		awaitFence(t, c, "catalog1")
+		c.Eventually("the gateway is not healthy", func() error {
+			r, err := http.Get(c.File().Gateways[0].URL + "/healthz")
+			if err == nil && r.Body.Close() == nil && r.StatusCode == http.StatusOK {
+				err = errors.New(r.Status)
+			}
+			return err
+		})
 		if _, err := c.Try("backup", backup); err == nil {
 			t.Fatal("a good backup was replaced by one of a fenced group")
 		}

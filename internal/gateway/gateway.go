@@ -99,7 +99,7 @@ func (g *Gateway) Live() error {
 // Ready is nil while it can also write any key.
 func (g *Gateway) Ready() error {
 	_, err := g.archive.Writable()
-	return errors.Join(g.Groups.Ready(), err)
+	return errors.Join(g.Groups.Ready(), g.S3.Catalog.Ready(), err)
 }
 
 // Sent is the bytes that this gateway has sent to a site since it started.

@@ -24,8 +24,9 @@ const recheckEvery = 2 * time.Second
 
 // memory is what this process knows about a group at first hand.
 type memory struct {
-	era  atomic.Pointer[lineage.Era] // as of a moment ago; nil unless Watch runs
-	last atomic.Pointer[receipt]
+	era    atomic.Pointer[lineage.Era] // as of a moment ago; nil unless Watch runs
+	fenced atomic.Bool                 // likewise
+	last   atomic.Pointer[receipt]
 }
 
 type receipt struct {
@@ -52,12 +53,23 @@ func (c *Catalog) Watch(ctx context.Context) {
 	wg.Wait()
 }
 
+// Ready is nil unless Watch has found a group fenced.
+func (c *Catalog) Ready() error {
+	for _, g := range c.groups {
+		if g.memory.fenced.Load() {
+			return fmt.Errorf("catalog group %d is fenced; see `regrow status`", g.id)
+		}
+	}
+	return nil
+}
+
 // watch asks only this site's member while all is well. A failure is for the next call to report.
 func (g *group) watch(ctx context.Context) {
 	h, err := g.fence.State(ctx)
 	if err != nil {
 		return
 	}
+	g.memory.fenced.Store(h.Fence != "")
 	if known := g.memory.era.Load(); known == nil || *known < h.Head.Era {
 		g.memory.era.Store(&h.Head.Era)
 	}
