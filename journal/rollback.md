@@ -52,6 +52,8 @@ above could pass unnoticed. `TestACatalogGoesBackBetweenTwoTokens` stops the hea
   fragment, so one node could have made its site object. Now a node notes the highest volume that a *gateway* wrote to.
 - Tokens were first filed on the nodes by the group's number. A healer with its groups in another order would have
   fenced them all. They are filed by name.
+- A healer first looked at a group and wrote to it in one loop. On a starved machine, seals then failed for want of a confirmed
+  token. A write that took 5 s counted as a gap in the watch, and each gap asks for a new token. Now the looking goes on meanwhile.
 - In the first model, taking out `COMPARE` or `NODES_FIRST` broke nothing, because each site had one healer. With a second
   one both are needed. With three tokens it has 12 million states and no error, which is too slow for the suite, so that runs two.
 

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
@@ -30,15 +32,14 @@ type group struct {
 	id   lineage.Group
 	etcd *fence.Group
 
-	mintAt time.Time // only run uses these two
-	warnAt map[slog.Level]time.Time
-
 	mu      sync.Mutex
 	seen    *lineage.History // nil until the first look
 	seenAt  time.Time
 	since   lineage.Token // the Head when the present unbroken watch began
 	wanted  lineage.Token // someone waits for a later one
 	changed chan struct{}
+	mintAt  time.Time
+	warnAt  map[slog.Level]time.Time
 }
 
 func newGroup(a *Attester, id lineage.Group, etcd *fence.Group) *group {
@@ -52,28 +53,40 @@ func (g *group) latest() (*lineage.History, <-chan struct{}) {
 	return g.seen, g.changed
 }
 
+// run goes on looking while it waits for a write, so that a slow group or disk makes no gap in the watch.
 func (g *group) run(ctx context.Context) {
+	var acting errgroup.Group
+	acting.SetLimit(1)
+	defer acting.Wait()
+	report := func(err error) {
+		if err != nil && ctx.Err() == nil {
+			g.warn(slog.LevelWarn, "cannot check the history of an etcd group", "error", err)
+		}
+	}
 	pace.Sleep(ctx, rand.N(lookEvery))
 	pace.Every(ctx, lookEvery, func() {
-		if err := g.step(ctx); err != nil && ctx.Err() == nil {
-			g.warn(slog.LevelWarn, "cannot check the history of an etcd group", "error", err)
+		said, enough := g.nodes.testimonies() // before the group is read, or a new token would seem lost
+		h, err := g.look(ctx, said)
+		if report(err); err == nil {
+			acting.TryGo(func() error { report(g.act(ctx, h, said, enough)); return nil })
 		}
 	})
 }
 
 func (g *group) warn(level slog.Level, message string, args ...any) {
-	if time.Now().After(g.warnAt[level]) {
+	g.mu.Lock()
+	due := time.Now().After(g.warnAt[level])
+	if due {
 		g.warnAt[level] = time.Now().Add(warnEvery)
+	}
+	g.mu.Unlock()
+	if due {
 		g.Log.Log(context.Background(), level, message, append(args, "group", g.id)...)
 	}
 }
 
-func (g *group) step(ctx context.Context) error {
-	said, enough := g.nodes.testimonies() // before the group is read, or a new token would seem lost
-	h, err := g.look(ctx, said)
-	if err != nil {
-		return err
-	}
+// act makes the one write, if any, that a reading calls for. enough says that said speaks for the site.
+func (g *group) act(ctx context.Context, h *lineage.History, said testimonies, enough bool) error {
 	if h.Doubt() != "" {
 		g.warn(slog.LevelError, "an etcd group is behind: "+fence.Describe(h))
 	}
@@ -127,11 +140,11 @@ func (g *group) look(ctx context.Context, said testimonies) (h *lineage.History,
 		}
 		h.Fence = why
 	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	if old == nil || h.Head != old.Head {
 		g.mintAt = time.Now().Add(leastPause + rand.N(pauseSpread))
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	if old == nil || time.Since(g.seenAt) >= gapLimit || h.Fence != "" {
 		g.since, g.wanted = h.Head, h.Head
 	}
