@@ -128,7 +128,8 @@ func (g *group) look(ctx context.Context, said testimonies) (h *lineage.History,
 			return nil, err
 		}
 	}
-	if h == nil || h.Lacks(old.Head) || h.Doubt() == "" && said.lackedBy(g.id, h) >= lineage.Quorum {
+	undecided := h != nil && h.Fence == "" && h.Objections[g.Site] == ""
+	if h == nil || h.Lacks(old.Head) || undecided && said.lackedBy(g.id, h) >= lineage.Quorum {
 		if h, err = g.etcd.Read(ctx, old); err != nil {
 			return nil, err
 		}
