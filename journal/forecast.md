@@ -32,6 +32,24 @@ over the target of 24. But that is not what nodes do: clients go first and repai
 peak, clients use under a tenth of the disks. The model now does the same, and gives 18.4 hours. The disks' speed is still an assumption
 (200 MB/s), and for `hybrid` and `local` it is the one that sets the time.
 
+## Seeks and clients
+
+That model counted bytes alone, and so thought that clients use a tenth of the disks. Now a disk's time goes on accesses of 8 ms too.
+A read costs one for each fragment that its plan touches, and a write two for each fragment. Degraded reads are planned as well, and dwindle as the heal goes
+on. Repair has the time that is left, and pays a seek for each run, and after each slice in which a client came. A helper costs its whole
+slot, even if it sends half. All figures are modelled, for `local` and 12.8 TB on a node (`regrow plan`):
+
+| | clients' share of the disks, all well and with a rack lost | one node | a rack | a rack, no clients |
+|---|---|---|---|---|
+| bytes alone | under 10% | 30 min | 22.1 h | |
+| with seeks, and stripes of 16 MiB | 46% and 81% | 2.3 h | 5.2 days | 26.2 h |
+| with an image in one stripe | 22% and 47% | 80 min | 2.1 days | 26.2 h |
+| and slices of 4 MiB, and ten helpers for one loss | the same | 72 min | 46.6 h | 25.3 h |
+
+With no clients, and before the last row's changes, `regrow bench project --holds 12.8TB` gave 28.4 h for a rack, where this gave 26.2. For one node it
+gave 1.8 h, where this gave 55 minutes. The forecast spreads work evenly over the disks, and one node's few hundred volumes probably do not.
+It also knows one size of object, so small objects and uploads in parts are not in it.
+
 ## 87% is too kind
 
 40 of 300 nodes fit on the other 260 only below 86.7% full. Repair leaves 2% of each disk free, which makes it

@@ -126,8 +126,7 @@ func (f Facts) volume(v *volume.Volume, extents []stripe.Extent, states map[stri
 		if n := f.Cluster.Node(id); n != nil {
 			at.Rack, at.Node, at.State = n.Rack, n.Name, cmp.Or(states[n.Name], "unreachable")
 		}
-		// As in the status, a node that has not been compared with its peers does not count yet.
-		at.Missing = slices.Contains([]string{"removed", "unreachable", "recovering", "hung", "silent", "dead", "catching-up"}, at.State)
+		at.Missing = slices.Contains([]string{"removed", "unreachable", "recovering", "hung", "silent", "dead"}, at.State)
 		if !at.Missing && f.Silent[v.ID].Has(at.Position) {
 			at.State, at.Missing = "silent", true
 		}

@@ -11,7 +11,7 @@ const (
 	checksumShare    = 0.001 // of a fragment, stored as block checksums
 
 	runBytes   = 24 << 20 // that repair reads or writes in one sweep: 16 to 32 MiB
-	sliceBytes = 2 << 20  // of a run, after which clients are served
+	sliceBytes = 4 << 20  // of a run, after which clients are served
 
 	// healSlowdown is the time that a heal takes over the least that the caps allow: the median of the capped runs
 	// in docs/performance.md.

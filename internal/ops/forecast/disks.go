@@ -89,6 +89,31 @@ func (m *model) readSpans(c *code.Code, partSize int, windows []code.Window, los
 	return all, nil
 }
 
+// sweeps gives the slots that each site's disks pass over for a repair. As the healer does, it leaves a helper
+// out if that saves disk time and sends no more between sites: ten whole fragments in place of eleven halves.
+func (m *model) sweeps(c *code.Code, plan *code.Plan, lost code.Set, to int) []float64 {
+	of := func(plan *code.Plan) (bySite []float64, sum float64) {
+		bySite = make([]float64, len(m.sites))
+		for _, s := range plan.Sources {
+			for _, h := range s.Helpers {
+				slots := m.swept(c, h, m.sites[s.Site])
+				bySite[s.Site], sum = bySite[s.Site]+slots, sum+slots
+			}
+		}
+		return bySite, sum
+	}
+	bySite, sum := of(plan)
+	if plan.Cost.CrossSite == 0 {
+		without := code.Situation{Site: to, Unusable: lost.With(plan.Sources[0].Helpers[0].Position), Prices: m.prices}
+		if other, err := c.PlanRepair(lost, without); err == nil && other.Cost.CrossSite == 0 {
+			if fewer, less := of(other); less < sum {
+				return fewer
+			}
+		}
+	}
+	return bySite
+}
+
 // swept is the share of its slot that a helper's disk spends time on. It passes over a gap between the parts that are
 // wanted, within a fragment or on to the next, unless a seek is quicker.
 func (m *model) swept(c *code.Code, h *code.Helper, s site) float64 {

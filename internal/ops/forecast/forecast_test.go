@@ -110,9 +110,9 @@ func TestBillsAndTimesAgreeWithSumsDoneByHand(t *testing.T) {
 	near(t, "local's reads", local.ReadCrossSite, 0.75, 0.03)
 	// Three links share the load, and repair has half of each one's 5 GB/s.
 	about("mbr's rack", mbr.Rack.IdleHealSeconds, healSlowdown*40*mbrNodeTB*1e12*1.25/3/2.5e9)
-	// 299 disks pass over 11 whole slots and write one, and seek once in each run.
+	// 299 disks read 10 whole slots and write one, and seek once in each run.
 	streaming := runBytes / (runBytes/200e6 + 0.008)
-	about("local's node", local.Node.IdleHealSeconds, healSlowdown*localSiteTB*1e12/300*12/(299*streaming))
+	about("local's node", local.Node.IdleHealSeconds, healSlowdown*localSiteTB*1e12/300*11/(299*streaming))
 	if rs := f.Profile("rs"); rs.Rack.LimitedBy != "links" || local.Node.LimitedBy != "disks" {
 		t.Errorf("the limits are %s and %s", rs.Rack.LimitedBy, local.Node.LimitedBy)
 	}
@@ -129,7 +129,7 @@ func TestBillsAndTimesAgreeWithSumsDoneByHand(t *testing.T) {
 func TestASliceThatAClientInterruptsCostsASeek(t *testing.T) {
 	m, s := &model{access: 0.008}, site{nodes: 1, diskRate: 200e6}
 	// Clients that take four fifths of the time come in nearly every slice.
-	near(t, "bytes a second", m.repairRate(s, work{accesses: 100}), 0.2*sliceBytes/(sliceBytes/200e6+0.85*0.008), 0.5e6)
+	near(t, "bytes a second", m.repairRate(s, work{accesses: 100}), 0.2*sliceBytes/(sliceBytes/200e6+0.95*0.008), 0.5e6)
 	near(t, "beside too many clients", m.repairRate(s, work{accesses: 1000}), repairFloor*sliceBytes/(sliceBytes/200e6+0.008), 1)
 }
 

@@ -88,9 +88,9 @@ func (m *model) planRepair(c *code.Code, to, lost int) (traffic, error) {
 			if s.Site != to {
 				t.sent[s.Site] += part * float64(s.Rows())
 			}
-			for _, h := range s.Helpers {
-				t.read[s.Site] += share * m.swept(c, h, m.sites[s.Site])
-			}
+		}
+		for site, slots := range m.sweeps(c, plan, set, to) {
+			t.read[site] += share * slots
 		}
 	}
 	return t, nil
