@@ -46,6 +46,25 @@ Our first form forgot a hang as soon as the gateway answered again, and `TestAGa
 lost its calls without a word. Batches from before its return now get 30 s. Not covered: a machine that restarts between two polls, or refuses
 once and then hangs. Its calls wait for TCP to notice. Neither stop is logged.
 
+## A client should not pay that price
+
+A paused node or gateway held a 60 MB PUT for 7.7 to 8.3 s (`TestASilentDeathHoldsLargePutsForThreeSeconds`, in virtual time). The wait grew with the
+bytes at stake, so with stripes of 64 MiB it would have been about 25 s.
+
+| option | |
+|---|---|
+| A short timeout for every write | A disk that is busy with a heal would be taken for dead, and the stripe would cross the links again. |
+| Wait for the healer's word that the node is down | One judgement for all, but it takes 3 s or more to arrive. |
+| **Ask a late node a question that needs no disk** | Chosen. One that answers keeps its long wait, and one that does not within 1.5 s is given up. The healer's word counts too. |
+
+A client's write also no longer outlasts a gateway's missed probe. The same PUTs now take 2.1 to 2.3 s. Three cases are still over 3 s, each
+measured once in virtual time. A disk that hangs takes 3.7 s, since only its healer sees that. A site that is cut off takes 3.9 s, and one whose gateways are
+all paused 3.6, since volumes on three sites must first be opened. And a gateway that stalls for 2 s now costs the stripes that it was being sent.
+
+Our first form asked every late node. In a lab with all nodes slowed by 0.9 s, on a machine with a load average of 960, 24 stripes were written again where the old code
+wrote none. We did not keep the log, so some may have been for gateways' probes. But in virtual time a site whose nodes were all 2.2 s late cost 2.0 bytes on the
+links for each one written. A node is now given up only after most of its site has answered (`TestNodesThatAreAllLateCostNoBytes`).
+
 ## Wrong guesses
 
 - **We touched every new buffer.** An upload's buffer is filled by its client, so a hundred stalled uploads of 20 kB then took 1.5 GB, and the

@@ -22,3 +22,12 @@ func TestASilentDeathHoldsLargePutsForThreeSeconds(t *testing.T) {
 		})
 	}
 }
+
+func TestNodesThatAreAllLateCostNoBytes(t *testing.T) {
+	labtest.Simulate(t, "--link 0 --dead-after 10m", func(t *testing.T, c *labtest.Cluster) {
+		gauge := c.Gauge()
+		c.Lab("slow", append(c.Nodes("b"), "--by", "2200ms")...) // too late for a probe, but not for their healer
+		sent := gauge.Measure(func() { c.FillAt(c.Clients[:1], 60e6, labtest.Images) })
+		atMost(t, "cross-site bytes per byte written", sent/60e6, 1.12)
+	})
+}

@@ -105,7 +105,7 @@ func (p *Process) serve(ctx context.Context) error {
 // restrictions are what this etcd member keeps healers from.
 func (p *Process) restrictions() meta.Restrictions {
 	if slices.ContainsFunc(p.Cluster().Groups[0].Members, func(m *topology.Process) bool { return m.Name == p.Name }) {
-		return meta.Restrictions{ReadOnly: clustermap.OperatorPrefixes()}
+		return meta.Restrictions{ReadOnly: clustermap.NotHealers()}
 	}
 	return meta.Restrictions{ReadOnly: catalog.ClientPrefixes(), Secret: catalog.SecretPrefixes()}
 }

@@ -103,6 +103,7 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments 
 	extraWait, ended := usual.Limit()+q.ExtraWait+waitPerByte*time.Duration(len(fragments)), new(atomic.Int32)
 	giveUp := time.AfterFunc(extraWait+sharedStall, cancel)
 	defer giveUp.Stop()
+	mostEnded := func() bool { return 2*int(ended.Load()) >= len(q.Nodes) }
 	outcomes := make([]protocol.Outcome, len(q.Nodes))
 	var wg sync.WaitGroup
 	for i, fragment := range buffer.Rows(fragments, len(q.Nodes)) {
@@ -114,7 +115,7 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments 
 			call, abandon := context.WithCancel(limited)
 			defer abandon()
 			if q.Class == pace.Foreground {
-				defer time.AfterFunc(probeEvery, func() { r.awaitSilence(call, q.Nodes[i], q.ExtraWait); abandon() }).Stop()
+				defer time.AfterFunc(probeEvery, func() { r.awaitSilence(call, q.Nodes[i], q.ExtraWait, mostEnded); abandon() }).Stop()
 			}
 			outcome, err := protocol.Write.CallNode(call, r.Client, wire.Bulk, q.Nodes[i], write)
 			if int(ended.Add(1)) == (len(q.Nodes)+1)/2 {
@@ -138,11 +139,12 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments 
 // awaitSilence returns when a node that is late with a write turns out to be gone, or when ctx ends. A busy disk may
 // take many seconds and is worth the wait, but a node that does not answer at all is not. Its healer, who also sees
 // a disk that hangs, takes a second longer to say so.
-func (r *Relay) awaitSilence(ctx context.Context, node topology.NodeID, extraWait time.Duration) {
+func (r *Relay) awaitSilence(ctx context.Context, node topology.NodeID, extraWait time.Duration, mostEnded func() bool) {
 	for !slices.Contains(r.view().Down, node) {
+		alone := mostEnded() // or else it is the site that is slow, or this gateway
 		limited, cancel := pace.WithRunningLimit(ctx, nodeProbeLimit+extraWait)
 		_, err := protocol.ProbeNode.CallNode(limited, r.Client, wire.Control, node, new(wire.Empty))
-		silent := err != nil && limited.Err() != nil
+		silent := alone && err != nil && limited.Err() != nil
 		if cancel(); silent || pace.Sleep(ctx, probeEvery) != nil {
 			return
 		}

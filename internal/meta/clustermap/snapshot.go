@@ -37,8 +37,8 @@ func drainKey(node topology.NodeID) string  { return fmt.Sprint("m/d/", node) }
 func totalsKey(site topology.SiteID) string { return fmt.Sprint("m/t/", site) }
 func budgetKey(l Link) string               { return fmt.Sprint("m/b/", l.From, "/", l.To) }
 
-// OperatorPrefixes hold the records that only operators change.
-func OperatorPrefixes() []string { return []string{"m/d/", "m/b/"} }
+// NotHealers are the prefixes of the records that only operators and gateways change.
+func NotHealers() []string { return []string{"m/d/", "m/b/", recordPrefix} }
 
 // Link is one direction between two sites.
 type Link struct{ From, To topology.SiteID }
