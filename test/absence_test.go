@@ -44,6 +44,23 @@ func TestADiskThatHangsIsReplaced(t *testing.T) {
 	})
 }
 
+// Disks that share a controller, or a host, can stall together.
+func TestAShortStallOfEveryDiskRefusesNoWrite(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply+" --disk hdd --dead-after 1m", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(1e6, smallFiles)
+		stall := func(on bool) {
+			for _, node := range c.Nodes("") {
+				c.Sim.Disk(node).SetHung(on)
+			}
+		}
+		stall(true)
+		time.AfterFunc(8*time.Second, func() { stall(false) })
+		c.AwaitState("hung", c.Nodes("")...)
+		c.Fill(1e6, smallFiles)
+		c.Verify(c.Clients)
+	})
+}
+
 func TestANodeThatCrashesInALoopIsReplaced(t *testing.T) {
 	labtest.Simulate(t, idlesCheaply+" --dead-after 15s", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(20e6, smallFiles)

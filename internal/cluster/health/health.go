@@ -20,6 +20,9 @@ const (
 	// AnswerLimit is how long a process may take to answer a poll, and a disk to finish any call.
 	AnswerLimit = 2500 * time.Millisecond
 
+	// shortStall is longer than a drive takes to give up on a bad sector.
+	shortStall = 10 * time.Second
+
 	forgiveness = 2                // how much faster presence shrinks the account than absence grows it
 	startGrace  = 10 * time.Second // for a peer that nobody has missed before, and that may be starting too
 
@@ -93,6 +96,7 @@ type Standing struct {
 type Peer struct {
 	state   State
 	fault   Fault
+	stalled time.Duration
 	misses  int              // observations in a row that found it absent
 	took    [2]time.Duration // by the last two answers
 	absence time.Duration    // the account, as of the last observation
@@ -125,6 +129,9 @@ func (p *Peer) Observed() bool { return !p.at.IsZero() }
 // Missed says whether the peer is known to be of no use, as opposed to not observed yet.
 func (p *Peer) Missed() bool { return p.state == Dead || p.misses > 0 }
 
+// Stalling says that the peer's disk has only just hung. Clients should go round it, but wait for it rather than fail.
+func (p *Peer) Stalling() bool { return p.state == Absent && p.fault == Hung && p.stalled < shortStall }
+
 // Flapping says that the peer has died too often to be trusted with data.
 func (p *Peer) Flapping() bool { return len(p.deaths) >= flaps }
 
@@ -141,7 +148,7 @@ func (p *Peer) Absence(now time.Time) time.Duration {
 
 // Observe takes in a poll. A peer is absent or present at once, but only Judge finds it slow or dead.
 func (p *Peer) Observe(now time.Time, o Observation, deadAfter time.Duration) {
-	p.fault = o.fault()
+	p.fault, p.stalled = o.fault(), o.Stalled
 	switch {
 	case p.misses > 0 && p.fault != "":
 		p.absence += now.Sub(p.at)

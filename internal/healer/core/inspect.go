@@ -54,6 +54,8 @@ func (c *Core) Gateways() (names []string) {
 func (c *Core) View() (v placement.View) {
 	for _, n := range c.nodes {
 		switch {
+		case n.Stalling():
+			v.Slow = append(v.Slow, n.ID)
 		case n.Missed():
 			v.Down = append(v.Down, n.ID)
 		case n.full || n.broken:

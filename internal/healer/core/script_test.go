@@ -96,6 +96,8 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		each(func(n *modelNode) { n.Observation, n.boot = health.Observation{Answered: true}, n.boot+1 })
 	case "hang":
 		each(func(n *modelNode) { n.Stalled = time.Minute })
+	case "recover", "recovered":
+		each(func(n *modelNode) { n.Recovering = verb == "recover" })
 	case "erase":
 		each(func(n *modelNode) { clear(n.slots) })
 	case "lose", "rot": // NODE STRIPE, of volume 1; a node knows of rot
@@ -199,7 +201,8 @@ func (m *model) describe(command core.Command) (line string) {
 		for _, id := range slices.SortedFunc(maps.Keys(q.Standings), func(a, b topology.NodeID) int { return strings.Compare(m.name(a), m.name(b)) }) {
 			is, was := q.Standings[id], m.Standings[id]
 			add(is.Dead != was.Dead, " %s dead=%t", m.name(id), is.Dead)
-			add(is.Boot != was.Boot, " %s verified", m.name(id))
+			add(is.Boot != was.Boot && is.Boot != 0, " %s verified", m.name(id))
+			add(is.Boot != was.Boot && is.Boot == 0, " %s unverified", m.name(id))
 		}
 		if line != "" {
 			line = "record" + line
