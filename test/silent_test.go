@@ -8,6 +8,7 @@ import (
 )
 
 func TestASilentDeathHoldsLargePutsForThreeSeconds(t *testing.T) {
+	t.Parallel()
 	for what, victim := range map[string]string{"near node": "a-node001", "far node": "b-node001", "far gateway": "b-gateway1"} {
 		t.Run(what, func(t *testing.T) {
 			labtest.Simulate(t, "--link 0 --dead-after 10m", func(t *testing.T, c *labtest.Cluster) {
