@@ -114,7 +114,7 @@ func (v *Volume) SiteOf(p code.Position) topology.SiteID { return v.Sites[int(p)
 // Positions are the ones stored in a site.
 func (v *Volume) Positions(site topology.SiteID) (s code.Set) {
 	if i := v.Index(site); i >= 0 {
-		for p := i * v.Width(); p < (i+1)*v.Width(); p++ {
+		for p, end := i*v.Width(), (i+1)*v.Width(); p < end; p++ {
 			s = s.With(code.Position(p))
 		}
 	}

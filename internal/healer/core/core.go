@@ -25,6 +25,7 @@ type Core struct {
 	sites      []*health.Peer
 	unverified map[volume.ID][]mark
 	lastMark   uint64
+	sizes      map[volume.ID]size
 
 	// What it is doing.
 	jobs      map[volume.ID]*job
@@ -64,6 +65,7 @@ func New(site topology.SiteID, tuning Tuning) *Core {
 	return &Core{
 		site: site, tuning: tuning,
 		unverified: make(map[volume.ID][]mark), jobs: make(map[volume.ID]*job), calls: make(map[Call]*call),
+		sizes: make(map[volume.ID]size),
 	}
 }
 

@@ -50,6 +50,7 @@ type gateway struct {
 func (c *Core) enrol() {
 	site, old, oldGateways := c.world.Cluster.Sites[c.site], c.byID, c.gateways
 	c.nodes, c.byID, c.gateways = nil, make(map[topology.NodeID]*node, len(site.Nodes)), nil
+	clear(c.sizes)
 	for _, p := range site.Nodes {
 		n := old[p.ID]
 		if n == nil {
@@ -93,12 +94,26 @@ func (e NodePolled) applyTo(c *Core) {
 		return
 	}
 	n.room, n.full, n.broken, n.seeks = e.Room, e.Full, e.Broken, e.Seeks
-	clear(n.slots)
-	for _, s := range e.Slots {
-		n.slots[keyOf(s.Slot)] = s
-	}
+	c.noteSlots(n, e.Slots)
 	c.noteBoot(n, e.Boot)
 	c.noteDamage(n, e.Damage)
+}
+
+// noteSlots takes in what a node holds, and forgets the sizes of the volumes in which that has changed.
+func (c *Core) noteSlots(n *node, slots []Usage) {
+	for _, s := range slots {
+		if n.slots[keyOf(s.Slot)] != s {
+			n.slots[keyOf(s.Slot)] = s
+			delete(c.sizes, s.Slot.Volume)
+		}
+	}
+	if len(n.slots) > len(slots) {
+		for _, s := range n.slots {
+			delete(c.sizes, s.Slot.Volume)
+		}
+		clear(n.slots)
+		c.noteSlots(n, slots)
+	}
 }
 
 func (e GatewayPolled) applyTo(c *Core) {

@@ -24,6 +24,21 @@ func (c *Core) volumes() []*volume.Volume {
 	return all
 }
 
+// size is the bytes in a complete slot of one version of a volume. Few change between two Ticks.
+type size struct {
+	of    *volume.Volume
+	bytes int64
+}
+
+func (c *Core) sizeOf(v *volume.Volume) int64 {
+	known := c.sizes[v.ID]
+	if known.of != v {
+		known = size{v, c.Fullest(v).Bytes}
+		c.sizes[v.ID] = known
+	}
+	return known.bytes
+}
+
 // situation is the schedule's input.
 func (c *Core) situation() *schedule.Site {
 	past := &c.history
@@ -42,7 +57,7 @@ func (c *Core) situation() *schedule.Site {
 	s.Volumes = make([]schedule.Volume, len(volumes))
 	for i, v := range volumes {
 		sv := &s.Volumes[i]
-		sv.Volume, sv.Bytes = v, c.Fullest(v).Bytes
+		sv.Volume, sv.Bytes = v, c.sizeOf(v)
 		sv.DeadElsewhere, sv.AbsentElsewhere = elsewhere.of(v, c.site)
 		j := c.jobs[v.ID]
 		if j == nil || j.state != Sealing {

@@ -7,13 +7,14 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	diskqueue "github.com/regrow-archive/regrow/internal/node/queue"
 	"github.com/regrow-archive/regrow/internal/testbed/disk"
 )
 
 // How a node's queue shares its disk.
 const (
-	sliceBytes  = 2 << 20 // of a run, between which clients go first
-	leastRepair = 0.1     // of the time, however much clients ask for
+	sliceBytes  = diskqueue.SliceBytes
+	leastRepair = 0.1 // of the time, however much clients ask for
 	scrubShare  = 0.01
 )
 
