@@ -110,7 +110,6 @@ func (c *Core) sendBatch(j *job, worker *node) {
 		p.entry.Started = c.now.UnixMilli()
 	}
 	p.next, p.begun, p.sentAt, b.worker = nil, true, c.now, worker
-	b.addWork()
 	c.send(Rebuild{
 		Call: c.begin(j, &call{batch: b}), Worker: worker.ID, Volume: b.volume, Wanted: p.holders(b.wanted), Stripes: b.stripes,
 		Unusable: b.unusable, Spare: b.spared, Gateways: c.Gateways(), Margin: b.margin, Urgent: j.order.Urgent || j.postponed >= c.tuning.Postponements,

@@ -9,56 +9,31 @@ import (
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
 )
 
-// workload is the bytes that a heal asks of one disk. The heal ends when the disk with the most is done.
-type workload struct{ sent, left int64 }
-
-func (b *batch) addWork() {
-	for _, n := range b.holders {
-		n.work.sent += b.size
-	}
-	for _, read := range b.reads {
-		read.node.work.sent += b.size
-	}
-}
-
-// weighDisks works out what the queue has left for each disk, and whether the site's disks seek. One such
-// disk in a plan sets the pace for all the others, so a quarter of them is enough.
-func (c *Core) weighDisks() {
+// disksSeek says whether the site's disks do. One such disk in a plan sets the pace for all the others, so a
+// quarter of them is enough.
+func (c *Core) disksSeek() bool {
 	seeking := 0
 	for _, n := range c.nodes {
-		if n.work.left = 0; len(c.queue) == 0 {
-			n.work.sent = 0
-		}
 		if n.seeks {
 			seeking++
 		}
 	}
-	if c.seeks = 4*seeking >= len(c.nodes); !c.seeks {
-		return
-	}
-	for _, j := range c.queue {
-		v := c.world.Volumes[j.id]
-		here, destined := v.Positions(c.site), v.Destined(c.site)
-		for p := range here.All() {
-			if n := c.byID[destined[p]]; n != nil {
-				n.work.left += j.order.Bytes / int64(max(1, j.order.Unusable.Intersect(here).Len()))
-			}
-		}
-	}
+	return 4*seeking >= len(c.nodes)
 }
 
 // spare leaves one helper out of a plan, if that sweeps no more disks and sends no more between sites. With one loss
 // in a site, it turns eleven half fragments into ten whole ones. That doubles the work of the site's network, but
 // a disk that seeks passes over the other half no faster than it reads it, and so one disk is free.
 //
-// It picks a helper that is slow to answer, or else on such disks the one with the most to do.
+// It picks a helper that is slow to answer, or else on such disks the one with the longest queue. Going by what
+// a disk has to do in the whole heal would leave the busiest idle at first, and working alone at the end.
 func (c *Core) spare(b *batch, planner schedule.Planner, plan *schedule.Plan) (*schedule.Plan, code.Set) {
 	if plan == nil || len(plan.Reads) == 0 {
 		return plan, code.Set{}
 	}
 	burden := func(r schedule.Read) (state health.State, bytes int64) {
 		if n := c.byID[b.volume.Nodes[r.Position]]; n != nil {
-			return n.State(), n.work.sent + n.work.left
+			return n.State(), n.booked.disk[margins-1]
 		}
 		return health.Up, 0
 	}

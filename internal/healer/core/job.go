@@ -70,7 +70,7 @@ func (c *Core) enter(j *job, s State) {
 func (c *Core) follow(orders schedule.Orders) {
 	wasRepairing := c.repairing()
 	c.takeQueue(orders.Queue)
-	c.weighDisks()
+	c.seeks = c.disksSeek()
 	if c.repairing() {
 		c.history.troubledAt = c.now
 	} else if wasRepairing {

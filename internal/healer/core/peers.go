@@ -27,7 +27,6 @@ type node struct {
 	marks    int                  // its unverified slots
 	mended   map[volume.ID]uint64 // damage that is repaired, and that it still reports
 	booked   booking
-	work     workload
 }
 
 // slotKey is a volume.Slot as one word. A Tick looks up every slot of the site, and a map does that faster for a word.

@@ -67,7 +67,7 @@ type Tuning struct {
 func Defaults() Tuning {
 	return Tuning{
 		WorkerMemory: 256 << 20, RunBytes: 32 << 20, BatchIntake: 192 << 20, BatchOutput: 48 << 20, BatchStripes: 4096,
-		ShortIntake: 24 << 20, ShortMemory: 72 << 20, JobBatches: 8, DiskQueue: 512 << 20,
+		ShortIntake: 24 << 20, ShortMemory: 72 << 20, JobBatches: 8, DiskQueue: 256 << 20,
 
 		LinkQueue: 4 * time.Second, LinkBatches: 16, LeastRun: 64 << 10, GatewayBatches: 4, LinkStretch: 3,
 
