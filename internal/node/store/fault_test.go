@@ -112,6 +112,22 @@ func TestWritesAreRefusedBeforeTheRealDiskIsFull(t *testing.T) {
 	}
 }
 
+// A healer knows the size of fragments, and not of their records. If the store went on offering room that is enough
+// for the one and not for the other, the healer would try it for ever.
+func TestNoRoomIsOfferedWhileARefusedInstallWouldNotFit(t *testing.T) {
+	s := open(t, memDir, options(vfs.NewMem(), 1<<20))
+	held := fragment(1, 1, 1, 300_000)
+	must(t, s.Install(held))
+	tight := fragment(2, 2, 1, int(s.Usage().Room)-1)
+	wantErr(t, s.Install(tight), ErrFull)
+	if room := s.Usage().Room; room > 0 {
+		t.Errorf("%d bytes are still on offer", room)
+	}
+	must(t, s.DropSlot(held.Slot, 0))
+	eventually(t, "room is offered again", func() bool { return s.Usage().Room > 0 })
+	must(t, s.Install(tight))
+}
+
 // Any operation may fail, reads too. Nothing confirmed is lost, then or in a later power cut.
 func TestRandomErrorsLoseNothing(t *testing.T) {
 	t.Parallel()

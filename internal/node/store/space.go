@@ -34,7 +34,7 @@ const (
 type Usage struct {
 	Used, Capacity int64
 	Full           bool  // Write would be refused, perhaps because the real disk is full
-	Room           int64 // what Install could still take
+	Room           int64 // what Install could still take; nothing, while the last that it refused would not fit
 	Failed         error // why the disk cannot be written, other than for lack of room
 }
 
@@ -45,7 +45,9 @@ func (s *Store) Usage() Usage {
 	switch err := s.writable(); {
 	case err == nil:
 		u.Full = sp.room(clientLimit) <= min(roomForWrites*s.refused.Load(), usualWrite)
-		u.Room = sp.room(repairLimit)
+		if room := sp.room(repairLimit); room >= s.refusedRun.Load() {
+			u.Room = room
+		}
 	case !errors.Is(err, ErrFull):
 		u.Failed = err
 	}
@@ -80,6 +82,9 @@ func (s *Store) promise(size int64, l limit) (release func(), err error) {
 	sp := s.space()
 	if room := sp.room(l); size > room {
 		s.refused.Store(size)
+		if l == repairLimit {
+			s.refusedRun.Store(size)
+		}
 		if size > sp.free-l.margins*sp.margin {
 			s.log.rollAll() // which gives back the room that was reserved ahead
 		}
@@ -89,6 +94,9 @@ func (s *Store) promise(size int64, l limit) (release func(), err error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.promised += n
+	}
+	if l == repairLimit {
+		s.refusedRun.Store(0)
 	}
 	add(size)
 	return func() { add(-size) }, nil

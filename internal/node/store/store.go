@@ -122,6 +122,7 @@ type Store struct {
 	recovering atomic.Bool
 	serial     atomic.Uint64
 	refused    atomic.Int64 // size of the last request that did not fit
+	refusedRun atomic.Int64 // and of the last such install
 
 	mu                     sync.Mutex
 	requests               []*request // waiting for a turn; each has a blocked caller
