@@ -99,6 +99,7 @@ func TestADeadNodeIsReplacedWhileItsSitesLinkBlinks(t *testing.T) {
 
 // Promise 5, while helpers are slow, pause and restart. Each absence is shorter than dead_after.
 func TestNoByteCrossesALinkForImpatience(t *testing.T) {
+	t.Parallel()
 	for _, profile := range []string{"local", "mbr"} {
 		t.Run(profile, func(t *testing.T) {
 			flags := "--node-rate 100kB --dead-after 20s --profile " + profile
