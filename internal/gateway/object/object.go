@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -89,6 +90,7 @@ func New(c Config) *Archive {
 		smallWrites: buffer.NewBudget(m.SmallUploads), smallReads: buffer.NewBudget(m.SmallDownloads),
 		smallPeerReads: buffer.NewBudget(m.PeerSmall), largePeerReads: buffer.NewBudget(m.PeerLarge),
 		packs: make(map[stripe.Group]*pack),
+		turn:  rand.N(1 << 20), // or gateways behind one load balancer would all write to the same volume at once
 	}
 	if size := c.Cluster().CacheBytes; size > 0 && c.Class == pace.Foreground {
 		a.cache = newCache(size)
