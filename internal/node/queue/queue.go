@@ -57,6 +57,9 @@ const (
 	usualTurn   = 100 * time.Millisecond // taken for a class that has had none yet
 	longestTurn = 5 * time.Second        // that counts towards being passed over
 
+	// On a disk that seeks, upkeep leaves a shorter gap in repair alone. It would draw the arm away just before the next run.
+	repairLull = time.Second
+
 	maxCalls = 1024 // each may block a thread
 
 	// A call that ends sooner than this may have been served from memory, and says nothing of the disk.
@@ -86,7 +89,8 @@ type Queue struct {
 	lastTurn  [classes]time.Duration
 	lastSlice time.Duration
 	spent     [classes]time.Duration
-	slowReads uint16 // a bit for each of the last reads in turns
+	slowReads uint16    // a bit for each of the last reads in turns
+	repairAt  time.Time // when repair last had the turn
 	chargedAt time.Time
 	workedAt  time.Time // when a call last ended that had been to the disk
 }
@@ -161,7 +165,7 @@ func (q *Queue) State() State {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := q.charge()
-	s := State{Spent: q.spent, Seeks: bits.OnesCount16(q.slowReads) >= 8}
+	s := State{Spent: q.spent, Seeks: q.seeks()}
 	if len(q.calls) == 0 {
 		s.Idle = now.Sub(q.workedAt)
 	} else {
@@ -170,6 +174,8 @@ func (q *Queue) State() State {
 	}
 	return s
 }
+
+func (q *Queue) seeks() bool { return bits.OnesCount16(q.slowReads) >= 8 }
 
 // NoteRead tells the queue how long the read of a slice took.
 func (q *Queue) NoteRead(bytes int, took time.Duration) {
@@ -205,12 +211,18 @@ func (t *Turn) wait() error {
 	q.waiting = append(q.waiting, t)
 	q.give()
 	q.mu.Unlock()
-	select {
-	case <-t.given:
-		return nil
-	case <-t.ctx.Done():
-		t.End()
-		return t.ctx.Err()
+	for {
+		select {
+		case <-t.given:
+			return nil
+		case <-t.ctx.Done():
+			t.End()
+			return t.ctx.Err()
+		case <-time.After(repairLull):
+			q.mu.Lock()
+			q.give()
+			q.mu.Unlock()
+		}
 	}
 }
 
@@ -227,6 +239,9 @@ func (t *Turn) End() {
 func (q *Queue) release(t *Turn) {
 	if q.holder == t {
 		q.holder, q.lastTurn[t.priority.Class] = nil, time.Since(t.since)
+		if t.priority.Class == Repair {
+			q.repairAt = time.Now()
+		}
 	}
 }
 
@@ -247,6 +262,9 @@ func (q *Queue) give() {
 		}))
 	}
 	t := q.waiting[next]
+	if !owed && t.priority.Class == Upkeep && q.seeks() && now.Sub(q.repairAt) < repairLull {
+		return
+	}
 	q.holder, q.waiting, t.since, t.owed = t, slices.Delete(q.waiting, next, next+1), now, owed
 	close(t.given)
 }

@@ -103,18 +103,28 @@ func TestNobodyStarves(t *testing.T) {
 func TestTurnsGoByClassThenMarginThenArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := New(0)
+		for range 8 {
+			q.NoteRead(SliceBytes, time.Second)
+		}
 		first, _ := q.Take(t.Context(), Priority{Class: Repair})
-		var order []int
+		served := make(chan int, 6)
 		for i, p := range []Priority{{Class: Upkeep}, {Repair, 9}, {Class: Recode}, {Repair, 8}, Install, {Repair, 8}} {
 			go func() {
 				turn, _ := q.Take(t.Context(), p)
-				order = append(order, i)
+				served <- i
 				turn.End()
 			}()
 			synctest.Wait()
 		}
 		first.End()
 		synctest.Wait()
+		if len(served) != 5 {
+			t.Errorf("served %d at once, although upkeep should wait for a lull in repair", len(served))
+		}
+		var order []int
+		for range cap(served) {
+			order = append(order, <-served)
+		}
 		if want := []int{4, 3, 5, 1, 2, 0}; !slices.Equal(order, want) {
 			t.Errorf("served in the order %v, want %v", order, want)
 		}
@@ -150,6 +160,22 @@ func TestAWaitThatIsGivenUpHoldsNobodyUp(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestADiskSeeksIfMostOfItsRunsAreSlow(t *testing.T) {
+	q := New(0)
+	for i := range 32 {
+		q.NoteRead(SliceBytes, []time.Duration{time.Second, time.Millisecond, time.Millisecond}[i%3])
+	}
+	if q.State().Seeks {
+		t.Error("a fast disk on a starved machine is taken for a spinning one")
+	}
+	for range 8 {
+		q.NoteRead(SliceBytes, 20*time.Millisecond)
+	}
+	if !q.State().Seeks {
+		t.Error("a spinning disk is taken for a fast one")
+	}
 }
 
 func TestAHungDiskIsToldFromABusyOne(t *testing.T) {

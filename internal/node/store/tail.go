@@ -9,7 +9,7 @@ import (
 // Several slots grow at once, and a file system that gave each of them room as it grew would
 // interleave them. So room is reserved ahead, in steps that make the seek between two of them cheap.
 const (
-	maxReserve    = 64 << 20
+	maxReserve    = 128 << 20
 	reserveFactor = 32 // times a segment's length at most, so that a slot with little in it holds little back
 	reserveSpare  = 8  // steps that the disk must have free
 )
