@@ -3,7 +3,11 @@ package test
 import (
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -165,5 +169,35 @@ func TestOverwritesDeletesRepairAndRecodingRaiseNoAlarm(t *testing.T) {
 			}
 		}
 		c.Await("no warning left", func(s *report.Status) bool { return s.Healthy && len(s.Problems) == 0 && s.ThreeSiteBytes == 0 })
+	})
+}
+
+func TestReadingFindsRotThatTheIndexDoesNotShow(t *testing.T) {
+	labtest.Simulate(t, fewNodes+" --scrub-rate 0", func(t *testing.T, c *labtest.Cluster) {
+		operator, err := c.Sim.Admin()
+		c.Must(err)
+		defer operator.Close()
+		object := c.Fill(1e6, load.Sizes{Large: 1e6})[0]
+		c.Healed()
+		for _, node := range c.Processes("node", "a") {
+			c.Must(filepath.WalkDir(node.Dir, func(path string, _ fs.DirEntry, err error) error {
+				if err != nil || !strings.HasSuffix(path, ".seg") {
+					return err
+				}
+				file, err := os.OpenFile(path, os.O_WRONLY, 0)
+				if err != nil {
+					return err
+				}
+				_, err = file.WriteAt([]byte("rotten"), 20_000)
+				return errors.Join(err, file.Close())
+			}))
+		}
+		for depth, want := range [][]string{protocol.InIndex: nil, protocol.OnDisk: pathsOf(object)} {
+			r, err := operator.Check(t.Context(), "", "", protocol.Depth(depth), func(int64) {})
+			if c.Must(err); !slices.Equal(r.Degraded, want) {
+				t.Errorf("at depth %d: %+v", depth, r)
+			}
+		}
+		c.Await("rebuilt", func(s *report.Status) bool { return s.Repair.RebuiltFragments == 4 && s.Healthy })
 	})
 }

@@ -207,3 +207,22 @@ func TestWhatNodesReportIsEscaped(t *testing.T) {
 		t.Error("a report became markup")
 	}
 }
+
+func TestThePageShowsProblemsAndMetadataGroups(t *testing.T) {
+	sample := rackDown()
+	s := sample.Status
+	s.Metadata = []report.Group{
+		{Name: "map", Members: 5, MembersUp: 4, Down: []string{"map-3"}, Quorum: true, Used: 2e6, Quota: 8e9},
+		{Name: "catalog1", Members: 5, MembersUp: 2, Down: []string{"x", "y", "z"}},
+	}
+	s.Add(append(s.Metadata[0].Problems(), s.Metadata[1].Problems()...)...)
+	s.Add(report.Problem{Kind: report.Unreadable, Severity: report.Error, Text: "bucket/<script>"})
+	v := visit(sample)
+	v.login(access, secret)
+	page := v.get("/view").Body.String()
+	for _, want := range []string{"Metadata is out of service", "catalog1 has no quorum", "4 of 5", "map-3", "regrow meta", "bucket/&lt;script&gt;"} {
+		if !strings.Contains(page, want) {
+			t.Errorf("the page does not say %q", want)
+		}
+	}
+}
