@@ -3,6 +3,9 @@
 **Problem.** A node holds 30 million fragments in under 50 MB of memory. It must confirm nothing that a power cut could
 take back, write at the disk's own rate, give deleted space back in seconds, and survive damage to any of its files.
 
+This is the first design. [streaming.md](streaming.md) has what changed for disks that seek: a file for each slot, checksums beside
+their blocks, room reserved ahead, and an index that is rebuilt in the background.
+
 Figures are from a 32-core VM with one ext4 disk, shared with other work (load 14 to 55). Trust their ratios.
 
 ## A log, and an index that is only a cache
