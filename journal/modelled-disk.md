@@ -75,3 +75,19 @@ and a returning rack rebuild nothing, so `testbed/phantom` fakes only what a nod
 
 Its first run was on a build that still compared whole lists. A lab of 64 nodes and 32 million stripes was not healthy six minutes after its
 start, with a load of 6 or more for each core. With the slots' digests, the same lab was healthy in 3 s.
+
+`regrow bench restart --disk hdd`, in full-size mode, one run each on the shared machine:
+
+| lab | load for each core | a clean restart | a rack that returns intact |
+|---|---|---|---|
+| 64 nodes, 32 million stripes | 4 | 3.0 s, 7 CPU-seconds | 2 nodes: 2.4 s |
+| 1,200 nodes, 600 million stripes (37c1c4d) | 20 | 5.6 s, 13 CPU-seconds | 37 nodes: 86 s, 63 CPU-seconds |
+
+The targets are 5 s and a minute, so the large lab missed both. It was short of processors: site a's healers logged 218 absences, where 38 were
+caused on purpose. The CPU figures are what is left after taking off an idle rate of 9.7 cores, and are rough.
+
+## A run that did not end
+
+`--aged --load tidewater --half-speed-disks 1` was stopped by hand in its second heal. After two racks a site of 16 has just the 12 nodes that a volume
+needs, so every write and every repair touches the half-speed disk, and that disk had been busy nearly all the time. The machine's load had also passed 50
+for each core. Give `--aged` more than 16 nodes in a site before combining it with other faults.
