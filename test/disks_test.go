@@ -107,18 +107,19 @@ func TestAnOldOrEmptyDiskCatchesUpBeforeItCounts(t *testing.T) {
 }
 
 func TestTheScrubFindsRot(t *testing.T) {
-	c := labtest.Start(t, "--scrub-rate", "20MB")
-	c.Fill(200e6, labtest.Mixed)
-	site := c.Sites[1]
-	rotten := c.Processes("node", site)[:3]
-	for _, p := range rotten {
-		rot(c, p, 1)
-	}
-	// No client reads until then, so it was the scrub that found it.
-	c.Await("the rotten fragments rebuilt", func(s *report.Status) bool {
-		return s.Healthy && s.Repair.RebuiltFragments >= int64(len(rotten))
+	labtest.Both(t, "--scrub-rate 20MB", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(200e6, labtest.Mixed)
+		site := c.Sites[1]
+		rotten := c.Processes("node", site)[:3]
+		for _, p := range rotten {
+			rot(c, p, 1)
+		}
+		// No client reads until then, so it was the scrub that found it.
+		c.Await("the rotten fragments rebuilt", func(s *report.Status) bool {
+			return s.Healthy && s.Repair.RebuiltFragments >= int64(len(rotten))
+		})
+		c.VerifyAtTolerance(site)
 	})
-	c.VerifyAtTolerance(site)
 }
 
 func TestRotInAHelperIsNeverPassedOn(t *testing.T) {
