@@ -21,7 +21,7 @@ type benchProjectCmd struct {
 	Holds        units.Size  `help:"What each node holds. It is 80% full." default:"15TB"`
 	Volumes      int         `help:"The number of volumes that hold that, if they are not full, as in a lab." placeholder:"N"`
 	Link         units.Speed `help:"Each link, of which repair gets half." default:"40Gbit"`
-	Work         units.Size  `help:"If more than this is lost, all slots are shortened alike and the times scaled up. More is slower and closer." default:"4TB"`
+	Work         units.Size  `help:"If more than this is lost, all slots are shortened alike and the times scaled up. More is slower and closer." default:"2TB"`
 	Seed         uint64      `help:"For placement, and for the nodes that die." default:"1"`
 	outputFlags
 }

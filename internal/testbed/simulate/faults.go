@@ -90,8 +90,8 @@ var (
 		return func() {}
 	}}
 	drain = fault{"drain", func(w *world, n *node) func() {
-		w.commit(func(m *clusterMap) { m.draining[n.ID] = true })
-		return func() { w.commit(func(m *clusterMap) { delete(m.draining, n.ID) }) }
+		w.commit(func(m *clusterMap) { m.draining = with(m.draining, n.ID, true) })
+		return func() { w.commit(func(m *clusterMap) { m.draining = with(m.draining, n.ID, false) }) }
 	}}
 
 	// These strike the node's site.

@@ -105,12 +105,16 @@ func (h *leader) follow(m *clusterMap) {
 		return
 	}
 	h.known = m
-	c := h.w.cluster
-	e := core.MapChanged{Cluster: c, Volumes: m.volumes, Standings: m.standings, Draining: m.draining}
-	for _, from := range c.Sites {
-		e.LinkBudget += int64(c.RepairShare * float64(c.Links[from.ID][h.site.ID].Rate))
+	h.step(core.MapChanged{
+		Cluster: h.w.cluster, Volumes: m.volumes, Standings: m.standings, Draining: m.draining, LinkBudget: h.w.linkBudget(h.site),
+	})
+}
+
+func (w *world) linkBudget(to *site) (sum int64) {
+	for _, from := range w.sites {
+		sum += int64(w.cluster.RepairShare * float64(w.cluster.Links[from.ID][to.ID].Rate))
 	}
-	h.step(e)
+	return sum
 }
 
 func (h *leader) carryOut(command core.Command) {
@@ -122,7 +126,7 @@ func (h *leader) carryOut(command core.Command) {
 			w.totals.seals++
 			v := w.latest.volumes[q.Volume].Seal(h.site.ID, q.Moves)
 			w.say("%s seals volume %d at epoch %d, to move %s", h.site.Name, v.ID, v.Epoch, w.describe(v, v.HoldOf(h.site.ID).Moves))
-			w.commit(func(m *clusterMap) { m.volumes[v.ID] = v })
+			w.commit(func(m *clusterMap) { m.volumes = with(m.volumes, v.ID, v) })
 			return nil
 		})
 	case core.Swap:
@@ -132,7 +136,10 @@ func (h *leader) carryOut(command core.Command) {
 	case core.Record:
 		w.note(3, uint64(q.Call), uint64(len(q.Standings)))
 		h.update(q.Call, func() error {
-			w.commit(func(m *clusterMap) { maps.Copy(m.standings, q.Standings) })
+			w.commit(func(m *clusterMap) {
+				m.standings = maps.Clone(m.standings)
+				maps.Copy(m.standings, q.Standings)
+			})
 			return nil
 		})
 	case core.List:
@@ -239,7 +246,7 @@ func (w *world) swap(s *site, q core.Swap) error {
 	}
 	w.totals.swaps++
 	w.say("%s swaps volume %d at epoch %d, with %d stripes lost", s.Name, v.ID, v.Epoch, v.Lost())
-	w.commit(func(m *clusterMap) { m.volumes[v.ID] = v })
+	w.commit(func(m *clusterMap) { m.volumes = with(m.volumes, v.ID, v) })
 	w.checkVolume(v)
 	if w.onSwap != nil {
 		w.onSwap(s, v)

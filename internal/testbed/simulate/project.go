@@ -15,7 +15,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
-	"github.com/regrow-archive/regrow/internal/testbed/disk"
 )
 
 // Setup is a heal to project.
@@ -65,7 +64,7 @@ func FullVolumes(c *topology.Cluster, fill float64) (volumes int, slot int64, er
 }
 
 // The core looks at every volume at least about so many times during a heal. That and the polls take the time at full size.
-const ticks, ticksPerPoll = 400, 8
+const ticks, ticksPerPoll = 300, 8
 
 // Project heals the cluster once. Only the damaged site has a leader.
 func Project(ctx context.Context, s Setup) (*Projection, error) {
@@ -149,17 +148,26 @@ func Project(ctx context.Context, s Setup) (*Projection, error) {
 // shorten fills the volumes, with less than they would hold if that is too much work, and gives the factor.
 // What does not depend on a slot's length is shortened too: messages, and the healer's pauses.
 func (w *world) shorten(s Setup) (factor float64) {
-	lost := 0.0
+	site := w.nodes[s.Lost[0]].site()
+	var lost, swept, crossing float64
 	for v := range w.volumes {
-		lost += float64(s.Slot) * float64(v.Where(func(id topology.NodeID) bool { return slices.Contains(s.Lost, id) }).Len())
+		gone := v.Where(func(id topology.NodeID) bool { return w.nodes[id].Site == site.ID && slices.Contains(s.Lost, id) })
+		if plan := w.plans.For(w.cluster, site.ID, v).Plan(gone, gone); !gone.Empty() && plan != nil {
+			lost, crossing = lost+float64(s.Slot)*float64(gone.Len()), crossing+float64(s.Slot)*plan.CrossSite
+			swept += float64(s.Slot) * float64(gone.Len()+len(plan.Reads))
+		}
 	}
 	length, _ := fragmentBytes(w.latest.volumes[0].Code(), imageBytes)
 	stripes := max(1, math.Round(float64(s.Slot)/length/max(1, lost/s.MostBytes)))
 	factor = float64(s.Slot) / (stripes * length)
 	w.fill(slices.Repeat([]uint32{uint32(length)}, int(stripes)), slices.Collect(w.volumes)...)
 
-	// The least that the heal can take: writing what is lost, and reading about six times as much.
-	least := seconds(7 * lost / factor / disk.Rate / float64(len(w.nodes[s.Lost[0]].site().nodes)))
+	// The least that the heal can take, by the disks and by the links.
+	w.spread(s.Load)
+	least := site.nodes[0].clients.runTime(int64(swept/factor)/int64(len(site.nodes)), false)
+	if budget := w.linkBudget(site); budget > 0 {
+		least = max(least, seconds(crossing/factor/float64(budget)))
+	}
 	short := func(d time.Duration) time.Duration { return time.Duration(float64(d) / factor) }
 	w.near, w.far = short(200*time.Microsecond), short(15*time.Millisecond)
 	w.tickEvery = max(short(250*time.Millisecond), least/ticks)

@@ -158,9 +158,10 @@ func (w *world) anyVolume() *volume.Volume {
 	return w.latest.volumes[volume.ID(w.rng.IntN(len(w.catalog)))]
 }
 
-// commit makes the map's next revision, and sends it to every leader.
+// commit makes the map's next revision, and sends it to every leader. change must replace what it changes.
 func (w *world) commit(change func(*clusterMap)) {
-	m := &clusterMap{w.latest.revision + 1, maps.Clone(w.latest.volumes), maps.Clone(w.latest.standings), maps.Clone(w.latest.draining)}
+	m := new(*w.latest)
+	m.revision++
 	change(m)
 	w.latest = m
 	for _, s := range w.sites {
@@ -168,6 +169,12 @@ func (w *world) commit(change func(*clusterMap)) {
 			w.after(w.delay(s, w.far), func() { h.follow(m) }) // a watch loses nothing
 		}
 	}
+}
+
+func with[K comparable, V any](m map[K]V, key K, value V) map[K]V {
+	m = maps.Clone(m)
+	m[key] = value
+	return m
 }
 
 // delay draws the time that a message takes.
