@@ -1,0 +1,43 @@
+# A simulator for the healer's core
+
+**Problem.** The healer's only tests were whole clusters on the wall clock. They took 16 minutes, met a few hundred faults, and could
+not be replayed. The projection ran a copy of the healer's logic, with no batches, memory or seeks.
+
+## Choice: one model, two uses
+
+`bench simulate` and `bench project` drive the real core through one model of a cluster. A slot is a set of stripe numbers, so
+the model knows what is on every disk, and the core knows only what it is told.
+
+| option | why not (on paper) |
+|---|---|
+| The real nodes and gateways in virtual time | The tests of whole clusters do that. But the order of goroutines is the Go scheduler's, so a run does not replay, and an idle second of 64 nodes costs 0.2 CPU seconds. A second of this model, under faults, cost about 0.01 on a loaded machine. |
+| A separate model of flows for the projection | It would answer the core's batches in a second way, and the faults would not test that one. |
+| An audit that reports every missing fragment, as the real one does | It would mend whatever the core had missed. The model's audit reports only the losses that were injected as hidden. |
+
+The safety check is the property of [the model](model.md), applied to the real core: a holder that lacks an acknowledged stripe is
+known to lack it. It runs at every commit, before and after every swap, and on a random volume five times a second.
+
+## What it found
+
+RESULT
+
+- **One inversion of order.** A volume with margin 9 began 0.9 s before one with margin 8. A job held back safer ones only until
+  its first page was listed, and we took the cause to be a first page with nothing to rebuild. It now holds them back until its first batch.
+- **No violation of safety, and no repair that never ended.**
+- Twelve of the first 28 runs reported bytes sent across sites for impatience. Our check was wrong: a helper had said that it lacked the
+  stripe, which is a good reason for a dearer plan. All twelve went when the check allowed for that.
+
+## Can it fail?
+
+`go test -tags planted ./test/planted -run Caught/scheduling` plants ten bugs, and `TestTheCoreWithstandsFaults` must catch each
+with the right words. That is two seeds, one storm each. At first it caught eight.
+
+| missed | why | change |
+|---|---|---|
+| Each answer clears a node's absence | `dead_after` was 10 s, so a node that is down for 11 s in 12 died of one absence. That round proved nothing. | It is 15 s. |
+| A job clears a mark that is newer than its listing | We guessed that faults rarely hit a repair under way, and aimed half of them there. It was still missed. The node's next poll raises the mark again, so the core is wrong for only half a second. | The check also runs when the core has had the swap's answer. |
+
+## What it cannot show
+
+The nodes, the listing, the catalog and the driver are models, written from their contracts. A worker in it keeps no pieces over a change of plan, so
+the check of impatience is about the plans chosen, and not about bytes. Disks do not fill up, no volume is opened, and the cluster file never changes.
