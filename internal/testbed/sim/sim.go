@@ -33,12 +33,14 @@ import (
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
 	"github.com/regrow-archive/regrow/internal/testbed/sim/etcd"
 	"github.com/regrow-archive/regrow/internal/testbed/sim/network"
+	"github.com/regrow-archive/regrow/internal/testbed/thin"
 )
 
 // Options describes a new cluster.
 type Options struct {
 	lab.Options
 	InMemory bool       `help:"Keep the nodes' files in memory, where PowerCut can lose what was not synced."`
+	Squeeze  bool       `help:"Keep fragments on package thin, where objects that are nearly all zeros take no room."`
 	LogLevel slog.Level `default:"info" help:"The least level to log."`
 }
 
@@ -225,6 +227,9 @@ func (c *Cluster) start(p *process) error {
 
 func (c *Cluster) run(ctx context.Context, p *process, config role.Config, host *network.Host) error {
 	if p.Role == topology.Node {
+		if c.options.Squeeze {
+			config.FS = thin.New(".seg")
+		}
 		d, err := disk.Open(config.FS, disk.Options{Dir: config.Dir, Size: p.Capacity, Panel: p.panel, SkipSync: !c.options.InMemory})
 		if err != nil {
 			return err
