@@ -1,4 +1,49 @@
-# Using links and disks at once
+# What the projection showed
+
+## Keeping every disk busy
+
+**Problem.** The projection now drives the real core, batch by batch, on disks that seek. Its first answers with no clients were 2.2 hours for a node
+and 33.3 for a rack, and the targets are 1.25 and 30. For the node, the busiest disk worked all the time and the mean one 40% of it.
+
+With one loss in a site, a plan may leave one helper out, so the question is which. `DiskQueue` is how much may be asked of one disk at a time. All figures are projected,
+with seed 1 and `--work 2TB` for the rack, and 0.6 TB for the node.
+
+| the helper left out | `DiskQueue`, MiB | node, h | its busiest disk | rack, h |
+|---|---|---|---|---|
+| the most work in the whole heal | 512 | 1.45 | 69% | 32.1 |
+| | 256 | | | 30.2 |
+| the most work left | 512 | 1.13 | 100% | |
+| the longest queue now | 512 | 1.02 | 100% | |
+| | **256** | **1.18** (at 2 TB) | 99% | **29.2** |
+| | 160 | 1.19 | 100% | 29.5 |
+| | 96 | | | 33.2 |
+| the product of queue and work left | 512 | 1.02 | 100% | |
+
+The first rule evens out the totals, and still misses: no disk is busy more than 69% of the time. We read that as the hottest disks being spared at first,
+and left to work alone at the end. The longest queue needs no forecast, so we deleted that.
+
+A site has about one batch under way for each node, since one fills a worker's memory. With queues of 512 MiB, ten hot disks can hold all
+of them. At 96 MiB the disks run dry. We took 256, which costs the node ten minutes and is the only one of the two that we saw meet the rack's target.
+Giving more batches to the jobs with most left changed nothing for the node.
+
+Shortening the slots matters little: the rack took 29.1 hours with `--work 4TB`, and 29.3 with 2 TB.
+
+## Against the real roles
+
+Two of 16 nodes die. No number in the model was fitted to these.
+
+| MB/s rebuilt for each disk | real roles | projected | |
+|---|---|---|---|
+| no clients, in virtual time (`go test -tags projection ./test -run TheProjection`) | 17.4 | 19.5 | one run, with slots of 36 MB |
+| no clients, `bench heal --disk hdd --data 48GiB` | 11.9 | 21.2 | the machine's load was 13 for each core, and the disks were idle 43% of the time |
+| `--load tidewater --large-only`, the same | 4.2 | 15.7 | the load was 8 for each core; clients took 39% of the disks, and 21% in the model |
+
+Only the first row is a fair comparison. The last shows that the model may also give clients too little, and wants repeating on an idle machine.
+The model leaves out the syncs of seals and of the index.
+
+## Using links and disks at once
+
+This was the earlier projection, which modelled flows on disks with no seeks.
 
 **Problem.** `regrow bench project --scenario random --step 2m` healed 40 random nodes of 300 in 24.7 hours, and the target is
 24. We added up, step by step, what each disk and link does in that run.
@@ -32,7 +77,7 @@ We had guessed that the targets were to blame for the 80%. They were not, and th
 job: the links are done at the same hour. We first took it out again, for want of a lab that could
 show whether the real healer does as the simulation does. That caution was right.
 
-## The real healer
+### The real healer
 
 A lab of 19 small, nearly full nodes a site has enough volumes ([the command](../docs/performance.md#when-both-links-and-disks-are-capped)). Three die.
 Placement differs from run to run, so the time until no stripe lacks three is given as a multiple of what its bytes need on the links.
