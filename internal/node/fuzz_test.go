@@ -20,7 +20,7 @@ import (
 )
 
 // alone is a node that holds every fragment of a stripe, and is all of its own helpers.
-func alone(f *testing.F, v *volume.Volume) (n *node, m *stripe.Manifest, fragments [][]byte) {
+func alone(f testing.TB, v *volume.Volume) (n *node, m *stripe.Manifest, fragments [][]byte) {
 	self := &topology.Process{Name: "node", Role: topology.Node, ID: 1}
 	c := &topology.Cluster{Sites: []*topology.Site{{Nodes: []*topology.Process{self}}, {ID: 1}, {ID: 2}}}
 	for range c.Index().Sites {

@@ -71,12 +71,14 @@ func (n *node) readParts(
 	ctx context.Context, pieces *protocol.Pieces, b *protocol.Batch, h *code.Helper,
 ) (wants []store.Want, parts []byte, err error) {
 	// The turn comes before the memory, so that urgent work does not wait for the memory of work that waits for it.
+	// For the same reason it is not given up while the memory is held.
 	var turn *queue.Turn
 	if b.Class != pace.Foreground {
 		if turn, err = n.disk.Take(ctx, priority(b.Class, b.Margin)); err != nil {
 			return nil, nil, err
 		}
 		defer turn.End()
+		turn.Keep()
 	}
 	size, memory := len(h.Parts)*b.RowBytes(), h.Rows()*b.RowBytes()
 	if h.Combine != nil {

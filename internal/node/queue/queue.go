@@ -192,7 +192,7 @@ type Turn struct {
 	ctx      context.Context
 	priority Priority
 	since    time.Time // it has waited, or been held
-	owed     bool      // it was given so that its class would not starve
+	kept     bool      // it is not broken off: see Keep. So is one that was given so that its class would not starve
 	given    chan struct{}
 }
 
@@ -224,6 +224,13 @@ func (t *Turn) wait() error {
 			q.mu.Unlock()
 		}
 	}
+}
+
+// Keep stops an earlier class from breaking the turn off. It is for a holder of something that the next turn may wait for.
+func (t *Turn) Keep() {
+	t.q.mu.Lock()
+	defer t.q.mu.Unlock()
+	t.kept = true
 }
 
 // End lets the next turn begin. It may be called again.
@@ -265,7 +272,7 @@ func (q *Queue) give() {
 	if !owed && t.priority.Class == Upkeep && q.seeks() && now.Sub(q.repairAt) < repairLull {
 		return
 	}
-	q.holder, q.waiting, t.since, t.owed = t, slices.Delete(q.waiting, next, next+1), now, owed
+	q.holder, q.waiting, t.since, t.kept = t, slices.Delete(q.waiting, next, next+1), now, owed
 	close(t.given)
 }
 
@@ -302,7 +309,7 @@ func (t *Turn) Slice(bytes int, f func() error) error {
 func (t *Turn) outranked() bool {
 	t.q.mu.Lock()
 	defer t.q.mu.Unlock()
-	return !t.owed && slices.ContainsFunc(t.q.waiting, func(other *Turn) bool { return other.priority.Class < t.priority.Class })
+	return !t.kept && slices.ContainsFunc(t.q.waiting, func(other *Turn) bool { return other.priority.Class < t.priority.Class })
 }
 
 // yield waits until the disk has no call, but not for so long that clients would stop repair.
