@@ -11,6 +11,9 @@ import (
 )
 
 func (n *node) testify(ctx context.Context, q *protocol.WitnessRequest) (*protocol.Testimony, error) {
+	if n.store.Recovering() { // the slots are not all known, so seals would be left out
+		return nil, store.ErrRecovering
+	}
 	if q.New.Seq != 0 {
 		if err := n.witness.Replace(ctx, q.Group, q.Old, q.New); err != nil {
 			return nil, err
