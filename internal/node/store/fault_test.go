@@ -404,3 +404,21 @@ func copyOver(t *testing.T, to, from string) {
 		}
 	}
 }
+
+// The process does not restart, so nothing else would have the healer look at the slot.
+func TestAReopenedIndexReportsWhatItHasLost(t *testing.T) {
+	t.Parallel()
+	dir, old := t.TempDir(), t.TempDir()
+	s := open(t, dir, options(nil, 8<<20))
+	must(t, s.Write(0, fragment(1, 1, 1, 100), fragment(2, 1, 1, 100)))
+	copyOver(t, old, dir)
+	must(t, s.Write(0, fragment(2, 2, 1, 100), fragment(3, 1, 1, 100)))
+	for _, path := range files(dir) {
+		must(t, os.Remove(path))
+	}
+	copyOver(t, dir, old)
+	must(t, s.mend(s.index.Load()))
+	if damaged := s.Damaged(); !slices.Equal(damaged, []volume.ID{2, 3}) {
+		t.Errorf("damaged: %v, slots: %v", damaged, s.Slots())
+	}
+}

@@ -141,6 +141,8 @@ func (s *Store) catchUp(fresh bool) error {
 	s.serial.Store(max(s.serial.Load(), uint64(x.progress.serial)))
 	if old := s.index.Swap(x); fresh {
 		s.suspectAll(old, x)
+	} else {
+		s.suspectChanged(old, x)
 	}
 	return nil
 }
@@ -207,6 +209,15 @@ func (s *Store) unlessClosed(_ int, call func() error) error {
 		return ErrClosed
 	}
 	return call()
+}
+
+// suspectChanged reports the slots that are not as they were, since the folder may have become an old copy of itself.
+func (s *Store) suspectChanged(old, x *index) {
+	for slot, was := range old.tally.slots {
+		if x.tally.slots[slot] != was {
+			s.markDamaged(slot.Volume)
+		}
+	}
 }
 
 // suspectAll reports every volume that the store has heard of.
