@@ -56,5 +56,8 @@ that there were 1,100 nearly empty volumes and 275 slots on a node, about as man
 
 At that rate the 5,120 volumes of a full-size rack take 20 s. That is an extrapolation.
 
+On real processes with the true number of stripes in each slot, `regrow bench restart --disk hdd --nodes-per-site 32` gave 2.7 s and 7 processor-seconds for one
+node with 213 slots, and 5.7 s for a rack of 4. That was one run, with a load of 14 for each core, and the lab's lists are phantoms. It was not run with 300 nodes in a site.
+
 **What it does not cure.** A node that missed one delete while it was away has another digest, and that volume is listed to its end, by three or four
 nodes in place of 48. Digests of ranges would find the place, but the store keeps one for each slot.

@@ -62,6 +62,12 @@ restarting has a margin of exactly 2. Now restarted nodes count as present, and 
 A helper that answers polls and fails every read is never dead, and a repair cannot wait for it for ever. A limit in time would also catch helpers that are merely
 behind a long disk queue. So the limit is eight failures in a row with no absence to explain them, which is about 15 s for refusals and minutes for stalls.
 
+**What waiting broke.** `TestRepairOutlivesAnyProcess/target/killed` then failed in two runs of four, with 0.52 and 0.57 wasted where 0.5 is allowed. We suspected the batches
+that were under way at the kill, but a log of every batch showed nearly all of them finishing. Their jobs then waited for the absent helper, although they had nothing left to
+rebuild. When it died they had two losses, and made the second without the first, which lay complete on its target. Now a job with nothing left does not wait,
+and a target serves as a helper for the stripes that it has. In five runs the same test then gave −0.6 to −0.8. We take the sign to come from pieces that the gateways had
+kept, which count as planned again and cross only once.
+
 **A wrong guess.** The first version of the test used stripes four fragments wide, to be quick, and `local` sent 0.3 and 1.2 bytes for each byte rebuilt. We
 looked for a fault in the rule. But so narrow a code has a margin of 1 with three nodes absent in one site and one in another, so paying was right. With no absence
 in the second site it sent nothing. The test now uses the real width. Its disks are capped at 100 kB/s to make the heal last, and reading 30 objects at once from

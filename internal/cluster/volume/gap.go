@@ -135,7 +135,7 @@ func (v *Volume) DropsStrays(site topology.SiteID) bool {
 	return v.HoldOf(site) == nil && len(v.Gaps) == 0
 }
 
-// Through is v with a former holder back in position p, for a rebuild that copies from there. It is never stored.
+// Through is v with another node in position p, a former holder or a target, for a rebuild that reads from there. It is never stored.
 func (v *Volume) Through(p code.Position, former topology.NodeID) *Volume {
 	next := *v
 	next.Nodes = slices.Clone(v.Nodes)

@@ -15,7 +15,7 @@ type batch struct {
 	spared   code.Set
 	margin   int
 
-	helpers  code.Set // in all sites
+	helpers  code.Set // in all sites, apart from the nodes that the job is filling in
 	holders  []*node
 	reads    []diskLoad // of this site's helpers
 	worker   *node      // one of all those, once it is sent
@@ -42,8 +42,13 @@ func (c *Core) cutBatch(j *job) {
 	}
 	b := &batch{run: p.runs[0], volume: p.volume, margin: j.order.Margin}
 	lost := p.staying(b.wanted)
-	b.unusable = j.order.Unusable.Union(lost)
-	absent := j.order.Absent.Minus(lost)
+	// A node that the job is filling in serves as a helper for the stripes that it has already.
+	filled := p.duties.Minus(b.wanted).Intersect(j.order.Unusable)
+	for _, h := range p.holders(filled) {
+		b.volume = b.volume.Through(h.Position, h.Node)
+	}
+	b.unusable = j.order.Unusable.Union(lost).Minus(filled)
+	absent := j.order.Absent.Minus(lost).Minus(filled)
 	if b.former != 0 {
 		at := p.holders(b.wanted)[0].Position
 		b.volume, b.unusable, absent = p.volume.Through(at, b.former), p.volume.Everywhere().Without(at), code.Set{}
@@ -59,7 +64,7 @@ func (c *Core) cutBatch(j *job) {
 	// Without any plan the batch is sent all the same, and comes back as failures that the catalog is asked about.
 	intake, crossSite := float64(len(b.volume.Nodes)), 0.0
 	if plan != nil {
-		b.helpers, intake, crossSite = plan.Helpers, plan.Intake, plan.CrossSite
+		b.helpers, intake, crossSite = plan.Helpers.Minus(filled), plan.Intake, plan.CrossSite
 	}
 	c.limit(b, intake, crossSite)
 	b.intake, b.crossing = int64(intake*float64(b.size)), int64(crossSite*float64(b.size))

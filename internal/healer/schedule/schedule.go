@@ -269,7 +269,7 @@ func (d *decision) obstacle(job *Job) string {
 		return v.Trouble
 	}
 	wanted := job.wanted.Intersect(job.Unusable)
-	if wanted.Empty() || v.Bytes == 0 || job.Absent.Empty() && v.DeadElsewhere.Empty() {
+	if wanted.Empty() || job.Bytes == 0 || job.Absent.Empty() && v.DeadElsewhere.Empty() {
 		return ""
 	}
 	planner := d.Plans.For(d.Cluster, d.ID, v.Volume)
