@@ -113,7 +113,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	server := wire.NewServer(c.Cluster, c.Self.Site)
 	protocol.Write.Handle(server, n.write)
 	protocol.ProbeNode.Handle(server, func(_ context.Context, q *wire.Empty) (*wire.Empty, error) { return q, nil })
-	protocol.Install.Handle(server, n.install)
+	protocol.Install.HandleApart(server, n.install)
 	protocol.Help.Handle(server, n.help)
 	protocol.List.Handle(server, n.list)
 	protocol.Have.Handle(server, n.have)

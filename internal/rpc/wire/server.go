@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -36,6 +37,7 @@ type Server struct {
 
 type handler struct {
 	callers []topology.Role
+	inbound *buffer.Budget // if it does not share the server's
 	run     func(ctx context.Context, size int64, c exchange) (refusal, err error)
 }
 
@@ -56,7 +58,7 @@ func (s *Server) LimitQuestions(bytes int) { s.inbound = buffer.NewBudget(bytes)
 
 // Handle has s answer the endpoint with f. It must come before Serve.
 func (e Endpoint[Q, A]) Handle(s *Server, f func(context.Context, *Q) (*A, error)) {
-	s.endpoints[e.Name] = handler{e.Callers, func(ctx context.Context, size int64, c exchange) (refusal, err error) {
+	s.endpoints[e.Name] = handler{callers: e.Callers, run: func(ctx context.Context, size int64, c exchange) (refusal, err error) {
 		question := new(Q)
 		if err := Decode(c, size, question); err != nil {
 			return err, nil
@@ -73,6 +75,14 @@ func (e Endpoint[Q, A]) Handle(s *Server, f func(context.Context, *Q) (*A, error
 		}
 		return nil, c.reply(m)
 	}}
+}
+
+// HandleApart is Handle for large questions that wait long. They get memory of their own, so that no others queue behind them.
+func (e Endpoint[Q, A]) HandleApart(s *Server, f func(context.Context, *Q) (*A, error)) {
+	e.Handle(s, f)
+	h := s.endpoints[e.Name]
+	h.inbound = buffer.NewBudget(inboundMemory)
+	s.endpoints[e.Name] = h
 }
 
 type callerKey struct{}
@@ -92,7 +102,7 @@ func (s *Server) answer(ctx context.Context, name string, peer *tls.ConnectionSt
 	}
 	ctx = context.WithValue(ctx, callerKey{}, caller)
 	if size > smallQuestion {
-		done, err := s.inbound.Take(ctx, int(size))
+		done, err := cmp.Or(h.inbound, s.inbound).Take(ctx, int(size))
 		if err != nil {
 			return err, nil
 		}

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+	"github.com/regrow-archive/regrow/internal/testbed/sim/network"
+)
+
+// The installs take 14 seconds each, and together more memory than a server has for questions.
+func TestAWriteDoesNotQueueBehindInstalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		must := func(err error) {
+			if t.Helper(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		self := &topology.Process{Name: "node", Role: topology.Node, ID: 1, Addr: "node:1", Capacity: 1 << 30, DiskRate: 1 << 20}
+		site := &topology.Site{Nodes: []*topology.Process{self}, Gateways: []*topology.Process{{Name: "gateway", Role: topology.Gateway}}}
+		c := (&topology.Cluster{Name: "test", Sites: []*topology.Site{site}, Links: [][]topology.Link{{{}}}}).Index()
+		host, cluster, file := network.New(c.Links, 0).Host(0), func() *topology.Cluster { return c }, filepath.Join(t.TempDir(), "cluster.yaml")
+		c.Network = host
+		_, err := pki.Init(file, c, false)
+		must(err)
+		asNode, err := pki.Load(file, "node")
+		must(err)
+		asGateway, err := pki.Load(file, "gateway")
+		must(err)
+		l, err := host.Listen(self.Addr)
+		must(err)
+
+		var running sync.WaitGroup
+		ctx, cancel := context.WithCancel(t.Context())
+		defer func() { cancel(); host.Kill(); running.Wait(); time.Sleep(time.Hour) }()
+		running.Go(func() {
+			_ = Run(ctx, l, Config{Cluster: cluster, Self: self, Identity: asNode, Dir: "/disk", FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler)})
+		})
+		fragment := func(size int) ([]byte, wire.Payload) {
+			data := make([]byte, size)
+			m := stripe.Manifest{ID: stripe.ID{1}, PartSize: size, Digests: []stripe.Digest{stripe.DigestOf(data)}}
+			return m.Marshal(), wire.Payload{Chunks: [][]byte{data}}
+		}
+		manifest, run := fragment(14 << 20)
+		for v := range volume.ID(5) {
+			running.Go(func() {
+				q := &protocol.InstallRequest{Payload: run, Slot: volume.Slot{Volume: 2 + v}, Parts: 1, Manifests: [][]byte{manifest}}
+				if _, err := protocol.Install.Call(ctx, wire.NewClient(cluster, 0, asNode), wire.Bulk, self, q); err != nil && ctx.Err() == nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+
+		q, start := &protocol.WriteRequest{Slot: volume.Slot{Volume: 1}, Epoch: 1}, time.Now()
+		q.Manifest, q.Payload = fragment(64 << 10)
+		outcome, err := protocol.Write.Call(ctx, wire.NewClient(cluster, 0, asGateway), wire.Bulk, self, q)
+		must(err)
+		if took := time.Since(start); *outcome != protocol.Durable || took > time.Second {
+			t.Errorf("the outcome is %v after %v", *outcome, took)
+		}
+	})
+}
