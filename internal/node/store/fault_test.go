@@ -422,3 +422,25 @@ func TestAReopenedIndexReportsWhatItHasLost(t *testing.T) {
 		t.Errorf("damaged: %v, slots: %v", damaged, s.Slots())
 	}
 }
+
+// To zero part of a page, a file system has to read it. So a bad sector may fail an erasure for ever.
+func TestABadSectorDoesNotStopSpaceFromComingBack(t *testing.T) {
+	t.Parallel()
+	disk := newFaultyDisk()
+	s := open(t, memDir, options(disk, 8<<20))
+	bad, kept, dead := fragment(1, 1, 1, 100), fragment(1, 2, 1, 2*minWaste), fragment(1, 3, 1, 2*minWaste)
+	must(t, s.Write(0, bad, kept, dead))
+	_, path := whereIs(t, s, bad)
+	disk.set(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && op.Offset == 0 && op.Path == path {
+			return syscall.EIO
+		}
+		return nil
+	})
+	must(t, s.Delete(bad.Slot, bad.Stripe, dead.Stripe))
+	must(t, settle(s))
+	wantStored(t, s, kept)
+	if used := s.log.allocated(); used > int64(kept.size()) {
+		t.Errorf("the log still takes %d bytes", used)
+	}
+}

@@ -243,6 +243,9 @@ func (l *log) erase(slot volume.Slot, e extent, settled int64) error {
 		to = roundUp(to)
 	}
 	punched, err := zero(file, from, to-from)
+	if unreadable(err) && l.folder.probe() == nil {
+		return nil // a bad sector must not hold up all other garbage; compaction frees the space
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if t := l.tailOf(e.segment); t != nil && punched {
