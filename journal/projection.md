@@ -34,12 +34,17 @@ Two of 16 nodes die. No number in the model was fitted to these.
 
 | MB/s rebuilt for each disk | real roles | projected | |
 |---|---|---|---|
-| no clients, in virtual time (`go test -tags projection ./test -run TheProjection`) | 17.4 | 19.5 | one run, with slots of 36 MB |
-| no clients, `bench heal --disk hdd --data 48GiB` | 11.9 | 21.2 | the machine's load was 13 for each core, and the disks were idle 43% of the time |
+| no clients, in virtual time | 17.4 | 19.5 | within 15%; one run, with slots of 36 MB |
+| ranges and single PUTs, in virtual time | 11.1 | 14.8 | **not within 15%**; one run |
+| no clients, `bench heal --disk hdd --data 48GiB` | 11.9, 13.2 | 21.2 | the machine's load was 11 to 13 for each core, and the disks were idle 43% of the time |
 | `--load tidewater --large-only`, the same | 4.2 | 15.7 | the load was 8 for each core; clients took 39% of the disks, and 21% in the model |
 
-Only the first row is a fair comparison. The last shows that the model may also give clients too little, and wants repeating on an idle machine.
-The model leaves out the syncs of seals and of the index.
+The first two rows are `go test -tags projection ./test -run TheProjection`, whose loaded case therefore fails. The last two say more about the
+machine than about the model, and want repeating on an idle one.
+
+We guessed that degraded reads cost more than the model gave them, since Clay needs parts from all over each helper's fragment. Taking their spans
+from the real read plans raised the clients' share from 21% to 23%, and the heal's time hardly at all, so we took that out again. Still untested:
+the model has clients as an even flow, where an image's PUT stops twelve disks at once, and it leaves out the syncs of seals and of the index.
 
 ## Using links and disks at once
 

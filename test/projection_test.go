@@ -12,7 +12,8 @@ import (
 )
 
 // The real roles heal on the reference disk in virtual time, so the machine's load does not matter. It takes some
-// minutes of a core to write the data, so it runs only with -tags projection.
+// minutes of a core to write the data, so it runs only with -tags projection. The loaded case fails today:
+// see journal/projection.md.
 func TestTheProjectionAgreesWithTheRealRoles(t *testing.T) {
 	t.Parallel()
 	for name, clients := range map[string]simulate.Load{"quiet": {}, "loaded": simulate.LargeOnly} {
