@@ -197,6 +197,9 @@ func TestRestoreWithNoBackup(t *testing.T) {
 	c := startEagerLab(t)
 	c.Fill(40e6, labtest.Mixed)
 	writeOddObjects(t, c, "only")
+	long := load.Object{Key: "odd/many-stripes", Seed: 1, Size: 135e6} // so that some are neither first nor last
+	c.Must(c.Clients[0].Put(t.Context(), long))
+	c.Stored = append(c.Stored, long)
 	described := describeObjects(t, c)
 	c.Lab("kill", gatewaysAndHealers(c)...)
 	eraseMembers(c, "")

@@ -86,17 +86,22 @@ func TestANewFailureGoesAheadOfRunningWork(t *testing.T) {
 	second := r.killAtRandom(0, 20, 2)
 	var log strings.Builder
 	before, after := math.MaxInt, math.MaxInt
+	failed, waited := r.now, time.Duration(0)
 	r.log, r.onRebuild = &log, func(_ *site, q core.Rebuild) {
 		switch {
 		case after < math.MaxInt:
 		case slices.ContainsFunc(q.Wanted, func(h core.Holder) bool { return slices.Contains(second, q.Volume.Nodes[h.Position]) }):
-			after = q.Margin
+			after, waited = q.Margin, r.now-failed
 		default:
 			before = q.Margin
 		}
 	}
 	if r.demand(r.unhealed); after >= before || before == math.MaxInt {
 		t.Errorf("after the second failure, margin %d followed %d", after, before)
+	}
+	// One poll finds them absent, and one tick dead.
+	if waited > r.cluster.Timing.DeadAfter+2*time.Second {
+		t.Errorf("their first batch went %v after the second failure", waited)
 	}
 	if !strings.Contains(log.String(), "a repair stops") {
 		t.Error("no running job gave way")
