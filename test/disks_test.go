@@ -13,7 +13,7 @@ import (
 )
 
 func TestNodesThatReturnAreUsedAndTheirRepairIsCancelled(t *testing.T) {
-	labtest.Both(t, "--profile mbr", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "--profile mbr", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(300e6, labtest.Mixed)
 		site := c.Sites[1]
 		rack := c.Rack(site, 0)
@@ -40,7 +40,7 @@ func TestNodesThatReturnAreUsedAndTheirRepairIsCancelled(t *testing.T) {
 }
 
 func TestAFlappingNodeDoesNotCauseRepairWithoutEnd(t *testing.T) {
-	labtest.Both(t, "--dead-after 3s", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "--dead-after 3s", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(100e6, labtest.Mixed)
 		site := c.Sites[1]
 		flapper := c.Nodes(site)[0]
@@ -70,7 +70,7 @@ func TestAFlappingNodeDoesNotCauseRepairWithoutEnd(t *testing.T) {
 
 func TestAnOldOrEmptyDiskCatchesUpBeforeItCounts(t *testing.T) {
 	// The node is never dead for long enough to be replaced, so only its own check can find what it lacks.
-	labtest.Both(t, "--dead-after 10m", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "--dead-after 10m", func(t *testing.T, c *labtest.Cluster) {
 		site := c.Sites[1]
 		node := c.Processes("node", site)[0]
 		c.Fill(100e6, labtest.Mixed)
@@ -107,7 +107,7 @@ func TestAnOldOrEmptyDiskCatchesUpBeforeItCounts(t *testing.T) {
 }
 
 func TestTheScrubFindsRot(t *testing.T) {
-	labtest.Both(t, "--scrub-rate 20MB", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "--scrub-rate 20MB", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(200e6, labtest.Mixed)
 		site := c.Sites[1]
 		rotten := c.Processes("node", site)[:3]

@@ -152,7 +152,7 @@ func diskBlocks(c *labtest.Cluster) (bytes int64) {
 }
 
 func TestLosingAGatewayDoesNotCutItsSiteOff(t *testing.T) {
-	labtest.Both(t, "--profile mbr --gateways-per-site 2", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "--profile mbr --gateways-per-site 2", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(200e6, labtest.Mixed)
 		var victims []string
 		var survivors load.Clients

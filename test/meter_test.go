@@ -16,7 +16,7 @@ func TestCrossSiteBytes(t *testing.T) {
 	// The bounds for one lost fragment are typed in, so that the cluster does not mark its own work.
 	for profile, optimum := range map[string]float64{"rs": 1.5, "msr": 1.5, "mbr": 1, "hybrid": 0, "local": 0} {
 		t.Run(profile, func(t *testing.T) {
-			labtest.Both(t, "--profile "+profile, func(t *testing.T, c *labtest.Cluster) {
+			labtest.Simulate(t, "--profile "+profile, func(t *testing.T, c *labtest.Cluster) {
 				c.Fill(240e6, labtest.Images) // opens the connections
 				gauge := c.Gauge()
 

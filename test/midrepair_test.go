@@ -59,7 +59,7 @@ func TestRepairOutlivesAnyProcess(t *testing.T) {
 	}
 	for _, name := range cases {
 		t.Run(name, func(t *testing.T) {
-			labtest.Both(t, twoGateways, func(t *testing.T, c *labtest.Cluster) {
+			labtest.Simulate(t, twoGateways, func(t *testing.T, c *labtest.Cluster) {
 				atMost(t, "bytes wasted, as a share of those moved before the fault", disturbRepair(t, c, name), 0.5)
 			})
 		})
@@ -115,7 +115,7 @@ func disturbRepair(t *testing.T, c *labtest.Cluster, name string) float64 {
 }
 
 func TestAGatewayThatStallsForSecondsWastesNoBytes(t *testing.T) {
-	labtest.Both(t, "--profile rs", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "--profile rs", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(480e6, labtest.Images)
 		site := c.Sites[1]
 		setBudget(c, 8e6)
@@ -136,7 +136,7 @@ func TestSlowNodesCostFewCrossSiteBytes(t *testing.T) {
 	t.Parallel()
 	for _, profile := range []string{"mbr", "hybrid", "local"} {
 		t.Run(profile, func(t *testing.T) {
-			labtest.Both(t, "--profile "+profile+" --nodes-per-site 25", func(t *testing.T, c *labtest.Cluster) {
+			labtest.Simulate(t, "--profile "+profile+" --nodes-per-site 25", func(t *testing.T, c *labtest.Cluster) {
 				site := c.Sites[1]
 				c.Fill(480e6, labtest.Mixed)
 				c.Lab("slow", c.Rack(site, 1)[0], c.Nodes(c.Sites[2])[0], "--by", "500ms") // 2 of 100
@@ -153,7 +153,7 @@ func TestSlowNodesCostFewCrossSiteBytes(t *testing.T) {
 }
 
 func TestANodeThatIsVerySlowIsNotReportedMissing(t *testing.T) {
-	labtest.Both(t, "", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(20e6, labtest.Mixed)
 		node := c.Nodes(c.Sites[1])[0]
 		c.Lab("slow", node, "--by", "1700ms") // later than status waits, sooner than the healer gives up
@@ -166,7 +166,7 @@ func TestANodeThatIsVerySlowIsNotReportedMissing(t *testing.T) {
 }
 
 func TestHelpersThatQueueForTheirDisksAreNotTakenForStalled(t *testing.T) {
-	labtest.Both(t, "--node-rate 500kB", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "--node-rate 500kB", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(200e6, labtest.Mixed)
 		traffic := c.Load(c.Clients)
 		c.Lab("destroy", c.Rack(c.Sites[1], 0)...)

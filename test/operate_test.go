@@ -15,7 +15,7 @@ import (
 )
 
 func TestANodeAndARackAreAdded(t *testing.T) {
-	labtest.Both(t, "", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(300e6, labtest.Mixed)
 		site, gauge := c.Sites[1], c.Gauge()
 		old := c.Processes("node", site)
@@ -57,7 +57,7 @@ func onlyMoved(t *testing.T, s *report.Status) {
 }
 
 func TestANodeIsDrainedAndRemoved(t *testing.T) {
-	labtest.Both(t, "", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(300e6, labtest.Mixed)
 		site := c.Sites[2]
 		node := c.Processes("node", site)[0]

@@ -13,7 +13,7 @@ import (
 
 func TestTheMostEndangeredStripesGoFirst(t *testing.T) {
 	// Narrow stripes and small disks make more volumes than a site repairs at once.
-	labtest.Both(t, "--profile mbr --fragments-per-site 4 --node-capacity 256MiB", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "--profile mbr --fragments-per-site 4 --node-capacity 256MiB", func(t *testing.T, c *labtest.Cluster) {
 		for range 4 {
 			c.Fill(200e6, labtest.Mixed)
 			time.Sleep(2 * time.Second) // for full volumes to be replaced

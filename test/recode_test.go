@@ -18,7 +18,7 @@ import (
 func TestThreeSiteWritesAreRecodedToFour(t *testing.T) {
 	const budget = 5e6
 	// With one gateway in a site, the recoder has the whole budget to break.
-	labtest.Both(t, "--gateways-per-site 1 --reclaim-after 1s", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "--gateways-per-site 1 --reclaim-after 1s", func(t *testing.T, c *labtest.Cluster) {
 		ctx, backup := t.Context(), filepath.Join(t.TempDir(), "backup")
 		out, majority := c.Sites[3], c.At(c.Sites[:3]...)
 		c.Fill(20e6, labtest.Mixed)

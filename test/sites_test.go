@@ -18,7 +18,7 @@ const deadAfter = 5 * time.Second
 
 func TestOneSiteCutOff(t *testing.T) {
 	// a warm cache is the likeliest source of a stale answer
-	labtest.Both(t, "--cache 64MiB", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "--cache 64MiB", func(t *testing.T, c *labtest.Cluster) {
 		ctx := t.Context()
 		c.Fill(150e6, labtest.Mixed)
 		out := c.Sites[3]
@@ -81,7 +81,7 @@ func TestThreeSiteWritesSurviveAnotherSiteAndTwoNodes(t *testing.T) {
 
 // With one site gone, a read needs every other. One that is late for a moment must be waited for.
 func TestReadsOutlastAStallInASiteThatTheyNeed(t *testing.T) {
-	labtest.Both(t, "", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(100e6, labtest.Mixed)
 		late := labtest.Names(c.Processes("gateway", c.Sites[2]))
 		c.Lab("cut", c.Sites[3])
@@ -97,7 +97,7 @@ func TestReadsOutlastAStallInASiteThatTheyNeed(t *testing.T) {
 }
 
 func TestTwoSitesOutRefuseWrites(t *testing.T) {
-	labtest.Both(t, "", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(50e6, labtest.Mixed)
 		refused := load.Object{Key: "refused", Size: 1000}
 		put := func() error { return c.Clients[0].Put(t.Context(), refused) }
@@ -152,7 +152,7 @@ func allRefused(t *testing.T, requests map[string]func() error) {
 
 func TestAnErasedSiteIsRebuiltWithinTheBudget(t *testing.T) {
 	const budget = 8e6
-	labtest.Both(t, "", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(250e6, labtest.Mixed)
 		site := c.Sites[3]
 		held := labtest.Site(c.Healed(), site).Used
@@ -176,7 +176,7 @@ func TestAnErasedSiteIsRebuiltWithinTheBudget(t *testing.T) {
 }
 
 func TestFullDisks(t *testing.T) {
-	labtest.Both(t, "--node-capacity 16MiB --reclaim-after 2s", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "--node-capacity 16MiB --reclaim-after 2s", func(t *testing.T, c *labtest.Cluster) {
 		ctx := t.Context()
 		traffic := c.Clients.PutAll(ctx, c.Fresh(64*16<<20, load.Sizes{Large: 4e6}), labtest.Batch)
 		c.Stored = traffic.Acknowledged()

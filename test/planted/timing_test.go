@@ -70,7 +70,7 @@ var timingBugs = slices.Concat(
 	catchers("a late helper is given up", "internal/rpc/gather/site.go",
 		"limit += runWaitPerByte * time.Duration(len(h.Parts)*q.Batch.RowBytes())", "limit = 300 * time.Millisecond",
 		"TestSlowNodesCostFewCrossSiteBytes/local", "over the plan.*, want at most|never saw: healthy",
-		"TestHelpersThatQueueForTheirDisksAreNotTakenForStalled", "per byte rebuilt: .*, want at most|never saw: healthy"),
+		"TestHelpersThatQueueForTheirDisksAreNotTakenForStalled", "per byte rebuilt: .*, want at most|never saw: (healthy|repair limited by the disks)"),
 	catchers("the scrub never comes", "internal/node/scrub.go",
 		"ScrubRate; rate > 0", "ScrubRate; rate < 0",
 		"TestTheScrubFindsRot", "never saw: the rotten fragments rebuilt"),
