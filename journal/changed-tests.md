@@ -227,3 +227,59 @@ Real clients are paused under load, with the audit. That test demands right answ
 and its test passed 10 runs of 10. With `-fuzz` or a subtest's name, the tests run in one process, and the one that pauses it is skipped.
 
 **Since then.** It reads all twelve links again.
+
+## Virtual time, the healer's core and longer stripes (2027-01-05)
+
+These verdicts are from a reviewer who did not write the tests. They come from reading every change to an existing test, and from runs on machines of 8 cores.
+
+### Tests that moved to virtual time
+
+An original may go once its [replacement](virtual-time.md) has been seen to catch the same planted bug. Both forms of 22 tests were run with their bugs from
+`test/planted`, and without. The flags, limits and waits are as they were, and the flapping test has one demand more.
+
+**Twenty originals are deleted.** Both forms caught the bug, for the same reason, and the original passed without it. Some need a remark.
+
+| test | remark |
+|---|---|
+| `TestCrossSiteBytes` | Fetching repair's pieces twice does not touch `local` and `hybrid`, whose repair crosses no link. Fetching reads twice failed those in both forms, at 1.30 and 1.34 against 0.72. |
+| `TestRepairOutlivesAnyProcess` | The replacement caught the bug in 11 cases of 11, and the original in 10. Waste is counted before a paused process wakes, so it matters little that its timers go on. Four cases keep real signals, without that limit. |
+| `TestSlowNodesCostFewCrossSiteBytes` | All three cases failed in both forms. The replacement names the extra bytes. The original did so once, and twice never healed. |
+| `TestHelpersThatQueue...` | Both forms fail earlier than the list of bugs said: with every helper given up, no repair begins. The list now accepts that message. |
+
+**Three originals stay.**
+
+| test | why |
+|---|---|
+| `TestSeveralLossesCostWhatWasPlanned` | Both forms catch the bug, in the three cases that cross a link. But with no bug, `local/rack` failed once on real processes, beside another lab: the meter showed 0.034 for each byte against 0.02, and repair's counter 0. Alone it then gave at most 0.004 in six runs. The cause is unknown, and the virtual meter, which only models Raft's bytes, showed 0.002. |
+| `TestRepairKeepsToABudgetThatChangesLive` | Both forms catch both bugs. But both also fail with none (see below), and "left unused" is just what one of the bugs is known by. |
+| `TestRollingRestartFailsNoCall` | Each form caught a handover with writes under way in 10 runs of 13. **Neither caught a leader that stops without a handover, in 13 runs.** Perhaps etcd's own handover at a stop covers for ours. |
+
+**Two tests failed with no bug planted**, in both forms. Neither was changed. The other 42 tests in virtual time passed.
+
+- `TestRepairOutlivesAnyProcess/target/killed` wasted up to 0.77 against 0.5, in 10 virtual runs of 24 and 4 real ones of 16. The healer has been changed since, and this review did not run that change.
+- The budget test left 0.28 to 0.49 unused against 0.2, in 3 virtual runs of 8 and 6 real ones of 10. Its 960 MB are now 16 stripes, not 64, so we suspect that too few batches are under way.
+
+### Weaker, and put back
+
+| change | what was lost | now |
+|---|---|---|
+| The tests of `schedule`'s backlog and leads went with that code. | Their successor has one job, so nothing tested what margins do to the queues, or a slow holder. Four bugs planted in `core/dispatch.go` passed the core's tests and the simulator's. | `core/room_test.go` has those cases again, and catches all four. |
+| `TestANewFailureGoesAheadOfRunningWork` drives the real core. | The old form demanded that the urgent repair start at once. The new one had no limit. | It must start within 2 s of `dead_after`. It takes 0.84 s. |
+| The odd object of three stripes became one of 68 MB. | That can be two stripes, so no plain PUT that was restored need have a middle one. | `TestRestoreWithNoBackup` also restores one of 135 MB. |
+
+**Weaker, and left so.** Every test that fills with `labtest.Images` has the same bytes in a quarter of the stripes. And `test/run` no longer gives the race
+detector `./test` or the packages that only compute. The one concurrent test of `code` keeps it.
+
+### As strict as before
+
+| change | why it holds |
+|---|---|
+| A commit after a repair; settling a stripe of no group; a restore under running gateways; waiting for a silent helper. | Each old demand is now a bug, by a changed promise. The opposite is demanded, and what remains true of the old one is still tested. |
+| `rot` spreads its bits over all segments. The store's tests follow its new format. | The same number of bits, and the same demands. A bad sector must now also spare its neighbour in the slot. |
+| The simulator's other four tests. | The same cluster, seeds and costs. A volume that needs no link may now overtake one that waits for a link, as the promises allow. |
+| Streams around the length of a stripe; bad uploads. | A stream of unknown length is still cut at 16 MiB, and those edges are kept. The uploads grew with the stripes. |
+| The forecast's sums by hand. | The model changed, and the tolerances did not. "Limited by the links" is now asked of `rs`, not `mbr`, whose time is still checked against the links' rate. |
+| `bench faults` has more steps, and a grace period of 2 s. | The rounds keep their seeds. The seven planted bugs of safety and of a hung disk were run again, and each fails its test. Reclaiming a live stripe now shows first in the status, as stripes that lack all 48 fragments, and the list accepts that. |
+| Recoding waits for every site, not for health. | The same body and limits, for a changed promise. |
+| The tests of the chart, the ping window and the disk lag are deleted. | So is what they tested. The picture in the docs is still pinned byte for byte. |
+| Secrets, endpoints, listings, the model, s3cmd and the fuzz tests. | Renames and added cases. |
