@@ -42,7 +42,9 @@ What we changed from that trial, and why:
 - **Repair tried a nearly full node for ever.** The healer compares a slot's fragments with the room that a node offers, and the node needs room for their records, 0.6% more:
   "2683960 bytes do not fit in 2669304". A node now offers no room while the last install that it refused would not fit.
 - **All gateways wrote to the same volume at once.** Each took the volumes in turn, from the first. Eight images through eight gateways landed in one volume, and the node
-  that a test then destroyed had nothing to rebuild. Each gateway now starts at a random one.
+  that a test then destroyed had nothing to rebuild. Each gateway now starts at a random one. `TestFullDisks` had just been told "full" at 480 MB, against its floor of 492.
+  The next six runs stored 500 to 544 MB, so placement still leaves that to chance.
+- **A killed target wasted too many bytes**: 0.17 to 0.75 of those moved before, in seven runs, against a limit of 0.5. With the machine out of the question, a failure like this is the product's.
 
 ## Figures
 
@@ -67,6 +69,9 @@ A typical one costs 35 s of processor time, and simulates 35 s. A profile is fla
   roles at once, in two small simulated clusters.
 - **Syncs.** With several labs and simulations on one disk, beside other work, some process was waiting for that disk two thirds of the time, and four tests of real processes failed
   with etcd's timeouts. The clusters' files now go to memory.
+
+After that, `go test ./test` without the originals took 438 s and passed, at low priority on 32 cores that others were using too (load average 120 to 355).
+Its files took at most 15 GB. Its time on an idle machine, and on two cores, was not measured then.
 
 ## The rolling restart of etcd
 
