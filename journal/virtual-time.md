@@ -71,7 +71,7 @@ A typical one costs 35 s of processor time, and simulates 35 s. A profile is fla
   with etcd's timeouts. The clusters' files now go to memory.
 
 After that, `go test ./test` without the originals took 438 s and passed, at low priority on 32 cores that others were using too (load average 120 to 355).
-Its files took at most 15 GB. Its time on an idle machine, and on two cores, was not measured then.
+Its files took less than 18 GB. Its time on an idle machine, and on two cores, was not measured then.
 
 ## The rolling restart of etcd
 
