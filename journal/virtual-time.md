@@ -45,6 +45,9 @@ What we changed from that trial, and why:
   that a test then destroyed had nothing to rebuild. Each gateway now starts at a random one. `TestFullDisks` had just been told "full" at 480 MB, against its floor of 492.
   The next six runs stored 500 to 544 MB, so placement still leaves that to chance.
 - **A killed target wasted too many bytes**: 0.17 to 0.75 of those moved before, in seven runs, against a limit of 0.5. With the machine out of the question, a failure like this is the product's.
+  A target now helps with the stripes that it already has.
+- **A budget went unused** once a 60 MB image became one stripe: 0.28 to 0.39 of it in three runs of six, against a limit of 0.2. So virtual time removes the machine's luck, and
+  leaves the product's: where the stripes land is still drawn at random, and one pass proves little.
 
 ## Figures
 
