@@ -87,3 +87,14 @@ code gave 538 and 460 in turn with those two.
 
 A heal of 12 s begins with 0.3 s of sealing and listing, and ends with about 1 s in which the last batches are decoded, written and swapped, and the status
 notices. And with 16 volumes on 14 disks, the busiest disk has some 6% more to do than the mean. Neither would matter in a heal of 30 hours.
+
+## Two faults that the larger units brought
+
+**Half of a small budget went unused.** Each gateway has a fixed share of a link's budget. With an image as one stripe, a budget of 2 MB/s had room for one
+transfer at a time, which one gateway sent at its half. The test of the budget failed in about half of its runs. The first guess was that the
+links' queue was too short, but letting it stretch four times as far changed nothing (5 of 6 runs failed): only the most urgent volume may stretch it, and that had
+one stripe. Now a transfer that takes half a second of the budget is divided among the sender's gateways, by ranges of bytes. Six runs left at most 1% unused.
+
+**A slow disk starved its own repair.** In a fault run, a disk that had slowed down still answered polls at once, so it kept its share of the writes, was
+saturated by them, and was chosen as a target. Four small repairs took 160 s. A node now reports the median time of its last 15 calls for clients, and the healer adds
+that to the node's latency. Such a node is then slow like any other: writers, readers and the choice of targets go round it.

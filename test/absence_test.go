@@ -135,3 +135,20 @@ func TestNoByteCrossesALinkForImpatience(t *testing.T) {
 		})
 	}
 }
+
+// Clients saturate such a disk, and would starve any repair that it is the target of.
+func TestClientsLeaveADiskThatHasSlowedDown(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply+" --disk hdd", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(20e6, smallFiles)
+		nodes := c.Nodes(c.Sites[1])
+		c.Sim.Disk(nodes[0]).SetFactor(20)
+		traffic := c.Load(c.Clients)
+		c.AwaitState("slow", nodes[0])
+		c.Lab("destroy", nodes[2])
+		c.Healed()
+		c.Sim.Disk(nodes[0]).SetFactor(1)
+		c.AwaitState("up", nodes[0])
+		traffic.StopClean()
+		c.Verify(c.Clients)
+	})
+}

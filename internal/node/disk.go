@@ -13,6 +13,7 @@ import (
 
 const (
 	probeEvery = time.Second
+	slowCall   = 100 * time.Millisecond
 	hungAfter  = 10 * time.Second // for the health endpoint; the healer has its own judgement
 	// indexPatience is how long a call waits for the index to be recovered. Rebuilding it takes hours.
 	indexPatience = 2 * time.Second
@@ -35,8 +36,12 @@ func (n *node) forHealer(ctx context.Context, call func() error) error {
 // probe gives an idle disk something to do, so that a node's health rests on completed calls to its disk.
 func (n *node) probe(ctx context.Context) {
 	for pace.Sleep(ctx, probeEvery) == nil {
-		idle := n.disk.State().Idle >= probeEvery
-		_ = n.disk.Do(ctx, queue.Upkeep, 0, func() error { n.store.Probe(idle); return nil }) // if it is refused, there are calls enough
+		bytes := 0
+		if s := n.disk.State(); s.Idle >= probeEvery || s.Latency >= slowCall { // clients avoid a slow disk, and so would never show that it is well
+			bytes = 1
+		}
+		// If it is refused, there are calls enough.
+		_ = n.disk.Do(ctx, queue.Upkeep, bytes, func() error { n.store.Probe(bytes > 0); return nil })
 	}
 }
 
@@ -55,6 +60,7 @@ func (n *node) health() error {
 func (n *node) describeDisk(state *protocol.NodeState) {
 	s := n.disk.State()
 	state.Stalled, state.Recovering, state.Seeks = s.Stalled, n.store.Recovering(), s.Seeks
+	state.DiskLatency = s.Latency
 	state.DiskTime = protocol.DiskTime{
 		Clients: s.Spent[queue.Client], Repair: s.Spent[queue.Repair], Upkeep: s.Spent[queue.Recode] + s.Spent[queue.Upkeep],
 	}

@@ -200,15 +200,18 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 	return views
 }
 
-// call tries f on a site's gateways, the least busy first, until one can be reached.
+// call tries f on a site's gateways until one can be reached: on first unless that is nil, and then on the least busy.
 func (r *Relay) call(
-	ctx context.Context, site topology.SiteID, extraWait time.Duration, f func(context.Context, *topology.Process) error,
+	ctx context.Context, site topology.SiteID, first *peer, extraWait time.Duration, f func(context.Context, *topology.Process) error,
 ) error {
 	err := fmt.Errorf("no gateway of %s answers", r.Cluster().Sites[site].Name)
 	tried := make(map[*peer]bool, 2)
 	for ctx.Err() == nil {
 		r.mu.Lock()
 		p := r.pick(site, tried)
+		if first != nil && len(tried) == 0 {
+			p = first
+		}
 		if p == nil {
 			r.mu.Unlock()
 			return err

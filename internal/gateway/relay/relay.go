@@ -253,7 +253,15 @@ func (l *link) wait(ctx context.Context, n int) error {
 }
 
 // fetch asks another site for its part in a plan.
-func (r *Relay) fetch(ctx context.Context, q *protocol.SumRequest) (pieces *protocol.Pieces, err error) {
+func (r *Relay) fetch(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
+	if peers := r.dividers(q); peers != nil {
+		return r.fetchDivided(ctx, q, peers)
+	}
+	return r.fetchFrom(ctx, q, nil)
+}
+
+// fetchFrom tries the gateway first, unless that is nil.
+func (r *Relay) fetchFrom(ctx context.Context, q *protocol.SumRequest, first *peer) (pieces *protocol.Pieces, err error) {
 	size, lane := answerBytes(q), wire.Bulk
 	extraWait := waitPerByte * time.Duration(size)
 	if q.Batch.Class == pace.Foreground {
@@ -261,7 +269,7 @@ func (r *Relay) fetch(ctx context.Context, q *protocol.SumRequest) (pieces *prot
 			lane = wire.Quick
 		}
 	}
-	err = r.call(ctx, q.From, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
+	err = r.call(ctx, q.From, first, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
 		pieces, err = protocol.Sum.Call(ctx, r.Client, lane, gateway, q)
 		return err
 	})

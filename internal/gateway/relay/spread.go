@@ -45,7 +45,7 @@ func (r *Relay) Spread(
 		lane = wire.Quick
 	}
 	var answer *protocol.Spreading
-	err := r.call(ctx, site, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
+	err := r.call(ctx, site, nil, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
 		if class == pace.Foreground {
 			l.note(q.Len() + len(manifest))
 		} else {

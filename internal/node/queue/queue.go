@@ -89,8 +89,9 @@ type Queue struct {
 	lastTurn  [classes]time.Duration
 	lastSlice time.Duration
 	spent     [classes]time.Duration
-	slowReads uint16    // a bit for each of the last reads in turns
-	repairAt  time.Time // when repair last had the turn
+	slowReads uint16            // a bit for each of the last reads in turns
+	repairAt  time.Time         // when repair last had the turn
+	latencies [15]time.Duration // of the last calls outside turns that moved any bytes
 	chargedAt time.Time
 	workedAt  time.Time // when a call last ended that had been to the disk
 }
@@ -117,7 +118,14 @@ func (q *Queue) Do(ctx context.Context, class Class, bytes int, f func() error) 
 	}
 	c := q.begin(class)
 	q.mu.Unlock()
-	defer q.end(c)
+	defer func() {
+		if took := q.end(c); bytes > 0 {
+			q.mu.Lock()
+			defer q.mu.Unlock()
+			copy(q.latencies[1:], q.latencies[:])
+			q.latencies[0] = took
+		}
+	}()
 	return f()
 }
 
@@ -157,6 +165,7 @@ type State struct {
 	Spent   [classes]time.Duration // by class, since the start
 	Stalled time.Duration          // for which there has been a call under way, and none has ended
 	Seeks   bool                   // most of the last reads in turns were slow; a vote, since a starved process sees a few slow ones on any disk
+	Latency time.Duration          // the median of the last calls outside turns, waits at the disk included
 	Idle    time.Duration          // for which there has been none, and none has been to the disk
 }
 
@@ -165,7 +174,9 @@ func (q *Queue) State() State {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := q.charge()
-	s := State{Spent: q.spent, Seeks: q.seeks()}
+	latencies := q.latencies
+	slices.Sort(latencies[:])
+	s := State{Spent: q.spent, Seeks: q.seeks(), Latency: latencies[len(latencies)/2]}
 	if len(q.calls) == 0 {
 		s.Idle = now.Sub(q.workedAt)
 	} else {

@@ -56,16 +56,17 @@ type Stray struct {
 // NodeState is a node's answer to it.
 type NodeState struct {
 	Meter
-	Used, Room int64
-	Full       bool   // it refuses writes
-	Broken     string // why its disk cannot be written at all
-	Slots      []SlotUsage
-	Damage     Damage
-	DiskTime   DiskTime
-	Swept      int64         // bytes of whole fragments that repair has read from or written, since the node started
-	Stalled    time.Duration // for which the disk has had a call under way without finishing any
-	Seeks      bool          // its recent runs were read as slowly as a spinning disk reads
-	Recovering bool          // the index is being rebuilt: the node serves nothing, and Slots may be incomplete
+	Used, Room  int64
+	Full        bool   // it refuses writes
+	Broken      string // why its disk cannot be written at all
+	Slots       []SlotUsage
+	Damage      Damage
+	DiskTime    DiskTime
+	Swept       int64         // bytes of whole fragments that repair has read from or written, since the node started
+	DiskLatency time.Duration // what a client's call to the disk usually takes just now
+	Stalled     time.Duration // for which the disk has had a call under way without finishing any
+	Seeks       bool          // its recent runs were read as slowly as a spinning disk reads
+	Recovering  bool          // the index is being rebuilt: the node serves nothing, and Slots may be incomplete
 }
 
 // DiskTime is how long a disk has worked for each kind of user, since its node started.
