@@ -1,11 +1,13 @@
 # How fast repair may go
 
+This is about the first store and healer, up to c237af1. [streaming.md](streaming.md) and [healer-core.md](healer-core.md) say what replaced them.
+
 **Problem.** At the [baseline](baseline.md), read p99 tripled while a rack healed uncapped, and a capped heal took 1.5 times
 what the caps allow. Priority at disks and links was there from the start (`pace.Gate`), and it held: with disks as the
 limit p99 did not move. So the damage came from something that has no gate.
 
 Figures here are single runs of `bench heal` on a 32-core virtual machine whose host had other tenants. They guided the
-work. The repeated, alternating runs are in [docs/performance.md](../docs/performance.md).
+work. The repeated, alternating runs are [at the end](#the-repeated-runs).
 
 ## What the first profile showed
 
@@ -168,3 +170,113 @@ With no clients, 20 GiB and the disk out of the way, the rate is 790 to 860 MB/s
 The 32 virtual cores encrypt only 11 times as fast as one does. Our own [transport](transport.md) took 8% off a large transfer, and reading ahead
 under TLS nothing. To go much faster takes fewer bytes inside the site, which is the code's floor; or a faster cipher than Go's, and this kernel has no
 TLS of its own; or no TLS inside a site, which we will not trade.
+
+## The repeated runs
+
+All were measured on an otherwise idle machine of 32 cores and one disk, with `--json --quiet 1s --dead-after 2s` unless they say otherwise.
+† marks runs in which our cores waited for the host a second or more for each second of the run, or nearly so.
+[docs/performance.md](../docs/performance.md#fast-disks-beside-ceph) says how Ceph was set up, and what its two figures are.
+
+### Healing with no caps, beside Ceph
+
+    regrow bench heal --scenario rack --link 0
+
+Two of a site's 16 nodes die, and 430 MB are rebuilt under 400 reads a second. The rows of each group ran in turn on one machine.
+At most 0.001 bytes crossed between sites for each byte rebuilt.
+
+| | rebuilt MB/s | read p99, quiet → healing, ms |
+|---|---|---|
+| 4030c32 | 322, 332, 335 | 81 → 87, 73 → 82, 75 → 94 |
+| c985b2d | 375, 361, 396 | 73 → 88, 75 → 97, 75 → 89 |
+| c985b2d, `--small-share 0.7` | 373 | 73 → 92 |
+| | | |
+| tag `baseline` | 231, 324, 404, 316 | 78 → 254, 81 → 247, 72 → 101, 82 → 329 |
+| 4030c32 | 352, 356, 344, 329 | 76 → 93, 267 → 87, 72 → 82, 83 → 301 |
+| d23540f | 373, 466, 368, 379 | 78 → 88, 73 → 81, 73 → 177, 72 → 218 |
+| | | |
+| 0d44a62 | 399, 344, 428, 373, 403 | 76 → 89, 84 → 223, 73 → 86, 72 → 209, 78 → 189 |
+| **dbf7d97** | **377, 331, 464, 295, 448** | **85 → 98, 90 → 259, 85 → 83, 84 → 280, 72 → 88** |
+| | | |
+| 0d44a62 | 357, 297, 353 | 86 → 187, 77 → 201, 74 → 124 |
+| 8a646ec | 290, 338, 291 | 90 → 216, 76 → 183, 219 → 353 |
+| | | |
+| f4e7af8 | 422, 376, 365 | 73 → 80, 81 → 86, 72 → 325 |
+| f55bb00 | 417, 390, 372 | 72 → 88, 79 → 178, 81 → 260 |
+| | | |
+| ce7bfd6, `--dir` in memory | 484, 488, 464 | 71 → 98, 72 → 87, 71 → 95 |
+
+The gain over 4030c32 is about a tenth, and lies within the baseline's range. Tails of 200 ms come with stalls of the one disk, which
+etcd shares with the nodes, and they also come when nothing heals. A quarter of a second of each heal is round trips between sites.
+
+Ceph is measured with no clients and no delay, and only while data flows. The nearest that we come to that is a longer heal, of 1.07 GB,
+still timed from the death until healthy:
+
+    regrow bench heal --scenario rack --link 0 --rtt 0 --read-rate 0 --write-rate 0 --data 20GiB
+
+| | rebuilt MB/s | cross-site per byte rebuilt |
+|---|---|---|
+| 4030c32 | 554, 594, 669 | 0.000 |
+| **c985b2d** | **618, 763, 713** | 0.000 |
+| | | |
+| 4030c32 | 570, 614, 742 | 0.000 |
+| ce7bfd6, which held back for the disk even with no clients | 356, 318, 758 | 0.000 |
+| ce7bfd6, `--dir` in memory | 821, 856, 792 | 0.000 |
+| Ceph, one OSD | 292 (53) | 4.48 |
+| Ceph, one OSD, steered by hand | 280 (58), 216 (40) | 0.10 |
+| Ceph, two OSDs, steered by hand | 274 (90) | 4.01 |
+
+On another day Ceph's best was 370. So the median, 713 MB/s, is **1.9 to 2.4 times Ceph's best, and not 3**. It is 48% of the 1.5 GB/s that the
+disk took (`dd if=/dev/zero of=FILE bs=16M count=128 conv=fsync`), and 375 MB/s is 27% of that run's 1.4. Even in memory the
+processors stop us short: 5.5 bytes pass through TLS for each one rebuilt. [The profile](#what-is-left) is above.
+
+### Healing against caps
+
+    regrow bench heal --scenario node --link 0 --node-rate 25MB --read-rate 100      # and rack
+    regrow bench heal --scenario node --profile mbr --link 200Mbit --data 6GiB --read-rate 50 --write-rate 0.5
+
+Seconds taken ÷ the least that the caps allow. The fixed quarter of a second weighs more in a short heal, so both sizes are shown.
+
+| | c985b2d | it took, s | ce7bfd6, half the data | `baseline`, half the data |
+|---|---|---|---|---|
+| `local`, node | 1.15, 1.22 | 4.5 | **1.25, 1.31, 1.30** | 1.51 |
+| `local`, rack | 1.13, 1.15 | 8.6, 8.9 | 1.25, 1.20, 1.20 | 1.39 |
+| `mbr`, node | 1.10, 1.08 | 4.3, 4.0 | 1.14, 1.17, 1.13 | 1.22 |
+| `mbr`, rack | 1.12, 1.09 | 10.1, 10.6 | **1.26, 1.26**, 1.24 | |
+
+In turn with 0d44a62, whose figures are in brackets, 4885e7f gave 1.18, 1.20 (†) and 1.13 for the `local` rack (1.13, 1.13, 1.17), and 1.16, 1.13 (†) and 1.07 for the `mbr` rack
+(1.22, 1.06, 1.16). Read p99 rose by at most 1.08 times for `local`, and 1.47 for `mbr`.
+
+In turn with f4e7af8, f55bb00 gave 1.14, 1.14 and 1.16 (1.13, 1.19, 1.14) for `local`, and 1.15, 1.12 and 1.13 (1.11, 1.14, 1.12) for `mbr`.
+
+In the table's runs, read p99 while healing was at most 1.28 times its quiet value in these runs. With `--slow-share 0.02` a `local` rack took 1.09 times as
+long (6f4d1ff). `regrow plan` then multiplied its heal times by 1.2, the median of the twenty runs after the baseline.
+
+### When both links and disks are capped
+
+    regrow bench heal --scenario random --nodes-per-site 19 --node-capacity 256MiB --data 8GiB --object-size 2MB \
+        --node-rate 4MB --link 40Mbit --read-rate 5 --write-rate 0.1
+
+Three of 19 nodes die, and a quarter of the stripes lose three fragments and need the links. Each run had its own machine of 8 cores, and the default `--quiet` and `--dead-after`.
+
+| | heal, s | ÷ what the caps allow | until no stripe lacks three, s | read p99 while healing ÷ quiet |
+|---|---|---|---|---|
+| 9a9cfa9 | 59, 59, 53, 57, 57, 60 | 1.18 to 1.35 | 42, 47, 35, 40, 33, 38 | 1.1 to 1.8 |
+| **650859b** | **51, 53, 52** | **1.14 to 1.17** | **29, 25, 23** | 1.5 to 1.6 |
+
+The third column is from polling `regrow status`, and starts at the first byte rebuilt. The damaged site ends nearly full, so in most runs one to three writes
+failed; those that we looked at were refused for lack of room.
+
+### A cold disk
+
+What a cold disk is asked for, by the kernel's count, when one node is lost (ce7bfd6, single runs). Each request is at most one seek.
+The bytes are more than the plans read, because the kernel reads ahead and a `local` helper reads through the gaps between its planes.
+
+    regrow bench heal --profile P --link 0 --data 3GiB --cold --scrub-rate 1kB --read-rate 0 --write-rate 0
+
+| | `local` | `hybrid` | `mbr` | `msr` | `rs` |
+|---|---|---|---|---|---|
+| bytes read for each byte rebuilt | 10.5 | 13.9 | 34 | 54 | 52 |
+| requests for each MB rebuilt | 43 | 18 | 120 | 119 | 70 |
+| rebuilt, MB/s | 185 | 113 | 66 | 39 | 33 |
+
+A `local` rack read 7.1 bytes for each, in 12 requests a MB. The projection of that time counted neither the gaps nor seeks.

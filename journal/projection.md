@@ -84,7 +84,7 @@ show whether the real healer does as the simulation does. That caution was right
 
 ### The real healer
 
-A lab of 19 small, nearly full nodes a site has enough volumes ([the command](../docs/performance.md#when-both-links-and-disks-are-capped)). Three die.
+A lab of 19 small, nearly full nodes a site has enough volumes ([the command](healing-speed.md#when-both-links-and-disks-are-capped)). Three die.
 Placement differs from run to run, so the time until no stripe lacks three is given as a multiple of what its bytes need on the links.
 Its clock starts at the first byte rebuilt, so it can be a little under 1.
 
