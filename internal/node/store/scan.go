@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -16,6 +17,7 @@ type scanner struct {
 	folder folder
 	name   string
 	via    via
+	step   int64    // of each read; zero is a whole slice
 	at     position // of the next byte to look at
 	size   int64
 	junk   bool // whether it has passed anything but records and zeros
@@ -85,7 +87,7 @@ func (s *scanner) view(n int) (record, error) {
 		s.start = s.at.offset
 	}
 	for read := s.start + int64(len(s.window)); read < end; read = s.start + int64(len(s.window)) {
-		more := int(min(queue.SliceBytes, s.size-read))
+		more := int(min(cmp.Or(s.step, queue.SliceBytes), s.size-read))
 		s.window = slices.Grow(s.window, more)
 		if err := s.via(more, func() error { return s.fill(s.window[len(s.window):][:more], read) }); err != nil {
 			return nil, err
