@@ -15,6 +15,7 @@ const (
 	leastSlotBytes   = 1 << 20
 	leastOpen        = 16
 	mostOpenedAtOnce = 100
+	mostUsable       = 8 // times as many as are wanted
 )
 
 // SlotBytes is the size at which a slot has had its share.
@@ -46,13 +47,16 @@ func (h *Health) Shortfall(volumes map[volume.ID]*volume.Volume) int {
 	if len(h.trouble) > 0 || len(h.in) < len(h.cluster.Sites) {
 		want /= 2
 	}
-	have := 0
+	have, usable := 0, 0
 	for _, v := range volumes {
-		if h.grade(v) <= good && !v.Full {
-			have++
+		if grade := h.grade(v); grade <= sluggish && !v.Full {
+			if usable++; grade <= good {
+				have++
+			}
 		}
 	}
-	if 2*have >= want {
+	// Nodes may turn slow one after another, and each would have more volumes opened without it.
+	if 2*have >= want || usable >= mostUsable*want {
 		return 0
 	}
 	return min(want-have, mostOpenedAtOnce)

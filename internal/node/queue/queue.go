@@ -69,10 +69,16 @@ const (
 	slowPerByte = 2 * time.Nanosecond
 	// A call that is older than this is stuck, even if others end.
 	stuckAfter = time.Minute
+	// A stall that lasts this long ends only with a Prompt call. A failing disk finishes one now and then, and
+	// would otherwise be taken back each time, to hold up all who use it.
+	longStall = 2 * time.Second
 )
 
 // passedOver is how many times as long as its last turn a class may wait for others: 5% and 1% of the time.
 var passedOver = [classes]time.Duration{Recode: 19, Upkeep: 99}
+
+// Prompt is several times what a call takes on an idle spinning disk.
+const Prompt = 50 * time.Millisecond
 
 // ErrBusy refuses a call because the disk has too many under way.
 var ErrBusy = errors.New("too many calls are waiting for the disk")
@@ -92,6 +98,7 @@ type Queue struct {
 	slowReads uint16            // a bit for each of the last reads in turns
 	repairAt  time.Time         // when repair last had the turn
 	latencies [15]time.Duration // of the last calls outside turns that moved any bytes
+	stalledAt time.Time         // when a long stall began, until it has ended
 	chargedAt time.Time
 	workedAt  time.Time // when a call last ended that had been to the disk
 }
@@ -123,7 +130,9 @@ func (q *Queue) Do(ctx context.Context, class Class, bytes int, f func() error) 
 			q.mu.Lock()
 			defer q.mu.Unlock()
 			copy(q.latencies[1:], q.latencies[:])
-			q.latencies[0] = took
+			if q.latencies[0] = took; took < Prompt {
+				q.stalledAt = time.Time{}
+			}
 		}
 	}()
 	return f()
@@ -163,7 +172,7 @@ func (q *Queue) charge() (now time.Time) {
 // State is what the queue has seen of its disk.
 type State struct {
 	Spent   [classes]time.Duration // by class, since the start
-	Stalled time.Duration          // for which there has been a call under way, and none has ended
+	Stalled time.Duration          // for which there has been a call under way, and none has ended; see longStall
 	Seeks   bool                   // most of the last reads in turns were slow; a vote, since a starved process sees a few slow ones on any disk
 	Latency time.Duration          // the median of the last calls outside turns, waits at the disk included
 	Idle    time.Duration          // for which there has been none, and none has been to the disk
@@ -182,6 +191,12 @@ func (q *Queue) State() State {
 	} else {
 		oldest := now.Sub(q.calls[0].began)
 		s.Stalled = max(min(oldest, now.Sub(q.workedAt)), oldest-stuckAfter)
+	}
+	if q.stalledAt.IsZero() && s.Stalled >= longStall {
+		q.stalledAt = now.Add(-s.Stalled)
+	}
+	if !q.stalledAt.IsZero() {
+		s.Stalled = max(s.Stalled, now.Sub(q.stalledAt))
 	}
 	return s
 }
