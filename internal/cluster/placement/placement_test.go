@@ -108,3 +108,17 @@ func TestThreeSiteVolumesRestOnceTheSiteIsBack(t *testing.T) {
 		t.Fatalf("writes would go to %+v", writable[0])
 	}
 }
+
+func TestNodesThatTurnSlowInTurnOpenNoEndOfVolumes(t *testing.T) {
+	volumes, rng := fresh(), rand.New(rand.NewPCG(3, 4))
+	for range 200 {
+		all := views{}
+		for _, s := range cluster.Sites {
+			all[s.ID] = placement.View{Slow: []topology.NodeID{s.Nodes[rng.IntN(len(s.Nodes))].ID}}
+		}
+		topUp(placement.NewHealth(cluster, all), volumes)
+	}
+	if len(volumes) > 100 {
+		t.Errorf("%d volumes were opened", len(volumes))
+	}
+}
