@@ -60,7 +60,9 @@ func beat(beats *atomic.Int64, done <-chan struct{}) {
 }
 
 var (
-	busy       = regexp.MustCompile(`(?m)^goroutine \d+ .*\[(running|runnable|syscall|IO wait|GC |preempted|copystack).*synctest bubble`)
+	busy = regexp.MustCompile(`(?m)^goroutine \d+ .*\[(running|runnable|syscall|IO wait|GC |preempted|copystack).*synctest bubble`)
+	// The runtime takes a goroutine out of its bubble while it helps the garbage collector.
+	collecting = regexp.MustCompile(`(?m)^runtime\.(gcAssistAlloc|gcStart)\(|^goroutine \d+ .*\[GC assist`)
 	notDurable = regexp.MustCompile(`(?m)^goroutine \d+ .*\[[^(\n]*synctest bubble.*\n(.+\n)+`)
 )
 
@@ -77,7 +79,7 @@ func watchClock(t *testing.T, beats *atomic.Int64) {
 			continue
 		}
 		stacks := make([]byte, 128<<20)
-		if stacks = stacks[:runtime.Stack(stacks, true)]; busy.Match(stacks) {
+		if stacks = stacks[:runtime.Stack(stacks, true)]; busy.Match(stacks) || collecting.Match(stacks) || !notDurable.Match(stacks) {
 			idle = 0
 		} else if idle++; idle == 2 {
 			fmt.Printf("The virtual clock has stopped, because of these goroutines. Is a sync.Mutex held across a wait?\n\n%s",
