@@ -25,8 +25,8 @@ var schedulingBugs = []bug{
 		"case len(e.Postponed) > 0:", "case false:", "nobody knows that"),
 	inSimulator("scheduling: a job clears a mark that is newer than its listing", "healer/core/job.go",
 		"if c.unmark(j.id, m) &&", "if m.node != nil && c.unmark(j.id, c.markOf(j.id, m.node.ID)) &&", "nobody knows that"),
-	inSimulator("scheduling: no copy from a former holder", "healer/core/failures.go",
-		"p.runs = c.salvage(p);", "p.runs = nil;", `a bad stripe.* the repair does not end`),
+	inSimulator("scheduling: no copy from a former holder", "healer/core/salvage.go",
+		"return s, true", "return s, false", `a bad stripe.* the repair does not end`),
 	inSimulator("scheduling: rebalancing without a gain", "healer/schedule/moves.go",
 		"imbalance = 0.7", "imbalance = 2", "still being sealed|the repair does not end"),
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
@@ -11,6 +12,7 @@ import (
 type batch struct {
 	run
 	volume   *volume.Volume
+	former   topology.NodeID // when salvaging: the node to copy from
 	unusable code.Set
 	spared   code.Set
 	margin   int
@@ -40,7 +42,7 @@ func (c *Core) cutBatch(j *job) {
 	if p.next != nil || len(p.runs) == 0 {
 		return
 	}
-	b := &batch{run: p.runs[0], volume: p.volume, margin: j.order.Margin}
+	b := &batch{run: p.runs[0], volume: p.volume, former: p.source.from, margin: j.order.Margin}
 	lost := p.staying(b.wanted)
 	// A node that the job is filling in serves as a helper for the stripes that it has already.
 	filled := p.duties.Minus(b.wanted).Intersect(j.order.Unusable)
@@ -50,7 +52,7 @@ func (c *Core) cutBatch(j *job) {
 	b.unusable = j.order.Unusable.Union(lost).Minus(filled)
 	absent := j.order.Absent.Minus(lost).Minus(filled)
 	if b.former != 0 {
-		at := p.holders(b.wanted)[0].Position
+		at := p.source.at
 		b.volume, b.unusable, absent = p.volume.Through(at, b.former), p.volume.Everywhere().Without(at), code.Set{}
 	}
 	planner := c.plans.For(c.world.Cluster, c.site, b.volume)
@@ -115,9 +117,11 @@ func (c *Core) sendBatch(j *job, worker *node) {
 		p.entry.Started = c.now.UnixMilli()
 	}
 	p.next, p.begun, p.sentAt, b.worker = nil, true, c.now, worker
+	// A copy has no dearer plan, and is postponed if its source is silent, which must not pass for a lack.
+	urgent := b.former == 0 && (j.order.Urgent || j.postponed >= c.tuning.Postponements)
 	c.send(Rebuild{
 		Call: c.begin(j, &call{batch: b}), Worker: worker.ID, Volume: b.volume, Wanted: p.holders(b.wanted), Stripes: b.stripes,
-		Unusable: b.unusable, Spare: b.spared, Gateways: c.Gateways(), Margin: b.margin, Urgent: j.order.Urgent || j.postponed >= c.tuning.Postponements,
+		Unusable: b.unusable, Spare: b.spared, Gateways: c.Gateways(), Margin: b.margin, Urgent: urgent,
 	})
 	c.advance(j)
 }
@@ -132,6 +136,8 @@ func (e Rebuilt) applyTo(c *Core) {
 	case e.Err != nil:
 		p.rewind(b.after)
 		c.stop(j, BatchFailed, e.Err.Error())
+	case b.former != 0 && len(e.Postponed) > 0:
+		c.stop(j, BatchFailed, "the former holder did not answer the worker")
 	case b.former != 0: // the next listing shows what it brought
 	case len(e.Postponed) > 0:
 		p.rewind(b.after)

@@ -31,12 +31,16 @@
 // schedule says which jobs run, and where their slots go. A job is always in one [State]:
 //
 //	Waiting ─ Sealing ─ Waiting ─ Listing ─ Rebuilding ─ Swapping ─ done
-//	   │                             │       │  └ Settling ─ Salvaging, if stripes failed
+//	   │                             │       │  └ Settling, if stripes failed
 //	Resting ───────── Stopping ──────┴───────┘
 //
 // Listing goes on a page ahead of rebuilding. A job stops early only for a [Reason], which is logged.
 // What it has installed stays, and it resumes at the page where it stopped, unless the hold or the
 // slots that it answers for have changed.
+//
+// A position that lacks a stripe which could not be rebuilt is salvaged as soon as another node with a copy of
+// the slot is present. That is a pass of its own, from Listing back to Waiting, which only copies. It goes before the
+// job's repair and before its swap, and waits for no helper. Each such node is asked once under each hold.
 //
 // # Batches
 //

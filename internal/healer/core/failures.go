@@ -11,7 +11,7 @@ import (
 )
 
 // failure is a stripe that a batch could not rebuild. A job lists no further while it has any. Once its other
-// batches are done, it drops those that the catalog calls dead, and tries the rest at their former holders.
+// batches are done, it drops those that the catalog calls dead, and has their former holders salvaged.
 // What fails even then is recorded as a gap if waiting would not cure it, and otherwise holds up the swap.
 type failure struct {
 	stripe.Entry
@@ -59,32 +59,15 @@ func (c *Core) settleFailures(j *job) {
 func (c *Core) takeFailures(j *job, dead map[stripe.ID]bool) {
 	p := j.pass
 	p.failures = slices.DeleteFunc(p.failures, func(f failure) bool { return dead[f.ID] })
-	if p.runs = c.salvage(p); len(p.runs) > 0 {
-		p.salvaged = p.failures[len(p.failures)-1].ID
-		c.enter(j, Salvaging)
+	for _, f := range p.failures {
+		j.lacking = j.lacking.Union(f.wanted)
+	}
+	if c.mustSalvage(j) {
+		c.stop(j, SourceFound, "")
 		return
 	}
 	c.excuse(j)
 	c.enter(j, Rebuilding)
-}
-
-// salvage gives runs that copy the failed stripes from every other node that still has the slot.
-func (c *Core) salvage(p *pass) (runs []run) {
-	for at := range p.duties.All() {
-		r := run{wanted: code.SetOf(at), after: p.cursor}
-		for _, f := range p.failures {
-			if f.wanted.Has(at) && f.ID.Compare(p.salvaged) > 0 {
-				r.stripes = append(r.stripes, f.Entry)
-			}
-		}
-		for _, n := range c.nodes {
-			if len(r.stripes) > 0 && n.ID != p.destined[at] && n.State().Present() && c.usage(n.ID, p.volume.Slot(at)).Stripes > 0 {
-				r.former = n.ID
-				runs = append(runs, r)
-			}
-		}
-	}
-	return runs
 }
 
 // excuse lets the job go on without the stripes that too few fragments remain of. One whose helpers are

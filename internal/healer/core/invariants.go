@@ -42,10 +42,8 @@ func (j *job) check() error {
 		sound = others <= 1 && (len(j.calls) > 0 || p.next != nil)
 	case Settling:
 		sound = batches == 0 && others == 1 && len(p.runs) == 0
-	case Salvaging:
-		sound = others == 0 && (batches > 0 || p.next != nil)
 	case Swapping:
-		sound = batches == 0 && others == 1 && !hasWork && p.listedAll && p.stuck == ""
+		sound = batches == 0 && others == 1 && !hasWork && p.listedAll && p.stuck == "" && !p.salvages()
 	case Stopping:
 		sound = batches > 0 && others == 0 && !hasWork
 	}

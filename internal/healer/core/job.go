@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
@@ -21,13 +22,12 @@ const (
 	Listing                 // it has yet to get its first page
 	Rebuilding              // it hands out batches, and lists a page ahead
 	Settling                // it asks the catalog about stripes that failed
-	Salvaging               // it copies such stripes from their former holders
 	Swapping                // its swap is on its way to the map
 	Stopping                // it waits for its last batches
 )
 
 func (s State) String() string {
-	return [...]string{"waiting", "resting", "sealing", "listing", "rebuilding", "settling", "salvaging", "swapping", "stopping"}[s]
+	return [...]string{"waiting", "resting", "sealing", "listing", "rebuilding", "settling", "swapping", "stopping"}[s]
 }
 
 // underWay is true of the states in which a job works under a hold.
@@ -48,6 +48,9 @@ type job struct {
 	trouble   string    // that setback
 	setbacks  int       // since it last made progress
 	postponed int       // how many of those a helper caused that seemed well
+
+	lacking code.Set // the positions for which a live stripe has failed since its last swap
+	asked   map[source]asked
 
 	deferred time.Time // since when it has waited for another site's repair
 	finished time.Time // when its last pass ended well
@@ -93,7 +96,7 @@ func (c *Core) follow(orders schedule.Orders) {
 	}
 	for _, s := range orders.Seals {
 		if j := c.jobOf(s.Volume); j.state == Waiting || j.state == Resting && !c.now.Before(j.retry) {
-			j.pass = nil
+			j.pass, j.asked = nil, nil
 			c.enter(j, Sealing)
 			c.send(Seal{c.begin(j, new(call)), s.Volume, s.Moves})
 		}
@@ -131,6 +134,7 @@ func (c *Core) takeQueue(queue []schedule.Job) {
 		}
 	}
 	for id, j := range c.jobs {
+		c.forgiveTries(j)
 		// One whose volume has a gap is kept, for the time of its last attempt.
 		v := c.world.Volumes[id]
 		if !needed[id] && len(j.calls) == 0 && !c.now.Before(j.retry) && (v == nil || len(v.Gaps) == 0) {
@@ -151,8 +155,14 @@ func (c *Core) sealed(j *job, err error) {
 }
 
 // start begins a pass over the volume, or resumes the last one if that answers for the same slots under the same hold.
+// Salvage goes before either.
 func (c *Core) start(j *job) {
-	if fresh := c.newPass(j); j.pass == nil || !j.pass.sameAs(fresh) {
+	if j.pass != nil && j.pass.salvages() {
+		j.pass = j.pass.aside
+	}
+	if s, found := c.nextSource(c.world.Volumes[j.id], j); found {
+		j.pass = c.salvagePass(j, s)
+	} else if fresh := c.newPass(j); j.pass == nil || !j.pass.sameAs(fresh) {
 		j.pass = fresh
 	}
 	j.pass.entry.Started, j.pass.begun = c.now.UnixMilli(), false
@@ -163,19 +173,13 @@ func (c *Core) start(j *job) {
 // advance takes a job as far as it can go without an answer. Only dispatch sends its batches.
 func (c *Core) advance(j *job) {
 	p := j.pass
-	if j.state == Rebuilding || j.state == Salvaging {
+	if j.state == Rebuilding {
 		c.cutBatch(j)
 	}
 	idle := len(j.calls) == 0 && p != nil && len(p.runs) == 0
 	switch j.state {
 	case Stopping:
 		c.finishStopping(j)
-	case Salvaging:
-		if idle {
-			p.forgetFailures()
-			c.enter(j, Rebuilding)
-			c.list(j)
-		}
 	case Listing, Rebuilding:
 		switch {
 		case len(p.failures) > 0:
@@ -186,6 +190,10 @@ func (c *Core) advance(j *job) {
 			if !j.awaitsPage() && p.pending() < c.tuning.BatchStripes {
 				c.list(j)
 			}
+		case idle && p.salvages():
+			c.salvaged(j)
+		case idle && c.mustSalvage(j):
+			c.stop(j, SourceFound, "")
 		case idle && p.stuck != "":
 			c.stop(j, StripesLeft, p.stuck)
 			j.pass = nil
@@ -215,7 +223,7 @@ func (c *Core) swapped(j *job, err error) {
 		done := c.history.done
 		c.history.done = append(done[max(0, len(done)-c.tuning.RememberedJobs+1):], p.entry)
 	}
-	*j = job{id: j.id, order: j.order, turn: j.turn, finished: c.now}
+	*j = job{id: j.id, order: j.order, turn: j.turn, asked: j.asked, finished: c.now}
 	j.order.Bytes = 0
 	c.enter(j, Waiting)
 }

@@ -21,14 +21,16 @@ type pass struct {
 	duties   code.Set // the positions that it makes complete
 	marks    []mark   // which it clears by that
 
+	source source // if it only salvages
+	aside  *pass  // the pass that it has interrupted, if any
+
 	// Every stripe up to cursor is complete, dead, among the findings, or in a run, a batch or a failure.
 	cursor    stripe.ID
 	listedAll bool
 	runs      []run
 	next      *batch // cut from the first run, and not yet sent
 	failures  []failure
-	salvaged  stripe.ID // the last stripe that former holders have been asked for
-	stuck     string    // why some stripe holds up the swap
+	stuck     string // why some stripe holds up the swap
 	findings  volume.Findings
 
 	entry  report.Job
@@ -41,7 +43,6 @@ type run struct {
 	after   stripe.ID // where to list from to find them again
 	wanted  code.Set
 	stripes []stripe.Entry
-	former  topology.NodeID // when salvaging: the node to copy from
 }
 
 func (c *Core) newPass(j *job) *pass {
@@ -139,7 +140,7 @@ func (e Listed) applyTo(c *Core) {
 	}
 	// A target is sealed too, but it never took the writes, so it is no witness.
 	witnesses := p.staying(e.Reached)
-	if !v.Code().Decodable(v.Everywhere().Minus(witnesses)) {
+	if !p.salvages() && !v.Code().Decodable(v.Everywhere().Minus(witnesses)) {
 		c.stop(j, ListFailed, "too few nodes could be sealed")
 		return
 	}
@@ -220,8 +221,10 @@ func (c *Core) takePage(j *job, page *Listed, dead map[stripe.ID]bool) {
 		}
 		p.runs[i].stripes = append(p.runs[i].stripes, s.Entry)
 	}
-	for _, h := range p.holders(lacking) {
-		Suspected{j.id, h.Node}.applyTo(c)
+	if !p.salvages() { // or else the pass that follows looks at them
+		for _, h := range p.holders(lacking) {
+			Suspected{j.id, h.Node}.applyTo(c)
+		}
 	}
 	p.cursor, p.listedAll = page.Through, page.Last
 	if j.state == Listing {

@@ -26,6 +26,7 @@ import (
 //	cluster [profile=mbr] [per-site=3] [nodes=5] [volumes=1] [stripes=4] [page=all] [batch=all] [quiet=(kinds)]
 //	run DURATION    does what the lines below it say (see model.do), and then lets time pass
 //	queue           shows the jobs
+//	holds NODE      shows the stripes of volume 1 that are on its disk
 //
 // Stripes have 1 MiB in each position, nodes are dead after 10 s, and polls come every half second.
 func TestScripts(t *testing.T) {
@@ -49,6 +50,17 @@ func TestScripts(t *testing.T) {
 				for _, j := range m.core.Queue() {
 					fmt.Fprintf(&m.out, "v%d: margin %d, %v (%s)\n", j.Volume, j.Margin, j.State, j.Job.State)
 				}
+			case "holds":
+				var stripes []int
+				for slot, held := range m.nodes[topology.NodeIDOf(d.CmdArgs[0].Key)].slots {
+					for s := range held {
+						if slot.Volume == 1 {
+							stripes = append(stripes, int(s))
+						}
+					}
+				}
+				slices.Sort(stripes)
+				fmt.Fprintf(&m.out, "%s has stripes %v\n", d.CmdArgs[0].Key, stripes)
 			default:
 				t.Fatalf("there is no command %q", d.Cmd)
 			}
@@ -110,6 +122,9 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		if verb == "rot" {
 			n.damage = map[volume.ID]uint64{1: uint64(number(1))}
 		}
+	case "drain":
+		m.Draining[topology.NodeIDOf(args[0])] = true
+		m.publish()
 	case "delete":
 		m.dead[byte(number(0))] = true
 	case "unreadable":

@@ -17,6 +17,7 @@ const (
 	VolumeChanged
 	HelperAbsent
 	HolderReturned
+	SourceFound
 	TargetAbsent
 	BlocksLinks
 	GatewayHung
@@ -49,6 +50,7 @@ var reasons = [...]struct {
 	VolumeChanged:  {"the volume's hold or nodes have changed", shorten, false},
 	HelperAbsent:   {"a helper is absent", shorten, false},
 	HolderReturned: {"the holder is back with its data", cancel, false},
+	SourceFound:    {"a former holder may have what cannot be rebuilt", shorten, false},
 	TargetAbsent:   {"a node that it fills is absent", cancel, false},
 	BlocksLinks:    {"it keeps a more urgent job off the links", cancel, false},
 	GatewayHung:    {"a gateway may have lost its calls", cancel, false},
@@ -84,6 +86,10 @@ func (c *Core) review(j, linkContender *job) {
 		c.stop(j, VolumeChanged, "")
 	case slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch != nil && k.batch.needs(order.Unusable) }):
 		c.stop(j, HelperAbsent, "")
+	case p.salvages() && !c.present(p.source.from):
+		c.stop(j, HelperAbsent, "")
+	case c.mustSalvage(j):
+		c.stop(j, SourceFound, "")
 	case !order.Started():
 		c.stop(j, GivesWay, order.Waits)
 	}

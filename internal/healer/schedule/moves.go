@@ -89,7 +89,7 @@ func (d *decision) assign(job *Job) {
 	}
 	absent := func(m volume.Move) bool { return !d.node(m.To).State.Present() }
 	switch {
-	case stranded && len(moves) == 0 && hold == nil && !d.verifies(v):
+	case stranded && len(moves) == 0 && hold == nil && !d.verifies(v) && !v.Salvage:
 		job.Waits = NoRoom
 	case v.Sealing:
 		job.Waits = Sealing
@@ -98,7 +98,7 @@ func (d *decision) assign(job *Job) {
 		if job.Waits = Sealing; hold != nil && slices.ContainsFunc(hold.Moves, absent) {
 			job.Waits = NoTarget
 		}
-	case slices.ContainsFunc(moves, absent):
+	case slices.ContainsFunc(moves, absent) && !v.Salvage:
 		job.Waits = NoTarget
 	case v.Running != 0 && v.Running != hold.Epoch:
 		job.Waits = Sealing

@@ -46,6 +46,7 @@ type Volume struct {
 	Unverified code.Set                // positions whose holder must be compared with its peers
 	Emptied    code.Set                // positions whose holder answers, but has lost most of the slot
 	Retry      bool                    // it is time for another attempt at the stripes in its gaps
+	Salvage    bool                    // a former holder can be copied from, which needs no helper
 
 	DeadElsewhere, AbsentElsewhere code.Set // positions of other sites
 
@@ -185,8 +186,8 @@ func (a Job) Urgency(b Job) int {
 
 // assess says what a volume lacks, and whether this site has anything to do about it.
 func (d *decision) assess(v *Volume) (job Job, needed bool) {
-	job = Job{Volume: v.ID, from: v, Unusable: v.DeadElsewhere.Union(v.AbsentElsewhere), Absent: v.AbsentElsewhere, Chore: true}
-	needed = v.HoldOf(d.ID) != nil || v.Running != 0 || v.Retry
+	job = Job{Volume: v.ID, from: v, Unusable: v.DeadElsewhere.Union(v.AbsentElsewhere), Absent: v.AbsentElsewhere, Chore: !v.Salvage}
+	needed = v.HoldOf(d.ID) != nil || v.Running != 0 || v.Retry || v.Salvage
 	destined := v.Destined(d.ID)
 	var unverified code.Set
 	for p := range v.Positions(d.ID).All() {
@@ -269,7 +270,7 @@ func (d *decision) obstacle(job *Job) string {
 		return v.Trouble
 	}
 	wanted := job.wanted.Intersect(job.Unusable)
-	if wanted.Empty() || job.Bytes == 0 || job.Absent.Empty() && v.DeadElsewhere.Empty() {
+	if v.Salvage || wanted.Empty() || job.Bytes == 0 || job.Absent.Empty() && v.DeadElsewhere.Empty() {
 		return ""
 	}
 	planner := d.Plans.For(d.Cluster, d.ID, v.Volume)
