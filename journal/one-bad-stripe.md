@@ -17,7 +17,7 @@ are, and the ids of up to 64. The rules are in `cluster/volume/gap.go`. The opti
 | And helpers in a site that is cut off? | They count as gone after `dead_after`, since nobody there can record a death. | Waiting for ever, which is the old fault again. |
 | Who held the other fragments? | Nobody records that. No node drops a moved slot of a volume that has a gap, and polls say who has one. | A list of former holders: it needs a bound, and misses those that were replaced before the stripe went bad. |
 | How does it come back? | A plain copy from the former holder to the present one. Then ordinary repair has enough helpers. | Plans that read from former holders: every site would have to know the others' strays. |
-| When is it tried again? | Every `dead_after`, and up to 16 times less often if there are many stripes. | On events: a return, another site's progress and a delete are three kinds, and one missed is for ever. |
+| When is it tried again? | Every `dead_after`, and up to 16 times less often if there are many stripes. | On events: a return, another site's progress and a delete are three kinds, and one missed is for ever. The copy from a former holder [no longer waits for this](simulator.md#seed-770020-lost-a-stripe). |
 
 Counting alone was our first thought, since the stripes can be found again in the holders' lists. But a node that is swapped in without a
 stripe is later a witness that there is no such stripe. In the model (`-DWITHOUT_NAMES`), another site then swaps without it and records

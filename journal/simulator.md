@@ -28,6 +28,27 @@ with no violation. That was after the one fix below, and before b6dede7.
 - Twelve of the first 28 runs reported bytes sent across sites for impatience. Our check was wrong: a helper had said that it lacked the
   stripe, which is a good reason for a dearer plan. All twelve went when the check allowed for that.
 
+## Seed 770020 lost a stripe
+
+At 0c28ade, `regrow bench simulate --seed 770020` ended with too few fragments of a confirmed stripe. Five of its twelve were
+destroyed, which the code survives. The holder of a sixth crashed in a loop, and was swapped out with a gap. It came back with
+the fragment, and 130 s later its disk was destroyed. In between, nobody copied from it.
+
+The first diagnosis was right: salvage began only after a batch had failed, and the job's batches were waiting for absent helpers.
+It was not the whole of it. A copy between two nodes also waited for the gap's timer, for enough nodes to be sealed, and for the schedule to find
+helpers for *another* position. And a holder that came back after its stripe was given up, but before the swap, was swapped out unasked.
+`testdata/a_former_holder_returns.txt` in `healer/core` has three stories, and the old core ended each without the fragment.
+
+| option (on paper) | verdict |
+|---|---|
+| Count a postponed batch as failed | It removes one wait of four. |
+| Copy the stripes that the gap names, without listing | A gap names only 64. |
+| A pass of its own, which lists whoever answers and only copies | Chosen. It is due whenever a position lacks a stripe and a node with a copy of the slot is present and has not been asked. It goes before repair and before the swap, and replaces the state `Salvaging`. It costs one more listing for each such node and attempt. |
+
+**The injector also went too far, and we left it so.** `mayLose` looks at holders and targets only, so it destroyed a former holder's
+fragment that the stripe could not spare. It would have refused the same fault before the swap. The window is now the time that one copy takes, unless
+the slot's new node is away, but a seed may still hit it. A changed core makes another run of the same seed, so the scripts are the evidence for the fix, and the seed is not.
+
 ## Can it fail?
 
 `go test -tags planted ./test/planted -run Caught/scheduling` plants ten bugs, and `TestTheCoreWithstandsFaults` must catch each
