@@ -25,6 +25,7 @@ type benchServeCmd struct {
 	WriteRate  *float64      `help:"Writes a second (default: the preset's)." placeholder:"N"`
 	Zipf       *float64      `help:"The skew of the keys read; 0 is none (default: the preset's)." placeholder:"S"`
 	Record     string        `help:"Keep what was written, and save every request here for bench verify." placeholder:"FILE"`
+	Reuse      bool          `help:"Send only new traffic, to the data that a run with --record and the same --seed and sizes left."`
 	seedFlag
 
 	endpointFlags
@@ -69,6 +70,9 @@ func (c *benchServeCmd) Validate() error {
 	if c.Record != "" && len(c.Endpoint) == 0 {
 		return errors.New("--record needs --endpoint")
 	}
+	if c.Reuse && (len(c.Endpoint) == 0 || c.Seed == 0) {
+		return errors.New("--reuse needs --endpoint, and the --seed of the run that wrote the data")
+	}
 	if c.Data != nil && *c.Data <= 0 || c.ObjectSize != nil && *c.ObjectSize <= 0 {
 		return errors.New("--data and --object-size must be above 0")
 	}
@@ -77,7 +81,7 @@ func (c *benchServeCmd) Validate() error {
 
 func (c *benchServeCmd) Run(ctx context.Context) (err error) {
 	s := bench.Presets[c.Preset]
-	s.Seed, s.Workers, s.Warmup, s.Length = c.seed(), c.Workers, c.Warmup, c.Duration
+	s.Seed, s.Workers, s.Warmup, s.Length, s.Reuse = c.seed(), c.Workers, c.Warmup, c.Duration, c.Reuse
 	override(&s.Data, (*int64)(c.Data))
 	override(&s.Sizes.Large, (*int64)(c.ObjectSize))
 	override(&s.Mix.Sizes.Large, (*int64)(c.ObjectSize))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,6 +21,7 @@ type Service struct {
 	Mix     load.Mix // Serve fills in its seed, objects and prefix
 	Warmup  time.Duration
 	Length  time.Duration
+	Reuse   bool      // an earlier run with this seed left the data, so it is neither written nor read whole
 	Clean   bool      // delete what was written
 	Record  io.Writer // if set, gets every request, however the run ends
 }
@@ -72,6 +74,10 @@ func Serve(ctx context.Context, clients load.Clients, lab *Cluster, s Service, p
 	result := &Served{Seed: s.Seed}
 	prefix := fmt.Sprintf("serve-%x", s.Seed)
 	objects := load.Dataset(prefix, s.Seed, s.Data, s.Sizes)
+	fresh := objects
+	if s.Reuse {
+		fresh = nil
+	}
 	if s.Record != nil {
 		defer func() { err = errors.Join(err, r.all.Save(s.Record)) }()
 	}
@@ -85,15 +91,19 @@ func Serve(ctx context.Context, clients load.Clients, lab *Cluster, s Service, p
 	}
 
 	put, cross := r.meter(func() load.Record {
-		return clients.PutAll(ctx, objects, batch(progress, "writing", objects, s.Workers))
+		return clients.PutAll(ctx, fresh, batch(progress, "writing", fresh, s.Workers))
 	})
 	if err := put.Err(); err != nil {
 		return nil, fmt.Errorf("loading the data: %w", err)
 	}
 	result.Put = Transfer{put.Summary(), cross}
 
+	salt := s.Seed << 8
+	if s.Reuse {
+		salt = rand.Uint64() // or it would overwrite what the earlier run's traffic wrote
+	}
 	send := func(stage string, length time.Duration) (load.Record, *float64) {
-		s.Mix.Seed, s.Mix.Objects, s.Mix.Prefix = s.Seed<<8+uint64(len(r.all)), objects, prefix
+		s.Mix.Seed, s.Mix.Objects, s.Mix.Prefix = salt+uint64(len(r.all)), objects, prefix
 		return r.meter(func() load.Record {
 			traffic := clients.Start(ctx, s.Mix)
 			for start := time.Now(); time.Since(start) < length && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
@@ -110,7 +120,7 @@ func Serve(ctx context.Context, clients load.Clients, lab *Cluster, s Service, p
 	result.CrossSite = cross
 
 	get, cross := r.meter(func() load.Record {
-		return clients.GetAll(ctx, objects, batch(progress, "reading whole objects", objects, s.Workers))
+		return clients.GetAll(ctx, fresh, batch(progress, "reading whole objects", fresh, s.Workers))
 	})
 	result.Get = Transfer{get.Summary(), cross}
 	if written := r.all[len(put):].Acknowledged(); len(written) > 0 {
