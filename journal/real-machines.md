@@ -152,3 +152,82 @@ What is left, from reading the code and one profile:
 - Nothing sheds load. Past their capacity, gateways queue.
 
 The first runs sent a pack every 15 ms. A pack now fills while the one before it is stored.
+
+## On capped disks
+
+The [store](store.md), the disk queue and the healer had been rebuilt to stream, and measured only on our own [model of a disk](modelled-disk.md). These runs
+leave the model out. They used 92 virtual machines and the production commands, with 30 ms between sites and the profile `local`.
+
+| in each of four sites | cores each | runs |
+|---|---|---|
+| 16 storage machines | 4 | one node each, on ext4, with a `capacity` of 64GiB; 8 racks of 2 |
+| 4 gateway machines | 8 | a gateway each, with HTTPS, and a healer on one |
+| 1 metadata machine | 2 | the site's etcd members, and a healer |
+| 2 client machines | 4 | `regrow bench serve` |
+
+The kernel capped each disk at 150 operations and 180 MB a second. **That is kinder than a spinning disk**: reads and writes each have
+the whole allowance, and a seek costs no more than any other operation. So these rates are not to be carried over to 15 TB disks in place of
+the model's. They compare with the same trial of c237af1, and show that the real kernel sees few, large requests.
+
+Each node held 9 to 11 GB, in slots of up to 256 MiB, and its segments were dropped from the page cache every 3 s. etcd's files were in memory.
+The scrub was off while quiet, and at 12.5 MB/s from the loss on. Each of the eight clients filled the cluster with the caps lifted, and then ran
+
+    regrow bench serve --preset ranges --zipf 0 --object-size 60MB --data 45GB --seed N --reuse \
+        --read-rate 48 --write-rate 0.267 --warmup 0s --duration 140s --record FILE --endpoint ...
+
+That is 6 ranges and 2 MB of PUTs a second for each node. After 30 to 40 s, one rack's nodes were killed. Each run damaged another site, and the racks stayed
+dead. The heal is from `last_death_ms` to `healed_ms`. Latency is over all clients' reads, of which a quarter are in the damaged site. The disks'
+figures are from `/proc/diskstats`: the mean of the 14 survivors during the heal, clients and scrub included. The build is 0c28ade, and a110dfb in run 4.
+
+| run | rebuilt, GB in s | **MB/s a disk** | read p99, ms: quiet, healing | failed or wrong | reads a second, MB/s | writes a second, MB/s | largest node, MB |
+|---|---|---|---|---|---|---|---|
+| c237af1, in an earlier trial | | 2.7 to 2.9 | 135, 997 | | | | |
+| 1. under load | 18.2 in 76 | **17.1** | 109, 133 | 0 of 54,021 | 106, 135 | 36, 21 | 213 |
+| 2. no clients | 18.8 in 66 | **20.4** | | | 99, 150 | 36, 21 | 434 |
+| 3. under load; nodes built to say that their disks seek | 19.0 in 75 | **18.1** | 99, 148 | 0 of 46,659 | 116, 129 | 30, 22 | 512 |
+| 4. under load | 22.1 in 89 | **17.7** | 131, 138 | 0 of 54,436 | 110, 135 | 48, 22 | 224 |
+
+Run 4 came after the outage described below and a restart. The disks still had some work left from that, which probably raised its quiet p99.
+No repair byte crossed between sites, by repair's own counters. The PUTs kept their rate, and their median of 1.2 to 1.3 s. A healing node sent 103 to 133 MB/s, and its
+machine was about 30% busy.
+
+**The limit is the cap on reads.** While stripes lacked two fragments, the site rebuilt up to 30 MB/s a disk without clients. Then came those that lacked one, which
+take ten or eleven fragments' reading for one, and the rate halved while the disks read as much as before. In most steps of 8 s the busiest disks were near the cap
+of 180 MB/s or of 150 reads, and we take it that the others waited for them. So over a heal the mean disk read at 72 to 83% of its cap. Requests
+averaged 1.1 to 1.5 MB, where 1.2 MB uses up both caps at once. `max_sectors_kb` was 4096, and a read of 4 MiB reached the disk as two requests.
+
+**The nodes took these disks for fast ones.** The kernel grants its allowance for 100 ms at a time, so four reads of 4 MiB took 2 ms each and the fifth 95.
+A node says that its disk seeks when most of its reads are slow. So the healer used short runs and Clay's halves, at least in the second half of runs 1 and 2, where nodes sent half of what
+they read. (Run 2's memory suggests that it had long runs for a while.) We guessed that this cost much of the rate. Run 3 forced the long runs that spinning disks get. It was 2 to 6% faster, in one run, with a longer tail and
+more than twice the memory, so we left the vote alone. Its p99 was 1.5 times quiet and one node's memory 512 MB: both at their limits, with nothing to spare.
+
+### With a site out, the disks are full
+
+We did not plan this run. A mistake in our script had killed all of one site's nodes, with the same load on the rest.
+
+| | read p50, p99 | reads a second on a disk | MB/s rebuilt for each disk |
+|---|---|---|---|
+| a site's nodes are out | 1.5 s, 8.3 s | 126 | |
+| and a rack of another site, for 88 s | 8.3 s, 32 s | 136 | **0.6** |
+
+None of 52,401 requests failed or was wrong, and a node took up to 515 MB. But degraded reads alone use up the operations, and clients go first. So repair got a
+thirtieth of its rate just when stripes lacked 14 fragments, and reads fell further and further behind. Nothing sheds load. This is open.
+
+### Power cuts on the new store
+
+The same machines ran a fresh cluster of 0c28ade, with nodes and etcd on file systems that lose what is not synced. The kernel's caps were off, and a `disk_rate` of 30MB made
+the heal last. Four clients wrote 150 small objects a second each, two wrote objects of 2 MB and two of 60 MB. Each site lost power in turn for 6 s, and then all 84 servers for 3 s.
+Then a rack died. During its heal its site lost power, and later all servers. After the heal all lost power twice more. As a control, each server wrote a file without
+a sync before the last cut, and all 84 lost it.
+
+| acknowledged | lost or wrong | failed PUTs: whole, absent | `regrow check --read` |
+|---|---|---|---|
+| 125,078, or 40 GB | **0** | 290, 13,757 | 125,368 objects, none degraded |
+
+`bench verify` read everything through another site, and again with a site and two more nodes off. Where no heal was under way, `status` said healthy about 10 s after all servers were started.
+
+**Three of those reads broke off**, two in the first pass and one in the second, so `bench verify` failed for that client both times. Each had lasted about 30 s, and each
+object was read exactly in the other pass. That client fetched 128 objects of 2 MB at once. When we repeated its pass to watch, no read failed, but the gateways'
+connections to it were losing packets, and some had heard nothing for 7 s. A gateway cuts a download that stands still for 20 s. That is the likely cause, but it logs nothing then, so we could not prove it.
+
+Ceph was not run on these disks, for lack of time.
