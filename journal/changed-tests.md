@@ -283,3 +283,39 @@ detector `./test` or the packages that only compute. The one concurrent test of 
 | Recoding waits for every site, not for health. | The same body and limits, for a changed promise. |
 | The tests of the chart, the ping window and the disk lag are deleted. | So is what they tested. The picture in the docs is still pinned byte for byte. |
 | Secrets, endpoints, listings, the model, s3cmd and the fuzz tests. | Renames and added cases. |
+
+## The watchdog of virtual time, and the projections again (2027-01-05)
+
+These verdicts are from a second reviewer, who wrote none of it. Since the verdicts above, only the watchdog has changed among the existing tests.
+Four tests were added, and `test/run` asks for less free memory before it keeps files there, which changes no demand.
+
+### The watchdog
+
+On a starved machine it ended a test, and named no goroutine. It now fires only if it can name one, and none is helping the garbage collector.
+
+**The old form was wrong.** In Go 1.26.8, `gcStart` and `gcAssistAlloc` take a goroutine out of its bubble, and the clock still waits for it. In 975 dumps of six
+goroutines that only allocate, they were outside the bubble 4,819 times and inside 639. That this ended the failed run is likely, and not proven.
+
+**It is as strict.** A mutex held across a sleep was planted, and was reported in 15 s with its waiter, also with a collection every second. So was a wait on a
+channel from outside the bubble. A stopped clock with nobody to name now fails later, at the timeout of `go test`.
+
+**Half of the new pattern never matches.** `runtime.Stack` hides the runtime's own frames, so `gcAssistAlloc` and `gcStart` were in none of those dumps. Only `[GC assist wait]`
+is seen, which was 1,698 of the 4,819. The others read `[runnable]` or `[semacquire]`. If one of those holds a mutex that another wants, at two looks in a row, the watchdog can still fail
+a sound test. It cannot pass a bad one. Matching those two states would close that, and has not been done.
+
+### The five projections
+
+They used to drive a copy of the healer, and now drive its core. All five pass, and the random picks still stop as many nodes.
+
+| test | verdict |
+|---|---|
+| `TestFortyAtRandomHealByMarginAtThePlannedCost` | The same limits on cost. The end is checked more strictly, down to each stripe. The order has one exception that it did not have: a volume that needs no link may overtake one that does. The product now does that on purpose, so the old demand cannot be put back. |
+| `TestANewFailureGoesAheadOfRunningWork` | As strict, with the limit that the first review put back. |
+| `TestNodesThatReturnCancelTheirRepair` | The same limit of a fifth. It rebuilds 0.4%, and 100% with a planted bug that keeps the moves, which fails it. It passes if only the running jobs go on (0.7%), but the old form never ran the code that stops them. |
+| `TestTwoSitesDoNotWaitForEachOther` | As strict. That a seed replays is now checked on a whole trace, in `TestASeedReplaysExactly`. |
+| `TestRepairWithNowhereToGoSaysSo` | As strict. Both forms take any error. The one that it gets is the right one: "no node has room". |
+
+### A planted bug that nothing catches
+
+`go test -tags planted ./test/planted` fails on "a leader that stops without a handover", by the 13 runs [above](#tests-that-moved-to-virtual-time), which were not repeated. The bug stays in the list, and
+[testing.md](../docs/testing.md) now says so, where it had said that each bug is caught.

@@ -1,9 +1,11 @@
 // Package planted shows that the tests can fail. Each bug is a replacement in the text of one file, which the
 // compiler is given as an overlay, so none is ever in the tree or in the shipped binary.
 //
-// Every run of the tests checks that the bugs can still be planted. To see each one caught, in a few minutes:
+// Every run of the tests checks that the bugs can still be planted. To see which are caught, in a few minutes:
 //
 //	go test -tags planted -v ./test/planted
+//
+// That fails for now: no test catches "a leader that stops without a handover".
 package planted
 
 import (
