@@ -286,8 +286,8 @@ detector `./test` or the packages that only compute. The one concurrent test of 
 
 ## The watchdog of virtual time, and the projections again (2027-01-05)
 
-These verdicts are from a second reviewer, who wrote none of it. Since the verdicts above, only the watchdog has changed among the existing tests.
-Four tests were added, and `test/run` asks for less free memory before it keeps files there, which changes no demand.
+These verdicts are from a second reviewer, who wrote none of it. Since the verdicts above, the existing tests that changed are the watchdog and two of salvage.
+`test/run` asks for less free memory before it keeps files there, which changes no demand.
 
 ### The watchdog
 
@@ -311,9 +311,14 @@ They used to drive a copy of the healer, and now drive its core. All five pass, 
 |---|---|
 | `TestFortyAtRandomHealByMarginAtThePlannedCost` | The same limits on cost. The end is checked more strictly, down to each stripe. The order has one exception that it did not have: a volume that needs no link may overtake one that does. The product now does that on purpose, so the old demand cannot be put back. |
 | `TestANewFailureGoesAheadOfRunningWork` | As strict, with the limit that the first review put back. |
-| `TestNodesThatReturnCancelTheirRepair` | The same limit of a fifth. It rebuilds 0.4%, and 100% with a planted bug that keeps the moves, which fails it. It passes if only the running jobs go on (0.7%), but the old form never ran the code that stops them. |
+| `TestNodesThatReturnCancelTheirRepair` | The same limit of a fifth. It rebuilds 0.4%, and 100% with a planted bug that keeps the moves, which fails it. It passes if only the running jobs go on (0.7%). The old form never ran the code that stops them, and the script `the_holder_returns` catches that. |
 | `TestTwoSitesDoNotWaitForEachOther` | As strict. That a seed replays is now checked on a whole trace, in `TestASeedReplaysExactly`. |
 | `TestRepairWithNowhereToGoSaysSo` | As strict. Both forms take any error. The one that it gets is the right one: "no node has room". |
+
+### Salvage
+
+Both are as strict. The script `a_stripe_cannot_be_rebuilt` has the same input, and now pins the copy at 10 s, not 20 s, with no failed batch before it. The planted bug
+"no copy from a former holder" moved with its code. It was run again, and the same test caught it in the same words.
 
 ### A planted bug that nothing catches
 
