@@ -98,3 +98,8 @@ one stripe. Now a transfer that takes half a second of the budget is divided amo
 **A slow disk starved its own repair.** In a fault run, a disk that had slowed down still answered polls at once, so it kept its share of the writes, was
 saturated by them, and was chosen as a target. Four small repairs took 160 s. A node now reports the median time of its last 15 calls for clients, and the healer adds
 that to the node's latency. Such a node is then slow like any other: writers, readers and the choice of targets go round it.
+
+That was not enough: two more fault runs missed the three minutes allowed for a heal. Their disks were 16 to 20 times slow, stalled for seconds about twenty times each,
+and were taken back after every stall, which cancelled jobs. Now a long stall ends only with a call of under 50 ms. A reviewer showed that this alone would
+keep a disk that is merely slow out for ever, so it also ends after two minutes without another. Counting latency had a cost of its own: on a starved machine nodes
+turned slow one after another, each had volumes opened without it, and a lab had 2,000 in five minutes. No more are opened now once eight times the wanted number are usable.

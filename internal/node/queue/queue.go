@@ -69,9 +69,10 @@ const (
 	slowPerByte = 2 * time.Nanosecond
 	// A call that is older than this is stuck, even if others end.
 	stuckAfter = time.Minute
-	// A stall that lasts this long ends only with a Prompt call. A failing disk finishes one now and then, and
-	// would otherwise be taken back each time, to hold up all who use it.
+	// A failing disk finishes a call now and then, and would be taken back each time, to hold up all who use it. So
+	// a long stall ends only with a Prompt call, or once there has been no other for the time of probation.
 	longStall = 2 * time.Second
+	probation = 2 * time.Minute
 )
 
 // passedOver is how many times as long as its last turn a class may wait for others: 5% and 1% of the time.
@@ -99,6 +100,7 @@ type Queue struct {
 	repairAt  time.Time         // when repair last had the turn
 	latencies [15]time.Duration // of the last calls outside turns that moved any bytes
 	stalledAt time.Time         // when a long stall began, until it has ended
+	lastStall time.Time         // when one was last seen
 	chargedAt time.Time
 	workedAt  time.Time // when a call last ended that had been to the disk
 }
@@ -192,8 +194,10 @@ func (q *Queue) State() State {
 		oldest := now.Sub(q.calls[0].began)
 		s.Stalled = max(min(oldest, now.Sub(q.workedAt)), oldest-stuckAfter)
 	}
-	if q.stalledAt.IsZero() && s.Stalled >= longStall {
-		q.stalledAt = now.Add(-s.Stalled)
+	if s.Stalled >= longStall {
+		q.stalledAt, q.lastStall = cmp.Or(q.stalledAt, now.Add(-s.Stalled)), now
+	} else if now.Sub(q.lastStall) >= probation {
+		q.stalledAt = time.Time{}
 	}
 	if !q.stalledAt.IsZero() {
 		s.Stalled = max(s.Stalled, now.Sub(q.stalledAt))

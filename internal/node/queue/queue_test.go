@@ -196,6 +196,21 @@ func TestOnlyAPromptCallEndsALongStall(t *testing.T) {
 	})
 }
 
+func TestADiskThatIsOnlySlowIsTakenBackAfterAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, disk := New(0), make(arm, 1)
+		go q.Do(t.Context(), Client, 1, disk.takes(4*time.Second))
+		time.Sleep(3 * time.Second)
+		q.State()
+		for start := time.Now(); time.Since(start) < probation; {
+			_ = q.Do(t.Context(), Client, 1, disk.takes(2*Prompt))
+		}
+		if stalled := q.State().Stalled; stalled != 0 {
+			t.Errorf("it has stalled for %v", stalled)
+		}
+	})
+}
+
 func TestAHungDiskIsToldFromABusyOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, disk := New(0), make(arm, 1)
