@@ -62,7 +62,7 @@ func beat(beats *atomic.Int64, done <-chan struct{}) {
 var (
 	busy = regexp.MustCompile(`(?m)^goroutine \d+ .*\[(running|runnable|syscall|IO wait|GC |preempted|copystack).*synctest bubble`)
 	// The runtime takes a goroutine out of its bubble while it helps the garbage collector.
-	collecting = regexp.MustCompile(`(?m)^runtime\.(gcAssistAlloc|gcStart)\(|^goroutine \d+ .*\[GC assist`)
+	collecting = regexp.MustCompile(`(?m)^goroutine \d+ .*\[GC assist`)
 	notDurable = regexp.MustCompile(`(?m)^goroutine \d+ .*\[[^(\n]*synctest bubble.*\n(.+\n)+`)
 )
 
