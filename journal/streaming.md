@@ -100,6 +100,7 @@ saturated by them, and was chosen as a target. Four small repairs took 160 s. A 
 that to the node's latency. Such a node is then slow like any other: writers, readers and the choice of targets go round it.
 
 That was not enough: two more fault runs missed the three minutes allowed for a heal. Their disks were 16 to 20 times slow, stalled for seconds about twenty times each,
-and were taken back after every stall, which cancelled jobs. Now a long stall ends only with a call of under 50 ms. A reviewer showed that this alone would
-keep a disk that is merely slow out for ever, so it also ends after two minutes without another. Counting latency had a cost of its own: on a starved machine nodes
+and were taken back after every stall, which cancelled jobs. The first cure let a long stall end only with a call of under 50 ms. A reviewer showed that this
+kept a disk that is merely slow out for ever, and a test in which all of a site's disks are slow saw seven working nodes declared dead. A node cannot tell by itself that its
+disk is failing. So the rule moved to `health`, which sees the peers: only a disk that stalls while it is slow beside them is kept out, for two minutes at most. Counting latency had a cost of its own: on a starved machine nodes
 turned slow one after another, each had volumes opened without it, and a lab had 2,000 in five minutes. No more are opened now once eight times the wanted number are usable.

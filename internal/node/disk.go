@@ -13,6 +13,7 @@ import (
 
 const (
 	probeEvery = time.Second
+	slowCall   = 100 * time.Millisecond
 	hungAfter  = 10 * time.Second // for the health endpoint; the healer has its own judgement
 	// indexPatience is how long a call waits for the index to be recovered. Rebuilding it takes hours.
 	indexPatience = 2 * time.Second
@@ -36,8 +37,7 @@ func (n *node) forHealer(ctx context.Context, call func() error) error {
 func (n *node) probe(ctx context.Context) {
 	for pace.Sleep(ctx, probeEvery) == nil {
 		bytes := 0
-		// Clients avoid a slow or stalled disk, and so would never show that it is well again.
-		if s := n.disk.State(); s.Idle >= probeEvery || s.Stalled >= probeEvery || s.Latency >= 2*queue.Prompt {
+		if s := n.disk.State(); s.Idle >= probeEvery || s.Latency >= slowCall { // clients avoid a slow disk, and so would never show that it is well
 			bytes = 1
 		}
 		// If it is refused, there are calls enough.

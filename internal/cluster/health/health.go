@@ -29,6 +29,11 @@ const (
 	slowLatency = 150 * time.Millisecond
 	slowRatio   = 5 // times the group's median
 
+	// A disk that is slow beside its peers, and stalls too, is failing. It finishes a call now and then, and would be taken back
+	// each time, to hold up all who use it. So it stays hung for this long, unless it becomes as quick as wellLatency or its peers.
+	probation   = 2 * time.Minute
+	wellLatency = 100 * time.Millisecond
+
 	// A peer is flapping if it has died this often within flapWindow times dead_after.
 	flaps      = 3
 	flapWindow = 24
@@ -103,6 +108,8 @@ type Peer struct {
 	at      time.Time        // of that
 	grace   time.Duration
 	deaths  []time.Time
+	usual   time.Duration // the latency of its group, as last judged
+	failing time.Time     // until when it is on probation
 }
 
 // New returns a peer that has not been observed yet, and so is absent, or dead if it was before.
@@ -150,6 +157,12 @@ func (p *Peer) Absence(now time.Time) time.Duration {
 func (p *Peer) Observe(now time.Time, o Observation, deadAfter time.Duration) {
 	p.fault, p.stalled = o.fault(), o.Stalled
 	switch {
+	case p.fault == Hung && p.state == Slow:
+		p.failing = now.Add(probation)
+	case p.fault == "" && now.Before(p.failing) && o.Took > max(wellLatency, slowRatio*p.usual):
+		p.fault, p.stalled = Hung, shortStall
+	}
+	switch {
 	case p.misses > 0 && p.fault != "":
 		p.absence += now.Sub(p.at)
 	case p.misses == 0 && p.Observed():
@@ -183,12 +196,13 @@ func Judge(now time.Time, group []*Peer, deadAfter time.Duration) {
 	}
 	slices.Sort(latencies)
 	for _, p := range group {
+		p.usual = latencies[len(latencies)/2]
 		p.deaths = slices.DeleteFunc(p.deaths, func(at time.Time) bool { return now.Sub(at) > flapWindow*deadAfter })
 		switch {
 		case dying && overdue(p, deadAfter*3/4): // peers that failed together are rebuilt together
 			p.state, p.deaths = Dead, append(p.deaths, now)
 		case !p.state.Present():
-		case p.Latency() > max(slowLatency, slowRatio*latencies[len(latencies)/2]):
+		case p.Latency() > max(slowLatency, slowRatio*p.usual):
 			p.state = Slow
 		default:
 			p.state = Up

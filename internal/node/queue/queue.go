@@ -69,17 +69,10 @@ const (
 	slowPerByte = 2 * time.Nanosecond
 	// A call that is older than this is stuck, even if others end.
 	stuckAfter = time.Minute
-	// A failing disk finishes a call now and then, and would be taken back each time, to hold up all who use it. So
-	// a long stall ends only with a Prompt call, or once there has been no other for the time of probation.
-	longStall = 2 * time.Second
-	probation = 2 * time.Minute
 )
 
 // passedOver is how many times as long as its last turn a class may wait for others: 5% and 1% of the time.
 var passedOver = [classes]time.Duration{Recode: 19, Upkeep: 99}
-
-// Prompt is several times what a call takes on an idle spinning disk.
-const Prompt = 50 * time.Millisecond
 
 // ErrBusy refuses a call because the disk has too many under way.
 var ErrBusy = errors.New("too many calls are waiting for the disk")
@@ -99,8 +92,6 @@ type Queue struct {
 	slowReads uint16            // a bit for each of the last reads in turns
 	repairAt  time.Time         // when repair last had the turn
 	latencies [15]time.Duration // of the last calls outside turns that moved any bytes
-	stalledAt time.Time         // when a long stall began, until it has ended
-	lastStall time.Time         // when one was last seen
 	chargedAt time.Time
 	workedAt  time.Time // when a call last ended that had been to the disk
 }
@@ -132,9 +123,7 @@ func (q *Queue) Do(ctx context.Context, class Class, bytes int, f func() error) 
 			q.mu.Lock()
 			defer q.mu.Unlock()
 			copy(q.latencies[1:], q.latencies[:])
-			if q.latencies[0] = took; took < Prompt {
-				q.stalledAt = time.Time{}
-			}
+			q.latencies[0] = took
 		}
 	}()
 	return f()
@@ -174,7 +163,7 @@ func (q *Queue) charge() (now time.Time) {
 // State is what the queue has seen of its disk.
 type State struct {
 	Spent   [classes]time.Duration // by class, since the start
-	Stalled time.Duration          // for which there has been a call under way, and none has ended; see longStall
+	Stalled time.Duration          // for which there has been a call under way, and none has ended
 	Seeks   bool                   // most of the last reads in turns were slow; a vote, since a starved process sees a few slow ones on any disk
 	Latency time.Duration          // the median of the last calls outside turns, waits at the disk included
 	Idle    time.Duration          // for which there has been none, and none has been to the disk
@@ -193,14 +182,6 @@ func (q *Queue) State() State {
 	} else {
 		oldest := now.Sub(q.calls[0].began)
 		s.Stalled = max(min(oldest, now.Sub(q.workedAt)), oldest-stuckAfter)
-	}
-	if s.Stalled >= longStall {
-		q.stalledAt, q.lastStall = cmp.Or(q.stalledAt, now.Add(-s.Stalled)), now
-	} else if now.Sub(q.lastStall) >= probation {
-		q.stalledAt = time.Time{}
-	}
-	if !q.stalledAt.IsZero() {
-		s.Stalled = max(s.Stalled, now.Sub(q.stalledAt))
 	}
 	return s
 }

@@ -178,39 +178,6 @@ func TestADiskSeeksIfMostOfItsRunsAreSlow(t *testing.T) {
 	}
 }
 
-func TestOnlyAPromptCallEndsALongStall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q, disk := New(0), make(arm, 1)
-		go q.Do(t.Context(), Client, 1, disk.takes(4*time.Second))
-		time.Sleep(3 * time.Second)
-		q.State()
-		time.Sleep(2 * time.Second)
-		_ = q.Do(t.Context(), Client, 1, disk.takes(2*Prompt))
-		if stalled := q.State().Stalled; stalled < 5*time.Second {
-			t.Errorf("after a slow call, the disk has stalled for only %v", stalled)
-		}
-		_ = q.Do(t.Context(), Client, 1, disk.takes(sliceTime))
-		if stalled := q.State().Stalled; stalled != 0 {
-			t.Errorf("after a prompt call, the disk has stalled for %v", stalled)
-		}
-	})
-}
-
-func TestADiskThatIsOnlySlowIsTakenBackAfterAStall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q, disk := New(0), make(arm, 1)
-		go q.Do(t.Context(), Client, 1, disk.takes(4*time.Second))
-		time.Sleep(3 * time.Second)
-		q.State()
-		for start := time.Now(); time.Since(start) < probation; {
-			_ = q.Do(t.Context(), Client, 1, disk.takes(2*Prompt))
-		}
-		if stalled := q.State().Stalled; stalled != 0 {
-			t.Errorf("it has stalled for %v", stalled)
-		}
-	})
-}
-
 func TestAHungDiskIsToldFromABusyOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, disk := New(0), make(arm, 1)
