@@ -78,5 +78,10 @@ func Limit(sites []Site, linkWait float32) string {
 	case one != nil && one.Disks.Busiest.Busy() >= saturated:
 		return "the busiest disks of site " + one.Name + ", while others have time to spare"
 	}
+	for _, s := range sites {
+		if mean := s.Disks.Mean; mean.Clients >= saturated && mean.Repair > 0 { // they leave repair too little to count as helping
+			return "the disks of site " + s.Name + ", which spend most of their time on clients"
+		}
+	}
 	return "processors or the network, since nothing else is saturated"
 }

@@ -43,3 +43,11 @@ func TestADisksUseDoesNotDependOnHowOftenItIsPolled(t *testing.T) {
 		}
 	}
 }
+
+func TestDisksThatClientsFillAreNamedThoughRepairHardlyGetsThem(t *testing.T) {
+	site := Site{Name: "a"}
+	site.Disks.Mean = DiskUse{Clients: 0.96, Repair: 0.03}
+	if limit := Limit([]Site{site}, 0); limit != "the disks of site a, which spend most of their time on clients" {
+		t.Errorf("limited by %q", limit)
+	}
+}
