@@ -220,6 +220,61 @@ After the last fix, `3c17d98`, which stops batches that are not done 30 s after 
 18000-18019, four for each profile, broke no promise** in 857 faults and 135,432 requests. No wait to heal was over 9 s, so they show only that the fix
 does no harm; `TestAGatewayHangsUnderARepairThatChangedItsPlan`, which does reach the 30 s, passed in 10 runs of 10.
 
+## The check of the new store, healer and reclaiming (2027-01-05)
+
+Someone who wrote none of the code checked it on real processes, on one machine of 32 cores that was busy with other work. "Load" is its
+load average at a run's start and end. **No run gave a wrong byte or lost an acknowledged object. Repair missed its time limit in five runs,
+and one etcd group stopped for good.** The first was mended, and the second is open. A seed ran again only after the code had changed.
+
+| commit | seed | how | load | faults | requests | outcome |
+|---|---|---|---|---:|---:|---|
+| `e6b6ee2` | 21000 `rs` | `--ailing 2` | 17, 45 | 58 | 29,146 | **heals** failed |
+| | 21001 `msr` | `--ailing 2` | 45, 39 | 61 | 29,206 | **heals** failed |
+| | 21002 `mbr` | `--beyond` | 39, 110 | 48 | 6,659 | passed |
+| | 21003 `hybrid` | `--ailing 2` | about 100 | 70 | 28,185 | **heals** failed |
+| `a110dfb` | 21001 | `--ailing 2` | 52, 932 | 61 | 23,172 | **heals** failed |
+| | 21000 | `--ailing 2` | 399, 1,447 | 58 | 25,175 | **heals** failed, on a starved machine |
+| | 21004 `local` | `--ailing 2` | 932, 544 | | | stopped unjudged, to spare the machine |
+| | 21005 `rs` | `--beyond` | 1,447, 544 | 48 | 7,152 | passed |
+| `9138fe3` | 21001 | `--ailing 2` | 50, 59 | 80 | 19,475 | passed; the longest wait to heal was 48 s |
+| `4a82024` | 21003 | `--ailing 2` | 44, 227 | 74 | 16,249 | passed, 26 s |
+| `f315a96` | 21104 `local` | | 195, 268 | 59 | 11,150 | passed, 17 s |
+| `95382de` | 21000 | `--ailing 2` | 223, 152 | 77 | 13,556 | passed, 24 s |
+| | 21107 `mbr` | `--beyond` | 128, 59 | 46 | 6,926 | passed |
+| `8d66d79` | 21108 `hybrid` | | 52, 146 | 59 | 12,197 | passed, 32 s |
+
+`8d66d79` changed the rule for stalled disks once more, so the rows above it do not show that rule. That is far fewer seeds than earlier checks had.
+
+**A slow disk held repair up for over three minutes** (system). A disk at a sixteenth of the reference speed makes about 8 accesses a second.
+Its node counted as `up`, took clients' writes, and was chosen as a target, where it installed one small batch in 5 to 20 s. As a helper it was
+called hung and taken back up to 22 times in a round, which stopped jobs. `a110dfb` called such a node slow, which was not enough. It also had a starved
+machine open 1,481 and 2,033 volumes in a run, against about 130 before at a lower load. `b831132` bounded that, and kept a stalled disk out.
+
+**Members that are ahead of their group stop it** (system, **open**). Two members were killed, and the other three put on old copies. The fence and the
+restore worked. Started again, the two never served, and the status was healthy with the warning `member-down`. Then two sound members were
+restarted. The third became leader but could not vouch for them, and the group had no quorum with all five running, until the run ended three
+minutes later. Clients got only errors. By reading, `Voucher.Covers` admits a log whose committed entries the group lacks. [recovery.md](../docs/recovery.md) now warns of it.
+
+### From outside
+
+`bench faults` does not try wrong clocks, hosts, reordered sites, S3 keys, bad stripes, slow PUTs or crash loops. It neither reads nor overwrites round a
+rollback, allows the fence a minute where 30 s is promised, and meters repair only with no other fault. So a separate S3 client, which is not kept, recorded
+16 more runs: 153 faults, 51,608 requests (3,849 errors) and 14,155 acknowledged changes. They ran at `fa48dd3` or `e6b6ee2`. One is the failure above. These held:
+
+- **Rollbacks** of the catalog, the map and both: under load, with everything stopped, to the same copy twice, forward to the lost history, after recoding,
+  and with a site down for the restore. The fence showed within 2 s of the members' start. Deleted keys came back, as documented.
+  A restore that was killed part way did no harm, and none widened access.
+- **A rollback that no token shows.** 200 objects outlasted the grace period and came back. Meanwhile the status was healthy, with the warning `unreferenced-data`.
+- **A bad stripe** was mended when a holder returned. Another cost only its own object through 16 more deaths. Also at `8d66d79`.
+- **A hung disk** left `up` in 2.8 s and was replaced, with PUT p99 at 2.9 s. With 29 hung, the status was unhealthy in 2.7 s. Also at `8d66d79`.
+- With `dead_after` at 20 s, a node in a **crash loop** was replaced in 28 s, and one behind a **blinking link** in 43 s. Two silent deaths made a 60 MB PUT take 3.0 s.
+- Slow, paused and restarted helpers sent no repair bytes between sites, by repair's own counter.
+- Nine forms of host, reordered sites, a slow PUT under repair, and node files that were deleted, cut short, zeroed or swapped.
+- Clocks 30 days and 2 days ahead, and 50 minutes behind. A first run failed with a site 2 days behind, which was the check's mistake: that is before its certificates begin.
+- No `healthy` without a quorum, or with every fragment erased. `/healthz` still said 200 five seconds after the quorum was lost, and 503 at the next look, 10 s later.
+
+Not checked: stolen certificates, forged entries, a full quota, external etcd, power cuts, `--rest 30s`, `--rate 400` and the planted bugs.
+
 ## What failed, and why
 
 In `bench faults`, one failure was the system's fault, and three were the checker's. Each replacement kept the seeds,
