@@ -320,3 +320,6 @@ second, one pass over 15 TB takes 17 days.
 
 The last at first gave only "does not heal", since the run stopped there. A stuck run now reads every key before it ends.
 Nobody has shown that random faults would catch the first, fourth and fifth. They need a forced moment, or a liar.
+
+One more run ended after this was written. Seed 21001 with `--ailing 2`, which had failed before, passed at 7d518b7, after the last change to the rule for stalled
+disks: 80 faults, 27,282 requests, no breach, and a longest heal of 77 s.
