@@ -275,6 +275,9 @@ rollback, allows the fence a minute where 30 s is promised, and meters repair on
 
 Not checked: stolen certificates, forged entries, a full quota, external etcd, power cuts, `--rest 30s`, `--rate 400` and the planted bugs.
 
+One more run ended after this was written. Seed 21001 with `--ailing 2`, which had failed before, passed at 7d518b7, after the last change to the rule for stalled
+disks: 80 faults, 27,282 requests, no breach, and a longest heal of 77 s.
+
 ## What failed, and why
 
 In `bench faults`, one failure was the system's fault, and three were the checker's. Each replacement kept the seeds,
@@ -320,6 +323,3 @@ second, one pass over 15 TB takes 17 days.
 
 The last at first gave only "does not heal", since the run stopped there. A stuck run now reads every key before it ends.
 Nobody has shown that random faults would catch the first, fourth and fifth. They need a forced moment, or a liar.
-
-One more run ended after this was written. Seed 21001 with `--ailing 2`, which had failed before, passed at 7d518b7, after the last change to the rule for stalled
-disks: 80 faults, 27,282 requests, no breach, and a longest heal of 77 s.
