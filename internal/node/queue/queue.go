@@ -55,6 +55,7 @@ const (
 	longestYield = 100 * time.Millisecond
 
 	usualTurn   = 100 * time.Millisecond // taken for a class that has had none yet
+	owedTurn    = 200 * time.Millisecond // a class that was passed over has this long, about one run, before it gives way again
 	longestTurn = 5 * time.Second        // that counts towards being passed over
 
 	// On a disk that seeks, upkeep leaves a shorter gap in repair alone. It would draw the arm away just before the next run.
@@ -203,7 +204,8 @@ type Turn struct {
 	ctx      context.Context
 	priority Priority
 	since    time.Time // it has waited, or been held
-	kept     bool      // it is not broken off: see Keep. So is one that was given so that its class would not starve
+	kept     bool      // it is not broken off: see Keep
+	owed     bool      // it was given so that its class would not starve
 	given    chan struct{}
 }
 
@@ -283,7 +285,7 @@ func (q *Queue) give() {
 	if !owed && t.priority.Class == Upkeep && q.seeks() && now.Sub(q.repairAt) < repairLull {
 		return
 	}
-	q.holder, q.waiting, t.since, t.kept = t, slices.Delete(q.waiting, next, next+1), now, owed
+	q.holder, q.waiting, t.since, t.owed = t, slices.Delete(q.waiting, next, next+1), now, owed
 	close(t.given)
 }
 
@@ -320,7 +322,10 @@ func (t *Turn) Slice(bytes int, f func() error) error {
 func (t *Turn) outranked() bool {
 	t.q.mu.Lock()
 	defer t.q.mu.Unlock()
-	return !t.kept && slices.ContainsFunc(t.q.waiting, func(other *Turn) bool { return other.priority.Class < t.priority.Class })
+	if t.kept || t.owed && time.Since(t.since) < owedTurn {
+		return false
+	}
+	return slices.ContainsFunc(t.q.waiting, func(other *Turn) bool { return other.priority.Class < t.priority.Class })
 }
 
 // yield waits until the disk has no call, but not for so long that clients would stop repair.

@@ -209,3 +209,31 @@ func TestAHungDiskIsToldFromABusyOne(t *testing.T) {
 		}
 	})
 }
+
+// Erasing after many deletes is one turn of thousands of short calls.
+func TestATurnThatWasOwedGivesWayAfterOneRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, disk := New(0), make(arm, 1)
+		var longest time.Duration
+		repair := func(ctx context.Context) {
+			for ctx.Err() == nil {
+				start := time.Now()
+				turn, _ := q.Take(ctx, Priority{Class: Repair})
+				longest = max(longest, time.Since(start))
+				_ = turn.Slice(0, disk.takes(sliceTime))
+				turn.End()
+			}
+		}
+		shares := run(q, 5*time.Minute, repair, repair, func(ctx context.Context) {
+			time.Sleep(time.Second)
+			turn, err := q.Take(ctx, Priority{Class: Upkeep})
+			defer turn.End()
+			for err == nil {
+				err = turn.Slice(0, disk.takes(sliceTime))
+			}
+		})
+		if longest > owedTurn+2*sliceTime || shares[Upkeep] < 0.008 {
+			t.Errorf("repair waited for %v, and the shares are %.3f", longest, shares)
+		}
+	})
+}

@@ -53,20 +53,35 @@ func (c *change) find(k key) (p place, found bool) {
 }
 
 // put indexes the next record of a segment. Of two copies, the one with the lower serial becomes garbage.
+// A compaction's copy has its original's serial, so only move can put it in that one's place.
 func (c *change) put(k key, p place) {
 	old, found := c.find(k)
-	if found && old.serial > p.serial {
+	if found && old.serial >= p.serial {
 		c.skip(p)
 		return
 	}
 	if found {
 		c.discard(k, old)
 	}
+	c.add(k, p)
+}
+
+func (c *change) add(k key, p place) {
 	c.set(k.row(), p.value())
 	c.count(k, p, +1)
 	c.progress.serial = max(c.progress.serial, p.serial)
 	c.x.unflushed += p.size()
 	c.step()
+}
+
+// move indexes the next record of a segment, a copy of the one at from, unless that has gone meanwhile.
+func (c *change) move(k key, from, to place) {
+	if now, _ := c.find(k); now != from {
+		c.skip(to)
+		return
+	}
+	c.discard(k, from)
+	c.add(k, to)
 }
 
 // skip makes the next record of a segment garbage.
@@ -116,6 +131,19 @@ func (c *change) collected(next uint64) {
 func (c *change) discard(k key, p place) {
 	c.toErase(p)
 	c.count(k, p, -1)
+	c.x.unsaved = append(c.x.unsaved, removal{k, p})
+}
+
+// redo makes the removals that an earlier index may not have saved, of which those before garbage number
+// erased are gone from the log. It packs them at least as tightly, so no prefix reaches that number without them.
+func (c *change) redo(removals []removal, erased uint64) {
+	for _, r := range removals {
+		if now, _ := c.find(r.key); now == r.place {
+			c.remove(r.key, r.place)
+		}
+	}
+	c.apply()
+	c.progress.nextGarbage = max(c.progress.nextGarbage, erased)
 }
 
 func (c *change) toErase(p place) {

@@ -48,7 +48,9 @@ func truncate(file vfs.File, size int64) error {
 
 // uncache sees to it that the next read of a file goes to the disk.
 func uncache(file vfs.File) {
-	if file.Fd() != vfs.InvalidFd {
+	if own, ok := file.(interface{ Uncache() }); ok {
+		own.Uncache()
+	} else if file.Fd() != vfs.InvalidFd {
 		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 	}
 }

@@ -183,7 +183,9 @@ func unreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }
 
-// scarce says whether err is the machine's lack of something, and so no fault of the file.
-func scarce(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+// passing says whether err is the machine's lack of something, or its refusal, and so no fault of the file.
+func passing(err error) bool {
+	return slices.ContainsFunc([]error{
+		syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS, errDetached,
+	}, func(target error) bool { return errors.Is(err, target) })
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -40,9 +41,19 @@ type index struct {
 	progress  progress
 	unflushed int64 // bytes of log that a crash would replay
 
+	// The index on the disk has all the removals before garbage number saved, and may lack those in unsaved.
+	// They are few, except while it is detached. Then they grow no faster than the tables in memory.
+	saved   uint64
+	unsaved []removal
+
 	life   sync.RWMutex // read-held while db is in use
 	closed bool
 	fault  atomic.Pointer[indexError]
+}
+
+type removal struct {
+	key   key
+	place place
 }
 
 type progress struct {
@@ -93,9 +104,9 @@ func openIndex(f folder, alert func()) (*index, error) {
 	return x, nil
 }
 
-// noIndex stands in until a store's first index is ready.
+// noIndex stands in until a store's first index is ready. It knows of no removal that the disk may lack.
 func noIndex() *index {
-	return &index{fs: newIndexFS(nil, nil), tally: newTally(), closed: true}
+	return &index{fs: newIndexFS(nil, nil), tally: newTally(), saved: math.MaxUint64, closed: true}
 }
 
 func (x *index) load() error {
@@ -104,10 +115,11 @@ func (x *index) load() error {
 		return err
 	}
 	x.progress = progress{serial(p[0]), p[1], p[2]}
+	x.saved = x.progress.nextGarbage
 	return x.tally.load(x)
 }
 
-// failed records that the index is beyond use.
+// failed records that the index must be reopened, at least.
 func (x *index) failed(err error) error {
 	if err == nil {
 		return nil

@@ -14,7 +14,7 @@ import (
 
 const (
 	upkeepPause = 500 * time.Millisecond // lets deletions share a flush, and spaces the probes of a failed disk
-	maxErase    = 16 << 10               // extents in a round
+	maxErase    = 1 << 10                // extents in a round, which takes minutes behind repair
 	maxMove     = 16 << 20               // bytes that a compaction moves in a round
 
 	// A segment is compacted if it takes a quarter more room than its records need, or if a sweep would
@@ -59,6 +59,10 @@ func (s *Store) keepUp() {
 func (s *Store) tidy() (more bool, err error) {
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
+	var unwritable error
+	if s.writable() != nil {
+		unwritable = s.resume(s.index.Load())
+	}
 	x := s.index.Load()
 	more, err = s.collect(x)
 	if isIndexError(err) {
@@ -68,11 +72,7 @@ func (s *Store) tidy() (more bool, err error) {
 	if more {
 		return true, nil
 	}
-	if s.writable() != nil {
-		err := s.resume(x)
-		return false, err
-	}
-	if err != nil {
+	if err := cmp.Or(unwritable, err, s.writable()); err != nil {
 		return false, err
 	}
 	return s.compact(x)
@@ -98,7 +98,7 @@ func (s *Store) resume(x *index) error {
 // collect erases some garbage, removes empty segments, and says whether it did anything.
 func (s *Store) collect(x *index) (bool, error) {
 	s.turn.Lock()
-	pending, segments := x.progress, s.log.list()
+	pending, removals, segments := x.progress, len(x.unsaved), s.log.list()
 	empty, settled := map[segmentID]segment{}, s.log.tailEnds(x.tally.segments)
 	for id, segment := range segments {
 		if x.tally.segments[id].live == 0 && s.log.finish(id) {
@@ -120,7 +120,7 @@ func (s *Store) collect(x *index) (bool, error) {
 		return false, err
 	}
 	defer turn.End()
-	if err := turn.Slice(0, func() error { return s.markErased(x, pending.nextGarbage) }); err != nil {
+	if err := turn.Slice(0, func() error { return s.markErased(x, pending.nextGarbage, removals) }); err != nil {
 		return false, err
 	}
 	if len(empty) > 0 {
@@ -149,14 +149,19 @@ func (s *Store) collect(x *index) (bool, error) {
 	return err == nil, err
 }
 
-// markErased makes the deletions before a garbage number durable.
-func (s *Store) markErased(x *index, next uint64) error {
+// markErased makes the first so many unsaved removals durable, which are those before a garbage number.
+func (s *Store) markErased(x *index, next uint64, removals int) error {
 	if next <= s.erased {
 		return nil
 	}
 	// A detached index flushes to memory. Then the mark shows that the one on the disk is stale.
 	if err := x.use(x.flush); err != nil {
 		return err
+	}
+	if x.fs.detached() == nil {
+		s.turn.Lock()
+		x.saved, x.unsaved = next, slices.Clone(x.unsaved[removals:])
+		s.turn.Unlock()
 	}
 	if err := s.folder.setErased(s.erased, next); err != nil {
 		return err
@@ -199,13 +204,7 @@ func (s *Store) compact(x *index) (more bool, err error) {
 	switch {
 	case err != nil:
 	case len(from) > 0:
-		err = s.appendRun(x, compaction, b, func(c *change, i int) {
-			if now, _ := c.find(b.records[i].key()); now == from[i] {
-				c.put(b.records[i].key(), b.places[i])
-			} else {
-				c.skip(b.places[i])
-			}
-		})
+		err = s.appendRun(x, compaction, b, func(c *change, i int) { c.move(b.records[i].key(), from[i], b.places[i]) })
 	default: // what is left could not be read
 		err = s.editIndex(x, func(c *change) error {
 			if c.segment(id).live == 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/queue"
 )
 
 var errStale = errors.New("it lists fragments that have since been erased")
@@ -87,19 +88,20 @@ func (s *Store) replace(x *index) error {
 	s.compacting = position{}
 	defer s.wakeJanitor()
 	var fault error
-	if f := x.fault.Load(); f != nil && !scarce(f) {
-		fault = f
+	if f := x.fault.Load(); f != nil {
+		fault = *f
 	}
 	err := s.recover(fault)
 	s.recovering.Store(err != nil)
 	return err
 }
 
-// recover brings the index on the disk up to date. If that is beyond use, or fault says so, it
-// builds a new one.
+// recover brings the index on the disk up to date. It builds a new one only if that is corrupt,
+// going by the fault that ended its last use, if any, or by the attempt.
 func (s *Store) recover(fault error) error {
-	if fault == nil {
-		if fault = s.catchUp(false); !isIndexError(fault) || scarce(fault) {
+	if fault == nil || !s.corrupt(fault) {
+		fault = s.catchUp(false)
+		if !isIndexError(fault) || !s.corrupt(fault) {
 			return fault
 		}
 	}
@@ -114,6 +116,22 @@ func (s *Store) recover(fault error) error {
 	return err
 }
 
+// corrupt says whether an error of the index lies in its files, and would be met again. An error of the
+// machine may pass. A read error stays only if the disk otherwise works, and still cannot read one of the files.
+func (s *Store) corrupt(fault error) bool {
+	if !unreadable(fault) {
+		return !passing(fault)
+	}
+	names, _ := s.folder.fs.List(s.folder.path(indexFolder)) // if not even that works, a new index would not either
+	return slices.ContainsFunc(names, func(name string) bool {
+		err := s.folder.read(s.folder.fs.PathJoin(indexFolder, name), func(f vfs.File) error {
+			_, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, f, make([]byte, queue.SliceBytes))
+			return err
+		})
+		return errors.Is(err, ErrCorrupt)
+	})
+}
+
 func (s *Store) catchUp(fresh bool) error {
 	lengths, err := s.log.survey()
 	if err != nil {
@@ -123,23 +141,31 @@ func (s *Store) catchUp(fresh bool) error {
 	if err != nil {
 		return err
 	}
+	old := s.index.Load()
 	err = x.edit(func(c *change) error {
-		if fresh {
+		switch {
+		case fresh:
 			c.progress.firstGarbage, c.progress.nextGarbage = s.erased, s.erased
-		} else if c.progress.nextGarbage < s.erased {
+		case c.progress.nextGarbage < min(s.erased, old.saved):
 			return indexError{errStale}
+		default:
+			c.redo(old.unsaved, s.erased)
 		}
 		if err := s.dropCutOff(c, lengths); err != nil {
 			return err
 		}
 		return s.replay(c, lengths)
 	})
+	if err == nil && x.saved < s.erased { // or a crash would find it stale
+		err = x.use(x.flush)
+	}
 	if err != nil {
 		x.close()
 		return err
 	}
 	s.serial.Store(max(s.serial.Load(), uint64(x.progress.serial)))
-	if old := s.index.Swap(x); fresh {
+	s.index.Store(x)
+	if fresh {
 		s.suspectAll(old, x)
 	} else {
 		s.suspectChanged(old, x)
@@ -183,8 +209,9 @@ func (s *Store) replay(c *change, lengths map[segmentID]int64) error {
 		if scan.at.offset >= scan.size {
 			continue
 		}
-		// A killed process leaves records in the page cache that it never made durable.
-		if err := s.folder.try(scan.name, vfs.File.SyncData); err != nil {
+		// A killed process leaves records in the page cache that it never made durable. After a failed
+		// sync, its or ours, they stay there and look clean. So only what the disk itself gives counts.
+		if err := s.folder.try(scan.name, func(f vfs.File) error { defer uncache(f); return f.SyncData() }); err != nil {
 			s.fail(err)
 		}
 		r, p, err := scan.next()
