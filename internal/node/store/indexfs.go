@@ -22,6 +22,7 @@ type indexFS struct {
 	vfs.FS
 	memory   *vfs.MemFS
 	cause    atomic.Pointer[error]
+	listed   atomic.Bool
 	onDetach func()
 	closing  chan struct{}
 }
@@ -95,9 +96,13 @@ func (x *indexFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 
 func (x *indexFS) Stat(name string) (vfs.FileInfo, error) { return x.holder(name).Stat(name) }
 
+// List fails only until it has once succeeded. Pebble lists again for files to clear away, by when it
+// may have begun a compaction, and an Open that fails then ends the process.
 func (x *indexFS) List(dir string) ([]string, error) {
 	names, err := x.FS.List(dir)
-	if errors.Is(err, os.ErrNotExist) && x.detached() != nil {
+	if err == nil {
+		x.listed.Store(true)
+	} else if x.listed.Load() || errors.Is(err, os.ErrNotExist) && x.detached() != nil {
 		return nil, nil
 	}
 	return names, err

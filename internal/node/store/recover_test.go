@@ -170,3 +170,18 @@ func TestOnlyCorruptionCostsTheIndex(t *testing.T) {
 		})
 	}
 }
+
+func TestTheIndexOpensAlthoughItsLaterListingsFail(t *testing.T) {
+	disk := newFaultyDisk()
+	s, f := open(t, memDir, options(disk, 8<<20)), fragment(1, 1, 1, 100)
+	must(t, s.Write(0, f))
+	must(t, s.Close())
+	var listings atomic.Int64
+	disk.set(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpList && strings.HasSuffix(op.Path, indexFolder) && listings.Add(1) > 1 {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	wantStored(t, open(t, memDir, options(disk, 8<<20)), f)
+}
