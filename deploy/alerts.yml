@@ -75,13 +75,21 @@ groups:
 
       - alert: RegrowManyNodesDown
         expr: >
-          sum by (cluster, site) (regrow_site_nodes{state=~"recovering|hung|silent|dead"})
+          sum by (cluster, site) (regrow_site_nodes{state=~"recovering|hung|failed|silent|dead"})
           / sum by (cluster, site) (regrow_site_nodes) > 0.05
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the nodes of site {{ $labels.site }} do not answer."
           runbook: docs/runbook.md#regrowmanynodesdown
+
+      - alert: RegrowDiskFailed
+        expr: max by (cluster, site) (regrow_site_nodes{state="failed"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Site {{ $labels.site }} has disks that give only errors: {{ $value }}."
+          runbook: docs/runbook.md#regrowdiskfailed
 
       - alert: RegrowSiteFilling
         expr: max by (cluster, site) (regrow_site_used_bytes / regrow_site_capacity_bytes) > 0.8

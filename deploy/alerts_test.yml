@@ -34,6 +34,8 @@ tests:
       - {series: 'regrow_site_nodes{cluster="t", site="a", state="silent"}', values: 30x90}
       - {series: 'regrow_site_nodes{cluster="t", site="b", state="up"}', values: 297x90}
       - {series: 'regrow_site_nodes{cluster="t", site="b", state="dead"}', values: 3x90}
+      - {series: 'regrow_site_nodes{cluster="t", site="a", state="failed"}', values: 0x90}
+      - {series: 'regrow_site_nodes{cluster="t", site="b", state="failed"}', values: 1x90}
       - {series: 'regrow_site_used_bytes{cluster="t", site="a"}', values: 82x90}
       - {series: 'regrow_site_used_bytes{cluster="t", site="b"}', values: 79x90}
       - {series: 'regrow_site_capacity_bytes{cluster="t", site="a"}', values: 100x90}
@@ -74,6 +76,13 @@ tests:
             exp_annotations:
               summary: 10% of the nodes of site a do not answer.
               runbook: docs/runbook.md#regrowmanynodesdown
+      - alertname: RegrowDiskFailed
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: ticket, cluster: t, site: b}
+            exp_annotations:
+              summary: "Site b has disks that give only errors: 1."
+              runbook: docs/runbook.md#regrowdiskfailed
       - alertname: RegrowSiteFilling
         eval_time: 90m
         exp_alerts:

@@ -1,10 +1,12 @@
 package test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -149,6 +151,43 @@ func TestClientsLeaveADiskThatHasSlowedDown(t *testing.T) {
 		c.Sim.Disk(nodes[0]).SetFactor(1)
 		c.AwaitState("up", nodes[0])
 		traffic.StopClean()
+		c.Verify(c.Clients)
+	})
+}
+
+// Nobody reads, writes or scrubs, so each node has to find out by itself.
+func TestDisksThatFailAreRebuilt(t *testing.T) {
+	labtest.Simulate(t, "--nodes-per-site 12 --fragments-per-site 4 --gateways-per-site 1 --dead-after 15s --scrub-rate 0", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(20e6, smallFiles)
+		c.Healed()
+		operator, err := c.Admin()
+		c.Must(err)
+		defer operator.Close()
+		var failed []string
+		for i := range 5 { // twenty in all, which without repair is more than any stripe survives
+			var wave []string
+			for _, site := range c.Sites {
+				wave = append(wave, c.Nodes(site)[i])
+			}
+			c.Lab("fail", wave...)
+			time.Sleep(4 * time.Second)
+			if s := c.Status(); s.Healthy || labtest.Node(s, wave[0]).State != "failed" {
+				t.Fatalf("after 4 s healthy is %t, and the node is %q", s.Healthy, labtest.Node(s, wave[0]).State)
+			}
+			found, err := operator.Check(t.Context(), "", "", protocol.InIndex, func(int64) {})
+			if err != nil || len(found.Degraded) == 0 || len(found.Unreadable) > 0 {
+				t.Fatalf("the check finds %+v: %v", found, err)
+			}
+			failed = append(failed, wave...)
+			c.Await("replaced", func(s *report.Status) bool {
+				return !slices.ContainsFunc(wave, func(node string) bool { return !replaced(s, node) })
+			})
+		}
+		c.AwaitState("failed", failed...)
+		c.Verify(c.Clients)
+		c.Lab("resume", failed...)
+		c.AwaitState("up", failed...)
+		c.Fill(2e6, smallFiles)
 		c.Verify(c.Clients)
 	})
 }

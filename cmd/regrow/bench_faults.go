@@ -15,7 +15,7 @@ import (
 type benchFaultsCmd struct {
 	Profile string        `default:"by-seed" enum:"by-seed,rs,msr,mbr,hybrid,local" help:"The code. With by-seed, any five seeds in a row cover all five."`
 	Rounds  int           `default:"4" help:"Rounds of about ten faults each."`
-	Ailing  *int          `help:"More rounds, of hung, slow and rotten disks and of faults for etcd leaders (default: a third of --rounds)." placeholder:"N"`
+	Ailing  *int          `help:"More rounds, of hung, failed, slow and rotten disks and of faults for etcd leaders (default: a third of --rounds)." placeholder:"N"`
 	Rate    float64       `default:"100" help:"Requests a second."`
 	Rest    time.Duration `help:"Calm after each round. With 30s, the next round meets recoding." placeholder:"DURATION"`
 	Beyond  bool          `help:"Go past the tolerances, where an answer must be right or an error."`

@@ -28,7 +28,7 @@ type benchSimulateCmd struct {
 
 func (*benchSimulateCmd) Help() string {
 	return "Runs the healer's real core in every site of a modelled cluster, while clients write and delete. It injects deaths, flaps, " +
-		"hung disks, cuts, lost and late answers and changes of leader, and demands safety throughout and a whole cluster afterwards. " +
+		"hung and failed disks, cuts, lost and late answers and changes of leader, and demands safety throughout and a whole cluster afterwards. " +
 		"A seed replays exactly, and so gives the same trace_digest.\n\n" +
 		example("regrow bench simulate --seed 1 --runs 100", "regrow bench simulate --seed 7 --log")
 }

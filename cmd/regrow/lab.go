@@ -26,12 +26,13 @@ type labCmd struct {
 	Start   labStartCmd   `cmd:"" help:"Run stopped processes on whatever their folders hold."`
 	Restart labRestartCmd `cmd:"" help:"Stop processes gracefully, and start them again."`
 	Pause   labPauseCmd   `cmd:"" help:"Freeze processes."`
-	Resume  labResumeCmd  `cmd:"" help:"Wake paused processes and hung disks."`
+	Resume  labResumeCmd  `cmd:"" help:"Wake paused processes and disks that hang or fail."`
 	Slow    labSlowCmd    `cmd:"" help:"Delay each request to processes."`
 	Cut     labCutCmd     `cmd:"" help:"Silently drop the traffic of a site or a link."`
 	Join    labJoinCmd    `cmd:"" help:"Undo a cut."`
 
 	Hang       labHangCmd       `cmd:"" help:"Block nodes' file calls, while they still answer the network."`
+	Fail       labFailCmd       `cmd:"" help:"Make every call that reaches nodes' disks fail with an I/O error."`
 	SlowDisk   labSlowDiskCmd   `cmd:"" help:"Make nodes' disks slower."`
 	BadSectors labBadSectorsCmd `cmd:"" help:"Make sectors of nodes' disks unreadable."`
 	Disks      labDisksCmd      `cmd:"" help:"Show the work that each node's disk has done."`

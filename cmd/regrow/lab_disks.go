@@ -19,6 +19,16 @@ func (c *labHangCmd) Run() error {
 	return c.change(func(l *lab.Lab) ([]lab.Process, error) { return l.Hang(c.Names...) })
 }
 
+type labFailCmd struct{ labTargets }
+
+func (*labFailCmd) Help() string {
+	return example("regrow lab fail a-node001 --dir /tmp/lab", "regrow lab resume a-node001 --dir /tmp/lab")
+}
+
+func (c *labFailCmd) Run() error {
+	return c.change(func(l *lab.Lab) ([]lab.Process, error) { return l.Fail(c.Names...) })
+}
+
 type labSlowDiskCmd struct {
 	labTargets
 	Factor float64 `help:"How many times as long a call takes as on the reference disk; 0 ends it." required:"" placeholder:"2"`
@@ -69,10 +79,10 @@ func (c *labDisksCmd) Run() error {
 		return err
 	}
 	return c.print(map[string]any{"disks": disks}, func(w io.Writer) {
-		fmt.Fprintln(w, "NODE\tACCESSES\tOF THOSE, SYNCS\tREAD\tWRITTEN\tSEEKING\tMOVING BYTES\tFACTOR\tHUNG")
+		fmt.Fprintln(w, "NODE\tACCESSES\tOF THOSE, SYNCS\tREAD\tWRITTEN\tSEEKING\tMOVING BYTES\tFACTOR\tHUNG\tFAILED")
 		for _, d := range disks {
-			fmt.Fprintf(w, "%s\t%d\t%d\t%v\t%v\t%.1f s\t%.1f s\t%g\t%v\n", d.Node, d.Accesses, d.Syncs,
-				units.Bytes(d.Read), units.Bytes(d.Written), d.Seeking.Seconds(), d.Moving.Seconds(), d.Factor, d.Hung)
+			fmt.Fprintf(w, "%s\t%d\t%d\t%v\t%v\t%.1f s\t%.1f s\t%g\t%v\t%v\n", d.Node, d.Accesses, d.Syncs,
+				units.Bytes(d.Read), units.Bytes(d.Written), d.Seeking.Seconds(), d.Moving.Seconds(), d.Factor, d.Hung, d.Failed)
 		}
 	})
 }

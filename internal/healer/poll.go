@@ -98,7 +98,7 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 			h.swept += state.Swept - w.node.Swept
 		}
 		w.node = *state
-		e.Answered, e.Stalled, e.Recovering = true, state.Stalled, state.Recovering
+		e.Answered, e.Stalled, e.Failed, e.Recovering = true, state.Stalled, state.Failed, state.Recovering
 		e.Boot, e.Room, e.Full, e.Broken, e.Damage = state.Boot, state.Room, state.Full, state.Broken != "", state.Damage
 		e.Seeks, e.Took = state.Seeks, e.Took+state.DiskLatency // a client waits for both
 		e.Slots = make([]core.Usage, len(state.Slots))

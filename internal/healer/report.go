@@ -141,7 +141,7 @@ func label(w *polled, n core.NodeStatus, asked time.Time, draining bool, slots i
 	switch {
 	case draining && slots == 0:
 		return "drained"
-	case n.Fault == health.Recovering: // even once it counts as dead, so that nobody pulls it out
+	case n.Fault == health.Recovering || n.Fault == health.Failed: // even once it counts as dead: one is to be left in, and one pulled out
 		return string(n.Fault)
 	case n.State == health.Dead:
 		return "dead"

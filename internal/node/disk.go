@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -14,7 +15,7 @@ import (
 const (
 	probeEvery = time.Second
 	slowCall   = 100 * time.Millisecond
-	hungAfter  = 10 * time.Second // for the health endpoint; the healer has its own judgement
+	hungAfter  = 10 * time.Second // for the health endpoint and the check; the healer has its own judgement
 	// indexPatience is how long a call waits for the index to be recovered. Rebuilding it takes hours.
 	indexPatience = 2 * time.Second
 )
@@ -46,21 +47,27 @@ func (n *node) probe(ctx context.Context) {
 }
 
 // health is nil if the disk works.
-func (n *node) health() error {
+func (n *node) health() error { return cmp.Or(n.absence(), n.store.Usage().Failed) }
+
+// absence is why the node's fragments cannot be counted on, or nil.
+func (n *node) absence() error {
+	if err := n.store.Unreadable(); err != nil {
+		return fmt.Errorf("the disk has failed: %w", err)
+	}
 	if n.store.Recovering() {
 		return store.ErrRecovering
 	}
 	if stalled := n.disk.State().Stalled; stalled > hungAfter {
 		return fmt.Errorf("the disk has finished no call for %v", stalled.Round(time.Second))
 	}
-	return n.store.Usage().Failed
+	return nil
 }
 
 // describeDisk never waits for the disk.
 func (n *node) describeDisk(state *protocol.NodeState) {
 	s := n.disk.State()
 	state.Stalled, state.Recovering, state.Seeks = s.Stalled, n.store.Recovering(), s.Seeks
-	state.DiskLatency = s.Latency
+	state.DiskLatency, state.Failed = s.Latency, n.store.Unreadable() != nil
 	state.DiskTime = protocol.DiskTime{
 		Clients: s.Spent[queue.Client], Repair: s.Spent[queue.Repair], Upkeep: s.Spent[queue.Recode] + s.Spent[queue.Upkeep],
 	}

@@ -14,8 +14,8 @@ import (
 
 // have says which fragments are not here. A store that cannot tell is an error, and no lack.
 func (n *node) have(ctx context.Context, q *protocol.HaveRequest) (*protocol.Absent, error) {
-	if n.disk.State().Stalled > hungAfter {
-		return nil, errors.New("the disk hangs") // its index may still answer, from memory
+	if err := n.absence(); err != nil {
+		return nil, err // its index may still answer, from memory
 	}
 	absent := &protocol.Absent{Stripes: make([][]stripe.ID, len(q.Slots))}
 	for i, s := range q.Slots {

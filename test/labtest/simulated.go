@@ -124,7 +124,7 @@ func (c *Cluster) simulateLab(line commands) error {
 	s, l := c.Sim, line.Lab
 	if f := map[string]func(...string) error{
 		"kill": s.Kill, "destroy": s.Destroy, "start": s.Start, "restart": s.Restart,
-		"pause": s.Pause, "resume": s.Resume, "remove-node": s.RemoveNodes,
+		"pause": s.Pause, "fail": s.Fail, "resume": s.Resume, "remove-node": s.RemoveNodes,
 	}[l.Verb]; f != nil {
 		return f(l.Names...)
 	}

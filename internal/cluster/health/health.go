@@ -1,8 +1,8 @@
 // Package health is the one judgement of whether a peer can be relied on. It does no I/O and reads
 // no clock: the caller says what it observed, and when.
 //
-// A peer is absent while it does not answer, while its disk finishes nothing, and while it rebuilds
-// its index. All three count alike. Each peer has an account of its absence, which grows while it
+// A peer is absent while it does not answer, while its disk finishes nothing or cannot be read, and while it
+// rebuilds its index. All count alike. Each peer has an account of its absence, which grows while it
 // is absent and shrinks twice as fast while it is present, and the peer is dead once the account
 // reaches the cluster's dead_after. So one long absence kills it, and so do many short ones, if they
 // are more than two thirds of the time. The account is kept in the cluster map as a duration, so a
@@ -62,6 +62,7 @@ type Fault string
 const (
 	Silent     Fault = "silent"     // the process does not answer
 	Hung       Fault = "hung"       // the process answers, but its disk does not
+	Failed     Fault = "failed"     // the process answers, but its disk gives only errors
 	Recovering Fault = "recovering" // the process answers, but is rebuilding its index
 )
 
@@ -70,6 +71,7 @@ type Observation struct {
 	Answered   bool
 	Took       time.Duration
 	Stalled    time.Duration // for which the peer's disk has finished nothing that it was asked
+	Failed     bool
 	Recovering bool
 }
 
@@ -77,6 +79,8 @@ func (o Observation) fault() Fault {
 	switch {
 	case !o.Answered:
 		return Silent
+	case o.Failed:
+		return Failed
 	case o.Stalled >= AnswerLimit:
 		return Hung
 	case o.Recovering:

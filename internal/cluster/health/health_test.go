@@ -46,6 +46,7 @@ func TestWhatKillsAPeer(t *testing.T) {
 	}{
 		"silence":                          {cycle(s, time.Hour, silent), 61 * s, Dead},
 		"a hung disk":                      {cycle(s, time.Hour, Observation{Answered: true, Stalled: AnswerLimit}), 61 * s, Dead},
+		"a failed disk":                    {cycle(s, time.Hour, Observation{Answered: true, Failed: true}), 61 * s, Dead},
 		"an index that is being rebuilt":   {cycle(s, time.Hour, Observation{Answered: true, Recovering: true}), 61 * s, Dead},
 		"never starting":                   {cycle(0, time.Hour, silent), 70 * s, Dead},
 		"a crash loop":                     {cycle(s, 12*s, silent), 82 * s, Dead},

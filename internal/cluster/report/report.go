@@ -122,7 +122,7 @@ type Audit struct {
 type Node struct {
 	Name      string `json:"name"`
 	Rack      string `json:"rack"`
-	State     string `json:"state"` // up, slow, full, silent, hung, recovering, dead, catching-up, flapping, draining or drained
+	State     string `json:"state"` // up, slow, full, silent, hung, failed, recovering, dead, catching-up, flapping, draining or drained
 	Slots     int    `json:"slots"`
 	Used      int64  `json:"used_bytes"`
 	Capacity  int64  `json:"capacity_bytes"`

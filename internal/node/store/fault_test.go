@@ -444,3 +444,42 @@ func TestABadSectorDoesNotStopSpaceFromComingBack(t *testing.T) {
 		t.Errorf("the log still takes %d bytes", used)
 	}
 }
+
+func TestOnlyADiskThatCannotBeReadHasFailed(t *testing.T) {
+	disk := newFaultyDisk()
+	s, f := open(t, memDir, options(disk, 8<<20)), fragment(1, 1, 1, 100)
+	must(t, s.Write(0, f))
+	for name, fault := range map[string]errorfs.InjectorFunc{
+		"full":           disk.full,
+		"short of files": func(errorfs.Op) error { return syscall.EMFILE },
+		"read-only": func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				return syscall.EROFS
+			}
+			return nil
+		},
+		"bad under the seals": func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && slices.Contains(sealFiles[:], filepath.Base(op.Path)) {
+				return syscall.EIO
+			}
+			return nil
+		},
+	} {
+		disk.set(fault)
+		s.Probe(true)
+		if err := s.Unreadable(); err != nil {
+			t.Errorf("a disk that is %s has failed: %v", name, err)
+		}
+	}
+	disk.set(func(errorfs.Op) error { return syscall.EIO })
+	_, err := s.Manifest(f.Slot, f.Stripe)
+	wantErr(t, err, syscall.EIO)
+	s.Probe(false) // as on a disk that its failing calls keep busy
+	wantErr(t, s.Unreadable(), syscall.EIO)
+	disk.mend()
+	s.Probe(false)
+	must(t, s.Unreadable())
+	if damaged := s.Damaged(); !slices.Equal(damaged, []volume.ID{1}) {
+		t.Errorf("of a disk that has come back, the volumes %v are to be compared", damaged)
+	}
+}

@@ -147,6 +147,24 @@ func (f folder) probe() error {
 	return errors.Join(writeErr, syncErr, readErr, f.remove(name))
 }
 
+// sound is nil if the disk gives a page of either seal file, past the page cache. So it is for one that is full
+// or read-only. If both pages are bad, a disk that still takes a write has only lost those.
+func (f folder) sound() (err error) {
+	for _, name := range sealFiles {
+		err = f.try(name, func(file vfs.File) error {
+			uncache(file)
+			return readFull(file, make([]byte, pageSize), 0)
+		})
+		if err == nil || passing(err) {
+			return nil
+		}
+	}
+	if f.probe() == nil {
+		return nil
+	}
+	return err
+}
+
 // read runs fn on a file. It returns ErrCorrupt if the file is missing, short, or unreadable on a
 // disk that otherwise works: a loose cable must not be taken for the loss of everything behind it.
 func (f folder) read(name string, fn func(vfs.File) error) error {

@@ -265,6 +265,9 @@ func (s *Store) readSlices(turn *queue.Turn, all []*slice) error {
 			})
 		})
 		if err != nil && !errors.Is(err, ErrCorrupt) {
+			if unreadable(err) { // and the disk has just failed a write too
+				s.fail(err)
+			}
 			buffer.Put(sl.bytes)
 			return err
 		}

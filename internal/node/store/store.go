@@ -129,6 +129,7 @@ type Store struct {
 	mu                     sync.Mutex
 	requests               []*request // waiting for a turn; each has a blocked caller
 	failure                error      // the last failed write, until the disk works again
+	unreadable             error      // as of the last Probe
 	damaged                map[volume.ID]struct{}
 	mending                *mending
 	bookmark               key
@@ -242,16 +243,32 @@ func (s *Store) SetBookmark(slot volume.Slot, id stripe.ID) error {
 	return err
 }
 
-// Probe looks at the free space again. If read is set, it also reads a page from the disk itself.
+// Probe looks at the free space again. If read is set, or anything is amiss, it also reads from the disk itself.
 func (s *Store) Probe(read bool) {
 	s.measureFree()
-	if read {
-		// Only whether it returns is of interest: errors show in the calls that matter.
-		_ = s.folder.try(sealFiles[0], func(f vfs.File) error {
-			uncache(f)
-			return readFull(f, make([]byte, pageSize), 0)
-		})
+	if !read && s.writable() == nil && s.Unreadable() == nil {
+		return
 	}
+	was, err := s.Unreadable(), s.folder.sound()
+	switch {
+	case err != nil && was == nil:
+		s.logger.Error("the disk has failed", "err", err)
+	case err == nil && was != nil: // it may have come back without some of what it had
+		for _, u := range s.Slots() {
+			s.markDamaged(u.Slot.Volume)
+		}
+		_ = s.mend(s.index.Load()) // until that succeeds, the store is Recovering
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unreadable = err
+}
+
+// Unreadable is why the last Probe could not read the disk at all, or nil. The index may still answer, from memory.
+func (s *Store) Unreadable() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unreadable
 }
 
 // Slots returns the slots that hold anything, in order. It does not touch the disk.
@@ -266,7 +283,7 @@ func (s *Store) Slot(slot volume.Slot) SlotUsage {
 }
 
 // Damaged returns the volumes in which the store has dropped fragments by itself since the last call.
-// Where rot left no trace of whose fragment it was, that is all of them.
+// Where rot left no trace of whose fragment it was, or a failed disk has come back, that is all of them.
 func (s *Store) Damaged() []volume.ID {
 	s.mu.Lock()
 	defer s.mu.Unlock()

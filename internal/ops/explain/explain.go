@@ -126,7 +126,7 @@ func (f Facts) volume(v *volume.Volume, extents []stripe.Extent, states map[stri
 		if n := f.Cluster.Node(id); n != nil {
 			at.Rack, at.Node, at.State = n.Rack, n.Name, cmp.Or(states[n.Name], "unreachable")
 		}
-		at.Missing = slices.Contains([]string{"removed", "unreachable", "recovering", "hung", "silent", "dead"}, at.State)
+		at.Missing = slices.Contains([]string{"removed", "unreachable", "recovering", "hung", "failed", "silent", "dead"}, at.State)
 		if !at.Missing && f.Silent[v.ID].Has(at.Position) {
 			at.State, at.Missing = "silent", true
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 // States lists what a node can be, from well to gone.
-var States = []string{"up", "slow", "full", "catching-up", "draining", "drained", "flapping", "recovering", "hung", "silent", "dead"}
+var States = []string{"up", "slow", "full", "catching-up", "draining", "drained", "flapping", "recovering", "hung", "failed", "silent", "dead"}
 
 // Level is how much attention a cluster needs.
 type Level string
@@ -41,7 +41,7 @@ func Judge(s *report.Status) Verdict {
 		fact("No healer can lead without the map's quorum, so nothing is known of the nodes.")
 	}
 	for _, site := range s.Sites {
-		switch gone := site.States["dead"] + site.States["silent"] + site.States["hung"] + site.States["recovering"]; {
+		switch gone := site.States["dead"] + site.States["silent"] + site.States["hung"] + site.States["failed"] + site.States["recovering"]; {
 		case leaderless:
 		case !site.Reachable:
 			unreachable = true
@@ -204,7 +204,7 @@ func Bill(s *report.Status) []Charge {
 
 // Answers reports whether a node in this state answers when it is called.
 func Answers(state string) bool {
-	return !slices.Contains([]string{"recovering", "hung", "silent", "dead"}, state)
+	return !slices.Contains([]string{"recovering", "hung", "failed", "silent", "dead"}, state)
 }
 
 // Rack is the nodes of one power domain.

@@ -66,6 +66,7 @@ type NodeState struct {
 	DiskLatency time.Duration // what a client's call to the disk usually takes just now
 	Stalled     time.Duration // for which the disk has had a call under way without finishing any
 	Seeks       bool          // its recent runs were read as slowly as a spinning disk reads
+	Failed      bool          // its disk cannot be read at all, whatever Slots says
 	Recovering  bool          // the index is being rebuilt: the node serves nothing, and Slots may be incomplete
 }
 

@@ -1,4 +1,4 @@
-// Package disk puts a model of a spinning disk under a file system, and makes it slow down, hang or rot on demand.
+// Package disk puts a model of a spinning disk under a file system, and makes it slow down, hang, fail or rot on demand.
 // It knows nothing of the store, so a layout has to earn its gain. It runs in real time and under testing/synctest.
 //
 // # The reference disk
@@ -149,7 +149,9 @@ func (d *Disk) name(path string) string {
 }
 
 func (d *Disk) open(path string, open func() (vfs.File, error)) (vfs.File, error) {
-	d.panel.awaitLife()
+	if err := d.panel.reach(); err != nil {
+		return nil, err
+	}
 	f, err := open()
 	if err != nil {
 		return nil, err
@@ -178,7 +180,7 @@ func (d *Disk) forget(path string, under bool) {
 	}
 }
 
-// Create is as in vfs.FS, like the methods below. All of them wait while the disk hangs.
+// Create is as in vfs.FS, like the methods below. All of them wait while the disk hangs, and fail once it has.
 func (d *Disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return d.open(path, func() (vfs.File, error) {
 		f, err := d.FS.Create(path, category)
@@ -214,7 +216,9 @@ func (d *Disk) Link(from, to string) error {
 }
 
 func (d *Disk) Remove(path string) error {
-	d.panel.awaitLife()
+	if err := d.panel.reach(); err != nil {
+		return err
+	}
 	err := d.FS.Remove(path)
 	if err == nil {
 		d.forget(path, false)
@@ -223,7 +227,9 @@ func (d *Disk) Remove(path string) error {
 }
 
 func (d *Disk) RemoveAll(path string) error {
-	d.panel.awaitLife()
+	if err := d.panel.reach(); err != nil {
+		return err
+	}
 	err := d.FS.RemoveAll(path)
 	if err == nil {
 		d.forget(path, true)
@@ -232,7 +238,9 @@ func (d *Disk) RemoveAll(path string) error {
 }
 
 func (d *Disk) Rename(from, to string) error {
-	d.panel.awaitLife()
+	if err := d.panel.reach(); err != nil {
+		return err
+	}
 	if err := d.FS.Rename(from, to); err != nil || from == to {
 		return err
 	}
@@ -253,12 +261,16 @@ func (d *Disk) Rename(from, to string) error {
 }
 
 func (d *Disk) MkdirAll(dir string, perm os.FileMode) error {
-	d.panel.awaitLife()
+	if err := d.panel.reach(); err != nil {
+		return err
+	}
 	return d.FS.MkdirAll(dir, perm)
 }
 
 func (d *Disk) List(dir string) ([]string, error) {
-	d.panel.awaitLife()
+	if err := d.panel.reach(); err != nil {
+		return nil, err
+	}
 	return d.FS.List(dir)
 }
 

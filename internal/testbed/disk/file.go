@@ -22,12 +22,6 @@ type file struct {
 	aheadDone          time.Time
 }
 
-// begin waits while the disk hangs, and returns when the call reached it.
-func (f *file) begin() time.Time {
-	f.disk.panel.awaitLife()
-	return time.Now()
-}
-
 func (f *file) Read(p []byte) (int, error) {
 	n, err := f.read(f.position, func() (int, error) { return f.File.Read(p) })
 	f.position += int64(n)
@@ -39,7 +33,10 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *file) read(offset int64, read func() (int, error)) (int, error) {
-	d, came := f.disk, f.begin()
+	if err := f.disk.panel.reach(); err != nil {
+		return 0, err
+	}
+	d, came := f.disk, time.Now()
 	n, err := read()
 	end := offset + int64(n)
 	unlock := d.lock()
@@ -61,7 +58,10 @@ func (f *file) read(offset int64, read func() (int, error)) (int, error) {
 
 // Prefetch reads a range in one go, without waiting. Reads that go forward through it then cost nothing more.
 func (f *file) Prefetch(offset, length int64) error {
-	d, came := f.disk, f.begin()
+	if err := f.disk.panel.reach(); err != nil {
+		return err
+	}
+	d, came := f.disk, time.Now()
 	unlock := d.lock()
 	if !InIndex(f.inode.name) {
 		f.aheadFrom, f.aheadTo = offset, offset+length
@@ -82,7 +82,10 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *file) write(offset int64, write func() (int, error)) (int, error) {
-	d, came := f.disk, f.begin()
+	if err := f.disk.panel.reach(); err != nil {
+		return 0, err
+	}
+	d, came := f.disk, time.Now()
 	n, err := write()
 	end := offset + int64(n)
 	unlock := d.lock()
@@ -119,7 +122,10 @@ func (f *file) Sync() error     { return f.sync(f.File.Sync) }
 func (f *file) SyncData() error { return f.sync(f.File.SyncData) }
 
 func (f *file) sync(sync func() error) (err error) {
-	d, came := f.disk, f.begin()
+	if err := f.disk.panel.reach(); err != nil {
+		return err
+	}
+	d, came := f.disk, time.Now()
 	unlock := d.lock()
 	done := d.arm.book(job{runs: d.takeDirty(f.inode), write: true, sync: true}, came)
 	unlock()
@@ -148,7 +154,9 @@ func (f *file) SyncTo(length int64) (fullSync bool, err error) {
 
 // Preallocate takes room on the platter, and none from the file system below, which many nodes may share.
 func (f *file) Preallocate(offset, length int64) error {
-	f.begin()
+	if err := f.disk.panel.reach(); err != nil {
+		return err
+	}
 	defer f.disk.lock()()
 	f.disk.platter.allocate(f.inode, offset, offset+length)
 	return nil
@@ -156,7 +164,9 @@ func (f *file) Preallocate(offset, length int64) error {
 
 // PunchHole zeroes a range and frees its whole blocks, if the file system below can.
 func (f *file) PunchHole(offset, length int64) error {
-	f.begin()
+	if err := f.disk.panel.reach(); err != nil {
+		return err
+	}
 	err := errors.ErrUnsupported
 	if below, ok := f.File.(interface {
 		PunchHole(offset, length int64) error
@@ -176,7 +186,9 @@ func (f *file) PunchHole(offset, length int64) error {
 
 // Truncate also frees what was preallocated past the end. A file in memory can only keep its size.
 func (f *file) Truncate(size int64) error {
-	f.begin()
+	if err := f.disk.panel.reach(); err != nil {
+		return err
+	}
 	info, err := f.Stat()
 	if below, ok := f.File.(interface{ Truncate(size int64) error }); ok {
 		err = below.Truncate(size)

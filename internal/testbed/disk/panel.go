@@ -23,6 +23,7 @@ type Panel struct {
 	version atomic.Int64
 	factor  atomic.Uint64
 	hung    atomic.Bool
+	failed  atomic.Bool
 	bad     [256]atomic.Uint64 // a hash of the file's name above the number of its block; 0 if unused
 
 	accesses, syncs, skips, read, written, seeking, moving atomic.Int64
@@ -74,6 +75,27 @@ func (p *Panel) SetHung(hung bool) { p.hung.Store(hung) }
 
 // Hung returns what SetHung set.
 func (p *Panel) Hung() bool { return p.hung.Load() }
+
+// SetFailed makes every call that reaches the disk fail with EIO, or ends that. What was written stays.
+func (p *Panel) SetFailed(failed bool) { p.failed.Store(failed) }
+
+// Failed returns what SetFailed set.
+func (p *Panel) Failed() bool { return p.failed.Load() }
+
+// Resume ends a hang and a failure.
+func (p *Panel) Resume() {
+	p.SetHung(false)
+	p.SetFailed(false)
+}
+
+// reach begins a call: it waits while the disk hangs, and gives the error of one that has failed.
+func (p *Panel) reach() error {
+	p.awaitLife()
+	if p.Failed() {
+		return syscall.EIO
+	}
+	return nil
+}
 
 func (p *Panel) awaitLife() {
 	for p.hung.Load() {

@@ -17,7 +17,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/testbed/thin"
 )
 
-// DiskKind says what a lab's nodes store on. Either kind can hang, slow down and have bad sectors.
+// DiskKind says what a lab's nodes store on. Either kind can hang, fail, slow down and have bad sectors.
 type DiskKind string
 
 // The kinds of disk.
@@ -34,9 +34,9 @@ func (k DiskKind) factor() float64 {
 	return 0
 }
 
-// restore ends a disk's hang and its slowness.
+// restore ends a disk's hang, its failure and its slowness.
 func (k DiskKind) restore(panel *disk.Panel) error {
-	panel.SetHung(false)
+	panel.Resume()
 	panel.SetFactor(k.factor())
 	return nil
 }
@@ -111,6 +111,14 @@ func (l *Lab) eachDisk(names []string, f func(*session, Process, *disk.Panel) er
 func (l *Lab) Hang(names ...string) ([]Process, error) {
 	return l.eachDisk(names, func(_ *session, _ Process, panel *disk.Panel) error {
 		panel.SetHung(true)
+		return nil
+	})
+}
+
+// Fail makes every call that reaches the nodes' disks fail, until Resume. It outlasts their restarts.
+func (l *Lab) Fail(names ...string) ([]Process, error) {
+	return l.eachDisk(names, func(_ *session, _ Process, panel *disk.Panel) error {
+		panel.SetFailed(true)
 		return nil
 	})
 }
@@ -196,6 +204,7 @@ func (l *Lab) Sectors(node string) (bad []Sector, err error) {
 type Disk struct {
 	Node   string  `json:"node"`
 	Hung   bool    `json:"hung"`
+	Failed bool    `json:"failed"`
 	Factor float64 `json:"factor"`
 	disk.Counters
 }
@@ -205,7 +214,7 @@ func (l *Lab) Disks(processes []Process) (disks []Disk, err error) {
 	info, err := l.readInfo()
 	for _, p := range processes {
 		err = errors.Join(err, l.withPanel(info.Disk, p, func(panel *disk.Panel) error {
-			disks = append(disks, Disk{Node: p.Name, Hung: panel.Hung(), Factor: panel.Factor(), Counters: panel.Counters()})
+			disks = append(disks, Disk{Node: p.Name, Hung: panel.Hung(), Failed: panel.Failed(), Factor: panel.Factor(), Counters: panel.Counters()})
 			return nil
 		}))
 	}

@@ -47,14 +47,14 @@ func (l *Lab) Pause(names ...string) ([]Process, error) {
 	return l.each(names, func(s *session, picked []*Process) error { return s.setState(picked, syscall.SIGSTOP, Paused) })
 }
 
-// Resume wakes paused processes and hung disks.
+// Resume wakes paused processes and disks that hang or fail.
 func (l *Lab) Resume(names ...string) ([]Process, error) { return l.each(names, (*session).resume) }
 
 func (s *session) resume(processes []*Process) error {
 	err := s.setState(processes, syscall.SIGCONT, Running)
 	for _, p := range processes {
 		err = errors.Join(err, s.withPanel(s.info.Disk, *p, func(panel *disk.Panel) error {
-			panel.SetHung(false)
+			panel.Resume()
 			return nil
 		}))
 	}

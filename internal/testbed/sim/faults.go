@@ -97,8 +97,21 @@ func (c *Cluster) Restart(names ...string) error {
 // Pause silences processes. Their ports stay open, and nothing answers.
 func (c *Cluster) Pause(names ...string) error { return c.setState(names, lab.Paused) }
 
-// Resume undoes Pause.
-func (c *Cluster) Resume(names ...string) error { return c.setState(names, lab.Running) }
+// Fail makes every call that reaches the nodes' disks fail.
+func (c *Cluster) Fail(names ...string) error {
+	return c.each(names, func(p *process) error {
+		p.panel.SetFailed(true)
+		return nil
+	})
+}
+
+// Resume wakes paused processes, and disks that hang or fail.
+func (c *Cluster) Resume(names ...string) error {
+	return errors.Join(c.setState(names, lab.Running), c.each(names, func(p *process) error {
+		p.panel.Resume()
+		return nil
+	}))
+}
 
 func (c *Cluster) setState(names []string, state lab.State) error {
 	return c.each(names, func(p *process) error {

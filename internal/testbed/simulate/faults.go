@@ -71,6 +71,19 @@ var (
 		n.recovering = true
 		return func() { n.recovering = false }
 	}}
+	// The process runs on. If the disk comes back, it may have lost a fragment, and the node reports every slot.
+	failDisk = fault{"failed disk", func(w *world, n *node) func() {
+		boot, damage := n.boot, n.damage
+		n.kill() // the calls under way fail
+		n.down, n.boot, n.damage, n.failed = false, boot, damage, true
+		return func() {
+			n.failed, n.finds = false, n.finds+1
+			for slot := range n.slots {
+				n.damage[slot.Volume] = n.finds
+			}
+			w.loseFragment(n)
+		}
+	}}
 	rot = fault{"rot", func(w *world, n *node) func() {
 		v, _, _, ok := w.loseFragment(n)
 		if !ok {

@@ -29,6 +29,7 @@ type node struct {
 
 	boot                           health.Boot
 	down, paused, hung, recovering bool
+	failed                         bool
 	hungSince                      time.Duration
 	lag                            time.Duration // of each answer
 	calls                          uint64
@@ -78,7 +79,7 @@ func (w *world) newNode(p *topology.Process) *node {
 
 func (n *node) site() *site { return n.w.sites[n.Site] }
 
-func (n *node) works() bool { return !n.down && !n.paused && !n.hung && !n.recovering }
+func (n *node) works() bool { return !n.down && !n.paused && !n.hung && !n.failed && !n.recovering }
 
 func (n *node) start() {
 	n.down, n.boot, n.damage = false, health.Boot(n.w.rng.Uint64()|1), make(map[volume.ID]uint64)
@@ -116,11 +117,11 @@ func (n *node) whenAble(boot health.Boot, f func()) {
 }
 
 // call has the node serve a request that needs its disk. serve ends by calling reply, and the caller then learns
-// whether it went well. A node that is down or recovering refuses. Any call may never be answered.
+// whether it went well. A node that is down, recovering or without its disk refuses. Any call may never be answered.
 func (n *node) call(from *site, serve func(reply func(ok bool)), answer func(ok bool)) {
 	reply := func(ok bool) { n.w.send(n.site(), from, func() { answer(ok) }) }
 	n.w.send(from, n.site(), func() {
-		if n.down || n.recovering {
+		if n.down || n.recovering || n.failed {
 			reply(false)
 			return
 		}
@@ -172,7 +173,8 @@ func (n *node) erase(name volume.Slot, stripe int) {
 func (n *node) state(mended map[volume.ID]uint64) core.NodePolled {
 	maps.DeleteFunc(n.damage, func(v volume.ID, find uint64) bool { return mended[v] == find })
 	e := core.NodePolled{Node: n.ID, Boot: n.boot, Seeks: n.w.seeks, Room: n.Capacity * 98 / 100, Damage: maps.Clone(n.damage)}
-	if e.Answered, e.Recovering = true, n.recovering; n.hung {
+	e.Answered, e.Failed, e.Recovering = true, n.failed, n.recovering
+	if n.hung {
 		e.Stalled = n.w.now - n.hungSince
 	}
 	if n.recovering {

@@ -44,7 +44,7 @@ type round struct {
 	play func(*run)
 }
 
-var storm = round{"a storm", func(r *run) { r.storm(500) }}
+var storm = round{"a storm", func(r *run) { r.storm(500, anyFault) }}
 
 var rounds = []round{
 	{"the most endangered go first", (*run).order},
@@ -58,6 +58,12 @@ var rounds = []round{
 	{"a whole cluster comes to rest", (*run).rest},
 	storm,
 	storm,
+}
+
+// lastRounds end every run. Newer kinds of fault go here, so that a seed keeps the faults for which it is known.
+var lastRounds = []round{
+	{"a failed disk is replaced", func(r *run) { r.outlast(failDisk) }},
+	{"a storm with failing disks", func(r *run) { r.storm(150, slices.Concat(anyFault, slices.Repeat([]fault{failDisk}, 6))) }},
 }
 
 type run struct {
@@ -74,7 +80,7 @@ var shapes = []struct {
 	{"local", 4, 4, 10}, {"mbr", 4, 3, 7}, {"local", 4, 10, 16}, {"hybrid", 4, 4, 8}, {"local", 3, 4, 10}, {"msr", 4, 4, 8}, {"rs", 4, 3, 7},
 }
 
-// Run plays rounds until so many faults have struck, or a demand is not met. The log may be nil.
+// Run plays rounds until so many faults have struck, and then the last ones. It ends early if a demand is not met. The log may be nil.
 func Run(ctx context.Context, seed uint64, faults int, log io.Writer) (*Outcome, error) {
 	r, err := newRun(seed, log)
 	if err != nil {
@@ -85,8 +91,11 @@ func Run(ctx context.Context, seed uint64, faults int, log io.Writer) (*Outcome,
 		Seed: seed, Cluster: fmt.Sprintf("%s, %d sites of %d nodes", c.Profile, len(c.Sites), len(c.Sites[0].Nodes)),
 		ByKind: r.faults, Rounds: make(map[string]int),
 	}
-	for i := 0; o.Faults < faults && o.Violation == "" && ctx.Err() == nil; i++ {
+	for i, last := 0, lastRounds; len(last) > 0 && o.Violation == "" && ctx.Err() == nil; i++ {
 		next := rounds[i%len(rounds)]
+		if o.Faults >= faults {
+			next, last = last[0], last[1:]
+		}
 		o.Rounds[next.name]++
 		if r.play(next); r.err != nil {
 			o.Violation = fmt.Sprintf("in the round %q, %v", next.name, r.err)
@@ -207,7 +216,7 @@ func (r *run) holder(s *site) *node {
 }
 
 // storm has faults of every kind overlap, often in one site and on the volume that it is repairing. Some find their node broken already.
-func (r *run) storm(faults int) {
+func (r *run) storm(faults int, kinds []fault) {
 	worst, gap := pick(r.world, r.sites), r.between(time.Second/2, 4*time.Second)
 	for range faults {
 		s := worst
@@ -221,7 +230,7 @@ func (r *run) storm(faults int) {
 				n = r.nodes[hold.Moves[0].To]
 			}
 		}
-		if end := r.strike(pick(r.world, anyFault), n); end != nil {
+		if end := r.strike(pick(r.world, kinds), n); end != nil {
 			r.after(r.between(0, pick(r.world, []time.Duration{time.Second, deadAfter, 6 * deadAfter})), end)
 		}
 		r.pass(r.between(0, gap))

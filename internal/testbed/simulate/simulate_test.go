@@ -28,7 +28,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		r.play(round{"a short storm", func(r *run) { r.storm(60) }})
+		r.play(round{"a short storm", func(r *run) { r.storm(60, anyFault) }})
 		return r.trace.Sum64()
 	}
 	if first := digest(1); digest(1) != first || digest(1+uint64(len(shapes))) == first {

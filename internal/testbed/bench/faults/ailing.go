@@ -20,6 +20,7 @@ import (
 // Harms to a disk whose node goes on answering.
 const (
 	hang       harm = "hang disk"
+	failDisk   harm = "fail disk"
 	slowDisk   harm = "slow disk"
 	badSectors harm = "bad sectors" // they stay until the node rewrites or frees them
 	badIndex   harm = "bad index"   // bad sectors there, and a restart, so that the node has to read them
@@ -47,7 +48,7 @@ func planAiling(seed uint64, processes []lab.Process, after []round, rounds int)
 }
 
 func (p *planner) ail() {
-	harms := []harm{hang, badSectors, badIndex, slowDisk}
+	harms := []harm{hang, badSectors, badIndex, slowDisk, failDisk}
 	for len(harms)+len(p.lost) < anyNodes {
 		harms = append(harms, oneOf(p.rand, hang, slowDisk))
 	}
@@ -61,7 +62,12 @@ func (p *planner) ail() {
 		p.add(harms[0], q.Name)
 		p.lost, harms = append(p.lost, q), harms[1:]
 	}
-	p.Faults[0].Lasts = 0 // so that one disk hangs until it has been rebuilt
+	// One disk hangs, and one fails, until it has been rebuilt.
+	for i, f := range p.Faults {
+		if i == 0 || f.Harm == failDisk {
+			p.Faults[i].Lasts = 0
+		}
+	}
 
 	var groups []string
 	for _, member := range in(p.processes, topology.Meta, "") {
@@ -124,18 +130,18 @@ func (j *injector) spoilCopy(node lab.Process) error {
 	return err
 }
 
-// demandRebuilding wants the disks that hang throughout a round to be given up, and their fragments made anew.
+// demandRebuilding wants the disks that hang or fail throughout a round to be given up, and their fragments made anew.
 func (r *run) demandRebuilding(ctx context.Context, round round) error {
 	var hung []string
 	for _, f := range round.Faults {
-		if f.Harm == hang && f.Lasts == 0 {
+		if (f.Harm == hang || f.Harm == failDisk) && f.Lasts == 0 {
 			hung = append(hung, f.Targets...)
 		}
 	}
 	if len(hung) == 0 {
 		return nil
 	}
-	r.history.note("waiting for the hung disks to be rebuilt")
+	r.history.note("waiting for the hung and failed disks to be rebuilt")
 	_, err := r.await(ctx, func(*report.Status) error {
 		s, err := r.admin.Status(ctx, true)
 		if err != nil {
@@ -144,13 +150,13 @@ func (r *run) demandRebuilding(ctx context.Context, round round) error {
 		for _, site := range s.Sites {
 			for _, n := range site.Nodes {
 				if slices.Contains(hung, n.Name) && (n.State == "up" || n.State == "slow") {
-					return fmt.Errorf("the disk of %s hangs, and the status calls it %s", n.Name, n.State)
+					return fmt.Errorf("the disk of %s hangs or fails, and the status calls it %s", n.Name, n.State)
 				}
 			}
 		}
 		for missing, stripes := range s.StripesByMissing {
 			if missing > 0 && stripes > 0 {
-				return fmt.Errorf("%d stripes lack %d fragments while disks hang", stripes, missing)
+				return fmt.Errorf("%d stripes lack %d fragments while disks hang or fail", stripes, missing)
 			}
 		}
 		return nil

@@ -66,6 +66,8 @@ func (j *injector) do(f fault) error {
 		return done(j.lab.Destroy(f.Targets...))
 	case hang:
 		return done(j.lab.Hang(f.Targets...))
+	case failDisk:
+		return done(j.lab.Fail(f.Targets...))
 	case slowDisk:
 		return done(j.lab.SlowDisk(float64(2+r.IntN(19)), f.Targets...))
 	case badSectors, badIndex:
@@ -101,7 +103,7 @@ func (j *injector) undo(f fault) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	switch f.Harm {
-	case pause, hang:
+	case pause, hang, failDisk:
 		return done(j.lab.Resume(f.Targets...))
 	case slowDisk:
 		return done(j.lab.SlowDisk(0, f.Targets...))

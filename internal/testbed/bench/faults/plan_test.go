@@ -101,7 +101,7 @@ func TestAilingRoundsStayWithinTheTolerances(t *testing.T) {
 				}
 			}
 			if lost[""] > 10 || max(lost["a"], lost["b"], lost["c"], lost["d"]) > 4 || lost["group0"] != 2 || lost["group1"] != 2 ||
-				!kinds[hang] || !kinds[slowDisk] || !kinds[badSectors] || !kinds[badIndex] {
+				!kinds[hang] || !kinds[failDisk] || !kinds[slowDisk] || !kinds[badSectors] || !kinds[badIndex] {
 				t.Fatalf("seed %d, round %d loses %v: %v", seed, i, lost, round)
 			}
 		}

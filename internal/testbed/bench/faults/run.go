@@ -8,7 +8,7 @@
 //  1. Store some data, destroy one node, and meter its repair.
 //  2. Start the clients. In each round, apply faults that stay within the tolerances together, demand that reads and
 //     writes go on, undo the faults, and wait until the cluster has healed. The last rounds are of disks that
-//     hang, slow down or have bad sectors, and of faults for etcd leaders.
+//     hang, fail, slow down or have bad sectors, and of faults for etcd leaders.
 //  3. Leave two sites one node short of a stripe, and demand that every write is refused.
 //  4. Read every key with a site and two more nodes gone.
 //  5. Once the status is healthy again, look for every fragment on the disks.
