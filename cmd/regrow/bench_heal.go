@@ -158,10 +158,8 @@ func printHeal(w io.Writer, h *bench.Heal) {
 	}
 	fmt.Fprintf(w, ")\nReads\t%d, with %d failed and %d wrong\n", h.Reads, h.FailedReads, h.WrongReads)
 	fmt.Fprintf(w, "Writes\t%d, with %d failed\n", h.Writes, h.FailedWrites)
-	if p := h.LargePuts; p != nil {
-		fmt.Fprintf(w, "Large PUTs\t%d done while %d were offered; the median took %.0f ms quiet, and %.0f ms healing\n",
-			p.Done, p.Offered, p.QuietP50, p.HealingP50)
-	}
+	printPuts(w, "Large", h.LargePuts)
+	printPuts(w, "Small", h.SmallPuts)
 	if h.ExampleFailure != "" {
 		fmt.Fprintf(w, "Failures\t%s\n", h.ExampleFailure)
 	}
@@ -197,6 +195,13 @@ func printHeal(w io.Writer, h *bench.Heal) {
 	printUsage(w, h.Roles)
 }
 
+func printPuts(w io.Writer, size string, p *bench.Puts) {
+	if p != nil {
+		fmt.Fprintf(w, "%s PUTs\t%d done while %d were offered; p50 and p99 were %.0f and %.0f ms quiet, and %.0f and %.0f ms healing\n",
+			size, p.Done, p.Offered, p.QuietP50, p.QuietP99, p.HealingP50, p.HealingP99)
+	}
+}
+
 func printDisks(w io.Writer, h *bench.Heal) {
 	d := h.Disks
 	if d == nil {
@@ -212,7 +217,8 @@ func printDisks(w io.Writer, h *bench.Heal) {
 	fmt.Fprintf(w, "Their time\t%.0f%% clients, %.0f%% repair, %.0f%% scrub, %.0f%% idle; in all, %.0f%% seeking\n",
 		100*d.Time.Clients, 100*d.Time.Repair, 100*d.Time.Scrub, 100*d.Time.Idle, 100*d.Seeking)
 	fmt.Fprintf(w, "Streaming\t%.0f%% of the time that clients left went on moving repair's bytes\n", 100*d.Streaming)
-	fmt.Fprintf(w, "Busy\t%.0f%% for the busiest, and %.0f%% for all before the loss\n", 100*d.Busiest, 100*d.QuietBusy)
+	fmt.Fprintf(w, "Busy\t%.0f%% for the busiest\n", 100*d.Busiest)
+	fmt.Fprintf(w, "Before the loss\tclients took %.0f%% of the disks, and %.0f%% of the busiest\n", 100*d.QuietBusy, 100*d.QuietBusiest)
 }
 
 func printTimeline(w io.Writer, moments []bench.Moment) {

@@ -41,8 +41,13 @@ func Connect(ctx context.Context, l *lab.Lab, bucket string) (*Cluster, error) {
 	}
 	c.Topology = c.admin.Cluster()
 	creds := load.Credentials{AccessKey: info.AccessKey, SecretKey: info.SecretKey, Region: info.Region}
+	sites := map[string]load.Clients{}
 	for _, g := range info.Gateways {
-		c.Clients = append(c.Clients, load.NewClient(g.URL, bucket, creds))
+		client := load.NewClient(g.URL, bucket, creds)
+		c.Clients, sites[g.Site] = append(c.Clients, client), append(sites[g.Site], client)
+	}
+	for _, clients := range sites {
+		clients.Balance()
 	}
 	if err := c.Clients[0].CreateBucket(ctx); err != nil {
 		return nil, fmt.Errorf("making a bucket (is the lab up?): %w", err)

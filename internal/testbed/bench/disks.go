@@ -171,7 +171,9 @@ type Disks struct {
 	Busiest         float64  `json:"busiest_disk"` // share of the time for which it worked
 	// Streaming is the share, of the time that clients left, that went on moving repair's bytes.
 	Streaming float64 `json:"repair_streaming_share"`
-	QuietBusy float64 `json:"disk_busy_quiet"` // share of the time, before the loss and with the scrub paused
+	// QuietBusy is the clients' share of a healthy disk: before the loss, and with the scrub paused.
+	QuietBusy    float64 `json:"disk_busy_quiet"`
+	QuietBusiest float64 `json:"busiest_disk_quiet"`
 }
 
 func summarize(logs []diskLog, from, to time.Time, rebuiltBytes int64) *Disks {

@@ -30,7 +30,7 @@ type Trial struct {
 	uncounted  load.Record // requests that are in no Heal yet
 	loading    load.Summary
 	quiet      load.Record
-	quietBusy  float64 // the first site's disks
+	quietDisks diskWork // of the first site's disks
 	background background
 }
 
@@ -64,7 +64,7 @@ func (t *Trial) calibrate(ctx context.Context) error {
 	stop := t.cluster.logDisks(ctx, disks)
 	defer func() {
 		if logs := stop(); len(logs) > 0 && len(t.quiet) > 0 {
-			t.quietBusy = 1 - workBetween(logs, t.quiet[0].Due, t.quiet[0].Due.Add(t.work.Quiet)).time.Idle
+			t.quietDisks = workBetween(logs, t.quiet[0].Due, t.quiet[0].Due.Add(t.work.Quiet))
 		}
 	}()
 	total := t.work.Quiet * time.Duration(len(loaded))
@@ -164,6 +164,7 @@ type Heal struct {
 	// BorrowedReads were due just before the healing began, and make up the numbers for its p99.
 	BorrowedReads int   `json:"borrowed_reads,omitempty"`
 	LargePuts     *Puts `json:"large_puts,omitempty"`
+	SmallPuts     *Puts `json:"small_puts,omitempty"`
 
 	Reads          int    `json:"reads"`
 	WrongReads     int    `json:"wrong_reads"`
@@ -270,7 +271,8 @@ func (t *Trial) Fail(ctx context.Context, scenario Scenario, site int) (*Heal, e
 		LimitSeconds: leastSeconds(c.Topology, site, before, after), LimitedBy: w.limit(),
 		Meter: t.background.explain(p), Load: t.loading, Roles: usage.byRole(), ColdReads: coldReads(),
 		HalfSpeed: halved, Traffic: cmp.Or(t.work.Load, Ranges), Thin: t.work.Sizes.Thin, MachineLoad: machineLoad(),
-		Timeline: timeline(w, record.Only(load.Read), logs), LargePuts: largePuts(t.quiet, record, w.death, w.healed),
+		Timeline:  timeline(w, record.Only(load.Read), logs),
+		LargePuts: puts(true, t.quiet, record, w.death, w.healed), SmallPuts: puts(false, t.quiet, record, w.death, w.healed),
 	}
 	slots := 0
 	for _, n := range before.Sites[site].Nodes {
@@ -282,7 +284,7 @@ func (t *Trial) Fail(ctx context.Context, scenario Scenario, site int) (*Heal, e
 	h.SlotBytes = h.RebuiltBytes / int64(max(slots, 1))
 	if len(logs) > 0 {
 		h.Disks = summarize(logs, w.death, w.healed, h.RebuiltBytes)
-		h.QuietBusy = t.quietBusy
+		h.QuietBusy, h.QuietBusiest = 1-t.quietDisks.time.Idle, t.quietDisks.busiest
 	}
 	h.setLatencies(t.quiet.Only(load.Read), record.Only(load.Read), w)
 	h.count(t.uncounted)

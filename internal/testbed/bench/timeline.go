@@ -38,28 +38,29 @@ func timeline(w *watch, reads load.Record, disks []diskLog) (moments []Moment) {
 	return moments
 }
 
-// Puts compares the large writes that were offered while healing with those that were acknowledged in that time.
+// Puts compares the large or the small writes that were offered while healing with those that were acknowledged in that time.
 // If the cluster keeps up, about as many are under way at the end as at the start.
 type Puts struct {
 	Offered    int     `json:"offered"`
 	Done       int     `json:"done"`
 	Failed     int     `json:"failed"` // of those offered, whenever
 	QuietP50   float64 `json:"p50_quiet_ms"`
+	QuietP99   float64 `json:"p99_quiet_ms"`
 	HealingP50 float64 `json:"p50_healing_ms"`
 	HealingP99 float64 `json:"p99_healing_ms"`
 }
 
-func largePuts(quiet, all load.Record, from, to time.Time) *Puts {
-	large := func(r load.Record) load.Record {
-		return slices.DeleteFunc(r.Only(load.Write), func(s load.Sample) bool { return s.Bytes < largeObject })
+func puts(large bool, quiet, all load.Record, from, to time.Time) *Puts {
+	only := func(r load.Record) load.Record {
+		return slices.DeleteFunc(r.Only(load.Write), func(s load.Sample) bool { return (s.Bytes >= largeObject) != large })
 	}
-	if all = large(all); len(all) == 0 {
+	if all = only(all); len(all) == 0 {
 		return nil
 	}
-	offered := all.Between(from, to).Summary()
+	offered, before := all.Between(from, to).Summary(), only(quiet).Summary()
 	p := &Puts{
 		Offered: offered.Requests, Failed: offered.Failed,
-		QuietP50: large(quiet).Summary().P50, HealingP50: offered.P50, HealingP99: offered.P99,
+		QuietP50: before.P50, QuietP99: before.P99, HealingP50: offered.P50, HealingP99: offered.P99,
 	}
 	for _, s := range all {
 		if answered := s.Due.Add(s.Latency); s.Err == nil && !answered.Before(from) && answered.Before(to) {

@@ -31,7 +31,7 @@ const (
 	smallPutsPerNode  = 1.6
 
 	imageSize    = 60e6
-	smallObjects = 2000 // stored beforehand, to be read
+	smallWriting = 10 * time.Second // beforehand, for the small objects that are read
 )
 
 var rangeLengths = load.Span{Min: 64 << 10, Max: 1 << 20}
@@ -89,8 +89,7 @@ func (t *Trial) fill(ctx context.Context) (err error) {
 		return err
 	}
 	if w.Load == Tidewater && !w.LargeOnly {
-		t.small = load.Dataset(name+"-small", w.Seed, smallObjects*(16<<10), load.Sizes{SmallShare: 1})
-		if _, err := t.store(ctx, "writing small objects", t.small); err != nil {
+		if err := t.writeSmall(ctx, name+"-small"); err != nil {
 			return err
 		}
 	}
@@ -108,6 +107,23 @@ func (t *Trial) fill(ctx context.Context) (err error) {
 	t.objects = slices.Concat(t.objects[third:], more)
 	_, err = t.store(ctx, "writing again", more)
 	return err
+}
+
+// writeSmall writes small objects as the load does. In bulk, many more would share a stripe or a sync.
+func (t *Trial) writeSmall(ctx context.Context, prefix string) error {
+	t.progress(Stage{Name: "writing small objects"}, 0, 0)
+	traffic := t.cluster.Clients.Start(ctx, load.Mix{
+		Seed: t.work.Seed, Prefix: prefix, WriteRate: smallPutsPerNode * float64(t.cluster.nodes()), Sizes: load.Sizes{SmallShare: 1},
+	})
+	select {
+	case <-ctx.Done():
+	case <-time.After(smallWriting):
+	}
+	t.uncounted = traffic.Stop()
+	if t.small = t.uncounted.Acknowledged(); len(t.small) == 0 {
+		return fmt.Errorf("writing small objects: %w", cmp.Or(ctx.Err(), t.uncounted.Err()))
+	}
+	return ctx.Err()
 }
 
 func (t *Trial) store(ctx context.Context, stage string, objects []load.Object) (load.Summary, error) {

@@ -36,6 +36,7 @@ func inPlatterOrder(runs []run) (joined []run) {
 type job struct {
 	runs        []run
 	write, sync bool
+	commit      bool // of a sync: the file system's journal is written too
 }
 
 // arm keeps the disk's timetable. A job is booked when it comes, and its caller sleeps until it is done.
@@ -74,6 +75,10 @@ func (a *arm) price(j job) (c Counters) {
 		c.Syncs++
 		c.Seeking += AccessTime
 		a.head = elsewhere
+	}
+	if j.commit {
+		c.Accesses++
+		c.Seeking += AccessTime
 	}
 	return c
 }

@@ -5,10 +5,10 @@
 //
 //   - One arm serves calls in the order in which they come, and moves 200 MB a second.
 //   - An access that does not continue the one before costs 8 ms, or the time to pass over the gap if that is less.
-//   - Nothing is cached, and nothing is read ahead unless File.Prefetch asks for it. Only the files under
-//     index/ are read for free.
+//   - Nothing is cached, and nothing is read ahead unless File.Prefetch asks for it.
 //   - Writes wait in memory until their file is synced, or until 64 MiB have gathered, and then go out in platter
-//     order. A sync costs one access more, and leaves the arm elsewhere.
+//     order. A sync costs two accesses more, for the file system's journal, or one if the file was only overwritten
+//     in blocks that had been written before. It leaves the arm elsewhere.
 //   - Blocks are allocated when they are written or preallocated, and freed by removal or a punched hole (platter.go).
 //     Names and other metadata cost nothing but their sync.
 package disk
@@ -32,10 +32,7 @@ const (
 	BlockSize  = 4096
 )
 
-const (
-	maxDirty     = 64 << 20
-	cachedFolder = "index/"
-)
+const maxDirty = 64 << 20
 
 // Options describes a disk.
 type Options struct {
@@ -109,8 +106,8 @@ func Files(base vfs.FS, dir string) (map[string]int64, error) {
 	return sizes, nil
 }
 
-// InIndex reports whether the named file is one of those that are read from memory.
-func InIndex(name string) bool { return strings.HasPrefix(name, cachedFolder) }
+// InIndex reports whether the named file belongs to a node's index.
+func InIndex(name string) bool { return strings.HasPrefix(name, "index/") }
 
 // Panel returns the disk's controls and counters.
 func (d *Disk) Panel() *Panel { return d.panel }

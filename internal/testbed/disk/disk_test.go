@@ -48,15 +48,22 @@ func TestPrices(t *testing.T) {
 			do   func()
 			want time.Duration
 		}{
-			{"a sync writes, and costs one access more", func() { f.Sync() }, (8 + 50 + 8) * ms},
+			{"a sync writes, and costs two accesses more", func() { f.Sync() }, (8 + 50 + 16) * ms},
 			{"a read seeks", read(f, 0), 13 * ms},
 			{"the next continues", read(f, mb), 5 * ms},
 			{"a short gap is passed over", read(f, 3*mb), 10 * ms},
 			{"a long one is not", read(f, 6*mb), 13 * ms},
 			{"nothing is cached", read(f, 6*mb), 13 * ms},
-			{"but the index", read(index, 0), 0},
-			{"whose writes are charged", func() { index.Sync() }, 21 * ms},
-			{"writes go out in platter order", func() {
+			{"the index is written like any file", func() { index.Sync() }, 29 * ms},
+			{"and read like one", read(index, 0), 13 * ms},
+			{"reserved blocks are not written ones", func() {
+				index.Preallocate(0, 3*mb)
+				index.WriteAt(make([]byte, mb), 2*mb)
+				index.Sync()
+				index.WriteAt(make([]byte, mb), mb)
+				index.Sync()
+			}, (26 + 29) * ms},
+			{"writes go out in platter order, and overwriting needs no commit", func() {
 				f.WriteAt(make([]byte, mb), mb)
 				f.WriteAt(make([]byte, mb), 0)
 				f.SyncData()
@@ -78,7 +85,7 @@ func TestPrices(t *testing.T) {
 				t.Errorf("%s: took %v, want %v", step.what, time.Since(start), step.want)
 			}
 		}
-		if c := d.Panel().Counters(); c.Busy() != time.Since(begin) || c.Accesses != 16 || c.Syncs != 3 || c.Written != 83*mb {
+		if c := d.Panel().Counters(); c.Busy() != time.Since(begin) || c.Accesses != 24 || c.Syncs != 5 || c.Written != 85*mb {
 			t.Errorf("after %v the counters are %+v", time.Since(begin), c)
 		}
 	})

@@ -44,11 +44,9 @@ func (f *file) read(offset int64, read func() (int, error)) (int, error) {
 	end := offset + int64(n)
 	unlock := d.lock()
 	name, done := f.inode.name, time.Time{}
-	switch {
-	case InIndex(name):
-	case f.aheadFrom <= offset && end <= f.aheadTo:
+	if f.aheadFrom <= offset && end <= f.aheadTo {
 		f.aheadFrom, done = end, f.aheadDone
-	default:
+	} else {
 		done = d.arm.book(job{runs: f.inode.runs(offset, end)}, came)
 	}
 	unlock()
@@ -63,10 +61,8 @@ func (f *file) read(offset int64, read func() (int, error)) (int, error) {
 func (f *file) Prefetch(offset, length int64) error {
 	d, came := f.disk, f.begin()
 	unlock := d.lock()
-	if !InIndex(f.inode.name) {
-		f.aheadFrom, f.aheadTo = offset, offset+length
-		f.aheadDone = d.arm.book(job{runs: f.inode.runs(offset, offset+length)}, came)
-	}
+	f.aheadFrom, f.aheadTo = offset, offset+length
+	f.aheadDone = d.arm.book(job{runs: f.inode.runs(offset, offset+length)}, came)
 	unlock()
 	return f.File.Prefetch(offset, length)
 }
@@ -87,6 +83,7 @@ func (f *file) write(offset int64, write func() (int, error)) (int, error) {
 	end := offset + int64(n)
 	unlock := d.lock()
 	d.platter.allocate(f.inode, offset, end)
+	f.inode.fill(offset, end)
 	d.panel.mend(f.inode.name, offset, end)
 	for _, r := range f.inode.runs(offset, end) {
 		f.inode.dirty = append(f.inode.dirty, r)
@@ -121,7 +118,8 @@ func (f *file) SyncData() error { return f.sync(f.File.SyncData) }
 func (f *file) sync(sync func() error) (err error) {
 	d, came := f.disk, f.begin()
 	unlock := d.lock()
-	done := d.arm.book(job{runs: d.takeDirty(f.inode), write: true, sync: true}, came)
+	done := d.arm.book(job{runs: d.takeDirty(f.inode), write: true, sync: true, commit: !f.inode.committed}, came)
+	f.inode.committed = f.inode.name != "" // the model does not follow what changes in a folder
 	unlock()
 	// The sync below comes last, so that power that is cut meanwhile finds the data not yet safe.
 	if d.await(done); !d.options.SkipSync {
@@ -190,6 +188,7 @@ func (f *file) Truncate(size int64) error {
 	}
 	defer f.disk.lock()()
 	f.disk.platter.release(f.inode, size, maxFileSize)
+	f.inode.size, f.inode.committed = size, false
 	f.disk.panel.mend(f.inode.name, size, maxFileSize)
 	return nil
 }

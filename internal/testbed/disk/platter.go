@@ -30,6 +30,31 @@ type inode struct {
 	allocated int64
 	dirty     []run
 	written   time.Time // when the write that SyncTo started ends
+
+	size      int64
+	filled    []run // the blocks that have been written, by offset in the file
+	committed bool  // the file system's journal knows its size and blocks
+}
+
+// fill records a write. It needs a commit unless it only overwrites.
+func (f *inode) fill(from, to int64) {
+	if from >= to {
+		return
+	}
+	r := run{blockStart(from), blockEnd(to) - blockStart(from)}
+	if to > f.size || !slices.ContainsFunc(f.filled, func(old run) bool { return old.at <= r.at && r.end() <= old.end() }) {
+		f.size, f.filled, f.committed = max(f.size, to), inPlatterOrder(append(f.filled, r)), false
+	}
+}
+
+// empty records that blocks were freed.
+func (f *inode) empty(from, to int64) {
+	var rest []run
+	for _, r := range f.filled {
+		after := max(r.at, to)
+		rest = append(rest, run{r.at, min(r.end(), from) - r.at}, run{after, r.end() - after})
+	}
+	f.filled, f.committed = slices.DeleteFunc(rest, func(r run) bool { return r.length <= 0 }), false
 }
 
 // after returns the index of the first extent that ends after offset.
@@ -135,7 +160,7 @@ func (p *platter) place(f *inode, e extent) {
 	}
 	rest := []run{{p.gaps[g].at, e.at - p.gaps[g].at}, {e.end(), p.gaps[g].end() - e.end()}}
 	p.gaps = slices.Replace(p.gaps, g, g+1, slices.DeleteFunc(rest, func(r run) bool { return r.length == 0 })...)
-	p.rover, f.allocated = e.end(), f.allocated+e.length
+	p.rover, f.allocated, f.committed = e.end(), f.allocated+e.length, false
 	if i := f.after(e.offset); i > 0 && f.extents[i-1].fileEnd() == e.offset && f.extents[i-1].end() == e.at {
 		f.extents[i-1].length += e.length
 	} else {
@@ -155,6 +180,7 @@ func (p *platter) release(f *inode, from, to int64) {
 		p.free(r)
 		f.allocated -= r.length
 	}
+	f.empty(from, to)
 	i := f.after(from)
 	first, last := f.extents[i], f.extents[i+len(runs)-1]
 	rest := []extent{
@@ -203,5 +229,6 @@ func (p *platter) reconcile(sizes map[string]int64) {
 			known = f.extents[n-1].fileEnd()
 		}
 		p.allocate(f, known, sizes[name])
+		f.fill(0, sizes[name])
 	}
 }

@@ -28,11 +28,12 @@ type Client struct {
 	creds    Credentials
 	signer   *v4.Signer
 	http     *http.Client
+	balanced Clients // share the parts of its uploads
 }
 
 // NewClient makes a client for an endpoint such as http://127.0.0.1:9000.
 func NewClient(endpoint, bucket string, creds Credentials) *Client {
-	return &Client{
+	c := &Client{
 		endpoint: strings.TrimSuffix(endpoint, "/"),
 		bucket:   bucket,
 		creds:    creds,
@@ -44,6 +45,16 @@ func NewClient(endpoint, bucket string, creds Credentials) *Client {
 			DisableCompression:  true,
 			WriteBufferSize:     64 << 10,
 		}},
+	}
+	c.balanced = Clients{c}
+	return c
+}
+
+// Balance spreads the parts of each client's uploads over all of these, as a load balancer in front of them would.
+// It must come before the first request.
+func (cs Clients) Balance() {
+	for _, c := range cs {
+		c.balanced = cs
 	}
 }
 

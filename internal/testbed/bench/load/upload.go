@@ -52,18 +52,18 @@ func (u *Upload) SendParts(ctx context.Context, partSize int64) error {
 // SendPart sends the next part, of at most partSize bytes.
 func (u *Upload) SendPart(ctx context.Context, partSize int64) error {
 	size := min(partSize, u.object.Size-u.sent)
-	p, err := u.send(ctx, len(u.parts)+1, u.sent, size)
+	p, err := u.send(ctx, u.client, len(u.parts)+1, u.sent, size)
 	if err == nil {
 		u.parts, u.sent = append(u.parts, p), u.sent+size
 	}
 	return err
 }
 
-func (u *Upload) send(ctx context.Context, number int, offset, size int64) (part, error) {
+func (u *Upload) send(ctx context.Context, via *Client, number int, offset, size int64) (part, error) {
 	r := u.request(http.MethodPut)
 	r.Query.Set("partNumber", strconv.Itoa(number))
 	r.Body, r.Size = u.object.Reader(offset, size), size
-	header, err := u.client.call(ctx, r, nil)
+	header, err := via.call(ctx, r, nil)
 	if err != nil {
 		return part{}, fmt.Errorf("part %d: %w", number, err)
 	}
@@ -83,7 +83,7 @@ func (c *Client) putInParts(ctx context.Context, o Object) error {
 	for i := range u.parts {
 		sends.Go(func() (err error) {
 			offset := int64(i) * partSize
-			u.parts[i], err = u.send(ctx, i+1, offset, min(partSize, o.Size-offset))
+			u.parts[i], err = u.send(ctx, c.balanced[i%len(c.balanced)], i+1, offset, min(partSize, o.Size-offset))
 			return err
 		})
 	}
