@@ -17,6 +17,7 @@ import (
 
 type benchCmd struct {
 	Heal     benchHealCmd     `cmd:"" help:"Destroy nodes of a lab under load, and measure the healing."`
+	Costs    benchCostsCmd    `cmd:"" help:"Count what each kind of request asks of modelled disks."`
 	Restart  benchRestartCmd  `cmd:"" help:"Time a restart and the return of a rack, with the true number of stripes."`
 	Catalog  benchCatalogCmd  `cmd:"" help:"Load the catalog with many keys, and compare it with an empty one."`
 	Serve    benchServeCmd    `cmd:"" help:"Send verified load to a lab or to any S3 server."`
@@ -91,6 +92,12 @@ func wrongAnswers(count int, example string) error {
 	}
 	return fmt.Errorf("%d answers were wrong, which is a bug in the server; please report it with the seed: %s",
 		count, example)
+}
+
+const latencyColumns = "SECOND\tREAD P99\tWRITE P99\tHOST'S DISK"
+
+func latencyRow(l bench.Latency) string {
+	return fmt.Sprintf("%.1f\t%.0f ms\t%.0f ms\t%.0f ms", l.Second, l.ReadP99, l.WriteP99, l.HostDisk)
 }
 
 func printUsage(w io.Writer, roles map[string]bench.Usage) {

@@ -145,6 +145,9 @@ func printHeal(w io.Writer, h *bench.Heal) {
 		h.Profile, len(h.Destroyed), h.Nodes, units.Bytes(h.LostBytes), h.Scenario, h.Seed)
 	fmt.Fprintf(w, "Rebuilt\t%s in %.2f s, at %s, from %.1f s after the loss\n",
 		units.Bytes(h.RebuiltBytes), h.HealSeconds, units.Rate(h.MBPerSecond*1e6), h.DetectSeconds)
+	if h.NoneLacksTwo > 0 {
+		fmt.Fprintf(w, "None lacks two\tafter %.1f s\n", h.NoneLacksTwo)
+	}
 	if h.LimitSeconds != nil && *h.LimitSeconds > 0 {
 		fmt.Fprintf(w, "The caps allow\t%.2f s, and it took %.2f times that\n", *h.LimitSeconds, h.HealSeconds / *h.LimitSeconds)
 	}
@@ -177,7 +180,7 @@ func printHeal(w io.Writer, h *bench.Heal) {
 		{"between sites, on the meter", h.CrossSite}, {"  by repair's own counters", h.Counted},
 		{"  as planned", h.Planned}, {"  the optimum", h.Optimum},
 		{"  Reed-Solomon with per-site sums", h.ReedSolomonSums}, {"  Reed-Solomon", h.ReedSolomon},
-		{"inside sites", h.SameSite}, {"on disks", h.Disk},
+		{"inside sites", h.SameSite}, {"downloaded, in all", h.Download}, {"on disks", h.Disk},
 	} {
 		fmt.Fprintf(w, "%s\t%6.3f\n", row.name, row.bytes)
 	}
@@ -222,12 +225,12 @@ func printDisks(w io.Writer, h *bench.Heal) {
 }
 
 func printTimeline(w io.Writer, moments []bench.Moment) {
-	fmt.Fprint(w, "\nSECOND\tREBUILT\tREAD P99")
+	fmt.Fprint(w, "\n"+latencyColumns+"\tREBUILT")
 	if len(moments) > 0 && moments[0].DiskTime != nil {
 		fmt.Fprint(w, "\tCLIENTS\tREPAIR\tSCRUB\tIDLE")
 	}
 	for _, m := range moments {
-		fmt.Fprintf(w, "\n%.1f\t%s\t%.0f ms", m.Second, units.Rate(m.MBPerSecond*1e6), m.ReadP99)
+		fmt.Fprintf(w, "\n%s\t%s", latencyRow(m.Latency), units.Rate(m.MBPerSecond*1e6))
 		if t := m.DiskTime; t != nil {
 			fmt.Fprintf(w, "\t%.0f%%\t%.0f%%\t%.0f%%\t%.0f%%", 100*t.Clients, 100*t.Repair, 100*t.Scrub, 100*t.Idle)
 		}

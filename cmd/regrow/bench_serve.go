@@ -161,6 +161,10 @@ func printServed(w io.Writer, s *bench.Served) {
 	row("GET, flat out", s.Get.Summary, s.Get.CrossSite)
 	row("reads, open-loop", s.Reads, s.CrossSite)
 	row("writes, open-loop", s.Writes, s.CrossSite)
+	fmt.Fprintln(w, "\n"+latencyColumns)
+	for _, step := range s.Timeline {
+		fmt.Fprintln(w, latencyRow(step))
+	}
 	fmt.Fprintf(w, "\nSeed %d. In the whole run, %d requests failed and %d answers were wrong. %s\n",
 		s.Seed, s.Failed, s.Wrong, s.ExampleFailure)
 	printUsage(w, s.Roles)

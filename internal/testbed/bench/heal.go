@@ -144,12 +144,14 @@ type Heal struct {
 	ReedSolomon     float64    `json:"reed_solomon_per_rebuilt"`
 	ReedSolomonSums float64    `json:"reed_solomon_sums_per_rebuilt"`
 	SameSite        float64    `json:"same_site_per_rebuilt"`
+	Download        float64    `json:"download_per_rebuilt"` // all that nodes took in: pieces, and fragments that were passed on
 	Disk            float64    `json:"disk_per_rebuilt"`
 	DiskBytes       int64      `json:"disk_bytes"`
 	ColdReads       *DiskReads `json:"cold_reads,omitempty"`
 
-	DetectSeconds float64  `json:"detect_seconds"` // from the loss to the first node counting as dead
-	HealSeconds   float64  `json:"heal_seconds"`   // from then until healthy
+	DetectSeconds float64  `json:"detect_seconds"`         // from the loss to the first node counting as dead
+	HealSeconds   float64  `json:"heal_seconds"`           // from then until healthy
+	NoneLacksTwo  float64  `json:"none_lacks_two_seconds"` // from then until no stripe lacks two fragments
 	LimitSeconds  *float64 `json:"limit_seconds,omitempty"`
 	MBPerSecond   float64  `json:"rebuilt_mb_per_second"`
 	LimitedBy     string   `json:"limited_by,omitempty"` // what status said most often
@@ -249,13 +251,17 @@ func (t *Trial) Fail(ctx context.Context, scenario Scenario, site int) (*Heal, e
 	if err != nil {
 		return nil, fmt.Errorf("counting the disk's reads: %w", err)
 	}
+	stopProbe, err := c.probeHostDisk(ctx)
+	if err != nil {
+		return nil, err
+	}
 	usage, stop := c.usage(), c.logDisks(ctx, disks)
 	p, record, err := t.run(ctx, true, func() error {
 		w.lost, w.advanced = time.Now(), time.Now()
 		_, err := c.lab.Destroy(victims...)
 		return err
 	}, w.observe)
-	logs := stop()
+	logs, hostDisk := stop(), stopProbe()
 	if err != nil {
 		return nil, err
 	}
@@ -268,10 +274,11 @@ func (t *Trial) Fail(ctx context.Context, scenario Scenario, site int) (*Heal, e
 	h := &Heal{
 		Profile: after.Profile, Scenario: scenario, Seed: t.work.Seed, Nodes: c.nodes(), Destroyed: victims, Slow: t.slow,
 		DetectSeconds: w.death.Sub(w.lost).Seconds(), HealSeconds: w.healed.Sub(w.death).Seconds(),
+		NoneLacksTwo: max(0, w.lackedTwo.Sub(w.death).Seconds()),
 		LimitSeconds: leastSeconds(c.Topology, site, before, after), LimitedBy: w.limit(),
 		Meter: t.background.explain(p), Load: t.loading, Roles: usage.byRole(), ColdReads: coldReads(),
 		HalfSpeed: halved, Traffic: cmp.Or(t.work.Load, Ranges), Thin: t.work.Sizes.Thin, MachineLoad: machineLoad(),
-		Timeline:  timeline(w, record.Only(load.Read), logs),
+		Timeline:  timeline(w, record, hostDisk, logs),
 		LargePuts: puts(true, t.quiet, record, w.death, w.healed), SmallPuts: puts(false, t.quiet, record, w.death, w.healed),
 	}
 	slots := 0
@@ -318,6 +325,7 @@ func (h *Heal) setCosts(t report.Totals) {
 	h.ReedSolomon = perRebuilt(t.ReedSolomonBytes)
 	h.ReedSolomonSums = perRebuilt(t.ReedSolomonSumsBytes)
 	h.SameSite = perRebuilt(t.SameSiteBytes)
+	h.Download = h.SameSite + h.Counted
 	h.Disk = perRebuilt(h.DiskBytes)
 	if h.Optimum > 0 {
 		h.OverOptimum = new(h.CrossSite / h.Optimum)

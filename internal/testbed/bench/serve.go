@@ -55,6 +55,7 @@ type Served struct {
 	Reads     load.Summary `json:"reads"`
 	Writes    load.Summary `json:"writes"`
 	CrossSite *float64     `json:"cross_site_per_byte,omitempty"`
+	Timeline  []Latency    `json:"timeline"`
 
 	Wrong          int              `json:"wrong_reads"` // over the whole run, as are the next two
 	Failed         int              `json:"failed_requests"`
@@ -113,8 +114,13 @@ func Serve(ctx context.Context, clients load.Clients, lab *Cluster, s Service, p
 		})
 	}
 	send("warming up", s.Warmup)
-	usage := lab.usage()
+	stopProbe, err := lab.probeHostDisk(ctx)
+	if err != nil {
+		return nil, err
+	}
+	usage, start := lab.usage(), time.Now()
 	traffic, cross := send("sending open-loop traffic", s.Length)
+	result.Timeline = overTime(start, start.Add(s.Length), traffic, stopProbe())
 	result.Roles = lab.usage().since(usage).byRole()
 	result.Reads, result.Writes = traffic.Only(load.Read).Summary(), traffic.Only(load.Write).Summary()
 	result.CrossSite = cross

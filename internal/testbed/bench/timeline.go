@@ -7,29 +7,19 @@ import (
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 )
 
-const (
-	timelineSteps = 20 // at most, of whole seconds
-	largeObject   = 1 << 20
-)
+const largeObject = 1 << 20
 
-// Moment is one step of a heal's timeline.
+// Moment is one step of a heal's timeline, which begins when the nodes count as dead.
 type Moment struct {
-	Second      float64   `json:"second"` // at which it ends, from when the nodes counted as dead
+	Latency
 	MBPerSecond float64   `json:"rebuilt_mb_per_second"`
-	Reads       int       `json:"reads"`
-	ReadP99     float64   `json:"read_p99_ms"`
 	DiskTime    *DiskTime `json:"disk_time,omitempty"`
 }
 
-func timeline(w *watch, reads load.Record, disks []diskLog) (moments []Moment) {
-	step := (w.healed.Sub(w.death)/timelineSteps + time.Second).Truncate(time.Second)
-	for from := w.death; from.Before(w.healed); from = from.Add(step) {
-		to := from.Add(min(step, w.healed.Sub(from)))
-		due := reads.Between(from, to).Summary()
-		m := Moment{
-			Second: to.Sub(w.death).Seconds(), Reads: due.Requests, ReadP99: due.P99,
-			MBPerSecond: w.history.between(from, to)[rebuilt] / 1e6 / to.Sub(from).Seconds(),
-		}
+func timeline(w *watch, requests, hostDisk load.Record, disks []diskLog) (moments []Moment) {
+	for _, step := range overTime(w.death, w.healed, requests, hostDisk) {
+		from, to := step.from, step.to
+		m := Moment{Latency: step, MBPerSecond: w.history.between(from, to)[rebuilt] / 1e6 / to.Sub(from).Seconds()}
 		if len(disks) > 0 {
 			m.DiskTime = new(workBetween(disks, from, to).time)
 		}

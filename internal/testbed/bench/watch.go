@@ -22,6 +22,7 @@ type watch struct {
 	lost, death, healed time.Time
 	unhealthy           time.Time // when the latest poll that found damage began, at the earliest
 	polled              time.Time
+	lackedTwo           time.Time // when some stripe was last seen to lack two fragments or more
 	advanced            time.Time // when repair last made progress
 	rebuilt             int64
 	history             series
@@ -38,6 +39,11 @@ func (w *watch) observe(s *report.Status) (over bool, err error) {
 		w.rebuilt, w.advanced = bytes, now
 	}
 	w.history.add(now, reading{rebuilt: float64(w.rebuilt)})
+	for missing, stripes := range s.StripesByMissing {
+		if missing >= 2 && stripes > 0 {
+			w.lackedTwo = now
+		}
+	}
 	if w.death.IsZero() {
 		w.progress(Stage{Name: "destroyed " + w.what + ", waiting"}, 0, 0)
 	} else {

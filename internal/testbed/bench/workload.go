@@ -112,14 +112,9 @@ func (t *Trial) fill(ctx context.Context) (err error) {
 // writeSmall writes small objects as the load does. In bulk, many more would share a stripe or a sync.
 func (t *Trial) writeSmall(ctx context.Context, prefix string) error {
 	t.progress(Stage{Name: "writing small objects"}, 0, 0)
-	traffic := t.cluster.Clients.Start(ctx, load.Mix{
+	t.uncounted = t.cluster.Clients.SendFor(ctx, smallWriting, load.Mix{
 		Seed: t.work.Seed, Prefix: prefix, WriteRate: smallPutsPerNode * float64(t.cluster.nodes()), Sizes: load.Sizes{SmallShare: 1},
 	})
-	select {
-	case <-ctx.Done():
-	case <-time.After(smallWriting):
-	}
-	t.uncounted = traffic.Stop()
 	if t.small = t.uncounted.Acknowledged(); len(t.small) == 0 {
 		return fmt.Errorf("writing small objects: %w", cmp.Or(ctx.Err(), t.uncounted.Err()))
 	}

@@ -159,7 +159,7 @@ func (c *Client) CreateBucket(ctx context.Context) error {
 
 // Put writes an object.
 func (c *Client) Put(ctx context.Context, o Object) error {
-	if o.InParts {
+	if o.Parts != Whole {
 		return c.putInParts(ctx, o)
 	}
 	_, err := c.call(ctx, Request{Method: http.MethodPut, Key: o.Key, Body: o.Reader(0, o.Size), Size: o.Size}, nil)

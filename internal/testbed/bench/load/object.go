@@ -28,9 +28,19 @@ type Object struct {
 	Seed uint64
 	Size int64
 
-	Thin    bool // it is nearly all zeros, though any 64 KiB of it are its own
-	InParts bool // Put sends it as the aws CLI would
+	Thin  bool // it is nearly all zeros, though any 64 KiB of it are its own
+	Parts Parts
 }
+
+// Parts is how Put sends an object: as the number of its parts that may be under way at once.
+type Parts int
+
+// The usual ways.
+const (
+	Whole    Parts = 0
+	Serial   Parts = 1
+	Together Parts = 10 // as the aws CLI does
+)
 
 // keystream gives the object's bytes from offset on. AES-CTR is seekable, incompressible and fast.
 func (o Object) keystream(offset int64) cipher.Stream {
@@ -117,7 +127,11 @@ func (s Sizes) draw(r *rand.Rand, key string, seed uint64) Object {
 	if r.Float64() < s.SmallShare {
 		return Object{Key: key, Seed: seed, Size: Span{1 << 10, 64<<10 - 1}.draw(r)}
 	}
-	return Object{Key: key, Seed: seed, Size: s.Large, Thin: s.Thin, InParts: s.PartsShare > 0 && r.Float64() < s.PartsShare}
+	o := Object{Key: key, Seed: seed, Size: s.Large, Thin: s.Thin}
+	if s.PartsShare > 0 && r.Float64() < s.PartsShare {
+		o.Parts = Together
+	}
+	return o
 }
 
 // Dataset names objects under prefix that hold at least total bytes. Equal arguments give equal objects.

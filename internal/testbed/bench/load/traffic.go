@@ -129,6 +129,16 @@ func (cs Clients) Start(ctx context.Context, mixes ...Mix) *Traffic {
 	return t
 }
 
+// SendFor sends the mixes for a time, and waits for the answers.
+func (cs Clients) SendFor(ctx context.Context, span time.Duration, mixes ...Mix) Record {
+	t := cs.Start(ctx, mixes...)
+	select {
+	case <-ctx.Done():
+	case <-time.After(span):
+	}
+	return t.Stop()
+}
+
 // start sends a mix until schedule ends.
 func (t *Traffic) start(ctx, schedule context.Context, cs Clients, m Mix) {
 	if len(m.Objects) > 0 {

@@ -70,16 +70,16 @@ func (u *Upload) send(ctx context.Context, via *Client, number int, offset, size
 	return part{number, header.Get("ETag")}, nil
 }
 
-// putInParts has the aws CLI's defaults.
+// putInParts has the aws CLI's size of a part.
 func (c *Client) putInParts(ctx context.Context, o Object) error {
-	const partSize, atOnce = 8 << 20, 10
+	const partSize = 8 << 20
 	u, err := c.StartUpload(ctx, o)
 	if err != nil {
 		return err
 	}
 	u.parts = make([]part, max(1, (o.Size+partSize-1)/partSize))
 	var sends errgroup.Group
-	sends.SetLimit(atOnce)
+	sends.SetLimit(int(o.Parts))
 	for i := range u.parts {
 		sends.Go(func() (err error) {
 			offset := int64(i) * partSize
