@@ -145,6 +145,9 @@ func printHeal(w io.Writer, h *bench.Heal) {
 		h.Profile, len(h.Destroyed), h.Nodes, units.Bytes(h.LostBytes), h.Scenario, h.Seed)
 	fmt.Fprintf(w, "Rebuilt\t%s in %.2f s, at %s, from %.1f s after the loss\n",
 		units.Bytes(h.RebuiltBytes), h.HealSeconds, units.Rate(h.MBPerSecond*1e6), h.DetectSeconds)
+	if h.NoneLacksTwo > 0 {
+		fmt.Fprintf(w, "None lacks two\tafter %.1f s\n", h.NoneLacksTwo)
+	}
 	if h.LimitSeconds != nil && *h.LimitSeconds > 0 {
 		fmt.Fprintf(w, "The caps allow\t%.2f s, and it took %.2f times that\n", *h.LimitSeconds, h.HealSeconds / *h.LimitSeconds)
 	}
@@ -158,10 +161,8 @@ func printHeal(w io.Writer, h *bench.Heal) {
 	}
 	fmt.Fprintf(w, ")\nReads\t%d, with %d failed and %d wrong\n", h.Reads, h.FailedReads, h.WrongReads)
 	fmt.Fprintf(w, "Writes\t%d, with %d failed\n", h.Writes, h.FailedWrites)
-	if p := h.LargePuts; p != nil {
-		fmt.Fprintf(w, "Large PUTs\t%d done while %d were offered; the median took %.0f ms quiet, and %.0f ms healing\n",
-			p.Done, p.Offered, p.QuietP50, p.HealingP50)
-	}
+	printPuts(w, "Large", h.LargePuts)
+	printPuts(w, "Small", h.SmallPuts)
 	if h.ExampleFailure != "" {
 		fmt.Fprintf(w, "Failures\t%s\n", h.ExampleFailure)
 	}
@@ -179,7 +180,7 @@ func printHeal(w io.Writer, h *bench.Heal) {
 		{"between sites, on the meter", h.CrossSite}, {"  by repair's own counters", h.Counted},
 		{"  as planned", h.Planned}, {"  the optimum", h.Optimum},
 		{"  Reed-Solomon with per-site sums", h.ReedSolomonSums}, {"  Reed-Solomon", h.ReedSolomon},
-		{"inside sites", h.SameSite}, {"on disks", h.Disk},
+		{"inside sites", h.SameSite}, {"downloaded, in all", h.Download}, {"on disks", h.Disk},
 	} {
 		fmt.Fprintf(w, "%s\t%6.3f\n", row.name, row.bytes)
 	}
@@ -197,6 +198,13 @@ func printHeal(w io.Writer, h *bench.Heal) {
 	printUsage(w, h.Roles)
 }
 
+func printPuts(w io.Writer, size string, p *bench.Puts) {
+	if p != nil {
+		fmt.Fprintf(w, "%s PUTs\t%d done while %d were offered; p50 and p99 were %.0f and %.0f ms quiet, and %.0f and %.0f ms healing\n",
+			size, p.Done, p.Offered, p.QuietP50, p.QuietP99, p.HealingP50, p.HealingP99)
+	}
+}
+
 func printDisks(w io.Writer, h *bench.Heal) {
 	d := h.Disks
 	if d == nil {
@@ -212,16 +220,17 @@ func printDisks(w io.Writer, h *bench.Heal) {
 	fmt.Fprintf(w, "Their time\t%.0f%% clients, %.0f%% repair, %.0f%% scrub, %.0f%% idle; in all, %.0f%% seeking\n",
 		100*d.Time.Clients, 100*d.Time.Repair, 100*d.Time.Scrub, 100*d.Time.Idle, 100*d.Seeking)
 	fmt.Fprintf(w, "Streaming\t%.0f%% of the time that clients left went on moving repair's bytes\n", 100*d.Streaming)
-	fmt.Fprintf(w, "Busy\t%.0f%% for the busiest, and %.0f%% for all before the loss\n", 100*d.Busiest, 100*d.QuietBusy)
+	fmt.Fprintf(w, "Busy\t%.0f%% for the busiest\n", 100*d.Busiest)
+	fmt.Fprintf(w, "Before the loss\tclients took %.0f%% of the disks, and %.0f%% of the busiest\n", 100*d.QuietBusy, 100*d.QuietBusiest)
 }
 
 func printTimeline(w io.Writer, moments []bench.Moment) {
-	fmt.Fprint(w, "\nSECOND\tREBUILT\tREAD P99")
+	fmt.Fprint(w, "\n"+latencyColumns+"\tREBUILT")
 	if len(moments) > 0 && moments[0].DiskTime != nil {
 		fmt.Fprint(w, "\tCLIENTS\tREPAIR\tSCRUB\tIDLE")
 	}
 	for _, m := range moments {
-		fmt.Fprintf(w, "\n%.1f\t%s\t%.0f ms", m.Second, units.Rate(m.MBPerSecond*1e6), m.ReadP99)
+		fmt.Fprintf(w, "\n%s\t%s", latencyRow(m.Latency), units.Rate(m.MBPerSecond*1e6))
 		if t := m.DiskTime; t != nil {
 			fmt.Fprintf(w, "\t%.0f%%\t%.0f%%\t%.0f%%\t%.0f%%", 100*t.Clients, 100*t.Repair, 100*t.Scrub, 100*t.Idle)
 		}
