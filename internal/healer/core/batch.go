@@ -134,6 +134,9 @@ func (e Rebuilt) applyTo(c *Core) {
 	j, p, b := k.job, k.job.pass, k.batch
 	switch {
 	case e.Err != nil:
+		for _, n := range b.holders {
+			n.refused[j.id] = true
+		}
 		p.rewind(b.after)
 		c.stop(j, BatchFailed, e.Err.Error())
 	case b.former != 0 && len(e.Postponed) > 0:

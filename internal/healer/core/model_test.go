@@ -48,6 +48,7 @@ type model struct {
 type modelNode struct {
 	health.Observation
 	boot   health.Boot
+	full   bool // its disk has no room at all
 	slots  map[volume.Slot]map[byte]bool
 	damage map[volume.ID]uint64
 }
@@ -152,6 +153,9 @@ func (m *model) poll() {
 		n, mended := m.nodes[p.ID], m.core.Mended(p.ID)
 		maps.DeleteFunc(n.damage, func(v volume.ID, count uint64) bool { return mended[v] == count })
 		e := core.NodePolled{Node: p.ID, Observation: n.Observation, Boot: n.boot, Room: 1 << 39, Damage: maps.Clone(n.damage)}
+		if n.full {
+			e.Room = 0
+		}
 		for slot, stripes := range n.slots {
 			e.Slots = append(e.Slots, core.Usage{Slot: slot, Stripes: int64(len(stripes)), Bytes: int64(len(stripes)) * stripeBytes})
 		}
@@ -200,7 +204,7 @@ func (m *model) answer(i int, err error) {
 		m.step(core.Settled{Call: q.Call, Err: err, Dead: m.deadStripes()})
 	case core.Rebuild:
 		e := m.rebuild(q)
-		e.Err = err
+		e.Err = errors.Join(e.Err, err)
 		m.step(e)
 	}
 }
@@ -243,6 +247,10 @@ func (m *model) rebuild(q core.Rebuild) core.Rebuilt {
 			e.Failed, e.Lacks = append(e.Failed, s.ID), append(e.Lacks, q.Volume.Everywhere())
 		default:
 			for _, h := range q.Wanted {
+				if m.nodes[h.Node].full {
+					e.Err = errors.New("the disk is full")
+					continue
+				}
 				m.install(h.Node, q.Volume.Slot(h.Position), s.ID[0])
 			}
 		}

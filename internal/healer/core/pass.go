@@ -51,7 +51,7 @@ func (c *Core) newPass(j *job) *pass {
 	for at := range v.Positions(c.site).All() {
 		id := p.destined[at]
 		m := c.markOf(v.ID, id)
-		if id != v.Nodes[at] || (m != mark{} || len(v.Gaps) > 0) && c.present(id) && !c.byID[id].broken {
+		if id != v.Nodes[at] || (m != mark{} || len(v.Gaps) > 0) && c.present(id) && !c.byID[id].unmendable(v.ID) {
 			p.duties, p.marks = p.duties.With(at), append(p.marks, m)
 		}
 	}

@@ -26,6 +26,7 @@ type node struct {
 	verified health.Boot          // the last boot whose slots were all compared with their peers'
 	marks    int                  // its unverified slots
 	mended   map[volume.ID]uint64 // damage that is repaired, and that it still reports
+	refused  map[volume.ID]bool   // since it last had room: the volumes for which a batch that it was to install failed
 	booked   booking
 }
 
@@ -54,7 +55,7 @@ func (c *Core) enrol() {
 		n := old[p.ID]
 		if n == nil {
 			was := c.world.Standings[p.ID]
-			n = &node{Peer: health.New(was), verified: was.Boot, slots: map[slotKey]Usage{}, mended: map[volume.ID]uint64{}}
+			n = &node{Peer: health.New(was), verified: was.Boot, slots: map[slotKey]Usage{}, mended: map[volume.ID]uint64{}, refused: map[volume.ID]bool{}}
 			c.history.grownAt = c.now
 		}
 		n.Process = p
@@ -93,6 +94,9 @@ func (e NodePolled) applyTo(c *Core) {
 		return
 	}
 	n.room, n.full, n.broken, n.seeks = e.Room, e.Full, e.Broken, e.Seeks
+	if n.room > 0 {
+		clear(n.refused)
+	}
 	c.noteSlots(n, e.Slots)
 	c.noteBoot(n, e.Boot)
 	c.noteDamage(n, e.Damage)
@@ -200,6 +204,9 @@ func (c *Core) present(id topology.NodeID) bool {
 
 // leaving says that a node's slots are to go elsewhere.
 func (c *Core) leaving(n *node) bool { return c.world.Draining[n.ID] || n.Flapping() || n.broken }
+
+// unmendable says that a node cannot take what its slot of a volume lacks.
+func (n *node) unmendable(v volume.ID) bool { return n.broken || n.room == 0 && n.refused[v] }
 
 func (c *Core) usage(id topology.NodeID, slot volume.Slot) Usage {
 	if n := c.byID[id]; n != nil {

@@ -32,7 +32,7 @@ func (c *Core) nextSource(v *volume.Volume, j *job) (_ source, found bool) {
 	for at := range lacking.All() {
 		for _, n := range c.nodes {
 			s := source{at, n.ID, v.Destined(c.site)[at]}
-			if s.from != s.to && c.usable(s) && c.usage(s.from, v.Slot(at)).Stripes > 0 &&
+			if s.from != s.to && c.usable(v.ID, s) && c.usage(s.from, v.Slot(at)).Stripes > 0 &&
 				!past[s].done && past[s].tries < c.tuning.SalvageTries {
 				return s, true
 			}
@@ -41,8 +41,8 @@ func (c *Core) nextSource(v *volume.Volume, j *job) (_ source, found bool) {
 	return source{}, false
 }
 
-func (c *Core) usable(s source) bool {
-	return c.present(s.from) && c.present(s.to) && !c.byID[s.to].broken
+func (c *Core) usable(v volume.ID, s source) bool {
+	return c.present(s.from) && c.present(s.to) && !c.byID[s.to].unmendable(v)
 }
 
 // mustSalvage says that a job's repair is to give way to a copy.
@@ -57,7 +57,7 @@ func (c *Core) mustSalvage(j *job) bool {
 // forgiveTries discounts the copies that an absence may have spoilt.
 func (c *Core) forgiveTries(j *job) {
 	for s, a := range j.asked {
-		if !a.done && !c.usable(s) {
+		if !a.done && !c.usable(j.id, s) {
 			delete(j.asked, s)
 		}
 	}

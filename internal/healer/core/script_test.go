@@ -110,6 +110,8 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		each(func(n *modelNode) { n.Stalled = time.Minute })
 	case "recover", "recovered":
 		each(func(n *modelNode) { n.Recovering = verb == "recover" })
+	case "fill", "free":
+		each(func(n *modelNode) { n.full = verb == "fill" })
 	case "erase":
 		each(func(n *modelNode) { clear(n.slots) })
 	case "lose", "rot": // NODE STRIPE, of volume 1; a node knows of rot

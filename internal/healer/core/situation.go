@@ -86,6 +86,9 @@ func (c *Core) describeSlots(v *schedule.Volume) {
 				v.Emptied = v.Emptied.With(p)
 			}
 		}
+		if n := c.byID[v.Nodes[p]]; n != nil && n.unmendable(v.ID) {
+			v.Unmendable = v.Unmendable.With(p)
+		}
 		if n := c.byID[destined[p]]; n != nil && n.State() != health.Dead && (v.Unverified.Has(p) || n.ID != v.Nodes[p]) {
 			v.Done[p] = n.slots[keyOf(v.Slot(p))].Bytes
 		}

@@ -71,9 +71,10 @@ func (d *decision) assign(job *Job) {
 	stranded := false
 	for p := range job.wanted.All() {
 		holder := d.node(v.Nodes[p])
-		mustMove := holder.State == health.Dead || holder.Leaving
+		mustMove := holder.State == health.Dead || d.leaves(v, p)
 		// Under a hold, an emptied slot that has no move is already being rebuilt in place.
-		mayMove := v.Emptied.Has(p) && (hold == nil || holder.Room < v.Bytes-v.Done[p])
+		// So is one that has anything left: it may lack only its peers' garbage, which a move would never find out.
+		mayMove := v.Emptied.Has(p) && v.Done[p] == 0 && (hold == nil || holder.Room < v.Bytes)
 		if !mustMove && !mayMove || slices.ContainsFunc(moves, func(m volume.Move) bool { return m.Position == p }) {
 			continue
 		}
@@ -105,10 +106,15 @@ func (d *decision) assign(job *Job) {
 	}
 }
 
+// leaves says that a position is to go to another node, although its holder may answer.
+func (d *decision) leaves(v *Volume, p code.Position) bool {
+	return d.node(v.Nodes[p]).Leaving || v.Unmendable.Has(p)
+}
+
 // verifies says whether a node that answers has a slot of v to compare.
 func (d *decision) verifies(v *Volume) bool {
 	for p := range v.Unverified.All() {
-		if n := d.node(v.Nodes[p]); n.State.Present() && !n.Leaving && !v.Emptied.Has(p) {
+		if d.node(v.Nodes[p]).State.Present() && !d.leaves(v, p) && !v.Emptied.Has(p) {
 			return true
 		}
 	}
@@ -122,7 +128,7 @@ func (l *load) take(bytes int64) {
 // stands says whether a move is still a good idea. It is not once the holder is back with its data.
 func (d *decision) stands(job *Job, m volume.Move) bool {
 	v, holder, target := job.from, d.node(job.from.Nodes[m.Position]), d.node(m.To)
-	needed := !holder.State.Present() || holder.Leaving || v.Emptied.Has(m.Position)
+	needed := !holder.State.Present() || d.leaves(v, m.Position) || v.Emptied.Has(m.Position)
 	overbooked := target.Room < 0 && v.Failing
 	// An absent target is waited for. Or else, when many nodes restart, the first to return would get every slot.
 	lost := target.State == health.Dead || target.State == health.Absent && job.Urgent

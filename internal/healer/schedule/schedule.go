@@ -44,7 +44,8 @@ type Volume struct {
 	Bytes      int64                   // in a complete slot
 	Done       map[code.Position]int64 // of those, already on each move's target
 	Unverified code.Set                // positions whose holder must be compared with its peers
-	Emptied    code.Set                // positions whose holder answers, but has lost most of the slot
+	Emptied    code.Set                // positions whose holder answers, but has under half as much as the fullest
+	Unmendable code.Set                // positions whose holder cannot take what the slot lacks
 	Retry      bool                    // it is time for another attempt at the stripes in its gaps
 	Salvage    bool                    // a former holder can be copied from, which needs no helper
 
@@ -204,8 +205,8 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 		if lost || !stays && holder.State == health.Absent {
 			job.Chore = false
 		}
-		needed = needed || lost || holder.Leaving
-		if !stays || holder.State == health.Dead || holder.Leaving || v.Emptied.Has(p) {
+		needed = needed || lost || d.leaves(v, p)
+		if !stays || holder.State == health.Dead || d.leaves(v, p) || v.Emptied.Has(p) {
 			job.wanted = job.wanted.With(p)
 			job.Bytes += max(0, v.Bytes-v.Done[p])
 		}
