@@ -132,7 +132,7 @@ func (r *rebuilding) far(ctx context.Context, q *protocol.SumRequest) (*protocol
 // makeAll gives each stripe's verified fragments, which lie in out, or why there are none.
 func (r *rebuilding) makeAll(ctx context.Context, out []byte) ([][]store.Fragment, gather.Result) {
 	task := gather.Task{
-		Volume: r.Volume, Plan: r.plan, Unusable: r.Unusable, Slow: r.Slow, Frugal: !r.Urgent,
+		Volume: r.Volume, Plan: r.plan, Unusable: r.Unusable, Absent: r.Absent, Slow: r.Slow, Frugal: !r.Urgent,
 		Batch: protocol.Batch{Class: pace.Repair, Manifests: true, Margin: r.Margin},
 	}
 	for _, s := range r.Stripes {

@@ -14,6 +14,7 @@ type batch struct {
 	volume   *volume.Volume
 	former   topology.NodeID // when salvaging: the node to copy from
 	unusable code.Set
+	absent   code.Set
 	spared   code.Set
 	margin   int
 
@@ -50,13 +51,13 @@ func (c *Core) cutBatch(j *job) {
 		b.volume = b.volume.Through(h.Position, h.Node)
 	}
 	b.unusable = j.order.Unusable.Union(lost).Minus(filled)
-	absent := j.order.Absent.Minus(lost).Minus(filled)
+	b.absent = j.order.Absent.Minus(lost).Minus(filled)
 	if b.former != 0 {
 		at := p.source.at
-		b.volume, b.unusable, absent = p.volume.Through(at, b.former), p.volume.Everywhere().Without(at), code.Set{}
+		b.volume, b.unusable, b.absent = p.volume.Through(at, b.former), p.volume.Everywhere().Without(at), code.Set{}
 	}
 	planner := c.plans.For(c.world.Cluster, c.site, b.volume)
-	plan, wait := planner.Choose(b.wanted, b.unusable, absent, j.order.Urgent)
+	plan, wait := planner.Choose(b.wanted, b.unusable, b.absent, j.order.Urgent)
 	if wait != "" {
 		c.stop(j, BatchPostponed, wait)
 		return
@@ -121,7 +122,7 @@ func (c *Core) sendBatch(j *job, worker *node) {
 	urgent := b.former == 0 && (j.order.Urgent || j.postponed >= c.tuning.Postponements)
 	c.send(Rebuild{
 		Call: c.begin(j, &call{batch: b}), Worker: worker.ID, Volume: b.volume, Wanted: p.holders(b.wanted), Stripes: b.stripes,
-		Unusable: b.unusable, Spare: b.spared, Gateways: c.Gateways(), Margin: b.margin, Urgent: urgent,
+		Unusable: b.unusable, Absent: b.absent, Spare: b.spared, Gateways: c.Gateways(), Margin: b.margin, Urgent: urgent,
 	})
 	c.advance(j)
 }

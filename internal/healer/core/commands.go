@@ -63,6 +63,7 @@ type Rebuild struct {
 	Wanted   []Holder // in position order
 	Stripes  []stripe.Entry
 	Unusable code.Set // a wanted position that is not among these is copied
+	Absent   code.Set // those of them that may be back soon
 	Spare    code.Set // helpers to do without, as long as the others answer
 	Gateways []string // of this site, that answer
 	Margin   int      // disks serve the least first

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
@@ -46,10 +47,11 @@ type Task struct {
 	Out    [][]byte // for each cut, where its output rows go
 
 	Unusable  code.Set // never asked
+	Absent    code.Set // those of them that a frugal task would rather wait for
 	Down      code.Set // asked only if there is no other way
 	Slow      code.Set // avoided by reads, and by repair where that sends no more across the links
 	ExtraWait time.Duration
-	Frugal    bool // no more may cross between sites because a helper failed or stalled
+	Frugal    bool // no more may cross between sites because a helper failed, stalled or is absent
 }
 
 // Result is how a task went.
@@ -190,14 +192,23 @@ func (r *run) plan(g group) (*code.Plan, error) {
 	if err != nil && !r.Down.Empty() {
 		plan, err = r.Plan(without(code.Set{}))
 	}
-	if r.Frugal && r.cause != nil {
+	if r.Frugal && (r.cause != nil || !g.lacks.Empty()) {
 		s := without(code.Set{})
-		s.Unusable = r.lost.Union(g.lacks)
+		s.Unusable = Forgone(r.Volume.Code(), r.lost.Union(g.lacks), r.Absent)
 		if patient, none := r.Plan(s); none == nil && (err != nil || plan.Cost.CrossSite > patient.Cost.CrossSite+1e-9) {
 			return nil, ErrPostponed
 		}
 	}
 	return plan, err
+}
+
+// Forgone gives those of a stripe's unusable positions that repair does not wait for. The healer chose to do without the
+// absent ones before it knew which helpers lack the stripe, so that is weighed again, unless its margin is now thin.
+func Forgone(c *code.Code, unusable, absent code.Set) code.Set {
+	if absent.Empty() || c.Margin(unusable) <= report.ThinMargin {
+		return unusable
+	}
+	return unusable.Minus(absent)
 }
 
 // Helpers are the positions that some sources read.

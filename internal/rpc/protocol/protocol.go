@@ -214,6 +214,7 @@ type RebuildRequest struct {
 	Wanted   []Holder // in position order
 	Stripes  []stripe.Entry
 	Unusable code.Set // a wanted position that is not among these is copied
+	Absent   code.Set // those of them that may be back soon
 	Slow     code.Set
 	Gateways []string // of the node's site, that answer
 	Margin   int      // disks serve the least first

@@ -10,6 +10,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
+	"github.com/regrow-archive/regrow/internal/rpc/gather"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -113,7 +114,7 @@ func (b *batch) gather(groups []group, done func()) {
 	}
 	g, rest := groups[0], groups[1:]
 	plan := b.plan(b.Unusable.Union(g.lacks).Union(b.failed))
-	patient := b.planner.Plan(b.wanted, b.Unusable.Union(g.lacks))
+	patient := b.planner.Plan(b.wanted, gather.Forgone(b.Volume.Code(), b.Unusable.Union(g.lacks), b.Absent))
 	switch {
 	case !b.Urgent && patient != nil && (plan == nil || plan.CrossSite > patient.CrossSite+1e-9):
 		for _, s := range g.stripes {
