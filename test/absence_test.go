@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -190,4 +191,35 @@ func TestDisksThatFailAreRebuilt(t *testing.T) {
 		c.Fill(2e6, smallFiles)
 		c.Verify(c.Clients)
 	})
+}
+
+// Nobody knows of the rot until repair meets it, while another helper is paused. Only a stripe that has lost
+// three fragments in the site needs the links.
+func TestRepairThatMeetsRotSendsNoMoreThanItMust(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []int{1, 2} { // so many nodes are destroyed, and as many rot
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			labtest.Simulate(t, "--gateways-per-site 1 --dead-after 20s --scrub-rate 0", func(t *testing.T, c *labtest.Cluster) {
+				c.Fill(100e6, load.Sizes{Large: 2e6})
+				c.Healed()
+				nodes := c.Processes("node", c.Sites[1])
+				for i := range lost {
+					rot(c, nodes[4+i], 20)
+					c.Lab("destroy", nodes[2*i].Name)
+				}
+				time.Sleep(15 * time.Second)
+				c.Lab("pause", nodes[8].Name)
+				time.Sleep(15 * time.Second)
+				c.Lab("resume", nodes[8].Name)
+				repair := c.Healed().Repair.Totals
+				sent, optimum := perRebuilt(repair, repair.CrossSiteBytes), perRebuilt(repair, repair.OptimumCrossSiteBytes)
+				if (optimum > 0) != (lost == 2) {
+					t.Errorf("the optimum is %.3f", optimum)
+				}
+				atMost(t, "cross-site bytes per byte rebuilt, beside the plans", sent, 1.05*perRebuilt(repair, repair.PlannedCrossSiteBytes)+0.02)
+				atMost(t, "and beside the optimum, which the plans double", sent, 2*1.05*optimum+0.02)
+				c.Verify(c.Clients)
+			})
+		})
+	}
 }

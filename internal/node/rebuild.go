@@ -56,6 +56,7 @@ func (n *node) rebuild(ctx context.Context, q *protocol.RebuildRequest) (*protoc
 
 	answer := new(protocol.Rebuilt)
 	byHolder := make([][]store.Fragment, len(q.Wanted))
+	var lacks []code.Set // for each stripe in those
 	for i, s := range q.Stripes {
 		if errors.Is(result.Errs[i], gather.ErrPostponed) {
 			answer.Postponed = append(answer.Postponed, s.ID)
@@ -65,6 +66,7 @@ func (n *node) rebuild(ctx context.Context, q *protocol.RebuildRequest) (*protoc
 			answer.Failed, answer.Lacks, answer.Reason = append(answer.Failed, s.ID), append(answer.Lacks, result.Lacks[i]), err.Error()
 			continue
 		}
+		lacks = append(lacks, result.Lacks[i])
 		for w, f := range made[i] {
 			byHolder[w] = append(byHolder[w], f)
 		}
@@ -72,7 +74,7 @@ func (n *node) rebuild(ctx context.Context, q *protocol.RebuildRequest) (*protoc
 	if len(byHolder[0]) == 0 {
 		return answer, nil
 	}
-	return answer, r.deliver(ctx, byHolder)
+	return answer, r.deliver(ctx, byHolder, lacks)
 }
 
 func (n *node) prepare(q *protocol.RebuildRequest) (*rebuilding, error) {
@@ -188,13 +190,21 @@ func (r *rebuilding) retryWrong(ctx context.Context, task gather.Task) (fragment
 }
 
 // deliver has each holder make its fragments durable.
-func (r *rebuilding) deliver(ctx context.Context, byHolder [][]store.Fragment) error {
+func (r *rebuilding) deliver(ctx context.Context, byHolder [][]store.Fragment, lacks []code.Set) error {
 	errs := make([]error, len(byHolder))
 	var wg sync.WaitGroup
 	for w, fragments := range byHolder {
 		wg.Go(func() {
-			if errs[w] = r.send(ctx, r.Wanted[w], fragments); errs[w] == nil {
-				r.count(r.Wanted[w], fragments)
+			errs[w] = r.send(ctx, r.Wanted[w], fragments)
+			if errs[w] != nil {
+				return
+			}
+			alike := make(map[code.Set][]store.Fragment)
+			for i, f := range fragments {
+				alike[lacks[i]] = append(alike[lacks[i]], f)
+			}
+			for lacks, fragments := range alike {
+				r.count(r.Wanted[w], fragments, lacks)
 			}
 		})
 	}
@@ -217,8 +227,10 @@ func (r *rebuilding) send(ctx context.Context, to protocol.Holder, fragments []s
 	return err
 }
 
-// count adds one holder's fragments to the totals, with their share of what the loss could have cost.
-func (r *rebuilding) count(to protocol.Holder, fragments []store.Fragment) {
+// count adds one holder's fragments to the totals, with their share of what the loss could have cost. Their stripes' other
+// losses, such as rot in a helper, make that dearer. What those would cost alone is counted when they are rebuilt.
+// An absent helper is no loss.
+func (r *rebuilding) count(to protocol.Holder, fragments []store.Fragment, lacks code.Set) {
 	var size int64
 	for _, f := range fragments {
 		size += int64(len(f.Data))
@@ -229,14 +241,16 @@ func (r *rebuilding) count(to protocol.Holder, fragments []store.Fragment) {
 		return
 	}
 	share := func(fragments float64) int64 { return int64(fragments * float64(size) / float64(lost.Len())) }
-	undisturbed := r.situation(lost)
+	gone := r.situation(r.Unusable.Minus(r.Absent).Union(lost).Union(lacks))
+	optimum := func(s code.Set) float64 { return r.code.Optimum(s, gone.Prices).CrossSite }
+	here := gone.Unusable.Intersect(r.Volume.Positions(r.Self.Site))
 	whole, withSums := r.code.ReedSolomon(lost.Len())
 	t := report.Totals{
 		RebuiltBytes: size, RebuiltFragments: int64(len(fragments)),
-		OptimumCrossSiteBytes: share(r.code.Optimum(lost, undisturbed.Prices).CrossSite),
+		OptimumCrossSiteBytes: share(optimum(here) - optimum(here.Minus(lost))),
 		ReedSolomonBytes:      share(whole), ReedSolomonSumsBytes: share(withSums),
 	}
-	if plan, err := r.code.PlanRepair(lost, undisturbed); err == nil {
+	if plan, err := r.code.PlanRepair(lost, gone); err == nil {
 		t.PlannedCrossSiteBytes = share(plan.Cost.CrossSite)
 	}
 	r.totals.Add(t)

@@ -255,6 +255,27 @@ func TestPiecesInHandAreKeptOverARestartOfTheTarget(t *testing.T) {
 	}
 }
 
+// The healer's last poll of its gateway may be older than that one's first contact with a site.
+func TestOnePollThatMissesASitePaysForNoLink(t *testing.T) {
+	c := start(t, options{})
+	e, x := c.put("key").extents[0], c.countCrossings()
+	var missed atomic.Bool
+	intercept(c, protocol.PollGateway, at[protocol.GatewayPoll]("a-gateway0"),
+		func(_ *protocol.GatewayPoll, deliver func() (*protocol.GatewayState, error)) (*protocol.GatewayState, error) {
+			state, err := deliver()
+			if err == nil && !missed.Swap(true) {
+				delete(state.Views, 3)
+			}
+			return state, err
+		})
+	c.eventually("a poll misses a site", missed.Load)
+	c.lose(0)()
+	c.verify()
+	if got := int(x.bytes.Load()); got != 3*int(e.PartSize) {
+		t.Fatalf("%d bytes crossed the links for a fragment of %d", got, 3*e.PartSize)
+	}
+}
+
 // Batches are cut for copying. Decoding one instead takes several times the pieces, which must still fit in a request.
 func TestADrainEndsAlthoughItsHolderCannotRead(t *testing.T) {
 	c := start(t, options{shape: code.Shape{Profile: "rs", Sites: 3, PerSite: 5}})

@@ -30,7 +30,7 @@ type Totals struct {
 	CrossSiteBytes        int64 `json:"cross_site_bytes"`
 	SameSiteBytes         int64 `json:"same_site_bytes"`
 	OptimumCrossSiteBytes int64 `json:"optimum_cross_site_bytes"`
-	// PlannedCrossSiteBytes is what the profile's plans cost when no helper fails.
+	// PlannedCrossSiteBytes is what the profile's plans cost when every helper that has its fragment answers.
 	PlannedCrossSiteBytes int64 `json:"planned_cross_site_bytes"`
 	// What Reed-Solomon would have moved for the same losses: whole fragments, and per-site sums.
 	ReedSolomonBytes     int64 `json:"reed_solomon_bytes"`

@@ -122,8 +122,9 @@ func (c *Core) elsewhere() troubles {
 		if site.ID == c.site {
 			continue
 		}
-		if state := c.sites[site.ID].State(); known && !state.Present() {
-			t.sites[site.ID] = state
+		// A gateway's word may be older than its first contact with a site. So a site, like a node, has a while to answer.
+		if p := c.sites[site.ID]; known && (p.State() == health.Dead || p.State() == health.Absent && p.Absence(c.now) >= health.AnswerLimit) {
+			t.sites[site.ID] = p.State()
 		}
 		for _, id := range views[site.ID].Down {
 			t.nodes[id] = health.Absent

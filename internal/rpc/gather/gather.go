@@ -57,7 +57,7 @@ type Task struct {
 // Result is how a task went.
 type Result struct {
 	Errs      []error    // by cut
-	Lacks     []code.Set // by cut, if it has an error: the helpers that said they have no good fragment
+	Lacks     []code.Set // by cut: the helpers that said they have no good fragment
 	Manifests [][]byte   // by cut, if the batch asked for them
 	Asked     code.Set
 	Troubled  code.Set // helpers that failed or stalled
@@ -145,6 +145,7 @@ func (r *run) complete(ctx context.Context, g group, rounds int) {
 			}
 		}
 		if len(next.have) == len(g.have)+len(plan.Sources) {
+			r.result.Lacks[cut] = g.lacks
 			plan.Finish.Run(buffer.Rows(r.Out[cut], plan.Finish.Outputs()), r.rows[cut])
 		} else {
 			unlucky = join(unlucky, next, cut)

@@ -79,6 +79,24 @@ func (w *world) mayLose(n *node) bool {
 	return true
 }
 
+// destroyed notes that a fault has erased a node's fragment. It is the only place where a loss is excused, by deleting the
+// stripe as an operator would. That takes two proofs. The faults alone have passed the tolerance: the fragments whose last
+// copies they erased, and that were not rebuilt since, are too many to decode without. And this one was not there for the
+// taking: its node was back for less than dead_after. Any other loss fails the round, since the volume never heals.
+func (w *world) destroyed(n *node, name volume.Slot, stripe int) {
+	l := w.catalog[name.Volume]
+	if !l.alive.has(stripe) || slices.ContainsFunc(n.site().nodes, func(m *node) bool { return m.stripes(name).has(stripe) }) {
+		return
+	}
+	gone := l.destroyed[stripe].With(code.Position(name.Position))
+	l.destroyed[stripe] = gone
+	if !w.latest.volumes[name.Volume].Code().Decodable(gone) && w.now-n.wellSince < deadAfter {
+		w.say("EXCUSED stripe %d of volume %d, since faults have destroyed the positions %v", stripe, name.Volume, gone)
+		w.totals.excused++
+		l.bury(stripe)
+	}
+}
+
 func (w *world) describe(v *volume.Volume, moves []volume.Move) string {
 	var parts []string
 	for _, m := range moves {

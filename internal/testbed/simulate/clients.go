@@ -72,6 +72,7 @@ func (l *ledger) bury(stripe int) {
 	l.alive.remove(stripe)
 	l.dead.add(stripe)
 	delete(l.hidden, stripe)
+	delete(l.destroyed, stripe)
 }
 
 // audit is package reclaim's, of one volume in one site. It buries old writes that were never committed, frees dead

@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -8,7 +9,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
-// A fault strikes and gives what ends it, or gives nil if it cannot strike now. None destroys more than the code survives.
+// A fault strikes and gives what ends it, or gives nil if it cannot strike now. None takes more from a volume's
+// holders than the code survives. One may still hit a former holder that had a fragment which a stripe cannot spare.
 type fault struct {
 	name   string
 	strike func(w *world, n *node) (end func())
@@ -164,7 +166,13 @@ func (w *world) replaceDisk(n *node, with contents) (end func()) {
 		return nil
 	}
 	n.kill()
+	had := n.contents
 	n.contents, n.tainted = with, w.now+4*longestStall
+	for _, name := range slices.SortedFunc(maps.Keys(had.slots), volume.Slot.Compare) {
+		for _, stripe := range had.stripes(name).minus(with.stripes(name)) {
+			w.destroyed(n, name, stripe)
+		}
+	}
 	return n.start
 }
 
@@ -183,6 +191,7 @@ func (w *world) loseFragment(n *node) (v *volume.Volume, p code.Position, stripe
 	}
 	stripe = pick(w, there)
 	n.erase(v.Slot(p), stripe)
+	w.destroyed(n, v.Slot(p), stripe)
 	return v, p, stripe, true
 }
 
@@ -202,7 +211,7 @@ func (w *world) inject(f fault, n *node) (end func()) {
 	over := false
 	return func() {
 		if !over {
-			over, n.broken = true, false
+			over, n.broken, n.wellSince = true, false, w.now
 			w.say("the %s at %s ends", f.name, n.Name)
 			undo()
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -39,6 +40,7 @@ type node struct {
 	finds                          uint64
 	tainted                        time.Duration // until when a write that it took and lost may yet commit
 	broken                         bool          // a fault is at work on it
+	wellSince                      time.Duration // when the last one ended
 	backup                         *contents     // an old copy of its disk
 
 	intake  int64    // the bytes of pieces that it holds as a worker
@@ -160,7 +162,11 @@ func (n *node) store(name volume.Slot, stripe int) {
 	if n.slots[name] == nil {
 		n.slots[name] = new(slot)
 	}
-	n.slots[name].add(stripe, n.w.catalog[name.Volume].lengths[stripe])
+	l := n.w.catalog[name.Volume]
+	n.slots[name].add(stripe, l.lengths[stripe])
+	if gone, found := l.destroyed[stripe]; found {
+		l.destroyed[stripe] = gone.Without(code.Position(name.Position))
+	}
 }
 
 func (n *node) erase(name volume.Slot, stripe int) {

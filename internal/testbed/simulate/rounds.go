@@ -35,6 +35,7 @@ type Outcome struct {
 	Writes      int            `json:"acknowledged_writes"`
 	Batches     int            `json:"batches"`
 	Swaps       int            `json:"swaps"`
+	Excused     int            `json:"stripes_lost_past_the_tolerance"`
 	Violation   string         `json:"violation,omitempty"`
 }
 
@@ -106,7 +107,7 @@ func Run(ctx context.Context, seed uint64, faults int, log io.Writer) (*Outcome,
 		}
 	}
 	o.TraceDigest, o.Seconds = fmt.Sprintf("%016x", r.trace.Sum64()), r.now.Seconds()
-	o.Writes, o.Batches, o.Swaps = r.totals.writes, r.totals.batches, r.totals.swaps
+	o.Writes, o.Batches, o.Swaps, o.Excused = r.totals.writes, r.totals.batches, r.totals.swaps, r.totals.excused
 	return o, ctx.Err()
 }
 

@@ -60,8 +60,8 @@ type pacing struct {
 }
 
 type totals struct {
-	rebuilt, crossSite, disk      float64 // bytes
-	seals, swaps, batches, writes int
+	rebuilt, crossSite, disk               float64 // bytes
+	seals, swaps, batches, writes, excused int
 }
 
 type site struct {
@@ -90,6 +90,7 @@ type ledger struct {
 	lengths     []uint32
 	alive, dead set
 	hidden      map[int]code.Set // the positions that lost a stripe without their nodes knowing
+	destroyed   map[int]code.Set // those whose last copy of it a fault has erased, and that have not had one since
 }
 
 func stripeID(v volume.ID, n int) (id stripe.ID) {
@@ -126,7 +127,7 @@ func newWorld(c *topology.Cluster, volumes int, seed uint64, p pacing) (*world, 
 	}
 	h := placement.NewHealth(c, views)
 	for _, v := range h.Open(nil, 0, volumes, w.rng) {
-		w.latest.volumes[v.ID], w.catalog = v, append(w.catalog, &ledger{hidden: make(map[int]code.Set)})
+		w.latest.volumes[v.ID], w.catalog = v, append(w.catalog, &ledger{hidden: make(map[int]code.Set), destroyed: make(map[int]code.Set)})
 	}
 	return w, h.Refusal()
 }
