@@ -40,7 +40,7 @@ var layers = []struct {
 	{edge, "rpc/wire meta gateway/s3 ops/console"},
 	{edge, "rpc/protocol"},
 	{edge, "rpc/clock rpc/gather rpc/listing rpc/census meta/clustermap"},
-	{edge, "healer/attest healer/reclaim gateway/check gateway/expiry"},
+	{edge, "meta/attest healer/reclaim gateway/check gateway/expiry"},
 	{edge, "node gateway/relay gateway/object healer ops/recovery"},
 	{edge, "gateway ops/admin"},
 	{edge, "role"},

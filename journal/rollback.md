@@ -67,3 +67,17 @@ above could pass unnoticed. `TestACatalogGoesBackBetweenTwoTokens` stops the hea
 
 So the tokens cost about 5 kB/s for each group. Making none while a group is idle would save that, but then
 a rollback of an idle group would not be reported, and it would be one more rule to get right.
+
+## With the healers down
+
+Only healers compared the nodes with a group. With them down, a gateway that had just started answered `NoSuchKey` for 50 of 50 lost objects,
+and let `If-None-Match` overwrite one. `TestACatalogGoesBackWhileTheHealersAreDown` is that case. These were weighed on paper:
+
+| option | why not, or why |
+|---|---|
+| Refuse to say "absent" once the last token is old | Any outage of the healers would stop every PUT of a new key. An old version of an overwritten key would still be served. |
+| Gateways compare, but make no tokens | Blind to all that was written while the healers were down. |
+| **Gateways run the same attester, four seconds behind the healers** | No new rule. While healers run, a gateway's attester sends nothing between sites. Each gateway now asks each node of its site for its tokens every 3 s. |
+
+A comparison every 250 ms leaves a window, so the last token seen is also a condition of each call. At first only the quorum's calls had it. The
+overwrite was then refused, but only after a local read had admitted it and its stripe was stored, and the restore made that the current version.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -114,7 +115,24 @@ func restoreInFits(t *testing.T, c *labtest.Cluster) {
 	t.Fatalf("the restore was never broken off, or never finished: %v", err)
 }
 
-// No process remembers the lost history, so only the nodes' disks can tell. The healers start last, by when the
+// hideWitnesses has the nodes, which are stopped, forget their tokens. remember restarts them with those.
+func hideWitnesses(c *labtest.Cluster) (remember func()) {
+	move := func(from, to string) {
+		for _, node := range c.Processes("node", "") {
+			for _, name := range []string{"witness.a", "witness.b"} {
+				c.Must(os.Rename(filepath.Join(node.Dir, name+from), filepath.Join(node.Dir, name+to)))
+			}
+		}
+	}
+	move("", ".hidden")
+	return func() {
+		c.Lab("kill", c.Nodes("")...)
+		move(".hidden", "")
+		c.Lab("start", c.Nodes("")...)
+	}
+}
+
+// No process remembers the lost history, so only the nodes' disks can tell. They are kept from telling until the
 // group has passed its old revision.
 func TestACatalogGoesBackAndTakesMoreWritesThanItLost(t *testing.T) {
 	labtest.Simulate(t, smallAndEager, func(t *testing.T, c *labtest.Cluster) {
@@ -141,6 +159,7 @@ func TestACatalogGoesBackAndTakesMoreWritesThanItLost(t *testing.T) {
 
 		c.Lab("kill", append(gatewaysAndHealers(c), labtest.Names(c.Processes("node", ""))...)...)
 		rollBack()
+		remember := hideWitnesses(c)
 		c.Lab("start", labtest.Names(slices.Concat(c.Processes("node", ""), c.Processes("gateway", "")))...)
 		putSmall(t, c, "after", 300)
 		c.Must(client.Put(ctx, liveSide))
@@ -148,6 +167,7 @@ func TestACatalogGoesBackAndTakesMoreWritesThanItLost(t *testing.T) {
 		if now := c.Sim.Etcd("catalog1").Revision(); now <= lostRevision {
 			t.Fatalf("the group is at revision %d, and was at %d", now, lostRevision)
 		}
+		remember()
 		c.Lab("start", labtest.Names(c.Processes("healer", ""))...)
 		awaitFence(t, c, "catalog1")
 		time.Sleep(chanceForHarm)
@@ -198,6 +218,47 @@ func TestACatalogGoesBackBetweenTwoTokens(t *testing.T) {
 		restoreMetadata(c, "--no-backup")
 		c.Healed()
 		c.Verify(c.Clients)
+	})
+}
+
+// The healers are down from before the lost writes, and the gateways that are asked have acknowledged none of them.
+func TestACatalogGoesBackWhileTheHealersAreDown(t *testing.T) {
+	labtest.Simulate(t, smallAndEager, func(t *testing.T, c *labtest.Cluster) {
+		ctx, healers, gateways := t.Context(), labtest.Names(c.Processes("healer", "")), labtest.Names(c.Processes("gateway", ""))
+		for round, gatewaysStop := range []bool{true, false} {
+			c.Lab("kill", healers...)
+			rollBack := c.CopyGroup("catalog1")
+			lost := putSmall(t, c, fmt.Sprint("lost", round), 50)
+			time.Sleep(20 * time.Second)
+			c.Lab("restart", gateways...)
+			for _, client := range c.Clients {
+				c.Eventually("an answer", func() error { return client.Get(ctx, lost[0]) })
+			}
+			c.Verify(c.Clients)
+			if err := c.Clients[0].Get(ctx, load.Object{Key: "absent"}); load.StatusOf(err) != http.StatusNotFound {
+				t.Fatalf("with no healers and no rollback, an absent key gives %v", err)
+			}
+
+			if gatewaysStop {
+				c.Lab("kill", gateways...)
+			}
+			rollBack()
+			if gatewaysStop {
+				c.Lab("start", gateways...)
+			}
+			for i, o := range lost {
+				client := c.Clients[i%len(c.Clients)]
+				_, overwrite := client.Do(ctx, load.Request{Method: http.MethodPut, Key: o.Key, Header: http.Header{"If-None-Match": {"*"}}})
+				if read := client.Get(ctx, o); overwrite == nil || load.StatusOf(read) == http.StatusNotFound {
+					t.Fatalf("a lost object was overwritten with error %v, and read with %v", overwrite, read)
+				}
+			}
+			awaitFence(t, c, "catalog1")
+			restoreMetadata(c, "--no-backup")
+			c.Lab("start", healers...)
+			c.Healed()
+			c.Verify(c.Clients)
+		}
 	})
 }
 

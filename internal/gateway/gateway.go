@@ -24,6 +24,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
 	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/meta/attest"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/clock"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
@@ -50,6 +51,7 @@ type Gateway struct {
 	client       *wire.Client
 	server       *wire.Server
 	clock        *clock.Clock
+	attester     *attest.Attester
 	relay        *relay.Relay
 	archive      *object.Archive
 	recoder      *recode.Recoder
@@ -66,6 +68,11 @@ func New(c Config) *Gateway {
 	c.Wall.Serve(g.server)
 	g.clock = clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(g.client)})
 	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock)
+	g.attester = attest.New(attest.Config{
+		Cluster: c.Cluster, Site: c.Self.Site, Client: g.client, Map: c.Map, Catalog: g.S3.Catalog.Fences(),
+		Clock: g.clock, Log: c.Log, Standby: true,
+	})
+	g.S3.Catalog.RequireToken(g.attester.Current)
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
 	}, g.server)
@@ -117,6 +124,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	defer wg.Wait()
 	wg.Go(func() { g.Map.Follow(rest) })
 	wg.Go(func() { g.S3.Catalog.Watch(rest) })
+	wg.Go(func() { g.attester.Run(rest) })
 	wg.Go(func() { g.clock.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
 	wg.Go(func() { g.recoder.Run(rest) })

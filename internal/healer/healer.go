@@ -16,8 +16,8 @@ import (
 	"sync/atomic"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/healer/attest"
 	"github.com/regrow-archive/regrow/internal/healer/reclaim"
+	"github.com/regrow-archive/regrow/internal/meta/attest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/clock"

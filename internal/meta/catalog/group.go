@@ -24,7 +24,7 @@ const (
 	mostCopies = 3               // of a write that are awaited at once; while none is answered, they are spread over the patience
 	retryAfter = 50 * time.Millisecond
 	maxOps     = 128     // etcd's default limit on a transaction
-	maxGuards  = 3       // conditions that come on top of any transaction, and count as operations
+	maxGuards  = 4       // conditions that come on top of any transaction, and count as operations
 	maxRequest = 1 << 20 // bytes, a little under its default limit
 )
 
@@ -39,6 +39,7 @@ type group struct {
 	fence    *fence.Group
 	usable   []clientv3.Cmp // hold if it is the group that it is taken for, and neither erased nor fenced
 	memory   *memory
+	current  Current       // optional
 	floor    *atomic.Int64 // the time, in Unix milliseconds, of the last floor that refused a change
 }
 
@@ -204,7 +205,11 @@ func unknown(err error) error { return fmt.Errorf("%w: %v", ErrUnknown, err) }
 
 func (g *group) read(ctx context.Context, how consistency, spans ...span) (snapshot, error) {
 	if how == local {
-		r, _, err := g.repeat(ctx, txn{when: g.usable, then: gets(local, spans)})
+		when, err := g.guards(ctx, nil, time.Time{})
+		if err != nil {
+			return snapshot{}, err
+		}
+		r, _, err := g.repeat(ctx, txn{when: when, then: gets(local, spans)})
 		if err != nil {
 			return snapshot{}, err
 		} else if r.Succeeded {

@@ -44,6 +44,18 @@ func (c *Catalog) Fences() (fences []*fence.Group) {
 	return fences
 }
 
+// Current waits for a reading of a group's history, made at notBefore or later, that the nodes bear out, and gives
+// its last token.
+type Current func(_ context.Context, _ stripe.Group, notBefore time.Time) (lineage.Token, error)
+
+// RequireToken makes such a token a condition of every call, so that a process which remembers no
+// receipt does not believe an old copy either. Call it before the catalog is used.
+func (c *Catalog) RequireToken(current Current) {
+	for _, g := range c.groups {
+		g.current = current
+	}
+}
+
 // Watch fences a group that loses a change which was made through c, even while c is idle. It ends with ctx.
 func (c *Catalog) Watch(ctx context.Context) {
 	var wg sync.WaitGroup
@@ -90,10 +102,11 @@ func (m *memory) remember(era *lineage.Era, ch *change, revision int64) {
 
 // guarded has a quorum apply operations, if the group is usable and has not gone back.
 func (g *group) guarded(ctx context.Context, ops ...clientv3.Op) (_ *clientv3.TxnResponse, lost bool, _ error) {
-	for again := true; ; again = false {
-		when, last := g.usable, g.memory.last.Load()
-		if last != nil {
-			when = append(slices.Clip(when), clientv3.Compare(clientv3.CreateRevision(last.key), ">", 0))
+	for refusedAt := (time.Time{}); ; refusedAt = time.Now() {
+		last := g.memory.last.Load()
+		when, err := g.guards(ctx, last, refusedAt)
+		if err != nil {
+			return nil, lost, err
 		}
 		r, unanswered, err := g.repeat(ctx, txn{when: when, then: ops})
 		if lost = lost || unanswered; err != nil || r.Succeeded {
@@ -101,10 +114,27 @@ func (g *group) guarded(ctx context.Context, ops ...clientv3.Op) (_ *clientv3.Tx
 		}
 		if err := g.examine(ctx, last); err != nil {
 			return nil, lost, err
-		} else if last == nil || !again {
+		} else if !refusedAt.IsZero() {
 			return nil, lost, g.errUnstamped()
 		}
 	}
+}
+
+func (g *group) guards(ctx context.Context, last *receipt, notBefore time.Time) ([]clientv3.Cmp, error) {
+	when := slices.Clip(g.usable)
+	if last != nil {
+		when = append(when, clientv3.Compare(clientv3.CreateRevision(last.key), ">", 0))
+	}
+	if g.current == nil {
+		return when, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, g.patience)
+	defer cancel()
+	token, err := g.current(ctx, g.id, notBefore)
+	if err != nil {
+		return nil, fmt.Errorf("%w: group %d: %v", ErrUnavailable, g.id, err)
+	}
+	return append(when, g.fence.Holds(token)), nil
 }
 
 // examine asks a quorum why the group is not as it was expected, and gives an error if it is fenced, or is now.

@@ -49,7 +49,7 @@ var doors = []door{
 	opensFor(Have, gateway),
 	opensFor(Rebuild, healer),
 	opensFor(Free, healer),
-	opensFor(Witness, healer, admin),
+	opensFor(Witness, gateway, healer, admin),
 	opensFor(SealAll, admin),
 	opensFor(PollNode, healer, admin),
 	opensFor(Census, healer, farHealer, admin),

@@ -41,7 +41,7 @@ var (
 	Have     = endpoint[HaveRequest, Absent]("have", gateway)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
 	Free     = endpoint[FreeRequest, wire.Empty]("free", healer)
-	Witness  = endpoint[WitnessRequest, Testimony]("witness", healer, admin)
+	Witness  = endpoint[WitnessRequest, Testimony]("witness", gateway, healer, admin)
 	SealAll  = endpoint[SealAllRequest, wire.Empty]("seal-all", admin)
 	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
 	Census   = endpoint[wire.Empty, Holdings]("census", healer, farHealer, admin)

@@ -1,8 +1,9 @@
-// Package attest is a healer's part in noticing that the metadata has gone back in time. It makes each etcd
+// Package attest notices that the metadata has gone back in time. It makes each etcd
 // group's tokens, hands them to the site's nodes, compares what those hold with the group, and vouches,
 // objects or fences by the rules of package lineage.
 //
-// Every healer does this, whether it leads or not, so it needs no working map. Each token goes to a
+// Every healer does this, whether it leads or not, so it needs no working map. So does every gateway, which
+// must not answer from a group that is behind while the healers are down. Each token goes to a
 // few nodes, the next ones each time, so a disk of a large site is written once in minutes.
 package attest
 
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
@@ -35,6 +37,7 @@ type Config struct {
 	Catalog []*fence.Group
 	Clock   *clock.Clock
 	Log     *slog.Logger
+	Standby bool // it makes, hands out and vouches for tokens only when nobody else has for a while
 }
 
 // Attester watches every group.
@@ -67,6 +70,11 @@ func (a *Attester) Run(ctx context.Context) {
 	}
 	wg.Wait()
 	a.nodes.calls.Wait()
+}
+
+// Current is a catalog.Current.
+func (a *Attester) Current(ctx context.Context, id stripe.Group, notBefore time.Time) (lineage.Token, error) {
+	return a.groups[1+id].current(ctx, notBefore)
 }
 
 // Begin comes before the metadata is asked what may be erased, and confirm after. That returns nil once every

@@ -21,6 +21,7 @@ const (
 	// Unless someone waits for a token, each healer draws its own pause, so that they seldom collide. The
 	// shortest of eight is about two seconds.
 	leastPause, pauseSpread = 1500 * time.Millisecond, 4 * time.Second
+	standbyDelay            = 4 * time.Second // comes before that pause, so a standby's is the longer
 	// After a longer gap between two looks, tokens may have come and been rolled back unseen.
 	gapLimit  = 5 * time.Second
 	warnEvery = time.Minute
@@ -32,14 +33,15 @@ type group struct {
 	id   lineage.Group
 	etcd *fence.Group
 
-	mu      sync.Mutex
-	seen    *lineage.History // nil until the first look
-	seenAt  time.Time
-	since   lineage.Token // the Head when the present unbroken watch began
-	wanted  lineage.Token // someone waits for a later one
-	changed chan struct{}
-	mintAt  time.Time
-	warnAt  map[slog.Level]time.Time
+	mu            sync.Mutex
+	seen          *lineage.History // nil until the first look
+	seenAt        time.Time
+	agrees        bool          // with most of this site's nodes, at that look
+	since         lineage.Token // the Head when the present unbroken watch began
+	wanted        lineage.Token // someone waits for a later one
+	changed       chan struct{}
+	actAt, mintAt time.Time
+	warnAt        map[slog.Level]time.Time
 }
 
 func newGroup(a *Attester, id lineage.Group, etcd *fence.Group) *group {
@@ -66,7 +68,7 @@ func (g *group) run(ctx context.Context) {
 	pace.Sleep(ctx, rand.N(lookEvery))
 	pace.Every(ctx, lookEvery, func() {
 		said, enough := g.nodes.testimonies() // before the group is read, or a new token would seem lost
-		h, err := g.look(ctx, said)
+		h, err := g.look(ctx, said, enough)
 		if report(err); err == nil {
 			acting.TryGo(func() error { report(g.act(ctx, h, said, enough)); return nil })
 		}
@@ -104,7 +106,7 @@ func (g *group) act(ctx context.Context, h *lineage.History, said testimonies, e
 	case ahead >= lineage.Quorum:
 		why := fmt.Sprintf("%d nodes of site %s know of changes that it lacks", ahead, g.Cluster().Sites[g.Site].Name)
 		return g.etcd.Object(ctx, g.Site, h.Head.Era, why)
-	case !enough:
+	case !enough || g.standingBy():
 		return nil
 	}
 	held := said.held(g.id, h)
@@ -120,7 +122,7 @@ func (g *group) act(ctx context.Context, h *lineage.History, said testimonies, e
 }
 
 // look reads the group. It asks a quorum only after a gap, or if this site's member lacks something.
-func (g *group) look(ctx context.Context, said testimonies) (h *lineage.History, err error) {
+func (g *group) look(ctx context.Context, said testimonies, enough bool) (h *lineage.History, err error) {
 	old, _ := g.latest()
 	asked := time.Now()
 	if unbroken := asked.Sub(g.seenAt) < gapLimit; unbroken {
@@ -135,7 +137,7 @@ func (g *group) look(ctx context.Context, said testimonies) (h *lineage.History,
 		}
 	}
 	if old != nil && h.Lacks(old.Head) && h.Fence == "" {
-		why := fmt.Sprintf("a healer of site %s has read changes that it lacks", g.Cluster().Sites[g.Site].Name)
+		why := fmt.Sprintf("a process of site %s has read changes that it lacks", g.Cluster().Sites[g.Site].Name)
 		if err := g.etcd.Fence(ctx, h.Head.Era, why); err != nil {
 			return nil, err
 		}
@@ -144,11 +146,16 @@ func (g *group) look(ctx context.Context, said testimonies) (h *lineage.History,
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if old == nil || h.Head != old.Head {
-		g.mintAt = time.Now().Add(leastPause + rand.N(pauseSpread))
+		g.actAt = time.Now()
+		if g.Standby {
+			g.actAt = g.actAt.Add(standbyDelay)
+		}
+		g.mintAt = g.actAt.Add(leastPause + rand.N(pauseSpread))
 	}
 	if old == nil || time.Since(g.seenAt) >= gapLimit || h.Fence != "" {
 		g.since, g.wanted = h.Head, h.Head
 	}
+	g.agrees = enough && h.Doubt() == "" && said.lackedBy(g.id, h) < lineage.Quorum
 	close(g.changed)
 	g.seen, g.seenAt, g.changed = h, asked, make(chan struct{})
 	return h, nil
@@ -168,6 +175,12 @@ func (g *group) ahead(ctx context.Context, h *lineage.History, said testimonies)
 	return max(n, said.count(m.Lacks)), nil
 }
 
+func (g *group) standingBy() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return time.Now().Before(g.actAt)
+}
+
 func (g *group) due(h *lineage.History) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -177,11 +190,25 @@ func (g *group) due(h *lineage.History) bool {
 // trusted waits until the group has been confirmed during the present unbroken watch, and gives its Head. What is
 // committed on condition that the group still holds that, cannot be part of a history that has gone back.
 func (g *group) trusted(ctx context.Context) (lineage.Token, error) {
+	return g.await(ctx, func() bool { return g.seen.Fence == "" && g.confirmed() })
+}
+
+// current is trusted for answering clients. This site's nodes are enough for that, so it needs no write, which a
+// full group would refuse. A fenced group does its own refusing.
+func (g *group) current(ctx context.Context, notBefore time.Time) (lineage.Token, error) {
+	return g.await(ctx, func() bool { return !g.seenAt.Before(notBefore) && (g.agrees || g.seen.Fence != "" || g.confirmed()) })
+}
+
+// confirmed needs the lock.
+func (g *group) confirmed() bool { return g.seen.Confirmed(len(g.Cluster().Sites)).After(g.since) }
+
+// await gives the Head of a recent look of which met, called under the lock, is true.
+func (g *group) await(ctx context.Context, met func() bool) (lineage.Token, error) {
 	for {
 		g.mu.Lock()
-		h, since, recent, changed := g.seen, g.since, time.Since(g.seenAt) < gapLimit, g.changed
+		h, done, changed := g.seen, time.Since(g.seenAt) < gapLimit && met(), g.changed
 		g.mu.Unlock()
-		if recent && h.Fence == "" && h.Confirmed(len(g.Cluster().Sites)).After(since) {
+		if done {
 			return h.Head, nil
 		}
 		select {
