@@ -35,3 +35,43 @@ Erasing did go through the queue. But a turn that is given so that its class doe
 turn. Now such a turn has 200 ms. After 4,000 deletes on the reference disk, a run with margin 0 waited at most 0.37 s where it had waited 17.2 s, and 0.17 s with
 nothing to erase. A turn for each extent would have done the same for erasing, but not for a compaction that passes over a long hole.
 `go test ./internal/node/queue -run TestATurnThatWasOwed`
+
+## Pebble's Open can end the process
+
+The race detector found it while the tests above ran. If Open's last listing of its folder fails, it frees its caches under a compaction that it has already
+begun, and panics. That listing only looks for files to clear away, so the index's file system now hides its error.
+
+## A dead disk counted as holding its fragments
+
+The node answered its polls from memory, and its probe ignored errors. On ext4 over a loop device that was cut to no blocks, with no clients and no scrub
+(real processes, `dead_after` 10 s):
+
+| | after 3 s | after 16 s |
+|---|---|---|
+| before | healthy, `up`, and the check finds nothing | the same, and nothing is rebuilt |
+| now | not healthy, `failed`, and the check finds 16 of 40 objects degraded | all 16 fragments are rebuilt elsewhere |
+
+    dev=$(losetup -f --show disk.img); mount $dev FOLDER    # with ext4 on it; start the node and store some objects
+    truncate -s 0 disk.img; losetup -c $dev                 # every request now fails
+
+| question | choice | why not the other |
+|---|---|---|
+| What is dead? | Neither seal file can be read past the page cache, and no write succeeds either. | A failed write alone is also a full or read-only disk, whose fragments are still good helpers. |
+| When does the probe read? | When the disk is idle or slow, as before, and while any error stands. | Every second would cost each disk a seek, 0.8% of its time (modelled), in the middle of repair's runs. |
+| What follows? | The node is absent, like a hung one. The core has no new line. | |
+| And if the disk comes back? | The store reopens its index, and reports every volume as damaged. | We first had the core forget the node's boot, as after a rebuilt index. The simulator refuted that with seed 7: it left a slot that lacked a fragment and that nobody counted as missing. We take the cause to be a new leader, which trusts the boot in the map. A node's report outlasts leaders. |
+
+`go test ./test -run TestDisksThatFailAreRebuilt` fails twenty disks, four at a time.
+The simulator has the fault in two rounds at the end of each run, so that seeds keep their earlier faults.
+
+## One full disk and one flipped bit stopped a volume's repair
+
+The slot with the bad fragment was a duty of every pass, so every pass failed. On a real ext4 that a foreign file had filled, the volume's dead node was never replaced.
+
+| option (on paper) | verdict |
+|---|---|
+| Move every unverified slot off a node with no room | A full node that only restarts would be emptied. |
+| Count the node as broken, and drain it | One bit would move a whole disk. |
+| Move the slot once a batch for it has failed while its node has no room | Chosen. Until it has a target it is no pass's duty, as a broken node's slots are not. Room ends that. |
+
+`healer/core/testdata/a_full_disk.txt` has the stories.

@@ -49,6 +49,11 @@ helpers for *another* position. And a holder that came back after its stripe was
 fragment that the stripe could not spare. It would have refused the same fault before the swap. The window is now the time that one copy takes, unless
 the slot's new node is away, but a seed may still hit it. A changed core makes another run of the same seed, so the scripts are the evidence for the fix, and the seed is not.
 
+**So the checker may now excuse a loss, on two proofs.** The fragments whose last copies the faults erased, and that were not rebuilt since, must be too many to decode without.
+And the last of them must have been back for less than `dead_after`, so the loss above, after 130 s, would still be a violation. A fragment that the system dropped counts
+for nothing. The injector is unchanged. `TestSeedsThatFoundFaults` plays seed 770020 through its first storm, and allows no excuse. Its faults aim at the repairs
+under way, so they are the ones that today's core draws, and not those of 0c28ade.
+
 ## Can it fail?
 
 `go test -tags planted ./test/planted -run Caught/scheduling` plants ten bugs, and `TestTheCoreWithstandsFaults` must catch each
