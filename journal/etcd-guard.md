@@ -93,3 +93,24 @@ Clients have since been given one more probe's patience, which adds up to 0.3 s 
   ledger was synced under the lock that answers peers, and the questions had a fixed timeout; either could make a slow
   member look absent. Both are changed. We did not repeat that load. For a while the tests ran only six groups at a
   time, which was [undone](changed-tests.md).
+
+## Members that are ahead of their group
+
+Three members were started on old copies, elected a leader, and took writes. The leader vouched for the other two, since it counted on nothing of theirs. But they had
+committed entries that it lacked, so they voted and never caught up. `TestMembersThatAreAheadOfTheirGroupRejoin` is that case. Weighed on paper:
+
+| option | why not |
+|---|---|
+| Compare terms and indexes | The three give the same ones out again. |
+| Compare the counts | The three pass their old counts within seconds, and a copy may be fresher than the last count. |
+| Rejoin when catching up takes too long | A timer, and the member votes meanwhile. |
+| **Compare the entry at the member's commit index** | Chosen. If the leader's files no longer go back so far, the member rejoins too. It would soon have needed a whole database anyway. |
+
+A member that rejoins also forgets its peers' counts. Those of the lost history would make each of the three look like an old copy at its next start.
+With no leader there is nobody to compare with, so that case is [still open](../docs/recovery.md#limits).
+
+## The handover that no test missed
+
+A planted bug took out the handover at a stop, and no test failed. We had guessed that etcd's own covered for it. It was ours: a stop handed over twice, before the client port closed and again
+before etcd stopped. The second only served a leader that is stopped before it has ever served, which costs one election, so it is gone.
+The other planted bug, writes that are not held back, needed a write to fall into a few milliseconds. A test now hushes a member, and never hands over.

@@ -250,10 +250,10 @@ Its node counted as `up`, took clients' writes, and was chosen as a target, wher
 called hung and taken back up to 22 times in a round, which stopped jobs. `a110dfb` called such a node slow, which was not enough. It also had a starved
 machine open 1,481 and 2,033 volumes in a run, against about 130 before at a lower load. `b831132` bounded that, and kept a stalled disk out.
 
-**Members that are ahead of their group stop it** (system, **open**). Two members were killed, and the other three put on old copies. The fence and the
+**Members that are ahead of their group stop it** (system). Two members were killed, and the other three put on old copies. The fence and the
 restore worked. Started again, the two never served, and the status was healthy with the warning `member-down`. Then two sound members were
 restarted. The third became leader but could not vouch for them, and the group had no quorum with all five running, until the run ended three
-minutes later. Clients got only errors. By reading, `Voucher.Covers` admits a log whose committed entries the group lacks. [recovery.md](../docs/recovery.md) now warns of it.
+minutes later. Clients got only errors. By reading, `Voucher.Covers` admits a log whose committed entries the group lacks. It has since been [mended](etcd-guard.md#members-that-are-ahead-of-their-group).
 
 ### From outside
 

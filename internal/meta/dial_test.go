@@ -132,6 +132,25 @@ func TestPlannedRestartsFailNoCall(t *testing.T) {
 	restartInTurn(t, g, g.load())
 }
 
+// Raft drops what is proposed during a handover, but only a few milliseconds' worth, so load shows that by luck.
+// Here the handover never comes. A slow machine can only make the write later.
+func TestAHushedMemberHoldsWritesBack(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, testRTT)
+	g.election = 10 * time.Second
+	g.start(everyone...)
+	g.awaitServing(everyone...)
+	client := g.dialMember(1)
+	must(client.Put(t.Context(), "before", ""))
+	peer := newCaller(g.cluster, 0, g.members, must(loadCredentials(must(pki.Load(g.file(), "m0")))))
+	began := time.Now()
+	must(call[uint64](t.Context(), peer, "m1", "hush", deadline, struct{}{}))
+	_, err := client.Put(t.Context(), "during", "")
+	if took := time.Since(began); err == nil && took < hushTimeout+moveTimeout {
+		t.Errorf("a write went through after %v, while the member was hushed", took)
+	}
+}
+
 func restartInTurn(t *testing.T, g *group, l *load) {
 	before := l.failures.Load()
 	for _, i := range everyone {

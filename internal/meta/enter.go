@@ -119,12 +119,18 @@ func (m *member) look(ctx context.Context, log disk.Log, w *watch) guard.View {
 
 // ask turns the leader's voucher into the next step.
 func (m *member) ask(ctx context.Context, d guard.Decision, log disk.Log, timeout time.Duration) guard.Decision {
-	voucher, err := call[guard.Voucher](ctx, m.caller, d.Leader, "vouch", timeout, log.ID)
+	committed, err := m.folder.Entry(log.Commit())
+	if err != nil {
+		return guard.Decision{Why: fmt.Sprintf("its log cannot be read: %v", err)}
+	}
+	voucher, err := call[guard.Voucher](ctx, m.caller, d.Leader, "vouch", timeout, applicant{log.ID, log.Commit()})
 	switch {
 	case err != nil:
 		return guard.Decision{Why: fmt.Sprintf("%s did not vouch for it: %v", d.Leader, err)}
 	case !voucher.Covers(log.Last):
 		return guard.Decision{Step: guard.Rejoin, Leader: d.Leader, Why: "its log lacks what the leader counts on"}
+	case !voucher.Continues(committed):
+		return guard.Decision{Step: guard.Rejoin, Leader: d.Leader, Why: "the leader's log does not go on from its own"}
 	}
 	return guard.Decision{Step: guard.Vote, Term: max(d.Term, voucher.Term), Best: true}
 }
@@ -179,9 +185,7 @@ func (m *member) resume(ctx context.Context, d guard.Decision, peers []guard.Rep
 // rejoin prepares to start as the learner that the leader has just added.
 func (m *member) rejoin(ctx context.Context, place admission, view guard.View) error {
 	_, err := m.record(func(l *disk.Ledger) {
-		if l.History != place.History {
-			clear(l.Heard)
-		}
+		clear(l.Heard) // counts from a history that the group has lost would make its sound members seem old
 		l.History, l.Voter = place.History, false
 		for _, p := range view.Peers {
 			l.Count = max(l.Count, p.Heard)

@@ -74,7 +74,6 @@ func (m *member) startEtcd() (r *run, err error) {
 }
 
 func (m *member) stopEtcd(r *run) {
-	m.handOver(r)
 	m.mu.Lock()
 	m.run, m.trusted = nil, nil
 	m.mu.Unlock()

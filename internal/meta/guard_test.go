@@ -144,6 +144,41 @@ func TestALateFounderRemembersThoseThatRanBeforeIt(t *testing.T) {
 	}
 }
 
+// Three members go back in time and on without the others, whose logs are then of a history that is lost.
+func TestMembersThatAreAheadOfTheirGroupRejoin(t *testing.T) {
+	g, lost := busyGroup(t)
+	rejoined := g.expectRejoin(3, 4)
+	g.kill(everyone...)
+	rollBacks := []func(){g.copyOf(0, ""), g.copyOf(1, ""), g.copyOf(2, "")}
+	for range 3 { // each start raises the terms and the counts
+		g.start(everyone...)
+		g.awaitServing(everyone...)
+		lost.advance(0, 1, 2, 3)
+		g.kill(everyone...)
+	}
+	lost.stop()
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	g.start(0, 1, 2)
+	g.awaitServing(0, 1, 2)
+	g.await("the old keys are deleted", func() bool {
+		_, err := g.dialMember(0).Delete(t.Context(), "", clientv3.WithPrefix())
+		return err == nil
+	})
+	l := g.load()
+	g.start(3, 4)
+	rejoined()
+	ids := []uint64{g.id(0), g.id(1)}
+	g.kill(0, 1)
+	l.advance(0, 1, 2, 3)
+	g.start(0, 1)
+	if !slices.Equal(ids, []uint64{g.id(0), g.id(1)}) {
+		t.Error("sound members were taken for old copies")
+	}
+	l.verify()
+}
+
 func TestTwoOldCopiesRejoin(t *testing.T) {
 	g, l := busyGroup(t)
 	rejoined := g.expectRejoin(1, 2)

@@ -38,14 +38,21 @@ func (m *member) lead(ctx context.Context) (*run, raftStatus, error) {
 	return run, after, err
 }
 
-func (m *member) vouch(ctx context.Context, asker string, id types.ID) (guard.Voucher, error) {
+// applicant is a member that asks to be vouched for.
+type applicant struct {
+	ID     types.ID
+	Commit uint64
+}
+
+func (m *member) vouch(ctx context.Context, asker string, a applicant) (guard.Voucher, error) {
 	run, status, err := m.lead(ctx)
 	if err != nil {
 		return guard.Voucher{}, err
 	}
-	known, listed := run.Cluster().Member(id), etcdMember(id, m.peer(asker))
+	known, listed := run.Cluster().Member(a.ID), etcdMember(a.ID, m.peer(asker))
 	voter := known != nil && !known.IsLearner && slices.Equal(known.PeerURLs, listed.PeerURLs)
-	return guard.Voucher{Voter: voter, Term: status.Term, Matched: status.Matched[id]}, nil
+	entry, err := m.folder.Entry(a.Commit)
+	return guard.Voucher{Voter: voter, Term: status.Term, Matched: status.Matched[a.ID], Entry: entry}, err
 }
 
 // admission is a learner's place in the group.

@@ -4,8 +4,6 @@
 // Every run of the tests checks that the bugs can still be planted. To see which are caught, in a few minutes:
 //
 //	go test -tags planted -v ./test/planted
-//
-// That fails for now: no test catches "a leader that stops without a handover".
 package planted
 
 import (
@@ -76,7 +74,7 @@ var bugs = []bug{{
 	file: "internal/meta/clientport.go",
 	old:  "if p.run.writes.Acquire(ctx, 1) != nil {\n\t\treturn nil, rpctypes.ErrGRPCNoLeader\n\t}\n\tdefer p.run.writes.Release(1)",
 	new:  "",
-	pkg:  "internal/meta", test: "TestPlannedRestartsFailNoCall", says: `\d+ calls failed`,
+	pkg:  "internal/meta", test: "TestAHushedMemberHoldsWritesBack", says: "while the member was hushed",
 }, {
 	name: "reclaim of a live stripe",
 	file: "internal/healer/reclaim/free.go",

@@ -1,4 +1,4 @@
-// Package disk reads and prepares an etcd member's folder. Only Tail may be used while etcd runs.
+// Package disk reads and prepares an etcd member's folder. Only Tail and Entry may be used while etcd runs.
 //
 //	ledger        whose folder this is, and the counts of package guard
 //	crash         Go's report of the last run's crash, if it crashed

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
+	"github.com/zeebo/xxh3"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -38,6 +40,35 @@ type walOpener func(*zap.Logger, string, *walpb.Snapshot) (*wal.WAL, error)
 
 // Tail reads the log without changing it.
 func (f Folder) Tail() (Log, error) { return f.withLog(wal.OpenForRead, nil) }
+
+// Commit is the index up to which the log is known to be committed.
+func (l Log) Commit() uint64 { return l.state.GetCommit() }
+
+// Entry finds the entry at an index. It may be used while etcd runs.
+func (f Folder) Entry(index uint64) (_ guard.Entry, err error) {
+	defer recoverDamage(&err)
+	dir := datadir.ToWALDir(string(f))
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
+	snapshots = slices.DeleteFunc(snapshots, func(s *walpb.Snapshot) bool { return s.GetIndex() >= index })
+	if err != nil || len(snapshots) == 0 {
+		return 0, err
+	}
+	w, err := wal.OpenForRead(zap.NewNop(), dir, snapshots[len(snapshots)-1])
+	if err != nil {
+		return 0, nil // the files that go back so far have been deleted
+	}
+	defer w.Close()
+	_, _, entries, err := w.ReadAll()
+	if err != nil && !errors.Is(err, wal.ErrSliceOutOfRange) { // which is a gap that a leader's snapshot filled
+		return 0, err
+	}
+	for _, e := range entries {
+		if e.GetIndex() == index {
+			return guard.Entry(xxh3.HashSeed(e.GetData(), e.GetTerm()) | 1), nil
+		}
+	}
+	return 0, nil
+}
 
 // Promise raises the log's term to at least this one, and spends the vote in it if that is still free,
 // for a forgotten run may have cast it.

@@ -10,7 +10,8 @@
 //  2. A copy may be too fresh for the count to show. If the others have a leader, that leader first
 //     commits an entry without the member, after which every committed entry is on a quorum of the
 //     others, unless the leader still counts an acknowledgement from the member's last run. It says
-//     which, and the member rejoins if its log does not hold it.
+//     which, and the member rejoins if its log does not hold it. It also rejoins if the leader's log lacks
+//     the last entry that it knows to be committed. Then the others have gone back in time, and on without it.
 //  3. If they have none, as after a power cut, the member must vote. Until it has caught up, it votes
 //     only for a peer whose log is the best of those that answer, and stands only if its own is.
 //
@@ -222,7 +223,15 @@ type Voucher struct {
 	Voter   bool   // the member's id is that of a voter, at the address in the cluster file
 	Term    uint64 // the leader's
 	Matched uint64 // the last index that the member acknowledged to this leader, if any
+	Entry   Entry  // the leader's, at the member's commit index
 }
+
+// Entry is a digest of one entry of a log, or zero if the log does not have it. A Position would not do: after a
+// rollback, the same terms and indexes are given out again.
+type Entry uint64
+
+// Continues says whether the leader's log goes on from a log with this committed entry.
+func (v Voucher) Continues(committed Entry) bool { return committed != 0 && v.Entry == committed }
 
 // Covers says whether a log that ends at last is sure to hold all that the leader counts on.
 func (v Voucher) Covers(last Position) bool {
