@@ -65,3 +65,9 @@ unattended, nothing further is checked. The status is an error all that time.
 
 "Unreadable" was going to mean that the stripe cannot be decoded. But a small object lies in one or two fragments, and reads well while
 those are there: 1,213 of the 5,000 above. The check asks the planner for the object's own bytes, as a read would.
+
+## Out of reach is not lost
+
+On a starved machine the status called 23 intact objects unreadable, and its advice included deleting them. Nodes that missed a poll counted as lost, and so did every
+silent node in `regrow check`, which wrote its verdict into the status. There is now a grade between *in danger* and *unreadable*. Counting only what nodes say they lack would have been
+simpler, but then a destroyed node would never make an object unreadable. So dead nodes count too, and a stall longer than `dead_after` can still name an intact object. The advice says so.

@@ -324,3 +324,13 @@ Both are as strict. The script `a_stripe_cannot_be_rebuilt` has the same input, 
 
 `go test -tags planted ./test/planted` fails on "a leader that stops without a handover", by the 13 runs [above](#tests-that-moved-to-virtual-time), which were not repeated. The bug stays in the list, and
 [testing.md](../docs/testing.md) now says so, where it had said that each bug is caught.
+
+It has since been [explained and mended](etcd-guard.md#the-handover-that-no-test-missed).
+
+## With the checks in the gateways
+
+| test | change |
+|---|---|
+| `TestACatalogGoesBackAndTakesMoreWritesThanItLost` | It needs writes after a rollback, which gateways now refuse. The workload and the demands are the same, but the nodes' tokens are hidden until those writes are done. |
+| `TestSilenceCountsOnlyWhenTheNodesAreKnownToBeDown` | The nodes are now dead as well as down. Down alone makes an object unreachable, which a new test demands. |
+| the planted "handover with writes under way" | It is now caught by `TestAHushedMemberHoldsWritesBack`. The test under load is unchanged. |

@@ -38,3 +38,12 @@ We took it that a restore would bring back whatever was held. It did not: with t
 took the write for deleted, and 150 held objects stayed lost. It now sets such writes aside, unless the log says that they were released.
 
 A test that deleted the references of a gateway's latest writes got the group fenced, rightly: the gateway knew that it had acknowledged them.
+
+## A few lost objects
+
+A rollback too short for the fence lost the records of 100 objects. That is under the floor of 128, so they were erased after the period with no warning.
+Lowering the floor to one would stop the erasing whenever a gateway died in a large write. A stripe cannot tell whether it is a whole object, but its labels can: the last
+run of an object says so. Healers cannot read data, so they report the stripes, and the gateway that makes the status reads the labels, once.
+
+That made failed writes matter. When the catalog is out, a write is refused and its release fails too, for the same reason, so each outage would have
+named every object in flight. The gateway now keeps those releases, and repeats them.

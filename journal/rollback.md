@@ -77,7 +77,7 @@ and let `If-None-Match` overwrite one. `TestACatalogGoesBackWhileTheHealersAreDo
 |---|---|
 | Refuse to say "absent" once the last token is old | Any outage of the healers would stop every PUT of a new key. An old version of an overwritten key would still be served. |
 | Gateways compare, but make no tokens | Blind to all that was written while the healers were down. |
-| **Gateways run the same attester, four seconds behind the healers** | No new rule. While healers run, a gateway's attester sends nothing between sites. Each gateway now asks each node of its site for its tokens every 3 s. |
+| **Gateways run the same attester, four seconds behind the healers** | No new rule. While healers run, a gateway's attester sends nothing between sites. Each gateway now asks each node of its site for its tokens every 10 s: 30 calls a second in a site of 300. |
 
 A comparison every 250 ms leaves a window, so the last token seen is also a condition of each call. At first only the quorum's calls had it. The
 overwrite was then refused, but only after a local read had admitted it and its stripe was stored, and the restore made that the current version.

@@ -43,16 +43,28 @@ func putEach(t *testing.T, c *labtest.Cluster, prefix string, n int) (objects []
 	return objects
 }
 
-// loseRecords deletes the catalog's records of the objects with a prefix, and perhaps the references to their
-// stripes, as a bug or a slip of the hand might.
-func loseRecords(t *testing.T, c *labtest.Cluster, prefix string, references bool) {
+// stolen gives a process's certificate, and the cluster file.
+func stolen(c *labtest.Cluster, name string) (*pki.Identity, *topology.Cluster) {
 	operator, err := c.Admin()
 	c.Must(err)
 	defer operator.Close()
-	identity, err := pki.Load(filepath.Join(c.Dir, "cluster.yaml"), "admin")
+	identity, err := pki.Load(filepath.Join(c.Dir, "cluster.yaml"), name)
 	c.Must(err)
-	etcd, err := meta.Dial(operator.Cluster(), operator.Cluster().Groups[1], 0, identity, slog.New(slog.DiscardHandler))
+	return identity, operator.Cluster()
+}
+
+// dialAs connects to an etcd group with a process's certificate.
+func dialAs(c *labtest.Cluster, name string, group int) *clientv3.Client {
+	identity, file := stolen(c, name)
+	etcd, err := meta.Dial(file, file.Groups[group], 0, identity, slog.New(slog.DiscardHandler))
 	c.Must(err)
+	return etcd
+}
+
+// loseRecords deletes the catalog's records of the objects with a prefix, and perhaps the references to their
+// stripes, as a bug or a slip of the hand might.
+func loseRecords(t *testing.T, c *labtest.Cluster, prefix string, references bool) {
+	etcd := dialAs(c, "admin", 1)
 	defer etcd.Close()
 	all, err := etcd.Get(t.Context(), "o", clientv3.WithRange("s"))
 	c.Must(err)
@@ -104,6 +116,60 @@ func TestAGracePeriodOutlastsLeadersAndClocks(t *testing.T) {
 		}
 		c.Await("they are erased", has(5))
 		c.Verify(c.Clients)
+	})
+}
+
+// The records go, and nothing is left that the fence could see.
+func TestAFewLostObjectsAreNamedAndBroughtBack(t *testing.T) {
+	labtest.Simulate(t, eager+" --grace-period 10m", func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = putEach(t, c, "kept/", 5)
+		lost := putSmall(t, c, "lost", 100)
+		large, parts := load.Object{Key: "lost/large", Size: 9e6}, load.Object{Key: "lost/parts", Size: 6e6}
+		u, err := c.Clients[0].StartUpload(t.Context(), parts)
+		c.Must(err)
+		c.Must(errors.Join(c.Clients[0].Put(t.Context(), large), u.SendParts(t.Context(), 5<<20), u.Complete(t.Context())))
+		c.Stored, lost = append(c.Stored, large, parts), append(lost, large, parts)
+		c.Lab("restart", labtest.Names(c.Processes("gateway", ""))...) // which forget their receipts
+		loseRecords(t, c, "lost/", true)
+		s := c.Await("they are named", func(s *report.Status) bool { return slices.Equal(s.Check.Unreferenced, pathsOf(lost...)) })
+		if !warns(s, report.UnreferencedObjects) {
+			t.Fatalf("the problems are %+v", s.Problems)
+		}
+		restoreMetadata(c, "--no-backup", "--group", "catalog1")
+		c.Await("no warning is left", func(s *report.Status) bool { return s.Healthy && len(s.Problems) == 0 })
+		c.Verify(c.Clients)
+
+		putEach(t, c, "unwanted/", 1)
+		loseRecords(t, c, "unwanted/", false)
+		awaitProblem(t, c, report.UnreferencedObjects, "")
+		c.Await("every site has found it", holds(1, false))
+		c.Run("reclaim", "resume")
+		c.Await("the warning is dismissed", func(s *report.Status) bool { return len(s.Problems) == 0 && holds(1, false)(s) })
+	})
+}
+
+func TestFailedWritesAreNotTakenForLostObjects(t *testing.T) {
+	labtest.Simulate(t, eager+" --grace-period 10m --abandon-after 30s", func(t *testing.T, c *labtest.Cluster) {
+		members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return !strings.HasPrefix(name, "catalog1-") })
+		refused := putSlowly(t, c.Clients[0], load.Object{Key: "refused", Size: 1e6})
+		time.Sleep(time.Second)
+		c.Lab("kill", members...)
+		if refused() == nil {
+			t.Fatal("a write succeeded without the catalog")
+		}
+		time.Sleep(10 * time.Second)
+		c.Lab("start", members...)
+
+		brokenOff := putSlowly(t, c.At("b")[0], load.Object{Key: "broken off", Size: 17 << 20})
+		time.Sleep(5 * time.Second)
+		c.Lab("kill", "b-gateway1")
+		brokenOff()
+		c.Lab("start", "b-gateway1")
+		c.Await("only its first stripe is held", holds(1, false))
+		time.Sleep(time.Minute)
+		if s := c.Status(); len(s.Problems) > 0 || !holds(1, false)(s) {
+			t.Errorf("%+v, with %+v", s.Problems, s.Sites[0].Unreferenced)
+		}
 	})
 }
 

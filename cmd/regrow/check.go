@@ -22,7 +22,7 @@ type checkCmd struct {
 
 func (*checkCmd) Help() string {
 	return "The cluster does the same by itself all the time, slowly. No data crosses a link. " +
-		"It exits with 1, after printing its result, if an object is unreadable.\n\n" +
+		"It exits with 1, after printing its result, if an object is unreadable, or out of reach for now.\n\n" +
 		example("regrow check imagery/2027/", "regrow check --json")
 }
 
@@ -50,17 +50,21 @@ func (c *checkCmd) Run(ctx context.Context) error {
 	}
 	b.end()
 	err = c.print(r, func(w io.Writer) {
-		fmt.Fprintf(w, "Checked %s: %d unreadable, and %d degraded, of which %d in danger.\n",
-			monitor.Plural(r.Checked, "object"), len(r.Unreadable), len(r.Degraded), len(r.InDanger))
+		fmt.Fprintf(w, "Checked %s: %d unreadable, and %d degraded, of which %d out of reach and %d in danger.\n",
+			monitor.Plural(r.Checked, "object"), len(r.Unreadable), len(r.Degraded), len(r.Unreachable), len(r.InDanger))
 		printNames(w, "Unreadable", r.Unreadable)
+		printNames(w, "Out of reach, but not known to be lost", r.Unreachable)
 		printNames(w, "In danger", r.InDanger)
 		printNames(w, "Degraded, with margin to spare", slices.DeleteFunc(slices.Clone(r.Degraded), func(name string) bool {
 			_, inDanger := slices.BinarySearch(r.InDanger, name)
-			return inDanger
+			_, unreachable := slices.BinarySearch(r.Unreachable, name)
+			return inDanger || unreachable
 		}))
 	})
 	if err == nil && len(r.Unreadable) > 0 {
 		return fmt.Errorf("%s cannot be read; `regrow explain BUCKET/KEY` shows what is missing", monitor.Plural(len(r.Unreadable), "object"))
+	} else if err == nil && len(r.Unreachable) > 0 {
+		return fmt.Errorf("%s cannot be reached now; `regrow status` shows the nodes that do not answer", monitor.Plural(len(r.Unreachable), "object"))
 	}
 	return err
 }

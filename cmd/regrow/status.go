@@ -104,6 +104,11 @@ func printSites(w io.Writer, sites []report.Site) {
 		row(w, s.Name, monitor.Census(s.States), units.Bytes(s.Used)+" of "+units.Bytes(s.Capacity), units.Count(s.Gateways), s.Healer,
 			(time.Duration(s.ClockSkew) * time.Millisecond).Round(100*time.Millisecond).String(), units.Bytes(s.Unreferenced.Bytes))
 	}
+	for _, s := range sites {
+		if n := s.Unreferenced.WriteOnce; n > 0 {
+			fmt.Fprintf(w, "Site %s erases %s of write-once buckets after the grace period. --json names the objects.\n", s.Name, monitor.Plural(n, "stripe"))
+		}
+	}
 }
 
 func printDiskTime(w io.Writer, sites []report.Site) {

@@ -42,9 +42,9 @@ func (g *Gateway) newPatrol() *check.Patrol {
 		return elsewhere.Inspect(ctx, site, q)
 	}
 	return &check.Patrol{
-		Checker:  check.Checker{Catalog: g.S3.Catalog, Map: g.Map, Inspect: inspect},
+		Checker:  check.Checker{Cluster: g.Cluster, Catalog: g.S3.Catalog, Map: g.Map, Inspect: inspect},
 		Register: check.Register{Records: g.Map.Records()},
-		Cluster:  g.Cluster, Site: g.Self.Site, OnDuty: g.relay.First, Down: g.knownDown, Log: g.Log,
+		Site:     g.Self.Site, OnDuty: g.relay.First, Down: g.knownDown, Log: g.Log,
 	}
 }
 

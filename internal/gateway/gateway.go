@@ -56,6 +56,7 @@ type Gateway struct {
 	archive      *object.Archive
 	recoder      *recode.Recoder
 	patrol       *check.Patrol
+	doomed       *check.Doomed
 	certificates expiry.Watch
 
 	leaders [256]atomic.Int32             // by site: the healer that answered last
@@ -83,7 +84,7 @@ func New(c Config) *Gateway {
 	}
 	g.archive = archiveFor(pace.Foreground)
 	g.recoder = g.newRecoder(archiveFor(pace.Recode))
-	g.patrol = g.newPatrol()
+	g.patrol, g.doomed = g.newPatrol(), check.NewDoomed(g.S3.Catalog, g.archive.Labels)
 	g.certificates = expiry.Watch{
 		Cluster: c.Cluster, Site: c.Self.Site, OnDuty: g.relay.First, HTTPS: c.S3.CertFile != "", Records: c.Map.Records(),
 	}

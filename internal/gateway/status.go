@@ -25,13 +25,17 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 	var examined sync.WaitGroup
 	examined.Go(func() { groups = g.examineGroups(ctx) })
 	look := func(q protocol.StatusRequest) *report.Status {
-		s := g.gather(ctx, q)
+		reports := g.gather(ctx, q)
+		s := compose(g.Cluster(), g.Map.Snapshot(), reports)
 		examined.Wait()
 		s.Metadata = groups
 		for _, group := range groups {
 			s.Add(group.Problems()...)
 		}
 		g.addRecords(ctx, s)
+		naming, cancel := context.WithTimeout(ctx, reportLimit)
+		defer cancel()
+		g.doomed.Report(naming, reports, s)
 		return s
 	}
 	s := look(*q)
@@ -49,7 +53,7 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 	return s, nil
 }
 
-func (g *Gateway) gather(ctx context.Context, q protocol.StatusRequest) *report.Status {
+func (g *Gateway) gather(ctx context.Context, q protocol.StatusRequest) []*protocol.SiteReport {
 	c := g.Cluster()
 	reports := make([]*protocol.SiteReport, len(c.Sites))
 	var wg sync.WaitGroup
@@ -57,7 +61,7 @@ func (g *Gateway) gather(ctx context.Context, q protocol.StatusRequest) *report.
 		wg.Go(func() { reports[site.ID] = g.ask(ctx, site, &q) })
 	}
 	wg.Wait()
-	return compose(c, g.Map.Snapshot(), reports)
+	return reports
 }
 
 // ask gives nil if no healer of the site leads and answers.

@@ -60,6 +60,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 		Cluster: c.Cluster, Site: c.Self.Site, Client: client, Map: c.Map, Catalog: c.Catalog.Fences(), Clock: sites, Log: c.Log,
 	})
 	wg.Go(func() { attester.Run(ctx) })
+	reprieves := new(reclaim.Reprieves)
 	wg.Go(func() { c.Map.Follow(ctx) })
 	wg.Go(func() {
 		c.Map.Lead(ctx, c.Self, func(ctx context.Context, term *clustermap.Term) {
@@ -67,7 +68,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 			h := newLeader(ctx, c, term, client)
 			h.reclaim = reclaim.New(reclaim.Config{
 				Cluster: c.Cluster, Self: c.Self, Clock: sites, Begin: attester.Begin, Site: h,
-				Map: c.Map, Term: term, Catalog: c.Catalog, Client: client, Log: c.Log,
+				Map: c.Map, Term: term, Catalog: c.Catalog, Client: client, Log: c.Log, Reprieves: reprieves,
 			})
 			current.Store(h)
 			h.lead(ctx)

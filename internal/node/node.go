@@ -118,6 +118,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	protocol.List.Handle(server, n.list)
 	protocol.Have.Handle(server, n.have)
 	protocol.Manifest.Handle(server, n.manifest)
+	protocol.Owners.Handle(server, n.owners)
 	protocol.Rebuild.Handle(server, n.rebuild)
 	protocol.Free.Handle(server, n.free)
 	protocol.Witness.Handle(server, n.testify)
@@ -158,7 +159,7 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	if err := n.witness.Note(ctx, q.Slot.Volume); err != nil {
 		return nil, err
 	}
-	write := func() error { return n.store.Write(q.Epoch, f) }
+	write := func() error { return n.writeNew(q.Epoch, f) }
 	switch err := n.inEra(q.Epoch, func() error { return n.writeFor(ctx, q.Class, len(f.Data), write) }); {
 	case err == nil:
 		return new(protocol.Durable), nil
@@ -220,6 +221,9 @@ func (n *node) installHere(ctx context.Context, fragments []store.Fragment) erro
 }
 
 func (n *node) list(ctx context.Context, q *protocol.ListRequest) (*protocol.Listing, error) {
+	if err := plausible(q.Epoch); err != nil {
+		return nil, err
+	}
 	if q.Epoch != 0 {
 		if err := n.forHealer(ctx, func() error { return n.store.Seal(q.Slot.Volume, q.Epoch) }); err != nil {
 			return nil, err
@@ -244,7 +248,10 @@ func (n *node) free(ctx context.Context, q *protocol.FreeRequest) (*wire.Empty, 
 	return new(wire.Empty), n.forHealer(ctx, func() error { return n.store.Delete(q.Slot, q.Stripes...) })
 }
 
-func (n *node) poll(_ context.Context, q *protocol.NodePoll) (*protocol.NodeState, error) {
+func (n *node) poll(ctx context.Context, q *protocol.NodePoll) (*protocol.NodeState, error) {
+	if len(q.Strays) > 0 && wire.Caller(ctx) == string(topology.Admin) {
+		return nil, errors.New("only this site's healers may have a slot dropped")
+	}
 	for _, stray := range q.Strays {
 		select {
 		case n.strays <- stray:

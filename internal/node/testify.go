@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/node/store"
@@ -14,13 +15,23 @@ func (n *node) testify(ctx context.Context, q *protocol.WitnessRequest) (*protoc
 	if n.store.Recovering() { // the slots are not all known, so seals would be left out
 		return nil, store.ErrRecovering
 	}
+	if err := plausible(volume.Epoch(q.New.Era)); err != nil {
+		return nil, err
+	}
+	if len(q.WriteOnce) > 0 {
+		if err := n.witness.AddWriteOnce(ctx, q.WriteOnce); err != nil {
+			return nil, err
+		}
+	}
 	if q.New.Seq != 0 {
 		if err := n.witness.Replace(ctx, q.Group, q.Old, q.New); err != nil {
 			return nil, err
 		}
 	}
 	w := n.witness
-	t := &protocol.Testimony{Tokens: w.Tokens(), Newest: w.Newest(), FirstEpoch: w.FirstEpoch(), Seals: map[volume.ID]volume.Epoch{}}
+	t := &protocol.Testimony{
+		Tokens: w.Tokens(), Newest: w.Newest(), FirstEpoch: w.FirstEpoch(), WriteOnce: w.WriteOnce(), Seals: map[volume.ID]volume.Epoch{},
+	}
 	for _, s := range n.store.Slots() {
 		if sealed := n.store.Sealed(s.Slot.Volume); sealed != 0 {
 			t.Seals[s.Slot.Volume] = sealed
@@ -31,6 +42,14 @@ func (n *node) testify(ctx context.Context, q *protocol.WitnessRequest) (*protoc
 
 func (n *node) sealAll(ctx context.Context, q *protocol.SealAllRequest) (*wire.Empty, error) {
 	return new(wire.Empty), n.witness.SealAll(ctx, q.Epoch)
+}
+
+// plausible comes before an epoch or an era is stored, since neither can be taken back.
+func plausible(e volume.Epoch) error {
+	if !e.Plausible(time.Now()) {
+		return fmt.Errorf("no cluster map can have reached epoch %d", e)
+	}
+	return nil
 }
 
 // inEra refuses a change whose epoch is of a map that a restore has replaced. It looks again afterwards,

@@ -5,15 +5,22 @@ const ThinMargin = 1
 
 // The kinds of problem that the check from the catalog to the disks finds.
 const (
-	Unreadable Kind = "unreadable"
-	InDanger   Kind = "in-danger"
+	Unreadable  Kind = "unreadable"
+	InDanger    Kind = "in-danger"
+	Unreachable Kind = "unreachable"
+
+	UnreferencedObjects Kind = "unreferenced-objects"
+	ErasingWriteOnce    Kind = "erasing-write-once"
 )
 
-// Check is what that check knows. It names up to 100 objects of each kind, as BUCKET/KEY.
+// Check is what that check knows. It names only some objects of each kind, at least 100, as BUCKET/KEY.
 type Check struct {
-	Unreadable []string `json:"unreadable"`
-	InDanger   []string `json:"in_danger"`
-	Passes     []Pass   `json:"passes"`
+	Unreadable   []string `json:"unreadable"`
+	InDanger     []string `json:"in_danger"`
+	Unreachable  []string `json:"unreachable"`        // for want of nodes that do not answer, but are not dead
+	Unreferenced []string `json:"unreferenced"`       // on the nodes but not in the catalog, and so to be erased
+	WriteOnce    []string `json:"erasing_write_once"` // of which some stripe is to be erased
+	Passes       []Pass   `json:"passes"`
 }
 
 // Pass is how far one site has come, as of the last minute.

@@ -110,6 +110,9 @@ type Unreferenced struct {
 	Slots   int   `json:"slots"`
 	Bytes   int64 `json:"bytes"`           // on the site's disks
 	Stopped bool  `json:"erasing_stopped"` // because there is an unusual amount
+
+	// WriteOnce counts the stripes of write-once buckets that the metadata has given up. They are not among the above.
+	WriteOnce int `json:"write_once_stripes"`
 }
 
 // Audit is how far a site has come in comparing its disks with the catalog, the oldest stripes first.

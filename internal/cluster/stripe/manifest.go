@@ -2,8 +2,8 @@
 //
 // Every fragment of a stripe carries the same manifest:
 //
-//	version (1) | id (18) | part size (4) | sites (1) | m (1) | length of profile (1) | profile |
-//	a digest for each position (8 each)
+//	version (1) | id (18) | part size (4) | sites (1) | m (1) | length of profile (1) | number of buckets (2) |
+//	profile | a tag for each bucket (8 each) | a digest for each position (8 each)
 //
 // The bytes that are coded are one or more runs, each a piece of some object:
 //
@@ -23,7 +23,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 // Digest identifies a fragment's bytes. It guards against rot and bugs; TLS guards against forgers.
 type Digest uint64
@@ -36,6 +36,7 @@ type Manifest struct {
 	ID       ID
 	PartSize int
 	Shape    code.Shape
+	Buckets  Buckets // whose objects it holds. Write-once rests on this, since no record can change it
 	Digests  []Digest
 }
 
@@ -46,18 +47,21 @@ func (m *Manifest) Matches(p code.Position, fragment []byte) bool {
 
 // Marshal gives the stored form.
 func (m *Manifest) Marshal() []byte {
-	b := make([]byte, 0, manifestHead+len(m.Shape.Profile)+8*len(m.Digests))
+	b := make([]byte, 0, manifestHead+len(m.Shape.Profile)+8*(len(m.Buckets)+len(m.Digests)))
 	b = append(append(b, formatVersion), m.ID[:]...)
 	b = binary.BigEndian.AppendUint32(b, uint32(m.PartSize))
 	b = append(b, byte(m.Shape.Sites), byte(m.Shape.PerSite), byte(len(m.Shape.Profile)))
-	b = append(b, m.Shape.Profile...)
+	b = append(binary.BigEndian.AppendUint16(b, uint16(len(m.Buckets))), m.Shape.Profile...)
+	for _, tag := range m.Buckets {
+		b = binary.BigEndian.AppendUint64(b, uint64(tag))
+	}
 	for _, d := range m.Digests {
 		b = binary.BigEndian.AppendUint64(b, uint64(d))
 	}
 	return b
 }
 
-const manifestHead = 1 + len(ID{}) + 4 + 3
+const manifestHead = 1 + len(ID{}) + 4 + 3 + 2
 
 // ParseManifest reads the stored form.
 func ParseManifest(b []byte) (*Manifest, error) {
@@ -65,14 +69,17 @@ func ParseManifest(b []byte) (*Manifest, error) {
 		return nil, errors.New("a manifest is too short or of an unknown version")
 	}
 	m := &Manifest{ID: ID(b[1:19]), PartSize: int(binary.BigEndian.Uint32(b[19:]))}
-	name, rest := int(b[25]), b[manifestHead:]
-	if m.PartSize == 0 || len(rest) < name || (len(rest)-name)%8 != 0 {
+	name, buckets, rest := int(b[25]), int(binary.BigEndian.Uint16(b[26:])), b[manifestHead:]
+	if m.PartSize == 0 || len(rest) < name+8*buckets || (len(rest)-name)%8 != 0 {
 		return nil, errors.New("a manifest is malformed")
 	}
 	m.Shape = code.Shape{Profile: string(rest[:name]), Sites: int(b[23]), PerSite: int(b[24])}
-	m.Digests = make([]Digest, (len(rest)-name)/8)
+	for rest = rest[name:]; len(m.Buckets) < buckets; rest = rest[8:] {
+		m.Buckets = append(m.Buckets, BucketTag(binary.BigEndian.Uint64(rest)))
+	}
+	m.Digests = make([]Digest, len(rest)/8)
 	for i := range m.Digests {
-		m.Digests[i] = Digest(binary.BigEndian.Uint64(rest[name+8*i:]))
+		m.Digests[i] = Digest(binary.BigEndian.Uint64(rest[8*i:]))
 	}
 	return m, nil
 }

@@ -1,6 +1,9 @@
 package volume
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 // ID names a volume, and is never used again.
 type ID uint32
@@ -8,6 +11,13 @@ type ID uint32
 // Epoch counts the changes to a volume. A node that was sealed at an epoch refuses writes made
 // under any earlier one.
 type Epoch uint64
+
+// EpochsPerSecond is more than any volume can go through. A restore of the map starts from the time in these units.
+const EpochsPerSecond = 1 << 20
+
+// Plausible is false for an epoch so high that a restore might not get past it. The bound is 136 years ahead, so
+// that no wrong clock matters, and it moves on, so that there is always room above a forged epoch.
+func (e Epoch) Plausible(now time.Time) bool { return e/EpochsPerSecond <= Epoch(now.Unix()+1<<32) }
 
 // Slot is one fragment position of one volume: the unit that a node holds and that repair moves.
 type Slot struct {

@@ -9,6 +9,7 @@
 //   - A fragment counts as missing only if, after the node was asked, a quorum of the catalog still had the same
 //     version of the object, and a quorum of the map still had the same holders. Deletes, overwrites, recoding and
 //     repair all change one of those before anything is erased, so they raise no alarm.
+//   - An object is unreadable only by what nodes said that they lack, and by nodes that their healer has found dead.
 //   - Nothing here erases or writes data.
 package check
 
@@ -39,12 +40,13 @@ type Map interface {
 
 // Checker compares objects with the nodes.
 type Checker struct {
+	Cluster func() *topology.Cluster
 	Catalog *catalog.Catalog
 	Map     Map
 	Inspect func(context.Context, topology.SiteID, *protocol.InspectRequest) (*protocol.Inspection, error)
 }
 
-// Finding is an object that is not whole, if every node that did not answer counts as lost.
+// Finding is an object that is not whole, if every node that did not answer counts as missing.
 type Finding struct {
 	catalog.Stored
 	Grade Grade
@@ -88,7 +90,7 @@ func (c *Checker) Examine(ctx context.Context, objects []catalog.Stored, depth p
 
 // Look asks about the objects' stripes in one site, or in all if that is nil. It confirms nothing.
 func (c *Checker) Look(ctx context.Context, objects []catalog.Stored, depth protocol.Depth, only *topology.SiteID) *Sighting {
-	seen := newSighting(c.Map.Snapshot().Volumes)
+	seen := newSighting(c.Map.Snapshot(), c.Cluster())
 	bySite := make(map[topology.SiteID][]stripe.Ref)
 	listed := make(map[stripe.ID]bool)
 	for _, o := range objects {
@@ -155,15 +157,16 @@ func unanswered(volumes map[volume.ID]*volume.Volume, site topology.SiteID, q *p
 
 // Result is what `regrow check` found. The JSON names are a public interface, and objects are BUCKET/KEY.
 type Result struct {
-	Checked    int64    `json:"checked"`
-	Unreadable []string `json:"unreadable"`
-	Degraded   []string `json:"degraded"`  // readable, but with a fragment missing or on a node that does not answer
-	InDanger   []string `json:"in_danger"` // those of the degraded that have a margin of one or less
+	Checked     int64    `json:"checked"`
+	Unreadable  []string `json:"unreadable"`
+	Degraded    []string `json:"degraded"`    // not lost, but with a fragment missing or on a node that does not answer
+	InDanger    []string `json:"in_danger"`   // those of the degraded that have a margin of one or less
+	Unreachable []string `json:"unreachable"` // those of the degraded that cannot be read until absent nodes answer
 }
 
 // Run examines every object of a walk, and adds what is unreadable or in danger to the register.
 func (c *Checker) Run(ctx context.Context, w catalog.Walk, depth protocol.Depth, r Register, progress func(int64)) (*Result, error) {
-	result := &Result{Unreadable: []string{}, Degraded: []string{}, InDanger: []string{}}
+	result := &Result{Unreadable: []string{}, Degraded: []string{}, InDanger: []string{}, Unreachable: []string{}}
 	for done := false; !done; progress(result.Checked) {
 		objects, end, err := c.Catalog.Next(ctx, &w, protocol.MaxInspected)
 		if err != nil {
@@ -178,6 +181,8 @@ func (c *Checker) Run(ctx context.Context, w catalog.Walk, depth protocol.Depth,
 			switch grades[f.Name] = f.Grade; f.Grade {
 			case Unreadable:
 				result.Unreadable = append(result.Unreadable, f.String())
+			case Unreachable:
+				result.Unreachable, result.Degraded = append(result.Unreachable, f.String()), append(result.Degraded, f.String())
 			case InDanger:
 				result.InDanger = append(result.InDanger, f.String())
 				fallthrough
@@ -191,5 +196,6 @@ func (c *Checker) Run(ctx context.Context, w catalog.Walk, depth protocol.Depth,
 	slices.Sort(result.Unreadable)
 	slices.Sort(result.Degraded)
 	slices.Sort(result.InDanger)
+	slices.Sort(result.Unreachable)
 	return result, nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -34,12 +36,12 @@ type world struct {
 	register Register
 	volume   *volume.Volume
 
-	mu           sync.Mutex
-	lacks        func(topology.NodeID, stripe.ID) bool
-	silent, down code.Set
-	asked        map[topology.SiteID]int // stripes
-	demands      int
-	beforeLook   func() // runs once
+	mu                 sync.Mutex
+	lacks              func(topology.NodeID, stripe.ID) bool
+	silent, down, dead code.Set
+	asked              map[topology.SiteID]int // stripes
+	demands            int
+	beforeLook         func() // runs once
 }
 
 func start(t *testing.T) *world {
@@ -48,13 +50,16 @@ func start(t *testing.T) *world {
 	w.cluster.Timing.AuditEvery = time.Hour
 	w.volume = &volume.Volume{ID: 1, Shape: shape}
 	for site := range topology.SiteID(shape.Sites) {
-		w.cluster.Sites = append(w.cluster.Sites, &topology.Site{ID: site, Nodes: make([]*topology.Process, shape.Width())})
+		w.cluster.Sites = append(w.cluster.Sites, &topology.Site{ID: site})
 		w.volume.Sites = append(w.volume.Sites, site)
 		for range shape.Width() {
 			w.volume.Nodes = append(w.volume.Nodes, topology.NodeID(len(w.volume.Nodes)+1))
+			n := &topology.Process{ID: topology.NodeID(len(w.volume.Nodes)), Name: fmt.Sprint(len(w.volume.Nodes)), Role: topology.Node, Site: site}
+			w.cluster.Sites[site].Nodes = append(w.cluster.Sites[site].Nodes, n)
 		}
 	}
-	w.Checker = &Checker{Catalog: catalog.New([]*clientv3.Client{etcd}), Map: w, Inspect: w.inspect}
+	w.cluster.Index()
+	w.Checker = &Checker{Cluster: func() *topology.Cluster { return w.cluster }, Catalog: catalog.New([]*clientv3.Client{etcd}), Map: w, Inspect: w.inspect}
 	w.register = Register{clustermap.New(etcd, slog.Default()).Records()}
 	w.lose()
 	w.must(w.Catalog.Format(t.Context()))
@@ -70,7 +75,11 @@ func (w *world) must(err error) {
 }
 
 func (w *world) Snapshot() *clustermap.Snapshot {
-	return &clustermap.Snapshot{Volumes: map[volume.ID]*volume.Volume{1: w.volume}}
+	nodes := make(map[topology.NodeID]health.Standing)
+	for p := range w.dead.All() {
+		nodes[w.volume.Nodes[p]] = health.Standing{Dead: true}
+	}
+	return &clustermap.Snapshot{Volumes: map[volume.ID]*volume.Volume{1: w.volume}, Nodes: nodes}
 }
 
 func (w *world) Sync(context.Context) (*clustermap.Snapshot, error) { return w.Snapshot(), nil }
@@ -117,7 +126,7 @@ func (w *world) lose(ids ...stripe.ID) {
 
 func (w *world) patrol() *Patrol {
 	return &Patrol{
-		Checker: *w.Checker, Register: w.register, Cluster: func() *topology.Cluster { return w.cluster },
+		Checker: *w.Checker, Register: w.register,
 		Down: func(*volume.Volume) code.Set { return w.down }, Log: slog.New(slog.DiscardHandler),
 	}
 }
@@ -202,12 +211,30 @@ func TestSilenceCountsOnlyWhenTheNodesAreKnownToBeDown(t *testing.T) {
 	w.lacks = func(n topology.NodeID, _ stripe.ID) bool { return n == 1 }
 	w.silent = three
 	w.step(p, 0)
-	w.down = three
+	w.down, w.dead = three, three
 	w.step(p, 1)
-	w.down = code.Set{}
+	w.down, w.dead = code.Set{}, code.Set{}
 	w.step(p, 1)
 	w.silent = code.Set{}
 	w.step(p, 0)
+}
+
+func TestWhatIsOnlyOutOfReachIsNotCalledLost(t *testing.T) {
+	w := start(t)
+	w.put("k")
+	w.silent = w.volume.Where(func(n topology.NodeID) bool { return int(n) > shape.Width() })
+	w.down = w.silent
+	w.must(w.patrol().step(t.Context()))
+	s := w.status()
+	if s.Healthy || len(s.Check.Unreadable) > 0 || len(s.Check.Unreachable) != 1 || strings.Contains(fmt.Sprint(s.Problems), "delete") {
+		t.Errorf("healthy %v, with %+v and %+v", s.Healthy, s.Check, s.Problems)
+	}
+	r, err := w.Run(t.Context(), catalog.Walk{}, protocol.InIndex, w.register, func(int64) {})
+	if w.must(err); len(r.Unreadable) > 0 || len(r.Unreachable) != 1 || len(r.Degraded) != 1 {
+		t.Errorf("%+v", r)
+	}
+	w.silent, w.down = code.Set{}, code.Set{}
+	w.step(w.patrol(), 0)
 }
 
 func TestAFragmentThatCanBeRebuiltIsDemandedOnce(t *testing.T) {

@@ -4,8 +4,10 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -14,10 +16,11 @@ type Grade uint8
 
 // The grades, from best to worst.
 const (
-	Whole      Grade = iota
-	Degraded         // a fragment is missing
-	InDanger         // and so many that two more could be too many
-	Unreadable       // a read of all its bytes would fail
+	Whole       Grade = iota
+	Degraded          // a fragment is missing
+	InDanger          // and so many that two more could be too many
+	Unreachable       // a read of all its bytes would fail now, but nodes that are only absent have enough
+	Unreadable        // it would fail even with those back
 )
 
 func gradeExtent(c *code.Code, e stripe.Extent, lost code.Set) Grade {
@@ -43,10 +46,15 @@ func gradeExtent(c *code.Code, e stripe.Extent, lost code.Set) Grade {
 type Sighting struct {
 	Volumes map[volume.ID]*volume.Volume
 	protocol.Inspection
+
+	dead func(topology.NodeID) bool
 }
 
-func newSighting(volumes map[volume.ID]*volume.Volume) *Sighting {
-	return &Sighting{volumes, protocol.Inspection{Silent: map[volume.ID]code.Set{}, Lacking: map[stripe.ID]code.Set{}}}
+func newSighting(m *clustermap.Snapshot, c *topology.Cluster) *Sighting {
+	return &Sighting{
+		Volumes: m.Volumes, Inspection: protocol.Inspection{Silent: map[volume.ID]code.Set{}, Lacking: map[stripe.ID]code.Set{}},
+		dead: func(n topology.NodeID) bool { return m.Nodes[n].Dead || c.Node(n) == nil },
+	}
 }
 
 func (s *Sighting) merge(more *protocol.Inspection) {
@@ -62,8 +70,18 @@ func (s *Sighting) merge(more *protocol.Inspection) {
 // silent gives the positions of a volume that were asked and did not answer.
 func (s *Sighting) silent(v *volume.Volume) code.Set { return s.Silent[v.ID] }
 
-// grade counts as lost what nodes said that they lack, and the positions that are away.
-func (s *Sighting) grade(o catalog.Stored, away func(*volume.Volume) code.Set) (worst Grade) {
+// grade counts the positions that are away as missing. But silence alone makes nothing unreadable.
+func (s *Sighting) grade(o catalog.Stored, away func(*volume.Volume) code.Set) Grade {
+	grade := s.gradeWithout(o, away)
+	dead := func(v *volume.Volume) code.Set { return away(v).Intersect(v.Where(s.dead)) }
+	if grade == Unreadable && s.gradeWithout(o, dead) != Unreadable {
+		return Unreachable
+	}
+	return grade
+}
+
+// gradeWithout counts as lost what nodes said that they lack, and the positions that are away.
+func (s *Sighting) gradeWithout(o catalog.Stored, away func(*volume.Volume) code.Set) (worst Grade) {
 	if o.Corrupt {
 		return Unreadable
 	}

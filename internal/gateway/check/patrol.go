@@ -38,7 +38,6 @@ const (
 type Patrol struct {
 	Checker
 	Register Register
-	Cluster  func() *topology.Cluster
 	Site     topology.SiteID
 	OnDuty   func() bool                   // one gateway in each site is; two only repeat each other's work
 	Down     func(*volume.Volume) code.Set // the positions, in all sites, that are known to be out of reach
@@ -147,7 +146,9 @@ func (p *Patrol) regrade(ctx context.Context, objects []catalog.Stored, grades m
 	}
 	for _, f := range found {
 		sure := f.Seen.grade(f.Stored, func(v *volume.Volume) code.Set { return f.Seen.silent(v).Intersect(p.Down(v)) })
-		if grades[f.Name] = min(max(before[f.Name], sure), f.Grade); sure == Unreadable && before[f.Name] != Unreadable {
+		atWorst := f.Seen.gradeWithout(f.Stored, f.Seen.silent)
+		grades[f.Name] = min(max(before[f.Name], sure), atWorst)
+		if sure == Unreadable && before[f.Name] != Unreadable {
 			p.alarms.Do(func() { p.Log.Error("an object cannot be read; `regrow check` names them all", "object", f.Name) })
 		}
 	}
@@ -161,7 +162,7 @@ func (p *Patrol) demand(ctx context.Context, found []Finding) {
 	maps.DeleteFunc(p.demanded, func(_ volume.ID, at time.Time) bool { return time.Since(at) > p.Cluster().Timing.AuditEvery })
 	var wanted catalog.Stored
 	for _, f := range found {
-		if f.Grade == Unreadable {
+		if f.Grade >= Unreachable {
 			continue
 		}
 		for _, e := range f.Extents {

@@ -20,7 +20,7 @@ const (
 	listKey = "check/objects"
 )
 
-// Register keeps the objects that are unreadable or in danger, and each site's place in its pass. It is in the
+// Register keeps the objects that are in danger or worse, and each site's place in its pass. It is in the
 // map's group, so it outlasts restarts, and a status reads it without crossing a link.
 type Register struct{ clustermap.Records }
 
@@ -83,15 +83,18 @@ func (r Register) enter(ctx context.Context, grades map[catalog.Name]Grade) (com
 
 // Report adds the register to a status.
 func (r Register) Report(ctx context.Context, c *topology.Cluster, s *report.Status) error {
-	s.Check = report.Check{Unreadable: []string{}, InDanger: []string{}}
+	s.Check = report.Check{Unreadable: []string{}, InDanger: []string{}, Unreachable: []string{}}
 	list, err := r.list(ctx)
 	if err != nil {
 		return err
 	}
 	for _, e := range list {
-		if e.Grade == Unreadable {
+		switch e.Grade {
+		case Unreadable:
 			s.Check.Unreadable = append(s.Check.Unreadable, e.Name.String())
-		} else {
+		case Unreachable:
+			s.Check.Unreachable = append(s.Check.Unreachable, e.Name.String())
+		default:
 			s.Check.InDanger = append(s.Check.InDanger, e.Name.String())
 		}
 	}
@@ -99,7 +102,14 @@ func (r Register) Report(ctx context.Context, c *topology.Cluster, s *report.Sta
 		s.Add(report.Problem{
 			Kind: report.Unreadable, Severity: report.Error, Text: "These objects cannot be read: " + quote(names),
 			Action: "Run `regrow check` for the full list, and `regrow explain BUCKET/KEY` for what is missing. " +
-				"Start any node that still has its disk. Otherwise upload the objects again, or delete them.",
+				"Start any node that still has its disk. Only when no such node is left, upload the objects again, or delete them.",
+		})
+	}
+	if names := s.Check.Unreachable; len(names) > 0 {
+		s.Add(report.Problem{
+			Kind: report.Unreachable, Severity: report.Error,
+			Text:   "These objects are not known to be lost, but too many of their nodes do not answer: " + quote(names),
+			Action: "Bring back the nodes and sites that are out of reach, or lighten their load. Leave the objects as they are.",
 		})
 	}
 	if names := s.Check.InDanger; len(names) > 0 {
@@ -125,7 +135,7 @@ func quote(names []string) string {
 		quoted = append(quoted, fmt.Sprintf("%q", name))
 	}
 	switch text, more := strings.Join(quoted, ", "), len(names)-len(quoted); {
-	case len(names) == mostListed:
+	case len(names) >= mostListed:
 		return fmt.Sprintf("%s, and at least %d more.", text, more)
 	case more > 0:
 		return fmt.Sprintf("%s, and %d more.", text, more)

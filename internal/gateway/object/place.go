@@ -154,7 +154,7 @@ func (a *Archive) attempt(
 		return nil, err
 	}
 	c := v.Code()
-	manifest := stripe.Manifest{ID: id, PartSize: c.PartSize(len(data)), Shape: v.Shape}
+	manifest := stripe.Manifest{ID: id, PartSize: c.PartSize(len(data)), Shape: v.Shape, Buckets: stripe.BucketsOf(runs)}
 	extents, offset := make([]stripe.Extent, len(runs)), 0
 	for i, label := range runs {
 		offset = stripe.SealRun(id, data, offset, label)

@@ -9,6 +9,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -109,12 +110,26 @@ func New(c Config, server *wire.Server) *Relay {
 	r.refresh()
 	protocol.Spread.Handle(server, r.serveSpread)
 	protocol.Sum.Handle(server, r.serveSum)
-	protocol.Compare.Handle(server, func(ctx context.Context, q *protocol.CompareRequest) (*protocol.CompareAnswer, error) {
-		return r.list.Answer(ctx, q, r.view().Down)
-	})
+	protocol.Compare.Handle(server, r.serveCompare)
 	protocol.Probe.Handle(server, func(context.Context, *wire.Empty) (*placement.View, error) { return new(r.view()), nil })
 	protocol.PollGateway.Handle(server, r.poll)
 	return r
+}
+
+// serveCompare seals only at an epoch that the map has given out. Nodes with a later one would fence the map.
+func (r *Relay) serveCompare(ctx context.Context, q *protocol.CompareRequest) (*protocol.CompareAnswer, error) {
+	given := func(m *clustermap.Snapshot) bool {
+		return m.Volumes[q.Volume] != nil && q.Epoch <= m.Volumes[q.Volume].Epoch
+	}
+	if q.Epoch != 0 && !given(r.Map.Snapshot()) {
+		m, err := r.Map.Sync(ctx)
+		if err != nil {
+			return nil, err
+		} else if !given(m) {
+			return nil, fmt.Errorf("the map has not given volume %d the epoch %d", q.Volume, q.Epoch)
+		}
+	}
+	return r.list.Answer(ctx, q, r.view().Down)
 }
 
 // Gatherer runs plans in this gateway.

@@ -116,13 +116,22 @@ func (r *Reclaimer) settle(ctx context.Context, ids []stripe.ID, spareHeldAfter 
 	return dead, nil
 }
 
-// free deletes dead stripes, and says whether most of the site's nodes did.
+// free deletes dead stripes, but for the reprieved, and says whether most of the site's nodes did.
 func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID) bool {
+	holders := r.answering(v, v.Destined(r.Self.Site))
+	dead, known := r.unreprieved(ctx, v, holders, dead)
 	ctx, cancel := context.WithTimeout(ctx, freeLimit)
 	defer cancel()
 	var done atomic.Int32
 	var wg sync.WaitGroup
-	for _, holder := range r.answering(v, v.Destined(r.Self.Site)) {
+	for s := range r.sparedStrays() {
+		if s.slot.Volume == v.ID { // one that misses this has its reprieve begun again
+			wg.Go(func() {
+				protocol.Free.CallNode(ctx, r.Client, wire.Control, s.node, &protocol.FreeRequest{Slot: s.slot, Stripes: dead})
+			})
+		}
+	}
+	for _, holder := range holders {
 		wg.Go(func() {
 			q := &protocol.FreeRequest{Slot: v.Slot(holder.Position), Stripes: dead}
 			if _, err := protocol.Free.CallNode(ctx, r.Client, wire.Control, holder.Node, q); err == nil {
@@ -131,5 +140,5 @@ func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID
 		})
 	}
 	wg.Wait()
-	return 2*int(done.Load()) > v.Width()
+	return known && 2*int(done.Load()) > v.Width()
 }

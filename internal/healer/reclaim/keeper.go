@@ -15,6 +15,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
 const (
@@ -53,14 +54,14 @@ type keeper struct {
 	*Reclaimer
 	*quarantine
 	last       progress     // as saved. Grace periods end by this, so a leader that was deposed ends none
-	unreviewed []stripe.Ref // while erasing is stopped
+	unreviewed []stripe.Ref // while the status warns
 }
 
 func (k *keeper) round(ctx context.Context) error {
 	confirm := k.Begin()
 	strays := k.findStrays()
 	errs := []error{k.examine(ctx, k.ripeSuspects())}
-	if k.last.Stopped {
+	if k.last.Warns {
 		errs = append(errs, k.review(ctx), k.heed(ctx))
 	}
 	k.weigh()
@@ -155,7 +156,7 @@ func (r *Reclaimer) find(ctx context.Context, id volume.ID, buried map[stripe.ID
 		for _, s := range page.Stripes {
 			if isBuried, asked := buried[s.ID]; asked {
 				whole := !isBuried && 2*s.Has.Len() > page.Reached.Len()
-				found = append(found, heldStripe{ID: s.ID, Bytes: int64(s.Length) * int64(s.Has.Len()), Whole: whole})
+				found = append(found, heldStripe{ID: s.ID, Bytes: int64(s.Length) * int64(s.Has.Len()), Length: s.Length, Whole: whole})
 			}
 		}
 		ids = slices.DeleteFunc(ids, func(id stripe.ID) bool { return id.Compare(page.Through) <= 0 })
@@ -181,10 +182,10 @@ func (r *Reclaimer) mostAnswerFor(id volume.ID) bool {
 // weigh stops or starts the erasing.
 func (k *keeper) weigh() {
 	p := k.saved()
-	t := k.tally(p.Accepted)
+	t, lost := k.tally(p.Accepted), k.whole(p.Accepted, protocol.MostHeldReported)
 	k.mu.Lock()
 	stopped := t.unusual(k.stripes, p.Stopped)
-	k.held, k.progress.Stopped = t, stopped
+	k.held, k.lost, k.progress.Stopped, k.progress.Warns = t, lost, stopped, t.alarming > 0
 	k.mu.Unlock()
 	if stopped && !p.Stopped {
 		k.Log.Error("nothing refers to an unusual amount of data, so none of it is erased; see `regrow status`", "stripes", t.alarming)

@@ -34,6 +34,7 @@ type progress struct {
 	Through   stripe.ID // zero between passes
 	Audited   int64     // stripes up to there
 
+	Warns    bool // something is held that could be an object
 	Stopped  bool
 	Accepted time.Duration // an operator has accepted all that was held before
 }
@@ -79,7 +80,7 @@ func (k *keeper) save(ctx context.Context) error {
 			notes[fmt.Sprint(heldNote, id)] = h
 		}
 	}
-	if len(notes) == 0 && p.Stopped == k.last.Stopped && p.Served-k.last.Served < saveEvery {
+	if len(notes) == 0 && p.Stopped == k.last.Stopped && p.Warns == k.last.Warns && p.Served-k.last.Served < saveEvery {
 		return nil
 	}
 	if err := k.Term.SetNotes(ctx, map[string]any{progressNote: p}); err != nil {
@@ -94,14 +95,14 @@ func (k *keeper) save(ctx context.Context) error {
 }
 
 // Resume is an operator's word that nothing which a site now holds is wanted. Each part is then erased when its grace
-// period ends. It says whether erasing had stopped there.
-func Resume(ctx context.Context, etcd *clientv3.Client, site topology.SiteID) (stopped bool, _ error) {
+// period ends. It says whether there was anything to accept.
+func Resume(ctx context.Context, etcd *clientv3.Client, site topology.SiteID) (accepted bool, _ error) {
 	notes, err := clustermap.Notes(ctx, etcd, site, progressNote)
 	if err != nil || notes[""] == nil {
 		return false, err
 	}
 	var p progress
-	if err := notes[""].Decode(&p); err != nil || !p.Stopped {
+	if err := notes[""].Decode(&p); err != nil || !p.Warns {
 		return false, err
 	}
 	return true, clustermap.LeaveNote(ctx, etcd, site, resumeNote, p.Served+1)

@@ -36,10 +36,11 @@ type held struct {
 }
 
 type heldStripe struct {
-	_     struct{} `cbor:",toarray"`
-	ID    stripe.ID
-	Bytes int64 // in this site
-	Since time.Duration
+	_      struct{} `cbor:",toarray"`
+	ID     stripe.ID
+	Bytes  int64  // in this site
+	Length uint32 // of a fragment
+	Since  time.Duration
 	// Whole says that it is on most nodes and not recorded as dead, like an object that the catalog has lost. Any
 	// other is a leftover: of a torn write, or of a delete that a node missed.
 	Whole bool
@@ -128,6 +129,18 @@ func (q *quarantine) heldStripes(through time.Duration, limit int, test func(vol
 		}
 	}
 	return refs
+}
+
+// whole gives up to limit of the stripes that could be objects, and that no operator has accepted.
+func (q *quarantine) whole(accepted time.Duration, limit int) (some []protocol.HeldStripe) {
+	for _, id := range slices.Sorted(maps.Keys(q.volumes)) {
+		for _, s := range q.volumes[id].Stripes {
+			if s.Whole && s.Since >= accepted && len(some) < limit {
+				some = append(some, protocol.HeldStripe{Ref: stripe.Ref{ID: s.ID, Volume: id}, Length: s.Length})
+			}
+		}
+	}
+	return some
 }
 
 // holdSlots makes these the slots that are held on the nodes that were heard from, and gives those whose grace

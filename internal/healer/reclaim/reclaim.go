@@ -11,6 +11,12 @@
 //
 // Either way the metadata is asked once more just before, and must not be behind the nodes.
 //
+// # Write-once
+//
+// Records and notes can be forged by whoever has a certificate for etcd. So the last step before erasing a stripe
+// of a write-once bucket believes none. The stripe's manifest names its buckets, the site's nodes remember which buckets
+// were ever write-once, and the process itself counts a grace period, during which the status shows it. See Reprieves.
+//
 // # Notes
 //
 // A leader leaves these in the cluster map. Losing them only starts the audit and the grace periods again.
@@ -32,6 +38,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -72,6 +79,8 @@ type Config struct {
 	Clock   *clock.Clock
 	Log     *slog.Logger
 
+	Reprieves *Reprieves // the same for every term
+
 	// Begin is called before metadata is read. Nothing is erased on its word unless confirm then succeeds.
 	Begin func() (confirm func(context.Context) error)
 }
@@ -89,7 +98,15 @@ type Reclaimer struct {
 	suspects []suspect // the oldest first
 	stripes  int64     // about how many the site has
 	held     tally
+	lost     []protocol.HeldStripe // some of the whole ones
 	drops    map[topology.NodeID][]protocol.Stray
+
+	writeOnce stripe.Buckets // that ever were
+	recalled  bool           // most nodes have been asked for those
+	spared    map[strayID]time.Time
+	reprieved int
+	sample    []protocol.HeldStripe // of the reprieved
+	sampled   time.Time
 }
 
 // New returns a Reclaimer that does nothing until it is run.
@@ -115,8 +132,10 @@ func (r *Reclaimer) Run(ctx context.Context) {
 			return
 		}
 	}
+	repeat(2*tick, "learn which buckets are write-once", (&learner{r, make(map[topology.NodeID]int)}).learn)
 	repeat(tick, "look after the quarantine", k.round)
 	if r.Clock.Await(ctx) == nil {
+		repeat(tick, "look after write-once stripes", r.endReprieves)
 		repeat(2*tick, "free released stripes", (&follower{Reclaimer: r}).follow)
 		repeat(tick, "audit", (&auditor{Reclaimer: r}).audit)
 		repeat(pruneEvery, "prune the catalog", r.prune)

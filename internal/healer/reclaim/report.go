@@ -28,10 +28,13 @@ func (r *Reclaimer) Report(to *protocol.SiteReport) {
 	}
 
 	r.mu.Lock()
-	p, held := r.progress, r.held
+	p, held, reprieved := r.progress, r.held, r.reprieved
+	to.Lost, to.Reprieved = r.lost, r.sample
 	r.mu.Unlock()
 	to.Site.Audit = report.Audit{Passes: p.Passes, Stripes: p.Audited}
-	to.Site.Unreferenced = report.Unreferenced{Stripes: held.stripes, Slots: held.slots, Bytes: held.bytes, Stopped: p.Stopped}
+	to.Site.Unreferenced = report.Unreferenced{
+		Stripes: held.stripes, Slots: held.slots, Bytes: held.bytes, Stopped: p.Stopped, WriteOnce: reprieved,
+	}
 	if p.Stopped {
 		to.Problems = append(to.Problems, report.Problem{
 			Kind: "unreferenced-data", Severity: report.Warning, Subject: site,

@@ -2,6 +2,7 @@ package reclaim
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -64,12 +65,17 @@ func (k *keeper) findStrays() (all []sighting) {
 // drop orders the strays dropped that are explained, or have been held since due or earlier. Until its volume is
 // whole without it, a stray may be the best copy left.
 func (k *keeper) drop(ctx context.Context, strays []sighting, due time.Duration, confirm func(context.Context) error) (err error) {
-	drops := make(map[topology.NodeID][]protocol.Stray)
+	var needless []sighting
 	for _, s := range strays {
 		v := k.Map.Snapshot().Volumes[s.Slot.Volume]
 		if v == s.volume && (s.explained || k.heldSince(s.stray, due)) && v.DropsStrays(k.Self.Site) && k.Site.Whole(v) {
-			drops[s.node] = append(drops[s.node], protocol.Stray{Slot: s.Slot, Epoch: v.Epoch})
+			needless = append(needless, s)
 		}
+	}
+	needless, unchecked := k.spareLastCopies(ctx, needless)
+	drops := make(map[topology.NodeID][]protocol.Stray)
+	for _, s := range needless {
+		drops[s.node] = append(drops[s.node], protocol.Stray{Slot: s.Slot, Epoch: s.volume.Epoch})
 	}
 	if len(drops) > 0 {
 		err = confirm(ctx)
@@ -79,5 +85,5 @@ func (k *keeper) drop(ctx context.Context, strays []sighting, due time.Duration,
 	if k.drops = drops; err != nil {
 		k.drops = nil
 	}
-	return err
+	return errors.Join(unchecked, err)
 }

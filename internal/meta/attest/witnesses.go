@@ -16,12 +16,12 @@ import (
 )
 
 const (
-	askEvery   = 3 * time.Second
-	retryEvery = 500 * time.Millisecond
-	callLimit  = 5 * time.Second
-	goodFor    = askEvery + callLimit
-	handLimit  = time.Second        // then the next nodes are tried, while these may still answer
-	copies     = lineage.Quorum + 1 // of each token in a site, so that one slow disk delays nothing
+	askEvery        = 3 * time.Second
+	retryEvery      = 500 * time.Millisecond
+	callLimit       = 5 * time.Second
+	standbyAskEvery = 10 * time.Second
+	handLimit       = time.Second        // then the next nodes are tried, while these may still answer
+	copies          = lineage.Quorum + 1 // of each token in a site, so that one slow disk delays nothing
 )
 
 // testimonies are the latest answers of the nodes that answer.
@@ -60,6 +60,7 @@ func (said testimonies) held(g lineage.Group, h *lineage.History) lineage.Token 
 type witnesses struct {
 	Config
 	calls sync.WaitGroup
+	every time.Duration
 
 	mu    sync.Mutex
 	nodes map[topology.NodeID]*witness
@@ -73,7 +74,11 @@ type witness struct {
 }
 
 func newWitnesses(c Config) *witnesses {
-	return &witnesses{Config: c, nodes: make(map[topology.NodeID]*witness), turn: rand.N(1 << 16)}
+	w := &witnesses{Config: c, every: askEvery, nodes: make(map[topology.NodeID]*witness), turn: rand.N(1 << 16)}
+	if c.Standby {
+		w.every = standbyAskEvery
+	}
+	return w
 }
 
 func (w *witnesses) run(ctx context.Context) {
@@ -84,7 +89,7 @@ func (w *witnesses) run(ctx context.Context) {
 			if w.nodes[p.ID] == nil {
 				w.nodes[p.ID] = new(witness)
 			}
-			if n := w.nodes[p.ID]; n.calls == 0 && time.Since(n.saidAt) >= askEvery {
+			if n := w.nodes[p.ID]; n.calls == 0 && time.Since(n.saidAt) >= w.every {
 				w.call(ctx, p, new(protocol.WitnessRequest), func(*protocol.Testimony) {})
 			}
 		}
@@ -117,7 +122,7 @@ func (w *witnesses) testimonies() (said testimonies, enough bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, p := range all {
-		if n := w.nodes[p.ID]; n != nil && time.Since(n.saidAt) < goodFor {
+		if n := w.nodes[p.ID]; n != nil && time.Since(n.saidAt) < w.every+callLimit {
 			said[p.ID] = n.said
 		}
 	}

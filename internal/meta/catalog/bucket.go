@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
 // A bucket's record in group 0 is the truth, and every step in its life is one compare-and-swap
@@ -215,6 +216,18 @@ func (c *Catalog) Buckets(ctx context.Context) (buckets []Bucket, err error) {
 		return err
 	})
 	return buckets, err
+}
+
+// WriteOnce gives the buckets that this site's member takes to be write-once.
+func (c *Catalog) WriteOnce(ctx context.Context) (stripe.Buckets, error) {
+	var tags []stripe.BucketTag
+	err := c.home().walk(ctx, 0, under(bucketSpace), func(kv *keyValue) error {
+		if b, _ := decodeBucket(kv); b.WriteOnce { // one spoilt record must not hide the others
+			tags = append(tags, stripe.TagOf(string(kv.Key[len(bucketSpace):])))
+		}
+		return nil
+	})
+	return stripe.Buckets{}.With(tags...), err
 }
 
 // readBucket returns the record also with ErrNoSuchBucket.

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -12,6 +13,8 @@ import (
 
 // maxLogged is about the most stripes that one log entry names: 100 kB.
 const maxLogged = 4096
+
+const mostUnlogged = 16 * maxLogged
 
 func refsOf(extents []stripe.Extent) []stripe.Ref {
 	refs := make([]stripe.Ref, len(extents))
@@ -29,7 +32,8 @@ func (c *Catalog) log(g *group, r logRecord) []clientv3.Op {
 	return []clientv3.Op{clientv3.OpPut(blobKey(logSpace, stripe.NewBlob(g.id, c.now())), encode(r))}
 }
 
-// Release logs the stripes of a failed write as probably garbage. Naming a live one does no harm.
+// Release logs the stripes of a failed write as probably garbage. Naming a live one does no harm. If the group
+// does not take that now, Watch tries again: unlogged, a refused write looks like an object that the catalog has lost.
 func (c *Catalog) Release(ctx context.Context, refs []stripe.Ref) error {
 	byGroup := make([][]stripe.Ref, len(c.groups))
 	for _, ref := range refs {
@@ -39,14 +43,38 @@ func (c *Catalog) Release(ctx context.Context, refs []stripe.Ref) error {
 		}
 		byGroup[b.Group()] = append(byGroup[b.Group()], ref)
 	}
-	return c.eachGroup(func(g *group) error {
-		for some := range slices.Chunk(byGroup[g.id], maxLogged) {
-			if err := g.writeAll(ctx, c.log(g, logRecord{Refs: some})); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return c.eachGroup(func(g *group) error { return c.release(ctx, g, byGroup[g.id]) })
+}
+
+func (c *Catalog) release(ctx context.Context, g *group, refs []stripe.Ref) error {
+	var ops []clientv3.Op
+	for some := range slices.Chunk(refs, maxLogged) {
+		ops = append(ops, c.log(g, logRecord{Refs: some})...)
+	}
+	err := g.writeAll(ctx, ops)
+	if err != nil {
+		g.memory.unlogged.add(refs)
+	}
+	return err
+}
+
+// backlog is the releases that wait for their group. An audit finds what does not fit.
+type backlog struct {
+	mu   sync.Mutex
+	refs []stripe.Ref
+}
+
+func (b *backlog) add(refs []stripe.Ref) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.refs = append(b.refs, refs[:min(len(refs), mostUnlogged-len(b.refs))]...)
+}
+
+func (b *backlog) take() (refs []stripe.Ref) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	refs, b.refs = b.refs, nil
+	return refs
 }
 
 // Cursor is a place in the log of released stripes: for each group, the last entry read.

@@ -27,6 +27,8 @@ type memory struct {
 	era    atomic.Pointer[lineage.Era] // as of a moment ago; nil unless Watch runs
 	fenced atomic.Bool                 // likewise
 	last   atomic.Pointer[receipt]
+
+	unlogged backlog
 }
 
 type receipt struct {
@@ -56,11 +58,13 @@ func (c *Catalog) RequireToken(current Current) {
 	}
 }
 
-// Watch fences a group that loses a change which was made through c, even while c is idle. It ends with ctx.
+// Watch fences a group that loses a change which was made through c, even while c is idle, and repeats the
+// releases that failed. It ends with ctx.
 func (c *Catalog) Watch(ctx context.Context) {
 	var wg sync.WaitGroup
 	for _, g := range c.groups {
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { g.watch(ctx) }) })
+		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { _ = c.release(ctx, g, g.memory.unlogged.take()) }) })
 	}
 	wg.Wait()
 }

@@ -1,6 +1,6 @@
 // Package witness is a node's memory of the metadata's history: the last token that it was given for each
 // etcd group, the newest volume that a gateway has written to, and the epoch at which a restore sealed all
-// volumes. Package lineage says what they are for.
+// volumes. Package lineage says what they are for. It also keeps the buckets that were ever write-once, for package reclaim.
 //
 // They are kept in the files witness.a and witness.b, in the node's folder, which are overwritten in turn. That
 // takes one access and no new room, and a torn write leaves the other. A file is a CRC-32C (4 bytes) of the
@@ -21,11 +21,12 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	headerLen     = 8
 	pageSize      = 4096
 	maxGroups     = 4096
@@ -44,6 +45,7 @@ type record struct {
 	Tokens     map[lineage.Group]lineage.Token
 	FirstEpoch volume.Epoch
 	Newest     volume.ID
+	WriteOnce  stripe.Buckets
 }
 
 // Witness is safe for concurrent use. It tells only what is durable.
@@ -120,6 +122,18 @@ func (w *Witness) Note(ctx context.Context, v volume.ID) error {
 		later := v > r.Newest
 		r.Newest = v
 		return later
+	})
+}
+
+// WriteOnce are the buckets that were ever added. The result is shared.
+func (w *Witness) WriteOnce() stripe.Buckets { return w.saved.Load().WriteOnce }
+
+// AddWriteOnce cannot be undone.
+func (w *Witness) AddWriteOnce(ctx context.Context, buckets stripe.Buckets) error {
+	return w.change(ctx, func(r *record) bool {
+		before := len(r.WriteOnce)
+		r.WriteOnce = r.WriteOnce.With(buckets...)
+		return len(r.WriteOnce) > before
 	})
 }
 

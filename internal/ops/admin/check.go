@@ -40,6 +40,6 @@ func (c *Client) withChecker(ctx context.Context, f func(*check.Checker, check.R
 			return err
 		}
 		sites := &check.Gateways{Cluster: c.Cluster, Via: metadata.Via}
-		return f(&check.Checker{Catalog: metadata.Catalog, Map: m, Inspect: sites.Inspect}, check.Register{Records: m.Records()})
+		return f(&check.Checker{Cluster: c.Cluster, Catalog: metadata.Catalog, Map: m, Inspect: sites.Inspect}, check.Register{Records: m.Records()})
 	})
 }

@@ -42,7 +42,7 @@ func (c *Client) Explain(ctx context.Context, bucket, key string) (explained *ex
 				return errors.New("the object was replaced meanwhile; run this again")
 			}
 			facts.Volumes, facts.Silent, facts.Lacking = f.Seen.Volumes, f.Seen.Silent, f.Seen.Lacking
-			facts.Unreadable = f.Grade == check.Unreadable
+			facts.Unreadable = f.Grade >= check.Unreachable
 		}
 		explained, err = facts.Explain(bucket, o, stored.Extents)
 		return err

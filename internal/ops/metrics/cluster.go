@@ -143,6 +143,8 @@ func (out sink) site(s report.Site) {
 	out.gauge("site_clock_skew_seconds", "How far ahead the site's worst clock is.", float64(s.ClockSkew)/1000, "site", s.Name)
 	out.gauge("site_unreferenced_stripes", "Stripes kept for the grace period.", float64(s.Unreferenced.Stripes), "site", s.Name)
 	out.gauge("site_unreferenced_bytes", "Disk space that they take.", float64(s.Unreferenced.Bytes), "site", s.Name)
+	out.gauge("site_write_once_erasing_stripes", "Stripes of write-once buckets that the metadata has given up.",
+		float64(s.Unreferenced.WriteOnce), "site", s.Name)
 	out.gauge("site_erasing_stopped", "1 if an unusual amount is unreferenced.", truth(s.Unreferenced.Stopped), "site", s.Name)
 	out.counter("site_audit_passes_total", "Times that all disks were compared with the catalog.", int64(s.Audit.Passes), "site", s.Name)
 	for class, share := range map[string]float32{"clients": s.Disks.Mean.Clients, "repair": s.Disks.Mean.Repair, "upkeep": s.Disks.Mean.Upkeep} {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -24,6 +25,7 @@ type group struct {
 	name          lineage.Group
 	history       *lineage.History
 	empty, behind bool      // at most one
+	named         bool      // by the operator, so its records may be wrong in any way
 	savedAt       time.Time // when the records that it starts from were last complete; zero if unknown
 }
 
@@ -74,14 +76,14 @@ func (r *restore) diagnose(ctx context.Context) (*clustermap.Snapshot, error) {
 				ahead++
 			}
 		}
-		named := slices.Contains(r.Merge, string(g.name))
-		g.behind = !g.empty && (named || g.history.Doubt() != "" || ahead >= lineage.Quorum)
+		g.named = slices.Contains(r.Merge, string(g.name))
+		g.behind = !g.empty && (g.named || g.history.Doubt() != "" || ahead >= lineage.Quorum)
 		if g.empty {
 			g.savedAt, r.report.LostGroups = r.header.Began, append(r.report.LostGroups, string(g.name))
 		} else if g.behind {
 			r.report.MergedGroups = append(r.report.MergedGroups, string(g.name))
 		}
-		if g.behind && !named {
+		if g.behind && !g.named {
 			g.savedAt = g.history.Confirmed(len(r.File.Sites)).Time()
 		}
 		r.groups = append(r.groups, g)
@@ -120,6 +122,14 @@ func (said testimonies) latest() (known volume.Epoch) {
 		}
 	}
 	return known
+}
+
+// writeOnce are the buckets that any node remembers as that.
+func (said testimonies) writeOnce() (all stripe.Buckets) {
+	for _, t := range said {
+		all = all.With(t.WriteOnce...)
+	}
+	return all
 }
 
 // note is the home group's as it was before the loss, if enough nodes answer to be sure. A bucket is not said to be

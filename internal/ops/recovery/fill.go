@@ -81,6 +81,7 @@ type merger struct {
 	writeOnce map[string]bool
 
 	add, gone []catalog.Entry
+	rewrite   []catalog.Entry // as they are, but with their references and without tombstones
 	buckets   map[string]bool // of the objects that stay as they are
 	open      map[string]bool // the uploads that stay so
 	paged     map[string]bool // those that are completed, and whose parts the object needs
@@ -132,6 +133,12 @@ func (r *restore) merge(ctx context.Context, all map[name]*news, into target) er
 // mergeLive decides the keys that the groups which are behind have, and takes out what is on no node. It adds nothing
 // yet, which would turn up again in its reading.
 func (m *merger) mergeLive(ctx context.Context, into target) error {
+	rewrite := func(atLeast int) (err error) {
+		if len(m.rewrite) >= atLeast {
+			err, m.rewrite = into.Add(ctx, m.rewrite), nil
+		}
+		return err
+	}
 	err := m.eachBehind(func(_ stripe.Group, live catalog.Salvage) error {
 		err := live.WriteOnce(ctx, func(bucket string) { m.writeOnce[bucket] = true })
 		if err != nil {
@@ -141,9 +148,12 @@ func (m *merger) mergeLive(ctx context.Context, into target) error {
 			if e.Object != nil {
 				m.decide(name{e.Bucket, e.Key()}, &e)
 			}
-			return nil
+			return rewrite(addAtOnce)
 		})
 	})
+	if err == nil {
+		err = rewrite(0)
+	}
 	for bucket := range m.buckets {
 		if err == nil {
 			err = into.AddBucket(ctx, catalog.Bucket{Name: bucket, Created: time.Now()})
@@ -202,6 +212,9 @@ func (m *merger) decide(key name, saved *catalog.Entry) {
 		if unchanged && saved != nil && e.Object == saved.Object {
 			m.buckets[e.Bucket] = true
 			m.note(e)
+			if m.mayBeForged(m.groupOf(key.bucket, key.key), key.bucket) {
+				m.rewrite = append(m.rewrite, e)
+			}
 		} else {
 			m.store(e)
 		}

@@ -104,14 +104,18 @@ func standIn(c *topology.Cluster, v *volume.Volume, p code.Position, was *volume
 	return slices.MinFunc(free, func(a, b *topology.Process) int { return inRack[a.Rack] - inRack[b.Rack] }).ID
 }
 
-const epochsPerSecond = 1 << 20
-
 // firstEpoch is far ahead of all that the map and the nodes know. For the sake of nodes that do not answer it also
 // follows the clock, so that a second restore from the same backup passes the first.
 func firstEpoch(was clustermap.Saved, known volume.Epoch, now time.Time) volume.Epoch {
-	epoch := max(volume.Epoch(now.Unix())*epochsPerSecond, max(known, volume.Epoch(was.Era))+epochsPerSecond)
+	all := []volume.Epoch{known, volume.Epoch(was.Era)}
 	for _, v := range was.Volumes {
-		epoch = max(epoch, v.Epoch+epochsPerSecond)
+		all = append(all, v.Epoch)
+	}
+	epoch := volume.Epoch(now.Unix()) * volume.EpochsPerSecond
+	for _, e := range all {
+		if e.Plausible(now) { // no node has taken any other
+			epoch = max(epoch, e+volume.EpochsPerSecond)
+		}
 	}
 	return epoch
 }

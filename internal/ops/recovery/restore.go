@@ -62,13 +62,14 @@ type Report struct {
 type restore struct {
 	Cluster
 	Options
-	backup *os.File // read twice, and its name may meanwhile go to a newer one
-	report Report
-	header header
-	said   testimonies
-	groups []group      // as in the cluster file
-	epoch  volume.Epoch // the first of the new map, and the era of every group that is restored
-	stock  inventory
+	backup        *os.File // read twice, and its name may meanwhile go to a newer one
+	report        Report
+	header        header
+	said          testimonies
+	everWriteOnce stripe.Buckets
+	groups        []group      // as in the cluster file
+	epoch         volume.Epoch // the first of the new map, and the era of every group that is restored
+	stock         inventory
 
 	saved   int              // the backup's objects in empty groups
 	missing [][]writeID      // for each of those that is not on the nodes, the writes that it lacks
@@ -136,7 +137,9 @@ func (r *restore) prepare(ctx context.Context) error {
 	for _, t := range r.said {
 		r.header.Map.NextVolume = max(r.header.Map.NextVolume, t.Newest)
 	}
-	r.epoch = firstEpoch(r.header.Map, max(r.said.latest(), volume.Epoch(live.Era)), time.Now())
+	r.header.Map.Era = max(r.header.Map.Era, live.Era)
+	r.everWriteOnce = r.said.writeOnce()
+	r.epoch = firstEpoch(r.header.Map, r.said.latest(), time.Now())
 	if err := r.header.Map.Stamp.Check(r.File); err != nil || r.DryRun {
 		return err
 	}
@@ -251,6 +254,11 @@ func (r *restore) groupOf(bucket, key string) group { return r.catalog()[r.Catal
 // isRecent says that only some of a blob's writes may be among the records that its group starts from.
 func (r *restore) isRecent(b stripe.Blob) bool {
 	return b.Time().After(r.catalog()[b.Group()].savedAt.Add(-recentFor))
+}
+
+// mayBeForged says that a group's word is not enough to give up what a bucket holds.
+func (r *restore) mayBeForged(g group, bucket string) bool {
+	return g.named && r.everWriteOnce.HasAny(stripe.TagOf(bucket))
 }
 
 func (r *restore) release(refs []stripe.Ref) error {
@@ -368,7 +376,8 @@ func (r *restore) stillOpen(ctx context.Context, writes []*write) ([]*write, err
 
 // scan reads the writes that the backup lacks.
 func (r *restore) scan(ctx context.Context) (writes []*write, err error) {
-	blobs := slices.Collect(maps.Values(r.stock.unknown(r.isRecent)))
+	distrusted := func(b stripe.Blob) bool { return r.catalog()[b.Group()].named && len(r.everWriteOnce) > 0 }
+	blobs := slices.Collect(maps.Values(r.stock.unknown(r.isRecent, distrusted)))
 	gatherer := newGatherer(r.Cluster)
 	var mu sync.Mutex
 	var failure error
@@ -380,6 +389,7 @@ func (r *restore) scan(ctx context.Context) (writes []*write, err error) {
 			r.report.Unreadable, failure = r.report.Unreadable+1, err
 		}
 		for _, w := range found {
+			w.released = w.released && !r.mayBeForged(r.groupOf(w.label.Bucket, w.label.Key), w.label.Bucket)
 			if l := w.label; r.Catalog.Group(l.Bucket, l.Key) != w.extents[0].Stripe.Blob().Group() {
 				r.report.Malformed++
 			} else if r.report.ReadBytes += w.size; !r.recent[idOf(w.extents[0])] {

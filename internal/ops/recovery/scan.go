@@ -34,14 +34,15 @@ type source struct {
 }
 
 // unknown returns, by blob and in order, the stripes that may hold a write which the backup lacks.
-func (in inventory) unknown(recent func(stripe.Blob) bool) map[stripe.Blob][]source {
+// A release that is distrusted does not count.
+func (in inventory) unknown(recent, distrusted func(stripe.Blob) bool) map[stripe.Blob][]source {
 	mayStraddle := func(s *stock, l listed) bool {
 		return recent(l.ID.Blob()) && int(l.Length)/s.Code().Parts()*s.Code().DataParts() <= sharedStripeBytes
 	}
 	blobs := make(map[stripe.Blob][]source)
 	for _, s := range in {
 		for _, l := range s.stripes {
-			if !l.claimed && !l.released || mayStraddle(s, l) {
+			if !l.claimed && (!l.released || distrusted(l.ID.Blob())) || mayStraddle(s, l) {
 				blobs[l.ID.Blob()] = append(blobs[l.ID.Blob()], source{l, s})
 			}
 		}

@@ -46,6 +46,7 @@ var doors = []door{
 	opensFor(Help, gateway, node, admin),
 	opensFor(List, gateway, healer, admin),
 	opensFor(Manifest, admin),
+	opensFor(Owners, healer),
 	opensFor(Have, gateway),
 	opensFor(Rebuild, healer),
 	opensFor(Free, healer),

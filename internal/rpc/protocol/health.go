@@ -6,6 +6,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
@@ -127,6 +128,20 @@ type SiteReport struct {
 	LinkWait float32        // the share of the last seconds for which the most loaded link held repair back
 	Volumes  []VolumeReport // those that hold anything, or may
 	Problems []report.Problem
+
+	// Some of the stripes that are to be erased after the grace period: whole ones that nothing refers to, and
+	// those of write-once buckets.
+	Lost, Reprieved []HeldStripe
+}
+
+// MostHeldReported is the longest that each of those lists gets.
+const MostHeldReported = 256
+
+// HeldStripe is enough to read a stripe without the catalog.
+type HeldStripe struct {
+	_      struct{} `cbor:",toarray"`
+	Ref    stripe.Ref
+	Length uint32 // of a fragment
 }
 
 // VolumeReport is the state of one site's slots of a volume.

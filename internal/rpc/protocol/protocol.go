@@ -38,6 +38,7 @@ var (
 	Help     = endpoint[HelpRequest, Pieces]("help", gateway, node, admin)
 	List     = endpoint[ListRequest, Listing]("list", gateway, healer, admin)
 	Manifest = endpoint[ManifestRequest, []byte]("manifest", admin)
+	Owners   = endpoint[SlotStripes, map[stripe.ID]Owned]("owners", healer) // of those that it has
 	Have     = endpoint[HaveRequest, Absent]("have", gateway)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
 	Free     = endpoint[FreeRequest, wire.Empty]("free", healer)
@@ -169,6 +170,13 @@ type Summary struct {
 type ManifestRequest struct {
 	Slot   volume.Slot
 	Stripe stripe.ID
+}
+
+// Owned says whose a stored fragment is, by its manifest.
+type Owned struct {
+	_       struct{} `cbor:",toarray"`
+	Buckets stripe.Buckets
+	Length  uint32
 }
 
 // Holder is a node with the position that it is asked about.

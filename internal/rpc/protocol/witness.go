@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
@@ -9,7 +10,8 @@ import (
 type WitnessRequest struct {
 	Group lineage.Group `cbor:",omitzero"`
 	// New takes the place of Old. A token that the caller has not seen may be the proof of a rollback, and stays.
-	Old, New lineage.Token `cbor:",omitzero"`
+	Old, New  lineage.Token  `cbor:",omitzero"`
+	WriteOnce stripe.Buckets `cbor:",omitzero"` // to remember for good
 }
 
 // Testimony is what a node has on its disk that came from the metadata.
@@ -18,6 +20,7 @@ type Testimony struct {
 	Seals      map[volume.ID]volume.Epoch // of the volumes in which it holds anything
 	Newest     volume.ID                  // that a gateway has written to
 	FirstEpoch volume.Epoch               // of the last restore of the map
+	WriteOnce  stripe.Buckets
 }
 
 // SealAllRequest seals every volume, also those that the node has not heard of. A restore of the map

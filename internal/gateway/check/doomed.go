@@ -1,0 +1,153 @@
+package check
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+const (
+	labelsAtOnce = 16
+	labelsKept   = 4 * protocol.MostHeldReported
+	rereadAfter  = time.Minute // a stripe that could not be read
+	mostNamed    = 1000
+)
+
+// Doomed goes the other way, from the disks to the catalog. It names the objects that the healers are going to erase
+// although no record, or none that can be trusted, says to. Only the stripes' own labels still know them.
+type Doomed struct {
+	catalog *catalog.Catalog
+	labels  func(context.Context, protocol.HeldStripe) ([]stripe.Label, error)
+	read    *lru.Cache[stripe.Ref, reading]
+}
+
+type reading struct {
+	runs   []run
+	failed time.Time
+}
+
+// run is what a label says.
+type run struct {
+	catalog.Name
+	stripe stripe.ID
+	ends   bool // it was the last thing to be stored for an object, which was whole then
+}
+
+// NewDoomed takes the function that reads a stripe's labels.
+func NewDoomed(c *catalog.Catalog, labels func(context.Context, protocol.HeldStripe) ([]stripe.Label, error)) *Doomed {
+	read, _ := lru.New[stripe.Ref, reading](labelsKept) // fails only for a size below 1
+	return &Doomed{c, labels, read}
+}
+
+// Report adds them to a status. What it cannot read before ctx ends is left for the next one.
+func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *report.Status) {
+	var lost, reprieved []protocol.HeldStripe // the longest of the sites' lists, which are much the same
+	for _, r := range sites {
+		if r != nil && len(r.Lost) > len(lost) {
+			lost = r.Lost
+		}
+		if r != nil && len(r.Reprieved) > len(reprieved) {
+			reprieved = r.Reprieved
+		}
+	}
+	s.Check.Unreferenced = namesOf(slices.DeleteFunc(d.runs(ctx, lost), func(r run) bool { return !r.ends }))
+	if names := s.Check.Unreferenced; len(names) > 0 || len(lost) == protocol.MostHeldReported {
+		s.Add(report.Problem{
+			Kind: report.UnreferencedObjects, Severity: report.Warning,
+			Text: "Objects that are whole on the nodes, and that no record says were deleted or given up, are not in the catalog. " +
+				"They are erased when their grace period ends." + among(names),
+			Action: "To bring them back, run `regrow restore --no-backup --group NAME` for each catalog group. " +
+				"If their clients got no success, as when a gateway dies, `regrow reclaim resume` ends this warning.",
+		})
+	}
+	runs := d.runs(ctx, reprieved)
+	s.Check.WriteOnce = namesOf(runs)
+	if names := namesOf(d.unexplained(ctx, runs)); len(names) > 0 {
+		s.Add(report.Problem{
+			Kind: report.ErasingWriteOnce, Severity: report.Warning,
+			Text: "The metadata has given up objects of write-once buckets. They are erased when their grace period ends." + among(names),
+			Action: "Unless those writes failed, records were forged. Replace the certificates (docs/security.md), " +
+				"and run `regrow restore --no-backup --group NAME` for each catalog group.",
+		})
+	}
+}
+
+// unexplained leaves out what is ordinary in a write-once bucket: a piece of a write that was never finished, and
+// a stripe whose key is stored in others, after a second attempt, a lost race or recoding.
+func (d *Doomed) unexplained(ctx context.Context, runs []run) []run {
+	runs = runs[:min(len(runs), mostNamed)]
+	names := make([]catalog.Name, len(runs))
+	for i, r := range runs {
+		names[i] = r.Name
+	}
+	current, err := d.catalog.Current(ctx, names)
+	if err != nil {
+		return runs
+	}
+	return slices.DeleteFunc(runs, func(r run) bool {
+		o := current[r.Name]
+		if o.Version == 0 {
+			return !r.ends
+		}
+		return !slices.ContainsFunc(o.Extents, func(e stripe.Extent) bool { return e.Stripe == r.stripe })
+	})
+}
+
+func namesOf(runs []run) []string {
+	names := make([]string, len(runs))
+	for i, r := range runs {
+		names[i] = r.String()
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	return names[:min(len(names), mostNamed)]
+}
+
+func among(names []string) string {
+	if len(names) == 0 {
+		return ""
+	}
+	return " Among them are " + quote(names)
+}
+
+func (d *Doomed) runs(ctx context.Context, stripes []protocol.HeldStripe) []run {
+	found := make([][]run, len(stripes))
+	var reads errgroup.Group
+	reads.SetLimit(labelsAtOnce)
+	for i, s := range stripes {
+		reads.Go(func() error {
+			found[i] = d.readOnce(ctx, s).runs
+			return nil
+		})
+	}
+	reads.Wait()
+	return slices.Concat(found...)
+}
+
+func (d *Doomed) readOnce(ctx context.Context, s protocol.HeldStripe) reading {
+	r, known := d.read.Get(s.Ref)
+	if ctx.Err() != nil || known && (r.failed.IsZero() || time.Since(r.failed) < rereadAfter) {
+		return r
+	}
+	labels, err := d.labels(ctx, s)
+	r = reading{}
+	if err != nil {
+		r.failed = time.Now()
+	}
+	for _, l := range labels {
+		ends := l.Last && (l.Upload == "" || l.Part == catalog.TracePart)
+		r.runs = append(r.runs, run{catalog.Name{Bucket: l.Bucket, Key: l.Key}, s.Ref.ID, ends})
+	}
+	if ctx.Err() == nil {
+		d.read.Add(s.Ref, r)
+	}
+	return r
+}

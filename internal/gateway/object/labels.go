@@ -1,0 +1,41 @@
+package object
+
+import (
+	"context"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/gather"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+// Only a small stripe is shared by several objects. Of a large one, the first label is enough.
+const largestShared, labelBytes = 2 << 20, 32 << 10
+
+// Labels says whose bytes a stripe holds, without the catalog.
+func (a *Archive) Labels(ctx context.Context, s protocol.HeldStripe) (labels []stripe.Label, _ error) {
+	e := stripe.Extent{Stripe: s.Ref.ID, Volume: s.Ref.Volume}
+	v, err := a.volumeOf(ctx, e)
+	if err != nil {
+		return nil, err
+	}
+	e.PartSize = s.Length / uint32(v.Code().Parts())
+	length := v.Code().DataParts() * int(e.PartSize)
+	if length == 0 {
+		return nil, nil
+	} else if length > largestShared {
+		length = labelBytes
+	}
+	data, memory, _, err := a.decode(ctx, v, e, 0, length, gather.Distrust{})
+	defer buffer.Put(memory)
+	if err != nil {
+		return nil, err
+	}
+	for offset := 0; ; {
+		label, first, err := stripe.ParseRun(e.Stripe, data, offset)
+		if label == nil {
+			return labels, err
+		}
+		labels, offset = append(labels, *label), first+stripe.Framed(int(label.Length))
+	}
+}
