@@ -156,10 +156,13 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	if err != nil {
 		return nil, err
 	}
+	if outcome, err := n.repeated(q.Epoch, f); outcome != nil || err != nil {
+		return outcome, err
+	}
 	if err := n.witness.Note(ctx, q.Slot.Volume); err != nil {
 		return nil, err
 	}
-	write := func() error { return n.writeNew(q.Epoch, f) }
+	write := func() error { return n.store.Write(q.Epoch, f) }
 	switch err := n.inEra(q.Epoch, func() error { return n.writeFor(ctx, q.Class, len(f.Data), write) }); {
 	case err == nil:
 		return new(protocol.Durable), nil

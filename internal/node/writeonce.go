@@ -13,20 +13,21 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
-// writeNew replaces nothing, or any gateway could destroy a stripe in every site by writing it again.
-func (n *node) writeNew(e volume.Epoch, f store.Fragment) error {
+// repeated answers the write of a fragment that is here already, and gives nil for any other. If that replaced the
+// fragment, any gateway could destroy a stripe in every site.
+func (n *node) repeated(e volume.Epoch, f store.Fragment) (*protocol.Outcome, error) {
 	stored, err := n.store.Manifest(f.Slot, f.Stripe)
 	switch {
 	case errors.Is(err, store.ErrNotFound):
-		return n.store.Write(e, f)
+		return nil, nil
 	case err != nil:
-		return err
+		return nil, err
 	case !bytes.Equal(stored, f.Manifest):
-		return fmt.Errorf("stripe %v was written before, with other contents", f.Stripe)
-	case n.store.Sealed(f.Slot.Volume) > e:
-		return store.ErrSealed
+		return nil, fmt.Errorf("stripe %v was written before, with other contents", f.Stripe)
+	case e < max(n.store.Sealed(f.Slot.Volume), n.witness.FirstEpoch()):
+		return new(protocol.Sealed), nil
 	}
-	return nil
+	return new(protocol.Durable), nil
 }
 
 // owners reads from the manifests which buckets some stripes belong to.
