@@ -22,6 +22,7 @@ func TestStoredBytesNeverChange(t *testing.T) {
 		"mbr":    "c38175d5be790633",
 		"hybrid": "98952e6661c596ea",
 		"local":  "e2848379aadcd7d8",
+		"copies": "8a0a290417d03a34",
 	} {
 		digest := sha256.New()
 		for _, shape := range possibleShapes(profile) {

@@ -21,11 +21,18 @@ var optima = newCache[optimumKey, []Cost](256)
 //
 // For t losses in a site, a linear program gives every directed link its traffic so that the cost of such a loss
 // in each site in turn is least. A site's optimum is the traffic into it, and the sites with losses are added up.
-// Traffic inside sites is left out.
+// Traffic inside sites is left out. For whole copies the bound is exact: a site that has none left needs one.
 func (c *Code) Optimum(lost Set, p Prices) Cost {
 	var total Cost
 	for site, t := range c.countBySite(lost) {
-		if t > 0 {
+		if c.shape.Whole() && t == c.width {
+			cheapest := math.Inf(1)
+			for from := range (below(c.shape.Sites) &^ (1 << site)).all() {
+				cheapest = min(cheapest, p.of(from, site))
+			}
+			total.CrossSite++
+			total.Weighted += cheapest
+		} else if t > 0 {
 			bound := optima.get(optimumKey{c, t, p}, func() []Cost {
 				data := float64(c.DataParts()) / float64(c.Parts())
 				return cheapestTraffic(c.shape.Sites, cuts(c.shape.Sites, c.width, data, t), p)
@@ -123,11 +130,15 @@ func cuts(sites, width int, data float64, t int) map[mask]float64 {
 }
 
 // ReedSolomon returns the cross-site traffic with which the "rs" profile, on the same sites, rebuilds lostInSite
-// fragments of one site: when it fetches whole fragments, and when each site sends partial sums.
+// fragments of one site: when it fetches whole fragments, and when each site sends partial sums. That profile
+// keeps whole copies too, and repairs them in the same way.
 func (c *Code) ReedSolomon(lostInSite int) (whole, withSums float64) {
 	rs, err := New(Shape{"rs", c.shape.Sites, c.shape.PerSite})
 	if err != nil {
 		panic(err) // rs has every shape that another profile has
+	}
+	if c.shape.Whole() {
+		rs = c
 	}
 	var lost Set
 	for node := range min(lostInSite, rs.width) {

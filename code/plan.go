@@ -18,6 +18,7 @@ type Situation struct {
 	Unusable Set // lost, or not to be asked
 	Prices   Prices
 	Have     []*Source // already received, from any earlier plans for the same stripe
+	Pick     uint      // any number; it chooses which of a site's whole copies a read asks first
 }
 
 // Plan is a way to compute some parts of a stripe. It is shared, and must not be changed.
@@ -59,6 +60,7 @@ type planKey struct {
 	want         Set   // for a repair
 	style        style // for a repair
 	first, count int   // for a read
+	shift        int   // for a read
 	site         int
 	unusable     Set
 	prices       Prices
@@ -110,11 +112,15 @@ func (c *Code) PlanRead(first, count int, s Situation) (*Plan, error) {
 	if first < 0 || count < 0 || count > c.DataParts()-first {
 		return nil, fmt.Errorf("code: %v has %d data parts, and not %d from %d", c.shape, c.DataParts(), count, first)
 	}
-	return c.cachedPlan(readPlans, planKey{first: first, count: count}, s, func() (*Plan, error) {
+	shift := 0 // from the first copy to the one that is asked
+	if c.shape.Whole() {
+		shift = max(s.Site, 0)*c.width + int(s.Pick%uint(c.width))
+	}
+	return c.cachedPlan(readPlans, planKey{first: first, count: count, shift: shift}, s, func() (*Plan, error) {
 		addresses := make([]address, count)
 		var remote Set
 		for i := range addresses {
-			addresses[i] = c.addressOf(c.outer.data[(first+i)/c.planes], (first+i)%c.planes)
+			addresses[i] = c.addressOf(c.outer.data[(first+i)/c.planes]+symbol(shift), (first+i)%c.planes)
 			if p, _ := c.locate(addresses[i]); c.Site(p) != s.Site {
 				remote = remote.With(p)
 			}

@@ -29,11 +29,24 @@ func (s Shape) Width() int {
 	return s.PerSite
 }
 
-// The order of profiles is part of the wire format.
-var profiles = []string{"rs", "msr", "mbr", "hybrid", "local"}
+// copies is the profile in which every fragment is the data. It goes beside another, and is not one to choose.
+const copies = "copies"
 
-// Profiles lists the names of the profiles.
-func Profiles() []string { return slices.Clone(profiles) }
+// The order of profiles is part of the wire format.
+var profiles = []string{"rs", "msr", "mbr", "hybrid", "local", copies}
+
+// Profiles lists the names of the profiles that a cluster can choose.
+func Profiles() []string { return slices.Clone(profiles[:len(profiles)-1]) }
+
+// Whole says whether every fragment is a whole copy of the data.
+func (s Shape) Whole() bool { return s.Profile == copies }
+
+// Copies returns the shape of the fewest whole copies, on the same sites, that tolerate as many losses as s.
+// It has at least three in each site, so that a site repairs two losses by itself.
+func (s Shape) Copies() Shape {
+	shapes, tolerance := possibleShapes(copies), s.design().tolerance
+	return shapes[slices.IndexFunc(shapes, func(c Shape) bool { return c.Sites == s.Sites && c.design().tolerance >= tolerance })]
+}
 
 // A design is all that tells one profile from another.
 type design struct {
@@ -51,6 +64,8 @@ func (s Shape) design() design {
 	top := func(next, last layer) []layer { return append(slices.Repeat([]layer{bulk}, m-2), next, last) }
 	regenerating := s.Sites == 4
 	switch {
+	case s.Whole():
+		return design{layers: []layer{plain(1)}, parts: 1, spare: m - 1, tolerance: s.Sites*m - 1}
 	case s.Profile == "local":
 		return design{layers: top(bulk, bulk), parts: 1, coupled: true, spare: 2, tolerance: m}
 	case s.Profile == "hybrid" && regenerating:
@@ -100,7 +115,7 @@ func possibleShapes(profile string) []Shape {
 		for sites := 3; sites <= len(siteValues[m]); sites++ {
 			switch {
 			case profile == "local" && (m%2 != 0 || m > 10): // nodes pair up, and each pair doubles the planes
-			case profile != "local" && profile != "rs" && sites > 4: // the regenerating layers have three helpers
+			case profile != "local" && profile != "rs" && profile != copies && sites > 4: // the regenerating layers have three helpers
 			case profile == "msr" && sites == 4 && m == 16: // we found no site values that survive a site plus two
 			default:
 				shapes = append(shapes, Shape{profile, sites, m})
@@ -113,7 +128,7 @@ func possibleShapes(profile string) []Shape {
 // Check returns nil if the shape has a code, and otherwise an error that names the nearest shapes that do.
 func (s Shape) Check() error {
 	if !slices.Contains(profiles, s.Profile) {
-		return fmt.Errorf("no profile is called %q: choose one of %s", s.Profile, strings.Join(profiles, ", "))
+		return fmt.Errorf("no profile is called %q: choose one of %s", s.Profile, strings.Join(Profiles(), ", "))
 	}
 	shapes := possibleShapes(s.Profile)
 	if slices.Contains(shapes, s) {

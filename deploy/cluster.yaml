@@ -14,6 +14,7 @@ region: us-east-1        # what S3 clients sign with (default)
 
 profile: local           # the code for new writes; `regrow plan` compares them (default)
 fragments_per_site: 10   # of each stripe; profile local adds two (default)
+copies_up_to: 128KiB     # objects up to this size are kept as 12 or more whole copies; 0 codes them all (default)
 
 repair_share: 0.5        # of each link's rate, until `regrow budget` says otherwise (default)
 # scrub_rate: 20MB       # what each node reads a second to find rot (default: the largest disk in 12 days)

@@ -74,6 +74,10 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		verdict := monitor.Judge(s)
 		paragraph(w, "", verdict.Headline+". "+strings.Join(verdict.Facts, " "))
 		fmt.Fprintf(w, "%s stored. Profile %s survives any %d nodes.\n", units.Bytes(s.StoredBytes), s.Profile, s.ToleratedFailures)
+		if s.CopiedBytes > 0 {
+			fmt.Fprintf(w, "%s of it is small objects, kept as whole copies. With them it takes %.3f times its size.\n",
+				units.Bytes(s.CopiedBytes), float64(s.FragmentBytes)/float64(s.StoredBytes))
+		}
 		printProblems(w, s.Problems)
 		printSites(w, s.Sites)
 		printDiskTime(w, s.Sites)

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -98,8 +99,17 @@ func (g *Gateway) Live() error {
 
 // Ready is nil while it can also write any key.
 func (g *Gateway) Ready() error {
-	_, err := g.archive.Writable()
+	_, err := g.writable()
 	return errors.Join(g.Groups.Ready(), g.S3.Catalog.Ready(), err)
+}
+
+// writable counts the coded volumes that take writes, and says why if a write of some size would be refused.
+func (g *Gateway) writable() (int, error) {
+	coded, err := g.archive.Writable(placement.Coded)
+	if err == nil && g.Cluster().CopiesUpTo > 0 {
+		_, err = g.archive.Writable(placement.Copies)
+	}
+	return len(coded), err
 }
 
 // Sent is the bytes that this gateway has sent to a site since it started.

@@ -42,8 +42,9 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 			g.saved.Store(new(s.Repair.Totals))
 		}
 	}
-	volumes, err := g.archive.Writable()
-	if s.WritableVolumes = len(volumes); err != nil {
+	var err error
+	s.WritableVolumes, err = g.writable()
+	if err != nil {
 		s.WritesRefused = err.Error()
 	}
 	return s, nil
@@ -173,8 +174,13 @@ func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.
 		}
 		count(t.missing, -1, t.lost)
 		stored := t.bytes * int64(c.DataParts()) / int64(c.Parts())
-		if s.StoredBytes += stored; len(v.Sites) < sites {
+		s.StoredBytes += stored
+		s.FragmentBytes += t.bytes * int64(c.Fragments())
+		if len(v.Sites) < sites {
 			s.ThreeSiteBytes += stored
+		}
+		if v.Shape.Whole() {
+			s.CopiedBytes += stored
 		}
 	}
 }

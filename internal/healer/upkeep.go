@@ -3,6 +3,7 @@ package healer
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,22 +44,30 @@ func (h *leader) opener() func(context.Context) error {
 		if health.Sites() < placement.FullWidth(c) {
 			wait += narrowAfter
 		}
-		n := health.Shortfall(m.Volumes)
-		if n == 0 || shortSince.IsZero() {
+		short := slices.ContainsFunc(placement.Kinds(c), func(k placement.Kind) bool { return health.For(k).Shortfall(m.Volumes) > 0 })
+		if !short || shortSince.IsZero() {
 			shortSince = now
 		}
-		if n == 0 || now.Sub(shortSince) < wait {
+		if !short || now.Sub(shortSince) < wait {
 			return nil
 		}
-		opened := health.Open(m.Volumes, m.NextVolume, n, rng)
-		if shortSince = (time.Time{}); len(opened) == 0 {
-			return nil
+		shortSince = time.Time{}
+		for _, kind := range placement.Kinds(c) {
+			health := health.For(kind)
+			opened := health.Open(m.Volumes, m.NextVolume, health.Shortfall(m.Volumes), rng)
+			if len(opened) == 0 {
+				continue
+			}
+			if !m.Founded() && !h.foundOrWait(ctx) {
+				return nil
+			}
+			h.Log.Info("opening volumes", "count", len(opened), "shape", opened[0].Shape)
+			if err := h.term.Create(ctx, m, opened); err != nil {
+				return err
+			}
+			m = h.Map.Snapshot()
 		}
-		if !m.Founded() && !h.foundOrWait(ctx) {
-			return nil
-		}
-		h.Log.Info("opening volumes", "count", len(opened), "sites", health.Sites())
-		return h.term.Create(ctx, m, opened)
+		return nil
 	}
 }
 

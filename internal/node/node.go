@@ -158,8 +158,7 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	if err := n.witness.Note(ctx, q.Slot.Volume); err != nil {
 		return nil, err
 	}
-	write := func() error { return n.store.Write(q.Epoch, f) }
-	switch err := n.inEra(q.Epoch, func() error { return n.writeFor(ctx, q.Class, len(f.Data), write) }); {
+	switch err := n.inEra(q.Epoch, func() error { return n.writeFor(ctx, q, f) }); {
 	case err == nil:
 		return new(protocol.Durable), nil
 	case errors.Is(err, store.ErrSealed):
@@ -172,11 +171,15 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	}
 }
 
-func (n *node) writeFor(ctx context.Context, class pace.Class, size int, write func() error) error {
-	if class == pace.Foreground {
+func (n *node) writeFor(ctx context.Context, q *protocol.WriteRequest, f store.Fragment) error {
+	if q.Small {
+		return n.store.WriteSmall(q.Epoch, f)
+	}
+	size, write := len(f.Data), func() error { return n.store.Write(q.Epoch, f) }
+	if q.Class == pace.Foreground {
 		return n.disk.Do(ctx, queue.Client, size, write)
 	}
-	turn, err := n.disk.Take(ctx, priority(class, 0))
+	turn, err := n.disk.Take(ctx, priority(q.Class, 0))
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer"
@@ -321,7 +322,7 @@ func (c *cluster) settle() {
 	}
 	for _, g := range c.sites {
 		c.eventually("every gateway can write", func() bool {
-			writable, _ := g.archive.Writable()
+			writable, _ := g.archive.Writable(placement.Coded)
 			return len(writable) == 1 && writable[0].Epoch == c.volume().Epoch
 		})
 	}

@@ -37,10 +37,10 @@ func (h *Health) Shortfall(volumes map[volume.ID]*volume.Volume) int {
 		return 0
 	}
 	// A site without enough untroubled nodes cannot do better than the volumes that it has.
-	good, want := prime, leastOpen
+	good, want, shape := prime, leastOpen, h.shape(h.Sites())
 	for _, s := range h.in {
-		want = max(want, 2*len(h.cluster.Sites[s].Nodes)/h.width)
-		if len(h.nodes(s, down|full|slow|leaving)) < h.width {
+		want = max(want, 2*len(h.cluster.Sites[s].Nodes)/shape.Width())
+		if len(h.nodes(s, down|full|slow|leaving)) < shape.Width() {
 			good = sluggish
 		}
 	}
@@ -49,7 +49,7 @@ func (h *Health) Shortfall(volumes map[volume.ID]*volume.Volume) int {
 	}
 	have, usable := 0, 0
 	for _, v := range volumes {
-		if grade := h.grade(v); grade <= sluggish && !v.Full {
+		if grade := h.grade(v, shape); grade <= sluggish && !v.Full {
 			if usable++; grade <= good {
 				have++
 			}
@@ -63,9 +63,13 @@ func (h *Health) Shortfall(volumes map[volume.ID]*volume.Volume) int {
 }
 
 // Open makes up to n volumes, numbered from next, on the nodes with the fewest slots for their size.
+// Each kind is spread by itself: slots of copies hold little, but get a fifth of the reads.
 func (h *Health) Open(volumes map[volume.ID]*volume.Volume, next volume.ID, n int, rng *rand.Rand) []*volume.Volume {
 	slots := make(map[topology.NodeID]int)
 	for _, v := range volumes {
+		if v.Shape.Whole() != h.whole {
+			continue
+		}
 		for _, node := range v.Nodes {
 			slots[node]++
 		}
@@ -80,7 +84,7 @@ func (h *Health) Open(volumes map[volume.ID]*volume.Volume, next volume.ID, n in
 		}
 		for i := range h.Sites() {
 			site := sites[(int(next)+i)%len(sites)]
-			nodes := h.spread(site, slots, rng)
+			nodes := h.spread(site, v.Shape.Width(), slots, rng)
 			if nodes == nil {
 				return opened
 			}
@@ -92,17 +96,17 @@ func (h *Health) Open(volumes map[volume.ID]*volume.Volume, next volume.ID, n in
 }
 
 // spread picks one volume's nodes in a site, and counts their new slots.
-func (h *Health) spread(site topology.SiteID, slots map[topology.NodeID]int, rng *rand.Rand) []topology.NodeID {
+func (h *Health) spread(site topology.SiteID, width int, slots map[topology.NodeID]int, rng *rand.Rand) []topology.NodeID {
 	var candidates []*topology.Process
 	for _, without := range []trouble{down | full | leaving | slow, down | full | leaving, down | full} {
 		candidates = slices.DeleteFunc(h.nodes(site, without), func(n *topology.Process) bool {
 			return slots[n.ID] >= mostSlotsPerNode
 		})
-		if len(candidates) >= h.width {
+		if len(candidates) >= width {
 			break
 		}
 	}
-	if len(candidates) < h.width {
+	if len(candidates) < width {
 		return nil
 	}
 	rng.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
@@ -118,8 +122,8 @@ func (h *Health) spread(site topology.SiteID, slots map[topology.NodeID]int, rng
 		}
 		left[i] = candidate{n.ID, float64(slots[n.ID]+1) / float64(n.Capacity), racks[n.Rack]}
 	}
-	chosen := make([]topology.NodeID, h.width)
-	for _, position := range rng.Perm(h.width) {
+	chosen := make([]topology.NodeID, width)
+	for _, position := range rng.Perm(width) {
 		best := slices.MinFunc(left, func(a, b candidate) int { return cmp.Or(*a.inRack-*b.inRack, cmp.Compare(a.load, b.load)) })
 		left = slices.DeleteFunc(left, func(n candidate) bool { return n.id == best.id })
 		chosen[position] = best.id

@@ -3,11 +3,15 @@
 // A write goes to four sites whenever four can take it, to three while one is out, and otherwise
 // nowhere. Inside a site a volume is spread over racks as evenly as they allow, because a rack
 // that holds fewer of its fragments is cheaper to rebuild.
+//
+// Small objects go to volumes of whole copies, on the same sites. Few of those take writes at a time, so that many
+// writes share each sync, and which they are moves on with the clock, so that no disk stays busy with them.
 package placement
 
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -47,7 +51,8 @@ type Health struct {
 	cluster   *topology.Cluster
 	reachable map[topology.SiteID]View
 	trouble   map[topology.NodeID]trouble
-	width     int
+	width     int               // of the profile: a site takes no write of any size without so many nodes
+	whole     bool              // its answers are about volumes of whole copies
 	in        []topology.SiteID // reachable, and with enough nodes that answer
 }
 
@@ -73,7 +78,56 @@ func NewHealth(c *topology.Cluster, views map[topology.SiteID]View) *Health {
 }
 
 func (h *Health) shape(sites int) code.Shape {
-	return code.Shape{Profile: h.cluster.Profile, Sites: sites, PerSite: h.cluster.PerSite}
+	s := code.Shape{Profile: h.cluster.Profile, Sites: sites, PerSite: h.cluster.PerSite}
+	if h.whole {
+		return s.Copies()
+	}
+	return s
+}
+
+// Kind is a kind of volume.
+type Kind int
+
+// The kinds.
+const (
+	Coded  Kind = iota // in the cluster's profile
+	Copies             // for small objects
+)
+
+// Kinds are those that a cluster writes to.
+func Kinds(c *topology.Cluster) []Kind {
+	if c.CopiesUpTo == 0 {
+		return []Kind{Coded}
+	}
+	return []Kind{Coded, Copies}
+}
+
+// For gives the same health, with its answers about one kind of volume. That of NewHealth is Coded.
+func (h *Health) For(k Kind) *Health {
+	other := *h
+	other.whole = k == Copies
+	return &other
+}
+
+const (
+	// The disks that take copies sync about eight times a second. With a volume for so many of a site's nodes,
+	// that comes to 3% of all the disks' time.
+	nodesPerCopying = 20
+	copyingFor      = 2 * time.Second
+)
+
+// Start says at which of the Writable volumes, counting round, a gateway's n-th write starts to look. For copies
+// it is one of a few on which all gateways agree. If their clocks differ, that only costs syncs.
+func (h *Health) Start(n int, now time.Time) int {
+	if !h.whole {
+		return n
+	}
+	nodes := 0
+	for _, s := range h.cluster.Sites {
+		nodes += len(s.Nodes)
+	}
+	few := max(1, nodes/len(h.cluster.Sites)/nodesPerCopying)
+	return int(now.UnixNano()/int64(copyingFor))*few + n%few
 }
 
 // nodes are a site's nodes that have none of the troubles.
@@ -117,9 +171,9 @@ const (
 	unwritable
 )
 
-func (h *Health) grade(v *volume.Volume) int {
+func (h *Health) grade(v *volume.Volume, shape code.Shape) int {
 	isOut := func(s topology.SiteID) bool { return !slices.Contains(h.in, s) }
-	if !v.Open() || v.Shape != h.shape(h.Sites()) || slices.ContainsFunc(v.Sites, isOut) {
+	if !v.Open() || v.Shape != shape || slices.ContainsFunc(v.Sites, isOut) {
 		return unwritable
 	}
 	var all trouble
@@ -142,9 +196,13 @@ func (h *Health) grade(v *volume.Volume) int {
 
 // Writable gives the best of the volumes that take writes, by id, or says why none does.
 func (h *Health) Writable(volumes map[volume.ID]*volume.Volume) ([]*volume.Volume, error) {
+	if len(h.in) < leastSites {
+		return nil, h.Refusal()
+	}
 	var byGrade [unwritable + 1][]*volume.Volume
+	shape := h.shape(h.Sites())
 	for _, v := range volumes {
-		grade := h.grade(v)
+		grade := h.grade(v, shape)
 		byGrade[grade] = append(byGrade[grade], v)
 	}
 	for _, best := range byGrade[:unwritable] {

@@ -15,6 +15,8 @@ type Status struct {
 	LostStripes       int64         `json:"lost_stripes"`     // that repair has too few fragments of
 	StoredBytes       int64         `json:"stored_bytes"`     // before coding
 	ThreeSiteBytes    int64         `json:"three_site_bytes"` // of those, stored while a site was out
+	CopiedBytes       int64         `json:"copied_bytes"`     // of those, in small objects that are kept as whole copies
+	FragmentBytes     int64         `json:"fragment_bytes"`   // what all of them take on the nodes, with every fragment there
 	WritableVolumes   int           `json:"writable_volumes"`
 	WritesRefused     string        `json:"writes_refused,omitempty"` // why, if they are
 	Repair            Repair        `json:"repair"`

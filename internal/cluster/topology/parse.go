@@ -67,7 +67,7 @@ type parser struct {
 
 func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "repair_share", "cache", "scrub_rate",
-		"gateway_memory", "timing", "links", "sites", "etcd", "workload")
+		"copies_up_to", "gateway_memory", "timing", "links", "sites", "etcd", "workload")
 	if version := v.need("version", "1"); version.text("") != strconv.Itoa(Version) {
 		if version.present() {
 			v.doc.problems = nil // another version has other settings
@@ -80,6 +80,11 @@ func (p *parser) file(v value) {
 	c.Region = v.get("region").text("us-east-1")
 	c.Profile = v.get("profile").text("local")
 	c.PerSite = v.get("fragments_per_site").integer(10, 1, 64)
+	small := v.get("copies_up_to")
+	c.CopiesUpTo = amount[units.Size](small, DefaultCopiesUpTo)
+	if c.CopiesUpTo > mostCopiesUpTo {
+		small.errorf("copies_up_to is %s; use 1MiB or less, since each such object is stored 12 times or more", small.text(""))
+	}
 	c.CacheBytes = amount[units.Size](v.get("cache"), 0)
 	memory := v.get("gateway_memory")
 	if c.GatewayMemory = amount[units.Size](memory, DefaultGatewayMemory); c.GatewayMemory < leastGatewayMemory {

@@ -1,11 +1,19 @@
 package topology
 
-import "github.com/regrow-archive/regrow/code"
+import (
+	"strings"
+
+	"github.com/regrow-archive/regrow/code"
+)
 
 // checkProfile makes sure that every site can hold, serve and heal its share of a stripe.
 func (p *parser) checkProfile(profile value, sites []value) {
 	c := &p.cluster
 	shape := code.Shape{Profile: c.Profile, Sites: len(c.Sites), PerSite: c.PerSite}
+	if shape.Whole() {
+		profile.errorf("profile %s is only for small objects; choose one of %s", c.Profile, strings.Join(code.Profiles(), ", "))
+		return
+	}
 	if err := shape.Check(); err != nil {
 		profile.errorf("change profile, fragments_per_site or the number of sites: %v", err)
 		return

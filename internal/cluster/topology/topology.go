@@ -52,6 +52,7 @@ type Cluster struct {
 	Workload Workload
 
 	RepairShare   float64 // of each link, until an operator sets a budget
+	CopiesUpTo    int64   // the size of the largest object that is kept as whole copies; zero codes them all
 	CacheBytes    int64   // each gateway's part of its site's cache of data from other sites
 	GatewayMemory int64   // what each gateway may use beside its cache, from its next start
 	ScrubRate     int64   // bytes a second that each node reads to find rot
@@ -71,6 +72,12 @@ type Network interface {
 const (
 	DefaultGatewayMemory = 16 << 30
 	leastGatewayMemory   = 2 << 30
+)
+
+// A copy travels and is stored in one piece, among other clients' copies.
+const (
+	DefaultCopiesUpTo = 128 << 10
+	mostCopiesUpTo    = 1 << 20
 )
 
 // Site is one data centre.

@@ -57,18 +57,18 @@ type Config struct {
 // Archive writes and reads through one gateway.
 type Archive struct {
 	Config
-	gatherer                     *gather.Gatherer
-	cache                        *cache // nil if there is none
-	uploads, largeUploads, coded *buffer.Budget
-	reads, largeReads            *buffer.Budget
-	smallWrites, smallReads      *buffer.Budget
+	gatherer                *gather.Gatherer
+	cache                   *cache // nil if there is none
+	uploads, largeUploads   *buffer.Budget
+	coded, smallCoded       *buffer.Budget
+	reads, largeReads       *buffer.Budget
+	smallWrites, smallReads *buffer.Budget
 	// Reads for other gateways do not share the clients' budgets, or two busy gateways would wait for each other.
 	smallPeerReads, largePeerReads *buffer.Budget
 	suspects, failedWrites         suspects // the second are among the first
 
 	mu      sync.Mutex
-	packs   map[stripe.Group]*pack
-	choices choices
+	choices [2]choices // by kind
 	turn    int
 }
 
@@ -85,12 +85,12 @@ func New(c Config) *Archive {
 	m := memory.Of(c.Cluster())
 	a := &Archive{
 		Config: c, gatherer: c.Sites.Gatherer(),
-		uploads: buffer.NewBudget(m.Uploads), largeUploads: buffer.NewBudget(m.LargeUploads), coded: buffer.NewBudget(m.Coded),
+		uploads: buffer.NewBudget(m.Uploads), largeUploads: buffer.NewBudget(m.LargeUploads),
+		coded: buffer.NewBudget(m.Coded), smallCoded: buffer.NewBudget(m.SmallCoded),
 		reads: buffer.NewBudget(m.Downloads), largeReads: buffer.NewBudget(m.LargeDownloads),
 		smallWrites: buffer.NewBudget(m.SmallUploads), smallReads: buffer.NewBudget(m.SmallDownloads),
 		smallPeerReads: buffer.NewBudget(m.PeerSmall), largePeerReads: buffer.NewBudget(m.PeerLarge),
-		packs: make(map[stripe.Group]*pack),
-		turn:  rand.N(1 << 20), // or gateways behind one load balancer would all write to the same volume at once
+		turn: rand.N(1 << 20), // or gateways behind one load balancer would all write to the same volume at once
 	}
 	if size := c.Cluster().CacheBytes; size > 0 && c.Class == pace.Foreground {
 		a.cache = newCache(size)
@@ -106,17 +106,18 @@ func (a *Archive) stripeLimit() time.Duration {
 	return 10 * time.Minute
 }
 
-// Writable gives the volumes that writes go to now, or says why there are none.
-func (a *Archive) Writable() ([]*volume.Volume, error) {
+// Writable gives the volumes that writes of one kind go to now, or says why there are none.
+func (a *Archive) Writable(kind placement.Kind) ([]*volume.Volume, error) {
 	snapshot, health := a.Map.Snapshot(), a.Sites.Health()
 	if err := snapshot.Refusal(); err != nil {
 		return nil, fmt.Errorf("%w: %w", stripe.ErrNoPlacement, err)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if c := &a.choices; c.snapshot != snapshot || c.health != health {
+	c := &a.choices[kind]
+	if c.snapshot != snapshot || c.health != health {
 		c.snapshot, c.health = snapshot, health
-		c.volumes, c.refusal = health.Writable(snapshot.Volumes)
+		c.volumes, c.refusal = health.For(kind).Writable(snapshot.Volumes)
 	}
-	return a.choices.volumes, a.choices.refusal
+	return c.volumes, c.refusal
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
@@ -20,6 +21,7 @@ import (
 )
 
 const (
+	smallStripe = 2 << 20
 	maxAttempts = 12
 	volumeWait  = 10 * time.Second // for a healer to open a volume that avoids a new failure
 	refusalWait = time.Second      // when not even a new volume would help
@@ -66,15 +68,17 @@ func (a *Archive) release(b *blob, kept []stripe.Extent) {
 
 // place makes one stripe durable. Its data is the labelled runs, with room for their labels and
 // checksums. It gives an extent for each run.
-func (a *Archive) place(ctx context.Context, b *blob, data []byte, runs []stripe.Label) ([]stripe.Extent, error) {
+func (a *Archive) place(
+	ctx context.Context, b *blob, kind placement.Kind, data []byte, runs []stripe.Label,
+) ([]stripe.Extent, error) {
 	var refused []*volume.Volume
 	var cause error
 	for attempt := range maxAttempts {
-		release, err := a.takeCoded(ctx, len(data))
+		release, err := a.takeCoded(ctx, kind, len(data))
 		if err != nil {
 			return nil, err
 		}
-		v, err := a.choose(ctx, refused)
+		v, err := a.choose(ctx, kind, refused)
 		if err != nil {
 			release()
 			return nil, errors.Join(err, cause)
@@ -95,23 +99,27 @@ func (a *Archive) place(ctx context.Context, b *blob, data []byte, runs []stripe
 	return nil, fmt.Errorf("%w: %d volumes were tried, and in the last %w", stripe.ErrNoPlacement, maxAttempts, cause)
 }
 
-// takeCoded waits for the memory of a coded stripe. Small ones do not queue behind large ones: what
-// they take is in proportion to the budget for small writes.
-func (a *Archive) takeCoded(ctx context.Context, size int) (release func(), err error) {
-	if size <= packBytes+2*smallWrite {
-		return func() {}, nil
+// takeCoded waits for the memory of a stripe's fragments. Small stripes do not queue behind large ones.
+func (a *Archive) takeCoded(ctx context.Context, kind placement.Kind, size int) (release func(), err error) {
+	coded := 2 * size // 1.6 to 2 times, by the profile and the number of sites
+	if kind == placement.Copies {
+		three := code.Shape{Profile: a.Cluster().Profile, Sites: 3, PerSite: a.Cluster().PerSite}
+		coded = 4 * three.Copies().PerSite * size // no site has more than that, on however many sites
 	}
-	return a.coded.Take(ctx, size*2) // 1.6 to 2 times, by the profile and the number of sites
+	if size <= smallStripe {
+		return a.smallCoded.Take(ctx, coded)
+	}
+	return a.coded.Take(ctx, coded)
 }
 
 // choose takes the writable volumes in turn. It passes over those that refused this stripe or have a
 // suspect node, but comes back to them if nothing else turns up.
-func (a *Archive) choose(ctx context.Context, refused []*volume.Volume) (*volume.Volume, error) {
+func (a *Archive) choose(ctx context.Context, kind placement.Kind, refused []*volume.Volume) (*volume.Volume, error) {
 	for start := time.Now(); ; {
-		volumes, err := a.Writable()
+		volumes, err := a.Writable(kind)
 		a.mu.Lock()
 		a.turn++
-		turn := a.turn
+		turn := a.Sites.Health().For(kind).Start(a.turn, time.Now())
 		a.mu.Unlock()
 		waited := time.Since(start)
 		if waited > suspicion && len(volumes) > 0 {

@@ -69,7 +69,7 @@ func TestAWriteThatIsRefusedForFullDisksSaysSo(t *testing.T) {
 		}
 		sites := &filling{roomy: placement.NewHealth(c, roomy), full: placement.NewHealth(c, full), began: time.Now()}
 		a := &Archive{Config: Config{Map: clustermap.New(nil, nil), Sites: sites}}
-		if _, err := a.choose(t.Context(), nil); !errors.Is(err, stripe.ErrNoSpace) {
+		if _, err := a.choose(t.Context(), placement.Coded, nil); !errors.Is(err, stripe.ErrNoSpace) {
 			t.Fatalf("got %v", err)
 		}
 	})

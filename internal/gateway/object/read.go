@@ -277,7 +277,10 @@ func (a *Archive) decode(
 		task := gather.Task{
 			Volume: v, Down: down, Slow: slow, Out: [][]byte{free[:w.Count*w.Length]},
 			Batch: protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}},
-			Plan:  func(s code.Situation) (*code.Plan, error) { return c.PlanRead(w.First, w.Count, s) },
+			Plan: func(s code.Situation) (*code.Plan, error) {
+				s.Pick = uint(e.Stripe.Hash())
+				return c.PlanRead(w.First, w.Count, s)
+			},
 		}
 		if length > smallRead || d.Examine { // to examine is to read a whole fragment
 			task.ExtraWait = largeReadWait

@@ -120,7 +120,7 @@ func outside(c *code.Code, positions code.Set, b blocks) []bool {
 	for i := range out {
 		offset, length := b.Blocks(b.first+i, b.first+i)
 		for part := offset / partSize; part*partSize < offset+length && !out[i]; part++ {
-			out[i] = part >= c.DataParts() || !positions.Has(c.Holder(part))
+			out[i] = part >= c.DataParts() || !c.Stores(positions, part)
 		}
 	}
 	return out

@@ -9,7 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
@@ -22,11 +24,11 @@ func (a *Archive) Write(
 	ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64,
 ) ([]stripe.Extent, error) {
 	in := &source{body: body}
-	if size >= 0 && size <= smallWrite {
+	if size >= 0 && size <= a.Cluster().CopiesUpTo {
 		return a.writeSmall(ctx, group, label, in, int(size))
 	}
 	// Do not have a client send gigabytes that are sure to be refused.
-	if _, err := a.choose(ctx, nil); err != nil {
+	if _, err := a.choose(ctx, placement.Coded, nil); err != nil {
 		return nil, err
 	}
 	id, err := a.Ledger.NewBlob(ctx, group)
@@ -39,6 +41,36 @@ func (a *Archive) Write(
 	go a.hold(ctx, b.id)
 
 	extents, err := a.stream(ctx, b, label, in, size)
+	a.release(b, extents)
+	return extents, err
+}
+
+// writeSmall stores a small object as whole copies. A read is then one access to one disk of the reader's site.
+func (a *Archive) writeSmall(
+	ctx context.Context, group stripe.Group, label stripe.Label, in *source, size int,
+) ([]stripe.Extent, error) {
+	room := label.Room()
+	release, err := a.smallWrites.Take(ctx, room+size)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	run := buffer.Get(room + stripe.Framed(size))
+	defer buffer.Put(run)
+	n, last, err := in.fill(run[room:], size)
+	if err == nil && !last {
+		err = errTooLong
+	}
+	if err != nil || n == 0 {
+		return nil, err
+	}
+	id, err := a.Ledger.NewBlob(ctx, group)
+	if err != nil {
+		return nil, err
+	}
+	b := &blob{id: id}
+	label.Length, label.Last = uint32(n), true
+	extents, err := a.place(ctx, b, placement.Copies, run[:room+stripe.Framed(n)], []stripe.Label{label})
 	a.release(b, extents)
 	return extents, err
 }
@@ -71,7 +103,7 @@ func (a *Archive) stream(ctx context.Context, b *blob, label stripe.Label, in *s
 		stores.Go(func() (err error) {
 			defer r.free()
 			if r.length > 0 {
-				*extents, err = a.place(ctx, b, r.data, runs)
+				*extents, err = a.place(ctx, b, placement.Coded, r.data, runs)
 			}
 			return err
 		})

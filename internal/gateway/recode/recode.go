@@ -39,7 +39,7 @@ const (
 	// A copy holds its bytes as pieces, decoded, as an upload, and coded. A long one holds two stripes at a time.
 	memoryPerByte = 5
 	mostWeight    = 2 * stripe.MaxRun
-	// Copies share the links' budget, so few large ones are under way. Many small ones must be, to be packed together.
+	// Copies share the links' budget, so few large ones are under way. Many small ones must be, to share syncs.
 	copiesAtOnce = 128
 
 	pageObjects = 1024

@@ -30,18 +30,18 @@ func (r *Relay) Spread(
 		Manifest: manifest, ExtraWait: extraWait, Class: class,
 	}
 	if site == r.Site {
-		return r.store(ctx, q, fragments), nil
+		return r.store(ctx, q, v.Shape, fragments), nil
 	}
 	q.Chunks = [][]byte{fragments[:len(fragments)/width*v.Code().Share()]}
 	l, lane := r.links[site], wire.Bulk
-	if class != pace.Foreground {
+	if class != pace.Foreground && !v.Shape.Whole() { // one small object at a time would not fill the budget
 		done, err := l.queues[class].sending.Take(ctx, 1)
 		if err != nil {
 			return nil, err
 		}
 		defer done()
 		extraWait += waitPerByte * time.Duration(len(fragments)) // no client is waiting, and the bytes are paid for
-	} else if q.Len() <= wire.QuickLimit/4 {
+	} else if class == pace.Foreground && q.Len() <= wire.QuickLimit/4 {
 		lane = wire.Quick
 	}
 	var answer *protocol.Spreading
@@ -84,7 +84,7 @@ func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*pr
 		q.Release()
 		c.Complete(q.Index, fragments)
 	}
-	return &protocol.Spreading{Outcomes: r.store(ctx, q, fragments)}, nil
+	return &protocol.Spreading{Outcomes: r.store(ctx, q, m.Shape, fragments)}, nil
 }
 
 const (
@@ -96,7 +96,7 @@ const (
 
 // store hands each of this site's nodes its fragment. A node is late by comparison with the others. When all
 // are, the next volume would be no quicker, and the stripe would cross the links again for nothing.
-func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments []byte) []protocol.Outcome {
+func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, shape code.Shape, fragments []byte) []protocol.Outcome {
 	usual := &r.writes[q.Class.Queue()]
 	limited, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -109,7 +109,7 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, fragments 
 	for i, fragment := range buffer.Rows(fragments, len(q.Nodes)) {
 		wg.Go(func() {
 			slot := volume.Slot{Volume: q.Volume, Position: uint8(q.Index*len(q.Nodes) + i)}
-			write := &protocol.WriteRequest{Slot: slot, Epoch: q.Epoch, Manifest: q.Manifest, Class: q.Class}
+			write := &protocol.WriteRequest{Slot: slot, Epoch: q.Epoch, Manifest: q.Manifest, Class: q.Class, Small: shape.Whole()}
 			write.Chunks = [][]byte{fragment}
 			start := time.Now()
 			call, abandon := context.WithCancel(limited)

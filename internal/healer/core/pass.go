@@ -140,7 +140,9 @@ func (e Listed) applyTo(c *Core) {
 	}
 	// A target is sealed too, but it never took the writes, so it is no witness.
 	witnesses := p.staying(e.Reached)
-	if !p.salvages() && !v.Code().Decodable(v.Everywhere().Minus(witnesses)) {
+	// One whole copy is enough to decode, and it must not be on a disk that may be old or empty.
+	enough := v.Code().Decodable(v.Everywhere().Minus(witnesses)) && !witnesses.Minus(j.order.Missing).Empty()
+	if !p.salvages() && !enough {
 		c.stop(j, ListFailed, "too few nodes could be sealed")
 		return
 	}

@@ -117,6 +117,8 @@ type Store struct {
 
 	installing lock
 
+	small smallWrites
+
 	turn       lock // held to change the index or the seals
 	index      atomic.Pointer[index]
 	recovering atomic.Bool
@@ -152,6 +154,7 @@ func Open(dir string, o Options) (*Store, error) {
 		logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		queue:  cmp.Or(o.Queue, queue.New(0)),
 		upkeep: make(lock, 1), installing: make(lock, 1), turn: make(lock, 1),
+		small:   smallWrites{leading: make(lock, 1)},
 		damaged: map[volume.ID]struct{}{},
 		wake:    make(chan struct{}, 1),
 	}

@@ -5,6 +5,7 @@
 package census
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,6 +14,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -117,18 +120,28 @@ func (c Census) Fits(cluster *topology.Cluster) error {
 
 // Conclusive is nil if no volume can have escaped a census of all sites. A volume fills PerSite
 // nodes in each of three sites or more. So if just one site has that many silent nodes, and one
-// more was erased, it is still seen.
+// more was erased, it is still seen. A volume of whole copies escapes if all its few nodes are silent.
 func (c Census) Conclusive(cluster *topology.Cluster) error {
 	if err := c.Fits(cluster); err != nil {
 		return err
 	}
+	err := c.fewerSites(cluster, 2, cluster.PerSite)
+	for sites := 3; cluster.CopiesUpTo > 0 && sites <= placement.FullWidth(cluster); sites++ {
+		copies := code.Shape{Profile: cluster.Profile, Sites: sites, PerSite: cluster.PerSite}.Copies()
+		err = cmp.Or(err, c.fewerSites(cluster, sites, copies.PerSite))
+	}
+	return err
+}
+
+// fewerSites is nil unless there are so many sites with so many silent nodes in each.
+func (c Census) fewerSites(cluster *topology.Cluster, sites, silent int) error {
 	var hidden []string
 	for _, site := range cluster.Sites {
-		if c.SilentIn(site.ID) >= cluster.PerSite {
+		if c.SilentIn(site.ID) >= silent {
 			hidden = append(hidden, site.Name)
 		}
 	}
-	if len(hidden) > 1 {
+	if len(hidden) >= sites {
 		return fmt.Errorf("%d nodes do not answer, too many in each of the sites %v", len(c.Silent), hidden)
 	}
 	return nil

@@ -73,6 +73,7 @@ type WriteRequest struct {
 	Epoch        volume.Epoch
 	Manifest     []byte
 	Class        pace.Class
+	Small        bool // it is one of many for its slot, and may wait a little to share their sync
 }
 
 // Outcome is what became of one fragment of a write.
