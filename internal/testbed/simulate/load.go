@@ -34,9 +34,9 @@ var (
 const (
 	imageBytes = 60e6
 	partBytes  = 8 << 20
-	// A small object is spread over most of a stripe's fragments. These were counted on the real processes.
-	accessesPerSmallRead = 27
-	syncsPerSmallPut     = 38
+	// A small object is whole copies, whose syncs the nodes share. These were counted on the real roles.
+	accessesPerSmallRead = 1
+	syncsPerSmallPut     = 0.85
 )
 
 // meanRange is that of lengths whose logarithm is uniform.

@@ -1,0 +1,122 @@
+package test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/ops/explain"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/disk"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// quietDisks are spinning ones, without the scrub.
+const quietDisks = "--disk hdd --scrub-rate 1 --audit-every 1000h --dead-after 1000h "
+
+var smallObjects = load.Sizes{SmallShare: 1}
+
+// cost is what all the disks do during some work.
+type cost struct {
+	syncs         float64 // beyond those of an idle cluster, which are for the witnesses' tokens
+	accesses      float64
+	busiest, mean float64 // shares of a disk's time
+}
+
+func diskCost(c *labtest.Cluster, work func()) (spent cost) {
+	nodes := c.Nodes("")
+	count := func(work func()) (each []disk.Counters, seconds float64) {
+		began := time.Now()
+		for _, n := range nodes {
+			each = append(each, c.Sim.Disk(n).Counters())
+		}
+		work()
+		for i, n := range nodes {
+			each[i] = c.Sim.Disk(n).Counters().Since(each[i])
+		}
+		return each, time.Since(began).Seconds()
+	}
+	idle, rest := count(func() { time.Sleep(10 * time.Second) })
+	busy, seconds := count(work)
+	for i := range nodes {
+		spent.syncs += float64(busy[i].Syncs) - float64(idle[i].Syncs)*seconds/rest
+		spent.accesses += float64(busy[i].Accesses)
+		share := busy[i].Busy().Seconds() / seconds
+		spent.busiest, spent.mean = max(spent.busiest, share), spent.mean+share/float64(len(nodes))
+	}
+	return spent
+}
+
+func runFor(t *testing.T, clients load.Clients, d time.Duration, m load.Mix) load.Record {
+	t.Helper()
+	traffic := clients.Start(t.Context(), m)
+	time.Sleep(d)
+	record := traffic.Stop()
+	if err := record.Err(); err != nil {
+		t.Fatal(err)
+	}
+	return record
+}
+
+func TestSmallObjectsCostTheDisksLittle(t *testing.T) {
+	labtest.Simulate(t, quietDisks+"--catalog-groups 4", func(t *testing.T, c *labtest.Cluster) {
+		// One volume of copies gets 128 writes a second at the target's peak.
+		puts := load.Mix{Seed: 1, WriteRate: 128, Prefix: "small", Sizes: smallObjects}
+		c.Stored = runFor(t, c.Clients, 32*time.Second, load.Mix{WriteRate: 5, Prefix: "first", Sizes: smallObjects}).Acknowledged()
+		var record load.Record
+		spent := diskCost(c, func() { record = runFor(t, c.Clients, 32*time.Second, puts) })
+		c.Stored = append(c.Stored, record.Acknowledged()...)
+		atMost(t, "syncs for a small PUT", spent.syncs/float64(len(record)), 1)
+		atMost(t, "their p99, in ms", record.Summary().P99, 400)
+		atMost(t, "the busiest disk's share", spent.busiest, 0.1)
+
+		spent = diskCost(c, func() { record = runFor(t, c.Clients, 5*time.Second, load.Mix{ReadRate: 640, Objects: c.Stored}) })
+		atMost(t, "accesses for a small GET", spent.accesses/float64(len(record)), 1.2)
+		atMost(t, "the busiest disk over the mean", spent.busiest/spent.mean, 2)
+	})
+}
+
+func TestAClientThatWritesAloneWaitsForNobody(t *testing.T) {
+	labtest.Simulate(t, quietDisks+"--rtt 0", func(t *testing.T, c *labtest.Cluster) {
+		record := c.Clients[:1].PutAll(t.Context(), c.Fresh(1e6, smallObjects), load.Batch{Workers: 1})
+		c.Must(record.Err())
+		atMost(t, "the median small PUT, in accesses", record.Summary().P50/float64(disk.AccessTime.Milliseconds()), 4)
+	})
+}
+
+func TestSmallObjectsOutliveAllButOneCopy(t *testing.T) {
+	labtest.Simulate(t, "", func(t *testing.T, c *labtest.Cluster) {
+		c.Lab("cut", "d")
+		c.FillAt(c.At("a", "b", "c"), 1e6, smallObjects)
+		c.Lab("join", "d")
+		c.Await("twelve copies on three sites", func(s *report.Status) bool { return s.Healthy && s.ThreeSiteBytes > 0 })
+		s := c.Await("recoded to four", func(s *report.Status) bool { return s.Healthy && s.ThreeSiteBytes == 0 })
+		if s.CopiedBytes != s.StoredBytes || s.FragmentBytes != 12*s.StoredBytes || s.StripesByMargin[11] != int64(len(c.Stored)) {
+			t.Errorf("%d objects: %d bytes, %d as copies, %d on the nodes, margins %v",
+				len(c.Stored), s.StoredBytes, s.CopiedBytes, s.FragmentBytes, s.StripesByMargin)
+		}
+
+		// The first round leaves one copy of an object, and the second only one that repair has made from it.
+		for _, kept := range []string{"a", "b"} {
+			operator, err := c.Admin()
+			c.Must(err)
+			e, err := operator.Explain(t.Context(), labtest.Bucket, c.Stored[0].Key)
+			operator.Close()
+			c.Must(err)
+			copies := e.Volumes[0].Fragments
+			spared := slices.IndexFunc(copies, func(f explain.Fragment) bool { return f.Site == kept })
+			var lost []string
+			for _, f := range slices.Delete(copies, spared, spared+1) {
+				lost = append(lost, f.Node)
+			}
+			c.Lab("destroy", lost...)
+			c.Verify(c.Clients)
+			c.AwaitState("dead", lost...)
+			c.Healed()
+			c.Lab("start", lost...)
+			c.AwaitState("up", lost...)
+		}
+		c.Verify(c.Clients)
+	})
+}
