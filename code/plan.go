@@ -26,6 +26,8 @@ type Plan struct {
 	Sources []*Source // still to fetch
 	Finish  *Program  // from the rows of each of Situation.Have and then of each of Sources, to what is wanted
 	Cost    Cost      // of Sources
+
+	ends []ends // of a read's sources, those in hand first
 }
 
 // Intake is what the receiver takes in, in fragments. site is its own.
@@ -126,7 +128,11 @@ func (c *Code) PlanRead(first, count int, s Situation) (*Plan, error) {
 			}
 		}
 		// The reader's own site tells it nothing about less than a site's worth of other fragments.
-		return c.plan(addresses, s, style{direct: remote.Len() < c.Share()})
+		plan, err := c.plan(addresses, s, style{direct: remote.Len() < c.Share()})
+		if err == nil {
+			plan.ends = endsOf(plan.Finish, slices.Concat(s.Have, plan.Sources))
+		}
+		return plan, err
 	})
 }
 

@@ -19,18 +19,20 @@ func (s *stripe) readRange(t *testing.T, offset, length int, at Situation) (got 
 			}
 		}
 		plan := must(s.PlanRead(w.First, w.Count, at))
-		rows, moved := narrow.execute(plan, nil)
-		got = append(got, rows...)
-		for _, source := range plan.Sources {
+		var rows [][]byte
+		for i, source := range plan.Sources {
+			sent, slack := slices.Concat(narrow.fetch(source, new(traffic))...), plan.Slack(i, w.Slack)
+			clear(sent[:slack.Head])
+			clear(sent[len(sent)-slack.Tail:])
+			rows = append(rows, split(sent, w.Length)...)
+			if source.Site != at.Site {
+				crossed += len(sent) - slack.Head - slack.Tail
+			}
 			for _, h := range source.Helpers {
 				nodes = nodes.With(h.Position)
 			}
 		}
-		for site, n := range moved.sent {
-			if site != at.Site {
-				crossed += n
-			}
-		}
+		got = append(got, slices.Concat(narrow.run(plan.Finish, rows)...)...)
 	}
 	if length == 0 {
 		return nil, 0, nodes
@@ -67,7 +69,7 @@ func TestFullSizeStripes(t *testing.T) {
 		for _, length := range []int{64 << 10, 100_000, 256 << 10, 1 << 20} {
 			offset := r.IntN(len(s.data) - length)
 			got, crossed, nodes := s.readRange(t, offset, length, Situation{Site: 3})
-			if !bytes.Equal(got, s.data[offset:][:length]) || crossed > length+length/8 || nodes.Len() > 3 {
+			if !bytes.Equal(got, s.data[offset:][:length]) || crossed > length || nodes.Len() > 3 {
 				t.Errorf("%s: %d bytes from %d moved %d from nodes %v", profile, length, offset, crossed, nodes)
 			}
 		}
@@ -138,17 +140,33 @@ func TestWindowsCoverTheRange(t *testing.T) {
 		offset, length := r.IntN(5*size), 1+r.IntN(20*size)>>r.IntN(8)
 		windows := c.Windows(size, offset, length)
 		start := windows[0].First*size + windows[0].Offset
-		end := start
+		end, slack := start, 0
 		for _, w := range windows {
 			if w.First*size+w.Offset != end || w.Count < 1 || w.Length < 1 || w.Offset+w.Length > size ||
 				w.Count > 1 && w.Length != size {
 				t.Fatalf("%d from %d in parts of %d: %+v", length, offset, size, windows)
 			}
-			end += w.Count * w.Length
+			end, slack = end+w.Count*w.Length, slack+w.Slack.Head+w.Slack.Tail
 		}
-		if len(windows) > 3 || start > offset || end < offset+length || end-start > length+max(2<<10, length/8) ||
+		if len(windows) > 3 || start > offset || end < offset+length || end-start != length+slack || slack > max(128<<10, length/8) ||
 			start/size != offset/size || (end-1)/size != (offset+length-1)/size {
 			t.Fatalf("%d from %d in parts of %d: %+v", length, offset, size, windows)
+		}
+	}
+}
+
+func TestARangeOfAnImageIsOnePlanAndCrossesNoMoreThanItself(t *testing.T) {
+	t.Parallel()
+	s, r := newStripe(mustNew(t, Shape{"local", 4, 10}), 60e6), seeded()
+	for range 100 {
+		length := 64<<10 + r.IntN(1<<20)
+		offset := r.IntN(len(s.data) - length)
+		holder := s.Holder(offset / s.partSize)
+		for _, lost := range []Set{{}, SetOf(holder)} {
+			got, crossed, _ := s.readRange(t, offset, length, Situation{Site: 3, Unusable: lost})
+			if windows := s.Windows(s.partSize, offset, length); len(windows) != 1 || crossed != length || !bytes.Equal(got, s.data[offset:][:length]) {
+				t.Fatalf("%d bytes from %d without %v: %d crossed in %+v", length, offset, lost, crossed, windows)
+			}
 		}
 	}
 }

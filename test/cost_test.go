@@ -120,3 +120,18 @@ func TestSmallObjectsOutliveAllButOneCopy(t *testing.T) {
 		c.Verify(c.Clients)
 	})
 }
+
+// rangeAccesses is what a range of this length costs.
+func rangeAccesses(t *testing.T, c *labtest.Cluster, objects []load.Object, length int64) float64 {
+	var record load.Record
+	spent := diskCost(c, func() {
+		record = runFor(t, c.Clients, 2*time.Second, load.Mix{ReadRate: 400, Objects: objects, Range: load.Span{Min: length, Max: length}})
+	})
+	return spent.accesses / float64(len(record))
+}
+
+func TestARangeIsOneAccessOnEachDiskThatHoldsIt(t *testing.T) {
+	labtest.Simulate(t, quietDisks+"--link 0", func(t *testing.T, c *labtest.Cluster) {
+		atMost(t, "accesses for a range of 256 KiB", rangeAccesses(t, c, c.Fill(480e6, labtest.Images), 256<<10), 1.3)
+	})
+}

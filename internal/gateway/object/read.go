@@ -275,7 +275,7 @@ func (a *Archive) decode(
 	for i, w := range windows {
 		cut := protocol.Cut{Stripe: e.Stripe, PartSize: e.PartSize, Offset: uint32(w.Offset), Length: uint32(w.Length)}
 		task := gather.Task{
-			Volume: v, Down: down, Slow: slow, Out: [][]byte{free[:w.Count*w.Length]},
+			Volume: v, Down: down, Slow: slow, Out: [][]byte{free[:w.Count*w.Length]}, Slack: w.Slack,
 			Batch: protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}},
 			Plan: func(s code.Situation) (*code.Plan, error) {
 				s.Pick = uint(e.Stripe.Hash())

@@ -231,6 +231,9 @@ func (r *Relay) sum(ctx context.Context, q *protocol.SumRequest, held int) (*pro
 	}
 	defer release()
 	pieces, received, err := r.near.Sum(ctx, q)
+	if err == nil {
+		err = pieces.Trim(q.Slack)
+	}
 	if q.Batch.Class == pace.Repair {
 		r.totals.Add(report.Totals{SameSiteBytes: int64(received)})
 	}
@@ -273,5 +276,8 @@ func (r *Relay) fetchFrom(ctx context.Context, q *protocol.SumRequest, first *pe
 		pieces, err = protocol.Sum.Call(ctx, r.Client, lane, gateway, q)
 		return err
 	})
+	if err == nil {
+		pieces.Pad(q.Slack)
+	}
 	return pieces, err
 }

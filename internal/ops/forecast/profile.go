@@ -89,7 +89,8 @@ func (m *model) readCost(c *code.Code) (crossSite, perGB float64, err error) {
 				if err != nil {
 					return 0, 0, fmt.Errorf("no plan for a healthy read: %w", err)
 				}
-				share := float64(c.Parts()*w.Length) / total
+				wanted := 1 - float64(w.Slack.Head+w.Slack.Tail)/float64(w.Count*w.Length)
+				share := float64(c.Parts()*w.Length) * wanted / total
 				crossSite += plan.Cost.CrossSite * share
 				perGB += plan.Cost.Weighted * share
 			}

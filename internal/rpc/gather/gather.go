@@ -43,7 +43,8 @@ type Task struct {
 	Volume *volume.Volume
 	Batch  protocol.Batch
 	Plan   Planner
-	Out    [][]byte // for each cut, where its output rows go
+	Out    [][]byte   // for each cut, where its output rows go
+	Slack  code.Slack // of a read's one cut: these bytes of its output may come out wrong
 
 	Unusable  code.Set // never asked
 	Down      code.Set // asked only if there is no other way
@@ -67,6 +68,7 @@ type group struct {
 	cuts  []int
 	lacks code.Set
 	have  []*code.Source
+	slack []code.Slack // that was left off each of those
 }
 
 type run struct {
@@ -98,6 +100,10 @@ func (g *Gatherer) Run(ctx context.Context, t Task) Result {
 // complete fetches one round of pieces for a group, and then starts over for those that still need more.
 func (r *run) complete(ctx context.Context, g group, rounds int) {
 	plan, err := r.plan(g)
+	if err == nil && !r.suffices(g, plan) {
+		g.have, g.slack, r.rows[g.cuts[0]] = nil, nil, nil
+		plan, err = r.plan(g)
+	}
 	if err == nil && rounds == 0 {
 		err = errors.New("helpers kept failing")
 	}
@@ -108,8 +114,8 @@ func (r *run) complete(ctx context.Context, g group, rounds int) {
 		return
 	}
 	if half := len(g.cuts) / 2; half > 0 && !r.fits(plan, g) {
-		r.complete(ctx, group{g.cuts[:half], g.lacks, g.have}, rounds)
-		r.complete(ctx, group{g.cuts[half:], g.lacks, g.have}, rounds)
+		r.complete(ctx, group{g.cuts[:half], g.lacks, g.have, g.slack}, rounds)
+		r.complete(ctx, group{g.cuts[half:], g.lacks, g.have, g.slack}, rounds)
 		return
 	}
 	deliveries := make([]delivery, len(plan.Sources))
@@ -123,7 +129,8 @@ func (r *run) complete(ctx context.Context, g group, rounds int) {
 	withManifests, down := r.manifestSource(plan.Sources, g), r.Down
 	var wg sync.WaitGroup
 	for i, source := range plan.Sources {
-		fetch := func() { deliveries[i] = r.fetch(ctx, source, g.cuts, i == withManifests, down) }
+		slack := r.worthLeavingOff(source, plan.Slack(len(g.have)+i, r.Slack))
+		fetch := func() { deliveries[i] = r.fetch(ctx, source, slack, g.cuts, i == withManifests, down) }
 		if i == len(plan.Sources)-1 {
 			fetch()
 		} else {
@@ -134,11 +141,11 @@ func (r *run) complete(ctx context.Context, g group, rounds int) {
 
 	var unlucky []group
 	for at, cut := range g.cuts {
-		next := group{lacks: g.lacks, have: slices.Clip(g.have)}
+		next := group{lacks: g.lacks, have: slices.Clip(g.have), slack: slices.Clip(g.slack)}
 		for i, d := range deliveries {
 			next.lacks = next.lacks.Union(d.lacks[at])
 			if d.byCut != nil && d.byCut[at] != nil {
-				next.have = append(next.have, plan.Sources[i])
+				next.have, next.slack = append(next.have, plan.Sources[i]), append(next.slack, d.slack)
 				r.rows[cut] = append(r.rows[cut], buffer.Rows(d.byCut[at], plan.Sources[i].Rows())...)
 			}
 		}
@@ -151,6 +158,24 @@ func (r *run) complete(ctx context.Context, g group, rounds int) {
 	for _, next := range unlucky {
 		r.complete(ctx, next, rounds-1)
 	}
+}
+
+// worthLeavingOff keeps a source's slack if that saves a link enough to pay for copying the rest.
+func (r *run) worthLeavingOff(source *code.Source, slack code.Slack) code.Slack {
+	if r.Volume.Sites[source.Site] == r.Site || 256*(slack.Head+slack.Tail) < source.Rows()*r.Batch.RowBytes() {
+		return code.Slack{}
+	}
+	return slack
+}
+
+// suffices says whether a new plan can do without what was left off the sources in hand.
+func (r *run) suffices(g group, plan *code.Plan) bool {
+	for i, slack := range g.slack {
+		if plan.Slack(i, slack) != slack {
+			return false
+		}
+	}
+	return true
 }
 
 // fits says whether a group's pieces can be fetched in one go. A batch was sized for its first plan, and
@@ -222,12 +247,14 @@ func (r *run) manifestSource(sources []*code.Source, g group) int {
 type delivery struct {
 	pieces *protocol.Pieces
 	byCut  [][]byte
+	slack  code.Slack
 	lacks  map[int]code.Set
 }
 
 // fetch asks one source. wasDown is what had been given up on when it was planned.
-func (r *run) fetch(ctx context.Context, source *code.Source, cuts []int, manifests bool, wasDown code.Set) delivery {
+func (r *run) fetch(ctx context.Context, source *code.Source, slack code.Slack, cuts []int, manifests bool, wasDown code.Set) delivery {
 	q, err := r.request(source, cuts, manifests)
+	q.Slack = slack
 	var pieces *protocol.Pieces
 	var near int
 	switch {
@@ -243,7 +270,7 @@ func (r *run) fetch(ctx context.Context, source *code.Source, cuts []int, manife
 	helpers := Helpers(source)
 	r.result.Asked = r.result.Asked.Union(helpers)
 	r.result.NearBytes += near
-	var d delivery
+	d := delivery{slack: slack}
 	if err == nil {
 		d.pieces = pieces
 		d.byCut, err = pieces.Split(&q.Batch, q.Source, source.Rows())

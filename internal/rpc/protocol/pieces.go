@@ -94,6 +94,8 @@ type SumRequest struct {
 	From, To topology.SiteID   // the helpers' site, and the asker's
 	// ExtraWait is how long to wait for a helper, beyond what is usual where the helper is.
 	ExtraWait time.Duration
+	// Slack is left off the payload on the link.
+	Slack code.Slack
 }
 
 // Pieces answers both. The payload has the rows of each cut in turn, leaving out those that some
@@ -113,6 +115,29 @@ type Lack struct {
 	_        struct{} `cbor:",toarray"`
 	Cut      int
 	Position code.Position
+}
+
+// Trim leaves the slack off the payload, if there is one.
+func (p *Pieces) Trim(s code.Slack) error {
+	if s == (code.Slack{}) || p.Len() == 0 {
+		return nil
+	}
+	if len(p.Chunks) != 1 || min(s.Head, s.Tail) < 0 || s.Head >= p.Len() || s.Tail >= p.Len()-s.Head {
+		return errors.New("the slack does not fit the pieces")
+	}
+	p.Chunks[0] = p.Chunks[0][s.Head : p.Len()-s.Tail]
+	return nil
+}
+
+// Pad undoes Trim, with zeros.
+func (p *Pieces) Pad(s code.Slack) {
+	if s == (code.Slack{}) || p.Len() == 0 {
+		return
+	}
+	padded := p.Borrow(s.Head + p.Len() + s.Tail)
+	clear(padded[:s.Head])
+	clear(padded[s.Head+copy(padded[s.Head:], p.Bytes()):])
+	p.Chunks = [][]byte{padded}
 }
 
 // Split checks that these are the pieces that were asked for, and gives each cut's bytes, or nil
