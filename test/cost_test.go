@@ -20,7 +20,7 @@ var smallObjects = load.Sizes{SmallShare: 1}
 // cost is what all the disks do during some work.
 type cost struct {
 	syncs         float64 // beyond those of an idle cluster, which are for the witnesses' tokens
-	accesses      float64
+	accesses      float64 // with the gaps that were quicker to pass over
 	busiest, mean float64 // shares of a disk's time
 }
 
@@ -41,7 +41,7 @@ func diskCost(c *labtest.Cluster, work func()) (spent cost) {
 	busy, seconds := count(work)
 	for i := range nodes {
 		spent.syncs += float64(busy[i].Syncs) - float64(idle[i].Syncs)*seconds/rest
-		spent.accesses += float64(busy[i].Accesses)
+		spent.accesses += float64(busy[i].Accesses + busy[i].Skips)
 		share := busy[i].Busy().Seconds() / seconds
 		spent.busiest, spent.mean = max(spent.busiest, share), spent.mean+share/float64(len(nodes))
 	}
@@ -123,9 +123,13 @@ func TestSmallObjectsOutliveAllButOneCopy(t *testing.T) {
 
 // rangeAccesses is what a range of this length costs.
 func rangeAccesses(t *testing.T, c *labtest.Cluster, objects []load.Object, length int64) float64 {
+	for _, n := range c.Nodes("") {
+		c.Sim.Disk(n).SetFactor(0) // so that no read goes round a busy disk
+		defer c.Sim.Disk(n).SetFactor(1)
+	}
 	var record load.Record
 	spent := diskCost(c, func() {
-		record = runFor(t, c.Clients, 2*time.Second, load.Mix{ReadRate: 400, Objects: objects, Range: load.Span{Min: length, Max: length}})
+		record = runFor(t, c.Clients, time.Second/4, load.Mix{ReadRate: 8000, Objects: objects, Range: load.Span{Min: length, Max: length}})
 	})
 	return spent.accesses / float64(len(record))
 }
@@ -133,5 +137,25 @@ func rangeAccesses(t *testing.T, c *labtest.Cluster, objects []load.Object, leng
 func TestARangeIsOneAccessOnEachDiskThatHoldsIt(t *testing.T) {
 	labtest.Simulate(t, quietDisks+"--link 0", func(t *testing.T, c *labtest.Cluster) {
 		atMost(t, "accesses for a range of 256 KiB", rangeAccesses(t, c, c.Fill(480e6, labtest.Images), 256<<10), 1.3)
+	})
+}
+
+func inParts(objects []load.Object) []load.Object {
+	for i := range objects {
+		objects[i].Parts = load.Together
+	}
+	return objects
+}
+
+func TestPartsThatComeTogetherThroughALoadBalancerShareAStripe(t *testing.T) {
+	labtest.Simulate(t, quietDisks+"--link 0 --node-capacity 64GiB", func(t *testing.T, c *labtest.Cluster) {
+		site, images := c.At("a"), inParts(c.Fresh(240e6, labtest.Images))
+		site.Balance()
+		c.Must(site.PutAll(t.Context(), images, load.Batch{Workers: 2}).Err())
+		atMost(t, "accesses for a range of 1 MB", rangeAccesses(t, c, images, 1e6), 1.7)
+		if stripes := c.Healed().StripesByMargin; stripes[10] != 4 || stripes[11] != 4 {
+			t.Errorf("four images should have a coded stripe each, and their traces whole copies; by margin: %v", stripes)
+		}
+		c.Must(c.Clients.GetAll(t.Context(), images, labtest.Batch).Err())
 	})
 }

@@ -31,13 +31,22 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 // Here every stripe needs every node. The writes begin before anyone can know that one is dead, so only the wait for
 // its answer keeps them from being acknowledged.
 func TestNoWriteIsAcknowledgedWithoutItsLastFragment(t *testing.T) {
-	c := labtest.Start(t, "--sites=3", "--nodes-per-site=10", "--profile=mbr")
-	objects := load.Dataset("late", 1, 16<<20, load.Sizes{Large: 1 << 20, SmallShare: 0.5})
-	c.Must(c.Clients.PutAll(t.Context(), objects, load.Batch{Workers: 8}).Err())
+	t.Parallel()
+	for name, flags := range map[string]string{
+		"coded":  "--nodes-per-site=10 --copies-up-to=0",
+		"copies": "--nodes-per-site=3 --fragments-per-site=3",
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := labtest.Start(t, strings.Fields("--sites=3 --profile=mbr "+flags)...)
+			objects := load.Dataset("late", 1, 16<<20, load.Sizes{Large: 1 << 20, SmallShare: 0.5})
+			c.Must(c.Clients.PutAll(t.Context(), objects, load.Batch{Workers: 8}).Err())
 
-	c.Must(syscall.Kill(c.Processes("node", "c")[9].PID, syscall.SIGKILL))
-	record := c.Clients.PutAll(t.Context(), objects, load.Batch{Workers: len(objects)})
-	if n := len(record.Acknowledged()); n > 0 {
-		t.Errorf("%d of %d writes were acknowledged with a node dead", n, len(objects))
+			nodes := c.Processes("node", "c")
+			c.Must(syscall.Kill(nodes[len(nodes)-1].PID, syscall.SIGKILL))
+			record := c.Clients.PutAll(t.Context(), objects, load.Batch{Workers: len(objects)})
+			if n := len(record.Acknowledged()); n > 0 {
+				t.Errorf("%d of %d writes were acknowledged with a node dead", n, len(objects))
+			}
+		})
 	}
 }

@@ -85,6 +85,8 @@ func New(c Config) *Gateway {
 	m := memory.Of(c.Cluster()) // slow clients may hold half
 	g.S3.SlowUploads, g.S3.SlowDownloads = m.Uploads/2/object.ShortRun, max(m.LargeDownloads/2/(2*stripe.MaxRun), 1)
 	protocol.Blocks.Handle(g.server, g.archive.ServeBlocks)
+	protocol.Announce.Handle(g.server, g.archive.ServeAnnouncement)
+	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
 	protocol.Status.Handle(g.server, g.status)
 	return g
 }

@@ -40,6 +40,7 @@ const (
 	clientMemory  = 24 << 20 // for the pieces of clients' reads
 	helpMemory    = 64 << 20 // for other pieces: a run that is being read, and those on their way
 	deliverMemory = 80 << 20 // for rebuilt fragments, which may wait for a slow holder
+	installMemory = 64 << 20 // for those that others have rebuilt for this node
 )
 
 // Config is what a node needs from outside.
@@ -113,7 +114,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	server := wire.NewServer(c.Cluster, c.Self.Site)
 	protocol.Write.Handle(server, n.write)
 	protocol.ProbeNode.Handle(server, func(_ context.Context, q *wire.Empty) (*wire.Empty, error) { return q, nil })
-	protocol.Install.HandleApart(server, n.install)
+	protocol.Install.HandleApart(server, installMemory, n.install)
 	protocol.Help.Handle(server, n.help)
 	protocol.List.Handle(server, n.list)
 	protocol.Have.Handle(server, n.have)

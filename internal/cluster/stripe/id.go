@@ -16,7 +16,8 @@ import (
 // Group is the index of a catalog group.
 type Group uint16
 
-// Blob names the stripes of one write: 6 bytes of Unix milliseconds, 2 of owning group, 8 random.
+// Blob names the stripes of one write: 6 bytes of Unix milliseconds, 2 of owning group, and 8 that are
+// random but for the last bit, which says whether it is Shared.
 // The time orders lists and ages abandoned writes. Safety never depends on it.
 type Blob [16]byte
 
@@ -25,6 +26,16 @@ func NewBlob(owner Group, now time.Time) Blob {
 	var b Blob
 	binary.BigEndian.PutUint64(b[:], uint64(now.UnixMilli())<<16|uint64(owner))
 	rand.Read(b[8:])
+	b[15] &^= 1
+	return b
+}
+
+// Shared says whether the blob's stripes hold several parts of an upload, which are committed one by one.
+func (b Blob) Shared() bool { return b[15]&1 == 1 }
+
+// AsShared is the name to use in the place of a new one, for such stripes.
+func (b Blob) AsShared() Blob {
+	b[15] |= 1
 	return b
 }
 
@@ -79,7 +90,7 @@ func (e Entry) Possible(c *code.Code) bool {
 	return e.Length > 0 && int(e.Length)%c.Parts() == 0 && int(e.Length) <= c.Parts()*c.PartSize(mostData)
 }
 
-// Extent is a run of an object's bytes, stored in one stripe. Small objects may share a stripe,
+// Extent is a run of an object's bytes, stored in one stripe. The parts of an upload may share a stripe,
 // each at its own Offset.
 type Extent struct {
 	_        struct{} `cbor:",toarray"`

@@ -16,6 +16,7 @@ type Shares struct {
 	Uploads      int // clients' bytes until they are stored, for stripes of up to 16 MiB
 	LargeUploads int // the same for larger stripes
 	SmallUploads int // the same for objects that are kept as whole copies
+	Packs        int // parts that wait for their siblings, or are being stored with them
 	Coded        int // stripes whose fragments are being stored
 	SmallCoded   int // the same for small stripes
 	Received     int // other gateways' fragments for this site's nodes, with their local parities
@@ -40,7 +41,7 @@ type Shares struct {
 func Of(c *topology.Cluster) Shares {
 	var s Shares
 	weights := map[*int]int{
-		&s.Uploads: 12, &s.LargeUploads: 18, &s.SmallUploads: 1, &s.Coded: 20, &s.SmallCoded: 4, &s.Received: 20,
+		&s.Uploads: 12, &s.LargeUploads: 18, &s.SmallUploads: 1, &s.Packs: 12, &s.Coded: 20, &s.SmallCoded: 4, &s.Received: 20,
 		&s.Downloads: 12, &s.SmallDownloads: 2, &s.LargeDownloads: 20, &s.PeerSmall: 2, &s.PeerLarge: 4,
 		&s.Sums: 4, &s.Answers: 8,
 		&s.RepairSums: 4, &s.RepairAnswers: 2, &s.RecentPieces: 2, &s.Recoding: 8, &s.RecodeSums: 2,

@@ -32,9 +32,11 @@ type Sites interface {
 	Gatherer() *gather.Gatherer
 	Spread(ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
 		class pace.Class, extraWait time.Duration) ([]protocol.Outcome, error)
-	CacheOwner(stripe.ID) *topology.Process
+	Owner(of []byte) *topology.Process
+	AnnouncePart(context.Context, *topology.Process, *protocol.Announcement) error
+	PassPart(context.Context, *topology.Process, *protocol.PackRequest) (stripe.Extent, error)
 	FetchBlocks(context.Context, *topology.Process, *protocol.BlocksRequest) (*protocol.Framed, error)
-	AvoidCacheOwner(*topology.Process)
+	AvoidOwner(*topology.Process)
 }
 
 // Ledger names writes, and hears of those that take long and of stripes that failed. It is the catalog.
@@ -58,6 +60,7 @@ type Config struct {
 type Archive struct {
 	Config
 	gatherer                *gather.Gatherer
+	packer                  *packer
 	cache                   *cache // nil if there is none
 	uploads, largeUploads   *buffer.Budget
 	coded, smallCoded       *buffer.Budget
@@ -91,6 +94,12 @@ func New(c Config) *Archive {
 		smallWrites: buffer.NewBudget(m.SmallUploads), smallReads: buffer.NewBudget(m.SmallDownloads),
 		smallPeerReads: buffer.NewBudget(m.PeerSmall), largePeerReads: buffer.NewBudget(m.PeerLarge),
 		turn: rand.N(1 << 20), // or gateways behind one load balancer would all write to the same volume at once
+	}
+	a.packer = &packer{
+		longest: longestRun(c.Cluster().Profile, c.Cluster().PerSite), free: m.Packs, packs: make(map[string]*pack),
+		store: func(group stripe.Group, data []byte, runs []stripe.Label) ([]stripe.Extent, error) {
+			return a.storeRuns(context.Background(), group, data, runs) // no one part's client may end it
+		},
 	}
 	if size := c.Cluster().CacheBytes; size > 0 && c.Class == pace.Foreground {
 		a.cache = newCache(size)

@@ -25,7 +25,7 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 	}
 	offset, length := b.framed()
 	memory = buffer.Get(length)
-	owner := a.Sites.CacheOwner(b.Stripe)
+	owner := a.Sites.Owner(b.Stripe[:])
 	if owner != nil {
 		err = a.fetchFromOwner(ctx, owner, b, memory)
 	} else if err = a.fill(ctx, v, b, far, memory); err != nil {
@@ -41,7 +41,7 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 	buffer.Put(memory)
 	// Only a read that works without the owner shows that the fault was the owner's.
 	if data, memory, err = a.readBlocks(ctx, v, b, stripe.OpenBlocks); err == nil && owner != nil {
-		a.Sites.AvoidCacheOwner(owner)
+		a.Sites.AvoidOwner(owner)
 	}
 	return data, memory, err
 }

@@ -24,12 +24,17 @@ func (a *Archive) Write(
 	ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64,
 ) ([]stripe.Extent, error) {
 	in := &source{body: body}
-	if size >= 0 && size <= a.Cluster().CopiesUpTo {
+	// Recoding copies parts one by one, and a restore could not tell which of those in a stripe were in use.
+	packed := label.Part > 0 && label.Origin == nil && size > 0 && size <= ShortRun
+	if !packed && size >= 0 && size <= a.Cluster().CopiesUpTo {
 		return a.writeSmall(ctx, group, label, in, int(size))
 	}
 	// Do not have a client send gigabytes that are sure to be refused.
 	if _, err := a.choose(ctx, placement.Coded, nil); err != nil {
 		return nil, err
+	}
+	if packed {
+		return a.writePart(ctx, group, label, in, int(size))
 	}
 	id, err := a.Ledger.NewBlob(ctx, group)
 	if err != nil {
@@ -49,30 +54,18 @@ func (a *Archive) Write(
 func (a *Archive) writeSmall(
 	ctx context.Context, group stripe.Group, label stripe.Label, in *source, size int,
 ) ([]stripe.Extent, error) {
-	room := label.Room()
-	release, err := a.smallWrites.Take(ctx, room+size)
+	release, err := a.smallWrites.Take(ctx, label.Room()+size)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	run := buffer.Get(room + stripe.Framed(size))
+	run := buffer.Get(label.Room() + stripe.Framed(size))
 	defer buffer.Put(run)
-	n, last, err := in.fill(run[room:], size)
-	if err == nil && !last {
-		err = errTooLong
-	}
-	if err != nil || n == 0 {
+	label, err = in.whole(run, label, size)
+	if err != nil || size == 0 {
 		return nil, err
 	}
-	id, err := a.Ledger.NewBlob(ctx, group)
-	if err != nil {
-		return nil, err
-	}
-	b := &blob{id: id}
-	label.Length, label.Last = uint32(n), true
-	extents, err := a.place(ctx, b, placement.Copies, run[:room+stripe.Framed(n)], []stripe.Label{label})
-	a.release(b, extents)
-	return extents, err
+	return a.storeRuns(ctx, group, run, []stripe.Label{label})
 }
 
 // hold keeps a long write from being taken for an abandoned one.
@@ -140,6 +133,16 @@ func (s *source) fill(blocks []byte, limit int) (n int, last bool, err error) {
 	return n, got == 0, err
 }
 
+// whole reads a body of this size into one run, and completes its label.
+func (s *source) whole(run []byte, label stripe.Label, size int) (stripe.Label, error) {
+	n, last, err := s.fill(run[label.Room():], size)
+	if err == nil && (!last || n != size) {
+		err = errWrongLength
+	}
+	label.Length, label.Last = uint32(n), true
+	return label, err
+}
+
 // read is not io.ReadFull, which drops an error that comes with the last byte, and cannot tell a
 // body that was cut short from one that ended.
 func (s *source) read(p []byte) (n int, err error) {
@@ -155,4 +158,4 @@ func (s *source) read(p []byte) (n int, err error) {
 	return n, nil
 }
 
-var errTooLong = errors.New("the body is longer than its stated length")
+var errWrongLength = errors.New("the body does not have its stated length")

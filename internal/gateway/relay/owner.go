@@ -16,11 +16,13 @@ const (
 	avoidFor = 5 * time.Second
 	// fetchBlocksLimit is for a cache owner that answers probes and nothing else. A short one would have a busy site read everything twice.
 	fetchBlocksLimit = 30 * time.Second
+	announceLimit    = 500 * time.Millisecond
+	passPartLimit    = time.Minute
 )
 
-// CacheOwner is the gateway that caches a stripe for this site, or nil if that is this one. Gateways that
-// disagree about it only cache the stripe twice.
-func (r *Relay) CacheOwner(id stripe.ID) *topology.Process {
+// Owner is the gateway of this site that caches a stripe, or packs an upload's parts, given its id. It is nil if that
+// is this one. Gateways that disagree about it only cache the stripe twice, or make more stripes.
+func (r *Relay) Owner(id []byte) *topology.Process {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	g := highest(id, r.Cluster().Sites[r.Site].Gateways, func(name string) bool {
@@ -34,9 +36,9 @@ func (r *Relay) CacheOwner(id stripe.ID) *topology.Process {
 }
 
 // highest is rendezvous hashing: when a gateway comes or goes, only its own stripes change hands.
-func highest(id stripe.ID, gateways []*topology.Process, usable func(name string) bool) (best *topology.Process) {
+func highest(id []byte, gateways []*topology.Process, usable func(name string) bool) (best *topology.Process) {
 	var most uint64
-	seed := xxh3.Hash(id[:])
+	seed := xxh3.Hash(id)
 	for _, g := range gateways {
 		if rank := xxh3.HashStringSeed(g.Name, seed); rank >= most && usable(g.Name) {
 			best, most = g, rank
@@ -47,17 +49,43 @@ func highest(id stripe.ID, gateways []*topology.Process, usable func(name string
 
 // FetchBlocks asks a cache owner for blocks, and gives up if it falls silent. The caller checks them.
 func (r *Relay) FetchBlocks(ctx context.Context, owner *topology.Process, q *protocol.BlocksRequest) (*protocol.Framed, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchBlocksLimit)
-	defer cancel()
-	r.mu.Lock()
-	ctx, end := r.begin(ctx, r.peers[owner.Name], 0)
-	r.mu.Unlock()
+	ctx, end := r.callOwner(ctx, owner, fetchBlocksLimit)
 	defer end()
 	return protocol.Blocks.Call(ctx, r.Client, wire.Bulk, owner, q)
 }
 
-// AvoidCacheOwner gives a cache owner's stripes to the other gateways for a while.
-func (r *Relay) AvoidCacheOwner(owner *topology.Process) {
+// AnnouncePart tells an upload's owner that a part is on its way.
+func (r *Relay) AnnouncePart(ctx context.Context, owner *topology.Process, q *protocol.Announcement) error {
+	ctx, end := r.callOwner(ctx, owner, announceLimit)
+	defer end()
+	_, err := protocol.Announce.Call(ctx, r.Client, wire.Control, owner, q)
+	return err
+}
+
+// PassPart has an upload's owner store a part, and gives up if it falls silent.
+func (r *Relay) PassPart(ctx context.Context, owner *topology.Process, q *protocol.PackRequest) (stripe.Extent, error) {
+	ctx, end := r.callOwner(ctx, owner, passPartLimit)
+	defer end()
+	extent, err := protocol.Pack.Call(ctx, r.Client, wire.Bulk, owner, q)
+	if err != nil {
+		return stripe.Extent{}, err
+	}
+	return *extent, nil
+}
+
+func (r *Relay) callOwner(ctx context.Context, owner *topology.Process, limit time.Duration) (_ context.Context, end func()) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	ctx, ended := r.begin(ctx, r.peers[owner.Name], 0)
+	return ctx, func() {
+		ended()
+		cancel()
+	}
+}
+
+// AvoidOwner gives an owner's work to the other gateways for a while.
+func (r *Relay) AvoidOwner(owner *topology.Process) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.peers[owner.Name]

@@ -17,8 +17,8 @@ func TestCacheOwnersShareEvenlyAndOnlyALostOnesStripesMove(t *testing.T) {
 	for n := range uint16(3000) {
 		var id stripe.ID
 		binary.BigEndian.PutUint16(id[len(id)-2:], n)
-		before := highest(id, gateways, func(string) bool { return true })
-		after := highest(id, gateways, func(name string) bool { return name != gateways[1].Name })
+		before := highest(id[:], gateways, func(string) bool { return true })
+		after := highest(id[:], gateways, func(name string) bool { return name != gateways[1].Name })
 		if kept[before.Name]++; after == gateways[1] || before != gateways[1] && after != before {
 			t.Fatalf("without %s, stripe %d goes from %s to %s", gateways[1].Name, n, before.Name, after.Name)
 		}
@@ -39,13 +39,13 @@ func TestAnAvoidedCacheOwnerGetsAnotherChance(t *testing.T) {
 			peers:  map[string]*peer{other.Name: {Process: other, answers: true}},
 		}
 		var id stripe.ID
-		for r.CacheOwner(id) != other {
+		for r.Owner(id[:]) != other {
 			id[0]++
 		}
-		if r.AvoidCacheOwner(other); r.CacheOwner(id) != nil {
+		if r.AvoidOwner(other); r.Owner(id[:]) != nil {
 			t.Error("it is still the owner")
 		}
-		if time.Sleep(avoidFor + 1); r.CacheOwner(id) != other {
+		if time.Sleep(avoidFor + 1); r.Owner(id[:]) != other {
 			t.Error("it got no second chance")
 		}
 	})

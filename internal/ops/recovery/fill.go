@@ -178,10 +178,6 @@ func (m *merger) decide(key name, saved *catalog.Entry) {
 			m.report.noteGone(key)
 		}
 	}
-	if behind && saved == nil && len(n.versions) == 0 {
-		// The group never decided these, so what it released was another write in the same stripe.
-		n.versions, n.suspects = n.suspects, nil
-	}
 	keep, aside := n.resolve(saved, m.writeOnce[key.bucket])
 	// What is displaced is stored first, so that a restore which fails in between has lost nothing.
 	for _, e := range aside {

@@ -39,6 +39,7 @@ type stock struct {
 type listed struct {
 	stripe.Entry
 	claimed  bool // the backup names an owner
+	complete bool // and that is an object, not an open upload
 	released bool // its log says that an owner had let go
 }
 

@@ -20,7 +20,6 @@ type name struct{ bucket, key string }
 // news is what is known of one key apart from its object in the backup.
 type news struct {
 	versions []catalog.Entry
-	suspects []catalog.Entry // probably deleted before the backup
 	disowned []catalog.Entry // deleted without a trace, or lost
 	uploads  []catalog.Entry // never completed
 }
@@ -33,7 +32,12 @@ type upload struct {
 	traces  []*write
 }
 
-func (u *upload) add(as catalog.TracedPart, p catalog.Part) { u.written[as], u.latest[p.Number] = p, p }
+func (u *upload) add(as catalog.TracedPart, p catalog.Part) {
+	u.written[as] = p
+	if !p.Modified.Before(u.latest[p.Number].Modified) {
+		u.latest[p.Number] = p
+	}
+}
 
 // digest makes objects and uploads of the writes that were found, and of the backup's open uploads.
 // It leaves out those that make no sense, and names one of them in its error.
@@ -52,8 +56,10 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 		}
 		return uploads[u.ID]
 	}
+	wasOpen := make(map[string]bool)
 	for _, e := range open {
 		u := uploadOf(*e.Upload)
+		wasOpen[u.ID] = true
 		for _, p := range e.Parts {
 			u.add(p.Traced(), p)
 		}
@@ -64,7 +70,7 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 		switch {
 		case err != nil:
 			senseless = fmt.Errorf("the label of %s/%s: %w", l.Bucket, l.Key, err)
-		case w.released && !w.shared:
+		case w.released && !wasOpen[l.Upload]: // or else it may be a sibling that was released
 		case l.Upload == "":
 			about(l.Bucket, l.Key).add(w, objectOf(w, headers))
 		default:
@@ -83,8 +89,6 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 func (n *news) add(w *write, e catalog.Entry) {
 	if w.disowned {
 		n.disowned = append(n.disowned, e)
-	} else if w.released {
-		n.suspects = append(n.suspects, e)
 	} else {
 		n.versions = append(n.versions, e)
 	}
@@ -148,7 +152,7 @@ func same(object, e catalog.Entry) bool {
 
 // offer adds a version whose record is known, in the place of whatever was made of its fragments.
 func (n *news) offer(object catalog.Entry) {
-	for _, list := range []*[]catalog.Entry{&n.versions, &n.suspects, &n.disowned, &n.uploads} {
+	for _, list := range []*[]catalog.Entry{&n.versions, &n.disowned, &n.uploads} {
 		*list = slices.DeleteFunc(*list, func(e catalog.Entry) bool { return same(object, e) })
 	}
 	n.versions = append(n.versions, object)
@@ -172,7 +176,7 @@ func (n *news) resolve(saved *catalog.Entry, writeOnce bool) (keep, aside []cata
 	}
 	current := min(1, len(versions))
 	keep = slices.Concat(versions[:current], slices.DeleteFunc(slices.Clone(n.uploads), again))
-	aside = slices.Concat(versions[current:], slices.DeleteFunc(slices.Concat(n.suspects, n.disowned), again))
+	aside = slices.Concat(versions[current:], slices.DeleteFunc(slices.Clone(n.disowned), again))
 	return keep, slices.DeleteFunc(aside, func(e catalog.Entry) bool { return e.Object.Size == 0 })
 }
 

@@ -130,6 +130,21 @@ func TestEachGenerationPassesTheLast(t *testing.T) {
 	}
 }
 
+func TestASharedStripeIsReadAgainWhileItsUploadWasOpen(t *testing.T) {
+	plain, shared := stripe.NewBlob(0, epoch).Stripe(0), stripe.NewBlob(0, epoch).AsShared().Stripe(0)
+	for l, want := range map[listed]int{
+		{Entry: stripe.Entry{ID: shared}, claimed: true}:                 1,
+		{Entry: stripe.Entry{ID: shared}, released: true}:                1,
+		{Entry: stripe.Entry{ID: shared}, claimed: true, complete: true}: 0,
+		{Entry: stripe.Entry{ID: plain}, claimed: true}:                  0,
+		{Entry: stripe.Entry{ID: plain}, released: true}:                 0,
+	} {
+		if got := (inventory{0: {stripes: []listed{l}}}).unknown(func(stripe.Blob) bool { return true }); len(got) != want {
+			t.Errorf("%+v: %d blobs are read", l, len(got))
+		}
+	}
+}
+
 func TestReadBlobJoinsRunsInAnyOrder(t *testing.T) {
 	b := stripe.NewBlob(0, epoch)
 	const text = "abcdefghi"
@@ -202,8 +217,8 @@ func TestWhichVersionIsRestored(t *testing.T) {
 	one, oneAgain, two := wrote(11, "u", 1), wrote(12, "u", 1), wrote(13, "u", 2)
 	savedUpload := must(catalog.Assemble(&catalog.Upload{Bucket: "b", Key: "k", ID: "u"},
 		[]catalog.Part{{Number: 1, Size: 5, Extents: one.extents}}, &catalog.Object{}))
-	garbage, maybeGarbage := wrote(20, "", 0), wrote(21, "", 0)
-	garbage.released, maybeGarbage.released, maybeGarbage.shared = true, true, true
+	garbage, abortedPart := wrote(20, "", 0), wrote(21, "aborted", 1)
+	garbage.released, abortedPart.released = true, true
 
 	for title, c := range map[string]struct {
 		saved       *catalog.Entry
@@ -215,7 +230,7 @@ func TestWhichVersionIsRestored(t *testing.T) {
 		"not an older write":       {&saved, []*write{wrote(5, "", 0)}, false, "[10]", "[5]"},
 		"write-once, saved":        {&saved, []*write{wrote(5, "", 0), wrote(20, "", 0)}, true, "[10]", "[5] [20]"},
 		"write-once, new":          {nil, []*write{wrote(30, "", 0), wrote(20, "", 0)}, true, "[20]", "[30]"},
-		"deleted before":           {nil, []*write{garbage, maybeGarbage}, false, "", "[21]"},
+		"deleted before":           {nil, []*write{garbage, abortedPart, wrote(22, "", 0)}, false, "[22]", ""},
 		"the parts that it chose":  {nil, []*write{one, oneAgain, two, traced(14, "u", one, two)}, false, "[11 13 14]", ""},
 		"an upload never finished": {&saved, []*write{one, oneAgain, two}, false, "[10] open[12 13]", ""},
 		"a half-freed upload":      {nil, []*write{two, traced(14, "u", one, two)}, false, "", ""},
@@ -226,6 +241,19 @@ func TestWhichVersionIsRestored(t *testing.T) {
 		if seconds(keep) != c.keep || seconds(aside) != c.aside {
 			t.Errorf("%s: kept %q and set aside %q, want %q and %q", title, seconds(keep), seconds(aside), c.keep, c.aside)
 		}
+	}
+}
+
+func TestAPartOutlivesASiblingThatWasReleasedBeforeTheBackup(t *testing.T) {
+	replaced, again, sibling := wrote(10, "u", 1), wrote(11, "u", 1), wrote(10, "u", 2)
+	replaced.released, sibling.released = true, true
+	open := catalog.Entry{
+		Bucket: "b", Upload: &catalog.Upload{Bucket: "b", Key: "k", ID: "u"},
+		Parts: []catalog.Part{{Number: 1, Size: 5, Extents: again.extents, Modified: at(11)}},
+	}
+	keep, _ := must(digest([]*write{replaced, sibling}, []catalog.Entry{open}))[name{"b", "k"}].resolve(nil, false)
+	if got := seconds(keep); got != "open[11 10]" {
+		t.Errorf("kept %s", got)
 	}
 }
 

@@ -266,7 +266,7 @@ func (r *restore) release(refs []stripe.Ref) error {
 func (r *restore) claim(e catalog.Entry, ofBackup bool) {
 	for _, x := range e.Extents() {
 		if l := r.stock.find(x.Stripe, x.Volume); l != nil {
-			l.claimed = true
+			l.claimed, l.complete = true, l.complete || e.Object != nil
 			if ofBackup && r.isRecent(x.Stripe.Blob()) {
 				r.recent[idOf(x)] = true
 			}

@@ -20,12 +20,9 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
-// Small objects share a stripe and are committed one by one, so a backup may have only some of them.
-// Small stripes from about its time are therefore read even though it knows them.
-const (
-	sharedStripeBytes = 4 << 20
-	recentFor         = 10 * time.Minute // allows for clocks that differ
-)
+// The parts of an upload share a stripe and are committed one by one, so a backup may have only some of them. Such
+// stripes from about its time are therefore read even though it knows them, unless their upload was complete.
+const recentFor = 10 * time.Minute // allows for clocks that differ
 
 // source is a stripe to read.
 type source struct {
@@ -35,20 +32,18 @@ type source struct {
 
 // unknown returns, by blob and in order, the stripes that may hold a write which the backup lacks.
 func (in inventory) unknown(recent func(stripe.Blob) bool) map[stripe.Blob][]source {
-	mayStraddle := func(s *stock, l listed) bool {
-		return recent(l.ID.Blob()) && int(l.Length)/s.Code().Parts()*s.Code().DataParts() <= sharedStripeBytes
-	}
+	mayStraddle := func(l listed) bool { return l.ID.Blob().Shared() && !l.complete && recent(l.ID.Blob()) }
 	blobs := make(map[stripe.Blob][]source)
 	for _, s := range in {
 		for _, l := range s.stripes {
-			if !l.claimed && !l.released || mayStraddle(s, l) {
+			if !l.claimed && !l.released || mayStraddle(l) {
 				blobs[l.ID.Blob()] = append(blobs[l.ID.Blob()], source{l, s})
 			}
 		}
 	}
 	for _, s := range in {
 		for _, l := range s.stripes {
-			if l.claimed && !mayStraddle(s, l) {
+			if l.claimed && !mayStraddle(l) {
 				delete(blobs, l.ID.Blob()) // its other stripes are attempts that failed
 			}
 		}
@@ -82,8 +77,7 @@ type write struct {
 	md5      [md5.Size]byte
 	trace    []byte // its bytes, if it is a catalog.Trace
 	released bool   // the backup says that it, or a write in the same stripe, was garbage
-	shared   bool
-	disowned bool // its group committed it, and neither lists nor released it
+	disowned bool   // its group committed it, and neither lists nor released it
 }
 
 // origin is where the client's own write began, also if this is a recoded copy of it.
@@ -110,9 +104,8 @@ type assembly struct {
 }
 
 type piece struct {
-	run    // without its data
-	from   source
-	shared bool
+	run  // without its data
+	from source
 }
 
 // absorb hashes a run if it is the next.
@@ -142,7 +135,7 @@ func readBlob(sources []source, read func(source) ([]run, error)) (writes []*wri
 				assemblies[r.extent.Offset] = a
 			}
 			a.absorb(r)
-			a.pieces[r.label.Start] = piece{run{label: r.label, extent: r.extent}, from, len(runs) > 1}
+			a.pieces[r.label.Start] = piece{run{label: r.label, extent: r.extent}, from}
 		}
 	}
 	for _, offset := range slices.Sorted(maps.Keys(assemblies)) {
@@ -169,7 +162,7 @@ func (a *assembly) finish(read func(source) ([]run, error)) (*write, error) {
 			late = append(late, p)
 		}
 		w.label, w.extents, w.size = p.label, append(w.extents, p.extent), w.size+int64(p.extent.Length)
-		w.released, w.shared = w.released || p.from.released, p.shared
+		w.released = w.released || p.from.released
 	}
 	for _, p := range late {
 		runs, err := read(p.from)

@@ -56,6 +56,8 @@ var doors = []door{
 	opensFor(Spread, gateway),
 	opensFor(Sum, gateway, node, admin),
 	opensFor(Blocks, gateway),
+	opensFor(Announce, gateway),
+	opensFor(Pack, gateway),
 	opensFor(Compare, healer, farHealer),
 	opensFor(Probe, gateway, healer, farHealer),
 	opensFor(Inspect, gateway, admin),

@@ -54,6 +54,8 @@ var (
 	Spread      = endpoint[SpreadRequest, Spreading]("spread", gateway)
 	Sum         = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
 	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
+	Announce    = endpoint[Announcement, wire.Empty]("announce", gateway)
+	Pack        = endpoint[PackRequest, stripe.Extent]("pack", gateway)
 	Compare     = endpoint[CompareRequest, CompareAnswer]("compare", healer, farHealer)
 	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer, farHealer)
 	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin)
@@ -119,6 +121,22 @@ type BlocksRequest struct {
 type Framed struct {
 	_            struct{} `cbor:",toarray"`
 	wire.Payload `cbor:"-"`
+}
+
+// Announcement tells an upload's owner that a part is on its way.
+type Announcement struct {
+	_          struct{} `cbor:",toarray"`
+	Upload     string
+	Part, Size int // a size of zero says that it will not come after all
+}
+
+// PackRequest has an upload's owner store a part. The payload is its run, with room for the label and the checksums.
+// Sent twice, it stores the part twice, and nothing ever refers to one of them.
+type PackRequest struct {
+	_            struct{} `cbor:",toarray"`
+	wire.Payload `cbor:"-"`
+	Group        stripe.Group
+	Label        stripe.Label
 }
 
 // InstallRequest hands rebuilt fragments, laid end to end, to the node that is to hold them.

@@ -78,10 +78,10 @@ func (e Endpoint[Q, A]) Handle(s *Server, f func(context.Context, *Q) (*A, error
 }
 
 // HandleApart is Handle for large questions that wait long. They get memory of their own, so that no others queue behind them.
-func (e Endpoint[Q, A]) HandleApart(s *Server, f func(context.Context, *Q) (*A, error)) {
+func (e Endpoint[Q, A]) HandleApart(s *Server, memory int, f func(context.Context, *Q) (*A, error)) {
 	e.Handle(s, f)
 	h := s.endpoints[e.Name]
-	h.inbound = buffer.NewBudget(inboundMemory)
+	h.inbound = buffer.NewBudget(memory)
 	s.endpoints[e.Name] = h
 }
 

@@ -210,15 +210,27 @@ func (r *run) demandService(ctx context.Context, round round) {
 	wg.Wait()
 }
 
-// demandRefusal leaves the metadata whole, and no three sites with enough nodes for a stripe.
+// demandRefusal leaves the metadata whole, and no three sites with enough nodes for a coded stripe. Until the gateways
+// hear of that, whole copies may still find all their nodes. So then it leaves too few for those as well.
 func (r *run) demandRefusal(ctx context.Context) error {
-	r.step("leaving no placement")
-	var faults []fault
+	const leastCopies = 3 // in a site
+	var coded, copies []fault
 	h := oneOf(r.rand, kill, pause, fill)
 	for _, site := range shuffled(r.rand, sitesOf(r.processes))[2:] {
 		nodes := shuffled(r.rand, in(r.processes, topology.Node, site))
-		faults = append(faults, fault{Harm: h, Targets: names(nodes[promised[r.Profile].width-1:])})
+		coded = append(coded, fault{Harm: h, Targets: names(nodes[promised[r.Profile].width-1:])})
+		copies = append(copies, fault{Harm: h, Targets: names(nodes[leastCopies-1:])})
 	}
+	r.step("leaving no placement for large objects")
+	if err := r.refuseAbove(ctx, topology.DefaultCopiesUpTo, coded); err != nil {
+		return err
+	}
+	r.step("leaving no placement at all")
+	return r.refuseAbove(ctx, 0, copies)
+}
+
+// refuseAbove wants no write of more than size bytes acknowledged while the faults are in force.
+func (r *run) refuseAbove(ctx context.Context, size int64, faults []fault) error {
 	var from, to time.Duration
 	err := r.play(ctx, faults, 0, func() {
 		from = r.history.now()
@@ -227,7 +239,7 @@ func (r *run) demandRefusal(ctx context.Context) error {
 			wg.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, servePatience)
 				defer cancel()
-				if e := c.put(ctx, put, newKey(r.work.fresh.Add(1)), 1<<10); e.Outcome != succeeded && e.Status == 0 {
+				if e := c.put(ctx, put, newKey(r.work.fresh.Add(1)), size+1<<10); e.Outcome != succeeded && e.Status == 0 {
 					r.breach(checkRefusal, "a write that cannot be placed got no answer", e.String())
 				}
 			})
@@ -242,7 +254,7 @@ func (r *run) demandRefusal(ctx context.Context) error {
 	r.history.mu.Lock()
 	var acknowledged []event
 	for i, e := range r.history.events {
-		if (e.Verb == put || e.Verb == create) && e.Size > 0 && from < e.Call && e.Return < to {
+		if (e.Verb == put || e.Verb == create) && e.Size > size && from < e.Call && e.Return < to {
 			if e.Outcome == succeeded {
 				acknowledged = append(acknowledged, e)
 			} else if e.Status >= 500 {

@@ -1,0 +1,104 @@
+package object
+
+import (
+	"context"
+	"errors"
+
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+// A load balancer deals an upload's parts out to the site's gateways, so each upload has an owner among them, which
+// packs its parts. The gateway that has the client keeps the bytes until they are durable, and stores them itself
+// if the owner does not. So an owner can cost a write time, and nothing else.
+
+// writePart stores a part that fits in one run.
+func (a *Archive) writePart(
+	ctx context.Context, group stripe.Group, label stripe.Label, in *source, size int,
+) ([]stripe.Extent, error) {
+	release, err := a.uploads.Take(ctx, label.Room()+size)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	run := buffer.Reserve(label.Room() + stripe.Framed(size))
+	defer buffer.Put(run)
+
+	owner := a.Sites.Owner([]byte(label.Upload))
+	if owner != nil && a.announce(ctx, owner, label, len(run)) != nil {
+		owner = nil
+	}
+	if owner == nil {
+		_ = a.announce(ctx, nil, label, len(run)) // there may be room by the time that it has come
+	}
+	label, err = in.whole(run, label, size)
+	if err != nil {
+		_ = a.announce(ctx, owner, label, 0) // or else its siblings wait a little longer
+		return nil, err
+	}
+
+	var extent stripe.Extent
+	if owner == nil {
+		extent, err = a.packer.join(&part{group: group, label: label, run: run, copied: func() {}})
+	} else {
+		q := &protocol.PackRequest{Group: group, Label: label}
+		q.Chunks = [][]byte{run}
+		extent, err = a.Sites.PassPart(ctx, owner, q)
+	}
+	switch {
+	case err == nil:
+		return []stripe.Extent{extent}, nil
+	case owner == nil && !errors.Is(err, errNoRoomToPack):
+		return nil, err
+	}
+	return a.storeRuns(ctx, group, run, []stripe.Label{label})
+}
+
+// announce tells an owner of a part, or this gateway's packer if that is nil.
+func (a *Archive) announce(ctx context.Context, owner *topology.Process, label stripe.Label, size int) error {
+	q := &protocol.Announcement{Upload: label.Upload, Part: label.Part, Size: size}
+	if owner != nil {
+		return a.Sites.AnnouncePart(ctx, owner, q)
+	}
+	_, err := a.ServeAnnouncement(ctx, q)
+	return err
+}
+
+// ServeAnnouncement hears of a part that is on its way.
+func (a *Archive) ServeAnnouncement(_ context.Context, q *protocol.Announcement) (*wire.Empty, error) {
+	if q.Size < 0 {
+		return nil, errors.New("a part has a negative size")
+	}
+	return new(wire.Empty), a.packer.announce(q.Upload, q.Part, q.Size)
+}
+
+// ServePack stores another gateway's part with its siblings. It never passes the part on.
+func (a *Archive) ServePack(_ context.Context, q *protocol.PackRequest) (*stripe.Extent, error) {
+	if l := q.Label; l.Length == 0 || l.Length > ShortRun || q.Len() != l.Room()+stripe.Framed(int(l.Length)) {
+		return nil, errors.New("a part does not have its label's length")
+	}
+	extent, err := a.packer.join(&part{group: q.Group, label: q.Label, run: q.Bytes(), copied: q.Release})
+	return &extent, err
+}
+
+// storeRuns makes a stripe of whole writes, in a blob of its own.
+func (a *Archive) storeRuns(ctx context.Context, group stripe.Group, data []byte, runs []stripe.Label) ([]stripe.Extent, error) {
+	id, err := a.Ledger.NewBlob(ctx, group)
+	if err != nil {
+		return nil, err
+	}
+	kind := placement.Coded
+	if len(runs) > 1 {
+		id = id.AsShared()
+	} else if int64(runs[0].Length) <= a.Cluster().CopiesUpTo {
+		kind = placement.Copies
+	}
+	b := &blob{id: id}
+	extents, err := a.place(ctx, b, kind, data, runs)
+	a.release(b, extents)
+	return extents, err
+}
