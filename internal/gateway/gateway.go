@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -92,6 +93,8 @@ func New(c Config) *Gateway {
 	m := memory.Of(c.Cluster()) // slow clients may hold half
 	g.S3.SlowUploads, g.S3.SlowDownloads = m.Uploads/2/object.ShortRun, max(m.LargeDownloads/2/(2*stripe.MaxRun), 1)
 	protocol.Blocks.Handle(g.server, g.archive.ServeBlocks)
+	protocol.Announce.Handle(g.server, g.archive.ServeAnnouncement)
+	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
 	protocol.Status.Handle(g.server, g.status)
 	return g
 }
@@ -106,8 +109,17 @@ func (g *Gateway) Live() error {
 
 // Ready is nil while it can also write any key.
 func (g *Gateway) Ready() error {
-	_, err := g.archive.Writable()
+	_, err := g.writable()
 	return errors.Join(g.Groups.Ready(), g.S3.Catalog.Ready(), err)
+}
+
+// writable counts the coded volumes that take writes, and says why if a write of some size would be refused.
+func (g *Gateway) writable() (int, error) {
+	coded, err := g.archive.Writable(placement.Coded)
+	if err == nil && g.Cluster().CopiesUpTo > 0 {
+		_, err = g.archive.Writable(placement.Copies)
+	}
+	return len(coded), err
 }
 
 // Sent is the bytes that this gateway has sent to a site since it started.

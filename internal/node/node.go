@@ -40,6 +40,7 @@ const (
 	clientMemory  = 24 << 20 // for the pieces of clients' reads
 	helpMemory    = 64 << 20 // for other pieces: a run that is being read, and those on their way
 	deliverMemory = 80 << 20 // for rebuilt fragments, which may wait for a slow holder
+	installMemory = 64 << 20 // for those that others have rebuilt for this node
 )
 
 // Config is what a node needs from outside.
@@ -113,7 +114,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	server := wire.NewServer(c.Cluster, c.Self.Site)
 	protocol.Write.Handle(server, n.write)
 	protocol.ProbeNode.Handle(server, func(_ context.Context, q *wire.Empty) (*wire.Empty, error) { return q, nil })
-	protocol.Install.HandleApart(server, n.install)
+	protocol.Install.HandleApart(server, installMemory, n.install)
 	protocol.Help.Handle(server, n.help)
 	protocol.List.Handle(server, n.list)
 	protocol.Have.Handle(server, n.have)
@@ -162,8 +163,7 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	if err := n.witness.Note(ctx, q.Slot.Volume); err != nil {
 		return nil, err
 	}
-	write := func() error { return n.store.Write(q.Epoch, f) }
-	switch err := n.inEra(q.Epoch, func() error { return n.writeFor(ctx, q.Class, len(f.Data), write) }); {
+	switch err := n.inEra(q.Epoch, func() error { return n.writeFor(ctx, q, f) }); {
 	case err == nil:
 		return new(protocol.Durable), nil
 	case errors.Is(err, store.ErrSealed):
@@ -176,11 +176,15 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	}
 }
 
-func (n *node) writeFor(ctx context.Context, class pace.Class, size int, write func() error) error {
-	if class == pace.Foreground {
+func (n *node) writeFor(ctx context.Context, q *protocol.WriteRequest, f store.Fragment) error {
+	if q.Small {
+		return n.store.WriteSmall(q.Epoch, f)
+	}
+	size, write := len(f.Data), func() error { return n.store.Write(q.Epoch, f) }
+	if q.Class == pace.Foreground {
 		return n.disk.Do(ctx, queue.Client, size, write)
 	}
-	turn, err := n.disk.Take(ctx, priority(class, 0))
+	turn, err := n.disk.Take(ctx, priority(q.Class, 0))
 	if err != nil {
 		return err
 	}

@@ -1,95 +1,177 @@
 package object
 
 import (
-	"context"
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 )
 
-// A stripe costs a call and a sync on every one of its nodes, however small it is. So small objects
-// that arrive together share one. A pack fills while the one before it is being stored, so a lone
-// write waits for nothing, and the busier the cluster is, the fewer stripes it gets.
+// A stripe costs a sync on every one of its nodes, and the smaller it is, the more of them a range touches. So the parts
+// of an upload that are sent together share one. Each is announced when its headers come, and a pack leaves when all
+// of them have arrived, or it is full. Announcements only decide when: a pack holds whole parts that passed their checks.
 const (
-	smallWrite = 256 << 10
-	packBytes  = 1 << 20
+	packLinger = 30 * time.Millisecond // for a part that is about to be announced
+	packWait   = time.Second           // for one that was, from the first one's arrival
 	packRuns   = 256
-	packWait   = 200 * time.Millisecond // behind a pack that is stuck
+	// An announcement is forgotten after this long if no part of its upload comes, since its gateway may have died.
+	announcedFor = time.Minute
 )
 
-// pack is small writes of one catalog group. The archive's mutex guards it until it is closed.
+var errNoRoomToPack = errors.New("the memory for packing parts is taken")
+
+// packer packs the parts that come to one gateway. It never waits for memory: a part that finds none is refused.
+type packer struct {
+	longest int // bytes of parts in one stripe
+	store   func(group stripe.Group, data []byte, runs []stripe.Label) ([]stripe.Extent, error)
+
+	mu    sync.Mutex
+	free  int // memory, less that of the parts which are announced or not stored yet
+	packs map[string]*pack
+}
+
+// pack is what has come of one upload, and what is still to come.
 type pack struct {
-	closed  bool
-	full    chan struct{}
-	data    []byte
-	runs    []stripe.Label
-	stored  chan struct{}
-	extents []stripe.Extent
-	err     error
+	announced map[int]int // sizes, by part number
+	parts     []*part
+	length    int
+	due       time.Time
+	timer     *time.Timer
 }
 
-func (a *Archive) writeSmall(
-	ctx context.Context, group stripe.Group, label stripe.Label, in *source, size int,
-) ([]stripe.Extent, error) {
-	room := label.Room()
-	release, err := a.smallWrites.Take(ctx, 4*(room+size)) // here, in the pack, and coded
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	run := buffer.Get(room + stripe.Framed(size))
-	defer buffer.Put(run)
-	n, last, err := in.fill(run[room:], size)
-	if err == nil && !last {
-		err = errTooLong
-	}
-	if err != nil || n == 0 {
-		return nil, err
-	}
-	label.Length, label.Last = uint32(n), true
-	p, i := a.join(group, label, run[:room+stripe.Framed(n)])
-	<-p.stored // bounded by place's own limits
-	if p.err != nil {
-		return nil, p.err
-	}
-	return p.extents[i : i+1 : i+1], nil
+// part is a run, with room for its label and checksums.
+type part struct {
+	group  stripe.Group
+	label  stripe.Label
+	run    []byte
+	copied func() // is told when run is no longer needed
+
+	done   chan struct{}
+	extent stripe.Extent
+	err    error
 }
 
-// join adds a run to the group's open pack, and sees to it that the pack leaves.
-func (a *Archive) join(group stripe.Group, label stripe.Label, run []byte) (p *pack, index int) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if p = a.packs[group]; p == nil || p.closed {
-		ahead := p
-		p = &pack{full: make(chan struct{}), stored: make(chan struct{})}
-		a.packs[group] = p
-		go a.storePack(group, p, ahead)
+// announce makes room for a part, and has the others wait for it. A size of zero takes that back.
+func (k *packer) announce(upload string, number, size int) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	p := k.packOf(upload)
+	defer k.schedule(upload, p)
+	err := k.reserve(p, number, size)
+	if err == nil && size > 0 {
+		p.announced[number] = size
 	}
-	p.data, p.runs = append(p.data, run...), append(p.runs, label)
-	if len(p.data) >= packBytes || len(p.runs) >= packRuns {
-		p.closed = true
-		close(p.full)
-	}
-	return p, len(p.runs) - 1
+	return err
 }
 
-func (a *Archive) storePack(group stripe.Group, p, ahead *pack) {
-	defer close(p.stored)
-	if ahead != nil {
-		select {
-		case <-ahead.stored:
-		case <-p.full:
-		case <-time.After(packWait):
+// reserve takes memory for a part, in the place of what was announced for it.
+func (k *packer) reserve(p *pack, number, size int) error {
+	k.free += p.announced[number]
+	delete(p.announced, number)
+	if size > k.free {
+		return errNoRoomToPack
+	}
+	k.free -= size
+	return nil
+}
+
+// join returns once the part is durable.
+func (k *packer) join(in *part) (stripe.Extent, error) {
+	in.done = make(chan struct{})
+	if err := k.add(in); err != nil {
+		return stripe.Extent{}, err
+	}
+	<-in.done // bounded by packWait, and by place's own limits
+	return in.extent, in.err
+}
+
+func (k *packer) add(in *part) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	p := k.packOf(in.label.Upload)
+	defer k.schedule(in.label.Upload, p)
+	if err := k.reserve(p, in.label.Part, len(in.run)); err != nil {
+		return err
+	}
+	length := int(in.label.Length)
+	if p.length+length > k.longest {
+		k.send(p)
+	}
+	if len(p.parts) == 0 {
+		p.due = time.Now().Add(packWait)
+	}
+	p.parts, p.length = append(p.parts, in), p.length+length
+	if p.length == k.longest || len(p.parts) == packRuns {
+		k.send(p)
+	}
+	return nil
+}
+
+func (k *packer) packOf(upload string) *pack {
+	if k.packs[upload] == nil {
+		p := &pack{announced: make(map[int]int)}
+		p.timer = time.AfterFunc(announcedFor, func() {
+			k.mu.Lock()
+			defer k.mu.Unlock()
+			for number := range p.announced { // nobody waits for a stalled part twice
+				_ = k.reserve(p, number, 0)
+			}
+			k.send(p)
+			k.schedule(upload, p)
+		})
+		k.packs[upload] = p
+	}
+	return k.packs[upload]
+}
+
+// schedule sets the time at which a pack stops waiting.
+func (k *packer) schedule(upload string, p *pack) {
+	switch {
+	case len(p.parts) > 0 && len(p.announced) > 0:
+		p.timer.Reset(time.Until(p.due))
+	case len(p.parts) > 0:
+		p.timer.Reset(min(packLinger, time.Until(p.due)))
+	case len(p.announced) > 0:
+		p.timer.Reset(announcedFor)
+	case k.packs[upload] == p:
+		p.timer.Stop()
+		delete(k.packs, upload)
+	}
+}
+
+// send has the parts that have come stored, and leaves the pack to those that have not.
+func (k *packer) send(p *pack) {
+	if len(p.parts) > 0 {
+		go k.storeParts(p.parts)
+	}
+	p.parts, p.length = nil, 0
+}
+
+func (k *packer) storeParts(parts []*part) {
+	slices.SortFunc(parts, func(a, b *part) int { return cmp.Compare(a.label.Part, b.label.Part) })
+	size := 0
+	for _, p := range parts {
+		size += len(p.run)
+	}
+	data, runs := buffer.Get(size)[:0], make([]stripe.Label, len(parts))
+	for i, p := range parts {
+		data, runs[i] = append(data, p.run...), p.label
+		p.copied()
+	}
+	extents, err := k.store(parts[0].group, data, runs)
+	buffer.Put(data)
+	k.mu.Lock()
+	k.free += size
+	k.mu.Unlock()
+	for i, p := range parts {
+		p.err = err
+		if err == nil {
+			p.extent = extents[i]
 		}
+		close(p.done)
 	}
-	a.mu.Lock()
-	p.closed = true
-	a.mu.Unlock()
-	b := new(blob)
-	if b.id, p.err = a.Ledger.NewBlob(context.Background(), group); p.err == nil {
-		p.extents, p.err = a.place(context.Background(), b, p.data, p.runs)
-	}
-	p.data = nil
-	a.release(b, p.extents)
 }

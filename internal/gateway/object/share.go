@@ -25,7 +25,7 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 	}
 	offset, length := b.framed()
 	memory = buffer.Get(length)
-	owner := a.Sites.CacheOwner(b.Stripe)
+	owner := a.Sites.Owner(b.Stripe[:])
 	if owner != nil {
 		err = a.fetchFromOwner(ctx, owner, b, memory)
 	} else if err = a.fill(ctx, v, b, far, memory); err != nil {
@@ -41,7 +41,7 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 	buffer.Put(memory)
 	// Only a read that works without the owner shows that the fault was the owner's.
 	if data, memory, err = a.readBlocks(ctx, v, b, stripe.OpenBlocks); err == nil && owner != nil {
-		a.Sites.AvoidCacheOwner(owner)
+		a.Sites.AvoidOwner(owner)
 	}
 	return data, memory, err
 }
@@ -120,7 +120,7 @@ func outside(c *code.Code, positions code.Set, b blocks) []bool {
 	for i := range out {
 		offset, length := b.Blocks(b.first+i, b.first+i)
 		for part := offset / partSize; part*partSize < offset+length && !out[i]; part++ {
-			out[i] = part >= c.DataParts() || !positions.Has(c.Holder(part))
+			out[i] = part >= c.DataParts() || !c.Stores(positions, part)
 		}
 	}
 	return out
