@@ -334,3 +334,22 @@ It has since been [explained and mended](etcd-guard.md#the-handover-that-no-test
 | `TestACatalogGoesBackAndTakesMoreWritesThanItLost` | It needs writes after a rollback, which gateways now refuse. The workload and the demands are the same, but the nodes' tokens are hidden until those writes are done. |
 | `TestSilenceCountsOnlyWhenTheNodesAreKnownToBeDown` | The nodes are now dead as well as down. Down alone makes an object unreachable, which a new test demands. |
 | the planted "handover with writes under way" | It is now caught by `TestAHushedMemberHoldsWritesBack`. The test under load is unchanged. |
+
+That table, and the next two, were judged by someone who had written none of the changes.
+
+## With failed disks
+
+| change | verdict |
+|---|---|
+| The simulator may excuse a lost stripe (seed 770020) | Accepted. It is excused at the moment of the fault and nowhere else, and only if the fragments whose last copies *faults* erased are too many to decode without, by rank. A fragment that the healer erased, or could have copied for as long as `dead_after`, never counts. Each excuse is counted in the result. |
+| The optimum and the plan count the rot and the dead helpers that a repair met | Accepted. They were the cost of fewer losses than the stripe had. A helper that is only absent or slow still does not count, so impatience shows as before. |
+| The ailing rounds of `bench faults` fail one disk, in the place of one that hung or was slow | As strict: as many disks are harmed, and the failed one must be rebuilt too. Those rounds draw differently for an old seed. |
+
+## With whole copies and shared parts
+
+| change | verdict |
+|---|---|
+| `TestNoWriteIsAcknowledgedWithoutItsLastFragment` | It assumed that every stripe needs every node, which 12 copies do not. It runs as before with copies off, and again in a lab where every volume of copies needs every node. Stricter. |
+| **refusal** in `bench faults` | With one node too few for a coded stripe, a small object can still have all its copies, until the gateways hear. That keeps promise 4. The old round now judges the larger writes, and a new one leaves too few nodes for any. |
+| The bytes that a range may put on a link | Stricter: exactly the range, where an eighth more was allowed. The bound on what a *disk* reads beyond the range rose from 2 KiB to 128 KiB, which is the design. |
+| "deleted before", in the restore's tests | The old case, a released object in a stripe shared with another, can no longer arise. Its counterpart for parts has a new test. |
