@@ -334,6 +334,8 @@ It has since been [explained and mended](etcd-guard.md#the-handover-that-no-test
 | `TestACatalogGoesBackAndTakesMoreWritesThanItLost` | It needs writes after a rollback, which gateways now refuse. The workload and the demands are the same, but the nodes' tokens are hidden until those writes are done. |
 | `TestSilenceCountsOnlyWhenTheNodesAreKnownToBeDown` | The nodes are now dead as well as down. Down alone makes an object unreachable, which a new test demands. |
 | the planted "handover with writes under way" | It is now caught by `TestAHushedMemberHoldsWritesBack`. The test under load is unchanged. |
+| the planted "reclaim of a live stripe" | The fault run failed with it, but in other words than were demanded, since one node had missed the delete. `TestAReleaseOfLiveStripesErasesNothing` catches it without luck. |
+| the planted "a job clears a mark that is newer than its listing" | The simulator's seeds no longer reach it. The script `a_node_restarts` has that very case, and is now the test that must fail. |
 
 That table, and the next two, were judged by someone who had written none of the changes.
 

@@ -29,11 +29,16 @@ const (
 )
 
 // writeOnce stores objects, and only then makes their bucket write-once. It gives their stripes.
-func writeOnce(t *testing.T, c *labtest.Cluster) (refs []stripe.Ref) {
+func writeOnce(t *testing.T, c *labtest.Cluster) []stripe.Ref {
 	c.Stored = putEach(t, c, "kept/", 10)
 	c.Run("bucket", "write-once", labtest.Bucket)
 	c.Lab("restart", labtest.Names(c.Processes("gateway", ""))...) // or they would miss their receipts, and fence the group
 	time.Sleep(5 * time.Second)
+	return storedStripes(t, c)
+}
+
+// storedStripes gives the first of each object's.
+func storedStripes(t *testing.T, c *labtest.Cluster) (refs []stripe.Ref) {
 	etcd := dialAs(c, "admin", 1)
 	defer etcd.Close()
 	for _, o := range c.Stored {

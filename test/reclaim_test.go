@@ -21,6 +21,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -170,6 +171,18 @@ func TestFailedWritesAreNotTakenForLostObjects(t *testing.T) {
 		if s := c.Status(); len(s.Problems) > 0 || !holds(1, false)(s) {
 			t.Errorf("%+v, with %+v", s.Problems, s.Sites[0].Unreferenced)
 		}
+	})
+}
+
+// A gateway releases the stripes of a commit that went unanswered, although it may have applied.
+func TestAReleaseOfLiveStripesErasesNothing(t *testing.T) {
+	labtest.Simulate(t, eager, func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = putEach(t, c, "kept/", 5)
+		etcd := dialAs(c, "admin", 1)
+		defer etcd.Close()
+		c.Must(catalog.New([]*clientv3.Client{etcd}).Release(t.Context(), storedStripes(t, c)))
+		time.Sleep(20 * time.Second)
+		c.Verify(c.Clients)
 	})
 }
 

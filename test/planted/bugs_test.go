@@ -80,7 +80,7 @@ var bugs = []bug{{
 	file: "internal/healer/reclaim/free.go",
 	old:  "dead, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareHeldAfter)",
 	new:  "dead, err := slices.Collect(maps.Keys(homes)), error(nil)",
-	pkg:  "test", test: "TestPromisesHoldUnderFaults/local", says: `nothing lost: |stripes by missing map\[.* 48:`,
+	pkg:  "test", test: "TestAReleaseOfLiveStripesErasesNothing", says: "too few fragments",
 }}
 
 // plant gives the file's text with the bug in it.

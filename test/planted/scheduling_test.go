@@ -23,8 +23,11 @@ var schedulingBugs = []bug{
 		"j.pass.rewind(k.batch.after)", "", "nobody knows that"),
 	inSimulator("scheduling: a postponed batch counts as done", "healer/core/batch.go",
 		"case len(e.Postponed) > 0:", "case false:", "nobody knows that"),
-	inSimulator("scheduling: a job clears a mark that is newer than its listing", "healer/core/job.go",
-		"if c.unmark(j.id, m) &&", "if m.node != nil && c.unmark(j.id, c.markOf(j.id, m.node.ID)) &&", "nobody knows that"),
+	{ // random faults seldom restart a node twice within one job
+		name: "scheduling: a job clears a mark that is newer than its listing", file: "internal/healer/core/job.go",
+		old: "if c.unmark(j.id, m) &&", new: "if m.node != nil && c.unmark(j.id, c.markOf(j.id, m.node.ID)) &&",
+		pkg: "internal/healer/core", test: "TestScripts/a_node_restarts", says: `(?s)release swap.*(found|mismatch|didn't match)`,
+	},
 	inSimulator("scheduling: no copy from a former holder", "healer/core/salvage.go",
 		"return s, true", "return s, false", `a bad stripe.* the repair does not end`),
 	inSimulator("scheduling: rebalancing without a gain", "healer/schedule/moves.go",
