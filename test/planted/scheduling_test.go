@@ -26,7 +26,7 @@ var schedulingBugs = []bug{
 	{ // random faults seldom restart a node twice within one job
 		name: "scheduling: a job clears a mark that is newer than its listing", file: "internal/healer/core/job.go",
 		old: "if c.unmark(j.id, m) &&", new: "if m.node != nil && c.unmark(j.id, c.markOf(j.id, m.node.ID)) &&",
-		pkg: "internal/healer/core", test: "TestScripts/a_node_restarts", says: `(?s)release swap.*(found|mismatch|didn't match)`,
+		pkg: "internal/healer/core", test: "TestScripts/a_node_restarts", says: `release swap\s+output didn't match`,
 	},
 	inSimulator("scheduling: no copy from a former holder", "healer/core/salvage.go",
 		"return s, true", "return s, false", `a bad stripe.* the repair does not end`),
