@@ -1,12 +1,9 @@
 package test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/cluster/report"
-	"github.com/regrow-archive/regrow/internal/ops/explain"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/internal/testbed/disk"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -82,42 +79,6 @@ func TestAClientThatWritesAloneWaitsForNobody(t *testing.T) {
 		record := c.Clients[:1].PutAll(t.Context(), c.Fresh(1e6, smallObjects), load.Batch{Workers: 1})
 		c.Must(record.Err())
 		atMost(t, "the median small PUT, in accesses", record.Summary().P50/float64(disk.AccessTime.Milliseconds()), 4)
-	})
-}
-
-func TestSmallObjectsOutliveAllButOneCopy(t *testing.T) {
-	labtest.Simulate(t, "", func(t *testing.T, c *labtest.Cluster) {
-		c.Lab("cut", "d")
-		c.FillAt(c.At("a", "b", "c"), 1e6, smallObjects)
-		c.Lab("join", "d")
-		c.Await("twelve copies on three sites", func(s *report.Status) bool { return s.Healthy && s.ThreeSiteBytes > 0 })
-		s := c.Await("recoded to four", func(s *report.Status) bool { return s.Healthy && s.ThreeSiteBytes == 0 })
-		if s.CopiedBytes != s.StoredBytes || s.FragmentBytes != 12*s.StoredBytes || s.StripesByMargin[11] != int64(len(c.Stored)) {
-			t.Errorf("%d objects: %d bytes, %d as copies, %d on the nodes, margins %v",
-				len(c.Stored), s.StoredBytes, s.CopiedBytes, s.FragmentBytes, s.StripesByMargin)
-		}
-
-		// The first round leaves one copy of an object, and the second only one that repair has made from it.
-		for _, kept := range []string{"a", "b"} {
-			operator, err := c.Admin()
-			c.Must(err)
-			e, err := operator.Explain(t.Context(), labtest.Bucket, c.Stored[0].Key)
-			operator.Close()
-			c.Must(err)
-			copies := e.Volumes[0].Fragments
-			spared := slices.IndexFunc(copies, func(f explain.Fragment) bool { return f.Site == kept })
-			var lost []string
-			for _, f := range slices.Delete(copies, spared, spared+1) {
-				lost = append(lost, f.Node)
-			}
-			c.Lab("destroy", lost...)
-			c.Verify(c.Clients)
-			c.AwaitState("dead", lost...)
-			c.Healed()
-			c.Lab("start", lost...)
-			c.AwaitState("up", lost...)
-		}
-		c.Verify(c.Clients)
 	})
 }
 

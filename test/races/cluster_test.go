@@ -51,6 +51,7 @@ type options struct {
 	shape  code.Shape // mbr on 4 sites of 3 if zero
 	spares int        // nodes in each site beyond the first spare
 	cache  int64
+	copies bool // the volume has whole copies of that shape's, and every object is small
 	audits bool // all the time, and of writes of any age
 }
 
@@ -98,6 +99,9 @@ func start(t *testing.T, o options) *cluster {
 	c.admin = wire.NewClient(c.direct.Load, siteA, c.identity("admin"))
 	t.Cleanup(c.admin.Close)
 	t.Cleanup(c.stopAll)
+	if o.copies {
+		o.shape = o.shape.Copies()
+	}
 	c.found(o.shape)
 	for p, l := range listeners {
 		c.proxy(p, l)
@@ -121,6 +125,9 @@ func layOut(o options) *topology.Cluster {
 	c := &topology.Cluster{
 		Name: "races", Profile: o.shape.Profile, PerSite: o.shape.PerSite, RepairShare: 0.5, CacheBytes: o.cache,
 		Timing: topology.Timing{DeadAfter: never, ReclaimAfter: never, AbandonAfter: never, AuditEvery: never},
+	}
+	if o.copies {
+		c.CopiesUpTo = topology.DefaultCopiesUpTo
 	}
 	if o.audits {
 		c.Timing.AuditEvery, c.Timing.AbandonAfter = time.Millisecond, time.Millisecond
@@ -320,9 +327,13 @@ func (c *cluster) settle() {
 			c.eventually(p.Name+" has caught up", func() bool { return c.snapshot().Nodes[p.ID].Boot == boot })
 		}
 	}
+	kind := placement.Coded
+	if c.volume().Shape.Whole() {
+		kind = placement.Copies
+	}
 	for _, g := range c.sites {
 		c.eventually("every gateway can write", func() bool {
-			writable, _ := g.archive.Writable(placement.Coded)
+			writable, _ := g.archive.Writable(kind)
 			return len(writable) == 1 && writable[0].Epoch == c.volume().Epoch
 		})
 	}

@@ -86,26 +86,34 @@ func (w pausedWrite) finish() {
 	w.c.commit(v)
 }
 
-func TestAWriteIsNotAcknowledgedBeforeItsLastFragment(t *testing.T) {
-	c := start(t, options{})
-	for _, p := range []code.Position{0, 2, 11} {
-		var refused atomic.Bool
-		last := c.holder(p)
-		end := refuse(c, protocol.Write, func(to *topology.Process, _ *protocol.WriteRequest) bool {
-			return to.Name == last && !refused.Swap(true)
-		})
-		c.put(fmt.Sprint("refused once by ", p))
-		end()
+// codedAndCopies runs a race with either kind of volume.
+func codedAndCopies(t *testing.T, race func(*cluster)) {
+	t.Parallel()
+	t.Run("coded", func(t *testing.T) { race(start(t, options{})) })
+	t.Run("copies", func(t *testing.T) { race(start(t, options{copies: true})) })
+}
 
-		late := hold(c, protocol.Write, at[protocol.WriteRequest](last))
-		write := later(func() (*version, error) { return c.tryWrite(fmt.Sprint("stalled by ", p), content(20_000)) })
-		late.await().shut()
-		v, err := write.wait()
-		c.must(err)
-		c.commit(v)
-		c.verify()
-		late.open()
-	}
+func TestAWriteIsNotAcknowledgedBeforeItsLastFragment(t *testing.T) {
+	codedAndCopies(t, func(c *cluster) {
+		for _, p := range []code.Position{0, 2, 11} {
+			var refused atomic.Bool
+			last := c.holder(p)
+			end := refuse(c, protocol.Write, func(to *topology.Process, _ *protocol.WriteRequest) bool {
+				return to.Name == last && !refused.Swap(true)
+			})
+			c.put(fmt.Sprint("refused once by ", p))
+			end()
+
+			late := hold(c, protocol.Write, at[protocol.WriteRequest](last))
+			write := later(func() (*version, error) { return c.tryWrite(fmt.Sprint("stalled by ", p), content(20_000)) })
+			late.await().shut()
+			v, err := write.wait()
+			c.must(err)
+			c.commit(v)
+			c.verify()
+			late.open()
+		}
+	})
 }
 
 func TestAWriteIsNotSentAgainWhenAllItsNodesAreLate(t *testing.T) {
@@ -126,46 +134,49 @@ func TestAWriteIsNotSentAgainWhenAllItsNodesAreLate(t *testing.T) {
 
 // The old holder is only drained, so it would gladly take a late write that the new one never sees.
 func TestAPausedGatewayWakesAtEachStageOfARepair(t *testing.T) {
-	c := start(t, options{})
-	c.put("old")
-	for i, s := range stages {
-		writes := []pausedWrite{
-			c.pauseWrite(fmt.Sprint("nowhere yet ", i), siteA, siteB, siteC, siteD),
-			c.pauseWrite(fmt.Sprint("everywhere but in the repairing site ", i), siteA),
-			c.pauseWrite(fmt.Sprint("only in the repairing site ", i), siteB, siteC, siteD),
-		}
-		s.during(c, c.drain, func() {
-			for _, w := range writes {
-				w.open()
+	codedAndCopies(t, func(c *cluster) {
+		c.put("old")
+		for i, s := range stages {
+			writes := []pausedWrite{
+				c.pauseWrite(fmt.Sprint("nowhere yet ", i), siteA, siteB, siteC, siteD),
+				c.pauseWrite(fmt.Sprint("everywhere but in the repairing site ", i), siteA),
+				c.pauseWrite(fmt.Sprint("only in the repairing site ", i), siteB, siteC, siteD),
 			}
-		})
-		for _, w := range writes {
-			w.finish()
+			s.during(c, c.drain, func() {
+				for _, w := range writes {
+					w.open()
+				}
+			})
+			for _, w := range writes {
+				w.finish()
+			}
+			c.verify()
 		}
-		c.verify()
-	}
+	})
 }
 
 // By then its old record names the right nodes again, and one of them has dropped the slot in between.
 func TestAGatewayWakesAfterTheSlotHasMovedAwayAndBack(t *testing.T) {
-	c := start(t, options{})
-	old, first := c.put("old"), c.holder(0)
-	w := c.pauseWrite("late", siteB)
-	c.drain(0)()
-	c.eventually("the stray is dropped", func() bool { return !c.lists(first, 0, old.stripe()) })
-	c.drain(0)()
-	w.open()
-	w.finish()
-	c.verify()
+	codedAndCopies(t, func(c *cluster) {
+		old, first := c.put("old"), c.holder(0)
+		w := c.pauseWrite("late", siteB)
+		c.drain(0)()
+		c.eventually("the stray is dropped", func() bool { return !c.lists(first, 0, old.stripe()) })
+		c.drain(0)()
+		w.open()
+		w.finish()
+		c.verify()
+	})
 }
 
 func TestAWriteIsCommittedAtEachStageOfARepair(t *testing.T) {
-	c := start(t, options{})
-	for i, s := range stages {
-		durable := c.write(fmt.Sprint("key ", i))
-		s.during(c, c.lose, func() { c.commit(durable) })
-		c.verify()
-	}
+	codedAndCopies(t, func(c *cluster) {
+		for i, s := range stages {
+			durable := c.write(fmt.Sprint("key ", i))
+			s.during(c, c.lose, func() { c.commit(durable) })
+			c.verify()
+		}
+	})
 }
 
 func TestAnOverwriteAndItsReclaimComeAtEachStageOfARepair(t *testing.T) {

@@ -14,7 +14,7 @@ type byOrigin map[writeID]*write
 func distinct(writes []*write) byOrigin {
 	found := make(byOrigin, len(writes))
 	for _, w := range slices.SortedFunc(slices.Values(writes), (*write).compare) {
-		if other := found[idOf(w.origin())]; other == nil || other.released || !w.released {
+		if other := found[idOf(w.origin())]; other == nil || other.released || other.leftover || !w.released && !w.leftover {
 			found[idOf(w.origin())] = w
 		}
 	}

@@ -40,6 +40,8 @@ type listed struct {
 	stripe.Entry
 	claimed  bool // the backup names an owner
 	complete bool // and that is an object, not an open upload
+	// Most of the nodes that answer lack it. One whole copy decodes, and a failed write or a missed delete leaves some.
+	leftover bool
 	released bool // its log says that an owner had let go
 }
 
@@ -197,15 +199,15 @@ func (r *restore) list(ctx context.Context, s *stock, silent []int) error {
 func (s *stock) note(found listing.Stripe, silent []int) {
 	c := s.Code()
 	missing := s.Where(func(topology.NodeID) bool { return true }).Minus(found.Has)
-	if c.Decodable(missing) {
-		s.stripes = append(s.stripes, listed{Entry: found.Entry})
-		return
-	}
-	s.partial++
 	hidden := 0
 	for _, site := range s.Sites {
 		hidden += min(silent[site], missing.Intersect(s.Positions(site)).Len())
 	}
+	if c.Decodable(missing) {
+		s.stripes = append(s.stripes, listed{Entry: found.Entry, leftover: 2*found.Has.Len() < c.Fragments()-hidden})
+		return
+	}
+	s.partial++
 	if hidden > 0 && (found.Has.Len()+hidden)*c.Parts() >= c.DataParts() {
 		s.doubtful++
 	}

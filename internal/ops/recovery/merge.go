@@ -73,6 +73,7 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 		case w.released && !wasOpen[l.Upload]: // or else it may be a sibling that was released
 		case l.Upload == "":
 			about(l.Bucket, l.Key).add(w, objectOf(w, headers))
+		case w.leftover && l.Part == catalog.TracePart: // without it the upload stays open, and keeps its parts
 		default:
 			uploadOf(catalog.Upload{Bucket: l.Bucket, Key: l.Key, ID: l.Upload, Started: w.time(), Headers: headers}).take(w)
 		}
@@ -87,7 +88,7 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 }
 
 func (n *news) add(w *write, e catalog.Entry) {
-	if w.disowned {
+	if w.disowned || w.leftover {
 		n.disowned = append(n.disowned, e)
 	} else {
 		n.versions = append(n.versions, e)

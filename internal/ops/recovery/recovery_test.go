@@ -219,6 +219,8 @@ func TestWhichVersionIsRestored(t *testing.T) {
 		[]catalog.Part{{Number: 1, Size: 5, Extents: one.extents}}, &catalog.Object{}))
 	garbage, abortedPart := wrote(20, "", 0), wrote(21, "aborted", 1)
 	garbage.released, abortedPart.released = true, true
+	stale, staleTrace := wrote(30, "", 0), traced(31, "u", one)
+	stale.leftover, staleTrace.leftover = true, true
 
 	for title, c := range map[string]struct {
 		saved       *catalog.Entry
@@ -231,6 +233,8 @@ func TestWhichVersionIsRestored(t *testing.T) {
 		"write-once, saved":        {&saved, []*write{wrote(5, "", 0), wrote(20, "", 0)}, true, "[10]", "[5] [20]"},
 		"write-once, new":          {nil, []*write{wrote(30, "", 0), wrote(20, "", 0)}, true, "[20]", "[30]"},
 		"deleted before":           {nil, []*write{garbage, abortedPart, wrote(22, "", 0)}, false, "[22]", ""},
+		"a leftover copy":          {nil, []*write{wrote(20, "", 0), stale}, false, "[20]", "[30]"},
+		"a leftover trace":         {nil, []*write{one, staleTrace}, false, "open[11]", ""},
 		"the parts that it chose":  {nil, []*write{one, oneAgain, two, traced(14, "u", one, two)}, false, "[11 13 14]", ""},
 		"an upload never finished": {&saved, []*write{one, oneAgain, two}, false, "[10] open[12 13]", ""},
 		"a half-freed upload":      {nil, []*write{two, traced(14, "u", one, two)}, false, "", ""},

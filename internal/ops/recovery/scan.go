@@ -77,6 +77,7 @@ type write struct {
 	md5      [md5.Size]byte
 	trace    []byte // its bytes, if it is a catalog.Trace
 	released bool   // the backup says that it, or a write in the same stripe, was garbage
+	leftover bool   // as its stripe is
 	disowned bool   // its group committed it, and neither lists nor released it
 }
 
@@ -162,7 +163,7 @@ func (a *assembly) finish(read func(source) ([]run, error)) (*write, error) {
 			late = append(late, p)
 		}
 		w.label, w.extents, w.size = p.label, append(w.extents, p.extent), w.size+int64(p.extent.Length)
-		w.released = w.released || p.from.released
+		w.released, w.leftover = w.released || p.from.released, p.from.leftover
 	}
 	for _, p := range late {
 		runs, err := read(p.from)

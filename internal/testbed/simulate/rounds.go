@@ -105,6 +105,9 @@ func newRun(seed uint64, log io.Writer) (*run, error) {
 	rng, shape := rand.New(rand.NewPCG(seed, 1)), shapes[seed%uint64(len(shapes))]
 	c := Uniform(shape.profile, shape.sites, shape.nodes, 2, 1<<36, []int64{0, 125e6, 1e9}[rng.IntN(3)])
 	c.PerSite, c.Timing.DeadAfter = shape.perSite, deadAfter
+	if seed%3 != 1 {
+		c.CopiesUpTo = topology.DefaultCopiesUpTo
+	}
 	// Safety depends on no tuning, and small numbers bring out what happens at the ends of pages and batches.
 	p := pacing{
 		tuning: core.Defaults(), pollEvery: 500 * time.Millisecond, tickEvery: time.Second, tickAfter: 100 * time.Millisecond,
@@ -292,8 +295,8 @@ func (r *run) patience() {
 			return
 		}
 		if least := r.plans.For(r.cluster, s.ID, v).Plan(wanted, gone); plan.CrossSite > least.CrossSite+1e-9 {
-			r.fail("impatience: volume %d is rebuilt for %.2f across sites, where waiting would cost %.2f (without %v, urgent %v)",
-				v.ID, plan.CrossSite, least.CrossSite, q.Unusable, q.Urgent)
+			r.fail("impatience: volume %d is rebuilt for %.2f across sites, where waiting would cost %.2f (without %v, lacking %v, urgent %v)",
+				v.ID, plan.CrossSite, least.CrossSite, q.Unusable, lacks, q.Urgent)
 		}
 	}
 	r.onSwap = func(_ *site, v *volume.Volume) {
@@ -379,6 +382,9 @@ func (r *run) badStripe() {
 	r.clients = false
 	r.calm()
 	v := r.anyVolume()
+	for v.Shape.Whole() { // with its last copy away, no node lists the stripe: that is for the check of the catalog to find
+		v = r.anyVolume()
+	}
 	l := r.catalog[v.ID]
 	stripe, order := pick(r.world, l.alive.minus(nil)), r.rng.Perm(len(v.Nodes))
 	var erased code.Set

@@ -5,9 +5,9 @@ import (
 	"testing"
 )
 
-// Each seed has another code, and plays every kind of round.
+// Each seed has another code, and plays every kind of round. The last two have volumes of whole copies too.
 func TestTheCoreWithstandsFaults(t *testing.T) {
-	for _, seed := range []uint64{1, 7} {
+	for _, seed := range []uint64{1, 7, 2, 3} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			o, err := Run(t.Context(), seed, 300, nil)

@@ -101,7 +101,7 @@ func stripeID(v volume.ID, n int) (id stripe.ID) {
 // number is -1 for the zero id, which comes before every stripe.
 func number(id stripe.ID) int { return int(binary.BigEndian.Uint32(id[4:])) - 1 }
 
-// newWorld places empty volumes on a healthy cluster that has no leaders yet.
+// newWorld places so many empty volumes of each kind on a healthy cluster that has no leaders yet.
 func newWorld(c *topology.Cluster, volumes int, seed uint64, p pacing) (*world, error) {
 	w := &world{
 		pacing: p, cluster: c, rng: rand.New(rand.NewPCG(seed, 0)), nodes: make(map[topology.NodeID]*node), trace: xxh3.New(), faults: make(map[string]int),
@@ -125,8 +125,10 @@ func newWorld(c *topology.Cluster, volumes int, seed uint64, p pacing) (*world, 
 		return nil, err
 	}
 	h := placement.NewHealth(c, views)
-	for _, v := range h.Open(nil, 0, volumes, w.rng) {
-		w.latest.volumes[v.ID], w.catalog = v, append(w.catalog, &ledger{hidden: make(map[int]code.Set)})
+	for _, kind := range placement.Kinds(c) {
+		for _, v := range h.For(kind).Open(nil, volume.ID(len(w.catalog)), volumes, w.rng) {
+			w.latest.volumes[v.ID], w.catalog = v, append(w.catalog, &ledger{hidden: make(map[int]code.Set)})
+		}
 	}
 	return w, h.Refusal()
 }

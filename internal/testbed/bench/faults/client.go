@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
@@ -173,8 +175,29 @@ func (c *client) tear(ctx context.Context, key string, size, after int64) event 
 	})
 }
 
-// upload sends parts. It then completes the upload, or else abandons it.
-func (c *client) upload(ctx context.Context, key string, size int64, finish bool) event {
+// sendPart gives the ETag of the i-th part. A spoilt one is first sent with other bytes, and then cut short.
+func (c *client) sendPart(ctx context.Context, o content, upload string, i int, spoilt bool) (string, error) {
+	at := int64(i) * partSize
+	size := min(partSize, o.Size-at)
+	send := func(body io.Reader) (http.Header, error) {
+		query := url.Values{"uploadId": {upload}, "partNumber": {fmt.Sprint(i + 1)}}
+		return c.call(ctx, load.Request{Method: http.MethodPut, Key: o.Key, Query: query, Body: body, Size: size}, nil)
+	}
+	if spoilt {
+		if _, err := send(o.Reader(at+1, size)); err != nil {
+			return "", err
+		}
+		if _, err := send(o.Reader(at, size/2)); err == nil {
+			return "", fmt.Errorf("%w: a torn part was acknowledged", load.ErrWrong)
+		}
+	}
+	header, err := send(o.Reader(at, size))
+	return header.Get("ETag"), err
+}
+
+// upload sends parts together, and spoils one if it has that index. It then completes the upload,
+// or else abandons it.
+func (c *client) upload(ctx context.Context, key string, size int64, spoilt int, finish bool) event {
 	o := c.ledger.issue(key, size, true)
 	var id url.Values
 	var parts bytes.Buffer
@@ -186,15 +209,19 @@ func (c *client) upload(ctx context.Context, key string, size int64, finish bool
 			return err
 		}
 		id = url.Values{"uploadId": {started.UploadId}}
-		for at := int64(0); at < size; at += partSize {
-			number := fmt.Sprint(1 + at/partSize)
-			r := load.Request{Method: http.MethodPut, Key: key, Size: min(partSize, size-at)}
-			r.Body, r.Query = o.Reader(at, r.Size), url.Values{"uploadId": {started.UploadId}, "partNumber": {number}}
-			header, err := c.call(ctx, r, nil)
-			if err != nil {
+		tags := make([]string, (size+partSize-1)/partSize)
+		var sends errgroup.Group
+		for i := range tags {
+			sends.Go(func() (err error) {
+				tags[i], err = c.sendPart(ctx, o, started.UploadId, i, i == spoilt)
 				return err
-			}
-			fmt.Fprintf(&parts, "<Part><PartNumber>%s</PartNumber><ETag>%s</ETag></Part>", number, header.Get("ETag"))
+			})
+		}
+		if err := sends.Wait(); err != nil {
+			return err
+		}
+		for i, tag := range tags {
+			fmt.Fprintf(&parts, "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", i+1, tag)
 		}
 		if finish {
 			e.Verb, e.Text = note, "sent the parts"

@@ -79,7 +79,8 @@ func (w *workload) act(ctx context.Context, c *client, r *rand.Rand) {
 	case n < 64:
 		e = c.put(ctx, create, fmt.Sprintf("once/%04d", w.history.now()/time.Second), between(r, 16, 64<<10))
 	case n < 66:
-		e = c.upload(ctx, oneOf(r, hot, hot, newKey(w.fresh.Add(1))), oneOf(r, 0, int64(partSize))+size, r.IntN(4) > 0)
+		key, size, finish := oneOf(r, hot, hot, newKey(w.fresh.Add(1))), oneOf(r, 0, int64(partSize))+size, r.IntN(4) > 0
+		e = c.upload(ctx, key, size, r.IntN(4), finish)
 	case n < 72:
 		e = c.tear(ctx, hot, size, oneOf(r, size, size-1, r.Int64N(size)))
 	case n < 84:

@@ -1,0 +1,73 @@
+package test
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/ops/explain"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func copiesOf(t *testing.T, c *labtest.Cluster, o load.Object) []explain.Fragment {
+	operator, err := c.Admin()
+	c.Must(err)
+	defer operator.Close()
+	e, err := operator.Explain(t.Context(), labtest.Bucket, o.Key)
+	c.Must(err)
+	return e.Volumes[0].Fragments
+}
+
+func TestSmallObjectsOutliveAllButOneCopy(t *testing.T) {
+	labtest.Simulate(t, "", func(t *testing.T, c *labtest.Cluster) {
+		c.Lab("cut", "d")
+		c.FillAt(c.At("a", "b", "c"), 1e6, smallObjects)
+		c.Lab("join", "d")
+		c.Await("twelve copies on three sites", func(s *report.Status) bool { return s.Healthy && s.ThreeSiteBytes > 0 })
+		s := c.Await("recoded to four", func(s *report.Status) bool { return s.Healthy && s.ThreeSiteBytes == 0 })
+		if s.CopiedBytes != s.StoredBytes || s.FragmentBytes != 12*s.StoredBytes || s.StripesByMargin[11] != int64(len(c.Stored)) {
+			t.Errorf("%d objects: %d bytes, %d as copies, %d on the nodes, margins %v",
+				len(c.Stored), s.StoredBytes, s.CopiedBytes, s.FragmentBytes, s.StripesByMargin)
+		}
+
+		// The first round leaves one copy of an object, and the second only one that repair has made from it.
+		for _, kept := range []string{"a", "b"} {
+			copies := copiesOf(t, c, c.Stored[0])
+			spared := slices.IndexFunc(copies, func(f explain.Fragment) bool { return f.Site == kept })
+			var lost []string
+			for _, f := range slices.Delete(copies, spared, spared+1) {
+				lost = append(lost, f.Node)
+			}
+			c.Lab("destroy", lost...)
+			c.Verify(c.Clients)
+			c.AwaitState("dead", lost...)
+			c.Healed()
+			c.Lab("start", lost...)
+			c.AwaitState("up", lost...)
+		}
+		c.Verify(c.Clients)
+	})
+}
+
+func TestCopiesThatMissedADeleteAreSetAsideByARestore(t *testing.T) {
+	labtest.Simulate(t, "--dead-after 1000h --audit-every 1000h", func(t *testing.T, c *labtest.Cluster) {
+		objects := c.Fill(1e5, smallObjects)
+		deleted, copies := objects[0], copiesOf(t, c, objects[0])
+		away := []string{copies[0].Node, copies[3].Node}
+		c.Lab("kill", away...)
+		c.Must(c.Clients[0].Delete(t.Context(), deleted.Key))
+		time.Sleep(time.Minute)
+		eraseMembers(c, "catalog")
+		c.Lab("start", away...)
+		if r := restoreMetadata(c, "--no-backup"); r.SetAside != 1 {
+			t.Errorf("%d objects were set aside", r.SetAside)
+		}
+		c.Eventually("the others are back", func() error { return c.Clients.GetAll(t.Context(), objects[1:], labtest.Batch).Err() })
+		if err := c.Clients[0].Get(t.Context(), deleted); load.StatusOf(err) != http.StatusNotFound {
+			t.Errorf("the deleted object gives %v", err)
+		}
+	})
+}
