@@ -8,7 +8,7 @@
 //     Then seal the nodes at that epoch, so that they durably refuse all earlier ones.
 //  2. List: take the union of the sealed nodes' lists. They must be enough to decode, so that at
 //     least one of them has neither lost a stripe nor forgotten the seal. One whole copy decodes,
-//     so there one of them must also be known not to have restarted.
+//     so there the site must have verified one of them, or else all that are not dead must answer.
 //  3. Rebuild every listed stripe that the catalog has not recorded as dead. A live one
 //     that too few fragments remain of is recorded in the site's Gap instead.
 //  4. Swap: apply the moves and drop the Hold, under a new epoch, but only if the site's Hold is
