@@ -1,10 +1,13 @@
 package test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -151,4 +154,72 @@ func TestClientsLeaveADiskThatHasSlowedDown(t *testing.T) {
 		traffic.StopClean()
 		c.Verify(c.Clients)
 	})
+}
+
+// Nobody reads, writes or scrubs, so each node has to find out by itself.
+func TestDisksThatFailAreRebuilt(t *testing.T) {
+	labtest.Simulate(t, "--nodes-per-site 12 --fragments-per-site 4 --gateways-per-site 1 --dead-after 15s --scrub-rate 0", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(20e6, smallFiles)
+		c.Healed()
+		operator, err := c.Admin()
+		c.Must(err)
+		defer operator.Close()
+		var failed []string
+		for i := range 5 { // twenty in all, which without repair is more than any stripe survives
+			var wave []string
+			for _, site := range c.Sites {
+				wave = append(wave, c.Nodes(site)[i])
+			}
+			c.Lab("fail", wave...)
+			time.Sleep(4 * time.Second)
+			if s := c.Status(); s.Healthy || labtest.Node(s, wave[0]).State != "failed" {
+				t.Fatalf("after 4 s healthy is %t, and the node is %q", s.Healthy, labtest.Node(s, wave[0]).State)
+			}
+			found, err := operator.Check(t.Context(), "", "", protocol.InIndex, func(int64) {})
+			if err != nil || len(found.Degraded) == 0 || len(found.Unreadable) > 0 {
+				t.Fatalf("the check finds %+v: %v", found, err)
+			}
+			failed = append(failed, wave...)
+			c.Await("replaced", func(s *report.Status) bool {
+				return !slices.ContainsFunc(wave, func(node string) bool { return !replaced(s, node) })
+			})
+		}
+		c.AwaitState("failed", failed...)
+		c.Verify(c.Clients)
+		c.Lab("resume", failed...)
+		c.AwaitState("up", failed...)
+		c.Fill(2e6, smallFiles)
+		c.Verify(c.Clients)
+	})
+}
+
+// Nobody knows of the rot until repair meets it, while another helper is paused. Only a stripe that has lost
+// three fragments in the site needs the links.
+func TestRepairThatMeetsRotSendsNoMoreThanItMust(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []int{1, 2} { // so many nodes are destroyed, and as many rot
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			labtest.Simulate(t, "--gateways-per-site 1 --dead-after 20s --scrub-rate 0", func(t *testing.T, c *labtest.Cluster) {
+				c.Fill(100e6, load.Sizes{Large: 2e6})
+				c.Healed()
+				nodes := c.Processes("node", c.Sites[1])
+				for i := range lost {
+					rot(c, nodes[4+i], 20)
+					c.Lab("destroy", nodes[2*i].Name)
+				}
+				time.Sleep(15 * time.Second)
+				c.Lab("pause", nodes[8].Name)
+				time.Sleep(15 * time.Second)
+				c.Lab("resume", nodes[8].Name)
+				repair := c.Healed().Repair.Totals
+				sent, optimum := perRebuilt(repair, repair.CrossSiteBytes), perRebuilt(repair, repair.OptimumCrossSiteBytes)
+				if (optimum > 0) != (lost == 2) {
+					t.Errorf("the optimum is %.3f", optimum)
+				}
+				atMost(t, "cross-site bytes per byte rebuilt, beside the plans", sent, 1.05*perRebuilt(repair, repair.PlannedCrossSiteBytes)+0.02)
+				atMost(t, "and beside the optimum, which the plans double", sent, 2*1.05*optimum+0.02)
+				c.Verify(c.Clients)
+			})
+		})
+	}
 }

@@ -32,7 +32,7 @@ type Totals struct {
 	CrossSiteBytes        int64 `json:"cross_site_bytes"`
 	SameSiteBytes         int64 `json:"same_site_bytes"`
 	OptimumCrossSiteBytes int64 `json:"optimum_cross_site_bytes"`
-	// PlannedCrossSiteBytes is what the profile's plans cost when no helper fails.
+	// PlannedCrossSiteBytes is what the profile's plans cost when every helper that has its fragment answers.
 	PlannedCrossSiteBytes int64 `json:"planned_cross_site_bytes"`
 	// What Reed-Solomon would have moved for the same losses: whole fragments, and per-site sums.
 	ReedSolomonBytes     int64 `json:"reed_solomon_bytes"`
@@ -112,6 +112,9 @@ type Unreferenced struct {
 	Slots   int   `json:"slots"`
 	Bytes   int64 `json:"bytes"`           // on the site's disks
 	Stopped bool  `json:"erasing_stopped"` // because there is an unusual amount
+
+	// WriteOnce counts the stripes of write-once buckets that the metadata has given up. They are not among the above.
+	WriteOnce int `json:"write_once_stripes"`
 }
 
 // Audit is how far a site has come in comparing its disks with the catalog, the oldest stripes first.
@@ -124,7 +127,7 @@ type Audit struct {
 type Node struct {
 	Name      string `json:"name"`
 	Rack      string `json:"rack"`
-	State     string `json:"state"` // up, slow, full, silent, hung, recovering, dead, catching-up, flapping, draining or drained
+	State     string `json:"state"` // up, slow, full, silent, hung, failed, recovering, dead, catching-up, flapping, draining or drained
 	Slots     int    `json:"slots"`
 	Used      int64  `json:"used_bytes"`
 	Capacity  int64  `json:"capacity_bytes"`

@@ -131,6 +131,7 @@ func TestEachGenerationPassesTheLast(t *testing.T) {
 }
 
 func TestASharedStripeIsReadAgainWhileItsUploadWasOpen(t *testing.T) {
+	always, never := func(stripe.Blob) bool { return true }, func(stripe.Blob) bool { return false }
 	plain, shared := stripe.NewBlob(0, epoch).Stripe(0), stripe.NewBlob(0, epoch).AsShared().Stripe(0)
 	for l, want := range map[listed]int{
 		{Entry: stripe.Entry{ID: shared}, claimed: true}:                 1,
@@ -139,7 +140,7 @@ func TestASharedStripeIsReadAgainWhileItsUploadWasOpen(t *testing.T) {
 		{Entry: stripe.Entry{ID: plain}, claimed: true}:                  0,
 		{Entry: stripe.Entry{ID: plain}, released: true}:                 0,
 	} {
-		if got := (inventory{0: {stripes: []listed{l}}}).unknown(func(stripe.Blob) bool { return true }); len(got) != want {
+		if got := (inventory{0: {stripes: []listed{l}}}).unknown(always, never); len(got) != want {
 			t.Errorf("%+v: %d blobs are read", l, len(got))
 		}
 	}

@@ -31,12 +31,13 @@ type source struct {
 }
 
 // unknown returns, by blob and in order, the stripes that may hold a write which the backup lacks.
-func (in inventory) unknown(recent func(stripe.Blob) bool) map[stripe.Blob][]source {
+// A release that is distrusted does not count.
+func (in inventory) unknown(recent, distrusted func(stripe.Blob) bool) map[stripe.Blob][]source {
 	mayStraddle := func(l listed) bool { return l.ID.Blob().Shared() && !l.complete && recent(l.ID.Blob()) }
 	blobs := make(map[stripe.Blob][]source)
 	for _, s := range in {
 		for _, l := range s.stripes {
-			if !l.claimed && !l.released || mayStraddle(l) {
+			if !l.claimed && (!l.released || distrusted(l.ID.Blob())) || mayStraddle(l) {
 				blobs[l.ID.Blob()] = append(blobs[l.ID.Blob()], source{l, s})
 			}
 		}

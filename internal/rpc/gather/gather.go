@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
@@ -47,16 +48,17 @@ type Task struct {
 	Slack  code.Slack // of a read's one cut: these bytes of its output may come out wrong
 
 	Unusable  code.Set // never asked
+	Absent    code.Set // those of them that a frugal task would rather wait for
 	Down      code.Set // asked only if there is no other way
 	Slow      code.Set // avoided by reads, and by repair where that sends no more across the links
 	ExtraWait time.Duration
-	Frugal    bool // no more may cross between sites because a helper failed or stalled
+	Frugal    bool // no more may cross between sites because a helper failed, stalled or is absent
 }
 
 // Result is how a task went.
 type Result struct {
 	Errs      []error    // by cut
-	Lacks     []code.Set // by cut, if it has an error: the helpers that said they have no good fragment
+	Lacks     []code.Set // by cut: the helpers that said they have no good fragment
 	Manifests [][]byte   // by cut, if the batch asked for them
 	Asked     code.Set
 	Troubled  code.Set // helpers that failed or stalled
@@ -150,6 +152,7 @@ func (r *run) complete(ctx context.Context, g group, rounds int) {
 			}
 		}
 		if len(next.have) == len(g.have)+len(plan.Sources) {
+			r.result.Lacks[cut] = g.lacks
 			plan.Finish.Run(buffer.Rows(r.Out[cut], plan.Finish.Outputs()), r.rows[cut])
 		} else {
 			unlucky = join(unlucky, next, cut)
@@ -215,14 +218,23 @@ func (r *run) plan(g group) (*code.Plan, error) {
 	if err != nil && !r.Down.Empty() {
 		plan, err = r.Plan(without(code.Set{}))
 	}
-	if r.Frugal && r.cause != nil {
+	if r.Frugal && (r.cause != nil || !g.lacks.Empty()) {
 		s := without(code.Set{})
-		s.Unusable = r.lost.Union(g.lacks)
+		s.Unusable = Forgone(r.Volume.Code(), r.lost.Union(g.lacks), r.Absent)
 		if patient, none := r.Plan(s); none == nil && (err != nil || plan.Cost.CrossSite > patient.Cost.CrossSite+1e-9) {
 			return nil, ErrPostponed
 		}
 	}
 	return plan, err
+}
+
+// Forgone gives those of a stripe's unusable positions that repair does not wait for. The healer chose to do without the
+// absent ones before it knew which helpers lack the stripe, so that is weighed again, unless its margin is now thin.
+func Forgone(c *code.Code, unusable, absent code.Set) code.Set {
+	if absent.Empty() || c.Margin(unusable) <= report.ThinMargin {
+		return unusable
+	}
+	return unusable.Minus(absent)
 }
 
 // Helpers are the positions that some sources read.

@@ -38,6 +38,7 @@ var (
 	Help     = endpoint[HelpRequest, Pieces]("help", gateway, node, admin)
 	List     = endpoint[ListRequest, Listing]("list", gateway, healer, admin)
 	Manifest = endpoint[ManifestRequest, []byte]("manifest", admin)
+	Owners   = endpoint[SlotStripes, map[stripe.ID]Owned]("owners", healer) // of those that it has
 	Have     = endpoint[HaveRequest, Absent]("have", gateway)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
 	Free     = endpoint[FreeRequest, wire.Empty]("free", healer)
@@ -190,6 +191,13 @@ type ManifestRequest struct {
 	Stripe stripe.ID
 }
 
+// Owned says whose a stored fragment is, by its manifest.
+type Owned struct {
+	_       struct{} `cbor:",toarray"`
+	Buckets stripe.Buckets
+	Length  uint32
+}
+
 // Holder is a node with the position that it is asked about.
 type Holder struct {
 	_        struct{} `cbor:",toarray"`
@@ -233,6 +241,7 @@ type RebuildRequest struct {
 	Wanted   []Holder // in position order
 	Stripes  []stripe.Entry
 	Unusable code.Set // a wanted position that is not among these is copied
+	Absent   code.Set // those of them that may be back soon
 	Slow     code.Set
 	Gateways []string // of the node's site, that answer
 	Margin   int      // disks serve the least first

@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -8,7 +9,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
-// A fault strikes and gives what ends it, or gives nil if it cannot strike now. None destroys more than the code survives.
+// A fault strikes and gives what ends it, or gives nil if it cannot strike now. None takes more from a volume's
+// holders than the code survives. One may still hit a former holder that had a fragment which a stripe cannot spare.
 type fault struct {
 	name   string
 	strike func(w *world, n *node) (end func())
@@ -70,6 +72,19 @@ var (
 		n.start()
 		n.recovering = true
 		return func() { n.recovering = false }
+	}}
+	// The process runs on. If the disk comes back, it may have lost a fragment, and the node reports every slot.
+	failDisk = fault{"failed disk", func(w *world, n *node) func() {
+		boot, damage := n.boot, n.damage
+		n.kill() // the calls under way fail
+		n.down, n.boot, n.damage, n.failed = false, boot, damage, true
+		return func() {
+			n.failed, n.finds = false, n.finds+1
+			for slot := range n.slots {
+				n.damage[slot.Volume] = n.finds
+			}
+			w.loseFragment(n)
+		}
 	}}
 	rot = fault{"rot", func(w *world, n *node) func() {
 		v, _, _, ok := w.loseFragment(n)
@@ -151,7 +166,13 @@ func (w *world) replaceDisk(n *node, with contents) (end func()) {
 		return nil
 	}
 	n.kill()
+	had := n.contents
 	n.contents, n.tainted = with, w.now+4*longestStall
+	for _, name := range slices.SortedFunc(maps.Keys(had.slots), volume.Slot.Compare) {
+		for _, stripe := range had.stripes(name).minus(with.stripes(name)) {
+			w.destroyed(n, name, stripe)
+		}
+	}
 	return n.start
 }
 
@@ -170,6 +191,7 @@ func (w *world) loseFragment(n *node) (v *volume.Volume, p code.Position, stripe
 	}
 	stripe = pick(w, there)
 	n.erase(v.Slot(p), stripe)
+	w.destroyed(n, v.Slot(p), stripe)
 	return v, p, stripe, true
 }
 
@@ -189,7 +211,7 @@ func (w *world) inject(f fault, n *node) (end func()) {
 	over := false
 	return func() {
 		if !over {
-			over, n.broken = true, false
+			over, n.broken, n.wellSince = true, false, w.now
 			w.say("the %s at %s ends", f.name, n.Name)
 			undo()
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -29,6 +30,7 @@ type node struct {
 
 	boot                           health.Boot
 	down, paused, hung, recovering bool
+	failed                         bool
 	hungSince                      time.Duration
 	lag                            time.Duration // of each answer
 	calls                          uint64
@@ -38,6 +40,7 @@ type node struct {
 	finds                          uint64
 	tainted                        time.Duration // until when a write that it took and lost may yet commit
 	broken                         bool          // a fault is at work on it
+	wellSince                      time.Duration // when the last one ended
 	backup                         *contents     // an old copy of its disk
 
 	intake  int64    // the bytes of pieces that it holds as a worker
@@ -78,7 +81,7 @@ func (w *world) newNode(p *topology.Process) *node {
 
 func (n *node) site() *site { return n.w.sites[n.Site] }
 
-func (n *node) works() bool { return !n.down && !n.paused && !n.hung && !n.recovering }
+func (n *node) works() bool { return !n.down && !n.paused && !n.hung && !n.failed && !n.recovering }
 
 func (n *node) start() {
 	n.down, n.boot, n.damage = false, health.Boot(n.w.rng.Uint64()|1), make(map[volume.ID]uint64)
@@ -116,11 +119,11 @@ func (n *node) whenAble(boot health.Boot, f func()) {
 }
 
 // call has the node serve a request that needs its disk. serve ends by calling reply, and the caller then learns
-// whether it went well. A node that is down or recovering refuses. Any call may never be answered.
+// whether it went well. A node that is down, recovering or without its disk refuses. Any call may never be answered.
 func (n *node) call(from *site, serve func(reply func(ok bool)), answer func(ok bool)) {
 	reply := func(ok bool) { n.w.send(n.site(), from, func() { answer(ok) }) }
 	n.w.send(from, n.site(), func() {
-		if n.down || n.recovering {
+		if n.down || n.recovering || n.failed {
 			reply(false)
 			return
 		}
@@ -159,7 +162,11 @@ func (n *node) store(name volume.Slot, stripe int) {
 	if n.slots[name] == nil {
 		n.slots[name] = new(slot)
 	}
-	n.slots[name].add(stripe, n.w.catalog[name.Volume].lengths[stripe])
+	l := n.w.catalog[name.Volume]
+	n.slots[name].add(stripe, l.lengths[stripe])
+	if gone, found := l.destroyed[stripe]; found {
+		l.destroyed[stripe] = gone.Without(code.Position(name.Position))
+	}
 }
 
 func (n *node) erase(name volume.Slot, stripe int) {
@@ -172,7 +179,8 @@ func (n *node) erase(name volume.Slot, stripe int) {
 func (n *node) state(mended map[volume.ID]uint64) core.NodePolled {
 	maps.DeleteFunc(n.damage, func(v volume.ID, find uint64) bool { return mended[v] == find })
 	e := core.NodePolled{Node: n.ID, Boot: n.boot, Seeks: n.w.seeks, Room: n.Capacity * 98 / 100, Damage: maps.Clone(n.damage)}
-	if e.Answered, e.Recovering = true, n.recovering; n.hung {
+	e.Answered, e.Failed, e.Recovering = true, n.failed, n.recovering
+	if n.hung {
 		e.Stalled = n.w.now - n.hungSince
 	}
 	if n.recovering {
