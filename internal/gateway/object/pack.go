@@ -15,9 +15,10 @@ import (
 // of an upload that are sent together share one. Each is announced when its headers come, and a pack leaves when all
 // of them have arrived, or it is full. Announcements only decide when: a pack holds whole parts that passed their checks.
 const (
-	packLinger = 30 * time.Millisecond // for a part that is about to be announced
-	packWait   = time.Second           // for one that was, from the first one's arrival
-	packRuns   = 256
+	shortLinger = 30 * time.Millisecond  // for a part that may be about to be announced
+	longLinger  = 150 * time.Millisecond // for one that most likely is
+	packWait    = time.Second            // for one that was, from the first one's arrival
+	packRuns    = 256
 	// An announcement is forgotten after this long if no part of its upload comes, since its gateway may have died.
 	announcedFor = time.Minute
 )
@@ -134,13 +135,24 @@ func (k *packer) schedule(upload string, p *pack) {
 	case len(p.parts) > 0 && len(p.announced) > 0:
 		p.timer.Reset(time.Until(p.due))
 	case len(p.parts) > 0:
-		p.timer.Reset(min(packLinger, time.Until(p.due)))
+		p.timer.Reset(min(p.linger(), time.Until(p.due)))
 	case len(p.announced) > 0:
 		p.timer.Reset(announcedFor)
 	case k.packs[upload] == p:
 		p.timer.Stop()
 		delete(k.packs, upload)
 	}
+}
+
+// linger is long for an upload that has just begun or sends its parts side by side, until the short part that ends it.
+// A client that works through many files starts each part only when another has ended.
+func (p *pack) linger() time.Duration {
+	first := p.parts[0].label
+	ended := slices.ContainsFunc(p.parts, func(other *part) bool { return other.label.Length != first.Length })
+	if !ended && (len(p.parts) > 1 || first.Part == 1) {
+		return longLinger
+	}
+	return shortLinger
 }
 
 // send has the parts that have come stored, and leaves the pack to those that have not.

@@ -13,6 +13,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
+const shortPart = 20
+
 // packing has room for stripes of 80 bytes and for 200 in all. Parts have 10.
 type packing struct {
 	*packer
@@ -35,6 +37,9 @@ func (p *packing) arrive(numbers ...int) {
 	for _, n := range numbers {
 		p.joins.Go(func() {
 			in := &part{label: stripe.Label{Upload: "upload", Part: n, Length: 10}, run: fmt.Appendf(nil, "%10d", n), copied: func() {}}
+			if n == shortPart {
+				in.label.Length = 5
+			}
 			if e, err := p.join(in); err != nil || int(e.Offset) != n {
 				p.t.Errorf("part %d got %+v, %v", n, e, err)
 			}
@@ -48,33 +53,40 @@ func TestWhenAPackLeaves(t *testing.T) {
 		story func(*packing)
 		want  []string
 	}{
-		"a lone part": {func(p *packing) { p.announce(1); p.arrive(1) }, []string{fmt.Sprint(packLinger, " [1]")}},
+		"a lone part": {func(p *packing) { p.announce(2); p.arrive(2) }, []string{fmt.Sprint(shortLinger, " [2]")}},
+		"the others are announced late": {func(p *packing) {
+			p.arrive(1)
+			time.Sleep(100 * time.Millisecond)
+			p.arrive(2)
+			time.Sleep(100 * time.Millisecond)
+			p.arrive(shortPart)
+		}, []string{"230ms [1 2 20]"}},
 		"when the last has come": {func(p *packing) {
 			p.announce(1, 2, 3)
 			p.arrive(3, 1)
-			time.Sleep(packWait/2 - packLinger)
+			time.Sleep(packWait/2 - longLinger)
 			p.arrive(2)
 		}, []string{"500ms [1 2 3]"}},
 		"when it is full": {func(p *packing) {
 			p.announce(1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
 			p.arrive(1, 2, 3, 4, 5, 6, 7, 8, 9)
-			time.Sleep(packWait/2 - packLinger)
+			time.Sleep(packWait/2 - longLinger)
 			p.arrive(10)
 		}, []string{"0s [1 2 3 4 5 6 7 8]", "500ms [9 10]"}},
 		"a part fails": {func(p *packing) {
 			p.announce(1, 2)
 			p.arrive(1)
 			_ = p.packer.announce("upload", 2, 0)
-		}, []string{fmt.Sprint(packLinger, " [1]")}},
+		}, []string{fmt.Sprint(longLinger, " [1]")}},
 		"a part stalls, and is waited for once": {func(p *packing) {
 			p.announce(1, 2)
 			p.arrive(1)
-			time.Sleep(2*packWait - packLinger)
+			time.Sleep(2*packWait - shortLinger)
 			p.announce(3)
 			p.arrive(3)
 		}, []string{"1s [1]", "2s [3]"}},
 		"its gateway dies":     {func(p *packing) { p.announce(1); time.Sleep(2 * announcedFor) }, nil},
-		"a part is sent twice": {func(p *packing) { p.announce(1, 1); p.arrive(1, 1) }, []string{fmt.Sprint(packLinger, " [1 1]")}},
+		"a part is sent twice": {func(p *packing) { p.announce(1, 1); p.arrive(1, 1) }, []string{fmt.Sprint(longLinger, " [1 1]")}},
 		"the memory is taken": {func(p *packing) {
 			_ = p.packer.announce("other", 1, 195)
 			if _, err := p.join(&part{run: make([]byte, 10)}); !errors.Is(err, errNoRoomToPack) {
