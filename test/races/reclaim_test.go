@@ -59,37 +59,69 @@ func TestACommitComesBetweenAHealersLookAndItsBurial(t *testing.T) {
 	c.verify()
 }
 
-// packed gives two uncommitted objects that share a stripe.
-func (c *cluster) packed() (a, b *version) {
-	c.eventually("two objects share a stripe", func() bool {
-		first := later(func() (*version, error) { return c.tryWrite("a", content(1000)) })
-		second := later(func() (*version, error) { return c.tryWrite("b", content(1000)) })
-		a, _ = first.wait()
-		b, _ = second.wait()
-		c.must(errors.Join(first.err, second.err))
+func (c *cluster) startUpload() *catalog.Upload {
+	u := &catalog.Upload{Bucket: bucket, Key: "in parts"}
+	c.must(c.catalog.CreateUpload(c.ctx, u))
+	return u
+}
+
+// writeParts makes parts of these sizes durable, all at once, and commits none.
+func (c *cluster) writeParts(u *catalog.Upload, sizes ...int) (parts []*version) {
+	var writes []*future[*version]
+	for i, size := range sizes {
+		writes = append(writes, later(func() (*version, error) {
+			label, data := stripe.Label{Bucket: bucket, Key: u.Key, Upload: u.ID, Part: i + 1}, content(size)
+			extents, err := c.sites[siteA].archive.Write(c.ctx, 0, label, bytes.NewReader(data), int64(size))
+			return &version{u.Key, data, extents}, err
+		}))
+	}
+	for _, w := range writes {
+		v, err := w.wait()
+		c.must(err)
+		parts = append(parts, v)
+	}
+	return parts
+}
+
+// packed gives an upload's first two parts, which share a stripe.
+func (c *cluster) packed(u *catalog.Upload) (a, b *version) {
+	c.eventually("two parts share a stripe", func() bool {
+		parts := c.writeParts(u, 1000, 1000)
+		a, b = parts[0], parts[1]
 		return a.stripe() == b.stripe()
 	})
 	return a, b
 }
 
-func TestOneOfTwoObjectsInAStripeIsDeleted(t *testing.T) {
+func (c *cluster) putPart(u *catalog.Upload, number int, v *version) error {
+	return c.catalog.PutPart(c.ctx, u, &catalog.Part{Number: number, Size: int64(len(v.data)), Extents: v.extents})
+}
+
+func TestOneOfTwoPartsInAStripeIsReplaced(t *testing.T) {
 	c := start(t, options{})
-	a, b := c.packed()
-	c.commit(a)
-	c.commit(b)
-	c.delete(a.key)
+	u := c.startUpload()
+	a, b := c.packed(u)
+	c.must(errors.Join(c.putPart(u, 1, a), c.putPart(u, 2, b)))
+	again := c.writeParts(u, 1000)[0]
+	c.must(c.putPart(u, 1, again))
 	c.sweep()
+	parts, _, err := c.catalog.Parts(c.ctx, u, 0, catalog.MaxParts)
+	c.must(err)
+	c.must(c.catalog.Complete(c.ctx, u, parts, new(catalog.Object), catalog.Condition{}))
+	c.want[u.Key] = slices.Concat(again.data, b.data)
 	c.verify()
-	c.delete(b.key)
+	c.delete(u.Key)
 	c.freed(b.stripe(), c.everywhere())
 }
 
-func TestOneOfTwoObjectsInAStripeIsDeletedBeforeTheOtherCommits(t *testing.T) {
+func TestOneOfTwoPartsInAStripeIsReplacedBeforeTheOtherCommits(t *testing.T) {
 	c := start(t, options{})
-	a, b := c.packed()
-	c.delete(c.commit(a).key)
+	u := c.startUpload()
+	a, b := c.packed(u)
+	c.must(c.putPart(u, 1, a))
+	c.must(c.putPart(u, 1, c.writeParts(u, 1000)[0]))
 	c.sweep()
-	if err := c.tryCommit(b); !errors.Is(err, catalog.ErrAbandoned) {
+	if err := c.putPart(u, 2, b); !errors.Is(err, catalog.ErrAbandoned) {
 		t.Fatalf("committing a stripe that was freed: %v", err)
 	}
 }

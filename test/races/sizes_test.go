@@ -16,8 +16,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
-const smallWrite = 256 << 10 // the archive packs objects up to this size
-
 func around(boundaries ...int) (all []int) {
 	for _, b := range boundaries {
 		all = append(all, b-1, b, b+1)
@@ -43,8 +41,9 @@ func (c *cluster) readRanges(site topology.SiteID, v *version, edges ...int) {
 	}
 }
 
-func TestPackedObjectsGiveExactBytes(t *testing.T) {
+func TestPackedPartsAndSmallObjectsGiveExactBytes(t *testing.T) {
 	for name, o := range map[string]options{
+		"copies":                       {copies: true},
 		"mbr":                          {},
 		"local with a cache":           {shape: code.Shape{Profile: "local", Sites: 3, PerSite: 4}, cache: 64 << 20},
 		"msr with a cache of 3 blocks": {shape: code.Shape{Profile: "msr", Sites: 4, PerSite: 3}, cache: 50_000},
@@ -52,11 +51,15 @@ func TestPackedObjectsGiveExactBytes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, o)
 			var writes []*future[*version]
-			for _, size := range around(1, stripe.BlockSize, stripe.BlockStride, 2*stripe.BlockSize, smallWrite) {
+			sizes := around(1, stripe.BlockSize, stripe.BlockStride, 2*stripe.BlockSize, topology.DefaultCopiesUpTo-1)
+			for _, size := range sizes {
 				writes = append(writes, later(func() (*version, error) { return c.tryWrite(fmt.Sprint(size), content(size)) }))
 			}
-			a, b := c.packed()
-			versions := []*version{a, b}
+			var versions []*version
+			if !o.copies {
+				a, b := c.packed(c.startUpload())
+				versions = append(c.writeParts(c.startUpload(), sizes...), a, b)
+			}
 			for _, w := range writes {
 				v, err := w.wait()
 				c.must(err)
