@@ -116,7 +116,7 @@ func (b *batch) gather(groups []group, done func()) {
 	plan := b.plan(b.Unusable.Union(g.lacks).Union(b.failed))
 	patient := b.planner.Plan(b.wanted, gather.Forgone(b.Volume.Code(), b.Unusable.Union(g.lacks), b.Absent))
 	switch {
-	case !b.Urgent && patient != nil && (plan == nil || plan.CrossSite > patient.CrossSite+1e-9):
+	case !b.Urgent && !b.failed.Union(g.lacks).Empty() && patient != nil && (plan == nil || plan.CrossSite > patient.CrossSite+1e-9):
 		for _, s := range g.stripes {
 			b.answer.Postponed = append(b.answer.Postponed, s.ID)
 		}
