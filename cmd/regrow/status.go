@@ -74,6 +74,10 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		verdict := monitor.Judge(s)
 		paragraph(w, "", verdict.Headline+". "+strings.Join(verdict.Facts, " "))
 		fmt.Fprintf(w, "%s stored. Profile %s survives any %d nodes.\n", units.Bytes(s.StoredBytes), s.Profile, s.ToleratedFailures)
+		if s.CopiedBytes > 0 {
+			fmt.Fprintf(w, "%s of it is small objects, kept as whole copies. With them it takes %.3f times its size.\n",
+				units.Bytes(s.CopiedBytes), float64(s.FragmentBytes)/float64(s.StoredBytes))
+		}
 		printProblems(w, s.Problems)
 		printSites(w, s.Sites)
 		printDiskTime(w, s.Sites)
@@ -103,6 +107,11 @@ func printSites(w io.Writer, sites []report.Site) {
 		}
 		row(w, s.Name, monitor.Census(s.States), units.Bytes(s.Used)+" of "+units.Bytes(s.Capacity), units.Count(s.Gateways), s.Healer,
 			(time.Duration(s.ClockSkew) * time.Millisecond).Round(100*time.Millisecond).String(), units.Bytes(s.Unreferenced.Bytes))
+	}
+	for _, s := range sites {
+		if n := s.Unreferenced.WriteOnce; n > 0 {
+			fmt.Fprintf(w, "Site %s erases %s of write-once buckets after the grace period. --json names the objects.\n", s.Name, monitor.Plural(n, "stripe"))
+		}
 	}
 }
 

@@ -32,9 +32,11 @@ type Sites interface {
 	Gatherer() *gather.Gatherer
 	Spread(ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
 		class pace.Class, extraWait time.Duration) ([]protocol.Outcome, error)
-	CacheOwner(stripe.ID) *topology.Process
+	Owner(of []byte) *topology.Process
+	AnnouncePart(context.Context, *topology.Process, *protocol.Announcement) error
+	PassPart(context.Context, *topology.Process, *protocol.PackRequest) (stripe.Extent, error)
 	FetchBlocks(context.Context, *topology.Process, *protocol.BlocksRequest) (*protocol.Framed, error)
-	AvoidCacheOwner(*topology.Process)
+	AvoidOwner(*topology.Process)
 }
 
 // Ledger names writes, and hears of those that take long and of stripes that failed. It is the catalog.
@@ -57,18 +59,19 @@ type Config struct {
 // Archive writes and reads through one gateway.
 type Archive struct {
 	Config
-	gatherer                     *gather.Gatherer
-	cache                        *cache // nil if there is none
-	uploads, largeUploads, coded *buffer.Budget
-	reads, largeReads            *buffer.Budget
-	smallWrites, smallReads      *buffer.Budget
+	gatherer                *gather.Gatherer
+	packer                  *packer
+	cache                   *cache // nil if there is none
+	uploads, largeUploads   *buffer.Budget
+	coded, smallCoded       *buffer.Budget
+	reads, largeReads       *buffer.Budget
+	smallWrites, smallReads *buffer.Budget
 	// Reads for other gateways do not share the clients' budgets, or two busy gateways would wait for each other.
 	smallPeerReads, largePeerReads *buffer.Budget
 	suspects, failedWrites         suspects // the second are among the first
 
 	mu      sync.Mutex
-	packs   map[stripe.Group]*pack
-	choices choices
+	choices [2]choices // by kind
 	turn    int
 }
 
@@ -85,12 +88,18 @@ func New(c Config) *Archive {
 	m := memory.Of(c.Cluster())
 	a := &Archive{
 		Config: c, gatherer: c.Sites.Gatherer(),
-		uploads: buffer.NewBudget(m.Uploads), largeUploads: buffer.NewBudget(m.LargeUploads), coded: buffer.NewBudget(m.Coded),
+		uploads: buffer.NewBudget(m.Uploads), largeUploads: buffer.NewBudget(m.LargeUploads),
+		coded: buffer.NewBudget(m.Coded), smallCoded: buffer.NewBudget(m.SmallCoded),
 		reads: buffer.NewBudget(m.Downloads), largeReads: buffer.NewBudget(m.LargeDownloads),
 		smallWrites: buffer.NewBudget(m.SmallUploads), smallReads: buffer.NewBudget(m.SmallDownloads),
 		smallPeerReads: buffer.NewBudget(m.PeerSmall), largePeerReads: buffer.NewBudget(m.PeerLarge),
-		packs: make(map[stripe.Group]*pack),
-		turn:  rand.N(1 << 20), // or gateways behind one load balancer would all write to the same volume at once
+		turn: rand.N(1 << 20), // or gateways behind one load balancer would all write to the same volume at once
+	}
+	a.packer = &packer{
+		longest: longestRun(c.Cluster().Profile, c.Cluster().PerSite), free: m.Packs, packs: make(map[string]*pack),
+		store: func(group stripe.Group, data []byte, runs []stripe.Label) ([]stripe.Extent, error) {
+			return a.storeRuns(context.Background(), group, data, runs) // no one part's client may end it
+		},
 	}
 	if size := c.Cluster().CacheBytes; size > 0 && c.Class == pace.Foreground {
 		a.cache = newCache(size)
@@ -106,17 +115,18 @@ func (a *Archive) stripeLimit() time.Duration {
 	return 10 * time.Minute
 }
 
-// Writable gives the volumes that writes go to now, or says why there are none.
-func (a *Archive) Writable() ([]*volume.Volume, error) {
+// Writable gives the volumes that writes of one kind go to now, or says why there are none.
+func (a *Archive) Writable(kind placement.Kind) ([]*volume.Volume, error) {
 	snapshot, health := a.Map.Snapshot(), a.Sites.Health()
 	if err := snapshot.Refusal(); err != nil {
 		return nil, fmt.Errorf("%w: %w", stripe.ErrNoPlacement, err)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if c := &a.choices; c.snapshot != snapshot || c.health != health {
+	c := &a.choices[kind]
+	if c.snapshot != snapshot || c.health != health {
 		c.snapshot, c.health = snapshot, health
-		c.volumes, c.refusal = health.Writable(snapshot.Volumes)
+		c.volumes, c.refusal = health.For(kind).Writable(snapshot.Volumes)
 	}
-	return a.choices.volumes, a.choices.refusal
+	return c.volumes, c.refusal
 }

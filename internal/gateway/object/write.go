@@ -9,7 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
@@ -22,12 +24,17 @@ func (a *Archive) Write(
 	ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64,
 ) ([]stripe.Extent, error) {
 	in := &source{body: body}
-	if size >= 0 && size <= smallWrite {
+	// Recoding copies parts one by one, and a restore could not tell which of those in a stripe were in use.
+	packed := label.Part > 0 && label.Origin == nil && size > 0 && size <= ShortRun
+	if !packed && size >= 0 && size <= a.Cluster().CopiesUpTo {
 		return a.writeSmall(ctx, group, label, in, int(size))
 	}
 	// Do not have a client send gigabytes that are sure to be refused.
-	if _, err := a.choose(ctx, nil); err != nil {
+	if _, err := a.choose(ctx, placement.Coded, nil); err != nil {
 		return nil, err
+	}
+	if packed {
+		return a.writePart(ctx, group, label, in, int(size))
 	}
 	id, err := a.Ledger.NewBlob(ctx, group)
 	if err != nil {
@@ -41,6 +48,24 @@ func (a *Archive) Write(
 	extents, err := a.stream(ctx, b, label, in, size)
 	a.release(b, extents)
 	return extents, err
+}
+
+// writeSmall stores a small object as whole copies. A read is then one access to one disk of the reader's site.
+func (a *Archive) writeSmall(
+	ctx context.Context, group stripe.Group, label stripe.Label, in *source, size int,
+) ([]stripe.Extent, error) {
+	release, err := a.smallWrites.Take(ctx, label.Room()+size)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	run := buffer.Get(label.Room() + stripe.Framed(size))
+	defer buffer.Put(run)
+	label, err = in.whole(run, label, size)
+	if err != nil || size == 0 {
+		return nil, err
+	}
+	return a.storeRuns(ctx, group, run, []stripe.Label{label})
 }
 
 // hold keeps a long write from being taken for an abandoned one.
@@ -71,7 +96,7 @@ func (a *Archive) stream(ctx context.Context, b *blob, label stripe.Label, in *s
 		stores.Go(func() (err error) {
 			defer r.free()
 			if r.length > 0 {
-				*extents, err = a.place(ctx, b, r.data, runs)
+				*extents, err = a.place(ctx, b, placement.Coded, r.data, runs)
 			}
 			return err
 		})
@@ -108,6 +133,16 @@ func (s *source) fill(blocks []byte, limit int) (n int, last bool, err error) {
 	return n, got == 0, err
 }
 
+// whole reads a body of this size into one run, and completes its label.
+func (s *source) whole(run []byte, label stripe.Label, size int) (stripe.Label, error) {
+	n, last, err := s.fill(run[label.Room():], size)
+	if err == nil && (!last || n != size) {
+		err = errWrongLength
+	}
+	label.Length, label.Last = uint32(n), true
+	return label, err
+}
+
 // read is not io.ReadFull, which drops an error that comes with the last byte, and cannot tell a
 // body that was cut short from one that ended.
 func (s *source) read(p []byte) (n int, err error) {
@@ -123,4 +158,4 @@ func (s *source) read(p []byte) (n int, err error) {
 	return n, nil
 }
 
-var errTooLong = errors.New("the body is longer than its stated length")
+var errWrongLength = errors.New("the body does not have its stated length")
