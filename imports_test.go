@@ -50,7 +50,7 @@ var layers = []struct {
 	{scaffolding, "testbed/sim"},
 	{scaffolding, "test/labtest"},
 	{scaffolding, "testbed/bench testbed/bench/faults"},
-	{command, "cmd/regrow"},
+	{command, "cmd/regrow testbed/mutate"},
 }
 
 // impure is what a pure package may not import, with all that lies under it.
