@@ -17,6 +17,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"--seed=2 --profile=mbr --rounds=2",
 		"--seed=3 --profile=hybrid --rounds=2 --beyond",
 		"--seed=4 --profile=msr --rounds=0 --ailing=1",
+		"--seed=5 --profile=local --rounds=1 --tiny-steps",
 	} {
 		t.Run(flags, func(t *testing.T) {
 			labtest.Reserve(t)

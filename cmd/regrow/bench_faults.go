@@ -19,6 +19,7 @@ type benchFaultsCmd struct {
 	Rate    float64       `default:"100" help:"Requests a second."`
 	Rest    time.Duration `help:"Calm after each round. With 30s, the next round meets recoding." placeholder:"DURATION"`
 	Beyond  bool          `help:"Go past the tolerances, where an answer must be right or an error."`
+	Tiny    bool          `name:"tiny-steps" help:"As for lab up."`
 	Dir     string        `help:"An empty folder for the lab, its logs and the record (default: kept only on failure)." placeholder:"D" type:"path"`
 	seedFlag
 	outputFlags
@@ -44,7 +45,7 @@ func (c *benchFaultsCmd) Validate() error {
 func (c *benchFaultsCmd) Run(ctx context.Context) (err error) {
 	var b bars
 	o := faults.Options{
-		Seed: c.seed(), Profile: c.Profile, Rounds: c.Rounds, Rate: c.Rate, Rest: c.Rest, Beyond: c.Beyond, Dir: c.Dir,
+		Seed: c.seed(), Profile: c.Profile, Rounds: c.Rounds, Rate: c.Rate, Rest: c.Rest, Beyond: c.Beyond, Dir: c.Dir, TinySteps: c.Tiny,
 	}
 	o.Ailing = c.Rounds / 3
 	override(&o.Ailing, c.Ailing)

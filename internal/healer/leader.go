@@ -1,6 +1,7 @@
 package healer
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -52,16 +53,16 @@ func newLeader(ctx context.Context, c Config, term *clustermap.Term, client *wir
 	return &leader{
 		Config: c, ctx: ctx, site: c.Self.Site, term: term, client: client, list: listing.OverWire(client, wire.Control),
 		began: time.Now(), wake: make(chan struct{}, 1), recording: make(chan struct{}, 1),
-		core: core.New(c.Self.Site, tuning()), calls: make(map[core.Call]context.CancelFunc), polled: make(map[string]*polled),
+		core: core.New(c.Self.Site, tuning(c.Cluster().Steps)), calls: make(map[core.Call]context.CancelFunc), polled: make(map[string]*polled),
 		totals: c.Map.Snapshot().Totals[c.Self.Site],
 	}
 }
 
 // tuning keeps batches within what the nodes accept.
-func tuning() core.Tuning {
+func tuning(steps topology.Steps) core.Tuning {
 	t := core.Defaults()
 	t.WorkerMemory, t.BatchIntake = protocol.IntakeBytes, protocol.BatchBytes
-	t.BatchOutput, t.BatchStripes = protocol.MaxPieceBytes, protocol.MaxCuts
+	t.BatchOutput, t.BatchStripes = protocol.MaxPieceBytes, cmp.Or(steps.Batch, protocol.MaxCuts)
 	return t
 }
 

@@ -17,8 +17,10 @@ const siteLimit = 5 * time.Second // for one gateway of another site to answer
 // listPage seals the volume's nodes in every site that answers, and gives a page of the union of their lists.
 func (h *leader) listPage(ctx context.Context, q core.List) core.Listed {
 	page := h.list.Compare(ctx, listing.Comparison{
-		Query: listing.Query{Volume: q.Volume.ID, Epoch: q.Epoch, After: q.After, Holders: holders(q.Holders), Needed: q.Needed},
-		Of:    q.Volume, Sites: q.Sites, Ask: h.askSite, Thorough: q.Thorough,
+		Query: listing.Query{
+			Volume: q.Volume.ID, Epoch: q.Epoch, After: q.After, Limit: h.Cluster().Steps.Page, Holders: holders(q.Holders), Needed: q.Needed,
+		},
+		Of: q.Volume, Sites: q.Sites, Ask: h.askSite, Thorough: q.Thorough,
 	})
 	e := core.Listed{Call: q.Call, Reached: page.Reached, Through: page.Through, Last: page.Through == listing.End}
 	e.Stripes = make([]core.Stripe, len(page.Stripes))

@@ -97,7 +97,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	disk := queue.New(c.Self.DiskRate)
 	s, err := store.Open(c.Dir, store.Options{
 		Cluster: c.Cluster().Name, Node: c.Self.Name, Capacity: c.Self.Capacity, FS: c.FS, Log: c.Log,
-		Queue: disk, Patience: indexPatience,
+		Queue: disk, Patience: indexPatience, SliceBytes: c.Cluster().Steps.Slice,
 	})
 	if err != nil {
 		return err

@@ -40,6 +40,30 @@ var bugs = []bug{{
 	new:  "err = nil",
 	pkg:  "internal/node/store", test: "TestPowerCutAtEveryStep", says: "confirmed fragment",
 }, {
+	name: "no fsync for a run of over 4 MiB",
+	file: "internal/node/store/tail.go",
+	old:  "case at == end:",
+	new:  "case at == end && end-t.end <= 4<<20:",
+	pkg:  "internal/node/store", test: "TestARunOfSeveralFullSlicesIsSynced", says: "no such fragment",
+}, {
+	name: "no fsync for a run of several slices",
+	file: "internal/node/store/tail.go",
+	old:  "case at == end:",
+	new:  "case at == end && end-t.end <= int64(t.log.folder.slice()):",
+	pkg:  "internal/node/store", test: "TestPowerCutBetweenTinySlices", says: "confirmed fragment",
+}, {
+	name: "no fsync for what repair installs",
+	file: "internal/node/store/tail.go",
+	old:  "case at == end:",
+	new:  "case at == end && t.stream.writer != repair:",
+	pkg:  "test", test: "TestRepairInTinyStepsThroughPowerCuts", says: "fragments are missing",
+}, {
+	name: "a swap after the first page of a listing",
+	file: "internal/healer/list.go",
+	old:  "Last: page.Through == listing.End",
+	new:  "Last: true",
+	pkg:  "test", test: "TestRepairInTinyStepsThroughPowerCuts", says: "fragments are missing",
+}, {
 	name: "a stale catalog read",
 	file: "internal/meta/catalog/object.go",
 	old:  "c.readInBucket(ctx, linearizable, bucket, key, one(objectKey(bucket, key)))",

@@ -67,7 +67,7 @@ type parser struct {
 
 func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "repair_share", "cache", "scrub_rate",
-		"copies_up_to", "gateway_memory", "timing", "links", "sites", "etcd", "workload")
+		"copies_up_to", "gateway_memory", "timing", "steps", "links", "sites", "etcd", "workload")
 	if version := v.need("version", "1"); version.text("") != strconv.Itoa(Version) {
 		if version.present() {
 			v.doc.problems = nil // another version has other settings
@@ -102,6 +102,8 @@ func (p *parser) file(v value) {
 		Grace:        t.get("grace_period").duration(7 * 24 * time.Hour),
 		AuditEvery:   t.get("audit_every").duration(24 * time.Hour),
 	}
+	steps := v.get("steps").only("page", "batch", "slice")
+	c.Steps = Steps{steps.get("page").integer(0, 0, 4096), steps.get("batch").integer(0, 0, 4096), steps.get("slice").integer(0, 0, 4<<20)}
 	c.Workload = workload(v.get("workload"))
 
 	sites := v.get("sites").list()

@@ -48,6 +48,7 @@ type Cluster struct {
 	Groups  []*Group // etcd: the cluster map first, then the catalog's groups
 	Links   [][]Link // by sending site, then receiving site; the diagonal prices traffic inside a site
 	Timing  Timing
+	Steps   Steps
 
 	Workload Workload
 
@@ -61,6 +62,14 @@ type Cluster struct {
 
 	byName map[string]*Process
 	byID   map[NodeID]*Process
+}
+
+// Steps are the most that repair and the disks take on at a time, as of a process's start. Zero is the usual size, which is
+// also the largest. Tiny ones bring out, in a small cluster, what happens only in a large one otherwise.
+type Steps struct {
+	Page  int // stripes in a listing
+	Batch int // stripes in a batch
+	Slice int // bytes in one call to a disk
 }
 
 // Network connects one process to the others, in place of TCP. Simulated clusters give each process its own.

@@ -24,7 +24,7 @@ type powerCut struct {
 // cutPowerEverywhere runs a workload, in which the process is also killed now and then. Before each
 // change to the disk it cuts the power of two copies: one loses all unsynced writes, and one loses
 // half of their pages. It returns the first broken promise, and the number of cuts it checked.
-func cutPowerEverywhere(seed uint64, steps int, wrap func(vfs.FS) vfs.FS) (checked int, err error) {
+func cutPowerEverywhere(seed uint64, steps, sliceBytes int, wrap func(vfs.FS) vfs.FS) (checked int, err error) {
 	disk, model, rng := vfs.NewCrashableMem(), newPromises(), rand.New(rand.NewPCG(seed, 2))
 	var mu sync.Mutex
 	var cuts []powerCut
@@ -54,7 +54,9 @@ func cutPowerEverywhere(seed uint64, steps int, wrap func(vfs.FS) vfs.FS) (check
 	}}
 	for steps > 0 {
 		life.Store(w.rng.Int64N(300))
-		s, err := Open(memDir, options(wrap(fs), 8<<20))
+		o := options(wrap(fs), 8<<20)
+		o.SliceBytes = sliceBytes
+		s, err := Open(memDir, o)
 		if err == nil {
 			// What a restarted store lists is durable, so repair may count on it.
 			if lengths, err := listed(s); err == nil && life.Load() >= 0 {
@@ -101,11 +103,25 @@ func TestPowerCutAtEveryStep(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			checked, err := cutPowerEverywhere(seed, 40, func(fs vfs.FS) vfs.FS { return fs })
+			checked, err := cutPowerEverywhere(seed, 40, 0, func(fs vfs.FS) vfs.FS { return fs })
 			must(t, err)
 			t.Logf("%d power cuts", checked)
 		})
 	}
+}
+
+func TestPowerCutBetweenTinySlices(t *testing.T) {
+	t.Parallel()
+	_, err := cutPowerEverywhere(4, 40, 8<<10, func(fs vfs.FS) vfs.FS { return fs })
+	must(t, err)
+}
+
+func TestARunOfSeveralFullSlicesIsSynced(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	run := []Fragment{fragment(1, 1, 1, 2<<20), fragment(1, 2, 1, 2<<20), fragment(1, 3, 1, 2<<20)}
+	must(t, open(t, memDir, options(disk, 1<<30)).Install(run...))
+	wantStored(t, open(t, memDir, options(disk.CrashClone(vfs.CrashCloneCfg{}), 1<<30)), run...)
 }
 
 // forgetfulFS skips the syncs of the files whose path ends in a suffix.
@@ -150,7 +166,7 @@ func TestThePowerCutTestCatchesAMissingSync(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, err := cutPowerEverywhere(0, 40, func(fs vfs.FS) vfs.FS { return forgetfulFS{fs, suffixes} })
+			_, err := cutPowerEverywhere(0, 40, 0, func(fs vfs.FS) vfs.FS { return forgetfulFS{fs, suffixes} })
 			if err == nil || !strings.Contains(err.Error(), "power cut before") {
 				t.Fatalf("the missing sync was not caught: %v", err)
 			}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/regrow-archive/regrow/internal/node/queue"
 )
 
 const (
@@ -28,9 +31,13 @@ const (
 
 // folder is the store's directory. It ignores files that it does not know.
 type folder struct {
-	fs  vfs.FS
-	dir string
+	fs         vfs.FS
+	dir        string
+	sliceBytes int
 }
+
+// slice is the most that one call moves of a run.
+func (f folder) slice() int { return cmp.Or(f.sliceBytes, queue.SliceBytes) }
 
 func (f folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
 

@@ -109,7 +109,7 @@ func (s *Store) Sweep(turn *queue.Turn, slot volume.Slot, wants []Want) error {
 	slices.SortFunc(found, func(a, b *target) int {
 		return cmp.Or(cmp.Compare(a.place.segment, b.place.segment), cmp.Compare(a.place.offset, b.place.offset))
 	})
-	if err := s.readSlices(turn, slicesOf(found...)); err != nil {
+	if err := s.readSlices(turn, s.slicesOf(found...)); err != nil {
 		return err
 	}
 	for _, t := range found {
@@ -162,7 +162,7 @@ func (s *Store) retry(turn *queue.Turn, t *target) error {
 			return fmt.Errorf("stripe %v was rewritten faster than it could be read", t.Stripe)
 		}
 		suspect = t.place
-		if err := s.readSlices(turn, slicesOf(t)); err != nil {
+		if err := s.readSlices(turn, s.slicesOf(t)); err != nil {
 			return err
 		}
 	}
@@ -201,7 +201,7 @@ type piece struct {
 }
 
 // slicesOf plans the reads for targets that are in the order of the disk.
-func slicesOf(targets ...*target) (all []*slice) {
+func (s *Store) slicesOf(targets ...*target) (all []*slice) {
 	add := func(p piece) {
 		end := p.offset + int64(p.size)
 		var last *slice
@@ -210,7 +210,7 @@ func slicesOf(targets ...*target) (all []*slice) {
 		}
 		at := position{p.target.place.segment, p.offset}
 		near := last != nil && last.segment == at.segment && at.offset >= last.offset && at.offset <= last.offset+last.size+maxGap
-		if !near || end-last.offset > queue.SliceBytes {
+		if !near || end-last.offset > int64(s.folder.slice()) {
 			if near { // carry straight on, so that the disk sees one run
 				at.offset = min(at.offset, last.offset+last.size)
 			}

@@ -224,7 +224,7 @@ func (s *Store) compact(x *index) (more bool, err error) {
 // readLive gives the next records that the index points to, and where they lie. It gives none only at the end.
 func (s *Store) readLive(scan *scanner) (b *batch, from []place, err error) {
 	most := int(min(maxMove, s.capacity/200+1))
-	b, scan.step = &batch{bytes: buffer.Get(most)[:0]}, int64(min(most, queue.SliceBytes))
+	b, scan.step = &batch{bytes: buffer.Get(most)[:0]}, int64(min(most, s.folder.slice()))
 	turn, err := s.queue.Take(s.life, upkeep)
 	if err != nil {
 		return b, nil, err

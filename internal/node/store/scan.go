@@ -8,8 +8,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/regrow-archive/regrow/internal/node/queue"
 )
 
 // A scanner finds the sound records of one segment, whatever lies between them.
@@ -87,7 +85,7 @@ func (s *scanner) view(n int) (record, error) {
 		s.start = s.at.offset
 	}
 	for read := s.start + int64(len(s.window)); read < end; read = s.start + int64(len(s.window)) {
-		more := int(min(cmp.Or(s.step, queue.SliceBytes), s.size-read))
+		more := int(min(cmp.Or(s.step, int64(s.folder.slice())), s.size-read))
 		s.window = slices.Grow(s.window, more)
 		if err := s.via(more, func() error { return s.fill(s.window[len(s.window):][:more], read) }); err != nil {
 			return nil, err

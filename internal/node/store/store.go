@@ -73,6 +73,7 @@ type Options struct {
 	FS            vfs.FS       // nil is the real disk
 	Log           *slog.Logger // nil logs nothing
 	Queue         *queue.Queue // in which installs and upkeep take their turns; nil is one of the store's own
+	SliceBytes    int          // the most that one call reads or writes of a run; zero is queue.SliceBytes
 	// Patience is how long Open and other calls wait for the index to be recovered. Zero is as long as it takes.
 	Patience time.Duration
 }
@@ -152,7 +153,7 @@ func Open(dir string, o Options) (*Store, error) {
 		return nil, errors.New("a store needs a cluster, a node and a capacity")
 	}
 	s := &Store{
-		folder:   folder{fs: cmp.Or(o.FS, vfs.Default), dir: dir},
+		folder:   folder{fs: cmp.Or(o.FS, vfs.Default), dir: dir, sliceBytes: o.SliceBytes},
 		capacity: o.Capacity, patience: o.Patience,
 		logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		queue:  cmp.Or(o.Queue, queue.New(0)),

@@ -2,8 +2,6 @@ package store
 
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/regrow-archive/regrow/internal/node/queue"
 )
 
 // Several slots grow at once, and a file system that gave each of them room as it grew would
@@ -92,14 +90,14 @@ func (t *tail) write(via via, free, end int64, batches []*batch) error {
 	at, unsent := t.end, 0
 	for _, b := range batches {
 		for rest := b.bytes; len(rest) > 0; {
-			slice := rest[:min(len(rest), queue.SliceBytes)]
+			slice := rest[:min(len(rest), t.log.folder.slice())]
 			err := via(len(slice), func() error {
 				_, err := t.file.WriteAt(slice, at)
 				switch at, unsent = at+int64(len(slice)), unsent+len(slice); {
 				case err != nil:
 				case at == end:
 					err = t.file.SyncData()
-				case unsent >= queue.SliceBytes: // or the sync would keep the disk for the whole run
+				case unsent >= t.log.folder.slice(): // or the sync would keep the disk for the whole run
 					_, err = t.file.SyncTo(at)
 					unsent = 0
 				}

@@ -22,6 +22,7 @@ func format(c *topology.Cluster) []byte {
 	fmt.Fprintf(w, "gateway_memory: %d\n", c.GatewayMemory)
 	fmt.Fprintf(w, "timing: {dead_after: %v, reclaim_after: %v, abandon_after: %v, grace_period: %v, audit_every: %v}\n",
 		t.DeadAfter, t.ReclaimAfter, t.AbandonAfter, t.Grace, t.AuditEvery)
+	fmt.Fprintf(w, "steps: {page: %d, batch: %d, slice: %d}\n", c.Steps.Page, c.Steps.Batch, c.Steps.Slice)
 	formatLinks(w, c)
 	fmt.Fprintln(w, "sites:")
 	for _, s := range c.Sites {

@@ -36,6 +36,7 @@ type Options struct {
 	Cache            units.Size  `default:"0" help:"Each gateway's part of its site's cache."`
 	GatewayMemory    units.Size  `default:"16GiB" help:"The most that each gateway uses beside its cache, and only under load."`
 	FullSize         bool        `help:"Give each node 15 TB and its true number of stripes, which are listed but have no bytes."`
+	TinySteps        bool        `help:"Make listings, batches and calls to the disks tiny, so that every repair has many."`
 	Metrics          bool        `help:"Give every process a port for Prometheus, which needs no certificate."`
 
 	Link      units.Speed        `default:"1Gbit" help:"Cap on each direction between two sites; 0 is none."`
@@ -105,6 +106,9 @@ func (o Options) Cluster() (*topology.Cluster, error) {
 			DeadAfter: o.DeadAfter, ReclaimAfter: o.ReclaimAfter, AbandonAfter: o.AbandonAfter, AuditEvery: o.AuditEvery,
 			Grace: o.GracePeriod,
 		},
+	}
+	if o.TinySteps {
+		c.Steps = topology.Steps{Page: 3, Batch: 2, Slice: 8 << 10}
 	}
 	for id := range topology.SiteID(o.Sites) {
 		c.Sites = append(c.Sites, o.site(id, ports))

@@ -52,16 +52,17 @@ var targets = []target{
 
 func main() {
 	jobs := flag.Int("j", runtime.NumCPU()/2+1, "tests to run at once")
+	quick := flag.Bool("quick", false, "run only each package's first suite")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if err := run(ctx, flag.Args(), *jobs); err != nil {
+	if err := run(ctx, flag.Args(), *jobs, *quick); err != nil {
 		fmt.Fprintln(os.Stderr, "mutate:", err)
 		os.Exit(1)
 	}
 }
 
-func run(ctx context.Context, names []string, jobs int) error {
+func run(ctx context.Context, names []string, jobs int, quick bool) error {
 	for _, name := range names {
 		if !slices.ContainsFunc(targets, func(t target) bool { return t.pkg == name }) {
 			return fmt.Errorf("%s is not among the targets in internal/testbed/mutate/main.go", name)
@@ -70,6 +71,9 @@ func run(ctx context.Context, names []string, jobs int) error {
 	for _, t := range targets {
 		if len(names) > 0 && !slices.Contains(names, t.pkg) {
 			continue
+		}
+		if quick {
+			t.suites = t.suites[:1]
 		}
 		if err := t.score(ctx, jobs); err != nil {
 			return fmt.Errorf("%s: %w", t.pkg, err)

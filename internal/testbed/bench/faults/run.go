@@ -51,15 +51,16 @@ const (
 
 // Options describes a run.
 type Options struct {
-	Seed    uint64
-	Profile string
-	Rounds  int
-	Ailing  int           // more rounds, of failing disks and etcd leaders; none if Beyond
-	Rate    float64       // requests a second
-	Rest    time.Duration // between healing and the next round
-	Beyond  bool
-	Dir     string
-	Step    func(name string) // is told of each step as it begins
+	Seed      uint64
+	Profile   string
+	Rounds    int
+	Ailing    int           // more rounds, of failing disks and etcd leaders; none if Beyond
+	Rate      float64       // requests a second
+	Rest      time.Duration // between healing and the next round
+	Beyond    bool
+	TinySteps bool // as in lab.Options
+	Dir       string
+	Step      func(name string) // is told of each step as it begins
 }
 
 // Report is the outcome of a run. The JSON names are a public interface.
@@ -130,6 +131,7 @@ func Run(ctx context.Context, o Options) (_ *Report, err error) {
 func (o Options) lab() lab.Options {
 	l := lab.Defaults()
 	l.Dir, l.Profile, l.NodeCapacity = o.Dir, o.Profile, nodeCapacity
+	l.TinySteps = o.TinySteps
 	l.Metrics = true // which gives each node a line of its own in the cluster file
 	l.GracePeriod = 2 * time.Second
 	l.ReclaimAfter, l.AbandonAfter, l.AuditEvery, l.ScrubRate = 2*time.Second, 15*time.Second, 15*time.Second, 4e6

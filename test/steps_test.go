@@ -1,0 +1,87 @@
+package test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// Every slot here has several pages and batches, and every fragment several slices. Nothing but repair puts a fragment back.
+const tinySteps = "--tiny-steps --nodes-per-site 8 --fragments-per-site 4 --gateways-per-site 1 --dead-after 10s --scrub-rate 0 --audit-every 24h"
+
+// readFragments reads every fragment from its disk, and gives the objects that lack one.
+func readFragments(t *testing.T, c *labtest.Cluster) []string {
+	operator, err := c.Admin()
+	c.Must(err)
+	defer operator.Close()
+	found, err := operator.Check(t.Context(), "", "", protocol.OnDisk, func(int64) {})
+	c.Must(err)
+	return append(found.Degraded, found.Unreadable...)
+}
+
+func wantEveryFragment(t *testing.T, c *labtest.Cluster) {
+	t.Helper()
+	if lacking := readFragments(t, c); len(lacking) > 0 {
+		t.Fatalf("fragments are missing from %d objects", len(lacking))
+	}
+}
+
+func TestRepairInTinyStepsThroughPowerCuts(t *testing.T) {
+	labtest.Simulate(t, tinySteps+" --in-memory --disk hdd", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(40e6, load.Sizes{Large: 200e3})
+		site, random := c.Sites[1], rand.New(rand.NewPCG(1, 1))
+		lost, others := c.Nodes(site)[0], c.Nodes(site)[1:]
+		cutPower := func() {
+			c.Must(c.Sim.PowerCut(random, others...))
+			c.Lab("start", others...)
+		}
+		reconnect := func() { // or the check would meet dead connections, and count their nodes' fragments as missing
+			c.Lab("restart", labtest.Names(c.Processes("gateway", site))...)
+			time.Sleep(3 * time.Second)
+		}
+		c.Healed()
+		c.Lab("destroy", lost)
+		var before int64
+		for range 2 {
+			s := c.Await("more rebuilt", func(s *report.Status) bool { return s.Repair.RebuiltBytes > before })
+			if before = s.Repair.RebuiltBytes; s.Repair.RemainingBytes == 0 {
+				t.Fatal("the repair was over before the power could be cut")
+			}
+			cutPower()
+		}
+		c.Await("replaced", func(s *report.Status) bool { return replaced(s, lost) })
+		reconnect()
+		wantEveryFragment(t, c)
+
+		// With the healers stopped, nothing can make up for what was installed and not synced.
+		healers := labtest.Names(c.Processes("healer", site))
+		c.Lab("kill", healers...)
+		cutPower()
+		reconnect()
+		wantEveryFragment(t, c)
+	})
+}
+
+func TestRotAndAnEmptyDiskAreMendedInTinySteps(t *testing.T) {
+	labtest.Simulate(t, tinySteps, func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(40e6, load.Sizes{Large: 200e3})
+		c.Healed()
+		nodes := c.Processes("node", c.Sites[1])
+		rot(c, nodes[1], 30)
+		c.Lab("destroy", nodes[0].Name)
+		c.Lab("start", nodes[0].Name)
+		c.Lab("restart", nodes[2].Name)
+		time.Sleep(2 * time.Second)
+		c.Healed()
+		readFragments(t, c) // which finds the rest of the rot
+		time.Sleep(2 * time.Second)
+		c.Healed()
+		wantEveryFragment(t, c)
+		c.Verify(c.Clients)
+	})
+}
