@@ -50,7 +50,7 @@ var bugs = []bug{{
 	file: "internal/node/store/tail.go",
 	old:  "case at == end:",
 	new:  "case at == end && end-t.end <= int64(t.log.folder.slice()):",
-	pkg:  "internal/node/store", test: "TestPowerCutBetweenTinySlices", says: "confirmed fragment",
+	pkg:  "internal/node/store", test: "TestPowerCutBetweenTinySlices", says: `confirmed fragment|, confirmed \d`,
 }, {
 	name: "no fsync for what repair installs",
 	file: "internal/node/store/tail.go",

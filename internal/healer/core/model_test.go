@@ -33,11 +33,15 @@ type model struct {
 	page    int
 
 	nodes       map[topology.NodeID]*modelNode // of site a
+	removed     map[topology.NodeID]string
 	views       map[topology.SiteID]placement.View
 	gatewayHung bool
 	dead        map[byte]bool // in the catalog
 	unreadable  map[byte]bool // at all of a volume's holders
+	unreached   map[byte]bool // these fail, and no helper says that it lacks them
+	unlisted    map[byte]bool // no list has these
 	postponing  bool
+	cancelled   []core.Command // which may yet be answered
 
 	held    map[string]bool // kinds of command
 	pending []core.Command
@@ -47,10 +51,12 @@ type model struct {
 
 type modelNode struct {
 	health.Observation
-	boot   health.Boot
-	full   bool // its disk has no room at all
-	slots  map[volume.Slot]map[byte]bool
-	damage map[volume.ID]uint64
+	boot          health.Boot
+	broken, seeks bool
+	deaf          bool // it answers polls, and nothing else
+	full          bool // its disk has no room at all
+	slots         map[volume.Slot]map[byte]bool
+	damage        map[volume.ID]uint64
 }
 
 func id(n byte) stripe.ID { return stripe.ID{n} }
@@ -65,7 +71,9 @@ func newModel(shape code.Shape, nodes, volumes, stripes int) *model {
 		},
 		tuning: core.Defaults(), stripes: byte(stripes), page: stripes,
 		nodes: map[topology.NodeID]*modelNode{}, views: map[topology.SiteID]placement.View{},
-		dead: map[byte]bool{}, unreadable: map[byte]bool{}, held: map[string]bool{},
+		removed: map[topology.NodeID]string{},
+		dead:    map[byte]bool{}, unreadable: map[byte]bool{}, unreached: map[byte]bool{}, unlisted: map[byte]bool{},
+		held: map[string]bool{},
 	}
 	for s := range topology.SiteID(shape.Sites) {
 		site := &topology.Site{ID: s, Name: string(rune('a' + s)), Gateways: []*topology.Process{{Name: fmt.Sprint("gateway", s)}}}
@@ -126,7 +134,9 @@ func (m *model) step(e core.Event) {
 		switch q := command.(type) {
 		case core.Log:
 		case core.Cancel:
-			m.pending = slices.DeleteFunc(m.pending, func(p core.Command) bool { return callOf(p) == q.Call })
+			if i := slices.IndexFunc(m.pending, func(p core.Command) bool { return callOf(p) == q.Call }); i >= 0 {
+				m.cancelled, m.pending = append(m.cancelled, m.pending[i]), slices.Delete(m.pending, i, i+1)
+			}
 		default:
 			m.pending = append(m.pending, command)
 		}
@@ -153,6 +163,7 @@ func (m *model) poll() {
 		n, mended := m.nodes[p.ID], m.core.Mended(p.ID)
 		maps.DeleteFunc(n.damage, func(v volume.ID, count uint64) bool { return mended[v] == count })
 		e := core.NodePolled{Node: p.ID, Observation: n.Observation, Boot: n.boot, Room: 1 << 39, Damage: maps.Clone(n.damage)}
+		e.Broken, e.Seeks = n.broken, n.seeks
 		if n.full {
 			e.Room = 0
 		}
@@ -209,6 +220,41 @@ func (m *model) answer(i int, err error) {
 	}
 }
 
+// refuse fails the first pending call, which has no effect.
+func (m *model) refuse() {
+	command, err := m.pending[0], errors.New("refused")
+	m.pending = m.pending[1:]
+	switch command.(type) {
+	case core.Sift, core.Settle:
+		m.step(core.Settled{Call: callOf(command), Err: err})
+	default:
+		m.step(core.Done{Call: callOf(command), Err: err})
+	}
+}
+
+// replaceFar has site b give its first position of volume 1 to its last node, or only begin to.
+func (m *model) replaceFar(finish bool) {
+	v, nodes := m.Volumes[1], m.Cluster.Sites[1].Nodes
+	v = v.Seal(1, []volume.Move{{Position: code.Position(v.Width()), To: nodes[len(nodes)-1].ID}})
+	if finish {
+		v, _ = v.Swap(1, v.Epoch, volume.Findings{})
+	}
+	m.Volumes[1] = v
+	m.publish()
+}
+
+// remove takes a node out of the cluster file.
+func (m *model) remove(name string) {
+	c := *m.Cluster
+	c.Sites = slices.Clone(c.Sites)
+	for i, site := range c.Sites {
+		c.Sites[i] = new(*site)
+		c.Sites[i].Nodes = slices.DeleteFunc(slices.Clone(site.Nodes), func(p *topology.Process) bool { return p.Name == name })
+	}
+	m.removed[topology.NodeIDOf(name)], m.Cluster = name, c.Index()
+	m.publish()
+}
+
 func (m *model) deadStripes() (dead []stripe.ID) {
 	for s := range m.dead {
 		dead = append(dead, id(s))
@@ -225,13 +271,15 @@ func (m *model) list(q core.List) core.Listed {
 	for s := int(q.After[0]) + 1; s <= last; s++ {
 		line := core.Stripe{Entry: stripe.Entry{ID: id(byte(s)), Length: stripeBytes}}
 		for _, h := range q.Holders {
-			if n := m.nodes[h.Node]; n.Answered {
+			if n := m.nodes[h.Node]; n.Answered && !n.deaf {
 				if e.Reached = e.Reached.With(h.Position); n.slots[q.Volume.Slot(h.Position)][byte(s)] {
 					line.Has = line.Has.With(h.Position)
 				}
 			}
 		}
-		e.Stripes = append(e.Stripes, line)
+		if !m.unlisted[byte(s)] {
+			e.Stripes = append(e.Stripes, line)
+		}
 	}
 	return e
 }
@@ -241,8 +289,10 @@ func (m *model) rebuild(q core.Rebuild) core.Rebuilt {
 	for _, s := range q.Stripes {
 		copied := !q.Unusable.Has(first) && m.nodes[q.Volume.Nodes[first]].slots[q.Volume.Slot(first)][s.ID[0]]
 		switch {
-		case m.postponing && !q.Urgent:
+		case m.postponing && !q.Urgent, copied && m.nodes[q.Volume.Nodes[first]].deaf:
 			e.Postponed = append(e.Postponed, s.ID)
+		case m.unreached[s.ID[0]]:
+			e.Failed, e.Why = append(e.Failed, s.ID), "no answer"
 		case m.unreadable[s.ID[0]] && !copied:
 			e.Failed, e.Lacks = append(e.Failed, s.ID), append(e.Lacks, q.Volume.Everywhere())
 		default:

@@ -23,9 +23,10 @@ import (
 
 // TestScripts runs the stories in testdata. `go test -rewrite` records their output anew; read the difference.
 //
-//	cluster [profile=mbr] [per-site=3] [nodes=5] [volumes=1] [stripes=4] [page=all] [batch=all] [quiet=(kinds)]
+//	cluster [profile=mbr] [per-site=3] [nodes=5] [volumes=1] [stripes=4] [page=all] [batch=all] [lists=64] [quiet=(kinds)]
 //	run DURATION    does what the lines below it say (see model.do), and then lets time pass
 //	queue           shows the jobs
+//	site            shows the view, what volume 1 is missing and has given up, and the finished jobs
 //	holds NODE      shows the stripes of volume 1 that are on its disk
 //
 // Stripes have 1 MiB in each position, nodes are dead after 10 s, and polls come every half second.
@@ -50,6 +51,8 @@ func TestScripts(t *testing.T) {
 				for _, j := range m.core.Queue() {
 					fmt.Fprintf(&m.out, "v%d: margin %d, %v (%s)\n", j.Volume, j.Margin, j.State, j.Job.State)
 				}
+			case "site":
+				m.showSite()
 			case "holds":
 				var stripes []int
 				for slot, held := range m.nodes[topology.NodeIDOf(d.CmdArgs[0].Key)].slots {
@@ -80,6 +83,7 @@ func cluster(t *testing.T, d *datadriven.TestData) *model {
 	if batch > 0 {
 		m.tuning.BatchStripes, m.tuning.JobBatches = batch, 3
 	}
+	d.MaybeScanArgs(t, "lists", &m.tuning.ListsAtOnce)
 	d.MaybeScanArgs(t, "page", &m.page)
 	d.MaybeScanArgs(t, "quiet", &m.quiet)
 	m.elect()
@@ -112,6 +116,43 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		each(func(n *modelNode) { n.Recovering = verb == "recover" })
 	case "fill", "free":
 		each(func(n *modelNode) { n.full = verb == "fill" })
+	case "break":
+		each(func(n *modelNode) { n.broken = true })
+	case "seek":
+		each(func(n *modelNode) { n.seeks = true })
+	case "slow":
+		each(func(n *modelNode) { n.Took = time.Second })
+	case "stall":
+		each(func(n *modelNode) { n.Stalled = health.AnswerLimit })
+	case "deafen", "hear":
+		each(func(n *modelNode) { n.deaf = verb == "deafen" })
+	case "remove":
+		m.remove(args[0])
+	case "unreached", "reached":
+		m.unreached[byte(number(0))] = verb == "unreached"
+	case "unlisted":
+		m.unlisted[byte(number(0))] = true
+	case "readable":
+		delete(m.unreadable, byte(number(0)))
+	case "far-seal", "far-swap":
+		m.replaceFar(verb == "far-swap")
+	case "poll": // with no Tick after it
+		m.poll()
+	case "tick": // with no poll before it
+		m.step(core.Tick{})
+	case "strangers": // answers from processes that have left the cluster file, and damage in a volume that is not in the map
+		m.step(core.NodePolled{Node: topology.NodeIDOf("a99")})
+		m.step(core.GatewayPolled{Gateway: "gateway99"})
+		m.nodes[topology.NodeIDOf("a1")].damage = map[volume.ID]uint64{99: 1}
+		fmt.Fprintln(&m.out, "a99 is", m.core.Node(topology.NodeIDOf("a99")).State)
+	case "refuse":
+		m.refuse()
+	case "answer-cancelled":
+		for _, command := range m.cancelled {
+			m.pending = append(m.pending, command)
+			m.answer(len(m.pending)-1, nil)
+		}
+		m.cancelled = nil
 	case "erase":
 		each(func(n *modelNode) { clear(n.slots) })
 	case "lose", "rot": // NODE STRIPE, of volume 1; a node knows of rot
@@ -159,10 +200,28 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		for range number(0) {
 			m.answer(0, nil)
 		}
+	case "answer-last":
+		m.answer(len(m.pending)-1, nil)
 	case "lose-answer":
 		m.answer(0, errors.New("no answer"))
 	default:
 		t.Fatalf("there is no verb %q", verb)
+	}
+}
+
+func (m *model) showSite() {
+	view, v := m.core.View(), m.Volumes[1]
+	for i, ids := range [][]topology.NodeID{view.Down, view.Full, view.Slow, view.Leaving} {
+		for _, id := range ids {
+			fmt.Fprintf(&m.out, "%s is %s\n", m.name(id), []string{"down", "full", "slow", "leaving"}[i])
+		}
+	}
+	fmt.Fprintf(&m.out, "v1 is missing %v, and has given up %d stripes\n", m.names(v, m.core.Missing(v)), v.Lost())
+	if jobs, marked := m.core.Remembered(); jobs+marked > 0 {
+		fmt.Fprintf(&m.out, "the core keeps %d jobs, and marks in %d volumes\n", jobs, marked)
+	}
+	for _, j := range m.core.Finished() {
+		fmt.Fprintf(&m.out, "v%d was rebuilt from %.1fs to %.1fs\n", j.Volume, float64(j.Started)/1e3, float64(j.Finished)/1e3)
 	}
 }
 
@@ -172,7 +231,12 @@ func callOf(c core.Command) core.Call {
 	return reflect.ValueOf(c).FieldByName("Call").Interface().(core.Call)
 }
 
-func (m *model) name(id topology.NodeID) string { return m.Cluster.Node(id).Name }
+func (m *model) name(id topology.NodeID) string {
+	if name, removed := m.removed[id]; removed {
+		return name
+	}
+	return m.Cluster.Node(id).Name
+}
 
 func (m *model) names(v *volume.Volume, positions code.Set) (names []string) {
 	for p := range positions.All() {
@@ -198,6 +262,7 @@ func (m *model) describe(command core.Command) (line string) {
 		add(true, "list v%d", q.Volume.ID)
 		add(q.After[0] > 0, " after %d", q.After[0])
 		add(q.Thorough, ", thoroughly")
+		add(q.Thorough && q.Needed != q.Volume.Positions(0), ", and yet not waiting for all")
 	case core.Sift:
 		add(true, "sift %d stripes of v%d", len(q.Stripes), q.Volume.ID)
 	case core.Settle:
@@ -211,6 +276,7 @@ func (m *model) describe(command core.Command) (line string) {
 			add(!q.Unusable.Has(h.Position), " from %s", m.name(q.Volume.Nodes[h.Position]))
 		}
 		add(q.Unusable.Has(q.Wanted[0].Position), " without %s", strings.Join(m.names(q.Volume, q.Unusable), " "))
+		add(!q.Spare.Empty(), ", sparing %s", strings.Join(m.names(q.Volume, q.Spare), " "))
 		add(q.Urgent, ", urgent")
 	case core.Swap:
 		add(true, "swap v%d", q.Volume)
