@@ -133,7 +133,6 @@ func TestEachGenerationPassesTheLast(t *testing.T) {
 func TestASharedStripeIsReadAgainWhileItsUploadWasOpen(t *testing.T) {
 	always, never := func(stripe.Blob) bool { return true }, func(stripe.Blob) bool { return false }
 	plain, shared := stripe.NewBlob(0, epoch).Stripe(0), stripe.NewBlob(0, epoch).AsShared().Stripe(0)
-	always, never := func(stripe.Blob) bool { return true }, func(stripe.Blob) bool { return false }
 	for l, want := range map[listed]int{
 		{Entry: stripe.Entry{ID: shared}, claimed: true}:                 1,
 		{Entry: stripe.Entry{ID: shared}, released: true}:                1,
