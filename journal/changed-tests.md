@@ -336,6 +336,8 @@ It has since been [explained and mended](etcd-guard.md#the-handover-that-no-test
 | the planted "handover with writes under way" | It is now caught by `TestAHushedMemberHoldsWritesBack`. The test under load is unchanged. |
 | the planted "reclaim of a live stripe" | The fault run failed with it, but in other words than were demanded, since one node had missed the delete. `TestAReleaseOfLiveStripesErasesNothing` catches it without luck. |
 | the planted "a job clears a mark that is newer than its listing" | The simulator's seeds no longer reach it. The script `a_node_restarts` has that very case, and is now the test that must fail. |
+| the planted "no wait for an absent helper" | The simulator's seeds missed it in one version of three. The script `a_helper_goes_absent_in_mid_repair` is now the test that must fail. |
+| `TestReadsOutlastAStallInASiteThatTheyNeed` | Once small objects were whole copies, it missed its planted bug in 5 runs of 5. It keeps its reads and its stall, and adds reads that begin once the site is known to be silent, which is when that bug bites. |
 
 That table, and the next two, were judged by someone who had written none of the changes.
 

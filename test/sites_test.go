@@ -89,10 +89,12 @@ func TestReadsOutlastAStallInASiteThatTheyNeed(t *testing.T) {
 		c.Lab("pause", late...)
 		read := make(chan error)
 		clients := c.At(c.Sites[0])
-		go func() { read <- clients.GetAll(t.Context(), c.Stored, labtest.Batch).Err() }()
-		time.Sleep(4 * time.Second)
+		for _, pause := range []time.Duration{3 * time.Second, time.Second} { // the second reads begin when the site is known to be silent
+			go func() { read <- clients.GetAll(t.Context(), c.Stored, labtest.Batch).Err() }()
+			time.Sleep(pause)
+		}
 		c.Lab("resume", late...)
-		c.Must(<-read)
+		c.Must(errors.Join(<-read, <-read))
 	})
 }
 

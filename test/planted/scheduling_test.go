@@ -11,8 +11,11 @@ func inSimulator(name, file, old, new, says string) bug {
 var schedulingBugs = []bug{
 	inSimulator("scheduling: the safest volume first", "healer/schedule/schedule.go",
 		"a.Margin-b.Margin, b.Missing.Len()-a.Missing.Len()", "b.Margin-a.Margin", "out of order: "),
-	inSimulator("scheduling: no wait for an absent helper", "healer/schedule/plans.go",
-		"return nil, ForHelper", `return plan, ""`, "impatience: "),
+	{ // the simulator's seeds catch this one only by luck
+		name: "scheduling: no wait for an absent helper", file: "internal/healer/schedule/plans.go",
+		old: "return nil, ForHelper", new: `return plan, ""`,
+		pkg: "internal/healer/core", test: "TestScripts/a_helper_goes_absent_in_mid_repair", says: `(?s)found:.*rebuild v1 .* without a1 b1`,
+	},
 	inSimulator("scheduling: a hung disk counts as present", "cluster/health/health.go",
 		"case o.Stalled >= AnswerLimit:", "case false:", `a hung disk is replaced.* the repair does not end`),
 	inSimulator("scheduling: each answer clears a node's absence", "cluster/health/health.go",
