@@ -142,9 +142,14 @@ func (a *Archive) choose(ctx context.Context, kind placement.Kind, refused []*vo
 }
 
 // trusted gives the next volume that is not to be passed over, or nil. A node that was only late for a read
-// is avoided if possible, but not waited for: on a busy cluster nearly every volume has one.
+// is avoided if possible, but not waited for: on a busy cluster nearly every volume has one. Copies do not avoid it
+// at all: each gateway knows of other such nodes, and they would no longer share their syncs.
 func (a *Archive) trusted(volumes, refused []*volume.Volume, turn int) *volume.Volume {
-	for _, avoid := range []*suspects{&a.suspects, &a.failedWrites} {
+	avoided := []*suspects{&a.suspects, &a.failedWrites}
+	if len(volumes) > 0 && volumes[0].Shape.Whole() {
+		avoided = avoided[1:]
+	}
+	for _, avoid := range avoided {
 		for i := range volumes {
 			if v := volumes[(turn+i)%len(volumes)]; !slices.Contains(refused, v) && avoid.in(v).Empty() {
 				return v

@@ -37,6 +37,9 @@ func TestWritesWaitForFailedWritesButNotForLateReads(t *testing.T) {
 		expect("both did", nil)
 		time.Sleep(2 * suspicion)
 		expect("later", first)
+		first.Shape = code.Shape{Profile: "mbr", Sites: 4, PerSite: 3}.Copies()
+		a.suspects.add(first, code.SetOf(0))
+		expect("a volume of copies has a late node", first)
 	})
 }
 
