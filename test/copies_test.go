@@ -27,7 +27,9 @@ func TestSmallObjectsOutliveAllButOneCopy(t *testing.T) {
 		c.FillAt(c.At("a", "b", "c"), 1e6, smallObjects)
 		c.Lab("join", "d")
 		c.Await("twelve copies on three sites", func(s *report.Status) bool { return s.Healthy && s.ThreeSiteBytes > 0 })
-		s := c.Await("recoded to four", func(s *report.Status) bool { return s.Healthy && s.ThreeSiteBytes == 0 })
+		s := c.Await("recoded to four, and any copy that lost a race is freed", func(s *report.Status) bool {
+			return s.Healthy && s.ThreeSiteBytes == 0 && s.StripesByMissing[0] == int64(len(c.Stored))
+		})
 		if s.CopiedBytes != s.StoredBytes || s.FragmentBytes != 12*s.StoredBytes || s.StripesByMargin[11] != int64(len(c.Stored)) {
 			t.Errorf("%d objects: %d bytes, %d as copies, %d on the nodes, margins %v",
 				len(c.Stored), s.StoredBytes, s.CopiedBytes, s.FragmentBytes, s.StripesByMargin)
