@@ -57,6 +57,8 @@ func TestCheckRefusesWhatWouldPanic(t *testing.T) {
 		"profile":      func(v *Volume) { v.Shape.Profile = "x" },
 		"nodes":        func(v *Volume) { v.Nodes = v.Nodes[1:] },
 		"sites":        func(v *Volume) { v.Sites = nil },
+		"a site twice": func(v *Volume) { v.Sites[1] = v.Sites[0] },
+		"gap":          func(v *Volume) { v.Gaps = []Gap{{Site: 2, Positions: code.SetOf(10)}} },
 		"position":     func(v *Volume) { v.Holds = []Hold{{Site: 2, Moves: []Move{{Position: 40}}}} },
 		"another site": func(v *Volume) { v.Holds = []Hold{{Site: 2, Moves: []Move{{Position: 10}}}} },
 	} {
@@ -77,5 +79,11 @@ func TestASealThatLosesToASwapGivesNoNodeTwoSlots(t *testing.T) {
 	sealed := swapped.Seal(2, []Move{{Position: 5, To: 100}, {Position: 6, To: 101}})
 	if nodes := sealed.Destined(2); nodes[3] != 100 || nodes[5] != 6 || nodes[6] != 101 {
 		t.Fatalf("the nodes will be %v", nodes)
+	}
+}
+
+func TestATargetThatIsCalledOffIsRemembered(t *testing.T) {
+	if v := example().Seal(2, []Move{{Position: 3, To: 100}}).Seal(2, nil); !v.Explains(3, 100) {
+		t.Errorf("nothing explains what it was sent: %+v", v.Former)
 	}
 }

@@ -1,7 +1,10 @@
 package object
 
 import (
+	"context"
 	"errors"
+	"math"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +15,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -73,4 +77,41 @@ func TestAWriteThatIsRefusedForFullDisksSaysSo(t *testing.T) {
 			t.Fatalf("got %v", err)
 		}
 	})
+}
+
+// answering is sites whose nodes all confirm a fragment, but for the last node of one site.
+type answering struct {
+	Sites
+	last protocol.Outcome
+	err  error
+}
+
+func (s answering) Spread(_ context.Context, _ *volume.Volume, site topology.SiteID, _, _ []byte, _ pace.Class, _ time.Duration) ([]protocol.Outcome, error) {
+	if site != 1 {
+		return slices.Repeat([]protocol.Outcome{protocol.Durable}, 3), nil
+	} else if s.err != nil {
+		return nil, s.err
+	}
+	return []protocol.Outcome{protocol.Durable, protocol.Durable, s.last}, nil
+}
+
+func TestAStripeIsWrittenOnlyIfEveryNodeHasItsFragment(t *testing.T) {
+	v := &volume.Volume{Shape: code.Shape{Profile: "mbr", Sites: 3, PerSite: 3}, Sites: []topology.SiteID{0, 1, 2}, Nodes: make([]topology.NodeID, 9)}
+	attempt := func(sites answering, b *blob) error {
+		a := &Archive{Config: Config{Sites: sites}}
+		_, err := a.attempt(t.Context(), b, v, make([]byte, 100), nil, 0)
+		return err
+	}
+	well := answering{last: protocol.Durable}
+	if err := attempt(well, new(blob)); err != nil {
+		t.Fatal(err)
+	}
+	for _, sites := range []answering{{last: protocol.Sealed}, {last: protocol.Full}, {last: protocol.Stalled}, {err: errors.New("no gateway")}} {
+		if attempt(sites, new(blob)) == nil {
+			t.Errorf("it is written with %+v", sites)
+		}
+	}
+	if attempt(well, &blob{tried: make([]stripe.Ref, math.MaxUint16+1)}) == nil {
+		t.Error("a stripe's id was used again")
+	}
 }

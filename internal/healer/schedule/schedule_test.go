@@ -270,3 +270,63 @@ func TestAJobCrossesJustIfItsPlanDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobWaitsForWhatIsUnderWay(t *testing.T) {
+	s := site("mbr", 1)
+	v := &s.Volumes[0]
+	holder(s, 0).State, v.Sealing = health.Dead, true
+	if expect(t, s, Sealing); !v.Open() {
+		t.Fatal("it was sealed while a seal was on its way")
+	}
+	v.Sealing = false
+	expect(t, s, "")
+	v.Trouble = "resting"
+	expect(t, s, "resting")
+	v.Trouble, v.Running = "", v.Epoch+1 // under another hold than the map's
+	expect(t, s, Sealing)
+	v.Running, v.Swapping, v.Trouble = v.Epoch, true, "resting"
+	if orders := Decide(s); orders.Queue[0].Waits != "" {
+		t.Fatalf("a job that is swapping is to wait: %+v", orders)
+	}
+}
+
+func TestWithNoPlanAJobWaitsForTheAbsent(t *testing.T) {
+	s := site("mbr", 1)
+	holder(s, 0).State, s.Volumes[0].AbsentElsewhere = health.Dead, s.Volumes[0].Positions(1).Union(s.Volumes[0].Positions(2))
+	expect(t, s, NoHelpers)
+}
+
+func TestASlotWithNoTargetHoldsUpNoComparison(t *testing.T) {
+	s := site("mbr", 1)
+	for i := range s.Nodes {
+		s.Nodes[i].Room = 0
+	}
+	holder(s, 0).State = health.Dead
+	expect(t, s, NoRoom)
+	s.Volumes[0].Unverified = code.SetOf(position(s, 1))
+	expect(t, s, "")
+}
+
+func TestRoomThatIsPromisedIsNotGivenAgain(t *testing.T) {
+	s := site("mbr", 1)
+	holder(s, 0).State = health.Dead
+	expect(t, s, "")
+	target := moves(s)[0].To
+	for i := range s.Nodes {
+		s.Nodes[i].Room = 0
+	}
+	node(s, target).Room = slotBytes * 3 / 2
+	twin := *s.Volumes[0].Volume
+	twin.ID, twin.Holds = 1, nil
+	s.Volumes = append(s.Volumes, Volume{Volume: &twin, Bytes: slotBytes})
+	if orders := Decide(s); len(orders.Seals) > 0 {
+		t.Fatalf("%+v", orders.Seals)
+	}
+}
+
+func TestChoresComeAfterRepairAndTheQueuedAfterTheRunning(t *testing.T) {
+	repair, drain, queued := Job{Margin: 5}, Job{Margin: 1, Chore: true}, Job{Margin: 5, Next: true}
+	if repair.Urgency(drain) >= 0 || repair.Turn(queued) >= 0 || queued.Turn(repair) <= 0 {
+		t.Error("the order is wrong")
+	}
+}

@@ -1,0 +1,134 @@
+package reclaim
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+var errBehind = errors.New("the metadata is behind the nodes")
+
+func behind() func(context.Context) error { return func(context.Context) error { return errBehind } }
+
+func TestNothingIsDeadOnTheWordOfACatalogThatIsBehind(t *testing.T) {
+	s, uncommitted := newSite(t, 2, 1)
+	s.config.Begin = behind
+	r, ctx, v := New(s.config), t.Context(), s.config.Map.Snapshot().Volumes[1]
+	if _, err := r.erase(ctx, uncommitted, time.Time{}); !errors.Is(err, errBehind) {
+		t.Errorf("erasing gives %v", err)
+	}
+	if dead, err := r.Settle(ctx, v.ID, idsOf(uncommitted)); !errors.Is(err, errBehind) || len(dead) > 0 {
+		t.Errorf("a repair may skip %v: %v", dead, err)
+	}
+	// Those attempts have buried the stripes, and that is no proof either.
+	whole := listing.Stripe{Entry: stripe.Entry{ID: uncommitted[0].ID, Length: uint32(v.Code().Parts())}, Has: code.SetOf(0)}
+	if dead, err := r.Sift(ctx, v, []listing.Stripe{whole}, whole.Has); !errors.Is(err, errBehind) || len(dead) > 0 {
+		t.Errorf("a repair may skip %v: %v", dead, err)
+	}
+}
+
+func TestARepairSkipsTornWritesAndNoOthers(t *testing.T) {
+	s, uncommitted := newSite(t, 2, 1)
+	r, v := New(s.config), s.config.Map.Snapshot().Volumes[1]
+	line := func(id stripe.ID, has ...code.Position) listing.Stripe {
+		return listing.Stripe{Entry: stripe.Entry{ID: id, Length: uint32(v.Code().Parts())}, Has: code.SetOf(has...)}
+	}
+	torn, slow, committed := line(uncommitted[0].ID, 0), line(uncommitted[1].ID, 0, 1), line(s.lists[1][2], 0)
+	dead, err := r.Sift(t.Context(), v, []listing.Stripe{torn, slow, committed}, code.SetOf(0, 1))
+	if err != nil || !slices.Equal(dead, []stripe.ID{torn.ID}) {
+		t.Errorf("it skips %v, want %v: %v", dead, torn.ID, err)
+	}
+}
+
+// withStray is a site whose one node has a slot of volume 1.
+type withStray struct {
+	Site
+	slot           protocol.SlotUsage
+	silent, broken bool
+}
+
+func (s withStray) Answers(topology.NodeID) bool               { return !s.silent }
+func (s withStray) Slots(topology.NodeID) []protocol.SlotUsage { return []protocol.SlotUsage{s.slot} }
+func (s withStray) Whole(*volume.Volume) bool                  { return !s.broken }
+
+func TestASlotIsDroppedOnlyWhenItIsSurelyNeedless(t *testing.T) {
+	s, _ := newSite(t, 2, 1)
+	empty, used := protocol.SlotUsage{Slot: volume.Slot{Volume: 1}}, protocol.SlotUsage{Slot: volume.Slot{Volume: 1}, Stripes: 1}
+	const never, always = -time.Hour, time.Hour
+	for name, c := range map[string]struct {
+		site                     withStray
+		due                      time.Duration
+		holds, behind, forgetful bool
+		dropped                  bool
+	}{
+		"it is empty":                  {site: withStray{slot: empty}, due: never, dropped: true},
+		"its grace period is over":     {site: withStray{slot: used}, due: always, dropped: true},
+		"its grace period is not over": {site: withStray{slot: used}, due: never},
+		"its node holds the position":  {site: withStray{slot: used}, due: always, holds: true},
+		"its volume is not whole":      {site: withStray{slot: used, broken: true}, due: always},
+		"its volume is not in the map": {site: withStray{slot: protocol.SlotUsage{Slot: volume.Slot{Volume: 9}}}, due: always},
+		"its node is silent":           {site: withStray{slot: used, silent: true}, due: always},
+		"the map is behind":            {site: withStray{slot: used}, due: always, behind: true},
+		"its bucket may be write-once": {site: withStray{slot: used}, due: always, forgetful: true},
+	} {
+		node := &topology.Process{ID: 7, Role: topology.Node}
+		if c.holds {
+			node.ID = 0
+		}
+		file := (&topology.Cluster{Sites: []*topology.Site{{Nodes: []*topology.Process{node}}}}).Index()
+		s.config.Site, s.config.Cluster = c.site, func() *topology.Cluster { return file }
+		_, k := s.lead(0)
+		k.recalled = !c.forgetful
+		confirm := func(context.Context) error { return nil }
+		if c.behind {
+			confirm = behind()
+		}
+		err := k.drop(t.Context(), k.findStrays(), c.due, confirm)
+		if dropped := len(k.Strays(node.ID)) > 0; dropped != c.dropped || (err != nil) != c.behind {
+			t.Errorf("if %s, dropped is %t: %v", name, dropped, err)
+		}
+	}
+}
+
+func TestAWriteOnceStripeIsFreedOnlyAfterItsReprieve(t *testing.T) {
+	s, _ := newSite(t, 2, 1)
+	s.config.Reprieves, s.config.Cluster().Timing.Grace = new(Reprieves), time.Hour
+	r, v, dead := New(s.config), s.config.Map.Snapshot().Volumes[1], s.lists[1][:1]
+	want := func(when string, freed int) {
+		t.Helper()
+		if free, _ := r.unreprieved(t.Context(), v, nil, dead); len(free) != freed {
+			t.Errorf("%s, %d stripes are freed", when, len(free))
+		}
+	}
+	want("before the write-once buckets are known", 0)
+	r.recalled = true
+	want("with none of those", 1)
+	r.writeOnce = stripe.Buckets{1}
+	want("while no node says whose it is", 0)
+	held := protocol.HeldStripe{Ref: stripe.Ref{ID: dead[0], Volume: v.ID}}
+	r.Reprieves.begin(held)
+	r.Reprieves.pass(time.Hour - 1)
+	want("during its reprieve", 0)
+	r.Reprieves.begin(held) // which does not begin it again
+	r.Reprieves.pass(1)
+	want("after that", 1)
+}
+
+func TestOnlyWhatIsNotAliveIsHeld(t *testing.T) {
+	s, uncommitted := newSite(t, 2, 1)
+	_, k := s.lead(0)
+	discarded, found, err := k.investigate(t.Context(), []stripe.Ref{uncommitted[0], {ID: s.lists[1][2], Volume: 1}})
+	if err != nil || len(discarded) > 0 || len(found[1]) != 1 || found[1][0].ID != uncommitted[0].ID || !found[1][0].Whole {
+		t.Errorf("discarded %v, and found %v: %v", discarded, slices.Collect(maps.Values(found)), err)
+	}
+}
