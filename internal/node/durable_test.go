@@ -149,7 +149,10 @@ func TestARebuildNamesWhatItDidNotInstall(t *testing.T) {
 		q.Urgent = c.postponed == 0
 		answer, err := l.rebuild(t.Context(), q)
 		if err != nil || len(answer.Failed) != c.failed || len(answer.Postponed) != c.postponed || l.mended() != (c.failed+c.postponed == 0) {
-			t.Errorf("if %s: %+v, %v, and stored is %t", name, answer, err, l.mended())
+			t.Fatalf("if %s: %+v, %v, and stored is %t", name, answer, err, l.mended())
+		}
+		if c.failed > 0 && answer.Lacks[0].Empty() { // the healer would wait for it for ever
+			t.Errorf("if %s, no helper is said to lack it", name)
 		}
 	}
 }
@@ -170,5 +173,21 @@ func TestARebuildThatCannotBeDoneFails(t *testing.T) {
 		if state, _ := l.poll(t.Context(), new(protocol.NodePoll)); err == nil || state.Totals.RebuiltBytes > 0 {
 			t.Errorf("with %s: %v, and the totals are %+v", name, err, state.Totals)
 		}
+	}
+}
+
+func TestARebuildInstallsNoOtherStripeThanItWasAskedFor(t *testing.T) {
+	l := newLacking(t)
+	other := *l.m
+	other.ID = stripe.ID{2}
+	l.near = gather.NewSite(func(ctx context.Context, _ topology.NodeID, q *protocol.HelpRequest) (*protocol.Pieces, error) {
+		pieces, err := l.help(ctx, q)
+		if err == nil && q.Batch.Manifests {
+			pieces.Manifests = [][]byte{other.Marshal()}
+		}
+		return pieces, err
+	})
+	if answer, err := l.rebuild(t.Context(), l.rebuildRequest()); err != nil || len(answer.Failed) != 1 || l.mended() {
+		t.Errorf("%+v, %v, and stored is %t", answer, err, l.mended())
 	}
 }

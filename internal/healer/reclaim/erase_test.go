@@ -132,3 +132,28 @@ func TestOnlyWhatIsNotAliveIsHeld(t *testing.T) {
 		t.Errorf("discarded %v, and found %v: %v", discarded, slices.Collect(maps.Values(found)), err)
 	}
 }
+
+// The catalog is behind, so that an attempt to erase shows as its error.
+func TestHeldStripesAreErasedAfterTheGracePeriodUnlessErasingIsStopped(t *testing.T) {
+	for name, c := range map[string]struct {
+		grace   time.Duration
+		stripes int
+		erased  bool
+	}{
+		"the grace period is over":  {0, 1, true},
+		"it is not":                 {time.Hour, 1, false},
+		"an unusual amount is held": {0, 5000, false},
+	} {
+		s, uncommitted := newSite(t, 2, 1)
+		s.config.Begin, s.config.Site, s.config.Cluster().Timing.Grace = behind, withStray{}, c.grace
+		_, k := s.lead(0)
+		held := make([]heldStripe, c.stripes)
+		for i := range held {
+			held[i] = heldStripe{ID: uncommitted[0].ID.Blob().Stripe(uint16(i)), Bytes: 1 << 20, Whole: true}
+		}
+		k.hold(1, held, 0)
+		if err := k.round(t.Context()); errors.Is(err, errBehind) != c.erased {
+			t.Errorf("if %s, a round gives %v", name, err)
+		}
+	}
+}
