@@ -73,6 +73,9 @@ func (c *benchHealCmd) suitDefaults(command *kong.Context) {
 	if unset("parts-share") && c.Load == bench.Tidewater && !c.LargeOnly {
 		c.PartsShare = 0.5
 	}
+	if unset("node-memory") {
+		c.NodeMemory = lab.RoomFor(c.NodesPerSite) // only one site heals, and a lab's indexes are small
+	}
 	if c.Disk != lab.HDD {
 		return
 	}
@@ -141,8 +144,8 @@ func override[T any](value, flag *T) {
 }
 
 func printHeal(w io.Writer, h *bench.Heal) {
-	fmt.Fprintf(w, "\nProfile %s lost %d of %d nodes, which held %s (%s, seed %d).\n\n",
-		h.Profile, len(h.Destroyed), h.Nodes, units.Bytes(h.LostBytes), h.Scenario, h.Seed)
+	fmt.Fprintf(w, "\nProfile %s lost %d of %d nodes, which held %s (%s, seed %d). Each node may use %s of memory.\n\n",
+		h.Profile, len(h.Destroyed), h.Nodes, units.Bytes(h.LostBytes), h.Scenario, h.Seed, units.Bytes(h.NodeMemory))
 	fmt.Fprintf(w, "Rebuilt\t%s in %.2f s, at %s, from %.1f s after the loss\n",
 		units.Bytes(h.RebuiltBytes), h.HealSeconds, units.Rate(h.MBPerSecond*1e6), h.DetectSeconds)
 	if h.NoneLacksTwo > 0 {

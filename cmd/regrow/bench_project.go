@@ -12,17 +12,19 @@ import (
 )
 
 type benchProjectCmd struct {
-	Scenario     string      `help:"What is lost: one node, one rack, as many nodes of one site at random, or all the disks of a site." enum:"node,rack,random,site" default:"rack"`
-	Load         string      `help:"What clients ask for meanwhile: Tidewater's peak, or nothing." enum:"tidewater,none" default:"none"`
-	LargeOnly    bool        `help:"Of that load, only the ranges and the images that come as one PUT."`
-	Profile      string      `help:"The code." default:"local"`
-	NodesPerSite int         `help:"Nodes in each of the four sites." default:"300"`
-	RackSize     int         `help:"Nodes in a rack." default:"40"`
-	Holds        units.Size  `help:"What each node holds. It is 80% full." default:"15TB"`
-	Volumes      int         `help:"The number of volumes that hold that, if they are not full, as in a lab." placeholder:"N"`
-	Link         units.Speed `help:"Each link, of which repair gets half." default:"40Gbit"`
-	Work         units.Size  `help:"If more than this is lost, all slots are shortened alike and the times scaled up. More is slower and closer." default:"2TB"`
-	Seed         uint64      `help:"For placement, and for the nodes that die." default:"1"`
+	Scenario       string      `help:"What is lost: one node, one rack, as many nodes of one site at random, or all the disks of a site." enum:"node,rack,random,site" default:"rack"`
+	Load           string      `help:"What clients ask for meanwhile: Tidewater's peak, or nothing." enum:"tidewater,none" default:"none"`
+	LargeOnly      bool        `help:"Of that load, only the ranges and the images that come as one PUT."`
+	HalfSpeedDisks int         `help:"How many of the damaged site's last disks run at half speed." placeholder:"N"`
+	HourWorth      float64     `help:"The dollars that repair may spend on the links to end an hour sooner." placeholder:"DOLLARS"`
+	Profile        string      `help:"The code." default:"local"`
+	NodesPerSite   int         `help:"Nodes in each of the four sites." default:"300"`
+	RackSize       int         `help:"Nodes in a rack." default:"40"`
+	Holds          units.Size  `help:"What each node holds. It is 80% full." default:"15TB"`
+	Volumes        int         `help:"The number of volumes that hold that, if they are not full, as in a lab." placeholder:"N"`
+	Link           units.Speed `help:"Each link, of which repair gets half." default:"40Gbit"`
+	Work           units.Size  `help:"If more than this is lost, all slots are shortened alike and the times scaled up. More is slower and closer." default:"2TB"`
+	Seed           uint64      `help:"For placement, and for the nodes that die." default:"1"`
 	outputFlags
 }
 
@@ -33,8 +35,8 @@ func (*benchProjectCmd) Help() string {
 }
 
 func (c *benchProjectCmd) Validate() error {
-	if c.RackSize < 1 || c.RackSize > c.NodesPerSite || c.Holds <= 0 || c.Work <= 0 || c.Volumes < 0 {
-		return errors.New("--rack-size must be from 1 to --nodes-per-site, and --holds, --work and --volumes above 0")
+	if c.RackSize < 1 || c.RackSize > c.NodesPerSite || c.Holds <= 0 || c.Work <= 0 || c.Volumes < 0 || c.HalfSpeedDisks < 0 {
+		return errors.New("--rack-size must be from 1 to --nodes-per-site, and --holds, --work, --volumes and --half-speed-disks above 0")
 	}
 	return nil
 }
@@ -43,8 +45,9 @@ func (c *benchProjectCmd) setup() (s simulate.Setup, err error) {
 	const fill = 0.8
 	s = simulate.Setup{
 		Cluster: simulate.Uniform(c.Profile, 4, c.NodesPerSite, c.RackSize, int64(float64(c.Holds)/fill), int64(c.Link)),
-		Seed:    c.Seed, Replaced: c.Scenario == "site", MostBytes: float64(c.Work),
+		Seed:    c.Seed, Replaced: c.Scenario == "site", MostBytes: float64(c.Work), HalfSpeed: c.HalfSpeedDisks,
 	}
+	s.Cluster.HourWorth = c.HourWorth
 	if s.Volumes, s.Slot, err = simulate.FullVolumes(s.Cluster, fill); c.Volumes > 0 {
 		s.Volumes, s.Slot = c.Volumes, s.Slot*int64(s.Volumes)/int64(c.Volumes)
 	}
@@ -77,14 +80,14 @@ func (c *benchProjectCmd) Run(ctx context.Context) error {
 		"projection": true, "rebuilt_bytes": int64(r.Rebuilt), "heal_seconds": r.Healed.Seconds(),
 		"none_lacks_two_seconds": r.NoneLacksTwo.Seconds(), "cross_site_per_rebuilt": r.CrossSite / r.Rebuilt,
 		"disk_per_rebuilt": r.Disk / r.Rebuilt, "rebuilt_mb_per_disk_second": perDisk, "slots_shortened_by": r.Shortened,
-		"clients_disk_share": r.Clients,
-		"busy":               map[string]float64{"mean_disk": r.MeanDisk, "busiest_disk": r.BusiestDisk, "busiest_link": r.BusiestLink},
+		"clients_disk_share": r.Clients, "download_per_rebuilt": r.Download / r.Rebuilt,
+		"busy": map[string]float64{"mean_disk": r.MeanDisk, "busiest_disk": r.BusiestDisk, "busiest_link": r.BusiestLink},
 	}, func(w io.Writer) {
 		fmt.Fprintf(w, "Projected for %s, with %d of %d nodes lost:\n", c.Profile, len(s.Lost), 4*c.NodesPerSite)
 		fmt.Fprintf(w, "rebuilt\t%s, at %.1f MB/s for each of %d disks\n", units.Bytes(r.Rebuilt), perDisk, r.Disks)
 		fmt.Fprintf(w, "healed after\t%s\n", units.Seconds(r.Healed.Seconds()))
 		fmt.Fprintf(w, "no stripe lacks two after\t%s\n", units.Seconds(r.NoneLacksTwo.Seconds()))
-		fmt.Fprintf(w, "for each byte rebuilt\t%.2f across sites, %.1f on disks\n", r.CrossSite/r.Rebuilt, r.Disk/r.Rebuilt)
+		fmt.Fprintf(w, "for each byte rebuilt\t%.1f downloaded, %.2f across sites, %.1f on disks\n", r.Download/r.Rebuilt, r.CrossSite/r.Rebuilt, r.Disk/r.Rebuilt)
 		fmt.Fprintf(w, "time with repair to do\t%.0f%% on the mean disk, %.0f%% on the busiest, %.0f%% on the busiest link\n",
 			100*r.MeanDisk, 100*r.BusiestDisk, 100*r.BusiestLink)
 		fmt.Fprintf(w, "clients ask for\t%.0f%% of the site's disk time, at first\n", 100*r.Clients)

@@ -51,12 +51,17 @@ type roleFlags struct {
 func (f roleFlags) run(ctx context.Context, want topology.Role) error {
 	p, err := role.Open(ctx, role.Config{
 		ClusterFile: f.Cluster, Name: f.Name, Role: want, Dir: f.Dir, Listen: f.listen, Log: f.logger(),
+		ProcessorUse: metrics.ProcessorUse(),
 	})
 	if err != nil {
 		return err
 	}
 	p.Listen = lab.AlsoOnLocalhost(p.Self, p.Listen)
-	if c := p.Cluster(); want == topology.Gateway && os.Getenv("GOMEMLIMIT") == "" {
+	switch c := p.Cluster(); {
+	case os.Getenv("GOMEMLIMIT") != "":
+	case want == topology.Node:
+		debug.SetMemoryLimit(c.NodeShares().Heap)
+	case want == topology.Gateway:
 		debug.SetMemoryLimit((c.GatewayMemory + c.CacheBytes) / 10 * 9) // the runtime does not count the program itself
 	}
 	if board := os.Getenv(lab.BoardEnv); board != "" && want == topology.Node {

@@ -3,14 +3,10 @@ package main
 import (
 	"context"
 	"os"
-	"runtime/debug"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 )
-
-// nodeMemory is where a node's garbage collector starts to work harder, unless GOMEMLIMIT says otherwise.
-const nodeMemory = 400 << 20
 
 type nodeCmd struct{ roleFlags }
 
@@ -20,9 +16,6 @@ func (*nodeCmd) Help() string {
 }
 
 func (c *nodeCmd) Run(ctx context.Context) error {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(nodeMemory)
-	}
 	if os.Getenv("GOGC") == "" {
 		buffer.CollectSooner()
 	}

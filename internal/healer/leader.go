@@ -61,8 +61,7 @@ func newLeader(ctx context.Context, c Config, term *clustermap.Term, client *wir
 // tuning keeps batches within what the nodes accept.
 func tuning(steps topology.Steps) core.Tuning {
 	t := core.Defaults()
-	t.WorkerMemory, t.BatchIntake = protocol.IntakeBytes, protocol.BatchBytes
-	t.BatchOutput, t.BatchStripes = protocol.MaxPieceBytes, cmp.Or(steps.Batch, protocol.MaxCuts)
+	t.RunBytes, t.BatchStripes = protocol.MaxPieceBytes, cmp.Or(steps.Batch, protocol.MaxCuts)
 	return t
 }
 

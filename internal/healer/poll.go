@@ -101,6 +101,7 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 		e.Answered, e.Stalled, e.Failed, e.Recovering = true, state.Stalled, state.Failed, state.Recovering
 		e.Boot, e.Room, e.Full, e.Broken, e.Damage = state.Boot, state.Room, state.Full, state.Broken != "", state.Damage
 		e.Seeks, e.Took = state.Seeks, e.Took+state.DiskLatency // a client waits for both
+		e.Rate, e.Clients = state.StreamRate, float64(w.disk.Clients)
 		e.Slots = make([]core.Usage, len(state.Slots))
 		for i, s := range state.Slots {
 			e.Slots[i] = core.Usage{Slot: s.Slot, Stripes: s.Stripes, Bytes: s.Bytes}

@@ -2,7 +2,9 @@ package healer
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/units"
 )
 
 const (
@@ -102,6 +105,7 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 			slots[v.Nodes[p]]++
 		}
 	}
+	var present, processors float32
 	for _, p := range site.Nodes {
 		w := h.polled[p.Name]
 		if w == nil {
@@ -113,6 +117,10 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		if judged.State.Present() {
 			r.Site.Used, r.Site.Capacity = r.Site.Used+w.node.Used, r.Site.Capacity+p.Capacity
 			r.Site.Disks.Add(p.Name, w.disk)
+			present, processors = present+1, processors+w.node.Processors
+		}
+		if judged.State == health.Weak {
+			h.reportWeak(r, p, judged)
 		}
 		if detail {
 			r.Site.Nodes = append(r.Site.Nodes, report.Node{
@@ -121,6 +129,7 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 			})
 		}
 	}
+	r.Site.Processors = processors / max(present, 1)
 	for _, p := range site.Gateways {
 		w := h.polled[p.Name]
 		if w == nil {
@@ -134,6 +143,26 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 			r.Sent[to].Repair += t.Repair
 		}
 	}
+}
+
+func (h *leader) reportWeak(r *protocol.SiteReport, p *topology.Process, n core.NodeStatus) {
+	problem := report.Problem{
+		Kind: "slow-disk", Severity: report.Warning, Subject: p.Name,
+		Text: fmt.Sprintf("The disk of %s reads %s, where its peers read %s. New writes go elsewhere.",
+			p.Name, units.Rate(n.Rate), units.Rate(n.UsualRate)),
+		Action: fmt.Sprintf("If that lasts, run `regrow drain %s` and replace the disk.", p.Name),
+	}
+	if d := h.core.Detour(); d.Node == p.ID {
+		r.Site.Detour = &report.Detour{Node: p.Name, Seconds: d.Seconds, Dollars: d.Price, Taken: d.Taken}
+		saves, costs := units.Seconds(d.Seconds), units.Dollars(d.Price)
+		if d.Taken {
+			problem.Text += fmt.Sprintf(" Repair goes round it over the links, which will save %s and cost %s more.", saves, costs)
+		} else {
+			problem.Text += fmt.Sprintf(" Repair waits for it. Going round it over the links would save %s and cost %s.", saves, costs)
+			problem.Action += fmt.Sprintf(" To go round it, set hour_worth in the cluster file to %.0f or more.", math.Ceil(d.Price/d.Seconds*3600))
+		}
+	}
+	r.Problems = append(r.Problems, problem)
 }
 
 // label is the one word that the status has for a node.
@@ -155,7 +184,7 @@ func label(w *polled, n core.NodeStatus, asked time.Time, draining bool, slots i
 		return "flapping"
 	case n.Unverified:
 		return "catching-up"
-	case n.State == health.Slow:
+	case n.State == health.Slow || n.State == health.Weak:
 		return "slow"
 	case w.node.Full:
 		return "full"

@@ -46,6 +46,16 @@ func (n *node) probe(ctx context.Context) {
 	}
 }
 
+// watchProcessors lets the status tell a node that waits for them from one whose disk is busy. The queue cannot.
+func (n *node) watchProcessors(ctx context.Context) {
+	for n.ProcessorUse != nil && pace.Sleep(ctx, time.Second) == nil {
+		use := n.ProcessorUse()
+		n.mu.Lock()
+		n.processors = use
+		n.mu.Unlock()
+	}
+}
+
 // health is nil if the disk works.
 func (n *node) health() error { return cmp.Or(n.absence(), n.store.Usage().Failed) }
 
@@ -67,7 +77,7 @@ func (n *node) absence() error {
 func (n *node) describeDisk(state *protocol.NodeState) {
 	s := n.disk.State()
 	state.Stalled, state.Recovering, state.Seeks = s.Stalled, n.store.Recovering(), s.Seeks
-	state.DiskLatency, state.Failed = s.Latency, n.store.Unreadable() != nil
+	state.DiskLatency, state.StreamRate, state.Failed = s.Latency, s.Rate, n.store.Unreadable() != nil
 	state.DiskTime = protocol.DiskTime{
 		Clients: s.Spent[queue.Client], Repair: s.Spent[queue.Repair], Upkeep: s.Spent[queue.Recode] + s.Spent[queue.Upkeep],
 	}

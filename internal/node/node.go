@@ -35,12 +35,10 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
-// A node's memory does not depend on the size of a repair.
+// The other shares of a node's memory follow the cluster file.
 const (
 	clientMemory  = 24 << 20 // for the pieces of clients' reads
-	helpMemory    = 64 << 20 // for other pieces: a run that is being read, and those on their way
-	deliverMemory = 80 << 20 // for rebuilt fragments, which may wait for a slow holder
-	installMemory = 64 << 20 // for those that others have rebuilt for this node
+	installMemory = 64 << 20 // for fragments that others have rebuilt for this node
 )
 
 // Config is what a node needs from outside.
@@ -52,41 +50,42 @@ type Config struct {
 	FS       vfs.FS // nil is the machine's own
 	Log      *slog.Logger
 
-	SetHealth func(check func() error)  // optional: is told how to check that the disk works
-	Inventory func(Inventory) Inventory // optional: lets a full-size lab list stripes that have no bytes
+	SetHealth    func(check func() error)  // optional: is told how to check that the disk works
+	ProcessorUse func() float32            // optional: how busy they have been since its last call
+	Inventory    func(Inventory) Inventory // optional: lets a full-size lab list stripes that have no bytes
 }
 
 type node struct {
 	Config
-	boot       protocol.Boot
-	store      *store.Store
-	witness    *witness.Witness
-	disk       *queue.Queue
-	client     *wire.Client
-	near       *gather.Site
-	helping    [2]*buffer.Budget
-	gathering  *buffer.Budget
-	delivering *buffer.Budget
-	totals     report.Counter
-	swept      atomic.Int64
-	refusedAt  atomic.Int64 // one more than the bytes in use when a write was last refused for room
-	strays     chan protocol.Stray
+	boot      protocol.Boot
+	store     *store.Store
+	witness   *witness.Witness
+	disk      *queue.Queue
+	client    *wire.Client
+	near      *gather.Site
+	helping   [2]*buffer.Budget
+	working   *buffer.Budget
+	totals    report.Counter
+	swept     atomic.Int64
+	refusedAt atomic.Int64 // one more than the bytes in use when a write was last refused for room
+	strays    chan protocol.Stray
 
-	mu     sync.Mutex
-	damage protocol.Damage
-	finds  uint64
+	mu         sync.Mutex
+	damage     protocol.Damage
+	finds      uint64
+	processors float32
 }
 
 func newNode(c Config, s *store.Store, disk *queue.Queue) *node {
+	shares := c.Cluster().NodeShares()
 	n := &node{
 		Config: c, boot: protocol.Boot(rand.Uint64()), store: s, disk: disk, witness: witness.Open(c.FS, c.Dir),
-		client:     wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
-		helping:    [2]*buffer.Budget{buffer.NewBudget(clientMemory), buffer.NewBudget(helpMemory)},
-		gathering:  buffer.NewBudget(protocol.IntakeBytes),
-		delivering: buffer.NewBudget(deliverMemory),
-		strays:     make(chan protocol.Stray, 256),
-		damage:     make(protocol.Damage),
-		finds:      rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing
+		client:  wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
+		helping: [2]*buffer.Budget{buffer.NewBudget(clientMemory), buffer.NewBudget(int(shares.Help))},
+		working: buffer.NewBudget(int(shares.Work)),
+		strays:  make(chan protocol.Stray, 256),
+		damage:  make(protocol.Damage),
+		finds:   rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing
 	}
 	n.near = gather.NewSite(gather.OverWire(n.client))
 	return n
@@ -97,7 +96,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	disk := queue.New(c.Self.DiskRate)
 	s, err := store.Open(c.Dir, store.Options{
 		Cluster: c.Cluster().Name, Node: c.Self.Name, Capacity: c.Self.Capacity, FS: c.FS, Log: c.Log,
-		Queue: disk, Patience: indexPatience, SliceBytes: c.Cluster().Steps.Slice,
+		Queue: disk, Patience: indexPatience, IndexMemory: c.Cluster().NodeShares().Index, SliceBytes: c.Cluster().Steps.Slice,
 	})
 	if err != nil {
 		return err
@@ -131,6 +130,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	var wg sync.WaitGroup
 	wg.Go(func() { n.scrub(ctx) })
 	wg.Go(func() { n.probe(ctx) })
+	wg.Go(func() { n.watchProcessors(ctx) })
 	wg.Go(func() { n.dropStrays(ctx) })
 	err = server.Serve(ctx, l, c.Identity, c.Log)
 	cancel()
@@ -287,7 +287,7 @@ func (n *node) poll(ctx context.Context, q *protocol.NodePoll) (*protocol.NodeSt
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	maps.DeleteFunc(n.damage, func(v volume.ID, find uint64) bool { return q.Mended[v] == find })
-	state.Damage = maps.Clone(n.damage)
+	state.Damage, state.Processors = maps.Clone(n.damage), n.processors
 	return state, nil
 }
 

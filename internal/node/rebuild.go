@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,7 @@ type rebuilding struct {
 	code     *code.Code
 	wanted   code.Set
 	gatherer gather.Gatherer
+	intake   int // the bytes of pieces that it has memory for
 }
 
 // rebuild makes fragments, checks them, and has them durable on their holders before it answers.
@@ -36,23 +38,17 @@ func (n *node) rebuild(ctx context.Context, q *protocol.RebuildRequest) (*protoc
 		return nil, err
 	}
 	size := bytesOf(q.Stripes)
-	release, err := n.delivering.Take(ctx, size*len(q.Wanted))
+	if plan, err := gather.Planner(r.plan).AvoidSlow(r.situation(q.Unusable.Union(q.Avoid)), q.Slow, pace.Repair); err == nil { // else each stripe fails below
+		r.intake = int(math.Ceil(plan.Intake(q.Volume.Index(n.Self.Site)) * float64(size)))
+	}
+	release, err := n.working.Take(ctx, r.intake+size*len(q.Wanted))
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	intake := 0
-	if plan, err := gather.Planner(r.plan).AvoidSlow(r.situation(q.Unusable), q.Slow, pace.Repair); err == nil { // else each stripe fails below
-		intake = int(plan.Intake(q.Volume.Index(n.Self.Site)) * float64(size))
-	}
-	gathered, err := n.gathering.Take(ctx, intake)
-	if err != nil {
-		return nil, err
-	}
 	out := buffer.Get(size * len(q.Wanted))
 	defer buffer.Put(out)
 	made, result := r.makeAll(ctx, out)
-	gathered()
 
 	answer := new(protocol.Rebuilt)
 	byHolder := make([][]store.Fragment, len(q.Wanted))
@@ -98,7 +94,7 @@ func (n *node) prepare(q *protocol.RebuildRequest) (*rebuilding, error) {
 	size := 0
 	for _, s := range q.Stripes {
 		size += int(s.Length)
-		if s.Length == 0 || int(s.Length)%r.code.Parts() != 0 || size*len(q.Wanted) > protocol.MaxPieceBytes {
+		if s.Length == 0 || int(s.Length)%r.code.Parts() != 0 || size > protocol.MaxPieceBytes {
 			return nil, errors.New("the stripes have impossible lengths")
 		}
 	}
@@ -134,7 +130,8 @@ func (r *rebuilding) far(ctx context.Context, q *protocol.SumRequest) (*protocol
 // makeAll gives each stripe's verified fragments, which lie in out, or why there are none.
 func (r *rebuilding) makeAll(ctx context.Context, out []byte) ([][]store.Fragment, gather.Result) {
 	task := gather.Task{
-		Volume: r.Volume, Plan: r.plan, Unusable: r.Unusable, Absent: r.Absent, Slow: r.Slow, Frugal: !r.Urgent,
+		Volume: r.Volume, Plan: r.plan, Unusable: r.Unusable, Absent: r.Absent, Slow: r.Slow, Down: r.Avoid,
+		Frugal: !r.Urgent, Memory: r.intake,
 		Batch: protocol.Batch{Class: pace.Repair, Manifests: true, Margin: r.Margin},
 	}
 	for _, s := range r.Stripes {

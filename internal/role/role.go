@@ -30,16 +30,17 @@ import (
 
 // Config says which process to run, and on what.
 type Config struct {
-	ClusterFile string // with its pki folder beside it
-	Name        string
-	Role        topology.Role
-	Dir         string
-	Listen      func(addr string) (net.Listener, error)
-	Network     topology.Network                    // nil is TCP
-	FS          vfs.FS                              // for a node; nil is the real disk
-	Wall        clock.Wall                          // nil is the machine's
-	Inventory   func(node.Inventory) node.Inventory // for a node of a full-size lab
-	Log         *slog.Logger
+	ClusterFile  string // with its pki folder beside it
+	Name         string
+	Role         topology.Role
+	Dir          string
+	Listen       func(addr string) (net.Listener, error)
+	Network      topology.Network                    // nil is TCP
+	FS           vfs.FS                              // for a node; nil is the real disk
+	Wall         clock.Wall                          // nil is the machine's
+	Inventory    func(node.Inventory) node.Inventory // for a node of a full-size lab
+	ProcessorUse func() float32                      // for a node; nil if they take no time
+	Log          *slog.Logger
 }
 
 // Process is a process that is ready to run.
@@ -117,7 +118,7 @@ func (p *Process) node(ctx context.Context) error {
 	}
 	return node.Run(ctx, l, node.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Dir: p.Dir, FS: p.FS, Log: p.Log, SetHealth: p.Metrics.SetHealth,
-		Inventory: p.Inventory,
+		Inventory: p.Inventory, ProcessorUse: p.ProcessorUse,
 	})
 }
 

@@ -8,7 +8,8 @@
 // are more than two thirds of the time. The account is kept in the cluster map as a duration, so a
 // new leader goes on from where the last one stopped, whatever its clock says.
 //
-// Each peer also has one estimate of its latency, and is slow if that is far above its group's.
+// Each peer also has one estimate of its latency, and is slow if that is far above its group's. It is weak if it
+// answers in time, but its disk streams much less than theirs.
 package health
 
 import (
@@ -29,6 +30,10 @@ const (
 	slowLatency = 150 * time.Millisecond
 	slowRatio   = 5 // times the group's median
 
+	// A disk is weak if its group's median is so many times its rate. Clients' seeks alone can make a difference of 1.4.
+	weakRatio = 1.5
+	ampleRate = 250e6 // bytes a second, at which a disk is no burden beside any others
+
 	// A disk that is slow beside its peers, and stalls too, is failing. It finishes a call now and then, and would be taken back
 	// each time, to hold up all who use it. So it stays hung for this long, unless it becomes as quick as wellLatency or its peers.
 	probation   = 2 * time.Minute
@@ -45,12 +50,13 @@ type State uint8
 // The states, from good to bad.
 const (
 	Up     State = iota
+	Weak         // its disk moves far less than its peers'
 	Slow         // present, but late
 	Absent       // of no use now, but may be soon
 	Dead         // has been absent for too long
 )
 
-func (s State) String() string { return [...]string{"up", "slow", "absent", "dead"}[s] }
+func (s State) String() string { return [...]string{"up", "weak", "slow", "absent", "dead"}[s] }
 
 // Present says whether the peer can be given work.
 func (s State) Present() bool { return s <= Slow }
@@ -73,6 +79,7 @@ type Observation struct {
 	Stalled    time.Duration // for which the peer's disk has finished nothing that it was asked
 	Failed     bool
 	Recovering bool
+	Rate       float64 // the bytes a second at which its disk has lately read long runs, or zero
 }
 
 func (o Observation) fault() Fault {
@@ -103,17 +110,18 @@ type Standing struct {
 
 // Peer is what is known of one peer. Make it with New.
 type Peer struct {
-	state   State
-	fault   Fault
-	stalled time.Duration
-	misses  int              // observations in a row that found it absent
-	took    [2]time.Duration // by the last two answers
-	absence time.Duration    // the account, as of the last observation
-	at      time.Time        // of that
-	grace   time.Duration
-	deaths  []time.Time
-	usual   time.Duration // the latency of its group, as last judged
-	failing time.Time     // until when it is on probation
+	state           State
+	fault           Fault
+	stalled         time.Duration
+	misses          int              // observations in a row that found it absent
+	took            [2]time.Duration // by the last two answers
+	absence         time.Duration    // the account, as of the last observation
+	at              time.Time        // of that
+	grace           time.Duration
+	deaths          []time.Time
+	usual           time.Duration // the latency of its group, as last judged
+	rate, usualRate float64       // its disk's, and the median of its group as last judged
+	failing         time.Time     // until when it is on probation
 }
 
 // New returns a peer that has not been observed yet, and so is absent, or dead if it was before.
@@ -149,6 +157,9 @@ func (p *Peer) Flapping() bool { return len(p.deaths) >= flaps }
 // Latency is the better of the last two answers, since one late answer may be the observer's own delay.
 func (p *Peer) Latency() time.Duration { return min(p.took[0], p.took[1]) }
 
+// Rates are the bytes a second that the peer's disk streams, and that its group's do. Either is zero if it is not known.
+func (p *Peer) Rates() (own, usual float64) { return p.rate, p.usualRate }
+
 // Absence is the account. For the same reason, it takes two misses for the time since the last to count.
 func (p *Peer) Absence(now time.Time) time.Duration {
 	if p.misses < 2 {
@@ -157,7 +168,7 @@ func (p *Peer) Absence(now time.Time) time.Duration {
 	return p.absence + now.Sub(p.at)
 }
 
-// Observe takes in a poll. A peer is absent or present at once, but only Judge finds it slow or dead.
+// Observe takes in a poll. A peer is absent or present at once, but only Judge finds it weak, slow or dead.
 func (p *Peer) Observe(now time.Time, o Observation, deadAfter time.Duration) {
 	p.fault, p.stalled = o.fault(), o.Stalled
 	switch {
@@ -182,25 +193,31 @@ func (p *Peer) Observe(now time.Time, o Observation, deadAfter time.Duration) {
 		p.absence = max(0, p.absence-p.grace)
 	}
 	p.misses, p.grace, p.took = 0, 0, [2]time.Duration{o.Took, p.took[0]}
+	p.rate = o.Rate
 	// A peer that crashes in a loop must not call off its own repair each time that it starts.
 	if !p.state.Present() && (p.state != Dead || !p.Flapping() || p.absence <= deadAfter/2) {
 		p.state = Up
 	}
 }
 
-// Judge decides which of a group of like peers are slow, and which are dead.
+// Judge decides which of a group of like peers are weak or slow, and which are dead.
 func Judge(now time.Time, group []*Peer, deadAfter time.Duration) {
 	overdue := func(p *Peer, limit time.Duration) bool {
 		return p.state == Absent && p.misses >= 2 && p.Absence(now)-p.grace >= limit
 	}
 	dying := slices.ContainsFunc(group, func(p *Peer) bool { return overdue(p, deadAfter) })
 	latencies := make([]time.Duration, len(group))
+	rates := []float64{0}
 	for i, p := range group {
 		latencies[i] = p.Latency()
+		if p.rate > 0 && p.state.Present() {
+			rates = append(rates, p.rate)
+		}
 	}
+	slices.Sort(rates)
 	slices.Sort(latencies)
 	for _, p := range group {
-		p.usual = latencies[len(latencies)/2]
+		p.usual, p.usualRate = latencies[len(latencies)/2], rates[len(rates)/2]
 		p.deaths = slices.DeleteFunc(p.deaths, func(at time.Time) bool { return now.Sub(at) > flapWindow*deadAfter })
 		switch {
 		case dying && overdue(p, deadAfter*3/4): // peers that failed together are rebuilt together
@@ -208,6 +225,8 @@ func Judge(now time.Time, group []*Peer, deadAfter time.Duration) {
 		case !p.state.Present():
 		case p.Latency() > max(slowLatency, slowRatio*p.usual):
 			p.state = Slow
+		case p.rate > 0 && p.rate < min(ampleRate, p.usualRate/weakRatio):
+			p.state = Weak
 		default:
 			p.state = Up
 		}

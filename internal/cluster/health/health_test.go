@@ -90,3 +90,25 @@ func TestAPauseOfTheObserverCountsForNothing(t *testing.T) {
 		t.Errorf("it has %v on its account", p.Absence(now))
 	}
 }
+
+func TestADiskIsWeakOnlyBesideItsPeers(t *testing.T) {
+	for name, c := range map[string]struct {
+		own, others float64
+		want        State
+	}{
+		"half speed":                {100e6, 200e6, Weak},
+		"a seek before every slice": {143e6, 200e6, Up},
+		"all are slow":              {50e6, 50e6, Up},
+		"half of a fast disk":       {1e9, 2e9, Up},
+		"it has read nothing":       {0, 200e6, Up},
+		"the others have not":       {100e6, 0, Up},
+	} {
+		group, now := []*Peer{New(Standing{}), New(Standing{}), New(Standing{})}, time.Unix(1, 0)
+		for i, rate := range []float64{c.own, c.others, c.others} {
+			group[i].Observe(now, Observation{Answered: true, Rate: rate}, deadAfter)
+		}
+		if Judge(now, group, deadAfter); group[0].State() != c.want || group[1].State() != Up {
+			t.Errorf("%s: it is %v, and a peer %v", name, group[0].State(), group[1].State())
+		}
+	}
+}

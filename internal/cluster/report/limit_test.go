@@ -51,3 +51,11 @@ func TestDisksThatClientsFillAreNamedThoughRepairHardlyGetsThem(t *testing.T) {
 		t.Errorf("limited by %q", limit)
 	}
 }
+
+func TestDisksAreNotBlamedForNodesThatWaitForAProcessor(t *testing.T) {
+	site := Site{Name: "a", Processors: 0.97}
+	site.Disks.Mean = DiskUse{Clients: 0.3, Repair: 0.6}
+	if limit := Limit([]Site{site}, 0); limit != "the processors of site a's nodes" {
+		t.Errorf("limited by %q", limit)
+	}
+}

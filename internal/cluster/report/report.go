@@ -87,14 +87,16 @@ type Job struct {
 
 // Site is one site as its healer sees it.
 type Site struct {
-	Name      string         `json:"name"`
-	Reachable bool           `json:"reachable"`
-	Healer    string         `json:"healer,omitempty"`
-	Gateways  int            `json:"gateways"` // that answer
-	States    map[string]int `json:"nodes_by_state"`
-	Used      int64          `json:"used_bytes"`
-	Capacity  int64          `json:"capacity_bytes"`
-	Disks     Disks          `json:"disk_time"`
+	Name       string         `json:"name"`
+	Reachable  bool           `json:"reachable"`
+	Healer     string         `json:"healer,omitempty"`
+	Gateways   int            `json:"gateways"` // that answer
+	States     map[string]int `json:"nodes_by_state"`
+	Used       int64          `json:"used_bytes"`
+	Capacity   int64          `json:"capacity_bytes"`
+	Disks      Disks          `json:"disk_time"`
+	Processors float32        `json:"processors"` // the share of the time for which the nodes' are busy, on average
+	Detour     *Detour        `json:"detour,omitempty"`
 	// LastDeath is when a node of this site last came to count as dead, in Unix milliseconds.
 	LastDeath int64 `json:"last_death_ms,omitempty"`
 	// HealedAt is when the site's repair queue last became empty, in Unix milliseconds.
@@ -104,6 +106,14 @@ type Site struct {
 	ClockSkew    int64        `json:"clock_skew_ms"`
 	Unreferenced Unreferenced `json:"unreferenced"`
 	Audit        Audit        `json:"audit"`
+}
+
+// Detour is the way over the links round a slow disk that holds repair up.
+type Detour struct {
+	Node    string  `json:"node"`
+	Seconds float64 `json:"seconds_saved"`
+	Dollars float64 `json:"dollars"`
+	Taken   bool    `json:"taken"`
 }
 
 // Unreferenced is what a site keeps for the grace period although nothing refers to it.

@@ -67,7 +67,7 @@ type parser struct {
 
 func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "repair_share", "cache", "scrub_rate",
-		"copies_up_to", "gateway_memory", "timing", "steps", "links", "sites", "etcd", "workload")
+		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload")
 	if version := v.need("version", "1"); version.text("") != strconv.Itoa(Version) {
 		if version.present() {
 			v.doc.problems = nil // another version has other settings
@@ -90,10 +90,15 @@ func (p *parser) file(v value) {
 	if c.GatewayMemory = amount[units.Size](memory, DefaultGatewayMemory); c.GatewayMemory < leastGatewayMemory {
 		memory.errorf("gateway_memory is %s; use 2GiB or more, which is taken only as it is needed", memory.text(""))
 	}
+	memory = v.get("node_memory")
+	if c.NodeMemory = amount[units.Size](memory, DefaultNodeMemory); c.NodeMemory < LeastNodeMemory {
+		memory.errorf("node_memory is %s; use 512MB or more, and 3GB for a large disk that seeks", memory.text(""))
+	}
 	share := v.get("repair_share")
 	if c.RepairShare = share.number(0.5); c.RepairShare == 0 || c.RepairShare > 1 {
 		share.errorf("repair_share is %v; use a fraction of a link above 0 and up to 1, such as 0.5", c.RepairShare)
 	}
+	c.HourWorth = v.get("hour_worth").number(0)
 	t := v.get("timing").only("dead_after", "reclaim_after", "abandon_after", "grace_period", "audit_every")
 	c.Timing = Timing{
 		DeadAfter:    t.get("dead_after").duration(15 * time.Minute),

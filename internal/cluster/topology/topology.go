@@ -53,9 +53,11 @@ type Cluster struct {
 	Workload Workload
 
 	RepairShare   float64 // of each link, until an operator sets a budget
+	HourWorth     float64 // the dollars that repair may spend on the links to end an hour sooner
 	CopiesUpTo    int64   // the size of the largest object that is kept as whole copies; zero codes them all
 	CacheBytes    int64   // each gateway's part of its site's cache of data from other sites
 	GatewayMemory int64   // what each gateway may use beside its cache, from its next start
+	NodeMemory    int64   // what each node may use, its index included, from its next start
 	ScrubRate     int64   // bytes a second that each node reads to find rot
 
 	Network Network // not in the file; nil is TCP

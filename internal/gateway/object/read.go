@@ -268,14 +268,14 @@ func (a *Archive) decode(
 	}
 	memory = buffer.Get(size)
 	down, slow := a.Sites.Health().Trouble(v)
-	slow = slow.Union(a.suspects.in(v))
+	slow, holdups := slow.Union(a.suspects.in(v)), a.Sites.Health().Holdups(v)
 
 	results, free := make([]gather.Result, len(windows)), memory
 	var wg sync.WaitGroup
 	for i, w := range windows {
 		cut := protocol.Cut{Stripe: e.Stripe, PartSize: e.PartSize, Offset: uint32(w.Offset), Length: uint32(w.Length)}
 		task := gather.Task{
-			Volume: v, Down: down, Slow: slow, Out: [][]byte{free[:w.Count*w.Length]}, Slack: w.Slack,
+			Volume: v, Down: down, Slow: slow, Spare: holdups, Out: [][]byte{free[:w.Count*w.Length]}, Slack: w.Slack,
 			Batch: protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}},
 			Plan: func(s code.Situation) (*code.Plan, error) {
 				s.Pick = uint(e.Stripe.Hash())

@@ -16,6 +16,7 @@ type batch struct {
 	unusable code.Set
 	absent   code.Set
 	spared   code.Set
+	avoided  code.Set
 	margin   int
 
 	helpers  code.Set // in all sites, apart from the nodes that the job is filling in
@@ -23,8 +24,8 @@ type batch struct {
 	reads    []diskLoad // of this site's helpers
 	worker   *node      // one of all those, once it is sent
 	size     int64      // in one position
-	intake   int64      // the bytes of pieces that its worker takes in
-	crossing int64      // of those, from other sites
+	memory   int64      // for the pieces that its worker takes in, and the fragments that it makes
+	crossing int64      // the pieces from other sites
 }
 
 type diskLoad struct {
@@ -63,14 +64,16 @@ func (c *Core) cutBatch(j *job) {
 		return
 	}
 	plan, b.spared = c.spare(b, planner, plan)
+	plan, b.avoided = c.goRound(b, planner, plan)
 
 	// Without any plan the batch is sent all the same, and comes back as failures that the catalog is asked about.
 	intake, crossSite := float64(len(b.volume.Nodes)), 0.0
 	if plan != nil {
 		b.helpers, intake, crossSite = plan.Helpers.Minus(filled), plan.Intake, plan.CrossSite
 	}
-	c.limit(b, intake, crossSite)
-	b.intake, b.crossing = int64(intake*float64(b.size)), int64(crossSite*float64(b.size))
+	memory := intake + float64(b.wanted.Len())
+	c.limit(b, memory, crossSite)
+	b.memory, b.crossing = int64(memory*float64(b.size)), int64(crossSite*float64(b.size))
 	for _, h := range p.holders(b.wanted) {
 		if c.byID[h.Node] == nil {
 			c.stop(j, TargetAbsent, "")
@@ -89,10 +92,9 @@ func (c *Core) cutBatch(j *job) {
 }
 
 // limit leaves a batch as many of its stripes as the tuning allows, and at least one.
-func (c *Core) limit(b *batch, intake, crossSite float64) {
+func (c *Core) limit(b *batch, memory, crossSite float64) {
 	t := &c.tuning
-	memory, _ := c.memory()
-	most := min(t.RunBytes, t.BatchOutput/int64(b.wanted.Len()), int64(float64(memory)/intake))
+	most := min(t.RunBytes, int64(float64(c.workerMemory()/t.WorkerBatches)/memory))
 	enough := most
 	if room := c.linkRoom(); room > 0 && crossSite > 0 {
 		enough = int64(float64(room/t.LinkBatches) / crossSite)
@@ -122,7 +124,7 @@ func (c *Core) sendBatch(j *job, worker *node) {
 	urgent := b.former == 0 && (j.order.Urgent || j.postponed >= c.tuning.Postponements)
 	c.send(Rebuild{
 		Call: c.begin(j, &call{batch: b}), Worker: worker.ID, Volume: b.volume, Wanted: p.holders(b.wanted), Stripes: b.stripes,
-		Unusable: b.unusable, Absent: b.absent, Spare: b.spared, Gateways: c.Gateways(), Margin: b.margin, Urgent: urgent,
+		Unusable: b.unusable, Absent: b.absent, Spare: b.spared, Avoid: b.avoided, Gateways: c.Gateways(), Margin: b.margin, Urgent: urgent,
 	})
 	c.advance(j)
 }

@@ -65,6 +65,7 @@ type Rebuild struct {
 	Unusable code.Set // a wanted position that is not among these is copied
 	Absent   code.Set // those of them that may be back soon
 	Spare    code.Set // helpers to do without, as long as the others answer
+	Avoid    code.Set // the same, even if that sends more between sites
 	Gateways []string // of this site, that answer
 	Margin   int      // disks serve the least first
 	Urgent   bool     // a helper that fails may be replaced even by bytes from other sites

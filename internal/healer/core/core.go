@@ -36,6 +36,8 @@ type Core struct {
 	recording Call // the Record under way, or zero
 	links     linkQueue
 	seeks     bool // the site's disks do, as of the last Tick
+	burst     bool // more than one node's slots are being rebuilt, likewise
+	detour    schedule.Detour
 	history   history
 
 	// The present step.

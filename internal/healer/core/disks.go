@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
 )
 
@@ -21,12 +22,30 @@ func (c *Core) disksSeek() bool {
 	return 4*seeking >= len(c.nodes)
 }
 
+// inBurst says whether the slots of more than one node are being rebuilt. That goes on after the last volume that
+// lacked two is whole: the rest of a rack would take a fifth longer from pieces.
+func (c *Core) inBurst() bool {
+	var first topology.NodeID
+	for _, j := range c.queue {
+		v := c.world.Volumes[j.id]
+		lost := j.order.Unusable.Minus(j.order.Absent).Intersect(v.Positions(c.site))
+		for p := range lost.All() {
+			first = cmp.Or(first, v.Nodes[p])
+			if v.Nodes[p] != first {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // spare leaves one helper out of a plan, if that sweeps no more disks and sends no more between sites. With one loss
 // in a site, it turns eleven half fragments into ten whole ones. That doubles the work of the site's network, but
 // a disk that seeks passes over the other half no faster than it reads it, and so one disk is free.
 //
-// It picks a helper that is slow to answer, or else on such disks the one with the longest queue. Going by what
-// a disk has to do in the whole heal would leave the busiest idle at first, and working alone at the end.
+// It picks a helper that is weak or slow, or else on such disks the one with the longest queue: in a burst, when the
+// disks' time is all that counts, or if that queue is twice the others'. Going by what a disk has to do in the whole
+// heal would leave the busiest idle at first, and working alone at the end.
 func (c *Core) spare(b *batch, planner schedule.Planner, plan *schedule.Plan) (*schedule.Plan, code.Set) {
 	if plan == nil || len(plan.Reads) == 0 {
 		return plan, code.Set{}
@@ -42,7 +61,15 @@ func (c *Core) spare(b *batch, planner schedule.Planner, plan *schedule.Plan) (*
 		bState, bBytes := burden(b)
 		return cmp.Or(cmp.Compare(aState, bState), cmp.Compare(aBytes, bBytes))
 	})
-	if state, _ := burden(busiest); state == health.Up && !c.seeks {
+	state, queue := burden(busiest)
+	others := -queue
+	for _, r := range plan.Reads {
+		_, bytes := burden(r)
+		others += bytes
+	}
+	// Between queues that are nearly empty, a factor of two is only chance.
+	hot := queue > 2*others/int64(max(len(plan.Reads)-1, 1))+c.diskQueue()/8
+	if state == health.Up && !(c.seeks && (c.burst || hot)) {
 		return plan, code.Set{}
 	}
 	other := planner.Plan(b.wanted, b.unusable.With(busiest.Position))
@@ -52,10 +79,27 @@ func (c *Core) spare(b *batch, planner schedule.Planner, plan *schedule.Plan) (*
 	return other, code.SetOf(busiest.Position)
 }
 
-// memory gives the bytes of pieces that one batch may take in, and that one worker may hold.
-func (c *Core) memory() (batch, worker int64) {
-	if c.seeks {
-		return c.tuning.BatchIntake, c.tuning.WorkerMemory
+// goRound does without a weak disk at the price of the links, if that is worth it, while the disk has enough to do and they have room.
+func (c *Core) goRound(b *batch, planner schedule.Planner, plan *schedule.Plan) (*schedule.Plan, code.Set) {
+	weak := c.byID[c.detour.Node]
+	if weak == nil || !c.detour.Taken || plan == nil || weak.booked.disk[margins-1] < c.diskQueue()/2 {
+		return plan, code.Set{}
 	}
-	return c.tuning.ShortIntake, c.tuning.ShortMemory
+	at := b.volume.Where(func(id topology.NodeID) bool { return id == weak.ID }).Intersect(plan.Helpers)
+	other := planner.Plan(b.wanted, b.unusable.Union(at))
+	if room := c.linkRoom(); at.Empty() || other == nil || room > 0 && c.links.bytes >= room {
+		return plan, code.Set{}
+	}
+	return other, at
+}
+
+func (c *Core) diskQueue() int64 { return min(c.tuning.DiskQueue, c.world.Cluster.NodeShares().Work) }
+
+// workerMemory is how many bytes the batches on one worker may take in and make.
+func (c *Core) workerMemory() int64 {
+	memory := c.world.Cluster.NodeShares().Work
+	if c.seeks {
+		return memory
+	}
+	return min(memory, c.tuning.ShortMemory)
 }

@@ -24,7 +24,7 @@ func (b *batch) level() int { return min(max(b.margin, 0), margins-1) }
 
 // book counts a batch as under way, or with a sign of -1 no longer.
 func (c *Core) book(b *batch, sign int64) {
-	b.worker.booked.memory += sign * b.intake
+	b.worker.booked.memory += sign * b.memory
 	queue := func(n *node, bytes int64) {
 		for level := b.level(); level < margins; level++ {
 			n.booked.disk[level] += sign * bytes
@@ -91,9 +91,9 @@ func (c *Core) gettingReady(j *job) bool {
 // workerFor gives the holder with the most free memory, or nil. Batches that mostly wait fill a holder's memory long
 // before they keep it busy, so a helper may work in its place, at the cost of passing the fragments on.
 func (c *Core) workerFor(b *batch) (best *node) {
-	_, memory := c.memory()
+	memory := c.workerMemory()
 	consider := func(n *node, worst health.State) {
-		fits := n.booked.memory == 0 || n.booked.memory+b.intake <= memory
+		fits := n.booked.memory == 0 || n.booked.memory+b.memory <= memory
 		if fits && n.State() <= worst && (best == nil || n.State() < best.State() ||
 			n.State() == best.State() && n.booked.memory < best.booked.memory) {
 			best = n
@@ -104,20 +104,21 @@ func (c *Core) workerFor(b *batch) (best *node) {
 	}
 	if best == nil && b.former == 0 {
 		for _, read := range b.reads {
-			consider(read.node, health.Up)
+			consider(read.node, health.Weak)
 		}
 	}
 	return best
 }
 
 func (c *Core) disksHaveRoom(b *batch) bool {
+	most := c.diskQueue()
 	for _, n := range b.holders {
-		if n.booked.disk[b.level()] >= c.tuning.DiskQueue {
+		if n.booked.disk[b.level()] >= most {
 			return false
 		}
 	}
 	for _, read := range b.reads {
-		if read.node.booked.disk[b.level()] >= c.tuning.DiskQueue {
+		if read.node.booked.disk[b.level()] >= most {
 			return false
 		}
 	}

@@ -21,6 +21,7 @@ type NodeStatus struct {
 	State                health.State
 	Fault                health.Fault
 	Flapping, Unverified bool
+	Rate, UsualRate      float64 // see health.Peer.Rates
 }
 
 // Node takes one that is not in the cluster file for dead.
@@ -29,7 +30,8 @@ func (c *Core) Node(id topology.NodeID) NodeStatus {
 	if n == nil {
 		return NodeStatus{State: health.Dead}
 	}
-	return NodeStatus{n.State(), n.Fault(), n.Flapping(), n.marks > 0}
+	rate, usual := n.Rates()
+	return NodeStatus{n.State(), n.Fault(), n.Flapping(), n.marks > 0, rate, usual}
 }
 
 // Mended is the damage that a node may forget, for its next poll.
@@ -62,10 +64,11 @@ func (c *Core) View() (v placement.View) {
 			v.Full = append(v.Full, n.ID)
 		case n.State() == health.Slow:
 			v.Slow = append(v.Slow, n.ID)
-		case c.leaving(n):
+		case c.leaving(n) || n.State() == health.Weak:
 			v.Leaving = append(v.Leaving, n.ID)
 		}
 	}
+	v.Holdup = c.detour.Node // until then a read is better off on one weak disk than on ten others
 	return v
 }
 
@@ -118,6 +121,9 @@ func (c *Core) Queue() []JobStatus {
 	}
 	return queue
 }
+
+// Detour is the way round a weak disk, as of the last Tick.
+func (c *Core) Detour() schedule.Detour { return c.detour }
 
 // Finished gives the latest jobs that rebuilt anything, oldest first.
 func (c *Core) Finished() []report.Job { return slices.Clone(c.history.done) }

@@ -73,7 +73,7 @@ func (c *Core) enter(j *job, s State) {
 func (c *Core) follow(orders schedule.Orders) {
 	wasRepairing := c.repairing()
 	c.takeQueue(orders.Queue)
-	c.seeks = c.disksSeek()
+	c.seeks, c.burst, c.detour = c.disksSeek(), c.inBurst(), orders.Detour
 	if c.repairing() {
 		c.history.troubledAt = c.now
 	} else if wasRepairing {

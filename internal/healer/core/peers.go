@@ -21,6 +21,7 @@ type node struct {
 	room         int64
 	full, broken bool
 	seeks        bool
+	clients      float64
 	slots        map[slotKey]Usage
 
 	verified health.Boot          // the last boot whose slots were all compared with their peers'
@@ -93,7 +94,7 @@ func (e NodePolled) applyTo(c *Core) {
 	if !n.State().Present() {
 		return
 	}
-	n.room, n.full, n.broken, n.seeks = e.Room, e.Full, e.Broken, e.Seeks
+	n.room, n.full, n.broken, n.seeks, n.clients = e.Room, e.Full, e.Broken, e.Seeks, e.Clients
 	if n.room > 0 {
 		clear(n.refused)
 	}

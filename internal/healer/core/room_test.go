@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
 )
 
@@ -32,6 +33,7 @@ func TestQueuesStayShortForTheMostUrgent(t *testing.T) {
 	} {
 		core := New(0, Defaults())
 		core.tuning.JobBatches, core.tuning.DiskQueue, core.tuning.LinkQueue = 20, 100, time.Second
+		core.world.Cluster = new(topology.Cluster)
 		core.world.LinkBudget, core.gateways = 100, make([]*gateway, 2)
 		holder := upNode()
 		send := func(j *job, b *batch) {
@@ -63,6 +65,7 @@ func TestASlowHolderWorksOnlyIfItMust(t *testing.T) {
 	health.Judge(time.Time{}, []*health.Peer{slow.Peer, prompt.Peer, prompt.Peer}, time.Minute)
 	prompt.booked.memory = 1 // the slow one has more to spare
 	core := New(0, Defaults())
+	core.world.Cluster = new(topology.Cluster)
 	if core.workerFor(&batch{holders: []*node{slow, prompt}}) != prompt {
 		t.Error("a slow holder works although a prompt one has room")
 	}

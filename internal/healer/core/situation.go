@@ -39,6 +39,9 @@ func (c *Core) sizeOf(v *volume.Volume) int64 {
 	return known.bytes
 }
 
+// leastShare of a disk's time goes to repair, however much clients ask for.
+const leastShare = 0.1
+
 // situation is the schedule's input.
 func (c *Core) situation() *schedule.Site {
 	past := &c.history
@@ -49,8 +52,10 @@ func (c *Core) situation() *schedule.Site {
 		Calm: c.now.Sub(past.troubledAt) > time.Duration(c.tuning.CalmAfter)*c.deadAfter() && c.now.Sub(past.grownAt) > c.deadAfter(),
 	}
 	for _, n := range c.nodes {
+		rate, _ := n.Rates()
 		s.Nodes = append(s.Nodes, schedule.Node{
 			ID: n.ID, Rack: n.Rack, State: n.State(), Leaving: c.leaving(n), Room: n.room, Capacity: n.Capacity,
+			Rate: rate * max(1-n.clients, leastShare),
 		})
 	}
 	elsewhere, volumes := c.elsewhere(), c.volumes()

@@ -5,21 +5,18 @@ import "time"
 // Tuning is every number that shapes the core's behaviour. Safety depends on none of them. Those that
 // judge a peer are in package health, and those that order and place jobs are in package schedule.
 type Tuning struct {
-	// WorkerMemory is how many bytes of pieces a node holds for the batches that it works on.
-	WorkerMemory int64
-	// RunBytes bounds a batch's bytes in one position. A helper reads them in one sweep, and at this size
-	// the seek before it is a twentieth of the time.
-	RunBytes int64
-	// These bound the bytes that a batch takes in, those that it makes, and its stripes, as the protocol does.
-	BatchIntake, BatchOutput int64
-	BatchStripes             int
-	// ShortIntake and ShortMemory take the place of BatchIntake and WorkerMemory where disks do not seek. The processors
-	// are then the limit, and they do best with batches that stay in their caches.
-	ShortIntake, ShortMemory int64
+	// RunBytes and BatchStripes bound a batch in one position, as the protocol does. A helper reads that in one sweep.
+	RunBytes     int64
+	BatchStripes int
+	// WorkerBatches is how many batches share a worker's memory. Long ones seek less, but with too few the disks run dry.
+	WorkerBatches int64
+	// ShortMemory is the most that a worker uses where disks do not seek. The processors are then the limit, and
+	// they do best with batches that stay in their caches.
+	ShortMemory int64
 	// JobBatches is how many batches one job may have under way.
 	JobBatches int
 	// DiskQueue is how many bytes may be asked of one disk by batches that are at least as urgent as the next.
-	// It keeps a slow disk from tying up the memory of every worker.
+	// It keeps a slow disk from tying up the memory of every worker, and so is never more than one worker has.
 	DiskQueue int64
 
 	// LinkQueue is how far ahead the links' budget may be booked. What is asked for cannot be taken back, so a
@@ -68,8 +65,7 @@ type Tuning struct {
 // Defaults is the tuning of a real cluster.
 func Defaults() Tuning {
 	return Tuning{
-		WorkerMemory: 256 << 20, RunBytes: 32 << 20, BatchIntake: 192 << 20, BatchOutput: 48 << 20, BatchStripes: 4096,
-		ShortIntake: 24 << 20, ShortMemory: 72 << 20, JobBatches: 8, DiskQueue: 256 << 20,
+		RunBytes: 48 << 20, BatchStripes: 4096, WorkerBatches: 3, ShortMemory: 96 << 20, JobBatches: 8, DiskQueue: 512 << 20,
 
 		LinkQueue: 4 * time.Second, LinkBatches: 16, LeastRun: 64 << 10, GatewayBatches: 4, LinkStretch: 3,
 

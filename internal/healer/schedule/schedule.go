@@ -36,6 +36,7 @@ type Node struct {
 	Leaving  bool // drained, flapping or broken: its slots go elsewhere
 	Room     int64
 	Capacity int64
+	Rate     float64 // the bytes a second that its disk can move for repair, or zero if that is not known
 }
 
 // Volume is one of the site's volumes.
@@ -110,9 +111,10 @@ type Seal struct {
 
 // Orders are what to do now.
 type Orders struct {
-	Seals []Seal
-	Start []volume.ID
-	Queue []Job // everything, most urgent first; a job that runs and is not Started is to stop
+	Seals  []Seal
+	Start  []volume.ID
+	Queue  []Job // everything, most urgent first; a job that runs and is not Started is to stop
+	Detour Detour
 }
 
 type decision struct {
@@ -144,6 +146,7 @@ func Decide(s *Site) Orders {
 		}
 	}
 	d.dispatch()
+	d.Detour = d.detour()
 	if s.Calm && !slices.ContainsFunc(d.Queue, func(j Job) bool { return !j.Chore }) {
 		d.rebalance()
 	}

@@ -91,6 +91,8 @@ type Queue struct {
 	lastSlice time.Duration
 	spent     [classes]time.Duration
 	slowReads uint16            // a bit for each of the last reads in turns
+	rates     [32]float64       // in bytes a second, of the last long ones that had the disk to themselves
+	crowded   bool              // the last slice began behind another call
 	repairAt  time.Time         // when repair last had the turn
 	latencies [15]time.Duration // of the last calls outside turns that moved any bytes
 	chargedAt time.Time
@@ -167,6 +169,7 @@ type State struct {
 	Stalled time.Duration          // for which there has been a call under way, and none has ended
 	Seeks   bool                   // most of the last reads in turns were slow; a vote, since a starved process sees a few slow ones on any disk
 	Latency time.Duration          // the median of the last calls outside turns, waits at the disk included
+	Rate    float64                // the median bytes a second of the last long reads in turns, or zero
 	Idle    time.Duration          // for which there has been none, and none has been to the disk
 }
 
@@ -177,7 +180,9 @@ func (q *Queue) State() State {
 	now := q.charge()
 	latencies := q.latencies
 	slices.Sort(latencies[:])
-	s := State{Spent: q.spent, Seeks: q.seeks(), Latency: latencies[len(latencies)/2]}
+	rates := q.rates
+	slices.Sort(rates[:])
+	s := State{Spent: q.spent, Rate: rates[len(rates)/2], Seeks: q.seeks(), Latency: latencies[len(latencies)/2]}
 	if len(q.calls) == 0 {
 		s.Idle = now.Sub(q.workedAt)
 	} else {
@@ -195,6 +200,10 @@ func (q *Queue) NoteRead(bytes int, took time.Duration) {
 	defer q.mu.Unlock()
 	if q.slowReads <<= 1; took > max(slowRead, time.Duration(bytes)*slowPerByte) {
 		q.slowReads++
+	}
+	if bytes >= SliceBytes/2 && took > 0 && !q.crowded {
+		copy(q.rates[1:], q.rates[:])
+		q.rates[0] = float64(bytes) / took.Seconds()
 	}
 }
 
@@ -307,6 +316,7 @@ func (t *Turn) Slice(bytes int, f func() error) error {
 	}
 	q.mu.Lock()
 	q.spent[t.priority.Class] += limited
+	q.crowded = len(q.calls) > 0
 	c := q.begin(t.priority.Class)
 	q.mu.Unlock()
 	defer func() {

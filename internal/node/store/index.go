@@ -34,9 +34,10 @@ var errMalformed = errors.New("a row is malformed")
 
 // index maps keys to places. Changes need the turn.
 type index struct {
-	db    *pebble.DB
-	fs    *indexFS
-	tally tally
+	db       *pebble.DB
+	fs       *indexFS
+	resident *residentFS
+	tally    tally
 
 	progress  progress
 	unflushed int64 // bytes of log that a crash would replay
@@ -61,9 +62,10 @@ type progress struct {
 	firstGarbage, nextGarbage uint64
 }
 
-// openIndex calls alert when the index has detached or failed in the background.
-func openIndex(f folder, alert func()) (*index, error) {
-	x := &index{fs: newIndexFS(f.fs, alert), tally: newTally()}
+// openIndex calls alert when the index has detached or failed in the background, and changed when it has new tables.
+func openIndex(f folder, alert, changed func()) (*index, error) {
+	resident := &residentFS{FS: f.fs, tables: map[string][]byte{}}
+	x := &index{fs: newIndexFS(resident, alert), resident: resident, tally: newTally()}
 	files := pebble.NewFileCache(1, 256)
 	defer files.Unref()
 	o := &pebble.Options{
@@ -86,6 +88,8 @@ func openIndex(f folder, alert func()) (*index, error) {
 				}
 			},
 			DataCorruption: func(pebble.DataCorruptionInfo) {}, // the reader gets the error too
+			FlushEnd:       func(pebble.FlushInfo) { changed() },
+			CompactionEnd:  func(pebble.CompactionInfo) { changed() },
 		},
 	}
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
@@ -106,7 +110,7 @@ func openIndex(f folder, alert func()) (*index, error) {
 
 // noIndex stands in until a store's first index is ready. It knows of no removal that the disk may lack.
 func noIndex() *index {
-	return &index{fs: newIndexFS(nil, nil), tally: newTally(), saved: math.MaxUint64, closed: true}
+	return &index{fs: newIndexFS(nil, nil), resident: new(residentFS), tally: newTally(), saved: math.MaxUint64, closed: true}
 }
 
 func (x *index) load() error {

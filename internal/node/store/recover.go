@@ -137,7 +137,7 @@ func (s *Store) catchUp(fresh bool) error {
 	if err != nil {
 		return err
 	}
-	x, err := openIndex(s.folder, s.wakeJanitor)
+	x, err := openIndex(s.folder, s.wakeJanitor, s.tablesChanged)
 	if err != nil {
 		return err
 	}
@@ -163,6 +163,7 @@ func (s *Store) catchUp(fresh bool) error {
 		x.close()
 		return err
 	}
+	defer s.tablesChanged()
 	s.serial.Store(max(s.serial.Load(), uint64(x.progress.serial)))
 	s.index.Store(x)
 	if fresh {

@@ -8,7 +8,7 @@
 //
 //	store-2,<cluster>,<node>         empty; its name gives the format version and the owner
 //	<volume>-<position>-<id>.seg     segments: the log, cut into files (formats in record.go)
-//	index/                           Pebble, without a write-ahead log (keys in index.go)
+//	index/                           Pebble, without a write-ahead log (keys in index.go), read from memory (resident.go)
 //	erased-<n>                       empty; the index's garbage up to number n may be gone from the log
 //	scrubbed-<key>                   empty; the scrub's bookmark
 //	seals.a, seals.b                 two copies of the seal table (seals.go)
@@ -70,6 +70,7 @@ var (
 type Options struct {
 	Cluster, Node string
 	Capacity      int64        // bytes of disk, the index included
+	IndexMemory   int64        // how much of the index is kept in memory
 	FS            vfs.FS       // nil is the real disk
 	Log           *slog.Logger // nil logs nothing
 	Queue         *queue.Queue // in which installs and upkeep take their turns; nil is one of the store's own
@@ -139,6 +140,7 @@ type Store struct {
 	free, margin, promised int64 // see space.go
 
 	wake      chan struct{}
+	newTables chan struct{}
 	life      context.Context
 	end       context.CancelFunc
 	closeOnce sync.Once
@@ -160,7 +162,7 @@ func Open(dir string, o Options) (*Store, error) {
 		upkeep: make(lock, 1), installing: make(lock, 1), turn: make(lock, 1),
 		small:   smallWrites{leading: make(lock, 1)},
 		damaged: map[volume.ID]struct{}{},
-		wake:    make(chan struct{}, 1),
+		wake:    make(chan struct{}, 1), newTables: make(chan struct{}, 1),
 	}
 	s.life, s.end = context.WithCancel(context.Background())
 	var err error
@@ -171,6 +173,7 @@ func Open(dir string, o Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", dir, err), s.claim.Close())
 	}
 	s.janitor.Go(s.keepUp)
+	s.janitor.Go(func() { s.keepResident(o.IndexMemory) })
 	return s, nil
 }
 

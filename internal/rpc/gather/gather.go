@@ -6,6 +6,7 @@
 package gather
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,7 +52,9 @@ type Task struct {
 	Absent    code.Set // those of them that a frugal task would rather wait for
 	Down      code.Set // asked only if there is no other way
 	Slow      code.Set // avoided by reads, and by repair where that sends no more across the links
+	Spare     code.Set // avoided by all, where that sends no more across the links
 	ExtraWait time.Duration
+	Memory    int  // for pieces, if the caller has set any aside. A batch whose plan needs more is halved
 	Frugal    bool // no more may cross between sites because a helper failed, stalled or is absent
 }
 
@@ -184,7 +187,7 @@ func (r *run) suffices(g group, plan *code.Plan) bool {
 // fits says whether a group's pieces can be fetched in one go. A batch was sized for its first plan, and
 // those pieces are still held if it needs a second.
 func (r *run) fits(plan *code.Plan, g group) bool {
-	row, room := 0, protocol.BatchBytes
+	row, room := 0, cmp.Or(r.Memory, protocol.SumBytes)
 	for _, cut := range g.cuts {
 		row += int(r.Batch.Cuts[cut].Length)
 	}
@@ -193,7 +196,7 @@ func (r *run) fits(plan *code.Plan, g group) bool {
 	}
 	tooLarge := func(s *code.Source) bool {
 		largest, held := rowsOf(s)
-		return largest*row > protocol.MaxPieceBytes || held*row > protocol.BatchBytes
+		return largest*row > protocol.MaxPieceBytes || held*row > protocol.SumBytes
 	}
 	return plan.Intake(r.Volume.Index(r.Site))*float64(row*r.Batch.Parts) <= float64(room) && !slices.ContainsFunc(plan.Sources, tooLarge)
 }
@@ -214,7 +217,7 @@ func (r *run) plan(g group) (*code.Plan, error) {
 			Site: r.Volume.Index(r.Site), Unusable: r.Unusable.Union(g.lacks).Union(doubtful), Prices: r.prices, Have: g.have,
 		}
 	}
-	plan, err := r.Plan.AvoidSlow(without(r.Down), r.Slow, r.Batch.Class)
+	plan, err := r.Plan.Sparing(r.Spare).AvoidSlow(without(r.Down), r.Slow, r.Batch.Class)
 	if err != nil && !r.Down.Empty() {
 		plan, err = r.Plan(without(code.Set{}))
 	}

@@ -25,6 +25,11 @@ func (plan Planner) AvoidSlow(s code.Situation, slow code.Set, class pace.Class)
 	return cheapest, nil
 }
 
+// Sparing plans without some helpers, if no more bytes cross between sites.
+func (plan Planner) Sparing(helpers code.Set) Planner {
+	return func(s code.Situation) (*code.Plan, error) { return plan.AvoidSlow(s, helpers, pace.Repair) }
+}
+
 // Distrust is how a task is repeated after its output turned out wrong.
 type Distrust struct {
 	Examine bool     // each helper first tests its fragment against its digest

@@ -59,7 +59,7 @@ func Memory(q *protocol.SumRequest) (int, error) {
 		return 0, fmt.Errorf("%d nodes for %d helpers", len(q.Nodes), len(source.Helpers))
 	}
 	largest, held := rowsOf(source)
-	if held*q.Batch.RowBytes() > protocol.BatchBytes {
+	if held*q.Batch.RowBytes() > protocol.SumBytes {
 		return 0, errors.New("a sum is too large")
 	}
 	return held * q.Batch.RowBytes(), q.Batch.Validate(largest)

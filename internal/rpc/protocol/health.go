@@ -65,6 +65,8 @@ type NodeState struct {
 	DiskTime    DiskTime
 	Swept       int64         // bytes of whole fragments that repair has read from or written, since the node started
 	DiskLatency time.Duration // what a client's call to the disk usually takes just now
+	StreamRate  float64       // the bytes a second at which the disk has lately read long runs, or zero
+	Processors  float32       // the share of the last second for which they were busy
 	Stalled     time.Duration // for which the disk has had a call under way without finishing any
 	Seeks       bool          // its recent runs were read as slowly as a spinning disk reads
 	Failed      bool          // its disk cannot be read at all, whatever Slots says

@@ -20,6 +20,7 @@ import (
 const (
 	MaxCuts       = 4096
 	MaxPieceBytes = 48 << 20
+	SumBytes      = 192 << 20 // of all the pieces in one sum
 	maxPartSize   = 16 << 20
 	maxParts      = 1 << 12
 )

@@ -228,13 +228,6 @@ type CompareAnswer struct {
 	Entries []stripe.Entry
 }
 
-// A batch is one run of each helper's slot, and a disk that seeks needs long ones. So they are as large
-// as a node's memory allows.
-const (
-	BatchBytes  = 192 << 20 // of pieces for one batch
-	IntakeBytes = 256 << 20 // for all that a node works on at once; further batches wait
-)
-
 // RebuildRequest has a node make the wanted fragments of some stripes, and get each to its holder.
 type RebuildRequest struct {
 	Volume   *volume.Volume
@@ -242,7 +235,8 @@ type RebuildRequest struct {
 	Stripes  []stripe.Entry
 	Unusable code.Set // a wanted position that is not among these is copied
 	Absent   code.Set // those of them that may be back soon
-	Slow     code.Set
+	Slow     code.Set // done without, if that sends no more between sites
+	Avoid    code.Set // done without at any price, as long as the others answer
 	Gateways []string // of the node's site, that answer
 	Margin   int      // disks serve the least first
 	Urgent   bool     // a helper that fails or stalls may be replaced even by bytes from other sites

@@ -120,16 +120,17 @@ func (t *Trial) run(ctx context.Context, withClients bool, begin func() error,
 
 // Heal is the outcome of one failure. The JSON names are a public interface.
 type Heal struct {
-	Profile   string   `json:"profile"`
-	Scenario  Scenario `json:"scenario"`
-	Seed      uint64   `json:"seed"`
-	Nodes     int      `json:"nodes"`
-	Destroyed []string `json:"destroyed"`
-	Slow      []string `json:"slow,omitempty"`
-	HalfSpeed []string `json:"half_speed_disks,omitempty"`
-	Traffic   Load     `json:"client_load"`
-	Thin      bool     `json:"thin"`            // the large objects were nearly all zeros
-	SlotBytes int64    `json:"mean_slot_bytes"` // on the destroyed nodes
+	Profile    string   `json:"profile"`
+	Scenario   Scenario `json:"scenario"`
+	Seed       uint64   `json:"seed"`
+	Nodes      int      `json:"nodes"`
+	NodeMemory int64    `json:"node_memory_bytes"`
+	Destroyed  []string `json:"destroyed"`
+	Slow       []string `json:"slow,omitempty"`
+	HalfSpeed  []string `json:"half_speed_disks,omitempty"`
+	Traffic    Load     `json:"client_load"`
+	Thin       bool     `json:"thin"`            // the large objects were nearly all zeros
+	SlotBytes  int64    `json:"mean_slot_bytes"` // on the destroyed nodes
 
 	LostBytes        int64 `json:"lost_bytes"` // what the nodes had on their disks, as a check on the next
 	RebuiltBytes     int64 `json:"rebuilt_bytes"`
@@ -273,6 +274,7 @@ func (t *Trial) Fail(ctx context.Context, scenario Scenario, site int) (*Heal, e
 
 	h := &Heal{
 		Profile: after.Profile, Scenario: scenario, Seed: t.work.Seed, Nodes: c.nodes(), Destroyed: victims, Slow: t.slow,
+		NodeMemory:    c.Topology.NodeMemory,
 		DetectSeconds: w.death.Sub(w.lost).Seconds(), HealSeconds: w.healed.Sub(w.death).Seconds(),
 		NoneLacksTwo: max(0, w.lackedTwo.Sub(w.death).Seconds()),
 		LimitSeconds: leastSeconds(c.Topology, site, before, after), LimitedBy: w.limit(),

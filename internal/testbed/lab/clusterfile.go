@@ -19,7 +19,7 @@ func format(c *topology.Cluster) []byte {
 	fmt.Fprintf(w, "domains: [%s]\n", strings.Join(c.Domains, ", "))
 	fmt.Fprintf(w, "profile: %q\nfragments_per_site: %d\ncopies_up_to: %d\n", c.Profile, c.PerSite, c.CopiesUpTo)
 	fmt.Fprintf(w, "repair_share: %v\nscrub_rate: %d\ncache: %d\n", c.RepairShare, c.ScrubRate, c.CacheBytes)
-	fmt.Fprintf(w, "gateway_memory: %d\n", c.GatewayMemory)
+	fmt.Fprintf(w, "gateway_memory: %d\nnode_memory: %d\nhour_worth: %v\n", c.GatewayMemory, c.NodeMemory, c.HourWorth)
 	fmt.Fprintf(w, "timing: {dead_after: %v, reclaim_after: %v, abandon_after: %v, grace_period: %v, audit_every: %v}\n",
 		t.DeadAfter, t.ReclaimAfter, t.AbandonAfter, t.Grace, t.AuditEvery)
 	fmt.Fprintf(w, "steps: {page: %d, batch: %d, slice: %d}\n", c.Steps.Page, c.Steps.Batch, c.Steps.Slice)

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/prometheus/procfs"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
@@ -35,12 +37,14 @@ type Options struct {
 	NodeRate         units.Speed `default:"0" help:"Cap on each node's disk, such as 100MB a second; 0 is none."`
 	Cache            units.Size  `default:"0" help:"Each gateway's part of its site's cache."`
 	GatewayMemory    units.Size  `default:"16GiB" help:"The most that each gateway uses beside its cache, and only under load."`
+	NodeMemory       units.Size  `help:"The most that each node uses (default: what the machine has room for, up to 3GB)." placeholder:"SIZE"`
 	FullSize         bool        `help:"Give each node 15 TB and its true number of stripes, which are listed but have no bytes."`
 	TinySteps        bool        `help:"Make listings, batches and calls to the disks tiny, so that every repair has many."`
 	Metrics          bool        `help:"Give every process a port for Prometheus, which needs no certificate."`
 
 	Link      units.Speed        `default:"1Gbit" help:"Cap on each direction between two sites; 0 is none."`
 	RTT       time.Duration      `default:"30ms" help:"Round-trip time between sites."`
+	HourWorth float64            `help:"The dollars that repair may spend on the links to end an hour sooner." placeholder:"DOLLARS"`
 	LinkPrice map[string]float64 `help:"Dollars a GB, each way, between two sites; the rest cost 0.02." placeholder:"a:d=0.08"`
 
 	DeadAfter    time.Duration `default:"5s" help:"Silence after which a node is rebuilt."`
@@ -63,6 +67,18 @@ func Defaults() Options {
 		panic(err) // a mistake in the tags above
 	}
 	return o
+}
+
+// RoomFor gives the memory for each of so many busy nodes, if they share half of the machine's.
+func RoomFor(nodes int) units.Size {
+	var total uint64 // if the system does not say, they get the least
+	if fs, err := procfs.NewDefaultFS(); err == nil {
+		if info, err := fs.Meminfo(); err == nil && info.MemTotalBytes != nil {
+			total = *info.MemTotalBytes
+		}
+	}
+	each := units.Size(total) / 2 / units.Size(max(nodes, 1)) / 1e6 * 1e6
+	return min(max(each, topology.LeastNodeMemory), topology.DefaultNodeMemory)
 }
 
 const (
@@ -102,6 +118,7 @@ func (o Options) Cluster() (*topology.Cluster, error) {
 	c := &topology.Cluster{
 		Name: clusterName, Region: "us-east-1", Profile: o.Profile, PerSite: o.FragmentsPerSite, CopiesUpTo: int64(o.CopiesUpTo),
 		RepairShare: 0.5, CacheBytes: int64(o.Cache), GatewayMemory: int64(o.GatewayMemory), ScrubRate: int64(o.ScrubRate),
+		NodeMemory: cmp.Or(int64(o.NodeMemory), topology.DefaultNodeMemory), HourWorth: o.HourWorth,
 		Timing: topology.Timing{
 			DeadAfter: o.DeadAfter, ReclaimAfter: o.ReclaimAfter, AbandonAfter: o.AbandonAfter, AuditEvery: o.AuditEvery,
 			Grace: o.GracePeriod,

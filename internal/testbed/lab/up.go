@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/testbed/link"
+	"github.com/regrow-archive/regrow/internal/units"
 )
 
 const (
@@ -47,6 +49,7 @@ func Up(ctx context.Context, o Options) (*Lab, error) {
 	if o.FullSize {
 		o = o.fullSize()
 	}
+	o.NodeMemory = cmp.Or(o.NodeMemory, RoomFor(o.Sites*o.NodesPerSite))
 	isNew, err := l.create(o)
 	if err != nil {
 		return nil, err
@@ -54,7 +57,7 @@ func Up(ctx context.Context, o Options) (*Lab, error) {
 	var info Info
 	err = l.change(func(s *session) error {
 		if isNew {
-			fmt.Fprintf(o.Progress, "Starting %d processes in %s\n", len(s.info.Processes), dir)
+			fmt.Fprintf(o.Progress, "Starting %d processes in %s, with up to %s of memory for each node\n", len(s.info.Processes), dir, units.Bytes(int64(o.NodeMemory)))
 		} else {
 			fmt.Fprintf(o.Progress, "Restarting the lab in %s, with its own settings and data\n", dir)
 		}

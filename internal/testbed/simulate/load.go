@@ -13,9 +13,10 @@ import (
 
 // How a node's queue shares its disk.
 const (
-	sliceBytes  = diskqueue.SliceBytes
-	leastRepair = 0.1 // of the time, however much clients ask for
-	scrubShare  = 0.01
+	sliceBytes   = diskqueue.SliceBytes
+	leastRepair  = 0.1 // of the time, however much clients ask for
+	scrubShare   = 0.01
+	syncAccesses = 2
 )
 
 // Load is what clients ask for in a second, for each node of the cluster.
@@ -55,17 +56,17 @@ func (s share) busy() float64 { return s.accesses*disk.AccessTime.Seconds() + s.
 // runTime is how long the reference disk takes over a run of repair, in what time clients leave. A helper sweeps
 // whole fragments, since the gaps between the parts that it needs are shorter than a seek. A client that comes during a
 // slice takes the arm away, and the next slice must seek back. A write ends with a sync.
-func (s share) runTime(bytes int64, write bool) time.Duration {
-	access := disk.AccessTime.Seconds()
+func (s share) runTime(bytes int64, write bool, drag float64) time.Duration {
+	access, rate := disk.AccessTime.Seconds()*drag, disk.Rate/drag
 	accesses, interrupted := 1.0, 0.0
 	if write {
-		accesses++
+		accesses += syncAccesses
 	}
 	for range 3 { // a slice that seeks is longer, and so more likely to be interrupted in its turn
-		interrupted = 1 - math.Exp(-s.calls*(sliceBytes/disk.Rate+interrupted*access))
+		interrupted = 1 - math.Exp(-s.calls*(sliceBytes/rate+interrupted*access))
 	}
 	accesses += interrupted * (math.Ceil(float64(bytes)/sliceBytes) - 1)
-	return seconds((accesses*access + float64(bytes)/disk.Rate) / max(1-s.busy()-scrubShare, leastRepair))
+	return seconds((accesses*access + float64(bytes)/rate) / max(1-drag*s.busy()-scrubShare, leastRepair))
 }
 
 // fragmentBytes is the mean size of a fragment of an object that is sent in pieces of at most so many bytes,
@@ -76,7 +77,7 @@ func fragmentBytes(c *code.Code, piece float64) (size, stripes float64) {
 }
 
 // spread works out each disk's share of the load. Reads follow the slots, and those of a fragment that is
-// not there go to all the helpers that can make it. Writes go to any node that works.
+// not there go to all the helpers that can make it. Writes go to any node that works at full speed.
 func (w *world) spread(l Load) {
 	c := w.latest.volumes[0].Code()
 	nodes, slots := float64(len(w.nodes)), float64(len(w.catalog)*c.Fragments())
@@ -86,33 +87,47 @@ func (w *world) spread(l Load) {
 	var reads, writes share // for each slot, and for each node
 	reads.add(share{accesses, accesses, l.Ranges * meanRange}, nodes/slots)
 	syncs := (l.WholeImages*whole+l.PartImages*parts)/imageBytes*float64(c.Fragments()) + l.SmallPuts*syncsPerSmallPut
-	writes = share{syncs, 2 * syncs, (l.WholeImages + l.PartImages) * float64(c.Fragments()*c.Parts()) / float64(c.DataParts())}
+	writes = share{syncs, (1 + syncAccesses) * syncs, (l.WholeImages + l.PartImages) * float64(c.Fragments()*c.Parts()) / float64(c.DataParts())}
 
+	holdups := make([]topology.NodeID, len(w.sites))
 	for _, s := range w.sites {
+		if s.leader != nil {
+			holdups[s.ID] = s.leader.core.Detour().Node
+		}
 		working := 0.0
 		for _, n := range s.nodes {
-			if n.clients = (share{}); n.works() {
+			if n.clients = (share{}); n.works() && n.drag == 1 {
 				working++
 			}
 		}
 		for _, n := range s.nodes {
-			n.clients.add(writes, float64(len(s.nodes))/working)
+			if n.drag == 1 {
+				n.clients.add(writes, float64(len(s.nodes))/working)
+			}
 		}
 	}
 	for v := range w.volumes {
 		stripes := float64(len(w.catalog[v.ID].lengths))
+		var spared topology.NodeID
 		absent := func(id topology.NodeID, p code.Position) float64 {
-			if n := w.nodes[id]; n.works() && n.slots[v.Slot(p)] != nil {
+			if n := w.nodes[id]; n.works() && id != spared && n.slots[v.Slot(p)] != nil {
 				return 1 - float64(n.slots[v.Slot(p)].stripes)/stripes
 			}
 			return 1
 		}
 		var lost code.Set
 		for p := range v.Everywhere().All() {
-			gone := absent(v.Nodes[p], p)
-			if w.nodes[v.Nodes[p]].clients.add(reads, 1-gone); gone > 0 {
+			if absent(v.Nodes[p], p) > 0 {
 				lost = lost.With(p)
 			}
+		}
+		for p := range v.Everywhere().All() {
+			if v.Nodes[p] == holdups[v.SiteOf(p)] {
+				if round := w.plans.For(w.cluster, v.SiteOf(p), v).Plan(code.SetOf(p), lost.With(p)); round != nil && round.CrossSite == 0 {
+					lost, spared = lost.With(p), v.Nodes[p]
+				}
+			}
+			w.nodes[v.Nodes[p]].clients.add(reads, 1-absent(v.Nodes[p], p))
 		}
 		for p := range lost.All() {
 			if plan := w.plans.For(w.cluster, v.SiteOf(p), v).Plan(code.SetOf(p), lost); plan != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
+	"github.com/regrow-archive/regrow/internal/testbed/disk"
 )
 
 const (
@@ -27,6 +28,7 @@ type node struct {
 	contents
 	disk    queue
 	clients share
+	drag    float64 // its disk takes so many times as long as the reference disk
 
 	boot                           health.Boot
 	down, paused, hung, recovering bool
@@ -43,7 +45,7 @@ type node struct {
 	wellSince                      time.Duration // when the last one ended
 	backup                         *contents     // an old copy of its disk
 
-	intake  int64    // the bytes of pieces that it holds as a worker
+	intake  int64    // the bytes that it holds as a worker
 	stalled []func() // batches that wait for that memory
 }
 
@@ -74,7 +76,7 @@ func (c contents) stripes(name volume.Slot) set {
 }
 
 func (w *world) newNode(p *topology.Process) *node {
-	n := &node{Process: p, w: w, contents: blank(), disk: queue{w: w}, serving: make(map[uint64]func(bool))}
+	n := &node{Process: p, w: w, contents: blank(), disk: queue{w: w}, drag: 1, serving: make(map[uint64]func(bool))}
 	n.start()
 	return n
 }
@@ -154,7 +156,7 @@ func (n *node) useDisk(rank int, bytes int64, wanted func() bool, done func()) {
 			return 0
 		}
 		n.w.totals.disk += float64(bytes)
-		return n.clients.runTime(bytes, rank == installRank)
+		return n.clients.runTime(bytes, rank == installRank, n.drag)
 	}, func() { n.whenAble(boot, done) }})
 }
 
@@ -179,6 +181,7 @@ func (n *node) erase(name volume.Slot, stripe int) {
 func (n *node) state(mended map[volume.ID]uint64) core.NodePolled {
 	maps.DeleteFunc(n.damage, func(v volume.ID, find uint64) bool { return mended[v] == find })
 	e := core.NodePolled{Node: n.ID, Boot: n.boot, Seeks: n.w.seeks, Room: n.Capacity * 98 / 100, Damage: maps.Clone(n.damage)}
+	e.Rate, e.Clients = disk.Rate/n.drag, n.clients.busy()*n.drag
 	e.Answered, e.Failed, e.Recovering = true, n.failed, n.recovering
 	if n.hung {
 		e.Stalled = n.w.now - n.hungSince

@@ -25,8 +25,9 @@ type Setup struct {
 	Load    Load
 	Seed    uint64
 
-	Lost     []topology.NodeID // of one site
-	Replaced bool              // they are back at once with empty disks, as a whole site must be
+	Lost      []topology.NodeID // of one site
+	HalfSpeed int               // so many of its other disks
+	Replaced  bool              // they are back at once with empty disks, as a whole site must be
 
 	// MostBytes bounds the work. If more is lost, every slot is shortened by the same factor and the times are
 	// multiplied by it. Volumes, batches, queues and memory keep their true sizes.
@@ -39,8 +40,8 @@ type Projection struct {
 	NoneLacksTwo time.Duration // until the last volume stops lacking two fragments or more
 	Shortened    float64       // the factor
 
-	Rebuilt, CrossSite, Disk float64 // bytes
-	Disks                    int     // that work, in the damaged site
+	Rebuilt, Download, CrossSite, Disk float64 // bytes
+	Disks                              int     // that work, in the damaged site
 
 	// Shares of the heal's time. Repair's include the time for which it waits behind clients.
 	MeanDisk, BusiestDisk, BusiestLink float64
@@ -85,6 +86,9 @@ func Project(ctx context.Context, s Setup) (*Projection, error) {
 		} else {
 			w.latest.standings[id] = health.Standing{Dead: true}
 		}
+	}
+	for _, n := range damaged.nodes[max(0, len(damaged.nodes)-s.HalfSpeed):] {
+		n.drag = 2
 	}
 	left := make(map[volume.ID]bool)
 	lacking := func(v *volume.Volume) (n int) {
@@ -134,6 +138,7 @@ func Project(ctx context.Context, s Setup) (*Projection, error) {
 		}
 	}
 	r.Rebuilt, r.CrossSite, r.Disk = w.totals.rebuilt*r.Shortened, w.totals.crossSite*r.Shortened, w.totals.disk*r.Shortened
+	r.Download = w.totals.download * r.Shortened
 	of := func(q *queue) float64 { return float64(q.busy) * r.Shortened / float64(max(r.Healed, 1)) }
 	r.Disks = len(working)
 	for _, n := range working {
@@ -164,7 +169,7 @@ func (w *world) shorten(s Setup) (factor float64) {
 
 	// The least that the heal can take, by the disks and by the links.
 	w.spread(s.Load)
-	least := site.nodes[0].clients.runTime(int64(swept/factor)/int64(len(site.nodes)), false)
+	least := site.nodes[0].clients.runTime(int64(swept/factor)/int64(len(site.nodes)), false, 1)
 	if budget := w.linkBudget(site); budget > 0 {
 		least = max(least, seconds(crossing/factor/float64(budget)))
 	}

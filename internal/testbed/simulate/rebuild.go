@@ -11,7 +11,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
 	"github.com/regrow-archive/regrow/internal/rpc/gather"
-	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
 const (
@@ -62,8 +61,11 @@ func bytesOf(stripes []stripe.Entry) (size int64) {
 
 func (b *batch) needed() bool { return !b.call.abandoned && b.worker.boot == b.boot }
 
-// plan does without the spared helpers too, if that sends no more between sites.
+// plan does without the avoided helpers if it can, and the spared ones too if that sends no more between sites.
 func (b *batch) plan(unusable code.Set) *schedule.Plan {
+	if b.planner.Plan(b.wanted, unusable.Union(b.Avoid)) != nil {
+		unusable = unusable.Union(b.Avoid)
+	}
 	plan := b.planner.Plan(b.wanted, unusable)
 	if plan == nil || plan.Helpers.Intersect(b.Spare).Empty() {
 		return plan
@@ -78,25 +80,27 @@ func (b *batch) plan(unusable code.Set) *schedule.Plan {
 func (b *batch) run(reply func(bool)) {
 	n, intake := b.worker, int64(0)
 	if plan := b.plan(b.Unusable); plan != nil {
-		intake = int64(plan.Intake * float64(bytesOf(b.Stripes)))
+		intake = int64((plan.Intake + float64(len(b.Wanted))) * float64(bytesOf(b.Stripes)))
 	}
 	if b.boot = n.boot; !b.needed() {
 		reply(false)
 		return
 	}
-	if n.intake > 0 && n.intake+intake > protocol.IntakeBytes {
+	if n.intake > 0 && n.intake+intake > b.w.cluster.NodeShares().Work {
 		n.stalled = append(n.stalled, func() { b.run(reply) })
 		return
 	}
 	n.intake += intake
 	b.gather([]group{{stripes: b.Stripes}}, func() {
-		n.intake -= intake
-		stalled := n.stalled
-		n.stalled = nil
-		for _, retry := range stalled {
-			retry()
-		}
-		b.install(reply)
+		b.install(func(ok bool) {
+			n.intake -= intake
+			stalled := n.stalled
+			n.stalled = nil
+			for _, retry := range stalled {
+				retry()
+			}
+			reply(ok)
+		})
 	})
 }
 
@@ -156,6 +160,7 @@ func (b *batch) fetch(plan *schedule.Plan, g group, done func(lacks []code.Set, 
 	if w.onBatch != nil {
 		w.onBatch(home, b.Rebuild, plan, g.lacks)
 	}
+	w.totals.download += plan.Intake * float64(size)
 	lacks, pending, refused, over := make([]code.Set, len(g.stripes)), plan.Helpers, code.Set{}, false
 	wanted := func() bool { return !over && b.needed() }
 	finish := func() {
@@ -257,6 +262,9 @@ func (b *batch) install(reply func(bool)) {
 					n.store(b.Volume.Slot(holder.Position), number(s.ID))
 				}
 				w.totals.rebuilt += float64(size)
+				if n != b.worker {
+					w.totals.download += float64(size)
+				}
 				reply(true)
 			})
 		}, installed)

@@ -60,7 +60,7 @@ type pacing struct {
 }
 
 type totals struct {
-	rebuilt, crossSite, disk               float64 // bytes
+	rebuilt, download, crossSite, disk     float64 // bytes
 	seals, swaps, batches, writes, excused int
 }
 

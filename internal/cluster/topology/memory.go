@@ -1,0 +1,28 @@
+package topology
+
+import "cmp"
+
+// The default holds the index of a full disk, and a gigabyte for repair.
+const (
+	DefaultNodeMemory = 3e9
+	LeastNodeMemory   = 512e6
+
+	// What a node needs whatever its setting: the program, clients' calls, arriving fragments and the scrub.
+	fixedNodeMemory = 256e6
+)
+
+// NodeShares divide a node's memory, in bytes. Each is a limit: nothing is taken before it is needed.
+// What they leave of the heap is for the rounding of buffers' sizes, and for garbage.
+type NodeShares struct {
+	Heap  int64 // all that the garbage collector knows of, the other shares included
+	Index int64 // the index's tables
+	Work  int64 // the batches that it works on: their pieces, and the fragments made of them
+	Help  int64 // pieces for others' batches: a run that is being read, and those on their way
+}
+
+// NodeShares gives the shares of each of the cluster's nodes.
+func (c *Cluster) NodeShares() NodeShares {
+	all := cmp.Or(c.NodeMemory, DefaultNodeMemory)
+	percent := (all - fixedNodeMemory) / 100
+	return NodeShares{Heap: all / 10 * 9, Index: 48 * percent, Work: 31 * percent, Help: 5 * percent}
+}

@@ -1,0 +1,149 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/regrow-archive/regrow/internal/node/queue"
+)
+
+// residentFS serves the index's tables from memory, since a lookup that seeks would double the cost of a read.
+// The page cache would not do: repair and the scrub stream through it. Nor would Pebble's cache of blocks, which
+// fills by one seek for each, and again after every compaction.
+//
+// A table never changes. One that is not in memory yet, or has no room there, is read from the disk.
+type residentFS struct {
+	vfs.FS
+
+	mu     sync.RWMutex
+	tables map[string][]byte // by path
+}
+
+func (r *residentFS) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := r.FS.Open(path, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return &residentFile{File: f, fs: r, path: path}, nil
+}
+
+func (r *residentFS) table(path string) []byte {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.tables[path]
+}
+
+func (r *residentFS) put(path string, table []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.tables[path] = table
+}
+
+// keepOnly forgets all other tables, and gives the bytes that are left.
+func (r *residentFS) keepOnly(sizes map[string]int64) (used int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.tables, func(path string, _ []byte) bool { return sizes[path] == 0 })
+	for _, table := range r.tables {
+		used += int64(len(table))
+	}
+	return used
+}
+
+type residentFile struct {
+	vfs.File
+	fs   *residentFS
+	path string
+}
+
+func (f *residentFile) ReadAt(p []byte, offset int64) (int, error) {
+	if table := f.fs.table(f.path); table != nil {
+		return bytes.NewReader(table).ReadAt(p, offset)
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+func (f *residentFile) Prefetch(offset, length int64) error {
+	if f.fs.table(f.path) != nil {
+		return nil
+	}
+	return f.File.Prefetch(offset, length)
+}
+
+// tablesChanged wakes keepResident.
+func (s *Store) tablesChanged() {
+	select {
+	case s.newTables <- struct{}{}:
+	default:
+	}
+}
+
+// keepResident streams the index's tables into memory as they appear, for as long as they fit in room.
+func (s *Store) keepResident(room int64) {
+	for wasShort := false; ; {
+		select {
+		case <-s.newTables:
+		case <-s.life.Done():
+			return
+		}
+		x := s.index.Load()
+		sizes, short := x.tableSizes(s.folder), false
+		used := x.resident.keepOnly(sizes)
+		for path, size := range sizes {
+			switch {
+			case x.resident.table(path) != nil:
+			case used+size > room:
+				short = true
+			default:
+				// If that fails, the table is gone already, or Pebble will meet the error itself.
+				if table, err := s.readTable(path, size); err == nil {
+					x.resident.put(path, table)
+					used += size
+				}
+			}
+		}
+		if short && !wasShort {
+			s.logger.Warn("the index does not fit in memory, so some reads cost a second seek; raise node_memory", "room", room)
+		}
+		wasShort = short
+	}
+}
+
+// tableSizes gives the tables that are in use, by path. A closed index has none.
+func (x *index) tableSizes(f folder) map[string]int64 {
+	var levels [][]pebble.SSTableInfo
+	_ = x.use(func() (err error) { levels, err = x.db.SSTables(); return err })
+	sizes := map[string]int64{}
+	for _, level := range levels {
+		for _, t := range level {
+			sizes[f.fs.PathJoin(f.path(indexFolder), fmt.Sprintf("%s.sst", t.BackingSSTNum))] = int64(t.Size)
+		}
+	}
+	return sizes
+}
+
+// readTable goes before repair's reads, which it spares their seeks. All of a full disk's index takes seven seconds.
+func (s *Store) readTable(path string, size int64) (_ []byte, err error) {
+	turn, err := s.queue.Take(s.life, queue.Install)
+	if err != nil {
+		return nil, err
+	}
+	defer turn.End()
+	file, err := s.folder.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	table := make([]byte, size)
+	for at := int64(0); at < size && err == nil; at += queue.SliceBytes {
+		slice := table[at:min(at+queue.SliceBytes, size)]
+		err = turn.Slice(len(slice), func() error { return readFull(file, slice, at) })
+	}
+	return table, err
+}
