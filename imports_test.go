@@ -31,7 +31,8 @@ var layers = []struct {
 	{described, "cluster/topology"},
 	{pure, "cluster/lineage cluster/volume gateway/memory ops/monitor"},
 	{pure, "cluster/stripe"},
-	{pure, "cluster/placement healer/schedule healer/progress ops/forecast"},
+	{pure, "cluster/placement"},
+	{pure, "healer/schedule healer/progress ops/forecast"},
 	{pure, "healer/core"},
 
 	{edge, "meta/fence node/queue node/witness"},

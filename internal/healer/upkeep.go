@@ -54,7 +54,16 @@ func (h *leader) opener() func(context.Context) error {
 		shortSince = time.Time{}
 		for _, kind := range placement.Kinds(c) {
 			health := health.For(kind)
-			opened := health.Open(m.Volumes, m.NextVolume, health.Shortfall(m.Volumes), rng)
+			shortfall := health.Shortfall(m.Volumes)
+			reopened := health.Reopen(m.Volumes, h.halfEmpty(), shortfall)
+			if err := h.setFull(ctx, reopened, false); err != nil {
+				return err
+			}
+			if len(reopened) > 0 {
+				h.Log.Info("reopening volumes", "count", len(reopened), "shape", reopened[0].Shape)
+				m = h.Map.Snapshot()
+			}
+			opened := health.Open(m.Volumes, m.NextVolume, shortfall-len(reopened), rng)
 			if len(opened) == 0 {
 				continue
 			}
@@ -71,26 +80,40 @@ func (h *leader) opener() func(context.Context) error {
 	}
 }
 
-// markFull turns writers away from volumes that have had their share, and back when half is freed.
-// Each volume is the concern of its first site.
+// halfEmpty gives the full volumes of which half has been freed, as far as this site can tell.
+func (h *leader) halfEmpty() (volumes []*volume.Volume) {
+	share := placement.SlotBytes(h.Cluster())
+	h.lock()
+	defer h.mu.Unlock()
+	for _, v := range h.snapshot.Volumes {
+		if v.Full && v.Index(h.site) >= 0 && h.core.Missing(v).Empty() && h.core.Fullest(v).Bytes < share/2 {
+			volumes = append(volumes, v)
+		}
+	}
+	return volumes
+}
+
+// markFull turns writers away from volumes that have had their share. Each is the concern of its first site.
 func (h *leader) markFull(ctx context.Context) error {
 	share := placement.SlotBytes(h.Cluster())
-	updates, ctx := errgroup.WithContext(ctx)
+	var filled []*volume.Volume
 	h.lock()
-	for _, v := range h.Map.Snapshot().Volumes {
-		if v.Sites[0] != h.site {
-			continue
-		}
-		size := h.core.Fullest(v).Bytes
-		if v.Full && size < share/2 && h.core.Missing(v).Empty() || !v.Full && size >= share {
-			updates.Go(func() error {
-				return h.term.Update(ctx, v.ID, func(now *volume.Volume) (*volume.Volume, error) {
-					return now.WithFull(!v.Full), nil
-				})
-			})
+	for _, v := range h.snapshot.Volumes {
+		if v.Sites[0] == h.site && !v.Full && h.core.Fullest(v).Bytes >= share {
+			filled = append(filled, v)
 		}
 	}
 	h.mu.Unlock()
+	return h.setFull(ctx, filled, true)
+}
+
+func (h *leader) setFull(ctx context.Context, volumes []*volume.Volume, full bool) error {
+	updates, ctx := errgroup.WithContext(ctx)
+	for _, v := range volumes {
+		updates.Go(func() error {
+			return h.term.Update(ctx, v.ID, func(now *volume.Volume) (*volume.Volume, error) { return now.WithFull(full), nil })
+		})
+	}
 	return updates.Wait()
 }
 

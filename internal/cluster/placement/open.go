@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -29,17 +30,24 @@ func SlotBytes(c *topology.Cluster) int64 {
 	return max(capacity/max(nodes, 1)/slotsPerNode, leastSlotBytes)
 }
 
-// Shortfall is how many volumes to open. Enough are kept open that every node takes writes, and
-// they are topped up in batches. While nodes are in trouble a few will do, since the volumes that
-// those nodes are in come back.
+// wanted is how many volumes take writes: enough for two slots on every node.
+func (h *Health) wanted() int {
+	want := leastOpen
+	for _, s := range h.in {
+		want = max(want, 2*len(h.cluster.Sites[s].Nodes)/h.shape(h.Sites()).Width())
+	}
+	return want
+}
+
+// Shortfall is how many volumes to reopen or open. They are topped up in batches. While nodes are in trouble
+// a few will do, since the volumes that those nodes are in come back.
 func (h *Health) Shortfall(volumes map[volume.ID]*volume.Volume) int {
 	if h.Refusal() != nil {
 		return 0
 	}
 	// A site without enough untroubled nodes cannot do better than the volumes that it has.
-	good, want, shape := prime, leastOpen, h.shape(h.Sites())
+	good, want, shape := prime, h.wanted(), h.shape(h.Sites())
 	for _, s := range h.in {
-		want = max(want, 2*len(h.cluster.Sites[s].Nodes)/shape.Width())
 		if len(h.nodes(s, down|full|slow|leaving)) < shape.Width() {
 			good = sluggish
 		}
@@ -62,17 +70,42 @@ func (h *Health) Shortfall(volumes map[volume.ID]*volume.Volume) int {
 	return min(want-have, mostOpenedAtOnce)
 }
 
-// Open makes up to n volumes, numbered from next, on the nodes with the fewest slots for their size.
-// Each kind is spread by itself: slots of copies hold little, but get a fifth of the reads.
-func (h *Health) Open(volumes map[volume.ID]*volume.Volume, next volume.ID, n int, rng *rand.Rand) []*volume.Volume {
-	slots := make(map[topology.NodeID]int)
-	for _, v := range volumes {
-		if v.Shape.Whole() != h.whole {
-			continue
-		}
+// Reopen picks up to n of the full volumes that deletes have made roomy again, so that few have a node in common
+// with each other, or with those that take writes.
+func (h *Health) Reopen(volumes map[volume.ID]*volume.Volume, roomy []*volume.Volume, n int) (picked []*volume.Volume) {
+	shape, growing := h.shape(h.Sites()), make(map[topology.NodeID]int)
+	count := func(v *volume.Volume) {
 		for _, node := range v.Nodes {
-			slots[node]++
+			growing[node]++
 		}
+	}
+	for _, v := range volumes {
+		if !v.Full && v.Shape == shape {
+			count(v)
+		}
+	}
+	left := slices.DeleteFunc(slices.Clone(roomy), func(v *volume.Volume) bool { return h.grade(v, shape) != overfull })
+	slices.SortFunc(left, func(a, b *volume.Volume) int { return cmp.Compare(a.ID, b.ID) }) // so that all sites agree
+	for len(picked) < n && len(left) > 0 {
+		crowding := make([]int, len(left))
+		for i, v := range left {
+			for _, node := range v.Nodes {
+				crowding[i] += 1 << min(2*growing[node], 48) // one node with many is worse than many with few
+			}
+		}
+		best := slices.Index(crowding, slices.Min(crowding))
+		count(left[best])
+		picked = append(picked, left[best])
+		left = slices.Delete(left, best, best+1)
+	}
+	return picked
+}
+
+// Open makes up to n volumes, numbered from next.
+func (h *Health) Open(volumes map[volume.ID]*volume.Volume, next volume.ID, n int, rng *rand.Rand) []*volume.Volume {
+	spreads := make(map[topology.SiteID]*Spread)
+	for _, s := range h.in {
+		spreads[s] = NewSpread(h.cluster.Sites[s], h.shape(h.Sites()), maps.Values(volumes))
 	}
 	var opened []*volume.Volume
 	for sites := h.roomy(); len(opened) < n && h.Refusal() == nil; next++ {
@@ -84,7 +117,7 @@ func (h *Health) Open(volumes map[volume.ID]*volume.Volume, next volume.ID, n in
 		}
 		for i := range h.Sites() {
 			site := sites[(int(next)+i)%len(sites)]
-			nodes := h.spread(site, v.Shape.Width(), slots, rng)
+			nodes := h.pick(site, v.Shape.Width(), spreads[site], rng)
 			if nodes == nil {
 				return opened
 			}
@@ -95,12 +128,12 @@ func (h *Health) Open(volumes map[volume.ID]*volume.Volume, next volume.ID, n in
 	return opened
 }
 
-// spread picks one volume's nodes in a site, and counts their new slots.
-func (h *Health) spread(site topology.SiteID, width int, slots map[topology.NodeID]int, rng *rand.Rand) []topology.NodeID {
+// pick chooses one volume's nodes in a site, and counts their new slots.
+func (h *Health) pick(site topology.SiteID, width int, spread *Spread, rng *rand.Rand) []topology.NodeID {
 	var candidates []*topology.Process
 	for _, without := range []trouble{down | full | leaving | slow, down | full | leaving, down | full} {
 		candidates = slices.DeleteFunc(h.nodes(site, without), func(n *topology.Process) bool {
-			return slots[n.ID] >= mostSlotsPerNode
+			return spread.nodes[n.ID].slots >= mostSlotsPerNode
 		})
 		if len(candidates) >= width {
 			break
@@ -112,7 +145,6 @@ func (h *Health) spread(site topology.SiteID, width int, slots map[topology.Node
 	rng.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	type candidate struct {
 		id     topology.NodeID
-		load   float64
 		inRack *int
 	}
 	racks, left := make(map[string]*int), make([]candidate, len(candidates))
@@ -120,15 +152,22 @@ func (h *Health) spread(site topology.SiteID, width int, slots map[topology.Node
 		if racks[n.Rack] == nil {
 			racks[n.Rack] = new(int)
 		}
-		left[i] = candidate{n.ID, float64(slots[n.ID]+1) / float64(n.Capacity), racks[n.Rack]}
+		left[i] = candidate{n.ID, racks[n.Rack]}
 	}
-	chosen := make([]topology.NodeID, width)
+	chosen, company := make([]topology.NodeID, width), spread.Company()
 	for _, position := range rng.Perm(width) {
-		best := slices.MinFunc(left, func(a, b candidate) int { return cmp.Or(*a.inRack-*b.inRack, cmp.Compare(a.load, b.load)) })
-		left = slices.DeleteFunc(left, func(n candidate) bool { return n.id == best.id })
-		chosen[position] = best.id
-		*best.inRack++
-		slots[best.id]++
+		best, least := 0, company.Score(left[0].id)
+		for i, n := range left {
+			if crowding := *n.inRack - *left[best].inRack; crowding <= 0 {
+				if score := company.Score(n.id); crowding < 0 || score.Compare(least) < 0 {
+					best, least = i, score
+				}
+			}
+		}
+		chosen[position] = left[best].id
+		company.Add(left[best].id)
+		*left[best].inRack++
+		left = slices.Delete(left, best, best+1)
 	}
 	return chosen
 }

@@ -2,7 +2,7 @@
 //
 // A write goes to four sites whenever four can take it, to three while one is out, and otherwise
 // nowhere. Inside a site a volume is spread over racks as evenly as they allow, because a rack
-// that holds fewer of its fragments is cheaper to rebuild.
+// that holds fewer of its fragments is cheaper to rebuild. Within that, Score chooses the nodes.
 //
 // Small objects go to volumes of whole copies, on the same sites. Few of those take writes at a time, so that many
 // writes share each sync, and which they are moves on with the clock, so that no disk stays busy with them.
@@ -93,6 +93,14 @@ const (
 	Coded  Kind = iota // in the cluster's profile
 	Copies             // for small objects
 )
+
+// KindOf is the kind of the volumes that have a shape.
+func KindOf(s code.Shape) Kind {
+	if s.Whole() {
+		return Copies
+	}
+	return Coded
+}
 
 // Kinds are those that a cluster writes to.
 func Kinds(c *topology.Cluster) []Kind {
@@ -194,7 +202,8 @@ func (h *Health) grade(v *volume.Volume, shape code.Shape) int {
 	return prime
 }
 
-// Writable gives the best of the volumes that take writes, by id, or says why none does.
+// Writable gives the best of the volumes that take writes, by id, or says why none does. Of more than are wanted,
+// as after trouble, the later ones wait until the earlier are full.
 func (h *Health) Writable(volumes map[volume.ID]*volume.Volume) ([]*volume.Volume, error) {
 	if len(h.in) < leastSites {
 		return nil, h.Refusal()
@@ -208,7 +217,7 @@ func (h *Health) Writable(volumes map[volume.ID]*volume.Volume) ([]*volume.Volum
 	for _, best := range byGrade[:unwritable] {
 		if len(best) > 0 {
 			slices.SortFunc(best, func(a, b *volume.Volume) int { return int(a.ID) - int(b.ID) })
-			return best, nil
+			return best[:min(len(best), h.wanted())], nil
 		}
 	}
 	if err := h.Refusal(); err != nil {

@@ -153,3 +153,54 @@ func TestFewVolumesTakeCopiesAtATimeAndAllDisksTakeTurns(t *testing.T) {
 		t.Errorf("%d nodes took copies, and one in %d of 100 periods", len(turns), slices.Max(counts))
 	}
 }
+
+// atSize is a full-size cluster with so many full volumes, and as many more as take writes.
+func atSize(full int) (*topology.Cluster, *placement.Health, map[volume.ID]*volume.Volume) {
+	c := simulate.Uniform("local", 4, 300, 40, 15e12, 0)
+	h, volumes := placement.NewHealth(c, views{0: {}, 1: {}, 2: {}, 3: {}}), map[volume.ID]*volume.Volume{}
+	for _, v := range h.Open(nil, 0, full, rand.New(rand.NewPCG(1, 2))) {
+		volumes[v.ID] = v.WithFull(true)
+	}
+	return c, h, volumes
+}
+
+func slotsOf(volumes []*volume.Volume) (slots map[topology.NodeID]int, most int) {
+	slots = make(map[topology.NodeID]int)
+	for _, v := range volumes {
+		for _, n := range v.Nodes {
+			slots[n]++
+			most = max(most, slots[n])
+		}
+	}
+	return slots, most
+}
+
+func TestAnEmptyDiskFillsFasterButIsNotInEveryNewVolume(t *testing.T) {
+	c, h, volumes := atSize(1000)
+	empty := c.Sites[0].Nodes[0].ID
+	maps.DeleteFunc(volumes, func(_ volume.ID, v *volume.Volume) bool { return slices.Contains(v.Nodes, empty) })
+	slots, most := slotsOf(h.Open(volumes, 1000, 50, rand.New(rand.NewPCG(1, 2))))
+	if slots[empty] != 3 || most != 3 {
+		t.Errorf("the empty disk is in %d of 50 new volumes, and one node in %d; the mean is 2", slots[empty], most)
+	}
+}
+
+func TestABulkDeleteReopensFewVolumesAndSpreadsThem(t *testing.T) {
+	_, h, volumes := atSize(1000)
+	reopened := h.Reopen(volumes, slices.Collect(maps.Values(volumes)), h.Shortfall(volumes))
+	if _, most := slotsOf(reopened); len(reopened) != 50 || most > 5 {
+		t.Errorf("%d volumes are reopened, and %d of them on one node", len(reopened), most)
+	}
+}
+
+func TestFewVolumesTakeWritesHoweverManyCould(t *testing.T) {
+	_, h, volumes := atSize(1000)
+	for _, full := range []bool{true, false} {
+		for id, v := range volumes {
+			volumes[id] = v.WithFull(full)
+		}
+		if writable, err := h.Writable(volumes); len(writable) != 50 {
+			t.Errorf("%d volumes take writes: %v", len(writable), err)
+		}
+	}
+}

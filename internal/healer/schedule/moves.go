@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
@@ -15,22 +16,42 @@ const (
 	imbalance = 0.7
 	// rebalancing is the share of the site's nodes that may be receiving a slot for no urgent reason.
 	rebalancing = 4
+	// mostArriving is how many such slots one node receives at a time. An empty disk would get them all.
+	mostArriving = 4
 )
 
 // load is a node with what it holds and is about to.
 type load struct {
 	Node
-	bytes int64
-	work  float64 // the bytes that its disk must move for the queue
+	rack     int      // its number
+	held     [2]int64 // by kind of volume: see weight
+	arriving int      // slots
+	work     float64  // the bytes that its disk must move for the queue
 }
 
-func (l *load) fill(more int64) float64 { return float64(l.bytes+more) / float64(max(l.Capacity, 1)) }
+// weight is what one of its slots counts for in rebalancing. Copies hold little but get a fifth of the reads, so they count by number.
+func (v *Volume) weight() int64 {
+	if v.kind() == placement.Copies {
+		return 1
+	}
+	return v.Bytes
+}
+
+func (v *Volume) kind() placement.Kind { return placement.KindOf(v.Shape) }
+
+// fill is how much the node would have of v's kind, for its size, with so many more slots of v.
+func (l *load) fill(v *Volume, more int64) float64 {
+	return float64(l.held[v.kind()]+more*v.weight()) / float64(max(l.Capacity, 1))
+}
 
 func newDecision(s *Site) *decision {
-	d := &decision{Site: s, nodes: make(map[topology.NodeID]*load, len(s.Nodes))}
-	racks := make(map[string]bool)
+	d := &decision{Site: s, nodes: make(map[topology.NodeID]*load, len(s.Nodes)), spreads: make(map[code.Shape]*placement.Spread)}
+	racks, numbers := make(map[string]bool), make(map[string]int)
 	for _, n := range s.Nodes {
-		d.loads = append(d.loads, &load{Node: n})
+		if _, known := numbers[n.Rack]; !known {
+			numbers[n.Rack] = len(numbers)
+		}
+		d.loads = append(d.loads, &load{Node: n, rack: numbers[n.Rack]})
 		d.nodes[n.ID] = d.loads[len(d.loads)-1]
 		if n.State.Present() && !n.Leaving {
 			racks[n.Rack] = true
@@ -41,7 +62,9 @@ func newDecision(s *Site) *decision {
 		destined := v.Destined(s.ID)
 		for p := range v.Positions(s.ID).All() {
 			n := d.node(destined[p])
-			if n.bytes += v.Bytes; destined[p] != v.Nodes[p] {
+			n.held[v.kind()] += v.weight()
+			if destined[p] != v.Nodes[p] {
+				n.arriving++
 				n.work += float64(max(0, v.Bytes-v.Done[p]))
 				n.Room -= max(0, v.Bytes-v.Done[p])
 			}
@@ -85,7 +108,7 @@ func (d *decision) assign(job *Job) {
 			moves = append(moves, volume.Move{Position: p, To: target.ID})
 			fallthrough
 		default:
-			target.take(v.Bytes)
+			d.give(target, v, d.company(v, moves, p))
 		}
 	}
 	absent := func(m volume.Move) bool { return !d.node(m.To).State.Present() }
@@ -121,8 +144,33 @@ func (d *decision) verifies(v *Volume) bool {
 	return false
 }
 
-func (l *load) take(bytes int64) {
-	l.bytes, l.Room, l.work = l.bytes+bytes, l.Room-bytes, l.work+float64(max(bytes, 1))
+// give books a slot of v on a node.
+func (d *decision) give(n *load, v *Volume, company *placement.Company) {
+	n.held[v.kind()] += v.weight()
+	n.arriving, n.Room, n.work = n.arriving+1, n.Room-v.Bytes, n.work+float64(max(v.Bytes, 1))
+	company.Add(n.ID)
+}
+
+// company is the nodes that will have the positions of v other than p.
+func (d *decision) company(v *Volume, moves []volume.Move, p code.Position) *placement.Company {
+	if d.spreads[v.Shape] == nil {
+		d.spreads[v.Shape] = placement.NewSpread(d.Cluster.Sites[d.ID], v.Shape, func(yield func(*volume.Volume) bool) {
+			for i := 0; i < len(d.Volumes) && yield(d.Volumes[i].Volume); i++ {
+			}
+		})
+	}
+	nodes := make([]topology.NodeID, 0, v.Width())
+	for q := range v.Positions(d.ID).Without(p).All() {
+		nodes = append(nodes, destination(v, moves, q))
+	}
+	return d.spreads[v.Shape].Company(nodes...)
+}
+
+func destination(v *Volume, moves []volume.Move, p code.Position) topology.NodeID {
+	if i := slices.IndexFunc(moves, func(m volume.Move) bool { return m.Position == p }); i >= 0 {
+		return moves[i].To
+	}
+	return v.Nodes[p]
 }
 
 // stands says whether a move is still a good idea. It is not once the holder is back with its data.
@@ -165,7 +213,7 @@ func (d *decision) forecast() {
 
 // target picks the node that is to hold position p, or nil if none can. No rack gets more than its
 // share if that can be helped. Below that share, the emptiest rack wins unless its node would be
-// the last to finish; rebalancing evens the racks out later.
+// the last to finish; rebalancing evens the racks out later. Then placement's score decides.
 func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load {
 	if d.longest == 0 {
 		d.forecast()
@@ -174,14 +222,17 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 	most := (v.Width() + d.racks - 1) / d.racks
 	excess := func(n *load) int { return max(0, inRack[n.Rack]+1-most) }
 	overtime := func(n *load) float64 { return max(0, n.work+float64(v.Bytes)-d.longest) }
+	company := d.company(v, moves, p)
 	var best *load
+	var least placement.Score
 	for _, n := range d.loads {
 		if taken[n.ID] || !n.State.Present() || n.Leaving || n.Room <= v.Bytes {
 			continue
 		}
+		score := company.Score(n.ID)
 		if best == nil || cmp.Or(excess(n)-excess(best), cmp.Compare(n.State, best.State), cmp.Compare(overtime(n), overtime(best)),
-			inRack[n.Rack]-inRack[best.Rack], cmp.Compare(n.work, best.work), cmp.Compare(n.fill(0), best.fill(0))) < 0 {
-			best = n
+			inRack[n.Rack]-inRack[best.Rack], score.Compare(least)) < 0 {
+			best, least = n, score
 		}
 	}
 	return best
@@ -192,12 +243,8 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 func (d *decision) occupied(v *Volume, moves []volume.Move, p code.Position) (map[topology.NodeID]bool, map[string]int) {
 	taken, inRack := make(map[topology.NodeID]bool), make(map[string]int)
 	for q := range v.Positions(d.ID).Without(p).All() {
-		n := v.Nodes[q]
-		taken[n] = true
-		if i := slices.IndexFunc(moves, func(m volume.Move) bool { return m.Position == q }); i >= 0 {
-			n = moves[i].To
-			taken[n] = true
-		}
+		n := destination(v, moves, q)
+		taken[v.Nodes[q]], taken[n] = true, true
 		if node := d.node(n); node.State != health.Dead {
 			inRack[node.Rack]++
 		}
@@ -205,65 +252,105 @@ func (d *decision) occupied(v *Volume, moves []volume.Move, p code.Position) (ma
 	return taken, inRack
 }
 
-// rebalance moves a few slots to racks and nodes that have too little.
+// shift is a move that would even the site out.
+type shift struct {
+	*Volume
+	position code.Position
+	to       *load
+	score    placement.Score
+}
+
+// rebalance moves a few slots to racks and nodes that have too little, those with the best score first.
 func (d *decision) rebalance() {
-	emptiest := make(map[string]*load)
-	for _, n := range d.loads {
-		if e := emptiest[n.Rack]; n.State == health.Up && !n.Leaving && (e == nil || n.fill(0) < e.fill(0)) {
-			emptiest[n.Rack] = n
-		}
-	}
 	places := max(1, len(d.Nodes)/rebalancing) - len(d.Queue)
-	for i := 0; i < len(d.Volumes) && places > 0; i++ {
+	if places <= 0 || slices.ContainsFunc(d.Volumes, func(v Volume) bool { return v.Sealing }) { // its move is not counted yet
+		return
+	}
+	var shifts []shift
+	racks := make(map[placement.Kind][][]*load)
+	for i := range d.Volumes {
 		v := &d.Volumes[i]
-		if v.Bytes == 0 || v.Sealing || !v.Open() || !v.DeadElsewhere.Union(v.AbsentElsewhere).Empty() || !d.unbalanced(v, emptiest) {
+		if v.Bytes == 0 || !v.Open() || !v.DeadElsewhere.Union(v.AbsentElsewhere).Empty() {
 			continue
 		}
-		if m, ok := d.improvement(v); ok {
-			d.node(v.Nodes[m.Position]).bytes -= v.Bytes
-			d.node(m.To).take(v.Bytes)
-			d.Seals, places = append(d.Seals, Seal{v.ID, []volume.Move{m}}), places-1
+		if racks[v.kind()] == nil {
+			racks[v.kind()] = d.emptiestFirst(v)
+		}
+		if s, ok := d.improvement(v, racks[v.kind()]); ok {
+			shifts = append(shifts, s)
+		}
+	}
+	slices.SortFunc(shifts, func(a, b shift) int { return cmp.Or(a.score.Compare(b.score), cmp.Compare(a.ID, b.ID)) })
+	for i := 0; i < len(shifts) && places > 0; i++ {
+		if !shifts[i].to.receives(shifts[i].Volume) {
+			continue
+		}
+		// The moves before this one may have changed what is best, or made it needless.
+		if s, ok := d.improvement(shifts[i].Volume, racks[shifts[i].kind()]); ok {
+			d.node(s.Nodes[s.position]).held[s.kind()] -= s.weight()
+			d.give(s.to, s.Volume, d.company(s.Volume, nil, s.position))
+			d.Seals, places = append(d.Seals, Seal{s.ID, []volume.Move{{Position: s.position, To: s.to.ID, Rebalance: true}}}), places-1
 		}
 	}
 }
 
-// unbalanced is a quick test that spares most volumes the search for an improvement.
-func (d *decision) unbalanced(v *Volume, emptiest map[string]*load) bool {
-	inRack, fullest, most := make(map[string]int, len(emptiest)), 0.0, 0
-	for p := range v.Positions(d.ID).All() {
-		n := d.node(v.Nodes[p])
-		inRack[n.Rack]++
-		fullest, most = max(fullest, n.fill(-v.Bytes)), max(most, inRack[n.Rack])
+// receives says whether a node may be given a slot for no urgent reason.
+func (l *load) receives(v *Volume) bool {
+	return l.State == health.Up && !l.Leaving && l.arriving < mostArriving && l.Room >= 2*v.Bytes+l.Capacity/5
+}
+
+// emptiestFirst gives each rack's nodes, by how much they have of v's kind.
+func (d *decision) emptiestFirst(v *Volume) (racks [][]*load) {
+	nodes := slices.Clone(d.loads)
+	slices.SortStableFunc(nodes, func(a, b *load) int { return cmp.Compare(a.fill(v, 0), b.fill(v, 0)) })
+	for _, n := range nodes {
+		racks = append(racks, make([][]*load, max(0, n.rack+1-len(racks)))...)
+		racks[n.rack] = append(racks[n.rack], n)
 	}
-	for rack, n := range emptiest {
-		if inRack[rack] < most-1 || n.fill(v.Bytes) <= imbalance*fullest {
-			return true
-		}
-	}
-	return false
+	return racks
 }
 
 // improvement finds the move that does most for the spread over racks, or else for that over nodes.
 // Each move improves the first, or leaves it and improves the second, so rebalancing comes to an end.
-func (d *decision) improvement(v *Volume) (best volume.Move, found bool) {
+func (d *decision) improvement(v *Volume, racks [][]*load) (best shift, found bool) {
+	first, holders, inRack := v.Index(d.ID)*v.Width(), make([]*load, v.Width()), make([]int, len(racks))
+	fullest, most := 0.0, 0
+	for i := range holders {
+		n := d.node(v.Nodes[first+i])
+		if holders[i] = n; n.State != health.Dead {
+			inRack[n.rack]++
+			fullest, most = max(fullest, n.fill(v, -1)), max(most, inRack[n.rack])
+		}
+	}
 	var bestRacks int
 	var bestFill float64
-	for p := range v.Positions(d.ID).All() {
-		holder := d.node(v.Nodes[p])
-		taken, inRack := d.occupied(v, nil, p)
-		for _, n := range d.loads {
-			if n == holder || taken[n.ID] || n.State != health.Up || n.Leaving || holder.State != health.Up || n.Room < 2*v.Bytes+n.Capacity/5 {
+	for rack, nodes := range racks {
+		if inRack[rack] >= most-1 && nodes[0].fill(v, 1) > imbalance*fullest {
+			continue
+		}
+		at := slices.IndexFunc(nodes, func(n *load) bool { return n.receives(v) && !slices.Contains(holders, n) })
+		for i, holder := range holders {
+			if at < 0 || holder.State != health.Up {
 				continue
 			}
-			racks, fill := inRack[holder.Rack]-inRack[n.Rack], imbalance*holder.fill(-v.Bytes)-n.fill(v.Bytes)
+			racks, fill := inRack[holder.rack]-1-inRack[rack], imbalance*holder.fill(v, -1)-nodes[at].fill(v, 1)
+			if holder.rack == rack {
+				racks = 0
+			}
 			if racks < 0 || racks == 0 && fill < 0 {
 				continue
 			}
 			if !found || cmp.Or(racks-bestRacks, cmp.Compare(fill, bestFill)) > 0 {
-				best, found = volume.Move{Position: p, To: n.ID, Rebalance: true}, true
+				best, found = shift{Volume: v, position: code.Position(first + i), to: nodes[at]}, true
 				bestRacks, bestFill = racks, fill
 			}
 		}
 	}
-	return best, found
+	if !found {
+		return best, false
+	}
+	company := d.company(v, nil, best.position)
+	best.score = company.Score(best.to.ID)
+	// A slot that takes writes goes only to a node that has fewer such.
+	return best, bestRacks > 0 || v.Full || best.score.Growing < company.Score(v.Nodes[best.position]).Growing
 }

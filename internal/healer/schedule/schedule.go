@@ -14,6 +14,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
@@ -120,6 +121,7 @@ type decision struct {
 	Orders
 	nodes   map[topology.NodeID]*load
 	loads   []*load
+	spreads map[code.Shape]*placement.Spread // see company
 	racks   int
 	longest float64 // see forecast; zero until a target is needed
 }

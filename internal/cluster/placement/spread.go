@@ -1,0 +1,124 @@
+package placement
+
+import (
+	"cmp"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// behind is the share of the site's mean under which a node may have one growing slot more than its peers.
+const behind = 0.9
+
+// Spread is how one site's slots of one kind lie on its nodes. New volumes, repair and rebalancing all choose
+// nodes by its Score. Slots count by number, since those of copies hold little but get a fifth of the reads.
+type Spread struct {
+	nodes           map[topology.NodeID]*tally
+	slots, capacity float64
+}
+
+type tally struct {
+	index    int
+	capacity float64
+	slots    int
+	growing  int   // of those, the ones that take writes or are being rebuilt
+	shared   []int // volumes, by the other node's index
+}
+
+// NewSpread counts the volumes of the same kind as the shape, where they will be once the site's moves are done.
+// Those of another shape take no writes while this one does.
+func NewSpread(site *topology.Site, shape code.Shape, volumes func(func(*volume.Volume) bool)) *Spread {
+	s := &Spread{nodes: make(map[topology.NodeID]*tally, len(site.Nodes))}
+	for i, n := range site.Nodes {
+		s.nodes[n.ID] = &tally{index: i, capacity: float64(max(n.Capacity, 1)), shared: make([]int, len(site.Nodes))}
+		s.capacity += s.nodes[n.ID].capacity
+	}
+	var members []*tally
+	for v := range volumes {
+		i := v.Index(site.ID)
+		if i < 0 || KindOf(v.Shape) != KindOf(shape) {
+			continue
+		}
+		members = members[:0]
+		destined := v.Destined(site.ID)
+		for p := i * v.Width(); p < (i+1)*v.Width(); p++ {
+			if n := s.nodes[destined[p]]; n != nil {
+				s.add(n, members, destined[p] != v.Nodes[p] || !v.Full && v.Shape == shape)
+				members = append(members, n)
+			}
+		}
+	}
+	return s
+}
+
+func (s *Spread) add(n *tally, with []*tally, grows bool) {
+	s.slots, n.slots = s.slots+1, n.slots+1
+	if grows {
+		n.growing++
+	}
+	for _, other := range with {
+		n.shared[other.index]++
+		other.shared[n.index]++
+	}
+}
+
+// Company is the nodes that a volume has in a site so far.
+type Company struct {
+	spread  *Spread
+	members []*tally
+}
+
+// Company leaves out nodes that are not in the cluster file.
+func (s *Spread) Company(nodes ...topology.NodeID) *Company {
+	c := &Company{spread: s, members: make([]*tally, 0, len(nodes))}
+	for _, id := range nodes {
+		if n := s.nodes[id]; n != nil {
+			c.members = append(c.members, n)
+		}
+	}
+	return c
+}
+
+// Add counts a new, growing slot of the volume.
+func (c *Company) Add(id topology.NodeID) {
+	if n := c.spread.nodes[id]; n != nil {
+		c.spread.add(n, c.members, true)
+		c.members = append(c.members, n)
+	}
+}
+
+// Score says how much speaks against giving a node a slot.
+type Score struct {
+	// Growing comes first: each is a file that breaks up the others' runs, and a share of all that is written.
+	// Without it an empty disk would be in every new volume.
+	Growing int
+	// Load is its slots, and the volumes that it shares with the company, for its size. A node's heal waits
+	// for the helper that shares most with it, so those count squared.
+	Load float64
+}
+
+// Compare is negative if a is the better.
+func (a Score) Compare(b Score) int {
+	return cmp.Or(a.Growing-b.Growing, cmp.Compare(a.Load, b.Load))
+}
+
+// Score is that of a node, as one more of the company.
+func (c *Company) Score(id topology.NodeID) Score {
+	n := c.spread.nodes[id]
+	if n == nil {
+		return Score{}
+	}
+	squares := 0
+	for _, other := range c.members {
+		squares += n.shared[other.index] * n.shared[other.index]
+	}
+	nodes := float64(len(c.spread.nodes))
+	size := n.capacity * nodes / c.spread.capacity
+	slots := float64(n.slots+1) / size
+	score := Score{n.growing, slots + float64(squares)/(size*size)}
+	if slots < behind*c.spread.slots/nodes {
+		score.Growing--
+	}
+	return score
+}
