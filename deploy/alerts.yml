@@ -96,7 +96,7 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "Site {{ $labels.site }} is {{ $value | humanizePercentage }} full. Writes stop at 85%."
+          summary: "Site {{ $labels.site }} is {{ $value | humanizePercentage }} full. Writes stop while a rack can still be rebuilt."
           runbook: docs/runbook.md#regrowsitefilling
 
       - alert: RegrowRepairOverspends

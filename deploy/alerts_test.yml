@@ -88,7 +88,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, cluster: t, site: a}
             exp_annotations:
-              summary: Site a is 82% full. Writes stop at 85%.
+              summary: Site a is 82% full. Writes stop while a rack can still be rebuilt.
               runbook: docs/runbook.md#regrowsitefilling
 
   - interval: 1m

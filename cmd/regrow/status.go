@@ -99,13 +99,17 @@ func printProblems(w io.Writer, problems []report.Problem) {
 
 func printSites(w io.Writer, sites []report.Site) {
 	fmt.Fprintln(w, "\nSites")
-	row(w, "site", "nodes", "used", "gateways", "healer", "clock skew", "unreferenced")
+	row(w, "site", "nodes", "used", "room, less a rack", "gateways", "healer", "clock skew", "unreferenced")
 	for _, s := range sites {
 		if !s.Reachable {
-			row(w, s.Name, "cannot be reached", "", "", "", "", "")
+			row(w, s.Name, "cannot be reached", "", "", "", "", "", "")
 			continue
 		}
-		row(w, s.Name, monitor.Census(s.States), units.Bytes(s.Used)+" of "+units.Bytes(s.Capacity), units.Count(s.Gateways), s.Healer,
+		room := units.Bytes(s.Room)
+		if s.RoomSeconds > 0 {
+			room += ", for " + units.Seconds(s.RoomSeconds)
+		}
+		row(w, s.Name, monitor.Census(s.States), units.Bytes(s.Used)+" of "+units.Bytes(s.Capacity), room, units.Count(s.Gateways), s.Healer,
 			(time.Duration(s.ClockSkew) * time.Millisecond).Round(100*time.Millisecond).String(), units.Bytes(s.Unreferenced.Bytes))
 	}
 	for _, s := range sites {

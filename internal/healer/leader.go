@@ -47,6 +47,7 @@ type leader struct {
 	speed    speedometer
 	swept    int64 // by the site's disks, since the estimate last looked
 	estimate progress.Estimate
+	growth   progress.Growth
 }
 
 func newLeader(ctx context.Context, c Config, term *clustermap.Term, client *wire.Client) *leader {
@@ -96,6 +97,9 @@ func (h *leader) tick() {
 	h.step(core.Tick{})
 	h.announce()
 	h.speed.note(time.Now(), h.totals)
+	if space := h.core.Space(); space.Limit > 0 {
+		h.growth.Note(time.Now(), space.Needed)
+	}
 }
 
 // lock takes the mutex, and brings the core up to date with the cluster file and the map.

@@ -96,6 +96,9 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		Name: site.Name, Reachable: true, Healer: h.Self.Name, States: make(map[string]int),
 		LastDeath: unixMilli(h.core.LastDeath()), HealedAt: unixMilli(h.core.HealedAt()),
 	}
+	space := h.core.Space()
+	r.Site.Room = max(0, space.Limit-space.Needed)
+	r.Site.RoomSeconds = h.growth.Lasts(r.Site.Room)
 	slots := make(map[topology.NodeID]int)
 	for _, v := range h.snapshot.Volumes {
 		for p := range v.Positions(h.site).All() {

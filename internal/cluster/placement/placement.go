@@ -29,12 +29,13 @@ type View struct {
 	_                struct{} `cbor:",toarray"`
 	Down, Slow, Full []topology.NodeID
 	Leaving          []topology.NodeID // still serve, but get no new slots
+	AtLimit          bool              // the site holds all that Limit allows
 }
 
 // Equal says whether two views list the same nodes in the same order.
 func (v View) Equal(w View) bool {
 	return slices.Equal(v.Down, w.Down) && slices.Equal(v.Slow, w.Slow) &&
-		slices.Equal(v.Full, w.Full) && slices.Equal(v.Leaving, w.Leaving)
+		slices.Equal(v.Full, w.Full) && slices.Equal(v.Leaving, w.Leaving) && v.AtLimit == w.AtLimit
 }
 
 type trouble uint8
@@ -68,6 +69,11 @@ func NewHealth(c *topology.Cluster, views map[topology.SiteID]View) *Health {
 		for t, nodes := range lists {
 			for _, n := range nodes {
 				h.trouble[n] |= t
+			}
+		}
+		if view.AtLimit {
+			for _, n := range site.Nodes {
+				h.trouble[n.ID] |= full
 			}
 		}
 		if ok && len(h.nodes(site.ID, down)) >= h.width {
@@ -234,7 +240,7 @@ func (h *Health) Refusal() error {
 	}
 	if roomy := h.roomy(); len(roomy) < h.Sites() {
 		return fmt.Errorf("%w: a write needs %d sites with %d nodes that have room in each, and has %d; "+
-			"delete objects or add nodes", stripe.ErrNoSpace, h.Sites(), h.width, len(roomy))
+			"a site keeps room to rebuild a rack, so delete objects, or add or replace nodes", stripe.ErrNoSpace, h.Sites(), h.width, len(roomy))
 	}
 	return nil
 }

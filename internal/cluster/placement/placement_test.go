@@ -76,6 +76,7 @@ func TestWhereWritesGo(t *testing.T) {
 		"a site cut off":      {views: views{0: {}, 2: {}, 3: {}}, sites: 3, avoid: first(1, 16)},
 		"a site short":        {views: views{0: {Down: first(0, 5)}, 1: {}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
 		"two sites out":       {views: views{0: {Down: first(0, 5)}, 1: {}, 2: {}}, refusal: stripe.ErrNoPlacement},
+		"a site at its limit": {views: views{0: {AtLimit: true}, 1: {}, 2: {}, 3: {}}, refusal: stripe.ErrNoSpace},
 		"a site without room": {views: views{0: {Full: first(0, 5)}, 1: {}, 2: {}, 3: {}}, refusal: stripe.ErrNoSpace},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -201,6 +202,16 @@ func TestFewVolumesTakeWritesHoweverManyCould(t *testing.T) {
 		}
 		if writable, err := h.Writable(volumes); len(writable) != 50 {
 			t.Errorf("%d volumes take writes: %v", len(writable), err)
+		}
+	}
+}
+
+func TestTheLimitKeepsRoomForOneRackWhetherOrNotItIsGone(t *testing.T) {
+	const node = 15e12
+	for _, c := range []struct{ rack, dead, want int64 }{{40, 0, 260}, {40, 3, 260}, {40, 40, 260}, {40, 43, 257}, {300, 0, 255}} {
+		site := simulate.Uniform("local", 4, 300, int(c.rack), node, 0).Sites[0]
+		if got := placement.Limit(site, c.dead*node); got != c.want*node/100*96 {
+			t.Errorf("racks of %d, and %d dead: clients may fill %d", c.rack, c.dead, got)
 		}
 	}
 }

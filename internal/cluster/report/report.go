@@ -95,6 +95,10 @@ type Site struct {
 	Used      int64          `json:"used_bytes"`
 	Capacity  int64          `json:"capacity_bytes"`
 	Disks     Disks          `json:"disk_time"`
+	// Room is the bytes on its disks that clients may still fill, whether or not it loses a rack. RoomSeconds is how
+	// long that lasts at the rate of the last hour or two, if the site grows.
+	Room        int64   `json:"room_bytes"`
+	RoomSeconds float64 `json:"room_seconds,omitempty"`
 	// LastDeath is when a node of this site last came to count as dead, in Unix milliseconds.
 	LastDeath int64 `json:"last_death_ms,omitempty"`
 	// HealedAt is when the site's repair queue last became empty, in Unix milliseconds.

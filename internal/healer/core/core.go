@@ -35,7 +35,8 @@ type Core struct {
 	lastCall  Call
 	recording Call // the Record under way, or zero
 	links     linkQueue
-	seeks     bool // the site's disks do, as of the last Tick
+	seeks     bool  // the site's disks do, as of the last Tick
+	space     Space // likewise
 	history   history
 
 	// The present step.
@@ -101,7 +102,9 @@ func (Tick) applyTo(c *Core) {
 	if c.history.begun = c.history.begun || c.allPolled(); !c.history.begun {
 		return
 	}
-	c.follow(schedule.Decide(c.situation()))
+	situation := c.situation()
+	c.space = c.measure(situation.Volumes)
+	c.follow(schedule.Decide(situation))
 	c.dispatch()
 	c.record()
 }

@@ -30,13 +30,13 @@ type MapChanged struct {
 type NodePolled struct {
 	Node topology.NodeID
 	health.Observation
-	Boot   health.Boot
-	Room   int64
-	Full   bool // it refuses writes
-	Broken bool // its disk cannot be written at all
-	Seeks  bool // its disk reads as slowly as a spinning one
-	Slots  []Usage
-	Damage map[volume.ID]uint64 // changes whenever the node finds another bad fragment; see Core.Mended
+	Boot       health.Boot
+	Used, Room int64
+	Full       bool // it refuses writes
+	Broken     bool // its disk cannot be written at all
+	Seeks      bool // its disk reads as slowly as a spinning one
+	Slots      []Usage
+	Damage     map[volume.ID]uint64 // changes whenever the node finds another bad fragment; see Core.Mended
 }
 
 // Usage is what a node has in one slot.

@@ -66,8 +66,12 @@ func (c *Core) View() (v placement.View) {
 			v.Leaving = append(v.Leaving, n.ID)
 		}
 	}
+	v.AtLimit = c.space.Needed > c.space.Limit
 	return v
 }
+
+// Space is as of the last Tick, and zero before the first.
+func (c *Core) Space() Space { return c.space }
 
 // Views has this site's, and that of each site that one of its gateways reaches. With no gateway
 // to ask, nothing is known of the others.

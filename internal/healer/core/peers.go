@@ -19,6 +19,7 @@ type node struct {
 	// As of the last poll that found it present.
 	boot         health.Boot
 	room         int64
+	beside       int64 // the bytes that it uses beyond its slots' own: headers, the index, and garbage
 	full, broken bool
 	seeks        bool
 	slots        map[slotKey]Usage
@@ -96,6 +97,10 @@ func (e NodePolled) applyTo(c *Core) {
 	n.room, n.full, n.broken, n.seeks = e.Room, e.Full, e.Broken, e.Seeks
 	if n.room > 0 {
 		clear(n.refused)
+	}
+	n.beside = e.Used
+	for _, s := range e.Slots {
+		n.beside -= s.Bytes
 	}
 	c.noteSlots(n, e.Slots)
 	c.noteBoot(n, e.Boot)

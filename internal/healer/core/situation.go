@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
@@ -73,6 +74,28 @@ func (c *Core) situation() *schedule.Site {
 		sv.Salvage = sv.Salvage || j != nil && j.state.underWay() && j.pass.salvages()
 		sv.Retry = len(v.Gaps) > 0 && (j == nil || c.now.Sub(j.finished) >= v.RetryAfter(c.deadAfter()))
 	}
+	return s
+}
+
+// Space is how full the site is.
+type Space struct {
+	Needed int64 // with every slot whole, and once. So neither a loss nor its repair changes it.
+	Limit  int64 // at which clients are refused
+}
+
+func (c *Core) measure(volumes []schedule.Volume) (s Space) {
+	for i := range volumes {
+		s.Needed += volumes[i].Bytes * int64(volumes[i].Width())
+	}
+	var dead int64
+	for _, n := range c.nodes {
+		if n.State() == health.Dead {
+			dead += n.Capacity
+		} else {
+			s.Needed += max(0, n.beside)
+		}
+	}
+	s.Limit = placement.Limit(c.world.Cluster.Sites[c.site], dead)
 	return s
 }
 

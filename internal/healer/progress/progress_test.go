@@ -43,3 +43,14 @@ func TestWhatTheDisksHaveDoneCountsBeforeItsBatchEndsUnlessItNeedsALink(t *testi
 		}
 	}
 }
+
+func TestRoomLastsByTheLatestHoursGrowth(t *testing.T) {
+	var g Growth
+	start := time.Unix(1e9, 0)
+	for hour, step := range []struct{ holds, want int64 }{{500, 0}, {600, 10}, {650, 20}, {650, 0}} {
+		g.Note(start.Add(time.Duration(hour)*time.Hour), step.holds)
+		if got := g.Lasts(1000) / 3600; got != float64(step.want) {
+			t.Errorf("after %d hours the room lasts %v more, want %d", hour, got, step.want)
+		}
+	}
+}

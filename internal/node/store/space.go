@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 )
 
 // A limit is how far one kind of write may fill the store.
@@ -13,8 +15,8 @@ type limit struct {
 }
 
 var (
-	clientLimit     = limit{percent: 85, margins: 2}
-	repairLimit     = limit{percent: 98, margins: 1}
+	clientLimit     = limit{percent: placement.ClientPercent, margins: 2}
+	repairLimit     = limit{percent: placement.RepairPercent, margins: 1}
 	compactionLimit = limit{percent: 100}
 )
 

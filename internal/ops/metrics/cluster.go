@@ -140,6 +140,7 @@ func (out sink) site(s report.Site) {
 	out.gauge("site_gateways", "Gateways that answer.", float64(s.Gateways), "site", s.Name)
 	out.gauge("site_used_bytes", "Disk space in use.", float64(s.Used), "site", s.Name)
 	out.gauge("site_capacity_bytes", "Disk space in all.", float64(s.Capacity), "site", s.Name)
+	out.gauge("site_room_bytes", "Disk space that clients may still fill, beside the room kept to rebuild a rack.", float64(s.Room), "site", s.Name)
 	out.gauge("site_clock_skew_seconds", "How far ahead the site's worst clock is.", float64(s.ClockSkew)/1000, "site", s.Name)
 	out.gauge("site_unreferenced_stripes", "Stripes kept for the grace period.", float64(s.Unreferenced.Stripes), "site", s.Name)
 	out.gauge("site_unreferenced_bytes", "Disk space that they take.", float64(s.Unreferenced.Bytes), "site", s.Name)

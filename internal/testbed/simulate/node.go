@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
@@ -178,7 +179,7 @@ func (n *node) erase(name volume.Slot, stripe int) {
 // state is the answer to a poll, which never waits for the disk.
 func (n *node) state(mended map[volume.ID]uint64) core.NodePolled {
 	maps.DeleteFunc(n.damage, func(v volume.ID, find uint64) bool { return mended[v] == find })
-	e := core.NodePolled{Node: n.ID, Boot: n.boot, Seeks: n.w.seeks, Room: n.Capacity * 98 / 100, Damage: maps.Clone(n.damage)}
+	e := core.NodePolled{Node: n.ID, Boot: n.boot, Seeks: n.w.seeks, Room: n.Capacity * placement.RepairPercent / 100, Damage: maps.Clone(n.damage)}
 	e.Answered, e.Failed, e.Recovering = true, n.failed, n.recovering
 	if n.hung {
 		e.Stalled = n.w.now - n.hungSince

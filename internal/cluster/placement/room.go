@@ -1,0 +1,25 @@
+package placement
+
+import "github.com/regrow-archive/regrow/internal/cluster/topology"
+
+// How far a node may be filled, in percent of its capacity. The difference is room for the daily deaths.
+const (
+	ClientPercent = 96
+	RepairPercent = 98
+)
+
+// mostReserve is the share of a site that is kept for a rack. A larger rack can be rebuilt only while the site is emptier.
+const mostReserve = 0.15
+
+// Limit is how many bytes clients may fill in a site, counting those that are lost and yet to be rebuilt. It leaves
+// room to rebuild the largest rack. Dead nodes count as that loss, so it does not fall when the rack dies.
+func Limit(site *topology.Site, deadCapacity int64) int64 {
+	var all, largest int64
+	racks := make(map[string]int64)
+	for _, n := range site.Nodes {
+		racks[n.Rack] += n.Capacity
+		all, largest = all+n.Capacity, max(largest, racks[n.Rack])
+	}
+	reserve := min(largest, int64(mostReserve*float64(all)))
+	return (all - max(reserve, deadCapacity)) / 100 * ClientPercent
+}

@@ -1,0 +1,121 @@
+package test
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// larger is more flags for these clusters, such as --nodes-per-site 300.
+var larger = os.Getenv("REGROW_TEST_LARGER")
+
+var thinImages = load.Sizes{Large: 4e6, Thin: true}
+
+const smallDisks = "--squeeze --node-capacity 32MiB --link 200Mbit --gateways-per-site 1 --scrub-rate 1 --audit-every 1000h --reclaim-after 2s "
+
+func TestWritesGoOnAfterARackIsLostAtFourFifthsFull(t *testing.T) {
+	labtest.Simulate(t, smallDisks+larger, func(t *testing.T, c *labtest.Cluster) {
+		site := c.Sites[0]
+		for s := labtest.Site(c.Status(), site); s.Used < s.Capacity*80/100; s = labtest.Site(c.Status(), site) {
+			c.Fill(max(2*(s.Capacity*80/100-s.Used), 4e6), thinImages) // a site keeps 0.4 of each byte
+		}
+		before := labtest.Site(c.Healed(), site)
+		c.Lab("destroy", c.Rack(site, 0)...)
+		c.AwaitState("dead", c.Rack(site, 0)...)
+		c.Fill(before.Room/4, thinImages)
+		after := labtest.Site(c.Healed(), site)
+		c.Note("%d of %d bytes were used with room for %d, and now %d of %d with room for %d, for %.0f s",
+			before.Used, before.Capacity, before.Room, after.Used, after.Capacity, after.Room, after.RoomSeconds)
+		if after.Used < after.Capacity*90/100 || after.Room < before.Room/2 || after.RoomSeconds == 0 {
+			t.Error("want the survivors over 90% full, and most of the room left")
+		}
+		for i := range c.Clients {
+			c.FillAt(c.Clients[i:i+1], 4e6, thinImages)
+		}
+		if s := c.Status(); s.ThreeSiteBytes > 0 || s.WritesRefused != "" {
+			t.Errorf("%d bytes are on three sites, and writes are refused: %q", s.ThreeSiteBytes, s.WritesRefused)
+		}
+	})
+}
+
+func TestWritesStopWhileARackCanStillBeRebuilt(t *testing.T) {
+	labtest.Simulate(t, smallDisks, func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(1e9, thinImages)
+		for {
+			o := c.Fresh(4e6, thinImages)[0]
+			err := c.Clients[0].Put(t.Context(), o)
+			if load.StatusOf(err) == http.StatusInsufficientStorage {
+				break
+			}
+			c.Must(err)
+			c.Stored = append(c.Stored, o)
+			time.Sleep(time.Second)
+		}
+		site := labtest.Site(c.Status(), c.Sites[0])
+		if full := float64(site.Used) / float64(site.Capacity); full < 0.83 || full > 0.85 || site.Room != 0 {
+			t.Fatalf("writes stop at %.3f full with room for %d, want 96%% of 14 nodes in 16", full, site.Room)
+		}
+	})
+}
+
+// mostOpenSlots is the most that one node has in the coded volumes that are not full.
+func mostOpenSlots(c *labtest.Cluster, site string) (most int) {
+	byNode := make(map[string]int)
+	for _, v := range c.Map().Volumes {
+		if !v.Full && !v.Shape.Whole() {
+			for _, name := range c.Holders(v.ID, site) {
+				byNode[name]++
+			}
+		}
+	}
+	return slices.Max(slices.Collect(maps.Values(byNode)))
+}
+
+func TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots(t *testing.T) {
+	labtest.Simulate(t, smallDisks+"--nodes-per-site 48 "+larger, func(t *testing.T, c *labtest.Cluster) {
+		site, nodes := c.Sites[0], int64(len(c.Nodes(c.Sites[0])))
+		mean := max(2, 16*12/int(nodes)) // with as many volumes open as are wanted
+		c.Fill(nodes*50e6, thinImages)
+
+		replaced := c.Nodes(site)[0]
+		c.Lab("destroy", replaced)
+		c.AwaitState("dead", replaced)
+		c.Healed()
+		c.Lab("start", replaced)
+		c.AwaitState("up", replaced)
+		before := len(c.Map().Volumes)
+		c.Fill(nodes*16e6, thinImages)
+		made, on := len(c.Map().Volumes)-before, 0
+		for _, v := range c.Map().Volumes {
+			if int(v.ID) >= before && slices.Contains(c.Holders(v.ID, site), replaced) {
+				on++
+			}
+		}
+		peers := float64(made) * 12 / float64(nodes)
+		c.Note("the empty disk is in %d of %d new volumes, and the mean disk in %.1f", on, made, peers)
+		if float64(on) < peers || float64(on) > 2.2*peers {
+			t.Error("want it to fill faster than its peers, and no more than about twice as fast")
+		}
+
+		c.Must(c.Clients.DeleteAll(t.Context(), c.Stored, labtest.Batch).Err())
+		c.Stored, before = nil, len(c.Map().Volumes)
+		c.Await("the space freed", func(s *report.Status) bool { return s.StoredBytes == 0 })
+		for range 3 {
+			c.Fill(nodes*6e6, thinImages)
+			most := mostOpenSlots(c, site)
+			said := fmt.Sprintf("after the delete, one node has %d open slots, and %d volumes have been added to %d", most, len(c.Map().Volumes)-before, before)
+			if c.Note("%s", said); most > mean+3 || len(c.Map().Volumes) > before {
+				t.Error(said)
+			}
+		}
+		c.Verify(c.Clients)
+	})
+}
