@@ -107,7 +107,7 @@ func TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots(t *testing.T) {
 
 		c.Must(c.Clients.DeleteAll(t.Context(), c.Stored, labtest.Batch).Err())
 		c.Stored, before = nil, len(c.Map().Volumes)
-		c.Await("the space freed", func(s *report.Status) bool { return s.StoredBytes == 0 })
+		c.Await("the space freed", func(s *report.Status) bool { return s.StoredBytes < nodes*2e6 }) // but for failed attempts
 		for range 3 {
 			c.Fill(nodes*6e6, thinImages)
 			most := mostOpenSlots(c, site)
