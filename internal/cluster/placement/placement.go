@@ -2,7 +2,7 @@
 //
 // A write goes to four sites whenever four can take it, to three while one is out, and otherwise
 // nowhere. Inside a site a volume is spread over racks as evenly as they allow, because a rack
-// that holds fewer of its fragments is cheaper to rebuild.
+// that holds fewer of its fragments is cheaper to rebuild. Within that, Score chooses the nodes.
 //
 // Small objects go to volumes of whole copies, on the same sites. Few of those take writes at a time, so that many
 // writes share each sync, and which they are moves on with the clock, so that no disk stays busy with them.
@@ -30,12 +30,13 @@ type View struct {
 	Down, Slow, Full []topology.NodeID
 	Leaving          []topology.NodeID // still serve, but get no new slots, and writes only for want of others
 	Holdup           topology.NodeID   // whose weak disk repair is waiting for, or zero
+	AtLimit          bool              // the site holds all that Limit allows
 }
 
 // Equal says whether two views list the same nodes in the same order.
 func (v View) Equal(w View) bool {
 	return slices.Equal(v.Down, w.Down) && slices.Equal(v.Slow, w.Slow) &&
-		slices.Equal(v.Full, w.Full) && slices.Equal(v.Leaving, w.Leaving) && v.Holdup == w.Holdup
+		slices.Equal(v.Full, w.Full) && slices.Equal(v.Leaving, w.Leaving) && v.Holdup == w.Holdup && v.AtLimit == w.AtLimit
 }
 
 type trouble uint8
@@ -71,6 +72,11 @@ func NewHealth(c *topology.Cluster, views map[topology.SiteID]View) *Health {
 				h.trouble[n] |= t
 			}
 		}
+		if view.AtLimit {
+			for _, n := range site.Nodes {
+				h.trouble[n.ID] |= full
+			}
+		}
 		if ok && len(h.nodes(site.ID, down)) >= h.width {
 			h.in = append(h.in, site.ID)
 		}
@@ -94,6 +100,14 @@ const (
 	Coded  Kind = iota // in the cluster's profile
 	Copies             // for small objects
 )
+
+// KindOf is the kind of the volumes that have a shape.
+func KindOf(s code.Shape) Kind {
+	if s.Whole() {
+		return Copies
+	}
+	return Coded
+}
 
 // Kinds are those that a cluster writes to.
 func Kinds(c *topology.Cluster) []Kind {
@@ -206,7 +220,8 @@ func (h *Health) grade(v *volume.Volume, shape code.Shape) int {
 	return prime
 }
 
-// Writable gives the best of the volumes that take writes, by id, or says why none does.
+// Writable gives the best of the volumes that take writes, by id, or says why none does. Of more than are wanted,
+// as after trouble, the later ones wait until the earlier are full.
 func (h *Health) Writable(volumes map[volume.ID]*volume.Volume) ([]*volume.Volume, error) {
 	if len(h.in) < leastSites {
 		return nil, h.Refusal()
@@ -220,7 +235,7 @@ func (h *Health) Writable(volumes map[volume.ID]*volume.Volume) ([]*volume.Volum
 	for _, best := range byGrade[:unwritable] {
 		if len(best) > 0 {
 			slices.SortFunc(best, func(a, b *volume.Volume) int { return int(a.ID) - int(b.ID) })
-			return best, nil
+			return best[:min(len(best), h.wanted())], nil
 		}
 	}
 	if err := h.Refusal(); err != nil {
@@ -237,7 +252,7 @@ func (h *Health) Refusal() error {
 	}
 	if roomy := h.roomy(); len(roomy) < h.Sites() {
 		return fmt.Errorf("%w: a write needs %d sites with %d nodes that have room in each, and has %d; "+
-			"delete objects or add nodes", stripe.ErrNoSpace, h.Sites(), h.width, len(roomy))
+			"a site keeps room to rebuild a rack, so delete objects, or add or replace nodes", stripe.ErrNoSpace, h.Sites(), h.width, len(roomy))
 	}
 	return nil
 }

@@ -38,6 +38,7 @@ type Core struct {
 	seeks     bool // the site's disks do, as of the last Tick
 	burst     bool // more than one node's slots are being rebuilt, likewise
 	detour    schedule.Detour
+	space     Space // likewise
 	history   history
 
 	// The present step.
@@ -103,7 +104,9 @@ func (Tick) applyTo(c *Core) {
 	if c.history.begun = c.history.begun || c.allPolled(); !c.history.begun {
 		return
 	}
-	c.follow(schedule.Decide(c.situation()))
+	situation := c.situation()
+	c.space = c.measure(situation.Volumes)
+	c.follow(schedule.Decide(situation))
 	c.dispatch()
 	c.record()
 }
