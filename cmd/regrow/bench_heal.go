@@ -67,28 +67,25 @@ func (c *benchHealCmd) Validate() error {
 
 // suitDefaults adapts the flags that were not given to the load and the disk.
 func (c *benchHealCmd) suitDefaults(command *kong.Context) {
-	unset := func(flag string) bool {
-		return !slices.ContainsFunc(command.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == flag })
-	}
-	if unset("parts-share") && c.Load == bench.Tidewater && !c.LargeOnly {
+	if unset(command, "parts-share") && c.Load == bench.Tidewater && !c.LargeOnly {
 		c.PartsShare = 0.5
 	}
-	if unset("node-memory") {
+	if unset(command, "node-memory") {
 		c.NodeMemory = lab.RoomFor(c.NodesPerSite) // only one site heals, and a lab's indexes are small
 	}
 	if c.Disk != lab.HDD {
 		return
 	}
-	if unset("data") && !c.Dense {
+	if unset(command, "data") && !c.Dense {
 		c.Data = units.Size(min(2*runtime.NumCPU(), 64)) << 30
 	}
-	if unset("node-capacity") {
+	if unset(command, "node-capacity") {
 		c.NodeCapacity = 64 << 30 // a slot gets a 256th, and must be long for its repair to be like a real one's
 	}
-	if unset("scrub-rate") {
+	if unset(command, "scrub-rate") {
 		c.ScrubRate = 12.5e6 // 15 TB in 14 days
 	}
-	if unset("quiet") && c.Load != bench.NoLoad {
+	if unset(command, "quiet") && c.Load != bench.NoLoad {
 		c.Quiet = 5 * time.Second
 	}
 	// The platter fits the data and not the capacity, or no freed block would ever be used again. Coding makes
@@ -134,6 +131,11 @@ func (c *benchHealCmd) Run(ctx context.Context, command *kong.Context) error {
 	}
 	return errors.Join(c.print(heal, func(w io.Writer) { printHeal(w, heal) }),
 		wrongAnswers(heal.WrongReads, heal.ExampleFailure))
+}
+
+// unset says that a flag was not given.
+func unset(command *kong.Context, flag string) bool {
+	return !slices.ContainsFunc(command.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == flag })
 }
 
 // override applies a flag that has no fixed default, if it was given.

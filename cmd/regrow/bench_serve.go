@@ -53,6 +53,18 @@ func (f endpointFlags) clients() (clients load.Clients, err error) {
 	return clients, nil
 }
 
+// connect also makes the bucket. A key may be allowed to use one but not to make it.
+func (f endpointFlags) connect(ctx context.Context) (load.Clients, error) {
+	clients, err := f.clients()
+	if err != nil {
+		return nil, err
+	}
+	if err := clients[0].CreateBucket(ctx); err != nil && load.StatusOf(err) == 0 {
+		return nil, fmt.Errorf("%w; check --endpoint", err)
+	}
+	return clients, nil
+}
+
 func (*benchServeCmd) Help() string {
 	return `Writes data as fast as it can, sends open-loop traffic, and reads everything back as fast as it can.
 Every byte is verified. It uses the --endpoint servers or the running lab in --dir, and deletes what it
@@ -111,13 +123,9 @@ func (c *benchServeCmd) Run(ctx context.Context) (err error) {
 
 func (c *benchServeCmd) serve(ctx context.Context, s bench.Service, b *bars) (served *bench.Served, err error) {
 	if len(c.Endpoint) > 0 {
-		clients, err := c.clients()
+		clients, err := c.connect(ctx)
 		if err != nil {
 			return nil, err
-		}
-		// A key may be allowed to use a bucket but not to make one.
-		if err := clients[0].CreateBucket(ctx); err != nil && load.StatusOf(err) == 0 {
-			return nil, fmt.Errorf("%w; check --endpoint", err)
 		}
 		s.Clean = c.Record == ""
 		return bench.Serve(ctx, clients, nil, s, b.show)

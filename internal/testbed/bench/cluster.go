@@ -129,14 +129,20 @@ func (c *Cluster) crossed() (bytes int64, ok bool) {
 
 // usage covers the lab's processes, if any, and this one as the role "client".
 func (c *Cluster) usage() census {
-	all := census{}
+	all := c.usageOf("")
 	all.add("client", os.Getpid())
+	return all
+}
+
+// usageOf covers the lab's processes of one role, or of all if that is empty.
+func (c *Cluster) usageOf(role topology.Role) census {
+	all := census{}
 	if c == nil {
 		return all
 	}
 	info, _ := c.lab.Info() // the figures are an extra, and a lab that is gone fails elsewhere
 	for _, p := range info.Processes {
-		if p.State != lab.Stopped {
+		if p.State != lab.Stopped && (role == "" || p.Role == role) {
 			all.add(string(p.Role), p.PID)
 		}
 	}

@@ -160,7 +160,7 @@ func (t *Trial) delete(ctx context.Context, objects []load.Object) error {
 
 // flatOut runs what is not measured, with neither modelled disks nor links to hold it back.
 func (c *Cluster) flatOut(work func() error) error {
-	if !c.modelled {
+	if c == nil || !c.modelled {
 		return work()
 	}
 	var sites []string

@@ -29,6 +29,7 @@ type Client struct {
 	signer   *v4.Signer
 	http     *http.Client
 	balanced Clients // share the parts of its uploads
+	retry    Retry
 }
 
 // NewClient makes a client for an endpoint such as http://127.0.0.1:9000.
@@ -162,8 +163,10 @@ func (c *Client) Put(ctx context.Context, o Object) error {
 	if o.Parts != Whole {
 		return c.putInParts(ctx, o)
 	}
-	_, err := c.call(ctx, Request{Method: http.MethodPut, Key: o.Key, Body: o.Reader(0, o.Size), Size: o.Size}, nil)
-	return err
+	return c.try(ctx, Write, o, func(ctx context.Context) error {
+		_, err := c.call(ctx, Request{Method: http.MethodPut, Key: o.Key, Body: o.Reader(0, o.Size), Size: o.Size}, nil)
+		return err
+	})
 }
 
 // Get reads a whole object and verifies it.
@@ -178,13 +181,16 @@ func (c *Client) GetRange(ctx context.Context, o Object, offset, length int64) (
 	if length != o.Size {
 		r.Header = http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)}}
 	}
-	resp, err := c.Do(ctx, r)
-	if err != nil {
-		return time.Time{}, err
-	}
-	defer resp.Body.Close()
-	body := timedReader{Reader: resp.Body}
-	err = o.Verify(&body, offset, length)
+	var body timedReader
+	err = c.try(ctx, Read, o, func(ctx context.Context) error {
+		resp, err := c.Do(ctx, r)
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		body = timedReader{Reader: resp.Body}
+		return o.Verify(&body, offset, length)
+	})
 	return body.first, err
 }
 

@@ -1,7 +1,7 @@
 // Package load sends S3 traffic to any server and checks every byte that comes back.
 //
 // An object's bytes follow from its seed, key and offset, so nothing is remembered and any range can
-// be checked. Requests are never retried, so that each failure is seen. Traffic is open-loop: requests
+// be checked. Requests are retried only if asked, so that each failure is seen. Traffic is open-loop: requests
 // start on a schedule however slow the answers are, and latency counts from the scheduled time.
 package load
 

@@ -34,16 +34,17 @@ type Sample struct {
 // Record is a list of requests.
 type Record []Sample
 
-func (r Record) where(keep func(Sample) bool) Record {
+// Where keeps some of the requests.
+func (r Record) Where(keep func(Sample) bool) Record {
 	return slices.DeleteFunc(slices.Clone(r), func(s Sample) bool { return !keep(s) })
 }
 
 // Only keeps one kind of request.
-func (r Record) Only(op Op) Record { return r.where(func(s Sample) bool { return s.Op == op }) }
+func (r Record) Only(op Op) Record { return r.Where(func(s Sample) bool { return s.Op == op }) }
 
 // Between keeps the requests that were due in [from, to).
 func (r Record) Between(from, to time.Time) Record {
-	return r.where(func(s Sample) bool { return !s.Due.Before(from) && s.Due.Before(to) })
+	return r.Where(func(s Sample) bool { return !s.Due.Before(from) && s.Due.Before(to) })
 }
 
 // Acknowledged lists the objects whose writes succeeded.
@@ -59,7 +60,7 @@ func (r Record) Acknowledged() []Object {
 
 // Err describes the failures by their number and the first of them, putting wrong answers before all others.
 func (r Record) Err() error {
-	failed := r.where(func(s Sample) bool { return s.Err != nil })
+	failed := r.Where(func(s Sample) bool { return s.Err != nil })
 	if len(failed) == 0 {
 		return nil
 	}

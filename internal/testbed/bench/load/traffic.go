@@ -43,8 +43,14 @@ func (cs Clients) PutAll(ctx context.Context, objects []Object, b Batch) Record 
 
 // GetAll reads and verifies every object, at another endpoint than PutAll wrote it.
 func (cs Clients) GetAll(ctx context.Context, objects []Object, b Batch) Record {
+	return cs.GetEnds(ctx, objects, math.MaxInt64, b)
+}
+
+// GetEnds is GetAll for the last bytes of each.
+func (cs Clients) GetEnds(ctx context.Context, objects []Object, bytes int64, b Batch) Record {
 	return b.run(ctx, objects, func(i int, o Object) Sample {
-		return read(ctx, cs[(i+1)%len(cs)], o, 0, o.Size, time.Now())
+		length := min(bytes, o.Size)
+		return read(ctx, cs[(i+1)%len(cs)], o, o.Size-length, length, time.Now())
 	})
 }
 
@@ -144,27 +150,27 @@ func (t *Traffic) start(ctx, schedule context.Context, cs Clients, m Mix) {
 	if len(m.Objects) > 0 {
 		r := rand.New(rand.NewPCG(m.Seed, uint64(Read)))
 		popular := newZipf(len(m.Objects), m.Zipf)
-		t.schedule(schedule, Read, m.ReadRate, r, func(_ int, due time.Time) func() Sample {
+		t.schedule(schedule, Read, m.ReadRate, r, func(_ int, due time.Time) (int64, func() Sample) {
 			c, o := cs[r.IntN(len(cs))], m.Objects[popular.draw(r)]
 			length := o.Size
 			if m.Range.Max > 0 {
 				length = min(m.Range.draw(r), o.Size)
 			}
 			offset := r.Int64N(o.Size - length + 1)
-			return func() Sample { return read(ctx, c, o, offset, length, due) }
+			return o.Size, func() Sample { return read(ctx, c, o, offset, length, due) }
 		})
 	}
 	r := rand.New(rand.NewPCG(m.Seed, uint64(Write)))
-	t.schedule(schedule, Write, m.WriteRate, r, func(n int, due time.Time) func() Sample {
+	t.schedule(schedule, Write, m.WriteRate, r, func(n int, due time.Time) (int64, func() Sample) {
 		c := cs[r.IntN(len(cs))]
 		o := m.Sizes.draw(r, fmt.Sprintf("%s/%x-%07d", m.Prefix, m.Seed, n), m.Seed)
-		return func() Sample { return write(ctx, c, o, due) }
+		return o.Size, func() Sample { return write(ctx, c, o, due) }
 	})
 }
 
 // schedule starts the requests that next makes, at their due times, whatever became of earlier ones.
 func (t *Traffic) schedule(ctx context.Context, op Op, rate float64, r *rand.Rand,
-	next func(n int, due time.Time) func() Sample) {
+	next func(n int, due time.Time) (size int64, request func() Sample)) {
 	if rate <= 0 {
 		return
 	}
@@ -174,7 +180,7 @@ func (t *Traffic) schedule(ctx context.Context, op Op, rate float64, r *rand.Ran
 		defer timer.Stop()
 		for n := 0; ctx.Err() == nil; n++ {
 			due = due.Add(time.Duration(r.ExpFloat64() / rate * float64(time.Second)))
-			request := next(n, due)
+			size, request := next(n, due)
 			timer.Reset(time.Until(due))
 			select {
 			case <-ctx.Done():
@@ -188,7 +194,7 @@ func (t *Traffic) schedule(ctx context.Context, op Op, rate float64, r *rand.Ran
 					<-t.inFlight
 				})
 			default:
-				t.add(Sample{Op: op, Due: due, Latency: requestTimeout, Err: errBacklog})
+				t.add(Sample{Op: op, Object: Object{Size: size}, Due: due, Latency: requestTimeout, Err: errBacklog})
 			}
 		}
 	})
@@ -199,6 +205,9 @@ func (t *Traffic) add(s Sample) {
 	defer t.mu.Unlock()
 	t.record = append(t.record, s)
 }
+
+// Cease starts no more requests.
+func (t *Traffic) Cease() { t.stop() }
 
 // Stop starts no more requests, waits for those under way, and returns them all in the order of their due times.
 func (t *Traffic) Stop() Record {

@@ -33,7 +33,11 @@ func (c *Client) StartUpload(ctx context.Context, o Object) (*Upload, error) {
 		ID string `xml:"UploadId"`
 	}
 	r := Request{Method: http.MethodPost, Key: o.Key, Query: url.Values{"uploads": {""}}}
-	if _, err := c.call(ctx, r, &started); err != nil {
+	err := c.try(ctx, Write, o, func(ctx context.Context) error {
+		_, err := c.call(ctx, r, &started)
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	return &Upload{client: c, object: o, id: started.ID}, nil
@@ -62,8 +66,12 @@ func (u *Upload) SendPart(ctx context.Context, partSize int64) error {
 func (u *Upload) send(ctx context.Context, via *Client, number int, offset, size int64) (part, error) {
 	r := u.request(http.MethodPut)
 	r.Query.Set("partNumber", strconv.Itoa(number))
-	r.Body, r.Size = u.object.Reader(offset, size), size
-	header, err := via.call(ctx, r, nil)
+	var header http.Header
+	err := via.try(ctx, Write, u.object, func(ctx context.Context) (err error) {
+		r.Body, r.Size = u.object.Reader(offset, size), size
+		header, err = via.call(ctx, r, nil)
+		return err
+	})
 	if err != nil {
 		return part{}, fmt.Errorf("part %d: %w", number, err)
 	}
@@ -102,18 +110,20 @@ func (u *Upload) Complete(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r := u.request(http.MethodPost)
-	r.Body, r.Size = bytes.NewReader(body), int64(len(body))
+	return u.client.try(ctx, Write, u.object, func(ctx context.Context) error {
+		r := u.request(http.MethodPost)
+		r.Body, r.Size = bytes.NewReader(body), int64(len(body))
 
-	// S3 may report a failure to complete in the body of a 200.
-	late := Error{Status: http.StatusOK}
-	if _, err := u.client.call(ctx, r, &late); err != nil {
-		return err
-	}
-	if late.Code != "" {
-		return &late
-	}
-	return nil
+		// S3 may report a failure to complete in the body of a 200.
+		late := Error{Status: http.StatusOK}
+		if _, err := u.client.call(ctx, r, &late); err != nil {
+			return err
+		}
+		if late.Code != "" {
+			return &late
+		}
+		return nil
+	})
 }
 
 // Abort discards the upload.
