@@ -29,7 +29,7 @@ var layers = []struct {
 	{pure, "code/internal/gf code/internal/simplex"},
 	{pure, "code units cluster/report cluster/health rpc/buffer rpc/pace meta/guard deploy"},
 	{described, "cluster/topology"},
-	{pure, "cluster/lineage cluster/volume gateway/memory ops/monitor"},
+	{pure, "cluster/lineage cluster/volume gateway/memory gateway/admission ops/monitor"},
 	{pure, "cluster/stripe"},
 	{pure, "cluster/placement"},
 	{pure, "healer/schedule healer/progress ops/forecast"},

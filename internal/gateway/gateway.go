@@ -17,6 +17,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/gateway/check"
 	"github.com/regrow-archive/regrow/internal/gateway/expiry"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
@@ -90,6 +91,7 @@ func New(c Config) *Gateway {
 		Cluster: c.Cluster, Site: c.Self.Site, OnDuty: g.relay.First, HTTPS: c.S3.CertFile != "", Records: c.Map.Records(),
 	}
 	g.S3.Cluster, g.S3.Archive, g.S3.Live, g.S3.Ready = c.Cluster, g.archive, g.Live, g.Ready
+	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
 	m := memory.Of(c.Cluster()) // slow clients may hold half
 	g.S3.SlowUploads, g.S3.SlowDownloads = m.Uploads/2/object.ShortRun, max(m.LargeDownloads/2/(2*stripe.MaxRun), 1)
 	protocol.Blocks.Handle(g.server, g.archive.ServeBlocks)
@@ -97,6 +99,15 @@ func New(c Config) *Gateway {
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
 	protocol.Status.Handle(g.server, g.status)
 	return g
+}
+
+// leastAdmitted is how many requests a gateway takes at once, however slow they are: its share of eight for each disk.
+func leastAdmitted(c *topology.Cluster) int {
+	nodes, gateways := 0, 0
+	for _, site := range c.Sites {
+		nodes, gateways = nodes+len(site.Nodes), gateways+len(site.Gateways)
+	}
+	return max(32, 8*nodes/gateways)
 }
 
 // Live is nil once the gateway has started, and so reads whatever the metadata and the nodes can give.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 )
 
 // A request's body passes through three readers: wire, then versitygw's decoder (which removes chunk framing and
@@ -32,6 +34,7 @@ type wire struct {
 	left    int64 // by Content-Length; negative in HTTP's own chunked encoding
 	framed  bool  // the decoder finds the end by itself, in a last chunk
 	allowed int   // what the decoder may still read in this call
+	ticket  *admission.Ticket
 	seats   *semaphore.Weighted
 	seated  bool
 	ended   bool
@@ -65,7 +68,9 @@ func (w *wire) Read(p []byte) (int, error) {
 }
 
 func (w *wire) receive(p []byte) (n int, err error) {
-	read := func() { n, err = w.pace.run(w.conn.SetReadDeadline, w.stream.Read, p) }
+	read := func() {
+		w.ticket.Excuse(func() { n, err = w.pace.run(w.conn.SetReadDeadline, w.stream.Read, p) })
+	}
 	if w.seated {
 		read()
 		return n, err
@@ -85,6 +90,7 @@ type payload struct {
 	size    int64
 	got     int64
 	err     error
+	atEnd   func() // is told of io.EOF
 }
 
 func (b *payload) Read(p []byte) (n int, err error) {
@@ -96,6 +102,9 @@ func (b *payload) Read(p []byte) (n int, err error) {
 			n, err = 0, s3err.GetAPIError(s3err.ErrIncompleteBody)
 		}
 		b.err = err
+		if err == io.EOF {
+			b.atEnd()
+		}
 	}()
 	for n == 0 && err == nil {
 		b.wire.allowed = 2*len(p) + framingSlack

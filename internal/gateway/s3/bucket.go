@@ -49,7 +49,7 @@ func (s *server) deleteBucket(r *request) error {
 
 func (s *server) headBucket(r *request) error {
 	r.set("x-amz-bucket-region", s.Region)
-	_, err := s.Catalog.Bucket(s.ctx, r.bucket)
+	_, err := s.Catalog.Bucket(r.ctx, r.bucket)
 	return err
 }
 
@@ -77,7 +77,7 @@ func (s *server) listBuckets(r *request) error {
 	if err != nil || limit == 0 {
 		return s3err.GetInvalidArgumentErr(s3err.InvalidArgMaxBuckets, r.query("max-buckets"))
 	}
-	all, err := s.Catalog.Buckets(s.ctx)
+	all, err := s.Catalog.Buckets(r.ctx)
 	if err != nil {
 		return err
 	}

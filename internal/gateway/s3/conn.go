@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -21,6 +22,10 @@ const (
 	linger = 10 * time.Second
 
 	acceptPause = 50 * time.Millisecond
+
+	// A request that takes longer than watchAfter has its connection watched, for up to watchBytes.
+	watchAfter = 200 * time.Millisecond
+	watchBytes = 4 << 10
 )
 
 // pace is one direction's account of waiting and progress.
@@ -60,6 +65,7 @@ func withAlarm(after time.Duration, alarm, wait func()) {
 // listener hands out clientConns.
 type listener struct {
 	net.Listener
+	ctx     context.Context
 	timeout time.Duration
 }
 
@@ -73,7 +79,8 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &clientConn{Conn: c, out: pace{timeout: l.timeout}}, nil
+	ctx, gone := context.WithCancelCause(l.ctx)
+	return &clientConn{Conn: c, ctx: ctx, gone: gone, out: pace{timeout: l.timeout}}, nil
 }
 
 func isShortage(err error) bool {
@@ -84,8 +91,54 @@ func isShortage(err error) bool {
 // clientConn gives up on a client that takes its answers too slowly. It lies under TLS, if there is any.
 type clientConn struct {
 	net.Conn
+	ctx    context.Context // ends when the client has gone
+	gone   context.CancelCauseFunc
 	out    pace
 	unread atomic.Bool // the client may still be sending a body that we refused
+
+	unwatch func() // nil unless it is being watched
+	early   []byte // what the watch has read
+}
+
+// watch listens for the client hanging up, until stopWatching. Nobody else may read meanwhile. It goes on past the
+// first bytes, since TLS says farewell before it closes.
+func (c *clientConn) watch() {
+	if c.unwatch != nil {
+		return
+	}
+	c.SetReadDeadline(time.Time{})
+	ended := make(chan struct{})
+	timer := time.AfterFunc(watchAfter, func() {
+		defer close(ended)
+		more, err := io.ReadAll(io.LimitReader(c.Conn, int64(watchBytes-len(c.early))))
+		c.early = append(c.early, more...)
+		if len(c.early) < watchBytes && !errors.Is(err, os.ErrDeadlineExceeded) {
+			c.gone(errClientGone)
+		}
+	})
+	c.unwatch = func() {
+		if !timer.Stop() {
+			c.SetReadDeadline(time.Unix(1, 0))
+			<-ended
+			c.SetReadDeadline(time.Time{})
+		}
+	}
+}
+
+func (c *clientConn) stopWatching() {
+	if c.unwatch != nil {
+		c.unwatch()
+		c.unwatch = nil
+	}
+}
+
+func (c *clientConn) Read(b []byte) (int, error) {
+	if len(c.early) == 0 {
+		return c.Conn.Read(b)
+	}
+	n := copy(b, c.early)
+	c.early = c.early[n:]
+	return n, nil
 }
 
 func (c *clientConn) Write(b []byte) (int, error) {
@@ -99,6 +152,7 @@ func (c *clientConn) Write(b []byte) (int, error) {
 }
 
 func (c *clientConn) Close() error {
+	c.gone(errClientGone)
 	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok && c.unread.Swap(false) {
 		if half.CloseWrite() == nil && c.SetReadDeadline(time.Now().Add(linger)) == nil {
 			io.Copy(io.Discard, c.Conn)

@@ -25,7 +25,7 @@ func (l *failingListener) Accept() (net.Conn, error) {
 
 func TestRunningOutOfDescriptorsDoesNotEndServing(t *testing.T) {
 	shortage := &net.OpError{Op: "accept", Err: os.NewSyscallError("accept4", syscall.EMFILE)}
-	l := listener{Listener: &failingListener{errs: []error{shortage, shortage, nil, shortage, net.ErrClosed}}}
+	l := listener{Listener: &failingListener{errs: []error{shortage, shortage, nil, shortage, net.ErrClosed}}, ctx: t.Context()}
 	if _, err := l.Accept(); err != nil {
 		t.Fatal(err)
 	}

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"time"
 
@@ -21,6 +22,7 @@ const (
 // download is the body of a GET, or the source of a copy. The HTTP server breaks the connection if it fails.
 type download struct {
 	server *server
+	ctx    context.Context
 	bucket string
 	object *catalog.Object
 	rest   span
@@ -31,8 +33,8 @@ type download struct {
 	lapWaited time.Duration
 }
 
-func (s *server) download(bucket string, r *reading) *download {
-	return &download{server: s, bucket: bucket, object: r.object, rest: r.span, whole: r}
+func (s *server) download(ctx context.Context, bucket string, r *reading) *download {
+	return &download{server: s, ctx: ctx, bucket: bucket, object: r.object, rest: r.span, whole: r}
 }
 
 // Read fills p, or gives all that is left.
@@ -70,12 +72,12 @@ func (d *download) fill(p []byte) (int, error) {
 
 func (d *download) start(length int64) *reading {
 	next := span{offset: d.rest.offset, length: length}
-	return d.server.startReading(d.bucket, d.object, func(*catalog.Object) (span, error) { return next, nil })
+	return d.server.startReading(d.ctx, d.bucket, d.object, func(*catalog.Object) (span, error) { return next, nil })
 }
 
 // follow goes on from the object's new stripes, if it was recoded. The old ones may have been freed.
 func (d *download) follow() bool {
-	now, err := d.server.Catalog.Lookup(d.server.ctx, d.bucket, d.object.Key)
+	now, err := d.server.Catalog.Lookup(d.ctx, d.bucket, d.object.Key)
 	if err != nil || !now.Relocates(d.object) {
 		return false
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -22,6 +23,8 @@ var (
 	errPrecondition = s3err.GetAPIError(s3err.ErrPreconditionFailed)
 	errOvertaken    = refusal(http.StatusServiceUnavailable, "SlowDown", "The object is replaced faster than it is read.")
 	errSlowClient   = refusal(http.StatusBadRequest, "RequestTimeout", "The request was sent too slowly.")
+	// 499 is nginx's name for it. Only the metrics see it, unless the client has closed just its own direction.
+	errClientGone = refusal(499, "ClientClosedRequest", "The client closed its connection before the answer.")
 )
 
 func refusal(status int, code, format string, args ...any) s3err.APIError {
@@ -55,6 +58,7 @@ var answers = []struct {
 	{catalog.ErrAbandoned, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{catalog.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{catalog.ErrUnknown, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{admission.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
 	{stripe.ErrNoSpace, http.StatusInsufficientStorage, "InsufficientStorage"},
 	{stripe.ErrNoPlacement, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{stripe.ErrUnreadable, http.StatusServiceUnavailable, "ServiceUnavailable"},

@@ -25,6 +25,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
@@ -115,6 +116,7 @@ func start(t testing.TB, configure ...func(*Options)) *fixture {
 	o := Options{
 		Cluster: func() *topology.Cluster { return new(topology.Cluster) },
 		Archive: f.archive, Region: region, RootAccess: root.AccessKeyID, RootSecret: root.SecretAccessKey,
+		Gate: admission.New(func() int { return maxConnections }), RoundTrip: func() time.Duration { return 0 },
 		SlowUploads: stallSeats, SlowDownloads: slowSeats,
 		Ready: healthy, Live: healthy, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}

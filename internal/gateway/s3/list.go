@@ -55,9 +55,9 @@ func fetchPage[T any](s *server, r *request, limitParam string, q catalog.Query,
 	}
 	found := &catalog.Page[T]{}
 	if q.Limit == 0 {
-		_, err = s.Catalog.Bucket(s.ctx, r.bucket)
+		_, err = s.Catalog.Bucket(r.ctx, r.bucket)
 	} else {
-		found, err = list(s.ctx, r.bucket, q)
+		found, err = list(r.ctx, r.bucket, q)
 	}
 	if err != nil {
 		return p, err

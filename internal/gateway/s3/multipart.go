@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"crypto/md5"
 	"encoding/hex"
 	"errors"
@@ -29,7 +30,7 @@ func (r *request) partNumber() (int, error) {
 }
 
 func (s *server) upload(r *request) (*catalog.Upload, error) {
-	return s.Catalog.Upload(s.ctx, r.bucket, r.key, r.query("uploadId"))
+	return s.Catalog.Upload(r.ctx, r.bucket, r.key, r.query("uploadId"))
 }
 
 func partTag(p *catalog.Part) string { return hex.EncodeToString(p.MD5[:]) }
@@ -71,10 +72,10 @@ func (s *server) partOf(r *request) (*catalog.Upload, int, error) {
 	return u, number, err
 }
 
-func (s *server) storePart(u *catalog.Upload, number int, body *checked, size int64) (*catalog.Part, error) {
+func (s *server) storePart(ctx context.Context, u *catalog.Upload, number int, body *checked, size int64) (*catalog.Part, error) {
 	p := &catalog.Part{Number: number}
 	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: number, Meta: u.Headers.Encode()}
-	return p, s.store(label, body, size, func(b stored) error {
+	return p, s.store(ctx, label, body, size, func(b stored) error {
 		p.Size, p.MD5, p.Checksum, p.Extents = b.size, b.md5, b.checksum, b.extents
 		return s.Catalog.PutPart(s.ctx, u, p)
 	})
@@ -99,7 +100,7 @@ func (s *server) uploadPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	p, err := s.storePart(u, number, body, r.body.size)
+	p, err := s.storePart(r.ctx, u, number, body, r.body.size)
 	if err != nil {
 		return err
 	}
@@ -126,7 +127,7 @@ func (s *server) copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	p, err := s.storePart(u, number, body, original.rest.length)
+	p, err := s.storePart(r.ctx, u, number, body, original.rest.length)
 	if err != nil {
 		return err
 	}
@@ -190,7 +191,7 @@ func (s *server) completeUpload(r *request) error {
 	o, err := s.complete(r, manifest.Part)
 	if errors.Is(err, catalog.ErrNoSuchUpload) {
 		// The client may be asking again because our first answer was lost.
-		done, lookupErr := s.Catalog.Lookup(s.ctx, r.bucket, r.key)
+		done, lookupErr := s.Catalog.Lookup(r.ctx, r.bucket, r.key)
 		switch {
 		case lookupErr == nil && done.Upload == r.query("uploadId") && done.MD5 == joinTags(manifest.Part):
 			o, err = done, r.checkWhole(done.Checksum, len(done.Parts), done.Size)
@@ -221,7 +222,7 @@ func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error
 	if err != nil {
 		return nil, err
 	}
-	uploaded, _, err := s.Catalog.Parts(s.ctx, u, 0, catalog.MaxParts)
+	uploaded, _, err := s.Catalog.Parts(r.ctx, u, 0, catalog.MaxParts)
 	if err != nil {
 		return nil, err
 	}
@@ -241,7 +242,7 @@ func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error
 		return nil, err
 	}
 	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Meta: u.Headers.Encode()}
-	return o, s.storeTrace(label, o, chosen, func() error { return s.Catalog.Complete(s.ctx, u, chosen, o, condition) })
+	return o, s.storeTrace(r.ctx, label, o, chosen, func() error { return s.Catalog.Complete(s.ctx, u, chosen, o, condition) })
 }
 
 // checkWhole holds a multipart object to what the request that completes it says about all of it.
@@ -293,7 +294,7 @@ func (s *server) listParts(r *request) error {
 	if err != nil {
 		return err
 	}
-	parts, more, err := s.Catalog.Parts(s.ctx, u, after, max(limit, 1))
+	parts, more, err := s.Catalog.Parts(r.ctx, u, after, max(limit, 1))
 	if err != nil {
 		return err
 	}

@@ -40,8 +40,8 @@ type reading struct {
 	err     error
 }
 
-func (s *server) startReading(bucket string, o *catalog.Object, choose chooser) *reading {
-	ctx, cancel := context.WithCancel(s.ctx)
+func (s *server) startReading(ctx context.Context, bucket string, o *catalog.Object, choose chooser) *reading {
+	ctx, cancel := context.WithCancel(ctx)
 	r := &reading{object: o, cancel: cancel, done: make(chan struct{}), body: http.NoBody}
 	go func() {
 		defer close(r.done)
@@ -72,15 +72,15 @@ func (r *reading) Close() error {
 // open starts to read a key's current version. If the chooser refuses it, open returns the reading with the error,
 // closed. The fetch begins from this site's copy of the catalog, which is nearly always right, and is thrown away
 // unless the linearizable lookup names the same version.
-func (s *server) open(bucket, key string, choose chooser) (*reading, error) {
+func (s *server) open(ctx context.Context, bucket, key string, choose chooser) (*reading, error) {
 	var r *reading
 	var race sync.Once
 	go func() {
-		if guess := s.Catalog.Peek(s.ctx, bucket, key); guess != nil {
-			race.Do(func() { r = s.startReading(bucket, guess, choose) })
+		if guess := s.Catalog.Peek(ctx, bucket, key); guess != nil {
+			race.Do(func() { r = s.startReading(ctx, bucket, guess, choose) })
 		}
 	}()
-	o, err := s.Catalog.Lookup(s.ctx, bucket, key)
+	o, err := s.Catalog.Lookup(ctx, bucket, key)
 	race.Do(func() {})
 	if r != nil && (err != nil || r.object.Version != o.Version) {
 		go r.Close()
@@ -88,7 +88,7 @@ func (s *server) open(bucket, key string, choose chooser) (*reading, error) {
 	}
 	for rereads := 0; err == nil; rereads++ {
 		if r == nil {
-			r = s.startReading(bucket, o, choose)
+			r = s.startReading(ctx, bucket, o, choose)
 		}
 		if <-r.done; r.err == nil {
 			return r, nil
@@ -97,7 +97,7 @@ func (s *server) open(bucket, key string, choose chooser) (*reading, error) {
 			return r, r.err
 		}
 		// The stripes of a version that was replaced since the lookup may have been freed.
-		switch o, err = s.Catalog.Lookup(s.ctx, bucket, key); {
+		switch o, err = s.Catalog.Lookup(ctx, bucket, key); {
 		case err != nil:
 		case o.Version == r.object.Version:
 			err = r.err
@@ -159,7 +159,7 @@ func (s *server) getObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	found, err := s.open(r.bucket, r.key, choose)
+	found, err := s.open(r.ctx, r.bucket, r.key, r.allowing(choose))
 	if found != nil {
 		r.identify(found.object)
 	}
@@ -167,7 +167,7 @@ func (s *server) getObject(r *request) error {
 		return err
 	}
 	r.describe(found.object, found.span)
-	r.http.SetBodyStream(s.download(r.bucket, found), int(found.span.length))
+	r.http.SetBodyStream(s.download(r.ctx, r.bucket, found), int(found.span.length))
 	return nil
 }
 
@@ -176,7 +176,7 @@ func (s *server) headObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	o, err := s.Catalog.Lookup(s.ctx, r.bucket, r.key)
+	o, err := s.Catalog.Lookup(r.ctx, r.bucket, r.key)
 	if err != nil {
 		return err
 	}
@@ -220,7 +220,7 @@ func (r *request) describe(o *catalog.Object, sp span) {
 
 // getTagging says that an object has no tags. The aws CLI asks before it copies a large one.
 func (s *server) getTagging(r *request) error {
-	if _, err := s.Catalog.Lookup(s.ctx, r.bucket, r.key); err != nil {
+	if _, err := s.Catalog.Lookup(r.ctx, r.bucket, r.key); err != nil {
 		return err
 	}
 	return r.writeXML("Tagging", struct{ TagSet struct{} }{})

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -31,6 +33,11 @@ const (
 type request struct {
 	http  *fasthttp.RequestCtx
 	fiber fiber.Ctx
+	conn  *clientConn
+	ctx   context.Context // ends when the client has gone. A change to the catalog, once begun, does not heed it
+
+	ticket    *admission.Ticket
+	allowance time.Duration // before any is added for its bytes
 
 	op          string
 	bucket, key string
@@ -42,13 +49,17 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 	start, id := time.Now(), utils.NewS3RequestID()
 	view := s.fiber.AcquireCtx(c)
 	defer s.fiber.ReleaseCtx(view)
-	r := &request{http: c, fiber: view, op: "Other", body: payload{err: io.EOF}}
+	conn := underlying(c.Conn())
+	r := &request{http: c, fiber: view, conn: conn, ctx: conn.ctx, op: "Other", body: payload{err: io.EOF}}
 	c.Response.Header.DisableNormalizing() // clients keep the case of user metadata's names
 	r.set("x-amz-request-id", id)
 
 	if err := s.answer(r); err != nil {
+		if context.Cause(r.ctx) == errClientGone {
+			err = errClientGone
+		}
 		told := translate(err)
-		if told.StatusCode() >= 500 && told.StatusCode() != http.StatusNotImplemented {
+		if told.StatusCode() >= 500 && told.StatusCode() != http.StatusNotImplemented && err != admission.ErrOverloaded {
 			s.complain(r.op, r.bucket, r.key, err)
 		}
 		writeError(c, told, id)
@@ -58,7 +69,7 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 	}
 	if n := c.Request.Header.ContentLength(); r.hasBody() && (n < 0 || n > prefetched) && !r.body.complete() {
 		c.SetConnectionClose()
-		underlying(c.Conn()).unread.Store(true)
+		conn.unread.Store(true)
 	}
 	if s.Observe != nil && r.op != "" {
 		s.Observe(r.op, c.Response.StatusCode(), time.Since(start))
@@ -107,6 +118,15 @@ func (s *server) answer(r *request) (err error) {
 			return errAccessDenied
 		}
 	}
+	defer r.conn.stopWatching()
+	r.body.atEnd = r.conn.watch
+	if !r.hasBody() {
+		r.conn.watch()
+	}
+	if err := s.enter(r, op); err != nil {
+		return err
+	}
+	defer r.ticket.Leave()
 	return op.run(s, r)
 }
 

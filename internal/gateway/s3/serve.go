@@ -10,6 +10,7 @@
 //   - A body reaches io.EOF only if it is complete and matches every checksum that came with it.
 //   - No byte of an object is sent before a linearizable lookup has confirmed its version.
 //   - A read that fails after its first byte breaks the connection.
+//   - A request is admitted or refused before it reads its body or takes memory, and ends when its client has gone.
 //
 // docs/s3.md lists the operations and the limits.
 package s3
@@ -33,6 +34,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
@@ -50,6 +52,9 @@ type Archive interface {
 type Options struct {
 	Catalog *catalog.Catalog
 	Archive Archive
+
+	Gate      *admission.Gate
+	RoundTrip func() time.Duration // to the farthest site
 
 	Cluster                func() *topology.Cluster // for its hosts
 	Region                 string
@@ -90,7 +95,9 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		return errors.New("s3: the root key is empty")
 	}
 	o.timeout = cmp.Or(o.timeout, clientTimeout)
-	l = listener{l, o.timeout}
+	work, abandon := context.WithCancel(context.WithoutCancel(ctx))
+	defer abandon()
+	l = listener{l, work, o.timeout}
 	if o.CertFile != "" {
 		pair, err := pki.LoadKeyPair(o.CertFile, o.KeyFile)
 		if err != nil {
@@ -101,8 +108,6 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		})
 	}
 
-	work, abandon := context.WithCancel(context.WithoutCancel(ctx))
-	defer abandon()
 	s := &server{
 		Options:    o,
 		ctx:        work,

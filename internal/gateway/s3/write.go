@@ -3,6 +3,7 @@ package s3
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/md5"
 	"fmt"
 	"io"
@@ -34,8 +35,8 @@ type stored struct {
 }
 
 // store writes a body to the archive and publishes it, or leaves nothing behind.
-func (s *server) store(label stripe.Label, body *checked, size int64, publish func(stored) error) error {
-	extents, err := s.Archive.Write(s.ctx, s.Catalog.Group(label.Bucket, label.Key), label, body, size)
+func (s *server) store(ctx context.Context, label stripe.Label, body *checked, size int64, publish func(stored) error) error {
+	extents, err := s.Archive.Write(ctx, s.Catalog.Group(label.Bucket, label.Key), label, body, size)
 	sum, checksum := body.finish()
 	if err != nil {
 		return err
@@ -45,10 +46,13 @@ func (s *server) store(label stripe.Label, body *checked, size int64, publish fu
 		refs[i] = stripe.Ref{ID: e.Stripe, Volume: e.Volume}
 		written += int64(e.Length)
 	}
-	if body.err == io.EOF && written == size {
-		err = publish(stored{size, sum, checksum, extents})
-	} else {
+	switch {
+	case body.err != io.EOF || written != size:
 		err = fmt.Errorf("the archive took %d of %d bytes, and left the body at %w", written, size, body.err)
+	case ctx.Err() != nil:
+		err = ctx.Err()
+	default:
+		err = publish(stored{size, sum, checksum, extents})
 	}
 	if err != nil && len(refs) > 0 {
 		// Only a hint, for which the client need not wait: the healers' audit finds what it misses.
@@ -63,25 +67,27 @@ func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission
 ) {
 	o := &catalog.Object{Key: r.key, Headers: h}
 	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode()}
-	return o, s.store(label, body, size, func(b stored) error {
+	return o, s.store(r.ctx, label, body, size, func(b stored) error {
 		o.Size, o.MD5, o.Checksum, o.Extents = b.size, b.md5, b.checksum, b.extents
 		commit := func() error { return a.Commit(s.ctx, o) }
 		if o.Size == 0 {
-			return s.storeTrace(label, o, nil, commit)
+			return s.storeTrace(r.ctx, label, o, nil, commit)
 		}
 		return commit()
 	})
 }
 
 // storeTrace publishes an object that could not be recovered from its own stripes alone.
-func (s *server) storeTrace(label stripe.Label, o *catalog.Object, chosen []catalog.Part, publish func() error) error {
+func (s *server) storeTrace(
+	ctx context.Context, label stripe.Label, o *catalog.Object, chosen []catalog.Part, publish func() error,
+) error {
 	trace := catalog.EncodeTrace(o, chosen)
 	body, err := newChecked(bytes.NewReader(trace), claim{})
 	if err != nil {
 		return err
 	}
 	label.Part = catalog.TracePart
-	return s.store(label, body, int64(len(trace)), func(b stored) error {
+	return s.store(ctx, label, body, int64(len(trace)), func(b stored) error {
 		o.Trace = b.extents
 		return publish()
 	})
@@ -96,7 +102,7 @@ func (s *server) admit(r *request) (h catalog.Headers, a *catalog.Admission, err
 	if err != nil {
 		return h, nil, err
 	}
-	a, err = s.Catalog.Admit(s.ctx, r.bucket, r.key, c)
+	a, err = s.Catalog.Admit(r.ctx, r.bucket, r.key, c)
 	return h, a, err
 }
 
@@ -203,16 +209,16 @@ func (r *request) source() (source, error) {
 // openSource starts to read what a copy copies: all of the object, or a range such as "bytes=0-99".
 func (s *server) openSource(r *request, from source, byteRange string) (*download, error) {
 	conditions := r.preconditions("X-Amz-Copy-Source-")
-	found, err := s.open(from.bucket, from.key, func(o *catalog.Object) (span, error) {
+	found, err := s.open(r.ctx, from.bucket, from.key, r.allowing(func(o *catalog.Object) (span, error) {
 		if conditions.check(o) != nil {
 			return span{}, errPrecondition
 		}
 		return copySpan(o.Size, byteRange)
-	})
+	}))
 	if err != nil {
 		return nil, err
 	}
-	return s.download(from.bucket, found), nil
+	return s.download(r.ctx, from.bucket, found), nil
 }
 
 func copySpan(size int64, byteRange string) (span, error) {

@@ -8,6 +8,7 @@
 package clock
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -73,11 +74,14 @@ type Clock struct {
 
 	mu       sync.Mutex
 	origin   time.Time
-	gateways map[string]time.Time // of this site
+	gateways map[string]time.Time              // of this site
+	quickest map[topology.SiteID]time.Duration // reading of each site
 }
 
 // New returns a clock that follows the machine's until the sites have agreed.
-func New(c Config) *Clock { return &Clock{Config: c, began: time.Now(), agreed: make(chan struct{})} }
+func New(c Config) *Clock {
+	return &Clock{Config: c, began: time.Now(), agreed: make(chan struct{}), quickest: make(map[topology.SiteID]time.Duration)}
+}
 
 // Run keeps the clock set until ctx ends.
 func (c *Clock) Run(ctx context.Context) {
@@ -128,7 +132,23 @@ func (c *Clock) read(ctx context.Context, g *topology.Process) (origin time.Time
 	asked := time.Since(c.began)
 	said, err := c.Read(ctx, g)
 	took := time.Since(c.began) - asked
-	return said.Add(-asked - took/2), err == nil && took <= readLimit
+	if err != nil || took > readLimit {
+		return origin, false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.quickest[g.Site] = min(took, cmp.Or(c.quickest[g.Site], took))
+	return said.Add(-asked - took/2), true
+}
+
+// RoundTrip is the least time in which the farthest site has been read.
+func (c *Clock) RoundTrip() (longest time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, took := range c.quickest {
+		longest = max(longest, took)
+	}
+	return longest
 }
 
 func (c *Clock) adopt(votes []time.Time) {
