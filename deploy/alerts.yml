@@ -130,6 +130,16 @@ groups:
           summary: "{{ $value | humanizePercentage }} of S3 requests fail at site {{ $labels.site }}."
           runbook: docs/runbook.md#regrows3errors
 
+      - alert: RegrowOverloaded
+        expr: >
+          sum by (cluster, site) (rate(regrow_s3_refused_total[2m]))
+          / sum by (cluster, site) (rate(regrow_s3_requests_total[2m])) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Site {{ $labels.site }} is overloaded, and refuses {{ $value | humanizePercentage }} of S3 requests."
+          runbook: docs/runbook.md#regrowoverloaded
+
       - alert: RegrowSlowReads
         expr: >
           histogram_quantile(0.99,

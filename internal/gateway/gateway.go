@@ -76,8 +76,10 @@ func New(c Config) *Gateway {
 		Clock: g.clock, Log: c.Log, Standby: true,
 	})
 	g.S3.Catalog.RequireToken(g.attester.Current)
+	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
+		Refusing: func() float32 { return g.S3.Gate.State().Refusing },
 	}, g.server)
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
@@ -91,7 +93,6 @@ func New(c Config) *Gateway {
 		Cluster: c.Cluster, Site: c.Self.Site, OnDuty: g.relay.First, HTTPS: c.S3.CertFile != "", Records: c.Map.Records(),
 	}
 	g.S3.Cluster, g.S3.Archive, g.S3.Live, g.S3.Ready = c.Cluster, g.archive, g.Live, g.Ready
-	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
 	m := memory.Of(c.Cluster()) // slow clients may hold half
 	g.S3.SlowUploads, g.S3.SlowDownloads = m.Uploads/2/object.ShortRun, max(m.LargeDownloads/2/(2*stripe.MaxRun), 1)
 	protocol.Blocks.Handle(g.server, g.archive.ServeBlocks)

@@ -140,12 +140,14 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		}
 		if !w.failed && !w.askedAt.IsZero() {
 			r.Site.Gateways, r.LinkWait = r.Site.Gateways+1, max(r.LinkWait, w.linkWait)
+			r.Site.Refusing = max(r.Site.Refusing, w.gateway.Refusing)
 		}
 		for to, t := range w.gateway.Sent[:min(len(w.gateway.Sent), len(r.Sent))] {
 			r.Sent[to].Foreground += t.Foreground
 			r.Sent[to].Repair += t.Repair
 		}
 	}
+	r.Problems = append(r.Problems, r.Site.Overload()...)
 }
 
 func (h *leader) reportWeak(r *protocol.SiteReport, p *topology.Process, n core.NodeStatus) {

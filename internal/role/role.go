@@ -147,6 +147,7 @@ func (p *Process) gateway(ctx context.Context) error {
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Groups: groups, Map: clusterMap, S3: face, Wall: p.Wall, Log: p.Log,
 	})
 	p.Metrics.SetHealth(g.Ready)
+	p.Metrics.Admission(g.S3.Gate.State)
 	p.Metrics.Links(p.Cluster().Sites, p.Self.Site, g.Sent)
 	return g.Run(ctx, inside, outside)
 }

@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 )
 
@@ -20,6 +21,9 @@ type Kind string
 
 // NoAnswer is the kind of problem of a status that is missing, in part or in full.
 const NoAnswer Kind = "no-answer"
+
+// Overloaded is the kind of problem of a site that refuses requests for want of room.
+const Overloaded Kind = "overloaded"
 
 // Problem is something that an operator should know, with what to do about it.
 type Problem struct {
@@ -42,4 +46,18 @@ func (s *Status) Add(problems ...Problem) {
 		}
 		s.Healthy = s.Healthy && p.Severity != Error
 	}
+}
+
+// Overload gives the site's problem, if it refuses more than one request in a hundred.
+func (s *Site) Overload() []Problem {
+	if s.Refusing <= 0.01 {
+		return nil
+	}
+	return []Problem{{
+		Kind: Overloaded, Severity: Warning, Subject: s.Name,
+		Text: fmt.Sprintf("Site %s gets more requests than can be served in time, and a gateway refuses %.0f%% of its own with SlowDown. "+
+			"Clients take %.0f%% of the disks' time, and the nodes' processors are %.0f%% busy.",
+			s.Name, 100*s.Refusing, 100*s.Disks.Mean.Clients, 100*s.Processors),
+		Action: "Lighten the load, and it ends by itself. If it is the usual load, add what is full: disks, gateways, links or a `cache`.",
+	}}
 }

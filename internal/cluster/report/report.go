@@ -96,6 +96,7 @@ type Site struct {
 	Capacity   int64          `json:"capacity_bytes"`
 	Disks      Disks          `json:"disk_time"`
 	Processors float32        `json:"processors"` // the share of the time for which the nodes' are busy, on average
+	Refusing   float32        `json:"refusing"`   // the share of S3 requests that its most loaded gateway has no room for
 	Detour     *Detour        `json:"detour,omitempty"`
 	// Room is the bytes on its disks that clients may still fill, whether or not it loses a rack. RoomSeconds is how
 	// long that lasts at the rate of the last hour or two, if the site grows.

@@ -8,7 +8,8 @@
 // stall on one sick peer raise both figures, and take no room from the rest.
 //
 // A request over the limit waits for a moment, and is then refused. Its size makes no difference, so every kind keeps
-// its share. A free place goes to the access key that has least work under way.
+// its share. A free place goes to the access key that has least work under way, and a key with under two thirds of an even
+// share does not wait at all.
 package admission
 
 import (
@@ -29,9 +30,10 @@ const (
 	patience       = 150 * time.Millisecond
 	sequelPatience = 800 * time.Millisecond
 
-	memory       = 500 * time.Millisecond // in which a finished request loses two thirds of its weight in the limit
-	mostOverdue  = 20                     // allowances that one request can count for
-	heaviestWork = 10 * time.Second       // a longer transfer does not hold more at any one moment
+	limitMemory  = 500 * time.Millisecond
+	statusMemory = 2 * time.Second
+	mostOverdue  = 20               // allowances that one request can count for
+	heaviestWork = 10 * time.Second // a longer transfer does not hold more at any one moment
 )
 
 // Request is what a Gate needs to know of one.
@@ -45,14 +47,27 @@ type Request struct {
 type Gate struct {
 	floor func() int
 
-	mu         sync.Mutex
-	admitted   map[*Ticket]bool
-	keys       map[string]*key
-	queued     int
-	beside     float64 // over finished requests, fading: how many were under way when each was admitted
-	used       float64 // and the share of its allowance that each used
-	finishedAt time.Time
-	refused    int64
+	mu       sync.Mutex
+	admitted map[*Ticket]bool
+	keys     map[string]*key
+	queued   int
+	work     time.Duration // of all keys
+	room     ratio         // over finished requests: the number under way when each began, to the share of its allowance that it used
+	refusing ratio         // refusals to requests
+	refused  int64
+}
+
+// ratio is of two sums whose terms fade, losing two thirds of their weight in each span of memory.
+type ratio struct {
+	memory      time.Duration
+	over, under float64
+	at          time.Time
+}
+
+func (r *ratio) add(over, under float64) {
+	now := time.Now()
+	fade := math.Exp(-float64(now.Sub(r.at)) / float64(r.memory))
+	r.over, r.under, r.at = fade*r.over+over, fade*r.under+under, now
 }
 
 // key is one access key's part. It exists while it has any request.
@@ -74,7 +89,10 @@ type Ticket struct {
 
 // New returns a gate whose limit never falls under floor.
 func New(floor func() int) *Gate {
-	return &Gate{floor: floor, admitted: make(map[*Ticket]bool), keys: make(map[string]*key)}
+	return &Gate{
+		floor: floor, admitted: make(map[*Ticket]bool), keys: make(map[string]*key),
+		room: ratio{memory: limitMemory}, refusing: ratio{memory: statusMemory},
+	}
 }
 
 // Enter waits for a place, which lasts until Leave.
@@ -104,6 +122,7 @@ func (g *Gate) Enter(ctx context.Context, r Request) (*Ticket, error) {
 		return nil, err
 	}
 	g.refused++
+	g.refusing.add(1, 1)
 	return nil, ErrOverloaded
 }
 
@@ -115,11 +134,12 @@ func (g *Gate) arrive(t *Ticket) (admitted bool) {
 	if g.keys[t.Key] == nil {
 		g.keys[t.Key] = new(key)
 	}
-	if g.queued == 0 && (len(g.admitted) < g.limit() || !g.anyHeldUp()) {
+	k := g.keys[t.Key]
+	modest := len(k.queue) == 0 && k.work < g.work/time.Duration(len(g.keys))*2/3
+	if modest || g.queued == 0 && (len(g.admitted) < g.limit() || !g.anyHeldUp()) {
 		g.admit(t)
 		return true
 	}
-	k := g.keys[t.Key]
 	at := slices.IndexFunc(k.queue, func(other *Ticket) bool { return t.Sequel && !other.Sequel })
 	if at < 0 {
 		at = len(k.queue)
@@ -130,11 +150,8 @@ func (g *Gate) arrive(t *Ticket) (admitted bool) {
 }
 
 func (g *Gate) limit() int {
-	const most = 1 << 20
-	if g.used == 0 {
-		return g.floor()
-	}
-	return max(g.floor(), int(min(g.beside/g.used, most)))
+	const little = 1e-3 // keeps it finite
+	return max(g.floor(), int(g.room.over/(g.room.under+little)))
 }
 
 func (g *Gate) anyHeldUp() bool {
@@ -149,9 +166,15 @@ func (g *Gate) anyHeldUp() bool {
 
 func (g *Gate) admit(t *Ticket) {
 	g.admitted[t] = true
-	g.keys[t.Key].work += t.weight()
+	g.refusing.add(0, 1)
+	g.charge(t, t.weight())
 	t.since, t.beside = time.Now(), len(g.admitted)
 	close(t.given)
+}
+
+func (g *Gate) charge(t *Ticket, work time.Duration) {
+	g.work += work
+	g.keys[t.Key].work += work
 }
 
 func (g *Gate) dequeue(t *Ticket) {
@@ -185,14 +208,18 @@ func (g *Gate) fill() {
 // State is a gate at one moment.
 type State struct {
 	Limit, Admitted int
-	Refused         int64 // since it was made
+	Refused         int64   // since it was made
+	Refusing        float32 // the share of the last seconds' requests
 }
 
 // State is for metrics and the status.
 func (g *Gate) State() State {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return State{Limit: g.limit(), Admitted: len(g.admitted), Refused: g.refused}
+	g.refusing.add(0, 0)
+	return State{
+		Limit: g.limit(), Admitted: len(g.admitted), Refused: g.refused, Refusing: float32(g.refusing.over / max(g.refusing.under, 1)),
+	}
 }
 
 func (t *Ticket) weight() time.Duration { return min(t.Allowance, heaviestWork) }
@@ -209,17 +236,18 @@ func (t *Ticket) Allow(allowance time.Duration) {
 	if g.admitted[t] {
 		before := t.weight()
 		t.Allowance = allowance
-		g.keys[t.Key].work += t.weight() - before
+		g.charge(t, t.weight()-before)
 	}
 }
 
-// Excuse runs a wait for the client, which uses up none of the allowance.
-func (t *Ticket) Excuse(wait func()) {
+// AwaitClient stops the allowance from being used up until resume is called.
+func (t *Ticket) AwaitClient() (resume func()) {
 	start := time.Now()
 	t.away.Store(true)
-	wait()
-	t.excused.Add(int64(time.Since(start)))
-	t.away.Store(false)
+	return func() {
+		t.excused.Add(int64(time.Since(start)))
+		t.away.Store(false)
+	}
 }
 
 // Leave ends the request, whatever its outcome.
@@ -227,14 +255,9 @@ func (t *Ticket) Leave() {
 	g := t.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	now := time.Now()
-	fade := math.Exp(-float64(now.Sub(g.finishedAt)) / float64(memory))
-	g.beside = fade*g.beside + float64(t.beside)
-	g.used = fade*g.used + min(t.used(now), mostOverdue)
-	g.finishedAt = now
-
+	g.room.add(float64(t.beside), min(t.used(time.Now()), mostOverdue))
 	delete(g.admitted, t)
-	g.keys[t.Key].work -= t.weight()
+	g.charge(t, -t.weight())
 	g.forgetIfIdle(t.Key)
 	g.fill()
 }

@@ -45,6 +45,8 @@ type Config struct {
 	Client  *wire.Client
 	Map     *clustermap.Map
 	Log     *slog.Logger
+
+	Refusing func() float32 // optional: the share of S3 requests, which its healer is told
 }
 
 // Relay is one gateway's side of the links.
@@ -158,6 +160,9 @@ func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.Gate
 	r.told, r.toldAt = *q, time.Now()
 	r.mu.Unlock()
 	state := &protocol.GatewayState{Views: r.refresh()}
+	if r.Refusing != nil {
+		state.Refusing = r.Refusing()
+	}
 	state.Meter = protocol.ReadMeter(r.boot, &r.totals, q.Receipt)
 	for to, l := range r.links {
 		state.Sent = append(state.Sent, r.Sent(topology.SiteID(to)))

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"io"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
@@ -15,6 +16,9 @@ const (
 	roundTrips       = 3 // between sites
 )
 
+// worthSkipping is the longest body of a refused request that costs less to read than a new connection's handshake.
+const worthSkipping = 256 << 10
+
 // enter waits for the gate to admit a request.
 func (s *server) enter(r *request, op *operation) (err error) {
 	r.allowance = readAllowance + roundTrips*s.RoundTrip()
@@ -26,6 +30,9 @@ func (s *server) enter(r *request, op *operation) (err error) {
 	})
 	if r.body.wire != nil {
 		r.body.wire.ticket = r.ticket
+	}
+	if err == admission.ErrOverloaded && r.body.size <= worthSkipping {
+		io.Copy(io.Discard, &r.body) // if that fails, the connection is closed after all
 	}
 	return err
 }

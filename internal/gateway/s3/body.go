@@ -31,10 +31,10 @@ type wire struct {
 	stream  io.Reader
 	conn    net.Conn
 	pace    pace
-	left    int64 // by Content-Length; negative in HTTP's own chunked encoding
-	framed  bool  // the decoder finds the end by itself, in a last chunk
-	allowed int   // what the decoder may still read in this call
-	ticket  *admission.Ticket
+	left    int64             // by Content-Length; negative in HTTP's own chunked encoding
+	framed  bool              // the decoder finds the end by itself, in a last chunk
+	allowed int               // what the decoder may still read in this call
+	ticket  *admission.Ticket // nil if it was refused
 	seats   *semaphore.Weighted
 	seated  bool
 	ended   bool
@@ -68,9 +68,10 @@ func (w *wire) Read(p []byte) (int, error) {
 }
 
 func (w *wire) receive(p []byte) (n int, err error) {
-	read := func() {
-		w.ticket.Excuse(func() { n, err = w.pace.run(w.conn.SetReadDeadline, w.stream.Read, p) })
+	if w.ticket != nil {
+		defer w.ticket.AwaitClient()()
 	}
+	read := func() { n, err = w.pace.run(w.conn.SetReadDeadline, w.stream.Read, p) }
 	if w.seated {
 		read()
 		return n, err

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 )
 
 // Process is one process's metrics and health.
@@ -86,6 +87,15 @@ func (p *Process) S3() func(op string, status int, took time.Duration) {
 		requests.WithLabelValues(op, strconv.Itoa(status)).Inc()
 		latency.WithLabelValues(op).Observe(took.Seconds())
 	}
+}
+
+// Admission exports a gateway's limit on requests.
+func (p *Process) Admission(state func() admission.State) {
+	p.gauge("regrow_s3_admitted", "S3 requests being worked on.", func() float64 { return float64(state().Admitted) })
+	p.gauge("regrow_s3_admission_limit", "How many may be.", func() float64 { return float64(state().Limit) })
+	p.own.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "regrow_s3_refused_total", Help: "S3 requests that found no room, and were answered SlowDown.",
+	}, func() float64 { return float64(state().Refused) }))
 }
 
 // Links exports what a gateway has sent to each other site. The status has the sums for each site,

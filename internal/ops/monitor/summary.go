@@ -79,6 +79,8 @@ func Judge(s *report.Status) Verdict {
 		v.Level, v.Headline = Danger, "Not healthy"
 	case unreachable:
 		v.Headline = "A site is out"
+	case slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return p.Kind == report.Overloaded }):
+		v.Headline = "Overloaded"
 	case s.Healthy && len(s.Problems) > 0:
 		v.Headline = "Healthy, with " + Plural(len(s.Problems), "warning")
 	case s.Healthy:

@@ -107,6 +107,7 @@ type GatewayState struct {
 	Views    map[topology.SiteID]placement.View // of the other sites that it can reach
 	Sent     []Traffic                          // by receiving site
 	LinkWait time.Duration                      // for which its links have held repair back, since it started
+	Refusing float32                            `cbor:",omitzero"` // the share of the last seconds' S3 requests that it had no room for
 }
 
 // Traffic is the bytes sent over one link.

@@ -1,0 +1,193 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const (
+	floor     = 32
+	allowance = 200 * time.Millisecond
+	trip      = 60 * time.Millisecond
+)
+
+// world is a gate in front of one server, which works on one request at a time.
+type world struct {
+	*Gate
+	running sync.WaitGroup
+
+	mu     sync.Mutex
+	freeAt time.Time
+}
+
+func inWorld(t *testing.T, story func(*world)) {
+	synctest.Test(t, func(*testing.T) {
+		w := &world{Gate: New(func() int { return floor })}
+		story(w)
+		w.running.Wait()
+		if len(w.admitted)+len(w.keys)+w.queued > 0 {
+			t.Errorf("%d requests, %d keys and %d waiters are left over", len(w.admitted), len(w.keys), w.queued)
+		}
+	})
+}
+
+// costs is work that takes the server so long.
+func (w *world) costs(d time.Duration) func(*Ticket) {
+	return func(*Ticket) {
+		w.mu.Lock()
+		wait := max(time.Until(w.freeAt), 0) + d
+		w.freeAt = time.Now().Add(wait)
+		w.mu.Unlock()
+		time.Sleep(wait + trip)
+	}
+}
+
+type outcome struct {
+	served, refused []time.Duration
+}
+
+func (o *outcome) p99() time.Duration {
+	slices.Sort(o.served)
+	return o.served[len(o.served)*99/100]
+}
+
+// send starts requests at random times. The outcome is complete after running.Wait.
+func (w *world) send(r Request, perSecond float64, length time.Duration, work func(*Ticket)) *outcome {
+	o, random := new(outcome), rand.New(rand.NewPCG(uint64(perSecond), uint64(r.Allowance)))
+	w.running.Go(func() {
+		for start := time.Now(); time.Since(start) < length; time.Sleep(time.Duration(random.ExpFloat64() / perSecond * 1e9)) {
+			w.running.Go(func() {
+				came, list := time.Now(), &o.refused
+				if ticket, err := w.Enter(context.Background(), r); err == nil {
+					work(ticket)
+					ticket.Leave()
+					list = &o.served
+				}
+				w.mu.Lock()
+				defer w.mu.Unlock()
+				*list = append(*list, time.Since(came))
+			})
+		}
+	})
+	return o
+}
+
+var small = Request{Allowance: allowance}
+
+func TestOverloadIsRefusedQuicklyAndEverySizeKeepsItsShare(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const length = 60 * time.Second // in which the server could do 48,000 small requests and 300 large ones
+		smalls := w.send(small, 4*800, length, w.costs(time.Millisecond))
+		larges := w.send(Request{Allowance: 6 * time.Second}, 4*5, length, w.costs(40*time.Millisecond))
+		time.Sleep(length)
+		if s := w.State(); s.Refusing < 0.7 || s.Refusing > 0.8 {
+			t.Errorf("at four times saturation: %+v", s)
+		}
+		time.Sleep(time.Second)
+		after := w.send(small, 400, 30*time.Second, w.costs(time.Millisecond))
+		w.running.Wait()
+		if len(smalls.served) < 44000 || len(larges.served) < 260 {
+			t.Errorf("served %d small requests and %d large", len(smalls.served), len(larges.served))
+		}
+		if smalls.p99() > 600*time.Millisecond || slices.Max(smalls.refused) > patience {
+			t.Errorf("p99 was %v, and a refusal took %v", smalls.p99(), slices.Max(smalls.refused))
+		}
+		if s := w.State(); len(after.refused) > 0 || after.p99() > 2*trip || s.Refusing > 0.01 || s.Refused != int64(len(smalls.refused)+len(larges.refused)) {
+			t.Errorf("afterwards %d were refused, p99 was %v, and the state is %+v", len(after.refused), after.p99(), s)
+		}
+	})
+}
+
+// The floor alone would allow 530 requests a second.
+func TestAHealthyLoadIsNeverRefused(t *testing.T) {
+	for name, trouble := range map[string]func(*world) *outcome{
+		"however suddenly it comes": func(w *world) *outcome { return w.send(small, 8000, 5*time.Second, w.costs(0)) },
+		"beside slow clients": func(w *world) *outcome {
+			return w.send(small, 500, 10*time.Second, func(t *Ticket) {
+				defer t.AwaitClient()()
+				time.Sleep(4 * time.Second)
+			})
+		},
+		"beside requests that stall on a sick node": func(w *world) *outcome {
+			return w.send(small, 100, 10*time.Second, func(*Ticket) { time.Sleep(2 * time.Second) })
+		},
+		"while a site is cut off": func(w *world) *outcome {
+			noticed := time.Now().Add(3 * time.Second)
+			return w.send(small, 1300, 3*time.Second, func(*Ticket) { time.Sleep(time.Until(noticed) + trip) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				usual := w.send(small, 2000, 20*time.Second, w.costs(0))
+				time.Sleep(5 * time.Second)
+				more := trouble(w)
+				w.running.Wait()
+				if n := len(usual.refused) + len(more.refused); n > 0 {
+					t.Errorf("%d were refused", n)
+				}
+			})
+		})
+	}
+}
+
+func TestOverloadIsSeenBehindAMajorityOfCacheHits(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.send(small, 8000, 20*time.Second, func(*Ticket) { time.Sleep(trip) })
+		misses := w.send(small, 2000, 20*time.Second, w.costs(time.Millisecond))
+		w.running.Wait()
+		if misses.p99() > 3*time.Second { // with no limit it would be 20 s
+			t.Errorf("the p99 of the misses was %v", misses.p99())
+		}
+	})
+}
+
+func TestOneKeyCannotStarveAnother(t *testing.T) {
+	for name, flood := range map[string]struct {
+		allowance, cost time.Duration
+		perSecond       float64
+	}{"with small requests": {allowance, time.Millisecond, 10000}, "with large ones": {6 * time.Second, 40 * time.Millisecond, 100}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				modest := w.send(Request{Key: "modest", Allowance: allowance}, 200, 30*time.Second, w.costs(time.Millisecond))
+				time.Sleep(time.Second)
+				greedy := w.send(Request{Key: "greedy", Allowance: flood.allowance}, flood.perSecond, 29*time.Second, w.costs(flood.cost))
+				w.running.Wait()
+				if len(modest.served) < 4*len(modest.refused) || len(greedy.refused) < 3*len(greedy.served) {
+					t.Errorf("%d of the modest key's were refused, and %d of the greedy one's", len(modest.refused), len(greedy.refused))
+				}
+			})
+		})
+	}
+}
+
+func TestSequelsGoFirst(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.send(small, 4000, 10*time.Second, w.costs(time.Millisecond))
+		sequels := w.send(Request{Allowance: allowance, Sequel: true}, 100, 10*time.Second, w.costs(time.Millisecond))
+		w.running.Wait()
+		if len(sequels.refused) > 0 {
+			t.Errorf("%d were refused", len(sequels.refused))
+		}
+	})
+}
+
+func TestAWaiterWhoseClientHasGoneIsNotCountedAsRefused(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for range floor {
+			ticket, _ := w.Enter(context.Background(), small)
+			defer ticket.Leave()
+		}
+		time.Sleep(allowance)
+		ctx, cancel := context.WithTimeout(context.Background(), patience/2)
+		defer cancel()
+		if _, err := w.Enter(ctx, small); !errors.Is(err, context.DeadlineExceeded) || w.State().Refused > 0 {
+			t.Errorf("got %v, and %+v", err, w.State())
+		}
+	})
+}
