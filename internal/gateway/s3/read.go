@@ -69,10 +69,20 @@ func (r *reading) Close() error {
 	return r.body.Close()
 }
 
-// open starts to read a key's current version. If the chooser refuses it, open returns the reading with the error,
-// closed. The fetch begins from this site's copy of the catalog, which is nearly always right, and is thrown away
-// unless the linearizable lookup names the same version.
-func (s *server) open(ctx context.Context, bucket, key string, choose chooser) (*reading, error) {
+// lookup finds a key's current version.
+func (s *server) lookup(ctx context.Context, bucket, key string) (*catalog.Object, error) {
+	if o := s.Catalog.Final(ctx, bucket, key); o != nil {
+		return o, nil
+	}
+	return s.Catalog.Lookup(ctx, bucket, key)
+}
+
+// lookAhead is lookup, which may also have begun to read. If a quorum must be asked, the fetch begins from this
+// site's copy of the catalog, which is nearly always right, and is thrown away unless they name the same version.
+func (s *server) lookAhead(ctx context.Context, bucket, key string, choose chooser) (*catalog.Object, *reading, error) {
+	if o := s.Catalog.Final(ctx, bucket, key); o != nil {
+		return o, nil, nil
+	}
 	var r *reading
 	var race sync.Once
 	go func() {
@@ -86,6 +96,12 @@ func (s *server) open(ctx context.Context, bucket, key string, choose chooser) (
 		go r.Close()
 		r = nil
 	}
+	return o, r, err
+}
+
+// open starts to read a key's current version. If the chooser refuses it, open returns the reading with the error, closed.
+func (s *server) open(ctx context.Context, bucket, key string, choose chooser) (*reading, error) {
+	o, r, err := s.lookAhead(ctx, bucket, key, choose)
 	for rereads := 0; err == nil; rereads++ {
 		if r == nil {
 			r = s.startReading(ctx, bucket, o, choose)
@@ -96,7 +112,7 @@ func (s *server) open(ctx context.Context, bucket, key string, choose chooser) (
 		if r.Close(); r.refused {
 			return r, r.err
 		}
-		// The stripes of a version that was replaced since the lookup may have been freed.
+		// The stripes of a version that was replaced or recoded since the lookup may have been freed.
 		switch o, err = s.Catalog.Lookup(ctx, bucket, key); {
 		case err != nil:
 		case o.Version == r.object.Version:
@@ -176,7 +192,7 @@ func (s *server) headObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	o, err := s.Catalog.Lookup(r.ctx, r.bucket, r.key)
+	o, err := s.lookup(r.ctx, r.bucket, r.key)
 	if err != nil {
 		return err
 	}
@@ -220,7 +236,7 @@ func (r *request) describe(o *catalog.Object, sp span) {
 
 // getTagging says that an object has no tags. The aws CLI asks before it copies a large one.
 func (s *server) getTagging(r *request) error {
-	if _, err := s.Catalog.Lookup(r.ctx, r.bucket, r.key); err != nil {
+	if _, err := s.lookup(r.ctx, r.bucket, r.key); err != nil {
 		return err
 	}
 	return r.writeXML("Tagging", struct{ TagSet struct{} }{})

@@ -108,7 +108,11 @@ func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err e
 		return cached.key, nil
 	}
 	err = c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
-		seen, err := c.home().read(clientv3.WithRequireLeader(ctx), how, one(accessSpace+id))
+		ctx, g := clientv3.WithRequireLeader(ctx), c.home()
+		seen, err := g.read(ctx, how, one(accessSpace+id))
+		if err == nil && seen.revision < g.confirmed() {
+			seen, err = g.read(ctx, linearizable, one(accessSpace+id))
+		}
 		if err != nil {
 			return err
 		}

@@ -60,6 +60,7 @@ import (
 type Catalog struct {
 	groups     []*group
 	accessKeys *lru.Cache[string, cachedKey]
+	writeOnce  *lru.Cache[string, struct{}] // buckets; only a hint
 	now        func() time.Time
 	awaitClock func(context.Context) error // nil if now is the machine's
 }
@@ -76,6 +77,7 @@ func New(groups []*clientv3.Client) *Catalog {
 		})
 	}
 	c.accessKeys, _ = lru.New[string, cachedKey](cachedKeys) // fails only for a size below 1
+	c.writeOnce, _ = lru.New[string, struct{}](writeOnceBuckets)
 	return c
 }
 

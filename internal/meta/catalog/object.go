@@ -88,6 +88,9 @@ func (c *Catalog) readInBucket(
 		return seen, bucketRecord{}, err
 	}
 	b, err := c.resolveBucket(ctx, g, bucket, seen.first(len(spans)))
+	if err == nil {
+		c.noteBucket(bucket, b)
+	}
 	return seen, b, err
 }
 

@@ -28,6 +28,8 @@ type memory struct {
 	fenced atomic.Bool                 // likewise
 	last   atomic.Pointer[receipt]
 
+	confirmed atomic.Pointer[confirmation] // nil unless Watch runs
+
 	unlogged backlog
 }
 
@@ -59,11 +61,12 @@ func (c *Catalog) RequireToken(current Current) {
 }
 
 // Watch fences a group that loses a change which was made through c, even while c is idle, and repeats the
-// releases that failed. It ends with ctx.
+// releases that failed. Final gives nothing without it. It ends with ctx.
 func (c *Catalog) Watch(ctx context.Context) {
 	var wg sync.WaitGroup
 	for _, g := range c.groups {
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { g.watch(ctx) }) })
+		wg.Go(func() { pace.Every(ctx, confirmEvery, func() { g.confirm(ctx) }) })
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { _ = c.release(ctx, g, g.memory.unlogged.take()) }) })
 	}
 	wg.Wait()

@@ -37,12 +37,13 @@ func (r *run) audit(ctx context.Context) error {
 	}
 	live := map[stripe.ID]*holding{}
 	err = r.admin.WithCatalog(func(c *catalog.Catalog) error {
-		return c.Export(ctx, bucket, func(e catalog.Entry) error {
+		note := func(e catalog.Entry) error {
 			for _, extent := range e.Extents() {
 				live[extent.Stripe] = &holding{key: e.Key()}
 			}
 			return nil
-		})
+		}
+		return errors.Join(c.Export(ctx, bucket, note), c.Export(ctx, finalBucket, note))
 	})
 	if err != nil {
 		return err

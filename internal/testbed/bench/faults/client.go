@@ -88,6 +88,7 @@ func (l *ledger) identify(key, etag string, size int64) (content, error) {
 type client struct {
 	lab.Gateway
 	s3      *load.Client
+	final   *load.Client // of the write-once bucket
 	ledger  *ledger
 	history *history
 }
@@ -115,9 +116,17 @@ func (c *client) record(e event, request func(*event) error) event {
 	return c.history.add(e)
 }
 
+// do sends a request to the bucket that its key belongs in.
+func (c *client) do(ctx context.Context, r load.Request) (*http.Response, error) {
+	if isFinal(r.Key) {
+		return c.final.Do(ctx, r)
+	}
+	return c.s3.Do(ctx, r)
+}
+
 // call sends a request, and decodes the answer into result unless that is nil.
 func (c *client) call(ctx context.Context, r load.Request, result any) (http.Header, error) {
-	resp, err := c.s3.Do(ctx, r)
+	resp, err := c.do(ctx, r)
 	if err != nil {
 		return nil, err
 	}
@@ -256,7 +265,7 @@ func (c *client) read(ctx context.Context, v verb, key string, offset, length in
 		r.Header = http.Header{"Range": {e.Range}}
 	}
 	return c.record(e, func(e *event) error {
-		resp, err := c.s3.Do(ctx, r)
+		resp, err := c.do(ctx, r)
 		switch refusal, _ := errors.AsType[*load.Error](err); {
 		case load.StatusOf(err) == http.StatusNotFound && (v == head || refusal.Code == "NoSuchKey"):
 			return nil

@@ -84,7 +84,7 @@ func byKey(events []event) map[string][]event {
 		case e.Verb == note || e.Verb == tear || e.Outcome == refused || e.Wrong:
 		case e.Verb == list && e.Outcome == succeeded:
 			for key := range keys {
-				if strings.HasPrefix(key, e.Key) {
+				if strings.HasPrefix(key, e.Key) && !isFinal(key) { // only the other bucket is listed
 					one := e
 					one.Key, one.Version, one.Listed = key, e.Listed[key], nil
 					keys[key] = append(keys[key], one)

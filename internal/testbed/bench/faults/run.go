@@ -37,6 +37,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -47,6 +48,7 @@ const (
 	servePatience = time.Minute
 	healPatience  = 3 * time.Minute
 	bucket        = "faults"
+	finalBucket   = "faults-write-once"
 )
 
 // Options describes a run.
@@ -152,13 +154,17 @@ func (r *run) connect(ctx context.Context, l *lab.Lab) error {
 	creds := load.Credentials{AccessKey: info.AccessKey, SecretKey: info.SecretKey, Region: info.Region}
 	versions := &ledger{seed: r.Seed, keys: map[string][]content{}}
 	for _, g := range info.Gateways {
-		r.work.clients = append(r.work.clients, &client{g, load.NewClient(g.URL, bucket, creds), versions, r.history})
+		r.work.clients = append(r.work.clients, &client{
+			g, load.NewClient(g.URL, bucket, creds), load.NewClient(g.URL, finalBucket, creds), versions, r.history,
+		})
 	}
 	if err := r.work.clients[0].s3.CreateBucket(ctx); err != nil {
 		return err
 	}
-	r.admin, err = admin.Open(l.ClusterFile())
-	return err
+	if r.admin, err = admin.Open(l.ClusterFile()); err != nil {
+		return err
+	}
+	return r.admin.WithCatalog(func(c *catalog.Catalog) error { return c.CreateBucket(ctx, finalBucket, true) })
 }
 
 func (r *run) step(format string, args ...any) {

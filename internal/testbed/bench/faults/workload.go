@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,12 +19,13 @@ const (
 	requestTimeout = 12 * time.Second
 )
 
-// workload is the clients' traffic. Keys are of four kinds:
+// workload is the clients' traffic. Keys are of five kinds:
 //
 //	old/   large, written before the faults, and only read
 //	hot/   few, and overwritten and deleted from all sites at once
 //	new/   written once, and then read or deleted
 //	once/  created by several clients at the same moment, of which one may win
+//	final/ the same, in a write-once bucket, whose reads need no quorum
 type workload struct {
 	clients []*client
 	history *history
@@ -34,12 +36,22 @@ type workload struct {
 func oldKey(n int) string   { return fmt.Sprintf("old/%02d", n) }
 func newKey(n int64) string { return fmt.Sprintf("new/%05d", n) }
 
-// start sends requests at a steady rate, however slow the answers, up to a limit for each gateway.
+func isFinal(key string) bool { return strings.HasPrefix(key, "final/") }
+
+// start sends the traffic, and a fifth as much again to the write-once bucket.
 func (w *workload) start(ctx context.Context, seed uint64, rate float64) (stop func()) {
+	stopUsual, stopFinal := w.send(ctx, seed, 100, rate, w.act), w.send(ctx, seed, 200, rate/5, w.actOnFinal)
+	return func() { stopFinal(); stopUsual() }
+}
+
+// send makes requests at a steady rate, however slow the answers, up to a limit for each gateway.
+func (w *workload) send(
+	ctx context.Context, seed uint64, stream int, rate float64, act func(context.Context, *client, *rand.Rand),
+) (stop func()) {
 	running, cancel := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	for i, c := range w.clients {
-		r, busy := rand.New(rand.NewPCG(seed, uint64(100+i))), make(chan struct{}, inFlight)
+		r, busy := rand.New(rand.NewPCG(seed, uint64(stream+i))), make(chan struct{}, inFlight)
 		gap := float64(len(w.clients)) / rate * float64(time.Second)
 		wg.Go(func() {
 			for pace.Sleep(running, time.Duration(r.ExpFloat64()*gap)) == nil {
@@ -49,7 +61,7 @@ func (w *workload) start(ctx context.Context, seed uint64, rate float64) (stop f
 					wg.Go(func() {
 						ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 						defer func() { cancel(); <-busy }()
-						w.act(ctx, c, own)
+						act(ctx, c, own)
 					})
 				default:
 				}
@@ -100,6 +112,17 @@ func (w *workload) act(ctx context.Context, c *client, r *rand.Rand) {
 	}
 	// The moment after an acknowledgement is when another site is likeliest to be behind.
 	if e.Outcome == succeeded && r.IntN(2) == 0 {
+		oneOf(r, w.clients...).read(ctx, oneOf(r, get, head), e.Key, 0, 0)
+	}
+}
+
+// actOnFinal reads keys before, while and after they are created, also long after, when they may have been recoded.
+func (w *workload) actOnFinal(ctx context.Context, c *client, r *rand.Rand) {
+	now := int(w.history.now() / (time.Second / 2))
+	key := func(n int) string { return fmt.Sprintf("final/%04d", n) }
+	if r.IntN(3) > 0 {
+		c.read(ctx, oneOf(r, get, get, head), key(oneOf(r, now, max(now-1, 0), r.IntN(now+1))), 0, 0)
+	} else if e := c.put(ctx, create, key(now), between(r, 16, 2<<20)); e.Outcome == succeeded {
 		oneOf(r, w.clients...).read(ctx, oneOf(r, get, head), e.Key, 0, 0)
 	}
 }
