@@ -26,6 +26,7 @@ type benchOverloadCmd struct {
 	Tries      int           `default:"1" help:"Tries at each request; the AWS SDKs make 3."`
 	Timeout    time.Duration `default:"20s" help:"When a client gives a try up."`
 	Data       units.Size    `default:"6GB" help:"How much to store first."`
+	DiskFactor float64       `help:"With --disk hdd: slow the disks by this factor, so that they are full before the processors are." placeholder:"X"`
 	Begin      int64         `help:"When to start the normal load, so that several machines send together." placeholder:"UNIX-SECONDS"`
 	seedFlag
 
@@ -42,7 +43,7 @@ which 99 in 100 reads are served within a second.
 It starts a lab of its own, which is limited by its disks with --disk hdd, and otherwise by the processors.
 Or it uses the --endpoint servers, which should be of one site, and leaves what it wrote there.
 
-` + example("regrow bench overload --disk hdd --nodes-per-site 12 --tries 3",
+` + example("regrow bench overload --disk hdd --disk-factor 2.5 --nodes-per-site 12 --tries 3",
 		"regrow bench overload --endpoint https://s3.example --nodes 16 --saturation 2 --surges 4 --json")
 }
 
@@ -75,7 +76,7 @@ func (c *benchOverloadCmd) Run(ctx context.Context, command *kong.Context) (err 
 		}
 	} else {
 		// The surges write more than the machine could hold, and the links are not what is measured.
-		c.Thin, o.Thin = true, true
+		c.Thin, o.Thin, o.SlowDisks = true, true, c.DiskFactor
 		if unset(command, "node-capacity") {
 			c.NodeCapacity = 64 << 30
 		}

@@ -68,6 +68,13 @@ func (c *Cluster) nodes() (count int) {
 	return count
 }
 
+func (c *Cluster) siteNames() (names []string) {
+	for _, s := range c.Topology.Sites {
+		names = append(names, s.Name)
+	}
+	return names
+}
+
 // modelledDisks lists the running nodes of a site that are not among the victims, if their disks are modelled.
 func (c *Cluster) modelledDisks(site int, victims []string) ([]lab.Process, error) {
 	info, err := c.lab.Info()

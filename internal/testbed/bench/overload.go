@@ -20,6 +20,7 @@ type Overload struct {
 	Seed       uint64
 	Data       int64
 	Thin       bool
+	SlowDisks  float64   // if set, a lab's disks take so many times as long as the reference disk
 	Nodes      int       // the normal load is Tidewater's peak for so many
 	Saturation float64   // as a multiple of the normal load; zero has it found
 	Surges     []float64 // as multiples of saturation
@@ -54,6 +55,11 @@ func Flood(ctx context.Context, clients load.Clients, lab *Cluster, o Overload, 
 	f := &flood{Overload: o, clients: clients, lab: lab, progress: progress}
 	if err := lab.flatOut(func() error { return f.fill(ctx) }); err != nil {
 		return nil, err
+	}
+	if o.SlowDisks > 0 {
+		if _, err := lab.lab.SlowDisk(o.SlowDisks, lab.siteNames()...); err != nil {
+			return nil, err
+		}
 	}
 	if f.Saturation == 0 {
 		if err := f.findSaturation(ctx); err != nil {

@@ -163,10 +163,7 @@ func (c *Cluster) flatOut(work func() error) error {
 	if c == nil || !c.modelled {
 		return work()
 	}
-	var sites []string
-	for _, s := range c.Topology.Sites {
-		sites = append(sites, s.Name)
-	}
+	sites := c.siteNames()
 	if _, err := c.lab.Hurry(sites...); err != nil {
 		return err
 	}
