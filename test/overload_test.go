@@ -1,0 +1,84 @@
+package test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/ops/monitor"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func TestOverloadIsRefusedAndShownAndEndsWithItsCause(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply+" --sites 3 --disk hdd --link 0", func(t *testing.T, c *labtest.Cluster) {
+		objects := c.Fill(200e6, load.Sizes{Large: 20e6})
+		for _, site := range c.Sites {
+			for _, node := range c.Nodes(site) {
+				c.Sim.Disk(node).SetFactor(3)
+			}
+		}
+		mix := func(seed uint64, times float64) load.Mix {
+			return load.Mix{
+				Seed: seed, Prefix: "surge", ReadRate: 150 * times, Objects: objects, Range: load.Span{Min: 4 << 10, Max: 16 << 10},
+				WriteRate: 5 * times, Sizes: load.Sizes{SmallShare: 1},
+			}
+		}
+		surge := c.Clients.Start(t.Context(), mix(1, 16))
+		time.Sleep(8 * time.Second)
+		s := c.Status()
+		if !slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return p.Kind == report.Overloaded }) ||
+			monitor.Judge(s).Headline != "Overloaded" {
+			t.Errorf("the status says %q, with %+v", monitor.Judge(s).Headline, s.Problems)
+		}
+		record := surge.Stop()
+		admitted := record.Where(func(s load.Sample) bool { return !load.Shed(s.Err) })
+		c.Must(admitted.Err())
+		reads := admitted.Only(load.Read).Summary()
+		t.Logf("%d of %d were admitted: %+v", len(admitted), len(record), reads)
+		if reads.PerSecond < 300 || reads.P99 > 1000 || 2*len(admitted) > len(record) {
+			t.Error("too few or too many were admitted")
+		}
+		c.Must(c.Clients.SendFor(t.Context(), 5*time.Second, mix(2, 1)).Err())
+		c.Await("no problem", func(s *report.Status) bool { return len(s.Problems) == 0 })
+	})
+}
+
+func TestAWriteOnceObjectIsReadWithoutAQuorum(t *testing.T) {
+	const trip = 100 * time.Millisecond
+	labtest.Simulate(t, idlesCheaply+" --rtt 100ms", func(t *testing.T, c *labtest.Cluster) {
+		ctx, small, large := t.Context(), c.Fill(1, load.Sizes{SmallShare: 1})[0], c.Fill(1, load.Sizes{Large: 4e6})[0]
+		// trips gives the round trips of the slowest site, once connections are open.
+		trips := func(o load.Object) (most float64) {
+			for _, client := range c.Clients {
+				var start time.Time
+				for range 3 {
+					start = time.Now()
+					_, err := client.GetRange(ctx, o, 0, 1000)
+					c.Must(err)
+				}
+				most = max(most, float64(time.Since(start))/float64(trip))
+			}
+			return most
+		}
+		t.Logf("before: %.2f round trips for a small object, and %.2f for a range", trips(small), trips(large))
+		c.Run("bucket", "write-once", labtest.Bucket)
+		near, far := trips(small), trips(large)
+		if t.Logf("after: %.2f and %.2f", near, far); near > 0.1 || far > 1.1 {
+			t.Error("a read waited for the catalog")
+		}
+
+		for i, writer := range c.Clients {
+			o := c.Fresh(1, load.Sizes{SmallShare: 1})[0]
+			c.Must(writer.Put(ctx, o))
+			c.Must(c.Clients[(i+1)%len(c.Clients)].Get(ctx, o))
+		}
+
+		c.Lab("cut", "d")
+		time.Sleep(5 * time.Second)
+		if err := c.At("d")[0].Get(ctx, small); load.StatusOf(err) != 503 {
+			t.Errorf("a site that cannot hear of revoked keys gave %v", err)
+		}
+	})
+}
