@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -81,4 +82,36 @@ func TestAWriteOnceObjectIsReadWithoutAQuorum(t *testing.T) {
 			t.Errorf("a site that cannot hear of revoked keys gave %v", err)
 		}
 	})
+}
+
+// Each fault holds many requests up for seconds, far beyond a gateway's least limit, and none is overload.
+func TestAStallIsNotTakenForOverload(t *testing.T) {
+	leader := func(c *labtest.Cluster) string { return c.Sim.Etcd("catalog1").Leader() }
+	for name, fault := range map[string]func(*labtest.Cluster){
+		"the catalog's leader is killed": func(c *labtest.Cluster) { c.Lab("kill", leader(c)) },
+		"the catalog's leader is paused": func(c *labtest.Cluster) { c.Lab("pause", leader(c)) },
+		"a site is cut off":              func(c *labtest.Cluster) { c.Lab("cut", "d") },
+		"the leader's site is cut off": func(c *labtest.Cluster) {
+			c.Lab("cut", c.Sites[c.Sim.Topology().Process(leader(c)).Site])
+		},
+		"a node is paused": func(c *labtest.Cluster) { c.Lab("pause", c.Nodes("a")[0]) },
+		"500 writes come at once, again and again": func(c *labtest.Cluster) {
+			c.Must(c.At("a").PutAll(context.Background(), c.Fresh(30e6, load.Sizes{SmallShare: 1}), load.Batch{Workers: 500}).Err())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, idlesCheaply+" --disk hdd", func(t *testing.T, c *labtest.Cluster) {
+				traffic := c.At("a").Start(t.Context(), load.Mix{
+					Seed: 1, Prefix: "usual", ReadRate: 250, Objects: c.Fill(100e6, load.Sizes{Large: 4e6, SmallShare: 0.5}),
+					Range: load.Span{Min: 4 << 10, Max: 64 << 10}, WriteRate: 50, Sizes: load.Sizes{SmallShare: 1},
+				})
+				time.Sleep(2 * time.Second)
+				fault(c)
+				time.Sleep(10 * time.Second)
+				record := traffic.Stop()
+				t.Logf("%+v", record.Summary())
+				c.Must(record.Where(func(s load.Sample) bool { return load.Shed(s.Err) }).Err())
+			})
+		})
+	}
 }

@@ -2,14 +2,16 @@
 // there are too many.
 //
 // Each request has an allowance: the time that the cluster may take over one of its kind and size. Time spent waiting
-// for its client does not count. Behind a bottleneck, requests take longer in proportion to the number under way, whether it
-// is a disk, a processor, a link or memory. So the limit is that number, divided by the share of their allowances that
-// recent requests used. While they use less than all, it stays ahead of the load, however high that is. Requests that
-// stall on one sick peer raise both figures, and take no room from the rest.
+// for its client does not count. Behind a bottleneck, requests take longer in proportion to the number under way,
+// whether it is a disk, a processor, a link or memory. So the limit is that number, divided by the share of their
+// allowances that recent requests used. While they use less than all, it stays ahead of the load, however high that is.
+// Requests that stall on one sick peer raise both figures, and take no room from the rest.
 //
-// A request over the limit waits for a moment, and is then refused. Its size makes no difference, so every kind keeps
-// its share. A free place goes to the access key that has least work under way, and a key with under two thirds of an even
-// share does not wait at all.
+// A request over the limit waits for a moment. Its size makes no difference, so every kind keeps its share, and a free
+// place goes to the access key that has least work under way. If it gets none, it is refused only in overload, which
+// begins when the requests that finished during such a wait were late. Otherwise the pile has another cause, such as
+// an election or a client's sudden burst, and to refuse would turn a delay into an error. So it is let in, and there is
+// room for a pile of that size until it has gone. A client that keeps a fixed number under way thus stays within it.
 package admission
 
 import (
@@ -18,7 +20,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -27,11 +28,13 @@ var ErrOverloaded = errors.New("the archive has more requests than it can serve 
 
 const (
 	// Under lasting overload every request that is admitted has waited about this long, so it is short.
-	patience       = 150 * time.Millisecond
+	patience       = 100 * time.Millisecond
 	sequelPatience = 800 * time.Millisecond
 
 	limitMemory  = 500 * time.Millisecond
 	statusMemory = 2 * time.Second
+	lasts        = 5 * time.Second // overload after the last sign of it, and the room for a pile after its last use
+
 	mostOverdue  = 20               // allowances that one request can count for
 	heaviestWork = 10 * time.Second // a longer transfer does not hold more at any one moment
 )
@@ -47,27 +50,20 @@ type Request struct {
 type Gate struct {
 	floor func() int
 
-	mu       sync.Mutex
-	admitted map[*Ticket]bool
-	keys     map[string]*key
-	queued   int
-	work     time.Duration // of all keys
-	room     ratio         // over finished requests: the number under way when each began, to the share of its allowance that it used
-	refusing ratio         // refusals to requests
-	refused  int64
-}
+	mu               sync.Mutex
+	keys             map[string]*key
+	underWay, queued int
+	work             time.Duration // of all keys
 
-// ratio is of two sums whose terms fade, losing two thirds of their weight in each span of memory.
-type ratio struct {
-	memory      time.Duration
-	over, under float64
-	at          time.Time
-}
+	// Over the requests that have finished: how many were under way when each began, and the share of its allowance that it used.
+	beside, used fading
+	overrun      float64 // the sum of those shares, less one each
 
-func (r *ratio) add(over, under float64) {
-	now := time.Now()
-	fade := math.Exp(-float64(now.Sub(r.at)) / float64(r.memory))
-	r.over, r.under, r.at = fade*r.over+over, fade*r.under+under, now
+	overloadedAt, piledAt time.Time
+	pile                  int
+
+	refusals, decisions fading
+	refused             int64
 }
 
 // key is one access key's part. It exists while it has any request.
@@ -79,96 +75,127 @@ type key struct {
 // Ticket is one request's place.
 type Ticket struct {
 	Request
-	gate    *Gate
-	given   chan struct{}
-	since   time.Time
-	beside  int
-	away    atomic.Bool  // it is waiting for its client
-	excused atomic.Int64 // nanoseconds for which it has
+	gate     *Gate
+	given    chan struct{}
+	overrun  float64 // the gate's, when it came
+	underWay bool
+	beside   int
+	since    time.Time // when it was admitted, and later by each wait for its client
 }
 
 // New returns a gate whose limit never falls under floor.
 func New(floor func() int) *Gate {
 	return &Gate{
-		floor: floor, admitted: make(map[*Ticket]bool), keys: make(map[string]*key),
-		room: ratio{memory: limitMemory}, refusing: ratio{memory: statusMemory},
+		floor: floor, keys: make(map[string]*key),
+		beside: fading{memory: limitMemory}, used: fading{memory: limitMemory},
+		refusals: fading{memory: statusMemory}, decisions: fading{memory: statusMemory},
 	}
 }
 
 // Enter waits for a place, which lasts until Leave.
 func (g *Gate) Enter(ctx context.Context, r Request) (*Ticket, error) {
 	t := &Ticket{Request: r, gate: g, given: make(chan struct{})}
-	if g.arrive(t) {
-		return t, nil
-	}
+	g.arrive(t)
 	wait := patience
 	if r.Sequel {
 		wait = sequelPatience
 	}
 	select {
 	case <-t.given:
+		return t, nil
 	case <-ctx.Done():
 	case <-time.After(wait):
 	}
-
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.admitted[t] {
-		return t, nil
-	}
-	g.dequeue(t)
-	g.forgetIfIdle(t.Key)
-	if err := ctx.Err(); err != nil {
+	if err := g.decide(t, ctx.Err()); err != nil {
 		return nil, err
 	}
-	g.refused++
-	g.refusing.add(1, 1)
-	return nil, ErrOverloaded
+	return t, nil
 }
 
-// arrive admits a request or queues it. The limit follows from requests that have finished, so it says nothing of
-// a sudden crowd, or of one whose clients stall. Such a crowd is let in until one of them is seen to be held up.
-func (g *Gate) arrive(t *Ticket) (admitted bool) {
+func (g *Gate) arrive(t *Ticket) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.keys[t.Key] == nil {
 		g.keys[t.Key] = new(key)
 	}
 	k := g.keys[t.Key]
-	modest := len(k.queue) == 0 && k.work < g.work/time.Duration(len(g.keys))*2/3
-	if modest || g.queued == 0 && (len(g.admitted) < g.limit() || !g.anyHeldUp()) {
+	if g.modest(k) {
 		g.admit(t)
-		return true
+		return
 	}
 	at := slices.IndexFunc(k.queue, func(other *Ticket) bool { return t.Sequel && !other.Sequel })
 	if at < 0 {
 		at = len(k.queue)
 	}
-	k.queue = slices.Insert(k.queue, at, t)
+	k.queue, t.overrun = slices.Insert(k.queue, at, t), g.overrun
 	g.queued++
-	return false
+	g.fill()
+}
+
+// modest says that a key has under two thirds of an even share of the work, and need not wait. All such keys together
+// can thus add only twice the others' work. With so many keys that each would get hardly one place, none is modest.
+func (g *Gate) modest(k *key) bool {
+	return len(k.queue) == 0 && k.work < g.work/time.Duration(len(g.keys))*2/3 && len(g.keys) < g.limit()/2
+}
+
+// decide ends a wait that has run out, or whose client has gone.
+func (g *Gate) decide(t *Ticket, gone error) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if t.underWay {
+		return nil
+	}
+	g.dequeue(t)
+	defer g.forgetIfIdle(t.Key)
+	if gone != nil {
+		return gone
+	}
+	now := time.Now()
+	if g.overrun > t.overrun {
+		g.overloadedAt, g.pile = now, 0
+	}
+	if now.Sub(g.overloadedAt) < lasts {
+		g.refused++
+		g.refusals.add(1)
+		g.decisions.add(1)
+		return ErrOverloaded
+	}
+	g.admit(t)
+	g.pile, g.piledAt = g.underWay, now
+	return nil
 }
 
 func (g *Gate) limit() int {
 	const little = 1e-3 // keeps it finite
-	return max(g.floor(), int(g.room.over/(g.room.under+little)))
+	return max(g.floor(), int(g.beside.sum/(g.used.sum+little)))
 }
 
-func (g *Gate) anyHeldUp() bool {
-	now := time.Now()
-	for t := range g.admitted {
-		if !t.away.Load() && t.used(now) > 0.5 {
-			return true
+// fill gives out the free places.
+func (g *Gate) fill() {
+	for limit := g.limit(); g.queued > 0; {
+		if g.underWay >= limit {
+			if g.underWay >= g.pile || time.Since(g.piledAt) > lasts {
+				return
+			}
+			g.piledAt = time.Now()
 		}
+		var next *key
+		for _, k := range g.keys {
+			if len(k.queue) > 0 && (next == nil || k.work < next.work) {
+				next = k
+			}
+		}
+		t := next.queue[0]
+		g.dequeue(t)
+		g.admit(t)
 	}
-	return false
 }
 
 func (g *Gate) admit(t *Ticket) {
-	g.admitted[t] = true
-	g.refusing.add(0, 1)
+	g.underWay++
 	g.charge(t, t.weight())
-	t.since, t.beside = time.Now(), len(g.admitted)
+	g.decisions.add(1)
+	t.underWay, t.beside, t.since = true, g.underWay, time.Now()
 	close(t.given)
 }
 
@@ -190,21 +217,6 @@ func (g *Gate) forgetIfIdle(name string) {
 	}
 }
 
-// fill gives out the free places.
-func (g *Gate) fill() {
-	for limit := g.limit(); g.queued > 0 && len(g.admitted) < limit; {
-		var next *key
-		for _, k := range g.keys {
-			if len(k.queue) > 0 && (next == nil || k.work < next.work) {
-				next = k
-			}
-		}
-		t := next.queue[0]
-		g.dequeue(t)
-		g.admit(t)
-	}
-}
-
 // State is a gate at one moment.
 type State struct {
 	Limit, Admitted int
@@ -216,48 +228,54 @@ type State struct {
 func (g *Gate) State() State {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.refusing.add(0, 0)
 	return State{
-		Limit: g.limit(), Admitted: len(g.admitted), Refused: g.refused, Refusing: float32(g.refusing.over / max(g.refusing.under, 1)),
+		Limit: g.limit(), Admitted: g.underWay, Refused: g.refused, Refusing: float32(g.refusals.now() / max(g.decisions.now(), 1)),
 	}
 }
 
 func (t *Ticket) weight() time.Duration { return min(t.Allowance, heaviestWork) }
-
-func (t *Ticket) used(now time.Time) float64 {
-	return float64(now.Sub(t.since)-time.Duration(t.excused.Load())) / float64(t.Allowance)
-}
 
 // Allow sets the allowance of a request whose size has become known. After Leave it does nothing.
 func (t *Ticket) Allow(allowance time.Duration) {
 	g := t.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.admitted[t] {
+	if t.underWay {
 		before := t.weight()
 		t.Allowance = allowance
 		g.charge(t, t.weight()-before)
 	}
 }
 
-// AwaitClient stops the allowance from being used up until resume is called.
-func (t *Ticket) AwaitClient() (resume func()) {
-	start := time.Now()
-	t.away.Store(true)
-	return func() {
-		t.excused.Add(int64(time.Since(start)))
-		t.away.Store(false)
-	}
-}
+// Excuse takes off the time since start, for which the request has waited for its client. It must not overlap Leave.
+func (t *Ticket) Excuse(start time.Time) { t.since = t.since.Add(time.Since(start)) }
 
 // Leave ends the request, whatever its outcome.
 func (t *Ticket) Leave() {
 	g := t.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.room.add(float64(t.beside), min(t.used(time.Now()), mostOverdue))
-	delete(g.admitted, t)
+	used := min(time.Since(t.since).Seconds()/t.Allowance.Seconds(), mostOverdue)
+	g.beside.add(float64(t.beside))
+	g.used.add(used)
+	g.overrun += used - 1
+
+	t.underWay = false
+	g.underWay--
 	g.charge(t, -t.weight())
 	g.forgetIfIdle(t.Key)
 	g.fill()
 }
+
+// fading is a sum whose terms lose two thirds of their weight in each span of memory.
+type fading struct {
+	memory time.Duration
+	sum    float64
+	at     time.Time
+}
+
+func (f *fading) now() float64 {
+	return f.sum * math.Exp(-time.Since(f.at).Seconds()/f.memory.Seconds())
+}
+
+func (f *fading) add(term float64) { f.sum, f.at = f.now()+term, time.Now() }

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -31,8 +32,8 @@ func inWorld(t *testing.T, story func(*world)) {
 		w := &world{Gate: New(func() int { return floor })}
 		story(w)
 		w.running.Wait()
-		if len(w.admitted)+len(w.keys)+w.queued > 0 {
-			t.Errorf("%d requests, %d keys and %d waiters are left over", len(w.admitted), len(w.keys), w.queued)
+		if w.underWay+len(w.keys)+w.queued > 0 {
+			t.Errorf("%d requests, %d keys and %d waiters are left over", w.underWay, len(w.keys), w.queued)
 		}
 	})
 }
@@ -95,8 +96,9 @@ func TestOverloadIsRefusedQuicklyAndEverySizeKeepsItsShare(t *testing.T) {
 		if len(smalls.served) < 44000 || len(larges.served) < 260 {
 			t.Errorf("served %d small requests and %d large", len(smalls.served), len(larges.served))
 		}
-		if smalls.p99() > 600*time.Millisecond || slices.Max(smalls.refused) > patience {
-			t.Errorf("p99 was %v, and a refusal took %v", smalls.p99(), slices.Max(smalls.refused))
+		slowest, settled := slices.Max(smalls.served), outcome{served: smalls.served[2400:]} // after 3 s
+		if slowest > time.Second || settled.p99() > 500*time.Millisecond || slices.Max(smalls.refused) > patience {
+			t.Errorf("the slowest took %v, p99 was %v, and a refusal took %v", slowest, settled.p99(), slices.Max(smalls.refused))
 		}
 		if s := w.State(); len(after.refused) > 0 || after.p99() > 2*trip || s.Refusing > 0.01 || s.Refused != int64(len(smalls.refused)+len(larges.refused)) {
 			t.Errorf("afterwards %d were refused, p99 was %v, and the state is %+v", len(after.refused), after.p99(), s)
@@ -110,12 +112,16 @@ func TestAHealthyLoadIsNeverRefused(t *testing.T) {
 		"however suddenly it comes": func(w *world) *outcome { return w.send(small, 8000, 5*time.Second, w.costs(0)) },
 		"beside slow clients": func(w *world) *outcome {
 			return w.send(small, 500, 10*time.Second, func(t *Ticket) {
-				defer t.AwaitClient()()
+				defer t.Excuse(time.Now())
 				time.Sleep(4 * time.Second)
 			})
 		},
 		"beside requests that stall on a sick node": func(w *world) *outcome {
 			return w.send(small, 100, 10*time.Second, func(*Ticket) { time.Sleep(2 * time.Second) })
+		},
+		"while every request waits for a leader": func(w *world) *outcome {
+			w.costs(4 * time.Second)(nil)
+			return new(outcome)
 		},
 		"while a site is cut off": func(w *world) *outcome {
 			noticed := time.Now().Add(3 * time.Second)
@@ -134,6 +140,68 @@ func TestAHealthyLoadIsNeverRefused(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAClientWithAFixedNumberUnderWayIsNotRefused(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for range 500 {
+			w.running.Go(func() {
+				for range 20 {
+					ticket, err := w.Enter(context.Background(), small)
+					if err != nil {
+						t.Error(err)
+						return
+					}
+					w.costs(4 * time.Millisecond)(ticket)
+					ticket.Leave()
+				}
+			})
+		}
+	})
+}
+
+func TestOverloadThatComesFromLostCapacityIsRefusedToo(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.send(small, 800, 20*time.Second, w.costs(time.Millisecond))
+		time.Sleep(20 * time.Second)
+		later := w.send(small, 800, 20*time.Second, w.costs(2*time.Millisecond))
+		w.running.Wait()
+		if later.p99() > time.Second {
+			t.Errorf("the p99 was %v", later.p99())
+		}
+	})
+}
+
+func TestTwiceTheUsualLoadIsRefusedAtOnce(t *testing.T) {
+	for _, usual := range []float64{70, 350, 900} {
+		inWorld(t, func(w *world) {
+			cost := time.Duration(0.9 / usual * 1e9)
+			w.send(small, usual, 40*time.Second, w.costs(cost))
+			time.Sleep(20 * time.Second)
+			surge := w.send(small, usual+1, 20*time.Second, w.costs(cost))
+			w.running.Wait()
+			if surge.p99() > time.Second {
+				t.Errorf("from %v a second, the p99 was %v", usual, surge.p99())
+			}
+		})
+	}
+}
+
+func TestManyKeysGetNoMoreThanOne(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var all outcome
+		var each []*outcome
+		for i := range 1000 {
+			each = append(each, w.send(Request{Key: fmt.Sprint(i), Allowance: allowance + time.Duration(i)}, 3, 30*time.Second, w.costs(time.Millisecond)))
+		}
+		w.running.Wait()
+		for _, o := range each {
+			all.served = append(all.served, o.served...)
+		}
+		if slices.Sort(all.served); all.served[len(all.served)*9/10] > 600*time.Millisecond {
+			t.Errorf("a tenth took over %v", all.served[len(all.served)*9/10])
+		}
+	})
 }
 
 func TestOverloadIsSeenBehindAMajorityOfCacheHits(t *testing.T) {
@@ -183,7 +251,7 @@ func TestAWaiterWhoseClientHasGoneIsNotCountedAsRefused(t *testing.T) {
 			ticket, _ := w.Enter(context.Background(), small)
 			defer ticket.Leave()
 		}
-		time.Sleep(allowance)
+		w.overloadedAt = time.Now()
 		ctx, cancel := context.WithTimeout(context.Background(), patience/2)
 		defer cancel()
 		if _, err := w.Enter(ctx, small); !errors.Is(err, context.DeadlineExceeded) || w.State().Refused > 0 {

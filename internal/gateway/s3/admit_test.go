@@ -10,6 +10,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
+	clock "github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
 // stuck is an Archive that takes a body, and then waits until its context ends or it is let go.
@@ -82,11 +83,27 @@ func TestARequestThatComesWhileItsConnectionIsWatchedIsNotLost(t *testing.T) {
 	}
 }
 
+// overload has requests finish late while others wait, until the test ends. It returns once some are refused.
+func overload(t *testing.T, gate *admission.Gate) {
+	go clock.Every(t.Context(), 5*time.Millisecond, func() {
+		go func() {
+			if ticket, err := gate.Enter(t.Context(), admission.Request{Allowance: time.Millisecond}); err == nil {
+				time.Sleep(50 * time.Millisecond)
+				ticket.Leave()
+			}
+		}()
+	})
+	for s := gate.State(); s.Refused == 0 || s.Admitted > 1; s = gate.State() {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
 func TestARequestOverTheLimitIsToldToSlowDownAndNeverReachesTheArchive(t *testing.T) {
-	f, archive := startStuck(t, func(o *Options) { o.Gate = admission.New(func() int { return 1 }) })
+	gate := admission.New(func() int { return 1 })
+	f, archive := startStuck(t, func(o *Options) { o.Gate = gate })
 	first := f.dial(f.request("PUT", "/first", nil))
 	<-archive.entered
-	time.Sleep(writeAllowance)
+	overload(t, gate)
 	writes := f.archive.writes.Load()
 	for size, closes := range map[int]bool{worthSkipping: false, 4 * worthSkipping: true} {
 		if r := f.want(503, "PUT", "/second", random(size)); r.code != "SlowDown" || r.Close != closes {
@@ -100,5 +117,5 @@ func TestARequestOverTheLimitIsToldToSlowDownAndNeverReachesTheArchive(t *testin
 	if r := f.answerOn(first); r.StatusCode != 200 {
 		t.Errorf("the admitted request got %s", r.Status)
 	}
-	f.want(200, "PUT", "/second", nil)
+	f.eventually("there is room", func() bool { return f.send(f.request("PUT", "/second", nil)).StatusCode == 200 })
 }
