@@ -357,3 +357,9 @@ That table, and the next two, were judged by someone who had written none of the
 | **refusal** in `bench faults` | With one node too few for a coded stripe, a small object can still have all its copies, until the gateways hear. That keeps promise 4. The old round now judges the larger writes, and a new one leaves too few nodes for any. |
 | The bytes that a range may put on a link | Stricter: exactly the range, where an eighth more was allowed. The bound on what a *disk* reads beyond the range rose from 2 KiB to 128 KiB, which is the design. |
 | "deleted before", in the restore's tests | The old case, a released object in a stripe shared with another, can no longer arise. Its counterpart for parts has a new test. |
+
+## With a node's limit above its site's (not yet reviewed)
+
+| change | why it holds |
+|---|---|
+| `TestAFullStoreGivesSpaceBack` | Clients may now fill 97% of a node and not 96%, so its bounds moved by that point. They are as narrow. |

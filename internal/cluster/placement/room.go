@@ -2,9 +2,11 @@ package placement
 
 import "github.com/regrow-archive/regrow/internal/cluster/topology"
 
-// How far a node may be filled, in percent of its capacity. The difference is room for the daily deaths.
+// How far clients may fill a site and a node, and repair a node, in percent of their capacity. Nodes are never quite
+// even, and a site stops when too many are full, so they may go further than their site. The rest is for the daily deaths.
 const (
-	ClientPercent = 96
+	sitePercent   = 96
+	ClientPercent = 97
 	RepairPercent = 98
 )
 
@@ -21,5 +23,5 @@ func Limit(site *topology.Site, deadCapacity int64) int64 {
 		all, largest = all+n.Capacity, max(largest, racks[n.Rack])
 	}
 	reserve := min(largest, int64(mostReserve*float64(all)))
-	return (all - max(reserve, deadCapacity)) / 100 * ClientPercent
+	return (all - max(reserve, deadCapacity)) / 100 * sitePercent
 }

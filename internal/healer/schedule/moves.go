@@ -18,6 +18,8 @@ const (
 	rebalancing = 4
 	// mostArriving is how many such slots one node receives at a time. An empty disk would get them all.
 	mostArriving = 4
+	// A node with this share of its capacity left for repair is far from full, whatever its peers have.
+	roomy = 0.13
 )
 
 // load is a node with what it holds and is about to.
@@ -211,16 +213,41 @@ func (d *decision) forecast() {
 	d.longest = max(d.longest, total/float64(max(disks, 1)), 1)
 }
 
+// enoughRoom is the share of its capacity that a target should keep: about what the usual node will have once every
+// lost slot has a place. Each node that fills up closes its volumes to writes, though the site has room.
+func (d *decision) enoughRoom() float64 {
+	var rooms []float64
+	var unplaced, capacity int64
+	for _, n := range d.loads {
+		if n.State.Present() {
+			rooms, capacity = append(rooms, n.roomAfter(0)), capacity+n.Capacity
+		} else if n.State == health.Dead {
+			unplaced += n.held[placement.Coded]
+		}
+	}
+	if slices.Sort(rooms); capacity == 0 {
+		return 0
+	}
+	return min(roomy, rooms[len(rooms)/2]-float64(unplaced)/float64(capacity)-0.01)
+}
+
+func (l *load) roomAfter(bytes int64) float64 {
+	return float64(l.Room-bytes) / float64(max(l.Capacity, 1))
+}
+
 // target picks the node that is to hold position p, or nil if none can. No rack gets more than its
-// share if that can be helped. Below that share, the emptiest rack wins unless its node would be
+// share if that can be helped. Nor does a node get much fuller than the rest, near the limit. Below that, the emptiest rack
+// wins unless its node would be
 // the last to finish; rebalancing evens the racks out later. Then placement's score decides.
 func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load {
 	if d.longest == 0 {
 		d.forecast()
+		d.enough = d.enoughRoom()
 	}
 	taken, inRack := d.occupied(v, moves, p)
 	most := (v.Width() + d.racks - 1) / d.racks
 	excess := func(n *load) int { return max(0, inRack[n.Rack]+1-most) }
+	shortage := func(n *load) float64 { return max(0, d.enough-n.roomAfter(v.Bytes)) }
 	overtime := func(n *load) float64 { return max(0, n.work+float64(v.Bytes)-d.longest) }
 	company := d.company(v, moves, p)
 	var best *load
@@ -230,8 +257,8 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 			continue
 		}
 		score := company.Score(n.ID)
-		if best == nil || cmp.Or(excess(n)-excess(best), cmp.Compare(n.State, best.State), cmp.Compare(overtime(n), overtime(best)),
-			inRack[n.Rack]-inRack[best.Rack], score.Compare(least)) < 0 {
+		if best == nil || cmp.Or(excess(n)-excess(best), cmp.Compare(n.State, best.State), cmp.Compare(shortage(n), shortage(best)),
+			cmp.Compare(overtime(n), overtime(best)), inRack[n.Rack]-inRack[best.Rack], score.Compare(least)) < 0 {
 			best, least = n, score
 		}
 	}

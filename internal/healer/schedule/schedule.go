@@ -126,6 +126,7 @@ type decision struct {
 	spreads map[code.Shape]*placement.Spread // see company
 	racks   int
 	longest float64 // see forecast; zero until a target is needed
+	enough  float64 // see enoughRoom
 }
 
 // Decide gives the orders for a site.

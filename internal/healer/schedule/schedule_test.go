@@ -330,3 +330,38 @@ func TestChoresComeAfterRepairAndTheQueuedAfterTheRunning(t *testing.T) {
 		t.Error("the order is wrong")
 	}
 }
+
+// With 12 of 14 nodes in each volume, writes stop when the third node is full.
+func TestRepairFillsANearlyFullSiteEvenly(t *testing.T) {
+	var thirds []int64
+	for seed := range uint64(200) {
+		s, rng := site("local", 32), rand.New(rand.NewPCG(seed, 2))
+		var all int64
+		for i := range s.Volumes {
+			s.Volumes[i].Bytes = 400 + rng.Int64N(1200)
+			all += 12 * s.Volumes[i].Bytes
+		}
+		capacity := all / 16 * 100 / 80
+		fill := func() (permille []int64) {
+			for i := range s.Nodes {
+				n, used := &s.Nodes[i], int64(0)
+				for _, v := range s.Volumes {
+					if slices.Contains(v.Destined(0), n.ID) {
+						used += v.Bytes
+					}
+				}
+				n.Capacity, n.Room, permille = capacity, capacity*placement.RepairPercent/100-used, append(permille, 1000*used/capacity)
+			}
+			slices.Sort(permille)
+			return permille
+		}
+		fill()
+		s.Nodes[seed%8*2].State, s.Nodes[seed%8*2+1].State = health.Dead, health.Dead
+		settle(t, s)
+		thirds = append(thirds, fill()[16-3])
+	}
+	slices.Sort(thirds)
+	if usual, worse := thirds[100], thirds[180]; usual > 927 || worse > 933 { // 930 and 936 if targets ignore their fill
+		t.Errorf("the mean node is 914‰ full, and the third fullest %d‰, or %d‰ in one site of ten", usual, worse)
+	}
+}

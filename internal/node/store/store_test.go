@@ -239,7 +239,7 @@ func TestAFullStoreGivesSpaceBack(t *testing.T) {
 		dir := t.TempDir()
 		s := open(t, dir, options(nil, capacity))
 		frags := fill(t, func(f ...Fragment) error { return s.Write(0, f...) }, 0, c.length, c.batch)
-		if u := s.Usage(); !u.Full || u.Used < capacity*94/100 || u.Used > capacity*96/100 || u.Room < capacity*19/1000 {
+		if u := s.Usage(); !u.Full || u.Used < capacity*95/100 || u.Used > capacity*97/100 || u.Room < capacity*9/1000 {
 			t.Fatalf("full for clients: %+v", u)
 		}
 		frags = append(frags, fill(t, s.Install, len(frags), c.length, c.batch)...)
