@@ -363,3 +363,9 @@ That table, and the next two, were judged by someone who had written none of the
 | change | verdict |
 |---|---|
 | The script `a_helper_is_spared` | It demanded ten whole fragments for a lone loss on disks that seek, which is no longer the design. It now demands pieces there. Its two old demands, that a helper is spared and that this never sends more between sites, are made of two nodes that die together. |
+
+## With a node's limit above its site's (not yet reviewed)
+
+| change | why it holds |
+|---|---|
+| `TestAFullStoreGivesSpaceBack` | Clients may now fill 97% of a node and not 96%, so its bounds moved by that point. They are as narrow. |
