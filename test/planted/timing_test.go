@@ -17,7 +17,7 @@ var timingBugs = slices.Concat(
 		"TestRepairKeepsToABudgetThatChangesLive", "busiest 5 s: .*, want at most",
 		"TestAnErasedSiteIsRebuiltWithinTheBudget", "busiest 5 s: .*, want at most"),
 	catchers("half of the budget goes unused", "internal/gateway/relay/relay.go",
-		"l.budget.Wait(ctx, pace.Repair, n)", "l.budget.Wait(ctx, pace.Repair, 2*n)",
+		"l.budget.Fill(ctx, n,", "l.budget.Fill(ctx, 2*n,",
 		"TestRepairKeepsToABudgetThatChangesLive", "left unused: .*, want at most"),
 	catchers("repair fetches its pieces twice", "internal/gateway/relay/relay.go",
 		"		pieces, err = protocol.Sum.Call(ctx, r.Client, lane, gateway, q)\n",
@@ -75,6 +75,6 @@ var timingBugs = slices.Concat(
 		"ScrubRate; rate > 0", "ScrubRate; rate < 0",
 		"TestTheScrubFindsRot", "never saw: the rotten fragments rebuilt"),
 	catchers("recoding ignores the budget", "internal/gateway/relay/relay.go",
-		"l.budget.Wait(ctx, pace.Repair, n)", "l.budget.Wait(ctx, pace.Repair, n/2)",
+		"l.budget.Fill(ctx, n,", "l.budget.Fill(ctx, n/2,",
 		"TestThreeSiteWritesAreRecodedToFour", "busiest 5 s: .*, want at most"),
 )

@@ -34,6 +34,7 @@ const (
 	// repair wants none, and a quarter while repair wants all.
 	repairsAtOnce, recodesAtOnce = 3, 1
 
+	repairOneIn = 10      // of a link's time, repair keeps at least one part in so many
 	smallAnswer = 1 << 20 // these pass the queue for memory: the asker has few under way
 )
 
@@ -263,7 +264,7 @@ func (l *link) note(n int) {
 
 // wait holds all other bytes to the budget, and counts them.
 func (l *link) wait(ctx context.Context, n int) error {
-	err := errors.Join(l.budget.Wait(ctx, pace.Repair, n), l.spare.Wait(ctx, pace.Repair, n))
+	err := errors.Join(l.budget.Fill(ctx, n, repairOneIn), l.spare.Fill(ctx, n, repairOneIn))
 	if err == nil {
 		l.sent[pace.Repair].Add(int64(n))
 	}

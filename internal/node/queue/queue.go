@@ -1,8 +1,12 @@
 // Package queue shares one disk's time between clients and background work.
 //
-// A client's call goes to the disk at once. Background work takes turns, one at a time, so that a
+// A client's call goes to the disk at once, unless the disk has as many as it can use. Then it waits here, where
+// it is dropped if its caller goes. Background work takes turns, one at a time, so that a
 // disk that seeks can stream: a turn is a long run of one file, moved in slices. A slice begins
-// only while the disk has no other call, so a client waits for one slice at most.
+// when the disk has no other call, so a client waits for one slice at most.
+//
+// If clients leave no gaps, a slice goes in behind them. Repair is then owed a share of the time that they have
+// had: a fifth of the whole, and up to half as its margin falls. New calls of clients wait until it has had that.
 //
 // Turns go to repair, the least margin first, then to recoding, and then to upkeep. Nobody starves:
 // each kind keeps a small share of the time, however much comes before it.
@@ -45,14 +49,23 @@ type Priority struct {
 // Install is for writing what repair has made. It comes before all reading, since it frees memory.
 var Install = Priority{Repair, math.MinInt}
 
+// oneIn says that a turn keeps one part in so many of the disk's time against clients.
+func (p Priority) oneIn() int {
+	switch {
+	case p.Class != Repair:
+		return 10
+	case p == Install: // a small part of the work, whatever the margin
+		return 5
+	}
+	return min(max(p.Margin+1, 2), 5)
+}
+
 // SliceBytes is 20 ms of a spinning disk. Each client that comes between two slices costs a seek back, so at half
 // this size a busy disk streams a tenth less. At twice the size, reads wait too long.
 const SliceBytes = 4 << 20
 
 const (
-	// A slice lets clients go first for at most this many times as long as the last slice took.
-	yieldFactor  = 9
-	longestYield = 100 * time.Millisecond
+	longestYield = time.Second // for which a slice lets clients go first, and they then wait for repair
 
 	usualTurn   = 100 * time.Millisecond // taken for a class that has had none yet
 	owedTurn    = 200 * time.Millisecond // a class that was passed over has this long, about one run, before it gives way again
@@ -61,7 +74,8 @@ const (
 	// On a disk that seeks, upkeep leaves a shorter gap in repair alone. It would draw the arm away just before the next run.
 	repairLull = time.Second
 
-	maxCalls = 1024 // each may block a thread
+	depth    = 32   // calls at the disk, beyond which clients wait: as many as a SATA drive can reorder
+	maxCalls = 1024 // at the disk, where each may block a thread, or waiting for it
 
 	// A call that ends sooner than this may have been served from memory, and says nothing of the disk.
 	leastAccess = time.Millisecond
@@ -85,72 +99,138 @@ type Queue struct {
 	mu        sync.Mutex
 	calls     []*call       // under way, the oldest first
 	idle      chan struct{} // if not nil, is closed when the last of those ends
+	queued    []*call       // clients' that have not begun, the oldest first
+	owed      time.Duration // to the holder by clients; if it is negative, the holder has had that much in advance
+	heldUntil time.Time     // clients' calls do not begin before
 	holder    *Turn
 	waiting   []*Turn
 	lastTurn  [classes]time.Duration
-	lastSlice time.Duration
 	spent     [classes]time.Duration
 	slowReads uint16            // a bit for each of the last reads in turns
 	rates     [32]float64       // in bytes a second, of the last long ones that had the disk to themselves
 	crowded   bool              // the last slice began behind another call
 	repairAt  time.Time         // when repair last had the turn
-	latencies [15]time.Duration // of the last calls outside turns that moved any bytes
+	latencies [15]time.Duration // of the last calls outside turns that moved any bytes: see State
 	chargedAt time.Time
-	workedAt  time.Time // when a call last ended that had been to the disk
+	endedAt   time.Time // when a call last ended
+	workedAt  time.Time // when one did that had been to the disk, or a step of one
 }
 
 type call struct {
 	class Class
 	began time.Time
+	ahead int           // calls that were under way then
+	begun chan struct{} // if it had to wait
 }
 
 // New returns a queue that also keeps the disk to rate bytes a second, unless that is zero.
 func New(rate int64) *Queue { return &Queue{limit: pace.NewGate(rate)} }
 
-// Do makes a call that moves about so many bytes, without waiting for a turn.
+// Do makes a call that moves about so many bytes, without waiting for a turn. Only a client's may have to wait at all.
 func (q *Queue) Do(ctx context.Context, class Class, bytes int, f func() error) error {
 	if bytes > 0 {
-		if err := q.limit.Wait(ctx, pace.Foreground, bytes); err != nil {
+		if err := q.limit.Wait(ctx, bytes); err != nil {
 			return err
 		}
 	}
-	q.mu.Lock()
-	if len(q.calls) >= maxCalls {
-		q.mu.Unlock()
-		return ErrBusy
+	c, err := q.enter(ctx, class)
+	if err != nil {
+		return err
 	}
-	c := q.begin(class)
-	q.mu.Unlock()
 	defer func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
 		if took := q.end(c); bytes > 0 {
-			q.mu.Lock()
-			defer q.mu.Unlock()
 			copy(q.latencies[1:], q.latencies[:])
-			q.latencies[0] = took
+			q.latencies[0] = took / time.Duration(c.ahead+1)
 		}
 	}()
 	return f()
 }
 
-func (q *Queue) begin(class Class) *call {
-	c := &call{class, q.charge()}
+// enter returns once a call has begun.
+func (q *Queue) enter(ctx context.Context, class Class) (*call, error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	c := &call{class: class}
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case class != Client && len(q.calls) < maxCalls, len(q.queued) == 0 && q.hasRoom():
+		q.begin(c)
+		return c, nil
+	case len(q.calls)+len(q.queued) >= maxCalls:
+		return nil, ErrBusy
+	}
+	c.begun, q.queued = make(chan struct{}), append(q.queued, c)
+	q.mu.Unlock()
+	select {
+	case <-c.begun:
+	case <-ctx.Done():
+	}
+	q.mu.Lock()
+	if c.began.IsZero() {
+		q.queued = slices.DeleteFunc(q.queued, func(other *call) bool { return other == c })
+		return nil, ctx.Err()
+	}
+	return c, nil
+}
+
+func (q *Queue) hasRoom() bool { return len(q.calls) < depth && !time.Now().Before(q.heldUntil) }
+
+// admit begins the clients' calls for which there is room.
+func (q *Queue) admit() {
+	for ; len(q.queued) > 0 && q.hasRoom(); q.queued = q.queued[1:] {
+		q.begin(q.queued[0])
+		close(q.queued[0].begun)
+	}
+}
+
+// holdClients keeps their calls from beginning for a time, in place of any earlier hold.
+func (q *Queue) holdClients(d time.Duration) {
+	q.heldUntil = time.Now().Add(d)
+	if d <= 0 {
+		q.admit()
+		return
+	}
+	time.AfterFunc(d, func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.admit()
+	})
+}
+
+func (q *Queue) begin(c *call) {
+	c.began, c.ahead = q.charge(), len(q.calls)
 	q.calls = append(q.calls, c)
-	return c
 }
 
 func (q *Queue) end(c *call) (took time.Duration) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	now := q.charge()
-	if took = now.Sub(c.began); took >= leastAccess {
-		q.workedAt = now
+	q.endedAt = q.charge()
+	if took = q.endedAt.Sub(c.began); took >= leastAccess {
+		q.workedAt = q.endedAt
 	}
 	q.calls = slices.DeleteFunc(q.calls, func(other *call) bool { return other == c })
+	q.admit()
 	if len(q.calls) == 0 && q.idle != nil {
 		close(q.idle)
 		q.idle = nil
 	}
 	return took
+}
+
+// Step does a part of the work of calls that are under way. Many that end together may take seconds, and
+// their steps show that the disk is at work meanwhile.
+func (q *Queue) Step(_ int, f func() error) error {
+	began := time.Now()
+	defer func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		if now := time.Now(); now.Sub(began) >= leastAccess {
+			q.workedAt = now
+		}
+	}()
+	return f()
 }
 
 // charge gives the time since the last charge to the oldest call, which is the one that the disk is serving.
@@ -168,7 +248,7 @@ type State struct {
 	Spent   [classes]time.Duration // by class, since the start
 	Stalled time.Duration          // for which there has been a call under way, and none has ended
 	Seeks   bool                   // most of the last reads in turns were slow; a vote, since a starved process sees a few slow ones on any disk
-	Latency time.Duration          // the median of the last calls outside turns, waits at the disk included
+	Latency time.Duration          // the median of the last calls outside turns, each divided by its place in line, so that load does not show
 	Rate    float64                // the median bytes a second of the last long reads in turns, or zero
 	Idle    time.Duration          // for which there has been none, and none has been to the disk
 }
@@ -263,6 +343,9 @@ func (t *Turn) End() {
 	q.release(t)
 	q.waiting = slices.DeleteFunc(q.waiting, func(other *Turn) bool { return other == t })
 	q.give()
+	if q.holder == nil || q.holder.priority.Class != Repair {
+		q.holdClients(0)
+	}
 }
 
 func (q *Queue) release(t *Turn) {
@@ -307,25 +390,39 @@ func (t *Turn) Slice(bytes int, f func() error) error {
 		}
 	}
 	start := time.Now()
-	if err := q.limit.Wait(t.ctx, pace.Repair, bytes); err != nil {
+	if err := q.limit.Fill(t.ctx, bytes, t.priority.oneIn()); err != nil {
 		return err
 	}
-	limited := time.Since(start)
+	asked := time.Now()
 	if err := t.yield(); err != nil {
 		return err
 	}
 	q.mu.Lock()
-	q.spent[t.priority.Class] += limited
-	q.crowded = len(q.calls) > 0
-	c := q.begin(t.priority.Class)
+	q.spent[t.priority.Class] += asked.Sub(start)
+	c := &call{class: t.priority.Class}
+	q.begin(c)
+	q.crowded = c.ahead > 0
+	if c.class == Repair && (q.crowded || q.owed > 0) {
+		q.holdClients(longestYield)
+	}
 	q.mu.Unlock()
-	defer func() {
-		took := q.end(c)
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		q.lastSlice = took
-	}()
+	defer t.settle(c, asked)
 	return f()
+}
+
+// settle ends a slice. The time until the last other call ended was the clients', and the rest its own.
+func (t *Turn) settle(c *call, asked time.Time) {
+	q := t.q
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	own := min(time.Since(c.began), time.Since(q.endedAt))
+	earned := (time.Since(asked) - own) / time.Duration(t.priority.oneIn()-1)
+	q.owed = min(max(q.owed+earned-own, -own), longestYield)
+	if c.class != Repair {
+		q.owed = -own
+	}
+	q.holdClients(q.owed)
+	q.end(c)
 }
 
 // outranked says whether an earlier class is waiting. Within a class a run is never broken off.
@@ -338,18 +435,19 @@ func (t *Turn) outranked() bool {
 	return slices.ContainsFunc(t.q.waiting, func(other *Turn) bool { return other.priority.Class < t.priority.Class })
 }
 
-// yield waits until the disk has no call, but not for so long that clients would stop repair.
+// yield waits until the disk has no call, or clients have had their share.
 func (t *Turn) yield() error {
 	q := t.q
 	q.mu.Lock()
-	if len(q.calls) == 0 {
+	q.owed = min(q.owed, max(0, time.Until(q.heldUntil))) // clients have waited since
+	if len(q.calls) == 0 || q.owed > 0 {
 		q.mu.Unlock()
 		return t.ctx.Err()
 	}
 	if q.idle == nil {
 		q.idle = make(chan struct{})
 	}
-	idle, timer := q.idle, time.NewTimer(min(yieldFactor*cmp.Or(q.lastSlice, usualTurn), longestYield))
+	idle, timer := q.idle, time.NewTimer(min(-q.owed*time.Duration(t.priority.oneIn()-1), longestYield))
 	q.mu.Unlock()
 	defer timer.Stop()
 	select {

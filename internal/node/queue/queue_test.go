@@ -3,6 +3,7 @@ package queue
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -75,13 +76,13 @@ func TestNobodyStarves(t *testing.T) {
 		least   [classes]float64
 	}{
 		{"under repair", 0, [classes]float64{Repair: 0.9, Recode: 0.04, Upkeep: 0.008}},
-		{"under clients", 2, [classes]float64{Client: 0.9, Repair: 0.05, Recode: 0.002, Upkeep: 0.0005}},
+		{"under clients", 2, [classes]float64{Client: 0.75, Repair: 0.18, Recode: 0.002, Upkeep: 0.0005}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			q, disk := New(0), make(arm, 1)
 			var loops []func(context.Context)
 			for _, class := range []Class{Repair, Repair, Recode, Upkeep} {
-				loops = append(loops, func(ctx context.Context) { stream(ctx, q, Priority{Class: class}, disk.takes(sliceTime)) })
+				loops = append(loops, func(ctx context.Context) { stream(ctx, q, Priority{class, 6}, disk.takes(sliceTime)) })
 			}
 			for range c.clients {
 				loops = append(loops, func(ctx context.Context) {
@@ -98,6 +99,68 @@ func TestNobodyStarves(t *testing.T) {
 			}
 		})
 	}
+}
+
+func clients(q *Queue, n int, call func() error) []func(context.Context) {
+	return slices.Repeat([]func(context.Context){func(ctx context.Context) {
+		for ctx.Err() == nil {
+			_ = q.Do(ctx, Client, 1, call)
+		}
+	}}, n)
+}
+
+func TestRepairKeepsItsShareHoweverManyClientsThereAre(t *testing.T) {
+	for margin, want := range map[int]float64{9: 0.2, 4: 0.2, 2: 0.33, 1: 0.5, -1: 0.5} {
+		for _, n := range []int{2, 10, 500} {
+			synctest.Test(t, func(t *testing.T) {
+				q, disk := New(0), make(arm, 1)
+				repair := func(ctx context.Context) { stream(ctx, q, Priority{Repair, margin}, disk.takes(28*time.Millisecond)) }
+				shares := run(q, time.Minute, append(clients(q, n, disk.takes(sliceTime)), repair, repair)...)
+				if math.Abs(shares[Repair]-want) > 0.01 || shares[Client]+shares[Repair] < 0.99 {
+					t.Errorf("at margin %d with %d clients, the shares are %.3f", margin, n, shares)
+				}
+				if took := q.State().Latency; took > 2*sliceTime {
+					t.Errorf("with %d clients, a disk that serves one in %v is said to take %v", n, sliceTime, took)
+				}
+			})
+		}
+	}
+}
+
+func TestWorkWhoseCallerHasGoneIsDroppedAndAHealerDoesNotWaitForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, disk := New(0), make(arm, 1)
+		ctx, leave := context.WithCancel(t.Context())
+		var wg sync.WaitGroup
+		for range 1000 {
+			wg.Go(func() { _ = q.Do(ctx, Client, 0, disk.takes(sliceTime)) })
+		}
+		synctest.Wait()
+		start := time.Now()
+		_ = q.Do(t.Context(), Repair, 0, disk.takes(sliceTime))
+		sealed := time.Since(start)
+		leave()
+		if wg.Wait(); sealed > 40*sliceTime || time.Since(start) > 80*sliceTime {
+			t.Errorf("a seal took %v, and the disk worked for %v", sealed, time.Since(start))
+		}
+	})
+}
+
+// A sync on a file system that others share can take seconds, while reads go on beside it.
+func TestOneLongCallEarnsRepairNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := New(0)
+		takes := func(d time.Duration) func() error { return func() error { time.Sleep(d); return nil } }
+		repair := func(ctx context.Context) { stream(ctx, q, Priority{Repair, 6}, takes(sliceTime)) }
+		run(q, 10*time.Second, append(clients(q, 1, takes(5*time.Second)), repair, func(ctx context.Context) {
+			for ; ctx.Err() == nil; time.Sleep(77 * time.Millisecond) {
+				start := time.Now()
+				if _ = q.Do(ctx, Client, 0, takes(0)); time.Since(start) > 2*sliceTime {
+					t.Errorf("a read waited for %v", time.Since(start))
+				}
+			}
+		})...)
+	})
 }
 
 func TestTurnsGoByClassThenMarginThenArrival(t *testing.T) {

@@ -282,7 +282,7 @@ func (s *Store) commit(x *index, bySlot map[volume.Slot][]*batch) error {
 		o := &outcomes[len(outcomes)-1]
 		appends.Go(func() {
 			if o.tail, o.err = s.log.borrow(stream{slot, clients}); o.err == nil {
-				o.err = o.tail.append(atOnce, free, batches...)
+				o.err = o.tail.append(s.queue.Step, free, batches...)
 			}
 		})
 	}

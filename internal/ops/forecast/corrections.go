@@ -17,7 +17,7 @@ const (
 	// in docs/performance.md.
 	healSlowdown = 1.2
 
-	repairFloor = 0.1  // of a disk, which repair gets however busy clients are
+	repairFloor = 0.2  // of a disk, which repair gets however busy clients are
 	writeLimit  = 0.85 // of a node's capacity; above it, writes are refused
 	repairLimit = 0.98 // repair may fill a node this far
 )

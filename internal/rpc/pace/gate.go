@@ -1,7 +1,6 @@
-// Package pace shares a disk or a link between clients and repair, and decides how long to wait
-// for a peer.
+// Package pace shares a disk or a link between clients and repair, and has the ways to wait.
 //
-// Clients go first and repair takes all that is left, but never less than a tenth, so neither can
+// Clients go first and repair takes all that is left, but never less than a share, so neither can
 // starve the other.
 package pace
 
@@ -25,10 +24,9 @@ const (
 func (c Class) Queue() Class { return min(c, Repair) }
 
 const (
-	quantum     = 2 * time.Millisecond   // repair takes this much at a time, so a client waits no longer
-	credit      = 20 * time.Millisecond  // idle time that may be made up for, since timers fire late
-	maxDebt     = 100 * time.Millisecond // how far traffic that does not wait can push repair back
-	repairFloor = 10                     // repair gets at least one part in this many
+	quantum = 2 * time.Millisecond   // repair takes this much at a time, so a client waits no longer
+	credit  = 20 * time.Millisecond  // idle time that may be made up for, since timers fire late
+	maxDebt = 100 * time.Millisecond // how far traffic that does not wait can push repair back
 )
 
 // Gate stands for one device that moves a fixed number of bytes a second.
@@ -70,16 +68,12 @@ func (g *Gate) Note(n int) {
 	}
 }
 
-// Wait returns when the device has had the time to move n more bytes.
-func (g *Gate) Wait(ctx context.Context, class Class, n int) error {
+// Wait returns when the device has had the time to move n more bytes for a client.
+func (g *Gate) Wait(ctx context.Context, n int) error {
 	g.mu.Lock()
 	if g.rate == 0 {
 		g.mu.Unlock()
 		return nil
-	}
-	if class != Foreground {
-		g.mu.Unlock()
-		return g.fillGaps(ctx, n)
 	}
 	done := g.book(time.Now(), n)
 	g.mu.Unlock()
@@ -91,8 +85,8 @@ func (g *Gate) Wait(ctx context.Context, class Class, n int) error {
 	return err
 }
 
-// fillGaps books n bytes a quantum at a time, whenever the device is about to fall idle.
-func (g *Gate) fillGaps(ctx context.Context, n int) error {
+// Fill is Wait for other work. It books a quantum whenever the device is about to fall idle, and at least one in so many.
+func (g *Gate) Fill(ctx context.Context, n, oneIn int) error {
 	select {
 	case g.turn <- struct{}{}:
 		defer func() { <-g.turn }()
@@ -106,7 +100,7 @@ func (g *Gate) fillGaps(ctx context.Context, n int) error {
 			return nil
 		}
 		now := time.Now()
-		wait := min(g.busyUntil.Sub(now)-quantum, last.Add(repairFloor*quantum).Sub(now))
+		wait := min(g.busyUntil.Sub(now)-quantum, last.Add(time.Duration(oneIn)*quantum).Sub(now))
 		if wait <= 0 {
 			step := min(n, max(1, int(float64(g.rate)*quantum.Seconds())))
 			g.book(now, step)

@@ -18,9 +18,13 @@ func traffic(t *testing.T, g *Gate, class Class, streams, size int, pause time.D
 	var passed atomic.Int64
 	var wg sync.WaitGroup
 	t.Cleanup(wg.Wait)
+	wait := g.Wait
+	if class == Repair {
+		wait = func(ctx context.Context, n int) error { return g.Fill(ctx, n, 10) }
+	}
 	for range streams {
 		wg.Go(func() {
-			for g.Wait(t.Context(), class, size) == nil && Sleep(t.Context(), pause) == nil {
+			for wait(t.Context(), size) == nil && Sleep(t.Context(), pause) == nil {
 				passed.Add(int64(size))
 			}
 		})
@@ -54,7 +58,7 @@ func TestAClientDoesNotQueueBehindRepair(t *testing.T) {
 		for range 100 {
 			time.Sleep(7 * time.Millisecond)
 			start := time.Now()
-			if g.Wait(context.Background(), Foreground, 100e3); time.Since(start) > 2*quantum+time.Millisecond {
+			if g.Wait(context.Background(), 100e3); time.Since(start) > 2*quantum+time.Millisecond {
 				t.Fatalf("a read of 1 ms took %v", time.Since(start))
 			}
 		}
