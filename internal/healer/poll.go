@@ -78,7 +78,7 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 	q, boot := &protocol.NodePoll{Receipt: h.receiptFor(w), Mended: h.core.Mended(w.ID), Strays: strays}, w.meter.Boot
 	h.mu.Unlock()
 
-	limited, cancel := pace.WithRunningLimit(ctx, health.AnswerLimit)
+	limited, cancel := pace.WithRunningLimit(ctx, h.peers.Patience(health.Poll))
 	defer cancel()
 	state, err := protocol.PollNode.Call(limited, h.client, wire.Control, w.Process, q)
 	e := core.NodePolled{Node: w.ID, Observation: health.Observation{Took: time.Since(asked)}}
@@ -124,7 +124,7 @@ func (h *leader) pollGateway(ctx context.Context, w *polled) {
 	q := w.told
 	h.mu.Unlock()
 
-	limited, cancel := pace.WithRunningLimit(ctx, health.AnswerLimit)
+	limited, cancel := pace.WithRunningLimit(ctx, h.peers.Patience(health.Poll))
 	defer cancel()
 	state, err := protocol.PollGateway.Call(limited, h.client, wire.Control, w.Process, &q)
 	if ctx.Err() != nil {
@@ -155,6 +155,7 @@ func (h *leader) noteOutcome(w *polled, err error) bool {
 // noteAnswer adds a process's share to the site's totals. It gives the time since the last answer, or zero if
 // that was from another run of the process.
 func (h *leader) noteAnswer(w *polled, asked time.Time, took time.Duration, m protocol.Meter) (elapsed time.Duration) {
+	h.peers.Took(health.Poll, took)
 	since := m.Recorded
 	if m.Boot == w.meter.Boot {
 		since, elapsed = w.meter.Totals, asked.Sub(w.askedAt)

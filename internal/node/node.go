@@ -16,6 +16,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -112,7 +113,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 
 	server := wire.NewServer(c.Cluster, c.Self.Site)
 	protocol.Write.Handle(server, n.write)
-	protocol.ProbeNode.Handle(server, func(_ context.Context, q *wire.Empty) (*wire.Empty, error) { return q, nil })
+	protocol.ProbeNode.Handle(server, func(context.Context, *wire.Empty) (*time.Duration, error) { return new(disk.State().Stalled), nil })
 	protocol.Install.HandleApart(server, installMemory, n.install)
 	protocol.Help.Handle(server, n.help)
 	protocol.List.Handle(server, n.list)

@@ -1,6 +1,8 @@
 // Package health is the one judgement of whether a peer can be relied on. It does no I/O and reads
 // no clock: the caller says what it observed, and when.
 //
+// A healer keeps a Peer for each of its site's nodes. Every process has one Table, of what its own calls have shown.
+//
 // A peer is absent while it does not answer, while its disk finishes nothing or cannot be read, and while it
 // rebuilds its index. All count alike. Each peer has an account of its absence, which grows while it
 // is absent and shrinks twice as fast while it is present, and the peer is dead once the account

@@ -143,6 +143,14 @@ type Timing struct {
 // Node finds a storage node by id, or returns nil.
 func (c *Cluster) Node(id NodeID) *Process { return c.byID[id] }
 
+// NodeName is empty for a node that is not in the cluster file.
+func (c *Cluster) NodeName(id NodeID) string {
+	if n := c.Node(id); n != nil {
+		return n.Name
+	}
+	return ""
+}
+
 // Process finds a process of any role by name, or returns nil.
 func (c *Cluster) Process(name string) *Process { return c.byName[name] }
 

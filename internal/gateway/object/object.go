@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -29,6 +31,7 @@ import (
 // Sites reaches the nodes and the other gateways. It is a relay.
 type Sites interface {
 	Health() *placement.Health
+	Peers() *health.Table
 	Gatherer() *gather.Gatherer
 	Spread(ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
 		class pace.Class, extraWait time.Duration) ([]protocol.Outcome, error)
@@ -68,7 +71,7 @@ type Archive struct {
 	smallWrites, smallReads *buffer.Budget
 	// Reads for other gateways do not share the clients' budgets, or two busy gateways would wait for each other.
 	smallPeerReads, largePeerReads *buffer.Budget
-	suspects, failedWrites         suspects // the second are among the first
+	impatience                     health.Budget
 
 	mu      sync.Mutex
 	choices [2]choices // by kind
@@ -105,6 +108,19 @@ func New(c Config) *Archive {
 		a.cache = newCache(size)
 	}
 	return a
+}
+
+// found gives the positions of a volume whose nodes this gateway's own calls have just found in that state, or a worse one.
+func (a *Archive) found(v *volume.Volume, state health.State) code.Set {
+	now := time.Now()
+	return v.Where(func(id topology.NodeID) bool { return a.Sites.Peers().State(now, a.Cluster().NodeName(id)) >= state })
+}
+
+// blame tells the table of peers about the nodes at some positions.
+func (a *Archive) blame(v *volume.Volume, positions code.Set, note func(time.Time, string)) {
+	for p := range positions.All() {
+		note(time.Now(), a.Cluster().NodeName(v.Nodes[p]))
+	}
 }
 
 // stripeLimit is the time for one attempt to store or fetch a stripe. All but clients wait for the links' budget.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -26,10 +27,13 @@ const (
 	volumeWait  = 10 * time.Second // for a healer to open a volume that avoids a new failure
 	refusalWait = time.Second      // when not even a new volume would help
 	volumePoll  = 20 * time.Millisecond
+	healersNews = 3 * time.Second // to say that a node is down
 	// fullNews is how long the healers take to say which nodes are full. Where one is, others are close,
 	// and each blind attempt leaves fragments that fill more of them.
 	fullNews = 700 * time.Millisecond
 )
+
+var errStalled = errors.New("was given up")
 
 // blob hands out the ids of one write, and remembers where each went.
 type blob struct {
@@ -83,10 +87,18 @@ func (a *Archive) place(
 			release()
 			return nil, errors.Join(err, cause)
 		}
-		extents, err := a.attempt(ctx, b, v, data, runs, time.Duration(attempt)*time.Second)
+		extraWait := time.Duration(attempt) * time.Second
+		if !a.impatience.AllowsRewrite(time.Now()) {
+			extraWait += healersNews
+		}
+		extents, err := a.attempt(ctx, b, v, data, runs, extraWait)
 		release()
 		if err == nil || ctx.Err() != nil {
+			a.impatience.Charge(time.Now(), len(v.Nodes), 0)
 			return extents, err
+		}
+		if errors.Is(err, errStalled) {
+			a.impatience.Charge(time.Now(), 0, len(v.Nodes))
 		}
 		a.Log.Info("a stripe is written again, to another volume", "cause", err)
 		if refused, cause = append(refused, v), err; errors.Is(err, stripe.ErrNoSpace) {
@@ -113,7 +125,7 @@ func (a *Archive) takeCoded(ctx context.Context, kind placement.Kind, size int) 
 }
 
 // choose takes the writable volumes in turn. It passes over those that refused this stripe or have a
-// suspect node, but comes back to them if nothing else turns up.
+// node that has just failed a write, but comes back to them if nothing else turns up.
 func (a *Archive) choose(ctx context.Context, kind placement.Kind, refused []*volume.Volume) (*volume.Volume, error) {
 	for start := time.Now(); ; {
 		volumes, err := a.Writable(kind)
@@ -122,7 +134,7 @@ func (a *Archive) choose(ctx context.Context, kind placement.Kind, refused []*vo
 		turn := a.Sites.Health().For(kind).Start(a.turn, time.Now())
 		a.mu.Unlock()
 		waited := time.Since(start)
-		if waited > suspicion && len(volumes) > 0 {
+		if waited > health.Memory && len(volumes) > 0 {
 			return volumes[turn%len(volumes)], nil
 		}
 		if v := a.trusted(volumes, refused, turn); v != nil {
@@ -141,19 +153,11 @@ func (a *Archive) choose(ctx context.Context, kind placement.Kind, refused []*vo
 	}
 }
 
-// trusted gives the next volume that is not to be passed over, or nil. A node that was only late for a read
-// is avoided if possible, but not waited for: on a busy cluster nearly every volume has one. Copies do not avoid it
-// at all: each gateway knows of other such nodes, and they would no longer share their syncs.
+// trusted gives the next volume that is not to be passed over, or nil. A node that was late for a read is no reason.
 func (a *Archive) trusted(volumes, refused []*volume.Volume, turn int) *volume.Volume {
-	avoided := []*suspects{&a.suspects, &a.failedWrites}
-	if len(volumes) > 0 && volumes[0].Shape.Whole() {
-		avoided = avoided[1:]
-	}
-	for _, avoid := range avoided {
-		for i := range volumes {
-			if v := volumes[(turn+i)%len(volumes)]; !slices.Contains(refused, v) && avoid.in(v).Empty() {
-				return v
-			}
+	for i := range volumes {
+		if v := volumes[(turn+i)%len(volumes)]; !slices.Contains(refused, v) && a.found(v, health.Absent).Empty() {
+			return v
 		}
 	}
 	return nil
@@ -215,12 +219,11 @@ func (a *Archive) judge(v *volume.Volume, site int, outcomes []protocol.Outcome)
 		case protocol.Full:
 			err = fmt.Errorf("%w: a node of volume %d has no room", stripe.ErrNoSpace, v.ID)
 		case protocol.Stalled:
-			err = fmt.Errorf("position %d of volume %d was late", p, v.ID)
+			err = fmt.Errorf("position %d of volume %d %w", p, v.ID, errStalled)
 		default:
 			err = fmt.Errorf("position %d of volume %d did not answer", p, v.ID)
 		}
-		a.suspects.add(v, code.SetOf(p))
-		a.failedWrites.add(v, code.SetOf(p))
+		a.blame(v, code.SetOf(p), a.Sites.Peers().Failed)
 	}
 	return err
 }

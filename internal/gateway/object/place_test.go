@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -17,33 +18,35 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/testbed/simulate"
 )
+
+func archiveOn(sites answering) *Archive {
+	c := simulate.Uniform("mbr", 3, 3, 1, 1, 0)
+	sites.peers = new(health.Table)
+	return &Archive{Config: Config{Sites: sites, Cluster: func() *topology.Cluster { return c }}}
+}
 
 func TestWritesWaitForFailedWritesButNotForLateReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		volumeOn := func(node topology.NodeID) *volume.Volume {
-			return &volume.Volume{Sites: []topology.SiteID{0}, Nodes: []topology.NodeID{node}}
+		volumeOn := func(node string) *volume.Volume {
+			return &volume.Volume{Sites: []topology.SiteID{0}, Nodes: []topology.NodeID{topology.NodeIDOf(node)}}
 		}
-		a, first, second := new(Archive), volumeOn(1), volumeOn(2)
+		a, first, second := archiveOn(answering{}), volumeOn("a-node001"), volumeOn("a-node002")
 		expect := func(when string, want *volume.Volume) {
 			t.Helper()
 			if got := a.trusted([]*volume.Volume{first, second}, nil, 0); got != want {
 				t.Fatalf("%s: got %v, want %v", when, got, want)
 			}
 		}
-		a.suspects.add(first, code.SetOf(0))
-		expect("one has a late node", second)
-		a.suspects.add(second, code.SetOf(0))
-		expect("both have", first)
+		a.blame(first, code.SetOf(0), a.Sites.Peers().Late)
+		expect("one has a late node", first)
 		a.judge(first, 0, []protocol.Outcome{protocol.Stalled})
 		expect("one failed a write", second)
 		a.judge(second, 0, []protocol.Outcome{protocol.Stalled})
 		expect("both did", nil)
-		time.Sleep(2 * suspicion)
+		time.Sleep(2 * health.Memory)
 		expect("later", first)
-		first.Shape = code.Shape{Profile: "mbr", Sites: 4, PerSite: 3}.Copies()
-		a.suspects.add(first, code.SetOf(0))
-		expect("a volume of copies has a late node", first)
 	})
 }
 
@@ -85,9 +88,12 @@ func TestAWriteThatIsRefusedForFullDisksSaysSo(t *testing.T) {
 // answering is sites whose nodes all confirm a fragment, but for the last node of one site.
 type answering struct {
 	Sites
-	last protocol.Outcome
-	err  error
+	last  protocol.Outcome
+	err   error
+	peers *health.Table
 }
+
+func (s answering) Peers() *health.Table { return s.peers }
 
 func (s answering) Spread(_ context.Context, _ *volume.Volume, site topology.SiteID, _, _ []byte, _ pace.Class, _ time.Duration) ([]protocol.Outcome, error) {
 	if site != 1 {
@@ -101,8 +107,7 @@ func (s answering) Spread(_ context.Context, _ *volume.Volume, site topology.Sit
 func TestAStripeIsWrittenOnlyIfEveryNodeHasItsFragment(t *testing.T) {
 	v := &volume.Volume{Shape: code.Shape{Profile: "mbr", Sites: 3, PerSite: 3}, Sites: []topology.SiteID{0, 1, 2}, Nodes: make([]topology.NodeID, 9)}
 	attempt := func(sites answering, b *blob) error {
-		a := &Archive{Config: Config{Sites: sites}}
-		_, err := a.attempt(t.Context(), b, v, make([]byte, 100), nil, 0)
+		_, err := archiveOn(sites).attempt(t.Context(), b, v, make([]byte, 100), nil, 0)
 		return err
 	}
 	well := answering{last: protocol.Durable}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
@@ -245,7 +246,7 @@ func (a *Archive) readBlocks(ctx context.Context, v *volume.Volume, b blocks, ve
 		var faulty code.Set
 		if faulty, err = gather.RetryWrong(stripe.ErrChecksum, attempt); !faulty.Empty() {
 			a.Log.Error("a read is right only without one helper", "volume", v.ID, "position", faulty)
-			a.suspects.add(v, faulty)
+			a.blame(v, faulty, a.Sites.Peers().Failed)
 		}
 	}
 	if err != nil {
@@ -268,7 +269,12 @@ func (a *Archive) decode(
 	}
 	memory = buffer.Get(size)
 	down, slow := a.Sites.Health().Trouble(v)
-	slow, holdups := slow.Union(a.suspects.in(v)), a.Sites.Health().Holdups(v)
+	holdups, patient := a.Sites.Health().Holdups(v), !a.impatience.AllowsHedge(time.Now())
+	slow = slow.Union(a.found(v, health.Absent))
+	var late code.Set
+	if !patient {
+		late = a.found(v, health.Slow)
+	}
 
 	results, free := make([]gather.Result, len(windows)), memory
 	var wg sync.WaitGroup
@@ -276,7 +282,8 @@ func (a *Archive) decode(
 		cut := protocol.Cut{Stripe: e.Stripe, PartSize: e.PartSize, Offset: uint32(w.Offset), Length: uint32(w.Length)}
 		task := gather.Task{
 			Volume: v, Down: down, Slow: slow, Spare: holdups, Out: [][]byte{free[:w.Count*w.Length]}, Slack: w.Slack,
-			Batch: protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}},
+			Patient: patient,
+			Batch:   protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}},
 			Plan: func(s code.Situation) (*code.Plan, error) {
 				s.Pick = uint(e.Stripe.Hash())
 				return c.PlanRead(w.First, w.Count, s)
@@ -286,14 +293,27 @@ func (a *Archive) decode(
 			task.ExtraWait = largeReadWait
 		}
 		free = free[w.Count*w.Length:]
-		wg.Go(func() { results[i] = a.gatherer.Run(ctx, d.Apply(task)) })
+		wg.Go(func() { results[i] = a.gather(ctx, d.Apply(task), late) })
 	}
 	wg.Wait()
 	for _, r := range results {
-		if err = cmp.Or(err, r.Errs[0]); ctx.Err() == nil {
-			a.suspects.add(v, r.Troubled)
-		}
-		asked = asked.Union(r.Asked)
+		err, asked = cmp.Or(err, r.Errs[0]), asked.Union(r.Asked)
 	}
 	return memory[offset-windows[0].First*partSize-windows[0].Offset:][:length], memory, asked, err
+}
+
+// gather runs a task round the late helpers, and charges the budget for what that adds.
+func (a *Archive) gather(ctx context.Context, t gather.Task, late code.Set) gather.Result {
+	hedged := t
+	hedged.Slow = t.Slow.Union(late)
+	r := a.gatherer.Run(ctx, hedged)
+	needed := r.Asked.Len()
+	if !late.Union(r.Troubled).Empty() {
+		needed = min(needed, a.gatherer.Needs(t))
+	}
+	a.impatience.Charge(time.Now(), needed, r.Asked.Len()-needed)
+	if ctx.Err() == nil {
+		a.blame(t.Volume, r.Troubled, a.Sites.Peers().Late)
+	}
+	return r
 }

@@ -25,7 +25,7 @@ func (r *Relay) dividers(q *protocol.SumRequest) (peers []*peer) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, g := range c.Sites[q.From].Gateways {
-		if p := r.peers[g.Name]; p != nil && p.answers {
+		if p := r.peers[g.Name]; p != nil && r.Answers(g.Name) {
 			peers = append(peers, p)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -13,7 +14,6 @@ import (
 )
 
 const (
-	avoidFor = 5 * time.Second
 	// fetchBlocksLimit is for a cache owner that answers probes and nothing else. A short one would have a busy site read everything twice.
 	fetchBlocksLimit = 30 * time.Second
 	announceLimit    = 500 * time.Millisecond
@@ -23,11 +23,8 @@ const (
 // Owner is the gateway of this site that caches a stripe, or packs an upload's parts, given its id. It is nil if that
 // is this one. Gateways that disagree about it only cache the stripe twice, or make more stripes.
 func (r *Relay) Owner(id []byte) *topology.Process {
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	g := highest(id, r.Cluster().Sites[r.Site].Gateways, func(name string) bool {
-		p := r.peers[name]
-		return name == r.Name || p != nil && p.answers && time.Since(p.avoided) > avoidFor
+		return name == r.Name || r.Answers(name) && r.table.State(time.Now(), name) == health.Up
 	})
 	if g == nil || g.Name == r.Name {
 		return nil
@@ -86,11 +83,8 @@ func (r *Relay) callOwner(ctx context.Context, owner *topology.Process, limit ti
 
 // AvoidOwner gives an owner's work to the other gateways for a while.
 func (r *Relay) AvoidOwner(owner *topology.Process) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	p := r.peers[owner.Name]
-	if time.Since(p.avoided) > avoidFor {
-		r.Log.Warn("reading round a gateway whose cache was late, wrong or out of reach", "gateway", p.Name)
-		p.avoided = time.Now()
+	if r.table.State(time.Now(), owner.Name) == health.Up {
+		r.Log.Warn("reading round a gateway whose cache was late, wrong or out of reach", "gateway", owner.Name)
+		r.table.Failed(time.Now(), owner.Name)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
@@ -36,8 +37,9 @@ func TestAnAvoidedCacheOwnerGetsAnotherChance(t *testing.T) {
 		c := &topology.Cluster{Sites: []*topology.Site{{Gateways: []*topology.Process{self, other}}}}
 		r := &Relay{
 			Config: Config{Cluster: func() *topology.Cluster { return c }, Name: self.Name, Log: slog.New(slog.DiscardHandler)},
-			peers:  map[string]*peer{other.Name: {Process: other, answers: true}},
+			peers:  map[string]*peer{other.Name: {Process: other}},
 		}
+		r.table.Probed(time.Now(), other.Name, health.Observation{Answered: true}, false)
 		var id stripe.ID
 		for r.Owner(id[:]) != other {
 			id[0]++
@@ -45,7 +47,7 @@ func TestAnAvoidedCacheOwnerGetsAnotherChance(t *testing.T) {
 		if r.AvoidOwner(other); r.Owner(id[:]) != nil {
 			t.Error("it is still the owner")
 		}
-		if time.Sleep(avoidFor + 1); r.Owner(id[:]) != other {
+		if time.Sleep(health.Memory + 1); r.Owner(id[:]) != other {
 			t.Error("it got no second chance")
 		}
 	})

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -20,49 +20,20 @@ import (
 
 const (
 	probeEvery = 500 * time.Millisecond
-	probeLimit = 2 * time.Second
+	probeExtra = 500 * time.Millisecond // beyond a node's time for a probe, since a whole site may depend on a gateway
 	lateAfter  = 400 * time.Millisecond // with a probe, a gateway is sent no more repair
 	viewLife   = 5 * time.Second        // without a healer, old news is worse than none
 	holdLimit  = 10 * time.Second       // for repair's bytes that a silent gateway has asked for
-	graceLimit = 3 * time.Second        // for a call to a gateway that is not known to answer
 
 	// waitPerByte is how much longer a call waits for each byte that giving up would send over the links again.
 	waitPerByte = time.Microsecond
 )
 
-var errSilent = errors.New("it stopped answering probes")
-
 // peer is another gateway. The relay's mutex guards it.
 type peer struct {
 	*topology.Process
-	view     placement.View
-	answers  bool
-	probedAt time.Time // since when it has left a probe waiting, or zero
-	avoided  time.Time // when it last failed as a cache owner
-	calls    map[*call]bool
-}
-
-// call is one under way. It cannot have a short timeout, since a link may be busy. So its timer runs only
-// while the peer misses its probes, and a peer that was merely late loses nothing.
-type call struct {
-	extraWait time.Duration
-	giveUp    *time.Timer
-}
-
-func newPeer(g *topology.Process) *peer { return &peer{Process: g, calls: make(map[*call]bool)} }
-
-func (p *peer) resume() {
-	p.answers = true
-	for c := range p.calls {
-		c.giveUp.Stop()
-	}
-}
-
-func (p *peer) fallSilent(grace time.Duration) {
-	p.answers = false
-	for c := range p.calls {
-		c.giveUp.Reset(grace + c.extraWait)
-	}
+	view  placement.View
+	calls int // under way
 }
 
 // Run watches the other gateways and the budgets until ctx ends.
@@ -75,7 +46,7 @@ func (r *Relay) Run(ctx context.Context) {
 		for _, site := range r.Cluster().Sites {
 			for _, g := range site.Gateways {
 				if g.Name != r.Name && r.peers[g.Name] == nil {
-					p := newPeer(g)
+					p := &peer{Process: g}
 					r.peers[g.Name] = p
 					wg.Go(func() { pace.Every(ctx, probeEvery, func() { r.probe(ctx, p) }) })
 				}
@@ -93,32 +64,24 @@ func (r *Relay) Run(ctx context.Context) {
 }
 
 func (r *Relay) probe(ctx context.Context, p *peer) {
-	limited, cancel := pace.WithRunningLimit(ctx, probeLimit)
-	defer cancel()
-	r.mu.Lock()
-	p.probedAt = cmp.Or(p.probedAt, time.Now())
-	r.mu.Unlock()
-	view, err := protocol.Probe.Call(limited, r.Client, wire.Control, p.Process, new(wire.Empty))
-	r.mu.Lock()
-	if err == nil || limited.Err() == nil {
-		p.probedAt = time.Time{}
+	if !r.table.Ask(time.Now(), p.Name) {
+		return
 	}
-	switch {
-	case err == nil && !p.answers:
-		p.resume()
-		go r.warm(ctx, p.Process)
-		fallthrough
-	case err == nil:
-		p.view = *view
-	case p.answers:
-		r.Log.Warn("another gateway does not answer", "gateway", p.Name, "error", err)
-		if limited.Err() != nil {
-			p.fallSilent(0)
-		} else { // one that refuses connections may be finishing its calls
-			p.fallSilent(graceLimit)
+	answered := r.Answers(p.Name)
+	err := r.ask(ctx, p.Name, probeExtra, func(ctx context.Context) (stalled time.Duration, err error) {
+		view, err := protocol.Probe.Call(ctx, r.Client, wire.Control, p.Process, new(wire.Empty))
+		if err == nil {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			p.view = *view
 		}
+		return 0, err
+	})
+	if err == nil && !answered {
+		go r.warm(ctx, p.Process)
+	} else if err != nil && answered {
+		r.Log.Warn("another gateway does not answer", "gateway", p.Name, "error", err)
 	}
-	r.mu.Unlock()
 	r.refresh()
 }
 
@@ -126,14 +89,8 @@ func (r *Relay) probe(ctx context.Context, p *peer) {
 // still take megabytes, which are paid for and lost. To wait costs nothing, so this begins long before it counts as silent.
 func (r *Relay) holdBack(ctx context.Context, asker string) error {
 	for {
-		var late time.Duration
-		r.mu.Lock()
-		p := r.peers[asker]
-		if p != nil && !p.probedAt.IsZero() {
-			late = time.Since(p.probedAt)
-		}
-		gone := late > holdLimit && !p.answers
-		r.mu.Unlock()
+		late := r.table.Waiting(time.Now(), asker)
+		gone := late > holdLimit && !r.Answers(asker)
 		switch {
 		case gone:
 			return errSilent
@@ -148,7 +105,7 @@ func (r *Relay) holdBack(ctx context.Context, asker string) error {
 
 // warm opens connections before a client has to wait for them.
 func (r *Relay) warm(ctx context.Context, gateway *topology.Process) {
-	ctx, cancel := context.WithTimeout(ctx, graceLimit)
+	ctx, cancel := context.WithTimeout(ctx, health.Grace)
 	defer cancel()
 	var wg sync.WaitGroup
 	for _, lane := range []wire.Lane{wire.Quick, wire.Bulk, wire.Bulk} {
@@ -158,11 +115,7 @@ func (r *Relay) warm(ctx context.Context, gateway *topology.Process) {
 }
 
 // Answers says whether another gateway answers this one's probes.
-func (r *Relay) Answers(gateway string) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.peers[gateway] != nil && r.peers[gateway].answers
-}
+func (r *Relay) Answers(gateway string) bool { return r.table.Answers(gateway) }
 
 func (r *Relay) view() placement.View {
 	r.mu.Lock()
@@ -182,7 +135,7 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 	}
 	for _, site := range c.Sites {
 		for _, g := range site.Gateways {
-			if p := r.peers[g.Name]; site.ID != r.Site && p != nil && p.answers {
+			if p := r.peers[g.Name]; site.ID != r.Site && p != nil && r.Answers(g.Name) {
 				views[site.ID] = p.view
 				break
 			}
@@ -229,17 +182,14 @@ func (r *Relay) call(
 
 // begin gives the context of a call, which outlasts the peer's falling silent by extraWait. It needs the mutex.
 func (r *Relay) begin(ctx context.Context, p *peer, extraWait time.Duration) (_ context.Context, end func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	c := &call{extraWait, time.AfterFunc(graceLimit+extraWait, func() { cancel(errSilent) })}
-	if p.calls[c] = true; p.answers {
-		c.giveUp.Stop()
-	}
+	began := time.Now()
+	ctx, cancel := guard(ctx, func() bool { return r.table.Gone(time.Now(), p.Name, began, extraWait) })
+	p.calls++
 	return ctx, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		delete(p.calls, c)
-		c.giveUp.Stop()
-		cancel(nil)
+		p.calls--
+		cancel()
 	}
 }
 
@@ -249,10 +199,10 @@ func (r *Relay) pick(site topology.SiteID, tried map[*peer]bool) (best *peer) {
 	gateways := r.Cluster().Sites[site].Gateways
 	for i, first := 0, rand.IntN(len(gateways)); i < len(gateways); i++ {
 		p := r.peers[gateways[(first+i)%len(gateways)].Name]
-		if p == nil || tried[p] || !p.answers && (best != nil || len(tried) > 0) {
+		if p == nil || tried[p] || !r.Answers(p.Name) && (best != nil || len(tried) > 0) {
 			continue
 		}
-		if best == nil || !best.answers || len(p.calls) < len(best.calls) {
+		if best == nil || !r.Answers(best.Name) || p.calls < best.calls {
 			best = p
 		}
 	}

@@ -4,12 +4,22 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
+
+func newPeer() *peer { return &peer{Process: &topology.Process{Name: "peer"}} }
+
+func (r *Relay) resume() {
+	r.table.Probed(time.Now(), "peer", health.Observation{Answered: true}, false)
+}
+func (r *Relay) fallSilent() { r.table.Probed(time.Now(), "peer", health.Observation{}, true) }
 
 func TestACallOutlastsAMissedProbeByItsExtraWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, p := new(Relay), newPeer(nil)
-		p.resume()
+		r, p := new(Relay), newPeer()
+		r.resume()
 		small, endSmall := r.begin(t.Context(), p, 0)
 		large, endLarge := r.begin(t.Context(), p, 6*time.Second)
 		after := func(d time.Duration, when string, smallGoesOn, largeGoesOn bool) {
@@ -20,14 +30,14 @@ func TestACallOutlastsAMissedProbeByItsExtraWait(t *testing.T) {
 			}
 		}
 		after(time.Hour, "on a slow link", true, true)
-		p.fallSilent(0)
+		r.fallSilent()
 		after(5*time.Second, "after a missed probe", false, true)
-		p.resume()
+		r.resume()
 		after(time.Hour, "when the peer was only late", false, true)
-		p.fallSilent(0)
-		after(6*time.Second, "when the peer is gone", false, false)
+		r.fallSilent()
+		after(6*time.Second+lookEvery, "when the peer is gone", false, false)
 		endSmall()
-		if endLarge(); len(p.calls) > 0 {
+		if endLarge(); p.calls > 0 {
 			t.Error("the peer still counts as busy")
 		}
 	})
@@ -36,13 +46,15 @@ func TestACallOutlastsAMissedProbeByItsExtraWait(t *testing.T) {
 func TestACallToASilentPeerGoesOnOnlyIfItComesBack(t *testing.T) {
 	for _, comesBack := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			p := newPeer(nil)
-			ctx, end := new(Relay).begin(t.Context(), p, 0)
+			r := new(Relay)
+			r.fallSilent()
+			time.Sleep(time.Second)
+			ctx, end := r.begin(t.Context(), newPeer(), 0)
 			defer end()
-			if time.Sleep(graceLimit / 2); comesBack {
-				p.resume()
+			if time.Sleep(health.Grace / 2); comesBack {
+				r.resume()
 			}
-			if time.Sleep(graceLimit); (ctx.Err() == nil) != comesBack {
+			if time.Sleep(health.Grace); (ctx.Err() == nil) != comesBack {
 				t.Errorf("comes back: %t, and the call has %v", comesBack, ctx.Err())
 			}
 		})
@@ -51,22 +63,24 @@ func TestACallToASilentPeerGoesOnOnlyIfItComesBack(t *testing.T) {
 
 func TestRepairWaitsForALateAskerAndGivesUpOnASilentOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := newPeer(nil)
-		r := &Relay{peers: map[string]*peer{"asker": p}}
-		p.resume()
+		r := new(Relay)
+		r.resume()
 		holdBack := func(want error, after time.Duration, then func()) {
 			t.Helper()
 			began := time.Now()
-			defer time.AfterFunc(time.Minute, func() { r.mu.Lock(); then(); r.mu.Unlock() }).Stop()
-			if err := r.holdBack(t.Context(), "asker"); err != want || time.Since(began).Round(time.Second) != after {
+			defer time.AfterFunc(time.Minute, then).Stop()
+			if err := r.holdBack(t.Context(), "peer"); err != want || time.Since(began).Round(time.Second) != after {
 				t.Errorf("got %v after %v, want %v after %v", err, time.Since(began), want, after)
 			}
 		}
-		p.probedAt = time.Now()
+		time.Sleep(time.Second)
+		r.table.Ask(time.Now(), "peer")
 		holdBack(nil, 0, nil)
-		p.probedAt = time.Now().Add(-lateAfter)
-		holdBack(nil, time.Minute, func() { p.probedAt = time.Time{} })
-		p.probedAt = time.Now().Add(-lateAfter)
-		holdBack(errSilent, time.Minute, func() { p.fallSilent(0) })
+		time.Sleep(lateAfter)
+		holdBack(nil, time.Minute, r.resume)
+		time.Sleep(time.Second)
+		r.table.Ask(time.Now(), "peer")
+		time.Sleep(lateAfter)
+		holdBack(errSilent, time.Minute, r.fallSilent)
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -58,7 +59,7 @@ type Relay struct {
 	links   []*link // by receiving site
 	recent  *recentPieces
 	totals  report.Counter
-	writes  [2]pace.Timeout // by class
+	table   health.Table
 	health  atomic.Pointer[placement.Health]
 
 	mu      sync.Mutex
@@ -89,7 +90,6 @@ func New(c Config, server *wire.Server) *Relay {
 	m, links := memory.Of(c.Cluster()), max(len(c.Cluster().Sites)-1, 1)
 	r := &Relay{
 		Config: c, boot: protocol.Boot(rand.Uint64()),
-		near: gather.NewSite(gather.OverWire(c.Client)),
 		list: listing.OverWire(c.Client, wire.Bulk),
 		summing: [...]*buffer.Budget{
 			pace.Foreground: buffer.NewBudget(m.Sums), pace.Repair: buffer.NewBudget(m.RepairSums),
@@ -97,7 +97,7 @@ func New(c Config, server *wire.Server) *Relay {
 		},
 		recent: newRecentPieces(m.RecentPieces), peers: make(map[string]*peer), answers: make(map[string]*buffer.Budget),
 	}
-	r.writes[pace.Foreground].Least, r.writes[pace.Repair].Least = 1500*time.Millisecond, 10*time.Second
+	r.near = &gather.Site{Help: gather.OverWire(c.Client), Peers: &r.table, Guard: r.guardRead}
 	for range c.Cluster().Sites {
 		r.links = append(r.links, &link{
 			spare: pace.NewGate(0), budget: pace.NewGate(0),
@@ -140,6 +140,9 @@ func (r *Relay) Gatherer() *gather.Gatherer {
 
 // Health is the cluster as this gateway sees it. The pointer changes only when the health does.
 func (r *Relay) Health() *placement.Health { return r.health.Load() }
+
+// Peers is what this gateway's own calls have shown of nodes and other gateways.
+func (r *Relay) Peers() *health.Table { return &r.table }
 
 // First says that this is the first of its site's gateways that answer. Two may think so for a moment.
 func (r *Relay) First() bool {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -87,23 +88,19 @@ func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*pr
 	return &protocol.Spreading{Outcomes: r.store(ctx, q, m.Shape, fragments)}, nil
 }
 
-const (
-	// sharedStall is how much longer a write waits for its nodes while most of them are late.
-	sharedStall = 5 * time.Second
-	// nodeProbeLimit is for a question that needs no disk, and stays inside the site.
-	nodeProbeLimit = 1500 * time.Millisecond
-)
-
-// store hands each of this site's nodes its fragment. A node is late by comparison with the others. When all
-// are, the next volume would be no quicker, and the stripe would cross the links again for nothing.
+// store hands each of this site's nodes its fragment. It waits for a node that is busy: the next volume would be
+// no quicker, and the stripe would cross the links again. It leaves one that is sick, beside others that are not.
 func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, shape code.Shape, fragments []byte) []protocol.Outcome {
-	usual := &r.writes[q.Class.Queue()]
-	limited, cancel := context.WithCancel(ctx)
-	defer cancel()
-	extraWait, ended := usual.Limit()+q.ExtraWait+waitPerByte*time.Duration(len(fragments)), new(atomic.Int32)
-	giveUp := time.AfterFunc(extraWait+sharedStall, cancel)
-	defer giveUp.Stop()
-	mostEnded := func() bool { return 2*int(ended.Load()) >= len(q.Nodes) }
+	began, wereSlow := time.Now(), r.view().Slow // the writer had no volume without those
+	var ended atomic.Int32
+	var halfEnded atomic.Pointer[time.Time]
+	sick := func(node topology.NodeID) bool {
+		gone, view, half := r.nodeGone(ctx, node, began, q.ExtraWait), r.view(), halfEnded.Load()
+		slow := slices.Contains(view.Slow, node) && !slices.Contains(wereSlow, node)
+		alone := half != nil && time.Since(*half) >= r.table.Patience(health.Probe)
+		lost := q.Class == pace.Foreground && time.Since(began) > lostAfter
+		return alone && (gone || slow) || lost || slices.Contains(view.Down, node)
+	}
 	outcomes := make([]protocol.Outcome, len(q.Nodes))
 	var wg sync.WaitGroup
 	for i, fragment := range buffer.Rows(fragments, len(q.Nodes)) {
@@ -111,42 +108,19 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, shape code
 			slot := volume.Slot{Volume: q.Volume, Position: uint8(q.Index*len(q.Nodes) + i)}
 			write := &protocol.WriteRequest{Slot: slot, Epoch: q.Epoch, Manifest: q.Manifest, Class: q.Class, Small: shape.Whole()}
 			write.Chunks = [][]byte{fragment}
-			start := time.Now()
-			call, abandon := context.WithCancel(limited)
-			defer abandon()
-			if q.Class == pace.Foreground {
-				defer time.AfterFunc(probeEvery, func() { r.awaitSilence(call, q.Nodes[i], q.ExtraWait, mostEnded); abandon() }).Stop()
-			}
+			call, cancel := guard(ctx, func() bool { return sick(q.Nodes[i]) })
+			defer cancel()
 			outcome, err := protocol.Write.CallNode(call, r.Client, wire.Bulk, q.Nodes[i], write)
 			if int(ended.Add(1)) == (len(q.Nodes)+1)/2 {
-				giveUp.Reset(extraWait)
+				halfEnded.Store(new(time.Now()))
 			}
-			switch {
-			case err == nil:
+			if err == nil {
 				outcomes[i] = *outcome
-			case call.Err() != nil && ctx.Err() == nil:
+			} else if call.Err() != nil && ctx.Err() == nil {
 				outcomes[i] = protocol.Stalled
-			default:
-				return
 			}
-			usual.Observe(time.Since(start))
 		})
 	}
 	wg.Wait()
 	return outcomes
-}
-
-// awaitSilence returns when a node that is late with a write turns out to be gone, or when ctx ends. A busy disk may
-// take many seconds and is worth the wait, but a node that does not answer at all is not. Its healer, who also sees
-// a disk that hangs, takes a second longer to say so.
-func (r *Relay) awaitSilence(ctx context.Context, node topology.NodeID, extraWait time.Duration, mostEnded func() bool) {
-	for !slices.Contains(r.view().Down, node) {
-		alone := mostEnded() // or else it is the site that is slow, or this gateway
-		limited, cancel := pace.WithRunningLimit(ctx, nodeProbeLimit+extraWait)
-		_, err := protocol.ProbeNode.CallNode(limited, r.Client, wire.Control, node, new(wire.Empty))
-		silent := alone && err != nil && limited.Err() != nil
-		if cancel(); silent || pace.Sleep(ctx, probeEvery) != nil {
-			return
-		}
-	}
 }

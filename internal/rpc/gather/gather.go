@@ -54,6 +54,7 @@ type Task struct {
 	Slow      code.Set // avoided by reads, and by repair where that sends no more across the links
 	Spare     code.Set // avoided by all, where that sends no more across the links
 	ExtraWait time.Duration
+	Patient   bool // a read does not go round a helper that is only late
 	Memory    int  // for pieces, if the caller has set any aside. A batch whose plan needs more is halved
 	Frugal    bool // no more may cross between sites because a helper failed, stalled or is absent
 }
@@ -100,6 +101,15 @@ func (g *Gatherer) Run(ctx context.Context, t Task) Result {
 	}
 	r.complete(ctx, all, maxRounds)
 	return r.result
+}
+
+// Needs is how many helpers a task asks if none is late.
+func (g *Gatherer) Needs(t Task) int {
+	plan, err := (&run{Gatherer: g, Task: t, prices: t.Volume.Prices(g.Cluster())}).plan(group{})
+	if err != nil {
+		return 0
+	}
+	return Helpers(plan.Sources...).Len()
 }
 
 // complete fetches one round of pieces for a group, and then starts over for those that still need more.
@@ -341,7 +351,7 @@ func (r *run) demote(failed, stalled code.Set) {
 func (r *run) request(source *code.Source, cuts []int, manifests bool) (*protocol.SumRequest, error) {
 	recipe, err := source.MarshalBinary()
 	q := &protocol.SumRequest{
-		Batch: r.Batch, Source: recipe, From: r.Volume.Sites[source.Site], To: r.Site, ExtraWait: r.ExtraWait,
+		Batch: r.Batch, Source: recipe, From: r.Volume.Sites[source.Site], To: r.Site, ExtraWait: r.ExtraWait, Patient: r.Patient,
 	}
 	q.Batch.Manifests, q.Batch.Cuts = manifests, make([]protocol.Cut, len(cuts))
 	for i, cut := range cuts {
@@ -353,7 +363,7 @@ func (r *run) request(source *code.Source, cuts []int, manifests bool) (*protoco
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.Down.Union(r.Slow).Intersect(Helpers(source)).Empty() {
-		q.ExtraWait += secondChance[r.Batch.Class.Queue()]
+		q.ExtraWait, q.Patient = q.ExtraWait+secondChance[r.Batch.Class.Queue()], true
 	}
 	return q, err
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
@@ -28,8 +29,10 @@ func OverWire(client *wire.Client) Help {
 
 // Site asks the helpers of its own site, and adds their pieces up.
 type Site struct {
-	help     Help
-	timeouts [2][2]pace.Timeout // by class, and by whether the pieces are large
+	Help  Help
+	Peers *health.Table
+	// Guard gives a context that ends when a node turns out to be gone. Without it no read is patient.
+	Guard func(_ context.Context, _ topology.NodeID, extraWait time.Duration) (context.Context, context.CancelFunc)
 }
 
 const (
@@ -38,16 +41,8 @@ const (
 	runWaitPerByte = 4 * time.Microsecond
 )
 
-// NewSite returns a Site that reaches its nodes by help.
-func NewSite(help Help) *Site {
-	s := &Site{help: help}
-	s.timeouts[pace.Foreground][0].Least = 60 * time.Millisecond
-	s.timeouts[pace.Foreground][1].Least = 150 * time.Millisecond
-	// Repair queues behind clients by design, so a late helper is most likely just busy.
-	s.timeouts[pace.Repair][0].Least = 10 * time.Second
-	s.timeouts[pace.Repair][1].Least = 10 * time.Second
-	return s
-}
+// NewSite returns a Site for a process that has no other use for a table of its peers.
+func NewSite(help Help) *Site { return &Site{Help: help, Peers: new(health.Table)} }
 
 // Memory is how many bytes Sum holds for a request, which it checks.
 func Memory(q *protocol.SumRequest) (int, error) {
@@ -133,18 +128,26 @@ func (s *Site) ask(ctx context.Context, q *protocol.SumRequest, i int, h *code.H
 	request := &protocol.HelpRequest{Batch: q.Batch, Helper: recipe}
 	request.Batch.Manifests = q.Batch.Manifests && i == 0
 
-	usual := &s.timeouts[q.Batch.Class.Queue()][min(1, len(h.Parts)*q.Batch.RowBytes()/largePieces)]
-	limit := usual.Limit() + q.ExtraWait
+	size := len(h.Parts) * q.Batch.RowBytes()
+	kind, extraWait := health.SmallRead, q.ExtraWait
 	if q.Batch.Class != pace.Foreground {
-		limit += runWaitPerByte * time.Duration(len(h.Parts)*q.Batch.RowBytes())
+		kind, extraWait = health.Run, extraWait+runWaitPerByte*time.Duration(size)
+	} else if size >= largePieces {
+		kind = health.LargeRead
 	}
-	limited, cancel := context.WithTimeout(ctx, limit)
+	var limited context.Context
+	var cancel context.CancelFunc
+	if q.Patient && kind != health.Run && s.Guard != nil {
+		limited, cancel = s.Guard(ctx, q.Nodes[i], extraWait)
+	} else {
+		limited, cancel = context.WithTimeout(ctx, s.Peers.Patience(kind)+extraWait)
+	}
 	defer cancel()
 	start := time.Now()
-	pieces, err := s.help(limited, q.Nodes[i], request)
+	pieces, err := s.Help(limited, q.Nodes[i], request)
 	stalled := err != nil && limited.Err() != nil
 	if ctx.Err() == nil && (err == nil || stalled) {
-		usual.Observe(time.Since(start))
+		s.Peers.Took(kind, time.Since(start))
 	}
 	if err != nil {
 		return term{stalled: stalled}

@@ -82,19 +82,3 @@ func TestRepairTakesWhatNotedTrafficLeaves(t *testing.T) {
 		within(t, "repair", traffic(t, g, Repair, 20, 32<<10, 0), 0.29, 0.31)
 	})
 }
-
-func TestTimeoutFollowsTheUsualButNotTheRare(t *testing.T) {
-	p := Timeout{Least: 50 * time.Millisecond}
-	for range 200 {
-		p.Observe(time.Millisecond)
-	}
-	if p.Observe(p.Limit()); p.Limit() != p.Least {
-		t.Errorf("one stall raised the limit to %v", p.Limit())
-	}
-	for range 200 {
-		p.Observe(200 * time.Millisecond)
-	}
-	if p.Limit() < 400*time.Millisecond {
-		t.Errorf("calls take 200 ms, and the limit is %v", p.Limit())
-	}
-}

@@ -95,6 +95,8 @@ type SumRequest struct {
 	From, To topology.SiteID   // the helpers' site, and the asker's
 	// ExtraWait is how long to wait for a helper, beyond what is usual where the helper is.
 	ExtraWait time.Duration
+	// Patient has a client's read wait for a helper that is late, and leave only one that fails its probes.
+	Patient bool
 	// Slack is left off the payload on the link.
 	Slack code.Slack
 }

@@ -47,7 +47,7 @@ var (
 	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
 	Census   = endpoint[wire.Empty, Holdings]("census", healer, farHealer, admin)
 
-	ProbeNode = endpoint[wire.Empty, wire.Empty]("probe-node", gateway)
+	ProbeNode = endpoint[wire.Empty, time.Duration]("probe-node", gateway) // answers with NodeState.Stalled
 )
 
 // What a gateway answers.
@@ -101,7 +101,7 @@ type SpreadRequest struct {
 	Index        int // the code's number for the site
 	Nodes        []topology.NodeID
 	Manifest     []byte
-	ExtraWait    time.Duration // as in SumRequest
+	ExtraWait    time.Duration // for a node that fails its probes
 	Class        pace.Class
 }
 

@@ -1,0 +1,67 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const (
+	firstLook, lookEvery = 250 * time.Millisecond, 100 * time.Millisecond
+	// lostAfter ends a client's call to a node that seems well. Its connection must have died without a word.
+	lostAfter = 30 * time.Second
+)
+
+var errSilent = errors.New("it stopped answering probes")
+
+// guard gives a call a context that ends when its peer is gone. A timeout would not do, since a link or a disk may be busy.
+func guard(ctx context.Context, gone func() bool) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(firstLook, func() {
+		for !gone() && pace.Sleep(ctx, lookEvery) == nil {
+		}
+		cancel(errSilent)
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+func (r *Relay) guardRead(ctx context.Context, node topology.NodeID, extraWait time.Duration) (context.Context, context.CancelFunc) {
+	began := time.Now()
+	return guard(ctx, func() bool { return r.nodeGone(ctx, node, began, extraWait) || time.Since(began) > lostAfter })
+}
+
+// nodeGone says whether a call to a node should be given up. A node is probed only while calls wait for it, and they share the probes.
+func (r *Relay) nodeGone(ctx context.Context, node topology.NodeID, began time.Time, extraWait time.Duration) bool {
+	name := r.Cluster().NodeName(node)
+	if r.table.Ask(time.Now(), name) {
+		go r.ask(context.WithoutCancel(ctx), name, 0, func(ctx context.Context) (time.Duration, error) {
+			stalled, err := protocol.ProbeNode.CallNode(ctx, r.Client, wire.Control, node, new(wire.Empty))
+			if err != nil {
+				return 0, err
+			}
+			return *stalled, nil
+		})
+	}
+	return r.table.Gone(time.Now(), name, began, extraWait)
+}
+
+// ask sends a probe that is due, and tells the table how it ended.
+func (r *Relay) ask(
+	ctx context.Context, peer string, extraWait time.Duration, probe func(context.Context) (stalled time.Duration, err error),
+) error {
+	ctx, cancel := pace.WithRunningLimit(ctx, r.table.Patience(health.Probe)+extraWait)
+	defer cancel()
+	began := time.Now()
+	stalled, err := probe(ctx)
+	r.table.Probed(time.Now(), peer, health.Observation{Answered: err == nil, Took: time.Since(began), Stalled: stalled}, ctx.Err() != nil)
+	return err
+}
