@@ -161,8 +161,10 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	if outcome, err := n.repeated(q.Epoch, f); outcome != nil || err != nil {
 		return outcome, err
 	}
-	if err := n.witness.Note(ctx, q.Slot.Volume); err != nil {
-		return nil, err
+	if q.Slot.Volume > n.witness.Newest() { // in the queue's sight, since a disk may hang under this too
+		if err := n.disk.Do(ctx, queue.Client, 0, func() error { return n.witness.Note(ctx, q.Slot.Volume) }); err != nil {
+			return nil, err
+		}
 	}
 	switch err := n.inEra(q.Epoch, func() error { return n.writeFor(ctx, q, f) }); {
 	case err == nil:

@@ -131,6 +131,14 @@ func (c *Cluster) logs(yield func(name string, text []byte) bool) {
 	})
 }
 
+// Logged counts the lines of all the processes' logs that have this text.
+func (c *Cluster) Logged(text string) (n int) {
+	for _, log := range c.logs {
+		n += bytes.Count(log, []byte(text))
+	}
+	return n
+}
+
 // lastWarnings gives the latest line of each kind of warning in the logs.
 func (c *Cluster) lastWarnings() string {
 	trouble := map[string][]string{} // by message

@@ -94,11 +94,11 @@ func (a *Archive) place(
 		extents, err := a.attempt(ctx, b, v, data, runs, extraWait)
 		release()
 		if err == nil || ctx.Err() != nil {
-			a.impatience.Charge(time.Now(), len(v.Nodes), 0)
+			a.impatience.Earn(time.Now(), len(v.Nodes))
 			return extents, err
 		}
 		if errors.Is(err, errStalled) {
-			a.impatience.Charge(time.Now(), 0, len(v.Nodes))
+			a.impatience.Rewrote(time.Now(), len(v.Nodes))
 		}
 		a.Log.Info("a stripe is written again, to another volume", "cause", err)
 		if refused, cause = append(refused, v), err; errors.Is(err, stripe.ErrNoSpace) {

@@ -269,12 +269,8 @@ func (a *Archive) decode(
 	}
 	memory = buffer.Get(size)
 	down, slow := a.Sites.Health().Trouble(v)
-	holdups, patient := a.Sites.Health().Holdups(v), !a.impatience.AllowsHedge(time.Now())
-	slow = slow.Union(a.found(v, health.Absent))
-	var late code.Set
-	if !patient {
-		late = a.found(v, health.Slow)
-	}
+	slow, holdups := slow.Union(a.found(v, health.Absent)), a.Sites.Health().Holdups(v)
+	late, patient := a.found(v, health.Slow).Minus(slow), !a.impatience.Hedge(time.Now(), 0)
 
 	results, free := make([]gather.Result, len(windows)), memory
 	var wg sync.WaitGroup
@@ -282,8 +278,8 @@ func (a *Archive) decode(
 		cut := protocol.Cut{Stripe: e.Stripe, PartSize: e.PartSize, Offset: uint32(w.Offset), Length: uint32(w.Length)}
 		task := gather.Task{
 			Volume: v, Down: down, Slow: slow, Spare: holdups, Out: [][]byte{free[:w.Count*w.Length]}, Slack: w.Slack,
-			Patient: patient,
-			Batch:   protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}},
+			Late: late, Patient: patient, Afford: func(calls int) bool { return a.impatience.Hedge(time.Now(), calls) },
+			Batch: protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}},
 			Plan: func(s code.Situation) (*code.Plan, error) {
 				s.Pick = uint(e.Stripe.Hash())
 				return c.PlanRead(w.First, w.Count, s)
@@ -293,27 +289,15 @@ func (a *Archive) decode(
 			task.ExtraWait = largeReadWait
 		}
 		free = free[w.Count*w.Length:]
-		wg.Go(func() { results[i] = a.gather(ctx, d.Apply(task), late) })
+		wg.Go(func() { results[i] = a.gatherer.Run(ctx, d.Apply(task)) })
 	}
 	wg.Wait()
 	for _, r := range results {
 		err, asked = cmp.Or(err, r.Errs[0]), asked.Union(r.Asked)
+		if ctx.Err() == nil {
+			a.blame(v, r.Troubled, a.Sites.Peers().Late)
+		}
 	}
+	a.impatience.Earn(time.Now(), asked.Len())
 	return memory[offset-windows[0].First*partSize-windows[0].Offset:][:length], memory, asked, err
-}
-
-// gather runs a task round the late helpers, and charges the budget for what that adds.
-func (a *Archive) gather(ctx context.Context, t gather.Task, late code.Set) gather.Result {
-	hedged := t
-	hedged.Slow = t.Slow.Union(late)
-	r := a.gatherer.Run(ctx, hedged)
-	needed := r.Asked.Len()
-	if !late.Union(r.Troubled).Empty() {
-		needed = min(needed, a.gatherer.Needs(t))
-	}
-	a.impatience.Charge(time.Now(), needed, r.Asked.Len()-needed)
-	if ctx.Err() == nil {
-		a.blame(t.Volume, r.Troubled, a.Sites.Peers().Late)
-	}
-	return r
 }

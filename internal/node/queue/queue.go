@@ -74,8 +74,9 @@ const (
 	// On a disk that seeks, upkeep leaves a shorter gap in repair alone. It would draw the arm away just before the next run.
 	repairLull = time.Second
 
-	depth    = 32   // calls at the disk, beyond which clients wait: as many as a SATA drive can reorder
-	maxCalls = 1024 // at the disk, where each may block a thread, or waiting for it
+	depth       = 32   // calls at the disk, beyond which clients wait: as many as a SATA drive can reorder
+	repairDepth = 4    // the same beside a call for repair: a seal is several accesses, and each waits behind those
+	maxCalls    = 1024 // at the disk, where each may block a thread, or waiting for it
 
 	// A call that ends sooner than this may have been served from memory, and says nothing of the disk.
 	leastAccess = time.Millisecond
@@ -176,7 +177,13 @@ func (q *Queue) enter(ctx context.Context, class Class) (*call, error) {
 	return c, nil
 }
 
-func (q *Queue) hasRoom() bool { return len(q.calls) < depth && !time.Now().Before(q.heldUntil) }
+func (q *Queue) hasRoom() bool {
+	most := depth
+	if slices.ContainsFunc(q.calls, func(c *call) bool { return c.class == Repair }) {
+		most = repairDepth
+	}
+	return len(q.calls) < most && !time.Now().Before(q.heldUntil)
+}
 
 // admit begins the clients' calls for which there is room.
 func (q *Queue) admit() {

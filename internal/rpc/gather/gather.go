@@ -54,9 +54,14 @@ type Task struct {
 	Slow      code.Set // avoided by reads, and by repair where that sends no more across the links
 	Spare     code.Set // avoided by all, where that sends no more across the links
 	ExtraWait time.Duration
-	Patient   bool // a read does not go round a helper that is only late
 	Memory    int  // for pieces, if the caller has set any aside. A batch whose plan needs more is halved
 	Frugal    bool // no more may cross between sites because a helper failed, stalled or is absent
+
+	// A client's read goes round helpers that are late, and may only be busy, if Afford grants the calls that this adds.
+	// Otherwise it becomes patient, and waits for them. Without Afford it always goes round.
+	Late    code.Set
+	Afford  func(calls int) bool
+	Patient bool
 }
 
 // Result is how a task went.
@@ -84,7 +89,7 @@ type run struct {
 	lost   code.Set   // what was unusable from the start
 	rows   [][][]byte // by cut: the rows of its group's sources in hand
 
-	mu     sync.Mutex // guards what follows, and the task's three sets
+	mu     sync.Mutex // guards what follows, and the task's sets
 	result Result
 	cause  error
 }
@@ -101,15 +106,6 @@ func (g *Gatherer) Run(ctx context.Context, t Task) Result {
 	}
 	r.complete(ctx, all, maxRounds)
 	return r.result
-}
-
-// Needs is how many helpers a task asks if none is late.
-func (g *Gatherer) Needs(t Task) int {
-	plan, err := (&run{Gatherer: g, Task: t, prices: t.Volume.Prices(g.Cluster())}).plan(group{})
-	if err != nil {
-		return 0
-	}
-	return Helpers(plan.Sources...).Len()
 }
 
 // complete fetches one round of pieces for a group, and then starts over for those that still need more.
@@ -227,7 +223,15 @@ func (r *run) plan(g group) (*code.Plan, error) {
 			Site: r.Volume.Index(r.Site), Unusable: r.Unusable.Union(g.lacks).Union(doubtful), Prices: r.prices, Have: g.have,
 		}
 	}
-	plan, err := r.Plan.Sparing(r.Spare).AvoidSlow(without(r.Down), r.Slow, r.Batch.Class)
+	sparing := r.Plan.Sparing(r.Spare)
+	plan, err := sparing.AvoidSlow(without(r.Down), r.Slow, r.Batch.Class)
+	if err == nil && !r.Patient && !r.Late.Intersect(Helpers(plan.Sources...)).Empty() {
+		round, none := sparing.AvoidSlow(without(r.Down.Union(r.Late)), r.Slow, r.Batch.Class)
+		r.Patient = none != nil || r.Afford != nil && !r.Afford(Helpers(round.Sources...).Len()-Helpers(plan.Sources...).Len())
+		if !r.Patient {
+			plan = round
+		}
+	}
 	if err != nil && !r.Down.Empty() {
 		plan, err = r.Plan(without(code.Set{}))
 	}
@@ -309,7 +313,7 @@ func (r *run) fetch(ctx context.Context, source *code.Source, slack code.Slack, 
 		r.Down = r.Down.Union(site)
 		return delivery{pieces: d.pieces}
 	}
-	r.demote(among(helpers, pieces.Failed...), among(helpers, pieces.Stalled...))
+	r.demote(among(helpers, pieces.Failed...), among(helpers, pieces.Stalled...), q.Patient)
 	for _, l := range pieces.Lacks {
 		if d.lacks == nil {
 			d.lacks = make(map[int]code.Set)
@@ -335,7 +339,7 @@ func among(s code.Set, positions ...code.Position) (kept code.Set) {
 }
 
 // demote gives up on helpers that failed, and on those that stalled on their second chance.
-func (r *run) demote(failed, stalled code.Set) {
+func (r *run) demote(failed, stalled code.Set, patient bool) {
 	if troubled := failed.Union(stalled); !troubled.Empty() {
 		r.cause = fmt.Errorf("no answer from positions %v of volume %d", troubled, r.Volume.ID)
 		r.result.Troubled = r.result.Troubled.Union(troubled)
@@ -344,6 +348,8 @@ func (r *run) demote(failed, stalled code.Set) {
 	if r.Batch.Class != pace.Foreground {
 		// One stall is no reason to pay for a dearer plan.
 		stalled, r.Slow = stalled.Intersect(r.Slow), r.Slow.Union(stalled)
+	} else if !patient {
+		stalled, r.Late = code.Set{}, r.Late.Union(stalled)
 	}
 	r.Down = r.Down.Union(stalled)
 }
