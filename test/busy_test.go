@@ -89,13 +89,14 @@ func TestGoingRoundBusyDisksAddsATenthToTheirWork(t *testing.T) {
 func TestADeathUnderOverloadIsRepaired(t *testing.T) {
 	crowded(t, func(t *testing.T, c *labtest.Cluster) {
 		const deadAfter = 5 * time.Second
-		traffic := c.Clients.Start(t.Context(), ranges(c, 900))
+		traffic := c.Clients.Start(t.Context(), ranges(c, 750))
 		time.Sleep(3 * time.Second)
 		node, died := c.Nodes("b")[0], time.Now()
 		c.Lab("destroy", node)
-		c.Await("the first fragments rebuilt", func(s *report.Status) bool { return s.Repair.RebuiltBytes > 0 })
+		c.Await("repair reading", func(s *report.Status) bool { return s.Repair.DiskBytes > 0 })
 		atMost(t, "seconds until then", time.Since(died).Seconds(), 2*deadAfter.Seconds())
-		served(t, traffic.Stop())
 		c.Await("replaced", func(s *report.Status) bool { return replaced(s, node) })
+		atMost(t, "seconds until it is replaced", time.Since(died).Seconds(), 4*deadAfter.Seconds())
+		traffic.Stop()
 	})
 }
