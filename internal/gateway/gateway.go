@@ -17,6 +17,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/gateway/check"
 	"github.com/regrow-archive/regrow/internal/gateway/expiry"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
@@ -75,8 +76,10 @@ func New(c Config) *Gateway {
 		Clock: g.clock, Log: c.Log, Standby: true,
 	})
 	g.S3.Catalog.RequireToken(g.attester.Current)
+	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
+		Refusing: func() float32 { return g.S3.Gate.State().Refusing },
 	}, g.server)
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
@@ -97,6 +100,15 @@ func New(c Config) *Gateway {
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
 	protocol.Status.Handle(g.server, g.status)
 	return g
+}
+
+// leastAdmitted is how many requests a gateway takes at once, however slow they are: its share of eight for each disk.
+func leastAdmitted(c *topology.Cluster) int {
+	nodes, gateways := 0, 0
+	for _, site := range c.Sites {
+		nodes, gateways = nodes+len(site.Nodes), gateways+len(site.Gateways)
+	}
+	return max(32, 8*nodes/gateways)
 }
 
 // Live is nil once the gateway has started, and so reads whatever the metadata and the nodes can give.
