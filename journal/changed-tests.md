@@ -357,3 +357,15 @@ That table, and the next two, were judged by someone who had written none of the
 | **refusal** in `bench faults` | With one node too few for a coded stripe, a small object can still have all its copies, until the gateways hear. That keeps promise 4. The old round now judges the larger writes, and a new one leaves too few nodes for any. |
 | The bytes that a range may put on a link | Stricter: exactly the range, where an eighth more was allowed. The bound on what a *disk* reads beyond the range rose from 2 KiB to 128 KiB, which is the design. |
 | "deleted before", in the restore's tests | The old case, a released object in a stripe shared with another, can no longer arise. Its counterpart for parts has a new test. |
+
+## With one table of peers
+
+These have not been checked by a second person yet.
+
+| change | why |
+|---|---|
+| `TestNobodyStarves`, under clients | Repair must get 18% of the disk, where it was 5%, so clients must get 75%, where it was 90%. That is the new design. |
+| `TestWritesWaitForFailedWritesButNotForLateReads` | A node that was late for a read used to turn coded writes away, if there was another volume. Now it must turn none away. |
+| The relay's tests of calls to a silent gateway | The same cases, on `health.Table`. A call may end 100 ms later than before, since it looks at the table that often. |
+| `TestTimeoutFollowsTheUsualButNotTheRare` | Moved to `health`, with the code that it tests. |
+| Five planted bugs | The lines that they change have moved. |
