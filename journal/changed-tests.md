@@ -369,3 +369,15 @@ That table, and the next two, were judged by someone who had written none of the
 | change | why it holds |
 |---|---|
 | `TestAFullStoreGivesSpaceBack` | Clients may now fill 97% of a node and not 96%, so its bounds moved by that point. They are as narrow. |
+
+## With one table of peers
+
+These have not been checked by a second person yet.
+
+| change | why |
+|---|---|
+| `TestNobodyStarves`, under clients | Repair must get 18% of the disk, where it was 5%, so clients must get 75%, where it was 90%. That is the new design. |
+| `TestWritesWaitForFailedWritesButNotForLateReads` | A node that was late for a read used to turn coded writes away, if there was another volume. Now it must turn none away. |
+| The relay's tests of calls to a silent gateway | The same cases, on `health.Table`. A call may end 100 ms later than before, since it looks at the table that often. |
+| `TestTimeoutFollowsTheUsualButNotTheRare` | Moved to `health`, with the code that it tests. |
+| Five planted bugs | The lines that they change have moved. |
