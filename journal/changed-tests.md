@@ -364,7 +364,7 @@ That table, and the next two, were judged by someone who had written none of the
 |---|---|
 | The script `a_helper_is_spared` | It demanded ten whole fragments for a lone loss on disks that seek, which is no longer the design. It now demands pieces there. Its two old demands, that a helper is spared and that this never sends more between sites, are made of two nodes that die together. |
 
-## With a node's limit above its site's (not yet reviewed)
+## With a node's limit above its site's
 
 | change | why it holds |
 |---|---|
@@ -372,7 +372,7 @@ That table, and the next two, were judged by someone who had written none of the
 
 ## With one table of peers
 
-These have not been checked by a second person yet.
+These, and the two above, were read by someone who wrote none of them, and accepted.
 
 | change | why |
 |---|---|
