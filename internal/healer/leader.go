@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/healer/core"
@@ -34,7 +33,6 @@ type leader struct {
 	began   time.Time
 	wake    chan struct{}
 	tasks   sync.WaitGroup
-	peers   health.Table
 
 	contacts  [256]atomic.Int32 // by site: the gateway that last answered
 	recording chan struct{}     // held while the totals are saved

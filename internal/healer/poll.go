@@ -76,9 +76,10 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 	asked, strays := time.Now(), h.reclaim.Strays(w.ID)
 	h.lock()
 	q, boot := &protocol.NodePoll{Receipt: h.receiptFor(w), Mended: h.core.Mended(w.ID), Strays: strays}, w.meter.Boot
+	patience := h.core.Patience()
 	h.mu.Unlock()
 
-	limited, cancel := pace.WithRunningLimit(ctx, h.peers.Patience(health.Poll))
+	limited, cancel := pace.WithRunningLimit(ctx, patience)
 	defer cancel()
 	state, err := protocol.PollNode.Call(limited, h.client, wire.Control, w.Process, q)
 	e := core.NodePolled{Node: w.ID, Observation: health.Observation{Took: time.Since(asked)}}
@@ -121,10 +122,10 @@ func (h *leader) pollGateway(ctx context.Context, w *polled) {
 	})
 	first := len(sharers) > 0 && sharers[0].Name == w.Name
 	w.told = protocol.GatewayPoll{Receipt: h.receiptFor(w), View: h.core.View(), Gateways: len(sharers), First: first}
-	q := w.told
+	q, patience := w.told, h.core.Patience()
 	h.mu.Unlock()
 
-	limited, cancel := pace.WithRunningLimit(ctx, h.peers.Patience(health.Poll))
+	limited, cancel := pace.WithRunningLimit(ctx, patience)
 	defer cancel()
 	state, err := protocol.PollGateway.Call(limited, h.client, wire.Control, w.Process, &q)
 	if ctx.Err() != nil {
@@ -155,7 +156,6 @@ func (h *leader) noteOutcome(w *polled, err error) bool {
 // noteAnswer adds a process's share to the site's totals. It gives the time since the last answer, or zero if
 // that was from another run of the process.
 func (h *leader) noteAnswer(w *polled, asked time.Time, took time.Duration, m protocol.Meter) (elapsed time.Duration) {
-	h.peers.Took(health.Poll, took)
 	since := m.Recorded
 	if m.Boot == w.meter.Boot {
 		since, elapsed = w.meter.Totals, asked.Sub(w.askedAt)

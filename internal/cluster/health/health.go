@@ -1,7 +1,8 @@
 // Package health is the one judgement of whether a peer can be relied on. It does no I/O and reads
 // no clock: the caller says what it observed, and when.
 //
-// A healer keeps a Peer for each of its site's nodes. Every process has one Table, of what its own calls have shown.
+// A healer keeps a Peer for each of its site's nodes. A gateway or a node has one Table, of what its own calls have shown.
+// Both judge a peer only beside the others, so when all are slow nobody is.
 //
 // A peer is absent while it does not answer, while its disk finishes nothing or cannot be read, and while it
 // rebuilds its index. All count alike. Each peer has an account of its absence, which grows while it
@@ -20,7 +21,7 @@ import (
 )
 
 const (
-	// AnswerLimit is how long a process may take to answer a poll, and a disk to finish any call.
+	// AnswerLimit is how long a process may take to answer a poll, and a disk to finish any call, unless its peers are late too.
 	AnswerLimit = 2500 * time.Millisecond
 
 	// shortStall is longer than a drive takes to give up on a bad sector.
@@ -84,13 +85,13 @@ type Observation struct {
 	Rate       float64 // the bytes a second at which its disk has lately read long runs, or zero
 }
 
-func (o Observation) fault() Fault {
+func (o Observation) fault(patience time.Duration) Fault {
 	switch {
 	case !o.Answered:
 		return Silent
 	case o.Failed:
 		return Failed
-	case o.Stalled >= AnswerLimit:
+	case o.Stalled >= patience:
 		return Hung
 	case o.Recovering:
 		return Recovering
@@ -122,6 +123,8 @@ type Peer struct {
 	grace           time.Duration
 	deaths          []time.Time
 	usual           time.Duration // the latency of its group, as last judged
+	worst           worst
+	usualWorst      time.Duration // the median of its group's
 	rate, usualRate float64       // its disk's, and the median of its group as last judged
 	failing         time.Time     // until when it is on probation
 }
@@ -159,6 +162,9 @@ func (p *Peer) Flapping() bool { return len(p.deaths) >= flaps }
 // Latency is the better of the last two answers, since one late answer may be the observer's own delay.
 func (p *Peer) Latency() time.Duration { return min(p.took[0], p.took[1]) }
 
+// Patience is how long the peer may take to answer a poll, and its disk to finish any call. It is the same for all its group.
+func (p *Peer) Patience() time.Duration { return patienceBeside(p.usualWorst, AnswerLimit) }
+
 // Rates are the bytes a second that the peer's disk streams, and that its group's do. Either is zero if it is not known.
 func (p *Peer) Rates() (own, usual float64) { return p.rate, p.usualRate }
 
@@ -172,7 +178,7 @@ func (p *Peer) Absence(now time.Time) time.Duration {
 
 // Observe takes in a poll. A peer is absent or present at once, but only Judge finds it weak, slow or dead.
 func (p *Peer) Observe(now time.Time, o Observation, deadAfter time.Duration) {
-	p.fault, p.stalled = o.fault(), o.Stalled
+	p.fault, p.stalled = o.fault(p.Patience()), o.Stalled
 	switch {
 	case p.fault == Hung && p.state == Slow:
 		p.failing = now.Add(probation)
@@ -196,6 +202,7 @@ func (p *Peer) Observe(now time.Time, o Observation, deadAfter time.Duration) {
 	}
 	p.misses, p.grace, p.took = 0, 0, [2]time.Duration{o.Took, p.took[0]}
 	p.rate = o.Rate
+	p.worst.note(now, o.Took)
 	// A peer that crashes in a loop must not call off its own repair each time that it starts.
 	if !p.state.Present() && (p.state != Dead || !p.Flapping() || p.absence <= deadAfter/2) {
 		p.state = Up
@@ -208,24 +215,27 @@ func Judge(now time.Time, group []*Peer, deadAfter time.Duration) {
 		return p.state == Absent && p.misses >= 2 && p.Absence(now)-p.grace >= limit
 	}
 	dying := slices.ContainsFunc(group, func(p *Peer) bool { return overdue(p, deadAfter) })
-	latencies := make([]time.Duration, len(group))
+	if len(group) == 0 {
+		return
+	}
+	latencies, worsts := make([]time.Duration, len(group)), make([]time.Duration, len(group))
 	rates := []float64{0}
 	for i, p := range group {
-		latencies[i] = p.Latency()
+		latencies[i], worsts[i] = p.Latency(), p.worst.asOf(now)
 		if p.rate > 0 && p.state.Present() {
 			rates = append(rates, p.rate)
 		}
 	}
 	slices.Sort(rates)
-	slices.Sort(latencies)
+	usual, usualWorst := median(latencies), median(worsts)
 	for _, p := range group {
-		p.usual, p.usualRate = latencies[len(latencies)/2], rates[len(rates)/2]
+		p.usual, p.usualWorst, p.usualRate = usual, usualWorst, rates[len(rates)/2]
 		p.deaths = slices.DeleteFunc(p.deaths, func(at time.Time) bool { return now.Sub(at) > flapWindow*deadAfter })
 		switch {
 		case dying && overdue(p, deadAfter*3/4): // peers that failed together are rebuilt together
 			p.state, p.deaths = Dead, append(p.deaths, now)
 		case !p.state.Present():
-		case p.Latency() > max(slowLatency, slowRatio*p.usual):
+		case p.Latency() > max(slowLatency, slowRatio*usual) && (p.state == Slow || p.Latency() > 2*usualWorst):
 			p.state = Slow
 		case p.rate > 0 && p.rate < min(ampleRate, p.usualRate/weakRatio):
 			p.state = Weak

@@ -6,14 +6,12 @@ import (
 	"time"
 )
 
-// Call is a kind of call, whose times can be compared between peers.
+// Call is a kind of read, whose times can be compared between peers.
 type Call uint8
 
 // The kinds. A write is none: it is never given up for being late.
 const (
-	Probe     Call = iota // a gateway's question that needs no disk
-	Poll                  // a healer's
-	SmallRead             // for a client
+	SmallRead Call = iota // for a client
 	LargeRead
 	Run // a read for repair, which queues behind clients by design
 	calls
@@ -21,8 +19,6 @@ const (
 
 // patience has the bounds of Table.Patience.
 var patience = [calls]struct{ least, most time.Duration }{
-	Probe:     {1500 * time.Millisecond, 10 * time.Second},
-	Poll:      {AnswerLimit, 10 * time.Second},
 	SmallRead: {60 * time.Millisecond, 6 * time.Second},
 	LargeRead: {150 * time.Millisecond, 15 * time.Second},
 	Run:       {10 * time.Second, 15 * time.Minute},
@@ -34,7 +30,8 @@ const (
 	// Grace is for a call to a peer that may just have come back, or that may be finishing its calls before it stops.
 	Grace = 3 * time.Second
 
-	probeGap = 200 * time.Millisecond
+	probeLimit = 1500 * time.Millisecond // unless the peers are late too
+	probeGap   = 200 * time.Millisecond
 )
 
 // Table is what one process has learned of its peers from its own calls. The zero value is ready, and safe for
@@ -46,11 +43,15 @@ type Table struct {
 	mu    sync.Mutex
 	usual [calls]struct{ mean, spread time.Duration }
 	peers map[string]record
+
+	usualWorst time.Duration // of the peers that were lately probed
+	judgedAt   time.Time
 }
 
 type record struct {
 	lateAt, failedAt time.Time // its last call that ended so
 
+	worst            worst
 	answers, probing bool
 	askedAt, heardAt time.Time // when the last probe began, and when the last one ended
 	waitingSince     time.Time // when the first of the probes began that it has left waiting, or zero
@@ -92,6 +93,22 @@ func (t *Table) Patience(kind Call) time.Duration {
 	return min(max(patience[kind].least, 2*u.mean+6*u.spread), patience[kind].most)
 }
 
+// ProbeLimit is how long a peer may take to answer a question that needs no disk, and its disk to finish any call.
+func (t *Table) ProbeLimit(now time.Time) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now.Sub(t.judgedAt) >= probeGap {
+		worsts := []time.Duration{0} // so that one peer alone is no measure of itself
+		for _, p := range t.peers {
+			if now.Sub(p.worst.at) < 2*worstHalfLife {
+				worsts = append(worsts, p.worst.asOf(now))
+			}
+		}
+		t.usualWorst, t.judgedAt = median(worsts), now
+	}
+	return patienceBeside(t.usualWorst, probeLimit)
+}
+
 // Late takes in that a peer held up a read.
 func (t *Table) Late(now time.Time, peer string) { t.update(peer, func(p *record) { p.lateAt = now }) }
 
@@ -123,11 +140,11 @@ func (t *Table) Ask(now time.Time, peer string) (due bool) {
 
 // Probed takes in how a probe ended. One that was neither answered nor timed out was refused.
 func (t *Table) Probed(now time.Time, peer string, o Observation, timedOut bool) {
-	well := o.Answered && o.Stalled < t.Patience(Probe)
-	if o.Answered {
-		t.Took(Probe, o.Took)
-	}
+	well := o.Answered && o.Stalled < t.ProbeLimit(now)
 	t.update(peer, func(p *record) {
+		if o.Answered {
+			p.worst.note(now, o.Took)
+		}
 		p.answers, p.probing, p.heardAt = well, false, now
 		if o.Answered || !timedOut {
 			p.waitingSince = time.Time{}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -97,7 +96,7 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, shape code
 	sick := func(node topology.NodeID) bool {
 		gone, view, half := r.nodeGone(ctx, node, began, q.ExtraWait), r.view(), halfEnded.Load()
 		slow := slices.Contains(view.Slow, node) && !slices.Contains(wereSlow, node)
-		alone := half != nil && time.Since(*half) >= r.table.Patience(health.Probe)
+		alone := half != nil && time.Since(*half) >= r.table.ProbeLimit(time.Now())
 		lost := q.Class == pace.Foreground && time.Since(began) > lostAfter
 		return alone && (gone || slow) || lost || slices.Contains(view.Down, node)
 	}

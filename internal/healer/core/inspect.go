@@ -42,6 +42,14 @@ func (c *Core) Mended(id topology.NodeID) map[volume.ID]uint64 {
 	return nil
 }
 
+// Patience is how long a poll may take.
+func (c *Core) Patience() time.Duration {
+	if len(c.nodes) == 0 {
+		return health.AnswerLimit
+	}
+	return c.nodes[0].Patience()
+}
+
 // Gateways are this site's that answer, in the order of the cluster file.
 func (c *Core) Gateways() (names []string) {
 	for _, g := range c.gateways {
