@@ -72,14 +72,19 @@ func (h *leader) watch(ctx context.Context, w *polled) {
 	}
 }
 
+func (h *leader) patience() time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.core.Patience()
+}
+
 func (h *leader) pollNode(ctx context.Context, w *polled) {
 	asked, strays := time.Now(), h.reclaim.Strays(w.ID)
 	h.lock()
 	q, boot := &protocol.NodePoll{Receipt: h.receiptFor(w), Mended: h.core.Mended(w.ID), Strays: strays}, w.meter.Boot
-	patience := h.core.Patience()
 	h.mu.Unlock()
 
-	limited, cancel := pace.WithRunningLimit(ctx, patience)
+	limited, cancel := pace.WithPatience(ctx, h.patience)
 	defer cancel()
 	state, err := protocol.PollNode.Call(limited, h.client, wire.Control, w.Process, q)
 	e := core.NodePolled{Node: w.ID, Observation: health.Observation{Took: time.Since(asked)}}
@@ -122,10 +127,10 @@ func (h *leader) pollGateway(ctx context.Context, w *polled) {
 	})
 	first := len(sharers) > 0 && sharers[0].Name == w.Name
 	w.told = protocol.GatewayPoll{Receipt: h.receiptFor(w), View: h.core.View(), Gateways: len(sharers), First: first}
-	q, patience := w.told, h.core.Patience()
+	q := w.told
 	h.mu.Unlock()
 
-	limited, cancel := pace.WithRunningLimit(ctx, patience)
+	limited, cancel := pace.WithPatience(ctx, h.patience)
 	defer cancel()
 	state, err := protocol.PollGateway.Call(limited, h.client, wire.Control, w.Process, &q)
 	if ctx.Err() != nil {

@@ -58,7 +58,7 @@ func (r *Relay) nodeGone(ctx context.Context, node topology.NodeID, began time.T
 func (r *Relay) ask(
 	ctx context.Context, peer string, extraWait time.Duration, probe func(context.Context) (stalled time.Duration, err error),
 ) error {
-	ctx, cancel := pace.WithRunningLimit(ctx, r.table.ProbeLimit(time.Now())+extraWait)
+	ctx, cancel := pace.WithPatience(ctx, func() time.Duration { return r.table.ProbeLimit(time.Now()) + extraWait })
 	defer cancel()
 	began := time.Now()
 	stalled, err := probe(ctx)
