@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -85,9 +86,12 @@ func TestARequestThatComesWhileItsConnectionIsWatchedIsNotLost(t *testing.T) {
 
 // overload has requests finish late while others wait, until the test ends. It returns once some are refused.
 func overload(t *testing.T, gate *admission.Gate) {
-	go clock.Every(t.Context(), 5*time.Millisecond, func() {
+	var disk sync.Mutex
+	go clock.Every(t.Context(), 10*time.Millisecond, func() {
 		go func() {
 			if ticket, err := gate.Enter(t.Context(), admission.Request{Allowance: time.Millisecond}); err == nil {
+				disk.Lock()
+				defer disk.Unlock()
 				time.Sleep(50 * time.Millisecond)
 				ticket.Leave()
 			}
