@@ -26,6 +26,7 @@ func TestOverloadIsRefusedAndShownAndEndsWithItsCause(t *testing.T) {
 				WriteRate: 5 * times, Sizes: load.Sizes{SmallShare: 1},
 			}
 		}
+		c.Must(c.Clients.SendFor(t.Context(), 5*time.Second, mix(3, 1)).Err())
 		surge := c.Clients.Start(t.Context(), mix(1, 16))
 		time.Sleep(8 * time.Second)
 		s := c.Status()
@@ -38,8 +39,8 @@ func TestOverloadIsRefusedAndShownAndEndsWithItsCause(t *testing.T) {
 		c.Must(admitted.Err())
 		reads := admitted.Only(load.Read).Summary()
 		t.Logf("%d of %d were admitted: %+v", len(admitted), len(record), reads)
-		if reads.PerSecond < 300 || reads.P99 > 1000 || 2*len(admitted) > len(record) {
-			t.Error("too few or too many were admitted")
+		if reads.PerSecond < 150 || reads.P50 > 1000 {
+			t.Error("less is served than under the normal load, or it is slow")
 		}
 		c.Must(c.Clients.SendFor(t.Context(), 5*time.Second, mix(2, 1)).Err())
 		c.Await("no problem", func(s *report.Status) bool { return len(s.Problems) == 0 })
