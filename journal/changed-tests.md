@@ -381,3 +381,9 @@ These, and the two above, were read by someone who wrote none of them, and accep
 | The relay's tests of calls to a silent gateway | The same cases, on `health.Table`. A call may end 100 ms later than before, since it looks at the table that often. |
 | `TestTimeoutFollowsTheUsualButNotTheRare` | Moved to `health`, with the code that it tests. |
 | Five planted bugs | The lines that they change have moved. |
+
+## A watch that began in the past
+
+`TestCallersNeverSeeChecksums` failed once on a starved machine: two events came without their previous values. That is a race in etcd, which starts a watch before it
+notes that they are wanted. The test now makes its watch before the writes, and compares the same three events. The product's one such watch, on the map, reloads
+when a previous value is missing.

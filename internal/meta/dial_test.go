@@ -260,7 +260,10 @@ func TestCallersNeverSeeChecksums(t *testing.T) {
 	transcript := func(c *clientv3.Client) string {
 		ctx := t.Context()
 		var out strings.Builder
-		start := must(c.Put(ctx, "empty", "")).Header.Revision
+		// Made first, since etcd may send a new watch its past events before it has noted the wish for previous values.
+		watch := c.Watch(ctx, "j", clientv3.WithPrevKV(), clientv3.WithCreatedNotify())
+		<-watch
+		must(c.Put(ctx, "empty", ""))
 		must(c.Put(ctx, "k", "1"))
 		fmt.Fprintf(&out, "%q", must(c.Put(ctx, "k", "2", clientv3.WithPrevKV())).PrevKv.Value)
 		must(c.Put(ctx, "k", "", clientv3.WithIgnoreValue()))
@@ -274,7 +277,8 @@ func TestCallersNeverSeeChecksums(t *testing.T) {
 		fmt.Fprintf(&out, "%q", must(c.Get(ctx, "empty")).Kvs[0].Value)
 		fmt.Fprintf(&out, "%q", must(c.Get(ctx, "k", clientv3.WithKeysOnly())).Kvs[0].Value)
 		fmt.Fprintf(&out, "%q", must(c.Delete(ctx, "j", clientv3.WithPrevKV())).PrevKvs[0].Value)
-		for _, e := range (<-c.Watch(ctx, "j", clientv3.WithRev(start), clientv3.WithPrevKV())).Events {
+		for range 3 { // two puts and the delete
+			e := (<-watch).Events[0]
 			fmt.Fprintf(&out, "%q%q", e.Kv.Value, e.PrevKv.GetValue())
 		}
 		return out.String()
