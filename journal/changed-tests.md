@@ -391,3 +391,9 @@ Not yet judged by a second reader.
 | `bench faults` sends a fifth as many requests again, to a write-once bucket | Reads there take a new path. The old traffic keeps its rate and its random numbers. |
 | `TestOverloadIsRefusedQuicklyAndEverySizeKeepsItsShare` demanded a p99 of 600 ms | A gate now waits for a sign of overload before it refuses, so it lets more in during the first half second, and that p99 became 603 ms. It now demands 500 ms after the first 3 s, and that no request at all takes over a second. |
 | `TestARequestOverTheLimitIsToldToSlowDown...` | One request that is held up no longer makes a gate refuse, so the test overloads it first. It demands the same answers. |
+
+## A watch that began in the past
+
+`TestCallersNeverSeeChecksums` failed once on a starved machine: two events came without their previous values. That is a race in etcd, which starts a watch before it
+notes that they are wanted. The test now makes its watch before the writes, and compares the same three events. The product's one such watch, on the map, reloads
+when a previous value is missing.
