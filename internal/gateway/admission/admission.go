@@ -2,14 +2,15 @@
 // there are too many.
 //
 // Each request has an allowance: the time that the cluster may take over one of its kind and size. Time spent waiting
-// for its client does not count. Behind a bottleneck, requests take longer in proportion to the number under way,
-// whether it is a disk, a processor, a link or memory. So the limit is that number, divided by the share of their
-// allowances that recent requests used. While they use less than all, it stays ahead of the load, however high that is.
+// for its client does not count. While it is under way it takes a place, or several if it is large. Behind a
+// bottleneck, requests take longer in proportion to the places taken, whether that is a disk, a processor, a link or
+// memory. So the limit is the places taken, divided by the share of their allowances that recent requests used.
+// While they use less than all, it stays ahead of the load, however high that is.
 // Requests that stall on one sick peer raise both figures, and take no room from the rest.
 //
 // A request over the limit waits for a moment. Its size makes no difference, so every kind keeps its share, and a free
-// place goes to the access key that has least work under way. If it gets none, it is refused only in overload, which
-// begins when the requests that finished during such a wait were late. Otherwise the pile has another cause, such as
+// place goes to the access key that has fewest. If it gets none, it is refused only in overload, which
+// begins when the last requests to finish were late. Otherwise the pile has another cause, such as
 // an election or a client's sudden burst, and to refuse would turn a delay into an error. So it is let in, and there is
 // room for a pile of that size until it has gone. A client that keeps a fixed number under way thus stays within it.
 package admission
@@ -31,12 +32,16 @@ const (
 	patience       = 100 * time.Millisecond
 	sequelPatience = 800 * time.Millisecond
 
-	limitMemory  = 500 * time.Millisecond
-	statusMemory = 2 * time.Second
-	lasts        = 5 * time.Second // overload after the last sign of it, and the room for a pile after its last use
+	limitMemory   = 500 * time.Millisecond
+	overrunMemory = 50 * time.Millisecond
+	statusMemory  = 2 * time.Second
+	lasts         = 5 * time.Second // overload after the last sign of it, and the room for a pile after its last use
 
-	mostOverdue  = 20               // allowances that one request can count for
-	heaviestWork = 10 * time.Second // a longer transfer does not hold more at any one moment
+	mostOverdue = 20 // allowances that one request can count for
+
+	// A request takes one more place for each such part of its allowance. But a long transfer does not do all its work at once.
+	placeTime  = 250 * time.Millisecond
+	mostPlaces = 32
 )
 
 // Request is what a Gate needs to know of one.
@@ -53,14 +58,14 @@ type Gate struct {
 	mu               sync.Mutex
 	keys             map[string]*key
 	underWay, queued int
-	work             time.Duration // of all keys
+	places           int // that those under way take
 
-	// Over the requests that have finished: how many were under way when each began, and the share of its allowance that it used.
+	// Over the requests that have finished: the places taken when each began, and the share of its allowance that it used.
 	beside, used fading
-	overrun      float64 // the sum of those shares, less one each
+	overrun      fading // those shares less one, of only the very last: it is positive if they were late
 
 	overloadedAt, piledAt time.Time
-	pile                  int
+	pile                  int // requests
 
 	refusals, decisions fading
 	refused             int64
@@ -68,8 +73,8 @@ type Gate struct {
 
 // key is one access key's part. It exists while it has any request.
 type key struct {
-	work  time.Duration // the weights of those under way
-	queue []*Ticket     // sequels first, and otherwise in order of arrival
+	places int
+	queue  []*Ticket // sequels first, and otherwise in order of arrival
 }
 
 // Ticket is one request's place.
@@ -77,7 +82,6 @@ type Ticket struct {
 	Request
 	gate     *Gate
 	given    chan struct{}
-	overrun  float64 // the gate's, when it came
 	underWay bool
 	beside   int
 	since    time.Time // when it was admitted, and later by each wait for its client
@@ -87,7 +91,7 @@ type Ticket struct {
 func New(floor func() int) *Gate {
 	return &Gate{
 		floor: floor, keys: make(map[string]*key),
-		beside: fading{memory: limitMemory}, used: fading{memory: limitMemory},
+		beside: fading{memory: limitMemory}, used: fading{memory: limitMemory}, overrun: fading{memory: overrunMemory},
 		refusals: fading{memory: statusMemory}, decisions: fading{memory: statusMemory},
 	}
 }
@@ -127,15 +131,15 @@ func (g *Gate) arrive(t *Ticket) {
 	if at < 0 {
 		at = len(k.queue)
 	}
-	k.queue, t.overrun = slices.Insert(k.queue, at, t), g.overrun
+	k.queue = slices.Insert(k.queue, at, t)
 	g.queued++
 	g.fill()
 }
 
-// modest says that a key has under two thirds of an even share of the work, and need not wait. All such keys together
-// can thus add only twice the others' work. With so many keys that each would get hardly one place, none is modest.
+// modest says that a key has under two thirds of an even share of the places taken, and need not wait. All such keys together
+// can thus add only twice the others'. With so many keys that each would get hardly one place, none is modest.
 func (g *Gate) modest(k *key) bool {
-	return len(k.queue) == 0 && k.work < g.work/time.Duration(len(g.keys))*2/3 && len(g.keys) < g.limit()/2
+	return len(k.queue) == 0 && 3*k.places*len(g.keys) < 2*g.places && len(g.keys) < g.limit()/2
 }
 
 // decide ends a wait that has run out, or whose client has gone.
@@ -150,18 +154,16 @@ func (g *Gate) decide(t *Ticket, gone error) error {
 	if gone != nil {
 		return gone
 	}
-	now := time.Now()
-	if g.overrun > t.overrun {
-		g.overloadedAt, g.pile = now, 0
+	if g.overrun.sum > 0 {
+		g.overloadedAt, g.pile = g.overrun.at, 0
 	}
-	if now.Sub(g.overloadedAt) < lasts {
+	if g.overloaded() {
 		g.refused++
 		g.refusals.add(1)
 		g.decisions.add(1)
 		return ErrOverloaded
 	}
 	g.admit(t)
-	g.pile, g.piledAt = g.underWay, now
 	return nil
 }
 
@@ -170,18 +172,23 @@ func (g *Gate) limit() int {
 	return max(g.floor(), int(g.beside.sum/(g.used.sum+little)))
 }
 
+// roomInPile counts requests and not places, since that is the number which a client keeps fixed.
+func (g *Gate) roomInPile() bool {
+	if g.underWay < g.pile && time.Since(g.piledAt) < lasts {
+		g.piledAt = time.Now()
+		return true
+	}
+	return g.underWay < g.floor() && !g.overloaded()
+}
+
+func (g *Gate) overloaded() bool { return time.Since(g.overloadedAt) < lasts }
+
 // fill gives out the free places.
 func (g *Gate) fill() {
-	for limit := g.limit(); g.queued > 0; {
-		if g.underWay >= limit {
-			if g.underWay >= g.pile || time.Since(g.piledAt) > lasts {
-				return
-			}
-			g.piledAt = time.Now()
-		}
+	for limit := g.limit(); g.queued > 0 && (g.places < limit || g.roomInPile()); {
 		var next *key
 		for _, k := range g.keys {
-			if len(k.queue) > 0 && (next == nil || k.work < next.work) {
+			if len(k.queue) > 0 && (next == nil || k.places < next.places) {
 				next = k
 			}
 		}
@@ -193,15 +200,18 @@ func (g *Gate) fill() {
 
 func (g *Gate) admit(t *Ticket) {
 	g.underWay++
-	g.charge(t, t.weight())
+	g.charge(t, t.places())
 	g.decisions.add(1)
-	t.underWay, t.beside, t.since = true, g.underWay, time.Now()
+	if !g.overloaded() && (g.underWay > g.pile || time.Since(g.piledAt) >= lasts) {
+		g.pile, g.piledAt = g.underWay, time.Now()
+	}
+	t.underWay, t.beside, t.since = true, g.places, time.Now()
 	close(t.given)
 }
 
-func (g *Gate) charge(t *Ticket, work time.Duration) {
-	g.work += work
-	g.keys[t.Key].work += work
+func (g *Gate) charge(t *Ticket, places int) {
+	g.places += places
+	g.keys[t.Key].places += places
 }
 
 func (g *Gate) dequeue(t *Ticket) {
@@ -212,14 +222,14 @@ func (g *Gate) dequeue(t *Ticket) {
 }
 
 func (g *Gate) forgetIfIdle(name string) {
-	if k := g.keys[name]; k.work == 0 && len(k.queue) == 0 {
+	if k := g.keys[name]; k.places == 0 && len(k.queue) == 0 {
 		delete(g.keys, name)
 	}
 }
 
 // State is a gate at one moment.
 type State struct {
-	Limit, Admitted int
+	Limit, Admitted int     // places
 	Refused         int64   // since it was made
 	Refusing        float32 // the share of the last seconds' requests
 }
@@ -229,11 +239,11 @@ func (g *Gate) State() State {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return State{
-		Limit: g.limit(), Admitted: g.underWay, Refused: g.refused, Refusing: float32(g.refusals.now() / max(g.decisions.now(), 1)),
+		Limit: g.limit(), Admitted: g.places, Refused: g.refused, Refusing: float32(g.refusals.now() / max(g.decisions.now(), 1)),
 	}
 }
 
-func (t *Ticket) weight() time.Duration { return min(t.Allowance, heaviestWork) }
+func (t *Ticket) places() int { return int(min(1+t.Allowance/placeTime, mostPlaces)) }
 
 // Allow sets the allowance of a request whose size has become known. After Leave it does nothing.
 func (t *Ticket) Allow(allowance time.Duration) {
@@ -241,9 +251,9 @@ func (t *Ticket) Allow(allowance time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if t.underWay {
-		before := t.weight()
+		before := t.places()
 		t.Allowance = allowance
-		g.charge(t, t.weight()-before)
+		g.charge(t, t.places()-before)
 	}
 }
 
@@ -258,11 +268,13 @@ func (t *Ticket) Leave() {
 	used := min(time.Since(t.since).Seconds()/t.Allowance.Seconds(), mostOverdue)
 	g.beside.add(float64(t.beside))
 	g.used.add(used)
-	g.overrun += used - 1
+	if t.beside >= g.floor() { // or it was not load that made it late
+		g.overrun.add(used - 1)
+	}
 
 	t.underWay = false
 	g.underWay--
-	g.charge(t, -t.weight())
+	g.charge(t, -t.places())
 	g.forgetIfIdle(t.Key)
 	g.fill()
 }

@@ -144,6 +144,10 @@ func TestAHealthyLoadIsNeverRefused(t *testing.T) {
 
 func TestAClientWithAFixedNumberUnderWayIsNotRefused(t *testing.T) {
 	inWorld(t, func(w *world) {
+		lone, _ := w.Enter(context.Background(), small)
+		time.Sleep(time.Second) // which is late, but no sign of overload
+		lone.Leave()
+		w.freeAt = time.Now().Add(time.Second)
 		for range 500 {
 			w.running.Go(func() {
 				for range 20 {
@@ -153,6 +157,25 @@ func TestAClientWithAFixedNumberUnderWayIsNotRefused(t *testing.T) {
 						return
 					}
 					w.costs(4 * time.Millisecond)(ticket)
+					ticket.Leave()
+				}
+			})
+		}
+	})
+}
+
+func TestNorIsItWhenTheClusterSlowsDown(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for i := range 200 {
+			w.running.Go(func() {
+				time.Sleep(time.Duration(i) * 10 * time.Millisecond)
+				for start := time.Now(); time.Since(start) < 30*time.Second; {
+					ticket, err := w.Enter(context.Background(), Request{Allowance: allowance * time.Duration(1+rand.N(4))})
+					if err != nil {
+						t.Error(err)
+						return
+					}
+					w.costs(time.Since(start) / (10 * time.Second) * 4 * time.Millisecond)(ticket)
 					ticket.Leave()
 				}
 			})
@@ -185,6 +208,17 @@ func TestTwiceTheUsualLoadIsRefusedAtOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLargeRequestsAloneAreHeldToTheirAllowance(t *testing.T) {
+	inWorld(t, func(w *world) {
+		images := w.send(Request{Allowance: 3500 * time.Millisecond}, 4, 5*time.Minute, w.costs(time.Second))
+		w.running.Wait()
+		slowest, settled := slices.Max(images.served), outcome{served: images.served[60:]}
+		if len(images.served) < 290 || slowest > 40*time.Second || settled.p99() > 6*time.Second {
+			t.Errorf("%d were served, and the slowest in %v; after a minute the p99 was %v", len(images.served), slowest, settled.p99())
+		}
+	})
 }
 
 func TestManyKeysGetNoMoreThanOne(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 const (
 	readAllowance    = 100 * time.Millisecond
 	writeAllowance   = 400 * time.Millisecond
-	allowancePerByte = 100 * time.Nanosecond
+	allowancePerByte = 50 * time.Nanosecond
 	roundTrips       = 3 // between sites
 )
 

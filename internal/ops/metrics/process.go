@@ -91,7 +91,7 @@ func (p *Process) S3() func(op string, status int, took time.Duration) {
 
 // Admission exports a gateway's limit on requests.
 func (p *Process) Admission(state func() admission.State) {
-	p.gauge("regrow_s3_admitted", "S3 requests being worked on.", func() float64 { return float64(state().Admitted) })
+	p.gauge("regrow_s3_admitted", "Places taken by S3 requests under way: one each, or more for a large one.", func() float64 { return float64(state().Admitted) })
 	p.gauge("regrow_s3_admission_limit", "How many may be.", func() float64 { return float64(state().Limit) })
 	p.own.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "regrow_s3_refused_total", Help: "S3 requests that found no room, and were answered SlowDown.",
