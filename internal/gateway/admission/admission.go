@@ -268,8 +268,9 @@ func (t *Ticket) Leave() {
 	used := min(time.Since(t.since).Seconds()/t.Allowance.Seconds(), mostOverdue)
 	g.beside.add(float64(t.beside))
 	g.used.add(used)
-	if t.beside >= g.floor() { // or it was not load that made it late
-		g.overrun.add(used - 1)
+	g.overrun.add(used - 1)
+	if t.beside < g.floor() || g.underWay == 1 { // it was not late from load, or that load has gone
+		g.overrun.sum = 0
 	}
 
 	t.underWay = false

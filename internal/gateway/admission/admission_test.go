@@ -144,22 +144,23 @@ func TestAHealthyLoadIsNeverRefused(t *testing.T) {
 
 func TestAClientWithAFixedNumberUnderWayIsNotRefused(t *testing.T) {
 	inWorld(t, func(w *world) {
-		lone, _ := w.Enter(context.Background(), small)
-		time.Sleep(time.Second) // which is late, but no sign of overload
-		lone.Leave()
-		w.freeAt = time.Now().Add(time.Second)
-		for range 500 {
-			w.running.Go(func() {
-				for range 20 {
-					ticket, err := w.Enter(context.Background(), small)
-					if err != nil {
-						t.Error(err)
-						return
+		// Each job ends with late requests, and the next begins with a second in which none finishes.
+		for _, workers := range []int{1, 100, 500} {
+			w.freeAt = time.Now().Add(time.Second)
+			for range workers {
+				w.running.Go(func() {
+					for range min(workers, 20) {
+						ticket, err := w.Enter(context.Background(), small)
+						if err != nil {
+							t.Error(err)
+							return
+						}
+						w.costs(4 * time.Millisecond)(ticket)
+						ticket.Leave()
 					}
-					w.costs(4 * time.Millisecond)(ticket)
-					ticket.Leave()
-				}
-			})
+				})
+			}
+			w.running.Wait()
 		}
 	})
 }
