@@ -102,7 +102,7 @@ func New(c Config) *Gateway {
 	return g
 }
 
-// leastAdmitted is how many places a gateway has for requests, however slow they are: its share of eight for each disk.
+// leastAdmitted is how many requests a gateway takes at once, however slow they are: its share of eight for each disk.
 func leastAdmitted(c *topology.Cluster) int {
 	nodes, gateways := 0, 0
 	for _, site := range c.Sites {

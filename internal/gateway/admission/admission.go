@@ -39,15 +39,17 @@ const (
 
 	mostOverdue = 20 // allowances that one request can count for
 
-	// A request takes one more place for each such part of its allowance. But a long transfer does not do all its work at once.
-	placeTime  = 250 * time.Millisecond
-	mostPlaces = 32
+	timePerByte = 100 * time.Nanosecond
+	placeBytes  = 4 << 20
+	mostPlaces  = 16 // a longer transfer does not do all its work at once
+	floorPlaces = 4  // for each request of the floor
 )
 
 // Request is what a Gate needs to know of one.
 type Request struct {
 	Key       string
-	Allowance time.Duration
+	Allowance time.Duration // to which time is added for its bytes
+	Bytes     int64
 	Sequel    bool // it continues work that was admitted before, and goes ahead of its key's other requests
 }
 
@@ -87,7 +89,7 @@ type Ticket struct {
 	since    time.Time // when it was admitted, and later by each wait for its client
 }
 
-// New returns a gate whose limit never falls under floor.
+// New returns a gate that always has room for floor requests, unless they are mostly large and it is overloaded.
 func New(floor func() int) *Gate {
 	return &Gate{
 		floor: floor, keys: make(map[string]*key),
@@ -172,20 +174,23 @@ func (g *Gate) limit() int {
 	return max(g.floor(), int(g.beside.sum/(g.used.sum+little)))
 }
 
-// roomInPile counts requests and not places, since that is the number which a client keeps fixed.
-func (g *Gate) roomInPile() bool {
-	if g.underWay < g.pile && time.Since(g.piledAt) < lasts {
+// hasRoom measures a pile in requests, since that is the number which a client keeps fixed.
+func (g *Gate) hasRoom() bool {
+	switch floor := g.floor(); {
+	case g.places < g.limit(), g.underWay < floor && (g.places < floorPlaces*floor || !g.overloaded()):
+		return true
+	case g.underWay < g.pile && time.Since(g.piledAt) < lasts:
 		g.piledAt = time.Now()
 		return true
 	}
-	return g.underWay < g.floor() && !g.overloaded()
+	return false
 }
 
 func (g *Gate) overloaded() bool { return time.Since(g.overloadedAt) < lasts }
 
 // fill gives out the free places.
 func (g *Gate) fill() {
-	for limit := g.limit(); g.queued > 0 && (g.places < limit || g.roomInPile()); {
+	for g.queued > 0 && g.hasRoom() {
 		var next *key
 		for _, k := range g.keys {
 			if len(k.queue) > 0 && (next == nil || k.places < next.places) {
@@ -243,16 +248,16 @@ func (g *Gate) State() State {
 	}
 }
 
-func (t *Ticket) places() int { return int(min(1+t.Allowance/placeTime, mostPlaces)) }
+func (t *Ticket) places() int { return int(min(1+t.Bytes/placeBytes, mostPlaces)) }
 
-// Allow sets the allowance of a request whose size has become known. After Leave it does nothing.
-func (t *Ticket) Allow(allowance time.Duration) {
+// Resize is for a request whose bytes have become known. After Leave it does nothing.
+func (t *Ticket) Resize(bytes int64) {
 	g := t.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if t.underWay {
 		before := t.places()
-		t.Allowance = allowance
+		t.Bytes = bytes
 		g.charge(t, t.places()-before)
 	}
 }
@@ -265,7 +270,8 @@ func (t *Ticket) Leave() {
 	g := t.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	used := min(time.Since(t.since).Seconds()/t.Allowance.Seconds(), mostOverdue)
+	allowed := t.Allowance.Seconds() + float64(t.Bytes)*timePerByte.Seconds()
+	used := min(time.Since(t.since).Seconds()/allowed, mostOverdue)
 	g.beside.add(float64(t.beside))
 	g.used.add(used)
 	g.overrun.add(used - 1)

@@ -60,7 +60,7 @@ func (o *outcome) p99() time.Duration {
 
 // send starts requests at random times. The outcome is complete after running.Wait.
 func (w *world) send(r Request, perSecond float64, length time.Duration, work func(*Ticket)) *outcome {
-	o, random := new(outcome), rand.New(rand.NewPCG(uint64(perSecond), uint64(r.Allowance)))
+	o, random := new(outcome), rand.New(rand.NewPCG(uint64(perSecond), uint64(r.Allowance)+uint64(r.Bytes)*100))
 	w.running.Go(func() {
 		for start := time.Now(); time.Since(start) < length; time.Sleep(time.Duration(random.ExpFloat64() / perSecond * 1e9)) {
 			w.running.Go(func() {
@@ -79,13 +79,13 @@ func (w *world) send(r Request, perSecond float64, length time.Duration, work fu
 	return o
 }
 
-var small = Request{Allowance: allowance}
+var small, large = Request{Allowance: allowance}, Request{Bytes: 60e6}
 
 func TestOverloadIsRefusedQuicklyAndEverySizeKeepsItsShare(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const length = 60 * time.Second // in which the server could do 48,000 small requests and 300 large ones
 		smalls := w.send(small, 4*800, length, w.costs(time.Millisecond))
-		larges := w.send(Request{Allowance: 6 * time.Second}, 4*5, length, w.costs(40*time.Millisecond))
+		larges := w.send(large, 4*5, length, w.costs(40*time.Millisecond))
 		time.Sleep(length)
 		if s := w.State(); s.Refusing < 0.7 || s.Refusing > 0.8 {
 			t.Errorf("at four times saturation: %+v", s)
@@ -171,7 +171,7 @@ func TestNorIsItWhenTheClusterSlowsDown(t *testing.T) {
 			w.running.Go(func() {
 				time.Sleep(time.Duration(i) * 10 * time.Millisecond)
 				for start := time.Now(); time.Since(start) < 30*time.Second; {
-					ticket, err := w.Enter(context.Background(), Request{Allowance: allowance * time.Duration(1+rand.N(4))})
+					ticket, err := w.Enter(context.Background(), Request{Allowance: allowance, Bytes: rand.Int64N(2) * placeBytes})
 					if err != nil {
 						t.Error(err)
 						return
@@ -213,10 +213,10 @@ func TestTwiceTheUsualLoadIsRefusedAtOnce(t *testing.T) {
 
 func TestLargeRequestsAloneAreHeldToTheirAllowance(t *testing.T) {
 	inWorld(t, func(w *world) {
-		images := w.send(Request{Allowance: 3500 * time.Millisecond}, 4, 5*time.Minute, w.costs(time.Second))
+		images := w.send(large, 4, 5*time.Minute, w.costs(time.Second))
 		w.running.Wait()
 		slowest, settled := slices.Max(images.served), outcome{served: images.served[60:]}
-		if len(images.served) < 290 || slowest > 40*time.Second || settled.p99() > 6*time.Second {
+		if len(images.served) < 290 || slowest > 40*time.Second || settled.p99() > 12*time.Second {
 			t.Errorf("%d were served, and the slowest in %v; after a minute the p99 was %v", len(images.served), slowest, settled.p99())
 		}
 	})
@@ -252,14 +252,15 @@ func TestOverloadIsSeenBehindAMajorityOfCacheHits(t *testing.T) {
 
 func TestOneKeyCannotStarveAnother(t *testing.T) {
 	for name, flood := range map[string]struct {
-		allowance, cost time.Duration
-		perSecond       float64
-	}{"with small requests": {allowance, time.Millisecond, 10000}, "with large ones": {6 * time.Second, 40 * time.Millisecond, 100}} {
+		Request
+		cost      time.Duration
+		perSecond float64
+	}{"with small requests": {small, time.Millisecond, 10000}, "with large ones": {large, 40 * time.Millisecond, 100}} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				modest := w.send(Request{Key: "modest", Allowance: allowance}, 200, 30*time.Second, w.costs(time.Millisecond))
 				time.Sleep(time.Second)
-				greedy := w.send(Request{Key: "greedy", Allowance: flood.allowance}, flood.perSecond, 29*time.Second, w.costs(flood.cost))
+				greedy := w.send(flood.Request, flood.perSecond, 29*time.Second, w.costs(flood.cost))
 				w.running.Wait()
 				if len(modest.served) < 4*len(modest.refused) || len(greedy.refused) < 3*len(greedy.served) {
 					t.Errorf("%d of the modest key's were refused, and %d of the greedy one's", len(modest.refused), len(greedy.refused))

@@ -10,10 +10,10 @@ import (
 
 // A request's allowance is about twice what a busy cluster of spinning disks takes. See journal/overload.md.
 const (
-	readAllowance    = 100 * time.Millisecond
-	writeAllowance   = 400 * time.Millisecond
-	allowancePerByte = 50 * time.Nanosecond
-	roundTrips       = 3 // between sites
+	readAllowance  = 100 * time.Millisecond
+	writeAllowance = 600 * time.Millisecond
+	partAllowance  = 4 * time.Second // it is stored with its siblings
+	roundTrips     = 3               // between sites, on top
 )
 
 // worthSkipping is the longest body of a refused request that costs less to read than a new connection's handshake.
@@ -21,12 +21,14 @@ const worthSkipping = 256 << 10
 
 // enter waits for the gate to admit a request.
 func (s *server) enter(r *request, op *operation) (err error) {
-	r.allowance = readAllowance + roundTrips*s.RoundTrip()
-	if op.needs == write {
-		r.allowance += writeAllowance - readAllowance
+	allowance := readAllowance
+	if r.hasQuery("partNumber") && op.needs == write {
+		allowance = partAllowance
+	} else if op.needs == write {
+		allowance = writeAllowance
 	}
 	r.ticket, err = s.Gate.Enter(r.ctx, admission.Request{
-		Key: r.caller.ID, Allowance: r.allowance + timeFor(r.body.size), Sequel: op.selector == "uploadId",
+		Key: r.caller.ID, Allowance: allowance + roundTrips*s.RoundTrip(), Bytes: r.body.size, Sequel: op.selector == "uploadId",
 	})
 	if r.body.wire != nil {
 		r.body.wire.ticket = r.ticket
@@ -37,16 +39,12 @@ func (s *server) enter(r *request, op *operation) (err error) {
 	return err
 }
 
-func timeFor(bytes int64) time.Duration {
-	return time.Duration(min(bytes, maxWriteBytes)) * allowancePerByte
-}
-
-// allowing is a chooser that also gives the request time for the bytes that it picks.
-func (r *request) allowing(choose chooser) chooser {
-	ticket, allowance := r.ticket, r.allowance
+// sizing is a chooser that also tells the gate how many bytes it picks.
+func (r *request) sizing(choose chooser) chooser {
+	ticket := r.ticket
 	return func(o *catalog.Object) (span, error) {
 		sp, err := choose(o)
-		ticket.Allow(allowance + timeFor(sp.length))
+		ticket.Resize(sp.length)
 		return sp, err
 	}
 }

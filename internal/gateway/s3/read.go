@@ -175,7 +175,7 @@ func (s *server) getObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	found, err := s.open(r.ctx, r.bucket, r.key, r.allowing(choose))
+	found, err := s.open(r.ctx, r.bucket, r.key, r.sizing(choose))
 	if found != nil {
 		r.identify(found.object)
 	}

@@ -36,13 +36,11 @@ type request struct {
 	conn  *clientConn
 	ctx   context.Context // ends when the client has gone. A change to the catalog, once begun, does not heed it
 
-	ticket    *admission.Ticket
-	allowance time.Duration // before any is added for its bytes
-
 	op          string
 	bucket, key string
 	caller      *catalog.AccessKey
 	body        payload
+	ticket      *admission.Ticket
 }
 
 func (s *server) handle(c *fasthttp.RequestCtx) {

@@ -209,7 +209,7 @@ func (r *request) source() (source, error) {
 // openSource starts to read what a copy copies: all of the object, or a range such as "bytes=0-99".
 func (s *server) openSource(r *request, from source, byteRange string) (*download, error) {
 	conditions := r.preconditions("X-Amz-Copy-Source-")
-	found, err := s.open(r.ctx, from.bucket, from.key, r.allowing(func(o *catalog.Object) (span, error) {
+	found, err := s.open(r.ctx, from.bucket, from.key, r.sizing(func(o *catalog.Object) (span, error) {
 		if conditions.check(o) != nil {
 			return span{}, errPrecondition
 		}
