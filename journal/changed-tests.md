@@ -384,7 +384,7 @@ These, and the two above, were read by someone who wrote none of them, and accep
 
 ## With admission and write-once reads
 
-Not yet judged by a second reader.
+Someone who wrote none of these accepted them. The second is stricter once the surge has lasted 3 s, and looser before: there its bound is the second that the design promises.
 
 | change | why |
 |---|---|
