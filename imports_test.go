@@ -31,7 +31,7 @@ var layers = []struct {
 	{described, "cluster/topology"},
 	{pure, "cluster/lineage cluster/volume gateway/memory ops/monitor"},
 	{pure, "cluster/stripe"},
-	{pure, "cluster/placement"},
+	{pure, "cluster/placement cluster/disktime"},
 	{pure, "healer/schedule healer/progress ops/forecast"},
 	{pure, "healer/core"},
 

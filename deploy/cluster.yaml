@@ -39,6 +39,7 @@ links:
 workload:
   stored: 9.6PB
   object_size: 60MB
+  small_objects: 140000000   # beside those
   read_size: 1MB
   writes_per_second: 2000
   reads_per_second: 9000

@@ -40,10 +40,11 @@ func (c *planCmd) Run() error {
 	}
 	return c.print(f, func(w io.Writer) {
 		fmt.Fprintln(w, f.Cluster)
+		printAdvice(w, f)
 		printProfiles(w, f)
 		printTraffic(w, f)
 		printBills(w, f)
-		printAdvice(w, f)
+		printList(w, "Assumptions", f.Assumptions)
 	})
 }
 
@@ -126,16 +127,35 @@ func printBills(w io.Writer, f *forecast.Forecast) {
 }
 
 func printAdvice(w io.Writer, f *forecast.Forecast) {
-	list := func(title string, items ...string) {
-		if len(items) > 0 {
-			fmt.Fprintln(w, "\n"+title)
-		}
-		for _, item := range items {
-			paragraph(w, "  - ", item)
-		}
-	}
-	list("Assumptions", f.Assumptions...)
-	fmt.Fprintln(w, "\nRecommended:", f.Recommended)
+	p := f.Profile(f.Recommended)
+	fmt.Fprintln(w, "\nRecommended:", p.Name)
 	paragraph(w, "  ", f.Reason)
-	list("Warnings", f.Warnings...)
+	room := "Beside the room that each site keeps to rebuild a rack, none is left for more writes."
+	if p.Room.Bytes > 0 {
+		room = fmt.Sprintf("With or without a rack's loss, %s more can be written. That lasts %s", units.Bytes(p.Room.Bytes), units.Seconds(p.Room.Seconds))
+		if p.Room.PeakSeconds > 0 {
+			room += ", or " + units.Seconds(p.Room.PeakSeconds) + " at the peak"
+		}
+		room += "."
+	}
+	facts := []string{
+		room,
+		fmt.Sprintf("With a site out, a range in it reads %d disks, and %s of the peak load fits.", p.SiteOut.Helpers, units.Percent(p.SiteOut.PeakShare)),
+		fmt.Sprintf("Reads between sites cost %s a year. Each tenth of them that a cache serves saves %s.",
+			units.Dollars(p.Bill.Reads), units.Dollars(p.Bill.Reads/10)),
+	}
+	if p.SmallBytes > 0 {
+		facts = append(facts, fmt.Sprintf("The small objects take %s of the disks, which the figures below include.", units.Bytes(p.SmallBytes)))
+	}
+	printList(w, "With "+p.Name, facts)
+	printList(w, "Warnings", f.Warnings)
+}
+
+func printList(w io.Writer, title string, items []string) {
+	if len(items) > 0 {
+		fmt.Fprintln(w, "\n"+title)
+	}
+	for _, item := range items {
+		paragraph(w, "  - ", item)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/progress"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
@@ -25,13 +26,13 @@ func (h *leader) estimator() func(context.Context) error {
 				continue
 			}
 			bytes, here := float64(j.Bytes), v.Positions(h.site)
-			work := progress.Work{Disks: 2 * bytes} // of a plain copy
-			// One plan stands for all with as many losses. A helper's disk passes over its whole slot, whatever part it sends.
+			work := progress.Work{Disks: bytes * disktime.Swept(1, 1)} // of a plain copy
+			// One plan stands for all with as many losses.
 			if lost := j.Order.Unusable.Intersect(here).Len(); lost > 0 {
 				like := code.SetOf(slices.Collect(here.All())[:lost]...)
 				if plan := plans.For(c, h.site, v).Plan(like, like); plan != nil {
 					slot := bytes / float64(lost)
-					work = progress.Work{Disks: bytes + slot*float64(len(plan.Reads)), Links: slot * plan.CrossSite}
+					work = progress.Work{Disks: slot * disktime.Swept(len(plan.Reads), lost), Links: slot * plan.CrossSite}
 				}
 			}
 			jobs[v.ID] = work

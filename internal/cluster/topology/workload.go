@@ -9,9 +9,10 @@ import (
 // Workload is what a cluster is expected to hold and to suffer. Only `regrow plan` reads it.
 // Every field is optional: for a zero, the forecast makes an assumption and says so.
 type Workload struct {
-	StoredBytes int64
-	ObjectSize  int64
-	ReadSize    int64 // of a usual read
+	StoredBytes  int64
+	ObjectSize   int64
+	ReadSize     int64   // of a usual read
+	SmallObjects float64 // how many there are, beside StoredBytes
 
 	WritesPerSecond, ReadsPerSecond float64 // at the peak
 	PeakWriteRate, PeakReadRate     int64   // bytes a second
@@ -27,13 +28,14 @@ type Workload struct {
 }
 
 func workload(v value) Workload {
-	v = v.only("stored", "object_size", "read_size", "writes_per_second", "reads_per_second", "peak_write", "peak_read",
+	v = v.only("stored", "object_size", "read_size", "small_objects", "writes_per_second", "reads_per_second", "peak_write", "peak_read",
 		"written_per_year", "read_per_year", "node_losses_per_day", "rack_losses_per_year", "heal_node_within",
 		"heal_rack_within", "disk_access", "price_per_tb_month")
 	return Workload{
 		StoredBytes:       amount[units.Size](v.get("stored"), 0),
 		ObjectSize:        amount[units.Size](v.get("object_size"), 0),
 		ReadSize:          amount[units.Size](v.get("read_size"), 0),
+		SmallObjects:      v.get("small_objects").number(0),
 		WritesPerSecond:   v.get("writes_per_second").number(0),
 		ReadsPerSecond:    v.get("reads_per_second").number(0),
 		PeakWriteRate:     amount[units.Speed](v.get("peak_write"), 0),

@@ -21,6 +21,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
@@ -45,9 +46,8 @@ type Priority struct {
 // Install is for writing what repair has made. It comes before all reading, since it frees memory.
 var Install = Priority{Repair, math.MinInt}
 
-// SliceBytes is 20 ms of a spinning disk. Each client that comes between two slices costs a seek back, so at half
-// this size a busy disk streams a tenth less. At twice the size, reads wait too long.
-const SliceBytes = 4 << 20
+// SliceBytes is the most that a turn should move before it lets clients in.
+const SliceBytes = disktime.SliceBytes
 
 const (
 	// A slice lets clients go first for at most this many times as long as the last slice took.

@@ -5,7 +5,7 @@
 // an assumption, listed in the result, or one of the corrections in corrections.go.
 //
 // Times to heal are what the link budgets and the disks allow. A disk's time goes on seeks and on bytes, and
-// clients have it first (disks.go). The network inside a site, and processors, are left out.
+// clients have it first (package disktime). The network inside a site, and processors, are left out.
 package forecast
 
 import (
@@ -57,8 +57,24 @@ type Profile struct {
 	// ClientShare is how much of the disks' time the peak load takes while nothing is lost.
 	ClientShare float64 `json:"client_disk_share"`
 
-	code    *code.Code
-	clients clients
+	SmallBytes float64 `json:"small_object_bytes"` // on the disks, with all their copies
+	Room       Room    `json:"room"`
+	SiteOut    SiteOut `json:"site_out"`
+
+	code *code.Code
+}
+
+// Room is what clients may still write, whether or not a site loses a rack, and how long that lasts.
+type Room struct {
+	Bytes       float64 `json:"bytes"`
+	Seconds     float64 `json:"seconds"` // at a year's mean rate
+	PeakSeconds float64 `json:"seconds_at_peak"`
+}
+
+// SiteOut is how reads fare while a whole site is away.
+type SiteOut struct {
+	Helpers   int     `json:"disks_per_range"`         // that lies in that site
+	PeakShare float64 `json:"share_of_peak_that_fits"` // the other sites' disks
 }
 
 // Loss is the traffic, in fragments, that repairs one stripe.

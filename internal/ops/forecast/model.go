@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/units"
 )
@@ -16,14 +18,13 @@ import (
 // What is assumed where the cluster file is silent.
 const (
 	assumedPricePerTBMonth = 4
-	assumedDiskRate        = 200e6
-	assumedAccess          = 8 * time.Millisecond
+	assumedSmallSize       = 16 << 10
 	assumedObjectSize      = 60e6
 	assumedYearlyLossShare = 0.05 // of the nodes
 	assumedRackLosses      = 1    // a year
 )
 
-const gigabyte, terabyte = 1e9, 1e12
+const gigabyte, terabyte, yearSeconds = 1e9, 1e12, 365 * 24 * 3600
 
 // model is a cluster with every gap filled by a stated assumption.
 type model struct {
@@ -33,8 +34,9 @@ type model struct {
 	links       [][]topology.Link
 	prices      code.Prices // dollars a gigabyte
 	repairShare float64
-	access      float64 // seconds for a seek
-	rackNodes   int     // in the largest rack
+	access      time.Duration
+	copiesUpTo  int64
+	rackNodes   int // in the largest rack
 	load        topology.Workload
 	assumptions []string
 }
@@ -44,13 +46,14 @@ type site struct {
 	name     string
 	nodes    int
 	capacity float64
+	limit    float64 // of that, for clients
 	diskRate float64
 }
 
 func (s site) meanRate() float64 { return s.diskRate / float64(s.nodes) }
 
 func newModel(c *topology.Cluster) *model {
-	m := &model{name: c.Name, perSite: c.PerSite, links: c.Links, repairShare: c.RepairShare, load: c.Workload}
+	m := &model{name: c.Name, perSite: c.PerSite, links: c.Links, repairShare: c.RepairShare, load: c.Workload, copiesUpTo: int64(c.CopiesUpTo)}
 	m.prices = code.NewPrices(len(c.Sites), func(from, to int) float64 { return c.Links[from][to].PricePerGB })
 	m.statePrices()
 	m.addSites(c.Sites)
@@ -80,11 +83,11 @@ func (m *model) statePrices() {
 func (m *model) addSites(sites []*topology.Site) {
 	assumed := false
 	for _, s := range sites {
-		sum := site{name: s.Name, nodes: len(s.Nodes)}
+		sum := site{name: s.Name, nodes: len(s.Nodes), limit: float64(placement.Limit(s, 0))}
 		racks := map[string]int{}
 		for _, n := range s.Nodes {
 			sum.capacity += float64(n.Capacity)
-			sum.diskRate += float64(cmp.Or(n.DiskRate, assumedDiskRate))
+			sum.diskRate += float64(cmp.Or(n.DiskRate, disktime.Rate))
 			assumed = assumed || n.DiskRate == 0
 			racks[n.Rack]++
 			m.rackNodes = max(m.rackNodes, racks[n.Rack])
@@ -92,10 +95,11 @@ func (m *model) addSites(sites []*topology.Site) {
 		m.sites = append(m.sites, sum)
 	}
 	if assumed {
-		m.assume("A node's disk moves %s.", units.Rate(assumedDiskRate))
+		m.assume("A node's disk moves %s.", units.Rate(disktime.Rate))
 	}
-	if m.access = cmp.Or(m.load.DiskAccess, assumedAccess).Seconds(); m.load.DiskAccess == 0 {
-		m.assume("The disks spin, and an access costs %v.", assumedAccess)
+	m.access = cmp.Or(m.load.DiskAccess, disktime.Access)
+	if m.load.DiskAccess == 0 {
+		m.assume("The disks spin, and an access costs %v.", disktime.Access)
 	}
 	m.assume("Repair gets %s of each link, and the time that clients leave of each disk. They keep up their peak throughout.",
 		units.Percent(m.repairShare))
@@ -107,7 +111,10 @@ func (m *model) completeLoad() {
 		w.ObjectSize = assumedObjectSize
 		m.assume("Objects are %s each.", units.Bytes(w.ObjectSize))
 	}
-	m.assume("Each object comes in one PUT. For uploads in parts, give a part's size as object_size.")
+	m.assume("Each object comes in one PUT, or in parts that are sent together. Writes that do not fit the peak's bytes are small objects.")
+	if w.SmallObjects > 0 {
+		m.assume("Small objects are %s each.", units.Bytes(assumedSmallSize))
+	}
 	if w.ReadSize == 0 {
 		w.ReadSize = w.ObjectSize
 		m.assume("Objects are read whole.")
@@ -120,7 +127,11 @@ func (m *model) completeLoad() {
 		w.WrittenPerYear = w.StoredBytes
 		m.assume("As much as the archive holds is written each year.")
 	}
-	if w.ReadPerYear == 0 {
+	if reads := lesser(w.ReadsPerSecond, w.PeakReadRate, w.ReadSize); w.ReadPerYear == 0 && reads > 0 {
+		w.ReadPerYear = int64(min(reads*float64(w.ReadSize)*yearSeconds, math.MaxInt64/2))
+		m.assume("%s reads a second go on all year, evenly from all sites, with no cache: %s. If that is only a peak, give read_per_year.",
+			units.Count(reads), units.Bytes(w.ReadPerYear))
+	} else if w.ReadPerYear == 0 {
 		w.ReadPerYear = w.StoredBytes
 		m.assume("As much as the archive holds is read each year, evenly from all sites, with no cache.")
 	}
@@ -169,6 +180,11 @@ func (m *model) smallest() site {
 
 // rawCapacity leaves out what larger sites have beyond the smallest, which no stripe can use.
 func (m *model) rawCapacity() float64 { return m.smallest().capacity * float64(len(m.sites)) }
+
+// rawLimit is what clients may fill of that, beside the room that each site keeps to rebuild a rack.
+func (m *model) rawLimit() float64 {
+	return slices.MinFunc(m.sites, func(a, b site) int { return cmp.Compare(a.limit, b.limit) }).limit * float64(len(m.sites))
+}
 
 func (m *model) describe() string {
 	return fmt.Sprintf("%s: %d sites, %s nodes, %s raw, racks of up to %d nodes, %s to store",

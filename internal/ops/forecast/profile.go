@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 )
 
 func (m *model) profile(name string) (Profile, error) {
@@ -26,7 +27,7 @@ func (m *model) profile(name string) (Profile, error) {
 		return Profile{}, err
 	}
 
-	load, err := m.clientWork(c)
+	fits, helpers, err := m.fitsWithASiteOut(c)
 	if err != nil {
 		return Profile{}, err
 	}
@@ -34,18 +35,22 @@ func (m *model) profile(name string) (Profile, error) {
 	node, rack, random := m.failures()
 	p := Profile{
 		Name: name, StorageOverhead: round(c.Overhead()), ToleratedFailures: c.Tolerance(),
-		UsableBytes: math.Floor(m.rawCapacity() * writeLimit / footprint(c, m.load.ObjectSize)),
+		UsableBytes: math.Floor(max(0, m.rawLimit()-m.smallBytes(c)) / footprint(c, m.load.ObjectSize)),
 		Repair:      r.losses(),
-		Node:        m.scenario(c, r, load, node),
-		Rack:        m.scenario(c, r, load, rack),
-		Random:      m.scenario(c, r, load, random),
+		Node:        m.scenario(c, r, node),
+		Rack:        m.scenario(c, r, rack),
+		Random:      m.scenario(c, r, random),
 		// A write sends each other site its share, and that site makes its own parities.
 		WriteCrossSite: round(float64((len(m.sites)-1)*c.Share()*c.Parts()) / float64(c.DataParts())),
 		ReadCrossSite:  round(readCrossSite),
-		ClientShare:    m.diskShare(load.at(m.peak())),
+		ClientShare:    m.diskShare(c, m.peak()),
+		SiteOut:        SiteOut{helpers, fits},
+		SmallBytes:     math.Floor(m.smallBytes(c)),
 		code:           c,
-		clients:        load,
 	}
+	p.Room.Bytes = max(0, p.UsableBytes-float64(m.load.StoredBytes))
+	p.Room.Seconds = lasts(p.Room.Bytes, float64(m.load.WrittenPerYear)/yearSeconds)
+	p.Room.PeakSeconds = lasts(p.Room.Bytes, float64(m.load.PeakWriteRate))
 	p.Bill = Bill{
 		Storage: m.rawBytes(c) / terabyte * m.load.PricePerTBMonth * 12,
 		Repair:  m.repairBill(c, p.Node.DollarsPerTB, p.Rack.DollarsPerTB),
@@ -58,15 +63,15 @@ func (m *model) profile(name string) (Profile, error) {
 
 // rawBytes is the disk space that the archive takes.
 func (m *model) rawBytes(c *code.Code) float64 {
-	return float64(m.load.StoredBytes) * footprint(c, m.load.ObjectSize)
+	return float64(m.load.StoredBytes)*footprint(c, m.load.ObjectSize) + m.smallBytes(c)
 }
 
-// diskShare is how much of the disks' time this work for each second takes, in the site that has least.
-func (m *model) diskShare(w work) (share float64) {
-	for _, s := range m.sites {
-		share = max(share, m.seconds(w, s)/float64(len(m.sites)*s.nodes))
+// smallBytes is the disk space that the small objects take.
+func (m *model) smallBytes(c *code.Code) float64 {
+	if copies, err := code.New(c.Shape().Copies()); err == nil && m.copiesUpTo >= assumedSmallSize {
+		c = copies
 	}
-	return share
+	return m.load.SmallObjects * assumedSmallSize * footprint(c, assumedSmallSize)
 }
 
 // repairBill prices a year's dead nodes and racks, given the dollars for a terabyte of each.
@@ -79,7 +84,8 @@ func (m *model) repairBill(c *code.Code, nodePerTB, rackPerTB float64) float64 {
 // It returns the cross-site bytes for each byte read, and the dollars for a gigabyte.
 func (m *model) readCost(c *code.Code) (crossSite, perGB float64, err error) {
 	const offsets = 64
-	_, data := cut(m.load.ObjectSize)
+	_, inStripe := disktime.Cut(float64(m.load.ObjectSize))
+	data := int(inStripe)
 	length, partSize := int(min(m.load.ReadSize, int64(data))), c.PartSize(data)
 	total := float64(length) * offsets * float64(len(m.sites))
 	for site := range m.sites {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 )
 
 // odds holds, for each count from zero, the share of a site's stripes that lost that many fragments.
@@ -51,9 +52,9 @@ func (o odds) perRebuilt(cost func(lost int) float64) float64 {
 // traffic is what the repair of one stripe moves, in fragments.
 type traffic struct {
 	code.Cost
-	optimum code.Cost
-	sent    []float64 // to the wanting site, by each other site
-	read    []float64 // what the disks pass over, in each site
+	optimum          code.Cost
+	sent             []float64 // to the wanting site, by each other site
+	helpers, inBurst []float64 // the disks that are read, in each site
 }
 
 // patterns lists a few ways to lose some of a site's fragments. Plans take equally cheap links in turn, as the
@@ -73,7 +74,8 @@ func patterns(site code.Set, lost, links int) (all []code.Set) {
 // planRepair averages the plans for a count of losses in one site.
 func (m *model) planRepair(c *code.Code, to, lost int) (traffic, error) {
 	sets := patterns(c.SiteSet(to), lost, len(m.sites)-1)
-	t := traffic{optimum: c.Optimum(sets[0], m.prices), sent: make([]float64, len(m.sites)), read: make([]float64, len(m.sites))}
+	t := traffic{optimum: c.Optimum(sets[0], m.prices), sent: make([]float64, len(m.sites))}
+	t.helpers, t.inBurst = slices.Clone(t.sent), slices.Clone(t.sent)
 	share := 1 / float64(len(sets))
 	part := share / float64(c.Parts())
 	for _, set := range sets {
@@ -89,8 +91,10 @@ func (m *model) planRepair(c *code.Code, to, lost int) (traffic, error) {
 				t.sent[s.Site] += part * float64(s.Rows())
 			}
 		}
-		for site, slots := range m.sweeps(c, plan, set, to) {
-			t.read[site] += share * slots
+		helpers, inBurst := m.helpers(c, plan, set, to)
+		for site := range m.sites {
+			t.helpers[site] += share * helpers[site]
+			t.inBurst[site] += share * inBurst[site]
 		}
 	}
 	return t, nil
@@ -157,7 +161,7 @@ func (m *model) perRebuilt(f failure, width int, cost func(site, lost int) float
 }
 
 // scenario works out the repair of f.
-func (m *model) scenario(c *code.Code, r repairs, load clients, f failure) Scenario {
+func (m *model) scenario(c *code.Code, r repairs, f failure) Scenario {
 	width := c.Width()
 	per := func(of func(traffic) float64) float64 {
 		return m.perRebuilt(f, width, func(s, lost int) float64 { return of(r[s][lost]) })
@@ -169,38 +173,45 @@ func (m *model) scenario(c *code.Code, r repairs, load clients, f failure) Scena
 		DollarsPerTB:     per(func(t traffic) float64 { return t.Weighted * terabyte / gigabyte }),
 		OptimumPerTB:     per(func(t traffic) float64 { return t.optimum.Weighted * terabyte / gigabyte }),
 	}
-	sc.HealSeconds, sc.LimitedBy, sc.ClientShare = m.heal(c, r, f, load, m.peak())
-	sc.IdleHealSeconds, _, _ = m.heal(c, r, f, load, rates{})
+	sc.HealSeconds, sc.LimitedBy, sc.ClientShare = m.heal(c, r, f, m.peak())
+	sc.IdleHealSeconds, _, _ = m.heal(c, r, f, disktime.Load{})
 	return sc
 }
 
-// heal gives the time that f takes in the site where that is longest, while clients keep up these rates.
-func (m *model) heal(c *code.Code, r repairs, f failure, load clients, at rates) (seconds float64, limitedBy string, clientShare float64) {
-	limit := func(by string, least float64) {
-		if healSlowdown*least > seconds {
-			seconds, limitedBy = healSlowdown*least, by
+// heal gives the time that f takes in the site where that is longest, while clients keep up a load.
+func (m *model) heal(c *code.Code, r repairs, f failure, load disktime.Load) (seconds float64, limitedBy string, clientShare float64) {
+	limit := func(by string, takes float64) {
+		if takes > seconds {
+			seconds, limitedBy = takes, by
 		}
 	}
-	sites := float64(len(m.sites))
-	steady := load.at(at).times(1 / sites)
 	for to, struck := range m.sites {
 		o, deadShare := f.in(struck, c.Width()), min(1, float64(f.dead)/float64(struck.nodes))
-		rebuilt, degradedReads := m.rawBytes(c)/sites*deadShare, at.reads*deadShare
+		rebuilt := m.rawBytes(c) / float64(len(m.sites)) * deadShare
 		for from, helper := range m.sites {
-			sent := o.perRebuilt(func(lost int) float64 { return r[to][lost].sent[from] })
-			read := o.perRebuilt(func(lost int) float64 { return r[to][lost].read[from] })
-			disks, degraded := float64(helper.nodes), load.degradedElsewhere.times(degradedReads/(sites-1))
-			if from == to { // the survivors both help and take the rebuilt fragments
-				if read, degraded = read+1, load.degradedThere.times(degradedReads); deadShare < 1 {
-					disks *= 1 - deadShare
-				} else { // blank nodes take the place of the whole site
-					degraded = work{}
-				}
-				clientShare = max(clientShare, m.seconds(steady.plus(degraded), helper)/disks)
-			} else if budget := float64(m.links[from][to].Rate) * m.repairShare; budget > 0 {
-				limit("links", rebuilt*sent/budget)
+			slowdown, read := rackSlowdown, o.perRebuilt(func(lost int) float64 { return r[to][lost].inBurst[from] })
+			if f.dead == 1 {
+				slowdown, read = nodeSlowdown, r[to][1].helpers[from]
 			}
-			limit("disks", m.sweepSeconds(helper, disks, rebuilt*read, steady, degraded))
+			// Each read of a lost fragment goes to the helpers of that one fragment.
+			degraded, left, written := deadShare*r[to][1].inBurst[from], 1.0, 0.0
+			if from != to {
+				if budget := float64(m.links[from][to].Rate) * m.repairShare; budget > 0 {
+					limit("links", linkSlowdown*rebuilt*o.perRebuilt(func(lost int) float64 { return r[to][lost].sent[from] })/budget)
+				}
+			} else if written = 1; deadShare < 1 { // the survivors both help and take the rebuilt fragments
+				degraded, left = degraded-deadShare, 1-deadShare
+			} else { // blank nodes take the place of the whole site
+				degraded = 0
+			}
+			var none disktime.Work
+			each, reading := m.perDisk(helper)/left, load.Reading(c)
+			steady, dwindling := none.Plus(each, load.Steady(c).Plus(1, reading)), none.Plus(each*degraded, reading)
+			if from == to {
+				clientShare = max(clientShare, m.disk(helper).Busy(steady.Plus(1, dwindling)))
+			}
+			perDisk := rebuilt / (float64(helper.nodes) * left)
+			limit("disks", slowdown*sweepSeconds(m.disk(helper), perDisk*read, perDisk*written, steady, dwindling))
 		}
 	}
 	return seconds, limitedBy, clientShare

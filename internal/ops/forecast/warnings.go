@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 
@@ -44,7 +45,7 @@ func (m *model) checkLoad(p *Profile, warn func(string, ...any)) {
 	}
 	check := func(what string, writes, reads float64) (fits bool) {
 		crossing := writes*p.WriteCrossSite + reads*p.ReadCrossSite
-		busy := m.diskShare(p.clients.at(rates{writes / float64(w.ObjectSize), reads / float64(w.ReadSize)}))
+		busy := m.diskShare(p.code, m.perNode(writes/float64(w.ObjectSize), reads/float64(w.ReadSize)))
 		if crossing > links {
 			warn("%s cannot fit the links. They would have to carry %s, and all together they carry %s.",
 				what, units.Rate(crossing), units.Rate(links))
@@ -77,10 +78,11 @@ func (m *model) checkLoad(p *Profile, warn func(string, ...any)) {
 func (m *model) checkSpace(p *Profile, warn func(string, ...any)) {
 	full := m.rawBytes(p.code) / m.rawCapacity()
 	if float64(m.load.StoredBytes) > p.UsableBytes {
-		warn("%s raw holds %s with %s, since writes stop at %s full. %s would fill %.1f%% of it: add nodes.",
-			units.Bytes(m.rawCapacity()), units.Bytes(p.UsableBytes), p.Name, units.Percent(writeLimit),
+		warn("%s raw holds %s with %s, since writes stop at %.1f%% full, to leave room for a rack's repair. %s would fill %.1f%% of it: add nodes.",
+			units.Bytes(m.rawCapacity()), units.Bytes(p.UsableBytes), p.Name, 100*m.rawLimit()/m.rawCapacity(),
 			units.Bytes(m.load.StoredBytes), 100*full)
 	}
+	const repairLimit = placement.RepairPercent / 100.0
 	s := m.smallest()
 	left := s.nodes - m.rackNodes
 	if left < p.code.Width() {

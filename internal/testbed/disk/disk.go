@@ -20,15 +20,16 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 )
 
 // The reference disk.
 const (
-	Rate       = 200e6 // bytes a second
-	AccessTime = 8 * time.Millisecond
+	Rate       = disktime.Rate
+	AccessTime = disktime.Access
 	BlockSize  = 4096
 )
 
