@@ -102,6 +102,7 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 		e.Boot, e.Room, e.Full, e.Broken, e.Damage = state.Boot, state.Room, state.Full, state.Broken != "", state.Damage
 		e.Used = state.Used
 		e.Seeks, e.Took = state.Seeks, e.Took+state.DiskLatency // a client waits for both
+		e.Rate, e.Clients = state.StreamRate, float64(w.disk.Clients)
 		e.Slots = make([]core.Usage, len(state.Slots))
 		for i, s := range state.Slots {
 			e.Slots[i] = core.Usage{Slot: s.Slot, Stripes: s.Stripes, Bytes: s.Bytes}

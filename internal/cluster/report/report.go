@@ -87,14 +87,16 @@ type Job struct {
 
 // Site is one site as its healer sees it.
 type Site struct {
-	Name      string         `json:"name"`
-	Reachable bool           `json:"reachable"`
-	Healer    string         `json:"healer,omitempty"`
-	Gateways  int            `json:"gateways"` // that answer
-	States    map[string]int `json:"nodes_by_state"`
-	Used      int64          `json:"used_bytes"`
-	Capacity  int64          `json:"capacity_bytes"`
-	Disks     Disks          `json:"disk_time"`
+	Name       string         `json:"name"`
+	Reachable  bool           `json:"reachable"`
+	Healer     string         `json:"healer,omitempty"`
+	Gateways   int            `json:"gateways"` // that answer
+	States     map[string]int `json:"nodes_by_state"`
+	Used       int64          `json:"used_bytes"`
+	Capacity   int64          `json:"capacity_bytes"`
+	Disks      Disks          `json:"disk_time"`
+	Processors float32        `json:"processors"` // the share of the time for which the nodes' are busy, on average
+	Detour     *Detour        `json:"detour,omitempty"`
 	// Room is the bytes on its disks that clients may still fill, whether or not it loses a rack. RoomSeconds is how
 	// long that lasts at the rate of the last hour or two, if the site grows.
 	Room        int64   `json:"room_bytes"`
@@ -108,6 +110,14 @@ type Site struct {
 	ClockSkew    int64        `json:"clock_skew_ms"`
 	Unreferenced Unreferenced `json:"unreferenced"`
 	Audit        Audit        `json:"audit"`
+}
+
+// Detour is the way over the links round a slow disk that holds repair up.
+type Detour struct {
+	Node    string  `json:"node"`
+	Seconds float64 `json:"seconds_saved"`
+	Dollars float64 `json:"dollars"`
+	Taken   bool    `json:"taken"`
 }
 
 // Unreferenced is what a site keeps for the grace period although nothing refers to it.

@@ -35,7 +35,9 @@ type Core struct {
 	lastCall  Call
 	recording Call // the Record under way, or zero
 	links     linkQueue
-	seeks     bool  // the site's disks do, as of the last Tick
+	seeks     bool // the site's disks do, as of the last Tick
+	burst     bool // more than one node's slots are being rebuilt, likewise
+	detour    schedule.Detour
 	space     Space // likewise
 	history   history
 

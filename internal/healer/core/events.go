@@ -32,9 +32,10 @@ type NodePolled struct {
 	health.Observation
 	Boot       health.Boot
 	Used, Room int64
-	Full       bool // it refuses writes
-	Broken     bool // its disk cannot be written at all
-	Seeks      bool // its disk reads as slowly as a spinning one
+	Full       bool    // it refuses writes
+	Broken     bool    // its disk cannot be written at all
+	Seeks      bool    // its disk reads as slowly as a spinning one
+	Clients    float64 // the share of its disk's time that they take
 	Slots      []Usage
 	Damage     map[volume.ID]uint64 // changes whenever the node finds another bad fragment; see Core.Mended
 }

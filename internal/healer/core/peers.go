@@ -22,6 +22,7 @@ type node struct {
 	beside       int64 // the bytes that it uses beyond its slots' own: headers, the index, and garbage
 	full, broken bool
 	seeks        bool
+	clients      float64
 	slots        map[slotKey]Usage
 
 	verified health.Boot          // the last boot whose slots were all compared with their peers'
@@ -94,7 +95,7 @@ func (e NodePolled) applyTo(c *Core) {
 	if !n.State().Present() {
 		return
 	}
-	n.room, n.full, n.broken, n.seeks = e.Room, e.Full, e.Broken, e.Seeks
+	n.room, n.full, n.broken, n.seeks, n.clients = e.Room, e.Full, e.Broken, e.Seeks, e.Clients
 	if n.room > 0 {
 		clear(n.refused)
 	}
