@@ -19,7 +19,7 @@ copies_up_to: 128KiB     # objects up to this size are kept as 12 or more whole 
 repair_share: 0.5        # of each link's rate, until `regrow budget` says otherwise (default)
 hour_worth: 0            # the dollars that repair may spend on links to end an hour sooner, round a slow disk (default)
 # scrub_rate: 20MB       # what each node reads a second to find rot (default: the largest disk in 12 days)
-cache: 0                 # each gateway's part of its site's cache of other sites' data (default)
+cache: 32GiB             # of memory: each gateway's part of its site's cache of other sites' data (default: 0, none)
 node_memory: 3GB         # the most that a node uses, with its index; 512MB or more (default)
 gateway_memory: 16GiB    # the most that a gateway uses beside its cache, and only under load; 2GiB or more (default)
 

@@ -3,25 +3,27 @@
 package test
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/internal/testbed/simulate"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // The real roles heal on the reference disk in virtual time, so the machine's load does not matter. It takes some
-// minutes of a core to write the data, so it runs only with -tags projection. The loaded case fails today:
-// see journal/projection.md.
+// minutes of a core to write the data, so it runs only with -tags projection.
 func TestTheProjectionAgreesWithTheRealRoles(t *testing.T) {
 	t.Parallel()
-	for name, clients := range map[string]simulate.Load{"quiet": {}, "loaded": simulate.LargeOnly} {
+	for name, clients := range map[string]disktime.Load{"quiet": {}, "loaded": disktime.Tidewater.LargeOnly(), "tidewater": disktime.Tidewater} {
 		t.Run(name, func(t *testing.T) { compareWithProjection(t, clients) })
 	}
 }
 
-func compareWithProjection(t *testing.T, clients simulate.Load) {
+func compareWithProjection(t *testing.T, clients disktime.Load) {
 	const flags = "--disk hdd --squeeze --node-capacity 64GiB --link 0 --scrub-rate 0 --audit-every 1h --gateways-per-site 1"
 	labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
 		speed := func(factor float64) {
@@ -32,14 +34,27 @@ func compareWithProjection(t *testing.T, clients simulate.Load) {
 		speed(0)
 		images := load.Sizes{Large: 60e6, Thin: true}
 		c.Fill(16<<30, images)
+		var small []load.Object
+		if clients.SmallReads > 0 {
+			small = c.Fill(16<<20, load.Sizes{SmallShare: 1})
+		}
 		speed(1)
 		site, rack := c.Sites[0], c.Rack(c.Sites[0], 0)
 		before := c.Healed()
-		if nodes := float64(len(c.Nodes(""))); clients != (simulate.Load{}) {
-			defer c.Clients.Start(t.Context(), load.Mix{
-				Seed: 1, ReadRate: clients.Ranges * nodes, Objects: c.Stored, Range: load.Span{Min: 64 << 10, Max: 1 << 20},
-				WriteRate: clients.WholeImages * nodes / 60e6, Prefix: "live", Sizes: images,
-			}).Stop()
+		if clients != (disktime.Load{}) {
+			mixes := bench.Mixes(clients, len(c.Nodes("")), true, c.Stored[:len(c.Stored)-len(small)], small)
+			for i := range mixes {
+				mixes[i].Seed, mixes[i].Prefix = uint64(1+i), "live"
+			}
+			defer c.Clients.Start(t.Context(), mixes...).Stop()
+		}
+		slots := 0 // the nodes' own count includes those of copies, which hold next to nothing
+		for _, v := range c.Map().Volumes {
+			for _, name := range c.Holders(v.ID, site) {
+				if !v.Shape.Whole() && slices.Contains(rack, name) {
+					slots++
+				}
+			}
 		}
 		c.Lab("destroy", rack...)
 		after := c.Await("the rack replaced", func(s *report.Status) bool {
@@ -50,7 +65,7 @@ func compareWithProjection(t *testing.T, clients simulate.Load) {
 
 		s := simulate.Setup{Cluster: simulate.Uniform("local", 4, 16, 2, 64<<30, 0), Volumes: before.WritableVolumes, Seed: 1, MostBytes: 1e12}
 		s.Load = clients
-		s.Slot = int64(rebuilt) / int64(labtest.Node(before, rack[0]).Slots+labtest.Node(before, rack[1]).Slots)
+		s.Slot = int64(rebuilt) / int64(slots)
 		for _, n := range s.Cluster.Sites[0].Nodes[:2] {
 			s.Lost = append(s.Lost, n.ID)
 		}

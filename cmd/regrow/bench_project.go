@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/testbed/simulate"
 	"github.com/regrow-archive/regrow/internal/units"
 )
@@ -52,9 +53,9 @@ func (c *benchProjectCmd) setup() (s simulate.Setup, err error) {
 		s.Volumes, s.Slot = c.Volumes, s.Slot*int64(s.Volumes)/int64(c.Volumes)
 	}
 	if c.Load == "tidewater" && c.LargeOnly {
-		s.Load = simulate.LargeOnly
+		s.Load = disktime.Tidewater.LargeOnly()
 	} else if c.Load == "tidewater" {
-		s.Load = simulate.Tidewater
+		s.Load = disktime.Tidewater
 	}
 	order := rand.New(rand.NewPCG(c.Seed, 1)).Perm(c.NodesPerSite)
 	for i := range map[string]int{"node": 1, "rack": c.RackSize, "random": c.RackSize, "site": c.NodesPerSite}[c.Scenario] {

@@ -138,11 +138,17 @@ func printAdvice(w io.Writer, f *forecast.Forecast) {
 		}
 		room += "."
 	}
+	reads := fmt.Sprintf("Reads between sites cost %s a year with no cache. ", units.Dollars(p.Bill.Reads))
+	if p.Cache.SiteBytes > 0 {
+		reads += fmt.Sprintf("Each site's cache of %s saves about %s of that if popularity follows Zipf 1.1, and less the more even it is.",
+			units.Bytes(p.Cache.SiteBytes), units.Dollars(p.Cache.Saves))
+	} else {
+		reads += "Set cache to save on popular objects."
+	}
 	facts := []string{
 		room,
 		fmt.Sprintf("With a site out, a range in it reads %d disks, and %s of the peak load fits.", p.SiteOut.Helpers, units.Percent(p.SiteOut.PeakShare)),
-		fmt.Sprintf("Reads between sites cost %s a year. Each tenth of them that a cache serves saves %s.",
-			units.Dollars(p.Bill.Reads), units.Dollars(p.Bill.Reads/10)),
+		reads,
 	}
 	if p.SmallBytes > 0 {
 		facts = append(facts, fmt.Sprintf("The small objects take %s of the disks, which the figures below include.", units.Bytes(p.SmallBytes)))

@@ -73,6 +73,7 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		}
 		verdict := monitor.Judge(s)
 		paragraph(w, "", verdict.Headline+". "+strings.Join(verdict.Facts, " "))
+		printProgress(w, s.Repair)
 		fmt.Fprintf(w, "%s stored. Profile %s survives any %d nodes.\n", units.Bytes(s.StoredBytes), s.Profile, s.ToleratedFailures)
 		if s.CopiedBytes > 0 {
 			fmt.Fprintf(w, "%s of it is small objects, kept as whole copies. With them it takes %.3f times its size.\n",
@@ -84,7 +85,7 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		printMetadata(w, s.Metadata)
 		printRacks(w, s.Sites)
 		printMargins(w, s)
-		printRepair(w, s)
+		printRepairs(w, s)
 		printLinks(w, sample.Flows, c.Watch)
 	})
 }
@@ -176,19 +177,24 @@ func printMargins(w io.Writer, s *report.Status) {
 	}
 }
 
-func printRepair(w io.Writer, s *report.Status) {
-	r := s.Repair
-	if r.RemainingBytes > 0 || len(r.Queue) > 0 {
-		fmt.Fprintf(w, "\nRepair: %s left, at %s", units.Bytes(r.RemainingBytes), units.Rate(r.BytesPerSecond))
-		if r.SecondsLeft > 0 {
-			fmt.Fprintf(w, ", done in %s", units.Seconds(r.SecondsLeft))
-		}
-		fmt.Fprintln(w)
-		if r.LimitedBy != "" {
-			fmt.Fprintln(w, "Limited by:", r.LimitedBy)
-		}
+func printProgress(w io.Writer, r report.Repair) {
+	if r.RemainingBytes == 0 && len(r.Queue) == 0 {
+		return
 	}
+	fmt.Fprintf(w, "Repair: %s left, at %s", units.Bytes(r.RemainingBytes), units.Rate(r.BytesPerSecond))
+	if r.SecondsLeft > 0 {
+		fmt.Fprintf(w, ", done in %s", units.Seconds(r.SecondsLeft))
+	}
+	fmt.Fprintln(w)
+	if r.LimitedBy != "" {
+		fmt.Fprintln(w, "Limited by:", r.LimitedBy)
+	}
+}
+
+func printRepairs(w io.Writer, s *report.Status) {
+	r := s.Repair
 	if len(r.Queue) > 0 {
+		fmt.Fprintln(w, "\nRepairs")
 		row(w, "site", "volume", "missing", "margin", "to rebuild", "state")
 	}
 	const shown = 12

@@ -20,6 +20,8 @@ const (
 	nodeSlowdown = 1.4
 	rackSlowdown = 1.1
 
+	cacheMisses = 1.2 // times those of the best possible cache: see journal/cache.md
+
 	bearable = 0.7 // of a disk's time, beyond which clients queue
 )
 

@@ -60,6 +60,7 @@ type Profile struct {
 	SmallBytes float64 `json:"small_object_bytes"` // on the disks, with all their copies
 	Room       Room    `json:"room"`
 	SiteOut    SiteOut `json:"site_out"`
+	Cache      Cache   `json:"cache"`
 
 	code *code.Code
 }
@@ -75,6 +76,13 @@ type Room struct {
 type SiteOut struct {
 	Helpers   int     `json:"disks_per_range"`         // that lies in that site
 	PeakShare float64 `json:"share_of_peak_that_fits"` // the other sites' disks
+}
+
+// Cache is what the gateways' caches would take off the bill if some objects are far more popular than others, as
+// Zipf's law with an exponent of 1.1 has it. The bill counts on none of it.
+type Cache struct {
+	SiteBytes float64 `json:"bytes_per_site"`
+	Saves     float64 `json:"saves_a_year"`
 }
 
 // Loss is the traffic, in fragments, that repairs one stripe.

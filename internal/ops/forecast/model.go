@@ -47,6 +47,7 @@ type site struct {
 	nodes    int
 	capacity float64
 	limit    float64 // of that, for clients
+	cache    float64 // of all its gateways
 	diskRate float64
 }
 
@@ -56,7 +57,7 @@ func newModel(c *topology.Cluster) *model {
 	m := &model{name: c.Name, perSite: c.PerSite, links: c.Links, repairShare: c.RepairShare, load: c.Workload, copiesUpTo: int64(c.CopiesUpTo)}
 	m.prices = code.NewPrices(len(c.Sites), func(from, to int) float64 { return c.Links[from][to].PricePerGB })
 	m.statePrices()
-	m.addSites(c.Sites)
+	m.addSites(c.Sites, c.CacheBytes)
 	m.completeLoad()
 	return m
 }
@@ -80,10 +81,10 @@ func (m *model) statePrices() {
 	m.assume("Storage costs $%v a raw TB-month, for the bytes that are in use.", m.load.PricePerTBMonth)
 }
 
-func (m *model) addSites(sites []*topology.Site) {
+func (m *model) addSites(sites []*topology.Site, cache int64) {
 	assumed := false
 	for _, s := range sites {
-		sum := site{name: s.Name, nodes: len(s.Nodes), limit: float64(placement.Limit(s, 0))}
+		sum := site{name: s.Name, nodes: len(s.Nodes), limit: float64(placement.Limit(s, 0)), cache: float64(cache) * float64(len(s.Gateways))}
 		racks := map[string]int{}
 		for _, n := range s.Nodes {
 			sum.capacity += float64(n.Capacity)

@@ -57,6 +57,7 @@ func (m *model) profile(name string) (Profile, error) {
 		Writes:  float64(m.load.WrittenPerYear) / gigabyte * p.WriteCrossSite * m.meanPrice(),
 		Reads:   float64(m.load.ReadPerYear) / gigabyte * readPerGB,
 	}
+	p.Cache = m.cache(p.Bill.Reads)
 	p.YearlyCost = p.Bill.Total()
 	return p, nil
 }
@@ -103,6 +104,16 @@ func (m *model) readCost(c *code.Code) (crossSite, perGB float64, err error) {
 		}
 	}
 	return crossSite, perGB, nil
+}
+
+// cache keeps the most popular objects, and of those only what lies in other sites.
+func (m *model) cache(readsBill float64) Cache {
+	const exponent, zeta = 1.1, 10.584
+	reads := func(top float64) float64 { return max(0, zeta-math.Pow(top+0.5, 1-exponent)/(exponent-1)) } // the sum of rank^-exponent
+	size, sites := float64(m.load.ObjectSize), float64(len(m.sites))
+	bytes := meanOver(len(m.sites), func(s int) float64 { return m.sites[s].cache })
+	best := min(1, reads(bytes/size*sites/(sites-1))/reads(max(1, float64(m.load.StoredBytes)/size)))
+	return Cache{bytes, math.Floor(readsBill * max(0, 1-cacheMisses*(1-best)))}
 }
 
 // rival prices Reed-Solomon with per-site sums, which stores, writes and reads just as rs does.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/internal/testbed/disk"
@@ -36,7 +37,8 @@ type Costs struct {
 func MeasureCosts(ctx context.Context, c *Cluster, seed uint64, smallPutRate float64, progress Progress) (*Costs, error) {
 	m, costs := costMeter{ctx: ctx, cluster: c, seed: seed, progress: progress, err: c.scrub(false)}, new(Costs)
 	images := func(name string, count int64, parts load.Parts) (objects []load.Object, syncs float64) {
-		objects = load.Dataset(name, seed, count*imageSize, load.Sizes{Large: imageSize, Thin: true})
+		size := int64(disktime.Tidewater.ImageBytes)
+		objects = load.Dataset(name, seed, count*size, load.Sizes{Large: size, Thin: true})
 		for i := range objects {
 			objects[i].Parts = parts
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -23,18 +24,21 @@ const (
 	NoLoad    Load = "none"
 )
 
-// Tidewater's peak, for each node and second.
-const (
-	rangesPerNode     = 6
-	smallReadsPerNode = 1.5
-	imageBytesPerNode = 4e6 // half as one PUT, and half in parts
-	smallPutsPerNode  = 1.6
+const smallWriting = 10 * time.Second // beforehand, for the small objects that are read
 
-	imageSize    = 60e6
-	smallWriting = 10 * time.Second // beforehand, for the small objects that are read
-)
+var rangeLengths = load.Span{Min: disktime.ShortestRange, Max: disktime.LongestRange}
 
-var rangeLengths = load.Span{Min: 64 << 10, Max: 1 << 20}
+// Mixes is the traffic that puts a load on so many nodes, which hold these objects.
+func Mixes(l disktime.Load, nodes int, thin bool, objects, small []load.Object) []load.Mix {
+	n, images := float64(nodes), load.Sizes{Large: int64(l.ImageBytes), Thin: thin}
+	mixes := []load.Mix{{ReadRate: l.Ranges * n, Objects: objects, Range: rangeLengths, WriteRate: l.Images * (1 - l.InParts) * n, Sizes: images}}
+	if l == l.LargeOnly() {
+		return mixes
+	}
+	images.PartsShare = 1
+	return append(mixes, load.Mix{WriteRate: l.Images * l.InParts * n, Sizes: images},
+		load.Mix{ReadRate: l.SmallReads * n, Objects: small, WriteRate: l.SmallPuts * n, Sizes: load.Sizes{SmallShare: 1}})
+}
 
 // Workload is the data that a Trial stores, and the clients' traffic while it heals.
 type Workload struct {
@@ -58,20 +62,11 @@ type Workload struct {
 
 // mixes gives the traffic for a cluster that holds these objects.
 func (w Workload) mixes(nodes int, objects, small []load.Object) []load.Mix {
-	n := float64(nodes)
 	switch {
+	case w.Load == Tidewater && w.LargeOnly:
+		return Mixes(disktime.Tidewater.LargeOnly(), nodes, w.Sizes.Thin, objects, nil)
 	case w.Load == Tidewater:
-		images := load.Sizes{Large: imageSize, Thin: w.Sizes.Thin}
-		mixes := []load.Mix{{
-			ReadRate: rangesPerNode * n, Objects: objects, Range: rangeLengths,
-			WriteRate: imageBytesPerNode / 2 / imageSize * n, Sizes: images,
-		}}
-		if images.PartsShare = 1; w.LargeOnly {
-			return mixes
-		}
-		return append(mixes, load.Mix{WriteRate: mixes[0].WriteRate, Sizes: images}, load.Mix{
-			ReadRate: smallReadsPerNode * n, Objects: small, WriteRate: smallPutsPerNode * n, Sizes: load.Sizes{SmallShare: 1},
-		})
+		return Mixes(disktime.Tidewater, nodes, w.Sizes.Thin, objects, small)
 	case w.Load == NoLoad || w.ReadRate == 0 && w.WriteRate == 0:
 		return nil
 	}
@@ -113,7 +108,7 @@ func (t *Trial) fill(ctx context.Context) (err error) {
 func (t *Trial) writeSmall(ctx context.Context, prefix string) error {
 	t.progress(Stage{Name: "writing small objects"}, 0, 0)
 	t.uncounted = t.cluster.Clients.SendFor(ctx, smallWriting, load.Mix{
-		Seed: t.work.Seed, Prefix: prefix, WriteRate: smallPutsPerNode * float64(t.cluster.nodes()), Sizes: load.Sizes{SmallShare: 1},
+		Seed: t.work.Seed, Prefix: prefix, WriteRate: disktime.Tidewater.SmallPuts * float64(t.cluster.nodes()), Sizes: load.Sizes{SmallShare: 1},
 	})
 	if t.small = t.uncounted.Acknowledged(); len(t.small) == 0 {
 		return fmt.Errorf("writing small objects: %w", cmp.Or(ctx.Err(), t.uncounted.Err()))

@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
-	"github.com/regrow-archive/regrow/internal/testbed/disk"
 )
 
 const (
@@ -28,7 +28,7 @@ type node struct {
 	w *world
 	contents
 	disk    queue
-	clients share
+	clients disktime.Work
 	drag    float64 // its disk takes so many times as long as the reference disk
 
 	boot                           health.Boot
@@ -83,6 +83,8 @@ func (w *world) newNode(p *topology.Process) *node {
 }
 
 func (n *node) site() *site { return n.w.sites[n.Site] }
+
+func (n *node) model() disktime.Disk { return disktime.Reference.Slower(n.drag) }
 
 func (n *node) works() bool { return !n.down && !n.paused && !n.hung && !n.failed && !n.recovering }
 
@@ -157,7 +159,7 @@ func (n *node) useDisk(rank int, bytes int64, wanted func() bool, done func()) {
 			return 0
 		}
 		n.w.totals.disk += float64(bytes)
-		return n.clients.runTime(bytes, rank == installRank, n.drag)
+		return seconds(n.model().RunSeconds(n.clients, float64(bytes), rank == installRank))
 	}, func() { n.whenAble(boot, done) }})
 }
 
@@ -182,7 +184,7 @@ func (n *node) erase(name volume.Slot, stripe int) {
 func (n *node) state(mended map[volume.ID]uint64) core.NodePolled {
 	maps.DeleteFunc(n.damage, func(v volume.ID, find uint64) bool { return mended[v] == find })
 	e := core.NodePolled{Node: n.ID, Boot: n.boot, Seeks: n.w.seeks, Room: n.Capacity * placement.RepairPercent / 100, Damage: maps.Clone(n.damage)}
-	e.Rate, e.Clients = disk.Rate/n.drag, n.clients.busy()*n.drag
+	e.Rate, e.Clients = n.model().Rate, n.model().Busy(n.clients)
 	e.Answered, e.Failed, e.Recovering = true, n.failed, n.recovering
 	if n.hung {
 		e.Stalled = n.w.now - n.hungSince

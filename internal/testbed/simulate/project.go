@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -22,7 +23,7 @@ type Setup struct {
 	Cluster *topology.Cluster
 	Volumes int
 	Slot    int64 // the bytes in each
-	Load    Load
+	Load    disktime.Load
 	Seed    uint64
 
 	Lost      []topology.NodeID // of one site
@@ -121,7 +122,7 @@ func Project(ctx context.Context, s Setup) (*Projection, error) {
 	w.spread(s.Load)
 	working := slices.DeleteFunc(slices.Clone(damaged.nodes), func(n *node) bool { return n.down })
 	for _, n := range working {
-		r.Clients += n.clients.busy() / float64(len(working))
+		r.Clients += disktime.Reference.Busy(n.clients) / float64(len(working))
 	}
 	w.elect(damaged)
 	for stuck, before := 0, 0.0; len(left) > 0; before = w.totals.disk {
@@ -133,7 +134,7 @@ func Project(ctx context.Context, s Setup) (*Projection, error) {
 		if err := errors.Join(w.err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		if s.Load != (Load{}) {
+		if s.Load != (disktime.Load{}) {
 			w.spread(s.Load)
 		}
 	}
@@ -159,17 +160,17 @@ func (w *world) shorten(s Setup) (factor float64) {
 		gone := v.Where(func(id topology.NodeID) bool { return w.nodes[id].Site == site.ID && slices.Contains(s.Lost, id) })
 		if plan := w.plans.For(w.cluster, site.ID, v).Plan(gone, gone); !gone.Empty() && plan != nil {
 			lost, crossing = lost+float64(s.Slot)*float64(gone.Len()), crossing+float64(s.Slot)*plan.CrossSite
-			swept += float64(s.Slot) * float64(gone.Len()+len(plan.Reads))
+			swept += float64(s.Slot) * disktime.Swept(len(plan.Reads), gone.Len())
 		}
 	}
-	length, _ := fragmentBytes(w.latest.volumes[0].Code(), imageBytes)
+	length := disktime.Tidewater.FragmentBytes(w.latest.volumes[0].Code())
 	stripes := max(1, math.Round(float64(s.Slot)/length/max(1, lost/s.MostBytes)))
 	factor = float64(s.Slot) / (stripes * length)
 	w.fill(slices.Repeat([]uint32{uint32(length)}, int(stripes)), slices.Collect(w.volumes)...)
 
 	// The least that the heal can take, by the disks and by the links.
 	w.spread(s.Load)
-	least := site.nodes[0].clients.runTime(int64(swept/factor)/int64(len(site.nodes)), false, 1)
+	least := seconds(disktime.Reference.RunSeconds(site.nodes[0].clients, swept/factor/float64(len(site.nodes)), false))
 	if budget := w.linkBudget(site); budget > 0 {
 		least = max(least, seconds(crossing/factor/float64(budget)))
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
@@ -160,7 +161,7 @@ func TestAProjectionFollowsTheDisksAndTheirClients(t *testing.T) {
 	if short := project(func(s *Setup) { s.MostBytes = quiet.Rebuilt / 4 }); math.Abs(float64(short.Healed)/float64(quiet.Healed)-1) > 0.1 {
 		t.Errorf("the heal takes %v, and %v with slots a quarter as long", quiet.Healed, short.Healed)
 	}
-	if loaded := project(func(s *Setup) { s.Load = LargeOnly }); float64(loaded.Healed)*(1-loaded.Clients/2) < float64(quiet.Healed) {
+	if loaded := project(func(s *Setup) { s.Load = disktime.Tidewater.LargeOnly() }); float64(loaded.Healed)*(1-loaded.Clients/2) < float64(quiet.Healed) {
 		t.Errorf("the heal takes %v, and %v while clients take %.2f of the disks", quiet.Healed, loaded.Healed, loaded.Clients)
 	}
 }
