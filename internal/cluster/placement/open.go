@@ -145,13 +145,13 @@ func (h *Health) pick(site topology.SiteID, width int, spread *Spread, rng *rand
 	rng.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	type candidate struct {
 		id     topology.NodeID
-		inRack *int
+		inRack *int // less its share
 	}
 	racks, left := make(map[string]*int), make([]candidate, len(candidates))
+	for rack, share := range RackShares(rackSizes(h.cluster.Sites[site]), h.shape(h.Sites())) {
+		racks[rack] = new(-share)
+	}
 	for i, n := range candidates {
-		if racks[n.Rack] == nil {
-			racks[n.Rack] = new(int)
-		}
 		left[i] = candidate{n.ID, racks[n.Rack]}
 	}
 	chosen, company := make([]topology.NodeID, width), spread.Company()

@@ -1,7 +1,7 @@
 // Package placement decides which volumes take writes, and which nodes make up a new one.
 //
 // A write goes to four sites whenever four can take it, to three while one is out, and otherwise
-// nowhere. Inside a site a volume is spread over racks as evenly as they allow, because a rack
+// nowhere. Inside a site a volume is spread over racks by RackShares, because a rack
 // that holds fewer of its fragments is cheaper to rebuild. Within that, Score chooses the nodes.
 //
 // Small objects go to volumes of whole copies, on the same sites. Few of those take writes at a time, so that many

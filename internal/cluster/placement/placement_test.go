@@ -5,9 +5,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -212,6 +214,26 @@ func TestTheLimitKeepsRoomForOneRackWhetherOrNotItIsGone(t *testing.T) {
 		site := simulate.Uniform("local", 4, 300, int(c.rack), node, 0).Sites[0]
 		if got := placement.Limit(site, c.dead*node); got != c.want*node/100*96 {
 			t.Errorf("racks of %d, and %d dead: clients may fill %d", c.rack, c.dead, got)
+		}
+	}
+}
+
+func TestASmallRackGetsLessButNoRackMoreThanItsSiteCanRepair(t *testing.T) {
+	local := code.Shape{Profile: "local", Sites: 4, PerSite: 10}
+	for _, c := range []struct {
+		shape             code.Shape
+		racks             int
+		size, lastSize    int64
+		share, lastsShare int
+	}{
+		{local, 8, 40, 20, 2, 1}, {local.Copies(), 8, 40, 20, 1, 1}, {local, 8, 10, 100, 2, 2}, {local, 4, 5, 5, 3, 3},
+	} {
+		sizes := map[string]int64{"last": c.lastSize}
+		for rack := range c.racks - 1 {
+			sizes[strconv.Itoa(rack)] = c.size
+		}
+		if shares := placement.RackShares(sizes, c.shape); shares["0"] != c.share || shares["last"] != c.lastsShare {
+			t.Errorf("%v on %v: %v", c.shape, sizes, shares)
 		}
 	}
 }

@@ -15,11 +15,17 @@ const mostReserve = 0.15
 // room to rebuild the largest rack. Dead nodes count as that loss, so it does not fall when the rack dies.
 func Limit(site *topology.Site, deadCapacity int64) int64 {
 	var all, largest int64
-	racks := make(map[string]int64)
-	for _, n := range site.Nodes {
-		racks[n.Rack] += n.Capacity
-		all, largest = all+n.Capacity, max(largest, racks[n.Rack])
+	for _, size := range rackSizes(site) {
+		all, largest = all+size, max(largest, size)
 	}
 	reserve := min(largest, int64(mostReserve*float64(all)))
 	return (all - max(reserve, deadCapacity)) / 100 * ClientPercent
+}
+
+func rackSizes(site *topology.Site) map[string]int64 {
+	sizes := make(map[string]int64)
+	for _, n := range site.Nodes {
+		sizes[n.Rack] += n.Capacity
+	}
+	return sizes
 }

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/regrow-archive/regrow/code"
@@ -46,6 +47,7 @@ func (l *load) fill(v *Volume, more int64) float64 {
 
 func newDecision(s *Site) *decision {
 	d := &decision{Site: s, nodes: make(map[topology.NodeID]*load, len(s.Nodes)), spreads: make(map[code.Shape]*placement.Spread)}
+	d.shares = make(map[code.Shape]map[string]int)
 	racks, numbers := make(map[string]bool), make(map[string]int)
 	for _, n := range s.Nodes {
 		if _, known := numbers[n.Rack]; !known {
@@ -166,6 +168,18 @@ func (d *decision) company(v *Volume, moves []volume.Move, p code.Position) *pla
 	return d.spreads[v.Shape].Company(nodes...)
 }
 
+// rackShares are placement's, for v.
+func (d *decision) rackShares(v *Volume) map[string]int {
+	if d.shares[v.Shape] == nil {
+		sizes := make(map[string]int64)
+		for _, n := range d.Nodes {
+			sizes[n.Rack] += n.Capacity
+		}
+		d.shares[v.Shape] = placement.RackShares(sizes, v.Shape)
+	}
+	return d.shares[v.Shape]
+}
+
 func destination(v *Volume, moves []volume.Move, p code.Position) topology.NodeID {
 	if i := slices.IndexFunc(moves, func(m volume.Move) bool { return m.Position == p }); i >= 0 {
 		return moves[i].To
@@ -219,8 +233,9 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 		d.forecast()
 	}
 	taken, inRack := d.occupied(v, moves, p)
-	most := (v.Width() + d.racks - 1) / d.racks
-	excess := func(n *load) int { return max(0, inRack[n.Rack]+1-most) }
+	shares, equal := d.rackShares(v), (v.Width()+d.racks-1)/d.racks
+	crowding := func(n *load) int { return inRack[n.Rack] - shares[n.Rack] }
+	excess := func(n *load) int { return max(0, inRack[n.Rack]+1-max(equal, shares[n.Rack])) }
 	overtime := func(n *load) float64 { return max(0, n.work+float64(v.Bytes)-d.longest) }
 	company := d.company(v, moves, p)
 	var best *load
@@ -231,7 +246,7 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 		}
 		score := company.Score(n.ID)
 		if best == nil || cmp.Or(excess(n)-excess(best), cmp.Compare(n.State, best.State), cmp.Compare(overtime(n), overtime(best)),
-			inRack[n.Rack]-inRack[best.Rack], score.Compare(least)) < 0 {
+			crowding(n)-crowding(best), score.Compare(least)) < 0 {
 			best, least = n, score
 		}
 	}
@@ -314,7 +329,10 @@ func (d *decision) emptiestFirst(v *Volume) (racks [][]*load) {
 // Each move improves the first, or leaves it and improves the second, so rebalancing comes to an end.
 func (d *decision) improvement(v *Volume, racks [][]*load) (best shift, found bool) {
 	first, holders, inRack := v.Index(d.ID)*v.Width(), make([]*load, v.Width()), make([]int, len(racks))
-	fullest, most := 0.0, 0
+	fullest, most, shares := 0.0, math.MinInt, d.rackShares(v)
+	for rack, nodes := range racks {
+		inRack[rack] = -shares[nodes[0].Rack] // counts are from each rack's share
+	}
 	for i := range holders {
 		n := d.node(v.Nodes[first+i])
 		if holders[i] = n; n.State != health.Dead {
@@ -325,7 +343,7 @@ func (d *decision) improvement(v *Volume, racks [][]*load) (best shift, found bo
 	var bestRacks int
 	var bestFill float64
 	for rack, nodes := range racks {
-		if inRack[rack] >= most-1 && nodes[0].fill(v, 1) > imbalance*fullest {
+		if inRack[rack]+1 >= most && nodes[0].fill(v, 1) > imbalance*fullest {
 			continue
 		}
 		at := slices.IndexFunc(nodes, func(n *load) bool { return n.receives(v) && !slices.Contains(holders, n) })

@@ -124,6 +124,7 @@ type decision struct {
 	nodes   map[topology.NodeID]*load
 	loads   []*load
 	spreads map[code.Shape]*placement.Spread // see company
+	shares  map[code.Shape]map[string]int
 	racks   int
 	longest float64 // see forecast; zero until a target is needed
 }

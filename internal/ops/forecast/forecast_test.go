@@ -109,28 +109,48 @@ func TestBillsAndTimesAgreeWithSumsDoneByHand(t *testing.T) {
 	// A small range lies in one site, which is the reader's one time in four.
 	near(t, "local's reads", local.ReadCrossSite, 0.75, 0.03)
 	// Three links share the load, and repair has half of each one's 5 GB/s.
-	about("mbr's rack", mbr.Rack.IdleHealSeconds, healSlowdown*40*mbrNodeTB*1e12*1.25/3/2.5e9)
-	// 299 disks read 10 whole slots and write one, and seek once in each run.
-	streaming := runBytes / (runBytes/200e6 + 0.008)
-	about("local's node", local.Node.IdleHealSeconds, healSlowdown*localSiteTB*1e12/300*11/(299*streaming))
+	about("mbr's rack", mbr.Rack.IdleHealSeconds, linkSlowdown*40*mbrNodeTB*1e12*1.25/3/2.5e9)
+	// 299 disks pass over 11 slots and write one. Each run takes a seek, a write's two more, and the scrub has a hundredth.
+	perByte := (12/200e6 + 14*0.008/runBytes) / 0.99
+	about("local's node", local.Node.IdleHealSeconds, nodeSlowdown*localSiteTB*1e12/300*perByte/299)
 	if rs := f.Profile("rs"); rs.Rack.LimitedBy != "links" || local.Node.LimitedBy != "disks" {
 		t.Errorf("the limits are %s and %s", rs.Rack.LimitedBy, local.Node.LimitedBy)
 	}
 	// An image is 48 fragments, each written and synced. A fragment holds 2 MB, so a range touches one and a half.
-	writes, reads := 5e9/60e6*(48*2*0.008+60e6*1.6/200e6), 9000*(1.5*0.008+1e6/200e6)
+	// The other writes are small, and share their syncs.
+	const images = 5e9 / 60e6
+	writes, reads := images*(48*3*0.008+60e6*1.6/200e6)+(2000-images)*0.85*3*0.008, 9000*(1.5*0.008+1e6/200e6)
 	near(t, "the clients' share of local's disks", local.ClientShare, (writes+reads)/1200, 0.01)
-	// With a rack lost, 13% of what ranges want is on dead nodes, and takes 11 disks to work out.
-	near(t, "their share with a rack lost", local.Rack.ClientShare, (writes+reads*(1+40.0/300*11))/4/260, 0.03)
+	// With a rack lost, 13% of what ranges want is on dead nodes, and takes 10 disks to work out.
+	near(t, "their share with a rack lost", local.Rack.ClientShare, (writes+reads*(1+40.0/300*9))/4/260, 0.03)
 	if least := local.Rack.IdleHealSeconds / (1 - local.ClientShare); local.Rack.HealSeconds < least {
 		t.Errorf("a rack takes %v s beside clients, who leave time for no less than %v", local.Rack.HealSeconds, least)
 	}
 }
 
-func TestASliceThatAClientInterruptsCostsASeek(t *testing.T) {
-	m, s := &model{access: 0.008}, site{nodes: 1, diskRate: 200e6}
-	// Clients that take four fifths of the time come in nearly every slice.
-	near(t, "bytes a second", m.repairRate(s, work{accesses: 100}), 0.2*sliceBytes/(sliceBytes/200e6+0.95*0.008), 0.5e6)
-	near(t, "beside too many clients", m.repairRate(s, work{accesses: 1000}), repairFloor*sliceBytes/(sliceBytes/200e6+0.008), 1)
+func TestReadsAreBilledAtTheFilesOwnRate(t *testing.T) {
+	local := asItIs().Profile("local")
+	near(t, "a year of reads", local.Bill.Reads, 9000*1e6*yearSeconds*0.75*0.02/1e9, 50_000)
+	// Four gateways with 32 GiB each keep the other sites' three quarters of the most popular images.
+	var hits, all float64
+	for rank := 1.0; rank <= 9.6e15/60e6; rank += math.Ceil(rank / 1e4) {
+		if all += math.Ceil(rank/1e4) * math.Pow(rank, -1.1); rank <= 4*(32<<30)/45e6 {
+			hits = all
+		}
+	}
+	near(t, "the share that the cache saves", local.Cache.Saves/local.Bill.Reads, 1-cacheMisses*(1-hits/all), 0.005)
+	near(t, "without one", tidewater(func(c *topology.Cluster) { c.CacheBytes = 0 }).Profile("local").Cache.Saves, 0, 0)
+}
+
+func TestRoomAndTheLoadWithASiteOutAgreeWithSumsDoneByHand(t *testing.T) {
+	local := tidewater(func(c *topology.Cluster) { c.Workload.StoredBytes, c.Workload.SmallObjects = 8e15, 0 }).Profile("local")
+	room := 4*260*15e12*0.96/1.6 - 8e15
+	near(t, "the room", local.Room.Bytes, room, room/50)
+	near(t, "its seconds at the peak", local.Room.PeakSeconds, room/5e9, room/5e9/50)
+	// A quarter of the ranges read 30 disks, and an image is 36 fragments of 3 MB. 900 disks do all that.
+	const images = 5e9 / 60e6
+	busy := (9000*(0.75+0.25*30)*(1.5*0.008+1e6/200e6) + images*36*(3*0.008+3e6/200e6) + (2000-images)*0.85*3*0.008) / 900
+	near(t, "the share that fits", local.SiteOut.PeakShare, bearable/busy, 0.005)
 }
 
 func TestTheAdviceSaysWhenAnotherProfileIsCheaper(t *testing.T) {
@@ -158,7 +178,7 @@ func TestRecommendationKeepsToTheStorageLimitAndBreaksTiesByTime(t *testing.T) {
 }
 
 func TestWarningsComeOnlyWhenTheLoadDoesNotFit(t *testing.T) {
-	for _, text := range []string{"(120 GB/s) cannot fit the links", "carry 60 GB/s", "18 PB raw holds 9.55 PB", "Above 87% full"} {
+	for _, text := range []string{"(120 GB/s) cannot fit the links", "carry 60 GB/s", "18 PB raw holds 9.33 PB", "Above 87% full"} {
 		if !warns(asItIs(), text) {
 			t.Errorf("no warning says %q: %q", text, asItIs().Warnings)
 		}
