@@ -1,6 +1,10 @@
 package code
 
-import "github.com/regrow-archive/regrow/code/internal/gf"
+import (
+	"slices"
+
+	"github.com/regrow-archive/regrow/code/internal/gf"
+)
 
 // The coupled-layer code inside a site (Clay; Vajha et al., FAST 2018).
 //
@@ -8,21 +12,31 @@ import "github.com/regrow-archive/regrow/code/internal/gf"
 // uncoupled symbol is what it stores, U = C. The other has U = C + 2·C', where C' is what its partner stores in
 // the plane with that bit flipped. In every plane the sum of U(i) and the sum of i·U(i) are both zero.
 // The last pair holds the parities.
+//
+// Shapes that are too wide for that have one plane, in which every node stands alone. With r parities, the sums of
+// i^k·U(i) are zero for every k below r: plain Reed-Solomon.
 const coupling = 2
-
-func alone(node, plane int) bool { return plane>>(node/2)&1 == node&1 }
 
 // flip returns the plane in which the two nodes of a pair have swapped roles.
 func flip(node, plane int) int { return plane ^ 1<<(node/2) }
 
-// weight returns the weight of a node's U in the U of one unknown node, when one other is unknown too.
-func weight(node, unknown, other int) byte { return gf.Div(byte(node^other), byte(unknown^other)) }
+// weight returns the weight of a node's U in the U of one of the unknown nodes, which are as many as the parities.
+func weight(node, of int, unknown mask) byte {
+	w := byte(1)
+	for other := range (unknown &^ (1 << of)).all() {
+		w = gf.Mul(w, gf.Div(byte(node^other), byte(of^other)))
+	}
+	return w
+}
 
 // parityWeights gives the parities' U from the other nodes'.
-func parityWeights(width int) gf.Matrix {
-	m := gf.NewMatrix(2, width-2)
-	for node := range width - 2 {
-		m[0][node], m[1][node] = weight(node, width-2, width-1), weight(node, width-1, width-2)
+func parityWeights(width, parities int) gf.Matrix {
+	given := width - parities
+	m := gf.NewMatrix(parities, given)
+	for i, row := range m {
+		for node := range row {
+			row[node] = weight(node, given+i, below(width)&^below(given))
+		}
 	}
 	return m
 }
@@ -34,8 +48,8 @@ func coupleParities(fragments [][]byte) {
 	first, second := len(fragments)-2, len(fragments)-1
 	size := len(fragments[0])
 	for node, fragment := range fragments[:first] {
-		toFirst := gf.Mul(coupling, weight(node^1, first, second))
-		toSecond := gf.Mul(coupling, weight(node^1, second, first))
+		toFirst := gf.Mul(coupling, weight(node^1, first, 3<<first))
+		toSecond := gf.Mul(coupling, weight(node^1, second, 3<<first))
 		run := size >> (pairs - node/2)
 		for at := 0; at < size; at += 2 * run {
 			from, to := fragment[at+run:][:run], at // from where the node is coupled, to where its partner is
@@ -56,19 +70,25 @@ func coupleParities(fragments [][]byte) {
 // clay writes the decoding of one site into a graph. It works on demand, so a few planes of a lost node cost a few
 // planes of the others.
 type clay struct {
+	*Code
 	graph  *graph
-	width  int
-	erased [2]int                      // the nodes to decode, where more than one is missing
+	erased mask                        // the nodes to decode, as many as the parities
 	held   func(node, plane int) bool  // whether a part is there to be read
 	get    func(node, plane int) value // a part that is held, or that is missing from a node outside erased
 
 	decoded map[[2]int]value   // by node and plane
-	solved  map[[3]int][]value // by plane and two nodes: their U
+	solved  map[[2]int][]value // by plane and unknown nodes: their U
 }
 
-func newClay(g *graph, width int, erased [2]int, held func(int, int) bool, get func(int, int) value) *clay {
-	return &clay{g, width, erased, held, get, map[[2]int]value{}, map[[3]int][]value{}}
+// newClay takes no more erased nodes than there are parities. If they are fewer, the last others go unread.
+func (c *Code) newClay(g *graph, erased mask, held func(int, int) bool, get func(int, int) value) *clay {
+	for node := c.width - 1; erased.len() < c.design.spare; node-- {
+		erased |= 1 << node
+	}
+	return &clay{c, g, erased, held, get, map[[2]int]value{}, map[[2]int][]value{}}
 }
+
+func (c *clay) alone(node, plane int) bool { return !c.design.coupled || plane>>(node/2)&1 == node&1 }
 
 // part returns what a node stores in a plane.
 func (c *clay) part(node, plane int) value {
@@ -78,9 +98,9 @@ func (c *clay) part(node, plane int) value {
 	v, ok := c.decoded[[2]int{node, plane}]
 	if !ok {
 		switch {
-		case c.canRegenerate(node, plane):
+		case c.design.coupled && c.canRegenerate(node, plane):
 			v = c.regenerate(node, plane)
-		case node == c.erased[0] || node == c.erased[1]:
+		case c.erased.has(node):
 			v = c.decode(node, plane)
 		default:
 			v = c.get(node, plane)
@@ -92,8 +112,8 @@ func (c *clay) part(node, plane int) value {
 
 // regenerate is the cheap repair. It reads only planes in which the lost node stands alone: half of them.
 func (c *clay) regenerate(node, plane int) value {
-	pair := [2]int{node &^ 1, node | 1}
-	if alone(node, plane) {
+	pair := mask(3) << (node &^ 1)
+	if c.alone(node, plane) {
 		return c.uncoupled(node, plane, pair)
 	}
 	partner, other, half := node^1, flip(node, plane), gf.Div(1, coupling)
@@ -101,28 +121,28 @@ func (c *clay) regenerate(node, plane int) value {
 }
 
 func (c *clay) canRegenerate(node, plane int) bool {
-	if !alone(node, plane) {
+	if !c.alone(node, plane) {
 		if plane = flip(node, plane); !c.held(node^1, plane) {
 			return false
 		}
 	}
 	for i := range c.width {
-		if i/2 != node/2 && !(c.held(i, plane) && (alone(i, plane) || c.held(i^1, flip(i, plane)))) {
+		if i/2 != node/2 && !(c.held(i, plane) && (c.alone(i, plane) || c.held(i^1, flip(i, plane)))) {
 			return false
 		}
 	}
 	return true
 }
 
-// decode finds a part of either erased node. The recursion ends, because a plane draws only on planes in which
+// decode finds a part of an erased node. The recursion ends, because a plane draws only on planes in which
 // fewer erased nodes stand alone.
 func (c *clay) decode(node, plane int) value {
 	u := c.uncoupled(node, plane, c.erased)
 	partner, other := node^1, flip(node, plane)
 	switch {
-	case alone(node, plane):
+	case c.alone(node, plane):
 		return u
-	case partner != c.erased[0] && partner != c.erased[1]:
+	case !c.erased.has(partner):
 		return c.graph.apply(gf.Matrix{{1, coupling}}, u, c.part(partner, other))[0]
 	}
 	a := gf.Div(1, 1^gf.Mul(coupling, coupling))
@@ -132,31 +152,28 @@ func (c *clay) decode(node, plane int) value {
 	return both[0]
 }
 
-// uncoupled returns U of one of two unknown nodes in a plane, from the parts of all the rest.
-func (c *clay) uncoupled(node, plane int, unknown [2]int) value {
-	key := [3]int{plane, unknown[0], unknown[1]}
+// uncoupled returns U of one of the unknown nodes in a plane, from the parts of all the rest.
+func (c *clay) uncoupled(node, plane int, unknown mask) value {
+	key, nodes := [2]int{plane, int(unknown)}, unknown.list()
 	if c.solved[key] == nil {
 		in := make([]value, 0, 2*c.width)
-		m := gf.NewMatrix(2, 2*c.width)
+		m := gf.NewMatrix(len(nodes), 2*c.width)
 		add := func(i int, scale byte, v value) {
 			for row := range m {
-				m[row][len(in)] = gf.Mul(scale, weight(i, unknown[row], unknown[1-row]))
+				m[row][len(in)] = gf.Mul(scale, weight(i, nodes[row], unknown))
 			}
 			in = append(in, v)
 		}
 		for i := range c.width {
-			if i == unknown[0] || i == unknown[1] {
+			if unknown.has(i) {
 				continue
 			}
 			add(i, 1, c.part(i, plane))
-			if !alone(i, plane) {
+			if !c.alone(i, plane) {
 				add(i, coupling, c.part(i^1, flip(i, plane)))
 			}
 		}
 		c.solved[key] = c.graph.apply(m, in...)
 	}
-	if node == unknown[0] {
-		return c.solved[key][0]
-	}
-	return c.solved[key][1]
+	return c.solved[key][slices.Index(nodes, node)]
 }

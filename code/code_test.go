@@ -23,10 +23,15 @@ func TestStoredBytesNeverChange(t *testing.T) {
 		"hybrid": "98952e6661c596ea",
 		"local":  "e2848379aadcd7d8",
 		"copies": "8a0a290417d03a34",
+		"wider":  "f9ca27bb72186834",
 	} {
 		digest := sha256.New()
-		for _, shape := range possibleShapes(profile) {
-			digest.Write(smallStripe(mustNew(t, shape)).fragments)
+		for _, name := range profiles {
+			for _, shape := range possibleShapes(name) {
+				if wider := shape.Extra > 0 || siteValues[shape.PerSite] == nil; wider && profile == "wider" || !wider && name == profile {
+					digest.Write(smallStripe(mustNew(t, shape)).fragments)
+				}
+			}
 		}
 		if got := fmt.Sprintf("%.8x", digest.Sum(nil)); got != want {
 			t.Errorf("%q: %q,", profile, got)
@@ -56,7 +61,7 @@ func TestEncodeMatchesTheMatrix(t *testing.T) {
 }
 
 func TestLocalSitesAreClayCodes(t *testing.T) {
-	c := mustNew(t, Shape{"local", 4, 10})
+	c := mustNew(t, Shape{"local", 4, 10, 0})
 	s := newStripe(c, c.DataParts())
 	for site := range 4 {
 		stored := func(i, z int) byte { return s.fragment(c.position(site, i))[z] }
@@ -91,12 +96,16 @@ func TestSiteCompletesItsOwnFragments(t *testing.T) {
 
 func TestImpossibleShapeNamesTheNearest(t *testing.T) {
 	for shape, want := range map[Shape]string{
-		{"mbr", 4, 9}:    "mbr on 4 sites of 8 and mbr on 4 sites of 10",
-		{"mbr", 5, 10}:   "mbr on 4 sites of 10",
-		{"local", 4, 16}: "local on 4 sites of 10",
-		{"rs", 2, -1}:    "rs on 3 sites of 3",
-		{"msr", 4, 16}:   "msr on 4 sites of 15",
-		{"lrc", 4, 10}:   "rs, msr, mbr, hybrid, local",
+		{"mbr", 4, 9, 0}:     "mbr on 4 sites of 8 and mbr on 4 sites of 10",
+		{"mbr", 5, 10, 0}:    "mbr on 4 sites of 10",
+		{"local", 4, 16, 0}:  "local on 4 sites of 10",
+		{"rs", 2, -1, 0}:     "rs on 3 sites of 3",
+		{"msr", 4, 16, 0}:    "msr on 4 sites of 15",
+		{"local", 4, 10, 3}:  "local on 4 sites of 10+4",
+		{"local", 6, 20, 2}:  "local on 6 sites of 10+4",
+		{"local", 4, 10, -1}: "would not survive a site and two more",
+		{"mbr", 4, 10, 1}:    "only profile local",
+		{"lrc", 4, 10, 0}:    "rs, msr, mbr, hybrid, local",
 	} {
 		if _, err := New(shape); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%v: got %v, want it to name %s", shape, err, want)

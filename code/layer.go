@@ -52,7 +52,8 @@ type layered struct {
 }
 
 func newLayered(s Shape, d design) *layered {
-	ys := siteValues[s.PerSite][:s.Sites]
+	ys := make([]byte, s.Sites) // only regenerating layers need them
+	copy(ys, siteValues[s.PerSite])
 	numbers, unknowns := make([][][]int, len(d.layers)), 0
 	for j, l := range d.layers {
 		numbers[j], unknowns = l.coefficients(d.parts, unknowns)
@@ -68,7 +69,7 @@ func newLayered(s Shape, d design) *layered {
 
 	c := &layered{sites: s.Sites, perSite: s.PerSite, parts: d.parts}
 	var stored gf.Matrix
-	for site, y := range ys {
+	for site := range ys {
 		// A node's parts are its terms of the pieces for the next sites, so that a helper reads only one.
 		target := func(part int) byte { return ys[(site+1+part)%len(ys)] }
 		c.bases = append(c.bases, gf.NewMatrix(d.parts, d.parts))
@@ -77,14 +78,11 @@ func newLayered(s Shape, d design) *layered {
 				row[power] = gf.Pow(target(part), power)
 			}
 		}
-		for x := range 256 {
-			if sitePolynomial(s.PerSite, byte(x)) != y {
-				continue
-			}
+		for _, x := range sitePoints(s.PerSite, site) {
 			for part := range d.parts {
 				v := make([]byte, unknowns)
 				for j := range d.layers {
-					addPiece(v, gf.Pow(byte(x), j), j, y, target(part))
+					addPiece(v, gf.Pow(x, j), j, sitePolynomial(s.PerSite, x), target(part))
 				}
 				stored = append(stored, v)
 			}

@@ -15,14 +15,14 @@ var decodable = newCache[loss, bool](4096)
 
 // Decodable reports whether the data can be read without the lost fragments: whether what is left has full rank.
 //
-// For "local" the rank is that of the layered code, after each site with one or two losses has repaired itself.
+// For "local" the rank is that of the layered code, after each site with no more losses than parities has repaired itself.
 // That is what the planner can do. The parities of a site with more losses are not counted.
 func (c *Code) Decodable(lost Set) bool {
 	return decodable.get(loss{c, lost}, func() bool {
 		counts := c.countBySite(lost)
 		gone := func(s symbol) bool {
 			p, _ := c.locate(c.addressOf(s, 0))
-			return lost.Has(p) && !(c.design.coupled && counts[c.Site(p)] <= c.design.spare)
+			return lost.Has(p) && !(c.design.parities && counts[c.Site(p)] <= c.design.spare)
 		}
 		var missing []int
 		for i, s := range c.outer.data {

@@ -30,6 +30,28 @@ func TestEverySitePlusTwoNodes(t *testing.T) {
 	})
 }
 
+func TestASiteOfLocalRepairsAsManyAsItHasParitiesEvenWithAnotherGone(t *testing.T) {
+	t.Parallel()
+	for _, shape := range possibleShapes("local") {
+		c, r := mustNew(t, shape), seeded()
+		s := smallStripe(c)
+		for range 5 {
+			lost := c.SiteSet(0)
+			for site := 1; site < shape.Sites; site++ {
+				lost = lost.Union(sample(r, c.SiteSet(site), c.Width()-c.Share()))
+			}
+			s.survives(t, lost, 1, false)
+			s.read(t, r.IntN(c.DataParts()), 1, Situation{Site: 1, Unusable: lost})
+			if _, cost := s.repair(t, lost.Intersect(c.SiteSet(1)), Situation{Site: 1, Unusable: lost}); cost.CrossSite > 0 {
+				t.Fatalf("%v without %v sends %v between sites", shape, lost, cost.CrossSite)
+			}
+			if one := sample(r, c.SiteSet(1).Minus(lost), 1); c.Decodable(lost.Union(one)) {
+				t.Fatalf("%v decodes without %v and %v, which leave less than the data", shape, lost, one)
+			}
+		}
+	}
+}
+
 func TestRandomLossesAtTheTolerance(t *testing.T) {
 	eachCode(t, func(t *testing.T, c *Code) {
 		s, r := smallStripe(c), seeded()
@@ -87,7 +109,7 @@ func TestEveryShape(t *testing.T) {
 				for i := range 100 {
 					s.survives(t, bunched(r, c, c.Tolerance()), i%shape.Sites, i < 2)
 				}
-				ten := mustNew(t, Shape{profile, shape.Sites, 10})
+				ten := mustNew(t, Shape{profile, shape.Sites, 10, 0})
 				usual := must(ten.PlanRepair(SetOf(0), Situation{Unusable: SetOf(0)})).Cost.CrossSite
 				if profile == "rs" {
 					usual = float64(c.DataParts() - (c.Width() - 1))

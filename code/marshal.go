@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/regrow-archive/regrow/code/internal/gf"
@@ -12,7 +13,7 @@ import (
 // Numbers are unsigned varints, masks among them. Weights are bytes.
 //
 //	Helper: version, position, mask of parts, rows of Combine (0 for none), each row's weight for each part
-//	Source: version, profile, sites, fragments per site, site, mask of erased nodes,
+//	Source: version, profile, sites + 16 × extra parities, fragments per site, site, mask of erased nodes,
 //	        number of runs of plain parts, for each: the gap before it, its length
 //	        number of mixes, for each: mask of planes, a weight for each symbol of the site
 const (
@@ -98,7 +99,7 @@ func (o order) marshal() []byte {
 		next = a + 1
 	}
 	b := appendNumbers(make([]byte, 0, 16), wireVersion, slices.Index(profiles, c.shape.Profile),
-		c.shape.Sites, c.shape.PerSite, o.site, int(o.erased), len(runs)/2)
+		c.shape.Sites+16*c.shape.Extra, c.shape.PerSite, o.site, int(o.erased), len(runs)/2)
 	b = appendNumbers(appendNumbers(b, runs...), len(o.mixes))
 	for _, m := range o.mixes {
 		b = append(binary.AppendUvarint(b, uint64(m.planes)), m.weights...)
@@ -109,7 +110,8 @@ func (o order) marshal() []byte {
 // ParseSource reads what Source.MarshalBinary wrote. The result is shared, and must not be changed.
 func ParseSource(b []byte) (*Source, error) {
 	return parse("source", parsedSources, b, func(r *reader) (*Source, error) {
-		shape := Shape{profiles[r.number(len(profiles)-1)], r.number(MaxSites), r.number(MaxFragments)}
+		profile, sites := profiles[r.number(len(profiles)-1)], r.number(math.MaxUint8)
+		shape := Shape{profile, sites % 16, r.number(MaxFragments), sites / 16}
 		if r.bad {
 			return nil, errMalformed
 		}
@@ -118,7 +120,7 @@ func ParseSource(b []byte) (*Source, error) {
 			return nil, err
 		}
 		o := order{code: c, site: r.number(shape.Sites - 1), erased: r.mask(c.width)}
-		r.require(o.erased == 0 || c.design.coupled && o.erased.len() <= c.design.spare)
+		r.require(o.erased == 0 || c.design.parities && o.erased.len() <= c.design.spare)
 
 		siteParts := c.width * c.Parts()
 		next, end := c.address(c.position(o.site, 0), 0), c.address(c.position(o.site+1, 0), 0)

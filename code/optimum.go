@@ -133,12 +133,12 @@ func cuts(sites, width int, data float64, t int) map[mask]float64 {
 // fragments of one site: when it fetches whole fragments, and when each site sends partial sums. That profile
 // keeps whole copies too, and repairs them in the same way.
 func (c *Code) ReedSolomon(lostInSite int) (whole, withSums float64) {
-	rs, err := New(Shape{"rs", c.shape.Sites, c.shape.PerSite})
-	if err != nil {
-		panic(err) // rs has every shape that another profile has
-	}
-	if c.shape.Whole() {
-		rs = c
+	rs := c
+	if !c.shape.Whole() {
+		var err error
+		if rs, err = New(Shape{"rs", c.shape.Sites, c.shape.PerSite, 0}); err != nil {
+			panic(err) // rs has every shape that another profile has
+		}
 	}
 	var lost Set
 	for node := range min(lostInSite, rs.width) {

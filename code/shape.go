@@ -13,21 +13,36 @@ import (
 type Shape struct {
 	Profile string
 	Sites   int
-	PerSite int // fragments in each site, not counting the two parities of "local"
+	PerSite int // fragments in each site, not counting the parities of "local"
+	Extra   int // parities that "local" has in each site beyond two
 }
 
-// String describes the shape, as in "mbr on 4 sites of 10".
+// String describes the shape, as in "mbr on 4 sites of 10" or "local on 4 sites of 10+3".
 func (s Shape) String() string {
+	if s.Extra != 0 {
+		return fmt.Sprintf("%s on %d sites of %d+%d", s.Profile, s.Sites, s.PerSite, leastParities+s.Extra)
+	}
 	return fmt.Sprintf("%s on %d sites of %d", s.Profile, s.Sites, s.PerSite)
+}
+
+const leastParities, mostParities = 2, 4
+
+// WithParities returns the shape with so many parities in each site. Only "local" can have other than two.
+func (s Shape) WithParities(n int) Shape {
+	s.Extra = n - leastParities
+	return s
 }
 
 // Width returns the number of fragments in each site.
 func (s Shape) Width() int {
 	if s.Profile == "local" {
-		return s.PerSite + 2
+		return s.PerSite + leastParities + s.Extra
 	}
 	return s.PerSite
 }
+
+// Regenerates says whether one loss is rebuilt from pieces that are smaller than fragments.
+func (s Shape) Regenerates() bool { d := s.design(); return d.coupled || d.parts > 1 }
 
 // copies is the profile in which every fragment is the data. It goes beside another, and is not one to choose.
 const copies = "copies"
@@ -52,7 +67,8 @@ func (s Shape) Copies() Shape {
 type design struct {
 	layers    []layer
 	parts     int  // of a fragment, in each plane
-	coupled   bool // each site adds two Clay parities
+	parities  bool // each site adds its spare fragments to those of the layers
+	coupled   bool // and those are Clay's, not plain Reed-Solomon's
 	noSums    bool // repairs fetch whole fragments, as Reed-Solomon does elsewhere
 	spare     int  // losses that a site repairs by itself
 	tolerance int
@@ -67,7 +83,8 @@ func (s Shape) design() design {
 	case s.Whole():
 		return design{layers: []layer{plain(1)}, parts: 1, spare: m - 1, tolerance: s.Sites*m - 1}
 	case s.Profile == "local":
-		return design{layers: top(bulk, bulk), parts: 1, coupled: true, spare: 2, tolerance: m}
+		// Clay's planes double with each pair of nodes, and 10+3 would have 243. A mask holds 64.
+		return design{layers: top(bulk, bulk), parts: 1, parities: true, coupled: s.Extra == 0 && m <= 10, spare: s.Width() - m, tolerance: m}
 	case s.Profile == "hybrid" && regenerating:
 		return design{layers: top(minimumBandwidth, plain(0)), parts: 3, spare: 1, tolerance: m + 2}
 	case s.Profile == "hybrid":
@@ -92,6 +109,17 @@ var siteValues = map[int][]byte{
 	16: {7, 17, 22, 105, 110, 120},
 }
 
+// sitePoints gives the points at which a site's nodes store the polynomial. Without regenerating layers the code is
+// Reed-Solomon, for which any points will do, so a shape needs no siteValues.
+func sitePoints(m, site int) (points []byte) {
+	for x := range 256 {
+		if ys := siteValues[m]; ys == nil && x/m == site || ys != nil && sitePolynomial(m, byte(x)) == ys[site] {
+			points = append(points, byte(x))
+		}
+	}
+	return points
+}
+
 // sitePolynomial has degree m, and takes each of siteValues[m] at m points.
 func sitePolynomial(m int, x byte) byte {
 	switch m {
@@ -110,15 +138,26 @@ func sitePolynomial(m int, x byte) byte {
 
 // possibleShapes lists every shape of a profile. The tests check each of them by rank.
 func possibleShapes(profile string) []Shape {
+	sizes, extras := []int{3, 4, 5, 8, 10, 15, 16}, 0
+	switch profile {
+	case "local": // Clay's nodes pair up
+		sizes, extras = []int{4, 8, 10, 20}, mostParities-leastParities
+	case "rs": // is the yardstick of every other
+		sizes = append(sizes, 20)
+	case copies:
+		sizes = []int{3, 4, 5, 6, 7, 8, 10, 15, 16}
+	}
 	var shapes []Shape
-	for m := range MaxFragments {
-		for sites := 3; sites <= len(siteValues[m]); sites++ {
-			switch {
-			case profile == "local" && (m%2 != 0 || m > 10): // nodes pair up, and each pair doubles the planes
-			case profile != "local" && profile != "rs" && profile != copies && sites > 4: // the regenerating layers have three helpers
-			case profile == "msr" && sites == 4 && m == 16: // we found no site values that survive a site plus two
-			default:
-				shapes = append(shapes, Shape{profile, sites, m})
+	for _, m := range sizes {
+		for sites := 3; sites <= MaxSites; sites++ {
+			for extra := range extras + 1 {
+				switch s := (Shape{profile, sites, m, extra}); {
+				case sites*s.Width() > MaxFragments:
+				case profile != "local" && profile != "rs" && profile != copies && sites > 4: // the regenerating layers have three helpers
+				case profile == "msr" && sites == 4 && m == 16: // we found no site values that survive a site plus two
+				default:
+					shapes = append(shapes, s)
+				}
 			}
 		}
 	}
@@ -131,12 +170,17 @@ func (s Shape) Check() error {
 		return fmt.Errorf("no profile is called %q: choose one of %s", s.Profile, strings.Join(Profiles(), ", "))
 	}
 	shapes := possibleShapes(s.Profile)
-	if slices.Contains(shapes, s) {
+	switch {
+	case slices.Contains(shapes, s):
 		return nil
+	case s.Extra != 0 && s.Profile != "local":
+		return fmt.Errorf("only profile local has a choice of parities, and not %s", s.Profile)
+	case s.Extra < 0:
+		return fmt.Errorf("with fewer than %d parities in each site, local would not survive a site and two more nodes", leastParities)
 	}
 	gap := func(a, b int) int { return max(a-b, b-a) }
 	slices.SortStableFunc(shapes, func(a, b Shape) int {
-		return cmp.Or(cmp.Compare(gap(a.Sites, s.Sites), gap(b.Sites, s.Sites)),
+		return cmp.Or(cmp.Compare(gap(a.Sites, s.Sites), gap(b.Sites, s.Sites)), cmp.Compare(gap(a.Extra, s.Extra), gap(b.Extra, s.Extra)),
 			cmp.Compare(gap(a.PerSite, s.PerSite), gap(b.PerSite, s.PerSite)))
 	})
 	return fmt.Errorf("there is no code for %v: the nearest are %v and %v", s, shapes[0], shapes[1])

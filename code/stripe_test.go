@@ -18,17 +18,22 @@ func mustNew(t testing.TB, s Shape) *Code {
 	return c
 }
 
-// eachCode runs a test in parallel for every profile on four sites and on three.
+// The wider shapes that docs/codes.md compares.
+var tenPlusThree, twentyPlusFour = Shape{"local", 4, 10, 1}, Shape{"local", 4, 20, 2}
+
+// eachCode runs a test in parallel for every profile on four sites and on three, and for the wider shapes.
 func eachCode(t *testing.T, test func(*testing.T, *Code)) {
 	t.Parallel()
+	shapes := []Shape{tenPlusThree, twentyPlusFour}
 	for _, profile := range Profiles() {
-		for _, sites := range []int{4, 3} {
-			c := mustNew(t, Shape{profile, sites, 10})
-			t.Run(c.shape.String(), func(t *testing.T) {
-				t.Parallel()
-				test(t, c)
-			})
-		}
+		shapes = append(shapes, Shape{profile, 4, 10, 0}, Shape{profile, 3, 10, 0})
+	}
+	for _, shape := range shapes {
+		c := mustNew(t, shape)
+		t.Run(c.shape.String(), func(t *testing.T) {
+			t.Parallel()
+			test(t, c)
+		})
 	}
 }
 
