@@ -14,29 +14,26 @@ type Shape struct {
 	Profile string
 	Sites   int
 	PerSite int // fragments in each site, not counting the parities of "local"
-	Extra   int // parities that "local" has in each site beyond two
+	Extra   int // parities that "local" has in each site beyond UsualParities
 }
 
 // String describes the shape, as in "mbr on 4 sites of 10" or "local on 4 sites of 10+3".
 func (s Shape) String() string {
 	if s.Extra != 0 {
-		return fmt.Sprintf("%s on %d sites of %d+%d", s.Profile, s.Sites, s.PerSite, leastParities+s.Extra)
+		return fmt.Sprintf("%s on %d sites of %d+%d", s.Profile, s.Sites, s.PerSite, UsualParities+s.Extra)
 	}
 	return fmt.Sprintf("%s on %d sites of %d", s.Profile, s.Sites, s.PerSite)
 }
 
-const leastParities, mostParities = 2, 4
+// UsualParities is how many parities "local" has in each site, at the least.
+const UsualParities = 2
 
-// WithParities returns the shape with so many parities in each site. Only "local" can have other than two.
-func (s Shape) WithParities(n int) Shape {
-	s.Extra = n - leastParities
-	return s
-}
+const mostExtra = 2
 
 // Width returns the number of fragments in each site.
 func (s Shape) Width() int {
 	if s.Profile == "local" {
-		return s.PerSite + leastParities + s.Extra
+		return s.PerSite + UsualParities + s.Extra
 	}
 	return s.PerSite
 }
@@ -141,7 +138,7 @@ func possibleShapes(profile string) []Shape {
 	sizes, extras := []int{3, 4, 5, 8, 10, 15, 16}, 0
 	switch profile {
 	case "local": // Clay's nodes pair up
-		sizes, extras = []int{4, 8, 10, 20}, mostParities-leastParities
+		sizes, extras = []int{4, 8, 10, 20}, mostExtra
 	case "rs": // is the yardstick of every other
 		sizes = append(sizes, 20)
 	case copies:
@@ -176,7 +173,7 @@ func (s Shape) Check() error {
 	case s.Extra != 0 && s.Profile != "local":
 		return fmt.Errorf("only profile local has a choice of parities, and not %s", s.Profile)
 	case s.Extra < 0:
-		return fmt.Errorf("with fewer than %d parities in each site, local would not survive a site and two more nodes", leastParities)
+		return fmt.Errorf("with fewer than %d parities in each site, local would not survive a site and two more nodes", UsualParities)
 	}
 	gap := func(a, b int) int { return max(a-b, b-a) }
 	slices.SortStableFunc(shapes, func(a, b Shape) int {

@@ -18,6 +18,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"--seed=3 --profile=hybrid --rounds=2 --beyond",
 		"--seed=4 --profile=msr --rounds=0 --ailing=1",
 		"--seed=5 --profile=local --rounds=1 --tiny-steps",
+		"--seed=6 --profile=local --local-parities=3 --rounds=2",
 	} {
 		t.Run(flags, func(t *testing.T) {
 			labtest.Reserve(t)

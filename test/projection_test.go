@@ -5,6 +5,7 @@ package test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -24,7 +25,7 @@ func TestTheProjectionAgreesWithTheRealRoles(t *testing.T) {
 }
 
 func compareWithProjection(t *testing.T, clients disktime.Load) {
-	const flags = "--disk hdd --squeeze --node-capacity 64GiB --link 0 --scrub-rate 0 --audit-every 1h --gateways-per-site 1"
+	const flags = "--disk hdd --squeeze --node-capacity 64GiB --link 0 --scrub-rate 12.5MB --audit-every 1h --gateways-per-site 1"
 	labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
 		speed := func(factor float64) {
 			for _, node := range c.Nodes("") {
@@ -33,12 +34,13 @@ func compareWithProjection(t *testing.T, clients disktime.Load) {
 		}
 		speed(0)
 		images := load.Sizes{Large: 60e6, Thin: true}
-		c.Fill(16<<30, images)
+		c.Fill(48<<30, images)
 		var small []load.Object
 		if clients.SmallReads > 0 {
 			small = c.Fill(16<<20, load.Sizes{SmallShare: 1})
 		}
 		speed(1)
+		time.Sleep(20 * time.Second) // for the scrub to show the nodes that their disks seek, as it has in any real cluster
 		site, rack := c.Sites[0], c.Rack(c.Sites[0], 0)
 		before := c.Healed()
 		if clients != (disktime.Load{}) {

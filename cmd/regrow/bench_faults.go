@@ -13,14 +13,15 @@ import (
 )
 
 type benchFaultsCmd struct {
-	Profile string        `default:"by-seed" enum:"by-seed,rs,msr,mbr,hybrid,local" help:"The code. With by-seed, any five seeds in a row cover all five."`
-	Rounds  int           `default:"4" help:"Rounds of about ten faults each."`
-	Ailing  *int          `help:"More rounds, of hung, failed, slow and rotten disks and of faults for etcd leaders (default: a third of --rounds)." placeholder:"N"`
-	Rate    float64       `default:"100" help:"Requests a second."`
-	Rest    time.Duration `help:"Calm after each round. With 30s, the next round meets recoding." placeholder:"DURATION"`
-	Beyond  bool          `help:"Go past the tolerances, where an answer must be right or an error."`
-	Tiny    bool          `name:"tiny-steps" help:"As for lab up."`
-	Dir     string        `help:"An empty folder for the lab, its logs and the record (default: kept only on failure)." placeholder:"D" type:"path"`
+	Profile       string        `default:"by-seed" enum:"by-seed,rs,msr,mbr,hybrid,local" help:"The code. With by-seed, any five seeds in a row cover all five."`
+	LocalParities int           `default:"2" help:"With --profile local: the parities in each site."`
+	Rounds        int           `default:"4" help:"Rounds of about ten faults each."`
+	Ailing        *int          `help:"More rounds, of hung, failed, slow and rotten disks and of faults for etcd leaders (default: a third of --rounds)." placeholder:"N"`
+	Rate          float64       `default:"100" help:"Requests a second."`
+	Rest          time.Duration `help:"Calm after each round. With 30s, the next round meets recoding." placeholder:"DURATION"`
+	Beyond        bool          `help:"Go past the tolerances, where an answer must be right or an error."`
+	Tiny          bool          `name:"tiny-steps" help:"As for lab up."`
+	Dir           string        `help:"An empty folder for the lab, its logs and the record (default: kept only on failure)." placeholder:"D" type:"path"`
 	seedFlag
 	outputFlags
 }
@@ -47,7 +48,7 @@ func (c *benchFaultsCmd) Run(ctx context.Context) (err error) {
 	o := faults.Options{
 		Seed: c.seed(), Profile: c.Profile, Rounds: c.Rounds, Rate: c.Rate, Rest: c.Rest, Beyond: c.Beyond, Dir: c.Dir, TinySteps: c.Tiny,
 	}
-	o.Ailing = c.Rounds / 3
+	o.Extra, o.Ailing = c.LocalParities-code.UsualParities, c.Rounds/3
 	override(&o.Ailing, c.Ailing)
 	o.Step = func(name string) { b.begin("%s", name) }
 	if profiles := code.Profiles(); o.Profile == "by-seed" {

@@ -18,7 +18,7 @@ import (
 )
 
 type benchHealCmd struct {
-	Scenario       bench.Scenario `default:"node" enum:"node,rack,random" help:"A node, a rack, or a random 40 in 300."`
+	Scenario       bench.Scenario `default:"node" enum:"node,rack,two-racks,random" help:"A node, a rack, half of each of two racks, or a random 40 in 300."`
 	Load           bench.Load     `default:"ranges" enum:"ranges,tidewater,none" help:"The clients: ranges at the rates below, Tidewater's peak for each node, or none."`
 	LargeOnly      bool           `help:"Leave the small objects, and the images sent in parts, out of --load tidewater."`
 	Data           units.Size     `default:"8GiB" help:"How much to store first (with --disk hdd: 2 GiB a core, up to 64)."`

@@ -7,25 +7,28 @@ import (
 	"io"
 	"math/rand/v2"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/testbed/simulate"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type benchProjectCmd struct {
-	Scenario       string      `help:"What is lost: one node, one rack, as many nodes of one site at random, or all the disks of a site." enum:"node,rack,random,site" default:"rack"`
-	Load           string      `help:"What clients ask for meanwhile: Tidewater's peak, or nothing." enum:"tidewater,none" default:"none"`
-	LargeOnly      bool        `help:"Of that load, only the ranges and the images that come as one PUT."`
-	HalfSpeedDisks int         `help:"How many of the damaged site's last disks run at half speed." placeholder:"N"`
-	HourWorth      float64     `help:"The dollars that repair may spend on the links to end an hour sooner." placeholder:"DOLLARS"`
-	Profile        string      `help:"The code." default:"local"`
-	NodesPerSite   int         `help:"Nodes in each of the four sites." default:"300"`
-	RackSize       int         `help:"Nodes in a rack." default:"40"`
-	Holds          units.Size  `help:"What each node holds. It is 80% full." default:"15TB"`
-	Volumes        int         `help:"The number of volumes that hold that, if they are not full, as in a lab." placeholder:"N"`
-	Link           units.Speed `help:"Each link, of which repair gets half." default:"40Gbit"`
-	Work           units.Size  `help:"If more than this is lost, all slots are shortened alike and the times scaled up. More is slower and closer." default:"2TB"`
-	Seed           uint64      `help:"For placement, and for the nodes that die." default:"1"`
+	Scenario         string      `help:"What is lost: one node, one rack, as many nodes from two racks or at random, or all the disks of a site." enum:"node,rack,two-racks,random,site" default:"rack"`
+	Load             string      `help:"What clients ask for meanwhile: Tidewater's peak, or nothing." enum:"tidewater,none" default:"none"`
+	LargeOnly        bool        `help:"Of that load, only the ranges and the images that come as one PUT."`
+	HalfSpeedDisks   int         `help:"How many of the damaged site's last disks run at half speed." placeholder:"N"`
+	HourWorth        float64     `help:"The dollars that repair may spend on the links to end an hour sooner." placeholder:"DOLLARS"`
+	Profile          string      `help:"The code." default:"local"`
+	FragmentsPerSite int         `help:"Fragments of a stripe in each site, before local parities." default:"10"`
+	LocalParities    int         `help:"Parities that profile local adds in each site." default:"2"`
+	NodesPerSite     int         `help:"Nodes in each of the four sites." default:"300"`
+	RackSize         int         `help:"Nodes in a rack." default:"40"`
+	Holds            units.Size  `help:"What each node holds. It is 80% full." default:"15TB"`
+	Volumes          int         `help:"The number of volumes that hold that, if they are not full, as in a lab." placeholder:"N"`
+	Link             units.Speed `help:"Each link, of which repair gets half." default:"40Gbit"`
+	Work             units.Size  `help:"If more than this is lost, all slots are shortened alike and the times scaled up. More is slower and closer." default:"2TB"`
+	Seed             uint64      `help:"For placement, and for the nodes that die." default:"1"`
 	outputFlags
 }
 
@@ -48,7 +51,7 @@ func (c *benchProjectCmd) setup() (s simulate.Setup, err error) {
 		Cluster: simulate.Uniform(c.Profile, 4, c.NodesPerSite, c.RackSize, int64(float64(c.Holds)/fill), int64(c.Link)),
 		Seed:    c.Seed, Replaced: c.Scenario == "site", MostBytes: float64(c.Work), HalfSpeed: c.HalfSpeedDisks,
 	}
-	s.Cluster.HourWorth = c.HourWorth
+	s.Cluster.HourWorth, s.Cluster.PerSite, s.Cluster.Extra = c.HourWorth, c.FragmentsPerSite, c.LocalParities-code.UsualParities
 	if s.Volumes, s.Slot, err = simulate.FullVolumes(s.Cluster, fill); c.Volumes > 0 {
 		s.Volumes, s.Slot = c.Volumes, s.Slot*int64(s.Volumes)/int64(c.Volumes)
 	}
@@ -58,9 +61,12 @@ func (c *benchProjectCmd) setup() (s simulate.Setup, err error) {
 		s.Load = disktime.Tidewater
 	}
 	order := rand.New(rand.NewPCG(c.Seed, 1)).Perm(c.NodesPerSite)
-	for i := range map[string]int{"node": 1, "rack": c.RackSize, "random": c.RackSize, "site": c.NodesPerSite}[c.Scenario] {
-		if c.Scenario == "random" {
+	for i := range map[string]int{"node": 1, "rack": c.RackSize, "two-racks": c.RackSize, "random": c.RackSize, "site": c.NodesPerSite}[c.Scenario] {
+		switch c.Scenario {
+		case "random":
 			i = order[i]
+		case "two-racks":
+			i = (i + c.RackSize/2) % c.NodesPerSite
 		}
 		s.Lost = append(s.Lost, s.Cluster.Sites[0].Nodes[i].ID)
 	}
@@ -84,7 +90,7 @@ func (c *benchProjectCmd) Run(ctx context.Context) error {
 		"clients_disk_share": r.Clients, "download_per_rebuilt": r.Download / r.Rebuilt,
 		"busy": map[string]float64{"mean_disk": r.MeanDisk, "busiest_disk": r.BusiestDisk, "busiest_link": r.BusiestLink},
 	}, func(w io.Writer) {
-		fmt.Fprintf(w, "Projected for %s, with %d of %d nodes lost:\n", c.Profile, len(s.Lost), 4*c.NodesPerSite)
+		fmt.Fprintf(w, "Projected for %s, with %d of %d nodes lost:\n", s.Cluster.Shape(4), len(s.Lost), 4*c.NodesPerSite)
 		fmt.Fprintf(w, "rebuilt\t%s, at %.1f MB/s for each of %d disks\n", units.Bytes(r.Rebuilt), perDisk, r.Disks)
 		fmt.Fprintf(w, "healed after\t%s\n", units.Seconds(r.Healed.Seconds()))
 		fmt.Fprintf(w, "no stripe lacks two after\t%s\n", units.Seconds(r.NoneLacksTwo.Seconds()))

@@ -14,15 +14,17 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/testbed/simulate"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type benchSimulateCmd struct {
 	seedFlag
-	Faults int  `help:"Each run goes on until at least so many have struck." default:"1000"`
-	Runs   int  `help:"So many runs, with one seed after another, on all cores." default:"1"`
-	Log    bool `help:"Print every fault, seal, swap and log line of one run to standard error."`
+	Faults        int  `help:"Each run goes on until at least so many have struck." default:"1000"`
+	Runs          int  `help:"So many runs, with one seed after another, on all cores." default:"1"`
+	LocalParities int  `help:"With more than 2, every seed gets profile local with so many parities in each site." default:"2"`
+	Log           bool `help:"Print every fault, seal, swap and log line of one run to standard error."`
 	outputFlags
 }
 
@@ -50,7 +52,7 @@ func (c *benchSimulateCmd) Run(ctx context.Context) error {
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range outcomes {
 		runs.Go(func() (err error) {
-			outcomes[i], err = simulate.Run(ctx, first+uint64(i), c.Faults, log)
+			outcomes[i], err = simulate.Run(ctx, first+uint64(i), c.LocalParities-code.UsualParities, c.Faults, log)
 			return err
 		})
 	}

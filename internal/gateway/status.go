@@ -86,7 +86,7 @@ func (g *Gateway) ask(ctx context.Context, site *topology.Site, q *protocol.Stat
 // compose makes one status of the sites' reports. A site without one counts as having lost everything.
 func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.SiteReport) *report.Status {
 	s := &report.Status{Profile: c.Profile, Healthy: !slices.Contains(reports, nil), Problems: []report.Problem{}}
-	shape := code.Shape{Profile: c.Profile, Sites: placement.FullWidth(c), PerSite: c.PerSite}
+	shape := c.Shape(placement.FullWidth(c))
 	if cd, err := code.New(shape); err == nil {
 		s.ToleratedFailures = cd.Tolerance()
 	}

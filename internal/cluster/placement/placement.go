@@ -85,7 +85,7 @@ func NewHealth(c *topology.Cluster, views map[topology.SiteID]View) *Health {
 }
 
 func (h *Health) shape(sites int) code.Shape {
-	s := code.Shape{Profile: h.cluster.Profile, Sites: sites, PerSite: h.cluster.PerSite}
+	s := h.cluster.Shape(sites)
 	if h.whole {
 		return s.Copies()
 	}

@@ -2,8 +2,8 @@
 //
 // Every fragment of a stripe carries the same manifest:
 //
-//	version (1) | id (18) | part size (4) | sites (1) | m (1) | length of profile (1) | number of buckets (2) |
-//	profile | a tag for each bucket (8 each) | a digest for each position (8 each)
+//	version (1) | id (18) | part size (4) | sites + 16 × extra parities (1) | m (1) | length of profile (1) |
+//	number of buckets (2) | profile | a tag for each bucket (8 each) | a digest for each position (8 each)
 //
 // The bytes that are coded are one or more runs, each a piece of some object:
 //
@@ -50,7 +50,7 @@ func (m *Manifest) Marshal() []byte {
 	b := make([]byte, 0, manifestHead+len(m.Shape.Profile)+8*(len(m.Buckets)+len(m.Digests)))
 	b = append(append(b, formatVersion), m.ID[:]...)
 	b = binary.BigEndian.AppendUint32(b, uint32(m.PartSize))
-	b = append(b, byte(m.Shape.Sites), byte(m.Shape.PerSite), byte(len(m.Shape.Profile)))
+	b = append(b, byte(m.Shape.Sites+16*m.Shape.Extra), byte(m.Shape.PerSite), byte(len(m.Shape.Profile)))
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(m.Buckets))), m.Shape.Profile...)
 	for _, tag := range m.Buckets {
 		b = binary.BigEndian.AppendUint64(b, uint64(tag))
@@ -73,7 +73,7 @@ func ParseManifest(b []byte) (*Manifest, error) {
 	if m.PartSize == 0 || len(rest) < name+8*buckets || (len(rest)-name)%8 != 0 {
 		return nil, errors.New("a manifest is malformed")
 	}
-	m.Shape = code.Shape{Profile: string(rest[:name]), Sites: int(b[23]), PerSite: int(b[24])}
+	m.Shape = code.Shape{Profile: string(rest[:name]), Sites: int(b[23] % 16), PerSite: int(b[24]), Extra: int(b[23] / 16)}
 	for rest = rest[name:]; len(m.Buckets) < buckets; rest = rest[8:] {
 		m.Buckets = append(m.Buckets, BucketTag(binary.BigEndian.Uint64(rest)))
 	}

@@ -66,7 +66,7 @@ type parser struct {
 }
 
 func (p *parser) file(v value) {
-	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "repair_share", "cache", "scrub_rate",
+	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "local_parities", "repair_share", "cache", "scrub_rate",
 		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload")
 	if version := v.need("version", "1"); version.text("") != strconv.Itoa(Version) {
 		if version.present() {
@@ -80,6 +80,7 @@ func (p *parser) file(v value) {
 	c.Region = v.get("region").text("us-east-1")
 	c.Profile = v.get("profile").text("local")
 	c.PerSite = v.get("fragments_per_site").integer(10, 1, 64)
+	c.Extra = v.get("local_parities").integer(code.UsualParities, 0, 64) - code.UsualParities
 	small := v.get("copies_up_to")
 	c.CopiesUpTo = amount[units.Size](small, DefaultCopiesUpTo)
 	if c.CopiesUpTo > mostCopiesUpTo {

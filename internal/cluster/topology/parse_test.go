@@ -58,7 +58,7 @@ func TestTheExampleStatesTheRealDefaults(t *testing.T) {
 		}
 	}
 	settings := func(c *Cluster) string {
-		return fmt.Sprint(c.Region, c.Profile, c.PerSite, c.Links, c.Timing, c.RepairShare, c.ScrubRate)
+		return fmt.Sprint(c.Region, c.Profile, c.PerSite, c.Extra, c.Links, c.Timing, c.RepairShare, c.ScrubRate)
 	}
 	stated, implied := mustParse(t, string(deploy.ClusterFile)), mustParse(t, strings.Join(bare, ""))
 	if settings(stated) != settings(implied) {

@@ -6,16 +6,21 @@ import (
 	"github.com/regrow-archive/regrow/code"
 )
 
+// Shape is the code of new writes that go to so many sites.
+func (c *Cluster) Shape(sites int) code.Shape {
+	return code.Shape{Profile: c.Profile, Sites: sites, PerSite: c.PerSite, Extra: c.Extra}
+}
+
 // checkProfile makes sure that every site can hold, serve and heal its share of a stripe.
 func (p *parser) checkProfile(profile value, sites []value) {
 	c := &p.cluster
-	shape := code.Shape{Profile: c.Profile, Sites: len(c.Sites), PerSite: c.PerSite}
+	shape := c.Shape(len(c.Sites))
 	if shape.Whole() {
 		profile.errorf("profile %s is only for small objects; choose one of %s", c.Profile, strings.Join(code.Profiles(), ", "))
 		return
 	}
 	if err := shape.Check(); err != nil {
-		profile.errorf("change profile, fragments_per_site or the number of sites: %v", err)
+		profile.errorf("change profile, fragments_per_site, local_parities or the number of sites: %v", err)
 		return
 	}
 	width := shape.Width()

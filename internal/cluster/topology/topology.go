@@ -44,6 +44,7 @@ type Cluster struct {
 	Domains []string // the names by which S3 clients reach the gateways; BUCKET.DOMAIN is a virtual host
 	Profile string   // the code for new writes
 	PerSite int      // the code's m: fragments in each site, before local parities
+	Extra   int      // local parities beyond two
 	Sites   []*Site
 	Groups  []*Group // etcd: the cluster map first, then the catalog's groups
 	Links   [][]Link // by sending site, then receiving site; the diagonal prices traffic inside a site

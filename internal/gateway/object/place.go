@@ -101,9 +101,9 @@ func (a *Archive) place(
 
 // takeCoded waits for the memory of a stripe's fragments. Small stripes do not queue behind large ones.
 func (a *Archive) takeCoded(ctx context.Context, kind placement.Kind, size int) (release func(), err error) {
-	coded := 2 * size // 1.6 to 2 times, by the profile and the number of sites
+	three := a.Cluster().Shape(3) // takes the most
+	coded := max(2*size, size*3*three.Width()/(2*three.PerSite))
 	if kind == placement.Copies {
-		three := code.Shape{Profile: a.Cluster().Profile, Sites: 3, PerSite: a.Cluster().PerSite}
 		coded = 4 * three.Copies().PerSite * size // no site has more than that, on however many sites
 	}
 	if size <= smallStripe {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 )
 
@@ -22,8 +23,8 @@ const (
 )
 
 // longestRun is for a code that may be any of the profile's, since a stripe can end up on three sites.
-func longestRun(profile string, perSite int) int {
-	c, err := code.New(code.Shape{Profile: profile, Sites: 3, PerSite: perSite})
+func longestRun(cluster *topology.Cluster) int {
+	c, err := code.New(cluster.Shape(3))
 	if err != nil {
 		return ShortRun
 	}

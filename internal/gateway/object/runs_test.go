@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
@@ -26,7 +27,7 @@ func TestAnImageIsOneStripeWhileThereIsMemory(t *testing.T) {
 		a := &Archive{uploads: buffer.NewBudget(ShortRun), largeUploads: buffer.NewBudget(c.spare)}
 		in, done, runs := &source{body: bytes.NewReader(data[:c.size])}, 0, 0
 		for last := false; !last; runs++ {
-			short, long := runLengths(int64(c.stated), int64(done), longestRun("local", 10))
+			short, long := runLengths(int64(c.stated), int64(done), longestRun(&topology.Cluster{Profile: "local", PerSite: 10}))
 			r, err := a.readRun(t.Context(), in, room, short, long)
 			if err != nil {
 				t.Fatal(err)
@@ -50,13 +51,14 @@ func TestAnImageIsOneStripeWhileThereIsMemory(t *testing.T) {
 func TestASitesFragmentsOfTheLongestRunFitOneMessage(t *testing.T) {
 	for _, profile := range []string{"rs", "msr", "mbr", "hybrid", "local"} {
 		for perSite := 1; perSite <= 64; perSite++ {
-			for sites := 3; sites <= 4; sites++ {
-				c, err := code.New(code.Shape{Profile: profile, Sites: sites, PerSite: perSite})
+			for i := range 6 {
+				sites, cluster := 3+i%2, &topology.Cluster{Profile: profile, PerSite: perSite, Extra: i / 2}
+				c, err := code.New(cluster.Shape(sites))
 				if err != nil {
 					continue
 				}
 				const label = 16 << 10
-				run := longestRun(profile, perSite)
+				run := longestRun(cluster)
 				if site := c.Width() * c.Parts() * c.PartSize(label+stripe.Framed(run)); site > protocol.MaxPieceBytes || perSite >= 10 && run < 60e6 {
 					t.Errorf("%s with %d in each of %d sites: a run of %d bytes puts %d in a site", profile, perSite, sites, run, site)
 				}

@@ -81,7 +81,7 @@ func (a *Archive) stream(ctx context.Context, b *blob, label stripe.Label, in *s
 	stores, ctx := errgroup.WithContext(ctx)
 	stores.SetLimit(stripesInFlight)
 	var placed []*[]stripe.Extent
-	room, longest := label.Room(), longestRun(a.Cluster().Profile, a.Cluster().PerSite)
+	room, longest := label.Room(), longestRun(a.Cluster())
 	for !label.Last {
 		label.Start += int64(label.Length)
 		short, long := runLengths(size, label.Start, longest)

@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -127,7 +126,7 @@ func (c Census) Conclusive(cluster *topology.Cluster) error {
 	}
 	err := c.fewerSites(cluster, 2, cluster.PerSite)
 	for sites := 3; cluster.CopiesUpTo > 0 && sites <= placement.FullWidth(cluster); sites++ {
-		copies := code.Shape{Profile: cluster.Profile, Sites: sites, PerSite: cluster.PerSite}.Copies()
+		copies := cluster.Shape(sites).Copies()
 		err = cmp.Or(err, c.fewerSites(cluster, sites, copies.PerSite))
 	}
 	return err

@@ -14,9 +14,10 @@ type Scenario string
 
 // The scenarios.
 const (
-	Node   Scenario = "node"
-	Rack   Scenario = "rack"   // one power domain
-	Random Scenario = "random" // 40 in 300, and at least two
+	Node     Scenario = "node"
+	Rack     Scenario = "rack"      // one power domain
+	TwoRacks Scenario = "two-racks" // half of each
+	Random   Scenario = "random"    // 40 in 300, and at least two
 )
 
 // pick draws the victims. It spares the slow nodes unless their rack goes, so that they stay slow throughout.
@@ -29,6 +30,13 @@ func (s Scenario) pick(site *topology.Site, slow []string, seed uint64) []string
 		nodes = fast[:1]
 	case Rack:
 		nodes = slices.DeleteFunc(nodes, func(n *topology.Process) bool { return n.Rack != fast[0].Rack })
+	case TwoRacks:
+		second := fast[max(0, slices.IndexFunc(fast, func(n *topology.Process) bool { return n.Rack != fast[0].Rack }))]
+		half := func(rack string) []*topology.Process {
+			in := slices.DeleteFunc(slices.Clone(fast), func(n *topology.Process) bool { return n.Rack != rack })
+			return in[:(len(in)+1)/2]
+		}
+		nodes = append(half(fast[0].Rack), half(second.Rack)...)
 	case Random:
 		nodes = fast[:max(2, int(math.Round(float64(len(nodes))*40/300)))]
 	}
@@ -37,7 +45,7 @@ func (s Scenario) pick(site *topology.Site, slow []string, seed uint64) []string
 		names = append(names, n.Name)
 	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }
 
 // pickSlow draws a share of all nodes, rounded up. It takes the sites in turn, so the first site always has one.

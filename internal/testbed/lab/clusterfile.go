@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
@@ -17,7 +18,8 @@ func format(c *topology.Cluster) []byte {
 	fmt.Fprintf(w, "# A lab's cluster file. `regrow lab add-node` and `remove-node` write it anew.\n")
 	fmt.Fprintf(w, "version: %d\nname: %s\nregion: %s\n", topology.Version, c.Name, c.Region)
 	fmt.Fprintf(w, "domains: [%s]\n", strings.Join(c.Domains, ", "))
-	fmt.Fprintf(w, "profile: %q\nfragments_per_site: %d\ncopies_up_to: %d\n", c.Profile, c.PerSite, c.CopiesUpTo)
+	fmt.Fprintf(w, "profile: %q\nfragments_per_site: %d\nlocal_parities: %d\ncopies_up_to: %d\n",
+		c.Profile, c.PerSite, code.UsualParities+c.Extra, c.CopiesUpTo)
 	fmt.Fprintf(w, "repair_share: %v\nscrub_rate: %d\ncache: %d\n", c.RepairShare, c.ScrubRate, c.CacheBytes)
 	fmt.Fprintf(w, "gateway_memory: %d\nnode_memory: %d\nhour_worth: %v\n", c.GatewayMemory, c.NodeMemory, c.HourWorth)
 	fmt.Fprintf(w, "timing: {dead_after: %v, reclaim_after: %v, abandon_after: %v, grace_period: %v, audit_every: %v}\n",

@@ -14,6 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/prometheus/procfs"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 	"github.com/regrow-archive/regrow/internal/units"
@@ -31,6 +32,7 @@ type Options struct {
 	Etcd             []string    `help:"Use this etcd for all groups, and start none." placeholder:"URL"`
 	Profile          string      `default:"local" help:"The code: rs, msr, mbr, hybrid or local."`
 	FragmentsPerSite int         `default:"10" help:"Fragments of a stripe in each site, before local parities."`
+	LocalParities    int         `default:"2" help:"Parities that profile local adds in each site."`
 	CopiesUpTo       units.Size  `default:"128KiB" help:"Objects up to this size are kept as whole copies; 0 codes them all."`
 	NodeCapacity     units.Size  `default:"2GiB" help:"What each node may store."`
 	Disk             DiskKind    `default:"own" enum:"own,hdd" help:"Each node's disk: the machine's own, or hdd, a model of a spinning one."`
@@ -116,7 +118,8 @@ func (o Options) Cluster() (*topology.Cluster, error) {
 	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))
 	ports := &ports{host: host, last: firstPort + rand.N(lastFirstPort-firstPort), metrics: o.Metrics}
 	c := &topology.Cluster{
-		Name: clusterName, Region: "us-east-1", Profile: o.Profile, PerSite: o.FragmentsPerSite, CopiesUpTo: int64(o.CopiesUpTo),
+		Name: clusterName, Region: "us-east-1", Profile: o.Profile, PerSite: o.FragmentsPerSite, Extra: o.LocalParities - code.UsualParities,
+		CopiesUpTo:  int64(o.CopiesUpTo),
 		RepairShare: 0.5, CacheBytes: int64(o.Cache), GatewayMemory: int64(o.GatewayMemory), ScrubRate: int64(o.ScrubRate),
 		NodeMemory: cmp.Or(int64(o.NodeMemory), topology.DefaultNodeMemory), HourWorth: o.HourWorth,
 		Timing: topology.Timing{

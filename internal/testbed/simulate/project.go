@@ -51,7 +51,7 @@ type Projection struct {
 
 // FullVolumes is how many volumes, of which slot size, fill a cluster's nodes to this share.
 func FullVolumes(c *topology.Cluster, fill float64) (volumes int, slot int64, err error) {
-	cd, err := code.New(code.Shape{Profile: c.Profile, Sites: placement.FullWidth(c), PerSite: c.PerSite})
+	cd, err := code.New(c.Shape(placement.FullWidth(c)))
 	if err != nil {
 		return 0, 0, err
 	}

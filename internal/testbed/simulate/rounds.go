@@ -82,8 +82,9 @@ var shapes = []struct {
 }
 
 // Run plays rounds until so many faults have struck, and then the last ones. It ends early if a demand is not met. The log may be nil.
-func Run(ctx context.Context, seed uint64, faults int, log io.Writer) (*Outcome, error) {
-	r, err := newRun(seed, log)
+// With extra parities, every seed gets a cluster of profile local.
+func Run(ctx context.Context, seed uint64, extra, faults int, log io.Writer) (*Outcome, error) {
+	r, err := newRun(seed, extra, log)
 	if err != nil {
 		return nil, err
 	}
@@ -111,10 +112,13 @@ func Run(ctx context.Context, seed uint64, faults int, log io.Writer) (*Outcome,
 	return o, ctx.Err()
 }
 
-func newRun(seed uint64, log io.Writer) (*run, error) {
+func newRun(seed uint64, extra int, log io.Writer) (*run, error) {
 	rng, shape := rand.New(rand.NewPCG(seed, 1)), shapes[seed%uint64(len(shapes))]
-	c := Uniform(shape.profile, shape.sites, shape.nodes, 2, 1<<36, []int64{0, 125e6, 1e9}[rng.IntN(3)])
-	c.PerSite, c.Timing.DeadAfter = shape.perSite, deadAfter
+	if extra != 0 && shape.profile != "local" {
+		shape = shapes[0]
+	}
+	c := Uniform(shape.profile, shape.sites, shape.nodes+extra, 2, 1<<36, []int64{0, 125e6, 1e9}[rng.IntN(3)])
+	c.PerSite, c.Extra, c.Timing.DeadAfter = shape.perSite, extra, deadAfter
 	if seed%3 != 1 {
 		c.CopiesUpTo = topology.DefaultCopiesUpTo
 	}

@@ -9,12 +9,12 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
-// Each seed has another code, and plays every kind of round. The last two have volumes of whole copies too.
+// Each seed has another code, and plays every kind of round. Seeds 2, 3 and 14 have volumes of whole copies too.
 func TestTheCoreWithstandsFaults(t *testing.T) {
-	for _, seed := range []uint64{1, 7, 2, 3} {
+	for seed, extra := range map[uint64]int{1: 0, 7: 0, 2: 0, 3: 0, 14: 1} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			o, err := Run(t.Context(), seed, 300, nil)
+			o, err := Run(t.Context(), seed, extra, 300, nil)
 			if err != nil || o.Violation != "" {
 				t.Fatal(err, o.Violation)
 			}
@@ -28,7 +28,7 @@ func TestTheCoreWithstandsFaults(t *testing.T) {
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	digest := func(seed uint64) uint64 {
-		r, err := newRun(seed, nil)
+		r, err := newRun(seed, 0, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -45,7 +45,7 @@ func TestSeedsThatFoundFaults(t *testing.T) {
 	for seed, played := range map[uint64]int{1083280549: 3, 967636314: 3, 770020: 7} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r, err := newRun(seed, nil)
+			r, err := newRun(seed, 0, nil)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -82,7 +82,7 @@ func TestALossIsExcusedOnlyPastTheTolerance(t *testing.T) {
 			w.now += deadAfter
 		}, 0},
 	} {
-		r, err := newRun(770020, nil)
+		r, err := newRun(770020, 0, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -122,7 +122,7 @@ func newWorld(c *topology.Cluster, volumes int, seed uint64, p pacing) (*world, 
 		}
 		w.sites, views[s.ID] = append(w.sites, s), placement.View{}
 	}
-	if err := (code.Shape{Profile: c.Profile, Sites: placement.FullWidth(c), PerSite: c.PerSite}).Check(); err != nil {
+	if err := c.Shape(placement.FullWidth(c)).Check(); err != nil {
 		return nil, err
 	}
 	h := placement.NewHealth(c, views)

@@ -218,7 +218,7 @@ func (r *run) demandRefusal(ctx context.Context) error {
 	h := oneOf(r.rand, kill, pause, fill)
 	for _, site := range shuffled(r.rand, sitesOf(r.processes))[2:] {
 		nodes := shuffled(r.rand, in(r.processes, topology.Node, site))
-		coded = append(coded, fault{Harm: h, Targets: names(nodes[promised[r.Profile].width-1:])})
+		coded = append(coded, fault{Harm: h, Targets: names(nodes[promised[r.Profile].width+r.Extra-1:])})
 		copies = append(copies, fault{Harm: h, Targets: names(nodes[leastCopies-1:])})
 	}
 	r.step("leaving no placement for large objects")

@@ -53,6 +53,7 @@ const (
 type Options struct {
 	Seed      uint64
 	Profile   string
+	Extra     int // local parities beyond the usual
 	Rounds    int
 	Ailing    int           // more rounds, of failing disks and etcd leaders; none if Beyond
 	Rate      float64       // requests a second
@@ -132,7 +133,8 @@ func (o Options) lab() lab.Options {
 	l := lab.Defaults()
 	l.Dir, l.Profile, l.NodeCapacity = o.Dir, o.Profile, nodeCapacity
 	l.TinySteps = o.TinySteps
-	l.Metrics = true // which gives each node a line of its own in the cluster file
+	l.LocalParities, l.NodesPerSite = l.LocalParities+o.Extra, l.NodesPerSite+o.Extra // so that as many may be lost
+	l.Metrics = true                                                                  // which gives each node a line of its own in the cluster file
 	l.GracePeriod = 2 * time.Second
 	l.ReclaimAfter, l.AbandonAfter, l.AuditEvery, l.ScrubRate = 2*time.Second, 15*time.Second, 15*time.Second, 4e6
 	r := rand.New(rand.NewPCG(o.Seed, 3))
