@@ -52,6 +52,8 @@ workload:
   heal_node_within: 4h
   heal_rack_within: 24h
   # rack_losses_per_year: 1
+  # two_rack_losses_per_year: 0   # half of each of two racks at once
+  # random_losses_per_year: 0     # as many nodes as a rack's, anywhere in one site
   # written_per_year: 9.6PB
   # read_per_year: 9.6PB
   # disk_access: 8ms       # what a seek costs; about 100us for solid-state disks

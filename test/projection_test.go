@@ -7,8 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/deploy"
 	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ops/forecast"
 	"github.com/regrow-archive/regrow/internal/testbed/bench"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/internal/testbed/simulate"
@@ -80,4 +83,45 @@ func compareWithProjection(t *testing.T, clients disktime.Load) {
 			t.Error("that is not within 15%")
 		}
 	})
+}
+
+func TestThePlanAgreesWithTheProjection(t *testing.T) {
+	t.Parallel()
+	c, err := topology.Parse("cluster.yaml", deploy.ClusterFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const full = 0.8
+	c.Workload.StoredBytes, c.Workload.SmallObjects, c.CopiesUpTo = 1200*15e12*full/1.6, 0, 0
+	f, err := forecast.Make(c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := f.Profile(c.Profile)
+	for name, heal := range map[string]struct {
+		nodes   int
+		load    disktime.Load
+		planned float64
+	}{
+		"node": {1, f.Peak, p.Node.HealSeconds}, "idle node": {1, disktime.Load{}, p.Node.IdleHealSeconds},
+		"rack": {40, f.Peak, p.Rack.HealSeconds}, "idle rack": {40, disktime.Load{}, p.Rack.IdleHealSeconds},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := simulate.Setup{Cluster: c, Load: heal.load, Seed: 1, MostBytes: 2e12}
+			s.Volumes, s.Slot, _ = simulate.FullVolumes(c, full)
+			for _, n := range c.Sites[0].Nodes[:heal.nodes] {
+				s.Lost = append(s.Lost, n.ID)
+			}
+			projected, err := simulate.Project(t.Context(), s)
+			if err != nil {
+				t.Fatal(err)
+			}
+			ratio := heal.planned / projected.Healed.Seconds()
+			t.Logf("projected %v, and planned %.2f times that", projected.Healed, ratio)
+			if ratio < 0.85 || ratio > 1.15 {
+				t.Error("that is not within 15%")
+			}
+		})
+	}
 }

@@ -44,6 +44,7 @@ func (c *planCmd) Run() error {
 		printProfiles(w, f)
 		printTraffic(w, f)
 		printBills(w, f)
+		printShapes(w, f)
 		printList(w, "Assumptions", f.Assumptions)
 	})
 }
@@ -126,10 +127,40 @@ func printBills(w io.Writer, f *forecast.Forecast) {
 	}
 }
 
+func printShapes(w io.Writer, f *forecast.Forecast) {
+	if len(f.Shapes) == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nShapes of local (fragments_per_site + local_parities): the time to heal, and bytes between sites for each rebuilt")
+	line := func(name string, cell func(forecast.Profile) string) {
+		cells := []string{name}
+		for _, p := range f.Shapes {
+			cells = append(cells, cell(p))
+		}
+		row(w, cells...)
+	}
+	heal := func(s forecast.Scenario) string {
+		return units.Seconds(s.HealSeconds) + ", " + units.Figure(s.CrossSite)
+	}
+	line("shape", func(p forecast.Profile) string { return p.Name })
+	line("storage", func(p forecast.Profile) string { return fmt.Sprintf("%.3f×", p.StorageOverhead) })
+	line("regenerates", func(p forecast.Profile) string { return map[bool]string{true: "yes", false: "no"}[p.Regenerates] })
+	line("clients' share of the disks", func(p forecast.Profile) string { return units.Percent(p.ClientShare) })
+	line("one node", func(p forecast.Profile) string { return heal(p.Node) })
+	line("a rack", func(p forecast.Profile) string { return heal(p.Rack) })
+	line("half of two racks", func(p forecast.Profile) string { return heal(p.TwoRacks) })
+	line(fmt.Sprint(f.RackNodes, " at random"), func(p forecast.Profile) string { return heal(p.Random) })
+	line("yearly bill", func(p forecast.Profile) string { return units.Dollars(p.YearlyCost) })
+}
+
 func printAdvice(w io.Writer, f *forecast.Forecast) {
 	p := f.Profile(f.Recommended)
 	fmt.Fprintln(w, "\nRecommended:", p.Name)
 	paragraph(w, "  ", f.Reason)
+	if f.RecommendedShape != "" {
+		fmt.Fprintln(w, "\nRecommended shape of local:", f.RecommendedShape)
+		paragraph(w, "  ", f.ShapeReason)
+	}
 	room := "Beside the room that each site keeps to rebuild a rack, none is left for more writes."
 	if p.Room.Bytes > 0 {
 		room = fmt.Sprintf("With or without a rack's loss, %s more can be written. That lasts %s", units.Bytes(p.Room.Bytes), units.Seconds(p.Room.Seconds))

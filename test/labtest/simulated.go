@@ -23,6 +23,7 @@ import (
 func Simulate(t *testing.T, flags string, body func(*testing.T, *Cluster)) {
 	t.Helper()
 	if os.Getenv("REGROW_TEST_REAL") == "1" {
+		flags = strings.ReplaceAll(flags, "--squeeze", "--disk hdd") // which is where a real lab squeezes
 		body(t, Start(t, strings.Fields(flags)...))
 		return
 	}

@@ -20,8 +20,10 @@ type Workload struct {
 
 	NodeLossesPerDay  float64
 	RackLossesPerYear float64
-	HealNodeWithin    time.Duration
-	HealRackWithin    time.Duration
+	// As many nodes as a rack's: half of each of two racks, and anywhere in one site. None is expected unless it is given.
+	TwoRackLossesPerYear, RandomLossesPerYear float64
+	HealNodeWithin                            time.Duration
+	HealRackWithin                            time.Duration
 
 	DiskAccess      time.Duration // what a seek costs
 	PricePerTBMonth float64       // dollars for a raw terabyte
@@ -29,24 +31,26 @@ type Workload struct {
 
 func workload(v value) Workload {
 	v = v.only("stored", "object_size", "read_size", "small_objects", "writes_per_second", "reads_per_second", "peak_write", "peak_read",
-		"written_per_year", "read_per_year", "node_losses_per_day", "rack_losses_per_year", "heal_node_within",
-		"heal_rack_within", "disk_access", "price_per_tb_month")
+		"written_per_year", "read_per_year", "node_losses_per_day", "rack_losses_per_year", "two_rack_losses_per_year",
+		"random_losses_per_year", "heal_node_within", "heal_rack_within", "disk_access", "price_per_tb_month")
 	return Workload{
-		StoredBytes:       amount[units.Size](v.get("stored"), 0),
-		ObjectSize:        amount[units.Size](v.get("object_size"), 0),
-		ReadSize:          amount[units.Size](v.get("read_size"), 0),
-		SmallObjects:      v.get("small_objects").number(0),
-		WritesPerSecond:   v.get("writes_per_second").number(0),
-		ReadsPerSecond:    v.get("reads_per_second").number(0),
-		PeakWriteRate:     amount[units.Speed](v.get("peak_write"), 0),
-		PeakReadRate:      amount[units.Speed](v.get("peak_read"), 0),
-		WrittenPerYear:    amount[units.Size](v.get("written_per_year"), 0),
-		ReadPerYear:       amount[units.Size](v.get("read_per_year"), 0),
-		NodeLossesPerDay:  v.get("node_losses_per_day").number(0),
-		RackLossesPerYear: v.get("rack_losses_per_year").number(0),
-		HealNodeWithin:    v.get("heal_node_within").duration(0),
-		HealRackWithin:    v.get("heal_rack_within").duration(0),
-		DiskAccess:        v.get("disk_access").duration(0),
-		PricePerTBMonth:   v.get("price_per_tb_month").number(0),
+		StoredBytes:          amount[units.Size](v.get("stored"), 0),
+		ObjectSize:           amount[units.Size](v.get("object_size"), 0),
+		ReadSize:             amount[units.Size](v.get("read_size"), 0),
+		SmallObjects:         v.get("small_objects").number(0),
+		WritesPerSecond:      v.get("writes_per_second").number(0),
+		ReadsPerSecond:       v.get("reads_per_second").number(0),
+		PeakWriteRate:        amount[units.Speed](v.get("peak_write"), 0),
+		PeakReadRate:         amount[units.Speed](v.get("peak_read"), 0),
+		WrittenPerYear:       amount[units.Size](v.get("written_per_year"), 0),
+		ReadPerYear:          amount[units.Size](v.get("read_per_year"), 0),
+		NodeLossesPerDay:     v.get("node_losses_per_day").number(0),
+		RackLossesPerYear:    v.get("rack_losses_per_year").number(0),
+		TwoRackLossesPerYear: v.get("two_rack_losses_per_year").number(0),
+		RandomLossesPerYear:  v.get("random_losses_per_year").number(0),
+		HealNodeWithin:       v.get("heal_node_within").duration(0),
+		HealRackWithin:       v.get("heal_rack_within").duration(0),
+		DiskAccess:           v.get("disk_access").duration(0),
+		PricePerTBMonth:      v.get("price_per_tb_month").number(0),
 	}
 }

@@ -17,7 +17,7 @@ const (
 	linkSlowdown = 1.2
 	// The forecast spreads work evenly over the disks, and a heal waits for the busiest. These are fitted to the
 	// projection, which has no such factor: see journal/forecast.md.
-	nodeSlowdown = 1.4
+	nodeSlowdown = 1.3
 	rackSlowdown = 1.1
 
 	cacheMisses = 1.2 // times those of the best possible cache: see journal/cache.md

@@ -58,7 +58,9 @@ func (m *model) fitsWithASiteOut(c *code.Code) (share float64, helpers int, err 
 	}
 	l, others := m.peak(), float64(len(m.sites)-1)
 	work := disktime.Work{}.Plus(1+float64(helpers)/others, l.Reading(c))
-	if narrow, err := code.New(code.Shape{Profile: c.Shape().Profile, Sites: len(m.sites) - 1, PerSite: m.perSite}); err == nil {
+	fewer := c.Shape()
+	fewer.Sites--
+	if narrow, err := code.New(fewer); err == nil {
 		work = work.Plus((others+1)/others, l.Steady(narrow))
 	}
 	share = 1

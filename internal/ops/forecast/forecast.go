@@ -17,6 +17,7 @@ import (
 	"strings"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/units"
 )
@@ -35,6 +36,13 @@ type Forecast struct {
 	Reason      string   `json:"reason"`
 	Warnings    []string `json:"warnings"`
 
+	// Shapes are those of profile local, named as in 10+2.
+	Shapes           []Profile `json:"shapes"`
+	RecommendedShape string    `json:"recommended_shape,omitempty"`
+	ShapeReason      string    `json:"shape_reason,omitempty"`
+
+	Peak disktime.Load `json:"-"` // under which the heals are timed
+
 	model *model
 }
 
@@ -43,13 +51,15 @@ type Profile struct {
 	Name              string   `json:"name"`
 	StorageOverhead   float64  `json:"storage_overhead"`
 	ToleratedFailures int      `json:"tolerated_failures"`
+	Regenerates       bool     `json:"regenerates"`
 	UsableBytes       float64  `json:"usable_bytes"`
 	YearlyCost        float64  `json:"yearly_cost"` // dollars
 	Bill              Bill     `json:"bill"`
 	Repair            []Loss   `json:"repair"` // for 1 lost in a site, 2, and so on up to all of it
 	Node              Scenario `json:"node"`
 	Rack              Scenario `json:"rack"`
-	Random            Scenario `json:"random"` // as many nodes as a rack's, anywhere in one site
+	TwoRacks          Scenario `json:"two_racks"` // half of each
+	Random            Scenario `json:"random"`    // as many nodes as a rack's, anywhere in one site
 	// Cross-site bytes for each byte written, and for each byte read with no cache.
 	WriteCrossSite float64 `json:"cross_site_per_written"`
 	ReadCrossSite  float64 `json:"cross_site_per_read"`
@@ -146,11 +156,15 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	m := newModel(c)
 	f := &Forecast{
 		Cluster: m.describe(), RackNodes: m.rackNodes, StoredBytes: float64(m.load.StoredBytes),
-		Assumptions: m.assumptions, model: m,
+		Assumptions: m.assumptions, Shapes: m.shapes(), Peak: m.peak(), model: m,
 	}
 	var unfit []string
 	for _, name := range code.Profiles() {
-		p, err := m.profile(name)
+		shape := code.Shape{Profile: name, Sites: len(m.sites), PerSite: m.perSite}
+		if name == shaped {
+			shape.Extra = m.extra
+		}
+		p, err := m.profile(shape)
 		if err != nil {
 			unfit = append(unfit, fmt.Sprintf("Profile %s does not fit this cluster: %v.", name, err))
 			continue
@@ -164,6 +178,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 		f.Rival = m.rival(p)
 	}
 	f.recommend()
+	f.recommendShape()
 	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended)), unfit)
 	if f.Warnings == nil {
 		f.Warnings = []string{}

@@ -153,6 +153,50 @@ func TestRoomAndTheLoadWithASiteOutAgreeWithSumsDoneByHand(t *testing.T) {
 	near(t, "the share that fits", local.SiteOut.PeakShare, bearable/busy, 0.005)
 }
 
+func TestTheShapeFollowsTheExpectedLosses(t *testing.T) {
+	f := asItIs()
+	for i, want := range []struct {
+		name                      string
+		storage, twoRacks, random float64
+	}{{"10+2", 1.6, 0.36, 0.53}, {"20+4", 1.6, 0.17, 0.30}, {"10+3", 1.733, 0.06, 0.18}} {
+		p := f.Shapes[i]
+		near(t, want.name+"'s storage", p.StorageOverhead, want.storage, 0.001)
+		near(t, want.name+" with half of two racks lost", p.TwoRacks.CrossSite, want.twoRacks, 0.005)
+		near(t, want.name+" at random", p.Random.CrossSite, want.random, 0.005)
+		if p.Name != want.name || p.Regenerates != (i == 0) || p.Rack.CrossSite > 0 {
+			t.Errorf("%+v", p)
+		}
+	}
+	// A burst costs 10+2 $5,400, 20+4 $3,100 and 10+3 $2,000, whose storage is $62,000 a year dearer.
+	for _, c := range []struct {
+		bursts      float64
+		within      time.Duration
+		shape, says string
+	}{
+		{0, 24 * time.Hour, "10+2", "with 12 or more in a site"},
+		{2, 24 * time.Hour, "10+2", "20+4 costs $"},
+		{2, 240 * time.Hour, "20+4", "does not regenerate"},
+		{30, 24 * time.Hour, "10+3", "does not regenerate"},
+	} {
+		f := tidewater(func(t *topology.Cluster) {
+			t.Workload.RandomLossesPerYear, t.Workload.HealRackWithin = c.bursts, c.within
+		})
+		if f.RecommendedShape != c.shape || !strings.Contains(f.ShapeReason, c.says) {
+			t.Errorf("with %v bursts to heal within %v: %s. %s", c.bursts, c.within, f.RecommendedShape, f.ShapeReason)
+		}
+	}
+	finer := tidewater(func(c *topology.Cluster) {
+		for _, s := range c.Sites {
+			for i, n := range s.Nodes {
+				n.Rack = fmt.Sprint(i / 20)
+			}
+		}
+	})
+	if strings.Contains(finer.ShapeReason, "Finer") {
+		t.Errorf("with 15 power domains: %s", finer.ShapeReason)
+	}
+}
+
 func TestTheAdviceSaysWhenAnotherProfileIsCheaper(t *testing.T) {
 	f := asItIs()
 	if f.Recommended != "local" || f.Cheapest != "hybrid" || !strings.Contains(f.Reason, "hybrid costs $") {

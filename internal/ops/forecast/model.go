@@ -30,6 +30,7 @@ const gigabyte, terabyte, yearSeconds = 1e9, 1e12, 365 * 24 * 3600
 type model struct {
 	name        string
 	perSite     int
+	extra       int
 	sites       []site
 	links       [][]topology.Link
 	prices      code.Prices // dollars a gigabyte
@@ -54,7 +55,9 @@ type site struct {
 func (s site) meanRate() float64 { return s.diskRate / float64(s.nodes) }
 
 func newModel(c *topology.Cluster) *model {
-	m := &model{name: c.Name, perSite: c.PerSite, links: c.Links, repairShare: c.RepairShare, load: c.Workload, copiesUpTo: int64(c.CopiesUpTo)}
+	m := &model{
+		name: c.Name, perSite: c.PerSite, extra: c.Extra, links: c.Links, repairShare: c.RepairShare, load: c.Workload, copiesUpTo: int64(c.CopiesUpTo),
+	}
 	m.prices = code.NewPrices(len(c.Sites), func(from, to int) float64 { return c.Links[from][to].PricePerGB })
 	m.statePrices()
 	m.addSites(c.Sites, c.CacheBytes)
@@ -143,6 +146,9 @@ func (m *model) completeLoad() {
 	if w.RackLossesPerYear == 0 {
 		w.RackLossesPerYear = assumedRackLosses
 		m.assume("One rack is destroyed each year.")
+	}
+	if w.TwoRackLossesPerYear == 0 && w.RandomLossesPerYear == 0 {
+		m.assume("Many nodes die together only if they share a rack. If not, give two_rack_losses_per_year or random_losses_per_year.")
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 )
 
-func (m *model) profile(name string) (Profile, error) {
-	c, err := code.New(code.Shape{Profile: name, Sites: len(m.sites), PerSite: m.perSite})
+func (m *model) profile(shape code.Shape) (Profile, error) {
+	c, err := code.New(shape)
 	if err != nil {
 		return Profile{}, err
 	}
@@ -32,13 +32,14 @@ func (m *model) profile(name string) (Profile, error) {
 		return Profile{}, err
 	}
 
-	node, rack, random := m.failures()
+	node, rack, twoRacks, random := m.failures()
 	p := Profile{
-		Name: name, StorageOverhead: round(c.Overhead()), ToleratedFailures: c.Tolerance(),
+		Name: shape.Profile, StorageOverhead: round(c.Overhead()), ToleratedFailures: c.Tolerance(), Regenerates: shape.Regenerates(),
 		UsableBytes: math.Floor(max(0, m.rawLimit()-m.smallBytes(c)) / footprint(c, m.load.ObjectSize)),
 		Repair:      r.losses(),
 		Node:        m.scenario(c, r, node),
 		Rack:        m.scenario(c, r, rack),
+		TwoRacks:    m.scenario(c, r, twoRacks),
 		Random:      m.scenario(c, r, random),
 		// A write sends each other site its share, and that site makes its own parities.
 		WriteCrossSite: round(float64((len(m.sites)-1)*c.Share()*c.Parts()) / float64(c.DataParts())),
@@ -53,7 +54,7 @@ func (m *model) profile(name string) (Profile, error) {
 	p.Room.PeakSeconds = lasts(p.Room.Bytes, float64(m.load.PeakWriteRate))
 	p.Bill = Bill{
 		Storage: m.rawBytes(c) / terabyte * m.load.PricePerTBMonth * 12,
-		Repair:  m.repairBill(c, p.Node.DollarsPerTB, p.Rack.DollarsPerTB),
+		Repair:  m.repairBill(&p),
 		Writes:  float64(m.load.WrittenPerYear) / gigabyte * p.WriteCrossSite * m.meanPrice(),
 		Reads:   float64(m.load.ReadPerYear) / gigabyte * readPerGB,
 	}
@@ -75,10 +76,12 @@ func (m *model) smallBytes(c *code.Code) float64 {
 	return m.load.SmallObjects * assumedSmallSize * footprint(c, assumedSmallSize)
 }
 
-// repairBill prices a year's dead nodes and racks, given the dollars for a terabyte of each.
-func (m *model) repairBill(c *code.Code, nodePerTB, rackPerTB float64) float64 {
-	nodeTB := m.rawBytes(c) / float64(m.nodes()) / terabyte
-	return nodeTB * (m.load.NodeLossesPerDay*365*nodePerTB + m.load.RackLossesPerYear*float64(m.rackNodes)*rackPerTB)
+// repairBill prices a year's expected losses.
+func (m *model) repairBill(p *Profile) (dollars float64) {
+	for _, e := range m.expect(p) {
+		dollars += e.perYear * float64(e.nodes) * m.rawBytes(p.code) / float64(m.nodes()) / terabyte * e.DollarsPerTB
+	}
+	return dollars
 }
 
 // readCost plans reads of the usual size from every site, at offsets spread evenly over a stripe.
@@ -126,10 +129,10 @@ func (m *model) rival(rs *Profile) *Rival {
 	per := func(f failure) float64 {
 		return m.perRebuilt(f, len(r.Repair), func(_, lost int) float64 { return r.Repair[lost-1] })
 	}
-	node, rack, random := m.failures()
+	node, rack, twoRacks, random := m.failures()
 	r.Node, r.Rack, r.Random = per(node), per(rack), per(random)
-	perTB := m.meanPrice() * terabyte / gigabyte
-	r.Bill.Repair = m.repairBill(rs.code, r.Node*perTB, r.Rack*perTB)
+	priced := func(f failure) Scenario { return Scenario{DollarsPerTB: per(f) * m.meanPrice() * terabyte / gigabyte} }
+	r.Bill.Repair = m.repairBill(&Profile{code: rs.code, Node: priced(node), Rack: priced(rack), TwoRacks: priced(twoRacks), Random: priced(random)})
 	r.YearlyCost = r.Bill.Total()
 	return r
 }

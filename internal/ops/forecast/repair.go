@@ -39,6 +39,23 @@ func randomOdds(width, dead, nodes int) odds {
 	return o
 }
 
+// twoRackOdds is the loss of half of each of two racks, which have as many nodes as die in all. It takes the
+// racks' shares of a stripe for independent.
+func twoRackOdds(width, dead, nodes int) odds {
+	one, both := make(odds, width+1), make(odds, width+1)
+	for held, share := range evenOdds(width, dead, nodes)[:min(width, dead)+1] {
+		for lost, chance := range randomOdds(held, (dead+1)/2, dead) {
+			one[lost] += share * chance
+		}
+	}
+	for a := range one {
+		for b := range one {
+			both[min(a+b, width)] += one[a] * one[b]
+		}
+	}
+	return both
+}
+
 // perRebuilt turns a cost for each count of losses into the cost of one fragment rebuilt.
 func (o odds) perRebuilt(cost func(lost int) float64) float64 {
 	var sum, rebuilt float64
@@ -147,8 +164,8 @@ type failure struct {
 	odds func(width, dead, nodes int) odds
 }
 
-func (m *model) failures() (node, rack, random failure) {
-	return failure{1, evenOdds}, failure{m.rackNodes, evenOdds}, failure{m.rackNodes, randomOdds}
+func (m *model) failures() (node, rack, twoRacks, random failure) {
+	return failure{1, evenOdds}, failure{m.rackNodes, evenOdds}, failure{m.rackNodes, twoRackOdds}, failure{m.rackNodes, randomOdds}
 }
 
 func (f failure) in(s site, width int) odds { return f.odds(width, min(f.dead, s.nodes), s.nodes) }
