@@ -38,21 +38,7 @@ func compareWithProjection(t *testing.T, clients disktime.Load) {
 		speed(0)
 		images := load.Sizes{Large: 60e6, Thin: true}
 		c.Fill(48<<30, images)
-		var small []load.Object
-		if clients.SmallReads > 0 {
-			small = c.Fill(16<<20, load.Sizes{SmallShare: 1})
-		}
-		speed(1)
-		time.Sleep(20 * time.Second) // for the scrub to show the nodes that their disks seek, as it has in any real cluster
-		site, rack := c.Sites[0], c.Rack(c.Sites[0], 0)
-		before := c.Healed()
-		if clients != (disktime.Load{}) {
-			mixes := bench.Mixes(clients, len(c.Nodes("")), true, c.Stored[:len(c.Stored)-len(small)], small)
-			for i := range mixes {
-				mixes[i].Seed, mixes[i].Prefix = uint64(1+i), "live"
-			}
-			defer c.Clients.Start(t.Context(), mixes...).Stop()
-		}
+		site, rack, before := c.Sites[0], c.Rack(c.Sites[0], 0), c.Healed()
 		slots := 0 // the nodes' own count includes those of copies, which hold next to nothing
 		for _, v := range c.Map().Volumes {
 			for _, name := range c.Holders(v.ID, site) {
@@ -60,6 +46,19 @@ func compareWithProjection(t *testing.T, clients disktime.Load) {
 					slots++
 				}
 			}
+		}
+		var small []load.Object
+		if clients.SmallReads > 0 {
+			small = c.Fill(16<<20, load.Sizes{SmallShare: 1})
+		}
+		speed(1)
+		time.Sleep(20 * time.Second) // for the scrub to show the nodes that their disks seek, as it has in any real cluster
+		if clients != (disktime.Load{}) {
+			mixes := bench.Mixes(clients, len(c.Nodes("")), true, c.Stored[:len(c.Stored)-len(small)], small)
+			for i := range mixes {
+				mixes[i].Seed, mixes[i].Prefix = uint64(1+i), "live"
+			}
+			defer c.Clients.Start(t.Context(), mixes...).Stop()
 		}
 		c.Lab("destroy", rack...)
 		after := c.Await("the rack replaced", func(s *report.Status) bool {

@@ -84,10 +84,13 @@ type Load struct {
 // The lengths of Tidewater's ranges lie between these, and their logarithm is uniform.
 const ShortestRange, LongestRange = 64 << 10, 1 << 20
 
+// ImageBytes is the size of its large objects.
+const ImageBytes = 60e6
+
 // Tidewater is the peak of the archive in deploy/cluster.yaml.
 var Tidewater = Load{
 	Ranges: 6, RangeBytes: (LongestRange - ShortestRange) / math.Log(LongestRange/ShortestRange),
-	Images: 4e6 / 60e6, ImageBytes: 60e6, InParts: 0.5, SmallReads: 1.5, SmallPuts: 1.6,
+	Images: 4e6 / ImageBytes, ImageBytes: ImageBytes, InParts: 0.5, SmallReads: 1.5, SmallPuts: 1.6,
 }
 
 // LargeOnly leaves out the small objects, and the images that come in parts.

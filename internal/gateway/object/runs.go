@@ -18,8 +18,8 @@ const (
 	ShortRun = 16 << 20
 	// An object that needs more long runs than are stored at once streams in short ones, through little memory.
 	longestInLongRuns = stripesInFlight * stripe.MaxRun
-	// maxFragment keeps a site's fragments of a stripe within one message, also in narrow codes.
-	maxFragment = 4 << 20
+	// These keep a site's fragments of a stripe within one message, also in narrow codes.
+	maxFragment, maxShare = 4 << 20, 44 << 20
 )
 
 // longestRun is for a code that may be any of the profile's, since a stripe can end up on three sites.
@@ -28,7 +28,7 @@ func longestRun(cluster *topology.Cluster) int {
 	if err != nil {
 		return ShortRun
 	}
-	return min(max(maxFragment*c.DataParts()/c.Parts(), ShortRun), stripe.MaxRun)
+	return min(max(min(maxFragment, maxShare/c.Width())*c.DataParts()/c.Parts(), ShortRun), stripe.MaxRun)
 }
 
 // runLengths gives the two lengths that the next run may have, after done of size bytes. size may be -1.

@@ -127,6 +127,7 @@ type decision struct {
 	shares  map[code.Shape]map[string]int
 	racks   int
 	longest float64 // see forecast; zero until a target is needed
+	enough  float64 // see enoughRoom
 }
 
 // Decide gives the orders for a site.

@@ -24,7 +24,10 @@ const (
 	NoLoad    Load = "none"
 )
 
-const smallWriting = 10 * time.Second // beforehand, for the small objects that are read
+const (
+	imageSize    = disktime.ImageBytes
+	smallWriting = 10 * time.Second // beforehand, for the small objects that are read
+)
 
 var rangeLengths = load.Span{Min: disktime.ShortestRange, Max: disktime.LongestRange}
 
@@ -155,7 +158,7 @@ func (t *Trial) delete(ctx context.Context, objects []load.Object) error {
 
 // flatOut runs what is not measured, with neither modelled disks nor links to hold it back.
 func (c *Cluster) flatOut(work func() error) error {
-	if !c.modelled {
+	if c == nil || !c.modelled {
 		return work()
 	}
 	var sites []string
