@@ -5,7 +5,7 @@ import (
 )
 
 // margins is more than the most losses that any profile tolerates.
-const margins = 16
+const margins = 24
 
 // booking is what the batches under way ask of one node.
 type booking struct {
