@@ -99,7 +99,7 @@ func (c *benchProjectCmd) Run(ctx context.Context) error {
 			100*r.MeanDisk, 100*r.BusiestDisk, 100*r.BusiestLink)
 		fmt.Fprintf(w, "clients ask for\t%.0f%% of the site's disk time, at first\n", 100*r.Clients)
 		if r.Clients >= 1 {
-			fmt.Fprintln(w, "\nThat is more than there is, so clients would time out. Repair keeps a tenth of the time.")
+			fmt.Fprintln(w, "\nThat is more than there is, so clients would time out. Repair keeps a fifth of the time.")
 		}
 	})
 }

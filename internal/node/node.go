@@ -16,6 +16,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -112,7 +113,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 
 	server := wire.NewServer(c.Cluster, c.Self.Site)
 	protocol.Write.Handle(server, n.write)
-	protocol.ProbeNode.Handle(server, func(_ context.Context, q *wire.Empty) (*wire.Empty, error) { return q, nil })
+	protocol.ProbeNode.Handle(server, func(context.Context, *wire.Empty) (*time.Duration, error) { return new(disk.State().Stalled), nil })
 	protocol.Install.HandleApart(server, installMemory, n.install)
 	protocol.Help.Handle(server, n.help)
 	protocol.List.Handle(server, n.list)
@@ -160,8 +161,10 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	if outcome, err := n.repeated(q.Epoch, f); outcome != nil || err != nil {
 		return outcome, err
 	}
-	if err := n.witness.Note(ctx, q.Slot.Volume); err != nil {
-		return nil, err
+	if q.Slot.Volume > n.witness.Newest() { // in the queue's sight, since a disk may hang under this too
+		if err := n.disk.Do(ctx, queue.Client, 0, func() error { return n.witness.Note(ctx, q.Slot.Volume) }); err != nil {
+			return nil, err
+		}
 	}
 	switch err := n.inEra(q.Epoch, func() error { return n.writeFor(ctx, q, f) }); {
 	case err == nil:

@@ -26,8 +26,9 @@ const (
 const SliceBytes = 4 << 20
 
 const (
-	leastRepair = 0.1  // of a disk's time, however much clients ask for
-	scrubShare  = 0.01 // likewise
+	leastRepair = 0.2 // of a disk's time, however much clients ask for
+	// The scrub keeps a hundredth, and the rest was counted in a heal: syncs of the index, of folders and for the witness.
+	upkeep = 0.05
 )
 
 // Disk is a disk with one arm.
@@ -66,7 +67,7 @@ func (d Disk) RunSeconds(clients Work, bytes float64, write bool) float64 {
 		interrupted = 1 - math.Exp(-clients.Calls*(SliceBytes/d.Rate+interrupted*d.Access.Seconds()))
 	}
 	accesses += interrupted * (math.Ceil(bytes/SliceBytes) - 1)
-	return d.Busy(Work{Accesses: accesses, Bytes: bytes}) / max(1-d.Busy(clients)-scrubShare, leastRepair)
+	return d.Busy(Work{Accesses: accesses, Bytes: bytes}) / max(1-d.Busy(clients)-upkeep, leastRepair)
 }
 
 // Swept is the slots that disks pass over to rebuild some. A helper counts in full whatever part it sends, since the

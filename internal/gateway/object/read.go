@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
@@ -245,7 +246,7 @@ func (a *Archive) readBlocks(ctx context.Context, v *volume.Volume, b blocks, ve
 		var faulty code.Set
 		if faulty, err = gather.RetryWrong(stripe.ErrChecksum, attempt); !faulty.Empty() {
 			a.Log.Error("a read is right only without one helper", "volume", v.ID, "position", faulty)
-			a.suspects.add(v, faulty)
+			a.blame(v, faulty, a.Sites.Peers().Failed)
 		}
 	}
 	if err != nil {
@@ -268,7 +269,8 @@ func (a *Archive) decode(
 	}
 	memory = buffer.Get(size)
 	down, slow := a.Sites.Health().Trouble(v)
-	slow, holdups := slow.Union(a.suspects.in(v)), a.Sites.Health().Holdups(v)
+	slow, holdups := slow.Union(a.found(v, health.Absent)), a.Sites.Health().Holdups(v)
+	late, patient := a.found(v, health.Slow).Minus(slow), !a.impatience.Hedge(time.Now(), 0)
 
 	results, free := make([]gather.Result, len(windows)), memory
 	var wg sync.WaitGroup
@@ -276,6 +278,7 @@ func (a *Archive) decode(
 		cut := protocol.Cut{Stripe: e.Stripe, PartSize: e.PartSize, Offset: uint32(w.Offset), Length: uint32(w.Length)}
 		task := gather.Task{
 			Volume: v, Down: down, Slow: slow, Spare: holdups, Out: [][]byte{free[:w.Count*w.Length]}, Slack: w.Slack,
+			Late: late, Patient: patient, Afford: func(calls int) bool { return a.impatience.Hedge(time.Now(), calls) },
 			Batch: protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}},
 			Plan: func(s code.Situation) (*code.Plan, error) {
 				s.Pick = uint(e.Stripe.Hash())
@@ -290,10 +293,11 @@ func (a *Archive) decode(
 	}
 	wg.Wait()
 	for _, r := range results {
-		if err = cmp.Or(err, r.Errs[0]); ctx.Err() == nil {
-			a.suspects.add(v, r.Troubled)
+		err, asked = cmp.Or(err, r.Errs[0]), asked.Union(r.Asked)
+		if ctx.Err() == nil {
+			a.blame(v, r.Troubled, a.Sites.Peers().Late)
 		}
-		asked = asked.Union(r.Asked)
 	}
+	a.impatience.Earn(time.Now(), asked.Len())
 	return memory[offset-windows[0].First*partSize-windows[0].Offset:][:length], memory, asked, err
 }

@@ -56,6 +56,12 @@ type Task struct {
 	ExtraWait time.Duration
 	Memory    int  // for pieces, if the caller has set any aside. A batch whose plan needs more is halved
 	Frugal    bool // no more may cross between sites because a helper failed, stalled or is absent
+
+	// A client's read goes round helpers that are late, and may only be busy, if Afford grants the calls that this adds.
+	// Otherwise it becomes patient, and waits for them. Without Afford it always goes round.
+	Late    code.Set
+	Afford  func(calls int) bool
+	Patient bool
 }
 
 // Result is how a task went.
@@ -83,7 +89,7 @@ type run struct {
 	lost   code.Set   // what was unusable from the start
 	rows   [][][]byte // by cut: the rows of its group's sources in hand
 
-	mu     sync.Mutex // guards what follows, and the task's three sets
+	mu     sync.Mutex // guards what follows, and the task's sets
 	result Result
 	cause  error
 }
@@ -217,7 +223,15 @@ func (r *run) plan(g group) (*code.Plan, error) {
 			Site: r.Volume.Index(r.Site), Unusable: r.Unusable.Union(g.lacks).Union(doubtful), Prices: r.prices, Have: g.have,
 		}
 	}
-	plan, err := r.Plan.Sparing(r.Spare).AvoidSlow(without(r.Down), r.Slow, r.Batch.Class)
+	sparing := r.Plan.Sparing(r.Spare)
+	plan, err := sparing.AvoidSlow(without(r.Down), r.Slow, r.Batch.Class)
+	if err == nil && !r.Patient && !r.Late.Intersect(Helpers(plan.Sources...)).Empty() {
+		round, none := sparing.AvoidSlow(without(r.Down.Union(r.Late)), r.Slow, r.Batch.Class)
+		r.Patient = none != nil || r.Afford != nil && !r.Afford(Helpers(round.Sources...).Len()-Helpers(plan.Sources...).Len())
+		if !r.Patient {
+			plan = round
+		}
+	}
 	if err != nil && !r.Down.Empty() {
 		plan, err = r.Plan(without(code.Set{}))
 	}
@@ -299,7 +313,7 @@ func (r *run) fetch(ctx context.Context, source *code.Source, slack code.Slack, 
 		r.Down = r.Down.Union(site)
 		return delivery{pieces: d.pieces}
 	}
-	r.demote(among(helpers, pieces.Failed...), among(helpers, pieces.Stalled...))
+	r.demote(among(helpers, pieces.Failed...), among(helpers, pieces.Stalled...), q.Patient)
 	for _, l := range pieces.Lacks {
 		if d.lacks == nil {
 			d.lacks = make(map[int]code.Set)
@@ -325,7 +339,7 @@ func among(s code.Set, positions ...code.Position) (kept code.Set) {
 }
 
 // demote gives up on helpers that failed, and on those that stalled on their second chance.
-func (r *run) demote(failed, stalled code.Set) {
+func (r *run) demote(failed, stalled code.Set, patient bool) {
 	if troubled := failed.Union(stalled); !troubled.Empty() {
 		r.cause = fmt.Errorf("no answer from positions %v of volume %d", troubled, r.Volume.ID)
 		r.result.Troubled = r.result.Troubled.Union(troubled)
@@ -334,6 +348,8 @@ func (r *run) demote(failed, stalled code.Set) {
 	if r.Batch.Class != pace.Foreground {
 		// One stall is no reason to pay for a dearer plan.
 		stalled, r.Slow = stalled.Intersect(r.Slow), r.Slow.Union(stalled)
+	} else if !patient {
+		stalled, r.Late = code.Set{}, r.Late.Union(stalled)
 	}
 	r.Down = r.Down.Union(stalled)
 }
@@ -341,7 +357,7 @@ func (r *run) demote(failed, stalled code.Set) {
 func (r *run) request(source *code.Source, cuts []int, manifests bool) (*protocol.SumRequest, error) {
 	recipe, err := source.MarshalBinary()
 	q := &protocol.SumRequest{
-		Batch: r.Batch, Source: recipe, From: r.Volume.Sites[source.Site], To: r.Site, ExtraWait: r.ExtraWait,
+		Batch: r.Batch, Source: recipe, From: r.Volume.Sites[source.Site], To: r.Site, ExtraWait: r.ExtraWait, Patient: r.Patient,
 	}
 	q.Batch.Manifests, q.Batch.Cuts = manifests, make([]protocol.Cut, len(cuts))
 	for i, cut := range cuts {
@@ -353,7 +369,7 @@ func (r *run) request(source *code.Source, cuts []int, manifests bool) (*protoco
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.Down.Union(r.Slow).Intersect(Helpers(source)).Empty() {
-		q.ExtraWait += secondChance[r.Batch.Class.Queue()]
+		q.ExtraWait, q.Patient = q.ExtraWait+secondChance[r.Batch.Class.Queue()], true
 	}
 	return q, err
 }
