@@ -83,3 +83,26 @@ at different heights (from `plot.Align`), and a legend that ran into its own sam
 
 The vertical scale is a square root: a linear one flattens everything under Reed-Solomon's 19, and a logarithmic one has no
 place for zero, which is the point of `local`.
+
+## One model
+
+**Problem.** For a rack under the peak, `plan` said 47 hours and `bench project` 372. Each had its own disk and its own load, and only one knew of small objects.
+
+What a request costs a disk, and how fast repair streams in the time that is left, is now package `disktime`. `plan`, the projection, the testbed's disk and the benchmarks' load all take it from there.
+The time left in `status` counts work in its units, but [divides by a measured rate](time-left.md): a running cluster knows its clients better than any model.
+
+We could have had `plan` run the projection. That takes half a minute for each profile and loss, and there are 28. So `plan` spreads the work evenly, and multiplies by two factors for the busiest disk,
+1.3 for a node and 1.1 for a rack. **They are fitted** to the projection of this one cluster, 80% full and under its file's peak (`go test -tags projection ./test -run ThePlanAgrees -v`):
+
+| | projected | `plan` ÷ projected |
+|---|---|---|
+| a node of 12 TB, with no clients and at the peak | 56 and 88 min | 1.03 and 1.02 |
+| a rack | 22.9 and 46.4 h | 1.00 and 0.99 |
+
+The file's peak is heavier than the benchmarks' `tidewater`: all its reads are of 1 MB.
+
+**With a site out**, a quarter of the ranges read 30 disks each. `plan` says that 44% of the peak then keeps the other disks under 70% busy, beyond which we assume that clients queue. That is modelled only.
+
+**The bill for reads** was $148,500, from a guess that the archive is read once a year, in a file that says 9,000 reads of 1 MB a second. It is now $4.26 M, unless `read_per_year` says otherwise.
+The shipped cache, 137 GB in a site, would save $2.6 M of that if popularity follows Zipf 1.1, allowing for [a fifth more misses than the best cache has](cache.md#result). With even popularity it saves nothing,
+and the file cannot tell us which holds. So the bill leaves it out, and the advice gives the figure.

@@ -62,7 +62,8 @@ func (c *benchSimulateCmd) Run(ctx context.Context) error {
 	var failures []error
 	for _, o := range outcomes {
 		if o.Violation != "" {
-			failures = append(failures, fmt.Errorf("%s\n  to see it again: regrow bench simulate --seed %d --faults %d --log", o.Violation, o.Seed, c.Faults))
+			failures = append(failures, fmt.Errorf("%s\n  to see it again: regrow bench simulate --seed %d --faults %d --local-parities %d --log",
+				o.Violation, o.Seed, c.Faults, c.LocalParities))
 		}
 	}
 	sum := addUp(outcomes)

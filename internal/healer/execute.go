@@ -12,7 +12,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
-const batchLimit = 15 * time.Minute
+// batchLimit ends a batch whose answer was lost. A batch on a starved link must fit in it.
+const batchLimit = 10 * time.Minute
 
 // execute carries out one of the core's commands. It needs the mutex, and does not wait.
 func (h *leader) execute(command core.Command) {

@@ -17,7 +17,7 @@ import (
 // The time limits of the real healer's calls.
 const (
 	etcdLimit  = 5 * time.Second
-	batchLimit = 15 * time.Minute
+	batchLimit = 10 * time.Minute
 )
 
 var (
