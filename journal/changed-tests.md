@@ -391,3 +391,9 @@ These, and the two above, were read by someone who wrote none of them, and accep
 | `TestSlotsStayEvenThroughAYearOfDeaths` | It demanded nothing, and took minutes. As `TestSlotsStayEvenThroughDeaths` it has limits, and ten deaths unless `-deaths 274` asks for the year. |
 | `TestTheExampleStatesTheRealDefaults` | The example turns the cache on, and says that this is not the default. It now checks `local_parities`. |
 | The tests of `code` | All run on 10+3 and 20+4 as well. The digests of the stored bytes and of the wire format are unchanged, and the new shapes have a digest of their own. |
+
+## A watch that began in the past
+
+`TestCallersNeverSeeChecksums` failed once on a starved machine: two events came without their previous values. That is a race in etcd, which starts a watch before it
+notes that they are wanted. The test now makes its watch before the writes, and compares the same three events. The product's one such watch, on the map, reloads
+when a previous value is missing.

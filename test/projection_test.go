@@ -3,6 +3,7 @@
 package test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -28,8 +29,8 @@ func TestTheProjectionAgreesWithTheRealRoles(t *testing.T) {
 }
 
 func compareWithProjection(t *testing.T, clients disktime.Load) {
-	const flags = "--disk hdd --squeeze --node-capacity 64GiB --link 0 --scrub-rate 12.5MB --audit-every 1h --gateways-per-site 1"
-	labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
+	const flags = "--disk hdd --squeeze --node-capacity 64GiB --link 0 --scrub-rate 12.5MB --audit-every 1h --gateways-per-site 1 "
+	labtest.Simulate(t, flags+larger, func(t *testing.T, c *labtest.Cluster) {
 		speed := func(factor float64) {
 			for _, node := range c.Nodes("") {
 				c.Sim.Disk(node).SetFactor(factor)
@@ -53,13 +54,18 @@ func compareWithProjection(t *testing.T, clients disktime.Load) {
 		}
 		speed(1)
 		time.Sleep(20 * time.Second) // for the scrub to show the nodes that their disks seek, as it has in any real cluster
+		var traffic *load.Traffic
 		if clients != (disktime.Load{}) {
 			mixes := bench.Mixes(clients, len(c.Nodes("")), true, c.Stored[:len(c.Stored)-len(small)], small)
 			for i := range mixes {
 				mixes[i].Seed, mixes[i].Prefix = uint64(1+i), "live"
 			}
-			defer c.Clients.Start(t.Context(), mixes...).Stop()
+			if traffic = c.Clients.Start(t.Context(), mixes...); larger != "" {
+				// These seconds are the quiet time for comparing shapes.
+				t.Logf("a healthy disk is %.2f busy, with the scrub", diskCost(c, func() { time.Sleep(5 * time.Second) }).mean)
+			}
 		}
+		lost := time.Now()
 		c.Lab("destroy", rack...)
 		after := c.Await("the rack replaced", func(s *report.Status) bool {
 			return s.Healthy && s.Repair.RebuiltBytes > 0 && labtest.Site(s, site).HealedAt > labtest.Site(s, site).LastDeath
@@ -67,10 +73,16 @@ func compareWithProjection(t *testing.T, clients disktime.Load) {
 		took := float64(labtest.Site(after, site).HealedAt-labtest.Site(after, site).LastDeath) / 1000
 		rebuilt := float64(after.Repair.RebuiltBytes)
 
-		s := simulate.Setup{Cluster: simulate.Uniform("local", 4, 16, 2, 64<<30, 0), Volumes: before.WritableVolumes, Seed: 1, MostBytes: 1e12}
-		s.Load = clients
+		if traffic != nil {
+			record := traffic.Stop()
+			t.Log("before the loss:", tails(record.Between(lost.Add(-10*time.Second), lost)))
+			t.Log("while healing:", tails(record.Between(time.UnixMilli(labtest.Site(after, site).LastDeath), time.Now())))
+		}
+
+		s := simulate.Setup{Cluster: simulate.Uniform("local", 4, len(c.Nodes(site)), len(rack), 64<<30, 0), Volumes: before.WritableVolumes, Seed: 1, MostBytes: 1e12}
+		s.Load, s.Cluster.PerSite, s.Cluster.Extra = clients, c.Sim.Topology().PerSite, c.Sim.Topology().Extra
 		s.Slot = int64(rebuilt) / int64(slots)
-		for _, n := range s.Cluster.Sites[0].Nodes[:2] {
+		for _, n := range s.Cluster.Sites[0].Nodes[:len(rack)] {
 			s.Lost = append(s.Lost, n.ID)
 		}
 		p, err := simulate.Project(t.Context(), s)
@@ -82,6 +94,14 @@ func compareWithProjection(t *testing.T, clients disktime.Load) {
 			t.Error("that is not within 15%")
 		}
 	})
+}
+
+func tails(r load.Record) string {
+	puts := func(large bool) float64 {
+		return r.Only(load.Write).Where(func(s load.Sample) bool { return (s.Object.Size == disktime.ImageBytes) == large }).Summary().P99
+	}
+	return fmt.Sprintf("p99 of reads %.0f ms, of images %.0f and of small PUTs %.0f; %d of %d requests failed",
+		r.Only(load.Read).Summary().P99, puts(true), puts(false), r.Summary().Failed, len(r))
 }
 
 func TestThePlanAgreesWithTheProjection(t *testing.T) {
