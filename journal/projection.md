@@ -46,6 +46,21 @@ We guessed that degraded reads cost more than the model gave them, since Clay ne
 from the real read plans raised the clients' share from 21% to 23%, and the heal's time hardly at all, so we took that out again. Still untested:
 the model has clients as an even flow, where an image's PUT stops twelve disks at once, and it leaves out the syncs of seals and of the index.
 
+## Why it was a third too hopeful
+
+We traced every call to one disk during such a heal. Most of the gap was the test's.
+
+| projected time ÷ real, one run each | no clients | ranges and single PUTs | all of `tidewater` |
+|---|---|---|---|
+| as it was, with heals of 4 to 8 s | 0.85 | 0.82 | |
+| without counting the empty slots of copies, which made the model's slots a fifth too short | 0.90 | 0.74, 0.76 | 0.66, 0.74, 0.80 |
+| with the scrub on, and three times the data | | 0.84, 0.93 | 0.93 |
+| **and a twentieth of each disk for upkeep** | **1.06** | **1.02** | **0.85** |
+
+- A node learns that its disk seeks from the scrub's reads and repair's. The test had no scrub, so for two seconds the healer sent batches of one stripe, as for solid-state disks.
+- Of 976 syncs in one heal, clients and installs explain 450. The rest are the index's, the folders', the seals' and the witness's, and take about 4% of the time even without those that come once for each volume.
+  The model had 1%, for the scrub. That is its one figure that comes from such a heal.
+
 ## Using links and disks at once
 
 This was the earlier projection, which modelled flows on disks with no seeks.

@@ -5,11 +5,14 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -66,17 +69,19 @@ func TestWritesStopWhileARackCanStillBeRebuilt(t *testing.T) {
 	})
 }
 
-// mostOpenSlots is the most that one node has in the coded volumes that are not full.
-func mostOpenSlots(c *labtest.Cluster, site string) (most int) {
+// openSlots counts each node's slots in the coded volumes that gateways write to. Those are its share of the writes.
+func openSlots(c *labtest.Cluster, site string) map[string]int {
+	file, err := topology.Load(filepath.Join(c.Dir, "cluster.yaml"))
+	c.Must(err)
+	writable, err := placement.NewHealth(file, map[topology.SiteID]placement.View{0: {}, 1: {}, 2: {}, 3: {}}).Writable(c.Map().Volumes)
+	c.Must(err)
 	byNode := make(map[string]int)
-	for _, v := range c.Map().Volumes {
-		if !v.Full && !v.Shape.Whole() {
-			for _, name := range c.Holders(v.ID, site) {
-				byNode[name]++
-			}
+	for _, v := range writable {
+		for _, name := range c.Holders(v.ID, site) {
+			byNode[name]++
 		}
 	}
-	return slices.Max(slices.Collect(maps.Values(byNode)))
+	return byNode
 }
 
 func TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots(t *testing.T) {
@@ -99,9 +104,10 @@ func TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots(t *testing.T) {
 				on++
 			}
 		}
-		peers := float64(made) * 12 / float64(nodes)
-		c.Note("the empty disk is in %d of %d new volumes, and the mean disk in %.1f", on, made, peers)
-		if float64(on) < peers || float64(on) > 2.2*peers {
+		peers, open := float64(made)*12/float64(nodes), openSlots(c, site)[replaced]
+		c.Note("the empty disk is in %d of %d new volumes, and the mean disk in %.1f; it has %d open slots", on, made, peers, open)
+		// It starts with no open slots, so it first catches up with the two that its peers still have, and may have one more.
+		if float64(on) < peers || float64(on) > 2*peers+3 || open > mean+3 {
 			t.Error("want it to fill faster than its peers, and no more than about twice as fast")
 		}
 
@@ -110,7 +116,7 @@ func TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots(t *testing.T) {
 		c.Await("the space freed", func(s *report.Status) bool { return s.StoredBytes < nodes*2e6 }) // but for failed attempts
 		for range 3 {
 			c.Fill(nodes*6e6, thinImages)
-			most := mostOpenSlots(c, site)
+			most := slices.Max(slices.Collect(maps.Values(openSlots(c, site))))
 			said := fmt.Sprintf("after the delete, one node has %d open slots, and %d volumes have been added to %d", most, len(c.Map().Volumes)-before, before)
 			if c.Note("%s", said); most > mean+3 || len(c.Map().Volumes) > before {
 				t.Error(said)
