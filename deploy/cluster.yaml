@@ -13,13 +13,14 @@ region: us-east-1        # what S3 clients sign with (default)
 # domains: [s3.tidewater.example.org]
 
 profile: local           # the code for new writes; `regrow plan` compares them (default)
-fragments_per_site: 10   # of each stripe; profile local adds two (default)
+fragments_per_site: 10   # of each stripe (default)
+local_parities: 2        # that profile local adds to those, and so the losses that a site repairs by itself (default)
 copies_up_to: 128KiB     # objects up to this size are kept as 12 or more whole copies; 0 codes them all (default)
 
 repair_share: 0.5        # of each link's rate, until `regrow budget` says otherwise (default)
 hour_worth: 0            # the dollars that repair may spend on links to end an hour sooner, round a slow disk (default)
 # scrub_rate: 20MB       # what each node reads a second to find rot (default: the largest disk in 12 days)
-cache: 0                 # each gateway's part of its site's cache of other sites' data (default)
+cache: 32GiB             # of memory: each gateway's part of its site's cache of other sites' data (default: 0, none)
 node_memory: 3GB         # the most that a node uses, with its index; 512MB or more (default)
 gateway_memory: 16GiB    # the most that a gateway uses beside its cache, and only under load; 2GiB or more (default)
 
@@ -41,6 +42,7 @@ links:
 workload:
   stored: 9.6PB
   object_size: 60MB
+  small_objects: 140000000   # beside those
   read_size: 1MB
   writes_per_second: 2000
   reads_per_second: 9000
@@ -50,6 +52,8 @@ workload:
   heal_node_within: 4h
   heal_rack_within: 24h
   # rack_losses_per_year: 1
+  # two_rack_losses_per_year: 0   # half of each of two racks at once
+  # random_losses_per_year: 0     # as many nodes as a rack's, anywhere in one site
   # written_per_year: 9.6PB
   # read_per_year: 9.6PB
   # disk_access: 8ms       # what a seek costs; about 100us for solid-state disks

@@ -40,10 +40,12 @@ func (c *planCmd) Run() error {
 	}
 	return c.print(f, func(w io.Writer) {
 		fmt.Fprintln(w, f.Cluster)
+		printAdvice(w, f)
 		printProfiles(w, f)
 		printTraffic(w, f)
 		printBills(w, f)
-		printAdvice(w, f)
+		printShapes(w, f)
+		printList(w, "Assumptions", f.Assumptions)
 	})
 }
 
@@ -125,17 +127,72 @@ func printBills(w io.Writer, f *forecast.Forecast) {
 	}
 }
 
-func printAdvice(w io.Writer, f *forecast.Forecast) {
-	list := func(title string, items ...string) {
-		if len(items) > 0 {
-			fmt.Fprintln(w, "\n"+title)
-		}
-		for _, item := range items {
-			paragraph(w, "  - ", item)
-		}
+func printShapes(w io.Writer, f *forecast.Forecast) {
+	if len(f.Shapes) == 0 {
+		return
 	}
-	list("Assumptions", f.Assumptions...)
-	fmt.Fprintln(w, "\nRecommended:", f.Recommended)
+	fmt.Fprintln(w, "\nShapes of local (fragments_per_site + local_parities): the time to heal, and bytes between sites for each rebuilt")
+	line := func(name string, cell func(forecast.Profile) string) {
+		cells := []string{name}
+		for _, p := range f.Shapes {
+			cells = append(cells, cell(p))
+		}
+		row(w, cells...)
+	}
+	heal := func(s forecast.Scenario) string {
+		return units.Seconds(s.HealSeconds) + ", " + units.Figure(s.CrossSite)
+	}
+	line("shape", func(p forecast.Profile) string { return p.Name })
+	line("storage", func(p forecast.Profile) string { return fmt.Sprintf("%.3f×", p.StorageOverhead) })
+	line("regenerates", func(p forecast.Profile) string { return map[bool]string{true: "yes", false: "no"}[p.Regenerates] })
+	line("clients' share of the disks", func(p forecast.Profile) string { return units.Percent(p.ClientShare) })
+	line("one node", func(p forecast.Profile) string { return heal(p.Node) })
+	line("a rack", func(p forecast.Profile) string { return heal(p.Rack) })
+	line("half of two racks", func(p forecast.Profile) string { return heal(p.TwoRacks) })
+	line(fmt.Sprint(f.RackNodes, " at random"), func(p forecast.Profile) string { return heal(p.Random) })
+	line("yearly bill", func(p forecast.Profile) string { return units.Dollars(p.YearlyCost) })
+}
+
+func printAdvice(w io.Writer, f *forecast.Forecast) {
+	p := f.Profile(f.Recommended)
+	fmt.Fprintln(w, "\nRecommended:", p.Name)
 	paragraph(w, "  ", f.Reason)
-	list("Warnings", f.Warnings...)
+	if f.RecommendedShape != "" {
+		fmt.Fprintln(w, "\nRecommended shape of local:", f.RecommendedShape)
+		paragraph(w, "  ", f.ShapeReason)
+	}
+	room := "Beside the room that each site keeps to rebuild a rack, none is left for more writes."
+	if p.Room.Bytes > 0 {
+		room = fmt.Sprintf("With or without a rack's loss, %s more can be written. That lasts %s", units.Bytes(p.Room.Bytes), units.Seconds(p.Room.Seconds))
+		if p.Room.PeakSeconds > 0 {
+			room += ", or " + units.Seconds(p.Room.PeakSeconds) + " at the peak"
+		}
+		room += "."
+	}
+	reads := fmt.Sprintf("Reads between sites cost %s a year with no cache. ", units.Dollars(p.Bill.Reads))
+	if p.Cache.SiteBytes > 0 {
+		reads += fmt.Sprintf("Each site's cache of %s saves about %s of that if popularity follows Zipf 1.1, and less the more even it is.",
+			units.Bytes(p.Cache.SiteBytes), units.Dollars(p.Cache.Saves))
+	} else {
+		reads += "Set cache to save on popular objects."
+	}
+	facts := []string{
+		room,
+		fmt.Sprintf("With a site out, a range in it reads %d disks, and %s of the peak load fits.", p.SiteOut.Helpers, units.Percent(p.SiteOut.PeakShare)),
+		reads,
+	}
+	if p.SmallBytes > 0 {
+		facts = append(facts, fmt.Sprintf("The small objects take %s of the disks, which the figures below include.", units.Bytes(p.SmallBytes)))
+	}
+	printList(w, "With "+p.Name, facts)
+	printList(w, "Warnings", f.Warnings)
+}
+
+func printList(w io.Writer, title string, items []string) {
+	if len(items) > 0 {
+		fmt.Fprintln(w, "\n"+title)
+	}
+	for _, item := range items {
+		paragraph(w, "  - ", item)
+	}
 }

@@ -25,6 +25,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
@@ -60,9 +61,8 @@ func (p Priority) oneIn() int {
 	return min(max(p.Margin+1, 2), 5)
 }
 
-// SliceBytes is 20 ms of a spinning disk. Each client that comes between two slices costs a seek back, so at half
-// this size a busy disk streams a tenth less. At twice the size, reads wait too long.
-const SliceBytes = 4 << 20
+// SliceBytes is the most that a turn should move before it lets clients in.
+const SliceBytes = disktime.SliceBytes
 
 const (
 	longestYield = time.Second // for which a slice lets clients go first, and they then wait for repair
