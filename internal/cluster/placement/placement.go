@@ -1,7 +1,7 @@
 // Package placement decides which volumes take writes, and which nodes make up a new one.
 //
 // A write goes to four sites whenever four can take it, to three while one is out, and otherwise
-// nowhere. Inside a site a volume is spread over racks as evenly as they allow, because a rack
+// nowhere. Inside a site a volume is spread over racks by RackShares, because a rack
 // that holds fewer of its fragments is cheaper to rebuild. Within that, Score chooses the nodes.
 //
 // Small objects go to volumes of whole copies, on the same sites. Few of those take writes at a time, so that many
@@ -85,7 +85,7 @@ func NewHealth(c *topology.Cluster, views map[topology.SiteID]View) *Health {
 }
 
 func (h *Health) shape(sites int) code.Shape {
-	s := code.Shape{Profile: h.cluster.Profile, Sites: sites, PerSite: h.cluster.PerSite}
+	s := h.cluster.Shape(sites)
 	if h.whole {
 		return s.Copies()
 	}

@@ -5,10 +5,11 @@ import (
 	"math"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 )
 
-func (m *model) profile(name string) (Profile, error) {
-	c, err := code.New(code.Shape{Profile: name, Sites: len(m.sites), PerSite: m.perSite})
+func (m *model) profile(shape code.Shape) (Profile, error) {
+	c, err := code.New(shape)
 	if err != nil {
 		return Profile{}, err
 	}
@@ -26,60 +27,69 @@ func (m *model) profile(name string) (Profile, error) {
 		return Profile{}, err
 	}
 
-	load, err := m.clientWork(c)
+	fits, helpers, err := m.fitsWithASiteOut(c)
 	if err != nil {
 		return Profile{}, err
 	}
 
-	node, rack, random := m.failures()
+	node, rack, twoRacks, random := m.failures()
 	p := Profile{
-		Name: name, StorageOverhead: round(c.Overhead()), ToleratedFailures: c.Tolerance(),
-		UsableBytes: math.Floor(m.rawCapacity() * writeLimit / footprint(c, m.load.ObjectSize)),
+		Name: shape.Profile, StorageOverhead: round(c.Overhead()), ToleratedFailures: c.Tolerance(), Regenerates: shape.Regenerates(),
+		UsableBytes: math.Floor(max(0, m.rawLimit()-m.smallBytes(c)) / footprint(c, m.load.ObjectSize)),
 		Repair:      r.losses(),
-		Node:        m.scenario(c, r, load, node),
-		Rack:        m.scenario(c, r, load, rack),
-		Random:      m.scenario(c, r, load, random),
+		Node:        m.scenario(c, r, node),
+		Rack:        m.scenario(c, r, rack),
+		TwoRacks:    m.scenario(c, r, twoRacks),
+		Random:      m.scenario(c, r, random),
 		// A write sends each other site its share, and that site makes its own parities.
 		WriteCrossSite: round(float64((len(m.sites)-1)*c.Share()*c.Parts()) / float64(c.DataParts())),
 		ReadCrossSite:  round(readCrossSite),
-		ClientShare:    m.diskShare(load.at(m.peak())),
+		ClientShare:    m.diskShare(c, m.peak()),
+		SiteOut:        SiteOut{helpers, fits},
+		SmallBytes:     math.Floor(m.smallBytes(c)),
 		code:           c,
-		clients:        load,
 	}
+	p.Room.Bytes = max(0, p.UsableBytes-float64(m.load.StoredBytes))
+	p.Room.Seconds = lasts(p.Room.Bytes, float64(m.load.WrittenPerYear)/yearSeconds)
+	p.Room.PeakSeconds = lasts(p.Room.Bytes, float64(m.load.PeakWriteRate))
 	p.Bill = Bill{
 		Storage: m.rawBytes(c) / terabyte * m.load.PricePerTBMonth * 12,
-		Repair:  m.repairBill(c, p.Node.DollarsPerTB, p.Rack.DollarsPerTB),
+		Repair:  m.repairBill(&p),
 		Writes:  float64(m.load.WrittenPerYear) / gigabyte * p.WriteCrossSite * m.meanPrice(),
 		Reads:   float64(m.load.ReadPerYear) / gigabyte * readPerGB,
 	}
+	p.Cache = m.cache(p.Bill.Reads)
 	p.YearlyCost = p.Bill.Total()
 	return p, nil
 }
 
 // rawBytes is the disk space that the archive takes.
 func (m *model) rawBytes(c *code.Code) float64 {
-	return float64(m.load.StoredBytes) * footprint(c, m.load.ObjectSize)
+	return float64(m.load.StoredBytes)*footprint(c, m.load.ObjectSize) + m.smallBytes(c)
 }
 
-// diskShare is how much of the disks' time this work for each second takes, in the site that has least.
-func (m *model) diskShare(w work) (share float64) {
-	for _, s := range m.sites {
-		share = max(share, m.seconds(w, s)/float64(len(m.sites)*s.nodes))
+// smallBytes is the disk space that the small objects take.
+func (m *model) smallBytes(c *code.Code) float64 {
+	if copies, err := code.New(c.Shape().Copies()); err == nil && m.copiesUpTo >= assumedSmallSize {
+		c = copies
 	}
-	return share
+	return m.load.SmallObjects * assumedSmallSize * footprint(c, assumedSmallSize)
 }
 
-// repairBill prices a year's dead nodes and racks, given the dollars for a terabyte of each.
-func (m *model) repairBill(c *code.Code, nodePerTB, rackPerTB float64) float64 {
-	nodeTB := m.rawBytes(c) / float64(m.nodes()) / terabyte
-	return nodeTB * (m.load.NodeLossesPerDay*365*nodePerTB + m.load.RackLossesPerYear*float64(m.rackNodes)*rackPerTB)
+// repairBill prices a year's expected losses.
+func (m *model) repairBill(p *Profile) (dollars float64) {
+	for _, e := range m.expect(p) {
+		dollars += e.perYear * float64(e.nodes) * m.rawBytes(p.code) / float64(m.nodes()) / terabyte * e.DollarsPerTB
+	}
+	return dollars
 }
 
 // readCost plans reads of the usual size from every site, at offsets spread evenly over a stripe.
 // It returns the cross-site bytes for each byte read, and the dollars for a gigabyte.
 func (m *model) readCost(c *code.Code) (crossSite, perGB float64, err error) {
 	const offsets = 64
-	_, data := cut(m.load.ObjectSize)
+	_, inStripe := disktime.Cut(float64(m.load.ObjectSize))
+	data := int(inStripe)
 	length, partSize := int(min(m.load.ReadSize, int64(data))), c.PartSize(data)
 	total := float64(length) * offsets * float64(len(m.sites))
 	for site := range m.sites {
@@ -99,6 +109,16 @@ func (m *model) readCost(c *code.Code) (crossSite, perGB float64, err error) {
 	return crossSite, perGB, nil
 }
 
+// cache keeps the most popular objects, and of those only what lies in other sites.
+func (m *model) cache(readsBill float64) Cache {
+	const exponent, zeta = 1.1, 10.584
+	reads := func(top float64) float64 { return max(0, zeta-math.Pow(top+0.5, 1-exponent)/(exponent-1)) } // the sum of rank^-exponent
+	size, sites := float64(m.load.ObjectSize), float64(len(m.sites))
+	bytes := meanOver(len(m.sites), func(s int) float64 { return m.sites[s].cache })
+	best := min(1, reads(bytes/size*sites/(sites-1))/reads(max(1, float64(m.load.StoredBytes)/size)))
+	return Cache{bytes, math.Floor(readsBill * max(0, 1-cacheMisses*(1-best)))}
+}
+
 // rival prices Reed-Solomon with per-site sums, which stores, writes and reads just as rs does.
 func (m *model) rival(rs *Profile) *Rival {
 	r := &Rival{Bill: rs.Bill}
@@ -109,10 +129,10 @@ func (m *model) rival(rs *Profile) *Rival {
 	per := func(f failure) float64 {
 		return m.perRebuilt(f, len(r.Repair), func(_, lost int) float64 { return r.Repair[lost-1] })
 	}
-	node, rack, random := m.failures()
+	node, rack, twoRacks, random := m.failures()
 	r.Node, r.Rack, r.Random = per(node), per(rack), per(random)
-	perTB := m.meanPrice() * terabyte / gigabyte
-	r.Bill.Repair = m.repairBill(rs.code, r.Node*perTB, r.Rack*perTB)
+	priced := func(f failure) Scenario { return Scenario{DollarsPerTB: per(f) * m.meanPrice() * terabyte / gigabyte} }
+	r.Bill.Repair = m.repairBill(&Profile{code: rs.code, Node: priced(node), Rack: priced(rack), TwoRacks: priced(twoRacks), Random: priced(random)})
 	r.YearlyCost = r.Bill.Total()
 	return r
 }

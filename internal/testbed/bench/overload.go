@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -111,7 +112,7 @@ func (f *flood) fill(ctx context.Context) error {
 	}
 	f.progress(Stage{Name: "writing small objects"}, 0, 0)
 	small := f.clients.SendFor(ctx, smallWriting/2, load.Mix{
-		Seed: f.Seed, Prefix: name + "-small", WriteRate: 2 * smallPutsPerNode * float64(f.Nodes), Sizes: load.Sizes{SmallShare: 1},
+		Seed: f.Seed, Prefix: name + "-small", WriteRate: 2 * disktime.Tidewater.SmallPuts * float64(f.Nodes), Sizes: load.Sizes{SmallShare: 1},
 	})
 	f.small = small.Acknowledged()
 	return small.Err()
