@@ -406,5 +406,5 @@ Someone who wrote none of these accepted them. The second is stricter once the s
 ## A watch that began in the past
 
 `TestCallersNeverSeeChecksums` failed once on a starved machine: two events came without their previous values. That is a race in etcd, which starts a watch before it
-notes that they are wanted. The test now makes its watch before the writes, and compares the same three events. The product's one such watch, on the map, reloads
+notes that they are wanted. The test now makes its watch before the writes, and compares the same three events. A second reader found that this no longer had several events in one answer, so it also reads them from the past, without previous values. The product's one such watch, on the map, reloads
 when a previous value is missing.

@@ -263,7 +263,7 @@ func TestCallersNeverSeeChecksums(t *testing.T) {
 		// Made first, since etcd may send a new watch its past events before it has noted the wish for previous values.
 		watch := c.Watch(ctx, "j", clientv3.WithPrevKV(), clientv3.WithCreatedNotify())
 		<-watch
-		must(c.Put(ctx, "empty", ""))
+		start := must(c.Put(ctx, "empty", "")).Header.Revision
 		must(c.Put(ctx, "k", "1"))
 		fmt.Fprintf(&out, "%q", must(c.Put(ctx, "k", "2", clientv3.WithPrevKV())).PrevKv.Value)
 		must(c.Put(ctx, "k", "", clientv3.WithIgnoreValue()))
@@ -280,6 +280,9 @@ func TestCallersNeverSeeChecksums(t *testing.T) {
 		for range 3 { // two puts and the delete
 			e := (<-watch).Events[0]
 			fmt.Fprintf(&out, "%q%q", e.Kv.Value, e.PrevKv.GetValue())
+		}
+		for _, e := range (<-c.Watch(ctx, "j", clientv3.WithRev(start))).Events { // the same three, in one answer
+			fmt.Fprintf(&out, "%q", e.Kv.Value)
 		}
 		return out.String()
 	}
