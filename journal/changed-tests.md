@@ -392,14 +392,16 @@ Someone who wrote none of these accepted them. The second is stricter once the s
 | `TestOverloadIsRefusedQuicklyAndEverySizeKeepsItsShare` demanded a p99 of 600 ms | A gate now waits for a sign of overload before it refuses, so it lets more in during the first half second, and that p99 became 603 ms. It now demands 500 ms after the first 3 s, and that no request at all takes over a second. |
 | `TestARequestOverTheLimitIsToldToSlowDown...` | One request that is held up no longer makes a gate refuse, so the test overloads it first. It demands the same answers. |
 
-## With one forecast, and wider shapes (not yet reviewed)
+## With one forecast, and wider shapes
+
+These were read by someone who wrote none of them, and accepted.
 
 | change | why it holds |
 |---|---|
 | The forecast's sums by hand | The model changed (the dearer sync, small PUTs, eleven helpers for a lone loss, the room for a rack), and the tolerances did not. The test of an interrupted slice moved to `disktime`. |
 | `TestTheProjectionAgreesWithTheRealRoles` | The same 15%. It counted the empty slots of copies, and so projected a fifth less data than was rebuilt. Its nodes had never seen their disks seek, and began with batches of one stripe. It now has three times the data, the scrub, and a third case with the whole load. [The runs](projection.md#why-it-was-a-third-too-hopeful). |
 | `TestSlotsStayEvenThroughAYearOfDeaths` | It demanded nothing, and took minutes. As `TestSlotsStayEvenThroughDeaths` it has limits, and ten deaths unless `-deaths 274` asks for the year. |
-| `TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots` | It failed about one run in three, for two reasons. It counted every volume that is not full, although only the first 16 take writes; it now counts those, with the same limit. And of 9 or 10 new volumes, an empty disk rightly gets three more than twice the mean, since it starts with no open slots. That limit was 2.2 times the mean, so it is **looser**. To make up for it, the empty disk's open slots have a limit too. |
+| `TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots` | It failed about one run in three, for two reasons. It counted every volume that is not full, although only the first 16 take writes; it now counts those, with the same limit. And it judged the empty disk by the first 9 or 10 new volumes, in which that rightly catches up with its peers' open slots. The same 2.2 times the mean now applies to the 20 or more that follow, on disks with room for them, and its open slots have a limit throughout. |
 | `TestTheExampleStatesTheRealDefaults` | The example turns the cache on, and says that this is not the default. It now checks `local_parities`. |
 | The tests of `code` | All run on 10+3 and 20+4 as well. The digests of the stored bytes and of the wire format are unchanged, and the new shapes have a digest of their own. |
 

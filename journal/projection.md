@@ -39,7 +39,7 @@ Two of 16 nodes die. No number in the model was fitted to these.
 | no clients, `bench heal --disk hdd --data 48GiB` | 11.9, 13.2 | 21.2 | the machine's load was 11 to 13 for each core, and the disks were idle 43% of the time |
 | `--load tidewater --large-only`, the same | 4.2 | 15.7 | the load was 8 for each core; clients took 39% of the disks, and 21% in the model |
 
-The first two rows are `go test -tags projection ./test -run TheProjection`, whose loaded case therefore fails. The last two say more about the
+The first two rows are `go test -tags projection ./test -run TheProjection`, whose loaded case therefore failed at that time. The last two say more about the
 machine than about the model, and want repeating on an idle one.
 
 We guessed that degraded reads cost more than the model gave them, since Clay needs parts from all over each helper's fragment. Taking their spans
@@ -55,11 +55,15 @@ We traced every call to one disk during such a heal. Most of the gap was the tes
 | as it was, with heals of 4 to 8 s | 0.85 | 0.82 | |
 | without counting the empty slots of copies, which made the model's slots a fifth too short | 0.90 | 0.74, 0.76 | 0.66, 0.74, 0.80 |
 | with the scrub on, and three times the data | | 0.84, 0.93 | 0.93 |
-| **and a twentieth of each disk for upkeep** | **1.06** | **1.02** | **0.85** |
+| **and a twentieth of each disk for upkeep** | **1.06** | **1.02** | **0.85, 0.95** |
 
 - A node learns that its disk seeks from the scrub's reads and repair's. The test had no scrub, so for two seconds the healer sent batches of one stripe, as for solid-state disks.
 - Of 976 syncs in one heal, clients and installs explain 450. The rest are the index's, the folders', the seals' and the witness's, and take about 4% of the time even without those that come once for each volume.
   The model had 1%, for the scrub. That is its one figure that comes from such a heal.
+
+**What is left is the tail.** For the last two seconds or so of a real heal, one or two disks work alone, and how long varies from run to run. One run of the whole load was 0.846, and so failed.
+With 32 nodes a site and still 16 volumes, the ratio was 0.70 and 0.72 for 10+2, 0.76 for 10+3, and 0.96 for 20+4. In the one of those that we traced, some slots were three times as long as others, where the model's are equal, and
+three seconds of eleven were tail; before that it ran at about 0.9 of the projected rate. A full archive has 5,000 equal volumes, but we cannot run that. So expect real heals to take up to a tenth longer than projected.
 
 ## Using links and disks at once
 

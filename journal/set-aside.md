@@ -26,6 +26,7 @@ All computed, by rank over GF(2^8) or from the cut-set bound. The figure is for 
 | option | between sites | why not |
 |---|---|---|
 | `local`, 10+2 in each site | 0.53 | It is the default. With 12 fragments in a site, no placement, lazy repair or mix of layers goes below 0.52. |
+| `local`, 20+4 and 10+3 | 0.30, 0.18 | They were built, and are [a setting](wider-shapes.md). |
 | `local`, 8+2 | 0.39 | It stores 1.667. |
 | `pooled`: four groups of 12 in a site, each with an XOR parity, which share four more | 0.18 | It saves $4,200 in such a burst, and costs every day. An image takes 192 syncs and not 48, and large objects alone take 33% of the disks and not 15%. A rack's floor under them goes from 27 to 35 hours. It does not regenerate. |
 | Passing a third loss's pieces from site to site | no less | Any three sites hold exactly the data, so each must send a whole fragment by some route. |

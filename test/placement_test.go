@@ -85,7 +85,7 @@ func openSlots(c *labtest.Cluster, site string) map[string]int {
 }
 
 func TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots(t *testing.T) {
-	labtest.Simulate(t, smallDisks+"--nodes-per-site 48 "+larger, func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, smallDisks+"--nodes-per-site 48 --node-capacity 48MiB "+larger, func(t *testing.T, c *labtest.Cluster) {
 		site, nodes := c.Sites[0], int64(len(c.Nodes(c.Sites[0])))
 		mean := max(2, 16*12/int(nodes)) // with as many volumes open as are wanted
 		c.Fill(nodes*50e6, thinImages)
@@ -96,19 +96,26 @@ func TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots(t *testing.T) {
 		c.Healed()
 		c.Lab("start", replaced)
 		c.AwaitState("up", replaced)
-		before := len(c.Map().Volumes)
-		c.Fill(nodes*16e6, thinImages)
-		made, on := len(c.Map().Volumes)-before, 0
-		for _, v := range c.Map().Volumes {
-			if int(v.ID) >= before && slices.Contains(c.Holders(v.ID, site), replaced) {
-				on++
+		// share gives the empty disk's slots in the volumes from this one on, over the mean disk's.
+		share := func(first int) float64 {
+			made, on := 0, 0
+			for _, v := range c.Map().Volumes {
+				if int(v.ID) >= first {
+					made++
+					if slices.Contains(c.Holders(v.ID, site), replaced) {
+						on++
+					}
+				}
 			}
+			c.Note("the empty disk is in %d of %d new volumes", on, made)
+			return float64(on) / (float64(made) * 12 / float64(nodes))
 		}
-		peers, open := float64(made)*12/float64(nodes), openSlots(c, site)[replaced]
-		c.Note("the empty disk is in %d of %d new volumes, and the mean disk in %.1f; it has %d open slots", on, made, peers, open)
-		// It starts with no open slots, so it first catches up with the two that its peers still have, and may have one more.
-		if float64(on) < peers || float64(on) > 2*peers+3 || open > mean+3 {
-			t.Error("want it to fill faster than its peers, and no more than about twice as fast")
+		before := len(c.Map().Volumes)
+		c.Fill(nodes*12e6, thinImages) // it starts with no open slots, and first catches up with its peers
+		caughtUp, open := len(c.Map().Volumes), openSlots(c, site)[replaced]
+		c.Fill(nodes*20e6, thinImages)
+		if open = max(open, openSlots(c, site)[replaced]); share(before) < 1 || share(caughtUp) > 2.2 || open > mean+3 {
+			t.Errorf("it had %d open slots; want it to fill faster than its peers, and no more than about twice as fast", open)
 		}
 
 		c.Must(c.Clients.DeleteAll(t.Context(), c.Stored, labtest.Batch).Err())
