@@ -15,7 +15,7 @@ Placement did need a change. With 24 fragments on eight racks, the half rack's n
 
 ## Side by side
 
-**Between sites**, for each byte rebuilt. The first figure is **measured** on the link meter, with 1,200 real processes and no clients; it is one run, of a few hundred volumes, so chance moves it by some 0.05.
+**Between sites**, for each byte rebuilt. The first figure is **measured** on the link meter, with 1,200 real processes and no clients; it is one run, of fewer than 300 volumes, so chance moves it by some 0.05.
 Each was within 0.003 of what its plans needed. The second is **projected** for a full archive, and the third **computed** by `regrow plan`.
 
     regrow bench heal --scenario random --fragments-per-site 20 --local-parities 4 --seed 1 --nodes-per-site 300 --node-capacity 256MiB \
@@ -66,4 +66,4 @@ A burst of 40 costs Tidewater about $5,400 with 10+2, $3,100 with 20+4 and $2,00
 - **`pooled`** was not built. It would reach 10+3's 0.18 at 1.6 times storage, with 192 syncs for an image. 20+4's 96 already took a rack from 48 hours to 75.
 
 `regrow plan` takes the lowest yearly bill among the shapes that heal every expected kind of loss within its target, or within 15% of the quickest. We first meant to go by the bill alone.
-That picks 20+4 from the first burst a year, to save $800 of $5.2 M at twice the time to heal.
+That picks 20+4 from the first burst a year, to save $800 of $5.2 M at over twice the time to heal.
