@@ -8,7 +8,7 @@ import (
 
 const (
 	worstHalfLife   = 10 * time.Second
-	longestPatience = 10 * time.Second
+	longestPatience = 30 * time.Second
 )
 
 // worst is the longest that a peer has lately taken to answer a poll or a probe. Where processors are short, most answers

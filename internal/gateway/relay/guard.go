@@ -14,8 +14,9 @@ import (
 
 const (
 	firstLook, lookEvery = 250 * time.Millisecond, 100 * time.Millisecond
-	// lostAfter ends a client's call to a node that seems well. Its connection must have died without a word.
-	lostAfter = 30 * time.Second
+	// After so many times a probe's limit, which is usually 30 s, a client's call to a node that seems well is given up.
+	// Its connection must have died without a word.
+	lostAfter = 20
 )
 
 var errSilent = errors.New("it stopped answering probes")
@@ -36,7 +37,11 @@ func guard(ctx context.Context, gone func() bool) (context.Context, context.Canc
 
 func (r *Relay) guardRead(ctx context.Context, node topology.NodeID, extraWait time.Duration) (context.Context, context.CancelFunc) {
 	began := time.Now()
-	return guard(ctx, func() bool { return r.nodeGone(ctx, node, began, extraWait) || time.Since(began) > lostAfter })
+	return guard(ctx, func() bool { return r.nodeGone(ctx, node, began, extraWait) || r.lost(began) })
+}
+
+func (r *Relay) lost(began time.Time) bool {
+	return time.Since(began) > lostAfter*r.table.ProbeLimit(time.Now())
 }
 
 // nodeGone says whether a call to a node should be given up. A node is probed only while calls wait for it, and they share the probes.

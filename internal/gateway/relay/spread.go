@@ -91,14 +91,12 @@ func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*pr
 // no quicker, and the stripe would cross the links again. It leaves one that is sick, beside others that are not.
 func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, shape code.Shape, fragments []byte) []protocol.Outcome {
 	began, wereSlow := time.Now(), r.view().Slow // the writer had no volume without those
-	var ended atomic.Int32
-	var halfEnded atomic.Pointer[time.Time]
+	var firstEnded atomic.Pointer[time.Time]
 	sick := func(node topology.NodeID) bool {
-		gone, view, half := r.nodeGone(ctx, node, began, q.ExtraWait), r.view(), halfEnded.Load()
+		gone, view, first := r.nodeGone(ctx, node, began, q.ExtraWait), r.view(), firstEnded.Load()
 		slow := slices.Contains(view.Slow, node) && !slices.Contains(wereSlow, node)
-		alone := half != nil && time.Since(*half) >= r.table.ProbeLimit(time.Now())
-		lost := q.Class == pace.Foreground && time.Since(began) > lostAfter
-		return alone && (gone || slow) || lost || slices.Contains(view.Down, node)
+		behind := first != nil && time.Since(*first) >= r.table.ProbeLimit(time.Now())
+		return behind && (gone || slow) || slices.Contains(view.Down, node) || q.Class == pace.Foreground && r.lost(began)
 	}
 	outcomes := make([]protocol.Outcome, len(q.Nodes))
 	var wg sync.WaitGroup
@@ -110,9 +108,7 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, shape code
 			call, cancel := guard(ctx, func() bool { return sick(q.Nodes[i]) })
 			defer cancel()
 			outcome, err := protocol.Write.CallNode(call, r.Client, wire.Bulk, q.Nodes[i], write)
-			if int(ended.Add(1)) == (len(q.Nodes)+1)/2 {
-				halfEnded.Store(new(time.Now()))
-			}
+			firstEnded.CompareAndSwap(nil, new(time.Now()))
 			if err == nil {
 				outcomes[i] = *outcome
 			} else if call.Err() != nil && ctx.Err() == nil {

@@ -115,9 +115,6 @@ func (w *Witness) Newest() volume.ID { return w.saved.Load().Newest }
 
 // Note comes before a gateway's write to a volume. The slots would not do as evidence: any node can install one.
 func (w *Witness) Note(ctx context.Context, v volume.ID) error {
-	if v <= w.Newest() {
-		return nil
-	}
 	return w.change(ctx, func(r *record) bool {
 		later := v > r.Newest
 		r.Newest = v
