@@ -1,6 +1,8 @@
 package health
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -110,5 +112,43 @@ func TestADiskIsWeakOnlyBesideItsPeers(t *testing.T) {
 		if Judge(now, group, deadAfter); group[0].State() != c.want || group[1].State() != Up {
 			t.Errorf("%s: it is %v, and a peer %v", name, group[0].State(), group[1].State())
 		}
+	}
+}
+
+// As on a machine that is short of processors: most answers are quick, and any peer may take seconds twice in a row.
+func TestNobodyIsBlamedWhileAllAreLateNowAndThen(t *testing.T) {
+	var table Table
+	group, now := make([]*Peer, 16), time.Unix(1, 0)
+	for i := range group {
+		group[i] = New(Standing{})
+	}
+	round := func(took func(peer int) time.Duration) {
+		now = now.Add(pollEvery)
+		for i, p := range group {
+			o := Observation{Answered: true, Took: took(i)}
+			p.Observe(now, o, deadAfter)
+			table.Probed(now, fmt.Sprint(i), o, false)
+		}
+		Judge(now, group, deadAfter)
+	}
+	for n := range 100 {
+		round(func(peer int) time.Duration {
+			if peer == n/2%len(group) {
+				return 2 * time.Second
+			}
+			return time.Millisecond
+		})
+		if n > 20 && slices.ContainsFunc(group, func(p *Peer) bool { return p.State() != Up }) {
+			t.Fatalf("in round %d a peer is not up", n)
+		}
+	}
+	if group[0].Patience() < 2*AnswerLimit || table.ProbeLimit(now) < 2*AnswerLimit {
+		t.Errorf("a poll may take %v, and a probe %v", group[0].Patience(), table.ProbeLimit(now))
+	}
+	for range 60 {
+		round(func(peer int) time.Duration { return time.Millisecond + time.Duration(peer/15)*time.Second })
+	}
+	if group[15].State() != Slow || group[15].Patience() != AnswerLimit || table.ProbeLimit(now) != probeLimit {
+		t.Errorf("with one late peer it is %v, a poll may take %v, and a probe %v", group[15].State(), group[15].Patience(), table.ProbeLimit(now))
 	}
 }

@@ -273,6 +273,21 @@ func TestAHungDiskIsToldFromABusyOne(t *testing.T) {
 	})
 }
 
+func TestWritesThatEndTogetherDoNotLookLikeAHungDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, disk := New(0), make(arm, 1)
+		_ = q.Do(t.Context(), Client, 0, func() error {
+			for range 30 {
+				_ = q.Step(0, disk.takes(200*time.Millisecond))
+			}
+			if stalled := q.State().Stalled; stalled > 0 {
+				t.Errorf("it has stalled for %v", stalled)
+			}
+			return nil
+		})
+	})
+}
+
 // Erasing after many deletes is one turn of thousands of short calls.
 func TestATurnThatWasOwedGivesWayAfterOneRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 // How a node's queue shares its disk.
 const (
 	sliceBytes   = diskqueue.SliceBytes
-	leastRepair  = 0.1 // of the time, however much clients ask for
+	leastRepair  = 0.2 // of the time, however much clients ask for
 	scrubShare   = 0.01
 	syncAccesses = 2
 )
