@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -18,7 +19,10 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
-const reportLimit = 2500 * time.Millisecond
+const (
+	reportLimit   = 2500 * time.Millisecond
+	mostExtraWait = 3 * time.Second // so that an operator's command still gets its answer
+)
 
 func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*report.Status, error) {
 	var groups []report.Group
@@ -56,6 +60,7 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 
 func (g *Gateway) gather(ctx context.Context, q protocol.StatusRequest) []*protocol.SiteReport {
 	c := g.Cluster()
+	q.ExtraWait = min(g.relay.Peers().ProbeLimit(time.Now())-health.LeastProbeLimit, mostExtraWait)
 	reports := make([]*protocol.SiteReport, len(c.Sites))
 	var wg sync.WaitGroup
 	for _, site := range c.Sites {
@@ -69,7 +74,7 @@ func (g *Gateway) gather(ctx context.Context, q protocol.StatusRequest) []*proto
 func (g *Gateway) ask(ctx context.Context, site *topology.Site, q *protocol.StatusRequest) *protocol.SiteReport {
 	first := int(g.leaders[site.ID].Load())
 	for i := first; i < first+len(site.Healers); i++ {
-		limited, cancel := context.WithTimeout(ctx, reportLimit)
+		limited, cancel := context.WithTimeout(ctx, reportLimit+2*q.ExtraWait) // the call itself may be as late
 		r, err := protocol.SiteStatus.Call(limited, g.client, wire.Control, site.Healers[i%len(site.Healers)], q)
 		cancel()
 		if err == nil {

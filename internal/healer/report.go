@@ -29,7 +29,7 @@ const (
 // report polls every process first, so that "healthy" is never old news.
 func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protocol.SiteReport, error) {
 	asked := time.Now()
-	h.rollCall(ctx, asked)
+	h.rollCall(ctx, asked, q.ExtraWait)
 	if q.Save {
 		if err := h.recordTotals(ctx); err != nil {
 			return nil, err
@@ -55,14 +55,14 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 }
 
 // rollCall returns when each process has answered a new poll, or is known to fail them.
-func (h *leader) rollCall(ctx context.Context, asked time.Time) {
+func (h *leader) rollCall(ctx context.Context, asked time.Time, extraWait time.Duration) {
 	h.lock()
 	pending := slices.Collect(maps.Values(h.polled))
 	h.mu.Unlock()
 	for _, w := range pending {
 		signal(w.poke)
 	}
-	for len(pending) > 0 && time.Since(asked) < rollCallLimit && pace.Sleep(ctx, 2*time.Millisecond) == nil {
+	for len(pending) > 0 && time.Since(asked) < rollCallLimit+extraWait && pace.Sleep(ctx, 2*time.Millisecond) == nil {
 		h.lock()
 		pending = slices.DeleteFunc(pending, func(w *polled) bool { return w.failed || !w.askedAt.Before(asked) })
 		h.mu.Unlock()

@@ -132,6 +132,6 @@ func (h *leader) recordTotals(ctx context.Context) error {
 	}
 	h.mu.Unlock()
 	// They are told first, or a leader that took over just after the write would count their share again.
-	h.rollCall(ctx, time.Now())
+	h.rollCall(ctx, time.Now(), 0)
 	return h.term.SetTotals(ctx, totals)
 }

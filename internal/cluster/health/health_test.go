@@ -148,7 +148,7 @@ func TestNobodyIsBlamedWhileAllAreLateNowAndThen(t *testing.T) {
 	for range 60 {
 		round(func(peer int) time.Duration { return time.Millisecond + time.Duration(peer/15)*time.Second })
 	}
-	if group[15].State() != Slow || group[15].Patience() != AnswerLimit || table.ProbeLimit(now) != probeLimit {
+	if group[15].State() != Slow || group[15].Patience() != AnswerLimit || table.ProbeLimit(now) != LeastProbeLimit {
 		t.Errorf("with one late peer it is %v, a poll may take %v, and a probe %v", group[15].State(), group[15].Patience(), table.ProbeLimit(now))
 	}
 }

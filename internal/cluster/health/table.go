@@ -30,8 +30,10 @@ const (
 	// Grace is for a call to a peer that may just have come back, or that may be finishing its calls before it stops.
 	Grace = 3 * time.Second
 
-	probeLimit = 1500 * time.Millisecond // unless the peers are late too
-	probeGap   = 200 * time.Millisecond
+	// LeastProbeLimit is Table.ProbeLimit while the peers are quick.
+	LeastProbeLimit = 1500 * time.Millisecond
+
+	probeGap = 200 * time.Millisecond
 )
 
 // Table is what one process has learned of its peers from its own calls. The zero value is ready, and safe for
@@ -106,7 +108,7 @@ func (t *Table) ProbeLimit(now time.Time) time.Duration {
 		}
 		t.usualWorst, t.judgedAt = median(worsts), now
 	}
-	return patienceBeside(t.usualWorst, probeLimit)
+	return patienceBeside(t.usualWorst, LeastProbeLimit)
 }
 
 // Late takes in that a peer held up a read.

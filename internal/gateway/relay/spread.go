@@ -90,13 +90,12 @@ func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*pr
 // store hands each of this site's nodes its fragment. It waits for a node that is busy: the next volume would be
 // no quicker, and the stripe would cross the links again. It leaves one that is sick, beside others that are not.
 func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, shape code.Shape, fragments []byte) []protocol.Outcome {
-	began, wereSlow := time.Now(), r.view().Slow // the writer had no volume without those
+	began := time.Now()
 	var firstEnded atomic.Pointer[time.Time]
 	sick := func(node topology.NodeID) bool {
-		gone, view, first := r.nodeGone(ctx, node, began, q.ExtraWait), r.view(), firstEnded.Load()
-		slow := slices.Contains(view.Slow, node) && !slices.Contains(wereSlow, node)
+		gone, first := r.nodeGone(ctx, node, began, q.ExtraWait), firstEnded.Load()
 		behind := first != nil && time.Since(*first) >= r.table.ProbeLimit(time.Now())
-		return behind && (gone || slow) || slices.Contains(view.Down, node) || q.Class == pace.Foreground && r.lost(began)
+		return gone && behind || slices.Contains(r.view().Down, node) || q.Class == pace.Foreground && r.lost(began)
 	}
 	outcomes := make([]protocol.Outcome, len(q.Nodes))
 	var wg sync.WaitGroup

@@ -118,9 +118,10 @@ type Traffic struct {
 
 // StatusRequest asks how things are right now.
 type StatusRequest struct {
-	_      struct{} `cbor:",toarray"`
-	Detail bool
-	Save   bool // make the totals durable first
+	_         struct{} `cbor:",toarray"`
+	Detail    bool
+	Save      bool          // make the totals durable first
+	ExtraWait time.Duration // for a healer's roll call, from a gateway whose own peers are late
 }
 
 // SiteReport is one site's part of the status.
