@@ -37,6 +37,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -47,12 +48,14 @@ const (
 	servePatience = time.Minute
 	healPatience  = 3 * time.Minute
 	bucket        = "faults"
+	finalBucket   = "faults-write-once"
 )
 
 // Options describes a run.
 type Options struct {
 	Seed      uint64
 	Profile   string
+	Extra     int // local parities beyond the usual
 	Rounds    int
 	Ailing    int           // more rounds, of failing disks and etcd leaders; none if Beyond
 	Rate      float64       // requests a second
@@ -132,7 +135,8 @@ func (o Options) lab() lab.Options {
 	l := lab.Defaults()
 	l.Dir, l.Profile, l.NodeCapacity = o.Dir, o.Profile, nodeCapacity
 	l.TinySteps = o.TinySteps
-	l.Metrics = true // which gives each node a line of its own in the cluster file
+	l.LocalParities, l.NodesPerSite = l.LocalParities+o.Extra, l.NodesPerSite+o.Extra // so that as many may be lost
+	l.Metrics = true                                                                  // which gives each node a line of its own in the cluster file
 	l.GracePeriod = 2 * time.Second
 	l.ReclaimAfter, l.AbandonAfter, l.AuditEvery, l.ScrubRate = 2*time.Second, 15*time.Second, 15*time.Second, 4e6
 	r := rand.New(rand.NewPCG(o.Seed, 3))
@@ -152,13 +156,17 @@ func (r *run) connect(ctx context.Context, l *lab.Lab) error {
 	creds := load.Credentials{AccessKey: info.AccessKey, SecretKey: info.SecretKey, Region: info.Region}
 	versions := &ledger{seed: r.Seed, keys: map[string][]content{}}
 	for _, g := range info.Gateways {
-		r.work.clients = append(r.work.clients, &client{g, load.NewClient(g.URL, bucket, creds), versions, r.history})
+		r.work.clients = append(r.work.clients, &client{
+			g, load.NewClient(g.URL, bucket, creds), load.NewClient(g.URL, finalBucket, creds), versions, r.history,
+		})
 	}
 	if err := r.work.clients[0].s3.CreateBucket(ctx); err != nil {
 		return err
 	}
-	r.admin, err = admin.Open(l.ClusterFile())
-	return err
+	if r.admin, err = admin.Open(l.ClusterFile()); err != nil {
+		return err
+	}
+	return r.admin.WithCatalog(func(c *catalog.Catalog) error { return c.CreateBucket(ctx, finalBucket, true) })
 }
 
 func (r *run) step(format string, args ...any) {
