@@ -113,6 +113,7 @@ type Queue struct {
 	repairAt  time.Time         // when repair last had the turn
 	latencies [15]time.Duration // of the last calls outside turns that moved any bytes: see State
 	chargedAt time.Time
+	ended     int       // calls, since the start
 	endedAt   time.Time // when a call last ended
 	workedAt  time.Time // when one did that had been to the disk, or a step of one
 }
@@ -121,6 +122,7 @@ type call struct {
 	class Class
 	began time.Time
 	ahead int           // calls that were under way then
+	ended int           // and that had ended
 	begun chan struct{} // if it had to wait
 }
 
@@ -143,7 +145,7 @@ func (q *Queue) Do(ctx context.Context, class Class, bytes int, f func() error) 
 		defer q.mu.Unlock()
 		if took := q.end(c); bytes > 0 {
 			copy(q.latencies[1:], q.latencies[:])
-			q.latencies[0] = took / time.Duration(c.ahead+1)
+			q.latencies[0] = took / time.Duration(max(c.ahead+1, q.ended-c.ended)) // a disk may serve later calls first
 		}
 	}()
 	return f()
@@ -208,12 +210,12 @@ func (q *Queue) holdClients(d time.Duration) {
 }
 
 func (q *Queue) begin(c *call) {
-	c.began, c.ahead = q.charge(), len(q.calls)
+	c.began, c.ahead, c.ended = q.charge(), len(q.calls), q.ended
 	q.calls = append(q.calls, c)
 }
 
 func (q *Queue) end(c *call) (took time.Duration) {
-	q.endedAt = q.charge()
+	q.endedAt, q.ended = q.charge(), q.ended+1
 	if took = q.endedAt.Sub(c.began); took >= leastAccess {
 		q.workedAt = q.endedAt
 	}
