@@ -35,7 +35,7 @@ Nothing could be dropped, and a seal waited behind the whole queue for each of i
 With that alone, the first fragments of a death under overload came after 17 s. Beside a call for repair only four of the clients' are now let in. With that and the
 change to hedges below, it was 10 s.
 
-A disk's latency is now each call's time divided by its place in line, so a long queue does not make a node slow. And writes that share a commit all end together, which looked
+A disk's latency is now each call's time divided by its place in line, or by the calls that ended meanwhile if those are more, so a long queue does not make a node slow. And writes that share a commit all end together, which looked
 like a stall. Each slot's sync now counts as progress.
 
 ## The budget
@@ -64,6 +64,7 @@ In virtual time on modelled disks at a quarter of their speed, before gateways [
 A healer could open those as soon as a poll is late. We did not try that, since it would open volumes for late polls again.
 
 **A wrong guess.** A hung disk held small PUTs for 3.05 s, where the old timeout took 1.9. The write hung in the witness's file, which the queue did not see. It does now.
+That left 3.7 s in three runs of 24. Writes that gave up waiting for that file ended their calls, and the queue took that for progress.
 
 ## On two cores
 

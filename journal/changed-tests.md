@@ -408,3 +408,10 @@ Someone who wrote none of these accepted them. The second is stricter once the s
 `TestCallersNeverSeeChecksums` failed once on a starved machine: two events came without their previous values. That is a race in etcd, which starts a watch before it
 notes that they are wanted. The test now makes its watch before the writes, and compares the same three events. The product's one such watch, on the map, reloads
 when a previous value is missing.
+
+## A hung disk under small PUTs
+
+| change | why |
+|---|---|
+| `TestAHungDiskHoldsPutsForThreeSeconds` | It hung three fixed disks in turn, and in 5 runs of 24 no small PUT met any, which failed it. It now goes on until PUTs have met three. The limit is the same. |
+| `TestAHungDiskIsToldFromABusyOne` | Stricter: a call that gives up meanwhile must not hide the stall. |

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -30,17 +31,22 @@ func TestAHungDiskHoldsPutsForThreeSeconds(t *testing.T) {
 	for what, sizes := range map[string]load.Sizes{"images": labtest.Images, "small objects": {SmallShare: 1}} {
 		t.Run(what, func(t *testing.T) {
 			labtest.Simulate(t, "--link 0 --dead-after 10m --disk hdd --scrub-rate 0", func(t *testing.T, c *labtest.Cluster) {
-				var longest time.Duration
-				for _, node := range c.Nodes("b")[:3] { // not every one takes small objects just now
+				var held []time.Duration
+				for _, node := range slices.Repeat(c.Nodes("b"), 4) { // few take small objects at a time
 					c.Sim.Disk(node).SetHung(true)
 					puts := c.Clients[:1].PutAll(t.Context(), c.Fresh(max(2*sizes.Large, 2e6), sizes), labtest.Batch)
 					c.Must(puts.Err())
-					longest = max(longest, time.Duration(puts.Summary().Max*float64(time.Millisecond)))
+					if longest := time.Duration(puts.Summary().Max * float64(time.Millisecond)); longest > time.Second {
+						held = append(held, longest)
+					}
 					c.Sim.Disk(node).SetHung(false)
+					if len(held) == 3 {
+						break
+					}
 					time.Sleep(3 * time.Second)
 				}
-				if t.Log("the slowest PUT took", longest); longest < time.Second || longest > 3*time.Second {
-					t.Errorf("it should have met a hung disk, and taken from 1 to 3 s")
+				if t.Log("the slowest PUTs took", held); len(held) < 3 || slices.Max(held) > 3*time.Second {
+					t.Errorf("they should have met three hung disks, and taken from 1 to 3 s")
 				}
 			})
 		})

@@ -130,7 +130,7 @@ type call struct {
 func New(rate int64) *Queue { return &Queue{limit: pace.NewGate(rate)} }
 
 // Do makes a call that moves about so many bytes, without waiting for a turn. Only a client's may have to wait at all.
-func (q *Queue) Do(ctx context.Context, class Class, bytes int, f func() error) error {
+func (q *Queue) Do(ctx context.Context, class Class, bytes int, f func() error) (err error) {
 	if bytes > 0 {
 		if err := q.limit.Wait(ctx, bytes); err != nil {
 			return err
@@ -143,7 +143,7 @@ func (q *Queue) Do(ctx context.Context, class Class, bytes int, f func() error) 
 	defer func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		if took := q.end(c); bytes > 0 {
+		if took := q.end(c, !errors.Is(err, context.Canceled)); bytes > 0 {
 			copy(q.latencies[1:], q.latencies[:])
 			q.latencies[0] = took / time.Duration(max(c.ahead+1, q.ended-c.ended)) // a disk may serve later calls first
 		}
@@ -214,9 +214,10 @@ func (q *Queue) begin(c *call) {
 	q.calls = append(q.calls, c)
 }
 
-func (q *Queue) end(c *call) (took time.Duration) {
+// end is told whether the call was served. One that only gave up waiting, for a lock, says nothing of the disk.
+func (q *Queue) end(c *call, served bool) (took time.Duration) {
 	q.endedAt, q.ended = q.charge(), q.ended+1
-	if took = q.endedAt.Sub(c.began); took >= leastAccess {
+	if took = q.endedAt.Sub(c.began); served && took >= leastAccess {
 		q.workedAt = q.endedAt
 	}
 	q.calls = slices.DeleteFunc(q.calls, func(other *call) bool { return other == c })
@@ -431,7 +432,7 @@ func (t *Turn) settle(c *call, asked time.Time) {
 		q.owed = -own
 	}
 	q.holdClients(q.owed)
-	q.end(c)
+	q.end(c, true)
 }
 
 // outranked says whether an earlier class is waiting. Within a class a run is never broken off.

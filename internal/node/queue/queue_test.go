@@ -260,7 +260,7 @@ func TestAHungDiskIsToldFromABusyOne(t *testing.T) {
 		hung := make(chan struct{})
 		defer close(hung)
 		go q.Do(t.Context(), Client, 0, func() error { <-hung; return nil })
-		time.Sleep(5 * time.Second)
+		_ = q.Do(t.Context(), Client, 0, func() error { time.Sleep(5 * time.Second); return context.Canceled })
 		_ = q.Do(t.Context(), Client, 0, func() error { return nil }) // from the page cache
 		if stalled := q.State().Stalled; stalled != 5*time.Second {
 			t.Errorf("a hung disk has stalled for %v", stalled)
