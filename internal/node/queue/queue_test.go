@@ -260,7 +260,7 @@ func TestAHungDiskIsToldFromABusyOne(t *testing.T) {
 		hung := make(chan struct{})
 		defer close(hung)
 		go q.Do(t.Context(), Client, 0, func() error { <-hung; return nil })
-		time.Sleep(5 * time.Second)
+		_ = q.Do(t.Context(), Client, 0, func() error { time.Sleep(5 * time.Second); return context.Canceled })
 		_ = q.Do(t.Context(), Client, 0, func() error { return nil }) // from the page cache
 		if stalled := q.State().Stalled; stalled != 5*time.Second {
 			t.Errorf("a hung disk has stalled for %v", stalled)
@@ -270,6 +270,21 @@ func TestAHungDiskIsToldFromABusyOne(t *testing.T) {
 		if stalled := q.State().Stalled; stalled < 5*time.Second {
 			t.Errorf("with one call stuck for good, the disk has stalled for %v", stalled)
 		}
+	})
+}
+
+func TestWritesThatEndTogetherDoNotLookLikeAHungDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, disk := New(0), make(arm, 1)
+		_ = q.Do(t.Context(), Client, 0, func() error {
+			for range 30 {
+				_ = q.Step(0, disk.takes(200*time.Millisecond))
+			}
+			if stalled := q.State().Stalled; stalled > 0 {
+				t.Errorf("it has stalled for %v", stalled)
+			}
+			return nil
+		})
 	})
 }
 
