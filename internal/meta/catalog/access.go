@@ -101,7 +101,7 @@ func (c *Catalog) ConfirmAccessKey(ctx context.Context, id string) error {
 }
 
 // AccessKey finds a key, from a short-lived cache or this site's member. The result is shared.
-// A member that has lost its leader does not answer, so it cannot keep a revoked key alive.
+// The member counts only if it has a leader and is known to be up to date, so it cannot keep a revoked key alive.
 func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err error) {
 	now := c.now()
 	if cached, ok := c.accessKeys.Get(id); ok && now.Sub(cached.read).Abs() < cacheKeyFor {
@@ -110,7 +110,7 @@ func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err e
 	err = c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
 		ctx, g := clientv3.WithRequireLeader(ctx), c.home()
 		seen, err := g.read(ctx, how, one(accessSpace+id))
-		if err == nil && seen.revision < g.confirmed() {
+		if recent := g.confirmed(); err == nil && seen.how == local && (recent == 0 || seen.revision < recent) {
 			seen, err = g.read(ctx, linearizable, one(accessSpace+id))
 		}
 		if err != nil {

@@ -84,13 +84,17 @@ func TestABucketThatIsMadeAgainIsNoLongerWriteOnce(t *testing.T) {
 	w.wantFinal(c, "k", nil)
 }
 
-func TestAStalledMemberKeepsNoRevokedKeyAlive(t *testing.T) {
+func TestAMemberThatIsBehindKeepsNoRevokedKeyAlive(t *testing.T) {
 	w := start(t, 1)
 	k, err := w.CreateAccessKey(ctx, "", nil)
 	w.must(err)
-	c := w.lagging()
+	started, rejoined, stalled := w.lagging(), w.lagging(), w.lagging()
+	w.confirmAll(rejoined)
+	rejoined.home().memory.confirmed.Load().asked = time.Now().Add(-confirmedFor)
 	w.must(w.RevokeAccessKey(ctx, k.ID))
-	w.confirmAll(c)
-	_, err = c.AccessKey(ctx, k.ID)
-	w.want(err, ErrNoSuchAccessKey)
+	w.confirmAll(stalled)
+	for _, c := range []*Catalog{started, rejoined, stalled} {
+		_, err = c.AccessKey(ctx, k.ID)
+		w.want(err, ErrNoSuchAccessKey)
+	}
 }
