@@ -33,6 +33,7 @@ const (
 	sequelPatience = 800 * time.Millisecond
 
 	limitMemory   = 500 * time.Millisecond
+	steadyMemory  = 3 * time.Second // the same in overload, or quick requests would lift the limit before slow ones are heard of
 	overrunMemory = 50 * time.Millisecond
 	statusMemory  = 2 * time.Second
 	lasts         = 5 * time.Second // overload after the last sign of it, and the room for a pile after its last use
@@ -156,7 +157,7 @@ func (g *Gate) decide(t *Ticket, gone error) error {
 	if gone != nil {
 		return gone
 	}
-	if g.overrun.sum > 0 {
+	if g.overrun.sum > 0 || g.overloaded() { // that requests are on time may be thanks to the refusals
 		g.overloadedAt, g.pile = g.overrun.at, 0
 	}
 	if g.overloaded() {
@@ -272,6 +273,11 @@ func (t *Ticket) Leave() {
 	defer g.mu.Unlock()
 	allowed := t.Allowance.Seconds() + float64(t.Bytes)*timePerByte.Seconds()
 	used := min(time.Since(t.since).Seconds()/allowed, mostOverdue)
+	memory := limitMemory
+	if g.overloaded() {
+		memory = steadyMemory
+	}
+	g.beside.memory, g.used.memory = memory, memory
 	g.beside.add(float64(t.beside))
 	g.used.add(used)
 	g.overrun.add(used - 1)

@@ -244,6 +244,10 @@ func TestOverloadIsSeenBehindAMajorityOfCacheHits(t *testing.T) {
 		w.send(small, 8000, 20*time.Second, func(*Ticket) { time.Sleep(trip) })
 		misses := w.send(small, 2000, 20*time.Second, w.costs(time.Millisecond))
 		w.running.Wait()
+		settled := outcome{served: slices.Clone(misses.served[10000:])} // after 10 s
+		if settled.p99() > 1500*time.Millisecond {
+			t.Errorf("the limit still swings, and the p99 of the misses was %v", settled.p99())
+		}
 		if misses.p99() > 3*time.Second { // with no limit it would be 20 s
 			t.Errorf("the p99 of the misses was %v", misses.p99())
 		}
