@@ -390,6 +390,7 @@ Someone who wrote none of these accepted them. The second is stricter once the s
 |---|---|
 | `bench faults` sends a fifth as many requests again, to a write-once bucket | Reads there take a new path. The old traffic keeps its rate and its random numbers. |
 | `TestOverloadIsRefusedQuicklyAndEverySizeKeepsItsShare` demanded a p99 of 600 ms | A gate now waits for a sign of overload before it refuses, so it lets more in during the first half second, and that p99 became 603 ms. It now demands 500 ms after the first 3 s, and that no request at all takes over a second. |
+| The tests of `admission` give a large request 60 MB, where they gave it 6 s | The gate now works the allowance out from the bytes. The limits are the same. |
 | `TestARequestOverTheLimitIsToldToSlowDown...` | One request that is held up no longer makes a gate refuse, so the test overloads it first. It demands the same answers. |
 
 ## With one forecast, and wider shapes
