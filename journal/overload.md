@@ -45,8 +45,8 @@ Tidewater's peak, so saturation is taken as 1.5. Rates are for each second. All 
 | real processes, `--tries 3` | 1x | 537 | 114 | 4.1 | 471 | 0 s |
 | | 2x | 629 | 123 | 5.0 | 798 | 1 s |
 | | 4x | 550 | 114 | 4.7 | **1,014** | 3 s |
-| virtual time, one try | 2x | 627 | 130 | 4.1 | 797 | 1 s |
-| | 4x | 526 | 107 | 3.8 | **1,125** | 1 s |
+| virtual time, one try | 2x | 650 | 133 | 3.7 | 672 | 1 s |
+| | 4x | 564 | 108 | 4.4 | **1,010** | 1 s |
 | real processes on 8 shared cores, the machine's own disk | 1x | 233 | 50 | 2.1 | 324 | 0 s |
 | | 2x | 414 | 89 | 2.3 | **3,262** | 0 s |
 | | 4x | 328 | 64 | 2.1 | **3,094** | 1 s |
@@ -55,7 +55,7 @@ The first is `regrow bench overload --disk hdd --disk-factor 2.5 --nodes-per-sit
 and the largest gateway 1.0, 1.4 and 1.3 GB. The last is `taskset -c 0-7 regrow bench overload --nodes-per-site 12 --nodes 16` with the same times, and a load average of 100 to 400 on the 32 cores.
 No answer was wrong in any run. **Goodput and recovery meet their targets, and the p99 of 1 s is missed** at four times saturation, and when processors are the limit.
 
-Those runs came before the limit was steadied (see the last wrong guess). The first command was repeated after that, with one try, but the load average rose to 830. Even the normal load
+The rows in virtual time ran the same benchmark on `testbed/sim`, from a throwaway test. The others came before the limit was steadied (see the last wrong guess). The first command was repeated after that, with one try, but the load average rose to 830. Even the normal load
 was then too much: 176 to 316 reads a second were served, with a p99 of up to 7.7 s, and service was never normal.
 
 ## Wrong guesses
