@@ -417,3 +417,8 @@ when a previous value is missing.
 |---|---|
 | `TestAHungDiskHoldsPutsForThreeSeconds` | It hung three fixed disks in turn, and in 5 runs of 24 no small PUT met any, which failed it. It now goes on until PUTs have met three. The limit is the same. |
 | `TestAHungDiskIsToldFromABusyOne` | Stricter: a call that gives up meanwhile must not hide the stall. |
+
+## Empty witnesses
+
+`copies_need_a_verified_witness_or_everyone.txt` had site a wait because it could not know that site d's copies were sound. [Now it can](empty-witnesses.md),
+so the story restarts those too, and demands the same: no swap. The reason in the log names the nodes that are waited for.

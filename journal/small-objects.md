@@ -49,8 +49,8 @@ It does not reach the 20% that we wanted, and it makes reads slower. While gatew
 Much had rested on "enough fragments to decode are more than can be lost".
 
 - **A repair's witnesses.** Our first rule asked for one witness that was not known to be missing. `regrow bench simulate --seed 11` refuted it: the only nodes in reach were two
-  emptied ones of another site, whose state a healer does not know, and the swap took an empty slot for complete. Now it takes a witness that this site has verified, or the word of every node that is not dead.
-  So a site whose three copies are all lost or unverified waits while another site is out.
+  emptied ones of another site, whose state a healer does not know, and the swap took an empty slot for complete. The second took a witness that this site had verified, or the word of every node that is not dead.
+  That [lost data](empty-witnesses.md).
 - **A restore** would have taken one copy that missed its delete for an object. One that most answering nodes lack is now set aside.
 - **A census** can miss a whole volume when only 12 nodes are silent, and now refuses if that could be.
 

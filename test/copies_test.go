@@ -1,8 +1,10 @@
 package test
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,4 +74,48 @@ func TestCopiesThatMissedADeleteAreSetAsideByARestore(t *testing.T) {
 			t.Errorf("the deleted object gives %v", err)
 		}
 	})
+}
+
+// The disks that have an object are away for longer than dead_after, and the holders that answer have nothing.
+func TestEmptiedHoldersWaitForThoseThatAreAway(t *testing.T) {
+	for _, emptied := range []int{1, 10} {
+		t.Run(fmt.Sprint(emptied), func(t *testing.T) {
+			labtest.Simulate(t, "", func(t *testing.T, c *labtest.Cluster) {
+				holders := holdersOf(t, c, c.Fill(1e5, smallObjects)[0])
+				away := holders[emptied:]
+				c.Lab("kill", away...)
+				c.Lab("destroy", holders[:emptied]...)
+				c.Lab("start", holders[:emptied]...)
+				c.AwaitState("dead", away...)
+				time.Sleep(30 * time.Second)
+				c.Await("a job says whom it waits for", func(s *report.Status) bool {
+					return !s.Healthy && slices.ContainsFunc(s.Repair.Queue, func(j report.Job) bool { return strings.Contains(j.State, away[0]) })
+				})
+				c.Lab("start", away...)
+				c.AwaitState("up", holders...)
+				c.Healed()
+				c.Verify(c.Clients)
+			})
+		})
+	}
+}
+
+// No holder is verified, and one will never answer.
+func TestCopiesHealWhenAllRestartAndOneIsLost(t *testing.T) {
+	labtest.Simulate(t, "", func(t *testing.T, c *labtest.Cluster) {
+		holders := holdersOf(t, c, c.Fill(1e5, smallObjects)[0])
+		c.Lab("kill", holders[1:]...)
+		c.Lab("destroy", holders[0])
+		c.Lab("start", holders[1:]...)
+		c.AwaitState("dead", holders[0])
+		c.Healed()
+		c.Verify(c.Clients)
+	})
+}
+
+func holdersOf(t *testing.T, c *labtest.Cluster, o load.Object) (names []string) {
+	for _, f := range copiesOf(t, c, o) {
+		names = append(names, f.Node)
+	}
+	return names
 }

@@ -22,7 +22,7 @@ func (h *leader) listPage(ctx context.Context, q core.List) core.Listed {
 		},
 		Of: q.Volume, Sites: q.Sites, Ask: h.askSite, Thorough: q.Thorough,
 	})
-	e := core.Listed{Call: q.Call, Reached: page.Reached, Through: page.Through, Last: page.Through == listing.End}
+	e := core.Listed{Call: q.Call, Reached: page.Reached, Boots: page.Boots, Through: page.Through, Last: page.Through == listing.End}
 	e.Stripes = make([]core.Stripe, len(page.Stripes))
 	for i, s := range page.Stripes {
 		e.Stripes[i] = core.Stripe{Entry: s.Entry, Has: s.Has, Arrival: page.Arrivals[s.ID]}

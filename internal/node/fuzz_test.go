@@ -31,7 +31,7 @@ func alone(f testing.TB, v *volume.Volume) (n *node, m *stripe.Manifest, fragmen
 		f.Fatal(err)
 	}
 	f.Cleanup(func() { s.Close() })
-	n = newNode(Config{Cluster: func() *topology.Cluster { return c }, Self: self, FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler)}, s, queue.New(0))
+	n = newNode(Config{Cluster: func() *topology.Cluster { return c }, Self: self, FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler)}, s, queue.New(0), 1)
 	n.near = gather.NewSite(func(ctx context.Context, _ topology.NodeID, q *protocol.HelpRequest) (*protocol.Pieces, error) {
 		return n.help(ctx, q)
 	})

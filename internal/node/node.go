@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -77,10 +78,10 @@ type node struct {
 	processors float32
 }
 
-func newNode(c Config, s *store.Store, disk *queue.Queue) *node {
+func newNode(c Config, s *store.Store, disk *queue.Queue, boot protocol.Boot) *node {
 	shares := c.Cluster().NodeShares()
 	n := &node{
-		Config: c, boot: protocol.Boot(rand.Uint64()), store: s, disk: disk, witness: witness.Open(c.FS, c.Dir),
+		Config: c, boot: boot, store: s, disk: disk, witness: witness.Open(c.FS, c.Dir),
 		client:  wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
 		helping: [2]*buffer.Budget{buffer.NewBudget(clientMemory), buffer.NewBudget(int(shares.Help))},
 		working: buffer.NewBudget(int(shares.Work)),
@@ -102,10 +103,11 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	if err != nil {
 		return err
 	}
-	if err := checkStamp(c); err != nil {
+	stamp, err := checkStamp(c)
+	if err != nil {
 		return errors.Join(err, s.Close())
 	}
-	n := newNode(c, s, disk)
+	n := newNode(c, s, disk, health.NewBoot(stamp.Disk, rand.Uint32()))
 	defer n.client.Close()
 	if c.SetHealth != nil {
 		c.SetHealth(n.health)
@@ -246,7 +248,13 @@ func (n *node) list(ctx context.Context, q *protocol.ListRequest) (*protocol.Lis
 	entries, arrivals, err := n.inventory().ListArrivals(q.Slot, q.After, limit)
 	s := n.inventory().Slot(q.Slot)
 	summary := &protocol.Summary{Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest}
-	return &protocol.Listing{Entries: entries, Arrivals: arrivals, Summary: summary}, err
+	listing := &protocol.Listing{Entries: entries, Arrivals: arrivals, Summary: summary}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.damage[q.Slot.Volume] == 0 {
+		listing.Boot = n.boot
+	}
+	return listing, err
 }
 
 func (n *node) manifest(_ context.Context, q *protocol.ManifestRequest) (*[]byte, error) {

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
@@ -25,11 +26,12 @@ const (
 type diskStamp struct {
 	topology.Stamp
 	Site string
+	Disk uint32 // drawn at random; see health.Boot
 }
 
 // checkStamp refuses a cluster file that does not fit the disk, and stamps a disk that is new. A stamp that has
 // rotted or cannot be written is no reason to withhold a disk's fragments: the other copies still guard the file.
-func checkStamp(c Config) error {
+func checkStamp(c Config) (diskStamp, error) {
 	files, cluster := c.FS, c.Cluster()
 	if files == nil {
 		files = vfs.Default
@@ -40,23 +42,24 @@ func checkStamp(c Config) error {
 		if !errors.Is(err, fs.ErrNotExist) {
 			c.Log.Warn("stamping the disk again", "error", err)
 		}
-		if err := writeStamp(files, c.Dir, diskStamp{cluster.Stamp(), site}); err != nil {
+		fresh := diskStamp{cluster.Stamp(), site, rand.Uint32()}
+		if err := writeStamp(files, c.Dir, fresh); err != nil {
 			c.Log.Error("cannot stamp the disk", "error", err)
 		}
-		return nil
+		return fresh, nil
 	}
 	var was diskStamp
 	if data[0] != stampVersion || cbor.Unmarshal(data[1:], &was) != nil {
-		return fmt.Errorf("%s was stamped by another version of regrow; use that version", c.Dir)
+		return was, fmt.Errorf("%s was stamped by another version of regrow; use that version", c.Dir)
 	}
 	if err = was.Check(cluster); err == nil && was.Site != site {
 		err = fmt.Errorf("%w: %s was in site %s, and the file has it in %s; put it back, or add it under a new name on an empty disk",
 			topology.ErrStamp, c.Self.Name, was.Site, site)
 	}
 	if err != nil {
-		return fmt.Errorf("the disk at %s: %w", c.Dir, err)
+		return was, fmt.Errorf("the disk at %s: %w", c.Dir, err)
 	}
-	return nil
+	return was, nil
 }
 
 // readStamp gives the file without its checksum.

@@ -19,7 +19,8 @@ func TestADiskKeepsToItsStamp(t *testing.T) {
 			Groups: []*topology.Group{{Name: "map"}, {Name: "one"}, {Name: "two"}},
 		}
 		change(c, self)
-		return checkStamp(Config{Cluster: func() *topology.Cluster { return c }, Self: self, Dir: "/", FS: files, Log: slog.New(slog.DiscardHandler)})
+		_, err := checkStamp(Config{Cluster: func() *topology.Cluster { return c }, Self: self, Dir: "/", FS: files, Log: slog.New(slog.DiscardHandler)})
+		return err
 	}
 	guards := func() {
 		t.Helper()

@@ -99,9 +99,15 @@ func (o Observation) fault(patience time.Duration) Fault {
 	return ""
 }
 
-// Boot is drawn at random when a process starts. A node cannot tell that its disk is an old copy,
-// so with a new Boot none of its slots counts until it has been compared with its peers'.
+// Boot names one run of a process. A node cannot tell that its disk is an old copy, so with a new Boot
+// none of its slots counts until it has been compared with its peers'.
 type Boot uint64
+
+// NewBoot takes two random numbers: one drawn when the disk was first used, and one for this run.
+func NewBoot(disk, run uint32) Boot { return Boot(disk)<<32 | Boot(run) }
+
+// Disk changes when a node starts on an empty disk.
+func (b Boot) Disk() uint32 { return uint32(b >> 32) }
 
 // Standing is what the cluster map records of a node, for the other sites and for the next leader.
 type Standing struct {

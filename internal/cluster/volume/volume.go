@@ -7,8 +7,8 @@
 //  1. Seal: add the site's Hold, with the nodes that are to take slots over, under a new epoch.
 //     Then seal the nodes at that epoch, so that they durably refuse all earlier ones.
 //  2. List: take the union of the sealed nodes' lists. They must be enough to decode, so that at
-//     least one of them has neither lost a stripe nor forgotten the seal. One whole copy decodes,
-//     so there the site must have verified one of them, or else all that are not dead must answer.
+//     least one of them has neither lost a stripe nor forgotten the seal. If the others could decode
+//     too, as with whole copies, the swap takes evidence that the lists are not all of emptied disks.
 //  3. Rebuild every listed stripe that the catalog has not recorded as dead. A live one
 //     that too few fragments remain of is recorded in the site's Gap instead.
 //  4. Swap: apply the moves and drop the Hold, under a new epoch, but only if the site's Hold is

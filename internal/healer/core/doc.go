@@ -53,7 +53,7 @@
 // Step panics if it finds one of these broken, since a new leader is better than a confused one.
 //
 //   - A job has just the calls under way that its state allows.
-//   - A job swaps only after it has listed to the end, with enough nodes sealed for every page, and
-//     each listed stripe is rebuilt, dead in the catalog, or recorded as a gap.
+//   - A job swaps only after it has listed to the end, with enough nodes sealed for every page and no
+//     doubt of their lists, and each listed stripe is rebuilt, dead in the catalog, or recorded as a gap.
 //   - What is booked on workers, disks and links is the sum of the batches under way.
 package core

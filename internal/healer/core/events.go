@@ -63,7 +63,8 @@ type Suspected struct {
 // Listed answers List with the union of the reached positions' lists in (After, Through].
 type Listed struct {
 	Call    Call
-	Reached code.Set // the positions, in all sites, that were sealed and listed
+	Reached code.Set                      // the positions, in all sites, that were sealed and listed
+	Boots   map[code.Position]health.Boot // that gave those lists; in other sites only if the List was thorough
 	Through stripe.ID
 	Last    bool     // no list goes on after Through
 	Stripes []Stripe // in order; unless the List was thorough, those that all of Holders have may be left out

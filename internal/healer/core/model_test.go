@@ -32,7 +32,7 @@ type model struct {
 	stripes byte // in each volume
 	page    int
 
-	nodes       map[topology.NodeID]*modelNode // of site a
+	nodes       map[topology.NodeID]*modelNode // of other sites, only their answers and boots count
 	removed     map[topology.NodeID]string
 	views       map[topology.SiteID]placement.View
 	gatewayHung bool
@@ -85,9 +85,11 @@ func newModel(shape code.Shape, nodes, volumes, stripes int) *model {
 		links[s].PricePerGB = 0
 		c.Sites, c.Links, m.views[s] = append(c.Sites, site), append(c.Links, links), placement.View{}
 	}
-	for _, p := range c.Index().Sites[0].Nodes {
-		m.nodes[p.ID] = &modelNode{Observation: health.Observation{Answered: true}, boot: 1, slots: map[volume.Slot]map[byte]bool{}}
-		m.Standings[p.ID] = health.Standing{Boot: 1}
+	for _, site := range c.Index().Sites {
+		for _, p := range site.Nodes {
+			m.nodes[p.ID] = &modelNode{Observation: health.Observation{Answered: true}, boot: 1, slots: map[volume.Slot]map[byte]bool{}}
+			m.Standings[p.ID] = health.Standing{Boot: 1}
+		}
 	}
 	for n := range volumes {
 		v := &volume.Volume{ID: volume.ID(n + 1), Epoch: 1, Shape: shape}
@@ -264,14 +266,21 @@ func (m *model) deadStripes() (dead []stripe.ID) {
 
 func (m *model) list(q core.List) core.Listed {
 	last := min(int(q.After[0])+m.page, int(m.stripes))
-	e := core.Listed{Call: q.Call, Through: id(byte(last)), Last: last == int(m.stripes)}
+	e := core.Listed{Call: q.Call, Through: id(byte(last)), Last: last == int(m.stripes), Boots: map[code.Position]health.Boot{}}
 	for _, site := range q.Sites {
-		e.Reached = e.Reached.Union(q.Volume.Positions(site))
+		for p := range q.Volume.Positions(site).All() {
+			if n := m.nodes[q.Volume.Nodes[p]]; n.Answered {
+				if e.Reached = e.Reached.With(p); q.Thorough {
+					e.Boots[p] = n.boot
+				}
+			}
+		}
 	}
 	for s := int(q.After[0]) + 1; s <= last; s++ {
 		line := core.Stripe{Entry: stripe.Entry{ID: id(byte(s)), Length: stripeBytes}}
 		for _, h := range q.Holders {
 			if n := m.nodes[h.Node]; n.Answered && !n.deaf {
+				e.Boots[h.Position] = n.boot
 				if e.Reached = e.Reached.With(h.Position); n.slots[q.Volume.Slot(h.Position)][byte(s)] {
 					line.Has = line.Has.With(h.Position)
 				}

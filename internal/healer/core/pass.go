@@ -140,10 +140,11 @@ func (e Listed) applyTo(c *Core) {
 	}
 	// A target is sealed too, but it never took the writes, so it is no witness.
 	witnesses := p.staying(e.Reached)
-	if !p.salvages() && !c.vouch(j, witnesses, e.Reached) {
+	if !p.salvages() && !v.Code().Decodable(v.Everywhere().Minus(witnesses)) {
 		c.stop(j, ListFailed, "too few nodes could be sealed")
 		return
 	}
+	p.stuck = cmp.Or(c.doubt(v, witnesses, e.Boots), p.stuck) // what is listed is rebuilt all the same
 	p.findings.Unlisted = p.findings.Unlisted.Union(v.Everywhere().Minus(e.Reached))
 	e.Stripes = withNamed(e, p.cursor, v.Named())
 
@@ -165,16 +166,6 @@ func (e Listed) applyTo(c *Core) {
 	}
 	unverified := v.Where(func(id topology.NodeID) bool { return c.markOf(v.ID, id) != mark{} })
 	c.send(Sift{c.begin(j, &call{page: &e}), v, partial, holders.Minus(unverified)})
-}
-
-// vouch says whether the witnesses' lists have every stripe that is left. Enough fragments to decode are more than
-// may be lost, so one of them is sound. But one whole copy decodes, and may be on an old or empty disk. So copies
-// need a witness that this site has verified, or else the word of every node that is not dead.
-func (c *Core) vouch(j *job, witnesses, reached code.Set) bool {
-	v := j.pass.volume
-	verified := witnesses.Intersect(v.Positions(c.site)).Minus(c.Missing(v))
-	unheard := v.Everywhere().Minus(reached).Minus(j.order.Unusable.Minus(j.order.Absent))
-	return v.Code().Decodable(v.Everywhere().Minus(witnesses)) && (!v.Shape.Whole() || !verified.Empty() || unheard.Empty())
 }
 
 // withNamed adds to a page the stripes that a gap names, which no list may have any more.

@@ -90,7 +90,7 @@ func (e NodePolled) applyTo(c *Core) {
 	}
 	c.stale = c.stale || n.State() != was || n.Missed() != missed
 	if e.Recovering {
-		n.boot, n.verified = 0, 0 // the new index may lack anything, as after a restart
+		n.boot, n.verified = 0, health.NewBoot(n.verified.Disk(), 0) // the new index may lack anything, as after a restart
 	}
 	if !n.State().Present() {
 		return

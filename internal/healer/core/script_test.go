@@ -110,6 +110,8 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		each(func(n *modelNode) { n.Answered = false })
 	case "start":
 		each(func(n *modelNode) { n.Observation, n.boot = health.Observation{Answered: true}, n.boot+1 })
+	case "new-disk":
+		each(func(n *modelNode) { clear(n.slots); n.boot = health.NewBoot(n.boot.Disk()+1, 1) })
 	case "hang":
 		each(func(n *modelNode) { n.Stalled = time.Minute })
 	case "recover", "recovered":

@@ -3,6 +3,7 @@ package listing
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -33,7 +34,7 @@ type Comparison struct {
 func (list List) Compare(ctx context.Context, c Comparison) Page {
 	slots := list.summarize(ctx, c.Query)
 	if !c.Thorough && len(slots) > 0 && !slices.ContainsFunc(slots, func(s reply) bool { return !s.matches(slots[0]) }) {
-		page := Page{Reached: positions(slots), Through: End, after: c.After, known: []protocol.Summary{*slots[0].Summary}}
+		page := Page{Reached: positions(slots), Boots: boots(slots), Through: End, after: c.After, known: []protocol.Summary{*slots[0].Summary}}
 		if differ := page.consult(ctx, c, nil); !differ {
 			return page
 		}
@@ -57,6 +58,15 @@ func positions(replies []reply) (s code.Set) {
 		s = s.With(r.Position)
 	}
 	return s
+}
+
+// boots takes each position's last reply.
+func boots(replies []reply) map[code.Position]protocol.Boot {
+	all := make(map[code.Position]protocol.Boot, len(replies))
+	for _, r := range replies {
+		all[r.Position] = r.Boot
+	}
+	return all
 }
 
 // takeDistinct is Take with two lists for all the slots that have one summary. Needed positions always speak
@@ -93,7 +103,7 @@ func (list List) takeDistinct(ctx context.Context, q Query, slots []reply) Page 
 		}
 	}
 	page := union(lists, q)
-	page.known, page.Arrivals = known, arrivals(replies)
+	page.known, page.Arrivals, page.Boots = known, arrivals(replies), boots(slices.Concat(slots, replies))
 	return page
 }
 
@@ -144,6 +154,7 @@ func (p *Page) consult(ctx context.Context, c Comparison, digests []uint64) (dif
 			p.Stripes = append(p.Stripes, Stripe{Entry: e, votes: 1})
 		}
 		p.Reached, differ = p.Reached.Union(a.Reached), differ || a.Differs
+		maps.Copy(p.Boots, a.Boots)
 		p.trim(expand(a.Through, End))
 	}
 	return differ
@@ -167,12 +178,15 @@ func (list List) Answer(ctx context.Context, r *protocol.CompareRequest, down []
 	differs := slices.ContainsFunc(slots, func(s reply) bool {
 		return s.Summary == nil || !s.empty() && !slices.Contains(r.Known, *s.Summary)
 	})
-	if !differs || len(r.Digests) == 0 {
-		return &protocol.CompareAnswer{Reached: positions(slots), Differs: differs}, nil
+	page := Page{Reached: positions(slots), Boots: boots(slots), Through: End}
+	if differs && len(r.Digests) > 0 {
+		page = list.takeDistinct(ctx, q, slots)
+		page.trim(expand(r.Through, End))
 	}
-	page := list.takeDistinct(ctx, q, slots)
-	page.trim(expand(r.Through, End))
-	answer := &protocol.CompareAnswer{Reached: page.Reached, Differs: true, Through: abridge(page.Through, End)}
+	answer := &protocol.CompareAnswer{Reached: page.Reached, Differs: differs, Through: abridge(page.Through, End)}
+	if r.Thorough {
+		answer.Boots = page.Boots
+	}
 	ours := page.digests(len(r.Digests))
 	for _, s := range page.Stripes {
 		if b := bucket(s.ID, len(ours)); ours[b] != r.Digests[b] {

@@ -69,6 +69,8 @@ type Page struct {
 	// Arrivals is the order in which the stripes lie on one node's disk. A stripe reaches all its nodes at about the
 	// same time, so it holds for the others too. That of the ids does not: a write is named long before it arrives.
 	Arrivals map[stripe.ID]uint64
+	// Boots say whose word each list is. Compare gives them, and those of other sites only if it is thorough.
+	Boots map[code.Position]protocol.Boot
 
 	after    stripe.ID
 	known    []protocol.Summary // of slots whose stripes are all on the page, as far as it reaches

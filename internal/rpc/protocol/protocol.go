@@ -176,6 +176,7 @@ type Listing struct {
 	Entries  []stripe.Entry
 	Arrivals []uint64 // for each entry; they grow in the order in which the fragments lie on the disk
 	Summary  *Summary // of the whole slot, taken after the entries
+	Boot     Boot     // zero if the node knows that the slot has lost fragments
 }
 
 // Summary is equal for slots that hold the same stripes.
@@ -226,6 +227,7 @@ type CompareAnswer struct {
 	Differs bool   // some slot is neither known nor empty
 	Through []byte // earlier than asked, if the lists were too long
 	Entries []stripe.Entry
+	Boots   map[code.Position]Boot // as in each Listing, if the request was thorough
 }
 
 // RebuildRequest has a node make the wanted fragments of some stripes, and get each to its holder.

@@ -56,7 +56,7 @@ var (
 			}
 		}
 	}}
-	destroy  = fault{"lost disk", func(w *world, n *node) func() { return w.replaceDisk(n, blank()) }}
+	destroy  = fault{"lost disk", func(w *world, n *node) func() { return w.replaceDisk(n, n.blank()) }}
 	rollBack = fault{"old disk", func(w *world, n *node) func() {
 		if n.backup == nil {
 			return nil

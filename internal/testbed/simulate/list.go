@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 )
@@ -24,11 +25,13 @@ func (h *leader) list(k *call, q core.List) {
 		}
 	}
 	var pending, reached code.Set
-	lists, over := make([]set, len(v.Nodes)), false
+	lists, boots, over := make([]set, len(v.Nodes)), make(map[code.Position]health.Boot), false
 	finish := func() {
 		if !over {
 			over = true
-			k.answer(h.page(q, reached, lists))
+			e := h.page(q, reached, lists)
+			e.Boots = boots
+			k.answer(e)
 			lists = nil
 		}
 	}
@@ -37,15 +40,19 @@ func (h *leader) list(k *call, q core.List) {
 		n, p := w.nodes[holder.Node], holder.Position
 		pending = pending.With(p)
 		var list set
+		var boot health.Boot
 		n.call(h.site, func(reply func(bool)) {
 			n.seals[v.ID] = max(n.seals[v.ID], q.Epoch)
 			if s := n.slots[v.Slot(p)]; s != nil {
 				list = s.copy().has
 			}
+			if n.damage[v.ID] == 0 && (q.Thorough || n.site() == h.site) {
+				boot = n.boot
+			}
 			reply(true)
 		}, func(ok bool) {
 			if pending = pending.Without(p); ok && !over {
-				reached, lists[p] = reached.With(p), list
+				reached, lists[p], boots[p] = reached.With(p), list, boot
 			}
 			if pending.Empty() {
 				finish()

@@ -27,6 +27,7 @@ type node struct {
 	*topology.Process
 	w *world
 	contents
+	disks   uint32 // that it has had
 	disk    queue
 	clients disktime.Work
 	drag    float64 // its disk takes so many times as long as the reference disk
@@ -54,14 +55,16 @@ type node struct {
 type contents struct {
 	slots map[volume.Slot]*slot
 	seals map[volume.ID]volume.Epoch
+	stamp uint32 // tells a node's disks apart
 }
 
-func blank() contents {
-	return contents{make(map[volume.Slot]*slot), make(map[volume.ID]volume.Epoch)}
+func (n *node) blank() contents {
+	n.disks++
+	return contents{make(map[volume.Slot]*slot), make(map[volume.ID]volume.Epoch), n.disks}
 }
 
 func (c contents) copy() contents {
-	next := contents{maps.Clone(c.slots), maps.Clone(c.seals)}
+	next := contents{maps.Clone(c.slots), maps.Clone(c.seals), c.stamp}
 	for name, s := range next.slots {
 		next.slots[name] = s.copy()
 	}
@@ -77,7 +80,8 @@ func (c contents) stripes(name volume.Slot) set {
 }
 
 func (w *world) newNode(p *topology.Process) *node {
-	n := &node{Process: p, w: w, contents: blank(), disk: queue{w: w}, drag: 1, serving: make(map[uint64]func(bool))}
+	n := &node{Process: p, w: w, disk: queue{w: w}, drag: 1, serving: make(map[uint64]func(bool))}
+	n.contents = n.blank()
 	n.start()
 	return n
 }
@@ -89,7 +93,7 @@ func (n *node) model() disktime.Disk { return disktime.Reference.Slower(n.drag) 
 func (n *node) works() bool { return !n.down && !n.paused && !n.hung && !n.failed && !n.recovering }
 
 func (n *node) start() {
-	n.down, n.boot, n.damage = false, health.Boot(n.w.rng.Uint64()|1), make(map[volume.ID]uint64)
+	n.down, n.boot, n.damage = false, health.NewBoot(n.stamp, uint32(n.w.rng.Uint64())), make(map[volume.ID]uint64)
 }
 
 // kill leaves the disk as it is. Those who wait for the node find their connections closed, sooner or later.

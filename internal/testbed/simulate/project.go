@@ -82,7 +82,7 @@ func Project(ctx context.Context, s Setup) (*Projection, error) {
 	for _, id := range s.Lost {
 		n := w.nodes[id]
 		n.kill()
-		if n.contents = blank(); s.Replaced {
+		if n.contents = n.blank(); s.Replaced {
 			n.start()
 		} else {
 			w.latest.standings[id] = health.Standing{Dead: true}

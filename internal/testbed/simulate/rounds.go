@@ -65,6 +65,7 @@ var rounds = []round{
 var lastRounds = []round{
 	{"a failed disk is replaced", func(r *run) { r.outlast(failDisk) }},
 	{"a storm with failing disks", func(r *run) { r.storm(150, slices.Concat(anyFault, slices.Repeat([]fault{failDisk}, 6))) }},
+	{"emptied holders wait for those that are away", (*run).emptiedAndAway},
 }
 
 type run struct {
@@ -422,4 +423,27 @@ func (r *run) badStripe() {
 		return ""
 	})
 	r.pass(r.between(0, 3*deadAfter))
+}
+
+// emptiedAndAway stops all of a volume's holders, and starts some again on empty disks. The others stay away for longer
+// than dead_after. No storm comes near this, since it has only a few nodes down at a time.
+func (r *run) emptiedAndAway() {
+	r.clients = false
+	r.calm()
+	r.pass(2 * longestStall)
+	v := r.latest.volumes[volume.ID(len(r.catalog)-1)] // of whole copies, if there are any
+	var emptied []func()
+	for i, p := range r.rng.Perm(len(v.Nodes)) {
+		if n := r.nodes[v.Nodes[p]]; i == 0 || !r.chance(0.5) {
+			r.strike(pick(r.world, []fault{crash, pause}), n)
+		} else if end := r.strike(destroy, n); end != nil {
+			emptied = append(emptied, end)
+		} else {
+			r.strike(crash, n)
+		}
+	}
+	for _, start := range emptied {
+		start()
+	}
+	r.pass(3 * deadAfter)
 }

@@ -1,0 +1,48 @@
+package core
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// doubt says why the witnesses' lists may lack a stripe that can still be read, or nothing if they have them all.
+// Any number of witnesses may be on empty disks, and a holder that counts as dead may only be away. So it takes a
+// witness that is verified, or most holders on the disks that they were verified on, or too few others to decode.
+func (c *Core) doubt(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) string {
+	sameDisk := 0
+	for p := range witnesses.All() {
+		boot, last := boots[p], c.world.Standings[v.Nodes[p]].Boot
+		verified := boot == last
+		if n := c.byID[v.Nodes[p]]; n != nil { // of this site we know more, and sooner
+			verified = boot == n.boot && c.markOf(v.ID, n.ID) == mark{}
+		}
+		switch {
+		case boot == 0:
+		case verified:
+			return ""
+		case boot.Disk() == last.Disk() || last == 0: // a restored map knows no disks
+			sameDisk++
+		}
+	}
+	if 2*sameDisk > len(v.Nodes) { // any one of them may be an old copy
+		return ""
+	}
+	var unheard code.Set
+	var names []string
+	for p := range v.Everywhere().Minus(witnesses).All() {
+		// One that is present and is being replaced is not listed, but its polls show whether it has anything.
+		id := v.Nodes[p]
+		if n := c.world.Cluster.Node(id); n != nil && (!c.present(id) || c.usage(id, v.Slot(p)).Stripes > 0) {
+			unheard, names = unheard.With(p), append(names, n.Name)
+		}
+	}
+	if !v.Code().Decodable(v.Everywhere().Minus(unheard)) {
+		return ""
+	}
+	slices.Sort(names)
+	return "stripes may be left only on " + strings.Join(names, " ") + "; start them, on empty disks if theirs are lost"
+}

@@ -1,0 +1,46 @@
+# One empty disk outvoted eleven that were away
+
+**Problem.** A fault test stored a small object, killed 11 of its 12 holders with their disks, and started the twelfth on an empty one. After `dead_after`
+its site took the one empty list for complete, and swapped empty nodes in. Those then counted as verified, and the other sites believed them. When the eleven came back
+they were former holders of a whole volume, and erased their copies within 10 s. One lost disk and a passing outage had lost an acknowledged object.
+
+The rule for whole copies was "a witness that this site has verified, or the word of every node that is not dead". It took *dead* for *has lost its data*, and it only means *silent*.
+The second clause was there for two cases that must still heal: a site that has lost all three of its copies, and a restart of everything from which one node does not return.
+
+**Why the simulator missed it.** Its check would have seen it. But its storms have only a few nodes down at a time, and this takes all twelve holders at once.
+A new last round does just that, within the tolerance.
+
+## Choice: each list says whose word it is
+
+A list now carries its node's `Boot`, half of which is a number drawn when the disk was first used. The map already has each node's last verified `Boot`. A swap takes one of three things:
+
+| evidence | which case it heals |
+|---|---|
+| A list from the very run that was verified, in any site | The usual one, and a site that has lost its three copies. |
+| More than half of the holders answer from the disks on which they were verified | Everything restarts, and some nodes do not. One such witness is not enough, since its disk may be an old copy. |
+| The holders that did not answer are too few to decode | All have answered or left the cluster file. For the usual coded shapes it is always so. |
+
+Without any, the job copies what it has found, but neither swaps nor verifies, and names the nodes that it waits for. So emptied holders cannot verify each other.
+The rule does not ask for the shape. A code that stores twice its data, such as `local` with 4+2, had the same fault past its tolerance.
+
+| option (on paper) | why not |
+|---|---|
+| Wait for every holder, dead or not | Both cases above would wait for an operator. |
+| Swap, and record a gap for the whole slot | Nothing could close it while a node stays dead, so it needs the same evidence. And salvage copies only what some list or gap names. |
+| Believe a list that is not empty | A slot that is half refilled has one, and an unused volume never does. |
+| Other sites report their unverified nodes in the gateways' views | A view is stale just when it matters: when a site has restarted, and has no leader yet. |
+| Always send the boots between sites | About 10 bytes for each node and page, on every repair. They are sent only on a second attempt, which costs a site with no verified copy one more listing. |
+
+Comparing boots also closed a race in the first clause: a verified witness that started on an empty disk between its last poll and its list.
+
+## What else concludes from silence
+
+- **Reclaim** erases a former slot once the volume has no gap and the site's holders are verified. It is as sound as the swap, and is unchanged.
+- **A census** counts an emptied node as an answer. With the metadata lost too, a volume of copies whose holders are all emptied or silent escapes a restore, which lists the silent
+  nodes but raises no doubt. Nothing is erased, since nodes keep the slots of volumes that the map lacks. Bring the silent nodes back before restoring.
+
+## What it still misses
+
+- Seven or more holders on old copies of their disks, while all the others are emptied or away.
+- A restore without a backup knows no disks, so until the first comparison every holder counts as being on its own.
+- A verified witness that has lost a stripe from its index without knowing it, while all the others are emptied or away.
