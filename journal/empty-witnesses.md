@@ -8,7 +8,7 @@ The rule for whole copies was "a witness that this site has verified, or the wor
 The second clause was there for two cases that must still heal: a site that has lost all three of its copies, and a restart of everything from which one node does not return.
 
 **Why the simulator missed it.** Its check would have seen it. But its storms have only a few nodes down at a time, and this takes all twelve holders at once.
-A new last round does just that, within the tolerance.
+A new last round does just that, within the tolerance. With the old rule, `regrow bench simulate --seed 2 --runs 8 --faults 1` failed in it on all six seeds that have copies.
 
 ## Choice: each list says whose word it is
 
