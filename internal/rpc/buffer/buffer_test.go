@@ -33,3 +33,13 @@ func TestStaleBuffersMakeWayForOtherSizes(t *testing.T) {
 		t.Fatal("two stale buffers of 10 bytes should have made way for 15, and left the third")
 	}
 }
+
+func TestNothingMakesWayWhileThereIsRoom(t *testing.T) {
+	var s shelf
+	s.roomy.Store(true)
+	start := time.Now()
+	s.put(make([]byte, 10), start)
+	if later := start.Add(2 * inUse); s.take(15, later) != nil || s.take(10, later) == nil {
+		t.Fatal("a buffer was dropped for one of another size")
+	}
+}

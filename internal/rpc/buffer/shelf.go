@@ -7,11 +7,13 @@ import (
 	"runtime/metrics"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	// A large buffer that has lain unused for inUse makes way for one of another size, and for shelfLife, for nothing.
+	// A large buffer is dropped when it has lain unused for shelfLife. While memory is short, one that has
+	// lain for inUse makes way for one of another size.
 	inUse     = 100 * time.Millisecond
 	shelfLife = 10 * time.Second
 )
@@ -22,6 +24,9 @@ type shelf struct {
 	mu       sync.Mutex
 	buffers  []shelved // the longest unused first
 	sweeping bool
+	// roomy says that the process is far from its limit. A new buffer costs more to map, clear and collect than
+	// to fill, so none is then dropped early.
+	roomy atomic.Bool
 }
 
 type shelved struct {
@@ -29,7 +34,7 @@ type shelved struct {
 	since time.Time
 }
 
-// take gives a buffer of this capacity. If it has none, it drops as many stale bytes of other sizes.
+// take gives a buffer of this capacity. If it has none and memory is short, it drops as many stale bytes of other sizes.
 func (s *shelf) take(size int, now time.Time) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -39,7 +44,9 @@ func (s *shelf) take(size int, now time.Time) []byte {
 			return b.bytes
 		}
 	}
-	s.drop(size, now.Add(-inUse))
+	if !s.roomy.Load() {
+		s.drop(size, now.Add(-inUse))
+	}
 	return nil
 }
 
@@ -72,11 +79,12 @@ func (s *shelf) sweep() {
 
 // CollectSooner suits the garbage collector to a process whose heap is mostly buffers. By default a heap
 // doubles between collections, although buffers cost nothing to scan. From now on it grows by twice what
-// must be scanned, or by 16 MiB if that is more.
+// must be scanned, or by 16 MiB if that is more. Each collection also tells the shelf whether a quarter of the memory limit is free.
 func CollectSooner() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
 	live, scanned := max(samples[0].Value.Uint64(), 1), samples[1].Value.Uint64()
+	shared.roomy.Store(live < uint64(debug.SetMemoryLimit(-1))/4*3)
 	debug.SetGCPercent(int(min(max(100*max(2*scanned, 16<<20)/live, 5), 100)))
 	runtime.AddCleanup(new([64]byte), func(struct{}) { CollectSooner() }, struct{}{}) // after the next collection
 }
