@@ -9,11 +9,16 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 )
 
 // p99Samples is the fewest reads from which a p99 is taken.
 const p99Samples = 400
+
+// scrubLead is how long the scrub runs before a failure. Nodes learn from it that their disks seek, and how fast they
+// stream, which those of a real cluster have long known.
+const scrubLead = 7 * time.Second
 
 // Trial is a loaded lab whose quiet behaviour is known, ready to lose nodes.
 type Trial struct {
@@ -242,6 +247,9 @@ func (t *Trial) Fail(ctx context.Context, scenario Scenario, site int) (*Heal, e
 	}
 	if err := c.scrub(true); err != nil {
 		return nil, err
+	}
+	if c.modelled {
+		_ = pace.Sleep(ctx, scrubLead) // the next call notices an interruption
 	}
 	before, err := c.admin.Status(ctx, true)
 	if err != nil {
