@@ -363,3 +363,21 @@ That table, and the next two, were judged by someone who had written none of the
 | change | verdict |
 |---|---|
 | The script `a_helper_is_spared` | It demanded ten whole fragments for a lone loss on disks that seek, which is no longer the design. It now demands pieces there. Its two old demands, that a helper is spared and that this never sends more between sites, are made of two nodes that die together. |
+
+## With a node's limit above its site's
+
+| change | why it holds |
+|---|---|
+| `TestAFullStoreGivesSpaceBack` | Clients may now fill 97% of a node and not 96%, so its bounds moved by that point. They are as narrow. |
+
+## With one table of peers
+
+These, and the two above, were read by someone who wrote none of them, and accepted.
+
+| change | why |
+|---|---|
+| `TestNobodyStarves`, under clients | Repair must get 18% of the disk, where it was 5%, so clients must get 75%, where it was 90%. That is the new design. |
+| `TestWritesWaitForFailedWritesButNotForLateReads` | A node that was late for a read used to turn coded writes away, if there was another volume. Now it must turn none away. |
+| The relay's tests of calls to a silent gateway | The same cases, on `health.Table`. A call may end 100 ms later than before, since it looks at the table that often. |
+| `TestTimeoutFollowsTheUsualButNotTheRare` | Moved to `health`, with the code that it tests. |
+| Five planted bugs | The lines that they change have moved. |

@@ -15,7 +15,7 @@ import (
 )
 
 // Write stores a client's fragments, and returns once they are durable. It refuses all of them with
-// ErrSealed if a volume was sealed at a later epoch, and with ErrFull above 96% of the capacity.
+// ErrSealed if a volume was sealed at a later epoch, and with ErrFull above 97% of the capacity.
 // It replaces stored copies, and does not keep the fragments' bytes. The caller gives it its place
 // in the disk's queue.
 func (s *Store) Write(epoch volume.Epoch, frags ...Fragment) error {
@@ -282,7 +282,7 @@ func (s *Store) commit(x *index, bySlot map[volume.Slot][]*batch) error {
 		o := &outcomes[len(outcomes)-1]
 		appends.Go(func() {
 			if o.tail, o.err = s.log.borrow(stream{slot, clients}); o.err == nil {
-				o.err = o.tail.append(atOnce, free, batches...)
+				o.err = o.tail.append(s.queue.Step, free, batches...)
 			}
 		})
 	}
