@@ -34,12 +34,22 @@ func TestStaleBuffersMakeWayForOtherSizes(t *testing.T) {
 	}
 }
 
-func TestNothingMakesWayWhileThereIsRoom(t *testing.T) {
-	var s shelf
-	s.roomy.Store(true)
-	start := time.Now()
-	s.put(make([]byte, 10), start)
-	if later := start.Add(2 * inUse); s.take(15, later) != nil || s.take(10, later) == nil {
-		t.Fatal("a buffer was dropped for one of another size")
+func TestTheShelfGrowsForSizesThatTakeTurnsIfThereIsRoom(t *testing.T) {
+	for roomy, want := range map[bool]int{true: 3, false: 10} {
+		var s shelf
+		s.roomy.Store(roomy)
+		made, now := 0, time.Now()
+		for i := range 10 {
+			size := 10 + i%2
+			b := s.take(size, now)
+			if b == nil {
+				b, made = make([]byte, size), made+1
+			}
+			s.put(b, now)
+			now = now.Add(2 * inUse)
+		}
+		if made != want {
+			t.Errorf("with room %v, %d buffers were made, want %d", roomy, made, want)
+		}
 	}
 }

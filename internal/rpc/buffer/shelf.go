@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// A large buffer is dropped when it has lain unused for shelfLife. While memory is short, one that has
-	// lain for inUse makes way for one of another size.
+	// A large buffer that has lain unused for inUse makes way for one of another size, and for shelfLife, for nothing.
 	inUse     = 100 * time.Millisecond
 	shelfLife = 10 * time.Second
 )
@@ -24,9 +23,8 @@ type shelf struct {
 	mu       sync.Mutex
 	buffers  []shelved // the longest unused first
 	sweeping bool
-	// roomy says that the process is far from its limit. A new buffer costs more to map, clear and collect than
-	// to fill, so none is then dropped early.
-	roomy atomic.Bool
+	dropped  map[int]int // by size, since the last sweep
+	roomy    atomic.Bool // the process is far from its limit
 }
 
 type shelved struct {
@@ -34,7 +32,8 @@ type shelved struct {
 	since time.Time
 }
 
-// take gives a buffer of this capacity. If it has none and memory is short, it drops as many stale bytes of other sizes.
+// take gives a buffer of this capacity. If it has none, it drops as many stale bytes of other sizes, unless it has
+// lately dropped such a one. A new buffer costs more to map, clear and collect than to fill, so then the shelf grows.
 func (s *shelf) take(size int, now time.Time) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -44,7 +43,9 @@ func (s *shelf) take(size int, now time.Time) []byte {
 			return b.bytes
 		}
 	}
-	if !s.roomy.Load() {
+	if s.dropped[size] > 0 && s.roomy.Load() {
+		s.dropped[size]--
+	} else {
 		s.drop(size, now.Add(-inUse))
 	}
 	return nil
@@ -54,6 +55,7 @@ func (s *shelf) drop(bytes int, before time.Time) {
 	n := 0
 	for ; n < len(s.buffers) && bytes > 0 && s.buffers[n].since.Before(before); n++ {
 		bytes -= cap(s.buffers[n].bytes)
+		s.dropped[cap(s.buffers[n].bytes)]++
 	}
 	s.buffers = slices.Delete(s.buffers, 0, n)
 }
@@ -63,7 +65,7 @@ func (s *shelf) put(b []byte, now time.Time) {
 	defer s.mu.Unlock()
 	s.buffers = append(s.buffers, shelved{b, now})
 	if !s.sweeping {
-		s.sweeping = true
+		s.sweeping, s.dropped = true, map[int]int{}
 		time.AfterFunc(shelfLife, s.sweep)
 	}
 }
@@ -72,6 +74,7 @@ func (s *shelf) sweep() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.drop(math.MaxInt, time.Now().Add(-shelfLife))
+	clear(s.dropped)
 	if s.sweeping = len(s.buffers) > 0; s.sweeping {
 		time.AfterFunc(shelfLife, s.sweep)
 	}
