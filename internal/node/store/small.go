@@ -13,9 +13,10 @@ import (
 // syncing without a break. So while small writes keep coming, the disk rests after each commit of them, and they get
 // a fifth of its time. On a fast disk the rests shrink to nothing.
 const (
-	restFactor  = 4 // times as long as the commit took
-	longestRest = 100 * time.Millisecond
-	mostSmall   = 1024 // that wait
+	// A round is a commit and its rest. Its limit includes the commit's wait for the disk, which the next writes have shared.
+	roundFactor  = 5 // times as long as the commit took
+	longestRound = 125 * time.Millisecond
+	mostSmall    = 1024 // that wait
 )
 
 // smallWrites wait for their next commit.
@@ -71,7 +72,7 @@ func (s *Store) commitSmall(leader *request) {
 	})
 	// A client that writes alone has nobody to wait for, however soon it comes again.
 	if len(group)+s.small.count() > 1 {
-		s.small.restUntil = time.Now().Add(min(restFactor*time.Since(began), longestRest))
+		s.small.restUntil = began.Add(min(roundFactor*time.Since(began), longestRound))
 	}
 	for _, r := range group {
 		if err != nil {
