@@ -32,9 +32,11 @@ const (
 	slowLatency = 150 * time.Millisecond
 	slowRatio   = 5 // times the group's median
 
-	// A disk is weak if its group's median is so many times its rate. Clients' seeks alone can make a difference of 1.4.
-	weakRatio = 1.5
-	ampleRate = 250e6 // bytes a second, at which a disk is no burden beside any others
+	// A disk is weak once its group's median is weakRatio times its rate, and until that is down to wellRatio.
+	// Clients' seeks alone can make a difference of 1.25.
+	weakRatio, wellRatio = 1.5, 1.25
+	// No disk need keep up with more bytes a second than this. Rationed ones show far more while they are underused.
+	ampleRate = 200e6
 
 	// A disk that is slow beside its peers, and stalls too, is failing. It finishes a call now and then, and would be taken back
 	// each time, to hold up all who use it. So it stays hung for this long, unless it becomes as quick as wellLatency or its peers.
@@ -221,13 +223,13 @@ func Judge(now time.Time, group []*Peer, deadAfter time.Duration) {
 	for _, p := range group {
 		p.usual, p.usualRate = latencies[len(latencies)/2], rates[len(rates)/2]
 		p.deaths = slices.DeleteFunc(p.deaths, func(at time.Time) bool { return now.Sub(at) > flapWindow*deadAfter })
-		switch {
+		switch lag := min(p.usualRate, ampleRate) / p.rate; {
 		case dying && overdue(p, deadAfter*3/4): // peers that failed together are rebuilt together
 			p.state, p.deaths = Dead, append(p.deaths, now)
 		case !p.state.Present():
 		case p.Latency() > max(slowLatency, slowRatio*p.usual):
 			p.state = Slow
-		case p.rate > 0 && p.rate < min(ampleRate, p.usualRate/weakRatio):
+		case p.rate > 0 && (lag > weakRatio || lag > wellRatio && p.state == Weak):
 			p.state = Weak
 		default:
 			p.state = Up

@@ -93,7 +93,13 @@ func (c *Core) goRound(b *batch, planner schedule.Planner, plan *schedule.Plan) 
 	return other, at
 }
 
-func (c *Core) diskQueue() int64 { return min(c.tuning.DiskQueue, c.world.Cluster.NodeShares().Work) }
+func (c *Core) diskQueue() int64 {
+	most := min(c.tuning.DiskQueue, c.world.Cluster.NodeShares().Work/2)
+	if c.seeks {
+		return most
+	}
+	return min(most, c.tuning.ShortQueue)
+}
 
 // workerMemory is how many bytes the batches on one worker may take in and make.
 func (c *Core) workerMemory() int64 {

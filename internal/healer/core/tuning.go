@@ -11,12 +11,12 @@ type Tuning struct {
 	// WorkerBatches is how many batches share a worker's memory. Long ones seek less, but with too few the disks run dry.
 	WorkerBatches int64
 	// ShortMemory is the most that a worker uses where disks do not seek. The processors are then the limit, and
-	// they do best with batches that stay in their caches.
-	ShortMemory int64
+	// they do best with batches that stay in their caches. ShortQueue is the DiskQueue to go with that.
+	ShortMemory, ShortQueue int64
 	// JobBatches is how many batches one job may have under way.
 	JobBatches int
 	// DiskQueue is how many bytes may be asked of one disk by batches that are at least as urgent as the next.
-	// It keeps a slow disk from tying up the memory of every worker, and so is never more than one worker has.
+	// It keeps a slow disk from tying up the memory of every worker, and so is never more than half of what one has.
 	DiskQueue int64
 
 	// LinkQueue is how far ahead the links' budget may be booked. What is asked for cannot be taken back, so a
@@ -65,7 +65,8 @@ type Tuning struct {
 // Defaults is the tuning of a real cluster.
 func Defaults() Tuning {
 	return Tuning{
-		RunBytes: 48 << 20, BatchStripes: 4096, WorkerBatches: 3, ShortMemory: 96 << 20, JobBatches: 8, DiskQueue: 512 << 20,
+		RunBytes: 48 << 20, BatchStripes: 4096, WorkerBatches: 2, JobBatches: 8, DiskQueue: 512 << 20,
+		ShortMemory: 96 << 20, ShortQueue: 48 << 20,
 
 		LinkQueue: 4 * time.Second, LinkBatches: 16, LeastRun: 64 << 10, GatewayBatches: 4, LinkStretch: 3,
 

@@ -60,9 +60,9 @@ func (p Priority) oneIn() int {
 	return min(max(p.Margin+1, 2), 5)
 }
 
-// SliceBytes is 20 ms of a spinning disk. Each client that comes between two slices costs a seek back, so at half
-// this size a busy disk streams a tenth less. At twice the size, reads wait too long.
-const SliceBytes = 4 << 20
+// SliceBytes is 30 ms of a spinning disk. Clients that come between two slices cost a seek back, so with
+// shorter ones a busy disk streams less. With longer ones, reads wait too long.
+const SliceBytes = 6 << 20
 
 const (
 	longestYield = time.Second // for which a slice lets clients go first, and they then wait for repair
@@ -83,6 +83,9 @@ const (
 	// A read is slow if it takes longer than this, and than slowPerByte for each byte, which is 500 MB a second.
 	slowRead    = 2 * time.Millisecond
 	slowPerByte = 2 * time.Nanosecond
+	// The disk's rate is taken over so many reads. None counts as slower than 20 MB a second, or one stall would decide it.
+	fewestPaces, mostPaces = 8, 64
+	slowestPace            = 1 / 20e6
 	// A call that is older than this is stuck, even if others end.
 	stuckAfter = time.Minute
 )
@@ -108,7 +111,7 @@ type Queue struct {
 	lastTurn  [classes]time.Duration
 	spent     [classes]time.Duration
 	slowReads uint16            // a bit for each of the last reads in turns
-	rates     [32]float64       // in bytes a second, of the last long ones that had the disk to themselves
+	paces     []float64         // in seconds a byte, of the last long ones that had the disk to themselves
 	crowded   bool              // the last slice began behind another call
 	repairAt  time.Time         // when repair last had the turn
 	latencies [15]time.Duration // of the last calls outside turns that moved any bytes: see State
@@ -256,7 +259,7 @@ type State struct {
 	Stalled time.Duration          // for which there has been a call under way, and none has ended
 	Seeks   bool                   // most of the last reads in turns were slow; a vote, since a starved process sees a few slow ones on any disk
 	Latency time.Duration          // the median of the last calls outside turns, each divided by its place in line, so that load does not show
-	Rate    float64                // the median bytes a second of the last long reads in turns, or zero
+	Rate    float64                // bytes a second over the last long reads in turns, or zero; a mean, since a rationed disk has bursts and waits
 	Idle    time.Duration          // for which there has been none, and none has been to the disk
 }
 
@@ -267,9 +270,7 @@ func (q *Queue) State() State {
 	now := q.charge()
 	latencies := q.latencies
 	slices.Sort(latencies[:])
-	rates := q.rates
-	slices.Sort(rates[:])
-	s := State{Spent: q.spent, Rate: rates[len(rates)/2], Seeks: q.seeks(), Latency: latencies[len(latencies)/2]}
+	s := State{Spent: q.spent, Rate: q.rate(), Seeks: q.seeks(), Latency: latencies[len(latencies)/2]}
 	if len(q.calls) == 0 {
 		s.Idle = now.Sub(q.workedAt)
 	} else {
@@ -281,6 +282,17 @@ func (q *Queue) State() State {
 
 func (q *Queue) seeks() bool { return bits.OnesCount16(q.slowReads) >= 8 }
 
+func (q *Queue) rate() float64 {
+	if len(q.paces) < fewestPaces {
+		return 0
+	}
+	sum := 0.0
+	for _, pace := range q.paces {
+		sum += pace
+	}
+	return float64(len(q.paces)) / sum
+}
+
 // NoteRead tells the queue how long the read of a slice took.
 func (q *Queue) NoteRead(bytes int, took time.Duration) {
 	q.mu.Lock()
@@ -288,9 +300,8 @@ func (q *Queue) NoteRead(bytes int, took time.Duration) {
 	if q.slowReads <<= 1; took > max(slowRead, time.Duration(bytes)*slowPerByte) {
 		q.slowReads++
 	}
-	if bytes >= SliceBytes/2 && took > 0 && !q.crowded {
-		copy(q.rates[1:], q.rates[:])
-		q.rates[0] = float64(bytes) / took.Seconds()
+	if bytes >= SliceBytes/3 && took > 0 && !q.crowded {
+		q.paces = append(q.paces[max(0, len(q.paces)+1-mostPaces):], min(took.Seconds()/float64(bytes), slowestPace))
 	}
 }
 

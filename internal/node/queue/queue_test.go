@@ -241,6 +241,26 @@ func TestADiskSeeksIfMostOfItsRunsAreSlow(t *testing.T) {
 	}
 }
 
+func TestTheRateIsWhatTheDiskKeepsUp(t *testing.T) {
+	const ms, mb = time.Millisecond, 4e6
+	for name, c := range map[string]struct {
+		took func(i int) time.Duration
+		want float64
+	}{
+		"bursts and waits": {func(i int) time.Duration { return []time.Duration{4 * ms, 4 * ms, 4 * ms, 148 * ms}[i%4] }, 100e6},
+		"one stall":        {func(i int) time.Duration { return 20*ms + time.Duration(i/99)*time.Minute }, 175e6},
+		"slow long ago":    {func(i int) time.Duration { return []time.Duration{80 * ms, 20 * ms}[min(i/30, 1)] }, 200e6},
+	} {
+		q := New(0)
+		for i := range 100 {
+			q.NoteRead(mb, c.took(i))
+		}
+		if rate := q.State().Rate; rate < 0.99*c.want || rate > 1.01*c.want {
+			t.Errorf("%s: %.0f bytes a second, want %.0f", name, rate, c.want)
+		}
+	}
+}
+
 func TestAHungDiskIsToldFromABusyOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, disk := New(0), make(arm, 1)
