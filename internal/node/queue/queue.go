@@ -25,6 +25,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
@@ -60,9 +61,8 @@ func (p Priority) oneIn() int {
 	return min(max(p.Margin+1, 2), 5)
 }
 
-// SliceBytes is 30 ms of a spinning disk. Clients that come between two slices cost a seek back, so with
-// shorter ones a busy disk streams less. With longer ones, reads wait too long.
-const SliceBytes = 6 << 20
+// SliceBytes is the most that a turn should move before it lets clients in.
+const SliceBytes = disktime.SliceBytes
 
 const (
 	longestYield = time.Second // for which a slice lets clients go first, and they then wait for repair

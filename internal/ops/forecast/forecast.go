@@ -5,7 +5,7 @@
 // an assumption, listed in the result, or one of the corrections in corrections.go.
 //
 // Times to heal are what the link budgets and the disks allow. A disk's time goes on seeks and on bytes, and
-// clients have it first (disks.go). The network inside a site, and processors, are left out.
+// clients have it first (package disktime). The network inside a site, and processors, are left out.
 package forecast
 
 import (
@@ -17,6 +17,7 @@ import (
 	"strings"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/units"
 )
@@ -35,6 +36,13 @@ type Forecast struct {
 	Reason      string   `json:"reason"`
 	Warnings    []string `json:"warnings"`
 
+	// Shapes are those of profile local, named as in 10+2.
+	Shapes           []Profile `json:"shapes"`
+	RecommendedShape string    `json:"recommended_shape,omitempty"`
+	ShapeReason      string    `json:"shape_reason,omitempty"`
+
+	Peak disktime.Load `json:"-"` // under which the heals are timed
+
 	model *model
 }
 
@@ -43,13 +51,15 @@ type Profile struct {
 	Name              string   `json:"name"`
 	StorageOverhead   float64  `json:"storage_overhead"`
 	ToleratedFailures int      `json:"tolerated_failures"`
+	Regenerates       bool     `json:"regenerates"`
 	UsableBytes       float64  `json:"usable_bytes"`
 	YearlyCost        float64  `json:"yearly_cost"` // dollars
 	Bill              Bill     `json:"bill"`
 	Repair            []Loss   `json:"repair"` // for 1 lost in a site, 2, and so on up to all of it
 	Node              Scenario `json:"node"`
 	Rack              Scenario `json:"rack"`
-	Random            Scenario `json:"random"` // as many nodes as a rack's, anywhere in one site
+	TwoRacks          Scenario `json:"two_racks"` // half of each
+	Random            Scenario `json:"random"`    // as many nodes as a rack's, anywhere in one site
 	// Cross-site bytes for each byte written, and for each byte read with no cache.
 	WriteCrossSite float64 `json:"cross_site_per_written"`
 	ReadCrossSite  float64 `json:"cross_site_per_read"`
@@ -57,8 +67,32 @@ type Profile struct {
 	// ClientShare is how much of the disks' time the peak load takes while nothing is lost.
 	ClientShare float64 `json:"client_disk_share"`
 
-	code    *code.Code
-	clients clients
+	SmallBytes float64 `json:"small_object_bytes"` // on the disks, with all their copies
+	Room       Room    `json:"room"`
+	SiteOut    SiteOut `json:"site_out"`
+	Cache      Cache   `json:"cache"`
+
+	code *code.Code
+}
+
+// Room is what clients may still write, whether or not a site loses a rack, and how long that lasts.
+type Room struct {
+	Bytes       float64 `json:"bytes"`
+	Seconds     float64 `json:"seconds"` // at a year's mean rate
+	PeakSeconds float64 `json:"seconds_at_peak"`
+}
+
+// SiteOut is how reads fare while a whole site is away.
+type SiteOut struct {
+	Helpers   int     `json:"disks_per_range"`         // that lies in that site
+	PeakShare float64 `json:"share_of_peak_that_fits"` // the other sites' disks
+}
+
+// Cache is what the gateways' caches would take off the bill if some objects are far more popular than others, as
+// Zipf's law with an exponent of 1.1 has it. The bill counts on none of it.
+type Cache struct {
+	SiteBytes float64 `json:"bytes_per_site"`
+	Saves     float64 `json:"saves_a_year"`
 }
 
 // Loss is the traffic, in fragments, that repairs one stripe.
@@ -122,11 +156,15 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	m := newModel(c)
 	f := &Forecast{
 		Cluster: m.describe(), RackNodes: m.rackNodes, StoredBytes: float64(m.load.StoredBytes),
-		Assumptions: m.assumptions, model: m,
+		Assumptions: m.assumptions, Shapes: m.shapes(), Peak: m.peak(), model: m,
 	}
 	var unfit []string
 	for _, name := range code.Profiles() {
-		p, err := m.profile(name)
+		shape := code.Shape{Profile: name, Sites: len(m.sites), PerSite: m.perSite}
+		if name == shaped {
+			shape.Extra = m.extra
+		}
+		p, err := m.profile(shape)
 		if err != nil {
 			unfit = append(unfit, fmt.Sprintf("Profile %s does not fit this cluster: %v.", name, err))
 			continue
@@ -140,6 +178,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 		f.Rival = m.rival(p)
 	}
 	f.recommend()
+	f.recommendShape()
 	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended)), unfit)
 	if f.Warnings == nil {
 		f.Warnings = []string{}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -20,6 +21,7 @@ type Overload struct {
 	Seed       uint64
 	Data       int64
 	Thin       bool
+	SlowDisks  float64   // if set, a lab's disks take so many times as long as the reference disk
 	Nodes      int       // the normal load is Tidewater's peak for so many
 	Saturation float64   // as a multiple of the normal load; zero has it found
 	Surges     []float64 // as multiples of saturation
@@ -54,6 +56,11 @@ func Flood(ctx context.Context, clients load.Clients, lab *Cluster, o Overload, 
 	f := &flood{Overload: o, clients: clients, lab: lab, progress: progress}
 	if err := lab.flatOut(func() error { return f.fill(ctx) }); err != nil {
 		return nil, err
+	}
+	if o.SlowDisks > 0 {
+		if _, err := lab.lab.SlowDisk(o.SlowDisks, lab.siteNames()...); err != nil {
+			return nil, err
+		}
 	}
 	if f.Saturation == 0 {
 		if err := f.findSaturation(ctx); err != nil {
@@ -105,7 +112,7 @@ func (f *flood) fill(ctx context.Context) error {
 	}
 	f.progress(Stage{Name: "writing small objects"}, 0, 0)
 	small := f.clients.SendFor(ctx, smallWriting/2, load.Mix{
-		Seed: f.Seed, Prefix: name + "-small", WriteRate: 2 * smallPutsPerNode * float64(f.Nodes), Sizes: load.Sizes{SmallShare: 1},
+		Seed: f.Seed, Prefix: name + "-small", WriteRate: 2 * disktime.Tidewater.SmallPuts * float64(f.Nodes), Sizes: load.Sizes{SmallShare: 1},
 	})
 	f.small = small.Acknowledged()
 	return small.Err()
