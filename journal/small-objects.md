@@ -22,7 +22,7 @@ By arithmetic, seven objects of 15 KB for every three images add 0.4% to the arc
 **Copies are a shape of the code**, the layered one with a single constant layer. Margin, plans, repair, recoding and restore then needed no second path.
 
 **The nodes share the syncs**, so gateways and catalog groups do not matter. Group commit alone would keep those disks syncing without a break, and one busy disk holds up a whole heal.
-So a disk rests four times as long as its commit took, and 100 ms at most. Fifteen volumes take writes at a time at full size, and the next fifteen two seconds later.
+So a disk rests four times as long as its commit took, until 125 ms after that commit began at most. Fifteen volumes take writes at a time at full size, and the next fifteen two seconds later.
 
 | option | |
 |---|---|

@@ -11,7 +11,7 @@ import (
 )
 
 type benchCostsCmd struct {
-	SmallPutRate float64 `default:"1920" help:"Small PUTs a second. The default is Tidewater's peak at 1,200 nodes." placeholder:"N"`
+	SmallPutRate float64 `default:"128" help:"Small PUTs a second. The default is what one volume gets of Tidewater's peak." placeholder:"N"`
 	seedFlag
 	lab.Options
 	outputFlags

@@ -115,6 +115,21 @@ func TestADiskIsWeakOnlyBesideItsPeers(t *testing.T) {
 	}
 }
 
+func TestADiskStaysWeakUntilItIsClearlyWell(t *testing.T) {
+	group, now := []*Peer{New(Standing{}), New(Standing{}), New(Standing{})}, time.Unix(1, 0)
+	for _, step := range []struct {
+		own  float64
+		want State
+	}{{140e6, Up}, {130e6, Weak}, {140e6, Weak}, {170e6, Up}} {
+		for i, rate := range []float64{step.own, 900e6, 900e6} { // rationed disks that are underused
+			group[i].Observe(now, Observation{Answered: true, Rate: rate}, deadAfter)
+		}
+		if Judge(now, group, deadAfter); group[0].State() != step.want {
+			t.Errorf("at %.0f it is %v, want %v", step.own, group[0].State(), step.want)
+		}
+	}
+}
+
 // As on a machine that is short of processors: most answers are quick, and any peer may take seconds twice in a row.
 func TestNobodyIsBlamedWhileAllAreLateNowAndThen(t *testing.T) {
 	var table Table
