@@ -7,6 +7,7 @@ import (
 	"runtime/metrics"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,6 +23,8 @@ type shelf struct {
 	mu       sync.Mutex
 	buffers  []shelved // the longest unused first
 	sweeping bool
+	dropped  map[int]int // by size, since the last sweep
+	roomy    atomic.Bool // the process is far from its limit
 }
 
 type shelved struct {
@@ -29,7 +32,8 @@ type shelved struct {
 	since time.Time
 }
 
-// take gives a buffer of this capacity. If it has none, it drops as many stale bytes of other sizes.
+// take gives a buffer of this capacity. If it has none, it drops as many stale bytes of other sizes, unless it has
+// lately dropped such a one. A new buffer costs more to map, clear and collect than to fill, so then the shelf grows.
 func (s *shelf) take(size int, now time.Time) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -39,7 +43,11 @@ func (s *shelf) take(size int, now time.Time) []byte {
 			return b.bytes
 		}
 	}
-	s.drop(size, now.Add(-inUse))
+	if s.dropped[size] > 0 && s.roomy.Load() {
+		s.dropped[size]--
+	} else {
+		s.drop(size, now.Add(-inUse))
+	}
 	return nil
 }
 
@@ -47,6 +55,7 @@ func (s *shelf) drop(bytes int, before time.Time) {
 	n := 0
 	for ; n < len(s.buffers) && bytes > 0 && s.buffers[n].since.Before(before); n++ {
 		bytes -= cap(s.buffers[n].bytes)
+		s.dropped[cap(s.buffers[n].bytes)]++
 	}
 	s.buffers = slices.Delete(s.buffers, 0, n)
 }
@@ -56,7 +65,7 @@ func (s *shelf) put(b []byte, now time.Time) {
 	defer s.mu.Unlock()
 	s.buffers = append(s.buffers, shelved{b, now})
 	if !s.sweeping {
-		s.sweeping = true
+		s.sweeping, s.dropped = true, map[int]int{}
 		time.AfterFunc(shelfLife, s.sweep)
 	}
 }
@@ -65,6 +74,7 @@ func (s *shelf) sweep() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.drop(math.MaxInt, time.Now().Add(-shelfLife))
+	clear(s.dropped)
 	if s.sweeping = len(s.buffers) > 0; s.sweeping {
 		time.AfterFunc(shelfLife, s.sweep)
 	}
@@ -72,11 +82,12 @@ func (s *shelf) sweep() {
 
 // CollectSooner suits the garbage collector to a process whose heap is mostly buffers. By default a heap
 // doubles between collections, although buffers cost nothing to scan. From now on it grows by twice what
-// must be scanned, or by 16 MiB if that is more.
+// must be scanned, or by 16 MiB if that is more. Each collection also tells the shelf whether a quarter of the memory limit is free.
 func CollectSooner() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
 	live, scanned := max(samples[0].Value.Uint64(), 1), samples[1].Value.Uint64()
+	shared.roomy.Store(live < uint64(debug.SetMemoryLimit(-1))/4*3)
 	debug.SetGCPercent(int(min(max(100*max(2*scanned, 16<<20)/live, 5), 100)))
 	runtime.AddCleanup(new([64]byte), func(struct{}) { CollectSooner() }, struct{}{}) // after the next collection
 }
