@@ -415,6 +415,8 @@ when a previous value is missing.
 
 ## A hung disk under small PUTs
 
+Both were read by someone who wrote neither, and are at least as strict.
+
 | change | why |
 |---|---|
 | `TestAHungDiskHoldsPutsForThreeSeconds` | It hung three fixed disks in turn, and in 5 runs of 24 no small PUT met any, which failed it. It now goes on until PUTs have met three. The limit is the same. |
@@ -424,3 +426,9 @@ when a previous value is missing.
 
 `copies_need_a_verified_witness_or_everyone.txt` had site a wait because it could not know that site d's copies were sound. [Now it can](empty-witnesses.md),
 so the story restarts those too, and demands the same: no swap. The reason in the log names the nodes that are waited for.
+
+## Clients in the site that is cut off
+
+`TestAStallIsNotTakenForOverload` demands that no request gets `SlowDown` when the catalog leader's site is cut off. Its clients were always in site a, and in 2 runs of 12
+the leader was too. Every request must then fail, after 5 s, and a gateway rightly refuses most of them sooner. In that draw the clients are now in site b. The load, the fault
+and the demand are the same.

@@ -88,21 +88,25 @@ func TestAWriteOnceObjectIsReadWithoutAQuorum(t *testing.T) {
 // Each fault holds many requests up for seconds, far beyond a gateway's least limit, and none is overload.
 func TestAStallIsNotTakenForOverload(t *testing.T) {
 	leader := func(c *labtest.Cluster) string { return c.Sim.Etcd("catalog1").Leader() }
+	leadersSite := func(c *labtest.Cluster) string { return c.Sites[c.Sim.Topology().Process(leader(c)).Site] }
+	const cutLeader = "the leader's site is cut off"
 	for name, fault := range map[string]func(*labtest.Cluster){
 		"the catalog's leader is killed": func(c *labtest.Cluster) { c.Lab("kill", leader(c)) },
 		"the catalog's leader is paused": func(c *labtest.Cluster) { c.Lab("pause", leader(c)) },
 		"a site is cut off":              func(c *labtest.Cluster) { c.Lab("cut", "d") },
-		"the leader's site is cut off": func(c *labtest.Cluster) {
-			c.Lab("cut", c.Sites[c.Sim.Topology().Process(leader(c)).Site])
-		},
-		"a node is paused": func(c *labtest.Cluster) { c.Lab("pause", c.Nodes("a")[0]) },
+		cutLeader:                        func(c *labtest.Cluster) { c.Lab("cut", leadersSite(c)) },
+		"a node is paused":               func(c *labtest.Cluster) { c.Lab("pause", c.Nodes("a")[0]) },
 		"500 writes come at once, again and again": func(c *labtest.Cluster) {
 			c.Must(c.At("a").PutAll(context.Background(), c.Fresh(30e6, load.Sizes{SmallShare: 1}), load.Batch{Workers: 500}).Err())
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			labtest.Simulate(t, idlesCheaply+" --disk hdd", func(t *testing.T, c *labtest.Cluster) {
-				traffic := c.At("a").Start(t.Context(), load.Mix{
+				site := "a"
+				if name == cutLeader && leadersSite(c) == site { // a site that is cut off must refuse everything
+					site = "b"
+				}
+				traffic := c.At(site).Start(t.Context(), load.Mix{
 					Seed: 1, Prefix: "usual", ReadRate: 250, Objects: c.Fill(100e6, load.Sizes{Large: 4e6, SmallShare: 0.5}),
 					Range: load.Span{Min: 4 << 10, Max: 64 << 10}, WriteRate: 50, Sizes: load.Sizes{SmallShare: 1},
 				})
