@@ -35,11 +35,14 @@ Comparing boots also closed a race in the first clause: a verified witness that 
 
 ## What else concludes from silence
 
-- **Reclaim** erases a former slot once the volume has no gap and the site's holders are verified. It is as sound as the swap, and is unchanged.
+- **Reclaim** erases a former slot once the volume has no gap and the site's holders are verified. So it was only as sound as the swap.
+  It now lists both nodes first, as it did for write-once buckets, and keeps a slot that has a live stripe which the new holder lacks. It logs an error and has that holder compared again.
 - **A census** counts an emptied node as an answer. With the metadata lost too, a volume of copies whose holders are all emptied or silent escapes a restore, which lists the silent
   nodes but raises no doubt. Nothing is erased, since nodes keep the slots of volumes that the map lacks. Bring the silent nodes back before restoring.
 
 ## What it still misses
+
+In these cases a swap may still leave stripes behind. Reclaim keeps the former slots, but nothing copies from them.
 
 - Seven or more holders on old copies of their disks, while all the others are emptied or away.
 - A restore without a backup knows no disks, so until the first comparison every holder counts as being on its own.

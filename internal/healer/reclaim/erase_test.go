@@ -60,6 +60,7 @@ type withStray struct {
 func (s withStray) Answers(topology.NodeID) bool               { return !s.silent }
 func (s withStray) Slots(topology.NodeID) []protocol.SlotUsage { return []protocol.SlotUsage{s.slot} }
 func (s withStray) Whole(*volume.Volume) bool                  { return !s.broken }
+func (s withStray) Suspect(*volume.Volume, code.Position)      {}
 
 func TestASlotIsDroppedOnlyWhenItIsSurelyNeedless(t *testing.T) {
 	s, _ := newSite(t, 2, 1)
@@ -69,17 +70,20 @@ func TestASlotIsDroppedOnlyWhenItIsSurelyNeedless(t *testing.T) {
 		site                     withStray
 		due                      time.Duration
 		holds, behind, forgetful bool
+		holderLacks              int // the first so many stripes, of which two are not committed
 		dropped                  bool
 	}{
-		"it is empty":                  {site: withStray{slot: empty}, due: never, dropped: true},
-		"its grace period is over":     {site: withStray{slot: used}, due: always, dropped: true},
-		"its grace period is not over": {site: withStray{slot: used}, due: never},
-		"its node holds the position":  {site: withStray{slot: used}, due: always, holds: true},
-		"its volume is not whole":      {site: withStray{slot: used, broken: true}, due: always},
-		"its volume is not in the map": {site: withStray{slot: protocol.SlotUsage{Slot: volume.Slot{Volume: 9}}}, due: always},
-		"its node is silent":           {site: withStray{slot: used, silent: true}, due: always},
-		"the map is behind":            {site: withStray{slot: used}, due: always, behind: true},
-		"its bucket may be write-once": {site: withStray{slot: used}, due: always, forgetful: true},
+		"it is empty":                    {site: withStray{slot: empty}, due: never, dropped: true},
+		"its grace period is over":       {site: withStray{slot: used}, due: always, dropped: true},
+		"its grace period is not over":   {site: withStray{slot: used}, due: never},
+		"its node holds the position":    {site: withStray{slot: used}, due: always, holds: true},
+		"its volume is not whole":        {site: withStray{slot: used, broken: true}, due: always},
+		"its volume is not in the map":   {site: withStray{slot: protocol.SlotUsage{Slot: volume.Slot{Volume: 9}}}, due: always},
+		"its node is silent":             {site: withStray{slot: used, silent: true}, due: always},
+		"the map is behind":              {site: withStray{slot: used}, due: always, behind: true},
+		"its bucket may be write-once":   {site: withStray{slot: used}, due: always, forgetful: true},
+		"the holder lacks only garbage":  {site: withStray{slot: used}, due: always, holderLacks: 2, dropped: true},
+		"the holder lacks a live stripe": {site: withStray{slot: used}, due: always, holderLacks: 3},
 	} {
 		node := &topology.Process{ID: 7, Role: topology.Node}
 		if c.holds {
@@ -89,6 +93,14 @@ func TestASlotIsDroppedOnlyWhenItIsSurelyNeedless(t *testing.T) {
 		s.config.Site, s.config.Cluster = c.site, func() *topology.Cluster { return file }
 		_, k := s.lead(0)
 		k.recalled = !c.forgetful
+		list := k.list
+		k.list = func(ctx context.Context, id topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
+			page, err := list(ctx, id, q)
+			if id != node.ID {
+				page.Entries = page.Entries[c.holderLacks:]
+			}
+			return page, err
+		}
 		confirm := func(context.Context) error { return nil }
 		if c.behind {
 			confirm = behind()

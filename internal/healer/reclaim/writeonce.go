@@ -223,14 +223,12 @@ type strayID struct {
 	slot volume.Slot
 }
 
-// spareLastCopies gives the strays that may be dropped. Any other has write-once stripes that the slot's holder lacks, as after
-// a forged swap. It stays until the holder has them, or their reprieves are over.
+// spareLastCopies gives the strays that may be dropped. Any other has live or write-once stripes that the slot's holder
+// lacks, as after a mistaken or forged swap. It stays until the holder has them, or they are dead and their reprieves are over.
 func (r *Reclaimer) spareLastCopies(ctx context.Context, strays []sighting) (drop []sighting, _ error) {
 	writeOnce, known := r.writeOnceBuckets()
 	if !known {
 		return nil, nil
-	} else if len(writeOnce) == 0 {
-		return strays, nil
 	}
 	before, spared := r.sparedStrays(), make(map[strayID]time.Time)
 	var mu sync.Mutex
@@ -242,7 +240,7 @@ func (r *Reclaimer) spareLastCopies(ctx context.Context, strays []sighting) (dro
 			checked, spare := before[id]
 			if !spare || time.Since(checked) > r.Cluster().Timing.AuditEvery {
 				checked = time.Now()
-				spare, err = r.reprieveLastCopies(ctx, s, writeOnce)
+				spare, err = r.hasLastCopies(ctx, s, writeOnce)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -268,7 +266,8 @@ func (r *Reclaimer) sparedStrays() map[strayID]time.Time {
 	return r.spared
 }
 
-func (r *Reclaimer) reprieveLastCopies(ctx context.Context, s sighting, writeOnce stripe.Buckets) (found bool, _ error) {
+// hasLastCopies also begins the reprieves of those that are write-once.
+func (r *Reclaimer) hasLastCopies(ctx context.Context, s sighting, writeOnce stripe.Buckets) (found bool, _ error) {
 	const stray, holder = 0, 1
 	// Both are listed as positions of their own, so that the page says which of them has each stripe.
 	both := listing.List(func(ctx context.Context, node topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
@@ -290,6 +289,18 @@ func (r *Reclaimer) reprieveLastCopies(ctx context.Context, s sighting, writeOnc
 			if !entry.Has.Has(holder) {
 				only = append(only, entry.ID)
 			}
+		}
+		notAlive, err := r.Catalog.Fates(ctx, only, time.Time{})
+		if err != nil {
+			return false, err
+		}
+		if len(notAlive) < len(only) && page.Reached.Has(holder) && !found {
+			r.Log.Error("keeping a former slot, since its new holder lacks live stripes", "volume", s.Slot.Volume, "position", s.Slot.Position)
+			r.Site.Suspect(s.volume, code.Position(s.Slot.Position))
+			found = true
+		}
+		if len(writeOnce) == 0 {
+			only = nil // each label would cost a seek
 		}
 		owners, err := r.owners(ctx, s.node, s.Slot, only)
 		if err != nil {
