@@ -63,7 +63,7 @@ The reserve was being kept twice.
 The price is that 18 PB holds 9.33 PB and not 9.55. `status` gives the room that is left under that limit, and how long it lasts at the present rate. `plan` gives both for the file's workload.
 
 **Measured** on 1,200 real processes, with the command above and `-run TestWritesGoOnAfter`: at 80.0% full a rack of 38 was destroyed. Writes went on while it healed, and afterwards through each
-site, all on four sites. The survivors were 92.0% full, and the room went from 388 to 348 MB, which is what had been written. That run was before the two changes below.
+site, all on four sites. The survivors were 92.0% full, and the room went from 386 to 336 MB, with 38 MB written meanwhile. A run before the two changes below was alike.
 
 **On 16 nodes the same test failed** 5 runs of 8. A volume needs 12 of the 14 survivors, so the third node to fill stops the site. There were two causes.
 
