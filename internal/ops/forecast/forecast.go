@@ -36,7 +36,7 @@ type Forecast struct {
 	Reason      string   `json:"reason"`
 	Warnings    []string `json:"warnings"`
 
-	// Shapes are those of profile local, named as in 10+2.
+	// Shapes are those of profile local, named as in 10+2. Among the profiles it has two parities.
 	Shapes           []Profile `json:"shapes"`
 	RecommendedShape string    `json:"recommended_shape,omitempty"`
 	ShapeReason      string    `json:"shape_reason,omitempty"`
@@ -160,11 +160,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	}
 	var unfit []string
 	for _, name := range code.Profiles() {
-		shape := code.Shape{Profile: name, Sites: len(m.sites), PerSite: m.perSite}
-		if name == shaped {
-			shape.Extra = m.extra
-		}
-		p, err := m.profile(shape)
+		p, err := m.profile(code.Shape{Profile: name, Sites: len(m.sites), PerSite: m.perSite})
 		if err != nil {
 			unfit = append(unfit, fmt.Sprintf("Profile %s does not fit this cluster: %v.", name, err))
 			continue

@@ -185,6 +185,10 @@ func TestTheShapeFollowsTheExpectedLosses(t *testing.T) {
 			t.Errorf("with %v bursts to heal within %v: %s. %s", c.bursts, c.within, f.RecommendedShape, f.ShapeReason)
 		}
 	}
+	own := tidewater(func(c *topology.Cluster) { c.Extra = 2 })
+	if own.Recommended != "local" || own.RecommendedShape != "10+2" || !strings.Contains(own.ShapeReason, "10+4 does not regenerate") {
+		t.Errorf("for a file with 10+4: %s, %s. %s", own.Recommended, own.RecommendedShape, own.ShapeReason)
+	}
 	finer := tidewater(func(c *topology.Cluster) {
 		for _, s := range c.Sites {
 			for i, n := range s.Nodes {

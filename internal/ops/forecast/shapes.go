@@ -81,8 +81,10 @@ func (f *Forecast) recommendShape() {
 			reason += fmt.Sprintf(" %s costs %s a year less, but %s.", p.Name, units.Dollars(best.YearlyCost-p.YearlyCost), slow)
 		}
 	}
-	if !best.Regenerates {
-		reason += fmt.Sprintf(" %s does not regenerate: one loss is rebuilt from %d whole fragments.", best.Name, best.code.Share())
+	for _, p := range f.Shapes {
+		if s := p.code.Shape(); !p.Regenerates && (p.Name == best.Name || s.PerSite == f.model.perSite && s.Extra == f.model.extra) {
+			reason += fmt.Sprintf(" %s does not regenerate: one loss is rebuilt from %d whole fragments.", p.Name, s.PerSite)
+		}
 	}
 	f.RecommendedShape, f.ShapeReason = best.Name, reason+f.model.finerDomains(&f.Shapes[0])
 }
