@@ -55,7 +55,7 @@ We traced every call to one disk during such a heal. Most of the gap was the tes
 | as it was, with heals of 4 to 8 s | 0.85 | 0.82 | |
 | without counting the empty slots of copies, which made the model's slots a fifth too short | 0.90 | 0.74, 0.76 | 0.66, 0.74, 0.80 |
 | with the scrub on, and three times the data | | 0.84, 0.93 | 0.93 |
-| **and a twentieth of each disk for upkeep** | **1.06** | **1.02** | **0.85, 0.95** |
+| **and a twentieth of each disk for upkeep** | **1.06, 1.01** | **1.02, 1.01** | **0.85, 0.95, 0.96** |
 
 - A node learns that its disk seeks from the scrub's reads and repair's. The test had no scrub, so for two seconds the healer sent batches of one stripe, as for solid-state disks.
 - Of 976 syncs in one heal, clients and installs explain 450. The rest are the index's, the folders', the seals' and the witness's, and take about 4% of the time even without those that come once for each volume.
