@@ -90,7 +90,7 @@ func (d *decision) assign(job *Job) {
 	v, hold := job.from, job.from.HoldOf(d.ID)
 	var moves []volume.Move
 	if hold != nil {
-		moves = slices.DeleteFunc(slices.Clone(hold.Moves), func(m volume.Move) bool { return !d.stands(job, m) })
+		moves = slices.DeleteFunc(slices.Clone(hold.Moves), func(m volume.Move) bool { return !d.stands(job, hold.Moves, m) })
 		job.Needless = slices.ContainsFunc(hold.Moves, func(m volume.Move) bool {
 			return d.node(v.Nodes[m.Position]).State.Present() && !slices.Contains(moves, m)
 		})
@@ -190,12 +190,17 @@ func destination(v *Volume, moves []volume.Move, p code.Position) topology.NodeI
 }
 
 // stands says whether a move is still a good idea. It is not once the holder is back with its data.
-func (d *decision) stands(job *Job, m volume.Move) bool {
+func (d *decision) stands(job *Job, moves []volume.Move, m volume.Move) bool {
 	v, holder, target := job.from, d.node(job.from.Nodes[m.Position]), d.node(m.To)
 	needed := !holder.State.Present() || d.leaves(v, m.Position) || v.Emptied.Has(m.Position)
 	overbooked := target.Room < 0 && v.Failing
 	// An absent target is waited for. Or else, when many nodes restart, the first to return would get every slot.
 	lost := target.State == health.Dead || target.State == health.Absent && job.Urgent
+	// A slow one is left for one that is not, if it fails, or if starting again wastes little and nothing between sites.
+	if target.State == health.Slow && (v.Failing || !job.Crosses && 2*v.Done[m.Position] < v.Bytes) {
+		other := d.target(v, moves, m.Position)
+		lost = other != nil && other.State != health.Slow
+	}
 	return (needed || m.Rebalance) && !lost && !target.Leaving && !overbooked
 }
 
@@ -249,9 +254,9 @@ func (l *load) roomAfter(bytes int64) float64 {
 	return float64(l.Room-bytes) / float64(max(l.Capacity, 1))
 }
 
-// target picks the node that is to hold position p, or nil if none can. No rack gets more than its share if that can be
-// helped, and near the limit no node gets much fuller than the rest. Within that, the emptiest rack wins unless its node
-// would be the last to finish; rebalancing evens the racks out later. Then placement's score decides.
+// target picks the node that is to hold position p, or nil if none can. A slow node is the last resort. No rack gets more than
+// its share if that can be helped, and near the limit no node gets much fuller than the rest. Within that, the emptiest rack wins
+// unless its node would be the last to finish; rebalancing evens the racks out later. Then placement's score decides.
 func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load {
 	if d.longest == 0 {
 		d.forecast()
@@ -261,6 +266,7 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 	shares, equal := d.rackShares(v), (v.Width()+d.racks-1)/d.racks
 	crowding := func(n *load) int { return inRack[n.Rack] - shares[n.Rack] }
 	excess := func(n *load) int { return max(0, inRack[n.Rack]+1-max(equal, shares[n.Rack])) }
+	slow := func(n *load) health.State { return max(n.State, health.Weak) }
 	shortage := func(n *load) float64 { return max(0, d.enough-n.roomAfter(v.Bytes)) }
 	overtime := func(n *load) float64 { return max(0, n.work+float64(v.Bytes)-d.longest) }
 	company := d.company(v, moves, p)
@@ -271,8 +277,8 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 			continue
 		}
 		score := company.Score(n.ID)
-		if best == nil || cmp.Or(excess(n)-excess(best), cmp.Compare(n.State, best.State), cmp.Compare(shortage(n), shortage(best)),
-			cmp.Compare(overtime(n), overtime(best)), crowding(n)-crowding(best), score.Compare(least)) < 0 {
+		if best == nil || cmp.Or(cmp.Compare(slow(n), slow(best)), excess(n)-excess(best), cmp.Compare(n.State, best.State),
+			cmp.Compare(shortage(n), shortage(best)), cmp.Compare(overtime(n), overtime(best)), crowding(n)-crowding(best), score.Compare(least)) < 0 {
 			best, least = n, score
 		}
 	}
