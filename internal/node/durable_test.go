@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"testing"
 
@@ -189,5 +190,27 @@ func TestARebuildInstallsNoOtherStripeThanItWasAskedFor(t *testing.T) {
 	})
 	if answer, err := l.rebuild(t.Context(), l.rebuildRequest()); err != nil || len(answer.Failed) != 1 || l.mended() {
 		t.Errorf("%+v, %v, and stored is %t", answer, err, l.mended())
+	}
+}
+
+// That is how a rollback of the map is noticed.
+func TestANodeNotesANewVolumeBeforeItStoresAnythingOfIt(t *testing.T) {
+	l := newLacking(t)
+	q := l.writeRequest(l.fragments[0])
+	q.Small = true // which, once begun, goes on without its caller
+	gone, leave := context.WithCancel(t.Context())
+	leave()
+	if _, err := l.write(gone, q); err == nil || l.mended() {
+		t.Errorf("with no note made: %v, and stored is %t", err, l.mended())
+	}
+	if _, err := l.write(t.Context(), q); err != nil || l.witness.Newest() != l.v.ID {
+		t.Errorf("%v, and the newest volume is %d", err, l.witness.Newest())
+	}
+}
+
+func TestNoSealIsStoredThatNoMapCouldLift(t *testing.T) {
+	l := newLacking(t)
+	if _, err := l.list(t.Context(), &protocol.ListRequest{Slot: l.v.Slot(0), Epoch: math.MaxInt64}); err == nil {
+		t.Error("the slot was sealed and listed")
 	}
 }

@@ -1,6 +1,7 @@
 package races
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 // replaceHealer leaves whatever site a's healer has sent on its way, as a long pause does.
@@ -195,4 +198,15 @@ func TestAGatewayHangsUnderARepairThatChangedItsPlan(t *testing.T) {
 	finish()
 	works()
 	c.verify()
+}
+
+// An operator may poll a node, and a poll is also how a healer has a slot dropped.
+func TestAnOperatorCannotHaveASlotDropped(t *testing.T) {
+	c := start(t, options{})
+	c.put("kept")
+	q := &protocol.NodePoll{Strays: []protocol.Stray{{Slot: volume.Slot{Volume: 1}, Epoch: 1}}}
+	_, err := protocol.PollNode.Call(c.ctx, c.admin, wire.Control, c.full.Process(c.holder(0)), q)
+	if _, refused := errors.AsType[*wire.RemoteError](err); !refused {
+		t.Errorf("the node answered %v", err)
+	}
 }

@@ -89,7 +89,8 @@ type Config struct {
 // must hold no lock that Site takes.
 type Reclaimer struct {
 	Config
-	list listing.List
+	list  listing.List
+	whose func(context.Context, topology.NodeID, *protocol.SlotStripes) (*map[stripe.ID]protocol.Owned, error)
 
 	mu       sync.Mutex
 	progress progress
@@ -112,7 +113,10 @@ type Reclaimer struct {
 // New returns a Reclaimer that does nothing until it is run.
 func New(c Config) *Reclaimer {
 	c.Catalog = c.Catalog.WithClock(c.Clock)
-	return &Reclaimer{Config: c, list: listing.OverWire(c.Client, wire.Control)}
+	whose := func(ctx context.Context, node topology.NodeID, q *protocol.SlotStripes) (*map[stripe.ID]protocol.Owned, error) {
+		return protocol.Owners.CallNode(ctx, c.Client, wire.Bulk, node, q)
+	}
+	return &Reclaimer{Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose}
 }
 
 // Run works until ctx ends.

@@ -135,7 +135,7 @@ func (r *Reclaimer) owners(
 	all := make(map[stripe.ID]protocol.Owned)
 	for some := range slices.Chunk(ids, ownersAtOnce) {
 		limited, cancel := context.WithTimeout(ctx, ownersLimit)
-		owners, err := protocol.Owners.CallNode(limited, r.Client, wire.Bulk, node, &protocol.SlotStripes{Slot: slot, Stripes: some})
+		owners, err := r.whose(limited, node, &protocol.SlotStripes{Slot: slot, Stripes: some})
 		cancel()
 		if err != nil {
 			return all, err
