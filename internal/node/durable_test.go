@@ -214,3 +214,16 @@ func TestNoSealIsStoredThatNoMapCouldLift(t *testing.T) {
 		t.Error("the slot was sealed and listed")
 	}
 }
+
+func TestAnInstallThatWaitsIsDroppedWithItsBatch(t *testing.T) {
+	l := newLacking(t)
+	release, _ := l.installing.Take(t.Context(), 1)
+	defer release()
+	ctx, cancel := context.WithCancel(t.Context())
+	go cancel()
+	q := &protocol.InstallRequest{Slot: l.v.Slot(0), Parts: l.v.Code().Parts(), Manifests: [][]byte{l.m.Marshal()}}
+	q.Chunks = l.fragments[:1]
+	if _, err := l.install(ctx, q); err == nil || l.mended() {
+		t.Errorf("%v, and stored is %t", err, l.mended())
+	}
+}
