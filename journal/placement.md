@@ -75,3 +75,19 @@ site, all on four sites. The survivors were 92.0% full, and the room went from 3
 
 With equal limits the last points of the room that `status` showed could never be reached, since nodes are never quite even.
 We first thought of taking simply the emptiest node above 85%. It is a tenth of a point more even, but after a rack's loss one replaced disk would get all of each death's repairs.
+
+## A target that turns slow
+
+**Problem.** `regrow bench faults --seed 31004 --profile local --local-parities 3 --tiny-steps --ailing 2` did not heal in three minutes. One disk was 13 times slower than the rest, and stayed a target.
+
+| | that run |
+|---|---|
+| as it was | failed, twice |
+| A slow node is the last choice, and is left for one that is not slow: if its batches fail, or if the slot is under half done and needs no link | still failed |
+| the same, with slices of 4 MiB and not the run's 8 KiB | healed in 83 s |
+| **and with 8 KiB again, an install that still waits is dropped with its batch** | **healed in 28 and 38 s** |
+
+We had blamed only the choice of target, and then the tiny slices. A dump of the slow node's goroutines showed 63 installs waiting for the store's lock, most for over a minute. That wait ignored the caller,
+so moving a job away took none of them off the disk. Installs also go before reads, and so they starved the one volume that could not do without that disk as a helper.
+
+A job that has sent pieces over a link keeps its slow target for as long as its batches succeed, since starting again would pay for them twice.
