@@ -63,7 +63,7 @@ The reserve was being kept twice.
 The price is that 18 PB holds 9.33 PB and not 9.55. `status` gives the room that is left under that limit, and how long it lasts at the present rate. `plan` gives both for the file's workload.
 
 **Measured** on 1,200 real processes, with the command above and `-run TestWritesGoOnAfter`: at 80.0% full a rack of 38 was destroyed. Writes went on while it healed, and afterwards through each
-site, all on four sites. The survivors were 92.0% full, and the room went from 388 to 348 MB, which is what had been written. That run was before the two changes below.
+site, all on four sites. The survivors were 92.0% full, and the room went from 386 to 336 MB, with 38 MB written meanwhile. A run before the two changes below was alike.
 
 **On 16 nodes the same test failed** 5 runs of 8. A volume needs 12 of the 14 survivors, so the third node to fill stops the site. There were two causes.
 
@@ -75,3 +75,19 @@ site, all on four sites. The survivors were 92.0% full, and the room went from 3
 
 With equal limits the last points of the room that `status` showed could never be reached, since nodes are never quite even.
 We first thought of taking simply the emptiest node above 85%. It is a tenth of a point more even, but after a rack's loss one replaced disk would get all of each death's repairs.
+
+## A target that turns slow
+
+**Problem.** `regrow bench faults --seed 31004 --profile local --local-parities 3 --tiny-steps --ailing 2` did not heal in three minutes. One disk was 13 times slower than the rest, and stayed a target.
+
+| | that run |
+|---|---|
+| as it was | failed, twice |
+| A slow node is the last choice, and is left for one that is not slow: if its batches fail, or if the slot is under half done and needs no link | still failed |
+| the same, with slices of 4 MiB and not the run's 8 KiB | healed in 83 s |
+| **and with 8 KiB again, an install that still waits is dropped with its batch** | **healed in 28 and 38 s** |
+
+We had blamed only the choice of target, and then the tiny slices. A dump of the slow node's goroutines showed 63 installs waiting for the store's lock, most for over a minute. That wait ignored the caller,
+so moving a job away took none of them off the disk. Installs also go before reads, and so they starved the one volume that could not do without that disk as a helper.
+
+A job that has sent pieces over a link keeps its slow target for as long as its batches succeed, since starting again would pay for them twice.
