@@ -413,6 +413,8 @@ These were read by someone who wrote none of them, and accepted.
 notes that they are wanted. The test now makes its watch before the writes, and compares the same three events. A second reader found that this no longer had several events in one answer, so it also reads them from the past, without previous values. The product's one such watch, on the map, reloads
 when a previous value is missing.
 
+That reader wrote none of it, and accepts it as it now is. With checksums stripped from only the first event of an answer, the old test and the present one fail, and the one between them passed.
+
 ## A hung disk under small PUTs
 
 | change | why |

@@ -278,6 +278,51 @@ Not checked: stolen certificates, forged entries, a full quota, external etcd, p
 One more run ended after this was written. Seed 21001 with `--ailing 2`, which had failed before, passed at 7d518b7, after the last change to the rule for stalled
 disks: 80 faults, 27,282 requests, no breach, and a longest heal of 77 s.
 
+## The check of whole copies, shared stripes and overload (2027-01-05)
+
+Someone who wrote none of the code checked it on real processes, one lab at a time, on a machine of 32 cores at a load of 70 to 900.
+**It found a way to lose acknowledged objects, a revoked key that worked again, and a repair that missed its time limit.** No read gave a wrong byte or a stale version.
+
+A separate S3 client, which is not kept, signed its own requests, never retried, and recorded every answer. It compared each body, range and ETag with what was sent, and each key's
+history with real time. It failed a run if a write that was refused or torn was ever seen. Its clients overwrote, deleted, listed, raced to create, hung up, and sent parts side by side over two gateways.
+
+| promise | how it was tried | at `6defd63` |
+|---|---|---|
+| 1 to 3, and lists and conditions agree with reads | Sites cut; disks failed, hung and erased; gateways, healers and etcd members killed and paused; everything killed during a repair. Then a site and two nodes erased, and every key read. Also with 20+4, at `b51f977`. | held |
+| Small objects keep the tolerance | Ten of one object's twelve holders erased or failed at once, three times over, once for an object on three sites. Old disks under a site's holders. | held |
+| A node that is only away costs time, and no data | Holders killed for longer than `dead_after`, while others lost their disks. | **lost data** (E). Coded objects held, with 20 away and 8 erased |
+| Parts that share a stripe are independent | Parts sent again, torn and left out. Uploads aborted, also while they completed, and overwritten. Gateways killed, also during recoding. Grace periods of 10 s. | held |
+| A failed disk is rebuilt | Eight at once, with no traffic. The status was unhealthy after 1.0 s, and every fragment read clean 1.4 s later. | held |
+| Write-once reads keep promise 3 | Each write read at once at any gateway. A bucket made write-once, just after overwrites, while a site was cut off. | held |
+| A revoked key dies in seconds | Revoked while a site was cut off or deaf, its member slow, or its gateways paused. | **broken** (F) |
+| `SlowDown` changes nothing, and a client that leaves harms nothing | 12,970 refusals and 1,468 clients that left, on disks at a quarter of their speed, while two nodes died. | held |
+| A rack's loss does not stop writes | At 79% full every gateway then wrote to four sites. Filled until it refused, the cluster still healed a rack of another site. | held |
+| A group that went back gives errors | Three rollbacks of the catalog, two with no healers, two with new gateways. No `NoSuchKey`, no second winner of `If-None-Match`, and everything came back. | held |
+
+That was 15 runs, 134 faults (many of several processes), 93,965 requests and 15,555 acknowledged changes. `bench faults` ran too:
+
+| commit | seed | how | load | faults | requests | outcome |
+|---|---|---|---|---:|---:|---|
+| `6defd63` | 31004 `local` | `--local-parities 3 --tiny-steps --ailing 2` | 349, 397 | 68 | 33,097 | **heals** failed (G) |
+| | 31002 `mbr` | `--beyond` | 397, 410 | 48 | 9,044 | passed |
+| | 31000 `rs` | `--ailing 2` | 404, 509 | 79 | 26,116 | passed; the longest wait to heal was 40 s |
+| `b51f977` | 31001 `msr` | `--tiny-steps` | 623, 322 | 65 | 27,793 | passed, 89 s |
+
+**E. Empty copies outvoted those that were away** (system). Store a small object, kill eleven of its holders, and start the twelfth on an empty disk. After 15 s start the eleven.
+Within 10 s they had erased it. One flipped bit in the twelfth's copy did the same, with no disk lost. Twelve holders are out at once here, which is past the tolerance, and so no
+round of `bench faults` comes near it. But the runbook says that a node which comes back with its disk is used again. It has been [mended](empty-witnesses.md).
+
+**F. A revoked key worked again when its site came back** (system). It died within 1.5 s in a site that was cut off. When the site rejoined, 25 s later, its gateways took the key for another second,
+for writes too, in four tries of four. They believed their own member as soon as it had a leader, before it had caught up. `b51f977` mended that.
+
+**G. A slow disk held repair up for over three minutes** (system). In seed 31004 one site had a hung disk, a failed one and a slow one. The slow one stayed a target, where batches timed out, and 73 stripes
+were still short, with a margin of 7 or more. The machine's load was not the cause: the other sites had finished. With `--tiny-steps` a batch is two stripes, so that disk had many syncs to make. The status blamed "processors or the network".
+
+Two runs were flagged by the client's own mistakes. One deleted the object that it was aiming at. The other took it for a breach that a restore brought back four uploads whose completion had lost
+to an abort, which [recovery.md](../docs/recovery.md#limits) allows.
+
+Not checked: power cuts, stolen certificates, wrong clocks, external etcd, promise 5 beyond the meter of `bench faults`, and the planted bugs.
+
 ## What failed, and why
 
 In `bench faults`, one failure was the system's fault, and three were the checker's. Each replacement kept the seeds,
