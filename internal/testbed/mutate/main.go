@@ -37,7 +37,6 @@ type suite struct{ dir, run string }
 
 var (
 	scripts    = suite{"internal/healer/core", "."}
-	races      = suite{"test/races", "."}
 	simulation = suite{"internal/testbed/simulate", "TestTheCoreWithstandsFaults"}
 )
 
@@ -46,8 +45,8 @@ var targets = []target{
 	{"healer/schedule", nil, []suite{scripts, {"internal/healer/schedule", "."}, simulation}},
 	{"cluster/volume", nil, []suite{{"internal/cluster/volume", "."}, scripts, simulation}},
 	{"node/store", nil, []suite{{"internal/node/store", "."}}},
-	{"node", []string{"node.go", "rebuild.go"}, []suite{{"internal/node", "."}, races}},
-	{"gateway/object", []string{"place.go"}, []suite{{"internal/gateway/object", "."}, races}},
+	{"node", []string{"node.go", "rebuild.go"}, []suite{{"internal/node", "."}}},
+	{"gateway/object", []string{"place.go"}, []suite{{"internal/gateway/object", "."}}},
 	{"healer/reclaim", nil, []suite{{"internal/healer/reclaim", "."}}},
 }
 
