@@ -3,6 +3,7 @@ package object
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math"
 	"slices"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/gather"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/testbed/simulate"
@@ -121,5 +123,71 @@ func TestAStripeIsWrittenOnlyIfEveryNodeHasItsFragment(t *testing.T) {
 	}
 	if attempt(well, &blob{tried: make([]stripe.Ref, math.MaxUint16+1)}) == nil {
 		t.Error("a stripe's id was used again")
+	}
+}
+
+// refusing is healthy sites in which one node gives the same answer to the first so many stripes.
+type refusing struct {
+	answering
+	health *placement.Health
+	times  int
+	tried  []volume.ID
+}
+
+func (s *refusing) Health() *placement.Health { return s.health }
+func (*refusing) Gatherer() *gather.Gatherer  { return nil }
+
+func (s *refusing) Spread(ctx context.Context, v *volume.Volume, site topology.SiteID, _, _ []byte, _ pace.Class, _ time.Duration) ([]protocol.Outcome, error) {
+	nodes := s.answering
+	if site == 1 {
+		if s.tried = append(s.tried, v.ID); len(s.tried) > s.times {
+			nodes.last = protocol.Durable
+		}
+	}
+	return nodes.Spread(ctx, v, site, nil, nil, 0, 0)
+}
+
+func TestAStripeThatIsRefusedGoesToAnotherVolumeUnderANewID(t *testing.T) {
+	for name, c := range map[string]struct {
+		answer                   protocol.Outcome
+		volumes, times, attempts int
+		want                     error
+	}{
+		"none refuses":   {protocol.Sealed, 2, 0, 1, nil},
+		"one is sealed":  {protocol.Sealed, 2, 1, 2, nil},
+		"one stalls":     {protocol.Stalled, 2, 1, 2, nil},
+		"all are sealed": {protocol.Sealed, 2, 1000, maxAttempts, stripe.ErrNoPlacement},
+		"all are full":   {protocol.Full, 2, 1000, maxAttempts, stripe.ErrNoSpace},
+		"there is none":  {protocol.Sealed, 0, 0, 0, stripe.ErrNoPlacement},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			file, m := simulate.Uniform("mbr", 3, 6, 1, 1, 0), clustermap.New(nil, nil)
+			file.PerSite = 3
+			for i := range c.volumes {
+				v := &volume.Volume{ID: volume.ID(1 + i), Shape: file.Shape(3), Sites: []topology.SiteID{0, 1, 2}}
+				for p := range 9 {
+					v.Nodes = append(v.Nodes, file.Sites[p/3].Nodes[3*i+p%3].ID)
+				}
+				m.Snapshot().Volumes[v.ID] = v
+			}
+			sites := &refusing{
+				answering: answering{last: c.answer, peers: new(health.Table)}, times: c.times,
+				health: placement.NewHealth(file, map[topology.SiteID]placement.View{0: {}, 1: {}, 2: {}}),
+			}
+			a := New(Config{Cluster: func() *topology.Cluster { return file }, Map: m, Sites: sites, Log: slog.New(slog.DiscardHandler)})
+			b, began := new(blob), time.Now()
+			extents, err := a.place(t.Context(), b, placement.Coded, make([]byte, 1000), []stripe.Label{{Length: 10}})
+			// A client is told either to try again or that there is no room, and never both.
+			both := errors.Is(err, stripe.ErrNoPlacement) && errors.Is(err, stripe.ErrNoSpace)
+			if !errors.Is(err, c.want) || both || len(sites.tried) != c.attempts || c.attempts > 1 && sites.tried[0] == sites.tried[1] {
+				t.Fatalf("if %s, the volumes %v are tried: %v", name, sites.tried, err)
+			}
+			if last := c.attempts - 1; err == nil && (extents[0].Volume != sites.tried[last] || extents[0].Stripe != b.id.Stripe(uint16(last))) {
+				t.Errorf("if %s, the volumes %v are tried, and it is said to be at %+v", name, sites.tried, extents)
+			}
+			if waited := time.Since(began); err == nil && waited > 0 {
+				t.Errorf("if %s, it waits for %v although a volume is open", name, waited)
+			}
+		})
 	}
 }

@@ -169,3 +169,37 @@ func TestHeldStripesAreErasedAfterTheGracePeriodUnlessErasingIsStopped(t *testin
 		}
 	}
 }
+
+// partlySilent is a site in which only the nodes with the lowest ids answer.
+type partlySilent struct {
+	withStray
+	answering topology.NodeID
+}
+
+func (s partlySilent) Answers(id topology.NodeID) bool { return id < s.answering }
+
+// Here too an attempt to erase shows as the catalog's error.
+func TestAHeldStripeIsErasedOnlyWhileMostOfItsNodesAnswer(t *testing.T) {
+	s, uncommitted := newSite(t, 2, 1)
+	copy(s.config.Map.Snapshot().Volumes[1].Nodes, []topology.NodeID{0, 1, 2, 3})
+	for answering, erased := range map[topology.NodeID]bool{2: false, 3: true} {
+		s.config.Begin, s.config.Site = behind, partlySilent{answering: answering}
+		_, k := s.lead(0)
+		k.hold(1, []heldStripe{{ID: uncommitted[0].ID, Whole: true}}, 0)
+		if err := k.expire(t.Context(), 0); errors.Is(err, errBehind) != erased {
+			t.Errorf("if %d of 4 answer, it gives %v", answering, err)
+		}
+	}
+}
+
+func TestAnOperatorCannotAcceptWhatIsYetToBeHeld(t *testing.T) {
+	s, _ := newSite(t, 2, 1)
+	for word, want := range map[time.Duration]time.Duration{time.Hour + 1: time.Hour + 1, time.Hour + 2: 0} {
+		_, k := s.lead(0)
+		k.last.Served = time.Hour
+		s.must(k.Term.SetNotes(t.Context(), map[string]any{resumeNote: word}))
+		if s.must(k.heed(t.Context())); k.saved().Accepted != want {
+			t.Errorf("on the word %v, all before %v is accepted", word, k.saved().Accepted)
+		}
+	}
+}

@@ -3,14 +3,20 @@ package reclaim
 import (
 	"context"
 	"errors"
+	"fmt"
+	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+	"github.com/regrow-archive/regrow/internal/testbed/sim/network"
 )
 
 var (
@@ -80,6 +86,64 @@ func TestAStrayStaysIfItMayHaveTheLastOfAWriteOnceStripe(t *testing.T) {
 		spared := len(r.sparedStrays()) > 0
 		if (len(drop) > 0) != c.dropped || (err != nil) != c.failed || spared != (!c.dropped && !c.failed) {
 			t.Errorf("if %s, %d are dropped, and spared is %t: %v", name, len(drop), spared, err)
+		}
+	}
+}
+
+// witnesses gives the site nodes that remember write-once buckets, with ids from 0.
+func (s *site) witnesses(count topology.NodeID) {
+	here := &topology.Site{Healers: []*topology.Process{{Name: "healer", Role: topology.Healer}}}
+	for id := range count {
+		here.Nodes = append(here.Nodes, &topology.Process{Name: fmt.Sprint("node", id), Role: topology.Node, ID: id, Addr: fmt.Sprint("node:", id+1)})
+	}
+	c := (&topology.Cluster{Name: "test", Sites: []*topology.Site{here}, Links: [][]topology.Link{{{}}}}).Index()
+	host, file := network.New(c.Links, 0).Host(0), filepath.Join(s.tb.TempDir(), "cluster.yaml")
+	c.Network, s.config.Cluster = host, func() *topology.Cluster { return c }
+	_, err := pki.Init(file, c, false)
+	s.must(err)
+	identity := func(name string) *pki.Identity {
+		id, err := pki.Load(file, name)
+		s.must(err)
+		return id
+	}
+	s.config.Client = wire.NewClient(s.config.Cluster, 0, identity("healer"))
+	var serving sync.WaitGroup
+	s.tb.Cleanup(func() { host.Kill(); serving.Wait() })
+	for _, node := range here.Nodes {
+		var mu sync.Mutex
+		var known stripe.Buckets
+		server, id := wire.NewServer(s.config.Cluster, 0), identity(node.Name)
+		protocol.Witness.Handle(server, func(_ context.Context, q *protocol.WitnessRequest) (*protocol.Testimony, error) {
+			mu.Lock()
+			defer mu.Unlock()
+			known = known.With(q.WriteOnce...)
+			return &protocol.Testimony{WriteOnce: known}, nil
+		})
+		l, err := host.Listen(node.Addr)
+		s.must(err)
+		serving.Go(func() { _ = server.Serve(s.tb.Context(), l, id, s.config.Log) })
+	}
+}
+
+func TestTheNodesRememberAWriteOnceBucketThatTheCatalogForgets(t *testing.T) {
+	s, _ := newSite(t, 2, 1)
+	s.witnesses(3)
+	leader := func(answering topology.NodeID) *learner {
+		s.config.Site = partlySilent{answering: answering}
+		return &learner{New(s.config), make(map[topology.NodeID]int)}
+	}
+	first := leader(3)
+	s.must(first.learn(t.Context()))
+	s.must(s.config.Catalog.CreateBucket(t.Context(), "vault", true))
+	s.must(first.learn(t.Context()))
+
+	forged, _ := newSite(t, 2, 1)
+	s.config.Catalog = forged.config.Catalog
+	for answering, enough := range map[topology.NodeID]bool{1: false, 2: true} {
+		next := leader(answering)
+		s.must(next.learn(t.Context()))
+		if buckets, known := next.writeOnceBuckets(); known != enough || !buckets.HasAny(stripe.TagOf("vault")) {
+			t.Errorf("if %d of 3 answer, the buckets are %v, and known is %t", answering, buckets, known)
 		}
 	}
 }

@@ -2,9 +2,12 @@ package store
 
 import (
 	"os"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 func TestAScanKeepsARecordThatEndsWhereItsFileWasCut(t *testing.T) {
@@ -28,4 +31,31 @@ func TestAScanKeepsARecordThatEndsWhereItsFileWasCut(t *testing.T) {
 	if _, p, err := scan.next(); err != nil || p != places[0] {
 		t.Fatalf("found a record at %+v: %v", p, err)
 	}
+}
+
+// Whoever scans takes a record that was passed over for lost.
+func TestAScanPassesOverNothingForAnErrorThatMayPass(t *testing.T) {
+	d := newFaultyDisk()
+	s, f := open(t, memDir, options(d, 8<<20)), fragment(1, 1, 1, 3*pageSize)
+	must(t, s.Write(0, f))
+	at, _ := whereIs(t, s, f)
+	must(t, s.Close())
+	// The segment's first reads give these errors.
+	first := func(step int64, reads ...error) error {
+		d.set(func(op errorfs.Op) (err error) {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".seg") && len(reads) > 0 {
+				err, reads = reads[0], reads[1:]
+			}
+			return err
+		})
+		scan := scanner{folder: s.folder, name: at.segment.name(f.Slot), via: atOnce, step: step, at: at.position, size: at.end()}
+		_, _, err := scan.next()
+		return err
+	}
+	const step = 8
+	must(t, first(step))
+	for _, offset := range []int{0, at.headSize - 1, pageSize} {
+		wantErr(t, first(step, append(make([]error, offset/step), syscall.EMFILE)...), syscall.EMFILE)
+	}
+	wantErr(t, first(0, syscall.EIO, syscall.EIO, syscall.EMFILE), syscall.EMFILE) // while it closes in on a bad page
 }
