@@ -32,6 +32,9 @@ The rule does not ask for the shape. A code that stores twice its data, such as 
 | Always send the boots between sites | About 10 bytes for each node and page, on every repair. They are sent only on a second attempt, which costs a site with no verified copy one more listing. |
 
 Comparing boots also closed a race in the first clause: a verified witness that started on an empty disk between its last poll and its list.
+And a node that knows of damage in a slot gives no boot with its list, so one rotten copy cannot speak for eleven that are away.
+
+With the new rule, `regrow bench simulate --seed 1000 --runs 200 --faults 1` had no violation. It was run in four parts of 50, and plays one short storm for each seed.
 
 ## What else concludes from silence
 

@@ -254,6 +254,7 @@ func (n *node) list(ctx context.Context, q *protocol.ListRequest) (*protocol.Lis
 	s := n.inventory().Slot(q.Slot)
 	summary := &protocol.Summary{Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest}
 	listing := &protocol.Listing{Entries: entries, Arrivals: arrivals, Summary: summary}
+	n.damaged(n.store.Damaged()...) // which no poll may have fetched yet
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.damage[q.Slot.Volume] == 0 {

@@ -34,7 +34,7 @@ var schedulingBugs = []bug{
 	{ // it takes seven emptied holders of twelve
 		name: "scheduling: emptied holders verify each other", file: "internal/healer/core/witnesses.go",
 		old: "boot.Disk() == last.Disk() ||", new: "true ||",
-		pkg: "internal/healer/core", test: "TestScripts/emptied_holders_wait", says: `\+ +10.0s  swap v1`,
+		pkg: "internal/healer/core", test: "TestScripts/emptied_holders_wait", says: `\+ +10.5s  swap v1`,
 	},
 	inSimulator("scheduling: no copy from a former holder", "healer/core/salvage.go",
 		"return s, true", "return s, false", `a bad stripe.* the repair does not end`),
