@@ -2,6 +2,7 @@
 
 The lab shares one kernel, so it can neither lose a page cache nor leave a connection half open. These runs used 64
 virtual machines and the production commands (`regrow init`, then `regrow node`, `gateway`, `healer` and `meta`; not systemd).
+The sections are in the order of time. The newest are [the whole load](#under-the-whole-load) and [overload](#overload).
 
 **The machines' speeds vary, by up to a factor of two, and their network is tunnelled on their own cores.** Two cores
 did 4.0 to 9.0 GB/s of AES, and one machine's figure could nearly double in five minutes. Trust ratios before rates.
@@ -230,4 +231,87 @@ a sync before the last cut, and all 84 lost it.
 object was read exactly in the other pass. That client fetched 128 objects of 2 MB at once. When we repeated its pass to watch, no read failed, but the gateways'
 connections to it were losing packets, and some had heard nothing for 7 s. A gateway cuts a download that stands still for 20 s. That is the likely cause, but it logs nothing then, so we could not prove it.
 
-Ceph was not run on these disks, for lack of time.
+## Under the whole load
+
+The runs above left out the small objects and the uploads in parts. With them, 0a91c9d collapsed on such machines: it rebuilt 0.2 MB/s a disk, where it did 14.4 with no clients,
+and 31% of the requests failed, though none was wrong. One gateway wrote 3,861 stripes again. (We have lost that trial's scripts and raw data, and quote our notes.)
+These runs follow [whole copies](small-objects.md) and [shared stripes for parts](parts.md). All figures are **measured**.
+
+| in each of four sites | cores each | runs |
+|---|---|---|
+| 16 storage machines | 2 | one node each, on ext4, capped at 150 operations and 180 MB a second; 8 racks of 2 |
+| 4 gateway machines | 4 | a gateway each, with HTTPS, a `gateway_memory` of 8GiB and no cache |
+| 1 metadata machine | 2 | the site's etcd members, on its own uncapped disk, and a healer |
+| 1 client machine, or 2 for overload | 3 or 4 | the load |
+
+Sites are 30 ms apart. `dead_after` is 5 s, and the scrub always runs at 12.5 MB/s. Segments leave the page cache every 2 s. As before, **the caps are kinder than a spinning disk**:
+they charge no seeks, and reads and writes each have the whole allowance.
+
+The load is [`tidewater`](../docs/benchmarks.md#the-clients) for 64 nodes, with nothing thinned: each second 384 ranges, 96 small GETs, 102 small PUTs and 256 MB of images, half of them in
+parts that are spread over a site's gateways. `bench serve` has no such preset, so a short program round the package `bench/load` sent it, open-loop and with every byte checked.
+That program is not in the repository. `regrow bench overload --endpoint` has since learnt to send the same mix.
+
+### A rack
+
+The build is fc6bd8d. Each run began from a copy of the same 312 GB, or 8 GB on each node. After 35 to 45 s of load, one rack's nodes were killed. The heal is from `last_death_ms` to `healed_ms`.
+Latency is over all four sites' clients, and "quiet" leaves out the first 10 s after the start.
+
+| run | rebuilt, GB in s | **MB/s a disk** | none lacks two, s | read p99, ms: quiet, healing | small PUT p99, ms | largest node, MB |
+|---|---|---|---|---|---|---|
+| site a | 16.1 in 74 | **15.5** | 42 | 147, 180: **1.22×** | 348, 480 | 1,135 |
+| site b | 16.5 in 76 | **15.6** | 42 | 122, 171: **1.40×** | 320, 582 | 1,159 |
+| site c | 16.5 in 84 | **14.1** | 55 | 133, 166: **1.25×** | 325, 399 | 1,108 |
+| site a, each node held to one core | 16.2 in 69 | **16.8** | 38 | 128, 148: 1.16× | 335, 381 | 251 |
+| site d, one disk capped at half | 17.1 in 135 | **9.1** | 92 | 128, 138: 1.08× | 2,014 (see below), 395 | 253 |
+| site a, no clients | 15.6 in 60 | **18.8** | 30 | | | 1,163 |
+
+None of 420,085 requests failed or was wrong, the PUTs kept their rate, and no repair byte crossed between sites. The 33 GB that the fourth run wrote were read back through other sites.
+The goals of 11.7 MB/s and 1.5× are met with even disks. **They are missed with a disk at half speed, and so is the small PUTs' 400 ms in two runs of three.**
+
+The third run over time, in steps of 10 s. The probe is the slowest of the small synced writes that we made beside each node's files, once a second and under its cap, and ten times a second beside etcd's.
+
+| s | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 | 100 | 110 | 120 | 130 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| MB/s a disk | | | killed | 15 | 23 | 20 | 13 | 7 | 13 | 11 | 11 | 5 |
+| read p99, ms | 120 | 132 | 151 | 212 | 189 | 154 | 182 | 124 | 159 | 156 | 150 | 136 |
+| probe of the site's disks, ms | 76 | 17 | 60 | 99 | 88 | 91 | 93 | 96 | 65 | 71 | 90 | 83 |
+| probe of etcd's disks, ms | 7 | 4 | 15 | 5 | 5 | 7 | 27 | 5 | 6 | 6 | 10 | 8 |
+
+**The limit is the cap on reads**, as before: about 120 a second, of 1 MB each. Stripes that lack two fragments go at over 20 MB/s, and the rest at 11. The dip at 90 s
+is the end of the first kind: the mean disk made 60 reads a second while one made 125 writes, so we take it that the last urgent volumes waited for their target. With one disk at half speed, the others read at half their cap throughout.
+
+**Disks that are capped in this way confuse the nodes.** The allowance comes in bursts, so single reads run at 0.2 to 1.4 GB/s. In every run with even disks, `status` named one to eight of them as weak for a few seconds, once with
+"reads 896 MB/s, where its peers read 1.04 GB/s". It named the disk that really was weak in only 32 of 97 answers. And the vote on whether disks seek went either way: by their memory, the nodes used long runs in four heals and short ones in two.
+Cloud volumes are capped like this too.
+
+**One disk stalled by itself.** Just before the fifth run's kill, a disk of another site made 1,649 small reads in a second, and the cap then held its reads for 11 s. We did not find out who asked for them; it happened once in six runs.
+The node was called hung, then dead, and then taken back. Nothing failed, but small PUTs waited up to 2.2 s and images 10 s.
+
+### Where the processors' time goes
+
+| cores | the process | its whole machine, with the tunnel | MB/s in, out |
+|---|---|---|---|
+| a node under the load | 0.08 | 0.2 | 7, 2.5 |
+| a node that heals under it | 0.38 to 0.44 | 0.9 to 1.1 | 100, 100 |
+| a gateway under the load | 0.45 | 1.0 | 58, 66 |
+| a site's etcd members and healer | 0.55 | 1.0 | |
+
+| % of a process, from Go's profiler | TLS | collecting garbage | allocating, copying | sockets | files | coding | checksums | the rest |
+|---|---|---|---|---|---|---|---|---|
+| a healing node (4 profiles of 15 s) | 26 | 16 | 4 | 10 | 19 | 13 | 5 | 7 |
+| a gateway (9) | 14 | 21 | 11 | 10 | | 5 | 6 | 33 |
+
+So the codes are cheap, and moving the bytes is not. A gateway's rest is mostly the scheduler and etcd's client. A node that was held to one core with `taskset` healed no slower, though the tunnel could still use the other.
+**A disk needs half a core for its node, and one with the network's work.** The earlier trial, in which one core halved the rate, had the tunnel on that core too.
+
+### Power cuts during a heal
+
+A fresh cluster of fc6bd8d held 132 GB, with nodes and etcd on file systems that lose what is not synced. The kernel's caps were off, and a `disk_rate` of 60MB made the heal last. The whole load ran for 215 s.
+A rack of site b lost power for good. During its heal two more of b's nodes lost it in turn, then all of b for 6 s, and then all 84 servers, within 3 s of each other. Then site c did, and all servers again.
+As a control, each server wrote a file without a sync before the last cut, and all 84 lost it.
+
+| acknowledged | lost or wrong | failed PUTs: whole, absent | `regrow check --read` |
+|---|---|---|---|
+| 21,660, or 47 GB | **0** | 7, 2,256 | 24,890 objects, none degraded |
+
+`bench verify` read them all through another site, and again with site c and two more nodes off. None of the 103,366 reads during the cuts was wrong. Requests that were under way at a cut took 15 s to fail, which is when the client's TCP keep-alive asks.
