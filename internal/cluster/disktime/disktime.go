@@ -20,10 +20,9 @@ const (
 	SyncAccesses = 2 // for the file system's journal
 )
 
-// SliceBytes is what a node moves of a run before it lets clients in: 20 ms of a spinning disk. Each client that comes
-// between two slices costs a seek back, so at half this size a busy disk streams a tenth less. At twice the size,
-// reads wait too long.
-const SliceBytes = 4 << 20
+// SliceBytes is what a node moves of a run before it lets clients in: 30 ms of a spinning disk. Clients that come
+// between two slices cost a seek back, so with shorter ones a busy disk streams less. With longer ones, reads wait too long.
+const SliceBytes = 6 << 20
 
 const (
 	leastRepair = 0.2 // of a disk's time, however much clients ask for

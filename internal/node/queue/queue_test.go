@@ -241,6 +241,26 @@ func TestADiskSeeksIfMostOfItsRunsAreSlow(t *testing.T) {
 	}
 }
 
+func TestTheRateIsWhatTheDiskKeepsUp(t *testing.T) {
+	const ms, mb = time.Millisecond, 4e6
+	for name, c := range map[string]struct {
+		took func(i int) time.Duration
+		want float64
+	}{
+		"bursts and waits": {func(i int) time.Duration { return []time.Duration{4 * ms, 4 * ms, 4 * ms, 148 * ms}[i%4] }, 100e6},
+		"one stall":        {func(i int) time.Duration { return 20*ms + time.Duration(i/99)*time.Minute }, 175e6},
+		"slow long ago":    {func(i int) time.Duration { return []time.Duration{80 * ms, 20 * ms}[min(i/30, 1)] }, 200e6},
+	} {
+		q := New(0)
+		for i := range 100 {
+			q.NoteRead(mb, c.took(i))
+		}
+		if rate := q.State().Rate; rate < 0.99*c.want || rate > 1.01*c.want {
+			t.Errorf("%s: %.0f bytes a second, want %.0f", name, rate, c.want)
+		}
+	}
+}
+
 func TestAHungDiskIsToldFromABusyOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, disk := New(0), make(arm, 1)
@@ -260,7 +280,7 @@ func TestAHungDiskIsToldFromABusyOne(t *testing.T) {
 		hung := make(chan struct{})
 		defer close(hung)
 		go q.Do(t.Context(), Client, 0, func() error { <-hung; return nil })
-		time.Sleep(5 * time.Second)
+		_ = q.Do(t.Context(), Client, 0, func() error { time.Sleep(5 * time.Second); return context.Canceled })
 		_ = q.Do(t.Context(), Client, 0, func() error { return nil }) // from the page cache
 		if stalled := q.State().Stalled; stalled != 5*time.Second {
 			t.Errorf("a hung disk has stalled for %v", stalled)
@@ -270,6 +290,21 @@ func TestAHungDiskIsToldFromABusyOne(t *testing.T) {
 		if stalled := q.State().Stalled; stalled < 5*time.Second {
 			t.Errorf("with one call stuck for good, the disk has stalled for %v", stalled)
 		}
+	})
+}
+
+func TestWritesThatEndTogetherDoNotLookLikeAHungDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, disk := New(0), make(arm, 1)
+		_ = q.Do(t.Context(), Client, 0, func() error {
+			for range 30 {
+				_ = q.Step(0, disk.takes(200*time.Millisecond))
+			}
+			if stalled := q.State().Stalled; stalled > 0 {
+				t.Errorf("it has stalled for %v", stalled)
+			}
+			return nil
+		})
 	})
 }
 

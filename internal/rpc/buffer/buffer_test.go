@@ -33,3 +33,23 @@ func TestStaleBuffersMakeWayForOtherSizes(t *testing.T) {
 		t.Fatal("two stale buffers of 10 bytes should have made way for 15, and left the third")
 	}
 }
+
+func TestTheShelfGrowsForSizesThatTakeTurnsIfThereIsRoom(t *testing.T) {
+	for roomy, want := range map[bool]int{true: 3, false: 10} {
+		var s shelf
+		s.roomy.Store(roomy)
+		made, now := 0, time.Now()
+		for i := range 10 {
+			size := 10 + i%2
+			b := s.take(size, now)
+			if b == nil {
+				b, made = make([]byte, size), made+1
+			}
+			s.put(b, now)
+			now = now.Add(2 * inUse)
+		}
+		if made != want {
+			t.Errorf("with room %v, %d buffers were made, want %d", roomy, made, want)
+		}
+	}
+}
