@@ -284,7 +284,7 @@ is the end of the first kind: the mean disk made 60 reads a second while one mad
 "reads 896 MB/s, where its peers read 1.04 GB/s". It named the disk that really was weak in only 32 of 97 answers. And the vote on whether disks seek went either way: by their memory, the nodes used long runs in four heals and short ones in two.
 Cloud volumes are capped like this too.
 
-**One disk stalled by itself.** Just before the fifth run's kill, a disk of another site made 1,649 small reads in a second, and the cap then held its reads for 11 s. We did not find out who asked for them; it happened once in six runs.
+**One disk stalled by itself.** Just before the fifth run's kill, a disk of another site made 1,649 small reads in a second, and the cap then held its reads for 11 s. It happened again in a later run, with 1,632 reads. We suspect ext4 reading its maps of free blocks, but did not trace it.
 The node was called hung, then dead, and then taken back. Nothing failed, but small PUTs waited up to 2.2 s and images 10 s.
 
 ### Where the processors' time goes
@@ -315,3 +315,67 @@ As a control, each server wrote a file without a sync before the last cut, and a
 | 21,660, or 47 GB | **0** | 7, 2,256 | 24,890 objects, none degraded |
 
 `bench verify` read them all through another site, and again with site c and two more nodes off. None of the 103,366 reads during the cuts was wrong. Requests that were under way at a cut took 15 s to fail, which is when the client's TCP keep-alive asks.
+
+### 5 GB a second was not reached
+
+For this, sixteen gateways had 8 cores each and the disks were uncapped (b51f977). **The tunnels cannot carry it.** A gateway takes in about 2 bytes and sends 2.6 for each byte
+that is written, which at 5 GB/s is 625 and 810 MB/s. Plain TCP between the same sixteen machines, with nothing else running, carried 240 to 530 MB/s each way, and 380 on average.
+
+| clients | offered | stored, GB/s | a gateway sent, MB/s | its process: cores, largest MB of 8GiB |
+|---|---|---|---|---|
+| on the gateways' own machines, 8 images at once each; no heal | flat out | **2.1**, none refused | 350 to 610 | not taken, 2,310 |
+| on 24 other machines, with the ordinary reads and small PUTs, and no retries; a rack healed at 17 MB/s a disk | 5 GB/s | **1.2** | 365 | 1.3, 3,629 |
+
+So the memory setting held at four times what the network could carry, and no answer was wrong. The 400 `RequestTimeout` that 494 of about 2,200 images got in the lost trial did not come again: the excess got 503 `SlowDown`.
+**But the service was poor.** Images that were let in took up to 46 s, 56% of the ordinary ranges were refused, and the rest had a p99 of 3.8 s. Of the uploads in parts only 2 a second
+ended well, against 18 whole images, since one refused part fails an upload that does not retry. Scaled by its processor time, a gateway would need some 5.5 cores for its share of 5 GB/s. That is projected.
+
+### Ceph: tried, with no fair result
+
+We ran Debian's Ceph 16.2.15 on the same capped machines: 16 BlueStore OSDs on sparse files in one site, Reed-Solomon 10+2 with 128 placement groups, and 900 objects of 60 MB. Two OSDs were killed and marked out.
+One site's share of the load went straight to RADOS. A rate is the fall in degraded shards, at 6 MB each.
+
+| recovery settings | under the load, for 80 s | then with no clients, for 40 s |
+|---|---|---|
+| stock | 0.7 MB/s a disk; reads fell behind, to a median of 28 s | 0.6 MB/s a disk |
+| throttles lifted, chunks of 64 MiB | 28 of 900 objects recovered; almost no read was answered | the counters had not settled |
+
+**Do not quote these against ours.** The load was already too much before the loss, with read p99 at 2 and 19 s. Ceph's reads reached the disks in requests of about 150 KB, which wastes a cap on operations and may be due
+to our files or settings. And the run that would say most, with the throttles lifted and no clients from the start, was lost to a mistake in our script. We had no time to tune or repeat it.
+
+## Overload
+
+These are the machines and the load of [the section above](#under-the-whole-load), with 240 GB stored. All classes of request grow together. A client gives a try up after 10 s, or 60 s for an image. "SDK" clients use the
+standard retryer of the AWS SDK for Go: three tries, with its back-off and its quota, for each request or part. The others try once. "Admitted" is the latency of the try that succeeded. All figures are **measured**, in single runs.
+
+At 0a91c9d, tripling the load for 90 s left image uploads at 0.4 of 256 MB/s for as long as the normal load ran. **Tripling it is no longer an overload** (5729718): none of 193,757 requests failed, 36 tries were refused,
+read p99 went from 118 to 274 ms, and no stripe was written again. So we made two harder cases, with the build 6defd63.
+
+- **The disks**: all are capped at half, 75 operations and 90 MB a second. They saturate at three times the load, where 9% of the requests are refused.
+- **The gateways**: the disks are uncapped. At six times the load 10% are refused. The gateways' machines then use 3.2 of their 4 cores, half of it in the process, and are near the limit of their tunnels too.
+
+| limit, and load over saturation | served a second: reads | small PUTs | images | admitted ranges' p99, s | refusals' p99, s | largest gateway, node, MB |
+|---|---|---|---|---|---|---|
+| disks, 1× | 1,302 | 277 | 10.9 | 0.86 | 0.15 | 1,565, 217 |
+| 2× | 1,614 | 344 | 12.9 | **1.88** | 0.19 | 1,540, 254 |
+| 4× | 1,637 | 350 | 13.6 | **1.27** | 0.25 | 1,883, 260 |
+| gateways, 1× | 2,581 | 541 | 18.9 | 0.93 | 0.75 | 2,084, 111 |
+| 2× | 2,591 | 548 | 19.2 | **1.18** | 0.74 | 2,208, 112 |
+| 4× | 2,600 | 550 | 19.2 | **1.25** | 0.64 | 1,949, 112 |
+| disks, 2× for 90 s after a third of that; SDK | 1,591 | 337 | 13.9 | 0.82 | 0.22 | 1,866, 271 |
+| the same; one try | 1,448 | 306 | 12.4 | **1.04** | 0.25 | 1,892, 610 |
+
+The first six rows are 25 to 30 s each, with one try. Refusals are those of ranges; an upload in parts can be refused seconds after it began. The nodes are those of one site.
+
+**Goodput holds, memory is flat, and the overload ends with its cause.** No class served less than it did at saturation. Five seconds after each surge the normal load was served again, though at two thirds of saturation
+a request in a thousand was still refused. No byte went to three sites only, and no answer was wrong. `status` stayed healthy, and had the problem `overloaded` from the first 5 s of a surge until about 10 s after it.
+No stripe was written again, but for 95 in the last row, where a disk [stalled by itself](#a-rack).
+
+What missed:
+
+- **The p99 of admitted ranges is over 1 s.** With the disks as the limit, the first 5 s of a surge let too much in, with a p99 of 2.5 to 3 s. Then the limit swung, and goodput with it, between 950 and 2,200 reads a second.
+- **Load alone made up to 19 of 64 equal disks count as weak**, and at moments left one volume writable of 16.
+- **A rack killed at twice saturation** was dead after 5 s and being sealed at once, but its first bytes were rebuilt 13 s after the kill, where twice `dead_after` is 10. Repair then made 1.0 to 1.3 MB/s a disk for 20 s,
+  which is under a tenth of the cap on bytes, and after that 3.5, or a quarter. Meanwhile all sites' reads fell from 1,400 to 770 a second. When the load was normal, repair went to 5.5.
+
+With only four client machines, an earlier run showed tails of 5 to 7 s, among refusals too. With eight they were gone, so we had been measuring the clients.
