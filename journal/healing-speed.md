@@ -175,7 +175,7 @@ TLS of its own; or no TLS inside a site, which we will not trade.
 
 All were measured on an otherwise idle machine of 32 cores and one disk, with `--json --quiet 1s --dead-after 2s` unless they say otherwise.
 † marks runs in which our cores waited for the host a second or more for each second of the run, or nearly so.
-[docs/performance.md](../docs/performance.md#fast-disks-beside-ceph) says how Ceph was set up, and what its two figures are.
+[A later page](earlier-figures.md#fast-disks-beside-ceph) says how Ceph was set up, and what its two figures are.
 
 ### Healing with no caps, beside Ceph
 

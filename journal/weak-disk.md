@@ -1,0 +1,30 @@
+# One disk at half speed
+
+**Problem.** Among 260 disks there is always one. A stripe that lacks two fragments needs all ten others in its site, so a heal waits for that disk: at a110dfb it cost a third of the rate with no clients (modelled).
+The test for a slow peer, 150 ms and five times the median, does not see it.
+
+A node now reports how fast its disk reads long runs, which the scrub keeps up to date. One that is far behind its site is **weak**. It is named in `status`, and gets no new writes.
+Lone losses are rebuilt without it, so it has its time for the stripes that need it. If it would still finish last, reads leave it out too where that is free.
+
+| a rack, MB/s for each disk | even disks | one at half speed | kind |
+|---|---|---|---|
+| a110dfb, no clients | 19.8 | 13.1 | modelled |
+| now, no clients | 20.1 to 20.4 | 20.1 | modelled |
+| now, under the whole load | 11.4 to 12.6 | 11.2 | modelled |
+| fc6bd8d, under the whole load, on capped machines | 14.1 to 15.6 | 9.1 | measured |
+
+Those with a weak disk are single runs. [docs/performance.md](../docs/performance.md) has the commands.
+
+**Going round it** over the links is a trade of dollars for hours, so it is the operator's: `hour_worth`, zero by default. The healer works out both, and `status` shows them.
+Only so many batches go round that the disk ends with the others. This is tested on the healer's core, and has not been measured on real processes.
+
+## The first test failed on real machines
+
+It took the median speed of the last 32 reads. A disk that the kernel or a cloud rations reads in bursts, at up to 1.4 GB/s, and then waits. Equal disks were called weak, up to 19 of 64 at once,
+and the one that really was weak was named in only a third of the answers. Three things changed:
+
+- The rate is a mean of the time for each byte, over 64 reads, so the waits count. One stall counts for no more than a read at 20 MB/s.
+- Peers count as no faster than 200 MB/s, since a rationed disk that is underused shows any speed. So a disk that keeps up 133 MB/s is never weak.
+- A disk becomes weak at 1.5 times behind, and well again only at 1.25.
+
+This has unit tests, and has not been run on those machines again. A rationed disk that is the only one at its cap can still be called weak.
