@@ -16,7 +16,8 @@ Lone losses are rebuilt without it, so it has its time for the stripes that need
 Those with a weak disk are single runs. [docs/performance.md](../docs/performance.md) has the commands.
 
 **Going round it** over the links is a trade of dollars for hours, so it is the operator's: `hour_worth`, zero by default. The healer works out both, and `status` shows them.
-Only so many batches go round that the disk ends with the others. This is tested on the healer's core, and has not been measured on real processes.
+Only so many batches go round that the disk ends with the others. In a site of 14 it took a quarter off a heal, for 0.16 bytes between sites for each one rebuilt (modelled, one pair of runs).
+At full size the projection finds nothing to go round: the weak disk ends its share after 45 hours, and the others after 48.
 
 ## The first test failed on real machines
 
