@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -58,18 +59,19 @@ type Config struct {
 
 type node struct {
 	Config
-	boot      protocol.Boot
-	store     *store.Store
-	witness   *witness.Witness
-	disk      *queue.Queue
-	client    *wire.Client
-	near      *gather.Site
-	helping   [2]*buffer.Budget
-	working   *buffer.Budget
-	totals    report.Counter
-	swept     atomic.Int64
-	refusedAt atomic.Int64 // one more than the bytes in use when a write was last refused for room
-	strays    chan protocol.Stray
+	boot       protocol.Boot
+	store      *store.Store
+	witness    *witness.Witness
+	disk       *queue.Queue
+	client     *wire.Client
+	near       *gather.Site
+	helping    [2]*buffer.Budget
+	working    *buffer.Budget
+	installing *buffer.Budget // of one
+	totals     report.Counter
+	swept      atomic.Int64
+	refusedAt  atomic.Int64 // one more than the bytes in use when a write was last refused for room
+	strays     chan protocol.Stray
 
 	mu         sync.Mutex
 	damage     protocol.Damage
@@ -77,16 +79,17 @@ type node struct {
 	processors float32
 }
 
-func newNode(c Config, s *store.Store, disk *queue.Queue) *node {
+func newNode(c Config, s *store.Store, disk *queue.Queue, boot protocol.Boot) *node {
 	shares := c.Cluster().NodeShares()
 	n := &node{
-		Config: c, boot: protocol.Boot(rand.Uint64()), store: s, disk: disk, witness: witness.Open(c.FS, c.Dir),
-		client:  wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
-		helping: [2]*buffer.Budget{buffer.NewBudget(clientMemory), buffer.NewBudget(int(shares.Help))},
-		working: buffer.NewBudget(int(shares.Work)),
-		strays:  make(chan protocol.Stray, 256),
-		damage:  make(protocol.Damage),
-		finds:   rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing
+		Config: c, boot: boot, store: s, disk: disk, witness: witness.Open(c.FS, c.Dir),
+		client:     wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
+		helping:    [2]*buffer.Budget{buffer.NewBudget(clientMemory), buffer.NewBudget(int(shares.Help))},
+		working:    buffer.NewBudget(int(shares.Work)),
+		installing: buffer.NewBudget(1),
+		strays:     make(chan protocol.Stray, 256),
+		damage:     make(protocol.Damage),
+		finds:      rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing
 	}
 	n.near = gather.NewSite(gather.OverWire(n.client))
 	return n
@@ -102,10 +105,11 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	if err != nil {
 		return err
 	}
-	if err := checkStamp(c); err != nil {
+	stamp, err := checkStamp(c)
+	if err != nil {
 		return errors.Join(err, s.Close())
 	}
-	n := newNode(c, s, disk)
+	n := newNode(c, s, disk, health.NewBoot(stamp.Disk, rand.Uint32()))
 	defer n.client.Close()
 	if c.SetHealth != nil {
 		c.SetHealth(n.health)
@@ -215,11 +219,14 @@ func (n *node) install(ctx context.Context, q *protocol.InstallRequest) (*wire.E
 	return new(wire.Empty), n.installHere(ctx, fragments)
 }
 
-// installHere makes rebuilt fragments durable.
+// installHere makes rebuilt fragments durable. The store takes one run at a time, and cannot be called off. So the
+// others wait here, where they are dropped if their batch is: on a slow disk they would go on for minutes.
 func (n *node) installHere(ctx context.Context, fragments []store.Fragment) error {
-	if err := ctx.Err(); err != nil {
+	release, err := n.installing.Take(ctx, 1)
+	if err != nil {
 		return err
 	}
+	defer release()
 	if err := n.store.Install(fragments...); err != nil {
 		return err
 	}
@@ -246,7 +253,13 @@ func (n *node) list(ctx context.Context, q *protocol.ListRequest) (*protocol.Lis
 	entries, arrivals, err := n.inventory().ListArrivals(q.Slot, q.After, limit)
 	s := n.inventory().Slot(q.Slot)
 	summary := &protocol.Summary{Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest}
-	return &protocol.Listing{Entries: entries, Arrivals: arrivals, Summary: summary}, err
+	listing := &protocol.Listing{Entries: entries, Arrivals: arrivals, Summary: summary}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.damage[q.Slot.Volume] == 0 {
+		listing.Boot = n.boot
+	}
+	return listing, err
 }
 
 func (n *node) manifest(_ context.Context, q *protocol.ManifestRequest) (*[]byte, error) {
