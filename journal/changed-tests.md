@@ -434,3 +434,9 @@ so the story restarts those too, and demands the same: no swap. The reason in th
 `TestAStallIsNotTakenForOverload` demands that no request gets `SlowDown` when the catalog leader's site is cut off. Its clients were always in site a, and in 2 runs of 12
 the leader was too. Every request must then fail, after 5 s, and a gateway rightly refuses most of them sooner. In that draw the clients are now in site b. The load, the fault
 and the demand are the same.
+
+## With longer runs
+
+| change | verdict |
+|---|---|
+| The script `emptied_holders_wait_for_those_that_are_away` | A batch now fills half of a worker's memory, and not a third. So its four stripes go as three and one, and not as two and two. Nothing else in its transcript changes. |
