@@ -49,4 +49,4 @@ In these cases a swap may still leave stripes behind. Reclaim keeps the former s
 
 - Seven or more holders on old copies of their disks, while all the others are emptied or away.
 - A restore without a backup knows no disks, so until the first comparison every holder counts as being on its own.
-- A verified witness that has lost a stripe from its index without knowing it, while all the others are emptied or away.
+- A verified witness that has lost a stripe from its index without knowing it, or that lists in the instant between dropping a rotten one and noting that, while all the others are emptied or away.

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -72,4 +75,35 @@ func TestAWriteDoesNotQueueBehindInstalls(t *testing.T) {
 			t.Errorf("the outcome is %v after %v", *outcome, took)
 		}
 	})
+}
+
+// A healer would take such a list for complete, and the store may drop a fragment between two polls.
+func TestAListOfADamagedSlotHasNoBoot(t *testing.T) {
+	dir, slot := t.TempDir(), volume.Slot{Volume: 1}
+	s, err := store.Open(dir, store.Options{Cluster: "test", Node: "node", Capacity: 64 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	data := bytes.Repeat([]byte("sound"), 100)
+	if err := s.Install(store.Fragment{Slot: slot, Stripe: stripe.ID{1}, PartSize: len(data), Manifest: []byte{1}, Data: data}); err != nil {
+		t.Fatal(err)
+	}
+	n := &node{boot: 1, store: s, damage: make(protocol.Damage)}
+	want := func(stripes int, boot protocol.Boot) {
+		t.Helper()
+		if l, err := n.list(t.Context(), &protocol.ListRequest{Slot: slot}); err != nil || len(l.Entries) != stripes || l.Boot != boot {
+			t.Fatalf("the list is %+v: %v", l, err)
+		}
+	}
+	want(1, 1)
+	segments, _ := filepath.Glob(filepath.Join(dir, "*.seg"))
+	was, _ := os.ReadFile(segments[0])
+	if err := os.WriteFile(segments[0], bytes.ReplaceAll(was, []byte("sound"), []byte("wrong")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if s.Read(data, slot, stripe.ID{1}, len(data), []store.Span{{Length: len(data)}}) == nil {
+		t.Fatal("the rot is not found")
+	}
+	want(0, 0)
 }
