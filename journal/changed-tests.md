@@ -429,8 +429,14 @@ Both were read by someone who wrote neither, and are at least as strict.
 `copies_need_a_verified_witness_or_everyone.txt` had site a wait because it could not know that site d's copies were sound. [Now it can](empty-witnesses.md),
 so the story restarts those too, and demands the same: no swap. The reason in the log names the nodes that are waited for.
 
+Someone who wrote none of it accepts it. The old story now rightly swaps, since site d's copies are verified, and the new story "a lone witness will do" pins that. The changed one still has only unverified
+witnesses, and exactly half of the holders on their own disks, so it also pins "more than half". On real processes the four faults of [the check](promise-checks.md) then lost nothing.
+
 ## Clients in the site that is cut off
 
 `TestAStallIsNotTakenForOverload` demands that no request gets `SlowDown` when the catalog leader's site is cut off. Its clients were always in site a, and in 2 runs of 12
 the leader was too. Every request must then fail, after 5 s, and a gateway rightly refuses most of them sooner. In that draw the clients are now in site b. The load, the fault
 and the demand are the same.
+
+Someone who wrote none of it accepts it. A site that is cut off can serve nothing, so the old demand was wrong there, and the fault still meets clients that must ride out an election.
+[s3.md](../docs/s3.md#overload) says that a lost site costs no errors, which holds only for the other sites.

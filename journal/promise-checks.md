@@ -307,16 +307,21 @@ That was 15 runs, 134 faults (many of several processes), 93,965 requests and 15
 | | 31002 `mbr` | `--beyond` | 397, 410 | 48 | 9,044 | passed |
 | | 31000 `rs` | `--ailing 2` | 404, 509 | 79 | 26,116 | passed; the longest wait to heal was 40 s |
 | `b51f977` | 31001 `msr` | `--tiny-steps` | 623, 322 | 65 | 27,793 | passed, 89 s |
+| | 31003 `hybrid` | | 157, 114 | 62 | 13,596 | passed, 27 s |
+| `73850f0` | 31004 | as before | 184, 132 | 68 | 32,459 | **heals** failed (G) |
 
 **E. Empty copies outvoted those that were away** (system). Store a small object, kill eleven of its holders, and start the twelfth on an empty disk. After 15 s start the eleven.
 Within 10 s they had erased it. One flipped bit in the twelfth's copy did the same, with no disk lost. Twelve holders are out at once here, which is past the tolerance, and so no
-round of `bench faults` comes near it. But the runbook says that a node which comes back with its disk is used again. It has been [mended](empty-witnesses.md).
+round of `bench faults` comes near it. But the runbook says that a node which comes back with its disk is used again. It has been [mended](empty-witnesses.md): at `73850f0` nothing was lost
+with one holder emptied, with ten, with the flipped bit, or with one site's three while the other sites had no gateways.
 
 **F. A revoked key worked again when its site came back** (system). It died within 1.5 s in a site that was cut off. When the site rejoined, 25 s later, its gateways took the key for another second,
 for writes too, in four tries of four. They believed their own member as soon as it had a leader, before it had caught up. `b51f977` mended that.
 
-**G. A slow disk held repair up for over three minutes** (system). In seed 31004 one site had a hung disk, a failed one and a slow one. The slow one stayed a target, where batches timed out, and 73 stripes
+**G. Repair took over three minutes beside ailing disks** (system). In seed 31004 one site had a hung disk, a failed one and a slow one. The slow one stayed a target, where batches timed out, and 73 stripes
 were still short, with a margin of 7 or more. The machine's load was not the cause: the other sites had finished. With `--tiny-steps` a batch is two stripes, so that disk had many syncs to make. The status blamed "processors or the network".
+At `73850f0`, which had not aimed at this, the same round failed again, and differently. One job of 7 stripes ran for 163 s with no word in the log, no node counted as slow, and the status named no limit.
+It had begun in the 2.5 s for which the healer took the hung node for "back", 25 s into its hang. Whether that or the slow disk held it is not shown.
 
 Two runs were flagged by the client's own mistakes. One deleted the object that it was aiming at. The other took it for a breach that a restore brought back four uploads whose completion had lost
 to an abort, which [recovery.md](../docs/recovery.md#limits) allows.
