@@ -2,6 +2,7 @@
 
 The lab shares one kernel, so it can neither lose a page cache nor leave a connection half open. These runs used 64
 virtual machines and the production commands (`regrow init`, then `regrow node`, `gateway`, `healer` and `meta`; not systemd).
+The sections are in the order of time. The newest are [the whole load](#under-the-whole-load) and [overload](#overload).
 
 **The machines' speeds vary, by up to a factor of two, and their network is tunnelled on their own cores.** Two cores
 did 4.0 to 9.0 GB/s of AES, and one machine's figure could nearly double in five minutes. Trust ratios before rates.
@@ -230,4 +231,151 @@ a sync before the last cut, and all 84 lost it.
 object was read exactly in the other pass. That client fetched 128 objects of 2 MB at once. When we repeated its pass to watch, no read failed, but the gateways'
 connections to it were losing packets, and some had heard nothing for 7 s. A gateway cuts a download that stands still for 20 s. That is the likely cause, but it logs nothing then, so we could not prove it.
 
-Ceph was not run on these disks, for lack of time.
+## Under the whole load
+
+The runs above left out the small objects and the uploads in parts. With them, 0a91c9d collapsed on such machines: it rebuilt 0.2 MB/s a disk, where it did 14.4 with no clients,
+and 31% of the requests failed, though none was wrong. One gateway wrote 3,861 stripes again. (We have lost that trial's scripts and raw data, and quote our notes.)
+These runs follow [whole copies](small-objects.md) and [shared stripes for parts](parts.md). All figures are **measured**.
+
+| in each of four sites | cores each | runs |
+|---|---|---|
+| 16 storage machines | 2 | one node each, on ext4, capped at 150 operations and 180 MB a second; 8 racks of 2 |
+| 4 gateway machines | 4 | a gateway each, with HTTPS, a `gateway_memory` of 8GiB and no cache |
+| 1 metadata machine | 2 | the site's etcd members, on its own uncapped disk, and a healer |
+| 1 client machine, or 2 for overload | 3 or 4 | the load |
+
+Sites are 30 ms apart. `dead_after` is 5 s, and the scrub always runs at 12.5 MB/s. Segments leave the page cache every 2 s. As before, **the caps are kinder than a spinning disk**:
+they charge no seeks, and reads and writes each have the whole allowance.
+
+The load is [`tidewater`](../docs/benchmarks.md#the-clients) for 64 nodes, with nothing thinned: each second 384 ranges, 96 small GETs, 102 small PUTs and 256 MB of images, half of them in
+parts that are spread over a site's gateways. `bench serve` has no such preset, so a short program round the package `bench/load` sent it, open-loop and with every byte checked.
+That program is not in the repository. `regrow bench overload --endpoint` has since learnt to send the same mix.
+
+### A rack
+
+The build is fc6bd8d. Each run began from a copy of the same 312 GB, or 8 GB on each node. After 35 to 45 s of load, one rack's nodes were killed. The heal is from `last_death_ms` to `healed_ms`.
+Latency is over all four sites' clients, and "quiet" leaves out the first 10 s after the start.
+
+| run | rebuilt, GB in s | **MB/s a disk** | none lacks two, s | read p99, ms: quiet, healing | small PUT p99, ms | largest node, MB |
+|---|---|---|---|---|---|---|
+| site a | 16.1 in 74 | **15.5** | 42 | 147, 180: **1.22×** | 348, 480 | 1,135 |
+| site b | 16.5 in 76 | **15.6** | 42 | 122, 171: **1.40×** | 320, 582 | 1,159 |
+| site c | 16.5 in 84 | **14.1** | 55 | 133, 166: **1.25×** | 325, 399 | 1,108 |
+| site a, each node held to one core | 16.2 in 69 | **16.8** | 38 | 128, 148: 1.16× | 335, 381 | 251 |
+| site d, one disk capped at half | 17.1 in 135 | **9.1** | 92 | 128, 138: 1.08× | 2,014 (see below), 395 | 253 |
+| site a, no clients | 15.6 in 60 | **18.8** | 30 | | | 1,163 |
+
+None of 420,085 requests failed or was wrong, the PUTs kept their rate, and no repair byte crossed between sites. The 33 GB that the fourth run wrote were read back through other sites.
+The goals of 11.7 MB/s and 1.5× are met with even disks. **They are missed with a disk at half speed, and so is the small PUTs' 400 ms in two runs of three.**
+
+The third run over time, in steps of 10 s. The probe is the slowest of the small synced writes that we made beside each node's files, once a second and under its cap, and ten times a second beside etcd's.
+
+| s | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 | 100 | 110 | 120 | 130 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| MB/s a disk | | | killed | 15 | 23 | 20 | 13 | 7 | 13 | 11 | 11 | 5 |
+| read p99, ms | 120 | 132 | 151 | 212 | 189 | 154 | 182 | 124 | 159 | 156 | 150 | 136 |
+| probe of the site's disks, ms | 76 | 17 | 60 | 99 | 88 | 91 | 93 | 96 | 65 | 71 | 90 | 83 |
+| probe of etcd's disks, ms | 7 | 4 | 15 | 5 | 5 | 7 | 27 | 5 | 6 | 6 | 10 | 8 |
+
+**The limit is the cap on reads**, as before: about 120 a second, of 1 MB each. Stripes that lack two fragments go at over 20 MB/s, and the rest at 11. The dip at 90 s
+is the end of the first kind: the mean disk made 60 reads a second while one made 125 writes, so we take it that the last urgent volumes waited for their target. With one disk at half speed, the others read at half their cap throughout.
+
+**Disks that are capped in this way confuse the nodes.** The allowance comes in bursts, so single reads run at 0.2 to 1.4 GB/s. In every run with even disks, `status` named one to eight of them as weak for a few seconds, once with
+"reads 896 MB/s, where its peers read 1.04 GB/s". It named the disk that really was weak in only 32 of 97 answers. And the vote on whether disks seek went either way: by their memory, the nodes used long runs in four heals and short ones in two.
+Cloud volumes are capped like this too.
+
+**One disk stalled by itself.** Just before the fifth run's kill, a disk of another site made 1,649 small reads in a second, and the cap then held its reads for 11 s. It happened again in a later run, with 1,632 reads. We suspect ext4 reading its maps of free blocks, but did not trace it.
+The node was called hung, then dead, and then taken back. Nothing failed, but small PUTs waited up to 2.2 s and images 10 s.
+
+### Where the processors' time goes
+
+| cores | the process | its whole machine, with the tunnel | MB/s in, out |
+|---|---|---|---|
+| a node under the load | 0.08 | 0.2 | 7, 2.5 |
+| a node that heals under it | 0.38 to 0.44 | 0.9 to 1.1 | 100, 100 |
+| a gateway under the load | 0.45 | 1.0 | 58, 66 |
+| a site's etcd members and healer | 0.55 | 1.0 | |
+
+| % of a process, from Go's profiler | TLS | collecting garbage | allocating, copying | sockets | files | coding | checksums | the rest |
+|---|---|---|---|---|---|---|---|---|
+| a healing node (4 profiles of 15 s) | 26 | 16 | 4 | 10 | 19 | 13 | 5 | 7 |
+| a gateway (9) | 14 | 21 | 11 | 10 | | 5 | 6 | 33 |
+
+So the codes are cheap, and moving the bytes is not. A gateway's rest is mostly the scheduler and etcd's client. A node that was held to one core with `taskset` healed no slower, though the tunnel could still use the other.
+**A disk needs half a core for its node, and one with the network's work.** The earlier trial, in which one core halved the rate, had the tunnel on that core too.
+
+### Power cuts during a heal
+
+A fresh cluster of fc6bd8d held 132 GB, with nodes and etcd on file systems that lose what is not synced. The kernel's caps were off, and a `disk_rate` of 60MB made the heal last. The whole load ran for 215 s.
+A rack of site b lost power for good. During its heal two more of b's nodes lost it in turn, then all of b for 6 s, and then all 84 servers, within 3 s of each other. Then site c did, and all servers again.
+As a control, each server wrote a file without a sync before the last cut, and all 84 lost it.
+
+| acknowledged | lost or wrong | failed PUTs: whole, absent | `regrow check --read` |
+|---|---|---|---|
+| 21,660, or 47 GB | **0** | 7, 2,256 | 24,890 objects, none degraded |
+
+`bench verify` read them all through another site, and again with site c and two more nodes off. None of the 103,366 reads during the cuts was wrong. Requests that were under way at a cut took 15 s to fail, which is when the client's TCP keep-alive asks.
+
+### 5 GB a second was not reached
+
+For this, sixteen gateways had 8 cores each and the disks were uncapped (b51f977). **The tunnels cannot carry it.** A gateway takes in about 2 bytes and sends 2.6 for each byte
+that is written, which at 5 GB/s is 625 and 810 MB/s. Plain TCP between the same sixteen machines, with nothing else running, carried 240 to 530 MB/s each way, and 380 on average.
+
+| clients | offered | stored, GB/s | a gateway sent, MB/s | its process: cores, largest MB of 8GiB |
+|---|---|---|---|---|
+| on the gateways' own machines, 8 images at once each; no heal | flat out | **2.1**, none refused | 350 to 610 | not taken, 2,310 |
+| on 24 other machines, with the ordinary reads and small PUTs, and no retries; a rack healed at 17 MB/s a disk | 5 GB/s | **1.2** | 365 | 1.3, 3,629 |
+
+So the memory setting held at four times what the network could carry, and no answer was wrong. The 400 `RequestTimeout` that 494 of about 2,200 images got in the lost trial did not come again: the excess got 503 `SlowDown`.
+**But the service was poor.** Images that were let in took up to 46 s, 56% of the ordinary ranges were refused, and the rest had a p99 of 3.8 s. Of the uploads in parts only 2 a second
+ended well, against 18 whole images, since one refused part fails an upload that does not retry. Scaled by its processor time, a gateway would need some 5.5 cores for its share of 5 GB/s. That is projected.
+
+### Ceph: tried, with no fair result
+
+We ran Debian's Ceph 16.2.15 on the same capped machines: 16 BlueStore OSDs on sparse files in one site, Reed-Solomon 10+2 with 128 placement groups, and 900 objects of 60 MB. Two OSDs were killed and marked out.
+One site's share of the load went straight to RADOS. A rate is the fall in degraded shards, at 6 MB each.
+
+| recovery settings | under the load, for 80 s | then with no clients, for 40 s |
+|---|---|---|
+| stock | 0.7 MB/s a disk; reads fell behind, to a median of 28 s | 0.6 MB/s a disk |
+| throttles lifted, chunks of 64 MiB | 28 of 900 objects recovered; almost no read was answered | the counters had not settled |
+
+**Do not quote these against ours.** The load was already too much before the loss, with read p99 at 2 and 19 s. Ceph's reads reached the disks in requests of about 150 KB, which wastes a cap on operations and may be due
+to our files or settings. And the run that would say most, with the throttles lifted and no clients from the start, was lost to a mistake in our script. We had no time to tune or repeat it.
+
+## Overload
+
+These are the machines and the load of [the section above](#under-the-whole-load), with 240 GB stored. All classes of request grow together. A client gives a try up after 10 s, or 60 s for an image. "SDK" clients use the
+standard retryer of the AWS SDK for Go: three tries, with its back-off and its quota, for each request or part. The others try once. "Admitted" is the latency of the try that succeeded. All figures are **measured**, in single runs.
+
+At 0a91c9d, tripling the load for 90 s left image uploads at 0.4 of 256 MB/s for as long as the normal load ran. **Tripling it is no longer an overload** (5729718): none of 193,757 requests failed, 36 tries were refused,
+read p99 went from 118 to 274 ms, and no stripe was written again. So we made two harder cases, with the build 6defd63.
+
+- **The disks**: all are capped at half, 75 operations and 90 MB a second. They saturate at three times the load, where 9% of the requests are refused.
+- **The gateways**: the disks are uncapped. At six times the load 10% are refused. The gateways' machines then use 3.2 of their 4 cores, half of it in the process, and are near the limit of their tunnels too.
+
+| limit, and load over saturation | served a second: reads | small PUTs | images | admitted ranges' p99, s | refusals' p99, s | largest gateway, node, MB |
+|---|---|---|---|---|---|---|
+| disks, 1× | 1,302 | 277 | 10.9 | 0.86 | 0.15 | 1,565, 217 |
+| 2× | 1,614 | 344 | 12.9 | **1.88** | 0.19 | 1,540, 254 |
+| 4× | 1,637 | 350 | 13.6 | **1.27** | 0.25 | 1,883, 260 |
+| gateways, 1× | 2,581 | 541 | 18.9 | 0.93 | 0.75 | 2,084, 111 |
+| 2× | 2,591 | 548 | 19.2 | **1.18** | 0.74 | 2,208, 112 |
+| 4× | 2,600 | 550 | 19.2 | **1.25** | 0.64 | 1,949, 112 |
+| disks, 2× for 90 s after a third of that; SDK | 1,591 | 337 | 13.9 | 0.82 | 0.22 | 1,866, 271 |
+| the same; one try | 1,448 | 306 | 12.4 | **1.04** | 0.25 | 1,892, 610 |
+
+The first six rows are 25 to 30 s each, with one try. Refusals are those of ranges; an upload in parts can be refused seconds after it began. The nodes are those of one site.
+
+**Goodput holds, memory is flat, and the overload ends with its cause.** No class served less than it did at saturation. Five seconds after each surge the normal load was served again, though at two thirds of saturation
+a request in a thousand was still refused. No byte went to three sites only, and no answer was wrong. `status` stayed healthy, and had the problem `overloaded` from the first 5 s of a surge until about 10 s after it.
+No stripe was written again, but for 95 in the last row, where a disk [stalled by itself](#a-rack).
+
+What missed:
+
+- **The p99 of admitted ranges is over 1 s.** With the disks as the limit, the first 5 s of a surge let too much in, with a p99 of 2.5 to 3 s. Then the limit swung, and goodput with it, between 950 and 2,200 reads a second.
+- **Load alone made up to 19 of 64 equal disks count as weak**, and at moments left one volume writable of 16.
+- **A rack killed at twice saturation** was dead after 5 s and being sealed at once, but its first bytes were rebuilt 13 s after the kill, where twice `dead_after` is 10. Repair then made 1.0 to 1.3 MB/s a disk for 20 s,
+  which is under a tenth of the cap on bytes, and after that 3.5, or a quarter. Meanwhile all sites' reads fell from 1,400 to 770 a second. When the load was normal, repair went to 5.5.
+
+With only four client machines, an earlier run showed tails of 5 to 7 s, among refusals too. With eight they were gone, so we had been measuring the clients.
