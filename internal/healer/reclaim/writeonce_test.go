@@ -147,3 +147,16 @@ func TestTheNodesRememberAWriteOnceBucketThatTheCatalogForgets(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise a stripe that was restored would have none the next time.
+func TestAReprieveEndsWhenItsStripeIsAliveAgainButNotWhenErasingFails(t *testing.T) {
+	s, uncommitted := newSite(t, 2, 1)
+	s.config.Reprieves, s.config.Begin = new(Reprieves), behind
+	r, dead, alive := New(s.config), uncommitted[0], stripe.Ref{ID: s.lists[1][2], Volume: 1}
+	r.Reprieves.begin(protocol.HeldStripe{Ref: dead})
+	r.Reprieves.begin(protocol.HeldStripe{Ref: alive})
+	err := r.endReprieves(t.Context())
+	if left, _ := r.Reprieves.some(2); !errors.Is(err, errBehind) || len(left) != 1 || left[0].Ref != dead {
+		t.Errorf("%v are left, want %v: %v", left, dead, err)
+	}
+}

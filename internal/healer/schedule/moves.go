@@ -211,9 +211,7 @@ func (d *decision) forecast() {
 	for _, job := range d.Queue {
 		v := job.from
 		lost := job.wanted.Intersect(job.Unusable)
-		if total += float64(job.Bytes); lost.Empty() {
-			continue
-		}
+		total += float64(job.Bytes)
 		plan := d.Plans.For(d.Cluster, d.ID, v.Volume).Plan(lost, lost)
 		if plan == nil {
 			continue
