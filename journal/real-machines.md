@@ -2,7 +2,7 @@
 
 The lab shares one kernel, so it can neither lose a page cache nor leave a connection half open. These runs used 64
 virtual machines and the production commands (`regrow init`, then `regrow node`, `gateway`, `healer` and `meta`; not systemd).
-The sections are in the order of time. The newest are [the whole load](#under-the-whole-load) and [overload](#overload).
+The sections are in the order of time. The newest are [the whole load](#under-the-whole-load), [overload](#overload) and [their repeat](#again-after-the-fixes).
 
 **The machines' speeds vary, by up to a factor of two, and their network is tunnelled on their own cores.** Two cores
 did 4.0 to 9.0 GB/s of AES, and one machine's figure could nearly double in five minutes. Trust ratios before rates.
@@ -284,7 +284,7 @@ is the end of the first kind: the mean disk made 60 reads a second while one mad
 "reads 896 MB/s, where its peers read 1.04 GB/s". It named the disk that really was weak in only 32 of 97 answers. And the vote on whether disks seek went either way: by their memory, the nodes used long runs in four heals and short ones in two.
 Cloud volumes are capped like this too.
 
-**One disk stalled by itself.** Just before the fifth run's kill, a disk of another site made 1,649 small reads in a second, and the cap then held its reads for 11 s. It happened again in a later run, with 1,632 reads. We suspect ext4 reading its maps of free blocks, but did not trace it.
+**One disk stalled by itself.** Just before the fifth run's kill, a disk of another site made 1,649 small reads in a second, and the cap then held its reads for 11 s. It happened to four more disks in later runs, always with 1,450 to 1,650 reads, and to two in the same second. We suspect ext4 reading its maps of free blocks, but did not trace it. If so, a spinning disk would stall too.
 The node was called hung, then dead, and then taken back. Nothing failed, but small PUTs waited up to 2.2 s and images 10 s.
 
 ### Where the processors' time goes
@@ -368,7 +368,7 @@ read p99 went from 118 to 274 ms, and no stripe was written again. So we made tw
 The first six rows are 25 to 30 s each, with one try. Refusals are those of ranges; an upload in parts can be refused seconds after it began. The nodes are those of one site.
 
 **Goodput holds, memory is flat, and the overload ends with its cause.** No class served less than it did at saturation. Five seconds after each surge the normal load was served again, though at two thirds of saturation
-a request in a thousand was still refused. No byte went to three sites only, and no answer was wrong. `status` stayed healthy, and had the problem `overloaded` from the first 5 s of a surge until about 10 s after it.
+up to two tries in a thousand were still refused. No byte went to three sites only, and no answer was wrong. `status` stayed healthy, and had the problem `overloaded` from the first 5 s of a surge until about 10 s after it.
 No stripe was written again, but for 95 in the last row, where a disk [stalled by itself](#a-rack).
 
 What missed:
@@ -379,3 +379,29 @@ What missed:
   which is under a tenth of the cap on bytes, and after that 3.5, or a quarter. Meanwhile all sites' reads fell from 1,400 to 770 a second. When the load was normal, repair went to 5.5.
 
 With only four client machines, an earlier run showed tails of 5 to 7 s, among refusals too. With eight they were gone, so we had been measuring the clients.
+
+## Again, after the fixes
+
+Those runs led to changes in the verdict on weak disks and in admission. These are single runs of 73850f0, on the same machines with 312 GB stored and eight clients. Its slices and runs are longer too.
+
+| a rack under the whole load | rebuilt, GB in s | **MB/s a disk** | none lacks two, s | read p99, ms: quiet, healing | small PUT p99, ms | largest node, MB |
+|---|---|---|---|---|---|---|
+| even disks | 16.2 in 75 | **15.5** | at most 57 | 147, 223: **1.52×** | 873, 1,897 | 1,421 |
+| one disk at half speed | 16.5 in 102 | **11.5** | 67 | 133, 153: 1.15× | 412, 356 | 506 |
+
+None of their 156,549 requests failed or was wrong. In the first run, two disks of another site [stalled by themselves](#a-rack) and counted as dead for a while. That made the small PUTs' 1.9 s, and is in the other figures too.
+Without those 10 s, the small PUTs' p99 was 370 to 580 ms in each step of the heal, and the reads' 170 to 275. So **1.5× is not shown for this build**, and 400 ms is missed.
+
+The disk at half speed was now named throughout the heal, and the rate rose from 9.1 to 11.5, just short of 11.7. We threw one earlier try at this run away, because our copy of a node's data was incomplete and repair was running before the kill.
+It failed no request either. With even disks, four were still named as weak for 4 to 14 s each.
+
+| the disks at 2× saturation for 60 s, after a third of that | served a second: reads | small PUTs | images | admitted ranges' p99, s | refusals' p99, s | largest gateway, MB |
+|---|---|---|---|---|---|---|
+| SDK | 1,609 | 341 | 14.6 | **1.26** | 0.21 | 1,905 |
+| one try | 1,694 | 363 | 14.6 | **1.01** | 0.23 | 2,044 |
+
+No request that was sent 5 s or more after the surge failed. Between 10 and 22 s after it, the SDK clients still had 49 tries of 13,500 refused, and read p99 was 0.4 to 0.65 s, where it had been 0.2 to 0.4 before the first surge.
+No stripe was written again, and none went to three sites only. **Load alone still made up to 12 of the 64 equal disks count as weak**, and 7 or 8 were so 20 s later.
+Filling the cluster with 6 images at once for each gateway had met 788 refusals for 3,925 images on 5729718, and now met none.
+
+Not repeated on this build: the power cuts, the death under overload, and 4× saturation. Not tested on these machines at all: that one key cannot starve another, the console and the alert.
