@@ -84,7 +84,7 @@ func TestDemo(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"0 failed, and 0 were wrong", "on the meter", "the optimum", "Reed-Solomon"} {
+	for _, want := range []string{"0 failed, and 0 were wrong", "on the meter", "the optimum", "Reed-Solomon", tour(t)} {
 		if !strings.Contains(string(out), want) {
 			t.Errorf("no %q in:\n%s", want, out)
 		}

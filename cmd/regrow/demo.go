@@ -92,5 +92,19 @@ func printDemo(w io.Writer, node, rack *bench.Heal) {
 		fmt.Fprintf(w, "%s\t%6.3f\t%6.3f\t%10s %s\n", row.name, row.cost(node), row.cost(rack), units.Bytes(total(row.cost)), bar)
 	}
 	fmt.Fprintln(w, "\nThe last row is measured, less the links' idle rate and the clients' own traffic.")
-	fmt.Fprintln(w, "The others are calculated for the same losses. Next, try `regrow plan` or `regrow lab --help`.")
+	fmt.Fprintln(w, "The others are calculated for the same losses.")
+	fmt.Fprint(w, tour)
 }
+
+// tour is also in the README, from which a test runs it.
+const tour = `
+Next, build the command with "go build ./cmd/regrow". Then start a lab, store a file, lose a node and watch it heal:
+
+    ./regrow lab up --dir /tmp/lab && eval "$(./regrow lab env --dir /tmp/lab)"
+    aws --endpoint-url "$AWS_ENDPOINT_URL" s3 mb s3://images
+    aws --endpoint-url "$AWS_ENDPOINT_URL" s3 cp regrow s3://images/
+    ./regrow lab destroy --dir /tmp/lab a-node001
+    ./regrow console --dir /tmp/lab
+
+"./regrow lab down --dir /tmp/lab" stops the lab, and "./regrow plan" gives the bill for a full-size archive.
+`

@@ -42,7 +42,7 @@ type labCmd struct {
 }
 
 func (*labCmd) Help() string {
-	return example("regrow lab up --dir /tmp/lab", `eval "$(regrow lab env --dir /tmp/lab)"`, "aws s3 mb s3://images",
+	return example("regrow lab up --dir /tmp/lab", `eval "$(regrow lab env --dir /tmp/lab)"`, `aws --endpoint-url "$AWS_ENDPOINT_URL" s3 mb s3://images`,
 		"regrow lab destroy a-node001 --dir /tmp/lab", "regrow status --dir /tmp/lab", "regrow lab down --dir /tmp/lab")
 }
 
@@ -136,7 +136,7 @@ type labEnvCmd struct {
 }
 
 func (*labEnvCmd) Help() string {
-	return example(`eval "$(regrow lab env --dir /tmp/lab --site b)"`, "aws s3 ls")
+	return example(`eval "$(regrow lab env --dir /tmp/lab --site b)"`, `aws --endpoint-url "$AWS_ENDPOINT_URL" s3 ls`)
 }
 
 func (c *labEnvCmd) Run() error {
