@@ -67,8 +67,8 @@ type Gate struct {
 	beside, used fading
 	overrun      fading // those shares less one, of only the very last: it is positive if they were late
 
-	overloadedAt, piledAt time.Time
-	pile                  int // requests
+	overloadedAt, piledAt, stalledAt time.Time
+	pile                             int // requests
 
 	refusals, decisions fading
 	refused             int64
@@ -87,7 +87,8 @@ type Ticket struct {
 	given    chan struct{}
 	underWay bool
 	beside   int
-	since    time.Time // when it was admitted, and later by each wait for its client
+	admitted time.Time
+	since    time.Time // the same, and later by each wait for its client
 }
 
 // New returns a gate that always has room for floor requests, unless they are mostly large and it is overloaded.
@@ -211,7 +212,7 @@ func (g *Gate) admit(t *Ticket) {
 	if !g.overloaded() && (g.underWay > g.pile || time.Since(g.piledAt) >= lasts) {
 		g.pile, g.piledAt = g.underWay, time.Now()
 	}
-	t.underWay, t.beside, t.since = true, g.places, time.Now()
+	t.underWay, t.beside, t.admitted, t.since = true, g.places, time.Now(), time.Now()
 	close(t.given)
 }
 
@@ -231,6 +232,13 @@ func (g *Gate) forgetIfIdle(name string) {
 	if k := g.keys[name]; k.places == 0 && len(k.queue) == 0 {
 		delete(g.keys, name)
 	}
+}
+
+// Stalled says that the requests under way may have been waiting for a peer that has gone. That they end late is then no sign of overload.
+func (g *Gate) Stalled() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stalledAt = time.Now()
 }
 
 // State is a gate at one moment.
@@ -280,7 +288,9 @@ func (t *Ticket) Leave() {
 	g.beside.memory, g.used.memory = memory, memory
 	g.beside.add(float64(t.beside))
 	g.used.add(used)
-	g.overrun.add(used - 1)
+	if t.admitted.After(g.stalledAt) {
+		g.overrun.add(used - 1)
+	}
 	if t.beside < g.floor() || g.underWay == 1 { // it was not late from load, or that load has gone
 		g.overrun.sum = 0
 	}

@@ -299,3 +299,33 @@ func TestAWaiterWhoseClientHasGoneIsNotCountedAsRefused(t *testing.T) {
 		}
 	})
 }
+
+// A site falls silent. The first requests that waited for it end late, while the others still wait and more keep coming.
+func TestRequestsThatWaitedForASilentPeerAreNoSignOfOverload(t *testing.T) {
+	for _, told := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			enter := func() (*Ticket, error) { return w.Enter(context.Background(), Request{Allowance: allowance}) }
+			var waiting []*Ticket
+			for range 4 * floor {
+				ticket, _ := enter()
+				waiting = append(waiting, ticket)
+			}
+			if time.Sleep(2 * time.Second); told {
+				w.Stalled()
+			}
+			last := len(waiting) - 1
+			waiting[last].Leave()
+			waiting[last], _ = enter()
+			ticket, err := enter()
+			if err == nil {
+				waiting = append(waiting, ticket)
+			}
+			if (err == nil) != told {
+				t.Errorf("told of the stall: %t, and a request got %v", told, err)
+			}
+			for _, ticket := range waiting {
+				ticket.Leave()
+			}
+		})
+	}
+}

@@ -49,6 +49,7 @@ type Config struct {
 	Log     *slog.Logger
 
 	Refusing func() float32 // optional: the share of S3 requests, which its healer is told
+	Silenced func()         // optional: is called when another gateway stops answering
 }
 
 // Relay is one gateway's side of the links.
