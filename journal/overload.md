@@ -33,6 +33,9 @@ This took four tries. `TestAStallIsNotTakenForOverload` sends 300 requests a sec
 In a stall nothing finishes, and when it ends the pile shrinks. In overload late requests finish while the pile grows. A client that keeps a fixed number under way does not make it grow:
 through one gateway, on real processes, 500 small PUTs at a time got no error, and nor did 200 images at a time, written and then read, though a PUT took 29 s.
 
+That still failed in about one run of twenty with a site cut: the first reads that had waited for the site ended late while the pile was still growing. So the relay now tells the gate
+when a gateway falls silent, and the lateness of the requests that were then under way does not count.
+
 The price is the start of a surge. Until late requests finish, the excess is let in. That is usually half a second's worth, and for images alone it is several seconds'.
 
 ## Measured
