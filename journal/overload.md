@@ -34,7 +34,8 @@ In a stall nothing finishes, and when it ends the pile shrinks. In overload late
 through one gateway, on real processes, 500 small PUTs at a time got no error, and nor did 200 images at a time, written and then read, though a PUT took 29 s.
 
 That still failed in about one run of twenty with a site cut: the first reads that had waited for the site ended late while the pile was still growing. So the relay now tells the gate
-when a gateway falls silent, and the lateness of the requests that were then under way does not count.
+when a gateway falls silent. We first excused only the requests that were then under way, and 1 run of 80 still failed. Our reading is that they all turn into degraded reads at once, which makes
+new requests late too. Now no overload begins for 5 s, and that at most once in 10 s. If the loss of a site is a true overload, refusing starts that much later.
 
 The price is the start of a surge. Until late requests finish, the excess is let in. That is usually half a second's worth, and for images alone it is several seconds'.
 

@@ -61,7 +61,7 @@ func (*bucketWriteOnceCmd) Help() string {
 func (c *bucketWriteOnceCmd) Run(ctx context.Context) error {
 	return c.withCatalog(func(cat *catalog.Catalog) error {
 		if err := cat.SetWriteOnce(ctx, c.Bucket); errors.Is(err, catalog.ErrNoSuchBucket) {
-			return fmt.Errorf("there is no bucket %s; make it first, as with `aws s3 mb s3://%[1]s`", c.Bucket)
+			return fmt.Errorf("there is no bucket %s; make it first, as with `aws --endpoint-url URL s3 mb s3://%[1]s`", c.Bucket)
 		} else if err != nil {
 			return err
 		}

@@ -38,7 +38,7 @@ func (c *explainCmd) Run(ctx context.Context) error {
 	case errors.Is(err, catalog.ErrNoSuchBucket):
 		return fmt.Errorf("there is no bucket %s; `regrow bucket list` shows those that there are", bucket)
 	case errors.Is(err, catalog.ErrNoSuchKey):
-		return fmt.Errorf("%s has no key %q; `aws s3 ls s3://%[1]s/` shows those that it has", bucket, key)
+		return fmt.Errorf("%s has no key %q; `aws --endpoint-url URL s3 ls s3://%[1]s/` shows those that it has", bucket, key)
 	case err != nil:
 		return err
 	}

@@ -87,8 +87,7 @@ type Ticket struct {
 	given    chan struct{}
 	underWay bool
 	beside   int
-	admitted time.Time
-	since    time.Time // the same, and later by each wait for its client
+	since    time.Time // when it was admitted, and later by each wait for its client
 }
 
 // New returns a gate that always has room for floor requests, unless they are mostly large and it is overloaded.
@@ -212,7 +211,7 @@ func (g *Gate) admit(t *Ticket) {
 	if !g.overloaded() && (g.underWay > g.pile || time.Since(g.piledAt) >= lasts) {
 		g.pile, g.piledAt = g.underWay, time.Now()
 	}
-	t.underWay, t.beside, t.admitted, t.since = true, g.places, time.Now(), time.Now()
+	t.underWay, t.beside, t.since = true, g.places, time.Now()
 	close(t.given)
 }
 
@@ -234,11 +233,14 @@ func (g *Gate) forgetIfIdle(name string) {
 	}
 }
 
-// Stalled says that the requests under way may have been waiting for a peer that has gone. That they end late is then no sign of overload.
+// Stalled says that a peer has gone. The requests that waited for it now go another way all at once, so for a few
+// seconds it is no sign of overload that they end late, or that they make others late.
 func (g *Gate) Stalled() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.stalledAt = time.Now()
+	if !g.overloaded() && time.Since(g.stalledAt) > 2*lasts { // or else a peer that comes and goes would hide it
+		g.stalledAt = time.Now()
+	}
 }
 
 // State is a gate at one moment.
@@ -288,10 +290,8 @@ func (t *Ticket) Leave() {
 	g.beside.memory, g.used.memory = memory, memory
 	g.beside.add(float64(t.beside))
 	g.used.add(used)
-	if t.admitted.After(g.stalledAt) {
-		g.overrun.add(used - 1)
-	}
-	if t.beside < g.floor() || g.underWay == 1 { // it was not late from load, or that load has gone
+	g.overrun.add(used - 1)
+	if t.beside < g.floor() || time.Since(g.stalledAt) < lasts || g.underWay == 1 { // it was not late from load, or that load has gone
 		g.overrun.sum = 0
 	}
 

@@ -24,7 +24,7 @@
 //  2. The index is a cache of the log. What reaches the disk is always a prefix of its changes, with
 //     how much of each segment this prefix covers. Opening replays the segments from there. An index
 //     that is corrupt, or older than erased-<n>, is rebuilt by replaying all of them. After any other
-//     error it is only reopened, and the removals that it had not saved are made again.
+//     error it is only reopened, and the removals that it had not saved are made again, unless it had not saved the write either.
 //  3. A deletion changes the index alone, so it cannot be replayed against a later copy, and a crash
 //     may undo it. The bytes are erased only after it is durable, so a fragment that comes back is whole.
 //  4. A segment is appended to by one writer in one run of one process, and never after a failed write or sync.
