@@ -67,8 +67,8 @@ type Gate struct {
 	beside, used fading
 	overrun      fading // those shares less one, of only the very last: it is positive if they were late
 
-	overloadedAt, piledAt time.Time
-	pile                  int // requests
+	overloadedAt, piledAt, stalledAt time.Time
+	pile                             int // requests
 
 	refusals, decisions fading
 	refused             int64
@@ -233,6 +233,16 @@ func (g *Gate) forgetIfIdle(name string) {
 	}
 }
 
+// Stalled says that a peer has gone. The requests that waited for it now go another way all at once, so for a few
+// seconds it is no sign of overload that they end late, or that they make others late.
+func (g *Gate) Stalled() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.overloaded() && time.Since(g.stalledAt) > 2*lasts { // or else a peer that comes and goes would hide it
+		g.stalledAt = time.Now()
+	}
+}
+
 // State is a gate at one moment.
 type State struct {
 	Limit, Admitted int     // places
@@ -281,7 +291,7 @@ func (t *Ticket) Leave() {
 	g.beside.add(float64(t.beside))
 	g.used.add(used)
 	g.overrun.add(used - 1)
-	if t.beside < g.floor() || g.underWay == 1 { // it was not late from load, or that load has gone
+	if t.beside < g.floor() || time.Since(g.stalledAt) < lasts || g.underWay == 1 { // it was not late from load, or that load has gone
 		g.overrun.sum = 0
 	}
 
