@@ -93,3 +93,9 @@ Seed 1 failed three times on the way. The last time no poll had failed for four 
 That run also showed writes leaving the busiest node whenever its healer called it slow. A slow node is at work, so they now wait for it.
 
 Two cores are still too few for this load. From 11 to 15% of the requests failed or was refused, faults included, and reads took seconds.
+
+## Disks that are all slow
+
+With slices of 6 MiB, `TestStatusNamesSaturatedDisksAndKnowsWhenTheyWillBeDone` failed in 6 runs of 24. Its disks are all 40 times as slow as usual, so a slice and a sync can take over 2.5 s.
+Working disks were called hung up to 94 times in a run, and a heal of 20 s took two minutes. The limit grew with the peers' late *answers*, but not with their disks' long *calls*.
+It now follows both. Only a stall that has ended counts, or disks that hang together would excuse each other. In 32 runs of the unchanged test no disk was called hung, and all passed.

@@ -121,20 +121,20 @@ type Standing struct {
 
 // Peer is what is known of one peer. Make it with New.
 type Peer struct {
-	state           State
-	fault           Fault
-	stalled         time.Duration
-	misses          int              // observations in a row that found it absent
-	took            [2]time.Duration // by the last two answers
-	absence         time.Duration    // the account, as of the last observation
-	at              time.Time        // of that
-	grace           time.Duration
-	deaths          []time.Time
-	usual           time.Duration // the latency of its group, as last judged
-	worst           worst
-	usualWorst      time.Duration // the median of its group's
-	rate, usualRate float64       // its disk's, and the median of its group as last judged
-	failing         time.Time     // until when it is on probation
+	state                  State
+	fault                  Fault
+	stalled                time.Duration
+	misses                 int              // observations in a row that found it absent
+	took                   [2]time.Duration // by the last two answers
+	absence                time.Duration    // the account, as of the last observation
+	at                     time.Time        // of that
+	grace                  time.Duration
+	deaths                 []time.Time
+	usual                  time.Duration // the latency of its group, as last judged
+	worst, worstStall      worst         // of its answers, and of its disk's calls
+	usualWorst, usualStall time.Duration // the medians of its group's
+	rate, usualRate        float64       // its disk's, and the median of its group as last judged
+	failing                time.Time     // until when it is on probation
 }
 
 // New returns a peer that has not been observed yet, and so is absent, or dead if it was before.
@@ -170,7 +170,7 @@ func (p *Peer) Flapping() bool { return len(p.deaths) >= flaps }
 // Latency is the better of the last two answers, since one late answer may be the observer's own delay.
 func (p *Peer) Latency() time.Duration { return min(p.took[0], p.took[1]) }
 
-// Patience is how long the peer may take to answer a poll, and its disk to finish any call. It is the same for all its group.
+// Patience is how long the peer may take to answer a poll. It is the same for all its group.
 func (p *Peer) Patience() time.Duration { return patienceBeside(p.usualWorst, AnswerLimit) }
 
 // Rates are the bytes a second that the peer's disk streams, and that its group's do. Either is zero if it is not known.
@@ -186,7 +186,10 @@ func (p *Peer) Absence(now time.Time) time.Duration {
 
 // Observe takes in a poll. A peer is absent or present at once, but only Judge finds it weak, slow or dead.
 func (p *Peer) Observe(now time.Time, o Observation, deadAfter time.Duration) {
-	p.fault, p.stalled = o.fault(p.Patience()), o.Stalled
+	if o.Answered && o.Stalled < p.stalled { // only once it has ended, or disks that hang together would excuse each other
+		p.worstStall.note(now, p.stalled)
+	}
+	p.fault, p.stalled = o.fault(patienceBeside(max(p.usualWorst, p.usualStall), AnswerLimit)), o.Stalled
 	switch {
 	case p.fault == Hung && p.state == Slow:
 		p.failing = now.Add(probation)
@@ -226,18 +229,18 @@ func Judge(now time.Time, group []*Peer, deadAfter time.Duration) {
 	if len(group) == 0 {
 		return
 	}
-	latencies, worsts := make([]time.Duration, len(group)), make([]time.Duration, len(group))
+	var latencies, worsts, stalls []time.Duration
 	rates := []float64{0}
-	for i, p := range group {
-		latencies[i], worsts[i] = p.Latency(), p.worst.asOf(now)
+	for _, p := range group {
+		latencies, worsts, stalls = append(latencies, p.Latency()), append(worsts, p.worst.asOf(now)), append(stalls, p.worstStall.asOf(now))
 		if p.rate > 0 && p.state.Present() {
 			rates = append(rates, p.rate)
 		}
 	}
 	slices.Sort(rates)
-	usual, usualWorst := median(latencies), median(worsts)
+	usual, usualWorst, usualStall := median(latencies), median(worsts), median(stalls)
 	for _, p := range group {
-		p.usual, p.usualWorst, p.usualRate = usual, usualWorst, rates[len(rates)/2]
+		p.usual, p.usualWorst, p.usualStall, p.usualRate = usual, usualWorst, usualStall, rates[len(rates)/2]
 		p.deaths = slices.DeleteFunc(p.deaths, func(at time.Time) bool { return now.Sub(at) > flapWindow*deadAfter })
 		switch lag := min(p.usualRate, ampleRate) / p.rate; {
 		case dying && overdue(p, deadAfter*3/4): // peers that failed together are rebuilt together

@@ -167,3 +167,23 @@ func TestNobodyIsBlamedWhileAllAreLateNowAndThen(t *testing.T) {
 		t.Errorf("with one late peer it is %v, a poll may take %v, and a probe %v", group[15].State(), group[15].Patience(), table.ProbeLimit(now))
 	}
 }
+
+func TestADiskIsHungOnlyBesideThoseThatGetOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		othersTake time.Duration // over each call
+		want       State
+	}{"the others are quick": {pollEvery, Absent}, "all are slow": {2 * time.Second, Up}, "all hang": {time.Hour, Absent}} {
+		group := []*Peer{New(Standing{}), New(Standing{}), New(Standing{})}
+		for stalled := time.Duration(0); stalled <= 3*time.Second; stalled += pollEvery {
+			now := time.Unix(1, 0).Add(stalled)
+			group[0].Observe(now, Observation{Answered: true, Stalled: stalled}, deadAfter)
+			for _, p := range group[1:] {
+				p.Observe(now, Observation{Answered: true, Stalled: stalled % c.othersTake}, deadAfter)
+			}
+			Judge(now, group, deadAfter)
+		}
+		if got := group[0].State(); got != c.want {
+			t.Errorf("%s: a disk that has stalled for 3 s is %v", name, got)
+		}
+	}
+}
