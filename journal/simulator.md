@@ -54,6 +54,14 @@ And the last of them must have been back for less than `dead_after`, so the loss
 for nothing. The injector is unchanged. `TestSeedsThatFoundFaults` plays seed 770020 through its first storm, and allows no excuse. Its faults aim at the repairs
 under way, so they are the ones that today's core draws, and not those of 0c28ade.
 
+## 100,000 faults on the core that waits for absent holders
+
+`regrow bench simulate --seed 2701000 --runs 20 --faults 5000` at 9dfdcd4 played 103,408 faults in 12 minutes. It excused 48 stripes, and had **one violation, which is still open**.
+
+In seed 2701019, five disks of an `rs` stripe of 12 were lost within 24 s, which is its whole tolerance. A sixth holder was in a crash loop, and was replaced. It then ran for 20 s, and lost its disk too.
+So the faults did pass the tolerance. But the fragment had been there for longer than `dead_after`, which the checker does not excuse. Salvage began six times in those 20 s, and each time a node
+that it needed was absent for a moment, and it began again. We left the checker as it is. A salvage that outlasts such moments would probably have saved the stripe.
+
 ## Can it fail?
 
 `go test -tags planted ./test/planted -run Caught/scheduling` plants ten bugs, and `TestTheCoreWithstandsFaults` must catch each
