@@ -309,6 +309,7 @@ That was 15 runs, 134 faults (many of several processes), 93,965 requests and 15
 | `b51f977` | 31001 `msr` | `--tiny-steps` | 623, 322 | 65 | 27,793 | passed, 89 s |
 | | 31003 `hybrid` | | 157, 114 | 62 | 13,596 | passed, 27 s |
 | `73850f0` | 31004 | as before | 184, 132 | 68 | 32,459 | **heals** failed (G) |
+| `a8f0e8f` | 31004 | as before | 136, 109 | 68 | 22,960 | passed, 68 s |
 
 **E. Empty copies outvoted those that were away** (system). Store a small object, kill eleven of its holders, and start the twelfth on an empty disk. After 15 s start the eleven.
 Within 10 s they had erased it. One flipped bit in the twelfth's copy did the same, with no disk lost. Twelve holders are out at once here, which is past the tolerance, and so no
@@ -322,11 +323,31 @@ for writes too, in four tries of four. They believed their own member as soon as
 were still short, with a margin of 7 or more. The machine's load was not the cause: the other sites had finished. With `--tiny-steps` a batch is two stripes, so that disk had many syncs to make. The status blamed "processors or the network".
 At `73850f0`, which had not aimed at this, the same round failed again, and differently. One job of 7 stripes ran for 163 s with no word in the log, no node counted as slow, and the status named no limit.
 It had begun in the 2.5 s for which the healer took the hung node for "back", 25 s into its hang. Whether that or the slow disk held it is not shown.
+The seed passed once repair [left slow targets](placement.md#a-target-that-turns-slow). Why a hung node was taken for back is still not explained.
 
 Two runs were flagged by the client's own mistakes. One deleted the object that it was aiming at. The other took it for a breach that a restore brought back four uploads whose completion had lost
 to an abort, which [recovery.md](../docs/recovery.md#limits) allows.
 
 Not checked: power cuts, stolen certificates, wrong clocks, external etcd, promise 5 beyond the meter of `bench faults`, and the planted bugs.
+
+### Again, after the last fixes
+
+At `e0a1f91`, on new seeds, each run once, at a load of 13 to 313. **Ten runs broke no promise.** Eight were the separate client's: 72 faults, 51,567 requests and 7,931 acknowledged changes.
+
+| what | profile | outcome |
+|---|---|---|
+| The four faults of E | `local` | Every object read back, and no copy was missing. |
+| A key revoked in a cut site, which then rejoins; write-once reads | `local`, `hybrid` | No request that began over 2 s after the revocation had returned was served. No read was stale. |
+| The first row of the table above, with parts | 10+3 | held |
+| Twelve of a small object's 15 or 16 holders | `mbr` | held |
+| 9,941 `SlowDown`s, and clients that left | `local` | held |
+| A rack's loss at 80% full | `local` | held |
+| A hung disk | `local` | The status was unhealthy after 2.8 s, and **after 12.4 s** if the whole site had just stalled for 8 s. No PUT took over 1.8 s. |
+| `bench faults --seed 32004` | `local` | 63 faults and 16,774 requests passed. The longest wait to heal was 55 s. |
+| `bench faults --seed 32001 --beyond` | `msr` | 46 faults and 8,377 requests passed. The fence took 1.2 s. |
+
+The 12.4 s are the price of [patience with disks that are all slow](busy-or-sick.md#disks-that-are-all-slow), which can reach 30 s.
+These are few seeds. Not repeated here: `rs`, 20+4, `--tiny-steps`, idle failed disks, recoding, and the rollbacks with no healers.
 
 ## What failed, and why
 
