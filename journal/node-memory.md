@@ -40,3 +40,5 @@ Under a mixed load, sizes take turns, and each pushed the others out. In one run
 | **the same, only for a size that was dropped and then needed again** | 6.3, 7.5 | 1.2 | That stream takes 241 MiB. |
 
 The last two rows also have longer slices and runs, and rebuilt a fifth faster. Near its limit a process drops buffers as before.
+
+The rates above are of the build on which this was decided. [The merged code measured less](../docs/performance.md#a-rack-under-the-whole-load).

@@ -29,3 +29,5 @@ and the one that really was weak was named in only a third of the answers. Three
 - A disk becomes weak at 1.5 times behind, and well again only at 1.25.
 
 This has unit tests, and has not been run on those machines again. A rationed disk that is the only one at its cap can still be called weak.
+
+The rates above are of the build on which this was decided. [The merged code measured less](../docs/performance.md#a-rack-under-the-whole-load).
