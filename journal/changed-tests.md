@@ -446,3 +446,8 @@ and the demand are the same.
 
 Someone who wrote none of it accepts it. A site that is cut off can serve nothing, so the old demand was wrong there, and the fault still meets clients that must ride out an election.
 [s3.md](../docs/s3.md#overload) says that a lost site costs no errors, which holds only for the other sites.
+
+## Each node says whose its own fragments are
+
+`TestADeadStripeOfAWriteOnceBucketGetsAReprieve` and `TestAWriteOnceStripeIsFreedOnlyAfterItsReprieve` asked about a volume's holders together, and now ask about one node, since that is
+[how stripes are sorted](write-once.md#junk-under-a-true-id). They demand the same results. In the second, "no node says whose it is" is now a node that fails, where it was an empty list of nodes.

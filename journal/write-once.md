@@ -39,7 +39,37 @@ The same certificate could have another site's gateway seal a volume at 2^64-1. 
 A gateway now seals only at an epoch that the map has. The map's record can be forged too, so nodes have a bound. A fixed one would only move the
 problem to that number. This one follows the clock, 136 years ahead, so there is always room above it a second later.
 
+## Junk under a true id
+
+A gateway may write any id to any node that lacks it, and can have the map name that node. We knew of one attack that used this, and found three more while writing it down.
+`test/junk_test.go` has them. Each erased true fragments within a minute before the change.
+
+| attack | what was believed | now |
+|---|---|---|
+| Forge a swap to nodes that have junk. | The new holder lists the id, so it has the fragment. | The former node and the holder give SHA-256s of manifest and bytes. |
+| Put junk on every spare node, and drain the holder. | The same, and the site's own healer makes the swap. | The same. |
+| Give the junk an ordinary bucket's tag, and forge the stripe's death. | One holder's manifest says whose the stripe is on all. | Each node is asked about its own. That is 12 reads in a site for a freed stripe, where it was 1. |
+| Give the junk another length, on most positions. | The true fragment is outvoted, so repair writes over it. | A node installs nothing over a write-once fragment. |
+
+The options for the first two were weighed on paper.
+
+| option | why not |
+|---|---|
+| Trust only the swaps that this healer made and remembers | Our first design. It costs no reads, but the second attack is such a swap. Distrusting what the target has already would redo every interrupted repair, across the links too. And a forged map can have the healer rebuild from helpers that are junk. After each restart it would also warn of honest swaps, in the same words. |
+| Keep every former slot for the grace period | A drain frees nothing for a week, the warning is always on, and the true copy still goes in the end. |
+| Compare manifests | Their digests are XXH3, for which a forger can make junk that matches. |
+| A strong digest in the manifest | Every write and every rebuild would pay, in all buckets. |
+| **Read both copies, and compare SHA-256s** | A move of write-once data takes two more reads, on top of its one read and one write (counted, not timed). It needs no memory of swaps, and an honest cluster never sees the error. |
+
+**Back and forth.** With the slot on two nodes, a forger could have each dropped on the other's word, if the first order were slow. Sealing the holder does not do, since the forger may give both records one epoch.
+So a node remembers the epoch at which it vouched for a slot, and refuses orders up to and including that one. Whichever epochs are chosen, one of the two orders is refused
+(`TestTwoNodesNeverDropASlotOnEachOthersWord`). We did not stage the race itself.
+
 ## Left open
 
-See [security.md](../docs/security.md#write-once). Comparing a stray with its holder by manifests, and not by ids, would read every fragment's header on both nodes, which about doubles the
-disk time of a move (estimated). It would still fall to a forger who can collide XXH3, so it was not built.
+See [security.md](../docs/security.md#write-once).
+
+**A key that points at other bytes is counted, but raises no warning.** All that tells it from a lost race is in the catalog or in the new stripe, and the forger writes both. The one thing that cannot be forged is the old stripe's age.
+But a write may take a week, an upload longer, recoding frees stripes of any age, and a healer's restart finds old garbage anew. A limit on the age would be a standing false alarm, or weeks long.
+
+**Junk in the place of a dead disk** has no true copy to be compared with. Finding it takes decoding each stripe and checking its parities.

@@ -29,8 +29,10 @@ const (
 )
 
 // writeOnce stores objects, and only then makes their bucket write-once. It gives their stripes.
-func writeOnce(t *testing.T, c *labtest.Cluster) []stripe.Ref {
-	c.Stored = putEach(t, c, "kept/", 10)
+func writeOnce(t *testing.T, c *labtest.Cluster) []stripe.Ref { return writeOnceOf(t, c, 10) }
+
+func writeOnceOf(t *testing.T, c *labtest.Cluster, objects int) []stripe.Ref {
+	c.Stored = putEach(t, c, "kept/", objects)
 	c.Run("bucket", "write-once", labtest.Bucket)
 	c.Lab("restart", labtest.Names(c.Processes("gateway", ""))...) // or they would miss their receipts, and fence the group
 	time.Sleep(5 * time.Second)

@@ -72,6 +72,7 @@ type node struct {
 	swept      atomic.Int64
 	refusedAt  atomic.Int64 // one more than the bytes in use when a write was last refused for room
 	strays     chan protocol.Stray
+	vouched    vouched
 
 	mu         sync.Mutex
 	damage     protocol.Damage
@@ -124,6 +125,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	protocol.Have.Handle(server, n.have)
 	protocol.Manifest.Handle(server, n.manifest)
 	protocol.Owners.Handle(server, n.owners)
+	protocol.Vouch.Handle(server, n.vouch)
 	protocol.Rebuild.Handle(server, n.rebuild)
 	protocol.Free.Handle(server, n.free)
 	protocol.Witness.Handle(server, n.testify)
@@ -227,6 +229,9 @@ func (n *node) installHere(ctx context.Context, fragments []store.Fragment) erro
 		return err
 	}
 	defer release()
+	if fragments, err = n.withoutWriteOnce(fragments); err != nil {
+		return err
+	}
 	if err := n.store.Install(fragments...); err != nil {
 		return err
 	}
@@ -339,7 +344,7 @@ func (n *node) dropStrays(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case s := <-n.strays:
-			err := n.inEra(s.Epoch, func() error { return n.store.DropSlot(s.Slot, s.Epoch) })
+			err := n.inEra(s.Epoch, func() error { return n.dropUnlessVouched(s) })
 			if err != nil && !errors.Is(err, store.ErrSealed) {
 				n.Log.Warn("cannot drop a slot", "volume", s.Slot.Volume, "error", err)
 			}

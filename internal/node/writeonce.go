@@ -3,12 +3,16 @@ package node
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/queue"
 	"github.com/regrow-archive/regrow/internal/node/store"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
@@ -28,6 +32,27 @@ func (n *node) repeated(e volume.Epoch, f store.Fragment) (*protocol.Outcome, er
 		return new(protocol.Sealed), nil
 	}
 	return new(protocol.Durable), nil
+}
+
+// withoutWriteOnce leaves out the rebuilt fragments that would replace write-once ones. A forged map can have repair
+// take junk for the stripe.
+func (n *node) withoutWriteOnce(rebuilt []store.Fragment) (rest []store.Fragment, _ error) {
+	writeOnce := n.witness.WriteOnce()
+	if len(writeOnce) == 0 {
+		return rebuilt, nil
+	}
+	for _, f := range rebuilt {
+		stored, err := n.store.Manifest(f.Slot, f.Stripe)
+		if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorrupt) {
+			return nil, err
+		}
+		if m, err := stripe.ParseManifest(stored); err != nil || !writeOnce.HasAny(m.Buckets...) {
+			rest = append(rest, f)
+		} else if !bytes.Equal(stored, f.Manifest) {
+			return nil, fmt.Errorf("stripe %v is write-once, and is here with other contents", f.Stripe)
+		}
+	}
+	return rest, nil
 }
 
 // owners reads from the manifests which buckets some stripes belong to.
@@ -60,4 +85,68 @@ func (n *node) owners(ctx context.Context, q *protocol.SlotStripes) (*map[stripe
 		owners[w.Stripe] = protocol.Owned{Buckets: m.Buckets, Length: uint32(length)}
 	}
 	return &owners, nil
+}
+
+// vouched has the latest epoch at which the node vouched for each slot. Without it, whoever can change the map could
+// swap a slot back and forth between two nodes, and have each drop it on the other's word. Orders do not outlast the
+// process, so this need not either.
+type vouched struct {
+	mu     sync.Mutex // held while a slot is dropped
+	epochs map[volume.Slot]volume.Epoch
+}
+
+func (v *vouched) raise(slot volume.Slot, e volume.Epoch) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.epochs == nil {
+		v.epochs = make(map[volume.Slot]volume.Epoch)
+	}
+	v.epochs[slot] = max(v.epochs[slot], e)
+}
+
+func (n *node) dropUnlessVouched(s protocol.Stray) error {
+	n.vouched.mu.Lock()
+	defer n.vouched.mu.Unlock()
+	if e := n.vouched.epochs[s.Slot]; e > 0 && e >= s.Epoch {
+		return fmt.Errorf("%w: the node has vouched for the slot at epoch %d", store.ErrSealed, e)
+	}
+	delete(n.vouched.epochs, s.Slot)
+	return n.store.DropSlot(s.Slot, s.Epoch)
+}
+
+// vouch gives the fingerprints of those of the fragments that are here, and sound.
+func (n *node) vouch(ctx context.Context, q *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error) {
+	if len(q.Stripes) > protocol.MaxInspected {
+		return nil, errors.New("too many stripes were asked about")
+	}
+	n.vouched.raise(q.Slot, q.Epoch)
+	turn, err := n.disk.Take(ctx, priority(pace.Recode, 0))
+	if err != nil {
+		return nil, err
+	}
+	defer turn.End()
+	all := make(map[stripe.ID]protocol.Fingerprint)
+	for _, id := range q.Stripes {
+		fingerprint, err := n.fingerprint(turn, q.Slot, id)
+		if err == nil {
+			all[id] = fingerprint
+		} else if !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorrupt) {
+			return nil, err
+		}
+	}
+	return &all, nil
+}
+
+func (n *node) fingerprint(turn *queue.Turn, slot volume.Slot, id stripe.ID) (protocol.Fingerprint, error) {
+	length, err := n.store.Length(slot, id)
+	if err != nil {
+		return protocol.Fingerprint{}, err
+	}
+	w := []store.Want{{Stripe: id, Length: length, Spans: []store.Span{{Length: length}}, Dst: buffer.Get(length), WithManifest: true}}
+	defer buffer.Put(w[0].Dst)
+	if err := errors.Join(n.store.Sweep(turn, slot, w), w[0].Err); err != nil {
+		return protocol.Fingerprint{}, err
+	}
+	data := sha256.Sum256(w[0].Dst)
+	return sha256.Sum256(append(data[:], w[0].Manifest...)), nil
 }

@@ -11,6 +11,7 @@ const (
 
 	UnreferencedObjects Kind = "unreferenced-objects"
 	ErasingWriteOnce    Kind = "erasing-write-once"
+	ReplacedWriteOnce   Kind = "replaced-write-once"
 )
 
 // Check is what that check knows. It names only some objects of each kind, at least 100, as BUCKET/KEY.

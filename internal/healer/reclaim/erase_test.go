@@ -105,7 +105,7 @@ func TestASlotIsDroppedOnlyWhenItIsSurelyNeedless(t *testing.T) {
 		if c.behind {
 			confirm = behind()
 		}
-		err := k.drop(t.Context(), k.findStrays(), c.due, confirm)
+		err := k.drop(t.Context(), k.droppable(k.findStrays(), c.due), confirm)
 		if dropped := len(k.Strays(node.ID)) > 0; dropped != c.dropped || (err != nil) != c.behind {
 			t.Errorf("if %s, dropped is %t: %v", name, dropped, err)
 		}
@@ -116,9 +116,12 @@ func TestAWriteOnceStripeIsFreedOnlyAfterItsReprieve(t *testing.T) {
 	s, _ := newSite(t, 2, 1)
 	s.config.Reprieves, s.config.Cluster().Timing.Grace = new(Reprieves), time.Hour
 	r, v, dead := New(s.config), s.config.Map.Snapshot().Volumes[1], s.lists[1][:1]
+	r.whose = func(context.Context, topology.NodeID, *protocol.SlotStripes) (*map[stripe.ID]protocol.Owned, error) {
+		return nil, errAway
+	}
 	want := func(when string, freed int) {
 		t.Helper()
-		if free, _ := r.unreprieved(t.Context(), v, nil, dead); len(free) != freed {
+		if free, _ := r.unreprieved(t.Context(), place{slot: v.Slot(0)}, dead); len(free) != freed {
 			t.Errorf("%s, %d stripes are freed", when, len(free))
 		}
 	}

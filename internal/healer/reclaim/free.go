@@ -2,6 +2,7 @@ package reclaim
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -118,27 +119,28 @@ func (r *Reclaimer) settle(ctx context.Context, ids []stripe.ID, spareHeldAfter 
 
 // free deletes dead stripes, but for the reprieved, and says whether most of the site's nodes did.
 func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID) bool {
-	holders := r.answering(v, v.Destined(r.Self.Site))
-	dead, known := r.unreprieved(ctx, v, holders, dead)
-	ctx, cancel := context.WithTimeout(ctx, freeLimit)
-	defer cancel()
 	var done atomic.Int32
 	var wg sync.WaitGroup
-	for s := range r.sparedStrays() {
-		if s.slot.Volume == v.ID { // one that misses this has its reprieve begun again
-			wg.Go(func() {
-				protocol.Free.CallNode(ctx, r.Client, wire.Control, s.node, &protocol.FreeRequest{Slot: s.slot, Stripes: dead})
-			})
+	for stray := range r.sparedStrays() {
+		if stray.slot.Volume == v.ID { // one that misses this has its reprieve begun again
+			wg.Go(func() { r.freeAt(ctx, stray, dead) })
 		}
 	}
-	for _, holder := range holders {
+	for _, holder := range r.answering(v, v.Destined(r.Self.Site)) {
 		wg.Go(func() {
-			q := &protocol.FreeRequest{Slot: v.Slot(holder.Position), Stripes: dead}
-			if _, err := protocol.Free.CallNode(ctx, r.Client, wire.Control, holder.Node, q); err == nil {
+			if r.freeAt(ctx, place{holder.Node, v.Slot(holder.Position)}, dead) == nil {
 				done.Add(1)
 			}
 		})
 	}
 	wg.Wait()
-	return known && 2*int(done.Load()) > v.Width()
+	return 2*int(done.Load()) > v.Width()
+}
+
+func (r *Reclaimer) freeAt(ctx context.Context, at place, dead []stripe.ID) error {
+	dead, unsorted := r.unreprieved(ctx, at, dead)
+	ctx, cancel := context.WithTimeout(ctx, freeLimit)
+	defer cancel()
+	_, err := protocol.Free.CallNode(ctx, r.Client, wire.Control, at.node, &protocol.FreeRequest{Slot: at.slot, Stripes: dead})
+	return errors.Join(unsorted, err)
 }

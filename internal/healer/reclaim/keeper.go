@@ -58,7 +58,6 @@ type keeper struct {
 }
 
 func (k *keeper) round(ctx context.Context) error {
-	confirm := k.Begin()
 	strays := k.findStrays()
 	errs := []error{k.examine(ctx, k.ripeSuspects())}
 	if k.last.Warns {
@@ -72,7 +71,11 @@ func (k *keeper) round(ctx context.Context) error {
 	if k.last.Stopped {
 		due = math.MinInt64
 	}
-	return errors.Join(append(errs, k.drop(ctx, strays, due, confirm), k.expire(ctx, due))...)
+	select {
+	case k.needless <- k.droppable(strays, due):
+	default: // the last ones are still being compared, which can take hours
+	}
+	return errors.Join(append(errs, k.expire(ctx, due))...)
 }
 
 // examine frees the suspects whose death is on record, and holds those that nothing refers to.

@@ -16,6 +16,8 @@
 // Records and notes can be forged by whoever has a certificate for etcd. So the last step before erasing a stripe
 // of a write-once bucket believes none. The stripe's manifest names its buckets, the site's nodes remember which buckets
 // were ever write-once, and the process itself counts a grace period, during which the status shows it. See Reprieves.
+// A gateway can also write junk under any id to a node that lacks it. So no node's word on a fragment counts for another's,
+// and a moved slot is dropped only if its new holder has the same bytes. See compare.
 //
 // # Notes
 //
@@ -91,6 +93,9 @@ type Reclaimer struct {
 	Config
 	list  listing.List
 	whose func(context.Context, topology.NodeID, *protocol.SlotStripes) (*map[stripe.ID]protocol.Owned, error)
+	vouch func(context.Context, topology.NodeID, *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error)
+
+	needless chan []sighting // from the keeper, to the task that drops them
 
 	mu       sync.Mutex
 	progress progress
@@ -104,7 +109,7 @@ type Reclaimer struct {
 
 	writeOnce stripe.Buckets // that ever were
 	recalled  bool           // most nodes have been asked for those
-	spared    map[strayID]time.Time
+	spared    map[place]comparison
 	reprieved int
 	sample    []protocol.HeldStripe // of the reprieved
 	sampled   time.Time
@@ -116,7 +121,10 @@ func New(c Config) *Reclaimer {
 	whose := func(ctx context.Context, node topology.NodeID, q *protocol.SlotStripes) (*map[stripe.ID]protocol.Owned, error) {
 		return protocol.Owners.CallNode(ctx, c.Client, wire.Bulk, node, q)
 	}
-	return &Reclaimer{Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose}
+	vouch := func(ctx context.Context, node topology.NodeID, q *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error) {
+		return protocol.Vouch.CallNode(ctx, c.Client, wire.Bulk, node, q)
+	}
+	return &Reclaimer{Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose, vouch: vouch, needless: make(chan []sighting)}
 }
 
 // Run works until ctx ends.
@@ -138,6 +146,7 @@ func (r *Reclaimer) Run(ctx context.Context) {
 	}
 	repeat(2*tick, "learn which buckets are write-once", (&learner{r, make(map[topology.NodeID]int)}).learn)
 	repeat(tick, "look after the quarantine", k.round)
+	repeat(tick/2, "drop the slots that have moved", r.dropNext)
 	if r.Clock.Await(ctx) == nil {
 		repeat(tick, "look after write-once stripes", r.endReprieves)
 		repeat(2*tick, "free released stripes", (&follower{Reclaimer: r}).follow)

@@ -2,6 +2,7 @@ package reclaim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -35,6 +36,14 @@ func (r *Reclaimer) Report(to *protocol.SiteReport) {
 	to.Site.Unreferenced = report.Unreferenced{
 		Stripes: held.stripes, Slots: held.slots, Bytes: held.bytes, Stopped: p.Stopped, WriteOnce: reprieved,
 	}
+	if replaced := r.replaced(); len(replaced) > 0 {
+		to.Problems = append(to.Problems, report.Problem{
+			Kind: report.ReplacedWriteOnce, Severity: report.Error, Subject: site,
+			Text: fmt.Sprintf("In site %s, the holders of %d slots have other bytes for write-once stripes than the nodes that had them before. "+
+				"Only a forger brings that about. Both copies are kept. Among them is %s.", site, len(replaced), slices.Min(replaced)),
+			Action: "Replace the certificates, with `regrow init` as docs/security.md says. Replace no disk of those volumes.",
+		})
+	}
 	if p.Stopped {
 		to.Problems = append(to.Problems, report.Problem{
 			Kind: "unreferenced-data", Severity: report.Warning, Subject: site,
@@ -44,4 +53,14 @@ func (r *Reclaimer) Report(to *protocol.SiteReport) {
 				"If nothing is missing, run `regrow reclaim resume`.",
 		})
 	}
+}
+
+// replaced names the strays whose holders have other bytes.
+func (r *Reclaimer) replaced() (names []string) {
+	for stray, found := range r.sparedStrays() {
+		if n := r.Cluster().Node(stray.node); found.replaced && n != nil {
+			names = append(names, fmt.Sprintf("position %d of volume %d, which %s had", stray.slot.Position, stray.slot.Volume, n.Name))
+		}
+	}
+	return names
 }

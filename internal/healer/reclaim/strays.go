@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
@@ -62,28 +63,41 @@ func (k *keeper) findStrays() (all []sighting) {
 	return all
 }
 
-// drop orders the strays dropped that are explained, or have been held since due or earlier. Until its volume is
-// whole without it, a stray may be the best copy left.
-func (k *keeper) drop(ctx context.Context, strays []sighting, due time.Duration, confirm func(context.Context) error) (err error) {
-	var needless []sighting
-	for _, s := range strays {
-		v := k.Map.Snapshot().Volumes[s.Slot.Volume]
-		if v == s.volume && (s.explained || k.heldSince(s.stray, due)) && v.DropsStrays(k.Self.Site) && k.Site.Whole(v) {
-			needless = append(needless, s)
-		}
+// droppable gives the strays that are explained, or have been in quarantine since due or earlier.
+func (k *keeper) droppable(strays []sighting, due time.Duration) []sighting {
+	return slices.DeleteFunc(strays, func(s sighting) bool { return !s.explained && !k.heldSince(s.stray, due) })
+}
+
+// mayBeNeeded is true until the volume is whole without the stray, which may be the best copy left.
+func (r *Reclaimer) mayBeNeeded(s sighting) bool {
+	v := r.Map.Snapshot().Volumes[s.Slot.Volume]
+	return v != s.volume || !v.DropsStrays(r.Self.Site) || !r.Site.Whole(v)
+}
+
+func (r *Reclaimer) dropNext(ctx context.Context) error {
+	select {
+	case strays := <-r.needless:
+		return r.drop(ctx, strays, r.Begin())
+	case <-ctx.Done():
+		return nil
 	}
-	needless, unchecked := k.spareLastCopies(ctx, needless)
+}
+
+// drop orders the strays dropped that nothing needs, neither before they are compared with their holders nor after.
+func (r *Reclaimer) drop(ctx context.Context, strays []sighting, confirm func(context.Context) error) (err error) {
+	strays, unchecked := r.spareLastCopies(ctx, strays)
 	drops := make(map[topology.NodeID][]protocol.Stray)
-	for _, s := range needless {
+	for _, s := range slices.DeleteFunc(strays, r.mayBeNeeded) {
 		drops[s.node] = append(drops[s.node], protocol.Stray{Slot: s.Slot, Epoch: s.volume.Epoch})
 	}
 	if len(drops) > 0 {
 		err = confirm(ctx)
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.drops = drops; err != nil {
-		k.drops = nil
+	if err != nil {
+		drops = nil
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.drops = drops
 	return errors.Join(unchecked, err)
 }

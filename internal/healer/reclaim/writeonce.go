@@ -4,18 +4,12 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/rpc/listing"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -128,14 +122,12 @@ func (r *Reclaimer) writeOnceBuckets() (_ stripe.Buckets, known bool) {
 	return r.writeOnce, r.recalled
 }
 
-// owners asks a node whose the stripes are, of those that it has.
-func (r *Reclaimer) owners(
-	ctx context.Context, node topology.NodeID, slot volume.Slot, ids []stripe.ID,
-) (map[stripe.ID]protocol.Owned, error) {
+// owners asks a node whose the stripes are, of those that it has. Each call may take up to limit.
+func (r *Reclaimer) owners(ctx context.Context, at place, ids []stripe.ID, limit time.Duration) (map[stripe.ID]protocol.Owned, error) {
 	all := make(map[stripe.ID]protocol.Owned)
 	for some := range slices.Chunk(ids, ownersAtOnce) {
-		limited, cancel := context.WithTimeout(ctx, ownersLimit)
-		owners, err := r.whose(limited, node, &protocol.SlotStripes{Slot: slot, Stripes: some})
+		limited, cancel := context.WithTimeout(ctx, limit)
+		owners, err := r.whose(limited, at.node, &protocol.SlotStripes{Slot: at.slot, Stripes: some})
 		cancel()
 		if err != nil {
 			return all, err
@@ -145,42 +137,32 @@ func (r *Reclaimer) owners(
 	return all, nil
 }
 
-// unreprieved gives the dead stripes that may be freed now, and begins the reprieves of those that are write-once.
-// known is false if too few nodes answered to sort them all.
-func (r *Reclaimer) unreprieved(
-	ctx context.Context, v *volume.Volume, holders []protocol.Holder, dead []stripe.ID,
-) (free []stripe.ID, known bool) {
+// unreprieved gives the dead stripes that one node may free now, and begins the reprieves of those that are write-once.
+// Each node is asked about its own fragments, since another's may be junk that names any bucket.
+func (r *Reclaimer) unreprieved(ctx context.Context, at place, dead []stripe.ID) (free []stripe.ID, _ error) {
 	writeOnce, known := r.writeOnceBuckets()
 	if !known {
-		return nil, false
+		return nil, errors.New("the write-once buckets are not known yet")
 	} else if len(writeOnce) == 0 {
-		return dead, true
+		return dead, nil
 	}
 	var unsorted []stripe.ID
 	for _, id := range dead {
-		if begun, over := r.Reprieves.state(stripe.Ref{ID: id, Volume: v.ID}, r.Cluster().Timing.Grace); over {
+		if begun, over := r.Reprieves.state(stripe.Ref{ID: id, Volume: at.slot.Volume}, r.Cluster().Timing.Grace); over {
 			free = append(free, id)
 		} else if !begun {
 			unsorted = append(unsorted, id)
 		}
 	}
-	var answered int
-	for _, i := range rand.Perm(len(holders)) {
-		owners, err := r.owners(ctx, holders[i].Node, v.Slot(holders[i].Position), unsorted)
-		if err == nil {
-			answered++
+	owners, err := r.owners(ctx, at, unsorted, ownersLimit)
+	for id, o := range owners {
+		if writeOnce.HasAny(o.Buckets...) {
+			r.Reprieves.begin(protocol.HeldStripe{Ref: stripe.Ref{ID: id, Volume: at.slot.Volume}, Length: o.Length})
+		} else {
+			free = append(free, id)
 		}
-		unsorted = slices.DeleteFunc(unsorted, func(id stripe.ID) bool {
-			o, found := owners[id]
-			if found && writeOnce.HasAny(o.Buckets...) {
-				r.Reprieves.begin(protocol.HeldStripe{Ref: stripe.Ref{ID: id, Volume: v.ID}, Length: o.Length})
-			} else if found {
-				free = append(free, id)
-			}
-			return found
-		})
 	}
-	return free, 2*answered > v.Width()
+	return free, err
 }
 
 // endReprieves goes through some. It lets go of those that are alive again, and erases those whose time is over.
@@ -216,103 +198,4 @@ func (r *Reclaimer) endReprieves(ctx context.Context) error {
 		}
 	}
 	return err
-}
-
-type strayID struct {
-	node topology.NodeID
-	slot volume.Slot
-}
-
-// spareLastCopies gives the strays that may be dropped. Any other has live or write-once stripes that the slot's holder
-// lacks, as after a mistaken or forged swap. It stays until the holder has them, or they are dead and their reprieves are over.
-func (r *Reclaimer) spareLastCopies(ctx context.Context, strays []sighting) (drop []sighting, _ error) {
-	writeOnce, known := r.writeOnceBuckets()
-	if !known {
-		return nil, nil
-	}
-	before, spared := r.sparedStrays(), make(map[strayID]time.Time)
-	var mu sync.Mutex
-	var checks errgroup.Group
-	checks.SetLimit(listsAtOnce)
-	for _, s := range strays {
-		checks.Go(func() (err error) {
-			id := strayID{s.node, s.Slot}
-			checked, spare := before[id]
-			if !spare || time.Since(checked) > r.Cluster().Timing.AuditEvery {
-				checked = time.Now()
-				spare, err = r.hasLastCopies(ctx, s, writeOnce)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if spare {
-				spared[id] = checked
-			} else if err == nil {
-				drop = append(drop, s)
-			}
-			return err
-		})
-	}
-	err := checks.Wait()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.spared = spared
-	return drop, err
-}
-
-// sparedStrays gives each with when it was last compared. The result is shared.
-func (r *Reclaimer) sparedStrays() map[strayID]time.Time {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.spared
-}
-
-// hasLastCopies also begins the reprieves of those that are write-once.
-func (r *Reclaimer) hasLastCopies(ctx context.Context, s sighting, writeOnce stripe.Buckets) (found bool, _ error) {
-	const stray, holder = 0, 1
-	// Both are listed as positions of their own, so that the page says which of them has each stripe.
-	both := listing.List(func(ctx context.Context, node topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
-		return r.list(ctx, node, &protocol.ListRequest{Slot: s.Slot, After: q.After, Limit: q.Limit})
-	})
-	q := listing.Query{
-		Volume: s.Slot.Volume, Needed: code.SetOf(stray, holder), Holders: []protocol.Holder{{Position: stray, Node: s.node}},
-	}
-	if p := code.Position(s.Slot.Position); s.volume.Positions(r.Self.Site).Has(p) {
-		q.Holders = append(q.Holders, protocol.Holder{Position: holder, Node: s.volume.Nodes[p]})
-	}
-	for q.After != listing.End {
-		page := both.Take(ctx, q)
-		if page.Reached.Len() < len(q.Holders) {
-			return false, errors.New("a stray slot cannot be compared with its holder's")
-		}
-		var only []stripe.ID
-		for _, entry := range page.Stripes {
-			if !entry.Has.Has(holder) {
-				only = append(only, entry.ID)
-			}
-		}
-		notAlive, err := r.Catalog.Fates(ctx, only, time.Time{})
-		if err != nil {
-			return false, err
-		}
-		if len(notAlive) < len(only) && page.Reached.Has(holder) && !found {
-			r.Log.Error("keeping a former slot, since its new holder lacks live stripes", "volume", s.Slot.Volume, "position", s.Slot.Position)
-			r.Site.Suspect(s.volume, code.Position(s.Slot.Position))
-			found = true
-		}
-		if len(writeOnce) == 0 {
-			only = nil // each label would cost a seek
-		}
-		owners, err := r.owners(ctx, s.node, s.Slot, only)
-		if err != nil {
-			return false, err
-		}
-		for id, o := range owners {
-			if writeOnce.HasAny(o.Buckets...) {
-				r.Reprieves.begin(protocol.HeldStripe{Ref: stripe.Ref{ID: id, Volume: s.Slot.Volume}, Length: o.Length})
-				found = true
-			}
-		}
-		q.After = page.Through
-	}
-	return found, nil
 }

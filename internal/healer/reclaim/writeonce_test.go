@@ -28,6 +28,7 @@ var (
 func withDisks(t *testing.T, disks map[topology.NodeID][]stripe.ID) (*Reclaimer, *volume.Volume) {
 	s, _ := newSite(t, 2, 1)
 	s.config.Reprieves, s.config.Cluster().Timing.Grace = new(Reprieves), time.Hour
+	s.config.Site = withStray{}
 	r := New(s.config)
 	r.recalled, r.writeOnce = true, stripe.Buckets{1}
 	r.list = func(_ context.Context, node topology.NodeID, _ *protocol.ListRequest) (*protocol.Listing, error) {
@@ -49,14 +50,23 @@ func withDisks(t *testing.T, disks map[topology.NodeID][]stripe.ID) (*Reclaimer,
 		}
 		return &owners, nil
 	}
+	r.vouch = func(_ context.Context, node topology.NodeID, q *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error) {
+		all := make(map[stripe.ID]protocol.Fingerprint)
+		for _, id := range q.Stripes {
+			if slices.Contains(disks[node], id) {
+				all[id] = protocol.Fingerprint{1}
+			}
+		}
+		return &all, nil
+	}
 	return r, s.config.Map.Snapshot().Volumes[1]
 }
 
 func TestADeadStripeOfAWriteOnceBucketGetsAReprieve(t *testing.T) {
-	r, v := withDisks(t, map[topology.NodeID][]stripe.ID{1: {kept, ordinary}, 2: nil, 3: nil})
-	free, known := r.unreprieved(t.Context(), v, []protocol.Holder{{Node: 1}, {Node: 2}, {Node: 3}}, []stripe.ID{kept, ordinary})
-	if begun, _ := r.Reprieves.state(stripe.Ref{ID: kept, Volume: v.ID}, time.Hour); !begun || !known || !slices.Equal(free, []stripe.ID{ordinary}) {
-		t.Errorf("%v are freed, known is %t, and the reprieve has begun is %t", free, known, begun)
+	r, v := withDisks(t, map[topology.NodeID][]stripe.ID{1: {kept, ordinary}})
+	free, err := r.unreprieved(t.Context(), place{1, v.Slot(0)}, []stripe.ID{kept, ordinary})
+	if begun, _ := r.Reprieves.state(stripe.Ref{ID: kept, Volume: v.ID}, time.Hour); !begun || err != nil || !slices.Equal(free, []stripe.ID{ordinary}) {
+		t.Errorf("%v are freed, and the reprieve has begun is %t: %v", free, begun, err)
 	}
 }
 
@@ -66,11 +76,14 @@ func TestAStrayStaysIfItMayHaveTheLastOfAWriteOnceStripe(t *testing.T) {
 	for name, c := range map[string]struct {
 		disks           disks
 		mute            bool // it lists, but does not say whose the stripes are
+		junk            bool // the holder has other bytes
 		dropped, failed bool
 	}{
 		"the holder has it too":         {disks: disks{former: {kept}, holder: {kept}}, dropped: true},
 		"the holder lacks only another": {disks: disks{former: {kept, ordinary}, holder: {kept}}, dropped: true},
 		"the holder lacks it":           {disks: disks{former: {kept}, holder: nil}},
+		"the holder has junk for it":    {disks: disks{former: {kept}, holder: {kept}}, junk: true},
+		"it has junk only for another":  {disks: disks{former: {ordinary}, holder: {ordinary}}, junk: true, dropped: true},
 		"the stray cannot be listed":    {disks: disks{holder: nil}, failed: true},
 		"its owner cannot be learnt":    {disks: disks{former: {kept}, holder: nil}, mute: true, failed: true},
 	} {
@@ -80,6 +93,15 @@ func TestAStrayStaysIfItMayHaveTheLastOfAWriteOnceStripe(t *testing.T) {
 				return new(map[stripe.ID]protocol.Owned), errAway
 			}
 		}
+		if c.junk {
+			r.vouch = func(_ context.Context, node topology.NodeID, q *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error) {
+				if (q.Epoch == v.Epoch) != (node == holder) {
+					t.Errorf("node %d vouches at epoch %d", node, q.Epoch)
+				}
+				return &map[stripe.ID]protocol.Fingerprint{q.Stripes[0]: {byte(node)}}, nil
+			}
+		}
+		v.Epoch = 5
 		s := sighting{volume: v}
 		s.node, s.Slot = former, v.Slot(0)
 		drop, err := r.spareLastCopies(t.Context(), []sighting{s})

@@ -47,6 +47,7 @@ var doors = []door{
 	opensFor(List, gateway, healer, admin),
 	opensFor(Manifest, admin),
 	opensFor(Owners, healer),
+	opensFor(Vouch, healer),
 	opensFor(Have, gateway),
 	opensFor(Rebuild, healer),
 	opensFor(Free, healer),

@@ -38,7 +38,8 @@ var (
 	Help     = endpoint[HelpRequest, Pieces]("help", gateway, node, admin)
 	List     = endpoint[ListRequest, Listing]("list", gateway, healer, admin)
 	Manifest = endpoint[ManifestRequest, []byte]("manifest", admin)
-	Owners   = endpoint[SlotStripes, map[stripe.ID]Owned]("owners", healer) // of those that it has
+	Owners   = endpoint[SlotStripes, map[stripe.ID]Owned]("owners", healer)       // of those that it has
+	Vouch    = endpoint[VouchRequest, map[stripe.ID]Fingerprint]("vouch", healer) // likewise
 	Have     = endpoint[HaveRequest, Absent]("have", gateway)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
 	Free     = endpoint[FreeRequest, wire.Empty]("free", healer)
@@ -198,6 +199,17 @@ type Owned struct {
 	Buckets stripe.Buckets
 	Length  uint32
 }
+
+// VouchRequest has a node read some fragments. Others may be erased on its word, so from then on it refuses to drop
+// the slot by an order of this epoch or an earlier one.
+type VouchRequest struct {
+	Slot    volume.Slot
+	Epoch   volume.Epoch
+	Stripes []stripe.ID
+}
+
+// Fingerprint is the SHA-256 of a fragment's manifest and bytes. Unlike a stripe.Digest, it cannot be forged.
+type Fingerprint [32]byte
 
 // Holder is a node with the position that it is asked about.
 type Holder struct {

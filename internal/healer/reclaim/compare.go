@@ -1,0 +1,175 @@
+package reclaim
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+// compareLimit is for one call. Those wait behind clients and repair, and one that fails wastes all before it.
+const compareLimit = 10 * time.Minute
+
+// place is one node's copy of a slot.
+type place struct {
+	node topology.NodeID
+	slot volume.Slot
+}
+
+// comparison is what was found when a stray was last compared with its slot's holder.
+type comparison struct {
+	at       time.Time
+	lacks    bool // the holder lacks live or write-once stripes that the stray has, as after a mistaken or forged swap
+	replaced bool // it has other bytes under the id of a write-once one, which only a forger brings about
+}
+
+// spareLastCopies gives the strays that may be dropped. Any other stays until the holder has its stripes, or they are
+// dead and their reprieves are over.
+func (r *Reclaimer) spareLastCopies(ctx context.Context, strays []sighting) (drop []sighting, _ error) {
+	writeOnce, known := r.writeOnceBuckets()
+	if !known {
+		return nil, nil
+	}
+	before, spared := r.sparedStrays(), make(map[place]comparison)
+	var mu sync.Mutex
+	var checks errgroup.Group
+	checks.SetLimit(listsAtOnce)
+	for _, s := range strays {
+		checks.Go(func() (err error) {
+			id := place{s.node, s.Slot}
+			found := before[id]
+			due := !r.mayBeNeeded(s) && (!found.lacks || time.Since(found.at) > r.Cluster().Timing.AuditEvery)
+			if due {
+				found, err = r.compare(ctx, s, writeOnce)
+			}
+			if err != nil {
+				found = before[id]
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if found.lacks {
+				spared[id] = found
+			} else if due && err == nil {
+				drop = append(drop, s)
+			}
+			return err
+		})
+	}
+	err := checks.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.spared = spared
+	return drop, err
+}
+
+// sparedStrays gives a result that is shared.
+func (r *Reclaimer) sparedStrays() map[place]comparison {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.spared
+}
+
+// compare goes through a stray and its slot's holder. For ordinary stripes it is enough that the holder lists them.
+func (r *Reclaimer) compare(ctx context.Context, s sighting, writeOnce stripe.Buckets) (found comparison, _ error) {
+	const stray, holder = 0, 1
+	// Both are listed as positions of their own, so that the page says which of them has each stripe.
+	both := listing.List(func(ctx context.Context, node topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
+		return r.list(ctx, node, &protocol.ListRequest{Slot: s.Slot, After: q.After, Limit: q.Limit})
+	})
+	q := listing.Query{
+		Volume: s.Slot.Volume, Needed: code.SetOf(stray, holder), Holders: []protocol.Holder{{Position: stray, Node: s.node}},
+	}
+	if s.ours(r.Self.Site) {
+		q.Holders = append(q.Holders, protocol.Holder{Position: holder, Node: s.volume.Nodes[s.Slot.Position]})
+	}
+	var lacksLive bool
+	for q.After != listing.End {
+		page := both.Take(ctx, q)
+		if page.Reached.Len() < len(q.Holders) {
+			return found, errors.New("a stray slot cannot be compared with its holder's")
+		}
+		var all, only []stripe.ID
+		for _, entry := range page.Stripes {
+			all = append(all, entry.ID) // even if the page says that the stray lacks it: it may have another length there
+			if !entry.Has.Has(holder) {
+				only = append(only, entry.ID)
+			}
+		}
+		notAlive, err := r.Catalog.Fates(ctx, only, time.Time{})
+		if err != nil {
+			return found, err
+		}
+		lacksLive = lacksLive || len(notAlive) < len(only) && page.Reached.Has(holder)
+		if len(writeOnce) > 0 {
+			if err := r.compareBytes(ctx, s, all, writeOnce, &found); err != nil {
+				return found, err
+			}
+		}
+		q.After = page.Through
+	}
+	if lacksLive {
+		r.Log.Error("keeping a former slot, since its new holder lacks live stripes", "volume", s.Slot.Volume, "position", s.Slot.Position)
+		r.Site.Suspect(s.volume, code.Position(s.Slot.Position))
+	}
+	found.at, found.lacks = time.Now(), found.lacks || lacksLive
+	return found, nil
+}
+
+// ours says whether the site has a holder for the stray's position at all.
+func (s sighting) ours(site topology.SiteID) bool {
+	return s.volume.Positions(site).Has(code.Position(s.Slot.Position))
+}
+
+// compareBytes has both nodes read those of the stray's fragments that are write-once, and begins the reprieves of those
+// that the holder cannot match. Ids and digests would not do, since a gateway can write junk that has the right ones.
+func (r *Reclaimer) compareBytes(ctx context.Context, s sighting, ids []stripe.ID, writeOnce stripe.Buckets, found *comparison) error {
+	owners, err := r.owners(ctx, place{s.node, s.Slot}, ids, compareLimit)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(owners, func(_ stripe.ID, o protocol.Owned) bool { return !writeOnce.HasAny(o.Buckets...) })
+	longest := uint32(1)
+	for _, o := range owners {
+		longest = max(longest, o.Length)
+	}
+	ids = slices.SortedFunc(maps.Keys(owners), stripe.ID.Compare)
+	for some := range slices.Chunk(ids, min(max(protocol.MaxPieceBytes/int(longest), 1), ownersAtOnce)) {
+		strays, err := r.fingerprints(ctx, s.node, protocol.VouchRequest{Slot: s.Slot, Stripes: some})
+		var holders map[stripe.ID]protocol.Fingerprint
+		if err == nil && s.ours(r.Self.Site) {
+			q := protocol.VouchRequest{Slot: s.Slot, Epoch: s.volume.Epoch, Stripes: some}
+			holders, err = r.fingerprints(ctx, s.volume.Nodes[s.Slot.Position], q)
+		}
+		if err != nil {
+			return err
+		}
+		for id, want := range strays {
+			if got, has := holders[id]; !has || got != want {
+				r.Reprieves.begin(protocol.HeldStripe{Ref: stripe.Ref{ID: id, Volume: s.Slot.Volume}, Length: owners[id].Length})
+				found.lacks, found.replaced = true, found.replaced || has
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Reclaimer) fingerprints(ctx context.Context, node topology.NodeID, q protocol.VouchRequest) (map[stripe.ID]protocol.Fingerprint, error) {
+	ctx, cancel := context.WithTimeout(ctx, compareLimit)
+	defer cancel()
+	all, err := r.vouch(ctx, node, &q)
+	if err != nil {
+		return nil, err
+	}
+	return *all, nil
+}
