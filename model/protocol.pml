@@ -21,8 +21,8 @@
 /* The cluster map. */
 byte epoch = 1;
 bit which[SITES];     /* of its two nodes holds the site's position */
-byte hold[SITES];     /* the epoch of the site's hold, or 0 */
-bit moving[SITES];    /* the hold hands the position to the spare */
+byte intent[SITES];     /* the epoch of the site's intent, or 0 */
+bit moving[SITES];    /* the intent hands the position to the spare */
 byte moved;           /* the epoch at which a position last changed hands */
 bit gap[SITES];       /* the site's gap names the stripe */
 bit unrecorded[NODES]; /* the node's Boot in the map is not its present one */
@@ -72,7 +72,7 @@ inline write(site) {
 active proctype gateway() {
 	byte seen, to[SITES]; /* one more than each node that has yet to take its fragment */
 	d_step {
-		!hold[0] && !hold[1] && !hold[2] ->
+		!intent[0] && !intent[1] && !intent[2] ->
 		written = 1;
 		seen = epoch;
 		to[0] = holder(0) + 1; to[1] = holder(1) + 1; to[2] = holder(2) + 1
@@ -96,7 +96,7 @@ inline for_node(n) {
 	:: d_step { condemned && has[n] -> has[n] = 0 }
 
 	/* DropSlot, however late. An order under the last epoch possible does all that earlier ones do. */
-	:: d_step { has[n] && !hold[n / 2] && !gaps && holder(n / 2) != n -> has[n] = 0 }
+	:: d_step { has[n] && !intent[n / 2] && !gaps && holder(n / 2) != n -> has[n] = 0 }
 #ifdef WITHOUT_DROP_GUARD
 	:: d_step { has[n] && stray[n] -> has[n] = 0 }
 #else
@@ -146,9 +146,9 @@ inline for_site(site) {
 	:: atomic {
 		seals && site < HEALERS && (site <= begun || TAKEOVERS) ->
 		seals--; begun = begun + (site == begun);
-		stray[spare(site)] = (hold[site] || gaps -> stray[spare(site)] : epoch);
+		stray[spare(site)] = (intent[site] || gaps -> stray[spare(site)] : epoch);
 		epoch++;
-		hold[site] = epoch;
+		intent[site] = epoch;
 		if
 		:: moving[site] = 0
 		:: moving[site] = 1
@@ -204,9 +204,9 @@ inline ask(other) {
 #endif
 
 #ifdef WITHOUT_SWAP_GUARD
-#define SAME_HOLD true
+#define SAME_INTENT true
 #else
-#define SAME_HOLD (hold[site] == listed)
+#define SAME_INTENT (intent[site] == listed)
 #endif
 
 #ifdef WITHOUT_WITNESS_GUARD
@@ -227,8 +227,8 @@ proctype jobs(byte site, mine) {
 	bit duty, found, lacks, done, excused;
 next_job:
 	atomic {
-		hold[site] && term[site] == mine ->
-		listed = hold[site]; then_moved = moved;
+		intent[site] && term[site] == mine ->
+		listed = intent[site]; then_moved = moved;
 		nodes[0] = holder(0); nodes[1] = holder(1); nodes[2] = holder(2);
 		target = (moving[site] -> spare(site) : holder(site));
 		settling[site] = doubted[target];
@@ -274,11 +274,11 @@ next_job:
 	fi;
 	atomic { /* Volume.Swap, and the end of the job */
 		if
-		:: done && LEADING && SAME_HOLD && SAME_WITNESSES ->
+		:: done && LEADING && SAME_INTENT && SAME_WITNESSES ->
 			epoch++;
 			moved = (moving[site] -> epoch : moved);
 			which[site] = which[site] ^ moving[site];
-			hold[site] = 0; moving[site] = 0;
+			intent[site] = 0; moving[site] = 0;
 #ifndef WITHOUT_GAP
 			gap[site] = (duty -> excused : gap[site]);
 #endif

@@ -102,7 +102,7 @@ var bugs = []bug{{
 }, {
 	name: "reclaim of a live stripe",
 	file: "internal/healer/reclaim/free.go",
-	old:  "dead, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareHeldAfter)",
+	old:  "dead, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareRenewedAfter)",
 	new:  "dead, err := slices.Collect(maps.Keys(homes)), error(nil)",
 	pkg:  "test", test: "TestAReleaseOfLiveStripesErasesNothing", says: "too few fragments",
 }}

@@ -30,7 +30,7 @@ var timingBugs = slices.Concat(
 		"TestSeveralLossesCostWhatWasPlanned/mbr/rack", "cross-site bytes per byte rebuilt: .*, want at most",
 		"TestRepairOutlivesAnyProcess/healer/killed", "bytes wasted.*, want at most"),
 	catchers("a late gateway's pieces are thrown away", "internal/gateway/relay/peers.go",
-		"gone := late > holdLimit && !r.Answers(asker)", "gone := late > lateAfter",
+		"gone := late > awaitLimit && !r.Answers(asker)", "gone := late > lateAfter",
 		"TestAGatewayThatStallsForSecondsWastesNoBytes", "for each one planned: .*, want at most"),
 	catchers("only a site's first gateway is called", "internal/gateway/relay/peers.go",
 		"gateways := r.Cluster().Sites[site].Gateways\n", "gateways := r.Cluster().Sites[site].Gateways[:1]\n",

@@ -178,9 +178,9 @@ func TestASlotThatNoSwapExplainsIsHeld(t *testing.T) {
 	c.drain(0)()
 	c.must(c.install(first, 1, data, manifest))
 	c.eventually("the copy that the swap left is dropped", func() bool { return !c.lists(first, 0, kept.stripe()) })
-	c.eventually("the other one is held", func() bool {
-		notes, err := clustermap.Notes(c.ctx, c.etcd, siteA, "held/")
-		return err == nil && len(notes) == 1
+	c.eventually("the other one is quarantined", func() bool {
+		records, err := clustermap.SiteRecords(c.etcd, siteA).List(c.ctx, "held/")
+		return err == nil && len(records) == 1
 	})
 	if c.sweep(); !c.lists(first, 1, kept.stripe()) {
 		t.Fatal("it was dropped within its grace period")

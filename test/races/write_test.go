@@ -33,7 +33,7 @@ var stages = []stage{
 func holdSwap(c *cluster) *gate {
 	return hold(c, txn, func(_ *topology.Process, q *etcdserverpb.TxnRequest) bool {
 		v := proposed(q)
-		return v != nil && v.HoldOf(siteA) == nil
+		return v != nil && v.IntentOf(siteA) == nil
 	})
 }
 

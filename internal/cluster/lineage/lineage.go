@@ -36,9 +36,9 @@ type Group string
 // Era rises with each restore of a group.
 type Era uint64
 
-// Note is a random number that a group replaces whenever it restricts access. Tokens carry it, so a
+// Nonce is a random number that a group replaces whenever it restricts access. Tokens carry it, so a
 // restore can ask the nodes whether the settings that it has are the latest.
-type Note uint64
+type Nonce uint64
 
 // Token is one step in a group's history. One with no Seq stands for the start of its era.
 type Token struct {
@@ -46,7 +46,7 @@ type Token struct {
 	Era    Era
 	Seq    uint64
 	Random uint64
-	Note   Note
+	Nonce  Nonce
 	Millis int64 // when it was made. Safety never depends on it
 }
 
@@ -62,7 +62,7 @@ func (t Token) After(other Token) bool {
 type History struct {
 	Head       Token
 	Tokens     []Token // consecutive, ending with Head
-	Note       Note
+	Nonce      Nonce
 	Vouched    map[topology.SiteID]uint64 // the Seq
 	Objections map[topology.SiteID]string
 	Fence      string // why it is fenced, or empty

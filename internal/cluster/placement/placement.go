@@ -29,14 +29,14 @@ type View struct {
 	_                struct{} `cbor:",toarray"`
 	Down, Slow, Full []topology.NodeID
 	Leaving          []topology.NodeID // still serve, but get no new slots, and writes only for want of others
-	Holdup           topology.NodeID   // whose weak disk repair is waiting for, or zero
+	Bottleneck       topology.NodeID   // whose weak disk repair is waiting for, or zero
 	AtLimit          bool              // the site holds all that Limit allows
 }
 
 // Equal says whether two views list the same nodes in the same order.
 func (v View) Equal(w View) bool {
 	return slices.Equal(v.Down, w.Down) && slices.Equal(v.Slow, w.Slow) &&
-		slices.Equal(v.Full, w.Full) && slices.Equal(v.Leaving, w.Leaving) && v.Holdup == w.Holdup && v.AtLimit == w.AtLimit
+		slices.Equal(v.Full, w.Full) && slices.Equal(v.Leaving, w.Leaving) && v.Bottleneck == w.Bottleneck && v.AtLimit == w.AtLimit
 }
 
 type trouble uint8
@@ -172,11 +172,11 @@ func (h *Health) Trouble(v *volume.Volume) (isDown, isSlow code.Set) {
 	return isDown, isSlow
 }
 
-// Holdups gives the positions of a volume whose disks repair is waiting for. Reads leave them out, unless that
+// Bottlenecks gives the positions of a volume whose disks repair is waiting for. Reads leave them out, unless that
 // would send more between sites.
-func (h *Health) Holdups(v *volume.Volume) (s code.Set) {
+func (h *Health) Bottlenecks(v *volume.Volume) (s code.Set) {
 	for _, site := range v.Sites {
-		if node := h.reachable[site].Holdup; node != 0 {
+		if node := h.reachable[site].Bottleneck; node != 0 {
 			s = s.Union(v.Where(func(n topology.NodeID) bool { return n == node }))
 		}
 	}

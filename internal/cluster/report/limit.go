@@ -52,7 +52,7 @@ func (u DiskUse) towards(v DiskUse, weight float32) DiskUse {
 const (
 	saturated = 0.7  // of a disk's time
 	starved   = 0.85 // of the processors'
-	heldBack  = 0.25 // of the time, for which a link's budget made repair wait
+	delayed   = 0.25 // of the time, for which a link's budget made repair wait
 	helping   = 0.05 // of a disk's time, without which it has no part in the repair
 )
 
@@ -70,14 +70,14 @@ func Limit(sites []Site, linkWait float32) string {
 	}
 	switch {
 	// A call to the disk counts as its time until a processor sees it end, so the disks' figures mean little then.
-	case all != nil && all.Processors >= starved && linkWait < heldBack:
+	case all != nil && all.Processors >= starved && linkWait < delayed:
 		return "the processors of site " + all.Name + "'s nodes"
 	case all != nil && all.Disks.Mean.Busy() >= max(saturated, linkWait):
 		if mean := all.Disks.Mean; mean.Clients > mean.Repair {
 			return "the disks of site " + all.Name + ", which spend most of their time on clients"
 		}
 		return "the disks of site " + all.Name
-	case linkWait >= heldBack:
+	case linkWait >= delayed:
 		return "the link budget"
 	case one != nil && one.Disks.Busiest.Busy() >= saturated:
 		return "the busiest disks of site " + one.Name + ", while others have time to spare"

@@ -132,7 +132,7 @@ func (v *Volume) RetryAfter(deadAfter time.Duration) time.Duration {
 
 // DropsStrays says whether a site's nodes may drop the slots of v that the map gives to others.
 func (v *Volume) DropsStrays(site topology.SiteID) bool {
-	return v.HoldOf(site) == nil && len(v.Gaps) == 0
+	return v.IntentOf(site) == nil && len(v.Gaps) == 0
 }
 
 // Through is v with another node in position p, a former holder or a target, for a rebuild that reads from there. It is never stored.

@@ -1,21 +1,21 @@
 // Package volume is the state machine that keeps writes and repair apart.
 //
-// A volume assigns one node to each fragment position. It is open while no site holds it. A write
+// A volume assigns one node to each fragment position. It is open while no site is repairing it. A write
 // names the epoch at which its gateway saw the volume open, and counts only if every node takes it.
 // A site repairs its own slots in four steps:
 //
-//  1. Seal: add the site's Hold, with the nodes that are to take slots over, under a new epoch.
+//  1. Seal: add the site's Intent, with the nodes that are to take slots over, under a new epoch.
 //     Then seal the nodes at that epoch, so that they durably refuse all earlier ones.
 //  2. List: take the union of the sealed nodes' lists. They must be enough to decode, so that at
 //     least one of them has neither lost a stripe nor forgotten the seal. If the others could decode
 //     too, as with whole copies, the swap takes evidence that the lists are not all of emptied disks.
 //  3. Rebuild every listed stripe that the catalog has not recorded as dead. A live one
 //     that too few fragments remain of is recorded in the site's Gap instead.
-//  4. Swap: apply the moves and drop the Hold, under a new epoch, but only if the site's Hold is
+//  4. Swap: apply the moves and drop the Intent, under a new epoch, but only if the site's Intent is
 //     still the one that was listed under, and no other site has moved a slot since. A node that
 //     lost its slot to such a move may have dropped it, and so listed nothing.
 //
-// Sites hold a volume independently, and it reopens when the last lets go. Every change of who
+// Sites repair a volume independently, and it reopens when the last is done. Every change of who
 // holds a slot, or is about to, has its own epoch. So an order to drop a slot can name the epoch
 // at which the node had no part in the volume, and a node that was sealed since then refuses it.
 //
@@ -33,21 +33,21 @@ import (
 
 // Volume is one record of the cluster map.
 type Volume struct {
-	_      struct{} `cbor:",toarray"`
-	ID     ID
-	Epoch  Epoch
-	Shape  code.Shape
-	Sites  []topology.SiteID // the real site behind each of the code's
-	Nodes  []topology.NodeID // by position
-	Moved  Epoch             // when Nodes last changed
-	Holds  []Hold
-	Gaps   []Gap
-	Former []Former // the latest last
-	Full   bool     // it has had its share of data; only a hint to writers
+	_       struct{} `cbor:",toarray"`
+	ID      ID
+	Epoch   Epoch
+	Shape   code.Shape
+	Sites   []topology.SiteID // the real site behind each of the code's
+	Nodes   []topology.NodeID // by position
+	Moved   Epoch             // when Nodes last changed
+	Intents []Intent
+	Gaps    []Gap
+	Former  []Former // the latest last
+	Full    bool     // it has had its share of data; only a hint to writers
 }
 
-// Hold is one site's claim to repair a volume.
-type Hold struct {
+// Intent is one site's word that it is repairing a volume.
+type Intent struct {
 	_     struct{} `cbor:",toarray"`
 	Site  topology.SiteID
 	Epoch Epoch
@@ -76,9 +76,9 @@ func (v *Volume) Check() error {
 			return fmt.Errorf("volume %d has site %d twice", v.ID, site)
 		}
 	}
-	for _, h := range v.Holds {
-		for _, m := range h.Moves {
-			if m.Position < 0 || int(m.Position) >= len(v.Nodes) || v.SiteOf(m.Position) != h.Site {
+	for _, in := range v.Intents {
+		for _, m := range in.Moves {
+			if m.Position < 0 || int(m.Position) >= len(v.Nodes) || v.SiteOf(m.Position) != in.Site {
 				return fmt.Errorf("volume %d moves a position that its site does not have", v.ID)
 			}
 		}
@@ -101,7 +101,7 @@ func (v *Volume) Code() *code.Code {
 }
 
 // Open says whether the volume takes writes.
-func (v *Volume) Open() bool { return len(v.Holds) == 0 }
+func (v *Volume) Open() bool { return len(v.Intents) == 0 }
 
 // Width is the number of positions in each site.
 func (v *Volume) Width() int { return len(v.Nodes) / len(v.Sites) }
@@ -145,36 +145,36 @@ func (v *Volume) Prices(c *topology.Cluster) code.Prices {
 	})
 }
 
-// HoldOf returns a site's hold, or nil.
-func (v *Volume) HoldOf(site topology.SiteID) *Hold {
-	if i := slices.IndexFunc(v.Holds, func(h Hold) bool { return h.Site == site }); i >= 0 {
-		return &v.Holds[i]
+// IntentOf returns a site's intent, or nil.
+func (v *Volume) IntentOf(site topology.SiteID) *Intent {
+	if i := slices.IndexFunc(v.Intents, func(in Intent) bool { return in.Site == site }); i >= 0 {
+		return &v.Intents[i]
 	}
 	return nil
 }
 
 // Destined gives the nodes by position as they will be after a site's swap.
 func (v *Volume) Destined(site topology.SiteID) []topology.NodeID {
-	h := v.HoldOf(site)
-	if h == nil || len(h.Moves) == 0 {
+	in := v.IntentOf(site)
+	if in == nil || len(in.Moves) == 0 {
 		return v.Nodes
 	}
 	nodes := slices.Clone(v.Nodes)
-	for _, m := range h.Moves {
+	for _, m := range in.Moves {
 		nodes[m.Position] = m.To
 	}
 	return nodes
 }
 
-// Seal gives a site a new hold, which voids its last one. The moves may have been chosen before a
+// Seal gives a site a new intent, which voids its last one. The moves may have been chosen before a
 // swap, so those to a node that has a position by now are left out.
 func (v *Volume) Seal(site topology.SiteID, moves []Move) *Volume {
 	next := v.without(site)
-	if voided := v.HoldOf(site); voided != nil {
+	if voided := v.IntentOf(site); voided != nil {
 		next.Former = v.formerAfter(voided.Moves, v.Destined(site))
 	}
 	moves = slices.DeleteFunc(slices.Clone(moves), func(m Move) bool { return slices.Contains(v.Nodes, m.To) })
-	next.Holds = append(next.Holds, Hold{Site: site, Epoch: next.Epoch, Moves: moves})
+	next.Intents = append(next.Intents, Intent{Site: site, Epoch: next.Epoch, Moves: moves})
 	return next
 }
 
@@ -183,15 +183,15 @@ var ErrVoided = errors.New("the volume has changed since it was listed")
 
 // Swap finishes a site's repair, which listed the volume as it was at the given epoch.
 func (v *Volume) Swap(site topology.SiteID, listed Epoch, found Findings) (*Volume, error) {
-	h := v.HoldOf(site)
-	if h == nil || h.Epoch > listed || v.Moved > listed {
+	in := v.IntentOf(site)
+	if in == nil || in.Epoch > listed || v.Moved > listed {
 		return nil, fmt.Errorf("volume %d at epoch %d: %w", v.ID, listed, ErrVoided)
 	}
 	next := v.without(site)
 	next.Gaps = v.gapsAfter(site, found)
-	if len(h.Moves) > 0 {
+	if len(in.Moves) > 0 {
 		next.Nodes, next.Moved = v.Destined(site), next.Epoch
-		next.Former = v.formerAfter(h.Moves, v.Nodes)
+		next.Former = v.formerAfter(in.Moves, v.Nodes)
 	}
 	return next, nil
 }
@@ -206,6 +206,6 @@ func (v *Volume) WithFull(full bool) *Volume {
 func (v *Volume) without(site topology.SiteID) *Volume {
 	next := *v
 	next.Epoch++
-	next.Holds = slices.DeleteFunc(slices.Clone(v.Holds), func(h Hold) bool { return h.Site == site })
+	next.Intents = slices.DeleteFunc(slices.Clone(v.Intents), func(in Intent) bool { return in.Site == site })
 	return &next
 }

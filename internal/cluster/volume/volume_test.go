@@ -17,7 +17,7 @@ func example() *Volume {
 	return v
 }
 
-func TestSitesHoldIndependentlyAndTheLastReopens(t *testing.T) {
+func TestSitesRepairIndependentlyAndTheLastReopens(t *testing.T) {
 	open := example()
 	a := open.Seal(2, []Move{{Position: 3, To: 100}})
 	both := a.Seal(0, []Move{{Position: 25, To: 200}})
@@ -59,8 +59,8 @@ func TestCheckRefusesWhatWouldPanic(t *testing.T) {
 		"sites":        func(v *Volume) { v.Sites = nil },
 		"a site twice": func(v *Volume) { v.Sites[1] = v.Sites[0] },
 		"gap":          func(v *Volume) { v.Gaps = []Gap{{Site: 2, Positions: code.SetOf(10)}} },
-		"position":     func(v *Volume) { v.Holds = []Hold{{Site: 2, Moves: []Move{{Position: 40}}}} },
-		"another site": func(v *Volume) { v.Holds = []Hold{{Site: 2, Moves: []Move{{Position: 10}}}} },
+		"position":     func(v *Volume) { v.Intents = []Intent{{Site: 2, Moves: []Move{{Position: 40}}}} },
+		"another site": func(v *Volume) { v.Intents = []Intent{{Site: 2, Moves: []Move{{Position: 10}}}} },
 	} {
 		v := example()
 		if spoil(v); v.Check() == nil {

@@ -58,14 +58,14 @@ type Finding struct {
 func (c *Checker) Examine(ctx context.Context, objects []catalog.Stored, depth protocol.Depth) (found []Finding, err error) {
 	for range looks {
 		seen := c.Look(ctx, objects, depth, nil)
-		var suspects []Finding
+		var unsure []Finding
 		var names []catalog.Name
 		for _, o := range objects {
 			if grade := seen.grade(o, seen.silent); grade > Whole {
-				suspects, names = append(suspects, Finding{o, grade, seen}), append(names, o.Name)
+				unsure, names = append(unsure, Finding{o, grade, seen}), append(names, o.Name)
 			}
 		}
-		if len(suspects) == 0 {
+		if len(unsure) == 0 {
 			break
 		}
 		current, err := c.Catalog.Current(ctx, names)
@@ -77,7 +77,7 @@ func (c *Checker) Examine(ctx context.Context, objects []catalog.Stored, depth p
 			return nil, err
 		}
 		objects = nil
-		for _, f := range suspects {
+		for _, f := range unsure {
 			if now := current[f.Name]; now.Version == f.Version && !seen.outdated(f.Stored, m.Volumes) {
 				found = append(found, f)
 			} else if now.Version != 0 {

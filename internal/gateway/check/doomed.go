@@ -16,7 +16,7 @@ import (
 
 const (
 	labelsAtOnce = 16
-	labelsKept   = 4 * protocol.MostHeldReported
+	labelsKept   = 4 * protocol.MostQuarantinedReported
 	rereadAfter  = time.Minute // a stripe that could not be read
 	mostNamed    = 1000
 )
@@ -25,7 +25,7 @@ const (
 // although no record, or none that can be trusted, says to. Only the stripes' own labels still know them.
 type Doomed struct {
 	catalog *catalog.Catalog
-	labels  func(context.Context, protocol.HeldStripe) ([]stripe.Label, error)
+	labels  func(context.Context, protocol.QuarantinedStripe) ([]stripe.Label, error)
 	read    *lru.Cache[stripe.Ref, reading]
 }
 
@@ -42,14 +42,14 @@ type run struct {
 }
 
 // NewDoomed takes the function that reads a stripe's labels.
-func NewDoomed(c *catalog.Catalog, labels func(context.Context, protocol.HeldStripe) ([]stripe.Label, error)) *Doomed {
+func NewDoomed(c *catalog.Catalog, labels func(context.Context, protocol.QuarantinedStripe) ([]stripe.Label, error)) *Doomed {
 	read, _ := lru.New[stripe.Ref, reading](labelsKept) // fails only for a size below 1
 	return &Doomed{c, labels, read}
 }
 
 // Report adds them to a status. What it cannot read before ctx ends is left for the next one.
 func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *report.Status) {
-	var lost, reprieved []protocol.HeldStripe // the longest of the sites' lists, which are much the same
+	var lost, reprieved []protocol.QuarantinedStripe // the longest of the sites' lists, which are much the same
 	for _, r := range sites {
 		if r != nil && len(r.Lost) > len(lost) {
 			lost = r.Lost
@@ -59,7 +59,7 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 		}
 	}
 	s.Check.Unreferenced = namesOf(slices.DeleteFunc(d.runs(ctx, lost), func(r run) bool { return !r.ends }))
-	if names := s.Check.Unreferenced; len(names) > 0 || len(lost) == protocol.MostHeldReported {
+	if names := s.Check.Unreferenced; len(names) > 0 || len(lost) == protocol.MostQuarantinedReported {
 		s.Add(report.Problem{
 			Kind: report.UnreferencedObjects, Severity: report.Warning,
 			Text: "Objects that are whole on the nodes, and that no record says were deleted or given up, are not in the catalog. " +
@@ -118,7 +118,7 @@ func among(names []string) string {
 	return " Among them are " + quote(names)
 }
 
-func (d *Doomed) runs(ctx context.Context, stripes []protocol.HeldStripe) []run {
+func (d *Doomed) runs(ctx context.Context, stripes []protocol.QuarantinedStripe) []run {
 	found := make([][]run, len(stripes))
 	var reads errgroup.Group
 	reads.SetLimit(labelsAtOnce)
@@ -132,7 +132,7 @@ func (d *Doomed) runs(ctx context.Context, stripes []protocol.HeldStripe) []run 
 	return slices.Concat(found...)
 }
 
-func (d *Doomed) readOnce(ctx context.Context, s protocol.HeldStripe) reading {
+func (d *Doomed) readOnce(ctx context.Context, s protocol.QuarantinedStripe) reading {
 	r, known := d.read.Get(s.Ref)
 	if ctx.Err() != nil || known && (r.failed.IsZero() || time.Since(r.failed) < rereadAfter) {
 		return r

@@ -168,7 +168,7 @@ func (p *Patrol) demand(ctx context.Context, found []Finding) {
 		for _, e := range f.Extents {
 			v := f.Seen.Volumes[e.Volume]
 			lacking := f.Seen.Lacking[e.Stripe].Intersect(v.Positions(p.Site))
-			if !lacking.Empty() && v.HoldOf(p.Site) == nil && p.demanded[v.ID].IsZero() {
+			if !lacking.Empty() && v.IntentOf(p.Site) == nil && p.demanded[v.ID].IsZero() {
 				wanted.Extents = append(wanted.Extents, e)
 			}
 		}

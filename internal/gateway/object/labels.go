@@ -13,7 +13,7 @@ import (
 const largestShared, labelBytes = 2 << 20, 32 << 10
 
 // Labels says whose bytes a stripe holds, without the catalog.
-func (a *Archive) Labels(ctx context.Context, s protocol.HeldStripe) (labels []stripe.Label, _ error) {
+func (a *Archive) Labels(ctx context.Context, s protocol.QuarantinedStripe) (labels []stripe.Label, _ error) {
 	e := stripe.Extent{Stripe: s.Ref.ID, Volume: s.Ref.Volume}
 	v, err := a.volumeOf(ctx, e)
 	if err != nil {

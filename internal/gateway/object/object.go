@@ -45,7 +45,7 @@ type Sites interface {
 // Ledger names writes, and hears of those that take long and of stripes that failed. It is the catalog.
 type Ledger interface {
 	NewBlob(context.Context, stripe.Group) (stripe.Blob, error)
-	Hold(context.Context, stripe.Blob) error
+	Renew(context.Context, stripe.Blob) error
 	Release(context.Context, []stripe.Ref) error
 }
 
@@ -73,9 +73,9 @@ type Archive struct {
 	smallPeerReads, largePeerReads *buffer.Budget
 	impatience                     health.Budget
 
-	mu      sync.Mutex
-	choices [2]choices // by kind
-	turn    int
+	mu       sync.Mutex
+	choices  [2]choices // by kind
+	rotation int
 }
 
 // choices are the writable volumes, with what they were worked out from.
@@ -96,7 +96,7 @@ func New(c Config) *Archive {
 		reads: buffer.NewBudget(m.Downloads), largeReads: buffer.NewBudget(m.LargeDownloads),
 		smallWrites: buffer.NewBudget(m.SmallUploads), smallReads: buffer.NewBudget(m.SmallDownloads),
 		smallPeerReads: buffer.NewBudget(m.PeerSmall), largePeerReads: buffer.NewBudget(m.PeerLarge),
-		turn: rand.N(1 << 20), // or gateways behind one load balancer would all write to the same volume at once
+		rotation: rand.N(1 << 20), // or gateways behind one load balancer would all write to the same volume at once
 	}
 	a.packer = &packer{
 		longest: longestRun(c.Cluster()), free: m.Packs, packs: make(map[string]*pack),

@@ -130,14 +130,14 @@ func (a *Archive) choose(ctx context.Context, kind placement.Kind, refused []*vo
 	for start := time.Now(); ; {
 		volumes, err := a.Writable(kind)
 		a.mu.Lock()
-		a.turn++
-		turn := a.Sites.Health().For(kind).Start(a.turn, time.Now())
+		a.rotation++
+		rotation := a.Sites.Health().For(kind).Start(a.rotation, time.Now())
 		a.mu.Unlock()
 		waited := time.Since(start)
 		if waited > health.Memory && len(volumes) > 0 {
-			return volumes[turn%len(volumes)], nil
+			return volumes[rotation%len(volumes)], nil
 		}
-		if v := a.trusted(volumes, refused, turn); v != nil {
+		if v := a.trusted(volumes, refused, rotation); v != nil {
 			return v, nil
 		}
 		// The refusal is later news than err, which may not know yet that the disks are full.
@@ -154,9 +154,9 @@ func (a *Archive) choose(ctx context.Context, kind placement.Kind, refused []*vo
 }
 
 // trusted gives the next volume that is not to be passed over, or nil. A node that was late for a read is no reason.
-func (a *Archive) trusted(volumes, refused []*volume.Volume, turn int) *volume.Volume {
+func (a *Archive) trusted(volumes, refused []*volume.Volume, rotation int) *volume.Volume {
 	for i := range volumes {
-		if v := volumes[(turn+i)%len(volumes)]; !slices.Contains(refused, v) && a.found(v, health.Absent).Empty() {
+		if v := volumes[(rotation+i)%len(volumes)]; !slices.Contains(refused, v) && a.found(v, health.Absent).Empty() {
 			return v
 		}
 	}

@@ -269,7 +269,7 @@ func (a *Archive) decode(
 	}
 	memory = buffer.Get(size)
 	down, slow := a.Sites.Health().Trouble(v)
-	slow, holdups := slow.Union(a.found(v, health.Absent)), a.Sites.Health().Holdups(v)
+	slow, bottlenecks := slow.Union(a.found(v, health.Absent)), a.Sites.Health().Bottlenecks(v)
 	late, patient := a.found(v, health.Slow).Minus(slow), !a.impatience.Hedge(time.Now(), 0)
 
 	results, free := make([]gather.Result, len(windows)), memory
@@ -277,7 +277,7 @@ func (a *Archive) decode(
 	for i, w := range windows {
 		cut := protocol.Cut{Stripe: e.Stripe, PartSize: e.PartSize, Offset: uint32(w.Offset), Length: uint32(w.Length)}
 		task := gather.Task{
-			Volume: v, Down: down, Slow: slow, Spare: holdups, Out: [][]byte{free[:w.Count*w.Length]}, Slack: w.Slack,
+			Volume: v, Down: down, Slow: slow, Spare: bottlenecks, Out: [][]byte{free[:w.Count*w.Length]}, Slack: w.Slack,
 			Late: late, Patient: patient, Afford: func(calls int) bool { return a.impatience.Hedge(time.Now(), calls) },
 			Batch: protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}},
 			Plan: func(s code.Situation) (*code.Plan, error) {

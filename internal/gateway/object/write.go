@@ -43,7 +43,7 @@ func (a *Archive) Write(
 	b := &blob{id: id}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go a.hold(ctx, b.id)
+	go a.renew(ctx, b.id)
 
 	extents, err := a.stream(ctx, b, label, in, size)
 	a.release(b, extents)
@@ -68,10 +68,10 @@ func (a *Archive) writeSmall(
 	return a.storeRuns(ctx, group, run, []stripe.Label{label})
 }
 
-// hold keeps a long write from being taken for an abandoned one.
-func (a *Archive) hold(ctx context.Context, b stripe.Blob) {
+// renew keeps a long write from being taken for an abandoned one.
+func (a *Archive) renew(ctx context.Context, b stripe.Blob) {
 	for pace.Sleep(ctx, min(a.Cluster().Timing.AbandonAfter/4, time.Hour)) == nil {
-		if err := a.Ledger.Hold(ctx, b); err != nil && ctx.Err() == nil {
+		if err := a.Ledger.Renew(ctx, b); err != nil && ctx.Err() == nil {
 			a.Log.Warn("cannot record that a long write is still going", "error", err)
 		}
 	}

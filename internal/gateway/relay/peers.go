@@ -23,7 +23,7 @@ const (
 	probeExtra = 500 * time.Millisecond // beyond a node's time for a probe, since a whole site may depend on a gateway
 	lateAfter  = 400 * time.Millisecond // with a probe, a gateway is sent no more repair
 	viewLife   = 5 * time.Second        // without a healer, old news is worse than none
-	holdLimit  = 10 * time.Second       // for repair's bytes that a silent gateway has asked for
+	awaitLimit = 10 * time.Second       // for repair's bytes that a silent gateway has asked for
 
 	// waitPerByte is how much longer a call waits for each byte that giving up would send over the links again.
 	waitPerByte = time.Microsecond
@@ -88,12 +88,12 @@ func (r *Relay) probe(ctx context.Context, p *peer) {
 	r.refresh()
 }
 
-// holdBack holds repair's bytes back while the gateway that asked for them is late. If it hangs, its sockets would
+// awaitAsker delays repair's bytes while the gateway that asked for them is late. If it hangs, its sockets would
 // still take megabytes, which are paid for and lost. To wait costs nothing, so this begins long before it counts as silent.
-func (r *Relay) holdBack(ctx context.Context, asker string) error {
+func (r *Relay) awaitAsker(ctx context.Context, asker string) error {
 	for {
 		late := r.table.Waiting(time.Now(), asker)
-		gone := late > holdLimit && !r.Answers(asker)
+		gone := late > awaitLimit && !r.Answers(asker)
 		switch {
 		case gone:
 			return errSilent

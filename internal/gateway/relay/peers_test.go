@@ -65,22 +65,22 @@ func TestRepairWaitsForALateAskerAndGivesUpOnASilentOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := new(Relay)
 		r.resume()
-		holdBack := func(want error, after time.Duration, then func()) {
+		awaitAsker := func(want error, after time.Duration, then func()) {
 			t.Helper()
 			began := time.Now()
 			defer time.AfterFunc(time.Minute, then).Stop()
-			if err := r.holdBack(t.Context(), "peer"); err != want || time.Since(began).Round(time.Second) != after {
+			if err := r.awaitAsker(t.Context(), "peer"); err != want || time.Since(began).Round(time.Second) != after {
 				t.Errorf("got %v after %v, want %v after %v", err, time.Since(began), want, after)
 			}
 		}
 		time.Sleep(time.Second)
 		r.table.Ask(time.Now(), "peer")
-		holdBack(nil, 0, nil)
+		awaitAsker(nil, 0, nil)
 		time.Sleep(lateAfter)
-		holdBack(nil, time.Minute, r.resume)
+		awaitAsker(nil, time.Minute, r.resume)
 		time.Sleep(time.Second)
 		r.table.Ask(time.Now(), "peer")
 		time.Sleep(lateAfter)
-		holdBack(errSilent, time.Minute, r.fallSilent)
+		awaitAsker(errSilent, time.Minute, r.fallSilent)
 	})
 }

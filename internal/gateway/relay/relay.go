@@ -217,7 +217,7 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 			return err
 		})
 		pieces.Before = func(n int) error {
-			if err := r.holdBack(ctx, wire.Caller(ctx)); err != nil {
+			if err := r.awaitAsker(ctx, wire.Caller(ctx)); err != nil {
 				return err
 			}
 			if err := turn(); err != nil {

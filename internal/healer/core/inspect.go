@@ -76,7 +76,7 @@ func (c *Core) View() (v placement.View) {
 			v.Leaving = append(v.Leaving, n.ID)
 		}
 	}
-	v.Holdup = c.detour.Node // until then a read is better off on one weak disk than on ten others
+	v.Bottleneck = c.detour.Node // until then a read is better off on one weak disk than on ten others
 	v.AtLimit = c.space.Needed > c.space.Limit
 	return v
 }

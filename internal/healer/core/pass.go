@@ -47,7 +47,7 @@ type run struct {
 
 func (c *Core) newPass(j *job) *pass {
 	v := c.world.Volumes[j.id]
-	p := &pass{volume: v, epoch: v.HoldOf(c.site).Epoch, destined: v.Destined(c.site), entry: c.entry(j)}
+	p := &pass{volume: v, epoch: v.IntentOf(c.site).Epoch, destined: v.Destined(c.site), entry: c.entry(j)}
 	for at := range v.Positions(c.site).All() {
 		id := p.destined[at]
 		m := c.markOf(v.ID, id)
@@ -151,7 +151,7 @@ func (e Listed) applyTo(c *Core) {
 	// A stripe that some holder lacks is most likely one that is being freed, or a write that the seal cut
 	// short. A holder that is being replaced for lacking most of its slot is not listed, and may lack any.
 	holders := witnesses.Intersect(v.Positions(c.site))
-	suspectAll := slices.ContainsFunc(v.HoldOf(c.site).Moves, func(m volume.Move) bool {
+	suspectAll := slices.ContainsFunc(v.IntentOf(c.site).Moves, func(m volume.Move) bool {
 		return c.present(v.Nodes[m.Position]) && j.order.Unusable.Has(m.Position)
 	})
 	var partial []Stripe

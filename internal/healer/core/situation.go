@@ -69,7 +69,7 @@ func (c *Core) situation() *schedule.Site {
 		if j == nil || j.state != Sealing {
 			c.dropIdleMarks(v)
 		}
-		if len(c.unverified[v.ID]) > 0 || v.HoldOf(c.site) != nil {
+		if len(c.unverified[v.ID]) > 0 || v.IntentOf(c.site) != nil {
 			c.describeSlots(sv)
 		}
 		if j != nil {
@@ -165,7 +165,7 @@ func (c *Core) elsewhere() troubles {
 	}
 	for _, v := range c.world.Volumes {
 		// A node that has left the cluster file has no standing, and its site's hold says that it is being replaced.
-		for _, hold := range v.Holds {
+		for _, hold := range v.Intents {
 			for _, m := range hold.Moves {
 				if id := v.Nodes[m.Position]; hold.Site != c.site && c.world.Cluster.Node(id) == nil {
 					t.nodes[id] = health.Dead

@@ -72,7 +72,7 @@ func (c *Core) review(j, linkContender *job) {
 	p.entry.Missing, p.entry.Margin = order.Missing.Len(), order.Margin
 	p.next = nil // it was planned for other helpers, or another budget
 	v := c.world.Volumes[j.id]
-	hold := v.HoldOf(c.site)
+	hold := v.IntentOf(c.site)
 	switch {
 	case order.Needless:
 		c.stop(j, HolderReturned, "")

@@ -93,7 +93,7 @@ func (c *Core) dropIdleMarks(v *volume.Volume) {
 
 // involves says whether a node has a slot of the volume, or is to get one.
 func (c *Core) involves(v *volume.Volume, id topology.NodeID) bool {
-	hold := v.HoldOf(c.site)
+	hold := v.IntentOf(c.site)
 	return slices.Contains(v.Nodes, id) ||
 		hold != nil && slices.ContainsFunc(hold.Moves, func(m volume.Move) bool { return m.To == id })
 }

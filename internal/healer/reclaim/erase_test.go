@@ -127,7 +127,7 @@ func TestAWriteOnceStripeIsFreedOnlyAfterItsReprieve(t *testing.T) {
 	want("with none of those", 1)
 	r.writeOnce = stripe.Buckets{1}
 	want("while no node says whose it is", 0)
-	held := protocol.HeldStripe{Ref: stripe.Ref{ID: dead[0], Volume: v.ID}}
+	held := protocol.QuarantinedStripe{Ref: stripe.Ref{ID: dead[0], Volume: v.ID}}
 	r.Reprieves.begin(held)
 	r.Reprieves.pass(time.Hour - 1)
 	want("during its reprieve", 0)
@@ -197,7 +197,7 @@ func TestAnOperatorCannotAcceptWhatIsYetToBeHeld(t *testing.T) {
 	for word, want := range map[time.Duration]time.Duration{time.Hour + 1: time.Hour + 1, time.Hour + 2: 0} {
 		_, k := s.lead(0)
 		k.last.Served = time.Hour
-		s.must(k.Term.SetNotes(t.Context(), map[string]any{resumeNote: word}))
+		s.must(k.Term.Records().Set(t.Context(), map[string]any{resumeNote: word}))
 		if s.must(k.heed(t.Context())); k.saved().Accepted != want {
 			t.Errorf("on the word %v, all before %v is accepted", word, k.saved().Accepted)
 		}

@@ -69,7 +69,7 @@ func (f *follower) follow(ctx context.Context) error {
 
 // erase has the catalog record the stripes as dead, and frees those of which it does. It gives the volumes in
 // which most nodes missed that. The audit finds what a few nodes are left with.
-func (r *Reclaimer) erase(ctx context.Context, refs []stripe.Ref, spareHeldAfter time.Time) (missed []volume.ID, _ error) {
+func (r *Reclaimer) erase(ctx context.Context, refs []stripe.Ref, spareRenewedAfter time.Time) (missed []volume.ID, _ error) {
 	if len(refs) == 0 {
 		return nil, nil
 	}
@@ -77,7 +77,7 @@ func (r *Reclaimer) erase(ctx context.Context, refs []stripe.Ref, spareHeldAfter
 	for _, ref := range refs {
 		homes[ref.ID] = append(homes[ref.ID], ref.Volume)
 	}
-	dead, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareHeldAfter)
+	dead, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareRenewedAfter)
 	if err != nil {
 		return nil, err
 	}
@@ -104,9 +104,9 @@ func (r *Reclaimer) erase(ctx context.Context, refs []stripe.Ref, spareHeldAfter
 }
 
 // settle is the catalog's, on the word of a catalog that is not behind the nodes.
-func (r *Reclaimer) settle(ctx context.Context, ids []stripe.ID, spareHeldAfter time.Time) ([]stripe.ID, error) {
+func (r *Reclaimer) settle(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time) ([]stripe.ID, error) {
 	confirm := r.Begin()
-	dead, err := r.Catalog.Settle(ctx, ids, spareHeldAfter)
+	dead, err := r.Catalog.Settle(ctx, ids, spareRenewedAfter)
 	if err == nil && len(dead) > 0 {
 		err = confirm(ctx)
 	}

@@ -182,7 +182,7 @@ func (r *Reclaimer) mostAnswerFor(id volume.ID) bool {
 // weigh stops or starts the erasing.
 func (k *keeper) weigh() {
 	p := k.saved()
-	t, lost := k.tally(p.Accepted), k.whole(p.Accepted, protocol.MostHeldReported)
+	t, lost := k.tally(p.Accepted), k.whole(p.Accepted, protocol.MostQuarantinedReported)
 	k.mu.Lock()
 	stopped := t.unusual(k.stripes, p.Stopped)
 	k.held, k.lost, k.progress.Stopped, k.progress.Warns = t, lost, stopped, t.alarming > 0

@@ -50,7 +50,7 @@ func (r *Reclaimer) saved() progress {
 
 // load takes a note that cannot be read for absent.
 func (r *Reclaimer) load(ctx context.Context) (*keeper, error) {
-	notes, err := r.Term.Notes(ctx, "")
+	notes, err := r.Term.Records().List(ctx, "")
 	if err != nil {
 		return nil, err
 	}
@@ -83,10 +83,10 @@ func (k *keeper) save(ctx context.Context) error {
 	if len(notes) == 0 && p.Stopped == k.last.Stopped && p.Warns == k.last.Warns && p.Served-k.last.Served < saveEvery {
 		return nil
 	}
-	if err := k.Term.SetNotes(ctx, map[string]any{progressNote: p}); err != nil {
+	if err := k.Term.Records().Set(ctx, map[string]any{progressNote: p}); err != nil {
 		return err
 	}
-	if err := k.Term.SetNotes(ctx, notes); err != nil {
+	if err := k.Term.Records().Set(ctx, notes); err != nil {
 		return err
 	}
 	k.last = p
@@ -97,7 +97,7 @@ func (k *keeper) save(ctx context.Context) error {
 // Resume is an operator's word that nothing which a site now holds is wanted. Each part is then erased when its grace
 // period ends. It says whether there was anything to accept.
 func Resume(ctx context.Context, etcd *clientv3.Client, site topology.SiteID) (accepted bool, _ error) {
-	notes, err := clustermap.Notes(ctx, etcd, site, progressNote)
+	notes, err := clustermap.SiteRecords(etcd, site).List(ctx, progressNote)
 	if err != nil || notes[""] == nil {
 		return false, err
 	}
@@ -105,12 +105,12 @@ func Resume(ctx context.Context, etcd *clientv3.Client, site topology.SiteID) (a
 	if err := notes[""].Decode(&p); err != nil || !p.Warns {
 		return false, err
 	}
-	return true, clustermap.LeaveNote(ctx, etcd, site, resumeNote, p.Served+1)
+	return true, clustermap.SiteRecords(etcd, site).Set(ctx, map[string]any{resumeNote: p.Served + 1})
 }
 
 // heed looks for that word.
 func (k *keeper) heed(ctx context.Context) error {
-	notes, err := k.Term.Notes(ctx, resumeNote)
+	notes, err := k.Term.Records().List(ctx, resumeNote)
 	var accepted time.Duration
 	if err != nil || notes[""].Decode(&accepted) != nil || accepted > k.last.Served+1 {
 		return err

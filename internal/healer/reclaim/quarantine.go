@@ -132,11 +132,11 @@ func (q *quarantine) heldStripes(through time.Duration, limit int, test func(vol
 }
 
 // whole gives up to limit of the stripes that could be objects, and that no operator has accepted.
-func (q *quarantine) whole(accepted time.Duration, limit int) (some []protocol.HeldStripe) {
+func (q *quarantine) whole(accepted time.Duration, limit int) (some []protocol.QuarantinedStripe) {
 	for _, id := range slices.Sorted(maps.Keys(q.volumes)) {
 		for _, s := range q.volumes[id].Stripes {
 			if s.Whole && s.Since >= accepted && len(some) < limit {
-				some = append(some, protocol.HeldStripe{Ref: stripe.Ref{ID: s.ID, Volume: id}, Length: s.Length})
+				some = append(some, protocol.QuarantinedStripe{Ref: stripe.Ref{ID: s.ID, Volume: id}, Length: s.Length})
 			}
 		}
 	}

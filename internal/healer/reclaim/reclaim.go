@@ -99,14 +99,14 @@ type Reclaimer struct {
 	suspects []suspect // the oldest first
 	stripes  int64     // about how many the site has
 	held     tally
-	lost     []protocol.HeldStripe // some of the whole ones
+	lost     []protocol.QuarantinedStripe // some of the whole ones
 	drops    map[topology.NodeID][]protocol.Stray
 
 	writeOnce stripe.Buckets // that ever were
 	recalled  bool           // most nodes have been asked for those
 	spared    map[strayID]time.Time
 	reprieved int
-	sample    []protocol.HeldStripe // of the reprieved
+	sample    []protocol.QuarantinedStripe // of the reprieved
 	sampled   time.Time
 }
 

@@ -41,7 +41,7 @@ type reprieve struct {
 	length uint32
 }
 
-func (r *Reprieves) begin(s protocol.HeldStripe) {
+func (r *Reprieves) begin(s protocol.QuarantinedStripe) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.stripes == nil {
@@ -72,14 +72,14 @@ func (r *Reprieves) pass(d time.Duration) {
 }
 
 // some gives up to limit of them, other ones each time, and how many there are.
-func (r *Reprieves) some(limit int) (some []protocol.HeldStripe, all int) {
+func (r *Reprieves) some(limit int) (some []protocol.QuarantinedStripe, all int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for ref, s := range r.stripes {
 		if len(some) == limit {
 			break
 		}
-		some = append(some, protocol.HeldStripe{Ref: ref, Length: s.length})
+		some = append(some, protocol.QuarantinedStripe{Ref: ref, Length: s.length})
 	}
 	return some, len(r.stripes)
 }
@@ -173,7 +173,7 @@ func (r *Reclaimer) unreprieved(
 		unsorted = slices.DeleteFunc(unsorted, func(id stripe.ID) bool {
 			o, found := owners[id]
 			if found && writeOnce.HasAny(o.Buckets...) {
-				r.Reprieves.begin(protocol.HeldStripe{Ref: stripe.Ref{ID: id, Volume: v.ID}, Length: o.Length})
+				r.Reprieves.begin(protocol.QuarantinedStripe{Ref: stripe.Ref{ID: id, Volume: v.ID}, Length: o.Length})
 			} else if found {
 				free = append(free, id)
 			}
@@ -186,9 +186,9 @@ func (r *Reclaimer) unreprieved(
 // endReprieves goes through some. It lets go of those that are alive again, and erases those whose time is over.
 func (r *Reclaimer) endReprieves(ctx context.Context) error {
 	r.Reprieves.pass(tick)
-	some, all := r.Reprieves.some(protocol.MostHeldReported)
+	some, all := r.Reprieves.some(protocol.MostQuarantinedReported)
 	r.mu.Lock()
-	if all != r.reprieved && len(r.sample) < protocol.MostHeldReported || time.Since(r.sampled) > sampleEvery {
+	if all != r.reprieved && len(r.sample) < protocol.MostQuarantinedReported || time.Since(r.sampled) > sampleEvery {
 		r.sample, r.sampled = some, time.Now()
 	}
 	r.reprieved = all
@@ -308,7 +308,7 @@ func (r *Reclaimer) hasLastCopies(ctx context.Context, s sighting, writeOnce str
 		}
 		for id, o := range owners {
 			if writeOnce.HasAny(o.Buckets...) {
-				r.Reprieves.begin(protocol.HeldStripe{Ref: stripe.Ref{ID: id, Volume: s.Slot.Volume}, Length: o.Length})
+				r.Reprieves.begin(protocol.QuarantinedStripe{Ref: stripe.Ref{ID: id, Volume: s.Slot.Volume}, Length: o.Length})
 				found = true
 			}
 		}

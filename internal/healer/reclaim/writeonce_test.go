@@ -153,8 +153,8 @@ func TestAReprieveEndsWhenItsStripeIsAliveAgainButNotWhenErasingFails(t *testing
 	s, uncommitted := newSite(t, 2, 1)
 	s.config.Reprieves, s.config.Begin = new(Reprieves), behind
 	r, dead, alive := New(s.config), uncommitted[0], stripe.Ref{ID: s.lists[1][2], Volume: 1}
-	r.Reprieves.begin(protocol.HeldStripe{Ref: dead})
-	r.Reprieves.begin(protocol.HeldStripe{Ref: alive})
+	r.Reprieves.begin(protocol.QuarantinedStripe{Ref: dead})
+	r.Reprieves.begin(protocol.QuarantinedStripe{Ref: alive})
 	err := r.endReprieves(t.Context())
 	if left, _ := r.Reprieves.some(2); !errors.Is(err, errBehind) || len(left) != 1 || left[0].Ref != dead {
 		t.Errorf("%v are left, want %v: %v", left, dead, err)

@@ -87,7 +87,7 @@ func (d *decision) node(id topology.NodeID) *load {
 
 // assign settles where a job's slots go, and asks for a seal if that is not what the hold says.
 func (d *decision) assign(job *Job) {
-	v, hold := job.from, job.from.HoldOf(d.ID)
+	v, hold := job.from, job.from.IntentOf(d.ID)
 	var moves []volume.Move
 	if hold != nil {
 		moves = slices.DeleteFunc(slices.Clone(hold.Moves), func(m volume.Move) bool { return !d.stands(job, hold.Moves, m) })

@@ -195,7 +195,7 @@ func (a Job) Urgency(b Job) int {
 // assess says what a volume lacks, and whether this site has anything to do about it.
 func (d *decision) assess(v *Volume) (job Job, needed bool) {
 	job = Job{Volume: v.ID, from: v, Unusable: v.DeadElsewhere.Union(v.AbsentElsewhere), Absent: v.AbsentElsewhere, Chore: !v.Salvage}
-	needed = v.HoldOf(d.ID) != nil || v.Running != 0 || v.Retry || v.Salvage
+	needed = v.IntentOf(d.ID) != nil || v.Running != 0 || v.Retry || v.Salvage
 	destined := v.Destined(d.ID)
 	var unverified code.Set
 	for p := range v.Positions(d.ID).All() {

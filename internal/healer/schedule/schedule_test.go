@@ -40,7 +40,7 @@ func position(s *Site, i int) code.Position {
 	return slices.Collect(s.Volumes[0].Positions(0).All())[i]
 }
 func holder(s *Site, i int) *Node { return node(s, s.Volumes[0].Nodes[position(s, i)]) }
-func moves(s *Site) []volume.Move { return s.Volumes[0].HoldOf(0).Moves }
+func moves(s *Site) []volume.Move { return s.Volumes[0].IntentOf(0).Moves }
 
 // settle carries out the seals, and gives the orders that follow.
 func settle(t *testing.T, s *Site) Orders {
@@ -201,7 +201,7 @@ func TestARunningRepairIsAbortedWhenItsHolderReturns(t *testing.T) {
 	s := site("mbr", 1)
 	holder(s, 0).State = health.Dead
 	expect(t, s, "")
-	s.Volumes[0].Running = s.Volumes[0].HoldOf(0).Epoch
+	s.Volumes[0].Running = s.Volumes[0].IntentOf(0).Epoch
 	if orders := Decide(s); orders.Queue[0].Needless {
 		t.Fatalf("%+v", orders)
 	}
@@ -317,7 +317,7 @@ func TestRoomThatIsPromisedIsNotGivenAgain(t *testing.T) {
 	}
 	node(s, target).Room = slotBytes * 3 / 2
 	twin := *s.Volumes[0].Volume
-	twin.ID, twin.Holds = 1, nil
+	twin.ID, twin.Intents = 1, nil
 	s.Volumes = append(s.Volumes, Volume{Volume: &twin, Bytes: slotBytes})
 	if orders := Decide(s); len(orders.Seals) > 0 {
 		t.Fatalf("%+v", orders.Seals)

@@ -62,9 +62,9 @@ type witnesses struct {
 	calls sync.WaitGroup
 	every time.Duration
 
-	mu    sync.Mutex
-	nodes map[topology.NodeID]*witness
-	turn  int
+	mu       sync.Mutex
+	nodes    map[topology.NodeID]*witness
+	rotation int
 }
 
 type witness struct {
@@ -74,7 +74,7 @@ type witness struct {
 }
 
 func newWitnesses(c Config) *witnesses {
-	w := &witnesses{Config: c, every: askEvery, nodes: make(map[topology.NodeID]*witness), turn: rand.N(1 << 16)}
+	w := &witnesses{Config: c, every: askEvery, nodes: make(map[topology.NodeID]*witness), rotation: rand.N(1 << 16)}
 	if c.Standby {
 		w.every = standbyAskEvery
 	}
@@ -135,8 +135,8 @@ func (w *witnesses) hand(ctx context.Context, g lineage.Group, h *lineage.Histor
 	all, kept, asked := w.Cluster().Sites[w.Site].Nodes, make(chan bool, copies), 0
 	w.mu.Lock()
 	for range all {
-		w.turn++
-		p := all[w.turn%len(all)]
+		w.rotation++
+		p := all[w.rotation%len(all)]
 		if said[p.ID] == nil || h.Lacks(said[p.ID].Tokens[g]) || w.nodes[p.ID].calls > 1 {
 			continue
 		}

@@ -13,7 +13,7 @@
 //	u name 0 id          a multipart upload in progress
 //	p id number          one of its parts; a large object keeps them as its table of extents
 //	m blob               a tombstone: the blob's dead stripes
-//	m blob h             a hold: when its writer last said that it was still going
+//	m blob h             a renewal: when its writer last said that it was still going
 //	m blob r             the receipt of a change that brought no stripes
 //	f blob               the floor: no change with a blob at or below it is accepted
 //	l blob               the log of released stripes, by time

@@ -25,7 +25,7 @@ const (
 	Discarded
 )
 
-func (h *history) fate(seq uint16, heldAfter time.Time) Fate {
+func (h *history) fate(seq uint16, renewedAfter time.Time) Fate {
 	anyClaim := func(f func(claim) bool) bool { return slices.ContainsFunc(h.claims, f) }
 	switch buried := slices.Contains(h.buried, seq); {
 	case buried && len(h.claims) > 0:
@@ -36,15 +36,15 @@ func (h *history) fate(seq uint16, heldAfter time.Time) Fate {
 		return Alive
 	case anyClaim(func(c claim) bool { return len(c.live) > 0 }):
 		return Discarded
-	case len(h.claims) == 0 && !heldAfter.IsZero() && h.held.After(heldAfter):
+	case len(h.claims) == 0 && !renewedAfter.IsZero() && h.renewed.After(renewedAfter):
 		return Alive
 	}
 	return Unreferenced
 }
 
 // Fates gives the fate of each of these stripes that is not Alive. It takes three reads for each blob, changes
-// nothing, and may be behind: only Settle allows a stripe to be freed or skipped. heldAfter is as there.
-func (c *Catalog) Fates(ctx context.Context, ids []stripe.ID, heldAfter time.Time) (map[stripe.ID]Fate, error) {
+// nothing, and may be behind: only Settle allows a stripe to be freed or skipped. renewedAfter is as there.
+func (c *Catalog) Fates(ctx context.Context, ids []stripe.ID, renewedAfter time.Time) (map[stripe.ID]Fate, error) {
 	var mu sync.Mutex
 	fates := make(map[stripe.ID]Fate)
 	ownerless, err := c.eachBatch(ctx, ids, blobsPerCall, func(ctx context.Context, g *group, b batch) error {
@@ -53,7 +53,7 @@ func (c *Catalog) Fates(ctx context.Context, ids []stripe.ID, heldAfter time.Tim
 		defer mu.Unlock()
 		for _, h := range histories {
 			for _, seq := range b.asked[h.blob] {
-				if fate := h.fate(seq, heldAfter); fate != Alive {
+				if fate := h.fate(seq, renewedAfter); fate != Alive {
 					fates[h.blob.Stripe(seq)] = fate
 				}
 			}

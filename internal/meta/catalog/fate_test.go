@@ -22,7 +22,7 @@ func TestFatesTellARecordedDeathFromMereSilence(t *testing.T) {
 	w.must(w.Delete(ctx, bucket, "just deleted", Condition{}))
 	torn, silent, slow := w.written(key, 1), w.written(key, 1), w.written(key, 1)
 	w.wantDead(w.Catalog, ids(deleted, torn), ids(deleted, torn))
-	w.must(w.Hold(ctx, slow[0].Stripe.Blob()))
+	w.must(w.Renew(ctx, slow[0].Stripe.Blob()))
 
 	got, err := w.Fates(ctx, ids(tried, deleted, fresh, torn, silent, slow), time.Now().Add(-time.Hour))
 	w.must(err)

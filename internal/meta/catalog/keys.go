@@ -28,7 +28,7 @@ const (
 	statePrefix   = fenceSpace + "s/"
 	historyPrefix = fenceSpace + "h/"
 
-	holdSuffix    = "h"
+	renewalSuffix = "h"
 	receiptSuffix = "r"
 
 	blobLen     = len(stripe.Blob{})

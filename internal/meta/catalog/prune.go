@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	keepMarks   = 6 * time.Hour // and so how long a write may go without a Hold
+	keepMarks   = 6 * time.Hour // and so how long a write may go without a Renew
 	keepLog     = 24 * time.Hour
 	keepUploads = 7 * 24 * time.Hour // since their last part
 
@@ -20,7 +20,7 @@ const (
 	prunePages = 100 // in one call; the rest waits for the next
 )
 
-// Prune ends abandoned uploads, trims the log, and forgets old tombstones, holds and receipts.
+// Prune ends abandoned uploads, trims the log, and forgets old tombstones, renewals and receipts.
 // Any number of processes may call it at any time.
 func (c *Catalog) Prune(ctx context.Context) error {
 	now := c.now()
@@ -147,9 +147,9 @@ func forgettable(marks []*keyValue, now time.Time) (blobs, buried []stripe.Blob,
 		switch string(kv.Key[len(markSpace)+blobLen:]) {
 		case "":
 			buried = append(buried, b)
-		case holdSuffix:
-			held, _ := decode[int64](kv.Value) // an unreadable hold holds nothing
-			if now.Sub(fromMillis(held)) < keepMarks && now.Sub(b.Time()) < keepUploads {
+		case renewalSuffix:
+			renewed, _ := decode[int64](kv.Value) // an unreadable renewal spares nothing
+			if now.Sub(fromMillis(renewed)) < keepMarks && now.Sub(b.Time()) < keepUploads {
 				same := func(other stripe.Blob) bool { return other == b }
 				return slices.DeleteFunc(blobs, same), slices.DeleteFunc(buried, same), true
 			}

@@ -55,9 +55,9 @@ func (c *Catalog) Lost(ctx context.Context) ([]bool, error) {
 // If it fails, what it wrote to a lost group is thrown away by the next, and what it wrote to a fenced one is
 // taken for the group's own. So Add writes an entry's record last, when all that belongs to it is there.
 type Restore struct {
-	// Era is the least that the groups are to begin. Note is for group 0.
-	Era  lineage.Era
-	Note lineage.Note
+	// Era is the least that the groups are to begin. Nonce is for group 0.
+	Era   lineage.Era
+	Nonce lineage.Nonce
 	// Unconfirmed says that any bucket may have been made write-once without the restore's knowing.
 	Unconfirmed bool
 
@@ -306,7 +306,7 @@ func (r *Restore) Finish(ctx context.Context) error {
 			return fmt.Errorf("%w: %v", ErrUnavailable, err)
 		}
 		ops := append(r.claims[g.id].Lift(max(r.Era, h.Head.Era+1)),
-			g.fence.SetNote(r.Note), clientv3.OpPut(timeKey(floorSpace, r.own.now()), ""), clientv3.OpPut(stampKey, g.stamp))
+			g.fence.SetNonce(r.Nonce), clientv3.OpPut(timeKey(floorSpace, r.own.now()), ""), clientv3.OpPut(stampKey, g.stamp))
 		if _, _, err = g.repeat(ctx, txn{when: g.usable, then: ops}); err == nil {
 			_, err = r.public.groups[g.id].read(ctx, linearizable, one(stampKey))
 		}

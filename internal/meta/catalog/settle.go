@@ -27,13 +27,13 @@ const (
 //
 // A committed stripe that its owner still lists is alive, and finding that out crosses no link.
 // Any other is recorded as dead, in a transaction that a late commit loses to. The exception is a
-// blob that was never committed and was held after spareHeldAfter, unless that is zero.
+// blob that was never committed and was renewed after spareRenewedAfter, unless that is zero.
 // A blob with a record that cannot be read is left alone.
-func (c *Catalog) Settle(ctx context.Context, ids []stripe.ID, spareHeldAfter time.Time) ([]stripe.ID, error) {
+func (c *Catalog) Settle(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time) ([]stripe.ID, error) {
 	var mu sync.Mutex
 	var dead []stripe.ID
 	ownerless, err := c.eachBatch(ctx, ids, blobsPerCall, func(ctx context.Context, g *group, b batch) error {
-		found, err := g.settle(ctx, b.blobs, b.asked, spareHeldAfter)
+		found, err := g.settle(ctx, b.blobs, b.asked, spareRenewedAfter)
 		mu.Lock()
 		defer mu.Unlock()
 		dead = append(dead, found...)
@@ -99,7 +99,7 @@ func (c *Catalog) checkOwner(b stripe.Blob) error {
 type history struct {
 	blob    stripe.Blob
 	buried  []uint16
-	held    time.Time
+	renewed time.Time
 	claims  []claim
 	garbled bool // its tombstone cannot be read
 }
@@ -115,18 +115,18 @@ type claim struct {
 }
 
 // judge splits the asked stripes that are not alive into those already buried and those to bury.
-func (h *history) judge(asked []uint16, spareHeldAfter time.Time) (buried, doomed []uint16) {
+func (h *history) judge(asked []uint16, spareRenewedAfter time.Time) (buried, doomed []uint16) {
 	for _, seq := range asked {
 		if slices.Contains(h.buried, seq) {
 			buried = append(buried, seq)
-		} else if h.fate(seq, spareHeldAfter) != Alive {
+		} else if h.fate(seq, spareRenewedAfter) != Alive {
 			doomed = append(doomed, seq)
 		}
 	}
 	return buried, doomed
 }
 
-// bury adds to the blob's tombstone, unless a commit, a hold or a burial came after revision.
+// bury adds to the blob's tombstone, unless a commit, a renewal or a burial came after revision.
 func (h *history) bury(doomed []uint16, revision int64) clientv3.Op {
 	marks := blobKey(markSpace, h.blob)
 	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.buried, doomed))))
@@ -137,7 +137,7 @@ func (h *history) bury(doomed []uint16, revision int64) clientv3.Op {
 }
 
 func (g *group) settle(
-	ctx context.Context, blobs []stripe.Blob, asked map[stripe.Blob][]uint16, spareHeldAfter time.Time,
+	ctx context.Context, blobs []stripe.Blob, asked map[stripe.Blob][]uint16, spareRenewedAfter time.Time,
 ) (dead []stripe.ID, err error) {
 	report := func(b stripe.Blob, seqs []uint16) {
 		for _, seq := range seqs {
@@ -154,7 +154,7 @@ func (g *group) settle(
 		var doomed [][]uint16
 		blobs = nil
 		for _, h := range histories {
-			buried, seqs := h.judge(asked[h.blob], spareHeldAfter)
+			buried, seqs := h.judge(asked[h.blob], spareRenewedAfter)
 			report(h.blob, buried)
 			if len(seqs) > 0 {
 				blobs, doomed, burials = append(blobs, h.blob), append(doomed, seqs), append(burials, h.bury(seqs, revision))
@@ -223,9 +223,9 @@ func decodeHistory(b stripe.Blob, marks, refs []*keyValue) *history {
 			if h.garbled = err != nil; err == nil {
 				h.buried = buried
 			}
-		case holdSuffix:
-			at, _ := decode[int64](kv.Value) // an unreadable hold holds nothing
-			h.held = fromMillis(at)
+		case renewalSuffix:
+			at, _ := decode[int64](kv.Value) // an unreadable renewal spares nothing
+			h.renewed = fromMillis(at)
 		}
 	}
 	for _, kv := range refs {
@@ -284,11 +284,11 @@ func (r reference) extents(seen snapshot) ([]stripe.Extent, error) {
 	return slices.Concat(o.Extents, o.Trace), nil
 }
 
-// Hold says that a long write is still going. A write that is silent for hours is given up.
-func (c *Catalog) Hold(ctx context.Context, b stripe.Blob) error {
+// Renew says that a long write is still going. A write that is silent for hours is given up.
+func (c *Catalog) Renew(ctx context.Context, b stripe.Blob) error {
 	if err := c.checkOwner(b); err != nil {
 		return err
 	}
-	hold := clientv3.OpPut(blobKey(markSpace, b)+holdSuffix, encode(c.now().UnixMilli()))
-	return c.groups[b.Group()].writeAll(ctx, []clientv3.Op{hold})
+	renewal := clientv3.OpPut(blobKey(markSpace, b)+renewalSuffix, encode(c.now().UnixMilli()))
+	return c.groups[b.Group()].writeAll(ctx, []clientv3.Op{renewal})
 }

@@ -42,12 +42,12 @@ func TestASharedStripeLivesUntilItsLastOwnerGoes(t *testing.T) {
 	w.want(w.Commit(ctx, bucket, at(owners), Condition{}), ErrAbandoned)
 }
 
-func TestAHoldSparesAWrite(t *testing.T) {
+func TestARenewalSparesAWrite(t *testing.T) {
 	t.Parallel()
 	w := start(t, 1)
 	o := w.object(key, "", 2)
 	behind := w.lagging()
-	w.must(w.Hold(ctx, o.Extents[0].Stripe.Blob()))
+	w.must(w.Renew(ctx, o.Extents[0].Stripe.Blob()))
 	if dead, err := behind.Settle(ctx, ids(o.Extents), time.Now().Add(-time.Hour)); err != nil || dead != nil {
 		t.Fatalf("dead %v, error %v", dead, err)
 	}
@@ -113,12 +113,12 @@ func TestTheFloorStandsInForPrunedTombstones(t *testing.T) {
 	w.must(w.later(time.Second).Commit(ctx, bucket, &Object{Key: key}, Condition{}))
 }
 
-func TestTheFloorWaitsForAWriteThatHolds(t *testing.T) {
+func TestTheFloorWaitsForAWriteThatIsRenewed(t *testing.T) {
 	t.Parallel()
 	w := start(t, 1)
 	slow := w.object(key, "", 1)
 	w.must(w.later(time.Second).Delete(ctx, bucket, key, Condition{}))
-	w.must(w.later(keepMarks).Hold(ctx, slow.Extents[0].Stripe.Blob()))
+	w.must(w.later(keepMarks).Renew(ctx, slow.Extents[0].Stripe.Blob()))
 	w.must(w.later(keepMarks + time.Hour).Prune(ctx))
 	w.must(w.Commit(ctx, bucket, slow, Condition{}))
 }

@@ -11,7 +11,7 @@
 //	m/s/...      the fence and the era, which package fence keeps
 //	history/...  its tokens, which are not followed
 //	leader/SITE  the healer that leads, under a lease
-//	notes/SITE/… what that healer keeps for its successors
+//	records/...  see Records
 //
 // Numbers in keys are decimal. A value is a version byte and CBOR. Readers follow the map by a watch
 // on a member in their own site, and may be behind: nothing that is decided from a Snapshot takes
@@ -125,13 +125,13 @@ func (m *Map) watch(ctx context.Context, s *Snapshot) error {
 	changes := m.etcd.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(s.Revision+1), clientv3.WithPrevKV())
 	check := time.NewTicker(checkEvery)
 	defer check.Stop()
-	for suspect := false; ; {
+	for differed := false; ; {
 		select {
 		case change, ok := <-changes:
 			if !ok || change.Err() != nil {
 				return errors.Join(errors.New("the watch ended"), change.Err())
 			}
-			s, suspect = s.clone(), false
+			s, differed = s.clone(), false
 			for _, e := range change.Events {
 				if !s.follows(e) {
 					return errors.New("the watch has skipped a change")
@@ -146,10 +146,10 @@ func (m *Map) watch(ctx context.Context, s *Snapshot) error {
 			// A watch says nothing when it is stuck, or when the group was restored from a backup.
 			tick, err := m.tick(ctx, clientv3.WithSerializable())
 			differs := err == nil && tick != s.changedAt()
-			if differs && suspect {
+			if differs && differed {
 				return errors.New("the watch fell out of step")
 			}
-			suspect = differs
+			differed = differs
 		}
 	}
 }

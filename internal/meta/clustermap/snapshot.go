@@ -38,7 +38,7 @@ func totalsKey(site topology.SiteID) string { return fmt.Sprint("m/t/", site) }
 func budgetKey(l Link) string               { return fmt.Sprint("m/b/", l.From, "/", l.To) }
 
 // NotHealers are the prefixes of the records that only operators and gateways change.
-func NotHealers() []string { return []string{"m/d/", "m/b/", recordPrefix} }
+func NotHealers() []string { return []string{"m/d/", "m/b/", sharedRecords} }
 
 // Link is one direction between two sites.
 type Link struct{ From, To topology.SiteID }

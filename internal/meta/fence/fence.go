@@ -5,7 +5,7 @@
 //
 //	STATE fence       present while the group is fenced: why, and which restore has claimed it
 //	STATE era         absent until the first restore
-//	STATE note        the latest lineage.Note
+//	STATE nonce        the latest lineage.Nonce
 //	LOG a/head        the latest token
 //	LOG a/v/SITE      the Seq that the site has vouched for
 //	LOG a/o/SITE      its objection
@@ -53,7 +53,7 @@ func New(kv clientv3.KV, state, log string) *Group { return &Group{kv, state, lo
 
 func (g *Group) fenceKey() string { return g.state + "fence" }
 func (g *Group) eraKey() string   { return g.state + "era" }
-func (g *Group) noteKey() string  { return g.state + "note" }
+func (g *Group) nonceKey() string { return g.state + "nonce" }
 func (g *Group) headKey() string  { return g.log + "a/head" }
 
 func (g *Group) tokenKey(era lineage.Era, seq uint64) string {
@@ -128,8 +128,8 @@ func (g *Group) parse(h *lineage.History, kv *mvccpb.KeyValue) (err error) {
 		h.Fence, h.FencedAt = f.Reason, kv.CreateRevision
 	case key == g.eraKey():
 		err = decode(kv, &h.Head.Era)
-	case key == g.noteKey():
-		err = decode(kv, &h.Note)
+	case key == g.nonceKey():
+		err = decode(kv, &h.Nonce)
 	case key == g.headKey():
 		err = decode(kv, &h.Head)
 	case strings.HasPrefix(key, g.log+"a/v/"):
@@ -202,7 +202,7 @@ func Describe(h *lineage.History) string {
 // Mint commits the token after h's Head, unless another healer was quicker.
 func (g *Group) Mint(ctx context.Context, h *lineage.History, now time.Time) error {
 	t := lineage.Token{
-		Era: h.Head.Era, Seq: h.Head.Seq + 1, Random: rand.Uint64(), Note: h.Note, Millis: now.UnixMilli(),
+		Era: h.Head.Era, Seq: h.Head.Seq + 1, Random: rand.Uint64(), Nonce: h.Nonce, Millis: now.UnixMilli(),
 	}
 	key := g.tokenKey(t.Era, t.Seq)
 	ops := []clientv3.Op{clientv3.OpPut(key, encode(t)), clientv3.OpPut(g.headKey(), encode(t))}
@@ -213,7 +213,7 @@ func (g *Group) Mint(ctx context.Context, h *lineage.History, now time.Time) err
 	if head.Seq == 0 {
 		head = lineage.Token{}
 	}
-	_, err := g.do(ctx, []clientv3.Cmp{g.Open(), g.Holds(h.Head), is(g.headKey(), head), is(g.noteKey(), h.Note)}, ops...)
+	_, err := g.do(ctx, []clientv3.Cmp{g.Open(), g.Holds(h.Head), is(g.headKey(), head), is(g.nonceKey(), h.Nonce)}, ops...)
 	return err
 }
 
@@ -235,8 +235,8 @@ func (g *Group) Fence(ctx context.Context, era lineage.Era, why string) error {
 	return err
 }
 
-// SetNote is for the transaction that restricts access.
-func (g *Group) SetNote(note lineage.Note) clientv3.Op { return set(g.noteKey(), note) }
+// SetNonce is for the transaction that restricts access.
+func (g *Group) SetNonce(nonce lineage.Nonce) clientv3.Op { return set(g.nonceKey(), nonce) }
 
 // Await returns once a token that was made after the call began is confirmed, in a cluster of so many sites.
 func (g *Group) Await(ctx context.Context, sites int) error {

@@ -100,25 +100,25 @@ var ErrBusy = errors.New("too many calls are waiting for the disk")
 type Queue struct {
 	limit *pace.Gate
 
-	mu        sync.Mutex
-	calls     []*call       // under way, the oldest first
-	idle      chan struct{} // if not nil, is closed when the last of those ends
-	queued    []*call       // clients' that have not begun, the oldest first
-	owed      time.Duration // to the holder by clients; if it is negative, the holder has had that much in advance
-	heldUntil time.Time     // clients' calls do not begin before
-	holder    *Turn
-	waiting   []*Turn
-	lastTurn  [classes]time.Duration
-	spent     [classes]time.Duration
-	slowReads uint16            // a bit for each of the last reads in turns
-	paces     []float64         // in seconds a byte, of the last long ones that had the disk to themselves
-	crowded   bool              // the last slice began behind another call
-	repairAt  time.Time         // when repair last had the turn
-	latencies [15]time.Duration // of the last calls outside turns that moved any bytes: see State
-	chargedAt time.Time
-	ended     int       // calls, since the start
-	endedAt   time.Time // when a call last ended
-	workedAt  time.Time // when one did that had been to the disk, or a step of one
+	mu           sync.Mutex
+	calls        []*call       // under way, the oldest first
+	idle         chan struct{} // if not nil, is closed when the last of those ends
+	queued       []*call       // clients' that have not begun, the oldest first
+	owed         time.Duration // to the holder by clients; if it is negative, the holder has had that much in advance
+	delayedUntil time.Time     // clients' calls do not begin before
+	holder       *Turn
+	waiting      []*Turn
+	lastTurn     [classes]time.Duration
+	spent        [classes]time.Duration
+	slowReads    uint16            // a bit for each of the last reads in turns
+	paces        []float64         // in seconds a byte, of the last long ones that had the disk to themselves
+	crowded      bool              // the last slice began behind another call
+	repairAt     time.Time         // when repair last had the turn
+	latencies    [15]time.Duration // of the last calls outside turns that moved any bytes: see State
+	chargedAt    time.Time
+	ended        int       // calls, since the start
+	endedAt      time.Time // when a call last ended
+	workedAt     time.Time // when one did that had been to the disk, or a step of one
 }
 
 type call struct {
@@ -187,7 +187,7 @@ func (q *Queue) hasRoom() bool {
 	if slices.ContainsFunc(q.calls, func(c *call) bool { return c.class == Repair }) {
 		most = repairDepth
 	}
-	return len(q.calls) < most && !time.Now().Before(q.heldUntil)
+	return len(q.calls) < most && !time.Now().Before(q.delayedUntil)
 }
 
 // admit begins the clients' calls for which there is room.
@@ -198,9 +198,9 @@ func (q *Queue) admit() {
 	}
 }
 
-// holdClients keeps their calls from beginning for a time, in place of any earlier hold.
-func (q *Queue) holdClients(d time.Duration) {
-	q.heldUntil = time.Now().Add(d)
+// delayClients keeps their calls from beginning for a time, in place of any earlier delay.
+func (q *Queue) delayClients(d time.Duration) {
+	q.delayedUntil = time.Now().Add(d)
 	if d <= 0 {
 		q.admit()
 		return
@@ -365,7 +365,7 @@ func (t *Turn) End() {
 	q.waiting = slices.DeleteFunc(q.waiting, func(other *Turn) bool { return other == t })
 	q.give()
 	if q.holder == nil || q.holder.priority.Class != Repair {
-		q.holdClients(0)
+		q.delayClients(0)
 	}
 }
 
@@ -424,7 +424,7 @@ func (t *Turn) Slice(bytes int, f func() error) error {
 	q.begin(c)
 	q.crowded = c.ahead > 0
 	if c.class == Repair && (q.crowded || q.owed > 0) {
-		q.holdClients(longestYield)
+		q.delayClients(longestYield)
 	}
 	q.mu.Unlock()
 	defer t.settle(c, asked)
@@ -442,7 +442,7 @@ func (t *Turn) settle(c *call, asked time.Time) {
 	if c.class != Repair {
 		q.owed = -own
 	}
-	q.holdClients(q.owed)
+	q.delayClients(q.owed)
 	q.end(c, true)
 }
 
@@ -460,7 +460,7 @@ func (t *Turn) outranked() bool {
 func (t *Turn) yield() error {
 	q := t.q
 	q.mu.Lock()
-	q.owed = min(q.owed, max(0, time.Until(q.heldUntil))) // clients have waited since
+	q.owed = min(q.owed, max(0, time.Until(q.delayedUntil))) // clients have waited since
 	if len(q.calls) == 0 || q.owed > 0 {
 		q.mu.Unlock()
 		return t.ctx.Err()

@@ -148,20 +148,20 @@ func (s *Store) find(k key) (p place, err error) {
 // retry looks into a fragment that seemed corrupt. The fault may have been a neighbour's, so it is read
 // alone. And no lock is held during a read, so it may have been replaced and erased meanwhile.
 func (s *Store) retry(turn *queue.Turn, t *target) error {
-	var suspect place
+	var failedAt place
 	for attempt := 0; errors.Is(t.Err, ErrCorrupt); attempt++ {
 		rot := t.Err
 		if err := s.locate(t); err != nil || t.Err != nil {
 			return err
 		}
-		if t.place == suspect {
+		if t.place == failedAt {
 			t.Err = s.dropRotten(t.key, t.place, rot)
 			return nil
 		}
 		if attempt == readAttempts {
 			return fmt.Errorf("stripe %v was rewritten faster than it could be read", t.Stripe)
 		}
-		suspect = t.place
+		failedAt = t.place
 		if err := s.readSlices(turn, s.slicesOf(t)); err != nil {
 			return err
 		}

@@ -167,9 +167,9 @@ func (s *Store) catchUp(fresh bool) error {
 	s.serial.Store(max(s.serial.Load(), uint64(x.progress.serial)))
 	s.index.Store(x)
 	if fresh {
-		s.suspectAll(old, x)
+		s.reportAll(old, x)
 	} else {
-		s.suspectChanged(old, x)
+		s.reportChanged(old, x)
 	}
 	return nil
 }
@@ -239,8 +239,8 @@ func (s *Store) unlessClosed(_ int, call func() error) error {
 	return call()
 }
 
-// suspectChanged reports the slots that are not as they were, since the folder may have become an old copy of itself.
-func (s *Store) suspectChanged(old, x *index) {
+// reportChanged reports the slots that are not as they were, since the folder may have become an old copy of itself.
+func (s *Store) reportChanged(old, x *index) {
 	for slot, was := range old.tally.slots {
 		if x.tally.slots[slot] != was {
 			s.markDamaged(slot.Volume)
@@ -248,8 +248,8 @@ func (s *Store) suspectChanged(old, x *index) {
 	}
 }
 
-// suspectAll reports every volume that the store has heard of.
-func (s *Store) suspectAll(indexes ...*index) {
+// reportAll reports every volume that the store has heard of.
+func (s *Store) reportAll(indexes ...*index) {
 	for _, x := range indexes {
 		for slot := range x.tally.slots {
 			s.markDamaged(slot.Volume)

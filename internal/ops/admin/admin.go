@@ -51,14 +51,14 @@ func OpenAs(clusterFile string, role topology.Role) (*Client, error) {
 	if c.identity, err = pki.Load(clusterFile, string(role)); err != nil {
 		return nil, err
 	}
-	turn := make(map[*topology.Process]int)
+	rank := make(map[*topology.Process]int)
 	for _, site := range cluster.Sites {
 		c.clients = append(c.clients, wire.NewClient(func() *topology.Cluster { return cluster }, site.ID, c.identity))
 		for i, g := range site.Gateways {
-			c.gateways, turn[g] = append(c.gateways, g), i
+			c.gateways, rank[g] = append(c.gateways, g), i
 		}
 	}
-	slices.SortStableFunc(c.gateways, func(a, b *topology.Process) int { return turn[a] - turn[b] })
+	slices.SortStableFunc(c.gateways, func(a, b *topology.Process) int { return rank[a] - rank[b] })
 	return c, nil
 }
 

@@ -49,7 +49,7 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 		} else if past.Doubt() != "" {
 			return nil, fmt.Errorf("group %s: %s", c.File.Groups[i].Name, fence.Describe(past))
 		} else if i == home {
-			h.Note = past.Note
+			h.Nonce = past.Nonce
 		}
 	}
 	h.Map = m.Saved()

@@ -132,9 +132,9 @@ func (said testimonies) writeOnce() (all stripe.Buckets) {
 	return all
 }
 
-// note is the home group's as it was before the loss, if enough nodes answer to be sure. A bucket is not said to be
+// nonce is the home group's as it was before the loss, if enough nodes answer to be sure. A bucket is not said to be
 // write-once until a later token is confirmed, so nodes in Quorum sites know of every one.
-func (said testimonies) note(c *topology.Cluster, g group) (_ lineage.Note, known bool) {
+func (said testimonies) nonce(c *topology.Cluster, g group) (_ lineage.Nonce, known bool) {
 	var hiding int
 	for _, site := range c.Sites {
 		silent := slices.DeleteFunc(slices.Clone(site.Nodes), func(n *topology.Process) bool { return said[n] != nil })
@@ -149,7 +149,7 @@ func (said testimonies) note(c *topology.Cluster, g group) (_ lineage.Note, know
 		}
 	}
 	if last.Seq == 0 {
-		return g.history.Note, g.behind && hiding < lineage.Quorum
+		return g.history.Nonce, g.behind && hiding < lineage.Quorum
 	}
-	return last.Note, hiding < lineage.Quorum
+	return last.Nonce, hiding < lineage.Quorum
 }

@@ -32,7 +32,7 @@ type header struct {
 	Groups     int
 	Began      time.Time
 	Map        clustermap.Saved
-	Note       lineage.Note // read before the buckets
+	Nonce      lineage.Nonce // read before the buckets
 	Buckets    []catalog.Bucket
 	AccessKeys []*catalog.AccessKey
 }

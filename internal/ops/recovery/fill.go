@@ -60,10 +60,10 @@ func (r *restore) fillCatalog(ctx context.Context, all map[name]*news) error {
 // them, or if the nodes say that none has been made so since the backup or the group's own state.
 func (r *restore) fillSettings(ctx context.Context, into *catalog.Restore) (err error) {
 	g := r.groups[home]
-	note, known := r.said.note(r.File, g)
-	into.Note = note
-	if !known || note != r.header.Note && (g.empty || note != g.history.Note) {
-		into.Note, into.Unconfirmed = lineage.Note(rand.Uint64()), !slices.Contains(r.restoring(), false)
+	nonce, known := r.said.nonce(r.File, g)
+	into.Nonce = nonce
+	if !known || nonce != r.header.Nonce && (g.empty || nonce != g.history.Nonce) {
+		into.Nonce, into.Unconfirmed = lineage.Nonce(rand.Uint64()), !slices.Contains(r.restoring(), false)
 	}
 	for _, b := range r.header.Buckets {
 		if err := into.AddBucket(ctx, b); err != nil {

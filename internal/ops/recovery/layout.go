@@ -99,8 +99,8 @@ func standIn(c *topology.Cluster, v *volume.Volume, p code.Position, was *volume
 	if len(free) == 0 {
 		return 0
 	}
-	turn := int(v.ID) % len(free) // so that volumes do not all pick the same
-	free = slices.Concat(free[turn:], free[:turn])
+	rotation := int(v.ID) % len(free) // so that volumes do not all pick the same
+	free = slices.Concat(free[rotation:], free[:rotation])
 	return slices.MinFunc(free, func(a, b *topology.Process) int { return inRack[a.Rack] - inRack[b.Rack] }).ID
 }
 

@@ -52,9 +52,9 @@ func RetryWrong(wrong error, attempt func(Distrust) (asked code.Set, err error))
 	if !errors.Is(err, wrong) {
 		return code.Set{}, err
 	}
-	for suspect := range asked.All() {
-		if _, err := attempt(Distrust{Without: code.SetOf(suspect)}); err == nil {
-			return code.SetOf(suspect), nil
+	for helper := range asked.All() {
+		if _, err := attempt(Distrust{Without: code.SetOf(helper)}); err == nil {
+			return code.SetOf(helper), nil
 		}
 	}
 	return code.Set{}, err

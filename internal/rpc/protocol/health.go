@@ -136,14 +136,14 @@ type SiteReport struct {
 
 	// Some of the stripes that are to be erased after the grace period: whole ones that nothing refers to, and
 	// those of write-once buckets.
-	Lost, Reprieved []HeldStripe
+	Lost, Reprieved []QuarantinedStripe
 }
 
-// MostHeldReported is the longest that each of those lists gets.
-const MostHeldReported = 256
+// MostQuarantinedReported is the longest that each of those lists gets.
+const MostQuarantinedReported = 256
 
-// HeldStripe is enough to read a stripe without the catalog.
-type HeldStripe struct {
+// QuarantinedStripe is enough to read a stripe without the catalog.
+type QuarantinedStripe struct {
 	_      struct{} `cbor:",toarray"`
 	Ref    stripe.Ref
 	Length uint32 // of a fragment

@@ -57,7 +57,7 @@ var errSilent = errors.New("no answer")
 // ask makes one call. The line can be used again if there is no error, or a refusalText.
 func (l *line) ask(name string, question encoded, answer any) error {
 	err := l.send(append([]byte{byte(len(name))}, name...), question)
-	if errors.Is(err, errHeldBack) {
+	if errors.Is(err, errPacing) {
 		return err
 	}
 	var front [5]byte

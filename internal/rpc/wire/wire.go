@@ -126,8 +126,8 @@ func encode(message any) (encoded, error) {
 	return m, nil
 }
 
-// errHeldBack marks a failure of Before, which says nothing about the connection.
-var errHeldBack = errors.New("held back")
+// errPacing marks a failure of Before, which says nothing about the connection.
+var errPacing = errors.New("not let through")
 
 type deadlineWriter interface {
 	io.Writer
@@ -143,7 +143,7 @@ func (m encoded) writeTo(w deadlineWriter) error {
 			if m.before != nil {
 				n = min(n, paceStep)
 				if err := m.before(n); err != nil {
-					return fmt.Errorf("%w: %w", errHeldBack, err)
+					return fmt.Errorf("%w: %w", errPacing, err)
 				}
 			}
 			w.SetWriteDeadline(time.Now().Add(stallLimit))

@@ -51,7 +51,7 @@ func (w *world) unhealed(v *volume.Volume) string {
 		}
 	}
 	if !v.Open() || len(v.Gaps) > 0 {
-		return fmt.Sprintf("volume %d has %d holds and %d gaps", v.ID, len(v.Holds), len(v.Gaps))
+		return fmt.Sprintf("volume %d has %d intents and %d gaps", v.ID, len(v.Intents), len(v.Gaps))
 	}
 	return ""
 }

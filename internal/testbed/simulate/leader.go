@@ -125,7 +125,7 @@ func (h *leader) carryOut(command core.Command) {
 		h.update(q.Call, func() error {
 			w.totals.seals++
 			v := w.latest.volumes[q.Volume].Seal(h.site.ID, q.Moves)
-			w.say("%s seals volume %d at epoch %d, to move %s", h.site.Name, v.ID, v.Epoch, w.describe(v, v.HoldOf(h.site.ID).Moves))
+			w.say("%s seals volume %d at epoch %d, to move %s", h.site.Name, v.ID, v.Epoch, w.describe(v, v.IntentOf(h.site.ID).Moves))
 			w.commit(func(m *clusterMap) { m.volumes = with(m.volumes, v.ID, v) })
 			return nil
 		})

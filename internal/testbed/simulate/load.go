@@ -13,10 +13,10 @@ func (w *world) spread(l disktime.Load) {
 	nodes, slots := float64(len(w.nodes)), float64(len(w.catalog)*c.Fragments())
 	reads, writes := disktime.Work{}.Plus(nodes/slots, l.Reading(c)), l.Steady(c) // for each slot, and for each node
 
-	holdups := make([]topology.NodeID, len(w.sites))
+	bottlenecks := make([]topology.NodeID, len(w.sites))
 	for _, s := range w.sites {
 		if s.leader != nil {
-			holdups[s.ID] = s.leader.core.Detour().Node
+			bottlenecks[s.ID] = s.leader.core.Detour().Node
 		}
 		working := 0.0
 		for _, n := range s.nodes {
@@ -47,7 +47,7 @@ func (w *world) spread(l disktime.Load) {
 			}
 		}
 		for p := range v.Everywhere().All() {
-			if v.Nodes[p] == holdups[v.SiteOf(p)] {
+			if v.Nodes[p] == bottlenecks[v.SiteOf(p)] {
 				if round := w.plans.For(w.cluster, v.SiteOf(p), v).Plan(code.SetOf(p), lost.With(p)); round != nil && round.CrossSite == 0 {
 					lost, spared = lost.With(p), v.Nodes[p]
 				}

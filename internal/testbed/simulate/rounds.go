@@ -235,8 +235,8 @@ func (r *run) storm(faults int, kinds []fault) {
 		n := pick(r.world, s.nodes)
 		if v := r.latest.volumes[s.repaired]; r.chance(0.5) {
 			n = r.nodes[v.Destined(s.ID)[pick(r.world, slices.Collect(v.Positions(s.ID).All()))]]
-			if hold := v.HoldOf(s.ID); hold != nil && len(hold.Moves) > 0 && r.chance(0.5) {
-				n = r.nodes[hold.Moves[0].To]
+			if intent := v.IntentOf(s.ID); intent != nil && len(intent.Moves) > 0 && r.chance(0.5) {
+				n = r.nodes[intent.Moves[0].To]
 			}
 		}
 		if end := r.strike(pick(r.world, kinds), n); end != nil {
