@@ -156,7 +156,7 @@ func (r *Reclaimer) compareBytes(ctx context.Context, s sighting, ids []stripe.I
 		}
 		for id, want := range strays {
 			if got, has := holders[id]; !has || got != want {
-				r.Reprieves.begin(protocol.HeldStripe{Ref: stripe.Ref{ID: id, Volume: s.Slot.Volume}, Length: owners[id].Length})
+				r.Reprieves.begin(protocol.QuarantinedStripe{Ref: stripe.Ref{ID: id, Volume: s.Slot.Volume}, Length: owners[id].Length})
 				found.lacks, found.replaced = true, found.replaced || has
 			}
 		}
