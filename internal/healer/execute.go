@@ -28,6 +28,8 @@ func (h *leader) execute(command core.Command) {
 		})
 	case core.List:
 		h.call(q.Call, func(ctx context.Context) core.Event { return h.listPage(ctx, q) })
+	case core.ListSurplus:
+		h.call(q.Call, func(ctx context.Context) core.Event { return h.listSurplus(ctx, q) })
 	case core.Sift:
 		h.call(q.Call, func(ctx context.Context) core.Event {
 			stripes := make([]listing.Stripe, len(q.Stripes))

@@ -2,9 +2,11 @@ package healer
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
@@ -26,6 +28,25 @@ func (h *leader) listPage(ctx context.Context, q core.List) core.Listed {
 	e.Stripes = make([]core.Stripe, len(page.Stripes))
 	for i, s := range page.Stripes {
 		e.Stripes[i] = core.Stripe{Entry: s.Entry, Has: s.Has, Arrival: page.Arrivals[s.ID]}
+	}
+	return e
+}
+
+func (h *leader) listSurplus(ctx context.Context, q core.ListSurplus) core.SurplusListed {
+	const from, to = 0, 1
+	both := code.SetOf(from, to)
+	page := h.list.OfSlot(q.Slot).Take(ctx, listing.Query{
+		After: q.After, Limit: h.Cluster().Steps.Page, Needed: both,
+		Holders: []protocol.Holder{{Position: from, Node: q.From}, {Position: to, Node: q.To}},
+	})
+	if page.Reached != both {
+		return core.SurplusListed{Call: q.Call, Err: errors.New("one of the two nodes gave no list")}
+	}
+	e := core.SurplusListed{Call: q.Call, Through: page.Through, Last: page.Through == listing.End}
+	for _, s := range page.Stripes {
+		if !s.Has.Has(to) {
+			e.Stripes = append(e.Stripes, s.Entry)
+		}
 	}
 	return e
 }

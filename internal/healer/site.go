@@ -38,3 +38,10 @@ func (h *leader) Suspect(v *volume.Volume, p code.Position) {
 	defer h.mu.Unlock()
 	h.step(core.Suspected{Volume: v.ID, Node: v.Nodes[p]})
 }
+
+// Salvage is part of reclaim.Site.
+func (h *leader) Salvage(slot volume.Slot, from topology.NodeID) {
+	h.lock()
+	defer h.mu.Unlock()
+	h.step(core.Stranded{Volume: slot.Volume, Position: code.Position(slot.Position), Node: from})
+}

@@ -37,7 +37,7 @@ var schedulingBugs = []bug{
 		pkg: "internal/healer/core", test: "TestScripts/emptied_holders_wait", says: `\+ +10.5s  swap v1`,
 	},
 	inSimulator("scheduling: no copy from a former holder", "healer/core/salvage.go",
-		"return s, true", "return s, false", `a bad stripe.* the repair does not end`),
+		"c.wantSalvage(v, at, n)", "_, _ = at, n", `a bad stripe.* the repair does not end`),
 	inSimulator("scheduling: rebalancing without a gain", "healer/schedule/moves.go",
 		"imbalance = 0.7", "imbalance = 2", "still being sealed|the repair does not end"),
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
@@ -12,7 +11,6 @@ import (
 type batch struct {
 	run
 	volume   *volume.Volume
-	former   topology.NodeID // when salvaging: the node to copy from
 	unusable code.Set
 	absent   code.Set
 	spared   code.Set
@@ -33,18 +31,13 @@ type diskLoad struct {
 	bytes int64
 }
 
-// needs says whether the batch reads any of the positions. A former holder stands outside the volume.
-func (b *batch) needs(positions code.Set) bool {
-	return b.former == 0 && !b.helpers.Intersect(positions).Empty()
-}
-
 // cutBatch plans a job's next batch for the helpers that are present now, unless it has one or is to wait for them.
 func (c *Core) cutBatch(j *job) {
 	p := j.pass
 	if p.next != nil || len(p.runs) == 0 {
 		return
 	}
-	b := &batch{run: p.runs[0], volume: p.volume, former: p.source.from, margin: j.order.Margin}
+	b := &batch{run: p.runs[0], volume: p.volume, margin: j.order.Margin}
 	lost := p.staying(b.wanted)
 	// A node that the job is filling in serves as a helper for the stripes that it has already.
 	filled := p.duties.Minus(b.wanted).Intersect(j.order.Unusable)
@@ -53,10 +46,6 @@ func (c *Core) cutBatch(j *job) {
 	}
 	b.unusable = j.order.Unusable.Union(lost).Minus(filled)
 	b.absent = j.order.Absent.Minus(lost).Minus(filled)
-	if b.former != 0 {
-		at := p.source.at
-		b.volume, b.unusable, b.absent = p.volume.Through(at, b.former), p.volume.Everywhere().Without(at), code.Set{}
-	}
 	planner := c.plans.For(c.world.Cluster, c.site, b.volume)
 	plan, wait := planner.Choose(b.wanted, b.unusable, b.absent, j.order.Urgent)
 	if wait != "" {
@@ -120,8 +109,7 @@ func (c *Core) sendBatch(j *job, worker *node) {
 		p.entry.Started = c.now.UnixMilli()
 	}
 	p.next, p.begun, p.sentAt, b.worker = nil, true, c.now, worker
-	// A copy has no dearer plan, and is postponed if its source is silent, which must not pass for a lack.
-	urgent := b.former == 0 && (j.order.Urgent || j.postponed >= c.tuning.Postponements)
+	urgent := j.order.Urgent || j.postponed >= c.tuning.Postponements
 	c.send(Rebuild{
 		Call: c.begin(j, &call{batch: b}), Worker: worker.ID, Volume: b.volume, Wanted: p.holders(b.wanted), Stripes: b.stripes,
 		Unusable: b.unusable, Absent: b.absent, Spare: b.spared, Avoid: b.avoided, Gateways: c.Gateways(), Margin: b.margin, Urgent: urgent,
@@ -129,12 +117,8 @@ func (c *Core) sendBatch(j *job, worker *node) {
 	c.advance(j)
 }
 
-func (e Rebuilt) applyTo(c *Core) {
-	k := c.answered(e.Call)
-	if k == nil {
-		return
-	}
-	j, p, b := k.job, k.job.pass, k.batch
+func (c *Core) rebuilt(j *job, b *batch, e Rebuilt) {
+	p := j.pass
 	switch {
 	case e.Err != nil:
 		for _, n := range b.holders {
@@ -142,9 +126,6 @@ func (e Rebuilt) applyTo(c *Core) {
 		}
 		p.rewind(b.after)
 		c.stop(j, BatchFailed, e.Err.Error())
-	case b.former != 0 && len(e.Postponed) > 0:
-		c.stop(j, BatchFailed, "the former holder did not answer the worker")
-	case b.former != 0: // the next listing shows what it brought
 	case len(e.Postponed) > 0:
 		p.rewind(b.after)
 		c.stop(j, BatchPostponed, cmp.Or(e.Why, "it did not answer the worker"))

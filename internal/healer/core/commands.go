@@ -33,6 +33,14 @@ type List struct {
 	Thorough bool              // wait for every node, and leave no stripe out
 }
 
+// ListSurplus takes one page of the stripes that one node has in a slot and another lacks. It seals neither. SurplusListed answers it.
+type ListSurplus struct {
+	Call     Call
+	Slot     volume.Slot
+	From, To topology.NodeID
+	After    stripe.ID
+}
+
 // Holder is the node that has a position, or is to get it.
 type Holder struct {
 	Position code.Position
@@ -95,12 +103,13 @@ type Log struct {
 	Args    []any // keys and values, as for log/slog
 }
 
-func (Seal) isCommand()    {}
-func (List) isCommand()    {}
-func (Sift) isCommand()    {}
-func (Settle) isCommand()  {}
-func (Rebuild) isCommand() {}
-func (Swap) isCommand()    {}
-func (Record) isCommand()  {}
-func (Cancel) isCommand()  {}
-func (Log) isCommand()     {}
+func (Seal) isCommand()        {}
+func (List) isCommand()        {}
+func (ListSurplus) isCommand() {}
+func (Sift) isCommand()        {}
+func (Settle) isCommand()      {}
+func (Rebuild) isCommand()     {}
+func (Swap) isCommand()        {}
+func (Record) isCommand()      {}
+func (Cancel) isCommand()      {}
+func (Log) isCommand()         {}

@@ -29,6 +29,7 @@ type Core struct {
 
 	// What it is doing.
 	jobs      map[volume.ID]*job
+	salvages  map[volume.ID][]*salvage
 	queue     []*job // all that are needed, most urgent first, as of the last Tick
 	active    []*job // those of them that may send batches, or are about to, in turn
 	calls     map[Call]*call
@@ -55,12 +56,13 @@ type history struct {
 	done                                     []report.Job
 }
 
-// call is a command that has yet to be answered.
+// call is a command that has yet to be answered. It is a job's or a salvage's.
 type call struct {
-	id    Call
-	job   *job
-	batch *batch  // for a Rebuild
-	page  *Listed // for a Sift
+	id      Call
+	job     *job
+	salvage *salvage
+	batch   *batch  // for a Rebuild
+	page    *Listed // for a job's Sift
 }
 
 // New returns the core of a healer that has just come to lead a site.
@@ -68,7 +70,7 @@ func New(site topology.SiteID, tuning Tuning) *Core {
 	return &Core{
 		site: site, tuning: tuning,
 		unverified: make(map[volume.ID][]mark), jobs: make(map[volume.ID]*job), calls: make(map[Call]*call),
-		sizes: make(map[volume.ID]size),
+		salvages: make(map[volume.ID][]*salvage), sizes: make(map[volume.ID]size),
 	}
 }
 
@@ -106,6 +108,9 @@ func (Tick) applyTo(c *Core) {
 	}
 	situation := c.situation()
 	c.space = c.measure(situation.Volumes)
+	for i := range situation.Volumes {
+		c.tendSalvages(situation.Volumes[i].Volume)
+	}
 	c.follow(schedule.Decide(situation))
 	c.dispatch()
 	c.record()
@@ -123,15 +128,41 @@ func (e Done) applyTo(c *Core) {
 	}
 }
 
+func (e Settled) applyTo(c *Core) {
+	if k := c.answered(e.Call); k != nil && k.salvage != nil {
+		c.salvageSifted(k.salvage, e)
+	} else if k != nil {
+		c.settled(k.job, k.page, e)
+	}
+}
+
+func (e Rebuilt) applyTo(c *Core) {
+	if k := c.answered(e.Call); k != nil && k.salvage != nil {
+		c.salvageCopied(k.salvage, k.batch, e)
+	} else if k != nil {
+		c.rebuilt(k.job, k.batch, e)
+	}
+}
+
 // begin numbers a job's call.
 func (c *Core) begin(j *job, k *call) Call {
+	k.job, j.calls = j, append(j.calls, k)
+	return c.register(k)
+}
+
+func (c *Core) register(k *call) Call {
 	c.lastCall++
-	k.id, k.job = c.lastCall, j
-	c.calls[k.id], j.calls = k, append(j.calls, k)
+	k.id = c.lastCall
+	c.calls[k.id] = k
 	if k.batch != nil {
 		c.book(k.batch, 1)
 	}
 	return k.id
+}
+
+func (c *Core) cancel(k *call) {
+	c.end(k)
+	c.send(Cancel{k.id})
 }
 
 // answered ends a call and gives it, or nil if it had been cancelled.
@@ -146,7 +177,11 @@ func (c *Core) answered(id Call) *call {
 
 func (c *Core) end(k *call) {
 	delete(c.calls, k.id)
-	k.job.calls = without(k.job.calls, k)
+	if k.job != nil {
+		k.job.calls = without(k.job.calls, k)
+	} else {
+		k.salvage.call = nil
+	}
 	if k.batch != nil {
 		c.book(k.batch, -1)
 	}

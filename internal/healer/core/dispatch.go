@@ -102,7 +102,7 @@ func (c *Core) workerFor(b *batch) (best *node) {
 	for _, n := range b.holders {
 		consider(n, health.Slow)
 	}
-	if best == nil && b.former == 0 {
+	if best == nil {
 		for _, read := range b.reads {
 			consider(read.node, health.Weak)
 		}

@@ -38,9 +38,10 @@
 // What it has installed stays, and it resumes at the page where it stopped, unless the hold or the
 // slots that it answers for have changed.
 //
-// A position that lacks a stripe which could not be rebuilt is salvaged as soon as another node with a copy of
-// the slot is present. That is a pass of its own, from Listing back to Waiting, which only copies. It goes before the
-// job's repair and before its swap, and waits for no helper. Each such node is asked once under each hold.
+// # Salvage
+//
+// If a position lacks a stripe that could not be rebuilt, each other node with a copy of that slot gets a salvage: a small
+// job of its own, which copies what the slot lacks. It and the volume's repair never wait for each other.
 //
 // # Batches
 //

@@ -60,6 +60,13 @@ type Suspected struct {
 	Node   topology.NodeID
 }
 
+// Stranded says that a node has a copy of a slot with live stripes that the slot's holder lacks.
+type Stranded struct {
+	Volume   volume.ID
+	Position code.Position
+	Node     topology.NodeID
+}
+
 // Listed answers List with the union of the reached positions' lists in (After, Through].
 type Listed struct {
 	Call    Call
@@ -77,11 +84,28 @@ type Stripe struct {
 	Arrival uint64   // grows in the order in which the stripes lie on the disks
 }
 
+// SurplusListed answers ListSurplus, for the stripes in (After, Through].
+type SurplusListed struct {
+	Call    Call
+	Err     error
+	Through stripe.ID
+	Last    bool
+	Stripes []stripe.Entry
+}
+
 // Settled answers Sift and Settle.
 type Settled struct {
 	Call Call
 	Err  error
 	Dead []stripe.ID
+}
+
+func (e Settled) dead() map[stripe.ID]bool {
+	dead := make(map[stripe.ID]bool, len(e.Dead))
+	for _, id := range e.Dead {
+		dead[id] = e.Err == nil
+	}
+	return dead
 }
 
 // Rebuilt answers Rebuild. Without an error, every stripe that it does not name is durable on its holders.

@@ -11,8 +11,8 @@ import (
 )
 
 // failure is a stripe that a batch could not rebuild. A job lists no further while it has any. Once its other
-// batches are done, it drops those that the catalog calls dead, and has their former holders salvaged.
-// What fails even then is recorded as a gap if waiting would not cure it, and otherwise holds up the swap.
+// batches are done, it drops those that the catalog calls dead, and has a salvage look for the others.
+// Each of those is recorded as a gap if waiting would not cure it, and otherwise holds up the swap.
 type failure struct {
 	stripe.Entry
 	after         stripe.ID // as in run
@@ -60,11 +60,7 @@ func (c *Core) takeFailures(j *job, dead map[stripe.ID]bool) {
 	p := j.pass
 	p.failures = slices.DeleteFunc(p.failures, func(f failure) bool { return dead[f.ID] })
 	for _, f := range p.failures {
-		j.lacking = j.lacking.Union(f.wanted)
-	}
-	if c.mustSalvage(j) {
-		c.stop(j, SourceFound, "")
-		return
+		j.lacking, c.stale = j.lacking.Union(f.wanted), true
 	}
 	c.excuse(j)
 	c.enter(j, Rebuilding)

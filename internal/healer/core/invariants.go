@@ -17,8 +17,13 @@ func (c *Core) check(e Event) error {
 		}
 		calls += len(j.calls)
 	}
+	for _, k := range c.calls {
+		if k.salvage != nil && k.salvage.call == k {
+			calls++
+		}
+	}
 	if calls != len(c.calls) {
-		return fmt.Errorf("the jobs have %d calls under way, of %d", calls, len(c.calls))
+		return fmt.Errorf("the jobs and salvages have %d calls under way, of %d", calls, len(c.calls))
 	}
 	return c.checkBookings()
 }
@@ -43,7 +48,7 @@ func (j *job) check() error {
 	case Settling:
 		sound = batches == 0 && others == 1 && len(p.runs) == 0
 	case Swapping:
-		sound = batches == 0 && others == 1 && !hasWork && p.listedAll && p.stuck == "" && !p.salvages()
+		sound = batches == 0 && others == 1 && !hasWork && p.listedAll && p.stuck == ""
 	case Stopping:
 		sound = batches > 0 && others == 0 && !hasWork
 	}

@@ -43,14 +43,12 @@ type job struct {
 	pass  *pass        // kept over a stop, so that it can resume
 	calls []*call
 
-	deadline  time.Time // while Stopping: when its batches are cancelled, or zero
-	retry     time.Time // when the rest after its last setback ends
-	trouble   string    // that setback
-	setbacks  int       // since it last made progress
-	postponed int       // how many of those a helper caused that seemed well
+	deadline time.Time // while Stopping: when its batches are cancelled, or zero
+	backoff
+	trouble   string // its last setback
+	postponed int    // how many of its setbacks a helper caused that seemed well
 
 	lacking code.Set // the positions for which a live stripe has failed since its last swap
-	asked   map[source]asked
 
 	deferred time.Time // since when it has waited for another site's repair
 	finished time.Time // when its last pass ended well
@@ -96,7 +94,7 @@ func (c *Core) follow(orders schedule.Orders) {
 	}
 	for _, s := range orders.Seals {
 		if j := c.jobOf(s.Volume); j.state == Waiting || j.state == Resting && !c.now.Before(j.retry) {
-			j.pass, j.asked = nil, nil
+			j.pass = nil
 			c.enter(j, Sealing)
 			c.send(Seal{c.begin(j, new(call)), s.Volume, s.Moves})
 		}
@@ -134,7 +132,6 @@ func (c *Core) takeQueue(queue []schedule.Job) {
 		}
 	}
 	for id, j := range c.jobs {
-		c.forgiveTries(j)
 		// One whose volume has a gap is kept, for the time of its last attempt.
 		v := c.world.Volumes[id]
 		if !needed[id] && len(j.calls) == 0 && !c.now.Before(j.retry) && (v == nil || len(v.Gaps) == 0) {
@@ -155,14 +152,8 @@ func (c *Core) sealed(j *job, err error) {
 }
 
 // start begins a pass over the volume, or resumes the last one if that answers for the same slots under the same hold.
-// Salvage goes before either.
 func (c *Core) start(j *job) {
-	if j.pass != nil && j.pass.salvages() {
-		j.pass = j.pass.aside
-	}
-	if s, found := c.nextSource(c.world.Volumes[j.id], j); found {
-		j.pass = c.salvagePass(j, s)
-	} else if fresh := c.newPass(j); j.pass == nil || !j.pass.sameAs(fresh) {
+	if fresh := c.newPass(j); j.pass == nil || !j.pass.sameAs(fresh) {
 		j.pass = fresh
 	}
 	j.pass.entry.Started, j.pass.begun = c.now.UnixMilli(), false
@@ -190,10 +181,6 @@ func (c *Core) advance(j *job) {
 			if !j.awaitsPage() && p.pending() < c.tuning.BatchStripes {
 				c.list(j)
 			}
-		case idle && p.salvages():
-			c.salvaged(j)
-		case idle && c.mustSalvage(j):
-			c.stop(j, SourceFound, "")
 		case idle && p.stuck != "":
 			c.stop(j, StripesLeft, p.stuck)
 			j.pass = nil
@@ -223,7 +210,7 @@ func (c *Core) swapped(j *job, err error) {
 		done := c.history.done
 		c.history.done = append(done[max(0, len(done)-c.tuning.RememberedJobs+1):], p.entry)
 	}
-	*j = job{id: j.id, order: j.order, turn: j.turn, asked: j.asked, finished: c.now}
+	*j = job{id: j.id, order: j.order, turn: j.turn, finished: c.now}
 	j.order.Bytes = 0
 	c.enter(j, Waiting)
 }

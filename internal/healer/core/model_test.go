@@ -211,6 +211,8 @@ func (m *model) answer(i int, err error) {
 		m.step(core.Done{Call: q.Call, Err: err})
 	case core.List:
 		m.step(m.list(q))
+	case core.ListSurplus:
+		m.step(m.listSurplus(q))
 	case core.Sift:
 		m.step(core.Settled{Call: q.Call, Err: err, Dead: m.deadStripes()})
 	case core.Settle:
@@ -288,6 +290,20 @@ func (m *model) list(q core.List) core.Listed {
 		}
 		if !m.unlisted[byte(s)] {
 			e.Stripes = append(e.Stripes, line)
+		}
+	}
+	return e
+}
+
+func (m *model) listSurplus(q core.ListSurplus) core.SurplusListed {
+	from, to, last := m.nodes[q.From], m.nodes[q.To], min(int(q.After[0])+m.page, int(m.stripes))
+	if !from.Answered || !to.Answered || to.deaf {
+		return core.SurplusListed{Call: q.Call, Err: errors.New("no list")}
+	}
+	e := core.SurplusListed{Call: q.Call, Through: id(byte(last)), Last: last == int(m.stripes)}
+	for s := q.After[0] + 1; int(s) <= last; s++ {
+		if from.slots[q.Slot][s] && !to.slots[q.Slot][s] {
+			e.Stripes = append(e.Stripes, stripe.Entry{ID: id(s), Length: stripeBytes})
 		}
 	}
 	return e

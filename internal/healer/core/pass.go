@@ -21,9 +21,6 @@ type pass struct {
 	duties   code.Set // the positions that it makes complete
 	marks    []mark   // which it clears by that
 
-	source source // if it only salvages
-	aside  *pass  // the pass that it has interrupted, if any
-
 	// Every stripe up to cursor is complete, dead, among the findings, or in a run, a batch or a failure.
 	cursor    stripe.ID
 	listedAll bool
@@ -140,7 +137,7 @@ func (e Listed) applyTo(c *Core) {
 	}
 	// A target is sealed too, but it never took the writes, so it is no witness.
 	witnesses := p.staying(e.Reached)
-	if !p.salvages() && !v.Code().Decodable(v.Everywhere().Minus(witnesses)) {
+	if !v.Code().Decodable(v.Everywhere().Minus(witnesses)) {
 		c.stop(j, ListFailed, "too few nodes could be sealed")
 		return
 	}
@@ -181,23 +178,15 @@ func withNamed(page Listed, after stripe.ID, named []volume.Stripe) []Stripe {
 	return stripes
 }
 
-func (e Settled) applyTo(c *Core) {
-	k := c.answered(e.Call)
-	if k == nil {
-		return
-	}
-	if e.Err != nil {
-		c.stop(k.job, CatalogFailed, e.Err.Error())
-		return
-	}
-	dead := make(map[stripe.ID]bool, len(e.Dead))
-	for _, id := range e.Dead {
-		dead[id] = true
-	}
-	if k.page != nil {
-		c.takePage(k.job, k.page, dead)
-	} else {
-		c.takeFailures(k.job, dead)
+// settled takes the catalog's word on a page, or on the job's failures if that is nil.
+func (c *Core) settled(j *job, page *Listed, e Settled) {
+	switch {
+	case e.Err != nil:
+		c.stop(j, CatalogFailed, e.Err.Error())
+	case page != nil:
+		c.takePage(j, page, e.dead())
+	default:
+		c.takeFailures(j, e.dead())
 	}
 }
 
@@ -222,10 +211,8 @@ func (c *Core) takePage(j *job, page *Listed, dead map[stripe.ID]bool) {
 		}
 		p.runs[i].stripes = append(p.runs[i].stripes, s.Entry)
 	}
-	if !p.salvages() { // or else the pass that follows looks at them
-		for _, h := range p.holders(lacking) {
-			Suspected{j.id, h.Node}.applyTo(c)
-		}
+	for _, h := range p.holders(lacking) {
+		Suspected{j.id, h.Node}.applyTo(c)
 	}
 	p.cursor, p.listedAll = page.Through, page.Last
 	if j.state == Listing {

@@ -1,85 +1,195 @@
 package core
 
 import (
+	"slices"
+	"time"
+
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
-// source is a node that has a copy of a slot, which it has left or is leaving, and the node that the slot belongs on.
-type source struct {
+// salvage copies to a slot's node what another copy of the slot has and it lacks. It is for stripes that could not be
+// rebuilt, so that copy may be the last, and its node may not stay long. Hence it needs those two nodes and nothing
+// else: no intent, no seal, no helper and no place in the schedule. It proves nothing, so it never leads to a swap.
+//
+// It has one call under way at a time, and keeps its place when a call fails or a node is absent.
+type salvage struct {
+	volume   *volume.Volume // as of the last Tick
 	at       code.Position
-	from, to topology.NodeID
+	from, to *node
+
+	// Every stripe up to cursor is copied, dead, unreadable or among wanted.
+	cursor    stripe.ID
+	listedAll bool
+	wanted    []stripe.Entry
+	copied    bool // anything, since it last began at the start
+
+	// It starts over, once it has reached the end, if either node's slot may have changed since it began.
+	again bool
+	boot  health.Boot // of from
+	mark  uint64      // the number of to's latest
+
+	call        *call
+	sentAt      time.Time
+	interrupted bool // one of the nodes has been absent since, so the call may be lost
+	backoff
 }
 
-// asked is how a job's passes over one source have gone under its present hold.
-type asked struct {
-	tries int // since both nodes were last found present
-	done  bool
+func (s *salvage) done() bool { return s.listedAll && len(s.wanted) == 0 && s.call == nil && !s.again }
+
+func (e Stranded) applyTo(c *Core) {
+	if v := c.world.Volumes[e.Volume]; v != nil && v.Positions(c.site).Has(e.Position) {
+		Suspected{v.ID, v.Nodes[e.Position]}.applyTo(c)
+		c.wantSalvage(v, e.Position, c.byID[e.Node])
+	}
 }
 
-// nextSource gives a source that may have a fragment which could not be rebuilt, and has yet to be copied from.
-// The job is nil if the volume has none.
-func (c *Core) nextSource(v *volume.Volume, j *job) (_ source, found bool) {
+// wantSalvage adds one from this node, unless there is one already or it makes no sense.
+func (c *Core) wantSalvage(v *volume.Volume, at code.Position, from *node) {
+	s := &salvage{volume: v, at: at, from: from, to: c.byID[v.Destined(c.site)[at]], listedAll: true, again: true}
+	same := func(old *salvage) bool { return old.at == at && old.from == from && old.to == s.to }
+	if from != nil && s.to != nil && from != s.to && c.possible(s) && !slices.ContainsFunc(c.salvages[v.ID], same) {
+		c.salvages[v.ID] = append(c.salvages[v.ID], s)
+	}
+}
+
+// possible says that the source is not dead and still has something, and that the slot still belongs on the same node.
+func (c *Core) possible(s *salvage) bool {
+	return s.from.State() != health.Dead && c.usage(s.from.ID, s.volume.Slot(s.at)).Stripes > 0 &&
+		c.byID[s.volume.Destined(c.site)[s.at]] == s.to
+}
+
+// tendSalvages begins, continues and ends a volume's.
+func (c *Core) tendSalvages(v *volume.Volume) {
 	var lacking code.Set
-	var past map[source]asked
-	if j != nil {
-		lacking, past = j.lacking, j.asked
+	if j := c.jobs[v.ID]; j != nil {
+		lacking = j.lacking
 	}
 	if gap := v.GapOf(c.site); gap != nil {
 		lacking = lacking.Union(gap.Positions)
 	}
 	for at := range lacking.All() {
 		for _, n := range c.nodes {
-			s := source{at, n.ID, v.Destined(c.site)[at]}
-			if s.from != s.to && c.usable(v.ID, s) && c.usage(s.from, v.Slot(at)).Stripes > 0 &&
-				!past[s].done && past[s].tries < c.tuning.SalvageTries {
-				return s, true
-			}
+			c.wantSalvage(v, at, n)
 		}
 	}
-	return source{}, false
-}
-
-func (c *Core) usable(v volume.ID, s source) bool {
-	return c.present(s.from) && c.present(s.to) && !c.byID[s.to].unmendable(v)
-}
-
-// mustSalvage says that a job's repair is to give way to a copy.
-func (c *Core) mustSalvage(j *job) bool {
-	if j.pass.salvages() {
-		return false
-	}
-	_, found := c.nextSource(j.pass.volume, j)
-	return found
-}
-
-// forgiveTries discounts the copies that an absence may have spoilt.
-func (c *Core) forgiveTries(j *job) {
-	for s, a := range j.asked {
-		if !a.done && !c.usable(j.id, s) {
-			delete(j.asked, s)
+	var kept []*salvage
+	for _, s := range c.salvages[v.ID] {
+		s.volume = v
+		c.reviewSalvage(s)
+		// One that is done is remembered for as long as it would only be begun again.
+		if s.call != nil || c.possible(s) && (!s.done() || lacking.Has(s.at)) {
+			kept = append(kept, s)
+			c.pursue(s)
 		}
 	}
-}
-
-func (p *pass) salvages() bool { return p.source != source{} }
-
-// salvagePass copies from a source every live stripe that the slot lacks. It needs those two nodes and no others.
-// It proves nothing about the slot, so it never leads to a swap.
-func (c *Core) salvagePass(j *job, s source) *pass {
-	if j.asked == nil {
-		j.asked = make(map[source]asked)
+	c.salvages[v.ID] = kept
+	if kept == nil {
+		delete(c.salvages, v.ID)
 	}
-	j.asked[s] = asked{tries: j.asked[s].tries + 1}
-	p := c.newPass(j)
-	p.source, p.aside, p.duties, p.listedAll = s, j.pass, code.SetOf(s.at), false
-	return p
 }
 
-// salvaged has the repair begin again, since what it gave up may be there now, or within reach.
-func (c *Core) salvaged(j *job) {
-	j.asked[j.pass.source] = asked{done: true}
-	j.pass = nil
-	c.enter(j, Waiting)
+// reviewSalvage takes in what has happened to the two nodes. Where messages are lost, they are often absent for a moment
+// while their calls go on. So a call is given up only once it has also had its time.
+func (c *Core) reviewSalvage(s *salvage) {
+	if mark := c.markOf(s.volume.ID, s.to.ID).number; mark > s.mark || s.from.boot != s.boot {
+		s.again, s.mark, s.boot = true, max(mark, s.mark), s.from.boot
+	}
+	s.interrupted = s.interrupted || !c.present(s.from.ID) || !c.present(s.to.ID)
+	if s.call != nil && s.interrupted && c.now.Sub(s.sentAt) >= c.tuning.Grace {
+		c.cancel(s.call)
+	}
+}
+
+// pursue makes a salvage's next call, if it can.
+func (c *Core) pursue(s *salvage) {
+	ready := c.possible(s) && c.present(s.from.ID) && c.present(s.to.ID) && !s.to.unmendable(s.volume.ID)
+	if s.call != nil || !ready || c.now.Before(s.retry) {
+		return
+	}
+	if len(s.wanted) > 0 {
+		c.copyNext(s)
+		return
+	}
+	if s.listedAll && s.copied {
+		// A job now looks at the slot again. What it gave up may be there, or within reach for the other positions.
+		c.mark(s.volume.ID, s.to, c.markOf(s.volume.ID, s.to.ID).damage)
+		s.mark, s.copied = c.lastMark, false
+	}
+	if s.listedAll && s.again {
+		s.cursor, s.listedAll, s.again = stripe.ID{}, false, false
+	}
+	if !s.listedAll {
+		c.send(ListSurplus{c.beginSalvaging(s, new(call)), s.volume.Slot(s.at), s.from.ID, s.to.ID, s.cursor})
+	}
+}
+
+func (c *Core) beginSalvaging(s *salvage, k *call) Call {
+	k.salvage, s.call, s.sentAt, s.interrupted = s, k, c.now, false
+	return c.register(k)
+}
+
+// copyNext sends a batch with a margin of zero, so that both disks serve it before any repair.
+func (c *Core) copyNext(s *salvage) {
+	b := &batch{run: run{stripes: s.wanted}, holders: []*node{s.to}, worker: s.to}
+	c.limit(b, 2, 0)
+	b.memory, b.reads = 2*b.size, []diskLoad{{s.from, b.size}}
+	if !c.disksHaveRoom(b) {
+		return
+	}
+	// It is not urgent, since it has no dearer plan: if the source is silent, that must not pass for a lack.
+	c.send(Rebuild{
+		Call: c.beginSalvaging(s, &call{batch: b}), Worker: s.to.ID, Volume: s.volume.Through(s.at, s.from.ID),
+		Wanted: []Holder{{s.at, s.to.ID}}, Stripes: b.stripes, Unusable: s.volume.Everywhere().Without(s.at),
+	})
+}
+
+func (e SurplusListed) applyTo(c *Core) {
+	k := c.answered(e.Call)
+	if k == nil {
+		return
+	}
+	s := k.salvage
+	if e.Err != nil {
+		c.salvageFailed(s, e.Err.Error())
+		return
+	}
+	s.cursor, s.listedAll, s.wanted = e.Through, e.Last, slices.Clone(e.Stripes)
+	if len(s.wanted) == 0 {
+		c.pursue(s)
+		return
+	}
+	// The source has missed every delete since it lost the slot.
+	stripes := make([]Stripe, len(s.wanted))
+	for i, entry := range s.wanted {
+		stripes[i] = Stripe{Entry: entry, Has: code.SetOf(s.at)}
+	}
+	c.send(Sift{Call: c.beginSalvaging(s, new(call)), Volume: s.volume, Stripes: stripes})
+}
+
+// salvageSifted goes on even if the catalog did not answer. Garbage can be erased later, and the source may not wait.
+func (c *Core) salvageSifted(s *salvage, e Settled) {
+	dead := e.dead()
+	s.wanted = slices.DeleteFunc(s.wanted, func(entry stripe.Entry) bool { return dead[entry.ID] })
+	c.pursue(s)
+}
+
+func (c *Core) salvageCopied(s *salvage, b *batch, e Rebuilt) {
+	switch {
+	case e.Err != nil:
+		s.to.refused[s.volume.ID] = true
+		c.salvageFailed(s, e.Err.Error())
+	case len(e.Postponed) > 0:
+		c.salvageFailed(s, "the former holder did not answer the worker")
+	default: // what failed has turned out rotten at the source
+		s.wanted, s.copied, s.setbacks = s.wanted[len(b.stripes):], s.copied || len(e.Failed) < len(b.stripes), 0
+		c.pursue(s)
+	}
+}
+
+func (c *Core) salvageFailed(s *salvage, why string) {
+	c.warn("cannot copy from a former holder", "volume", s.volume.ID, "node", s.from.Name, "detail", why)
+	c.setBack(&s.backoff)
 }

@@ -110,6 +110,8 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		each(func(n *modelNode) { n.Answered = false })
 	case "start":
 		each(func(n *modelNode) { n.Observation, n.boot = health.Observation{Answered: true}, n.boot+1 })
+	case "return": // from a silence, with no restart
+		each(func(n *modelNode) { n.Answered = true })
 	case "new-disk":
 		each(func(n *modelNode) { clear(n.slots); n.boot = health.NewBoot(n.boot.Disk()+1, 1) })
 	case "hang":
@@ -147,6 +149,8 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		m.step(core.GatewayPolled{Gateway: "gateway99"})
 		m.nodes[topology.NodeIDOf("a1")].damage = map[volume.ID]uint64{99: 1}
 		fmt.Fprintln(&m.out, "a99 is", m.core.Node(topology.NodeIDOf("a99")).State)
+	case "stranded": // reclaim has compared this node's copy of position 0
+		m.step(core.Stranded{Volume: 1, Node: topology.NodeIDOf(args[0])})
 	case "refuse":
 		m.refuse()
 	case "answer-cancelled":
@@ -265,6 +269,9 @@ func (m *model) describe(command core.Command) (line string) {
 		add(q.After[0] > 0, " after %d", q.After[0])
 		add(q.Thorough, ", thoroughly")
 		add(q.Thorough && q.Needed != q.Volume.Positions(0), ", and yet not waiting for all")
+	case core.ListSurplus:
+		add(true, "list what %s has of v%d and %s lacks", m.name(q.From), q.Slot.Volume, m.name(q.To))
+		add(q.After[0] > 0, " after %d", q.After[0])
 	case core.Sift:
 		add(true, "sift %d stripes of v%d", len(q.Stripes), q.Volume.ID)
 	case core.Settle:

@@ -75,8 +75,6 @@ func (c *Core) situation() *schedule.Site {
 		if j != nil {
 			c.describeJob(sv, j)
 		}
-		_, sv.Salvage = c.nextSource(v, j)
-		sv.Salvage = sv.Salvage || j != nil && j.state.underWay() && j.pass.salvages()
 		sv.Retry = len(v.Gaps) > 0 && (j == nil || c.now.Sub(j.finished) >= v.RetryAfter(c.deadAfter()))
 	}
 	return s

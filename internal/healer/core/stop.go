@@ -17,7 +17,6 @@ const (
 	VolumeChanged
 	HelperAbsent
 	HolderReturned
-	SourceFound
 	TargetAbsent
 	BlocksLinks
 	GatewayHung
@@ -50,7 +49,6 @@ var reasons = [...]struct {
 	VolumeChanged:  {"the volume's hold or nodes have changed", shorten, false},
 	HelperAbsent:   {"a helper is absent", shorten, false},
 	HolderReturned: {"the holder is back with its data", cancel, false},
-	SourceFound:    {"a former holder may have what cannot be rebuilt", shorten, false},
 	TargetAbsent:   {"a node that it fills is absent", cancel, false},
 	BlocksLinks:    {"it keeps a more urgent job off the links", cancel, false},
 	GatewayHung:    {"a gateway may have lost its calls", cancel, false},
@@ -65,6 +63,17 @@ var reasons = [...]struct {
 }
 
 func (r Reason) String() string { return reasons[r].text }
+
+// backoff spaces out the attempts of a job or a salvage.
+type backoff struct {
+	setbacks int       // since it last made progress
+	retry    time.Time // when the rest after the last one ends
+}
+
+func (c *Core) setBack(b *backoff) {
+	b.retry = c.now.Add(min(c.tuning.FirstRest<<min(b.setbacks, 16), c.tuning.LongestRest))
+	b.setbacks++
+}
 
 // review stops a job that is under way if anything since the last Tick calls for that.
 func (c *Core) review(j, linkContender *job) {
@@ -84,12 +93,8 @@ func (c *Core) review(j, linkContender *job) {
 		c.stop(j, BlocksLinks, "")
 	case hold == nil || hold.Epoch != p.epoch || v.Moved > p.volume.Epoch || order.Waits == schedule.Sealing:
 		c.stop(j, VolumeChanged, "")
-	case slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch != nil && k.batch.needs(order.Unusable) }):
+	case slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch != nil && !k.batch.helpers.Intersect(order.Unusable).Empty() }):
 		c.stop(j, HelperAbsent, "")
-	case p.salvages() && !c.present(p.source.from):
-		c.stop(j, HelperAbsent, "")
-	case c.mustSalvage(j):
-		c.stop(j, SourceFound, "")
 	case !order.Started():
 		c.stop(j, GivesWay, order.Waits)
 	}
@@ -105,8 +110,7 @@ func (c *Core) stop(j *job, why Reason, detail string) {
 		}
 		c.send(Log{reason.setback, "a repair stops", args})
 		if reason.setback {
-			j.retry = c.now.Add(min(c.tuning.FirstRest<<min(j.setbacks, 16), c.tuning.LongestRest))
-			j.setbacks++
+			c.setBack(&j.backoff)
 		}
 		if why == BatchPostponed {
 			j.postponed++
@@ -135,8 +139,7 @@ func (c *Core) finishStopping(j *job) {
 		if k.batch != nil {
 			j.pass.rewind(k.batch.after)
 		}
-		c.end(k)
-		c.send(Cancel{k.id})
+		c.cancel(k)
 	}
 	switch {
 	case len(j.calls) > 0:

@@ -37,6 +37,7 @@ type Tuning struct {
 	// HeadStart is how long a job that is being sealed or listed keeps less urgent ones from beginning.
 	HeadStart time.Duration
 	// Grace is how long the batches of a job that gives way may go on, to use pieces that are paid for.
+	// A salvage's call gets as long, although one of its nodes has been absent.
 	Grace time.Duration
 	// A job rests after a setback: for FirstRest, and twice as long each time until it makes progress.
 	FirstRest, LongestRest time.Duration
@@ -44,8 +45,6 @@ type Tuning struct {
 	// before that helper is done without at any price. The rests in between add up to more than it takes
 	// for news of an absent node to come from another site.
 	Postponements int
-	// SalvageTries is how many times in a row a former holder that seems well may fail to be copied from, before the repair goes on without.
-	SalvageTries int
 
 	// A gateway that lets a poll time out may have lost the calls that it held. The batches that were under way are
 	// given up GatewayHang later if it is still silent, and otherwise GatewayDrain after its return.
@@ -71,7 +70,7 @@ func Defaults() Tuning {
 		LinkQueue: 4 * time.Second, LinkBatches: 16, LeastRun: 64 << 10, GatewayBatches: 4, LinkStretch: 3,
 
 		ListsAtOnce: 64, HeadStart: 5 * time.Second, Grace: 5 * time.Second,
-		FirstRest: 100 * time.Millisecond, LongestRest: 5 * time.Second, Postponements: 8, SalvageTries: 8,
+		FirstRest: 100 * time.Millisecond, LongestRest: 5 * time.Second, Postponements: 8,
 
 		GatewayHang: 8 * time.Second, GatewayDrain: 30 * time.Second,
 

@@ -83,10 +83,6 @@ func (r *Reclaimer) sparedStrays() map[place]comparison {
 // compare goes through a stray and its slot's holder. For ordinary stripes it is enough that the holder lists them.
 func (r *Reclaimer) compare(ctx context.Context, s sighting, writeOnce stripe.Buckets) (found comparison, _ error) {
 	const stray, holder = 0, 1
-	// Both are listed as positions of their own, so that the page says which of them has each stripe.
-	both := listing.List(func(ctx context.Context, node topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
-		return r.list(ctx, node, &protocol.ListRequest{Slot: s.Slot, After: q.After, Limit: q.Limit})
-	})
 	q := listing.Query{
 		Volume: s.Slot.Volume, Needed: code.SetOf(stray, holder), Holders: []protocol.Holder{{Position: stray, Node: s.node}},
 	}
@@ -95,7 +91,7 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting, writeOnce stripe.Bu
 	}
 	var lacksLive bool
 	for q.After != listing.End {
-		page := both.Take(ctx, q)
+		page := r.list.OfSlot(s.Slot).Take(ctx, q)
 		if page.Reached.Len() < len(q.Holders) {
 			return found, errors.New("a stray slot cannot be compared with its holder's")
 		}
@@ -120,7 +116,7 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting, writeOnce stripe.Bu
 	}
 	if lacksLive {
 		r.Log.Error("keeping a former slot, since its new holder lacks live stripes", "volume", s.Slot.Volume, "position", s.Slot.Position)
-		r.Site.Suspect(s.volume, code.Position(s.Slot.Position))
+		r.Site.Salvage(s.Slot, s.node)
 	}
 	found.at, found.lacks = time.Now(), found.lacks || lacksLive
 	return found, nil

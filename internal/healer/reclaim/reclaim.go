@@ -67,6 +67,8 @@ type Site interface {
 	Whole(*volume.Volume) bool
 	// Suspect has a slot compared with its peers and filled in, unless that is due already.
 	Suspect(*volume.Volume, code.Position)
+	// Salvage does the same, and also has what the slot lacks copied from a node that has lost it to another.
+	Salvage(slot volume.Slot, from topology.NodeID)
 }
 
 // Config is what a Reclaimer needs from outside.

@@ -117,7 +117,7 @@ func (d *decision) assign(job *Job) {
 	}
 	absent := func(m volume.Move) bool { return !d.node(m.To).State.Present() }
 	switch {
-	case stranded && len(moves) == 0 && hold == nil && !d.verifies(v) && !v.Salvage:
+	case stranded && len(moves) == 0 && hold == nil && !d.verifies(v):
 		job.Waits = NoRoom
 	case v.Sealing:
 		job.Waits = Sealing
@@ -126,7 +126,7 @@ func (d *decision) assign(job *Job) {
 		if job.Waits = Sealing; hold != nil && slices.ContainsFunc(hold.Moves, absent) {
 			job.Waits = NoTarget
 		}
-	case slices.ContainsFunc(moves, absent) && !v.Salvage:
+	case slices.ContainsFunc(moves, absent):
 		job.Waits = NoTarget
 	case v.Running != 0 && v.Running != hold.Epoch:
 		job.Waits = Sealing

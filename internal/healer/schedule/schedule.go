@@ -49,7 +49,6 @@ type Volume struct {
 	Emptied    code.Set                // positions whose holder answers, but has under half as much as the fullest
 	Unmendable code.Set                // positions whose holder cannot take what the slot lacks
 	Retry      bool                    // it is time for another attempt at the stripes in its gaps
-	Salvage    bool                    // a former holder can be copied from, which needs no helper
 
 	DeadElsewhere, AbsentElsewhere code.Set // positions of other sites
 
@@ -194,8 +193,8 @@ func (a Job) Urgency(b Job) int {
 
 // assess says what a volume lacks, and whether this site has anything to do about it.
 func (d *decision) assess(v *Volume) (job Job, needed bool) {
-	job = Job{Volume: v.ID, from: v, Unusable: v.DeadElsewhere.Union(v.AbsentElsewhere), Absent: v.AbsentElsewhere, Chore: !v.Salvage}
-	needed = v.IntentOf(d.ID) != nil || v.Running != 0 || v.Retry || v.Salvage
+	job = Job{Volume: v.ID, from: v, Unusable: v.DeadElsewhere.Union(v.AbsentElsewhere), Absent: v.AbsentElsewhere, Chore: true}
+	needed = v.IntentOf(d.ID) != nil || v.Running != 0 || v.Retry
 	destined := v.Destined(d.ID)
 	var unverified code.Set
 	for p := range v.Positions(d.ID).All() {
@@ -278,7 +277,7 @@ func (d *decision) obstacle(job *Job) string {
 		return v.Trouble
 	}
 	wanted := job.wanted.Intersect(job.Unusable)
-	if v.Salvage || wanted.Empty() || job.Bytes == 0 || job.Absent.Empty() && v.DeadElsewhere.Empty() {
+	if wanted.Empty() || job.Bytes == 0 || job.Absent.Empty() && v.DeadElsewhere.Empty() {
 		return ""
 	}
 	planner := d.Plans.For(d.Cluster, d.ID, v.Volume)

@@ -43,6 +43,13 @@ func OverWire(client *wire.Client, lane wire.Lane) List {
 	}
 }
 
+// OfSlot lists one slot, whatever position is asked for. So a Query can give several nodes' copies of it a position each.
+func (list List) OfSlot(slot volume.Slot) List {
+	return func(ctx context.Context, id topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
+		return list(ctx, id, &protocol.ListRequest{Slot: slot, After: q.After, Limit: q.Limit})
+	}
+}
+
 // Query is one page of one volume.
 type Query struct {
 	Volume  volume.ID

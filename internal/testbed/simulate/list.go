@@ -92,3 +92,38 @@ func (h *leader) page(q core.List, reached code.Set, lists []set) core.Listed {
 	e.Through = stripeID(v.ID, 1<<31)
 	return e
 }
+
+// listSurplus takes each of the two lists at whatever moment the request gets there.
+func (h *leader) listSurplus(k *call, q core.ListSurplus) {
+	var lists [2]set
+	pending := len(lists)
+	for i, n := range []*node{h.w.nodes[q.From], h.w.nodes[q.To]} {
+		n.call(h.site, func(reply func(bool)) {
+			lists[i] = n.stripes(q.Slot).clone()
+			reply(true)
+		}, func(ok bool) {
+			pending--
+			if !ok {
+				k.answer(core.SurplusListed{Call: q.Call, Err: errRefused})
+			} else if pending == 0 {
+				k.answer(h.surplus(q, lists[0], lists[1]))
+			}
+		})
+	}
+}
+
+func (h *leader) surplus(q core.ListSurplus, from, to set) core.SurplusListed {
+	e, v, listed := core.SurplusListed{Call: q.Call}, q.Slot.Volume, 0
+	lengths := h.w.catalog[v].lengths
+	n := number(q.After) + 1
+	for ; n < len(lengths) && listed < h.w.page; n++ {
+		if from.has(n) || to.has(n) {
+			listed++
+		}
+		if from.has(n) && !to.has(n) {
+			e.Stripes = append(e.Stripes, stripe.Entry{ID: stripeID(v, n), Length: lengths[n]})
+		}
+	}
+	e.Through, e.Last = stripeID(v, n-1), n >= len(lengths)
+	return e
+}
