@@ -325,7 +325,7 @@ func (n *node) census(context.Context, *wire.Empty) (*protocol.Holdings, error) 
 	if n.describeDisk(&state); state.Recovering {
 		return nil, errors.New("the index is being rebuilt, so the slots are not all known")
 	}
-	return &protocol.Holdings{Stamp: n.Cluster().Stamp().Digest(), Slots: n.slots()}, nil
+	return &protocol.Holdings{Stamp: n.Cluster().Stamp().Digest(), Slots: n.slots(), Used: len(n.witness.Tokens()) > 0}, nil
 }
 
 // damaged has the healer told, until it has mended them, that slots have lost fragments.

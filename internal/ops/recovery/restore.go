@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -232,11 +233,18 @@ func (r *restore) takeCensus(ctx context.Context) error {
 		r.report.SilentNodes = append(r.report.SilentNodes, n.Name)
 	}
 	slices.Sort(r.report.SilentNodes)
-	if err := nodes.Conclusive(r.File); err != nil {
-		r.doubt("%v", err)
-	}
 	if err := r.takeInventory(ctx, nodes, r.header.Map.Volumes); err != nil {
 		return err
+	}
+	shapes := make(map[code.Shape]bool)
+	for _, v := range r.header.Map.Volumes {
+		shapes[v.Shape] = true
+	}
+	for _, s := range r.stock {
+		shapes[s.Shape] = true
+	}
+	if err := nodes.Conclusive(r.File, slices.Collect(maps.Keys(shapes))...); err != nil {
+		r.doubt("%v", err)
 	}
 	var doubtful int
 	for _, s := range r.stock {

@@ -5,7 +5,6 @@
 package census
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -14,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -30,6 +30,8 @@ const (
 type Census struct {
 	Holdings []Holding
 	Silent   []*topology.Process
+	blank    []*topology.Process          // they answered, and hold nothing
+	used     bool                         // some node has seen metadata before, so a blank one may have lost its disk
 	stamps   map[uint32]*topology.Process // a node for each
 }
 
@@ -51,7 +53,10 @@ func Take(ctx context.Context, sites []*topology.Site, via func(topology.SiteID)
 			c.Silent = append(c.Silent, n)
 			return
 		}
-		c.stamps[state.Stamp] = n
+		c.stamps[state.Stamp], c.used = n, c.used || state.Used
+		if len(state.Slots) == 0 {
+			c.blank = append(c.blank, n)
+		}
 		for _, s := range state.Slots {
 			c.Holdings = append(c.Holdings, Holding{n, s})
 		}
@@ -103,8 +108,10 @@ func each(ctx context.Context, sites []*topology.Site, call func(context.Context
 }
 
 // SilentIn counts a site's nodes that did not answer.
-func (c Census) SilentIn(site topology.SiteID) int {
-	return len(slices.DeleteFunc(slices.Clone(c.Silent), func(n *topology.Process) bool { return n.Site != site }))
+func (c Census) SilentIn(site topology.SiteID) int { return countIn(c.Silent, site) }
+
+func countIn(nodes []*topology.Process, site topology.SiteID) int {
+	return len(slices.DeleteFunc(slices.Clone(nodes), func(n *topology.Process) bool { return n.Site != site }))
 }
 
 // Fits refuses a cluster file that is not the one with which the nodes' disks were stamped.
@@ -117,31 +124,52 @@ func (c Census) Fits(cluster *topology.Cluster) error {
 	return nil
 }
 
-// Conclusive is nil if no volume can have escaped a census of all sites. A volume fills PerSite
-// nodes in each of three sites or more. So if just one site has that many silent nodes, and one
-// more was erased, it is still seen. A volume of whole copies escapes if all its few nodes are silent.
-func (c Census) Conclusive(cluster *topology.Cluster) error {
-	if err := c.Fits(cluster); err != nil {
+// Conclusive is nil if no volume can have escaped a census of all sites. known are the shapes of the volumes that
+// were found, or are in a backup: the cluster file says only what new ones look like.
+func (c Census) Conclusive(cluster *topology.Cluster, known ...code.Shape) error {
+	if err := c.Fits(cluster); err != nil || len(c.Silent) == 0 {
 		return err
 	}
-	err := c.fewerSites(cluster, 2, cluster.PerSite)
+	shapes := append(slices.Clip(known), cluster.Shape(3))
 	for sites := 3; cluster.CopiesUpTo > 0 && sites <= placement.FullWidth(cluster); sites++ {
-		copies := cluster.Shape(sites).Copies()
-		err = cmp.Or(err, c.fewerSites(cluster, sites, copies.PerSite))
+		shapes = append(shapes, cluster.Shape(sites).Copies())
 	}
-	return err
-}
-
-// fewerSites is nil unless there are so many sites with so many silent nodes in each.
-func (c Census) fewerSites(cluster *topology.Cluster, sites, silent int) error {
-	var hidden []string
-	for _, site := range cluster.Sites {
-		if c.SilentIn(site.ID) >= silent {
-			hidden = append(hidden, site.Name)
+	lone := c.someInOneSite()
+	for _, shape := range shapes {
+		// A coded volume fills PerSite nodes in three sites or more. If one site hides it, and one more was erased, it is still seen.
+		unheard, enough := c.Silent, 2
+		// One whole copy is all the data, and its node may be the silent one among eleven that have lost their disks.
+		if shape.Whole() {
+			enough = shape.Sites
+			if c.used {
+				unheard = slices.Concat(c.Silent, c.blank)
+			}
+			if lone {
+				enough-- // since one site's word is not taken for a volume
+			}
+		}
+		var hidden []string
+		for _, site := range cluster.Sites {
+			if countIn(unheard, site.ID) >= shape.PerSite {
+				hidden = append(hidden, site.Name)
+			}
+		}
+		if len(hidden) >= enough {
+			return fmt.Errorf("%d nodes do not answer and %d hold nothing, too many in each of the sites %v", len(c.Silent), len(c.blank), hidden)
 		}
 	}
-	if len(hidden) >= sites {
-		return fmt.Errorf("%d nodes do not answer, too many in each of the sites %v", len(c.Silent), hidden)
-	}
 	return nil
+}
+
+// someInOneSite says whether there is a volume of which only one site has shown anything.
+func (c Census) someInOneSite() bool {
+	first, several := make(map[volume.ID]topology.SiteID), make(map[volume.ID]bool)
+	for _, h := range c.Holdings {
+		if site, seen := first[h.Slot.Volume]; !seen {
+			first[h.Slot.Volume] = h.Node.Site
+		} else if site != h.Node.Site {
+			several[h.Slot.Volume] = true
+		}
+	}
+	return len(several) < len(first)
 }
