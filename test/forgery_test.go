@@ -135,9 +135,8 @@ func TestAForgedSwapErasesNoWriteOnceObject(t *testing.T) {
 			forgeVolume(t, c, &forged)
 		}
 		time.Sleep(2 * grace)
-		if c.Status().Healthy {
-			t.Error("the status is healthy")
-		}
+		c.Healed() // by salvage from the former holders
+		c.Verify(c.Clients)
 		restoreMetadata(c, "--no-backup", "--group", "map")
 		c.Healed()
 		c.Verify(c.Clients)
