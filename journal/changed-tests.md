@@ -451,3 +451,11 @@ Someone who wrote none of it accepts it. A site that is cut off can serve nothin
 
 `TestADeadStripeOfAWriteOnceBucketGetsAReprieve` and `TestAWriteOnceStripeIsFreedOnlyAfterItsReprieve` asked about a volume's holders together, and now ask about one node, since that is
 [how stripes are sorted](write-once.md#junk-under-a-true-id). They demand the same results. In the second, "no node says whose it is" is now a node that fails, where it was an empty list of nodes.
+
+## A job's state has one owner, and salvage is a job
+
+| change | why |
+|---|---|
+| Five tests of which jobs run have moved from `schedule` to `core/admit_test.go` | So has the code. They keep their names and numbers. Their volumes are now laid out in rotation, and not by `placement`. |
+| The core's scripts with a former holder have new transcripts | A salvage lists only its two nodes, and no longer stops the repair or its swap. Each story still ends with the fragment on its holder. The one in which the former holder goes away now also demands that nothing is listed twice. |
+| `TestAForgedSwapErasesNoWriteOnceObject` demanded a status that is not healthy, and then restored the map | Salvage now copies the slots back, so the status is rightly healthy. The test demands more: that every object can be read **before** the restore, as well as after. |

@@ -14,7 +14,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
-	"github.com/regrow-archive/regrow/internal/healer/schedule"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/units"
@@ -202,8 +201,9 @@ func (h *leader) reportRepair(r *report.Repair, detail bool) {
 	queue, running := h.core.Queue(), false
 	for _, j := range queue {
 		r.RemainingBytes += j.Bytes
-		if running = running || j.Order.Waits == ""; r.LimitedBy == "" && j.Order.Waits != schedule.Queued {
-			r.LimitedBy = j.Order.Waits
+		running = running || j.Waits == ""
+		if r.LimitedBy == "" && j.Waits != core.Queued {
+			r.LimitedBy = j.Waits
 		}
 	}
 	if running {

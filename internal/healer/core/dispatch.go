@@ -53,7 +53,7 @@ func (c *Core) dispatch() {
 func (c *Core) pick() (best *job, worker *node) {
 	var unbegun, crosser *job // the most urgent that is about to begin, and that is on the links
 	for _, j := range c.active {
-		if best != nil && j.turn > best.turn {
+		if best != nil && j.precedence > best.precedence {
 			break
 		}
 		if crosser == nil && c.links.batches > 0 && j.crossing() > 0 {

@@ -28,7 +28,8 @@
 // # Jobs
 //
 // A job makes this site's slots of one volume complete, by the protocol of package volume. Package
-// schedule says which jobs run, and where their slots go. A job is always in one [State]:
+// schedule says which jobs are needed, how urgently, and where their slots go. Only this package knows
+// where each stands, and so which may run. A job is always in one [State]:
 //
 //	Waiting ─ Sealing ─ Waiting ─ Listing ─ Rebuilding ─ Swapping ─ done
 //	   │                             │       │  └ Settling, if stripes failed

@@ -122,6 +122,7 @@ func (c *Core) Fullest(v *volume.Volume) (most Usage) {
 type JobStatus struct {
 	report.Job
 	State State
+	Waits string // why it does not run, if it does not
 	Order schedule.Job
 }
 
@@ -129,7 +130,7 @@ type JobStatus struct {
 func (c *Core) Queue() []JobStatus {
 	queue := make([]JobStatus, len(c.queue))
 	for i, j := range c.queue {
-		queue[i] = JobStatus{c.entry(j), j.state, j.order}
+		queue[i] = JobStatus{c.entry(j), j.state, j.waits, j.order}
 	}
 	return queue
 }

@@ -2,7 +2,6 @@ package core
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
@@ -39,8 +38,8 @@ type job struct {
 	state State
 	since time.Time    // in that state
 	order schedule.Job // the schedule's last word on it
-	turn  int          // equal for jobs whose batches may go in any order
-	pass  *pass        // kept over a stop, so that it can resume
+	admission
+	pass  *pass // kept over a stop, so that it can resume
 	calls []*call
 
 	deadline time.Time // while Stopping: when its batches are cancelled, or zero
@@ -71,6 +70,7 @@ func (c *Core) enter(j *job, s State) {
 func (c *Core) follow(orders schedule.Orders) {
 	wasRepairing := c.repairing()
 	c.takeQueue(orders.Queue)
+	start := c.admit()
 	c.seeks, c.burst, c.detour = c.disksSeek(), c.inBurst(), orders.Detour
 	if c.repairing() {
 		c.history.troubledAt = c.now
@@ -99,8 +99,8 @@ func (c *Core) follow(orders schedule.Orders) {
 			c.send(Seal{c.begin(j, new(call)), s.Volume, s.Moves})
 		}
 	}
-	for _, id := range orders.Start {
-		if j := c.jobs[id]; j.state == Waiting && listing < c.tuning.ListsAtOnce {
+	for _, j := range start {
+		if j.state == Waiting && listing < c.tuning.ListsAtOnce {
 			listing++
 			c.start(j)
 		}
@@ -109,27 +109,15 @@ func (c *Core) follow(orders schedule.Orders) {
 
 // takeQueue gives each job its order, and forgets those that are no longer needed.
 func (c *Core) takeQueue(queue []schedule.Job) {
-	c.queue, c.active = c.queue[:0], c.active[:0]
+	c.queue = c.queue[:0]
 	needed := make(map[volume.ID]bool, len(queue))
 	for _, order := range queue {
 		j := c.jobOf(order.Volume)
 		j.order, needed[j.id] = order, true
-		if order.Waits == schedule.ForCheaper && j.deferred.IsZero() {
-			j.deferred = c.now
-		}
 		if !order.Absent.Empty() && j.postponed < c.tuning.Postponements {
 			j.postponed = 0 // that explains them, and the helper will be back or dead
 		}
 		c.queue = append(c.queue, j)
-		if order.Started() || order.Waits == schedule.Sealing {
-			c.active = append(c.active, j)
-		}
-	}
-	slices.SortStableFunc(c.active, func(a, b *job) int { return a.order.Turn(b.order) })
-	for i, j := range c.active {
-		if j.turn = i; i > 0 && j.order.Turn(c.active[i-1].order) == 0 {
-			j.turn = c.active[i-1].turn
-		}
 	}
 	for id, j := range c.jobs {
 		// One whose volume has a gap is kept, for the time of its last attempt.
@@ -210,7 +198,7 @@ func (c *Core) swapped(j *job, err error) {
 		done := c.history.done
 		c.history.done = append(done[max(0, len(done)-c.tuning.RememberedJobs+1):], p.entry)
 	}
-	*j = job{id: j.id, order: j.order, turn: j.turn, finished: c.now}
+	*j = job{id: j.id, order: j.order, admission: j.admission, finished: c.now}
 	j.order.Bytes = 0
 	c.enter(j, Waiting)
 }
@@ -219,7 +207,7 @@ func (c *Core) swapped(j *job, err error) {
 func (c *Core) entry(j *job) report.Job {
 	entry := report.Job{
 		Site: c.world.Cluster.Sites[c.site].Name, Volume: uint32(j.id), Missing: j.order.Missing.Len(), Margin: j.order.Margin,
-		Bytes: j.order.Bytes, State: j.order.Waits,
+		Bytes: j.order.Bytes, State: j.waits,
 	}
 	if entry.State == "" {
 		entry.State = "running"

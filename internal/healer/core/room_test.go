@@ -41,10 +41,10 @@ func TestQueuesStayShortForTheMostUrgent(t *testing.T) {
 			j.calls = append(j.calls, &call{batch: b})
 			core.book(b, 1)
 		}
-		first := &job{state: Rebuilding, order: schedule.Job{Margin: c.first}, turn: c.first, pass: &pass{begun: true}}
+		first := &job{state: Rebuilding, order: schedule.Job{Margin: c.first}, admission: admission{precedence: c.first}, pass: &pass{begun: true}}
 		send(first, &batch{size: 50, crossing: 10})
 		next := &batch{margin: c.then, holders: []*node{holder}, size: c.size, crossing: c.crossing}
-		then := &job{state: Rebuilding, order: schedule.Job{Margin: c.then}, turn: c.then, pass: &pass{begun: true, next: next}}
+		then := &job{state: Rebuilding, order: schedule.Job{Margin: c.then}, admission: admission{precedence: c.then}, pass: &pass{begun: true, next: next}}
 		if core.active = []*job{first, then}; c.then < c.first {
 			core.active = []*job{then, first}
 		}

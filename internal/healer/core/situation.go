@@ -68,14 +68,16 @@ func (c *Core) situation() *schedule.Site {
 		j := c.jobs[v.ID]
 		if j == nil || j.state != Sealing {
 			c.dropIdleMarks(v)
+		} else {
+			s.Calm = false // its moves are not counted yet
 		}
 		if len(c.unverified[v.ID]) > 0 || v.IntentOf(c.site) != nil {
 			c.describeSlots(sv)
 		}
+		sv.Due = len(v.Gaps) > 0 && (j == nil || c.now.Sub(j.finished) >= v.RetryAfter(c.deadAfter()))
 		if j != nil {
-			c.describeJob(sv, j)
+			sv.Due, sv.Failing = sv.Due || j.state.underWay(), j.setbacks > 0
 		}
-		sv.Retry = len(v.Gaps) > 0 && (j == nil || c.now.Sub(j.finished) >= v.RetryAfter(c.deadAfter()))
 	}
 	return s
 }
@@ -118,19 +120,6 @@ func (c *Core) describeSlots(v *schedule.Volume) {
 		if n := c.byID[destined[p]]; n != nil && n.State() != health.Dead && (v.Unverified.Has(p) || n.ID != v.Nodes[p]) {
 			v.Done[p] = n.slots[keyOf(v.Slot(p))].Bytes
 		}
-	}
-}
-
-func (c *Core) describeJob(v *schedule.Volume, j *job) {
-	v.Sealing, v.Swapping, v.Failing = j.state == Sealing, j.state == Swapping, j.setbacks > 0
-	if j.state.underWay() {
-		v.Running, v.Next = j.pass.epoch, j.order.Next
-	}
-	if j.state == Resting && c.now.Before(j.retry) {
-		v.Trouble = j.trouble
-	}
-	if !j.deferred.IsZero() {
-		v.Deferred = c.now.Sub(j.deferred)
 	}
 }
 

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/regrow-archive/regrow/internal/healer/schedule"
 )
 
 // Reason is why a job stops before its swap.
@@ -91,12 +89,12 @@ func (c *Core) review(j, linkContender *job) {
 		c.stop(j, GatewayHung, "")
 	case c.blocksLinks(j, linkContender):
 		c.stop(j, BlocksLinks, "")
-	case hold == nil || hold.Epoch != p.epoch || v.Moved > p.volume.Epoch || order.Waits == schedule.Sealing:
+	case hold == nil || hold.Epoch != p.epoch || v.Moved > p.volume.Epoch || j.waits == forSeal:
 		c.stop(j, VolumeChanged, "")
 	case slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch != nil && !k.batch.helpers.Intersect(order.Unusable).Empty() }):
 		c.stop(j, HelperAbsent, "")
-	case !order.Started():
-		c.stop(j, GivesWay, order.Waits)
+	case !j.admitted():
+		c.stop(j, GivesWay, j.waits)
 	}
 }
 

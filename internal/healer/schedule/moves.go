@@ -115,21 +115,16 @@ func (d *decision) assign(job *Job) {
 			d.give(target, v, d.company(v, moves, p))
 		}
 	}
-	absent := func(m volume.Move) bool { return !d.node(m.To).State.Present() }
-	switch {
-	case stranded && len(moves) == 0 && hold == nil && !d.verifies(v):
-		job.Waits = NoRoom
-	case v.Sealing:
-		job.Waits = Sealing
-	case hold == nil || !slices.Equal(moves, hold.Moves):
+	if stranded && len(moves) == 0 && hold == nil && !d.verifies(v) {
+		job.Blocked = NoRoom
+		return
+	}
+	if hold != nil && slices.ContainsFunc(hold.Moves, func(m volume.Move) bool { return !d.node(m.To).State.Present() }) {
+		job.Blocked = NoTarget
+	}
+	job.Reseal = hold == nil || !slices.Equal(moves, hold.Moves)
+	if job.Reseal {
 		d.Seals = append(d.Seals, Seal{v.ID, moves})
-		if job.Waits = Sealing; hold != nil && slices.ContainsFunc(hold.Moves, absent) {
-			job.Waits = NoTarget
-		}
-	case slices.ContainsFunc(moves, absent):
-		job.Waits = NoTarget
-	case v.Running != 0 && v.Running != hold.Epoch:
-		job.Waits = Sealing
 	}
 }
 
@@ -308,7 +303,7 @@ type shift struct {
 // rebalance moves a few slots to racks and nodes that have too little, those with the best score first.
 func (d *decision) rebalance() {
 	places := max(1, len(d.Nodes)/rebalancing) - len(d.Queue)
-	if places <= 0 || slices.ContainsFunc(d.Volumes, func(v Volume) bool { return v.Sealing }) { // its move is not counted yet
+	if places <= 0 {
 		return
 	}
 	var shifts []shift

@@ -1,7 +1,8 @@
 // Package schedule decides what one site repairs, where to, and in which order.
 //
 // Decide is a pure function of how things stand, not of what happened: it may be called at any
-// moment, by any healer, and a new failure simply gives a new answer. Package core calls it.
+// moment, by any healer, and a new failure simply gives a new answer. Package core calls it, and alone
+// knows where each job stands: whether it runs, rests or is being sealed.
 //
 // The volume with the least margin goes first, counting losses in all sites. Drains come after all
 // repair, and rebalancing only when the site is calm.
@@ -20,8 +21,6 @@ import (
 )
 
 const (
-	// A site runs a job for each node, and at least this many.
-	leastJobs = 16
 	// SafeMargin is the least margin at which repair waits for an absent helper instead of paying for a link.
 	// A stripe that has lost one whole site and nothing else still has it.
 	SafeMargin = 2
@@ -48,17 +47,10 @@ type Volume struct {
 	Unverified code.Set                // positions whose holder must be compared with its peers
 	Emptied    code.Set                // positions whose holder answers, but has under half as much as the fullest
 	Unmendable code.Set                // positions whose holder cannot take what the slot lacks
-	Retry      bool                    // it is time for another attempt at the stripes in its gaps
+	Due        bool                    // it needs a job even if it lacks nothing: to finish one, or to try the stripes in its gaps again
+	Failing    bool                    // its job has made no progress since a setback, for which a target may be to blame
 
 	DeadElsewhere, AbsentElsewhere code.Set // positions of other sites
-
-	Running  volume.Epoch  // the hold that a job is running under, or zero
-	Next     bool          // that job is queued, and only getting ready
-	Sealing  bool          // a seal is on its way to the map
-	Swapping bool          // its job has only the swap left
-	Failing  bool          // its job has made no progress since a setback
-	Trouble  string        // that setback, while it rests
-	Deferred time.Duration // for which it has waited for a cheaper plan
 }
 
 // Site is everything that Decide looks at.
@@ -67,14 +59,12 @@ type Site struct {
 	Cluster *topology.Cluster
 	Nodes   []Node
 	Volumes []Volume
-	Calm    bool // nothing has been wrong for a good while
+	Calm    bool // nothing has been wrong for a good while, and every move is in the map
 	Plans   *Plans
 }
 
-// Why a job is not running.
+// Why a job cannot run.
 const (
-	Queued     = "queued"
-	Sealing    = "sealing"
 	NoRoom     = "no node has room"
 	NoTarget   = "waiting for its target"
 	NoHelpers  = "too few helpers answer"
@@ -93,12 +83,11 @@ type Job struct {
 	Bytes    int64  // left to rebuild
 	Crosses  bool   // the site has lost more than its own parities make up for, so it needs the links
 	Chore    bool   // nothing is lost: it only moves or releases slots
-	Waits    string // empty if it runs
-	// Next is for a queued job whose turn is near, or that needs no link while those before it wait for one.
-	// It lists its stripes now, so that the site never waits for that, and takes whatever room they leave.
-	Next     bool
-	Needless bool // its hold moves a slot whose holder is back
+	Blocked  string // NoRoom, NoTarget, or empty
+	Reseal   bool   // its intent is not the right one, so it is among the Seals
+	Needless bool   // its hold moves a slot whose holder is back
 
+	site   *Site
 	from   *Volume
 	wanted code.Set
 }
@@ -112,8 +101,7 @@ type Seal struct {
 // Orders are what to do now.
 type Orders struct {
 	Seals  []Seal
-	Start  []volume.ID
-	Queue  []Job // everything, most urgent first; a job that runs and is not Started is to stop
+	Queue  []Job // everything, most urgent first
 	Detour Detour
 }
 
@@ -138,46 +126,18 @@ func Decide(s *Site) Orders {
 		}
 	}
 	slices.SortFunc(d.Queue, func(a, b Job) int {
-		// Among equals, what runs goes on, and the longest starts first so that all end together.
-		return cmp.Or(a.Urgency(b), b.from.standing()-a.from.standing(),
-			cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Volume, b.Volume))
+		// Among equals, the longest starts first so that all end together.
+		return cmp.Or(a.Urgency(b), cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Volume, b.Volume))
 	})
 	// Targets are chosen in the same order, so that the last room goes to the most endangered.
 	for i := range d.Queue {
-		if !d.Queue[i].from.Swapping {
-			d.assign(&d.Queue[i])
-		}
+		d.assign(&d.Queue[i])
 	}
-	d.dispatch()
 	d.Detour = d.detour()
 	if s.Calm && !slices.ContainsFunc(d.Queue, func(j Job) bool { return !j.Chore }) {
 		d.rebalance()
 	}
 	return d.Orders
-}
-
-func (v *Volume) standing() int {
-	switch {
-	case v.Running == 0:
-		return 0
-	case v.Next:
-		return 1
-	}
-	return 2
-}
-
-// Started says whether the job should be under way, if only to list its stripes.
-func (a Job) Started() bool { return a.Waits == "" || a.Next }
-
-// Turn orders the batches of jobs that are under way.
-func (a Job) Turn(b Job) int {
-	if urgency := a.Urgency(b); urgency != 0 || a.Next == b.Next {
-		return urgency
-	}
-	if a.Next {
-		return 1
-	}
-	return -1
 }
 
 // Urgency is negative if a goes before b, and zero if either may.
@@ -193,8 +153,8 @@ func (a Job) Urgency(b Job) int {
 
 // assess says what a volume lacks, and whether this site has anything to do about it.
 func (d *decision) assess(v *Volume) (job Job, needed bool) {
-	job = Job{Volume: v.ID, from: v, Unusable: v.DeadElsewhere.Union(v.AbsentElsewhere), Absent: v.AbsentElsewhere, Chore: true}
-	needed = v.IntentOf(d.ID) != nil || v.Running != 0 || v.Retry
+	job = Job{Volume: v.ID, site: d.Site, from: v, Unusable: v.DeadElsewhere.Union(v.AbsentElsewhere), Absent: v.AbsentElsewhere, Chore: true}
+	needed = v.IntentOf(d.ID) != nil || v.Due
 	destined := v.Destined(d.ID)
 	var unverified code.Set
 	for p := range v.Positions(d.ID).All() {
@@ -228,61 +188,20 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 	return job, true
 }
 
-// dispatch runs the most urgent jobs that can run, and stops the others.
-func (d *decision) dispatch() {
-	places := 0
-	for _, n := range d.Nodes {
-		if n.State.Present() {
-			places++
-		}
-	}
-	places = max(places, leastJobs)
-	next, behind := places, 0
-	for i := range d.Queue {
-		job := &d.Queue[i]
-		running := job.from.Running != 0
-		switch {
-		case job.from.Swapping:
-			continue
-		case job.Waits != "":
-		case places <= 0:
-			// Each job that waits for a link leaves disks idle, so one that needs no link may come up behind it.
-			fills := behind > 0 && !job.Crosses && !job.Chore && job.Bytes > 0
-			job.Waits, job.Next = Queued, (next > 0 || fills) && d.obstacle(job) == ""
-			if job.Next && next > 0 {
-				next--
-			} else if job.Next {
-				behind--
-			}
-		default:
-			job.Waits = d.obstacle(job)
-		}
-		// One that is being sealed keeps its place, or a safer one would start only to be stopped.
-		if job.Waits == "" || job.Waits == Sealing && !running {
-			if places--; job.Crosses && places >= 0 {
-				behind++
-			}
-		}
-		if job.Started() && !running {
-			d.Start = append(d.Start, job.Volume)
-		}
-	}
-}
-
-// obstacle weighs price against margin. A volume with margin to spare lets others go first instead of using
-// a dearer plan: for as long as a helper is only absent, and for a while if another site is repairing one.
-func (d *decision) obstacle(job *Job) string {
-	v := job.from
-	if v.Trouble != "" {
-		return v.Trouble
-	}
+// Obstacle weighs price against margin, and says what a job should wait for, if anything. A volume with margin to spare
+// lets others go first instead of using a dearer plan: for as long as a helper is only absent, and for a while if another
+// site is repairing one. deferred is the time since it first did the latter.
+//
+// Planning is dear, so Decide does not ask this of jobs that are far back in the queue.
+func (job *Job) Obstacle(deferred time.Duration) string {
+	d, v := job.site, job.from
 	wanted := job.wanted.Intersect(job.Unusable)
 	if wanted.Empty() || job.Bytes == 0 || job.Absent.Empty() && v.DeadElsewhere.Empty() {
 		return ""
 	}
 	planner := d.Plans.For(d.Cluster, d.ID, v.Volume)
 	plan, wait := planner.Choose(wanted, job.Unusable, job.Absent, job.Urgent)
-	if plan == nil || v.Deferred >= d.Cluster.Timing.DeadAfter*time.Duration(min(job.Margin-SafeMargin, mostDeferral)) {
+	if plan == nil || deferred >= d.Cluster.Timing.DeadAfter*time.Duration(min(job.Margin-SafeMargin, mostDeferral)) {
 		return wait
 	}
 	// Two sites must not wait for each other, so the one with fewer losses goes first.

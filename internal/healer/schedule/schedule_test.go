@@ -1,6 +1,7 @@
 package schedule_test
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -60,8 +61,14 @@ func settle(t *testing.T, s *Site) Orders {
 
 func expect(t *testing.T, s *Site, waits string) {
 	t.Helper()
+	expectAfter(t, s, 0, waits)
+}
+
+// expectAfter is for a job that has waited so long for another site's repair.
+func expectAfter(t *testing.T, s *Site, deferred time.Duration, waits string) {
+	t.Helper()
 	orders := settle(t, s)
-	if len(orders.Queue) != 1 || orders.Queue[0].Waits != waits || (len(orders.Start) == 1) != (waits == "") {
+	if len(orders.Queue) != 1 || cmp.Or(orders.Queue[0].Blocked, orders.Queue[0].Obstacle(deferred)) != waits {
 		t.Fatalf("got %+v, want one job in state %q", orders, waits)
 	}
 }
@@ -90,9 +97,8 @@ func TestWaitingForACheaperPlanWeighsPriceAgainstMargin(t *testing.T) {
 	s := site("mbr", 1)
 	holder(s, 0).State, holder(s, 1).State = health.Dead, health.Absent
 	expect(t, s, ForHelper)
-	s.Volumes[0].Deferred = 2 * time.Hour
-	expect(t, s, ForHelper)
-	s.Volumes[0].Deferred, s.Volumes[0].AbsentElsewhere = 0, s.Volumes[0].Positions(1)
+	expectAfter(t, s, 2*time.Hour, ForHelper)
+	s.Volumes[0].AbsentElsewhere = s.Volumes[0].Positions(1)
 	expect(t, s, "")
 
 	// Another site's repair is waited for too, but not for ever, and not by both sites.
@@ -101,9 +107,8 @@ func TestWaitingForACheaperPlanWeighsPriceAgainstMargin(t *testing.T) {
 	holder(s, 0).State, holder(s, 1).State = health.Dead, health.Dead
 	v.DeadElsewhere = code.SetOf(slices.Collect(v.Positions(1).All())[0])
 	expect(t, s, ForCheaper)
-	v.Deferred = 2 * time.Hour
-	expect(t, s, "")
-	v.Deferred, holder(s, 1).State = 0, health.Up
+	expectAfter(t, s, 2*time.Hour, "")
+	holder(s, 1).State = health.Up
 	expect(t, s, "")
 
 	// For local, doing without the silent helper costs nothing across the links.
@@ -156,23 +161,6 @@ func TestRepairWaitsForRoomAndResumes(t *testing.T) {
 	expect(t, s, "")
 }
 
-func TestADrainWaitsBehindRepair(t *testing.T) {
-	s := site("mbr", 64)
-	s.Nodes[0].State, s.Nodes[5].Leaving = health.Dead, true
-	orders := settle(t, s)
-	chores := 0
-	for _, job := range orders.Queue {
-		if job.Chore {
-			if chores++; job.Waits != Queued {
-				t.Fatalf("%+v", job)
-			}
-		}
-	}
-	if chores == 0 || len(orders.Start) == 0 {
-		t.Fatalf("%d drains, %d started", chores, len(orders.Start))
-	}
-}
-
 func TestRebalancingFillsANewRackAndThenStops(t *testing.T) {
 	s := site("local", 64)
 	s.Calm = true
@@ -201,57 +189,12 @@ func TestARunningRepairIsAbortedWhenItsHolderReturns(t *testing.T) {
 	s := site("mbr", 1)
 	holder(s, 0).State = health.Dead
 	expect(t, s, "")
-	s.Volumes[0].Running = s.Volumes[0].IntentOf(0).Epoch
 	if orders := Decide(s); orders.Queue[0].Needless {
 		t.Fatalf("%+v", orders)
 	}
 	holder(s, 0).State = health.Up
 	if orders := Decide(s); !orders.Queue[0].Needless {
 		t.Fatalf("%+v", orders)
-	}
-}
-
-func TestJobsThatNeedNoLinkComeUpBehindThoseThatWaitForOne(t *testing.T) {
-	for profile, behind := range map[string]int{"local": 16, "mbr": 0} {
-		s := site(profile, 200)
-		for i := range 3 {
-			s.Nodes[2*i].State = health.Dead
-		}
-		var running, next, overtaking int
-		passed := false
-		for _, job := range settle(t, s).Queue {
-			switch {
-			case !job.Started():
-				passed = true
-			case !job.Next:
-				running++
-			case !passed:
-				next++
-			case job.Crosses:
-				t.Fatalf("%s: %+v would take the links from a more urgent job", profile, job)
-			default:
-				overtaking++
-			}
-		}
-		if running != 16 || next != 16 || overtaking != behind {
-			t.Errorf("%s: %d jobs run, %d are next and %d overtake, want 16, 16 and %d", profile, running, next, overtaking, behind)
-		}
-	}
-}
-
-func TestNoJobStartsOnlyToStopWhenTheOtherSealsLand(t *testing.T) {
-	s := site("local", 400)
-	for i := range 3 {
-		s.Nodes[2*i].State = health.Dead
-	}
-	for i, seal := range Decide(s).Seals {
-		v := &s.Volumes[seal.Volume]
-		if v.Sealing = i%2 == 0; !v.Sealing {
-			v.Volume = v.Seal(0, seal.Moves)
-		}
-	}
-	if n := len(Decide(s).Start); n > 3*16 {
-		t.Errorf("%d jobs start, where 16 may run, 16 be next and 16 come up behind", n)
 	}
 }
 
@@ -268,25 +211,6 @@ func TestAJobCrossesJustIfItsPlanDoes(t *testing.T) {
 				t.Errorf("%s with %d lost: crosses is %v, error %v", profile, lost, job.Crosses, err)
 			}
 		}
-	}
-}
-
-func TestAJobWaitsForWhatIsUnderWay(t *testing.T) {
-	s := site("mbr", 1)
-	v := &s.Volumes[0]
-	holder(s, 0).State, v.Sealing = health.Dead, true
-	if expect(t, s, Sealing); !v.Open() {
-		t.Fatal("it was sealed while a seal was on its way")
-	}
-	v.Sealing = false
-	expect(t, s, "")
-	v.Trouble = "resting"
-	expect(t, s, "resting")
-	v.Trouble, v.Running = "", v.Epoch+1 // under another hold than the map's
-	expect(t, s, Sealing)
-	v.Running, v.Swapping, v.Trouble = v.Epoch, true, "resting"
-	if orders := Decide(s); orders.Queue[0].Waits != "" {
-		t.Fatalf("a job that is swapping is to wait: %+v", orders)
 	}
 }
 
@@ -321,13 +245,6 @@ func TestRoomThatIsPromisedIsNotGivenAgain(t *testing.T) {
 	s.Volumes = append(s.Volumes, Volume{Volume: &twin, Bytes: slotBytes})
 	if orders := Decide(s); len(orders.Seals) > 0 {
 		t.Fatalf("%+v", orders.Seals)
-	}
-}
-
-func TestChoresComeAfterRepairAndTheQueuedAfterTheRunning(t *testing.T) {
-	repair, drain, queued := Job{Margin: 5}, Job{Margin: 1, Chore: true}, Job{Margin: 5, Next: true}
-	if repair.Urgency(drain) >= 0 || repair.Turn(queued) >= 0 || queued.Turn(repair) <= 0 {
-		t.Error("the order is wrong")
 	}
 }
 
