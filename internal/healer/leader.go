@@ -35,7 +35,7 @@ type leader struct {
 	tasks   sync.WaitGroup
 
 	contacts  [256]atomic.Int32 // by site: the gateway that last answered
-	recording chan struct{}     // held while the totals are saved
+	recording chan struct{}     // taken while the totals are saved
 
 	mu       sync.Mutex // taken by lock
 	core     *core.Core

@@ -51,7 +51,7 @@ func (h *leader) listSurplus(ctx context.Context, q core.ListSurplus) core.Surpl
 	return e
 }
 
-// askSite tries a site's gateways in turn, starting with the one that answered last. It gives nil if none does.
+// askSite tries a site's gateways one after another, starting with the one that answered last. It gives nil if none does.
 func (h *leader) askSite(ctx context.Context, site topology.SiteID, q *protocol.CompareRequest) *protocol.CompareAnswer {
 	gateways, first := h.Cluster().Sites[site].Gateways, int(h.contacts[site].Load())
 	for i := first; i < first+len(gateways); i++ {

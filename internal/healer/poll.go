@@ -30,7 +30,7 @@ type polled struct {
 	meter    protocol.Meter
 	receipt  protocol.Receipt
 	disk     report.DiskUse // a node's, lately
-	linkWait float32        // the share of recent time for which a gateway's links have held repair back
+	linkWait float32        // the share of recent time for which a gateway's links have delayed repair
 
 	node    protocol.NodeState
 	gateway protocol.GatewayState

@@ -32,11 +32,11 @@ func (h *leader) Whole(v *volume.Volume) bool {
 	return h.core.Missing(v).Empty()
 }
 
-// Suspect is part of reclaim.Site.
-func (h *leader) Suspect(v *volume.Volume, p code.Position) {
+// Unverify is part of reclaim.Site.
+func (h *leader) Unverify(v *volume.Volume, p code.Position) {
 	h.lock()
 	defer h.mu.Unlock()
-	h.step(core.Suspected{Volume: v.ID, Node: v.Nodes[p]})
+	h.step(core.FoundLacking{Volume: v.ID, Node: v.Nodes[p]})
 }
 
 // Salvage is part of reclaim.Site.

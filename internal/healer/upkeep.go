@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// Any site may open volumes. They wait their turn, so that usually only one does.
-	openingTurn = 400 * time.Millisecond
+	// Any site may open volumes. Each waits a little longer than the one before, so that usually only one does.
+	openingDelay = 400 * time.Millisecond
 	// narrowAfter is how long a site must be out before volumes are opened without it.
 	narrowAfter = time.Second
 	settlingIn  = 2 * time.Second // while a whole cluster starts, most of it looks down
@@ -31,7 +31,7 @@ func (h *leader) opener() func(context.Context) error {
 		h.lock()
 		views, _ := h.core.Views()
 		h.mu.Unlock()
-		wait := time.Duration(h.site) * openingTurn
+		wait := time.Duration(h.site) * openingDelay
 		if !m.Founded() {
 			// A new cluster is laid out on all its nodes, whichever of them have started yet.
 			for _, s := range c.Sites {

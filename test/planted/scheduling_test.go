@@ -28,7 +28,7 @@ var schedulingBugs = []bug{
 		"case len(e.Postponed) > 0:", "case false:", "nobody knows that"),
 	{ // random faults seldom restart a node twice within one job
 		name: "scheduling: a job clears a mark that is newer than its listing", file: "internal/healer/core/job.go",
-		old: "if c.unmark(j.id, m) &&", new: "if m.node != nil && c.unmark(j.id, c.markOf(j.id, m.node.ID)) &&",
+		old: "stood := c.unmark(j.id, m)", new: "stood := m.node != nil && c.unmark(j.id, c.markOf(j.id, m.node.ID))",
 		pkg: "internal/healer/core", test: "TestScripts/a_node_restarts", says: `release swap\s+output didn't match`,
 	},
 	{ // it takes seven emptied holders of twelve

@@ -179,7 +179,7 @@ func TestASlotThatNoSwapExplainsIsHeld(t *testing.T) {
 	c.must(c.install(first, 1, data, manifest))
 	c.eventually("the copy that the swap left is dropped", func() bool { return !c.lists(first, 0, kept.stripe()) })
 	c.eventually("the other one is quarantined", func() bool {
-		records, err := clustermap.SiteRecords(c.etcd, siteA).List(c.ctx, "held/")
+		records, err := clustermap.SiteRecords(c.etcd, siteA).List(c.ctx, "quarantine/")
 		return err == nil && len(records) == 1
 	})
 	if c.sweep(); !c.lists(first, 1, kept.stripe()) {

@@ -80,7 +80,8 @@ func (c *Core) cutBatch(j *job) {
 	p.next = b
 }
 
-// limit leaves a batch as many of its stripes as the tuning allows, and at least one.
+// limit leaves a batch as many of its stripes as the tuning allows, and at least one. Long ones seek least, but one that
+// crosses a link is kept short, since it cannot be overtaken there and is lost as a whole.
 func (c *Core) limit(b *batch, memory, crossSite float64) {
 	t := &c.tuning
 	most := min(t.RunBytes, int64(float64(c.workerMemory()/t.WorkerBatches)/memory))
@@ -102,13 +103,15 @@ func (c *Core) limit(b *batch, memory, crossSite float64) {
 // sendBatch hands a job's next batch to a worker.
 func (c *Core) sendBatch(j *job, worker *node) {
 	p, b := j.pass, j.pass.next
-	if p.runs[0].stripes = p.runs[0].stripes[len(b.stripes):]; len(p.runs[0].stripes) == 0 {
+	p.runs[0].stripes = p.runs[0].stripes[len(b.stripes):]
+	if len(p.runs[0].stripes) == 0 {
 		p.runs = p.runs[1:]
 	}
 	if !p.begun {
 		p.entry.Started = c.now.UnixMilli()
 	}
 	p.next, p.begun, p.sentAt, b.worker = nil, true, c.now, worker
+	// A helper that seems well and keeps failing would never be called dead, so patience has an end.
 	urgent := j.order.Urgent || j.postponed >= c.tuning.Postponements
 	c.send(Rebuild{
 		Call: c.begin(j, &call{batch: b}), Worker: worker.ID, Volume: b.volume, Wanted: p.holders(b.wanted), Stripes: b.stripes,
@@ -117,6 +120,8 @@ func (c *Core) sendBatch(j *job, worker *node) {
 	c.advance(j)
 }
 
+// rebuilt never takes a stripe for done without the worker's word. What is in doubt is listed again, since a batch that
+// failed may have installed some of it, and sending that twice may cost bytes between sites.
 func (c *Core) rebuilt(j *job, b *batch, e Rebuilt) {
 	p := j.pass
 	switch {
@@ -129,12 +134,13 @@ func (c *Core) rebuilt(j *job, b *batch, e Rebuilt) {
 	case len(e.Postponed) > 0:
 		p.rewind(b.after)
 		c.stop(j, BatchPostponed, cmp.Or(e.Why, "it did not answer the worker"))
-	case len(e.Failed) > 0 && j.state == Stopping:
+	case len(e.Failed) > 0 && j.state == Stopping: // the reason to stop may be why they failed
 		p.rewind(b.after)
 	case len(e.Failed) > 0:
 		p.noteFailures(b, e)
 	case j.state != Stopping:
-		if j.setbacks = 0; j.postponed < c.tuning.Postponements {
+		j.setbacks = 0
+		if j.postponed < c.tuning.Postponements {
 			j.postponed = 0
 		}
 	}

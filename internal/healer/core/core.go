@@ -31,7 +31,7 @@ type Core struct {
 	jobs      map[volume.ID]*job
 	salvages  map[volume.ID][]*salvage
 	queue     []*job // all that are needed, most urgent first, as of the last Tick
-	active    []*job // those of them that may send batches, or are about to, in turn
+	active    []*job // those of them that may send batches, or are about to, by precedence
 	calls     map[Call]*call
 	lastCall  Call
 	recording Call // the Record under way, or zero
@@ -103,7 +103,8 @@ func (Tick) applyTo(c *Core) {
 	c.stale = false
 	c.judge()
 	// Until each peer has been polled, it would look absent, and the last leader's targets would be given up.
-	if c.history.begun = c.history.begun || c.allPolled(); !c.history.begun {
+	c.history.begun = c.history.begun || c.allPolled()
+	if !c.history.begun {
 		return
 	}
 	situation := c.situation()
@@ -118,7 +119,8 @@ func (Tick) applyTo(c *Core) {
 
 func (e Done) applyTo(c *Core) {
 	if e.Call == c.recording {
-		if c.recording = 0; e.Err != nil {
+		c.recording = 0
+		if e.Err != nil {
 			c.warn("cannot record the nodes' standing", "error", e.Err)
 		}
 	} else if k := c.answered(e.Call); k != nil && k.job.state == Sealing {
@@ -198,7 +200,7 @@ func without[T comparable](all []T, one T) (rest []T) {
 
 func (c *Core) send(command Command) { c.out = append(c.out, command) }
 
-func (c *Core) note(message string, args ...any) { c.send(Log{false, message, args}) }
+func (c *Core) info(message string, args ...any) { c.send(Log{false, message, args}) }
 func (c *Core) warn(message string, args ...any) { c.send(Log{true, message, args}) }
 
 func (c *Core) deadAfter() time.Duration { return c.world.Cluster.Timing.DeadAfter }

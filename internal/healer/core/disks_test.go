@@ -27,7 +27,7 @@ func (m *model) batchesAfter(dead ...string) (batches []core.Rebuild) {
 	for _, name := range dead {
 		m.nodes[topology.NodeIDOf(name)].Answered = false
 	}
-	m.held["rebuild"] = true
+	m.delayed["rebuild"] = true
 	m.run(11 * time.Second)
 	for _, command := range m.pending {
 		batches = append(batches, command.(core.Rebuild))

@@ -13,7 +13,7 @@ type booking struct {
 	disk   [margins]int64 // by margin: of batches with at most that, which its disk serves first
 }
 
-// linkQueue is what they ask of the links into this site. Links serve repair in turn and know nothing
+// linkQueue is what they ask of the links into this site. Links serve repair as it comes and know nothing
 // of margins, so urgent work goes first only as long as this is short.
 type linkQueue struct {
 	bytes   int64

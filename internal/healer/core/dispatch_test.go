@@ -40,12 +40,13 @@ func TestWhatBoundsTheBatchesUnderWay(t *testing.T) {
 		c.tune(m)
 		m.elect()
 		m.run(0)
-		m.nodes[topology.NodeIDOf("a1")].Answered, m.held["rebuild"] = false, true
+		m.nodes[topology.NodeIDOf("a1")].Answered, m.delayed["rebuild"] = false, true
 		m.run(11 * time.Second)
 		got := workers{}
 		for _, command := range m.pending {
 			q := command.(core.Rebuild)
-			if got[m.name(q.Worker)]++; len(q.Stripes) != c.stripes {
+			got[m.name(q.Worker)]++
+			if len(q.Stripes) != c.stripes {
 				t.Errorf("%s: a batch has %d stripes, want %d", name, len(q.Stripes), c.stripes)
 			}
 		}

@@ -36,7 +36,7 @@
 //	Resting ───────── Stopping ──────┴───────┘
 //
 // Listing goes on a page ahead of rebuilding. A job stops early only for a [Reason], which is logged.
-// What it has installed stays, and it resumes at the page where it stopped, unless the hold or the
+// What it has installed stays, and it resumes at the page where it stopped, unless the intent or the
 // slots that it answers for have changed.
 //
 // # Salvage

@@ -54,8 +54,8 @@ type GatewayPolled struct {
 	Views    map[topology.SiteID]placement.View // of the other sites that it can reach
 }
 
-// Suspected says that a holder was found to lack a live stripe without knowing it.
-type Suspected struct {
+// FoundLacking says that a holder was found to lack a live stripe without knowing it.
+type FoundLacking struct {
 	Volume volume.ID
 	Node   topology.NodeID
 }

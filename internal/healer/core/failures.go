@@ -12,7 +12,7 @@ import (
 
 // failure is a stripe that a batch could not rebuild. A job lists no further while it has any. Once its other
 // batches are done, it drops those that the catalog calls dead, and has a salvage look for the others.
-// Each of those is recorded as a gap if waiting would not cure it, and otherwise holds up the swap.
+// Each of those is recorded as a gap if waiting would not cure it, and otherwise delays the swap.
 type failure struct {
 	stripe.Entry
 	after         stripe.ID // as in run
@@ -67,7 +67,7 @@ func (c *Core) takeFailures(j *job, dead map[stripe.ID]bool) {
 }
 
 // excuse lets the job go on without the stripes that too few fragments remain of. One whose helpers are
-// only absent holds up the swap, but not the other stripes.
+// only absent delays the swap, but not the other stripes.
 func (c *Core) excuse(j *job) {
 	p, left := j.pass, 0
 	removed := p.volume.Where(func(id topology.NodeID) bool { return c.world.Cluster.Node(id) == nil })
@@ -76,7 +76,10 @@ func (c *Core) excuse(j *job) {
 		s := volume.Stripe{ID: f.ID, Length: f.Length}
 		if p.volume.Excuses(s, f.wanted, lost.Union(f.lacks).Union(p.staying(f.wanted))) {
 			p.findings.Add(p.volume, s, f.wanted)
-		} else if left++; left == 1 {
+			continue
+		}
+		left++
+		if left == 1 {
 			p.stuck = fmt.Sprintf("stripe %v: %s", f.ID, f.why)
 		}
 	}

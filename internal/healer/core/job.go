@@ -15,9 +15,9 @@ type State uint8
 
 // The states.
 const (
-	Waiting    State = iota // for the schedule to give it a hold or a turn
+	Waiting    State = iota // for an intent, or to be admitted
 	Resting                 // after a setback
-	Sealing                 // its hold is on its way to the map
+	Sealing                 // its intent is on its way to the map
 	Listing                 // it has yet to get its first page
 	Rebuilding              // it hands out batches, and lists a page ahead
 	Settling                // it asks the catalog about stripes that failed
@@ -29,7 +29,7 @@ func (s State) String() string {
 	return [...]string{"waiting", "resting", "sealing", "listing", "rebuilding", "settling", "swapping", "stopping"}[s]
 }
 
-// underWay is true of the states in which a job works under a hold.
+// underWay is true of the states in which a job works under an intent.
 func (s State) underWay() bool { return s >= Listing }
 
 // job is the repair of one volume.
@@ -66,7 +66,8 @@ func (c *Core) enter(j *job, s State) {
 	j.state, j.since = s, c.now
 }
 
-// follow carries out the schedule's orders.
+// follow carries out the schedule's orders. Jobs are stopped first, so that one whose intent is wrong can be sealed
+// again in the same Tick.
 func (c *Core) follow(orders schedule.Orders) {
 	wasRepairing := c.repairing()
 	c.takeQueue(orders.Queue)
@@ -76,7 +77,7 @@ func (c *Core) follow(orders schedule.Orders) {
 		c.history.troubledAt = c.now
 	} else if wasRepairing {
 		c.history.healedAt = c.now
-		c.note("no repair is left")
+		c.info("no repair is left")
 	}
 
 	contender, listing := c.linkContender(), 0
@@ -94,7 +95,7 @@ func (c *Core) follow(orders schedule.Orders) {
 	}
 	for _, s := range orders.Seals {
 		if j := c.jobOf(s.Volume); j.state == Waiting || j.state == Resting && !c.now.Before(j.retry) {
-			j.pass = nil
+			j.pass = nil // its lists were final only under the old intent
 			c.enter(j, Sealing)
 			c.send(Seal{c.begin(j, new(call)), s.Volume, s.Moves})
 		}
@@ -139,7 +140,7 @@ func (c *Core) sealed(j *job, err error) {
 	c.enter(j, Waiting)
 }
 
-// start begins a pass over the volume, or resumes the last one if that answers for the same slots under the same hold.
+// start begins a pass over the volume, or resumes the last one if that answers for the same slots under the same intent.
 func (c *Core) start(j *job) {
 	if fresh := c.newPass(j); j.pass == nil || !j.pass.sameAs(fresh) {
 		j.pass = fresh
@@ -161,17 +162,18 @@ func (c *Core) advance(j *job) {
 		c.finishStopping(j)
 	case Listing, Rebuilding:
 		switch {
-		case len(p.failures) > 0:
+		case len(p.failures) > 0: // listing on would let them pile up without bound
 			if idle {
 				c.settleFailures(j)
 			}
 		case !p.listedAll:
+			// One batch ahead keeps the disks busy. More would only take memory, and go stale.
 			if !j.awaitsPage() && p.pending() < c.tuning.BatchStripes {
 				c.list(j)
 			}
 		case idle && p.stuck != "":
 			c.stop(j, StripesLeft, p.stuck)
-			j.pass = nil
+			j.pass = nil // its cursor is past the stripes that are left, so it cannot resume
 		case idle:
 			c.enter(j, Swapping)
 			c.send(Swap{c.begin(j, new(call)), j.id, p.volume.Epoch, p.findings})
@@ -189,7 +191,8 @@ func (c *Core) swapped(j *job, err error) {
 	}
 	p := j.pass
 	for _, m := range p.marks {
-		if c.unmark(j.id, m) && m.damage != 0 {
+		stood := c.unmark(j.id, m) // a newer mark stays, since the pass may have listed before its cause
+		if stood && m.damage != 0 {
 			m.node.mended[j.id] = m.damage
 		}
 	}
@@ -198,6 +201,7 @@ func (c *Core) swapped(j *job, err error) {
 		done := c.history.done
 		c.history.done = append(done[max(0, len(done)-c.tuning.RememberedJobs+1):], p.entry)
 	}
+	// It stays until the next Tick, which may find the volume in need of more.
 	*j = job{id: j.id, order: j.order, admission: j.admission, finished: c.now}
 	j.order.Bytes = 0
 	c.enter(j, Waiting)

@@ -22,7 +22,7 @@ const (
 	stripeBytes = 1 << 20
 )
 
-// model is the least of a cluster that can answer site a's core. Calls take no time unless they are held.
+// model is the least of a cluster that can answer site a's core. Calls take no time unless they are delayed.
 // Node i of site s is called "s" + i, and stripes are numbered from 1 in each volume.
 type model struct {
 	core.MapChanged
@@ -43,7 +43,7 @@ type model struct {
 	postponing  bool
 	cancelled   []core.Command // which may yet be answered
 
-	held    map[string]bool // kinds of command
+	delayed map[string]bool // kinds of command
 	pending []core.Command
 	quiet   []string // kinds that the transcript leaves out
 	out     strings.Builder
@@ -73,7 +73,7 @@ func newModel(shape code.Shape, nodes, volumes, stripes int) *model {
 		nodes: map[topology.NodeID]*modelNode{}, views: map[topology.SiteID]placement.View{},
 		removed: map[topology.NodeID]string{},
 		dead:    map[byte]bool{}, unreadable: map[byte]bool{}, unreached: map[byte]bool{}, unlisted: map[byte]bool{},
-		held: map[string]bool{},
+		delayed: map[string]bool{},
 	}
 	for s := range topology.SiteID(shape.Sites) {
 		site := &topology.Site{ID: s, Name: string(rune('a' + s)), Gateways: []*topology.Process{{Name: fmt.Sprint("gateway", s)}}}
@@ -145,7 +145,7 @@ func (m *model) step(e core.Event) {
 	}
 }
 
-// run polls and ticks for a while, and answers every call that is not held.
+// run polls and ticks for a while, and answers every call that is not delayed.
 func (m *model) run(length time.Duration) {
 	for end := m.now + length; ; m.now += pollEvery {
 		m.poll()
@@ -182,7 +182,7 @@ func (m *model) poll() {
 }
 
 func (m *model) answerOne() bool {
-	i := slices.IndexFunc(m.pending, func(c core.Command) bool { return !m.held[kind(c)] })
+	i := slices.IndexFunc(m.pending, func(c core.Command) bool { return !m.delayed[kind(c)] })
 	if i >= 0 {
 		m.answer(i, nil)
 	}
@@ -272,7 +272,8 @@ func (m *model) list(q core.List) core.Listed {
 	for _, site := range q.Sites {
 		for p := range q.Volume.Positions(site).All() {
 			if n := m.nodes[q.Volume.Nodes[p]]; n.Answered {
-				if e.Reached = e.Reached.With(p); q.Thorough {
+				e.Reached = e.Reached.With(p)
+				if q.Thorough {
 					e.Boots[p] = n.boot
 				}
 			}
@@ -283,7 +284,8 @@ func (m *model) list(q core.List) core.Listed {
 		for _, h := range q.Holders {
 			if n := m.nodes[h.Node]; n.Answered && !n.deaf {
 				e.Boots[h.Position] = n.boot
-				if e.Reached = e.Reached.With(h.Position); n.slots[q.Volume.Slot(h.Position)][byte(s)] {
+				e.Reached = e.Reached.With(h.Position)
+				if n.slots[q.Volume.Slot(h.Position)][byte(s)] {
 					line.Has = line.Has.With(h.Position)
 				}
 			}

@@ -13,10 +13,10 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
-// pass is a job's way through its volume's stripes, in order, under one hold.
+// pass is a job's way through its volume's stripes, in order, under one intent.
 type pass struct {
 	volume   *volume.Volume // as it was when the pass began
-	epoch    volume.Epoch   // of the hold
+	epoch    volume.Epoch   // of the intent
 	destined []topology.NodeID
 	duties   code.Set // the positions that it makes complete
 	marks    []mark   // which it clears by that
@@ -27,7 +27,7 @@ type pass struct {
 	runs      []run
 	next      *batch // cut from the first run, and not yet sent
 	failures  []failure
-	stuck     string // why some stripe holds up the swap
+	stuck     string // why some stripe delays the swap
 	findings  volume.Findings
 
 	entry  report.Job
@@ -42,6 +42,8 @@ type run struct {
 	stripes []stripe.Entry
 }
 
+// newPass answers for every slot that moves, and for those that stay and may lack something. With a gap that is all of
+// them, since any may lack its stripes. A holder that is absent or full is left out, or it would delay the others.
 func (c *Core) newPass(j *job) *pass {
 	v := c.world.Volumes[j.id]
 	p := &pass{volume: v, epoch: v.IntentOf(c.site).Epoch, destined: v.Destined(c.site), entry: c.entry(j)}
@@ -87,7 +89,8 @@ func (p *pass) pending() (stripes int) {
 
 // rewind has the stripes after a point listed again. The lists then show what is still to do.
 func (p *pass) rewind(after stripe.ID) {
-	if p.listedAll = false; after.Compare(p.cursor) < 0 {
+	p.listedAll = false
+	if after.Compare(p.cursor) < 0 {
 		p.cursor = after
 	}
 }
@@ -105,7 +108,8 @@ func (j *job) awaitsPage() bool {
 	return slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch == nil })
 }
 
-// list asks for the next page.
+// list asks for the next page. At first it does without nodes that lag, so that one slow disk delays no repair. After a
+// setback or with a gap it waits for all, since what is missing may be known to just those.
 func (c *Core) list(j *job) {
 	p, v := j.pass, j.pass.volume
 	q := List{Volume: v, Epoch: p.epoch, After: p.cursor, Needed: p.duties, Thorough: j.setbacks > 0 || len(v.Gaps) > 0}
@@ -115,7 +119,7 @@ func (c *Core) list(j *job) {
 	q.Holders = slices.DeleteFunc(p.holders(v.Positions(c.site)), func(h Holder) bool {
 		return !c.present(h.Node) && !p.duties.Has(h.Position)
 	})
-	known := len(c.Gateways()) > 0
+	known := len(c.Gateways()) > 0 // with no gateway to say which sites are cut off, all are tried
 	for _, site := range v.Sites {
 		if site != c.site && (!known || c.sites[site].State().Present()) {
 			q.Sites = append(q.Sites, site)
@@ -137,6 +141,7 @@ func (e Listed) applyTo(c *Core) {
 	}
 	// A target is sealed too, but it never took the writes, so it is no witness.
 	witnesses := p.staying(e.Reached)
+	// With fewer, losses within the tolerance could have taken a stripe or the seal from every one of them.
 	if !v.Code().Decodable(v.Everywhere().Minus(witnesses)) {
 		c.stop(j, ListFailed, "too few nodes could be sealed")
 		return
@@ -148,12 +153,12 @@ func (e Listed) applyTo(c *Core) {
 	// A stripe that some holder lacks is most likely one that is being freed, or a write that the seal cut
 	// short. A holder that is being replaced for lacking most of its slot is not listed, and may lack any.
 	holders := witnesses.Intersect(v.Positions(c.site))
-	suspectAll := slices.ContainsFunc(v.IntentOf(c.site).Moves, func(m volume.Move) bool {
+	siftAll := slices.ContainsFunc(v.IntentOf(c.site).Moves, func(m volume.Move) bool {
 		return c.present(v.Nodes[m.Position]) && j.order.Unusable.Has(m.Position)
 	})
 	var partial []Stripe
 	for _, s := range e.Stripes {
-		if suspectAll || !holders.Minus(s.Has).Empty() {
+		if siftAll || !holders.Minus(s.Has).Empty() {
 			partial = append(partial, s)
 		}
 	}
@@ -211,8 +216,9 @@ func (c *Core) takePage(j *job, page *Listed, dead map[stripe.ID]bool) {
 		}
 		p.runs[i].stripes = append(p.runs[i].stripes, s.Entry)
 	}
+	// These passed for verified. This pass does not answer for them, so another must.
 	for _, h := range p.holders(lacking) {
-		Suspected{j.id, h.Node}.applyTo(c)
+		FoundLacking{j.id, h.Node}.applyTo(c)
 	}
 	p.cursor, p.listedAll = page.Through, page.Last
 	if j.state == Listing {

@@ -86,14 +86,14 @@ func (e NodePolled) applyTo(c *Core) {
 	case n.Missed() && !missed:
 		c.warn("a node is absent", "node", n.Name, "fault", n.Fault())
 	case missed && !n.Missed():
-		c.note("a node is back", "node", n.Name, "was", was)
+		c.info("a node is back", "node", n.Name, "was", was)
 	}
 	c.stale = c.stale || n.State() != was || n.Missed() != missed
 	if e.Recovering {
 		n.boot, n.verified = 0, health.NewBoot(n.verified.Disk(), 0) // the new index may lack anything, as after a restart
 	}
 	if !n.State().Present() {
-		return
+		return // what it last had still gives its volumes' sizes
 	}
 	n.room, n.full, n.broken, n.seeks, n.clients = e.Room, e.Full, e.Broken, e.Seeks, e.Clients
 	if n.room > 0 {

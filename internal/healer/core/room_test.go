@@ -29,7 +29,7 @@ func TestQueuesStayShortForTheMostUrgent(t *testing.T) {
 		"but not far":                                 {urgent, urgent, 1, 100, 3},
 		"and not for a safer job":                     {urgent, safe, 1, 30, 3},
 		"a safer job gets what is left of a disk":     {urgent, safe, 10, 0, 5},
-		"a more urgent one is not held up by a safer": {safe, urgent, 10, 0, 10},
+		"a more urgent one is not delayed by a safer": {safe, urgent, 10, 0, 10},
 	} {
 		core := New(0, Defaults())
 		core.tuning.JobBatches, core.tuning.DiskQueue, core.tuning.LinkQueue = 20, 100, time.Second
@@ -45,7 +45,8 @@ func TestQueuesStayShortForTheMostUrgent(t *testing.T) {
 		send(first, &batch{size: 50, crossing: 10})
 		next := &batch{margin: c.then, holders: []*node{holder}, size: c.size, crossing: c.crossing}
 		then := &job{state: Rebuilding, order: schedule.Job{Margin: c.then}, admission: admission{precedence: c.then}, pass: &pass{begun: true, next: next}}
-		if core.active = []*job{first, then}; c.then < c.first {
+		core.active = []*job{first, then}
+		if c.then < c.first {
 			core.active = []*job{then, first}
 		}
 		for j, _ := core.pick(); j != nil; j, _ = core.pick() {

@@ -41,7 +41,7 @@ func (s *salvage) done() bool { return s.listedAll && len(s.wanted) == 0 && s.ca
 
 func (e Stranded) applyTo(c *Core) {
 	if v := c.world.Volumes[e.Volume]; v != nil && v.Positions(c.site).Has(e.Position) {
-		Suspected{v.ID, v.Nodes[e.Position]}.applyTo(c)
+		FoundLacking{v.ID, v.Nodes[e.Position]}.applyTo(c)
 		c.wantSalvage(v, e.Position, c.byID[e.Node])
 	}
 }

@@ -200,9 +200,9 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		m.publish()
 	case "elect":
 		m.elect()
-	case "hold", "release": // a kind of command
-		m.held[args[0]] = verb == "hold"
-	case "answer": // so many of the calls that are held
+	case "delay", "release": // a kind of command
+		m.delayed[args[0]] = verb == "delay"
+	case "answer": // so many of the calls that are delayed
 		for range number(0) {
 			m.answer(0, nil)
 		}

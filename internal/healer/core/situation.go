@@ -151,10 +151,10 @@ func (c *Core) elsewhere() troubles {
 		}
 	}
 	for _, v := range c.world.Volumes {
-		// A node that has left the cluster file has no standing, and its site's hold says that it is being replaced.
-		for _, hold := range v.Intents {
-			for _, m := range hold.Moves {
-				if id := v.Nodes[m.Position]; hold.Site != c.site && c.world.Cluster.Node(id) == nil {
+		// A node that has left the cluster file has no standing, and its site's intent says that it is being replaced.
+		for _, intent := range v.Intents {
+			for _, m := range intent.Moves {
+				if id := v.Nodes[m.Position]; intent.Site != c.site && c.world.Cluster.Node(id) == nil {
 					t.nodes[id] = health.Dead
 				}
 			}

@@ -44,7 +44,7 @@ var reasons = [...]struct {
 	setback bool
 }{
 	GivesWay:       {"the schedule has it wait", shorten, false},
-	VolumeChanged:  {"the volume's hold or nodes have changed", shorten, false},
+	VolumeChanged:  {"the volume's intent or nodes have changed", shorten, false},
 	HelperAbsent:   {"a helper is absent", shorten, false},
 	HolderReturned: {"the holder is back with its data", cancel, false},
 	TargetAbsent:   {"a node that it fills is absent", cancel, false},
@@ -73,13 +73,14 @@ func (c *Core) setBack(b *backoff) {
 	b.setbacks++
 }
 
-// review stops a job that is under way if anything since the last Tick calls for that.
+// review stops a job that is under way if anything since the last Tick calls for that. Only the first reason counts, so
+// those that cancel batches come before those that let them end.
 func (c *Core) review(j, linkContender *job) {
 	p, order := j.pass, j.order
 	p.entry.Missing, p.entry.Margin = order.Missing.Len(), order.Margin
 	p.next = nil // it was planned for other helpers, or another budget
 	v := c.world.Volumes[j.id]
-	hold := v.IntentOf(c.site)
+	intent := v.IntentOf(c.site)
 	switch {
 	case order.Needless:
 		c.stop(j, HolderReturned, "")
@@ -89,7 +90,7 @@ func (c *Core) review(j, linkContender *job) {
 		c.stop(j, GatewayHung, "")
 	case c.blocksLinks(j, linkContender):
 		c.stop(j, BlocksLinks, "")
-	case hold == nil || hold.Epoch != p.epoch || v.Moved > p.volume.Epoch || j.waits == forSeal:
+	case intent == nil || intent.Epoch != p.epoch || v.Moved > p.volume.Epoch || j.waits == forSeal:
 		c.stop(j, VolumeChanged, "")
 	case slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch != nil && !k.batch.helpers.Intersect(order.Unusable).Empty() }):
 		c.stop(j, HelperAbsent, "")
@@ -103,7 +104,8 @@ func (c *Core) stop(j *job, why Reason, detail string) {
 	reason := reasons[why]
 	if j.state != Stopping {
 		args := []any{"volume", j.id, "was", j.state, "reason", why}
-		if j.trouble = reason.text; detail != "" {
+		j.trouble = reason.text
+		if detail != "" {
 			args, j.trouble = append(args, "detail", detail), reason.text+": "+detail
 		}
 		c.send(Log{reason.setback, "a repair stops", args})
@@ -128,7 +130,8 @@ func (c *Core) stop(j *job, why Reason, detail string) {
 	c.finishStopping(j)
 }
 
-// finishStopping cancels what has had its time, and lets the job go once nothing is under way.
+// finishStopping cancels what has had its time, and lets the job go once nothing is under way. Starting again sooner
+// would list stripes as missing that are about to be installed, and fetch them twice.
 func (c *Core) finishStopping(j *job) {
 	for _, k := range j.calls {
 		if k.batch != nil && (j.deadline.IsZero() || c.now.Before(j.deadline)) {

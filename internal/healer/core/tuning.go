@@ -46,7 +46,7 @@ type Tuning struct {
 	// for news of an absent node to come from another site.
 	Postponements int
 
-	// A gateway that lets a poll time out may have lost the calls that it held. The batches that were under way are
+	// A gateway that lets a poll time out may have lost the calls that it had. The batches that were under way are
 	// given up GatewayHang later if it is still silent, and otherwise GatewayDrain after its return.
 	GatewayHang, GatewayDrain time.Duration
 

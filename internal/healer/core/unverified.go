@@ -40,7 +40,8 @@ func (c *Core) unmark(v volume.ID, m mark) bool {
 		return false
 	}
 	m.node.marks--
-	if c.unverified[v] = without(c.unverified[v], m); len(c.unverified[v]) == 0 {
+	c.unverified[v] = without(c.unverified[v], m)
+	if len(c.unverified[v]) == 0 {
 		delete(c.unverified, v)
 	}
 	return true
@@ -76,7 +77,7 @@ func (c *Core) noteDamage(n *node, damage map[volume.ID]uint64) {
 	}
 }
 
-func (e Suspected) applyTo(c *Core) {
+func (e FoundLacking) applyTo(c *Core) {
 	if n := c.byID[e.Node]; n != nil && c.markOf(e.Volume, e.Node) == (mark{}) {
 		c.mark(e.Volume, n, 0)
 	}
@@ -93,7 +94,7 @@ func (c *Core) dropIdleMarks(v *volume.Volume) {
 
 // involves says whether a node has a slot of the volume, or is to get one.
 func (c *Core) involves(v *volume.Volume, id topology.NodeID) bool {
-	hold := v.IntentOf(c.site)
+	intent := v.IntentOf(c.site)
 	return slices.Contains(v.Nodes, id) ||
-		hold != nil && slices.ContainsFunc(hold.Moves, func(m volume.Move) bool { return m.To == id })
+		intent != nil && slices.ContainsFunc(intent.Moves, func(m volume.Move) bool { return m.To == id })
 }

@@ -27,7 +27,8 @@ func TestTheTimeLeftFollowsTheSlowerOfDisksAndLinks(t *testing.T) {
 		{"the next repair starts afresh", time.Second, map[volume.ID]Work{4: {10, 0}}, 0},
 	} {
 		now = now.Add(step.after)
-		if e.Note(now, step.jobs, 0); e.SecondsLeft() != step.want {
+		e.Note(now, step.jobs, 0)
+		if e.SecondsLeft() != step.want {
 			t.Errorf("%s: %v s left, want %v", step.what, e.SecondsLeft(), step.want)
 		}
 	}
@@ -38,7 +39,8 @@ func TestWhatTheDisksHaveDoneCountsBeforeItsBatchEndsUnlessItNeedsALink(t *testi
 		var e Estimate
 		var start time.Time
 		e.Note(start, map[volume.ID]Work{1: job}, 0)
-		if e.Note(start.Add(time.Second), map[volume.ID]Work{1: job}, 250); math.Abs(e.SecondsLeft()-want) > 0.1 {
+		e.Note(start.Add(time.Second), map[volume.ID]Work{1: job}, 250)
+		if math.Abs(e.SecondsLeft()-want) > 0.1 {
 			t.Errorf("%v s left of %+v, when a quarter is read after 1 s", e.SecondsLeft(), job)
 		}
 	}

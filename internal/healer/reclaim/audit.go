@@ -24,9 +24,9 @@ const (
 
 	// A reference shows that a blob was committed, but not that its owner still lists each stripe. That can be
 	// untrue without a word in the log if a gateway died at the wrong moment. So each pass also asks the owners of
-	// about inDepth stripes, in turn, and none waits more than mostTurns passes.
-	inDepth   = 100_000
-	mostTurns = 64
+	// about inDepth stripes, in rotation, and none waits more than longestRotation passes.
+	inDepth         = 100_000
+	longestRotation = 64
 )
 
 // auditor goes through all the site's stripes once in AuditEvery. It finds those that nothing refers to, and
@@ -50,8 +50,8 @@ func (a *auditor) audit(ctx context.Context) error {
 		if a.sweep == nil {
 			a.sweep = newSweep(slices.Collect(maps.Keys(a.Map.Snapshot().Volumes)), p.Through)
 		}
-		began, turns := time.Now(), uint64(min(1+stripes/inDepth, mostTurns))
-		n, through, err := a.run(ctx, func(b stripe.Blob) bool { return xxh3.Hash(b[:])%turns == p.Passes%turns })
+		began, rotation := time.Now(), uint64(min(1+stripes/inDepth, longestRotation))
+		n, through, err := a.run(ctx, func(b stripe.Blob) bool { return xxh3.Hash(b[:])%rotation == p.Passes%rotation })
 		if err != nil {
 			a.sweep = nil
 			return err
@@ -84,7 +84,7 @@ func (a *auditor) mostAnswer() bool {
 }
 
 // run compares the sweep's next stripes with the catalog's references.
-func (a *auditor) run(ctx context.Context, itsTurn func(stripe.Blob) bool) (n int, through stripe.ID, _ error) {
+func (a *auditor) run(ctx context.Context, sampled func(stripe.Blob) bool) (n int, through stripe.ID, _ error) {
 	var refs []stripe.Ref
 	for len(refs) < leastRun && through != listing.End {
 		var mu sync.Mutex
@@ -92,7 +92,7 @@ func (a *auditor) run(ctx context.Context, itsTurn func(stripe.Blob) bool) (n in
 		lists.SetLimit(listsAtOnce)
 		for _, q := range a.sweep.wanted() {
 			lists.Go(func() error {
-				ids, through, err := a.page(ctx, q, itsTurn)
+				ids, through, err := a.page(ctx, q, sampled)
 				mu.Lock()
 				defer mu.Unlock()
 				a.sweep.add(q, ids, through)
@@ -117,9 +117,9 @@ func (a *auditor) run(ctx context.Context, itsTurn func(stripe.Blob) bool) (n in
 }
 
 // page lists part of a volume, but for the writes that may still be going. It asks the catalog at once about
-// the stripes that some node lacks, and about those whose turn it is.
+// the stripes that some node lacks, and about those in the sample.
 func (a *auditor) page(
-	ctx context.Context, q listing.Query, itsTurn func(stripe.Blob) bool,
+	ctx context.Context, q listing.Query, sampled func(stripe.Blob) bool,
 ) (ids []stripe.ID, through stripe.ID, _ error) {
 	v := a.Map.Snapshot().Volumes[q.Volume]
 	if v == nil {
@@ -134,7 +134,7 @@ func (a *auditor) page(
 			continue
 		}
 		ids = append(ids, s.ID)
-		if lacks := page.Reached.Minus(s.Has); !lacks.Empty() || itsTurn(s.ID.Blob()) {
+		if lacks := page.Reached.Minus(s.Has); !lacks.Empty() || sampled(s.ID.Blob()) {
 			lacking[s.ID] = lacks
 		}
 	}
@@ -147,16 +147,16 @@ func (a *auditor) page(
 }
 
 func (a *auditor) conclude(v *volume.Volume, lacking map[stripe.ID]code.Set, fates map[stripe.ID]catalog.Fate) {
-	var suspects code.Set
+	var unverified code.Set
 	for id, lacks := range lacking {
 		if fates[id] == catalog.Alive {
-			suspects = suspects.Union(lacks)
+			unverified = unverified.Union(lacks)
 		} else {
 			a.suspect(stripe.Ref{ID: id, Volume: v.ID})
 		}
 	}
-	for p := range suspects.All() {
-		a.Site.Suspect(v, p)
+	for p := range unverified.All() {
+		a.Site.Unverify(v, p)
 	}
 }
 

@@ -68,7 +68,8 @@ func newSite(tb testing.TB, objects, volumes int) (s *site, uncommitted []stripe
 		b, o := stripe.NewBlob(0, time.UnixMilli(int64(i+1))), &catalog.Object{Key: fmt.Sprint(i), Size: 2}
 		for seq := range 2 {
 			e := stripe.Extent{Stripe: b.Stripe(uint16(seq)), Volume: volume.ID(1 + (i*volumes/objects+(2*i+seq)%8)%volumes), Length: 1}
-			if o.Extents, s.lists[e.Volume] = append(o.Extents, e), append(s.lists[e.Volume], e.Stripe); i%1000 == 0 {
+			o.Extents, s.lists[e.Volume] = append(o.Extents, e), append(s.lists[e.Volume], e.Stripe)
+			if i%1000 == 0 {
 				uncommitted = append(uncommitted, stripe.Ref{ID: e.Stripe, Volume: e.Volume})
 			}
 		}

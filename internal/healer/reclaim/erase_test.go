@@ -130,16 +130,16 @@ func TestAWriteOnceStripeIsFreedOnlyAfterItsReprieve(t *testing.T) {
 	want("with none of those", 1)
 	r.writeOnce = stripe.Buckets{1}
 	want("while no node says whose it is", 0)
-	held := protocol.QuarantinedStripe{Ref: stripe.Ref{ID: dead[0], Volume: v.ID}}
-	r.Reprieves.begin(held)
+	quarantined := protocol.QuarantinedStripe{Ref: stripe.Ref{ID: dead[0], Volume: v.ID}}
+	r.Reprieves.begin(quarantined)
 	r.Reprieves.pass(time.Hour - 1)
 	want("during its reprieve", 0)
-	r.Reprieves.begin(held) // which does not begin it again
+	r.Reprieves.begin(quarantined) // which does not begin it again
 	r.Reprieves.pass(1)
 	want("after that", 1)
 }
 
-func TestOnlyWhatIsNotAliveIsHeld(t *testing.T) {
+func TestOnlyWhatIsNotAliveIsQuarantined(t *testing.T) {
 	s, uncommitted := newSite(t, 2, 1)
 	_, k := s.lead(0)
 	discarded, found, err := k.investigate(t.Context(), []stripe.Ref{uncommitted[0], {ID: s.lists[1][2], Volume: 1}})
@@ -149,24 +149,24 @@ func TestOnlyWhatIsNotAliveIsHeld(t *testing.T) {
 }
 
 // The catalog is behind, so that an attempt to erase shows as its error.
-func TestHeldStripesAreErasedAfterTheGracePeriodUnlessErasingIsStopped(t *testing.T) {
+func TestQuarantinedStripesAreErasedAfterTheGracePeriodUnlessErasingIsStopped(t *testing.T) {
 	for name, c := range map[string]struct {
 		grace   time.Duration
 		stripes int
 		erased  bool
 	}{
-		"the grace period is over":  {0, 1, true},
-		"it is not":                 {time.Hour, 1, false},
-		"an unusual amount is held": {0, 5000, false},
+		"the grace period is over":         {0, 1, true},
+		"it is not":                        {time.Hour, 1, false},
+		"an unusual amount is quarantined": {0, 5000, false},
 	} {
 		s, uncommitted := newSite(t, 2, 1)
 		s.config.Begin, s.config.Site, s.config.Cluster().Timing.Grace = behind, withStray{}, c.grace
 		_, k := s.lead(0)
-		held := make([]heldStripe, c.stripes)
-		for i := range held {
-			held[i] = heldStripe{ID: uncommitted[0].ID.Blob().Stripe(uint16(i)), Bytes: 1 << 20, Whole: true}
+		quarantined := make([]quarantinedStripe, c.stripes)
+		for i := range quarantined {
+			quarantined[i] = quarantinedStripe{ID: uncommitted[0].ID.Blob().Stripe(uint16(i)), Bytes: 1 << 20, Whole: true}
 		}
-		k.hold(1, held, 0)
+		k.add(1, quarantined, 0)
 		if err := k.round(t.Context()); errors.Is(err, errBehind) != c.erased {
 			t.Errorf("if %s, a round gives %v", name, err)
 		}
@@ -182,26 +182,27 @@ type partlySilent struct {
 func (s partlySilent) Answers(id topology.NodeID) bool { return id < s.answering }
 
 // Here too an attempt to erase shows as the catalog's error.
-func TestAHeldStripeIsErasedOnlyWhileMostOfItsNodesAnswer(t *testing.T) {
+func TestAQuarantinedStripeIsErasedOnlyWhileMostOfItsNodesAnswer(t *testing.T) {
 	s, uncommitted := newSite(t, 2, 1)
 	copy(s.config.Map.Snapshot().Volumes[1].Nodes, []topology.NodeID{0, 1, 2, 3})
 	for answering, erased := range map[topology.NodeID]bool{2: false, 3: true} {
 		s.config.Begin, s.config.Site = behind, partlySilent{answering: answering}
 		_, k := s.lead(0)
-		k.hold(1, []heldStripe{{ID: uncommitted[0].ID, Whole: true}}, 0)
+		k.add(1, []quarantinedStripe{{ID: uncommitted[0].ID, Whole: true}}, 0)
 		if err := k.expire(t.Context(), 0); errors.Is(err, errBehind) != erased {
 			t.Errorf("if %d of 4 answer, it gives %v", answering, err)
 		}
 	}
 }
 
-func TestAnOperatorCannotAcceptWhatIsYetToBeHeld(t *testing.T) {
+func TestAnOperatorCannotAcceptWhatIsYetToBeQuarantined(t *testing.T) {
 	s, _ := newSite(t, 2, 1)
 	for word, want := range map[time.Duration]time.Duration{time.Hour + 1: time.Hour + 1, time.Hour + 2: 0} {
 		_, k := s.lead(0)
 		k.last.Served = time.Hour
-		s.must(k.Term.Records().Set(t.Context(), map[string]any{resumeNote: word}))
-		if s.must(k.heed(t.Context())); k.saved().Accepted != want {
+		s.must(k.Term.Records().Set(t.Context(), map[string]any{resumeRecord: word}))
+		s.must(k.heed(t.Context()))
+		if k.saved().Accepted != want {
 			t.Errorf("on the word %v, all before %v is accepted", word, k.saved().Accepted)
 		}
 	}

@@ -78,15 +78,15 @@ func (k *keeper) round(ctx context.Context) error {
 	return errors.Join(append(errs, k.expire(ctx, due))...)
 }
 
-// examine frees the suspects whose death is on record, and holds those that nothing refers to.
+// examine frees the suspects whose death is on record, and quarantines those that nothing refers to.
 func (k *keeper) examine(ctx context.Context, suspects []stripe.Ref) error {
 	discarded, found, err := k.investigate(ctx, suspects)
 	if err != nil {
 		return err
 	}
 	for id, stripes := range found {
-		if added := k.hold(id, stripes, k.saved().Served); len(added) > 0 {
-			k.Log.Warn("holding stripes that nothing refers to", "volume", id, "stripes", len(added),
+		if added := k.add(id, stripes, k.saved().Served); len(added) > 0 {
+			k.Log.Warn("quarantining stripes that nothing refers to", "volume", id, "stripes", len(added),
 				"first", added[0].ID, "last", added[len(added)-1].ID, "grace", k.Cluster().Timing.Grace)
 		}
 	}
@@ -94,10 +94,10 @@ func (k *keeper) examine(ctx context.Context, suspects []stripe.Ref) error {
 	return err
 }
 
-// review lets go of held stripes that a restore has given an owner, or that are gone, a few at a time.
+// review lets go of quarantined stripes that a restore has given an owner, or that are gone, a few at a time.
 func (k *keeper) review(ctx context.Context) error {
 	if len(k.unreviewed) == 0 {
-		k.unreviewed = k.heldStripes(math.MaxInt64, mostInSite, k.mostAnswerFor)
+		k.unreviewed = k.stripesSince(math.MaxInt64, mostInSite, k.mostAnswerFor)
 	}
 	refs := slices.Clone(k.unreviewed[:min(perReview, len(k.unreviewed))])
 	k.unreviewed = k.unreviewed[len(refs):]
@@ -107,7 +107,7 @@ func (k *keeper) review(ctx context.Context) error {
 		return err
 	}
 	k.forget(slices.DeleteFunc(refs, func(ref stripe.Ref) bool {
-		return slices.ContainsFunc(found[ref.Volume], func(s heldStripe) bool { return s.ID == ref.ID })
+		return slices.ContainsFunc(found[ref.Volume], func(s quarantinedStripe) bool { return s.ID == ref.ID })
 	}))
 	return nil
 }
@@ -116,7 +116,7 @@ func (k *keeper) review(ctx context.Context) error {
 // which was deleted, freed and forgotten meanwhile is not taken for unreferenced.
 func (r *Reclaimer) investigate(
 	ctx context.Context, refs []stripe.Ref,
-) (discarded []stripe.Ref, unreferenced map[volume.ID][]heldStripe, _ error) {
+) (discarded []stripe.Ref, unreferenced map[volume.ID][]quarantinedStripe, _ error) {
 	fates, err := r.Catalog.Fates(ctx, idsOf(refs), r.abandoned())
 	if err != nil {
 		return nil, nil, err
@@ -132,7 +132,7 @@ func (r *Reclaimer) investigate(
 			silent[ref.Volume][ref.ID] = fate == catalog.Buried
 		}
 	}
-	unreferenced = make(map[volume.ID][]heldStripe)
+	unreferenced = make(map[volume.ID][]quarantinedStripe)
 	var mu sync.Mutex
 	var lists errgroup.Group
 	lists.SetLimit(listsAtOnce)
@@ -149,7 +149,7 @@ func (r *Reclaimer) investigate(
 }
 
 // find gives those of the stripes that some node has. Each comes with whether the catalog has buried it.
-func (r *Reclaimer) find(ctx context.Context, id volume.ID, buried map[stripe.ID]bool) (found []heldStripe, _ error) {
+func (r *Reclaimer) find(ctx context.Context, id volume.ID, buried map[stripe.ID]bool) (found []quarantinedStripe, _ error) {
 	v := r.Map.Snapshot().Volumes[id]
 	for ids := slices.SortedFunc(maps.Keys(buried), stripe.ID.Compare); len(ids) > 0 && v != nil; {
 		q := listing.Query{
@@ -159,7 +159,7 @@ func (r *Reclaimer) find(ctx context.Context, id volume.ID, buried map[stripe.ID
 		for _, s := range page.Stripes {
 			if isBuried, asked := buried[s.ID]; asked {
 				whole := !isBuried && 2*s.Has.Len() > page.Reached.Len()
-				found = append(found, heldStripe{ID: s.ID, Bytes: int64(s.Length) * int64(s.Has.Len()), Length: s.Length, Whole: whole})
+				found = append(found, quarantinedStripe{ID: s.ID, Bytes: int64(s.Length) * int64(s.Has.Len()), Length: s.Length, Whole: whole})
 			}
 		}
 		ids = slices.DeleteFunc(ids, func(id stripe.ID) bool { return id.Compare(page.Through) <= 0 })
@@ -170,7 +170,8 @@ func (r *Reclaimer) find(ctx context.Context, id volume.ID, buried map[stripe.ID
 // before is the id just before this one.
 func before(id stripe.ID) stripe.ID {
 	for i := len(id) - 1; i >= 0; i-- {
-		if id[i]--; id[i] != 0xff {
+		id[i]--
+		if id[i] != 0xff {
 			return id
 		}
 	}
@@ -188,7 +189,7 @@ func (k *keeper) weigh() {
 	t, lost := k.tally(p.Accepted), k.whole(p.Accepted, protocol.MostQuarantinedReported)
 	k.mu.Lock()
 	stopped := t.unusual(k.stripes, p.Stopped)
-	k.held, k.lost, k.progress.Stopped, k.progress.Warns = t, lost, stopped, t.alarming > 0
+	k.quarantined, k.lost, k.progress.Stopped, k.progress.Warns = t, lost, stopped, t.alarming > 0
 	k.mu.Unlock()
 	if stopped && !p.Stopped {
 		k.Log.Error("nothing refers to an unusual amount of data, so none of it is erased; see `regrow status`", "stripes", t.alarming)
@@ -197,9 +198,9 @@ func (k *keeper) weigh() {
 	}
 }
 
-// expire erases the stripes that have been held since due or earlier, unless something refers to them by now.
+// expire erases the stripes that have been quarantined since due or earlier, unless something refers to them by now.
 func (k *keeper) expire(ctx context.Context, due time.Duration) error {
-	refs := k.heldStripes(due, perRound, k.mostAnswerFor)
+	refs := k.stripesSince(due, perRound, k.mostAnswerFor)
 	missed, err := k.erase(ctx, refs, k.abandoned())
 	if err != nil || len(refs) == 0 {
 		return err

@@ -24,18 +24,18 @@ const (
 
 // quarantine is what a site keeps although nothing refers to it. It only keeps the books. Its times are progress.Served.
 type quarantine struct {
-	volumes map[volume.ID]*held
+	volumes map[volume.ID]*record
 	changed map[volume.ID]bool // since they were saved
 	size    int                // of all the lists of stripes
 }
 
-// held is one volume's note.
-type held struct {
-	Stripes []heldStripe
-	Slots   []heldSlot
+// record is what is saved of one volume.
+type record struct {
+	Stripes []quarantinedStripe
+	Slots   []quarantinedSlot
 }
 
-type heldStripe struct {
+type quarantinedStripe struct {
 	_      struct{} `cbor:",toarray"`
 	ID     stripe.ID
 	Bytes  int64  // in this site
@@ -46,7 +46,7 @@ type heldStripe struct {
 	Whole bool
 }
 
-type heldSlot struct {
+type quarantinedSlot struct {
 	_              struct{} `cbor:",toarray"`
 	Node           topology.NodeID
 	Position       uint8
@@ -60,9 +60,9 @@ type stray struct {
 	protocol.SlotUsage
 }
 
-func (h heldSlot) is(s stray) bool { return h.Node == s.node && h.Position == s.Slot.Position }
+func (h quarantinedSlot) is(s stray) bool { return h.Node == s.node && h.Position == s.Slot.Position }
 
-func newQuarantine(saved map[volume.ID]*held) *quarantine {
+func newQuarantine(saved map[volume.ID]*record) *quarantine {
 	q := &quarantine{volumes: saved, changed: make(map[volume.ID]bool)}
 	for _, h := range saved {
 		q.size += len(h.Stripes)
@@ -70,16 +70,17 @@ func newQuarantine(saved map[volume.ID]*held) *quarantine {
 	return q
 }
 
-// of is a volume's note, which is about to change.
-func (q *quarantine) of(id volume.ID) *held {
-	if q.changed[id] = true; q.volumes[id] == nil {
-		q.volumes[id] = new(held)
+// of is a volume's record, which is about to change.
+func (q *quarantine) of(id volume.ID) *record {
+	q.changed[id] = true
+	if q.volumes[id] == nil {
+		q.volumes[id] = new(record)
 	}
 	return q.volumes[id]
 }
 
-// hold begins the grace period of the stripes that are not held yet, as far as there is room, and gives those.
-func (q *quarantine) hold(id volume.ID, stripes []heldStripe, now time.Duration) (added []heldStripe) {
+// add begins the grace period of the stripes that are not quarantined yet, as far as there is room, and gives those.
+func (q *quarantine) add(id volume.ID, stripes []quarantinedStripe, now time.Duration) (added []quarantinedStripe) {
 	known := make(map[stripe.ID]bool)
 	if h := q.volumes[id]; h != nil {
 		for _, s := range h.Stripes {
@@ -102,7 +103,7 @@ func (q *quarantine) hold(id volume.ID, stripes []heldStripe, now time.Duration)
 	return added
 }
 
-// forget ends the holding of stripes that are gone, or wanted after all.
+// forget lets go of stripes that are gone, or wanted after all.
 func (q *quarantine) forget(refs []stripe.Ref) {
 	gone, volumes := make(map[stripe.Ref]bool), make(map[volume.ID]bool)
 	for _, ref := range refs {
@@ -111,13 +112,13 @@ func (q *quarantine) forget(refs []stripe.Ref) {
 	for id := range volumes {
 		h := q.of(id)
 		before := len(h.Stripes)
-		h.Stripes = slices.DeleteFunc(h.Stripes, func(s heldStripe) bool { return gone[stripe.Ref{ID: s.ID, Volume: id}] })
+		h.Stripes = slices.DeleteFunc(h.Stripes, func(s quarantinedStripe) bool { return gone[stripe.Ref{ID: s.ID, Volume: id}] })
 		q.size -= before - len(h.Stripes)
 	}
 }
 
-// heldStripes gives up to limit of those that have been held since through or earlier, in the volumes that pass the test.
-func (q *quarantine) heldStripes(through time.Duration, limit int, test func(volume.ID) bool) (refs []stripe.Ref) {
+// stripesSince gives up to limit of those that have been quarantined since through or earlier, in the volumes that pass the test.
+func (q *quarantine) stripesSince(through time.Duration, limit int, test func(volume.ID) bool) (refs []stripe.Ref) {
 	for id, h := range q.volumes {
 		if len(h.Stripes) == 0 || h.Stripes[0].Since > through || !test(id) {
 			continue
@@ -143,15 +144,15 @@ func (q *quarantine) whole(accepted time.Duration, limit int) (some []protocol.Q
 	return some
 }
 
-// holdSlots makes these the slots that are held on the nodes that were heard from, and gives those whose grace
+// setSlots makes these the slots that are quarantined on the nodes that were heard from, and gives those whose grace
 // period begins. It begins again for one that has grown.
-func (q *quarantine) holdSlots(strays []stray, heard func(topology.NodeID) bool, now time.Duration) (added []stray) {
+func (q *quarantine) setSlots(strays []stray, heard func(topology.NodeID) bool, now time.Duration) (added []stray) {
 	byVolume := make(map[volume.ID][]stray)
 	for _, s := range strays {
 		byVolume[s.Slot.Volume] = append(byVolume[s.Slot.Volume], s)
 	}
 	for id, h := range q.volumes {
-		outdated := func(old heldSlot) bool {
+		outdated := func(old quarantinedSlot) bool {
 			return heard(old.Node) && !slices.ContainsFunc(byVolume[id], func(s stray) bool { return old.is(s) && s.Stripes <= old.Stripes })
 		}
 		if slices.ContainsFunc(h.Slots, outdated) {
@@ -159,31 +160,31 @@ func (q *quarantine) holdSlots(strays []stray, heard func(topology.NodeID) bool,
 		}
 	}
 	for _, s := range strays {
-		if id := s.Slot.Volume; !q.heldSince(s, now) {
-			h := heldSlot{Node: s.node, Position: s.Slot.Position, Stripes: s.Stripes, Bytes: s.Bytes, Since: now}
+		if id := s.Slot.Volume; !q.hasSince(s, now) {
+			h := quarantinedSlot{Node: s.node, Position: s.Slot.Position, Stripes: s.Stripes, Bytes: s.Bytes, Since: now}
 			q.of(id).Slots, added = append(q.of(id).Slots, h), append(added, s)
 		}
 	}
 	return added
 }
 
-// heldSince says whether a slot has been held since through or earlier.
-func (q *quarantine) heldSince(s stray, through time.Duration) bool {
+// hasSince says whether a slot has been quarantined since through or earlier.
+func (q *quarantine) hasSince(s stray, through time.Duration) bool {
 	h := q.volumes[s.Slot.Volume]
-	return h != nil && slices.ContainsFunc(h.Slots, func(old heldSlot) bool { return old.is(s) && old.Since <= through })
+	return h != nil && slices.ContainsFunc(h.Slots, func(old quarantinedSlot) bool { return old.is(s) && old.Since <= through })
 }
 
-// changes gives the notes to save. An empty one is to be deleted.
-func (q *quarantine) changes() map[volume.ID]*held {
-	maps.DeleteFunc(q.volumes, func(_ volume.ID, h *held) bool { return len(h.Stripes)+len(h.Slots) == 0 })
-	notes := make(map[volume.ID]*held, len(q.changed))
+// changes gives the records to save. An empty one is to be deleted.
+func (q *quarantine) changes() map[volume.ID]*record {
+	maps.DeleteFunc(q.volumes, func(_ volume.ID, h *record) bool { return len(h.Stripes)+len(h.Slots) == 0 })
+	records := make(map[volume.ID]*record, len(q.changed))
 	for id := range q.changed {
-		notes[id] = q.volumes[id]
+		records[id] = q.volumes[id]
 	}
-	return notes
+	return records
 }
 
-// tally is how much is held.
+// tally is how much is quarantined.
 type tally struct {
 	stripes, bytes int64
 	slots          int
@@ -192,7 +193,8 @@ type tally struct {
 
 func (q *quarantine) tally(accepted time.Duration) (t tally) {
 	add := func(stripes, bytes int64, alarming bool) {
-		if t.stripes, t.bytes = t.stripes+stripes, t.bytes+bytes; alarming {
+		t.stripes, t.bytes = t.stripes+stripes, t.bytes+bytes
+		if alarming {
 			t.alarming += stripes
 		}
 	}

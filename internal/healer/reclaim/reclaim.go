@@ -13,21 +13,21 @@
 //
 // # Write-once
 //
-// Records and notes can be forged by whoever has a certificate for etcd. So the last step before erasing a stripe
+// All records can be forged by whoever has a certificate for etcd. So the last step before erasing a stripe
 // of a write-once bucket believes none. The stripe's manifest names its buckets, the site's nodes remember which buckets
 // were ever write-once, and the process itself counts a grace period, during which the status shows it. See Reprieves.
 // A gateway can also write junk under any id to a node that lacks it. So no node's word on a fragment counts for another's,
 // and a moved slot is dropped only if its new holder has the same bytes. See compare.
 //
-// # Notes
+// # The leaders' records
 //
 // A leader leaves these in the cluster map. Losing them only starts the audit and the grace periods again.
 //
-//	progress     how long the site has had a leader, and how far the audit and the log have been read
-//	held/VOLUME  what is in quarantine, and since when
-//	resume       an operator's word that all that was held before some time may go
+//	progress           how long the site has had a leader, and how far the audit and the log have been read
+//	quarantine/VOLUME  what is in quarantine, and since when
+//	resume             an operator's word that all that was quarantined before some time may go
 //
-// Times in notes count the time for which the site has had a leader, by the leaders' monotonic clocks. So no wall
+// Times in them count the time for which the site has had a leader, by the leaders' monotonic clocks. So no wall
 // clock can shorten a grace period, and neither can an outage during which nobody could have seen the alert.
 package reclaim
 
@@ -65,8 +65,8 @@ type Site interface {
 	Slots(topology.NodeID) []protocol.SlotUsage
 	// Whole says that each of the site's slots of a volume is on a node that answers, and none is unverified.
 	Whole(*volume.Volume) bool
-	// Suspect has a slot compared with its peers and filled in, unless that is due already.
-	Suspect(*volume.Volume, code.Position)
+	// Unverify has a slot compared with its peers and filled in, unless that is due already.
+	Unverify(*volume.Volume, code.Position)
 	// Salvage does the same, and also has what the slot lacks copied from a node that has lost it to another.
 	Salvage(slot volume.Slot, from topology.NodeID)
 }
@@ -99,15 +99,15 @@ type Reclaimer struct {
 
 	needless chan []sighting // from the keeper, to the task that drops them
 
-	mu       sync.Mutex
-	progress progress
-	loaded   time.Time // when progress.Served was as the last leader left it
-	followed time.Time // all that was released before then has been freed
-	suspects []suspect // the oldest first
-	stripes  int64     // about how many the site has
-	held     tally
-	lost     []protocol.QuarantinedStripe // some of the whole ones
-	drops    map[topology.NodeID][]protocol.Stray
+	mu          sync.Mutex
+	progress    progress
+	loaded      time.Time // when progress.Served was as the last leader left it
+	followed    time.Time // all that was released before then has been freed
+	suspects    []suspect // the oldest first
+	stripes     int64     // about how many the site has
+	quarantined tally
+	lost        []protocol.QuarantinedStripe // some of the whole ones
+	drops       map[topology.NodeID][]protocol.Stray
 
 	writeOnce stripe.Buckets // that ever were
 	recalled  bool           // most nodes have been asked for those
@@ -137,7 +137,7 @@ func (r *Reclaimer) Run(ctx context.Context) {
 		tasks.Go(func() { pace.Every(ctx, pause, r.logged(ctx, what, f)) })
 	}
 	var k *keeper
-	load := r.logged(ctx, "read the last leader's notes", func(ctx context.Context) (err error) {
+	load := r.logged(ctx, "read the last leader's records", func(ctx context.Context) (err error) {
 		k, err = r.load(ctx)
 		return err
 	})

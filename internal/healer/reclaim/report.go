@@ -15,7 +15,8 @@ import (
 func (r *Reclaimer) Report(to *protocol.SiteReport) {
 	site := r.Cluster().Sites[r.Self.Site].Name
 	process, ahead := r.Clock.Skew()
-	if to.Site.ClockSkew = ahead.Milliseconds(); ahead.Abs() > 2*clock.Tolerance {
+	to.Site.ClockSkew = ahead.Milliseconds()
+	if ahead.Abs() > 2*clock.Tolerance {
 		way := "ahead of"
 		if ahead < 0 {
 			way = "behind"
@@ -29,12 +30,12 @@ func (r *Reclaimer) Report(to *protocol.SiteReport) {
 	}
 
 	r.mu.Lock()
-	p, held, reprieved := r.progress, r.held, r.reprieved
+	p, quarantined, reprieved := r.progress, r.quarantined, r.reprieved
 	to.Lost, to.Reprieved = r.lost, r.sample
 	r.mu.Unlock()
 	to.Site.Audit = report.Audit{Passes: p.Passes, Stripes: p.Audited}
 	to.Site.Unreferenced = report.Unreferenced{
-		Stripes: held.stripes, Slots: held.slots, Bytes: held.bytes, Stopped: p.Stopped, WriteOnce: reprieved,
+		Stripes: quarantined.stripes, Slots: quarantined.slots, Bytes: quarantined.bytes, Stopped: p.Stopped, WriteOnce: reprieved,
 	}
 	if replaced := r.replaced(); len(replaced) > 0 {
 		to.Problems = append(to.Problems, report.Problem{
@@ -48,7 +49,7 @@ func (r *Reclaimer) Report(to *protocol.SiteReport) {
 		to.Problems = append(to.Problems, report.Problem{
 			Kind: "unreferenced-data", Severity: report.Warning, Subject: site,
 			Text: fmt.Sprintf("Site %s has %s stripes that nothing refers to. That is unusual, and the metadata may have "+
-				"lost them, so they are not erased.", site, units.Count(held.alarming)),
+				"lost them, so they are not erased.", site, units.Count(quarantined.alarming)),
 			Action: "If objects are missing, run `regrow restore --group NAME` for each catalog group. " +
 				"If nothing is missing, run `regrow reclaim resume`.",
 		})

@@ -46,15 +46,16 @@ func (k *keeper) findStrays() (all []sighting) {
 				stripes += float64(s.Stripes) / float64(v.Width())
 			case heard[n.ID]:
 				seen := sighting{stray{n.ID, s}, v, v.Explains(p, n.ID) || s.Stripes == 0}
-				if all = append(all, seen); !seen.explained {
+				all = append(all, seen)
+				if !seen.explained {
 					unexplained = append(unexplained, seen.stray)
 				}
 			}
 		}
 	}
 	known := func(n topology.NodeID) bool { return heard[n] || c.Node(n) == nil }
-	for _, s := range k.holdSlots(unexplained, known, k.saved().Served) {
-		k.Log.Warn("holding a slot that nothing refers to", "node", c.Node(s.node).Name, "volume", s.Slot.Volume,
+	for _, s := range k.setSlots(unexplained, known, k.saved().Served) {
+		k.Log.Warn("quarantining a slot that nothing refers to", "node", c.Node(s.node).Name, "volume", s.Slot.Volume,
 			"position", s.Slot.Position, "stripes", s.Stripes, "grace", c.Timing.Grace)
 	}
 	k.mu.Lock()
@@ -65,7 +66,7 @@ func (k *keeper) findStrays() (all []sighting) {
 
 // droppable gives the strays that are explained, or have been in quarantine since due or earlier.
 func (k *keeper) droppable(strays []sighting, due time.Duration) []sighting {
-	return slices.DeleteFunc(strays, func(s sighting) bool { return !s.explained && !k.heldSince(s.stray, due) })
+	return slices.DeleteFunc(strays, func(s sighting) bool { return !s.explained && !k.hasSince(s.stray, due) })
 }
 
 // mayBeNeeded is true until the volume is whole without the stray, which may be the best copy left.

@@ -12,7 +12,7 @@ import (
 
 const (
 	firstPage  = 64      // most volumes have nothing near the place that a sweep has come to
-	mostListed = 2 << 20 // ids that wait for their turn, in all volumes: 36 MB
+	mostListed = 2 << 20 // ids that wait to be taken, in all volumes: 36 MB
 )
 
 // sweep merges the lists of all of a site's volumes into one, in the order of ids. That is the order of the catalog's
@@ -40,7 +40,8 @@ func newSweep(volumes []volume.ID, after stripe.ID) *sweep {
 func (s *sweep) wanted() (pages []listing.Query) {
 	listed := 0
 	for id, l := range s.lists {
-		if listed += len(l.ids); len(l.ids) == 0 {
+		listed += len(l.ids)
+		if len(l.ids) == 0 {
 			pages = append(pages, listing.Query{Volume: id, After: l.through, Limit: min(2*l.page, protocol.ListPage)})
 		}
 	}

@@ -8,7 +8,7 @@ import (
 // Detour is the way round a weak disk that would end repair last. A stripe that has lost all that its site can spare
 // needs every survivor there, or else pieces from other sites. Only so many go round that the disk ends with the others.
 type Detour struct {
-	Node           topology.NodeID // zero if no disk holds repair up
+	Node           topology.NodeID // zero if no disk delays repair
 	Seconds, Price float64         // by which repair would end sooner, and the dollars that the links would cost at most
 	Taken          bool            // that is no more than the cluster file says the time is worth
 }

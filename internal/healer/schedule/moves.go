@@ -85,13 +85,13 @@ func (d *decision) node(id topology.NodeID) *load {
 	return &load{Node: Node{ID: id, State: health.Dead}}
 }
 
-// assign settles where a job's slots go, and asks for a seal if that is not what the hold says.
+// assign settles where a job's slots go, and asks for a seal if that is not what the intent says.
 func (d *decision) assign(job *Job) {
-	v, hold := job.from, job.from.IntentOf(d.ID)
+	v, intent := job.from, job.from.IntentOf(d.ID)
 	var moves []volume.Move
-	if hold != nil {
-		moves = slices.DeleteFunc(slices.Clone(hold.Moves), func(m volume.Move) bool { return !d.stands(job, hold.Moves, m) })
-		job.Needless = slices.ContainsFunc(hold.Moves, func(m volume.Move) bool {
+	if intent != nil {
+		moves = slices.DeleteFunc(slices.Clone(intent.Moves), func(m volume.Move) bool { return !d.stands(job, intent.Moves, m) })
+		job.Needless = slices.ContainsFunc(intent.Moves, func(m volume.Move) bool {
 			return d.node(v.Nodes[m.Position]).State.Present() && !slices.Contains(moves, m)
 		})
 	}
@@ -99,9 +99,9 @@ func (d *decision) assign(job *Job) {
 	for p := range job.wanted.All() {
 		holder := d.node(v.Nodes[p])
 		mustMove := holder.State == health.Dead || d.leaves(v, p)
-		// Under a hold, an emptied slot that has no move is already being rebuilt in place.
+		// Under an intent, an emptied slot that has no move is already being rebuilt in place.
 		// So is one that has anything left: it may lack only its peers' garbage, which a move would never find out.
-		mayMove := v.Emptied.Has(p) && v.Done[p] == 0 && (hold == nil || holder.Room < v.Bytes)
+		mayMove := v.Emptied.Has(p) && v.Done[p] == 0 && (intent == nil || holder.Room < v.Bytes)
 		if !mustMove && !mayMove || slices.ContainsFunc(moves, func(m volume.Move) bool { return m.Position == p }) {
 			continue
 		}
@@ -115,14 +115,14 @@ func (d *decision) assign(job *Job) {
 			d.give(target, v, d.company(v, moves, p))
 		}
 	}
-	if stranded && len(moves) == 0 && hold == nil && !d.verifies(v) {
+	if stranded && len(moves) == 0 && intent == nil && !d.verifies(v) {
 		job.Blocked = NoRoom
 		return
 	}
-	if hold != nil && slices.ContainsFunc(hold.Moves, func(m volume.Move) bool { return !d.node(m.To).State.Present() }) {
+	if intent != nil && slices.ContainsFunc(intent.Moves, func(m volume.Move) bool { return !d.node(m.To).State.Present() }) {
 		job.Blocked = NoTarget
 	}
-	job.Reseal = hold == nil || !slices.Equal(moves, hold.Moves)
+	job.Reseal = intent == nil || !slices.Equal(moves, intent.Moves)
 	if job.Reseal {
 		d.Seals = append(d.Seals, Seal{v.ID, moves})
 	}
@@ -237,7 +237,8 @@ func (d *decision) enoughRoom() float64 {
 			unplaced += n.held[placement.Coded]
 		}
 	}
-	if slices.Sort(rooms); capacity == 0 {
+	slices.Sort(rooms)
+	if capacity == 0 {
 		return 0
 	}
 	return min(roomy, rooms[len(rooms)/2]-float64(unplaced)/float64(capacity)-0.01)
@@ -360,7 +361,8 @@ func (d *decision) improvement(v *Volume, racks [][]*load) (best shift, found bo
 	}
 	for i := range holders {
 		n := d.node(v.Nodes[first+i])
-		if holders[i] = n; n.State != health.Dead {
+		holders[i] = n
+		if n.State != health.Dead {
 			inRack[n.rack]++
 			fullest, most = max(fullest, n.fill(v, -1)), max(most, inRack[n.rack])
 		}

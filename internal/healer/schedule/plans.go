@@ -69,7 +69,8 @@ func (k *planKey) outline() *Plan {
 	plan := &Plan{Intake: full.Intake(k.site), CrossSite: full.Cost.CrossSite}
 	for _, source := range full.Sources {
 		for _, h := range source.Helpers {
-			if plan.Helpers = plan.Helpers.With(h.Position); source.Site == k.site {
+			plan.Helpers = plan.Helpers.With(h.Position)
+			if source.Site == k.site {
 				span := slices.Max(h.Parts) - slices.Min(h.Parts) + 1
 				plan.Reads = append(plan.Reads, Read{h.Position, float64(span) / float64(k.code.Parts())})
 			}

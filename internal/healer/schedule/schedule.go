@@ -85,14 +85,14 @@ type Job struct {
 	Chore    bool   // nothing is lost: it only moves or releases slots
 	Blocked  string // NoRoom, NoTarget, or empty
 	Reseal   bool   // its intent is not the right one, so it is among the Seals
-	Needless bool   // its hold moves a slot whose holder is back
+	Needless bool   // its intent moves a slot whose holder is back
 
 	site   *Site
 	from   *Volume
 	wanted code.Set
 }
 
-// Seal asks for a volume to be held with these moves.
+// Seal asks for an intent with these moves.
 type Seal struct {
 	Volume volume.ID
 	Moves  []volume.Move

@@ -129,7 +129,8 @@ func TestAReturningNodeKeepsItsSlotUnlessItLostItOrFlaps(t *testing.T) {
 		if c.emptied {
 			s.Volumes[0].Emptied = code.SetOf(position(s, 0))
 		}
-		if expect(t, s, ""); len(moves(s)) != c.moves {
+		expect(t, s, "")
+		if len(moves(s)) != c.moves {
 			t.Errorf("%s: %+v", name, moves(s))
 		}
 	}
@@ -143,7 +144,8 @@ func TestATargetIsWaitedForUntilItIsDead(t *testing.T) {
 	node(s, first).State, s.Volumes[0].Done = health.Absent, map[code.Position]int64{position(s, 0): slotBytes / 2}
 	expect(t, s, NoTarget)
 	node(s, first).State = health.Dead
-	if expect(t, s, ""); moves(s)[0].To == first {
+	expect(t, s, "")
+	if moves(s)[0].To == first {
 		t.Fatal("a dead target was kept")
 	}
 }
@@ -174,7 +176,8 @@ func TestRebalancingFillsANewRackAndThenStops(t *testing.T) {
 			sealed := s.Volumes[seal.Volume].Seal(0, seal.Moves)
 			s.Volumes[seal.Volume].Volume, _ = sealed.Swap(0, sealed.Epoch, volume.Findings{})
 		}
-		if moved += len(seals); moved > 2*len(s.Volumes) {
+		moved += len(seals)
+		if moved > 2*len(s.Volumes) {
 			t.Fatal("rebalancing does not end")
 		}
 	}
@@ -220,7 +223,7 @@ func TestWithNoPlanAJobWaitsForTheAbsent(t *testing.T) {
 	expect(t, s, NoHelpers)
 }
 
-func TestASlotWithNoTargetHoldsUpNoComparison(t *testing.T) {
+func TestASlotWithNoTargetDelaysNoComparison(t *testing.T) {
 	s := site("mbr", 1)
 	for i := range s.Nodes {
 		s.Nodes[i].Room = 0

@@ -72,7 +72,8 @@ func (w *world) damaged(v *volume.Volume) (s code.Set) {
 func (w *world) mayLose(n *node) bool {
 	for v := range w.volumes {
 		p := slices.Index(v.Destined(n.Site), n.ID)
-		if p = max(p, slices.Index(v.Nodes, n.ID)); p >= 0 && v.Code().Margin(w.damaged(v).With(code.Position(p))) < 0 {
+		p = max(p, slices.Index(v.Nodes, n.ID))
+		if p >= 0 && v.Code().Margin(w.damaged(v).With(code.Position(p))) < 0 {
 			return false
 		}
 	}

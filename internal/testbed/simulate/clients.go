@@ -32,7 +32,8 @@ func (w *world) write() {
 				if !ok {
 					return
 				}
-				if left--; left == 0 {
+				left--
+				if left == 0 {
 					w.after(w.stall(), func() { w.acknowledge(v.ID, stripe) })
 				}
 			})
@@ -92,7 +93,7 @@ func (w *world) audit(s *site, v *volume.Volume) {
 		}
 		// It could find the others too, and would then cover for a core that had missed them.
 		if slices.ContainsFunc(w.lacking(v, p), func(stripe int) bool { return l.hidden[stripe].Has(p) }) {
-			s.leader.step(core.Suspected{Volume: v.ID, Node: n.ID})
+			s.leader.step(core.FoundLacking{Volume: v.ID, Node: n.ID})
 		}
 	}
 }

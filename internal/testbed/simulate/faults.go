@@ -51,7 +51,8 @@ var (
 		}
 		loop()
 		return func() {
-			if over = true; n.down {
+			over = true
+			if n.down {
 				n.start()
 			}
 		}
@@ -178,7 +179,8 @@ func (w *world) replaceDisk(n *node, with contents) (end func()) {
 
 // loseFragment erases an acknowledged stripe from a slot that a node has or is to get, if possible one under repair.
 func (w *world) loseFragment(n *node) (v *volume.Volume, p code.Position, stripe int, ok bool) {
-	if v = w.latest.volumes[n.site().repaired]; !slices.Contains(v.Destined(n.Site), n.ID) {
+	v = w.latest.volumes[n.site().repaired]
+	if !slices.Contains(v.Destined(n.Site), n.ID) {
 		v = w.anyVolume()
 	}
 	p = code.Position(slices.Index(v.Destined(n.Site), n.ID))

@@ -153,7 +153,8 @@ func (h *leader) carryOut(command core.Command) {
 		var ids []stripe.ID
 		torn := make(map[stripe.ID]bool)
 		for _, s := range q.Stripes {
-			if ids = append(ids, s.ID); !q.Sound.Minus(s.Has).Empty() {
+			ids = append(ids, s.ID)
+			if !q.Sound.Minus(s.Has).Empty() {
 				torn[s.ID] = true
 			}
 		}
@@ -198,7 +199,8 @@ func (h *leader) begin(id core.Call, limit time.Duration, late core.Event) *call
 func (k *call) answer(e core.Event) {
 	if k.h.calls[k.id] == k {
 		delete(k.h.calls, k.id)
-		if k.h.step(e); k.onAnswer != nil {
+		k.h.step(e)
+		if k.onAnswer != nil {
 			k.onAnswer()
 		}
 	}
@@ -305,7 +307,8 @@ func (h *leader) pollNode(n *node) {
 		e := n.state(mended)
 		h.w.after(n.lag, func() {
 			answer(func(o health.Observation) {
-				if e.Took = o.Took; e.Boot != h.polled[n.ID].Boot {
+				e.Took = o.Took
+				if e.Boot != h.polled[n.ID].Boot {
 					h.follow(h.w.latest)
 				}
 				h.polled[n.ID] = e

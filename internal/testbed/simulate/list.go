@@ -51,7 +51,8 @@ func (h *leader) list(k *call, q core.List) {
 			}
 			reply(true)
 		}, func(ok bool) {
-			if pending = pending.Without(p); ok && !over {
+			pending = pending.Without(p)
+			if ok && !over {
 				reached, lists[p], boots[p] = reached.With(p), list, boot
 			}
 			if pending.Empty() {
@@ -75,7 +76,8 @@ func (h *leader) page(q core.List, reached code.Set, lists []set) core.Listed {
 		if !slices.ContainsFunc(lists, func(s set) bool { return s.has(n) }) {
 			continue
 		}
-		if listed++; listed > h.w.page {
+		listed++
+		if listed > h.w.page {
 			e.Last = false
 			return e
 		}
@@ -85,7 +87,8 @@ func (h *leader) page(q core.List, reached code.Set, lists []set) core.Listed {
 				s.Has = s.Has.With(p)
 			}
 		}
-		if e.Through = s.ID; q.Thorough || s.Has != asked {
+		e.Through = s.ID
+		if q.Thorough || s.Has != asked {
 			e.Stripes = append(e.Stripes, s)
 		}
 	}

@@ -20,7 +20,8 @@ func (w *world) spread(l disktime.Load) {
 		}
 		working := 0.0
 		for _, n := range s.nodes {
-			if n.clients = (disktime.Work{}); n.works() && n.drag == 1 {
+			n.clients = disktime.Work{}
+			if n.works() && n.drag == 1 {
 				working++
 			}
 		}

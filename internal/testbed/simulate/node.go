@@ -39,7 +39,7 @@ type node struct {
 	lag                            time.Duration // of each answer
 	calls                          uint64
 	serving                        map[uint64]func(ok bool) // how to answer each call under way
-	held                           []func()                 // calls that wait for it to wake, or for its disk
+	delayed                        []func()                 // calls that wait for it to wake, or for its disk
 	damage                         map[volume.ID]uint64
 	finds                          uint64
 	tainted                        time.Duration // until when a write that it took and lost may yet commit
@@ -104,14 +104,14 @@ func (n *node) kill() {
 	}
 	clear(n.serving)
 	n.down, n.paused, n.recovering, n.boot = true, false, false, 0
-	n.held, n.disk.waiting, n.intake, n.stalled = nil, nil, 0, nil
+	n.delayed, n.disk.waiting, n.intake, n.stalled = nil, nil, 0, nil
 }
 
-// wake lets the held calls try again.
+// wake lets the delayed calls try again.
 func (n *node) wake() {
-	held := n.held
-	n.held = nil
-	for _, f := range held {
+	delayed := n.delayed
+	n.delayed = nil
+	for _, f := range delayed {
 		f()
 	}
 }
@@ -121,7 +121,7 @@ func (n *node) whenAble(boot health.Boot, f func()) {
 	switch {
 	case n.boot != boot:
 	case n.paused || n.hung:
-		n.held = append(n.held, func() { n.whenAble(boot, f) })
+		n.delayed = append(n.delayed, func() { n.whenAble(boot, f) })
 	default:
 		f()
 	}

@@ -82,7 +82,8 @@ func Project(ctx context.Context, s Setup) (*Projection, error) {
 	for _, id := range s.Lost {
 		n := w.nodes[id]
 		n.kill()
-		if n.contents = n.blank(); s.Replaced {
+		n.contents = n.blank()
+		if s.Replaced {
 			n.start()
 		} else {
 			w.latest.standings[id] = health.Standing{Dead: true}
@@ -126,9 +127,11 @@ func Project(ctx context.Context, s Setup) (*Projection, error) {
 	}
 	w.elect(damaged)
 	for stuck, before := 0, 0.0; len(left) > 0; before = w.totals.disk {
-		if w.pass(4 * w.tickEvery); w.totals.disk > before {
+		w.pass(4 * w.tickEvery)
+		stuck++
+		if w.totals.disk > before {
 			stuck = 0
-		} else if stuck++; stuck > ticks {
+		} else if stuck > ticks {
 			return nil, fmt.Errorf("%d volumes cannot be repaired: %s", len(left), w.queues())
 		}
 		if err := errors.Join(w.err, ctx.Err()); err != nil {

@@ -97,7 +97,8 @@ func TestANewFailureGoesAheadOfRunningWork(t *testing.T) {
 			before = q.Margin
 		}
 	}
-	if r.demand(r.unhealed); after >= before || before == math.MaxInt {
+	r.demand(r.unhealed)
+	if after >= before || before == math.MaxInt {
 		t.Errorf("after the second failure, margin %d followed %d", after, before)
 	}
 	// One poll finds them absent, and one tick dead.
@@ -119,7 +120,8 @@ func TestNodesThatReturnCancelTheirRepair(t *testing.T) {
 	}
 	r.untilRepairing()
 	r.endFaults()
-	if r.demand(r.unhealed); r.totals.rebuilt > lost/5 {
+	r.demand(r.unhealed)
+	if r.totals.rebuilt > lost/5 {
 		t.Errorf("rebuilt %.0f bytes of %.0f although the nodes came back", r.totals.rebuilt, lost)
 	}
 }

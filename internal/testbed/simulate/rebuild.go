@@ -82,7 +82,8 @@ func (b *batch) run(reply func(bool)) {
 	if plan := b.plan(b.Unusable); plan != nil {
 		intake = int64((plan.Intake + float64(len(b.Wanted))) * float64(bytesOf(b.Stripes)))
 	}
-	if b.boot = n.boot; !b.needed() {
+	b.boot = n.boot
+	if !b.needed() {
 		reply(false)
 		return
 	}
@@ -110,7 +111,7 @@ type group struct {
 	lacks   code.Set
 }
 
-// gather takes the groups in turn, and plans again for the stripes that a helper lacked or failed to send.
+// gather takes the groups one by one, and plans again for the stripes that a helper lacked or failed to send.
 func (b *batch) gather(groups []group, done func()) {
 	if len(groups) == 0 || !b.needed() {
 		done()
@@ -175,7 +176,8 @@ func (b *batch) fetch(plan *schedule.Plan, g group, done func(lacks []code.Set, 
 		if over {
 			return
 		}
-		if pending = pending.Minus(helpers); pending.Empty() {
+		pending = pending.Minus(helpers)
+		if pending.Empty() {
 			finish()
 		}
 	}
@@ -203,7 +205,8 @@ func (b *batch) fetch(plan *schedule.Plan, g group, done func(lacks []code.Set, 
 					reply(true)
 				})
 			}, func(ok bool) {
-				if reading = reading.Without(p); !ok && !over {
+				reading = reading.Without(p)
+				if !ok && !over {
 					refused = refused.With(p)
 				}
 				switch {
@@ -248,7 +251,8 @@ func (b *batch) install(reply func(bool)) {
 	}
 	w, size, left := b.w, bytesOf(b.made), len(b.Wanted)
 	installed := func(ok bool) {
-		if left--; left == 0 || left > 0 && !ok {
+		left--
+		if left == 0 || left > 0 && !ok {
 			left = 0
 			b.worker.whenAble(b.boot, func() { reply(ok) })
 		}

@@ -100,7 +100,8 @@ func Run(ctx context.Context, seed uint64, extra, faults int, log io.Writer) (*O
 			next, last = last[0], last[1:]
 		}
 		o.Rounds[next.name]++
-		if r.play(next); r.err != nil {
+		r.play(next)
+		if r.err != nil {
 			o.Violation = fmt.Sprintf("in the round %q, %v", next.name, r.err)
 		}
 		o.Faults = 0
@@ -174,7 +175,8 @@ func (r *run) play(next round) {
 
 // strike injects a fault that lasts until the end of the round, or until what it gives is called.
 func (r *run) strike(f fault, n *node) (end func()) {
-	if end = r.inject(f, n); end != nil {
+	end = r.inject(f, n)
+	if end != nil {
 		r.ends = append(r.ends, end)
 	}
 	return end
@@ -192,7 +194,8 @@ func (r *run) demand(wrong func(*volume.Volume) string) {
 	for deadline := r.now + healLimit; r.err == nil; r.pass(time.Second) {
 		first := ""
 		for v := range r.volumes {
-			if first = wrong(v); first != "" {
+			first = wrong(v)
+			if first != "" {
 				break
 			}
 		}
@@ -287,7 +290,8 @@ func (r *run) rest() {
 	r.calm()
 	r.pass(healLimit / 2)
 	seals := r.totals.seals
-	if r.pass(healLimit / 10); r.totals.seals > seals {
+	r.pass(healLimit / 10)
+	if r.totals.seals > seals {
 		r.fail("volumes are still being sealed, with nothing wrong")
 	}
 }
@@ -302,7 +306,8 @@ func (r *run) patience() {
 		gone := v.Where(func(id topology.NodeID) bool { return id == lost.ID }).Union(lacks)
 		var wanted code.Set
 		for _, h := range q.Wanted {
-			if wanted = wanted.With(h.Position); h.Node == v.Nodes[h.Position] {
+			wanted = wanted.With(h.Position)
+			if h.Node == v.Nodes[h.Position] {
 				return // a write that a restart cut short
 			}
 		}

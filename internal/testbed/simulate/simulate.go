@@ -11,7 +11,7 @@
 //	rebuild.go  the answer to a core.Rebuild, as packages node and gather give it
 //	clients.go  writes, deletes and the audit
 //	faults.go   what goes wrong, and rounds.go in which order and with what demands
-//	check.go    what must hold at all times, and in the end
+//	check.go    what must be true at all times, and in the end
 //	project.go  the projection, and load.go what clients take of the disks in it
 //
 // Only the core is under test here. Everything around it is a model, written from the other packages' contracts.

@@ -50,7 +50,8 @@ func TestSeedsThatFoundFaults(t *testing.T) {
 				t.Fatal(err)
 			}
 			for _, next := range rounds[:played] {
-				if r.play(next); r.err != nil || r.totals.excused > 0 {
+				r.play(next)
+				if r.err != nil || r.totals.excused > 0 {
 					t.Fatalf("in the round %q, %d losses are excused: %v", next.name, r.totals.excused, r.err)
 				}
 			}
@@ -94,7 +95,8 @@ func TestALossIsExcusedOnlyPastTheTolerance(t *testing.T) {
 			}
 			n := r.nodes[v.Nodes[p]]
 			n.erase(v.Slot(p), 0)
-			if gone = gone.With(p); p == 0 {
+			gone = gone.With(p)
+			if p == 0 {
 				c.first(r.world, n, v.Slot(p))
 			} else {
 				r.destroyed(n, v.Slot(p), 0)

@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	progressNote = "progress"
-	resumeNote   = "resume"
-	heldNote     = "held/"
+	progressRecord   = "progress"
+	resumeRecord     = "resume"
+	quarantineRecord = "quarantine/"
 
 	saveEvery = 10 * time.Second // and so the most work that a new leader repeats
 )
@@ -34,9 +34,9 @@ type progress struct {
 	Through   stripe.ID // zero between passes
 	Audited   int64     // stripes up to there
 
-	Warns    bool // something is held that could be an object
+	Warns    bool // something is quarantined that could be an object
 	Stopped  bool
-	Accepted time.Duration // an operator has accepted all that was held before
+	Accepted time.Duration // an operator has accepted all that was quarantined before
 }
 
 // saved is the progress as it would be saved now.
@@ -48,45 +48,46 @@ func (r *Reclaimer) saved() progress {
 	return p
 }
 
-// load takes a note that cannot be read for absent.
+// load takes a record that cannot be read for absent.
 func (r *Reclaimer) load(ctx context.Context) (*keeper, error) {
-	notes, err := r.Term.Records().List(ctx, "")
+	records, err := r.Term.Records().List(ctx, "")
 	if err != nil {
 		return nil, err
 	}
 	var p progress
-	if notes[progressNote].Decode(&p) != nil {
+	if records[progressRecord].Decode(&p) != nil {
 		p = progress{}
 	}
-	volumes := make(map[volume.ID]*held)
-	for name, note := range notes {
-		id, err := strconv.ParseUint(strings.TrimPrefix(name, heldNote), 10, 32)
-		if h := new(held); err == nil && note.Decode(h) == nil {
+	volumes := make(map[volume.ID]*record)
+	for name, saved := range records {
+		id, err := strconv.ParseUint(strings.TrimPrefix(name, quarantineRecord), 10, 32)
+		if h := new(record); err == nil && saved.Decode(h) == nil {
 			volumes[volume.ID(id)] = h
 		}
 	}
 	k := &keeper{Reclaimer: r, quarantine: newQuarantine(volumes), last: p}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.progress, r.loaded, r.held = p, time.Now(), k.tally(p.Accepted)
+	r.progress, r.loaded, r.quarantined = p, time.Now(), k.tally(p.Accepted)
 	return k, nil
 }
 
 // save writes the progress before the quarantine, whose times must not be ahead of it.
 func (k *keeper) save(ctx context.Context) error {
-	p, notes := k.saved(), make(map[string]any)
+	p, records := k.saved(), make(map[string]any)
 	for id, h := range k.changes() {
-		if notes[fmt.Sprint(heldNote, id)] = nil; h != nil {
-			notes[fmt.Sprint(heldNote, id)] = h
+		records[fmt.Sprint(quarantineRecord, id)] = nil
+		if h != nil {
+			records[fmt.Sprint(quarantineRecord, id)] = h
 		}
 	}
-	if len(notes) == 0 && p.Stopped == k.last.Stopped && p.Warns == k.last.Warns && p.Served-k.last.Served < saveEvery {
+	if len(records) == 0 && p.Stopped == k.last.Stopped && p.Warns == k.last.Warns && p.Served-k.last.Served < saveEvery {
 		return nil
 	}
-	if err := k.Term.Records().Set(ctx, map[string]any{progressNote: p}); err != nil {
+	if err := k.Term.Records().Set(ctx, map[string]any{progressRecord: p}); err != nil {
 		return err
 	}
-	if err := k.Term.Records().Set(ctx, notes); err != nil {
+	if err := k.Term.Records().Set(ctx, records); err != nil {
 		return err
 	}
 	k.last = p
@@ -97,22 +98,22 @@ func (k *keeper) save(ctx context.Context) error {
 // Resume is an operator's word that nothing which a site now holds is wanted. Each part is then erased when its grace
 // period ends. It says whether there was anything to accept.
 func Resume(ctx context.Context, etcd *clientv3.Client, site topology.SiteID) (accepted bool, _ error) {
-	notes, err := clustermap.SiteRecords(etcd, site).List(ctx, progressNote)
-	if err != nil || notes[""] == nil {
+	records, err := clustermap.SiteRecords(etcd, site).List(ctx, progressRecord)
+	if err != nil || records[""] == nil {
 		return false, err
 	}
 	var p progress
-	if err := notes[""].Decode(&p); err != nil || !p.Warns {
+	if err := records[""].Decode(&p); err != nil || !p.Warns {
 		return false, err
 	}
-	return true, clustermap.SiteRecords(etcd, site).Set(ctx, map[string]any{resumeNote: p.Served + 1})
+	return true, clustermap.SiteRecords(etcd, site).Set(ctx, map[string]any{resumeRecord: p.Served + 1})
 }
 
 // heed looks for that word.
 func (k *keeper) heed(ctx context.Context) error {
-	notes, err := k.Term.Records().List(ctx, resumeNote)
+	records, err := k.Term.Records().List(ctx, resumeRecord)
 	var accepted time.Duration
-	if err != nil || notes[""].Decode(&accepted) != nil || accepted > k.last.Served+1 {
+	if err != nil || records[""].Decode(&accepted) != nil || accepted > k.last.Served+1 {
 		return err
 	}
 	k.mu.Lock()
