@@ -60,8 +60,8 @@ var bugs = []bug{{
 }, {
 	name: "a swap after the first page of a listing",
 	file: "internal/healer/list.go",
-	old:  "Last: page.Through == listing.End",
-	new:  "Last: true",
+	old:  "Boots: page.Boots, Through: page.Through, Last: page.Through == listing.End",
+	new:  "Boots: page.Boots, Through: page.Through, Last: true",
 	pkg:  "test", test: "TestRepairInTinyStepsThroughPowerCuts", says: "fragments are missing",
 }, {
 	name: "a stale catalog read",
