@@ -39,14 +39,20 @@ With the new rule, `regrow bench simulate --seed 1000 --runs 200 --faults 1` had
 ## What else concludes from silence
 
 - **Reclaim** erases a former slot once the volume has no gap and the site's holders are verified. So it was only as sound as the swap.
-  It now lists both nodes first, as it did for write-once buckets, and keeps a slot that has a live stripe which the new holder lacks. It logs an error and has that holder compared again.
-- **A census** counts an emptied node as an answer. With the metadata lost too, a volume of copies whose holders are all emptied or silent escapes a restore, which lists the silent
-  nodes but raises no doubt. Nothing is erased, since nodes keep the slots of volumes that the map lacks. Bring the silent nodes back before restoring.
+  It now lists both nodes first, as it did for write-once buckets, and keeps a slot that has a live stripe which the new holder lacks. It logs an error, and has the stripe salvaged from there.
+- **A census** counted an emptied node as an answer. With the metadata lost too, a volume of copies whose holders were all emptied or silent escaped a restore with no doubt raised,
+  and its objects were then said not to exist. Now a node that holds nothing counts as unheard for whole copies, unless no node has ever seen metadata, or none is silent.
+  Two more ways past it were found by reading, and are closed. The limits came from the cluster file, although older volumes may be narrower, so the shapes that were found or backed up count too.
+  And a restore takes no single site's word for a volume, so three silent holders in each of the other three sites were enough (`TestWhatElseMayHideAVolume`).
 
 ## What it still misses
 
-In these cases a swap may still leave stripes behind. Reclaim keeps the former slots, but nothing copies from them.
+In these cases a swap may still leave stripes behind, which then cannot be read. No list can show that, so the cure comes afterwards. When a former holder returns, reclaim finds the stripes
+that its successor lacks, and a salvage copies them. The site's other holders are then compared with that one. A site with no former holder catches up only at its next job for the volume.
 
 - Seven or more holders on old copies of their disks, while all the others are emptied or away.
 - A restore without a backup knows no disks, so until the first comparison every holder counts as being on its own.
 - A verified witness that has lost a stripe from its index without knowing it, or that lists in the instant between dropping a rotten one and noting that, while all the others are emptied or away.
+
+A census still passes over a volume of copies if each holder is silent, or has lost its disk **and taken other data since**, and too few are silent to raise a doubt. Only a doubt at every silent node would close that,
+and then every restore of 1,200 nodes would need `--accept-loss`. Nothing is erased, since nodes keep the slots of volumes that the map lacks. The restore lists the silent nodes: run it again when they are back.
