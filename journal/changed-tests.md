@@ -446,3 +446,13 @@ and the demand are the same.
 
 Someone who wrote none of it accepts it. A site that is cut off can serve nothing, so the old demand was wrong there, and the fault still meets clients that must ride out an election.
 [s3.md](../docs/s3.md#overload) says that a lost site costs no errors, which holds only for the other sites.
+
+## With one budget for a link
+
+The tests of the budget on whole clusters are unchanged, and `TestABudgetOutlivesItsOwner` is new. These went with [the mechanisms](one-budget.md) that they described:
+
+| test | change |
+|---|---|
+| `TestADividedTransferGivesWhatAWholeOneWould` | Gone. |
+| `TestWhatBoundsTheBatchesUnderWay`, and the table in `core/room_test.go` | The cases in which the links' queue stretched now demand that it does not: 2 and 1 batches for 4 and 2, and 1 for 3. |
+| three planted bugs | The same faults, in `relay/budget.go`. |

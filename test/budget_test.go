@@ -66,6 +66,36 @@ func TestRepairKeepsToABudgetThatChangesLive(t *testing.T) {
 	})
 }
 
+// Each of a site's gateways dies and returns, and so the owner of each link's budget does. None is paused: in virtual
+// time it would go on writing, and all of that would cross at once when it resumed.
+func TestABudgetOutlivesItsOwner(t *testing.T) {
+	const budget = 1e6
+	labtest.Simulate(t, twoGateways, func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(960e6, labtest.Images)
+		setBudget(c, budget)
+		site := c.Sites[1]
+		c.Lab("destroy", slices.Concat(c.Rack(site, 0), c.Rack(site, 1))...)
+		c.Await("repair under way", func(s *report.Status) bool { return s.Repair.RebuiltBytes > 0 })
+		var readings []labtest.Reading
+		for _, g := range c.Processes("gateway", c.Sites[0]) {
+			for _, verb := range []string{"kill", "start", "kill", "start"} {
+				c.Lab(verb, g.Name)
+				for range 20 {
+					readings = append(readings, c.Meter())
+					time.Sleep(200 * time.Millisecond)
+				}
+			}
+		}
+		atMost(t, "repair's share of its budget in the busiest 5 s", busiest(t, readings)/budget, 1.05)
+		if c.Status().Healthy {
+			t.Fatal("repair ended before the faults did")
+		}
+		setBudget(c, plenty)
+		c.Healed()
+		c.Verify(c.Clients)
+	})
+}
+
 // repairReading is like the meter's, but for repair alone, as the gateways count it.
 func repairReading(c *labtest.Cluster) labtest.Reading {
 	r := labtest.Reading{Before: time.Now()}

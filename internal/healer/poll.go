@@ -120,7 +120,7 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 func (h *leader) pollGateway(ctx context.Context, w *polled) {
 	asked := time.Now()
 	h.lock()
-	// It shares the links' budgets with the others that answer.
+	// It shares the links with the others that answer.
 	answering := h.core.Gateways()
 	sharers := slices.DeleteFunc(slices.Clone(h.cluster.Sites[h.site].Gateways), func(g *topology.Process) bool {
 		return g.Name != w.Name && !slices.Contains(answering, g.Name)

@@ -12,12 +12,12 @@ func catchers(name, file, old, new string, pairs ...string) (all []bug) {
 
 // timingBugs break an order, a rate or a timeout. The tests in virtual time must catch them.
 var timingBugs = slices.Concat(
-	catchers("each gateway takes the whole budget", "internal/gateway/relay/peers.go",
-		"l.budget.SetRate(share(m.Budget(", "l.budget.SetRate((m.Budget(",
+	catchers("each gateway takes the whole budget", "internal/gateway/relay/budget.go",
+		"name == r.Name || r.Answers(name)", "name == r.Name",
 		"TestRepairKeepsToABudgetThatChangesLive", "busiest 5 s: .*, want at most",
 		"TestAnErasedSiteIsRebuiltWithinTheBudget", "busiest 5 s: .*, want at most"),
-	catchers("half of the budget goes unused", "internal/gateway/relay/relay.go",
-		"l.budget.Fill(ctx, n,", "l.budget.Fill(ctx, 2*n,",
+	catchers("half of the budget goes unused", "internal/gateway/relay/budget.go",
+		"budget.Fill(ctx, q.Bytes,", "budget.Fill(ctx, 2*q.Bytes,",
 		"TestRepairKeepsToABudgetThatChangesLive", "left unused: .*, want at most"),
 	catchers("repair fetches its pieces twice", "internal/gateway/relay/relay.go",
 		"		pieces, err = protocol.Sum.Call(ctx, r.Client, lane, gateway, q)\n",
@@ -74,7 +74,7 @@ var timingBugs = slices.Concat(
 	catchers("the scrub never comes", "internal/node/scrub.go",
 		"ScrubRate; rate > 0", "ScrubRate; rate < 0",
 		"TestTheScrubFindsRot", "never saw: the rotten fragments rebuilt"),
-	catchers("recoding ignores the budget", "internal/gateway/relay/relay.go",
-		"l.budget.Fill(ctx, n,", "l.budget.Fill(ctx, n/2,",
+	catchers("recoding ignores the budget", "internal/gateway/relay/budget.go",
+		"budget.Fill(ctx, q.Bytes,", "budget.Fill(ctx, q.Bytes/2,",
 		"TestThreeSiteWritesAreRecodedToFour", "busiest 5 s: .*, want at most"),
 )

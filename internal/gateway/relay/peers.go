@@ -12,7 +12,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -40,8 +39,9 @@ type peer struct {
 func (r *Relay) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	started, settle := time.Now(), sync.OnceFunc(func() { close(r.settled) })
 	for ctx.Err() == nil {
-		_, changed := r.Map.Get()
+		m, changed := r.Map.Get()
 		r.mu.Lock()
 		for _, site := range r.Cluster().Sites {
 			for _, g := range site.Gateways {
@@ -54,6 +54,9 @@ func (r *Relay) Run(ctx context.Context) {
 		}
 		r.mu.Unlock()
 		r.refresh()
+		if m.Revision != 0 && time.Since(started) >= 2*probeEvery {
+			settle()
+		}
 		r.recent.expire()
 		select {
 		case <-changed:
@@ -128,7 +131,7 @@ func (r *Relay) view() placement.View {
 
 // refresh brings the health and the gates up to date, and gives the views of the reachable sites.
 func (r *Relay) refresh() map[topology.SiteID]placement.View {
-	c, m := r.Cluster(), r.Map.Snapshot()
+	c := r.Cluster()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	views := map[topology.SiteID]placement.View{r.Site: {}}
@@ -148,26 +151,23 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 		r.views, r.basis = views, c
 		r.health.Store(placement.NewHealth(c, views))
 	}
-	share := func(rate int64) int64 { return (rate + max(sharers, 1) - 1) / max(sharers, 1) }
+	sharers = max(sharers, 1)
 	for to, l := range r.links {
-		l.spare.SetRate(share(c.Links[r.Site][to].Rate))
-		l.budget.SetRate(share(m.Budget(c, clustermap.Link{From: r.Site, To: topology.SiteID(to)})))
+		l.spare.SetRate((c.Links[r.Site][to].Rate + sharers - 1) / sharers)
+		l.budget.SetRate(r.budget(topology.SiteID(to)))
 	}
 	return views
 }
 
-// call tries f on a site's gateways until one can be reached: on first unless that is nil, and then on the least busy.
+// call tries f on a site's gateways until one can be reached, the least busy first.
 func (r *Relay) call(
-	ctx context.Context, site topology.SiteID, first *peer, extraWait time.Duration, f func(context.Context, *topology.Process) error,
+	ctx context.Context, site topology.SiteID, extraWait time.Duration, f func(context.Context, *topology.Process) error,
 ) error {
 	err := fmt.Errorf("no gateway of %s answers", r.Cluster().Sites[site].Name)
 	tried := make(map[*peer]bool, 2)
 	for ctx.Err() == nil {
 		r.mu.Lock()
 		p := r.pick(site, tried)
-		if first != nil && len(tried) == 0 {
-			p = first
-		}
 		if p == nil {
 			r.mu.Unlock()
 			return err

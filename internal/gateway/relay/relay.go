@@ -2,8 +2,7 @@
 // over a link, so this is the one place where pieces are added up, repair is held to its budget,
 // and bytes are counted.
 //
-// A site's gateways each take an equal share of its links. Any of them can do any job, so losing
-// one does not cut the site off.
+// Any of a site's gateways can do any job, so losing one does not cut the site off.
 package relay
 
 import (
@@ -64,6 +63,7 @@ type Relay struct {
 	totals  report.Counter
 	table   health.Table
 	health  atomic.Pointer[placement.Health]
+	settled chan struct{} // see awaitSettled
 
 	mu      sync.Mutex
 	peers   map[string]*peer
@@ -74,10 +74,10 @@ type Relay struct {
 	basis   *topology.Cluster
 }
 
-// link is this gateway's share of one direction.
+// link is one direction, as this gateway uses it.
 type link struct {
-	spare  *pace.Gate // the whole share, of which clients take what they like
-	budget *pace.Gate
+	spare  *pace.Gate             // an equal share of the link's rate, of which clients take what they like
+	budget *pace.Gate             // the whole site's, used while this gateway owns it
 	queues [pace.Recode + 1]queue // by class, but clients have none
 	sent   [2]atomic.Int64        // by class
 }
@@ -92,7 +92,7 @@ type queue struct {
 func New(c Config, server *wire.Server) *Relay {
 	m, links := memory.Of(c.Cluster()), max(len(c.Cluster().Sites)-1, 1)
 	r := &Relay{
-		Config: c, boot: protocol.Boot(rand.Uint64()),
+		Config: c, boot: protocol.Boot(rand.Uint64()), settled: make(chan struct{}),
 		list: listing.OverWire(c.Client, wire.Bulk),
 		summing: [...]*buffer.Budget{
 			pace.Foreground: buffer.NewBudget(m.Sums), pace.Repair: buffer.NewBudget(m.RepairSums),
@@ -114,6 +114,7 @@ func New(c Config, server *wire.Server) *Relay {
 	r.refresh()
 	protocol.Spread.Handle(server, r.serveSpread)
 	protocol.Sum.Handle(server, r.serveSum)
+	protocol.Spend.Handle(server, r.serveSpend)
 	protocol.Compare.Handle(server, r.serveCompare)
 	protocol.Probe.Handle(server, func(context.Context, *wire.Empty) (*placement.View, error) { return new(r.view()), nil })
 	protocol.PollGateway.Handle(server, r.poll)
@@ -216,6 +217,7 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 			}
 			return err
 		})
+		wait := r.paced(ctx, q.To, pieces.Len())
 		pieces.Before = func(n int) error {
 			if err := r.awaitAsker(ctx, wire.Caller(ctx)); err != nil {
 				return err
@@ -223,7 +225,7 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 			if err := turn(); err != nil {
 				return err
 			}
-			err := l.wait(ctx, n)
+			err := wait(n)
 			if err == nil && class == pace.Repair {
 				r.totals.Add(report.Totals{CrossSiteBytes: int64(n)})
 			}
@@ -271,25 +273,8 @@ func (l *link) note(n int) {
 	l.spare.Note(n)
 }
 
-// wait holds all other bytes to the budget, and counts them.
-func (l *link) wait(ctx context.Context, n int) error {
-	err := errors.Join(l.budget.Fill(ctx, n, repairOneIn), l.spare.Fill(ctx, n, repairOneIn))
-	if err == nil {
-		l.sent[pace.Repair].Add(int64(n))
-	}
-	return err
-}
-
 // fetch asks another site for its part in a plan.
-func (r *Relay) fetch(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
-	if peers := r.dividers(q); peers != nil {
-		return r.fetchDivided(ctx, q, peers)
-	}
-	return r.fetchFrom(ctx, q, nil)
-}
-
-// fetchFrom tries the gateway first, unless that is nil.
-func (r *Relay) fetchFrom(ctx context.Context, q *protocol.SumRequest, first *peer) (pieces *protocol.Pieces, err error) {
+func (r *Relay) fetch(ctx context.Context, q *protocol.SumRequest) (pieces *protocol.Pieces, err error) {
 	size, lane := answerBytes(q), wire.Bulk
 	extraWait := waitPerByte * time.Duration(size)
 	if q.Batch.Class == pace.Foreground {
@@ -297,7 +282,7 @@ func (r *Relay) fetchFrom(ctx context.Context, q *protocol.SumRequest, first *pe
 			lane = wire.Quick
 		}
 	}
-	err = r.call(ctx, q.From, first, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
+	err = r.call(ctx, q.From, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
 		pieces, err = protocol.Sum.Call(ctx, r.Client, lane, gateway, q)
 		return err
 	})

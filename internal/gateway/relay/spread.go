@@ -45,11 +45,11 @@ func (r *Relay) Spread(
 		lane = wire.Quick
 	}
 	var answer *protocol.Spreading
-	err := r.call(ctx, site, nil, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
+	err := r.call(ctx, site, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
 		if class == pace.Foreground {
 			l.note(q.Len() + len(manifest))
 		} else {
-			q.Before = func(n int) error { return l.wait(ctx, n) }
+			q.Before = r.paced(ctx, site, q.Len())
 		}
 		answer, err = protocol.Spread.Call(ctx, r.Client, lane, gateway, q)
 		return err

@@ -34,12 +34,14 @@ type Core struct {
 	calls     map[Call]*call
 	lastCall  Call
 	recording Call // the Record under way, or zero
-	links     linkQueue
-	seeks     bool // the site's disks do, as of the last Tick
-	burst     bool // more than one node's slots are being rebuilt, likewise
-	detour    schedule.Detour
-	space     Space // likewise
-	history   history
+	// crossing is what the batches under way ask of the links into this site. Links know nothing of margins, so
+	// urgent work goes first only as long as this is little.
+	crossing int64
+	seeks    bool // the site's disks do, as of the last Tick
+	burst    bool // more than one node's slots are being rebuilt, likewise
+	detour   schedule.Detour
+	space    Space // likewise
+	history  history
 
 	// The present step.
 	now     time.Time

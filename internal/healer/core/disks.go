@@ -87,7 +87,7 @@ func (c *Core) goRound(b *batch, planner schedule.Planner, plan *schedule.Plan) 
 	}
 	at := b.volume.Where(func(id topology.NodeID) bool { return id == weak.ID }).Intersect(plan.Helpers)
 	other := planner.Plan(b.wanted, b.unusable.Union(at))
-	if room := c.linkRoom(); at.Empty() || other == nil || room > 0 && c.links.bytes >= room {
+	if room := c.linkRoom(); at.Empty() || other == nil || room > 0 && c.crossing >= room {
 		return plan, code.Set{}
 	}
 	return other, at

@@ -13,13 +13,6 @@ type booking struct {
 	disk   [margins]int64 // by margin: of batches with at most that, which its disk serves first
 }
 
-// linkQueue is what they ask of the links into this site. Links serve repair in turn and know nothing
-// of margins, so urgent work goes first only as long as this is short.
-type linkQueue struct {
-	bytes   int64
-	batches int
-}
-
 func (b *batch) level() int { return min(max(b.margin, 0), margins-1) }
 
 // book counts a batch as under way, or with a sign of -1 no longer.
@@ -36,9 +29,7 @@ func (c *Core) book(b *batch, sign int64) {
 	for _, read := range b.reads {
 		queue(read.node, read.bytes)
 	}
-	if b.crossing > 0 {
-		c.links.bytes, c.links.batches = c.links.bytes+sign*b.crossing, c.links.batches+int(sign)
-	}
+	c.crossing += sign * b.crossing
 }
 
 // dispatch sends batches for as long as any fits.
@@ -51,13 +42,10 @@ func (c *Core) dispatch() {
 // pick gives the job whose batch goes next: the most urgent that has room, and among equals the one with the
 // fewest calls under way. Jobs so advance in step, which keeps the mix of disks that their targets were chosen for.
 func (c *Core) pick() (best *job, worker *node) {
-	var unbegun, crosser *job // the most urgent that is about to begin, and that is on the links
+	var unbegun *job // the most urgent that is about to begin
 	for _, j := range c.active {
 		if best != nil && j.turn > best.turn {
 			break
-		}
-		if crosser == nil && c.links.batches > 0 && j.crossing() > 0 {
-			crosser = j
 		}
 		if j.pass == nil || j.pass.next == nil {
 			if unbegun == nil && c.gettingReady(j) {
@@ -68,7 +56,7 @@ func (c *Core) pick() (best *job, worker *node) {
 		switch b := j.pass.next; {
 		case len(j.calls) >= c.tuning.JobBatches || best != nil && len(j.calls) >= len(best.calls):
 		case !j.pass.begun && outranks(unbegun, j):
-		case !c.linksHaveRoom(b, !outranks(crosser, j)): // a safer job that needs no link may use the disks meanwhile
+		case !c.linksHaveRoom(b): // a safer job that needs no link may use the disks meanwhile
 		default:
 			if w := c.workerFor(b); w != nil && c.disksHaveRoom(b) {
 				best, worker = j, w
@@ -130,12 +118,9 @@ func (c *Core) linkRoom() int64 {
 	return int64(float64(c.world.LinkBudget) * c.tuning.LinkQueue.Seconds())
 }
 
-func (c *Core) linksHaveRoom(b *batch, mayStretch bool) bool {
+func (c *Core) linksHaveRoom(b *batch) bool {
 	room := c.linkRoom()
-	if b.crossing == 0 || room == 0 || c.links.bytes < room {
-		return true
-	}
-	return mayStretch && c.links.batches < c.tuning.GatewayBatches*len(c.gateways) && c.links.bytes < c.tuning.LinkStretch*room
+	return b.crossing == 0 || room == 0 || c.crossing < room
 }
 
 // crossing is what a job's batches under way ask of the links.
@@ -151,7 +136,7 @@ func (j *job) crossing() (bytes int64) {
 // linkContender is the most urgent job that waits for the links or is about to, or nil.
 func (c *Core) linkContender() *job {
 	for _, j := range c.active {
-		if j.pass != nil && j.pass.next != nil && j.pass.next.crossing > 0 && !c.linksHaveRoom(j.pass.next, false) ||
+		if j.pass != nil && j.pass.next != nil && j.pass.next.crossing > 0 && !c.linksHaveRoom(j.pass.next) ||
 			j.order.Crosses && c.gettingReady(j) {
 			return j
 		}

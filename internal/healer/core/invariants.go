@@ -65,8 +65,8 @@ func (c *Core) checkBookings() error {
 	}
 	bookAll(-1)
 	defer bookAll(1)
-	if c.links != (linkQueue{}) {
-		return fmt.Errorf("the links have %+v booked for no batch", c.links)
+	if c.crossing != 0 {
+		return fmt.Errorf("the links have %d bytes booked for no batch", c.crossing)
 	}
 	for _, n := range c.nodes {
 		if n.booked != (booking{}) {

@@ -38,7 +38,7 @@ func TestABrokenInvariantIsNoticed(t *testing.T) {
 	for says, breakIt := range map[string]func(*Core){
 		"is swapping":         func(c *Core) { c.jobs[1], c.calls[1] = early, early.calls[0] },
 		"0 calls under way":   func(c *Core) { c.calls[1] = new(call) },
-		"the links have":      func(c *Core) { c.links.batches++ },
+		"the links have":      func(c *Core) { c.crossing++ },
 		"booked for no batch": func(c *Core) { c.nodes = []*node{{Process: new(topology.Process), booked: booking{memory: 1}}} },
 	} {
 		c := New(0, Defaults())

@@ -25,16 +25,15 @@ func TestQueuesStayShortForTheMostUrgent(t *testing.T) {
 		want        int
 	}{
 		"small batches fill the links' room":          {urgent, urgent, 1, 10, 9},
-		"large ones stretch it":                       {urgent, urgent, 1, 30, 7},
-		"but not far":                                 {urgent, urgent, 1, 100, 3},
-		"and not for a safer job":                     {urgent, safe, 1, 30, 3},
+		"the last may go over it":                     {urgent, urgent, 1, 100, 1},
+		"a safer job has the same room":               {urgent, safe, 1, 30, 3},
 		"a safer job gets what is left of a disk":     {urgent, safe, 10, 0, 5},
 		"a more urgent one is not held up by a safer": {safe, urgent, 10, 0, 10},
 	} {
 		core := New(0, Defaults())
 		core.tuning.JobBatches, core.tuning.DiskQueue, core.tuning.LinkQueue = 20, 100, time.Second
 		core.world.Cluster = new(topology.Cluster)
-		core.world.LinkBudget, core.gateways = 100, make([]*gateway, 2)
+		core.world.LinkBudget = 100
 		holder := upNode()
 		send := func(j *job, b *batch) {
 			b.margin, b.holders, b.worker = j.order.Margin, []*node{holder}, holder

@@ -27,10 +27,6 @@ type Tuning struct {
 	// ends and is lost as a whole. LeastRun bounds that from below, where the calls become much of the bill.
 	LinkBatches int64
 	LeastRun    int64
-	// Each gateway has its own share of the budget, and one runs dry if the queue is a few large stripes. So for the
-	// most urgent jobs the queue stretches, up to LinkStretch times, until there are GatewayBatches for each gateway.
-	GatewayBatches int
-	LinkStretch    int64
 
 	// ListsAtOnce is how many jobs may be on their first page, for which all of a volume's nodes sync a seal.
 	ListsAtOnce int
@@ -68,7 +64,7 @@ func Defaults() Tuning {
 		RunBytes: 48 << 20, BatchStripes: 4096, WorkerBatches: 2, JobBatches: 8, DiskQueue: 512 << 20,
 		ShortMemory: 96 << 20, ShortQueue: 48 << 20,
 
-		LinkQueue: 4 * time.Second, LinkBatches: 16, LeastRun: 64 << 10, GatewayBatches: 4, LinkStretch: 3,
+		LinkQueue: 4 * time.Second, LinkBatches: 16, LeastRun: 64 << 10,
 
 		ListsAtOnce: 64, HeadStart: 5 * time.Second, Grace: 5 * time.Second,
 		FirstRest: 100 * time.Millisecond, LongestRest: 5 * time.Second, Postponements: 8, SalvageTries: 8,

@@ -55,6 +55,7 @@ var doors = []door{
 	opensFor(PollNode, healer, admin),
 	opensFor(Census, healer, farHealer, admin),
 	opensFor(Spread, gateway),
+	opensFor(Spend, gateway),
 	opensFor(Sum, gateway, node, admin),
 	opensFor(Blocks, gateway),
 	opensFor(Announce, gateway),

@@ -97,7 +97,7 @@ type SlotUsage struct {
 type GatewayPoll struct {
 	Receipt  Receipt `cbor:",omitzero"`
 	View     placement.View
-	Gateways int  // that answer in this site, and so share its links' budgets
+	Gateways int  // that answer in this site, and so share its links
 	First    bool `cbor:",omitzero"` // of those, in the order of the cluster file
 }
 

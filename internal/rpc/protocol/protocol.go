@@ -54,6 +54,7 @@ var (
 var (
 	Spread      = endpoint[SpreadRequest, Spreading]("spread", gateway)
 	Sum         = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
+	Spend       = endpoint[SpendRequest, wire.Empty]("spend", gateway)
 	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
 	Announce    = endpoint[Announcement, wire.Empty]("announce", gateway)
 	Pack        = endpoint[PackRequest, stripe.Extent]("pack", gateway)
@@ -67,6 +68,13 @@ var (
 
 // SiteStatus is what a healer answers, while it leads.
 var SiteStatus = endpoint[StatusRequest, SiteReport]("site-status", gateway)
+
+// SpendRequest asks for bytes of the budget of the link to a site. It is answered when they may be sent.
+type SpendRequest struct {
+	_     struct{} `cbor:",toarray"`
+	To    topology.SiteID
+	Bytes int
+}
 
 // WriteRequest stores a client's fragment, which is the payload.
 type WriteRequest struct {

@@ -1,0 +1,90 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+// One gateway of the sending site owns a link's budget, and the others spend from it before they send. So a single
+// transfer can use all of it, and an owner that dies or hangs costs time, until the probes have shown the next one.
+// While gateways disagree about who answers, a link has more than one owner, and each hands out the whole budget.
+
+// spendAhead is how much of a budget's time a transfer asks for at once, which bounds the calls to the owner.
+const spendAhead = 20 * time.Millisecond
+
+// paced gives the Before of a message of repair or recoding, with a payload of this size. It counts the bytes too.
+func (r *Relay) paced(ctx context.Context, to topology.SiteID, size int) func(n int) error {
+	l, spent, sent := r.links[to], 0, 0
+	return func(n int) error {
+		if err := r.awaitSettled(ctx); err != nil {
+			return err
+		}
+		if budget := r.budget(to); budget > 0 && sent+n > spent {
+			upTo := max(sent+n, min(size, sent+int(float64(budget)*spendAhead.Seconds())))
+			if err := r.spend(ctx, &protocol.SpendRequest{To: to, Bytes: upTo - max(spent, sent)}); err != nil {
+				return err
+			}
+			spent = upTo
+		}
+		if err := l.spare.Fill(ctx, n, repairOneIn); err != nil {
+			return err
+		}
+		sent += n
+		l.sent[pace.Repair].Add(int64(n))
+		return nil
+	}
+}
+
+// awaitSettled keeps a gateway that has just started from sending. Until it has read the map it knows no budget, and
+// until the others have probed it they own its links.
+func (r *Relay) awaitSettled(ctx context.Context) error {
+	select {
+	case <-r.settled:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *Relay) budget(to topology.SiteID) int64 {
+	return r.Map.Snapshot().Budget(r.Cluster(), clustermap.Link{From: r.Site, To: to})
+}
+
+// spend returns when a link's owner has let the bytes through. What a lost owner had let through is spent again.
+func (r *Relay) spend(ctx context.Context, q *protocol.SpendRequest) error {
+	for {
+		owner := highest([]byte{byte(q.To)}, r.Cluster().Sites[r.Site].Gateways, func(name string) bool {
+			return name == r.Name || r.Answers(name)
+		})
+		if owner == nil || owner.Name == r.Name {
+			_, err := r.serveSpend(ctx, q)
+			return err
+		}
+		limited, end := r.callOwner(ctx, owner, forwardLimit)
+		_, err := protocol.Spend.Call(limited, r.Client, wire.Bulk, owner, q)
+		end()
+		if _, refused := errors.AsType[*wire.RemoteError](err); err == nil || refused {
+			return err
+		}
+		if err := pace.Sleep(ctx, lookEvery); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *Relay) serveSpend(ctx context.Context, q *protocol.SpendRequest) (*wire.Empty, error) {
+	if int(q.To) >= len(r.links) {
+		return nil, errors.New("the cluster file has no such site")
+	}
+	if err := r.awaitSettled(ctx); err != nil {
+		return nil, err
+	}
+	return new(wire.Empty), r.links[q.To].budget.Fill(ctx, q.Bytes, repairOneIn)
+}
