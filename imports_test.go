@@ -2,8 +2,11 @@ package regrow_test
 
 import (
 	"go/build"
+	"go/parser"
+	"go/token"
 	"io/fs"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -122,6 +125,26 @@ func TestPurePackagesComeFirstAndScaffoldingLast(t *testing.T) {
 	for i, l := range layers[1:] {
 		if above := layers[i].kind; above >= edge && l.kind < above {
 			t.Errorf("%s come too late", l.packages)
+		}
+	}
+}
+
+// The one binary holds the testbed, but the commands that run or operate a cluster cannot reach its fakes.
+func TestOnlyTheCommandsForOneMachineUseTheScaffolding(t *testing.T) {
+	forOneMachine := regexp.MustCompile(`^(lab|bench|demo)(_\w+)?\.go$`)
+	files, _ := filepath.Glob("cmd/regrow/*.go")
+	if len(files) == 0 {
+		t.Fatal("the commands have moved")
+	}
+	for _, name := range files {
+		file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.ImportsOnly)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, spec := range file.Imports {
+			if strings.Contains(spec.Path.Value, "/internal/testbed/") && !forOneMachine.MatchString(filepath.Base(name)) {
+				t.Errorf("%s imports %s", name, spec.Path.Value)
+			}
 		}
 	}
 }

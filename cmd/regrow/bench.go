@@ -108,3 +108,6 @@ func printUsage(w io.Writer, roles map[string]bench.Usage) {
 		fmt.Fprintf(w, "%s\t%d\t%.1f s\t%s\t%d\n", role, u.Processes, u.CPUSeconds, units.Bytes(u.PeakRSS), u.Sockets)
 	}
 }
+
+// show is a bench.Progress.
+func (b *bars) show(s bench.Stage, done, total int64) { b.advance(stage(s), done, total) }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -14,10 +13,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/ops/metrics"
 	"github.com/regrow-archive/regrow/internal/ops/web"
 	"github.com/regrow-archive/regrow/internal/role"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
-	"github.com/regrow-archive/regrow/internal/testbed/lab"
-	"github.com/regrow-archive/regrow/internal/testbed/link"
-	"github.com/regrow-archive/regrow/internal/testbed/phantom"
 )
 
 // clusterFlags says which cluster an operator's command is about.
@@ -49,28 +46,31 @@ type roleFlags struct {
 
 // run serves until ctx ends. The cluster file must list the process in this role.
 func (f roleFlags) run(ctx context.Context, want topology.Role) error {
-	p, err := role.Open(ctx, role.Config{
-		ClusterFile: f.Cluster, Name: f.Name, Role: want, Dir: f.Dir, Listen: f.listen, Log: f.logger(),
-		ProcessorUse: metrics.ProcessorUse(),
-	})
+	p, err := f.open(ctx, want)
 	if err != nil {
 		return err
 	}
-	p.Listen = lab.AlsoOnLocalhost(p.Self, p.Listen)
+	return serve(ctx, p)
+}
+
+func (f roleFlags) open(ctx context.Context, want topology.Role) (*role.Process, error) {
+	return role.Open(ctx, role.Config{
+		ClusterFile: f.Cluster, Name: f.Name, Role: want, Dir: f.Dir, Listen: f.listen, Log: f.logger(),
+		ProcessorUse: metrics.ProcessorUse(),
+	})
+}
+
+// serve gives the whole program to one process.
+func serve(ctx context.Context, p *role.Process) error {
+	if os.Getenv("GOGC") == "" && (p.Role == topology.Node || p.Role == topology.Gateway) {
+		buffer.CollectSooner()
+	}
 	switch c := p.Cluster(); {
 	case os.Getenv("GOMEMLIMIT") != "":
-	case want == topology.Node:
+	case p.Role == topology.Node:
 		debug.SetMemoryLimit(c.NodeShares().Heap)
-	case want == topology.Gateway:
+	case p.Role == topology.Gateway:
 		debug.SetMemoryLimit((c.GatewayMemory + c.CacheBytes) / 10 * 9) // the runtime does not count the program itself
-	}
-	if board := os.Getenv(lab.BoardEnv); board != "" && want == topology.Node {
-		if p.FS, err = lab.Mount(board, p.Self, f.Dir); err != nil {
-			return err
-		}
-		if p.Inventory, err = phantom.Load(f.Dir); err != nil {
-			return err
-		}
 	}
 	if err := serveMetrics(ctx, p.Self.MetricsAddr, p.Metrics, p.Log); err != nil {
 		return err
@@ -104,21 +104,8 @@ func (f roleFlags) logger() *slog.Logger {
 	return slog.New(handler).With("process", f.Name)
 }
 
-// listen opens one of the process's TCP ports. In a lab, `regrow lab slow` can delay what arrives there.
+// listen opens one of the process's TCP ports.
 func (f roleFlags) listen(addr string) (net.Listener, error) {
-	l, err := f.listenPlain(addr)
-	path := os.Getenv(lab.BoardEnv)
-	if err != nil || path == "" {
-		return l, err
-	}
-	board, err := link.OpenBoard(path)
-	if err != nil {
-		return nil, errors.Join(err, l.Close())
-	}
-	return board.Slowable(l), nil
-}
-
-func (f roleFlags) listenPlain(addr string) (net.Listener, error) {
 	l, err := net.Listen("tcp", route.Local(addr))
 	if err != nil {
 		return nil, fmt.Errorf("%w; check that this machine has that address, and that %s is not running already", err, f.Name)

@@ -20,6 +20,7 @@ type labCmd struct {
 	Env   labEnvCmd   `cmd:"" help:"Print exports for the aws CLI."`
 	Ps    labPsCmd    `cmd:"" help:"List the processes."`
 	Links labLinksCmd `cmd:"" help:"Show the bytes that have crossed between sites."`
+	Run   labRunCmd   `cmd:"" hidden:"" help:"Be one of a lab's processes."`
 
 	Kill    labKillCmd    `cmd:"" help:"End processes with SIGKILL, and keep their disks."`
 	Destroy labDestroyCmd `cmd:"" help:"Kill processes, and erase their disks."`

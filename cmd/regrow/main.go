@@ -19,7 +19,6 @@ type commands struct {
 	Demo  demoCmd  `cmd:"" group:"try" help:"Watch a cluster lose a node and a rack, and heal."`
 	Bench benchCmd `cmd:"" group:"try" help:"Measure healing and serving."`
 	Lab   labCmd   `cmd:"" group:"try" help:"Run a whole cluster on this machine, and break it."`
-	Link  linkCmd  `cmd:"" hidden:"" help:"Stand between a lab's sites."`
 
 	// Plan and set up a cluster.
 	Plan  planCmd  `cmd:"" group:"setup" help:"Compare the profiles on a cluster, and recommend one."`

@@ -9,32 +9,35 @@ import (
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 
-	"github.com/regrow-archive/regrow/internal/testbed/bench"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 
-// bars shows each stage of a benchmark on standard error: as a bar on a terminal, and otherwise as a line.
+// bars shows each stage of a long command on standard error: as a bar on a terminal, and otherwise as a line.
 type bars struct {
-	stage    bench.Stage
+	stage    stage
 	progress *mpb.Progress // nil between stages, and without a terminal
 	bar      *mpb.Bar
 	done     atomic.Int64
+}
+
+type stage struct {
+	Name  string
+	Bytes bool // its progress counts bytes
 }
 
 const barSteps = 1000
 
 // begin starts a stage of unknown length.
 func (b *bars) begin(format string, args ...any) {
-	b.show(bench.Stage{Name: fmt.Sprintf(format, args...)}, 0, 0)
+	b.advance(stage{Name: fmt.Sprintf(format, args...)}, 0, 0)
 }
 
 // count shows a stage whose progress is not in bytes.
 func (b *bars) count(name string, done, total int) {
-	b.show(bench.Stage{Name: name}, int64(done), int64(total))
+	b.advance(stage{Name: name}, int64(done), int64(total))
 }
 
-// show is a bench.Progress.
-func (b *bars) show(stage bench.Stage, done, total int64) {
+func (b *bars) advance(stage stage, done, total int64) {
 	if stage != b.stage {
 		b.end()
 		b.start(stage)
@@ -45,7 +48,7 @@ func (b *bars) show(stage bench.Stage, done, total int64) {
 	}
 }
 
-func (b *bars) start(stage bench.Stage) {
+func (b *bars) start(stage stage) {
 	b.stage = stage
 	b.done.Store(0)
 	if info, err := os.Stderr.Stat(); err != nil || info.Mode()&os.ModeCharDevice == 0 {
@@ -77,5 +80,5 @@ func (b *bars) finish(settle func()) {
 		settle()
 		b.progress.Wait()
 	}
-	b.stage, b.progress, b.bar = bench.Stage{}, nil, nil
+	b.stage, b.progress, b.bar = stage{}, nil, nil
 }

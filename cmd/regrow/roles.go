@@ -2,10 +2,8 @@ package main
 
 import (
 	"context"
-	"os"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 )
 
 type nodeCmd struct{ roleFlags }
@@ -15,12 +13,7 @@ func (*nodeCmd) Help() string {
 		example("regrow node --cluster /etc/regrow/cluster.yaml --name a-node001 --dir /srv/regrow/a-node001")
 }
 
-func (c *nodeCmd) Run(ctx context.Context) error {
-	if os.Getenv("GOGC") == "" {
-		buffer.CollectSooner()
-	}
-	return c.run(ctx, topology.Node)
-}
+func (c *nodeCmd) Run(ctx context.Context) error { return c.run(ctx, topology.Node) }
 
 type gatewayCmd struct{ roleFlags }
 
@@ -29,12 +22,7 @@ func (*gatewayCmd) Help() string {
 		example("regrow gateway --cluster /etc/regrow/cluster.yaml --name a-gateway1 --dir /var/lib/regrow/a-gateway1")
 }
 
-func (c *gatewayCmd) Run(ctx context.Context) error {
-	if os.Getenv("GOGC") == "" {
-		buffer.CollectSooner()
-	}
-	return c.run(ctx, topology.Gateway)
-}
+func (c *gatewayCmd) Run(ctx context.Context) error { return c.run(ctx, topology.Gateway) }
 
 type healerCmd struct{ roleFlags }
 

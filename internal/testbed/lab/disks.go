@@ -76,8 +76,7 @@ func (info Info) medium() vfs.FS {
 }
 
 // Mount returns the file system that a node is to store on, in the lab that has this board.
-func Mount(board string, node *topology.Process, dir string) (vfs.FS, error) {
-	l := &Lab{Dir: filepath.Dir(board)}
+func (l *Lab) Mount(node *topology.Process, dir string) (vfs.FS, error) {
 	info, err := l.readInfo()
 	if err != nil {
 		return nil, err

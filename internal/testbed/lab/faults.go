@@ -196,7 +196,7 @@ func (l *Lab) withBoard(f func(*topology.Cluster, *link.Board) error) error {
 	if err != nil {
 		return err
 	}
-	board, err := link.OpenBoard(l.boardFile())
+	board, err := link.OpenBoard(l.BoardFile())
 	if err != nil {
 		return err
 	}

@@ -31,9 +31,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
 
-// BoardEnv is the variable that tells a process that it is in a lab, and where the lab's board is.
-const BoardEnv = "REGROW_LAB_BOARD"
-
 // Link is the role, and the name, of the process that stands between the sites.
 const Link = "link"
 
@@ -109,8 +106,10 @@ func (l *Lab) ClusterFile() string { return filepath.Join(l.Dir, "cluster.yaml")
 // LogFile names the file that a process's output goes to.
 func (l *Lab) LogFile(name string) string { return filepath.Join(l.Dir, "logs", name+".log") }
 
-func (l *Lab) infoFile() string  { return filepath.Join(l.Dir, "lab.json") }
-func (l *Lab) boardFile() string { return filepath.Join(l.Dir, "board") }
+func (l *Lab) infoFile() string { return filepath.Join(l.Dir, "lab.json") }
+
+// BoardFile is where the link.Board is.
+func (l *Lab) BoardFile() string { return filepath.Join(l.Dir, "board") }
 
 // Info describes the lab as it is now.
 func (l *Lab) Info() (info Info, err error) {

@@ -22,10 +22,10 @@ import (
 // These tests are about processes and files, so the test binary stands in for every role.
 // The labs in test/ run the real ones.
 func TestMain(m *testing.M) {
-	if os.Getenv(BoardEnv) == "" {
+	if len(os.Args) < 2 || os.Args[1] != "lab" {
 		os.Exit(m.Run())
 	}
-	c, name, dir := must(topology.Load(os.Args[3])), os.Args[5], os.Args[7]
+	c, name, dir := must(topology.Load(os.Args[5])), os.Args[7], os.Args[9]
 	if name == os.Getenv("FAIL") {
 		panic("no disk here")
 	}

@@ -3,29 +3,12 @@ package lab
 import (
 	"errors"
 	"net"
-	"os"
 	"sync"
-
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
-// Listen opens one of a process's ports.
-type Listen = func(addr string) (net.Listener, error)
-
-// AlsoOnLocalhost has the S3 port of a lab's gateway answer on 127.0.0.1 too, since that is where BUCKET.localhost
-// leads. Outside a lab it changes nothing.
-func AlsoOnLocalhost(self *topology.Process, listen Listen) Listen {
-	return func(addr string) (net.Listener, error) {
-		l, err := listen(addr)
-		if err != nil || addr != self.S3Addr || os.Getenv(BoardEnv) == "" {
-			return l, err
-		}
-		return withLocalhost(l), nil
-	}
-}
-
-// withLocalhost gives l as it is if the port is taken: unlike a lab's own address, 127.0.0.1 is shared.
-func withLocalhost(l net.Listener) net.Listener {
+// AlsoOnLocalhost has a gateway's S3 port answer on 127.0.0.1 too, since that is where BUCKET.localhost leads.
+// It gives l as it is if the port is taken there: unlike a lab's own address, 127.0.0.1 is shared.
+func AlsoOnLocalhost(l net.Listener) net.Listener {
 	_, port, _ := net.SplitHostPort(l.Addr().String())
 	second, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", port))
 	if err != nil {

@@ -39,6 +39,9 @@ func (l *Lab) scan() []Process {
 func (l *Lab) nameOf(pid int) string {
 	data, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
 	args := strings.Split(string(data), "\x00")
+	if len(args) > 2 && args[1] == "lab" && args[2] == "run" { // as spawn has it; a process may also be started by hand
+		args = args[2:]
+	}
 	if len(args) < 8 || args[2] != "--cluster" || args[4] != "--name" || args[6] != "--dir" {
 		return ""
 	}

@@ -53,7 +53,7 @@ func (s *session) spawn(p *Process) error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(s.Binary, string(p.Role), "--cluster", s.ClusterFile(), "--name", p.Name, "--dir", p.Dir)
+	cmd := exec.Command(s.Binary, "lab", "run", string(p.Role), "--cluster", s.ClusterFile(), "--name", p.Name, "--dir", p.Dir)
 	if p.Role == Link {
 		cmd.Args = append(cmd.Args, "--rtt", s.info.RTT.String())
 	}
@@ -99,7 +99,7 @@ func (s *session) environment(p *Process) []string {
 			env = append(env, v)
 		}
 	}
-	return append(env, BoardEnv+"="+s.boardFile())
+	return env
 }
 
 // awaitReady polls until every process is ready, and returns the first that was not in time.

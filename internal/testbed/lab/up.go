@@ -195,7 +195,7 @@ func (l *Lab) Down() error {
 	if err != nil {
 		return err
 	}
-	board, err := link.OpenBoard(l.boardFile())
+	board, err := link.OpenBoard(l.BoardFile())
 	if err != nil {
 		return err
 	}

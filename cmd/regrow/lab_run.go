@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"net"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/testbed/lab"
+	"github.com/regrow-archive/regrow/internal/testbed/link"
+	"github.com/regrow-archive/regrow/internal/testbed/phantom"
+)
+
+// labRunCmd is the only way in which a role gets a lab's disks and ports.
+type labRunCmd struct {
+	Role topology.Role `arg:"" enum:"node,gateway,healer,meta,link" help:"The process's role."`
+	roleFlags
+	RTT time.Duration `help:"For the link, the round-trip time between sites."`
+}
+
+func (*labRunCmd) Help() string {
+	return "A lab runs this by itself. To bring a process back:\n\n    regrow lab start link --dir /tmp/lab"
+}
+
+func (c *labRunCmd) Run(ctx context.Context) error {
+	l := &lab.Lab{Dir: filepath.Dir(c.Cluster)}
+	board, err := link.OpenBoard(l.BoardFile())
+	if err != nil {
+		return err
+	}
+	if c.Role == lab.Link {
+		return c.link(ctx, board)
+	}
+	p, err := c.open(ctx, c.Role)
+	if err != nil {
+		return err
+	}
+	p.Listen = func(addr string) (net.Listener, error) {
+		port, err := c.listen(addr)
+		if err != nil {
+			return nil, err
+		}
+		port = board.Slowable(port)
+		if addr == p.Self.S3Addr {
+			port = lab.AlsoOnLocalhost(port)
+		}
+		return port, nil
+	}
+	if c.Role == topology.Node {
+		if p.FS, err = l.Mount(p.Self, c.Dir); err != nil {
+			return err
+		}
+		if p.Inventory, err = phantom.Load(c.Dir); err != nil {
+			return err
+		}
+	}
+	return serve(ctx, p)
+}
+
+func (c *labRunCmd) link(ctx context.Context, board *link.Board) (err error) {
+	proxy := &link.Proxy{Board: board, RTT: c.RTT, Log: c.logger()}
+	if proxy.File, err = topology.Watch(ctx, c.Cluster, nil, proxy.Log); err != nil {
+		return err
+	}
+	var sites sync.WaitGroup
+	for _, site := range proxy.File.Cluster().Sites {
+		l, err := c.listen(site.Proxy)
+		if err != nil {
+			return err
+		}
+		sites.Go(func() { proxy.Serve(ctx, site.ID, l) })
+	}
+	proxy.Log.Info("serving", "rtt", c.RTT)
+	sites.Wait()
+	return nil
+}
