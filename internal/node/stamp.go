@@ -1,25 +1,24 @@
 package node
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/versioned"
 )
 
-// The file "stamp" in a node's folder is: version (1) | diskStamp (CBOR) | CRC-32 of both (4, big endian).
+// The file "stamp" in a node's folder has a diskStamp.
 const (
-	stampFile    = "stamp"
-	stampVersion = 1
-	maxStamp     = 1 << 20
+	stampFile = "stamp"
+	maxStamp  = 1 << 20
+
+	stampFormat versioned.Format = 1
 )
 
 // diskStamp is what the cluster file said when the disk was first used.
@@ -37,7 +36,14 @@ func checkStamp(c Config) (diskStamp, error) {
 		files = vfs.Default
 	}
 	site := cluster.Sites[c.Self.Site].Name
+	var was diskStamp
 	data, err := readStamp(files, c.Dir)
+	if err == nil {
+		err = stampFormat.DecodeFile(data, &was)
+		if err != nil && !errors.Is(err, versioned.ErrChecksum) {
+			return was, fmt.Errorf("the stamp of the disk at %s: %w", c.Dir, err)
+		}
+	}
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
 			c.Log.Warn("stamping the disk again", "error", err)
@@ -47,10 +53,6 @@ func checkStamp(c Config) (diskStamp, error) {
 			c.Log.Error("cannot stamp the disk", "error", err)
 		}
 		return fresh, nil
-	}
-	var was diskStamp
-	if data[0] != stampVersion || cbor.Unmarshal(data[1:], &was) != nil {
-		return was, fmt.Errorf("%s was stamped by another version of regrow; use that version", c.Dir)
 	}
 	if err = was.Check(cluster); err == nil && was.Site != site {
 		err = fmt.Errorf("%w: %s was in site %s, and the file has it in %s; put it back, or add it under a new name on an empty disk",
@@ -62,36 +64,22 @@ func checkStamp(c Config) (diskStamp, error) {
 	return was, nil
 }
 
-// readStamp gives the file without its checksum.
 func readStamp(files vfs.FS, dir string) ([]byte, error) {
 	f, err := files.Open(files.PathJoin(dir, stampFile))
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	data, err := io.ReadAll(io.LimitReader(f, maxStamp))
-	if err != nil {
-		return nil, err
-	}
-	end := len(data) - crc32.Size
-	if end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
-		return nil, errors.New("its stamp fails its checksum")
-	}
-	return data[:end], nil
+	return io.ReadAll(io.LimitReader(f, maxStamp))
 }
 
 // writeStamp need not be atomic: a torn stamp fails its checksum, and no data has been taken under it.
 func writeStamp(files vfs.FS, dir string, s diskStamp) error {
-	body, err := cbor.Marshal(s)
-	if err != nil {
-		return err
-	}
-	data := append([]byte{stampVersion}, body...)
 	f, err := files.Create(files.PathJoin(dir, stampFile), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+	_, err = f.Write(stampFormat.EncodeFile(s))
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}

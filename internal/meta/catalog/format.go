@@ -4,33 +4,16 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/versioned"
 )
 
-// format is the first byte of every value.
-const format = 1
+const format versioned.Format = 1
 
-// The options are constant and valid. Clients' headers need not be UTF-8.
-var (
-	encoder, _ = cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode()
-	decoder, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
-)
-
-func encode(record any) string {
-	b, err := encoder.Marshal(record)
-	if err != nil {
-		panic(err) // only for a type that CBOR cannot hold
-	}
-	return string(rune(format)) + string(b)
-}
+func encode(record any) string { return string(format.Encode(record)) }
 
 func decode[T any](value []byte) (record T, err error) {
-	if len(value) == 0 || value[0] != format {
-		return record, fmt.Errorf("%w: not format %d; was it written by a newer version?", ErrCorrupt, format)
-	}
-	if err := decoder.Unmarshal(value[1:], &record); err != nil {
+	if err := format.Decode(value, &record); err != nil {
 		return record, fmt.Errorf("%w: %v", ErrCorrupt, err)
 	}
 	return record, nil

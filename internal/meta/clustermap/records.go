@@ -43,7 +43,7 @@ func (t *Term) Records() Records {
 type Record []byte
 
 // Decode reads a record into a value of the type that was saved.
-func (r Record) Decode(into any) error { return decode(r, into) }
+func (r Record) Decode(into any) error { return format.Decode(r, into) }
 
 // List gives the latest of the records whose keys begin with prefix, by the rest of their keys.
 func (r Records) List(ctx context.Context, prefix string) (map[string]Record, error) {
@@ -107,7 +107,7 @@ func (r Records) get(ctx context.Context, key string, value any, how ...clientv3
 	got, err := r.kv.Get(ctx, r.prefix+key, how...)
 	if err == nil && len(got.Kvs) > 0 {
 		raw, revision = got.Kvs[0].Value, got.Kvs[0].ModRevision
-		err = decode(raw, value)
+		err = format.Decode(raw, value)
 	}
 	if err != nil {
 		return nil, 0, fmt.Errorf("reading %s in the map's group: %w", key, err)

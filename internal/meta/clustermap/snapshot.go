@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -18,10 +17,11 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/versioned"
 )
 
 const (
-	formatVersion = 2
+	format versioned.Format = 2
 
 	prefix  = "m/"
 	nextKey = "m/next"
@@ -113,7 +113,7 @@ func (s *Snapshot) apply(kv *mvccpb.KeyValue, deleted bool) error {
 	case "stamp":
 		var stamp topology.Stamp // not into the last one, whose lists earlier snapshots share
 		if !deleted {
-			err = decode(kv.Value, &stamp)
+			err = format.Decode(kv.Value, &stamp)
 		}
 		s.Stamp = stamp
 	case "tick":
@@ -121,7 +121,7 @@ func (s *Snapshot) apply(kv *mvccpb.KeyValue, deleted bool) error {
 	case "s":
 		err = s.applyState(kv, deleted)
 	case "next":
-		err = decode(kv.Value, &s.NextVolume)
+		err = format.Decode(kv.Value, &s.NextVolume)
 	}
 	if err != nil {
 		return fmt.Errorf("the cluster map's record %s: %w", key, err)
@@ -142,25 +142,12 @@ func set[K comparable, V any](m map[K]V, key K, value []byte, deleted bool) erro
 		return nil
 	}
 	var v V
-	err := decode(value, &v)
+	err := format.Decode(value, &v)
 	m[key] = v
 	return err
 }
 
-func decode(b []byte, into any) error {
-	if len(b) == 0 || b[0] != formatVersion {
-		return errors.New("it was written by another version of regrow, which this one cannot read")
-	}
-	return cbor.Unmarshal(b[1:], into)
-}
-
-func put(key string, value any) clientv3.Op {
-	b, err := cbor.Marshal(value)
-	if err != nil {
-		panic(err) // the records are plain data
-	}
-	return clientv3.OpPut(key, string(append([]byte{formatVersion}, b...)))
-}
+func put(key string, value any) clientv3.Op { return clientv3.OpPut(key, string(format.Encode(value))) }
 
 // commit is the one way in which the map changes.
 func commit(ctx context.Context, etcd *clientv3.Client, guards []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {

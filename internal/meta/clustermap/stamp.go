@@ -62,6 +62,6 @@ func CheckStamp(ctx context.Context, etcd *clientv3.Client, c *topology.Cluster)
 		return err
 	}
 	var stamp topology.Stamp
-	err = decode(got.Kvs[0].Value, &stamp)
+	err = format.Decode(got.Kvs[0].Value, &stamp)
 	return errors.Join(err, stamp.Check(c))
 }

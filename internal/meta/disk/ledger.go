@@ -9,29 +9,25 @@
 package disk
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime/debug"
 
-	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/regrow-archive/regrow/internal/atomicfile"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
+	"github.com/regrow-archive/regrow/internal/versioned"
 )
 
-const ledgerVersion = 2
+const ledgerFormat versioned.Format = 2
 
 // ErrDamaged marks files that fail their checks.
 var ErrDamaged = errors.New("damaged")
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Folder is the path of a member's folder.
 type Folder string
@@ -65,26 +61,17 @@ func (f Folder) ReadLedger() (Ledger, error) {
 	} else if err != nil {
 		return l, err
 	}
-	end := len(data) - crc32.Size
-	if end < 1 || crc32.Checksum(data[:end], castagnoli) != binary.BigEndian.Uint32(data[end:]) {
+	if err := ledgerFormat.DecodeFile(data, &l); errors.Is(err, versioned.ErrChecksum) {
 		return l, fmt.Errorf("%s is %w", f.path("ledger"), ErrDamaged)
+	} else if err != nil {
+		return l, fmt.Errorf("%s: %w", f.path("ledger"), err)
 	}
-	if data[0] != ledgerVersion {
-		return l, fmt.Errorf("%s has format %d; use the regrow that wrote it", f.path("ledger"), data[0])
-	}
-	err = cbor.Unmarshal(data[1:end], &l)
-	return l, err
+	return l, nil
 }
 
 // WriteLedger replaces the ledger, atomically and durably.
 func (f Folder) WriteLedger(l Ledger) error {
-	body, err := cbor.Marshal(l)
-	if err != nil {
-		return err
-	}
-	data := append([]byte{ledgerVersion}, body...)
-	data = binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
-	if err := atomicfile.Write(f.path("ledger"), data, 0o600); err != nil {
+	if err := atomicfile.Write(f.path("ledger"), ledgerFormat.EncodeFile(l), 0o600); err != nil {
 		return err
 	}
 	return syncDir(string(f))

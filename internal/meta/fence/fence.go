@@ -24,19 +24,20 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/versioned"
 )
 
 const (
-	formatVersion = 1
-	callLimit     = 5 * time.Second
-	awaitPoll     = 100 * time.Millisecond
+	format versioned.Format = 1
+
+	callLimit = 5 * time.Second
+	awaitPoll = 100 * time.Millisecond
 
 	// remedy says what an operator is to do about a group that is fenced or in doubt.
 	remedy = "nothing is freed until `regrow restore` has run, with the latest backup or with --no-backup"
@@ -66,19 +67,13 @@ type fenceRecord struct {
 	Restore uint64 // random, or zero until one begins
 }
 
-func encode(value any) string {
-	b, err := cbor.Marshal(value)
-	if err != nil {
-		panic(err) // the records are plain data
-	}
-	return string(rune(formatVersion)) + string(b)
-}
+func encode(value any) string { return string(format.Encode(value)) }
 
 func decode(kv *mvccpb.KeyValue, into any) error {
-	if len(kv.Value) == 0 || kv.Value[0] != formatVersion {
-		return fmt.Errorf("the record %s has an unknown version; upgrade this process", kv.Key)
+	if err := format.Decode(kv.Value, into); err != nil {
+		return fmt.Errorf("the record %s: %w", kv.Key, err)
 	}
-	return cbor.Unmarshal(kv.Value[1:], into)
+	return nil
 }
 
 // is holds while key has the value. A zero value is stored as no key at all.

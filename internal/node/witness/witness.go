@@ -18,20 +18,21 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/versioned"
 )
 
 const (
-	formatVersion = 2
-	headerLen     = 8
-	pageSize      = 4096
-	maxGroups     = 4096
-	maxName       = 128
-	maxFile       = 1 << 20
+	format versioned.Format = 2
+
+	headerLen = 8
+	pageSize  = 4096
+	maxGroups = 4096
+	maxName   = 128
+	maxFile   = 1 << 20
 )
 
 var (
@@ -65,9 +66,8 @@ func Open(fs vfs.FS, dir string) *Witness {
 	w := &Witness{fs: fs, dir: dir, turn: make(chan struct{}, 1)}
 	w.saved.Store(&record{Tokens: map[lineage.Group]lineage.Token{}})
 	for _, name := range files {
-		body := w.read(name)
 		var r record
-		if len(body) > 0 && body[0] == formatVersion && cbor.Unmarshal(body[1:], &r) == nil && r.Saves > w.saved.Load().Saves {
+		if format.Decode(w.read(name), &r) == nil && r.Saves > w.saved.Load().Saves {
 			w.saved.Store(&r)
 		}
 	}
@@ -154,13 +154,9 @@ func (w *Witness) change(ctx context.Context, edit func(*record) bool) error {
 	if !edit(&next) {
 		return nil
 	}
-	body, err := cbor.Marshal(next)
-	if err != nil {
-		return err
-	}
-	page := make([]byte, ((headerLen+1+len(body))/pageSize+1)*pageSize)
-	page[headerLen] = formatVersion
-	end := headerLen + 1 + copy(page[headerLen+1:], body)
+	body := format.Encode(next)
+	page := make([]byte, ((headerLen+len(body))/pageSize+1)*pageSize)
+	end := headerLen + copy(page[headerLen:], body)
 	binary.BigEndian.PutUint32(page[4:], uint32(end-headerLen))
 	binary.BigEndian.PutUint32(page, crc32.Checksum(page[4:end], castagnoli))
 	if err := w.write(int(next.Saves%uint64(len(files))), page); err != nil {
