@@ -469,3 +469,9 @@ The tests of the budget on whole clusters are unchanged, and `TestABudgetOutlive
 | Five tests of which jobs run have moved from `schedule` to `core/admit_test.go` | So has the code. They keep their names and numbers. Their volumes are now laid out in rotation, and not by `placement`. |
 | The core's scripts with a former holder have new transcripts | A salvage lists only its two nodes, and no longer stops the repair or its swap. Each story still ends with the fragment on its holder. The one in which the former holder goes away now also demands that nothing is listed twice. |
 | `TestAForgedSwapErasesNoWriteOnceObject` demanded a status that is not healthy, and then restored the map | Salvage now copies the slots back, so the status is rightly healthy. The test demands more: that every object can be read **before** the restore, as well as after. |
+
+## The round of patience judges only its own batches
+
+Seed 2701017 reported impatience 12 s into that round, before any repair of it had begun. The batch had been sent 208 s earlier, in a storm. The healer had cancelled it, that message was lost, and the worker
+planned again when a helper's time ran out. Its site then lacked five of six fragments, so the links were the only way. The check priced it as if the one node that this round destroys were the only loss.
+It now leaves out batches that were sent before the round began. Every other is judged as before, and no trace changes. **No second reader has checked this yet.**

@@ -146,7 +146,7 @@ func (h *leader) carryOut(command core.Command) {
 		w.note(4, uint64(q.Call), uint64(q.Volume.ID), uint64(number(q.After)))
 		h.list(h.begin(q.Call, 0, nil), q)
 	case core.ListSurplus:
-		w.note(9, uint64(q.Call), uint64(q.Slot.Volume), uint64(number(q.After)))
+		w.note(10, uint64(q.Call), uint64(q.Slot.Volume), uint64(number(q.After)))
 		h.listSurplus(h.begin(q.Call, listLimit, core.SurplusListed{Call: q.Call, Err: errLate}), q)
 	case core.Sift:
 		w.note(5, uint64(q.Call), uint64(len(q.Stripes)))

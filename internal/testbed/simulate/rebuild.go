@@ -26,6 +26,7 @@ type batch struct {
 	core.Rebuild
 	w       *world
 	call    *call
+	sentAt  time.Duration
 	worker  *node
 	boot    health.Boot
 	planner schedule.Planner
@@ -38,7 +39,7 @@ type batch struct {
 func (h *leader) rebuild(k *call, q core.Rebuild) {
 	w := h.w
 	b := &batch{
-		Rebuild: q, w: w, call: k, worker: w.nodes[q.Worker], planner: w.plans.For(w.cluster, h.site.ID, q.Volume),
+		Rebuild: q, w: w, call: k, sentAt: w.now, worker: w.nodes[q.Worker], planner: w.plans.For(w.cluster, h.site.ID, q.Volume),
 		answer: core.Rebuilt{Call: q.Call},
 	}
 	for _, holder := range q.Wanted {
@@ -158,7 +159,8 @@ func (b *batch) sort(g group, lacks []code.Set, answered bool) (again []group) {
 // done learns which helpers lack each stripe, and whether all of them answered.
 func (b *batch) fetch(plan *schedule.Plan, g group, done func(lacks []code.Set, answered bool)) {
 	w, v, home, size := b.w, b.Volume, b.worker.site(), bytesOf(g.stripes)
-	if w.onBatch != nil {
+	// One whose cancellation was lost may plan again minutes later, and then for the faults of its own round.
+	if w.onBatch != nil && b.sentAt >= w.roundBegan {
 		w.onBatch(home, b.Rebuild, plan, g.lacks)
 	}
 	w.totals.download += plan.Intake * float64(size)

@@ -166,7 +166,7 @@ func (r *run) play(next round) {
 		}
 	}()
 	r.say("ROUND %s", next.name)
-	r.clients = true
+	r.clients, r.roundBegan = true, r.now
 	next.play(r)
 	r.onBatch, r.onSwap = nil, nil
 	r.endFaults()

@@ -28,10 +28,11 @@ type world struct {
 	rng     *rand.Rand
 	plans   schedule.Plans
 
-	now       time.Duration
-	timetable timetable
-	booked    uint64 // events so far, which orders those of the same moment
-	err       error  // the first check that failed
+	now        time.Duration
+	roundBegan time.Duration
+	timetable  timetable
+	booked     uint64 // events so far, which orders those of the same moment
+	err        error  // the first check that failed
 
 	sites   []*site
 	nodes   map[topology.NodeID]*node
