@@ -43,7 +43,9 @@ func TestBenchHeal(t *testing.T) {
 	atMost(t, "the least time, over the time taken", figure("limit_seconds")/figure("heal_seconds"), 1)
 	planned := figure("planned_per_rebuilt")
 	atMost(t, "cross-site bytes per byte rebuilt, under load", figure("cross_site_per_rebuilt"), 1.05*planned+0.02)
-	atMost(t, "by how much that is below the plan", planned-figure("cross_site_per_rebuilt"), 0.05)
+	if !labtest.Raced() { // the meter takes off an estimate for the clients, whose error grows with the time that the heal takes
+		atMost(t, "by how much that is below the plan", planned-figure("cross_site_per_rebuilt"), 0.05)
+	}
 
 	var lab struct {
 		Processes []struct{ Name, State string }

@@ -78,6 +78,7 @@ func TestCopiesThatMissedADeleteAreSetAsideByARestore(t *testing.T) {
 
 // The disks that have an object are away for longer than dead_after, and the holders that answer have nothing.
 func TestEmptiedHoldersWaitForThoseThatAreAway(t *testing.T) {
+	t.Parallel()
 	for _, emptied := range []int{1, 10} {
 		t.Run(fmt.Sprint(emptied), func(t *testing.T) {
 			labtest.Simulate(t, "", func(t *testing.T, c *labtest.Cluster) {

@@ -50,6 +50,9 @@ func TestAHugeObjectStreamsThroughLittleMemory(t *testing.T) {
 	huge := load.Object{Key: "huge", Size: 1 << 30}
 	c.Must(c.Clients[0].Put(t.Context(), huge))
 	c.Must(c.Clients[0].Get(t.Context(), huge))
+	if labtest.Raced() {
+		return // most of the memory is the detector's
+	}
 	for _, p := range c.Processes("gateway", "") {
 		proc, err := procfs.NewProc(p.PID)
 		c.Must(err)

@@ -87,6 +87,7 @@ func TestAWriteOnceObjectIsReadWithoutAQuorum(t *testing.T) {
 
 // Each fault holds many requests up for seconds, far beyond a gateway's least limit, and none is overload.
 func TestAStallIsNotTakenForOverload(t *testing.T) {
+	t.Parallel()
 	leader := func(c *labtest.Cluster) string { return c.Sim.Etcd("catalog1").Leader() }
 	leadersSite := func(c *labtest.Cluster) string { return c.Sites[c.Sim.Topology().Process(leader(c)).Site] }
 	const cutLeader = "the leader's site is cut off"

@@ -20,6 +20,7 @@ import (
 var threePartsEach = load.Sizes{Large: 20e6}
 
 func TestNoPartDependsOnItsUploadsOwner(t *testing.T) {
+	t.Parallel()
 	for _, harm := range []string{"kill", "pause"} {
 		t.Run(harm, func(t *testing.T) {
 			labtest.Simulate(t, "--link 100Mbit", func(t *testing.T, c *labtest.Cluster) {

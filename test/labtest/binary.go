@@ -34,6 +34,8 @@ var (
 	binDir string
 	// cores is shared out to the clusters that run at once.
 	cores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+	// nextSimulation keeps all simulations but one out of the queue for them.
+	nextSimulation sync.Mutex
 )
 
 // Main is the TestMain of a package that starts labs.
@@ -48,6 +50,9 @@ func Main(m *testing.M) {
 	defer os.RemoveAll(binDir)
 	m.Run()
 }
+
+// Raced says that the labs' processes have the race detector, and so take several times their memory and time.
+func Raced() bool { return os.Getenv("REGROW_TEST_RACE") != "" }
 
 // Binary builds regrow once, and gives its path.
 func Binary(t *testing.T) string {
@@ -71,7 +76,7 @@ var build = sync.OnceValues(func() (string, error) {
 	}
 	path := filepath.Join(binDir, "regrow")
 	args := []string{"build", "-o", path}
-	if os.Getenv("REGROW_TEST_RACE") != "" {
+	if Raced() {
 		args = append(args, "-race")
 	}
 	if out, err := exec.Command("go", append(args, root+"/cmd/regrow")...).CombinedOutput(); err != nil {
@@ -82,6 +87,7 @@ var build = sync.OnceValues(func() (string, error) {
 
 // Reserve makes the test parallel, and waits until there is room for one more lab.
 func Reserve(t *testing.T) {
+	t.Parallel()
 	if labs, _ := strconv.Atoi(os.Getenv("REGROW_TEST_LABS")); labs > 0 {
 		reserve(t, max(runtime.GOMAXPROCS(0)/labs, 1))
 	} else {
@@ -89,8 +95,15 @@ func Reserve(t *testing.T) {
 	}
 }
 
-func reserve(t *testing.T, want int) {
+// reserveSimulation lets the labs go first. They are the longest tests, and one that began last would run alone.
+func reserveSimulation(t *testing.T) {
 	t.Parallel()
+	nextSimulation.Lock()
+	defer nextSimulation.Unlock()
+	reserve(t, simulationCores)
+}
+
+func reserve(t *testing.T, want int) {
 	n := int64(min(want, runtime.GOMAXPROCS(0)))
 	if err := cores.Acquire(t.Context(), n); err != nil {
 		t.Fatal(err)

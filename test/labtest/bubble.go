@@ -32,7 +32,7 @@ func inBubble(t *testing.T, f func(*testing.T)) {
 		})
 		return
 	}
-	reserve(t, simulationCores)
+	reserveSimulation(t)
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", pattern)
 	if deadline, ok := t.Deadline(); ok {

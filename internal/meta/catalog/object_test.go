@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"crypto/md5"
 	"errors"
 	"fmt"
@@ -239,9 +240,23 @@ func TestUnknownIsToldFromFailed(t *testing.T) {
 	}
 	w.must(failWrites(5, rpctypes.ErrGRPCNoLeader).Commit(ctx, bucket, w.object(key, "", 1), Condition{}))
 
-	err := failWrites(1e6, rpctypes.ErrGRPCNoLeader).waiting(time.Second).Delete(ctx, bucket, key, Condition{})
-	w.want(err, ErrUnavailable)
-	err = failWrites(1e6, errLost).waiting(time.Second).Delete(ctx, bucket, key, Condition{})
+	// Time runs out once three writes have failed. By a clock it could run out before the first, with nothing in doubt.
+	deleteInVain := func(failure error) error {
+		limited, timeUp := context.WithCancel(ctx)
+		defer timeUp()
+		var writes atomic.Int32
+		return w.gateway(func(c *call) (*pb.TxnResponse, error) {
+			if !c.writes() {
+				return c.send()
+			}
+			if writes.Add(1) == 3 {
+				timeUp()
+			}
+			return nil, failure
+		}).Delete(limited, bucket, key, Condition{})
+	}
+	w.want(deleteInVain(rpctypes.ErrGRPCNoLeader), ErrUnavailable)
+	err := deleteInVain(errLost)
 	if w.want(err, ErrUnknown); errors.Is(err, ErrUnavailable) {
 		t.Fatal("an unknown outcome also claims that nothing was changed")
 	}
