@@ -456,3 +456,11 @@ The tests of the budget on whole clusters are unchanged, and `TestABudgetOutlive
 | `TestADividedTransferGivesWhatAWholeOneWould` | Gone. |
 | `TestWhatBoundsTheBatchesUnderWay`, and the table in `core/room_test.go` | The cases in which the links' queue stretched now demand that it does not: 2 and 1 batches for 4 and 2, and 1 for 3. |
 | three planted bugs | The same faults, in `relay/budget.go`. |
+
+## With a shorter suite
+
+| test | change |
+|---|---|
+| `TestUnknownIsToldFromFailed` | It gave a delete one second. On a starved machine that ran out before any write was sent, and "nothing was changed" was then the right answer. Time now runs out after three writes have failed. The demands are the same, and the first can no longer pass without a write. |
+| `TestAHugeObjectStreamsThroughLittleMemory`, `TestBenchHeal` | Only with `REGROW_TEST_RACE`, the first does not judge memory, and the second does not judge how far the meter's estimate lies below the plan. |
+| `TestAnInstallThatWaitsIsDroppedWithItsBatch` | The waiting has moved into the store, and so has that half of the test. The node's half shows that it passes the context on. |

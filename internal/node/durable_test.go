@@ -215,12 +215,10 @@ func TestNoSealIsStoredThatNoMapCouldLift(t *testing.T) {
 	}
 }
 
-func TestAnInstallThatWaitsIsDroppedWithItsBatch(t *testing.T) {
+func TestAnInstallIsDroppedWithItsBatch(t *testing.T) {
 	l := newLacking(t)
-	release, _ := l.installing.Take(t.Context(), 1)
-	defer release()
 	ctx, cancel := context.WithCancel(t.Context())
-	go cancel()
+	cancel()
 	q := &protocol.InstallRequest{Slot: l.v.Slot(0), Parts: l.v.Code().Parts(), Manifests: [][]byte{l.m.Marshal()}}
 	q.Chunks = l.fragments[:1]
 	if _, err := l.install(ctx, q); err == nil || l.mended() {

@@ -45,7 +45,7 @@ func alone(f testing.TB, v *volume.Volume) (n *node, m *stripe.Manifest, fragmen
 	}
 	for p, data := range fragments {
 		fragment := store.Fragment{Slot: v.Slot(code.Position(p)), Stripe: m.ID, PartSize: 1, Manifest: m.Marshal(), Data: data}
-		if err := s.Install(fragment); err != nil {
+		if err := s.Install(f.Context(), fragment); err != nil {
 			f.Fatal(err)
 		}
 	}

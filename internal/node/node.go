@@ -59,19 +59,18 @@ type Config struct {
 
 type node struct {
 	Config
-	boot       protocol.Boot
-	store      *store.Store
-	witness    *witness.Witness
-	disk       *queue.Queue
-	client     *wire.Client
-	near       *gather.Site
-	helping    [2]*buffer.Budget
-	working    *buffer.Budget
-	installing *buffer.Budget // of one
-	totals     report.Counter
-	swept      atomic.Int64
-	refusedAt  atomic.Int64 // one more than the bytes in use when a write was last refused for room
-	strays     chan protocol.Stray
+	boot      protocol.Boot
+	store     *store.Store
+	witness   *witness.Witness
+	disk      *queue.Queue
+	client    *wire.Client
+	near      *gather.Site
+	helping   [2]*buffer.Budget
+	working   *buffer.Budget
+	totals    report.Counter
+	swept     atomic.Int64
+	refusedAt atomic.Int64 // one more than the bytes in use when a write was last refused for room
+	strays    chan protocol.Stray
 
 	mu         sync.Mutex
 	damage     protocol.Damage
@@ -83,13 +82,12 @@ func newNode(c Config, s *store.Store, disk *queue.Queue, boot protocol.Boot) *n
 	shares := c.Cluster().NodeShares()
 	n := &node{
 		Config: c, boot: boot, store: s, disk: disk, witness: witness.Open(c.FS, c.Dir),
-		client:     wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
-		helping:    [2]*buffer.Budget{buffer.NewBudget(clientMemory), buffer.NewBudget(int(shares.Help))},
-		working:    buffer.NewBudget(int(shares.Work)),
-		installing: buffer.NewBudget(1),
-		strays:     make(chan protocol.Stray, 256),
-		damage:     make(protocol.Damage),
-		finds:      rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing
+		client:  wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
+		helping: [2]*buffer.Budget{buffer.NewBudget(clientMemory), buffer.NewBudget(int(shares.Help))},
+		working: buffer.NewBudget(int(shares.Work)),
+		strays:  make(chan protocol.Stray, 256),
+		damage:  make(protocol.Damage),
+		finds:   rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing
 	}
 	n.near = gather.NewSite(gather.OverWire(n.client))
 	return n
@@ -219,15 +217,9 @@ func (n *node) install(ctx context.Context, q *protocol.InstallRequest) (*wire.E
 	return new(wire.Empty), n.installHere(ctx, fragments)
 }
 
-// installHere makes rebuilt fragments durable. The store takes one run at a time, and cannot be called off. So the
-// others wait here, where they are dropped if their batch is: on a slow disk they would go on for minutes.
+// installHere makes rebuilt fragments durable.
 func (n *node) installHere(ctx context.Context, fragments []store.Fragment) error {
-	release, err := n.installing.Take(ctx, 1)
-	if err != nil {
-		return err
-	}
-	defer release()
-	if err := n.store.Install(fragments...); err != nil {
+	if err := n.store.Install(ctx, fragments...); err != nil {
 		return err
 	}
 	for _, f := range fragments {

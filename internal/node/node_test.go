@@ -86,7 +86,7 @@ func TestAListOfADamagedSlotHasNoBoot(t *testing.T) {
 	}
 	defer s.Close()
 	data := bytes.Repeat([]byte("sound"), 100)
-	if err := s.Install(store.Fragment{Slot: slot, Stripe: stripe.ID{1}, PartSize: len(data), Manifest: []byte{1}, Data: data}); err != nil {
+	if err := s.Install(t.Context(), store.Fragment{Slot: slot, Stripe: stripe.ID{1}, PartSize: len(data), Manifest: []byte{1}, Data: data}); err != nil {
 		t.Fatal(err)
 	}
 	n := &node{boot: 1, store: s, damage: make(protocol.Damage)}

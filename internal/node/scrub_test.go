@@ -32,7 +32,7 @@ func TestTheScrubGoesOnWhereItStopped(t *testing.T) {
 				m := stripe.Manifest{ID: stripe.ID{1}, PartSize: size, Digests: []stripe.Digest{stripe.DigestOf(data)}}
 				data[0] = byte(v / slots)
 				f := store.Fragment{Slot: volume.Slot{Volume: v}, Stripe: m.ID, PartSize: size, Manifest: m.Marshal(), Data: data}
-				if err := s.Install(f); err != nil {
+				if err := s.Install(t.Context(), f); err != nil {
 					t.Fatal(err)
 				}
 			}

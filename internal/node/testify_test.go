@@ -28,7 +28,7 @@ func TestNoTestimonyLeavesOutASeal(t *testing.T) {
 			t.Fatal(err)
 		}
 		f := store.Fragment{Slot: volume.Slot{Volume: 1}, Stripe: stripe.ID{1}, PartSize: 1, Data: []byte{1}}
-		if err := errors.Join(s.Install(f), s.Seal(1, 7), s.Close(), memory.RemoveAll("/disk/index")); err != nil {
+		if err := errors.Join(s.Install(t.Context(), f), s.Seal(1, 7), s.Close(), memory.RemoveAll("/disk/index")); err != nil {
 			t.Fatal(err)
 		}
 		o.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {

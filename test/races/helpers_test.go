@@ -27,7 +27,7 @@ func (c *cluster) spoil(p code.Position, e stripe.Extent) {
 	s, err := store.Open(c.disk(name), store.Options{Cluster: c.full.Name, Node: name, Capacity: 4 << 30, Log: c.log(name)})
 	c.must(err)
 	wrong := store.Fragment{Slot: v.Slot(p), Stripe: e.Stripe, PartSize: int(e.PartSize), Manifest: manifest, Data: data}
-	c.must(errors.Join(s.Install(wrong), s.Close()))
+	c.must(errors.Join(s.Install(c.ctx, wrong), s.Close()))
 	c.startNode(name)
 	c.settle()
 	if c.lacking(e) != code.SetOf(p) {

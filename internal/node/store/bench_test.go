@@ -52,7 +52,7 @@ func BenchmarkInstall(b *testing.B) {
 			inParallel(b, c.writers, func(n int) error {
 				f := template
 				f.Stripe = stripeOf(n)
-				return s.Install(f)
+				return s.Install(b.Context(), f)
 			})
 		})
 	}
@@ -88,7 +88,7 @@ func BenchmarkRead(b *testing.B) {
 	s, f := open(b, b.TempDir(), options(nil, 1<<40)), benchFragment(benchLength)
 	for n := range fragments {
 		f.Stripe = stripeOf(n)
-		must(b, s.Install(f))
+		must(b, s.Install(b.Context(), f))
 	}
 	runs := func(parts int) (spans []Span) {
 		for part := 0; part < benchParts; part += 2 * parts {

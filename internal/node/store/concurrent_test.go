@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -46,7 +47,7 @@ func (c *crowd) caller(s *Store, rng *rand.Rand, first int, version *atomic.Int6
 				c.t.Errorf("confirmed fragment %x: %v", k, err)
 			}
 		case 3:
-			write = func() error { return s.Install(f) }
+			write = func() error { return s.Install(context.Background(), f) }
 			fallthrough
 		default:
 			if write() == nil {

@@ -120,7 +120,7 @@ func TestARunOfSeveralFullSlicesIsSynced(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewCrashableMem()
 	run := []Fragment{fragment(1, 1, 1, 2<<20), fragment(1, 2, 1, 2<<20), fragment(1, 3, 1, 2<<20)}
-	must(t, open(t, memDir, options(disk, 1<<30)).Install(run...))
+	must(t, open(t, memDir, options(disk, 1<<30)).Install(t.Context(), run...))
 	wantStored(t, open(t, memDir, options(disk.CrashClone(vfs.CrashCloneCfg{}), 1<<30)), run...)
 }
 

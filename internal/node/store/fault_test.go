@@ -106,7 +106,7 @@ func TestWritesAreRefusedBeforeTheRealDiskIsFull(t *testing.T) {
 	s := open(t, memDir, options(disk, 1<<40))
 	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 2 * maxMargin})
 	wantErr(t, s.Write(0, fragment(1, 1, 1, 100)), ErrFull)
-	must(t, s.Install(fragment(1, 1, 1, 100)))
+	must(t, s.Install(t.Context(), fragment(1, 1, 1, 100)))
 	if u := s.Usage(); !u.Full || u.Room != maxMargin {
 		t.Errorf("usage: %+v", u)
 	}
@@ -117,15 +117,15 @@ func TestWritesAreRefusedBeforeTheRealDiskIsFull(t *testing.T) {
 func TestNoRoomIsOfferedWhileARefusedInstallWouldNotFit(t *testing.T) {
 	s := open(t, memDir, options(vfs.NewMem(), 1<<20))
 	held := fragment(1, 1, 1, 300_000)
-	must(t, s.Install(held))
+	must(t, s.Install(t.Context(), held))
 	tight := fragment(2, 2, 1, int(s.Usage().Room)-1)
-	wantErr(t, s.Install(tight), ErrFull)
+	wantErr(t, s.Install(t.Context(), tight), ErrFull)
 	if room := s.Usage().Room; room > 0 {
 		t.Errorf("%d bytes are still on offer", room)
 	}
 	must(t, s.DropSlot(held.Slot, 0))
 	eventually(t, "room is offered again", func() bool { return s.Usage().Room > 0 })
-	must(t, s.Install(tight))
+	must(t, s.Install(t.Context(), tight))
 }
 
 // Any operation may fail, reads too. Nothing confirmed is lost, then or in a later power cut.
@@ -201,7 +201,7 @@ func TestEveryBitOfARecordIsChecked(t *testing.T) {
 	defer s.upkeep.Unlock()
 	k := keyOf(f.Slot, f.Stripe)
 	for bit := 0; bit < 8*f.size(); bit += 3 {
-		must(t, s.Install(f))
+		must(t, s.Install(t.Context(), f))
 		p, path := whereIs(t, s, f)
 		flip(t, disk, path, 8*p.offset+int64(bit))
 		_, err := readBack(s, k, len(f.Data))
@@ -339,7 +339,7 @@ func checkAfterDamage(t *testing.T, s *Store, path string, model promises) {
 		}
 	}
 	f := fragment(9, 1, 1, 100)
-	must(t, s.Install(f))
+	must(t, s.Install(t.Context(), f))
 	must(t, settle(s))
 	must(t, s.Close())
 	s = open(t, s.folder.dir, options(nil, 8<<20))

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -242,7 +243,7 @@ func (w *workload) write(s *Store, v int) (err error) {
 		frags[i] = fragment(v, w.rng.IntN(24), w.version, 1+w.rng.IntN(sizes[w.rng.IntN(len(sizes))]))
 	}
 	if w.rng.IntN(2) == 0 {
-		err = s.Install(frags...)
+		err = s.Install(context.Background(), frags...)
 	} else {
 		err = s.Write(volume.Epoch(w.version), frags...)
 	}

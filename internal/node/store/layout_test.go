@@ -92,7 +92,7 @@ func TestTheIndexIsRebuiltInTheBackground(t *testing.T) {
 		for n := range frags {
 			frags[n] = fragment(1+n%2, n, 1, 1<<20)
 		}
-		must(t, s.Install(frags...))
+		must(t, s.Install(t.Context(), frags...))
 		must(t, s.Close())
 		must(t, memory.RemoveAll(s.folder.path(indexFolder)))
 		must(t, s.folder.setErased(0, 1)) // or a new index would pass for one that is merely behind

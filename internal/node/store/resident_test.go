@@ -38,7 +38,7 @@ func TestTheIndexIsStreamedIntoMemoryAsFarAsItFits(t *testing.T) {
 			for i := range run {
 				run[i], n = fragment(0, n, 1, 1), n+1
 			}
-			must(t, s.Install(run...))
+			must(t, s.Install(t.Context(), run...))
 		}
 		if read := lookUp(s); read > 0 {
 			t.Errorf("lookups in new tables read %d bytes", read)

@@ -104,6 +104,17 @@ type lock chan struct{}
 func (l lock) Lock()   { l <- struct{}{} }
 func (l lock) Unlock() { <-l }
 
+func (l lock) lockWithin(ctx context.Context) error {
+	if ctx.Err() == nil {
+		select {
+		case l <- struct{}{}:
+			return nil
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
 // Store is safe for concurrent use. Its locks are taken in the order in which they are declared.
 type Store struct {
 	folder   folder

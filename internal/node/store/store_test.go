@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -91,7 +92,7 @@ func TestBadCallsLoseNothing(t *testing.T) {
 		{PartSize: 1}, {Data: dst}, {PartSize: 1, Data: make([]byte, MaxData+1)},
 		{PartSize: 1, Data: dst, Manifest: make([]byte, MaxManifest+1)},
 	} {
-		if s.Install(fragment(1, 1, 2, 100), bad) == nil {
+		if s.Install(t.Context(), fragment(1, 1, 2, 100), bad) == nil {
 			t.Error("a malformed fragment was stored")
 		}
 	}
@@ -127,7 +128,7 @@ func TestSeals(t *testing.T) {
 		t.Fatal("part of a refused write was stored")
 	}
 	must(t, s.Write(5, f))
-	must(t, s.Install(f))
+	must(t, s.Install(t.Context(), f))
 	wantErr(t, s.DropSlot(f.Slot, 4), ErrSealed)
 	wantStored(t, s, f)
 	must(t, s.DropSlot(f.Slot, 5))
@@ -173,11 +174,11 @@ func TestALateDropNeverTakesALaterInstall(t *testing.T) {
 	t.Parallel()
 	s := open(t, memDir, options(vfs.NewMem(), 1<<30))
 	for v := 1; v <= 200; v++ {
-		must(t, s.Install(fragment(v, 1, 1, 5000)))
+		must(t, s.Install(t.Context(), fragment(v, 1, 1, 5000)))
 		var late sync.WaitGroup
 		late.Go(func() { _ = s.DropSlot(slotOf(v), 1) })
 		must(t, s.Seal(volume.ID(v), 2))
-		must(t, s.Install(fragment(v, 1, 2, 5000)))
+		must(t, s.Install(t.Context(), fragment(v, 1, 2, 5000)))
 		late.Wait()
 		must(t, settle(s))
 		wantStored(t, s, fragment(v, 1, 2, 5000))
@@ -187,7 +188,7 @@ func TestALateDropNeverTakesALaterInstall(t *testing.T) {
 func TestReadsGoOnWhileFragmentsMove(t *testing.T) {
 	t.Parallel()
 	s, f := open(t, t.TempDir(), options(nil, 16<<20)), fragment(1, 0, 1, 40000)
-	must(t, s.Install(f))
+	must(t, s.Install(t.Context(), f))
 	var readers sync.WaitGroup
 	stop := make(chan struct{})
 	for range 3 {
@@ -206,7 +207,7 @@ func TestReadsGoOnWhileFragmentsMove(t *testing.T) {
 		})
 	}
 	for i := 0; i < 100 && !t.Failed(); i++ {
-		if err := errors.Join(s.Install(f), settle(s)); err != nil {
+		if err := errors.Join(s.Install(t.Context(), f), settle(s)); err != nil {
 			t.Error(err)
 		}
 	}
@@ -242,7 +243,7 @@ func TestAFullStoreGivesSpaceBack(t *testing.T) {
 		if u := s.Usage(); !u.Full || u.Used < capacity*95/100 || u.Used > capacity*97/100 || u.Room < capacity*9/1000 {
 			t.Fatalf("full for clients: %+v", u)
 		}
-		frags = append(frags, fill(t, s.Install, len(frags), c.length, c.batch)...)
+		frags = append(frags, fill(t, func(f ...Fragment) error { return s.Install(t.Context(), f...) }, len(frags), c.length, c.batch)...)
 		full := du(t, dir)
 		if full > capacity || full < capacity*9/10 {
 			t.Fatalf("full for repair: %d bytes on the disk", full)
@@ -277,5 +278,17 @@ func eventually(t *testing.T, what string, done func() bool) {
 		if time.Now().After(deadline) {
 			t.Fatal("gave up waiting until " + what)
 		}
+	}
+}
+
+func TestAnInstallThatWaitsIsDroppedWithItsCaller(t *testing.T) {
+	s := open(t, memDir, options(vfs.NewMem(), 1<<30))
+	s.installing.Lock()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	wantErr(t, s.Install(ctx, fragment(1, 1, 1, 100)), context.DeadlineExceeded)
+	s.installing.Unlock()
+	if slots := s.Slots(); len(slots) > 0 {
+		t.Errorf("the store has %+v", slots)
 	}
 }

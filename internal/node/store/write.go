@@ -28,10 +28,13 @@ func (s *Store) Write(epoch volume.Epoch, frags ...Fragment) error {
 }
 
 // Install is Write for repair. It ignores seals, may fill the store to 98%, and takes a turn of its own
-// in the disk's queue, in which each slot's fragments become one run.
-func (s *Store) Install(frags ...Fragment) error {
+// in the disk's queue, in which each slot's fragments become one run. Calls go one at a time, and one that
+// still waits when ctx ends is dropped: on a slow disk they would go on for minutes.
+func (s *Store) Install(ctx context.Context, frags ...Fragment) error {
 	return s.withIndex(func(*index) error {
-		s.installing.Lock()
+		if err := s.installing.lockWithin(ctx); err != nil {
+			return err
+		}
 		defer s.installing.Unlock()
 		batches, release, err := encode(frags) // under the lock, so that one run at a time is held twice
 		if err != nil {
