@@ -122,7 +122,8 @@ func (c *clay) regenerate(node, plane int) value {
 
 func (c *clay) canRegenerate(node, plane int) bool {
 	if !c.alone(node, plane) {
-		if plane = flip(node, plane); !c.held(node^1, plane) {
+		plane = flip(node, plane)
+		if !c.held(node^1, plane) {
 			return false
 		}
 	}

@@ -176,7 +176,8 @@ func (g *graph) compile(outputs, inputs []value) *Program {
 		}
 		for _, values := range [][]value{product.in, product.out} {
 			for _, v := range values {
-				if v = g.resolve(v); readers[v] == 0 && registers[v] >= firstTemporary {
+				v = g.resolve(v)
+				if readers[v] == 0 && registers[v] >= firstTemporary {
 					free, registers[v] = append(free, registers[v]), unassigned
 				}
 			}

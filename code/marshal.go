@@ -178,7 +178,8 @@ func (r *reader) finished() bool { return !r.bad && len(r.rest) == 0 }
 
 func (r *reader) varint(most uint64) uint64 {
 	v, n := binary.Uvarint(r.rest)
-	if r.require(n > 0 && v <= most); r.bad {
+	r.require(n > 0 && v <= most)
+	if r.bad {
 		return 0
 	}
 	r.rest = r.rest[n:]
@@ -191,7 +192,8 @@ func (r *reader) mask(bits int) mask { return mask(r.varint(uint64(below(bits)))
 
 // weights reads a row that is not all zero.
 func (r *reader) weights(n int) []byte {
-	if r.require(len(r.rest) >= n && gf.Leading(r.rest[:n]) >= 0); r.bad {
+	r.require(len(r.rest) >= n && gf.Leading(r.rest[:n]) >= 0)
+	if r.bad {
 		return nil
 	}
 	row := slices.Clone(r.rest[:n])

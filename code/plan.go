@@ -35,7 +35,8 @@ func (p *Plan) Intake(site int) float64 {
 	all, near := 0, 0
 	for _, s := range p.Sources {
 		for _, h := range s.Helpers {
-			if all += h.Rows(); s.Site == site {
+			all += h.Rows()
+			if s.Site == site {
 				near += h.Rows()
 			}
 		}

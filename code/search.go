@@ -258,7 +258,8 @@ func (p *planner) solution(terms []term, weights gf.Matrix) *solution {
 	for _, column := range weights.Support() {
 		t := terms[column]
 		if t.known || t.site == home {
-			if keep(t, weights, column); !t.known {
+			keep(t, weights, column)
+			if !t.known {
 				read(home, 1)
 			}
 			continue

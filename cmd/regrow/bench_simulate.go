@@ -99,7 +99,8 @@ func addUp(outcomes []*simulate.Outcome) *simulate.Outcome {
 		for name, n := range o.Rounds {
 			sum.Rounds[name] += n
 		}
-		if digests.WriteString(o.TraceDigest); sum.Violation == "" {
+		digests.WriteString(o.TraceDigest)
+		if sum.Violation == "" {
 			sum.Violation = o.Violation
 		}
 	}

@@ -46,7 +46,8 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 	// Repair may have ended while the sites were being asked. Whoever sees "healthy" must also see
 	// the final totals, and see them again after a restart.
 	if saved := g.saved.Load(); s.Healthy && (saved == nil || *saved != s.Repair.Totals) {
-		if s = look(protocol.StatusRequest{Detail: q.Detail, Save: true}); s.Healthy {
+		s = look(protocol.StatusRequest{Detail: q.Detail, Save: true})
+		if s.Healthy {
 			g.saved.Store(new(s.Repair.Totals))
 		}
 	}

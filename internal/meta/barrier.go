@@ -89,7 +89,8 @@ func (b *barrier) play(ctx context.Context, r *round) {
 	}
 	defer b.reading.Store(false)
 	began := time.Now()
-	if r.err = b.readIndex(ctx); r.err == nil {
+	r.err = b.readIndex(ctx)
+	if r.err == nil {
 		took := time.Since(began)
 		if last := time.Duration(b.trip.Load()); last > 0 {
 			took = min(took, last+time.Millisecond)

@@ -34,7 +34,8 @@ func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts
 		}
 		if err == nil && !stripChecksums(reply) {
 			r.shun(ctx, e, until)
-			if garbled++; garbled == 3 || time.Now().After(giveUp) {
+			garbled++
+			if garbled == 3 || time.Now().After(giveUp) {
 				return errChecksum
 			}
 			err = errGarbled

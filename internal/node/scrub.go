@@ -57,7 +57,8 @@ func (n *node) nextRun() (volume.Slot, []stripe.Entry, error) {
 			return u.Slot, nil, err
 		}
 		for i, size := 0, 0; i < len(run); i++ {
-			if size += int(run[i].Length); size > most && i > 0 {
+			size += int(run[i].Length)
+			if size > most && i > 0 {
 				run = run[:i]
 			}
 		}
@@ -127,7 +128,8 @@ func (n *node) examine(turn *queue.Turn, slot volume.Slot, run ...stripe.Entry) 
 		if _, err := verified(slot, w.Manifest, w.Dst); errors.Is(err, errWrongFragment) {
 			n.Log.Error("discarding a fragment", "volume", slot.Volume, "error", err)
 			err = n.store.Delete(slot, w.Stripe)
-			if n.damaged(slot.Volume); err != nil {
+			n.damaged(slot.Volume)
+			if err != nil {
 				return err
 			}
 		}

@@ -79,7 +79,8 @@ func watchClock(t *testing.T, beats *atomic.Int64) {
 			continue
 		}
 		stacks := make([]byte, 128<<20)
-		if stacks = stacks[:runtime.Stack(stacks, true)]; busy.Match(stacks) || collecting.Match(stacks) || !notDurable.Match(stacks) {
+		stacks = stacks[:runtime.Stack(stacks, true)]
+		if busy.Match(stacks) || collecting.Match(stacks) || !notDurable.Match(stacks) {
 			idle = 0
 		} else if idle++; idle == 2 {
 			fmt.Printf("The virtual clock has stopped, because of these goroutines. Is a sync.Mutex held across a wait?\n\n%s",

@@ -133,7 +133,8 @@ func (t *Table) State(now time.Time, peer string) State {
 // Ask says whether a peer is due for a probe. If so, the caller sends one, and then calls Probed.
 func (t *Table) Ask(now time.Time, peer string) (due bool) {
 	t.update(peer, func(p *record) {
-		if due = !p.probing && now.Sub(p.heardAt) >= probeGap; due {
+		due = !p.probing && now.Sub(p.heardAt) >= probeGap
+		if due {
 			p.probing, p.askedAt, p.waitingSince = true, now, cmp.Or(p.waitingSince, now)
 		}
 	})

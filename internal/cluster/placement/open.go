@@ -58,7 +58,8 @@ func (h *Health) Shortfall(volumes map[volume.ID]*volume.Volume) int {
 	have, usable := 0, 0
 	for _, v := range volumes {
 		if grade := h.grade(v, shape); grade <= sluggish && !v.Full {
-			if usable++; grade <= good {
+			usable++
+			if grade <= good {
 				have++
 			}
 		}

@@ -88,15 +88,18 @@ func (p *parser) file(v value) {
 	}
 	c.CacheBytes = amount[units.Size](v.get("cache"), 0)
 	memory := v.get("gateway_memory")
-	if c.GatewayMemory = amount[units.Size](memory, DefaultGatewayMemory); c.GatewayMemory < leastGatewayMemory {
+	c.GatewayMemory = amount[units.Size](memory, DefaultGatewayMemory)
+	if c.GatewayMemory < leastGatewayMemory {
 		memory.errorf("gateway_memory is %s; use 2GiB or more, which is taken only as it is needed", memory.text(""))
 	}
 	memory = v.get("node_memory")
-	if c.NodeMemory = amount[units.Size](memory, DefaultNodeMemory); c.NodeMemory < LeastNodeMemory {
+	c.NodeMemory = amount[units.Size](memory, DefaultNodeMemory)
+	if c.NodeMemory < LeastNodeMemory {
 		memory.errorf("node_memory is %s; use 512MB or more, and 3GB for a large disk that seeks", memory.text(""))
 	}
 	share := v.get("repair_share")
-	if c.RepairShare = share.number(0.5); c.RepairShare == 0 || c.RepairShare > 1 {
+	c.RepairShare = share.number(0.5)
+	if c.RepairShare == 0 || c.RepairShare > 1 {
 		share.errorf("repair_share is %v; use a fraction of a link above 0 and up to 1, such as 0.5", c.RepairShare)
 	}
 	c.HourWorth = v.get("hour_worth").number(0)

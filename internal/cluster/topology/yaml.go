@@ -54,7 +54,8 @@ func (v value) child(key string, n *yaml.Node) value {
 	if n.Kind == yaml.AliasNode {
 		n = n.Alias
 	}
-	if v.doc.values += 1 + len(n.Content); v.doc.values > maxValues {
+	v.doc.values += 1 + len(n.Content)
+	if v.doc.values > maxValues {
 		c.errorf("the file is too large; list nodes with ranges such as node{001..300}")
 	} else if n.ShortTag() != "!!null" {
 		c.node = n

@@ -178,7 +178,8 @@ func (c *Checker) Run(ctx context.Context, w catalog.Walk, depth protocol.Depth,
 		}
 		grades := make(map[catalog.Name]Grade)
 		for _, f := range found {
-			switch grades[f.Name] = f.Grade; f.Grade {
+			grades[f.Name] = f.Grade
+			switch f.Grade {
 			case Unreadable:
 				result.Unreadable = append(result.Unreadable, f.String())
 			case Unreachable:

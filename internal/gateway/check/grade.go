@@ -90,7 +90,8 @@ func (s *Sighting) gradeWithout(o catalog.Stored, away func(*volume.Volume) code
 		if v == nil {
 			return Unreadable
 		}
-		if worst = max(worst, gradeExtent(v.Code(), e, s.Lacking[e.Stripe].Union(away(v)))); worst == Unreadable {
+		worst = max(worst, gradeExtent(v.Code(), e, s.Lacking[e.Stripe].Union(away(v))))
+		if worst == Unreadable {
 			break
 		}
 	}

@@ -116,7 +116,8 @@ func (g *Gateways) Inspect(ctx context.Context, site topology.SiteID, q *protoco
 	for range gateways {
 		limited, cancel := pace.WithRunningLimit(ctx, siteLimit)
 		answer, err := protocol.Inspect.Call(limited, g.Via(site), wire.Quick, gateways[known.gateway%len(gateways)], q)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return answer, nil
 		}
 		known.gateway++

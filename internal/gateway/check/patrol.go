@@ -100,7 +100,8 @@ func (p *Patrol) step(ctx context.Context) error {
 	if complete, err := p.Register.enter(ctx, grades); err != nil || !complete {
 		return err
 	}
-	if p.progress.Place, p.progress.Checked = walk.Place, p.progress.Checked+checked; done {
+	p.progress.Place, p.progress.Checked = walk.Place, p.progress.Checked+checked
+	if done {
 		p.progress.Checked, p.progress.Finished = 0, time.Now().UnixMilli()
 	}
 	if time.Since(p.savedAt) < saveEvery {

@@ -91,7 +91,8 @@ func (w Watch) ports() (ports []*topology.Process) {
 		if p.Site != w.Site {
 			continue
 		}
-		if add(p.Name, p.Addr); p.Role == topology.Gateway && w.HTTPS {
+		add(p.Name, p.Addr)
+		if p.Role == topology.Gateway && w.HTTPS {
 			add(p.Name+"'s S3 port", p.S3Addr)
 		}
 	}

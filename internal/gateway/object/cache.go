@@ -53,7 +53,8 @@ func (c *cache) through(ctx context.Context, b blocks, far []bool, framed []byte
 		}
 	}
 	// Every read lands its own flight before it waits for another, so none can wait in a circle.
-	if c.land(b, flights, mine); err != nil {
+	c.land(b, flights, mine)
+	if err != nil {
 		return err
 	}
 	clear(lacking)
@@ -78,11 +79,13 @@ func (c *cache) claim(b blocks, far []bool, mine *flight) (kept []*block, flight
 	defer c.mu.Unlock()
 	for i := range kept {
 		key := keyOf(b.Extent, b.first+i)
-		if kept[i] = c.hot.read(key); kept[i] != nil || !far[i] {
+		kept[i] = c.hot.read(key)
+		if kept[i] != nil || !far[i] {
 			continue
 		}
 		// A small read does not wait for all of a large one.
-		if flights[i] = c.flights[key]; flights[i] == nil || flights[i].large && !mine.large {
+		flights[i] = c.flights[key]
+		if flights[i] == nil || flights[i].large && !mine.large {
 			flights[i], c.flights[key] = mine, mine
 		}
 	}

@@ -101,7 +101,8 @@ func (a *Archive) place(
 			a.impatience.Rewrote(time.Now(), len(v.Nodes))
 		}
 		a.Log.Info("a stripe is written again, to another volume", "cause", err)
-		if refused, cause = append(refused, v), err; errors.Is(err, stripe.ErrNoSpace) {
+		refused, cause = append(refused, v), err
+		if errors.Is(err, stripe.ErrNoSpace) {
 			pace.Sleep(ctx, fullNews)
 		}
 	}

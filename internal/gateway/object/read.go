@@ -155,7 +155,8 @@ func (r *reader) WriteTo(w io.Writer) (total int64, err error) {
 	for err == nil {
 		if r.current != nil && len(r.current.data) > 0 {
 			n, err := w.Write(r.current.data)
-			if total, r.current.data = total+int64(n), r.current.data[n:]; err != nil {
+			total, r.current.data = total+int64(n), r.current.data[n:]
+			if err != nil {
 				return total, err
 			}
 		}

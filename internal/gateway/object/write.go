@@ -123,7 +123,8 @@ type source struct {
 func (s *source) fill(blocks []byte, limit int) (n int, last bool, err error) {
 	for at := 0; n < limit && (len(s.ahead) > 0 || !s.ended); at += stripe.BlockStride {
 		got, err := s.read(blocks[at : at+min(stripe.BlockSize, limit-n)])
-		if n += got; err != nil {
+		n += got
+		if err != nil {
 			return n, false, err
 		}
 	}
@@ -151,7 +152,8 @@ func (s *source) read(p []byte) (n int, err error) {
 	for n < len(p) && !s.ended {
 		got, err := s.body.Read(p[n:])
 		n += got
-		if s.ended = err == io.EOF; err != nil && !s.ended {
+		s.ended = err == io.EOF
+		if err != nil && !s.ended {
 			return n, fmt.Errorf("reading the body: %w", err)
 		}
 	}

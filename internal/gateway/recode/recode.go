@@ -97,7 +97,8 @@ func (r *Recoder) during(ctx context.Context) {
 			r.Log.Info("went through the catalog to recode", "bytes", copied, "failed_bytes", failed, "error", err)
 		}
 		t := r.Timing()
-		if rest = min(2*rest, t.AuditEvery); copied > 0 || rest == 0 {
+		rest = min(2*rest, t.AuditEvery)
+		if copied > 0 || rest == 0 {
 			rest = t.ReclaimAfter + t.DeadAfter
 		}
 		for end := time.Now().Add(rest); ctx.Err() == nil && time.Now().Before(end) && slices.Equal(shards, r.Shards()); {

@@ -153,14 +153,16 @@ func (k *recentPieces) fill(
 	if err != nil {
 		return err
 	}
-	if answer.Failed, answer.Stalled = pieces.Failed, pieces.Stalled; len(answer.Failed)+len(answer.Stalled) > 0 {
+	answer.Failed, answer.Stalled = pieces.Failed, pieces.Stalled
+	if len(answer.Failed)+len(answer.Stalled) > 0 {
 		return nil
 	}
 	for _, l := range pieces.Lacks {
 		answer.Lacks = append(answer.Lacks, protocol.Lack{Cut: fresh[l.Cut], Position: l.Position})
 	}
 	for at, i := range fresh {
-		if entries[i].rows = bytes.Clone(byCut[at]); q.Batch.Manifests {
+		entries[i].rows = bytes.Clone(byCut[at])
+		if q.Batch.Manifests {
 			entries[i].manifest = pieces.Manifests[at]
 		}
 	}

@@ -278,7 +278,8 @@ func (r *Relay) fetch(ctx context.Context, q *protocol.SumRequest) (pieces *prot
 	size, lane := answerBytes(q), wire.Bulk
 	extraWait := waitPerByte * time.Duration(size)
 	if q.Batch.Class == pace.Foreground {
-		if extraWait += q.ExtraWait; size <= wire.QuickLimit {
+		extraWait += q.ExtraWait
+		if size <= wire.QuickLimit {
 			lane = wire.Quick
 		}
 	}

@@ -77,7 +77,8 @@ func (w *wire) receive(p []byte) (n int, err error) {
 		return n, err
 	}
 	withAlarm(stallTime-w.pace.waited, func() {
-		if w.seated = w.seats.TryAcquire(1); !w.seated {
+		w.seated = w.seats.TryAcquire(1)
+		if !w.seated {
 			w.conn.SetReadDeadline(time.Now())
 		}
 	}, read)

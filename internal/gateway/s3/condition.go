@@ -52,7 +52,8 @@ func parseDate(text string) (time.Time, bool) {
 
 func listsTag(list, etag string) bool {
 	for tag := range strings.SplitSeq(list, ",") {
-		if tag = unquoted(tag); tag == "*" || tag == etag {
+		tag = unquoted(tag)
+		if tag == "*" || tag == etag {
 			return true
 		}
 	}

@@ -43,7 +43,8 @@ func (p *pace) run(setDeadline func(time.Time) error, move func([]byte) (int, er
 	}
 	n, err := move(b)
 	p.waited += time.Since(start)
-	if p.moved += n; p.moved >= stride {
+	p.moved += n
+	if p.moved >= stride {
 		p.moved, p.waited = 0, 0
 	}
 	return n, err

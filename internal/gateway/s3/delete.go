@@ -90,11 +90,13 @@ func (s *server) deleteAll(bucket string, keys []doomed) []error {
 	var g errgroup.Group
 	g.SetLimit(deletesAtOnce)
 	for i, d := range keys {
-		if errs[i] = d.check(bucket); errs[i] != nil {
+		errs[i] = d.check(bucket)
+		if errs[i] != nil {
 			continue
 		}
 		g.Go(func() error {
-			if errs[i] = catalog.ErrUnavailable; !down.Load() {
+			errs[i] = catalog.ErrUnavailable
+			if !down.Load() {
 				errs[i] = s.Catalog.Delete(s.ctx, bucket, d.Key, catalog.Condition{IfMatch: unquoted(d.ETag)})
 			}
 			if errors.Is(errs[i], catalog.ErrUnavailable) || errors.Is(errs[i], catalog.ErrUnknown) {

@@ -52,7 +52,8 @@ func (d *download) Read(p []byte) (n int, err error) {
 		return n, err
 	}
 	d.rest.offset += int64(n)
-	if d.rest.length -= int64(n); d.rest.length == 0 {
+	d.rest.length -= int64(n)
+	if d.rest.length == 0 {
 		d.Close()
 	}
 	return n, nil
@@ -64,7 +65,8 @@ func (d *download) fill(p []byte) (int, error) {
 		from = d.start(int64(len(p)))
 		defer from.Close()
 	}
-	if <-from.done; from.err != nil {
+	<-from.done
+	if from.err != nil {
 		return 0, from.err
 	}
 	return io.ReadFull(from.body, p)
@@ -81,7 +83,8 @@ func (d *download) follow() bool {
 	if err != nil || !now.Relocates(d.object) {
 		return false
 	}
-	if d.object = now; d.whole != nil {
+	d.object = now
+	if d.whole != nil {
 		d.whole.Close()
 		d.whole = d.start(d.rest.length)
 	}
@@ -107,12 +110,14 @@ func (d *download) send(w io.Writer, piece []byte) (n int, err error) {
 	}
 	start := time.Now()
 	withAlarm(lapTime-d.lapWaited, func() {
-		if d.seated = d.server.slowSeats.TryAcquire(1); !d.seated {
+		d.seated = d.server.slowSeats.TryAcquire(1)
+		if !d.seated {
 			d.Close()
 		}
 	}, func() { n, err = w.Write(piece) })
 	d.lapWaited += time.Since(start)
-	if d.lapSent += n; d.lapSent >= lapBytes {
+	d.lapSent += n
+	if d.lapSent >= lapBytes {
 		d.lapSent, d.lapWaited = 0, 0
 	}
 	return n, err

@@ -24,7 +24,8 @@ type sideHash struct {
 
 func (h *sideHash) write(p []byte) {
 	if h.queue == nil {
-		if h.direct += len(p); h.direct <= hashBlock {
+		h.direct += len(p)
+		if h.direct <= hashBlock {
 			h.hash.Write(p)
 			return
 		}

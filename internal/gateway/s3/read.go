@@ -46,11 +46,13 @@ func (s *server) startReading(ctx context.Context, bucket string, o *catalog.Obj
 	go func() {
 		defer close(r.done)
 		r.span, r.err = choose(o)
-		if r.refused = r.err != nil; r.refused || r.span.length == 0 {
+		r.refused = r.err != nil
+		if r.refused || r.span.length == 0 {
 			return
 		}
 		extents, offset, err := s.Catalog.Extents(ctx, bucket, o, r.span.offset, r.span.length)
-		if r.err = err; err != nil {
+		r.err = err
+		if err != nil {
 			return
 		}
 		if body, err := s.Archive.Read(ctx, extents, offset, r.span.length); err != nil {
@@ -106,10 +108,12 @@ func (s *server) open(ctx context.Context, bucket, key string, choose chooser) (
 		if r == nil {
 			r = s.startReading(ctx, bucket, o, choose)
 		}
-		if <-r.done; r.err == nil {
+		<-r.done
+		if r.err == nil {
 			return r, nil
 		}
-		if r.Close(); r.refused {
+		r.Close()
+		if r.refused {
 			return r, r.err
 		}
 		// The stripes of a version that was replaced or recoded since the lookup may have been freed.

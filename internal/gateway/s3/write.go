@@ -150,7 +150,8 @@ func (r *request) objectHeaders() (h catalog.Headers, err error) {
 	size := 0
 	for _, f := range contentHeaders(&h) {
 		*f.value = r.header(f.name)
-		if size += len(*f.value); size > maxMetadataBytes {
+		size += len(*f.value)
+		if size > maxMetadataBytes {
 			return h, s3err.GetMetadataTooLargeErr(size, maxMetadataBytes)
 		}
 		if !utf8.ValidString(*f.value) {
@@ -174,7 +175,8 @@ func (r *request) userMetadata() (map[string]string, error) {
 		if !ok {
 			continue
 		}
-		if size += len(name) + len(value); size > maxMetadataBytes {
+		size += len(name) + len(value)
+		if size > maxMetadataBytes {
 			return nil, s3err.GetMetadataTooLargeErr(size, maxMetadataBytes)
 		}
 		if !httpguts.ValidHeaderFieldName(name) || !utf8.Valid(value) || !httpguts.ValidHeaderFieldValue(string(value)) {

@@ -119,7 +119,8 @@ func (g *group) released(ctx context.Context, at *stripe.Blob, before time.Time,
 				return nil, err
 			}
 		}
-		if *at = blobOf(kv.Key); len(refs) >= limit {
+		*at = blobOf(kv.Key)
+		if len(refs) >= limit {
 			break
 		}
 	}

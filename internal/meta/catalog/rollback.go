@@ -116,7 +116,8 @@ func (g *group) guarded(ctx context.Context, ops ...clientv3.Op) (_ *clientv3.Tx
 			return nil, lost, err
 		}
 		r, unanswered, err := g.repeat(ctx, txn{when: when, then: ops})
-		if lost = lost || unanswered; err != nil || r.Succeeded {
+		lost = lost || unanswered
+		if err != nil || r.Succeeded {
 			return r, lost, err
 		}
 		if err := g.examine(ctx, last); err != nil {

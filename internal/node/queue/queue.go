@@ -220,7 +220,8 @@ func (q *Queue) begin(c *call) {
 // end is told whether the call was served. One that only gave up waiting, for a lock, says nothing of the disk.
 func (q *Queue) end(c *call, served bool) (took time.Duration) {
 	q.endedAt, q.ended = q.charge(), q.ended+1
-	if took = q.endedAt.Sub(c.began); served && took >= leastAccess {
+	took = q.endedAt.Sub(c.began)
+	if served && took >= leastAccess {
 		q.workedAt = q.endedAt
 	}
 	q.calls = slices.DeleteFunc(q.calls, func(other *call) bool { return other == c })
@@ -300,7 +301,8 @@ func (q *Queue) rate() float64 {
 func (q *Queue) NoteRead(bytes int, took time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.slowReads <<= 1; took > max(slowRead, time.Duration(bytes)*slowPerByte) {
+	q.slowReads <<= 1
+	if took > max(slowRead, time.Duration(bytes)*slowPerByte) {
 		q.slowReads++
 	}
 	if bytes >= SliceBytes/3 && took > 0 && !q.crowded {

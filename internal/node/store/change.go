@@ -262,12 +262,14 @@ func (t *tally) update(slots map[volume.Slot]SlotUsage, segments map[segmentID]s
 	defer t.mu.Unlock()
 	for slot, u := range slots {
 		t.total += u.Fragments - t.slots[slot].Fragments
-		if t.slots[slot] = u; u.Fragments <= 0 {
+		t.slots[slot] = u
+		if u.Fragments <= 0 {
 			delete(t.slots, slot)
 		}
 	}
 	for id, s := range segments {
-		if t.segments[id] = s; s.end <= 0 {
+		t.segments[id] = s
+		if s.end <= 0 {
 			delete(t.segments, id)
 		}
 	}

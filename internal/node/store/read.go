@@ -97,7 +97,8 @@ func (s *Store) Sweep(turn *queue.Turn, slot volume.Slot, wants []Want) error {
 	var found []*target
 	for i := range wants {
 		t := &target{Want: &wants[i], key: keyOf(slot, wants[i].Stripe)}
-		if t.Err = t.check(); t.Err != nil {
+		t.Err = t.check()
+		if t.Err != nil {
 			continue
 		}
 		if err := s.locate(t); err != nil {
@@ -129,7 +130,8 @@ type target struct {
 
 func (s *Store) locate(t *target) (err error) {
 	t.place, err = s.find(t.key)
-	switch t.Err = nil; {
+	t.Err = nil
+	switch {
 	case errors.Is(err, ErrNotFound):
 		t.Err = err
 	case err != nil:
@@ -281,7 +283,8 @@ func (sl *slice) unpack() {
 	defer buffer.Put(sl.bytes)
 	for _, p := range sl.pieces {
 		t, framed := p.target, sl.bytes[p.offset-sl.offset:][:p.size]
-		switch t.Err = cmp.Or(t.Err, sl.err); {
+		t.Err = cmp.Or(t.Err, sl.err)
+		switch {
 		case t.Err != nil:
 		case p.block >= 0:
 			t.Err = checkBlock(t.key.sum(), p.block, framed)

@@ -190,7 +190,8 @@ func joined(extents []extent) (runs []extent) {
 // the next round, so that this needs hardly any room.
 func (s *Store) compact(x *index) (more bool, err error) {
 	if s.compacting.segment == 0 {
-		if s.compacting.segment = s.mostWasteful(x); s.compacting.segment == 0 {
+		s.compacting.segment = s.mostWasteful(x)
+		if s.compacting.segment == 0 {
 			return false, nil
 		}
 	}

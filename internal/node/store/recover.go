@@ -46,7 +46,8 @@ func (s *Store) mend(x *index) error {
 			defer close(m.done)
 			s.upkeep.Lock()
 			defer s.upkeep.Unlock()
-			if m.err = s.replace(x); m.err != nil {
+			m.err = s.replace(x)
+			if m.err != nil {
 				s.wakeJanitor()
 			}
 			s.mu.Lock()
@@ -224,7 +225,8 @@ func (s *Store) replay(c *change, lengths map[segmentID]int64) error {
 		if !errors.Is(err, io.EOF) {
 			return err
 		}
-		if c.passed(id, scan.size); scan.junk {
+		c.passed(id, scan.size)
+		if scan.junk {
 			s.markDamaged(slot.Volume)
 		}
 	}

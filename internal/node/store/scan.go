@@ -38,7 +38,8 @@ func (s *scanner) next() (record, place, error) {
 			continue
 		}
 		p := r.place(s.at)
-		if s.at.offset = p.end(); r.sound() {
+		s.at.offset = p.end()
+		if r.sound() {
 			return r, p, nil
 		}
 		s.junk = true

@@ -93,7 +93,8 @@ func (t *tail) write(via via, free, end int64, batches []*batch) error {
 			slice := rest[:min(len(rest), t.log.folder.slice())]
 			err := via(len(slice), func() error {
 				_, err := t.file.WriteAt(slice, at)
-				switch at, unsent = at+int64(len(slice)), unsent+len(slice); {
+				at, unsent = at+int64(len(slice)), unsent+len(slice)
+				switch {
 				case err != nil:
 				case at == end:
 					err = t.file.SyncData()

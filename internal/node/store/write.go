@@ -76,7 +76,8 @@ func (s *Store) appendRun(x *index, w writer, b *batch, index func(c *change, i 
 		defer s.log.giveBack(t)
 		err = t.append(turn.Slice, s.space().free, b)
 	}
-	if turn.End(); errors.Is(err, context.Canceled) {
+	turn.End()
+	if errors.Is(err, context.Canceled) {
 		return ErrClosed
 	} else if err != nil {
 		s.fail(err)
@@ -252,7 +253,8 @@ func (s *Store) commitWrites(group []*request) {
 			continue
 		}
 		var release func()
-		if release, r.err = s.promise(size, clientLimit); r.err != nil {
+		release, r.err = s.promise(size, clientLimit)
+		if r.err != nil {
 			continue
 		}
 		defer release()
@@ -284,7 +286,8 @@ func (s *Store) commit(x *index, bySlot map[volume.Slot][]*batch) error {
 		outcomes = append(outcomes, outcome{batches: batches})
 		o := &outcomes[len(outcomes)-1]
 		appends.Go(func() {
-			if o.tail, o.err = s.log.borrow(stream{slot, clients}); o.err == nil {
+			o.tail, o.err = s.log.borrow(stream{slot, clients})
+			if o.err == nil {
 				o.err = o.tail.append(s.queue.Step, free, batches...)
 			}
 		})
@@ -305,7 +308,8 @@ func (s *Store) commit(x *index, bySlot map[volume.Slot][]*batch) error {
 		return nil
 	})
 	for _, o := range outcomes {
-		if failure = cmp.Or(failure, o.err); o.tail != nil {
+		failure = cmp.Or(failure, o.err)
+		if o.tail != nil {
 			s.log.giveBack(o.tail)
 		}
 	}

@@ -107,7 +107,8 @@ func (c *Client) askGateways(ctx context.Context, detail bool) (*report.Status, 
 		select {
 		case <-impatience:
 		case a := <-answers:
-			if waiting--; reached(a.status) > reached(best.status) || best.status == nil {
+			waiting--
+			if reached(a.status) > reached(best.status) || best.status == nil {
 				best = a
 			}
 			if 2*reached(a.status) > len(c.cluster.Sites) {

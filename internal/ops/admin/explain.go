@@ -29,7 +29,8 @@ func (c *Client) Explain(ctx context.Context, bucket, key string) (explained *ex
 			return err
 		}
 		depth := protocol.InIndex
-		if facts.Read = o.Size <= readUpTo; facts.Read {
+		facts.Read = o.Size <= readUpTo
+		if facts.Read {
 			depth = protocol.OnDisk
 		}
 		found, err := checker.Examine(ctx, []catalog.Stored{stored}, depth)

@@ -130,7 +130,8 @@ func (f Facts) volume(v *volume.Volume, extents []stripe.Extent, states map[stri
 		if !at.Missing && f.Silent[v.ID].Has(at.Position) {
 			at.State, at.Missing = "silent", true
 		}
-		if out.Fragments = append(out.Fragments, at); at.Missing {
+		out.Fragments = append(out.Fragments, at)
+		if at.Missing {
 			away = away.With(at.Position)
 		}
 	}

@@ -75,7 +75,8 @@ func (s *shelf) sweep() {
 	defer s.mu.Unlock()
 	s.drop(math.MaxInt, time.Now().Add(-shelfLife))
 	clear(s.dropped)
-	if s.sweeping = len(s.buffers) > 0; s.sweeping {
+	s.sweeping = len(s.buffers) > 0
+	if s.sweeping {
 		time.AfterFunc(shelfLife, s.sweep)
 	}
 }

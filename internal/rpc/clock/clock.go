@@ -86,7 +86,8 @@ func New(c Config) *Clock {
 // Run keeps the clock set until ctx ends.
 func (c *Clock) Run(ctx context.Context) {
 	for pause := time.Duration(0); pace.Sleep(ctx, pause) == nil; {
-		if pause = retryEvery; c.Set(ctx) {
+		pause = retryEvery
+		if c.Set(ctx) {
 			pause = readEvery
 		}
 	}

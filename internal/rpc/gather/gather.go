@@ -307,7 +307,8 @@ func (r *run) fetch(ctx context.Context, source *code.Source, slack code.Slack, 
 	if err != nil {
 		// The site may only have been late. If there is no other way, it gets a second chance.
 		site := r.Volume.Positions(q.From)
-		if r.cause = err; site.Minus(wasDown).Empty() {
+		r.cause = err
+		if site.Minus(wasDown).Empty() {
 			r.Unusable = r.Unusable.Union(site)
 		}
 		r.Down = r.Down.Union(site)

@@ -78,7 +78,8 @@ func (g *Gate) Wait(ctx context.Context, n int) error {
 	done := g.book(time.Now(), n)
 	g.mu.Unlock()
 	err := Sleep(ctx, time.Until(done))
-	if g.mu.Lock(); err != nil && g.rate > 0 {
+	g.mu.Lock()
+	if err != nil && g.rate > 0 {
 		g.book(time.Now(), -n) // or requests that were given up would keep the device busy
 	}
 	g.mu.Unlock()

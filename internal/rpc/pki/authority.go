@@ -106,7 +106,8 @@ func readCertificate(path string) (*x509.Certificate, error) {
 	}
 	for {
 		var block *pem.Block
-		if block, rest = pem.Decode(rest); block == nil {
+		block, rest = pem.Decode(rest)
+		if block == nil {
 			return nil, fmt.Errorf("%s holds no certificate", path)
 		}
 		if block.Type == "CERTIFICATE" {

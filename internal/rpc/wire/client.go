@@ -165,7 +165,8 @@ func (p *pool) call(ctx context.Context, to, name string, question encoded, answ
 		}
 		// After stallLimit one end has given up on the other, and would again, at the same cost.
 		stale := !cancelled && !l.idleAt.IsZero() && errors.Is(err, errSilent) && time.Since(start) < stallLimit
-		if p.discard(to, l, stale); !complete && cancelled {
+		p.discard(to, l, stale)
+		if !complete && cancelled {
 			return context.Cause(ctx)
 		}
 		if !stale || attempts == 1 {

@@ -53,11 +53,13 @@ func (c *corked) Write(record []byte) (int, error) {
 	case c.held == nil && (last || len(record) > corkSize):
 		return c.Conn.Write(record)
 	case c.held == nil:
-		if c.held = buffer.Get(corkSize)[:0]; !c.holding {
+		c.held = buffer.Get(corkSize)[:0]
+		if !c.holding {
 			c.timer = time.AfterFunc(corkDelay, c.expire)
 		}
 	}
-	if c.held = append(c.held, record...); last {
+	c.held = append(c.held, record...)
+	if last {
 		c.flush()
 	}
 	return len(record), c.err
@@ -66,7 +68,8 @@ func (c *corked) Write(record []byte) (int, error) {
 func (c *corked) expire() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.flush(); c.err != nil {
+	c.flush()
+	if c.err != nil {
 		c.Conn.Close() // the writer may be waiting for an answer by now
 	}
 }

@@ -116,7 +116,8 @@ func (s *Server) serveLine(stop context.Context, conn *tls.Conn) {
 		}
 		first, err := read()
 		l.update(func() { l.busy = true })
-		if l.watching = false; err != nil || s.serveCall(ctx, l, int(first)) != nil {
+		l.watching = false
+		if err != nil || s.serveCall(ctx, l, int(first)) != nil {
 			return
 		}
 	}
@@ -125,7 +126,8 @@ func (s *Server) serveLine(stop context.Context, conn *tls.Conn) {
 func (l *servedLine) update(change func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if change(); l.stopping && !l.busy {
+	change()
+	if l.stopping && !l.busy {
 		l.hangUp()
 	}
 }

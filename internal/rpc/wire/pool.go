@@ -121,14 +121,16 @@ func (p *pool) give(name string, l *line) {
 }
 
 func (p *pool) offer(to *peer, l *line) {
-	switch l.idleAt = time.Now(); {
+	l.idleAt = time.Now()
+	switch {
 	case len(to.waiting) > 0:
 		to.serve(to.waiting[0], l, nil)
 	case len(to.idle) >= idleToOne:
 		l.hangUp()
 		to.open--
 	default:
-		if to.idle, p.idle = append(to.idle, l), p.idle+1; !p.sweeping {
+		to.idle, p.idle = append(to.idle, l), p.idle+1
+		if !p.sweeping {
 			p.sweeping = true
 			time.AfterFunc(p.idleLimit/4, p.sweep)
 		}
@@ -155,7 +157,8 @@ func (p *pool) discard(name string, l *line, stale bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	to := p.peers[name]
-	if to.open--; stale {
+	to.open--
+	if stale {
 		p.expire(to, time.Now())
 	}
 	p.tend(to)
@@ -183,7 +186,8 @@ func (p *pool) sweep() {
 	p.closeIdle(p.idleLimit)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.sweeping = p.idle > 0; p.sweeping {
+	p.sweeping = p.idle > 0
+	if p.sweeping {
 		time.AfterFunc(p.idleLimit/4, p.sweep)
 	}
 }

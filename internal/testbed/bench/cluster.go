@@ -99,7 +99,8 @@ func (c *Cluster) poll(ctx context.Context, over func(*report.Status) (bool, err
 		}
 		s, err := c.admin.Status(ctx, false)
 		if err != nil {
-			if failures++; failures == patience {
+			failures++
+			if failures == patience {
 				return err
 			}
 			continue

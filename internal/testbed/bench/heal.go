@@ -48,7 +48,8 @@ func NewTrial(ctx context.Context, c *Cluster, w Workload, progress Progress) (*
 	if err := c.flatOut(func() error { return t.fill(ctx) }); err != nil {
 		return nil, err
 	}
-	if t.slow = pickSlow(c.Topology, w.SlowShare, w.Seed); len(t.slow) > 0 {
+	t.slow = pickSlow(c.Topology, w.SlowShare, w.Seed)
+	if len(t.slow) > 0 {
 		if _, err := c.lab.Slow(w.SlowBy, t.slow...); err != nil {
 			return nil, err
 		}

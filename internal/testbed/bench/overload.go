@@ -182,7 +182,8 @@ func (f *flood) readBack(ctx context.Context, requests load.Record, result *Floo
 	unwanted := ends(abandoned)
 	result.Abandoned, result.StoredInVain = len(abandoned), len(abandoned)-unwanted.Summary().Failed
 	all := slices.Concat(requests, written, unwanted).Summary()
-	if result.Wrong, result.ExampleFailure = all.Wrong, all.ExampleFailure; all.Wrong == 0 && written.Err() != nil {
+	result.Wrong, result.ExampleFailure = all.Wrong, all.ExampleFailure
+	if all.Wrong == 0 && written.Err() != nil {
 		return fmt.Errorf("reading back what was acknowledged: %w", written.Err())
 	}
 	return nil

@@ -44,7 +44,8 @@ func puts(large bool, quiet, all load.Record, from, to time.Time) *Puts {
 	only := func(r load.Record) load.Record {
 		return slices.DeleteFunc(r.Only(load.Write), func(s load.Sample) bool { return (s.Bytes >= largeObject) != large })
 	}
-	if all = only(all); len(all) == 0 {
+	all = only(all)
+	if len(all) == 0 {
 		return nil
 	}
 	offered, before := all.Between(from, to).Summary(), only(quiet).Summary()

@@ -113,7 +113,8 @@ func (t *Trial) writeSmall(ctx context.Context, prefix string) error {
 	t.uncounted = t.cluster.Clients.SendFor(ctx, smallWriting, load.Mix{
 		Seed: t.work.Seed, Prefix: prefix, WriteRate: disktime.Tidewater.SmallPuts * float64(t.cluster.nodes()), Sizes: load.Sizes{SmallShare: 1},
 	})
-	if t.small = t.uncounted.Acknowledged(); len(t.small) == 0 {
+	t.small = t.uncounted.Acknowledged()
+	if len(t.small) == 0 {
 		return fmt.Errorf("writing small objects: %w", cmp.Or(ctx.Err(), t.uncounted.Err()))
 	}
 	return ctx.Err()
@@ -182,7 +183,8 @@ func (c *Cluster) flatOut(work func() error) error {
 // scrub lets the nodes scrub as the lab was made to, or stops them.
 func (c *Cluster) scrub(on bool) error {
 	return c.lab.Edit(func(t *topology.Cluster) {
-		if t.ScrubRate = 0; on {
+		t.ScrubRate = 0
+		if on {
 			t.ScrubRate = c.Topology.ScrubRate
 		}
 	})

@@ -94,7 +94,8 @@ func (a *arm) book(j job, came time.Time) time.Time {
 	if came.Sub(a.woke) < promptly {
 		came = came.Add(-a.late)
 	}
-	if a.late = 0; came.After(a.free) {
+	a.late = 0
+	if came.After(a.free) {
 		a.free = came
 	}
 	a.free = a.free.Add(c.Busy())

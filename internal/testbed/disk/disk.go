@@ -169,7 +169,8 @@ func (d *Disk) forget(path string, under bool) {
 		d.panel.mend(name, 0, maxFileSize)
 	}
 	top := d.name(path)
-	if drop(top); under {
+	drop(top)
+	if under {
 		for name := range d.platter.files {
 			if top == "." || strings.HasPrefix(name, top+"/") {
 				drop(name)

@@ -128,7 +128,8 @@ func (f *file) sync(sync func() error) (err error) {
 	f.inode.committed = f.inode.name != "" // the model does not follow what changes in a folder
 	unlock()
 	// The sync below comes last, so that power that is cut meanwhile finds the data not yet safe.
-	if d.await(done); !d.options.SkipSync {
+	d.await(done)
+	if !d.options.SkipSync {
 		err = sync()
 	}
 	return err

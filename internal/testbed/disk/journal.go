@@ -65,7 +65,8 @@ func (j *journal) note(c change) {
 	if j.err != nil {
 		return
 	}
-	if j.lines++; j.lines > j.most {
+	j.lines++
+	if j.lines > j.most {
 		j.err = j.rewrite()
 	} else {
 		j.err = json.NewEncoder(j.file).Encode(c)

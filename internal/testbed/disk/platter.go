@@ -93,7 +93,8 @@ func newPlatter(size int64) *platter {
 func (p *platter) file(name string) *inode {
 	f := p.files[name]
 	if f == nil {
-		if f = (&inode{name: name}); name != "" {
+		f = (&inode{name: name})
+		if name != "" {
 			p.files[name] = f
 		}
 	}

@@ -128,7 +128,8 @@ func (l *Lab) SlowDisk(factor float64, names ...string) ([]Process, error) {
 		return nil, errors.New("--factor must be from 0 to a million; 2 is half speed, and 0 ends the fault")
 	}
 	return l.eachDisk(names, func(s *session, _ Process, panel *disk.Panel) error {
-		if panel.SetFactor(factor); factor == 0 {
+		panel.SetFactor(factor)
+		if factor == 0 {
 			panel.SetFactor(s.info.Disk.factor())
 		}
 		return nil

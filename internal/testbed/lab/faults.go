@@ -161,7 +161,8 @@ func (l *Lab) setLink(from, to string, oneWay, cut bool) error {
 		return errors.New("there is no link from a site to itself; name two different sites")
 	}
 	return l.withSites(func(b *link.Board, ids []topology.SiteID) {
-		if b.SetCut(ids[0], ids[1], cut); !oneWay {
+		b.SetCut(ids[0], ids[1], cut)
+		if !oneWay {
 			b.SetCut(ids[1], ids[0], cut)
 		}
 	}, from, to)

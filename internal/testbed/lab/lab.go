@@ -224,7 +224,8 @@ func (s *session) pick(names []string) ([]*Process, error) {
 		found := false
 		for i := range s.info.Processes {
 			if p := &s.info.Processes[i]; name != "" && (name == p.Name || name == p.Rack || name == p.Site) {
-				if found = true; !slices.Contains(picked, p) {
+				found = true
+				if !slices.Contains(picked, p) {
 					picked = append(picked, p)
 				}
 			}

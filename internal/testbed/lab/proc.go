@@ -151,7 +151,8 @@ func (l *Lab) stop(processes []*Process, grace time.Duration) error {
 func await(processes []*Process, limit time.Duration, done func(*Process) bool) []*Process {
 	left := slices.Clone(processes)
 	for start := time.Now(); ; time.Sleep(pollEvery) {
-		if left = slices.DeleteFunc(left, done); len(left) == 0 || time.Since(start) > limit {
+		left = slices.DeleteFunc(left, done)
+		if len(left) == 0 || time.Since(start) > limit {
 			return left
 		}
 	}

@@ -113,7 +113,8 @@ func (l *Lab) awaitReady(
 			left = left[1:]
 			continue
 		}
-		if round++; round%10 == 1 {
+		round++
+		if round%10 == 1 {
 			if err := l.checkAlive(left); err != nil {
 				return nil, err
 			}

@@ -76,7 +76,8 @@ func (b *Board) Carried(from, to topology.SiteID) (bytes, metaBytes int64) {
 
 func (b *Board) count(from, to topology.SiteID, n int, isMeta bool) {
 	l := &b.shared.links[from][to]
-	if l.bytes.Add(int64(n)); isMeta {
+	l.bytes.Add(int64(n))
+	if isMeta {
 		l.metaBytes.Add(int64(n))
 	}
 }

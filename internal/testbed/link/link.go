@@ -167,7 +167,8 @@ func (s *stream) admit(n int) time.Time {
 
 // Write hands bytes that are due to the receiver. A cut also stops those that were already on their way.
 func (s *stream) Write(b []byte) (int, error) {
-	if s.awaitLink(); s.ctx.Err() != nil {
+	s.awaitLink()
+	if s.ctx.Err() != nil {
 		return 0, s.ctx.Err()
 	}
 	return s.dst.Write(b)

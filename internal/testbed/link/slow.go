@@ -95,7 +95,8 @@ func (c *slowConn) SetDeadline(t time.Time) error {
 func (c *slowConn) SetReadDeadline(t time.Time) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.deadline = t; c.delayed != nil {
+	c.deadline = t
+	if c.delayed != nil {
 		c.delayed.SetReadDeadline(t) // fails only once the stream has ended, which the next read reports
 		return nil
 	}
@@ -108,7 +109,8 @@ func (c *slowConn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite(
 func (c *slowConn) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.closed = true; c.delayed != nil {
+	c.closed = true
+	if c.delayed != nil {
 		c.delayed.Close()
 	}
 	return c.Conn.Close()

@@ -145,7 +145,8 @@ func (c *Cluster) AddNodes(siteName, rack string, count int) error {
 	var names []string
 	for number := 1; len(names) < count; number++ {
 		n := *site.Nodes[0]
-		if n.Name = fmt.Sprintf("%s-node%03d", site.Name, number); c.processes[n.Name] == nil {
+		n.Name = fmt.Sprintf("%s-node%03d", site.Name, number)
+		if c.processes[n.Name] == nil {
 			n.ID, n.Addr, n.MetricsAddr, n.Rack = topology.NodeIDOf(n.Name), n.Name+":1", "", rack
 			site.Nodes, names = append(site.Nodes, &n), append(names, n.Name)
 		}

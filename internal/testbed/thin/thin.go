@@ -124,7 +124,8 @@ func (f *file) load(c *chunk, offset int64, from, to int) error {
 // readBelow finds zeros past the end.
 func (f *file) readBelow(p []byte, at int64) error {
 	n, err := f.File.ReadAt(p, at)
-	if clear(p[n:]); err == io.EOF {
+	clear(p[n:])
+	if err == io.EOF {
 		return nil
 	}
 	return err

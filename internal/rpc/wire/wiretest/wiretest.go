@@ -59,7 +59,8 @@ func Fuzz(f *testing.F, memory uint64, handlers ...Handler) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		_ = handlers[int(which)%len(handlers)].call(t.Context(), frame(head, payload))
-		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > memory {
+		runtime.ReadMemStats(&after)
+		if after.TotalAlloc-before.TotalAlloc > memory {
 			t.Fatalf("the message cost %d bytes", after.TotalAlloc-before.TotalAlloc)
 		}
 	})

@@ -74,7 +74,8 @@ func (r *run) audit(ctx context.Context) error {
 	}
 	var short []string
 	for id, h := range live {
-		if r.report.Fragments += h.good.Len(); h.good.Empty() || h.good.Len() < h.fragments {
+		r.report.Fragments += h.good.Len()
+		if h.good.Empty() || h.good.Len() < h.fragments {
 			short = append(short, fmt.Sprintf("%s: stripe %s has %d of %d %v", h.key, id, h.good.Len(), h.fragments, h.trouble))
 		}
 	}

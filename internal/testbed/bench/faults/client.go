@@ -156,7 +156,8 @@ func (c content) wantETag(etag string) error {
 func (c *client) put(ctx context.Context, v verb, key string, size int64) event {
 	o := c.ledger.issue(key, size, false)
 	r := o.request(http.MethodPut)
-	if r.Body, r.Size = o.Reader(0, size), size; v == create {
+	r.Body, r.Size = o.Reader(0, size), size
+	if v == create {
 		r.Header.Set("If-None-Match", "*")
 	}
 	return c.record(o.event(v), func(*event) error {
@@ -300,7 +301,8 @@ func (c *client) verify(e *event, resp *http.Response, offset, length int64) err
 	case length == 0:
 		return o.Verify(resp.Body, 0, size)
 	}
-	if length = min(length, size-offset); span != fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, size) {
+	length = min(length, size-offset)
+	if span != fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, size) {
 		return fmt.Errorf("%w: Content-Range %s", load.ErrWrong, span)
 	}
 	return o.Verify(resp.Body, offset, length)
@@ -346,7 +348,8 @@ func insist(ctx context.Context, want outcome, request func(context.Context) eve
 	for {
 		attempt, stop := context.WithTimeout(ctx, servePatience/2)
 		e := request(attempt)
-		if stop(); ctx.Err() == nil || last.Verb == "" || e.Outcome == want {
+		stop()
+		if ctx.Err() == nil || last.Verb == "" || e.Outcome == want {
 			last = e
 		}
 		if e.Outcome == want || pace.Sleep(ctx, 200*time.Millisecond) != nil {

@@ -61,7 +61,8 @@ func (r *run) await(ctx context.Context, amiss func(*report.Status) error) (*rep
 			r.breach(checkFence, fmt.Sprintf("a false alarm: %v are fenced", groups))
 			return nil, errStuck
 		}
-		if good++; err != nil {
+		good++
+		if err != nil {
 			good = 0
 		}
 		if good == 2 {
@@ -163,7 +164,8 @@ func (r *run) meterRepair(ctx context.Context) error {
 			}
 			return nil
 		})
-		if failed = err; err != nil {
+		failed = err
+		if err != nil {
 			return
 		}
 		repair := after.Repair.Minus(before.Repair.Totals)

@@ -200,7 +200,8 @@ func fold(events []event) []event {
 			continue
 		}
 		kept = slices.DeleteFunc(kept, ours)
-		if w.Call, w.Return, w.Outcome = lastCall, firstReturn, succeeded; firstReturn < lastCall {
+		w.Call, w.Return, w.Outcome = lastCall, firstReturn, succeeded
+		if firstReturn < lastCall {
 			w.Call = firstReturn
 			kept = append(kept, event{Call: lastCall, Return: lastCall, Verb: get, Version: w.Version, Outcome: succeeded})
 		}

@@ -51,7 +51,8 @@ func (r *run) rollBackGroups(ctx context.Context) error {
 		err = r.restore(ctx)
 	}
 	stop()
-	if writers.Wait(); err != nil {
+	writers.Wait()
+	if err != nil {
 		return err
 	}
 	if err := r.awaitHealing(ctx); err != nil {

@@ -194,7 +194,8 @@ func (r *run) steps(ctx context.Context) error {
 	}
 	stop := r.work.start(ctx, r.Seed, r.Rate)
 	err := r.rounds(ctx)
-	if stop(); errors.Is(err, errStuck) || err == nil && r.Beyond {
+	stop()
+	if errors.Is(err, errStuck) || err == nil && r.Beyond {
 		r.step("reading what is left")
 		r.readAll(ctx, r.work.clients, false)
 		return err
@@ -263,7 +264,8 @@ func (r *run) play(ctx context.Context, faults []fault, length time.Duration, pe
 				return err
 			}
 			err = r.apply(f)
-			if begun.Done(); f.Lasts > 0 {
+			begun.Done()
+			if f.Lasts > 0 {
 				pace.Sleep(ctx, f.Lasts)
 			} else {
 				<-held.Done()

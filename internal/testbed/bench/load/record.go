@@ -112,7 +112,8 @@ func (r Record) Summary() Summary {
 			firstBytes = append(firstBytes, s.FirstByte)
 		}
 	}
-	if sum.Seconds = end.Sub(start).Seconds(); sum.Seconds > 0 {
+	sum.Seconds = end.Sub(start).Seconds()
+	if sum.Seconds > 0 {
 		sum.PerSecond = float64(sum.Requests-sum.Failed-sum.Wrong) / sum.Seconds
 		sum.GBPerSecond = float64(sum.Bytes) / 1e9 / sum.Seconds
 	}

@@ -69,7 +69,8 @@ func (g *Group) RollBack(revision int64) {
 func (g *Group) Erase(name string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.members = slices.DeleteFunc(g.members, func(m *member) bool { return m.name == name }); len(g.members) == 0 {
+	g.members = slices.DeleteFunc(g.members, func(m *member) bool { return m.name == name })
+	if len(g.members) == 0 {
 		g.store = newStore()
 	}
 }

@@ -56,7 +56,8 @@ func (p *pipe) take(shared bool) []byte {
 }
 
 func (p *pipe) deliver(data []byte, at time.Time) {
-	if p.arriving = append(p.arriving, packet{data, at}); len(p.arriving) == 1 {
+	p.arriving = append(p.arriving, packet{data, at})
+	if len(p.arriving) == 1 {
 		p.readable.ring()
 	}
 }
@@ -122,7 +123,8 @@ func (c *conn) receive(most int) ([]byte, error) {
 		default:
 			head := &p.arriving[0]
 			data := head.data[:min(most, len(head.data))]
-			if head.data = head.data[len(data):]; len(head.data) == 0 {
+			head.data = head.data[len(data):]
+			if len(head.data) == 0 {
 				p.arriving[0], p.arriving = packet{}, p.arriving[1:]
 			}
 			p.held -= len(data)
@@ -175,7 +177,8 @@ func (c *conn) close() {
 	// A real writer would have been stopped at the window, and would never have written the rest.
 	size := 0
 	for i, data := range c.out.unsent {
-		if size += len(data); size > window && !c.out.blocks {
+		size += len(data)
+		if size > window && !c.out.blocks {
 			c.out.unsent = append(c.out.unsent[:i:i], nil)
 			break
 		}

@@ -161,7 +161,8 @@ func (n *Network) pump(l *link) {
 		}
 		p := l.turns[0]
 		l.turns = l.turns[1:]
-		if p.inLine = false; len(p.unsent) == 0 || p.writer.host.paused {
+		p.inLine = false
+		if len(p.unsent) == 0 || p.writer.host.paused {
 			continue
 		}
 		data := p.take(l.rate > 0)
