@@ -86,6 +86,9 @@ start, with a load of 6 or more for each core. With the slots' digests, the same
 The targets are 5 s and a minute, so the large lab missed both. It was short of processors: site a's healers logged 218 absences, where 38 were
 caused on purpose. The CPU figures are what is left after taking off an idle rate of 9.7 cores, and are rough.
 
+We asked later whether the phantoms should go, now that these figures are written down. They stay. They cost the product one interface, only `regrow lab` can reach them,
+and nothing else puts real processes in front of lists of their true length, which a restore reads too.
+
 ## A run that did not end
 
 `--aged --load tidewater --half-speed-disks 1` was stopped by hand in its second heal. After two racks a site of 16 has just the 12 nodes that a volume

@@ -91,7 +91,7 @@ func Reserve(t *testing.T) {
 	if labs, _ := strconv.Atoi(os.Getenv("REGROW_TEST_LABS")); labs > 0 {
 		reserve(t, max(runtime.GOMAXPROCS(0)/labs, 1))
 	} else {
-		reserve(t, labCores)
+		reserve(t, withDetector(labCores))
 	}
 }
 
@@ -100,7 +100,14 @@ func reserveSimulation(t *testing.T) {
 	t.Parallel()
 	nextSimulation.Lock()
 	defer nextSimulation.Unlock()
-	reserve(t, simulationCores)
+	reserve(t, withDetector(simulationCores))
+}
+
+func withDetector(cores int) int {
+	if Raced() {
+		return 3 * cores // a lab then keeps up to 13 cores busy, and one simulation took 14 GB
+	}
+	return cores
 }
 
 func reserve(t *testing.T, want int) {

@@ -1,0 +1,27 @@
+# How long the tests take
+
+**Problem.** On two cores `./test/run` had not finished after 55 minutes, and on 32 `.ci/run` took 763 s. The targets are half an hour and ten minutes.
+
+We ran each of the 169 clusters and each package alone, and counted the processor time of everything that it started. That was on a shared machine, with a load average of 35 to 85 on 32 cores.
+
+| | processor-seconds |
+|---|---|
+| the clusters in `test` | 8,170, of which the six fault runs are 1,560 |
+| `internal/meta` | 303, and 856 under the race detector |
+| `test/races` | 112, and 495 |
+| `node/store` | 16, and 247 |
+
+Two cores have 3,600 in half an hour, and must compile too.
+
+| option | |
+|---|---|
+| Make the clusters cheaper | Three profiles were flat: the scrub 11% or less, the garbage collector 9 to 13%. A factor of five is not there. |
+| Less data, or fewer rounds | It would weaken the tests. |
+| Choose the tests by the number of cores | One command would then mean different things on different machines. |
+| **Leave the detector and the longest clusters to `--all`** | Built. 75 clusters stay, at 1,565 s. The list names those that go, so a new test runs unless someone decides otherwise. |
+
+On 32 cores the trouble was waiting.
+
+- `test/races` runs four clusters at a time, which mostly wait, and had the machine to itself for 115 to 195 s. So had `internal/meta`, for 40 s. Both now run beside the rest.
+- Three tests with parallel subtests did not call `t.Parallel`, so nothing else ran meanwhile.
+- Subtests join the queue for cores last, and the fault runs are subtests of a minute each. Labs now go before simulations.
