@@ -475,3 +475,11 @@ The tests of the budget on whole clusters are unchanged, and `TestABudgetOutlive
 Seed 2701017 reported impatience 12 s into that round, before any repair of it had begun. The batch had been sent 208 s earlier, in a storm. The healer had cancelled it, that message was lost, and the worker
 planned again when a helper's time ran out. Its site then lacked five of six fragments, so the links were the only way. The check priced it as if the one node that this round destroys were the only loss.
 It now leaves out batches that were sent before the round began. Every other is judged as before, and no trace changes. **No second reader has checked this yet.**
+
+## With a shorter suite
+
+| test | change |
+|---|---|
+| `TestUnknownIsToldFromFailed` | It gave a delete one second. On a starved machine that ran out before any write was sent, and "nothing was changed" was then the right answer. Time now runs out after three writes have failed. The demands are the same, and the first can no longer pass without a write. |
+| `TestAHugeObjectStreamsThroughLittleMemory`, `TestBenchHeal` | Only with `REGROW_TEST_RACE`, the first does not judge memory, and the second does not judge how far the meter's estimate lies below the plan. |
+| `TestAnInstallThatWaitsIsDroppedWithItsBatch` | The waiting has moved into the store, and so has that half of the test. The node's half shows that it passes the context on. |

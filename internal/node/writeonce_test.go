@@ -20,7 +20,7 @@ func TestTwoNodesNeverDropASlotOnEachOthersWord(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { s.Close() })
-		if err := s.Install(store.Fragment{Slot: slot, Stripe: id, PartSize: 1, Manifest: []byte{1}, Data: []byte{2}}); err != nil {
+		if err := s.Install(t.Context(), store.Fragment{Slot: slot, Stripe: id, PartSize: 1, Manifest: []byte{1}, Data: []byte{2}}); err != nil {
 			t.Fatal(err)
 		}
 		return &node{store: s, disk: disk}

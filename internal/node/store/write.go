@@ -28,10 +28,13 @@ func (s *Store) Write(epoch volume.Epoch, frags ...Fragment) error {
 }
 
 // Install is Write for repair. It ignores seals, may fill the store to 98%, and takes a turn of its own
-// in the disk's queue, in which each slot's fragments become one run.
-func (s *Store) Install(frags ...Fragment) error {
+// in the disk's queue, in which each slot's fragments become one run. Calls go one at a time, and one that
+// still waits when ctx ends is dropped: on a slow disk they would go on for minutes.
+func (s *Store) Install(ctx context.Context, frags ...Fragment) error {
 	return s.withIndex(func(*index) error {
-		s.installing.Lock()
+		if err := s.installing.lockWithin(ctx); err != nil {
+			return err
+		}
 		defer s.installing.Unlock()
 		batches, release, err := encode(frags) // under the lock, so that one run at a time is held twice
 		if err != nil {
@@ -73,7 +76,8 @@ func (s *Store) appendRun(x *index, w writer, b *batch, index func(c *change, i 
 		defer s.log.giveBack(t)
 		err = t.append(turn.Slice, s.space().free, b)
 	}
-	if turn.End(); errors.Is(err, context.Canceled) {
+	turn.End()
+	if errors.Is(err, context.Canceled) {
 		return ErrClosed
 	} else if err != nil {
 		s.fail(err)
@@ -249,7 +253,8 @@ func (s *Store) commitWrites(group []*request) {
 			continue
 		}
 		var release func()
-		if release, r.err = s.promise(size, clientLimit); r.err != nil {
+		release, r.err = s.promise(size, clientLimit)
+		if r.err != nil {
 			continue
 		}
 		defer release()
@@ -281,7 +286,8 @@ func (s *Store) commit(x *index, bySlot map[volume.Slot][]*batch) error {
 		outcomes = append(outcomes, outcome{batches: batches})
 		o := &outcomes[len(outcomes)-1]
 		appends.Go(func() {
-			if o.tail, o.err = s.log.borrow(stream{slot, clients}); o.err == nil {
+			o.tail, o.err = s.log.borrow(stream{slot, clients})
+			if o.err == nil {
 				o.err = o.tail.append(s.queue.Step, free, batches...)
 			}
 		})
@@ -302,7 +308,8 @@ func (s *Store) commit(x *index, bySlot map[volume.Slot][]*batch) error {
 		return nil
 	})
 	for _, o := range outcomes {
-		if failure = cmp.Or(failure, o.err); o.tail != nil {
+		failure = cmp.Or(failure, o.err)
+		if o.tail != nil {
 			s.log.giveBack(o.tail)
 		}
 	}
