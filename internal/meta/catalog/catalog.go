@@ -10,6 +10,7 @@
 //
 //	o name               the object's record
 //	r blob offset        a reference: who committed this blob, at this offset
+//	R blob               a bundle: the references of some blobs up to this one, once they are behind the floor
 //	u name 0 id          a multipart upload in progress
 //	p id number          one of its parts; a large object keeps them as its table of extents
 //	m blob               a tombstone: the blob's dead stripes
@@ -17,7 +18,7 @@
 //	m blob r             the receipt of a change that brought no stripes
 //	f blob               the floor: no change with a blob at or below it is accepted
 //	l blob               the log of released stripes, by time
-//	1 key, 2 key         one in 128 and one in 16,384 of the o and u keys, to narrow listings
+//	1 key, 2 key         one in 128 and one in 16,384 of the o, r and u keys, to narrow reads
 //	b bucket             this group's copy of the bucket's record
 //	B bucket             the bucket's record (group 0)
 //	k id                 an access key (group 0)
@@ -32,7 +33,8 @@
 //     appeared since it looked, and a commit applies only if no tombstone lists its stripes.
 //   - A change applies at most once, however late a copy of it arrives: it writes a receipt (for a
 //     commit, the reference), and requires that there is none yet.
-//   - Tombstones and receipts are forgotten only behind the floor.
+//   - Tombstones and receipts are forgotten only behind the floor. Only there is a reference moved into a bundle,
+//     in one transaction, and it counts there as it did before.
 //   - A group takes writes for a bucket only while its copy says that the bucket is open.
 //   - A group without its stamp answers nothing. An erased one would call every stripe dead.
 //   - Nor does a group that is fenced, because it has gone back in time.

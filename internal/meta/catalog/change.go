@@ -162,8 +162,16 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 	t.when = append(append(t.when, ch.firstTime()...),
 		unchanged(blobKey(markSpace, ch.blob), seen.first(seenTombstone)),
 		unchanged(copySpace+ch.bucket, seen.first(seenBucket)))
-	t.then = append(t.then, clientv3.OpPut(ch.receipt, encode(ch.owner)))
+	t.then = append(t.then, ch.putReceipt(encode(ch.owner))...)
 	return t, err
+}
+
+// putReceipt lists a reference, so that any number of them can be gone through when they are to be bundled.
+func (ch *change) putReceipt(value string) []clientv3.Op {
+	if len(ch.extents) > 0 {
+		return putListed(ch.receipt, value)
+	}
+	return []clientv3.Op{clientv3.OpPut(ch.receipt, value)}
 }
 
 // cancel makes sure that an unanswered transaction never applies, so that the refusal stays true.
@@ -171,7 +179,7 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 func (ch *change) cancel(ctx context.Context, refusal error) error {
 	r, _, err := ch.group.send(ctx, txn{
 		when:      ch.firstTime(),
-		then:      []clientv3.Op{clientv3.OpPut(ch.receipt, cancelled)},
+		then:      ch.putReceipt(cancelled),
 		otherwise: gets(linearizable, []span{one(ch.receipt)}),
 	})
 	if err != nil {

@@ -42,7 +42,7 @@ func (h *history) fate(seq uint16, heldAfter time.Time) Fate {
 	return Unreferenced
 }
 
-// Fates gives the fate of each of these stripes that is not Alive. It takes three reads for each blob, changes
+// Fates gives the fate of each of these stripes that is not Alive. It takes four reads for each blob, changes
 // nothing, and may be behind: only Settle allows a stripe to be freed or skipped. heldAfter is as there.
 func (c *Catalog) Fates(ctx context.Context, ids []stripe.ID, heldAfter time.Time) (map[stripe.ID]Fate, error) {
 	var mu sync.Mutex
@@ -67,7 +67,7 @@ func (c *Catalog) Fates(ctx context.Context, ids []stripe.ID, heldAfter time.Tim
 }
 
 // etcd counts the whole of a range whatever the limit, so a range spans few blobs, although each may have many references.
-const blobsPerRange, refsPerPage = 1024, 4096
+const blobsPerRange, refsPerPage, bundlesPerPage = 1024, 4096, 128
 
 // Unclaimed gives those of the stripes, which must ascend, whose blob has no reference. It reads all the references
 // from the first blob to the last as a range, so it is cheap only if few other blobs lie between them.
@@ -88,22 +88,42 @@ func (c *Catalog) Unclaimed(ctx context.Context, ids []stripe.ID) ([]stripe.ID, 
 	return append(unclaimed, ownerless...), err
 }
 
-func (g *group) unclaimed(ctx context.Context, blobs []stripe.Blob) (unclaimed []stripe.Blob, err error) {
-	for len(blobs) > 0 {
-		seen, err := g.read(ctx, local, span{blobKey(refSpace, blobs[0]), beyond(blobKey(refSpace, blobs[len(blobs)-1])), refsPerPage})
-		if err != nil {
-			return nil, err
-		}
-		for _, kv := range seen.all(0) {
-			for claimed := blobOf(kv.Key); len(blobs) > 0 && string(blobs[0][:]) <= string(claimed[:]); blobs = blobs[1:] {
+// unclaimed reads in the direction in which references move, so that none is missed on its way.
+func (g *group) unclaimed(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blob, error) {
+	var since int64
+	for _, space := range []string{refSpace, bundleSpace} {
+		var unclaimed []stripe.Blob
+		passTo := func(claimed stripe.Blob) {
+			for ; len(blobs) > 0 && string(blobs[0][:]) <= string(claimed[:]); blobs = blobs[1:] {
 				if blobs[0] != claimed {
 					unclaimed = append(unclaimed, blobs[0])
 				}
 			}
 		}
-		if !seen.more(0) {
-			break
+		for from, more := "", true; more && len(blobs) > 0; {
+			last := blobs[len(blobs)-1]
+			keys := span{max(from, blobKey(space, blobs[0])), beyond(blobKey(space, last)), refsPerPage}
+			if space == bundleSpace {
+				keys.to, keys.limit = bundleOf(last).to, bundlesPerPage
+			}
+			seen, err := g.readSince(ctx, since, keys)
+			if err != nil {
+				return nil, err
+			}
+			for _, kv := range seen.all(0) {
+				from = after(string(kv.Key))
+				if space == refSpace {
+					passTo(blobOf(kv.Key))
+				} else if len(blobs) > 0 {
+					refs, _ := decodeBundle(kv) // Fates will say that they may be alive
+					for _, r := range refs {
+						passTo(r.blob())
+					}
+				}
+			}
+			since, more = seen.revision, seen.more(0)
 		}
+		blobs = append(unclaimed, blobs...)
 	}
-	return append(unclaimed, blobs...), nil
+	return blobs, nil
 }

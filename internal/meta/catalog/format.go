@@ -10,7 +10,7 @@ import (
 )
 
 // format is the first byte of every value.
-const format = 1
+const format = 2
 
 // The options are constant and valid. Clients' headers need not be UTF-8.
 var (
@@ -53,10 +53,17 @@ type objectRecord struct {
 	Modified int64           `cbor:"3,keyasint"`
 	Headers  Headers         `cbor:"4,keyasint,omitempty"`
 	Checksum Checksum        `cbor:"5,keyasint,omitempty"`
-	Extents  []stripe.Extent `cbor:"6,keyasint,omitempty"`
+	Extents  []extentRun     `cbor:"6,keyasint,omitempty"`
 	Upload   string          `cbor:"7,keyasint,omitempty"`
 	Parts    []partRun       `cbor:"8,keyasint,omitempty"`
 	Trace    []stripe.Extent `cbor:"9,keyasint,omitempty"`
+}
+
+// extentRun stands for consecutive extents in one stripe, as the parts of an upload often are.
+type extentRun struct {
+	_     struct{} `cbor:",toarray"`
+	First stripe.Extent
+	Rest  [][2]uint32 // offset and length
 }
 
 // partRun stands for consecutive parts of one size, so that 10,000 parts usually take two entries.
@@ -69,7 +76,15 @@ type partRun struct {
 func encodeObject(o *Object) string {
 	r := objectRecord{
 		Size: o.Size, MD5: o.MD5, Modified: o.Modified.UnixMilli(),
-		Headers: o.Headers, Checksum: o.Checksum, Extents: o.Extents, Upload: o.Upload, Trace: o.Trace,
+		Headers: o.Headers, Checksum: o.Checksum, Upload: o.Upload, Trace: o.Trace,
+	}
+	for i, e := range o.Extents {
+		if before := o.Extents[max(i-1, 0)]; i > 0 && before.Stripe == e.Stripe && before.Volume == e.Volume && before.PartSize == e.PartSize {
+			run := &r.Extents[len(r.Extents)-1]
+			run.Rest = append(run.Rest, [2]uint32{e.Offset, e.Length})
+		} else {
+			r.Extents = append(r.Extents, extentRun{First: e})
+		}
 	}
 	for i, p := range o.Parts {
 		if i > 0 && o.Parts[i-1] == (PartSize{p.Number - 1, p.Size}) {
@@ -92,7 +107,15 @@ func decodeObject(key string, kv *keyValue) (*Object, error) {
 	}
 	o := &Object{
 		Key: key, Size: r.Size, MD5: r.MD5, Modified: fromMillis(r.Modified), Headers: r.Headers,
-		Checksum: r.Checksum, Extents: r.Extents, Upload: r.Upload, Trace: r.Trace, Version: kv.ModRevision,
+		Checksum: r.Checksum, Upload: r.Upload, Trace: r.Trace, Version: kv.ModRevision,
+	}
+	for _, run := range r.Extents {
+		e := run.First
+		o.Extents = append(o.Extents, e)
+		for _, at := range run.Rest {
+			e.Offset, e.Length = at[0], at[1]
+			o.Extents = append(o.Extents, e)
+		}
 	}
 	next := 1
 	for _, run := range r.Parts {

@@ -37,6 +37,7 @@ func FuzzRecords(f *testing.F) {
 		encode(logRecord{Refs: refsOf(sampleObject().Extents)}),
 		encode(accessRecord{Secret: "s", Grants: map[string]Access{AnyBucket: ReadOnly}}),
 		encode([]uint16{1, 300}),
+		encodeBundle([]bundled{{Key: []byte(refKey(sampleObject().Extents[0])), Value: []byte(cancelled)}}),
 		bucketRecord{Version: 3, State: open}.encode(),
 	} {
 		f.Add(upload[1:], []byte(seed))
@@ -61,7 +62,8 @@ func FuzzRecords(f *testing.F) {
 		_, errOwner := decode[reference](value)
 		_, errTombstone := decodeTombstone(kv)
 		_, errLog := decode[logRecord](value)
-		for _, err := range []error{errObject, errBucket, errPart, errUpload, errKey, errOwner, errTombstone, errLog} {
+		_, errBundle := decodeBundle(kv)
+		for _, err := range []error{errObject, errBucket, errPart, errUpload, errKey, errOwner, errTombstone, errLog, errBundle} {
 			if err != nil && !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("%v is not ErrCorrupt", err)
 			}

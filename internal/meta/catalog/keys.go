@@ -14,6 +14,7 @@ import (
 const (
 	objectSpace = "o"
 	refSpace    = "r"
+	bundleSpace = "R"
 	uploadSpace = "u"
 	partSpace   = "p"
 	markSpace   = "m"
@@ -32,6 +33,7 @@ const (
 	receiptSuffix = "r"
 
 	blobLen     = len(stripe.Blob{})
+	refKeyLen   = len(refSpace) + blobLen + 4
 	uploadIDLen = 2 * blobLen
 )
 

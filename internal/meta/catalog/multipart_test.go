@@ -59,7 +59,7 @@ func (w *world) deleteAndReclaim(key string, stripes []stripe.ID) {
 		}
 	}
 	w.must(w.later(200 * time.Hour).Prune(ctx))
-	if n := w.count(objectSpace, refSpace, uploadSpace, partSpace, markSpace, logSpace, "1", "2"); n > 0 {
+	if n := w.count(objectSpace, refSpace, bundleSpace, uploadSpace, partSpace, markSpace, logSpace, "1", "2"); n > 0 {
 		w.t.Fatalf("%d keys are left", n)
 	}
 }

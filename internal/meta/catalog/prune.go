@@ -20,7 +20,7 @@ const (
 	prunePages = 100 // in one call; the rest waits for the next
 )
 
-// Prune ends abandoned uploads, trims the log, and forgets old tombstones, holds and receipts.
+// Prune ends abandoned uploads, trims the log, forgets old tombstones, holds and receipts, and bundles old references.
 // Any number of processes may call it at any time.
 func (c *Catalog) Prune(ctx context.Context) error {
 	now := c.now()
@@ -100,8 +100,8 @@ func (g *group) trimLog(ctx context.Context, now time.Time) (more bool, err erro
 	return seen.more(0), g.writeAll(ctx, append(ops, clientv3.OpDelete(logSpace, clientv3.WithRange(after(last)))))
 }
 
-// raiseFloor forgets a page of old marks. The floor rises only to the last blob forgotten, never to
-// the time on this clock, so a clock that is years ahead fails just the writes under way.
+// raiseFloor forgets a page of old marks, and bundles the references behind them. The floor rises only to the last
+// blob forgotten, never to the time on this clock, so a clock that is years ahead fails just the writes under way.
 func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err error) {
 	seen, err := g.read(ctx, local, span{markSpace, timeKey(markSpace, now.Add(-keepMarks)), prunePage})
 	if err != nil {
@@ -109,30 +109,31 @@ func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err e
 	}
 	blobs, buried, stopped := forgettable(seen.all(0), now)
 	if len(blobs) == 0 {
-		return false, nil
+		_, err := g.bundle(ctx, seen.revision) // what a restore wrote, or the last call left
+		return false, err
 	}
 	last := blobs[len(blobs)-1]
 	floor := blobKey(floorSpace, last)
-	ops := []clientv3.Op{clientv3.OpPut(floor, ""), clientv3.OpDelete(floorSpace, clientv3.WithRange(floor))}
+	raise := txn{
+		when: []clientv3.Cmp{unwrittenSince(floorsFrom(last), 0)}, // burials must look again after each
+		then: []clientv3.Op{clientv3.OpPut(floor, ""), clientv3.OpDelete(floorSpace, clientv3.WithRange(floor))},
+	}
+	r, err := g.write(ctx, raise)
+	if err != nil {
+		return false, err
+	}
+	since, err := g.bundle(ctx, r.Header.Revision)
 	for some := range slices.Chunk(buried, blobsPerCall) {
-		histories, _, err := g.histories(ctx, seen.revision, some)
-		if err != nil {
-			return false, err
-		}
-		for _, h := range histories {
-			for _, c := range h.claims {
-				if len(c.live) == 0 && !c.garbled {
-					ops = append(ops, clientv3.OpDelete(c.key))
-				}
-			}
+		if err == nil && since > 0 {
+			since, err = g.forget(ctx, since, some)
 		}
 	}
-	if err := g.writeAll(ctx, ops); err != nil { // in order, so the floor comes first
+	if err != nil || since == 0 {
 		return false, err
 	}
 	// A tombstone that came meanwhile has references still to be deleted, so it must be read first.
 	marks := span{from: markSpace, to: beyond(blobKey(markSpace, last))}
-	r, err := g.write(ctx, txn{
+	r, err = g.write(ctx, txn{
 		when: []clientv3.Cmp{unwrittenSince(marks, seen.revision)},
 		then: []clientv3.Op{clientv3.OpDelete(marks.from, clientv3.WithRange(marks.to))},
 	})

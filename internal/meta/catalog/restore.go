@@ -242,7 +242,7 @@ func (e Entry) puts(born uint64) (ops []clientv3.Op) {
 		for _, x := range extents {
 			if b := x.Stripe.Blob(); !referred[b] {
 				referred[b] = true
-				ops = append(ops, clientv3.OpPut(refKey(x), encode(owner)))
+				ops = append(ops, putListed(refKey(x), encode(owner))...)
 			}
 		}
 	}

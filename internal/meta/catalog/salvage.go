@@ -84,19 +84,21 @@ func (s Salvage) Decided(ctx context.Context, firsts []stripe.Extent) (decided [
 	if err != nil {
 		return nil, err
 	}
-	for some := range slices.Chunk(firsts, maxOps) {
-		spans := make([]span, len(some))
-		for i, x := range some {
-			spans[i] = one(refKey(x))
+	for some := range slices.Chunk(firsts, maxOps/2) {
+		var spans []span
+		for _, x := range some {
+			spans = append(spans, one(refKey(x)), bundleOf(x.Stripe.Blob()))
 		}
 		seen, err := s.group.readSince(ctx, h.FencedAt, spans...)
 		if err != nil {
 			return nil, err
 		}
-		for i := range some {
-			// A later one was written by a restore that failed, perhaps before it wrote the object.
-			ref := seen.first(i)
-			decided = append(decided, ref != nil && (h.Fence == "" || ref.CreateRevision < h.FencedAt))
+		for i, x := range some {
+			// A later one was written by a restore that failed, perhaps before it wrote the object. Nothing is bundled meanwhile.
+			ref := seen.first(2 * i)
+			loose := ref != nil && (h.Fence == "" || ref.CreateRevision < h.FencedAt)
+			others, _ := decodeBundle(seen.first(2*i + 1)) // in doubt, an object comes back
+			decided = append(decided, loose || slices.ContainsFunc(others, func(r bundled) bool { return string(r.Key) == refKey(x) }))
 		}
 	}
 	return decided, nil

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	blobsPerCall   = maxOps / 2 // each takes two spans to read, and a nested transaction to bury
+	blobsPerCall   = maxOps / 3 // each takes three spans to read, and a nested transaction to bury
 	ownersPerCall  = maxOps / 3
 	settlingAtOnce = 8
 	settleRounds   = 4 // each one lost is another healer's or a writer's progress
@@ -101,15 +101,16 @@ type history struct {
 	buried  []uint16
 	held    time.Time
 	claims  []claim
-	garbled bool // its tombstone cannot be read
+	garbled bool // its tombstone or its bundle cannot be read
 }
 
 // claim is a reference, and the stripes of its blob that the owner still lists.
 type claim struct {
-	key   string
-	blob  stripe.Blob
-	owner reference
-	live  []uint16
+	key    string
+	blob   stripe.Blob
+	owner  reference
+	live   []uint16
+	bundle *keyValue // nil if it has a key of its own
 
 	garbled bool // it, or its owner's record, cannot be read
 }
@@ -126,13 +127,15 @@ func (h *history) judge(asked []uint16, spareHeldAfter time.Time) (buried, doome
 	return buried, doomed
 }
 
-// bury adds to the blob's tombstone, unless a commit, a hold or a burial came after revision.
+// bury adds to the blob's tombstone, unless a commit, a hold or a burial came after revision. The reference of such a
+// commit may have gone into a bundle since, but only after a floor had been raised past it.
 func (h *history) bury(doomed []uint16, revision int64) clientv3.Op {
 	marks := blobKey(markSpace, h.blob)
 	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.buried, doomed))))
 	return clientv3.OpTxn([]clientv3.Cmp{
 		unwrittenSince(under(marks), revision),
 		unwrittenSince(under(blobKey(refSpace, h.blob)), revision),
+		unwrittenSince(floorsFrom(h.blob), revision),
 	}, []clientv3.Op{clientv3.OpPut(marks, encode(all))}, nil)
 }
 
@@ -184,7 +187,7 @@ func (g *group) settle(
 func (g *group) histories(ctx context.Context, since int64, blobs []stripe.Blob) ([]*history, int64, error) {
 	var spans []span
 	for _, b := range blobs {
-		spans = append(spans, under(blobKey(markSpace, b)), under(blobKey(refSpace, b)))
+		spans = append(spans, under(blobKey(markSpace, b)), under(blobKey(refSpace, b)), bundleOf(b))
 	}
 	seen, err := g.readSince(ctx, since, spans...)
 	if err != nil {
@@ -193,7 +196,7 @@ func (g *group) histories(ctx context.Context, since int64, blobs []stripe.Blob)
 	histories := make([]*history, len(blobs))
 	var claims []*claim
 	for i, b := range blobs {
-		histories[i] = decodeHistory(b, seen.all(2*i), seen.all(2*i+1))
+		histories[i] = decodeHistory(b, seen.all(3*i), seen.all(3*i+1), seen.first(3*i+2))
 		for j := range histories[i].claims {
 			claims = append(claims, &histories[i].claims[j])
 		}
@@ -214,7 +217,7 @@ func decodeTombstone(kv *keyValue) ([]uint16, error) {
 	return decode[[]uint16](kv.Value)
 }
 
-func decodeHistory(b stripe.Blob, marks, refs []*keyValue) *history {
+func decodeHistory(b stripe.Blob, marks, refs []*keyValue, bundle *keyValue) *history {
 	h := &history{blob: b}
 	for _, kv := range marks {
 		switch strings.TrimPrefix(string(kv.Key), blobKey(markSpace, b)) {
@@ -228,9 +231,19 @@ func decodeHistory(b stripe.Blob, marks, refs []*keyValue) *history {
 			h.held = fromMillis(at)
 		}
 	}
+	add := func(key, value []byte, in *keyValue) {
+		owner, err := decode[reference](value)
+		h.claims = append(h.claims, claim{key: string(key), blob: b, owner: owner, bundle: in, garbled: err != nil})
+	}
 	for _, kv := range refs {
-		owner, err := decode[reference](kv.Value)
-		h.claims = append(h.claims, claim{key: string(kv.Key), blob: b, owner: owner, garbled: err != nil})
+		add(kv.Key, kv.Value, nil)
+	}
+	others, err := decodeBundle(bundle)
+	h.garbled = h.garbled || err != nil
+	for _, r := range others {
+		if r.blob() == b {
+			add(r.Key, r.Value, bundle)
+		}
 	}
 	return h
 }

@@ -1,0 +1,173 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/metatest"
+)
+
+// age has all that was written so far fall behind the floor, as it does some hours later.
+func age(c *Catalog) error {
+	now := c.now
+	defer func() { c.now = now }()
+	c.now = func() time.Time { return now().Add(time.Minute) }
+	if _, err := c.home().write(ctx, txn{then: []clientv3.Op{
+		clientv3.OpPut(blobKey(markSpace, stripe.NewBlob(0, c.now()))+receiptSuffix, cancelled),
+	}}); err != nil {
+		return err
+	}
+	c.now = func() time.Time { return now().Add(keepMarks + time.Hour) }
+	return c.Prune(ctx)
+}
+
+// image uploads 60 MB as the aws CLI does: eight parts that share a stripe, and a trace.
+func (w *world) image(key string) *Object {
+	u, pack := w.upload(key), w.written(key, 1)[0]
+	var parts []Part
+	for i := range 8 {
+		pack.Volume, pack.PartSize, pack.Offset, pack.Length = 9000, 31400, uint32(i*7_510_000), 7_500_000
+		parts = append(parts, Part{Number: i + 1, Size: int64(pack.Length), Extents: []stripe.Extent{pack}})
+		w.must(w.PutPart(ctx, u, &parts[i]))
+	}
+	o := &Object{
+		Headers: Headers{ContentType: "image/tiff"}, Trace: w.written(key, 1),
+		Checksum: Checksum{Algorithm: "CRC64NVME", Value: make([]byte, 8)},
+	}
+	w.must(w.Complete(ctx, u, parts, o, Condition{}))
+	return o
+}
+
+func TestAnImageKeepsLittleMoreThanOneKey(t *testing.T) {
+	t.Parallel()
+	const images = 100
+	w := start(t, 1)
+	var stripes []stripe.ID
+	for i := range images {
+		o := w.image(fmt.Sprintf("scenes/2026/%x/band-%d.tif", rand.Uint64(), i))
+		stripes = append(stripes, ids(o.Extents[:1], o.Trace)...)
+		got, err := w.Lookup(ctx, bucket, o.Key)
+		if err != nil || !slices.Equal(got.Extents, o.Extents) {
+			t.Fatalf("%+v came back as %+v, error %v", o, got, err)
+		}
+	}
+	w.must(age(w.Catalog))
+	var keys, size int
+	w.must(w.home().walk(ctx, 0, span{from: "\x00", to: fenceSpace}, func(kv *keyValue) error {
+		keys, size = keys+1, size+len(kv.Key)+len(kv.Value)
+		return nil
+	}))
+	if keys > images*5/4 || size > images*500 {
+		t.Errorf("%d images take %d keys and %d bytes", images, keys, size)
+	}
+	w.wantDead(w.Catalog, stripes, nil)
+}
+
+// References arrive in any order, as from restores, among bundles that fill, split and empty.
+func TestBundlesAgreeWithAListOfWhatLives(t *testing.T) {
+	t.Parallel()
+	w, random := start(t, 1), rand.New(rand.NewPCG(1, 2))
+	began, live := time.Now().Add(-100*time.Hour), make(map[string]*Object)
+	var all []stripe.Extent
+	for round := range 4 {
+		var ops []clientv3.Op
+		for i := range 900 {
+			within := []time.Duration{time.Millisecond, 3 * time.Minute, time.Hour}[i%3]
+			x := stripe.Extent{Stripe: stripe.NewBlob(0, began.Add(time.Duration(random.Int64N(int64(within))))).Stripe(0), Length: 1}
+			if all = append(all, x); i%10 > 0 { // the others are never committed
+				o := &Object{Key: fmt.Sprintf("%d/%0100d", round, i), Size: 1, Extents: []stripe.Extent{x}}
+				live[o.Key], ops = o, append(ops, Entry{Bucket: bucket, Object: o}.puts(0)...)
+			}
+		}
+		w.must(w.home().writeAll(ctx, ops))
+		ops = nil
+		for _, key := range slices.Sorted(maps.Keys(live)) {
+			if at := live[key].Extents[0].Stripe.Blob().Time().Sub(began); random.IntN(5) == 0 || round == 2 && at > 30*time.Minute {
+				ops = append(ops, deleteListed(objectKey(bucket, key))...)
+				delete(live, key)
+			}
+		}
+		w.must(w.home().writeAll(ctx, ops))
+		var alive []stripe.Extent
+		for _, o := range live {
+			alive = append(alive, o.Extents...)
+		}
+		kept := ids(alive)
+		dead := slices.DeleteFunc(ids(all), func(id stripe.ID) bool {
+			_, found := slices.BinarySearchFunc(kept, id, stripe.ID.Compare)
+			return found
+		})
+		w.wantDead(w.Catalog, ids(all), dead)
+		w.must(age(w.Catalog))
+		if n := w.count(refSpace, "1"+refSpace, markSpace); n > 0 {
+			t.Fatalf("round %d left %d keys loose", round, n)
+		}
+		unclaimed, err := w.Unclaimed(ctx, ids(all))
+		w.must(err)
+		if slices.SortFunc(unclaimed, stripe.ID.Compare); !slices.Equal(unclaimed, dead) {
+			t.Fatalf("%d stripes are unclaimed, want %d, or other ones", len(unclaimed), len(dead))
+		}
+		decided, err := w.Salvage(0).Decided(ctx, append(alive, all[0]))
+		if err != nil || slices.Index(decided, false) != len(alive) {
+			t.Fatalf("write %d of %d is the first that is undecided; error %v", slices.Index(decided, false), len(alive), err)
+		}
+		w.wantDead(w.Catalog, ids(all), dead)
+	}
+}
+
+// A burial that was decided before a commit must lose to it, although the reference is no longer where it looked.
+func TestSettleRacesACommitThatIsBundled(t *testing.T) {
+	t.Parallel()
+	etcd := metatest.Start(t)
+	putAndAge := func(s *scene, c *Catalog, me int) error { return errors.Join(steps["put"](s, c, me), age(c)) }
+	for path, more := new(choices), true; more; more = path.next() {
+		s := newScene(t, etcd, true)
+		errs, _ := s.play([2]step{putAndAge, steps["settleNew"]}, path, 2, false)
+		if errs[0] == nil && errs[1] != nil || errs[0] != nil && !errors.Is(errs[0], ErrAbandoned) {
+			t.Fatalf("choices %v: the commit got %v, and Settle %v", path.made, errs[0], errs[1])
+		}
+		s.outcome(errs)
+	}
+}
+
+func TestTwoPrunersLoseNoReferenceAndLeaveNone(t *testing.T) {
+	t.Parallel()
+	etcd := metatest.Start(t)
+	prune := func(_ *scene, c *Catalog, _ int) error { return age(c) }
+	for path, more := new(choices), true; more; more = path.next() {
+		s := newScene(t, etcd, true)
+		s.must(steps["put"](s, s.Catalog, 0))
+		s.wantDead(s.Catalog, ids(s.old.Extents), ids(s.old.Extents))
+		errs, echoes := s.play([2]step{prune, prune}, path, 1, false)
+		s.must(errors.Join(errs[0], errs[1], age(s.Catalog)))
+		s.echo(echoes)
+		if unclaimed, err := s.Unclaimed(ctx, ids(s.old.Extents)); err != nil || len(unclaimed) == 0 {
+			t.Fatalf("choices %v left the old version's reference; error %v", path.made, err)
+		}
+		s.outcome(errs)
+	}
+}
+
+func TestAnUnreadableBundleKeepsItsStripesAndStopsNothing(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	first, second := w.put("first", ""), w.put("second", "")
+	spoiled := first.Extents[0].Stripe.Blob()
+	copy(spoiled[periodLen:], "\xff\xff\xff")
+	w.must(w.home().writeAll(ctx, []clientv3.Op{
+		clientv3.OpPut(blobKey(bundleSpace, spoiled), "rubbish"), clientv3.OpDelete(refKey(first.Extents[0])),
+	}))
+	w.must(age(w.Catalog))
+	w.wantDead(w.Catalog, ids(first.Extents, second.Extents), nil)
+	if n := w.count(markSpace); n > 0 {
+		t.Fatalf("%d marks were not pruned", n)
+	}
+}
