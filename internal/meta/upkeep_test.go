@@ -96,3 +96,26 @@ func TestMembersDefragmentInTurn(t *testing.T) {
 	})
 	l.verify()
 }
+
+func TestAHigherQuotaLiftsTheAlarm(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 0)
+	g.cluster.Quota = 4 << 20
+	g.start(everyone...)
+	g.awaitServing(everyone...)
+	client, stored := g.dial(0), 0
+	put := func() error {
+		stored++
+		_, err := client.Put(t.Context(), fmt.Sprint(stored), string(make([]byte, 128<<10)))
+		return err
+	}
+	g.await("the group is full", func() bool { return errors.Is(put(), rpctypes.ErrNoSpace) })
+	g.kill(4) // an alarm of its own must not outlive it
+	g.cluster.Quota *= 4
+	for i := range 4 {
+		g.stop(i)
+		g.start(i)
+		g.awaitServing(i)
+	}
+	g.await("it takes writes again", func() bool { return put() == nil })
+}

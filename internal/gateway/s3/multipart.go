@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/hex"
@@ -69,7 +70,7 @@ func (s *server) partOf(r *request) (*catalog.Upload, int, error) {
 		return nil, 0, notImplemented("conditions on a part; put them on the upload's completion")
 	}
 	u, err := s.upload(r)
-	return u, number, err
+	return u, number, cmp.Or(err, s.Catalog.Room(r.bucket, r.key))
 }
 
 func (s *server) storePart(ctx context.Context, u *catalog.Upload, number int, body *checked, size int64) (*catalog.Part, error) {

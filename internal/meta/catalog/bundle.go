@@ -112,10 +112,9 @@ func (g *group) bundle(ctx context.Context, since int64) (int64, error) {
 
 // looseRuns reads as many references as one transaction can move, in a run for each period.
 func (g *group) looseRuns(ctx context.Context, since int64, keys span) (runs [][]bundled, _ error) {
-	scan := newScanner(g, keys, maxBatch)
-	scan.revision = since
+	scan := newScanner(g, keys, maxBatch, since)
 	for size, last := 0, ""; size < bytesPerMove; {
-		kv, err := merger{scan}.next(ctx)
+		kv, err := scan.next(ctx)
 		if kv == nil {
 			return runs, err
 		}

@@ -130,7 +130,7 @@ func (c *Catalog) Export(ctx context.Context, bucket string, visit func(Entry) e
 func (g *group) export(
 	ctx context.Context, prefix string, visit func(Entry) error, parse func(*keyValue) (*Entry, error),
 ) error {
-	keys := merger{newScanner(g, under(prefix), maxBatch)}
+	keys := newScanner(g, under(prefix), maxBatch, 0)
 	for {
 		kv, err := keys.next(ctx)
 		if kv == nil {
@@ -143,7 +143,7 @@ func (g *group) export(
 			continue
 		}
 		if e.Upload != nil || e.Object.paged() {
-			if err := g.addParts(ctx, keys[0].revision, e); err != nil {
+			if err := g.addParts(ctx, keys.revision(), e); err != nil {
 				return err
 			}
 		}

@@ -85,6 +85,9 @@ func snapshotOf(r *clientv3.TxnResponse, how consistency) snapshot {
 func (s snapshot) all(i int) []*keyValue { return s.spans[i].GetResponseRange().GetKvs() }
 func (s snapshot) more(i int) bool       { return s.spans[i].GetResponseRange().More }
 
+// count is not bounded by the span's limit.
+func (s snapshot) count(i int) int64 { return s.spans[i].GetResponseRange().Count }
+
 // first returns nil if the span is empty.
 func (s snapshot) first(i int) *keyValue {
 	if kvs := s.all(i); len(kvs) > 0 {

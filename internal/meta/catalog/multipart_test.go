@@ -102,3 +102,17 @@ func TestOnlyIdleUploadsExpire(t *testing.T) {
 		t.Fatal("the expired upload's stripes were not released")
 	}
 }
+
+func TestAKeysOpenUploadsAreBounded(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	var last *Upload
+	for range maxOpenUploads {
+		last = w.upload(key)
+	}
+	w.want(w.CreateUpload(ctx, &Upload{Bucket: bucket, Key: key}), ErrInvalid)
+	w.upload(key + "2")
+	behind := w.lagging()
+	w.must(w.Abort(ctx, last))
+	w.must(behind.CreateUpload(ctx, &Upload{Bucket: bucket, Key: key}))
+}
