@@ -2,15 +2,18 @@ package test
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
@@ -110,4 +113,45 @@ func TestStatusNamesSaturatedDisksAndKnowsWhenTheyWillBeDone(t *testing.T) {
 		took := time.UnixMilli(labtest.Site(c.Healed(), "b").HealedAt).Sub(asked)
 		atMost(t, "the factor by which the time left was off", max(took.Seconds()/s.Repair.SecondsLeft, s.Repair.SecondsLeft/took.Seconds()), 2)
 	})
+}
+
+func TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting(t *testing.T) {
+	c, ctx := labtest.Start(t, "--quota", "16MiB"), t.Context()
+	client, doomed := c.Clients[0], c.Fill(20e6, labtest.Mixed)
+	fresh := c.Fresh(20e6, labtest.Mixed)
+	upload, err := client.StartUpload(ctx, fresh[0])
+	c.Must(err)
+	etcd := dialAs(c, "admin", 1)
+	defer etcd.Close()
+	for n := 0; !c.Status().Metadata[1].Crowded; n++ {
+		size := max(128<<10, (14<<20-c.Status().Metadata[1].Used)/4)
+		_, err := etcd.Put(ctx, fmt.Sprint("filler", n), strings.Repeat("x", int(min(size, 1<<20))))
+		c.Must(err)
+		time.Sleep(200 * time.Millisecond) // for the size to be brought up to date
+	}
+	awaitProblem(t, c, report.QuotaFull, "catalog1")
+	c.Eventually("new objects, uploads and parts are refused", func() error {
+		_, errStart := client.StartUpload(ctx, fresh[1])
+		for _, err := range []error{client.Put(ctx, fresh[1]), errStart, upload.SendPart(ctx, 1)} {
+			if load.StatusOf(err) != http.StatusInsufficientStorage || !strings.Contains(err.Error(), "the catalog is full") {
+				return fmt.Errorf("got %v", err)
+			}
+		}
+		return nil
+	})
+	awaitHealthz(c, true)
+	c.Verify(c.Clients)
+	stored := func(s *report.Status) int64 { return labtest.Site(s, "a").Used }
+	before := stored(c.Status())
+	c.Must(upload.Abort(ctx))
+	for _, o := range doomed {
+		c.Must(client.Delete(ctx, o.Key))
+	}
+	c.Await("the space is freed", func(s *report.Status) bool { return stored(s) < before/2 })
+
+	gone, err := etcd.Delete(ctx, "filler", clientv3.WithPrefix())
+	c.Must(err)
+	_, err = etcd.Compact(ctx, gone.Header.Revision) // as the members would within ten minutes
+	c.Must(err)
+	c.Eventually("new objects are taken again", func() error { return client.Put(ctx, fresh[1]) })
 }

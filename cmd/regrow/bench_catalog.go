@@ -1,56 +1,108 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
+	"slices"
+	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/keys"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type benchCatalogCmd struct {
-	Keys    int    `help:"How many objects to load." default:"1000000"`
-	Groups  int    `help:"How many catalog groups to spread them over." default:"2"`
-	Samples int    `help:"How often to time each operation." default:"2000"`
-	Project int    `help:"The number of objects to project to." default:"300000000"`
-	Dir     string `help:"Where to keep the groups' files meanwhile (default: the temporary folder)." type:"path"`
-	outputFlags
+	Images   int           `help:"How many images the catalog holds." default:"1000000"`
+	Fill     bool          `help:"Write their records first."`
+	Site     string        `help:"The site that this machine is in (default: the first)."`
+	Duration time.Duration `help:"How long to keep the load up." default:"60s"`
+	Step     time.Duration `help:"The length of each line of the timeline." default:"10s"`
+	Commits  float64       `help:"Small PUTs a second." default:"500"`
+	Lookups  float64       `help:"Lookups a second." default:"2250"`
+	Pages    float64       `help:"Pages of 1,000 keys a second, and as many of 1,000 folders." default:"0.5"`
+	Audited  float64       `help:"Stripes a second that the audit goes through." default:"7000"`
+	Checked  float64       `help:"Objects a second that the check goes through." default:"3000"`
+	clusterFlags
 }
 
 func (*benchCatalogCmd) Help() string {
-	return "Each group is a single etcd member in this process, so replication and links are left out. " +
-		"A million objects take about 400 MB of disk and twice that of memory.\n\n" +
-		example("regrow bench catalog --keys 10000000")
+	return "It writes records of data that does not exist, so the cluster must be named lab or bench. Only the catalog's members " +
+		"need to run. The default load is one site's quarter of Tidewater's peak: run one in each site.\n\n" +
+		example("regrow bench catalog --dir /tmp/lab --fill",
+			"regrow bench catalog --cluster bench/cluster.yaml --site mesa --images 10000000 --duration 10m")
 }
 
 func (c *benchCatalogCmd) Run(ctx context.Context) error {
-	var b bars
-	r, err := keys.Run(ctx, keys.Options{
-		Keys: c.Keys, Groups: c.Groups, Samples: c.Samples, Project: c.Project, Dir: c.Dir, Progress: b.count,
-	})
+	cluster, err := topology.Load(c.path())
 	if err != nil {
-		b.abandon()
-		return fmt.Errorf("%w; try fewer --keys, or a --dir with more room", err)
+		return err
 	}
-	b.end()
-	return c.print(r, func(w io.Writer) {
-		fmt.Fprintf(w, "Nearly empty, and then loaded with %s objects:\n\n", units.Count(r.Keys))
-		fmt.Fprintln(w, "\tP50 MS\tP99 MS\tA SECOND\tLOADED P50\tP99\tA SECOND")
-		for i, loaded := range r.Loaded {
-			fmt.Fprint(w, loaded.Operation)
-			for _, t := range []keys.Timing{r.Empty[i], loaded} {
-				fmt.Fprintf(w, "\t%s\t%s\t%s", units.Figure(t.P50), units.Figure(t.P99), units.Count(t.PerSecond))
-			}
-			fmt.Fprintln(w)
+	site := slices.IndexFunc(cluster.Sites, func(s *topology.Site) bool { return s.Name == cmp.Or(c.Site, s.Name) })
+	switch {
+	case cluster.Name != "lab" && cluster.Name != "bench":
+		return fmt.Errorf("the cluster is named %s; make one named bench, which holds nothing that you need", cluster.Name)
+	case site < 0:
+		return fmt.Errorf("the cluster has no site %s", c.Site)
+	case c.Step <= 0:
+		return fmt.Errorf("--step is %v; use 10s or so", c.Step)
+	}
+	identity, err := pki.Load(c.path(), "admin")
+	if err != nil {
+		return err
+	}
+	var groups []*clientv3.Client
+	for _, group := range cluster.Groups[1:] {
+		client, err := meta.Dial(cluster, group, topology.SiteID(site), identity, slog.New(slog.DiscardHandler))
+		if err != nil {
+			return err
 		}
-		fmt.Fprintf(w, "\nLatency is for one client, rates for %d, on %d groups of one member.\n", keys.Clients, r.Groups)
-		fmt.Fprintf(w, "Restored %s objects a second, and exported %s.\n",
-			units.Count(r.RestoredPerSecond), units.Count(r.ExportedPerSecond))
-		fmt.Fprintf(w, "An object takes %s of disk and %s of heap in each member.\n",
-			units.Bytes(r.DiskPerKey), units.Bytes(r.MemoryPerKey))
-		p := r.Projection
-		fmt.Fprintf(w, "Projection: %s objects fill %s such groups, with %s of disk and %s of heap in each member.\n",
-			units.Count(p.Keys), units.Count(p.Groups), units.Bytes(p.MemberDisk), units.Bytes(p.MemberMemory))
-	})
+		defer client.Close()
+		groups = append(groups, client)
+	}
+	images := keys.Catalog{Catalog: catalog.New(groups), Images: c.Images}
+	if c.Fill {
+		var b bars
+		if err := images.Fill(ctx, b.count); err != nil {
+			b.abandon()
+			return err
+		}
+		b.end()
+	}
+	load := keys.Load{Commits: c.Commits, Lookups: c.Lookups, Pages: c.Pages, Audited: c.Audited, Checked: c.Checked}
+	r, err := images.Run(ctx, load, c.Duration, c.Step)
+	if err != nil {
+		return fmt.Errorf("%w; if the catalog does not hold %d images yet, add --fill", err, c.Images)
+	}
+	return c.print(r, func(w io.Writer) { printCatalogRun(w, r) })
+}
+
+func printCatalogRun(w io.Writer, r *keys.Result) {
+	cells := []string{"p99 in ms"}
+	for _, t := range r.Timings {
+		cells = append(cells, t.Call)
+	}
+	row(w, append(cells, "failed")...)
+	for _, step := range r.Timeline {
+		cells, failed := []string{step.From.Format(time.TimeOnly)}, 0
+		for _, t := range step.Timings {
+			cells, failed = append(cells, units.Figure(t.P99)), failed+t.Failed
+		}
+		row(w, append(cells, units.Count(failed))...)
+	}
+	fmt.Fprintln(w)
+	row(w, "in all", "calls", "failed", "p50 ms", "p99", "most")
+	for _, t := range r.Timings {
+		row(w, t.Call, units.Count(t.Calls), units.Count(t.Failed), units.Figure(t.P50), units.Figure(t.P99), units.Figure(t.Most))
+	}
+	if r.Failure != "" {
+		fmt.Fprintln(w, "\nThe first failure:", r.Failure)
+	}
 }

@@ -55,14 +55,19 @@ func TestTheScrubGoesOnToLaterStretches(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t, 0)
 	g.stock(1)
-	must(g.dial(0).Put(t.Context(), "canary", canary))
-	must(g.dialMember(1).Get(t.Context(), "canary"))
+	client := g.dial(0)
+	must(client.Put(t.Context(), "canary", canary))
 	id := g.id(1)
-	g.await("the value is in the database", func() bool {
-		time.Sleep(2 * heartbeat) // nothing is written, so no page moves after this
-		g.signal(syscall.SIGSTOP, 1)
-		defer g.signal(syscall.SIGCONT, 1)
-		return g.flip(1, "member/snap/db", canary)
+	g.await("the member has rejoined", func() bool {
+		if g.id(1) != id {
+			return true
+		}
+		g.signal(syscall.SIGSTOP, 1) // bbolt moves pages, so the flip would miss, or strike something else
+		time.Sleep(50 * time.Millisecond)
+		g.flip(1, "member/snap/db", canary)
+		g.signal(syscall.SIGCONT, 1)
+		_, _ = client.Put(t.Context(), "other", "") // etcd reads the last values written from its memory
+		time.Sleep(2 * heartbeat)
+		return false
 	})
-	g.await("the member has rejoined", func() bool { return g.id(1) != id })
 }

@@ -53,10 +53,10 @@ type member struct {
 	tls    *credentials
 	caller *caller
 
-	doubtful    bool       // the database should be replaced, if the group can spare this member
-	defraggedAt int64      // the compacted revision
-	recording   sync.Mutex // held while the ledger is written, so that a slow disk does not silence the member
-	changing    sync.Mutex // held by a leader while it changes the membership
+	doubtful  bool // the database should be replaced, if the group can spare this member
+	defragged usage
+	recording sync.Mutex // held while the ledger is written, so that a slow disk does not silence the member
+	changing  sync.Mutex // held by a leader while it changes the membership
 
 	mu      sync.Mutex
 	ledger  disk.Ledger

@@ -80,18 +80,28 @@ func (m *member) spared(ctx context.Context) bool {
 func (m *member) needsDefrag(run *run) bool {
 	turn := int(time.Now().UnixNano() / int64(defragTurn) % int64(len(m.group.Members)))
 	mine := slices.IndexFunc(m.group.Members, func(p *topology.Process) bool { return p.Name == m.Self.Name })
-	size, free, quota := run.Backend().Size(), run.Backend().Size()-run.Backend().SizeInUse(), m.quota()
-	if size < topology.SoftLimit(quota) {
-		return turn == mine && free > defragAbove && 2*free > size
+	now := usage{run.Backend().Size(), run.Backend().SizeInUse(), run.KV().FirstRev()}
+	return turn == mine && worthDefrag(now, m.defragged, m.quota())
+}
+
+// usage is a database's size, how much of that is in pages that hold something, and its oldest revision.
+type usage struct{ size, inUse, revision int64 }
+
+// worthDefrag goes by the usage now, and after the last defragmentation. Deleted keys mostly leave pages half empty,
+// which no figure shows. So a database near its quota is rewritten whenever it has grown, or at its limit, changed.
+func worthDefrag(now, last usage, quota int64) bool {
+	free, step := now.size-now.inUse, quota/32
+	if now.size < quota/4*3 {
+		return free > defragAbove && free > now.inUse
 	}
-	// Scattered deletes free no whole page. So a full database is also rewritten after about a hundredth of it has changed.
-	return turn == mine && (free > quota/32 || run.KV().FirstRev()-m.defraggedAt > quota>>16)
+	changed := now.revision-last.revision > quota>>16 // enough to have deleted a hundredth of it
+	return free > step || now.size-last.size > step || changed && now.size >= topology.SoftLimit(quota)
 }
 
 // defrag gives the database's free space back.
 func (m *member) defrag(_ context.Context, run *run) error {
 	before := run.Backend().Size()
-	m.defraggedAt = run.KV().FirstRev()
+	defer func() { m.defragged = usage{size: run.Backend().Size(), revision: run.KV().FirstRev()} }()
 	if err := run.Defragment(); err != nil {
 		m.Log.Warn("could not defragment the database; check the disk's free space", "err", err)
 		return nil

@@ -119,3 +119,23 @@ func TestAHigherQuotaLiftsTheAlarm(t *testing.T) {
 	}
 	g.await("it takes writes again", func() bool { return put() == nil })
 }
+
+func TestWhenDefragmentingIsWorthIt(t *testing.T) {
+	const gb, quota = 1 << 30, 10 << 30
+	for name, c := range map[string]struct {
+		now, last usage
+		want      bool
+	}{
+		"small, and mostly in use":  {usage{4 * gb, 3 * gb, 1e9}, usage{}, false},
+		"small, and mostly free":    {usage{4 * gb, 1 * gb, 0}, usage{}, true},
+		"large, and grown":          {usage{8 * gb, 8 * gb, 0}, usage{size: 7 * gb}, true},
+		"large, and only busy":      {usage{8 * gb, 8 * gb, 1e9}, usage{size: 8 * gb}, false},
+		"full, and idle":            {usage{9 * gb, 9 * gb, 1e9 + 1000}, usage{9 * gb, 0, 1e9}, false},
+		"full, and deleted from":    {usage{9 * gb, 9 * gb, 1e9 + 2e5}, usage{9 * gb, 0, 1e9}, true},
+		"at the quota, with spaces": {usage{10 * gb, 9 * gb, 0}, usage{size: 10 * gb}, true},
+	} {
+		if got := worthDefrag(c.now, c.last, quota); got != c.want {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}

@@ -1,23 +1,31 @@
 package keys
 
 import (
-	"os"
+	"errors"
 	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
-// Run checks every answer that it times.
-func TestASmallRun(t *testing.T) {
-	dir := t.TempDir()
-	r, err := Run(t.Context(), Options{
-		Keys: 3000, Groups: 2, Samples: 1, Project: 30_000, Dir: dir, Progress: func(string, int, int) {},
-	})
-	if err != nil {
+func TestARunChecksEveryAnswerThatItTimes(t *testing.T) {
+	groups := []*clientv3.Client{metatest.Start(t), metatest.Start(t)}
+	c := Catalog{catalog.New(groups), 5000}
+	if err := c.Fill(t.Context(), func(string, int, int) {}); err != nil {
 		t.Fatal(err)
 	}
-	if len(r.Empty) != len(r.Loaded) || r.DiskPerKey < 100 || r.Projection.Groups != 20 {
-		t.Fatalf("%+v", r)
+	l := Load{Commits: 10, Lookups: 10, Pages: 2, Audited: auditRun, Checked: checkRun}
+	r, err := c.Run(t.Context(), l, time.Second, time.Second/2)
+	if err != nil || r.Failure != "" || len(r.Timeline) != 2 || r.Timings[0].Calls != 10 {
+		t.Fatalf("%+v, error %v", r, err)
 	}
-	if left, _ := os.ReadDir(dir); len(left) > 0 {
-		t.Fatalf("%d files were left behind", len(left))
+	if _, err := groups[1].Delete(t.Context(), "R", clientv3.WithPrefix()); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Run(t.Context(), l, time.Second, time.Second); !errors.Is(err, errWrong) {
+		t.Fatalf("without the references: %v", err)
 	}
 }
