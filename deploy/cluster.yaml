@@ -179,6 +179,8 @@ sites:
 # a site or of any two members. To use your own etcd, give a group endpoints and no members:
 #   endpoints: ["https://etcd1.example.org:2379", "https://etcd2.example.org:2379"]
 etcd:
+  quota: 8GiB            # of each member's database, from its next start; new objects are refused at 90% (default)
+
   # Which nodes hold which volumes.
   map:
     members:
@@ -189,7 +191,7 @@ etcd:
       - {name: map-5, site: harbor, addr: "10.1.0.32:2379", peer: "10.1.0.32:2380"}
 
   # Which stripes make up each object. Keys are hashed over these groups, so the list cannot change
-  # later. Allow one group for every 5 to 10 million objects. With a range in a group's name,
+  # later. Allow one group for every 10 million objects. With a range in a group's name,
   # each member entry gives one member to each group.
   catalog:
     - name: "catalog{01..32}"

@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -121,13 +123,18 @@ func TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting(t *testing.T) {
 	fresh := c.Fresh(20e6, labtest.Mixed)
 	upload, err := client.StartUpload(ctx, fresh[0])
 	c.Must(err)
-	etcd := dialAs(c, "admin", 1)
+	identity, file := stolen(c, "admin")
+	etcd, err := meta.Connect(file, file.Groups[1], 0, identity, slog.New(slog.DiscardHandler))
+	c.Must(err)
 	defer etcd.Close()
-	for n := 0; !c.Status().Metadata[1].Crowded; n++ {
-		size := max(128<<10, (14<<20-c.Status().Metadata[1].Used)/4)
-		_, err := etcd.Put(ctx, fmt.Sprint("filler", n), strings.Repeat("x", int(min(size, 1<<20))))
+	for n := 0; !etcd.Examine(ctx).Crowded; n++ {
+		var puts []clientv3.Op
+		for i := range 500 {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint("z", n, "/", i), strings.Repeat("x", 700)))
+		}
+		_, err := etcd.Txn(ctx).Then(puts...).Commit()
 		c.Must(err)
-		time.Sleep(200 * time.Millisecond) // for the size to be brought up to date
+		time.Sleep(100 * time.Millisecond) // for the size to be brought up to date
 	}
 	awaitProblem(t, c, report.QuotaFull, "catalog1")
 	c.Eventually("new objects, uploads and parts are refused", func() error {
@@ -149,7 +156,7 @@ func TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting(t *testing.T) {
 	}
 	c.Await("the space is freed", func(s *report.Status) bool { return stored(s) < before/2 })
 
-	gone, err := etcd.Delete(ctx, "filler", clientv3.WithPrefix())
+	gone, err := etcd.Delete(ctx, "z", clientv3.WithPrefix())
 	c.Must(err)
 	_, err = etcd.Compact(ctx, gone.Header.Revision) // as the members would within ten minutes
 	c.Must(err)

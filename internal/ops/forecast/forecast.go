@@ -35,6 +35,7 @@ type Forecast struct {
 	Cheapest    string   `json:"cheapest"`
 	Reason      string   `json:"reason"`
 	Warnings    []string `json:"warnings"`
+	Catalog     *Catalog `json:"catalog,omitempty"` // if the file lists its groups
 
 	// Shapes are those of profile local, named as in 10+2. Among the profiles it has two parities.
 	Shapes           []Profile `json:"shapes"`
@@ -156,7 +157,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	m := newModel(c)
 	f := &Forecast{
 		Cluster: m.describe(), RackNodes: m.rackNodes, StoredBytes: float64(m.load.StoredBytes),
-		Assumptions: m.assumptions, Shapes: m.shapes(), Peak: m.peak(), model: m,
+		Assumptions: m.assumptions, Shapes: m.shapes(), Peak: m.peak(), model: m, Catalog: sizeCatalog(c, m.load),
 	}
 	var unfit []string
 	for _, name := range code.Profiles() {
@@ -175,7 +176,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	}
 	f.recommend()
 	f.recommendShape()
-	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended)), unfit)
+	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended), f.Catalog), unfit)
 	if f.Warnings == nil {
 		f.Warnings = []string{}
 	}

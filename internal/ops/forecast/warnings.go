@@ -10,11 +10,12 @@ import (
 )
 
 // warnings lists the ways in which the workload does not fit the cluster, even with profile p.
-func (m *model) warnings(p *Profile) []string {
+func (m *model) warnings(p *Profile, catalog *Catalog) []string {
 	var all []string
 	warn := func(format string, args ...any) { all = append(all, fmt.Sprintf(format, args...)) }
 	m.checkLoad(p, warn)
 	m.checkSpace(p, warn)
+	catalog.check(warn)
 	for _, goal := range []struct {
 		what   string
 		sc     Scenario

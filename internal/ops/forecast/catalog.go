@@ -1,0 +1,53 @@
+package forecast
+
+import (
+	"math"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/units"
+)
+
+// What an object takes in each member of its group, as measured in journal/catalog-at-size.md: an image that came in
+// eight parts, under a key of 50 bytes. A small object takes less, and is counted as one too.
+const (
+	catalogBytes  = 620
+	catalogMemory = 1200 // with its part of the database, which is to stay in the page cache
+
+	catalogFill = 0.8 // of the quota, from which the status warns
+)
+
+// Catalog is how the workload's objects fit the cluster's catalog groups.
+type Catalog struct {
+	Objects      float64 `json:"objects"`
+	Groups       int     `json:"groups"`
+	Members      int     `json:"members"` // that regrow runs
+	MemberBytes  float64 `json:"database_bytes_per_member"`
+	MemberMemory float64 `json:"memory_bytes_per_member"`
+	MostObjects  float64 `json:"most_objects"` // at which new ones are refused
+	quota        float64
+}
+
+func sizeCatalog(c *topology.Cluster, load topology.Workload) *Catalog {
+	if len(c.Groups) < 2 {
+		return nil
+	}
+	k := &Catalog{
+		Objects: math.Round(float64(load.StoredBytes)/float64(load.ObjectSize) + load.SmallObjects),
+		Groups:  len(c.Groups) - 1, quota: float64(c.Quota),
+	}
+	for _, g := range c.Groups[1:] {
+		k.Members += len(g.Members)
+	}
+	each := k.Objects / float64(k.Groups)
+	k.MemberBytes, k.MemberMemory = each*catalogBytes, each*catalogMemory
+	k.MostObjects = float64(topology.SoftLimit(c.Quota) / catalogBytes * int64(k.Groups))
+	return k
+}
+
+func (k *Catalog) check(warn func(string, ...any)) {
+	if k != nil && k.MemberBytes > catalogFill*k.quota {
+		warn("%s objects would take %s of each catalog group's quota, and new ones are refused at 90%%. Start with %.0f groups or more, since "+
+			"their number cannot change later, or raise the quota and give each member the memory.",
+			units.Count(k.Objects), units.Percent(k.MemberBytes/k.quota), math.Ceil(k.Objects*catalogBytes/(catalogFill*k.quota)))
+	}
+}

@@ -1,0 +1,71 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// hoursLater is a clock by which receipts may be forgotten.
+type hoursLater struct{}
+
+func (hoursLater) Now() time.Time              { return time.Now().Add(7 * time.Hour) }
+func (hoursLater) Await(context.Context) error { return nil }
+
+func TestAnImageFromTheCLIKeepsUnderTwoKeysAndIsStillFreed(t *testing.T) {
+	const images = 5
+	x, ctx := startTools(t, "--audit-every", "1s", "--abandon-after", "4s", "--grace-period", "1s"), t.Context()
+	etcd := dialAs(x.Cluster, "admin", 1)
+	defer etcd.Close()
+	count := func() (keys, size int) {
+		all, err := etcd.Get(ctx, "\x00", clientv3.WithRange("~"))
+		x.Must(err)
+		for _, kv := range all.Kvs {
+			size += len(kv.Key) + len(kv.Value)
+		}
+		return len(all.Kvs), size
+	}
+	url := func(i int) string {
+		return fmt.Sprintf("s3://%s/scenes/2026/LC09_L2SP_042034_2026010%d_B4.tif", labtest.Bucket, i)
+	}
+	image := noise(60e6)
+	x.Must(os.WriteFile(filepath.Join(x.home, "image.tif"), image, 0o600))
+	keysBefore, sizeBefore := count()
+	for i := range images {
+		x.aws(0, "s3", "cp", "--quiet", "image.tif", url(i))
+	}
+	keys, size := count()
+	t.Logf("at first an image has %.1f keys and %d bytes", float64(keys-keysBefore)/images, (size-sizeBefore)/images)
+
+	x.Must(x.Clients[0].Delete(ctx, "absent")) // the floor rises only to the last receipt
+	x.Eventually("they are pruned", func() error {
+		x.Must(catalog.New([]*clientv3.Client{etcd}).WithClock(hoursLater{}).Prune(ctx))
+		if keys, size = count(); keys-keysBefore >= 2*images || size-sizeBefore > 550*images {
+			return fmt.Errorf("%d images have %d keys and %d bytes", images, keys-keysBefore, size-sizeBefore)
+		}
+		return nil
+	})
+	t.Logf("and then %.1f keys and %d bytes", float64(keys-keysBefore)/images, (size-sizeBefore)/images)
+
+	time.Sleep(4 * time.Second) // until the audit takes them in
+	site := func(s *report.Status) report.Site { return labtest.Site(s, "a") }
+	before := site(x.Status())
+	x.Await("more audits", func(s *report.Status) bool { return site(s).Audit.Passes > before.Audit.Passes+2 })
+	for i := range images - 1 {
+		x.aws(0, "s3", "rm", url(i))
+	}
+	x.Await("the deleted are freed", func(s *report.Status) bool { return site(s).Used < before.Used/2 && len(s.Problems) == 0 })
+	x.aws(1, "s3", "cp", "--quiet", url(images-1), "copy.tif")
+	if got, err := os.ReadFile(filepath.Join(x.home, "copy.tif")); err != nil || string(got) != string(image) {
+		t.Fatalf("the last image came back changed; error %v", err)
+	}
+}
