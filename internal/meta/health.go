@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
@@ -32,6 +33,17 @@ func (c *Conn) Ready() error {
 		return fmt.Errorf("metadata group %s refuses writes: %w", r.group, r.current.alarm)
 	}
 	return nil
+}
+
+// Crowded says whether the member in use has passed its soft limit. It goes by the probes too.
+func (c *Conn) Crowded() bool {
+	c.router.mu.Lock()
+	defer c.router.mu.Unlock()
+	return c.router.current != nil && c.router.current.crowded
+}
+
+func crowded(state *pb.StatusResponse) bool {
+	return state.DbSizeQuota > 0 && state.DbSizeInUse >= topology.SoftLimit(state.DbSizeQuota)
 }
 
 // Conns are clients of all of a cluster's groups.
@@ -82,6 +94,7 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 			continue
 		}
 		g.MembersUp, g.Used, led = g.MembersUp+1, max(g.Used, state.DbSize), led || state.Leader != 0
+		g.Crowded = g.Crowded || crowded(state)
 		if state.Leader != 0 && state.Leader == state.Header.GetMemberId() && state.RaftTerm >= term {
 			g.Leader, term = endpoints[i].name, state.RaftTerm
 		}

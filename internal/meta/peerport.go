@@ -44,7 +44,7 @@ func (m *member) peerServer() *http.Server {
 		"vouch":   answer(m.vouch),
 		"readmit": answer(m.readmit),
 		"promote": answer(m.promote),
-		"digest":  answer(m.digest),
+		"digest":  answer(m.testify),
 		"hush":    answer(m.hush),
 	} {
 		mux.Handle("POST "+verbPrefix+verb, handler)

@@ -65,7 +65,7 @@ func (m *member) work(ctx context.Context, run *run) error {
 	m.trust(guard.Decision{Best: true})
 	ledger, _ := m.snapshot()
 	run.current.Store(ledger.Voter)
-	if err := m.verify(ctx, run); err != nil {
+	if err := m.heed(ctx, run, m.verify(ctx, run)); err != nil {
 		return err
 	}
 	if !ledger.Voter {

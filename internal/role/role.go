@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/gateway"
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
@@ -128,6 +129,7 @@ func (p *Process) gateway(ctx context.Context) error {
 		return err
 	}
 	defer groups.Close()
+	objects.RequireRoom(func(g stripe.Group) bool { return groups[1+g].Crowded() })
 	face := s3.Options{Catalog: objects, Region: p.Cluster().Region, Observe: p.Metrics.S3(), Log: p.Log}
 	if face.RootAccess, face.RootSecret, err = pki.RootKey(p.ClusterFile); err != nil {
 		return err

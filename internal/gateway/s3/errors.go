@@ -59,6 +59,7 @@ var answers = []struct {
 	{catalog.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{catalog.ErrUnknown, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{admission.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
+	{catalog.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage"},
 	{stripe.ErrNoSpace, http.StatusInsufficientStorage, "InsufficientStorage"},
 	{stripe.ErrNoPlacement, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{stripe.ErrUnreadable, http.StatusServiceUnavailable, "ServiceUnavailable"},

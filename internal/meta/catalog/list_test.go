@@ -149,3 +149,40 @@ func TestListUploads(t *testing.T) {
 		t.Fatalf("after a comes %q", page.Entries[0].Key)
 	}
 }
+
+// Folders of every size, with samples that are out of date, as they may be between two reads.
+func TestManyFoldersTakeFewCalls(t *testing.T) {
+	t.Parallel()
+	w, r := start(t, 2), rand.New(rand.NewPCG(3, 4))
+	var keys []string
+	for folder := range 300 {
+		for i := range []int{1, 20, 150, 300}[r.IntN(4)] {
+			keys = append(keys, fmt.Sprintf("%03d/%03d", folder, i))
+		}
+		if folder%7 == 0 {
+			keys = append(keys, fmt.Sprintf("%03dx", folder))
+		}
+	}
+	w.stock(keys)
+	var calls atomic.Int64
+	c := w.gateway(func(c *call) (*pb.TxnResponse, error) { calls.Add(1); return c.send() })
+	q := Query{Delimiter: "/", Limit: maxPage}
+	if got := w.listAll(c, q); !slices.Equal(got, naiveList(keys, q)) || calls.Load() > 80 {
+		t.Fatalf("%d calls gave %q", calls.Load(), got)
+	}
+
+	ops := make([][]clientv3.Op, len(w.groups))
+	keys = slices.DeleteFunc(keys, func(key string) bool {
+		gone := key < "020" || len(samplesOf(objectKey(bucket, key))) > 0 && r.IntN(2) == 0
+		if g := w.Group(bucket, key); gone {
+			ops[g] = append(ops[g], clientv3.OpDelete(objectKey(bucket, key)))
+		}
+		return gone
+	})
+	w.must(w.eachGroup(func(g *group) error { return g.writeAll(ctx, ops[g.id]) }))
+	for _, q.Limit = range []int{7, maxPage} {
+		if got := w.listAll(c, q); !slices.Equal(got, naiveList(keys, q)) {
+			t.Fatalf("pages of %d gave %q", q.Limit, got)
+		}
+	}
+}

@@ -60,9 +60,14 @@ func (c *Catalog) CreateUpload(ctx context.Context, u *Upload) error {
 		return err
 	}
 	u.ID, u.Started = hex.EncodeToString(id[:]), id.Time().UTC()
+	siblings := under(uploadKey(u.Bucket, u.Key, ""))
+	siblings.limit = 1
 	_, err = c.apply(ctx, change{
-		group: g, bucket: u.Bucket,
-		decide: func(_ context.Context, b bucketRecord, _ snapshot) (txn, error) {
+		group: g, bucket: u.Bucket, reads: []span{siblings},
+		decide: func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
+			if seen.count(0) >= maxOpenUploads {
+				return txn{}, fmt.Errorf("%w: this key has %d uploads open; complete or abort some", ErrInvalid, maxOpenUploads)
+			}
 			return txn{then: putListed(u.key(), encodeUpload(u, b.Born))}, nil
 		},
 	})

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -64,7 +65,7 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 			a.guess = &snapshot{how: local, spans: make([]*etcdserverpb.ResponseOp, seenOwn+1)}
 			a.guess.spans[seenBucket] = seen.spans[1]
 		}
-		return cond.check(b, old)
+		return cmp.Or(cond.check(b, old), c.Room(bucket, key))
 	})
 }
 

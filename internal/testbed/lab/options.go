@@ -30,6 +30,7 @@ type Options struct {
 	GatewaysPerSite  int         `default:"2" help:"Gateways in each site."`
 	CatalogGroups    int         `default:"1" help:"etcd groups for the catalog, of five members each."`
 	Etcd             []string    `help:"Use this etcd for all groups, and start none." placeholder:"URL"`
+	Quota            units.Size  `default:"8GiB" help:"What the database of each etcd member may take."`
 	Profile          string      `default:"local" help:"The code: rs, msr, mbr, hybrid or local."`
 	FragmentsPerSite int         `default:"10" help:"Fragments of a stripe in each site, before local parities."`
 	LocalParities    int         `default:"2" help:"Parities that profile local adds in each site."`
@@ -119,7 +120,7 @@ func (o Options) Cluster() (*topology.Cluster, error) {
 	ports := &ports{host: host, last: firstPort + rand.N(lastFirstPort-firstPort), metrics: o.Metrics}
 	c := &topology.Cluster{
 		Name: clusterName, Region: "us-east-1", Profile: o.Profile, PerSite: o.FragmentsPerSite, Extra: o.LocalParities - code.UsualParities,
-		CopiesUpTo:  int64(o.CopiesUpTo),
+		CopiesUpTo: int64(o.CopiesUpTo), Quota: int64(o.Quota),
 		RepairShare: 0.5, CacheBytes: int64(o.Cache), GatewayMemory: int64(o.GatewayMemory), ScrubRate: int64(o.ScrubRate),
 		NodeMemory: cmp.Or(int64(o.NodeMemory), topology.DefaultNodeMemory), HourWorth: o.HourWorth,
 		Timing: topology.Timing{

@@ -1,0 +1,27 @@
+package catalog
+
+import (
+	"fmt"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// A group that reaches its quota takes no write at all, and a delete is a write too. So what would add to a group
+// is refused well before that: objects, uploads, parts and buckets. All else goes on, and so does a write that
+// was admitted.
+
+// maxOpenUploads bounds one key's uploads, which all lie in one group. Requests that race may pass it by a few.
+const maxOpenUploads = 1000
+
+// RequireRoom has the catalog ask whether a group is too full to grow. Call it before the catalog is used.
+func (c *Catalog) RequireRoom(full func(stripe.Group) bool) { c.full = full }
+
+// Room gives ErrFull if nothing may be added under this key. It costs no call.
+func (c *Catalog) Room(bucket, key string) error { return c.room(c.Group(bucket, key)) }
+
+func (c *Catalog) room(g stripe.Group) error {
+	if c.full != nil && c.full(g) {
+		return fmt.Errorf("%w (group %d): delete objects, or have the operator raise its quota", ErrFull, g)
+	}
+	return nil
+}
