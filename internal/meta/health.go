@@ -109,7 +109,8 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 	// Members go on naming a leader for a while after it has lost its quorum, so only the write proves one.
 	err := <-written
 	g.Full = errors.Is(err, rpctypes.ErrNoSpace)
-	if g.Quorum = err == nil || led && 2*g.MembersUp > g.Members; err != nil {
+	g.Quorum = err == nil || led && 2*g.MembersUp > g.Members
+	if err != nil {
 		g.Refusal = err.Error()
 	}
 	return g

@@ -119,7 +119,8 @@ func (r *router) probe(ctx context.Context, e *endpoint) {
 		}
 		began := time.Now()
 		h, problem := r.ask(ctx, e, tardy)
-		if tardy = h != silent && time.Since(began) >= probeTimeout; ctx.Err() == nil {
+		tardy = h != silent && time.Since(began) >= probeTimeout
+		if ctx.Err() == nil {
 			r.learn(e, h, problem)
 		}
 		pace.Sleep(ctx, probeEvery-time.Since(began))

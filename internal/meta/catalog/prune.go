@@ -93,7 +93,8 @@ func (g *group) trimLog(ctx context.Context, now time.Time) (more bool, err erro
 	var last string
 	for _, kv := range seen.all(0) {
 		r, _ := decode[logRecord](kv.Value) // an unreadable entry stands for nothing
-		if last = string(kv.Key); r.Upload != "" {
+		last = string(kv.Key)
+		if r.Upload != "" {
 			ops = append(ops, clientv3.OpDelete(partSpace+r.Upload, clientv3.WithPrefix()))
 		}
 	}

@@ -223,7 +223,8 @@ func decodeHistory(b stripe.Blob, marks, refs []*keyValue, bundle *keyValue) *hi
 		switch strings.TrimPrefix(string(kv.Key), blobKey(markSpace, b)) {
 		case "":
 			buried, err := decodeTombstone(kv)
-			if h.garbled = err != nil; err == nil {
+			h.garbled = err != nil
+			if err == nil {
 				h.buried = buried
 			}
 		case renewalSuffix:

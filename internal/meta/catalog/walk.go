@@ -65,7 +65,8 @@ func (c *Catalog) Next(ctx context.Context, w *Walk, extents int) (objects []Sto
 			if err != nil {
 				return nil, false, err
 			}
-			if objects, extents = append(objects, o), extents-max(1, len(o.Extents)); extents <= 0 {
+			objects, extents = append(objects, o), extents-max(1, len(o.Extents))
+			if extents <= 0 {
 				w.Place = Place{Group: at.Group, After: kv.Key}
 				return objects, false, nil
 			}
@@ -91,7 +92,8 @@ func (c *Catalog) Page(ctx context.Context, group stripe.Group, place []byte, n 
 		if e.Object, err = decodeObject(name.Key, kv); err == nil && e.Object.paged() {
 			err = g.addParts(ctx, scan.revision(), &e)
 		}
-		if next = kv.Key; err == nil {
+		next = kv.Key
+		if err == nil {
 			entries = append(entries, e)
 		} else if !errors.Is(err, ErrCorrupt) {
 			return nil, nil, err
@@ -134,7 +136,8 @@ func (c *Catalog) Current(ctx context.Context, names []Name) (map[Name]Stored, e
 			for i := 0; i < len(some) && err == nil; i++ {
 				current[some[i]], err = g.stored(ctx, seen.revision, some[i], seen.first(i))
 			}
-			if revision = seen.revision; err != nil {
+			revision = seen.revision
+			if err != nil {
 				return nil, err
 			}
 		}
