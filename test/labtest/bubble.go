@@ -82,7 +82,10 @@ func watchClock(t *testing.T, beats *atomic.Int64) {
 		stacks = stacks[:runtime.Stack(stacks, true)]
 		if busy.Match(stacks) || collecting.Match(stacks) || !notDurable.Match(stacks) {
 			idle = 0
-		} else if idle++; idle == 2 {
+			continue
+		}
+		idle++
+		if idle == 2 {
 			fmt.Printf("The virtual clock has stopped, because of these goroutines. Is a sync.Mutex held across a wait?\n\n%s",
 				bytes.Join(notDurable.FindAll(stacks, 8), []byte("\n")))
 			os.Exit(1)

@@ -216,10 +216,10 @@ func (m *model) heal(c *code.Code, r repairs, f failure, load disktime.Load) (se
 				if budget := float64(m.links[from][to].Rate) * m.repairShare; budget > 0 {
 					limit("links", linkSlowdown*rebuilt*o.perRebuilt(func(lost int) float64 { return r[to][lost].sent[from] })/budget)
 				}
-			} else if written = 1; deadShare < 1 { // the survivors both help and take the rebuilt fragments
-				degraded, left = degraded-deadShare, 1-deadShare
+			} else if deadShare < 1 { // the survivors both help and take the rebuilt fragments
+				degraded, left, written = degraded-deadShare, 1-deadShare, 1
 			} else { // blank nodes take the place of the whole site
-				degraded = 0
+				degraded, written = 0, 1
 			}
 			var none disktime.Work
 			each, reading := m.perDisk(helper)/left, load.Reading(c)
