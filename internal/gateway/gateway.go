@@ -26,8 +26,9 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
 	"github.com/regrow-archive/regrow/internal/meta"
-	"github.com/regrow-archive/regrow/internal/meta/attest"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/rpc/census"
 	"github.com/regrow-archive/regrow/internal/rpc/clock"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
@@ -53,7 +54,7 @@ type Gateway struct {
 	client       *wire.Client
 	server       *wire.Server
 	clock        *clock.Clock
-	attester     *attest.Attester
+	watcher      *fence.Watcher
 	relay        *relay.Relay
 	archive      *object.Archive
 	recoder      *recode.Recoder
@@ -71,11 +72,11 @@ func New(c Config) *Gateway {
 	c.Wall.Serve(g.server)
 	g.clock = clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(g.client)})
 	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock)
-	g.attester = attest.New(attest.Config{
-		Cluster: c.Cluster, Site: c.Self.Site, Client: g.client, Map: c.Map, Catalog: g.S3.Catalog.Fences(),
-		Clock: g.clock, Log: c.Log, Standby: true,
+	g.watcher = fence.NewWatcher(fence.Config{
+		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client), Map: c.Map, Catalog: g.S3.Catalog.Fences(),
+		Now: g.clock.AtLeast, Log: c.Log, Standby: true,
 	})
-	g.S3.Catalog.RequireToken(g.attester.Current)
+	g.S3.Catalog.RequireToken(g.watcher.Current)
 	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
@@ -149,7 +150,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	defer wg.Wait()
 	wg.Go(func() { g.Map.Follow(rest) })
 	wg.Go(func() { g.S3.Catalog.Watch(rest) })
-	wg.Go(func() { g.attester.Run(rest) })
+	wg.Go(func() { g.watcher.Run(rest) })
 	wg.Go(func() { g.clock.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
 	wg.Go(func() { g.recoder.Run(rest) })

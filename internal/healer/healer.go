@@ -17,9 +17,10 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/healer/reclaim"
-	"github.com/regrow-archive/regrow/internal/meta/attest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/rpc/census"
 	"github.com/regrow-archive/regrow/internal/rpc/clock"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -56,10 +57,11 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	defer cancel()
 	sites := clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(client)})
 	wg.Go(func() { sites.Run(ctx) })
-	attester := attest.New(attest.Config{
-		Cluster: c.Cluster, Site: c.Self.Site, Client: client, Map: c.Map, Catalog: c.Catalog.Fences(), Clock: sites, Log: c.Log,
+	watcher := fence.NewWatcher(fence.Config{
+		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(client), Map: c.Map, Catalog: c.Catalog.Fences(),
+		Now: sites.AtLeast, Log: c.Log,
 	})
-	wg.Go(func() { attester.Run(ctx) })
+	wg.Go(func() { watcher.Run(ctx) })
 	reprieves := new(reclaim.Reprieves)
 	wg.Go(func() { c.Map.Follow(ctx) })
 	wg.Go(func() {
@@ -67,7 +69,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 			c.Log.Info("leading the site")
 			h := newLeader(ctx, c, term, client)
 			h.reclaim = reclaim.New(reclaim.Config{
-				Cluster: c.Cluster, Self: c.Self, Clock: sites, Begin: attester.Begin, Site: h,
+				Cluster: c.Cluster, Self: c.Self, Clock: sites, Begin: watcher.Begin, Site: h,
 				Map: c.Map, Term: term, Catalog: c.Catalog, Client: client, Log: c.Log, Reprieves: reprieves,
 			})
 			current.Store(h)

@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
-func (n *node) testify(ctx context.Context, q *protocol.WitnessRequest) (*protocol.Testimony, error) {
+func (n *node) testify(ctx context.Context, q *protocol.WitnessRequest) (*lineage.Testimony, error) {
 	if n.store.Recovering() { // the slots are not all known, so seals would be left out
 		return nil, store.ErrRecovering
 	}
@@ -29,7 +30,7 @@ func (n *node) testify(ctx context.Context, q *protocol.WitnessRequest) (*protoc
 		}
 	}
 	w := n.witness
-	t := &protocol.Testimony{
+	t := &lineage.Testimony{
 		Tokens: w.Tokens(), Newest: w.Newest(), FirstEpoch: w.FirstEpoch(), WriteOnce: w.WriteOnce(), Seals: map[volume.ID]volume.Epoch{},
 	}
 	for _, s := range n.store.Slots() {

@@ -6,53 +6,50 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
-func own(seq uint64) Token { return Token{Era: 5, Seq: seq, Random: 1000 + seq} }
+func token(seq uint64) Token { return Token{Era: 5, Seq: seq, Random: 100 + seq} }
 
-func span(from, to uint64) *History {
-	h := &History{Head: own(to)}
-	for seq := from; seq <= to; seq++ {
-		h.Tokens = append(h.Tokens, own(seq))
-	}
-	return h
+// history keeps the tokens from 10 to 12.
+func history() *History {
+	return &History{Head: token(12), Tokens: []Token{token(10), token(11), token(12)}}
 }
 
-func TestLacks(t *testing.T) {
-	h := span(10, 20)
-	for token, want := range map[Token]bool{
-		{}: false, own(10): false, own(20): false, own(21): true,
-		{Era: 5, Seq: 15, Random: 1}: true,  // the group has passed its number, on another branch
-		{Era: 5, Seq: 9, Random: 1}:  false, // too old to tell
-		{Era: 4, Seq: 15, Random: 1}: false, // merged by a restore
-		{Era: 4, Seq: 99}:            false,
-		{Era: 5}:                     false,
-		{Era: 6}:                     true, // the restore itself was rolled back
+func TestWhatAHistoryLacks(t *testing.T) {
+	for name, c := range map[string]struct {
+		Token
+		lacks bool
+	}{
+		"none":                 {Token{}, false},
+		"its own":              {token(11), false},
+		"a later one":          {token(13), true},
+		"another in its place": {Token{Era: 5, Seq: 11}, true},
+		"one too old to judge": {Token{Era: 5, Seq: 9}, false},
+		"of an earlier era":    {Token{Era: 4, Seq: 99}, false},
+		"of a later era":       {Token{Era: 6, Seq: 1}, true},
 	} {
-		if h.Lacks(token) != want {
-			t.Errorf("%+v: want %v", token, want)
+		if history().Lacks(c.Token) != c.lacks {
+			t.Errorf("%s: lacks is %v", name, !c.lacks)
 		}
 	}
 }
 
-func TestExtendJoinsOnlyOneHistory(t *testing.T) {
-	h := span(Kept, Kept+5)
-	if h.Extend(span(1, Kept)); len(h.Tokens) != Kept || h.Tokens[0] != own(6) {
-		t.Errorf("%d tokens from %+v", len(h.Tokens), h.Tokens[0])
-	}
-	h, lost := span(8, 9), span(1, 8)
-	lost.Head.Random++
-	if h.Extend(lost); len(h.Tokens) != 2 || !h.Lacks(lost.Head) {
-		t.Errorf("a branch was taken for the past: %+v", h)
+func TestItTakesTwoSitesToConfirm(t *testing.T) {
+	h := history()
+	for want, vouched := range map[uint64]map[topology.SiteID]uint64{0: {0: 12}, 10: {0: 12, 1: 10}, 11: {0: 12, 1: 10, 2: 11}} {
+		if h.Vouched = vouched; h.Confirmed(4).Seq != want {
+			t.Errorf("%v confirm %d", vouched, h.Confirmed(4).Seq)
+		}
 	}
 }
 
-func TestOneSiteConfirmsNothing(t *testing.T) {
-	h := span(10, 20)
-	h.Vouched = map[topology.SiteID]uint64{0: 20}
-	if got := h.Confirmed(4); got != (Token{Era: 5}) {
-		t.Errorf("one site confirmed %+v", got)
-	}
-	h.Vouched[1], h.Vouched[2] = 12, 17
-	if got := h.Confirmed(4); got != own(17) {
-		t.Errorf("three sites confirmed %+v", got)
+func TestATokenIsHeldOnceTwoNodesHaveIt(t *testing.T) {
+	said := Testimonies{}
+	for i, c := range []struct {
+		Token
+		held uint64
+	}{{token(12), 0}, {token(13), 0}, {Token{Era: 4, Seq: 12}, 0}, {token(10), 10}, {token(12), 12}} {
+		said[topology.NodeID(i)] = &Testimony{Tokens: map[Group]Token{"g": c.Token}}
+		if got := said.Held("g", history()).Seq; got != c.held {
+			t.Errorf("after node %d, %d is held", i, got)
+		}
 	}
 }

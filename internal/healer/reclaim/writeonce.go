@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -97,7 +98,7 @@ func (l *learner) learn(ctx context.Context) error {
 	all = q.WriteOnce
 
 	nodes := l.Cluster().Sites[l.Self.Site].Nodes
-	said := make([]*protocol.Testimony, len(nodes))
+	said := make([]*lineage.Testimony, len(nodes))
 	var calls sync.WaitGroup
 	for i, n := range nodes {
 		if knows, asked := l.knows[n.ID]; l.Site.Answers(n.ID) && (!asked || knows < len(all)) {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -113,11 +114,11 @@ func (s *site) witnesses(count topology.NodeID) {
 		var mu sync.Mutex
 		var known stripe.Buckets
 		server, id := wire.NewServer(s.config.Cluster, 0), identity(node.Name)
-		protocol.Witness.Handle(server, func(_ context.Context, q *protocol.WitnessRequest) (*protocol.Testimony, error) {
+		protocol.Witness.Handle(server, func(_ context.Context, q *protocol.WitnessRequest) (*lineage.Testimony, error) {
 			mu.Lock()
 			defer mu.Unlock()
 			known = known.With(q.WriteOnce...)
-			return &protocol.Testimony{WriteOnce: known}, nil
+			return &lineage.Testimony{WriteOnce: known}, nil
 		})
 		l, err := host.Listen(node.Addr)
 		s.must(err)

@@ -13,7 +13,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
-	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
 // FenceOf gives the history of the map's group.
@@ -86,11 +85,29 @@ func (s *Snapshot) behind(earlier *Snapshot) bool {
 }
 
 // Lacks says that a node knows of a volume id or an epoch that the snapshot has yet to give out.
-func (s *Snapshot) Lacks(t *protocol.Testimony) bool {
+func (s *Snapshot) Lacks(t *lineage.Testimony) bool {
 	for id, sealed := range t.Seals {
 		if v := s.Volumes[id]; id >= s.NextVolume || v != nil && sealed > v.Epoch {
 			return true
 		}
 	}
 	return t.Newest >= s.NextVolume || t.FirstEpoch > volume.Epoch(s.Era)
+}
+
+// Ahead counts the nodes that know of something which the map Lacks. It asks a quorum only if that is enough to object.
+func (m *Map) Ahead(ctx context.Context, era lineage.Era, said lineage.Testimonies) (int, error) {
+	if said.Count(m.Snapshot().Lacks) < lineage.Quorum {
+		return 0, nil
+	}
+	s, err := m.Load(ctx)
+	if err != nil || s.Era != era {
+		return 0, errors.Join(err, errors.New("the map is being read again"))
+	}
+	return said.Count(s.Lacks), nil
+}
+
+// OpenIn says that the latest snapshot is of this era, and not fenced.
+func (m *Map) OpenIn(era lineage.Era) bool {
+	s := m.Snapshot()
+	return s.Era == era && s.Fenced == ""
 }

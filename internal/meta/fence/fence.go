@@ -1,5 +1,6 @@
-// Package fence keeps a group's history, and its fence, in that etcd group. Package lineage has the rules.
-// It needs nothing but transactions, so it works on an external etcd too.
+// Package fence notices that an etcd group has gone back in time, and closes it until it is restored. Package lineage
+// has the rules. A Group keeps the history and the fence in the etcd group itself, by transactions alone, so it works on an
+// external etcd too. A Watcher compares it with the nodes.
 //
 // The group's owner chooses two prefixes. What is under the first seldom changes, and may be watched.
 //
@@ -152,8 +153,8 @@ func (g *Group) Read(ctx context.Context, earlier *lineage.History) (*lineage.Hi
 	return g.read(ctx, earlier)
 }
 
-// Peek is Read from this site's member, which may lag.
-func (g *Group) Peek(ctx context.Context, earlier *lineage.History) (*lineage.History, error) {
+// peek is Read from this site's member, which may lag.
+func (g *Group) peek(ctx context.Context, earlier *lineage.History) (*lineage.History, error) {
 	return g.read(ctx, earlier, clientv3.WithSerializable())
 }
 
@@ -186,9 +187,9 @@ func (g *Group) do(ctx context.Context, when []clientv3.Cmp, then ...clientv3.Op
 	return g.kv.Txn(ctx).If(when...).Then(then...).Commit()
 }
 
-// State is Peek without the tokens.
+// State is peek without the tokens.
 func (g *Group) State(ctx context.Context) (*lineage.History, error) {
-	return g.Peek(ctx, &lineage.History{Head: lineage.Token{Era: ^lineage.Era(0)}})
+	return g.peek(ctx, &lineage.History{Head: lineage.Token{Era: ^lineage.Era(0)}})
 }
 
 // Describe says what is wrong with a group that is in Doubt, and what to run.
@@ -199,8 +200,8 @@ func Describe(h *lineage.History) string {
 	return fmt.Sprintf("it is fenced, because it was erased or has gone back in time (%s); %s", h.Fence, remedy)
 }
 
-// Mint commits the token after h's Head, unless another healer was quicker.
-func (g *Group) Mint(ctx context.Context, h *lineage.History, now time.Time) error {
+// mint commits the token after h's Head, unless another healer was quicker.
+func (g *Group) mint(ctx context.Context, h *lineage.History, now time.Time) error {
 	t := lineage.Token{
 		Era: h.Head.Era, Seq: h.Head.Seq + 1, Random: rand.Uint64(), Nonce: h.Nonce, Millis: now.UnixMilli(),
 	}
@@ -217,14 +218,14 @@ func (g *Group) Mint(ctx context.Context, h *lineage.History, now time.Time) err
 	return err
 }
 
-// Vouch records that the group, up to t, lacks nothing that a site's nodes hold, and that they have t.
-func (g *Group) Vouch(ctx context.Context, site topology.SiteID, t lineage.Token) error {
+// vouch records that the group, up to t, lacks nothing that a site's nodes hold, and that they have t.
+func (g *Group) vouch(ctx context.Context, site topology.SiteID, t lineage.Token) error {
 	_, err := g.do(ctx, []clientv3.Cmp{g.Holds(t)}, clientv3.OpPut(fmt.Sprint(g.log, "a/v/", site), encode(t.Seq)))
 	return err
 }
 
-// Object records that the group, in this era, lacks something that a site's nodes hold.
-func (g *Group) Object(ctx context.Context, site topology.SiteID, era lineage.Era, why string) error {
+// object records that the group, in this era, lacks something that a site's nodes hold.
+func (g *Group) object(ctx context.Context, site topology.SiteID, era lineage.Era, why string) error {
 	_, err := g.do(ctx, []clientv3.Cmp{is(g.eraKey(), era)}, clientv3.OpPut(fmt.Sprint(g.log, "a/o/", site), encode(why)))
 	return err
 }
@@ -241,7 +242,7 @@ func (g *Group) SetNonce(nonce lineage.Nonce) clientv3.Op { return set(g.nonceKe
 // Await returns once a token that was made after the call began is confirmed, in a cluster of so many sites.
 func (g *Group) Await(ctx context.Context, sites int) error {
 	first, err := g.Read(ctx, nil)
-	for h := first; err == nil; h, err = g.Peek(ctx, h) {
+	for h := first; err == nil; h, err = g.peek(ctx, h) {
 		if h.Doubt() != "" {
 			return errors.New(Describe(h))
 		} else if h.Confirmed(sites).After(first.Head) {

@@ -14,7 +14,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
 	"github.com/regrow-archive/regrow/internal/rpc/census"
-	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
 // home is the place, among the cluster file's groups, of the one that holds buckets and keys. The map comes before it.
@@ -31,7 +30,7 @@ type group struct {
 
 func (g group) restored() bool { return g.empty || g.behind }
 
-type testimonies map[*topology.Process]*protocol.Testimony
+type testimonies lineage.Testimonies
 
 func (c Cluster) fences() []*fence.Group {
 	return append([]*fence.Group{clustermap.FenceOf(c.Map)}, c.Catalog.Fences()...)
@@ -56,7 +55,7 @@ func (r *restore) diagnose(ctx context.Context) (*clustermap.Snapshot, error) {
 		}
 	}
 	r.Progress("asking the nodes", 0, 0)
-	r.said = census.Testimonies(ctx, r.File.Sites, r.Via) // first, or a new token would seem lost
+	r.said = testimonies(census.Testimonies(ctx, r.File.Sites, r.Via)) // first, or a new token would seem lost
 	live, err := clustermap.Load(ctx, r.Map)
 	if err != nil {
 		return nil, err
@@ -137,7 +136,7 @@ func (said testimonies) writeOnce() (all stripe.Buckets) {
 func (said testimonies) nonce(c *topology.Cluster, g group) (_ lineage.Nonce, known bool) {
 	var hiding int
 	for _, site := range c.Sites {
-		silent := slices.DeleteFunc(slices.Clone(site.Nodes), func(n *topology.Process) bool { return said[n] != nil })
+		silent := slices.DeleteFunc(slices.Clone(site.Nodes), func(n *topology.Process) bool { return said[n.ID] != nil })
 		if len(silent) >= lineage.Quorum {
 			hiding++
 		}

@@ -14,9 +14,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/fence"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -60,19 +62,24 @@ func Take(ctx context.Context, sites []*topology.Site, via func(topology.SiteID)
 }
 
 // Testimonies asks the nodes what they know of the metadata's history. Those that do not answer are left out.
-func Testimonies(
-	ctx context.Context, sites []*topology.Site, via func(topology.SiteID) *wire.Client,
-) map[*topology.Process]*protocol.Testimony {
-	said := make(map[*topology.Process]*protocol.Testimony)
+func Testimonies(ctx context.Context, sites []*topology.Site, via func(topology.SiteID) *wire.Client) lineage.Testimonies {
+	said := make(lineage.Testimonies)
 	var mu sync.Mutex
 	each(ctx, sites, func(ctx context.Context, n *topology.Process) {
 		if t, err := protocol.Witness.Call(ctx, via(n.Site), wire.Control, n, new(protocol.WitnessRequest)); err == nil {
 			mu.Lock()
 			defer mu.Unlock()
-			said[n] = t
+			said[n.ID] = t
 		}
 	})
 	return said
+}
+
+// Ask is the fence.Ask of a running process.
+func Ask(client *wire.Client) fence.Ask {
+	return func(ctx context.Context, n *topology.Process, g lineage.Group, old, later lineage.Token) (*lineage.Testimony, error) {
+		return protocol.Witness.Call(ctx, client, wire.Control, n, &protocol.WitnessRequest{Group: g, Old: old, New: later})
+	}
 }
 
 // SealAll has the nodes refuse all earlier epochs. A write needs every node of its volume, so one that obeys is enough.

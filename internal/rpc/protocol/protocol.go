@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -42,7 +43,7 @@ var (
 	Have     = endpoint[HaveRequest, Absent]("have", gateway)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
 	Free     = endpoint[FreeRequest, wire.Empty]("free", healer)
-	Witness  = endpoint[WitnessRequest, Testimony]("witness", gateway, healer, admin)
+	Witness  = endpoint[WitnessRequest, lineage.Testimony]("witness", gateway, healer, admin)
 	SealAll  = endpoint[SealAllRequest, wire.Empty]("seal-all", admin)
 	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
 	Census   = endpoint[wire.Empty, Holdings]("census", healer, farHealer, admin)

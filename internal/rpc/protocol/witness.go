@@ -14,15 +14,6 @@ type WitnessRequest struct {
 	WriteOnce stripe.Buckets `cbor:",omitzero"` // to remember for good
 }
 
-// Testimony is what a node has on its disk that came from the metadata.
-type Testimony struct {
-	Tokens     map[lineage.Group]lineage.Token
-	Seals      map[volume.ID]volume.Epoch // of the volumes in which it holds anything
-	Newest     volume.ID                  // that a gateway has written to
-	FirstEpoch volume.Epoch               // of the last restore of the map
-	WriteOnce  stripe.Buckets
-}
-
 // SealAllRequest seals every volume, also those that the node has not heard of. A restore of the map
 // sends it before it looks what the nodes hold.
 type SealAllRequest struct{ Epoch volume.Epoch }

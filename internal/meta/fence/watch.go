@@ -1,4 +1,4 @@
-package attest
+package fence
 
 import (
 	"context"
@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
-	"github.com/regrow-archive/regrow/internal/meta/fence"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
@@ -27,11 +26,11 @@ const (
 	warnEvery = time.Minute
 )
 
-// group is the watch on one etcd group.
-type group struct {
-	*Attester
+// watch is that on one etcd group.
+type watch struct {
+	*Watcher
 	id   lineage.Group
-	etcd *fence.Group
+	etcd *Group
 
 	mu            sync.Mutex
 	seen          *lineage.History // nil until the first look
@@ -44,19 +43,15 @@ type group struct {
 	warnAt        map[slog.Level]time.Time
 }
 
-func newGroup(a *Attester, id lineage.Group, etcd *fence.Group) *group {
-	return &group{Attester: a, id: id, etcd: etcd, warnAt: make(map[slog.Level]time.Time), changed: make(chan struct{})}
-}
-
 // latest gives the last reading, and a channel that closes at the next.
-func (g *group) latest() (*lineage.History, <-chan struct{}) {
+func (g *watch) latest() (*lineage.History, <-chan struct{}) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.seen, g.changed
 }
 
 // run goes on looking while it waits for a write, so that a slow group or disk makes no gap in the watch.
-func (g *group) run(ctx context.Context) {
+func (g *watch) run(ctx context.Context) {
 	var acting errgroup.Group
 	acting.SetLimit(1)
 	defer acting.Wait()
@@ -75,7 +70,7 @@ func (g *group) run(ctx context.Context) {
 	})
 }
 
-func (g *group) warn(level slog.Level, message string, args ...any) {
+func (g *watch) warn(level slog.Level, message string, args ...any) {
 	g.mu.Lock()
 	due := time.Now().After(g.warnAt[level])
 	if due {
@@ -88,9 +83,9 @@ func (g *group) warn(level slog.Level, message string, args ...any) {
 }
 
 // act makes the one write, if any, that a reading calls for. enough says that said speaks for the site.
-func (g *group) act(ctx context.Context, h *lineage.History, said testimonies, enough bool) error {
+func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testimonies, enough bool) error {
 	if h.Doubt() != "" {
-		g.warn(slog.LevelError, "an etcd group is behind: "+fence.Describe(h))
+		g.warn(slog.LevelError, "an etcd group is behind: "+Describe(h))
 	}
 	if h.Fence != "" {
 		return nil
@@ -105,33 +100,33 @@ func (g *group) act(ctx context.Context, h *lineage.History, said testimonies, e
 		return err
 	case ahead >= lineage.Quorum:
 		why := fmt.Sprintf("%d nodes of site %s know of changes that it lacks", ahead, g.Cluster().Sites[g.Site].Name)
-		return g.etcd.Object(ctx, g.Site, h.Head.Era, why)
+		return g.etcd.object(ctx, g.Site, h.Head.Era, why)
 	case !enough || g.standingBy():
 		return nil
 	}
-	held := said.held(g.id, h)
+	held := said.Held(g.id, h)
 	if max(held.Seq, h.Vouched[g.Site]) < h.Head.Seq && g.nodes.hand(ctx, g.id, h, said) {
 		held = h.Head
 	}
 	if held.Seq > h.Vouched[g.Site] {
-		return g.etcd.Vouch(ctx, g.Site, held)
+		return g.etcd.vouch(ctx, g.Site, held)
 	} else if g.due(h) {
-		return g.etcd.Mint(ctx, h, g.Clock.AtLeast())
+		return g.etcd.mint(ctx, h, g.Now())
 	}
 	return nil
 }
 
 // look reads the group. It asks a quorum only after a gap, or if this site's member lacks something.
-func (g *group) look(ctx context.Context, said testimonies, enough bool) (h *lineage.History, err error) {
+func (g *watch) look(ctx context.Context, said lineage.Testimonies, enough bool) (h *lineage.History, err error) {
 	old, _ := g.latest()
 	asked := time.Now()
 	if unbroken := asked.Sub(g.seenAt) < gapLimit; unbroken {
-		if h, err = g.etcd.Peek(ctx, old); err != nil {
+		if h, err = g.etcd.peek(ctx, old); err != nil {
 			return nil, err
 		}
 	}
 	undecided := h != nil && h.Fence == "" && h.Objections[g.Site] == ""
-	if h == nil || h.Lacks(old.Head) || undecided && said.lackedBy(g.id, h) >= lineage.Quorum {
+	if h == nil || h.Lacks(old.Head) || undecided && said.Ahead(g.id, h) >= lineage.Quorum {
 		if h, err = g.etcd.Read(ctx, old); err != nil {
 			return nil, err
 		}
@@ -155,33 +150,30 @@ func (g *group) look(ctx context.Context, said testimonies, enough bool) (h *lin
 	if old == nil || time.Since(g.seenAt) >= gapLimit || h.Fence != "" {
 		g.since, g.wanted = h.Head, h.Head
 	}
-	g.agrees = enough && h.Doubt() == "" && said.lackedBy(g.id, h) < lineage.Quorum
+	g.agrees = enough && h.Doubt() == "" && said.Ahead(g.id, h) < lineage.Quorum
 	close(g.changed)
 	g.seen, g.seenAt, g.changed = h, asked, make(chan struct{})
 	return h, nil
 }
 
 // ahead counts the nodes that know of something which the group lacks.
-func (g *group) ahead(ctx context.Context, h *lineage.History, said testimonies) (int, error) {
-	n := said.lackedBy(g.id, h)
-	if g != g.groups[0] || said.count(g.Map.Snapshot().Lacks) < lineage.Quorum {
+func (g *watch) ahead(ctx context.Context, h *lineage.History, said lineage.Testimonies) (int, error) {
+	n := said.Ahead(g.id, h)
+	if g != g.groups[0] {
 		return n, nil
 	}
 	// The ids and epochs on the nodes show even a rollback that is too short to lose a token.
-	m, err := g.Map.Load(ctx)
-	if err != nil || m.Era != h.Head.Era {
-		return 0, errors.Join(err, errors.New("the map is being read again"))
-	}
-	return max(n, said.count(m.Lacks)), nil
+	byVolumes, err := g.Map.Ahead(ctx, h.Head.Era, said)
+	return max(n, byVolumes), err
 }
 
-func (g *group) standingBy() bool {
+func (g *watch) standingBy() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return time.Now().Before(g.actAt)
 }
 
-func (g *group) due(h *lineage.History) bool {
+func (g *watch) due(h *lineage.History) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return !h.Head.After(g.wanted) || time.Now().After(g.mintAt)
@@ -189,21 +181,15 @@ func (g *group) due(h *lineage.History) bool {
 
 // trusted waits until the group has been confirmed during the present unbroken watch, and gives its Head. What is
 // committed on condition that the group still holds that, cannot be part of a history that has gone back.
-func (g *group) trusted(ctx context.Context) (lineage.Token, error) {
+func (g *watch) trusted(ctx context.Context) (lineage.Token, error) {
 	return g.await(ctx, func() bool { return g.seen.Fence == "" && g.confirmed() })
 }
 
-// current is trusted for answering clients. This site's nodes are enough for that, so it needs no write, which a
-// full group would refuse. A fenced group does its own refusing.
-func (g *group) current(ctx context.Context, notBefore time.Time) (lineage.Token, error) {
-	return g.await(ctx, func() bool { return !g.seenAt.Before(notBefore) && (g.agrees || g.seen.Fence != "" || g.confirmed()) })
-}
-
 // confirmed needs the lock.
-func (g *group) confirmed() bool { return g.seen.Confirmed(len(g.Cluster().Sites)).After(g.since) }
+func (g *watch) confirmed() bool { return g.seen.Confirmed(len(g.Cluster().Sites)).After(g.since) }
 
 // await gives the Head of a recent look of which met, called under the lock, is true.
-func (g *group) await(ctx context.Context, met func() bool) (lineage.Token, error) {
+func (g *watch) await(ctx context.Context, met func() bool) (lineage.Token, error) {
 	for {
 		g.mu.Lock()
 		h, done, changed := g.seen, time.Since(g.seenAt) < gapLimit && met(), g.changed
@@ -220,7 +206,7 @@ func (g *group) await(ctx context.Context, met func() bool) (lineage.Token, erro
 }
 
 // confirm waits for a confirmed token that is later than the call, in the history that began is of.
-func (g *group) confirm(ctx context.Context, began *lineage.History) error {
+func (g *watch) confirm(ctx context.Context, began *lineage.History) error {
 	if began == nil {
 		return errors.New("it has not been read yet")
 	}
@@ -228,7 +214,7 @@ func (g *group) confirm(ctx context.Context, began *lineage.History) error {
 	if err != nil {
 		return err
 	} else if first.Doubt() != "" {
-		return errors.New(fence.Describe(first))
+		return errors.New(Describe(first))
 	} else if first.Head.Era != began.Head.Era || first.Lacks(began.Head) {
 		return errRestored
 	}
@@ -241,7 +227,7 @@ func (g *group) confirm(ctx context.Context, began *lineage.History) error {
 		h, changed := g.latest()
 		switch {
 		case h.Doubt() != "":
-			return errors.New(fence.Describe(h))
+			return errors.New(Describe(h))
 		case !h.Confirmed(len(g.Cluster().Sites)).After(first.Head):
 		case h.Head.Era != first.Head.Era || h.Lacks(first.Head):
 			return errRestored
