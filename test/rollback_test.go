@@ -321,6 +321,7 @@ func TestOneSiteCannotFenceAGroup(t *testing.T) {
 		client, err := c.Sim.Admin()
 		c.Must(err)
 		defer client.Close()
+		era := c.Map().Era // in which every group was founded
 		forge := func(name string) {
 			c.Must(client.WithMetadata(t.Context(), func(cluster recovery.Cluster) error {
 				node, q := cluster.File.Process(name), &protocol.WitnessRequest{Group: "catalog1", New: lineage.Token{Seq: 1 << 40}}
@@ -329,7 +330,7 @@ func TestOneSiteCannotFenceAGroup(t *testing.T) {
 					if err != nil {
 						return err
 					}
-					q.Old = said.Tokens[q.Group]
+					q.Old, q.New.Era = said.Tokens[q.Group], era
 				}
 				return nil
 			}))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -36,6 +37,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	err := c.withMetadata(ctx, func(cluster recovery.Cluster, progress recovery.Progress) (err error) {
 		r, err = recovery.Restore(ctx, cluster, recovery.Options{
 			Backup: c.File, Merge: c.Group, DryRun: c.DryRun, AcceptLoss: c.AcceptLoss, Progress: progress,
+			Resume: c.resumeFolder(),
 		})
 		return err
 	})
@@ -45,7 +47,16 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	return c.print(r, func(w io.Writer) { c.describe(w, r) })
 }
 
+// resumeFolder is where a restore keeps what it has read, in case it must be run again.
+func (f clusterFlags) resumeFolder() string {
+	return filepath.Join(filepath.Dir(f.path()), "restoring")
+}
+
 func (c *restoreCmd) describe(w io.Writer, r *recovery.Report) {
+	if len(r.LostGroups)+len(r.MergedGroups) == 0 {
+		fmt.Fprintln(w, "The map has every slot where the nodes do. Nothing was changed.")
+		return
+	}
 	verb := "Restored"
 	if c.DryRun {
 		verb = "Would restore"

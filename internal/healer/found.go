@@ -1,12 +1,17 @@
 package healer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/census"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -20,9 +25,11 @@ const (
 var errOrphaned = errors.New("nodes hold data but the cluster map is empty, so the metadata was lost; " +
 	"nothing is written or freed until `regrow restore` has run")
 
+var errNewEra = errors.New("its first era has just begun")
+
 // found sets up the catalog of a new cluster. It refuses if any node holds data: new volumes would
 // take the old ones' ids, and an empty catalog would call every stripe dead.
-func (h *leader) found(ctx context.Context) error {
+func (h *leader) found(ctx context.Context, m *clustermap.Snapshot) error {
 	c := h.Cluster()
 	client := wire.NewClient(h.Cluster, h.site, h.Identity) // so that no connection to another site's node stays
 	defer client.Close()
@@ -36,17 +43,27 @@ func (h *leader) found(ctx context.Context) error {
 		nodes = census.Take(ctx, c.Sites, via)
 	}
 	if len(nodes.Holdings) > 0 {
-		return errOrphaned
+		return fmt.Errorf("%w. If they are disks of an earlier cluster, as %s may be, empty them", errOrphaned, nodes.Holdings[0].Node.Name)
 	}
 	if err := nodes.Conclusive(c); err != nil {
 		return err
 	}
-	return h.Catalog.Format(ctx)
+	if m.Era == 0 {
+		lost, err := h.Catalog.Lost(ctx)
+		if err != nil {
+			return err
+		}
+		// If a catalog group is set up, the map was erased, and what the nodes hold against it must stand.
+		if !slices.Contains(lost, false) {
+			return cmp.Or(h.Map.Found(ctx, lineage.Era(volume.EpochAt(time.Now()))), errNewEra)
+		}
+	}
+	return h.Catalog.Format(ctx, m.Era)
 }
 
 // foundOrWait paces the attempts, each of which calls every node.
-func (h *leader) foundOrWait(ctx context.Context) bool {
-	err := h.found(ctx)
+func (h *leader) foundOrWait(ctx context.Context, m *clustermap.Snapshot) bool {
+	err := h.found(ctx, m)
 	if errors.Is(err, errOrphaned) && !h.Map.Snapshot().Founded() { // or else another site was quicker
 		h.Log.Error(err.Error())
 		pace.Sleep(ctx, orphanPause)

@@ -67,7 +67,7 @@ func (h *leader) opener() func(context.Context) error {
 			if len(opened) == 0 {
 				continue
 			}
-			if !m.Founded() && !h.foundOrWait(ctx) {
+			if !m.Founded() && !h.foundOrWait(ctx, m) {
 				return nil
 			}
 			h.Log.Info("opening volumes", "count", len(opened), "shape", opened[0].Shape)

@@ -203,7 +203,7 @@ func TestANodeNotesANewVolumeBeforeItStoresAnythingOfIt(t *testing.T) {
 	if _, err := l.write(gone, q); err == nil || l.mended() {
 		t.Errorf("with no note made: %v, and stored is %t", err, l.mended())
 	}
-	if _, err := l.write(t.Context(), q); err != nil || l.witness.Newest() != l.v.ID {
+	if _, err := l.write(t.Context(), q); err != nil || l.witness.Newest().Volume != l.v.ID {
 		t.Errorf("%v, and the newest volume is %d", err, l.witness.Newest())
 	}
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -165,8 +166,9 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	if outcome, err := n.repeated(q.Epoch, f); outcome != nil || err != nil {
 		return outcome, err
 	}
-	if q.Slot.Volume > n.witness.Newest() { // in the queue's sight, since a disk may hang under this too
-		if err := n.disk.Do(ctx, queue.Client, 0, func() error { return n.witness.Note(ctx, q.Slot.Volume) }); err != nil {
+	written := lineage.Written{Volume: q.Slot.Volume, Epoch: q.Epoch}
+	if written.After(n.witness.Newest()) { // in the queue's sight, since a disk may hang under this too
+		if err := n.disk.Do(ctx, queue.Client, 0, func() error { return n.witness.Note(ctx, written) }); err != nil {
 			return nil, err
 		}
 	}
@@ -250,7 +252,7 @@ func (n *node) list(ctx context.Context, q *protocol.ListRequest) (*protocol.Lis
 	if q.OnlySummary {
 		limit = 0 // which still fails while there is no index
 	}
-	entries, arrivals, err := n.inventory().ListArrivals(q.Slot, q.After, limit)
+	entries, arrivals, err := listOwned(n.inventory(), q, limit)
 	s := n.inventory().Slot(q.Slot)
 	summary := &protocol.Summary{Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest}
 	listing := &protocol.Listing{Entries: entries, Arrivals: arrivals, Summary: summary}

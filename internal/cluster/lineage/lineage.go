@@ -13,6 +13,7 @@
 //   - A process that has itself read what the group now lacks fences it alone.
 //   - Only a restore takes an objection or a fence away. It begins a new Era, which has merged all that
 //     came before, and so lacks no token of an earlier one.
+//   - Founding a cluster begins an era too, so what a disk has from an earlier cluster is no evidence.
 package lineage
 
 import (
@@ -33,12 +34,21 @@ const (
 // Group is an etcd group's name in the cluster file.
 type Group string
 
-// Era rises with each restore of a group.
+// Era rises with each founding or restore of a group. It follows the clock, and is also a volume.Epoch.
 type Era uint64
 
-// Nonce is a random number that a group replaces whenever it restricts access. Tokens carry it, so a
-// restore can ask the nodes whether the settings that it has are the latest.
-type Nonce uint64
+// Restriction is a way in which a group narrows access.
+type Restriction int
+
+// The restrictions.
+const (
+	WriteOnce  Restriction = iota // of a bucket
+	Revocation                    // of an S3 key
+)
+
+// Nonces are random numbers, by Restriction. A group replaces one whenever it makes that restriction. Tokens carry
+// them, so a restore can ask the nodes whether the settings that it has are the latest.
+type Nonces [Revocation + 1]uint64
 
 // Token is one step in a group's history. One with no Seq stands for the start of its era.
 type Token struct {
@@ -46,7 +56,7 @@ type Token struct {
 	Era    Era
 	Seq    uint64
 	Random uint64
-	Nonce  Nonce
+	Nonces Nonces
 	Millis int64 // when it was made. Safety never depends on it
 }
 
@@ -62,11 +72,12 @@ func (t Token) After(other Token) bool {
 type History struct {
 	Head       Token
 	Tokens     []Token // consecutive, ending with Head
-	Nonce      Nonce
+	Nonces     Nonces
 	Vouched    map[topology.SiteID]uint64 // the Seq
 	Objections map[topology.SiteID]string
 	Fence      string // why it is fenced, or empty
 	FencedAt   int64  // the revision
+	Paused     bool   // the fence is no evidence: it lasts only while a restore runs
 }
 
 // Lacks says that t was committed to some other history than this.

@@ -13,9 +13,21 @@ import (
 type Testimony struct {
 	Tokens     map[Group]Token
 	Seals      map[volume.ID]volume.Epoch // of the volumes in which it holds anything
-	Newest     volume.ID                  // that a gateway has written to
-	FirstEpoch volume.Epoch               // of the last restore of the map
+	Newest     Written
+	FirstEpoch volume.Epoch // of the last restore of the map
 	WriteOnce  stripe.Buckets
+}
+
+// Written is a volume that a gateway has written to, and the epoch of that write.
+type Written struct {
+	_      struct{} `cbor:",toarray"`
+	Volume volume.ID
+	Epoch  volume.Epoch
+}
+
+// After orders by era, and then by volume. Eras lie at least a second's worth of epochs apart.
+func (w Written) After(other Written) bool {
+	return cmp.Or(cmp.Compare(w.Epoch/volume.EpochsPerSecond, other.Epoch/volume.EpochsPerSecond), cmp.Compare(w.Volume, other.Volume)) > 0
 }
 
 // Testimonies are those of the nodes that answer.
@@ -49,4 +61,32 @@ func (said Testimonies) Held(g Group, h *History) Token {
 	}
 	slices.SortFunc(own, func(a, b Token) int { return cmp.Compare(b.Seq, a.Seq) })
 	return own[Quorum-1]
+}
+
+// Unchanged says which records have every restriction of one kind that was confirmed before a loss: those of the
+// group h, and those of a backup with the nonces saved. Nodes in Quorum sites know of each such restriction.
+func (said Testimonies) Unchanged(sites []*topology.Site, g Group, h *History, saved Nonces, kind Restriction) (own, backup bool) {
+	var hiding int
+	for _, site := range sites {
+		silent := slices.DeleteFunc(slices.Clone(site.Nodes), func(n *topology.Process) bool { return said[n.ID] != nil })
+		if len(silent) >= Quorum {
+			hiding++
+		}
+	}
+	own = true
+	last := Token{Nonces: h.Nonces}
+	for _, t := range said {
+		token := t.Tokens[g]
+		_, kept := h.at(token.Seq)
+		if tooOld := token.Era == h.Head.Era && token.Seq > 0 && !kept; tooOld || h.Lacks(token) {
+			own = own && token.Nonces[kind] == h.Nonces[kind]
+			if token.After(last) {
+				last = token
+			}
+		}
+	}
+	if hiding >= Quorum {
+		return false, false
+	}
+	return own, (last.Seq > 0 || h.Head.Seq > 0) && last.Nonces[kind] == saved[kind]
 }

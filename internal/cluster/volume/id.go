@@ -12,8 +12,11 @@ type ID uint32
 // under any earlier one.
 type Epoch uint64
 
-// EpochsPerSecond is more than any volume can go through. A restore of the map starts from the time in these units.
+// EpochsPerSecond is more than any volume can go through.
 const EpochsPerSecond = 1 << 20
+
+// EpochAt is where a map starts that is founded or restored at this time.
+func EpochAt(now time.Time) Epoch { return Epoch(now.Unix()) * EpochsPerSecond }
 
 // Plausible is false for an epoch so high that a restore might not get past it. The bound is 136 years ahead, so
 // that no wrong clock matters, and it moves on, so that there is always room above a forged epoch.

@@ -60,7 +60,7 @@ func newSite(tb testing.TB, objects, volumes int) (s *site, uncommitted []stripe
 	ctx, etcd, log := tb.Context(), metatest.Start(tb), slog.New(slog.DiscardHandler)
 	s = &site{KVClient: clientv3.RetryKVClient(etcd), tb: tb, lists: make(map[volume.ID][]stripe.ID)}
 	cat := catalog.New([]*clientv3.Client{{KV: namespace.NewKV(clientv3.NewKVFromKVClient(s, nil), "catalog/")}})
-	s.must(cat.Format(ctx))
+	s.must(cat.Format(ctx, 0))
 	s.must(cat.CreateBucket(ctx, "bucket", false))
 	var commits errgroup.Group
 	commits.SetLimit(64)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 )
 
 const (
@@ -66,7 +68,7 @@ func (c *Catalog) CreateAccessKey(ctx context.Context, note string, grants map[s
 func (c *Catalog) RevokeAccessKey(ctx context.Context, id string) error {
 	r, err := c.home().write(ctx, txn{
 		when:      []clientv3.Cmp{unchanged(accessSpace+id, nil)},
-		otherwise: []clientv3.Op{clientv3.OpPut(accessSpace+id, encode(accessRecord{}))},
+		otherwise: []clientv3.Op{clientv3.OpPut(accessSpace+id, encode(accessRecord{})), c.home().fence.SetNonce(lineage.Revocation, newNonce())},
 	})
 	c.accessKeys.Remove(id)
 	if err == nil && r.Succeeded {

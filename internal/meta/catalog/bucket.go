@@ -266,7 +266,7 @@ func (c *Catalog) advance(
 	get := clientv3.OpGet(key)
 	then := []clientv3.Op{clientv3.OpPut(key, next.encode())}
 	if next.public(name).WriteOnce && !old.public(name).WriteOnce {
-		then = append(then, c.home().fence.SetNonce(lineage.Nonce(next.Writer)))
+		then = append(then, c.home().fence.SetNonce(lineage.WriteOnce, next.Writer))
 	}
 	r, lost, err := c.home().send(ctx, txn{
 		when:      []clientv3.Cmp{unchanged(key, old.stored)},

@@ -72,7 +72,8 @@ func New(groups []*clientv3.Client) *Catalog {
 		stamp := encode(stampRecord{Group: i, Of: len(groups)})
 		f := fence.New(client.KV, statePrefix, historyPrefix)
 		c.groups = append(c.groups, &group{
-			id: stripe.Group(i), kv: client.KV, stamp: stamp, patience: patience, fence: f, memory: new(memory), floor: new(atomic.Int64),
+			id: stripe.Group(i), kv: client.KV, leases: client.Lease, stamp: stamp, patience: patience, fence: f,
+			memory: new(memory), floor: new(atomic.Int64),
 			usable: []clientv3.Cmp{clientv3.Compare(clientv3.Value(stampKey), "=", stamp), f.Open()},
 		})
 	}

@@ -34,6 +34,7 @@ type keyValue = mvccpb.KeyValue
 type group struct {
 	id       stripe.Group
 	kv       clientv3.KV
+	leases   clientv3.Lease
 	stamp    string // what the group must say that it is
 	patience time.Duration
 	fence    *fence.Group

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -16,8 +18,13 @@ import (
 
 // Format stamps the groups of a new cluster, which answer nothing until then. The caller must know
 // that no node holds any data, since the groups will call every stripe dead. It can be repeated.
-func (c *Catalog) Format(ctx context.Context) error {
+func (c *Catalog) Format(ctx context.Context, era lineage.Era) error {
 	return c.eachGroup(func(g *group) error {
+		if era != 0 {
+			if err := g.fence.Found(ctx, stampKey, era); err != nil {
+				return fmt.Errorf("%w: group %d: %v", ErrUnavailable, g.id, err)
+			}
+		}
 		_, _, err := g.repeat(ctx, txn{
 			when: []clientv3.Cmp{unchanged(stampKey, nil), g.fence.Open()},
 			then: []clientv3.Op{clientv3.OpPut(stampKey, g.stamp)},
@@ -50,14 +57,21 @@ func (c *Catalog) Lost(ctx context.Context) ([]bool, error) {
 	})
 }
 
+// Pause fences a sound group for a restore, until resume is called or this process stops.
+func (c *Catalog) Pause(ctx context.Context, id stripe.Group) (resume func(), _ error) {
+	return c.groups[id].fence.Pause(ctx, c.groups[id].leases)
+}
+
+func newNonce() uint64 { return rand.Uint64() | 1 }
+
 // Restore fills lost groups, and merges into fenced ones. They answer no one else until it is finished.
 //
 // If it fails, what it wrote to a lost group is thrown away by the next, and what it wrote to a fenced one is
-// taken for the group's own. So Add writes an entry's record last, when all that belongs to it is there.
+// taken for the group's own. A group that was only paused then opens, so each key changes in one transaction.
 type Restore struct {
-	// Era is the least that the groups are to begin. Nonce is for group 0.
-	Era   lineage.Era
-	Nonce lineage.Nonce
+	// Era is the least that the groups are to begin. Nonces are for group 0, which draws new ones for those left out.
+	Era    lineage.Era
+	Nonces map[lineage.Restriction]uint64
 	// Unconfirmed says that any bucket may have been made write-once without the restore's knowing.
 	Unconfirmed bool
 
@@ -71,7 +85,7 @@ type Restore struct {
 // BeginRestore takes over these groups, which must be Lost or fenced. An earlier restore that is still running
 // fails from then on.
 func (c *Catalog) BeginRestore(ctx context.Context, groups []bool) (_ *Restore, err error) {
-	r := &Restore{public: c, own: &Catalog{now: c.now}, born: make(map[string]uint64)}
+	r := &Restore{public: c, own: &Catalog{now: c.now}, born: make(map[string]uint64), Nonces: make(map[lineage.Restriction]uint64)}
 	r.claims, r.empty = make([]*fence.Claim, len(groups)), make([]bool, len(groups))
 	for _, g := range c.groups {
 		own := *g
@@ -91,7 +105,7 @@ func (c *Catalog) BeginRestore(ctx context.Context, groups []bool) (_ *Restore, 
 		r.empty[g.id] = err == nil && emptied.Succeeded
 		return err
 	})
-	if err == nil {
+	if err == nil && slices.Contains(groups, true) {
 		err = r.recallBuckets(ctx)
 	}
 	return r, err
@@ -177,18 +191,23 @@ func (r *Restore) AddBucket(ctx context.Context, want Bucket) error {
 	return r.own.spread(ctx, want.Name, b)
 }
 
-// AddAccessKeys stores those keys that group 0 knows nothing of, and makes all that it has Unconfirmed. It says
-// how many there are. Group 0 must be among the restored.
-func (r *Restore) AddAccessKeys(ctx context.Context, keys []*AccessKey) (int, error) {
+// AddAccessKeys stores those of the saved keys that group 0 knows nothing of. It makes Unconfirmed the group's own keys
+// and the saved ones, unless told that they are current, and says how many are so now. Group 0 must be among the restored.
+func (r *Restore) AddAccessKeys(ctx context.Context, saved []*AccessKey, ownCurrent, savedCurrent bool) (unconfirmed int, _ error) {
 	if r.claims[0] == nil {
 		return 0, fmt.Errorf("%w: the access keys were not lost", ErrInvalid)
 	}
 	all := make(map[string]*AccessKey) // nil if revoked
-	for _, k := range keys {
+	for _, k := range saved {
 		all[k.ID] = new(*k)
+		all[k.ID].Unconfirmed = k.Unconfirmed || !savedCurrent
 	}
-	err := r.own.home().walkLatest(ctx, under(accessSpace), func(kv *keyValue) (err error) {
-		all[string(kv.Key[len(accessSpace):])], err = decodeAccessKey(kv)
+	err := r.own.home().walkLatest(ctx, under(accessSpace), func(kv *keyValue) error {
+		k, err := decodeAccessKey(kv)
+		if k != nil && !ownCurrent {
+			k.Unconfirmed = true
+		}
+		all[string(kv.Key[len(accessSpace):])] = k
 		return err
 	})
 	if err != nil {
@@ -196,36 +215,130 @@ func (r *Restore) AddAccessKeys(ctx context.Context, keys []*AccessKey) (int, er
 	}
 	var ops []clientv3.Op
 	for id, k := range all {
-		if k != nil {
-			k.Unconfirmed = true
-			ops = append(ops, clientv3.OpPut(accessSpace+id, encodeAccessKey(k)))
+		if k == nil {
+			continue
+		}
+		ops = append(ops, clientv3.OpPut(accessSpace+id, encodeAccessKey(k)))
+		if k.Unconfirmed {
+			unconfirmed++
 		}
 	}
-	return len(ops), r.own.home().writeAll(ctx, ops)
+	return unconfirmed, r.own.home().writeAll(ctx, ops)
 }
 
-// Add stores entries of the restored groups, in order and each key once. Their buckets are created as needed.
+// Edit is all that a restore does to one key, and to the versions that it sets aside from that. If it is too large for
+// one transaction, its steps are taken in this order, and a group that was paused stays fenced until a restore finishes.
+type Edit struct {
+	Gone   []Entry // objects, which are deleted with their parts
+	Add    []Entry // each with its record last, when all that belongs to it is there
+	Closed []Entry // uploads, which are deleted without their parts
+	Parts  []Entry // only the Parts that these list are deleted
+	// Repeats says that it only writes again what the records already say, so that any part of it is harmless.
+	Repeats bool
+}
+
+// Add stores entries of the restored groups, each key once.
 func (r *Restore) Add(ctx context.Context, entries []Entry) error {
-	for _, e := range entries {
-		g := r.own.Group(e.Bucket, e.Key())
-		foreign := func(x stripe.Extent) bool { return x.Stripe.Blob().Group() != g }
-		if r.claims[g] == nil || slices.ContainsFunc(e.Extents(), foreign) {
-			return fmt.Errorf("%w: %s/%s does not belong in a lost group", ErrInvalid, e.Bucket, e.Key())
+	edits := make([]Edit, len(entries))
+	for i := range entries {
+		edits[i].Add = entries[i : i+1]
+	}
+	return r.Apply(ctx, edits)
+}
+
+// Apply makes edits of different keys, in any order. Buckets are created as needed.
+func (r *Restore) Apply(ctx context.Context, edits []Edit) error {
+	batches := make([][][]clientv3.Op, len(r.claims)) // by group
+	size := make([]int, len(r.claims))                // of the last batch
+	for _, edit := range edits {
+		g, ops, err := r.operations(ctx, edit)
+		if err != nil {
+			return err
 		}
-		if _, known := r.born[e.Bucket]; !known {
-			if err := r.AddBucket(ctx, Bucket{Name: e.Bucket, Created: r.own.now()}); err != nil {
-				return err
-			}
+		last := len(batches[g]) - 1
+		switch n := sizeOf(ops); {
+		case len(ops) == 0:
+		case last >= 0 && fits(len(batches[g][last])+len(ops), size[g]+n):
+			batches[g][last], size[g] = append(batches[g][last], ops...), size[g]+n
+		case edit.Repeats || fits(len(ops), n):
+			batches[g], size[g] = append(batches[g], ops), n
+		default:
+			batches[g], size[g] = append(batches[g], slices.Insert(ops, 0, r.claims[g].Pin())), n
 		}
 	}
-	return r.edit(ctx, entries, func(e Entry) (ops []clientv3.Op) {
-		if !r.empty[r.own.Group(e.Bucket, e.Key())] { // it may have buried the stripes while it was behind
+	return r.eachClaimed(func(g *group) error {
+		all, ctx := errgroup.WithContext(ctx)
+		all.SetLimit(restoringAtOnce)
+		for _, ops := range batches[g.id] {
+			all.Go(func() error { return g.writeAll(ctx, ops) })
+		}
+		return all.Wait()
+	})
+}
+
+// restoringAtOnce is enough transactions to hide the round trips between sites.
+const restoringAtOnce = 8
+
+// fits says that writeAll sends so much in one transaction.
+func fits(ops, bytes int) bool { return ops <= maxOps-maxGuards && bytes <= maxRequest }
+
+func sizeOf(ops []clientv3.Op) (bytes int) {
+	for _, op := range ops {
+		bytes += len(op.KeyBytes()) + len(op.ValueBytes())
+	}
+	return bytes
+}
+
+// operations gives an edit's group, and the last thing that it does to each of etcd's keys.
+func (r *Restore) operations(ctx context.Context, edit Edit) (g stripe.Group, ops []clientv3.Op, _ error) {
+	for i, e := range slices.Concat(edit.Gone, edit.Add, edit.Closed, edit.Parts) {
+		own := r.own.Group(e.Bucket, e.Key())
+		foreign := func(x stripe.Extent) bool { return x.Stripe.Blob().Group() != own }
+		if r.claims[own] == nil || i > 0 && own != g || slices.ContainsFunc(e.Extents(), foreign) {
+			return 0, nil, fmt.Errorf("%w: %s/%s does not belong in a lost group", ErrInvalid, e.Bucket, e.Key())
+		}
+		g = own
+	}
+	for _, e := range edit.Gone {
+		ops = slices.Concat(ops, deleteListed(objectKey(e.Bucket, e.Key())), e.deleteParts())
+	}
+	for _, e := range edit.Add {
+		if _, known := r.born[e.Bucket]; !known {
+			if err := r.AddBucket(ctx, Bucket{Name: e.Bucket, Created: r.own.now()}); err != nil {
+				return 0, nil, err
+			}
+		}
+		if !r.empty[g] { // it may have buried the stripes while it was behind
 			for _, b := range blobsOf(e.Extents()) {
 				ops = append(ops, clientv3.OpDelete(blobKey(markSpace, b)))
 			}
 		}
-		return append(ops, e.puts(r.born[e.Bucket])...)
-	})
+		ops = append(ops, e.puts(r.born[e.Bucket])...)
+	}
+	for _, e := range edit.Closed {
+		ops = append(ops, deleteListed(e.Upload.key())...)
+	}
+	for _, e := range edit.Parts {
+		ops = append(ops, e.deleteParts()...)
+	}
+	last := make(map[string]int, len(ops))
+	for i, op := range ops {
+		last[string(op.KeyBytes())] = i
+	}
+	unique := ops[:0]
+	for i, op := range ops {
+		if last[string(op.KeyBytes())] == i {
+			unique = append(unique, op)
+		}
+	}
+	return g, unique, nil
+}
+
+func (e Entry) deleteParts() (ops []clientv3.Op) {
+	for _, p := range e.Parts {
+		ops = append(ops, clientv3.OpDelete(partKey(e.UploadID(), p.Number)))
+	}
+	return ops
 }
 
 func blobsOf(extents []stripe.Extent) (blobs []stripe.Blob) {
@@ -257,35 +370,6 @@ func (e Entry) puts(born uint64) (ops []clientv3.Op) {
 	return append(ops, putListed(e.Upload.key(), encodeUpload(e.Upload, born))...)
 }
 
-// Remove deletes the records of entries of the restored groups.
-func (r *Restore) Remove(ctx context.Context, entries []Entry) error {
-	return r.edit(ctx, entries, func(e Entry) []clientv3.Op {
-		if e.Upload != nil {
-			return deleteListed(e.Upload.key())
-		}
-		return deleteListed(objectKey(e.Bucket, e.Key()))
-	})
-}
-
-// RemoveParts deletes the Parts that they list.
-func (r *Restore) RemoveParts(ctx context.Context, entries []Entry) error {
-	return r.edit(ctx, entries, func(e Entry) (ops []clientv3.Op) {
-		for _, p := range e.Parts {
-			ops = append(ops, clientv3.OpDelete(partKey(e.UploadID(), p.Number)))
-		}
-		return ops
-	})
-}
-
-func (r *Restore) edit(ctx context.Context, entries []Entry, how func(Entry) []clientv3.Op) error {
-	ops := make([][]clientv3.Op, len(r.claims))
-	for _, e := range entries {
-		g := r.own.Group(e.Bucket, e.Key())
-		ops[g] = append(ops[g], how(e)...)
-	}
-	return r.eachClaimed(func(g *group) error { return g.writeAll(ctx, ops[g.id]) })
-}
-
 // Finish opens the groups. From then on, any of their stripes that they do not list is dead. They have lost
 // tombstones, so a floor refuses the writes that began before now.
 func (r *Restore) Finish(ctx context.Context) error {
@@ -305,10 +389,24 @@ func (r *Restore) Finish(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%w: %v", ErrUnavailable, err)
 		}
-		ops := append(r.claims[g.id].Lift(max(r.Era, h.Head.Era+1)),
-			g.fence.SetNonce(r.Nonce), clientv3.OpPut(timeKey(floorSpace, r.own.now()), ""), clientv3.OpPut(stampKey, g.stamp))
-		if _, _, err = g.repeat(ctx, txn{when: g.usable, then: ops}); err == nil {
-			_, err = r.public.groups[g.id].read(ctx, linearizable, one(stampKey))
+		era := max(r.Era, h.Head.Era+1)
+		ops := append(r.claims[g.id].Lift(era), clientv3.OpPut(timeKey(floorSpace, r.own.now()), ""), clientv3.OpPut(stampKey, g.stamp))
+		for kind := range lineage.Restriction(len(h.Nonces)) {
+			nonce, known := r.Nonces[kind]
+			if !known {
+				nonce = newNonce()
+			}
+			ops = append(ops, g.fence.SetNonce(kind, nonce))
+		}
+		if _, _, err = g.repeat(ctx, txn{when: g.usable, then: ops}); err != nil {
+			return err
+		}
+		// Only the era tells a copy that applied from a claim that had ended.
+		opened, _, err := r.public.groups[g.id].send(ctx, txn{
+			when: []clientv3.Cmp{g.fence.Holds(lineage.Token{Era: era})}, then: gets(linearizable, []span{one(stampKey)}),
+		})
+		if err == nil && !opened.Succeeded {
+			err = fmt.Errorf("%w: it has opened without this restore", ErrUnavailable)
 		}
 		return err
 	})

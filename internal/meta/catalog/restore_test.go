@@ -50,7 +50,7 @@ func TestAnErasedGroupAnswersNothing(t *testing.T) {
 	w.must(err)
 	_, err = w.Settle(ctx, ids(o.Extents), time.Time{})
 	w.want(err, ErrUnavailable)
-	w.want(w.Format(ctx), ErrUnavailable)
+	w.want(w.Format(ctx, 0), ErrUnavailable)
 	_, err = w.BeginRestore(ctx, []bool{false, true})
 	w.must(err)
 	w.want(overtaken.Finish(ctx), ErrUnavailable)

@@ -10,18 +10,56 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
-// Salvage reads what one group still holds, although it may be fenced.
-type Salvage struct{ group *group }
+// Contents reads what one group holds.
+type Contents struct{ group *group }
 
-// Salvage is for a restore, which merges into the group.
-func (c *Catalog) Salvage(id stripe.Group) Salvage {
+// Contents is for a backup. It fails while the group is fenced or erased.
+func (c *Catalog) Contents(id stripe.Group) Contents { return Contents{c.groups[id]} }
+
+// Salvage is for a restore, which merges into the group. It works although that is fenced.
+func (c *Catalog) Salvage(id stripe.Group) Contents {
 	g := *c.groups[id]
 	g.usable, g.memory = nil, new(memory)
-	return Salvage{&g}
+	return Contents{&g}
+}
+
+// Objects gives the entry of each name, or nil, as they are now.
+func (s Contents) Objects(ctx context.Context, names []Name) (entries []*Entry, _ error) {
+	var revision int64
+	for some := range slices.Chunk(names, maxOps-maxGuards) {
+		spans := make([]span, len(some))
+		for i, n := range some {
+			spans[i] = one(objectKey(n.Bucket, n.Key))
+		}
+		var seen snapshot
+		var err error
+		if revision == 0 {
+			seen, err = s.group.read(ctx, linearizable, spans...)
+		} else {
+			seen, err = s.group.readSince(ctx, revision, spans...)
+		}
+		if err != nil {
+			return nil, err
+		}
+		revision = seen.revision
+		for i, n := range some {
+			e := &Entry{Bucket: n.Bucket}
+			if e.Object, err = decodeObject(n.Key, seen.first(i)); e.Object == nil {
+				e = nil
+			} else if err == nil && e.Object.paged() {
+				err = s.group.addParts(ctx, revision, e)
+			}
+			if err != nil {
+				return nil, err
+			}
+			entries = append(entries, e)
+		}
+	}
+	return entries, nil
 }
 
 // Export visits the group's uploads and then its objects. It does not go by the list of buckets, which may be behind.
-func (s Salvage) Export(ctx context.Context, visit func(Entry) error) error {
+func (s Contents) Export(ctx context.Context, visit func(Entry) error) error {
 	err := s.group.export(ctx, uploadSpace, visit, func(kv *keyValue) (*Entry, error) {
 		u, born, err := decodeUpload(kv)
 		if err != nil {
@@ -51,7 +89,7 @@ func (s Salvage) Export(ctx context.Context, visit func(Entry) error) error {
 }
 
 // WriteOnce visits the buckets that the group takes to be write-once.
-func (s Salvage) WriteOnce(ctx context.Context, visit func(bucket string)) error {
+func (s Contents) WriteOnce(ctx context.Context, visit func(bucket string)) error {
 	return s.group.walkLatest(ctx, under(copySpace), func(kv *keyValue) error {
 		b, err := decodeBucket(kv)
 		if b.State != absent && b.WriteOnce {
@@ -62,7 +100,7 @@ func (s Salvage) WriteOnce(ctx context.Context, visit func(bucket string)) error
 }
 
 // Released visits all stripes in the group's log.
-func (s Salvage) Released(ctx context.Context, visit func([]stripe.Ref) error) error {
+func (s Contents) Released(ctx context.Context, visit func([]stripe.Ref) error) error {
 	const page = 10_000
 	end := time.UnixMilli(1<<48 - 1)
 	for at := (stripe.Blob{}); ; {
@@ -79,7 +117,7 @@ func (s Salvage) Released(ctx context.Context, visit func([]stripe.Ref) error) e
 
 // Decided says, of the writes that begin with these extents, whether the group had committed or refused each before
 // it was fenced. So one that it does not list now was deleted or replaced, and not lost.
-func (s Salvage) Decided(ctx context.Context, firsts []stripe.Extent) (decided []bool, _ error) {
+func (s Contents) Decided(ctx context.Context, firsts []stripe.Extent) (decided []bool, _ error) {
 	h, err := s.group.fence.Read(ctx, nil)
 	if err != nil {
 		return nil, err

@@ -84,14 +84,21 @@ func (s *Snapshot) behind(earlier *Snapshot) bool {
 	return now < then || now == then && !bytes.Equal(s.tick.GetValue(), earlier.tick.GetValue())
 }
 
-// Lacks says that a node knows of a volume id or an epoch that the snapshot has yet to give out.
+// Lacks says that a node knows of a volume id or an epoch that the snapshot has yet to give out. What it has from
+// an earlier era does not count.
 func (s *Snapshot) Lacks(t *lineage.Testimony) bool {
+	first := volume.Epoch(s.Era)
 	for id, sealed := range t.Seals {
-		if v := s.Volumes[id]; id >= s.NextVolume || v != nil && sealed > v.Epoch {
+		if v := s.Volumes[id]; sealed >= first && (id >= s.NextVolume || v != nil && sealed > v.Epoch) {
 			return true
 		}
 	}
-	return t.Newest >= s.NextVolume || t.FirstEpoch > volume.Epoch(s.Era)
+	return t.Newest.Epoch >= first && t.Newest.Volume >= s.NextVolume || t.FirstEpoch > first
+}
+
+// Found begins the first era of a map that has had none, and is not Founded. That ends the healers' terms.
+func (m *Map) Found(ctx context.Context, era lineage.Era) error {
+	return m.Fence().Found(ctx, nextKey, era)
 }
 
 // Ahead counts the nodes that know of something which the map Lacks. It asks a quorum only if that is enough to object.

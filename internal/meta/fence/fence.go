@@ -4,9 +4,9 @@
 //
 // The group's owner chooses two prefixes. What is under the first seldom changes, and may be watched.
 //
-//	STATE fence       present while the group is fenced: why, and which restore has claimed it
-//	STATE era         absent until the first restore
-//	STATE nonce        the latest lineage.Nonce
+//	STATE fence       present while the group is fenced: why, and which restore has claimed it. A pause has a lease.
+//	STATE era         absent until the cluster is founded
+//	STATE nonceN      the latest of lineage.Nonces
 //	LOG a/head        the latest token
 //	LOG a/v/SITE      the Seq that the site has vouched for
 //	LOG a/o/SITE      its objection
@@ -54,8 +54,9 @@ func New(kv clientv3.KV, state, log string) *Group { return &Group{kv, state, lo
 
 func (g *Group) fenceKey() string { return g.state + "fence" }
 func (g *Group) eraKey() string   { return g.state + "era" }
-func (g *Group) nonceKey() string { return g.state + "nonce" }
 func (g *Group) headKey() string  { return g.log + "a/head" }
+
+func (g *Group) nonceKey(kind lineage.Restriction) string { return fmt.Sprint(g.state, "nonce", kind) }
 
 func (g *Group) tokenKey(era lineage.Era, seq uint64) string {
 	return fmt.Sprintf("%st/%016x%016x", g.log, era, seq)
@@ -126,11 +127,13 @@ func (g *Group) parse(h *lineage.History, kv *mvccpb.KeyValue) (err error) {
 	case key == g.fenceKey():
 		var f fenceRecord
 		err = decode(kv, &f)
-		h.Fence, h.FencedAt = f.Reason, kv.CreateRevision
+		h.Fence, h.FencedAt, h.Paused = f.Reason, kv.CreateRevision, kv.Lease != 0
 	case key == g.eraKey():
 		err = decode(kv, &h.Head.Era)
-	case key == g.nonceKey():
-		err = decode(kv, &h.Nonce)
+	case key == g.nonceKey(lineage.WriteOnce):
+		err = decode(kv, &h.Nonces[lineage.WriteOnce])
+	case key == g.nonceKey(lineage.Revocation):
+		err = decode(kv, &h.Nonces[lineage.Revocation])
 	case key == g.headKey():
 		err = decode(kv, &h.Head)
 	case strings.HasPrefix(key, g.log+"a/v/"):
@@ -194,7 +197,9 @@ func (g *Group) State(ctx context.Context) (*lineage.History, error) {
 
 // Describe says what is wrong with a group that is in Doubt, and what to run.
 func Describe(h *lineage.History) string {
-	if h.Fence == "" {
+	if h.Paused {
+		return "it is closed while a restore looks through it, and opens by itself if that stops"
+	} else if h.Fence == "" {
 		return fmt.Sprintf("it may have gone back in time (%s), so %s", h.Doubt(), remedy)
 	}
 	return fmt.Sprintf("it is fenced, because it was erased or has gone back in time (%s); %s", h.Fence, remedy)
@@ -203,7 +208,7 @@ func Describe(h *lineage.History) string {
 // mint commits the token after h's Head, unless another healer was quicker.
 func (g *Group) mint(ctx context.Context, h *lineage.History, now time.Time) error {
 	t := lineage.Token{
-		Era: h.Head.Era, Seq: h.Head.Seq + 1, Random: rand.Uint64(), Nonce: h.Nonce, Millis: now.UnixMilli(),
+		Era: h.Head.Era, Seq: h.Head.Seq + 1, Random: rand.Uint64(), Nonces: h.Nonces, Millis: now.UnixMilli(),
 	}
 	key := g.tokenKey(t.Era, t.Seq)
 	ops := []clientv3.Op{clientv3.OpPut(key, encode(t)), clientv3.OpPut(g.headKey(), encode(t))}
@@ -214,7 +219,11 @@ func (g *Group) mint(ctx context.Context, h *lineage.History, now time.Time) err
 	if head.Seq == 0 {
 		head = lineage.Token{}
 	}
-	_, err := g.do(ctx, []clientv3.Cmp{g.Open(), g.Holds(h.Head), is(g.headKey(), head), is(g.nonceKey(), h.Nonce)}, ops...)
+	when := []clientv3.Cmp{g.Open(), g.Holds(h.Head), is(g.headKey(), head)}
+	for kind, nonce := range h.Nonces {
+		when = append(when, is(g.nonceKey(lineage.Restriction(kind)), nonce))
+	}
+	_, err := g.do(ctx, when, ops...)
 	return err
 }
 
@@ -230,14 +239,25 @@ func (g *Group) object(ctx context.Context, site topology.SiteID, era lineage.Er
 	return err
 }
 
-// Fence closes the group, unless it is closed already or has been restored since this era.
+// Fence closes the group until it is restored, unless it is so closed already or has been restored since this era.
 func (g *Group) Fence(ctx context.Context, era lineage.Era, why string) error {
-	_, err := g.do(ctx, []clientv3.Cmp{g.Open(), is(g.eraKey(), era)}, clientv3.OpPut(g.fenceKey(), encode(fenceRecord{Reason: why})))
+	_, err := g.do(ctx, []clientv3.Cmp{is(g.eraKey(), era)}, g.close(why))
 	return err
 }
 
-// SetNonce is for the transaction that restricts access.
-func (g *Group) SetNonce(nonce lineage.Nonce) clientv3.Op { return set(g.nonceKey(), nonce) }
+// close leaves a fence as it is, and replaces a pause.
+func (g *Group) close(why string, how ...clientv3.OpOption) clientv3.Op {
+	key := g.fenceKey()
+	fenced := []clientv3.Cmp{exists(key), clientv3.Compare(clientv3.LeaseValue(key), "=", clientv3.NoLease)}
+	return clientv3.OpTxn(fenced, nil, []clientv3.Op{clientv3.OpPut(key, encode(fenceRecord{Reason: why}), how...)})
+}
+
+func exists(key string) clientv3.Cmp { return clientv3.Compare(clientv3.CreateRevision(key), ">", 0) }
+
+// SetNonce is for the transaction that makes a restriction.
+func (g *Group) SetNonce(kind lineage.Restriction, nonce uint64) clientv3.Op {
+	return set(g.nonceKey(kind), nonce)
+}
 
 // Await returns once a token that was made after the call began is confirmed, in a cluster of so many sites.
 func (g *Group) Await(ctx context.Context, sites int) error {
@@ -251,28 +271,4 @@ func (g *Group) Await(ctx context.Context, sites int) error {
 		pace.Sleep(ctx, awaitPoll)
 	}
 	return err
-}
-
-// Claim is one restore's hold on a fenced group.
-type Claim struct {
-	group  *Group
-	record fenceRecord
-}
-
-// Claim takes a group for a restore, if it is fenced or lacks the key that every working one has. Otherwise
-// Held never holds. An earlier restore that is still running fails from then on.
-func (g *Group) Claim(ctx context.Context, founded string) (*Claim, error) {
-	c := &Claim{g, fenceRecord{Reason: "a restore has begun, and not finished", Restore: rand.Uint64() | 1}}
-	working := []clientv3.Cmp{g.Open(), clientv3.Compare(clientv3.CreateRevision(founded), ">", 0)}
-	_, err := g.do(ctx, nil, clientv3.OpTxn(working, nil, []clientv3.Op{clientv3.OpPut(g.fenceKey(), encode(c.record))}))
-	return c, err
-}
-
-// Held takes the place of Open in the restore's own transactions.
-func (c *Claim) Held() clientv3.Cmp { return is(c.group.fenceKey(), c.record) }
-
-// Lift is for the restore's last transaction. The era must be later than any that the nodes know.
-func (c *Claim) Lift(era lineage.Era) []clientv3.Op {
-	g := c.group
-	return []clientv3.Op{clientv3.OpDelete(g.fenceKey()), set(g.eraKey(), era), clientv3.OpDelete(g.log, clientv3.WithPrefix())}
 }

@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	headerLen     = 8
 	pageSize      = 4096
 	maxGroups     = 4096
@@ -44,7 +44,7 @@ type record struct {
 	Saves      uint64
 	Tokens     map[lineage.Group]lineage.Token
 	FirstEpoch volume.Epoch
-	Newest     volume.ID
+	Newest     lineage.Written
 	WriteOnce  stripe.Buckets
 }
 
@@ -110,14 +110,14 @@ func (w *Witness) Replace(ctx context.Context, g lineage.Group, old, later linea
 	})
 }
 
-// Newest is the highest volume id that was noted.
-func (w *Witness) Newest() volume.ID { return w.saved.Load().Newest }
+// Newest is the last write that was noted, in their own order.
+func (w *Witness) Newest() lineage.Written { return w.saved.Load().Newest }
 
 // Note comes before a gateway's write to a volume. The slots would not do as evidence: any node can install one.
-func (w *Witness) Note(ctx context.Context, v volume.ID) error {
+func (w *Witness) Note(ctx context.Context, write lineage.Written) error {
 	return w.change(ctx, func(r *record) bool {
-		later := v > r.Newest
-		r.Newest = v
+		later := write.After(r.Newest)
+		r.Newest = write
 		return later
 	})
 }

@@ -9,13 +9,11 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/atomicfile"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
-	"github.com/regrow-archive/regrow/internal/rpc/clock"
 )
-
-const releasedPage = 10_000
 
 // Saved says what a backup holds.
 type Saved struct {
@@ -49,7 +47,7 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 		} else if past.Doubt() != "" {
 			return nil, fmt.Errorf("group %s: %s", c.File.Groups[i].Name, fence.Describe(past))
 		} else if i == home {
-			h.Nonce = past.Nonce
+			h.Nonces = past.Nonces
 		}
 	}
 	h.Map = m.Saved()
@@ -61,12 +59,13 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 	}
 	saved := &Saved{Began: h.Began, Volumes: len(m.Volumes), Buckets: len(h.Buckets), AccessKeys: len(h.AccessKeys)}
 	return saved, atomicfile.Stream(path, 0o600, func(w io.Writer) error {
-		return writeBackup(w, h, func(add func(item) error) error {
+		return writeBackup(w, h, func(g stripe.Group, add func(item) error) error {
+			group := c.Catalog.Contents(g)
 			// The log comes first. A stripe released later may hold an object that the export misses.
-			if err := addReleased(ctx, c.Catalog, h.Began.Add(clock.Tolerance), add); err != nil {
+			if err := group.Released(ctx, func(refs []stripe.Ref) error { return add(item{Released: refs}) }); err != nil {
 				return err
 			}
-			return addEntries(ctx, c.Catalog, h.Buckets, func(e catalog.Entry) error {
+			return group.Export(ctx, func(e catalog.Entry) error {
 				if e.Object != nil {
 					saved.Objects++
 				} else {
@@ -77,26 +76,4 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 			})
 		})
 	})
-}
-
-func addReleased(ctx context.Context, c *catalog.Catalog, before time.Time, add func(item) error) error {
-	for at := catalog.Cursor(nil); ; {
-		refs, next, err := c.Released(ctx, at, before, releasedPage)
-		if err != nil || slices.Equal(at, next) {
-			return err
-		}
-		if err := add(item{Released: refs}); err != nil {
-			return err
-		}
-		at = next
-	}
-}
-
-func addEntries(ctx context.Context, c *catalog.Catalog, buckets []catalog.Bucket, add func(catalog.Entry) error) error {
-	for _, b := range buckets {
-		if err := c.Export(ctx, b.Name, add); err != nil && !errors.Is(err, catalog.ErrNoSuchBucket) {
-			return err
-		}
-	}
-	return nil
 }

@@ -24,13 +24,12 @@ type group struct {
 	name          lineage.Group
 	history       *lineage.History
 	empty, behind bool      // at most one
+	sound         bool      // there is no evidence against it, so it is behind only because it is named
 	named         bool      // by the operator, so its records may be wrong in any way
 	savedAt       time.Time // when the records that it starts from were last complete; zero if unknown
 }
 
 func (g group) restored() bool { return g.empty || g.behind }
-
-type testimonies lineage.Testimonies
 
 func (c Cluster) fences() []*fence.Group {
 	return append([]*fence.Group{clustermap.FenceOf(c.Map)}, c.Catalog.Fences()...)
@@ -46,37 +45,41 @@ func (r *restore) restoring() (which []bool) {
 	return which
 }
 
-// diagnose finds the groups that are empty or behind, and gives the map as it is now. It does not wait for the
-// healers to notice, which may not be running.
-func (r *restore) diagnose(ctx context.Context) (*clustermap.Snapshot, error) {
+// diagnose finds the groups that are empty or behind. It does not wait for the healers to notice, which may not be running.
+func (r *restore) diagnose(ctx context.Context) error {
 	for _, name := range r.Merge {
 		if !slices.ContainsFunc(r.File.Groups, func(g *topology.Group) bool { return g.Name == name }) {
-			return nil, fmt.Errorf("the cluster file has no etcd group named %q", name)
+			return fmt.Errorf("the cluster file has no etcd group named %q", name)
 		}
 	}
 	r.Progress("asking the nodes", 0, 0)
-	r.said = testimonies(census.Testimonies(ctx, r.File.Sites, r.Via)) // first, or a new token would seem lost
+	r.said = census.Testimonies(ctx, r.File.Sites, r.Via) // first, or a new token would seem lost
 	live, err := clustermap.Load(ctx, r.Map)
+	if err == nil {
+		err = r.startFrom(live)
+	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	lost, err := r.Catalog.Lost(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for i, etcd := range r.fences() {
 		g := group{name: lineage.Group(r.File.Groups[i].Name), empty: slices.Concat([]bool{!live.Founded()}, lost)[i]}
 		if g.history, err = etcd.Read(ctx, nil); err != nil {
-			return nil, fmt.Errorf("reading group %s: %w", g.name, err)
+			return fmt.Errorf("reading group %s: %w", g.name, err)
 		}
-		var ahead int
-		for _, t := range r.said {
-			if g.history.Lacks(t.Tokens[g.name]) || i < home && live.Lacks(t) {
-				ahead++
-			}
-		}
+		ahead := r.said.Count(func(t *lineage.Testimony) bool { return g.history.Lacks(t.Tokens[g.name]) || i < home && live.Lacks(t) })
+		g.sound = !g.empty && (g.history.Fence == "" || g.history.Paused) && len(g.history.Objections) == 0 && ahead < lineage.Quorum
 		g.named = slices.Contains(r.Merge, string(g.name))
-		g.behind = !g.empty && (g.named || g.history.Doubt() != "" || ahead >= lineage.Quorum)
+		if i < home && g.named && g.sound {
+			if g.sound, err = r.mapFits(ctx); err != nil {
+				return err
+			}
+			g.named = !g.sound
+		}
+		g.behind = !g.empty && (g.named || !g.sound)
 		if g.empty {
 			g.savedAt, r.report.LostGroups = r.header.Began, append(r.report.LostGroups, string(g.name))
 		} else if g.behind {
@@ -87,68 +90,60 @@ func (r *restore) diagnose(ctx context.Context) (*clustermap.Snapshot, error) {
 		}
 		r.groups = append(r.groups, g)
 	}
-	if !slices.ContainsFunc(r.groups, group.restored) {
-		return nil, errors.New("no etcd group is empty or behind the nodes; to merge into one all the same, name it with --group")
+	if len(r.Merge) == 0 && !slices.ContainsFunc(r.groups, group.restored) {
+		return errors.New("no etcd group is empty or behind the nodes; to merge into one all the same, name it with --group")
 	}
-	return live, nil
+	return nil
+}
+
+// mapFits says that the live map has every slot where the nodes do, and no epoch that it cannot have reached. Restoring the
+// map seals every node, which cannot be taken back, so that is not begun for nothing.
+func (r *restore) mapFits(ctx context.Context) (bool, error) {
+	if err := r.findVolumes(ctx); err != nil {
+		return false, err
+	}
+	live, err := clustermap.Load(ctx, r.Map) // again, for the volumes that were opened meanwhile
+	if err != nil {
+		return false, err
+	}
+	for id, s := range r.stock {
+		if v := live.Volumes[id]; v == nil || !slices.Equal(v.Nodes, s.Nodes) {
+			return false, nil
+		}
+	}
+	for _, v := range live.Volumes {
+		if v.Epoch > max(volume.EpochAt(time.Now()), volume.Epoch(live.Era))+volume.EpochsPerSecond {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // freeze stops all changes to what is about to be read: it fences the groups that are behind, and has the nodes
-// refuse the writes of gateways that still go by the old map.
-func (r *restore) freeze(ctx context.Context) error {
+// refuse the writes of gateways that still go by the old map. Sound groups are only paused, until resume.
+func (r *restore) freeze(ctx context.Context) (resume func(), err error) {
+	var paused []func()
+	resume = func() {
+		for _, resume := range paused {
+			resume()
+		}
+	}
 	for i, etcd := range r.fences() {
-		if g := r.groups[i]; g.behind {
-			if err := etcd.Fence(ctx, g.history.Head.Era, "a restore was asked for, and has not finished"); err != nil {
-				return fmt.Errorf("fencing group %s: %w", g.name, err)
+		switch g := r.groups[i]; {
+		case g.behind && g.sound:
+			var end func()
+			if end, err = r.Catalog.Pause(ctx, stripe.Group(i-home)); err == nil {
+				paused = append(paused, end)
 			}
+		case g.behind:
+			err = etcd.Fence(ctx, g.history.Head.Era, "a restore was asked for, and has not finished")
+		}
+		if err != nil {
+			return resume, fmt.Errorf("fencing group %s: %w", r.groups[i].name, err)
 		}
 	}
 	if r.groups[0].restored() {
 		census.SealAll(ctx, r.File.Sites, r.Via, r.epoch)
 	}
-	return nil
-}
-
-// latest is the highest epoch or era that the nodes know.
-func (said testimonies) latest() (known volume.Epoch) {
-	for _, t := range said {
-		known = max(known, t.FirstEpoch)
-		for _, sealed := range t.Seals {
-			known = max(known, sealed)
-		}
-		for _, token := range t.Tokens {
-			known = max(known, volume.Epoch(token.Era))
-		}
-	}
-	return known
-}
-
-// writeOnce are the buckets that any node remembers as that.
-func (said testimonies) writeOnce() (all stripe.Buckets) {
-	for _, t := range said {
-		all = all.With(t.WriteOnce...)
-	}
-	return all
-}
-
-// nonce is the home group's as it was before the loss, if enough nodes answer to be sure. A bucket is not said to be
-// write-once until a later token is confirmed, so nodes in Quorum sites know of every one.
-func (said testimonies) nonce(c *topology.Cluster, g group) (_ lineage.Nonce, known bool) {
-	var hiding int
-	for _, site := range c.Sites {
-		silent := slices.DeleteFunc(slices.Clone(site.Nodes), func(n *topology.Process) bool { return said[n.ID] != nil })
-		if len(silent) >= lineage.Quorum {
-			hiding++
-		}
-	}
-	var last lineage.Token
-	for _, t := range said {
-		if token := t.Tokens[g.name]; g.history.Lacks(token) && token.After(last) {
-			last = token
-		}
-	}
-	if last.Seq == 0 {
-		return g.history.Nonce, g.behind && hiding < lineage.Quorum
-	}
-	return last.Nonce, hiding < lineage.Quorum
+	return resume, nil
 }

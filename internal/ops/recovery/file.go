@@ -3,6 +3,7 @@ package recovery
 import (
 	"bufio"
 	"compress/gzip"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +18,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 )
 
-const magic = "regrow backup 2\n"
+const magic = "regrow backup 3\n"
 
 // The options are constant and valid.
 var (
@@ -32,9 +33,10 @@ type header struct {
 	Groups     int
 	Began      time.Time
 	Map        clustermap.Saved
-	Nonce      lineage.Nonce // read before the buckets
+	Nonces     lineage.Nonces // read before the buckets and keys
 	Buckets    []catalog.Bucket
 	AccessKeys []*catalog.AccessKey
+	Sections   []int64 // where each group's begins, and where the last ends
 }
 
 // item has one of its fields set.
@@ -44,55 +46,110 @@ type item struct {
 	End      bool           `cbor:"3,keyasint,omitempty"`
 }
 
-// writeBackup frames the items that fill passes to add.
-func writeBackup(w io.Writer, h *header, fill func(add func(item) error) error) error {
-	buffered := bufio.NewWriterSize(w, 1<<20)
-	buffered.WriteString(magic) // Flush reports any error
-	zipped, _ := gzip.NewWriterLevel(buffered, gzip.BestSpeed)
-	out := encoding.NewEncoder(zipped)
-	if err := out.Encode(h); err != nil {
-		return err
+type countingWriter struct {
+	*bufio.Writer
+	n int64
+}
+
+func (w *countingWriter) Write(b []byte) (int, error) {
+	w.n += int64(len(b))
+	return w.Writer.Write(b)
+}
+
+// writeBackup frames the items that fill passes to add, for each of the header's groups.
+func writeBackup(w io.Writer, h *header, fill func(_ stripe.Group, add func(item) error) error) error {
+	out := &countingWriter{Writer: bufio.NewWriterSize(w, 1<<20)}
+	out.Write([]byte(magic)) // Flush reports any error
+	section := func(write func(*cbor.Encoder) error) error {
+		zipped, _ := gzip.NewWriterLevel(out, gzip.BestSpeed)
+		return errors.Join(write(encoding.NewEncoder(zipped)), zipped.Close())
 	}
-	if err := fill(func(i item) error { return out.Encode(i) }); err != nil {
-		return err
+	h.Sections = []int64{out.n}
+	for g := range stripe.Group(h.Groups) {
+		err := section(func(items *cbor.Encoder) error {
+			return errors.Join(fill(g, func(i item) error { return items.Encode(i) }), items.Encode(item{End: true}))
+		})
+		if err != nil {
+			return err
+		}
+		h.Sections = append(h.Sections, out.n)
 	}
-	return errors.Join(out.Encode(item{End: true}), zipped.Close(), buffered.Flush())
+	err := section(func(e *cbor.Encoder) error { return e.Encode(h) })
+	return errors.Join(err, binary.Write(out, binary.BigEndian, last(h.Sections)), out.Flush())
 }
 
 var errDamaged = errors.New("the backup is damaged or cut short")
 
-// readBackup returns nil only if the file is whole. What it has shown before an error is worthless.
-func readBackup(r io.Reader, begin func(*header) error, visit func(item) error) error {
-	buffered := bufio.NewReaderSize(r, 1<<20)
-	if line, _ := buffered.ReadSlice('\n'); string(line) != magic {
-		return errors.New("the file is not a backup, or is from another version of regrow")
+// backup is a file whose header has been read.
+type backup struct {
+	file   io.ReaderAt
+	header header
+}
+
+func openBackup(file io.ReaderAt, size int64) (*backup, error) {
+	line := make([]byte, len(magic))
+	if n, _ := file.ReadAt(line, 0); string(line[:n]) != magic {
+		return nil, errors.New("the file is not a backup, or is from another version of regrow")
 	}
-	zipped, err := gzip.NewReader(buffered)
+	b, end := &backup{file: file}, size-8
+	var start int64
+	if err := binary.Read(io.NewSectionReader(file, end, 8), binary.BigEndian, &start); err != nil {
+		return nil, fmt.Errorf("%w: %v", errDamaged, err)
+	}
+	return b, b.section(start, end, func(decode func(any) error) error {
+		if err := decode(&b.header); err != nil {
+			return err
+		} else if err := b.header.check(); err != nil {
+			return fmt.Errorf("%w: %v", errDamaged, err)
+		}
+		return nil
+	})
+}
+
+// read returns nil only if a group's section is whole. What it has shown before an error is worthless.
+// A nil backup has nothing.
+func (b *backup) read(g stripe.Group, visit func(item) error) error {
+	if b == nil {
+		return nil
+	}
+	return b.section(b.header.Sections[g], b.header.Sections[g+1], func(decode func(any) error) error {
+		for {
+			var i item
+			if err := decode(&i); err != nil || i.End {
+				return err
+			} else if err := visit(i); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+func (b *backup) section(start, end int64, read func(decode func(any) error) error) error {
+	damaged := func(err error) error {
+		if err != nil {
+			return fmt.Errorf("%w: %v", errDamaged, err)
+		}
+		return nil
+	}
+	if start < 0 || start > end {
+		return errDamaged
+	}
+	zipped, err := gzip.NewReader(bufio.NewReaderSize(io.NewSectionReader(b.file, start, end-start), 1<<20))
 	if err != nil {
-		return fmt.Errorf("%w: %v", errDamaged, err)
+		return damaged(err)
 	}
 	in := decoding.NewDecoder(zipped)
-	var h header
-	if err := errors.Join(in.Decode(&h), h.check()); err != nil {
-		return fmt.Errorf("%w: %v", errDamaged, err)
+	if err := read(func(v any) error { return damaged(in.Decode(v)) }); err != nil {
+		return err
 	}
-	for err = begin(&h); err == nil; {
-		var i item
-		if err := in.Decode(&i); err != nil {
-			return fmt.Errorf("%w: %v", errDamaged, err)
-		}
-		if !i.End {
-			err = visit(i)
-		} else if _, err := io.Copy(io.Discard, zipped); err != nil { // the checksum comes last
-			return fmt.Errorf("%w: %v", errDamaged, err)
-		} else {
-			return nil
-		}
-	}
-	return err
+	_, err = io.Copy(io.Discard, zipped) // the checksum comes last
+	return damaged(err)
 }
 
 func (h *header) check() error {
+	if len(h.Sections) != h.Groups+1 {
+		return errors.New("it lacks a section")
+	}
 	for id, v := range h.Map.Volumes {
 		if v == nil || v.ID != id {
 			return fmt.Errorf("volume %d is malformed", id)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,19 +21,22 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
-const (
-	callLimit = 2 * time.Minute
-	atOnce    = 8
-)
+const callLimit = 2 * time.Minute
 
 // stock is what the nodes have of one volume.
 type stock struct {
 	*volume.Volume
-	held    code.Set
-	stripes []listed // those of lost groups that can be decoded, in id order
+	held      code.Set
+	summaries []protocol.Summary // by position, at the census
+	contents
+}
+
+// contents are a volume's stripes of the group that is being restored.
+type contents struct {
+	stripes []listed // those that can be decoded, in id order
 
 	partial   int // stripes that cannot be decoded: failed writes, or half freed
-	malformed int // stripes of no group, or of an impossible length
+	malformed int // stripes of another group, or of an impossible length
 	doubtful  int // those of them that silent nodes might complete
 }
 
@@ -65,13 +69,17 @@ func (in inventory) has(extents []stripe.Extent) bool {
 
 // inParallel runs f on each of the items, and reports progress.
 func inParallel[T any](
-	ctx context.Context, step string, progress Progress, items []T, f func(context.Context, T) error,
+	ctx context.Context, step string, progress Progress, atOnce int, items []T, f func(context.Context, T) error,
 ) error {
 	var mu sync.Mutex
 	var done int
+	outer := ctx
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(atOnce)
 	for _, item := range items {
+		if ctx.Err() != nil {
+			break
+		}
 		all.Go(func() error {
 			err := f(ctx, item)
 			mu.Lock()
@@ -81,11 +89,16 @@ func inParallel[T any](
 			return err
 		})
 	}
-	return all.Wait()
+	return cmp.Or(all.Wait(), outer.Err())
 }
 
-// takeInventory finds every volume that holds anything, and lists the stripes of the lost groups.
-func (r *restore) takeInventory(ctx context.Context, nodes census.Census, was map[volume.ID]*volume.Volume) error {
+// findVolumes takes a census, and lays out every volume that holds anything.
+func (r *restore) findVolumes(ctx context.Context) error {
+	nodes, was := census.Take(ctx, r.File.Sites, r.Via), r.header.Map.Volumes
+	if err := nodes.Fits(r.File); err != nil {
+		return err
+	}
+	r.header.Map.Stamp, r.nodes, r.stock, r.report.Malformed = r.File.Stamp(), &roster{census: nodes}, make(inventory), 0
 	holdings := make(map[volume.ID][]census.Holding)
 	var ids []volume.ID
 	for _, h := range nodes.Holdings {
@@ -104,21 +117,21 @@ func (r *restore) takeInventory(ctx context.Context, nodes census.Census, was ma
 		delete(r.stock, id)
 		return true
 	})
-	silent := make([]int, len(r.File.Sites))
-	for _, site := range r.File.Sites {
-		silent[site.ID] = nodes.SilentIn(site.ID)
-	}
-	return inParallel(ctx, "listing the volumes", r.Progress, ids, func(ctx context.Context, id volume.ID) error {
+	r.report.Volumes = len(ids)
+	return inParallel(ctx, "finding the volumes", r.Progress, volumesAtOnce, ids, func(ctx context.Context, id volume.ID) error {
 		shape, err := r.shapeOf(ctx, holdings[id], was[id])
 		s := r.stock[id]
 		if err == nil {
 			s.Volume, s.held, err = layOut(r.File, shape, holdings[id], was[id])
 		}
-		if err == nil && slices.Contains(r.restoring(), true) {
-			err = r.list(ctx, s, silent)
-		}
 		if err != nil {
 			return fmt.Errorf("volume %d: %w", id, err)
+		}
+		s.summaries = make([]protocol.Summary, len(s.Nodes))
+		for _, h := range holdings[id] {
+			if p := int(h.Slot.Position); p < len(s.Nodes) && s.Nodes[p] == h.Node.ID {
+				s.summaries[p] = protocol.Summary{Stripes: h.Stripes, Bytes: h.Bytes, Digest: h.Digest}
+			}
 		}
 		return nil
 	})
@@ -170,29 +183,6 @@ func (r *restore) firstManifest(ctx context.Context, h census.Holding) (*stripe.
 func (r *restore) listSlot(ctx context.Context, id topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
 	n := r.File.Node(id)
 	return protocol.List.Call(ctx, r.Via(n.Site), wire.Control, n, q)
-}
-
-func (r *restore) list(ctx context.Context, s *stock, silent []int) error {
-	q := listing.Query{Volume: s.ID, Needed: s.held}
-	for p := range s.held.All() {
-		q.Holders = append(q.Holders, protocol.Holder{Position: p, Node: s.Nodes[p]})
-	}
-	for q.After != listing.End {
-		page := listing.List(r.listSlot).Take(ctx, q)
-		for p := range s.held.Minus(page.Reached).All() {
-			return fmt.Errorf("%s has stopped answering", r.File.Node(s.Nodes[p]).Name)
-		}
-		for _, found := range page.Stripes {
-			g := int(found.ID.Blob().Group())
-			if g >= len(r.catalog()) || !found.Possible(s.Code()) {
-				s.malformed++
-			} else if r.catalog()[g].restored() {
-				s.note(found, silent)
-			}
-		}
-		q.After = page.Through
-	}
-	return nil
 }
 
 // note takes in the next stripe. silent counts each site's nodes that did not answer.

@@ -111,7 +111,7 @@ func firstEpoch(was clustermap.Saved, known volume.Epoch, now time.Time) volume.
 	for _, v := range was.Volumes {
 		all = append(all, v.Epoch)
 	}
-	epoch := volume.Epoch(now.Unix()) * volume.EpochsPerSecond
+	epoch := volume.EpochAt(now)
 	for _, e := range all {
 		if e.Plausible(now) { // no node has taken any other
 			epoch = max(epoch, e+volume.EpochsPerSecond)

@@ -15,13 +15,23 @@ import (
 // not say which write was committed last, so the guess must not destroy anything.
 const AsideBucket = "regrow-set-aside"
 
-type name struct{ bucket, key string }
+type name = catalog.Name
+
+func nameOf(e catalog.Entry) name { return name{Bucket: e.Bucket, Key: e.Key()} }
 
 // news is what is known of one key apart from its object in the backup.
 type news struct {
 	versions []catalog.Entry
 	disowned []catalog.Entry // deleted without a trace, or lost
 	uploads  []catalog.Entry // never completed
+	were     []catalog.Entry // its uploads as a group that is behind has them
+}
+
+func about(all map[name]*news, key name) *news {
+	if all[key] == nil {
+		all[key] = new(news)
+	}
+	return all[key]
 }
 
 // upload collects a multipart upload's parts, from the backup and from fragments.
@@ -43,12 +53,6 @@ func (u *upload) add(as catalog.TracedPart, p catalog.Part) {
 // It leaves out those that make no sense, and names one of them in its error.
 func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseless error) {
 	all = make(map[name]*news)
-	about := func(bucket, key string) *news {
-		if all[name{bucket, key}] == nil {
-			all[name{bucket, key}] = &news{}
-		}
-		return all[name{bucket, key}]
-	}
 	uploads := make(map[string]*upload)
 	uploadOf := func(u catalog.Upload) *upload {
 		if uploads[u.ID] == nil {
@@ -72,7 +76,7 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 			senseless = fmt.Errorf("the label of %s/%s: %w", l.Bucket, l.Key, err)
 		case w.released && !wasOpen[l.Upload]: // or else it may be a sibling that was released
 		case l.Upload == "":
-			about(l.Bucket, l.Key).add(w, objectOf(w, headers))
+			about(all, name{Bucket: l.Bucket, Key: l.Key}).add(w, objectOf(w, headers))
 		case w.leftover && l.Part == catalog.TracePart: // without it the upload stays open, and keeps its parts
 		default:
 			uploadOf(catalog.Upload{Bucket: l.Bucket, Key: l.Key, ID: l.Upload, Started: w.time(), Headers: headers}).take(w)
@@ -80,7 +84,7 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 	}
 	for _, id := range slices.Sorted(maps.Keys(uploads)) {
 		u := uploads[id]
-		if err := u.conclude(about(u.Bucket, u.Key)); err != nil {
+		if err := u.conclude(about(all, name{Bucket: u.Bucket, Key: u.Key})); err != nil {
 			senseless = fmt.Errorf("an upload to %s/%s: %w", u.Bucket, u.Key, err)
 		}
 	}
@@ -200,5 +204,5 @@ func setAside(e catalog.Entry, groupOf func(bucket, key string) stripe.Group) ca
 }
 
 func compareNames(a, b name) int {
-	return cmp.Or(cmp.Compare(a.bucket, b.bucket), cmp.Compare(a.key, b.key))
+	return cmp.Or(cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key))
 }

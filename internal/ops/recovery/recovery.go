@@ -6,15 +6,17 @@
 // that something was deleted before it was taken.
 //
 // A restore fills the etcd groups that are empty, and merges into those that have gone back in time: what
-// such a group still holds takes the place of the backup. It changes no fragment. It decides everything
-// before it changes any record. Until its last step the groups answer no one, so nothing can be freed,
+// such a group still holds takes the place of the backup. It changes no fragment. It takes the catalog's groups one at
+// a time, and has the nodes list only that group's stripes, so its memory does not grow with the cluster. It decides all about
+// a group before it changes a record there. Until its last step the groups answer no one, so nothing can be freed,
 // and a restore that fails is simply run again.
 //
-// A restore never widens access. S3 keys that it restores open nothing, and buckets that may have been made
-// write-once are treated so, until an operator confirms them.
+// A restore never widens access. Unless the nodes' tokens show that no such change was lost, S3 keys open nothing and
+// buckets are treated as write-once, until an operator confirms them.
 //
-// A backup file is a line of text with the format's version, and then gzip of a sequence of CBOR
-// values: a header, the stripes that had been released, the catalog's entries, and an end mark.
+// A backup file is a line of text with the format's version, a section for each catalog group, one for the header, and the
+// offset of that (8 bytes, big-endian). A section is gzip of CBOR values. A group's has the stripes that had been released,
+// its entries, and an end mark.
 package recovery
 
 import (

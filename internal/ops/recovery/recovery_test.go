@@ -140,7 +140,7 @@ func TestASharedStripeIsReadAgainWhileItsUploadWasOpen(t *testing.T) {
 		{Entry: stripe.Entry{ID: plain}, claimed: true}:                  0,
 		{Entry: stripe.Entry{ID: plain}, released: true}:                 0,
 	} {
-		if got := (inventory{0: {stripes: []listed{l}}}).unknown(always, never); len(got) != want {
+		if got := (inventory{0: {contents: contents{stripes: []listed{l}}}}).unknown(always, never); len(got) != want {
 			t.Errorf("%+v: %d blobs are read", l, len(got))
 		}
 	}
@@ -242,7 +242,7 @@ func TestWhichVersionIsRestored(t *testing.T) {
 		"completed twice":          {nil, []*write{one, traced(14, "u", one), traced(15, "u", one)}, false, "[11 15]", ""},
 		"completed in the backup":  {&savedUpload, []*write{two}, false, "[11]", ""},
 	} {
-		keep, aside := must(digest(c.writes, nil))[name{"b", "k"}].resolve(c.saved, c.writeOnce)
+		keep, aside := must(digest(c.writes, nil))[name{Bucket: "b", Key: "k"}].resolve(c.saved, c.writeOnce)
 		if seconds(keep) != c.keep || seconds(aside) != c.aside {
 			t.Errorf("%s: kept %q and set aside %q, want %q and %q", title, seconds(keep), seconds(aside), c.keep, c.aside)
 		}
@@ -256,7 +256,7 @@ func TestAPartOutlivesASiblingThatWasReleasedBeforeTheBackup(t *testing.T) {
 		Bucket: "b", Upload: &catalog.Upload{Bucket: "b", Key: "k", ID: "u"},
 		Parts: []catalog.Part{{Number: 1, Size: 5, Extents: again.extents, Modified: at(11)}},
 	}
-	keep, _ := must(digest([]*write{replaced, sibling}, []catalog.Entry{open}))[name{"b", "k"}].resolve(nil, false)
+	keep, _ := must(digest([]*write{replaced, sibling}, []catalog.Entry{open}))[name{Bucket: "b", Key: "k"}].resolve(nil, false)
 	if got := seconds(keep); got != "open[11 10]" {
 		t.Errorf("kept %s", got)
 	}
@@ -291,7 +291,7 @@ func TestARecodedCopyStandsForItsOriginal(t *testing.T) {
 		if c.saved != nil {
 			found.update(c.saved)
 		}
-		keep, aside := must(digest(slices.Collect(maps.Values(found)), nil))[name{"b", "k"}].resolve(c.saved, false)
+		keep, aside := must(digest(slices.Collect(maps.Values(found)), nil))[name{Bucket: "b", Key: "k"}].resolve(c.saved, false)
 		if seconds(keep) != c.keep || seconds(aside) != c.aside {
 			t.Errorf("%s: kept %q and set aside %q, want %q and %q", title, seconds(keep), seconds(aside), c.keep, c.aside)
 		}
@@ -318,18 +318,19 @@ func sampleBackup() (file []byte, h *header, items []item) {
 	}
 	items = []item{{Released: []stripe.Ref{{Volume: 5}}}, {Entry: &e}}
 	var b bytes.Buffer
-	must(0, writeBackup(&b, h, func(add func(item) error) error {
-		must(0, add(items[0]))
-		return add(items[1])
-	}))
+	must(0, writeBackup(&b, h, func(g stripe.Group, add func(item) error) error { return add(items[g]) }))
 	return b.Bytes(), h, items
 }
 
 func readAll(file []byte) (h *header, items []item, err error) {
-	err = readBackup(bytes.NewReader(file),
-		func(read *header) error { h = read; return nil },
-		func(i item) error { items = append(items, i); return nil })
-	return h, items, err
+	b, err := openBackup(bytes.NewReader(file), int64(len(file)))
+	if err != nil {
+		return nil, nil, err
+	}
+	for g := 0; g < b.header.Groups && err == nil; g++ {
+		err = b.read(stripe.Group(g), func(i item) error { items = append(items, i); return nil })
+	}
+	return &b.header, items, err
 }
 
 func TestADamagedBackupIsNeverMisread(t *testing.T) {

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -23,6 +25,11 @@ import (
 // The parts of an upload share a stripe and are committed one by one, so a backup may have only some of them. Such
 // stripes from about its time are therefore read even though it knows them, unless their upload was complete.
 const recentFor = 10 * time.Minute // allows for clocks that differ
+
+const (
+	readsAtOnce = 256
+	readMemory  = 1 << 30 // for the stripes that are being decoded
+)
 
 // source is a stripe to read.
 type source struct {
@@ -164,7 +171,6 @@ func (a *assembly) finish(read func(source) ([]run, error)) (*write, error) {
 			late = append(late, p)
 		}
 		w.label, w.extents, w.size = p.label, append(w.extents, p.extent), w.size+int64(p.extent.Length)
-		w.released, w.leftover = w.released || p.from.released, p.from.leftover
 	}
 	for _, p := range late {
 		runs, err := read(p.from)
@@ -201,20 +207,39 @@ func openStripe(id stripe.ID, v volume.ID, partSize int, data []byte) (runs []ru
 	}
 }
 
-// newGatherer asks every site's nodes itself, since no gateway is running.
-func newGatherer(c Cluster) *gather.Gatherer {
+// reader decodes blobs, in bounded memory.
+type reader struct {
+	gatherer *gather.Gatherer
+	memory   *semaphore.Weighted
+}
+
+// newReader asks every site's nodes itself, since no gateway may be running.
+func newReader(c Cluster) reader {
 	file := func() *topology.Cluster { return c.File }
 	var sites []*gather.Site
 	for _, s := range c.File.Sites {
 		sites = append(sites, gather.NewSite(gather.OverWire(c.Via(s.ID))))
 	}
-	return &gather.Gatherer{
+	return reader{&gather.Gatherer{
 		Cluster: file, Near: sites[0],
 		Far: func(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
 			pieces, _, err := sites[q.From].Sum(ctx, q)
 			return pieces, err
 		},
+	}, semaphore.NewWeighted(readMemory)}
+}
+
+func (r reader) read(ctx context.Context, blob []source) ([]*write, error) {
+	var largest int64
+	for _, s := range blob {
+		c := s.volume.Code()
+		largest = max(largest, int64(s.Length)/int64(c.Parts())*int64(c.DataParts()))
 	}
+	if err := r.memory.Acquire(ctx, largest); err != nil {
+		return nil, err
+	}
+	defer r.memory.Release(largest)
+	return readBlob(blob, func(from source) ([]run, error) { return readStripe(ctx, r.gatherer, from) })
 }
 
 // readStripe decodes a whole stripe. After a wrong checksum, it has the nodes examine their fragments.

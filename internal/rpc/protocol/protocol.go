@@ -158,6 +158,7 @@ type ListRequest struct {
 	After       stripe.ID
 	Limit       int // see PageOf
 	OnlySummary bool
+	Owner       *stripe.Group // if set, only its stripes are listed
 }
 
 // ListPage is the length of a listing that does not reach the slot's end.

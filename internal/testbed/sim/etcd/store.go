@@ -184,6 +184,9 @@ func (s *store) put(q *pb.PutRequest, revision int64) *pb.PutResponse {
 		if q.IgnoreValue {
 			e.Kv.Value = old.Value
 		}
+		if q.IgnoreLease {
+			e.Kv.Lease = old.Lease
+		}
 		if q.PrevKv {
 			r.PrevKv = old
 		}

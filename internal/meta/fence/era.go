@@ -1,0 +1,79 @@
+package fence
+
+import (
+	"context"
+	"math/rand/v2"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+)
+
+// pauseSeconds is how long a pause outlasts a restore that was killed.
+const pauseSeconds = 10
+
+// Found begins the first era of a group that has had none, and that lacks the key which every working one has.
+// Whatever was held against it until now came from the disks of an earlier cluster.
+func (g *Group) Found(ctx context.Context, founded string, era lineage.Era) error {
+	_, err := g.do(ctx, []clientv3.Cmp{is(g.eraKey(), lineage.Era(0)), is(founded, "")}, g.begin(era)...)
+	return err
+}
+
+func (g *Group) begin(era lineage.Era) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpDelete(g.fenceKey()), set(g.eraKey(), era), clientv3.OpDelete(g.log, clientv3.WithPrefix())}
+}
+
+// Pause fences a group against which there is no evidence, until resume is called or this process stops.
+func (g *Group) Pause(ctx context.Context, leases clientv3.Lease) (resume func(), _ error) {
+	limited, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	lease, err := leases.Grant(limited, pauseSeconds)
+	if err != nil {
+		return nil, err
+	}
+	ctx, end := context.WithCancel(context.WithoutCancel(ctx))
+	resume = func() {
+		defer end()
+		limited, cancel := context.WithTimeout(ctx, callLimit)
+		defer cancel()
+		_, _ = leases.Revoke(limited, lease.ID) // or else it runs out
+	}
+	renewals, err := leases.KeepAlive(ctx, lease.ID)
+	if err == nil {
+		go func() {
+			for range renewals {
+			}
+		}()
+		_, err = g.do(limited, nil, g.close("a restore was asked for", clientv3.WithLease(lease.ID)))
+	}
+	if err != nil {
+		resume()
+		return nil, err
+	}
+	return resume, nil
+}
+
+// Claim is one restore's hold on a fenced group.
+type Claim struct {
+	group  *Group
+	record fenceRecord
+}
+
+// Claim takes a group for a restore, if it is fenced or lacks the key that every working one has. Otherwise
+// Held never holds. An earlier restore that is still running fails from then on. A pause stays one.
+func (g *Group) Claim(ctx context.Context, founded string) (*Claim, error) {
+	c := &Claim{g, fenceRecord{Reason: "a restore has begun, and not finished", Restore: rand.Uint64() | 1}}
+	_, err := g.do(ctx, nil, clientv3.OpTxn([]clientv3.Cmp{g.Open()},
+		[]clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{exists(founded)}, nil, []clientv3.Op{c.Pin()})},
+		[]clientv3.Op{clientv3.OpPut(g.fenceKey(), encode(c.record), clientv3.WithIgnoreLease())}))
+	return c, err
+}
+
+// Held takes the place of Open in the restore's own transactions.
+func (c *Claim) Held() clientv3.Cmp { return is(c.group.fenceKey(), c.record) }
+
+// Pin turns a pause into a fence. It comes before a change that must not be seen half made.
+func (c *Claim) Pin() clientv3.Op { return clientv3.OpPut(c.group.fenceKey(), encode(c.record)) }
+
+// Lift is for the restore's last transaction. The era must be later than any that the nodes know.
+func (c *Claim) Lift(era lineage.Era) []clientv3.Op { return c.group.begin(era) }

@@ -1,0 +1,152 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/census"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+const (
+	volumesAtOnce = 64
+	speakers      = 2 // for the slots that hold the same stripes, so that one faulty node hides none
+)
+
+// roster is the census, with the nodes that have stopped answering since.
+type roster struct {
+	mu     sync.Mutex
+	census census.Census
+}
+
+func (r *roster) lose(n *topology.Process) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !slices.Contains(r.census.Silent, n) {
+		r.census.Silent = append(r.census.Silent, n)
+	}
+}
+
+func (r *roster) now() census.Census {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.census // whose lists only grow
+}
+
+// callRoll reports the nodes that do not answer, and has doubts if a volume may hide on them.
+func (r *restore) callRoll() {
+	nodes := r.nodes.now()
+	r.report.SilentNodes = nil
+	for _, n := range nodes.Silent {
+		r.report.SilentNodes = append(r.report.SilentNodes, n.Name)
+	}
+	slices.Sort(r.report.SilentNodes)
+	if err := nodes.Conclusive(r.File); err != nil {
+		r.doubt("%v", err)
+	}
+}
+
+// listStripes fills the inventory with the stripes of one group, in the place of the last one's.
+func (r *restore) listStripes(ctx context.Context, owner stripe.Group) error {
+	var volumes []*stock
+	for _, s := range r.stock {
+		s.contents, volumes = contents{}, append(volumes, s)
+	}
+	err := inParallel(ctx, "listing the volumes", r.Progress, volumesAtOnce, volumes, func(ctx context.Context, s *stock) error {
+		return s.list(ctx, r.File, r.nodes, owner, r.listSlot)
+	})
+	var doubtful int
+	for _, s := range volumes {
+		r.report.Partial, doubtful = r.report.Partial+s.partial, doubtful+s.doubtful
+		r.report.Malformed += s.malformed
+	}
+	if r.callRoll(); doubtful > 0 {
+		r.doubt("%d stripes cannot be decoded without the %d nodes that do not answer", doubtful, len(r.report.SilentNodes))
+	}
+	return err
+}
+
+// list asks a few holders for each set of slots that were alike at the census, and others if those fail. It asks them
+// all if the volume is changing.
+func (s *stock) list(ctx context.Context, c *topology.Cluster, nodes *roster, owner stripe.Group, ask listing.List) error {
+	var mu sync.Mutex
+	var changing bool
+	askOwned := listing.List(func(ctx context.Context, id topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
+		q.Owner = &owner
+		l, err := ask(ctx, id, q)
+		if err != nil { // a connection may have ended with a restart of the node
+			l, err = ask(ctx, id, q)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		changing = changing || err == nil && (l.Summary == nil || *l.Summary != s.summaries[q.Slot.Position])
+		return l, err
+	})
+	for after := (stripe.ID{}); after != listing.End; {
+		roll, all := nodes.now(), changing
+		speakFor := s.speakers(roll.Silent, all)
+		q := listing.Query{Volume: s.ID, After: after}
+		for p := range speakFor {
+			q.Holders, q.Needed = append(q.Holders, protocol.Holder{Position: p, Node: s.Nodes[p]}), q.Needed.With(p)
+		}
+		page := askOwned.Take(ctx, q)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		for p := range q.Needed.Minus(page.Reached).All() {
+			nodes.lose(c.Node(s.Nodes[p]))
+		}
+		if page.Reached != q.Needed || changing != all {
+			continue
+		}
+		silent := make([]int, len(c.Sites))
+		for _, n := range roll.Silent {
+			silent[n.Site]++
+		}
+		s.stripes = slices.Grow(s.stripes, len(page.Stripes))
+		for _, found := range page.Stripes {
+			for p := range found.Has.All() {
+				found.Has = found.Has.Union(speakFor[p])
+			}
+			if found.ID.Blob().Group() != owner || !found.Possible(s.Code()) {
+				s.malformed++
+			} else {
+				s.note(found, silent)
+			}
+		}
+		after = page.Through
+	}
+	s.held = s.answering(nodes.now().Silent)
+	return nil
+}
+
+func (s *stock) answering(silent []*topology.Process) code.Set {
+	return s.held.Minus(s.Where(func(id topology.NodeID) bool {
+		return slices.ContainsFunc(silent, func(n *topology.Process) bool { return n.ID == id })
+	}))
+}
+
+// speakers gives the positions to ask, and for each those that it speaks for.
+func (s *stock) speakers(silent []*topology.Process, all bool) map[code.Position]code.Set {
+	alike := make(map[protocol.Summary][]code.Position)
+	for p := range s.answering(silent).All() {
+		alike[s.summaries[p]] = append(alike[s.summaries[p]], p)
+	}
+	speakFor := make(map[code.Position]code.Set)
+	for _, positions := range alike {
+		for i := range positions {
+			p := positions[(int(s.ID)+i)%len(positions)] // so that volumes do not all pick the same
+			if all {
+				speakFor[p] = code.SetOf(p)
+			} else if i < speakers {
+				speakFor[p] = code.SetOf(positions...)
+			}
+		}
+	}
+	return speakFor
+}

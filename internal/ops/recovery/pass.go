@@ -1,0 +1,275 @@
+package recovery
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+// pass restores one catalog group. It keeps the ids of the group's stripes in memory, but of the records only
+// those that may change.
+type pass struct {
+	*restore
+	group
+	id   stripe.Group
+	live catalog.Contents // if the group is behind
+
+	news      map[name]*news   // by key: all that is known apart from the records that the group starts from
+	writeOnce map[string]bool  // by bucket
+	buckets   map[string]bool  // of the objects that the group has
+	lacking   [][]writeID      // for each of the backup's objects that is not on the nodes, the writes that it lacks
+	found     byOrigin         // in the fragments
+	open      []catalog.Entry  // the uploads that it starts from, with those of their parts that are on the nodes
+	were      []catalog.Entry  // the uploads as the group has them
+	gone      []name           // the group's objects that are not on the nodes
+	offered   []catalog.Entry  // the backup's objects that the group, if it is behind, does not have
+	recent    map[writeID]bool // the backup's writes that may be read again
+}
+
+func newPass(r *restore, id stripe.Group) *pass {
+	p := &pass{
+		restore: r, group: r.catalog()[id], id: id, live: r.Catalog.Salvage(id),
+		writeOnce: make(map[string]bool), buckets: make(map[string]bool), recent: make(map[writeID]bool),
+	}
+	for _, b := range r.header.Buckets {
+		p.writeOnce[b.Name] = b.WriteOnce
+	}
+	return p
+}
+
+// run decides everything before it changes any record.
+func (p *pass) run(ctx context.Context, into target) error {
+	if err := p.listStripes(ctx, p.id); err != nil {
+		return err
+	}
+	if err := p.survey(ctx); err != nil {
+		return err
+	}
+	if err := p.collect(ctx); err != nil {
+		return err
+	}
+	if err := p.sure(); err != nil {
+		return err
+	}
+	return p.merge(ctx, into)
+}
+
+// survey finds which of the stripes the group and the backup account for.
+func (p *pass) survey(ctx context.Context) (err error) {
+	if p.behind {
+		if err := p.surveyLive(ctx); err != nil {
+			return err
+		}
+	}
+	if err := p.backup.read(p.id, p.takeSaved); err != nil {
+		return err
+	}
+	// The backup may be older than the group, and have what was deleted since.
+	p.offered, err = undecided(ctx, p, p.offered, func(e catalog.Entry) stripe.Extent { return last(e.Writes()).Extents[0] })
+	for _, e := range p.offered {
+		p.claim(e, true)
+	}
+	return err
+}
+
+func (p *pass) surveyLive(ctx context.Context) error {
+	if err := p.live.WriteOnce(ctx, func(bucket string) { p.writeOnce[bucket] = true }); err != nil {
+		return err
+	}
+	if err := p.live.Released(ctx, p.release); err != nil {
+		return err
+	}
+	return p.live.Export(ctx, func(e catalog.Entry) error {
+		p.claim(e, false)
+		if e.Upload != nil {
+			p.were = append(p.were, e)
+			p.reopen(e)
+			return nil
+		}
+		p.report.Kept++
+		if p.stock.has(e.Extents()) {
+			p.buckets[e.Bucket] = true
+		} else {
+			p.gone = append(p.gone, nameOf(e))
+		}
+		p.Progress("reading a group that is behind", p.report.Kept, 0)
+		return nil
+	})
+}
+
+func last[T any](list []T) T { return list[len(list)-1] }
+
+// undecided drops the items whose write a group that is behind had already committed or refused.
+func undecided[T any](ctx context.Context, p *pass, items []T, first func(T) stripe.Extent) (open []T, _ error) {
+	if !p.behind {
+		return items, nil
+	}
+	firsts := make([]stripe.Extent, len(items))
+	for i, item := range items {
+		firsts[i] = first(item)
+	}
+	decided, err := p.live.Decided(ctx, firsts)
+	for i, is := range decided {
+		if !is {
+			open = append(open, items[i])
+		}
+	}
+	return open, err
+}
+
+// isRecent says that only some of a blob's writes may be among the records that the group starts from.
+func (p *pass) isRecent(b stripe.Blob) bool { return b.Time().After(p.savedAt.Add(-recentFor)) }
+
+// mayBeForged says that the group's word is not enough to give up what a bucket holds.
+func (p *pass) mayBeForged(bucket string) bool {
+	return p.named && p.everWriteOnce.HasAny(stripe.TagOf(bucket))
+}
+
+func (p *pass) release(refs []stripe.Ref) error {
+	for _, ref := range refs {
+		if l := p.stock.find(ref.ID, ref.Volume); l != nil {
+			l.released = true
+		}
+	}
+	return nil
+}
+
+// claim marks the stripes that an entry names.
+func (p *pass) claim(e catalog.Entry, ofBackup bool) {
+	for _, x := range e.Extents() {
+		if l := p.stock.find(x.Stripe, x.Volume); l != nil {
+			l.claimed, l.complete = true, l.complete || e.Object != nil
+			if ofBackup && p.isRecent(x.Stripe.Blob()) {
+				p.recent[idOf(x)] = true
+			}
+		}
+	}
+}
+
+func (p *pass) reopen(e catalog.Entry) {
+	e.Parts = slices.DeleteFunc(slices.Clone(e.Parts), func(part catalog.Part) bool { return !p.stock.has(part.Extents) })
+	p.open = append(p.open, e)
+}
+
+// takeSaved takes in an item of the backup.
+func (p *pass) takeSaved(i item) error {
+	if i.Entry == nil {
+		return p.release(i.Released)
+	}
+	switch e, extents := *i.Entry, i.Entry.Extents(); {
+	case p.behind:
+		unclaimed := func(x stripe.Extent) bool { return !p.stock.find(x.Stripe, x.Volume).claimed }
+		if e.Object != nil && p.stock.has(extents) && slices.ContainsFunc(extents, unclaimed) {
+			p.offered = append(p.offered, e)
+		}
+	case e.Upload != nil:
+		p.claim(e, true)
+		p.reopen(e)
+	default:
+		p.claim(e, true)
+		p.saved++
+		if !p.stock.has(extents) {
+			var lacks []writeID
+			for _, w := range e.Writes() {
+				if !p.stock.has(w.Extents) {
+					lacks = append(lacks, idOf(w.Extents[0]))
+				}
+			}
+			p.lacking = append(p.lacking, lacks)
+		}
+		p.Progress("reading the backup", p.saved, 0)
+	}
+	return nil
+}
+
+// collect makes the news.
+func (p *pass) collect(ctx context.Context) error {
+	writes, err := p.scan(ctx)
+	if err == nil {
+		writes, err = p.stillOpen(ctx, writes)
+	}
+	if err != nil {
+		return err
+	}
+	p.found = distinct(writes)
+	p.missing += len(slices.DeleteFunc(p.lacking, p.found.hasAll))
+	if p.news, err = digest(slices.Collect(maps.Values(p.found)), p.open); err != nil {
+		p.doubt("some writes make no sense (%v)", err)
+	}
+	for _, e := range p.offered {
+		p.found.update(&e)
+		about(p.news, nameOf(e)).offer(e)
+	}
+	for _, e := range p.were {
+		n := about(p.news, nameOf(e))
+		n.were = append(n.were, e)
+	}
+	for _, key := range p.gone {
+		about(p.news, key)
+	}
+	return nil
+}
+
+// stillOpen drops the writes that a group which is behind had decided. But if nothing says what became of one, it is
+// what the healers hold as unreferenced: the group may have lost its record.
+func (p *pass) stillOpen(ctx context.Context, writes []*write) ([]*write, error) {
+	open, err := undecided(ctx, p, writes, func(w *write) stripe.Extent { return w.extents[0] })
+	isOpen := make(map[*write]bool, len(open))
+	for _, w := range open {
+		isOpen[w] = true
+	}
+	for _, w := range writes {
+		if x := w.extents[0]; !isOpen[w] && !w.released && !p.stock.find(x.Stripe, x.Volume).claimed {
+			w.disowned, open = true, append(open, w)
+		}
+	}
+	return open, err
+}
+
+// scan reads the writes that the records lack.
+func (p *pass) scan(ctx context.Context) (writes []*write, _ error) {
+	distrusted := func(stripe.Blob) bool { return p.named && len(p.everWriteOnce) > 0 }
+	blobs := slices.Collect(maps.Values(p.stock.unknown(p.isRecent, distrusted)))
+	earlier := openReadings(p.Resume, p.name)
+	defer earlier.close()
+	reader := newReader(p.Cluster)
+	var mu sync.Mutex
+	var failure error
+	read := func(ctx context.Context, blob []source) (err error) {
+		found, known := earlier.get(blob)
+		if !known {
+			if found, err = reader.read(ctx, blob); err == nil {
+				earlier.add(blob, found)
+			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			p.report.Unreadable, failure = p.report.Unreadable+1, err
+		}
+		for _, w := range found {
+			if !known {
+				p.report.ReadBytes += w.size
+			}
+			for _, x := range w.extents {
+				l := p.stock.find(x.Stripe, x.Volume)
+				w.released, w.leftover = w.released || l.released && !p.mayBeForged(w.label.Bucket), l.leftover
+			}
+			if p.Catalog.Group(w.label.Bucket, w.label.Key) != p.id {
+				p.report.Malformed++
+			} else if !p.recent[idOf(w.extents[0])] {
+				writes = append(writes, w)
+			}
+		}
+		return ctx.Err()
+	}
+	err := inParallel(ctx, "reading what the records lack", p.Progress, readsAtOnce, blobs, read)
+	if failure != nil {
+		p.doubt("%d writes cannot be read (%v)", p.report.Unreadable, failure)
+	}
+	return writes, err
+}
