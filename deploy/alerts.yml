@@ -158,6 +158,14 @@ groups:
           summary: "The etcd member at {{ $labels.instance }} has used {{ $value | humanizePercentage }} of its quota."
           runbook: docs/runbook.md#regrowmetadatafilling
 
+      - alert: RegrowNoRecentBackup
+        expr: regrow_cluster_up == 1 unless on (cluster) regrow_backup_age_seconds < 2 * 86400
+        for: 3h
+        labels: {severity: ticket}
+        annotations:
+          summary: The metadata has not been backed up for two days.
+          runbook: docs/runbook.md#regrownorecentbackup
+
       - alert: RegrowCertificateExpiring
         expr: min by (cluster) (regrow_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         for: 1h

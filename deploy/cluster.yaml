@@ -31,6 +31,12 @@ timing:
   grace_period: 168h     # how long data that nothing refers to is kept before it is erased (default)
   audit_every: 24h       # how often stored fragments are compared with the catalog (default)
 
+# One gateway of each site saves the metadata, with the S3 keys' secrets. Without this section none does.
+backups:
+  every: 24h             # (default)
+  keep: 7                # files in each gateway's folder (default)
+  # dir: /mnt/backups    # each gateway writes to DIR/NAME (default: "backups" in its own folder)
+
 links:
   rate: 40Gbit           # each way between each pair of sites (default: no cap)
   price_per_gb: 0.02     # dollars; repair and reads prefer the cheaper links (default)

@@ -381,20 +381,21 @@ func TestAnExternalEtcdGoesBack(t *testing.T) {
 	c.Verify(c.Clients)
 }
 
+func newKey(t *testing.T, c *labtest.Cluster) (id string, _ *load.Client) {
+	var key struct {
+		ID     string `json:"access_key"`
+		Secret string `json:"secret_key"`
+	}
+	c.Must(json.Unmarshal(c.Run("key", "create", "--write", "*", "--json"), &key))
+	client := clientOf(c, labtest.Bucket, load.Credentials{AccessKey: key.ID, SecretKey: key.Secret})
+	t.Cleanup(client.Close)
+	return key.ID, client
+}
+
 // On real members. The backup is older than the copy, and both are older than the restrictions.
 func TestARestoreNeverWidensAccess(t *testing.T) {
 	c := labtest.Start(t, strings.Fields(smallAndEager)...)
 	ctx, root, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
-	newKey := func() (string, *load.Client) {
-		var key struct {
-			ID     string `json:"access_key"`
-			Secret string `json:"secret_key"`
-		}
-		c.Must(json.Unmarshal(c.Run("key", "create", "--write", "*", "--json"), &key))
-		client := clientOf(c, labtest.Bucket, load.Credentials{AccessKey: key.ID, SecretKey: key.Secret})
-		t.Cleanup(client.Close)
-		return key.ID, client
-	}
 	forbidden := func(what string, err error) {
 		t.Helper()
 		if load.StatusOf(err) != http.StatusForbidden {
@@ -405,8 +406,8 @@ func TestARestoreNeverWidensAccess(t *testing.T) {
 	defer scratch.Close()
 	c.Must(errors.Join(scratch.CreateBucket(ctx), scratch.Put(ctx, temporary)))
 	kept := putSmall(t, c, "before", 5)[0]
-	revokedID, revoked := newKey()
-	goodID, good := newKey()
+	revokedID, revoked := newKey(t, c)
+	goodID, good := newKey(t, c)
 	c.Run("backup", backup)
 	rollBack := c.CopyGroup("catalog1")
 	putSmall(t, c, "lost", 200)

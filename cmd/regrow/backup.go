@@ -42,7 +42,9 @@ func (f clusterFlags) withMetadata(ctx context.Context, run func(recovery.Cluste
 func (c *backupCmd) Run(ctx context.Context) error {
 	var saved *recovery.Saved
 	err := c.withMetadata(ctx, func(cluster recovery.Cluster, progress recovery.Progress) (err error) {
-		saved, err = recovery.Backup(ctx, cluster, c.File, progress)
+		if saved, err = recovery.Backup(ctx, cluster, c.File, progress); err == nil {
+			_ = saved.Note(ctx, cluster, c.File) // the backup is good without that
+		}
 		return err
 	})
 	if err != nil {

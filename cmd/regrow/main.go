@@ -30,13 +30,14 @@ type commands struct {
 	Node    nodeCmd    `cmd:"" group:"run" help:"Run a node, which stores and rebuilds fragments."`
 	Gateway gatewayCmd `cmd:"" group:"run" help:"Run a gateway, which serves S3 and carries data between sites."`
 	Healer  healerCmd  `cmd:"" group:"run" help:"Run a healer, which watches a site and directs its repair."`
-	Meta    metaCmd    `cmd:"" group:"run" help:"Run one member of an etcd group, which holds metadata."`
+	Meta    metaCmd    `cmd:"" group:"run" help:"Run members of etcd groups, which hold the metadata."`
 
 	// Operate a cluster.
 	Key     keyCmd     `cmd:"" group:"operate" help:"Create, list and revoke S3 keys."`
 	Bucket  bucketCmd  `cmd:"" group:"operate" help:"List buckets, and make one write-once."`
 	Backup  backupCmd  `cmd:"" group:"operate" help:"Save the metadata to a file."`
 	Restore restoreCmd `cmd:"" group:"operate" help:"Rebuild lost metadata from a backup and the fragments."`
+	Reform  reformCmd  `cmd:"" group:"operate" help:"Start an etcd group that has lost its majority again, from a member that is left."`
 	Budget  budgetCmd  `cmd:"" group:"operate" help:"Set how fast repair may use the links."`
 	Drain   drainCmd   `cmd:"" group:"operate" help:"Move everything off some nodes."`
 	Reclaim reclaimCmd `cmd:"" group:"operate" help:"Let the erasing of unreferenced data go on after it has stopped."`

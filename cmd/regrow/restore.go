@@ -33,32 +33,29 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	if c.NoBackup == (c.File != "") {
 		return errors.New("name a backup file, or say --no-backup")
 	}
+	return c.restore(ctx, recovery.Options{Backup: c.File, Merge: c.Group, DryRun: c.DryRun, AcceptLoss: c.AcceptLoss})
+}
+
+func (f clusterFlags) restore(ctx context.Context, o recovery.Options) error {
 	var r *recovery.Report
-	err := c.withMetadata(ctx, func(cluster recovery.Cluster, progress recovery.Progress) (err error) {
-		r, err = recovery.Restore(ctx, cluster, recovery.Options{
-			Backup: c.File, Merge: c.Group, DryRun: c.DryRun, AcceptLoss: c.AcceptLoss, Progress: progress,
-			Resume: c.resumeFolder(),
-		})
+	err := f.withMetadata(ctx, func(cluster recovery.Cluster, progress recovery.Progress) (err error) {
+		o.Progress, o.Resume = progress, filepath.Join(filepath.Dir(f.path()), "restoring")
+		r, err = recovery.Restore(ctx, cluster, o)
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("%w; it is safe to run the restore again", err)
+		return fmt.Errorf("%w; it is safe to run `regrow restore` again", err)
 	}
-	return c.print(r, func(w io.Writer) { c.describe(w, r) })
+	return f.print(r, func(w io.Writer) { describeRestore(w, r, o.DryRun) })
 }
 
-// resumeFolder is where a restore keeps what it has read, in case it must be run again.
-func (f clusterFlags) resumeFolder() string {
-	return filepath.Join(filepath.Dir(f.path()), "restoring")
-}
-
-func (c *restoreCmd) describe(w io.Writer, r *recovery.Report) {
+func describeRestore(w io.Writer, r *recovery.Report, dryRun bool) {
 	if len(r.LostGroups)+len(r.MergedGroups) == 0 {
 		fmt.Fprintln(w, "The map has every slot where the nodes do. Nothing was changed.")
 		return
 	}
 	verb := "Restored"
-	if c.DryRun {
+	if dryRun {
 		verb = "Would restore"
 	}
 	fmt.Fprintf(w, "%s %s:\n", verb, strings.Join(slices.Concat(r.LostGroups, r.MergedGroups), ", "))
@@ -95,7 +92,7 @@ func (c *restoreCmd) describe(w io.Writer, r *recovery.Report) {
 		fmt.Fprintf(w, "These buckets refuse overwrites and deletes for now, since any may have been made write-once: %s. "+
 			"Run `regrow bucket write-once` or `regrow bucket confirm` for each.\n", strings.Join(r.UnconfirmedBuckets, ", "))
 	}
-	if !c.DryRun {
+	if !dryRun {
 		fmt.Fprintln(w, "Take a new backup.")
 	}
 }

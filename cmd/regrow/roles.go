@@ -25,7 +25,7 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 type gatewayCmd struct{ roleFlags }
 
 func (*gatewayCmd) Help() string {
-	return "A gateway stores nothing. On SIGTERM it finishes the requests under way.\n\n" +
+	return "A gateway stores nothing but the scheduled backups. On SIGTERM it finishes the requests under way.\n\n" +
 		example("regrow gateway --cluster /etc/regrow/cluster.yaml --name a-gateway1 --dir /var/lib/regrow/a-gateway1")
 }
 

@@ -83,11 +83,20 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		printSites(w, s.Sites)
 		printDiskTime(w, s.Sites)
 		printMetadata(w, s.Metadata)
+		printBackup(w, s.Backup)
 		printRacks(w, s.Sites)
 		printMargins(w, s)
 		printRepairs(w, s)
 		printLinks(w, sample.Flows, c.Watch)
 	})
+}
+
+func printBackup(w io.Writer, b *report.Backup) {
+	if b == nil {
+		fmt.Fprintln(w, "No backup is known. Set `backups` in the cluster file.")
+	} else {
+		fmt.Fprintf(w, "The last backup began %s ago: %s, by %s.\n", units.Seconds(b.AgeSeconds), b.File, b.By)
+	}
 }
 
 func printProblems(w io.Writer, problems []report.Problem) {

@@ -1,6 +1,6 @@
 // Package gateway is the role that faces clients and other sites. It puts S3 in front of the catalog
 // and the archive, runs the site's relay, and gathers the cluster's status. One gateway in each
-// site also checks the catalog against the nodes, and they share the recoding. It stores nothing.
+// site also checks the catalog against the nodes, and takes backups, and they share the recoding. It stores nothing else.
 package gateway
 
 import (
@@ -28,6 +28,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/census"
 	"github.com/regrow-archive/regrow/internal/rpc/clock"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
@@ -45,6 +46,7 @@ type Config struct {
 	Map      *clustermap.Map
 	S3       s3.Options // with the catalog and the keys; the gateway adds the rest
 	Wall     clock.Wall
+	Dir      string // for backups
 	Log      *slog.Logger
 }
 
@@ -61,6 +63,7 @@ type Gateway struct {
 	patrol       *check.Patrol
 	doomed       *check.Doomed
 	certificates expiry.Watch
+	backups      recovery.Schedule
 
 	leaders [256]atomic.Int32             // by site: the healer that answered last
 	saved   atomic.Pointer[report.Totals] // the totals that were last made durable for a status
@@ -92,6 +95,10 @@ func New(c Config) *Gateway {
 	g.patrol, g.doomed = g.newPatrol(), check.NewDoomed(g.S3.Catalog, g.archive.Labels)
 	g.certificates = expiry.Watch{
 		Cluster: c.Cluster, Site: c.Self.Site, OnDuty: g.relay.First, HTTPS: c.S3.CertFile != "", Records: c.Map.Records(),
+	}
+	g.backups = recovery.Schedule{
+		Cluster: g.metadata, Self: c.Self, Dir: c.Dir, Now: g.clock.Now, Log: c.Log,
+		OnDuty: func() bool { return g.relay.First() && c.Map.Snapshot().Founded() },
 	}
 	g.S3.Cluster, g.S3.Archive, g.S3.Live, g.S3.Ready = c.Cluster, g.archive, g.Live, g.Ready
 	m := memory.Of(c.Cluster()) // slow clients may hold half
@@ -157,6 +164,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	servers, ctx := errgroup.WithContext(ctx)
 	wg.Go(func() { g.patrol.Run(ctx) })
 	wg.Go(func() { g.certificates.Run(ctx) })
+	wg.Go(func() { g.backups.Run(ctx) })
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })
 	servers.Go(func() error {
 		defer stopRest()

@@ -11,9 +11,16 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 var errMapEmpty = errors.New("it is empty, so the cluster is new or the map was erased")
+
+func (g *Gateway) metadata() recovery.Cluster {
+	via := func(topology.SiteID) *wire.Client { return g.client }
+	return recovery.Cluster{File: g.Cluster(), Map: g.Groups[0].Client, Catalog: g.S3.Catalog, Via: via}
+}
 
 // examineGroups tries every etcd group. One that takes writes but is not in use, as when it was erased,
 // counts as refusing them.
@@ -58,7 +65,7 @@ func (g *Gateway) addRecords(ctx context.Context, s *report.Status) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportLimit)
 	defer cancel()
-	err := cmp.Or(g.patrol.Register.Report(ctx, g.Cluster(), s), g.certificates.Report(ctx, s))
+	err := cmp.Or(g.patrol.Register.Report(ctx, g.Cluster(), s), g.certificates.Report(ctx, s), g.backups.Report(ctx, s))
 	if err != nil && s.Healthy {
 		s.Add(report.Problem{
 			Kind: report.NoAnswer, Severity: report.Error, Subject: topology.MapGroup,

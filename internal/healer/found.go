@@ -48,17 +48,14 @@ func (h *leader) found(ctx context.Context, m *clustermap.Snapshot) error {
 	if err := nodes.Conclusive(c); err != nil {
 		return err
 	}
-	if m.Era == 0 {
-		lost, err := h.Catalog.Lost(ctx)
-		if err != nil {
-			return err
-		}
-		// If a catalog group is set up, the map was erased, and what the nodes hold against it must stand.
-		if !slices.Contains(lost, false) {
-			return cmp.Or(h.Map.Found(ctx, lineage.Era(volume.EpochAt(time.Now()))), errNewEra)
-		}
+	if m.Era != 0 {
+		return h.Catalog.Format(ctx, m.Era)
 	}
-	return h.Catalog.Format(ctx, m.Era)
+	// If a catalog group is set up, the map was erased, and what the nodes hold against it must stand.
+	if lost, err := h.Catalog.Lost(ctx); err != nil || slices.Contains(lost, false) {
+		return err
+	}
+	return cmp.Or(h.Map.Found(ctx, lineage.Era(volume.EpochAt(time.Now()))), errNewEra)
 }
 
 // foundOrWait paces the attempts, each of which calls every node.

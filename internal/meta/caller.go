@@ -28,15 +28,16 @@ const (
 
 // caller puts questions to a member's peers.
 type caller struct {
-	peers  []*topology.Process
+	peers  func() []*topology.Process
 	client *http.Client
 }
 
-func newCaller(c *topology.Cluster, from topology.SiteID, peers []*topology.Process, creds *credentials) *caller {
+func newCaller(file func() *topology.Cluster, from topology.SiteID, peers func() []*topology.Process, creds *credentials) *caller {
 	dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
 		name, _, _ := net.SplitHostPort(addr)
+		c := file()
 		peer := c.Process(name)
 		if peer == nil {
 			return nil, fmt.Errorf("the cluster file has no member %q", name)
@@ -90,7 +91,7 @@ func callAll[A any](ctx context.Context, c *caller, verb string, timeout time.Du
 		mu      sync.Mutex
 		answers []A
 	)
-	for _, p := range c.peers {
+	for _, p := range c.peers() {
 		wg.Go(func() {
 			if answer, err := call[A](ctx, c, p.Name, verb, timeout, question); err == nil {
 				mu.Lock()

@@ -14,7 +14,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
 const (
@@ -29,6 +28,9 @@ func (m *member) enter(ctx context.Context) error {
 	for {
 		view := m.look(ctx, log, &w)
 		view.Doubtful = m.doubtful
+		if err := m.learn(view.Self.Latest); err != nil {
+			return err
+		}
 		if view.Self.Voter && view.Behind() {
 			if _, err := m.record(func(l *disk.Ledger) { l.Voter = false }); err != nil {
 				return err
@@ -59,7 +61,12 @@ func (m *member) enter(ctx context.Context) error {
 			m.Log.Warn("waiting to join the group", "because", d.Why)
 			complainAt = time.Now().Add(complainEvery)
 		}
-		if pace.Sleep(ctx, min(50*time.Millisecond+time.Since(w.first)/20, time.Second)) != nil {
+		select {
+		case <-time.After(min(50*time.Millisecond+time.Since(w.first)/20, time.Second)):
+		case r := <-m.reformations:
+			r.done <- m.reform(ctx, r.generation)
+			log = m.inspect()
+		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
@@ -70,7 +77,10 @@ func (m *member) inspect() (log disk.Log) {
 	var err error
 	if ledger, _ := m.snapshot(); ledger.Voter {
 		var doubtful bool
-		if log, doubtful, err = m.folder.Inspect(ledger.History); err != nil {
+		if err = m.folder.Adopt(ledger.History); err == nil {
+			log, doubtful, err = m.folder.Inspect(ledger.History)
+		}
+		if err != nil {
 			m.Log.Warn("the folder is damaged", "err", err)
 		}
 		m.doubtful = m.doubtful || doubtful
@@ -102,16 +112,20 @@ func (w *watch) timeout() time.Duration {
 func (m *member) look(ctx context.Context, log disk.Log, w *watch) guard.View {
 	began := time.Now()
 	peers := callAll[guard.Report](ctx, m.caller, "report", w.timeout(), struct{}{})
+	ledger, _ := m.snapshot()
+	latest := guard.Latest(ledger.Latest, peers)
+	for i := range peers {
+		peers[i] = peers[i].Since(latest)
+	}
 	if guard.Led(peers) || w.since.IsZero() || len(peers) < w.answered {
 		w.since = began
 	}
 	w.answered = len(peers)
-	ledger, _ := m.snapshot()
 	return guard.View{
 		Self: guard.Report{
 			Name: m.Self.Name, Blank: m.folder.Blank(), History: ledger.History,
-			Voter: ledger.Voter && !m.damaged, Term: log.Term, Last: log.Last,
-		},
+			Voter: ledger.Voter && !m.damaged, Term: log.Term, Last: log.Last, Generation: ledger.Generation, Seats: ledger.Seats,
+		}.Since(latest),
 		Count: ledger.Count, First: m.group.Members[0].Name == m.Self.Name,
 		Size: len(m.group.Members), Peers: peers, Waited: time.Since(w.since) > patience,
 	}
@@ -186,7 +200,8 @@ func (m *member) resume(ctx context.Context, d guard.Decision, peers []guard.Rep
 func (m *member) rejoin(ctx context.Context, place admission, view guard.View) error {
 	_, err := m.record(func(l *disk.Ledger) {
 		clear(l.Heard) // counts from a history that the group has lost would make its sound members seem old
-		l.History, l.Voter = place.History, false
+		l.History, l.Voter, l.Seats = place.History, false, place.Seats
+		l.Generation, l.Latest = place.Generation, max(l.Latest, place.Generation)
 		for _, p := range view.Peers {
 			l.Count = max(l.Count, p.Heard)
 		}
@@ -205,18 +220,26 @@ func (m *member) rejoin(ctx context.Context, place admission, view guard.View) e
 func (m *member) trust(d guard.Decision) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, p := range m.peers {
-		if (d.Best || slices.Contains(d.Trusted, p.Name)) && !slices.Contains(m.trusted, p.Name) {
-			m.trusted = append(m.trusted, p.Name)
+	m.trustsAll = m.trustsAll || d.Best
+	for _, name := range d.Trusted {
+		if !slices.Contains(m.trusted, name) {
+			m.trusted = append(m.trusted, name)
 		}
 	}
 }
 
-// count makes every earlier copy of the folder recognisably old.
+// count makes every earlier copy of the folder recognisably old. It also exchanges word of the latest generation.
 func (m *member) count(ctx context.Context) error {
-	ledger, err := m.record(func(l *disk.Ledger) { l.Count++ })
-	if err == nil {
-		callAll[struct{}](ctx, m.caller, "count", askTimeout, tally{ledger.History, ledger.Count})
+	_, run := m.snapshot()
+	ledger, err := m.record(func(l *disk.Ledger) {
+		l.Count++
+		if l.Seats != 0 && run != nil {
+			l.Seats = max(l.Seats, run.voters())
+		}
+	})
+	if err != nil {
+		return err
 	}
-	return err
+	heard := callAll[guard.Generation](ctx, m.caller, "count", askTimeout, tally{ledger.History, ledger.Count, ledger.Latest})
+	return m.learn(slices.Max(append(heard, 0)))
 }

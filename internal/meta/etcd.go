@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -75,7 +76,7 @@ func (m *member) startEtcd() (r *run, err error) {
 
 func (m *member) stopEtcd(r *run) {
 	m.mu.Lock()
-	m.run, m.trusted = nil, nil
+	m.run, m.trusted, m.trustsAll = nil, nil, false
 	m.mu.Unlock()
 	r.HardStop()
 }
@@ -146,6 +147,10 @@ func useProxy(c *topology.Cluster, site topology.SiteID, peers []*topology.Proce
 func (r *run) commitNothing(ctx context.Context) error {
 	_, err := r.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
 	return err
+}
+
+func (r *run) voters() int {
+	return len(slices.DeleteFunc(r.Cluster().Members(), func(m *membership.Member) bool { return m.IsLearner }))
 }
 
 func (r *run) nameOf(id types.ID) string {

@@ -3,25 +3,31 @@ package meta
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 )
 
 // A leader that steps down waits this long for the writes under way, and then for its heir.
 const hushTimeout, moveTimeout = 2 * time.Second, 2 * electionTimeout
 
-var errNotLeader = errors.New("it is not the leader")
+var (
+	errNotLeader = errors.New("it is not the leader")
+	errUnlisted  = errors.New("the asker has left the cluster file")
+)
 
 // lead proves that this member leads a quorum now, by committing an entry.
 func (m *member) lead(ctx context.Context) (*run, raftStatus, error) {
-	_, run := m.snapshot()
-	if run == nil {
+	ledger, run := m.snapshot()
+	if run == nil || ledger.Retired() {
 		return nil, raftStatus{}, errStopped
 	}
 	before, err := run.status()
@@ -49,7 +55,11 @@ func (m *member) vouch(ctx context.Context, asker string, a applicant) (guard.Vo
 	if err != nil {
 		return guard.Voucher{}, err
 	}
-	known, listed := run.Cluster().Member(a.ID), etcdMember(a.ID, m.peer(asker))
+	self := m.peer(asker)
+	if self == nil {
+		return guard.Voucher{}, errUnlisted
+	}
+	known, listed := run.Cluster().Member(a.ID), etcdMember(a.ID, self)
 	voter := known != nil && !known.IsLearner && slices.Equal(known.PeerURLs, listed.PeerURLs)
 	entry, err := m.folder.Entry(a.Commit)
 	return guard.Voucher{Voter: voter, Term: status.Term, Matched: status.Matched[a.ID], Entry: entry}, err
@@ -57,13 +67,15 @@ func (m *member) vouch(ctx context.Context, asker string, a applicant) (guard.Vo
 
 // admission is a learner's place in the group.
 type admission struct {
-	History guard.History
-	ID      types.ID
-	Term    uint64
+	History    guard.History
+	ID         types.ID
+	Term       uint64
+	Generation guard.Generation
+	Seats      int // as in the ledger
 }
 
 // readmit replaces whichever member has the asker's name by a learner with a new id. Nothing promised
-// under the old id is counted again.
+// under the old id is counted again. An asker with a new name takes the seat of a member that has left the cluster file.
 func (m *member) readmit(ctx context.Context, asker string, _ struct{}) (admission, error) {
 	ctx, done := m.change(ctx)
 	defer done()
@@ -71,17 +83,42 @@ func (m *member) readmit(ctx context.Context, asker string, _ struct{}) (admissi
 	if err != nil {
 		return admission{}, err
 	}
-	for _, old := range run.Cluster().Members() {
-		if old.Name == asker {
-			if _, err := run.RemoveMember(ctx, uint64(old.ID)); err != nil {
-				return admission{}, err
-			}
-		}
+	self := m.peer(asker)
+	if self == nil {
+		return admission{}, errUnlisted
 	}
-	learner := etcdMember(types.ID(rand.Uint64()|1), m.peer(asker))
+	if err := m.vacate(ctx, run, asker); err != nil {
+		return admission{}, err
+	}
+	learner := etcdMember(types.ID(rand.Uint64()|1), self)
 	learner.IsLearner = true
 	_, err = run.AddMember(ctx, *learner)
-	return admission{History: guard.History(run.Cluster().ID()), ID: learner.ID, Term: status.Term}, err
+	ledger, _ := m.snapshot()
+	place := admission{History: guard.History(run.Cluster().ID()), ID: learner.ID, Term: status.Term, Generation: ledger.Generation}
+	if ledger.Seats != 0 {
+		place.Seats = max(ledger.Seats, run.voters()+1)
+	}
+	return place, err
+}
+
+// vacate removes the member whose seat the asker is to have, if there is one.
+func (m *member) vacate(ctx context.Context, run *run, asker string) error {
+	members := run.Cluster().Members()
+	i := slices.IndexFunc(members, func(old *membership.Member) bool { return old.Name == asker })
+	if i < 0 {
+		i = slices.IndexFunc(members, func(old *membership.Member) bool { return old.Name != m.Self.Name && m.peer(old.Name) == nil })
+		if i < 0 {
+			return nil
+		}
+		// That one may still be running, and needed.
+		reports := callAll[guard.Report](ctx, m.caller, "report", askTimeout, struct{}{})
+		reports = slices.DeleteFunc(reports, func(r guard.Report) bool { return !r.Current })
+		if 1+len(reports) < guard.Quorum(run.voters()-1) {
+			return fmt.Errorf("the members in the cluster file would have no quorum without %s", members[i].Name)
+		}
+	}
+	_, err := run.RemoveMember(ctx, uint64(members[i].ID))
+	return err
 }
 
 func (m *member) promote(ctx context.Context, _ string, id types.ID) (struct{}, error) {
@@ -108,10 +145,11 @@ func (m *member) handOver(run *run) {
 	if run.Leader() != run.MemberID() {
 		return
 	}
-	present := &caller{client: m.caller.client}
+	var answered []*topology.Process
+	present := &caller{func() []*topology.Process { return answered }, m.caller.client}
 	for _, r := range callAll[guard.Report](context.Background(), m.caller, "report", askTimeout, struct{}{}) {
 		if p := m.peer(r.Name); p != nil {
-			present.peers = append(present.peers, p)
+			answered = append(answered, p)
 		}
 	}
 	hushing, cancel := context.WithTimeout(context.Background(), hushTimeout)

@@ -3,8 +3,8 @@
 //
 // A member owns both of its ports, and etcd runs behind them only when package guard allows it:
 //
-//   - The peer port is always open, to the group's other members alone. It carries the guard's questions,
-//     and Raft for the peers that the member trusts.
+//   - The peer port is always open, to the group's other members. It carries the guard's questions,
+//     and Raft for the peers that the member trusts. An operator may only ask there for a report, and to Reform the group.
 //   - The client port is open only while the member is a voter that has caught up since it started, and
 //     whose database has been compared with its peers'. It keeps healers from some of the keys.
 //
@@ -12,6 +12,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ import (
 	"sync"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
@@ -32,6 +35,7 @@ import (
 // Config says which member to run.
 type Config struct {
 	Cluster  *topology.Cluster
+	Latest   func() *topology.Cluster // optional: the file as it is now, in which other members may have been replaced
 	Self     *topology.Process
 	Identity *pki.Identity
 	Dir      string
@@ -39,7 +43,8 @@ type Config struct {
 	Healers  Restrictions
 	Log      *slog.Logger
 
-	SetHealth func(check func() error) // optional: is told how to check that the member serves
+	Fence     func(context.Context, clientv3.KV) error // closes the group when it is re-formed, by transactions
+	SetHealth func(check func() error)                 // optional: is told how to check that the member serves
 
 	electionTimeout time.Duration // for tests
 }
@@ -48,21 +53,23 @@ type Config struct {
 type member struct {
 	Config
 	group  *topology.Group
-	peers  []*topology.Process
 	folder disk.Folder
 	tls    *credentials
 	caller *caller
+
+	reformations chan reformation // taken while etcd is stopped
 
 	doubtful  bool       // the database should be replaced, if the group can spare this member
 	recording sync.Mutex // held while the ledger is written, so that a slow disk does not silence the member
 	changing  sync.Mutex // held by a leader while it changes the membership
 
-	mu      sync.Mutex
-	ledger  disk.Ledger
-	damaged bool          // not in the ledger: what looks like damage may pass, like a lack of permission or of memory
-	stopped *guard.Report // what the folder holds; nil while that is unknown, or etcd may be changing it
-	run     *run          // nil while etcd is stopped
-	trusted []string      // the peers that may hear from etcd until it has caught up
+	mu        sync.Mutex
+	ledger    disk.Ledger
+	damaged   bool          // not in the ledger: what looks like damage may pass, like a lack of permission or of memory
+	stopped   *guard.Report // what the folder holds; nil while that is unknown, or etcd may be changing it
+	run       *run          // nil while etcd is stopped
+	trusted   []string      // the peers that may hear from etcd until it has caught up
+	trustsAll bool
 }
 
 // Run runs one member until ctx ends, and then hands over its leadership and stops.
@@ -99,11 +106,14 @@ func Run(ctx context.Context, c Config) error {
 }
 
 func newMember(c Config) (*member, error) {
-	m := &member{Config: c, folder: disk.Folder(c.Dir)}
+	m := &member{Config: c, folder: disk.Folder(c.Dir), reformations: make(chan reformation)}
+	if c.Latest == nil {
+		m.Latest = func() *topology.Cluster { return c.Cluster }
+	}
 	isSelf := func(p *topology.Process) bool { return p.Name == c.Self.Name }
 	for _, g := range c.Cluster.Groups {
 		if slices.ContainsFunc(g.Members, isSelf) {
-			m.group, m.peers = g, slices.DeleteFunc(slices.Clone(g.Members), isSelf)
+			m.group = g
 		}
 	}
 	if m.group == nil {
@@ -113,8 +123,20 @@ func newMember(c Config) (*member, error) {
 	if m.tls, err = loadCredentials(c.Identity); err != nil {
 		return nil, err
 	}
-	m.caller = newCaller(c.Cluster, c.Self.Site, m.peers, m.tls)
-	return m, useProxy(c.Cluster, c.Self.Site, m.peers)
+	m.caller = newCaller(m.Latest, c.Self.Site, m.peers, m.tls)
+	return m, useProxy(c.Cluster, c.Self.Site, m.peers())
+}
+
+// peers are the group's other members, as the cluster file has them now.
+func (m *member) peers() []*topology.Process {
+	members := m.Latest().Groups[slices.Index(m.Cluster.Groups, m.group)].Members
+	return slices.DeleteFunc(slices.Clone(members), func(p *topology.Process) bool { return p.Name == m.Self.Name })
+}
+
+// seats is the number of the group's voters.
+func (m *member) seats() int {
+	ledger, _ := m.snapshot()
+	return cmp.Or(ledger.Seats, len(m.group.Members))
 }
 
 // open reads the ledger, and refuses a folder that is another member's.

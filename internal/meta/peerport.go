@@ -53,9 +53,15 @@ func (m *member) peerServer() *http.Server {
 	mux.HandleFunc(rafthttp.RaftPrefix, m.raftPost)
 	mux.HandleFunc(rafthttp.ProbingPrefix, stallProbe)
 	mux.HandleFunc("/", m.toEtcd)
+	operator := http.NewServeMux()
+	operator.Handle("POST "+verbPrefix+"report", answer(m.report))
+	operator.Handle("POST "+verbPrefix+"reform", answer(m.askedToReform))
 	return &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if m.peer(askerOf(r)) == nil {
+			if _, role := pki.PeerOf(r.TLS); role == topology.Admin {
+				operator.ServeHTTP(w, r)
+				return
+			} else if m.peer(askerOf(r)) == nil {
 				http.Error(w, "this port is for the members of "+m.group.Name, http.StatusForbidden)
 				return
 			}
@@ -75,7 +81,7 @@ func askerOf(r *http.Request) string {
 }
 
 func (m *member) peer(name string) *topology.Process {
-	for _, p := range m.peers {
+	for _, p := range m.peers() {
 		if p.Name == name {
 			return p
 		}
@@ -144,7 +150,7 @@ func stallProbe(w http.ResponseWriter, r *http.Request) {
 func (m *member) trusts(_ context.Context, asker string, _ struct{}) (bool, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.run != nil && slices.Contains(m.trusted, asker), nil
+	return m.run != nil && (m.trustsAll || slices.Contains(m.trusted, asker)), nil
 }
 
 func (m *member) report(_ context.Context, asker string, _ struct{}) (r guard.Report, err error) {
@@ -158,7 +164,7 @@ func (m *member) report(_ context.Context, asker string, _ struct{}) (r guard.Re
 			return r, err
 		}
 		r = guard.Report{Current: run.current.Load(), Leader: run.nameOf(status.Leader), Term: status.Term}
-		if r.Leader == "" {
+		if r.Leader == "" || ledger.Retired() {
 			log, err := m.folder.Tail()
 			if err != nil {
 				return r, err
@@ -172,20 +178,24 @@ func (m *member) report(_ context.Context, asker string, _ struct{}) (r guard.Re
 	}
 	r.Name, r.History, r.Voter = m.Self.Name, ledger.History, voter
 	r.Count, r.Heard = ledger.Count, ledger.Heard[asker]
-	return r, nil
+	r.Generation, r.Sound, r.Seats = ledger.Generation, voter, m.seats()
+	return r.Since(ledger.Latest), nil
 }
 
 // tally is a member's count, which means something only within its history.
 type tally struct {
 	History guard.History
 	Count   uint64
+	Latest  guard.Generation
 }
 
-func (m *member) hear(_ context.Context, asker string, t tally) (struct{}, error) {
-	_, err := m.record(func(l *disk.Ledger) {
+// hear answers with the latest generation.
+func (m *member) hear(_ context.Context, asker string, t tally) (guard.Generation, error) {
+	ledger, err := m.record(func(l *disk.Ledger) {
 		if l.History == t.History {
 			l.Heard[asker] = max(l.Heard[asker], t.Count)
 		}
+		l.Latest = max(l.Latest, t.Latest)
 	})
-	return struct{}{}, err
+	return ledger.Latest, err
 }

@@ -39,6 +39,7 @@ func (m *member) runEtcd(ctx context.Context) error {
 		m.widenTrust,
 		func(ctx context.Context) error { return m.follow(ctx, run) },
 		m.keepCounting,
+		m.stopIfRetired,
 		run.crashIfStuck,
 	} {
 		wg.Go(func() {
@@ -155,7 +156,7 @@ func (m *member) widenTrust(ctx context.Context) error {
 	w := watch{first: time.Now()}
 	for pace.Sleep(ctx, electionTimeout/2) == nil {
 		m.mu.Lock()
-		done := len(m.trusted) == len(m.peers)
+		done := m.trustsAll
 		m.mu.Unlock()
 		if done {
 			break

@@ -42,11 +42,12 @@ func (m *member) awaitChore(ctx context.Context, run *run) chore {
 			}
 			readLogAt = began.Add(logEvery)
 		}
-		if began := time.Now(); began.After(hashAt) && len(m.peers) > 0 {
+		if began := time.Now(); began.After(hashAt) && len(m.peers()) > 0 {
 			own, err := hash(run, 0)
 			took := time.Since(began)
 			hashAt = began.Add(time.Duration(run.Backend().SizeInUse()/hashRate) * time.Second)
-			peer := m.peers[rand.IntN(len(m.peers))].Name
+			peers := m.peers()
+			peer := peers[rand.IntN(len(peers))].Name
 			other, silent := call[mvcc.KeyValueHash](ctx, m.caller, peer, "digest", askTimeout+4*took, own.Revision)
 			if (err != nil || silent == nil && other != own) && m.compare(ctx, run, askTimeout) == outvoted {
 				return m.verify
@@ -100,7 +101,7 @@ func (m *member) compare(ctx context.Context, run *run, timeout time.Duration) v
 	switch {
 	case guard.Outvoted(own, run.current.Load(), others):
 		return outvoted
-	case slices.Contains(others, own) || len(m.peers) < 2:
+	case slices.Contains(others, own) || m.seats() < 3:
 		return confirmed
 	}
 	return undecided
@@ -163,7 +164,7 @@ func hash(run *run, revision int64) (mvcc.KeyValueHash, error) {
 func (m *member) spared(ctx context.Context) bool {
 	reports := callAll[guard.Report](ctx, m.caller, "report", askTimeout, struct{}{})
 	reports = slices.DeleteFunc(reports, func(r guard.Report) bool { return !r.Current })
-	return len(reports) >= guard.Quorum(len(m.group.Members)) || len(m.peers) < 2
+	return len(reports) >= guard.Quorum(m.seats()) || m.seats() < 3
 }
 
 func (m *member) needsDefrag(run *run) bool {

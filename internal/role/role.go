@@ -99,13 +99,30 @@ func (p *Process) serve(ctx context.Context) error {
 	}
 	return meta.Run(ctx, meta.Config{
 		Cluster: p.Cluster(), Self: p.Self, Identity: p.Identity, Dir: p.Dir, Listen: p.Listen, Log: p.Log,
-		Healers: p.restrictions(), SetHealth: p.Metrics.SetHealth,
+		Latest: p.Cluster, Healers: p.restrictions(), Fence: p.fenceReformed, SetHealth: p.Metrics.SetHealth,
 	})
+}
+
+func (p *Process) holdsMap() bool {
+	return slices.ContainsFunc(p.Cluster().Groups[0].Members, func(m *topology.Process) bool { return m.Name == p.Name })
+}
+
+// fenceReformed closes this etcd member's group, which is being re-formed from it.
+func (p *Process) fenceReformed(ctx context.Context, kv clientv3.KV) error {
+	group := catalog.FenceOf(kv)
+	if p.holdsMap() {
+		group = clustermap.FenceOf(kv)
+	}
+	h, err := group.Read(ctx, nil)
+	if err != nil {
+		return err
+	}
+	return group.Fence(ctx, h.Head.Era, "it was re-formed from "+p.Name+", which may have missed the last changes")
 }
 
 // restrictions are what this etcd member keeps healers from.
 func (p *Process) restrictions() meta.Restrictions {
-	if slices.ContainsFunc(p.Cluster().Groups[0].Members, func(m *topology.Process) bool { return m.Name == p.Name }) {
+	if p.holdsMap() {
 		return meta.Restrictions{ReadOnly: clustermap.NotHealers()}
 	}
 	return meta.Restrictions{ReadOnly: catalog.ClientPrefixes(), Secret: catalog.SecretPrefixes()}
@@ -145,6 +162,7 @@ func (p *Process) gateway(ctx context.Context) error {
 	}
 	g := gateway.New(gateway.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Groups: groups, Map: clusterMap, S3: face, Wall: p.Wall, Log: p.Log,
+		Dir: p.Dir,
 	})
 	p.Metrics.SetHealth(g.Ready)
 	p.Metrics.Admission(g.S3.Gate.State)

@@ -49,7 +49,9 @@ func (g Group) Problems() (problems []Problem) {
 	shrink := "Members compact and defragment by themselves: read the log of the largest, and restart it with `regrow meta`. " +
 		"If all are large, the group holds too many objects."
 	restore := "Run `regrow restore FILE` with the latest backup, or `regrow restore --no-backup`. Nothing needs to be stopped first."
+	lost := " If most will not be back soon, run `regrow reform " + g.Name + "`."
 	if g.External {
+		lost = " If most are lost for good, see `regrow restore --help`."
 		start = "Find out why with `etcdctl endpoint status`, and start them."
 		shrink = "Run `etcdctl compact` and `etcdctl defrag`, or raise its quota. If it is full, then run `etcdctl alarm disarm`."
 	}
@@ -59,7 +61,7 @@ func (g Group) Problems() (problems []Problem) {
 	}
 	switch {
 	case !g.Quorum:
-		add(NoQuorum, Error, start+" If most are lost for good, see `regrow restore --help`.", "has no quorum: %s.", up)
+		add(NoQuorum, Error, start+lost, "has no quorum: %s.", up)
 	case g.Fenced:
 		add(Behind, Error, restore, "was erased or has gone back in time: %s. It is fenced, and nothing is freed.", g.Behind)
 	case g.Behind != "":

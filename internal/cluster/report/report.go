@@ -22,6 +22,7 @@ type Status struct {
 	Repair            Repair        `json:"repair"`
 	Check             Check         `json:"check"`
 	Metadata          []Group       `json:"metadata"`
+	Backup            *Backup       `json:"backup,omitempty"`
 	Sites             []Site        `json:"sites"`
 	Links             []Link        `json:"links"`
 }

@@ -67,7 +67,7 @@ type parser struct {
 
 func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "local_parities", "repair_share", "cache", "scrub_rate",
-		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload")
+		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload", "backups")
 	if version := v.need("version", "1"); version.text("") != strconv.Itoa(Version) {
 		if version.present() {
 			v.doc.problems = nil // another version has other settings
@@ -110,6 +110,12 @@ func (p *parser) file(v value) {
 	}
 	steps := v.get("steps").only("page", "batch", "slice")
 	c.Steps = Steps{steps.get("page").integer(0, 0, 4096), steps.get("batch").integer(0, 0, 4096), steps.get("slice").integer(0, 0, 4<<20)}
+	if b := v.get("backups").only("every", "keep", "dir"); b.present() {
+		c.Backups = Backups{b.get("every").duration(24 * time.Hour), b.get("keep").integer(7, 1, 1000), b.get("dir").text("")}
+		if dir := c.Backups.Dir; dir != "" && dir[0] != '/' {
+			b.get("dir").errorf("dir is %q; give a path that begins with /", dir)
+		}
+	}
 	c.Workload = workload(v.get("workload"))
 
 	sites := v.get("sites").list()

@@ -50,6 +50,7 @@ type Cluster struct {
 	Links   [][]Link // by sending site, then receiving site; the diagonal prices traffic inside a site
 	Timing  Timing
 	Steps   Steps
+	Backups Backups
 
 	Workload Workload
 
@@ -65,6 +66,13 @@ type Cluster struct {
 
 	byName map[string]*Process
 	byID   map[NodeID]*Process
+}
+
+// Backups is the schedule on which one gateway of each site saves the metadata.
+type Backups struct {
+	Every time.Duration // zero for none
+	Keep  int           // by each gateway
+	Dir   string        // in which each gateway has a folder; if empty, it uses its own
 }
 
 // Steps are the most that repair and the disks take on at a time, as of a process's start. Zero is the usual size, which is

@@ -52,7 +52,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/fence"
 )
 
 // Catalog is safe for concurrent use. No call waits more than about five seconds for a group that
@@ -70,7 +69,7 @@ func New(groups []*clientv3.Client) *Catalog {
 	c := &Catalog{now: time.Now}
 	for i, client := range groups {
 		stamp := encode(stampRecord{Group: i, Of: len(groups)})
-		f := fence.New(client.KV, statePrefix, historyPrefix)
+		f := FenceOf(client.KV)
 		c.groups = append(c.groups, &group{
 			id: stripe.Group(i), kv: client.KV, leases: client.Lease, stamp: stamp, patience: patience, fence: f,
 			memory: new(memory), floor: new(atomic.Int64),

@@ -40,6 +40,9 @@ type receipt struct {
 	revision int64
 }
 
+// FenceOf gives the history of a catalog group.
+func FenceOf(etcd clientv3.KV) *fence.Group { return fence.New(etcd, statePrefix, historyPrefix) }
+
 // Fences gives each group's history.
 func (c *Catalog) Fences() (fences []*fence.Group) {
 	for _, g := range c.groups {

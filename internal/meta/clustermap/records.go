@@ -25,7 +25,10 @@ type Records struct {
 }
 
 // Records are those that the gateways of all sites share.
-func (m *Map) Records() Records { return Records{kv: m.etcd, prefix: sharedRecords} }
+func (m *Map) Records() Records { return SharedRecords(m.etcd) }
+
+// SharedRecords are the same, for one who does not follow the map.
+func SharedRecords(etcd clientv3.KV) Records { return Records{kv: etcd, prefix: sharedRecords} }
 
 // SiteRecords are those that a site's leader keeps for its successors, and in which an operator may leave word for it.
 func SiteRecords(etcd clientv3.KV, site topology.SiteID) Records {

@@ -3,6 +3,7 @@
 //	ledger        whose folder this is, and the counts of package guard
 //	crash         Go's report of the last run's crash, if it crashed
 //	member/       etcd's own log and database
+//	reformed/     what is to take its place, while the group is re-formed from this member
 //	history-HEX/  a member/ left from another founding of the group; kept for the operator
 //
 // The ledger is a version byte, a CBOR map, and the CRC-32C of both, big-endian.
@@ -45,7 +46,13 @@ type Ledger struct {
 	Voter   bool              // the log is a voter's, and is not known to be old
 	Count   uint64            // this member's
 	Heard   map[string]uint64 // its peers', by name
+
+	Generation, Latest guard.Generation // of the log, and the highest that was heard of
+	Seats              int              // the most voters that a re-formed group has had; zero for any other
 }
+
+// Retired says that the group has been re-formed since the log was begun.
+func (l Ledger) Retired() bool { return l.Latest > l.Generation }
 
 func (f Folder) path(name string) string { return filepath.Join(string(f), name) }
 

@@ -54,6 +54,10 @@ type Report struct {
 	Last    Position // given only while it follows no one
 	Count   uint64   // its own
 	Heard   uint64   // the highest count that it has heard from the member that asks
+
+	Generation, Latest Generation // of its log, and the highest that it has heard of
+	Sound              bool       // it would be a Voter if it were not retired
+	Seats              int        // the group's voters: all of the cluster file's, except while a re-formed group grows
 }
 
 // View is what a starting member knows.
@@ -127,6 +131,8 @@ func (v View) unfit() string {
 	switch {
 	case v.Self.Blank:
 		return "its folder is empty"
+	case v.Self.Retired():
+		return "its group has been re-formed"
 	case v.Behind():
 		return "its folder is an old copy"
 	case !v.Self.Voter:
@@ -136,9 +142,9 @@ func (v View) unfit() string {
 }
 
 // founding tells a first start from an erased disk: every peer answers, and none has ever heard from
-// this member. The first member names the history, and the others take it up.
+// this member. The first member names the history, and the others take it up. A re-formed group has no founders.
 func (v View) founding() (History, bool) {
-	if !v.Self.Blank || !v.complete() || v.Behind() {
+	if !v.Self.Blank || !v.complete() || v.Behind() || Latest(0, v.Peers) > 0 {
 		return 0, false
 	}
 	var history History
@@ -184,7 +190,7 @@ func (v View) election() Decision {
 			}
 		}
 	}
-	switch quorum := Quorum(v.Size); {
+	switch quorum := Quorum(cmp.Or(v.Self.Seats, v.Size)); {
 	case voters < quorum:
 		return Decision{Why: fmt.Sprintf("only %d of the %d members it needs answer with a sound log", voters, quorum)}
 	case !v.Waited && (!v.complete() || current >= quorum || v.Doubtful):

@@ -43,6 +43,9 @@ func (c *cluster) Collect(metrics chan<- prometheus.Metric) {
 	for _, group := range sample.Status.Metadata {
 		out.group(group)
 	}
+	if b := sample.Status.Backup; b != nil {
+		out.gauge("backup_age_seconds", "Time since the last backup of the metadata began.", b.AgeSeconds)
+	}
 	out.repair(sample.Status.Repair)
 	for _, site := range sample.Status.Sites {
 		out.site(site)

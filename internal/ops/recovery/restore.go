@@ -19,6 +19,7 @@ const maxExamples = 20
 // Options say what to restore from, and how.
 type Options struct {
 	Backup     string   // a file; without one, every stripe that a group does not know is read
+	NoneEmpty  bool     // refuse if a group is empty, since the operator has not said that there is no backup
 	Merge      []string // groups to merge into although they do not seem to be behind
 	Resume     string   // optional: a folder that keeps what has been read until a restore finishes
 	DryRun     bool
@@ -86,6 +87,8 @@ func Restore(ctx context.Context, c Cluster, o Options) (*Report, error) {
 		return nil, err
 	} else if !slices.ContainsFunc(r.groups, group.restored) {
 		return &r.report, nil
+	} else if r.NoneEmpty && len(r.report.LostGroups) > 0 {
+		return nil, fmt.Errorf("group %s is empty; run `regrow restore` with the latest backup", r.report.LostGroups[0])
 	} else if r.DryRun {
 		return &r.report, r.rebuild(ctx, rehearsal{})
 	}

@@ -1,0 +1,147 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+)
+
+const (
+	backupsRecord = "backups"
+	backupName    = "regrow-20060102T150405Z.backup"
+	lookEvery     = time.Second
+	retryAfter    = time.Minute // at the least
+)
+
+// ownFile matches a scheduled backup, or with the dot in front one that was being written when its gateway died.
+var ownFile = regexp.MustCompile(`^(regrow-\d{8}T\d{6}Z\.backup|\.regrow-\d{8}T\d{6}Z\.backup\.\d+)$`)
+
+// taken is what the map's group records of a site's backups, or under the empty name of the operators'.
+type taken struct {
+	Began    time.Time // of the last that succeeded
+	By, File string
+
+	Failure, FailedAt string // of the last attempt: why, and the gateway
+}
+
+func note(ctx context.Context, records clustermap.Records, site string, change func(*taken)) error {
+	return clustermap.UpdateRecord(ctx, records, backupsRecord, func(old map[string]taken) map[string]taken {
+		all, own := map[string]taken{}, old[site]
+		maps.Copy(all, old)
+		change(&own)
+		all[site] = own
+		return all
+	})
+}
+
+// Note lets the status show an operator's backup.
+func (s *Saved) Note(ctx context.Context, c Cluster, path string) error {
+	return note(ctx, clustermap.SharedRecords(c.Map), "", func(t *taken) { *t = taken{Began: s.Began, By: string(topology.Admin), File: path} })
+}
+
+// Schedule takes a site's backups, so that each site has its own. It runs in the gateways, which may read the S3 keys.
+type Schedule struct {
+	Cluster func() Cluster
+	Self    *topology.Process
+	Dir     string      // the gateway's own folder
+	OnDuty  func() bool // true of one gateway in the site, once the cluster is set up
+	Now     func() time.Time
+	Log     *slog.Logger
+}
+
+// Run works until ctx ends.
+func (s Schedule) Run(ctx context.Context) {
+	pace.Every(ctx, lookEvery, func() {
+		c := s.Cluster()
+		records, site, every := clustermap.SharedRecords(c.Map), c.File.Sites[s.Self.Site].Name, c.File.Backups.Every
+		var all map[string]taken
+		if every == 0 || !s.OnDuty() || records.Read(ctx, backupsRecord, &all) != nil {
+			return
+		} else if last := all[site].Began; !last.IsZero() && s.Now().Sub(last).Abs() < every {
+			return
+		}
+		began := time.Now()
+		done, failure := s.take(ctx, c)
+		if ctx.Err() != nil {
+			return
+		}
+		err := note(ctx, records, site, func(t *taken) {
+			if failure == nil {
+				*t = done
+			} else {
+				t.Failure, t.FailedAt = failure.Error(), s.Self.Name
+			}
+		})
+		if err = cmp.Or(failure, err); err != nil {
+			s.Log.Warn("a scheduled backup failed, or was not recorded", "error", err)
+			pace.Sleep(ctx, min(max(retryAfter, 4*time.Since(began)), every))
+		}
+	})
+}
+
+func (s Schedule) take(ctx context.Context, c Cluster) (taken, error) {
+	dir := filepath.Join(s.Dir, "backups")
+	if c.File.Backups.Dir != "" {
+		dir = filepath.Join(c.File.Backups.Dir, s.Self.Name)
+	}
+	if err := errors.Join(os.MkdirAll(dir, 0o700), prune(dir, c.File.Backups.Keep, "")); err != nil {
+		return taken{}, err
+	}
+	name := s.Now().UTC().Format(backupName)
+	saved, err := Backup(ctx, c, filepath.Join(dir, name), func(string, int, int) {})
+	if err != nil {
+		return taken{}, err
+	}
+	return taken{Began: saved.Began, By: s.Self.Name, File: filepath.Join(dir, name)}, prune(dir, c.File.Backups.Keep, name)
+}
+
+// prune deletes unfinished backups, and all but so many of the others. newest stays whatever the clock once said.
+func prune(dir string, keep int, newest string) error {
+	entries, err := os.ReadDir(dir)
+	if newest != "" {
+		keep--
+	}
+	for _, e := range slices.Backward(entries) {
+		switch name := e.Name(); {
+		case name == newest || !ownFile.MatchString(name):
+		case name[0] != '.' && keep > 0:
+			keep--
+		default:
+			err = errors.Join(err, os.Remove(filepath.Join(dir, name)))
+		}
+	}
+	return err
+}
+
+// Report adds the latest backup, and the sites' failures, to a status.
+func (s Schedule) Report(ctx context.Context, status *report.Status) error {
+	c := s.Cluster()
+	var all map[string]taken
+	if err := clustermap.SharedRecords(c.Map).Read(ctx, backupsRecord, &all); err != nil {
+		return err
+	}
+	var latest taken
+	for site, t := range all {
+		if t.Began.After(latest.Began) {
+			latest = t
+			status.Backup = &report.Backup{AgeSeconds: max(s.Now().Sub(t.Began).Seconds(), 0), By: t.By, File: t.File}
+		}
+		if t.Failure != "" && c.File.Backups.Every > 0 {
+			status.Add(report.BackupFailed(site, t.FailedAt, t.Failure))
+		}
+	}
+	status.Add(status.Backup.Problems(c.File.Backups.Every)...)
+	return nil
+}

@@ -1,0 +1,76 @@
+package role
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/route"
+)
+
+const (
+	restartAfter = 2 * time.Second
+	stopLimit    = 80 * time.Second // then a member is killed
+)
+
+// RunMembers keeps a process running for each of this machine's etcd members, until ctx ends. It follows the cluster
+// file, so a member that is added there starts, and one that has left is not started again.
+func RunMembers(ctx context.Context, clusterFile string, log *slog.Logger, command func(_ context.Context, name string) *exec.Cmd) error {
+	file, err := topology.Watch(ctx, clusterFile, nil, log)
+	if err != nil {
+		return err
+	}
+	var running sync.Map
+	var all sync.WaitGroup
+	defer all.Wait()
+	for first := true; ; first = false {
+		names := localMembers(clusterFile, file.Cluster())
+		if first && len(names) == 0 {
+			return errors.New("no etcd member of the cluster file has both its address and its pki/identity/NAME on this machine")
+		}
+		for _, name := range names {
+			if _, already := running.LoadOrStore(name, true); already {
+				continue
+			}
+			all.Go(func() {
+				defer running.Delete(name)
+				cmd := command(ctx, name)
+				cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+				cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, stopLimit
+				// In a group of its own, it gets one signal at Ctrl-C and not two, and so hands over its leadership.
+				cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
+				if err := cmd.Run(); ctx.Err() == nil {
+					log.Error("a member has ended", "member", name, "err", err)
+				}
+			})
+		}
+		if pace.Sleep(ctx, restartAfter) != nil {
+			return nil
+		}
+	}
+}
+
+func localMembers(clusterFile string, c *topology.Cluster) (names []string) {
+	for _, g := range c.Groups {
+		for _, m := range g.Members {
+			if _, err := pki.Load(clusterFile, m.Name); err != nil {
+				continue
+			}
+			host, _, _ := net.SplitHostPort(route.Local(m.PeerAddr))
+			if l, err := net.Listen("tcp", net.JoinHostPort(host, "0")); err == nil {
+				l.Close()
+				names = append(names, m.Name)
+			}
+		}
+	}
+	return names
+}

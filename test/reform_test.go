@@ -1,0 +1,197 @@
+package test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/rpc/route"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// A small cluster in which deleted objects stay on the nodes.
+const smallAndSlowToFree = "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --profile mbr --reclaim-after 1h --dead-after 1h"
+
+func membersUp(n int) func(*report.Status) bool {
+	return func(s *report.Status) bool {
+		return len(s.Metadata) > 0 && !slices.ContainsFunc(s.Metadata, func(g report.Group) bool { return g.MembersUp != n || !g.Writable() })
+	}
+}
+
+// siteOfTwo is the one that has two members of the group.
+func siteOfTwo(c *labtest.Cluster, group string) string {
+	return c.Sites[slices.IndexFunc(c.Sites, func(site string) bool { return len(membersIn(c, group, site)) == 2 })]
+}
+
+func membersIn(c *labtest.Cluster, group, site string) []string {
+	return slices.DeleteFunc(labtest.Names(c.Processes("meta", site)), func(name string) bool { return !strings.HasPrefix(name, group+"-") })
+}
+
+// The catalog keeps one member, which has missed the last writes, and the map keeps two.
+func TestGroupsAreReformedAfterLosingASiteAndMore(t *testing.T) {
+	c := labtest.Start(t, strings.Fields(smallAndSlowToFree)...)
+	ctx, site := t.Context(), siteOfTwo(c, "catalog1")
+	others := slices.DeleteFunc(slices.Clone(c.Sites), func(s string) bool { return s == site })
+	putSmall(t, c, "kept", 20)
+	deleted := putSmall(t, c, "deleted", 200)
+	c.Stored = c.Stored[:20]
+	_, keyed := newKey(t, c)
+	if _, err := c.Try("reform", "--all"); err == nil || c.Logged("re-formed") > 0 {
+		t.Fatalf("sound groups were re-formed, or the error is %v", err)
+	}
+	for _, o := range deleted {
+		c.Must(c.At(others[0])[0].Delete(ctx, o.Key)) // through the survivor, which so has applied them
+	}
+	survivor := membersIn(c, "catalog1", others[0])[0]
+	c.Lab("kill", survivor)
+	putSmall(t, c, "missed", 50)
+
+	everything := labtest.Names(c.Processes("", site))
+	lost := slices.DeleteFunc(membersIn(c, "catalog1", ""), func(name string) bool { return name == survivor })
+	inSite := membersIn(c, "map", site)
+	elsewhere := slices.DeleteFunc(membersIn(c, "map", ""), func(name string) bool { return slices.Contains(inSite, name) })
+	lost = slices.Compact(slices.Sorted(slices.Values(slices.Concat(lost, everything, elsewhere[:3-len(inSite)]))))
+	c.Lab("kill", lost...)
+	var starting sync.WaitGroup // which waits for it to serve
+	defer starting.Wait()
+	starting.Go(func() { _, _ = c.Try("lab", "start", survivor) })
+
+	var r recovery.Report
+	c.Eventually("the groups are re-formed", func() error {
+		out, err := c.Try("reform", "--all", "--json")
+		if err != nil && strings.Contains(err.Error(), "none has a sound log") { // the survivor is still starting
+			return err
+		}
+		c.Must(err)
+		return json.Unmarshal(out, &r)
+	})
+	if len(r.MergedGroups) != 2 || r.FromFragments < 50 || r.AccessKeys != 0 {
+		t.Fatalf("%+v", r)
+	}
+	check := func(clients load.Clients) {
+		t.Helper()
+		for _, client := range clients {
+			c.Eventually("", func() error { return client.Put(ctx, load.Object{Key: "probe"}) })
+		}
+		c.Verify(clients)
+		for i, o := range deleted {
+			if err := clients[i%len(clients)].Get(ctx, o); load.StatusOf(err) != http.StatusNotFound {
+				t.Fatalf("%s was deleted, and gives %v", o.Key, err)
+			}
+		}
+	}
+	check(c.At(others...))
+	after := load.Object{Key: "after", Seed: 1, Size: 3000}
+	c.Must(c.At(others[0])[0].Put(ctx, after))
+	c.Stored = append(c.Stored, after)
+	c.Lab("restart", survivor) // still the only voter
+
+	// The lost members would be a majority. They hear of the new group, and must then wait for it.
+	c.Lab("start", lost...)
+	c.Await("all members have joined", membersUp(5))
+	c.Healed()
+	check(c.Clients)
+	c.Eventually("the S3 key works", func() error { return keyed.Get(ctx, after) })
+	c.Lab("kill", survivor)
+	check(c.Clients)
+}
+
+func editClusterFile(c *labtest.Cluster, edit func(string) string) (path string) {
+	path = filepath.Join(c.Dir, "cluster.yaml")
+	text, err := os.ReadFile(path)
+	c.Must(err)
+	c.Must(os.WriteFile(path+".new", []byte(edit(string(text))), 0o600))
+	c.Must(os.Rename(path+".new", path))
+	return path
+}
+
+// No member that is left is restarted, since the group would stop meanwhile.
+func TestALostSitesMembersAreSeatedElsewhere(t *testing.T) {
+	c := labtest.Start(t, strings.Fields(smallAndSlowToFree)...)
+	site := siteOfTwo(c, "catalog1")
+	others := slices.DeleteFunc(slices.Clone(c.Sites), func(s string) bool { return s == site })
+	putSmall(t, c, "before", 20)
+	lost := membersIn(c, "catalog1", site)
+	next := slices.Concat(membersIn(c, "catalog1", others[0]), membersIn(c, "catalog1", others[1]))
+	c.Lab("kill", lost...)
+
+	// Each new member takes the ports of the one that it replaces, on the address of a member in its own site.
+	file, err := topology.Load(filepath.Join(c.Dir, "cluster.yaml"))
+	c.Must(err)
+	path := editClusterFile(c, func(text string) string {
+		for i, name := range lost {
+			ip, _, _ := net.SplitHostPort(route.Local(file.Process(next[i]).Addr))
+			at := func(addr string) string {
+				_, port, _ := net.SplitHostPort(addr)
+				return route.LabHost("new-"+name, ip) + ":" + port
+			}
+			old := file.Process(name)
+			entry := fmt.Sprintf("{name: new-%s, addr: %q, peer: %q, site: %s}", name, at(old.Addr), at(old.PeerAddr), others[i])
+			text = regexp.MustCompile(`\{name: "`+name+`".*\}`).ReplaceAllLiteralString(text, entry)
+		}
+		return text
+	})
+	_, err = labtest.Regrow(t, "init", "--cluster", path)
+	c.Must(err)
+	for _, name := range lost {
+		c.Lab("start", "new-"+name)
+	}
+	c.Lab("restart", gatewaysAndHealers(c)...)
+	c.Await("the new members have joined", membersUp(5))
+
+	c.Lab("kill", next...) // which leaves one of the first five
+	putSmall(t, c, "after", 20)
+	c.Verify(c.Clients)
+}
+
+func TestOneCommandRunsAllOfAMachinesMembers(t *testing.T) {
+	c := labtest.Start(t, strings.Fields(smallAndSlowToFree)...)
+	members, machine := labtest.Names(c.Processes("meta", "a")), t.TempDir()
+	for _, dir := range append([]string{"../trust"}, members...) {
+		c.Must(os.CopyFS(filepath.Join(machine, "pki/identity", dir), os.DirFS(filepath.Join(c.Dir, "pki/identity", dir))))
+	}
+	c.Must(os.Link(filepath.Join(c.Dir, "cluster.yaml"), filepath.Join(machine, "cluster.yaml")))
+	c.Lab("kill", members...)
+	cmd := exec.Command(labtest.Binary(t), "meta", "--all", "--cluster", filepath.Join(machine, "cluster.yaml"), "--dir", filepath.Join(c.Dir, "data"))
+	c.Must(cmd.Start())
+	defer cmd.Process.Kill()
+	c.Await("they all serve", membersUp(5))
+
+	children := func() (pids []string) {
+		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", cmd.Process.Pid))
+		for _, list := range lists {
+			text, _ := os.ReadFile(list)
+			pids = append(pids, strings.Fields(string(text))...)
+		}
+		return pids
+	}
+	first := children()
+	if len(first) != len(members) {
+		t.Fatalf("it runs %d processes for %v", len(first), members)
+	}
+	pid, _ := strconv.Atoi(first[0])
+	c.Must(syscall.Kill(pid, syscall.SIGKILL))
+	c.Await("the one that was killed serves again", func(s *report.Status) bool {
+		return !slices.Contains(children(), first[0]) && len(children()) == len(members) && membersUp(5)(s)
+	})
+	c.Must(errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait()))
+	if s := c.Status(); s.Metadata[0].MembersUp+s.Metadata[1].MembersUp != 10-len(members) {
+		t.Errorf("after it has stopped: %+v", s.Metadata)
+	}
+}
