@@ -20,6 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -147,7 +148,9 @@ func TestALostSitesMembersAreSeatedElsewhere(t *testing.T) {
 		}
 		return text
 	})
-	_, err = labtest.Regrow(t, "init", "--cluster", path)
+	file, err = topology.Load(path)
+	c.Must(err)
+	_, err = pki.Init(path, file, false) // as `regrow init` does, but a lab's S3 ports stay plain
 	c.Must(err)
 	for _, name := range lost {
 		c.Lab("start", "new-"+name)

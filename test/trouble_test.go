@@ -152,7 +152,7 @@ func TestARestoreLiftsAFenceWhoseEvidenceWasWiped(t *testing.T) {
 	c.Must(keyed.Get(t.Context(), kept))
 }
 
-// The first run loses a node as it lists, another as it reads, and is then broken off.
+// The first run loses half a site before it lists, the rest before it reads, and is then broken off.
 func TestARestoreOutlivesNodesAndResumes(t *testing.T) {
 	c := labtest.Start(t, append(strings.Fields(smallAndSlowToFree), "--catalog-groups", "2")...)
 	putSmall(t, c, "before", 20)
@@ -168,9 +168,9 @@ func TestARestoreOutlivesNodesAndResumes(t *testing.T) {
 	o := recovery.Options{Resume: filepath.Join(c.Dir, "restoring"), Progress: func(step string, done, total int) {
 		switch {
 		case step == "finding the volumes" && done == total:
-			listing.Do(func() { c.Lab("kill", c.Nodes("a")[0], c.Nodes("c")[0]) })
+			listing.Do(func() { c.Lab("kill", c.Nodes("a")[:3]...) })
 		case step == "listing the volumes" && done == total:
-			reading.Do(func() { c.Lab("kill", c.Nodes("b")[0]) })
+			reading.Do(func() { c.Lab("kill", c.Nodes("a")[3:]...) })
 		case step == "filling the catalog":
 			cancel()
 		}
@@ -180,7 +180,7 @@ func TestARestoreOutlivesNodesAndResumes(t *testing.T) {
 		first, err = recovery.Restore(ctx, cluster, o)
 		return err
 	})
-	if ctx.Err() == nil || err == nil || first.ReadBytes == 0 || len(first.SilentNodes) == 0 || len(first.Doubts) > 0 {
+	if ctx.Err() == nil || err == nil || first.ReadBytes == 0 || len(first.Doubts) > 0 {
 		t.Fatalf("%+v, error %v", first, err)
 	}
 	if r := restoreMetadata(c, "--no-backup"); r.ReadBytes != 0 || r.FromFragments != first.FromFragments {

@@ -45,7 +45,7 @@ func (g *Gateway) examineGroups(ctx context.Context) []report.Group {
 			}
 			if group.Quorum {
 				if h, failure := fences[i].State(ctx); failure == nil {
-					group.Behind, group.Fenced = h.Doubt(), h.Fence != ""
+					group.Behind, group.Fenced, group.Paused = h.Doubt(), h.Fence != "", h.Paused
 				} else if group.Refusal == "" {
 					group.Refusal = failure.Error()
 				}

@@ -36,6 +36,9 @@ const launchEnv = "META_TEST_LAUNCH"
 // deadline only keeps a broken test from hanging. Nothing is expected to take this long.
 const deadline = time.Minute
 
+// fencedKey is written when a group is re-formed.
+const fencedKey = "fenced"
+
 type launch struct {
 	Cluster   *topology.Cluster
 	File, Dir string
@@ -77,6 +80,10 @@ func runLaunch() error {
 		Cluster: l.Cluster.Index(), Identity: id, Dir: l.Dir, electionTimeout: l.Election,
 		Listen: func(addr string) (net.Listener, error) { return net.Listen("tcp", route.Local(addr)) },
 		Log:    slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
+		Fence: func(ctx context.Context, kv clientv3.KV) error {
+			_, err := kv.Txn(ctx).Then(clientv3.OpPut(fencedKey, "yes")).Commit()
+			return err
+		},
 	}
 	c.Self = c.Cluster.Process(l.Name)
 	if l.Unguarded {

@@ -18,6 +18,7 @@ package lineage
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -49,6 +50,9 @@ const (
 // Nonces are random numbers, by Restriction. A group replaces one whenever it makes that restriction. Tokens carry
 // them, so a restore can ask the nodes whether the settings that it has are the latest.
 type Nonces [Revocation + 1]uint64
+
+// NewNonce differs from all before it.
+func NewNonce() uint64 { return rand.Uint64() | 1 }
 
 // Token is one step in a group's history. One with no Seq stands for the start of its era.
 type Token struct {

@@ -53,3 +53,42 @@ func TestATokenIsHeldOnceTwoNodesHaveIt(t *testing.T) {
 		}
 	}
 }
+
+func TestWhoseRevocationsAreComplete(t *testing.T) {
+	with := func(seq, nonce uint64) Token { return Token{Era: 5, Seq: seq, Nonces: Nonces{Revocation: nonce}} }
+	const group, later = 0, 7
+	for name, c := range map[string]struct {
+		held        []Token
+		silent      int // in each site
+		saved       uint64
+		own, backup bool
+	}{
+		"nothing lost":                {[]Token{token(12)}, 0, group, true, true},
+		"an older backup":             {[]Token{token(12)}, 0, 3, true, false},
+		"only writes lost":            {[]Token{with(13, group)}, 1, group, true, true},
+		"a revocation lost":           {[]Token{with(13, group), with(14, later)}, 0, group, false, false},
+		"which the backup has":        {[]Token{with(13, group), with(14, later)}, 0, later, false, true},
+		"one lost before another":     {[]Token{with(13, later), with(14, group)}, 0, 3, false, false},
+		"evidence too old to judge":   {[]Token{with(2, later)}, 0, group, false, false},
+		"nodes that may hide a token": {[]Token{token(12)}, 2, group, false, false},
+	} {
+		said, sites := Testimonies{}, []*topology.Site{{}, {}}
+		for i := range topology.NodeID(8) {
+			site := sites[i%2]
+			site.Nodes = append(site.Nodes, &topology.Process{ID: i})
+			if len(site.Nodes) > c.silent {
+				said[i] = &Testimony{Tokens: map[Group]Token{"g": c.held[int(i)%len(c.held)]}}
+			}
+		}
+		if own, backup := said.Unchanged(sites, "g", history(), Nonces{Revocation: c.saved}, Revocation); own != c.own || backup != c.backup {
+			t.Errorf("%s: the group's %v, and the backup's %v", name, own, backup)
+		}
+	}
+}
+
+func TestAWriteInALaterEraIsNewerWhateverItsVolume(t *testing.T) {
+	pilot, now := Written{Volume: 900, Epoch: 5<<20 + 3}, Written{Volume: 2, Epoch: 6 << 20}
+	if !now.After(pilot) || pilot.After(now) || (Written{Volume: 1, Epoch: now.Epoch + 9}).After(now) {
+		t.Error("they are out of order")
+	}
+}

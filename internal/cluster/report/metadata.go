@@ -21,6 +21,7 @@ type Group struct {
 	Refusal   string   `json:"writes_refused,omitempty"` // why, if they are
 	Behind    string   `json:"behind,omitempty"`         // the evidence, if it has gone back in time or was erased
 	Fenced    bool     `json:"fenced,omitempty"`         // for that reason
+	Paused    bool     `json:"paused,omitempty"`         // it is fenced only while a restore runs
 }
 
 // The kinds of problem that a group can have.
@@ -62,6 +63,8 @@ func (g Group) Problems() (problems []Problem) {
 	switch {
 	case !g.Quorum:
 		add(NoQuorum, Error, start+lost, "has no quorum: %s.", up)
+	case g.Paused:
+		add(Behind, Error, "Wait, or stop that `regrow restore`. The group then opens by itself.", "is closed while a restore looks through it.")
 	case g.Fenced:
 		add(Behind, Error, restore, "was erased or has gone back in time: %s. It is fenced, and nothing is freed.", g.Behind)
 	case g.Behind != "":

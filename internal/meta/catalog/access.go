@@ -68,7 +68,7 @@ func (c *Catalog) CreateAccessKey(ctx context.Context, note string, grants map[s
 func (c *Catalog) RevokeAccessKey(ctx context.Context, id string) error {
 	r, err := c.home().write(ctx, txn{
 		when:      []clientv3.Cmp{unchanged(accessSpace+id, nil)},
-		otherwise: []clientv3.Op{clientv3.OpPut(accessSpace+id, encode(accessRecord{})), c.home().fence.SetNonce(lineage.Revocation, newNonce())},
+		otherwise: []clientv3.Op{clientv3.OpPut(accessSpace+id, encode(accessRecord{})), c.home().fence.SetNonce(lineage.Revocation, lineage.NewNonce())},
 	})
 	c.accessKeys.Remove(id)
 	if err == nil && r.Succeeded {

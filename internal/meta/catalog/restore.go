@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -62,14 +61,12 @@ func (c *Catalog) Pause(ctx context.Context, id stripe.Group) (resume func(), _ 
 	return c.groups[id].fence.Pause(ctx, c.groups[id].leases)
 }
 
-func newNonce() uint64 { return rand.Uint64() | 1 }
-
 // Restore fills lost groups, and merges into fenced ones. They answer no one else until it is finished.
 //
 // If it fails, what it wrote to a lost group is thrown away by the next, and what it wrote to a fenced one is
 // taken for the group's own. A group that was only paused then opens, so each key changes in one transaction.
 type Restore struct {
-	// Era is the least that the groups are to begin. Nonces are for group 0, which draws new ones for those left out.
+	// Era is the least that the groups are to begin. Nonces replace some of group 0's.
 	Era    lineage.Era
 	Nonces map[lineage.Restriction]uint64
 	// Unconfirmed says that any bucket may have been made write-once without the restore's knowing.
@@ -391,12 +388,10 @@ func (r *Restore) Finish(ctx context.Context) error {
 		}
 		era := max(r.Era, h.Head.Era+1)
 		ops := append(r.claims[g.id].Lift(era), clientv3.OpPut(timeKey(floorSpace, r.own.now()), ""), clientv3.OpPut(stampKey, g.stamp))
-		for kind := range lineage.Restriction(len(h.Nonces)) {
-			nonce, known := r.Nonces[kind]
-			if !known {
-				nonce = newNonce()
+		for kind, nonce := range r.Nonces {
+			if g.id == 0 {
+				ops = append(ops, g.fence.SetNonce(kind, nonce))
 			}
-			ops = append(ops, g.fence.SetNonce(kind, nonce))
 		}
 		if _, _, err = g.repeat(ctx, txn{when: g.usable, then: ops}); err != nil {
 			return err

@@ -96,3 +96,29 @@ func TestRestoreOfAnyGroups(t *testing.T) {
 		w.want(w.Commit(ctx, bucket, late, Condition{}), ErrAbandoned)
 	}
 }
+
+// Half of an edit would leave one stripe under two keys, so that deleting either frees it.
+func TestAPausedGroupOpensOnlyIfNoEditCanBeHalfMade(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	for _, c := range []struct {
+		blobs           int
+		repeats, closed bool
+	}{{5, false, false}, {maxOps, true, false}, {maxOps, false, true}} {
+		resume, err := w.Pause(ctx, 0)
+		w.must(err)
+		r, err := w.BeginRestore(ctx, []bool{true})
+		w.must(err)
+		o := w.object("large", "", 1)
+		for range c.blobs {
+			o.Trace = append(o.Trace, w.written(o.Key, 1)...)
+		}
+		e := []Entry{{Bucket: bucket, Object: o}}
+		w.must(r.Apply(ctx, []Edit{{Gone: e, Add: e, Repeats: c.repeats}}))
+		resume()
+		if _, err := w.Lookup(ctx, bucket, o.Key); (err != nil) != c.closed {
+			t.Errorf("%+v: %v", c, err)
+		}
+		w.want(r.Finish(ctx), map[bool]error{false: ErrUnavailable}[c.closed])
+	}
+}

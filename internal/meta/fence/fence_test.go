@@ -227,3 +227,45 @@ func TestALaterRestoreEndsAnEarlierOne(t *testing.T) {
 		t.Errorf("the first still holds, or %v", err)
 	}
 }
+
+func TestAPauseEndsUnlessItBecomesAFence(t *testing.T) {
+	w := start(t)
+	ctx := t.Context()
+	pin := func(c *Claim) error { _, err := w.group.do(ctx, []clientv3.Cmp{c.Held()}, c.Pin()); return err }
+	for i, meanwhile := range []func(*Claim) error{
+		func(*Claim) error { return nil }, pin, func(*Claim) error { return w.group.Fence(ctx, 0, "evidence") },
+	} {
+		resume, err := w.group.Pause(ctx, w.etcd)
+		w.must(err)
+		claim, err := w.group.Claim(ctx, founded)
+		if w.must(err); !w.read().Paused {
+			t.Fatal("the claim made it a fence")
+		}
+		w.must(meanwhile(claim))
+		resume()
+		w.want(0, i > 0)
+
+		resume, err = w.group.Pause(ctx, w.etcd)
+		w.must(err)
+		resume()
+		w.want(0, i > 0)
+		w.restore(0)
+	}
+}
+
+func TestOnlyTheFirstFoundingClearsAGroup(t *testing.T) {
+	w := start(t)
+	for n := range w.cluster.Sites[0].Nodes {
+		w.held[w.cluster.Sites[0].Nodes[n]], w.held[w.cluster.Sites[1].Nodes[n]] = lineage.Token{Era: 3, Seq: 9}, lineage.Token{Era: 3, Seq: 9}
+	}
+	w.step(0, 1, 1)
+	w.must(w.group.Found(t.Context(), founded, 4))
+	w.want(2, true)
+	w.must(w.group.Found(t.Context(), "absent", 4))
+	w.mint()
+	w.step(0, 1, 2)
+	w.want(0, false)
+
+	w.must(errors.Join(w.group.Fence(t.Context(), 4, "a test"), w.group.Found(t.Context(), "absent", 5)))
+	w.want(0, true)
+}

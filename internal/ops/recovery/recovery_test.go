@@ -43,7 +43,7 @@ func fourSites() *topology.Cluster {
 		site := &topology.Site{ID: s}
 		for i := range 12 {
 			name := fmt.Sprint(s, "-", i)
-			n := &topology.Process{Name: name, Site: s, ID: topology.NodeIDOf(name), Rack: fmt.Sprint(i % 4)}
+			n := &topology.Process{Name: name, Role: topology.Node, Site: s, ID: topology.NodeIDOf(name), Rack: fmt.Sprint(i % 4)}
 			site.Nodes = append(site.Nodes, n)
 		}
 		c.Sites = append(c.Sites, site)

@@ -199,10 +199,11 @@ func (r *restore) restrict(ctx context.Context, into *catalog.Restore) (err erro
 	g := r.groups[home]
 	unchanged := func(kind lineage.Restriction) (own, backup bool) {
 		own, backup = r.said.Unchanged(r.File.Sites, g.name, g.history, r.header.Nonces, kind)
-		if own = own && g.behind; own {
-			into.Nonces[kind] = g.history.Nonces[kind]
-		} else if backup && g.empty {
+		own = own && g.behind
+		if backup && g.empty {
 			into.Nonces[kind] = r.header.Nonces[kind]
+		} else if !own { // so that no earlier backup passes for current
+			into.Nonces[kind] = lineage.NewNonce()
 		}
 		return own, backup
 	}
