@@ -456,3 +456,10 @@ The tests of the budget on whole clusters are unchanged, and `TestABudgetOutlive
 | `TestADividedTransferGivesWhatAWholeOneWould` | Gone. |
 | `TestWhatBoundsTheBatchesUnderWay`, and the table in `core/room_test.go` | The cases in which the links' queue stretched now demand that it does not: 2 and 1 batches for 4 and 2, and 1 for 3. |
 | three planted bugs | The same faults, in `relay/budget.go`. |
+
+## With a founding that begins an era, and a backup in sections
+
+| test | change |
+|---|---|
+| `TestOneSiteCannotFenceAGroup` | Its forged token was of era 0, which a node now rightly takes for older than its own. It is forged in the cluster's era. The demands are the same. |
+| `TestADamagedBackupIsNeverMisread`, `FuzzBackup` | The sample's two items are now in two groups' sections, and every section is read. Every cut and every flip is still tried. |

@@ -41,7 +41,7 @@ above could pass unnoticed. `TestACatalogGoesBackBetweenTwoTokens` stops the hea
   object. So only references from before the fence count. The test breaks the restore off at later and later points (six
   times in one run).
 - **Tokens carry a note that changes when a bucket is made write-once.** The safe rule, to lock every bucket after every
-  restore, would stop all overwrites although that setting hardly ever changes. Keys get no such shortcut.
+  restore, would stop all overwrites although that setting hardly ever changes. Keys got the same shortcut [later](out-of-trouble.md).
 
 ## What went wrong
 
