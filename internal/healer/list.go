@@ -2,9 +2,11 @@ package healer
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
@@ -30,7 +32,26 @@ func (h *leader) listPage(ctx context.Context, q core.List) core.Listed {
 	return e
 }
 
-// askSite tries a site's gateways in turn, starting with the one that answered last. It gives nil if none does.
+func (h *leader) listSurplus(ctx context.Context, q core.ListSurplus) core.SurplusListed {
+	const from, to = 0, 1
+	both := code.SetOf(from, to)
+	page := h.list.OfSlot(q.Slot).Take(ctx, listing.Query{
+		After: q.After, Limit: h.Cluster().Steps.Page, Needed: both,
+		Holders: []protocol.Holder{{Position: from, Node: q.From}, {Position: to, Node: q.To}},
+	})
+	if page.Reached != both {
+		return core.SurplusListed{Call: q.Call, Err: errors.New("one of the two nodes gave no list")}
+	}
+	e := core.SurplusListed{Call: q.Call, Through: page.Through, Last: page.Through == listing.End}
+	for _, s := range page.Stripes {
+		if !s.Has.Has(to) {
+			e.Stripes = append(e.Stripes, s.Entry)
+		}
+	}
+	return e
+}
+
+// askSite tries a site's gateways one after another, starting with the one that answered last. It gives nil if none does.
 func (h *leader) askSite(ctx context.Context, site topology.SiteID, q *protocol.CompareRequest) *protocol.CompareAnswer {
 	gateways, first := h.Cluster().Sites[site].Gateways, int(h.contacts[site].Load())
 	for i := first; i < first+len(gateways); i++ {

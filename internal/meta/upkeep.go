@@ -2,14 +2,12 @@ package meta
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/disk"
@@ -20,7 +18,6 @@ import (
 const (
 	scrubEvery  = 5 * time.Second // at the most
 	logEvery    = 15 * time.Second
-	hashRate    = 1 << 20         // bytes a second, on average: hashing holds up the member's writes
 	defragTurn  = 2 * time.Minute // members take turns by the clock
 	defragAbove = 64 << 20        // bytes to be gained
 )
@@ -30,8 +27,10 @@ type chore func(context.Context, *run) error
 
 // awaitChore watches over a serving member. It returns nil when ctx ends.
 func (m *member) awaitChore(ctx context.Context, run *run) chore {
-	var readLogAt, hashAt time.Time
+	var readLogAt time.Time
+	var scrubbed stretch
 	for applied := run.AppliedIndex(); pace.Sleep(ctx, scrubEvery) == nil; applied = run.AppliedIndex() {
+		m.liftAlarms(ctx, run)
 		if m.needsDefrag(run) && m.spared(ctx) {
 			return m.defrag
 		}
@@ -42,16 +41,9 @@ func (m *member) awaitChore(ctx context.Context, run *run) chore {
 			}
 			readLogAt = began.Add(logEvery)
 		}
-		if began := time.Now(); began.After(hashAt) && len(m.peers()) > 0 {
-			own, err := hash(run, 0)
-			took := time.Since(began)
-			hashAt = began.Add(time.Duration(run.Backend().SizeInUse()/hashRate) * time.Second)
-			peers := m.peers()
-			peer := peers[rand.IntN(len(peers))].Name
-			other, silent := call[mvcc.KeyValueHash](ctx, m.caller, peer, "digest", askTimeout+4*took, own.Revision)
-			if (err != nil || silent == nil && other != own) && m.compare(ctx, run, askTimeout) == outvoted {
-				return m.verify
-			}
+		scrubbed = stretchFrom(run, scrubbed.To)
+		if m.scrub(ctx, run, scrubbed) == outvoted {
+			return m.recheck(scrubbed)
 		}
 	}
 	return nil
@@ -78,88 +70,6 @@ func (m *member) giveUp(context.Context, *run) error {
 	return errReenter
 }
 
-type verdict int
-
-const (
-	undecided verdict = iota
-	confirmed
-	outvoted
-)
-
-// compare sets the member's database beside those of all its peers.
-func (m *member) compare(ctx context.Context, run *run, timeout time.Duration) verdict {
-	if run.readIndex(ctx) != nil { // or it might lack a compaction that its peers have
-		return undecided
-	}
-	began := time.Now()
-	own, err := hash(run, 0)
-	if err != nil {
-		return outvoted
-	}
-	timeout += 4 * time.Since(began)
-	others := callAll[mvcc.KeyValueHash](ctx, m.caller, "digest", timeout, own.Revision)
-	switch {
-	case guard.Outvoted(own, run.current.Load(), others):
-		return outvoted
-	case slices.Contains(others, own) || m.seats() < 3:
-		return confirmed
-	}
-	return undecided
-}
-
-// verify returns nil once a peer has the same database. A member that is outvoted twice running (once
-// may be a compaction at that moment) gives its database up, as soon as the group can spare it.
-func (m *member) verify(ctx context.Context, run *run) error {
-	w := watch{first: time.Now()}
-	for strikes := 0; ; {
-		switch m.compare(ctx, run, w.timeout()) {
-		case confirmed:
-			return nil
-		case undecided:
-			strikes = 0
-		case outvoted:
-			if strikes++; strikes == 2 {
-				m.Log.Error("the database differs from its peers'; check this machine's disk and memory")
-			}
-		}
-		if strikes >= 2 && (!run.current.Load() || m.spared(ctx)) {
-			return m.giveUp(ctx, run)
-		}
-		if pace.Sleep(ctx, min(time.Duration(1+strikes)*retryPause, scrubEvery)) != nil {
-			return ctx.Err()
-		}
-	}
-}
-
-// digest hashes a voter's database as it was at a revision. If the group has never reached that
-// revision, the asker is wrong, and gets a hash that cannot equal its own.
-func (m *member) digest(ctx context.Context, _ string, revision int64) (mvcc.KeyValueHash, error) {
-	_, run := m.snapshot()
-	if run == nil || !run.current.Load() {
-		return mvcc.KeyValueHash{}, errStopped
-	}
-	if err := run.readIndex(ctx); err != nil {
-		return mvcc.KeyValueHash{}, err
-	}
-	h, err := hash(run, revision)
-	if errors.Is(err, mvcc.ErrFutureRev) {
-		return mvcc.KeyValueHash{}, nil
-	}
-	return h, err
-}
-
-// hash takes zero for the latest revision.
-func hash(run *run, revision int64) (mvcc.KeyValueHash, error) {
-	if revision == run.KV().Rev() {
-		// Asked by number, etcd may answer from a cache that it fills when it compacts, and loses when it stops.
-		if h, _, err := run.KV().HashStorage().HashByRev(0); err != nil || h.Revision == revision {
-			return h, err
-		}
-	}
-	h, _, err := run.KV().HashStorage().HashByRev(revision)
-	return h, err
-}
-
 // spared says whether the group has a quorum without this member.
 func (m *member) spared(ctx context.Context) bool {
 	reports := callAll[guard.Report](ctx, m.caller, "report", askTimeout, struct{}{})
@@ -170,28 +80,52 @@ func (m *member) spared(ctx context.Context) bool {
 func (m *member) needsDefrag(run *run) bool {
 	turn := int(time.Now().UnixNano() / int64(defragTurn) % int64(len(m.group.Members)))
 	mine := slices.IndexFunc(m.group.Members, func(p *topology.Process) bool { return p.Name == m.Self.Name })
-	size, used := run.Backend().Size(), run.Backend().SizeInUse()
-	return turn == mine && size-used > defragAbove && (size > 2*used || size > quotaBytes*9/10)
+	now := usage{run.Backend().Size(), run.Backend().SizeInUse(), run.KV().FirstRev()}
+	return turn == mine && worthDefrag(now, m.defragged, m.quota())
 }
 
-// defrag gives the database's free pages back, and lifts the alarm that a full one raised.
-func (m *member) defrag(ctx context.Context, run *run) error {
+// usage is a database's size, how much of that is in pages that hold something, and its oldest revision.
+type usage struct{ size, inUse, revision int64 }
+
+// worthDefrag goes by the usage now, and after the last defragmentation. Deleted keys mostly leave pages half empty,
+// which no figure shows. So a database near its quota is rewritten whenever it has grown, or at its limit, changed.
+func worthDefrag(now, last usage, quota int64) bool {
+	free, step := now.size-now.inUse, quota/32
+	if now.size < quota/4*3 {
+		return free > defragAbove && free > now.inUse
+	}
+	changed := now.revision-last.revision > quota>>16 // enough to have deleted a hundredth of it
+	return free > step || now.size-last.size > step || changed && now.size >= topology.SoftLimit(quota)
+}
+
+// defrag gives the database's free space back.
+func (m *member) defrag(_ context.Context, run *run) error {
 	before := run.Backend().Size()
+	defer func() { m.defragged = usage{size: run.Backend().Size(), revision: run.KV().FirstRev()} }()
 	if err := run.Defragment(); err != nil {
 		m.Log.Warn("could not defragment the database; check the disk's free space", "err", err)
 		return nil
 	}
 	m.Log.Info("defragmented the database", "before", before, "after", run.Backend().Size())
+	return nil
+}
+
+// liftAlarms lets the group write again once this member has room. It leaves an alarm to the peer that raised it, if
+// that answers. A member that is still full raises it again with the next write.
+func (m *member) liftAlarms(ctx context.Context, run *run) {
+	if len(run.Alarms()) == 0 || run.Backend().Size() > m.quota()-m.quota()/64 {
+		return
+	}
+	present := callAll[guard.Report](ctx, m.caller, "report", askTimeout, struct{}{})
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	for _, alarm := range run.Alarms() {
-		if alarm.Alarm == pb.AlarmType_NOSPACE {
-			// Any member that is still full raises it again with the next write.
+		raised := func(r guard.Report) bool { return r.Current && r.Name == run.nameOf(types.ID(alarm.MemberID)) }
+		if alarm.Alarm == pb.AlarmType_NOSPACE && !slices.ContainsFunc(present, raised) {
 			lift := &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm}
 			if _, err := run.Alarm(ctx, lift); err != nil {
 				m.Log.Warn("could not lift the alarm of a full database", "err", err)
 			}
 		}
 	}
-	return nil
 }

@@ -18,10 +18,11 @@ type Group struct {
 	Quota     int64    `json:"quota_bytes"` // 0 if no member tells
 	Quorum    bool     `json:"quorum"`
 	Full      bool     `json:"full,omitempty"`
-	Refusal   string   `json:"writes_refused,omitempty"` // why, if they are
-	Behind    string   `json:"behind,omitempty"`         // the evidence, if it has gone back in time or was erased
-	Fenced    bool     `json:"fenced,omitempty"`         // for that reason
-	Paused    bool     `json:"paused,omitempty"`         // it is fenced only while a restore runs
+	Crowded   bool     `json:"past_soft_limit,omitempty"` // so gateways add nothing to it
+	Refusal   string   `json:"writes_refused,omitempty"`  // why, if they are
+	Behind    string   `json:"behind,omitempty"`          // the evidence, if it has gone back in time or was erased
+	Fenced    bool     `json:"fenced,omitempty"`          // for that reason
+	Paused    bool     `json:"paused,omitempty"`          // it is fenced only while a restore runs
 }
 
 // The kinds of problem that a group can have.
@@ -47,8 +48,8 @@ func (g Group) Problems() (problems []Problem) {
 		problems = append(problems, Problem{Kind: kind, Severity: severity, Subject: g.Name, Text: text, Action: action})
 	}
 	start := "Start them with `regrow meta`, or mend their network. A member with an empty folder rejoins by itself."
-	shrink := "Members compact and defragment by themselves: read the log of the largest, and restart it with `regrow meta`. " +
-		"If all are large, the group holds too many objects."
+	shrink := "Delete objects, or raise `quota` under `etcd` in the cluster file and restart the members one by one. " +
+		"They compact, defragment and take writes again by themselves."
 	restore := "Run `regrow restore FILE` with the latest backup, or `regrow restore --no-backup`. Nothing needs to be stopped first."
 	lost := " If most will not be back soon, run `regrow reform " + g.Name + "`."
 	if g.External {
@@ -74,12 +75,14 @@ func (g Group) Problems() (problems []Problem) {
 	case g.Refusal != "":
 		add(NotWritable, Error, "Read its members' logs, and check their disks. If it was erased, see `regrow restore --help`.",
 			"takes no writes: %s.", g.Refusal)
+	case g.Crowded:
+		add(QuotaFull, Error, shrink, "is nearly at its quota, and refuses new objects. Reads, deletes and repair go on.")
 	}
 	if g.Quorum && len(g.Down) > 0 {
 		add(MemberDown, Warning, start, "still has its quorum, but only %s.", up)
 	}
-	if !g.Full && g.Quota > 0 && 100*g.Used >= quotaWarning*g.Quota {
-		add(QuotaLow, Warning, shrink, "has used %d%% of its quota. At 100%% it refuses writes.", 100*g.Used/g.Quota)
+	if !g.Full && !g.Crowded && g.Quota > 0 && 100*g.Used >= quotaWarning*g.Quota {
+		add(QuotaLow, Warning, shrink, "has used %d%% of its quota. At 90%% it refuses new objects.", 100*g.Used/g.Quota)
 	}
 	return problems
 }

@@ -3,13 +3,30 @@ package topology
 import (
 	"net/url"
 	"slices"
+
+	"github.com/regrow-archive/regrow/internal/units"
 )
 
 // MapGroup is the name of the etcd group that holds the cluster map.
 const MapGroup = "map"
 
+// The size to which a member's database may grow.
+const (
+	DefaultQuota = 8 << 30
+	leastQuota   = 4 << 20
+)
+
+// SoftLimit is how much of its quota a catalog group may use before it refuses to grow. The rest is for deletes.
+func SoftLimit(quota int64) int64 { return quota / 10 * 9 }
+
 func (p *parser) etcd(v value) {
-	if v = v.only("map", "catalog"); !v.present() {
+	v = v.only("map", "catalog", "quota")
+	quota := v.get("quota")
+	p.cluster.Quota = amount[units.Size](quota, DefaultQuota)
+	if p.cluster.Quota < leastQuota {
+		quota.errorf("quota is %s; use 4MiB or more, and about 8GiB for 10 million objects in a group", quota.text(""))
+	}
+	if !v.present() {
 		return
 	}
 	m := v.need("map", "{members: [...]}").only("members", "endpoints")

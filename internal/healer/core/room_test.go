@@ -28,7 +28,7 @@ func TestQueuesStayShortForTheMostUrgent(t *testing.T) {
 		"the last may go over it":                     {urgent, urgent, 1, 100, 1},
 		"a safer job has the same room":               {urgent, safe, 1, 30, 3},
 		"a safer job gets what is left of a disk":     {urgent, safe, 10, 0, 5},
-		"a more urgent one is not held up by a safer": {safe, urgent, 10, 0, 10},
+		"a more urgent one is not delayed by a safer": {safe, urgent, 10, 0, 10},
 	} {
 		core := New(0, Defaults())
 		core.tuning.JobBatches, core.tuning.DiskQueue, core.tuning.LinkQueue = 20, 100, time.Second
@@ -40,11 +40,12 @@ func TestQueuesStayShortForTheMostUrgent(t *testing.T) {
 			j.calls = append(j.calls, &call{batch: b})
 			core.book(b, 1)
 		}
-		first := &job{state: Rebuilding, order: schedule.Job{Margin: c.first}, turn: c.first, pass: &pass{begun: true}}
+		first := &job{state: Rebuilding, order: schedule.Job{Margin: c.first}, admission: admission{precedence: c.first}, pass: &pass{begun: true}}
 		send(first, &batch{size: 50, crossing: 10})
 		next := &batch{margin: c.then, holders: []*node{holder}, size: c.size, crossing: c.crossing}
-		then := &job{state: Rebuilding, order: schedule.Job{Margin: c.then}, turn: c.then, pass: &pass{begun: true, next: next}}
-		if core.active = []*job{first, then}; c.then < c.first {
+		then := &job{state: Rebuilding, order: schedule.Job{Margin: c.then}, admission: admission{precedence: c.then}, pass: &pass{begun: true, next: next}}
+		core.active = []*job{first, then}
+		if c.then < c.first {
 			core.active = []*job{then, first}
 		}
 		for j, _ := core.pick(); j != nil; j, _ = core.pick() {

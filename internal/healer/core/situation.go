@@ -68,16 +68,16 @@ func (c *Core) situation() *schedule.Site {
 		j := c.jobs[v.ID]
 		if j == nil || j.state != Sealing {
 			c.dropIdleMarks(v)
+		} else {
+			s.Calm = false // its moves are not counted yet
 		}
 		if len(c.unverified[v.ID]) > 0 || v.IntentOf(c.site) != nil {
 			c.describeSlots(sv)
 		}
+		sv.Due = len(v.Gaps) > 0 && (j == nil || c.now.Sub(j.finished) >= v.RetryAfter(c.deadAfter()))
 		if j != nil {
-			c.describeJob(sv, j)
+			sv.Due, sv.Failing = sv.Due || j.state.underWay(), j.setbacks > 0
 		}
-		_, sv.Salvage = c.nextSource(v, j)
-		sv.Salvage = sv.Salvage || j != nil && j.state.underWay() && j.pass.salvages()
-		sv.Retry = len(v.Gaps) > 0 && (j == nil || c.now.Sub(j.finished) >= v.RetryAfter(c.deadAfter()))
 	}
 	return s
 }
@@ -123,19 +123,6 @@ func (c *Core) describeSlots(v *schedule.Volume) {
 	}
 }
 
-func (c *Core) describeJob(v *schedule.Volume, j *job) {
-	v.Sealing, v.Swapping, v.Failing = j.state == Sealing, j.state == Swapping, j.setbacks > 0
-	if j.state.underWay() {
-		v.Running, v.Next = j.pass.epoch, j.order.Next
-	}
-	if j.state == Resting && c.now.Before(j.retry) {
-		v.Trouble = j.trouble
-	}
-	if !j.deferred.IsZero() {
-		v.Deferred = c.now.Sub(j.deferred)
-	}
-}
-
 // troubles are the other sites' nodes, and the whole sites, that are absent or dead.
 type troubles struct {
 	nodes map[topology.NodeID]health.State
@@ -164,10 +151,10 @@ func (c *Core) elsewhere() troubles {
 		}
 	}
 	for _, v := range c.world.Volumes {
-		// A node that has left the cluster file has no standing, and its site's hold says that it is being replaced.
-		for _, hold := range v.Intents {
-			for _, m := range hold.Moves {
-				if id := v.Nodes[m.Position]; hold.Site != c.site && c.world.Cluster.Node(id) == nil {
+		// A node that has left the cluster file has no standing, and its site's intent says that it is being replaced.
+		for _, intent := range v.Intents {
+			for _, m := range intent.Moves {
+				if id := v.Nodes[m.Position]; intent.Site != c.site && c.world.Cluster.Node(id) == nil {
 					t.nodes[id] = health.Dead
 				}
 			}

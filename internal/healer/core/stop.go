@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/regrow-archive/regrow/internal/healer/schedule"
 )
 
 // Reason is why a job stops before its swap.
@@ -17,7 +15,6 @@ const (
 	VolumeChanged
 	HelperAbsent
 	HolderReturned
-	SourceFound
 	TargetAbsent
 	BlocksLinks
 	GatewayHung
@@ -47,10 +44,9 @@ var reasons = [...]struct {
 	setback bool
 }{
 	GivesWay:       {"the schedule has it wait", shorten, false},
-	VolumeChanged:  {"the volume's hold or nodes have changed", shorten, false},
+	VolumeChanged:  {"the volume's intent or nodes have changed", shorten, false},
 	HelperAbsent:   {"a helper is absent", shorten, false},
 	HolderReturned: {"the holder is back with its data", cancel, false},
-	SourceFound:    {"a former holder may have what cannot be rebuilt", shorten, false},
 	TargetAbsent:   {"a node that it fills is absent", cancel, false},
 	BlocksLinks:    {"it keeps a more urgent job off the links", cancel, false},
 	GatewayHung:    {"a gateway may have lost its calls", cancel, false},
@@ -66,13 +62,25 @@ var reasons = [...]struct {
 
 func (r Reason) String() string { return reasons[r].text }
 
-// review stops a job that is under way if anything since the last Tick calls for that.
+// backoff spaces out the attempts of a job or a salvage.
+type backoff struct {
+	setbacks int       // since it last made progress
+	retry    time.Time // when the rest after the last one ends
+}
+
+func (c *Core) setBack(b *backoff) {
+	b.retry = c.now.Add(min(c.tuning.FirstRest<<min(b.setbacks, 16), c.tuning.LongestRest))
+	b.setbacks++
+}
+
+// review stops a job that is under way if anything since the last Tick calls for that. Only the first reason counts, so
+// those that cancel batches come before those that let them end.
 func (c *Core) review(j, linkContender *job) {
 	p, order := j.pass, j.order
 	p.entry.Missing, p.entry.Margin = order.Missing.Len(), order.Margin
 	p.next = nil // it was planned for other helpers, or another budget
 	v := c.world.Volumes[j.id]
-	hold := v.IntentOf(c.site)
+	intent := v.IntentOf(c.site)
 	switch {
 	case order.Needless:
 		c.stop(j, HolderReturned, "")
@@ -82,16 +90,12 @@ func (c *Core) review(j, linkContender *job) {
 		c.stop(j, GatewayHung, "")
 	case c.blocksLinks(j, linkContender):
 		c.stop(j, BlocksLinks, "")
-	case hold == nil || hold.Epoch != p.epoch || v.Moved > p.volume.Epoch || order.Waits == schedule.Sealing:
+	case intent == nil || intent.Epoch != p.epoch || v.Moved > p.volume.Epoch || j.waits == forSeal:
 		c.stop(j, VolumeChanged, "")
-	case slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch != nil && k.batch.needs(order.Unusable) }):
+	case slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch != nil && !k.batch.helpers.Intersect(order.Unusable).Empty() }):
 		c.stop(j, HelperAbsent, "")
-	case p.salvages() && !c.present(p.source.from):
-		c.stop(j, HelperAbsent, "")
-	case c.mustSalvage(j):
-		c.stop(j, SourceFound, "")
-	case !order.Started():
-		c.stop(j, GivesWay, order.Waits)
+	case !j.admitted():
+		c.stop(j, GivesWay, j.waits)
 	}
 }
 
@@ -100,13 +104,13 @@ func (c *Core) stop(j *job, why Reason, detail string) {
 	reason := reasons[why]
 	if j.state != Stopping {
 		args := []any{"volume", j.id, "was", j.state, "reason", why}
-		if j.trouble = reason.text; detail != "" {
+		j.trouble = reason.text
+		if detail != "" {
 			args, j.trouble = append(args, "detail", detail), reason.text+": "+detail
 		}
 		c.send(Log{reason.setback, "a repair stops", args})
 		if reason.setback {
-			j.retry = c.now.Add(min(c.tuning.FirstRest<<min(j.setbacks, 16), c.tuning.LongestRest))
-			j.setbacks++
+			c.setBack(&j.backoff)
 		}
 		if why == BatchPostponed {
 			j.postponed++
@@ -126,7 +130,8 @@ func (c *Core) stop(j *job, why Reason, detail string) {
 	c.finishStopping(j)
 }
 
-// finishStopping cancels what has had its time, and lets the job go once nothing is under way.
+// finishStopping cancels what has had its time, and lets the job go once nothing is under way. Starting again sooner
+// would list stripes as missing that are about to be installed, and fetch them twice.
 func (c *Core) finishStopping(j *job) {
 	for _, k := range j.calls {
 		if k.batch != nil && (j.deadline.IsZero() || c.now.Before(j.deadline)) {
@@ -135,8 +140,7 @@ func (c *Core) finishStopping(j *job) {
 		if k.batch != nil {
 			j.pass.rewind(k.batch.after)
 		}
-		c.end(k)
-		c.send(Cancel{k.id})
+		c.cancel(k)
 	}
 	switch {
 	case len(j.calls) > 0:

@@ -85,13 +85,13 @@ func (d *decision) node(id topology.NodeID) *load {
 	return &load{Node: Node{ID: id, State: health.Dead}}
 }
 
-// assign settles where a job's slots go, and asks for a seal if that is not what the hold says.
+// assign settles where a job's slots go, and asks for a seal if that is not what the intent says.
 func (d *decision) assign(job *Job) {
-	v, hold := job.from, job.from.IntentOf(d.ID)
+	v, intent := job.from, job.from.IntentOf(d.ID)
 	var moves []volume.Move
-	if hold != nil {
-		moves = slices.DeleteFunc(slices.Clone(hold.Moves), func(m volume.Move) bool { return !d.stands(job, hold.Moves, m) })
-		job.Needless = slices.ContainsFunc(hold.Moves, func(m volume.Move) bool {
+	if intent != nil {
+		moves = slices.DeleteFunc(slices.Clone(intent.Moves), func(m volume.Move) bool { return !d.stands(job, intent.Moves, m) })
+		job.Needless = slices.ContainsFunc(intent.Moves, func(m volume.Move) bool {
 			return d.node(v.Nodes[m.Position]).State.Present() && !slices.Contains(moves, m)
 		})
 	}
@@ -99,9 +99,9 @@ func (d *decision) assign(job *Job) {
 	for p := range job.wanted.All() {
 		holder := d.node(v.Nodes[p])
 		mustMove := holder.State == health.Dead || d.leaves(v, p)
-		// Under a hold, an emptied slot that has no move is already being rebuilt in place.
+		// Under an intent, an emptied slot that has no move is already being rebuilt in place.
 		// So is one that has anything left: it may lack only its peers' garbage, which a move would never find out.
-		mayMove := v.Emptied.Has(p) && v.Done[p] == 0 && (hold == nil || holder.Room < v.Bytes)
+		mayMove := v.Emptied.Has(p) && v.Done[p] == 0 && (intent == nil || holder.Room < v.Bytes)
 		if !mustMove && !mayMove || slices.ContainsFunc(moves, func(m volume.Move) bool { return m.Position == p }) {
 			continue
 		}
@@ -115,21 +115,16 @@ func (d *decision) assign(job *Job) {
 			d.give(target, v, d.company(v, moves, p))
 		}
 	}
-	absent := func(m volume.Move) bool { return !d.node(m.To).State.Present() }
-	switch {
-	case stranded && len(moves) == 0 && hold == nil && !d.verifies(v) && !v.Salvage:
-		job.Waits = NoRoom
-	case v.Sealing:
-		job.Waits = Sealing
-	case hold == nil || !slices.Equal(moves, hold.Moves):
+	if stranded && len(moves) == 0 && intent == nil && !d.verifies(v) {
+		job.Blocked = NoRoom
+		return
+	}
+	if intent != nil && slices.ContainsFunc(intent.Moves, func(m volume.Move) bool { return !d.node(m.To).State.Present() }) {
+		job.Blocked = NoTarget
+	}
+	job.Reseal = intent == nil || !slices.Equal(moves, intent.Moves)
+	if job.Reseal {
 		d.Seals = append(d.Seals, Seal{v.ID, moves})
-		if job.Waits = Sealing; hold != nil && slices.ContainsFunc(hold.Moves, absent) {
-			job.Waits = NoTarget
-		}
-	case slices.ContainsFunc(moves, absent) && !v.Salvage:
-		job.Waits = NoTarget
-	case v.Running != 0 && v.Running != hold.Epoch:
-		job.Waits = Sealing
 	}
 }
 
@@ -242,7 +237,8 @@ func (d *decision) enoughRoom() float64 {
 			unplaced += n.held[placement.Coded]
 		}
 	}
-	if slices.Sort(rooms); capacity == 0 {
+	slices.Sort(rooms)
+	if capacity == 0 {
 		return 0
 	}
 	return min(roomy, rooms[len(rooms)/2]-float64(unplaced)/float64(capacity)-0.01)
@@ -308,7 +304,7 @@ type shift struct {
 // rebalance moves a few slots to racks and nodes that have too little, those with the best score first.
 func (d *decision) rebalance() {
 	places := max(1, len(d.Nodes)/rebalancing) - len(d.Queue)
-	if places <= 0 || slices.ContainsFunc(d.Volumes, func(v Volume) bool { return v.Sealing }) { // its move is not counted yet
+	if places <= 0 {
 		return
 	}
 	var shifts []shift
@@ -365,7 +361,8 @@ func (d *decision) improvement(v *Volume, racks [][]*load) (best shift, found bo
 	}
 	for i := range holders {
 		n := d.node(v.Nodes[first+i])
-		if holders[i] = n; n.State != health.Dead {
+		holders[i] = n
+		if n.State != health.Dead {
 			inRack[n.rack]++
 			fullest, most = max(fullest, n.fill(v, -1)), max(most, inRack[n.rack])
 		}

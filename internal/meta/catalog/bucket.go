@@ -65,6 +65,9 @@ func (b bucketRecord) public(name string) Bucket {
 
 // CreateBucket makes a bucket, or returns ErrBucketExists.
 func (c *Catalog) CreateBucket(ctx context.Context, name string, writeOnce bool) error {
+	if err := c.room(c.home().id); err != nil {
+		return err
+	}
 	return c.createBucket(ctx, Bucket{Name: name, Created: c.now(), WriteOnce: writeOnce})
 }
 
@@ -144,8 +147,7 @@ func harmless(err error) error {
 
 func (c *Catalog) checkEmpty(ctx context.Context, bucket string) error {
 	return c.eachGroup(func(g *group) error {
-		s := newScanner(g, under(objectKey(bucket, "")), 1)
-		if err := s.fill(ctx); err != nil || len(s.ready) == 0 {
+		if kv, err := newScanner(g, under(objectKey(bucket, "")), 1, 0).next(ctx); kv == nil {
 			return err
 		}
 		return ErrBucketNotEmpty

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"context"
 	"strings"
 
@@ -14,11 +13,9 @@ const maxPage = 1000
 // began. It is no snapshot: of two changes made while it runs, it may show either alone.
 func (c *Catalog) List(ctx context.Context, bucket string, q Query) (*Page[*Object], error) {
 	base := objectKey(bucket, "")
-	return list(ctx, c, bucket, q, base, after(base+q.After), func(_ bucketRecord, kv *keyValue) (row[*Object], error) {
-		key := string(kv.Key[len(base):])
-		o, err := decodeObject(key, kv)
-		return row[*Object]{key: key, entry: o}, err
-	})
+	return list(ctx, c, bucket, q, base, after(base+q.After), func(_ bucketRecord, kv *keyValue) row {
+		return row{key: string(kv.Key[len(base):])}
+	}, decodeObject)
 }
 
 // ListUploads returns a page of a bucket's uploads, by key and then id.
@@ -28,68 +25,82 @@ func (c *Catalog) ListUploads(ctx context.Context, bucket string, q Query) (*Pag
 		start = after(uploadKey(bucket, q.After, q.AfterUpload))
 	}
 	base := uploadSpace + name(bucket, "")
-	return list(ctx, c, bucket, q, base, start, func(b bucketRecord, kv *keyValue) (row[*Upload], error) {
+	return list(ctx, c, bucket, q, base, start, func(b bucketRecord, kv *keyValue) row {
 		u, born, err := decodeUpload(kv)
-		if err != nil {
-			return row[*Upload]{}, err
+		if u == nil {
+			return row{key: q.Prefix} // so that it is decoded, and fails the listing
 		}
-		return row[*Upload]{key: u.Key, upload: u.ID, entry: u, hidden: born != b.Born}, nil
+		return row{key: u.Key, upload: u.ID, hidden: err == nil && born != b.Born}
+	}, func(_ string, kv *keyValue) (*Upload, error) {
+		u, _, err := decodeUpload(kv)
+		return u, err
 	})
 }
 
-type row[T any] struct {
+// row is where a record comes in a listing.
+type row struct {
 	key, upload string
-	entry       T
 	hidden      bool
 }
 
-// list merges the groups' keys under base, from start on, and rolls them up at the delimiter.
+// list merges the groups' keys under base, from start on, and rolls them up at the delimiter. It crosses the links
+// once, to learn how far each group has come.
 func list[T any](
 	ctx context.Context, c *Catalog, bucket string, q Query, base, start string,
-	parse func(bucketRecord, *keyValue) (row[T], error),
+	place func(bucketRecord, *keyValue) row, decode func(key string, kv *keyValue) (T, error),
 ) (*Page[T], error) {
 	q.Limit = min(q.Limit, maxPage)
-	keys := under(base + q.Prefix)
-	keys.from = max(keys.from, start)
-	m := c.merge(keys, q.Limit)
+	scan := &scanner{groups: c.groups, since: make([]int64, len(c.groups)), unread: under(base + q.Prefix)}
+	scan.unread.from = max(scan.unread.from, start)
 
 	var b bucketRecord
 	var first errgroup.Group
 	first.Go(func() (err error) { b, err = c.readBucket(ctx, bucket); return err })
-	first.Go(func() error { return m.fill(ctx) })
+	for i, g := range c.groups {
+		first.Go(func() error {
+			seen, err := g.read(ctx, linearizable, one(stampKey))
+			scan.since[i] = seen.revision
+			return err
+		})
+	}
 	if err := first.Wait(); err != nil {
 		return nil, err
 	}
+	shown := func(r row) bool { return !r.hidden && strings.HasPrefix(r.key, q.Prefix) }
+	scan.entry = func(kv *keyValue) span {
+		if r := place(b, kv); shown(r) {
+			if prefix, rolled := q.commonPrefix(r.key); rolled {
+				return under(base + prefix)
+			}
+		}
+		return alone(kv)
+	}
 
 	page := &Page[T]{}
-	var last row[T]
+	var last row
 	for q.Limit > 0 {
-		kv, err := m.next(ctx)
+		scan.want = q.Limit - len(page.Entries) - len(page.Prefixes) + 1
+		kv, err := scan.next(ctx)
 		if kv == nil {
 			return page, err
 		}
-		r, err := parse(b, kv)
-		if err != nil {
-			return nil, err
-		}
-		if r.hidden || !strings.HasPrefix(r.key, q.Prefix) {
+		r := place(b, kv)
+		if !shown(r) {
 			continue
 		}
-		prefix, rolled := q.commonPrefix(r.key)
-		if rolled {
-			m.skipTo(beyond(base + prefix))
-			if prefix <= q.After {
-				continue
-			}
-		}
-		switch {
-		case len(page.Entries)+len(page.Prefixes) == q.Limit:
+		switch prefix, rolled := q.commonPrefix(r.key); {
+		case rolled && prefix <= q.After:
+		case scan.want == 1:
 			page.Truncated, page.Next, page.NextUpload = true, last.key, last.upload
 			return page, nil
 		case rolled:
-			page.Prefixes, last = append(page.Prefixes, prefix), row[T]{key: prefix}
+			page.Prefixes, last = append(page.Prefixes, prefix), row{key: prefix}
 		default:
-			page.Entries, last = append(page.Entries, r.entry), r
+			entry, err := decode(r.key, kv)
+			if err != nil {
+				return nil, err
+			}
+			page.Entries, last = append(page.Entries, entry), r
 		}
 	}
 	return page, nil
@@ -101,51 +112,4 @@ func (q Query) commonPrefix(key string) (string, bool) {
 		return "", false
 	}
 	return key[:len(q.Prefix)+i+len(q.Delimiter)], true
-}
-
-// merger yields the keys of all groups in order.
-type merger []*scanner
-
-// merge expects that about n keys will be taken.
-func (c *Catalog) merge(keys span, n int) (m merger) {
-	share := max(n, 0) / len(c.groups)
-	for _, g := range c.groups {
-		m = append(m, newScanner(g, keys, share+share/8+minBatch))
-	}
-	return m
-}
-
-func (m merger) fill(ctx context.Context) error {
-	var all errgroup.Group
-	for _, s := range m {
-		if s.starved() {
-			all.Go(func() error { return s.fill(ctx) })
-		}
-	}
-	return all.Wait()
-}
-
-// next returns nil at the end.
-func (m merger) next(ctx context.Context) (*keyValue, error) {
-	if err := m.fill(ctx); err != nil {
-		return nil, err
-	}
-	var least *scanner
-	for _, s := range m {
-		if len(s.ready) > 0 && (least == nil || bytes.Compare(s.ready[0].Key, least.ready[0].Key) < 0) {
-			least = s
-		}
-	}
-	if least == nil {
-		return nil, nil
-	}
-	kv := least.ready[0]
-	least.ready = least.ready[1:]
-	return kv, nil
-}
-
-func (m merger) skipTo(key string) {
-	for _, s := range m {
-		s.skipTo(key)
-	}
 }

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -46,7 +47,14 @@ func (r *restore) callRoll() {
 		r.report.SilentNodes = append(r.report.SilentNodes, n.Name)
 	}
 	slices.Sort(r.report.SilentNodes)
-	if err := nodes.Conclusive(r.File); err != nil {
+	shapes := make(map[code.Shape]bool)
+	for _, v := range r.header.Map.Volumes {
+		shapes[v.Shape] = true
+	}
+	for _, s := range r.stock {
+		shapes[s.Shape] = true
+	}
+	if err := nodes.Conclusive(r.File, slices.Collect(maps.Keys(shapes))...); err != nil {
 		r.doubt("%v", err)
 	}
 }

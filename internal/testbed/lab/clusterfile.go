@@ -30,7 +30,7 @@ func format(c *topology.Cluster) []byte {
 	for _, s := range c.Sites {
 		formatSite(w, s)
 	}
-	fmt.Fprintln(w, "etcd:\n  map:")
+	fmt.Fprintf(w, "etcd:\n  quota: %d\n  map:\n", c.Quota)
 	formatGroup(w, "    ", c, c.Groups[0])
 	fmt.Fprintln(w, "  catalog:")
 	for _, g := range c.Groups[1:] {

@@ -26,6 +26,7 @@ type batch struct {
 	core.Rebuild
 	w       *world
 	call    *call
+	sentAt  time.Duration
 	worker  *node
 	boot    health.Boot
 	planner schedule.Planner
@@ -38,7 +39,7 @@ type batch struct {
 func (h *leader) rebuild(k *call, q core.Rebuild) {
 	w := h.w
 	b := &batch{
-		Rebuild: q, w: w, call: k, worker: w.nodes[q.Worker], planner: w.plans.For(w.cluster, h.site.ID, q.Volume),
+		Rebuild: q, w: w, call: k, sentAt: w.now, worker: w.nodes[q.Worker], planner: w.plans.For(w.cluster, h.site.ID, q.Volume),
 		answer: core.Rebuilt{Call: q.Call},
 	}
 	for _, holder := range q.Wanted {
@@ -82,7 +83,8 @@ func (b *batch) run(reply func(bool)) {
 	if plan := b.plan(b.Unusable); plan != nil {
 		intake = int64((plan.Intake + float64(len(b.Wanted))) * float64(bytesOf(b.Stripes)))
 	}
-	if b.boot = n.boot; !b.needed() {
+	b.boot = n.boot
+	if !b.needed() {
 		reply(false)
 		return
 	}
@@ -110,7 +112,7 @@ type group struct {
 	lacks   code.Set
 }
 
-// gather takes the groups in turn, and plans again for the stripes that a helper lacked or failed to send.
+// gather takes the groups one by one, and plans again for the stripes that a helper lacked or failed to send.
 func (b *batch) gather(groups []group, done func()) {
 	if len(groups) == 0 || !b.needed() {
 		done()
@@ -157,7 +159,8 @@ func (b *batch) sort(g group, lacks []code.Set, answered bool) (again []group) {
 // done learns which helpers lack each stripe, and whether all of them answered.
 func (b *batch) fetch(plan *schedule.Plan, g group, done func(lacks []code.Set, answered bool)) {
 	w, v, home, size := b.w, b.Volume, b.worker.site(), bytesOf(g.stripes)
-	if w.onBatch != nil {
+	// One whose cancellation was lost may plan again minutes later, and then for the faults of its own round.
+	if w.onBatch != nil && b.sentAt >= w.roundBegan {
 		w.onBatch(home, b.Rebuild, plan, g.lacks)
 	}
 	w.totals.download += plan.Intake * float64(size)
@@ -175,7 +178,8 @@ func (b *batch) fetch(plan *schedule.Plan, g group, done func(lacks []code.Set, 
 		if over {
 			return
 		}
-		if pending = pending.Minus(helpers); pending.Empty() {
+		pending = pending.Minus(helpers)
+		if pending.Empty() {
 			finish()
 		}
 	}
@@ -203,7 +207,8 @@ func (b *batch) fetch(plan *schedule.Plan, g group, done func(lacks []code.Set, 
 					reply(true)
 				})
 			}, func(ok bool) {
-				if reading = reading.Without(p); !ok && !over {
+				reading = reading.Without(p)
+				if !ok && !over {
 					refused = refused.With(p)
 				}
 				switch {
@@ -248,7 +253,8 @@ func (b *batch) install(reply func(bool)) {
 	}
 	w, size, left := b.w, bytesOf(b.made), len(b.Wanted)
 	installed := func(ok bool) {
-		if left--; left == 0 || left > 0 && !ok {
+		left--
+		if left == 0 || left > 0 && !ok {
 			left = 0
 			b.worker.whenAble(b.boot, func() { reply(ok) })
 		}
