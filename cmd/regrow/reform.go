@@ -41,5 +41,8 @@ func (c *reformCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w; it is safe to run this again", err)
 	}
+	if len(from) == 0 {
+		fmt.Fprintln(os.Stderr, "Every group has a majority, so none was re-formed.")
+	}
 	return c.restore(ctx, recovery.Options{NoneEmpty: true}) // also if an earlier run was cut short here
 }

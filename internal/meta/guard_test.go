@@ -127,7 +127,7 @@ func TestALateFounderRemembersThoseThatRanBeforeIt(t *testing.T) {
 	g, ctx := newGroup(t, 0), t.Context()
 	founder := func(i int) *member {
 		c := Config{Cluster: g.cluster, Self: g.members[i], Dir: g.folder(i), Log: slog.New(slog.DiscardHandler)}
-		m := &member{Config: c, group: g.cluster.Groups[0], folder: disk.Folder(c.Dir), caller: &caller{}}
+		m := &member{Config: c, group: g.cluster.Groups[0], folder: disk.Folder(c.Dir), caller: &caller{peers: func() []*topology.Process { return nil }}}
 		must(0, errors.Join(m.open(), m.found(7)))
 		return m
 	}
