@@ -45,11 +45,12 @@ func (h *leader) found(ctx context.Context, m *clustermap.Snapshot) error {
 	if len(nodes.Holdings) > 0 {
 		return fmt.Errorf("%w. If they are disks of an earlier cluster, as %s may be, empty them", errOrphaned, nodes.Holdings[0].Node.Name)
 	}
-	if err := nodes.Conclusive(c); err != nil {
+	if err := nodes.Fits(c); err != nil {
 		return err
-	}
-	if m.Era != 0 {
+	} else if m.Era != 0 { // which a conclusive census began. Its tokens have since made the nodes look used
 		return h.Catalog.Format(ctx, m.Era)
+	} else if err := nodes.Conclusive(c); err != nil {
+		return err
 	}
 	// If a catalog group is set up, the map was erased, and what the nodes hold against it must stand.
 	if lost, err := h.Catalog.Lost(ctx); err != nil || slices.Contains(lost, false) {

@@ -14,6 +14,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -320,7 +321,9 @@ func (n *node) census(context.Context, *wire.Empty) (*protocol.Holdings, error) 
 	if n.describeDisk(&state); state.Recovering {
 		return nil, errors.New("the index is being rebuilt, so the slots are not all known")
 	}
-	return &protocol.Holdings{Stamp: n.Cluster().Stamp().Digest(), Slots: n.slots(), Used: len(n.witness.Tokens()) > 0}, nil
+	// Tokens of era 0 are made while a new cluster waits to be founded.
+	used := slices.ContainsFunc(slices.Collect(maps.Values(n.witness.Tokens())), func(t lineage.Token) bool { return t.Era != 0 })
+	return &protocol.Holdings{Stamp: n.Cluster().Stamp().Digest(), Slots: n.slots(), Used: used}, nil
 }
 
 // damaged has the healer told, until it has mended them, that slots have lost fragments.

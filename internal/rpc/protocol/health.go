@@ -83,7 +83,7 @@ type DiskTime struct {
 type Holdings struct {
 	Stamp uint32 // the digest of its disk's topology.Stamp
 	Slots []SlotUsage
-	Used  bool // it has witnessed some metadata, so the cluster is not new
+	Used  bool // it has witnessed a founded group, so the cluster is not new
 }
 
 // SlotUsage is what a node has in one slot.
