@@ -63,6 +63,9 @@ This brought out another fault. A new cluster makes tokens while it waits to be 
 Tokens carry a second nonce, which changes with each revocation. The group's keys and the backup's are judged apart. A group that was once restored from a backup has forgotten
 which keys it revoked, so an older backup would bring one back although the group is current. The last step of `TestKeysStillWorkIfNoRevocationWasLost` is that case.
 
+At first two silent nodes in each of two sites made the nonce unknown, since a token reaches only three. With 300 in a site that is an ordinary day. So a token with a new nonce now goes to all of a site's nodes,
+and the site vouches once half have it. That costs each disk one sync for each revocation.
+
 ## Re-forming
 
 - **The operator asks a running member.** A command on the survivor's machine would be simpler, but 33 groups have their survivors on many machines, none of which may run the merge.
@@ -70,7 +73,12 @@ which keys it revoked, so an older backup would bring one back although the grou
   entries may have been acknowledged. That is safe only if the old log never votes again, so retiring it is the first step, before anything is changed.
 - **Forcing a new cluster on the old folder is not enough**, although that is how the log is applied. It keeps the cluster's id, so the old members' messages would be accepted.
 - **The new group serves with one voter.** Waiting for three would keep the archive down until a new machine is set up, with two members at hand. So the guard's quorum follows the voters that the group has had.
-- **A blank member must not found it.** To the guard, one member with a history that has heard from nobody, beside four blank ones, looked like a first start.
+
+A review by someone else found three faults in the first version, and proved the first two on real members:
+
+- A member that was seated under a new name looked like a late founder: blank, and unheard of. Three of them, started with no leader, elected one on an empty log, and the true members then gave up theirs. The ledger now has the founders' names.
+- Generations were compared across foundings, so one old re-formed folder retired a healthy group that had been founded since. Dating foundings too would only have turned that round. Now they are compared only within one founding.
+- A member that was still checking its folder counted as lost, so after a power cut the quickest member would have won.
 
 Nothing can stop an old majority that hears from no new member. The tokens on the nodes fence it, as they do any group that is behind.
 

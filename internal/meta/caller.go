@@ -56,6 +56,11 @@ func newCaller(file func() *topology.Cluster, from topology.SiteID, peers func()
 	return &caller{peers, &http.Client{Transport: &http.Transport{DialTLSContext: dial, DisableCompression: true}}}
 }
 
+// refusal is the error of a member that runs, and answers.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
 func call[A any](ctx context.Context, c *caller, peer, verb string, timeout time.Duration, question any) (A, error) {
 	var answer A
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -78,7 +83,7 @@ func call[A any](ctx context.Context, c *caller, peer, verb string, timeout time
 		return answer, err
 	}
 	if resp.StatusCode != http.StatusOK {
-		return answer, fmt.Errorf("%s", bytes.TrimSpace(body))
+		return answer, refusal(bytes.TrimSpace(body))
 	}
 	err = cbor.Unmarshal(body, &answer)
 	return answer, err

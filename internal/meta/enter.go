@@ -27,7 +27,7 @@ func (m *member) enter(ctx context.Context) error {
 	w, complainAt := watch{first: time.Now()}, time.Now().Add(2*patience)
 	for {
 		view := m.look(ctx, log, &w)
-		view.Doubtful = m.doubtful
+		view.Doubtful = m.doubtful.Load()
 		if err := m.learn(view.Self.Latest); err != nil {
 			return err
 		}
@@ -83,7 +83,7 @@ func (m *member) inspect() (log disk.Log) {
 		if err != nil {
 			m.Log.Warn("the folder is damaged", "err", err)
 		}
-		m.doubtful = m.doubtful || doubtful
+		m.doubtful.CompareAndSwap(false, doubtful)
 	}
 	m.holds(log, err != nil)
 	return log
@@ -113,19 +113,21 @@ func (m *member) look(ctx context.Context, log disk.Log, w *watch) guard.View {
 	began := time.Now()
 	peers := callAll[guard.Report](ctx, m.caller, "report", w.timeout(), struct{}{})
 	ledger, _ := m.snapshot()
-	latest := guard.Latest(ledger.Latest, peers)
+	self := guard.Report{
+		Name: m.Self.Name, Blank: m.folder.Blank(), History: ledger.History, Term: log.Term, Last: log.Last,
+		Voter: ledger.Voter && !m.damaged, Sound: ledger.Voter && !m.damaged,
+		Origin: ledger.Origin(), Generation: ledger.Generation, Latest: ledger.Latest, Seats: ledger.Seats,
+	}
+	all := append([]guard.Report{self}, peers...)
 	for i := range peers {
-		peers[i] = peers[i].Since(latest)
+		peers[i] = peers[i].Among(all...)
 	}
 	if guard.Led(peers) || w.since.IsZero() || len(peers) < w.answered {
 		w.since = began
 	}
 	w.answered = len(peers)
 	return guard.View{
-		Self: guard.Report{
-			Name: m.Self.Name, Blank: m.folder.Blank(), History: ledger.History,
-			Voter: ledger.Voter && !m.damaged, Term: log.Term, Last: log.Last, Generation: ledger.Generation, Seats: ledger.Seats,
-		}.Since(latest),
+		Self:  self.Among(all...),
 		Count: ledger.Count, First: m.group.Members[0].Name == m.Self.Name,
 		Size: len(m.group.Members), Peers: peers, Waited: time.Since(w.since) > patience,
 	}
@@ -160,8 +162,9 @@ func (m *member) found(history guard.History) error {
 		return types.ID(h.Sum64())
 	}
 	var founders []*membership.Member
+	var names []string
 	for _, p := range m.group.Members {
-		founders = append(founders, etcdMember(founderID(p), p))
+		founders, names = append(founders, etcdMember(founderID(p), p)), append(names, p.Name)
 	}
 	m.mu.Lock()
 	m.stopped = nil // half a founder would look like a damaged one
@@ -170,7 +173,7 @@ func (m *member) found(history guard.History) error {
 		return err
 	}
 	m.Log.Info("founding an empty group", "group", m.group.Name)
-	_, err := m.record(func(l *disk.Ledger) { l.History, l.Voter = history, true })
+	_, err := m.record(func(l *disk.Ledger) { l.History, l.Voter, l.Founders = history, true, names })
 	return err
 }
 
@@ -200,8 +203,11 @@ func (m *member) resume(ctx context.Context, d guard.Decision, peers []guard.Rep
 func (m *member) rejoin(ctx context.Context, place admission, view guard.View) error {
 	_, err := m.record(func(l *disk.Ledger) {
 		clear(l.Heard) // counts from a history that the group has lost would make its sound members seem old
-		l.History, l.Voter, l.Seats = place.History, false, place.Seats
-		l.Generation, l.Latest = place.Generation, max(l.Latest, place.Generation)
+		if l.Origin() != place.Origin {
+			l.Latest = 0
+		}
+		l.History, l.Voter, l.Founders, l.Seats = place.History, false, nil, place.Seats
+		l.Reformed, l.Generation, l.Latest = place.Origin, place.Generation, max(l.Latest, place.Generation)
 		for _, p := range view.Peers {
 			l.Count = max(l.Count, p.Heard)
 		}
@@ -212,7 +218,7 @@ func (m *member) rejoin(ctx context.Context, place admission, view guard.View) e
 	if err := m.folder.Create(place.History, place.ID, nil); err != nil {
 		return err
 	}
-	m.doubtful = false
+	m.doubtful.Store(false)
 	return m.resume(ctx, guard.Decision{Term: place.Term, Best: true}, view.Peers)
 }
 
@@ -240,6 +246,6 @@ func (m *member) count(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	heard := callAll[guard.Generation](ctx, m.caller, "count", askTimeout, tally{ledger.History, ledger.Count, ledger.Latest})
+	heard := callAll[guard.Generation](ctx, m.caller, "count", askTimeout, tally{ledger.History, ledger.Count, ledger.Origin(), ledger.Latest})
 	return m.learn(slices.Max(append(heard, 0)))
 }

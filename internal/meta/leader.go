@@ -70,6 +70,7 @@ type admission struct {
 	History    guard.History
 	ID         types.ID
 	Term       uint64
+	Origin     guard.History
 	Generation guard.Generation
 	Seats      int // as in the ledger
 }
@@ -94,7 +95,8 @@ func (m *member) readmit(ctx context.Context, asker string, _ struct{}) (admissi
 	learner.IsLearner = true
 	_, err = run.AddMember(ctx, *learner)
 	ledger, _ := m.snapshot()
-	place := admission{History: guard.History(run.Cluster().ID()), ID: learner.ID, Term: status.Term, Generation: ledger.Generation}
+	place := admission{History: guard.History(run.Cluster().ID()), ID: learner.ID, Term: status.Term}
+	place.Origin, place.Generation = ledger.Origin(), ledger.Generation
 	if ledger.Seats != 0 {
 		place.Seats = max(ledger.Seats, run.voters()+1)
 	}

@@ -22,6 +22,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -59,7 +60,7 @@ type member struct {
 
 	reformations chan reformation // taken while etcd is stopped
 
-	doubtful  bool // the database should be replaced, if the group can spare this member
+	doubtful  atomic.Bool // the database should be replaced, if the group can spare this member
 	defragged usage
 	recording sync.Mutex // held while the ledger is written, so that a slow disk does not silence the member
 	changing  sync.Mutex // held by a leader while it changes the membership
@@ -159,7 +160,8 @@ func (m *member) open() (err error) {
 		return fmt.Errorf("the folder %s: %w", m.Dir, err)
 	}
 	m.ledger.Stamp, m.ledger.Group, m.ledger.Member = m.Cluster.Stamp(), m.group.Name, m.Self.Name
-	m.doubtful, err = m.folder.RecordCrashes()
+	crashed, err := m.folder.RecordCrashes()
+	m.doubtful.Store(crashed)
 	return err
 }
 

@@ -178,24 +178,29 @@ func (m *member) report(_ context.Context, asker string, _ struct{}) (r guard.Re
 	}
 	r.Name, r.History, r.Voter = m.Self.Name, ledger.History, voter
 	r.Count, r.Heard = ledger.Count, ledger.Heard[asker]
-	r.Generation, r.Sound, r.Seats = ledger.Generation, voter, m.seats()
-	return r.Since(ledger.Latest), nil
+	r.Stranger, r.Doubtful, r.Sound = !slices.Contains(ledger.Founders, asker), m.doubtful.Load(), voter
+	r.Origin, r.Generation, r.Latest, r.Seats = ledger.Origin(), ledger.Generation, ledger.Latest, m.seats()
+	return r.Among(r), nil
 }
 
 // tally is a member's count, which means something only within its history.
 type tally struct {
 	History guard.History
 	Count   uint64
+	Origin  guard.History
 	Latest  guard.Generation
 }
 
-// hear answers with the latest generation.
-func (m *member) hear(_ context.Context, asker string, t tally) (guard.Generation, error) {
-	ledger, err := m.record(func(l *disk.Ledger) {
+// hear answers with the latest generation, if the asker is of the same origin.
+func (m *member) hear(_ context.Context, asker string, t tally) (latest guard.Generation, _ error) {
+	_, err := m.record(func(l *disk.Ledger) {
 		if l.History == t.History {
 			l.Heard[asker] = max(l.Heard[asker], t.Count)
 		}
-		l.Latest = max(l.Latest, t.Latest)
+		if l.Origin() == t.Origin {
+			l.Latest = max(l.Latest, t.Latest)
+			latest = l.Latest
+		}
 	})
-	return ledger.Latest, err
+	return latest, err
 }

@@ -22,7 +22,7 @@ import (
 
 const (
 	reformTimeout = 30 * time.Minute    // to load and to copy a full database
-	leaderLinger  = 5 * electionTimeout // in which members give up on a leader that has just gone
+	settleFor     = 5 * electionTimeout // for members to give up on a leader that has just gone, and for slow ones to answer
 )
 
 // ErrViable says that a group needs no re-forming.
@@ -40,32 +40,48 @@ func Reform(ctx context.Context, c *topology.Cluster, g *topology.Group, id *pki
 		callers[p.Name] = newCaller(func() *topology.Cluster { return c }, p.Site, nil, creds)
 		defer callers[p.Name].client.CloseIdleConnections()
 	}
-	for began := time.Now(); ; {
-		var mu sync.Mutex
-		var all sync.WaitGroup
-		var reports []guard.Report
-		for name, caller := range callers {
-			all.Go(func() {
-				if r, err := call[guard.Report](ctx, caller, name, "report", dialTimeout, struct{}{}); err == nil {
-					mu.Lock()
-					defer mu.Unlock()
-					reports = append(reports, r)
-				}
-			})
+	ctx, cancel := context.WithTimeout(ctx, reformTimeout)
+	defer cancel()
+	var wasViable bool
+	for since := time.Now(); ; {
+		reports, busy := gatherReports(ctx, callers)
+		viable := guard.Viable(reports)
+		if viable != wasViable || !viable && busy != nil { // one that is checking its folder may be the majority's, or know most
+			since, wasViable = time.Now(), viable
 		}
-		all.Wait()
-		if !guard.Viable(reports) {
-			if survivor = guard.Survivor(reports); survivor == "" {
-				return "", fmt.Errorf("%d members answer, and none has a sound log; start one that has, or all on empty folders and restore", len(reports))
-			}
-			_, err := call[struct{}](ctx, callers[survivor], survivor, "reform", reformTimeout, guard.Latest(0, reports))
-			return survivor, err
-		} else if len(reports) >= guard.Quorum(len(g.Members)) && guard.Led(reports) || time.Since(began) > leaderLinger {
+		switch best, settled := guard.Survivor(reports), time.Since(since) > settleFor; {
+		case viable && (settled || len(reports) >= guard.Quorum(len(g.Members)) && guard.Led(reports)):
 			return "", ErrViable
-		} else if err := pace.Sleep(ctx, heartbeat); err != nil {
-			return "", err
+		case settled && best.Name == "":
+			return "", fmt.Errorf("%d members answer, and none has a sound log; start one that has, or all on empty folders and restore", len(reports))
+		case settled:
+			_, err := call[struct{}](ctx, callers[best.Name], best.Name, "reform", reformTimeout, best.Latest)
+			return best.Name, err
+		}
+		if err := pace.Sleep(ctx, heartbeat); err != nil {
+			return "", errors.Join(err, busy)
 		}
 	}
+}
+
+// gatherReports gives the members' reports, and the errors of those that run but cannot give one yet.
+func gatherReports(ctx context.Context, callers map[string]*caller) (reports []guard.Report, busy error) {
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for name, caller := range callers {
+		all.Go(func() {
+			r, err := call[guard.Report](ctx, caller, name, "report", dialTimeout, struct{}{})
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				reports = append(reports, r)
+			} else if errors.As(err, new(refusal)) {
+				busy = errors.Join(busy, fmt.Errorf("%s: %w", name, err))
+			}
+		})
+	}
+	all.Wait()
+	return reports, busy
 }
 
 // reformation is an operator's request, on its way to the member's own goroutine.
@@ -137,7 +153,7 @@ func (m *member) reform(ctx context.Context, generation guard.Generation) error 
 	}
 	_, err = m.record(func(l *disk.Ledger) {
 		clear(l.Heard)
-		l.History, l.Generation, l.Seats = history, generation, 1
+		l.Reformed, l.History, l.Founders, l.Generation, l.Seats = l.Origin(), history, nil, generation, 1
 	})
 	if err == nil {
 		m.Log.Warn("re-formed the group from this member alone; it is fenced until a restore has run", "group", m.group.Name)

@@ -82,3 +82,43 @@ func TestAReformationIsFinishedAfterACrash(t *testing.T) {
 	g.awaitServing(0)
 	g.wantKeys(0, "last", fencedKey)
 }
+
+// Nobody has heard from the three, and every peer answers them. As founders they would be a majority with an empty log.
+func TestMembersThatAreSeatedWithNoLeaderFoundNothing(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 0)
+	must(g.dialMember(0).Put(t.Context(), "last", ""))
+	g.kill(everyone...)
+	for _, p := range g.members[2:] {
+		rename := strings.NewReplacer(p.Name, "new"+p.Name).Replace
+		p.Name, p.Addr, p.PeerAddr = rename(p.Name), rename(p.Addr), rename(p.PeerAddr)
+	}
+	must(pki.Init(g.file(), g.cluster.Index(), false))
+	g.start(everyone...)
+	g.awaitReform()
+	g.awaitServing(everyone...)
+	for i := 2; i < 5; i++ {
+		if g.wantKeys(i, "last"); strings.Contains(g.log(i), "founding") {
+			t.Errorf("member %d took itself for a founder", i)
+		}
+	}
+}
+
+func TestAFolderThatWasReformedDoesNotOverthrowALaterFounding(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 0)
+	g.kill(1, 2, 3, 4)
+	g.awaitReform()
+	g.awaitServing(0)
+	putBack := g.copyOf(0, "")
+	g.erase(everyone...)
+	g.start(everyone...)
+	g.awaitServing(everyone...)
+	must(g.dialMember(1).Put(t.Context(), "live", ""))
+	putBack()
+	g.start(0)
+	g.awaitServing(everyone...)
+	if g.wantKeys(0, "live"); strings.Contains(g.log(1), "retired") {
+		t.Error("a sound member retired")
+	}
+}

@@ -25,11 +25,11 @@ func (m *member) runEtcd(ctx context.Context) error {
 	run, err := m.startEtcd()
 	if err != nil {
 		// What etcd left open cannot be closed, but a learner starts on new files.
-		if m.doubtful {
+		if m.doubtful.Load() {
 			return err
 		}
 		m.Log.Warn("etcd cannot start from the folder", "err", err)
-		m.doubtful = true
+		m.doubtful.Store(true)
 		return nil
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -74,7 +74,7 @@ func (m *member) work(ctx context.Context, run *run) error {
 			return err
 		}
 	}
-	m.doubtful = false
+	m.doubtful.Store(false)
 	if err := m.folder.ForgetCrash(); err != nil {
 		return err
 	}

@@ -66,7 +66,7 @@ func (m *member) checkLog(ctx context.Context, applied uint64) (err error) {
 
 // giveUp has the member replace its files by a copy from the leader.
 func (m *member) giveUp(context.Context, *run) error {
-	m.doubtful = true
+	m.doubtful.Store(true)
 	return errReenter
 }
 

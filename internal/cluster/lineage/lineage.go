@@ -8,6 +8,7 @@
 //   - A site vouches for a token once it has seen that the group lacks nothing that its nodes hold, and
 //     has given them the token. With Quorum sites, the token is confirmed: the group lacks nothing
 //     that had reached all sites but one, and losing what it has now will be noticed.
+//     After a restriction, half its nodes must have a token that shows it, so that a few silent ones hide nothing.
 //   - A site objects if Quorum of its nodes hold what the group lacks. One objection stops all erasing.
 //     Quorum of them fence the group, which then answers nothing.
 //   - A process that has itself read what the group now lacks fences it alone.

@@ -64,12 +64,12 @@ func (said Testimonies) Held(g Group, h *History) Token {
 }
 
 // Unchanged says which records have every restriction of one kind that was confirmed before a loss: those of the
-// group h, and those of a backup with the nonces saved. Nodes in Quorum sites know of each such restriction.
+// group h, and those of a backup with the nonces saved. Half the nodes of Quorum sites know of each such restriction.
 func (said Testimonies) Unchanged(sites []*topology.Site, g Group, h *History, saved Nonces, kind Restriction) (own, backup bool) {
 	var hiding int
 	for _, site := range sites {
 		silent := slices.DeleteFunc(slices.Clone(site.Nodes), func(n *topology.Process) bool { return said[n.ID] != nil })
-		if len(silent) >= Quorum {
+		if 2*len(silent) >= len(site.Nodes) {
 			hiding++
 		}
 	}

@@ -96,8 +96,9 @@ func (c *Catalog) BeginRestore(ctx context.Context, groups []bool) (_ *Restore, 
 	}
 	err = r.eachClaimed(func(g *group) error {
 		emptied, err := g.write(ctx, txn{
-			when: []clientv3.Cmp{unchanged(stampKey, nil)},
-			then: []clientv3.Op{clientv3.OpDelete("\x00", clientv3.WithRange(fenceSpace))},
+			when:      []clientv3.Cmp{unchanged(stampKey, nil)},
+			then:      []clientv3.Op{clientv3.OpDelete("\x00", clientv3.WithRange(fenceSpace))},
+			otherwise: []clientv3.Op{clientv3.OpPut(timeKey(floorSpace, c.now()), "")}, // as in Finish, since a pause may end without it
 		})
 		r.empty[g.id] = err == nil && emptied.Succeeded
 		return err
@@ -232,15 +233,6 @@ type Edit struct {
 	Parts  []Entry // only the Parts that these list are deleted
 	// Repeats says that it only writes again what the records already say, so that any part of it is harmless.
 	Repeats bool
-}
-
-// Add stores entries of the restored groups, each key once.
-func (r *Restore) Add(ctx context.Context, entries []Entry) error {
-	edits := make([]Edit, len(entries))
-	for i := range entries {
-		edits[i].Add = entries[i : i+1]
-	}
-	return r.Apply(ctx, edits)
 }
 
 // Apply makes edits of different keys, in any order. Buckets are created as needed.

@@ -18,6 +18,13 @@ func (w *world) erase(groups ...int) {
 	}
 }
 
+func adding(entries []Entry) (edits []Edit) {
+	for _, e := range entries {
+		edits = append(edits, Edit{Add: []Entry{e}})
+	}
+	return edits
+}
+
 // export passes each entry through its binary form.
 func (w *world) export() (entries []Entry) {
 	w.must(w.Export(ctx, bucket, func(e Entry) error {
@@ -84,9 +91,9 @@ func TestRestoreOfAnyGroups(t *testing.T) {
 		w.must(err)
 		r, err := w.later(time.Millisecond).BeginRestore(ctx, lost)
 		w.must(err)
-		w.must(r.Add(ctx, slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool {
+		w.must(r.Apply(ctx, adding(slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool {
 			return !slices.Contains(erased, int(w.Group(bucket, e.Key())))
-		})))
+		}))))
 		w.must(r.Finish(ctx))
 
 		if got := w.export(); len(got) != 6 || !reflect.DeepEqual(got, entries) {

@@ -44,7 +44,7 @@ func TestAGatewayFencesAGroupThatLostItsWrite(t *testing.T) {
 	for _, entries := range [][]Entry{nil, {{Bucket: bucket, Object: lost}}} {
 		r, err := other.BeginRestore(ctx, []bool{true})
 		w.must(err)
-		w.must(r.Add(ctx, entries))
+		w.must(r.Apply(ctx, adding(entries)))
 		w.must(r.Finish(ctx))
 		_, err = w.Lookup(ctx, bucket, "a")
 		w.must(err)

@@ -10,6 +10,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -43,9 +44,15 @@ type Ledger struct {
 	Count   uint64            // this member's
 	Heard   map[string]uint64 // its peers', by name
 
+	Founders []string // of History, if this member was one
+
+	Reformed           guard.History    // the founding that History was re-formed from, if it was
 	Generation, Latest guard.Generation // of the log, and the highest that was heard of
 	Seats              int              // the most voters that a re-formed group has had; zero for any other
 }
+
+// Origin is the founding that the log descends from.
+func (l Ledger) Origin() guard.History { return cmp.Or(l.Reformed, l.History) }
 
 // Retired says that the group has been re-formed since the log was begun.
 func (l Ledger) Retired() bool { return l.Latest > l.Generation }

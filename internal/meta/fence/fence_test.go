@@ -269,3 +269,20 @@ func TestOnlyTheFirstFoundingClearsAGroup(t *testing.T) {
 	w.must(errors.Join(w.group.Fence(t.Context(), 4, "a test"), w.group.Found(t.Context(), "absent", 5)))
 	w.want(0, true)
 }
+
+func TestHalfASitesNodesKnowOfARestrictionBeforeItVouches(t *testing.T) {
+	w := start(t)
+	site := w.cluster.Sites[0]
+	for n := range 20 {
+		site.Nodes = append(site.Nodes, &topology.Process{ID: topology.NodeID(1 + n)})
+	}
+	_, err := w.group.do(t.Context(), nil, w.group.SetNonce(lineage.Revocation, 7))
+	w.must(err)
+	w.mint()
+	for w.read().Vouched[0] == 0 {
+		w.step(0)
+	}
+	if len(w.held) < len(site.Nodes)/2 {
+		t.Errorf("%d nodes know", len(w.held))
+	}
+}

@@ -103,6 +103,8 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 		return g.etcd.object(ctx, g.Site, h.Head.Era, why)
 	case !enough || g.standingBy():
 		return nil
+	case !g.nodes.inform(ctx, g.id, h, said):
+		return nil
 	}
 	held := said.Held(g.id, h)
 	if max(held.Seq, h.Vouched[g.Site]) < h.Head.Seq && g.nodes.hand(ctx, g.id, h, said) {

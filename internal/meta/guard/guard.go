@@ -55,6 +55,10 @@ type Report struct {
 	Count   uint64   // its own
 	Heard   uint64   // the highest count that it has heard from the member that asks
 
+	Stranger bool // the member that asks was not among the founders of its History
+	Doubtful bool // as in a View
+
+	Origin             History    // the founding that its History was re-formed from, or else the same
 	Generation, Latest Generation // of its log, and the highest that it has heard of
 	Sound              bool       // it would be a Voter if it were not retired
 	Seats              int        // the group's voters: all of the cluster file's, except while a re-formed group grows
@@ -142,9 +146,10 @@ func (v View) unfit() string {
 }
 
 // founding tells a first start from an erased disk: every peer answers, and none has ever heard from
-// this member. The first member names the history, and the others take it up. A re-formed group has no founders.
+// this member. The first member names the history, and the others take it up. One that was seated later, or comes to a
+// re-formed group, is no founder although nobody has heard from it.
 func (v View) founding() (History, bool) {
-	if !v.Self.Blank || !v.complete() || v.Behind() || Latest(0, v.Peers) > 0 {
+	if !v.Self.Blank || !v.complete() || v.Behind() {
 		return 0, false
 	}
 	var history History
@@ -152,7 +157,7 @@ func (v View) founding() (History, bool) {
 		if p.Blank {
 			continue
 		}
-		if p.History == 0 || history != 0 && p.History != history {
+		if p.History == 0 || p.Stranger || history != 0 && p.History != history {
 			return 0, false
 		}
 		history = p.History

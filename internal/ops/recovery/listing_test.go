@@ -171,10 +171,10 @@ func BenchmarkALostHour(b *testing.B) {
 	}
 	into := must(cat.BeginRestore(ctx, []bool{true}))
 	timed("s-to-fill", func() {
-		var entries []catalog.Entry
+		var entries []catalog.Edit
 		for i := range *objects {
-			if entries = append(entries, object(i)); len(entries) == editsAtOnce || i+1 == *objects {
-				must(0, into.Add(ctx, entries))
+			if entries = append(entries, catalog.Edit{Add: []catalog.Entry{object(i)}}); len(entries) == editsAtOnce || i+1 == *objects {
+				must(0, into.Apply(ctx, entries))
 				entries = nil
 			}
 		}

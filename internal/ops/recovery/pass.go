@@ -60,6 +60,11 @@ func (p *pass) run(ctx context.Context, into target) error {
 
 // survey finds which of the stripes the group and the backup account for.
 func (p *pass) survey(ctx context.Context) (err error) {
+	for _, g := range []catalog.Contents{p.Catalog.Salvage(0), p.live} { // the first has the buckets' own records
+		if err := g.WriteOnce(ctx, func(bucket string) { p.writeOnce[bucket] = true }); err != nil {
+			return err
+		}
+	}
 	if p.behind {
 		if err := p.surveyLive(ctx); err != nil {
 			return err
@@ -77,9 +82,6 @@ func (p *pass) survey(ctx context.Context) (err error) {
 }
 
 func (p *pass) surveyLive(ctx context.Context) error {
-	if err := p.live.WriteOnce(ctx, func(bucket string) { p.writeOnce[bucket] = true }); err != nil {
-		return err
-	}
 	if err := p.live.Released(ctx, p.release); err != nil {
 		return err
 	}
