@@ -160,7 +160,7 @@ func (m *member) compareAll(ctx context.Context, run *run, s stretch, timeout ti
 	switch {
 	case guard.Outvoted(own, run.current.Load(), others):
 		return outvoted, nil
-	case len(alike) > 0 || len(m.peers) < 2:
+	case len(alike) > 0 || m.seats() < 3:
 		return confirmed, alike
 	}
 	return undecided, nil
@@ -168,10 +168,11 @@ func (m *member) compareAll(ctx context.Context, run *run, s stretch, timeout ti
 
 // scrub asks one peer, and all of them only if that one differs.
 func (m *member) scrub(ctx context.Context, run *run, s stretch) verdict {
-	if len(m.peers) == 0 {
+	peers := m.peers()
+	if len(peers) == 0 {
 		return confirmed
 	}
-	v := m.compareOne(ctx, run, m.peers[rand.IntN(len(m.peers))].Name, s)
+	v := m.compareOne(ctx, run, peers[rand.IntN(len(peers))].Name, s)
 	if v == outvoted {
 		v, _ = m.compareAll(ctx, run, s, askTimeout)
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
 const (
@@ -28,7 +27,10 @@ func (m *member) enter(ctx context.Context) error {
 	w, complainAt := watch{first: time.Now()}, time.Now().Add(2*patience)
 	for {
 		view := m.look(ctx, log, &w)
-		view.Doubtful = m.doubtful
+		view.Doubtful = m.doubtful.Load()
+		if err := m.learn(view.Self.Latest); err != nil {
+			return err
+		}
 		if view.Self.Voter && view.Behind() {
 			if _, err := m.record(func(l *disk.Ledger) { l.Voter = false }); err != nil {
 				return err
@@ -59,7 +61,12 @@ func (m *member) enter(ctx context.Context) error {
 			m.Log.Warn("waiting to join the group", "because", d.Why)
 			complainAt = time.Now().Add(complainEvery)
 		}
-		if pace.Sleep(ctx, min(50*time.Millisecond+time.Since(w.first)/20, time.Second)) != nil {
+		select {
+		case <-time.After(min(50*time.Millisecond+time.Since(w.first)/20, time.Second)):
+		case r := <-m.reformations:
+			r.done <- m.reform(ctx, r.generation)
+			log = m.inspect()
+		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
@@ -70,10 +77,13 @@ func (m *member) inspect() (log disk.Log) {
 	var err error
 	if ledger, _ := m.snapshot(); ledger.Voter {
 		var doubtful bool
-		if log, doubtful, err = m.folder.Inspect(ledger.History); err != nil {
+		if err = m.folder.Adopt(ledger.History); err == nil {
+			log, doubtful, err = m.folder.Inspect(ledger.History)
+		}
+		if err != nil {
 			m.Log.Warn("the folder is damaged", "err", err)
 		}
-		m.doubtful = m.doubtful || doubtful
+		m.doubtful.CompareAndSwap(false, doubtful)
 	}
 	m.holds(log, err != nil)
 	return log
@@ -102,16 +112,22 @@ func (w *watch) timeout() time.Duration {
 func (m *member) look(ctx context.Context, log disk.Log, w *watch) guard.View {
 	began := time.Now()
 	peers := callAll[guard.Report](ctx, m.caller, "report", w.timeout(), struct{}{})
+	ledger, _ := m.snapshot()
+	self := guard.Report{
+		Name: m.Self.Name, Blank: m.folder.Blank(), History: ledger.History, Term: log.Term, Last: log.Last,
+		Voter: ledger.Voter && !m.damaged, Sound: ledger.Voter && !m.damaged,
+		Origin: ledger.Origin(), Generation: ledger.Generation, Latest: ledger.Latest, Seats: ledger.Seats,
+	}
+	all := append([]guard.Report{self}, peers...)
+	for i := range peers {
+		peers[i] = peers[i].Among(all...)
+	}
 	if guard.Led(peers) || w.since.IsZero() || len(peers) < w.answered {
 		w.since = began
 	}
 	w.answered = len(peers)
-	ledger, _ := m.snapshot()
 	return guard.View{
-		Self: guard.Report{
-			Name: m.Self.Name, Blank: m.folder.Blank(), History: ledger.History,
-			Voter: ledger.Voter && !m.damaged, Term: log.Term, Last: log.Last,
-		},
+		Self:  self.Among(all...),
 		Count: ledger.Count, First: m.group.Members[0].Name == m.Self.Name,
 		Size: len(m.group.Members), Peers: peers, Waited: time.Since(w.since) > patience,
 	}
@@ -146,8 +162,9 @@ func (m *member) found(history guard.History) error {
 		return types.ID(h.Sum64())
 	}
 	var founders []*membership.Member
+	var names []string
 	for _, p := range m.group.Members {
-		founders = append(founders, etcdMember(founderID(p), p))
+		founders, names = append(founders, etcdMember(founderID(p), p)), append(names, p.Name)
 	}
 	m.mu.Lock()
 	m.stopped = nil // half a founder would look like a damaged one
@@ -156,7 +173,7 @@ func (m *member) found(history guard.History) error {
 		return err
 	}
 	m.Log.Info("founding an empty group", "group", m.group.Name)
-	_, err := m.record(func(l *disk.Ledger) { l.History, l.Voter = history, true })
+	_, err := m.record(func(l *disk.Ledger) { l.History, l.Voter, l.Founders = history, true, names })
 	return err
 }
 
@@ -186,7 +203,11 @@ func (m *member) resume(ctx context.Context, d guard.Decision, peers []guard.Rep
 func (m *member) rejoin(ctx context.Context, place admission, view guard.View) error {
 	_, err := m.record(func(l *disk.Ledger) {
 		clear(l.Heard) // counts from a history that the group has lost would make its sound members seem old
-		l.History, l.Voter = place.History, false
+		if l.Origin() != place.Origin {
+			l.Latest = 0
+		}
+		l.History, l.Voter, l.Founders, l.Seats = place.History, false, nil, place.Seats
+		l.Reformed, l.Generation, l.Latest = place.Origin, place.Generation, max(l.Latest, place.Generation)
 		for _, p := range view.Peers {
 			l.Count = max(l.Count, p.Heard)
 		}
@@ -197,7 +218,7 @@ func (m *member) rejoin(ctx context.Context, place admission, view guard.View) e
 	if err := m.folder.Create(place.History, place.ID, nil); err != nil {
 		return err
 	}
-	m.doubtful = false
+	m.doubtful.Store(false)
 	return m.resume(ctx, guard.Decision{Term: place.Term, Best: true}, view.Peers)
 }
 
@@ -205,18 +226,26 @@ func (m *member) rejoin(ctx context.Context, place admission, view guard.View) e
 func (m *member) trust(d guard.Decision) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, p := range m.peers {
-		if (d.Best || slices.Contains(d.Trusted, p.Name)) && !slices.Contains(m.trusted, p.Name) {
-			m.trusted = append(m.trusted, p.Name)
+	m.trustsAll = m.trustsAll || d.Best
+	for _, name := range d.Trusted {
+		if !slices.Contains(m.trusted, name) {
+			m.trusted = append(m.trusted, name)
 		}
 	}
 }
 
-// count makes every earlier copy of the folder recognisably old.
+// count makes every earlier copy of the folder recognisably old. It also exchanges word of the latest generation.
 func (m *member) count(ctx context.Context) error {
-	ledger, err := m.record(func(l *disk.Ledger) { l.Count++ })
-	if err == nil {
-		callAll[struct{}](ctx, m.caller, "count", askTimeout, tally{ledger.History, ledger.Count})
+	_, run := m.snapshot()
+	ledger, err := m.record(func(l *disk.Ledger) {
+		l.Count++
+		if l.Seats != 0 && run != nil {
+			l.Seats = max(l.Seats, run.voters())
+		}
+	})
+	if err != nil {
+		return err
 	}
-	return err
+	heard := callAll[guard.Generation](ctx, m.caller, "count", askTimeout, tally{ledger.History, ledger.Count, ledger.Origin(), ledger.Latest})
+	return m.learn(slices.Max(append(heard, 0)))
 }

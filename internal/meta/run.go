@@ -25,11 +25,11 @@ func (m *member) runEtcd(ctx context.Context) error {
 	run, err := m.startEtcd()
 	if err != nil {
 		// What etcd left open cannot be closed, but a learner starts on new files.
-		if m.doubtful {
+		if m.doubtful.Load() {
 			return err
 		}
 		m.Log.Warn("etcd cannot start from the folder", "err", err)
-		m.doubtful = true
+		m.doubtful.Store(true)
 		return nil
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -39,6 +39,7 @@ func (m *member) runEtcd(ctx context.Context) error {
 		m.widenTrust,
 		func(ctx context.Context) error { return m.follow(ctx, run) },
 		m.keepCounting,
+		m.stopIfRetired,
 		run.crashIfStuck,
 	} {
 		wg.Go(func() {
@@ -73,7 +74,7 @@ func (m *member) work(ctx context.Context, run *run) error {
 			return err
 		}
 	}
-	m.doubtful = false
+	m.doubtful.Store(false)
 	if err := m.folder.ForgetCrash(); err != nil {
 		return err
 	}
@@ -155,7 +156,7 @@ func (m *member) widenTrust(ctx context.Context) error {
 	w := watch{first: time.Now()}
 	for pace.Sleep(ctx, electionTimeout/2) == nil {
 		m.mu.Lock()
-		done := len(m.trusted) == len(m.peers)
+		done := m.trustsAll
 		m.mu.Unlock()
 		if done {
 			break

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -91,7 +92,7 @@ func (l *learner) learn(ctx context.Context) error {
 	all = q.WriteOnce
 
 	nodes := l.Cluster().Sites[l.Self.Site].Nodes
-	said := make([]*protocol.Testimony, len(nodes))
+	said := make([]*lineage.Testimony, len(nodes))
 	var calls sync.WaitGroup
 	for i, n := range nodes {
 		if knows, asked := l.knows[n.ID]; l.Site.Answers(n.ID) && (!asked || knows < len(all)) {

@@ -5,8 +5,9 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
 func sampleObject() *Object {

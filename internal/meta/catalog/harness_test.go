@@ -42,7 +42,7 @@ func start(t testing.TB, groups int) *world { return newWorld(t, metatest.Start(
 func newWorld(t testing.TB, etcd *clientv3.Client, groups int) *world {
 	w := &world{t: t, etcd: etcd, prefix: fmt.Sprintf("%d/", worlds.Add(1))}
 	w.Catalog = w.open(groups, (*call).send)
-	w.must(w.Format(ctx))
+	w.must(w.Format(ctx, 0))
 	w.must(w.CreateBucket(ctx, bucket, false))
 	return w
 }
@@ -109,7 +109,7 @@ func (w *world) open(groups int, deliver func(*call) (*pb.TxnResponse, error)) *
 	var clients []*clientv3.Client
 	for i := range groups {
 		kv := clientv3.NewKVFromKVClient(network{pb.NewKVClient(w.etcd.ActiveConnection()), deliver}, w.etcd)
-		clients = append(clients, &clientv3.Client{KV: namespace.NewKV(kv, fmt.Sprintf("%s%d/", w.prefix, i))})
+		clients = append(clients, &clientv3.Client{KV: namespace.NewKV(kv, fmt.Sprintf("%s%d/", w.prefix, i)), Lease: w.etcd})
 	}
 	return New(clients).waiting(time.Minute)
 }

@@ -1,0 +1,92 @@
+package lineage
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// Testimony is what a node has on its disk that came from the metadata.
+type Testimony struct {
+	Tokens     map[Group]Token
+	Seals      map[volume.ID]volume.Epoch // of the volumes in which it holds anything
+	Newest     Written
+	FirstEpoch volume.Epoch // of the last restore of the map
+	WriteOnce  stripe.Buckets
+}
+
+// Written is a volume that a gateway has written to, and the epoch of that write.
+type Written struct {
+	_      struct{} `cbor:",toarray"`
+	Volume volume.ID
+	Epoch  volume.Epoch
+}
+
+// After orders by era, and then by volume. Eras lie at least a second's worth of epochs apart.
+func (w Written) After(other Written) bool {
+	return cmp.Or(cmp.Compare(w.Epoch/volume.EpochsPerSecond, other.Epoch/volume.EpochsPerSecond), cmp.Compare(w.Volume, other.Volume)) > 0
+}
+
+// Testimonies are those of the nodes that answer.
+type Testimonies map[topology.NodeID]*Testimony
+
+// Count says of how many something is true.
+func (said Testimonies) Count(holds func(*Testimony) bool) (n int) {
+	for _, t := range said {
+		if holds(t) {
+			n++
+		}
+	}
+	return n
+}
+
+// Ahead counts the nodes whose token the group lacks.
+func (said Testimonies) Ahead(g Group, h *History) int {
+	return said.Count(func(t *Testimony) bool { return h.Lacks(t.Tokens[g]) })
+}
+
+// Held is the latest of h's tokens that enough nodes have reached to object later, or zero.
+func (said Testimonies) Held(g Group, h *History) Token {
+	var own []Token
+	for _, t := range said {
+		if token := t.Tokens[g]; token.Era == h.Head.Era && !h.Lacks(token) {
+			own = append(own, token)
+		}
+	}
+	if len(own) < Quorum {
+		return Token{}
+	}
+	slices.SortFunc(own, func(a, b Token) int { return cmp.Compare(b.Seq, a.Seq) })
+	return own[Quorum-1]
+}
+
+// Unchanged says which records have every restriction of one kind that was confirmed before a loss: those of the
+// group h, and those of a backup with the nonces saved. Half the nodes of Quorum sites know of each such restriction.
+func (said Testimonies) Unchanged(sites []*topology.Site, g Group, h *History, saved Nonces, kind Restriction) (own, backup bool) {
+	var hiding int
+	for _, site := range sites {
+		silent := slices.DeleteFunc(slices.Clone(site.Nodes), func(n *topology.Process) bool { return said[n.ID] != nil })
+		if 2*len(silent) >= len(site.Nodes) {
+			hiding++
+		}
+	}
+	own = true
+	last := Token{Nonces: h.Nonces}
+	for _, t := range said {
+		token := t.Tokens[g]
+		_, kept := h.at(token.Seq)
+		if tooOld := token.Era == h.Head.Era && token.Seq > 0 && !kept; tooOld || h.Lacks(token) {
+			own = own && token.Nonces[kind] == h.Nonces[kind]
+			if token.After(last) {
+				last = token
+			}
+		}
+	}
+	if hiding >= Quorum {
+		return false, false
+	}
+	return own, (last.Seq > 0 || h.Head.Seq > 0) && last.Nonces[kind] == saved[kind]
+}
