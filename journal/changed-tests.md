@@ -475,3 +475,8 @@ The tests of the budget on whole clusters are unchanged, and `TestABudgetOutlive
 Seed 2701017 reported impatience 12 s into that round, before any repair of it had begun. The batch had been sent 208 s earlier, in a storm. The healer had cancelled it, that message was lost, and the worker
 planned again when a helper's time ran out. Its site then lacked five of six fragments, so the links were the only way. The check priced it as if the one node that this round destroys were the only loss.
 It now leaves out batches that were sent before the round began. Every other is judged as before, and no trace changes. **No second reader has checked this yet.**
+
+## A planted bug has two symptoms
+
+With "a swap after the first page of a listing", `TestRepairInTinyStepsThroughPowerCuts` always fails. But in 1 of 6 runs at a88db21, and 2 of 6 later, it does so sooner, because the shortened repair is over before the power can be cut.
+Those words now count as catching it too.
