@@ -39,7 +39,6 @@ import (
 const (
 	heartbeat       = 100 * time.Millisecond
 	electionTimeout = time.Second // each member waits between one and two of these
-	quotaBytes      = 8 << 30
 	keepRevisions   = 5 * time.Minute
 	maxRequestBytes = 4 << 20
 )
@@ -101,7 +100,7 @@ func (m *member) etcdConfig() config.ServerConfig {
 		SnapshotCatchUpEntries:  50_000, // a member that misses more costs a whole database across a link
 		MaxSnapFiles:            2,
 		MaxWALFiles:             5,
-		QuotaBackendBytes:       quotaBytes,
+		QuotaBackendBytes:       m.quota(),
 		BackendFreelistType:     bolt.FreelistMapType,
 		AutoCompactionMode:      v3compactor.ModePeriodic,
 		AutoCompactionRetention: keepRevisions,
@@ -118,6 +117,8 @@ func (m *member) etcdConfig() config.ServerConfig {
 		ServerFeatureGate:           features.NewDefaultServerFeatureGate(m.Self.Name, logger),
 	}
 }
+
+func (m *member) quota() int64 { return cmp.Or(m.Cluster.Quota, topology.DefaultQuota) }
 
 func etcdMember(id types.ID, p *topology.Process) *membership.Member {
 	return &membership.Member{

@@ -49,6 +49,7 @@ type endpoint struct {
 	health  health
 	problem error
 	alarm   error     // with which it would refuse a write
+	crowded bool      // past its soft limit
 	heard   time.Time // when it last answered a probe
 	garbled time.Time // when it last gave a bad checksum
 	writes  scope     // ends when the writes sent to it are given up
@@ -157,7 +158,7 @@ func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, erro
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	e.alarm = alarmOf(state)
+	e.alarm, e.crowded = alarmOf(state), crowded(state)
 	return h, nil
 }
 

@@ -59,6 +59,7 @@ type Cluster struct {
 	CacheBytes    int64   // each gateway's part of its site's cache of data from other sites
 	GatewayMemory int64   // what each gateway may use beside its cache, from its next start
 	NodeMemory    int64   // what each node may use, its index included, from its next start
+	Quota         int64   // bytes that the database of each etcd member may take, from its next start
 	ScrubRate     int64   // bytes a second that each node reads to find rot
 
 	Network Network // not in the file; nil is TCP

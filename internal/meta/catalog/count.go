@@ -23,7 +23,7 @@ func (c *Catalog) Objects(ctx context.Context, group stripe.Group) (int64, error
 		if err != nil {
 			return 0, err
 		}
-		if n := seen.spans[0].GetResponseRange().Count; n >= enoughSamples || level == 0 {
+		if n := seen.count(0); n >= enoughSamples || level == 0 {
 			return n << (sampleBits * level), nil
 		}
 	}

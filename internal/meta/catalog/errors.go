@@ -14,6 +14,7 @@ var (
 	ErrWriteOnce       = errors.New("the bucket forbids overwrites and deletes")
 	ErrPartChanged     = errors.New("a part was replaced while the upload was being completed")
 	ErrAbandoned       = errors.New("the write took so long that it was given up; send it again")
+	ErrFull            = errors.New("the catalog is full")
 	ErrInvalid         = errors.New("invalid catalog request")
 )
 

@@ -59,7 +59,7 @@ func (w *world) deleteAndReclaim(key string, stripes []stripe.ID) {
 		}
 	}
 	w.must(w.later(200 * time.Hour).Prune(ctx))
-	if n := w.count(objectSpace, refSpace, uploadSpace, partSpace, markSpace, logSpace, "1", "2"); n > 0 {
+	if n := w.count(objectSpace, refSpace, bundleSpace, uploadSpace, partSpace, markSpace, logSpace, "1", "2"); n > 0 {
 		w.t.Fatalf("%d keys are left", n)
 	}
 }
@@ -101,4 +101,18 @@ func TestOnlyIdleUploadsExpire(t *testing.T) {
 	if !slices.Equal(w.released(), ids(lost.Extents)) {
 		t.Fatal("the expired upload's stripes were not released")
 	}
+}
+
+func TestAKeysOpenUploadsAreBounded(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	var last *Upload
+	for range maxOpenUploads {
+		last = w.upload(key)
+	}
+	w.want(w.CreateUpload(ctx, &Upload{Bucket: bucket, Key: key}), ErrInvalid)
+	w.upload(key + "2")
+	behind := w.lagging()
+	w.must(w.Abort(ctx, last))
+	w.must(behind.CreateUpload(ctx, &Upload{Bucket: bucket, Key: key}))
 }

@@ -49,18 +49,19 @@ func (c *Catalog) Next(ctx context.Context, w *Walk, extents int) (objects []Sto
 			keys = under(objectKey(w.Bucket, w.Prefix))
 		}
 		keys.from = max(keys.from, after(string(at.After)))
-		scan := newScanner(g, keys, max(extents, minBatch))
+		var since int64
 		if w.Local {
-			scan.revision = 1
+			since = 1
 		}
+		scan := newScanner(g, keys, extents, since)
 		for {
-			kv, err := merger{scan}.next(ctx)
+			kv, err := scan.next(ctx)
 			if err != nil {
 				return nil, false, err
 			} else if kv == nil {
 				break
 			}
-			o, err := g.stored(ctx, scan.revision, nameOf(kv.Key), kv)
+			o, err := g.stored(ctx, scan.revision(), nameOf(kv.Key), kv)
 			if err != nil {
 				return nil, false, err
 			}
@@ -79,17 +80,16 @@ func (c *Catalog) Next(ctx context.Context, w *Walk, extents int) (objects []Sto
 func (c *Catalog) Page(ctx context.Context, group stripe.Group, place []byte, n int) (entries []Entry, next []byte, err error) {
 	g, keys := c.groups[group], under(objectSpace)
 	keys.from = max(keys.from, after(string(place)))
-	scan := newScanner(g, keys, max(n, minBatch))
-	scan.revision = 1
+	scan := newScanner(g, keys, n, 1)
 	for range n {
-		kv, err := merger{scan}.next(ctx)
+		kv, err := scan.next(ctx)
 		if kv == nil {
 			return entries, nil, err
 		}
 		name := nameOf(kv.Key)
 		e := Entry{Bucket: name.Bucket}
 		if e.Object, err = decodeObject(name.Key, kv); err == nil && e.Object.paged() {
-			err = g.addParts(ctx, scan.revision, &e)
+			err = g.addParts(ctx, scan.revision(), &e)
 		}
 		if next = kv.Key; err == nil {
 			entries = append(entries, e)
