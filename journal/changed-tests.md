@@ -487,4 +487,4 @@ It now leaves out batches that were sent before the round began. Every other is 
 ## A planted bug has two symptoms
 
 With "a swap after the first page of a listing", `TestRepairInTinyStepsThroughPowerCuts` always fails. But in 1 of 6 runs at a88db21, and 2 of 6 later, it does so sooner, because the shortened repair is over before the power can be cut.
-Those words now count as catching it too.
+The test now checks the fragments before it gives up for that reason, so it names the fault either way.

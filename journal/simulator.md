@@ -56,11 +56,36 @@ under way, so they are the ones that today's core draws, and not those of 0c28ad
 
 ## 100,000 faults on the core that waits for absent holders
 
-`regrow bench simulate --seed 2701000 --runs 20 --faults 5000` at 9dfdcd4 played 103,408 faults in 12 minutes. It excused 48 stripes, and had **one violation, which is still open**.
+`regrow bench simulate --seed 2701000 --runs 20 --faults 5000` at 9dfdcd4 played 103,408 faults in 12 minutes. It excused 48 stripes, and had **one violation**.
 
 In seed 2701019, five disks of an `rs` stripe of 12 were lost within 24 s, which is its whole tolerance. A sixth holder was in a crash loop, and was replaced. It then ran for 20 s, and lost its disk too.
 So the faults did pass the tolerance. But the fragment had been there for longer than `dead_after`, which the checker does not excuse. Salvage began six times in those 20 s, and each time a node
 that it needed was absent for a moment, and it began again. We left the checker as it is. A salvage that outlasts such moments would probably have saved the stripe.
+
+## Salvage became a job of its own
+
+The log of that seed shows why each attempt was slow and short. As a pass of the repair job, a salvage listed every node of the volume in all sites, and waited for the slowest, on every page.
+It was cancelled by one missed poll of either node. The job's repair then started in its place, had to be stopped again, and the salvage began at the first page.
+
+| option (on paper) | verdict |
+|---|---|
+| Keep the pass's cursor over a stop | One more special case, and it would still wait for the whole volume's lists. |
+| Never cancel its calls | A batch whose message was lost would be waited for for ten minutes. |
+| A small job beside the repair, with its own two lists | Chosen. It needs no intent, seal or place, keeps its page and its batch, and gives a call up only if a node was absent and 5 s have passed. The swap need not wait for it, since the gap keeps the source. |
+
+The price is that repair and salvage may now make the same fragment at once, and that a gap may be recorded for a moment before the copy closes it.
+The schedule lost all its cases for salvage, and then its states too: it ranks and places, and `core/admit.go` says which jobs run. For that step the trace of six seeds was the same before and after,
+once two ties were broken alike in the old code: targets are no longer chosen for running jobs first, and a job that is swapping gets them too.
+
+`regrow bench simulate --seed 2701000 --runs 20 --faults 5000` was then run twice, on 10 cores of a crowded machine:
+
+| code | faults | excused stripes | violations | minutes |
+|---|---|---|---|---|
+| with these changes | 104,764 | 33 | 1, in seed 2701017: [the check was wrong](changed-tests.md#the-round-of-patience-judges-only-its-own-batches) | 15 |
+| 6f74635, which also has one budget for a link and the mended check | 105,359 | 33 | 0 | 24 |
+
+Seeds 770020, 1083280549 and 967636314 passed at 6f74635 with 1,000 faults each, and no excuse. As before, a changed core draws other faults from a seed, so the evidence for the fix is the story of
+the moment's absence in `testdata/a_node_answers_only_polls.txt`. A source can still lose its disk before the copy is made, if the slot's own node stays away or a message is lost and no poll with it.
 
 ## Can it fail?
 

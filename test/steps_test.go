@@ -48,8 +48,10 @@ func TestRepairInTinyStepsThroughPowerCuts(t *testing.T) {
 		c.Lab("destroy", lost)
 		var before int64
 		for range 2 {
-			s := c.Await("more rebuilt", func(s *report.Status) bool { return s.Repair.RebuiltBytes > before })
+			s := c.Await("more rebuilt", func(s *report.Status) bool { return s.Repair.RebuiltBytes > before || s.Healthy && replaced(s, lost) })
 			if before = s.Repair.RebuiltBytes; s.Repair.RemainingBytes == 0 {
+				reconnect()
+				wantEveryFragment(t, c) // which may be why
 				t.Fatal("the repair was over before the power could be cut")
 			}
 			cutPower()

@@ -62,7 +62,7 @@ var bugs = []bug{{
 	file: "internal/healer/list.go",
 	old:  "Boots: page.Boots, Through: page.Through, Last: page.Through == listing.End",
 	new:  "Boots: page.Boots, Through: page.Through, Last: true",
-	pkg:  "test", test: "TestRepairInTinyStepsThroughPowerCuts", says: "fragments are missing|the repair was over before",
+	pkg:  "test", test: "TestRepairInTinyStepsThroughPowerCuts", says: "fragments are missing",
 }, {
 	name: "a stale catalog read",
 	file: "internal/meta/catalog/object.go",
