@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,8 +23,8 @@ import (
 // goes through all of them, which stops a large group for seconds. Here a stretch of keys is digested at a time, as it was at
 // one revision, in reads that are no larger than a client's.
 //
-// A member that starts has all its keys confirmed before it serves. Its peers share that work, and each digests one
-// stretch at a time. After that it compares one stretch with one peer in each round of upkeep.
+// A member that starts has all its keys confirmed before it serves. Its peers share that work, and none has more than two
+// stretches in hand. After that it compares one stretch with one peer in each round of upkeep.
 const (
 	stretchKeys = 8192
 	keysPerRead = 256
@@ -220,7 +221,7 @@ func (m *member) verify(ctx context.Context, run *run) error {
 		return last, ok
 	}
 	all, ctx := errgroup.WithContext(ctx)
-	for _, peer := range peers {
+	for _, peer := range slices.Repeat(peers, 2) { // the peer works on one while this member works on the other
 		all.Go(func() error {
 			for s, ok := next(); ok; s, ok = next() {
 				if m.compareOne(ctx, run, peer, s) == confirmed {

@@ -113,7 +113,7 @@ func (s *scanner) hints(ctx context.Context) (hints []found, end string, _ error
 		s.sparser = &scanner{groups: s.groups, since: local, entry: s.entry, unread: s.unread, level: s.level + 1}
 		s.yield = 1 << sampleBits
 	}
-	for n := min(s.want/s.yield+2, hintsAtOnce); len(hints) < n; {
+	for n := s.want/s.yield + 2; len(hints) < min(n, hintsAtOnce); {
 		s.sparser.want = n - len(hints)
 		h, err := s.sparser.take(ctx)
 		if h.kv == nil {
@@ -175,6 +175,9 @@ func (s *scanner) read(ctx context.Context, group int, folders []found, end stri
 			spans, proofs = append(spans, one(string(f.kv.Key))), append(proofs, f)
 		}
 		from, limit = f.entry.to, minBatch // most of a large batch would be in a folder
+	}
+	if s.level > 0 {
+		limit = 2 << sampleBits // samples are small, and so many seldom lie between two hints
 	}
 	gap(end)
 
