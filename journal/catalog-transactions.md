@@ -37,6 +37,8 @@ only part sizes, run-length coded. Keeping the part keys always would be simpler
 take eight more keys. One leak remains: if such an object is replaced unexpectedly, and the answer or the gateway is
 lost before it is logged, its part keys stay. The audit still frees its stripes.
 
+References are later [bundled](small-records.md).
+
 ## Buckets
 
 One record in group 0 is the truth, and each group checks its own copy. To delete, close every copy, look again, and swap

@@ -33,12 +33,12 @@ restart with a site down. A virtual machine restored together with its memory ne
 ## Flipped bits
 
 The log has checksums and the database has none. etcd's own comparison raises an alarm that stops the whole group, so we
-use its hash and act on it ourselves: a member compares with all its peers before it serves, and with one now and then.
+compare and act ourselves: a member compares with all its peers before it serves, and with one now and then.
 The outvoted member rejoins. Until then the client's checksum on each value turns a bad answer into a read elsewhere. It
 covers the key and the value, not the revision numbers beside them.
 
-Hashing holds up the member's writes, so it averages 1 MiB a second: every 5 s in a lab, and every 34 minutes at 2 GiB.
-We have not measured the pause on a large database. The log is read back every 15 s, or rot could gather unseen on three
+Hashing held up the member's writes, and on a large database it stopped the group. Members now [compare stretches of keys](comparing-members.md).
+The log is read back every 15 s, or rot could gather unseen on three
 members and stop the group at the next power cut.
 
 ## Evidence

@@ -158,7 +158,7 @@ func TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting(t *testing.T) {
 
 	gone, err := etcd.Delete(ctx, "z", clientv3.WithPrefix())
 	c.Must(err)
-	_, err = etcd.Compact(ctx, gone.Header.Revision) // as the members would within ten minutes
+	_, err = etcd.Compact(ctx, gone.Header.Revision) // as the members would within half an hour
 	c.Must(err)
 	c.Eventually("new objects are taken again", func() error { return client.Put(ctx, fresh[1]) })
 }

@@ -38,8 +38,8 @@ import (
 
 const (
 	heartbeat       = 100 * time.Millisecond
-	electionTimeout = time.Second // each member waits between one and two of these
-	keepRevisions   = 5 * time.Minute
+	electionTimeout = time.Second      // each member waits between one and two of these
+	keepRevisions   = 15 * time.Minute // a compaction goes through all keys, which takes minutes in a full group
 	maxRequestBytes = 4 << 20
 )
 
@@ -97,7 +97,7 @@ func (m *member) etcdConfig() config.ServerConfig {
 		MaxLearners:                len(m.group.Members),
 
 		SnapshotCount:           etcdserver.DefaultSnapshotCount,
-		SnapshotCatchUpEntries:  50_000, // a member that misses more costs a whole database across a link
+		SnapshotCatchUpEntries:  250_000, // a member that misses more, as in a restart, costs a whole database across a link
 		MaxSnapFiles:            2,
 		MaxWALFiles:             5,
 		QuotaBackendBytes:       m.quota(),
