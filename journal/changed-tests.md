@@ -456,3 +456,30 @@ The tests of the budget on whole clusters are unchanged, and `TestABudgetOutlive
 | `TestADividedTransferGivesWhatAWholeOneWould` | Gone. |
 | `TestWhatBoundsTheBatchesUnderWay`, and the table in `core/room_test.go` | The cases in which the links' queue stretched now demand that it does not: 2 and 1 batches for 4 and 2, and 1 for 3. |
 | three planted bugs | The same faults, in `relay/budget.go`. |
+
+## Each node says whose its own fragments are
+
+`TestADeadStripeOfAWriteOnceBucketGetsAReprieve` and `TestAWriteOnceStripeIsFreedOnlyAfterItsReprieve` asked about a volume's holders together, and now ask about one node, since that is
+[how stripes are sorted](write-once.md#junk-under-a-true-id). They demand the same results. In the second, "no node says whose it is" is now a node that fails, where it was an empty list of nodes.
+
+## A job's state has one owner, and salvage is a job
+
+| change | why |
+|---|---|
+| Five tests of which jobs run have moved from `schedule` to `core/admit_test.go` | So has the code. They keep their names and numbers. Their volumes are now laid out in rotation, and not by `placement`. |
+| The core's scripts with a former holder have new transcripts | A salvage lists only its two nodes, and no longer stops the repair or its swap. Each story still ends with the fragment on its holder. The one in which the former holder goes away now also demands that nothing is listed twice. |
+| `TestAForgedSwapErasesNoWriteOnceObject` demanded a status that is not healthy, and then restored the map | Salvage now copies the slots back, so the status is rightly healthy. The test demands more: that every object can be read **before** the restore, as well as after. |
+
+## The round of patience judges only its own batches
+
+Seed 2701017 reported impatience 12 s into that round, before any repair of it had begun. The batch had been sent 208 s earlier, in a storm. The healer had cancelled it, that message was lost, and the worker
+planned again when a helper's time ran out. Its site then lacked five of six fragments, so the links were the only way. The check priced it as if the one node that this round destroys were the only loss.
+It now leaves out batches that were sent before the round began. Every other is judged as before, and no trace changes. **No second reader has checked this yet.**
+
+## With a shorter suite
+
+| test | change |
+|---|---|
+| `TestUnknownIsToldFromFailed` | It gave a delete one second. On a starved machine that ran out before any write was sent, and "nothing was changed" was then the right answer. Time now runs out after three writes have failed. The demands are the same, and the first can no longer pass without a write. |
+| `TestAHugeObjectStreamsThroughLittleMemory`, `TestBenchHeal` | Only with `REGROW_TEST_RACE`, the first does not judge memory, and the second does not judge how far the meter's estimate lies below the plan. |
+| `TestAnInstallThatWaitsIsDroppedWithItsBatch` | The waiting has moved into the store, and so has that half of the test. The node's half shows that it passes the context on. |

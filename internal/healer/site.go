@@ -32,9 +32,16 @@ func (h *leader) Whole(v *volume.Volume) bool {
 	return h.core.Missing(v).Empty()
 }
 
-// Suspect is part of reclaim.Site.
-func (h *leader) Suspect(v *volume.Volume, p code.Position) {
+// Unverify is part of reclaim.Site.
+func (h *leader) Unverify(v *volume.Volume, p code.Position) {
 	h.lock()
 	defer h.mu.Unlock()
-	h.step(core.Suspected{Volume: v.ID, Node: v.Nodes[p]})
+	h.step(core.FoundLacking{Volume: v.ID, Node: v.Nodes[p]})
+}
+
+// Salvage is part of reclaim.Site.
+func (h *leader) Salvage(slot volume.Slot, from topology.NodeID) {
+	h.lock()
+	defer h.mu.Unlock()
+	h.step(core.Stranded{Volume: slot.Volume, Position: code.Position(slot.Position), Node: from})
 }

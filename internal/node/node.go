@@ -59,19 +59,19 @@ type Config struct {
 
 type node struct {
 	Config
-	boot       protocol.Boot
-	store      *store.Store
-	witness    *witness.Witness
-	disk       *queue.Queue
-	client     *wire.Client
-	near       *gather.Site
-	helping    [2]*buffer.Budget
-	working    *buffer.Budget
-	installing *buffer.Budget // of one
-	totals     report.Counter
-	swept      atomic.Int64
-	refusedAt  atomic.Int64 // one more than the bytes in use when a write was last refused for room
-	strays     chan protocol.Stray
+	boot      protocol.Boot
+	store     *store.Store
+	witness   *witness.Witness
+	disk      *queue.Queue
+	client    *wire.Client
+	near      *gather.Site
+	helping   [2]*buffer.Budget
+	working   *buffer.Budget
+	totals    report.Counter
+	swept     atomic.Int64
+	refusedAt atomic.Int64 // one more than the bytes in use when a write was last refused for room
+	strays    chan protocol.Stray
+	vouched   vouched
 
 	mu         sync.Mutex
 	damage     protocol.Damage
@@ -83,13 +83,12 @@ func newNode(c Config, s *store.Store, disk *queue.Queue, boot protocol.Boot) *n
 	shares := c.Cluster().NodeShares()
 	n := &node{
 		Config: c, boot: boot, store: s, disk: disk, witness: witness.Open(c.FS, c.Dir),
-		client:     wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
-		helping:    [2]*buffer.Budget{buffer.NewBudget(clientMemory), buffer.NewBudget(int(shares.Help))},
-		working:    buffer.NewBudget(int(shares.Work)),
-		installing: buffer.NewBudget(1),
-		strays:     make(chan protocol.Stray, 256),
-		damage:     make(protocol.Damage),
-		finds:      rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing
+		client:  wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
+		helping: [2]*buffer.Budget{buffer.NewBudget(clientMemory), buffer.NewBudget(int(shares.Help))},
+		working: buffer.NewBudget(int(shares.Work)),
+		strays:  make(chan protocol.Stray, 256),
+		damage:  make(protocol.Damage),
+		finds:   rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing
 	}
 	n.near = gather.NewSite(gather.OverWire(n.client))
 	return n
@@ -124,6 +123,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	protocol.Have.Handle(server, n.have)
 	protocol.Manifest.Handle(server, n.manifest)
 	protocol.Owners.Handle(server, n.owners)
+	protocol.Vouch.Handle(server, n.vouch)
 	protocol.Rebuild.Handle(server, n.rebuild)
 	protocol.Free.Handle(server, n.free)
 	protocol.Witness.Handle(server, n.testify)
@@ -219,15 +219,13 @@ func (n *node) install(ctx context.Context, q *protocol.InstallRequest) (*wire.E
 	return new(wire.Empty), n.installHere(ctx, fragments)
 }
 
-// installHere makes rebuilt fragments durable. The store takes one run at a time, and cannot be called off. So the
-// others wait here, where they are dropped if their batch is: on a slow disk they would go on for minutes.
+// installHere makes rebuilt fragments durable.
 func (n *node) installHere(ctx context.Context, fragments []store.Fragment) error {
-	release, err := n.installing.Take(ctx, 1)
+	fragments, err := n.withoutWriteOnce(fragments)
 	if err != nil {
 		return err
 	}
-	defer release()
-	if err := n.store.Install(fragments...); err != nil {
+	if err := n.store.Install(ctx, fragments...); err != nil {
 		return err
 	}
 	for _, f := range fragments {
@@ -320,7 +318,7 @@ func (n *node) census(context.Context, *wire.Empty) (*protocol.Holdings, error) 
 	if n.describeDisk(&state); state.Recovering {
 		return nil, errors.New("the index is being rebuilt, so the slots are not all known")
 	}
-	return &protocol.Holdings{Stamp: n.Cluster().Stamp().Digest(), Slots: n.slots()}, nil
+	return &protocol.Holdings{Stamp: n.Cluster().Stamp().Digest(), Slots: n.slots(), Used: len(n.witness.Tokens()) > 0}, nil
 }
 
 // damaged has the healer told, until it has mended them, that slots have lost fragments.
@@ -339,7 +337,7 @@ func (n *node) dropStrays(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case s := <-n.strays:
-			err := n.inEra(s.Epoch, func() error { return n.store.DropSlot(s.Slot, s.Epoch) })
+			err := n.inEra(s.Epoch, func() error { return n.dropUnlessVouched(s) })
 			if err != nil && !errors.Is(err, store.ErrSealed) {
 				n.Log.Warn("cannot drop a slot", "volume", s.Slot.Volume, "error", err)
 			}

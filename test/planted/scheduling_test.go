@@ -28,7 +28,7 @@ var schedulingBugs = []bug{
 		"case len(e.Postponed) > 0:", "case false:", "nobody knows that"),
 	{ // random faults seldom restart a node twice within one job
 		name: "scheduling: a job clears a mark that is newer than its listing", file: "internal/healer/core/job.go",
-		old: "if c.unmark(j.id, m) &&", new: "if m.node != nil && c.unmark(j.id, c.markOf(j.id, m.node.ID)) &&",
+		old: "stood := c.unmark(j.id, m)", new: "stood := m.node != nil && c.unmark(j.id, c.markOf(j.id, m.node.ID))",
 		pkg: "internal/healer/core", test: "TestScripts/a_node_restarts", says: `release swap\s+output didn't match`,
 	},
 	{ // it takes seven emptied holders of twelve
@@ -37,7 +37,7 @@ var schedulingBugs = []bug{
 		pkg: "internal/healer/core", test: "TestScripts/emptied_holders_wait", says: `\+ +10.5s  swap v1`,
 	},
 	inSimulator("scheduling: no copy from a former holder", "healer/core/salvage.go",
-		"return s, true", "return s, false", `a bad stripe.* the repair does not end`),
+		"c.wantSalvage(v, at, n)", "_, _ = at, n", `a bad stripe.* the repair does not end`),
 	inSimulator("scheduling: rebalancing without a gain", "healer/schedule/moves.go",
 		"imbalance = 0.7", "imbalance = 2", "still being sealed|the repair does not end"),
 }

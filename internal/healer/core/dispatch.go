@@ -44,7 +44,7 @@ func (c *Core) dispatch() {
 func (c *Core) pick() (best *job, worker *node) {
 	var unbegun *job // the most urgent that is about to begin
 	for _, j := range c.active {
-		if best != nil && j.turn > best.turn {
+		if best != nil && j.precedence > best.precedence {
 			break
 		}
 		if j.pass == nil || j.pass.next == nil {
@@ -90,7 +90,7 @@ func (c *Core) workerFor(b *batch) (best *node) {
 	for _, n := range b.holders {
 		consider(n, health.Slow)
 	}
-	if best == nil && b.former == 0 {
+	if best == nil {
 		for _, read := range b.reads {
 			consider(read.node, health.Weak)
 		}

@@ -2,7 +2,6 @@ package core
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
@@ -16,9 +15,9 @@ type State uint8
 
 // The states.
 const (
-	Waiting    State = iota // for the schedule to give it a hold or a turn
+	Waiting    State = iota // for an intent, or to be admitted
 	Resting                 // after a setback
-	Sealing                 // its hold is on its way to the map
+	Sealing                 // its intent is on its way to the map
 	Listing                 // it has yet to get its first page
 	Rebuilding              // it hands out batches, and lists a page ahead
 	Settling                // it asks the catalog about stripes that failed
@@ -30,7 +29,7 @@ func (s State) String() string {
 	return [...]string{"waiting", "resting", "sealing", "listing", "rebuilding", "settling", "swapping", "stopping"}[s]
 }
 
-// underWay is true of the states in which a job works under a hold.
+// underWay is true of the states in which a job works under an intent.
 func (s State) underWay() bool { return s >= Listing }
 
 // job is the repair of one volume.
@@ -39,18 +38,16 @@ type job struct {
 	state State
 	since time.Time    // in that state
 	order schedule.Job // the schedule's last word on it
-	turn  int          // equal for jobs whose batches may go in any order
-	pass  *pass        // kept over a stop, so that it can resume
+	admission
+	pass  *pass // kept over a stop, so that it can resume
 	calls []*call
 
-	deadline  time.Time // while Stopping: when its batches are cancelled, or zero
-	retry     time.Time // when the rest after its last setback ends
-	trouble   string    // that setback
-	setbacks  int       // since it last made progress
-	postponed int       // how many of those a helper caused that seemed well
+	deadline time.Time // while Stopping: when its batches are cancelled, or zero
+	backoff
+	trouble   string // its last setback
+	postponed int    // how many of its setbacks a helper caused that seemed well
 
 	lacking code.Set // the positions for which a live stripe has failed since its last swap
-	asked   map[source]asked
 
 	deferred time.Time // since when it has waited for another site's repair
 	finished time.Time // when its last pass ended well
@@ -69,16 +66,18 @@ func (c *Core) enter(j *job, s State) {
 	j.state, j.since = s, c.now
 }
 
-// follow carries out the schedule's orders.
+// follow carries out the schedule's orders. Jobs are stopped first, so that one whose intent is wrong can be sealed
+// again in the same Tick.
 func (c *Core) follow(orders schedule.Orders) {
 	wasRepairing := c.repairing()
 	c.takeQueue(orders.Queue)
+	start := c.admit()
 	c.seeks, c.burst, c.detour = c.disksSeek(), c.inBurst(), orders.Detour
 	if c.repairing() {
 		c.history.troubledAt = c.now
 	} else if wasRepairing {
 		c.history.healedAt = c.now
-		c.note("no repair is left")
+		c.info("no repair is left")
 	}
 
 	contender, listing := c.linkContender(), 0
@@ -96,13 +95,13 @@ func (c *Core) follow(orders schedule.Orders) {
 	}
 	for _, s := range orders.Seals {
 		if j := c.jobOf(s.Volume); j.state == Waiting || j.state == Resting && !c.now.Before(j.retry) {
-			j.pass, j.asked = nil, nil
+			j.pass = nil // its lists were final only under the old intent
 			c.enter(j, Sealing)
 			c.send(Seal{c.begin(j, new(call)), s.Volume, s.Moves})
 		}
 	}
-	for _, id := range orders.Start {
-		if j := c.jobs[id]; j.state == Waiting && listing < c.tuning.ListsAtOnce {
+	for _, j := range start {
+		if j.state == Waiting && listing < c.tuning.ListsAtOnce {
 			listing++
 			c.start(j)
 		}
@@ -111,30 +110,17 @@ func (c *Core) follow(orders schedule.Orders) {
 
 // takeQueue gives each job its order, and forgets those that are no longer needed.
 func (c *Core) takeQueue(queue []schedule.Job) {
-	c.queue, c.active = c.queue[:0], c.active[:0]
+	c.queue = c.queue[:0]
 	needed := make(map[volume.ID]bool, len(queue))
 	for _, order := range queue {
 		j := c.jobOf(order.Volume)
 		j.order, needed[j.id] = order, true
-		if order.Waits == schedule.ForCheaper && j.deferred.IsZero() {
-			j.deferred = c.now
-		}
 		if !order.Absent.Empty() && j.postponed < c.tuning.Postponements {
 			j.postponed = 0 // that explains them, and the helper will be back or dead
 		}
 		c.queue = append(c.queue, j)
-		if order.Started() || order.Waits == schedule.Sealing {
-			c.active = append(c.active, j)
-		}
-	}
-	slices.SortStableFunc(c.active, func(a, b *job) int { return a.order.Turn(b.order) })
-	for i, j := range c.active {
-		if j.turn = i; i > 0 && j.order.Turn(c.active[i-1].order) == 0 {
-			j.turn = c.active[i-1].turn
-		}
 	}
 	for id, j := range c.jobs {
-		c.forgiveTries(j)
 		// One whose volume has a gap is kept, for the time of its last attempt.
 		v := c.world.Volumes[id]
 		if !needed[id] && len(j.calls) == 0 && !c.now.Before(j.retry) && (v == nil || len(v.Gaps) == 0) {
@@ -154,15 +140,9 @@ func (c *Core) sealed(j *job, err error) {
 	c.enter(j, Waiting)
 }
 
-// start begins a pass over the volume, or resumes the last one if that answers for the same slots under the same hold.
-// Salvage goes before either.
+// start begins a pass over the volume, or resumes the last one if that answers for the same slots under the same intent.
 func (c *Core) start(j *job) {
-	if j.pass != nil && j.pass.salvages() {
-		j.pass = j.pass.aside
-	}
-	if s, found := c.nextSource(c.world.Volumes[j.id], j); found {
-		j.pass = c.salvagePass(j, s)
-	} else if fresh := c.newPass(j); j.pass == nil || !j.pass.sameAs(fresh) {
+	if fresh := c.newPass(j); j.pass == nil || !j.pass.sameAs(fresh) {
 		j.pass = fresh
 	}
 	j.pass.entry.Started, j.pass.begun = c.now.UnixMilli(), false
@@ -182,21 +162,18 @@ func (c *Core) advance(j *job) {
 		c.finishStopping(j)
 	case Listing, Rebuilding:
 		switch {
-		case len(p.failures) > 0:
+		case len(p.failures) > 0: // listing on would let them pile up without bound
 			if idle {
 				c.settleFailures(j)
 			}
 		case !p.listedAll:
+			// One batch ahead keeps the disks busy. More would only take memory, and go stale.
 			if !j.awaitsPage() && p.pending() < c.tuning.BatchStripes {
 				c.list(j)
 			}
-		case idle && p.salvages():
-			c.salvaged(j)
-		case idle && c.mustSalvage(j):
-			c.stop(j, SourceFound, "")
 		case idle && p.stuck != "":
 			c.stop(j, StripesLeft, p.stuck)
-			j.pass = nil
+			j.pass = nil // its cursor is past the stripes that are left, so it cannot resume
 		case idle:
 			c.enter(j, Swapping)
 			c.send(Swap{c.begin(j, new(call)), j.id, p.volume.Epoch, p.findings})
@@ -214,7 +191,8 @@ func (c *Core) swapped(j *job, err error) {
 	}
 	p := j.pass
 	for _, m := range p.marks {
-		if c.unmark(j.id, m) && m.damage != 0 {
+		stood := c.unmark(j.id, m) // a newer mark stays, since the pass may have listed before its cause
+		if stood && m.damage != 0 {
 			m.node.mended[j.id] = m.damage
 		}
 	}
@@ -223,7 +201,8 @@ func (c *Core) swapped(j *job, err error) {
 		done := c.history.done
 		c.history.done = append(done[max(0, len(done)-c.tuning.RememberedJobs+1):], p.entry)
 	}
-	*j = job{id: j.id, order: j.order, turn: j.turn, asked: j.asked, finished: c.now}
+	// It stays until the next Tick, which may find the volume in need of more.
+	*j = job{id: j.id, order: j.order, admission: j.admission, finished: c.now}
 	j.order.Bytes = 0
 	c.enter(j, Waiting)
 }
@@ -232,7 +211,7 @@ func (c *Core) swapped(j *job, err error) {
 func (c *Core) entry(j *job) report.Job {
 	entry := report.Job{
 		Site: c.world.Cluster.Sites[c.site].Name, Volume: uint32(j.id), Missing: j.order.Missing.Len(), Margin: j.order.Margin,
-		Bytes: j.order.Bytes, State: j.order.Waits,
+		Bytes: j.order.Bytes, State: j.waits,
 	}
 	if entry.State == "" {
 		entry.State = "running"

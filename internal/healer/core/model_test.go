@@ -22,7 +22,7 @@ const (
 	stripeBytes = 1 << 20
 )
 
-// model is the least of a cluster that can answer site a's core. Calls take no time unless they are held.
+// model is the least of a cluster that can answer site a's core. Calls take no time unless they are delayed.
 // Node i of site s is called "s" + i, and stripes are numbered from 1 in each volume.
 type model struct {
 	core.MapChanged
@@ -43,7 +43,7 @@ type model struct {
 	postponing  bool
 	cancelled   []core.Command // which may yet be answered
 
-	held    map[string]bool // kinds of command
+	delayed map[string]bool // kinds of command
 	pending []core.Command
 	quiet   []string // kinds that the transcript leaves out
 	out     strings.Builder
@@ -73,7 +73,7 @@ func newModel(shape code.Shape, nodes, volumes, stripes int) *model {
 		nodes: map[topology.NodeID]*modelNode{}, views: map[topology.SiteID]placement.View{},
 		removed: map[topology.NodeID]string{},
 		dead:    map[byte]bool{}, unreadable: map[byte]bool{}, unreached: map[byte]bool{}, unlisted: map[byte]bool{},
-		held: map[string]bool{},
+		delayed: map[string]bool{},
 	}
 	for s := range topology.SiteID(shape.Sites) {
 		site := &topology.Site{ID: s, Name: string(rune('a' + s)), Gateways: []*topology.Process{{Name: fmt.Sprint("gateway", s)}}}
@@ -145,7 +145,7 @@ func (m *model) step(e core.Event) {
 	}
 }
 
-// run polls and ticks for a while, and answers every call that is not held.
+// run polls and ticks for a while, and answers every call that is not delayed.
 func (m *model) run(length time.Duration) {
 	for end := m.now + length; ; m.now += pollEvery {
 		m.poll()
@@ -182,7 +182,7 @@ func (m *model) poll() {
 }
 
 func (m *model) answerOne() bool {
-	i := slices.IndexFunc(m.pending, func(c core.Command) bool { return !m.held[kind(c)] })
+	i := slices.IndexFunc(m.pending, func(c core.Command) bool { return !m.delayed[kind(c)] })
 	if i >= 0 {
 		m.answer(i, nil)
 	}
@@ -211,6 +211,8 @@ func (m *model) answer(i int, err error) {
 		m.step(core.Done{Call: q.Call, Err: err})
 	case core.List:
 		m.step(m.list(q))
+	case core.ListSurplus:
+		m.step(m.listSurplus(q))
 	case core.Sift:
 		m.step(core.Settled{Call: q.Call, Err: err, Dead: m.deadStripes()})
 	case core.Settle:
@@ -270,7 +272,8 @@ func (m *model) list(q core.List) core.Listed {
 	for _, site := range q.Sites {
 		for p := range q.Volume.Positions(site).All() {
 			if n := m.nodes[q.Volume.Nodes[p]]; n.Answered {
-				if e.Reached = e.Reached.With(p); q.Thorough {
+				e.Reached = e.Reached.With(p)
+				if q.Thorough {
 					e.Boots[p] = n.boot
 				}
 			}
@@ -281,13 +284,28 @@ func (m *model) list(q core.List) core.Listed {
 		for _, h := range q.Holders {
 			if n := m.nodes[h.Node]; n.Answered && !n.deaf {
 				e.Boots[h.Position] = n.boot
-				if e.Reached = e.Reached.With(h.Position); n.slots[q.Volume.Slot(h.Position)][byte(s)] {
+				e.Reached = e.Reached.With(h.Position)
+				if n.slots[q.Volume.Slot(h.Position)][byte(s)] {
 					line.Has = line.Has.With(h.Position)
 				}
 			}
 		}
 		if !m.unlisted[byte(s)] {
 			e.Stripes = append(e.Stripes, line)
+		}
+	}
+	return e
+}
+
+func (m *model) listSurplus(q core.ListSurplus) core.SurplusListed {
+	from, to, last := m.nodes[q.From], m.nodes[q.To], min(int(q.After[0])+m.page, int(m.stripes))
+	if !from.Answered || !to.Answered || to.deaf {
+		return core.SurplusListed{Call: q.Call, Err: errors.New("no list")}
+	}
+	e := core.SurplusListed{Call: q.Call, Through: id(byte(last)), Last: last == int(m.stripes)}
+	for s := q.After[0] + 1; int(s) <= last; s++ {
+		if from.slots[q.Slot][s] && !to.slots[q.Slot][s] {
+			e.Stripes = append(e.Stripes, stripe.Entry{ID: id(s), Length: stripeBytes})
 		}
 	}
 	return e

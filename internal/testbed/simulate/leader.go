@@ -145,12 +145,16 @@ func (h *leader) carryOut(command core.Command) {
 	case core.List:
 		w.note(4, uint64(q.Call), uint64(q.Volume.ID), uint64(number(q.After)))
 		h.list(h.begin(q.Call, 0, nil), q)
+	case core.ListSurplus:
+		w.note(10, uint64(q.Call), uint64(q.Slot.Volume), uint64(number(q.After)))
+		h.listSurplus(h.begin(q.Call, listLimit, core.SurplusListed{Call: q.Call, Err: errLate}), q)
 	case core.Sift:
 		w.note(5, uint64(q.Call), uint64(len(q.Stripes)))
 		var ids []stripe.ID
 		torn := make(map[stripe.ID]bool)
 		for _, s := range q.Stripes {
-			if ids = append(ids, s.ID); !q.Sound.Minus(s.Has).Empty() {
+			ids = append(ids, s.ID)
+			if !q.Sound.Minus(s.Has).Empty() {
 				torn[s.ID] = true
 			}
 		}
@@ -195,7 +199,8 @@ func (h *leader) begin(id core.Call, limit time.Duration, late core.Event) *call
 func (k *call) answer(e core.Event) {
 	if k.h.calls[k.id] == k {
 		delete(k.h.calls, k.id)
-		if k.h.step(e); k.onAnswer != nil {
+		k.h.step(e)
+		if k.onAnswer != nil {
 			k.onAnswer()
 		}
 	}
@@ -302,7 +307,8 @@ func (h *leader) pollNode(n *node) {
 		e := n.state(mended)
 		h.w.after(n.lag, func() {
 			answer(func(o health.Observation) {
-				if e.Took = o.Took; e.Boot != h.polled[n.ID].Boot {
+				e.Took = o.Took
+				if e.Boot != h.polled[n.ID].Boot {
 					h.follow(h.w.latest)
 				}
 				h.polled[n.ID] = e
