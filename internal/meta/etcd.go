@@ -97,7 +97,7 @@ func (m *member) etcdConfig() config.ServerConfig {
 		MaxLearners:                len(m.group.Members),
 
 		SnapshotCount:           etcdserver.DefaultSnapshotCount,
-		SnapshotCatchUpEntries:  250_000, // a member that misses more, as in a restart, costs a whole database across a link
+		SnapshotCatchUpEntries:  100_000, // a member that misses more costs a whole database; etcd copies the list every 100 entries
 		MaxSnapFiles:            2,
 		MaxWALFiles:             5,
 		QuotaBackendBytes:       m.quota(),
