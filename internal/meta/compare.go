@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,8 +23,8 @@ import (
 // goes through all of them, which stops a large group for seconds. Here a stretch of keys is digested at a time, as it was at
 // one revision, in reads that are no larger than a client's.
 //
-// A member that starts has all its keys confirmed before it serves. Its peers share that work, and each digests one
-// stretch at a time. After that it compares one stretch with one peer in each round of upkeep.
+// A member that starts has all its keys confirmed before it serves. Its peers share that work, and none has more than two
+// stretches in hand. After that it compares one stretch with one peer in each round of upkeep.
 const (
 	stretchKeys = 8192
 	keysPerRead = 256
@@ -160,7 +161,7 @@ func (m *member) compareAll(ctx context.Context, run *run, s stretch, timeout ti
 	switch {
 	case guard.Outvoted(own, run.current.Load(), others):
 		return outvoted, nil
-	case len(alike) > 0 || len(m.peers) < 2:
+	case len(alike) > 0 || m.seats() < 3:
 		return confirmed, alike
 	}
 	return undecided, nil
@@ -168,10 +169,11 @@ func (m *member) compareAll(ctx context.Context, run *run, s stretch, timeout ti
 
 // scrub asks one peer, and all of them only if that one differs.
 func (m *member) scrub(ctx context.Context, run *run, s stretch) verdict {
-	if len(m.peers) == 0 {
+	peers := m.peers()
+	if len(peers) == 0 {
 		return confirmed
 	}
-	v := m.compareOne(ctx, run, m.peers[rand.IntN(len(m.peers))].Name, s)
+	v := m.compareOne(ctx, run, peers[rand.IntN(len(peers))].Name, s)
 	if v == outvoted {
 		v, _ = m.compareAll(ctx, run, s, askTimeout)
 	}
@@ -220,7 +222,7 @@ func (m *member) verify(ctx context.Context, run *run) error {
 		return last, ok
 	}
 	all, ctx := errgroup.WithContext(ctx)
-	for _, peer := range peers {
+	for _, peer := range slices.Repeat(peers, 2) { // the peer works on one while this member works on the other
 		all.Go(func() error {
 			for s, ok := next(); ok; s, ok = next() {
 				if m.compareOne(ctx, run, peer, s) == confirmed {

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -38,8 +39,8 @@ import (
 
 const (
 	heartbeat       = 100 * time.Millisecond
-	electionTimeout = time.Second // each member waits between one and two of these
-	keepRevisions   = 5 * time.Minute
+	electionTimeout = time.Second      // each member waits between one and two of these
+	keepRevisions   = 15 * time.Minute // a compaction goes through all keys, which takes minutes in a full group
 	maxRequestBytes = 4 << 20
 )
 
@@ -74,7 +75,7 @@ func (m *member) startEtcd() (r *run, err error) {
 
 func (m *member) stopEtcd(r *run) {
 	m.mu.Lock()
-	m.run, m.trusted = nil, nil
+	m.run, m.trusted, m.trustsAll = nil, nil, false
 	m.mu.Unlock()
 	r.HardStop()
 }
@@ -97,7 +98,7 @@ func (m *member) etcdConfig() config.ServerConfig {
 		MaxLearners:                len(m.group.Members),
 
 		SnapshotCount:           etcdserver.DefaultSnapshotCount,
-		SnapshotCatchUpEntries:  50_000, // a member that misses more costs a whole database across a link
+		SnapshotCatchUpEntries:  100_000, // a member that misses more costs a whole database; etcd copies the list every 100 entries
 		MaxSnapFiles:            2,
 		MaxWALFiles:             5,
 		QuotaBackendBytes:       m.quota(),
@@ -147,6 +148,10 @@ func useProxy(c *topology.Cluster, site topology.SiteID, peers []*topology.Proce
 func (r *run) commitNothing(ctx context.Context) error {
 	_, err := r.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
 	return err
+}
+
+func (r *run) voters() int {
+	return len(slices.DeleteFunc(r.Cluster().Members(), func(m *membership.Member) bool { return m.IsLearner }))
 }
 
 func (r *run) nameOf(id types.ID) string {
