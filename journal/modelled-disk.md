@@ -87,7 +87,7 @@ The targets are 5 s and a minute, so the large lab missed both. It was short of 
 caused on purpose. The CPU figures are what is left after taking off an idle rate of 9.7 cores, and are rough.
 
 We asked later whether the phantoms should go, now that these figures are written down. They stay. They cost the product one interface, only `regrow lab` can reach them,
-and nothing else puts real processes in front of lists of their true length, which a restore reads too.
+and nothing else can measure the two targets for a restart again when the healer changes.
 
 ## A run that did not end
 

@@ -20,13 +20,21 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"--seed=5 --profile=local --rounds=1 --tiny-steps",
 		"--seed=6 --profile=local --local-parities=3 --rounds=2",
 	} {
-		t.Run(flags, func(t *testing.T) {
-			labtest.Reserve(t)
-			out, err := labtest.Regrow(t, strings.Fields("bench faults --rate=50 "+flags)...)
-			if t.Logf("%s", out); err != nil {
-				t.Error(err)
-			}
-		})
+		t.Run(flags, func(t *testing.T) { runFaults(t, "--rate=50 "+flags) })
+	}
+}
+
+// Two cores cannot serve 50 requests a second and heal as well.
+func TestPromisesHoldUnderFaultsAndALightLoad(t *testing.T) {
+	runFaults(t, "--rate=10 --seed=7 --profile=local --rounds=1")
+}
+
+func runFaults(t *testing.T, flags string) {
+	labtest.Reserve(t)
+	out, err := labtest.Regrow(t, strings.Fields("bench faults "+flags)...)
+	t.Logf("%s", out)
+	if err != nil {
+		t.Error(err)
 	}
 }
 
