@@ -495,3 +495,7 @@ It now leaves out batches that were sent before the round began. Every other is 
 
 With "a swap after the first page of a listing", `TestRepairInTinyStepsThroughPowerCuts` always fails. But in 1 of 6 runs at a88db21, and 2 of 6 later, it does so sooner, because the shortened repair is over before the power can be cut.
 The test now checks the fragments before it gives up for that reason, so it names the fault either way.
+
+## A fault run for two cores
+
+`TestPromisesHoldUnderFaultsAndALightLoad` is new. The six other fault runs are unchanged, and run with `./test/run --all`. [On two cores](suite-time.md) three of them were tried, and failed for lack of time.

@@ -18,10 +18,22 @@ Two cores have 3,600 in half an hour, and must compile too.
 | Make the clusters cheaper | Three profiles were flat: the scrub 11% or less, the garbage collector 9 to 13%. A factor of five is not there. |
 | Less data, or fewer rounds | It would weaken the tests. |
 | Choose the tests by the number of cores | One command would then mean different things on different machines. |
-| **Leave the detector and the longest clusters to `--all`** | Built. 75 clusters stay, at 1,565 s. The list names those that go, so a new test runs unless someone decides otherwise. |
+| **Leave the detector and the longest clusters to `--all`** | Built. The list names those that go, so a new test runs unless someone decides otherwise. |
 
 On 32 cores the trouble was waiting.
 
 - `test/races` runs four clusters at a time, which mostly wait, and had the machine to itself for 115 to 195 s. So had `internal/meta`, for 40 s. Both now run beside the rest.
 - Three tests with parallel subtests did not call `t.Parallel`, so nothing else ran meanwhile.
 - Subtests join the queue for cores last, and the fault runs are subtests of a minute each. Labs now go before simulations.
+
+`.ci/run` then passed in 689 s on 30 cores, beside other work that kept the load average between 90 and 370. It used 10,800 processor-seconds, which is 340 s of 32 cores.
+It was not timed on an idle machine.
+
+## The fault run that did not fit
+
+We first kept the fault run with seed 1, since it took only 306 processor-seconds. That was a wrong guess: its clients send 50 requests a second whatever the machine, so on two cores everything else
+takes longer, and the load goes on for longer. `./test/run` took 37 min 45 s with an empty build cache, on two cores of which it got 77% (3,504 s). Every test passed but that run, which met its limit of nine minutes.
+Seeds 4 and 5 did no better with two cores to themselves. Repair was left so little that both broke **heals** after three minutes, and nothing else. In a lab, nodes yield to the gateways.
+
+So all six stay as they are, behind `--all`, and need more than two cores. A seventh has 10 requests a second and one round. On two cores it passed twice of twice, in 205 and 216 s.
+We also lowered the line for a long cluster from 20 s to 15.
