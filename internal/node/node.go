@@ -189,7 +189,7 @@ func (n *node) writeFor(ctx context.Context, q *protocol.WriteRequest, f store.F
 	}
 	size, write := len(f.Data), func() error { return n.store.Write(q.Epoch, f) }
 	if q.Class == pace.Foreground {
-		return n.disk.Do(ctx, queue.Client, size, write)
+		return n.disk.Write(ctx, size, write)
 	}
 	turn, err := n.disk.Take(ctx, priority(q.Class, 0))
 	if err != nil {

@@ -3,7 +3,8 @@
 // A client's call goes to the disk at once, unless the disk has as many as it can use. Then it waits here, where
 // it is dropped if its caller goes. Background work takes turns, one at a time, so that a
 // disk that seeks can stream: a turn is a long run of one file, moved in slices. A slice begins
-// when the disk has no other call, so a client waits for one slice at most.
+// when the disk has no other call, so a client waits for one slice at most. A large write that comes meanwhile stays here until
+// the slice ends, so that the reads which come after it do not have to wait for both.
 //
 // If clients leave no gaps, a slice goes in behind them. Repair is then owed a share of the time that they have
 // had: a fifth of the whole, and up to half as its margin falls. New calls of clients wait until it has had that.
@@ -123,6 +124,8 @@ type Queue struct {
 
 type call struct {
 	class Class
+	slice bool // of a turn
+	large bool // a client's write
 	began time.Time
 	ahead int           // calls that were under way then
 	ended int           // and that had ended
@@ -133,14 +136,22 @@ type call struct {
 func New(rate int64) *Queue { return &Queue{limit: pace.NewGate(rate)} }
 
 // Do makes a call that moves about so many bytes, without waiting for a turn. Only a client's may have to wait at all.
-func (q *Queue) Do(ctx context.Context, class Class, bytes int, f func() error) (err error) {
+func (q *Queue) Do(ctx context.Context, class Class, bytes int, f func() error) error {
+	return q.do(ctx, &call{class: class}, bytes, f)
+}
+
+// Write is Do for a client's large write, which lets other clients pass while a slice has the disk.
+func (q *Queue) Write(ctx context.Context, bytes int, f func() error) error {
+	return q.do(ctx, &call{class: Client, large: true}, bytes, f)
+}
+
+func (q *Queue) do(ctx context.Context, c *call, bytes int, f func() error) (err error) {
 	if bytes > 0 {
 		if err := q.limit.Wait(ctx, bytes); err != nil {
 			return err
 		}
 	}
-	c, err := q.enter(ctx, class)
-	if err != nil {
+	if err := q.enter(ctx, c); err != nil {
 		return err
 	}
 	defer func() {
@@ -155,18 +166,18 @@ func (q *Queue) Do(ctx context.Context, class Class, bytes int, f func() error) 
 }
 
 // enter returns once a call has begun.
-func (q *Queue) enter(ctx context.Context, class Class) (*call, error) {
+func (q *Queue) enter(ctx context.Context, c *call) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	c := &call{class: class}
+	q.admit() // those that came earlier go first
 	switch {
 	case ctx.Err() != nil:
-		return nil, ctx.Err()
-	case class != Client && len(q.calls) < maxCalls, len(q.queued) == 0 && q.hasRoom():
+		return ctx.Err()
+	case c.class != Client && len(q.calls) < maxCalls, q.hasRoom() && !q.letsOthersPass(c):
 		q.begin(c)
-		return c, nil
+		return nil
 	case len(q.calls)+len(q.queued) >= maxCalls:
-		return nil, ErrBusy
+		return ErrBusy
 	}
 	c.begun, q.queued = make(chan struct{}), append(q.queued, c)
 	q.mu.Unlock()
@@ -177,9 +188,9 @@ func (q *Queue) enter(ctx context.Context, class Class) (*call, error) {
 	q.mu.Lock()
 	if c.began.IsZero() {
 		q.queued = slices.DeleteFunc(q.queued, func(other *call) bool { return other == c })
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
-	return c, nil
+	return nil
 }
 
 func (q *Queue) hasRoom() bool {
@@ -190,11 +201,20 @@ func (q *Queue) hasRoom() bool {
 	return len(q.calls) < most && !time.Now().Before(q.delayedUntil)
 }
 
+func (q *Queue) letsOthersPass(c *call) bool {
+	return c.large && slices.ContainsFunc(q.calls, func(other *call) bool { return other.slice })
+}
+
 // admit begins the clients' calls for which there is room.
 func (q *Queue) admit() {
-	for ; len(q.queued) > 0 && q.hasRoom(); q.queued = q.queued[1:] {
-		q.begin(q.queued[0])
-		close(q.queued[0].begun)
+	for q.hasRoom() {
+		i := slices.IndexFunc(q.queued, func(c *call) bool { return !q.letsOthersPass(c) })
+		if i < 0 {
+			return
+		}
+		q.begin(q.queued[i])
+		close(q.queued[i].begun)
+		q.queued = slices.Delete(q.queued, i, i+1)
 	}
 }
 
@@ -422,7 +442,7 @@ func (t *Turn) Slice(bytes int, f func() error) error {
 	}
 	q.mu.Lock()
 	q.spent[t.priority.Class] += asked.Sub(start)
-	c := &call{class: t.priority.Class}
+	c := &call{class: t.priority.Class, slice: true}
 	q.begin(c)
 	q.crowded = c.ahead > 0
 	if c.class == Repair && (q.crowded || q.owed > 0) {

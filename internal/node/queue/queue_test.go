@@ -69,6 +69,46 @@ func TestAClientWaitsForOneSliceAtMostAndRepairGetsAllTheRest(t *testing.T) {
 	})
 }
 
+func TestAReadPassesALargeWriteThatWaitsForASlice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, disk, start := New(0), make(arm, 1), time.Now()
+		var wrote, read time.Duration
+		run(q, time.Second, func(ctx context.Context) {
+			stream(ctx, q, Priority{Repair, 6}, disk.takes(sliceTime))
+		}, func(ctx context.Context) {
+			time.Sleep(time.Millisecond)
+			_ = q.Write(ctx, 0, disk.takes(30*time.Millisecond))
+			wrote = time.Since(start)
+		}, func(ctx context.Context) {
+			time.Sleep(2 * time.Millisecond)
+			_ = q.Do(ctx, Client, 0, disk.takes(8*time.Millisecond))
+			read = time.Since(start)
+		})
+		if read != sliceTime+8*time.Millisecond || wrote != read+30*time.Millisecond {
+			t.Errorf("the read ended after %v, and the write after %v", read, wrote)
+		}
+	})
+}
+
+func TestLargeWritesGetTheirShareOfADiskThatIsOverloaded(t *testing.T) {
+	for _, p := range []Priority{{Repair, 1}, {Repair, 6}, {Class: Upkeep}} {
+		synctest.Test(t, func(t *testing.T) {
+			q, disk, writes := New(0), make(arm, 1), 0
+			const readers = 2 * depth
+			shares := run(q, time.Minute, append(clients(q, readers, disk.takes(sliceTime)), func(ctx context.Context) {
+				stream(ctx, q, p, disk.takes(sliceTime))
+			}, func(ctx context.Context) {
+				for q.Write(ctx, 0, disk.takes(sliceTime)) == nil {
+					writes++
+				}
+			})...)
+			if fair := shares[Client] * float64(time.Minute/sliceTime) / (readers + 1); float64(writes) < 0.7*fair {
+				t.Errorf("beside %v there were %d writes, where each client had %.0f calls", p, writes, fair)
+			}
+		})
+	}
+}
+
 func TestNobodyStarves(t *testing.T) {
 	for _, c := range []struct {
 		name    string
