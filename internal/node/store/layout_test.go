@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/node/queue"
 	"github.com/regrow-archive/regrow/internal/testbed/disk"
 )
 
@@ -83,6 +85,38 @@ func TestARangeIsOneAccess(t *testing.T) {
 	if used := panel.Counters().Since(before); used.Accesses+used.Skips != 1 || used.Read > 100_000+3*maxBlock {
 		t.Errorf("the disk did %+v", used)
 	}
+}
+
+func TestAReadWaitsForOneSliceOfAnInstallAndItsSyncAtMost(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, f := onPlatter(t, vfs.NewMem(), memDir, disk.Reference(), 0), fragment(1, 0, 1, 4096)
+		must(t, s.Write(0, f))
+		var installing errgroup.Group
+		installing.Go(func() (err error) {
+			for i := 0; i < 4 && err == nil; i++ {
+				run := make([]Fragment, 5)
+				for n := range run {
+					run[n] = fragment(2, 5*i+n, 1, queue.SliceBytes-1<<16)
+				}
+				err = s.Install(t.Context(), run...)
+			}
+			return err
+		})
+		var longest time.Duration
+		for i := range 20 {
+			time.Sleep(time.Duration(1+i*17%40) * time.Millisecond)
+			start := time.Now()
+			must(t, s.queue.Do(t.Context(), queue.Client, 0, func() error {
+				return s.Read(make([]byte, 1), f.Slot, f.Stripe, len(f.Data), []Span{{0, 1}})
+			}))
+			longest = max(longest, time.Since(start))
+		}
+		must(t, installing.Wait())
+		if most := queue.SliceBytes*time.Second/disk.Rate + 4*disk.AccessTime; longest > most { // two seeks, and the sync's two
+			t.Errorf("a read took %v, which is over %v", longest, most)
+		}
+	})
 }
 
 func TestTheIndexIsRebuiltInTheBackground(t *testing.T) {
