@@ -63,8 +63,8 @@ type progress struct {
 }
 
 // openIndex calls alert when the index has detached or failed in the background, and changed when it has new tables.
-func openIndex(f folder, alert, changed func()) (*index, error) {
-	resident := &residentFS{FS: f.fs, tables: map[string][]byte{}}
+func openIndex(f folder, memory int64, alert, changed func()) (*index, error) {
+	resident := &residentFS{FS: f.fs, room: memory, tables: map[string][]byte{}}
 	x := &index{fs: newIndexFS(resident, alert), resident: resident, tally: newTally()}
 	files := pebble.NewFileCache(1, 256)
 	defer files.Unref()

@@ -138,7 +138,7 @@ func (s *Store) catchUp(fresh bool) error {
 	if err != nil {
 		return err
 	}
-	x, err := openIndex(s.folder, s.wakeJanitor, s.tablesChanged)
+	x, err := openIndex(s.folder, s.indexMemory, s.wakeJanitor, s.tablesChanged)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,9 +18,11 @@ import (
 // The page cache would not do: repair and the scrub stream through it. Nor would Pebble's cache of blocks, which
 // fills by one seek for each, and again after every compaction.
 //
-// A table never changes. One that is not in memory yet, or has no room there, is read from the disk.
+// A table never changes. A new one is kept as it is written, since Pebble reads it at once, and a block at a time.
+// One that is not in memory yet, or has no room there, is read from the disk.
 type residentFS struct {
 	vfs.FS
+	room int64
 
 	mu     sync.RWMutex
 	tables map[string][]byte // by path
@@ -33,27 +36,62 @@ func (r *residentFS) Open(path string, opts ...vfs.OpenOption) (vfs.File, error)
 	return &residentFile{File: f, fs: r, path: path}, nil
 }
 
+func (r *residentFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := r.FS.Create(path, category)
+	if err != nil || !strings.HasSuffix(path, ".sst") {
+		return f, err
+	}
+	return &newTable{File: f, fs: r, path: path}, nil
+}
+
 func (r *residentFS) table(path string) []byte {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.tables[path]
 }
 
+// put keeps a table, if there is room.
 func (r *residentFS) put(path string, table []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.tables[path] = table
+	if int64(len(table)) <= r.free() {
+		r.tables[path] = table
+	}
 }
 
-// keepOnly forgets all other tables, and gives the bytes that are left.
-func (r *residentFS) keepOnly(sizes map[string]int64) (used int64) {
+// keepOnly forgets all other tables, and gives the room that is left.
+func (r *residentFS) keepOnly(sizes map[string]int64) (free int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.tables, func(path string, _ []byte) bool { return sizes[path] == 0 })
+	return r.free()
+}
+
+// free needs the lock.
+func (r *residentFS) free() int64 {
+	free := r.room
 	for _, table := range r.tables {
-		used += int64(len(table))
+		free -= int64(len(table))
 	}
-	return used
+	return free
+}
+
+// A newTable is being written. If that fails, Pebble never reads it.
+type newTable struct {
+	vfs.File
+	fs    *residentFS
+	path  string
+	bytes []byte
+}
+
+func (t *newTable) Write(p []byte) (int, error) {
+	t.bytes = append(t.bytes, p...) // first, since a file may change p
+	return t.File.Write(p)
+}
+
+func (t *newTable) Close() error {
+	t.fs.put(t.path, bytes.Clone(t.bytes)) // without the spare capacity
+	return t.File.Close()
 }
 
 type residentFile struct {
@@ -84,8 +122,8 @@ func (s *Store) tablesChanged() {
 	}
 }
 
-// keepResident streams the index's tables into memory as they appear, for as long as they fit in room.
-func (s *Store) keepResident(room int64) {
+// keepResident streams in the tables that are not in memory, as after a start, for as long as they fit.
+func (s *Store) keepResident() {
 	for wasShort := false; ; {
 		select {
 		case <-s.newTables:
@@ -94,22 +132,22 @@ func (s *Store) keepResident(room int64) {
 		}
 		x := s.index.Load()
 		sizes, short := x.tableSizes(s.folder), false
-		used := x.resident.keepOnly(sizes)
+		free := x.resident.keepOnly(sizes)
 		for path, size := range sizes {
 			switch {
 			case x.resident.table(path) != nil:
-			case used+size > room:
+			case size > free:
 				short = true
 			default:
 				// If that fails, the table is gone already, or Pebble will meet the error itself.
 				if table, err := s.readTable(path, size); err == nil {
 					x.resident.put(path, table)
-					used += size
+					free -= size
 				}
 			}
 		}
 		if short && !wasShort {
-			s.logger.Warn("the index does not fit in memory, so some reads cost a second seek; raise node_memory", "room", room)
+			s.logger.Warn("the index does not fit in memory, so some reads cost a second seek; raise node_memory", "room", s.indexMemory)
 		}
 		wasShort = short
 	}

@@ -33,6 +33,7 @@ func TestTheIndexIsStreamedIntoMemoryAsFarAsItFits(t *testing.T) {
 		}
 
 		s := start(1 << 30)
+		opened := panel.Counters()
 		for n := 0; n < count; {
 			run := make([]Fragment, 1000)
 			for i := range run {
@@ -40,8 +41,9 @@ func TestTheIndexIsStreamedIntoMemoryAsFarAsItFits(t *testing.T) {
 			}
 			must(t, s.Install(t.Context(), run...))
 		}
-		if read := lookUp(s); read > 0 {
-			t.Errorf("lookups in new tables read %d bytes", read)
+		lookUp(s)
+		if read := panel.Counters().Since(opened).Read; read > 0 {
+			t.Errorf("%d bytes of new tables were read back", read)
 		}
 		must(t, s.Close())
 

@@ -121,10 +121,12 @@ type Store struct {
 	claim    io.Closer
 	capacity int64
 	patience time.Duration
-	logger   *slog.Logger
-	queue    *queue.Queue
-	log      *log
-	seals    *seals
+
+	indexMemory int64
+	logger      *slog.Logger
+	queue       *queue.Queue
+	log         *log
+	seals       *seals
 
 	upkeep     lock     // held to reclaim space or to replace the index
 	erased     uint64   // the number in erased-<n>
@@ -167,7 +169,7 @@ func Open(dir string, o Options) (*Store, error) {
 	}
 	s := &Store{
 		folder:   folder{fs: cmp.Or(o.FS, vfs.Default), dir: dir, sliceBytes: o.SliceBytes},
-		capacity: o.Capacity, patience: o.Patience,
+		capacity: o.Capacity, patience: o.Patience, indexMemory: o.IndexMemory,
 		logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		queue:  cmp.Or(o.Queue, queue.New(0)),
 		upkeep: make(lock, 1), installing: make(lock, 1), turn: make(lock, 1),
@@ -184,7 +186,7 @@ func Open(dir string, o Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", dir, err), s.claim.Close())
 	}
 	s.janitor.Go(s.keepUp)
-	s.janitor.Go(func() { s.keepResident(o.IndexMemory) })
+	s.janitor.Go(s.keepResident)
 	return s, nil
 }
 
