@@ -83,12 +83,14 @@ func (s *shelf) sweep() {
 
 // CollectSooner suits the garbage collector to a process whose heap is mostly buffers. By default a heap
 // doubles between collections, although buffers cost nothing to scan. From now on it grows by twice what
-// must be scanned, or by 16 MiB if that is more. Each collection also tells the shelf whether a quarter of the memory limit is free.
+// must be scanned, or by 16 MiB if that is more. A large heap gets half of what it has over 256 MiB: there one new buffer would
+// pass a closer goal at once, and every request would then stop to help collect. Each collection also tells the shelf whether a quarter of the memory limit is free.
 func CollectSooner() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
 	live, scanned := max(samples[0].Value.Uint64(), 1), samples[1].Value.Uint64()
 	shared.roomy.Store(live < uint64(debug.SetMemoryLimit(-1))/4*3)
-	debug.SetGCPercent(int(min(max(100*max(2*scanned, 16<<20)/live, 5), 100)))
+	growth := max(2*scanned, 16<<20, (live-min(live, 256<<20))/2)
+	debug.SetGCPercent(int(min(max(100*growth/live, 5), 100)))
 	runtime.AddCleanup(new([64]byte), func(struct{}) { CollectSooner() }, struct{}{}) // after the next collection
 }
