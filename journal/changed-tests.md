@@ -483,3 +483,10 @@ It now leaves out batches that were sent before the round began. Every other is 
 | `TestUnknownIsToldFromFailed` | It gave a delete one second. On a starved machine that ran out before any write was sent, and "nothing was changed" was then the right answer. Time now runs out after three writes have failed. The demands are the same, and the first can no longer pass without a write. |
 | `TestAHugeObjectStreamsThroughLittleMemory`, `TestBenchHeal` | Only with `REGROW_TEST_RACE`, the first does not judge memory, and the second does not judge how far the meter's estimate lies below the plan. |
 | `TestAnInstallThatWaitsIsDroppedWithItsBatch` | The waiting has moved into the store, and so has that half of the test. The node's half shows that it passes the context on. |
+
+## With a founding that begins an era, and a backup in sections
+
+| test | change |
+|---|---|
+| `TestOneSiteCannotFenceAGroup` | Its forged token was of era 0, which a node now rightly takes for older than its own. It is forged in the cluster's era. The demands are the same. |
+| `TestADamagedBackupIsNeverMisread`, `FuzzBackup` | The sample's two items are now in two groups' sections, and every section is read. Every cut and every flip is still tried. |

@@ -1,6 +1,6 @@
 // Package gateway is the role that faces clients and other sites. It puts S3 in front of the catalog
 // and the archive, runs the site's relay, and gathers the cluster's status. One gateway in each
-// site also checks the catalog against the nodes, and they share the recoding. It stores nothing.
+// site also checks the catalog against the nodes, and takes backups, and they share the recoding. It stores nothing else.
 package gateway
 
 import (
@@ -26,8 +26,10 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
 	"github.com/regrow-archive/regrow/internal/meta"
-	"github.com/regrow-archive/regrow/internal/meta/attest"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/rpc/census"
 	"github.com/regrow-archive/regrow/internal/rpc/clock"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
@@ -44,6 +46,7 @@ type Config struct {
 	Map      *clustermap.Map
 	S3       s3.Options // with the catalog and the keys; the gateway adds the rest
 	Wall     clock.Wall
+	Dir      string // for backups
 	Log      *slog.Logger
 }
 
@@ -53,13 +56,14 @@ type Gateway struct {
 	client       *wire.Client
 	server       *wire.Server
 	clock        *clock.Clock
-	attester     *attest.Attester
+	watcher      *fence.Watcher
 	relay        *relay.Relay
 	archive      *object.Archive
 	recoder      *recode.Recoder
 	patrol       *check.Patrol
 	doomed       *check.Doomed
 	certificates expiry.Watch
+	backups      recovery.Schedule
 
 	leaders [256]atomic.Int32             // by site: the healer that answered last
 	saved   atomic.Pointer[report.Totals] // the totals that were last made durable for a status
@@ -71,11 +75,11 @@ func New(c Config) *Gateway {
 	c.Wall.Serve(g.server)
 	g.clock = clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(g.client)})
 	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock)
-	g.attester = attest.New(attest.Config{
-		Cluster: c.Cluster, Site: c.Self.Site, Client: g.client, Map: c.Map, Catalog: g.S3.Catalog.Fences(),
-		Clock: g.clock, Log: c.Log, Standby: true,
+	g.watcher = fence.NewWatcher(fence.Config{
+		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client), Map: c.Map, Catalog: g.S3.Catalog.Fences(),
+		Now: g.clock.AtLeast, Log: c.Log, Standby: true,
 	})
-	g.S3.Catalog.RequireToken(g.attester.Current)
+	g.S3.Catalog.RequireToken(g.watcher.Current)
 	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
@@ -91,6 +95,10 @@ func New(c Config) *Gateway {
 	g.patrol, g.doomed = g.newPatrol(), check.NewDoomed(g.S3.Catalog, g.archive.Labels)
 	g.certificates = expiry.Watch{
 		Cluster: c.Cluster, Site: c.Self.Site, OnDuty: g.relay.First, HTTPS: c.S3.CertFile != "", Records: c.Map.Records(),
+	}
+	g.backups = recovery.Schedule{
+		Cluster: g.metadata, Self: c.Self, Dir: c.Dir, Now: g.clock.Now, Log: c.Log,
+		OnDuty: func() bool { return g.relay.First() && c.Map.Snapshot().Founded() },
 	}
 	g.S3.Cluster, g.S3.Archive, g.S3.Live, g.S3.Ready = c.Cluster, g.archive, g.Live, g.Ready
 	m := memory.Of(c.Cluster()) // slow clients may hold half
@@ -149,13 +157,14 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	defer wg.Wait()
 	wg.Go(func() { g.Map.Follow(rest) })
 	wg.Go(func() { g.S3.Catalog.Watch(rest) })
-	wg.Go(func() { g.attester.Run(rest) })
+	wg.Go(func() { g.watcher.Run(rest) })
 	wg.Go(func() { g.clock.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
 	wg.Go(func() { g.recoder.Run(rest) })
 	servers, ctx := errgroup.WithContext(ctx)
 	wg.Go(func() { g.patrol.Run(ctx) })
 	wg.Go(func() { g.certificates.Run(ctx) })
+	wg.Go(func() { g.backups.Run(ctx) })
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })
 	servers.Go(func() error {
 		defer stopRest()

@@ -28,15 +28,16 @@ const (
 
 // caller puts questions to a member's peers.
 type caller struct {
-	peers  []*topology.Process
+	peers  func() []*topology.Process
 	client *http.Client
 }
 
-func newCaller(c *topology.Cluster, from topology.SiteID, peers []*topology.Process, creds *credentials) *caller {
+func newCaller(file func() *topology.Cluster, from topology.SiteID, peers func() []*topology.Process, creds *credentials) *caller {
 	dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
 		name, _, _ := net.SplitHostPort(addr)
+		c := file()
 		peer := c.Process(name)
 		if peer == nil {
 			return nil, fmt.Errorf("the cluster file has no member %q", name)
@@ -54,6 +55,11 @@ func newCaller(c *topology.Cluster, from topology.SiteID, peers []*topology.Proc
 	}
 	return &caller{peers, &http.Client{Transport: &http.Transport{DialTLSContext: dial, DisableCompression: true}}}
 }
+
+// refusal is the error of a member that runs, and answers.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
 
 func call[A any](ctx context.Context, c *caller, peer, verb string, timeout time.Duration, question any) (A, error) {
 	var answer A
@@ -77,7 +83,7 @@ func call[A any](ctx context.Context, c *caller, peer, verb string, timeout time
 		return answer, err
 	}
 	if resp.StatusCode != http.StatusOK {
-		return answer, fmt.Errorf("%s", bytes.TrimSpace(body))
+		return answer, refusal(bytes.TrimSpace(body))
 	}
 	err = cbor.Unmarshal(body, &answer)
 	return answer, err
@@ -90,7 +96,7 @@ func callAll[A any](ctx context.Context, c *caller, verb string, timeout time.Du
 		mu      sync.Mutex
 		answers []A
 	)
-	for _, p := range c.peers {
+	for _, p := range c.peers() {
 		wg.Go(func() {
 			if answer, err := call[A](ctx, c, p.Name, verb, timeout, question); err == nil {
 				mu.Lock()

@@ -66,7 +66,7 @@ func (m *member) checkLog(ctx context.Context, applied uint64) (err error) {
 
 // giveUp has the member replace its files by a copy from the leader.
 func (m *member) giveUp(context.Context, *run) error {
-	m.doubtful = true
+	m.doubtful.Store(true)
 	return errReenter
 }
 
@@ -74,7 +74,7 @@ func (m *member) giveUp(context.Context, *run) error {
 func (m *member) spared(ctx context.Context) bool {
 	reports := callAll[guard.Report](ctx, m.caller, "report", askTimeout, struct{}{})
 	reports = slices.DeleteFunc(reports, func(r guard.Report) bool { return !r.Current })
-	return len(reports) >= guard.Quorum(len(m.group.Members)) || len(m.peers) < 2
+	return len(reports) >= guard.Quorum(m.seats()) || m.seats() < 3
 }
 
 func (m *member) needsDefrag(run *run) bool {

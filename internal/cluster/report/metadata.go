@@ -22,6 +22,7 @@ type Group struct {
 	Refusal   string   `json:"writes_refused,omitempty"`  // why, if they are
 	Behind    string   `json:"behind,omitempty"`          // the evidence, if it has gone back in time or was erased
 	Fenced    bool     `json:"fenced,omitempty"`          // for that reason
+	Paused    bool     `json:"paused,omitempty"`          // it is fenced only while a restore runs
 }
 
 // The kinds of problem that a group can have.
@@ -50,7 +51,9 @@ func (g Group) Problems() (problems []Problem) {
 	shrink := "Delete objects, or raise `quota` under `etcd` in the cluster file and restart the members one by one. " +
 		"They compact, defragment and take writes again by themselves."
 	restore := "Run `regrow restore FILE` with the latest backup, or `regrow restore --no-backup`. Nothing needs to be stopped first."
+	lost := " If most will not be back soon, run `regrow reform " + g.Name + "`."
 	if g.External {
+		lost = " If most are lost for good, see `regrow restore --help`."
 		start = "Find out why with `etcdctl endpoint status`, and start them."
 		shrink = "Run `etcdctl compact` and `etcdctl defrag`, or raise its quota. If it is full, then run `etcdctl alarm disarm`."
 	}
@@ -60,7 +63,9 @@ func (g Group) Problems() (problems []Problem) {
 	}
 	switch {
 	case !g.Quorum:
-		add(NoQuorum, Error, start+" If most are lost for good, see `regrow restore --help`.", "has no quorum: %s.", up)
+		add(NoQuorum, Error, start+lost, "has no quorum: %s.", up)
+	case g.Paused:
+		add(Behind, Error, "Wait, or stop that `regrow restore`. The group then opens by itself.", "is closed while a restore looks through it.")
 	case g.Fenced:
 		add(Behind, Error, restore, "was erased or has gone back in time: %s. It is fenced, and nothing is freed.", g.Behind)
 	case g.Behind != "":

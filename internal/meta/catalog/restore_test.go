@@ -18,6 +18,13 @@ func (w *world) erase(groups ...int) {
 	}
 }
 
+func adding(entries []Entry) (edits []Edit) {
+	for _, e := range entries {
+		edits = append(edits, Edit{Add: []Entry{e}})
+	}
+	return edits
+}
+
 // export passes each entry through its binary form.
 func (w *world) export() (entries []Entry) {
 	w.must(w.Export(ctx, bucket, func(e Entry) error {
@@ -50,7 +57,7 @@ func TestAnErasedGroupAnswersNothing(t *testing.T) {
 	w.must(err)
 	_, err = w.Settle(ctx, ids(o.Extents), time.Time{})
 	w.want(err, ErrUnavailable)
-	w.want(w.Format(ctx), ErrUnavailable)
+	w.want(w.Format(ctx, 0), ErrUnavailable)
 	_, err = w.BeginRestore(ctx, []bool{false, true})
 	w.must(err)
 	w.want(overtaken.Finish(ctx), ErrUnavailable)
@@ -84,9 +91,9 @@ func TestRestoreOfAnyGroups(t *testing.T) {
 		w.must(err)
 		r, err := w.later(time.Millisecond).BeginRestore(ctx, lost)
 		w.must(err)
-		w.must(r.Add(ctx, slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool {
+		w.must(r.Apply(ctx, adding(slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool {
 			return !slices.Contains(erased, int(w.Group(bucket, e.Key())))
-		})))
+		}))))
 		w.must(r.Finish(ctx))
 
 		if got := w.export(); len(got) != 6 || !reflect.DeepEqual(got, entries) {
@@ -94,5 +101,31 @@ func TestRestoreOfAnyGroups(t *testing.T) {
 		}
 		w.wantDead(w.Catalog, ids(live), nil)
 		w.want(w.Commit(ctx, bucket, late, Condition{}), ErrAbandoned)
+	}
+}
+
+// Half of an edit would leave one stripe under two keys, so that deleting either frees it.
+func TestAPausedGroupOpensOnlyIfNoEditCanBeHalfMade(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	for _, c := range []struct {
+		blobs           int
+		repeats, closed bool
+	}{{5, false, false}, {maxOps, true, false}, {maxOps, false, true}} {
+		resume, err := w.Pause(ctx, 0)
+		w.must(err)
+		r, err := w.BeginRestore(ctx, []bool{true})
+		w.must(err)
+		o := w.object("large", "", 1)
+		for range c.blobs {
+			o.Trace = append(o.Trace, w.written(o.Key, 1)...)
+		}
+		e := []Entry{{Bucket: bucket, Object: o}}
+		w.must(r.Apply(ctx, []Edit{{Gone: e, Add: e, Repeats: c.repeats}}))
+		resume()
+		if _, err := w.Lookup(ctx, bucket, o.Key); (err != nil) != c.closed {
+			t.Errorf("%+v: %v", c, err)
+		}
+		w.want(r.Finish(ctx), map[bool]error{false: ErrUnavailable}[c.closed])
 	}
 }

@@ -54,6 +54,14 @@ type Report struct {
 	Last    Position // given only while it follows no one
 	Count   uint64   // its own
 	Heard   uint64   // the highest count that it has heard from the member that asks
+
+	Stranger bool // the member that asks was not among the founders of its History
+	Doubtful bool // as in a View
+
+	Origin             History    // the founding that its History was re-formed from, or else the same
+	Generation, Latest Generation // of its log, and the highest that it has heard of
+	Sound              bool       // it would be a Voter if it were not retired
+	Seats              int        // the group's voters: all of the cluster file's, except while a re-formed group grows
 }
 
 // View is what a starting member knows.
@@ -127,6 +135,8 @@ func (v View) unfit() string {
 	switch {
 	case v.Self.Blank:
 		return "its folder is empty"
+	case v.Self.Retired():
+		return "its group has been re-formed"
 	case v.Behind():
 		return "its folder is an old copy"
 	case !v.Self.Voter:
@@ -136,7 +146,8 @@ func (v View) unfit() string {
 }
 
 // founding tells a first start from an erased disk: every peer answers, and none has ever heard from
-// this member. The first member names the history, and the others take it up.
+// this member. The first member names the history, and the others take it up. One that was seated later, or comes to a
+// re-formed group, is no founder although nobody has heard from it.
 func (v View) founding() (History, bool) {
 	if !v.Self.Blank || !v.complete() || v.Behind() {
 		return 0, false
@@ -146,7 +157,7 @@ func (v View) founding() (History, bool) {
 		if p.Blank {
 			continue
 		}
-		if p.History == 0 || history != 0 && p.History != history {
+		if p.History == 0 || p.Stranger || history != 0 && p.History != history {
 			return 0, false
 		}
 		history = p.History
@@ -184,7 +195,7 @@ func (v View) election() Decision {
 			}
 		}
 	}
-	switch quorum := Quorum(v.Size); {
+	switch quorum := Quorum(cmp.Or(v.Self.Seats, v.Size)); {
 	case voters < quorum:
 		return Decision{Why: fmt.Sprintf("only %d of the %d members it needs answer with a sound log", voters, quorum)}
 	case !v.Waited && (!v.complete() || current >= quorum || v.Doubtful):
