@@ -1,5 +1,5 @@
-# A regrow cluster: four sites of 300 nodes. Every process reads this same file, and notices changes
-# to it within seconds. Settings that say "default" may be left out.
+# A regrow cluster: four sites of 300 nodes. After `regrow init`, a change to this file takes effect
+# only by `regrow apply`. Settings that say "default" may be left out.
 #
 # A range such as {001..040} stands for many. The ranges of one entry advance together, so
 # name: "n{1..3}" with addr: "10.0.0.{11..13}:7400" is three nodes.

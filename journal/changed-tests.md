@@ -499,3 +499,15 @@ The test now checks the fragments before it gives up for that reason, so it name
 ## A fault run for two cores
 
 `TestPromisesHoldUnderFaultsAndALightLoad` is new. The six other fault runs are unchanged, and run with `./test/run --all`. [On two cores](suite-time.md) three of them were tried, and failed for lack of time.
+
+## The topology has a version
+
+[No process reads the cluster file any more](topology.md), so tests that edited it had to change how they do.
+
+| test | change |
+|---|---|
+| `TestWatchKeepsTheLastGoodFile` | Went with `Watch`. Its refusals are in `TestRefusals` and `TestOnlyALaterGenuineEditionIsTaken`. A removed name may now be used again, unless the map has slots of another site under it. |
+| `TestALostSitesMembersAreSeatedElsewhere`, `TestTheClusterTakesItsOwnBackups` | Run `regrow apply` after their edit. They demand the same. |
+| `TestNothingRunsWithTheSitesReordered` | Also demands that `apply` refuses the file. It then signs it as a new version 1, and demands the same of every role as before. |
+| `TestEachEndpointOpensForItsRolesAlone` | Has the healer's two new calls. |
+| the fault runs' full disk | Sets the capacity by a new edition instead of an edit of the file, and restarts the nodes as before. Handing it over waits up to 3 s for a healer that is paused. |

@@ -82,7 +82,7 @@ func impersonate(t *testing.T, c *labtest.Cluster, name string, spoil func([]byt
 	file := filepath.Join(c.Dir, "cluster.yaml")
 	cluster, err := topology.Load(file)
 	c.Must(err)
-	id, err := pki.Load(file, name)
+	id, err := pki.Load(pki.Beside(file), name)
 	c.Must(err)
 	self, current := cluster.Process(name), func() *topology.Cluster { return cluster }
 	l, err := net.Listen("tcp", self.Addr)

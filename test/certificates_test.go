@@ -30,7 +30,7 @@ func TestWhatAStolenCertificateCannotDo(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	stolen := func(name string) *pki.Identity {
-		id, err := pki.Load(file, name)
+		id, err := pki.Load(pki.Beside(file), name)
 		c.Must(err)
 		return id
 	}

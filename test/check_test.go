@@ -98,7 +98,7 @@ func eraseQuietly(t *testing.T, c *labtest.Cluster, o load.Object, sites ...stri
 	c.Must(err)
 	for _, name := range sites {
 		site := cluster.Site(name)
-		identity, err := pki.Load(c.Sim.ClusterFile(), site.Healers[0].Name)
+		identity, err := pki.Load(c.Sim.PKI(), site.Healers[0].Name)
 		c.Must(err)
 		client := wire.NewClient(func() *topology.Cluster { return cluster }, site.ID, identity)
 		defer client.Close()

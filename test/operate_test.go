@@ -133,7 +133,7 @@ func TestCertificatesAreRenewedAndEveryProcessRestarted(t *testing.T) {
 }
 
 func servedSerial(c *labtest.Cluster, p labtest.Process) string {
-	admin, err := pki.Load(filepath.Join(c.Dir, "cluster.yaml"), "admin")
+	admin, err := pki.Load(c.PKI(), "admin")
 	c.Must(err)
 	conn, err := tls.Dial("tcp", p.Addr, admin.Client(p.Name))
 	c.Must(err)

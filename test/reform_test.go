@@ -20,7 +20,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
-	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -113,13 +112,12 @@ func TestGroupsAreReformedAfterLosingASiteAndMore(t *testing.T) {
 	check(c.Clients)
 }
 
-func editClusterFile(c *labtest.Cluster, edit func(string) string) (path string) {
-	path = filepath.Join(c.Dir, "cluster.yaml")
+func applyEdit(c *labtest.Cluster, edit func(string) string) {
+	path := filepath.Join(c.Dir, "cluster.yaml")
 	text, err := os.ReadFile(path)
 	c.Must(err)
-	c.Must(os.WriteFile(path+".new", []byte(edit(string(text))), 0o600))
-	c.Must(os.Rename(path+".new", path))
-	return path
+	c.Must(os.WriteFile(path, []byte(edit(string(text))), 0o600))
+	c.Run("apply", path, "--yes")
 }
 
 // No member that is left is restarted, since the group would stop meanwhile.
@@ -135,7 +133,7 @@ func TestALostSitesMembersAreSeatedElsewhere(t *testing.T) {
 	// Each new member takes the ports of the one that it replaces, on the address of a member in its own site.
 	file, err := topology.Load(filepath.Join(c.Dir, "cluster.yaml"))
 	c.Must(err)
-	path := editClusterFile(c, func(text string) string {
+	applyEdit(c, func(text string) string {
 		for i, name := range lost {
 			ip, _, _ := net.SplitHostPort(route.Local(file.Process(next[i]).Addr))
 			at := func(addr string) string {
@@ -148,10 +146,6 @@ func TestALostSitesMembersAreSeatedElsewhere(t *testing.T) {
 		}
 		return text
 	})
-	file, err = topology.Load(path)
-	c.Must(err)
-	_, err = pki.Init(path, file, false) // as `regrow init` does, but a lab's S3 ports stay plain
-	c.Must(err)
 	for _, name := range lost {
 		c.Lab("start", "new-"+name)
 	}
@@ -169,9 +163,8 @@ func TestOneCommandRunsAllOfAMachinesMembers(t *testing.T) {
 	for _, dir := range append([]string{"../trust"}, members...) {
 		c.Must(os.CopyFS(filepath.Join(machine, "pki/identity", dir), os.DirFS(filepath.Join(c.Dir, "pki/identity", dir))))
 	}
-	c.Must(os.Link(filepath.Join(c.Dir, "cluster.yaml"), filepath.Join(machine, "cluster.yaml")))
 	c.Lab("kill", members...)
-	cmd := exec.Command(labtest.Binary(t), "meta", "--all", "--cluster", filepath.Join(machine, "cluster.yaml"), "--dir", filepath.Join(c.Dir, "data"))
+	cmd := exec.Command(labtest.Binary(t), "meta", "--all", "--pki", filepath.Join(machine, "pki"), "--dir", filepath.Join(c.Dir, "data"))
 	c.Must(cmd.Start())
 	defer cmd.Process.Kill()
 	c.Await("they all serve", membersUp(5))

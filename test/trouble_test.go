@@ -26,7 +26,7 @@ import (
 )
 
 func withMetadata(t *testing.T, c *labtest.Cluster, f func(recovery.Cluster) error) error {
-	client, err := admin.Open(filepath.Join(c.Dir, "cluster.yaml"))
+	client, err := admin.Open(c.PKI())
 	c.Must(err)
 	defer client.Close()
 	return client.WithMetadata(t.Context(), f)
@@ -203,7 +203,7 @@ func TestTheClusterTakesItsOwnBackups(t *testing.T) {
 	c.Must(os.WriteFile(filepath.Join(dir, "b-gateway1"), nil, 0o600)) // in the place of its folder
 	c.Must(os.WriteFile(filepath.Join(dir, "b-gateway2"), nil, 0o600))
 	schedule := fmt.Sprintf("\nbackups: {every: 2s, keep: 2, dir: %q}\n", dir)
-	editClusterFile(c, func(text string) string { return text + schedule })
+	applyEdit(c, func(text string) string { return text + schedule })
 
 	seen := make(map[string]bool)
 	c.Await("a site has taken four, and the one that fails is named", func(s *report.Status) bool {
@@ -217,7 +217,7 @@ func TestTheClusterTakesItsOwnBackups(t *testing.T) {
 		failed := slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return p.Kind == report.NoRecentBackup && p.Subject == "b" })
 		return len(seen) >= 4 && failed && s.Backup != nil && s.Backup.AgeSeconds < time.Minute.Seconds()
 	})
-	editClusterFile(c, func(text string) string { return strings.Replace(text, "every: 2s", "every: 2h", 1) })
+	applyEdit(c, func(text string) string { return strings.Replace(text, "every: 2s", "every: 2h", 1) })
 	c.Lab("restart", labtest.Names(c.Processes("gateway", ""))...)
 	latest := c.Await("", func(s *report.Status) bool { return s.Backup != nil }).Backup.File
 	if text := string(c.Run("status")); !strings.Contains(text, "The last backup began") {

@@ -54,7 +54,7 @@ func (c *benchCatalogCmd) Run(ctx context.Context) error {
 	case c.Step <= 0:
 		return fmt.Errorf("--step is %v; use 10s or so", c.Step)
 	}
-	identity, err := pki.Load(c.path(), "admin")
+	identity, err := pki.Load(c.keys(), "admin")
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func (*budgetCmd) Help() string {
 }
 
 func (c *budgetCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.path())
+	cluster, err := admin.Open(c.keys())
 	if err != nil {
 		return err
 	}

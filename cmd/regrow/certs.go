@@ -3,14 +3,15 @@ package main
 import (
 	"fmt"
 	"io"
+	"log/slog"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 type certsCmd struct {
-	Renew certsRenewCmd `cmd:"" help:"Renew certificates, and issue them to processes that are new in the cluster file."`
+	Renew certsRenewCmd `cmd:"" help:"Renew the certificates of the processes in the topology."`
 }
 
 func (*certsCmd) Help() string {
@@ -26,11 +27,11 @@ func (*certsRenewCmd) Help() string {
 	return "Run it where pki/authority is kept, then copy each pki/identity/NAME to its machine. Running processes " +
 		"use a new certificate from their next connection on. Those that your own authority signed are left alone.\n\n" +
 		example("regrow certs renew --cluster tidewater/cluster.yaml",
-			"regrow certs renew --cluster tidewater/cluster.yaml --within 0s    # after adding nodes")
+			"regrow certs renew --cluster tidewater/cluster.yaml --within 2160h")
 }
 
 func (c *certsRenewCmd) Run() error {
-	cluster, err := topology.Load(c.path())
+	held, err := edition.Open(c.keys(), "", slog.Default())
 	if err != nil {
 		return err
 	}
@@ -38,7 +39,7 @@ func (c *certsRenewCmd) Run() error {
 	if c.Within != nil {
 		window = *c.Within
 	}
-	issued, err := pki.Renew(c.path(), cluster, window)
+	issued, err := pki.Renew(c.keys(), held.Cluster(), window)
 	if err != nil {
 		return err
 	}

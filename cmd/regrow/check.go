@@ -27,7 +27,7 @@ func (*checkCmd) Help() string {
 }
 
 func (c *checkCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.path())
+	cluster, err := admin.Open(c.keys())
 	if err != nil {
 		return err
 	}

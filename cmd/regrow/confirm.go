@@ -18,7 +18,7 @@ const witnessLimit = 20 * time.Second
 // witness waits until the nodes know of a restriction that was just made, so that no rollback can undo it unnoticed.
 // The restriction holds either way, so it is no failure if they cannot be told.
 func (f clusterFlags) witness(ctx context.Context, cat *catalog.Catalog) error {
-	cluster, err := admin.Open(f.path())
+	cluster, err := admin.Open(f.keys())
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -19,10 +20,11 @@ import (
 
 type consoleCmd struct {
 	clusterFlags
-	Listen  string `help:"Where to serve it. Any address but loopback needs --tls-cert." default:"127.0.0.1:7480" placeholder:"ADDR"`
-	TLSCert string `help:"A PEM certificate chain, to serve HTTPS. It is read again when it changes." placeholder:"FILE" type:"path"`
-	TLSKey  string `help:"Its key, if that is not in the same file." placeholder:"FILE" type:"path"`
-	Metrics string `help:"Also serve the cluster's metrics to Prometheus here, with no login." placeholder:"ADDR"`
+	PKI     pki.Folder `name:"pki" help:"The pki folder, on a machine that has no cluster file." placeholder:"DIR" xor:"cluster"`
+	Listen  string     `help:"Where to serve it. Any address but loopback needs --tls-cert." default:"127.0.0.1:7480" placeholder:"ADDR"`
+	TLSCert string     `help:"A PEM certificate chain, to serve HTTPS. It is read again when it changes." placeholder:"FILE" type:"path"`
+	TLSKey  string     `help:"Its key, if that is not in the same file." placeholder:"FILE" type:"path"`
+	Metrics string     `help:"Also serve the cluster's metrics to Prometheus here, with no login." placeholder:"ADDR"`
 }
 
 func (*consoleCmd) Help() string {
@@ -33,30 +35,27 @@ func (*consoleCmd) Help() string {
 
 func (c *consoleCmd) Run(ctx context.Context) error {
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	file, err := topology.Watch(ctx, c.path(), nil, log)
-	if err != nil {
-		return err
-	}
-	o := console.Options{Cluster: file.Cluster().Name, Log: log}
-	if o.Login, err = pki.Login(c.path()); err != nil {
-		return err
-	}
-	identity, err := pki.Load(c.path(), string(topology.Console))
-	if err != nil {
-		return err
-	}
-	client, err := admin.OpenAs(c.path(), topology.Console)
+	keys := cmp.Or(c.PKI, c.keys())
+	client, err := admin.OpenAs(keys, topology.Console)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
+	o := console.Options{Cluster: client.Cluster().Name, Log: log}
+	if o.Login, err = pki.Login(keys); err != nil {
+		return err
+	}
+	identity, err := pki.Load(keys, string(topology.Console))
+	if err != nil {
+		return err
+	}
 	// Half the page's interval, so that a page that asks on time never gets the same answer twice.
 	o.Latest = monitor.New(ctx, func(ctx context.Context) (*report.Status, error) { return client.Status(ctx, true) }, pollEvery/2).Latest
 
 	m := metrics.New(metrics.Owner{Cluster: o.Cluster, Name: "console", Role: topology.Console, Expiry: identity.Expiry})
 	m.SetHealth(func() error { return nil }) // whether the cluster answers is regrow_cluster_up
 	m.Cluster(o.Cluster, o.Latest)
-	m.Targets(file.Cluster)
+	m.Targets(client.Cluster)
 	if err := serveMetrics(ctx, c.Metrics, m, log); err != nil {
 		return err
 	}
@@ -67,7 +66,7 @@ func (c *consoleCmd) Run(ctx context.Context) error {
 	}
 	defer l.Close()
 	if err := c.print(map[string]string{"url": url}, func(w io.Writer) {
-		fmt.Fprintf(w, "The console is at %s. Sign in with the key in %s.\n", url, pki.RootKeyFile(c.path()))
+		fmt.Fprintf(w, "The console is at %s. Sign in with the key in %s.\n", url, pki.RootKeyFile(keys))
 	}); err != nil {
 		return err
 	}

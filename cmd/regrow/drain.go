@@ -17,12 +17,12 @@ type drainCmd struct {
 
 func (*drainCmd) Help() string {
 	return "The node's slots are copied to others in its site, behind any repair. Once `regrow status --detail` " +
-		"shows it as drained, stop it and take it out of the cluster file.\n\n" +
+		"shows it as drained, take it out of the cluster file, `regrow apply` that, and stop it.\n\n" +
 		example("regrow drain a-node007 --cluster cluster.yaml")
 }
 
 func (c *drainCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.path())
+	cluster, err := admin.Open(c.keys())
 	if err != nil {
 		return err
 	}

@@ -14,13 +14,14 @@ import (
 	"github.com/regrow-archive/regrow/internal/ops/web"
 	"github.com/regrow-archive/regrow/internal/role"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
 
 // clusterFlags says which cluster an operator's command is about.
 type clusterFlags struct {
 	Dir     string `help:"A lab's folder." placeholder:"D" type:"path" xor:"cluster"`
-	Cluster string `help:"A cluster file (default: $REGROW_CLUSTER, or ./cluster.yaml)." placeholder:"FILE" type:"path" xor:"cluster"`
+	Cluster string `help:"A cluster file, with its pki folder beside it (default: $REGROW_CLUSTER, or ./cluster.yaml)." placeholder:"FILE" type:"path" xor:"cluster"`
 	outputFlags
 }
 
@@ -35,16 +36,19 @@ func (f clusterFlags) path() string {
 	return filepath.Join(f.Dir, "cluster.yaml")
 }
 
+// keys gives the pki folder. Commands take the topology from there, and never from a file that may have been edited.
+func (f clusterFlags) keys() pki.Folder { return pki.Beside(f.path()) }
+
 // roleFlags says which process of which cluster to run.
 type roleFlags struct {
-	Cluster  string     `help:"The cluster file, with its pki folder beside it." placeholder:"FILE" type:"path" required:""`
-	Name     string     `help:"This process's name in the cluster file." required:""`
+	PKI      pki.Folder `name:"pki" help:"The folder with trust/ and this machine's identities." placeholder:"DIR" default:"/etc/regrow/pki"`
+	Name     string     `help:"This process's name in the topology." required:""`
 	Dir      string     `help:"This process's own folder." placeholder:"DIR" type:"path" required:""`
 	LogLevel slog.Level `help:"The least level to log: debug, info, warn or error." default:"info" env:"REGROW_LOG_LEVEL"`
 	JSON     bool       `help:"Log in JSON."`
 }
 
-// run serves until ctx ends. The cluster file must list the process in this role.
+// run serves until ctx ends. The topology must list the process in this role.
 func (f roleFlags) run(ctx context.Context, want topology.Role) error {
 	p, err := f.open(ctx, want)
 	if err != nil {
@@ -55,7 +59,7 @@ func (f roleFlags) run(ctx context.Context, want topology.Role) error {
 
 func (f roleFlags) open(ctx context.Context, want topology.Role) (*role.Process, error) {
 	return role.Open(ctx, role.Config{
-		ClusterFile: f.Cluster, Name: f.Name, Role: want, Dir: f.Dir, Listen: f.listen, Log: f.logger(),
+		PKI: f.PKI, Name: f.Name, Role: want, Dir: f.Dir, Listen: f.listen, Log: f.logger(),
 		ProcessorUse: metrics.ProcessorUse(),
 	})
 }

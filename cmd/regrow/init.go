@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 
 	"github.com/regrow-archive/regrow/deploy"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -20,23 +22,42 @@ type initCmd struct {
 
 func (*initCmd) Help() string {
 	return "If the cluster file does not exist, init writes a commented one to start from. Otherwise it checks the " +
-		"file, and makes whatever is missing in the pki folder beside it. It never replaces a key that works.\n\n" +
+		"file, and makes whatever is missing in the pki folder beside it, with version 1 of the topology. It never replaces a key that works.\n\n" +
 		example("regrow init --cluster tidewater/cluster.yaml    # writes the file; edit it",
 			"regrow init --cluster tidewater/cluster.yaml    # makes tidewater/pki")
 }
 
 func (c *initCmd) Run() error {
-	cluster, err := topology.Load(c.Cluster)
+	text, err := os.ReadFile(c.Cluster)
 	if errors.Is(err, fs.ErrNotExist) {
 		return c.writeStarter()
 	} else if err != nil {
 		return err
 	}
-	issued, err := pki.Init(c.Cluster, cluster, true)
+	cluster, err := topology.Parse(c.Cluster, text)
 	if err != nil {
 		return err
 	}
-	keyFile, trustFile := pki.RootKeyFile(c.Cluster), pki.S3Authority(c.Cluster)
+	keys := pki.Beside(c.Cluster)
+	held, unsigned := edition.Open(keys, "", slog.Default())
+	if unsigned == nil && held.Cluster().Edition.Text != string(text) {
+		return fmt.Errorf("%s differs from version %d of the topology; change a cluster with `regrow apply %[1]s`. "+
+			"If no process has been started yet, remove %[3]s and run this again", c.Cluster, held.Cluster().Edition.Version, pki.EditionFile(keys))
+	}
+	issued, err := pki.Init(keys, cluster, true)
+	if err != nil {
+		return err
+	}
+	if unsigned != nil {
+		first, err := edition.Sign(keys, 0, text)
+		if err == nil {
+			err = edition.Save(keys, first)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	keyFile, trustFile := pki.RootKeyFile(keys), pki.S3Authority(keys)
 	result := map[string]any{
 		"cluster_file": c.Cluster, "issued": issued, "root_key_file": keyFile, "s3_authority": trustFile,
 	}
@@ -44,7 +65,7 @@ func (c *initCmd) Run() error {
 		fmt.Fprintf(w, "Cluster %s has %d sites and %d processes. Issued %d certificates.\n\n",
 			cluster.Name, len(cluster.Sites), len(cluster.Processes()), len(issued))
 		fmt.Fprintf(w, "The first S3 key:\t%s\nS3 clients must trust:\t%s\n\n", keyFile, trustFile)
-		fmt.Fprintln(w, "Keep pki/authority here. Give each machine the cluster file, pki/trust and the pki/identity/NAME")
+		fmt.Fprintln(w, "Keep pki/authority here. Give each machine pki/trust, which has the topology, and the pki/identity/NAME")
 		fmt.Fprintln(w, "of its own processes, and give gateways pki/root-key.json too. deploy/README.md has the steps.")
 	})
 }

@@ -27,7 +27,7 @@ func (*keyCmd) Help() string {
 }
 
 func (f clusterFlags) withCatalog(run func(*catalog.Catalog) error) error {
-	cluster, err := admin.Open(f.path())
+	cluster, err := admin.Open(f.keys())
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/edition"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
 	"github.com/regrow-archive/regrow/internal/testbed/link"
 	"github.com/regrow-archive/regrow/internal/testbed/phantom"
@@ -25,7 +27,7 @@ func (*labRunCmd) Help() string {
 }
 
 func (c *labRunCmd) Run(ctx context.Context) error {
-	l := &lab.Lab{Dir: filepath.Dir(c.Cluster)}
+	l := &lab.Lab{Dir: filepath.Dir(string(c.PKI))}
 	board, err := link.OpenBoard(l.BoardFile())
 	if err != nil {
 		return err
@@ -59,13 +61,17 @@ func (c *labRunCmd) Run(ctx context.Context) error {
 	return serve(ctx, p)
 }
 
-func (c *labRunCmd) link(ctx context.Context, board *link.Board) (err error) {
+func (c *labRunCmd) link(ctx context.Context, board *link.Board) error {
 	proxy := &link.Proxy{Board: board, RTT: c.RTT, Log: c.logger()}
-	if proxy.File, err = topology.Watch(ctx, c.Cluster, nil, proxy.Log); err != nil {
+	held, err := edition.Open(c.PKI, "", proxy.Log)
+	if err != nil {
 		return err
 	}
+	proxy.Cluster = held.Cluster
+	// It has no certificate to check in with. If the file cannot be read, the links stay as they were.
+	go pace.Every(ctx, 200*time.Millisecond, func() { _ = held.Reread() })
 	var sites sync.WaitGroup
-	for _, site := range proxy.File.Cluster().Sites {
+	for _, site := range proxy.Cluster().Sites {
 		l, err := c.listen(site.Proxy)
 		if err != nil {
 			return err

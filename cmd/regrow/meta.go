@@ -9,11 +9,12 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/role"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 type metaCmd struct {
-	Cluster  string     `help:"The cluster file, with its pki folder beside it." placeholder:"FILE" type:"path" required:""`
-	Name     string     `help:"The member's name in the cluster file." xor:"which" required:""`
+	PKI      pki.Folder `name:"pki" help:"The folder with trust/ and this machine's identities." placeholder:"DIR" default:"/etc/regrow/pki"`
+	Name     string     `help:"The member's name in the topology." xor:"which" required:""`
 	All      bool       `help:"Run every member that has its address and its certificate on this machine." xor:"which" required:""`
 	Dir      string     `help:"The member's own folder. With --all, each has DIR/NAME." placeholder:"DIR" type:"path" required:""`
 	LogLevel slog.Level `help:"The least level to log: debug, info, warn or error." default:"info" env:"REGROW_LOG_LEVEL"`
@@ -23,12 +24,12 @@ type metaCmd struct {
 func (*metaCmd) Help() string {
 	return "A new group forms once all its members have started. A member whose folder is empty, damaged or an old " +
 		"copy rejoins its group by itself. With --all each member is a process of its own, which is started again if it ends.\n\n" +
-		example("regrow meta --cluster /etc/regrow/cluster.yaml --all --dir /var/lib/regrow/meta",
-			"regrow meta --cluster /etc/regrow/cluster.yaml --name map-1 --dir /var/lib/regrow/meta/map-1")
+		example("regrow meta --all --dir /var/lib/regrow/meta",
+			"regrow meta --name map-1 --dir /var/lib/regrow/meta/map-1")
 }
 
 func (c *metaCmd) Run(ctx context.Context) error {
-	flags := roleFlags{Cluster: c.Cluster, Name: c.Name, Dir: c.Dir, LogLevel: c.LogLevel, JSON: c.JSON}
+	flags := roleFlags{PKI: c.PKI, Name: c.Name, Dir: c.Dir, LogLevel: c.LogLevel, JSON: c.JSON}
 	if !c.All {
 		return flags.run(ctx, topology.Meta)
 	}
@@ -37,8 +38,8 @@ func (c *metaCmd) Run(ctx context.Context) error {
 		return err
 	}
 	flags.Name = "members"
-	return role.RunMembers(ctx, c.Cluster, flags.logger(), func(ctx context.Context, name string) *exec.Cmd {
-		cmd := exec.CommandContext(ctx, binary, "meta", "--cluster", c.Cluster, "--name", name, "--dir", filepath.Join(c.Dir, name),
+	return role.RunMembers(ctx, c.PKI, c.Dir, flags.logger(), func(ctx context.Context, name string) *exec.Cmd {
+		cmd := exec.CommandContext(ctx, binary, "meta", "--pki", string(c.PKI), "--name", name, "--dir", filepath.Join(c.Dir, name),
 			"--log-level", c.LogLevel.String())
 		if c.JSON {
 			cmd.Args = append(cmd.Args, "--json")

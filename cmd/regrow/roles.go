@@ -10,7 +10,7 @@ type nodeCmd struct{ roleFlags }
 
 func (*nodeCmd) Help() string {
 	return "An empty folder is formatted. After every start, the node's slots are compared with their peers'.\n\n" +
-		example("regrow node --cluster /etc/regrow/cluster.yaml --name a-node001 --dir /srv/regrow/a-node001")
+		example("regrow node --name a-node001 --dir /srv/regrow/a-node001")
 }
 
 func (c *nodeCmd) Run(ctx context.Context) error { return c.run(ctx, topology.Node) }
@@ -18,8 +18,8 @@ func (c *nodeCmd) Run(ctx context.Context) error { return c.run(ctx, topology.No
 type gatewayCmd struct{ roleFlags }
 
 func (*gatewayCmd) Help() string {
-	return "A gateway stores nothing but the scheduled backups. On SIGTERM it finishes the requests under way.\n\n" +
-		example("regrow gateway --cluster /etc/regrow/cluster.yaml --name a-gateway1 --dir /var/lib/regrow/a-gateway1")
+	return "A gateway stores nothing but the topology and the scheduled backups. On SIGTERM it finishes the requests under way.\n\n" +
+		example("regrow gateway --name a-gateway1 --dir /var/lib/regrow/a-gateway1")
 }
 
 func (c *gatewayCmd) Run(ctx context.Context) error { return c.run(ctx, topology.Gateway) }
@@ -28,7 +28,7 @@ type healerCmd struct{ roleFlags }
 
 func (*healerCmd) Help() string {
 	return "A site's healers elect one to lead. The others stand by.\n\n" +
-		example("regrow healer --cluster /etc/regrow/cluster.yaml --name a-healer1 --dir /var/lib/regrow/a-healer1")
+		example("regrow healer --name a-healer1 --dir /var/lib/regrow/a-healer1")
 }
 
 func (c *healerCmd) Run(ctx context.Context) error { return c.run(ctx, topology.Healer) }

@@ -32,12 +32,19 @@ func (*statusCmd) Help() string {
 const pollEvery = 2 * time.Second
 
 func (c *statusCmd) Run(ctx context.Context) error {
-	client, err := admin.Open(c.path())
+	client, err := admin.Open(c.keys())
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	m := monitor.New(ctx, func(ctx context.Context) (*report.Status, error) { return client.Status(ctx, c.Detail) }, 0)
+	m := monitor.New(ctx, func(ctx context.Context) (*report.Status, error) {
+		s, err := client.Status(ctx, c.Detail)
+		e := client.Cluster().Edition
+		if text, unread := os.ReadFile(c.path()); err == nil && unread == nil && string(text) != e.Text {
+			s.Add(report.Unapplied(c.path(), uint64(e.Version)))
+		}
+		return s, err
+	}, 0)
 	for {
 		sample := m.Latest()
 		switch {
@@ -84,6 +91,7 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		printDiskTime(w, s.Sites)
 		printMetadata(w, s.Metadata)
 		printBackup(w, s.Backup)
+		printRunning(w, s)
 		printRacks(w, s.Sites)
 		printMargins(w, s)
 		printRepairs(w, s)
@@ -93,9 +101,25 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 
 func printBackup(w io.Writer, b *report.Backup) {
 	if b == nil {
-		fmt.Fprintln(w, "No backup is known. Set `backups` in the cluster file.")
+		fmt.Fprintln(w, "No backup is known. Set `backups` in the cluster file, and apply it.")
 	} else {
 		fmt.Fprintf(w, "The last backup began %s ago: %s, by %s.\n", units.Seconds(b.AgeSeconds), b.File, b.By)
+	}
+}
+
+func printRunning(w io.Writer, s *report.Status) {
+	fmt.Fprintf(w, "\nTopology, version %d\n", s.Topology)
+	row(w, "site", "processes", "run", "")
+	for _, site := range s.Sites {
+		for _, r := range site.Running {
+			runs := fmt.Sprint("version ", r.Topology)
+			if r.Topology == 0 {
+				runs = "not heard from"
+			} else if r.Restart != "" {
+				runs += ", but for " + r.Restart
+			}
+			row(w, site.Name, units.Count(r.Count), runs, report.Some(r.Names))
+		}
 	}
 }
 

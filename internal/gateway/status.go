@@ -121,6 +121,7 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.Si
 			}
 		}
 	}
+	s.JudgeRunning(uint64(c.Edition.Version))
 	slices.SortStableFunc(s.Repair.Queue, func(a, b report.Job) int { return a.Margin - b.Margin })
 	if r := &s.Repair; r.LimitedBy == "" && r.RemainingBytes > 0 {
 		r.LimitedBy = report.Limit(s.Sites, linkWait)

@@ -22,6 +22,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/fence"
 	"github.com/regrow-archive/regrow/internal/rpc/census"
 	"github.com/regrow-archive/regrow/internal/rpc/clock"
+	"github.com/regrow-archive/regrow/internal/rpc/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -32,6 +33,7 @@ type Config struct {
 	Cluster  func() *topology.Cluster
 	Self     *topology.Process
 	Identity *pki.Identity
+	Desk     *edition.Desk // optional: where the site's processes check in
 	Map      *clustermap.Map
 	Catalog  *catalog.Catalog
 	Wall     clock.Wall
@@ -52,6 +54,9 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	})
 
 	ctx, cancel := context.WithCancel(ctx)
+	if c.Desk != nil {
+		c.Desk.Serve(ctx, server)
+	}
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer cancel()

@@ -101,10 +101,10 @@ func (h *leader) tick() {
 	}
 }
 
-// lock takes the mutex, and brings the core up to date with the cluster file and the map.
+// lock takes the mutex, and brings the core up to date with the topology and the map.
 func (h *leader) lock() {
 	h.mu.Lock()
-	c, m := h.Cluster(), h.Map.Snapshot()
+	m, c := h.Map.Snapshot(), h.Cluster() // in this order, the topology is never the older
 	if c == h.cluster && m == h.snapshot {
 		return
 	}

@@ -98,6 +98,9 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		Name: site.Name, Reachable: true, Healer: h.Self.Name, States: make(map[string]int),
 		LastDeath: unixMilli(h.core.LastDeath()), HealedAt: unixMilli(h.core.HealedAt()),
 	}
+	if h.Desk != nil {
+		r.Site.Running = h.Desk.Running(h.site)
+	}
 	space := h.core.Space()
 	r.Site.Room = max(0, space.Limit-space.Needed)
 	r.Site.RoomSeconds = h.growth.Lasts(r.Site.Room)

@@ -142,7 +142,7 @@ func TestAHushedMemberHoldsWritesBack(t *testing.T) {
 	g.awaitServing(everyone...)
 	client := g.dialMember(1)
 	must(client.Put(t.Context(), "before", ""))
-	peer := newCaller(topology.Fixed(g.cluster).Cluster, 0, nil, must(loadCredentials(must(pki.Load(g.file(), "m0")))))
+	peer := newCaller(g.topology, 0, nil, must(loadCredentials(must(pki.Load(pki.Beside(g.file()), "m0")))))
 	began := time.Now()
 	must(call[uint64](t.Context(), peer, "m1", "hush", deadline, struct{}{}))
 	_, err := client.Put(t.Context(), "during", "")
@@ -182,7 +182,7 @@ func TestStarvedClientsAndLinksGetNoWrongAnswer(t *testing.T) {
 func TestOnlyTheRightCertificatesOpenThePorts(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t, 0)
-	target, node := g.members[0], must(pki.Load(g.file(), "node"))
+	target, node := g.members[0], must(pki.Load(pki.Beside(g.file()), "node"))
 	if _, err := Dial(g.cluster, g.cluster.Groups[0], 0, node, slog.Default()); err == nil {
 		t.Error("a node has a certificate for etcd")
 	}
@@ -194,7 +194,7 @@ func TestOnlyTheRightCertificatesOpenThePorts(t *testing.T) {
 		config       *tls.Config
 		client, peer bool
 	}{
-		{"a member", must(loadCredentials(must(pki.Load(g.file(), "m1")))).client(target.Name), true, true},
+		{"a member", must(loadCredentials(must(pki.Load(pki.Beside(g.file()), "m1")))).client(target.Name), true, true},
 		{"an operator", admin.client(target.Name), true, false},
 		{"a node", asNode, false, false},
 		{"nobody", &tls.Config{ServerName: target.Name, RootCAs: admin.roots}, false, false},
@@ -217,7 +217,7 @@ func TestOnlyTheRightCertificatesOpenThePorts(t *testing.T) {
 }
 
 func foreign(t *testing.T, target string, roots *x509.CertPool) *tls.Config {
-	config := must(loadCredentials(must(pki.Load(newGroup(t, 0).file(), "m1")))).client(target)
+	config := must(loadCredentials(must(pki.Load(pki.Beside(newGroup(t, 0).file()), "m1")))).client(target)
 	config.RootCAs = roots
 	return config
 }
@@ -228,7 +228,7 @@ func TestExternalEndpointsOverTLS(t *testing.T) {
 	for _, m := range g.members {
 		m.Addr = route.Local(m.Addr)
 	}
-	must(pki.Renew(g.file(), g.cluster, 0))
+	must(pki.Renew(pki.Beside(g.file()), g.cluster, 0))
 	g.start(everyone...)
 	g.awaitServing(everyone...)
 	own := &topology.Group{Name: "own", Endpoints: []string{"https://127.0.0.1:1", "https://" + g.members[2].Addr}}

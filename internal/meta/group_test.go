@@ -70,7 +70,7 @@ func runLaunch() error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
-	id, err := pki.Load(l.File, l.Name)
+	id, err := pki.Load(pki.Beside(l.File), l.Name)
 	if err != nil {
 		return err
 	}
@@ -160,14 +160,14 @@ func newGroup(t testing.TB, rtt time.Duration) *group {
 		})
 	}
 	g.cluster.Groups = []*topology.Group{{Name: "map", Members: g.members}}
-	must(pki.Init(g.file(), g.cluster.Index(), false))
+	must(pki.Init(pki.Beside(g.file()), g.cluster.Index(), false))
 
 	var held *os.File
 	g.lifeline, held, _ = os.Pipe()
 	t.Cleanup(func() { g.lifeline.Close(); held.Close() })
 
 	g.board = must(link.OpenBoard(filepath.Join(g.dir, "board")))
-	proxy := &link.Proxy{File: topology.Fixed(g.cluster), Board: g.board, RTT: rtt, Log: slog.New(slog.DiscardHandler)}
+	proxy := &link.Proxy{Cluster: g.topology, Board: g.board, RTT: rtt, Log: slog.New(slog.DiscardHandler)}
 	ctx, cancel := context.WithCancel(context.Background())
 	var links sync.WaitGroup
 	for _, site := range g.cluster.Sites {
@@ -280,7 +280,9 @@ func (g *group) await(what string, done func() bool) {
 	}
 }
 
-func (g *group) admin() *pki.Identity { return must(pki.Load(g.file(), "admin")) }
+func (g *group) topology() *topology.Cluster { return g.cluster }
+
+func (g *group) admin() *pki.Identity { return must(pki.Load(pki.Beside(g.file()), "admin")) }
 
 // status asks one member directly. It is nil unless that member serves.
 func (g *group) status(i int) *pb.StatusResponse {

@@ -11,7 +11,7 @@ import (
 )
 
 func (g *group) reform() (string, error) {
-	return Reform(g.t.Context(), g.cluster, g.cluster.Groups[0], must(pki.Load(g.file(), "admin")))
+	return Reform(g.t.Context(), g.cluster, g.cluster.Groups[0], must(pki.Load(pki.Beside(g.file()), "admin")))
 }
 
 func (g *group) awaitReform() {
@@ -93,7 +93,7 @@ func TestMembersThatAreSeatedWithNoLeaderFoundNothing(t *testing.T) {
 		rename := strings.NewReplacer(p.Name, "new"+p.Name).Replace
 		p.Name, p.Addr, p.PeerAddr = rename(p.Name), rename(p.Addr), rename(p.PeerAddr)
 	}
-	must(pki.Init(g.file(), g.cluster.Index(), false))
+	must(pki.Init(pki.Beside(g.file()), g.cluster.Index(), false))
 	g.start(everyone...)
 	g.awaitReform()
 	g.awaitServing(everyone...)

@@ -1,17 +1,19 @@
 package role
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
@@ -22,20 +24,16 @@ const (
 	stopLimit    = 80 * time.Second // then a member is killed
 )
 
-// RunMembers keeps a process running for each of this machine's etcd members, until ctx ends. It follows the cluster
-// file, so a member that is added there starts, and one that has left is not started again.
-func RunMembers(ctx context.Context, clusterFile string, log *slog.Logger, command func(_ context.Context, name string) *exec.Cmd) error {
-	file, err := topology.Watch(ctx, clusterFile, nil, log)
-	if err != nil {
-		return err
-	}
+// RunMembers keeps a process running for each of this machine's etcd members, in dir/NAME, until ctx ends. A new member
+// starts once its identity and pki/trust have been copied here, and one that has left is not started again.
+func RunMembers(ctx context.Context, keys pki.Folder, dir string, log *slog.Logger, command func(_ context.Context, name string) *exec.Cmd) error {
 	var running sync.Map
 	var all sync.WaitGroup
 	defer all.Wait()
 	for first := true; ; first = false {
-		names := localMembers(clusterFile, file.Cluster())
+		names, err := localMembers(keys, log)
 		if first && len(names) == 0 {
-			return errors.New("no etcd member of the cluster file has both its address and its pki/identity/NAME on this machine")
+			return cmp.Or(err, errors.New("no etcd member of the topology has both its address and its pki/identity/NAME on this machine"))
 		}
 		for _, name := range names {
 			if _, already := running.LoadOrStore(name, true); already {
@@ -43,6 +41,9 @@ func RunMembers(ctx context.Context, clusterFile string, log *slog.Logger, comma
 			}
 			all.Go(func() {
 				defer running.Delete(name)
+				if held, err := edition.Open(keys, filepath.Join(dir, name), log); err == nil && held.Cluster().Process(name) == nil {
+					return
+				}
 				cmd := command(ctx, name)
 				cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 				cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, stopLimit
@@ -59,10 +60,14 @@ func RunMembers(ctx context.Context, clusterFile string, log *slog.Logger, comma
 	}
 }
 
-func localMembers(clusterFile string, c *topology.Cluster) (names []string) {
-	for _, g := range c.Groups {
+func localMembers(keys pki.Folder, log *slog.Logger) (names []string, _ error) {
+	held, err := edition.Open(keys, "", log)
+	if err != nil {
+		return nil, err
+	}
+	for _, g := range held.Cluster().Groups {
 		for _, m := range g.Members {
-			if _, err := pki.Load(clusterFile, m.Name); err != nil {
+			if _, err := pki.Load(keys, m.Name); err != nil {
 				continue
 			}
 			host, _, _ := net.SplitHostPort(route.Local(m.PeerAddr))
@@ -72,5 +77,5 @@ func localMembers(clusterFile string, c *topology.Cluster) (names []string) {
 			}
 		}
 	}
-	return names
+	return names, nil
 }

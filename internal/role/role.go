@@ -1,4 +1,4 @@
-// Package role puts one process of a cluster together, from the cluster file and the process's name.
+// Package role puts one process of a cluster together, from its certificate and the topology.
 // The command line and the simulated clusters both start here, so tests run what operators run.
 //
 // It changes nothing that belongs to the whole program, such as signals or the garbage collector.
@@ -11,6 +11,8 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -26,12 +28,14 @@ import (
 	"github.com/regrow-archive/regrow/internal/node"
 	"github.com/regrow-archive/regrow/internal/ops/metrics"
 	"github.com/regrow-archive/regrow/internal/rpc/clock"
+	"github.com/regrow-archive/regrow/internal/rpc/edition"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 // Config says which process to run, and on what.
 type Config struct {
-	ClusterFile  string // with its pki folder beside it
+	PKI          pki.Folder
 	Name         string
 	Role         topology.Role
 	Dir          string
@@ -52,38 +56,45 @@ type Process struct {
 	Identity *pki.Identity
 	Metrics  *metrics.Process
 
+	held *edition.Holder
+	left chan error // why it no longer follows the topology
 	stop context.CancelCauseFunc
 }
 
-// Open reads the process's certificate, and follows the cluster file until ctx ends.
+// Open reads the process's certificate and the latest topology that its machine has, and follows the topology until
+// ctx ends. It waits for no other process.
 func Open(ctx context.Context, c Config) (*Process, error) {
-	file, err := topology.Watch(ctx, c.ClusterFile, c.Network, c.Log)
+	held, err := edition.Open(c.PKI, c.Dir, c.Log)
 	if err != nil {
 		return nil, err
 	}
-	cluster := file.Cluster()
-	p := &Process{Config: c, Cluster: file.Cluster, Self: cluster.Process(c.Name)}
+	cluster := held.Cluster()
+	cluster.Network = c.Network
+	p := &Process{Config: c, Cluster: held.Cluster, Self: cluster.Process(c.Name), held: held, left: make(chan error, 1)}
 	if p.Self == nil {
-		return nil, fmt.Errorf("%s lists no process named %q; check --name, or add the process to the file", c.ClusterFile, c.Name)
+		return nil, fmt.Errorf("version %d of the topology, the latest on this machine, has no process named %q; "+
+			"check --name, or add it with `regrow apply` and copy pki/trust here", cluster.Edition.Version, c.Name)
 	}
 	if p.Self.Role != c.Role {
 		return nil, fmt.Errorf("%s is a %s, not a %s; start it with `regrow %[2]s`", c.Name, p.Self.Role, c.Role)
 	}
-	if p.Identity, err = pki.Load(c.ClusterFile, c.Name); err != nil {
+	if p.Identity, err = pki.Load(c.PKI, c.Name); err != nil {
 		return nil, err
 	}
 	p.Metrics = metrics.New(metrics.Owner{
 		Cluster: cluster.Name, Site: cluster.Sites[p.Self.Site].Name, Name: c.Name, Role: c.Role, Expiry: p.Identity.Expiry,
 	})
+	go func() { p.left <- held.Follow(ctx, cluster, p.Self, p.Identity) }()
 	return p, nil
 }
 
-// Run serves until ctx ends, or until the cluster map shows that the cluster file is wrong.
+// Run serves until ctx ends, the process is removed, or the cluster map shows that the topology is another cluster's.
 func (p *Process) Run(ctx context.Context) error {
 	ctx, p.stop = context.WithCancelCause(ctx)
 	defer p.stop(nil)
+	go func() { p.stop(<-p.left) }()
 	err := p.serve(ctx)
-	if cause := context.Cause(ctx); errors.Is(cause, topology.ErrStamp) {
+	if cause := context.Cause(ctx); errors.Is(cause, topology.ErrStamp) || errors.Is(cause, edition.ErrRemoved) {
 		return cause
 	}
 	return err
@@ -148,10 +159,10 @@ func (p *Process) gateway(ctx context.Context) error {
 	defer groups.Close()
 	objects.RequireRoom(func(g stripe.Group) bool { return groups[1+g].Crowded() })
 	face := s3.Options{Catalog: objects, Region: p.Cluster().Region, Observe: p.Metrics.S3(), Log: p.Log}
-	if face.RootAccess, face.RootSecret, err = pki.RootKey(p.ClusterFile); err != nil {
+	if face.RootAccess, face.RootSecret, err = pki.RootKey(p.PKI); err != nil {
 		return err
 	}
-	if cert, key, ok := pki.S3(p.ClusterFile, p.Name); ok {
+	if cert, key, ok := pki.S3(p.PKI, p.Name); ok {
 		face.CertFile, face.KeyFile = cert, key
 	}
 	inside, err := p.Listen(p.Self.Addr)
@@ -183,9 +194,27 @@ func (p *Process) healer(ctx context.Context) error {
 		return err
 	}
 	p.Metrics.SetHealth(groups.Ready)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	wg.Go(func() {
+		pace.Every(ctx, time.Second, func() { p.recordEdition(ctx, groups[0].Client, clusterMap.Snapshot()) })
+	})
 	return healer.Run(ctx, l, healer.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Map: clusterMap, Catalog: objects, Wall: p.Wall, Log: p.Log,
+		Desk: edition.NewDesk(p.held),
 	})
+}
+
+// recordEdition puts this healer's edition in a map that lacks it: a new one, one that was restored, or one that
+// was down when the edition was made.
+func (p *Process) recordEdition(ctx context.Context, etcd *clientv3.Client, m *clustermap.Snapshot) {
+	if own := p.Cluster().Edition; m.Founded() && m.Fenced == "" && p.held.Supersedes(m.Edition) {
+		if err := clustermap.SetEdition(ctx, etcd, m, own); err != nil {
+			p.Log.Debug("the map has not taken the topology", "version", own.Version, "error", err) // another healer was quicker, as a rule
+		}
+	}
 }
 
 // metadata dials every etcd group.
@@ -201,5 +230,6 @@ func (p *Process) metadata() (groups meta.Conns, _ *clustermap.Map, _ *catalog.C
 	}
 	clusterMap := clustermap.New(clients[0], p.Log)
 	clusterMap.RequireStamp(p.Cluster(), p.stop)
+	clusterMap.OnEdition(p.held.Consider)
 	return groups, clusterMap, catalog.New(clients[1:]), nil
 }

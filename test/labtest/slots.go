@@ -8,6 +8,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -17,8 +18,11 @@ func (c *Cluster) Admin() (*admin.Client, error) {
 	if c.Sim != nil {
 		return c.Sim.Admin()
 	}
-	return admin.Open(filepath.Join(c.Dir, "cluster.yaml"))
+	return admin.Open(c.PKI())
 }
+
+// PKI is the cluster's pki folder.
+func (c *Cluster) PKI() pki.Folder { return pki.Beside(filepath.Join(c.Dir, "cluster.yaml")) }
 
 func (c *Cluster) withMap(f func(recovery.Cluster, *clustermap.Snapshot) error) error {
 	client, err := c.Admin()

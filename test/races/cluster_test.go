@@ -87,7 +87,7 @@ func start(t *testing.T, o options) *cluster {
 		t: t, ctx: t.Context(), dir: t.TempDir(), etcd: metatest.Start(t), full: layOut(o),
 		want: map[string][]byte{}, running: map[string]func(){},
 	}
-	_, err := pki.Init(filepath.Join(c.dir, "cluster.yaml"), c.full, false)
+	_, err := pki.Init(pki.Beside(filepath.Join(c.dir, "cluster.yaml")), c.full, false)
 	c.must(err)
 	listeners := map[*topology.Process]net.Listener{}
 	for _, p := range c.full.Processes() {
@@ -184,7 +184,7 @@ func (c *cluster) eventually(what string, holds func() bool) {
 }
 
 func (c *cluster) identity(name string) *pki.Identity {
-	id, err := pki.Load(filepath.Join(c.dir, "cluster.yaml"), name)
+	id, err := pki.Load(pki.Beside(filepath.Join(c.dir, "cluster.yaml")), name)
 	c.must(err)
 	return id
 }

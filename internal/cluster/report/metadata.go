@@ -48,7 +48,7 @@ func (g Group) Problems() (problems []Problem) {
 		problems = append(problems, Problem{Kind: kind, Severity: severity, Subject: g.Name, Text: text, Action: action})
 	}
 	start := "Start them with `regrow meta`, or mend their network. A member with an empty folder rejoins by itself."
-	shrink := "Delete objects, or raise `quota` under `etcd` in the cluster file and restart the members one by one. " +
+	shrink := "Delete objects, or raise `quota` under `etcd` in the cluster file, `regrow apply` it, and restart the members one by one. " +
 		"They compact, defragment and take writes again by themselves."
 	restore := "Run `regrow restore FILE` with the latest backup, or `regrow restore --no-backup`. Nothing needs to be stopped first."
 	lost := " If most will not be back soon, run `regrow reform " + g.Name + "`."

@@ -8,6 +8,7 @@ type Status struct {
 	// and that no problem is an Error.
 	Healthy           bool          `json:"healthy"`
 	Problems          []Problem     `json:"problems"`
+	Topology          uint64        `json:"topology"` // the latest version that a process runs
 	Profile           string        `json:"profile"`
 	ToleratedFailures int           `json:"tolerated_failures"`
 	StripesByMissing  map[int]int64 `json:"stripes_by_missing"`
@@ -92,6 +93,7 @@ type Site struct {
 	Reachable  bool           `json:"reachable"`
 	Healer     string         `json:"healer,omitempty"`
 	Gateways   int            `json:"gateways"` // that answer
+	Running    []Running      `json:"running,omitempty"`
 	States     map[string]int `json:"nodes_by_state"`
 	Used       int64          `json:"used_bytes"`
 	Capacity   int64          `json:"capacity_bytes"`

@@ -14,8 +14,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/units"
 )
 
-// Version is the format of the cluster files that this program reads.
-const Version = 1
+// Format is that of the cluster files which this program reads.
+const Format = 1
 
 // MaxSites is the most sites that a cluster may have.
 const MaxSites = code.MaxSites
@@ -68,10 +68,10 @@ type parser struct {
 func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "local_parities", "repair_share", "cache", "scrub_rate",
 		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload", "backups")
-	if version := v.need("version", "1"); version.text("") != strconv.Itoa(Version) {
+	if version := v.need("version", "1"); version.text("") != strconv.Itoa(Format) {
 		if version.present() {
 			v.doc.problems = nil // another version has other settings
-			version.errorf("version is %q, and this regrow reads %d; upgrade regrow", version.text(""), Version)
+			version.errorf("version is %q, and this regrow reads %d; upgrade regrow", version.text(""), Format)
 		}
 		return
 	}

@@ -4,12 +4,8 @@ import (
 	"crypto/rand"
 	_ "embed"
 	"fmt"
-	"log/slog"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/regrow-archive/regrow/deploy"
@@ -132,45 +128,6 @@ func TestAliasesCannotBlowUp(t *testing.T) {
 	if _, err := Parse("c.yaml", []byte(text)); err == nil || strings.Count(err.Error(), "\n") >= maxProblems {
 		t.Errorf("got %v", err)
 	}
-}
-
-func TestWatchKeepsTheLastGoodFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		path := filepath.Join(t.TempDir(), "cluster.yaml")
-		write := func(text string) {
-			if err := os.WriteFile(path+".new", []byte(text), 0o644); err != nil {
-				t.Fatal(err)
-			}
-			if err := os.Rename(path+".new", path); err != nil {
-				t.Fatal(err)
-			}
-			time.Sleep(3 * pollEvery / 2)
-		}
-		write(small)
-		f, err := Watch(t.Context(), path, nil, slog.New(slog.DiscardHandler))
-		if err != nil {
-			t.Fatal(err)
-		}
-		first := f.Cluster()
-		for _, bad := range []string{
-			small[:len(small)/2],
-			strings.Replace(small, "name: small", "name: other", 1),
-			strings.NewReplacer("name: b\n", "name: z\n", "site: b", "site: z").Replace(small),
-			strings.ReplaceAll(small, `"cat{1..2}"`, `"dog{1..2}"`),
-			strings.NewReplacer("b-healer", "c-healer", "c-healer", "b-healer").Replace(small),
-		} {
-			if write(bad); f.Cluster() != first {
-				t.Fatalf("took this change:\n%s", bad)
-			}
-		}
-		if write(strings.ReplaceAll(small, "c-n{1..12}", "c-n{2..13}")); f.Cluster().Process("c-n13") == nil {
-			t.Error("missed a new node")
-		}
-		moved := strings.NewReplacer("c-n{1..12}", "c-n{2..13}", "b-healer", "c-n1").Replace(small)
-		if write(moved); f.Cluster().Process("c-n1") != nil {
-			t.Error("took a removed node's name for a process of another site")
-		}
-	})
 }
 
 func FuzzParse(f *testing.F) {

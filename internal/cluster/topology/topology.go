@@ -6,6 +6,8 @@
 // The cluster file is YAML, and deploy/cluster.yaml shows every setting. Names and addresses
 // may hold ranges, as in node{001..300}; the ranges of one entry advance together. Every error
 // names its line and what to do about it.
+//
+// No process reads that file. It runs an Edition of it, and Compare says how each setting takes effect.
 package topology
 
 import (
@@ -58,11 +60,12 @@ type Cluster struct {
 	HourWorth     float64 // the dollars that repair may spend on the links to end an hour sooner
 	CopiesUpTo    int64   // the size of the largest object that is kept as whole copies; zero codes them all
 	CacheBytes    int64   // each gateway's part of its site's cache of data from other sites
-	GatewayMemory int64   // what each gateway may use beside its cache, from its next start
-	NodeMemory    int64   // what each node may use, its index included, from its next start
-	Quota         int64   // bytes that the database of each etcd member may take, from its next start
+	GatewayMemory int64   // what each gateway may use beside its cache
+	NodeMemory    int64   // what each node may use, its index included
+	Quota         int64   // bytes that the database of each etcd member may take
 	ScrubRate     int64   // bytes a second that each node reads to find rot
 
+	Edition Edition // that it was parsed from, if any
 	Network Network // not in the file; nil is TCP
 
 	byName map[string]*Process

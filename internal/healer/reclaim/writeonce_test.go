@@ -122,10 +122,10 @@ func (s *site) witnesses(count topology.NodeID) {
 	c := (&topology.Cluster{Name: "test", Sites: []*topology.Site{here}, Links: [][]topology.Link{{{}}}}).Index()
 	host, file := network.New(c.Links, 0).Host(0), filepath.Join(s.tb.TempDir(), "cluster.yaml")
 	c.Network, s.config.Cluster = host, func() *topology.Cluster { return c }
-	_, err := pki.Init(file, c, false)
+	_, err := pki.Init(pki.Beside(file), c, false)
 	s.must(err)
 	identity := func(name string) *pki.Identity {
-		id, err := pki.Load(file, name)
+		id, err := pki.Load(pki.Beside(file), name)
 		s.must(err)
 		return id
 	}

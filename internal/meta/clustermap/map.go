@@ -7,6 +7,7 @@
 //	m/t/SITE     a site's repair totals
 //	m/next       the next volume id
 //	m/stamp      what may never change in the cluster file
+//	m/topology   the latest topology.Edition
 //	m/tick       a random number, written with every change, so that a follower knows if it has missed one
 //	m/s/...      the fence and the era, which package fence keeps
 //	history/...  its tokens, which are not followed
@@ -46,6 +47,7 @@ type Map struct {
 
 	file   *topology.Cluster // as it was at the start; nil if nothing is required
 	refuse func(error)
+	take   func(topology.Edition)
 
 	mu      sync.Mutex
 	current *Snapshot
@@ -73,6 +75,9 @@ func (m *Map) Snapshot() *Snapshot {
 func (m *Map) publish(s *Snapshot) {
 	if !m.admits(s) {
 		return
+	}
+	if m.take != nil && !s.Edition.Same(m.Snapshot().Edition) {
+		m.take(s.Edition)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -47,6 +47,7 @@ type Link struct{ From, To topology.SiteID }
 type Snapshot struct {
 	Revision   int64 // zero until the map is loaded
 	Stamp      topology.Stamp
+	Edition    topology.Edition // as it is stored: its signature has not been checked
 	Volumes    map[volume.ID]*volume.Volume
 	NextVolume volume.ID
 	Nodes      map[topology.NodeID]health.Standing
@@ -71,7 +72,7 @@ func newSnapshot() *Snapshot {
 
 func (s *Snapshot) clone() *Snapshot {
 	return &Snapshot{
-		Revision: s.Revision, Stamp: s.Stamp, NextVolume: s.NextVolume,
+		Revision: s.Revision, Stamp: s.Stamp, Edition: s.Edition, NextVolume: s.NextVolume,
 		Era: s.Era, Fenced: s.Fenced, tick: s.tick, state: s.state,
 		Volumes: maps.Clone(s.Volumes), Nodes: maps.Clone(s.Nodes),
 		Draining: maps.Clone(s.Draining), Totals: maps.Clone(s.Totals),
@@ -116,6 +117,9 @@ func (s *Snapshot) apply(kv *mvccpb.KeyValue, deleted bool) error {
 			err = format.Decode(kv.Value, &stamp)
 		}
 		s.Stamp = stamp
+	case "topology":
+		s.Edition = topology.Edition{}
+		_ = format.Decode(kv.Value, &s.Edition) // junk fails its signature, and a healer replaces it
 	case "tick":
 		s.tick = kv
 	case "s":

@@ -17,6 +17,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -30,35 +31,31 @@ const (
 
 // Client operates one cluster.
 type Client struct {
-	cluster  *topology.Cluster
+	keys     pki.Folder
+	held     *edition.Holder
 	identity *pki.Identity
 	clients  []*wire.Client // by site: an operator reaches each directly
 
-	mu       sync.Mutex
-	gateways []*topology.Process // the last that gave a good answer first
+	mu        sync.Mutex
+	preferred string // the last gateway that gave a good answer
 }
 
-// Open reads a cluster file and the admin certificate beside it. It connects to nothing yet.
-func Open(clusterFile string) (*Client, error) { return OpenAs(clusterFile, topology.Admin) }
+// Open reads the topology and the admin certificate in a pki folder. It connects to nothing yet.
+func Open(keys pki.Folder) (*Client, error) { return OpenAs(keys, topology.Admin) }
 
 // OpenAs is Open with the certificate of that role. The console's is good for Status alone.
-func OpenAs(clusterFile string, role topology.Role) (*Client, error) {
-	cluster, err := topology.Load(clusterFile)
+func OpenAs(keys pki.Folder, role topology.Role) (*Client, error) {
+	held, err := edition.Open(keys, "", slog.New(slog.DiscardHandler))
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{cluster: cluster}
-	if c.identity, err = pki.Load(clusterFile, string(role)); err != nil {
+	c := &Client{keys: keys, held: held}
+	if c.identity, err = pki.Load(keys, string(role)); err != nil {
 		return nil, err
 	}
-	rank := make(map[*topology.Process]int)
-	for _, site := range cluster.Sites {
-		c.clients = append(c.clients, wire.NewClient(func() *topology.Cluster { return cluster }, site.ID, c.identity))
-		for i, g := range site.Gateways {
-			c.gateways, rank[g] = append(c.gateways, g), i
-		}
+	for _, site := range c.Cluster().Sites {
+		c.clients = append(c.clients, wire.NewClient(c.Cluster, site.ID, c.identity))
 	}
-	slices.SortStableFunc(c.gateways, func(a, b *topology.Process) int { return rank[a] - rank[b] })
 	return c, nil
 }
 
@@ -69,14 +66,17 @@ func (c *Client) Close() {
 	}
 }
 
-// Cluster is the cluster file.
-func (c *Client) Cluster() *topology.Cluster { return c.cluster }
+// Cluster is the latest topology that the client has seen.
+func (c *Client) Cluster() *topology.Cluster { return c.held.Cluster() }
 
 // Status polls every node now. It prefers the word of a gateway that reaches most of the sites.
 func (c *Client) Status(ctx context.Context, detail bool) (*report.Status, error) {
 	s, err := c.askGateways(ctx, detail)
 	if err == nil {
 		s.Add(report.Expiring("this command or console", c.identity.Expiry(), time.Now())...)
+		if topology.Version(s.Topology) > c.Cluster().Edition.Version {
+			c.Trade(ctx)
+		}
 	}
 	return s, err
 }
@@ -89,9 +89,7 @@ func (c *Client) askGateways(ctx context.Context, detail bool) (*report.Status, 
 		status *report.Status
 		err    error
 	}
-	c.mu.Lock()
-	unasked := slices.Clone(c.gateways)
-	c.mu.Unlock()
+	unasked := c.gateways()
 	answers := make(chan answer, len(unasked))
 	var best answer
 	for waiting := 0; len(unasked)+waiting > 0; {
@@ -111,7 +109,7 @@ func (c *Client) askGateways(ctx context.Context, detail bool) (*report.Status, 
 			if reached(a.status) > reached(best.status) || best.status == nil {
 				best = a
 			}
-			if 2*reached(a.status) > len(c.cluster.Sites) {
+			if 2*reached(a.status) > len(c.Cluster().Sites) {
 				c.prefer(a.from)
 				return a.status, nil
 			}
@@ -138,15 +136,29 @@ func reached(s *report.Status) (sites int) {
 func (c *Client) prefer(g *topology.Process) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	i := slices.Index(c.gateways, g)
-	c.gateways = slices.Concat(c.gateways[i:], c.gateways[:i])
+	c.preferred = g.Name
+}
+
+// gateways begins with the preferred one, and then takes one of each site in turn.
+func (c *Client) gateways() (all []*topology.Process) {
+	rank := make(map[*topology.Process]int)
+	for _, site := range c.Cluster().Sites {
+		for i, g := range site.Gateways {
+			all, rank[g] = append(all, g), i
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *topology.Process) int { return rank[a] - rank[b] })
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := max(0, slices.IndexFunc(all, func(g *topology.Process) bool { return g.Name == c.preferred }))
+	return slices.Concat(all[i:], all[:i])
 }
 
 // NodeState asks one node what its healer would.
 func (c *Client) NodeState(ctx context.Context, node string) (*protocol.NodeState, error) {
-	p := c.cluster.Process(node)
+	p := c.Cluster().Process(node)
 	if p == nil {
-		return nil, fmt.Errorf("the cluster file has no node named %q", node)
+		return nil, fmt.Errorf("the topology has no node named %q", node)
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusLimit)
 	defer cancel()
@@ -157,13 +169,13 @@ func (c *Client) NodeState(ctx context.Context, node string) (*protocol.NodeStat
 // An empty name means every site, and a budget of zero restores the cluster file's share.
 func (c *Client) SetBudget(ctx context.Context, from, to string, bytesPerSecond int64) error {
 	for _, name := range []string{from, to} {
-		if name != "" && c.cluster.Site(name) == nil {
-			return fmt.Errorf("the cluster file has no site named %q", name)
+		if name != "" && c.Cluster().Site(name) == nil {
+			return fmt.Errorf("the topology has no site named %q", name)
 		}
 	}
 	var links []clustermap.Link
-	for _, a := range c.cluster.Sites {
-		for _, b := range c.cluster.Sites {
+	for _, a := range c.Cluster().Sites {
+		for _, b := range c.Cluster().Sites {
 			if a != b && (from == "" || from == a.Name) && (to == "" || to == b.Name) {
 				links = append(links, clustermap.Link{From: a.ID, To: b.ID})
 			}
@@ -179,9 +191,9 @@ func (c *Client) SetBudget(ctx context.Context, from, to string, bytesPerSecond 
 
 // Drain starts or ends moving every slot off a node.
 func (c *Client) Drain(ctx context.Context, node string, drain bool) error {
-	p := c.cluster.Process(node)
+	p := c.Cluster().Process(node)
 	if p == nil || p.Role != topology.Node {
-		return fmt.Errorf("the cluster file has no node named %q; `regrow status --detail` lists them", node)
+		return fmt.Errorf("the topology has no node named %q; `regrow status --detail` lists them", node)
 	}
 	return c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
 		return clustermap.SetDraining(ctx, etcd, p.ID, drain)
@@ -190,16 +202,16 @@ func (c *Client) Drain(ctx context.Context, node string, drain bool) error {
 
 // withMap runs an idempotent f from each site in turn until it works, since one may be cut off.
 func (c *Client) withMap(ctx context.Context, f func(topology.SiteID, *clientv3.Client) error) (err error) {
-	for _, site := range c.cluster.Sites {
+	for _, site := range c.Cluster().Sites {
 		var etcd *clientv3.Client
-		if etcd, err = meta.Dial(c.cluster, c.cluster.Groups[0], site.ID, c.identity, slog.New(slog.DiscardHandler)); err != nil {
+		if etcd, err = meta.Dial(c.Cluster(), c.Cluster().Groups[0], site.ID, c.identity, slog.New(slog.DiscardHandler)); err != nil {
 			return err
 		}
-		if err = clustermap.CheckStamp(ctx, etcd, c.cluster); err == nil {
+		if err = clustermap.CheckStamp(ctx, etcd, c.Cluster()); err == nil {
 			err = f(site.ID, etcd)
 		}
 		etcd.Close()
-		if err == nil || ctx.Err() != nil || errors.Is(err, topology.ErrStamp) {
+		if err == nil || ctx.Err() != nil || errors.Is(err, topology.ErrStamp) || errors.Is(err, errOvertaken) {
 			return err
 		}
 	}

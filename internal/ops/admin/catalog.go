@@ -18,7 +18,7 @@ import (
 
 // WithCatalog runs f, which must be safe to repeat, from each site in turn until the catalog answers.
 func (c *Client) WithCatalog(f func(*catalog.Catalog) error) (err error) {
-	for _, site := range c.cluster.Sites {
+	for _, site := range c.Cluster().Sites {
 		err = c.catalogFrom(site.ID, f)
 		if !errors.Is(err, catalog.ErrUnavailable) && !errors.Is(err, catalog.ErrUnknown) {
 			return err
@@ -29,8 +29,8 @@ func (c *Client) WithCatalog(f func(*catalog.Catalog) error) (err error) {
 
 func (c *Client) catalogFrom(site topology.SiteID, f func(*catalog.Catalog) error) error {
 	var groups []*clientv3.Client
-	for _, group := range c.cluster.Groups[1:] {
-		etcd, err := meta.Dial(c.cluster, group, site, c.identity, slog.New(slog.DiscardHandler))
+	for _, group := range c.Cluster().Groups[1:] {
+		etcd, err := meta.Dial(c.Cluster(), group, site, c.identity, slog.New(slog.DiscardHandler))
 		if err != nil {
 			return err
 		}
@@ -49,7 +49,7 @@ func (c *Client) WithMetadata(ctx context.Context, f func(recovery.Cluster) erro
 		}
 		failure = c.catalogFrom(site, func(objects *catalog.Catalog) error {
 			via := func(site topology.SiteID) *wire.Client { return c.clients[site] }
-			return f(recovery.Cluster{File: c.cluster, Map: etcd, Catalog: objects, Via: via})
+			return f(recovery.Cluster{File: c.Cluster(), Map: etcd, Catalog: objects, Via: via})
 		})
 		return nil
 	})

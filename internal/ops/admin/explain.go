@@ -15,7 +15,7 @@ const readUpTo = 1 << 30
 
 // Explain describes the current version of an object, as the nodes have it.
 func (c *Client) Explain(ctx context.Context, bucket, key string) (explained *explain.Object, err error) {
-	facts := explain.Facts{Cluster: c.cluster}
+	facts := explain.Facts{Cluster: c.Cluster()}
 	if facts.Status, err = c.Status(ctx, true); err != nil {
 		return nil, err
 	}

@@ -14,12 +14,12 @@ import (
 // ResumeErasing accepts that the unreferenced data which a site holds is not wanted. An empty name means every
 // site. It gives the sites in which erasing had stopped.
 func (c *Client) ResumeErasing(ctx context.Context, site string) (resumed []string, _ error) {
-	if site != "" && c.cluster.Site(site) == nil {
-		return nil, fmt.Errorf("the cluster file has no site named %q", site)
+	if site != "" && c.Cluster().Site(site) == nil {
+		return nil, fmt.Errorf("the topology has no site named %q", site)
 	}
 	resumed = []string{}
 	err := c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
-		for _, s := range c.cluster.Sites {
+		for _, s := range c.Cluster().Sites {
 			if site != "" && site != s.Name || slices.Contains(resumed, s.Name) {
 				continue
 			}

@@ -21,21 +21,21 @@ const serveLimit = 15 * time.Minute
 // Reform re-forms those of the named etcd groups that have lost their majority, or with no names of all groups. It returns
 // once they answer, with the member that each was re-formed from. They are fenced until a restore has run.
 func (c *Client) Reform(ctx context.Context, names []string) (from map[string]string, _ error) {
-	groups := slices.DeleteFunc(slices.Clone(c.cluster.Groups), func(g *topology.Group) bool {
+	groups := slices.DeleteFunc(slices.Clone(c.Cluster().Groups), func(g *topology.Group) bool {
 		return len(g.Members) == 0 || len(names) > 0 && !slices.Contains(names, g.Name)
 	})
 	for _, name := range names {
 		if !slices.ContainsFunc(groups, func(g *topology.Group) bool { return g.Name == name }) {
-			return nil, fmt.Errorf("the cluster file has no etcd group named %q whose members regrow runs", name)
+			return nil, fmt.Errorf("the topology has no etcd group named %q whose members regrow runs", name)
 		}
 	}
 	survivors := make([]string, len(groups))
 	var all errgroup.Group
 	for i, g := range groups {
 		all.Go(func() error {
-			survivor, err := meta.Reform(ctx, c.cluster, g, c.identity)
+			survivor, err := meta.Reform(ctx, c.Cluster(), g, c.identity)
 			if err == nil {
-				survivors[i], err = survivor, c.awaitGroup(ctx, g, c.cluster.Process(survivor).Site)
+				survivors[i], err = survivor, c.awaitGroup(ctx, g, c.Cluster().Process(survivor).Site)
 			}
 			if err != nil && !errors.Is(err, meta.ErrViable) {
 				return fmt.Errorf("group %s: %w", g.Name, err)
@@ -54,7 +54,7 @@ func (c *Client) Reform(ctx context.Context, names []string) (from map[string]st
 }
 
 func (c *Client) awaitGroup(ctx context.Context, g *topology.Group, site topology.SiteID) error {
-	etcd, err := meta.Dial(c.cluster, g, site, c.identity, slog.New(slog.DiscardHandler))
+	etcd, err := meta.Dial(c.Cluster(), g, site, c.identity, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
 	}

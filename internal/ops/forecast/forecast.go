@@ -238,3 +238,12 @@ func (f *Forecast) recommend() {
 	f.Reason += fmt.Sprintf("It does not have the lowest bill: %s costs %s a year less (%.1f%%).",
 		cheapest.Name, units.Dollars(saved), 100*saved/best.YearlyCost)
 }
+
+// YearlyCost is the bill, in dollars, of the profile and shape that the cluster file names.
+func YearlyCost(c *topology.Cluster) (float64, error) {
+	if len(c.Sites) > mostSites {
+		return 0, fmt.Errorf("the forecast cannot yet spread stripes over %d sites", len(c.Sites))
+	}
+	p, err := newModel(c).profile(c.Shape(len(c.Sites)))
+	return p.YearlyCost, err
+}

@@ -37,7 +37,7 @@ type authority struct {
 }
 
 // createAuthority writes the key first, so an authority whose certificate exists is whole.
-func (f folder) createAuthority(cluster string, p purpose) error {
+func (f Folder) createAuthority(cluster string, p purpose) error {
 	key, keyPEM, err := newKey(p)
 	if err != nil {
 		return err
@@ -59,7 +59,7 @@ func (f folder) createAuthority(cluster string, p purpose) error {
 	return write(f.trust(p), certificatePEM(der), publicMode)
 }
 
-func (f folder) loadAuthority(p purpose) (*authority, error) {
+func (f Folder) loadAuthority(p purpose) (*authority, error) {
 	pair, err := tls.LoadX509KeyPair(f.trust(p), f.signer(p))
 	if err != nil {
 		return nil, fmt.Errorf("load the %s authority: %w; run this where `regrow init` was run", p, err)

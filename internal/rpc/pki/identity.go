@@ -1,9 +1,10 @@
 // Package pki makes and loads a cluster's certificates and its first S3 key.
 //
-// They live in a folder named pki beside the cluster file:
+// They live in a folder named pki, which the operator has beside the cluster file:
 //
 //	authority/{cluster,etcd,s3}.key   sign everything else; they stay with the operator
 //	trust/{cluster,etcd,s3}.crt       the three authorities; public
+//	trust/topology                    an edition of the topology, to start from; public
 //	identity/NAME/cluster.pem         a process's key and certificate for regrow's own ports
 //	identity/NAME/etcd.pem            the same for etcd; no storage node has one, nor the console
 //	identity/NAME/s3.pem              the same for a gateway's HTTPS
@@ -41,26 +42,27 @@ const (
 
 const rememberedSessions = 2048
 
-// folder is a cluster's pki folder.
-type folder string
+// Folder is a cluster's pki folder, or the part of it that one machine has.
+type Folder string
 
-func folderOf(clusterFile string) folder {
-	return folder(filepath.Join(filepath.Dir(clusterFile), "pki"))
+// Beside gives the folder that goes with an operator's cluster file.
+func Beside(clusterFile string) Folder {
+	return Folder(filepath.Join(filepath.Dir(clusterFile), "pki"))
 }
 
-func (f folder) signer(p purpose) string {
+func (f Folder) signer(p purpose) string {
 	return filepath.Join(string(f), "authority", string(p)+".key")
 }
-func (f folder) trust(p purpose) string { return filepath.Join(string(f), "trust", string(p)+".crt") }
-func (f folder) rootKey() string        { return filepath.Join(string(f), "root-key.json") }
-func (f folder) pair(name string, p purpose) string {
+func (f Folder) trust(p purpose) string { return filepath.Join(string(f), "trust", string(p)+".crt") }
+func (f Folder) rootKey() string        { return filepath.Join(string(f), "root-key.json") }
+func (f Folder) pair(name string, p purpose) string {
 	return filepath.Join(string(f), "identity", name, string(p)+".pem")
 }
 
 // Identity is what one process, or an operator, shows to the others.
 type Identity struct {
 	name     string
-	folder   folder
+	folder   Folder
 	roots    *x509.CertPool
 	pair     *KeyPair
 	sessions tls.ClientSessionCache
@@ -68,11 +70,10 @@ type Identity struct {
 
 // Load reads the identity of the named process, or of operators or the console if the name is "admin" or "console".
 // New connections use a renewed certificate as soon as it is in place.
-func Load(clusterFile, name string) (*Identity, error) {
-	f := folderOf(clusterFile)
+func Load(f Folder, name string) (*Identity, error) {
 	fail := func(err error) (*Identity, error) {
 		return nil, fmt.Errorf("load the certificate of %s: %w; run `regrow certs renew` where the authority is kept, "+
-			"and copy pki/trust and pki/identity/%[1]s next to the cluster file", name, err)
+			"and copy pki/trust and pki/identity/%[1]s to this machine", name, err)
 	}
 	authority, err := readCertificate(f.trust(forCluster))
 	if err != nil {
@@ -157,14 +158,13 @@ func PeerOf(state *tls.ConnectionState) (name string, role topology.Role) {
 
 // S3 names the files with which a gateway serves HTTPS. It reports false only for a cluster that was
 // made without HTTPS, as a lab is: a gateway that has lost its certificate must fail, not go plain.
-func S3(clusterFile, gateway string) (certFile, keyFile string, ok bool) {
-	f := folderOf(clusterFile)
+func S3(f Folder, gateway string) (certFile, keyFile string, ok bool) {
 	pair := f.pair(gateway, forS3)
 	return pair, pair, !missing(pair) || !missing(f.trust(forS3))
 }
 
 // S3Authority names the file that clients must trust, unless the gateways have the user's own certificates.
-func S3Authority(clusterFile string) string { return folderOf(clusterFile).trust(forS3) }
+func S3Authority(f Folder) string { return f.trust(forS3) }
 
 // KeyPair is a certificate and its key, read again whenever the certificate's file changes.
 type KeyPair struct {

@@ -27,8 +27,7 @@ type Issued struct {
 
 // Init makes whatever the cluster still lacks: the authorities, the first S3 key, and certificates for its
 // processes and for operators. It replaces no key that works. Without https, gateways serve plain HTTP.
-func Init(clusterFile string, c *topology.Cluster, https bool) ([]Issued, error) {
-	f := folderOf(clusterFile)
+func Init(f Folder, c *topology.Cluster, https bool) ([]Issued, error) {
 	purposes := []purpose{forCluster, forEtcd}
 	if https {
 		purposes = append(purposes, forS3)
@@ -40,20 +39,19 @@ func Init(clusterFile string, c *topology.Cluster, https bool) ([]Issued, error)
 			}
 		}
 	}
-	issued, err := Renew(clusterFile, c, 0)
+	issued, err := Renew(f, c, 0)
 	if err == nil && missing(f.rootKey()) {
 		err = f.createRootKey()
 	}
 	if err == nil {
-		err = writeLogin(clusterFile)
+		err = writeLogin(f)
 	}
 	return issued, err
 }
 
 // Renew issues, each with a new key, the certificates that are missing, that no longer fit their process's
 // role or hosts, or that expire within the window. It leaves alone those that the user's own authority signed.
-func Renew(clusterFile string, c *topology.Cluster, window time.Duration) ([]Issued, error) {
-	f := folderOf(clusterFile)
+func Renew(f Folder, c *topology.Cluster, window time.Duration) ([]Issued, error) {
 	var authorities []*authority
 	for _, p := range []purpose{forCluster, forEtcd, forS3} {
 		if p != forCluster && missing(f.signer(p)) {

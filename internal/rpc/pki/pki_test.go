@@ -36,7 +36,7 @@ func newCluster(t testing.TB, name string, https bool) (file string, c *topology
 		}},
 	}
 	file = filepath.Join(t.TempDir(), "cluster.yaml")
-	must(Init(file, c, https))
+	must(Init(Beside(file), c, https))
 	return file, c
 }
 
@@ -68,7 +68,7 @@ func shake(server, client *tls.Config) (atServer, atClient tls.ConnectionState, 
 
 func TestPeersKnowEachOtherAlsoWhenResumed(t *testing.T) {
 	file, _ := newCluster(t, "x", false)
-	server, client := must(Load(file, "n1")).Server(), must(Load(file, "admin"))
+	server, client := must(Load(Beside(file), "n1")).Server(), must(Load(Beside(file), "admin"))
 	for _, resumed := range []bool{false, true} {
 		atServer, atClient, _, err := shake(server, client.Client("n1"))
 		if err != nil || atServer.DidResume != resumed {
@@ -86,7 +86,7 @@ func TestPeersKnowEachOtherAlsoWhenResumed(t *testing.T) {
 func TestStrangersAreRefused(t *testing.T) {
 	file, _ := newCluster(t, "x", true)
 	otherFile, _ := newCluster(t, "x", true)
-	node, gateway := must(Load(file, "n1")), must(Load(file, "g1"))
+	node, gateway := must(Load(Beside(file), "n1")), must(Load(Beside(file), "g1"))
 	showing := func(path string) *tls.Config {
 		pair := &tls.Certificate{}
 		if path != "" {
@@ -95,14 +95,14 @@ func TestStrangersAreRefused(t *testing.T) {
 		get := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return pair, nil }
 		return &tls.Config{InsecureSkipVerify: true, GetClientCertificate: get}
 	}
-	if _, _, _, err := shake(node.Server(), showing(folderOf(file).pair("g1", forCluster))); err != nil {
+	if _, _, _, err := shake(node.Server(), showing(Beside(file).pair("g1", forCluster))); err != nil {
 		t.Fatalf("a member was refused: %v", err)
 	}
 	for what, client := range map[string]*tls.Config{
 		"no certificate":                   showing(""),
-		"another cluster's certificate":    showing(folderOf(otherFile).pair("g1", forCluster)),
-		"an etcd certificate":              showing(folderOf(file).pair("g1", forEtcd)),
-		"an S3 certificate":                showing(folderOf(file).pair("g1", forS3)),
+		"another cluster's certificate":    showing(Beside(otherFile).pair("g1", forCluster)),
+		"an etcd certificate":              showing(Beside(file).pair("g1", forEtcd)),
+		"an S3 certificate":                showing(Beside(file).pair("g1", forS3)),
 		"a server that has the wrong name": gateway.Client("m1"),
 	} {
 		if _, _, _, err := shake(node.Server(), client); err == nil {
@@ -113,7 +113,7 @@ func TestStrangersAreRefused(t *testing.T) {
 
 func TestWhatEachAuthorityVouchesFor(t *testing.T) {
 	file, _ := newCluster(t, "x", true)
-	f := folderOf(file)
+	f := Beside(file)
 	for _, c := range []struct {
 		name           string
 		shows, trusted purpose
@@ -146,7 +146,7 @@ func TestWhatEachAuthorityVouchesFor(t *testing.T) {
 
 func TestSecretsArePrivateAndNeverTheSame(t *testing.T) {
 	file, c := newCluster(t, "x", true)
-	_, secret, _ := RootKey(file)
+	_, secret, _ := RootKey(Beside(file))
 	secrets := 0
 	filepath.WalkDir(filepath.Dir(file), func(path string, e fs.DirEntry, _ error) error {
 		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte("PRIVATE")) || bytes.Contains(data, []byte(secret)) {
@@ -157,11 +157,11 @@ func TestSecretsArePrivateAndNeverTheSame(t *testing.T) {
 		return nil
 	})
 	otherFile, _ := newCluster(t, "x", true)
-	if _, other, _ := RootKey(otherFile); secrets != 13 || len(secret) != 40 || other == secret {
+	if _, other, _ := RootKey(Beside(otherFile)); secrets != 13 || len(secret) != 40 || other == secret {
 		t.Errorf("found %d secret files, and the keys %q and %q", secrets, secret, other)
 	}
-	issued := must(Init(file, c, true))
-	if _, again, _ := RootKey(file); len(issued) > 0 || again != secret {
+	issued := must(Init(Beside(file), c, true))
+	if _, again, _ := RootKey(Beside(file)); len(issued) > 0 || again != secret {
 		t.Errorf("a second Init replaced something: %v", issued)
 	}
 }
@@ -175,26 +175,26 @@ func TestAProcessNeedsOnlyItsOwnFiles(t *testing.T) {
 		}
 	}
 	file = filepath.Join(there, "cluster.yaml")
-	must(Load(file, "n1"))
-	if _, err := Init(file, c, true); err == nil || !missing(folderOf(file).rootKey()) {
+	must(Load(Beside(file), "n1"))
+	if _, err := Init(Beside(file), c, true); err == nil || !missing(Beside(file).rootKey()) {
 		t.Error("Init made secrets away from the authority")
 	}
-	if _, _, https := S3(file, "g1"); !https {
+	if _, _, https := S3(Beside(file), "g1"); !https {
 		t.Error("a gateway without its certificate would serve plain HTTP")
 	}
 }
 
 func TestRenewalNeedsNoRestart(t *testing.T) {
 	file, c := newCluster(t, "x", false)
-	server := must(Load(file, "n1")).Server()
+	server := must(Load(Beside(file), "n1")).Server()
 	serial := func() string {
-		_, state, _, err := shake(server, must(Load(file, "g1")).Client("n1"))
+		_, state, _, err := shake(server, must(Load(Beside(file), "g1")).Client("n1"))
 		return must(state, err).PeerCertificates[0].SerialNumber.String()
 	}
 	before := serial()
-	must(Renew(file, c, All))
+	must(Renew(Beside(file), c, All))
 	after := serial()
-	os.WriteFile(folderOf(file).pair("n1", forCluster), []byte("-----BEGIN CERT"), 0o600)
+	os.WriteFile(Beside(file).pair("n1", forCluster), []byte("-----BEGIN CERT"), 0o600)
 	if halfCopied := serial(); before == after || halfCopied != after {
 		t.Errorf("serials %s, %s, %s", before, after, halfCopied)
 	}
@@ -204,7 +204,7 @@ func TestRenewIssuesWhatIsDue(t *testing.T) {
 	file, c := newCluster(t, "x", true)
 	renew := func(window time.Duration) string {
 		var files []string
-		for _, i := range must(Renew(file, c, window)) {
+		for _, i := range must(Renew(Beside(file), c, window)) {
 			files = append(files, i.Name+"/"+filepath.Base(i.File))
 		}
 		return strings.Join(files, " ")
@@ -215,7 +215,7 @@ func TestRenewIssuesWhatIsDue(t *testing.T) {
 		t.Errorf("issued %q", got)
 	}
 	ownFile, _ := newCluster(t, "the user's own", true)
-	os.Rename(folderOf(ownFile).pair("g1", forS3), folderOf(file).pair("g1", forS3))
+	os.Rename(Beside(ownFile).pair("g1", forS3), Beside(file).pair("g1", forS3))
 	if got := renew(All); strings.Contains(got, "s3.pem") || !strings.Contains(got, "g1/cluster.pem") {
 		t.Errorf("issued %q", got)
 	}
@@ -230,7 +230,7 @@ func BenchmarkHandshake(b *testing.B) {
 		"full, default curves":  func(c *tls.Config) { c.SessionTicketsDisabled, c.CurvePreferences = true, nil },
 	} {
 		b.Run(name, func(b *testing.B) {
-			server, client := must(Load(file, "n1")).Server(), must(Load(file, "g1")).Client("n1")
+			server, client := must(Load(Beside(file), "n1")).Server(), must(Load(Beside(file), "g1")).Client("n1")
 			change(server)
 			change(client)
 			var sent int

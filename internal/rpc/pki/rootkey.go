@@ -20,7 +20,7 @@ type rootKey struct {
 	Secret  string `json:"secret_key"`
 }
 
-func (f folder) createRootKey() error {
+func (f Folder) createRootKey() error {
 	key := rootKey{Version: rootKeyVersion, Access: "RG" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40]}
 	data, err := json.MarshalIndent(key, "", "  ")
 	if err != nil {
@@ -30,11 +30,11 @@ func (f folder) createRootKey() error {
 }
 
 // RootKeyFile names the file that holds the first S3 key.
-func RootKeyFile(clusterFile string) string { return folderOf(clusterFile).rootKey() }
+func RootKeyFile(f Folder) string { return f.rootKey() }
 
 // RootKey reads the first S3 key, which may do everything.
-func RootKey(clusterFile string) (access, secret string, err error) {
-	path := RootKeyFile(clusterFile)
+func RootKey(f Folder) (access, secret string, err error) {
+	path := RootKeyFile(f)
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return "", "", fmt.Errorf("read the first S3 key: %w; copy it from where `regrow init` was run", err)
@@ -47,7 +47,7 @@ func RootKey(clusterFile string) (access, secret string, err error) {
 	return key.Access, key.Secret, nil
 }
 
-func (f folder) login() string {
+func (f Folder) login() string {
 	return filepath.Join(string(f), "identity", string(topology.Console), "login")
 }
 
@@ -56,20 +56,20 @@ func loginOf(access, secret string) []byte {
 	return fmt.Appendf(nil, "sha256:%x\n", sha256.Sum256(fmt.Appendf(nil, "%q %q", access, secret)))
 }
 
-func writeLogin(clusterFile string) error {
-	access, secret, err := RootKey(clusterFile)
+func writeLogin(f Folder) error {
+	access, secret, err := RootKey(f)
 	if err != nil {
 		return err
 	}
-	return write(folderOf(clusterFile).login(), loginOf(access, secret), secretMode)
+	return write(f.login(), loginOf(access, secret), secretMode)
 }
 
 // Login gives the console its test of the first S3 key. The key itself would let it delete everything.
-func Login(clusterFile string) (fits func(access, secret string) bool, err error) {
-	want, err := os.ReadFile(folderOf(clusterFile).login())
+func Login(f Folder) (fits func(access, secret string) bool, err error) {
+	want, err := os.ReadFile(f.login())
 	if err != nil {
 		return nil, fmt.Errorf("read the console's login: %w; run `regrow init` where the authority is kept, "+
-			"and copy pki/identity/console next to the cluster file", err)
+			"and copy pki/identity/console to this machine", err)
 	}
 	return func(access, secret string) bool {
 		return subtle.ConstantTimeCompare(loginOf(access, secret), want) == 1

@@ -68,6 +68,8 @@ var doors = []door{
 	opensFor(PollGateway, healer),
 	opensFor(Status, admin, console),
 	opensFor(SiteStatus, gateway),
+	opensFor(CheckIn, node, gateway, healer, member),
+	opensFor(Trade, admin, console),
 }
 
 func TestEveryEndpointIsAmongTheDoors(t *testing.T) {
@@ -112,13 +114,13 @@ func twoSites() *topology.Cluster {
 
 func certify(t *testing.T, c *topology.Cluster) (file string) {
 	file = filepath.Join(t.TempDir(), "cluster.yaml")
-	_, err := pki.Init(file, c, false)
+	_, err := pki.Init(pki.Beside(file), c, false)
 	must(t, err)
 	return file
 }
 
 func identity(t *testing.T, file, name string) *pki.Identity {
-	id, err := pki.Load(file, name)
+	id, err := pki.Load(pki.Beside(file), name)
 	must(t, err)
 	return id
 }

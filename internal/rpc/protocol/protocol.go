@@ -1,7 +1,7 @@
 // Package protocol lists every call that one process makes to another, and who may make it.
 //
-// Nodes never start a conversation outside their site, and can ask a gateway for nothing but pieces. Only a site's own
-// healers can have anything erased in it, and the console can ask for nothing but the status.
+// Nodes never start a conversation outside their site, and can ask a gateway for nothing but pieces, and a healer for the topology. Only a site's own
+// healers can have anything erased in it, and the console can ask for nothing but the status and the topology.
 package protocol
 
 import (
@@ -22,6 +22,7 @@ const (
 	node    = topology.Node
 	gateway = topology.Gateway
 	healer  = topology.Healer
+	member  = topology.Meta
 	admin   = topology.Admin
 	console = topology.Console
 
@@ -68,8 +69,21 @@ var (
 	Status      = endpoint[StatusRequest, report.Status]("status", admin, console)
 )
 
-// SiteStatus is what a healer answers, while it leads.
-var SiteStatus = endpoint[StatusRequest, SiteReport]("site-status", gateway)
+// What a healer answers. Editions are signed, so it does not matter who brings one.
+var (
+	SiteStatus = endpoint[StatusRequest, SiteReport]("site-status", gateway) // while it leads
+
+	// CheckIn is answered with a later edition as soon as there is one, or with none after a while.
+	CheckIn = endpoint[CheckInRequest, topology.Edition]("check-in", node, gateway, healer, member)
+	// Trade gives the healer an edition, and is answered at once with a later one, or with none.
+	Trade = endpoint[topology.Edition, topology.Edition]("trade", admin, console)
+)
+
+// CheckInRequest says what a process runs.
+type CheckInRequest struct {
+	Edition topology.EditionID
+	Runs    report.Runs
+}
 
 // SpendRequest asks for bytes of the budget of the link to a site. It is answered when they may be sent.
 type SpendRequest struct {

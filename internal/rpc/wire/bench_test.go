@@ -31,9 +31,9 @@ func BenchmarkFetch(b *testing.B) {
 	node := &topology.Process{Name: "node", Role: topology.Node, Addr: l.Addr().String()}
 	c := (&topology.Cluster{Name: "test", Sites: []*topology.Site{{Nodes: []*topology.Process{node}}}}).Index()
 	cluster, file := func() *topology.Cluster { return c }, filepath.Join(b.TempDir(), "cluster.yaml")
-	_, err = pki.Init(file, c, false)
+	_, err = pki.Init(pki.Beside(file), c, false)
 	check(err)
-	id, err := pki.Load(file, node.Name)
+	id, err := pki.Load(pki.Beside(file), node.Name)
 	check(err)
 
 	fetch := wire.Endpoint[int, piece]{Name: "fetch", Callers: []topology.Role{topology.Node}}

@@ -84,11 +84,11 @@ func makeKeys(t testing.TB) keys {
 	nodes := []*topology.Process{{Name: "node", Role: topology.Node}}
 	k := keys{cluster: (&topology.Cluster{Name: "test", Sites: []*topology.Site{{Nodes: nodes}}}).Index(), made: time.Now()}
 	file := filepath.Join(t.TempDir(), "cluster.yaml")
-	_, err := pki.Init(file, k.cluster, false)
+	_, err := pki.Init(pki.Beside(file), k.cluster, false)
 	must(t, err)
-	k.server, err = pki.Load(file, "node")
+	k.server, err = pki.Load(pki.Beside(file), "node")
 	must(t, err)
-	k.client, err = pki.Load(file, "admin")
+	k.client, err = pki.Load(pki.Beside(file), "admin")
 	must(t, err)
 	return k
 }

@@ -16,7 +16,7 @@ func format(c *topology.Cluster) []byte {
 	w := &bytes.Buffer{}
 	t := c.Timing
 	fmt.Fprintf(w, "# A lab's cluster file. `regrow lab add-node` and `remove-node` write it anew.\n")
-	fmt.Fprintf(w, "version: %d\nname: %s\nregion: %s\n", topology.Version, c.Name, c.Region)
+	fmt.Fprintf(w, "version: %d\nname: %s\nregion: %s\n", topology.Format, c.Name, c.Region)
 	fmt.Fprintf(w, "domains: [%s]\n", strings.Join(c.Domains, ", "))
 	fmt.Fprintf(w, "profile: %q\nfragments_per_site: %d\nlocal_parities: %d\ncopies_up_to: %d\n",
 		c.Profile, c.PerSite, code.UsualParities+c.Extra, c.CopiesUpTo)

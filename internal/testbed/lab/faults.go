@@ -193,7 +193,7 @@ func siteNamed(c *topology.Cluster, name string) (*topology.Site, error) {
 
 // withBoard needs no lock, since every change to the board is atomic.
 func (l *Lab) withBoard(f func(*topology.Cluster, *link.Board) error) error {
-	c, err := topology.Load(l.ClusterFile())
+	c, err := l.Topology()
 	if err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ func (s *session) addPhantoms(ctx context.Context) error {
 		return err
 	}
 	healer, log := s.cluster.Sites[0].Healers[0], slog.New(slog.DiscardHandler)
-	identity, err := pki.Load(s.ClusterFile(), healer.Name)
+	identity, err := pki.Load(s.PKI(), healer.Name)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,6 +28,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/atomicfile"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
@@ -102,6 +104,18 @@ func Open(dir string) (*Lab, error) {
 
 // ClusterFile names the lab's cluster file.
 func (l *Lab) ClusterFile() string { return filepath.Join(l.Dir, "cluster.yaml") }
+
+// PKI is the folder that all the lab's processes start from.
+func (l *Lab) PKI() pki.Folder { return pki.Beside(l.ClusterFile()) }
+
+// Topology is the latest that was applied, whatever has been done to the cluster file since.
+func (l *Lab) Topology() (*topology.Cluster, error) {
+	held, err := edition.Open(l.PKI(), "", slog.Default())
+	if err != nil {
+		return nil, err
+	}
+	return held.Cluster(), nil
+}
 
 // LogFile names the file that a process's output goes to.
 func (l *Lab) LogFile(name string) string { return filepath.Join(l.Dir, "logs", name+".log") }
@@ -183,12 +197,12 @@ func (l *Lab) change(f func(*session) error) error {
 	return errors.Join(f(s), l.writeInfo(s.info))
 }
 
-// refresh brings info in line with the cluster file and the process table.
+// refresh brings info in line with the topology and the process table.
 func (s *session) refresh() (err error) {
-	if s.cluster, err = topology.Load(s.ClusterFile()); err != nil {
+	if s.cluster, err = s.Topology(); err != nil {
 		return err
 	}
-	if s.info.AccessKey, s.info.SecretKey, err = pki.RootKey(s.ClusterFile()); err != nil {
+	if s.info.AccessKey, s.info.SecretKey, err = pki.RootKey(s.PKI()); err != nil {
 		return err
 	}
 	lastPID := map[string]int{}

@@ -25,7 +25,7 @@ func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || os.Args[1] != "lab" {
 		os.Exit(m.Run())
 	}
-	c, name, dir := must(topology.Load(os.Args[5])), os.Args[7], os.Args[9]
+	c, name, dir := must((&Lab{Dir: filepath.Dir(os.Args[5])}).Topology()), os.Args[7], os.Args[9]
 	if name == os.Getenv("FAIL") {
 		panic("no disk here")
 	}

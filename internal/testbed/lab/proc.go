@@ -42,10 +42,10 @@ func (l *Lab) nameOf(pid int) string {
 	if len(args) > 2 && args[1] == "lab" && args[2] == "run" { // as spawn has it; a process may also be started by hand
 		args = args[2:]
 	}
-	if len(args) < 8 || args[2] != "--cluster" || args[4] != "--name" || args[6] != "--dir" {
+	if len(args) < 8 || args[2] != "--pki" || args[4] != "--name" || args[6] != "--dir" {
 		return ""
 	}
-	if args[3] != l.ClusterFile() {
+	if args[3] != string(l.PKI()) {
 		// The same folder may have been reached by another path.
 		theirs, _ := os.Stat(filepath.Dir(args[3]))
 		ours, _ := os.Stat(l.Dir)

@@ -7,17 +7,33 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ops/admin"
 )
 
-// Edit changes the cluster file. Running processes follow within a second or so.
+// publish makes the session's topology the next edition, and hands it to the healers that run. The others get it
+// from the map, or when they start.
+func (s *session) publish() error {
+	if err := WriteCluster(s.ClusterFile(), s.cluster); err != nil {
+		return err
+	}
+	client, err := admin.Open(s.PKI())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	client.Trade(context.Background())
+	return nil
+}
+
+// Edit changes the topology. Running processes follow within a second or so.
 func (l *Lab) Edit(edit func(*topology.Cluster)) error {
 	return l.change(func(s *session) error {
 		edit(s.cluster)
-		return WriteCluster(l.ClusterFile(), s.cluster)
+		return s.publish()
 	})
 }
 
-// AddNodes adds nodes like the site's first one to the cluster file, and starts them.
+// AddNodes adds nodes like the site's first one to the topology, and starts them.
 // They go into the named rack, or into a new one if rack is empty.
 func (l *Lab) AddNodes(ctx context.Context, siteName, rack string, count int) ([]Process, error) {
 	if count < 1 || count > lastPort-lastFirstPort {
@@ -48,7 +64,7 @@ func (l *Lab) AddNodes(ctx context.Context, siteName, rack string, count int) ([
 		if ports.err != nil {
 			return ports.err
 		}
-		return WriteCluster(l.ClusterFile(), s.cluster)
+		return s.publish()
 	})
 	if err != nil {
 		return nil, err
@@ -56,7 +72,7 @@ func (l *Lab) AddNodes(ctx context.Context, siteName, rack string, count int) ([
 	return l.Start(ctx, names...)
 }
 
-// RemoveNodes takes nodes or racks out of the cluster file, and destroys them.
+// RemoveNodes takes nodes or racks out of the topology, and destroys them.
 // What was not drained from them first is lost, and has to be rebuilt.
 func (l *Lab) RemoveNodes(names ...string) ([]Process, error) {
 	var removed []Process
@@ -72,7 +88,7 @@ func (l *Lab) RemoveNodes(names ...string) ([]Process, error) {
 			site := s.cluster.Site(p.Site)
 			site.Nodes = slices.DeleteFunc(site.Nodes, func(n *topology.Process) bool { return n.Name == p.Name })
 		}
-		if err := WriteCluster(l.ClusterFile(), s.cluster); err != nil {
+		if err := s.publish(); err != nil {
 			return err
 		}
 		if err := s.destroy(picked); err != nil {

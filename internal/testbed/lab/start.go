@@ -53,7 +53,7 @@ func (s *session) spawn(p *Process) error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(s.Binary, "lab", "run", string(p.Role), "--cluster", s.ClusterFile(), "--name", p.Name, "--dir", p.Dir)
+	cmd := exec.Command(s.Binary, "lab", "run", string(p.Role), "--pki", string(s.PKI()), "--name", p.Name, "--dir", p.Dir)
 	if p.Role == Link {
 		cmd.Args = append(cmd.Args, "--rtt", s.info.RTT.String())
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/atomicfile"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/testbed/link"
 	"github.com/regrow-archive/regrow/internal/units"
@@ -118,17 +119,21 @@ func (l *Lab) create(o Options) (isNew bool, err error) {
 	})
 }
 
-// WriteCluster checks c as any cluster file is checked, issues the certificates that it lacks, and publishes it.
+// WriteCluster checks c as any cluster file is checked, issues the certificates that it lacks, and makes it the next
+// edition, which it then is. Unlike `regrow apply` it refuses no change: a lab is there to be harmed.
 func WriteCluster(file string, c *topology.Cluster) error {
-	text := format(c)
+	text, keys := format(c), pki.Beside(file)
 	checked, err := topology.Parse("cluster.yaml", text)
 	if err != nil {
 		return fmt.Errorf("that would not make a working cluster; change the flags that stand for these settings:\n%w", err)
 	}
-	if _, err := pki.Init(file, checked, false); err != nil {
+	if _, err := pki.Init(keys, checked, false); err != nil {
 		return err
 	}
-	return atomicfile.Write(file, text, 0o644)
+	if c.Edition, err = edition.Sign(keys, c.Edition.Version, text); err != nil {
+		return err
+	}
+	return errors.Join(edition.Save(keys, c.Edition), atomicfile.Write(file, text, 0o644))
 }
 
 func (l *Lab) awaitService(ctx context.Context, info Info, isNew bool, progress io.Writer) error {

@@ -39,10 +39,10 @@ const (
 
 // Proxy is all the links of one lab.
 type Proxy struct {
-	File  *topology.File
-	Board *Board
-	RTT   time.Duration
-	Log   *slog.Logger
+	Cluster func() *topology.Cluster
+	Board   *Board
+	RTT     time.Duration
+	Log     *slog.Logger
 
 	shapers [topology.MaxSites][topology.MaxSites]shaper
 }
@@ -110,7 +110,7 @@ func (p *Proxy) tunnel(ctx context.Context, from topology.SiteID, client *net.TC
 
 // listenerAt finds the process that has a mutual-TLS port at addr.
 func (p *Proxy) listenerAt(addr string) *topology.Process {
-	for _, q := range p.File.Cluster().Processes() {
+	for _, q := range p.Cluster().Processes() {
 		if addr != "" && (addr == q.Addr || addr == q.PeerAddr) {
 			return q
 		}
@@ -151,7 +151,7 @@ func (s *stream) carry() {
 	s.dst.CloseWrite()
 }
 
-func (s *stream) rate() int64 { return s.proxy.File.Cluster().Links[s.from][s.to].Rate }
+func (s *stream) rate() int64 { return s.proxy.Cluster().Links[s.from][s.to].Rate }
 
 // admit puts n bytes on the wire, and says when they reach the other end.
 func (s *stream) admit(n int) time.Time {

@@ -43,7 +43,7 @@ func newRig(t testing.TB, role topology.Role, rate int64, rtt time.Duration) *ri
 		Sites: []*topology.Site{{Proxy: proxy.Addr().String()}, {ID: 1, Gateways: []*topology.Process{r.target}}},
 		Links: [][]topology.Link{{{}, {Rate: rate}}, {{Rate: rate}, {}}},
 	}
-	r.Proxy = &Proxy{File: topology.Fixed(c), Board: must(OpenBoard(r.boardFile)), RTT: rtt, Log: slog.Default()}
+	r.Proxy = &Proxy{Cluster: func() *topology.Cluster { return c }, Board: must(OpenBoard(r.boardFile)), RTT: rtt, Log: slog.Default()}
 	var serving sync.WaitGroup
 	serving.Go(func() { r.Serve(t.Context(), 0, proxy) })
 	t.Cleanup(func() {
@@ -54,7 +54,7 @@ func newRig(t testing.TB, role topology.Role, rate int64, rtt time.Duration) *ri
 }
 
 func (r *rig) connect(t testing.TB) (client, server net.Conn) {
-	client = must(route.Dial(t.Context(), r.File.Cluster(), 0, r.target))
+	client = must(route.Dial(t.Context(), r.Cluster(), 0, r.target))
 	server = must(r.port.Accept())
 	t.Cleanup(func() { client.Close(); server.Close() })
 	return client, server
@@ -141,7 +141,7 @@ func TestACutIsSilentAndLosesNothing(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	if _, err := route.Dial(ctx, r.File.Cluster(), 0, r.target); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := route.Dial(ctx, r.Cluster(), 0, r.target); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("a dial across the cut gave %v", err)
 	}
 
@@ -171,7 +171,7 @@ func TestTheProxyReachesOnlyTheCluster(t *testing.T) {
 	r := newRig(t, topology.Gateway, 0, 0)
 	other := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer other.Close()
-	_, err := route.Dial(t.Context(), r.File.Cluster(), 0, &topology.Process{Site: 1, Addr: other.Addr().String()})
+	_, err := route.Dial(t.Context(), r.Cluster(), 0, &topology.Process{Site: 1, Addr: other.Addr().String()})
 	if err == nil || !strings.Contains(err.Error(), "403") {
 		t.Errorf("got %v", err)
 	}

@@ -93,7 +93,7 @@ func Up(o Options) (*Cluster, error) {
 	return c, c.Start(c.sites()...)
 }
 
-// publish writes the cluster file, and makes room for the processes that are new in it.
+// publish makes the next edition, with room for the processes that are new in it, and hands it to the healers.
 func (c *Cluster) publish() error {
 	for _, p := range c.file.Index().Processes() {
 		if c.processes[p.Name] == nil {
@@ -107,7 +107,16 @@ func (c *Cluster) publish() error {
 			c.processes[p.Name] = fresh
 		}
 	}
-	return lab.WriteCluster(c.ClusterFile(), c.file)
+	if err := lab.WriteCluster(c.ClusterFile(), c.file); err != nil || c.file.Edition.Version == 1 {
+		return err
+	}
+	client, err := c.Admin()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	client.Trade(context.Background())
+	return nil
 }
 
 // Down stops everything. It reports the first process that had ended by itself, if any did.
@@ -138,6 +147,9 @@ func (c *Cluster) sites() (names []string) {
 // ClusterFile names the cluster file.
 func (c *Cluster) ClusterFile() string { return filepath.Join(c.options.Dir, "cluster.yaml") }
 
+// PKI is the folder that all its processes start from.
+func (c *Cluster) PKI() pki.Folder { return pki.Beside(c.ClusterFile()) }
+
 // Topology is the content of the cluster file.
 func (c *Cluster) Topology() *topology.Cluster { return c.file }
 
@@ -155,7 +167,7 @@ func (c *Cluster) Info() (info lab.Info, err error) {
 			info.Gateways = append(info.Gateways, lab.Gateway{Name: p.Name, Site: site, URL: "http://" + p.S3Addr})
 		}
 	}
-	info.AccessKey, info.SecretKey, err = pki.RootKey(c.ClusterFile())
+	info.AccessKey, info.SecretKey, err = pki.RootKey(c.PKI())
 	return info, err
 }
 
@@ -180,7 +192,7 @@ func (c *Cluster) DialS3(site string) func(ctx context.Context, _, addr string) 
 
 // Admin opens an operator's client, which the caller closes.
 func (c *Cluster) Admin() (*admin.Client, error) {
-	client, err := admin.Open(c.ClusterFile())
+	client, err := admin.Open(c.PKI())
 	if err == nil {
 		client.Cluster().Network = c.Network.Host(0)
 	}
@@ -206,7 +218,7 @@ func (c *Cluster) start(p *process) error {
 	host, ended := c.Network.Host(p.Site), make(chan struct{})
 	p.host, p.stop, p.ended, p.state = host, stop, ended, lab.Running
 	config := role.Config{
-		ClusterFile: c.ClusterFile(), Name: p.Name, Role: p.Role, Dir: c.dirOf(p), Listen: host.Listen, Network: host, FS: p.files,
+		PKI: c.PKI(), Name: p.Name, Role: p.Role, Dir: c.dirOf(p), Listen: host.Listen, Network: host, FS: p.files,
 		Wall: func() time.Time { return time.Now().Add(time.Duration(p.skew.Load())) },
 		Log:  slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: c.options.LogLevel})).With("process", p.Name),
 	}

@@ -9,12 +9,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/atomicfile"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
 )
@@ -137,18 +135,11 @@ func (j *injector) restart(targets []string) error {
 
 // setCapacity changes the size of nodes' disks. Filling the real one would hit every process on the machine.
 func (j *injector) setCapacity(nodes []string, bytes int64) error {
-	text, err := os.ReadFile(j.lab.ClusterFile())
-	if err != nil {
-		return err
-	}
-	for _, name := range nodes {
-		entry := regexp.MustCompile(`(name: "` + name + `".* capacity: )\d+`)
-		if !entry.Match(text) {
-			return fmt.Errorf("the cluster file has no line for %s", name)
+	return errors.Join(j.lab.Edit(func(c *topology.Cluster) {
+		for _, name := range nodes {
+			c.Process(name).Capacity = bytes
 		}
-		text = entry.ReplaceAll(text, fmt.Appendf(nil, "${1}%d", bytes))
-	}
-	return errors.Join(atomicfile.Write(j.lab.ClusterFile(), text, 0o644), j.restart(nodes))
+	}), j.restart(nodes))
 }
 
 // flipBits knows no format. It picks half of its files by size, and half by chance alone to reach the small ones.

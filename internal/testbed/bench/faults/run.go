@@ -163,7 +163,7 @@ func (r *run) connect(ctx context.Context, l *lab.Lab) error {
 	if err := r.work.clients[0].s3.CreateBucket(ctx); err != nil {
 		return err
 	}
-	if r.admin, err = admin.Open(l.ClusterFile()); err != nil {
+	if r.admin, err = admin.Open(l.PKI()); err != nil {
 		return err
 	}
 	return r.admin.WithCatalog(func(c *catalog.Catalog) error { return c.CreateBucket(ctx, finalBucket, true) })

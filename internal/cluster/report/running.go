@@ -1,0 +1,82 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Runs is what a process says that it runs. The zero value is that of one which has not been heard from.
+type Runs struct {
+	Topology uint64 `json:"topology"`
+	Restart  string `json:"restart_for,omitempty"` // the settings that wait for its next start
+}
+
+// Running is the processes of a site that run the same.
+type Running struct {
+	Runs
+	Count int      `json:"count"`
+	Names []string `json:"names,omitempty"` // left out of the one group that runs just what the site's leading healer has
+}
+
+// The kinds of problem that a change of the topology can leave.
+const (
+	TopologyLag   Kind = "topology-lag"
+	RestartNeeded Kind = "restart-needed"
+	NotApplied    Kind = "not-applied"
+)
+
+// JudgeRunning sets the topology's version, which is at least known, and adds the sites' problems with it.
+func (s *Status) JudgeRunning(known uint64) {
+	s.Topology = known
+	for _, site := range s.Sites {
+		for _, r := range site.Running {
+			s.Topology = max(s.Topology, r.Topology)
+		}
+	}
+	var lagging, waiting, settings []string
+	for _, site := range s.Sites {
+		for _, r := range site.Running {
+			switch lags := r.Topology != 0 && r.Topology < s.Topology; {
+			case lags && len(r.Names) == 0:
+				lagging = append(lagging, "all of site "+site.Name)
+			case lags:
+				lagging = append(lagging, r.Names...)
+			case r.Restart != "":
+				waiting, settings = append(waiting, r.Names...), append(settings, strings.Split(r.Restart, ", ")...)
+			}
+		}
+	}
+	if len(lagging) > 0 {
+		s.Add(Problem{
+			Kind: TopologyLag, Severity: Warning,
+			Text:   fmt.Sprintf("The topology is at version %d, but an older one is run by %s.", s.Topology, Some(lagging)),
+			Action: "That should pass in seconds. If not, their logs say why they cannot take it.",
+		})
+	}
+	if slices.Sort(settings); len(waiting) > 0 {
+		s.Add(Problem{
+			Kind: RestartNeeded, Severity: Warning,
+			Text:   fmt.Sprintf("A change of %s waits for a restart of %s.", strings.Join(slices.Compact(settings), ", "), Some(waiting)),
+			Action: "Restart them one at a time. `regrow status --json` names them all.",
+		})
+	}
+}
+
+// Unapplied is the problem of an operator's cluster file that is not what the cluster runs.
+func Unapplied(file string, version uint64) Problem {
+	return Problem{
+		Kind: NotApplied, Severity: Warning,
+		Text:   fmt.Sprintf("%s differs from version %d of the topology, which the cluster runs.", file, version),
+		Action: fmt.Sprintf("Run `regrow apply %s`, or put the file back with `regrow topology > %[1]s`.", file),
+	}
+}
+
+// Some lists names, and only the first few of many.
+func Some(names []string) string {
+	const most = 6
+	if len(names) <= most {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:most-1], ", "), len(names)-most+1)
+}

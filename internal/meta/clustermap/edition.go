@@ -1,0 +1,21 @@
+package clustermap
+
+import (
+	"context"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+const editionKey = "m/topology"
+
+// OnEdition has take called with each edition before any snapshot that has it is published. So a process never
+// judges volumes by a topology that is older than they are. It must come before Follow.
+func (m *Map) OnEdition(take func(topology.Edition)) { m.take = take }
+
+// SetEdition replaces the edition that a snapshot has, and fails if the map has another by now.
+func SetEdition(ctx context.Context, etcd *clientv3.Client, from *Snapshot, e topology.Edition) error {
+	_, err := commit(ctx, etcd, append(unfenced(etcd), unchanged(editionKey, from.revisions[editionKey])), put(editionKey, e))
+	return err
+}

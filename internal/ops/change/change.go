@@ -1,0 +1,343 @@
+// Package change reviews a new topology before it is applied: what differs, what that will move and cost, and why it
+// must be refused. It is pure.
+//
+// No refusal can be overridden. What is not known counts against a change: a site that does not report, or a cluster map
+// that cannot be read, may hold anything.
+package change
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/schedule"
+	"github.com/regrow-archive/regrow/internal/ops/forecast"
+	"github.com/regrow-archive/regrow/internal/units"
+)
+
+// Proposal is a change, and the cluster that it is to be made to.
+type Proposal struct {
+	Was, Is *topology.Cluster
+	Abandon []string // nodes that may be removed although they have slots
+
+	Volumes map[volume.ID]*volume.Volume // nil if the map cannot be read
+	Status  report.Status                // with detail; empty if no gateway answers
+}
+
+// Review is the verdict. Bytes and dollars are estimates, which take each of a site's slots to be as large as the next.
+type Review struct {
+	Differences []topology.Difference `json:"differences"`
+	Refusals    []string              `json:"refusals"` // whole sentences, with what to do
+	Notes       []string              `json:"notes"`
+
+	MovedBytes     float64 `json:"moved_bytes"`      // inside their sites, to even out the nodes
+	RebuiltBytes   float64 `json:"rebuilt_bytes"`    // of abandoned nodes
+	CrossSiteBytes float64 `json:"cross_site_bytes"` // to rebuild those
+	Dollars        float64 `json:"dollars"`          // for all that traffic
+
+	// As `regrow plan` forecasts it, or zero if it cannot.
+	YearlyCostWas float64 `json:"yearly_cost_was"`
+	YearlyCostIs  float64 `json:"yearly_cost_is"`
+}
+
+type reviewer struct {
+	Proposal
+	Review
+	nodes map[topology.NodeID]report.Node // of the sites that report
+	slots map[topology.NodeID]int         // held, or on their way
+}
+
+// Review judges a proposal.
+func (p Proposal) Review() Review {
+	r := &reviewer{Proposal: p, nodes: map[topology.NodeID]report.Node{}, slots: map[topology.NodeID]int{}}
+	r.Differences, r.Refusals, r.Notes = append([]topology.Difference{}, topology.Compare(p.Was, p.Is)...), []string{}, []string{}
+	if r.checkFixed(); len(r.Refusals) > 0 {
+		return r.Review
+	}
+	r.takeStock()
+	r.checkRemovals()
+	r.checkRacks()
+	r.checkGroups()
+	for _, site := range p.Is.Sites {
+		r.checkServers(p.Was.Sites[site.ID], site)
+		r.checkRoom(p.Was.Sites[site.ID], site)
+		r.priceMoves(p.Was.Sites[site.ID], site)
+	}
+	r.priceRebuilding()
+	r.compareCodes()
+	return r.Review
+}
+
+func (r *reviewer) refuse(format string, args ...any) {
+	r.Refusals = append(r.Refusals, fmt.Sprintf(format, args...))
+}
+
+func (r *reviewer) note(format string, args ...any) {
+	r.Notes = append(r.Notes, fmt.Sprintf(format, args...))
+}
+
+func (r *reviewer) checkFixed() {
+	for _, d := range r.Differences {
+		switch {
+		case !d.Fixed:
+		case len(d.Of) == 0:
+			r.refuse("The cluster's %s cannot change, since stored data depends on it. Put back: %s.", d.Setting, d.Was)
+		case d.Setting == "number of members":
+			r.refuse("The number of members of %s cannot change. Replace a member by one with a new name.", report.Some(d.Of))
+		default:
+			r.refuse("The %s of %s cannot change. Remove the process, and add one with a new name.", d.Setting, report.Some(d.Of))
+		}
+	}
+}
+
+func (r *reviewer) takeStock() {
+	for _, site := range r.Status.Sites {
+		for _, n := range site.Nodes {
+			r.nodes[topology.NodeIDOf(n.Name)] = n
+		}
+	}
+	reused := map[string]bool{}
+	for _, v := range r.Volumes {
+		holders := slices.Clone(v.Nodes)
+		for _, in := range v.Intents {
+			for _, m := range in.Moves {
+				holders = append(holders, m.To)
+			}
+		}
+		for _, id := range holders {
+			r.slots[id]++
+		}
+		for p, id := range v.Nodes {
+			if n := r.Is.Node(id); n != nil && n.Site != v.SiteOf(code.Position(p)) {
+				reused[n.Name] = true
+			}
+		}
+	}
+	if len(reused) > 0 {
+		r.refuse("The cluster map still has slots of another site under the name %s. Choose a new name.", some(reused))
+	}
+}
+
+func some(names map[string]bool) string { return report.Some(slices.Sorted(maps.Keys(names))) }
+
+func (r *reviewer) removed(id topology.NodeID) bool {
+	return r.Was.Node(id) != nil && r.Is.Node(id) == nil
+}
+
+// sound says that a node answers, and is known to have all its fragments.
+func (r *reviewer) sound(id topology.NodeID) bool {
+	return slices.Contains([]string{"up", "slow", "full", "draining", "drained"}, r.nodes[id].State)
+}
+
+func (r *reviewer) dead(id topology.NodeID) bool {
+	return r.nodes[id].State == "dead" || r.nodes[id].State == "failed"
+}
+
+// lost gives the positions that cannot be counted on after the change.
+func (r *reviewer) lost(v *volume.Volume) code.Set {
+	return v.Where(func(id topology.NodeID) bool { return !r.sound(id) || r.Is.Node(id) == nil })
+}
+
+func (r *reviewer) checkRemovals() {
+	for _, name := range r.Abandon {
+		if !r.removed(topology.NodeIDOf(name)) {
+			r.refuse("--abandon names %s, which is not a node that this file removes.", name)
+		}
+	}
+	unseen, holding := map[string]bool{}, map[string]bool{}
+	for _, n := range r.Was.Processes() {
+		next := r.Is.Node(n.ID)
+		switch {
+		case n.Role != topology.Node:
+		case r.Volumes == nil && (next == nil || next.Rack != n.Rack):
+			unseen[n.Name] = true
+		case next == nil && r.slots[n.ID] > 0 && !slices.Contains(r.Abandon, n.Name):
+			holding[n.Name] = true
+		}
+	}
+	if len(unseen) > 0 {
+		r.refuse("Without the cluster map, nobody knows what is on %s. Remove them or change their racks once the map is back.", some(unseen))
+	}
+	if len(holding) > 0 {
+		r.refuse("There are still slots on %s. Run `regrow drain` on them, or let repair finish if they are dead, and apply this then. "+
+			"A node that is stolen or lost for good can be named with --abandon.", some(holding))
+	}
+	endangered, unreadable := 0, 0
+	for _, v := range r.Volumes {
+		if v.Where(r.removed).Empty() {
+			continue
+		}
+		switch margin := v.Code().Margin(r.lost(v)); {
+		case margin < schedule.SafeMargin && !v.Where(func(id topology.NodeID) bool { return r.removed(id) && !r.dead(id) }).Empty():
+			endangered++
+		case margin < 0:
+			unreadable++
+		}
+	}
+	if endangered > 0 {
+		r.refuse("Without the removed nodes, %d of %d volumes would be unreadable, or sure to survive fewer than %d more losses. "+
+			"Drain the nodes first.", endangered, len(r.Volumes), schedule.SafeMargin)
+	} else if unreadable > 0 {
+		r.note("%d volumes cannot be read without the dead nodes that this removes. Keep their disks, if there is any hope for them.", unreadable)
+	}
+}
+
+// checkRacks refuses to have one rack's loss cost a volume more than it does now, unless its site can still rebuild that alone.
+func (r *reviewer) checkRacks() {
+	most := func(c *topology.Cluster, v *volume.Volume, site topology.SiteID) (n int) {
+		inRack := map[string]int{}
+		for p := range v.Positions(site).All() {
+			if node := c.Node(v.Nodes[p]); node != nil && r.Was.Node(node.ID) != nil {
+				inRack[node.Rack]++
+				n = max(n, inRack[node.Rack])
+			}
+		}
+		return n
+	}
+	for _, site := range r.Is.Sites {
+		crowded, worst := 0, 0
+		for _, v := range r.Volumes {
+			bearable := max(most(r.Was, v, site.ID), 1)
+			if !v.Shape.Whole() {
+				bearable = max(bearable, v.Width()-v.Shape.PerSite)
+			}
+			if n := most(r.Is, v, site.ID); n > bearable {
+				crowded, worst = crowded+1, max(worst, n)
+			}
+		}
+		if crowded > 0 {
+			r.refuse("The new racks of site %s would put more fragments of %d volumes in one rack than now: up to %d. "+
+				"Drain the nodes that move, apply this, and then cancel the drain.", site.Name, crowded, worst)
+		}
+	}
+}
+
+// checkGroups keeps a majority of each etcd group running.
+func (r *reviewer) checkGroups() {
+	for _, seen := range r.Status.Metadata {
+		i := slices.IndexFunc(r.Was.Groups, func(g *topology.Group) bool { return g.Name == seen.Name })
+		if i < 0 {
+			continue
+		}
+		members, stay, leave := r.Was.Groups[i].Members, 0, 0
+		for _, m := range members {
+			if slices.Contains(seen.Down, m.Name) {
+				continue
+			} else if r.Is.Process(m.Name) != nil {
+				stay++
+			} else {
+				leave++
+			}
+		}
+		if leave > 0 && 2*stay <= len(members) {
+			r.refuse("Only %d of the %d members of group %s would stay and be running. Replace fewer at a time.", stay, len(members), seen.Name)
+		}
+	}
+}
+
+// checkServers keeps one of a site's gateways and one of its healers where they are. Its processes hear of the change from that healer.
+func (r *reviewer) checkServers(was, is *topology.Site) {
+	stays := func(p *topology.Process) bool {
+		return r.Is.Process(p.Name) != nil && r.Is.Process(p.Name).Addr == p.Addr
+	}
+	for _, servers := range [][]*topology.Process{was.Gateways, was.Healers} {
+		if !slices.ContainsFunc(servers, stays) {
+			r.refuse("Every %s of site %s is removed or moved. Add and start the new ones first, and remove the old in a second step.", servers[0].Role, is.Name)
+		}
+	}
+}
+
+// stock is a site's nodes as a topology has them, and as they are now.
+type stock struct{ alive, capacity, deadCapacity, used int64 }
+
+func (r *reviewer) stockOf(site *topology.Site) (s stock) {
+	for _, n := range site.Nodes {
+		s.capacity += n.Capacity
+		if r.dead(n.ID) {
+			s.deadCapacity += n.Capacity
+		} else {
+			s.alive, s.used = s.alive+1, s.used+r.nodes[n.ID].Used
+		}
+	}
+	return s
+}
+
+func (r *reviewer) checkRoom(was, is *topology.Site) {
+	before, after := r.stockOf(was), r.stockOf(is)
+	limitWas, limit := placement.Limit(was, before.deadCapacity), placement.Limit(is, after.deadCapacity)
+	var overfull, unseen []string
+	for _, n := range was.Nodes {
+		seen, reports := r.nodes[n.ID]
+		switch next := r.Is.Node(n.ID); {
+		case !reports && (next == nil || next.Capacity < n.Capacity):
+			unseen = append(unseen, n.Name)
+		case next != nil && next.Capacity < n.Capacity && seen.Used > next.Capacity/100*placement.ClientPercent:
+			overfull = append(overfull, n.Name)
+		}
+	}
+	width := int64(r.Is.Shape(placement.FullWidth(r.Is)).Width())
+	switch {
+	case len(unseen) > 0:
+		r.refuse("Site %s does not report, so nobody knows if it can spare the room of %s. Apply this once it does.", is.Name, report.Some(unseen))
+	case len(overfull) > 0:
+		r.refuse("There is more on %s than the new capacity allows. Drain them first.", report.Some(overfull))
+	case limit < limitWas && limit < before.used:
+		r.refuse("Site %s holds %s, and could then take only %s and still rebuild a rack. Add nodes first.", is.Name, units.Bytes(before.used), units.Bytes(limit))
+	case after.alive < width && (after.alive < before.alive || r.Is.Shape(3) != r.Was.Shape(3)):
+		r.refuse("Site %s would have %d nodes that are not dead, and a stripe needs %d. Add nodes first.", is.Name, after.alive, width)
+	}
+}
+
+// priceMoves counts what rebalancing brings to the nodes that are new or larger.
+func (r *reviewer) priceMoves(was, is *topology.Site) {
+	before, after := r.stockOf(was), r.stockOf(is)
+	full := float64(before.used) / float64(max(after.capacity-after.deadCapacity, 1))
+	for _, n := range is.Nodes {
+		if old := r.Was.Node(n.ID); old == nil || old.Capacity < n.Capacity && !r.dead(n.ID) {
+			moved := max(0, full*float64(n.Capacity)-float64(r.nodes[n.ID].Used))
+			r.MovedBytes += moved
+			r.Dollars += moved / 1e9 * r.Is.Links[is.ID][is.ID].PricePerGB
+		}
+	}
+}
+
+// priceRebuilding plans the repair of each volume that loses slots, as the nodes will.
+func (r *reviewer) priceRebuilding() {
+	for _, site := range r.Was.Sites {
+		slots := 0
+		for _, n := range site.Nodes {
+			if !r.dead(n.ID) {
+				slots += r.slots[n.ID]
+			}
+		}
+		slotBytes := float64(r.stockOf(site).used) / float64(max(slots, 1))
+		for _, v := range r.Volumes {
+			want := v.Where(r.removed).Intersect(v.Positions(site.ID))
+			if want.Empty() {
+				continue
+			}
+			r.RebuiltBytes += slotBytes * float64(want.Len())
+			if plan, err := v.Code().PlanRepair(want, code.Situation{Site: v.Index(site.ID), Unusable: r.lost(v), Prices: v.Prices(r.Is)}); err == nil {
+				r.CrossSiteBytes += slotBytes * plan.Cost.CrossSite
+				r.Dollars += slotBytes / 1e9 * plan.Cost.Weighted
+			}
+		}
+	}
+}
+
+func (r *reviewer) compareCodes() {
+	sites := placement.FullWidth(r.Is)
+	was, failed := code.New(r.Was.Shape(sites))
+	is, err := code.New(r.Is.Shape(sites))
+	if failed == nil && err == nil && was.Shape() != is.Shape() {
+		r.note("New writes will survive any %d lost nodes instead of %d, and take %.3f times their size instead of %.3f. What is stored keeps its code.",
+			is.Tolerance(), was.Tolerance(), is.Overhead(), was.Overhead())
+	}
+	r.YearlyCostWas, _ = forecast.YearlyCost(r.Was)
+	r.YearlyCostIs, _ = forecast.YearlyCost(r.Is)
+}

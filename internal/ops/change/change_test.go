@@ -1,0 +1,176 @@
+package change
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// file has four sites of seven racks, with two nodes of 1 TB in each: a1x and a1y are in rack 1 of site a.
+func file() string {
+	text := "version: 1\nname: t\nlinks: {price_per_gb: 0.02, inside_price_per_gb: 0.001}\nsites:\n"
+	for _, s := range "abcd" {
+		text += fmt.Sprintf("- name: %c\n  gateways: [{name: %[1]c-gw, addr: \"%[1]c:1\", s3: \"%[1]c:2\"}]\n"+
+			"  healers: [{name: %[1]c-healer, addr: \"%[1]c:3\"}]\n  racks:\n", s)
+		for r := 1; r <= 7; r++ {
+			text += fmt.Sprintf("  - {name: r%d, nodes: [%s, %s]}\n", r, node(s, r, 'x'), node(s, r, 'y'))
+		}
+	}
+	members := func(g string) (list string) {
+		for i, s := range "abcda" {
+			list += fmt.Sprintf("{name: %s%d, site: %c, addr: \"%[1]s%[2]d:1\", peer: \"%[1]s%[2]d:2\"},", g, i, s)
+		}
+		return list
+	}
+	return text + "etcd:\n  map: {members: [" + members("map") + "]}\n  catalog: [{name: cat, members: [" + members("cat") + "]}]\n"
+}
+
+func node(site rune, rack int, which rune) string {
+	return fmt.Sprintf("{name: %c%d%c, addr: \"%[1]c%[2]d%[3]c:1\", capacity: 1TB}", site, rack, which)
+}
+
+// propose changes a cluster in which racks 1 to 6 have one volume, of 100 GB on each node. Rack 7 has nothing.
+func propose(t *testing.T, edit func(*Proposal)) Review {
+	parse := func() *topology.Cluster {
+		c, err := topology.Parse("t.yaml", []byte(file()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return c
+	}
+	p := Proposal{Was: parse(), Is: parse()}
+	v := &volume.Volume{ID: 1, Shape: p.Was.Shape(4)}
+	for _, s := range p.Was.Sites {
+		seen := report.Site{Name: s.Name, Reachable: true}
+		for i, n := range s.Nodes {
+			if seen.Nodes = append(seen.Nodes, report.Node{Name: n.Name, State: "up"}); i < 12 {
+				v.Nodes, seen.Nodes[i].Used = append(v.Nodes, n.ID), 100e9
+			}
+		}
+		v.Sites, p.Status.Sites = append(v.Sites, s.ID), append(p.Status.Sites, seen)
+	}
+	p.Volumes, p.Status.Metadata = map[volume.ID]*volume.Volume{1: v}, []report.Group{{Name: "map"}, {Name: "cat"}}
+	edit(&p)
+	p.Is.Index()
+	return p.Review()
+}
+
+// remove takes out the nodes whose names begin with any of the prefixes, and gives their names.
+func remove(p *Proposal, prefixes ...string) (names []string) {
+	for _, s := range p.Is.Sites {
+		s.Nodes = slices.DeleteFunc(s.Nodes, func(n *topology.Process) bool {
+			goes := slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(n.Name, prefix) })
+			if goes {
+				names = append(names, n.Name)
+			}
+			return goes
+		})
+	}
+	return names
+}
+
+func set(p *Proposal, state string, names ...string) {
+	for _, s := range p.Status.Sites {
+		for i := range s.Nodes {
+			if slices.Contains(names, s.Nodes[i].Name) {
+				s.Nodes[i].State = state
+			}
+		}
+	}
+}
+
+func add(p *Proposal, site int, name string) {
+	s := p.Is.Sites[site]
+	s.Nodes = append(s.Nodes, &topology.Process{Name: name, ID: topology.NodeIDOf(name), Role: topology.Node, Site: s.ID, Rack: "r8", Capacity: 1e12})
+}
+
+func reseat(p *Proposal, members ...int) {
+	for _, i := range members {
+		p.Is.Groups[0].Members[i].Name += "-new"
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	twoRacksEverywhere := strings.Fields("a1 a2 b1 b2 c1 c2 d1 d2")
+	for name, c := range map[string]struct {
+		edit    func(*Proposal)
+		refusal string
+	}{
+		"nothing":            {func(p *Proposal) {}, ""},
+		"a live setting":     {func(p *Proposal) { p.Is.RepairShare = 0.1 }, ""},
+		"a new node":         {func(p *Proposal) { add(p, 0, "new") }, ""},
+		"an empty rack goes": {func(p *Proposal) { remove(p, "a7") }, ""},
+
+		"a rack's lines are deleted":   {func(p *Proposal) { remove(p, "a1") }, "still slots on a1x, a1y"},
+		"a dead rack, not yet rebuilt": {func(p *Proposal) { set(p, "dead", remove(p, "a1")...) }, "still slots on a1x, a1y"},
+		"a node that a slot is moving to": {func(p *Proposal) {
+			p.Volumes[1] = p.Volumes[1].Seal(0, []volume.Move{{Position: 0, To: topology.NodeIDOf("a7x")}})
+			remove(p, "a7")
+		}, "still slots on a7x."},
+		"two racks in each site":     {func(p *Proposal) { remove(p, twoRacksEverywhere...) }, "1 of 1 volumes would be unreadable"},
+		"the same, abandoned":        {func(p *Proposal) { p.Abandon = remove(p, twoRacksEverywhere...) }, "would be unreadable"},
+		"a stolen node is abandoned": {func(p *Proposal) { p.Abandon = remove(p, "a1x") }, ""},
+		"the same, while a site is out": {func(p *Proposal) {
+			p.Abandon, p.Status.Sites[3] = remove(p, "a1", "a2x"), report.Site{}
+			add(p, 0, "new")
+		}, "fewer than 2 more"},
+		"a dead one, while a site is out": {func(p *Proposal) {
+			p.Abandon, p.Status.Sites[3] = remove(p, "a1", "a2x"), report.Site{}
+			set(p, "dead", p.Abandon...)
+		}, ""},
+		"a misspelt node is abandoned":      {func(p *Proposal) { p.Abandon = []string{"a1x"} }, "not a node that this file removes"},
+		"a node goes from a silent site":    {func(p *Proposal) { remove(p, "a7x"); p.Status.Sites[0] = report.Site{} }, "does not report"},
+		"a node goes while the map is down": {func(p *Proposal) { remove(p, "a7x"); p.Volumes = nil }, "Without the cluster map"},
+		"a node comes while all is down":    {func(p *Proposal) { add(p, 0, "new"); p.Volumes, p.Status = nil, report.Status{} }, ""},
+		"an abandoned name is used elsewhere": {func(p *Proposal) {
+			p.Volumes[1].Nodes[0] = topology.NodeIDOf("gone")
+			add(p, 1, "gone")
+		}, "slots of another site"},
+
+		"two racks become one": {func(p *Proposal) { p.Is.Process("a1x").Rack, p.Is.Process("a1y").Rack = "r2", "r2" }, "up to 4"},
+		"a rack is renamed":    {func(p *Proposal) { p.Is.Process("a1x").Rack, p.Is.Process("a1y").Rack = "z", "z" }, ""},
+		"an empty node moves":  {func(p *Proposal) { p.Is.Process("a7x").Rack = "r1" }, ""},
+		"a node changes site":  {func(p *Proposal) { p.Is.Process("a7x").Site = 1 }, "site of a7x cannot change"},
+		"sites are reordered":  {func(p *Proposal) { slices.Reverse(p.Is.Sites) }, "Put back: a, b, c, d"},
+		"a group is dropped":   {func(p *Proposal) { p.Is.Groups = p.Is.Groups[:1] }, "etcd groups cannot change"},
+
+		"a node shrinks":                  {func(p *Proposal) { p.Is.Process("a1x").Capacity = 500e9 }, ""},
+		"a node shrinks under its data":   {func(p *Proposal) { p.Is.Process("a1x").Capacity = 100e9 }, "more on a1x"},
+		"a full site loses an empty rack": {func(p *Proposal) { remove(p, "a7"); p.Status.Sites[0].Nodes[0].Used = 9e12 }, "could then take only"},
+		"the spares go, and one is dead":  {func(p *Proposal) { remove(p, "a7"); set(p, "dead", "a1x") }, "11 nodes that are not dead"},
+		"stripes get too wide":            {func(p *Proposal) { p.Is.PerSite = 12; set(p, "dead", "a1x") }, "a stripe needs 14"},
+
+		"two members are replaced":      {func(p *Proposal) { reseat(p, 0, 1) }, ""},
+		"three are":                     {func(p *Proposal) { reseat(p, 0, 1, 2) }, "Only 2 of the 5"},
+		"three that are down":           {func(p *Proposal) { reseat(p, 0, 1, 2); p.Status.Metadata[0].Down = []string{"map0", "map1", "map2"} }, ""},
+		"a group shrinks":               {func(p *Proposal) { p.Is.Groups[0].Members = p.Is.Groups[0].Members[:3] }, "number of members of map"},
+		"a site's only healer is moved": {func(p *Proposal) { p.Is.Process("b-healer").Addr = "b:9" }, "Every healer of site b"},
+	} {
+		got := strings.Join(propose(t, c.edit).Refusals, "\n")
+		if (got == "") != (c.refusal == "") || !strings.Contains(got, c.refusal) {
+			t.Errorf("%s: want %q, got %q", name, c.refusal, got)
+		}
+	}
+}
+
+func TestWhatMovesAndWhatItCosts(t *testing.T) {
+	near := func(got, want float64) bool { return math.Abs(got-want) <= want/1000 }
+	if r := propose(t, func(p *Proposal) { add(p, 0, "new") }); !near(r.MovedBytes, 1200e9/15) || !near(r.Dollars, 0.08) || r.RebuiltBytes != 0 {
+		t.Errorf("a fifteenth node: %+v", r)
+	}
+	if r := propose(t, func(p *Proposal) { p.Abandon = remove(p, "a1") }); !near(r.RebuiltBytes, 200e9) || r.CrossSiteBytes != 0 || !near(r.Dollars, 1) {
+		t.Errorf("two fragments, made of ten in the site: %+v", r)
+	}
+	if r := propose(t, func(p *Proposal) { p.Abandon = remove(p, "a1", "a2x"); add(p, 0, "new") }); r.CrossSiteBytes < 100e9 || r.Dollars < 2 {
+		t.Errorf("a third needs the links: %+v", r)
+	}
+	if r := propose(t, func(p *Proposal) { p.Is.Extra = 1 }); r.YearlyCostWas == 0 || r.YearlyCostIs == r.YearlyCostWas || len(r.Notes) != 1 {
+		t.Errorf("another parity: %+v", r)
+	}
+}

@@ -1,0 +1,136 @@
+package edition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const (
+	holdFor    = 20 * time.Second // a call, while there is no later edition
+	callLimit  = holdFor + 10*time.Second
+	retryAfter = time.Second
+)
+
+// ErrRemoved ends a process that the topology no longer has.
+var ErrRemoved = errors.New("the process has been taken out of the topology")
+
+// Follow keeps a process checked in with all its site's healers, until ctx ends or the process is removed.
+// It began with the topology started.
+func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *topology.Process, id *pki.Identity) error {
+	client := wire.NewClient(h.Cluster, self.Site, id)
+	defer client.Close()
+	for ctx.Err() == nil {
+		now := h.current.Load()
+		e := now.cluster.Edition
+		if now.cluster.Process(self.Name) == nil {
+			return fmt.Errorf("%w, by version %d; disable its unit", ErrRemoved, e.Version)
+		}
+		q := &protocol.CheckInRequest{Edition: e.EditionID, Runs: report.Runs{
+			Topology: uint64(e.Version), Restart: strings.Join(topology.Pending(started, now.cluster, self), ", "),
+		}}
+		calls, end := context.WithCancel(ctx)
+		for _, healer := range now.cluster.Sites[self.Site].Healers {
+			go pace.Every(calls, retryAfter, func() {
+				limited, cancel := context.WithTimeout(calls, callLimit)
+				defer cancel()
+				if later, err := protocol.CheckIn.Call(limited, client, wire.Control, healer, q); err == nil {
+					h.Consider(*later)
+				}
+			})
+		}
+		select {
+		case <-now.replaced:
+		case <-ctx.Done():
+		}
+		end()
+	}
+	return ctx.Err()
+}
+
+// Desk is where a healer hands its edition out, and hears what each process runs.
+type Desk struct {
+	held *Holder
+
+	mu    sync.Mutex
+	heard map[string]*visit // by caller, who is in the topology
+}
+
+type visit struct {
+	report.Runs
+	at time.Time
+}
+
+// NewDesk returns a desk that has heard from nobody.
+func NewDesk(held *Holder) *Desk { return &Desk{held: held, heard: make(map[string]*visit)} }
+
+// Serve adds the desk's calls to a server. They are held no longer than open lasts.
+func (d *Desk) Serve(open context.Context, s *wire.Server) {
+	protocol.Trade.Handle(s, func(_ context.Context, e *topology.Edition) (*topology.Edition, error) {
+		err := d.held.Take(*e)
+		return d.after(e.EditionID), err
+	})
+	protocol.CheckIn.Handle(s, func(ctx context.Context, q *protocol.CheckInRequest) (*topology.Edition, error) {
+		caller, v := wire.Caller(ctx), &visit{q.Runs, time.Now()}
+		d.mu.Lock()
+		d.heard[caller] = v
+		d.mu.Unlock()
+		if now := d.held.current.Load(); !now.cluster.Edition.After(q.Edition) {
+			select {
+			case <-now.replaced:
+			case <-time.After(holdFor):
+			case <-open.Done():
+			case <-ctx.Done(): // the caller has ended, or is about to say something new
+				d.mu.Lock()
+				defer d.mu.Unlock()
+				maps.DeleteFunc(d.heard, func(_ string, last *visit) bool { return last == v })
+			}
+		}
+		return d.after(q.Edition), nil
+	})
+}
+
+// after gives the healer's edition if it is later than id, and otherwise an empty one.
+func (d *Desk) after(id topology.EditionID) *topology.Edition {
+	if own := d.held.Cluster().Edition; own.After(id) {
+		return &own
+	}
+	return new(topology.Edition)
+}
+
+// Running groups a site's processes by what they run.
+func (d *Desk) Running(site topology.SiteID) (groups []report.Running) {
+	c := d.held.Cluster()
+	usual := report.Runs{Topology: uint64(c.Edition.Version)}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, p := range c.Processes() {
+		if p.Site != site {
+			continue
+		}
+		var runs report.Runs
+		if v := d.heard[p.Name]; v != nil && time.Since(v.at) < callLimit {
+			runs = v.Runs
+		}
+		i := slices.IndexFunc(groups, func(g report.Running) bool { return g.Runs == runs })
+		if i < 0 {
+			i, groups = len(groups), append(groups, report.Running{Runs: runs})
+		}
+		if groups[i].Count++; runs != usual { // a status crosses the links every few seconds
+			groups[i].Names = append(groups[i].Names, p.Name)
+		}
+	}
+	return groups
+}

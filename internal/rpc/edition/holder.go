@@ -1,0 +1,171 @@
+// Package edition gets the latest topology to every process, and tells what each one runs.
+//
+// A process runs only a topology.Edition that the cluster's authority has signed, and only ever moves to a later one.
+// So it can take one from anywhere, and nothing that is restored, rolled back or stolen can make it go back:
+//
+//   - It starts from the later of pki/trust/topology and the file topology in its own folder, and so needs no other
+//     process. Each is a record of package versioned.
+//   - It keeps a call open at the Desk of each of its site's healers, which answers with any later edition.
+//   - Gateways and healers also follow the cluster map, in which `regrow apply` puts each edition first.
+package edition
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/atomicfile"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/versioned"
+)
+
+const (
+	format   versioned.Format = 1
+	ownFile                   = "topology"
+	mostText                  = 1 << 20 // etcd takes 1.5 MiB in a request
+)
+
+// Sign makes the edition that follows another.
+func Sign(keys pki.Folder, last topology.Version, text []byte) (topology.Edition, error) {
+	e := topology.Edition{EditionID: topology.EditionID{Version: last + 1, Made: time.Now().UnixNano()}, Text: string(text)}
+	if len(text) > mostText {
+		return e, errors.New("the cluster file is over 1 MiB; shorten it with ranges, as in node{001..300}")
+	}
+	err := pki.Sign(keys, &e)
+	return e, err
+}
+
+// Save puts an edition in pki/trust.
+func Save(keys pki.Folder, e topology.Edition) error { return write(pki.EditionFile(keys), e) }
+
+func write(path string, e topology.Edition) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return atomicfile.Write(path, format.EncodeFile(e), 0o644)
+}
+
+// Holder has the latest edition that a process has seen.
+type Holder struct {
+	keys   pki.Folder
+	dir    string
+	log    *slog.Logger
+	verify func(topology.Edition) error
+
+	taking  sync.Mutex
+	current atomic.Pointer[state]
+	refused atomic.Int64 // tells the edition that was last complained of
+}
+
+type state struct {
+	cluster  *topology.Cluster
+	replaced chan struct{}
+}
+
+// Open reads the editions that this machine has. Later ones are kept in dir, unless that is empty.
+// One copy that is missing, damaged or of another authority is passed over.
+func Open(keys pki.Folder, dir string, log *slog.Logger) (*Holder, error) {
+	verify, err := pki.Verifier(keys)
+	if err != nil {
+		return nil, err
+	}
+	h := &Holder{keys: keys, dir: dir, log: log, verify: verify}
+	h.current.Store(&state{new(topology.Cluster), make(chan struct{})})
+	var own error
+	if dir != "" {
+		own = h.read(filepath.Join(dir, ownFile))
+	}
+	trusted := h.Reread()
+	switch {
+	case h.Cluster().Edition.Version == 0:
+		return nil, fmt.Errorf("there is no topology to start from: %w; run `regrow init`, or copy pki/trust from where that was run", trusted)
+	case errors.Is(trusted, topology.ErrStamp):
+		return nil, trusted
+	}
+	for _, err := range []error{own, trusted} {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			log.Warn("passing over a copy of the topology", "error", err)
+		}
+	}
+	return h, nil
+}
+
+// Reread takes the edition in pki/trust, if that is later.
+func (h *Holder) Reread() error { return h.read(pki.EditionFile(h.keys)) }
+
+func (h *Holder) read(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	h.taking.Lock()
+	defer h.taking.Unlock()
+	var e topology.Edition
+	if err = format.DecodeFile(data, &e); err == nil {
+		_, err = h.advance(e)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Cluster is the topology. The pointer changes only with the edition, and each inherits the last one's Network.
+func (h *Holder) Cluster() *topology.Cluster { return h.current.Load().cluster }
+
+// Take moves to an edition if it is later. It fails for one that is later but cannot be run.
+func (h *Holder) Take(e topology.Edition) error {
+	h.taking.Lock()
+	defer h.taking.Unlock()
+	moved, err := h.advance(e)
+	if !moved {
+		return err
+	}
+	h.log.Info("running a new topology", "version", e.Version)
+	if h.dir != "" {
+		if err := write(filepath.Join(h.dir, ownFile), e); err != nil {
+			h.log.Warn("cannot keep the topology, so the next start begins with an older one", "error", err)
+		}
+	}
+	return nil
+}
+
+// Consider is Take for a caller that can do nothing about a failure.
+func (h *Holder) Consider(e topology.Edition) {
+	if err := h.Take(e); err != nil && h.refused.Swap(e.Made) != e.Made {
+		h.log.Error("cannot run a new topology, and keeping the old one; if it has a new setting, upgrade regrow", "version", e.Version, "error", err)
+	}
+}
+
+// advance needs the mutex.
+func (h *Holder) advance(e topology.Edition) (moved bool, _ error) {
+	last := h.current.Load()
+	if !e.After(last.cluster.Edition.EditionID) {
+		return false, nil
+	} else if err := h.verify(e); err != nil {
+		return false, err
+	}
+	next, err := e.Parse()
+	if err != nil {
+		return false, err
+	} else if err := last.cluster.Stamp().Check(next); err != nil {
+		return false, err
+	}
+	next.Network = last.cluster.Network
+	h.current.Store(&state{next, make(chan struct{})})
+	close(last.replaced)
+	return true, nil
+}
+
+// Supersedes says that the holder's edition should take the place of e, which is earlier or not genuine.
+func (h *Holder) Supersedes(e topology.Edition) bool {
+	own := h.Cluster().Edition
+	return !own.Same(e) && (own.After(e.EditionID) || h.verify(e) != nil)
+}

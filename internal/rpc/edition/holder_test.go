@@ -1,0 +1,92 @@
+package edition
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+var small = string(must(os.ReadFile("../../cluster/topology/testdata/small.yaml")))
+
+// found makes an authority, and version 1.
+func found(t *testing.T) pki.Folder {
+	keys := pki.Folder(t.TempDir())
+	must(pki.Init(keys, &topology.Cluster{Name: "small"}, false))
+	must(0, Save(keys, must(Sign(keys, 0, []byte(small)))))
+	return keys
+}
+
+func open(keys pki.Folder, dir string) *Holder {
+	return must(Open(keys, dir, slog.New(slog.DiscardHandler)))
+}
+
+func TestOnlyALaterGenuineEditionIsTaken(t *testing.T) {
+	keys := found(t)
+	sign := func(last topology.Version, text string) topology.Edition { return must(Sign(keys, last, []byte(text))) }
+	h, second, third := open(keys, t.TempDir()), sign(1, small), sign(2, small)
+	must(0, h.Take(third))
+	altered, renumbered := sign(3, small), second
+	altered.Text, renumbered.Version = small+"timing: {grace_period: 1s}\n", 9
+
+	for name, c := range map[string]struct {
+		topology.Edition
+		complaint string
+		yields    bool // in the cluster map, to the holder's
+	}{
+		"none":                         {topology.Edition{}, "", true},
+		"an earlier one":               {second, "", true},
+		"the same":                     {third, "", false},
+		"a second one of that version": {sign(2, small+"cache: 1GiB\n"), "", true},
+		"an altered one":               {altered, "not signed", true},
+		"a renumbered one":             {renumbered, "not signed", true},
+		"another authority's":          {must(Sign(found(t), 3, []byte(small))), "not signed", true},
+		"another cluster's":            {sign(3, strings.Replace(small, "name: small", "name: other", 1)), "made with the name small", false},
+		"a later release's":            {sign(3, small+"new_setting: 1\n"), "new_setting", false},
+	} {
+		err := h.Take(c.Edition)
+		if !h.Cluster().Edition.Same(third) || (err != nil) != (c.complaint != "") || err != nil && !strings.Contains(err.Error(), c.complaint) {
+			t.Errorf("%s: runs version %d, and says %v", name, h.Cluster().Edition.Version, err)
+		}
+		if h.Supersedes(c.Edition) != c.yields {
+			t.Errorf("%s: yields is not %v", name, c.yields)
+		}
+	}
+}
+
+func TestAProcessStartsFromTheLatestSoundCopy(t *testing.T) {
+	keys, dir := found(t), t.TempDir()
+	starts := func(when string, want topology.Version) {
+		t.Helper()
+		if got := open(keys, dir).Cluster().Edition.Version; got != want {
+			t.Errorf("%s: version %d, want %d", when, got, want)
+		}
+	}
+	starts("on an empty folder", 1)
+	must(0, open(keys, dir).Take(must(Sign(keys, 2, []byte(small)))))
+	starts("after a change", 3)
+	if got := open(found(t), dir).Cluster().Edition.Version; got != 1 {
+		t.Errorf("under a new authority: version %d", got)
+	}
+	must(0, Save(keys, must(Sign(keys, 3, []byte(small+"new_setting: 1\n")))))
+	starts("with a later release's pki/trust", 3)
+	must(0, Save(keys, must(Sign(keys, 4, []byte(small)))))
+	starts("with a later pki/trust", 5)
+	must(0, os.WriteFile(filepath.Join(dir, ownFile), []byte("rot"), 0o600))
+	starts("with its own copy damaged", 5)
+	must(0, os.Remove(pki.EditionFile(keys)))
+	if _, err := Open(keys, dir, slog.Default()); err == nil || !strings.Contains(err.Error(), "copy pki/trust") {
+		t.Errorf("with no copy: %v", err)
+	}
+}
