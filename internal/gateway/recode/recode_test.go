@@ -157,7 +157,7 @@ func (w *world) entries() (entries []catalog.Entry) {
 		asked = append(asked, r.ID)
 	}
 	owned := 0
-	w.must(w.Export(w.Context(), bucket, func(e catalog.Entry) error {
+	w.must(w.Contents(0).Export(w.Context(), func(e catalog.Entry) error {
 		entries, owned = append(entries, e), owned+len(e.Extents())
 		for _, x := range e.Extents() {
 			asked = append(asked, x.Stripe) // as an audit would

@@ -96,37 +96,6 @@ func (e *Entry) UnmarshalBinary(b []byte) error {
 	return err
 }
 
-// Export visits a bucket's uploads and then its objects, one group after another, while writes go
-// on. Each is as it was at some time during the call, so an upload that is completed meanwhile may
-// come as both.
-func (c *Catalog) Export(ctx context.Context, bucket string, visit func(Entry) error) error {
-	b, err := c.readBucket(ctx, bucket)
-	if err != nil {
-		return err
-	}
-	for _, g := range c.groups {
-		err := g.export(ctx, uploadSpace+name(bucket, ""), visit, func(kv *keyValue) (*Entry, error) {
-			u, born, err := decodeUpload(kv)
-			if born != b.Born {
-				return nil, err
-			}
-			return &Entry{Bucket: bucket, Upload: u}, err
-		})
-		if err != nil {
-			return err
-		}
-		base := objectKey(bucket, "")
-		err = g.export(ctx, base, visit, func(kv *keyValue) (*Entry, error) {
-			o, err := decodeObject(string(kv.Key[len(base):]), kv)
-			return &Entry{Bucket: bucket, Object: o}, err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (g *group) export(
 	ctx context.Context, prefix string, visit func(Entry) error, parse func(*keyValue) (*Entry, error),
 ) error {

@@ -27,12 +27,14 @@ func adding(entries []Entry) (edits []Edit) {
 
 // export passes each entry through its binary form.
 func (w *world) export() (entries []Entry) {
-	w.must(w.Export(ctx, bucket, func(e Entry) error {
-		b, err := e.MarshalBinary()
-		w.must(err)
-		entries = append(entries, Entry{})
-		return entries[len(entries)-1].UnmarshalBinary(b)
-	}))
+	for _, g := range w.groups {
+		w.must(w.Contents(g.id).Export(ctx, func(e Entry) error {
+			b, err := e.MarshalBinary()
+			w.must(err)
+			entries = append(entries, Entry{})
+			return entries[len(entries)-1].UnmarshalBinary(b)
+		}))
+	}
 	return entries
 }
 

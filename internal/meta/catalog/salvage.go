@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -24,41 +23,23 @@ func (c *Catalog) Salvage(id stripe.Group) Contents {
 }
 
 // Objects gives the entry of each name, or nil, as they are now.
-func (s Contents) Objects(ctx context.Context, names []Name) (entries []*Entry, _ error) {
-	var revision int64
-	for some := range slices.Chunk(names, maxOps-maxGuards) {
-		spans := make([]span, len(some))
-		for i, n := range some {
-			spans[i] = one(objectKey(n.Bucket, n.Key))
+func (s Contents) Objects(ctx context.Context, names []Name) (entries []*Entry, err error) {
+	err = s.group.eachRecord(ctx, names, func(n Name, kv *keyValue, revision int64) (err error) {
+		e := &Entry{Bucket: n.Bucket}
+		e.Object, err = decodeObject(n.Key, kv)
+		if e.Object == nil {
+			e = nil
+		} else if e.Object.paged() {
+			err = s.group.addParts(ctx, revision, e)
 		}
-		var seen snapshot
-		var err error
-		if revision == 0 {
-			seen, err = s.group.read(ctx, linearizable, spans...)
-		} else {
-			seen, err = s.group.readSince(ctx, revision, spans...)
-		}
-		if err != nil {
-			return nil, err
-		}
-		revision = seen.revision
-		for i, n := range some {
-			e := &Entry{Bucket: n.Bucket}
-			if e.Object, err = decodeObject(n.Key, seen.first(i)); e.Object == nil {
-				e = nil
-			} else if err == nil && e.Object.paged() {
-				err = s.group.addParts(ctx, revision, e)
-			}
-			if err != nil {
-				return nil, err
-			}
-			entries = append(entries, e)
-		}
-	}
-	return entries, nil
+		entries = append(entries, e)
+		return err
+	})
+	return entries, err
 }
 
-// Export visits the group's uploads and then its objects. It does not go by the list of buckets, which may be behind.
+// Export visits the group's uploads and then its objects, while writes go on. Each is as it was at some time during the
+// call, so an upload that is completed meanwhile may come as both. It does not go by the list of buckets, which may be behind.
 func (s Contents) Export(ctx context.Context, visit func(Entry) error) error {
 	err := s.group.export(ctx, uploadSpace, visit, func(kv *keyValue) (*Entry, error) {
 		u, born, err := decodeUpload(kv)
@@ -78,13 +59,12 @@ func (s Contents) Export(ctx context.Context, visit func(Entry) error) error {
 		return err
 	}
 	return s.group.export(ctx, objectSpace, visit, func(kv *keyValue) (*Entry, error) {
-		size, n := binary.Uvarint(kv.Key[len(objectSpace):])
-		rest := string(kv.Key[len(objectSpace)+max(n, 0):])
-		if n <= 0 || size > uint64(len(rest)) {
+		n := nameOf(kv.Key)
+		if n.Bucket == "" {
 			return nil, fmt.Errorf("%w: a malformed object key", ErrCorrupt)
 		}
-		o, err := decodeObject(rest[size:], kv)
-		return &Entry{Bucket: rest[:size], Object: o}, err
+		o, err := decodeObject(n.Key, kv)
+		return &Entry{Bucket: n.Bucket, Object: o}, err
 	})
 }
 

@@ -120,29 +120,38 @@ func (c *Catalog) Current(ctx context.Context, names []Name) (map[Name]Stored, e
 	}
 	current := make(map[Name]Stored, len(names))
 	for g, names := range byGroup {
-		var revision int64
-		for some := range slices.Chunk(names, maxOps/2) {
-			var spans []span
-			for _, n := range some {
-				spans = append(spans, one(objectKey(n.Bucket, n.Key)))
-			}
-			var seen snapshot
-			var err error
-			if revision == 0 {
-				seen, err = g.read(ctx, linearizable, spans...)
-			} else {
-				seen, err = g.readSince(ctx, revision, spans...)
-			}
-			for i := 0; i < len(some) && err == nil; i++ {
-				current[some[i]], err = g.stored(ctx, seen.revision, some[i], seen.first(i))
-			}
-			revision = seen.revision
-			if err != nil {
-				return nil, err
-			}
+		err := g.eachRecord(ctx, names, func(n Name, kv *keyValue, revision int64) (err error) {
+			current[n], err = g.stored(ctx, revision, n, kv)
+			return err
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
 	return current, nil
+}
+
+// eachRecord visits each name's record, or nil, as it is now. Only the first read needs a quorum.
+func (g *group) eachRecord(ctx context.Context, names []Name, visit func(_ Name, _ *keyValue, revision int64) error) (err error) {
+	var seen snapshot
+	for some := range slices.Chunk(names, maxOps-maxGuards) {
+		var spans []span
+		for _, n := range some {
+			spans = append(spans, one(objectKey(n.Bucket, n.Key)))
+		}
+		if seen.revision == 0 {
+			seen, err = g.read(ctx, linearizable, spans...)
+		} else {
+			seen, err = g.readSince(ctx, seen.revision, spans...)
+		}
+		for i := 0; i < len(some) && err == nil; i++ {
+			err = visit(some[i], seen.first(i), seen.revision)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (g *group) stored(ctx context.Context, revision int64, n Name, kv *keyValue) (Stored, error) {

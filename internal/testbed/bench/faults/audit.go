@@ -37,13 +37,18 @@ func (r *run) audit(ctx context.Context) error {
 	}
 	live := map[stripe.ID]*holding{}
 	err = r.admin.WithCatalog(func(c *catalog.Catalog) error {
-		note := func(e catalog.Entry) error {
-			for _, extent := range e.Extents() {
-				live[extent.Stripe] = &holding{key: e.Key()}
+		for g := range stripe.Group(len(r.admin.Cluster().Groups) - 1) {
+			err := c.Contents(g).Export(ctx, func(e catalog.Entry) error {
+				for _, extent := range e.Extents() {
+					live[extent.Stripe] = &holding{key: e.Key()}
+				}
+				return nil
+			})
+			if err != nil {
+				return err
 			}
-			return nil
 		}
-		return errors.Join(c.Export(ctx, bucket, note), c.Export(ctx, finalBucket, note))
+		return nil
 	})
 	if err != nil {
 		return err
