@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/ops/admin"
 )
 
 const witnessLimit = 20 * time.Second
@@ -18,14 +18,13 @@ const witnessLimit = 20 * time.Second
 // witness waits until the nodes know of a restriction that was just made, so that no rollback can undo it unnoticed.
 // The restriction holds either way, so it is no failure if they cannot be told.
 func (f clusterFlags) witness(ctx context.Context, cat *catalog.Catalog) error {
-	cluster, err := admin.Open(f.path())
+	cluster, err := topology.Load(f.path())
 	if err != nil {
 		return err
 	}
-	defer cluster.Close()
 	ctx, cancel := context.WithTimeout(ctx, witnessLimit)
 	defer cancel()
-	if err := cat.Fences()[0].Await(ctx, len(cluster.Cluster().Sites)); err != nil {
+	if err := cat.Fences()[0].Await(ctx, len(cluster.Sites)); err != nil {
 		fmt.Fprintf(os.Stderr, "The change is in force, but the nodes do not know of it yet (%v). If the catalog is lost "+
 			"before healers and nodes run in two sites, make it again after the restore.\n", err)
 	}

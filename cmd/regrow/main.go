@@ -15,23 +15,19 @@ import (
 )
 
 type commands struct {
-	// Try it on one machine.
 	Demo  demoCmd  `cmd:"" group:"try" help:"Watch a cluster lose a node and a rack, and heal."`
 	Bench benchCmd `cmd:"" group:"try" help:"Measure healing and serving."`
 	Lab   labCmd   `cmd:"" group:"try" help:"Run a whole cluster on this machine, and break it."`
 
-	// Plan and set up a cluster.
 	Plan  planCmd  `cmd:"" group:"setup" help:"Compare the profiles on a cluster, and recommend one."`
 	Init  initCmd  `cmd:"" group:"setup" help:"Make a cluster's certificates and its first S3 key."`
 	Certs certsCmd `cmd:"" group:"setup" help:"Look after a cluster's certificates."`
 
-	// Run one process of a cluster.
 	Node    nodeCmd    `cmd:"" group:"run" help:"Run a node, which stores and rebuilds fragments."`
 	Gateway gatewayCmd `cmd:"" group:"run" help:"Run a gateway, which serves S3 and carries data between sites."`
 	Healer  healerCmd  `cmd:"" group:"run" help:"Run a healer, which watches a site and directs its repair."`
 	Meta    metaCmd    `cmd:"" group:"run" help:"Run members of etcd groups, which hold the metadata."`
 
-	// Operate a cluster.
 	Key     keyCmd     `cmd:"" group:"operate" help:"Create, list and revoke S3 keys."`
 	Bucket  bucketCmd  `cmd:"" group:"operate" help:"List buckets, and make one write-once."`
 	Backup  backupCmd  `cmd:"" group:"operate" help:"Save the metadata to a file."`

@@ -106,7 +106,7 @@ func (m *Map) Ahead(ctx context.Context, era lineage.Era, said lineage.Testimoni
 	if said.Count(m.Snapshot().Lacks) < lineage.Quorum {
 		return 0, nil
 	}
-	s, err := m.Load(ctx)
+	s, err := Load(ctx, m.etcd)
 	if err != nil || s.Era != era {
 		return 0, errors.Join(err, errors.New("the map is being read again"))
 	}

@@ -98,10 +98,7 @@ func (m *Map) Follow(ctx context.Context) {
 	})
 }
 
-// Load reads the whole map from a quorum, and leaves the snapshot alone.
-func (m *Map) Load(ctx context.Context) (*Snapshot, error) { return Load(ctx, m.etcd) }
-
-// Load reads the whole map as it is now.
+// Load reads the whole map from a quorum.
 func Load(ctx context.Context, etcd *clientv3.Client) (*Snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()

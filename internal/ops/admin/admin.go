@@ -192,7 +192,7 @@ func (c *Client) Drain(ctx context.Context, node string, drain bool) error {
 func (c *Client) withMap(ctx context.Context, f func(topology.SiteID, *clientv3.Client) error) (err error) {
 	for _, site := range c.cluster.Sites {
 		var etcd *clientv3.Client
-		if etcd, err = meta.Dial(c.cluster, c.cluster.Groups[0], site.ID, c.identity, slog.New(slog.DiscardHandler)); err != nil {
+		if etcd, err = c.dial(c.cluster.Groups[0], site.ID); err != nil {
 			return err
 		}
 		if err = clustermap.CheckStamp(ctx, etcd, c.cluster); err == nil {
@@ -204,4 +204,8 @@ func (c *Client) withMap(ctx context.Context, f func(topology.SiteID, *clientv3.
 		}
 	}
 	return fmt.Errorf("%w; check that most of the map's members are running", err)
+}
+
+func (c *Client) dial(g *topology.Group, from topology.SiteID) (*clientv3.Client, error) {
+	return meta.Dial(c.cluster, g, from, c.identity, slog.New(slog.DiscardHandler))
 }

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
@@ -30,7 +28,7 @@ func (c *Client) WithCatalog(f func(*catalog.Catalog) error) (err error) {
 func (c *Client) catalogFrom(site topology.SiteID, f func(*catalog.Catalog) error) error {
 	var groups []*clientv3.Client
 	for _, group := range c.cluster.Groups[1:] {
-		etcd, err := meta.Dial(c.cluster, group, site, c.identity, slog.New(slog.DiscardHandler))
+		etcd, err := c.dial(group, site)
 		if err != nil {
 			return err
 		}

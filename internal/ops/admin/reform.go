@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -54,7 +53,7 @@ func (c *Client) Reform(ctx context.Context, names []string) (from map[string]st
 }
 
 func (c *Client) awaitGroup(ctx context.Context, g *topology.Group, site topology.SiteID) error {
-	etcd, err := meta.Dial(c.cluster, g, site, c.identity, slog.New(slog.DiscardHandler))
+	etcd, err := c.dial(g, site)
 	if err != nil {
 		return err
 	}

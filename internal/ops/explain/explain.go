@@ -16,6 +16,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/ops/monitor"
 )
 
 // Object is the explanation of one object.
@@ -126,7 +127,7 @@ func (f Facts) volume(v *volume.Volume, extents []stripe.Extent, states map[stri
 		if n := f.Cluster.Node(id); n != nil {
 			at.Rack, at.Node, at.State = n.Rack, n.Name, cmp.Or(states[n.Name], "unreachable")
 		}
-		at.Missing = slices.Contains([]string{"removed", "unreachable", "recovering", "hung", "failed", "silent", "dead"}, at.State)
+		at.Missing = at.State == "removed" || at.State == "unreachable" || !monitor.Answers(at.State)
 		if !at.Missing && f.Silent[v.ID].Has(at.Position) {
 			at.State, at.Missing = "silent", true
 		}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/disktime"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/units"
 )
@@ -142,17 +143,14 @@ type Rival struct {
 // maxOverhead is the most storage that a recommended profile may take: what comparable systems pay.
 const maxOverhead = 1.6
 
-// mostSites is how many sites placement gives a stripe.
-const mostSites = 4
-
 // yardstick is the profile that the rival is a variant of.
 const yardstick = "rs"
 
 // Make forecasts every profile that fits the cluster, and warns of those that do not.
 func Make(c *topology.Cluster) (*Forecast, error) {
-	if len(c.Sites) > mostSites {
+	if width := placement.FullWidth(c); len(c.Sites) > width {
 		return nil, fmt.Errorf("a stripe spans %d sites, and the forecast cannot yet spread stripes over %d; "+
-			"plan for %[1]d of them, with their share of the workload", mostSites, len(c.Sites))
+			"plan for %[1]d of them, with their share of the workload", width, len(c.Sites))
 	}
 	m := newModel(c)
 	f := &Forecast{

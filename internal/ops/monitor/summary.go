@@ -41,7 +41,13 @@ func Judge(s *report.Status) Verdict {
 		fact("No healer can lead without the map's quorum, so nothing is known of the nodes.")
 	}
 	for _, site := range s.Sites {
-		switch gone := site.States["dead"] + site.States["silent"] + site.States["hung"] + site.States["failed"] + site.States["recovering"]; {
+		var gone int
+		for state, n := range site.States {
+			if !Answers(state) {
+				gone += n
+			}
+		}
+		switch {
 		case leaderless:
 		case !site.Reachable:
 			unreachable = true

@@ -188,7 +188,7 @@ func (r *restore) listSlot(ctx context.Context, id topology.NodeID, q *protocol.
 // note takes in the next stripe. silent counts each site's nodes that did not answer.
 func (s *stock) note(found listing.Stripe, silent []int) {
 	c := s.Code()
-	missing := s.Where(func(topology.NodeID) bool { return true }).Minus(found.Has)
+	missing := s.Everywhere().Minus(found.Has)
 	hidden := 0
 	for _, site := range s.Sites {
 		hidden += min(silent[site], missing.Intersect(s.Positions(site)).Len())

@@ -253,7 +253,7 @@ func readStripe(ctx context.Context, g *gather.Gatherer, from source) (runs []ru
 	for _, check := range []bool{false, true} {
 		err = g.Run(ctx, gather.Task{
 			Volume: v.Volume, Out: [][]byte{data}, ExtraWait: callLimit / 20,
-			Unusable: v.Where(func(topology.NodeID) bool { return true }).Minus(v.held),
+			Unusable: v.Everywhere().Minus(v.held),
 			Batch:    protocol.Batch{Cuts: whole, Check: check},
 			Plan:     func(s code.Situation) (*code.Plan, error) { return c.PlanRead(0, c.DataParts(), s) },
 		}).Errs[0]
