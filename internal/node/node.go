@@ -7,6 +7,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,6 +99,7 @@ func newNode(c Config, s *store.Store, disk *queue.Queue, boot protocol.Boot) *n
 
 // Run serves on l until ctx ends.
 func Run(ctx context.Context, l net.Listener, c Config) error {
+	c.FS = cmp.Or(c.FS, vfs.Default)
 	disk := queue.New(c.Self.DiskRate)
 	s, err := store.Open(c.Dir, store.Options{
 		Cluster: c.Cluster().Name, Node: c.Self.Name, Capacity: c.Self.Capacity, FS: c.FS, Log: c.Log,
@@ -317,8 +319,7 @@ func (n *node) slots() (slots []protocol.SlotUsage) {
 }
 
 func (n *node) census(context.Context, *wire.Empty) (*protocol.Holdings, error) {
-	var state protocol.NodeState
-	if n.describeDisk(&state); state.Recovering {
+	if n.store.Recovering() {
 		return nil, errors.New("the index is being rebuilt, so the slots are not all known")
 	}
 	// Tokens of era 0 are made while a new cluster waits to be founded.

@@ -32,9 +32,6 @@ type diskStamp struct {
 // rotted or cannot be written is no reason to withhold a disk's fragments: the other copies still guard the file.
 func checkStamp(c Config) (diskStamp, error) {
 	files, cluster := c.FS, c.Cluster()
-	if files == nil {
-		files = vfs.Default
-	}
 	site := cluster.Sites[c.Self.Site].Name
 	var was diskStamp
 	data, err := readStamp(files, c.Dir)

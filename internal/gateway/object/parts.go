@@ -60,12 +60,10 @@ func (a *Archive) writePart(
 
 // announce tells an owner of a part, or this gateway's packer if that is nil.
 func (a *Archive) announce(ctx context.Context, owner *topology.Process, label stripe.Label, size int) error {
-	q := &protocol.Announcement{Upload: label.Upload, Part: label.Part, Size: size}
-	if owner != nil {
-		return a.Sites.AnnouncePart(ctx, owner, q)
+	if owner == nil {
+		return a.packer.announce(label.Upload, label.Part, size)
 	}
-	_, err := a.ServeAnnouncement(ctx, q)
-	return err
+	return a.Sites.AnnouncePart(ctx, owner, &protocol.Announcement{Upload: label.Upload, Part: label.Part, Size: size})
 }
 
 // ServeAnnouncement hears of a part that is on its way.

@@ -35,7 +35,7 @@ func FuzzHandlers(f *testing.F) {
 	}
 	cluster, log := func() *topology.Cluster { return c }, slog.New(slog.DiscardHandler)
 	r := New(Config{Cluster: cluster, Client: wire.NewClient(cluster, 0, nil), Map: clustermap.New(nil, log), Log: log}, wire.NewServer(cluster, 0))
-	r.near = gather.NewSite(obliging)
+	r.near, r.Refusing = gather.NewSite(obliging), func() float32 { return 0 }
 
 	shape := code.Shape{Profile: "local", Sites: 3, PerSite: 4}
 	cd, _ := code.New(shape)

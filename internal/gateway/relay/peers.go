@@ -84,9 +84,7 @@ func (r *Relay) probe(ctx context.Context, p *peer) {
 		go r.warm(ctx, p.Process)
 	} else if err != nil && answered {
 		r.Log.Warn("another gateway does not answer", "gateway", p.Name, "error", err)
-		if r.Silenced != nil {
-			r.Silenced()
-		}
+		r.Silenced()
 	}
 	r.refresh()
 }

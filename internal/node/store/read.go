@@ -50,6 +50,12 @@ func (s *Store) ListArrivals(slot volume.Slot, after stripe.ID, limit int) (entr
 	return entries, arrivals, nil
 }
 
+// Length gives a fragment's length or ErrNotFound, from the index alone.
+func (s *Store) Length(slot volume.Slot, id stripe.ID) (int, error) {
+	p, err := s.find(keyOf(slot, id))
+	return p.length, err
+}
+
 // Want is what to read of one fragment.
 type Want struct {
 	Stripe       stripe.ID

@@ -58,11 +58,8 @@ type Witness struct {
 	synced [len(files)]bool // its name is durable
 }
 
-// Open loads what a folder holds. A nil fs is the machine's own.
+// Open loads what a folder holds.
 func Open(fs vfs.FS, dir string) *Witness {
-	if fs == nil {
-		fs = vfs.Default
-	}
 	w := &Witness{fs: fs, dir: dir, turn: make(chan struct{}, 1)}
 	w.saved.Store(&record{Tokens: map[lineage.Group]lineage.Token{}})
 	for _, name := range files {

@@ -114,9 +114,6 @@ func each(ctx context.Context, sites []*topology.Site, call func(context.Context
 	all.Wait()
 }
 
-// SilentIn counts a site's nodes that did not answer.
-func (c Census) SilentIn(site topology.SiteID) int { return countIn(c.Silent, site) }
-
 func countIn(nodes []*topology.Process, site topology.SiteID) int {
 	return len(slices.DeleteFunc(slices.Clone(nodes), func(n *topology.Process) bool { return n.Site != site }))
 }
