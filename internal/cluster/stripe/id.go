@@ -101,6 +101,15 @@ type Extent struct {
 	Length   uint32 // the object's bytes in the run, without checksums
 }
 
+// RefsOf gives each extent's stripe.
+func RefsOf(extents []Extent) []Ref {
+	refs := make([]Ref, len(extents))
+	for i, e := range extents {
+		refs[i] = Ref{ID: e.Stripe, Volume: e.Volume}
+	}
+	return refs
+}
+
 // Label is stored in front of each extent, so that the catalog can be rebuilt from fragments.
 type Label struct {
 	Bucket string `cbor:"1,keyasint"`

@@ -192,9 +192,5 @@ func (r *Recoder) recode(ctx context.Context, e catalog.Entry, w catalog.Write) 
 	} else if err = r.Catalog.Relocate(ctx, e.Bucket, o, w, copied); err == nil {
 		return nil
 	}
-	refs := make([]stripe.Ref, len(copied))
-	for i, x := range copied {
-		refs[i] = stripe.Ref{ID: x.Stripe, Volume: x.Volume}
-	}
-	return errors.Join(err, r.Catalog.Release(ctx, refs))
+	return errors.Join(err, r.Catalog.Release(ctx, stripe.RefsOf(copied)))
 }

@@ -41,9 +41,8 @@ func (s *server) store(ctx context.Context, label stripe.Label, body *checked, s
 	if err != nil {
 		return err
 	}
-	refs, written := make([]stripe.Ref, len(extents)), int64(0)
-	for i, e := range extents {
-		refs[i] = stripe.Ref{ID: e.Stripe, Volume: e.Volume}
+	var written int64
+	for _, e := range extents {
 		written += int64(e.Length)
 	}
 	switch {
@@ -54,9 +53,9 @@ func (s *server) store(ctx context.Context, label stripe.Label, body *checked, s
 	default:
 		err = publish(stored{size, sum, checksum, extents})
 	}
-	if err != nil && len(refs) > 0 {
+	if err != nil && len(extents) > 0 {
 		// Only a hint, for which the client need not wait: the healers' audit finds what it misses.
-		go s.Catalog.Release(s.ctx, refs)
+		go s.Catalog.Release(s.ctx, stripe.RefsOf(extents))
 	}
 	return err
 }

@@ -35,7 +35,7 @@ func FuzzRecords(f *testing.F) {
 		encodePart(&Part{Extents: sampleObject().Extents}),
 		encode(uploadRecord{Born: 1, Headers: Headers{User: map[string]string{"a": "b"}}}),
 		encode(reference{Bucket: bucket, Key: key}),
-		encode(logRecord{Refs: refsOf(sampleObject().Extents)}),
+		encode(logRecord{Refs: stripe.RefsOf(sampleObject().Extents)}),
 		encode(accessRecord{Secret: "s", Grants: map[string]Access{AnyBucket: ReadOnly}}),
 		encode([]uint16{1, 300}),
 		encodeBundle([]bundled{{Key: []byte(refKey(sampleObject().Extents[0])), Value: []byte(cancelled)}}),

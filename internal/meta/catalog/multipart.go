@@ -122,7 +122,7 @@ func (c *Catalog) releasePart(g *group, kv *keyValue) []clientv3.Op {
 		return nil
 	}
 	p, _ := decodePart(kv) // an unreadable part names no stripes
-	return c.log(g, logRecord{Refs: refsOf(p.Extents)})
+	return c.log(g, logRecord{Refs: stripe.RefsOf(p.Extents)})
 }
 
 // Parts lists up to limit parts with numbers above after, linearizably. limit may be MaxParts.
@@ -211,7 +211,7 @@ func (g *group) unusedStripes(ctx context.Context, revision int64, u *Upload, ch
 		if len(chosen) > 0 && chosen[0].Number == p.Number && slices.Equal(chosen[0].Extents, p.Extents) {
 			chosen = chosen[1:]
 		} else if len(unused) < maxLogged {
-			unused = append(unused, refsOf(p.Extents)...)
+			unused = append(unused, stripe.RefsOf(p.Extents)...)
 		}
 		return err
 	})

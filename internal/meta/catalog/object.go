@@ -189,9 +189,9 @@ func (s *swap) release(old *Object) []clientv3.Op {
 	case old == nil:
 		return nil
 	case old.paged():
-		return s.c.log(g, logRecord{Refs: refsOf(old.Trace), Upload: old.Upload})
+		return s.c.log(g, logRecord{Refs: stripe.RefsOf(old.Trace), Upload: old.Upload})
 	default:
-		return s.c.log(g, logRecord{Refs: refsOf(slices.Concat(old.Extents, old.Trace))})
+		return s.c.log(g, logRecord{Refs: stripe.RefsOf(slices.Concat(old.Extents, old.Trace))})
 	}
 }
 

@@ -16,14 +16,6 @@ const maxLogged = 4096
 
 const mostUnlogged = 16 * maxLogged
 
-func refsOf(extents []stripe.Extent) []stripe.Ref {
-	refs := make([]stripe.Ref, len(extents))
-	for i, e := range extents {
-		refs[i] = stripe.Ref{ID: e.Stripe, Volume: e.Volume}
-	}
-	return refs
-}
-
 // log returns the operation, if one is needed, that appends r to g's log.
 func (c *Catalog) log(g *group, r logRecord) []clientv3.Op {
 	if len(r.Refs) == 0 && r.Upload == "" {
@@ -112,7 +104,7 @@ func (g *group) released(ctx context.Context, at *stripe.Blob, before time.Time,
 		if r.Upload != "" {
 			err := g.walk(ctx, seen.revision, under(partSpace+r.Upload), func(kv *keyValue) error {
 				p, _ := decodePart(kv)
-				refs = append(refs, refsOf(p.Extents)...)
+				refs = append(refs, stripe.RefsOf(p.Extents)...)
 				return nil
 			})
 			if err != nil {

@@ -102,7 +102,7 @@ func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Wr
 		}
 		// The record is written even if only a part changes. That guards the part, and tells readers.
 		t.when = []clientv3.Cmp{unchanged(key, seen.first(0))}
-		t.then = append(c.log(g, logRecord{Refs: refsOf(old.Extents)}), clientv3.OpPut(key, encodeObject(now.Object)))
+		t.then = append(c.log(g, logRecord{Refs: stripe.RefsOf(old.Extents)}), clientv3.OpPut(key, encodeObject(now.Object)))
 		for _, p := range now.Parts {
 			t.then = append(t.then, clientv3.OpPut(partKey(o.Upload, p.Number), encodePart(&p)))
 		}

@@ -85,7 +85,7 @@ func TestSettleThousands(t *testing.T) {
 			w.must(w.Commit(ctx, bucket, o, Condition{}))
 		}
 	}
-	w.must(w.Release(ctx, refsOf(dead)))
+	w.must(w.Release(ctx, stripe.RefsOf(dead)))
 	if !slices.Equal(w.released(), ids(dead)) {
 		t.Fatal("the log is not what was released")
 	}
