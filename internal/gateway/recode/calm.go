@@ -2,7 +2,6 @@ package recode
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
@@ -13,62 +12,26 @@ const (
 	lookEvery = 10 * time.Second
 )
 
-// watch keeps the calm up to date.
-func (r *Recoder) watch(ctx context.Context) {
-	defer r.calm.set(false)
-	var clearSince time.Time
-	for ctx.Err() == nil {
-		in, deadAfter := r.SitesIn(), r.Timing().DeadAfter
+// awaitCalm returns once every site has been in for long enough. Its context ends when one is out again, or with ctx.
+func (r *Recoder) awaitCalm(ctx context.Context) (context.Context, error) {
+	wait := func() error { return pace.Sleep(ctx, min(r.Timing().DeadAfter/2, lookEvery)) }
+	for since := time.Now(); ; {
+		in := r.SitesIn()
+		if in && time.Since(since) >= calmAfter*r.Timing().DeadAfter {
+			break
+		}
+		if err := wait(); err != nil {
+			return nil, err
+		}
 		if !in {
-			clearSince = time.Time{}
-		} else if clearSince.IsZero() {
-			clearSince = time.Now()
-		}
-		r.calm.set(in && time.Since(clearSince) >= calmAfter*deadAfter)
-		pace.Sleep(ctx, min(deadAfter/2, lookEvery))
-	}
-}
-
-// calm is the time in which recoding may run.
-type calm struct {
-	mu    sync.Mutex
-	spell context.Context // nil between spells
-	end   context.CancelFunc
-	begun chan struct{} // made by whoever waits
-}
-
-func (c *calm) set(on bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch {
-	case on && c.spell == nil:
-		c.spell, c.end = context.WithCancel(context.Background())
-		if c.begun != nil {
-			close(c.begun)
-		}
-		c.begun = nil
-	case !on && c.spell != nil:
-		c.end()
-		c.spell = nil
-	}
-}
-
-// await gives a context that ends with the present spell of calm, or the next.
-func (c *calm) await(ctx context.Context) (context.Context, error) {
-	for ctx.Err() == nil {
-		c.mu.Lock()
-		if c.begun == nil {
-			c.begun = make(chan struct{})
-		}
-		spell, begun := c.spell, c.begun
-		c.mu.Unlock()
-		if spell != nil {
-			return spell, nil
-		}
-		select {
-		case <-begun:
-		case <-ctx.Done():
+			since = time.Now() // of the next look, which is the first that may find them in
 		}
 	}
-	return nil, ctx.Err()
+	calm, end := context.WithCancel(ctx)
+	go func() {
+		defer end()
+		for wait() == nil && r.SitesIn() {
+		}
+	}()
+	return calm, nil
 }

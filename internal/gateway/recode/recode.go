@@ -65,21 +65,17 @@ type Recoder struct {
 	Timing  func() topology.Timing
 	Log     *slog.Logger
 
-	calm           calm
 	copied, failed atomic.Int64 // bytes, in this pass
 }
 
 // Run recodes whenever there is reason to, until ctx ends.
 func (r *Recoder) Run(ctx context.Context) {
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	wg.Go(func() { r.watch(ctx) })
-	for {
-		spell, err := r.calm.await(ctx)
+	for ctx.Err() == nil {
+		calm, err := r.awaitCalm(ctx)
 		if err != nil {
 			return
 		}
-		r.during(spell)
+		r.during(calm)
 	}
 }
 

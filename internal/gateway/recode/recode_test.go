@@ -335,7 +335,6 @@ func TestItWaitsUntilEverySiteHasBeenInForAWhile(t *testing.T) {
 			SitesIn: clear.Load,
 			Timing:  func() topology.Timing { return topology.Timing{DeadAfter: 10 * time.Minute} },
 		}
-		go r.watch(t.Context())
 		start := time.Now()
 		go func() {
 			for _, minutes := range []time.Duration{59, 1, 70, 1} { // clear and troubled by turns
@@ -343,7 +342,7 @@ func TestItWaitsUntilEverySiteHasBeenInForAWhile(t *testing.T) {
 				time.Sleep(minutes * time.Minute)
 			}
 		}()
-		spell, err := r.calm.await(t.Context())
+		spell, err := r.awaitCalm(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}
