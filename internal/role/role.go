@@ -104,14 +104,14 @@ func (p *Process) serve(ctx context.Context) error {
 	})
 }
 
-func (p *Process) holdsMap() bool {
+func (p *Process) inMapGroup() bool {
 	return slices.ContainsFunc(p.Cluster().Groups[0].Members, func(m *topology.Process) bool { return m.Name == p.Name })
 }
 
 // fenceReformed closes this etcd member's group, which is being re-formed from it.
 func (p *Process) fenceReformed(ctx context.Context, kv clientv3.KV) error {
 	group := catalog.FenceOf(kv)
-	if p.holdsMap() {
+	if p.inMapGroup() {
 		group = clustermap.FenceOf(kv)
 	}
 	h, err := group.Read(ctx, nil)
@@ -123,7 +123,7 @@ func (p *Process) fenceReformed(ctx context.Context, kv clientv3.KV) error {
 
 // restrictions are what this etcd member keeps healers from.
 func (p *Process) restrictions() meta.Restrictions {
-	if p.holdsMap() {
+	if p.inMapGroup() {
 		return meta.Restrictions{ReadOnly: clustermap.NotHealers()}
 	}
 	return meta.Restrictions{ReadOnly: catalog.ClientPrefixes(), Secret: catalog.SecretPrefixes()}

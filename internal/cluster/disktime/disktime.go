@@ -2,7 +2,7 @@
 // streams in the time that is left. It is the one model behind `regrow plan`, the projection and the time left in
 // the status, and the testbed's disk and load take their figures from it. It is pure.
 //
-// Nothing here is fitted. Package test holds the projection against the real roles (-tags projection).
+// Nothing here is fitted. Package test compares the projection with the real roles (-tags projection).
 package disktime
 
 import (
@@ -62,7 +62,7 @@ func (d Disk) RunSeconds(clients Work, bytes float64, write bool) float64 {
 	if write {
 		accesses += SyncAccesses
 	}
-	for range 3 { // a slice that seeks is longer, and so more likely to be interrupted in its turn
+	for range 3 { // a slice that seeks is longer, and so more likely to be interrupted itself
 		interrupted = 1 - math.Exp(-clients.Calls*(SliceBytes/d.Rate+interrupted*d.Access.Seconds()))
 	}
 	accesses += interrupted * (math.Ceil(bytes/SliceBytes) - 1)

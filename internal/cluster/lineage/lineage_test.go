@@ -48,7 +48,7 @@ func TestATokenIsHeldOnceTwoNodesHaveIt(t *testing.T) {
 		held uint64
 	}{{token(12), 0}, {token(13), 0}, {Token{Era: 4, Seq: 12}, 0}, {token(10), 10}, {token(12), 12}} {
 		said[topology.NodeID(i)] = &Testimony{Tokens: map[Group]Token{"g": c.Token}}
-		if got := said.Held("g", history()).Seq; got != c.held {
+		if got := said.Witnessed("g", history()).Seq; got != c.held {
 			t.Errorf("after node %d, %d is held", i, got)
 		}
 	}

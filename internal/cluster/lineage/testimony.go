@@ -34,9 +34,9 @@ func (w Written) After(other Written) bool {
 type Testimonies map[topology.NodeID]*Testimony
 
 // Count says of how many something is true.
-func (said Testimonies) Count(holds func(*Testimony) bool) (n int) {
+func (said Testimonies) Count(test func(*Testimony) bool) (n int) {
 	for _, t := range said {
-		if holds(t) {
+		if test(t) {
 			n++
 		}
 	}
@@ -48,8 +48,8 @@ func (said Testimonies) Ahead(g Group, h *History) int {
 	return said.Count(func(t *Testimony) bool { return h.Lacks(t.Tokens[g]) })
 }
 
-// Held is the latest of h's tokens that enough nodes have reached to object later, or zero.
-func (said Testimonies) Held(g Group, h *History) Token {
+// Witnessed is the latest of h's tokens that enough nodes have reached to object later, or zero.
+func (said Testimonies) Witnessed(g Group, h *History) Token {
 	var own []Token
 	for _, t := range said {
 		if token := t.Tokens[g]; token.Era == h.Head.Era && !h.Lacks(token) {

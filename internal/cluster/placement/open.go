@@ -112,7 +112,7 @@ func (h *Health) Open(volumes map[volume.ID]*volume.Volume, next volume.ID, n in
 	for sites := h.roomy(); len(opened) < n && h.Refusal() == nil; next++ {
 		v := &volume.Volume{ID: next, Epoch: 1, Shape: h.shape(h.Sites())}
 		// Plans break ties by the order of a volume's sites, so that order varies: by rotation, which
-		// shares out the data fragments exactly, and by a shuffle after each full turn.
+		// shares out the data fragments exactly, and by a shuffle after each full round.
 		if len(opened)%len(sites) == 0 {
 			rng.Shuffle(len(sites), func(i, j int) { sites[i], sites[j] = sites[j], sites[i] })
 		}

@@ -125,7 +125,7 @@ func (a *Archive) takeCoded(ctx context.Context, kind placement.Kind, size int) 
 	return a.coded.Take(ctx, coded)
 }
 
-// choose takes the writable volumes in turn. It passes over those that refused this stripe or have a
+// choose takes the writable volumes in rotation. It passes over those that refused this stripe or have a
 // node that has just failed a write, but comes back to them if nothing else turns up.
 func (a *Archive) choose(ctx context.Context, kind placement.Kind, refused []*volume.Volume) (*volume.Volume, error) {
 	for start := time.Now(); ; {

@@ -111,7 +111,7 @@ func (r *Recoder) pass(ctx context.Context, shards []Shard) (copied, failed int6
 	return r.copied.Swap(0), r.failed.Swap(0), err
 }
 
-// walk stops early if the shard goes to another gateway. The cursor passes only objects that have had their turn.
+// walk stops early if the shard goes to another gateway. The cursor passes only objects that have been tried.
 func (r *Recoder) walk(ctx context.Context, s Shard) error {
 	after, err := r.Cursors.Load(ctx, s)
 	for saved := time.Now(); err == nil && slices.Contains(r.Shards(), s); {

@@ -1,8 +1,8 @@
 // Package relay carries data between sites. It runs in every gateway, and nothing else sends data
-// over a link, so this is the one place where pieces are added up, repair is held to its budget,
+// over a link, so this is the one place where pieces are added up, repair is kept to its budget,
 // and bytes are counted.
 //
-// Any of a site's gateways can do any job, so losing one does not cut the site off.
+// Any of a site's gateways can do any of this, so losing one does not cut the site off.
 package relay
 
 import (
@@ -176,7 +176,7 @@ func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.Gate
 
 // serveSum answers for this site, or passes a node's question on to another.
 func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
-	held, err := gather.Memory(q)
+	needed, err := gather.Memory(q)
 	switch {
 	case err != nil:
 		return nil, err
@@ -195,7 +195,7 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 	if err != nil {
 		return nil, err
 	}
-	pieces, err := r.sum(ctx, q, held)
+	pieces, err := r.sum(ctx, q, needed)
 	if err != nil {
 		leave()
 		return nil, err
@@ -248,8 +248,8 @@ func (r *Relay) answersTo(asker string) *buffer.Budget {
 	return r.answers[asker]
 }
 
-func (r *Relay) sum(ctx context.Context, q *protocol.SumRequest, held int) (*protocol.Pieces, error) {
-	release, err := r.summing[q.Batch.Class].Take(ctx, held)
+func (r *Relay) sum(ctx context.Context, q *protocol.SumRequest, needed int) (*protocol.Pieces, error) {
+	release, err := r.summing[q.Batch.Class].Take(ctx, needed)
 	if err != nil {
 		return nil, err
 	}

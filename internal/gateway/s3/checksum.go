@@ -72,7 +72,7 @@ func newChecked(source io.Reader, c claim) (*checked, error) {
 	return k, nil
 }
 
-// checkedBody is the request's body, held to its Content-MD5 and to the claim.
+// checkedBody is the request's body, which must match its Content-MD5 and the claim.
 func (r *request) checkedBody(c claim) (*checked, error) {
 	k, err := newChecked(&r.body, c)
 	if err != nil {

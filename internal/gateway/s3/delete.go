@@ -26,14 +26,14 @@ func (s *server) deleteObject(r *request) error {
 	return r.noContent()
 }
 
-// doomed is one key of a batch delete.
-type doomed struct {
+// deletion is one key of a batch delete.
+type deletion struct {
 	Key, ETag              string
 	VersionID              string `xml:"VersionId"`
 	Size, LastModifiedTime string
 }
 
-func (d doomed) check(bucket string) error {
+func (d deletion) check(bucket string) error {
 	switch {
 	case d.Key == "":
 		return invalidArgument("The key is empty.")
@@ -52,7 +52,7 @@ func (s *server) deleteObjects(r *request) error {
 	}
 	var batch struct {
 		Quiet  bool
-		Object []doomed
+		Object []deletion
 	}
 	if err := r.readXML(&batch, claim); err != nil {
 		return err
@@ -84,7 +84,7 @@ func (s *server) deleteObjects(r *request) error {
 }
 
 // deleteAll deletes each key by itself. Once the catalog has failed to answer, it does not wait for it again.
-func (s *server) deleteAll(bucket string, keys []doomed) []error {
+func (s *server) deleteAll(bucket string, keys []deletion) []error {
 	errs := make([]error, len(keys))
 	var down atomic.Bool
 	var g errgroup.Group

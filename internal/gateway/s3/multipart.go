@@ -246,7 +246,7 @@ func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error
 	return o, s.storeTrace(r.ctx, label, o, chosen, func() error { return s.Catalog.Complete(s.ctx, u, chosen, o, condition) })
 }
 
-// checkWhole holds a multipart object to what the request that completes it says about all of it.
+// checkWhole compares a multipart object with what the request that completes it says about all of it.
 func (r *request) checkWhole(c catalog.Checksum, parts int, size int64) error {
 	if want := r.header("X-Amz-Mp-Object-Size"); want != "" && want != strconv.FormatInt(size, 10) {
 		return refusal(http.StatusBadRequest, "InvalidRequest", "The parts hold %d bytes, not %s.", size, want)

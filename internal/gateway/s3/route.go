@@ -110,11 +110,11 @@ func route(r *request) (*operation, error) {
 	}
 	op := &operations[i]
 	for param := range r.http.QueryArgs().All() {
-		// Parameters that start with "x-" are a client's own notes, or were taken as a signature or as headers.
+		// Parameters that start with "x-" are a client's own, or were taken as a signature or as headers.
 		name := string(param)
 		lower := strings.ToLower(name)
-		note := strings.HasPrefix(lower, "x-") && (r.hasQuery("X-Amz-Signature") || !strings.HasPrefix(lower, "x-amz-"))
-		if !note && name != op.selector && !slices.Contains(op.params, name) {
+		ignored := strings.HasPrefix(lower, "x-") && (r.hasQuery("X-Amz-Signature") || !strings.HasPrefix(lower, "x-amz-"))
+		if !ignored && name != op.selector && !slices.Contains(op.params, name) {
 			return nil, notImplemented("%s with ?%s", method, name)
 		}
 	}

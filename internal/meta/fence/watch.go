@@ -106,7 +106,7 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 	case !g.nodes.inform(ctx, g.id, h, said):
 		return nil
 	}
-	held := said.Held(g.id, h)
+	held := said.Witnessed(g.id, h)
 	if max(held.Seq, h.Vouched[g.Site]) < h.Head.Seq && g.nodes.hand(ctx, g.id, h, said) {
 		held = h.Head
 	}

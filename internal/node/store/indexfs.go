@@ -51,7 +51,7 @@ func (x *indexFS) onDisk(change func() error) bool {
 	return err == nil
 }
 
-func (x *indexFS) holder(name string) vfs.FS {
+func (x *indexFS) fsOf(name string) vfs.FS {
 	if info, err := x.memory.Stat(name); err == nil && !info.IsDir() {
 		return x.memory
 	}
@@ -91,10 +91,10 @@ func (x *indexFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (x *indexFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	return x.holder(name).Open(name, opts...)
+	return x.fsOf(name).Open(name, opts...)
 }
 
-func (x *indexFS) Stat(name string) (vfs.FileInfo, error) { return x.holder(name).Stat(name) }
+func (x *indexFS) Stat(name string) (vfs.FileInfo, error) { return x.fsOf(name).Stat(name) }
 
 // List fails only until it has once succeeded. Pebble lists again for files to clear away, by when it
 // may have begun a compaction, and an Open that fails then ends the process.
@@ -116,7 +116,7 @@ func (x *indexFS) Remove(name string) error {
 }
 
 func (x *indexFS) Rename(from, to string) error {
-	if x.holder(from) == vfs.FS(x.memory) {
+	if x.fsOf(from) == vfs.FS(x.memory) {
 		return x.memory.Rename(from, to)
 	}
 	x.onDisk(func() error { return x.FS.Rename(from, to) })

@@ -98,8 +98,8 @@ func (w *Witness) FirstEpoch() volume.Epoch { return w.saved.Load().FirstEpoch }
 // Replace keeps a later token in the place of old. It does nothing if the node has some other than old.
 func (w *Witness) Replace(ctx context.Context, g lineage.Group, old, later lineage.Token) error {
 	return w.change(ctx, func(r *record) bool {
-		held, known := r.Tokens[g]
-		if held != old || !later.After(old) || !known && (len(r.Tokens) >= maxGroups || len(g) > maxName) {
+		kept, known := r.Tokens[g]
+		if kept != old || !later.After(old) || !known && (len(r.Tokens) >= maxGroups || len(g) > maxName) {
 			return false
 		}
 		r.Tokens[g] = later

@@ -201,8 +201,8 @@ func (r *run) fits(plan *code.Plan, g group) bool {
 		room = protocol.MaxPieceBytes
 	}
 	tooLarge := func(s *code.Source) bool {
-		largest, held := rowsOf(s)
-		return largest*row > protocol.MaxPieceBytes || held*row > protocol.SumBytes
+		largest, total := rowsOf(s)
+		return largest*row > protocol.MaxPieceBytes || total*row > protocol.SumBytes
 	}
 	return plan.Intake(r.Volume.Index(r.Site))*float64(row*r.Batch.Parts) <= float64(room) && !slices.ContainsFunc(plan.Sources, tooLarge)
 }

@@ -45,7 +45,7 @@ func (d Distrust) Apply(t Task) Task {
 // RetryWrong gets a right output although some helper gave a wrong piece. attempt runs the task again, checks the
 // output, and gives the helpers that it asked, and an error that is wrong if the check failed.
 //
-// First every helper examines its fragment: one that is bad is discarded, and so repaired in its turn. If all are
+// First every helper examines its fragment: one that is bad is discarded, and so repaired too. If all are
 // good, then a helper computes wrongly, and each is left out in turn. That one is returned.
 func RetryWrong(wrong error, attempt func(Distrust) (asked code.Set, err error)) (faulty code.Set, err error) {
 	asked, err := attempt(Distrust{Examine: true})

@@ -44,7 +44,7 @@ const (
 // NewSite returns a Site for a process that has no other use for a table of its peers.
 func NewSite(help Help) *Site { return &Site{Help: help, Peers: new(health.Table)} }
 
-// Memory is how many bytes Sum holds for a request, which it checks.
+// Memory is how many bytes Sum needs for a request, which it checks.
 func Memory(q *protocol.SumRequest) (int, error) {
 	source, err := code.ParseSource(q.Source)
 	if err != nil {
@@ -53,20 +53,20 @@ func Memory(q *protocol.SumRequest) (int, error) {
 	if len(q.Nodes) != len(source.Helpers) {
 		return 0, fmt.Errorf("%d nodes for %d helpers", len(q.Nodes), len(source.Helpers))
 	}
-	largest, held := rowsOf(source)
-	if held*q.Batch.RowBytes() > protocol.SumBytes {
+	largest, total := rowsOf(source)
+	if total*q.Batch.RowBytes() > protocol.SumBytes {
 		return 0, errors.New("a sum is too large")
 	}
-	return held * q.Batch.RowBytes(), q.Batch.Validate(largest)
+	return total * q.Batch.RowBytes(), q.Batch.Validate(largest)
 }
 
-// rowsOf gives the most rows in any one read or message for a source, and those that its sum holds.
-func rowsOf(s *code.Source) (largest, held int) {
-	largest, held = s.Rows(), s.Rows()
+// rowsOf gives the most rows in any one read or message for a source, and those that its sum has in memory.
+func rowsOf(s *code.Source) (largest, total int) {
+	largest, total = s.Rows(), s.Rows()
 	for _, h := range s.Helpers {
-		largest, held = max(largest, h.Rows(), len(h.Parts)), held+h.Rows()
+		largest, total = max(largest, h.Rows(), len(h.Parts)), total+h.Rows()
 	}
-	return largest, held
+	return largest, total
 }
 
 // Sum gives this site's part in a plan, and the bytes that its helpers sent for it.

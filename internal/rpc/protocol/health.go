@@ -37,7 +37,7 @@ func ReadMeter(boot Boot, c *report.Counter, r Receipt) Meter {
 	return Meter{boot, now, recorded}
 }
 
-// Damage counts, for each volume, the times that a node found a fragment bad.
+// Damage has, for each volume in which a node has lost fragments, the number of its last such find.
 type Damage map[volume.ID]uint64
 
 // NodePoll is a healer's heartbeat to a node.
@@ -105,7 +105,7 @@ type GatewayPoll struct {
 // GatewayState is a gateway's answer to it.
 type GatewayState struct {
 	Meter
-	Views    map[topology.SiteID]placement.View // of the other sites that it can reach
+	Views    map[topology.SiteID]placement.View // of the sites that it can reach
 	Sent     []Traffic                          // by receiving site
 	LinkWait time.Duration                      // for which its links have held repair back, since it started
 	Refusing float32                            `cbor:",omitzero"` // the share of the last seconds' S3 requests that it had no room for

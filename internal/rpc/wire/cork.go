@@ -16,26 +16,26 @@ const (
 )
 
 // corked lies under TLS, which makes a system call for each record of 16 KiB, and so wakes the
-// receiver for each. A full record is nearly always followed by more, so it is held back until a
+// receiver for each. A full record is nearly always followed by more, so it is kept back until a
 // short one comes, or for corkDelay at most.
 type corked struct {
 	net.Conn
 	mu      sync.Mutex
-	held    []byte
-	holding bool // see together
+	unsent  []byte
+	joining bool // see together
 	timer   *time.Timer
 	err     error
 }
 
-// together holds back all that write writes, short records too, for a writer that knows where its message ends.
+// together keeps back all that write writes, short records too, for a writer that knows where its message ends.
 func (c *corked) together(write func() error) error {
 	c.mu.Lock()
-	c.holding = true
+	c.joining = true
 	c.mu.Unlock()
 	err := write()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.holding = false
+	c.joining = false
 	c.flush()
 	return cmp.Or(err, c.err)
 }
@@ -43,22 +43,22 @@ func (c *corked) together(write func() error) error {
 func (c *corked) Write(record []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.held)+len(record) > corkSize {
+	if len(c.unsent)+len(record) > corkSize {
 		c.flush()
 	}
-	last := len(record) < fullRecord && !c.holding
+	last := len(record) < fullRecord && !c.joining
 	switch {
 	case c.err != nil:
 		return 0, c.err
-	case c.held == nil && (last || len(record) > corkSize):
+	case c.unsent == nil && (last || len(record) > corkSize):
 		return c.Conn.Write(record)
-	case c.held == nil:
-		c.held = buffer.Get(corkSize)[:0]
-		if !c.holding {
+	case c.unsent == nil:
+		c.unsent = buffer.Get(corkSize)[:0]
+		if !c.joining {
 			c.timer = time.AfterFunc(corkDelay, c.expire)
 		}
 	}
-	c.held = append(c.held, record...)
+	c.unsent = append(c.unsent, record...)
 	if last {
 		c.flush()
 	}
@@ -79,10 +79,10 @@ func (c *corked) flush() {
 		c.timer.Stop()
 		c.timer = nil
 	}
-	if c.held != nil {
-		_, c.err = c.Conn.Write(c.held)
-		buffer.Put(c.held)
-		c.held = nil
+	if c.unsent != nil {
+		_, c.err = c.Conn.Write(c.unsent)
+		buffer.Put(c.unsent)
+		c.unsent = nil
 	}
 }
 
