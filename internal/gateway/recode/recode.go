@@ -65,21 +65,17 @@ type Recoder struct {
 	Timing  func() topology.Timing
 	Log     *slog.Logger
 
-	calm           calm
 	copied, failed atomic.Int64 // bytes, in this pass
 }
 
 // Run recodes whenever there is reason to, until ctx ends.
 func (r *Recoder) Run(ctx context.Context) {
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	wg.Go(func() { r.watch(ctx) })
-	for {
-		spell, err := r.calm.await(ctx)
+	for ctx.Err() == nil {
+		calm, err := r.awaitCalm(ctx)
 		if err != nil {
 			return
 		}
-		r.during(spell)
+		r.during(calm)
 	}
 }
 
@@ -115,7 +111,7 @@ func (r *Recoder) pass(ctx context.Context, shards []Shard) (copied, failed int6
 	return r.copied.Swap(0), r.failed.Swap(0), err
 }
 
-// walk stops early if the shard goes to another gateway. The cursor passes only objects that have had their turn.
+// walk stops early if the shard goes to another gateway. The cursor passes only objects that have been tried.
 func (r *Recoder) walk(ctx context.Context, s Shard) error {
 	after, err := r.Cursors.Load(ctx, s)
 	for saved := time.Now(); err == nil && slices.Contains(r.Shards(), s); {
@@ -192,9 +188,5 @@ func (r *Recoder) recode(ctx context.Context, e catalog.Entry, w catalog.Write) 
 	} else if err = r.Catalog.Relocate(ctx, e.Bucket, o, w, copied); err == nil {
 		return nil
 	}
-	refs := make([]stripe.Ref, len(copied))
-	for i, x := range copied {
-		refs[i] = stripe.Ref{ID: x.Stripe, Volume: x.Volume}
-	}
-	return errors.Join(err, r.Catalog.Release(ctx, refs))
+	return errors.Join(err, r.Catalog.Release(ctx, stripe.RefsOf(copied)))
 }
