@@ -1,8 +1,8 @@
 // Package relay carries data between sites. It runs in every gateway, and nothing else sends data
-// over a link, so this is the one place where pieces are added up, repair is held to its budget,
+// over a link, so this is the one place where pieces are added up, repair is kept to its budget,
 // and bytes are counted.
 //
-// Any of a site's gateways can do any job, so losing one does not cut the site off.
+// Any of a site's gateways can do any of this, so losing one does not cut the site off.
 package relay
 
 import (
@@ -47,8 +47,8 @@ type Config struct {
 	Map     *clustermap.Map
 	Log     *slog.Logger
 
-	Refusing func() float32 // optional: the share of S3 requests, which its healer is told
-	Silenced func()         // optional: is called when another gateway stops answering
+	Refusing func() float32 // the share of S3 requests, which its healer is told
+	Silenced func()         // is called when another gateway stops answering
 }
 
 // Relay is one gateway's side of the links.
@@ -165,10 +165,7 @@ func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.Gate
 	r.mu.Lock()
 	r.told, r.toldAt = *q, time.Now()
 	r.mu.Unlock()
-	state := &protocol.GatewayState{Views: r.refresh()}
-	if r.Refusing != nil {
-		state.Refusing = r.Refusing()
-	}
+	state := &protocol.GatewayState{Views: r.refresh(), Refusing: r.Refusing()}
 	state.Meter = protocol.ReadMeter(r.boot, &r.totals, q.Receipt)
 	for to, l := range r.links {
 		state.Sent = append(state.Sent, r.Sent(topology.SiteID(to)))
@@ -179,7 +176,7 @@ func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.Gate
 
 // serveSum answers for this site, or passes a node's question on to another.
 func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
-	held, err := gather.Memory(q)
+	needed, err := gather.Memory(q)
 	switch {
 	case err != nil:
 		return nil, err
@@ -198,7 +195,7 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 	if err != nil {
 		return nil, err
 	}
-	pieces, err := r.sum(ctx, q, held)
+	pieces, err := r.sum(ctx, q, needed)
 	if err != nil {
 		leave()
 		return nil, err
@@ -251,8 +248,8 @@ func (r *Relay) answersTo(asker string) *buffer.Budget {
 	return r.answers[asker]
 }
 
-func (r *Relay) sum(ctx context.Context, q *protocol.SumRequest, held int) (*protocol.Pieces, error) {
-	release, err := r.summing[q.Batch.Class].Take(ctx, held)
+func (r *Relay) sum(ctx context.Context, q *protocol.SumRequest, needed int) (*protocol.Pieces, error) {
+	release, err := r.summing[q.Batch.Class].Take(ctx, needed)
 	if err != nil {
 		return nil, err
 	}

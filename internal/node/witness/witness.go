@@ -58,11 +58,8 @@ type Witness struct {
 	synced [len(files)]bool // its name is durable
 }
 
-// Open loads what a folder holds. A nil fs is the machine's own.
+// Open loads what a folder holds.
 func Open(fs vfs.FS, dir string) *Witness {
-	if fs == nil {
-		fs = vfs.Default
-	}
 	w := &Witness{fs: fs, dir: dir, turn: make(chan struct{}, 1)}
 	w.saved.Store(&record{Tokens: map[lineage.Group]lineage.Token{}})
 	for _, name := range files {
@@ -101,8 +98,8 @@ func (w *Witness) FirstEpoch() volume.Epoch { return w.saved.Load().FirstEpoch }
 // Replace keeps a later token in the place of old. It does nothing if the node has some other than old.
 func (w *Witness) Replace(ctx context.Context, g lineage.Group, old, later lineage.Token) error {
 	return w.change(ctx, func(r *record) bool {
-		held, known := r.Tokens[g]
-		if held != old || !later.After(old) || !known && (len(r.Tokens) >= maxGroups || len(g) > maxName) {
+		kept, known := r.Tokens[g]
+		if kept != old || !later.After(old) || !known && (len(r.Tokens) >= maxGroups || len(g) > maxName) {
 			return false
 		}
 		r.Tokens[g] = later
