@@ -59,8 +59,13 @@ These were tried only on a simple model of one disk's queue, which gave 108 ms f
 | | rate | read p99, ms | |
 |---|---|---|---|
 | A large write also waits until a read interrupts the run, and shares its seek back | +1.4% | 104 | Not built. |
-| Slices of 8, 9 and 12 MiB | +1.4, 2.1, 4.4% | 103, 106, 117 | See below. |
+| Slices of 8, 9 and 12 MiB | +1.4, 2.1, 4.4% | 103, 106, 117 | Not built: the reads have no room to give. |
 
 Nor did we build reading a fragment from its new holder before the volume is swapped. Reads of lost fragments take about an eighth of a healing disk in a lab, where half the volumes are under way at once. At full size only 4% are.
+
+## Afterwards, in real time
+
+Three runs of the first command at 578cdc0 gave 11.0, 11.6 and 10.8 MB/s, with read p99s of 98 → 144, 86 → 267 and 87 → 287 ms. Of their 47 steps of 3 s, nine had a p99 over 200 ms.
+Seven of those are the only steps in which the probe of the machine's own disk took over 40 ms. So the mended causes do not show here: the lab still measures its machine as much as the product.
 
 **A wrong guess** was that the members' time went on polling.
