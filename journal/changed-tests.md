@@ -499,3 +499,8 @@ The test now checks the fragments before it gives up for that reason, so it name
 ## A fault run for two cores
 
 `TestPromisesHoldUnderFaultsAndALightLoad` is new. The six other fault runs are unchanged, and run with `./test/run --all`. [On two cores](suite-time.md) three of them were tried, and failed for lack of time.
+
+## The backup's age
+
+`TestTheDashboardAndAlertsAskForWhatIsExported` demands that every series which an alert names exists. The new alert names the last backup's age, and that lab had taken none.
+It now takes one first. The demand is the same.

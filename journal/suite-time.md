@@ -27,7 +27,8 @@ On 32 cores the trouble was waiting.
 - Subtests join the queue for cores last, and the fault runs are subtests of a minute each. Labs now go before simulations.
 
 `.ci/run` then passed in 689 s on 30 cores, beside other work that kept the load average between 90 and 370. It used 10,800 processor-seconds, which is 340 s of 32 cores.
-It was not timed on an idle machine.
+On an idle machine with an empty build cache it took 628 s. The clusters waited for `node/store` and `admission`, which under the detector keep a few cores busy
+for 140 and 70 s. They now run beside the clusters too.
 
 ## The fault run that did not fit
 

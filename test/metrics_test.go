@@ -137,7 +137,8 @@ func TestTheDashboardAndAlertsAskForWhatIsExported(t *testing.T) {
 		return all
 	})
 
-	// Give every panel something to show: a repair, reads, and a write that fails.
+	// Give every panel something to show: a backup, a repair, reads, and a write that fails.
+	c.Run("backup", filepath.Join(t.TempDir(), "backup"))
 	victim := c.Processes("node", c.Sites[0])[0]
 	c.Lab("destroy", victim.Name)
 	c.AwaitState("dead", victim.Name)
