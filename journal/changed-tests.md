@@ -511,3 +511,8 @@ The test now checks the fragments before it gives up for that reason, so it name
 | `TestNothingRunsWithTheSitesReordered` | Also demands that `apply` refuses the file. It then signs it as a new version 1, and demands the same of every role as before. |
 | `TestEachEndpointOpensForItsRolesAlone` | Has the healer's two new calls. |
 | the fault runs' full disk | Sets the capacity by a new edition instead of an edit of the file, and restarts the nodes as before. Handing it over waits up to 3 s for a healer that is paused. |
+
+## The backup's age
+
+`TestTheDashboardAndAlertsAskForWhatIsExported` demands that every series which an alert names exists. The new alert names the last backup's age, and that lab had taken none.
+It now takes one first. The demand is the same.

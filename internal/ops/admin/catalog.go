@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
@@ -29,8 +27,13 @@ func (c *Client) WithCatalog(f func(*catalog.Catalog) error) (err error) {
 
 func (c *Client) catalogFrom(site topology.SiteID, f func(*catalog.Catalog) error) error {
 	var groups []*clientv3.Client
+<<<<<<< HEAD
 	for _, group := range c.Cluster().Groups[1:] {
 		etcd, err := meta.Dial(c.Cluster(), group, site, c.identity, slog.New(slog.DiscardHandler))
+=======
+	for _, group := range c.cluster.Groups[1:] {
+		etcd, err := c.dial(group, site)
+>>>>>>> main
 		if err != nil {
 			return err
 		}
