@@ -41,7 +41,7 @@ func (*benchCatalogCmd) Help() string {
 }
 
 func (c *benchCatalogCmd) Run(ctx context.Context) error {
-	cluster, err := topology.Load(c.path())
+	cluster, err := c.applied()
 	if err != nil {
 		return err
 	}

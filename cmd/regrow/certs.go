@@ -3,10 +3,8 @@ package main
 import (
 	"fmt"
 	"io"
-	"log/slog"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/rpc/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -31,7 +29,7 @@ func (*certsRenewCmd) Help() string {
 }
 
 func (c *certsRenewCmd) Run() error {
-	held, err := edition.Open(c.keys(), "", slog.Default())
+	cluster, err := c.applied()
 	if err != nil {
 		return err
 	}
@@ -39,7 +37,7 @@ func (c *certsRenewCmd) Run() error {
 	if c.Within != nil {
 		window = *c.Within
 	}
-	issued, err := pki.Renew(c.keys(), held.Cluster(), window)
+	issued, err := pki.Renew(c.keys(), cluster, window)
 	if err != nil {
 		return err
 	}

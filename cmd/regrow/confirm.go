@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -18,11 +17,7 @@ const witnessLimit = 20 * time.Second
 // witness waits until the nodes know of a restriction that was just made, so that no rollback can undo it unnoticed.
 // The restriction holds either way, so it is no failure if they cannot be told.
 func (f clusterFlags) witness(ctx context.Context, cat *catalog.Catalog) error {
-<<<<<<< HEAD
-	cluster, err := admin.Open(f.keys())
-=======
-	cluster, err := topology.Load(f.path())
->>>>>>> main
+	cluster, err := f.applied()
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/ops/web"
 	"github.com/regrow-archive/regrow/internal/role"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
@@ -38,6 +39,8 @@ func (f clusterFlags) path() string {
 
 // keys gives the pki folder. Commands take the topology from there, and never from a file that may have been edited.
 func (f clusterFlags) keys() pki.Folder { return pki.Beside(f.path()) }
+
+func (f clusterFlags) applied() (*topology.Cluster, error) { return edition.Read(f.keys()) }
 
 // roleFlags says which process of which cluster to run.
 type roleFlags struct {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -39,10 +38,10 @@ func (c *initCmd) Run() error {
 		return err
 	}
 	keys := pki.Beside(c.Cluster)
-	held, unsigned := edition.Open(keys, "", slog.Default())
-	if unsigned == nil && held.Cluster().Edition.Text != string(text) {
+	applied, unsigned := edition.Read(keys)
+	if unsigned == nil && applied.Edition.Text != string(text) {
 		return fmt.Errorf("%s differs from version %d of the topology; change a cluster with `regrow apply %[1]s`. "+
-			"If no process has been started yet, remove %[3]s and run this again", c.Cluster, held.Cluster().Edition.Version, pki.EditionFile(keys))
+			"If no process has been started yet, remove %[3]s and run this again", c.Cluster, applied.Edition.Version, pki.EditionFile(keys))
 	}
 	issued, err := pki.Init(keys, cluster, true)
 	if err != nil {

@@ -28,8 +28,6 @@ type commands struct {
 	Healer  healerCmd  `cmd:"" group:"run" help:"Run a healer, which watches a site and directs its repair."`
 	Meta    metaCmd    `cmd:"" group:"run" help:"Run members of etcd groups, which hold the metadata."`
 
-<<<<<<< HEAD
-	// Operate a cluster.
 	Apply    applyCmd    `cmd:"" group:"operate" help:"Change the topology: show what a cluster file would do, and do it."`
 	Topology topologyCmd `cmd:"" group:"operate" help:"Print the cluster file that the cluster runs."`
 	Key      keyCmd      `cmd:"" group:"operate" help:"Create, list and revoke S3 keys."`
@@ -44,20 +42,6 @@ type commands struct {
 	Check    checkCmd    `cmd:"" group:"operate" help:"Name the objects that are unreadable or lack a fragment."`
 	Explain  explainCmd  `cmd:"" group:"operate" help:"Show where an object is, and what repairing it would take."`
 	Console  consoleCmd  `cmd:"" group:"operate" help:"Serve the web console, and the metrics of the whole cluster."`
-=======
-	Key     keyCmd     `cmd:"" group:"operate" help:"Create, list and revoke S3 keys."`
-	Bucket  bucketCmd  `cmd:"" group:"operate" help:"List buckets, and make one write-once."`
-	Backup  backupCmd  `cmd:"" group:"operate" help:"Save the metadata to a file."`
-	Restore restoreCmd `cmd:"" group:"operate" help:"Rebuild lost metadata from a backup and the fragments."`
-	Reform  reformCmd  `cmd:"" group:"operate" help:"Start an etcd group that has lost its majority again, from a member that is left."`
-	Budget  budgetCmd  `cmd:"" group:"operate" help:"Set how fast repair may use the links."`
-	Drain   drainCmd   `cmd:"" group:"operate" help:"Move everything off some nodes."`
-	Reclaim reclaimCmd `cmd:"" group:"operate" help:"Let the erasing of unreferenced data go on after it has stopped."`
-	Status  statusCmd  `cmd:"" group:"operate" help:"Show how the cluster is."`
-	Check   checkCmd   `cmd:"" group:"operate" help:"Name the objects that are unreadable or lack a fragment."`
-	Explain explainCmd `cmd:"" group:"operate" help:"Show where an object is, and what repairing it would take."`
-	Console consoleCmd `cmd:"" group:"operate" help:"Serve the web console, and the metrics of the whole cluster."`
->>>>>>> main
 }
 
 var groups = []kong.Group{

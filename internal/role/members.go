@@ -31,7 +31,7 @@ func RunMembers(ctx context.Context, keys pki.Folder, dir string, log *slog.Logg
 	var all sync.WaitGroup
 	defer all.Wait()
 	for first := true; ; first = false {
-		names, err := localMembers(keys, log)
+		names, err := localMembers(keys)
 		if first && len(names) == 0 {
 			return cmp.Or(err, errors.New("no etcd member of the topology has both its address and its pki/identity/NAME on this machine"))
 		}
@@ -60,12 +60,12 @@ func RunMembers(ctx context.Context, keys pki.Folder, dir string, log *slog.Logg
 	}
 }
 
-func localMembers(keys pki.Folder, log *slog.Logger) (names []string, _ error) {
-	held, err := edition.Open(keys, "", log)
+func localMembers(keys pki.Folder) (names []string, _ error) {
+	c, err := edition.Read(keys)
 	if err != nil {
 		return nil, err
 	}
-	for _, g := range held.Cluster().Groups {
+	for _, g := range c.Groups {
 		for _, m := range g.Members {
 			if _, err := pki.Load(keys, m.Name); err != nil {
 				continue

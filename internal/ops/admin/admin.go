@@ -204,11 +204,7 @@ func (c *Client) Drain(ctx context.Context, node string, drain bool) error {
 func (c *Client) withMap(ctx context.Context, f func(topology.SiteID, *clientv3.Client) error) (err error) {
 	for _, site := range c.Cluster().Sites {
 		var etcd *clientv3.Client
-<<<<<<< HEAD
-		if etcd, err = meta.Dial(c.Cluster(), c.Cluster().Groups[0], site.ID, c.identity, slog.New(slog.DiscardHandler)); err != nil {
-=======
-		if etcd, err = c.dial(c.cluster.Groups[0], site.ID); err != nil {
->>>>>>> main
+		if etcd, err = c.dial(c.Cluster().Groups[0], site.ID); err != nil {
 			return err
 		}
 		if err = clustermap.CheckStamp(ctx, etcd, c.Cluster()); err == nil {
@@ -223,5 +219,5 @@ func (c *Client) withMap(ctx context.Context, f func(topology.SiteID, *clientv3.
 }
 
 func (c *Client) dial(g *topology.Group, from topology.SiteID) (*clientv3.Client, error) {
-	return meta.Dial(c.cluster, g, from, c.identity, slog.New(slog.DiscardHandler))
+	return meta.Dial(c.Cluster(), g, from, c.identity, slog.New(slog.DiscardHandler))
 }

@@ -27,13 +27,8 @@ func (c *Client) WithCatalog(f func(*catalog.Catalog) error) (err error) {
 
 func (c *Client) catalogFrom(site topology.SiteID, f func(*catalog.Catalog) error) error {
 	var groups []*clientv3.Client
-<<<<<<< HEAD
 	for _, group := range c.Cluster().Groups[1:] {
-		etcd, err := meta.Dial(c.Cluster(), group, site, c.identity, slog.New(slog.DiscardHandler))
-=======
-	for _, group := range c.cluster.Groups[1:] {
 		etcd, err := c.dial(group, site)
->>>>>>> main
 		if err != nil {
 			return err
 		}

@@ -53,11 +53,7 @@ func (c *Client) Reform(ctx context.Context, names []string) (from map[string]st
 }
 
 func (c *Client) awaitGroup(ctx context.Context, g *topology.Group, site topology.SiteID) error {
-<<<<<<< HEAD
-	etcd, err := meta.Dial(c.Cluster(), g, site, c.identity, slog.New(slog.DiscardHandler))
-=======
 	etcd, err := c.dial(g, site)
->>>>>>> main
 	if err != nil {
 		return err
 	}

@@ -97,6 +97,15 @@ func Open(keys pki.Folder, dir string, log *slog.Logger) (*Holder, error) {
 	return h, nil
 }
 
+// Read gives the topology in pki/trust.
+func Read(keys pki.Folder) (*topology.Cluster, error) {
+	h, err := Open(keys, "", slog.Default())
+	if err != nil {
+		return nil, err
+	}
+	return h.Cluster(), nil
+}
+
 // Reread takes the edition in pki/trust, if that is later.
 func (h *Holder) Reread() error { return h.read(pki.EditionFile(h.keys)) }
 

@@ -19,7 +19,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -109,13 +108,7 @@ func (l *Lab) ClusterFile() string { return filepath.Join(l.Dir, "cluster.yaml")
 func (l *Lab) PKI() pki.Folder { return pki.Beside(l.ClusterFile()) }
 
 // Topology is the latest that was applied, whatever has been done to the cluster file since.
-func (l *Lab) Topology() (*topology.Cluster, error) {
-	held, err := edition.Open(l.PKI(), "", slog.Default())
-	if err != nil {
-		return nil, err
-	}
-	return held.Cluster(), nil
-}
+func (l *Lab) Topology() (*topology.Cluster, error) { return edition.Read(l.PKI()) }
 
 // LogFile names the file that a process's output goes to.
 func (l *Lab) LogFile(name string) string { return filepath.Join(l.Dir, "logs", name+".log") }
