@@ -11,7 +11,7 @@ The price is that `regrow apply` runs only where that key is kept. In return it 
 | question | options | chosen |
 |---|---|---|
 | How does a process start? | A seed file, which can be edited. An address to fetch from, which needs a second way for a cold start. A signed copy in `pki/trust`, which each machine is given once anyway. | The last. It has every healer's address, and the first start is like any other. |
-| How does a change spread? | In the healer's polls, which reach neither members nor standbys. By a watch on etcd, which nodes may not open. By a call that each process holds open at its site's healers. | The last: one call in 21 s to each healer, inside the site. It also says what the process runs. |
+| How does a change spread? | In the healer's polls, which reach neither members nor standbys. By a watch on etcd, which nodes may not open. By a call that each process holds open at its site's healers. | The last: one call in 20 s to each healer, inside the site. It also says what the process runs. |
 | What if the map goes back? | Put the topology in backups and teach the restore about it. Or let versions only rise, and have healers write theirs back. | The last. It also seeds version 1, and replaces a forgery. Backup and restore did not change. |
 | What if the map is down? | Refuse every change. Or hand an edition straight to the healers. | Both: the second is `--offline`, which cannot see the volumes and so leaves the nodes alone. |
 | A flag to force a change? | `--force`, which would end up in scripts. Or naming each node that may be lost. | `--abandon`, which is still refused if a margin would fall under 2. |
@@ -20,6 +20,9 @@ Gateways and healers take an edition from the map before they see the snapshot t
 that it does not know, and rebuild them.
 
 Two editions can get the same version only if one was made without the map. The earlier wins, so running `regrow init` again can never overrule a cluster.
+
+**What failed.** The first version paused for a second between two held calls. Nodes that were removed in that second never heard of it, since their healer refused them from then on.
+A call now follows the last at once. In the same run `status` lagged by 21 s, one held call: most likely a call for the old version had overtaken its successor, which the desk now ignores.
 
 **What it does not do.**
 

@@ -117,8 +117,11 @@ func TestATopologyIsReviewedSpreadAndKept(t *testing.T) {
 	_, err = apply(without(third, "a-rack1"), "--abandon", strings.Join(rack, ","))
 	c.Must(err)
 	c.Await("the rack is rebuilt", func(s *report.Status) bool { return allRun(4)(s) && s.Healthy && s.Repair.RebuiltBytes > 0 })
-	if n := c.Logged(edition.ErrRemoved.Error()); n != len(rack) {
-		t.Errorf("%d of %v have ended", n, rack)
-	}
+	c.Eventually("its nodes have ended", func() error {
+		if n := c.Logged(edition.ErrRemoved.Error()); n != len(rack) {
+			return fmt.Errorf("%d of %v have", n, rack)
+		}
+		return nil
+	})
 	c.Verify(c.Clients)
 }

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"reflect"
-	"slices"
 	"strings"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -106,10 +105,14 @@ func printReview(w io.Writer, r *admin.Reviewed) {
 		}
 		row(w, describeEffect(d.Effect), what)
 	}
-	if len(r.Differences) > 0 && !slices.ContainsFunc(r.Differences, func(d topology.Difference) bool { return d.Fixed }) {
-		fmt.Fprintln(w)
-		paragraph(w, "", fmt.Sprintf("About %s will move inside the sites, and %s be rebuilt with %s between sites, for %s.",
-			units.Bytes(r.MovedBytes), units.Bytes(r.RebuiltBytes), units.Bytes(r.CrossSiteBytes), units.Dollars(r.Dollars)))
+	if r.MovedBytes > 0 {
+		fmt.Fprintf(w, "About %s will move to the new room, inside the sites.\n", units.Bytes(r.MovedBytes))
+	}
+	if r.RebuiltBytes > 0 {
+		fmt.Fprintf(w, "About %s must be rebuilt, with %s between sites.\n", units.Bytes(r.RebuiltBytes), units.Bytes(r.CrossSiteBytes))
+	}
+	if r.MovedBytes+r.RebuiltBytes > 0 {
+		fmt.Fprintf(w, "That traffic costs %s.\n", units.Dollars(r.Dollars))
 	}
 	if was, is := units.Dollars(r.YearlyCostWas), units.Dollars(r.YearlyCostIs); was != is {
 		fmt.Fprintf(w, "The forecast of a year's bill goes from %s to %s.\n", was, is)

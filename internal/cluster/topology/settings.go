@@ -124,7 +124,7 @@ func (c *Cluster) place(p *Process) placed {
 }
 
 func (p placed) String() string {
-	return fmt.Sprintf("%s in %s", p.Role, strings.TrimSpace(p.site+" "+p.Rack+p.group))
+	return fmt.Sprintf("%s in site %s", p.Role, p.site) + only(p.Role == Node, ", rack "+p.Rack) + only(p.Role == Meta, ", group "+p.group)
 }
 
 // Difference is one setting that two topologies disagree on. The setting "process" is one that only one of them has.

@@ -43,13 +43,7 @@ func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *to
 		}}
 		calls, end := context.WithCancel(ctx)
 		for _, healer := range now.cluster.Sites[self.Site].Healers {
-			go pace.Every(calls, retryAfter, func() {
-				limited, cancel := context.WithTimeout(calls, callLimit)
-				defer cancel()
-				if later, err := protocol.CheckIn.Call(limited, client, wire.Control, healer, q); err == nil {
-					h.Consider(*later)
-				}
-			})
+			go pace.Every(calls, retryAfter, func() { h.checkIn(calls, client, healer, q) })
 		}
 		select {
 		case <-now.replaced:
@@ -58,6 +52,21 @@ func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *to
 		end()
 	}
 	return ctx.Err()
+}
+
+// checkIn makes one call after another, until one fails or brings an edition.
+func (h *Holder) checkIn(ctx context.Context, client *wire.Client, healer *topology.Process, q *protocol.CheckInRequest) {
+	for {
+		limited, cancel := context.WithTimeout(ctx, callLimit)
+		later, err := protocol.CheckIn.Call(limited, client, wire.Control, healer, q)
+		cancel()
+		if err != nil {
+			return
+		} else if later.Version != 0 {
+			h.Consider(*later)
+			return
+		}
+	}
 }
 
 // Desk is where a healer hands its edition out, and hears what each process runs.
@@ -85,13 +94,16 @@ func (d *Desk) Serve(open context.Context, s *wire.Server) {
 	protocol.CheckIn.Handle(s, func(ctx context.Context, q *protocol.CheckInRequest) (*topology.Edition, error) {
 		caller, v := wire.Caller(ctx), &visit{q.Runs, time.Now()}
 		d.mu.Lock()
-		d.heard[caller] = v
+		if d.runs(caller).Topology <= v.Topology { // calls can overtake each other
+			d.heard[caller] = v
+		}
 		d.mu.Unlock()
 		if now := d.held.current.Load(); !now.cluster.Edition.After(q.Edition) {
 			select {
 			case <-now.replaced:
 			case <-time.After(holdFor):
 			case <-open.Done():
+				return nil, errors.New("this healer is stopping")
 			case <-ctx.Done(): // the caller has ended, or is about to say something new
 				d.mu.Lock()
 				defer d.mu.Unlock()
@@ -110,6 +122,14 @@ func (d *Desk) after(id topology.EditionID) *topology.Edition {
 	return new(topology.Edition)
 }
 
+// runs needs the mutex.
+func (d *Desk) runs(name string) report.Runs {
+	if v := d.heard[name]; v != nil && time.Since(v.at) < callLimit {
+		return v.Runs
+	}
+	return report.Runs{}
+}
+
 // Running groups a site's processes by what they run.
 func (d *Desk) Running(site topology.SiteID) (groups []report.Running) {
 	c := d.held.Cluster()
@@ -120,10 +140,7 @@ func (d *Desk) Running(site topology.SiteID) (groups []report.Running) {
 		if p.Site != site {
 			continue
 		}
-		var runs report.Runs
-		if v := d.heard[p.Name]; v != nil && time.Since(v.at) < callLimit {
-			runs = v.Runs
-		}
+		runs := d.runs(p.Name)
 		i := slices.IndexFunc(groups, func(g report.Running) bool { return g.Runs == runs })
 		if i < 0 {
 			i, groups = len(groups), append(groups, report.Running{Runs: runs})

@@ -149,7 +149,7 @@ func (h *Holder) Take(e topology.Edition) error {
 // Consider is Take for a caller that can do nothing about a failure.
 func (h *Holder) Consider(e topology.Edition) {
 	if err := h.Take(e); err != nil && h.refused.Swap(e.Made) != e.Made {
-		h.log.Error("cannot run a new topology, and keeping the old one; if it has a new setting, upgrade regrow", "version", e.Version, "error", err)
+		h.log.Error("keeping the old topology, since this process cannot run the new one", "version", e.Version, "error", err)
 	}
 }
 
