@@ -100,11 +100,11 @@ func (p *planner) solve(pr problem) *solution {
 		known = append(known, term{site: m.site, weights: m.weights, known: true})
 	}
 	var present []symbol
-	var turn int
+	var rotation int
 	var damaged mask // sites with wanted symbols that are not on offer
 	for _, symbol := range pr.want {
 		if int(symbol)%p.outer.parts == 0 {
-			turn += p.outer.node(symbol)
+			rotation += p.outer.node(symbol)
 		}
 		if site := p.outer.site(symbol); slices.Contains(s.offered[site], symbol) {
 			present = append(present, symbol)
@@ -121,7 +121,7 @@ func (p *planner) solve(pr problem) *solution {
 	if s.try(free, nil) {
 		return s.best
 	}
-	orders := p.siteOrders(turn)
+	orders := p.siteOrders(rotation)
 	for _, opening := range s.openings(present, damaged, orders[0]) {
 		opened := free.with(opening)
 		if s.try(opened, nil) {
@@ -216,8 +216,8 @@ func (s *search) pieces(from int, targets mask) (terms []term) {
 }
 
 // siteOrders returns the other sites sorted by price, and every rotation of that and of its reverse. For three
-// sites those are all the orders. The first of equally good solutions wins, so turn spreads ties over the sites.
-func (p *planner) siteOrders(turn int) [][]int {
+// sites those are all the orders. The first of equally good solutions wins, so rotation spreads ties over the sites.
+func (p *planner) siteOrders(rotation int) [][]int {
 	var sites []int
 	for site := range p.shape.Sites {
 		if site != p.Situation.Site {
@@ -225,7 +225,7 @@ func (p *planner) siteOrders(turn int) [][]int {
 		}
 	}
 	rotated := func(by int) []int { return slices.Concat(sites[by%len(sites):], sites[:by%len(sites)]) }
-	sites = rotated(turn)
+	sites = rotated(rotation)
 	slices.SortStableFunc(sites, func(a, b int) int {
 		return cmp.Compare(p.Prices.of(a, p.Situation.Site), p.Prices.of(b, p.Situation.Site))
 	})

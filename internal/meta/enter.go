@@ -85,11 +85,11 @@ func (m *member) inspect() (log disk.Log) {
 		}
 		m.doubtful.CompareAndSwap(false, doubtful)
 	}
-	m.holds(log, err != nil)
+	m.noteFolder(log, err != nil)
 	return log
 }
 
-func (m *member) holds(log disk.Log, damaged bool) {
+func (m *member) noteFolder(log disk.Log, damaged bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.damaged = damaged
@@ -194,7 +194,7 @@ func (m *member) resume(ctx context.Context, d guard.Decision, peers []guard.Rep
 	if err != nil {
 		return err
 	}
-	m.holds(log, false)
+	m.noteFolder(log, false)
 	m.trust(d)
 	return m.count(ctx)
 }

@@ -60,12 +60,14 @@ type stray struct {
 	protocol.SlotUsage
 }
 
-func (h quarantinedSlot) is(s stray) bool { return h.Node == s.node && h.Position == s.Slot.Position }
+func (rec quarantinedSlot) is(s stray) bool {
+	return rec.Node == s.node && rec.Position == s.Slot.Position
+}
 
 func newQuarantine(saved map[volume.ID]*record) *quarantine {
 	q := &quarantine{volumes: saved, changed: make(map[volume.ID]bool)}
-	for _, h := range saved {
-		q.size += len(h.Stripes)
+	for _, rec := range saved {
+		q.size += len(rec.Stripes)
 	}
 	return q
 }
@@ -82,8 +84,8 @@ func (q *quarantine) of(id volume.ID) *record {
 // add begins the grace period of the stripes that are not quarantined yet, as far as there is room, and gives those.
 func (q *quarantine) add(id volume.ID, stripes []quarantinedStripe, now time.Duration) (added []quarantinedStripe) {
 	known := make(map[stripe.ID]bool)
-	if h := q.volumes[id]; h != nil {
-		for _, s := range h.Stripes {
+	if rec := q.volumes[id]; rec != nil {
+		for _, s := range rec.Stripes {
 			known[s.ID] = true
 		}
 	}
@@ -110,20 +112,20 @@ func (q *quarantine) forget(refs []stripe.Ref) {
 		gone[ref], volumes[ref.Volume] = true, true
 	}
 	for id := range volumes {
-		h := q.of(id)
-		before := len(h.Stripes)
-		h.Stripes = slices.DeleteFunc(h.Stripes, func(s quarantinedStripe) bool { return gone[stripe.Ref{ID: s.ID, Volume: id}] })
-		q.size -= before - len(h.Stripes)
+		rec := q.of(id)
+		before := len(rec.Stripes)
+		rec.Stripes = slices.DeleteFunc(rec.Stripes, func(s quarantinedStripe) bool { return gone[stripe.Ref{ID: s.ID, Volume: id}] })
+		q.size -= before - len(rec.Stripes)
 	}
 }
 
 // stripesSince gives up to limit of those that have been quarantined since through or earlier, in the volumes that pass the test.
 func (q *quarantine) stripesSince(through time.Duration, limit int, test func(volume.ID) bool) (refs []stripe.Ref) {
-	for id, h := range q.volumes {
-		if len(h.Stripes) == 0 || h.Stripes[0].Since > through || !test(id) {
+	for id, rec := range q.volumes {
+		if len(rec.Stripes) == 0 || rec.Stripes[0].Since > through || !test(id) {
 			continue
 		}
-		for _, s := range h.Stripes {
+		for _, s := range rec.Stripes {
 			if s.Since <= through && len(refs) < limit {
 				refs = append(refs, stripe.Ref{ID: s.ID, Volume: id})
 			}
@@ -151,18 +153,18 @@ func (q *quarantine) setSlots(strays []stray, heard func(topology.NodeID) bool, 
 	for _, s := range strays {
 		byVolume[s.Slot.Volume] = append(byVolume[s.Slot.Volume], s)
 	}
-	for id, h := range q.volumes {
+	for id, rec := range q.volumes {
 		outdated := func(old quarantinedSlot) bool {
 			return heard(old.Node) && !slices.ContainsFunc(byVolume[id], func(s stray) bool { return old.is(s) && s.Stripes <= old.Stripes })
 		}
-		if slices.ContainsFunc(h.Slots, outdated) {
-			q.of(id).Slots = slices.DeleteFunc(h.Slots, outdated)
+		if slices.ContainsFunc(rec.Slots, outdated) {
+			q.of(id).Slots = slices.DeleteFunc(rec.Slots, outdated)
 		}
 	}
 	for _, s := range strays {
 		if id := s.Slot.Volume; !q.hasSince(s, now) {
-			h := quarantinedSlot{Node: s.node, Position: s.Slot.Position, Stripes: s.Stripes, Bytes: s.Bytes, Since: now}
-			q.of(id).Slots, added = append(q.of(id).Slots, h), append(added, s)
+			rec := quarantinedSlot{Node: s.node, Position: s.Slot.Position, Stripes: s.Stripes, Bytes: s.Bytes, Since: now}
+			q.of(id).Slots, added = append(q.of(id).Slots, rec), append(added, s)
 		}
 	}
 	return added
@@ -170,13 +172,13 @@ func (q *quarantine) setSlots(strays []stray, heard func(topology.NodeID) bool, 
 
 // hasSince says whether a slot has been quarantined since through or earlier.
 func (q *quarantine) hasSince(s stray, through time.Duration) bool {
-	h := q.volumes[s.Slot.Volume]
-	return h != nil && slices.ContainsFunc(h.Slots, func(old quarantinedSlot) bool { return old.is(s) && old.Since <= through })
+	rec := q.volumes[s.Slot.Volume]
+	return rec != nil && slices.ContainsFunc(rec.Slots, func(old quarantinedSlot) bool { return old.is(s) && old.Since <= through })
 }
 
 // changes gives the records to save. An empty one is to be deleted.
 func (q *quarantine) changes() map[volume.ID]*record {
-	maps.DeleteFunc(q.volumes, func(_ volume.ID, h *record) bool { return len(h.Stripes)+len(h.Slots) == 0 })
+	maps.DeleteFunc(q.volumes, func(_ volume.ID, rec *record) bool { return len(rec.Stripes)+len(rec.Slots) == 0 })
 	records := make(map[volume.ID]*record, len(q.changed))
 	for id := range q.changed {
 		records[id] = q.volumes[id]
@@ -198,14 +200,14 @@ func (q *quarantine) tally(accepted time.Duration) (t tally) {
 			t.alarming += stripes
 		}
 	}
-	for _, h := range q.volumes {
-		for _, s := range h.Stripes {
+	for _, rec := range q.volumes {
+		for _, s := range rec.Stripes {
 			add(1, s.Bytes, s.Whole && s.Since >= accepted)
 		}
-		for _, s := range h.Slots {
+		for _, s := range rec.Slots {
 			add(s.Stripes, s.Bytes, s.Since >= accepted)
 		}
-		t.slots += len(h.Slots)
+		t.slots += len(rec.Slots)
 	}
 	return t
 }

@@ -61,8 +61,8 @@ func (r *Reclaimer) load(ctx context.Context) (*keeper, error) {
 	volumes := make(map[volume.ID]*record)
 	for name, saved := range records {
 		id, err := strconv.ParseUint(strings.TrimPrefix(name, quarantineRecord), 10, 32)
-		if h := new(record); err == nil && saved.Decode(h) == nil {
-			volumes[volume.ID(id)] = h
+		if rec := new(record); err == nil && saved.Decode(rec) == nil {
+			volumes[volume.ID(id)] = rec
 		}
 	}
 	k := &keeper{Reclaimer: r, quarantine: newQuarantine(volumes), last: p}
@@ -75,10 +75,10 @@ func (r *Reclaimer) load(ctx context.Context) (*keeper, error) {
 // save writes the progress before the quarantine, whose times must not be ahead of it.
 func (k *keeper) save(ctx context.Context) error {
 	p, records := k.saved(), make(map[string]any)
-	for id, h := range k.changes() {
+	for id, rec := range k.changes() {
 		records[fmt.Sprint(quarantineRecord, id)] = nil
-		if h != nil {
-			records[fmt.Sprint(quarantineRecord, id)] = h
+		if rec != nil {
+			records[fmt.Sprint(quarantineRecord, id)] = rec
 		}
 	}
 	if len(records) == 0 && p.Stopped == k.last.Stopped && p.Warns == k.last.Warns && p.Served-k.last.Served < saveEvery {

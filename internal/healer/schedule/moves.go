@@ -95,7 +95,7 @@ func (d *decision) assign(job *Job) {
 			return d.node(v.Nodes[m.Position]).State.Present() && !slices.Contains(moves, m)
 		})
 	}
-	stranded := false
+	unplaced := false
 	for p := range job.wanted.All() {
 		holder := d.node(v.Nodes[p])
 		mustMove := holder.State == health.Dead || d.leaves(v, p)
@@ -107,7 +107,7 @@ func (d *decision) assign(job *Job) {
 		}
 		switch target := d.target(v, moves, p); {
 		case target == nil:
-			stranded = true
+			unplaced = true
 		case target != holder:
 			moves = append(moves, volume.Move{Position: p, To: target.ID})
 			fallthrough
@@ -115,7 +115,7 @@ func (d *decision) assign(job *Job) {
 			d.give(target, v, d.company(v, moves, p))
 		}
 	}
-	if stranded && len(moves) == 0 && intent == nil && !d.verifies(v) {
+	if unplaced && len(moves) == 0 && intent == nil && !d.verifies(v) {
 		job.Blocked = NoRoom
 		return
 	}

@@ -161,7 +161,7 @@ func (c *Catalog) Complete(ctx context.Context, u *Upload, chosen []Part, o *Obj
 	}
 	c.date(&o.Modified)
 	g := c.groupOf(u.Bucket, u.Key)
-	s := swap{c: c, bucket: u.Bucket, key: u.Key, cond: cond}
+	s := replacement{c: c, bucket: u.Bucket, key: u.Key, cond: cond}
 	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		if _, err := openUpload(b, seen.first(1)); err != nil {
 			return txn{}, err

@@ -108,7 +108,7 @@ func (c *Catalog) commit(ctx context.Context, bucket string, o *Object, cond Con
 	}
 	c.date(&o.Modified)
 	o.Upload, o.Parts = "", nil
-	s := swap{c: c, bucket: bucket, key: o.Key, cond: cond}
+	s := replacement{c: c, bucket: bucket, key: o.Key, cond: cond}
 	ch := s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) { return s.to(o, b, seen) })
 	ch.owner, ch.extents = reference{Bucket: bucket, Key: o.Key}, slices.Concat(o.Extents, o.Trace)
 	ch.guess = guess
@@ -117,7 +117,7 @@ func (c *Catalog) commit(ctx context.Context, bucket string, o *Object, cond Con
 
 // Delete removes a key. Without a condition, an absent key is no error.
 func (c *Catalog) Delete(ctx context.Context, bucket, key string, cond Condition) error {
-	s := swap{c: c, bucket: bucket, key: key, cond: cond}
+	s := replacement{c: c, bucket: bucket, key: key, cond: cond}
 	return s.apply(ctx, s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		return s.to(nil, b, seen)
 	}))
@@ -142,19 +142,19 @@ func (c *Catalog) date(t *time.Time) {
 	*t = fromMillis(t.UnixMilli())
 }
 
-// swap replaces one version of a key with another, or with none.
+// replacement puts one version of a key in the place of another, or none.
 //
 // Without a condition it does not compare the old version at all, so writers of a hot key cannot
 // starve each other. It logs the version that it expects to replace, and if etcd reports another,
 // logs that one afterwards.
-type swap struct {
+type replacement struct {
 	c           *Catalog
 	bucket, key string
 	cond        Condition
 	expected    *keyValue
 }
 
-func (s *swap) change(decide func(context.Context, bucketRecord, snapshot) (txn, error)) change {
+func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot) (txn, error)) change {
 	return change{
 		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket,
 		reads: []span{one(objectKey(s.bucket, s.key))}, decide: decide,
@@ -162,7 +162,7 @@ func (s *swap) change(decide func(context.Context, bucketRecord, snapshot) (txn,
 }
 
 // to is the transaction that leaves next, which is nil for a delete.
-func (s *swap) to(next *Object, b bucketRecord, seen snapshot) (t txn, err error) {
+func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, err error) {
 	key := objectKey(s.bucket, s.key)
 	s.expected = seen.first(0)
 	old, err := decodeObject(s.key, s.expected)
@@ -184,7 +184,7 @@ func (s *swap) to(next *Object, b bucketRecord, seen snapshot) (t txn, err error
 	return t, nil
 }
 
-func (s *swap) release(old *Object) []clientv3.Op {
+func (s *replacement) release(old *Object) []clientv3.Op {
 	switch g := s.c.groupOf(s.bucket, s.key); {
 	case old == nil:
 		return nil
@@ -195,7 +195,7 @@ func (s *swap) release(old *Object) []clientv3.Op {
 	}
 }
 
-func (s *swap) apply(ctx context.Context, ch change) error {
+func (s *replacement) apply(ctx context.Context, ch change) error {
 	r, err := s.c.apply(ctx, ch)
 	if replaced := surprise(r, s.expected); replaced != nil {
 		// The log is only a hint. What does not reach it, an audit finds.

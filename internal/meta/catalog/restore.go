@@ -90,7 +90,7 @@ func (c *Catalog) BeginRestore(ctx context.Context, groups []bool) (_ *Restore, 
 			if r.claims[g.id], err = g.fence.Claim(ctx, stampKey); err != nil {
 				return nil, fmt.Errorf("%w: group %d: %v", ErrUnavailable, g.id, err)
 			}
-			own.usable, own.memory = []clientv3.Cmp{r.claims[g.id].Held()}, new(memory)
+			own.usable, own.memory = []clientv3.Cmp{r.claims[g.id].Stands()}, new(memory)
 		}
 		r.own.groups = append(r.own.groups, &own)
 	}
@@ -390,7 +390,7 @@ func (r *Restore) Finish(ctx context.Context) error {
 		}
 		// Only the era tells a copy that applied from a claim that had ended.
 		opened, _, err := r.public.groups[g.id].send(ctx, txn{
-			when: []clientv3.Cmp{g.fence.Holds(lineage.Token{Era: era})}, then: gets(linearizable, []span{one(stampKey)}),
+			when: []clientv3.Cmp{g.fence.Has(lineage.Token{Era: era})}, then: gets(linearizable, []span{one(stampKey)}),
 		})
 		if err == nil && !opened.Succeeded {
 			err = fmt.Errorf("%w: it has opened without this restore", ErrUnavailable)

@@ -145,7 +145,7 @@ func (g *group) guards(ctx context.Context, last *receipt, notBefore time.Time) 
 	if err != nil {
 		return nil, fmt.Errorf("%w: group %d: %v", ErrUnavailable, g.id, err)
 	}
-	return append(when, g.fence.Holds(token)), nil
+	return append(when, g.fence.Has(token)), nil
 }
 
 // examine asks a quorum why the group is not as it was expected, and gives an error if it is fenced, or is now.

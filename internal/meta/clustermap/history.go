@@ -38,7 +38,7 @@ func (t *Term) commitCurrent(ctx context.Context, guards []clientv3.Cmp, ops ...
 		if err != nil {
 			return nil, fmt.Errorf("the cluster map cannot be changed: %w", err)
 		}
-		guards = append(guards, t.m.Fence().Holds(token))
+		guards = append(guards, t.m.Fence().Has(token))
 	}
 	return t.commit(ctx, guards, ops...)
 }

@@ -60,7 +60,7 @@ func Restore(ctx context.Context, etcd *clientv3.Client, s Saved) error {
 	}
 	last := append(claim.Lift(s.Era), clientv3.OpDelete(standingPrefix, clientv3.WithPrefix()), put(nextKey, s.NextVolume))
 	for _, batch := range append(slices.Collect(slices.Chunk(ops, 2*maxBatch)), last) {
-		if _, err := commit(ctx, etcd, []clientv3.Cmp{claim.Held()}, batch...); err != nil {
+		if _, err := commit(ctx, etcd, []clientv3.Cmp{claim.Stands()}, batch...); err != nil {
 			return fmt.Errorf("restoring the cluster map: %w", err)
 		}
 	}

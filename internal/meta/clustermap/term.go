@@ -36,7 +36,7 @@ type Term struct {
 	site    topology.SiteID
 	leading clientv3.Cmp
 	began   *Snapshot
-	swaps   chan *swap
+	updates chan *update
 }
 
 // Lead calls lead each time that the healer is elected, with a context that ends with the term.
@@ -82,7 +82,7 @@ func (m *Map) campaign(ctx context.Context, self *topology.Process, lead func(co
 		return err
 	}
 
-	t := &Term{m: m, site: self.Site, began: began, leading: unchanged(key, won.Header.Revision), swaps: make(chan *swap)}
+	t := &Term{m: m, site: self.Site, began: began, leading: unchanged(key, won.Header.Revision), updates: make(chan *update)}
 	ctx, end := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -115,7 +115,7 @@ func (t *Term) commit(ctx context.Context, guards []clientv3.Cmp, ops ...clientv
 		return nil, err
 	}
 	f := t.m.Fence()
-	done, err := commit(ctx, t.m.etcd, append(guards, t.leading, f.Open(), f.Holds(lineage.Token{Era: t.began.Era})), ops...)
+	done, err := commit(ctx, t.m.etcd, append(guards, t.leading, f.Open(), f.Has(lineage.Token{Era: t.began.Era})), ops...)
 	if err == nil {
 		_, err = t.m.await(ctx, done.Header.Revision)
 	}
@@ -154,8 +154,8 @@ func (t *Term) SetTotals(ctx context.Context, totals report.Totals) error {
 	return err
 }
 
-// swap is one compare-and-swap of a volume's record.
-type swap struct {
+// update is one compare-and-swap of a volume's record.
+type update struct {
 	id   volume.ID
 	op   clientv3.Op
 	done chan error
@@ -176,9 +176,9 @@ func (t *Term) Update(ctx context.Context, id volume.ID, change func(*volume.Vol
 			return err
 		}
 		op := clientv3.OpTxn([]clientv3.Cmp{unchanged(key, s.revisions[key])}, []clientv3.Op{put(key, next)}, nil)
-		request := &swap{id: id, op: op, done: make(chan error, 1)}
+		request := &update{id: id, op: op, done: make(chan error, 1)}
 		select {
-		case t.swaps <- request:
+		case t.updates <- request:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -192,9 +192,9 @@ func (t *Term) Update(ctx context.Context, id volume.ID, change func(*volume.Vol
 func (t *Term) batch(ctx context.Context) {
 	busy := make(chan struct{}, committers)
 	for {
-		var batch []*swap
+		var batch []*update
 		select {
-		case first := <-t.swaps:
+		case first := <-t.updates:
 			batch = append(batch, first)
 		case <-ctx.Done():
 			return
@@ -203,8 +203,8 @@ func (t *Term) batch(ctx context.Context) {
 		busy <- struct{}{}
 		for more := true; more && len(batch) < maxBatch; {
 			select {
-			case next := <-t.swaps:
-				if slices.ContainsFunc(batch, func(s *swap) bool { return s.id == next.id }) {
+			case next := <-t.updates:
+				if slices.ContainsFunc(batch, func(s *update) bool { return s.id == next.id }) {
 					next.done <- errConflict
 				} else {
 					batch = append(batch, next)
@@ -215,12 +215,12 @@ func (t *Term) batch(ctx context.Context) {
 		}
 		go func() {
 			defer func() { <-busy }()
-			t.commitSwaps(ctx, batch)
+			t.commitUpdates(ctx, batch)
 		}()
 	}
 }
 
-func (t *Term) commitSwaps(ctx context.Context, batch []*swap) {
+func (t *Term) commitUpdates(ctx context.Context, batch []*update) {
 	ops := make([]clientv3.Op, len(batch))
 	for i, s := range batch {
 		ops[i] = s.op

@@ -53,14 +53,14 @@ func (g *Group) Pause(ctx context.Context, leases clientv3.Lease) (resume func()
 	return resume, nil
 }
 
-// Claim is one restore's hold on a fenced group.
+// Claim is one restore's sole right to a fenced group.
 type Claim struct {
 	group  *Group
 	record fenceRecord
 }
 
 // Claim takes a group for a restore, if it is fenced or lacks the key that every working one has. Otherwise
-// Held never holds. An earlier restore that is still running fails from then on. A pause stays one.
+// Stands is never true. An earlier restore that is still running fails from then on. A pause stays one.
 func (g *Group) Claim(ctx context.Context, founded string) (*Claim, error) {
 	c := &Claim{g, fenceRecord{Reason: "a restore has begun, and not finished", Restore: rand.Uint64() | 1}}
 	_, err := g.do(ctx, nil, clientv3.OpTxn([]clientv3.Cmp{g.Open()},
@@ -69,8 +69,8 @@ func (g *Group) Claim(ctx context.Context, founded string) (*Claim, error) {
 	return c, err
 }
 
-// Held takes the place of Open in the restore's own transactions.
-func (c *Claim) Held() clientv3.Cmp { return is(c.group.fenceKey(), c.record) }
+// Stands takes the place of Open in the restore's own transactions.
+func (c *Claim) Stands() clientv3.Cmp { return is(c.group.fenceKey(), c.record) }
 
 // Pin turns a pause into a fence. It comes before a change that must not be seen half made.
 func (c *Claim) Pin() clientv3.Op { return clientv3.OpPut(c.group.fenceKey(), encode(c.record)) }

@@ -96,8 +96,8 @@ func set[V comparable](key string, value V) clientv3.Op {
 // Open holds while the group is not fenced. Whoever uses the group makes that a condition.
 func (g *Group) Open() clientv3.Cmp { return is(g.fenceKey(), fenceRecord{}) }
 
-// Holds holds while the group has a token, which must be among the last lineage.Kept.
-func (g *Group) Holds(t lineage.Token) clientv3.Cmp {
+// Has is true while the group has a token, which must be among the last lineage.Kept.
+func (g *Group) Has(t lineage.Token) clientv3.Cmp {
 	if t.Seq == 0 {
 		return is(g.eraKey(), t.Era)
 	}
@@ -214,7 +214,7 @@ func (g *Group) mint(ctx context.Context, h *lineage.History, now time.Time) err
 	if head.Seq == 0 {
 		head = lineage.Token{}
 	}
-	when := []clientv3.Cmp{g.Open(), g.Holds(h.Head), is(g.headKey(), head)}
+	when := []clientv3.Cmp{g.Open(), g.Has(h.Head), is(g.headKey(), head)}
 	for kind, nonce := range h.Nonces {
 		when = append(when, is(g.nonceKey(lineage.Restriction(kind)), nonce))
 	}
@@ -224,7 +224,7 @@ func (g *Group) mint(ctx context.Context, h *lineage.History, now time.Time) err
 
 // vouch records that the group, up to t, lacks nothing that a site's nodes hold, and that they have t.
 func (g *Group) vouch(ctx context.Context, site topology.SiteID, t lineage.Token) error {
-	_, err := g.do(ctx, []clientv3.Cmp{g.Holds(t)}, clientv3.OpPut(fmt.Sprint(g.log, "a/v/", site), encode(t.Seq)))
+	_, err := g.do(ctx, []clientv3.Cmp{g.Has(t)}, clientv3.OpPut(fmt.Sprint(g.log, "a/v/", site), encode(t.Seq)))
 	return err
 }
 

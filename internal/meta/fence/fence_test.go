@@ -143,7 +143,7 @@ func (w *world) want(objections int, fenced bool) {
 func (w *world) restore(era lineage.Era) {
 	claim, err := w.group.Claim(w.Context(), founded)
 	w.must(err)
-	_, err = w.group.do(w.Context(), []clientv3.Cmp{claim.Held()}, claim.Lift(era)...)
+	_, err = w.group.do(w.Context(), []clientv3.Cmp{claim.Stands()}, claim.Lift(era)...)
 	w.must(err)
 }
 
@@ -223,7 +223,7 @@ func TestALaterRestoreEndsAnEarlierOne(t *testing.T) {
 	w.must(err)
 	_, err = w.group.Claim(t.Context(), founded)
 	w.must(err)
-	if r, err := w.group.do(t.Context(), []clientv3.Cmp{first.Held()}); err != nil || r.Succeeded {
+	if r, err := w.group.do(t.Context(), []clientv3.Cmp{first.Stands()}); err != nil || r.Succeeded {
 		t.Errorf("the first still holds, or %v", err)
 	}
 }
@@ -231,7 +231,7 @@ func TestALaterRestoreEndsAnEarlierOne(t *testing.T) {
 func TestAPauseEndsUnlessItBecomesAFence(t *testing.T) {
 	w := start(t)
 	ctx := t.Context()
-	pin := func(c *Claim) error { _, err := w.group.do(ctx, []clientv3.Cmp{c.Held()}, c.Pin()); return err }
+	pin := func(c *Claim) error { _, err := w.group.do(ctx, []clientv3.Cmp{c.Stands()}, c.Pin()); return err }
 	for i, meanwhile := range []func(*Claim) error{
 		func(*Claim) error { return nil }, pin, func(*Claim) error { return w.group.Fence(ctx, 0, "evidence") },
 	} {

@@ -106,12 +106,12 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 	case !g.nodes.inform(ctx, g.id, h, said):
 		return nil
 	}
-	held := said.Witnessed(g.id, h)
-	if max(held.Seq, h.Vouched[g.Site]) < h.Head.Seq && g.nodes.hand(ctx, g.id, h, said) {
-		held = h.Head
+	witnessed := said.Witnessed(g.id, h)
+	if max(witnessed.Seq, h.Vouched[g.Site]) < h.Head.Seq && g.nodes.hand(ctx, g.id, h, said) {
+		witnessed = h.Head
 	}
-	if held.Seq > h.Vouched[g.Site] {
-		return g.etcd.vouch(ctx, g.Site, held)
+	if witnessed.Seq > h.Vouched[g.Site] {
+		return g.etcd.vouch(ctx, g.Site, witnessed)
 	} else if g.due(h) {
 		return g.etcd.mint(ctx, h, g.Now())
 	}
