@@ -52,7 +52,8 @@ func (c *benchProjectCmd) setup() (s simulate.Setup, err error) {
 		Seed:    c.Seed, Replaced: c.Scenario == "site", MostBytes: float64(c.Work), HalfSpeed: c.HalfSpeedDisks,
 	}
 	s.Cluster.HourWorth, s.Cluster.PerSite, s.Cluster.Extra = c.HourWorth, c.FragmentsPerSite, c.LocalParities-code.UsualParities
-	if s.Volumes, s.Slot, err = simulate.FullVolumes(s.Cluster, fill); c.Volumes > 0 {
+	s.Volumes, s.Slot, err = simulate.FullVolumes(s.Cluster, fill)
+	if c.Volumes > 0 {
 		s.Volumes, s.Slot = c.Volumes, s.Slot*int64(s.Volumes)/int64(c.Volumes)
 	}
 	if c.Load == "tidewater" && c.LargeOnly {

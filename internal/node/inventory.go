@@ -31,7 +31,8 @@ func listOwned(from Inventory, q *protocol.ListRequest, limit int) (entries []st
 	for after := q.After; ; {
 		page, order, err := from.ListArrivals(q.Slot, after, protocol.ListPage)
 		for i, e := range page {
-			if after = e.ID; e.ID.Blob().Group() == *q.Owner && len(entries) < limit {
+			after = e.ID
+			if e.ID.Blob().Group() == *q.Owner && len(entries) < limit {
 				entries, arrivals = append(entries, e), append(arrivals, order[i])
 			}
 		}

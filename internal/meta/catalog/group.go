@@ -192,7 +192,8 @@ func (g *group) writeAll(ctx context.Context, ops []clientv3.Op) error {
 	for len(ops) > 0 {
 		n, size := 1, len(ops[0].ValueBytes())
 		for ; n < min(len(ops), maxOps-maxGuards); n++ {
-			if size += len(ops[n].KeyBytes()) + len(ops[n].ValueBytes()); size > maxRequest {
+			size += len(ops[n].KeyBytes()) + len(ops[n].ValueBytes())
+			if size > maxRequest {
 				break
 			}
 		}

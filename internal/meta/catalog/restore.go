@@ -44,7 +44,8 @@ func (c *Catalog) Lost(ctx context.Context) ([]bool, error) {
 			return err
 		}
 		kv := snapshotOf(r, linearizable).first(0)
-		if lost[g.id] = string(kv.GetValue()) != g.stamp; kv == nil || !lost[g.id] {
+		lost[g.id] = string(kv.GetValue()) != g.stamp
+		if kv == nil || !lost[g.id] {
 			return nil
 		}
 		stamp, err := decode[stampRecord](kv.Value)
@@ -365,7 +366,8 @@ func (r *Restore) Finish(ctx context.Context) error {
 	if r.Unconfirmed {
 		buckets, err := r.own.Buckets(ctx)
 		for _, b := range buckets {
-			if b.Unconfirmed = !b.WriteOnce; err == nil {
+			b.Unconfirmed = !b.WriteOnce
+			if err == nil {
 				err = r.AddBucket(ctx, b)
 			}
 		}

@@ -64,7 +64,8 @@ func (g *watch) run(ctx context.Context) {
 	pace.Every(ctx, lookEvery, func() {
 		said, enough := g.nodes.testimonies() // before the group is read, or a new token would seem lost
 		h, err := g.look(ctx, said, enough)
-		if report(err); err == nil {
+		report(err)
+		if err == nil {
 			acting.TryGo(func() error { report(g.act(ctx, h, said, enough)); return nil })
 		}
 	})

@@ -71,7 +71,8 @@ func (w *witnesses) call(
 		defer cancel()
 		said, err := w.Ask(limited, p, g, old, later)
 		w.mu.Lock()
-		if n.calls--; err == nil {
+		n.calls--
+		if err == nil {
 			n.said, n.saidAt = said, asked
 		} else {
 			said = nil
@@ -123,7 +124,8 @@ func (w *witnesses) hand(ctx context.Context, g lineage.Group, h *lineage.Histor
 			continue
 		}
 		w.call(ctx, p, g, said[p.ID].Tokens[g], h.Head, func(t *lineage.Testimony) { kept <- t != nil && t.Tokens[g] == h.Head })
-		if asked++; asked == copies {
+		asked++
+		if asked == copies {
 			break
 		}
 	}

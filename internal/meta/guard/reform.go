@@ -45,7 +45,8 @@ func kin(r Report, reports []Report) (n int) {
 func Viable(reports []Report) bool {
 	voters := make(map[History]int)
 	for _, r := range reports {
-		if r = r.Among(reports...); r.Voter {
+		r = r.Among(reports...)
+		if r.Voter {
 			voters[r.History]++
 		}
 		if r.Voter && (r.Leader != "" || voters[r.History] >= Quorum(r.Seats)) {
