@@ -87,14 +87,10 @@ func (c *Catalog) Page(ctx context.Context, group stripe.Group, place []byte, n 
 		if kv == nil {
 			return entries, nil, err
 		}
-		name := nameOf(kv.Key)
-		e := Entry{Bucket: name.Bucket}
-		if e.Object, err = decodeObject(name.Key, kv); err == nil && e.Object.paged() {
-			err = g.addParts(ctx, scan.revision(), &e)
-		}
+		e, err := g.objectEntry(ctx, scan.revision(), nameOf(kv.Key), kv)
 		next = kv.Key
 		if err == nil {
-			entries = append(entries, e)
+			entries = append(entries, *e)
 		} else if !errors.Is(err, ErrCorrupt) {
 			return nil, nil, err
 		}
@@ -156,15 +152,11 @@ func (g *group) eachRecord(ctx context.Context, names []Name, visit func(_ Name,
 
 func (g *group) stored(ctx context.Context, revision int64, n Name, kv *keyValue) (Stored, error) {
 	s := Stored{Name: n, Version: kv.GetModRevision()}
-	o, err := decodeObject(n.Key, kv)
-	if o != nil {
-		e := Entry{Object: o}
-		if o.paged() {
-			err = g.addParts(ctx, revision, &e)
-		}
-		o.Trace = nil // no read needs it
+	e, err := g.objectEntry(ctx, revision, n, kv)
+	if e != nil {
+		e.Object.Trace = nil // no read needs it
 		s.Extents = e.Extents()
-		s.Corrupt = checkSize(o.Size, s.Extents) != nil
+		s.Corrupt = checkSize(e.Object.Size, s.Extents) != nil
 	}
 	if errors.Is(err, ErrCorrupt) {
 		s.Corrupt, err = true, nil

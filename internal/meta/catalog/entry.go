@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -96,30 +95,17 @@ func (e *Entry) UnmarshalBinary(b []byte) error {
 	return err
 }
 
-func (g *group) export(
-	ctx context.Context, prefix string, visit func(Entry) error, parse func(*keyValue) (*Entry, error),
-) error {
-	keys := newScanner(g, under(prefix), maxBatch, 0)
-	for {
-		kv, err := keys.next(ctx)
-		if kv == nil {
-			return err
-		}
-		e, err := parse(kv)
-		if err != nil {
-			return fmt.Errorf("%q: %w", kv.Key, err)
-		} else if e == nil {
-			continue
-		}
-		if e.Upload != nil || e.Object.paged() {
-			if err := g.addParts(ctx, keys.revision(), e); err != nil {
-				return err
-			}
-		}
-		if err := visit(*e); err != nil {
-			return err
-		}
+// objectEntry reads an object's record with the parts that belong to it. It gives nil for a key that is absent.
+func (g *group) objectEntry(ctx context.Context, revision int64, n Name, kv *keyValue) (*Entry, error) {
+	o, err := decodeObject(n.Key, kv)
+	if o == nil {
+		return nil, err
 	}
+	e := &Entry{Bucket: n.Bucket, Object: o}
+	if o.paged() {
+		err = g.addParts(ctx, revision, e)
+	}
+	return e, err
 }
 
 func (g *group) addParts(ctx context.Context, revision int64, e *Entry) error {

@@ -24,14 +24,8 @@ func (c *Catalog) Salvage(id stripe.Group) Contents {
 
 // Objects gives the entry of each name, or nil, as they are now.
 func (s Contents) Objects(ctx context.Context, names []Name) (entries []*Entry, err error) {
-	err = s.group.eachRecord(ctx, names, func(n Name, kv *keyValue, revision int64) (err error) {
-		e := &Entry{Bucket: n.Bucket}
-		e.Object, err = decodeObject(n.Key, kv)
-		if e.Object == nil {
-			e = nil
-		} else if e.Object.paged() {
-			err = s.group.addParts(ctx, revision, e)
-		}
+	err = s.group.eachRecord(ctx, names, func(n Name, kv *keyValue, revision int64) error {
+		e, err := s.group.objectEntry(ctx, revision, n, kv)
 		entries = append(entries, e)
 		return err
 	})
@@ -41,7 +35,7 @@ func (s Contents) Objects(ctx context.Context, names []Name) (entries []*Entry, 
 // Export visits the group's uploads and then its objects, while writes go on. Each is as it was at some time during the
 // call, so an upload that is completed meanwhile may come as both. It does not go by the list of buckets, which may be behind.
 func (s Contents) Export(ctx context.Context, visit func(Entry) error) error {
-	err := s.group.export(ctx, uploadSpace, visit, func(kv *keyValue) (*Entry, error) {
+	err := s.group.export(ctx, uploadSpace, visit, func(kv *keyValue, revision int64) (*Entry, error) {
 		u, born, err := decodeUpload(kv)
 		if err != nil {
 			return nil, err
@@ -53,19 +47,40 @@ func (s Contents) Export(ctx context.Context, visit func(Entry) error) error {
 		if b, err := decodeBucket(seen.first(0)); err != nil || b.State == absent || b.Born != born {
 			return nil, err
 		}
-		return &Entry{Bucket: u.Bucket, Upload: u}, nil
+		e := &Entry{Bucket: u.Bucket, Upload: u}
+		return e, s.group.addParts(ctx, revision, e)
 	})
 	if err != nil {
 		return err
 	}
-	return s.group.export(ctx, objectSpace, visit, func(kv *keyValue) (*Entry, error) {
+	return s.group.export(ctx, objectSpace, visit, func(kv *keyValue, revision int64) (*Entry, error) {
 		n := nameOf(kv.Key)
 		if n.Bucket == "" {
 			return nil, fmt.Errorf("%w: a malformed object key", ErrCorrupt)
 		}
-		o, err := decodeObject(n.Key, kv)
-		return &Entry{Bucket: n.Bucket, Object: o}, err
+		return s.group.objectEntry(ctx, revision, n, kv)
 	})
+}
+
+func (g *group) export(
+	ctx context.Context, prefix string, visit func(Entry) error, parse func(_ *keyValue, revision int64) (*Entry, error),
+) error {
+	keys := newScanner(g, under(prefix), maxBatch, 0)
+	for {
+		kv, err := keys.next(ctx)
+		if kv == nil {
+			return err
+		}
+		e, err := parse(kv, keys.revision())
+		if err != nil {
+			return fmt.Errorf("%q: %w", kv.Key, err)
+		} else if e == nil {
+			continue
+		}
+		if err := visit(*e); err != nil {
+			return err
+		}
+	}
 }
 
 // WriteOnce visits the buckets that the group takes to be write-once.
