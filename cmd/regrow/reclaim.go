@@ -10,12 +10,12 @@ import (
 )
 
 type reclaimCmd struct {
-	Resume reclaimResumeCmd `cmd:"" help:"Accept that the unreferenced data now held is not wanted."`
+	Resume reclaimResumeCmd `cmd:"" help:"Accept that the unreferenced data now in quarantine is not wanted."`
 }
 
 func (*reclaimCmd) Help() string {
-	return "Data that nothing refers to is held for the cluster file's grace_period. If there is an unusual amount, " +
-		"none is erased until you say so. `regrow status` shows how much is held.\n\n" + example("regrow reclaim resume --cluster cluster.yaml")
+	return "Data that nothing refers to stays in quarantine for the cluster file's grace_period. If there is an unusual amount, " +
+		"none is erased until you say so. `regrow status` shows how much there is.\n\n" + example("regrow reclaim resume --cluster cluster.yaml")
 }
 
 type reclaimResumeCmd struct {
@@ -25,7 +25,7 @@ type reclaimResumeCmd struct {
 
 func (*reclaimResumeCmd) Help() string {
 	return "First make sure that no objects are missing: until the data is erased, `regrow restore` can bring them back. " +
-		"Each part is still held until its grace period ends, and what is found later may stop the erasing again.\n\n" +
+		"Each part is still kept until its grace period ends, and what is found later may stop the erasing again.\n\n" +
 		example("regrow reclaim resume --cluster cluster.yaml")
 }
 
@@ -40,7 +40,7 @@ func (c *reclaimResumeCmd) Run(ctx context.Context) error {
 	}
 	return c.print(map[string]any{"resumed": resumed}, func(w io.Writer) {
 		if len(resumed) == 0 {
-			fmt.Fprintln(w, "Nothing is held that could be an object, so nothing was changed.")
+			fmt.Fprintln(w, "Nothing in quarantine could be an object, so nothing was changed.")
 			return
 		}
 		fmt.Fprintf(w, "Erasing goes on in %s, as each grace period ends.\n", strings.Join(resumed, ", "))
