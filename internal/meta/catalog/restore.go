@@ -44,7 +44,8 @@ func (c *Catalog) Lost(ctx context.Context) ([]bool, error) {
 			return err
 		}
 		kv := snapshotOf(r, linearizable).first(0)
-		if lost[g.id] = string(kv.GetValue()) != g.stamp; kv == nil || !lost[g.id] {
+		lost[g.id] = string(kv.GetValue()) != g.stamp
+		if kv == nil || !lost[g.id] {
 			return nil
 		}
 		stamp, err := decode[stampRecord](kv.Value)
@@ -90,7 +91,7 @@ func (c *Catalog) BeginRestore(ctx context.Context, groups []bool) (_ *Restore, 
 			if r.claims[g.id], err = g.fence.Claim(ctx, stampKey); err != nil {
 				return nil, fmt.Errorf("%w: group %d: %v", ErrUnavailable, g.id, err)
 			}
-			own.usable, own.memory = []clientv3.Cmp{r.claims[g.id].Held()}, new(memory)
+			own.usable, own.memory = []clientv3.Cmp{r.claims[g.id].Stands()}, new(memory)
 		}
 		r.own.groups = append(r.own.groups, &own)
 	}
@@ -365,7 +366,8 @@ func (r *Restore) Finish(ctx context.Context) error {
 	if r.Unconfirmed {
 		buckets, err := r.own.Buckets(ctx)
 		for _, b := range buckets {
-			if b.Unconfirmed = !b.WriteOnce; err == nil {
+			b.Unconfirmed = !b.WriteOnce
+			if err == nil {
 				err = r.AddBucket(ctx, b)
 			}
 		}
@@ -390,7 +392,7 @@ func (r *Restore) Finish(ctx context.Context) error {
 		}
 		// Only the era tells a copy that applied from a claim that had ended.
 		opened, _, err := r.public.groups[g.id].send(ctx, txn{
-			when: []clientv3.Cmp{g.fence.Holds(lineage.Token{Era: era})}, then: gets(linearizable, []span{one(stampKey)}),
+			when: []clientv3.Cmp{g.fence.Has(lineage.Token{Era: era})}, then: gets(linearizable, []span{one(stampKey)}),
 		})
 		if err == nil && !opened.Succeeded {
 			err = fmt.Errorf("%w: it has opened without this restore", ErrUnavailable)
