@@ -64,7 +64,8 @@ func (g *watch) run(ctx context.Context) {
 	pace.Every(ctx, lookEvery, func() {
 		said, enough := g.nodes.testimonies() // before the group is read, or a new token would seem lost
 		h, err := g.look(ctx, said, enough)
-		if report(err); err == nil {
+		report(err)
+		if err == nil {
 			acting.TryGo(func() error { report(g.act(ctx, h, said, enough)); return nil })
 		}
 	})
@@ -106,12 +107,12 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 	case !g.nodes.inform(ctx, g.id, h, said):
 		return nil
 	}
-	held := said.Witnessed(g.id, h)
-	if max(held.Seq, h.Vouched[g.Site]) < h.Head.Seq && g.nodes.hand(ctx, g.id, h, said) {
-		held = h.Head
+	witnessed := said.Witnessed(g.id, h)
+	if max(witnessed.Seq, h.Vouched[g.Site]) < h.Head.Seq && g.nodes.hand(ctx, g.id, h, said) {
+		witnessed = h.Head
 	}
-	if held.Seq > h.Vouched[g.Site] {
-		return g.etcd.vouch(ctx, g.Site, held)
+	if witnessed.Seq > h.Vouched[g.Site] {
+		return g.etcd.vouch(ctx, g.Site, witnessed)
 	} else if g.due(h) {
 		return g.etcd.mint(ctx, h, g.Now())
 	}
