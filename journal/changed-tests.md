@@ -507,7 +507,7 @@ The test now checks the fragments before it gives up for that reason, so it name
 | test | change |
 |---|---|
 | `TestWatchKeepsTheLastGoodFile` | Went with `Watch`. Its refusals are in `TestRefusals` and `TestOnlyALaterGenuineEditionIsTaken`. A removed name may now be used again, unless the map has slots of another site under it. |
-| `TestALostSitesMembersAreSeatedElsewhere`, `TestTheClusterTakesItsOwnBackups` | Run `regrow apply` after their edit. They demand the same. |
+| `TestALostSitesMembersAreSeatedElsewhere`, `TestTheClusterTakesItsOwnBackups` | Run `regrow apply` after their edit. They demand the same, and the second also that the restored map gets the topology back. |
 | `TestNothingRunsWithTheSitesReordered` | Also demands that `apply` refuses the file. It then signs it as a new version 1, and demands the same of every role as before. |
 | `TestEachEndpointOpensForItsRolesAlone` | Has the healer's two new calls. |
 | the fault runs' full disk | Sets the capacity by a new edition instead of an edit of the file, and restarts the nodes as before. Handing it over waits up to 3 s for a healer that is paused. |

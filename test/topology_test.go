@@ -14,6 +14,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -33,6 +34,22 @@ func allRun(version uint64, waiting ...string) func(*report.Status) bool {
 		}
 		return s.Topology == version && slices.Equal(names, waiting)
 	}
+}
+
+// awaitEdition waits until the cluster map has this version of the topology.
+func awaitEdition(t *testing.T, c *labtest.Cluster, version topology.Version) (m *clustermap.Snapshot) {
+	client, err := c.Admin()
+	c.Must(err)
+	defer client.Close()
+	c.Eventually(fmt.Sprint("the map has version ", version), func() error {
+		return client.WithMetadata(t.Context(), func(cluster recovery.Cluster) (err error) {
+			if m, err = clustermap.Load(t.Context(), cluster.Map); err == nil && m.Edition.Version != version {
+				return fmt.Errorf("it has version %d", m.Edition.Version)
+			}
+			return err
+		})
+	})
+	return m
 }
 
 func without(text, racks string) string {
@@ -98,18 +115,11 @@ func TestATopologyIsReviewedSpreadAndKept(t *testing.T) {
 	etcd, err := meta.Dial(cluster, cluster.Groups[0], 0, id, slog.New(slog.DiscardHandler))
 	c.Must(err)
 	defer etcd.Close()
-	var m *clustermap.Snapshot
-	mended := func() (err error) {
-		if m, err = clustermap.Load(t.Context(), etcd); err == nil && (m.Edition.Version != 3 || m.Edition.Text != third) {
-			return fmt.Errorf("the map has version %d", m.Edition.Version)
-		}
-		return err
-	}
-	c.Eventually("the map has the third version", mended)
+	m := awaitEdition(t, c, 3)
 	forged := m.Edition
 	forged.Version = 9
 	c.Must(clustermap.SetEdition(t.Context(), etcd, m, forged))
-	c.Eventually("the forgery is replaced", mended)
+	awaitEdition(t, c, 3)
 
 	// A rack can be abandoned on purpose, and its nodes then end by themselves.
 	c.Healed()

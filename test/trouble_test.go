@@ -229,5 +229,6 @@ func TestTheClusterTakesItsOwnBackups(t *testing.T) {
 		t.Fatalf("%+v", r)
 	}
 	c.Eventually("the S3 key works", func() error { return keyed.Get(t.Context(), kept) })
+	awaitEdition(t, c, 3) // no backup has it
 	c.Verify(c.Clients)
 }
