@@ -77,7 +77,10 @@ func (c *cluster) startGateway(p *topology.Process) *gateway {
 	client := wire.NewClient(c.file.Load, p.Site, id)
 	g := &gateway{c: c, self: p}
 	clock.Wall(nil).Serve(server)
-	g.Relay = relay.New(relay.Config{Cluster: c.file.Load, Site: p.Site, Name: p.Name, Client: client, Map: m, Log: log}, server)
+	g.Relay = relay.New(relay.Config{
+		Cluster: c.file.Load, Site: p.Site, Name: p.Name, Client: client, Map: m, Log: log,
+		Refusing: func() float32 { return 0 }, Silenced: func() {},
+	}, server)
 	// What the archive releases, it releases in the background, and so maybe after the test has stopped listening.
 	silent := slog.New(slog.NewTextHandler(g, nil))
 	g.archive = object.New(object.Config{Cluster: c.file.Load, Map: m, Sites: g, Ledger: c.catalog, Log: silent})
