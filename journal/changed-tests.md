@@ -490,3 +490,12 @@ It now leaves out batches that were sent before the round began. Every other is 
 |---|---|
 | `TestOneSiteCannotFenceAGroup` | Its forged token was of era 0, which a node now rightly takes for older than its own. It is forged in the cluster's era. The demands are the same. |
 | `TestADamagedBackupIsNeverMisread`, `FuzzBackup` | The sample's two items are now in two groups' sections, and every section is read. Every cut and every flip is still tried. |
+
+## With bundles
+
+| change | why |
+|---|---|
+| `TestASmallRun` of `bench catalog` became `TestARunChecksEveryAnswerThatItTimes` | The benchmark now drives a running cluster, so it has no files, sizes or projection to check. The new test also demands that a wrong answer fails the run. |
+| `deleteAndReclaim` | Stricter: no bundle may be left either. |
+
+Someone who wrote neither has read both.

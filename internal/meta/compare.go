@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -39,12 +40,12 @@ type stretch struct {
 }
 
 // stretchFrom reads only the index.
-func stretchFrom(run *run, from []byte) stretch {
+func stretchFrom(run *run, from []byte) (stretch, error) {
 	r, err := run.KV().Range(context.Background(), from, []byte{}, mvcc.RangeOptions{Limit: stretchKeys + 1, FastKeysOnly: true})
 	if err != nil || len(r.KVs) <= stretchKeys {
-		return stretch{From: from}
+		return stretch{From: from}, err
 	}
-	return stretch{From: from, To: r.KVs[stretchKeys].Key}
+	return stretch{From: from, To: r.KVs[stretchKeys].Key}, nil
 }
 
 // digest sums up a stretch. It also covers what the revision itself changed, so that a member which has missed or
@@ -206,33 +207,38 @@ func (m *member) confirm(ctx context.Context, run *run, s stretch) (alike []stri
 
 // verify confirms every key. All peers are asked about the first stretch, and those that agree take the others in turn.
 func (m *member) verify(ctx context.Context, run *run) error {
-	last := stretchFrom(run, nil)
+	last, err := stretchFrom(run, nil)
+	if err != nil {
+		return err
+	}
 	peers, err := m.confirm(ctx, run, last)
 	if err != nil {
 		return err
 	}
 	var mu sync.Mutex
-	next := func() (_ stretch, ok bool) {
+	next := func() (_ stretch, err error) {
 		mu.Lock()
 		defer mu.Unlock()
-		ok = len(last.To) > 0
-		if ok {
-			last = stretchFrom(run, last.To)
+		if len(last.To) == 0 {
+			return last, io.EOF
 		}
-		return last, ok
+		last, err = stretchFrom(run, last.To)
+		return last, err
 	}
 	all, ctx := errgroup.WithContext(ctx)
 	for _, peer := range slices.Repeat(peers, 2) { // the peer works on one while this member works on the other
 		all.Go(func() error {
-			for s, ok := next(); ok; s, ok = next() {
-				if m.compareOne(ctx, run, peer, s) == confirmed {
-					continue
+			for {
+				s, err := next()
+				if err == nil && m.compareOne(ctx, run, peer, s) != confirmed {
+					_, err = m.confirm(ctx, run, s)
 				}
-				if _, err := m.confirm(ctx, run, s); err != nil {
+				if err == io.EOF {
+					return nil
+				} else if err != nil {
 					return err
 				}
 			}
-			return nil
 		})
 	}
 	return all.Wait()

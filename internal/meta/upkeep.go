@@ -41,7 +41,7 @@ func (m *member) awaitChore(ctx context.Context, run *run) chore {
 			}
 			readLogAt = began.Add(logEvery)
 		}
-		scrubbed = stretchFrom(run, scrubbed.To)
+		scrubbed, _ = stretchFrom(run, scrubbed.To) // after an error the next round begins anew
 		if m.scrub(ctx, run, scrubbed) == outvoted {
 			return m.recheck(scrubbed)
 		}

@@ -11,7 +11,7 @@ import (
 // eight parts, under a key of 50 bytes. A small object takes less, and is counted as one too.
 const (
 	catalogBytes  = 620
-	catalogMemory = 1200 // with its part of the database, which is to stay in the page cache
+	catalogMemory = 660 // the process's own, at its peak
 
 	catalogFill = 0.8 // of the quota, from which the status warns
 )
@@ -40,7 +40,9 @@ func sizeCatalog(c *topology.Cluster, load topology.Workload) *Catalog {
 	}
 	each := k.Objects / float64(k.Groups)
 	k.MemberBytes, k.MemberMemory = each*catalogBytes, each*catalogMemory
-	k.MostObjects = float64(topology.SoftLimit(c.Quota) / catalogBytes * int64(k.Groups))
+	most := float64(topology.SoftLimit(c.Quota)) / catalogBytes * float64(k.Groups)
+	unit := math.Pow(10, math.Floor(math.Log10(most))-1) // two digits are all that is known
+	k.MostObjects = math.Round(most/unit) * unit
 	return k
 }
 
