@@ -80,6 +80,11 @@ A review by someone else found three faults in the first version, and proved the
 - Generations were compared across foundings, so one old re-formed folder retired a healthy group that had been founded since. Dating foundings too would only have turned that round. Now they are compared only within one founding.
 - A member that was still checking its folder counted as lost, so after a power cut the quickest member would have won.
 
+**Under write load it refused for good.** The writes under way when a site is lost leave stripes on two sites. Those cannot be decoded, and the silent site might have completed them, so the restore
+asked for `--accept-loss`, which `reform` did not have. But an acknowledged write reached every node. So such a stripe is now in doubt only if the slots that answer could not decode a whole one either. A slot counts
+for that if it holds something, and the map has it on that node with no rebuild and no gap. Counting every slot that answers would have taken half-rebuilt ones for proof. A stripe that a record names is in doubt all the same,
+since a node can lose one fragment. `reform` has the flag for what is left, such as a volume whose first write was cut short.
+
 Nothing can stop an old majority that hears from no new member. The tokens on the nodes fence it, as they do any group that is behind.
 
 ## The fence itself

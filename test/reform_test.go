@@ -16,6 +16,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -111,6 +112,32 @@ func TestGroupsAreReformedAfterLosingASiteAndMore(t *testing.T) {
 	c.Eventually("the S3 key works", func() error { return keyed.Get(ctx, after) })
 	c.Lab("kill", survivor)
 	check(c.Clients)
+}
+
+// The writes under way reach two sites, and so cannot be decoded. The site that stays silent might have completed them.
+func TestWritesThatWereCutShortDoNotStopAReform(t *testing.T) {
+	c := labtest.Start(t, strings.Fields(smallAndSlowToFree)...)
+	site := siteOfTwo(c, "catalog1")
+	others := slices.DeleteFunc(slices.Clone(c.Sites), func(s string) bool { return s == site })
+	awaitWrites(t, c)
+	c.Fill(20e6, load.Sizes{Large: 500 << 10})
+	writing := c.At(others[0]).Start(t.Context(), load.Mix{Seed: 99, WriteRate: 30, Prefix: "live", Sizes: load.Sizes{Large: 200 << 10}})
+	time.Sleep(time.Second)
+	stalled := slices.Concat(c.Nodes(site), c.Nodes(others[1]))
+	c.Lab("pause", stalled...)
+	time.Sleep(time.Second)
+	c.Lab("kill", slices.Concat(labtest.Names(c.Processes("", site)), c.Nodes(others[1]), membersIn(c, "catalog1", others[2]))...)
+	c.Lab("start", c.Nodes(others[1])...)
+
+	var r recovery.Report
+	c.Must(json.Unmarshal(c.Run("reform", "--all", "--json"), &r))
+	if c.Stored = append(c.Stored, writing.Stop().Acknowledged()...); r.Partial == 0 {
+		t.Errorf("no write was cut short: %+v", r)
+	}
+	for _, client := range c.At(others...) {
+		c.Eventually("", func() error { return client.Put(t.Context(), load.Object{Key: "probe"}) })
+	}
+	c.Verify(c.At(others...))
 }
 
 func editClusterFile(c *labtest.Cluster, edit func(string) string) (path string) {

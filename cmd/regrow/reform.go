@@ -15,6 +15,7 @@ import (
 type reformCmd struct {
 	Groups []string `arg:"" optional:"" help:"The etcd groups' names."`
 	All    bool     `help:"Every group that has lost its majority."`
+	lossFlag
 	clusterFlags
 }
 
@@ -44,5 +45,5 @@ func (c *reformCmd) Run(ctx context.Context) error {
 	if len(from) == 0 {
 		fmt.Fprintln(os.Stderr, "Every group has a majority, so none was re-formed.")
 	}
-	return c.restore(ctx, recovery.Options{NoneEmpty: true}) // also if an earlier run was cut short here
+	return c.restore(ctx, recovery.Options{NoneEmpty: true, AcceptLoss: c.AcceptLoss}) // also if an earlier run was cut short here
 }

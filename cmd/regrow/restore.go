@@ -14,12 +14,16 @@ import (
 )
 
 type restoreCmd struct {
-	File       string   `arg:"" optional:"" help:"The latest file from 'regrow backup'." type:"existingfile"`
-	NoBackup   bool     `help:"There is no backup: read every stripe instead."`
-	Group      []string `help:"Also merge into these etcd groups, although they do not seem to be behind." placeholder:"NAME"`
-	DryRun     bool     `help:"Report what would be restored, and change nothing."`
-	AcceptLoss bool     `help:"Go on although some data may be on nodes that do not answer. If they return, it is freed."`
+	File     string   `arg:"" optional:"" help:"The latest file from 'regrow backup'." type:"existingfile"`
+	NoBackup bool     `help:"There is no backup: read every stripe instead."`
+	Group    []string `help:"Also merge into these etcd groups, although they do not seem to be behind." placeholder:"NAME"`
+	DryRun   bool     `help:"Report what would be restored, and change nothing."`
+	lossFlag
 	clusterFlags
+}
+
+type lossFlag struct {
+	AcceptLoss bool `help:"Go on although some data may be on nodes that do not answer. If they return, it is freed."`
 }
 
 func (*restoreCmd) Help() string {
@@ -44,7 +48,7 @@ func (f clusterFlags) restore(ctx context.Context, o recovery.Options) error {
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("%w; it is safe to run `regrow restore` again", err)
+		return fmt.Errorf("%w; it is safe to run this again", err)
 	}
 	return f.print(r, func(w io.Writer) { describeRestore(w, r, o.DryRun) })
 }

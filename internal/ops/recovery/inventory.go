@@ -27,6 +27,7 @@ const callLimit = 2 * time.Minute
 type stock struct {
 	*volume.Volume
 	held      code.Set
+	settled   code.Set           // the positions whose nodes, by the map, have been given every stripe
 	summaries []protocol.Summary // by position, at the census
 	contents
 }
@@ -37,7 +38,10 @@ type contents struct {
 
 	partial   int // stripes that cannot be decoded: failed writes, or half freed
 	malformed int // stripes of another group, or of an impossible length
-	doubtful  int // those of them that silent nodes might complete
+
+	// The partial stripes that silent nodes might complete, in id order, and how many of those may have been acknowledged.
+	short    []stripe.ID
+	doubtful int
 }
 
 type listed struct {
@@ -61,6 +65,14 @@ func (in inventory) find(id stripe.ID, v volume.ID) *listed {
 		return &s.stripes[i]
 	}
 	return nil
+}
+
+// awaits says whether an extent's stripe cannot be decoded, but might be with the silent nodes.
+func (in inventory) awaits(x stripe.Extent) (found bool) {
+	if s := in[x.Volume]; s != nil {
+		_, found = slices.BinarySearchFunc(s.short, x.Stripe, stripe.ID.Compare)
+	}
+	return found
 }
 
 func (in inventory) has(extents []stripe.Extent) bool {
@@ -127,7 +139,7 @@ func (r *restore) findVolumes(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("volume %d: %w", id, err)
 		}
-		s.summaries = make([]protocol.Summary, len(s.Nodes))
+		s.settled, s.summaries = settled(s.Volume, was[id]), make([]protocol.Summary, len(s.Nodes))
 		for _, h := range holdings[id] {
 			if p := int(h.Slot.Position); p < len(s.Nodes) && s.Nodes[p] == h.Node.ID {
 				s.summaries[p] = protocol.Summary{Stripes: h.Stripes, Bytes: h.Bytes, Digest: h.Digest}
@@ -185,10 +197,11 @@ func (r *restore) listSlot(ctx context.Context, id topology.NodeID, q *protocol.
 	return protocol.List.Call(ctx, r.Via(n.Site), wire.Control, n, q)
 }
 
-// note takes in the next stripe. silent counts each site's nodes that did not answer.
-func (s *stock) note(found listing.Stripe, silent []int) {
+// note takes in the next stripe. silent counts each site's nodes that did not answer, and witnesses are the settled slots
+// that did. An acknowledged write reached every node, so if those are enough to decode, a partial stripe was not one.
+func (s *stock) note(found listing.Stripe, silent []int, witnesses code.Set) {
 	c := s.Code()
-	missing := s.Where(func(topology.NodeID) bool { return true }).Minus(found.Has)
+	missing := s.Everywhere().Minus(found.Has)
 	hidden := 0
 	for _, site := range s.Sites {
 		hidden += min(silent[site], missing.Intersect(s.Positions(site)).Len())
@@ -198,7 +211,11 @@ func (s *stock) note(found listing.Stripe, silent []int) {
 		return
 	}
 	s.partial++
-	if hidden > 0 && (found.Has.Len()+hidden)*c.Parts() >= c.DataParts() {
+	if hidden == 0 || (found.Has.Len()+hidden)*c.Parts() < c.DataParts() {
+		return
+	}
+	s.short = append(s.short, found.ID)
+	if !c.Decodable(s.Everywhere().Minus(witnesses)) {
 		s.doubtful++
 	}
 }

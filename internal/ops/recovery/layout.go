@@ -58,6 +58,25 @@ func layOut(
 	return v, held, nil
 }
 
+// settled gives the positions that are where the record has them, and that it does not show as being rebuilt or incomplete.
+func settled(v, was *volume.Volume) (s code.Set) {
+	if was == nil {
+		return s
+	}
+	for p, n := range v.Nodes {
+		rebuilds := func(in volume.Intent) bool {
+			return slices.Contains(in.Moves, volume.Move{Position: code.Position(p), To: n})
+		}
+		if n == was.Nodes[p] && !slices.ContainsFunc(was.Intents, rebuilds) {
+			s = s.With(code.Position(p))
+		}
+	}
+	for _, g := range was.Gaps {
+		s = s.Minus(g.Positions)
+	}
+	return s
+}
+
 // sitesOf finds the real site behind each of the code's. One that holds nothing gets a spare site.
 func sitesOf(c *topology.Cluster, coder *code.Code, holdings []census.Holding) ([]topology.SiteID, error) {
 	found := make(map[int]topology.SiteID)

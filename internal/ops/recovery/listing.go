@@ -116,6 +116,7 @@ func (s *stock) list(ctx context.Context, c *topology.Cluster, nodes *roster, ow
 		for _, n := range roll.Silent {
 			silent[n.Site]++
 		}
+		witnesses := s.answering(roll.Silent).Intersect(s.settled)
 		s.stripes = slices.Grow(s.stripes, len(page.Stripes))
 		for _, found := range page.Stripes {
 			for p := range found.Has.All() {
@@ -124,7 +125,7 @@ func (s *stock) list(ctx context.Context, c *topology.Cluster, nodes *roster, ow
 			if found.ID.Blob().Group() != owner || !found.Possible(s.Code()) {
 				s.malformed++
 			} else {
-				s.note(found, silent)
+				s.note(found, silent, witnesses)
 			}
 		}
 		after = page.Through

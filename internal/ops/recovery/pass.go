@@ -148,6 +148,8 @@ func (p *pass) claim(e catalog.Entry, ofBackup bool) {
 			if ofBackup && p.isRecent(x.Stripe.Blob()) {
 				p.recent[idOf(x)] = true
 			}
+		} else if p.stock.awaits(x) {
+			p.doubt("some objects that have a record cannot be decoded without the nodes that do not answer")
 		}
 	}
 }

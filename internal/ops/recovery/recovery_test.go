@@ -114,8 +114,44 @@ func TestAStripeThatSilentNodesMightCompleteIsInDoubt(t *testing.T) {
 		for p := range code.Position(c.have) {
 			found.Has = found.Has.With(p)
 		}
-		if s.note(found, c.silent); len(s.stripes) != c.present || s.partial != c.partial || s.doubtful != c.doubtful {
+		if s.note(found, c.silent, code.Set{}); len(s.stripes) != c.present || s.partial != c.partial || s.doubtful != c.doubtful {
 			t.Errorf("%+v: got %d, %d, %d", c, len(s.stripes), s.partial, s.doubtful)
+		}
+	}
+}
+
+func TestAWriteThatWasCutShortIsNotInDoubt(t *testing.T) {
+	v := stockOf(fourSites()).Volume
+	found := listing.Stripe{Entry: stripe.Entry{ID: nthStripe(v.ID, 0)}, Has: v.Positions(0).Union(v.Positions(1))}
+	changed := func(change func(*volume.Volume)) *volume.Volume {
+		was := *v
+		was.Nodes = slices.Clone(v.Nodes)
+		change(&was)
+		return &was
+	}
+	third := v.Positions(2) // which answers, and lacks the stripe
+	var inPlace volume.Intent
+	for p := range third.All() {
+		inPlace.Moves = append(inPlace.Moves, volume.Move{Position: p, To: v.Nodes[p]})
+	}
+	for name, c := range map[string]struct {
+		was      *volume.Volume
+		doubtful int
+	}{
+		"its slots are settled":   {v, 0},
+		"there is no map":         {nil, 1},
+		"they are on other nodes": {changed(func(was *volume.Volume) { slices.Reverse(was.Nodes[20:30]) }), 1},
+		"they are being rebuilt":  {changed(func(was *volume.Volume) { was.Intents = []volume.Intent{inPlace} }), 1},
+		"they have a gap":         {changed(func(was *volume.Volume) { was.Gaps = []volume.Gap{{Positions: third}} }), 1},
+	} {
+		s := &stock{Volume: v}
+		if s.note(found, []int{0, 0, 0, 12}, settled(v, c.was).Minus(v.Positions(3))); s.partial != 1 || s.doubtful != c.doubtful {
+			t.Errorf("%s: %d stripes are partial, and %d in doubt", name, s.partial, s.doubtful)
+		}
+		p := &pass{restore: &restore{stock: inventory{v.ID: s}}}
+		p.claim(catalog.Entry{Object: &catalog.Object{Extents: []stripe.Extent{{Stripe: found.ID, Volume: v.ID}}}}, false)
+		if p.sure() == nil {
+			t.Errorf("%s: a record names the stripe, and would be dropped", name)
 		}
 	}
 }
