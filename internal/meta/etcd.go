@@ -51,7 +51,8 @@ type run struct {
 	writes      *semaphore.Weighted // one unit for each client's write under way
 	current     atomic.Bool         // it is a voter, and has applied an entry that it proposed in this run
 	serving     atomic.Bool
-	readers     sync.Map // the names of the peers that have opened its stream of messages
+	fetching    chan struct{} // is told when the leader begins to send a whole database
+	readers     sync.Map      // the names of the peers that have opened its stream of messages
 }
 
 func (m *member) startEtcd() (r *run, err error) {
@@ -64,7 +65,7 @@ func (m *member) startEtcd() (r *run, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r = &run{EtcdServer: server, writes: semaphore.NewWeighted(maxWrites)}
+	r = &run{EtcdServer: server, writes: semaphore.NewWeighted(maxWrites), fetching: make(chan struct{}, 1)}
 	r.peerHandler = etcdhttp.NewPeerHandler(server.Logger(), server)
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -51,6 +51,7 @@ func (m *member) peerServer() *http.Server {
 	}
 	mux.HandleFunc(rafthttp.RaftStreamPrefix+"/", m.raftStream)
 	mux.HandleFunc(rafthttp.RaftPrefix, m.raftPost)
+	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, m.raftSnapshot)
 	mux.HandleFunc(rafthttp.ProbingPrefix, stallProbe)
 	mux.HandleFunc("/", m.toEtcd)
 	operator := http.NewServeMux()
@@ -133,6 +134,18 @@ func (m *member) raftPost(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))
+	m.toEtcd(w, r)
+}
+
+// raftSnapshot takes the leader's database. That can take minutes, in which the member would name a leader, and so keep
+// clients that it cannot serve.
+func (m *member) raftSnapshot(w http.ResponseWriter, r *http.Request) {
+	if _, run := m.snapshot(); run != nil {
+		select {
+		case run.fetching <- struct{}{}:
+		default:
+		}
+	}
 	m.toEtcd(w, r)
 }
 

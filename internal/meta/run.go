@@ -111,6 +111,10 @@ func catchUp(ctx context.Context, run *run) error {
 		err := run.commitNothing(attempt)
 		cancel()
 		if err == nil {
+			select {
+			case <-run.fetching: // and that is over
+			default:
+			}
 			return nil
 		}
 		pace.Sleep(ctx, retryPause)

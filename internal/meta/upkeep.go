@@ -29,7 +29,15 @@ type chore func(context.Context, *run) error
 func (m *member) awaitChore(ctx context.Context, run *run) chore {
 	var readLogAt time.Time
 	var scrubbed stretch
-	for applied := run.AppliedIndex(); pace.Sleep(ctx, scrubEvery) == nil; applied = run.AppliedIndex() {
+	for applied := run.AppliedIndex(); ; applied = run.AppliedIndex() {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-run.fetching:
+			m.Log.Warn("not serving until it has fetched the database, since it missed too much")
+			return catchUp
+		case <-time.After(scrubEvery):
+		}
 		m.liftAlarms(ctx, run)
 		if m.needsDefrag(run) && m.spared(ctx) {
 			return m.defrag
@@ -46,7 +54,6 @@ func (m *member) awaitChore(ctx context.Context, run *run) chore {
 			return m.recheck(scrubbed)
 		}
 	}
-	return nil
 }
 
 // checkLog reads the log back. etcd would not until it restarts, and rot that had gathered unseen on

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -15,16 +16,15 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// Once the others have restarted from a snapshot, their logs no longer go back to the start.
-func TestLearnerGetsAWholeDatabase(t *testing.T) {
-	g, l := busyGroup(t)
+// outrunLogs has these members save a snapshot. Once they have restarted from it, their logs no longer go back to the start.
+func (g *group) outrunLogs(members ...int) {
 	client := g.dial(0)
 	var writers errgroup.Group
 	writers.SetLimit(500)
 	for i := range etcdserver.DefaultSnapshotCount {
 		writers.Go(func() error {
-			for t.Context().Err() == nil {
-				if _, err := client.Delete(t.Context(), fmt.Sprint("absent", i)); err == nil {
+			for g.t.Context().Err() == nil {
+				if _, err := client.Delete(g.t.Context(), fmt.Sprint("absent", i)); err == nil {
 					break
 				}
 			}
@@ -32,11 +32,35 @@ func TestLearnerGetsAWholeDatabase(t *testing.T) {
 		})
 	}
 	must(0, writers.Wait())
-	for i := range everyone {
+	for _, i := range members {
 		g.await("it has a snapshot", func() bool {
 			return len(must(filepath.Glob(filepath.Join(g.folder(i), "member/snap/*.snap")))) > 0
 		})
 	}
+}
+
+func TestAMemberDoesNotServeWhileItFetchesTheDatabase(t *testing.T) {
+	g, l := busyGroup(t)
+	others, id := []int{0, 1, 2, 4}, g.id(3)
+	g.board.Isolate(3)
+	g.outrunLogs(others...)
+	g.kill(others...)
+	g.start(others...)
+	g.awaitServing(others...)
+	g.board.Rejoin(3)
+	g.await("it has stopped serving, and begun again", func() bool {
+		_, after, stopped := strings.Cut(g.log(3), "not serving until")
+		return stopped && strings.Contains(after, "msg=serving")
+	})
+	if g.id(3) != id {
+		t.Error("a sound member was replaced")
+	}
+	l.verify()
+}
+
+func TestLearnerGetsAWholeDatabase(t *testing.T) {
+	g, l := busyGroup(t)
+	g.outrunLogs(everyone...)
 	rejoined := g.expectRejoin(3)
 	g.kill(everyone...)
 	g.erase(3)
