@@ -157,7 +157,7 @@ func (w *world) entries() (entries []catalog.Entry) {
 		asked = append(asked, r.ID)
 	}
 	owned := 0
-	w.must(w.Export(w.Context(), bucket, func(e catalog.Entry) error {
+	w.must(w.Contents(0).Export(w.Context(), func(e catalog.Entry) error {
 		entries, owned = append(entries, e), owned+len(e.Extents())
 		for _, x := range e.Extents() {
 			asked = append(asked, x.Stripe) // as an audit would
@@ -335,7 +335,6 @@ func TestItWaitsUntilEverySiteHasBeenInForAWhile(t *testing.T) {
 			SitesIn: clear.Load,
 			Timing:  func() topology.Timing { return topology.Timing{DeadAfter: 10 * time.Minute} },
 		}
-		go r.watch(t.Context())
 		start := time.Now()
 		go func() {
 			for _, minutes := range []time.Duration{59, 1, 70, 1} { // clear and troubled by turns
@@ -343,7 +342,7 @@ func TestItWaitsUntilEverySiteHasBeenInForAWhile(t *testing.T) {
 				time.Sleep(minutes * time.Minute)
 			}
 		}()
-		spell, err := r.calm.await(t.Context())
+		spell, err := r.awaitCalm(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -38,7 +38,7 @@ func (t *Term) commitCurrent(ctx context.Context, guards []clientv3.Cmp, ops ...
 		if err != nil {
 			return nil, fmt.Errorf("the cluster map cannot be changed: %w", err)
 		}
-		guards = append(guards, t.m.Fence().Holds(token))
+		guards = append(guards, t.m.Fence().Has(token))
 	}
 	return t.commit(ctx, guards, ops...)
 }
@@ -106,7 +106,7 @@ func (m *Map) Ahead(ctx context.Context, era lineage.Era, said lineage.Testimoni
 	if said.Count(m.Snapshot().Lacks) < lineage.Quorum {
 		return 0, nil
 	}
-	s, err := m.Load(ctx)
+	s, err := Load(ctx, m.etcd)
 	if err != nil || s.Era != era {
 		return 0, errors.Join(err, errors.New("the map is being read again"))
 	}

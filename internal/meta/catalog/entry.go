@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -96,61 +95,17 @@ func (e *Entry) UnmarshalBinary(b []byte) error {
 	return err
 }
 
-// Export visits a bucket's uploads and then its objects, one group after another, while writes go
-// on. Each is as it was at some time during the call, so an upload that is completed meanwhile may
-// come as both.
-func (c *Catalog) Export(ctx context.Context, bucket string, visit func(Entry) error) error {
-	b, err := c.readBucket(ctx, bucket)
-	if err != nil {
-		return err
+// objectEntry reads an object's record with the parts that belong to it. It gives nil for a key that is absent.
+func (g *group) objectEntry(ctx context.Context, revision int64, n Name, kv *keyValue) (*Entry, error) {
+	o, err := decodeObject(n.Key, kv)
+	if o == nil {
+		return nil, err
 	}
-	for _, g := range c.groups {
-		err := g.export(ctx, uploadSpace+name(bucket, ""), visit, func(kv *keyValue) (*Entry, error) {
-			u, born, err := decodeUpload(kv)
-			if born != b.Born {
-				return nil, err
-			}
-			return &Entry{Bucket: bucket, Upload: u}, err
-		})
-		if err != nil {
-			return err
-		}
-		base := objectKey(bucket, "")
-		err = g.export(ctx, base, visit, func(kv *keyValue) (*Entry, error) {
-			o, err := decodeObject(string(kv.Key[len(base):]), kv)
-			return &Entry{Bucket: bucket, Object: o}, err
-		})
-		if err != nil {
-			return err
-		}
+	e := &Entry{Bucket: n.Bucket, Object: o}
+	if o.paged() {
+		err = g.addParts(ctx, revision, e)
 	}
-	return nil
-}
-
-func (g *group) export(
-	ctx context.Context, prefix string, visit func(Entry) error, parse func(*keyValue) (*Entry, error),
-) error {
-	keys := newScanner(g, under(prefix), maxBatch, 0)
-	for {
-		kv, err := keys.next(ctx)
-		if kv == nil {
-			return err
-		}
-		e, err := parse(kv)
-		if err != nil {
-			return fmt.Errorf("%q: %w", kv.Key, err)
-		} else if e == nil {
-			continue
-		}
-		if e.Upload != nil || e.Object.paged() {
-			if err := g.addParts(ctx, keys.revision(), e); err != nil {
-				return err
-			}
-		}
-		if err := visit(*e); err != nil {
-			return err
-		}
-	}
+	return e, err
 }
 
 func (g *group) addParts(ctx context.Context, revision int64, e *Entry) error {
