@@ -17,7 +17,7 @@ fragments_per_site: 10   # of each stripe (default)
 local_parities: 2        # that profile local adds to those, and so the losses that a site repairs by itself (default)
 copies_up_to: 128KiB     # objects up to this size are kept as 12 or more whole copies; 0 codes them all (default)
 
-repair_share: 0.5        # of each link's rate, until `regrow budget` says otherwise (default)
+repair_share: 0.5        # of each link's rate, until `regrow repair limit --links` says otherwise (default)
 hour_worth: 0            # the dollars that repair may spend on links to end an hour sooner, round a slow disk (default)
 # scrub_rate: 20MB       # what each node reads a second to find rot (default: the largest disk in 12 days)
 cache: 32GiB             # of memory: each gateway's part of its site's cache of other sites' data (default: 0, none)

@@ -504,3 +504,7 @@ The test now checks the fragments before it gives up for that reason, so it name
 
 `TestTheDashboardAndAlertsAskForWhatIsExported` demands that every series which an alert names exists. The new alert names the last backup's age, and that lab had taken none.
 It now takes one first. The demand is the same.
+
+## The links' budget
+
+`regrow budget RATE` became `regrow repair limit RATE --links`, and the tests that set a budget call that. Their demands are the same.

@@ -23,7 +23,7 @@ const (
 
 func setBudget(c *labtest.Cluster, bytesPerSecond int64) {
 	c.Note("budget %d B/s", bytesPerSecond)
-	c.Run("budget", fmt.Sprint(bytesPerSecond, "B"))
+	c.Run("repair", "limit", fmt.Sprint(bytesPerSecond, "B"), "--links")
 }
 
 func TestRepairKeepsToABudgetThatChangesLive(t *testing.T) {

@@ -97,7 +97,7 @@ func TestTheConsoleFollowsARackFailure(t *testing.T) {
 	b.await(`getComputedStyle(document.querySelector(".board")).display == "grid"`)
 
 	// So small a budget keeps the repair going until the test lifts it.
-	c.Run("budget", "5kB")
+	c.Run("repair", "limit", "5kB", "--links")
 	traffic := c.Load(c.Clients)
 	rack := c.Rack(c.Sites[1], 2)
 	c.Lab("destroy", rack...)
@@ -110,7 +110,7 @@ func TestTheConsoleFollowsARackFailure(t *testing.T) {
 		t.Errorf("regrow status does not tell of the failure:\n%s", out)
 	}
 
-	c.Run("budget", "0")
+	c.Run("repair", "limit", "0", "--links")
 	b.await(`text("#verdict h2") == "Healthy" && count("#repair .job") == 0 && count("#margins .warning") == 0`)
 	traffic.StopClean()
 	b.await(`count("#bill .charge") == 4 && /Measured\s+[\d.]+\s+[\d.]+ MB/.test(text("#bill"))`)

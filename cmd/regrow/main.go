@@ -33,7 +33,7 @@ type commands struct {
 	Backup  backupCmd  `cmd:"" group:"operate" help:"Save the metadata to a file."`
 	Restore restoreCmd `cmd:"" group:"operate" help:"Rebuild lost metadata from a backup and the fragments."`
 	Reform  reformCmd  `cmd:"" group:"operate" help:"Start an etcd group that has lost its majority again, from a member that is left."`
-	Budget  budgetCmd  `cmd:"" group:"operate" help:"Set how fast repair may use the links."`
+	Repair  repairCmd  `cmd:"" group:"operate" help:"Pause, resume or limit repair."`
 	Drain   drainCmd   `cmd:"" group:"operate" help:"Move everything off some nodes."`
 	Reclaim reclaimCmd `cmd:"" group:"operate" help:"Let the erasing of unreferenced data go on after it has stopped."`
 	Status  statusCmd  `cmd:"" group:"operate" help:"Show how the cluster is."`

@@ -109,7 +109,10 @@ func (h *leader) lock() {
 		return
 	}
 	h.cluster, h.snapshot = c, m
-	h.step(core.MapChanged{Cluster: c, Volumes: m.Volumes, Standings: m.Nodes, Draining: m.Draining, LinkBudget: linkBudget(c, m, h.site)})
+	h.step(core.MapChanged{
+		Cluster: c, Volumes: m.Volumes, Standings: m.Nodes, Draining: m.Draining,
+		LinkBudget: linkBudget(c, m, h.site), Limit: m.Limits[h.site], Paused: m.Paused[h.site],
+	})
 }
 
 // step gives the core an event, and carries out what it says. It needs the mutex.

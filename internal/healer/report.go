@@ -40,6 +40,7 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 	defer h.mu.Unlock()
 	h.reportProcesses(r, asked, q.Detail)
 	h.reportRepair(&r.Repair, q.Detail)
+	h.reportLimits(r)
 	for _, v := range h.snapshot.Volumes {
 		usage := h.core.Fullest(v)
 		entry := protocol.VolumeReport{Volume: v.ID, Stripes: usage.Stripes, Bytes: usage.Bytes, Lost: v.Lost()}
@@ -197,7 +198,7 @@ func label(w *polled, n core.NodeStatus, asked time.Time, draining bool, slots i
 }
 
 func (h *leader) reportRepair(r *report.Repair, detail bool) {
-	r.Totals, r.BytesPerSecond, r.SecondsLeft = h.totals, h.speed.rate(), h.estimate.SecondsLeft()
+	r.Totals, r.BytesPerSecond, r.SecondsLeft = h.totals, h.speed.rate(), h.core.SecondsLeft(h.estimate.SecondsLeft())
 	queue, running := h.core.Queue(), false
 	for _, j := range queue {
 		r.RemainingBytes += j.Bytes
@@ -209,11 +210,37 @@ func (h *leader) reportRepair(r *report.Repair, detail bool) {
 	if running {
 		r.LimitedBy = "" // the gateway works it out, from all the sites' disks and links
 	}
+	if running && h.core.HeldBack() {
+		r.LimitedBy = "the limit set for site " + h.cluster.Sites[h.site].Name
+	}
 	if detail {
 		for _, j := range queue[:min(len(queue), reportedJobs)] {
 			r.Queue = append(r.Queue, j.Job)
 		}
 		r.Done = h.core.Finished()
+	}
+}
+
+// reportLimits warns of an operator's pause or limit for as long as it stands, since it is easily forgotten.
+func (h *leader) reportLimits(r *protocol.SiteReport) {
+	site := &r.Site
+	site.RepairPaused, site.RepairLimit = h.snapshot.Paused[h.site], h.snapshot.Limits[h.site]
+	except := "That does not hold for data in danger."
+	if slices.ContainsFunc(h.core.Queue(), func(j core.JobStatus) bool { return j.Order.InDanger() && j.Bytes > 0 }) {
+		except = "Some data is in danger, and is being repaired at full speed all the same."
+	}
+	if site.RepairPaused {
+		r.Problems = append(r.Problems, report.Problem{
+			Kind: "repair-paused", Severity: report.Warning, Subject: site.Name,
+			Text: fmt.Sprintf("Repair is paused in site %s. %s", site.Name, except), Action: "Run `regrow repair resume`.",
+		})
+	}
+	if site.RepairLimit > 0 {
+		r.Problems = append(r.Problems, report.Problem{
+			Kind: "repair-limited", Severity: report.Warning, Subject: site.Name,
+			Text:   fmt.Sprintf("Repair is limited to %s in site %s. %s", units.Rate(site.RepairLimit), site.Name, except),
+			Action: "`regrow repair limit 0` lifts the limit.",
+		})
 	}
 }
 

@@ -60,8 +60,11 @@ type commands struct {
 		WriteOnce names `cmd:""`
 	} `cmd:""`
 	Reclaim names `cmd:""`
-	Budget  struct {
-		Rate units.Speed `arg:""`
+	Repair  struct {
+		Site  string
+		Links bool
+		Verb  string      `arg:""`
+		Rate  units.Speed `arg:"" optional:""`
 	} `cmd:""`
 	Lab struct {
 		By    time.Duration
@@ -96,8 +99,15 @@ func (c *Cluster) simulate(args []string) ([]byte, error) {
 	switch args[0] {
 	case "status":
 		result, err = client.Status(ctx, line.Status.Detail)
-	case "budget":
-		err = client.SetBudget(ctx, "", "", int64(line.Budget.Rate))
+	case "repair":
+		switch r := line.Repair; {
+		case r.Links:
+			err = client.SetBudget(ctx, "", "", int64(r.Rate))
+		case r.Verb == "limit":
+			err = client.LimitRepair(ctx, r.Site, int64(r.Rate))
+		default:
+			err = client.PauseRepair(ctx, r.Site, r.Verb == "pause")
+		}
 	case "reclaim":
 		_, err = client.ResumeErasing(ctx, "")
 	case "drain":

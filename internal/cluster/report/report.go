@@ -99,6 +99,9 @@ type Site struct {
 	Processors float32        `json:"processors"` // the share of the time for which the nodes' are busy, on average
 	Refusing   float32        `json:"refusing"`   // the share of S3 requests that its most loaded gateway has no room for
 	Detour     *Detour        `json:"detour,omitempty"`
+	// What an operator has set. The limit is in bytes rebuilt or moved a second.
+	RepairPaused bool  `json:"repair_paused,omitempty"`
+	RepairLimit  int64 `json:"repair_limit,omitempty"`
 	// Room is the bytes on its disks that clients may still fill, whether or not it loses a rack. RoomSeconds is how
 	// long that lasts at the rate of the last hour or two, if the site grows.
 	Room        int64   `json:"room_bytes"`

@@ -13,8 +13,9 @@ const leastJobs = 16
 
 // Besides the schedule's reasons and its own last setback, a job may wait for these.
 const (
-	Queued  = "queued"
-	forSeal = "sealing"
+	Queued    = "queued"
+	forSeal   = "sealing"
+	forResume = "paused"
 )
 
 // admission is whether a job may run, as of the last Tick.
@@ -96,6 +97,8 @@ func (c *Core) unready(j *job) string {
 		return forSeal
 	case j.order.Blocked != "":
 		return j.order.Blocked
+	case c.paused(j) && j.order.Bytes > 0: // its place goes to a job that only compares
+		return forResume
 	case j.order.Reseal, j.state.underWay() && j.pass.epoch != c.world.Volumes[j.id].IntentOf(c.site).Epoch:
 		return forSeal
 	}

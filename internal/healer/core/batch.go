@@ -61,7 +61,7 @@ func (c *Core) cutBatch(j *job) {
 		b.helpers, intake, crossSite = plan.Helpers.Minus(filled), plan.Intake, plan.CrossSite
 	}
 	memory := intake + float64(b.wanted.Len())
-	c.limit(b, memory, crossSite)
+	c.trim(b, memory, crossSite, c.limitOf(j))
 	b.memory, b.crossing = int64(memory*float64(b.size)), int64(crossSite*float64(b.size))
 	for _, h := range p.holders(b.wanted) {
 		if c.byID[h.Node] == nil {
@@ -80,14 +80,17 @@ func (c *Core) cutBatch(j *job) {
 	p.next = b
 }
 
-// limit leaves a batch as many of its stripes as the tuning allows, and at least one. Long ones seek least, but one that
-// crosses a link is kept short, since it cannot be overtaken there and is lost as a whole.
-func (c *Core) limit(b *batch, memory, crossSite float64) {
+// trim leaves a batch as many of its stripes as the tuning allows, and at least one. Long ones seek least, but one that
+// crosses a link is kept short, since it cannot be overtaken there and is lost as a whole. So is one under a low limit.
+func (c *Core) trim(b *batch, memory, crossSite float64, limit int64) {
 	t := &c.tuning
 	most := min(t.RunBytes, int64(float64(c.workerMemory()/t.WorkerBatches)/memory))
 	enough := most
 	if room := c.linkRoom(); room > 0 && crossSite > 0 {
 		enough = int64(float64(room/t.LinkBatches) / crossSite)
+	}
+	if limit > 0 {
+		enough = min(enough, int64(float64(limit)*t.LimitBurst.Seconds())/int64(b.wanted.Len()))
 	}
 	n := 1
 	for b.size = int64(b.stripes[0].Length); n < min(len(b.stripes), t.BatchStripes); n++ {
@@ -111,6 +114,7 @@ func (c *Core) sendBatch(j *job, worker *node) {
 		p.entry.Started = c.now.UnixMilli()
 	}
 	p.next, p.begun, p.sentAt, b.worker = nil, true, c.now, worker
+	c.spend(j, b)
 	// A helper that seems well and keeps failing would never be called dead, so patience has an end.
 	urgent := j.order.Urgent || j.postponed >= c.tuning.Postponements
 	c.send(Rebuild{

@@ -38,8 +38,9 @@ type Core struct {
 	// crossing is what the batches under way ask of the links into this site. Links know nothing of margins, so
 	// urgent work goes first only as long as this is little.
 	crossing int64
-	seeks    bool // the site's disks do, as of the last Tick
-	burst    bool // more than one node's slots are being rebuilt, likewise
+	ahead    float64 // the bytes by which the batches sent so far are ahead of the operator's limit
+	seeks    bool    // the site's disks do, as of the last Tick
+	burst    bool    // more than one node's slots are being rebuilt, likewise
 	detour   schedule.Detour
 	space    Space // likewise
 	history  history
@@ -78,6 +79,7 @@ func New(site topology.SiteID, tuning Tuning) *Core {
 
 // Step takes in one event, and gives the commands that follow from it, in order. Time must not go back.
 func (c *Core) Step(now time.Time, e Event) []Command {
+	c.earn(now.Sub(c.now))
 	c.now, c.out, c.touched = now, nil, nil
 	e.applyTo(c)
 	if c.touched != nil {

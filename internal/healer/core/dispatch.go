@@ -56,6 +56,7 @@ func (c *Core) pick() (best *job, worker *node) {
 		switch b := j.pass.next; {
 		case len(j.calls) >= c.tuning.JobBatches || best != nil && len(j.calls) >= len(best.calls):
 		case !j.pass.begun && outranks(unbegun, j):
+		case !c.limitHasRoom(j):
 		case !c.linksHaveRoom(b): // a safer job that needs no link may use the disks meanwhile
 		default:
 			if w := c.workerFor(b); w != nil && c.disksHaveRoom(b) {

@@ -48,7 +48,8 @@
 //
 // A batch is a run of consecutive stripes that lack the same positions. One node, its worker, fetches
 // the pieces and installs the fragments. Batches go out, the most endangered first, for as long as
-// workers have memory, disks have short queues and the links' budget is not booked far ahead.
+// workers have memory, disks have short queues and the links' budget is not booked far ahead. Unless a
+// job is in danger, an operator's pause or limit must allow it too.
 //
 // # Invariants
 //

@@ -23,6 +23,10 @@ type MapChanged struct {
 	Draining  map[topology.NodeID]bool
 	// LinkBudget is the bytes a second that repair may bring into this site, or zero if any link has no cap.
 	LinkBudget int64
+	// Limit is the bytes a second that repair may install in this site, or zero for any number. While Paused it may install
+	// none. Neither holds for a job in danger, or for a salvage.
+	Limit  int64
+	Paused bool
 }
 
 // NodePolled is the outcome of a poll. If the Boot is new, the core must first have been given a map that

@@ -134,7 +134,7 @@ func (c *Core) beginSalvaging(s *salvage, k *call) Call {
 // copyNext sends a batch with a margin of zero, so that both disks serve it before any repair.
 func (c *Core) copyNext(s *salvage) {
 	b := &batch{run: run{stripes: s.wanted}, holders: []*node{s.to}, worker: s.to}
-	c.limit(b, 2, 0)
+	c.trim(b, 2, 0, 0)
 	b.memory, b.reads = 2*b.size, []diskLoad{{s.from, b.size}}
 	if !c.disksHaveRoom(b) {
 		return

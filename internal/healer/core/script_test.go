@@ -51,6 +51,9 @@ func TestScripts(t *testing.T) {
 				for _, j := range m.core.Queue() {
 					fmt.Fprintf(&m.out, "v%d: margin %d, %v (%s)\n", j.Volume, j.Margin, j.State, j.Job.State)
 				}
+				if left := m.core.SecondsLeft(0); left > 0 {
+					fmt.Fprintf(&m.out, "at least %.0fs are left, and the limit holds repair back: %t\n", left, m.core.HeldBack())
+				}
 			case "site":
 				m.showSite()
 			case "holds":
@@ -197,6 +200,12 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		m.gatewayHung = args[0] == "hangs"
 	case "budget": // bytes a second
 		m.LinkBudget = int64(number(0))
+		m.publish()
+	case "limit": // MiB a second
+		m.Limit = int64(number(0)) << 20
+		m.publish()
+	case "pause", "resume":
+		m.Paused = verb == "pause"
 		m.publish()
 	case "elect":
 		m.elect()

@@ -92,6 +92,10 @@ type Job struct {
 	wanted code.Set
 }
 
+// InDanger says that no operator's wish should hold the job back. Unlike Urgent it counts unverified slots as lost, since
+// only the job can find out what they lack.
+func (job Job) InDanger() bool { return job.Margin < SafeMargin }
+
 // Seal asks for an intent with these moves.
 type Seal struct {
 	Volume volume.ID

@@ -4,6 +4,8 @@
 //	m/n/ID       a node's health.Standing, written by its site's healer
 //	m/d/ID       present while an operator drains the node
 //	m/b/FROM/TO  a link's repair budget
+//	m/l/SITE     a site's limit on repair
+//	m/p/SITE     present while an operator has paused its repair
 //	m/t/SITE     a site's repair totals
 //	m/next       the next volume id
 //	m/stamp      what may never change in the cluster file

@@ -14,12 +14,13 @@ import (
 )
 
 // Saved is the map as a backup keeps it. It leaves out the nodes' standing, so after a restore the
-// healers compare every slot with its peers.
+// healers compare every slot with its peers. Nor would anyone want an old pause back.
 type Saved struct {
 	Volumes    map[volume.ID]*volume.Volume
 	NextVolume volume.ID
 	Draining   map[topology.NodeID]bool
 	Budgets    map[Link]int64
+	Limits     map[topology.SiteID]int64
 	Totals     map[topology.SiteID]report.Totals
 	Stamp      topology.Stamp
 	Era        lineage.Era
@@ -27,7 +28,7 @@ type Saved struct {
 
 // Saved shares the snapshot's memory.
 func (s *Snapshot) Saved() Saved {
-	return Saved{s.Volumes, s.NextVolume, s.Draining, s.budgets, s.Totals, s.Stamp, s.Era}
+	return Saved{s.Volumes, s.NextVolume, s.Draining, s.budgets, s.Limits, s.Totals, s.Stamp, s.Era}
 }
 
 // Restore replaces a map that is fenced or not Founded, and opens it in the last step.
@@ -41,6 +42,9 @@ func Restore(ctx context.Context, etcd *clientv3.Client, s Saved) error {
 	}
 	for l, budget := range s.Budgets {
 		ops = append(ops, put(budgetKey(l), budget))
+	}
+	for site, limit := range s.Limits {
+		ops = append(ops, put(limitKey(site), limit))
 	}
 	for site, totals := range s.Totals {
 		ops = append(ops, put(totalsKey(site), totals))

@@ -35,10 +35,12 @@ const (
 func volumeKey(id volume.ID) string         { return fmt.Sprint("m/v/", id) }
 func drainKey(node topology.NodeID) string  { return fmt.Sprint("m/d/", node) }
 func totalsKey(site topology.SiteID) string { return fmt.Sprint("m/t/", site) }
+func pauseKey(site topology.SiteID) string  { return fmt.Sprint("m/p/", site) }
+func limitKey(site topology.SiteID) string  { return fmt.Sprint("m/l/", site) }
 func budgetKey(l Link) string               { return fmt.Sprint("m/b/", l.From, "/", l.To) }
 
 // NotHealers are the prefixes of the records that only operators and gateways change.
-func NotHealers() []string { return []string{"m/d/", "m/b/", sharedRecords} }
+func NotHealers() []string { return []string{"m/d/", "m/b/", "m/p/", "m/l/", sharedRecords} }
 
 // Link is one direction between two sites.
 type Link struct{ From, To topology.SiteID }
@@ -51,6 +53,8 @@ type Snapshot struct {
 	NextVolume volume.ID
 	Nodes      map[topology.NodeID]health.Standing
 	Draining   map[topology.NodeID]bool
+	Paused     map[topology.SiteID]bool
+	Limits     map[topology.SiteID]int64 // the bytes a second that repair may rebuild or move
 	Totals     map[topology.SiteID]report.Totals
 	Era        lineage.Era // which is also the first epoch that may be used
 	Fenced     string      // why, if the map has gone back in time
@@ -65,6 +69,7 @@ func newSnapshot() *Snapshot {
 		NextVolume: 1,
 		Volumes:    map[volume.ID]*volume.Volume{}, Nodes: map[topology.NodeID]health.Standing{},
 		Draining: map[topology.NodeID]bool{}, Totals: map[topology.SiteID]report.Totals{},
+		Paused: map[topology.SiteID]bool{}, Limits: map[topology.SiteID]int64{},
 		budgets: map[Link]int64{}, revisions: map[string]int64{},
 	}
 }
@@ -75,6 +80,7 @@ func (s *Snapshot) clone() *Snapshot {
 		Era: s.Era, Fenced: s.Fenced, tick: s.tick, state: s.state,
 		Volumes: maps.Clone(s.Volumes), Nodes: maps.Clone(s.Nodes),
 		Draining: maps.Clone(s.Draining), Totals: maps.Clone(s.Totals),
+		Paused: maps.Clone(s.Paused), Limits: maps.Clone(s.Limits),
 		budgets: maps.Clone(s.budgets), revisions: maps.Clone(s.revisions),
 	}
 }
@@ -105,6 +111,10 @@ func (s *Snapshot) apply(kv *mvccpb.KeyValue, deleted bool) error {
 		err = set(s.Nodes, topology.NodeID(id), kv.Value, deleted)
 	case "d":
 		err = set(s.Draining, topology.NodeID(id), kv.Value, deleted)
+	case "p":
+		err = set(s.Paused, topology.SiteID(id), kv.Value, deleted)
+	case "l":
+		err = set(s.Limits, topology.SiteID(id), kv.Value, deleted)
 	case "t":
 		err = set(s.Totals, topology.SiteID(id), kv.Value, deleted)
 	case "b":
@@ -161,27 +171,4 @@ func commit(ctx context.Context, etcd *clientv3.Client, guards []clientv3.Cmp, o
 		return nil, errors.New("the cluster map was changed by another healer, or is fenced (see `regrow status`)")
 	}
 	return done, nil
-}
-
-// SetBudget sets the repair budget of some links, in bytes a second. Zero restores the default.
-func SetBudget(ctx context.Context, etcd *clientv3.Client, links []Link, budget int64) error {
-	var ops []clientv3.Op
-	for _, l := range links {
-		ops = append(ops, putOrDelete(budgetKey(l), budget))
-	}
-	_, err := commit(ctx, etcd, unfenced(etcd), ops...)
-	return err
-}
-
-// SetDraining starts or ends moving every slot off a node.
-func SetDraining(ctx context.Context, etcd *clientv3.Client, node topology.NodeID, draining bool) error {
-	_, err := commit(ctx, etcd, unfenced(etcd), putOrDelete(drainKey(node), draining))
-	return err
-}
-
-func putOrDelete[V comparable](key string, value V) clientv3.Op {
-	if value == *new(V) {
-		return clientv3.OpDelete(key)
-	}
-	return put(key, value)
 }

@@ -153,30 +153,6 @@ func (c *Client) NodeState(ctx context.Context, node string) (*protocol.NodeStat
 	return protocol.PollNode.Call(ctx, c.clients[p.Site], wire.Control, p, new(protocol.NodePoll))
 }
 
-// SetBudget sets how many bytes a second repair may send over the links from one site to another.
-// An empty name means every site, and a budget of zero restores the cluster file's share.
-func (c *Client) SetBudget(ctx context.Context, from, to string, bytesPerSecond int64) error {
-	for _, name := range []string{from, to} {
-		if name != "" && c.cluster.Site(name) == nil {
-			return fmt.Errorf("the cluster file has no site named %q", name)
-		}
-	}
-	var links []clustermap.Link
-	for _, a := range c.cluster.Sites {
-		for _, b := range c.cluster.Sites {
-			if a != b && (from == "" || from == a.Name) && (to == "" || to == b.Name) {
-				links = append(links, clustermap.Link{From: a.ID, To: b.ID})
-			}
-		}
-	}
-	if len(links) == 0 {
-		return errors.New("a link joins two different sites")
-	}
-	return c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
-		return clustermap.SetBudget(ctx, etcd, links, bytesPerSecond)
-	})
-}
-
 // Drain starts or ends moving every slot off a node.
 func (c *Client) Drain(ctx context.Context, node string, drain bool) error {
 	p := c.cluster.Process(node)

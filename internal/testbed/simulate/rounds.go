@@ -66,6 +66,7 @@ var lastRounds = []round{
 	{"a failed disk is replaced", func(r *run) { r.outlast(failDisk) }},
 	{"a storm with failing disks", func(r *run) { r.storm(150, slices.Concat(anyFault, slices.Repeat([]fault{failDisk}, 6))) }},
 	{"emptied holders wait for those that are away", (*run).emptiedAndAway},
+	{"a pause holds back all but data in danger", (*run).paused},
 }
 
 type run struct {

@@ -11,6 +11,7 @@
 //	rebuild.go  the answer to a core.Rebuild, as packages node and gather give it
 //	clients.go  writes, deletes and the audit
 //	faults.go   what goes wrong, and rounds.go in which order and with what demands
+//	operator.go the rounds in which an operator holds repair back
 //	check.go    what must be true at all times, and in the end
 //	project.go  the projection, and load.go what clients take of the disks in it
 //

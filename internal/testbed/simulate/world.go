@@ -83,6 +83,8 @@ type clusterMap struct {
 	volumes   map[volume.ID]*volume.Volume
 	standings map[topology.NodeID]health.Standing
 	draining  map[topology.NodeID]bool
+	paused    bool
+	limit     int64 // in each site
 }
 
 // ledger is what the catalog knows of one volume's stripes, which are numbered in the order of their writes.

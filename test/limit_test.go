@@ -1,0 +1,71 @@
+package test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func warnsOf(s *report.Status, kind report.Kind, subject string) bool {
+	return slices.ContainsFunc(s.Problems, func(p report.Problem) bool {
+		return p.Kind == kind && p.Subject == subject && p.Severity == report.Warning
+	})
+}
+
+// replaceLeader kills a site's leading healer, starts it again, and waits for whichever then leads.
+func replaceLeader(c *labtest.Cluster, site string) {
+	leader := labtest.Site(c.Status(), site).Healer
+	c.Lab("kill", leader)
+	c.Lab("start", leader)
+	c.Await("a new leader", func(s *report.Status) bool { return labtest.Site(s, site).Reachable })
+}
+
+// Profile local heals a rack with no link, so nothing but the site's own limit can hold it back.
+func TestRepairInsideASiteIsPausedAndLimited(t *testing.T) {
+	const limit = 500e3
+	labtest.Simulate(t, "--profile local", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(960e6, labtest.Images)
+		site := c.Sites[1]
+		c.Run("repair", "pause")
+		if s := c.Await("a warning", func(s *report.Status) bool { return warnsOf(s, "repair-paused", site) }); !s.Healthy {
+			t.Error("a pause alone makes the cluster unhealthy")
+		}
+		c.Lab("destroy", c.Rack(site, 0)...)
+		c.AwaitState("dead", c.Rack(site, 0)...)
+		replaceLeader(c, site)
+		time.Sleep(10 * time.Second)
+		if r := c.Status().Repair; r.RebuiltBytes > 0 || r.RemainingBytes == 0 || r.LimitedBy != "paused" || r.SecondsLeft > 0 {
+			t.Fatalf("while paused, repair is %+v", r)
+		}
+
+		c.Run("repair", "limit", "500kB", "--site", site)
+		c.Run("repair", "resume")
+		c.Await("repair under the limit", func(s *report.Status) bool { return s.Repair.RebuiltBytes > 2*limit })
+		before, began := c.Status(), time.Now()
+		time.Sleep(20 * time.Second)
+		after := c.Status()
+		share := float64(after.Repair.RebuiltBytes-before.Repair.RebuiltBytes) / time.Since(began).Seconds() / limit
+		atMost(t, "repair's share of its limit", share, 1.2)
+		atMost(t, "the share that it left unused", 1-share, 0.2)
+		least := float64(after.Repair.RemainingBytes) / limit
+		atMost(t, "the time left, over what the limit needs", after.Repair.SecondsLeft/least, 1.5)
+		if after.Repair.SecondsLeft < 0.99*least || !strings.Contains(after.Repair.LimitedBy, "limit set") ||
+			!warnsOf(after, "repair-limited", site) || warnsOf(after, "repair-limited", c.Sites[0]) || warnsOf(after, "repair-paused", site) {
+			t.Errorf("under a limit, repair is %+v, and the problems are %+v", after.Repair, after.Problems)
+		}
+
+		// With another site out, what the rack held has too little margin to wait.
+		c.Run("repair", "pause")
+		c.Lab("cut", c.Sites[3])
+		c.Await("the rack rebuilt although repair is paused", func(s *report.Status) bool {
+			return labtest.Site(s, site).Reachable && s.Repair.RemainingBytes == 0
+		})
+		c.Lab("join", c.Sites[3])
+		c.Healed()
+		c.Verify(c.Clients)
+	})
+}
