@@ -46,7 +46,7 @@ func TestRepairInsideASiteIsPausedAndLimited(t *testing.T) {
 		c.Run("repair", "resume")
 		c.Await("repair under the limit", func(s *report.Status) bool { return s.Repair.RebuiltBytes > 2*limit })
 		before, began := c.Status(), time.Now()
-		time.Sleep(20 * time.Second)
+		time.Sleep(48 * time.Second) // one fragment takes 4 s of the limit, and shows all at once
 		after := c.Status()
 		share := float64(after.Repair.RebuiltBytes-before.Repair.RebuiltBytes) / time.Since(began).Seconds() / limit
 		atMost(t, "repair's share of its limit", share, 1.2)

@@ -46,6 +46,9 @@ func (c *Core) SecondsLeft(estimate float64) float64 {
 			least += float64(j.order.Bytes) / float64(limit)
 		}
 	}
+	if least > 0 && c.HeldBack() {
+		return least
+	}
 	return max(estimate, least)
 }
 
