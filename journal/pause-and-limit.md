@@ -25,3 +25,5 @@ A backup keeps limits but not a pause, which nobody would want back with a resto
 **What failed.** At first the time left was the larger of the usual estimate and bytes over limit. Under a low limit the estimate sees a batch only now and then, and was 1.62 times
 too long (measured, in virtual time). While the limit is what holds repair back, the division alone now counts. The same first run measured 0.795 of the limit over 20 s: one fragment
 was 4 s of it, so that window held four or five, and could not tell 0.8 from 1. It is now 48 s, with the same bounds.
+
+**Measured**, with a rack of profile `local` lost and a limit of 500 kB/s: repair ran at 0.998 of the limit in virtual time, and 0.995 on real processes.
