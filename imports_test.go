@@ -30,7 +30,7 @@ var layers = []struct {
 	packages string
 }{
 	{pure, "code/internal/gf code/internal/simplex"},
-	{pure, "code units versioned cluster/report cluster/health rpc/buffer rpc/pace meta/guard deploy"},
+	{pure, "code units release versioned cluster/report cluster/health rpc/buffer rpc/pace meta/guard deploy"},
 	{described, "cluster/topology"},
 	{pure, "cluster/volume gateway/memory gateway/admission ops/monitor"},
 	{pure, "cluster/stripe"},

@@ -515,11 +515,13 @@ The test now checks the fragments before it gives up for that reason, so it name
 
 | test | change |
 |---|---|
-| `TestWatchKeepsTheLastGoodFile` | Went with `Watch`. Its refusals are in `TestRefusals` and `TestOnlyALaterGenuineEditionIsTaken`. A removed name may now be used again, unless the map has slots of another site under it. |
+| `TestWatchKeepsTheLastGoodFile` | Went with `Watch`. Its refusals are in `TestRefusals` and `TestOnlyALaterGenuineEditionIsTaken`. Its last case, a removed name that is used in another site, is "a removed name comes back". |
 | `TestALostSitesMembersAreSeatedElsewhere`, `TestTheClusterTakesItsOwnBackups` | Run `regrow apply` after their edit. They demand the same, and the second also that the restored map gets the topology back. |
 | `TestNothingRunsWithTheSitesReordered` | Also demands that `apply` refuses the file. It then signs it as a new version 1, and demands the same of every role as before. |
 | `TestEachEndpointOpensForItsRolesAlone` | Has the healer's two new calls. |
-| the fault runs' full disk | Sets the capacity by a new edition instead of an edit of the file, and restarts the nodes as before. Handing it over waits up to 3 s for a healer that is paused. |
+| the fault runs' full disk | Sets the capacity by a new edition instead of an edit of the file, and restarts the nodes as before. The healers get it in the background, as they got the file, so no fault waits for them. |
+| `TestRefusals` | A site's only healer that moves is refused in other words. Abandoning dead nodes that a volume cannot be read without was allowed, and is now refused. |
+| `TestAProcessStartsFromTheLatestSoundCopy` | A start now mends the process's own copy, so the case with no copy takes an empty folder. |
 
 ## The backup's age
 

@@ -24,9 +24,21 @@ Two editions can get the same version only if one was made without the map. The 
 **What failed.** The first version paused for a second between two held calls. Nodes that were removed in that second never heard of it, since their healer refused them from then on.
 A call now follows the last at once. In the same run `status` lagged by 21 s, one held call: most likely a call for the old version had overtaken its successor, which the desk now ignores.
 
+**What a review found.** All of these passed the first version, and four were shown on a lab.
+
+| fault | cure |
+|---|---|
+| A stale copy of `pki` made editions with `--offline` while no healer ran. Its version overtook the cluster's, and removed two nodes that had slots. | `--offline` is refused if the map can be read. It must hear from a healer in most sites before and after, so two such changes share a site. |
+| One wrong digit in every node's address made the archive unreadable. A wrong `proxy` would have cut off every site. | A node that moves counts as lost in the test of margins. One proxy changes at a time. |
+| `168s` for `168h` would have erased all that was in quarantine. | While anything may be there, the grace period falls by at most half. To refuse any fall would stop a busy cluster from ever shortening it. |
+| A healer that could not read an edition went on leading, and would have rebuilt the nodes that were new in it. | It ends. So that this is rare, `apply` refuses while any process runs an earlier release. |
+| A removed name could be added again, which revived a stolen certificate. | A name that has a certificate in `pki/identity` cannot be added. |
+| With no report, groups and servers passed unchecked. | What is not known refuses. |
+
 **What it does not do.**
 
 - The review and the change are not one transaction. A node that had no slot at the review can get one in the moment before the change, and that slot is then rebuilt.
 - The bytes are estimates: each of a site's slots is taken to be of the mean size, and rebalancing to end even.
-- `apply` does not know the processes' releases. A healer that cannot read an edition keeps the old one, and `status` names it.
+- An edition does not name its parent. A stale copy of `pki` that finds the map restored and every healer down can still make one that loses, or wins, by its number alone.
+- Such a copy also lacks the identities issued since, so it does not know that those names were used.
 - The table of what needs a restart was made by reading where each setting is used. A test shows that no setting is missing from it, but not that each row is right.

@@ -94,13 +94,20 @@ func TestATopologyIsReviewedSpreadAndKept(t *testing.T) {
 		t.Errorf("the first link is %+v, and repair counts %+v", s.Links[0], s.Repair.Totals)
 	}
 
+	third := strings.Replace(second, "every: 9h", "every: 8h", 1)
+	if _, err := apply(third, "--offline"); err == nil || !strings.Contains(err.Error(), "leave out --offline") {
+		t.Errorf("offline, with the map up: %v", err)
+	}
+
 	// With no metadata and no healer, all that a gateway can have started from is its own folder.
 	members, healers := labtest.Names(c.Processes("meta", "")), labtest.Names(c.Processes("healer", ""))
 	c.Lab("kill", slices.Concat(members, healers, gateways, c.Nodes("a"))...)
 	c.Lab("start", slices.Concat(gateways, c.Nodes("a"))...)
 	c.Await("a gateway runs the second version", func(s *report.Status) bool { return s.Topology == 2 })
+	if _, err := apply(third, "--offline"); err == nil || !strings.Contains(err.Error(), "a healer in most sites") {
+		t.Errorf("offline, with no healer: %v", err)
+	}
 	c.Lab("start", healers...)
-	third := strings.Replace(second, "every: 9h", "every: 8h", 1)
 	if out, err := apply(third, "--offline"); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
@@ -133,5 +140,8 @@ func TestATopologyIsReviewedSpreadAndKept(t *testing.T) {
 		}
 		return nil
 	})
+	if out, err := apply(third); err == nil || !strings.Contains(out, "was in use") {
+		t.Errorf("their names come back: %v\n%s", err, out)
+	}
 	c.Verify(c.Clients)
 }

@@ -23,7 +23,7 @@ type applyCmd struct {
 	DryRun  bool     `help:"Only show what it would do."`
 	Yes     bool     `help:"Do not ask."`
 	Abandon []string `help:"Nodes that are stolen or lost for good, and may be removed with their slots." placeholder:"NODE"`
-	Offline bool     `help:"Do without the cluster map, and tell the healers directly. No node can then be removed or change its rack."`
+	Offline bool     `help:"The cluster map is down: tell the healers directly. No node can then be removed or moved."`
 	clusterFlags
 }
 
@@ -146,7 +146,7 @@ func printApplied(w io.Writer, a *admin.Applied) {
 	if a == nil {
 		return
 	}
-	fmt.Fprintf(w, "\nApplied version %d, and told %s. `regrow status` shows who runs it.\n", a.Version, monitor.Plural(a.Healers, "healer"))
+	fmt.Fprintf(w, "\nApplied version %d, and told the healers of %s. `regrow status` shows who runs it.\n", a.Version, monitor.Plural(a.Sites, "site"))
 	var names []string
 	for i, issued := range a.Issued {
 		if i == 0 || issued.Name != a.Issued[i-1].Name {
@@ -155,8 +155,6 @@ func printApplied(w io.Writer, a *admin.Applied) {
 	}
 	if len(names) > 0 {
 		paragraph(w, "", "Issued certificates. Copy pki/trust and pki/identity/NAME to the machines of "+report.Some(names)+".")
-	} else if a.Healers == 0 {
-		fmt.Fprintln(w, "Copy pki/trust to the healers' machines, and start them.")
 	}
 }
 
@@ -173,15 +171,15 @@ func (c *topologyCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	healers, err := cluster.Fetch(ctx)
+	sites, err := cluster.Fetch(ctx)
 	if err != nil {
 		return err
 	}
 	e := cluster.Cluster().Edition
 	if c.JSON {
-		return c.print(map[string]any{"version": e.Version, "text": e.Text, "healers_asked": healers}, nil)
+		return c.print(map[string]any{"version": e.Version, "text": e.Text, "sites_asked": sites}, nil)
 	}
-	fmt.Fprintf(os.Stderr, "This is version %d, the latest known to this machine and %s.\n", e.Version, monitor.Plural(healers, "healer"))
+	fmt.Fprintf(os.Stderr, "This is version %d, the latest known to this machine and the healers of %s.\n", e.Version, monitor.Plural(sites, "site"))
 	_, err = os.Stdout.WriteString(e.Text)
 	return err
 }

@@ -39,9 +39,12 @@ func (c *initCmd) Run() error {
 	}
 	keys := pki.Beside(c.Cluster)
 	applied, unsigned := edition.Read(keys)
+	if unsigned != nil && !errors.Is(unsigned, fs.ErrNotExist) && !errors.Is(unsigned, pki.ErrUnsigned) {
+		return unsigned
+	}
 	if unsigned == nil && applied.Edition.Text != string(text) {
 		return fmt.Errorf("%s differs from version %d of the topology; change a cluster with `regrow apply %[1]s`. "+
-			"If no process has been started yet, remove %[3]s and run this again", c.Cluster, applied.Edition.Version, pki.EditionFile(keys))
+			"To begin again before it has held any data, remove all of %[3]s and run this again", c.Cluster, applied.Edition.Version, keys)
 	}
 	issued, err := pki.Init(keys, cluster, true)
 	if err != nil {

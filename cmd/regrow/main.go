@@ -6,12 +6,15 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/regrow-archive/regrow/internal/rpc/edition"
 )
 
 type commands struct {
@@ -19,9 +22,10 @@ type commands struct {
 	Bench benchCmd `cmd:"" group:"try" help:"Measure healing and serving."`
 	Lab   labCmd   `cmd:"" group:"try" help:"Run a whole cluster on this machine, and break it."`
 
-	Plan  planCmd  `cmd:"" group:"setup" help:"Compare the profiles on a cluster, and recommend one."`
-	Init  initCmd  `cmd:"" group:"setup" help:"Make a cluster's certificates and its first S3 key."`
-	Certs certsCmd `cmd:"" group:"setup" help:"Look after a cluster's certificates."`
+	Plan    planCmd    `cmd:"" group:"setup" help:"Compare the profiles on a cluster, and recommend one."`
+	Init    initCmd    `cmd:"" group:"setup" help:"Make a cluster's certificates and its first S3 key."`
+	Certs   certsCmd   `cmd:"" group:"setup" help:"Look after a cluster's certificates."`
+	Version versionCmd `cmd:"" group:"setup" help:"Print this program's version and commit."`
 
 	Node    nodeCmd    `cmd:"" group:"run" help:"Run a node, which stores and rebuilds fragments."`
 	Gateway gatewayCmd `cmd:"" group:"run" help:"Run a gateway, which serves S3 and carries data between sites."`
@@ -51,6 +55,9 @@ var groups = []kong.Group{
 	{Key: "operate", Title: "Operate a cluster:"},
 }
 
+// exitRemoved tells systemd not to start the process again.
+const exitRemoved = 3
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
@@ -68,6 +75,9 @@ func main() {
 	)
 	if err := command.Run(); err != nil {
 		fmt.Fprintln(os.Stderr, "regrow:", err)
+		if errors.Is(err, edition.ErrRemoved) {
+			os.Exit(exitRemoved)
+		}
 		os.Exit(1)
 	}
 }

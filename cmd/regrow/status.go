@@ -109,7 +109,7 @@ func printBackup(w io.Writer, b *report.Backup) {
 
 func printRunning(w io.Writer, s *report.Status) {
 	fmt.Fprintf(w, "\nTopology, version %d\n", s.Topology)
-	row(w, "site", "processes", "run", "")
+	row(w, "site", "processes", "regrow", "topology", "")
 	for _, site := range s.Sites {
 		for _, r := range site.Running {
 			runs := fmt.Sprint("version ", r.Topology)
@@ -118,7 +118,7 @@ func printRunning(w io.Writer, s *report.Status) {
 			} else if r.Restart != "" {
 				runs += ", but for " + r.Restart
 			}
-			row(w, site.Name, units.Count(r.Count), runs, report.Some(r.Names))
+			row(w, site.Name, units.Count(r.Count), r.Version+" "+r.Commit, runs, report.Some(r.Names))
 		}
 	}
 }

@@ -94,7 +94,7 @@ func (p *Process) Run(ctx context.Context) error {
 	defer p.stop(nil)
 	go func() { p.stop(<-p.left) }()
 	err := p.serve(ctx)
-	if cause := context.Cause(ctx); errors.Is(cause, topology.ErrStamp) || errors.Is(cause, edition.ErrRemoved) {
+	if cause := context.Cause(ctx); errors.Is(cause, topology.ErrStamp) || errors.Is(cause, edition.ErrRemoved) || errors.Is(cause, edition.ErrOutdated) {
 		return cause
 	}
 	return err
@@ -217,6 +217,17 @@ func (p *Process) recordEdition(ctx context.Context, etcd *clientv3.Client, m *c
 	}
 }
 
+// takeEdition ends a healer that cannot run the map's edition, since it would rebuild the slots of nodes that it
+// does not know. A gateway only reads round those.
+func (p *Process) takeEdition(e topology.Edition) bool {
+	err := p.held.Consider(e)
+	if err == nil || p.Role != topology.Healer {
+		return true
+	}
+	p.stop(err)
+	return false
+}
+
 // metadata dials every etcd group.
 func (p *Process) metadata() (groups meta.Conns, _ *clustermap.Map, _ *catalog.Catalog, _ error) {
 	var clients []*clientv3.Client
@@ -230,6 +241,6 @@ func (p *Process) metadata() (groups meta.Conns, _ *clustermap.Map, _ *catalog.C
 	}
 	clusterMap := clustermap.New(clients[0], p.Log)
 	clusterMap.RequireStamp(p.Cluster(), p.stop)
-	clusterMap.OnEdition(p.held.Consider)
+	clusterMap.OnEdition(p.takeEdition)
 	return groups, clusterMap, catalog.New(clients[1:]), nil
 }

@@ -8,6 +8,8 @@ import (
 
 // Runs is what a process says that it runs. The zero value is that of one which has not been heard from.
 type Runs struct {
+	Version  string `json:"version,omitempty"` // of regrow
+	Commit   string `json:"commit,omitempty"`
 	Topology uint64 `json:"topology"`
 	Restart  string `json:"restart_for,omitempty"` // the settings that wait for its next start
 }
@@ -17,6 +19,12 @@ type Running struct {
 	Runs
 	Count int      `json:"count"`
 	Names []string `json:"names,omitempty"` // left out of the one group that runs just what the site's leading healer has
+}
+
+// Hears says that one of the site's processes has lately checked in with its healer.
+func (s Site) Hears(name string) bool {
+	silent := func(r Running) bool { return r.Topology == 0 && slices.Contains(r.Names, name) }
+	return len(s.Running) > 0 && !slices.ContainsFunc(s.Running, silent)
 }
 
 // The kinds of problem that a change of the topology can leave.
@@ -68,7 +76,7 @@ func Unapplied(file string, version uint64) Problem {
 	return Problem{
 		Kind: NotApplied, Severity: Warning,
 		Text:   fmt.Sprintf("%s differs from version %d of the topology, which the cluster runs.", file, version),
-		Action: fmt.Sprintf("Run `regrow apply %s`, or put the file back with `regrow topology > %[1]s`.", file),
+		Action: fmt.Sprintf("`regrow apply %s --dry-run` shows how. If someone else has applied a change, `regrow topology > %[1]s` fetches it.", file),
 	}
 }
 

@@ -7,9 +7,9 @@ import (
 
 func TestThoseThatLagOrWaitAreNamed(t *testing.T) {
 	s := Status{Healthy: true, Sites: []Site{
-		{Name: "a", Running: []Running{{Runs{3, ""}, 9, nil}, {Runs{2, ""}, 1, []string{"old"}}, {Runs{}, 1, []string{"dead"}}}},
-		{Name: "b", Running: []Running{{Runs{3, "cache"}, 1, []string{"gw"}}}},
-		{Name: "c", Running: []Running{{Runs{1, ""}, 10, nil}}},
+		{Name: "a", Running: []Running{{Runs{Topology: 3}, 9, nil}, {Runs{Topology: 2}, 1, []string{"old"}}, {Runs{}, 1, []string{"dead"}}}},
+		{Name: "b", Running: []Running{{Runs{Topology: 3, Restart: "cache"}, 1, []string{"gw"}}}},
+		{Name: "c", Running: []Running{{Runs{Topology: 1}, 10, nil}}},
 	}}
 	s.JudgeRunning(2)
 	if !s.Healthy || s.Topology != 3 || len(s.Problems) != 2 ||

@@ -11,8 +11,8 @@ import (
 const editionKey = "m/topology"
 
 // OnEdition has take called with each edition before any snapshot that has it is published. So a process never
-// judges volumes by a topology that is older than they are. It must come before Follow.
-func (m *Map) OnEdition(take func(topology.Edition)) { m.take = take }
+// judges volumes by a topology that is older than they are: if take says no, the snapshot is held back. It must come before Follow.
+func (m *Map) OnEdition(take func(topology.Edition) bool) { m.take = take }
 
 // SetEdition replaces the edition that a snapshot has, and fails if the map has another by now.
 func SetEdition(ctx context.Context, etcd *clientv3.Client, from *Snapshot, e topology.Edition) error {

@@ -49,7 +49,7 @@ type Map struct {
 
 	file   *topology.Cluster // as it was at the start; nil if nothing is required
 	refuse func(error)
-	take   func(topology.Edition)
+	take   func(topology.Edition) bool
 
 	mu      sync.Mutex
 	current *Snapshot
@@ -78,8 +78,8 @@ func (m *Map) publish(s *Snapshot) {
 	if !m.admits(s) {
 		return
 	}
-	if m.take != nil && !s.Edition.Same(m.Snapshot().Edition) {
-		m.take(s.Edition)
+	if m.take != nil && !s.Edition.Same(m.Snapshot().Edition) && !m.take(s.Edition) {
+		return
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

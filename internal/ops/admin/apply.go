@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,11 +27,11 @@ var ErrRefused = errors.New("the change is refused, and nothing was changed")
 
 var errOvertaken = errors.New("someone else has applied a topology meanwhile")
 
-// Trade gives this client's edition to every healer, and takes any later one. It says how many answered.
+// Trade gives this client's edition to every healer, and takes any later one. It says in how many sites one answered.
 func (c *Client) Trade(ctx context.Context) int {
 	ctx, cancel := context.WithTimeout(ctx, tradeLimit)
 	defer cancel()
-	var answered atomic.Int32
+	var answered atomic.Uint64 // a bit for each site
 	var wg sync.WaitGroup
 	cluster := c.Cluster()
 	for _, site := range cluster.Sites {
@@ -38,22 +39,22 @@ func (c *Client) Trade(ctx context.Context) int {
 			wg.Go(func() {
 				later, err := protocol.Trade.Call(ctx, c.clients[site.ID], wire.Control, healer, &cluster.Edition)
 				if err == nil && c.held.Take(*later) == nil {
-					answered.Add(1)
+					answered.Or(1 << site.ID)
 				}
 			})
 		}
 	}
 	wg.Wait()
-	return int(answered.Load())
+	return bits.OnesCount64(answered.Load())
 }
 
-// Fetch brings this client and pki/trust up to date with the healers, and says how many answered.
-func (c *Client) Fetch(ctx context.Context) (healers int, _ error) {
-	had, healers := c.Cluster(), c.Trade(ctx)
+// Fetch brings this client and pki/trust up to date with the healers, and says in how many sites one answered.
+func (c *Client) Fetch(ctx context.Context) (sites int, _ error) {
+	had, sites := c.Cluster(), c.Trade(ctx)
 	if c.Cluster() == had {
-		return healers, nil
+		return sites, nil
 	}
-	return healers, edition.Save(c.keys, c.Cluster().Edition)
+	return sites, edition.Save(c.keys, c.Cluster().Edition)
 }
 
 // Change is a cluster file on its way to being the topology.
@@ -84,39 +85,57 @@ func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 		return nil, err
 	}
 	r, p := &Reviewed{Change: ch, next: next}, change.Proposal{Is: next, Abandon: ch.Abandon}
+	for _, process := range next.Processes() {
+		if pki.Certified(c.keys, process.Name) {
+			p.Issued = append(p.Issued, process.Name)
+		}
+	}
+	// Two editions that follow the same one could undo each other unreviewed. The map rules that out. Without it, each
+	// apply hears from most sites, so two of them have a site in common.
+	seen, err := c.loadMap(ctx)
+	switch {
+	case !ch.Offline && err != nil:
+		return nil, fmt.Errorf("%w. If the map cannot come back without this change, use --offline", err)
+	case !ch.Offline:
+		p.Volumes = seen.Volumes
+	case err == nil:
+		return nil, errors.New("the cluster map can be read; leave out --offline")
+	case !c.most(c.Trade(ctx)):
+		return nil, errors.New("--offline needs a healer in most sites, to be sure of the latest topology; start them, which takes no metadata")
+	}
 	if status, err := c.Status(ctx, true); err == nil {
 		p.Status = *status
-	}
-	if !ch.Offline {
-		var seen *clustermap.Snapshot
-		err := c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) (err error) {
-			seen, err = clustermap.Load(ctx, etcd)
-			return err
-		})
-		if err == nil {
-			err = seen.Refusal()
-		}
-		if err == nil && !seen.Founded() {
-			err = errors.New("the cluster map is empty")
-		}
-		if err == nil && !c.held.Supersedes(seen.Edition) {
-			err = c.held.Take(seen.Edition)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%w. If the map cannot come back without this change, use --offline", err)
-		}
-		p.Volumes = seen.Volumes
 	}
 	p.Was = c.Cluster()
 	r.Review, r.was, r.From = p.Review(), p.Was.Edition, p.Was.Edition.Version
 	return r, nil
 }
 
+func (c *Client) most(sites int) bool { return 2*sites > len(c.Cluster().Sites) }
+
+// loadMap also takes the map's edition, if that is later.
+func (c *Client) loadMap(ctx context.Context) (seen *clustermap.Snapshot, _ error) {
+	err := c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) (err error) {
+		seen, err = clustermap.Load(ctx, etcd)
+		return err
+	})
+	if err == nil {
+		err = seen.Refusal()
+	}
+	if err == nil && !seen.Founded() {
+		err = errors.New("the cluster map is empty")
+	}
+	if err == nil && !c.held.Supersedes(seen.Edition) {
+		err = c.held.Take(seen.Edition)
+	}
+	return seen, err
+}
+
 // Applied is what a change has made.
 type Applied struct {
 	Version topology.Version `json:"version"`
 	Issued  []pki.Issued     `json:"issued"`
-	Healers int              `json:"healers_told"`
+	Sites   int              `json:"sites_told"`
 }
 
 // Apply makes a reviewed change the next edition, unless the map has had another since.
@@ -127,9 +146,6 @@ func (c *Client) Apply(ctx context.Context, r *Reviewed) (*Applied, error) {
 	}
 	e, err := edition.Sign(c.keys, r.From, r.Text)
 	if err != nil {
-		return nil, err
-	}
-	if a.Issued, err = pki.Renew(c.keys, r.next, 0); err != nil {
 		return nil, err
 	}
 	if !r.Offline {
@@ -146,9 +162,19 @@ func (c *Client) Apply(ctx context.Context, r *Reviewed) (*Applied, error) {
 			return nil, fmt.Errorf("%w. Run this again: it shows what is still to be done", err)
 		}
 	}
-	if err := errors.Join(c.held.Take(e), edition.Save(c.keys, e)); err != nil {
+	if err := c.held.Take(e); err != nil {
 		return nil, err
 	}
-	a.Version, a.Healers = e.Version, c.Trade(ctx)
+	a.Version, a.Sites = e.Version, c.Trade(ctx)
+	if r.Offline && !c.Cluster().Edition.Same(e) {
+		return nil, fmt.Errorf("%w. Run this again", errOvertaken)
+	} else if r.Offline && !c.most(a.Sites) {
+		return nil, fmt.Errorf("the healers of only %d sites have taken the change. Start the others, and run this again", a.Sites)
+	}
+	// Only now, since a name that has a certificate cannot be added.
+	a.Issued, err = pki.Renew(c.keys, r.next, 0)
+	if err = errors.Join(err, edition.Save(c.keys, e)); err != nil {
+		return nil, fmt.Errorf("version %d is applied, but: %w. Run `regrow topology` and `regrow certs renew`", e.Version, err)
+	}
 	return a, nil
 }

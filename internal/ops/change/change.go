@@ -17,6 +17,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
 	"github.com/regrow-archive/regrow/internal/ops/forecast"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 
@@ -24,6 +25,7 @@ import (
 type Proposal struct {
 	Was, Is *topology.Cluster
 	Abandon []string // nodes that may be removed although they have slots
+	Issued  []string // the names in Is that have a certificate already
 
 	Volumes map[volume.ID]*volume.Volume // nil if the map cannot be read
 	Status  report.Status                // with detail; empty if no gateway answers
@@ -60,7 +62,12 @@ func (p Proposal) Review() Review {
 		return r.Review
 	}
 	r.takeStock()
+	r.checkReleases()
+	r.checkNames()
+	r.checkTiming()
+	r.checkProxies()
 	r.checkRemovals()
+	r.checkMargins()
 	r.checkRacks()
 	r.checkGroups()
 	for _, site := range p.Is.Sites {
@@ -129,6 +136,13 @@ func (r *reviewer) removed(id topology.NodeID) bool {
 	return r.Was.Node(id) != nil && r.Is.Node(id) == nil
 }
 
+// moved says that a node which may be answering gets another address. A wrong one is as bad as its removal.
+func (r *reviewer) moved(id topology.NodeID) bool {
+	was, is := r.Was.Node(id), r.Is.Node(id)
+	_, reports := r.nodes[id]
+	return was != nil && is != nil && was.Addr != is.Addr && (r.sound(id) || !reports)
+}
+
 // sound says that a node answers, and is known to have all its fragments.
 func (r *reviewer) sound(id topology.NodeID) bool {
 	return slices.Contains([]string{"up", "slow", "full", "draining", "drained"}, r.nodes[id].State)
@@ -143,6 +157,66 @@ func (r *reviewer) lost(v *volume.Volume) code.Set {
 	return v.Where(func(id topology.NodeID) bool { return !r.sound(id) || r.Is.Node(id) == nil })
 }
 
+// checkReleases keeps a setting from processes that may not know it.
+func (r *reviewer) checkReleases() {
+	older := map[string]bool{}
+	for _, site := range r.Status.Sites {
+		for _, group := range site.Running {
+			if group.Version != "" && release.Follows(group.Version) {
+				older[group.Version] = true
+			}
+		}
+	}
+	if len(older) > 0 {
+		r.refuse("Some processes run regrow %s, and might not understand what %s accepts. Finish the upgrade, or apply this with their release.",
+			some(older), release.Version)
+	}
+}
+
+// checkNames keeps a certificate revoked that was revoked by taking its name out.
+func (r *reviewer) checkNames() {
+	if again := slices.DeleteFunc(slices.Clone(r.Issued), func(name string) bool { return r.Was.Process(name) != nil }); len(again) > 0 {
+		r.refuse("The name %s was in use before, and its old certificate would work again. Choose a new name.", report.Some(again))
+	}
+}
+
+// checkTiming guards against a wrong unit. A new grace period also holds for what is already waiting to be erased.
+func (r *reviewer) checkTiming() {
+	was, is := r.Was.Timing, r.Is.Timing
+	for _, t := range []struct {
+		shorter bool
+		effect  string
+	}{
+		{is.DeadAfter < was.DeadAfter, "dead_after has silent nodes rebuilt sooner"},
+		{is.ReclaimAfter < was.ReclaimAfter, "reclaim_after erases deleted objects sooner, also under downloads that are still running"},
+		{is.AbandonAfter < was.AbandonAfter, "abandon_after gives slow writes up sooner"},
+		{is.Grace < was.Grace, "grace_period erases unreferenced data sooner, also what is waiting now and what was write-once"},
+	} {
+		if t.shorter {
+			r.note("A shorter %s.", t.effect)
+		}
+	}
+	mayKeep := func(s report.Site) bool { return !s.Reachable || s.Unreferenced != report.Unreferenced{} }
+	if is.Grace < was.Grace/2 && (len(r.Status.Sites) == 0 || slices.ContainsFunc(r.Status.Sites, mayKeep)) {
+		r.refuse("Data may be waiting out its grace_period of %s, and %s could erase it at once. Shorten it by at most half at a time.", was.Grace, is.Grace)
+	}
+}
+
+// checkProxies lets a wrong proxy cut off no more than one site.
+func (r *reviewer) checkProxies() {
+	var sites []string
+	for _, site := range r.Is.Sites {
+		if site.Proxy != r.Was.Sites[site.ID].Proxy {
+			sites = append(sites, site.Name)
+		}
+	}
+	if len(sites) > 1 {
+		r.refuse("A wrong proxy cuts its site off, and this changes those of %s. Change one at a time.", report.Some(sites))
+	} else if len(sites) == 1 {
+		r.note("Site %s uses its new proxy at once for new connections. Only those to etcd wait for the restart.", sites[0])
+	}
+}
+
 func (r *reviewer) checkRemovals() {
 	for _, name := range r.Abandon {
 		if !r.removed(topology.NodeIDOf(name)) {
@@ -154,36 +228,41 @@ func (r *reviewer) checkRemovals() {
 		next := r.Is.Node(n.ID)
 		switch {
 		case n.Role != topology.Node:
-		case r.Volumes == nil && (next == nil || next.Rack != n.Rack):
+		case r.Volumes == nil && (next == nil || next.Rack != n.Rack || next.Addr != n.Addr):
 			unseen[n.Name] = true
 		case next == nil && r.slots[n.ID] > 0 && !slices.Contains(r.Abandon, n.Name):
 			holding[n.Name] = true
 		}
 	}
 	if len(unseen) > 0 {
-		r.refuse("Without the cluster map, nobody knows what is on %s. Remove them or change their racks once the map is back.", some(unseen))
+		r.refuse("Without the cluster map, nobody knows what is on %s. Remove them, or change their racks or addresses, once the map is back.", some(unseen))
 	}
 	if len(holding) > 0 {
 		r.refuse("There are still slots on %s. Run `regrow drain` on them, or let repair finish if they are dead, and apply this then. "+
 			"A node that is stolen or lost for good can be named with --abandon.", some(holding))
 	}
+}
+
+// checkMargins takes removed nodes and moved ones as lost.
+func (r *reviewer) checkMargins() {
 	endangered, unreadable := 0, 0
 	for _, v := range r.Volumes {
-		if v.Where(r.removed).Empty() {
+		removed, moved := v.Where(r.removed), v.Where(r.moved)
+		if removed.Empty() && moved.Empty() {
 			continue
 		}
-		switch margin := v.Code().Margin(r.lost(v)); {
-		case margin < schedule.SafeMargin && !v.Where(func(id topology.NodeID) bool { return r.removed(id) && !r.dead(id) }).Empty():
+		switch margin := v.Code().Margin(r.lost(v).Union(moved)); {
+		case margin < schedule.SafeMargin && !removed.Union(moved).Minus(v.Where(r.dead)).Empty():
 			endangered++
 		case margin < 0:
 			unreadable++
 		}
 	}
 	if endangered > 0 {
-		r.refuse("Without the removed nodes, %d of %d volumes would be unreadable, or sure to survive fewer than %d more losses. "+
-			"Drain the nodes first.", endangered, len(r.Volumes), schedule.SafeMargin)
+		r.refuse("Without the nodes that are removed or get a new address, %d of %d volumes would be unreadable, or sure to survive "+
+			"fewer than %d more losses. Drain nodes before you remove them, and move a rack at a time.", endangered, len(r.Volumes), schedule.SafeMargin)
 	} else if unreadable > 0 {
-		r.note("%d volumes cannot be read without the dead nodes that this removes. Keep their disks, if there is any hope for them.", unreadable)
+		r.refuse("%d volumes cannot be read without the dead nodes that this removes. Start them: on an empty disk, if theirs is lost for good.", unreadable)
 	}
 }
 
@@ -217,16 +296,13 @@ func (r *reviewer) checkRacks() {
 	}
 }
 
-// checkGroups keeps a majority of each etcd group running.
+// checkGroups keeps a majority of each etcd group running. Without the map, this may be the way to get one back.
 func (r *reviewer) checkGroups() {
-	for _, seen := range r.Status.Metadata {
-		i := slices.IndexFunc(r.Was.Groups, func(g *topology.Group) bool { return g.Name == seen.Name })
-		if i < 0 {
-			continue
-		}
-		members, stay, leave := r.Was.Groups[i].Members, 0, 0
-		for _, m := range members {
-			if slices.Contains(seen.Down, m.Name) {
+	for _, g := range r.Was.Groups {
+		i := slices.IndexFunc(r.Status.Metadata, func(seen report.Group) bool { return seen.Name == g.Name })
+		stay, leave := 0, 0
+		for _, m := range g.Members {
+			if i >= 0 && slices.Contains(r.Status.Metadata[i].Down, m.Name) {
 				continue
 			} else if r.Is.Process(m.Name) != nil {
 				stay++
@@ -234,20 +310,28 @@ func (r *reviewer) checkGroups() {
 				leave++
 			}
 		}
-		if leave > 0 && 2*stay <= len(members) {
-			r.refuse("Only %d of the %d members of group %s would stay and be running. Replace fewer at a time.", stay, len(members), seen.Name)
+		switch {
+		case leave == 0 || i < 0 && r.Volumes == nil:
+		case i < 0:
+			r.refuse("Nobody reports which members of group %s are running. Start a gateway, and apply this then.", g.Name)
+		case 2*stay <= len(g.Members):
+			r.refuse("Only %d of the %d members of group %s would stay and be running. Replace fewer at a time.", stay, len(g.Members), g.Name)
 		}
 	}
 }
 
-// checkServers keeps one of a site's gateways and one of its healers where they are. Its processes hear of the change from that healer.
+// checkServers keeps one of a site's gateways and one of its healers running where they are. Its processes hear of the change from that healer.
 func (r *reviewer) checkServers(was, is *topology.Site) {
-	stays := func(p *topology.Process) bool {
-		return r.Is.Process(p.Name) != nil && r.Is.Process(p.Name).Addr == p.Addr
+	goes := func(p *topology.Process) bool {
+		return r.Is.Process(p.Name) == nil || r.Is.Process(p.Name).Addr != p.Addr
+	}
+	serves := func(p *topology.Process) bool {
+		return !goes(p) && slices.ContainsFunc(r.Status.Sites, func(s report.Site) bool { return s.Name == was.Name && s.Hears(p.Name) })
 	}
 	for _, servers := range [][]*topology.Process{was.Gateways, was.Healers} {
-		if !slices.ContainsFunc(servers, stays) {
-			r.refuse("Every %s of site %s is removed or moved. Add and start the new ones first, and remove the old in a second step.", servers[0].Role, is.Name)
+		if slices.ContainsFunc(servers, goes) && !slices.ContainsFunc(servers, serves) {
+			r.refuse("No %s of site %s is known to run and stays where it is. Add and start the new ones first, and remove the old in a second step.",
+				servers[0].Role, is.Name)
 		}
 	}
 }

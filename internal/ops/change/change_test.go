@@ -10,6 +10,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // file has four sites of seven racks, with two nodes of 1 TB in each: a1x and a1y are in rack 1 of site a.
@@ -47,7 +48,7 @@ func propose(t *testing.T, edit func(*Proposal)) Review {
 	p := Proposal{Was: parse(), Is: parse()}
 	v := &volume.Volume{ID: 1, Shape: p.Was.Shape(4)}
 	for _, s := range p.Was.Sites {
-		seen := report.Site{Name: s.Name, Reachable: true}
+		seen := report.Site{Name: s.Name, Reachable: true, Running: []report.Running{{Runs: report.Runs{Topology: 1, Version: release.Version}}}}
 		for i, n := range s.Nodes {
 			if seen.Nodes = append(seen.Nodes, report.Node{Name: n.Name, State: "up"}); i < 12 {
 				v.Nodes, seen.Nodes[i].Used = append(v.Nodes, n.ID), 100e9
@@ -96,6 +97,21 @@ func reseat(p *Proposal, members ...int) {
 	}
 }
 
+func replaceHealer(p *Proposal) {
+	second := &topology.Process{Name: "second", Role: topology.Healer, Addr: "a:9"}
+	p.Was.Sites[0].Healers, p.Is.Sites[0].Healers = append(p.Was.Sites[0].Healers, second), []*topology.Process{second}
+	p.Was.Index()
+}
+
+func readdress(p *Proposal) (names []string) {
+	for _, s := range p.Is.Sites {
+		for _, n := range s.Nodes {
+			n.Addr, names = "x"+n.Addr, append(names, n.Name)
+		}
+	}
+	return names
+}
+
 func TestRefusals(t *testing.T) {
 	twoRacksEverywhere := strings.Fields("a1 a2 b1 b2 c1 c2 d1 d2")
 	for name, c := range map[string]struct {
@@ -123,6 +139,10 @@ func TestRefusals(t *testing.T) {
 		"a dead one, while a site is out": {func(p *Proposal) {
 			p.Abandon, p.Status.Sites[3] = remove(p, "a1", "a2x"), report.Site{}
 			set(p, "dead", p.Abandon...)
+		}, "cannot be read without the dead nodes"},
+		"a dead rack, while a site is out": {func(p *Proposal) {
+			p.Abandon, p.Status.Sites[3] = remove(p, "a1"), report.Site{}
+			set(p, "dead", p.Abandon...)
 		}, ""},
 		"a misspelt node is abandoned":      {func(p *Proposal) { p.Abandon = []string{"a1x"} }, "not a node that this file removes"},
 		"a node goes from a silent site":    {func(p *Proposal) { remove(p, "a7x"); p.Status.Sites[0] = report.Site{} }, "does not report"},
@@ -146,11 +166,34 @@ func TestRefusals(t *testing.T) {
 		"the spares go, and one is dead":  {func(p *Proposal) { remove(p, "a7"); set(p, "dead", "a1x") }, "11 nodes that are not dead"},
 		"stripes get too wide":            {func(p *Proposal) { p.Is.PerSite = 12; set(p, "dead", "a1x") }, "a stripe needs 14"},
 
-		"two members are replaced":      {func(p *Proposal) { reseat(p, 0, 1) }, ""},
-		"three are":                     {func(p *Proposal) { reseat(p, 0, 1, 2) }, "Only 2 of the 5"},
-		"three that are down":           {func(p *Proposal) { reseat(p, 0, 1, 2); p.Status.Metadata[0].Down = []string{"map0", "map1", "map2"} }, ""},
-		"a group shrinks":               {func(p *Proposal) { p.Is.Groups[0].Members = p.Is.Groups[0].Members[:3] }, "number of members of map"},
-		"a site's only healer is moved": {func(p *Proposal) { p.Is.Process("b-healer").Addr = "b:9" }, "Every healer of site b"},
+		"two members are replaced":        {func(p *Proposal) { reseat(p, 0, 1) }, ""},
+		"three are":                       {func(p *Proposal) { reseat(p, 0, 1, 2) }, "Only 2 of the 5"},
+		"three that are down":             {func(p *Proposal) { reseat(p, 0, 1, 2); p.Status.Metadata[0].Down = []string{"map0", "map1", "map2"} }, ""},
+		"a group shrinks":                 {func(p *Proposal) { p.Is.Groups[0].Members = p.Is.Groups[0].Members[:3] }, "number of members of map"},
+		"a site's only healer is moved":   {func(p *Proposal) { p.Is.Process("b-healer").Addr = "b:9" }, "No healer of site b"},
+		"a healer goes, and another runs": {replaceHealer, ""},
+		"the other was never started": {func(p *Proposal) {
+			replaceHealer(p)
+			p.Status.Sites[0].Running = append(p.Status.Sites[0].Running, report.Running{Names: []string{"second"}})
+		}, "No healer of site a"},
+		"members go, and nobody reports": {func(p *Proposal) { reseat(p, 0); p.Status = report.Status{} }, "Nobody reports"},
+		"the same, without the map":      {func(p *Proposal) { reseat(p, 0); p.Volumes, p.Status = nil, report.Status{} }, ""},
+
+		"dead nodes with the last fragments": {func(p *Proposal) {
+			p.Abandon = remove(p, twoRacksEverywhere...)
+			set(p, "dead", p.Abandon...)
+		}, "cannot be read without the dead nodes"},
+		"a node gets a new address":  {func(p *Proposal) { p.Is.Process("a1x").Addr = "x:1" }, ""},
+		"all do":                     {func(p *Proposal) { readdress(p) }, "move a rack at a time"},
+		"all that are silent do":     {func(p *Proposal) { set(p, "absent", readdress(p)...) }, ""},
+		"a removed name comes back":  {func(p *Proposal) { add(p, 1, "old"); p.Issued = []string{"a1x", "old"} }, "The name old was in use"},
+		"one proxy changes":          {func(p *Proposal) { p.Is.Sites[0].Proxy = "x:1" }, ""},
+		"two do":                     {func(p *Proposal) { p.Is.Sites[0].Proxy, p.Is.Sites[1].Proxy = "x:1", "x:1" }, "one at a time"},
+		"grace in seconds":           {func(p *Proposal) { p.Is.Timing.Grace /= 3600 }, ""},
+		"the same, while data waits": {func(p *Proposal) { p.Is.Timing.Grace /= 3600; p.Status.Sites[1].Unreferenced.WriteOnce = 1 }, "at most half"},
+		"or a site is silent":        {func(p *Proposal) { p.Is.Timing.Grace /= 3600; p.Status.Sites[1] = report.Site{} }, "at most half"},
+		"half the grace":             {func(p *Proposal) { p.Is.Timing.Grace /= 2; p.Status.Sites[1].Unreferenced.Stripes = 1 }, ""},
+		"an upgrade is under way":    {func(p *Proposal) { p.Status.Sites[2].Running[0].Version = "0.0.9" }, "run regrow 0.0.9"},
 	} {
 		got := strings.Join(propose(t, c.edit).Refusals, "\n")
 		if (got == "") != (c.refusal == "") || !strings.Contains(got, c.refusal) {

@@ -155,6 +155,15 @@ func (out sink) site(s report.Site) {
 		out.gauge("site_disk_time_ratio", "The share of its time that the average disk spends on each kind of work.", float64(share),
 			"site", s.Name, "class", class)
 	}
+	builds := map[report.Runs]int{}
+	for _, r := range s.Running {
+		if r.Version != "" {
+			builds[report.Runs{Version: r.Version, Commit: r.Commit}] += r.Count
+		}
+	}
+	for b, n := range builds {
+		out.gauge("site_processes", "Processes, by the regrow that they run.", float64(n), "site", s.Name, "version", b.Version, "commit", b.Commit)
+	}
 	states := map[string]int{}
 	for _, state := range monitor.States {
 		states[state] = 0

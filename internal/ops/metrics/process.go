@@ -19,6 +19,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // Process is one process's metrics and health.
@@ -51,6 +52,10 @@ func New(o Owner) *Process {
 	p.routes.Handle("GET /metrics", promhttp.HandlerFor(all, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	p.routes.HandleFunc("GET /healthz", p.healthz)
 	p.SetHealth(func() error { return errors.New("starting") })
+	p.own.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "regrow_build_info", Help: "1, with the regrow that the process runs.",
+		ConstLabels: prometheus.Labels{"version": release.Version, "commit": release.Commit()},
+	}, func() float64 { return 1 }))
 	p.gauge("regrow_process_ready", "1 if /healthz answers 200.", func() float64 { return truth(p.check() == nil) })
 	p.gauge("regrow_certificate_expiry_timestamp_seconds", "When the certificate in use runs out.",
 		func() float64 { return float64(o.Expiry().Unix()) })

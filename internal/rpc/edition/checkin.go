@@ -12,6 +12,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -32,18 +33,19 @@ var ErrRemoved = errors.New("the process has been taken out of the topology")
 func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *topology.Process, id *pki.Identity) error {
 	client := wire.NewClient(h.Cluster, self.Site, id)
 	defer client.Close()
+	var callers sync.WaitGroup
+	defer callers.Wait()
 	for ctx.Err() == nil {
 		now := h.current.Load()
 		e := now.cluster.Edition
 		if now.cluster.Process(self.Name) == nil {
 			return fmt.Errorf("%w, by version %d; disable its unit", ErrRemoved, e.Version)
 		}
-		q := &protocol.CheckInRequest{Edition: e.EditionID, Runs: report.Runs{
-			Topology: uint64(e.Version), Restart: strings.Join(topology.Pending(started, now.cluster, self), ", "),
-		}}
+		q := &protocol.CheckInRequest{Edition: e.EditionID, Runs: running(e)}
+		q.Runs.Restart = strings.Join(topology.Pending(started, now.cluster, self), ", ")
 		calls, end := context.WithCancel(ctx)
 		for _, healer := range now.cluster.Sites[self.Site].Healers {
-			go pace.Every(calls, retryAfter, func() { h.checkIn(calls, client, healer, q) })
+			callers.Go(func() { pace.Every(calls, retryAfter, func() { h.checkIn(calls, client, healer, q) }) })
 		}
 		select {
 		case <-now.replaced:
@@ -52,6 +54,10 @@ func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *to
 		end()
 	}
 	return ctx.Err()
+}
+
+func running(e topology.Edition) report.Runs {
+	return report.Runs{Version: release.Version, Commit: release.Commit(), Topology: uint64(e.Version)}
 }
 
 // checkIn makes one call after another, until one fails or brings an edition.
@@ -63,7 +69,7 @@ func (h *Holder) checkIn(ctx context.Context, client *wire.Client, healer *topol
 		if err != nil {
 			return
 		} else if later.Version != 0 {
-			h.Consider(*later)
+			_ = h.Consider(*later)
 			return
 		}
 	}
@@ -133,7 +139,7 @@ func (d *Desk) runs(name string) report.Runs {
 // Running groups a site's processes by what they run.
 func (d *Desk) Running(site topology.SiteID) (groups []report.Running) {
 	c := d.held.Cluster()
-	usual := report.Runs{Topology: uint64(c.Edition.Version)}
+	usual := running(c.Edition)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, p := range c.Processes() {

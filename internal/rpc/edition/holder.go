@@ -32,6 +32,9 @@ const (
 	mostText                  = 1 << 20 // etcd takes 1.5 MiB in a request
 )
 
+// ErrOutdated is the state of a process that cannot run the cluster's latest edition.
+var ErrOutdated = errors.New("the topology needs a later release of regrow")
+
 // Sign makes the edition that follows another.
 func Sign(keys pki.Folder, last topology.Version, text []byte) (topology.Edition, error) {
 	e := topology.Edition{EditionID: topology.EditionID{Version: last + 1, Made: time.Now().UnixNano()}, Text: string(text)}
@@ -70,7 +73,8 @@ type state struct {
 }
 
 // Open reads the editions that this machine has. Later ones are kept in dir, unless that is empty.
-// One copy that is missing, damaged or of another authority is passed over.
+// One copy that is missing, damaged or of another authority is passed over. But a process never starts from
+// an earlier edition than it has run, as it would under an older release that cannot read its own.
 func Open(keys pki.Folder, dir string, log *slog.Logger) (*Holder, error) {
 	verify, err := pki.Verifier(keys)
 	if err != nil {
@@ -78,16 +82,21 @@ func Open(keys pki.Folder, dir string, log *slog.Logger) (*Holder, error) {
 	}
 	h := &Holder{keys: keys, dir: dir, log: log, verify: verify}
 	h.current.Store(&state{new(topology.Cluster), make(chan struct{})})
+	var ran topology.Edition
 	var own error
 	if dir != "" {
-		own = h.read(filepath.Join(dir, ownFile))
+		ran, own = h.read(filepath.Join(dir, ownFile))
 	}
 	trusted := h.Reread()
-	switch {
-	case h.Cluster().Edition.Version == 0:
+	switch now := h.Cluster().Edition; {
+	case ran.After(now.EditionID) && verify(ran) == nil:
+		return nil, fmt.Errorf("%w; start the release that last ran here", own)
+	case now.Version == 0:
 		return nil, fmt.Errorf("there is no topology to start from: %w; run `regrow init`, or copy pki/trust from where that was run", trusted)
 	case errors.Is(trusted, topology.ErrStamp):
 		return nil, trusted
+	case now.Version > 1 && !now.Same(ran): // an older pki/trust may be copied here one day
+		h.keep(now)
 	}
 	for _, err := range []error{own, trusted} {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -107,23 +116,25 @@ func Read(keys pki.Folder) (*topology.Cluster, error) {
 }
 
 // Reread takes the edition in pki/trust, if that is later.
-func (h *Holder) Reread() error { return h.read(pki.EditionFile(h.keys)) }
+func (h *Holder) Reread() error {
+	_, err := h.read(pki.EditionFile(h.keys))
+	return err
+}
 
-func (h *Holder) read(path string) error {
+func (h *Holder) read(path string) (e topology.Edition, _ error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return err
+		return e, err
 	}
 	h.taking.Lock()
 	defer h.taking.Unlock()
-	var e topology.Edition
 	if err = format.DecodeFile(data, &e); err == nil {
 		_, err = h.advance(e)
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return e, fmt.Errorf("%s: %w", path, err)
 	}
-	return nil
+	return e, nil
 }
 
 // Cluster is the topology. The pointer changes only with the edition, and each inherits the last one's Network.
@@ -138,19 +149,29 @@ func (h *Holder) Take(e topology.Edition) error {
 		return err
 	}
 	h.log.Info("running a new topology", "version", e.Version)
-	if h.dir != "" {
-		if err := write(filepath.Join(h.dir, ownFile), e); err != nil {
-			h.log.Warn("cannot keep the topology, so the next start begins with an older one", "error", err)
-		}
-	}
+	h.keep(e)
 	return nil
 }
 
-// Consider is Take for a caller that can do nothing about a failure.
-func (h *Holder) Consider(e topology.Edition) {
-	if err := h.Take(e); err != nil && h.refused.Swap(e.Made) != e.Made {
+func (h *Holder) keep(e topology.Edition) {
+	if h.dir == "" {
+		return
+	}
+	if err := write(filepath.Join(h.dir, ownFile), e); err != nil {
+		h.log.Warn("cannot keep the topology, so the next start begins with an older one", "error", err)
+	}
+}
+
+// Consider is Take, but logs a failure once. It returns ErrOutdated if the edition is genuine, and otherwise nil.
+func (h *Holder) Consider(e topology.Edition) error {
+	err := h.Take(e)
+	if err != nil && h.refused.Swap(e.Made) != e.Made {
 		h.log.Error("keeping the old topology, since this process cannot run the new one", "version", e.Version, "error", err)
 	}
+	if err == nil || errors.Is(err, pki.ErrUnsigned) {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrOutdated, err)
 }
 
 // advance needs the mutex.

@@ -1,6 +1,7 @@
 package edition
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -59,6 +60,9 @@ func TestOnlyALaterGenuineEditionIsTaken(t *testing.T) {
 		if !h.Cluster().Edition.Same(third) || (err != nil) != (c.complaint != "") || err != nil && !strings.Contains(err.Error(), c.complaint) {
 			t.Errorf("%s: runs version %d, and says %v", name, h.Cluster().Edition.Version, err)
 		}
+		if outdated := c.complaint != "" && !c.yields; errors.Is(h.Consider(c.Edition), ErrOutdated) != outdated {
+			t.Errorf("%s: outdated is not %v", name, outdated)
+		}
 		if h.Supersedes(c.Edition) != c.yields {
 			t.Errorf("%s: yields is not %v", name, c.yields)
 		}
@@ -83,10 +87,18 @@ func TestAProcessStartsFromTheLatestSoundCopy(t *testing.T) {
 	starts("with a later release's pki/trust", 3)
 	must(0, Save(keys, must(Sign(keys, 4, []byte(small)))))
 	starts("with a later pki/trust", 5)
+	must(0, Save(keys, must(Sign(keys, 0, []byte(small)))))
+	starts("with an old pki/trust copied back", 5)
+	must(0, Save(keys, must(Sign(keys, 4, []byte(small)))))
+	must(0, write(filepath.Join(dir, ownFile), must(Sign(keys, 5, []byte(small+"new_setting: 1\n")))))
+	if _, err := Open(keys, dir, slog.Default()); err == nil || !strings.Contains(err.Error(), "release that last ran") {
+		t.Errorf("after a later release: %v", err)
+	}
 	must(0, os.WriteFile(filepath.Join(dir, ownFile), []byte("rot"), 0o600))
 	starts("with its own copy damaged", 5)
 	must(0, os.Remove(pki.EditionFile(keys)))
-	if _, err := Open(keys, dir, slog.Default()); err == nil || !strings.Contains(err.Error(), "copy pki/trust") {
+	starts("with its own copy mended", 5)
+	if _, err := Open(keys, t.TempDir(), slog.Default()); err == nil || !strings.Contains(err.Error(), "copy pki/trust") {
 		t.Errorf("with no copy: %v", err)
 	}
 }

@@ -80,6 +80,9 @@ func Renew(f Folder, c *topology.Cluster, window time.Duration) ([]Issued, error
 	return issued, g.Wait()
 }
 
+// Certified says that a certificate was once issued to this name.
+func Certified(f Folder, name string) bool { return !missing(f.pair(name, forCluster)) }
+
 // due reports whether the certificate at path should be replaced with one like want.
 func (a *authority) due(path string, want *x509.Certificate, validUntil time.Time) bool {
 	have, err := readCertificate(path)

@@ -16,7 +16,12 @@ func (s *session) publish() error {
 	if err := WriteCluster(s.ClusterFile(), s.cluster); err != nil {
 		return err
 	}
-	client, err := admin.Open(s.PKI())
+	return s.Spread()
+}
+
+// Spread hands the latest edition to the healers. It waits some seconds for one that is paused.
+func (l *Lab) Spread() error {
+	client, err := admin.Open(l.PKI())
 	if err != nil {
 		return err
 	}
@@ -25,12 +30,20 @@ func (s *session) publish() error {
 	return nil
 }
 
-// Edit changes the topology. Running processes follow within a second or so.
-func (l *Lab) Edit(edit func(*topology.Cluster)) error {
+// Stage makes the next edition, for the processes that start from now on.
+func (l *Lab) Stage(edit func(*topology.Cluster)) error {
 	return l.change(func(s *session) error {
 		edit(s.cluster)
-		return s.publish()
+		return WriteCluster(s.ClusterFile(), s.cluster)
 	})
+}
+
+// Edit changes the topology. Running processes follow within a second or so.
+func (l *Lab) Edit(edit func(*topology.Cluster)) error {
+	if err := l.Stage(edit); err != nil {
+		return err
+	}
+	return l.Spread()
 }
 
 // AddNodes adds nodes like the site's first one to the topology, and starts them.

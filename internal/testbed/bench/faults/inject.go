@@ -135,11 +135,13 @@ func (j *injector) restart(targets []string) error {
 
 // setCapacity changes the size of nodes' disks. Filling the real one would hit every process on the machine.
 func (j *injector) setCapacity(nodes []string, bytes int64) error {
-	return errors.Join(j.lab.Edit(func(c *topology.Cluster) {
+	err := j.lab.Stage(func(c *topology.Cluster) {
 		for _, name := range nodes {
 			c.Process(name).Capacity = bytes
 		}
-	}), j.restart(nodes))
+	})
+	go j.lab.Spread() // a paused healer must hold up no fault
+	return errors.Join(err, j.restart(nodes))
 }
 
 // flipBits knows no format. It picks half of its files by size, and half by chance alone to reach the small ones.

@@ -1,0 +1,20 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/regrow-archive/regrow/internal/release"
+)
+
+type versionCmd struct{ outputFlags }
+
+func (*versionCmd) Help() string {
+	return "`regrow status` shows what the cluster's processes run.\n\n" + example("regrow version --json")
+}
+
+func (c *versionCmd) Run() error {
+	return c.print(map[string]string{"version": release.Version, "commit": release.Commit()}, func(w io.Writer) {
+		fmt.Fprintf(w, "regrow %s, commit %s\n", release.Version, release.Commit())
+	})
+}
