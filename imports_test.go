@@ -44,7 +44,7 @@ var layers = []struct {
 	{edge, "rpc/wire meta gateway/s3 ops/console"},
 	{edge, "rpc/protocol"},
 	{edge, "rpc/clock rpc/edition rpc/gather rpc/listing rpc/census meta/clustermap"},
-	{edge, "healer/reclaim gateway/check gateway/expiry"},
+	{edge, "healer/reclaim gateway/check gateway/dispute gateway/expiry"},
 	{edge, "node gateway/relay gateway/object healer ops/recovery"},
 	{edge, "gateway ops/admin"},
 	{edge, "role"},

@@ -19,6 +19,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/gateway/check"
+	"github.com/regrow-archive/regrow/internal/gateway/dispute"
 	"github.com/regrow-archive/regrow/internal/gateway/expiry"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
 	"github.com/regrow-archive/regrow/internal/gateway/object"
@@ -62,6 +63,7 @@ type Gateway struct {
 	recoder      *recode.Recoder
 	patrol       *check.Patrol
 	doomed       *check.Doomed
+	disputes     dispute.Queue
 	certificates expiry.Watch
 	backups      recovery.Schedule
 
@@ -85,9 +87,10 @@ func New(c Config) *Gateway {
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
 		Refusing: func() float32 { return g.S3.Gate.State().Refusing }, Silenced: g.S3.Gate.Stalled,
 	}, g.server)
+	g.disputes = dispute.NewQueue()
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
-			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: g.S3.Catalog, Class: class, Log: c.Log,
+			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
@@ -163,6 +166,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	wg.Go(func() { g.recoder.Run(rest) })
 	servers, ctx := errgroup.WithContext(ctx)
 	wg.Go(func() { g.patrol.Run(ctx) })
+	wg.Go(func() { g.disputes.Run(ctx, g.patrol.Inspect, g.Log) })
 	wg.Go(func() { g.certificates.Run(ctx) })
 	wg.Go(func() { g.backups.Run(ctx) })
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })

@@ -29,6 +29,7 @@ type leader struct {
 	term    *clustermap.Term
 	client  *wire.Client
 	list    listing.List
+	orders  *orders
 	reclaim *reclaim.Reclaimer
 	began   time.Time
 	wake    chan struct{}
@@ -50,9 +51,9 @@ type leader struct {
 	growth   progress.Growth
 }
 
-func newLeader(ctx context.Context, c Config, term *clustermap.Term, client *wire.Client) *leader {
+func newLeader(ctx context.Context, c Config, term *clustermap.Term, client *wire.Client, orders *orders) *leader {
 	return &leader{
-		Config: c, ctx: ctx, site: c.Self.Site, term: term, client: client, list: listing.OverWire(client, wire.Control),
+		Config: c, ctx: ctx, site: c.Self.Site, term: term, client: client, orders: orders, list: listing.OverWire(client, wire.Control),
 		began: time.Now(), wake: make(chan struct{}, 1), recording: make(chan struct{}, 1),
 		core: core.New(c.Self.Site, tuning(c.Cluster().Steps)), calls: make(map[core.Call]context.CancelFunc), polled: make(map[string]*polled),
 		totals: c.Map.Snapshot().Totals[c.Self.Site],

@@ -43,6 +43,9 @@ func alone(f testing.TB, v *volume.Volume) (n *node, m *stripe.Manifest, fragmen
 	for _, data := range fragments {
 		m.Digests = append(m.Digests, stripe.DigestOf(data))
 	}
+	n.orderOf = func(context.Context, protocol.Ticket) (*protocol.Order, error) {
+		return &protocol.Order{Node: self.ID, Slot: v.Slot(0), Stripes: []stripe.Entry{{ID: m.ID, Length: uint32(len(fragments[0]))}}}, nil
+	}
 	for p, data := range fragments {
 		fragment := store.Fragment{Slot: v.Slot(code.Position(p)), Stripe: m.ID, PartSize: 1, Manifest: m.Marshal(), Data: data}
 		if err := s.Install(f.Context(), fragment); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/node/queue"
@@ -17,10 +18,14 @@ func (n *node) have(ctx context.Context, q *protocol.HaveRequest) (*protocol.Abs
 	if err := n.absence(); err != nil {
 		return nil, err // its index may still answer, from memory
 	}
-	absent := &protocol.Absent{Stripes: make([][]stripe.ID, len(q.Slots))}
+	absent := &protocol.Absent{Stripes: make([][]stripe.ID, len(q.Slots)), Manifests: map[code.Position][]byte{}}
 	for i, s := range q.Slots {
 		for _, id := range s.Stripes {
-			if err := n.lookFor(ctx, s.Slot, id, q.Depth); errors.Is(err, store.ErrNotFound) {
+			manifest, err := n.lookFor(ctx, s.Slot, id, q)
+			if manifest != nil {
+				absent.Manifests[code.Position(s.Slot.Position)] = manifest
+			}
+			if errors.Is(err, store.ErrNotFound) {
 				absent.Stripes[i] = append(absent.Stripes[i], id)
 			} else if err = cmp.Or(err, ctx.Err()); err != nil {
 				return nil, err
@@ -33,16 +38,24 @@ func (n *node) have(ctx context.Context, q *protocol.HaveRequest) (*protocol.Abs
 	return absent, nil
 }
 
-func (n *node) lookFor(ctx context.Context, slot volume.Slot, id stripe.ID, depth protocol.Depth) error {
+func (n *node) lookFor(ctx context.Context, slot volume.Slot, id stripe.ID, q *protocol.HaveRequest) (manifest []byte, err error) {
 	length, err := n.store.Length(slot, id)
-	if err != nil || depth != protocol.OnDisk {
-		return err
+	if err == nil && q.Depth == protocol.WithManifest {
+		return n.store.Manifest(slot, id)
+	}
+	if err != nil || q.Depth != protocol.OnDisk {
+		return nil, err
+	}
+	if q.Against != nil {
+		if err := n.expendable(slot, id); err != nil {
+			return nil, err
+		}
 	}
 	// An operator is waiting, as a client would be.
-	read := func() error { return n.examine(nil, slot, stripe.Entry{ID: id, Length: uint32(length)}) }
+	read := func() error { return n.examine(nil, slot, q.Against, stripe.Entry{ID: id, Length: uint32(length)}) }
 	if err := n.disk.Do(ctx, queue.Client, length, read); err != nil {
-		return err
+		return nil, err
 	}
 	_, err = n.store.Length(slot, id) // a bad one has been thrown away
-	return err
+	return nil, err
 }

@@ -2,7 +2,8 @@
 // rebuilds what its healer hands it, and scrubs its disk.
 //
 // A node keeps no map and talks only inside its site. Nothing reaches its store unless it matches
-// the digest that was taken when the stripe was written. It may answer reads from a disk that is
+// the digest that was taken when the stripe was written. Another node can add a fragment only on a
+// healer's order, and can replace none. A node may answer reads from a disk that is
 // an old copy, because a fragment never changes: it is either right or not there.
 package node
 
@@ -68,6 +69,7 @@ type node struct {
 	disk      *queue.Queue
 	client    *wire.Client
 	near      *gather.Site
+	orderOf   func(context.Context, protocol.Ticket) (*protocol.Order, error)
 	helping   [2]*buffer.Budget
 	working   *buffer.Budget
 	totals    report.Counter
@@ -93,7 +95,7 @@ func newNode(c Config, s *store.Store, disk *queue.Queue, boot protocol.Boot) *n
 		damage:  make(protocol.Damage),
 		finds:   rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing
 	}
-	n.near = gather.NewSite(gather.OverWire(n.client))
+	n.near, n.orderOf = gather.NewSite(gather.OverWire(n.client)), n.askHealer
 	return n
 }
 
@@ -202,42 +204,6 @@ func (n *node) writeFor(ctx context.Context, q *protocol.WriteRequest, f store.F
 	}
 	defer turn.End()
 	return turn.Slice(size, write)
-}
-
-func (n *node) install(ctx context.Context, q *protocol.InstallRequest) (*wire.Empty, error) {
-	var fragments []store.Fragment
-	rest := q.Bytes()
-	for _, manifest := range q.Manifests {
-		m, err := stripe.ParseManifest(manifest)
-		if err != nil {
-			return nil, err
-		}
-		if q.Parts < 1 || m.PartSize > len(rest)/q.Parts {
-			return nil, errors.New("the fragments are shorter than their manifests say")
-		}
-		f, err := verified(q.Slot, manifest, rest[:m.PartSize*q.Parts])
-		if err != nil {
-			return nil, err
-		}
-		fragments, rest = append(fragments, f), rest[len(f.Data):]
-	}
-	return new(wire.Empty), n.installHere(ctx, fragments)
-}
-
-// installHere makes rebuilt fragments durable.
-func (n *node) installHere(ctx context.Context, fragments []store.Fragment) error {
-	fragments, err := n.withoutWriteOnce(fragments)
-	if err != nil {
-		return err
-	}
-	if err := n.store.Install(ctx, fragments...); err != nil {
-		return err
-	}
-	for _, f := range fragments {
-		n.totals.Add(report.Totals{DiskBytes: int64(len(f.Data))})
-		n.swept.Add(int64(len(f.Data)))
-	}
-	return nil
 }
 
 func (n *node) list(ctx context.Context, q *protocol.ListRequest) (*protocol.Listing, error) {

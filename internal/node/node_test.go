@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -33,6 +34,8 @@ func TestAWriteDoesNotQueueBehindInstalls(t *testing.T) {
 		}
 		self := &topology.Process{Name: "node", Role: topology.Node, ID: 1, Addr: "node:1", Capacity: 1 << 30, DiskRate: 1 << 20}
 		site := &topology.Site{Nodes: []*topology.Process{self}, Gateways: []*topology.Process{{Name: "gateway", Role: topology.Gateway}}}
+		healer := &topology.Process{Name: "healer", Role: topology.Healer, Addr: "healer:1"}
+		site.Healers = []*topology.Process{healer}
 		c := (&topology.Cluster{Name: "test", Sites: []*topology.Site{site}, Links: [][]topology.Link{{{}}}}).Index()
 		host, cluster, file := network.New(c.Links, 0).Host(0), func() *topology.Cluster { return c }, filepath.Join(t.TempDir(), "cluster.yaml")
 		c.Network = host
@@ -42,7 +45,11 @@ func TestAWriteDoesNotQueueBehindInstalls(t *testing.T) {
 		must(err)
 		asGateway, err := pki.Load(pki.Beside(file), "gateway")
 		must(err)
+		asHealer, err := pki.Load(pki.Beside(file), "healer")
+		must(err)
 		l, err := host.Listen(self.Addr)
+		must(err)
+		desk, err := host.Listen(healer.Addr)
 		must(err)
 
 		var running sync.WaitGroup
@@ -57,9 +64,16 @@ func TestAWriteDoesNotQueueBehindInstalls(t *testing.T) {
 			return m.Marshal(), wire.Payload{Chunks: [][]byte{data}}
 		}
 		manifest, run := fragment(14 << 20)
+		orders := wire.NewServer(cluster, 0)
+		protocol.Redeem.Handle(orders, func(_ context.Context, t *protocol.Ticket) (*protocol.Order, error) {
+			slot := volume.Slot{Volume: volume.ID(len(t.Secret))}
+			return &protocol.Order{Node: self.ID, Slot: slot, Stripes: []stripe.Entry{{ID: stripe.ID{1}, Length: uint32(run.Len())}}}, nil
+		})
+		running.Go(func() { _ = orders.Serve(ctx, desk, asHealer, slog.New(slog.DiscardHandler)) })
 		for v := range volume.ID(5) {
 			running.Go(func() {
 				q := &protocol.InstallRequest{Payload: run, Slot: volume.Slot{Volume: 2 + v}, Parts: 1, Manifests: [][]byte{manifest}}
+				q.Ticket = protocol.Ticket{Healer: healer.Name, Secret: strings.Repeat("x", int(q.Slot.Volume))}
 				if _, err := protocol.Install.Call(ctx, wire.NewClient(cluster, 0, asNode), wire.Bulk, self, q); err != nil && ctx.Err() == nil {
 					t.Error(err)
 				}

@@ -174,14 +174,14 @@ func (r *rebuilding) attempt(ctx context.Context, task gather.Task) ([][]store.F
 
 // retryWrong makes one stripe's fragments although a helper gave a wrong piece.
 func (r *rebuilding) retryWrong(ctx context.Context, task gather.Task) (fragments []store.Fragment, err error) {
-	faulty, err := gather.RetryWrong(errWrongFragment, func(d gather.Distrust) (code.Set, error) {
+	faulty, err := gather.RetryWrong(r.Volume, errWrongFragment, func(d gather.Distrust) (code.Set, error) {
 		made, result := r.attempt(ctx, d.Apply(task))
 		fragments = made[0]
 		return result.Asked, result.Errs[0]
 	})
 	if !faulty.Empty() {
-		r.Log.Error("a stripe is right only without one helper, whose fragment looks good",
-			"stripe", task.Batch.Cuts[0].Stripe, "volume", r.Volume.ID, "position", faulty)
+		r.Log.Error("a stripe is right only without some helpers, whose fragments look good",
+			"stripe", task.Batch.Cuts[0].Stripe, "volume", r.Volume.ID, "positions", faulty)
 	}
 	return fragments, err
 }
@@ -213,7 +213,7 @@ func (r *rebuilding) send(ctx context.Context, to protocol.Holder, fragments []s
 	if to.Node == r.Self.ID {
 		return r.installHere(ctx, fragments)
 	}
-	q := &protocol.InstallRequest{Slot: r.Volume.Slot(to.Position), Parts: r.code.Parts()}
+	q := &protocol.InstallRequest{Slot: r.Volume.Slot(to.Position), Parts: r.code.Parts(), Ticket: r.Tickets[to.Position]}
 	for _, f := range fragments {
 		q.Manifests, q.Chunks = append(q.Manifests, f.Manifest), append(q.Chunks, f.Data)
 	}

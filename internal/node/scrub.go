@@ -93,7 +93,7 @@ func (n *node) scrubRun(ctx context.Context, slot volume.Slot, run []stripe.Entr
 	}
 	defer turn.End()
 	// The bookmark moves on even after an error, or one bad run would keep the scrub from all the others.
-	err = n.examine(turn, slot, run...)
+	err = n.examine(turn, slot, nil, run...)
 	if ctx.Err() != nil || errors.Is(err, store.ErrRecovering) {
 		return err
 	}
@@ -107,9 +107,9 @@ func bytesOf(run []stripe.Entry) (size int) {
 	return size
 }
 
-// examine tests whole fragments against their write-time digests. One that fails is thrown away, and so
-// repaired like any other loss. It is no error if one is not there: a stripe may be freed at any time.
-func (n *node) examine(turn *queue.Turn, slot volume.Slot, run ...stripe.Entry) error {
+// examine tests whole fragments against their write-time digests, in their own manifests unless one is given. One that fails
+// is thrown away, and so repaired like any other loss. It is no error if one is not there: a stripe may be freed at any time.
+func (n *node) examine(turn *queue.Turn, slot volume.Slot, against []byte, run ...stripe.Entry) error {
 	data := buffer.Reserve(bytesOf(run))
 	defer buffer.Put(data)
 	wants, free := make([]store.Want, len(run)), data
@@ -124,6 +124,9 @@ func (n *node) examine(turn *queue.Turn, slot volume.Slot, run ...stripe.Entry) 
 	for _, w := range wants {
 		if w.Err != nil {
 			continue
+		}
+		if against != nil {
+			w.Manifest = against
 		}
 		if _, err := verified(slot, w.Manifest, w.Dst); errors.Is(err, errWrongFragment) {
 			n.Log.Error("discarding a fragment", "volume", slot.Volume, "error", err)

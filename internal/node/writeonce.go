@@ -34,25 +34,16 @@ func (n *node) repeated(e volume.Epoch, f store.Fragment) (*protocol.Outcome, er
 	return new(protocol.Durable), nil
 }
 
-// withoutWriteOnce leaves out the rebuilt fragments that would replace write-once ones. A forged map can have repair
-// take junk for the stripe.
-func (n *node) withoutWriteOnce(rebuilt []store.Fragment) (rest []store.Fragment, _ error) {
-	writeOnce := n.witness.WriteOnce()
-	if len(writeOnce) == 0 {
-		return rebuilt, nil
+// expendable gives an error for a fragment that is write-once, and so stays whatever other nodes have in its place.
+func (n *node) expendable(slot volume.Slot, id stripe.ID) error {
+	stored, err := n.store.Manifest(slot, id)
+	if err != nil {
+		return err
 	}
-	for _, f := range rebuilt {
-		stored, err := n.store.Manifest(f.Slot, f.Stripe)
-		if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorrupt) {
-			return nil, err
-		}
-		if m, err := stripe.ParseManifest(stored); err != nil || !writeOnce.HasAny(m.Buckets...) {
-			rest = append(rest, f)
-		} else if !bytes.Equal(stored, f.Manifest) {
-			return nil, fmt.Errorf("stripe %v is write-once, and is here with other contents", f.Stripe)
-		}
+	if m, err := stripe.ParseManifest(stored); err == nil && n.witness.WriteOnce().HasAny(m.Buckets...) {
+		return fmt.Errorf("stripe %v is write-once, and is here with other contents", id)
 	}
-	return rest, nil
+	return nil
 }
 
 // owners reads from the manifests which buckets some stripes belong to.

@@ -83,7 +83,9 @@ func (c *cluster) startGateway(p *topology.Process) *gateway {
 	}, server)
 	// What the archive releases, it releases in the background, and so maybe after the test has stopped listening.
 	silent := slog.New(slog.NewTextHandler(g, nil))
-	g.archive = object.New(object.Config{Cluster: c.file.Load, Map: m, Sites: g, Ledger: c.catalog, Log: silent})
+	g.archive = object.New(object.Config{
+		Cluster: c.file.Load, Map: m, Sites: g, Ledger: c.catalog, Dispute: func(*volume.Volume, stripe.ID) {}, Log: silent,
+	})
 	c.serve(p.Name, func(ctx context.Context, l net.Listener) error {
 		var wg sync.WaitGroup
 		defer client.Close()
@@ -239,12 +241,23 @@ func (c *cluster) sweep() {
 	c.freed(marker.stripe(), c.everywhere())
 }
 
-// install hands a node a fragment, as one of its neighbours would.
+// install hands a node a fragment, as one of its neighbours would that had a healer's order for it.
 func (c *cluster) install(name string, p code.Position, data, manifest []byte) error {
+	to := c.full.Process(name)
+	m, err := stripe.ParseManifest(manifest)
+	c.must(err)
+	ticket := protocol.Ticket{Healer: c.full.Sites[to.Site].Healers[0].Name, Secret: "the test's"}
+	order := &protocol.Order{Node: to.ID, Slot: c.volume().Slot(p), Stripes: []stripe.Entry{{ID: m.ID, Length: uint32(len(data))}}}
+	defer intercept(c, protocol.Redeem, func(_ *topology.Process, t *protocol.Ticket) bool { return *t == ticket },
+		func(*protocol.Ticket, func() (*protocol.Order, error)) (*protocol.Order, error) { return order, nil })()
+	return c.installBy(ticket, name, p, data, manifest)
+}
+
+func (c *cluster) installBy(ticket protocol.Ticket, name string, p code.Position, data, manifest []byte) error {
 	to, v := c.full.Process(name), c.volume()
 	client := wire.NewClient(c.direct.Load, to.Site, c.identity(name))
 	defer client.Close()
-	q := &protocol.InstallRequest{Slot: v.Slot(p), Parts: v.Code().Parts(), Manifests: [][]byte{manifest}}
+	q := &protocol.InstallRequest{Slot: v.Slot(p), Parts: v.Code().Parts(), Manifests: [][]byte{manifest}, Ticket: ticket}
 	q.Chunks = [][]byte{data}
 	_, err := protocol.Install.Call(c.ctx, client, wire.Bulk, to, q)
 	return err

@@ -36,6 +36,7 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener) {
 	pass(x, protocol.Write)
 	pass(x, protocol.ProbeNode)
 	pass(x, protocol.Install)
+	pass(x, protocol.Redeem)
 	pass(x, protocol.Help)
 	pass(x, protocol.List)
 	pass(x, protocol.Rebuild)

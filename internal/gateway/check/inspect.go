@@ -40,13 +40,13 @@ func (s Site) Inspect(ctx context.Context, q *protocol.InspectRequest) (*protoco
 		}
 		for i, node := range v.Nodes {
 			if questions[node] == nil {
-				questions[node] = &protocol.HaveRequest{Depth: q.Depth}
+				questions[node] = &protocol.HaveRequest{Depth: q.Depth, Against: q.Against}
 			}
 			slot := volume.Slot{Volume: v.Volume, Position: uint8(int(v.First) + i)}
 			questions[node].Slots = append(questions[node].Slots, protocol.SlotStripes{Slot: slot, Stripes: v.Stripes})
 		}
 	}
-	all := &protocol.Inspection{Silent: map[volume.ID]code.Set{}, Lacking: map[stripe.ID]code.Set{}}
+	all := &protocol.Inspection{Silent: map[volume.ID]code.Set{}, Lacking: map[stripe.ID]code.Set{}, Manifests: map[code.Position][]byte{}}
 	var mu sync.Mutex
 	var nodes sync.WaitGroup
 	var took []time.Duration // in ascending order
@@ -70,6 +70,9 @@ func (s Site) Inspect(ctx context.Context, q *protocol.InspectRequest) (*protoco
 				if err != nil || len(absent.Stripes) != len(q.Slots) {
 					all.Silent[v] = all.Silent[v].With(p)
 					continue
+				}
+				if m := absent.Manifests[p]; m != nil {
+					all.Manifests[p] = m
 				}
 				for _, id := range absent.Stripes[i] {
 					all.Lacking[id] = all.Lacking[id].With(p)

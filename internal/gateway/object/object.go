@@ -55,7 +55,8 @@ type Config struct {
 	Map     *clustermap.Map
 	Sites   Sites
 	Ledger  Ledger
-	Class   pace.Class // of all its reads and writes
+	Class   pace.Class                      // of all its reads and writes
+	Dispute func(*volume.Volume, stripe.ID) // is told of a stripe that was right only without fragments that look good
 	Log     *slog.Logger
 }
 

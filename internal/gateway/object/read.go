@@ -245,8 +245,11 @@ func (a *Archive) readBlocks(ctx context.Context, v *volume.Volume, b blocks, ve
 	if _, err = attempt(gather.Distrust{}); errors.Is(err, stripe.ErrChecksum) {
 		a.Log.Error("a read did not match its checksum", "stripe", e.Stripe, "volume", v.ID)
 		var faulty code.Set
-		if faulty, err = gather.RetryWrong(stripe.ErrChecksum, attempt); !faulty.Empty() {
-			a.Log.Error("a read is right only without one helper", "volume", v.ID, "position", faulty)
+		if faulty, err = gather.RetryWrong(v, stripe.ErrChecksum, attempt); !faulty.Empty() {
+			a.Log.Error("a read is right only without some helpers", "volume", v.ID, "positions", faulty)
+			a.Dispute(v, e.Stripe)
+		}
+		if faulty.Len() == 1 { // of a whole site, most nodes may be blameless
 			a.blame(v, faulty, a.Sites.Peers().Failed)
 		}
 	}

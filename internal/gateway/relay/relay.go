@@ -177,11 +177,14 @@ func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.Gate
 // serveSum answers for this site, or passes a node's question on to another.
 func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
 	needed, err := gather.Memory(q)
+	caller := r.Cluster().Process(wire.Caller(ctx))
 	switch {
 	case err != nil:
 		return nil, err
 	case int(q.From) >= len(r.links) || int(q.To) >= len(r.links) || q.From != r.Site && q.To != r.Site:
 		return nil, errors.New("the pieces are neither from this site nor for it")
+	case caller != nil && caller.Role == topology.Node && (q.Batch.Class != pace.Repair || q.To != r.Site):
+		return nil, errors.New("a node may ask only for its own site's repair") // which keeps it to the links' budget
 	case q.From != r.Site:
 		return r.recent.through(ctx, q, r.fetch)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
@@ -45,16 +46,25 @@ func (d Distrust) Apply(t Task) Task {
 // RetryWrong gets a right output although some helper gave a wrong piece. attempt runs the task again, checks the
 // output, and gives the helpers that it asked, and an error that is wrong if the check failed.
 //
-// First every helper examines its fragment: one that is bad is discarded, and so repaired too. If all are
-// good, then a helper computes wrongly, and each is left out in turn. That one is returned.
-func RetryWrong(wrong error, attempt func(Distrust) (asked code.Set, err error)) (faulty code.Set, err error) {
+// First every helper examines its fragment: one that is bad is discarded, and so repaired too. If all seem
+// good, then each is left out in turn, and after that each of their sites. What had to be left out is returned.
+func RetryWrong(v *volume.Volume, wrong error, attempt func(Distrust) (asked code.Set, err error)) (faulty code.Set, err error) {
 	asked, err := attempt(Distrust{Examine: true})
 	if !errors.Is(err, wrong) {
 		return code.Set{}, err
 	}
+	var doubts []code.Set
 	for helper := range asked.All() {
-		if _, err := attempt(Distrust{Without: code.SetOf(helper)}); err == nil {
-			return code.SetOf(helper), nil
+		doubts = append(doubts, code.SetOf(helper))
+	}
+	for _, site := range v.Sites {
+		if all := v.Positions(site); !all.Intersect(asked).Empty() {
+			doubts = append(doubts, all)
+		}
+	}
+	for _, without := range doubts {
+		if _, err := attempt(Distrust{Without: without}); err == nil {
+			return without, nil
 		}
 	}
 	return code.Set{}, err

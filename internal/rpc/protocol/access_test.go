@@ -68,6 +68,7 @@ var doors = []door{
 	opensFor(PollGateway, healer),
 	opensFor(Status, admin, console),
 	opensFor(SiteStatus, gateway),
+	opensFor(Redeem, node),
 	opensFor(CheckIn, node, gateway, healer, member),
 	opensFor(Trade, admin, console),
 }

@@ -14,9 +14,10 @@ type Depth uint8
 
 // The depths.
 const (
-	InIndex Depth = iota
-	OnDisk        // read it, and compare it with its write-time digest
-	Demand        // as InIndex, and it ought to be there: if not, tell the healer as of any other damage
+	InIndex      Depth = iota
+	OnDisk             // read it, and compare it with its write-time digest
+	Demand             // as InIndex, and it ought to be there: if not, tell the healer as of any other damage
+	WithManifest       // as InIndex, and give its manifest. This is for one stripe
 )
 
 // MaxInspected is the most stripes in one HaveRequest or InspectRequest.
@@ -24,9 +25,10 @@ const MaxInspected = 4096
 
 // HaveRequest asks a node which of some fragments it lacks.
 type HaveRequest struct {
-	_     struct{} `cbor:",toarray"`
-	Depth Depth
-	Slots []SlotStripes
+	_       struct{} `cbor:",toarray"`
+	Depth   Depth
+	Slots   []SlotStripes
+	Against []byte // if set, the manifest whose digest OnDisk compares with, in place of the fragment's own
 }
 
 // SlotStripes names fragments of one slot.
@@ -38,8 +40,9 @@ type SlotStripes struct {
 
 // Absent has, for each slot that was asked about, the stripes of which it has no fragment.
 type Absent struct {
-	_       struct{} `cbor:",toarray"`
-	Stripes [][]stripe.ID
+	_         struct{} `cbor:",toarray"`
+	Stripes   [][]stripe.ID
+	Manifests map[code.Position][]byte // of the others, if they were asked for
 }
 
 // InspectRequest has a gateway put a HaveRequest to the nodes of its site.
@@ -47,6 +50,7 @@ type InspectRequest struct {
 	_       struct{} `cbor:",toarray"`
 	Depth   Depth
 	Volumes []VolumeStripes
+	Against []byte
 }
 
 // VolumeStripes names stripes of one volume, and their holders in one site.
@@ -64,4 +68,6 @@ type Inspection struct {
 	Silent  map[volume.ID]code.Set
 	Lacking map[stripe.ID]code.Set
 	Took    time.Duration // by the median node that answered
+
+	Manifests map[code.Position][]byte // of all that have the stripe, if they were asked for
 }

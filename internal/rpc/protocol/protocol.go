@@ -1,7 +1,8 @@
 // Package protocol lists every call that one process makes to another, and who may make it.
 //
-// Nodes never start a conversation outside their site, and can ask a gateway for nothing but pieces, and a healer for the topology. Only a site's own
-// healers can have anything erased in it, and the console can ask for nothing but the status and the topology.
+// Nodes never start a conversation outside their site, and can ask a gateway for nothing but pieces, and a healer for the topology and its orders.
+// They install on each other only what a healer has ordered. Only a site's own healers can have a write-once fragment erased
+// in it, and the console can ask for nothing but the status and the topology.
 package protocol
 
 import (
@@ -72,6 +73,7 @@ var (
 // What a healer answers. Editions are signed, so it does not matter who brings one.
 var (
 	SiteStatus = endpoint[StatusRequest, SiteReport]("site-status", gateway) // while it leads
+	Redeem     = endpoint[Ticket, Order]("redeem", node)
 
 	// CheckIn is answered with a later edition as soon as there is one, or with none after a while.
 	CheckIn = endpoint[CheckInRequest, topology.Edition]("check-in", node, gateway, healer, member)
@@ -171,6 +173,7 @@ type InstallRequest struct {
 	Slot         volume.Slot
 	Parts        int
 	Manifests    [][]byte
+	Ticket       Ticket
 }
 
 // ListRequest seals a slot's volume, unless the epoch is zero, and then lists the slot.
@@ -269,7 +272,8 @@ type CompareAnswer struct {
 // RebuildRequest has a node make the wanted fragments of some stripes, and get each to its holder.
 type RebuildRequest struct {
 	Volume   *volume.Volume
-	Wanted   []Holder // in position order
+	Wanted   []Holder                 // in position order
+	Tickets  map[code.Position]Ticket // for those that are other nodes
 	Stripes  []stripe.Entry
 	Unusable code.Set // a wanted position that is not among these is copied
 	Absent   code.Set // those of them that may be back soon

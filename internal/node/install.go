@@ -1,0 +1,94 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/node/store"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+// install takes fragments from another node, if a healer has ordered just those.
+func (n *node) install(ctx context.Context, q *protocol.InstallRequest) (*wire.Empty, error) {
+	order, err := n.orderOf(ctx, q.Ticket)
+	if err != nil {
+		return nil, fmt.Errorf("no healer confirms the order: %w", err)
+	}
+	if order.Node != n.Self.ID || order.Slot != q.Slot {
+		return nil, errors.New("the order is for another node or slot")
+	}
+	ordered := make(map[stripe.Entry]bool, len(order.Stripes))
+	for _, e := range order.Stripes {
+		ordered[e] = true
+	}
+	var fragments []store.Fragment
+	rest := q.Bytes()
+	for _, manifest := range q.Manifests {
+		m, err := stripe.ParseManifest(manifest)
+		if err != nil {
+			return nil, err
+		}
+		if q.Parts < 1 || m.PartSize > len(rest)/q.Parts {
+			return nil, errors.New("the fragments are shorter than their manifests say")
+		}
+		entry := stripe.Entry{ID: m.ID, Length: uint32(m.PartSize * q.Parts)}
+		if !ordered[entry] {
+			return nil, fmt.Errorf("the order has no stripe %v of that length", m.ID)
+		}
+		f, err := verified(q.Slot, manifest, rest[:entry.Length])
+		if err != nil {
+			return nil, err
+		}
+		fragments, rest = append(fragments, f), rest[len(f.Data):]
+	}
+	return new(wire.Empty), n.installHere(ctx, fragments)
+}
+
+// askHealer says what a ticket stands for. The sender names the healer, so that must be one of this site's.
+func (n *node) askHealer(ctx context.Context, t protocol.Ticket) (*protocol.Order, error) {
+	healer := n.Cluster().Process(t.Healer)
+	if healer == nil || healer.Role != topology.Healer || healer.Site != n.Self.Site {
+		return nil, fmt.Errorf("%q is no healer of this site", t.Healer)
+	}
+	return protocol.Redeem.Call(ctx, n.client, wire.Control, healer, &t)
+}
+
+// installHere makes rebuilt fragments durable.
+func (n *node) installHere(ctx context.Context, fragments []store.Fragment) error {
+	fragments, err := n.lacked(fragments)
+	if err != nil {
+		return err
+	}
+	if err := n.store.Install(ctx, fragments...); err != nil {
+		return err
+	}
+	for _, f := range fragments {
+		n.totals.Add(report.Totals{DiskBytes: int64(len(f.Data))})
+		n.swept.Add(int64(len(f.Data)))
+	}
+	return nil
+}
+
+// lacked leaves out the rebuilt fragments that are here already, since nothing proves that the new bytes are better.
+// One of another length has been outvoted in the lists, and gives way unless it is write-once: a forged map can win that vote.
+func (n *node) lacked(rebuilt []store.Fragment) (rest []store.Fragment, _ error) {
+	for _, f := range rebuilt {
+		length, err := n.store.Length(f.Slot, f.Stripe)
+		if err == nil && length == len(f.Data) {
+			continue
+		}
+		if err == nil {
+			err = n.expendable(f.Slot, f.Stripe)
+		}
+		if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorrupt) {
+			return nil, err
+		}
+		rest = append(rest, f)
+	}
+	return rest, nil
+}
