@@ -28,7 +28,7 @@ What is given up: old revisions are not compared, only what a read would now see
 
 ## Measured
 
-With 10 million objects a member confirmed its keys in 29 s with one stretch for each peer, and in 16 to 26 s with two. No call failed. [The runs](catalog-at-size.md#routine-work) have the latencies.
+With 10 million objects a member confirmed its keys in 29 s with one stretch for each peer, and in 16 to 26 s with two. [Later runs](catalog-at-size.md#routine-work) have the latencies, and no call failed in them.
 
 **A test that was wrong.** The test of the scrub flipped a bit in an idle member, and nothing noticed. etcd goes on reading the last values written from a copy in its memory until the
 next write. The member was in fact answering rightly. The test now writes.
