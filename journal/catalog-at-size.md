@@ -56,12 +56,12 @@ No call failed, of about a million, and every restart took under 90 s. **The 150
 
 ### Memory
 
-The database had 5.8 GB when it was filled, and 6.0 GB after a million more commits. A member had all of that in the page cache, and besides:
+The database had 5.8 GB when it was filled, and 6.0 GB after nearly a million more commits. A member had all of that in the page cache, and besides:
 
 | | its own memory |
 |---|---|
 | at most, through all the work above | 6.2 to 6.6 GB |
-| with the whole catalog's peak on this one group | up to 10.9 GB or more; it fell from the next figure during the run |
+| with the whole catalog's peak on this one group, in the last 40 s of that run, on machines of 32 GB | 9.1 to 11.8 GB |
 | just after the fill, on machines of 32 GB | **13.8 to 14.8 GB** |
 
 A member keeps its last 100,000 log entries in memory, so that one which restarts can catch up without fetching the database. etcd bounds their number and not their size, and the whole fill is fewer than that.
@@ -88,8 +88,13 @@ The rates are met in each case, even by one full group alone. When the site went
 36 to 85% busy, and the 5 were over 90%. With nothing else to do, the 15 gave one page in 344 ms. The slowest pages without a cut took 0.43 s for keys and 1.3 s for folders there.
 A site whose own member is away also misses it, at 0.75 to 1 s, since each of its reads then crosses a link.
 
-**What the cut found.** In 80 s at that rate the two members missed more than the log keeps, so each had to fetch the database, which took 130 s. All that time such a member named a leader,
+**What the cut found.** In 80 s at that rate the two members missed more than the log keeps, so each had to fetch the database, which took 130 s. In an earlier run such a member named a leader all that time,
 and so kept clients that it could not serve. Now it closes its port until it has caught up, and in the run above its site used another member. The two heard from the leader only 44 s after the cut had ended; why was not looked into.
+
+## Re-forming a full group
+
+With three of the five members killed, `regrow reform GROUP` had the group of 10 million answering again, fenced, after **201 s**. The survivor needed 9.9 GB of memory and 12 GB of disk.
+The restore that follows was not run, since there were no nodes. It has to read the group's records, which is [projected](../docs/recovery.md#how-long-it-takes) at over two minutes more.
 
 ## Projection to 300 million
 
