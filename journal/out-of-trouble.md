@@ -51,6 +51,11 @@ and deleting either would have freed it. So all changes to a key now go in one t
 
 The map cannot be paused, because its restore seals every node. So a map that is only named is first compared with the nodes, and left alone if it fits.
 
+## An empty version that lost
+
+A restore did not set an empty version aside, since it has no bytes to save. But it has a trace, which was then left with no owner. `status` took that for a lost object and advised another restore,
+which put it over a key that had been deleted since. An independent check of the promises found it. Empty versions are now set aside like any other, which needs no second way to let go of a stripe.
+
 ## Disks from a pilot
 
 A random id for each founding was weighed. It needs a rule for who is foreign: the four disks, or a group that was started on the pilot's folders. Eras already order histories, and already follow the clock. So founding

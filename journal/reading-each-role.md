@@ -31,7 +31,6 @@ the program cannot reach, and the simulator and tests use it. The second finds f
 | `Catalog.Stock`, and a node's `Inventory` | Only benchmarks use them, but they need the package's insides. See [modelled-disk.md](modelled-disk.md). |
 | The catalog's `Next`, `Page` and `Export` | They share one scanner, and differ where it matters: the check names an unreadable record, recoding skips it, and a backup fails. |
 | Two places that make an etcd member's report of itself | They look alike, but one gives the ledger's seats and the other the group's. Merging them would have changed the guard's input. |
-| Nine side effects inside an `if`, in `ops/recovery` and `meta/compare.go`, and the name `Catalog.Salvage` | Those files were being changed. These are left to do. |
 
 ## Faults found
 

@@ -255,6 +255,16 @@ func TestARestoreKeepsWhatItDisplaces(t *testing.T) {
 	c.Must(err)
 	defer r.Body.Close()
 	c.Must(first.Verify(r.Body, 0, first.Size))
+
+	// An empty version too. If its trace had no owner, the next restore would take it for lost, and undo the delete.
+	c.Must(errors.Join(client.Put(ctx, load.Object{Key: "was-empty"}), client.Put(ctx, load.Object{Key: "was-empty", Size: 100})))
+	eraseMembers(c, "catalog")
+	restoreMetadata(c, backup)
+	c.Must(client.Delete(ctx, "was-empty"))
+	again := restoreMetadata(c, "--no-backup", "--group", "catalog1")
+	if keys, err := client.List(ctx, ""); err != nil || !slices.Equal(keys, []string{second.Key}) {
+		t.Fatalf("keys %v, error %v, after %+v", keys, err, again)
+	}
 }
 
 func TestARestoreLeavesOutWhatWasFreedSinceTheBackup(t *testing.T) {

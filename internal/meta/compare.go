@@ -192,7 +192,8 @@ func (m *member) confirm(ctx context.Context, run *run, s stretch) (alike []stri
 		case undecided:
 			strikes = 0
 		case outvoted:
-			if strikes++; strikes == 2 {
+			strikes++
+			if strikes == 2 {
 				m.Log.Error("the database differs from its peers'; check this machine's disk and memory")
 			}
 		}

@@ -115,7 +115,7 @@ func TestBundlesAgreeWithAListOfWhatLives(t *testing.T) {
 		if slices.SortFunc(unclaimed, stripe.ID.Compare); !slices.Equal(unclaimed, dead) {
 			t.Fatalf("%d stripes are unclaimed, want %d, or other ones", len(unclaimed), len(dead))
 		}
-		decided, err := w.Salvage(0).Decided(ctx, append(alive, all[0]))
+		decided, err := w.ContentsBehindFence(0).Decided(ctx, append(alive, all[0]))
 		if err != nil || slices.Index(decided, false) != len(alive) {
 			t.Fatalf("write %d of %d is the first that is undecided; error %v", slices.Index(decided, false), len(alive), err)
 		}

@@ -15,8 +15,8 @@ type Contents struct{ group *group }
 // Contents is for a backup. It fails while the group is fenced or erased.
 func (c *Catalog) Contents(id stripe.Group) Contents { return Contents{c.groups[id]} }
 
-// Salvage is for a restore, which merges into the group. It works although that is fenced.
-func (c *Catalog) Salvage(id stripe.Group) Contents {
+// ContentsBehindFence is for a restore, which merges into the group. It works although that is fenced.
+func (c *Catalog) ContentsBehindFence(id stripe.Group) Contents {
 	g := *c.groups[id]
 	g.usable, g.memory = nil, new(memory)
 	return Contents{&g}

@@ -61,7 +61,7 @@ func TestAReceiptThatWasPrunedRaisesNoAlarm(t *testing.T) {
 	w.home().watch(ctx)
 	w.must(w.Delete(ctx, bucket, "absent", Condition{}))
 	w.must(w.later(2 * keepMarks).Prune(ctx))
-	if seen, err := w.Salvage(0).group.read(ctx, linearizable, one(w.home().memory.last.Load().key)); err != nil || seen.first(0) != nil {
+	if seen, err := w.ContentsBehindFence(0).group.read(ctx, linearizable, one(w.home().memory.last.Load().key)); err != nil || seen.first(0) != nil {
 		t.Fatalf("the receipt is still there, or %v", err)
 	}
 	_, err := w.Lookup(ctx, bucket, "absent")

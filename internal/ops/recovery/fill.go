@@ -34,7 +34,8 @@ func (p *pass) merge(ctx context.Context, into target) error {
 		return err
 	}
 	add := func(edit catalog.Edit) error {
-		if edits = append(edits, edit); len(edits) < editsAtOnce {
+		edits = append(edits, edit)
+		if len(edits) < editsAtOnce {
 			return nil
 		}
 		return flush()
@@ -92,7 +93,8 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 		if p.behind {
 			edit.Gone = append(edit.Gone, *saved)
 		}
-		if saved = nil; len(n.versions) == 0 {
+		saved = nil
+		if len(n.versions) == 0 {
 			p.report.noteGone(key)
 		}
 	}
@@ -146,7 +148,8 @@ func ended(were, stay []catalog.Entry) (closed, parts []catalog.Entry) {
 }
 
 func (r *Report) noteGone(key name) {
-	if r.Gone++; len(r.GoneExamples) < maxExamples {
+	r.Gone++
+	if len(r.GoneExamples) < maxExamples {
 		r.GoneExamples = append(r.GoneExamples, key.Bucket+"/"+key.Key)
 	}
 }

@@ -162,7 +162,10 @@ func (r *restore) shapeOf(ctx context.Context, holdings []census.Holding, was *v
 		}
 		if err != nil {
 			failure = err
-		} else if votes[m.Shape]++; votes[m.Shape] > votes[best] {
+			continue
+		}
+		votes[m.Shape]++
+		if votes[m.Shape] > votes[best] {
 			best = m.Shape
 		}
 		if 2*votes[best] > len(holdings) {

@@ -51,7 +51,8 @@ func layOut(
 		}
 	}
 	for p := range v.Where(func(n topology.NodeID) bool { return n == 0 }).All() {
-		if v.Nodes[p] = standIn(c, v, p, was); v.Nodes[p] == 0 {
+		v.Nodes[p] = standIn(c, v, p, was)
+		if v.Nodes[p] == 0 {
 			return nil, held, fmt.Errorf("the cluster file has too few nodes in one of the sites of volume %d", v.ID)
 		}
 	}
@@ -111,8 +112,10 @@ func standIn(c *topology.Cluster, v *volume.Volume, p code.Position, was *volume
 	for _, n := range c.Sites[v.SiteOf(p)].Nodes {
 		if slices.Contains(v.Nodes, n.ID) {
 			inRack[n.Rack]++
-		} else if free = append(free, n); was != nil && was.Nodes[p] == n.ID {
+		} else if was != nil && was.Nodes[p] == n.ID {
 			return n.ID
+		} else {
+			free = append(free, n)
 		}
 	}
 	if len(free) == 0 {

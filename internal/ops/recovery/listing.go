@@ -73,7 +73,8 @@ func (r *restore) listStripes(ctx context.Context, owner stripe.Group) error {
 		r.report.Partial, doubtful = r.report.Partial+s.partial, doubtful+s.doubtful
 		r.report.Malformed += s.malformed
 	}
-	if r.callRoll(); doubtful > 0 {
+	r.callRoll()
+	if doubtful > 0 {
 		r.doubt("%d stripes cannot be decoded without the %d nodes that do not answer", doubtful, len(r.report.SilentNodes))
 	}
 	return err

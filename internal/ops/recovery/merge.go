@@ -182,7 +182,8 @@ func (n *news) resolve(saved *catalog.Entry, writeOnce bool) (keep, aside []cata
 	current := min(1, len(versions))
 	keep = slices.Concat(versions[:current], slices.DeleteFunc(slices.Clone(n.uploads), again))
 	aside = slices.Concat(versions[current:], slices.DeleteFunc(slices.Clone(n.disowned), again))
-	return keep, slices.DeleteFunc(aside, func(e catalog.Entry) bool { return e.Object.Size == 0 })
+	// Even an empty version has a trace, which without an owner would look like a lost object.
+	return keep, slices.DeleteFunc(aside, func(e catalog.Entry) bool { return len(e.Extents()) == 0 })
 }
 
 // setAside renames an object into AsideBucket. Its stripes belong to one group, so the last number

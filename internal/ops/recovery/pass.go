@@ -32,7 +32,7 @@ type pass struct {
 
 func newPass(r *restore, id stripe.Group) *pass {
 	p := &pass{
-		restore: r, group: r.catalog()[id], id: id, live: r.Catalog.Salvage(id),
+		restore: r, group: r.catalog()[id], id: id, live: r.Catalog.ContentsBehindFence(id),
 		writeOnce: make(map[string]bool), buckets: make(map[string]bool), recent: make(map[writeID]bool),
 	}
 	for _, b := range r.header.Buckets {
@@ -60,7 +60,7 @@ func (p *pass) run(ctx context.Context, into target) error {
 
 // survey finds which of the stripes the group and the backup account for.
 func (p *pass) survey(ctx context.Context) (err error) {
-	for _, g := range []catalog.Contents{p.Catalog.Salvage(0), p.live} { // the first has the buckets' own records
+	for _, g := range []catalog.Contents{p.Catalog.ContentsBehindFence(0), p.live} { // the first has the buckets' own records
 		if err := g.WriteOnce(ctx, func(bucket string) { p.writeOnce[bucket] = true }); err != nil {
 			return err
 		}

@@ -194,7 +194,8 @@ func openStripe(id stripe.ID, v volume.ID, partSize int, data []byte) (runs []ru
 		if label == nil {
 			return runs, err
 		}
-		if offset = first + stripe.Framed(int(label.Length)); offset > len(data) {
+		offset = first + stripe.Framed(int(label.Length))
+		if offset > len(data) {
 			return nil, errors.New("a run ends after its stripe")
 		}
 		r := run{label: *label, extent: stripe.Extent{

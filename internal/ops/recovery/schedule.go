@@ -84,7 +84,8 @@ func (s Schedule) Run(ctx context.Context) {
 				t.Failure, t.FailedAt = failure.Error(), s.Self.Name
 			}
 		})
-		if err = cmp.Or(failure, err); err != nil {
+		err = cmp.Or(failure, err)
+		if err != nil {
 			s.Log.Warn("a scheduled backup failed, or was not recorded", "error", err)
 			pace.Sleep(ctx, min(max(retryAfter, 4*time.Since(began)), every))
 		}
