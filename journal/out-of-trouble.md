@@ -56,6 +56,9 @@ The map cannot be paused, because its restore seals every node. So a map that is
 A restore did not set an empty version aside, since it has no bytes to save. But it has a trace, which was then left with no owner. `status` took that for a lost object and advised another restore,
 which put it over a key that had been deleted since. An independent check of the promises found it. Empty versions are now set aside like any other, which needs no second way to let go of a stripe.
 
+Its test then found a fault of the same kind. An object that was deleted before the backup, and not yet freed, stayed deleted in the restore. But the new group did not get the backup's log of releases, so the next restore brought it back.
+A restore now logs again those of the backup's releases that the nodes still hold.
+
 ## Disks from a pilot
 
 A random id for each founding was weighed. It needs a rule for who is foreign: the four disks, or a group that was started on the pilot's folders. Eras already order histories, and already follow the clock. So founding

@@ -256,7 +256,7 @@ func TestARestoreKeepsWhatItDisplaces(t *testing.T) {
 	defer r.Body.Close()
 	c.Must(first.Verify(r.Body, 0, first.Size))
 
-	// An empty version too. If its trace had no owner, the next restore would take it for lost, and undo the delete.
+	// A restore leaves nothing that the next takes for lost: no empty version, and nothing deleted before the backup.
 	c.Must(errors.Join(client.Put(ctx, load.Object{Key: "was-empty"}), client.Put(ctx, load.Object{Key: "was-empty", Size: 100})))
 	eraseMembers(c, "catalog")
 	restoreMetadata(c, backup)

@@ -266,6 +266,11 @@ func (r *Restore) Apply(ctx context.Context, edits []Edit) error {
 	})
 }
 
+// Release is Catalog.Release, for stripes of the groups that are being restored.
+func (r *Restore) Release(ctx context.Context, refs []stripe.Ref) error {
+	return r.own.Release(ctx, refs)
+}
+
 // restoringAtOnce is enough transactions to hide the round trips between sites.
 const restoringAtOnce = 8
 

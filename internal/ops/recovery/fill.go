@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -16,12 +17,14 @@ const editsAtOnce = 5000
 type target interface {
 	AddBucket(context.Context, catalog.Bucket) error
 	Apply(context.Context, []catalog.Edit) error
+	Release(context.Context, []stripe.Ref) error
 }
 
 type rehearsal struct{}
 
 func (rehearsal) AddBucket(context.Context, catalog.Bucket) error { return nil }
 func (rehearsal) Apply(context.Context, []catalog.Edit) error     { return nil }
+func (rehearsal) Release(context.Context, []stripe.Ref) error     { return nil }
 
 // merge brings the target up to date: every key of the backup if the group is empty, and every key with news.
 func (p *pass) merge(ctx context.Context, into target) error {

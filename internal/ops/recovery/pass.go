@@ -27,6 +27,7 @@ type pass struct {
 	were      []catalog.Entry  // the uploads as the group has them
 	gone      []name           // the group's objects that are not on the nodes
 	offered   []catalog.Entry  // the backup's objects that the group, if it is behind, does not have
+	unfreed   []stripe.Ref     // the stripes that only the backup has as released, and that the nodes still hold
 	recent    map[writeID]bool // the backup's writes that may be read again
 }
 
@@ -55,7 +56,10 @@ func (p *pass) run(ctx context.Context, into target) error {
 	if err := p.sure(); err != nil {
 		return err
 	}
-	return p.merge(ctx, into)
+	if err := p.merge(ctx, into); err != nil {
+		return err
+	}
+	return into.Release(ctx, p.unfreed) // or the next restore would take what was deleted for lost
 }
 
 // survey finds which of the stripes the group and the backup account for.
@@ -162,6 +166,11 @@ func (p *pass) reopen(e catalog.Entry) {
 // takeSaved takes in an item of the backup.
 func (p *pass) takeSaved(i item) error {
 	if i.Entry == nil {
+		for _, ref := range i.Released {
+			if l := p.stock.find(ref.ID, ref.Volume); l != nil && !l.released {
+				p.unfreed = append(p.unfreed, ref)
+			}
+		}
 		return p.release(i.Released)
 	}
 	switch e, extents := *i.Entry, i.Entry.Extents(); {
