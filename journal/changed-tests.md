@@ -517,3 +517,7 @@ It now takes one first. The demand is the same.
 ## The links' budget
 
 `regrow budget RATE` became `regrow repair limit RATE --links`, and the tests that set a budget call that. Their demands are the same.
+
+## A second restore
+
+`TestARestoreKeepsWhatItDisplaces` is stricter. After its old steps it restores twice more, and demands that no deleted key comes back. [That found two faults](out-of-trouble.md#an-empty-version-that-lost).
