@@ -1,4 +1,4 @@
-package deploy
+package deploy_test
 
 import (
 	"encoding/json"
@@ -24,7 +24,7 @@ func TestThePackageHasThisReleaseAndUnitsThatSystemdAccepts(t *testing.T) {
 		t.Skip("this needs systemd, which test/run installs")
 	}
 	root := t.TempDir()
-	output(t, "debian/build", root)
+	output(t, "env", "CGO_ENABLED=1", "GOFLAGS=-trimpath=false", "debian/build", root) // as the other tests compile it
 	packages, _ := filepath.Glob(filepath.Join(root, "regrow_"+release.Version+"_*.deb"))
 	if len(packages) != 1 {
 		t.Fatalf("no package is of version %s; CHANGELOG.md must begin with it", release.Version)
