@@ -9,6 +9,7 @@
 //	REGROW_TEST_RACE=1   build the binary under test with the race detector
 //	REGROW_TEST_REAL=1   give simulated tests real processes; those that use Cluster.Sim then fail
 //	REGROW_TEST_LABS=n   run n labs at once; the default follows the number of cores
+//	REGROW_TEST_NEXT=f   upgrade to the program in this file
 //	REGROW_TEST_KEEP=1   keep the folder, with all logs, of a lab whose test failed
 package labtest
 
@@ -64,7 +65,23 @@ func Binary(t *testing.T) string {
 	return path
 }
 
-var build = sync.OnceValues(func() (string, error) {
+// NextBinary gives the program to upgrade to. Unless the environment names one, it is this source as a later release.
+func NextBinary(t *testing.T) string {
+	t.Helper()
+	Binary(t) // so that only linking is left
+	path, err := os.Getenv("REGROW_TEST_NEXT"), error(nil)
+	if path == "" {
+		path, err = compile("regrow-next", "-ldflags", "-X github.com/regrow-archive/regrow/internal/release.Version=99.0.0")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+var build = sync.OnceValues(func() (string, error) { return compile("regrow") })
+
+func compile(name string, flags ...string) (string, error) {
 	// The test cache tracks the folders that a test reads, and knows nothing of what a subprocess builds.
 	_, here, _, _ := runtime.Caller(0)
 	root := filepath.Join(here, "../../..")
@@ -74,8 +91,8 @@ var build = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
-	path := filepath.Join(binDir, "regrow")
-	args := []string{"build", "-o", path}
+	path := filepath.Join(binDir, name)
+	args := append([]string{"build", "-o", path}, flags...)
 	if Raced() {
 		args = append(args, "-race")
 	}
@@ -83,7 +100,7 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("building regrow: %w\n%s", err, out)
 	}
 	return path, nil
-})
+}
 
 // Reserve makes the test parallel, and waits until there is room for one more lab.
 func Reserve(t *testing.T) {

@@ -56,8 +56,15 @@ type Process struct {
 // Start makes the test parallel and runs `regrow lab up` with these flags. The lab has one empty bucket.
 func Start(t *testing.T, flags ...string) *Cluster {
 	t.Helper()
+	return StartIn(t, func(string) {}, flags...)
+}
+
+// StartIn is Start on a folder that prepare has filled.
+func StartIn(t *testing.T, prepare func(dir string), flags ...string) *Cluster {
+	t.Helper()
 	Reserve(t)
 	c := newCluster(t)
+	prepare(c.Dir)
 	t.Cleanup(c.stop)
 	c.Lab("up", flags...)
 	c.connect()

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -28,6 +29,8 @@ type door struct {
 	roles  []topology.Role
 	handle func(s *wire.Server, entered *atomic.Int32)
 	knock  func(context.Context, *wire.Client, wire.Lane, *topology.Process) error
+
+	messages map[string]reflect.Type
 }
 
 func opensFor[Q, A any](e wire.Endpoint[Q, A], roles ...topology.Role) door {
@@ -36,7 +39,7 @@ func opensFor[Q, A any](e wire.Endpoint[Q, A], roles ...topology.Role) door {
 	}, func(ctx context.Context, c *wire.Client, lane wire.Lane, to *topology.Process) error {
 		_, err := e.Call(ctx, c, lane, to, new(Q))
 		return err
-	}}
+	}, map[string]reflect.Type{e.Name + " question": reflect.TypeFor[Q](), e.Name + " answer": reflect.TypeFor[A]()}}
 }
 
 var doors = []door{
