@@ -36,7 +36,7 @@ var layers = []struct {
 	{pure, "cluster/stripe"},
 	{pure, "cluster/placement cluster/disktime cluster/lineage"},
 	{pure, "healer/schedule healer/progress ops/forecast"},
-	{pure, "healer/core"},
+	{pure, "healer/core cluster/maintenance"},
 
 	{edge, "meta/fence node/queue node/witness"},
 	{edge, "atomicfile rpc/route ops/web node/store meta/catalog ops/metrics"},

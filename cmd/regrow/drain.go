@@ -10,7 +10,7 @@ import (
 )
 
 type drainCmd struct {
-	Nodes  []string `arg:"" name:"node" help:"The nodes' names."`
+	Names  []string `arg:"" name:"node|rack" help:"Nodes, or racks as SITE/RACK."`
 	Cancel bool     `help:"Stop draining, and use the nodes again."`
 	clusterFlags
 }
@@ -18,7 +18,7 @@ type drainCmd struct {
 func (*drainCmd) Help() string {
 	return "The node's slots are copied to others in its site, behind any repair. Once `regrow status --detail` " +
 		"shows it as drained, stop it and take it out of the cluster file.\n\n" +
-		example("regrow drain a-node007 --cluster cluster.yaml")
+		example("regrow drain a-node007 --cluster cluster.yaml", "regrow drain a/rack3")
 }
 
 func (c *drainCmd) Run(ctx context.Context) error {
@@ -26,16 +26,15 @@ func (c *drainCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, node := range c.Nodes {
-		if err := cluster.Drain(ctx, node, !c.Cancel); err != nil {
-			return err
-		}
+	nodes, err := cluster.Drain(ctx, c.Names, !c.Cancel)
+	if err != nil {
+		return err
 	}
-	return c.print(map[string]any{"nodes": c.Nodes, "draining": !c.Cancel}, func(w io.Writer) {
+	return c.print(map[string]any{"nodes": nodes, "draining": !c.Cancel}, func(w io.Writer) {
 		if c.Cancel {
-			fmt.Fprintf(w, "No longer draining %s.\n", strings.Join(c.Nodes, ", "))
+			fmt.Fprintf(w, "No longer draining %s.\n", strings.Join(c.Names, ", "))
 			return
 		}
-		fmt.Fprintf(w, "Draining %s. Follow it with `regrow status --watch`.\n", strings.Join(c.Nodes, ", "))
+		fmt.Fprintf(w, "Draining %s. Follow it with `regrow status --watch`.\n", strings.Join(c.Names, ", "))
 	})
 }

@@ -34,12 +34,14 @@ type commands struct {
 	Restore restoreCmd `cmd:"" group:"operate" help:"Rebuild lost metadata from a backup and the fragments."`
 	Reform  reformCmd  `cmd:"" group:"operate" help:"Start an etcd group that has lost its majority again, from a member that is left."`
 	Repair  repairCmd  `cmd:"" group:"operate" help:"Pause, resume or limit repair."`
-	Drain   drainCmd   `cmd:"" group:"operate" help:"Move everything off some nodes."`
+	Drain   drainCmd   `cmd:"" group:"operate" help:"Move everything off some nodes or racks."`
 	Reclaim reclaimCmd `cmd:"" group:"operate" help:"Let the erasing of unreferenced data go on after it has stopped."`
 	Status  statusCmd  `cmd:"" group:"operate" help:"Show how the cluster is."`
 	Check   checkCmd   `cmd:"" group:"operate" help:"Name the objects that are unreadable or lack a fragment."`
 	Explain explainCmd `cmd:"" group:"operate" help:"Show where an object is, and what repairing it would take."`
 	Console consoleCmd `cmd:"" group:"operate" help:"Serve the web console, and the metrics of the whole cluster."`
+
+	Maintenance maintenanceCmd `cmd:"" group:"operate" help:"Take a node, a rack or a site out for a while, with no rebuild."`
 }
 
 var groups = []kong.Group{

@@ -30,7 +30,11 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 	examined.Go(func() { groups = g.examineGroups(ctx) })
 	look := func(q protocol.StatusRequest) *report.Status {
 		reports := g.gather(ctx, q)
-		s := compose(g.Cluster(), g.Map.Snapshot(), reports)
+		c := g.Cluster()
+		s := compose(c, g.Map.Snapshot(), reports)
+		now := g.clock.Now()
+		s.Time = now.UnixMilli()
+		g.Map.Snapshot().Maintenance.Open(now).Report(c, s)
 		examined.Wait()
 		s.Metadata = groups
 		for _, group := range groups {

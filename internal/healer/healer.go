@@ -67,7 +67,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	wg.Go(func() {
 		c.Map.Lead(ctx, c.Self, func(ctx context.Context, term *clustermap.Term) {
 			c.Log.Info("leading the site")
-			h := newLeader(ctx, c, term, client)
+			h := newLeader(ctx, c, term, client, sites.Now)
 			h.reclaim = reclaim.New(reclaim.Config{
 				Cluster: c.Cluster, Self: c.Self, Clock: sites, Begin: watcher.Begin, Site: h,
 				Map: c.Map, Term: term, Catalog: c.Catalog, Client: client, Log: c.Log, Reprieves: reprieves,

@@ -30,6 +30,7 @@ type leader struct {
 	client  *wire.Client
 	list    listing.List
 	reclaim *reclaim.Reclaimer
+	now     func() time.Time // the cluster's
 	began   time.Time
 	wake    chan struct{}
 	tasks   sync.WaitGroup
@@ -41,6 +42,7 @@ type leader struct {
 	core     *core.Core
 	cluster  *topology.Cluster // as the core has them
 	snapshot *clustermap.Snapshot
+	windows  int // of maintenance, that were open
 	calls    map[core.Call]context.CancelFunc
 	polled   map[string]*polled
 	totals   report.Totals
@@ -50,10 +52,10 @@ type leader struct {
 	growth   progress.Growth
 }
 
-func newLeader(ctx context.Context, c Config, term *clustermap.Term, client *wire.Client) *leader {
+func newLeader(ctx context.Context, c Config, term *clustermap.Term, client *wire.Client, now func() time.Time) *leader {
 	return &leader{
 		Config: c, ctx: ctx, site: c.Self.Site, term: term, client: client, list: listing.OverWire(client, wire.Control),
-		began: time.Now(), wake: make(chan struct{}, 1), recording: make(chan struct{}, 1),
+		now: now, began: time.Now(), wake: make(chan struct{}, 1), recording: make(chan struct{}, 1),
 		core: core.New(c.Self.Site, tuning(c.Cluster().Steps)), calls: make(map[core.Call]context.CancelFunc), polled: make(map[string]*polled),
 		totals: c.Map.Snapshot().Totals[c.Self.Site],
 	}
@@ -105,12 +107,13 @@ func (h *leader) tick() {
 func (h *leader) lock() {
 	h.mu.Lock()
 	c, m := h.Cluster(), h.Map.Snapshot()
-	if c == h.cluster && m == h.snapshot {
+	open := m.Maintenance.Open(h.now())
+	if c == h.cluster && m == h.snapshot && len(open) == h.windows {
 		return
 	}
-	h.cluster, h.snapshot = c, m
+	h.cluster, h.snapshot, h.windows = c, m, len(open)
 	h.step(core.MapChanged{
-		Cluster: c, Volumes: m.Volumes, Standings: m.Nodes, Draining: m.Draining,
+		Cluster: c, Volumes: m.Volumes, Standings: m.Nodes, Draining: m.Draining, Maintenance: open.Nodes(c),
 		LinkBudget: linkBudget(c, m, h.site), Limit: m.Limits[h.site], Paused: m.Paused[h.site],
 	})
 }

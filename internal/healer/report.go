@@ -109,6 +109,7 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		}
 	}
 	var present, processors float32
+	var needed []string
 	for _, p := range site.Nodes {
 		w := h.polled[p.Name]
 		if w == nil {
@@ -124,6 +125,9 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		}
 		if judged.State == health.Weak {
 			h.reportWeak(r, p, judged)
+		}
+		if judged.Needed {
+			needed = append(needed, p.Name)
 		}
 		if detail {
 			r.Site.Nodes = append(r.Site.Nodes, report.Node{
@@ -148,6 +152,14 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		}
 	}
 	r.Problems = append(r.Problems, r.Site.Overload()...)
+	if len(needed) > 0 {
+		r.Problems = append(r.Problems, report.Problem{
+			Kind: "maintenance-overruled", Severity: report.Warning, Subject: site.Name,
+			Text: fmt.Sprintf("Data is in danger without some nodes in maintenance: %d, the first %s. They are rebuilt after dead_after, like any others.",
+				len(needed), needed[0]),
+			Action: "Start them again now if you can, or whatever else is down.",
+		})
+	}
 }
 
 func (h *leader) reportWeak(r *protocol.SiteReport, p *topology.Process, n core.NodeStatus) {
@@ -189,6 +201,8 @@ func label(w *polled, n core.NodeStatus, asked time.Time, draining bool, slots i
 		return "flapping"
 	case n.Unverified:
 		return "catching-up"
+	case n.Maintenance:
+		return "maintenance"
 	case n.State == health.Slow || n.State == health.Weak:
 		return "slow"
 	case w.node.Full:

@@ -66,6 +66,11 @@ type commands struct {
 		Verb  string      `arg:""`
 		Rate  units.Speed `arg:"" optional:""`
 	} `cmd:""`
+	Maintenance struct {
+		Name        string `arg:""`
+		For         time.Duration
+		End, DryRun bool
+	} `cmd:""`
 	Lab struct {
 		By    time.Duration
 		Rack  string
@@ -111,7 +116,13 @@ func (c *Cluster) simulate(args []string) ([]byte, error) {
 	case "reclaim":
 		_, err = client.ResumeErasing(ctx, "")
 	case "drain":
-		err = client.Drain(ctx, line.Drain.Names[0], true)
+		_, err = client.Drain(ctx, line.Drain.Names, true)
+	case "maintenance":
+		if m := line.Maintenance; m.End {
+			_, err = client.EndMaintenance(ctx, m.Name)
+		} else if v, failure := client.Maintain(ctx, m.Name, m.For); failure != nil || !v.Safe {
+			err = fmt.Errorf("it is not safe: %v %v", v.Refusals, failure)
+		}
 	case "bucket":
 		err = client.WithCatalog(func(cat *catalog.Catalog) error { return cat.SetWriteOnce(ctx, line.Bucket.WriteOnce.Names[0]) })
 	case "backup":

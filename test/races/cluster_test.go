@@ -340,7 +340,7 @@ func (c *cluster) settle() {
 }
 
 func (c *cluster) setDraining(name string, draining bool) {
-	c.must(clustermap.SetDraining(c.ctx, c.etcd, topology.NodeIDOf(name), draining))
+	c.must(clustermap.SetDraining(c.ctx, c.etcd, []topology.NodeID{topology.NodeIDOf(name)}, draining))
 }
 
 // moved waits until a node has no part in the volume, and that is open again.

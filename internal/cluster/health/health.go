@@ -9,7 +9,8 @@
 // is absent and shrinks twice as fast while it is present, and the peer is dead once the account
 // reaches the cluster's dead_after. So one long absence kills it, and so do many short ones, if they
 // are more than two thirds of the time. The account is kept in the cluster map as a duration, so a
-// new leader goes on from where the last one stopped, whatever its clock says.
+// new leader goes on from where the last one stopped, whatever its clock says. While a peer is
+// excused, for maintenance, its absence counts as presence in that account.
 //
 // Each peer also has one estimate of its latency, and is slow if that is far above its group's. It is weak if it
 // answers in time, but its disk streams much less than theirs.
@@ -134,7 +135,8 @@ type Peer struct {
 	worst, worstStall      worst         // of its answers, and of its disk's calls
 	usualWorst, usualStall time.Duration // the medians of its group's
 	rate, usualRate        float64       // its disk's, and the median of its group as last judged
-	failing                time.Time     // until when it is on probation
+	excused                bool
+	failing                time.Time // until when it is on probation
 }
 
 // New returns a peer that has not been observed yet, and so is absent, or dead if it was before.
@@ -178,11 +180,14 @@ func (p *Peer) Rates() (own, usual float64) { return p.rate, p.usualRate }
 
 // Absence is the account. For the same reason, it takes two misses for the time since the last to count.
 func (p *Peer) Absence(now time.Time) time.Duration {
-	if p.misses < 2 {
+	if p.misses < 2 || p.excused {
 		return p.absence
 	}
 	return p.absence + now.Sub(p.at)
 }
+
+// Excuse says whether the peer may be absent without coming nearer to death. One that is dead stays so.
+func (p *Peer) Excuse(excused bool) { p.excused = excused }
 
 // Observe takes in a poll. A peer is absent or present at once, but only Judge finds it weak, slow or dead.
 func (p *Peer) Observe(now time.Time, o Observation, deadAfter time.Duration) {
@@ -197,10 +202,10 @@ func (p *Peer) Observe(now time.Time, o Observation, deadAfter time.Duration) {
 		p.fault, p.stalled = Hung, shortStall
 	}
 	switch {
+	case (p.misses == 0 || p.excused) && p.Observed():
+		p.absence -= forgiveness * now.Sub(p.at)
 	case p.misses > 0 && p.fault != "":
 		p.absence += now.Sub(p.at)
-	case p.misses == 0 && p.Observed():
-		p.absence -= forgiveness * now.Sub(p.at)
 	}
 	p.absence, p.at = min(max(p.absence, 0), deadAfter+p.grace), now
 	if p.fault != "" {
@@ -223,7 +228,7 @@ func (p *Peer) Observe(now time.Time, o Observation, deadAfter time.Duration) {
 // Judge decides which of a group of like peers are weak or slow, and which are dead.
 func Judge(now time.Time, group []*Peer, deadAfter time.Duration) {
 	overdue := func(p *Peer, limit time.Duration) bool {
-		return p.state == Absent && p.misses >= 2 && p.Absence(now)-p.grace >= limit
+		return p.state == Absent && !p.excused && p.misses >= 2 && p.Absence(now)-p.grace >= limit
 	}
 	dying := slices.ContainsFunc(group, func(p *Peer) bool { return overdue(p, deadAfter) })
 	if len(group) == 0 {

@@ -48,7 +48,7 @@ func (h *Health) Shortfall(volumes map[volume.ID]*volume.Volume) int {
 	// A site without enough untroubled nodes cannot do better than the volumes that it has.
 	good, want, shape := prime, h.wanted(), h.shape(h.Sites())
 	for _, s := range h.in {
-		if len(h.nodes(s, down|full|slow|leaving)) < shape.Width() {
+		if len(h.nodes(s, gone|full|slow|leaving)) < shape.Width() {
 			good = sluggish
 		}
 	}
@@ -132,7 +132,7 @@ func (h *Health) Open(volumes map[volume.ID]*volume.Volume, next volume.ID, n in
 // pick chooses one volume's nodes in a site, and counts their new slots.
 func (h *Health) pick(site topology.SiteID, width int, spread *Spread, rng *rand.Rand) []topology.NodeID {
 	var candidates []*topology.Process
-	for _, without := range []trouble{down | full | leaving | slow, down | full | leaving, down | full} {
+	for _, without := range []trouble{gone | full | leaving | slow, gone | full | leaving, gone | full} {
 		candidates = slices.DeleteFunc(h.nodes(site, without), func(n *topology.Process) bool {
 			return spread.nodes[n.ID].slots >= mostSlotsPerNode
 		})

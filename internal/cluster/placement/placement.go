@@ -29,6 +29,7 @@ type View struct {
 	_                struct{} `cbor:",toarray"`
 	Down, Slow, Full []topology.NodeID
 	Leaving          []topology.NodeID // still serve, but get no new slots, and writes only for want of others
+	Maintenance      []topology.NodeID // may be stopped at any moment, so they get writes only if those would be refused otherwise
 	Bottleneck       topology.NodeID   // whose weak disk repair is waiting for, or zero
 	AtLimit          bool              // the site holds all that Limit allows
 }
@@ -36,7 +37,8 @@ type View struct {
 // Equal says whether two views list the same nodes in the same order.
 func (v View) Equal(w View) bool {
 	return slices.Equal(v.Down, w.Down) && slices.Equal(v.Slow, w.Slow) &&
-		slices.Equal(v.Full, w.Full) && slices.Equal(v.Leaving, w.Leaving) && v.Bottleneck == w.Bottleneck && v.AtLimit == w.AtLimit
+		slices.Equal(v.Full, w.Full) && slices.Equal(v.Leaving, w.Leaving) && slices.Equal(v.Maintenance, w.Maintenance) &&
+		v.Bottleneck == w.Bottleneck && v.AtLimit == w.AtLimit
 }
 
 type trouble uint8
@@ -46,6 +48,9 @@ const (
 	slow
 	full
 	leaving
+	stopping // in maintenance
+
+	gone = down | stopping // as far as writes are concerned
 )
 
 // Health is the whole cluster as seen from one place.
@@ -60,6 +65,13 @@ type Health struct {
 
 // NewHealth takes a view of each site that can be reached.
 func NewHealth(c *topology.Cluster, views map[topology.SiteID]View) *Health {
+	if h := newHealth(c, views, stopping); h.Refusal() == nil {
+		return h
+	}
+	return newHealth(c, views, leaving)
+}
+
+func newHealth(c *topology.Cluster, views map[topology.SiteID]View, maintenance trouble) *Health {
 	h := &Health{cluster: c, reachable: views, trouble: make(map[topology.NodeID]trouble), width: c.PerSite}
 	if cd, err := code.New(h.shape(FullWidth(c))); err == nil {
 		h.width = cd.Width()
@@ -72,12 +84,15 @@ func NewHealth(c *topology.Cluster, views map[topology.SiteID]View) *Health {
 				h.trouble[n] |= t
 			}
 		}
+		for _, n := range view.Maintenance {
+			h.trouble[n] |= maintenance
+		}
 		if view.AtLimit {
 			for _, n := range site.Nodes {
 				h.trouble[n.ID] |= full
 			}
 		}
-		if ok && len(h.nodes(site.ID, down)) >= h.width {
+		if ok && len(h.nodes(site.ID, gone)) >= h.width {
 			h.in = append(h.in, site.ID)
 		}
 	}
@@ -210,7 +225,7 @@ func (h *Health) grade(v *volume.Volume, shape code.Shape) int {
 		all |= h.trouble[n]
 	}
 	switch {
-	case all&(down|full) != 0:
+	case all&(gone|full) != 0:
 		return unwritable
 	case all != 0:
 		return sluggish
@@ -259,7 +274,7 @@ func (h *Health) Refusal() error {
 
 func (h *Health) roomy() []topology.SiteID {
 	return slices.DeleteFunc(slices.Clone(h.in), func(s topology.SiteID) bool {
-		return len(h.nodes(s, down|full)) < h.width
+		return len(h.nodes(s, gone|full)) < h.width
 	})
 }
 

@@ -25,6 +25,16 @@ type Status struct {
 	Backup            *Backup       `json:"backup,omitempty"`
 	Sites             []Site        `json:"sites"`
 	Links             []Link        `json:"links"`
+	Maintenance       []Window      `json:"maintenance,omitempty"`
+	Time              int64         `json:"time_ms"` // the cluster's, in Unix milliseconds
+}
+
+// Window is a node, a rack or a site that is in maintenance.
+type Window struct {
+	Name        string  `json:"name"`
+	Nodes       int     `json:"nodes"`
+	Until       int64   `json:"until_ms"`
+	SecondsLeft float64 `json:"seconds_left"`
 }
 
 // Totals count repair since the cluster began. They survive restarts.
@@ -100,8 +110,9 @@ type Site struct {
 	Refusing   float32        `json:"refusing"`   // the share of S3 requests that its most loaded gateway has no room for
 	Detour     *Detour        `json:"detour,omitempty"`
 	// What an operator has set. The limit is in bytes rebuilt or moved a second.
-	RepairPaused bool  `json:"repair_paused,omitempty"`
-	RepairLimit  int64 `json:"repair_limit,omitempty"`
+	RepairPaused bool    `json:"repair_paused,omitempty"`
+	RepairLimit  int64   `json:"repair_limit,omitempty"`
+	Maintenance  float64 `json:"maintenance_share,omitempty"` // of its nodes
 	// Room is the bytes on its disks that clients may still fill, whether or not it loses a rack. RoomSeconds is how
 	// long that lasts at the rate of the last hour or two, if the site grows.
 	Room        int64   `json:"room_bytes"`
@@ -146,7 +157,7 @@ type Audit struct {
 type Node struct {
 	Name      string `json:"name"`
 	Rack      string `json:"rack"`
-	State     string `json:"state"` // up, slow, full, silent, hung, failed, recovering, dead, catching-up, flapping, draining or drained
+	State     string `json:"state"` // up, slow, full, silent, hung, failed, recovering, dead, catching-up, flapping, maintenance, draining or drained
 	Slots     int    `json:"slots"`
 	Used      int64  `json:"used_bytes"`
 	Capacity  int64  `json:"capacity_bytes"`

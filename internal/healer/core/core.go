@@ -42,7 +42,8 @@ type Core struct {
 	seeks    bool    // the site's disks do, as of the last Tick
 	burst    bool    // more than one node's slots are being rebuilt, likewise
 	detour   schedule.Detour
-	space    Space // likewise
+	needed   map[topology.NodeID]bool // see schedule.Orders; likewise
+	space    Space                    // likewise
 	history  history
 
 	// The present step.

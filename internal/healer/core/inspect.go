@@ -21,6 +21,7 @@ type NodeStatus struct {
 	State                health.State
 	Fault                health.Fault
 	Flapping, Unverified bool
+	Maintenance, Needed  bool    // Needed: it is in maintenance, but not excused
 	Rate, UsualRate      float64 // see health.Peer.Rates
 }
 
@@ -31,7 +32,7 @@ func (c *Core) Node(id topology.NodeID) NodeStatus {
 		return NodeStatus{State: health.Dead}
 	}
 	rate, usual := n.Rates()
-	return NodeStatus{n.State(), n.Fault(), n.Flapping(), n.marks > 0, rate, usual}
+	return NodeStatus{n.State(), n.Fault(), n.Flapping(), n.marks > 0, c.world.Maintenance[id], c.needed[id], rate, usual}
 }
 
 // Mended is the damage that a node may forget, for its next poll.
@@ -63,6 +64,9 @@ func (c *Core) Gateways() (names []string) {
 // View is what is wrong in this site, for its gateways to pass on.
 func (c *Core) View() (v placement.View) {
 	for _, n := range c.nodes {
+		if c.world.Maintenance[n.ID] {
+			v.Maintenance = append(v.Maintenance, n.ID)
+		}
 		switch {
 		case n.Stalling():
 			v.Slow = append(v.Slow, n.ID)

@@ -56,7 +56,7 @@ func (c *Core) situation() *schedule.Site {
 		rate, _ := n.Rates()
 		s.Nodes = append(s.Nodes, schedule.Node{
 			ID: n.ID, Rack: n.Rack, State: n.State(), Leaving: c.leaving(n), Room: n.room, Capacity: n.Capacity,
-			Rate: rate * max(1-n.clients, leastShare),
+			Maintenance: c.world.Maintenance[n.ID], Rate: rate * max(1-n.clients, leastShare),
 		})
 	}
 	elsewhere, volumes := c.elsewhere(), c.volumes()

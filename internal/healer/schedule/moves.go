@@ -49,7 +49,7 @@ func (l *load) fill(v *Volume, more int64) float64 {
 
 func newDecision(s *Site) *decision {
 	d := &decision{Site: s, nodes: make(map[topology.NodeID]*load, len(s.Nodes)), spreads: make(map[code.Shape]*placement.Spread)}
-	d.shares = make(map[code.Shape]map[string]int)
+	d.shares, d.Needed = make(map[code.Shape]map[string]int), make(map[topology.NodeID]bool)
 	racks, numbers := make(map[string]bool), make(map[string]int)
 	for _, n := range s.Nodes {
 		if _, known := numbers[n.Rack]; !known {
@@ -190,7 +190,11 @@ func (d *decision) stands(job *Job, moves []volume.Move, m volume.Move) bool {
 	needed := !holder.State.Present() || d.leaves(v, m.Position) || v.Emptied.Has(m.Position)
 	overbooked := target.Room < 0 && v.Failing
 	// An absent target is waited for. Or else, when many nodes restart, the first to return would get every slot.
-	lost := target.State == health.Dead || target.State == health.Absent && job.Urgent
+	lost := target.State == health.Dead || target.State == health.Absent && (job.Urgent || target.Maintenance)
+	// Once its holder is stopped, a slot that is only being evened out would have to be rebuilt.
+	if m.Rebalance && holder.Maintenance && holder.State != health.Dead && !d.leaves(v, m.Position) {
+		return false
+	}
 	// A slow one is left for one that is not, if it fails, or if starting again wastes little and nothing between sites.
 	if target.State == health.Slow && (v.Failing || !job.Crosses && 2*v.Done[m.Position] < v.Bytes) {
 		other := d.target(v, moves, m.Position)
@@ -248,7 +252,7 @@ func (l *load) roomAfter(bytes int64) float64 {
 	return float64(l.Room-bytes) / float64(max(l.Capacity, 1))
 }
 
-// target picks the node that is to hold position p, or nil if none can. A slow node is the last resort. No rack gets more than
+// target picks the node that is to hold position p, or nil if none can. A node that is slow or in maintenance is the last resort. No rack gets more than
 // its share if that can be helped, and near the limit no node gets much fuller than the rest. Within that, the emptiest rack wins
 // unless its node would be the last to finish; rebalancing evens the racks out later. Then placement's score decides.
 func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load {
@@ -260,7 +264,12 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 	shares, equal := d.rackShares(v), (v.Width()+d.racks-1)/d.racks
 	crowding := func(n *load) int { return inRack[n.Rack] - shares[n.Rack] }
 	excess := func(n *load) int { return max(0, inRack[n.Rack]+1-max(equal, shares[n.Rack])) }
-	slow := func(n *load) health.State { return max(n.State, health.Weak) }
+	slow := func(n *load) health.State {
+		if n.Maintenance {
+			return health.Absent // as it soon may be
+		}
+		return max(n.State, health.Weak)
+	}
 	shortage := func(n *load) float64 { return max(0, d.enough-n.roomAfter(v.Bytes)) }
 	overtime := func(n *load) float64 { return max(0, n.work+float64(v.Bytes)-d.longest) }
 	company := d.company(v, moves, p)
@@ -337,7 +346,7 @@ func (d *decision) rebalance() {
 
 // receives says whether a node may be given a slot for no urgent reason.
 func (l *load) receives(v *Volume) bool {
-	return l.State == health.Up && !l.Leaving && l.arriving < mostArriving && l.Room >= 2*v.Bytes+l.Capacity/5
+	return l.State == health.Up && !l.Leaving && !l.Maintenance && l.arriving < mostArriving && l.Room >= 2*v.Bytes+l.Capacity/5
 }
 
 // emptiestFirst gives each rack's nodes, by how much they have of v's kind.
@@ -375,7 +384,7 @@ func (d *decision) improvement(v *Volume, racks [][]*load) (best shift, found bo
 		}
 		at := slices.IndexFunc(nodes, func(n *load) bool { return n.receives(v) && !slices.Contains(holders, n) })
 		for i, holder := range holders {
-			if at < 0 || holder.State != health.Up {
+			if at < 0 || holder.State != health.Up || holder.Maintenance {
 				continue
 			}
 			racks, fill := inRack[holder.rack]-1-inRack[rack], imbalance*holder.fill(v, -1)-nodes[at].fill(v, 1)

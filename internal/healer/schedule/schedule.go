@@ -30,13 +30,14 @@ const (
 
 // Node is one of the site's nodes.
 type Node struct {
-	ID       topology.NodeID
-	Rack     string
-	State    health.State
-	Leaving  bool // drained, flapping or broken: its slots go elsewhere
-	Room     int64
-	Capacity int64
-	Rate     float64 // the bytes a second that its disk can move for repair, or zero if that is not known
+	ID          topology.NodeID
+	Rack        string
+	State       health.State
+	Leaving     bool // drained, flapping or broken: its slots go elsewhere
+	Maintenance bool // it may be stopped at any moment, and for long
+	Room        int64
+	Capacity    int64
+	Rate        float64 // the bytes a second that its disk can move for repair, or zero if that is not known
 }
 
 // Volume is one of the site's volumes.
@@ -107,6 +108,8 @@ type Orders struct {
 	Seals  []Seal
 	Queue  []Job // everything, most urgent first
 	Detour Detour
+	// Needed are the nodes in maintenance that cannot be spared after all: they are away from a volume that is in danger.
+	Needed map[topology.NodeID]bool
 }
 
 type decision struct {
@@ -160,7 +163,7 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 	job = Job{Volume: v.ID, site: d.Site, from: v, Unusable: v.DeadElsewhere.Union(v.AbsentElsewhere), Absent: v.AbsentElsewhere, Chore: true}
 	needed = v.IntentOf(d.ID) != nil || v.Due
 	destined := v.Destined(d.ID)
-	var unverified code.Set
+	var unverified, excused code.Set
 	for p := range v.Positions(d.ID).All() {
 		holder, stays := d.node(v.Nodes[p]), destined[p] == v.Nodes[p]
 		switch {
@@ -170,6 +173,9 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 			job.Unusable, job.Absent = job.Unusable.With(p), job.Absent.With(p)
 		case v.Unverified.Has(p):
 			unverified = unverified.With(p)
+		}
+		if holder.Maintenance && !holder.State.Present() {
+			excused = excused.With(p)
 		}
 		lost := holder.State == health.Dead || holder.State.Present() && (v.Emptied.Has(p) || unverified.Has(p))
 		if lost || !stays && holder.State == health.Absent {
@@ -181,7 +187,7 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 			job.Bytes += max(0, v.Bytes-v.Done[p])
 		}
 	}
-	if !needed {
+	if !needed && excused.Empty() {
 		return job, false
 	}
 	job.Missing = job.Unusable.Union(unverified)
@@ -189,7 +195,12 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 	job.Margin = c.Margin(job.Missing)
 	job.Urgent = job.Margin < SafeMargin && c.Margin(job.Unusable) < SafeMargin
 	job.Crosses = !job.wanted.Intersect(here).Empty() && c.Width()-here.Len() < c.Share()
-	return job, true
+	for p := range excused.All() {
+		if job.InDanger() {
+			d.Needed[v.Nodes[p]] = true
+		}
+	}
+	return job, needed
 }
 
 // Obstacle weighs price against margin, and says what a job should wait for, if anything. A volume with margin to spare

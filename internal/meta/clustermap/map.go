@@ -7,6 +7,7 @@
 //	m/l/SITE     a site's limit on repair
 //	m/p/SITE     present while an operator has paused its repair
 //	m/t/SITE     a site's repair totals
+//	m/w          the windows of maintenance
 //	m/next       the next volume id
 //	m/stamp      what may never change in the cluster file
 //	m/tick       a random number, written with every change, so that a follower knows if it has missed one

@@ -2,9 +2,11 @@ package clustermap
 
 import (
 	"context"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/maintenance"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
@@ -23,9 +25,16 @@ func SetPaused(ctx context.Context, etcd *clientv3.Client, sites []topology.Site
 	return setAll(ctx, etcd, pauseKey, sites, paused)
 }
 
-// SetDraining starts or ends moving every slot off a node.
-func SetDraining(ctx context.Context, etcd *clientv3.Client, node topology.NodeID, draining bool) error {
-	return setAll(ctx, etcd, drainKey, []topology.NodeID{node}, draining)
+// SetDraining starts or ends moving every slot off some nodes.
+func SetDraining(ctx context.Context, etcd *clientv3.Client, nodes []topology.NodeID, draining bool) error {
+	return setAll(ctx, etcd, drainKey, nodes, draining)
+}
+
+// SetMaintenance replaces the windows, unless they have changed since a snapshot. So two operators cannot each be
+// told that their part is safe to stop, when both together are not.
+func SetMaintenance(ctx context.Context, etcd *clientv3.Client, since *Snapshot, windows maintenance.Windows) error {
+	_, err := commit(ctx, etcd, append(unfenced(etcd), unchanged(windowsKey, since.revisions[windowsKey])), put(windowsKey, windows))
+	return err
 }
 
 // setAll gives some records one value. The zero value deletes them.
@@ -38,6 +47,10 @@ func setAll[K any, V comparable](ctx context.Context, etcd *clientv3.Client, key
 			ops = append(ops, put(key(k), value))
 		}
 	}
-	_, err := commit(ctx, etcd, unfenced(etcd), ops...)
-	return err
+	for batch := range slices.Chunk(ops, 2*maxBatch) {
+		if _, err := commit(ctx, etcd, unfenced(etcd), batch...); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // Saved is the map as a backup keeps it. It leaves out the nodes' standing, so after a restore the
-// healers compare every slot with its peers. Nor would anyone want an old pause back.
+// healers compare every slot with its peers. Nor would anyone want an old pause or maintenance back.
 type Saved struct {
 	Volumes    map[volume.ID]*volume.Volume
 	NextVolume volume.ID

@@ -14,6 +14,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/maintenance"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -27,6 +28,7 @@ const (
 	nextKey = "m/next"
 	tickKey = "m/tick"
 
+	windowsKey     = "m/w"
 	standingPrefix = "m/n/"
 	statePrefix    = "m/s/"
 	historyPrefix  = "history/"
@@ -36,7 +38,7 @@ func volumeKey(id volume.ID) string         { return fmt.Sprint("m/v/", id) }
 func drainKey(node topology.NodeID) string  { return fmt.Sprint("m/d/", node) }
 func totalsKey(site topology.SiteID) string { return fmt.Sprint("m/t/", site) }
 func pauseKey(site topology.SiteID) string  { return fmt.Sprint("m/p/", site) }
-func limitKey(site topology.SiteID) string  { return fmt.Sprint("m/l/", site) }
+func limitKey(site topology.SiteID) string  { return fmt.Sprint("m/l/", windowsKey, site) }
 func budgetKey(l Link) string               { return fmt.Sprint("m/b/", l.From, "/", l.To) }
 
 // NotHealers are the prefixes of the records that only operators and gateways change.
@@ -59,6 +61,8 @@ type Snapshot struct {
 	Era        lineage.Era // which is also the first epoch that may be used
 	Fenced     string      // why, if the map has gone back in time
 
+	Maintenance maintenance.Windows // some may have ended
+
 	tick, state *mvccpb.KeyValue // the tick, and whichever of the fence's keys changed last
 	budgets     map[Link]int64
 	revisions   map[string]int64
@@ -77,7 +81,7 @@ func newSnapshot() *Snapshot {
 func (s *Snapshot) clone() *Snapshot {
 	return &Snapshot{
 		Revision: s.Revision, Stamp: s.Stamp, NextVolume: s.NextVolume,
-		Era: s.Era, Fenced: s.Fenced, tick: s.tick, state: s.state,
+		Era: s.Era, Fenced: s.Fenced, tick: s.tick, state: s.state, Maintenance: s.Maintenance,
 		Volumes: maps.Clone(s.Volumes), Nodes: maps.Clone(s.Nodes),
 		Draining: maps.Clone(s.Draining), Totals: maps.Clone(s.Totals),
 		Paused: maps.Clone(s.Paused), Limits: maps.Clone(s.Limits),
@@ -126,6 +130,11 @@ func (s *Snapshot) apply(kv *mvccpb.KeyValue, deleted bool) error {
 			err = format.Decode(kv.Value, &stamp)
 		}
 		s.Stamp = stamp
+	case "w":
+		s.Maintenance = nil // earlier snapshots share the last one
+		if !deleted {
+			err = format.Decode(kv.Value, &s.Maintenance)
+		}
 	case "tick":
 		s.tick = kv
 	case "s":

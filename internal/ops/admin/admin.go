@@ -153,14 +153,25 @@ func (c *Client) NodeState(ctx context.Context, node string) (*protocol.NodeStat
 	return protocol.PollNode.Call(ctx, c.clients[p.Site], wire.Control, p, new(protocol.NodePoll))
 }
 
-// Drain starts or ends moving every slot off a node.
-func (c *Client) Drain(ctx context.Context, node string, drain bool) error {
-	p := c.cluster.Process(node)
-	if p == nil || p.Role != topology.Node {
-		return fmt.Errorf("the cluster file has no node named %q; `regrow status --detail` lists them", node)
+// Drain starts or ends moving every slot off some nodes and racks. It gives the nodes' names.
+func (c *Client) Drain(ctx context.Context, names []string, drain bool) (nodes []string, _ error) {
+	var ids []topology.NodeID
+	for _, name := range names {
+		part, err := c.cluster.Part(name)
+		if err != nil {
+			return nil, err
+		}
+		if part.WholeSite {
+			return nil, fmt.Errorf("slots never leave their site, so %s cannot be drained; name nodes or racks, or see `regrow maintenance`", name)
+		}
+		for _, n := range part.Nodes {
+			if !slices.Contains(ids, n.ID) {
+				ids, nodes = append(ids, n.ID), append(nodes, n.Name)
+			}
+		}
 	}
-	return c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
-		return clustermap.SetDraining(ctx, etcd, p.ID, drain)
+	return nodes, c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
+		return clustermap.SetDraining(ctx, etcd, ids, drain)
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // States lists what a node can be, from well to gone.
-var States = []string{"up", "slow", "full", "catching-up", "draining", "drained", "flapping", "recovering", "hung", "failed", "silent", "dead"}
+var States = []string{"up", "slow", "full", "catching-up", "maintenance", "draining", "drained", "flapping", "recovering", "hung", "failed", "silent", "dead"}
 
 // Level is how much attention a cluster needs.
 type Level string
