@@ -23,7 +23,7 @@ groups:
           runbook: docs/runbook.md#regrowproblem
 
       - alert: RegrowWarning
-        expr: max by (cluster, kind) (regrow_problems{severity="warning"}) > 0
+        expr: max by (cluster, kind) (regrow_problems{severity="warning",kind!="maintenance"}) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -47,7 +47,7 @@ groups:
           runbook: docs/runbook.md#regrowwritesrefused
 
       - alert: RegrowSiteUnreachable
-        expr: max by (cluster, site) (regrow_site_reachable) == 0
+        expr: max by (cluster, site) (regrow_site_reachable) == 0 unless on (cluster, site) regrow_site_maintenance_ratio == 1
         for: 5m
         labels: {severity: page}
         annotations:
@@ -59,6 +59,8 @@ groups:
           min by (cluster) (min_over_time(regrow_damaged_stripes[1h])) > 0
           and max by (cluster) (increase(regrow_repair_rebuilt_bytes_total[1h])) == 0
           and min by (cluster) (regrow_site_reachable) == 1
+          unless (max by (cluster) (max_over_time(regrow_site_maintenance_ratio[1h])) > 0
+            and max by (cluster) (regrow_repair_remaining_bytes) == 0)
         for: 15m
         labels: {severity: page}
         annotations:
@@ -76,7 +78,8 @@ groups:
       - alert: RegrowManyNodesDown
         expr: >
           sum by (cluster, site) (regrow_site_nodes{state=~"recovering|hung|failed|silent|dead"})
-          / sum by (cluster, site) (regrow_site_nodes) > 0.05
+          / sum by (cluster, site) (regrow_site_nodes)
+          > 0.05 + (max by (cluster, site) (regrow_site_maintenance_ratio) or 0 * sum by (cluster, site) (regrow_site_nodes))
         for: 5m
         labels: {severity: ticket}
         annotations:

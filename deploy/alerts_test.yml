@@ -234,3 +234,24 @@ tests:
               runbook: docs/runbook.md#regrownorecentbackup
           - exp_labels: {severity: ticket, cluster: never}
             exp_annotations: *no_backup
+
+  - interval: 1m # maintenance explains what it stops, and no more
+    input_series:
+      - {series: 'regrow_problems{cluster="t", kind="maintenance", severity="warning"}', values: 2x90}
+      - {series: 'regrow_site_reachable{cluster="site", site="a"}', values: 0x90}
+      - {series: 'regrow_site_maintenance_ratio{cluster="site", site="a"}', values: 1x90}
+      - {series: 'regrow_site_reachable{cluster="t", site="a"}', values: 1x90}
+      - {series: 'regrow_site_maintenance_ratio{cluster="t", site="a"}', values: 0.1x90}
+      - {series: 'regrow_site_nodes{cluster="t", site="a", state="up"}', values: 270x90}
+      - {series: 'regrow_site_nodes{cluster="t", site="a", state="silent"}', values: 30x90}
+      - {series: 'regrow_site_maintenance_ratio{cluster="t", site="b"}', values: 0.1x90}
+      - {series: 'regrow_site_nodes{cluster="t", site="b", state="up"}', values: 240x90}
+      - {series: 'regrow_site_nodes{cluster="t", site="b", state="silent"}', values: 60x90}
+      - {series: 'regrow_damaged_stripes{cluster="t"}', values: 9x90}
+      - {series: 'regrow_repair_rebuilt_bytes_total{cluster="t"}', values: 5x90}
+      - {series: 'regrow_repair_remaining_bytes{cluster="t"}', values: 0x90}
+    promql_expr_test:
+      - expr: 'ALERTS{alertstate="firing", alertname!="RegrowStatusUnknown"}'
+        eval_time: 90m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="RegrowManyNodesDown", alertstate="firing", cluster="t", severity="ticket", site="b"}', value: 1}

@@ -72,14 +72,17 @@ func TestWhereWritesGo(t *testing.T) {
 		avoid   []topology.NodeID
 		refusal error
 	}{
-		"a rack down":         {views: views{0: {Down: first(0, 2)}, 1: {}, 2: {}, 3: {}}, sites: 4, avoid: first(0, 2)},
-		"slow nodes":          {views: views{0: {}, 1: {Slow: first(1, 3)}, 2: {}, 3: {}}, sites: 4, avoid: first(1, 3)},
-		"too many slow":       {views: views{0: {}, 1: {Slow: first(1, 5)}, 2: {}, 3: {}}, sites: 4},
-		"a site cut off":      {views: views{0: {}, 2: {}, 3: {}}, sites: 3, avoid: first(1, 16)},
-		"a site short":        {views: views{0: {Down: first(0, 5)}, 1: {}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
-		"two sites out":       {views: views{0: {Down: first(0, 5)}, 1: {}, 2: {}}, refusal: stripe.ErrNoPlacement},
-		"a site at its limit": {views: views{0: {AtLimit: true}, 1: {}, 2: {}, 3: {}}, refusal: stripe.ErrNoSpace},
-		"a site without room": {views: views{0: {Full: first(0, 5)}, 1: {}, 2: {}, 3: {}}, refusal: stripe.ErrNoSpace},
+		"a rack down":           {views: views{0: {Down: first(0, 2)}, 1: {}, 2: {}, 3: {}}, sites: 4, avoid: first(0, 2)},
+		"slow nodes":            {views: views{0: {}, 1: {Slow: first(1, 3)}, 2: {}, 3: {}}, sites: 4, avoid: first(1, 3)},
+		"too many slow":         {views: views{0: {}, 1: {Slow: first(1, 5)}, 2: {}, 3: {}}, sites: 4},
+		"a rack in maintenance": {views: views{0: {Maintenance: first(0, 2)}, 1: {}, 2: {}, 3: {}}, sites: 4, avoid: first(0, 2)},
+		"a site in maintenance": {views: views{0: {Maintenance: first(0, 16)}, 1: {}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
+		"and another cut off":   {views: views{0: {Maintenance: first(0, 16)}, 2: {}, 3: {}}, sites: 3},
+		"a site cut off":        {views: views{0: {}, 2: {}, 3: {}}, sites: 3, avoid: first(1, 16)},
+		"a site short":          {views: views{0: {Down: first(0, 5)}, 1: {}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
+		"two sites out":         {views: views{0: {Down: first(0, 5)}, 1: {}, 2: {}}, refusal: stripe.ErrNoPlacement},
+		"a site at its limit":   {views: views{0: {AtLimit: true}, 1: {}, 2: {}, 3: {}}, refusal: stripe.ErrNoSpace},
+		"a site without room":   {views: views{0: {Full: first(0, 5)}, 1: {}, 2: {}, 3: {}}, refusal: stripe.ErrNoSpace},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, volumes := placement.NewHealth(cluster, c.views), fresh()

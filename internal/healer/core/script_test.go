@@ -204,6 +204,12 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 	case "limit": // MiB a second
 		m.Limit = int64(number(0)) << 20
 		m.publish()
+	case "maintenance": // with no names, none is in it
+		m.Maintenance = make(map[topology.NodeID]bool)
+		for _, name := range args {
+			m.Maintenance[topology.NodeIDOf(name)] = true
+		}
+		m.publish()
 	case "pause", "resume":
 		m.Paused = verb == "pause"
 		m.publish()

@@ -137,6 +137,7 @@ func (out sink) repair(r report.Repair) {
 
 func (out sink) site(s report.Site) {
 	out.gauge("site_reachable", "1 if the site answers.", truth(s.Reachable), "site", s.Name)
+	out.gauge("site_maintenance_ratio", "The share of its nodes that are in maintenance.", s.Maintenance, "site", s.Name)
 	if !s.Reachable {
 		return
 	}

@@ -2,6 +2,7 @@ package simulate
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -31,14 +32,48 @@ func (r *run) paused() {
 	n := r.holder(r.sites[0])
 	r.strike(crash, n)
 	r.pass(3 * deadAfter)
+	r.endanger(n)
+	r.storm(40, anyFault)
+}
+
+// maintained stops a node in maintenance. No slot may leave it, under any leader, until another site is cut off.
+// Then a storm rages while half of its site is in maintenance.
+func (r *run) maintained() {
+	r.calm()
+	s := r.sites[0]
+	n := r.holder(s)
+	none := func(m *clusterMap) { m.maintenance = nil }
+	r.instruct(func(m *clusterMap) { m.maintenance = map[topology.NodeID]bool{n.ID: true} }, none)
+	r.demand(r.unhealed)
+	before := r.latest.volumes
+	r.strike(crash, n)
+	for range 3 {
+		r.pass(2 * deadAfter)
+		r.elect(s)
+	}
+	for v := range r.volumes {
+		if slices.Contains(before[v.ID].Nodes, n.ID) != slices.Contains(v.Destined(s.ID), n.ID) {
+			r.fail("a slot of volume %d moves to or from %s, which is in maintenance", v.ID, n.Name)
+		}
+	}
+	r.endanger(n)
+	r.instruct(func(m *clusterMap) {
+		for _, n := range s.nodes[:len(s.nodes)/2] {
+			m.maintenance = with(m.maintenance, n.ID, true)
+		}
+	}, none)
+	r.storm(40, anyFault)
+}
+
+// endanger cuts the second site off, until a stopped node of the first is replaced wherever that leaves too little margin.
+func (r *run) endanger(n *node) {
 	end := r.strike(cut, r.holder(r.sites[1]))
 	r.demand(func(v *volume.Volume) string {
-		if lost := v.Where(func(id topology.NodeID) bool { return id == n.ID }); !lost.Empty() &&
-			v.Code().Margin(lost.Union(v.Positions(r.sites[1].ID))) < schedule.SafeMargin {
+		lost := v.Where(func(id topology.NodeID) bool { return id == n.ID })
+		if !lost.Empty() && v.Code().Margin(lost.Union(v.Positions(r.sites[1].ID))) < schedule.SafeMargin {
 			return fmt.Sprintf("volume %d is in danger, and still on %s", v.ID, n.Name)
 		}
 		return ""
 	})
 	end()
-	r.storm(40, anyFault)
 }

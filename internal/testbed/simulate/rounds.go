@@ -67,6 +67,7 @@ var lastRounds = []round{
 	{"a storm with failing disks", func(r *run) { r.storm(150, slices.Concat(anyFault, slices.Repeat([]fault{failDisk}, 6))) }},
 	{"emptied holders wait for those that are away", (*run).emptiedAndAway},
 	{"a pause holds back all but data in danger", (*run).paused},
+	{"maintenance lasts until data is in danger", (*run).maintained},
 }
 
 type run struct {

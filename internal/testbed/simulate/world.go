@@ -79,12 +79,13 @@ type site struct {
 
 // clusterMap is one revision of the map. It is never changed.
 type clusterMap struct {
-	revision  int
-	volumes   map[volume.ID]*volume.Volume
-	standings map[topology.NodeID]health.Standing
-	draining  map[topology.NodeID]bool
-	paused    bool
-	limit     int64 // in each site
+	revision    int
+	volumes     map[volume.ID]*volume.Volume
+	standings   map[topology.NodeID]health.Standing
+	draining    map[topology.NodeID]bool
+	paused      bool
+	limit       int64 // in each site
+	maintenance map[topology.NodeID]bool
 }
 
 // ledger is what the catalog knows of one volume's stripes, which are numbered in the order of their writes.

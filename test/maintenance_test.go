@@ -1,0 +1,91 @@
+package test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func rackName(c *labtest.Cluster, site string) string {
+	return site + "/" + c.Processes("node", site)[0].Rack
+}
+
+// One cluster goes through a rack's maintenance, a site's, one that runs out and one that gives way. dead_after is 5 s.
+func TestMaintenanceRebuildsNothingUntilItEndsOrDataIsInDanger(t *testing.T) {
+	labtest.Simulate(t, "--profile local", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(100e6, labtest.Mixed)
+		site, other := c.Sites[1], c.Sites[2]
+		rack, nodes := rackName(c, site), c.Rack(site, 0)
+		refused := func(name, why string) {
+			t.Helper()
+			if out, err := c.Try("maintenance", name, "--for", "1h"); err == nil || !strings.Contains(string(out)+err.Error(), why) {
+				t.Fatalf("maintenance of %s is not refused for its %s: %s %v", name, why, out, err)
+			}
+		}
+
+		traffic := c.Load(c.Clients)
+		c.Run("maintenance", rack, "--for", "1h")
+		c.Lab("kill", nodes...)
+		replaceLeader(c, site)
+		time.Sleep(20 * time.Second) // a new leader gives a node 10 s more
+		if s := c.Status(); s.Healthy || !warnsOf(s, "maintenance", rack) || len(s.Maintenance) != 1 || labtest.Site(s, site).States["silent"] != len(nodes) {
+			t.Errorf("with a rack stopped, healthy is %t, its site is %v, and the problems are %+v", s.Healthy, labtest.Site(s, site).States, s.Problems)
+		}
+		refused(other, "margin")
+		c.Lab("start", nodes...)
+		c.AwaitState("maintenance", nodes...)
+		c.Run("maintenance", rack, "--end")
+		traffic.StopClean()
+		onlyMoved(t, c.Healed())
+
+		// With two of its five members down elsewhere, the map cannot spare the one in this site.
+		var members []string
+		for _, p := range c.Processes("meta", "") {
+			if p.Site != site && strings.HasPrefix(p.Name, "map") && len(members) < 2 {
+				members = append(members, p.Name)
+			}
+		}
+		c.Lab("kill", members...)
+		c.Await("two members down", func(s *report.Status) bool { return s.Healthy && len(s.Metadata[0].Down) == 2 })
+		refused(site, "quorum")
+		c.Lab("start", members...)
+		c.Await("all members up", func(s *report.Status) bool { return s.Healthy && len(s.Problems) == 0 })
+
+		traffic = c.Load(c.At(slices.Delete(slices.Clone(c.Sites), 1, 2)...))
+		c.Run("maintenance", site, "--for", "1h")
+		c.Lab("kill", c.Nodes(site)...)
+		time.Sleep(10 * time.Second)
+		c.Lab("start", c.Nodes(site)[2:]...)
+		time.Sleep(10 * time.Second) // with targets to hand, the last two would now be rebuilt
+		c.Lab("start", c.Nodes(site)[:2]...)
+		c.Healed()
+		c.Run("maintenance", site, "--end")
+		traffic.StopClean()
+		if r := c.Healed().Repair; r.RebuiltBytes > 0 {
+			t.Errorf("a site's maintenance rebuilt %d bytes", r.RebuiltBytes)
+		}
+
+		c.Run("maintenance", nodes[0], "--for", "15s")
+		c.Lab("kill", nodes[0])
+		if s := c.AwaitState("dead", nodes[0]); len(s.Maintenance) > 0 {
+			t.Errorf("a node is dead during %+v", s.Maintenance)
+		}
+		c.Healed()
+
+		c.Run("maintenance", nodes[1], "--for", "1h")
+		c.Lab("kill", nodes[1])
+		c.Lab("cut", c.Sites[3])
+		c.Await("maintenance giving way", func(s *report.Status) bool { return warnsOf(s, "maintenance-overruled", site) })
+		c.AwaitState("dead", nodes[1])
+		c.Lab("join", c.Sites[3])
+		c.Healed()
+
+		c.Run("drain", rackName(c, other))
+		c.AwaitState("drained", c.Rack(other, 0)...)
+		c.Verify(c.Clients)
+	})
+}
