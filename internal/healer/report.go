@@ -40,7 +40,7 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 	defer h.mu.Unlock()
 	h.reportProcesses(r, asked, q.Detail)
 	h.reportRepair(&r.Repair, q.Detail)
-	h.reportLimits(r)
+	h.reportOperator(r)
 	for _, v := range h.snapshot.Volumes {
 		usage := h.core.Fullest(v)
 		entry := protocol.VolumeReport{Volume: v.ID, Stripes: usage.Stripes, Bytes: usage.Bytes, Lost: v.Lost()}
@@ -109,7 +109,6 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		}
 	}
 	var present, processors float32
-	var needed []string
 	for _, p := range site.Nodes {
 		w := h.polled[p.Name]
 		if w == nil {
@@ -125,9 +124,6 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		}
 		if judged.State == health.Weak {
 			h.reportWeak(r, p, judged)
-		}
-		if judged.Needed {
-			needed = append(needed, p.Name)
 		}
 		if detail {
 			r.Site.Nodes = append(r.Site.Nodes, report.Node{
@@ -152,14 +148,6 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		}
 	}
 	r.Problems = append(r.Problems, r.Site.Overload()...)
-	if len(needed) > 0 {
-		r.Problems = append(r.Problems, report.Problem{
-			Kind: "maintenance-overruled", Severity: report.Warning, Subject: site.Name,
-			Text: fmt.Sprintf("Data is in danger without some nodes in maintenance: %d, the first %s. They are rebuilt after dead_after, like any others.",
-				len(needed), needed[0]),
-			Action: "Start them again now if you can, or whatever else is down.",
-		})
-	}
 }
 
 func (h *leader) reportWeak(r *protocol.SiteReport, p *topology.Process, n core.NodeStatus) {
@@ -235,13 +223,23 @@ func (h *leader) reportRepair(r *report.Repair, detail bool) {
 	}
 }
 
-// reportLimits warns of an operator's pause or limit for as long as it stands, since it is easily forgotten.
-func (h *leader) reportLimits(r *protocol.SiteReport) {
+// reportOperator warns of a pause or a limit for as long as it stands, since it is easily forgotten, and says what has given way.
+func (h *leader) reportOperator(r *protocol.SiteReport) {
 	site := &r.Site
 	site.RepairPaused, site.RepairLimit = h.snapshot.Paused[h.site], h.snapshot.Limits[h.site]
-	except := "That does not hold for data in danger."
-	if slices.ContainsFunc(h.core.Queue(), func(j core.JobStatus) bool { return j.Order.InDanger() && j.Bytes > 0 }) {
-		except = "Some data is in danger, and is being repaired at full speed all the same."
+	except, overruled := "That does not hold for data in danger.", 0
+	for _, j := range h.core.Queue() {
+		if j.Order.InDanger() && j.Bytes > 0 {
+			except = "Some data is in danger, and is being repaired at full speed all the same."
+		}
+		overruled += j.Order.Overruled.Len()
+	}
+	if overruled > 0 {
+		r.Problems = append(r.Problems, report.Problem{
+			Kind: "maintenance-overruled", Severity: report.Warning, Subject: site.Name,
+			Text:   fmt.Sprintf("Data is in danger, so some slots of the nodes in maintenance in site %s are to be rebuilt after all: %d.", site.Name, overruled),
+			Action: "Start those nodes again now if you can, or whatever else is down.",
+		})
 	}
 	if site.RepairPaused {
 		r.Problems = append(r.Problems, report.Problem{

@@ -111,7 +111,7 @@ func (k *check) serves(site *topology.Site, now report.Site) bool {
 	return gateways > 0 && slices.ContainsFunc(site.Gateways, stays) && slices.ContainsFunc(site.Healers, stays)
 }
 
-// data demands the margin below which the healer would end the maintenance at once.
+// data demands the margin below which the healer would rebuild the part's slots after all.
 func (k *check) data(volumes map[volume.ID]*volume.Volume, missing map[topology.NodeID]bool) {
 	own := Windows{k.part.Name: 0}.Nodes(k.cluster)
 	whole, _ := code.New(k.cluster.Shape(placement.FullWidth(k.cluster))) // parsing has checked it

@@ -1,8 +1,8 @@
 // Package maintenance says which parts of a cluster an operator has taken out, and whether one more can be spared. It is pure.
 //
 // A node in maintenance takes no writes, and its absence does not count towards dead_after. That is all: it is
-// as absent as any other, so margins and "healthy" stay true. The healer stops excusing it while a volume of its is
-// in danger, which depends on no clock. A wrong clock can only end a window early or late.
+// as absent as any other, so margins and "healthy" stay true. Package schedule still rebuilds those of its slots that a volume
+// in danger needs, which depends on no clock. A wrong clock can only end a window early or late.
 package maintenance
 
 import (

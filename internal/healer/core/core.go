@@ -42,8 +42,7 @@ type Core struct {
 	seeks    bool    // the site's disks do, as of the last Tick
 	burst    bool    // more than one node's slots are being rebuilt, likewise
 	detour   schedule.Detour
-	needed   map[topology.NodeID]bool // see schedule.Orders; likewise
-	space    Space                    // likewise
+	space    Space // likewise
 	history  history
 
 	// The present step.

@@ -21,7 +21,7 @@ type MapChanged struct {
 	Volumes   map[volume.ID]*volume.Volume
 	Standings map[topology.NodeID]health.Standing
 	Draining  map[topology.NodeID]bool
-	// Maintenance has the nodes that may be absent without being rebuilt, for as long as their data is not in danger.
+	// Maintenance has the nodes, of all sites, that may be absent without coming to count as dead.
 	Maintenance map[topology.NodeID]bool
 	// LinkBudget is the bytes a second that repair may bring into this site, or zero if any link has no cap.
 	LinkBudget int64

@@ -21,7 +21,7 @@ type NodeStatus struct {
 	State                health.State
 	Fault                health.Fault
 	Flapping, Unverified bool
-	Maintenance, Needed  bool    // Needed: it is in maintenance, but not excused
+	Maintenance          bool
 	Rate, UsualRate      float64 // see health.Peer.Rates
 }
 
@@ -32,7 +32,7 @@ func (c *Core) Node(id topology.NodeID) NodeStatus {
 		return NodeStatus{State: health.Dead}
 	}
 	rate, usual := n.Rates()
-	return NodeStatus{n.State(), n.Fault(), n.Flapping(), n.marks > 0, c.world.Maintenance[id], c.needed[id], rate, usual}
+	return NodeStatus{n.State(), n.Fault(), n.Flapping(), n.marks > 0, c.world.Maintenance[id], rate, usual}
 }
 
 // Mended is the damage that a node may forget, for its next poll.

@@ -73,7 +73,6 @@ func (c *Core) follow(orders schedule.Orders) {
 	c.takeQueue(orders.Queue)
 	start := c.admit()
 	c.seeks, c.burst, c.detour = c.disksSeek(), c.inBurst(), orders.Detour
-	c.needed = orders.Needed
 	if c.repairing() {
 		c.history.troubledAt = c.now
 	} else if wasRepairing {

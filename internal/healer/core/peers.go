@@ -164,7 +164,7 @@ func (c *Core) judge() {
 	peers, was := make([]*health.Peer, len(c.nodes)), make([]health.State, len(c.nodes))
 	for i, n := range c.nodes {
 		peers[i], was[i] = n.Peer, n.State()
-		n.Excuse(c.world.Maintenance[n.ID] && !c.needed[n.ID])
+		n.Excuse(c.world.Maintenance[n.ID])
 	}
 	health.Judge(c.now, peers, c.deadAfter())
 	for i, n := range c.nodes {

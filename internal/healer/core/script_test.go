@@ -194,6 +194,9 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 			m.Standings[topology.NodeIDOf(name)] = health.Standing{Dead: true}
 		}
 		m.publish()
+	case "far-back":
+		delete(m.Standings, topology.NodeIDOf(args[0]))
+		m.publish()
 	case "cut":
 		delete(m.views, m.Cluster.Site(args[0]).ID)
 	case "gateway":

@@ -48,7 +48,7 @@ func (c *Core) situation() *schedule.Site {
 	past := &c.history
 	past.troubledAt = cmp.Or(past.troubledAt, c.now)
 	s := &schedule.Site{
-		ID: c.site, Cluster: c.world.Cluster, Plans: &c.plans,
+		ID: c.site, Cluster: c.world.Cluster, Plans: &c.plans, Maintenance: c.world.Maintenance,
 		// Nodes refuse a new one until they have read the cluster file.
 		Calm: c.now.Sub(past.troubledAt) > time.Duration(c.tuning.CalmAfter)*c.deadAfter() && c.now.Sub(past.grownAt) > c.deadAfter(),
 	}
@@ -56,7 +56,7 @@ func (c *Core) situation() *schedule.Site {
 		rate, _ := n.Rates()
 		s.Nodes = append(s.Nodes, schedule.Node{
 			ID: n.ID, Rack: n.Rack, State: n.State(), Leaving: c.leaving(n), Room: n.room, Capacity: n.Capacity,
-			Maintenance: c.world.Maintenance[n.ID], Rate: rate * max(1-n.clients, leastShare),
+			Rate: rate * max(1-n.clients, leastShare),
 		})
 	}
 	elsewhere, volumes := c.elsewhere(), c.volumes()

@@ -49,7 +49,7 @@ func (l *load) fill(v *Volume, more int64) float64 {
 
 func newDecision(s *Site) *decision {
 	d := &decision{Site: s, nodes: make(map[topology.NodeID]*load, len(s.Nodes)), spreads: make(map[code.Shape]*placement.Spread)}
-	d.shares, d.Needed = make(map[code.Shape]map[string]int), make(map[topology.NodeID]bool)
+	d.shares = make(map[code.Shape]map[string]int)
 	racks, numbers := make(map[string]bool), make(map[string]int)
 	for _, n := range s.Nodes {
 		if _, known := numbers[n.Rack]; !known {
@@ -98,7 +98,7 @@ func (d *decision) assign(job *Job) {
 	unplaced := false
 	for p := range job.wanted.All() {
 		holder := d.node(v.Nodes[p])
-		mustMove := holder.State == health.Dead || d.leaves(v, p)
+		mustMove := holder.State == health.Dead || job.Overruled.Has(p) || d.leaves(v, p)
 		// Under an intent, an emptied slot that has no move is already being rebuilt in place.
 		// So is one that has anything left: it may lack only its peers' garbage, which a move would never find out.
 		mayMove := v.Emptied.Has(p) && v.Done[p] == 0 && (intent == nil || holder.Room < v.Bytes)
@@ -190,9 +190,10 @@ func (d *decision) stands(job *Job, moves []volume.Move, m volume.Move) bool {
 	needed := !holder.State.Present() || d.leaves(v, m.Position) || v.Emptied.Has(m.Position)
 	overbooked := target.Room < 0 && v.Failing
 	// An absent target is waited for. Or else, when many nodes restart, the first to return would get every slot.
-	lost := target.State == health.Dead || target.State == health.Absent && (job.Urgent || target.Maintenance)
-	// Once its holder is stopped, a slot that is only being evened out would have to be rebuilt.
-	if m.Rebalance && holder.Maintenance && holder.State != health.Dead && !d.leaves(v, m.Position) {
+	lost := target.State == health.Dead || target.State == health.Absent && (job.Urgent || d.Maintenance[m.To])
+	// A slot stays on a node in maintenance unless it must leave: once the node is stopped, moving it means rebuilding it.
+	must := holder.State == health.Dead || job.Overruled.Has(m.Position) || d.leaves(v, m.Position) || v.Emptied.Has(m.Position)
+	if d.Maintenance[holder.ID] && !must {
 		return false
 	}
 	// A slow one is left for one that is not, if it fails, or if starting again wastes little and nothing between sites.
@@ -265,7 +266,7 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 	crowding := func(n *load) int { return inRack[n.Rack] - shares[n.Rack] }
 	excess := func(n *load) int { return max(0, inRack[n.Rack]+1-max(equal, shares[n.Rack])) }
 	slow := func(n *load) health.State {
-		if n.Maintenance {
+		if d.Maintenance[n.ID] {
 			return health.Absent // as it soon may be
 		}
 		return max(n.State, health.Weak)
@@ -346,7 +347,7 @@ func (d *decision) rebalance() {
 
 // receives says whether a node may be given a slot for no urgent reason.
 func (l *load) receives(v *Volume) bool {
-	return l.State == health.Up && !l.Leaving && !l.Maintenance && l.arriving < mostArriving && l.Room >= 2*v.Bytes+l.Capacity/5
+	return l.State == health.Up && !l.Leaving && l.arriving < mostArriving && l.Room >= 2*v.Bytes+l.Capacity/5
 }
 
 // emptiestFirst gives each rack's nodes, by how much they have of v's kind.
@@ -382,9 +383,9 @@ func (d *decision) improvement(v *Volume, racks [][]*load) (best shift, found bo
 		if inRack[rack]+1 >= most && nodes[0].fill(v, 1) > imbalance*fullest {
 			continue
 		}
-		at := slices.IndexFunc(nodes, func(n *load) bool { return n.receives(v) && !slices.Contains(holders, n) })
+		at := slices.IndexFunc(nodes, func(n *load) bool { return n.receives(v) && !d.Maintenance[n.ID] && !slices.Contains(holders, n) })
 		for i, holder := range holders {
-			if at < 0 || holder.State != health.Up || holder.Maintenance {
+			if at < 0 || holder.State != health.Up || d.Maintenance[holder.ID] {
 				continue
 			}
 			racks, fill := inRack[holder.rack]-1-inRack[rack], imbalance*holder.fill(v, -1)-nodes[at].fill(v, 1)

@@ -30,14 +30,13 @@ const (
 
 // Node is one of the site's nodes.
 type Node struct {
-	ID          topology.NodeID
-	Rack        string
-	State       health.State
-	Leaving     bool // drained, flapping or broken: its slots go elsewhere
-	Maintenance bool // it may be stopped at any moment, and for long
-	Room        int64
-	Capacity    int64
-	Rate        float64 // the bytes a second that its disk can move for repair, or zero if that is not known
+	ID       topology.NodeID
+	Rack     string
+	State    health.State
+	Leaving  bool // drained, flapping or broken: its slots go elsewhere
+	Room     int64
+	Capacity int64
+	Rate     float64 // the bytes a second that its disk can move for repair, or zero if that is not known
 }
 
 // Volume is one of the site's volumes.
@@ -62,6 +61,8 @@ type Site struct {
 	Volumes []Volume
 	Calm    bool // nothing has been wrong for a good while, and every move is in the map
 	Plans   *Plans
+
+	Maintenance map[topology.NodeID]bool // the nodes, of all sites, that may be stopped at any moment and for long
 }
 
 // Why a job cannot run.
@@ -75,18 +76,19 @@ const (
 
 // Job is one volume's need for repair.
 type Job struct {
-	Volume   volume.ID
-	Missing  code.Set // in all sites
-	Unusable code.Set // of those, all but the unverified
-	Absent   code.Set // of those, the ones that may be back soon
-	Margin   int
-	Urgent   bool   // the unusable positions leave less than SafeMargin
-	Bytes    int64  // left to rebuild
-	Crosses  bool   // the site has lost more than its own parities make up for, so it needs the links
-	Chore    bool   // nothing is lost: it only moves or releases slots
-	Blocked  string // NoRoom, NoTarget, or empty
-	Reseal   bool   // its intent is not the right one, so it is among the Seals
-	Needless bool   // its intent moves a slot whose holder is back
+	Volume    volume.ID
+	Missing   code.Set // in all sites
+	Unusable  code.Set // of those, all but the unverified
+	Absent    code.Set // of those, the ones that may be back soon
+	Overruled code.Set // the slots of stopped nodes in maintenance that are rebuilt all the same
+	Margin    int
+	Urgent    bool   // the unusable positions leave less than SafeMargin
+	Bytes     int64  // left to rebuild
+	Crosses   bool   // the site has lost more than its own parities make up for, so it needs the links
+	Chore     bool   // nothing is lost: it only moves or releases slots
+	Blocked   string // NoRoom, NoTarget, or empty
+	Reseal    bool   // its intent is not the right one, so it is among the Seals
+	Needless  bool   // its intent moves a slot whose holder is back
 
 	site   *Site
 	from   *Volume
@@ -108,8 +110,6 @@ type Orders struct {
 	Seals  []Seal
 	Queue  []Job // everything, most urgent first
 	Detour Detour
-	// Needed are the nodes in maintenance that cannot be spared after all: they are away from a volume that is in danger.
-	Needed map[topology.NodeID]bool
 }
 
 type decision struct {
@@ -163,31 +163,30 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 	job = Job{Volume: v.ID, site: d.Site, from: v, Unusable: v.DeadElsewhere.Union(v.AbsentElsewhere), Absent: v.AbsentElsewhere, Chore: true}
 	needed = v.IntentOf(d.ID) != nil || v.Due
 	destined := v.Destined(d.ID)
-	var unverified, excused code.Set
+	job.Overruled = d.overrule(v)
+	var unverified code.Set
 	for p := range v.Positions(d.ID).All() {
 		holder, stays := d.node(v.Nodes[p]), destined[p] == v.Nodes[p]
+		dead := holder.State == health.Dead || job.Overruled.Has(p)
 		switch {
-		case holder.State == health.Dead || v.Emptied.Has(p):
+		case dead || v.Emptied.Has(p):
 			job.Unusable = job.Unusable.With(p)
 		case holder.State == health.Absent:
 			job.Unusable, job.Absent = job.Unusable.With(p), job.Absent.With(p)
 		case v.Unverified.Has(p):
 			unverified = unverified.With(p)
 		}
-		if holder.Maintenance && !holder.State.Present() {
-			excused = excused.With(p)
-		}
-		lost := holder.State == health.Dead || holder.State.Present() && (v.Emptied.Has(p) || unverified.Has(p))
+		lost := dead || holder.State.Present() && (v.Emptied.Has(p) || unverified.Has(p))
 		if lost || !stays && holder.State == health.Absent {
 			job.Chore = false
 		}
 		needed = needed || lost || d.leaves(v, p)
-		if !stays || holder.State == health.Dead || d.leaves(v, p) || v.Emptied.Has(p) {
+		if !stays || dead || d.leaves(v, p) || v.Emptied.Has(p) {
 			job.wanted = job.wanted.With(p)
 			job.Bytes += max(0, v.Bytes-v.Done[p])
 		}
 	}
-	if !needed && excused.Empty() {
+	if !needed {
 		return job, false
 	}
 	job.Missing = job.Unusable.Union(unverified)
@@ -195,12 +194,32 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 	job.Margin = c.Margin(job.Missing)
 	job.Urgent = job.Margin < SafeMargin && c.Margin(job.Unusable) < SafeMargin
 	job.Crosses = !job.wanted.Intersect(here).Empty() && c.Width()-here.Len() < c.Share()
-	for p := range excused.All() {
-		if job.InDanger() {
-			d.Needed[v.Nodes[p]] = true
+	return job, true
+}
+
+// overrule gives the fewest slots of stopped nodes in maintenance that must be rebuilt for a volume to have SafeMargin.
+// It counts only losses that will last, so a restart elsewhere starts nothing. And it goes by volume, so one
+// death elsewhere does not have a whole site rebuilt.
+func (d *decision) overrule(v *Volume) (overruled code.Set) {
+	if len(d.Maintenance) == 0 {
+		return overruled
+	}
+	var stopped code.Set
+	inMaintenance := v.Where(func(id topology.NodeID) bool { return d.Maintenance[id] })
+	lasting := v.DeadElsewhere.Union(v.AbsentElsewhere.Intersect(inMaintenance)).Union(v.Emptied)
+	for p := range v.Positions(d.ID).All() {
+		if state := d.node(v.Nodes[p]).State; state == health.Dead {
+			lasting = lasting.With(p)
+		} else if state == health.Absent && inMaintenance.Has(p) {
+			stopped = stopped.With(p)
 		}
 	}
-	return job, needed
+	for p := range stopped.All() {
+		if v.Code().Margin(lasting.Union(stopped.Minus(overruled))) < SafeMargin {
+			overruled = overruled.With(p)
+		}
+	}
+	return overruled
 }
 
 // Obstacle weighs price against margin, and says what a job should wait for, if anything. A volume with margin to spare
