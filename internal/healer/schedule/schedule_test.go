@@ -285,3 +285,48 @@ func TestRepairFillsANearlyFullSiteEvenly(t *testing.T) {
 		t.Errorf("the mean node is 914‰ full, and the third fullest %d‰, or %d‰ in one site of ten", usual, worse)
 	}
 }
+
+// A site in maintenance leaves a margin of just 2, so any death elsewhere puts some volumes in danger.
+func TestADeathElsewhereRebuildsLittleOfASiteInMaintenance(t *testing.T) {
+	c := simulate.Uniform("local", 4, 300, 40, 1<<40, 0)
+	s := &Site{Cluster: c, Plans: new(Plans), Maintenance: make(map[topology.NodeID]bool)}
+	for i, p := range c.Sites[0].Nodes {
+		s.Nodes, s.Maintenance[p.ID] = append(s.Nodes, Node{ID: p.ID, Rack: p.Rack, Room: 1 << 39, Capacity: p.Capacity}), true
+		if i >= 40 { // the first rack is back, and could be a target for all the rest
+			s.Nodes[i].State = health.Absent
+		}
+	}
+	placer := placement.NewHealth(c, map[topology.SiteID]placement.View{0: {}, 1: {}, 2: {}, 3: {}})
+	for _, v := range placer.Open(nil, 0, 1000, rand.New(rand.NewPCG(1, 1))) {
+		lost := v.Where(func(id topology.NodeID) bool { return id == c.Sites[1].Nodes[0].ID })
+		s.Volumes = append(s.Volumes, Volume{Volume: v, Bytes: slotBytes, AbsentElsewhere: lost})
+	}
+	if orders := Decide(s); len(orders.Queue) > 0 {
+		t.Fatalf("an absence elsewhere starts %d jobs", len(orders.Queue))
+	}
+	for i, v := range s.Volumes {
+		s.Volumes[i].DeadElsewhere, s.Volumes[i].AbsentElsewhere = v.AbsentElsewhere, code.Set{}
+	}
+	jobs, slots := len(settle(t, s).Queue), 0
+	for _, v := range s.Volumes {
+		left := v.DeadElsewhere.Union(v.Where(func(id topology.NodeID) bool { return s.Maintenance[id] && node(s, id).State == health.Absent }))
+		var moved code.Set
+		if intent := v.IntentOf(0); intent != nil {
+			for _, m := range intent.Moves {
+				moved, slots = moved.With(m.Position), slots+1
+			}
+		}
+		if margin := v.Code().Margin(left.Minus(moved)); margin < SafeMargin {
+			t.Errorf("volume %d would be left with a margin of %d", v.ID, margin)
+		}
+		for p := range moved.All() {
+			if v.Code().Margin(left.Minus(moved.Without(p))) >= SafeMargin {
+				t.Errorf("volume %d does not need position %d rebuilt", v.ID, p)
+			}
+		}
+	}
+	t.Logf("%d of 12,000 slots are rebuilt, in %d volumes", slots, jobs)
+	if slots == 0 {
+		t.Error("nothing was in danger")
+	}
+}
