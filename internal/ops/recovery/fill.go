@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -16,12 +17,14 @@ const editsAtOnce = 5000
 type target interface {
 	AddBucket(context.Context, catalog.Bucket) error
 	Apply(context.Context, []catalog.Edit) error
+	Release(context.Context, []stripe.Ref) error
 }
 
 type rehearsal struct{}
 
 func (rehearsal) AddBucket(context.Context, catalog.Bucket) error { return nil }
 func (rehearsal) Apply(context.Context, []catalog.Edit) error     { return nil }
+func (rehearsal) Release(context.Context, []stripe.Ref) error     { return nil }
 
 // merge brings the target up to date: every key of the backup if the group is empty, and every key with news.
 func (p *pass) merge(ctx context.Context, into target) error {
@@ -34,7 +37,8 @@ func (p *pass) merge(ctx context.Context, into target) error {
 		return err
 	}
 	add := func(edit catalog.Edit) error {
-		if edits = append(edits, edit); len(edits) < editsAtOnce {
+		edits = append(edits, edit)
+		if len(edits) < editsAtOnce {
 			return nil
 		}
 		return flush()
@@ -92,7 +96,8 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 		if p.behind {
 			edit.Gone = append(edit.Gone, *saved)
 		}
-		if saved = nil; len(n.versions) == 0 {
+		saved = nil
+		if len(n.versions) == 0 {
 			p.report.noteGone(key)
 		}
 	}
@@ -146,7 +151,8 @@ func ended(were, stay []catalog.Entry) (closed, parts []catalog.Entry) {
 }
 
 func (r *Report) noteGone(key name) {
-	if r.Gone++; len(r.GoneExamples) < maxExamples {
+	r.Gone++
+	if len(r.GoneExamples) < maxExamples {
 		r.GoneExamples = append(r.GoneExamples, key.Bucket+"/"+key.Key)
 	}
 }
