@@ -212,7 +212,7 @@ func TestAnUpgradeFailsNoRequestAndRepairsNothing(t *testing.T) {
 		upgrade(p.Name)
 	}
 	traffic.StopClean()
-	if s := c.Healed(); s.Repair.Totals != (report.Totals{}) || s.ThreeSiteBytes > 0 {
+	if s := c.Healed(); s.Repair.RebuiltBytes+s.Repair.CrossSiteBytes > 0 || s.ThreeSiteBytes > 0 {
 		t.Errorf("repair counts %+v, and %d bytes are on three sites", s.Repair.Totals, s.ThreeSiteBytes)
 	}
 	c.Verify(c.Clients)

@@ -40,7 +40,7 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 	defer h.mu.Unlock()
 	h.reportProcesses(r, asked, q.Detail)
 	h.reportRepair(&r.Repair, q.Detail)
-	h.reportLimits(r)
+	h.reportOperator(r)
 	for _, v := range h.snapshot.Volumes {
 		usage := h.core.Fullest(v)
 		entry := protocol.VolumeReport{Volume: v.ID, Stripes: usage.Stripes, Bytes: usage.Bytes, Lost: v.Lost()}
@@ -192,6 +192,8 @@ func label(w *polled, n core.NodeStatus, asked time.Time, draining bool, slots i
 		return "flapping"
 	case n.Unverified:
 		return "catching-up"
+	case n.Maintenance:
+		return "maintenance"
 	case n.State == health.Slow || n.State == health.Weak:
 		return "slow"
 	case w.node.Full:
@@ -224,13 +226,23 @@ func (h *leader) reportRepair(r *report.Repair, detail bool) {
 	}
 }
 
-// reportLimits warns of an operator's pause or limit for as long as it stands, since it is easily forgotten.
-func (h *leader) reportLimits(r *protocol.SiteReport) {
+// reportOperator warns of a pause or a limit for as long as it stands, since it is easily forgotten, and says what has given way.
+func (h *leader) reportOperator(r *protocol.SiteReport) {
 	site := &r.Site
 	site.RepairPaused, site.RepairLimit = h.snapshot.Paused[h.site], h.snapshot.Limits[h.site]
-	except := "That does not hold for data in danger."
-	if slices.ContainsFunc(h.core.Queue(), func(j core.JobStatus) bool { return j.Order.InDanger() && j.Bytes > 0 }) {
-		except = "Some data is in danger, and is being repaired at full speed all the same."
+	except, overruled := "That does not hold for data in danger.", 0
+	for _, j := range h.core.Queue() {
+		if j.Order.InDanger() && j.Bytes > 0 {
+			except = "Some data is in danger, and is being repaired at full speed all the same."
+		}
+		overruled += j.Order.Overruled.Len()
+	}
+	if overruled > 0 {
+		r.Problems = append(r.Problems, report.Problem{
+			Kind: "maintenance-overruled", Severity: report.Warning, Subject: site.Name,
+			Text:   fmt.Sprintf("Data is in danger, so some slots of the nodes in maintenance in site %s are to be rebuilt after all: %d.", site.Name, overruled),
+			Action: "Start those nodes again now if you can, or whatever else is down.",
+		})
 	}
 	if site.RepairPaused {
 		r.Problems = append(r.Problems, report.Problem{

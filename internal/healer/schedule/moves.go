@@ -98,7 +98,7 @@ func (d *decision) assign(job *Job) {
 	unplaced := false
 	for p := range job.wanted.All() {
 		holder := d.node(v.Nodes[p])
-		mustMove := holder.State == health.Dead || d.leaves(v, p)
+		mustMove := holder.State == health.Dead || job.Overruled.Has(p) || d.leaves(v, p)
 		// Under an intent, an emptied slot that has no move is already being rebuilt in place.
 		// So is one that has anything left: it may lack only its peers' garbage, which a move would never find out.
 		mayMove := v.Emptied.Has(p) && v.Done[p] == 0 && (intent == nil || holder.Room < v.Bytes)
@@ -190,7 +190,12 @@ func (d *decision) stands(job *Job, moves []volume.Move, m volume.Move) bool {
 	needed := !holder.State.Present() || d.leaves(v, m.Position) || v.Emptied.Has(m.Position)
 	overbooked := target.Room < 0 && v.Failing
 	// An absent target is waited for. Or else, when many nodes restart, the first to return would get every slot.
-	lost := target.State == health.Dead || target.State == health.Absent && job.Urgent
+	lost := target.State == health.Dead || target.State == health.Absent && (job.Urgent || d.Maintenance[m.To])
+	// A slot stays on a node in maintenance unless it must leave: once the node is stopped, moving it means rebuilding it.
+	must := holder.State == health.Dead || job.Overruled.Has(m.Position) || d.leaves(v, m.Position) || v.Emptied.Has(m.Position)
+	if d.Maintenance[holder.ID] && !must {
+		return false
+	}
 	// A slow one is left for one that is not, if it fails, or if starting again wastes little and nothing between sites.
 	if target.State == health.Slow && (v.Failing || !job.Crosses && 2*v.Done[m.Position] < v.Bytes) {
 		other := d.target(v, moves, m.Position)
@@ -248,7 +253,7 @@ func (l *load) roomAfter(bytes int64) float64 {
 	return float64(l.Room-bytes) / float64(max(l.Capacity, 1))
 }
 
-// target picks the node that is to hold position p, or nil if none can. A slow node is the last resort. No rack gets more than
+// target picks the node that is to hold position p, or nil if none can. A node that is slow or in maintenance is the last resort. No rack gets more than
 // its share if that can be helped, and near the limit no node gets much fuller than the rest. Within that, the emptiest rack wins
 // unless its node would be the last to finish; rebalancing evens the racks out later. Then placement's score decides.
 func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load {
@@ -260,7 +265,12 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 	shares, equal := d.rackShares(v), (v.Width()+d.racks-1)/d.racks
 	crowding := func(n *load) int { return inRack[n.Rack] - shares[n.Rack] }
 	excess := func(n *load) int { return max(0, inRack[n.Rack]+1-max(equal, shares[n.Rack])) }
-	slow := func(n *load) health.State { return max(n.State, health.Weak) }
+	slow := func(n *load) health.State {
+		if d.Maintenance[n.ID] {
+			return health.Absent // as it soon may be
+		}
+		return max(n.State, health.Weak)
+	}
 	shortage := func(n *load) float64 { return max(0, d.enough-n.roomAfter(v.Bytes)) }
 	overtime := func(n *load) float64 { return max(0, n.work+float64(v.Bytes)-d.longest) }
 	company := d.company(v, moves, p)
@@ -373,9 +383,9 @@ func (d *decision) improvement(v *Volume, racks [][]*load) (best shift, found bo
 		if inRack[rack]+1 >= most && nodes[0].fill(v, 1) > imbalance*fullest {
 			continue
 		}
-		at := slices.IndexFunc(nodes, func(n *load) bool { return n.receives(v) && !slices.Contains(holders, n) })
+		at := slices.IndexFunc(nodes, func(n *load) bool { return n.receives(v) && !d.Maintenance[n.ID] && !slices.Contains(holders, n) })
 		for i, holder := range holders {
-			if at < 0 || holder.State != health.Up {
+			if at < 0 || holder.State != health.Up || d.Maintenance[holder.ID] {
 				continue
 			}
 			racks, fill := inRack[holder.rack]-1-inRack[rack], imbalance*holder.fill(v, -1)-nodes[at].fill(v, 1)
