@@ -212,7 +212,9 @@ func TestAnUpgradeFailsNoRequestAndRepairsNothing(t *testing.T) {
 		upgrade(p.Name)
 	}
 	traffic.StopClean()
-	if s := c.Healed(); s.Repair.RebuiltBytes+s.Repair.CrossSiteBytes > 0 || s.ThreeSiteBytes > 0 {
+	s := c.Healed()
+	t.Logf("rebalancing moved %d bytes", s.Repair.MovedBytes)
+	if s.Repair.RebuiltBytes+s.Repair.CrossSiteBytes > 0 || s.ThreeSiteBytes > 0 {
 		t.Errorf("repair counts %+v, and %d bytes are on three sites", s.Repair.Totals, s.ThreeSiteBytes)
 	}
 	c.Verify(c.Clients)
