@@ -38,11 +38,11 @@ func volumeKey(id volume.ID) string         { return fmt.Sprint("m/v/", id) }
 func drainKey(node topology.NodeID) string  { return fmt.Sprint("m/d/", node) }
 func totalsKey(site topology.SiteID) string { return fmt.Sprint("m/t/", site) }
 func pauseKey(site topology.SiteID) string  { return fmt.Sprint("m/p/", site) }
-func limitKey(site topology.SiteID) string  { return fmt.Sprint("m/l/", windowsKey, site) }
+func limitKey(site topology.SiteID) string  { return fmt.Sprint("m/l/", site) }
 func budgetKey(l Link) string               { return fmt.Sprint("m/b/", l.From, "/", l.To) }
 
 // NotHealers are the prefixes of the records that only operators and gateways change.
-func NotHealers() []string { return []string{"m/d/", "m/b/", "m/p/", "m/l/", sharedRecords} }
+func NotHealers() []string { return []string{"m/d/", "m/b/", "m/p/", "m/l/", windowsKey, sharedRecords} }
 
 // Link is one direction between two sites.
 type Link struct{ From, To topology.SiteID }
