@@ -59,6 +59,11 @@ which put it over a key that had been deleted since. An independent check of the
 Its test then found a fault of the same kind. An object that was deleted before the backup, and not yet freed, stayed deleted in the restore. But the new group did not get the backup's log of releases, so the next restore brought it back.
 A restore now logs again those of the backup's releases that the nodes still hold.
 
+## A bucket that forgot it was write-once
+
+`bucket write-once` marks the bucket's record as spreading, copies it to every group, and then clears the mark in the first group alone. A restore of that group took the record from the copies, mark and all.
+The rule was still enforced, but the bucket no longer claimed it, so later backups saved it as ordinary. The same independent check restored one of those and deleted the objects. A restore now clears the mark once it has spread the record.
+
 ## Disks from a pilot
 
 A random id for each founding was weighed. It needs a rule for who is foreign: the four disks, or a group that was started on the pilot's folders. Eras already order histories, and already follow the clock. So founding

@@ -142,18 +142,34 @@ func (r *Restore) recallBuckets(ctx context.Context) error {
 		}
 	}
 	for name, b := range latest {
-		if err == nil && r.claims[0] != nil {
-			b.Version += 1 << 20 // past any copy that is still on its way
-			if b.State == closing {
-				b.State = open
-			}
-			err = r.own.home().writeAll(ctx, []clientv3.Op{clientv3.OpPut(bucketSpace+name, b.encode())})
-		}
-		if err == nil {
+		switch {
+		case err != nil:
+		case r.claims[0] != nil:
+			err = r.reinstate(ctx, name, b)
+		default:
 			err = r.own.spread(ctx, name, b)
 		}
 	}
 	return err
+}
+
+// reinstate makes b a bucket's record in group 0, and spreads it.
+func (r *Restore) reinstate(ctx context.Context, name string, b bucketRecord) error {
+	record := func() error {
+		return r.own.home().writeAll(ctx, []clientv3.Op{clientv3.OpPut(bucketSpace+name, b.encode())})
+	}
+	b.Version += 1 << 20 // past any copy that is still on its way
+	if b.State == closing {
+		b.State = open
+	}
+	if err := record(); err != nil {
+		return err
+	}
+	if err := r.own.spread(ctx, name, b); err != nil || !b.Spreading {
+		return err
+	}
+	b.Version, b.Spreading = b.Version+1, false // as SetWriteOnce ends, which no copy is told of
+	return record()
 }
 
 // laterBucket merges two records of a name. After a rollback their versions may be of different histories, so

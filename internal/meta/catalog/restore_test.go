@@ -131,3 +131,17 @@ func TestAPausedGroupOpensOnlyIfNoEditCanBeHalfMade(t *testing.T) {
 		w.want(r.Finish(ctx), map[bool]error{false: ErrUnavailable}[c.closed])
 	}
 }
+
+// The other groups' copies were made before the bucket claimed the setting.
+func TestABucketStillClaimsWriteOnceAfterGroupZeroIsRestored(t *testing.T) {
+	t.Parallel()
+	w := start(t, 2)
+	w.must(w.SetWriteOnce(ctx, bucket))
+	w.erase(0)
+	r, err := w.BeginRestore(ctx, []bool{true, false})
+	w.must(err)
+	w.must(r.Finish(ctx))
+	if b, err := w.Bucket(ctx, bucket); err != nil || !b.WriteOnce {
+		t.Fatalf("the bucket is %+v, error %v", b, err)
+	}
+}
