@@ -194,6 +194,9 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 			m.Standings[topology.NodeIDOf(name)] = health.Standing{Dead: true}
 		}
 		m.publish()
+	case "far-back":
+		delete(m.Standings, topology.NodeIDOf(args[0]))
+		m.publish()
 	case "cut":
 		delete(m.views, m.Cluster.Site(args[0]).ID)
 	case "gateway":
@@ -203,6 +206,12 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		m.publish()
 	case "limit": // MiB a second
 		m.Limit = int64(number(0)) << 20
+		m.publish()
+	case "maintenance": // with no names, none is in it
+		m.Maintenance = make(map[topology.NodeID]bool)
+		for _, name := range args {
+			m.Maintenance[topology.NodeIDOf(name)] = true
+		}
 		m.publish()
 	case "pause", "resume":
 		m.Paused = verb == "pause"
