@@ -30,20 +30,20 @@ var layers = []struct {
 	packages string
 }{
 	{pure, "code/internal/gf code/internal/simplex"},
-	{pure, "code units versioned cluster/report cluster/health rpc/buffer rpc/pace meta/guard deploy"},
+	{pure, "code units release versioned cluster/report cluster/health rpc/buffer rpc/pace meta/guard deploy"},
 	{described, "cluster/topology"},
 	{pure, "cluster/volume gateway/memory gateway/admission ops/monitor"},
 	{pure, "cluster/stripe"},
 	{pure, "cluster/placement cluster/disktime cluster/lineage"},
 	{pure, "healer/schedule healer/progress ops/forecast"},
-	{pure, "healer/core cluster/maintenance"},
+	{pure, "healer/core ops/change cluster/maintenance"},
 
 	{edge, "meta/fence node/queue node/witness"},
 	{edge, "atomicfile rpc/route ops/web node/store meta/catalog ops/metrics"},
 	{edge, "rpc/pki meta/disk ops/explain gateway/recode"},
 	{edge, "rpc/wire meta gateway/s3 ops/console"},
 	{edge, "rpc/protocol"},
-	{edge, "rpc/clock rpc/gather rpc/listing rpc/census meta/clustermap"},
+	{edge, "rpc/clock rpc/edition rpc/gather rpc/listing rpc/census meta/clustermap"},
 	{edge, "healer/reclaim gateway/check gateway/expiry"},
 	{edge, "node gateway/relay gateway/object healer ops/recovery"},
 	{edge, "gateway ops/admin"},

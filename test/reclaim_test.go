@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -49,7 +48,7 @@ func stolen(c *labtest.Cluster, name string) (*pki.Identity, *topology.Cluster) 
 	operator, err := c.Admin()
 	c.Must(err)
 	defer operator.Close()
-	identity, err := pki.Load(filepath.Join(c.Dir, "cluster.yaml"), name)
+	identity, err := pki.Load(c.PKI(), name)
 	c.Must(err)
 	return identity, operator.Cluster()
 }
@@ -323,7 +322,7 @@ func TestForgedFragmentsStopNoRestore(t *testing.T) {
 		c.Must(err)
 		defer operator.Close()
 		file := operator.Cluster()
-		identity, err := pki.Load(filepath.Join(c.Dir, "cluster.yaml"), file.Sites[0].Nodes[0].Name)
+		identity, err := pki.Load(c.PKI(), file.Sites[0].Nodes[0].Name)
 		c.Must(err)
 		rogue := wire.NewClient(func() *topology.Cluster { return file }, 0, identity)
 		defer rogue.Close()

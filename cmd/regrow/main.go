@@ -6,12 +6,15 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/regrow-archive/regrow/internal/rpc/edition"
 )
 
 type commands struct {
@@ -19,27 +22,30 @@ type commands struct {
 	Bench benchCmd `cmd:"" group:"try" help:"Measure healing and serving."`
 	Lab   labCmd   `cmd:"" group:"try" help:"Run a whole cluster on this machine, and break it."`
 
-	Plan  planCmd  `cmd:"" group:"setup" help:"Compare the profiles on a cluster, and recommend one."`
-	Init  initCmd  `cmd:"" group:"setup" help:"Make a cluster's certificates and its first S3 key."`
-	Certs certsCmd `cmd:"" group:"setup" help:"Look after a cluster's certificates."`
+	Plan    planCmd    `cmd:"" group:"setup" help:"Compare the profiles on a cluster, and recommend one."`
+	Init    initCmd    `cmd:"" group:"setup" help:"Make a cluster's certificates and its first S3 key."`
+	Certs   certsCmd   `cmd:"" group:"setup" help:"Look after a cluster's certificates."`
+	Version versionCmd `cmd:"" group:"setup" help:"Print this program's version and commit."`
 
 	Node    nodeCmd    `cmd:"" group:"run" help:"Run a node, which stores and rebuilds fragments."`
 	Gateway gatewayCmd `cmd:"" group:"run" help:"Run a gateway, which serves S3 and carries data between sites."`
 	Healer  healerCmd  `cmd:"" group:"run" help:"Run a healer, which watches a site and directs its repair."`
 	Meta    metaCmd    `cmd:"" group:"run" help:"Run members of etcd groups, which hold the metadata."`
 
-	Key     keyCmd     `cmd:"" group:"operate" help:"Create, list and revoke S3 keys."`
-	Bucket  bucketCmd  `cmd:"" group:"operate" help:"List buckets, and make one write-once."`
-	Backup  backupCmd  `cmd:"" group:"operate" help:"Save the metadata to a file."`
-	Restore restoreCmd `cmd:"" group:"operate" help:"Rebuild lost metadata from a backup and the fragments."`
-	Reform  reformCmd  `cmd:"" group:"operate" help:"Start an etcd group that has lost its majority again, from a member that is left."`
-	Repair  repairCmd  `cmd:"" group:"operate" help:"Pause, resume or limit repair."`
-	Drain   drainCmd   `cmd:"" group:"operate" help:"Move everything off some nodes or racks."`
-	Reclaim reclaimCmd `cmd:"" group:"operate" help:"Let the erasing of unreferenced data go on after it has stopped."`
-	Status  statusCmd  `cmd:"" group:"operate" help:"Show how the cluster is."`
-	Check   checkCmd   `cmd:"" group:"operate" help:"Name the objects that are unreadable or lack a fragment."`
-	Explain explainCmd `cmd:"" group:"operate" help:"Show where an object is, and what repairing it would take."`
-	Console consoleCmd `cmd:"" group:"operate" help:"Serve the web console, and the metrics of the whole cluster."`
+	Apply    applyCmd    `cmd:"" group:"operate" help:"Change the topology: show what a cluster file would do, and do it."`
+	Topology topologyCmd `cmd:"" group:"operate" help:"Print the cluster file that the cluster runs."`
+	Key      keyCmd      `cmd:"" group:"operate" help:"Create, list and revoke S3 keys."`
+	Bucket   bucketCmd   `cmd:"" group:"operate" help:"List buckets, and make one write-once."`
+	Backup   backupCmd   `cmd:"" group:"operate" help:"Save the metadata to a file."`
+	Restore  restoreCmd  `cmd:"" group:"operate" help:"Rebuild lost metadata from a backup and the fragments."`
+	Reform   reformCmd   `cmd:"" group:"operate" help:"Start an etcd group that has lost its majority again, from a member that is left."`
+	Repair   repairCmd   `cmd:"" group:"operate" help:"Pause, resume or limit repair."`
+	Drain    drainCmd    `cmd:"" group:"operate" help:"Move everything off some nodes or racks."`
+	Reclaim  reclaimCmd  `cmd:"" group:"operate" help:"Let the erasing of unreferenced data go on after it has stopped."`
+	Status   statusCmd   `cmd:"" group:"operate" help:"Show how the cluster is."`
+	Check    checkCmd    `cmd:"" group:"operate" help:"Name the objects that are unreadable or lack a fragment."`
+	Explain  explainCmd  `cmd:"" group:"operate" help:"Show where an object is, and what repairing it would take."`
+	Console  consoleCmd  `cmd:"" group:"operate" help:"Serve the web console, and the metrics of the whole cluster."`
 
 	Maintenance maintenanceCmd `cmd:"" group:"operate" help:"Take a node, a rack or a site out for a while, with no rebuild."`
 }
@@ -50,6 +56,9 @@ var groups = []kong.Group{
 	{Key: "run", Title: "Run one process of a cluster:"},
 	{Key: "operate", Title: "Operate a cluster:"},
 }
+
+// exitRemoved tells systemd not to start the process again.
+const exitRemoved = 3
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -68,6 +77,9 @@ func main() {
 	)
 	if err := command.Run(); err != nil {
 		fmt.Fprintln(os.Stderr, "regrow:", err)
+		if errors.Is(err, edition.ErrRemoved) {
+			os.Exit(exitRemoved)
+		}
 		os.Exit(1)
 	}
 }

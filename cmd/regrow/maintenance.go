@@ -43,7 +43,7 @@ func (c *maintenanceCmd) Validate() error {
 }
 
 func (c *maintenanceCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.path())
+	cluster, err := admin.Open(c.keys())
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ func (f repairFlags) where() string {
 }
 
 func (f repairFlags) pause(ctx context.Context, paused bool, say string) error {
-	cluster, err := admin.Open(f.path())
+	cluster, err := admin.Open(f.keys())
 	if err != nil {
 		return err
 	}
@@ -89,7 +89,7 @@ func (c *repairLimitCmd) Validate() error {
 }
 
 func (c *repairLimitCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.path())
+	cluster, err := admin.Open(c.keys())
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ const leaveLimit = 30 * time.Second
 // Maintain takes a node, a rack or a site out for so long from now, if that is safe. It returns once the machines may
 // be stopped. With no length it only checks.
 func (c *Client) Maintain(ctx context.Context, name string, length time.Duration) (v maintenance.Verdict, _ error) {
-	part, err := c.cluster.Part(name)
+	part, err := c.Cluster().Part(name)
 	if err != nil {
 		return v, err
 	}
@@ -36,7 +36,7 @@ func (c *Client) Maintain(ctx context.Context, name string, length time.Duration
 			return err
 		}
 		open := m.Maintenance.Open(time.UnixMilli(status.Time))
-		v = maintenance.Check(c.cluster, m.Volumes, status, open, part)
+		v = maintenance.Check(c.Cluster(), m.Volumes, status, open, part)
 		if !v.Safe || length == 0 {
 			return nil
 		}
@@ -73,7 +73,7 @@ func (c *Client) awaitLeaving(ctx context.Context, nodes []string) error {
 
 // EndMaintenance ends a part's window, if it has one.
 func (c *Client) EndMaintenance(ctx context.Context, name string) (had bool, _ error) {
-	if part, err := c.cluster.Part(name); err == nil {
+	if part, err := c.Cluster().Part(name); err == nil {
 		name = part.Name
 	}
 	err := c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {

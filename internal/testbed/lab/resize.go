@@ -7,17 +7,46 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ops/admin"
 )
 
-// Edit changes the cluster file. Running processes follow within a second or so.
-func (l *Lab) Edit(edit func(*topology.Cluster)) error {
+// publish makes the session's topology the next edition, and hands it to the healers that run. The others get it
+// from the map, or when they start.
+func (s *session) publish() error {
+	if err := WriteCluster(s.ClusterFile(), s.cluster); err != nil {
+		return err
+	}
+	return s.Spread()
+}
+
+// Spread hands the latest edition to the healers. It waits some seconds for one that is paused.
+func (l *Lab) Spread() error {
+	client, err := admin.Open(l.PKI())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	client.Trade(context.Background())
+	return nil
+}
+
+// Stage makes the next edition, for the processes that start from now on.
+func (l *Lab) Stage(edit func(*topology.Cluster)) error {
 	return l.change(func(s *session) error {
 		edit(s.cluster)
-		return WriteCluster(l.ClusterFile(), s.cluster)
+		return WriteCluster(s.ClusterFile(), s.cluster)
 	})
 }
 
-// AddNodes adds nodes like the site's first one to the cluster file, and starts them.
+// Edit changes the topology. Running processes follow within a second or so.
+func (l *Lab) Edit(edit func(*topology.Cluster)) error {
+	if err := l.Stage(edit); err != nil {
+		return err
+	}
+	return l.Spread()
+}
+
+// AddNodes adds nodes like the site's first one to the topology, and starts them.
 // They go into the named rack, or into a new one if rack is empty.
 func (l *Lab) AddNodes(ctx context.Context, siteName, rack string, count int) ([]Process, error) {
 	if count < 1 || count > lastPort-lastFirstPort {
@@ -48,7 +77,7 @@ func (l *Lab) AddNodes(ctx context.Context, siteName, rack string, count int) ([
 		if ports.err != nil {
 			return ports.err
 		}
-		return WriteCluster(l.ClusterFile(), s.cluster)
+		return s.publish()
 	})
 	if err != nil {
 		return nil, err
@@ -56,7 +85,7 @@ func (l *Lab) AddNodes(ctx context.Context, siteName, rack string, count int) ([
 	return l.Start(ctx, names...)
 }
 
-// RemoveNodes takes nodes or racks out of the cluster file, and destroys them.
+// RemoveNodes takes nodes or racks out of the topology, and destroys them.
 // What was not drained from them first is lost, and has to be rebuilt.
 func (l *Lab) RemoveNodes(names ...string) ([]Process, error) {
 	var removed []Process
@@ -72,7 +101,7 @@ func (l *Lab) RemoveNodes(names ...string) ([]Process, error) {
 			site := s.cluster.Site(p.Site)
 			site.Nodes = slices.DeleteFunc(site.Nodes, func(n *topology.Process) bool { return n.Name == p.Name })
 		}
-		if err := WriteCluster(l.ClusterFile(), s.cluster); err != nil {
+		if err := s.publish(); err != nil {
 			return err
 		}
 		if err := s.destroy(picked); err != nil {
