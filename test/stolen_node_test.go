@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -170,6 +171,11 @@ func TestNoVoteHasAWriteOnceFragmentDiscarded(t *testing.T) {
 		m, err := stripe.ParseManifest(f.manifest)
 		c.Must(err)
 		m.Buckets, m.Digests = nil, make([]stripe.Digest, len(m.Digests))
+		blank := f.file.Node(f.was.Nodes[0]).Name // which has to be told again
+		c.Lab("destroy", blank)
+		c.Lab("start", blank)
+		c.Await("it is rebuilt", func(s *report.Status) bool { return s.Healthy && s.Repair.RebuiltFragments > 0 })
+		time.Sleep(2 * time.Second)
 		c.Lab("kill", labtest.Names(c.Processes("healer", ""))...) // or they would mend it
 		v := victim{forger: f, node: f.was.Nodes[0]}
 		q := &protocol.HaveRequest{Depth: protocol.OnDisk, Against: m.Marshal(), Slots: []protocol.SlotStripes{{Slot: v.slot(), Stripes: []stripe.ID{m.ID}}}}

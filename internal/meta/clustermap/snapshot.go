@@ -14,6 +14,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/maintenance"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -27,6 +28,7 @@ const (
 	nextKey = "m/next"
 	tickKey = "m/tick"
 
+	windowsKey     = "m/w"
 	standingPrefix = "m/n/"
 	statePrefix    = "m/s/"
 	historyPrefix  = "history/"
@@ -40,7 +42,7 @@ func limitKey(site topology.SiteID) string  { return fmt.Sprint("m/l/", site) }
 func budgetKey(l Link) string               { return fmt.Sprint("m/b/", l.From, "/", l.To) }
 
 // NotHealers are the prefixes of the records that only operators and gateways change.
-func NotHealers() []string { return []string{"m/d/", "m/b/", "m/p/", "m/l/", sharedRecords} }
+func NotHealers() []string { return []string{"m/d/", "m/b/", "m/p/", "m/l/", windowsKey, sharedRecords} }
 
 // Link is one direction between two sites.
 type Link struct{ From, To topology.SiteID }
@@ -60,6 +62,8 @@ type Snapshot struct {
 	Era        lineage.Era // which is also the first epoch that may be used
 	Fenced     string      // why, if the map has gone back in time
 
+	Maintenance maintenance.Windows // some may have ended
+
 	tick, state *mvccpb.KeyValue // the tick, and whichever of the fence's keys changed last
 	budgets     map[Link]int64
 	revisions   map[string]int64
@@ -78,7 +82,7 @@ func newSnapshot() *Snapshot {
 func (s *Snapshot) clone() *Snapshot {
 	return &Snapshot{
 		Revision: s.Revision, Stamp: s.Stamp, Edition: s.Edition, NextVolume: s.NextVolume,
-		Era: s.Era, Fenced: s.Fenced, tick: s.tick, state: s.state,
+		Era: s.Era, Fenced: s.Fenced, tick: s.tick, state: s.state, Maintenance: s.Maintenance,
 		Volumes: maps.Clone(s.Volumes), Nodes: maps.Clone(s.Nodes),
 		Draining: maps.Clone(s.Draining), Totals: maps.Clone(s.Totals),
 		Paused: maps.Clone(s.Paused), Limits: maps.Clone(s.Limits),
@@ -130,6 +134,11 @@ func (s *Snapshot) apply(kv *mvccpb.KeyValue, deleted bool) error {
 	case "topology":
 		s.Edition = topology.Edition{}
 		_ = format.Decode(kv.Value, &s.Edition) // junk fails its signature, and a healer replaces it
+	case "w":
+		s.Maintenance = nil // earlier snapshots share the last one
+		if !deleted {
+			err = format.Decode(kv.Value, &s.Maintenance)
+		}
 	case "tick":
 		s.tick = kv
 	case "s":
