@@ -535,3 +535,13 @@ It now takes one first. The demand is the same.
 ## A second restore
 
 `TestARestoreKeepsWhatItDisplaces` is stricter. After its old steps it restores twice more, and demands that no deleted key comes back. [That found two faults](out-of-trouble.md#an-empty-version-that-lost).
+
+## Installs need an order
+
+Some tests planted fragments with a node's certificate, which [no longer suffices](orders.md). Their demands are the same.
+
+| test | change |
+|---|---|
+| those of `test/races` that call `install` | The healer's proxy confirms an order for just that fragment. |
+| `TestForgedFragmentsStopNoRestore`, `TestAWriteDoesNotQueueBehindInstalls`, and the node's tests that use `alone` | A stand-in for a healer confirms the orders. |
+| `TestEachEndpointOpensForItsRolesAlone` | Has the new call, `redeem`. |

@@ -15,14 +15,19 @@ func (h *leader) Answers(id topology.NodeID) bool {
 	return h.core.Node(id).State.Present()
 }
 
+// Boot is part of reclaim.Site.
+func (h *leader) Boot(id topology.NodeID) protocol.Boot { return h.lastPoll(id).Boot }
+
 // Slots is part of reclaim.Site.
-func (h *leader) Slots(id topology.NodeID) []protocol.SlotUsage {
+func (h *leader) Slots(id topology.NodeID) []protocol.SlotUsage { return h.lastPoll(id).Slots }
+
+func (h *leader) lastPoll(id topology.NodeID) protocol.NodeState {
 	h.lock()
 	defer h.mu.Unlock()
 	if n := h.cluster.Node(id); n != nil && h.polled[n.Name] != nil {
-		return h.polled[n.Name].node.Slots
+		return h.polled[n.Name].node
 	}
-	return nil
+	return protocol.NodeState{}
 }
 
 // Whole is part of reclaim.Site.

@@ -179,7 +179,8 @@ type partlySilent struct {
 	answering topology.NodeID
 }
 
-func (s partlySilent) Answers(id topology.NodeID) bool { return id < s.answering }
+func (s partlySilent) Answers(id topology.NodeID) bool  { return id < s.answering }
+func (partlySilent) Boot(topology.NodeID) protocol.Boot { return 1 }
 
 // Here too an attempt to erase shows as the catalog's error.
 func TestAQuarantinedStripeIsErasedOnlyWhileMostOfItsNodesAnswer(t *testing.T) {

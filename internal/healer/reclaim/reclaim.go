@@ -61,6 +61,8 @@ const (
 type Site interface {
 	// Answers says whether a node answered its last poll.
 	Answers(topology.NodeID) bool
+	// Boot is the one that a node gave at that poll.
+	Boot(topology.NodeID) protocol.Boot
 	// Slots is what a node held at that poll.
 	Slots(topology.NodeID) []protocol.SlotUsage
 	// Whole says that each of the site's slots of a volume is on a node that answers, and none is unverified.
@@ -146,7 +148,7 @@ func (r *Reclaimer) Run(ctx context.Context) {
 			return
 		}
 	}
-	repeat(2*tick, "learn which buckets are write-once", (&learner{r, make(map[topology.NodeID]int)}).learn)
+	repeat(2*tick, "learn which buckets are write-once", (&learner{r, make(map[topology.NodeID]knowledge)}).learn)
 	repeat(tick, "look after the quarantine", k.round)
 	repeat(tick/2, "drop the slots that have moved", r.dropNext)
 	if r.Clock.Await(ctx) == nil {

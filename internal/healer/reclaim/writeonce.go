@@ -82,7 +82,13 @@ func (r *Reprieves) some(limit int) (some []protocol.QuarantinedStripe, all int)
 // learner keeps the set of buckets that were ever write-once, with the site's nodes.
 type learner struct {
 	*Reclaimer
-	knows map[topology.NodeID]int // how many
+	knows map[topology.NodeID]knowledge
+}
+
+// knowledge is how many of them a node has. After a restart it is asked again, since its disk may be new.
+type knowledge struct {
+	boot    protocol.Boot
+	buckets int
 }
 
 func (l *learner) learn(ctx context.Context) error {
@@ -92,10 +98,11 @@ func (l *learner) learn(ctx context.Context) error {
 	all = q.WriteOnce
 
 	nodes := l.Cluster().Sites[l.Self.Site].Nodes
-	said := make([]*lineage.Testimony, len(nodes))
+	said, boots := make([]*lineage.Testimony, len(nodes)), make([]protocol.Boot, len(nodes))
 	var calls sync.WaitGroup
 	for i, n := range nodes {
-		if knows, asked := l.knows[n.ID]; l.Site.Answers(n.ID) && (!asked || knows < len(all)) {
+		boots[i] = l.Site.Boot(n.ID)
+		if knows, asked := l.knows[n.ID]; l.Site.Answers(n.ID) && (!asked || knows.boot != boots[i] || knows.buckets < len(all)) {
 			calls.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, freeLimit)
 				defer cancel()
@@ -108,7 +115,7 @@ func (l *learner) learn(ctx context.Context) error {
 	calls.Wait()
 	for i, t := range said {
 		if t != nil {
-			all, l.knows[nodes[i].ID] = all.With(t.WriteOnce...), len(t.WriteOnce)
+			all, l.knows[nodes[i].ID] = all.With(t.WriteOnce...), knowledge{boots[i], len(t.WriteOnce)}
 		}
 	}
 	l.mu.Lock()

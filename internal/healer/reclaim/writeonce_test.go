@@ -153,7 +153,7 @@ func TestTheNodesRememberAWriteOnceBucketThatTheCatalogForgets(t *testing.T) {
 	s.witnesses(3)
 	leader := func(answering topology.NodeID) *learner {
 		s.config.Site = partlySilent{answering: answering}
-		return &learner{New(s.config), make(map[topology.NodeID]int)}
+		return &learner{New(s.config), make(map[topology.NodeID]knowledge)}
 	}
 	first := leader(3)
 	s.must(first.learn(t.Context()))

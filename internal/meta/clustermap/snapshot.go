@@ -42,7 +42,9 @@ func limitKey(site topology.SiteID) string  { return fmt.Sprint("m/l/", site) }
 func budgetKey(l Link) string               { return fmt.Sprint("m/b/", l.From, "/", l.To) }
 
 // NotHealers are the prefixes of the records that only operators and gateways change.
-func NotHealers() []string { return []string{"m/d/", "m/b/", "m/p/", "m/l/", windowsKey, sharedRecords} }
+func NotHealers() []string {
+	return []string{"m/d/", "m/b/", "m/p/", "m/l/", windowsKey, sharedRecords}
+}
 
 // Link is one direction between two sites.
 type Link struct{ From, To topology.SiteID }
