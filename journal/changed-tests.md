@@ -499,3 +499,11 @@ The test now checks the fragments before it gives up for that reason, so it name
 ## A fault run for two cores
 
 `TestPromisesHoldUnderFaultsAndALightLoad` is new. The six other fault runs are unchanged, and run with `./test/run --all`. [On two cores](suite-time.md) three of them were tried, and failed for lack of time.
+
+## Keys, public buckets and CORS
+
+| test | change |
+|---|---|
+| all that run `bucket write-once` | They add `--yes`, since it now asks. |
+| `TestWhatIsNotOfferedIsRefused` | `DELETE ?cors` and `OPTIONS` are offered now. `DELETE ?policy` and `PATCH` take their places. |
+| `TestARestoreNeverWidensAccess` | It also withdraws public reading in the lost time, and demands that it stays withdrawn. So three keys await confirmation, not two. |

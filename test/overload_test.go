@@ -65,7 +65,7 @@ func TestAWriteOnceObjectIsReadWithoutAQuorum(t *testing.T) {
 			return most
 		}
 		t.Logf("before: %.2f round trips for a small object, and %.2f for a range", trips(small), trips(large))
-		c.Run("bucket", "write-once", labtest.Bucket)
+		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
 		near, far := trips(small), trips(large)
 		if t.Logf("after: %.2f and %.2f", near, far); near > 0.1 || far > 1.1 {
 			t.Error("a read waited for the catalog")

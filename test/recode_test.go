@@ -33,7 +33,7 @@ func TestThreeSiteWritesAreRecodedToFour(t *testing.T) {
 		c.Stored = append(c.Stored, straddling, large)
 		c.FillAt(majority, 20e6, labtest.Mixed)
 		writeOddObjects(t, c, "narrow")
-		c.Run("bucket", "write-once", labtest.Bucket)
+		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
 		c.Run("backup", backup)
 		setBudget(c, budget)
 		objects, narrow := c.Stored, c.Status().ThreeSiteBytes

@@ -363,7 +363,7 @@ func TestAnExternalEtcdGoesBack(t *testing.T) {
 	putSmall(t, c, "before", 5)
 	copied := catalog()
 	putSmall(t, c, "lost", 50)
-	c.Run("bucket", "write-once", labtest.Bucket) // which waits until the nodes have a later token
+	c.Run("bucket", "write-once", labtest.Bucket, "--yes") // which waits until the nodes have a later token
 
 	c.Lab("kill", gatewaysAndHealers(c)...)
 	for _, kv := range catalog() {
@@ -408,11 +408,13 @@ func TestARestoreNeverWidensAccess(t *testing.T) {
 	kept := putSmall(t, c, "before", 5)[0]
 	revokedID, revoked := newKey(t, c)
 	goodID, good := newKey(t, c)
+	c.Run("bucket", "public", labtest.Bucket)
 	c.Run("backup", backup)
 	rollBack := c.CopyGroup("catalog1")
 	putSmall(t, c, "lost", 200)
 	c.Run("key", "revoke", revokedID)
-	c.Run("bucket", "write-once", labtest.Bucket)
+	c.Run("bucket", "private", labtest.Bucket)
+	c.Run("bucket", "write-once", labtest.Bucket, "--yes")
 
 	for _, lose := range []func(){rollBack, func() { eraseMembers(c, "catalog1") }} {
 		lose()
@@ -427,17 +429,20 @@ func TestARestoreNeverWidensAccess(t *testing.T) {
 		if _, err := c.Try("backup", backup); err == nil {
 			t.Fatal("a good backup was replaced by one of a fenced group")
 		}
-		if r := restoreMetadata(c, backup); r.AccessKeys != 2 || !slices.Contains(r.UnconfirmedBuckets, labtest.Bucket) {
+		if r := restoreMetadata(c, backup); r.AccessKeys != 3 || !slices.Contains(r.UnconfirmedBuckets, labtest.Bucket) {
 			t.Fatalf("%+v", r)
 		}
 		c.Verify(c.Clients)
 		forbidden("the revoked key", revoked.Get(ctx, kept))
+		if r, err := http.Head(c.File().Gateways[0].URL + "/" + labtest.Bucket + "/" + kept.Key); err != nil || r.StatusCode != http.StatusForbidden {
+			t.Errorf("a request with no key got %v, %v", r, err)
+		}
 		forbidden("a key that is not confirmed", good.Get(ctx, kept))
 		forbidden("a delete in the write-once bucket", root.Delete(ctx, kept.Key))
 		forbidden("a delete in a bucket that is not confirmed", scratch.Delete(ctx, temporary.Key))
 
 		c.Run("key", "confirm", goodID)
-		c.Run("bucket", "write-once", labtest.Bucket)
+		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
 		c.Run("bucket", "confirm", "--all")
 		c.Must(errors.Join(good.Get(ctx, kept), scratch.Put(ctx, temporary)))
 		forbidden("the revoked key", revoked.Get(ctx, kept))

@@ -205,7 +205,7 @@ func TestNoWayInAtTheS3Port(t *testing.T) {
 		x.Must(as(writer, site).Put(ctx, load.Object{Key: "new", Size: 100}))
 	}
 
-	x.Run("bucket", "write-once", labtest.Bucket)
+	x.Run("bucket", "write-once", labtest.Bucket, "--yes")
 	x.Run("key", "revoke", writer.AccessKey)
 	for site := range x.Sites {
 		x.refused("AccessDenied", as(x.key, site).Put(ctx, other))

@@ -89,7 +89,7 @@ func TestKeysStillWorkIfNoRevocationWasLost(t *testing.T) {
 		if err := revoked.Get(ctx, kept); load.StatusOf(err) != http.StatusForbidden {
 			t.Fatalf("step %d: the revoked key gets %v", i, err)
 		}
-		c.Run("bucket", "write-once", labtest.Bucket) // which waits until the nodes have a token of the new era
+		c.Run("bucket", "write-once", labtest.Bucket, "--yes") // which waits until the nodes have a token of the new era
 	}
 }
 
@@ -101,7 +101,7 @@ func TestDisksFromAnEarlierClusterFenceNothing(t *testing.T) {
 	wiped := slices.DeleteFunc(slices.Clone(all), func(name string) bool { return slices.Contains(left, name) })
 	for _, withData := range []bool{false, true} {
 		for range 3 { // each waits for a token, and those go round the nodes
-			c.Run("bucket", "write-once", labtest.Bucket)
+			c.Run("bucket", "write-once", labtest.Bucket, "--yes")
 		}
 		c.Lab("kill", all...)
 		c.Lab("destroy", wiped...)
@@ -115,7 +115,7 @@ func TestDisksFromAnEarlierClusterFenceNothing(t *testing.T) {
 		c.Stored = nil
 		c.Healed()
 		putSmall(t, c, "new", 100)
-		c.Run("bucket", "write-once", labtest.Bucket)
+		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
 		if s := c.Healed(); !membersUp(5)(s) {
 			t.Fatalf("%+v", s.Metadata)
 		}

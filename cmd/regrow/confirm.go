@@ -15,6 +15,24 @@ import (
 
 const witnessLimit = 20 * time.Second
 
+// consent is the flag of a command that cannot be undone.
+type consent struct {
+	Yes bool `help:"Do not ask first."`
+}
+
+// ask says what will happen, and has the operator type a name.
+func (c consent) ask(warning, name string) error {
+	if c.Yes {
+		return nil
+	}
+	fmt.Fprintf(os.Stderr, "%s\nThis cannot be undone. To go on, type %s: ", warning, name)
+	var typed string
+	if _, err := fmt.Scanln(&typed); err != nil || typed != name {
+		return fmt.Errorf("nothing was changed; type %s when asked, or add --yes", name)
+	}
+	return nil
+}
+
 // witness waits until the nodes know of a restriction that was just made, so that no rollback can undo it unnoticed.
 // The restriction holds either way, so it is no failure if they cannot be told.
 func (f clusterFlags) witness(ctx context.Context, cat *catalog.Catalog) error {

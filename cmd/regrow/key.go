@@ -16,7 +16,7 @@ import (
 )
 
 type keyCmd struct {
-	Create  keyCreateCmd  `cmd:"" help:"Make an S3 key for some buckets."`
+	Create  keyCreateCmd  `cmd:"" help:"Make an S3 key for some buckets or prefixes."`
 	List    keyListCmd    `cmd:"" help:"List the S3 keys, without their secrets."`
 	Revoke  keyRevokeCmd  `cmd:"" help:"End an S3 key, and the URLs that it signed."`
 	Confirm keyConfirmCmd `cmd:"" help:"Let S3 keys work again after a restore."`
@@ -39,6 +39,7 @@ type keyInfo struct {
 	AccessKey   string    `json:"access_key"`
 	SecretKey   string    `json:"secret_key,omitempty"`
 	Read        []string  `json:"read_only"`
+	Add         []string  `json:"add_only"`
 	Write       []string  `json:"read_write"`
 	Note        string    `json:"note"`
 	Created     time.Time `json:"created"`
@@ -46,11 +47,15 @@ type keyInfo struct {
 }
 
 func describeKey(k *catalog.AccessKey) keyInfo {
-	info := keyInfo{AccessKey: k.ID, Read: []string{}, Write: []string{}, Note: k.Note, Created: k.Created, Unconfirmed: k.Unconfirmed}
+	info := keyInfo{
+		AccessKey: k.ID, Read: []string{}, Add: []string{}, Write: []string{}, Note: k.Note, Created: k.Created, Unconfirmed: k.Unconfirmed,
+	}
 	for _, bucket := range slices.Sorted(maps.Keys(k.Grants)) {
 		switch k.Grants[bucket] {
 		case catalog.ReadOnly:
 			info.Read = append(info.Read, bucket)
+		case catalog.AddOnly:
+			info.Add = append(info.Add, bucket)
 		case catalog.ReadWrite:
 			info.Write = append(info.Write, bucket)
 		}
@@ -60,29 +65,39 @@ func describeKey(k *catalog.AccessKey) keyInfo {
 
 type keyCreateCmd struct {
 	clusterFlags
-	Read  []string `help:"Buckets that the key may read and list; '*' for all." placeholder:"BUCKET"`
-	Write []string `help:"Buckets that it may also create, write and delete; '*' for all." placeholder:"BUCKET"`
+	Read  []string `help:"What the key may read and list; '*' for all." placeholder:"BUCKET[/PREFIX]"`
+	Add   []string `help:"Where it may also write new objects, but not overwrite or delete." placeholder:"BUCKET[/PREFIX]"`
+	Write []string `help:"Where it may do everything. With a whole bucket, that includes making and removing it." placeholder:"BUCKET[/PREFIX]"`
 	Note  string   `help:"Whose key it is."`
 }
 
 func (*keyCreateCmd) Help() string {
-	return "The secret is shown only now. A bucket's own grant overrides '*'.\n\n" + example(
+	return "The secret is shown only now. Of the grants that cover an object, the longest decides.\n\n" + example(
 		"regrow key create --read imagery --note 'tile servers'",
+		"regrow key create --add imagery/landsat/ --note 'ingest'",
 		"regrow key create --read '*' --write incoming,scratch --json")
 }
 
 func (c *keyCreateCmd) grants() (map[string]catalog.Access, error) {
 	grants := map[string]catalog.Access{}
-	for access, buckets := range map[catalog.Access][]string{catalog.ReadOnly: c.Read, catalog.ReadWrite: c.Write} {
-		for _, bucket := range buckets {
-			if bucket != catalog.AnyBucket && !s3.ValidBucketName(bucket) {
-				return nil, fmt.Errorf("%q cannot name a bucket; use 3 to 63 of a-z, 0-9, '.' and '-', or '*' for all", bucket)
+	for access, names := range map[catalog.Access][]string{catalog.ReadOnly: c.Read, catalog.AddOnly: c.Add, catalog.ReadWrite: c.Write} {
+		for _, name := range names {
+			bucket, prefix, _ := strings.Cut(name, "/")
+			switch {
+			case name != catalog.AnyBucket && !s3.ValidBucketName(bucket):
+				return nil, fmt.Errorf("%q cannot name a bucket; use 3 to 63 of a-z, 0-9, '.' and '-', or '*' alone for all", bucket)
+			case strings.HasSuffix(prefix, "*"):
+				return nil, fmt.Errorf("a prefix is not a pattern; write %s", strings.TrimRight(name, "*"))
+			case prefix == "":
+				name = bucket
 			}
-			grants[bucket] = max(grants[bucket], access)
+			if !grants[name].Allows(access) {
+				grants[name] = access
+			}
 		}
 	}
 	if len(grants) == 0 {
-		return nil, errors.New("the key would open nothing; add --read BUCKET or --write BUCKET")
+		return nil, errors.New("the key would open nothing; add --read, --add or --write BUCKET")
 	}
 	return grants, nil
 }
@@ -123,11 +138,11 @@ func (c *keyListCmd) Run(ctx context.Context) error {
 			infos[i] = describeKey(k)
 		}
 		return c.print(map[string]any{"keys": infos}, func(w io.Writer) {
-			fmt.Fprintln(w, "KEY\tSTATE\tREAD-ONLY\tREAD-WRITE\tCREATED\tNOTE")
+			fmt.Fprintln(w, "KEY\tSTATE\tREAD-ONLY\tADD-ONLY\tREAD-WRITE\tCREATED\tNOTE")
 			state := map[bool]string{false: "works", true: "unconfirmed"}
 			for _, k := range infos {
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", k.AccessKey, state[k.Unconfirmed],
-					strings.Join(k.Read, ","), strings.Join(k.Write, ","), k.Created.Format(time.DateOnly), k.Note)
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", k.AccessKey, state[k.Unconfirmed], strings.Join(k.Read, ","),
+					strings.Join(k.Add, ","), strings.Join(k.Write, ","), k.Created.Format(time.DateOnly), k.Note)
 			}
 		})
 	})

@@ -58,6 +58,7 @@ type commands struct {
 	} `cmd:""`
 	Bucket struct {
 		WriteOnce names `cmd:""`
+		Yes       bool
 	} `cmd:""`
 	Reclaim names `cmd:""`
 	Budget  struct {

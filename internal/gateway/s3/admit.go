@@ -22,9 +22,9 @@ const worthSkipping = 256 << 10
 // enter waits for the gate to admit a request.
 func (s *server) enter(r *request, op *operation) (err error) {
 	allowance := readAllowance
-	if r.hasQuery("partNumber") && op.needs == write {
+	if r.hasQuery("partNumber") && op.changes() {
 		allowance = partAllowance
-	} else if op.needs == write {
+	} else if op.changes() {
 		allowance = writeAllowance
 	}
 	r.ticket, err = s.Gate.Enter(r.ctx, admission.Request{

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,7 +65,7 @@ func (s *server) authenticate(r *request) (err error) {
 	case r.http.IsPost() && len(r.http.Request.Header.MultipartFormBoundary()) > 0 && !r.signed():
 		return notImplemented("uploads from HTML forms")
 	case !r.signed():
-		return errAccessDenied
+		return s.asAnyone(r)
 	case strings.HasPrefix(r.header("Authorization"), "AWS "):
 		return s3err.GetAPIError(s3err.ErrUnsupportedAuthorizationMechanism)
 	}
@@ -106,6 +107,44 @@ func (s *server) authenticate(r *request) (err error) {
 	}
 	r.caller = rootKey
 	return nil
+}
+
+// asAnyone gives an unsigned request its bucket's public key, if that has one.
+func (s *server) asAnyone(r *request) (err error) {
+	if r.key == "" || r.hasBody() || !r.http.IsGet() && !r.http.IsHead() || !ValidBucketName(r.bucket) {
+		return errAccessDenied
+	}
+	r.caller, err = s.Catalog.AccessKey(r.ctx, catalog.PublicKey(r.bucket))
+	if errors.Is(err, catalog.ErrNoSuchAccessKey) {
+		return errAccessDenied
+	}
+	return err
+}
+
+// allowed checks the caller's grants. What a request names outside its URL is for its operation to check: the
+// source of a copy, the keys of a batch, and the object or upload that it would replace.
+func (r *request) allowed(op *operation) bool {
+	switch {
+	case !r.signed() && (op.selector != "" || r.overrides()): // or a link could make a web page of any object
+		return false
+	case op.target == onObject:
+		return r.may(op.needs, r.key)
+	case slices.Contains(op.params, "prefix"):
+		return r.may(op.needs, r.query("prefix"))
+	case op.needs == read || op.selector == "delete":
+		return r.caller.AllowsSome(r.bucket, op.needs)
+	}
+	return r.may(op.needs, "")
+}
+
+func (r *request) may(needed catalog.Access, key string) bool {
+	return r.caller.Access(r.bucket, key).Allows(needed)
+}
+
+// overrides says whether the request chooses headers of its answer.
+func (r *request) overrides() bool {
+	headers := contentHeaders(new(catalog.Headers))
+	return slices.ContainsFunc(headers[:], func(h contentHeader) bool { return r.hasQuery(h.override) })
 }
 
 // openBody takes over the decoder that the signature's check left behind.

@@ -90,7 +90,7 @@ func (s *server) listBuckets(r *request) error {
 	result.Owner, result.Prefix = theOwner, r.query("prefix")
 	after, page := r.query("continuation-token"), &result.Buckets.Bucket
 	for _, b := range all {
-		if b.Name <= after || !strings.HasPrefix(b.Name, result.Prefix) || r.caller.Access(b.Name) < read {
+		if b.Name <= after || !strings.HasPrefix(b.Name, result.Prefix) || !r.caller.AllowsSome(b.Name, read) {
 			continue
 		}
 		if len(*page) == limit {

@@ -65,7 +65,7 @@ func unquoted(etag string) string { return strings.Trim(etag, `" `) }
 // condition reads the conditional headers of a write or a delete, which the catalog checks as it commits.
 func (r *request) condition() (catalog.Condition, error) {
 	p := r.preconditions("")
-	c := catalog.Condition{IfAbsent: p.noneMatch == "*", IfMatch: unquoted(p.match)}
+	c := catalog.Condition{IfAbsent: p.noneMatch == "*", IfMatch: unquoted(p.match), AddOnly: !r.may(write, r.key)}
 	if !c.IfAbsent {
 		c.IfNot = unquoted(strings.TrimPrefix(p.noneMatch, "W/"))
 	}

@@ -33,16 +33,18 @@ type deletion struct {
 	Size, LastModifiedTime string
 }
 
-func (d deletion) check(bucket string) error {
+func (d deletion) check(r *request) error {
 	switch {
 	case d.Key == "":
 		return invalidArgument("The key is empty.")
+	case !r.may(write, d.Key):
+		return errAccessDenied
 	case d.Size != "" || d.LastModifiedTime != "":
 		return notImplemented("deletes on condition of a size or a date")
 	case d.ETag != "" && unquoted(d.ETag) == "":
 		return errPrecondition
 	}
-	return cmp.Or(checkNames(bucket, d.Key), checkVersion(d.VersionID))
+	return cmp.Or(checkNames(r.bucket, d.Key), checkVersion(d.VersionID))
 }
 
 func (s *server) deleteObjects(r *request) error {
@@ -67,7 +69,7 @@ func (s *server) deleteObjects(r *request) error {
 		Code, Message string `xml:",omitempty"`
 	}
 	var result struct{ Deleted, Error []outcome }
-	for i, err := range s.deleteAll(r.bucket, batch.Object) {
+	for i, err := range s.deleteAll(r, batch.Object) {
 		o := outcome{Key: batch.Object[i].Key, VersionID: batch.Object[i].VersionID}
 		switch {
 		case errors.Is(err, catalog.ErrNoSuchBucket):
@@ -84,20 +86,20 @@ func (s *server) deleteObjects(r *request) error {
 }
 
 // deleteAll deletes each key by itself. Once the catalog has failed to answer, it does not wait for it again.
-func (s *server) deleteAll(bucket string, keys []deletion) []error {
+func (s *server) deleteAll(r *request, keys []deletion) []error {
 	errs := make([]error, len(keys))
 	var down atomic.Bool
 	var g errgroup.Group
 	g.SetLimit(deletesAtOnce)
 	for i, d := range keys {
-		errs[i] = d.check(bucket)
+		errs[i] = d.check(r)
 		if errs[i] != nil {
 			continue
 		}
 		g.Go(func() error {
 			errs[i] = catalog.ErrUnavailable
 			if !down.Load() {
-				errs[i] = s.Catalog.Delete(s.ctx, bucket, d.Key, catalog.Condition{IfMatch: unquoted(d.ETag)})
+				errs[i] = s.Catalog.Delete(s.ctx, r.bucket, d.Key, catalog.Condition{IfMatch: unquoted(d.ETag)})
 			}
 			if errors.Is(errs[i], catalog.ErrUnavailable) || errors.Is(errs[i], catalog.ErrUnknown) {
 				down.Store(true)

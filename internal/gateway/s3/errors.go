@@ -53,6 +53,7 @@ var answers = []struct {
 	{catalog.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
 	{catalog.ErrPrecondition, http.StatusPreconditionFailed, "PreconditionFailed"},
 	{catalog.ErrWriteOnce, http.StatusForbidden, "AccessDenied"},
+	{catalog.ErrAddOnly, http.StatusForbidden, "AccessDenied"},
 	{catalog.ErrPartChanged, http.StatusBadRequest, "InvalidPart"},
 	{catalog.ErrInvalid, http.StatusBadRequest, "InvalidRequest"},
 	{catalog.ErrAbandoned, http.StatusServiceUnavailable, "ServiceUnavailable"},

@@ -30,8 +30,13 @@ func (r *request) partNumber() (int, error) {
 	return n, nil
 }
 
+// upload finds the one that a request would change. A key that may only add cannot spoil or end another's.
 func (s *server) upload(r *request) (*catalog.Upload, error) {
-	return s.Catalog.Upload(r.ctx, r.bucket, r.key, r.query("uploadId"))
+	u, err := s.Catalog.Upload(r.ctx, r.bucket, r.key, r.query("uploadId"))
+	if err == nil && !r.may(write, r.key) && u.Starter != r.caller.ID {
+		return nil, errAccessDenied
+	}
+	return u, err
 }
 
 func partTag(p *catalog.Part) string { return hex.EncodeToString(p.MD5[:]) }
@@ -45,12 +50,15 @@ func (s *server) createUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	if admission.Condition != (catalog.Condition{}) {
+	if r.preconditions("") != (preconditions{}) {
 		return notImplemented("conditions on the start of an upload; put them on its completion")
 	}
 	u := &catalog.Upload{
 		Bucket: r.bucket, Key: r.key, Headers: headers,
 		Checksum: catalog.Checksum{Algorithm: string(algorithm), Composite: kind == types.ChecksumTypeComposite},
+	}
+	if admission.Condition.AddOnly {
+		u.Starter = r.caller.ID
 	}
 	if err := s.Catalog.CreateUpload(s.ctx, u); err != nil {
 		return err
@@ -291,7 +299,7 @@ func (s *server) listParts(r *request) error {
 			return err
 		}
 	}
-	u, err := s.upload(r)
+	u, err := s.Catalog.Upload(r.ctx, r.bucket, r.key, r.query("uploadId"))
 	if err != nil {
 		return err
 	}

@@ -100,6 +100,13 @@ func (s *server) answer(r *request) (err error) {
 	default:
 		r.bucket, r.key, _ = strings.Cut(path, "/")
 	}
+	if r.http.IsOptions() {
+		r.op = "Preflight"
+		return s.preflight(r)
+	}
+	if err := s.allowOrigin(r); err != nil {
+		return err
+	}
 	if err := s.authenticate(r); err != nil {
 		return err
 	}
@@ -112,7 +119,7 @@ func (s *server) answer(r *request) (err error) {
 		if err := checkNames(r.bucket, r.key); err != nil {
 			return err
 		}
-		if r.caller.Access(r.bucket) < op.needs {
+		if !r.allowed(op) {
 			return errAccessDenied
 		}
 	}
@@ -187,10 +194,14 @@ func (r *request) hasBody() bool {
 
 // count reads a query parameter that is a number from 0 up, and caps it at most, which is also its default.
 func (r *request) count(name string, most int) (int, error) {
-	if r.query(name) == "" {
+	return parseCount(name, r.query(name), most)
+}
+
+func parseCount(name, text string, most int) (int, error) {
+	if text == "" {
 		return most, nil
 	}
-	n, err := strconv.ParseUint(r.query(name), 10, 31)
+	n, err := strconv.ParseUint(text, 10, 31)
 	if err != nil {
 		return 0, invalidArgument("%s must be a whole number from 0 to 2147483647.", name)
 	}

@@ -37,26 +37,30 @@ var (
 
 func listing(params ...string) []string { return slices.Concat(listParams, params) }
 
-const read, write = catalog.ReadOnly, catalog.ReadWrite
+const read, add, write = catalog.ReadOnly, catalog.AddOnly, catalog.ReadWrite
 
 // operations is searched in order.
 var operations = []operation{
 	{"ListParts", "GET", onObject, "uploadId", false, read, (*server).listParts,
 		[]string{"max-parts", "part-number-marker"}},
 	{"GetObjectTagging", "GET", onObject, "tagging", false, read, (*server).getTagging, []string{"versionId"}},
+	{"GetObjectAttributes", "GET", onObject, "attributes", false, read, (*server).getAttributes, []string{"versionId"}},
 	{"GetObject", "GET", onObject, "", false, read, (*server).getObject, readParams},
 	{"HeadObject", "HEAD", onObject, "", false, read, (*server).headObject, readParams},
-	{"UploadPart", "PUT", onObject, "uploadId", false, write, (*server).uploadPart, []string{"partNumber"}},
-	{"UploadPartCopy", "PUT", onObject, "uploadId", true, write, (*server).copyPart, []string{"partNumber"}},
-	{"PutObject", "PUT", onObject, "", false, write, (*server).putObject, nil},
-	{"CopyObject", "PUT", onObject, "", true, write, (*server).copyObject, nil},
-	{"CreateMultipartUpload", "POST", onObject, "uploads", false, write, (*server).createUpload, nil},
-	{"CompleteMultipartUpload", "POST", onObject, "uploadId", false, write, (*server).completeUpload, nil},
-	{"AbortMultipartUpload", "DELETE", onObject, "uploadId", false, write, (*server).abortUpload, nil},
+	{"UploadPart", "PUT", onObject, "uploadId", false, add, (*server).uploadPart, []string{"partNumber"}},
+	{"UploadPartCopy", "PUT", onObject, "uploadId", true, add, (*server).copyPart, []string{"partNumber"}},
+	{"PutObject", "PUT", onObject, "", false, add, (*server).putObject, nil},
+	{"CopyObject", "PUT", onObject, "", true, add, (*server).copyObject, nil},
+	{"CreateMultipartUpload", "POST", onObject, "uploads", false, add, (*server).createUpload, nil},
+	{"CompleteMultipartUpload", "POST", onObject, "uploadId", false, add, (*server).completeUpload, nil},
+	{"AbortMultipartUpload", "DELETE", onObject, "uploadId", false, add, (*server).abortUpload, nil},
 	{"DeleteObject", "DELETE", onObject, "", false, write, (*server).deleteObject, []string{"versionId"}},
 
 	{"GetBucketLocation", "GET", onBucket, "location", false, read, (*server).getLocation, nil},
 	{"GetBucketVersioning", "GET", onBucket, "versioning", false, read, (*server).getVersioning, nil},
+	{"GetBucketCors", "GET", onBucket, "cors", false, read, (*server).getCORS, nil},
+	{"PutBucketCors", "PUT", onBucket, "cors", false, write, (*server).putCORS, nil},
+	{"DeleteBucketCors", "DELETE", onBucket, "cors", false, write, (*server).deleteCORS, nil},
 	{"ListMultipartUploads", "GET", onBucket, "uploads", false, read, (*server).listUploads,
 		listing("max-uploads", "key-marker", "upload-id-marker")},
 	{"ListObjectVersions", "GET", onBucket, "versions", false, read, (*server).listVersions,
@@ -73,6 +77,8 @@ var operations = []operation{
 		[]string{"prefix", "max-buckets", "continuation-token"}},
 }
 
+func (op *operation) changes() bool { return op.needs == add || op.needs == write }
+
 // amzHeaders are the x-amz headers that we honour, with the only values that we honour where that matters.
 // Names under x-amz-meta- and x-amz-checksum- are judged by the operations.
 var amzHeaders = map[string][]string{
@@ -80,6 +86,7 @@ var amzHeaders = map[string][]string{
 	"sdk-checksum-algorithm": nil, "metadata-directive": nil, "mp-object-size": nil,
 	"copy-source": nil, "copy-source-range": nil, "copy-source-if-match": nil, "copy-source-if-none-match": nil,
 	"copy-source-if-modified-since": nil, "copy-source-if-unmodified-since": nil,
+	"object-attributes": nil, "max-parts": nil, "part-number-marker": nil,
 
 	// These ask for nothing, or for what is so anyway.
 	"user-agent": nil, "api-version": nil, "te": nil, "request-payer": nil, "bypass-governance-retention": nil,

@@ -4,7 +4,7 @@
 // so that a request costs no catalog round trip but its own.
 //
 // It keeps to these rules:
-//   - Nothing is read or revealed, health aside, before the signature and the key's grant are checked.
+//   - Nothing is read or revealed, health and CORS rules aside, before the signature and the key's grant are checked.
 //   - A request with a parameter or an x-amz header that we do not honour is answered NotImplemented.
 //   - A request to a host that we do not know is refused, since its bucket may be in the host or in the path.
 //   - A body reaches io.EOF only if it is complete and matches every checksum that came with it.

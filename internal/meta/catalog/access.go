@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	cachedKeys  = 4096
-	cacheKeyFor = time.Second // the delay of a revocation, beyond the lag of this site's member
+	mostCached = 4096
+	cacheFor   = time.Second // the delay of a revocation, beyond the lag of this site's member
 )
 
 // accessRecord has no secret once revoked. It stays, so that a late creation cannot bring it back.
@@ -26,10 +26,13 @@ type accessRecord struct {
 	Unconfirmed bool `cbor:"5,keyasint,omitempty"`
 }
 
-type cachedKey struct {
-	key  *AccessKey
-	read time.Time
+// cached is a record as it was read a moment ago.
+type cached[T any] struct {
+	value T
+	read  time.Time
 }
+
+func (c cached[T]) fresh(now time.Time) bool { return now.Sub(c.read).Abs() < cacheFor }
 
 func encodeAccessKey(k *AccessKey) string {
 	return encode(accessRecord{k.Secret, k.Note, k.Created.UnixMilli(), k.Grants, k.Unconfirmed})
@@ -47,13 +50,15 @@ func decodeAccessKey(kv *keyValue) (*AccessKey, error) {
 	return &AccessKey{string(kv.Key[len(accessSpace):]), r.Secret, r.Note, fromMillis(r.Created), r.Grants, r.Unconfirmed}, nil
 }
 
+func (c *Catalog) newAccessKey(id, note string, grants map[string]Access) *AccessKey {
+	k := &AccessKey{ID: id, Secret: (rand.Text() + rand.Text())[:40], Note: note, Grants: maps.Clone(grants)}
+	c.date(&k.Created)
+	return k
+}
+
 // CreateAccessKey stores a new key with a random id and secret.
 func (c *Catalog) CreateAccessKey(ctx context.Context, note string, grants map[string]Access) (*AccessKey, error) {
-	k := &AccessKey{
-		ID: "RG" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40],
-		Note: note, Grants: maps.Clone(grants),
-	}
-	c.date(&k.Created)
+	k := c.newAccessKey("RG"+rand.Text()[:18], note, grants)
 	_, err := c.home().write(ctx, txn{
 		when: []clientv3.Cmp{unchanged(accessSpace+k.ID, nil)},
 		then: []clientv3.Op{clientv3.OpPut(accessSpace+k.ID, encodeAccessKey(k))},
@@ -64,12 +69,47 @@ func (c *Catalog) CreateAccessKey(ctx context.Context, note string, grants map[s
 	return k, nil
 }
 
+// PublicKey is the id of the access key that stands for everybody in a public bucket. Being a key, it is revoked,
+// cached, saved and restored as the others are. Nobody is told its secret.
+func PublicKey(bucket string) string { return "public/" + bucket }
+
+// Publish gives a bucket its PublicKey, until that is revoked or the bucket is deleted.
+func (c *Catalog) Publish(ctx context.Context, bucket string) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	k := c.newAccessKey(PublicKey(bucket), "anyone, with no signature", map[string]Access{bucket: ReadOnly})
+	for key := accessSpace + k.ID; ; {
+		b, err := c.readBucket(ctx, bucket)
+		if err != nil {
+			return err
+		}
+		seen, err := c.home().read(ctx, linearizable, one(key))
+		if err != nil {
+			return err
+		}
+		r, err := c.home().write(ctx, txn{
+			when: []clientv3.Cmp{unchanged(key, seen.first(0)), unchanged(bucketSpace+bucket, b.stored)},
+			then: []clientv3.Op{clientv3.OpPut(key, encodeAccessKey(k))},
+		})
+		if err != nil || r.Succeeded {
+			return err
+		}
+	}
+}
+
+// revocation succeeds, and does nothing, if there never was such a key.
+func (c *Catalog) revocation(id string) txn {
+	return txn{
+		when: []clientv3.Cmp{unchanged(accessSpace+id, nil)},
+		otherwise: []clientv3.Op{
+			clientv3.OpPut(accessSpace+id, encode(accessRecord{})), c.home().fence.SetNonce(lineage.Revocation, lineage.NewNonce()),
+		},
+	}
+}
+
 // RevokeAccessKey ends a key. Every gateway refuses it within a few seconds. Doing it twice is no error.
 func (c *Catalog) RevokeAccessKey(ctx context.Context, id string) error {
-	r, err := c.home().write(ctx, txn{
-		when:      []clientv3.Cmp{unchanged(accessSpace+id, nil)},
-		otherwise: []clientv3.Op{clientv3.OpPut(accessSpace+id, encode(accessRecord{})), c.home().fence.SetNonce(lineage.Revocation, lineage.NewNonce())},
-	})
+	r, err := c.home().write(ctx, c.revocation(id))
 	c.accessKeys.Remove(id)
 	if err == nil && r.Succeeded {
 		return ErrNoSuchAccessKey
@@ -106,8 +146,8 @@ func (c *Catalog) ConfirmAccessKey(ctx context.Context, id string) error {
 // The member counts only if it has a leader and is known to be up to date, so it cannot keep a revoked key alive.
 func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err error) {
 	now := c.now()
-	if cached, ok := c.accessKeys.Get(id); ok && now.Sub(cached.read).Abs() < cacheKeyFor {
-		return cached.key, nil
+	if known, _ := c.accessKeys.Get(id); known.fresh(now) {
+		return known.value, nil
 	}
 	err = c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
 		ctx, g := clientv3.WithRequireLeader(ctx), c.home()
@@ -125,7 +165,7 @@ func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err e
 		return err
 	})
 	if err == nil {
-		c.accessKeys.Add(k.ID, cachedKey{k, now})
+		c.accessKeys.Add(k.ID, cached[*AccessKey]{k, now})
 	}
 	return k, err
 }

@@ -35,7 +35,8 @@ type bucketRecord struct {
 	Spreading bool        `cbor:"5,keyasint,omitempty"` // some group may not enforce WriteOnce yet
 	Writer    uint64      `cbor:"6,keyasint"`           // random, so that a retry knows its own work
 
-	Unconfirmed bool `cbor:"7,keyasint,omitempty"`
+	Unconfirmed bool     `cbor:"7,keyasint,omitempty"`
+	Settings    Settings `cbor:"8,keyasint,omitempty"`
 
 	stored *keyValue
 }
@@ -60,7 +61,9 @@ func decodeBucket(kv *keyValue) (bucketRecord, error) {
 
 func (b bucketRecord) public(name string) Bucket {
 	writeOnce := b.WriteOnce && !b.Spreading
-	return Bucket{Name: name, Created: fromMillis(b.Created), WriteOnce: writeOnce, Unconfirmed: b.Unconfirmed && !writeOnce}
+	return Bucket{
+		Name: name, Created: fromMillis(b.Created), WriteOnce: writeOnce, Unconfirmed: b.Unconfirmed && !writeOnce, Settings: b.Settings,
+	}
 }
 
 // CreateBucket makes a bucket, or returns ErrBucketExists.
@@ -269,6 +272,10 @@ func (c *Catalog) advance(
 	then := []clientv3.Op{clientv3.OpPut(key, next.encode())}
 	if next.public(name).WriteOnce && !old.public(name).WriteOnce {
 		then = append(then, c.home().fence.SetNonce(lineage.WriteOnce, next.Writer))
+	}
+	if next.State == absent { // whoever takes the name next must not find it public
+		t := c.revocation(PublicKey(name))
+		then = append(then, clientv3.OpTxn(t.when, t.then, t.otherwise))
 	}
 	r, lost, err := c.home().send(ctx, txn{
 		when:      []clientv3.Cmp{unchanged(key, old.stored)},

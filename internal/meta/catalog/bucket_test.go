@@ -184,7 +184,7 @@ func TestAccessKeys(t *testing.T) {
 	other.now = func() time.Time { return now }
 	k, err := other.AccessKey(ctx, made.ID)
 	w.must(err)
-	if k.Secret != made.Secret || k.Access("own") != ReadWrite || k.Access("hr") != NoAccess || k.Access("x") != ReadOnly {
+	if k.Secret != made.Secret || k.Access("own", "k") != ReadWrite || k.Access("hr", "k") != NoAccess || k.Access("x", "k") != ReadOnly {
 		t.Fatalf("got %+v, want %+v", k, made)
 	}
 	if keys, err := w.AccessKeys(ctx); err != nil || len(keys) != 1 || keys[0].Note != "ana" {
@@ -193,7 +193,7 @@ func TestAccessKeys(t *testing.T) {
 
 	w.must(w.RevokeAccessKey(ctx, made.ID))
 	w.want(w.RevokeAccessKey(ctx, "other"), ErrNoSuchAccessKey)
-	now = now.Add(cacheKeyFor)
+	now = now.Add(cacheFor)
 	_, err = other.AccessKey(ctx, made.ID)
 	w.want(err, ErrNoSuchAccessKey)
 	if keys, err := w.AccessKeys(ctx); err != nil || len(keys) != 0 {

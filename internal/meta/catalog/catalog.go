@@ -60,7 +60,8 @@ import (
 // does not answer.
 type Catalog struct {
 	groups     []*group
-	accessKeys *lru.Cache[string, cachedKey]
+	accessKeys *lru.Cache[string, cached[*AccessKey]]
+	settings   *lru.Cache[string, cached[Settings]]
 	writeOnce  *lru.Cache[string, struct{}] // buckets; only a hint
 	now        func() time.Time
 	awaitClock func(context.Context) error // nil if now is the machine's
@@ -79,7 +80,8 @@ func New(groups []*clientv3.Client) *Catalog {
 			usable: []clientv3.Cmp{clientv3.Compare(clientv3.Value(stampKey), "=", stamp), f.Open()},
 		})
 	}
-	c.accessKeys, _ = lru.New[string, cachedKey](cachedKeys) // fails only for a size below 1
+	c.accessKeys, _ = lru.New[string, cached[*AccessKey]](mostCached) // fails only for a size below 1
+	c.settings, _ = lru.New[string, cached[Settings]](mostCached)
 	c.writeOnce, _ = lru.New[string, struct{}](writeOnceBuckets)
 	return c
 }

@@ -12,6 +12,7 @@ var (
 	ErrNoSuchAccessKey = errors.New("no such access key")
 	ErrPrecondition    = errors.New("the precondition does not hold")
 	ErrWriteOnce       = errors.New("the bucket forbids overwrites and deletes")
+	ErrAddOnly         = errors.New("this access key may not overwrite an object")
 	ErrPartChanged     = errors.New("a part was replaced while the upload was being completed")
 	ErrAbandoned       = errors.New("the write took so long that it was given up; send it again")
 	ErrFull            = errors.New("the catalog is full")

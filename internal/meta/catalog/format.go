@@ -138,6 +138,7 @@ type uploadRecord struct {
 	Started  int64    `cbor:"2,keyasint"`
 	Headers  Headers  `cbor:"3,keyasint,omitempty"`
 	Checksum Checksum `cbor:"4,keyasint,omitempty"`
+	Starter  string   `cbor:"5,keyasint,omitempty"`
 }
 
 // reference names the owner of the stripes that one commit brought.

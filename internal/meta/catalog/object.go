@@ -25,6 +25,8 @@ func (cond Condition) check(b bucketRecord, old *Object) error {
 		return nil
 	case cond.IfAbsent, cond.IfNot == old.ETag(), cond.IfMatch != "" && cond.IfMatch != "*" && cond.IfMatch != old.ETag():
 		return ErrPrecondition
+	case cond.AddOnly:
+		return ErrAddOnly
 	case b.WriteOnce:
 		return ErrWriteOnce
 	case b.Unconfirmed:

@@ -156,7 +156,7 @@ func (r *Restore) recallBuckets(ctx context.Context) error {
 }
 
 // laterBucket merges two records of a name. After a rollback their versions may be of different histories, so
-// a bucket that both have stays write-once if either says so.
+// a bucket that both have stays write-once if either says so, and has the settings that were made last.
 func laterBucket(a, b bucketRecord) bucketRecord {
 	if b.Version > a.Version {
 		a, b = b, a
@@ -164,6 +164,9 @@ func laterBucket(a, b bucketRecord) bucketRecord {
 	if a.State != absent && b.State != absent && b.WriteOnce && !a.WriteOnce {
 		a.WriteOnce = a.Created == b.Created
 		a.Unconfirmed = !a.WriteOnce
+	}
+	if a.Created == b.Created && b.Settings.Changed > a.Settings.Changed {
+		a.Settings = b.Settings
 	}
 	return a
 }
@@ -178,7 +181,7 @@ func (r *Restore) AddBucket(ctx context.Context, want Bucket) error {
 		return err
 	}
 	r.born[want.Name] = b.Born
-	next := laterBucket(b, bucketRecord{State: open, Created: want.Created.UnixMilli(), WriteOnce: want.WriteOnce})
+	next := laterBucket(b, bucketRecord{State: open, Created: want.Created.UnixMilli(), WriteOnce: want.WriteOnce, Settings: want.Settings})
 	next.Unconfirmed = cmp.Or(next.Unconfirmed, want.Unconfirmed)
 	if next == b {
 		return nil

@@ -129,3 +129,29 @@ func TestAPausedGroupOpensOnlyIfNoEditCanBeHalfMade(t *testing.T) {
 		w.want(r.Finish(ctx), map[bool]error{false: ErrUnavailable}[c.closed])
 	}
 }
+
+// Whichever of the backup and the groups has the later settings, those come back.
+func TestARestoreKeepsTheLatestSettings(t *testing.T) {
+	t.Parallel()
+	w := start(t, 2)
+	configure := func(rules string) Bucket {
+		w.must(w.Configure(ctx, bucket, func(s *Settings) { s.CORS = rules }))
+		b, err := w.Bucket(ctx, bucket)
+		w.must(err)
+		return *b
+	}
+	old, latest := configure("old"), configure("latest")
+	for _, c := range []struct {
+		erased      []int
+		saved, want Bucket
+	}{{[]int{0}, old, latest}, {[]int{0, 1}, old, old}, {[]int{0}, latest, latest}} {
+		w.erase(c.erased...)
+		r, err := w.BeginRestore(ctx, []bool{true, len(c.erased) == 2})
+		w.must(err)
+		w.must(r.AddBucket(ctx, c.saved))
+		w.must(r.Finish(ctx))
+		if got, err := w.Bucket(ctx, bucket); err != nil || *got != c.want {
+			t.Errorf("%+v: got %+v, %v", c, got, err)
+		}
+	}
+}

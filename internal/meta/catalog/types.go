@@ -19,6 +19,7 @@ type Bucket struct {
 	// Unconfirmed has the same effect, until an operator says that the bucket is not meant to be write-once.
 	// A restore sets it if it cannot know.
 	Unconfirmed bool
+	Settings    Settings
 }
 
 // Headers are what a client stores with an object and gets back.
@@ -75,6 +76,7 @@ type Condition struct {
 	IfAbsent bool   // If-None-Match: *
 	IfNot    string // an ETag without quotes that the key must not have
 	IfMatch  string // an ETag without quotes, or "*" for any; ErrNoSuchKey if the key is absent
+	AddOnly  bool   // the writer may replace nothing; ErrAddOnly if the key exists
 }
 
 // Upload is a multipart upload in progress.
@@ -84,6 +86,7 @@ type Upload struct {
 	Started     time.Time
 	Headers     Headers
 	Checksum    Checksum // the algorithm and kind asked for, with no value
+	Starter     string   // the access key that began it, if that is AddOnly
 }
 
 // Part is one uploaded part.
@@ -111,36 +114,4 @@ type Page[T any] struct {
 	Truncated bool
 	// If Truncated, the After and AfterUpload of the next page.
 	Next, NextUpload string
-}
-
-// Access is what a key may do in a bucket.
-type Access uint8
-
-// Each level includes those before it.
-const (
-	NoAccess Access = iota
-	ReadOnly
-	ReadWrite
-)
-
-// AnyBucket in AccessKey.Grants stands for every bucket that has no grant of its own.
-const AnyBucket = "*"
-
-// AccessKey is an S3 credential.
-type AccessKey struct {
-	ID      string
-	Secret  string
-	Note    string // whose it is
-	Created time.Time
-	Grants  map[string]Access // by bucket name
-	// Unconfirmed is set by a restore, which cannot know whether the key was revoked. Such a key opens nothing.
-	Unconfirmed bool
-}
-
-// Access says what the key may do in the bucket.
-func (k *AccessKey) Access(bucket string) Access {
-	if a, ok := k.Grants[bucket]; ok {
-		return a
-	}
-	return k.Grants[AnyBucket]
 }

@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+)
+
+// Settings are what can be changed about a bucket, and changed back. Each group's copy has them, and is read with
+// every key, so they must stay small.
+type Settings struct {
+	Changed int64  `cbor:"1,keyasint,omitempty"` // in Unix milliseconds. It only grows, so a restore can tell the latest
+	CORS    string `cbor:"2,keyasint,omitempty"` // S3's document
+}
+
+// Configure changes a bucket's settings. After ErrUnknown they may hold for some keys only, until the call is repeated.
+func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Settings)) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	defer c.settings.Remove(name)
+	for {
+		b, err := c.readBucket(ctx, name)
+		if err != nil {
+			return err
+		}
+		b, err = c.advance(ctx, name, b, func(b *bucketRecord) {
+			edit(&b.Settings)
+			b.Settings.Changed = max(c.now().UnixMilli(), b.Settings.Changed+1)
+		})
+		if errors.Is(err, errReread) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if err := c.spread(ctx, name, b); err != nil {
+			return unknown(err)
+		}
+		return nil
+	}
+}
+
+// Settings gives a bucket's, from a short-lived cache or this site's member. A bucket that does not exist has none.
+func (c *Catalog) Settings(ctx context.Context, name string) (Settings, error) {
+	now := c.now()
+	if known, _ := c.settings.Get(name); known.fresh(now) {
+		return known.value, nil
+	}
+	seen, err := c.home().read(ctx, local, one(bucketSpace+name))
+	if err != nil {
+		return Settings{}, err
+	}
+	b, err := decodeBucket(seen.first(0))
+	if err != nil || b.State == absent {
+		return Settings{}, err
+	}
+	c.settings.Add(name, cached[Settings]{b.Settings, now})
+	return b.Settings, nil
+}

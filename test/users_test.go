@@ -1,0 +1,94 @@
+package test
+
+import (
+	"crypto/md5"
+	_ "embed"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/chromedp/chromedp"
+
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+//go:embed testdata/map.html
+var mapPage []byte
+
+// One small lab, for what is set on a bucket or a key.
+func TestWhatAnArchivesUsersExpect(t *testing.T) {
+	x := startTools(t, strings.Fields(smallAndEager)...)
+	x.aPageReadsAndUploads()
+	x.writeOnceAsksFirst()
+}
+
+func (x tools) servePage() string {
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(mapPage) }))
+	x.t.Cleanup(site.Close)
+	return site.URL
+}
+
+func (x tools) aPageReadsAndUploads() {
+	const side = 1024
+	pixels := noise(side * side)
+	x.Must(os.WriteFile(filepath.Join(x.home, "scene.pgm"), fmt.Appendf(nil, "P5 %d %[1]d 255\n%s", side, pixels), 0o600))
+	x.run(nil, "gdal_translate", "-of", "COG", "-co", "COMPRESS=DEFLATE", "-co", "BLOCKSIZE=256", "scene.pgm", "scene.tif")
+	x.aws(0, "s3", "cp", "scene.tif", s3URL+"scene.tif")
+
+	page, b := x.servePage(), startBrowser(x.t, x.Cluster)
+	scene := x.url(1) + "/" + labtest.Bucket + "/scene.tif"
+	shows := func(call, want string) {
+		x.t.Helper()
+		b.await(fmt.Sprintf(`shows(() => %s, %q)`, call, want))
+		b.do(chromedp.Reload())
+	}
+	read := fmt.Sprintf("pixel(%q, 700, 300)", scene)
+	b.do(chromedp.Navigate(page))
+	shows(read, "Failed to fetch")
+	x.aws(0, "s3api", "put-bucket-cors", "--bucket", labtest.Bucket, "--cors-configuration", `{"CORSRules": [{"AllowedOrigins": ["`+page+
+		`"], "AllowedMethods": ["GET", "PUT"], "AllowedHeaders": ["*"], "ExposeHeaders": ["ETag", "Content-Range"]}]}`)
+	shows(read, "answered 403")
+	x.Run("bucket", "public", labtest.Bucket)
+	shows(read, fmt.Sprintf("pixel %d.", pixels[300*side+700]))
+
+	key := x.newKey("--add", labtest.Bucket+"/uploads/")
+	upload := func(name string) string {
+		signed, err := sdk.NewPresignClient(sdk.New(sdk.Options{
+			BaseEndpoint: new(x.url(2)), UsePathStyle: true, Region: key.Region,
+			Credentials: credentials.NewStaticCredentialsProvider(key.AccessKey, key.SecretKey, ""),
+		})).PresignPutObject(x.t.Context(), &sdk.PutObjectInput{Bucket: new(labtest.Bucket), Key: &name}, sdk.WithPresignExpires(time.Hour))
+		x.Must(err)
+		return fmt.Sprintf("upload(%q, 'from a browser')", signed.URL)
+	}
+	shows(upload("uploads/note"), fmt.Sprintf(`stored "%x"`, md5.Sum([]byte("from a browser"))))
+	if got := x.aws(0, "s3", "cp", s3URL+"uploads/note", "-"); got != "from a browser" {
+		x.t.Errorf("the upload holds %q", got)
+	}
+	shows(upload("uploads/note"), "answered 403")
+	shows(upload("elsewhere"), "answered 403")
+
+	b.do(chromedp.Navigate(x.servePage())) // which the rules do not name
+	shows(read, "Failed to fetch")
+	b.do(chromedp.Navigate(page))
+	x.Run("bucket", "private", labtest.Bucket)
+	shows(read, "answered 403")
+}
+
+func (x tools) writeOnceAsksFirst() {
+	o := load.Object{Key: "kept", Size: 10}
+	if _, err := x.Try("bucket", "write-once", labtest.Bucket); err == nil || !strings.Contains(err.Error(), "--yes") {
+		x.t.Errorf("with nobody to ask, got %v", err)
+	}
+	x.Must(x.Clients[0].Put(x.t.Context(), o))
+	x.Must(x.Clients[0].Put(x.t.Context(), o))
+	x.run(nil, "bash", "-c", fmt.Sprintf("echo %s | %s bucket write-once %[1]s --dir %[3]s", labtest.Bucket, labtest.Binary(x.t), x.Dir))
+	x.refused("AccessDenied", x.Clients[0].Put(x.t.Context(), o))
+}
