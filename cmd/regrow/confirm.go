@@ -76,7 +76,7 @@ func (f clusterFlags) confirm(
 type keyConfirmCmd struct {
 	clusterFlags
 	Keys []string `arg:"" optional:"" help:"The keys' ids."`
-	All  bool     `help:"Every key. First revoke again those that were revoked before the restore."`
+	All  bool     `help:"Every key but those of public buckets. First revoke again those that were revoked before the restore."`
 }
 
 func (*keyConfirmCmd) Help() string {
@@ -88,7 +88,9 @@ func (c *keyConfirmCmd) Run(ctx context.Context) error {
 	return c.confirm(c.Keys, c.All, func(cat *catalog.Catalog) (ids []string, _ error) {
 		keys, err := cat.AccessKeys(ctx)
 		for _, k := range keys {
-			ids = append(ids, k.ID)
+			if !strings.HasPrefix(k.ID, catalog.PublicKey("")) { // the name may have gone to another bucket
+				ids = append(ids, k.ID)
+			}
 		}
 		return ids, err
 	}, func(cat *catalog.Catalog, id string) error { return cat.ConfirmAccessKey(ctx, id) })

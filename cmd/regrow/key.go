@@ -107,9 +107,9 @@ func (c *keyCreateCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	key := catalog.NewAccessKey(c.Note, grants) // once, or a second try could leave a key that nobody knows of
 	return c.withCatalog(func(cat *catalog.Catalog) error {
-		key, err := cat.CreateAccessKey(ctx, c.Note, grants)
-		if err != nil {
+		if err := cat.CreateAccessKey(ctx, key); err != nil {
 			return err
 		}
 		info := describeKey(key)

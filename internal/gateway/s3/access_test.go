@@ -68,8 +68,8 @@ func TestEveryOperationNeedsASignatureAndAGrant(t *testing.T) {
 }
 
 func (f *fixture) key(grants map[string]catalog.Access) aws.Credentials {
-	k, err := f.catalog.CreateAccessKey(f.Context(), "", grants)
-	f.must(err)
+	k := catalog.NewAccessKey("", grants)
+	f.must(f.catalog.CreateAccessKey(f.Context(), k))
 	return aws.Credentials{AccessKeyID: k.ID, SecretAccessKey: k.Secret}
 }
 

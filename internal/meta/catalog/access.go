@@ -50,23 +50,19 @@ func decodeAccessKey(kv *keyValue) (*AccessKey, error) {
 	return &AccessKey{string(kv.Key[len(accessSpace):]), r.Secret, r.Note, fromMillis(r.Created), r.Grants, r.Unconfirmed}, nil
 }
 
-func (c *Catalog) newAccessKey(id, note string, grants map[string]Access) *AccessKey {
-	k := &AccessKey{ID: id, Secret: (rand.Text() + rand.Text())[:40], Note: note, Grants: maps.Clone(grants)}
-	c.date(&k.Created)
-	return k
+// NewAccessKey draws a random id and secret.
+func NewAccessKey(note string, grants map[string]Access) *AccessKey {
+	return &AccessKey{ID: "RG" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40], Note: note, Grants: maps.Clone(grants)}
 }
 
-// CreateAccessKey stores a new key with a random id and secret.
-func (c *Catalog) CreateAccessKey(ctx context.Context, note string, grants map[string]Access) (*AccessKey, error) {
-	k := c.newAccessKey("RG"+rand.Text()[:18], note, grants)
+// CreateAccessKey stores a new key. Doing it twice makes one key, and is no error.
+func (c *Catalog) CreateAccessKey(ctx context.Context, k *AccessKey) error {
+	c.date(&k.Created)
 	_, err := c.home().write(ctx, txn{
 		when: []clientv3.Cmp{unchanged(accessSpace+k.ID, nil)},
 		then: []clientv3.Op{clientv3.OpPut(accessSpace+k.ID, encodeAccessKey(k))},
 	})
-	if err != nil {
-		return nil, err
-	}
-	return k, nil
+	return err
 }
 
 // PublicKey is the id of the access key that stands for everybody in a public bucket. Being a key, it is revoked,
@@ -77,7 +73,8 @@ func PublicKey(bucket string) string { return "public/" + bucket }
 func (c *Catalog) Publish(ctx context.Context, bucket string) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	k := c.newAccessKey(PublicKey(bucket), "anyone, with no signature", map[string]Access{bucket: ReadOnly})
+	k := NewAccessKey("anyone, with no signature", map[string]Access{bucket: ReadOnly})
+	k.ID, k.Created = PublicKey(bucket), c.now()
 	for key := accessSpace + k.ID; ; {
 		b, err := c.readBucket(ctx, bucket)
 		if err != nil {

@@ -106,6 +106,8 @@ func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
 func (c *Catalog) DeleteBucket(ctx context.Context, name string) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
+	defer c.accessKeys.Remove(PublicKey(name))
+	defer c.settings.Remove(name)
 	for {
 		if err := c.tryDeleteBucket(ctx, name); !errors.Is(err, errReread) {
 			return err
@@ -273,7 +275,7 @@ func (c *Catalog) advance(
 	if next.public(name).WriteOnce && !old.public(name).WriteOnce {
 		then = append(then, c.home().fence.SetNonce(lineage.WriteOnce, next.Writer))
 	}
-	if next.State == absent { // whoever takes the name next must not find it public
+	if next.State == absent || old.State == absent { // a restore can leave a public key that has no bucket
 		t := c.revocation(PublicKey(name))
 		then = append(then, clientv3.OpTxn(t.when, t.then, t.otherwise))
 	}

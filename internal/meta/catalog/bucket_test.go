@@ -177,8 +177,9 @@ func TestABucketRetryKnowsItsOwnWork(t *testing.T) {
 func TestAccessKeys(t *testing.T) {
 	t.Parallel()
 	w := start(t, 2)
-	made, err := w.CreateAccessKey(ctx, "ana", map[string]Access{AnyBucket: ReadOnly, "own": ReadWrite, "hr": NoAccess})
-	w.must(err)
+	made := NewAccessKey("ana", map[string]Access{AnyBucket: ReadOnly, "own": ReadWrite, "hr": NoAccess})
+	w.must(w.CreateAccessKey(ctx, made))
+	w.must(w.CreateAccessKey(ctx, made))
 	now := time.Now()
 	other := w.gateway(func(c *call) (*pb.TxnResponse, error) { return c.send() })
 	other.now = func() time.Time { return now }

@@ -86,7 +86,8 @@ func TestABucketThatIsMadeAgainIsNoLongerWriteOnce(t *testing.T) {
 
 func TestAMemberThatIsBehindKeepsNoRevokedKeyAlive(t *testing.T) {
 	w := start(t, 1)
-	k, err := w.CreateAccessKey(ctx, "", nil)
+	k := NewAccessKey("", nil)
+	err := w.CreateAccessKey(ctx, k)
 	w.must(err)
 	started, rejoined, stalled := w.lagging(), w.lagging(), w.lagging()
 	w.confirmAll(rejoined)

@@ -162,7 +162,8 @@ func TestALaggingMemberCausesNoWrongAnswer(t *testing.T) {
 	w.must(w.Delete(ctx, bucket, "gone", Condition{}))
 	w.must(w.CreateBucket(ctx, "new", false))
 	newer, u := w.put("kept", "newer"), w.upload("parts")
-	k, err := w.CreateAccessKey(ctx, "", nil)
+	k := NewAccessKey("", nil)
+	err := w.CreateAccessKey(ctx, k)
 	w.must(err)
 
 	got, err := behind.Lookup(ctx, bucket, "kept")

@@ -157,3 +157,21 @@ func TestARestoreKeepsTheLatestSettings(t *testing.T) {
 		}
 	}
 }
+
+// A backup reads the buckets and then the keys, so it may have a public key and not its bucket.
+func TestANewBucketIsNeverPublic(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	w.must(w.Publish(ctx, bucket))
+	saved, err := w.AccessKeys(ctx)
+	w.must(err)
+	w.erase(0)
+	r, err := w.BeginRestore(ctx, []bool{true})
+	w.must(err)
+	_, err = r.AddAccessKeys(ctx, saved, false, true)
+	w.must(err)
+	w.must(r.Finish(ctx))
+	w.must(w.CreateBucket(ctx, bucket, false))
+	_, err = w.AccessKey(ctx, PublicKey(bucket))
+	w.want(err, ErrNoSuchAccessKey)
+}
