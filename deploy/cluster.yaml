@@ -23,6 +23,7 @@ hour_worth: 0            # the dollars that repair may spend on links to end an 
 cache: 32GiB             # of memory: each gateway's part of its site's cache of other sites' data (default: 0, none)
 node_memory: 3GB         # the most that a node uses, with its index; 512MB or more (default)
 gateway_memory: 16GiB    # the most that a gateway uses beside its cache, and only under load; 2GiB or more (default)
+access_log: 8GiB         # of each gateway's disk, for its logs of requests and commands; 100MB or more (default)
 
 timing:
   dead_after: 15m        # silence after which a node's fragments are rebuilt elsewhere (default)

@@ -3,11 +3,13 @@ package test
 import (
 	"crypto/md5"
 	_ "embed"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/chromedp/chromedp"
 
+	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -27,7 +30,9 @@ var mapPage []byte
 func TestWhatAnArchivesUsersExpect(t *testing.T) {
 	x := startTools(t, strings.Fields(smallAndEager)...)
 	x.aPageReadsAndUploads()
+	x.aDeleteLeavesATrace()
 	x.writeOnceAsksFirst()
+	x.commandsAreLogged()
 }
 
 func (x tools) servePage() string {
@@ -91,4 +96,57 @@ func (x tools) writeOnceAsksFirst() {
 	x.Must(x.Clients[0].Put(x.t.Context(), o))
 	x.run(nil, "bash", "-c", fmt.Sprintf("echo %s | %s bucket write-once %[1]s --dir %[3]s", labtest.Bucket, labtest.Binary(x.t), x.Dir))
 	x.refused("AccessDenied", x.Clients[0].Put(x.t.Context(), o))
+}
+
+// logged gives each entry as "who op key result".
+func (x tools) logged(args ...string) (lines []string, _ admin.Logged) {
+	var found admin.Logged
+	x.Must(json.Unmarshal(x.Run(slices.Concat([]string{"log"}, args, []string{"--json"})...), &found))
+	for _, e := range found.Entries {
+		lines = append(lines, strings.Join(strings.Fields(fmt.Sprintln(e.Who, e.Op, e.Key, e.Result)), " "))
+	}
+	return lines, found
+}
+
+func (x tools) aDeleteLeavesATrace() {
+	user := x
+	user.key = x.newKey("--write", labtest.Bucket+"/old/")
+	user.aws(0, "s3api", "put-object", "--bucket", labtest.Bucket, "--key", "old/a")
+	user.aws(1, "s3api", "delete-objects", "--bucket", labtest.Bucket, "--delete", `{"Objects": [{"Key": "old/a"}, {"Key": "scene.tif"}]}`)
+	gateways := labtest.Names(x.Processes("gateway", x.Sites[1]))
+	x.Lab("kill", gateways...)
+	if _, found := x.logged("access"); !slices.Equal(found.Silent, gateways) {
+		x.t.Errorf("with %v down, %v are said to be silent", gateways, found.Silent)
+	}
+	x.Lab("start", gateways...)
+
+	who := user.key.AccessKey
+	want := []string{who + " PutObject old/a OK", who + " DeleteObjects OK", who + " DeleteObjects old/a OK", who + " DeleteObjects scene.tif AccessDenied"}
+	want = append(want, slices.Repeat([]string{"Gap the gateway crashed, and its last changes may be missing"}, len(gateways))...)
+	x.Eventually("the log has the delete", func() error {
+		if got, _ := x.logged("access", labtest.Bucket, "--changes", "--key", who, "--since", "1h"); !slices.Equal(got, want) {
+			return fmt.Errorf("got %q", got)
+		}
+		return nil
+	})
+	all := string(x.Run("log", "access", "--limit", "1000")) + string(x.Run("log", "access", "--limit", "1000", "--json"))
+	if !strings.Contains(all, "public/"+labtest.Bucket) || !strings.Contains(all, "uploads/note") || strings.Contains(all, "X-Amz") {
+		x.t.Errorf("the access log is\n%s", all)
+	}
+}
+
+func (x tools) commandsAreLogged() {
+	x.Lab("kill", labtest.Names(x.Processes("meta", ""))...)
+	x.Try("budget", "1MB", "--from", "nowhere")
+	x.Lab("destroy", labtest.Names(x.Processes("gateway", x.Sites[0]))...)
+	lines, _ := x.logged("commands")
+	got := strings.Join(lines, "\n")
+	for text, n := range map[string]int{
+		"bucket public " + labtest.Bucket + " --dir " + x.Dir + " OK": 1, "bucket write-once": 2, "nothing was changed": 1,
+		"key create": 2, `no site named "nowhere"`: 1, " log ": 0, admin.Started: 0,
+	} {
+		if strings.Count(got, text) != n {
+			x.t.Errorf("want %q %d times in\n%s", text, n, got)
+		}
+	}
 }

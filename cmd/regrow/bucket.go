@@ -11,7 +11,7 @@ import (
 )
 
 type bucketCmd struct {
-	List      bucketListCmd      `cmd:"" help:"List the buckets and their settings."`
+	List      bucketListCmd      `cmd:"" log:"no" help:"List the buckets and their settings."`
 	Public    bucketPublicCmd    `cmd:"" help:"Let anyone read a bucket's objects, with no key."`
 	Private   bucketPrivateCmd   `cmd:"" help:"End the public reading of a bucket."`
 	WriteOnce bucketWriteOnceCmd `cmd:"" help:"Forbid overwrites and deletes in a bucket, for good."`

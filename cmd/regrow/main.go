@@ -36,10 +36,11 @@ type commands struct {
 	Budget  budgetCmd  `cmd:"" group:"operate" help:"Set how fast repair may use the links."`
 	Drain   drainCmd   `cmd:"" group:"operate" help:"Move everything off some nodes."`
 	Reclaim reclaimCmd `cmd:"" group:"operate" help:"Let the erasing of unreferenced data go on after it has stopped."`
-	Status  statusCmd  `cmd:"" group:"operate" help:"Show how the cluster is."`
-	Check   checkCmd   `cmd:"" group:"operate" help:"Name the objects that are unreadable or lack a fragment."`
-	Explain explainCmd `cmd:"" group:"operate" help:"Show where an object is, and what repairing it would take."`
-	Console consoleCmd `cmd:"" group:"operate" help:"Serve the web console, and the metrics of the whole cluster."`
+	Status  statusCmd  `cmd:"" group:"operate" log:"no" help:"Show how the cluster is."`
+	Check   checkCmd   `cmd:"" group:"operate" log:"no" help:"Name the objects that are unreadable or lack a fragment."`
+	Explain explainCmd `cmd:"" group:"operate" log:"no" help:"Show where an object is, and what repairing it would take."`
+	Log     logCmd     `cmd:"" group:"operate" help:"Show who did what: S3 requests, and operators' commands."`
+	Console consoleCmd `cmd:"" group:"operate" log:"no" help:"Serve the web console, and the metrics of the whole cluster."`
 }
 
 var groups = []kong.Group{
@@ -64,7 +65,7 @@ func main() {
 		kong.Writers(os.Stdout, os.Stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 	)
-	if err := command.Run(); err != nil {
+	if err := runLogged(ctx, command); err != nil {
 		fmt.Fprintln(os.Stderr, "regrow:", err)
 		os.Exit(1)
 	}

@@ -1,6 +1,6 @@
 // Package gateway is the role that faces clients and other sites. It puts S3 in front of the catalog
 // and the archive, runs the site's relay, and gathers the cluster's status. One gateway in each
-// site also checks the catalog against the nodes, and takes backups, and they share the recoding. It stores nothing else.
+// site also checks the catalog against the nodes, and takes backups, and they share the recoding. Beside backups, it stores only its logbook.
 package gateway
 
 import (
@@ -20,6 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/gateway/check"
 	"github.com/regrow-archive/regrow/internal/gateway/expiry"
+	"github.com/regrow-archive/regrow/internal/gateway/logbook"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
 	"github.com/regrow-archive/regrow/internal/gateway/object"
 	"github.com/regrow-archive/regrow/internal/gateway/recode"
@@ -46,7 +47,7 @@ type Config struct {
 	Map      *clustermap.Map
 	S3       s3.Options // with the catalog and the keys; the gateway adds the rest
 	Wall     clock.Wall
-	Dir      string // for backups
+	Dir      string // for backups and the logbook
 	Log      *slog.Logger
 }
 
@@ -64,6 +65,7 @@ type Gateway struct {
 	doomed       *check.Doomed
 	certificates expiry.Watch
 	backups      recovery.Schedule
+	logbook      *logbook.Book
 
 	leaders [256]atomic.Int32             // by site: the healer that answered last
 	saved   atomic.Pointer[report.Totals] // the totals that were last made durable for a status
@@ -100,6 +102,8 @@ func New(c Config) *Gateway {
 		Cluster: g.metadata, Self: c.Self, Dir: c.Dir, Now: g.clock.Now, Log: c.Log,
 		OnDuty: func() bool { return g.relay.First() && c.Map.Snapshot().Founded() },
 	}
+	g.logbook = g.newLogbook()
+	g.S3.Record = g.logbook.Add
 	g.S3.Cluster, g.S3.Archive, g.S3.Live, g.S3.Ready = c.Cluster, g.archive, g.Live, g.Ready
 	m := memory.Of(c.Cluster()) // slow clients may hold half
 	g.S3.SlowUploads, g.S3.SlowDownloads = m.Uploads/2/object.ShortRun, max(m.LargeDownloads/2/(2*stripe.MaxRun), 1)
@@ -155,6 +159,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	rest, stopRest := context.WithCancel(context.WithoutCancel(ctx))
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	wg.Go(func() { g.logbook.Run(rest) })
 	wg.Go(func() { g.Map.Follow(rest) })
 	wg.Go(func() { g.S3.Catalog.Watch(rest) })
 	wg.Go(func() { g.watcher.Run(rest) })

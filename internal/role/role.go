@@ -167,6 +167,7 @@ func (p *Process) gateway(ctx context.Context) error {
 		Dir: p.Dir,
 	})
 	p.Metrics.SetHealth(g.Ready)
+	p.Metrics.Unlogged(g.Unlogged)
 	p.Metrics.Admission(g.S3.Gate.State)
 	p.Metrics.Links(p.Cluster().Sites, p.Self.Site, g.Sent)
 	return g.Run(ctx, inside, outside)

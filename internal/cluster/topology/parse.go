@@ -67,7 +67,8 @@ type parser struct {
 
 func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "local_parities", "repair_share", "cache", "scrub_rate",
-		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload", "backups")
+		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload", "backups",
+		"access_log")
 	if version := v.need("version", "1"); version.text("") != strconv.Itoa(Version) {
 		if version.present() {
 			v.doc.problems = nil // another version has other settings
@@ -96,6 +97,11 @@ func (p *parser) file(v value) {
 	c.NodeMemory = amount[units.Size](memory, DefaultNodeMemory)
 	if c.NodeMemory < LeastNodeMemory {
 		memory.errorf("node_memory is %s; use 512MB or more, and 3GB for a large disk that seeks", memory.text(""))
+	}
+	space := v.get("access_log")
+	c.AccessLog = amount[units.Size](space, DefaultAccessLog)
+	if c.AccessLog < leastAccessLog {
+		space.errorf("access_log is %s; use 100MB or more", space.text(""))
 	}
 	share := v.get("repair_share")
 	c.RepairShare = share.number(0.5)

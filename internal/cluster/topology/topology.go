@@ -59,6 +59,7 @@ type Cluster struct {
 	CopiesUpTo    int64   // the size of the largest object that is kept as whole copies; zero codes them all
 	CacheBytes    int64   // each gateway's part of its site's cache of data from other sites
 	GatewayMemory int64   // what each gateway may use beside its cache, from its next start
+	AccessLog     int64   // the disk space for each gateway's logs of requests and commands
 	NodeMemory    int64   // what each node may use, its index included, from its next start
 	Quota         int64   // bytes that the database of each etcd member may take, from its next start
 	ScrubRate     int64   // bytes a second that each node reads to find rot
@@ -92,6 +93,8 @@ type Network interface {
 // The default is what 16 gateways need for 5 GB/s of writes, when a stripe takes seconds to store.
 const (
 	DefaultGatewayMemory = 16 << 30
+	DefaultAccessLog     = 8 << 30
+	leastAccessLog       = 100e6
 	leastGatewayMemory   = 2 << 30
 )
 

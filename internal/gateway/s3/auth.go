@@ -86,6 +86,8 @@ func (s *server) authenticate(r *request) (err error) {
 	if err := s.signatures[form](r.fiber); err != nil {
 		return err
 	}
+	// Only now: what a client that failed gave as its key's id may be its secret.
+	r.who = utils.ContextKeyAccount.Get(r.fiber).(auth.Account).Access
 	if form.presigned {
 		// versitygw would honour a URL from now until a week after any date.
 		if signed, _ := time.Parse("20060102T150405Z", r.query("X-Amz-Date")); time.Until(signed) > maxClockSkew {
@@ -101,8 +103,8 @@ func (s *server) authenticate(r *request) (err error) {
 			return err
 		}
 	}
-	if id := utils.ContextKeyAccount.Get(r.fiber).(auth.Account).Access; id != s.RootAccess {
-		r.caller, err = s.Catalog.AccessKey(s.ctx, id)
+	if r.who != s.RootAccess {
+		r.caller, err = s.Catalog.AccessKey(s.ctx, r.who)
 		return err
 	}
 	r.caller = rootKey
@@ -117,6 +119,8 @@ func (s *server) asAnyone(r *request) (err error) {
 	r.caller, err = s.Catalog.AccessKey(r.ctx, catalog.PublicKey(r.bucket))
 	if errors.Is(err, catalog.ErrNoSuchAccessKey) {
 		return errAccessDenied
+	} else if err == nil {
+		r.who = r.caller.ID
 	}
 	return err
 }

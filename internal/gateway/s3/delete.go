@@ -3,10 +3,12 @@ package s3
 import (
 	"cmp"
 	"errors"
+	"net/http"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/internal/gateway/logbook"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -69,18 +71,26 @@ func (s *server) deleteObjects(r *request) error {
 		Code, Message string `xml:",omitempty"`
 	}
 	var result struct{ Deleted, Error []outcome }
+	var gone error
 	for i, err := range s.deleteAll(r, batch.Object) {
 		o := outcome{Key: batch.Object[i].Key, VersionID: batch.Object[i].VersionID}
+		logged := logbook.Entry{Key: o.Key, Status: http.StatusOK, Result: succeeded}
+		if errors.Is(err, catalog.ErrNoSuchBucket) {
+			gone = err
+		}
 		switch {
-		case errors.Is(err, catalog.ErrNoSuchBucket):
-			return err
 		case err != nil:
 			told := translate(err).BaseError()
 			o.Code, o.Message = told.Code, told.Description
+			logged.Status, logged.Result = told.HTTPStatusCode, told.Code
 			result.Error = append(result.Error, o)
 		case !batch.Quiet:
 			result.Deleted = append(result.Deleted, o)
 		}
+		r.batch = append(r.batch, logged)
+	}
+	if gone != nil {
+		return gone
 	}
 	return r.writeXML("DeleteResult", result)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
+	"github.com/regrow-archive/regrow/internal/gateway/logbook"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -41,6 +42,11 @@ type request struct {
 	caller      *catalog.AccessKey
 	body        payload
 	ticket      *admission.Ticket
+
+	// For the access log.
+	who, copied string
+	began       bool            // a change
+	batch       []logbook.Entry // the Key, Status and Result of each
 }
 
 func (s *server) handle(c *fasthttp.RequestCtx) {
@@ -48,10 +54,11 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 	view := s.fiber.AcquireCtx(c)
 	defer s.fiber.ReleaseCtx(view)
 	conn := underlying(c.Conn())
-	r := &request{http: c, fiber: view, conn: conn, ctx: conn.ctx, op: "Other", body: payload{err: io.EOF}}
+	r := &request{http: c, fiber: view, conn: conn, ctx: conn.ctx, op: unrouted, body: payload{err: io.EOF}}
 	c.Response.Header.DisableNormalizing() // clients keep the case of user metadata's names
 	r.set("x-amz-request-id", id)
 
+	result := succeeded
 	if err := s.answer(r); err != nil {
 		if context.Cause(r.ctx) == errClientGone {
 			err = errClientGone
@@ -61,6 +68,7 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 			s.complain(r.op, r.bucket, r.key, err)
 		}
 		writeError(c, told, id)
+		result = told.BaseError().Code
 	}
 	if w := r.body.wire; w != nil && w.seated {
 		s.stallSeats.Release(1)
@@ -68,6 +76,9 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 	if n := c.Request.Header.ContentLength(); r.hasBody() && (n < 0 || n > prefetched) && !r.body.complete() {
 		c.SetConnectionClose()
 		conn.unread.Store(true)
+	}
+	if s.Record != nil && r.op != "" {
+		s.record(r, id, result, time.Since(start))
 	}
 	if s.Observe != nil && r.op != "" {
 		s.Observe(r.op, c.Response.StatusCode(), time.Since(start))
@@ -132,6 +143,7 @@ func (s *server) answer(r *request) (err error) {
 		return err
 	}
 	defer r.ticket.Leave()
+	r.began = op.changes()
 	return op.run(s, r)
 }
 

@@ -11,6 +11,7 @@
 //   - No byte of an object is sent before a linearizable lookup has confirmed its version, unless it can never change.
 //   - A read that fails after its first byte breaks the connection.
 //   - A request is admitted or refused before it reads its body or takes memory, and ends when its client has gone.
+//   - Every request is recorded before its answer starts, and never with its query, which may hold a signature.
 //
 // docs/s3.md lists the operations and the limits.
 package s3
@@ -35,6 +36,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
+	"github.com/regrow-archive/regrow/internal/gateway/logbook"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
@@ -66,6 +68,7 @@ type Options struct {
 
 	Ready, Live func() error                                    // answer GET /healthz and /livez
 	Observe     func(op string, status int, took time.Duration) // as each answer starts; may be nil
+	Record      func(logbook.Kind, ...logbook.Entry)            // likewise
 	Log         *slog.Logger
 
 	timeout time.Duration // for tests

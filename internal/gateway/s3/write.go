@@ -201,7 +201,9 @@ func (r *request) source() (source, error) {
 		return source{}, invalidArgument("x-amz-copy-source must be a URL-encoded bucket/key.")
 	case r.hasBody():
 		return source{}, s3err.GetAPIError(s3err.ErrNonEmptyRequestBody)
-	case !r.caller.Access(bucket, key).Allows(read):
+	}
+	r.copied = bucket + "/" + key
+	if !r.caller.Access(bucket, key).Allows(read) {
 		return source{}, errAccessDenied
 	}
 	return source{bucket, key}, checkVersion(version)

@@ -98,6 +98,13 @@ func (p *Process) Admission(state func() admission.State) {
 	}, func() float64 { return float64(state().Refused) }))
 }
 
+// Unlogged exports what a gateway's access log has lost.
+func (p *Process) Unlogged(entries func() int64) {
+	p.own.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "regrow_access_log_lost_total", Help: "Requests and commands that could not be written to the access log.",
+	}, func() float64 { return float64(entries()) }))
+}
+
 // Links exports what a gateway has sent to each other site. The status has the sums for each site,
 // but those fall when one gateway restarts, which Prometheus would take for a burst.
 func (p *Process) Links(sites []*topology.Site, from topology.SiteID, sent func(to topology.SiteID) (foreground, repair int64)) {

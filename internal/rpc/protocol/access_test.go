@@ -66,6 +66,8 @@ var doors = []door{
 	opensFor(Inspect, gateway, admin),
 	opensFor(Time, gateway, healer, farHealer, admin),
 	opensFor(PollGateway, healer),
+	opensFor(LogCommand, admin),
+	opensFor(SearchLog, admin),
 	opensFor(Status, admin, console),
 	opensFor(SiteStatus, gateway),
 }

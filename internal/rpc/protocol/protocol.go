@@ -14,6 +14,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/gateway/logbook"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -65,6 +66,8 @@ var (
 	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin)
 	Time        = endpoint[wire.Empty, int64]("time", gateway, healer, farHealer, admin) // by its own clock, in Unix milliseconds
 	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
+	LogCommand  = endpoint[logbook.Entry, wire.Empty]("log-command", admin)
+	SearchLog   = endpoint[logbook.Query, []logbook.Entry]("search-log", admin)
 	Status      = endpoint[StatusRequest, report.Status]("status", admin, console)
 )
 

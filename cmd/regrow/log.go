@@ -1,0 +1,161 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"os"
+	"os/user"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/regrow-archive/regrow/internal/gateway/logbook"
+	"github.com/regrow-archive/regrow/internal/ops/admin"
+)
+
+// runLogged runs a command. One that has clusterFlags goes into that cluster's log, before it starts and when it has
+// ended, unless it is tagged log:"no" because it only looks. A cluster in trouble must be operable, so it runs either way.
+func runLogged(ctx context.Context, command *kong.Context) error {
+	selected := command.Selected()
+	flags, operates := selected.Target.Addr().Interface().(interface{ path() string })
+	if !operates || selected.Tag.Get("log") == "no" {
+		return command.Run()
+	}
+	cluster, err := admin.Open(flags.path())
+	if err != nil {
+		return command.Run() // which needs no cluster, or says what is wrong
+	}
+	defer cluster.Close()
+	start := time.Now()
+	e := logbook.Entry{ID: rand.Text()[:16], Who: operator(), Op: fmt.Sprintf("%.1000s", strings.Join(command.Args, " ")), Result: admin.Started}
+	before := cluster.LogCommand(ctx, e)
+	err = command.Run()
+	e.Result, e.Millis = "OK", time.Since(start).Milliseconds()
+	if err != nil {
+		e.Result = fmt.Sprintf("%.500s", err)
+	}
+	if after := cluster.LogCommand(context.WithoutCancel(ctx), e); before != nil && after != nil {
+		fmt.Fprintf(os.Stderr, "No gateway has logged this command (%v).\n", after)
+	}
+	return err
+}
+
+// operator is only this machine's word: all operators share one certificate.
+func operator() string {
+	name := "unknown"
+	if u, err := user.Current(); err == nil {
+		name = u.Username
+	}
+	host, _ := os.Hostname()
+	return cmp.Or(os.Getenv("SUDO_USER"), name) + "@" + host
+}
+
+type logCmd struct {
+	Access   logAccessCmd   `cmd:"" log:"no" help:"Show S3 requests: who asked for what, and the result."`
+	Commands logCommandsCmd `cmd:"" log:"no" help:"Show the commands that operators have run."`
+}
+
+func (*logCmd) Help() string { return example("regrow log access imagery/2027/ --changes") }
+
+type logFlags struct {
+	clusterFlags
+	Since  moment `help:"From this time on: so long ago, such as 2h, or in UTC, such as 2027-01-05T10:30." placeholder:"TIME"`
+	Before moment `help:"Up to this time." placeholder:"TIME"`
+	Limit  int    `help:"Show only so many of the latest; at most 1,000." default:"50"`
+}
+
+// moment is a beginning of a time in the logbook's layout.
+type moment string
+
+func (m *moment) UnmarshalText(text []byte) error {
+	if ago, err := time.ParseDuration(string(text)); err == nil {
+		*m = moment(time.Now().Add(-ago).UTC().Format(logbook.TimeLayout))
+		return nil
+	}
+	if _, err := time.Parse(logbook.TimeLayout[:min(len(text), len(logbook.TimeLayout))], string(text)); err != nil {
+		return fmt.Errorf("%q is no time; write 2h, 2027-01-05 or 2027-01-05T10:30", text)
+	}
+	*m = moment(text)
+	return nil
+}
+
+// show prints what a query finds, with cells for what follows each entry's time.
+func (f logFlags) show(ctx context.Context, q logbook.Query, heading string, cells func(logbook.Entry) []string) error {
+	if f.Limit < 1 || f.Limit > logbook.MostFound/2 {
+		return fmt.Errorf("--limit must be from 1 to %d; go further back with --before", logbook.MostFound/2)
+	}
+	cluster, err := admin.Open(f.path())
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	q.Since, q.Before, q.Limit = string(f.Since), string(f.Before), f.Limit
+	found, err := cluster.SearchLogs(ctx, q)
+	if err != nil {
+		return err
+	}
+	return f.print(found, func(w io.Writer) {
+		fmt.Fprintf(w, "TIME\t%s\n", heading)
+		var notes []string
+		for _, e := range found.Entries {
+			if e.Op == logbook.Gap {
+				notes = append(notes, fmt.Sprintf("A gap at %s before %s: %s.", e.Gateway, e.Time, e.Result))
+				continue
+			}
+			line := []string{e.Time}
+			for _, cell := range cells(e) {
+				quoted := strconv.Quote(cmp.Or(cell, "-")) // clients chose some of them, and they go to a terminal
+				line = append(line, quoted[1:len(quoted)-1])
+			}
+			fmt.Fprintln(w, strings.Join(line, "\t"))
+		}
+		if len(found.Silent) > 0 {
+			notes = append(notes, "These gateways did not answer, so their entries are missing: "+strings.Join(found.Silent, ", "))
+		}
+		for _, note := range notes {
+			fmt.Fprintln(w, note)
+		}
+	})
+}
+
+type logAccessCmd struct {
+	Within string `arg:"" optional:"" name:"bucket[/prefix]" help:"Only requests for these objects."`
+	logFlags
+	Key     string `help:"Only those made with this access key."`
+	Request string `help:"Only the one with this x-amz-request-id." placeholder:"ID"`
+	Changes bool   `help:"Only writes and deletes."`
+}
+
+func (*logAccessCmd) Help() string {
+	return "Each gateway keeps the requests that it served, and all are asked. --json has more about each.\n\n" +
+		example("regrow log access imagery/2027/tile.tif --changes", "regrow log access --key RG7JQ2M4XKD5TB3AW6ZC --since 2h")
+}
+
+func (c *logAccessCmd) Run(ctx context.Context) error {
+	q := logbook.Query{Kinds: []logbook.Kind{logbook.Changes}, ID: c.Request, Who: c.Key}
+	q.Bucket, q.Prefix, _ = strings.Cut(c.Within, "/")
+	if !c.Changes {
+		q.Kinds = append(q.Kinds, logbook.Reads)
+	}
+	return c.show(ctx, q, "REQUEST\tKEY\tCLIENT\tOPERATION\tRESULT\tOBJECT", func(e logbook.Entry) []string {
+		return []string{e.ID, e.Who, e.Client, e.Op, e.Result, e.Bucket + "/" + e.Key}
+	})
+}
+
+type logCommandsCmd struct{ logFlags }
+
+func (*logCommandsCmd) Help() string {
+	return "The gateways keep every command that can change something. One that shows as started has not ended, or was killed.\n\n" +
+		example("regrow log commands --since 24h")
+}
+
+func (c *logCommandsCmd) Run(ctx context.Context) error {
+	return c.show(ctx, logbook.Query{Kinds: []logbook.Kind{logbook.Commands}}, "WHO\tCOMMAND\tRESULT", func(e logbook.Entry) []string {
+		return []string{e.Who, e.Op, e.Result}
+	})
+}

@@ -1,0 +1,32 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/gateway/logbook"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+// newLogbook also has the gateway take operators' commands into it, and answer their searches.
+func (g *Gateway) newLogbook() *logbook.Book {
+	book := logbook.New(logbook.Config{
+		Dir: filepath.Join(g.Dir, "logbook"), Gateway: g.Self.Name, Log: g.Log,
+		Space: func() int64 { return cmp.Or(g.Cluster().AccessLog, topology.DefaultAccessLog) },
+	})
+	protocol.LogCommand.Handle(g.server, func(_ context.Context, e *logbook.Entry) (*wire.Empty, error) {
+		book.Add(logbook.Commands, *e)
+		return new(wire.Empty), nil
+	})
+	protocol.SearchLog.Handle(g.server, func(ctx context.Context, q *logbook.Query) (*[]logbook.Entry, error) {
+		found, err := book.Search(ctx, q)
+		return &found, err
+	})
+	return book
+}
+
+// Unlogged counts the requests and commands that the logbook has lost.
+func (g *Gateway) Unlogged() int64 { return g.logbook.Lost() }

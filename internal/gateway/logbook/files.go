@@ -1,0 +1,199 @@
+package logbook
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// MostFound bounds one search, so that its answer fits in a message.
+	MostFound = 2000
+	readBytes = 1 << 20
+)
+
+func (s *series) path(number int) string {
+	return filepath.Join(s.Dir, fmt.Sprintf("%s-%08d.jsonl", s.kind, number))
+}
+
+// numbers gives those of the files, the newest first.
+func (s *series) numbers() (numbers []int, _ error) {
+	files, err := os.ReadDir(s.Dir)
+	for _, f := range slices.Backward(files) {
+		var n int
+		if fmt.Sscanf(f.Name(), string(s.kind)+"-%d", &n); f.Name() == filepath.Base(s.path(n)) {
+			numbers = append(numbers, n)
+		}
+	}
+	return numbers, err
+}
+
+func (s *series) write(text []byte) error {
+	if len(text) == 0 {
+		return nil
+	}
+	if limit := s.Space() * percentOfSpace[s.kind] / 100 / filesKept; s.file == nil || s.size >= limit {
+		s.close()
+		if err := s.open(limit); err != nil {
+			return err
+		}
+	}
+	n, err := s.file.Write(text)
+	s.size += int64(n)
+	if file := s.file; s.kind != Reads && !s.syncDue.Swap(true) {
+		time.AfterFunc(syncAfter, func() {
+			s.syncDue.Store(false)
+			file.Sync() // if it was closed meanwhile, that has synced it
+		})
+	}
+	return err
+}
+
+// open goes on with the newest file if that has room, so that restarts and failures push nothing out.
+func (s *series) open(limit int64) error {
+	numbers, err := s.numbers()
+	if err != nil {
+		return err
+	}
+	next := 1
+	if len(numbers) > 0 {
+		next = numbers[0]
+	}
+	var size int64
+	if info, err := os.Stat(s.path(next)); err == nil {
+		size = info.Size()
+	}
+	if size >= limit {
+		next, size = next+1, 0
+	}
+	for _, n := range numbers {
+		if n <= next-filesKept {
+			err = cmp.Or(err, os.Remove(s.path(n)))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if s.file, err = os.OpenFile(s.path(next), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil && size > 0 {
+		_, err = s.file.WriteString("\n") // its last line may be torn
+	}
+	s.size = size
+	return err
+}
+
+func (s *series) close() {
+	if s.file != nil {
+		s.file.Sync() // a disk that fails it fails the next write too
+		s.file.Close()
+	}
+	s.file = nil
+	s.syncDue.Store(false)
+}
+
+// Query selects entries. An empty field selects all, and a Gap is selected by its time alone.
+type Query struct {
+	Kinds                   []Kind
+	Since, Before           string // as in TimeLayout, or a beginning of that
+	ID, Who, Bucket, Prefix string
+	Limit                   int
+}
+
+func (q *Query) selects(e Entry) bool {
+	is := func(wanted, got string) bool { return wanted == "" || wanted == got }
+	return e.Op == Gap || is(q.ID, e.ID) && is(q.Who, e.Who) && is(q.Bucket, e.Bucket) && strings.HasPrefix(e.Key, q.Prefix)
+}
+
+// Latest sorts entries by time, and keeps as many of the last as the query wants.
+func (q *Query) Latest(entries []Entry) []Entry {
+	slices.SortStableFunc(entries, func(a, b Entry) int { return strings.Compare(a.Time, b.Time) })
+	return entries[max(0, len(entries)-q.limit()):]
+}
+
+func (q *Query) limit() int { return min(max(q.Limit, 1), MostFound) }
+
+// Search gives the Latest entries that a query selects.
+func (b *Book) Search(ctx context.Context, q *Query) (all []Entry, _ error) {
+	for _, kind := range q.Kinds {
+		s := b.series[kind]
+		if s == nil {
+			return nil, fmt.Errorf("this gateway keeps no log of %s", kind)
+		}
+		found, err := s.search(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		slices.Reverse(found)
+		all = append(all, found...)
+	}
+	return q.Latest(all), nil
+}
+
+func (s *series) search(ctx context.Context, q *Query) (found []Entry, _ error) {
+	// Looking for some text is far quicker than decoding, and passes over most lines.
+	clue, _ := json.Marshal(cmp.Or(q.ID, q.Prefix, q.Who, q.Bucket))
+	clue = clue[:len(clue)-1]
+	done := false
+	numbers, err := s.numbers()
+	for i := 0; i < len(numbers) && err == nil && !done; i++ {
+		err = backwards(ctx, s.path(numbers[i]), func(line []byte) bool {
+			_, rest, _ := bytes.Cut(line, []byte(`"time":"`))
+			at, _, whole := bytes.Cut(rest, []byte(`"`))
+			var e Entry
+			switch {
+			case !whole: // it is torn, and has a Gap after it
+			case string(at) < q.Since:
+				done = true
+			case q.Before != "" && string(at) >= q.Before:
+			case !bytes.Contains(line, clue) && !bytes.Contains(line, []byte(Gap)):
+			case json.Unmarshal(line, &e) == nil && q.selects(e):
+				found = append(found, e)
+				done = len(found) == q.limit()
+			}
+			return !done
+		})
+		if errors.Is(err, fs.ErrNotExist) { // it has just been pushed out
+			return found, nil
+		}
+	}
+	return found, err
+}
+
+// backwards visits a file's lines from the last, for as long as visit wants more.
+func backwards(ctx context.Context, path string, visit func(line []byte) bool) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	buffer := make([]byte, readBytes)
+	for end := info.Size(); end > 0 && ctx.Err() == nil; {
+		start := max(0, end-readBytes)
+		text := buffer[:end-start]
+		if _, err := file.ReadAt(text, start); err != nil {
+			return err
+		}
+		end = start
+		if cut := bytes.IndexByte(text, '\n'); start > 0 && cut >= 0 { // the next read has all of that line
+			text, end = text[cut:], start+int64(cut)
+		}
+		for _, line := range slices.Backward(bytes.Split(text, []byte("\n"))) {
+			if !visit(line) {
+				return nil
+			}
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,127 @@
+package logbook
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+)
+
+func book(dir string, space int64) *Book {
+	return New(Config{Dir: dir, Gateway: "gw", Space: func() int64 { return space }, Log: slog.New(slog.DiscardHandler)})
+}
+
+func run(t *testing.T, b *Book) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var wg sync.WaitGroup
+	wg.Go(func() { b.Run(ctx) })
+	return func() { cancel(); wg.Wait() }
+}
+
+// told gives the keys, and the gaps' results.
+func told(t *testing.T, b *Book, q Query) string {
+	t.Helper()
+	q.Kinds = []Kind{Changes}
+	found, err := b.Search(t.Context(), &q)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var words []string
+	for _, e := range found {
+		words = append(words, e.Key+e.Result)
+	}
+	return strings.Join(words, "; ")
+}
+
+func TestAFloodOfReadsStaysInItsShare(t *testing.T) {
+	const space = 1 << 20
+	b := book(t.TempDir(), space)
+	for i := range 100 {
+		stop := run(t, b)
+		if i == 0 {
+			b.Add(Changes, Entry{Key: "deleted"})
+		}
+		for range 20 {
+			b.Add(Reads, Entry{Key: strings.Repeat("k", 1000)})
+		}
+		stop()
+	}
+	files, _ := filepath.Glob(b.Dir + "/reads-*")
+	if got := told(t, b, Query{Limit: 9}); got != "deleted" || len(files) != filesKept || filepath.Base(files[0]) == "reads-00000001.jsonl" {
+		t.Errorf("found %q, and %v", got, files)
+	}
+}
+
+func TestASearchFindsEveryLineOfEveryFile(t *testing.T) {
+	b := book(t.TempDir(), 100<<20) // a file takes several reads
+	stop := run(t, b)
+	var want []string
+	for i := range 9000 {
+		e := Entry{ID: fmt.Sprint(i), Who: fmt.Sprint("key", i%5), Bucket: "b", Key: fmt.Sprintf("<%d>\n", i), Source: strings.Repeat("s", i%2000)}
+		if b.Add(Changes, e); i%5 == 2 {
+			want = append(want, e.Key)
+		}
+	}
+	stop()
+	for _, c := range []struct {
+		Query
+		want string
+	}{
+		{Query{Who: "key2", Limit: MostFound}, strings.Join(want, "; ")},
+		{Query{Limit: 2}, "<8998>\n; <8999>\n"},
+		{Query{ID: "0", Since: "2000", Limit: 9}, "<0>\n"},
+		{Query{Bucket: "b", Prefix: "<77>", Limit: 9}, "<77>\n"},
+		{Query{Bucket: "other"}, ""}, {Query{Before: "2000"}, ""}, {Query{Since: "3000"}, ""},
+	} {
+		if got := told(t, b, c.Query); got != c.want {
+			t.Errorf("%+v: got %.200q", c.Query, got)
+		}
+	}
+}
+
+func TestNothingIsLostSilently(t *testing.T) {
+	b := book(t.TempDir(), 1<<30)
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	want := func(b *Book, words string, lost int64) {
+		t.Helper()
+		if got := told(t, b, Query{Who: "me", Limit: 2}); got != words || b.Lost() != lost {
+			t.Errorf("got %q, with %d lost", got, b.Lost())
+		}
+	}
+	// A disk that hangs.
+	b.Add(Changes, Entry{Who: "me", Key: "queued"})
+	b.Add(Changes, Entry{Key: strings.Repeat("k", mostQueued)}, Entry{})
+	run(t, b)()
+	if got := told(t, b, Query{Limit: 9}); !strings.Contains(got, "queued") || !strings.Contains(got, "2 changes could not be written") {
+		t.Errorf("got %q", got)
+	}
+
+	// A crash in the middle of a line.
+	path := b.series[Changes].path(1)
+	must(os.WriteFile(path, []byte(`{"v":1,"who":"me","ti`), 0o600))
+	must(os.WriteFile(filepath.Join(b.Dir, runningFile), nil, 0o600))
+	b = book(b.Dir, 1<<30)
+	run(t, b)()
+	want(b, "the gateway crashed, and its last changes may be missing", 0)
+
+	// A disk that is full, and then is not.
+	must(os.Remove(path))
+	must(os.Symlink("/dev/full", path))
+	stop := run(t, b)
+	for b.Add(Changes, Entry{Who: "me", Key: "lost"}); b.Lost() == 0; {
+	}
+	must(os.Remove(path))
+	b.Add(Changes, Entry{Who: "me", Key: "kept"})
+	stop()
+	if got := told(t, b, Query{Limit: 9}); !strings.Contains(got, "1 changes could not be written") || !strings.Contains(got, "kept") {
+		t.Errorf("got %q", got)
+	}
+}

@@ -1,0 +1,114 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/gateway/logbook"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const (
+	logLimit = 2 * time.Second
+	// enoughSites is how many must have logged a command for it to outlive the loss of one.
+	enoughSites = 2
+	searchLimit = 2 * time.Minute
+)
+
+// LogCommand sends an entry to every gateway's logbook. It needs no metadata, so it works in a recovery too.
+// It waits until enough sites have it, and fails only if none has.
+func (c *Client) LogCommand(ctx context.Context, e logbook.Entry) error {
+	answers := make(chan error, len(c.cluster.Sites))
+	for _, site := range c.cluster.Sites {
+		results := make(chan error, len(site.Gateways))
+		for _, g := range site.Gateways {
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, logLimit)
+				defer cancel()
+				_, err := protocol.LogCommand.Call(ctx, c.clients[site.ID], wire.Control, g, &e)
+				results <- err
+			}()
+		}
+		go func() { answers <- awaitSome(results, 1) }()
+	}
+	return awaitSome(answers, enoughSites)
+}
+
+// awaitSome takes results until so many are nil, or all have come. It gives an error only if all are.
+func awaitSome(results chan error, enough int) (err error) {
+	good := 0
+	for i := 0; i < cap(results) && good < enough; i++ {
+		if err = <-results; err == nil {
+			good++
+		}
+	}
+	if good > 0 {
+		return nil
+	}
+	return err
+}
+
+// Logged is what a search of the logbooks found. The JSON names are a public interface.
+type Logged struct {
+	Entries []logbook.Entry `json:"entries"` // the oldest first
+	Silent  []string        `json:"silent_gateways"`
+}
+
+// SearchLogs asks every gateway. A command comes once, with the time of its start and its result.
+func (c *Client) SearchLogs(ctx context.Context, q logbook.Query) (*Logged, error) {
+	ctx, cancel := context.WithTimeout(ctx, searchLimit)
+	defer cancel()
+	asked, commands := q, slices.Contains(q.Kinds, logbook.Commands)
+	if commands {
+		asked.Limit *= 2
+	}
+	all := &Logged{Entries: []logbook.Entry{}, Silent: []string{}}
+	var failures []error
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, g := range c.gateways {
+		wg.Go(func() {
+			found, err := protocol.SearchLog.Call(ctx, c.clients[g.Site], wire.Bulk, g, &asked)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				all.Silent, failures = append(all.Silent, g.Name), append(failures, err)
+			} else {
+				all.Entries = append(all.Entries, *found...)
+			}
+		})
+	}
+	wg.Wait()
+	if len(failures) == len(c.gateways) {
+		return nil, fmt.Errorf("no gateway answers (%w); read the files in `logbook` in their folders", failures[0])
+	}
+	if commands {
+		all.Entries = mergeCommands(all.Entries)
+	}
+	all.Entries = q.Latest(all.Entries)
+	slices.Sort(all.Silent)
+	return all, nil
+}
+
+// Started is the result of a command that has not ended, or whose end was not logged.
+const Started = "started"
+
+func mergeCommands(entries []logbook.Entry) []logbook.Entry {
+	merged, at := entries[:0], make(map[string]int)
+	for _, e := range entries {
+		i, known := at[e.ID]
+		if !known || e.Op == logbook.Gap {
+			at[e.ID], merged = len(merged), append(merged, e)
+			continue
+		}
+		if e.Result != Started {
+			merged[i].Result, merged[i].Millis = e.Result, e.Millis
+		}
+		merged[i].Time = min(merged[i].Time, e.Time)
+	}
+	return merged
+}

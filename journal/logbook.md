@@ -1,0 +1,22 @@
+# The access log, and the log of commands
+
+**Problem.** A delete left no trace, and neither did `regrow key revoke` or `regrow restore`.
+
+## Where requests are kept
+
+| option | |
+|---|---|
+| In the catalog, with each commit | Exact, but it adds bytes to every transaction, and has no place for reads. |
+| As objects in a bucket, as S3 does | It outlives a gateway's disk, but it stops when the archive is in trouble, and a key can delete it. |
+| The process's own log | journald drops what exceeds its rate, and warnings would drown. |
+| **Files on each gateway, and one command that asks them all** | No byte crosses a link, and no catalog call is added. They are lost with that disk. |
+
+Anyone who reaches the port can make entries, so one bounded log would let a thief wash out their deletes with refused requests. Changes therefore have space of their own,
+and a request counts as one only once it has passed its grants and been admitted.
+
+A change waits until its line has been handed to the kernel, so that killing the gateway cannot lose an acknowledged delete. It does not wait for a sync, which would add a disk's latency to every write.
+
+## Where commands are kept
+
+The cluster map was the first idea. But the commands that matter most, `restore` and `reform`, run when it is down, a restore would lose the log, and any operator could delete it.
+The gateways' files have none of those faults, and were there already. One hook in `main` logs every command that names a cluster, unless it is marked as only looking. So a new command is logged if its author does nothing.
