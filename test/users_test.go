@@ -31,6 +31,7 @@ func TestWhatAnArchivesUsersExpect(t *testing.T) {
 	x := startTools(t, strings.Fields(smallAndEager)...)
 	x.aPageReadsAndUploads()
 	x.aDeleteLeavesATrace()
+	x.aQuotaHolds()
 	x.writeOnceAsksFirst()
 	x.commandsAreLogged()
 }
@@ -143,10 +144,58 @@ func (x tools) commandsAreLogged() {
 	got := strings.Join(lines, "\n")
 	for text, n := range map[string]int{
 		"bucket public " + labtest.Bucket + " --dir " + x.Dir + " OK": 1, "bucket write-once": 2, "nothing was changed": 1,
-		"key create": 2, `no site named "nowhere"`: 1, " log ": 0, admin.Started: 0,
+		"key create": 2, "bucket quota": 2, `no site named "nowhere"`: 1, " log ": 0, admin.Started: 0,
 	} {
 		if strings.Count(got, text) != n {
 			x.t.Errorf("want %q %d times in\n%s", text, n, got)
 		}
 	}
+}
+
+func (x tools) aQuotaHolds() {
+	ctx, limited := x.t.Context(), load.NewClient(x.url(3), "limited", x.key)
+	defer limited.Close()
+	holds := func(objects, bytes int64) {
+		x.t.Helper()
+		want := fmt.Sprintf("{limited %d %d 20000000}", objects, bytes)
+		x.Eventually("the usage is "+want, func() error {
+			var list struct {
+				Buckets []struct {
+					Name           string
+					Objects, Bytes int64
+					Quota          int64 `json:"quota_bytes"`
+				}
+				Stale string `json:"stale_usage"`
+			}
+			if x.Must(json.Unmarshal(x.Run("bucket", "list", "--json"), &list)); list.Stale != "" || !strings.Contains(fmt.Sprint(list), want) {
+				return fmt.Errorf("got %v", list)
+			}
+			return nil
+		})
+	}
+	x.Must(limited.CreateBucket(ctx))
+	x.Run("bucket", "quota", "limited", "20MB")
+	x.Must(os.WriteFile(filepath.Join(x.home, "parts"), noise(9e6), 0o600))
+	x.aws(0, "s3", "cp", "parts", "s3://limited/parts")
+	x.Must(limited.Put(ctx, load.Object{Key: "k", Size: 5}))
+	x.Lab("kill", labtest.Names(x.Processes("gateway", x.Sites[0]))...) // one of them keeps the tally
+	x.Must(limited.Put(ctx, load.Object{Key: "k", Size: 2_500_000}))
+	holds(2, 11_500_000)
+	x.Lab("start", labtest.Names(x.Processes("gateway", x.Sites[0]))...)
+
+	time.Sleep(time.Second) // a gateway's cache
+	x.refused("QuotaExceeded", limited.Put(ctx, load.Object{Key: "large", Size: 9e6}))
+	for _, args := range [][]string{
+		{"s3", "cp", "parts", "s3://limited/more"}, // each of its parts fits
+		{"s3api", "copy-object", "--bucket", "limited", "--key", "more", "--copy-source", "limited/parts"},
+	} {
+		if _, err := x.try(nil, "aws", append([]string{"--endpoint-url", x.url(3)}, args...)...); !strings.Contains(fmt.Sprint(err), "QuotaExceeded") {
+			x.t.Errorf("%v got %v", args, err)
+		}
+	}
+	x.Must(limited.Delete(ctx, "k"))
+	holds(1, 9e6)
+	x.Eventually("a delete makes room", func() error { return limited.Put(ctx, load.Object{Key: "large", Size: 9e6}) })
+	x.Run("bucket", "quota", "limited", "0")
+	x.Eventually("the quota is gone", func() error { return limited.Put(ctx, load.Object{Key: "larger", Size: 21e6}) })
 }

@@ -5,13 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type bucketCmd struct {
-	List      bucketListCmd      `cmd:"" log:"no" help:"List the buckets and their settings."`
+	List      bucketListCmd      `cmd:"" log:"no" help:"List the buckets, with their usage and settings."`
+	Quota     bucketQuotaCmd     `cmd:"" help:"Limit what a bucket may hold."`
 	Public    bucketPublicCmd    `cmd:"" help:"Let anyone read a bucket's objects, with no key."`
 	Private   bucketPrivateCmd   `cmd:"" help:"End the public reading of a bucket."`
 	WriteOnce bucketWriteOnceCmd `cmd:"" help:"Forbid overwrites and deletes in a bucket, for good."`
@@ -33,7 +37,37 @@ func (f clusterFlags) withBucket(name string, run func(*catalog.Catalog) error) 
 
 type bucketListCmd struct{ clusterFlags }
 
-func (*bucketListCmd) Help() string { return example("regrow bucket list") }
+func (*bucketListCmd) Help() string {
+	return "Usage is a few seconds old, and leaves out uploads that are not completed.\n\n" + example("regrow bucket list")
+}
+
+// bucketInfo is a bucket as it is printed.
+type bucketInfo struct {
+	Name        string    `json:"name"`
+	Created     time.Time `json:"created"`
+	Objects     int64     `json:"objects"`
+	Bytes       int64     `json:"bytes"`
+	Quota       int64     `json:"quota_bytes"` // zero for none
+	Public      bool      `json:"public"`
+	WriteOnce   bool      `json:"write_once"`
+	Unconfirmed bool      `json:"unconfirmed"`
+}
+
+func (b bucketInfo) cells() []string {
+	quota, readers, changes := "-", "keys", "allowed"
+	if b.Quota > 0 {
+		quota = units.Bytes(b.Quota)
+	}
+	if b.Public {
+		readers = "anyone"
+	}
+	if b.WriteOnce {
+		changes = "forbidden"
+	} else if b.Unconfirmed {
+		changes = "forbidden until `regrow bucket confirm`"
+	}
+	return []string{b.Name, b.Created.Format(time.DateOnly), units.Count(b.Objects), units.Bytes(b.Bytes), quota, readers, changes}
+}
 
 func (c *bucketListCmd) Run(ctx context.Context) error {
 	return c.withCatalog(func(cat *catalog.Catalog) error {
@@ -45,31 +79,49 @@ func (c *bucketListCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		works := make(map[string]bool)
-		for _, k := range keys {
-			works[k.ID] = !k.Unconfirmed
+		stale := cat.StaleUsage(ctx)
+		usage, err := cat.Usage(ctx)
+		if err != nil { // the rest is still worth showing while a group is down
+			stale = err.Error()
 		}
-		rows := make([]map[string]any, len(buckets))
+		infos := make([]bucketInfo, len(buckets))
 		for i, b := range buckets {
-			rows[i] = map[string]any{
-				"name": b.Name, "created": b.Created, "write_once": b.WriteOnce, "unconfirmed": b.Unconfirmed,
-				"public": works[catalog.PublicKey(b.Name)],
-			}
+			public := slices.ContainsFunc(keys, func(k *catalog.AccessKey) bool { return k.ID == catalog.PublicKey(b.Name) && !k.Unconfirmed })
+			infos[i] = bucketInfo{b.Name, b.Created, usage[b.Name].Objects, usage[b.Name].Bytes, b.Settings.Quota, public, b.WriteOnce, b.Unconfirmed}
 		}
-		return c.print(map[string]any{"buckets": rows}, func(w io.Writer) {
-			fmt.Fprintln(w, "BUCKET\tCREATED\tREADERS\tOVERWRITES AND DELETES")
-			for _, b := range buckets {
-				rule := "allowed"
-				if b.WriteOnce {
-					rule = "forbidden"
-				} else if b.Unconfirmed {
-					rule = "forbidden until `regrow bucket confirm`"
-				}
-				readers := "keys"
-				if works[catalog.PublicKey(b.Name)] {
-					readers = "anyone"
-				}
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", b.Name, b.Created.Format(time.DateOnly), readers, rule)
+		return c.print(map[string]any{"buckets": infos, "stale_usage": stale}, func(w io.Writer) {
+			fmt.Fprintln(w, "BUCKET\tCREATED\tOBJECTS\tSIZE\tQUOTA\tREADERS\tOVERWRITES AND DELETES")
+			for _, b := range infos {
+				fmt.Fprintln(w, strings.Join(b.cells(), "\t"))
+			}
+			if stale != "" {
+				fmt.Fprintf(w, "The objects and sizes are out of date: %s.\n", stale)
+			}
+		})
+	})
+}
+
+type bucketQuotaCmd struct {
+	clusterFlags
+	Bucket string     `arg:"" help:"The bucket's name."`
+	Size   units.Size `arg:"" help:"The most that its objects may add up to, such as 500TB. 0 removes the quota."`
+}
+
+func (*bucketQuotaCmd) Help() string {
+	return "It can be passed by what is written in about three seconds, and by the writes that are then under way.\n\n" +
+		example("regrow bucket quota imagery 500TB")
+}
+
+func (c *bucketQuotaCmd) Run(ctx context.Context) error {
+	return c.withBucket(c.Bucket, func(cat *catalog.Catalog) error {
+		if err := cat.Configure(ctx, c.Bucket, func(s *catalog.Settings) { s.Quota = int64(c.Size) }); err != nil {
+			return err
+		}
+		return c.print(map[string]any{"name": c.Bucket, "quota_bytes": int64(c.Size)}, func(w io.Writer) {
+			if c.Size == 0 {
+				fmt.Fprintf(w, "%s has no quota.\n", c.Bucket)
+			} else {
+				fmt.Fprintf(w, "%s may hold %s. `regrow bucket list` shows what it does.\n", c.Bucket, units.Bytes(int64(c.Size)))
 			}
 		})
 	})

@@ -29,7 +29,7 @@ type commands struct {
 	Meta    metaCmd    `cmd:"" group:"run" help:"Run members of etcd groups, which hold the metadata."`
 
 	Key     keyCmd     `cmd:"" group:"operate" help:"Create, list and revoke S3 keys."`
-	Bucket  bucketCmd  `cmd:"" group:"operate" help:"List buckets, and set who may read or change them."`
+	Bucket  bucketCmd  `cmd:"" group:"operate" help:"Show the buckets' usage, and set their quotas and who may read or change them."`
 	Backup  backupCmd  `cmd:"" group:"operate" help:"Save the metadata to a file."`
 	Restore restoreCmd `cmd:"" group:"operate" help:"Rebuild lost metadata from a backup and the fragments."`
 	Reform  reformCmd  `cmd:"" group:"operate" help:"Start an etcd group that has lost its majority again, from a member that is left."`

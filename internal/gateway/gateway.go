@@ -1,6 +1,7 @@
 // Package gateway is the role that faces clients and other sites. It puts S3 in front of the catalog
 // and the archive, runs the site's relay, and gathers the cluster's status. One gateway in each
-// site also checks the catalog against the nodes, and takes backups, and they share the recoding. Beside backups, it stores only its logbook.
+// site also checks the catalog against the nodes, and takes backups, and they share the recoding and the
+// counting of usage. Beside backups, it stores only its logbook.
 package gateway
 
 import (
@@ -168,6 +169,9 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	wg.Go(func() { g.recoder.Run(rest) })
 	servers, ctx := errgroup.WithContext(ctx)
 	wg.Go(func() { g.patrol.Run(ctx) })
+	for group := range stripe.Group(len(g.Groups) - 1) {
+		wg.Go(func() { g.tally(ctx, group) })
+	}
 	wg.Go(func() { g.certificates.Run(ctx) })
 	wg.Go(func() { g.backups.Run(ctx) })
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })

@@ -72,4 +72,5 @@ func (g *Gateway) addRecords(ctx context.Context, s *report.Status) {
 			Text: fmt.Sprintf("The list of unreadable objects cannot be had: %v.", err), Action: "Run `regrow status` again.",
 		})
 	}
+	g.reportUsage(ctx, s)
 }

@@ -54,6 +54,7 @@ var answers = []struct {
 	{catalog.ErrPrecondition, http.StatusPreconditionFailed, "PreconditionFailed"},
 	{catalog.ErrWriteOnce, http.StatusForbidden, "AccessDenied"},
 	{catalog.ErrAddOnly, http.StatusForbidden, "AccessDenied"},
+	{catalog.ErrQuota, http.StatusForbidden, "QuotaExceeded"},
 	{catalog.ErrPartChanged, http.StatusBadRequest, "InvalidPart"},
 	{catalog.ErrInvalid, http.StatusBadRequest, "InvalidRequest"},
 	{catalog.ErrAbandoned, http.StatusServiceUnavailable, "ServiceUnavailable"},

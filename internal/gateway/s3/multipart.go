@@ -82,6 +82,9 @@ func (s *server) partOf(r *request) (*catalog.Upload, int, error) {
 }
 
 func (s *server) storePart(ctx context.Context, u *catalog.Upload, number int, body *checked, size int64) (*catalog.Part, error) {
+	if err := s.Catalog.Fits(ctx, u.Bucket, u.Quota, size); err != nil {
+		return nil, err
+	}
 	p := &catalog.Part{Number: number}
 	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: number, Meta: u.Headers.Encode()}
 	return p, s.store(ctx, label, body, size, func(b stored) error {
@@ -247,7 +250,7 @@ func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error
 	for _, p := range chosen {
 		size += p.Size
 	}
-	if err := r.checkWhole(o.Checksum, len(chosen), size); err != nil {
+	if err := cmp.Or(r.checkWhole(o.Checksum, len(chosen), size), s.Catalog.Fits(r.ctx, u.Bucket, u.Quota, size)); err != nil {
 		return nil, err
 	}
 	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Meta: u.Headers.Encode()}

@@ -64,6 +64,9 @@ func (s *server) store(ctx context.Context, label stripe.Label, body *checked, s
 func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission, body *checked, size int64) (
 	*catalog.Object, error,
 ) {
+	if err := s.Catalog.Fits(r.ctx, r.bucket, a.Quota, size); err != nil {
+		return nil, err
+	}
 	o := &catalog.Object{Key: r.key, Headers: h}
 	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode()}
 	return o, s.store(r.ctx, label, body, size, func(b stored) error {

@@ -22,6 +22,8 @@
 //	b bucket             this group's copy of the bucket's record
 //	B bucket             the bucket's record (group 0)
 //	k id                 an access key (group 0)
+//	n bucket             its objects and bytes in this group
+//	N                    the tally: how far those totals have come
 //	g                    the stamp: which group of how many this is
 //	~                    package fence's
 //
@@ -62,6 +64,7 @@ type Catalog struct {
 	groups     []*group
 	accessKeys *lru.Cache[string, cached[*AccessKey]]
 	settings   *lru.Cache[string, cached[Settings]]
+	gauges     *lru.Cache[string, *gauge]
 	writeOnce  *lru.Cache[string, struct{}] // buckets; only a hint
 	now        func() time.Time
 	awaitClock func(context.Context) error // nil if now is the machine's
@@ -75,13 +78,14 @@ func New(groups []*clientv3.Client) *Catalog {
 		stamp := encode(stampRecord{Group: i, Of: len(groups)})
 		f := FenceOf(client.KV)
 		c.groups = append(c.groups, &group{
-			id: stripe.Group(i), kv: client.KV, leases: client.Lease, stamp: stamp, patience: patience, fence: f,
-			memory: new(memory), floor: new(atomic.Int64),
+			id: stripe.Group(i), kv: client.KV, leases: client.Lease, watcher: client.Watcher, stamp: stamp, patience: patience,
+			fence: f, memory: new(memory), floor: new(atomic.Int64),
 			usable: []clientv3.Cmp{clientv3.Compare(clientv3.Value(stampKey), "=", stamp), f.Open()},
 		})
 	}
 	c.accessKeys, _ = lru.New[string, cached[*AccessKey]](mostCached) // fails only for a size below 1
 	c.settings, _ = lru.New[string, cached[Settings]](mostCached)
+	c.gauges, _ = lru.New[string, *gauge](mostCached)
 	c.writeOnce, _ = lru.New[string, struct{}](writeOnceBuckets)
 	return c
 }

@@ -102,7 +102,7 @@ func (g *group) unclaimed(ctx context.Context, blobs []stripe.Blob) ([]stripe.Bl
 		}
 		for from, more := "", true; more && len(blobs) > 0; {
 			last := blobs[len(blobs)-1]
-			keys := span{max(from, blobKey(space, blobs[0])), beyond(blobKey(space, last)), refsPerPage}
+			keys := span{from: max(from, blobKey(space, blobs[0])), to: beyond(blobKey(space, last)), limit: refsPerPage}
 			if space == bundleSpace {
 				keys.to, keys.limit = bundleOf(last).to, bundlesPerPage
 			}

@@ -35,6 +35,7 @@ type group struct {
 	id       stripe.Group
 	kv       clientv3.KV
 	leases   clientv3.Lease
+	watcher  clientv3.Watcher
 	stamp    string // what the group must say that it is
 	patience time.Duration
 	fence    *fence.Group
@@ -48,6 +49,7 @@ type group struct {
 type span struct {
 	from, to string
 	limit    int
+	at       int64 // a revision; zero for the latest
 }
 
 func one(key string) span      { return span{from: key} }
@@ -63,7 +65,7 @@ const (
 func gets(how consistency, spans []span) []clientv3.Op {
 	ops := make([]clientv3.Op, len(spans))
 	for i, s := range spans {
-		options := []clientv3.OpOption{clientv3.WithRange(s.to), clientv3.WithLimit(int64(s.limit))}
+		options := []clientv3.OpOption{clientv3.WithRange(s.to), clientv3.WithLimit(int64(s.limit)), clientv3.WithRev(s.at)}
 		if how == local {
 			options = append(options, clientv3.WithSerializable())
 		}

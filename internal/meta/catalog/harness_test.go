@@ -109,7 +109,8 @@ func (w *world) open(groups int, deliver func(*call) (*pb.TxnResponse, error)) *
 	var clients []*clientv3.Client
 	for i := range groups {
 		kv := clientv3.NewKVFromKVClient(network{pb.NewKVClient(w.etcd.ActiveConnection()), deliver}, w.etcd)
-		clients = append(clients, &clientv3.Client{KV: namespace.NewKV(kv, fmt.Sprintf("%s%d/", w.prefix, i)), Lease: w.etcd})
+		prefix := fmt.Sprintf("%s%d/", w.prefix, i)
+		clients = append(clients, &clientv3.Client{KV: namespace.NewKV(kv, prefix), Lease: w.etcd, Watcher: namespace.NewWatcher(w.etcd, prefix)})
 	}
 	return New(clients).waiting(time.Minute)
 }

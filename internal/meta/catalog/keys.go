@@ -23,6 +23,8 @@ const (
 	copySpace   = "b"
 	bucketSpace = "B"
 	accessSpace = "k"
+	usageSpace  = "n"
+	tallyKey    = "N"
 	stampKey    = "g"
 
 	fenceSpace    = "~" // which sorts last
@@ -37,8 +39,10 @@ const (
 	uploadIDLen = 2 * blobLen
 )
 
-// ClientPrefixes hold the records that only clients and operators change.
-func ClientPrefixes() []string { return []string{objectSpace, bucketSpace, copySpace} }
+// ClientPrefixes hold the records that only gateways and operators change.
+func ClientPrefixes() []string {
+	return []string{objectSpace, bucketSpace, copySpace, usageSpace, tallyKey}
+}
 
 // SecretPrefixes hold the S3 secrets.
 func SecretPrefixes() []string { return []string{accessSpace} }

@@ -48,6 +48,8 @@ func openUpload(b bucketRecord, kv *keyValue) (*Upload, error) {
 	u, born, err := decodeUpload(kv)
 	if err == nil && born != b.Born {
 		return nil, ErrNoSuchUpload
+	} else if err == nil {
+		u.Quota = b.Settings.Quota
 	}
 	return u, err
 }

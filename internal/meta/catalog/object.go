@@ -38,6 +38,7 @@ func (cond Condition) check(b bucketRecord, old *Object) error {
 // Admission is a write that was not refused before its body was stored.
 type Admission struct {
 	Condition Condition
+	Quota     int64 // the bucket's, for Fits
 
 	c      *Catalog
 	bucket string
@@ -59,6 +60,7 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 		if err != nil {
 			return err
 		}
+		a.Quota = b.Settings.Quota
 		old, err := decodeObject(key, seen.first(0))
 		if err != nil {
 			return err

@@ -85,7 +85,7 @@ func (g *group) activeSince(ctx context.Context, u *Upload, t time.Time) (active
 
 // trimLog deletes a page of old log entries, after the part keys that they stand for.
 func (g *group) trimLog(ctx context.Context, now time.Time) (more bool, err error) {
-	seen, err := g.read(ctx, local, span{logSpace, timeKey(logSpace, now.Add(-keepLog)), prunePage})
+	seen, err := g.read(ctx, local, span{from: logSpace, to: timeKey(logSpace, now.Add(-keepLog)), limit: prunePage})
 	if err != nil || seen.first(0) == nil {
 		return false, err
 	}
@@ -104,7 +104,7 @@ func (g *group) trimLog(ctx context.Context, now time.Time) (more bool, err erro
 // raiseFloor forgets a page of old marks, and bundles the references behind them. The floor rises only to the last
 // blob forgotten, never to the time on this clock, so a clock that is years ahead fails just the writes under way.
 func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err error) {
-	seen, err := g.read(ctx, local, span{markSpace, timeKey(markSpace, now.Add(-keepMarks)), prunePage})
+	seen, err := g.read(ctx, local, span{from: markSpace, to: timeKey(markSpace, now.Add(-keepMarks)), limit: prunePage})
 	if err != nil {
 		return false, err
 	}

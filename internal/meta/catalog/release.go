@@ -93,7 +93,7 @@ func (c *Catalog) Released(
 }
 
 func (g *group) released(ctx context.Context, at *stripe.Blob, before time.Time, limit int) ([]stripe.Ref, error) {
-	seen, err := g.read(ctx, local, span{after(blobKey(logSpace, *at)), timeKey(logSpace, before), limit})
+	seen, err := g.read(ctx, local, span{from: after(blobKey(logSpace, *at)), to: timeKey(logSpace, before), limit: limit})
 	if err != nil {
 		return nil, err
 	}

@@ -383,6 +383,7 @@ func (r *Restore) Finish(ctx context.Context) error {
 		}
 		era := max(r.Era, h.Head.Era+1)
 		ops := append(r.claims[g.id].Lift(era), clientv3.OpPut(timeKey(floorSpace, r.own.now()), ""), clientv3.OpPut(stampKey, g.stamp))
+		ops = append(ops, clientv3.OpDelete(tallyKey)) // which may have followed the history that was lost
 		for kind, nonce := range r.Nonces {
 			if g.id == 0 {
 				ops = append(ops, g.fence.SetNonce(kind, nonce))

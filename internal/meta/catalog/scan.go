@@ -59,7 +59,8 @@ type scanner struct {
 	// entry gives the keys that count as one with this one. It may be shown a sample, which has no value.
 	entry  func(*keyValue) span
 	unread span
-	want   int // about how many more entries will be taken
+	at     int64 // if set, the revision at which every key is read
+	want   int   // about how many more entries will be taken
 
 	level   int
 	sparser *scanner // of the next level
@@ -225,6 +226,7 @@ func (s *scanner) ask(ctx context.Context, group int, spans []span, limit int) (
 	asked := make([]span, len(spans))
 	for i, keys := range spans {
 		asked[i] = one(space + keys.from)
+		asked[i].at = s.at
 		if keys.to != "" {
 			asked[i].to, asked[i].limit = space+keys.to, limit
 		}

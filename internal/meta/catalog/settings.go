@@ -10,6 +10,7 @@ import (
 type Settings struct {
 	Changed int64  `cbor:"1,keyasint,omitempty"` // in Unix milliseconds. It only grows, so a restore can tell the latest
 	CORS    string `cbor:"2,keyasint,omitempty"` // S3's document
+	Quota   int64  `cbor:"3,keyasint,omitempty"` // in bytes; zero for none
 }
 
 // Configure changes a bucket's settings. After ErrUnknown they may hold for some keys only, until the call is repeated.

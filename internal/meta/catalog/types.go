@@ -87,6 +87,7 @@ type Upload struct {
 	Headers     Headers
 	Checksum    Checksum // the algorithm and kind asked for, with no value
 	Starter     string   // the access key that began it, if that is AddOnly
+	Quota       int64    // on reads: the bucket's, for Fits
 }
 
 // Part is one uploaded part.

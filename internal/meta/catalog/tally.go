@@ -1,0 +1,207 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// A counter that commits wrote would be the one key that they all contend for. So each group's usage is worked out
+// afterwards, from etcd's own history of the objects' records, and commits know nothing of it.
+//
+// The totals are exactly those of the objects before Uncounted, as they were at Revision. Changes move Revision on.
+// A recount moves Uncounted on, reading at Revision. Totals and tally are saved together, and only if the tally is as
+// it was read, so any number of gateways may try, and any may die.
+
+const (
+	tallyEvery = 2 * time.Second
+	// An idle group's tally is saved too, or etcd would compact the history from which the next gateway must go on.
+	tallyAtLeastEvery = time.Minute
+	tallyStaleAfter   = 3 * tallyAtLeastEvery
+	mostUnsaved       = maxOps / 2 // buckets
+	recountRest       = 4          // times as long as a page took
+)
+
+type tallyRecord struct {
+	Revision  int64  `cbor:"1,keyasint"`
+	Uncounted string `cbor:"2,keyasint"` // a key
+	Saved     int64  `cbor:"3,keyasint"` // in Unix milliseconds
+}
+
+func (r tallyRecord) counting() bool { return r.Uncounted < beyond(objectSpace) }
+
+type tally struct {
+	tallyRecord
+	c       *Catalog
+	g       *group
+	stored  *keyValue // only its revision
+	totals  map[string]Usage
+	unsaved map[string]bool
+}
+
+var errTallyTaken = errors.New("the tally was changed by another gateway, or by a restore")
+
+// Tally keeps a group's usage up to date for as long as wanted says, or until it fails.
+func (c *Catalog) Tally(ctx context.Context, group stripe.Group, wanted func() bool) error {
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	defer cancel()
+	t := &tally{c: c, g: c.groups[group], totals: make(map[string]Usage), unsaved: make(map[string]bool)}
+	if err := t.load(ctx); err != nil {
+		return err
+	}
+	changes := t.g.watcher.Watch(ctx, objectSpace, clientv3.WithPrefix(), clientv3.WithRev(t.Revision+1), clientv3.WithPrevKV())
+	tick, rested := time.NewTicker(tallyEvery), time.After(0)
+	defer tick.Stop()
+	var err error
+	for heard := false; err == nil; {
+		select {
+		case change, ok := <-changes:
+			if !ok {
+				return errors.New("the watch ended")
+			}
+			heard, err = true, t.follow(ctx, change)
+		case <-rested:
+			if start := time.Now(); t.counting() {
+				err = t.countPage(ctx)
+				rested = time.After(recountRest * time.Since(start))
+			}
+		case <-tick.C:
+			if !wanted() {
+				return nil
+			}
+			heard, err = false, t.keep(ctx, heard)
+		}
+	}
+	return err
+}
+
+// load reads the tally, or begins one.
+func (t *tally) load(ctx context.Context) error {
+	seen, err := t.g.read(ctx, linearizable, one(tallyKey))
+	if err != nil {
+		return err
+	}
+	t.stored = seen.first(0)
+	t.tallyRecord, err = decode[tallyRecord](t.stored.GetValue())
+	if err != nil || t.Revision >= t.stored.ModRevision { // the latter is of another history
+		t.tallyRecord = tallyRecord{Revision: seen.revision, Uncounted: objectSpace}
+		return t.save(ctx, clientv3.OpDelete(usageSpace, clientv3.WithPrefix()))
+	}
+	err = t.g.walk(ctx, seen.revision, under(usageSpace), func(kv *keyValue) (err error) {
+		t.totals[string(kv.Key[len(usageSpace):])], err = decode[Usage](kv.Value)
+		return err
+	})
+	if errors.Is(err, ErrCorrupt) {
+		return t.discard(ctx, err)
+	}
+	return err
+}
+
+// discard has the next Tally count afresh.
+func (t *tally) discard(ctx context.Context, why error) error {
+	_, err := t.g.write(ctx, txn{when: []clientv3.Cmp{unchanged(tallyKey, t.stored)}, then: []clientv3.Op{clientv3.OpDelete(tallyKey)}})
+	return errors.Join(fmt.Errorf("the objects must be counted again: %w", why), err)
+}
+
+func (t *tally) follow(ctx context.Context, change clientv3.WatchResponse) error {
+	switch {
+	case change.CompactRevision != 0:
+		return t.discard(ctx, change.Err())
+	case change.Err() != nil:
+		return change.Err()
+	case change.IsProgressNotify():
+		t.Revision = max(t.Revision, change.Header.Revision)
+	}
+	for _, e := range change.Events {
+		if e.PrevKv == nil && !e.IsCreate() {
+			return t.discard(ctx, errors.New("etcd has forgotten what a change replaced"))
+		}
+		if e.Kv.ModRevision > t.Revision && len(t.unsaved) >= mostUnsaved {
+			if err := t.save(ctx); err != nil {
+				return err
+			}
+		}
+		t.Revision = e.Kv.ModRevision
+		if string(e.Kv.Key) >= t.Uncounted {
+			continue
+		}
+		if e.PrevKv != nil {
+			t.add(e.PrevKv, -1)
+		}
+		if e.Type == clientv3.EventTypePut {
+			t.add(e.Kv, 1)
+		}
+	}
+	return nil
+}
+
+func (t *tally) add(object *keyValue, times int64) {
+	r, _ := decode[objectRecord](object.Value) // one that cannot be read has no size, both coming and going
+	bucket := nameOf(object.Key).Bucket
+	t.totals[bucket], t.unsaved[bucket] = t.totals[bucket].plus(Usage{Objects: times, Bytes: times * r.Size}), true
+}
+
+func (t *tally) countPage(ctx context.Context) error {
+	scan := newScanner(t.g, span{from: t.Uncounted, to: beyond(objectSpace)}, maxBatch, t.Revision)
+	scan.at = t.Revision
+	for range maxBatch {
+		kv, err := scan.next(ctx)
+		if err != nil {
+			return err
+		} else if kv == nil {
+			t.Uncounted = beyond(objectSpace)
+			return t.save(ctx)
+		}
+		t.add(kv, 1)
+		t.Uncounted = after(string(kv.Key))
+		if len(t.unsaved) >= mostUnsaved {
+			return t.save(ctx)
+		}
+	}
+	return nil
+}
+
+// keep saves what is due, and asks the watch for a sign of life. Without one the tally is left to grow stale.
+func (t *tally) keep(ctx context.Context, heard bool) error {
+	if err := t.g.watcher.RequestProgress(ctx); err != nil {
+		return err
+	}
+	if len(t.unsaved) > 0 || heard && t.c.now().Sub(fromMillis(t.Saved)).Abs() > tallyAtLeastEvery {
+		return t.save(ctx)
+	}
+	seen, err := t.g.readSince(ctx, t.stored.ModRevision, one(tallyKey))
+	if err == nil && seen.first(0).GetModRevision() != t.stored.ModRevision {
+		return errTallyTaken
+	}
+	return err
+}
+
+func (t *tally) save(ctx context.Context, ops ...clientv3.Op) error {
+	for _, bucket := range slices.Sorted(maps.Keys(t.unsaved)) {
+		if total := t.totals[bucket]; total != (Usage{}) {
+			ops = append(ops, clientv3.OpPut(usageSpace+bucket, encode(total)))
+		} else {
+			ops = append(ops, clientv3.OpDelete(usageSpace+bucket))
+			delete(t.totals, bucket)
+		}
+	}
+	clear(t.unsaved)
+	t.Saved = t.c.now().UnixMilli()
+	r, err := t.g.write(ctx, txn{
+		when: []clientv3.Cmp{unchanged(tallyKey, t.stored)}, then: append(ops, clientv3.OpPut(tallyKey, encode(t.tallyRecord))),
+	})
+	if err != nil {
+		return err
+	} else if !r.Succeeded {
+		return errTallyTaken
+	}
+	t.stored = &keyValue{ModRevision: r.Header.Revision}
+	return nil
+}

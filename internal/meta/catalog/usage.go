@@ -1,0 +1,97 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/units"
+)
+
+// Usage is what a bucket holds, in the sizes that clients see. Uploads count once they are completed.
+type Usage struct {
+	Objects int64 `cbor:"1,keyasint"`
+	Bytes   int64 `cbor:"2,keyasint"`
+}
+
+func (u Usage) plus(v Usage) Usage { return Usage{u.Objects + v.Objects, u.Bytes + v.Bytes} }
+
+// Usage gives each bucket's, as the groups' tallies last saved it.
+func (c *Catalog) Usage(ctx context.Context) (map[string]Usage, error) {
+	all := make(map[string]Usage)
+	var mu sync.Mutex
+	return all, c.eachGroup(func(g *group) error {
+		return g.walkLatest(ctx, under(usageSpace), func(kv *keyValue) error {
+			mu.Lock()
+			defer mu.Unlock()
+			bucket := string(kv.Key[len(usageSpace):])
+			u, err := decode[Usage](kv.Value)
+			all[bucket] = all[bucket].plus(u)
+			return err
+		})
+	})
+}
+
+// StaleUsage says why the usage is not to be trusted, or is empty. It asks this site's members.
+func (c *Catalog) StaleUsage(ctx context.Context) string {
+	err := c.eachGroup(func(g *group) error {
+		seen, err := g.read(ctx, local, one(tallyKey))
+		if err != nil {
+			return err
+		}
+		switch t, err := decode[tallyRecord](seen.first(0).GetValue()); {
+		case err != nil || t.counting():
+			return fmt.Errorf("the objects of catalog group %d are being counted", g.id)
+		case c.now().Sub(fromMillis(t.Saved)) > tallyStaleAfter:
+			return fmt.Errorf("catalog group %d was last counted at %s", g.id, fromMillis(t.Saved).Format(time.RFC3339))
+		}
+		return nil
+	})
+	if err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+// gauge is the bytes that one bucket had in each group, a moment ago.
+type gauge struct {
+	sync.Mutex
+	cached[[]int64]
+}
+
+// Fits gives ErrQuota if so many more bytes would put a bucket over its quota. Without one it costs nothing.
+// With one it asks this site's members once a second, and takes the last word of any that is slow.
+func (c *Catalog) Fits(ctx context.Context, bucket string, quota, bytes int64) error {
+	if quota == 0 {
+		return nil
+	}
+	m, known := c.gauges.Get(bucket)
+	if !known {
+		m = &gauge{cached: cached[[]int64]{value: make([]int64, len(c.groups))}}
+		c.gauges.Add(bucket, m)
+	}
+	m.Lock()
+	defer m.Unlock()
+	if !m.fresh(c.now()) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), peekFor) // others will go by the result
+		defer cancel()
+		_ = c.eachGroup(func(g *group) error {
+			seen, err := g.read(ctx, local, one(usageSpace+bucket))
+			if err == nil {
+				u, _ := decode[Usage](seen.first(0).GetValue()) // an empty bucket has no record
+				m.value[g.id] = u.Bytes
+			}
+			return err
+		})
+		m.read = c.now()
+	}
+	var used int64
+	for _, n := range m.value {
+		used += n
+	}
+	if bytes > quota-used {
+		return fmt.Errorf("%w: it holds %s of %s, and this needs %s", ErrQuota, units.Bytes(used), units.Bytes(quota), units.Bytes(bytes))
+	}
+	return nil
+}
