@@ -507,3 +507,8 @@ The test now checks the fragments before it gives up for that reason, so it name
 | all that run `bucket write-once` | They add `--yes`, since it now asks. |
 | `TestWhatIsNotOfferedIsRefused` | `DELETE ?cors` and `OPTIONS` are offered now. `DELETE ?policy` and `PATCH` take their places. |
 | `TestARestoreNeverWidensAccess` | It also withdraws public reading in the lost time, and demands that it stays withdrawn. So three keys await confirmation, not two. |
+
+## The backup's age
+
+`TestTheDashboardAndAlertsAskForWhatIsExported` demands that every series which an alert names exists. The new alert names the last backup's age, and that lab had taken none.
+It now takes one first. The demand is the same.
