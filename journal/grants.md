@@ -27,3 +27,8 @@ The price of the last is that there is no key which can write and not read.
 
 The rules are in the bucket's record, so backups and restores carry them. Each group's copy of that record is read with every key, which is why they are limited to 4 KiB.
 Only a request with an `Origin` looks them up, at its own site and at most once a second. A restore does not hold them back as it does keys, since they open nothing without a key.
+
+## Real clients
+
+`TestWhatAnArchivesUsersExpect` has Chromium read one tile of a cloud-optimised GeoTIFF by ranges from another origin, and upload with a presigned URL. Once, by hand, OpenLayers 10.11 drew
+a 4,096-pixel GeoTIFF from a lab's public bucket in four requests, with the rules in docs/s3.md. Ceph's s3-tests went from 236 passes to 242. Six more now reach a part's checksum, which a completed object does not keep.
