@@ -20,3 +20,5 @@ A change waits until its line has been handed to the kernel, so that killing the
 
 The cluster map was the first idea. But the commands that matter most, `restore` and `reform`, run when it is down, a restore would lose the log, and any operator could delete it.
 The gateways' files have none of those faults, and were there already. One hook in `main` logs every command that names a cluster, unless it is marked as only looking. So a new command is logged if its author does nothing.
+
+**Cost, measured** with one caller on an overloaded machine: 4 µs to add a read, and 9 µs to add a change and wait for its write.

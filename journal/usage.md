@@ -23,3 +23,15 @@ While totals are stale, writes go on and `status` warns. Refusing would turn a r
 
 **Overshoot, measured.** 32 clients wrote 20 kB objects through all eight gateways of a lab until each was refused. In three runs, writes went on for 1.2, 2.3 and 2.9 s after the quota was reached.
 Each time the usage was then exactly what had been acknowledged.
+
+**What it costs commits, measured.** One etcd member with a million objects, its data in memory, took 500 commits a second, which is eight times a group's share of the peak. The client was in the same process.
+The machine was badly overloaded by other work (load 90 to 155 on 32 cores), so the tails are mostly noise.
+
+| | runs | median commit | 99th percentile |
+|---|---:|---|---|
+| no tally | 11 | 1.5 to 4.1 ms | 2.7 to 135 ms; the middle run 10 |
+| following | 11 | 1.4 to 3.2 ms | 3.5 to 375 ms; the middle run 17 |
+| counting afresh | 5 | 1.5 to 2.7 ms | 6.3 to 134 ms; the middle run 53 |
+
+Following cannot be told from nothing here. A recount may well lengthen the tail, and that needs a quiet machine to say. It rests four times as long as each page of 1,024 keys took, and took 39 to 95 s.
+So a group of 10 million objects should take 7 to 16 minutes (projected), and all groups count at once.
