@@ -140,6 +140,13 @@ groups:
           summary: "Site {{ $labels.site }} is overloaded, and refuses {{ $value | humanizePercentage }} of S3 requests."
           runbook: docs/runbook.md#regrowoverloaded
 
+      - alert: RegrowAccessLogLosing
+        expr: increase(regrow_access_log_lost_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The gateway {{ $labels.process }} cannot write all of its access log."
+          runbook: docs/runbook.md#regrowaccessloglosing
+
       - alert: RegrowSlowReads
         expr: >
           histogram_quantile(0.99,

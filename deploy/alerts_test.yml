@@ -133,6 +133,8 @@ tests:
       - {series: 'regrow_s3_requests_total{cluster="t", site="a", code="503"}', values: 0+10x90}
       - {series: 'regrow_s3_requests_total{cluster="t", site="b", code="404"}', values: 0+50x90}
       - {series: 'regrow_s3_requests_total{cluster="t", site="b", code="501"}', values: 0+50x90}
+      - {series: 'regrow_access_log_lost_total{process="losing"}', values: 0+1x90}
+      - {series: 'regrow_access_log_lost_total{process="mended"}', values: 7x90}
       - {series: 'regrow_s3_refused_total{cluster="t", site="a"}', values: 0+5x90}
       - {series: 'regrow_s3_refused_total{cluster="t", site="b"}', values: 0+0.5x90}
       - {series: 'regrow_s3_first_byte_seconds_bucket{cluster="t", site="a", op="GetObject", le="0.512"}', values: 0+90x90}
@@ -172,6 +174,13 @@ tests:
             exp_annotations:
               summary: Site a is overloaded, and refuses 5% of S3 requests.
               runbook: docs/runbook.md#regrowoverloaded
+      - alertname: RegrowAccessLogLosing
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: ticket, process: losing}
+            exp_annotations:
+              summary: The gateway losing cannot write all of its access log.
+              runbook: docs/runbook.md#regrowaccessloglosing
       - alertname: RegrowSlowReads
         eval_time: 90m
         exp_alerts:

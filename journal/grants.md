@@ -10,7 +10,7 @@
 | S3's bucket policies | The same, and a language in which a mistake publishes too much. |
 | **An access key, `public/BUCKET`, for unsigned requests** | Nothing new. It is revoked, cached, saved and restored by the same code. |
 
-Grants go by name, so whoever made a bucket of the same name later would have found it public. The transactions that delete and make a bucket therefore revoke that key, and `key confirm --all` leaves it out.
+Grants go by name, so whoever made a bucket of the same name later would have found it public. The transaction that deletes a bucket therefore revokes that key. The key also has its bucket's time of creation, so a restore drops one that was an earlier bucket's, and `key confirm --all` leaves it out.
 
 ## The ways round a narrow key
 

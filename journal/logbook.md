@@ -12,13 +12,16 @@
 | **Files on each gateway, and one command that asks them all** | No byte crosses a link, and no catalog call is added. They are lost with that disk. |
 
 Anyone who reaches the port can make entries, so one bounded log would let a thief wash out their deletes with refused requests. Changes therefore have space of their own,
-and a request counts as one only once it has passed its grants and been admitted.
+and a request counts as one only if it may have taken effect.
+
+A review found two holes in the first version. Refused keys of a batch counted as changes, so a key for one prefix could have washed out a gateway's changes in four minutes (projected).
+And a request with the HTTP method `Gap` forged a gap, which then took the place of real entries in every search.
 
 A change waits until its line has been handed to the kernel, so that killing the gateway cannot lose an acknowledged delete. It does not wait for a sync, which would add a disk's latency to every write.
 
 ## Where commands are kept
 
-The cluster map was the first idea. But the commands that matter most, `restore` and `reform`, run when it is down, a restore would lose the log, and any operator could delete it.
+The cluster map was the first idea. But the commands that matter most, `restore` and `reform`, run when it is down, a restore would lose the log, and one command could delete it.
 The gateways' files have none of those faults, and were there already. One hook in `main` logs every command that names a cluster, unless it is marked as only looking. So a new command is logged if its author does nothing.
 
 **Cost, measured** with one caller on an overloaded machine: 4 µs to add a read, and 9 µs to add a change and wait for its write.

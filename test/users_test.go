@@ -122,11 +122,11 @@ func (x tools) aDeleteLeavesATrace() {
 	x.Lab("start", gateways...)
 
 	who := user.key.AccessKey
-	want := []string{who + " PutObject old/a OK", who + " DeleteObjects OK", who + " DeleteObjects old/a OK", who + " DeleteObjects scene.tif AccessDenied"}
-	want = append(want, slices.Repeat([]string{"Gap the gateway crashed, and its last changes may be missing"}, len(gateways))...)
+	want := []string{who + " PutObject old/a OK", who + " DeleteObjects OK", who + " DeleteObjects old/a OK"}
 	x.Eventually("the log has the delete", func() error {
-		if got, _ := x.logged("access", labtest.Bucket, "--changes", "--key", who, "--since", "1h"); !slices.Equal(got, want) {
-			return fmt.Errorf("got %q", got)
+		got, found := x.logged("access", labtest.Bucket, "--changes", "--key", who, "--since", "1h")
+		if !slices.Equal(got, want) || len(found.Gaps) != len(gateways) {
+			return fmt.Errorf("got %q, and the gaps %v", got, found.Gaps)
 		}
 		return nil
 	})
@@ -175,6 +175,8 @@ func (x tools) aQuotaHolds() {
 	}
 	x.Must(limited.CreateBucket(ctx))
 	x.Run("bucket", "quota", "limited", "20MB")
+	x.aws(0, "s3", "rb", "s3://limited")
+	x.Must(limited.CreateBucket(ctx))
 	x.Must(os.WriteFile(filepath.Join(x.home, "parts"), noise(9e6), 0o600))
 	x.aws(0, "s3", "cp", "parts", "s3://limited/parts")
 	x.Must(limited.Put(ctx, load.Object{Key: "k", Size: 5}))

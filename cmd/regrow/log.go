@@ -32,12 +32,12 @@ func runLogged(ctx context.Context, command *kong.Context) error {
 	}
 	defer cluster.Close()
 	start := time.Now()
-	e := logbook.Entry{ID: rand.Text()[:16], Who: operator(), Op: fmt.Sprintf("%.1000s", strings.Join(command.Args, " ")), Result: admin.Started}
+	e := logbook.Entry{ID: rand.Text()[:16], Who: operator(), Op: strings.Join(command.Args, " "), Result: admin.Started}
 	before := cluster.LogCommand(ctx, e)
 	err = command.Run()
 	e.Result, e.Millis = "OK", time.Since(start).Milliseconds()
 	if err != nil {
-		e.Result = fmt.Sprintf("%.500s", err)
+		e.Result = err.Error()
 	}
 	if after := cluster.LogCommand(context.WithoutCancel(ctx), e); before != nil && after != nil {
 		fmt.Fprintf(os.Stderr, "No gateway has logged this command (%v).\n", after)
@@ -101,12 +101,7 @@ func (f logFlags) show(ctx context.Context, q logbook.Query, heading string, cel
 	}
 	return f.print(found, func(w io.Writer) {
 		fmt.Fprintf(w, "TIME\t%s\n", heading)
-		var notes []string
 		for _, e := range found.Entries {
-			if e.Op == logbook.Gap {
-				notes = append(notes, fmt.Sprintf("A gap at %s before %s: %s.", e.Gateway, e.Time, e.Result))
-				continue
-			}
 			line := []string{e.Time}
 			for _, cell := range cells(e) {
 				quoted := strconv.Quote(cmp.Or(cell, "-")) // clients chose some of them, and they go to a terminal
@@ -114,11 +109,11 @@ func (f logFlags) show(ctx context.Context, q logbook.Query, heading string, cel
 			}
 			fmt.Fprintln(w, strings.Join(line, "\t"))
 		}
-		if len(found.Silent) > 0 {
-			notes = append(notes, "These gateways did not answer, so their entries are missing: "+strings.Join(found.Silent, ", "))
+		for _, gap := range found.Gaps {
+			fmt.Fprintf(w, "A gap at %s before %s: %s.\n", gap.Gateway, gap.Time, gap.Result)
 		}
-		for _, note := range notes {
-			fmt.Fprintln(w, note)
+		if len(found.Silent) > 0 {
+			fmt.Fprintln(w, "These gateways did not answer, so their entries are missing:", strings.Join(found.Silent, ", "))
 		}
 	})
 }
@@ -128,7 +123,7 @@ type logAccessCmd struct {
 	logFlags
 	Key     string `help:"Only those made with this access key."`
 	Request string `help:"Only the one with this x-amz-request-id." placeholder:"ID"`
-	Changes bool   `help:"Only writes and deletes."`
+	Changes bool   `help:"Only writes and deletes that were not refused."`
 }
 
 func (*logAccessCmd) Help() string {

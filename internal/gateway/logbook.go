@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"path/filepath"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -18,13 +19,11 @@ func (g *Gateway) newLogbook() *logbook.Book {
 		Space: func() int64 { return cmp.Or(g.Cluster().AccessLog, topology.DefaultAccessLog) },
 	})
 	protocol.LogCommand.Handle(g.server, func(_ context.Context, e *logbook.Entry) (*wire.Empty, error) {
-		book.Add(logbook.Commands, *e)
+		cut := func(text string) string { return fmt.Sprintf("%.400s", text) }
+		book.Add(logbook.Commands, logbook.Entry{ID: cut(e.ID), Who: cut(e.Who), Op: "regrow " + cut(e.Op), Result: cut(e.Result), Millis: e.Millis})
 		return new(wire.Empty), nil
 	})
-	protocol.SearchLog.Handle(g.server, func(ctx context.Context, q *logbook.Query) (*[]logbook.Entry, error) {
-		found, err := book.Search(ctx, q)
-		return &found, err
-	})
+	protocol.SearchLog.Handle(g.server, book.Search)
 	return book
 }
 

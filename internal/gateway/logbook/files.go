@@ -18,6 +18,7 @@ import (
 const (
 	// MostFound bounds one search, so that its answer fits in a message.
 	MostFound = 2000
+	mostGaps  = 100
 	readBytes = 1 << 20
 )
 
@@ -99,7 +100,7 @@ func (s *series) close() {
 	s.syncDue.Store(false)
 }
 
-// Query selects entries. An empty field selects all, and a Gap is selected by its time alone.
+// Query selects entries. An empty field selects all.
 type Query struct {
 	Kinds                   []Kind
 	Since, Before           string // as in TimeLayout, or a beginning of that
@@ -109,60 +110,92 @@ type Query struct {
 
 func (q *Query) selects(e Entry) bool {
 	is := func(wanted, got string) bool { return wanted == "" || wanted == got }
-	return e.Op == Gap || is(q.ID, e.ID) && is(q.Who, e.Who) && is(q.Bucket, e.Bucket) && strings.HasPrefix(e.Key, q.Prefix)
+	return is(q.ID, e.ID) && is(q.Who, e.Who) && is(q.Bucket, e.Bucket) && strings.HasPrefix(e.Key, q.Prefix)
 }
 
-// Latest sorts entries by time, and keeps as many of the last as the query wants.
-func (q *Query) Latest(entries []Entry) []Entry {
-	slices.SortStableFunc(entries, func(a, b Entry) int { return strings.Compare(a.Time, b.Time) })
-	return entries[max(0, len(entries)-q.limit()):]
+// Found is the result of a search, the oldest first. The JSON names are a public interface.
+type Found struct {
+	Entries []Entry `json:"entries"`
+	Gaps    []Entry `json:"gaps"` // in the time that was searched
 }
 
-func (q *Query) limit() int { return min(max(q.Limit, 1), MostFound) }
+// Add takes in more.
+func (f *Found) Add(more Found) {
+	f.Entries, f.Gaps = append(f.Entries, more.Entries...), append(f.Gaps, more.Gaps...)
+}
 
-// Search gives the Latest entries that a query selects.
-func (b *Book) Search(ctx context.Context, q *Query) (all []Entry, _ error) {
+// Trim keeps the latest entries, and the latest of the gaps that could hide a later one.
+func (f *Found) Trim(limit int) {
+	latest := func(entries []Entry, n int) []Entry {
+		slices.SortStableFunc(entries, func(a, b Entry) int { return strings.Compare(a.Time, b.Time) })
+		return append([]Entry{}, entries[max(0, len(entries)-n):]...)
+	}
+	if f.Entries = latest(f.Entries, limit); len(f.Entries) == limit {
+		f.Gaps = slices.DeleteFunc(f.Gaps, func(gap Entry) bool { return gap.Time < f.Entries[0].Time })
+	}
+	f.Gaps = latest(f.Gaps, mostGaps)
+}
+
+// Search gives the latest entries that a query selects.
+func (b *Book) Search(ctx context.Context, q *Query) (*Found, error) {
+	all, limit := new(Found), min(max(q.Limit, 1), MostFound)
 	for _, kind := range q.Kinds {
 		s := b.series[kind]
 		if s == nil {
 			return nil, fmt.Errorf("this gateway keeps no log of %s", kind)
 		}
-		found, err := s.search(ctx, q)
+		found, err := s.search(ctx, q, limit)
 		if err != nil {
 			return nil, err
 		}
-		slices.Reverse(found)
-		all = append(all, found...)
+		slices.Reverse(found.Entries)
+		all.Add(found)
 	}
-	return q.Latest(all), nil
+	all.Trim(limit)
+	return all, nil
 }
 
-func (s *series) search(ctx context.Context, q *Query) (found []Entry, _ error) {
+func (s *series) search(ctx context.Context, q *Query, limit int) (found Found, _ error) {
 	// Looking for some text is far quicker than decoding, and passes over most lines.
-	clue, _ := json.Marshal(cmp.Or(q.ID, q.Prefix, q.Who, q.Bucket))
-	clue = clue[:len(clue)-1]
-	done := false
-	numbers, err := s.numbers()
-	for i := 0; i < len(numbers) && err == nil && !done; i++ {
-		err = backwards(ctx, s.path(numbers[i]), func(line []byte) bool {
-			_, rest, _ := bytes.Cut(line, []byte(`"time":"`))
-			at, _, whole := bytes.Cut(rest, []byte(`"`))
-			var e Entry
-			switch {
-			case !whole: // it is torn, and has a Gap after it
-			case string(at) < q.Since:
-				done = true
-			case q.Before != "" && string(at) >= q.Before:
-			case !bytes.Contains(line, clue) && !bytes.Contains(line, []byte(Gap)):
-			case json.Unmarshal(line, &e) == nil && q.selects(e):
-				found = append(found, e)
-				done = len(found) == q.limit()
-			}
-			return !done
-		})
-		if errors.Is(err, fs.ErrNotExist) { // it has just been pushed out
-			return found, nil
+	var quoted bytes.Buffer
+	encode(&quoted, cmp.Or(q.ID, q.Prefix, q.Who, q.Bucket))
+	clue := bytes.TrimSuffix(quoted.Bytes(), []byte("\"\n"))
+	var done bool
+	var oldest []byte
+	visit := func(line []byte) bool {
+		_, rest, _ := bytes.Cut(line, []byte(`"time":"`))
+		at, _, whole := bytes.Cut(rest, []byte(`"`))
+		if !whole { // it is torn, and has a Gap after it
+			return true
 		}
+		oldest = append(oldest[:0], at...)
+		var e Entry
+		switch {
+		case string(at) < q.Since:
+			done = true
+		case q.Before != "" && string(at) >= q.Before:
+		case !bytes.Contains(line, clue) && !bytes.Contains(line, []byte(Gap)), json.Unmarshal(line, &e) != nil:
+		case e.Op == Gap:
+			found.Gaps = append(found.Gaps[:min(len(found.Gaps), mostGaps)], e)
+		case q.selects(e):
+			found.Entries = append(found.Entries, e)
+			done = len(found.Entries) == limit
+		}
+		return !done
+	}
+	numbers, err := s.numbers()
+	read := 1 // the number of the oldest file that was
+	for i := 0; i < len(numbers) && err == nil && !done; i++ {
+		err = backwards(ctx, s.path(numbers[i]), visit)
+		if errors.Is(err, fs.ErrNotExist) { // it has just been pushed out
+			err = nil
+			break
+		}
+		read = numbers[i]
+	}
+	if !done && read > 1 {
+		why := fmt.Sprintf("earlier %s have been erased to make room", s.kind)
+		found.Gaps = append(found.Gaps, Entry{Version: version, Time: string(oldest), Gateway: s.Gateway, Op: Gap, Result: why})
 	}
 	return found, err
 }

@@ -11,6 +11,7 @@
 package logbook
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -42,7 +43,7 @@ type Kind string
 // The kinds.
 const (
 	Changes  Kind = "changes" // S3 requests that may have changed something
-	Reads    Kind = "reads"   // all other S3 requests, those that were turned away too
+	Reads    Kind = "reads"   // all other S3 requests, the refused ones too
 	Commands Kind = "commands"
 )
 
@@ -119,14 +120,21 @@ func New(c Config) *Book {
 // Lost counts the entries that could not be written.
 func (b *Book) Lost() int64 { return b.lost.Load() }
 
-func (b *Book) lines(entries ...Entry) (text []byte) {
+func (b *Book) lines(entries ...Entry) []byte {
+	var text bytes.Buffer
 	now := time.Now().UTC().Format(TimeLayout)
 	for _, e := range entries {
 		e.Version, e.Time, e.Gateway = version, now, b.Gateway
-		line, _ := json.Marshal(e) // it is plain data
-		text = append(append(text, line...), '\n')
+		encode(&text, e)
 	}
-	return text
+	return text.Bytes()
+}
+
+// encode adds a line.
+func encode(text *bytes.Buffer, plainData any) {
+	out := json.NewEncoder(text)
+	out.SetEscapeHTML(false)
+	_ = out.Encode(plainData)
 }
 
 // Add dates entries, and appends them.

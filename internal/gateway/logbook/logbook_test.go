@@ -31,7 +31,7 @@ func told(t *testing.T, b *Book, q Query) string {
 		t.Fatal(err)
 	}
 	var words []string
-	for _, e := range found {
+	for _, e := range append(found.Entries, found.Gaps...) {
 		words = append(words, e.Key+e.Result)
 	}
 	return strings.Join(words, "; ")
@@ -53,6 +53,10 @@ func TestAFloodOfReadsStaysInItsShare(t *testing.T) {
 	files, _ := filepath.Glob(b.Dir + "/reads-*")
 	if got := told(t, b, Query{Limit: 9}); got != "deleted" || len(files) != filesKept || filepath.Base(files[0]) == "reads-00000001.jsonl" {
 		t.Errorf("found %q, and %v", got, files)
+	}
+	found, err := b.Search(t.Context(), &Query{Kinds: []Kind{Reads}, Who: "nobody"})
+	if err != nil || len(found.Gaps) != 1 || !strings.Contains(found.Gaps[0].Result, "erased") {
+		t.Errorf("a search to the end found %+v, %v", found, err)
 	}
 }
 

@@ -116,7 +116,7 @@ func (s *server) asAnyone(r *request) (err error) {
 	if r.key == "" || r.hasBody() || !r.http.IsGet() && !r.http.IsHead() || !ValidBucketName(r.bucket) {
 		return errAccessDenied
 	}
-	r.caller, err = s.Catalog.AccessKey(r.ctx, catalog.PublicKey(r.bucket))
+	r.caller, err = s.Catalog.Public(r.ctx, r.bucket)
 	if errors.Is(err, catalog.ErrNoSuchAccessKey) {
 		return errAccessDenied
 	} else if err == nil {

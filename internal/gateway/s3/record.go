@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"net/http"
+	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/gateway/logbook"
@@ -11,26 +13,42 @@ const (
 	succeeded = "OK"
 )
 
-// record logs a request, and then each object of its batch. Anyone can send long names, so they are cut.
+// record logs a request, and then each object of its batch. Anyone can send any method and long names, so those are tamed.
 func (s *server) record(r *request, id, result string, took time.Duration) {
 	cut := func(name string, most int) string { return name[:min(len(name), most)] }
 	e := logbook.Entry{
 		ID: id, Who: r.who, Client: r.http.RemoteIP().String(), Op: r.op, Bucket: cut(r.bucket, 64), Key: cut(r.key, maxKeyBytes),
 		Source: r.copied, Status: r.http.Response.StatusCode(), Result: result, Bytes: r.body.size, Millis: took.Milliseconds(),
 	}
-	if r.op == unrouted {
-		e.Op = cut(string(r.http.Method()), 16)
+	if r.op == unrouted && slices.ContainsFunc(operations, func(op operation) bool { return op.method == string(r.http.Method()) }) {
+		e.Op = string(r.http.Method())
 	}
 	if r.http.Response.IsBodyStream() {
 		e.Bytes = int64(r.http.Response.Header.ContentLength())
 	}
-	entries, kind := []logbook.Entry{e}, logbook.Reads
+	var changes, others []logbook.Entry
+	add := func(e logbook.Entry) {
+		if r.began && mayHaveApplied(e.Status) {
+			changes = append(changes, e)
+		} else {
+			others = append(others, e)
+		}
+	}
+	add(e)
 	for _, one := range r.batch {
 		e.Key, e.Status, e.Result, e.Bytes = cut(one.Key, maxKeyBytes), one.Status, one.Result, 0
-		entries = append(entries, e)
+		add(e)
 	}
-	if r.began {
-		kind = logbook.Changes
+	if changes != nil {
+		s.Record(logbook.Changes, changes...)
 	}
-	s.Record(kind, entries...)
+	if others != nil {
+		s.Record(logbook.Reads, others...)
+	}
+}
+
+// mayHaveApplied is false for a refusal. Those cost nothing to provoke, and must not push out the record of a change.
+func mayHaveApplied(status int) bool {
+	return status < 300 || status == errClientGone.HTTPStatusCode ||
+		status == http.StatusInternalServerError || status == http.StatusServiceUnavailable
 }

@@ -47,6 +47,9 @@ func TestEveryRequestIsRecordedBeforeItsAnswer(t *testing.T) {
 	f.answers(aws.Credentials{AccessKeyID: root.SecretAccessKey, SecretAccessKey: "ROOT"}, 403, "DELETE /copy")
 	want("reads "+key.AccessKeyID+" DeleteObject images copy 403 AccessDenied", "reads DELETE images copy 403 InvalidAccessKeyId")
 	f.must(second(f.deleteBatch(key, "in/k", "copy")))
-	batch := "changes " + key.AccessKeyID + " DeleteObjects images "
-	want(batch+"200 OK", batch+"in/k 200 OK", batch+"copy 403 AccessDenied")
+	batch := key.AccessKeyID + " DeleteObjects images "
+	want("changes "+batch+"200 OK", "changes "+batch+"in/k 200 OK", "reads "+batch+"copy 403 AccessDenied")
+	f.answers(root, 412, "PUT /copy If-None-Match *")
+	f.answers(anyone, 403, logbook.Gap+" /k")
+	want("reads ROOT PutObject images copy 412 PreconditionFailed", "reads Other images k 403 AccessDenied")
 }

@@ -74,12 +74,14 @@ func (c *Catalog) Publish(ctx context.Context, bucket string) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	k := NewAccessKey("anyone, with no signature", map[string]Access{bucket: ReadOnly})
-	k.ID, k.Created = PublicKey(bucket), c.now()
+	k.ID = PublicKey(bucket)
+	defer c.accessKeys.Remove(k.ID)
 	for key := accessSpace + k.ID; ; {
 		b, err := c.readBucket(ctx, bucket)
 		if err != nil {
 			return err
 		}
+		k.Created = fromMillis(b.Created) // by which a restore tells whose it is
 		seen, err := c.home().read(ctx, linearizable, one(key))
 		if err != nil {
 			return err
@@ -94,19 +96,30 @@ func (c *Catalog) Publish(ctx context.Context, bucket string) error {
 	}
 }
 
-// revocation succeeds, and does nothing, if there never was such a key.
-func (c *Catalog) revocation(id string) txn {
-	return txn{
-		when: []clientv3.Cmp{unchanged(accessSpace+id, nil)},
-		otherwise: []clientv3.Op{
-			clientv3.OpPut(accessSpace+id, encode(accessRecord{})), c.home().fence.SetNonce(lineage.Revocation, lineage.NewNonce()),
-		},
+// Public is AccessKey for a bucket's PublicKey. Anyone can make a gateway ask, so a refusal crosses no link, and is cached.
+func (c *Catalog) Public(ctx context.Context, bucket string) (*AccessKey, error) {
+	id, now := PublicKey(bucket), c.now()
+	if known, _ := c.accessKeys.Get(id); !known.fresh(now) {
+		seen, err := c.home().read(ctx, local, one(accessSpace+id))
+		if err != nil {
+			return nil, err
+		}
+		if k, _ := decodeAccessKey(seen.first(0)); k == nil || k.Unconfirmed {
+			c.accessKeys.Add(id, cached[*AccessKey]{nil, now})
+		}
 	}
+	return c.AccessKey(ctx, id)
+}
+
+var revoked = encode(accessRecord{})
+
+func (c *Catalog) revocation(id string) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpPut(accessSpace+id, revoked), c.home().fence.SetNonce(lineage.Revocation, lineage.NewNonce())}
 }
 
 // RevokeAccessKey ends a key. Every gateway refuses it within a few seconds. Doing it twice is no error.
 func (c *Catalog) RevokeAccessKey(ctx context.Context, id string) error {
-	r, err := c.home().write(ctx, c.revocation(id))
+	r, err := c.home().write(ctx, txn{when: []clientv3.Cmp{unchanged(accessSpace+id, nil)}, otherwise: c.revocation(id)})
 	c.accessKeys.Remove(id)
 	if err == nil && r.Succeeded {
 		return ErrNoSuchAccessKey
@@ -143,7 +156,9 @@ func (c *Catalog) ConfirmAccessKey(ctx context.Context, id string) error {
 // The member counts only if it has a leader and is known to be up to date, so it cannot keep a revoked key alive.
 func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err error) {
 	now := c.now()
-	if known, _ := c.accessKeys.Get(id); known.fresh(now) {
+	if known, _ := c.accessKeys.Get(id); known.fresh(now) && known.value == nil {
+		return nil, ErrNoSuchAccessKey
+	} else if known.fresh(now) {
 		return known.value, nil
 	}
 	err = c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {

@@ -91,6 +91,7 @@ func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
 		b, err := c.advance(ctx, name, old, func(b *bucketRecord) {
 			*b = bucketRecord{
 				State: open, Born: old.Version + 1, Created: want.Created.UnixMilli(), WriteOnce: want.WriteOnce,
+				Settings: Settings{Changed: old.Settings.Changed, Quota: old.Settings.Quota}, // or its user could be rid of it
 			}
 		})
 		if err == nil {
@@ -275,9 +276,9 @@ func (c *Catalog) advance(
 	if next.public(name).WriteOnce && !old.public(name).WriteOnce {
 		then = append(then, c.home().fence.SetNonce(lineage.WriteOnce, next.Writer))
 	}
-	if next.State == absent || old.State == absent { // a restore can leave a public key that has no bucket
-		t := c.revocation(PublicKey(name))
-		then = append(then, clientv3.OpTxn(t.when, t.then, t.otherwise))
+	if next.State == absent { // whoever takes the name next must not find it public
+		isPublic := clientv3.Compare(clientv3.Value(accessSpace+PublicKey(name)), "!=", revoked) // which fails if there is no key
+		then = append(then, clientv3.OpTxn([]clientv3.Cmp{isPublic}, c.revocation(PublicKey(name)), nil))
 	}
 	r, lost, err := c.home().send(ctx, txn{
 		when:      []clientv3.Cmp{unchanged(key, old.stored)},

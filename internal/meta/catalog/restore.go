@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
@@ -219,6 +220,15 @@ func (r *Restore) AddAccessKeys(ctx context.Context, saved []*AccessKey, ownCurr
 	for id, k := range all {
 		if k == nil {
 			continue
+		}
+		if bucket, public := strings.CutPrefix(id, PublicKey("")); public {
+			b, err := r.own.readBucket(ctx, bucket)
+			if err != nil && !errors.Is(err, ErrNoSuchBucket) {
+				return 0, err
+			} else if err != nil || b.Created != k.Created.UnixMilli() { // it was an earlier bucket's
+				ops = append(ops, clientv3.OpPut(accessSpace+id, revoked))
+				continue
+			}
 		}
 		ops = append(ops, clientv3.OpPut(accessSpace+id, encodeAccessKey(k)))
 		if k.Unconfirmed {

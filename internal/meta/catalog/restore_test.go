@@ -158,20 +158,26 @@ func TestARestoreKeepsTheLatestSettings(t *testing.T) {
 	}
 }
 
-// A backup reads the buckets and then the keys, so it may have a public key and not its bucket.
-func TestANewBucketIsNeverPublic(t *testing.T) {
+func TestOnlyTheBucketThatWasPublicIsSoAfterARestore(t *testing.T) {
 	t.Parallel()
-	w := start(t, 1)
+	w := start(t, 2)
 	w.must(w.Publish(ctx, bucket))
 	saved, err := w.AccessKeys(ctx)
 	w.must(err)
-	w.erase(0)
-	r, err := w.BeginRestore(ctx, []bool{true})
-	w.must(err)
-	_, err = r.AddAccessKeys(ctx, saved, false, true)
-	w.must(err)
-	w.must(r.Finish(ctx))
-	w.must(w.CreateBucket(ctx, bucket, false))
-	_, err = w.AccessKey(ctx, PublicKey(bucket))
-	w.want(err, ErrNoSuchAccessKey)
+	restore := func(want error) {
+		t.Helper()
+		w.erase(0)
+		r, err := w.BeginRestore(ctx, []bool{true, false})
+		w.must(err)
+		_, err = r.AddAccessKeys(ctx, saved, false, true)
+		w.must(err)
+		w.must(r.Finish(ctx))
+		_, err = w.gateway((*call).send).Public(ctx, bucket)
+		w.want(err, want)
+	}
+	restore(nil)
+	w.must(w.DeleteBucket(ctx, bucket))
+	restore(ErrNoSuchAccessKey)
+	w.must(w.later(time.Second).CreateBucket(ctx, bucket, false))
+	restore(ErrNoSuchAccessKey)
 }

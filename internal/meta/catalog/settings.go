@@ -50,8 +50,10 @@ func (c *Catalog) Settings(ctx context.Context, name string) (Settings, error) {
 		return Settings{}, err
 	}
 	b, err := decodeBucket(seen.first(0))
-	if err != nil || b.State == absent {
+	if err != nil {
 		return Settings{}, err
+	} else if b.State == absent {
+		b.Settings = Settings{}
 	}
 	c.settings.Add(name, cached[Settings]{b.Settings, now})
 	return b.Settings, nil

@@ -26,7 +26,8 @@ const (
 	tallyAtLeastEvery = time.Minute
 	tallyStaleAfter   = 3 * tallyAtLeastEvery
 	mostUnsaved       = maxOps / 2 // buckets
-	recountRest       = 4          // times as long as a page took
+	mostSilentTicks   = 3
+	recountRest       = 4 // times as long as a page took
 )
 
 type tallyRecord struct {
@@ -60,13 +61,13 @@ func (c *Catalog) Tally(ctx context.Context, group stripe.Group, wanted func() b
 	tick, rested := time.NewTicker(tallyEvery), time.After(0)
 	defer tick.Stop()
 	var err error
-	for heard := false; err == nil; {
+	for silent := 0; err == nil; {
 		select {
 		case change, ok := <-changes:
 			if !ok {
 				return errors.New("the watch ended")
 			}
-			heard, err = true, t.follow(ctx, change)
+			silent, err = 0, t.follow(ctx, change)
 		case <-rested:
 			if start := time.Now(); t.counting() {
 				err = t.countPage(ctx)
@@ -76,7 +77,10 @@ func (c *Catalog) Tally(ctx context.Context, group stripe.Group, wanted func() b
 			if !wanted() {
 				return nil
 			}
-			heard, err = false, t.keep(ctx, heard)
+			if silent++; silent > mostSilentTicks {
+				return errors.New("the watch is silent")
+			}
+			err = t.keep(ctx, silent == 1)
 		}
 	}
 	return err
@@ -168,7 +172,7 @@ func (t *tally) countPage(ctx context.Context) error {
 	return nil
 }
 
-// keep saves what is due, and asks the watch for a sign of life. Without one the tally is left to grow stale.
+// keep saves what is due, and asks the watch for a sign of life. Only one that has been heard is taken to be current.
 func (t *tally) keep(ctx context.Context, heard bool) error {
 	if err := t.g.watcher.RequestProgress(ctx); err != nil {
 		return err

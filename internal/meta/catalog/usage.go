@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/units"
@@ -54,44 +55,52 @@ func (c *Catalog) StaleUsage(ctx context.Context) string {
 	return ""
 }
 
-// gauge is the bytes that one bucket had in each group, a moment ago.
+// gauge is the bytes that one bucket had a moment ago.
 type gauge struct {
-	sync.Mutex
-	cached[[]int64]
+	first   sync.Once
+	reading sync.Mutex
+	groups  cached[[]int64]
+	sum     atomic.Int64
 }
 
 // Fits gives ErrQuota if so many more bytes would put a bucket over its quota. Without one it costs nothing.
-// With one it asks this site's members once a second, and takes the last word of any that is slow.
+// With one, a caller asks this site's members once a second, and the others do not wait for that.
 func (c *Catalog) Fits(ctx context.Context, bucket string, quota, bytes int64) error {
 	if quota == 0 {
 		return nil
 	}
 	m, known := c.gauges.Get(bucket)
 	if !known {
-		m = &gauge{cached: cached[[]int64]{value: make([]int64, len(c.groups))}}
+		m = &gauge{groups: cached[[]int64]{value: make([]int64, len(c.groups))}}
 		c.gauges.Add(bucket, m)
 	}
-	m.Lock()
-	defer m.Unlock()
-	if !m.fresh(c.now()) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), peekFor) // others will go by the result
-		defer cancel()
-		_ = c.eachGroup(func(g *group) error {
-			seen, err := g.read(ctx, local, one(usageSpace+bucket))
-			if err == nil {
-				u, _ := decode[Usage](seen.first(0).GetValue()) // an empty bucket has no record
-				m.value[g.id] = u.Bytes
-			}
-			return err
-		})
-		m.read = c.now()
-	}
-	var used int64
-	for _, n := range m.value {
-		used += n
-	}
-	if bytes > quota-used {
+	m.first.Do(func() { c.refresh(ctx, bucket, m) })
+	c.refresh(ctx, bucket, m)
+	if used := m.sum.Load(); bytes > quota-used {
 		return fmt.Errorf("%w: it holds %s of %s, and this needs %s", ErrQuota, units.Bytes(used), units.Bytes(quota), units.Bytes(bytes))
 	}
 	return nil
+}
+
+// refresh keeps the last word of a group that is slow.
+func (c *Catalog) refresh(ctx context.Context, bucket string, m *gauge) {
+	if !m.reading.TryLock() {
+		return
+	}
+	defer m.reading.Unlock()
+	if m.groups.fresh(c.now()) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), peekFor) // others will go by the result
+	defer cancel()
+	_ = c.eachGroup(func(g *group) error {
+		seen, err := g.read(ctx, local, one(usageSpace+bucket))
+		if err == nil {
+			u, _ := decode[Usage](seen.first(0).GetValue()) // an empty bucket has no record
+			m.sum.Add(u.Bytes - m.groups.value[g.id])
+			m.groups.value[g.id] = u.Bytes
+		}
+		return err
+	})
+	m.groups.read = c.now()
 }

@@ -54,8 +54,8 @@ func awaitSome(results chan error, enough int) (err error) {
 
 // Logged is what a search of the logbooks found. The JSON names are a public interface.
 type Logged struct {
-	Entries []logbook.Entry `json:"entries"` // the oldest first
-	Silent  []string        `json:"silent_gateways"`
+	logbook.Found
+	Silent []string `json:"silent_gateways"`
 }
 
 // SearchLogs asks every gateway. A command comes once, with the time of its start and its result.
@@ -66,7 +66,7 @@ func (c *Client) SearchLogs(ctx context.Context, q logbook.Query) (*Logged, erro
 	if commands {
 		asked.Limit *= 2
 	}
-	all := &Logged{Entries: []logbook.Entry{}, Silent: []string{}}
+	all := &Logged{Silent: []string{}}
 	var failures []error
 	var mu sync.Mutex
 	var wg sync.WaitGroup
@@ -78,7 +78,7 @@ func (c *Client) SearchLogs(ctx context.Context, q logbook.Query) (*Logged, erro
 			if err != nil {
 				all.Silent, failures = append(all.Silent, g.Name), append(failures, err)
 			} else {
-				all.Entries = append(all.Entries, *found...)
+				all.Add(*found)
 			}
 		})
 	}
@@ -89,7 +89,7 @@ func (c *Client) SearchLogs(ctx context.Context, q logbook.Query) (*Logged, erro
 	if commands {
 		all.Entries = mergeCommands(all.Entries)
 	}
-	all.Entries = q.Latest(all.Entries)
+	all.Trim(q.Limit)
 	slices.Sort(all.Silent)
 	return all, nil
 }
@@ -101,7 +101,7 @@ func mergeCommands(entries []logbook.Entry) []logbook.Entry {
 	merged, at := entries[:0], make(map[string]int)
 	for _, e := range entries {
 		i, known := at[e.ID]
-		if !known || e.Op == logbook.Gap {
+		if !known {
 			at[e.ID], merged = len(merged), append(merged, e)
 			continue
 		}

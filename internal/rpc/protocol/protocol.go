@@ -67,7 +67,7 @@ var (
 	Time        = endpoint[wire.Empty, int64]("time", gateway, healer, farHealer, admin) // by its own clock, in Unix milliseconds
 	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
 	LogCommand  = endpoint[logbook.Entry, wire.Empty]("log-command", admin)
-	SearchLog   = endpoint[logbook.Query, []logbook.Entry]("search-log", admin)
+	SearchLog   = endpoint[logbook.Query, logbook.Found]("search-log", admin)
 	Status      = endpoint[StatusRequest, report.Status]("status", admin, console)
 )
 
