@@ -106,12 +106,15 @@ func TestTheConsoleFollowsARackFailure(t *testing.T) {
 	b.await(`text("#verdict h2") == "Healing" && count("#repair .job") > 0 && text("#limit").includes("link budget")`)
 	b.await(`count("#margins .warning") > 0 && /Repair ends in\s+\d/.test(text("#summary"))`)
 	b.await(`/[1-9]/.test(text(".link span.repair")) && /[1-9]/.test(text(".link span.foreground"))`)
+	b.await(`/[1-9]/.test(text("#requests .reads")) && /[1-9]/.test(text("#requests .writes")) && /[1-9]/.test(text("#scrub .pace"))`)
+	b.await(`count("#disks .track") == 4 && count(".loss .warning") == 1`)
 	if out := string(c.Run("status", "--detail")); !strings.Contains(out, rack[0]) || !strings.Contains(out, "Limited by") {
 		t.Errorf("regrow status does not tell of the failure:\n%s", out)
 	}
 
 	c.Run("repair", "limit", "0", "--links")
 	b.await(`text("#verdict h2") == "Healthy" && count("#repair .job") == 0 && count("#margins .warning") == 0`)
+	b.await(fmt.Sprintf(`count(".rack .node.rebuilt") == %d && text("#losses").includes(%q)`, len(rack), rack[0]))
 	traffic.StopClean()
 	b.await(`count("#bill .charge") == 4 && /Measured\s+[\d.]+\s+[\d.]+ MB/.test(text("#bill"))`)
 

@@ -75,24 +75,27 @@ func printDemo(w io.Writer, node, rack *bench.Heal) {
 
 	rows := []struct {
 		name string
+		code bench.Price
 		cost func(*bench.Heal) float64
 	}{
-		{"Reed-Solomon, whole fragments", func(h *bench.Heal) float64 { return h.ReedSolomon }},
-		{"Reed-Solomon, per-site sums", func(h *bench.Heal) float64 { return h.ReedSolomonSums }},
-		{"the optimum at this storage", func(h *bench.Heal) float64 { return h.Optimum }},
-		{"regrow " + node.Profile + ", on the meter", func(h *bench.Heal) float64 { return h.CrossSite }},
+		{"Reed-Solomon, whole fragments", node.ReedSolomonCode, func(h *bench.Heal) float64 { return h.ReedSolomon }},
+		{"Reed-Solomon, per-site sums", node.ReedSolomonCode, func(h *bench.Heal) float64 { return h.ReedSolomonSums }},
+		{"the optimum at this storage", node.Code, func(h *bench.Heal) float64 { return h.Optimum }},
+		{"regrow " + node.Profile + ", on the meter", node.Code, func(h *bench.Heal) float64 { return h.CrossSite }},
 	}
 	total := func(cost func(*bench.Heal) float64) float64 {
 		return cost(node)*float64(node.RebuiltBytes) + cost(rack)*float64(rack.RebuiltBytes)
 	}
 	longest := max(total(rows[0].cost), total(rows[3].cost), 1)
-	fmt.Fprintln(w, "\nBETWEEN SITES, PER BYTE REBUILT\t  NODE\t  RACK\t    IN ALL")
+	fmt.Fprintln(w, "\nCODE\tSTORAGE\tSURVIVES\t  NODE\t  RACK\t    IN ALL")
 	for _, row := range rows {
 		bar := strings.Repeat("█", int(math.Round(20*total(row.cost)/longest)))
-		fmt.Fprintf(w, "%s\t%6.3f\t%6.3f\t%10s %s\n", row.name, row.cost(node), row.cost(rack), units.Bytes(total(row.cost)), bar)
+		fmt.Fprintf(w, "%s\t%6.2f×\t%8d\t%6.3f\t%6.3f\t%10s %s\n", row.name, row.code.StorageOverhead, row.code.ToleratedFailures,
+			row.cost(node), row.cost(rack), units.Bytes(total(row.cost)), bar)
 	}
-	fmt.Fprintln(w, "\nThe last row is measured, less the links' idle rate and the clients' own traffic.")
-	fmt.Fprintln(w, "The others are calculated for the same losses.")
+	fmt.Fprintln(w, "\nSTORAGE is the bytes on disk for each byte of data, and SURVIVES is how many nodes may be lost, anywhere.")
+	fmt.Fprintln(w, "NODE and RACK are the bytes sent between sites for each byte rebuilt. The last row's traffic is measured,")
+	fmt.Fprintln(w, "less the links' idle rate and the clients' own traffic. All else is calculated, for the same losses.")
 	fmt.Fprint(w, tour)
 }
 

@@ -84,9 +84,11 @@ func New(c Config) *Gateway {
 	})
 	g.S3.Catalog.RequireToken(g.watcher.Current)
 	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
+	g.S3.Counter = new(s3.Counter)
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
 		Refusing: func() float32 { return g.S3.Gate.State().Refusing }, Silenced: g.S3.Gate.Stalled,
+		Requests: g.S3.Counter.Requests,
 	}, g.server)
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{

@@ -120,6 +120,7 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		if judged.State.Present() {
 			r.Site.Used, r.Site.Capacity = r.Site.Used+w.node.Used, r.Site.Capacity+p.Capacity
 			r.Site.Disks.Add(p.Name, w.disk)
+			r.Site.Scrub = r.Site.Scrub.Plus(w.node.Scrub)
 			present, processors = present+1, processors+w.node.Processors
 		}
 		if judged.State == health.Weak {
@@ -141,6 +142,7 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		if !w.failed && !w.askedAt.IsZero() {
 			r.Site.Gateways, r.LinkWait = r.Site.Gateways+1, max(r.LinkWait, w.linkWait)
 			r.Site.Refusing = max(r.Site.Refusing, w.gateway.Refusing)
+			r.Site.Requests = r.Site.Requests.Plus(w.gateway.Requests)
 		}
 		for to, t := range w.gateway.Sent[:min(len(w.gateway.Sent), len(r.Sent))] {
 			r.Sent[to].Foreground += t.Foreground

@@ -71,6 +71,7 @@ type node struct {
 	helping   [2]*buffer.Budget
 	working   *buffer.Budget
 	totals    report.Counter
+	scrubbed  atomic.Int64 // bytes
 	swept     atomic.Int64
 	refusedAt atomic.Int64 // one more than the bytes in use when a write was last refused for room
 	strays    chan protocol.Stray
@@ -303,6 +304,7 @@ func (n *node) poll(ctx context.Context, q *protocol.NodePoll) (*protocol.NodeSt
 	state.Swept = n.swept.Load()
 	state.Meter = protocol.ReadMeter(n.boot, &n.totals, q.Receipt)
 	state.Slots = n.slots()
+	state.Scrub = n.scrubProgress(state.Slots)
 	n.damaged(n.store.Damaged()...)
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/node/queue"
@@ -94,10 +95,25 @@ func (n *node) scrubRun(ctx context.Context, slot volume.Slot, run []stripe.Entr
 	defer turn.End()
 	// The bookmark moves on even after an error, or one bad run would keep the scrub from all the others.
 	err = n.examine(turn, slot, run...)
+	if err == nil {
+		n.scrubbed.Add(int64(bytesOf(run)))
+	}
 	if ctx.Err() != nil || errors.Is(err, store.ErrRecovering) {
 		return err
 	}
 	return errors.Join(err, turn.Slice(0, func() error { return n.store.SetBookmark(slot, run[len(run)-1].ID) }))
+}
+
+func (n *node) scrubProgress(slots []protocol.SlotUsage) report.Scrub {
+	s := report.Scrub{Read: n.scrubbed.Load()}
+	at, _ := n.store.Bookmark()
+	for _, u := range slots {
+		s.Of += u.Bytes
+		if u.Slot.Compare(at) < 0 {
+			s.Done += u.Bytes
+		}
+	}
+	return s
 }
 
 func bytesOf(run []stripe.Entry) (size int) {

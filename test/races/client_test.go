@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -78,7 +79,8 @@ func (c *cluster) startGateway(p *topology.Process) *gateway {
 	g := &gateway{c: c, self: p}
 	clock.Wall(nil).Serve(server)
 	g.Relay = relay.New(relay.Config{
-		Cluster: c.file.Load, Site: p.Site, Name: p.Name, Client: client, Map: m, Log: log,
+		Requests: func() report.Requests { return report.Requests{} },
+		Cluster:  c.file.Load, Site: p.Site, Name: p.Name, Client: client, Map: m, Log: log,
 		Refusing: func() float32 { return 0 }, Silenced: func() {},
 	}, server)
 	// What the archive releases, it releases in the background, and so maybe after the test has stopped listening.

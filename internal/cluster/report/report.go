@@ -99,6 +99,8 @@ type Site struct {
 	Processors float32        `json:"processors"` // the share of the time for which the nodes' are busy, on average
 	Refusing   float32        `json:"refusing"`   // the share of S3 requests that its most loaded gateway has no room for
 	Detour     *Detour        `json:"detour,omitempty"`
+	Requests   Requests       `json:"requests"`
+	Scrub      Scrub          `json:"scrub"`
 	// What an operator has set. The limit is in bytes rebuilt or moved a second.
 	RepairPaused bool  `json:"repair_paused,omitempty"`
 	RepairLimit  int64 `json:"repair_limit,omitempty"`
@@ -116,6 +118,29 @@ type Site struct {
 	Unreferenced Unreferenced `json:"unreferenced"`
 	Audit        Audit        `json:"audit"`
 }
+
+// Requests counts the S3 requests that gateways have answered since they started. Each is of one kind.
+type Requests struct {
+	Reads    int64 `json:"reads"`
+	Writes   int64 `json:"writes"`   // and deletes
+	Rejected int64 `json:"rejected"` // for the client's own fault, such as a wrong key or an absent object
+	Failed   int64 `json:"failed"`   // by the archive, also for overload
+}
+
+// Plus gives the sum of two counts.
+func (r Requests) Plus(q Requests) Requests {
+	return Requests{r.Reads + q.Reads, r.Writes + q.Writes, r.Rejected + q.Rejected, r.Failed + q.Failed}
+}
+
+// Scrub is how far nodes have come in reading all their fragments, to find rot. Each makes passes of its own.
+type Scrub struct {
+	Done int64 `json:"done_bytes"` // in the passes under way, counting whole slots
+	Of   int64 `json:"of_bytes"`
+	Read int64 `json:"read_bytes"` // since the nodes started
+}
+
+// Plus gives the sum for more nodes.
+func (s Scrub) Plus(t Scrub) Scrub { return Scrub{s.Done + t.Done, s.Of + t.Of, s.Read + t.Read} }
 
 // Detour is the way over the links round a slow disk that holds repair up.
 type Detour struct {

@@ -47,8 +47,9 @@ type Config struct {
 	Map     *clustermap.Map
 	Log     *slog.Logger
 
-	Refusing func() float32 // the share of S3 requests, which its healer is told
-	Silenced func()         // is called when another gateway stops answering
+	Refusing func() float32         // the share of S3 requests, which its healer is told
+	Requests func() report.Requests // likewise
+	Silenced func()                 // is called when another gateway stops answering
 }
 
 // Relay is one gateway's side of the links.
@@ -165,7 +166,7 @@ func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.Gate
 	r.mu.Lock()
 	r.told, r.toldAt = *q, time.Now()
 	r.mu.Unlock()
-	state := &protocol.GatewayState{Views: r.refresh(), Refusing: r.Refusing()}
+	state := &protocol.GatewayState{Views: r.refresh(), Refusing: r.Refusing(), Requests: r.Requests()}
 	state.Meter = protocol.ReadMeter(r.boot, &r.totals, q.Receipt)
 	for to, l := range r.links {
 		state.Sent = append(state.Sent, r.Sent(topology.SiteID(to)))

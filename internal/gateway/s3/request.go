@@ -80,6 +80,9 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 	if s.Record != nil && r.op != "" {
 		s.record(r, id, result, time.Since(start))
 	}
+	if s.Counter != nil && r.op != "" {
+		s.Counter.count(r.began, c.Response.StatusCode())
+	}
 	if s.Observe != nil && r.op != "" {
 		s.Observe(r.op, c.Response.StatusCode(), time.Since(start))
 	}

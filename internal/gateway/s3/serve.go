@@ -69,6 +69,7 @@ type Options struct {
 	Ready, Live func() error                                    // answer GET /healthz and /livez
 	Observe     func(op string, status int, took time.Duration) // as each answer starts; may be nil
 	Record      func(logbook.Kind, ...logbook.Entry)            // likewise
+	Counter     *Counter                                        // may be nil
 	Log         *slog.Logger
 
 	timeout time.Duration // for tests

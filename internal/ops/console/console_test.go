@@ -14,6 +14,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/ops/monitor"
+	"github.com/regrow-archive/regrow/internal/units"
 )
 
 const access, secret = "ROOTKEY", "a-long-secret"
@@ -37,7 +38,7 @@ func rackDown() monitor.Sample {
 	for i := range 4 {
 		site := report.Site{Name: fmt.Sprint("site", i), Reachable: true, Gateways: 2, States: map[string]int{}}
 		for n := range 300 {
-			node := report.Node{Name: fmt.Sprintf("site%d-%d", i, n), Rack: fmt.Sprint("rack", n/40), State: "up"}
+			node := report.Node{Name: fmt.Sprintf("site%d-%d", i, n), Rack: fmt.Sprint("rack", n/40), State: "up", Slots: 9}
 			if i == 0 && n/40 == 2 {
 				node.State = "dead"
 			}
@@ -50,6 +51,8 @@ func rackDown() monitor.Sample {
 				sample.Flows = append(sample.Flows, monitor.Flow{Link: link, Known: true, Foreground: 1.25e9, Repair: 5e8})
 			}
 		}
+		site.Scrub, site.Disks.Mean = report.Scrub{Done: 1e15, Of: 4e15}, report.DiskUse{Clients: 0.3, Repair: 0.5, Upkeep: 0.03}
+		sample.Paces = append(sample.Paces, monitor.Pace{Known: true, Reads: 567, Scrubbed: 4e9})
 		s.Sites = append(s.Sites, site)
 	}
 	return sample
@@ -185,6 +188,16 @@ func TestThePageShowsARackFailureAtFullSize(t *testing.T) {
 		if got := strings.Count(body, class); got != want {
 			t.Errorf("%d of %s, want %d", got, class, want)
 		}
+	}
+}
+
+func TestThePageShowsWhatTheSitesDoAndWhoIsRebuilt(t *testing.T) {
+	sample := rackDown()
+	nodes := sample.Status.Sites[0].Nodes
+	nodes[0].Slots, nodes[80].Slots = 0, 0 // of which only the second is dead
+	body := page(t, sample, ">567<", ">17%", "25% of 4 PB", "4 GB/s", units.Seconds(1e6), "<span>site0-80</span>", ">351")
+	if n := strings.Count(body, ` rebuilt" title`); n != 1 {
+		t.Errorf("%d nodes are shown as rebuilt", n)
 	}
 }
 

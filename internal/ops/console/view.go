@@ -29,7 +29,9 @@ var formats = template.FuncMap{
 	"census":  monitor.Census,
 	"space":   monitor.Space,
 	"objects": monitor.Objects,
-	"disks":   monitor.DiskTime,
+	"rebuilt": monitor.Rebuilt,
+	"percent": func(share float32) string { return units.Percent(float64(share)) },
+	"length":  func(part, whole int64) float64 { return length(float64(part), float64(whole)) },
 	"state":   monitor.GroupState,
 	"plural":  monitor.Plural[int],
 	"clock":   func(t time.Time) string { return t.UTC().Format("15:04:05 UTC") },
@@ -52,6 +54,8 @@ type view struct {
 	States           []string
 	Margins          []marginBar
 	Links            []linkRow
+	Work             []workRow
+	Losses           []lossRow
 	Bill             []chargeBar
 }
 
@@ -66,6 +70,19 @@ type (
 	chargeBar struct {
 		monitor.Charge
 		Length float64
+	}
+	workRow struct {
+		report.Site
+		monitor.Pace
+		Clients, Repair, Upkeep, UpkeepAt float64 // lengths
+		Idle                              float32
+		PassSeconds                       float64 // of the scrub, at its present pace
+	}
+	// lossRow is the nodes of one rack that are gone.
+	lossRow struct {
+		Rack        string
+		Gone, Slots int64
+		Rebuilt     []string
 	}
 	linkRow struct {
 		From string
@@ -92,8 +109,10 @@ func newView(cluster string, sample monitor.Sample) *view {
 		return v
 	}
 	v.Verdict = monitor.Judge(s)
-	for _, site := range s.Sites {
+	for i, site := range s.Sites {
 		v.addSite(site)
+		v.addWork(site, sample.Paces[i])
+		v.addLosses(site)
 	}
 	v.addMargins(s)
 	v.addLinks(s)
@@ -125,6 +144,34 @@ func (v *view) addSite(site report.Site) {
 	}
 	v.Used, v.Capacity = v.Used+site.Used, v.Capacity+site.Capacity
 	v.Dense = v.Dense || len(site.Nodes) > 64
+}
+
+func (v *view) addWork(site report.Site, pace monitor.Pace) {
+	u := site.Disks.Mean
+	w := workRow{Site: site, Pace: pace, Idle: max(0, 1-u.Clients-u.Repair-u.Upkeep)}
+	w.Clients, w.Repair, w.Upkeep = 100*float64(u.Clients), 100*float64(u.Repair), 100*float64(u.Upkeep)
+	w.UpkeepAt = w.Clients + w.Repair
+	if pace.Scrubbed > 0 {
+		w.PassSeconds = float64(site.Scrub.Of) / pace.Scrubbed
+	}
+	v.Work = append(v.Work, w)
+}
+
+func (v *view) addLosses(site report.Site) {
+	for _, rack := range monitor.Racks(site) {
+		row := lossRow{Rack: rack.Name}
+		for _, n := range rack.Nodes {
+			if monitor.Gone(n) {
+				row.Gone, row.Slots = row.Gone+1, row.Slots+int64(n.Slots)
+			}
+			if monitor.Rebuilt(n) {
+				row.Rebuilt = append(row.Rebuilt, n.Name)
+			}
+		}
+		if row.Gone > 0 {
+			v.Losses = append(v.Losses, row)
+		}
+	}
 }
 
 func (v *view) addMargins(s *report.Status) {

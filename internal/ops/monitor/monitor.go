@@ -5,6 +5,7 @@ package monitor
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,7 @@ type Sample struct {
 	At        time.Time      // of that answer
 	Err       error          // if the latest poll failed, in which case Status is old
 	Flows     []Flow         // one for each of Status.Links
+	Paces     []Pace         // one for each of Status.Sites
 	Remaining []int64        // bytes left to repair at the latest few answers, oldest first
 }
 
@@ -32,6 +34,30 @@ type Flow struct {
 	report.Link
 	Known              bool // false until there are two answers that can be compared
 	Foreground, Repair float64
+}
+
+// Pace is what a site has done each second since the answer before.
+type Pace struct {
+	Known                           bool // as in Flow
+	Reads, Writes, Rejected, Failed float64
+	Scrubbed                        float64 // bytes
+}
+
+// paceOf is not known if a process has come, gone or restarted, since the counters are sums over those that answer.
+func paceOf(before, now report.Site, seconds float64) Pace {
+	p := Pace{Known: seconds > 0 && now.Reachable && before.Gateways == now.Gateways && maps.Equal(before.States, now.States)}
+	rate := func(from, to int64) float64 {
+		p.Known = p.Known && to >= from
+		return float64(to-from) / seconds
+	}
+	from, to := before.Requests, now.Requests
+	p.Reads, p.Writes = rate(from.Reads, to.Reads), rate(from.Writes, to.Writes)
+	p.Rejected, p.Failed = rate(from.Rejected, to.Rejected), rate(from.Failed, to.Failed)
+	p.Scrubbed = rate(before.Scrub.Read, now.Scrub.Read)
+	if !p.Known {
+		return Pace{}
+	}
+	return p
 }
 
 // Monitor polls a cluster when asked, but no more often than its interval, however many ask.
@@ -76,6 +102,12 @@ func (s Sample) next(status *report.Status, at time.Time) Sample {
 	}
 	kept := s.Remaining[max(0, len(s.Remaining)+1-historyLen):]
 	next := Sample{Status: status, At: at, Remaining: append(slices.Clone(kept), status.Repair.RemainingBytes)}
+	next.Paces = make([]Pace, len(status.Sites))
+	for i, site := range status.Sites {
+		if s.Status != nil && i < len(s.Status.Sites) {
+			next.Paces[i] = paceOf(s.Status.Sites[i], site, at.Sub(s.At).Seconds())
+		}
+	}
 	for _, link := range status.Links {
 		flow := Flow{Link: link}
 		i := slices.IndexFunc(s.Flows, func(f Flow) bool { return f.From == link.From && f.To == link.To })

@@ -122,3 +122,20 @@ func TestCensusKeepsStatesThatItDoesNotKnow(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestASitesPaceIsKnownOnlyWhileItsProcessesStay(t *testing.T) {
+	site := func(reads int64, gateways, up int) report.Site {
+		return report.Site{
+			Reachable: true, Gateways: gateways, States: map[string]int{"up": up},
+			Requests: report.Requests{Reads: reads, Failed: reads / 10}, Scrub: report.Scrub{Read: 1000 * reads},
+		}
+	}
+	if got := paceOf(site(100, 2, 9), site(300, 2, 9), 2); got != (Pace{Known: true, Reads: 100, Failed: 10, Scrubbed: 1e5}) {
+		t.Errorf("got %+v", got)
+	}
+	for _, now := range []report.Site{site(50, 2, 9), site(900, 3, 9), site(900, 2, 10), {}} {
+		if got := paceOf(site(100, 2, 9), now, 2); got != (Pace{}) {
+			t.Errorf("%+v gives %+v", now, got)
+		}
+	}
+}

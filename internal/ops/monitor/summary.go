@@ -237,3 +237,9 @@ func Racks(site report.Site) (racks []Rack) {
 func (r Rack) Hurt() bool {
 	return slices.ContainsFunc(r.Nodes, func(n report.Node) bool { return !Answers(n.State) })
 }
+
+// Gone reports whether a node has been given up, so that its slots are rebuilt elsewhere.
+func Gone(n report.Node) bool { return n.State == "dead" || n.State == "failed" }
+
+// Rebuilt reports whether a node is gone, and the map needs it no more.
+func Rebuilt(n report.Node) bool { return Gone(n) && n.Slots == 0 }

@@ -63,6 +63,7 @@ type NodeState struct {
 	Slots       []SlotUsage
 	Damage      Damage
 	DiskTime    DiskTime
+	Scrub       report.Scrub
 	Swept       int64         // bytes of whole fragments that repair has read from or written, since the node started
 	DiskLatency time.Duration // what a client's call takes the disk just now, leaving out its wait behind others
 	StreamRate  float64       // the bytes a second at which the disk has lately read long runs, or zero
@@ -109,6 +110,7 @@ type GatewayState struct {
 	Sent     []Traffic                          // by receiving site
 	LinkWait time.Duration                      // for which its links have held repair back, since it started
 	Refusing float32                            `cbor:",omitzero"` // the share of the last seconds' S3 requests that it had no room for
+	Requests report.Requests
 }
 
 // Traffic is the bytes sent over one link.

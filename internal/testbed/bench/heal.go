@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
@@ -124,6 +126,20 @@ func (t *Trial) run(ctx context.Context, withClients bool, begin func() error,
 	return between(start, end, len(record)), record, err
 }
 
+// Price is what a code stores for each byte of data, and how many lost nodes that buys. Both are calculated.
+type Price struct {
+	StorageOverhead   float64 `json:"storage_overhead"`
+	ToleratedFailures int     `json:"tolerated_failures"`
+}
+
+func priceOf(shape code.Shape) Price {
+	c, err := code.New(shape)
+	if err != nil {
+		panic(err) // the lab runs one of the two, and rs has every shape that another profile has
+	}
+	return Price{c.Overhead(), c.Tolerance()}
+}
+
 // Heal is the outcome of one failure. The JSON names are a public interface.
 type Heal struct {
 	Profile    string   `json:"profile"`
@@ -137,6 +153,9 @@ type Heal struct {
 	Traffic    Load     `json:"client_load"`
 	Thin       bool     `json:"thin"`            // the large objects were nearly all zeros
 	SlotBytes  int64    `json:"mean_slot_bytes"` // on the destroyed nodes
+
+	Code            Price `json:"code"`
+	ReedSolomonCode Price `json:"reed_solomon_code"` // on the same sites
 
 	LostBytes        int64 `json:"lost_bytes"` // what the nodes had on their disks, as a check on the next
 	RebuiltBytes     int64 `json:"rebuilt_bytes"`
@@ -281,7 +300,9 @@ func (t *Trial) Fail(ctx context.Context, scenario Scenario, site int) (*Heal, e
 		return nil, err
 	}
 
+	shape := c.Topology.Shape(placement.FullWidth(c.Topology))
 	h := &Heal{
+		Code: priceOf(shape), ReedSolomonCode: priceOf(code.Shape{Profile: "rs", Sites: shape.Sites, PerSite: shape.PerSite}),
 		Profile: after.Profile, Scenario: scenario, Seed: t.work.Seed, Nodes: c.nodes(), Destroyed: victims, Slow: t.slow,
 		NodeMemory:    c.Topology.NodeMemory,
 		DetectSeconds: w.death.Sub(w.lost).Seconds(), HealSeconds: w.healed.Sub(w.death).Seconds(),
