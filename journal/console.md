@@ -44,3 +44,13 @@ Matching metric names would miss a wrong label, or a join that finds nothing. So
 real lab, feeds those series to `promtool test rules`, and demands an answer from each query of the dashboard and
 each selector of the alerts. It caught all three mistakes that I planted: a metric's name, a label's value in the
 dashboard, and one in an alert. Grafana itself has not been run on the file.
+
+## Requests, the disks' time, the scrub and dead nodes
+
+The console cannot scrape the gateways' metrics: their ports are optional, and its certificate is good only for the status. So gateways and nodes add plain counters to the polls that their healer makes anyway,
+and `monitor` turns two statuses into rates. As with the links, it says "measuring" when a process has come or gone, since the sums then jump. With a load of 60 reads and 2 writes a second, one look showed 57 and 2.2, and another 69 and 2.6.
+
+The scrub's pace was first taken over the same two seconds, and showed 0 B/s for half the sites, because it reads in long runs. It is now a mean of up to five minutes.
+Nodes' passes are not in step, so a site's share hovers about one half. How long a pass takes is the figure to watch. No node records when its last pass ended.
+
+The demo compared only traffic, which flattered `local`. It now shows that Reed-Solomon stores 1.43× and survives 12 losses, against 1.60× and 10.

@@ -86,7 +86,7 @@ func TestDemo(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"0 failed, and 0 were wrong", "on the meter", "the optimum", "Reed-Solomon", "1.33×", "1.60×", tour(t)} {
+	for _, want := range []string{"0 failed, and 0 were wrong", "on the meter", "the optimum", "Reed-Solomon", "1.43×", "1.60×", tour(t)} {
 		if !strings.Contains(string(out), want) {
 			t.Errorf("no %q in:\n%s", want, out)
 		}

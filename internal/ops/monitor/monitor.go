@@ -15,6 +15,7 @@ import (
 
 const (
 	pollTimeout = 14 * time.Second
+	scrubMemory = 5 * time.Minute
 	historyLen  = 150         // samples
 	longestGap  = time.Minute // samples further apart say nothing about the present
 )
@@ -40,11 +41,12 @@ type Flow struct {
 type Pace struct {
 	Known                           bool // as in Flow
 	Reads, Writes, Rejected, Failed float64
-	Scrubbed                        float64 // bytes
+	// Scrubbed is bytes. The scrub reads in long runs, far apart, so it is the mean of up to scrubMemory.
+	Scrubbed, scrubSeconds float64
 }
 
-// paceOf is not known if a process has come, gone or restarted, since the counters are sums over those that answer.
-func paceOf(before, now report.Site, seconds float64) Pace {
+// next is not known if a process has come, gone or restarted, since the counters are sums over those that answer.
+func (last Pace) next(before, now report.Site, seconds float64) Pace {
 	p := Pace{Known: seconds > 0 && now.Reachable && before.Gateways == now.Gateways && maps.Equal(before.States, now.States)}
 	rate := func(from, to int64) float64 {
 		p.Known = p.Known && to >= from
@@ -53,7 +55,8 @@ func paceOf(before, now report.Site, seconds float64) Pace {
 	from, to := before.Requests, now.Requests
 	p.Reads, p.Writes = rate(from.Reads, to.Reads), rate(from.Writes, to.Writes)
 	p.Rejected, p.Failed = rate(from.Rejected, to.Rejected), rate(from.Failed, to.Failed)
-	p.Scrubbed = rate(before.Scrub.Read, now.Scrub.Read)
+	p.scrubSeconds = min(last.scrubSeconds, scrubMemory.Seconds()) + seconds
+	p.Scrubbed = last.Scrubbed + (rate(before.Scrub.Read, now.Scrub.Read)-last.Scrubbed)*seconds/p.scrubSeconds
 	if !p.Known {
 		return Pace{}
 	}
@@ -105,7 +108,7 @@ func (s Sample) next(status *report.Status, at time.Time) Sample {
 	next.Paces = make([]Pace, len(status.Sites))
 	for i, site := range status.Sites {
 		if s.Status != nil && i < len(s.Status.Sites) {
-			next.Paces[i] = paceOf(s.Status.Sites[i], site, at.Sub(s.At).Seconds())
+			next.Paces[i] = s.Paces[i].next(s.Status.Sites[i], site, at.Sub(s.At).Seconds())
 		}
 	}
 	for _, link := range status.Links {

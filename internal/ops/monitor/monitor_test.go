@@ -130,11 +130,13 @@ func TestASitesPaceIsKnownOnlyWhileItsProcessesStay(t *testing.T) {
 			Requests: report.Requests{Reads: reads, Failed: reads / 10}, Scrub: report.Scrub{Read: 1000 * reads},
 		}
 	}
-	if got := paceOf(site(100, 2, 9), site(300, 2, 9), 2); got != (Pace{Known: true, Reads: 100, Failed: 10, Scrubbed: 1e5}) {
+	if got := (Pace{}).next(site(100, 2, 9), site(300, 2, 9), 2); got != (Pace{Known: true, Reads: 100, Failed: 10, Scrubbed: 1e5, scrubSeconds: 2}) {
 		t.Errorf("got %+v", got)
+	} else if got = got.next(site(300, 2, 9), site(300, 2, 9), 6); got.Reads != 0 || got.Scrubbed != 25e3 {
+		t.Errorf("after a pause, got %+v", got)
 	}
 	for _, now := range []report.Site{site(50, 2, 9), site(900, 3, 9), site(900, 2, 10), {}} {
-		if got := paceOf(site(100, 2, 9), now, 2); got != (Pace{}) {
+		if got := (Pace{}).next(site(100, 2, 9), now, 2); got != (Pace{}) {
 			t.Errorf("%+v gives %+v", now, got)
 		}
 	}
