@@ -138,13 +138,13 @@ func (x tools) aDeleteLeavesATrace() {
 
 func (x tools) commandsAreLogged() {
 	x.Lab("kill", labtest.Names(x.Processes("meta", ""))...)
-	x.Try("budget", "1MB", "--from", "nowhere")
+	x.Try("drain", "nowhere")
 	x.Lab("destroy", labtest.Names(x.Processes("gateway", x.Sites[0]))...)
 	lines, _ := x.logged("commands")
 	got := strings.Join(lines, "\n")
 	for text, n := range map[string]int{
 		"bucket public " + labtest.Bucket + " --dir " + x.Dir + " OK": 1, "bucket write-once": 2, "nothing was changed": 1,
-		"key create": 2, "bucket quota": 2, `no site named "nowhere"`: 1, " log ": 0, admin.Started: 0,
+		"key create": 2, "bucket quota": 2, `named "nowhere"`: 1, " log ": 0, admin.Started: 0,
 	} {
 		if strings.Count(got, text) != n {
 			x.t.Errorf("want %q %d times in\n%s", text, n, got)
