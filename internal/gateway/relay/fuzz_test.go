@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -36,6 +37,7 @@ func FuzzHandlers(f *testing.F) {
 	cluster, log := func() *topology.Cluster { return c }, slog.New(slog.DiscardHandler)
 	r := New(Config{Cluster: cluster, Client: wire.NewClient(cluster, 0, nil), Map: clustermap.New(nil, log), Log: log}, wire.NewServer(cluster, 0))
 	r.near, r.Refusing = gather.NewSite(obliging), func() float32 { return 0 }
+	r.Requests = func() report.Requests { return report.Requests{} }
 
 	shape := code.Shape{Profile: "local", Sites: 3, PerSite: 4}
 	cd, _ := code.New(shape)
