@@ -16,17 +16,18 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/gateway/logbook"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 // runLogged runs a command. One that has clusterFlags goes into that cluster's log, before it starts and when it has
 // ended, unless it is tagged log:"no" because it only looks. A cluster in trouble must be operable, so it runs either way.
 func runLogged(ctx context.Context, command *kong.Context) error {
 	selected := command.Selected()
-	flags, operates := selected.Target.Addr().Interface().(interface{ path() string })
+	flags, operates := selected.Target.Addr().Interface().(interface{ keys() pki.Folder })
 	if !operates || selected.Tag.Get("log") == "no" {
 		return command.Run()
 	}
-	cluster, err := admin.Open(flags.path())
+	cluster, err := admin.Open(flags.keys())
 	if err != nil {
 		return command.Run() // which needs no cluster, or says what is wrong
 	}
@@ -89,7 +90,7 @@ func (f logFlags) show(ctx context.Context, q logbook.Query, heading string, cel
 	if f.Limit < 1 || f.Limit > logbook.MostFound/2 {
 		return fmt.Errorf("--limit must be from 1 to %d; go further back with --before", logbook.MostFound/2)
 	}
-	cluster, err := admin.Open(f.path())
+	cluster, err := admin.Open(f.keys())
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,11 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 	examined.Go(func() { groups = g.examineGroups(ctx) })
 	look := func(q protocol.StatusRequest) *report.Status {
 		reports := g.gather(ctx, q)
-		s := compose(g.Cluster(), g.Map.Snapshot(), reports)
+		c := g.Cluster()
+		s := compose(c, g.Map.Snapshot(), reports)
+		now := g.clock.Now()
+		s.Time = now.UnixMilli()
+		g.Map.Snapshot().Maintenance.Open(now).Report(c, s)
 		examined.Wait()
 		s.Metadata = groups
 		for _, group := range groups {
@@ -121,6 +125,7 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.Si
 			}
 		}
 	}
+	s.JudgeRunning(uint64(c.Edition.Version))
 	slices.SortStableFunc(s.Repair.Queue, func(a, b report.Job) int { return a.Margin - b.Margin })
 	if r := &s.Repair; r.LimitedBy == "" && r.RemainingBytes > 0 {
 		r.LimitedBy = report.Limit(s.Sites, linkWait)

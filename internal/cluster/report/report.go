@@ -8,6 +8,7 @@ type Status struct {
 	// and that no problem is an Error.
 	Healthy           bool          `json:"healthy"`
 	Problems          []Problem     `json:"problems"`
+	Topology          uint64        `json:"topology"` // the latest version that a process runs
 	Profile           string        `json:"profile"`
 	ToleratedFailures int           `json:"tolerated_failures"`
 	StripesByMissing  map[int]int64 `json:"stripes_by_missing"`
@@ -25,6 +26,16 @@ type Status struct {
 	Backup            *Backup       `json:"backup,omitempty"`
 	Sites             []Site        `json:"sites"`
 	Links             []Link        `json:"links"`
+	Maintenance       []Window      `json:"maintenance,omitempty"`
+	Time              int64         `json:"time_ms"` // the cluster's, in Unix milliseconds
+}
+
+// Window is a node, a rack or a site that is in maintenance.
+type Window struct {
+	Name        string  `json:"name"`
+	Nodes       int     `json:"nodes"`
+	Until       int64   `json:"until_ms"`
+	SecondsLeft float64 `json:"seconds_left"`
 }
 
 // Totals count repair since the cluster began. They survive restarts.
@@ -92,6 +103,7 @@ type Site struct {
 	Reachable  bool           `json:"reachable"`
 	Healer     string         `json:"healer,omitempty"`
 	Gateways   int            `json:"gateways"` // that answer
+	Running    []Running      `json:"running,omitempty"`
 	States     map[string]int `json:"nodes_by_state"`
 	Used       int64          `json:"used_bytes"`
 	Capacity   int64          `json:"capacity_bytes"`
@@ -102,8 +114,9 @@ type Site struct {
 	Requests   Requests       `json:"requests"`
 	Scrub      Scrub          `json:"scrub"`
 	// What an operator has set. The limit is in bytes rebuilt or moved a second.
-	RepairPaused bool  `json:"repair_paused,omitempty"`
-	RepairLimit  int64 `json:"repair_limit,omitempty"`
+	RepairPaused bool    `json:"repair_paused,omitempty"`
+	RepairLimit  int64   `json:"repair_limit,omitempty"`
+	Maintenance  float64 `json:"maintenance_share,omitempty"` // of its nodes
 	// Room is the bytes on its disks that clients may still fill, whether or not it loses a rack. RoomSeconds is how
 	// long that lasts at the rate of the last hour or two, if the site grows.
 	Room        int64   `json:"room_bytes"`
@@ -171,7 +184,7 @@ type Audit struct {
 type Node struct {
 	Name      string `json:"name"`
 	Rack      string `json:"rack"`
-	State     string `json:"state"` // up, slow, full, silent, hung, failed, recovering, dead, catching-up, flapping, draining or drained
+	State     string `json:"state"` // up, slow, full, silent, hung, failed, recovering, dead, catching-up, flapping, maintenance, draining or drained
 	Slots     int    `json:"slots"`
 	Used      int64  `json:"used_bytes"`
 	Capacity  int64  `json:"capacity_bytes"`

@@ -48,7 +48,7 @@ func (c *Core) situation() *schedule.Site {
 	past := &c.history
 	past.troubledAt = cmp.Or(past.troubledAt, c.now)
 	s := &schedule.Site{
-		ID: c.site, Cluster: c.world.Cluster, Plans: &c.plans,
+		ID: c.site, Cluster: c.world.Cluster, Plans: &c.plans, Maintenance: c.world.Maintenance,
 		// Nodes refuse a new one until they have read the cluster file.
 		Calm: c.now.Sub(past.troubledAt) > time.Duration(c.tuning.CalmAfter)*c.deadAfter() && c.now.Sub(past.grownAt) > c.deadAfter(),
 	}

@@ -22,8 +22,9 @@ const (
 // LogCommand sends an entry to every gateway's logbook. It needs no metadata, so it works in a recovery too.
 // It waits until enough sites have it, and fails only if none has.
 func (c *Client) LogCommand(ctx context.Context, e logbook.Entry) error {
-	answers := make(chan error, len(c.cluster.Sites))
-	for _, site := range c.cluster.Sites {
+	sites := c.Cluster().Sites
+	answers := make(chan error, len(sites))
+	for _, site := range sites {
 		results := make(chan error, len(site.Gateways))
 		for _, g := range site.Gateways {
 			go func() {
@@ -70,7 +71,8 @@ func (c *Client) SearchLogs(ctx context.Context, q logbook.Query) (*Logged, erro
 	var failures []error
 	var mu sync.Mutex
 	var wg sync.WaitGroup
-	for _, g := range c.gateways {
+	gateways := c.gateways()
+	for _, g := range gateways {
 		wg.Go(func() {
 			found, err := protocol.SearchLog.Call(ctx, c.clients[g.Site], wire.Bulk, g, &asked)
 			mu.Lock()
@@ -83,7 +85,7 @@ func (c *Client) SearchLogs(ctx context.Context, q logbook.Query) (*Logged, erro
 		})
 	}
 	wg.Wait()
-	if len(failures) == len(c.gateways) {
+	if len(failures) == len(gateways) {
 		return nil, fmt.Errorf("no gateway answers (%w); read the files in `logbook` in their folders", failures[0])
 	}
 	if commands {

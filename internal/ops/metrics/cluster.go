@@ -137,6 +137,7 @@ func (out sink) repair(r report.Repair) {
 
 func (out sink) site(s report.Site) {
 	out.gauge("site_reachable", "1 if the site answers.", truth(s.Reachable), "site", s.Name)
+	out.gauge("site_maintenance_ratio", "The share of its nodes that are in maintenance.", s.Maintenance, "site", s.Name)
 	if !s.Reachable {
 		return
 	}
@@ -154,6 +155,15 @@ func (out sink) site(s report.Site) {
 	for class, share := range map[string]float32{"clients": s.Disks.Mean.Clients, "repair": s.Disks.Mean.Repair, "upkeep": s.Disks.Mean.Upkeep} {
 		out.gauge("site_disk_time_ratio", "The share of its time that the average disk spends on each kind of work.", float64(share),
 			"site", s.Name, "class", class)
+	}
+	builds := map[report.Runs]int{}
+	for _, r := range s.Running {
+		if r.Version != "" {
+			builds[report.Runs{Version: r.Version, Commit: r.Commit}] += r.Count
+		}
+	}
+	for b, n := range builds {
+		out.gauge("site_processes", "Processes, by the regrow that they run.", float64(n), "site", s.Name, "version", b.Version, "commit", b.Commit)
 	}
 	states := map[string]int{}
 	for _, state := range monitor.States {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -28,6 +29,8 @@ type door struct {
 	roles  []topology.Role
 	handle func(s *wire.Server, entered *atomic.Int32)
 	knock  func(context.Context, *wire.Client, wire.Lane, *topology.Process) error
+
+	messages map[string]reflect.Type
 }
 
 func opensFor[Q, A any](e wire.Endpoint[Q, A], roles ...topology.Role) door {
@@ -36,7 +39,7 @@ func opensFor[Q, A any](e wire.Endpoint[Q, A], roles ...topology.Role) door {
 	}, func(ctx context.Context, c *wire.Client, lane wire.Lane, to *topology.Process) error {
 		_, err := e.Call(ctx, c, lane, to, new(Q))
 		return err
-	}}
+	}, map[string]reflect.Type{e.Name + " question": reflect.TypeFor[Q](), e.Name + " answer": reflect.TypeFor[A]()}}
 }
 
 var doors = []door{
@@ -70,6 +73,8 @@ var doors = []door{
 	opensFor(SearchLog, admin),
 	opensFor(Status, admin, console),
 	opensFor(SiteStatus, gateway),
+	opensFor(CheckIn, node, gateway, healer, member),
+	opensFor(Trade, admin, console),
 }
 
 func TestEveryEndpointIsAmongTheDoors(t *testing.T) {
@@ -114,13 +119,13 @@ func twoSites() *topology.Cluster {
 
 func certify(t *testing.T, c *topology.Cluster) (file string) {
 	file = filepath.Join(t.TempDir(), "cluster.yaml")
-	_, err := pki.Init(file, c, false)
+	_, err := pki.Init(pki.Beside(file), c, false)
 	must(t, err)
 	return file
 }
 
 func identity(t *testing.T, file, name string) *pki.Identity {
-	id, err := pki.Load(file, name)
+	id, err := pki.Load(pki.Beside(file), name)
 	must(t, err)
 	return id
 }
