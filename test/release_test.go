@@ -81,7 +81,7 @@ func record(t *testing.T) {
 	once := clientOf(c, writeOnceBucket, load.Credentials{})
 	defer once.Close()
 	c.Must(errors.Join(client.Put(ctx, load.Object{Key: has.Deleted, Size: 3000}), client.Delete(ctx, has.Deleted), once.CreateBucket(ctx)))
-	c.Run("bucket", "write-once", writeOnceBucket)
+	c.Run("bucket", "write-once", writeOnceBucket, "--yes")
 	c.Must(once.Put(ctx, has.WriteOnce))
 	c.Must(json.Unmarshal(c.Run("key", "create", "--read", labtest.Bucket, "--json"), &has.Key))
 	c.Healed()

@@ -33,19 +33,20 @@ type commands struct {
 	Meta    metaCmd    `cmd:"" group:"run" help:"Run members of etcd groups, which hold the metadata."`
 
 	Apply    applyCmd    `cmd:"" group:"operate" help:"Change the topology: show what a cluster file would do, and do it."`
-	Topology topologyCmd `cmd:"" group:"operate" help:"Print the cluster file that the cluster runs."`
+	Topology topologyCmd `cmd:"" group:"operate" log:"no" help:"Print the cluster file that the cluster runs."`
 	Key      keyCmd      `cmd:"" group:"operate" help:"Create, list and revoke S3 keys."`
-	Bucket   bucketCmd   `cmd:"" group:"operate" help:"List buckets, and make one write-once."`
+	Bucket   bucketCmd   `cmd:"" group:"operate" help:"Show the buckets' usage, and set their quotas and who may read or change them."`
 	Backup   backupCmd   `cmd:"" group:"operate" help:"Save the metadata to a file."`
 	Restore  restoreCmd  `cmd:"" group:"operate" help:"Rebuild lost metadata from a backup and the fragments."`
 	Reform   reformCmd   `cmd:"" group:"operate" help:"Start an etcd group that has lost its majority again, from a member that is left."`
 	Repair   repairCmd   `cmd:"" group:"operate" help:"Pause, resume or limit repair."`
 	Drain    drainCmd    `cmd:"" group:"operate" help:"Move everything off some nodes or racks."`
 	Reclaim  reclaimCmd  `cmd:"" group:"operate" help:"Let the erasing of unreferenced data go on after it has stopped."`
-	Status   statusCmd   `cmd:"" group:"operate" help:"Show how the cluster is."`
-	Check    checkCmd    `cmd:"" group:"operate" help:"Name the objects that are unreadable or lack a fragment."`
-	Explain  explainCmd  `cmd:"" group:"operate" help:"Show where an object is, and what repairing it would take."`
-	Console  consoleCmd  `cmd:"" group:"operate" help:"Serve the web console, and the metrics of the whole cluster."`
+	Status   statusCmd   `cmd:"" group:"operate" log:"no" help:"Show how the cluster is."`
+	Check    checkCmd    `cmd:"" group:"operate" log:"no" help:"Name the objects that are unreadable or lack a fragment."`
+	Explain  explainCmd  `cmd:"" group:"operate" log:"no" help:"Show where an object is, and what repairing it would take."`
+	Log      logCmd      `cmd:"" group:"operate" help:"Show who did what: S3 requests, and operators' commands."`
+	Console  consoleCmd  `cmd:"" group:"operate" log:"no" help:"Serve the web console, and the metrics of the whole cluster."`
 
 	Maintenance maintenanceCmd `cmd:"" group:"operate" help:"Take a node, a rack or a site out for a while, with no rebuild."`
 }
@@ -75,7 +76,7 @@ func main() {
 		kong.Writers(os.Stdout, os.Stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 	)
-	if err := command.Run(); err != nil {
+	if err := runLogged(ctx, command); err != nil {
 		fmt.Fprintln(os.Stderr, "regrow:", err)
 		if errors.Is(err, edition.ErrRemoved) {
 			os.Exit(exitRemoved)

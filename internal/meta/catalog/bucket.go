@@ -35,7 +35,8 @@ type bucketRecord struct {
 	Spreading bool        `cbor:"5,keyasint,omitempty"` // some group may not enforce WriteOnce yet
 	Writer    uint64      `cbor:"6,keyasint"`           // random, so that a retry knows its own work
 
-	Unconfirmed bool `cbor:"7,keyasint,omitempty"`
+	Unconfirmed bool     `cbor:"7,keyasint,omitempty"`
+	Settings    Settings `cbor:"8,keyasint,omitempty"`
 
 	stored *keyValue
 }
@@ -60,7 +61,9 @@ func decodeBucket(kv *keyValue) (bucketRecord, error) {
 
 func (b bucketRecord) public(name string) Bucket {
 	writeOnce := b.WriteOnce && !b.Spreading
-	return Bucket{Name: name, Created: fromMillis(b.Created), WriteOnce: writeOnce, Unconfirmed: b.Unconfirmed && !writeOnce}
+	return Bucket{
+		Name: name, Created: fromMillis(b.Created), WriteOnce: writeOnce, Unconfirmed: b.Unconfirmed && !writeOnce, Settings: b.Settings,
+	}
 }
 
 // CreateBucket makes a bucket, or returns ErrBucketExists.
@@ -88,6 +91,7 @@ func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
 		b, err := c.advance(ctx, name, old, func(b *bucketRecord) {
 			*b = bucketRecord{
 				State: open, Born: old.Version + 1, Created: want.Created.UnixMilli(), WriteOnce: want.WriteOnce,
+				Settings: Settings{Changed: old.Settings.Changed, Quota: old.Settings.Quota}, // or its user could be rid of it
 			}
 		})
 		if err == nil {
@@ -103,6 +107,8 @@ func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
 func (c *Catalog) DeleteBucket(ctx context.Context, name string) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
+	defer c.accessKeys.Remove(PublicKey(name))
+	defer c.settings.Remove(name)
 	for {
 		if err := c.tryDeleteBucket(ctx, name); !errors.Is(err, errReread) {
 			return err
@@ -269,6 +275,10 @@ func (c *Catalog) advance(
 	then := []clientv3.Op{clientv3.OpPut(key, next.encode())}
 	if next.public(name).WriteOnce && !old.public(name).WriteOnce {
 		then = append(then, c.home().fence.SetNonce(lineage.WriteOnce, next.Writer))
+	}
+	if next.State == absent { // whoever takes the name next must not find it public
+		isPublic := clientv3.Compare(clientv3.Value(accessSpace+PublicKey(name)), "!=", revoked) // which fails if there is no key
+		then = append(then, clientv3.OpTxn([]clientv3.Cmp{isPublic}, c.revocation(PublicKey(name)), nil))
 	}
 	r, lost, err := c.home().send(ctx, txn{
 		when:      []clientv3.Cmp{unchanged(key, old.stored)},

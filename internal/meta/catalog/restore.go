@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
@@ -173,7 +174,7 @@ func (r *Restore) reinstate(ctx context.Context, name string, b bucketRecord) er
 }
 
 // laterBucket merges two records of a name. After a rollback their versions may be of different histories, so
-// a bucket that both have stays write-once if either says so.
+// a bucket that both have stays write-once if either says so, and has the settings that were made last.
 func laterBucket(a, b bucketRecord) bucketRecord {
 	if b.Version > a.Version {
 		a, b = b, a
@@ -181,6 +182,9 @@ func laterBucket(a, b bucketRecord) bucketRecord {
 	if a.State != absent && b.State != absent && b.WriteOnce && !a.WriteOnce {
 		a.WriteOnce = a.Created == b.Created
 		a.Unconfirmed = !a.WriteOnce
+	}
+	if a.Created == b.Created && b.Settings.Changed > a.Settings.Changed {
+		a.Settings = b.Settings
 	}
 	return a
 }
@@ -195,7 +199,7 @@ func (r *Restore) AddBucket(ctx context.Context, want Bucket) error {
 		return err
 	}
 	r.born[want.Name] = b.Born
-	next := laterBucket(b, bucketRecord{State: open, Created: want.Created.UnixMilli(), WriteOnce: want.WriteOnce})
+	next := laterBucket(b, bucketRecord{State: open, Created: want.Created.UnixMilli(), WriteOnce: want.WriteOnce, Settings: want.Settings})
 	next.Unconfirmed = cmp.Or(next.Unconfirmed, want.Unconfirmed)
 	if next == b {
 		return nil
@@ -232,6 +236,15 @@ func (r *Restore) AddAccessKeys(ctx context.Context, saved []*AccessKey, ownCurr
 	for id, k := range all {
 		if k == nil {
 			continue
+		}
+		if bucket, public := strings.CutPrefix(id, PublicKey("")); public {
+			b, err := r.own.readBucket(ctx, bucket)
+			if err != nil && !errors.Is(err, ErrNoSuchBucket) {
+				return 0, err
+			} else if err != nil || b.Created != k.Created.UnixMilli() { // it was an earlier bucket's
+				ops = append(ops, clientv3.OpPut(accessSpace+id, revoked))
+				continue
+			}
 		}
 		ops = append(ops, clientv3.OpPut(accessSpace+id, encodeAccessKey(k)))
 		if k.Unconfirmed {
@@ -403,6 +416,7 @@ func (r *Restore) Finish(ctx context.Context) error {
 		}
 		era := max(r.Era, h.Head.Era+1)
 		ops := append(r.claims[g.id].Lift(era), clientv3.OpPut(timeKey(floorSpace, r.own.now()), ""), clientv3.OpPut(stampKey, g.stamp))
+		ops = append(ops, clientv3.OpDelete(tallyKey)) // which may have followed the history that was lost
 		for kind, nonce := range r.Nonces {
 			if g.id == 0 {
 				ops = append(ops, g.fence.SetNonce(kind, nonce))
