@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	cachedKeys  = 4096
-	cacheKeyFor = time.Second // the delay of a revocation, beyond the lag of this site's member
+	mostCached = 4096
+	cacheFor   = time.Second // the delay of a revocation, beyond the lag of this site's member
 )
 
 // accessRecord has no secret once revoked. It stays, so that a late creation cannot bring it back.
@@ -26,10 +26,13 @@ type accessRecord struct {
 	Unconfirmed bool `cbor:"5,keyasint,omitempty"`
 }
 
-type cachedKey struct {
-	key  *AccessKey
-	read time.Time
+// cached is a record as it was read a moment ago.
+type cached[T any] struct {
+	value T
+	read  time.Time
 }
+
+func (c cached[T]) fresh(now time.Time) bool { return now.Sub(c.read).Abs() < cacheFor }
 
 func encodeAccessKey(k *AccessKey) string {
 	return encode(accessRecord{k.Secret, k.Note, k.Created.UnixMilli(), k.Grants, k.Unconfirmed})
@@ -47,29 +50,76 @@ func decodeAccessKey(kv *keyValue) (*AccessKey, error) {
 	return &AccessKey{string(kv.Key[len(accessSpace):]), r.Secret, r.Note, fromMillis(r.Created), r.Grants, r.Unconfirmed}, nil
 }
 
-// CreateAccessKey stores a new key with a random id and secret.
-func (c *Catalog) CreateAccessKey(ctx context.Context, note string, grants map[string]Access) (*AccessKey, error) {
-	k := &AccessKey{
-		ID: "RG" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40],
-		Note: note, Grants: maps.Clone(grants),
-	}
+// NewAccessKey draws a random id and secret.
+func NewAccessKey(note string, grants map[string]Access) *AccessKey {
+	return &AccessKey{ID: "RG" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40], Note: note, Grants: maps.Clone(grants)}
+}
+
+// CreateAccessKey stores a new key. Doing it twice makes one key, and is no error.
+func (c *Catalog) CreateAccessKey(ctx context.Context, k *AccessKey) error {
 	c.date(&k.Created)
 	_, err := c.home().write(ctx, txn{
 		when: []clientv3.Cmp{unchanged(accessSpace+k.ID, nil)},
 		then: []clientv3.Op{clientv3.OpPut(accessSpace+k.ID, encodeAccessKey(k))},
 	})
-	if err != nil {
-		return nil, err
+	return err
+}
+
+// PublicKey is the id of the access key that stands for everybody in a public bucket. Being a key, it is revoked,
+// cached, saved and restored as the others are. Nobody is told its secret.
+func PublicKey(bucket string) string { return "public/" + bucket }
+
+// Publish gives a bucket its PublicKey, until that is revoked or the bucket is deleted.
+func (c *Catalog) Publish(ctx context.Context, bucket string) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	k := NewAccessKey("anyone, with no signature", map[string]Access{bucket: ReadOnly})
+	k.ID = PublicKey(bucket)
+	defer c.accessKeys.Remove(k.ID)
+	for key := accessSpace + k.ID; ; {
+		b, err := c.readBucket(ctx, bucket)
+		if err != nil {
+			return err
+		}
+		k.Created = fromMillis(b.Created) // by which a restore tells whose it is
+		seen, err := c.home().read(ctx, linearizable, one(key))
+		if err != nil {
+			return err
+		}
+		r, err := c.home().write(ctx, txn{
+			when: []clientv3.Cmp{unchanged(key, seen.first(0)), unchanged(bucketSpace+bucket, b.stored)},
+			then: []clientv3.Op{clientv3.OpPut(key, encodeAccessKey(k))},
+		})
+		if err != nil || r.Succeeded {
+			return err
+		}
 	}
-	return k, nil
+}
+
+// Public is AccessKey for a bucket's PublicKey. Anyone can make a gateway ask, so a refusal crosses no link, and is cached.
+func (c *Catalog) Public(ctx context.Context, bucket string) (*AccessKey, error) {
+	id, now := PublicKey(bucket), c.now()
+	if known, _ := c.accessKeys.Get(id); !known.fresh(now) {
+		seen, err := c.home().read(ctx, local, one(accessSpace+id))
+		if err != nil {
+			return nil, err
+		}
+		if k, _ := decodeAccessKey(seen.first(0)); k == nil || k.Unconfirmed {
+			c.accessKeys.Add(id, cached[*AccessKey]{nil, now})
+		}
+	}
+	return c.AccessKey(ctx, id)
+}
+
+var revoked = encode(accessRecord{})
+
+func (c *Catalog) revocation(id string) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpPut(accessSpace+id, revoked), c.home().fence.SetNonce(lineage.Revocation, lineage.NewNonce())}
 }
 
 // RevokeAccessKey ends a key. Every gateway refuses it within a few seconds. Doing it twice is no error.
 func (c *Catalog) RevokeAccessKey(ctx context.Context, id string) error {
-	r, err := c.home().write(ctx, txn{
-		when:      []clientv3.Cmp{unchanged(accessSpace+id, nil)},
-		otherwise: []clientv3.Op{clientv3.OpPut(accessSpace+id, encode(accessRecord{})), c.home().fence.SetNonce(lineage.Revocation, lineage.NewNonce())},
-	})
+	r, err := c.home().write(ctx, txn{when: []clientv3.Cmp{unchanged(accessSpace+id, nil)}, otherwise: c.revocation(id)})
 	c.accessKeys.Remove(id)
 	if err == nil && r.Succeeded {
 		return ErrNoSuchAccessKey
@@ -106,8 +156,10 @@ func (c *Catalog) ConfirmAccessKey(ctx context.Context, id string) error {
 // The member counts only if it has a leader and is known to be up to date, so it cannot keep a revoked key alive.
 func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err error) {
 	now := c.now()
-	if cached, ok := c.accessKeys.Get(id); ok && now.Sub(cached.read).Abs() < cacheKeyFor {
-		return cached.key, nil
+	if known, _ := c.accessKeys.Get(id); known.fresh(now) && known.value == nil {
+		return nil, ErrNoSuchAccessKey
+	} else if known.fresh(now) {
+		return known.value, nil
 	}
 	err = c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
 		ctx, g := clientv3.WithRequireLeader(ctx), c.home()
@@ -125,7 +177,7 @@ func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err e
 		return err
 	})
 	if err == nil {
-		c.accessKeys.Add(k.ID, cachedKey{k, now})
+		c.accessKeys.Add(k.ID, cached[*AccessKey]{k, now})
 	}
 	return k, err
 }
