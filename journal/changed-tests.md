@@ -553,3 +553,4 @@ Some tests planted fragments with a node's certificate, which [no longer suffice
 | those of `test/races` that call `install` | The healer's proxy confirms an order for just that fragment. |
 | `TestForgedFragmentsStopNoRestore`, `TestAWriteDoesNotQueueBehindInstalls`, and the node's tests that use `alone` | A stand-in for a healer confirms the orders. |
 | `TestEachEndpointOpensForItsRolesAlone` | Has the new call, `redeem`. |
+| `TestTheCallsOfEachReleaseAreUnderstood` | The calls of 0.1.0, which is not out yet, were recorded again: `install`, `have` and `inspect` have new fields. |
