@@ -31,5 +31,5 @@ the healer remembered that it had told that node already. It now asks again afte
 
 | | MB/s in each run |
 |---|---|
-| before | 296 |
-| after | 298, 277 |
+| before | 296, 298, 268 |
+| after | 298, 277, 288 |
