@@ -73,6 +73,7 @@ var doors = []door{
 	opensFor(SearchLog, admin),
 	opensFor(Status, admin, console),
 	opensFor(SiteStatus, gateway),
+	opensFor(Redeem, node),
 	opensFor(CheckIn, node, gateway, healer, member),
 	opensFor(Trade, admin, console),
 }
