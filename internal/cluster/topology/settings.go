@@ -47,6 +47,7 @@ var (
 		{"scrub_rate", live, func(c *Cluster) any { return speed(c.ScrubRate) }},
 		{"cache", restart(Gateway), func(c *Cluster) any { return size(c.CacheBytes) }},
 		{"gateway_memory", restart(Gateway), func(c *Cluster) any { return size(c.GatewayMemory) }},
+		{"access_log", live, func(c *Cluster) any { return size(c.AccessLog) }},
 		{"node_memory", restart(Node), func(c *Cluster) any { return size(c.NodeMemory) }},
 		{"quota", restart(Meta), func(c *Cluster) any { return size(c.Quota) }},
 		{"dead_after", live, func(c *Cluster) any { return c.Timing.DeadAfter }},

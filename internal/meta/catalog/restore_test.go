@@ -132,6 +132,56 @@ func TestAPausedGroupOpensOnlyIfNoEditCanBeHalfMade(t *testing.T) {
 	}
 }
 
+// Whichever of the backup and the groups has the later settings, those come back.
+func TestARestoreKeepsTheLatestSettings(t *testing.T) {
+	t.Parallel()
+	w := start(t, 2)
+	configure := func(rules string) Bucket {
+		w.must(w.Configure(ctx, bucket, func(s *Settings) { s.CORS = rules }))
+		b, err := w.Bucket(ctx, bucket)
+		w.must(err)
+		return *b
+	}
+	old, latest := configure("old"), configure("latest")
+	for _, c := range []struct {
+		erased      []int
+		saved, want Bucket
+	}{{[]int{0}, old, latest}, {[]int{0, 1}, old, old}, {[]int{0}, latest, latest}} {
+		w.erase(c.erased...)
+		r, err := w.BeginRestore(ctx, []bool{true, len(c.erased) == 2})
+		w.must(err)
+		w.must(r.AddBucket(ctx, c.saved))
+		w.must(r.Finish(ctx))
+		if got, err := w.Bucket(ctx, bucket); err != nil || *got != c.want {
+			t.Errorf("%+v: got %+v, %v", c, got, err)
+		}
+	}
+}
+
+func TestOnlyTheBucketThatWasPublicIsSoAfterARestore(t *testing.T) {
+	t.Parallel()
+	w := start(t, 2)
+	w.must(w.Publish(ctx, bucket))
+	saved, err := w.AccessKeys(ctx)
+	w.must(err)
+	restore := func(want error) {
+		t.Helper()
+		w.erase(0)
+		r, err := w.BeginRestore(ctx, []bool{true, false})
+		w.must(err)
+		_, err = r.AddAccessKeys(ctx, saved, false, true)
+		w.must(err)
+		w.must(r.Finish(ctx))
+		_, err = w.gateway((*call).send).Public(ctx, bucket)
+		w.want(err, want)
+	}
+	restore(nil)
+	w.must(w.DeleteBucket(ctx, bucket))
+	restore(ErrNoSuchAccessKey)
+	w.must(w.later(time.Second).CreateBucket(ctx, bucket, false))
+	restore(ErrNoSuchAccessKey)
+}
+
 // The other groups' copies were made before the bucket claimed the setting.
 func TestABucketStillClaimsWriteOnceAfterGroupZeroIsRestored(t *testing.T) {
 	t.Parallel()
