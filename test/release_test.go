@@ -1,9 +1,13 @@
 package test
 
 import (
+	"crypto/md5"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,15 +33,15 @@ const releases = "testdata/releases/"
 type contents struct {
 	Objects []load.Object
 	Deleted string
-	Key     struct { // that may read them
+	Key     struct { // that may read only the second of them
 		ID     string `json:"access_key"`
 		Secret string `json:"secret_key"`
 	}
-	WriteOnce load.Object // in a bucket of its own
+	WriteOnce load.Object // in a bucket that is also public, and has a CORS rule and a quota
 	Topology  topology.Version
 }
 
-const writeOnceBucket = "write-once"
+const writeOnceBucket, allowedOrigin = "write-once", "https://map.example"
 
 func run(t *testing.T, command ...string) []byte {
 	t.Helper()
@@ -83,7 +87,17 @@ func record(t *testing.T) {
 	c.Must(errors.Join(client.Put(ctx, load.Object{Key: has.Deleted, Size: 3000}), client.Delete(ctx, has.Deleted), once.CreateBucket(ctx)))
 	c.Run("bucket", "write-once", writeOnceBucket, "--yes")
 	c.Must(once.Put(ctx, has.WriteOnce))
-	c.Must(json.Unmarshal(c.Run("key", "create", "--read", labtest.Bucket, "--json"), &has.Key))
+	c.Run("bucket", "public", writeOnceBucket)
+	c.Run("bucket", "quota", writeOnceBucket, "1KB")
+	cors := "<CORSConfiguration><CORSRule><AllowedOrigin>" + allowedOrigin + "</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"
+	sum := md5.Sum([]byte(cors))
+	answer, err := once.Do(ctx, load.Request{
+		Method: http.MethodPut, Query: url.Values{"cors": {""}}, Body: strings.NewReader(cors), Size: int64(len(cors)),
+		Header: http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum[:])}},
+	})
+	c.Must(err)
+	answer.Body.Close()
+	c.Must(json.Unmarshal(c.Run("key", "create", "--read", labtest.Bucket+"/"+has.Objects[1].Key, "--json"), &has.Key))
 	c.Healed()
 	c.Run("backup", filepath.Join(c.Dir, "backup"))
 	c.Lab("down")
@@ -133,9 +147,23 @@ func readRelease(t *testing.T, file string) {
 		t.Helper()
 		awaitWrites(t, c)
 		c.Verify(c.Clients)
-		c.Must(errors.Join(keyed.Get(t.Context(), has.Objects[0]), once.Get(t.Context(), has.WriteOnce)))
-		if names, err := keyed.List(t.Context(), has.Deleted); err != nil || len(names) > 0 || once.Delete(t.Context(), has.WriteOnce.Key) == nil {
+		c.Must(errors.Join(keyed.Get(t.Context(), has.Objects[1]), once.Get(t.Context(), has.WriteOnce)))
+		if names, err := c.Clients[0].List(t.Context(), has.Deleted); err != nil || len(names) > 0 || once.Delete(t.Context(), has.WriteOnce.Key) == nil {
 			t.Errorf("a deleted object is listed (%v, %v), or a write-once one could be deleted", names, err)
+		}
+		if err := keyed.Get(t.Context(), has.Objects[0]); load.StatusOf(err) != http.StatusForbidden {
+			t.Errorf("outside its prefix, the key gets %v", err)
+		}
+		if err := once.Put(t.Context(), load.Object{Key: "large", Size: 2000}); !strings.Contains(fmt.Sprint(err), "QuotaExceeded") {
+			t.Errorf("a write past the quota gets %v", err)
+		}
+		unsigned, _ := http.NewRequest(http.MethodGet, c.File().Gateways[0].URL+"/"+writeOnceBucket+"/"+has.WriteOnce.Key, nil)
+		unsigned.Header.Set("Origin", allowedOrigin)
+		answer, err := http.DefaultClient.Do(unsigned)
+		c.Must(err)
+		defer answer.Body.Close()
+		if answer.StatusCode != http.StatusOK || answer.Header.Get("Access-Control-Allow-Origin") != allowedOrigin {
+			t.Errorf("a browser with no key gets %s, %v", answer.Status, answer.Header)
 		}
 	}
 	check()
