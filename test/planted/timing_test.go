@@ -64,7 +64,7 @@ var timingBugs = slices.Concat(
 		" && w.took < rollCallLimit/2", "",
 		"TestANodeThatIsVerySlowIsNotReportedMissing", "never saw: healthy, with a slow node"),
 	catchers("a move is a repair", "internal/healer/schedule/schedule.go",
-		"case holder.State == health.Dead || v.Emptied.Has(p):", "case holder.State == health.Dead || v.Emptied.Has(p) || !stays:",
+		"case dead || v.Emptied.Has(p):", "case dead || v.Emptied.Has(p) || !stays:",
 		"TestANodeAndARackAreAdded", "no fragment was lost",
 		"TestANodeIsDrainedAndRemoved", "no fragment was lost"),
 	catchers("a late helper is given up", "internal/rpc/gather/site.go",
