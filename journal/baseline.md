@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `1ae35cfd919679614036f5212b3be9ba93eff380`: the first on which `regrow bench heal` ran from
+The baseline is commit `1ae35cfd919679614036f5212b3be9ba93eff380`: the first on which `regrow bench heal` ran from
 start to finish. Later versions are measured against it, in [docs/performance.md](../docs/performance.md).
 
 One run each of `regrow bench heal --json --quiet 2s FLAGS`, on a 32-core virtual machine that ran nothing else.

@@ -1,6 +1,6 @@
-# Figures from before whole copies
+# Earlier figures
 
-These stood in [docs/performance.md](../docs/performance.md) at 0a91c9d. They were taken on the same machine, with a kinder model of a disk, and small objects were still coded.
+All but the last section are from before small objects became whole copies. They stood in [docs/performance.md](../docs/performance.md) at 0a91c9d. They were taken on the same machine, with a kinder model of a disk, and small objects were still coded.
 † marks runs in which the machine's cores waited for its host a second or more for each second of the run, or nearly so.
 
 ## The goals of that time
@@ -275,3 +275,31 @@ cached or not, since it waits for the catalog. The first byte took as long as th
 The runs at 00c4d11 lasted 6 s, and the two large ones stored 1 GiB first.
 One machine does not hold the preset's 9,000 + 2,000; [64 machines](real-machines.md) did. Since those,
 [packing](small-objects.md) and the [transport](transport.md) have changed.
+
+## The old store beside the new, under the whole load
+
+    regrow bench heal --scenario rack --disk hdd --load tidewater --data 128GiB --quiet 3s --seed N
+
+**Modelled**, with seeds 1, 2 and 3. The old store coded its small objects, and had `--data 8GiB --quiet 2s`, or its heals would have taken half an hour.
+It ran in turn with e026c82, which gave 11.5, 11.0 and 9.5 MB/s. The last column is from another day.
+
+| | the old store, ec40539 | 578cdc0 |
+|---|---|---|
+| MB/s for each disk | 0.11, 0.32, 0.13 | **11.0, 11.6, 10.8** |
+| the heal, s | 384, 111, 296 | 45, 43, 46 |
+| until no stripe lacks two fragments, s | 384, 78, 294 | 27, 27, 28 |
+| read p99, quiet → healing, ms | 757 → timed out, 412 → 2,690, 953 → timed out | 98 → 144, 86 → 267, 87 → 287 |
+| small PUT p99, quiet → healing, s | 1.6 → timed out, 1.0 → 15, 1.7 → timed out | 0.32 → 0.47, 0.29 → 0.41, 0.29 → 0.57 |
+| images done of those offered while healing | 1,439 of 1,497, 399 of 451, 980 of 1,024 | 188 of 184, 166 of 169, 219 of 220 |
+| requests that failed | 18,407, 0, 32,728 | none |
+| clients' share of the disks: quiet; healing | 98 to 100%; 94 to 96% | 21, 22, 24%; 35, 33, 38% |
+| largest node, MB | 628, 527, 603 | 1,563, 1,495, 1,465 |
+| the machine's load for each core | 4.4, 3.8, 4.0 | 2.0, 1.6, 2.2 |
+
+A run of 6a66def that shared its machine, at a load of 8 for each core, rebuilt 4.4 MB/s. `status` blamed the processors, 3% of the requests failed, and none was wrong.
+
+With 53c3d42, less the change of its parent 3b6a964, one run of that command with seed 1 gave 11.4 MB/s and a heal of 44 s, and no stripe lacked two fragments after 30 s.
+Read p99 went from 96 to 144 ms, and that of small PUTs from 316 to 565. It read everything back, and had an [earlier rule](node-memory.md#buffers) for keeping buffers.
+
+A lone small PUT had medians of 148 and 135 ms at 6a66def, against 170 and 139 at ec40539. They ran in turn on a busy machine, with
+`regrow bench serve --preset mix --disk hdd --read-rate 0 --write-rate 2 --data 10MB --duration 15s --warmup 5s`.

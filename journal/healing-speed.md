@@ -190,7 +190,7 @@ At most 0.001 bytes crossed between sites for each byte rebuilt.
 | c985b2d | 375, 361, 396 | 73 → 88, 75 → 97, 75 → 89 |
 | c985b2d, `--small-share 0.7` | 373 | 73 → 92 |
 | | | |
-| tag `baseline` | 231, 324, 404, 316 | 78 → 254, 81 → 247, 72 → 101, 82 → 329 |
+| 1ae35cf, the baseline | 231, 324, 404, 316 | 78 → 254, 81 → 247, 72 → 101, 82 → 329 |
 | 4030c32 | 352, 356, 344, 329 | 76 → 93, 267 → 87, 72 → 82, 83 → 301 |
 | d23540f | 373, 466, 368, 379 | 78 → 88, 73 → 81, 73 → 177, 72 → 218 |
 | | | |
@@ -236,7 +236,7 @@ processors stop us short: 5.5 bytes pass through TLS for each one rebuilt. [The 
 
 Seconds taken ÷ the least that the caps allow. The fixed quarter of a second weighs more in a short heal, so both sizes are shown.
 
-| | c985b2d | it took, s | ce7bfd6, half the data | `baseline`, half the data |
+| | c985b2d | it took, s | ce7bfd6, half the data | 1ae35cf, half the data |
 |---|---|---|---|---|
 | `local`, node | 1.15, 1.22 | 4.5 | **1.25, 1.31, 1.30** | 1.51 |
 | `local`, rack | 1.13, 1.15 | 8.6, 8.9 | 1.25, 1.20, 1.20 | 1.39 |
