@@ -107,6 +107,8 @@ An entry's figures are those of the commit at which it was written. Today's figu
 
 | entry | decision |
 |---|---|
+| [topology](topology.md) | The cluster's description is signed, kept in the metadata, and reviewed before each change. |
+| [maintenance](maintenance.md) | Nodes in maintenance do not count as dead, and only slots that a volume cannot spare are rebuilt. |
 | [console](console.md) | The server renders the console, from the same code as `regrow status`. |
 
 ## How it is tested

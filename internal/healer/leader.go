@@ -30,6 +30,7 @@ type leader struct {
 	client  *wire.Client
 	list    listing.List
 	reclaim *reclaim.Reclaimer
+	now     func() time.Time // the cluster's
 	began   time.Time
 	wake    chan struct{}
 	tasks   sync.WaitGroup
@@ -41,6 +42,7 @@ type leader struct {
 	core     *core.Core
 	cluster  *topology.Cluster // as the core has them
 	snapshot *clustermap.Snapshot
+	windows  int // of maintenance, that were open
 	calls    map[core.Call]context.CancelFunc
 	polled   map[string]*polled
 	totals   report.Totals
@@ -50,10 +52,10 @@ type leader struct {
 	growth   progress.Growth
 }
 
-func newLeader(ctx context.Context, c Config, term *clustermap.Term, client *wire.Client) *leader {
+func newLeader(ctx context.Context, c Config, term *clustermap.Term, client *wire.Client, now func() time.Time) *leader {
 	return &leader{
 		Config: c, ctx: ctx, site: c.Self.Site, term: term, client: client, list: listing.OverWire(client, wire.Control),
-		began: time.Now(), wake: make(chan struct{}, 1), recording: make(chan struct{}, 1),
+		now: now, began: time.Now(), wake: make(chan struct{}, 1), recording: make(chan struct{}, 1),
 		core: core.New(c.Self.Site, tuning(c.Cluster().Steps)), calls: make(map[core.Call]context.CancelFunc), polled: make(map[string]*polled),
 		totals: c.Map.Snapshot().Totals[c.Self.Site],
 	}
@@ -101,16 +103,17 @@ func (h *leader) tick() {
 	}
 }
 
-// lock takes the mutex, and brings the core up to date with the cluster file and the map.
+// lock takes the mutex, and brings the core up to date with the topology and the map.
 func (h *leader) lock() {
 	h.mu.Lock()
-	c, m := h.Cluster(), h.Map.Snapshot()
-	if c == h.cluster && m == h.snapshot {
+	m, c := h.Map.Snapshot(), h.Cluster() // in this order, the topology is never the older
+	open := m.Maintenance.Open(h.now())
+	if c == h.cluster && m == h.snapshot && len(open) == h.windows {
 		return
 	}
-	h.cluster, h.snapshot = c, m
+	h.cluster, h.snapshot, h.windows = c, m, len(open)
 	h.step(core.MapChanged{
-		Cluster: c, Volumes: m.Volumes, Standings: m.Nodes, Draining: m.Draining,
+		Cluster: c, Volumes: m.Volumes, Standings: m.Nodes, Draining: m.Draining, Maintenance: open.Nodes(c),
 		LinkBudget: linkBudget(c, m, h.site), Limit: m.Limits[h.site], Paused: m.Paused[h.site],
 	})
 }

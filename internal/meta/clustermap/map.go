@@ -7,8 +7,10 @@
 //	m/l/SITE     a site's limit on repair
 //	m/p/SITE     present while an operator has paused its repair
 //	m/t/SITE     a site's repair totals
+//	m/w          the windows of maintenance
 //	m/next       the next volume id
 //	m/stamp      what may never change in the cluster file
+//	m/topology   the latest topology.Edition
 //	m/tick       a random number, written with every change, so that a follower knows if it has missed one
 //	m/s/...      the fence and the era, which package fence keeps
 //	history/...  its tokens, which are not followed
@@ -48,6 +50,7 @@ type Map struct {
 
 	file   *topology.Cluster // as it was at the start; nil if nothing is required
 	refuse func(error)
+	take   func(topology.Edition) bool
 
 	mu      sync.Mutex
 	current *Snapshot
@@ -74,6 +77,9 @@ func (m *Map) Snapshot() *Snapshot {
 
 func (m *Map) publish(s *Snapshot) {
 	if !m.admits(s) {
+		return
+	}
+	if m.take != nil && !s.Edition.Same(m.Snapshot().Edition) && !m.take(s.Edition) {
 		return
 	}
 	m.mu.Lock()

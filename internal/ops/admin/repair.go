@@ -13,13 +13,13 @@ import (
 
 // sites gives the site with this name, or all for an empty one.
 func (c *Client) sites(name string) (ids []topology.SiteID, _ error) {
-	for _, s := range c.cluster.Sites {
+	for _, s := range c.Cluster().Sites {
 		if name == "" || name == s.Name {
 			ids = append(ids, s.ID)
 		}
 	}
 	if ids == nil {
-		return nil, fmt.Errorf("the cluster file has no site named %q", name)
+		return nil, fmt.Errorf("the topology has no site named %q", name)
 	}
 	return ids, nil
 }
