@@ -23,6 +23,8 @@ An entry's figures are those of the commit at which it was written. Today's figu
 |---|---|
 | [s3-front](s3-front.md) | We use versitygw's code for signatures and chunked bodies, behind our own table of operations. |
 | [virtual-hosts](virtual-hosts.md) | A bucket may be named in the host. A host that the cluster does not know is refused. |
+| [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
+| [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
 | [small-objects](small-objects.md) | Small objects are kept as whole copies, because coding them used most of the disks' time. |
 | [small-put](small-put.md) | A small PUT takes about 3.5 round trips between sites. Three are the protocol's, and most of the rest is syncs that cannot be skipped. |
 | [parts](parts.md) | The parts of an upload that arrive together share one stripe. |
@@ -109,6 +111,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 |---|---|
 | [topology](topology.md) | The cluster's description is signed, kept in the metadata, and reviewed before each change. |
 | [maintenance](maintenance.md) | Nodes in maintenance do not count as dead, and only slots that a volume cannot spare are rebuilt. |
+| [logbook](logbook.md) | Each gateway keeps the access log in its own files, and one command searches them all. |
 | [console](console.md) | The server renders the console, from the same code as `regrow status`. |
 
 ## How it is tested

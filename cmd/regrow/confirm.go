@@ -14,6 +14,24 @@ import (
 
 const witnessLimit = 20 * time.Second
 
+// consent is the flag of a command that cannot be undone.
+type consent struct {
+	Yes bool `help:"Do not ask first."`
+}
+
+// ask says what will happen, and has the operator type a name.
+func (c consent) ask(warning, name string) error {
+	if c.Yes {
+		return nil
+	}
+	fmt.Fprintf(os.Stderr, "%s\nThis cannot be undone. To go on, type %s: ", warning, name)
+	var typed string
+	if _, err := fmt.Scanln(&typed); err != nil || typed != name {
+		return fmt.Errorf("nothing was changed; type %s when asked, or add --yes", name)
+	}
+	return nil
+}
+
 // witness waits until the nodes know of a restriction that was just made, so that no rollback can undo it unnoticed.
 // The restriction holds either way, so it is no failure if they cannot be told.
 func (f clusterFlags) witness(ctx context.Context, cat *catalog.Catalog) error {
@@ -57,7 +75,7 @@ func (f clusterFlags) confirm(
 type keyConfirmCmd struct {
 	clusterFlags
 	Keys []string `arg:"" optional:"" help:"The keys' ids."`
-	All  bool     `help:"Every key. First revoke again those that were revoked before the restore."`
+	All  bool     `help:"Every key but those of public buckets. First revoke again those that were revoked before the restore."`
 }
 
 func (*keyConfirmCmd) Help() string {
@@ -69,7 +87,9 @@ func (c *keyConfirmCmd) Run(ctx context.Context) error {
 	return c.confirm(c.Keys, c.All, func(cat *catalog.Catalog) (ids []string, _ error) {
 		keys, err := cat.AccessKeys(ctx)
 		for _, k := range keys {
-			ids = append(ids, k.ID)
+			if !strings.HasPrefix(k.ID, catalog.PublicKey("")) { // the name may have gone to another bucket
+				ids = append(ids, k.ID)
+			}
 		}
 		return ids, err
 	}, func(cat *catalog.Catalog, id string) error { return cat.ConfirmAccessKey(ctx, id) })

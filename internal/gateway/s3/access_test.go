@@ -68,8 +68,8 @@ func TestEveryOperationNeedsASignatureAndAGrant(t *testing.T) {
 }
 
 func (f *fixture) key(grants map[string]catalog.Access) aws.Credentials {
-	k, err := f.catalog.CreateAccessKey(f.Context(), "", grants)
-	f.must(err)
+	k := catalog.NewAccessKey("", grants)
+	f.must(f.catalog.CreateAccessKey(f.Context(), k))
 	return aws.Credentials{AccessKeyID: k.ID, SecretAccessKey: k.Secret}
 }
 
@@ -140,8 +140,8 @@ func TestWhatIsNotOfferedIsRefused(t *testing.T) {
 		{"PUT", "", "X-Amz-Bucket-Object-Lock-Enabled", "true"},
 		{"PUT", "/k?tagging"}, {"PUT", "/k?retention"}, {"PUT", "/k?acl"}, {"PUT", "/k?partNumber=1"},
 		{"PUT", "?versioning"}, {"PUT", "?lifecycle"}, {"PUT", "?encryption"}, {"PUT", "?policy"},
-		{"DELETE", "?cors"}, {"DELETE", "/k?tagging"}, {"DELETE", "/k?versionId=7"},
-		{"GET", "/k?torrent"}, {"GET", "?website"}, {"POST", ""}, {"POST", "/k?restore"}, {"OPTIONS", "/k"},
+		{"DELETE", "?policy"}, {"DELETE", "/k?tagging"}, {"DELETE", "/k?versionId=7"},
+		{"GET", "/k?torrent"}, {"GET", "?website"}, {"POST", ""}, {"POST", "/k?restore"}, {"PATCH", "/k"},
 	} {
 		f.rejects(strings.Join(c, " "), "NotImplemented", f.send(f.request(c[0], c[1], nil, c[2:]...)))
 	}

@@ -177,14 +177,15 @@ func TestABucketRetryKnowsItsOwnWork(t *testing.T) {
 func TestAccessKeys(t *testing.T) {
 	t.Parallel()
 	w := start(t, 2)
-	made, err := w.CreateAccessKey(ctx, "ana", map[string]Access{AnyBucket: ReadOnly, "own": ReadWrite, "hr": NoAccess})
-	w.must(err)
+	made := NewAccessKey("ana", map[string]Access{AnyBucket: ReadOnly, "own": ReadWrite, "hr": NoAccess})
+	w.must(w.CreateAccessKey(ctx, made))
+	w.must(w.CreateAccessKey(ctx, made))
 	now := time.Now()
 	other := w.gateway(func(c *call) (*pb.TxnResponse, error) { return c.send() })
 	other.now = func() time.Time { return now }
 	k, err := other.AccessKey(ctx, made.ID)
 	w.must(err)
-	if k.Secret != made.Secret || k.Access("own") != ReadWrite || k.Access("hr") != NoAccess || k.Access("x") != ReadOnly {
+	if k.Secret != made.Secret || k.Access("own", "k") != ReadWrite || k.Access("hr", "k") != NoAccess || k.Access("x", "k") != ReadOnly {
 		t.Fatalf("got %+v, want %+v", k, made)
 	}
 	if keys, err := w.AccessKeys(ctx); err != nil || len(keys) != 1 || keys[0].Note != "ana" {
@@ -193,7 +194,7 @@ func TestAccessKeys(t *testing.T) {
 
 	w.must(w.RevokeAccessKey(ctx, made.ID))
 	w.want(w.RevokeAccessKey(ctx, "other"), ErrNoSuchAccessKey)
-	now = now.Add(cacheKeyFor)
+	now = now.Add(cacheFor)
 	_, err = other.AccessKey(ctx, made.ID)
 	w.want(err, ErrNoSuchAccessKey)
 	if keys, err := w.AccessKeys(ctx); err != nil || len(keys) != 0 {
