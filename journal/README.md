@@ -101,6 +101,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | entry | decision |
 |---|---|
 | [certificates](certificates.md) | Nodes obey only their own site's healer, and the console's certificate can only read the status. |
+| [orders](orders.md) | A node stores fragments on another only under the healer's order, and a read can do without a whole site. |
 | [write-once](write-once.md) | A site waits out the grace period before it erases write-once data, whatever the metadata says. |
 | [transport](transport.md) | Data moves over plain TLS connections with one call at a time, in place of HTTP/1.1. |
 | [tls-handshakes](tls-handshakes.md) | Servers keep TLS sessions themselves, because stateless tickets cost more bytes than they saved. |
@@ -112,6 +113,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [topology](topology.md) | The cluster's description is signed, kept in the metadata, and reviewed before each change. |
 | [maintenance](maintenance.md) | Nodes in maintenance do not count as dead, and only slots that a volume cannot spare are rebuilt. |
 | [logbook](logbook.md) | Each gateway keeps the access log in its own files, and one command searches them all. |
+| [releases](releases.md) | Tests keep the data and the calls of each release, so that later ones stay compatible. |
 | [console](console.md) | The server renders the console, from the same code as `regrow status`. |
 
 ## How it is tested

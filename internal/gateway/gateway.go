@@ -20,6 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/gateway/check"
+	"github.com/regrow-archive/regrow/internal/gateway/dispute"
 	"github.com/regrow-archive/regrow/internal/gateway/expiry"
 	"github.com/regrow-archive/regrow/internal/gateway/logbook"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
@@ -64,6 +65,7 @@ type Gateway struct {
 	recoder      *recode.Recoder
 	patrol       *check.Patrol
 	doomed       *check.Doomed
+	disputes     dispute.Queue
 	certificates expiry.Watch
 	backups      recovery.Schedule
 	logbook      *logbook.Book
@@ -90,9 +92,10 @@ func New(c Config) *Gateway {
 		Refusing: func() float32 { return g.S3.Gate.State().Refusing }, Silenced: g.S3.Gate.Stalled,
 		Requests: g.S3.Counter.Requests,
 	}, g.server)
+	g.disputes = dispute.NewQueue()
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
-			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: g.S3.Catalog, Class: class, Log: c.Log,
+			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
@@ -171,6 +174,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	wg.Go(func() { g.recoder.Run(rest) })
 	servers, ctx := errgroup.WithContext(ctx)
 	wg.Go(func() { g.patrol.Run(ctx) })
+	wg.Go(func() { g.disputes.Run(ctx, g.patrol.Inspect, g.Log) })
 	for group := range stripe.Group(len(g.Groups) - 1) {
 		wg.Go(func() { g.tally(ctx, group) })
 	}

@@ -94,7 +94,7 @@ func (n *node) scrubRun(ctx context.Context, slot volume.Slot, run []stripe.Entr
 	}
 	defer turn.End()
 	// The bookmark moves on even after an error, or one bad run would keep the scrub from all the others.
-	err = n.examine(turn, slot, run...)
+	err = n.examine(turn, slot, nil, run...)
 	if err == nil {
 		n.scrubbed.Add(int64(bytesOf(run)))
 	}
@@ -123,9 +123,9 @@ func bytesOf(run []stripe.Entry) (size int) {
 	return size
 }
 
-// examine tests whole fragments against their write-time digests. One that fails is thrown away, and so
-// repaired like any other loss. It is no error if one is not there: a stripe may be freed at any time.
-func (n *node) examine(turn *queue.Turn, slot volume.Slot, run ...stripe.Entry) error {
+// examine tests whole fragments against their write-time digests, in their own manifests unless one is given. One that fails
+// is thrown away, and so repaired like any other loss. It is no error if one is not there: a stripe may be freed at any time.
+func (n *node) examine(turn *queue.Turn, slot volume.Slot, against []byte, run ...stripe.Entry) error {
 	data := buffer.Reserve(bytesOf(run))
 	defer buffer.Put(data)
 	wants, free := make([]store.Want, len(run)), data
@@ -140,6 +140,9 @@ func (n *node) examine(turn *queue.Turn, slot volume.Slot, run ...stripe.Entry) 
 	for _, w := range wants {
 		if w.Err != nil {
 			continue
+		}
+		if against != nil {
+			w.Manifest = against
 		}
 		if _, err := verified(slot, w.Manifest, w.Dst); errors.Is(err, errWrongFragment) {
 			n.Log.Error("discarding a fragment", "volume", slot.Volume, "error", err)
