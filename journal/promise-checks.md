@@ -349,6 +349,50 @@ At `e0a1f91`, on new seeds, each run once, at a load of 13 to 313. **Ten runs br
 The 12.4 s are the price of [patience with disks that are all slow](busy-or-sick.md#disks-that-are-all-slow), which can reach 30 s.
 These are few seeds. Not repeated here: `rs`, 20+4, `--tiny-steps`, idle failed disks, recoding, and the rollbacks with no healers.
 
+## The check of re-forming, restores and the operator's commands (2027-01-05)
+
+Someone who wrote none of the code recorded boto3 clients, which never retried, on real processes at a load of 90 to 1,100. The recorder is not kept.
+**It found two faults, both in restores, and both are mended.** No read gave a wrong byte. An order had to explain each key's answers, but for what
+[recovery.md](../docs/recovery.md#limits) allows in the lost time. Every run but the short ones for H and I ended by erasing a site and two nodes, and reading every key.
+
+| commit | seeds | runs | faults | requests | acknowledged changes | outcome |
+|---|---|---:|---:|---:|---:|---|
+| `fce5573` | 41001-41010, and H alone | 11 | 93 | 63,104 | 17,963 | **H** |
+| `0d0ee58` | 42001-42004 | 4 | 37 | 31,143 | 8,740 | H again |
+| three branches, before their merge | 43001-43003, 43011 | 4 | 22 | 23,996 | 5,346 | showed the sign of I |
+| `ae3efac` | H's four again, 44001-44003, and I alone | 8 | 67 | 73,509 | 18,682 | H is gone; **I** |
+| `2dca367` | 45000-45005 | 6 | 61 | 71,404 | 18,846 | held |
+| `2753444` | 46006-46018 | 13 | 97 | 48,823 | 14,063 | held; I is gone |
+
+A fault is one command, often against many processes. Seeds 41006 and 43001 stopped early, by mistakes of the check's own. The last two rows have each of these once:
+
+| promise | how it was tried |
+|---|---|
+| Re-forming | A site and more lost under load, with survivors that were 5 s behind. The command was killed. The old majority ran alone for 8 s, and acknowledged nothing. |
+| Restores, backups and rollbacks | From scheduled backups, while gateways died. The command was killed, and three nodes died under it. Old copies of the catalog and the map, with `rs`, also with no healers. |
+| Seating | A member was killed meanwhile, and two more after. |
+| Bundles | A build that bundles after 15 s, under parts, copies and deletes, with a grace period of 5 s. With a reference dropped from each bundle, the run lost objects and said so. |
+| Salvage | Twenty nodes away past `dead_after` and four erased, then killed again as they returned. With salvage disabled, the run lost an object and said so. |
+| The soft limit, recoding, 20+4 and `rs` in tiny steps | Each under load and faults. |
+| One budget for each link | On the meter, while gateways were killed and paused: at most 1.02 of it in any 10 s. |
+| Pause, limit and maintenance | While leaders changed. Repair used 0.99 of its limit. A rack and a site were stopped with no failed request and no rebuild. Both gave way to danger. |
+| `apply` | Three at once, killed, refused, missed by a cut site, and then the map was erased. |
+| Narrow keys, public buckets, write-once, quotas | Nineteen forbidden requests, over and over, through a cut site and a re-forming from a member that had missed the revocations. A quota was passed for 1.7 s while gateways died. |
+| Usage and the access log | At `2753444`, each of those runs ended with usage equal to the listing, and an entry for each acknowledged change. |
+
+**H. An empty version that lost was left with no owner** (system). A restore neither kept it nor set it aside. The next restore put it back, over a delete that no
+fault had touched. In one re-forming it was the acknowledged version, and a refused write took its place. It is [set aside now](out-of-trouble.md#an-empty-version-that-lost).
+
+**I. A restore made write-once buckets look ordinary** (system). With several catalog groups, the first one's record was rebuilt from copies which said that the setting was still spreading.
+It was still enforced, but `bucket list` denied it and later backups left it out. After a restore of all groups from such a backup, the objects could be deleted.
+
+Two warnings can follow a restore although nothing is missing: `unreferenced-data`, for slots that moved in the map's lost time, and `unreferenced-objects`, for
+the trace of a multipart object that was replaced or deleted. We take that one to be half freed, but have not shown it.
+
+The rows of [changed-tests.md](changed-tests.md) from `1c10d6a` to `2753444` were read against their diffs, and each test is as strict as before.
+
+Not checked: power cuts, wrong clocks, stolen certificates, external etcd, CORS, upgrades, promise 5's factor, `bench faults` itself, and anything after `2753444`.
+
 ## What failed, and why
 
 In `bench faults`, one failure was the system's fault, and three were the checker's. Each replacement kept the seeds,
