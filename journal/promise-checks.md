@@ -363,8 +363,9 @@ Someone who wrote none of the code recorded boto3 clients, which never retried, 
 | `ae3efac` | H's four again, 44001-44003, and I alone | 8 | 67 | 73,509 | 18,682 | H is gone; **I** |
 | `2dca367` | 45000-45005 | 6 | 61 | 71,404 | 18,846 | held |
 | `2753444` | 46006-46018 | 13 | 97 | 48,823 | 14,063 | held; I is gone |
+| `c8742d8` | 46112, 46114: salvage and `rs` alone, once installs needed an order | 2 | 14 | 11,169 | 3,645 | held |
 
-A fault is one command, often against many processes. Seeds 41006 and 43001 stopped early, by mistakes of the check's own. The last two rows have each of these once:
+A fault is one command, often against many processes. Seeds 41006 and 43001 stopped early, by mistakes of the check's own. The runs at `2dca367` and `2753444` have each of these at least once:
 
 | promise | how it was tried |
 |---|---|
@@ -391,7 +392,7 @@ the trace of a multipart object that was replaced or deleted. We take that one t
 
 The rows of [changed-tests.md](changed-tests.md) from `1c10d6a` to `2753444` were read against their diffs, and each test is as strict as before.
 
-Not checked: power cuts, wrong clocks, stolen certificates, external etcd, CORS, upgrades, promise 5's factor, `bench faults` itself, and anything after `2753444`.
+Not checked: power cuts, wrong clocks, stolen certificates, external etcd, CORS, upgrades, promise 5's factor, `bench faults` itself, and, but for those two runs, anything after `2753444`.
 
 ## What failed, and why
 
