@@ -564,3 +564,9 @@ Both tests were new, and someone who wrote neither has read the changes.
 | `TestRepairInsideASiteIsPausedAndLimited` | It measures the rate over 48 s and not 20. The test was wrong: one fragment was a fifth of that span, and the bound is a fifth. The bounds are the same, but a burst at the start could now average out. |
 | a cluster with a whole site in maintenance | Its demand, that at most a fifth of the site is rebuilt, moved to `TestADeathElsewhereRebuildsLittleOfASiteInMaintenance`, which runs the schedule alone on 300 nodes. |
 | the planted bug "a move is a repair" | Planted in the same line, which has been reworded. |
+
+## A volume's first write
+
+`TestWritesThatWereCutShortDoNotStopAReform` failed in about a third of its runs on a starved machine. Each time, the stripes in doubt were in volumes that held no others.
+A node that holds nothing of such a volume may never have been given anything, or may have lost its disk, and the restore cannot tell which. So it asks for `--accept-loss`,
+[as it should](out-of-trouble.md#re-forming). The test had assumed that its first 40 objects reach every volume. It now writes until they do. Its faults and demands are the same.

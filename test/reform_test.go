@@ -119,7 +119,14 @@ func TestWritesThatWereCutShortDoNotStopAReform(t *testing.T) {
 	site := siteOfTwo(c, "catalog1")
 	others := slices.DeleteFunc(slices.Clone(c.Sites), func(s string) bool { return s == site })
 	awaitWrites(t, c)
-	c.Fill(20e6, load.Sizes{Large: 500 << 10})
+	// An empty slot may be a lost disk, so a volume's very first write is rightly left to the operator.
+	c.Eventually("every volume holds a stripe", func() error {
+		c.Fill(20e6, load.Sizes{Large: 500 << 10})
+		if ids := c.Unwritten(); len(ids) > 0 {
+			return fmt.Errorf("%v hold none", ids)
+		}
+		return nil
+	})
 	writing := c.At(others[0]).Start(t.Context(), load.Mix{Seed: 99, WriteRate: 30, Prefix: "live", Sizes: load.Sizes{Large: 200 << 10}})
 	time.Sleep(time.Second)
 	stalled := slices.Concat(c.Nodes(site), c.Nodes(others[1]))

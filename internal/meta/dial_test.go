@@ -142,7 +142,7 @@ func TestAHushedMemberHoldsWritesBack(t *testing.T) {
 	g.awaitServing(everyone...)
 	client := g.dialMember(1)
 	must(client.Put(t.Context(), "before", ""))
-	peer := newCaller(g.topology, 0, nil, must(loadCredentials(must(pki.Load(pki.Beside(g.file()), "m0")))))
+	peer := newCaller(g.topology(), 0, nil, must(loadCredentials(must(pki.Load(pki.Beside(g.file()), "m0")))))
 	began := time.Now()
 	must(call[uint64](t.Context(), peer, "m1", "hush", deadline, struct{}{}))
 	_, err := client.Put(t.Context(), "during", "")

@@ -167,7 +167,7 @@ func newGroup(t testing.TB, rtt time.Duration) *group {
 	t.Cleanup(func() { g.lifeline.Close(); held.Close() })
 
 	g.board = must(link.OpenBoard(filepath.Join(g.dir, "board")))
-	proxy := &link.Proxy{Cluster: g.topology, Board: g.board, RTT: rtt, Log: slog.New(slog.DiscardHandler)}
+	proxy := &link.Proxy{Cluster: g.topology(), Board: g.board, RTT: rtt, Log: slog.New(slog.DiscardHandler)}
 	ctx, cancel := context.WithCancel(context.Background())
 	var links sync.WaitGroup
 	for _, site := range g.cluster.Sites {
@@ -280,7 +280,11 @@ func (g *group) await(what string, done func() bool) {
 	}
 }
 
-func (g *group) topology() *topology.Cluster { return g.cluster }
+// topology gives the one of this moment from now on, since a test may replace it while the links run.
+func (g *group) topology() func() *topology.Cluster {
+	c := g.cluster
+	return func() *topology.Cluster { return c }
+}
 
 func (g *group) admin() *pki.Identity { return must(pki.Load(pki.Beside(g.file()), "admin")) }
 

@@ -3,11 +3,13 @@ package labtest
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/rpc/census"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -51,6 +53,21 @@ func (c *Cluster) Holders(id volume.ID, site string) (names []string) {
 		return nil
 	}))
 	return names
+}
+
+// Unwritten gives the coded volumes of which no node holds anything.
+func (c *Cluster) Unwritten() (ids []volume.ID) {
+	c.t.Helper()
+	c.Must(c.withMap(func(cluster recovery.Cluster, m *clustermap.Snapshot) error {
+		held := census.Take(c.t.Context(), cluster.File.Sites, cluster.Via).Holdings
+		for id, v := range m.Volumes {
+			if !v.Shape.Whole() && !slices.ContainsFunc(held, func(h census.Holding) bool { return h.Slot.Volume == id }) {
+				ids = append(ids, id)
+			}
+		}
+		return nil
+	}))
+	return ids
 }
 
 // Held gives the bytes of each node's fragments, once no node of the site has a slot that the map gives to another.
