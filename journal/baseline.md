@@ -49,14 +49,19 @@ Every run is here, in order. Each rebuilt 417 to 447 MB. The machines ran nothin
 | `c237af1` | 131437107 | 246 | 1.74 s | 0.0004 | 5.50 | 117 → 111 ms | 182 s |
 | `c8742d8` | 847253466 | 216 | 1.93 s | 0.0003 | 5.53 | 97 → 129 ms | 167 s |
 
-No read was wrong, and no read or write failed, in any of the twelve runs.
+No read was wrong, and no read or write failed, in any of the twelve runs. The second comparison was then made again with `6653d33`, on a host whose waits were 170 to 270 s in every run:
+
+| in turn | MB/s | read p99 while healing, ms |
+|---|---|---|
+| `c237af1` | 102, 139, 436, 149 | 193, 153, 85, 153 |
+| `6653d33` | 311, 113, 121, 137 | 108, 230, 284, 250 |
 
 - **Against the baseline, the release heals no faster, and disturbs reads less.** The medians are 334 and 342 MB/s, well inside
   the baseline's range. Its read p99 while healing is 1.2 to 1.3 times the quiet one, against 2.1 to 2.3.
-- **Against `c237af1`, the release was slower in every run**: a median of 116 MB/s against 233. Its read p99 while healing was
+- **Against `c237af1`, the release was slower in six pairs of seven**. In the first three it had a median of 116 MB/s against 233. Its read p99 while healing was
   no better, with medians of 199 and 152 ms, and ranges that overlap. That host was busy, and on the quieter one the same
   release made 318 to 335 MB/s. But `c237af1` held its rate through waits of 182 and 217 s, so the release may lose more when
-  processors are scarce. The cause was not looked for, and the runs were not repeated.
+  processors are scarce. In the repeat each build's own runs differ threefold or more, which hides any such loss. The release was slower in three pairs of four, and its reads too.
 - The bytes are nearly the same: next to none between sites, and up to 2% more inside the site.
 
 These heals last 1 to 5 s, so starting and finishing weigh heavily, and three runs cannot show a small difference. Each build

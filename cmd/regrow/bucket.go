@@ -171,7 +171,7 @@ func (c *bucketPublicCmd) Run(ctx context.Context) error {
 			return err
 		}
 		return c.print(map[string]any{"name": c.Bucket, "public": true}, func(w io.Writer) {
-			fmt.Fprintf(w, "Anyone can now read the objects in %s. `regrow bucket private %[1]s` ends that.\n", c.Bucket)
+			fmt.Fprintf(w, "Within a few seconds, anyone can read the objects in %s. `regrow bucket private %[1]s` ends that.\n", c.Bucket)
 		})
 	})
 }

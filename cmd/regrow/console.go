@@ -66,7 +66,7 @@ func (c *consoleCmd) Run(ctx context.Context) error {
 	}
 	defer l.Close()
 	if err := c.print(map[string]string{"url": url}, func(w io.Writer) {
-		fmt.Fprintf(w, "The console is at %s. Sign in with the key in %s.\n", url, pki.RootKeyFile(keys))
+		fmt.Fprintf(w, "The console is at %s. Sign in with the root S3 key, which is in %s where the cluster was made.\n", url, pki.RootKeyFile(keys))
 	}); err != nil {
 		return err
 	}

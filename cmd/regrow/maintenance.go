@@ -61,7 +61,7 @@ func (c *maintenanceCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if !v.Safe {
-		err = fmt.Errorf("it is not safe to take %s out now; let repair finish, or bring back what `regrow status` shows as down or in maintenance", v.Name)
+		err = fmt.Errorf("it is not safe to take %s out now; take out less, let repair finish, or bring back what `regrow status` shows as down or in maintenance", v.Name)
 	}
 	return errors.Join(c.print(v, func(w io.Writer) { c.show(w, v) }), err)
 }

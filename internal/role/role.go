@@ -27,6 +27,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/node"
 	"github.com/regrow-archive/regrow/internal/ops/metrics"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/clock"
 	"github.com/regrow-archive/regrow/internal/rpc/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
@@ -93,6 +94,7 @@ func (p *Process) Run(ctx context.Context) error {
 	ctx, p.stop = context.WithCancelCause(ctx)
 	defer p.stop(nil)
 	go func() { p.stop(<-p.left) }()
+	p.Log.Info("starting", "version", release.Version, "topology", p.Cluster().Edition.Version)
 	err := p.serve(ctx)
 	if cause := context.Cause(ctx); errors.Is(cause, topology.ErrStamp) || errors.Is(cause, edition.ErrRemoved) || errors.Is(cause, edition.ErrOutdated) {
 		return cause

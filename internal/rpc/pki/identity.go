@@ -20,7 +20,9 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -72,6 +74,9 @@ type Identity struct {
 // New connections use a renewed certificate as soon as it is in place.
 func Load(f Folder, name string) (*Identity, error) {
 	fail := func(err error) (*Identity, error) {
+		if errors.Is(err, os.ErrPermission) {
+			return nil, fmt.Errorf("load the certificate of %s: %w; give the file and its folder to the user that this runs as", name, err)
+		}
 		return nil, fmt.Errorf("load the certificate of %s: %w; run `regrow certs renew` where the authority is kept, "+
 			"and copy pki/trust and pki/identity/%[1]s to this machine", name, err)
 	}
@@ -173,6 +178,7 @@ type KeyPair struct {
 	mu      sync.Mutex
 	seen    os.FileInfo
 	current *tls.Certificate
+	failing bool
 }
 
 // LoadKeyPair reads a pair of PEM files, which may be the same one.
@@ -188,7 +194,11 @@ func LoadKeyPair(certFile, keyFile string) (*KeyPair, error) {
 func (k *KeyPair) Current() *tls.Certificate {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	_ = k.refresh()
+	err := k.refresh()
+	if err != nil && !k.failing {
+		slog.Warn("cannot read a certificate again, so the last one stays in use and a restart would fail", "error", err)
+	}
+	k.failing = err != nil
 	return k.current
 }
 
