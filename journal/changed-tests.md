@@ -562,11 +562,12 @@ Both tests were new, and someone who wrote neither has read the changes.
 | test | change |
 |---|---|
 | `TestRepairInsideASiteIsPausedAndLimited` | It measures the rate over 48 s and not 20. The test was wrong: one fragment was a fifth of that span, and the bound is a fifth. The bounds are the same, but a burst at the start could now average out. |
-| a cluster with a whole site in maintenance | Its demand, that at most a fifth of the site is rebuilt, moved to `TestADeathElsewhereRebuildsLittleOfASiteInMaintenance`, which runs the schedule alone on 300 nodes. |
+| a cluster with a whole site in maintenance | It demanded that at most a fifth of the site is rebuilt. `TestADeathElsewhereRebuildsLittleOfASiteInMaintenance` replaced it, which runs the schedule alone on 300 nodes and demands the fewest slots. No cluster test bounds those bytes. |
 | the planted bug "a move is a repair" | Planted in the same line, which has been reworded. |
 
 ## A volume's first write
 
 `TestWritesThatWereCutShortDoNotStopAReform` failed in about a third of its runs on a starved machine. Each time, the stripes in doubt were in volumes that held no others.
-A node that holds nothing of such a volume may never have been given anything, or may have lost its disk, and the restore cannot tell which. So it asks for `--accept-loss`,
-[as it should](out-of-trouble.md#re-forming). The test had assumed that its first 40 objects reach every volume. It now writes until they do. Its faults and demands are the same.
+A node that holds nothing of such a volume may never have been given anything, or may have lost its disk, and the restore cannot tell which. So it asks for `--accept-loss`.
+**That is a limit of the system which we [accepted](out-of-trouble.md#re-forming), and did not mend.** Our first change only avoided the case, and someone who had not written it found that less strict.
+The test now runs twice, as they proposed. With a stripe in every volume, it must not be refused. With the old workload, it must succeed or else give just that refusal, and then succeed with the flag. Every acknowledged object must be there in both.

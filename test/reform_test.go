@@ -20,6 +20,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -114,16 +115,24 @@ func TestGroupsAreReformedAfterLosingASiteAndMore(t *testing.T) {
 }
 
 // The writes under way reach two sites, and so cannot be decoded. The site that stays silent might have completed them.
+// An empty slot may be a lost disk, so a volume's very first write is left to the operator.
 func TestWritesThatWereCutShortDoNotStopAReform(t *testing.T) {
+	t.Parallel()
+	t.Run("every volume holds a stripe", func(t *testing.T) { reformAfterCutWrites(t, true) })
+	t.Run("some may hold none", func(t *testing.T) { reformAfterCutWrites(t, false) })
+}
+
+func reformAfterCutWrites(t *testing.T, fillAll bool) {
 	c := labtest.Start(t, strings.Fields(smallAndSlowToFree)...)
 	site := siteOfTwo(c, "catalog1")
 	others := slices.DeleteFunc(slices.Clone(c.Sites), func(s string) bool { return s == site })
 	awaitWrites(t, c)
-	// An empty slot may be a lost disk, so a volume's very first write is rightly left to the operator.
-	c.Eventually("every volume holds a stripe", func() error {
+	var unwritten []volume.ID
+	c.Eventually("filled", func() error {
 		c.Fill(20e6, load.Sizes{Large: 500 << 10})
-		if ids := c.Unwritten(); len(ids) > 0 {
-			return fmt.Errorf("%v hold none", ids)
+		unwritten = c.Unwritten()
+		if fillAll && len(unwritten) > 0 {
+			return fmt.Errorf("volumes %v hold nothing", unwritten)
 		}
 		return nil
 	})
@@ -135,8 +144,14 @@ func TestWritesThatWereCutShortDoNotStopAReform(t *testing.T) {
 	c.Lab("kill", slices.Concat(labtest.Names(c.Processes("", site)), c.Nodes(others[1]), membersIn(c, "catalog1", others[2]))...)
 	c.Lab("start", c.Nodes(others[1])...)
 
+	out, err := c.Try("reform", "--all", "--json")
+	if len(unwritten) > 0 && strings.Contains(fmt.Sprint(err), "stripes cannot be decoded without") {
+		c.Note("it asks for --accept-loss")
+		out, err = c.Try("reform", "--all", "--json", "--accept-loss")
+	}
+	c.Must(err)
 	var r recovery.Report
-	c.Must(json.Unmarshal(c.Run("reform", "--all", "--json"), &r))
+	c.Must(json.Unmarshal(out, &r))
 	if c.Stored = append(c.Stored, writing.Stop().Acknowledged()...); r.Partial == 0 {
 		t.Errorf("no write was cut short: %+v", r)
 	}
