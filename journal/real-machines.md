@@ -2,7 +2,7 @@
 
 The lab shares one kernel, so it can neither lose a page cache nor leave a connection half open. These runs used 64
 virtual machines and the production commands (`regrow init`, then `regrow node`, `gateway`, `healer` and `meta`; not systemd).
-The sections are in the order of time. The newest are [the whole load](#under-the-whole-load), [overload](#overload) and [their repeat](#again-after-the-fixes).
+The sections are in the order of time. The newest is [the release](#the-release), which repeats [the whole load](#under-the-whole-load) and the power cuts.
 
 **The machines' speeds vary, by up to a factor of two, and their network is tunnelled on their own cores.** Two cores
 did 4.0 to 9.0 GB/s of AES, and one machine's figure could nearly double in five minutes. Trust ratios before rates.
@@ -405,3 +405,66 @@ No stripe was written again, and none went to three sites only. **Load alone sti
 Filling the cluster with 6 images at once for each gateway had met 788 refusals for 3,925 images on 5729718, and now met none.
 
 Not repeated on this build: the power cuts, the death under overload, and 4× saturation. Not tested on these machines at all: that one key cannot starve another, the console and the alert.
+
+## The release
+
+These runs are of c8742d8, with the set-up of [the whole load](#under-the-whole-load): 88 new machines, 312 GB stored at first, one catalog group, and a client of 3 cores in each site. All figures are **measured**.
+Two things differ. The runs follow each other on one cluster, so earlier racks stay dead and the data grows by 40 GB each time. And we read each file system's maps of free blocks beforehand
+(`/proc/fs/ext4/*/mb_groups`), because these machines mount with `no_prefetch_block_bitmaps`. No node but the killed ones then counted as dead, which supports [our guess](#a-rack) about the stalls.
+
+### A rack in each of three sites
+
+Each run had 50 s of load before the kill, of which the last 40 are "quiet". Afterwards we wiped the same machines, and repeated the first two runs with fc6bd8d and the same seeds.
+
+| build, run | rebuilt, GB in s | **MB/s a disk** | none lacks two, s | read p99, ms: quiet, healing | small PUT p99, ms | failed | largest node, MB |
+|---|---|---|---|---|---|---|---|
+| c8742d8, site a | 16.6 in 91 | **13.0** | 48 | 126, 183: **1.45×** | 322, 550 | 0 of 89,515 | 1,821 |
+| site b | 18.4 in 101 | **13.1** | 56 | 133, 182: **1.37×** | 332, 555 | **1** of 94,985 | 1,940 |
+| site c | 20.4 in 105 | **13.9** | 57 | 145, 258: **1.78×** | 411, 767 | 0 of 97,001 | 2,128 |
+| fc6bd8d, site a | 16.2 in 85 | 13.5 | 49 | 133, 246: 1.85× | 399, 965 | 0 of 84,671 | 1,217 |
+| site b | 18.2 in 93 | 14.0 | 53 | 154, 242: 1.57× | 461, 621 | 0 of 89,517 | 1,203 |
+
+No answer was wrong, the PUTs kept their rate, and no repair byte crossed between sites, by repair's counters and the gateways'.
+**11.7 MB/s is met in every run. 1.5× is missed in one of three, and the small PUTs' 400 ms in all three.** In the run that missed 1.5×, the host took 9% of the healing machines' time,
+and 22% of the worst one's, against 5 to 6% and 11% in the other two. Two other sites were also a rack short by then. We did not separate these causes.
+
+**Most of the fall from 15.5 MB/s comes with the machines or the set-up, and not with the code.** Here fc6bd8d itself made 13.5 and 14.0, where it had made 15.5 and 15.6. The release is 4 and 7% slower than that, which two pairs
+cannot tell from noise. It has the shorter tails in both pairs, and its nodes take 1.5 to 1.6 times the memory, of the 3 GB allowed. A healing disk made 93 to 100 reads a second, of 101 to 107 MB in all,
+and its node used 0.4 to 0.5 of a core. In each run two to seven of the equal disks were still named as weak for a while.
+
+**The one failure** was the start of an upload in parts, in a site that was not healing. The client got `EOF` after 97 ms, and no gateway's access log has the request. A gateway closes a connection
+that has never carried a request after 20 s, as we saw with `openssl s_client`, and not after the 2 minutes of other idle ones. Go's client keeps such spare connections, ours for just 20 s.
+So the request probably met that close. We did not prove it. An SDK would have tried again.
+
+### The access log costs nothing that we can measure
+
+For 60 s of the whole load with no heal, the gateways ran a scratch build that dropped its entries, unwritten, in every other 5 s.
+
+| the log | a gateway's cores | reads: p50, p99, ms | small PUTs: p50, p99, ms |
+|---|---|---|---|
+| on | 0.447 | 76, 141 | 219, 313 |
+| off | 0.444 | 74, 141 | 219, 302 |
+
+From one 5 s to the next, the cores varied from 0.40 to 0.47. An entry took 254 bytes, and a gateway's disk had three writes a second. That is at about 40 requests a second for each gateway, on an uncapped disk.
+The target's peak would give each nearly twenty times as many.
+
+### Power cuts under writes, a heal and `regrow apply`
+
+A fresh cluster of 74eb1c1 held 16 GB, with every process's folder on a file system that loses what is not synced. Each site had eight machines of one core with a rack of two nodes each, two gateways and a metadata machine of one core.
+For 150 s the clients sent an eighth of the whole load, and 240 more small PUTs and four of 2 MB a second. Meanwhile `regrow apply` changed `scrub_rate` again and again, 69 times in all, so each cut came during one or just after it.
+
+Site a lost power for 6 s, and then all 44 servers for 3 s. A rack of site b then lost it for good, and a repair limit of 15 MB/s made the heal last. During the heal b lost power, and then all servers twice.
+As a control, each server wrote a file without a sync before the first cut of all, and all 44 lost it.
+
+| acknowledged | lost or wrong | failed PUTs: whole, absent | `regrow check --read` |
+|---|---|---|---|
+| 29,255, or 4.1 GB | **0** | 187, 9,798 | 31,275 objects, none degraded |
+
+`bench verify` read them all through another site, and again with site c and two more nodes off. None of the 9,180 reads during the cuts was wrong. All 69 applies succeeded, the last across a cut of all servers,
+and their versions ran from 2 to 70 with no gap or repeat. Every living process ran version 70 within 13 s of the last start. The search of the access log worked afterwards, and the log of commands showed each gateway's gap.
+
+**Seven of 296 restarts began one version behind what the process had run.** All were at the cut of site a, 0.3 s after they had taken version 7. They had a later one within 1.4 s of their start.
+`atomicfile.Write` syncs the file and renames it, but does not sync the folder, so the rename lasts only once something else syncs. That fits: on each of the five machines where one node of two fell back, it was the one that had written later.
+
+**Service took a while to return.** After a cut of all, nearly every write failed until 3 to 7 s after the start, and some until 15 s, when the load ended. Most of those were told that the catalog could not be reached,
+or got `SlowDown`. The metadata machines' one core was 83 to 88% busy. Repair also sent 117 MB between sites, where its optimum was 8 MB. Of that, 69 MB came before the rack was lost, after the first two cuts. We did not find out why.
