@@ -465,6 +465,7 @@ and their versions ran from 2 to 70 with no gap or repeat. Every living process 
 
 **Seven of 296 restarts began one version behind what the process had run.** All were at the cut of site a, 0.3 s after they had taken version 7. They had a later one within 1.4 s of their start.
 `atomicfile.Write` syncs the file and renames it, but does not sync the folder, so the rename lasts only once something else syncs. That fits: on each of the five machines where one node of two fell back, it was the one that had written later.
+A backup and the certificates are written in the same way. It now syncs the folder too. The power cuts were not repeated after that.
 
 **Service took a while to return.** After a cut of all, nearly every write failed until 3 to 7 s after the start, and some until 15 s, when the load ended. Most of those were told that the catalog could not be reached,
 or got `SlowDown`. The metadata machines' one core was 83 to 88% busy. Repair also sent 117 MB between sites, where its optimum was 8 MB. Of that, 69 MB came before the rack was lost, after the first two cuts. We did not find out why.

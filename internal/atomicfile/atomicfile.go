@@ -10,7 +10,7 @@ import (
 )
 
 // Write replaces the file at path. The new content is never readable beyond mode, even for a moment,
-// and reaches the disk before it takes the old content's place.
+// and reaches the disk before it takes the old content's place. Once Write has returned, no power cut undoes it.
 func Write(path string, data []byte, mode fs.FileMode) error {
 	return Stream(path, mode, func(w io.Writer) error {
 		_, err := w.Write(data)
@@ -29,6 +29,16 @@ func Stream(path string, mode fs.FileMode, write func(io.Writer) error) error {
 	}
 	if err != nil {
 		os.Remove(f.Name())
+		return err
 	}
-	return err
+	return SyncDir(filepath.Dir(path))
+}
+
+// SyncDir makes the names in a folder durable.
+func SyncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }

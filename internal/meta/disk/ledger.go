@@ -85,10 +85,7 @@ func (f Folder) ReadLedger() (Ledger, error) {
 
 // WriteLedger replaces the ledger, atomically and durably.
 func (f Folder) WriteLedger(l Ledger) error {
-	if err := atomicfile.Write(f.path("ledger"), ledgerFormat.EncodeFile(l), 0o600); err != nil {
-		return err
-	}
-	return syncDir(string(f))
+	return atomicfile.Write(f.path("ledger"), ledgerFormat.EncodeFile(l), 0o600)
 }
 
 // RecordCrashes has this process's crash, should it come, written to the folder, and says whether one
@@ -108,11 +105,3 @@ func (f Folder) RecordCrashes() (crashed bool, err error) {
 
 // ForgetCrash clears the record, once the database has been replaced or found sound.
 func (f Folder) ForgetCrash() error { return os.Truncate(f.path("crash"), 0) }
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}

@@ -19,6 +19,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/regrow-archive/regrow/internal/atomicfile"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 )
 
@@ -156,7 +157,7 @@ func (f Folder) Create(history guard.History, id types.ID, founders []*membershi
 		return err
 	}
 	err = w.Save(&raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(len(entries)))}, entries)
-	return errors.Join(err, w.Close(), syncDir(string(f)))
+	return errors.Join(err, w.Close(), atomicfile.SyncDir(string(f)))
 }
 
 // clear deletes files that the group holds newer copies of, and sets aside those of another history.

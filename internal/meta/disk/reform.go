@@ -11,6 +11,7 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
+	"github.com/regrow-archive/regrow/internal/atomicfile"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 )
 
@@ -47,7 +48,7 @@ func (f Folder) Stage(name, peerURL, token string) (_ guard.History, err error) 
 	}
 	l, err := f.staged().Tail()
 	for _, dir := range []string{datadir.ToSnapDir(staged), datadir.ToMemberDir(staged), staged, string(f)} {
-		err = errors.Join(err, syncDir(dir))
+		err = errors.Join(err, atomicfile.SyncDir(dir))
 	}
 	return l.history, err
 }
@@ -60,7 +61,7 @@ func (f Folder) Adopt(history guard.History) error {
 	member := datadir.ToMemberDir(string(f))
 	if err := f.clear(history); err != nil {
 		return err
-	} else if err := errors.Join(os.Remove(member), os.Rename(datadir.ToMemberDir(string(f.staged())), member), syncDir(string(f))); err != nil {
+	} else if err := errors.Join(os.Remove(member), os.Rename(datadir.ToMemberDir(string(f.staged())), member), atomicfile.SyncDir(string(f))); err != nil {
 		return err
 	}
 	return os.RemoveAll(string(f.staged()))
