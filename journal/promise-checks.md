@@ -394,6 +394,39 @@ The rows of [changed-tests.md](changed-tests.md) from `1c10d6a` to `2753444` wer
 
 Not checked: power cuts, wrong clocks, stolen certificates, external etcd, CORS, upgrades, promise 5's factor, `bench faults` itself, and, but for those two runs, anything after `2753444`.
 
+## The check of release 0.1.0 (2027-01-05)
+
+Someone who wrote none of the code listed the promises again, and repeated that check at `ba6b4c2` on new seeds, each once. Up to seven labs shared one machine, at a load of 200 to 1,000.
+**No read gave a wrong byte and no data was lost, but three runs were flagged. One of them, J, is a fault of the system that was open when this was written.**
+
+| commit | seeds | how | runs | faults | requests | acknowledged changes | outcome |
+|---|---|---|---:|---:|---:|---:|---|
+| `ba6b4c2` | 47000-47018 | all the scenarios above | 19 | 149 | 112,039 | 31,245 | 47002: **K** |
+| `ba6b4c2` | 47019-47022 | an upgrade, CORS, revocations, and restores again | 4 | 84 | 49,023 | 10,455 | 47020: **L**; 47022: **J** |
+| `ba6b4c2` | 47100-47107 | `bench faults`: each profile, two `--beyond`, one `--rest 30s` | 8 | 460 | 150,321 | 32,333 | held; 99 s at most to heal |
+| `cbd8cb0` | 48000, 48002, 48016, 48018 | re-forming, restores, `apply` and I, once folders were synced | 4 | 30 | 22,904 | 5,554 | held |
+
+| new scenario | how it was tried |
+|---|---|
+| An upgrade | From a build of `345e2b9`, by the guide: 28 racks under maintenance, four of them away past `dead_after`, then gateways, healers and members. None of 16,354 requests failed, and nothing was rebuilt. The builds differ little, and neither knew its commit. |
+| CORS | The rules changed while a site was cut and gateways were paused. They outlived a killed site and a restore, and never opened a private bucket. |
+| Revocations | A write-once object, which needs no quorum, was read by a presigned URL and in public at every gateway. With a site cut off, the last read began 0.5 s after the command that forbade it. |
+
+**J. A merge into a sound group made a refused write current** (system). Two writers raced with `If-None-Match: *`, and were answered about 0.1 s before `restore --no-backup --group` paused the group.
+Afterwards a read gave the one that had got 412. By the code, a refused write is released in the background, so the restore found it whole and undecided, and the write that began later wins.
+The winner was set aside. [recovery.md](../docs/recovery.md#limits) allows that in the time that was lost, but here none was. A write-once bucket keeps its record first, and so is spared.
+
+**K. Three dead nodes stopped a restore** (a limit). It asked for `--accept-loss`, and went on once they were started. An experiment showed that they alone do not stop it. They do if one site has already freed
+an object that was deleted after the backup. recovery.md allowed the stop, and now names this cause. That run then ended early, by the check's own mistake: a restore that it killed had already opened the group, and it took
+"no etcd group is empty or behind" for a failure. It now asks with `--dry-run` after each kill, and still demands health, service and every key. Seeds 47022 and 48002 used that form, which nobody else has read.
+
+**L. A site that was cut off kept old CORS rules** until it was back, 12 s later, where s3.md said about a second. The rules give no access. The sentence was changed, and the system was not.
+
+The last rows of [changed-tests.md](changed-tests.md) were read against their diffs. "A volume's first write" was less strict, and the test had not simply been wrong. Its second form was read too, and keeps the old workload.
+The row on a site in maintenance named a bound that no test has any more, and was corrected. The others are as strict.
+
+Not checked from outside: stolen certificates (the seven tests of a stolen node and of orders were run, and passed), power cuts, wrong clocks, external etcd, a real browser, the package, and promise 5's factor for more than one node.
+
 ## What failed, and why
 
 In `bench faults`, one failure was the system's fault, and three were the checker's. Each replacement kept the seeds,
