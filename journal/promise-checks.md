@@ -415,6 +415,8 @@ Someone who wrote none of the code listed the promises again, and repeated that 
 **J. A merge into a sound group made a refused write current** (system). Two writers raced with `If-None-Match: *`, and were answered about 0.1 s before `restore --no-backup --group` paused the group.
 Afterwards a read gave the one that had got 412. By the code, a refused write is released in the background, so the restore found it whole and undecided, and the write that began later wins.
 The winner was set aside. [recovery.md](../docs/recovery.md#limits) allows that in the time that was lost, but here none was. A write-once bucket keeps its record first, and so is spared.
+It was mended afterwards, in the gateway: a client hears a refusal only once the release is in the catalog, and otherwise gets 503. The check proposed that a paused group never give up a record instead.
+But a short rollback looks just the same, and there the later write was acknowledged. `TestAWriteThatLosesItsCommitIsReleased` no longer waits for the release, and so is stricter.
 
 **K. Three dead nodes stopped a restore** (a limit). It asked for `--accept-loss`, and went on once they were started. An experiment showed that they alone do not stop it. They do if one site has already freed
 an object that was deleted after the backup. recovery.md allowed the stop, and now names this cause. That run then ended early, by the check's own mistake: a restore that it killed had already opened the group, and it took

@@ -150,10 +150,9 @@ func TestAWriteThatLosesItsCommitIsReleased(t *testing.T) {
 		return f.catalog.Commit(t.Context(), bucket, &catalog.Object{Key: "k"}, catalog.Condition{})
 	}))
 	f.want(412, "PUT", "/k", random(100), "If-None-Match", "*")
-	f.eventually("its stripe is in the log", func() bool {
-		refs, _, err := f.catalog.Released(t.Context(), catalog.Cursor{}, time.Now().Add(time.Hour), 10)
-		return err == nil && len(refs) == 1
-	})
+	if refs, _, err := f.catalog.Released(t.Context(), catalog.Cursor{}, time.Now().Add(time.Hour), 10); err != nil || len(refs) != 1 {
+		t.Errorf("once the client has heard, the log has %v, error %v", refs, err)
+	}
 }
 
 func TestWriteOnceBucket(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"crypto/md5"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -53,11 +54,21 @@ func (s *server) store(ctx context.Context, label stripe.Label, body *checked, s
 	default:
 		err = publish(stored{size, sum, checksum, extents})
 	}
-	if err != nil && len(extents) > 0 {
-		// Only a hint, for which the client need not wait: the healers' audit finds what it misses.
-		go s.Catalog.Release(s.ctx, stripe.RefsOf(extents))
+	if err == nil || len(extents) == 0 {
+		return err
 	}
-	return err
+	return s.giveUp(extents, err)
+}
+
+// giveUp releases a whole write that has failed, and gives the error for its client. A restore may take such a write
+// for an object unless it has been released, so only then may the client hear that it will never take effect.
+func (s *server) giveUp(extents []stripe.Extent, cause error) error {
+	if translate(cause).BaseError().HTTPStatusCode >= http.StatusInternalServerError {
+		go s.Catalog.Release(s.ctx, stripe.RefsOf(extents)) // the healers' audit finds what this misses
+	} else if err := s.Catalog.Release(s.ctx, stripe.RefsOf(extents)); err != nil {
+		return fmt.Errorf("%w: the write was refused (%v), but that could not be recorded: %v", catalog.ErrUnknown, cause, err)
+	}
+	return cause
 }
 
 // storeObject makes a body the new version of the request's key.
