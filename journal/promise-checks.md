@@ -397,7 +397,7 @@ Not checked: power cuts, wrong clocks, stolen certificates, external etcd, CORS,
 ## The check of release 0.1.0 (2027-01-05)
 
 Someone who wrote none of the code listed the promises again, and repeated that check at `ba6b4c2` on new seeds, each once. Up to seven labs shared one machine, at a load of 200 to 1,000.
-**No read gave a wrong byte and no data was lost, but three runs were flagged. One of them, J, is a fault of the system that was open when this was written.**
+**No read gave a wrong byte and no data was lost, but three runs were flagged. One of them, J, is a fault of the system that has since been mended.**
 
 | commit | seeds | how | runs | faults | requests | acknowledged changes | outcome |
 |---|---|---|---:|---:|---:|---:|---|
@@ -416,7 +416,7 @@ Someone who wrote none of the code listed the promises again, and repeated that 
 Afterwards a read gave the one that had got 412. By the code, a refused write is released in the background, so the restore found it whole and undecided, and the write that began later wins.
 The winner was set aside. [recovery.md](../docs/recovery.md#limits) allows that in the time that was lost, but here none was. A write-once bucket keeps its record first, and so is spared.
 It was mended afterwards, in the gateway: a client hears a refusal only once the release is in the catalog, and otherwise gets 503. The check proposed that a paused group never give up a record instead.
-But a short rollback looks just the same, and there the later write was acknowledged. `TestAWriteThatLosesItsCommitIsReleased` no longer waits for the release, and so is stricter.
+But a short rollback looks just the same, and there the later write was acknowledged. `TestAWriteThatLosesItsCommitIsReleased` no longer waits for the release, although the old code usually won that race. `TestARefusalThatCannotBeRecordedIsNotReported` has the 503.
 
 **K. Three dead nodes stopped a restore** (a limit). It asked for `--accept-loss`, and went on once they were started. An experiment showed that they alone do not stop it. They do if one site has already freed
 an object that was deleted after the backup. recovery.md allowed the stop, and now names this cause. That run then ended early, by the check's own mistake: a restore that it killed had already opened the group, and it took

@@ -367,3 +367,13 @@ func TestAFailureInMidBodyBreaksTheConnection(t *testing.T) {
 	f.want(503, "PUT", "/copy", nil, "X-Amz-Copy-Source", bucket+"/k")
 	f.want(404, "HEAD", "/copy", nil)
 }
+
+func TestARefusalThatCannotBeRecordedIsNotReported(t *testing.T) {
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	s := &server{Options: Options{Catalog: start(t).catalog}, ctx: stopped}
+	extents := []stripe.Extent{{Stripe: stripe.NewBlob(0, time.Now()).Stripe(0), Volume: 1}}
+	if told := translate(s.giveUp(extents, catalog.ErrPrecondition)).BaseError(); told.HTTPStatusCode != 503 {
+		t.Errorf("the client hears %+v", told)
+	}
+}
