@@ -397,7 +397,7 @@ Not checked: power cuts, wrong clocks, stolen certificates, external etcd, CORS,
 ## The check of release 0.1.0 (2027-01-05)
 
 Someone who wrote none of the code listed the promises again, and repeated that check at `ba6b4c2` on new seeds, each once. Up to seven labs shared one machine, at a load of 200 to 1,000.
-**No read gave a wrong byte and no data was lost, but three runs were flagged. One of them, J, is a fault of the system that has since been mended.**
+**No read gave a wrong byte and no data was lost, but three runs were flagged. One of them, J, is a fault of the system that has since been mended in part.**
 
 | commit | seeds | how | runs | faults | requests | acknowledged changes | outcome |
 |---|---|---|---:|---:|---:|---:|---|
@@ -417,6 +417,8 @@ Afterwards a read gave the one that had got 412. By the code, a refused write is
 The winner was set aside. [recovery.md](../docs/recovery.md#limits) allows that in the time that was lost, but here none was. A write-once bucket keeps its record first, and so is spared.
 It was mended afterwards, in the gateway: a client hears a refusal only once the release is in the catalog, and otherwise gets 503. The check proposed that a paused group never give up a record instead.
 But a short rollback looks just the same, and there the later write was acknowledged. `TestAWriteThatLosesItsCommitIsReleased` no longer waits for the release, although the old code usually won that race. `TestARefusalThatCannotBeRecordedIsNotReported` has the 503.
+A reading of that mend found two more ways. A refused completion of an upload was still taken for an object, which is mended too. **One is open:** a conditional write whose client hears 503, or nothing,
+can still displace the winner. Fragments do not record the condition, so the restore cannot tell it from a lost write. recovery.md warns of it.
 
 **K. Three dead nodes stopped a restore** (a limit). It asked for `--accept-loss`, and went on once they were started. An experiment showed that they alone do not stop it. They do if one site has already freed
 an object that was deleted after the backup. recovery.md allowed the stop, and now names this cause. That run then ended early, by the check's own mistake: a restore that it killed had already opened the group, and it took

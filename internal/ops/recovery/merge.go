@@ -77,7 +77,7 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 		case w.released && !wasOpen[l.Upload]: // or else it may be a sibling that was released
 		case l.Upload == "":
 			about(all, name{Bucket: l.Bucket, Key: l.Key}).add(w, objectOf(w, headers))
-		case w.leftover && l.Part == catalog.TracePart: // without it the upload stays open, and keeps its parts
+		case (w.released || w.leftover) && l.Part == catalog.TracePart: // without it the upload stays open, and keeps its parts
 		default:
 			uploadOf(catalog.Upload{Bucket: l.Bucket, Key: l.Key, ID: l.Upload, Started: w.time(), Headers: headers}).take(w)
 		}

@@ -298,6 +298,17 @@ func TestAPartOutlivesASiblingThatWasReleasedBeforeTheBackup(t *testing.T) {
 	}
 }
 
+func TestARefusedCompletionLeavesItsUploadOpen(t *testing.T) {
+	part := wrote(10, "u", 1)
+	refused := traced(11, "u", part)
+	refused.released = true
+	open := catalog.Entry{Bucket: "b", Upload: &catalog.Upload{Bucket: "b", Key: "k", ID: "u"}}
+	keep, _ := must(digest([]*write{part, refused}, []catalog.Entry{open}))[name{Bucket: "b", Key: "k"}].resolve(nil, false)
+	if got := seconds(keep); got != "open[10]" {
+		t.Errorf("kept %s", got)
+	}
+}
+
 func TestARecodedCopyStandsForItsOriginal(t *testing.T) {
 	copyOf := func(w *write) *write {
 		c := wrote(50+int(w.time().Sub(epoch).Seconds()), w.label.Upload, w.label.Part)
