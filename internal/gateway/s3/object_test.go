@@ -150,10 +150,9 @@ func TestAWriteThatLosesItsCommitIsReleased(t *testing.T) {
 		return f.catalog.Commit(t.Context(), bucket, &catalog.Object{Key: "k"}, catalog.Condition{})
 	}))
 	f.want(412, "PUT", "/k", random(100), "If-None-Match", "*")
-	f.eventually("its stripe is in the log", func() bool {
-		refs, _, err := f.catalog.Released(t.Context(), catalog.Cursor{}, time.Now().Add(time.Hour), 10)
-		return err == nil && len(refs) == 1
-	})
+	if refs, _, err := f.catalog.Released(t.Context(), catalog.Cursor{}, time.Now().Add(time.Hour), 10); err != nil || len(refs) != 1 {
+		t.Errorf("once the client has heard, the log has %v, error %v", refs, err)
+	}
 }
 
 func TestWriteOnceBucket(t *testing.T) {
@@ -367,4 +366,14 @@ func TestAFailureInMidBodyBreaksTheConnection(t *testing.T) {
 	}
 	f.want(503, "PUT", "/copy", nil, "X-Amz-Copy-Source", bucket+"/k")
 	f.want(404, "HEAD", "/copy", nil)
+}
+
+func TestARefusalThatCannotBeRecordedIsNotReported(t *testing.T) {
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	s := &server{Options: Options{Catalog: start(t).catalog}, ctx: stopped}
+	extents := []stripe.Extent{{Stripe: stripe.NewBlob(0, time.Now()).Stripe(0), Volume: 1}}
+	if told := translate(s.giveUp(extents, catalog.ErrPrecondition)).BaseError(); told.HTTPStatusCode != 503 {
+		t.Errorf("the client hears %+v", told)
+	}
 }
