@@ -476,3 +476,15 @@ second, one pass over 15 TB takes 17 days.
 
 The last at first gave only "does not heal", since the run stopped there. A stuck run now reads every key before it ends.
 Nobody has shown that random faults would catch the first, fourth and fifth. They need a forced moment, or a liar.
+
+## The check after J's mend (2027-01-05)
+
+| commit | seeds | how | runs | faults | requests | acknowledged changes | outcome |
+|---|---|---|---:|---:|---:|---:|---|
+| `af7c6d7` | 47022, 49000-49002 | restores twice, re-forming, access | 4 | 44 | 47,991 | 10,278 | held |
+| `af7c6d7`, `0bfcd2a` | 49011 | six writes that must lose, then a merge into the sound group | 2 | 4 | 192 | 96 | two displaced the winner, then **one** |
+| `0bfcd2a` | 49003 | restores | 1 | 12 | 13,295 | 3,224 | held |
+
+A seed does not fix timing, so 47022 alone proves little, and someone who wrote none of the code forced each case: a PUT that got 412 or 400 stayed out, a completion that got 412 came back
+(if any bucket was write-once) until `0bfcd2a`, and **a conditional PUT that got 503 still displaces the winner**. A first form of that experiment (49010) never reached those cases and is not counted;
+the check's change under K was read, and is as strict.
