@@ -111,3 +111,7 @@ In other runs a later fault had always stopped the job first.
 The limit is now ten minutes, so **such a loss still holds one volume up for that long**. The core has no sooner sign: polls say that a node is well, and not which batches it has.
 On a real network the connection gives one. Each call has a TCP connection to itself, which either delivers the answer or breaks, and Go's keep-alive finds a silent break in 150 s. The simulator leaves that out, and so is harsher.
 Having polls list the batches would cure a fault that we know only from the model, so we did not. A much shorter limit would end batches that are waiting for a starved link.
+
+## At the release
+
+`regrow bench simulate --seed 2702000 --runs 20 --faults 5000` made 106,490 faults at ba6b4c2, and found no violation. `go test -tags planted ./test/planted` caught all 47 bugs at cbd8cb0.

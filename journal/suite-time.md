@@ -38,3 +38,22 @@ Seeds 4 and 5 did no better with two cores to themselves. Repair was left so lit
 
 So all six stay as they are, behind `--all`, and need more than two cores. A seventh has 10 requests a second and one round. On two cores it passed twice of twice, in 205 and 216 s.
 We also lowered the line for a long cluster from 20 s to 15.
+
+## Neither goal is shown yet
+
+Each run had an empty build cache and two cores to itself, but the other 30 were busy. An idle lab then takes 1.3 cores.
+
+| `taskset -c 30,31 ./test/run` | time | outcome |
+|---|---|---|
+| 58f3641 | 37 min | passed |
+| 3d991b0 | stopped | The light fault run met its limit of nine minutes, at a load average of 600. Alone, at 300 to 600, it took five and passed. |
+| cbd8cb0, which leaves `test/races` and `internal/meta` to `--all` | 28 min 40 s | The light fault run met its limit again, at 200 to 600. All else passed. |
+
+| `.ci/run` on 30 cores, beside | load average | outcome |
+|---|---|---|
+| a few labs | up to 360 | 10 min 45 s. One race in a test's harness, since mended. |
+| many labs and builds, twice | 300 to 600 | Tests of `internal/meta` and `healer/reclaim` passed their time limits, and others in one run. |
+| a busy loop on each core, and also a lab and the simulator | 200 to 600 | Four tests of `test/races` passed their time limits. |
+
+Those loads were several times what fills every core. No run was made beside the busy loops alone, nor on two cores of an idle machine.
+The first two minutes are the likely weak spot, since five steps begin at once and four have the race detector.
