@@ -1,0 +1,60 @@
+package s3
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
+)
+
+// A copy of a key onto itself is how clients change an object's metadata. Whether it counts as coming before or after
+// another change to that key, that change must stand.
+func TestACopyOntoItselfUndoesNoOtherChange(t *testing.T) {
+	bug.Known(t, "self_copy_undoes_writes")
+	old, newer := random(1000), []byte("newer")
+	for _, c := range []struct {
+		name, method string
+		body         []byte
+		status, then int
+	}{
+		{"an overwrite", "PUT", newer, 200, 200},
+		{"a delete", "DELETE", nil, 204, 404},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			f := start(t)
+			f.want(200, "PUT", "/k", old)
+
+			// The other change is acknowledged while the copy stores its bytes.
+			storing, resume := make(chan struct{}), make(chan struct{})
+			f.archive.onWrite.Store(new(func() error {
+				f.archive.onWrite.Store(nil)
+				close(storing)
+				<-resume
+				return nil
+			}))
+			request := f.request("PUT", "/k", nil, "X-Amz-Copy-Source", bucket+"/k",
+				"X-Amz-Metadata-Directive", "REPLACE", "Content-Type", "image/tiff")
+			copied := make(chan error)
+			go func() {
+				answer, err := f.Options().HTTPClient.Do(request) // which may succeed or be refused
+				if err == nil {
+					err = answer.Body.Close()
+				}
+				copied <- err
+			}()
+			<-storing
+			changed := f.send(f.request(c.method, "/k", c.body))
+			close(resume)
+			if f.must(<-copied); changed.StatusCode != c.status {
+				t.Fatalf("%s got %s", c.name, changed.Status)
+			}
+
+			switch got := f.send(f.request("GET", "/k", nil)); {
+			case bytes.Equal(got.body, old):
+				t.Errorf("%s was acknowledged, and now the key has its earlier bytes again", c.name)
+			case got.StatusCode != c.then || c.then == 200 && !bytes.Equal(got.body, newer):
+				t.Errorf("after %s, a read gets %s and %.100q", c.name, got.Status, got.body)
+			}
+		})
+	}
+}

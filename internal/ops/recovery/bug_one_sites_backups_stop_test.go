@@ -1,0 +1,43 @@
+package recovery
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
+)
+
+// An attempt that never ends, as on a hung mount, or that takes its gateway down, records no failure. The status must
+// warn of the backups that were missed all the same, whoever else has taken one since.
+func TestASiteWhoseBackupsHaveStoppedIsWarnedOf(t *testing.T) {
+	bug.Known(t, "one_sites_backups_stop")
+	const day = 24 * time.Hour
+	for name, ages := range map[string]map[string]time.Duration{
+		"all have stopped": {"a": 30 * day, "b": 30 * day, "c": 30 * day},
+		"one has stopped":  {"a": time.Hour, "b": 30 * day, "c": time.Hour},
+		"all have stopped, and an operator has taken one": {"a": 30 * day, "b": 30 * day, "c": 30 * day, "": time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := &topology.Cluster{Sites: []*topology.Site{{Name: "a"}, {Name: "b"}, {Name: "c"}}, Backups: topology.Backups{Every: day, Keep: 7}}
+			c := Cluster{File: file, Map: metatest.Start(t)}
+			for site, age := range ages {
+				err := note(t.Context(), clustermap.SharedRecords(c.Map), site, func(last *taken) { last.Began = time.Now().Add(-age) })
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			var status report.Status
+			if err := (Schedule{Cluster: func() Cluster { return c }, Now: time.Now}).Report(t.Context(), &status); err != nil {
+				t.Fatal(err)
+			}
+			if !slices.ContainsFunc(status.Problems, func(p report.Problem) bool { return p.Kind == report.NoRecentBackup }) {
+				t.Error("site b has missed 29 backups in a row, and the status has no warning")
+			}
+		})
+	}
+}
