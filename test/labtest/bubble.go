@@ -61,10 +61,16 @@ func beat(beats *atomic.Int64, done <-chan struct{}) {
 
 var (
 	busy = regexp.MustCompile(`(?m)^goroutine \d+ .*\[(running|runnable|syscall|IO wait|GC |preempted|copystack).*synctest bubble`)
-	// The runtime takes a goroutine out of its bubble while it helps the garbage collector.
-	collecting = regexp.MustCompile(`(?m)^goroutine \d+ .*\[GC assist`)
+	// The runtime takes a goroutine out of its bubble while it starts or helps the garbage collector, and it may be in any of
+	// these states then. The first goroutine of a dump is the one that took it, and does not count.
+	collecting = regexp.MustCompile(`\ngoroutine \d+ .*\[(GC assist|(running|runnable|preempted|copystack|semacquire)(, \d+ minutes)?\])`)
 	notDurable = regexp.MustCompile(`(?m)^goroutine \d+ .*\[[^(\n]*synctest bubble.*\n(.+\n)+`)
 )
+
+// stopped says whether a dump of all stacks shows a bubble in which nothing can run, and yet not everything waits for its clock.
+func stopped(stacks []byte) bool {
+	return !busy.Match(stacks) && !collecting.Match(stacks) && notDurable.Match(stacks)
+}
 
 // watchClock ends the process, and says why, if nothing runs in the bubble and yet its clock stands still.
 func watchClock(t *testing.T, beats *atomic.Int64) {
@@ -80,7 +86,7 @@ func watchClock(t *testing.T, beats *atomic.Int64) {
 		}
 		stacks := make([]byte, 128<<20)
 		stacks = stacks[:runtime.Stack(stacks, true)]
-		if busy.Match(stacks) || collecting.Match(stacks) || !notDurable.Match(stacks) {
+		if !stopped(stacks) {
 			idle = 0
 			continue
 		}
