@@ -1,0 +1,122 @@
+package test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// One healer's certificate forges what it can in the catalog, for objects of an ordinary bucket. Any of its writes may be
+// refused. This needs the embedded etcd, since the simulated one checks no roles.
+func TestAHealersForgedDeathsEraseNoObject(t *testing.T) {
+	bug.Known(t, "healer_erases_other_sites")
+	c := labtest.Start(t, strings.Fields("--sites 3 --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --profile mbr "+
+		"--gateways-per-site 1 --rtt 0 --node-memory 512MB --dead-after 5m --reclaim-after 1s")...)
+	operator, thief := dialAs(c, "admin", 1), dialAs(c, "a-healer1", 1)
+	defer operator.Close()
+	defer thief.Close()
+	ctx, records, forged := t.Context(), catalog.New([]*clientv3.Client{operator}), catalog.New([]*clientv3.Client{thief})
+
+	// A true tombstone, of a stripe that was never written, shows the form of one.
+	tombstone := func(id stripe.ID) string {
+		unwritten := stripe.NewBlob(0, time.Now())
+		_, err := records.Settle(ctx, []stripe.ID{unwritten.Stripe(id.Seq())}, time.Time{})
+		c.Must(err)
+		got, err := operator.Get(ctx, "m"+string(unwritten[:]))
+		c.Must(err)
+		return string(got.Kvs[0].Value)
+	}
+	bury := func(id stripe.ID) {
+		blob := id.Blob()
+		_, err := thief.Put(ctx, "m"+string(blob[:]), tombstone(id))
+		t.Logf("the healer's tombstone gave: %v", err)
+	}
+	disown := func(id stripe.ID) {
+		blob := id.Blob()
+		_, err := thief.Delete(ctx, "r"+string(blob[:]), clientv3.WithPrefix())
+		t.Logf("the healer's delete of the reference gave: %v", err)
+	}
+	forgeries := []struct {
+		name  string
+		forge func(stripe.ID)
+	}{
+		{"a tombstone", bury},
+		{"no reference", disown},
+		{"no reference and a tombstone", func(id stripe.ID) { disown(id); bury(id) }},
+	}
+	for i, f := range forgeries {
+		c.Stored = append(c.Stored, load.Object{Key: f.name, Seed: uint64(i), Size: 2000})
+		c.Must(c.Clients[0].Put(ctx, c.Stored[i]))
+	}
+	deleted := load.Object{Key: "deleted", Size: 2000}
+	c.Must(c.Clients[0].Put(ctx, deleted))
+	c.Await("all is stored", has(int64(len(c.Stored)+1)))
+
+	refs := storedStripes(t, c)
+	for i, f := range forgeries {
+		f.forge(refs[i].ID)
+	}
+	t.Logf("the healer's release gave: %v", forged.Release(ctx, refs))
+
+	// The log of releases is read in order. So a site that has freed a later delete is done with the forgeries.
+	last, err := records.Lookup(ctx, labtest.Bucket, deleted.Key)
+	c.Must(err)
+	marker := stripe.RefsOf(last.Extents)[0]
+	time.Sleep(2 * time.Second)
+	c.Must(c.Clients[0].Delete(ctx, deleted.Key))
+	c.Await("every site has freed the deleted object", func(*report.Status) bool { return fragmentsOf(t, c, marker, c.Map().Volumes[marker.Volume]) == 0 })
+
+	for _, o := range c.Stored {
+		if err := c.Clients[1].Get(ctx, o); err != nil {
+			t.Errorf("after the forgery of %s: %v", o.Key, err)
+		}
+	}
+}
+
+// The forged record of a volume has no place for one site, and says that its nodes have handed their slots on.
+func TestAForgedVolumeErasesNoOtherSite(t *testing.T) {
+	bug.Known(t, "healer_erases_other_sites")
+	labtest.Simulate(t, forgeable, func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = putEach(t, c, "kept/", 1)
+		ref := storedStripes(t, c)[0]
+		v := c.Map().Volumes[ref.Volume]
+		before := fragmentsOf(t, c, ref, v)
+
+		forged, out := *v, v.Sites[len(v.Sites)-1]
+		forged.Epoch, forged.Moved, forged.Former = v.Epoch+1, v.Epoch+1, nil
+		forged.Shape.Sites, forged.Sites, forged.Nodes = len(v.Sites)-1, v.Sites[:len(v.Sites)-1], v.Nodes[:len(v.Nodes)-v.Width()]
+		for p := range v.Positions(out).All() {
+			forged.Former = append(forged.Former, volume.Former{Position: p, Node: v.Nodes[p]})
+		}
+		c.Must(forged.Check())
+		c.Lab("kill", labtest.Names(c.Processes("gateway", ""))...) // or they would recode the object, which frees its stripe rightly
+		forgeVolume(t, c, &forged)
+		time.Sleep(grace / 2)
+		if after := fragmentsOf(t, c, ref, v); after < before {
+			t.Errorf("within half a grace period, %d of a live stripe's %d fragments are erased", before-after, before)
+		}
+	})
+}
+
+// fragmentsOf counts the nodes of v that have their fragment of a stripe.
+func fragmentsOf(t *testing.T, c *labtest.Cluster, ref stripe.Ref, v *volume.Volume) (n int) {
+	f := &forger{Cluster: c, t: t, victim: ref, was: v}
+	_, f.file = stolen(c, "admin")
+	for p := range v.Everywhere().All() {
+		if manifest, _ := f.manifestAt(p); bytes.Contains(manifest, ref.ID[:]) {
+			n++
+		}
+	}
+	return n
+}
