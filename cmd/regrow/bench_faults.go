@@ -17,6 +17,9 @@ type benchFaultsCmd struct {
 	LocalParities int           `default:"2" help:"With --profile local: the parities in each site."`
 	Rounds        int           `default:"4" help:"Rounds of about ten faults each."`
 	Ailing        *int          `help:"More rounds, of hung, failed, slow and rotten disks and of faults for etcd leaders (default: a third of --rounds)." placeholder:"N"`
+	Partial       int           `help:"More rounds, in which a site loses only some of its roles, or its etcd members' disks hang. The run then begins with read-only and hung disks." placeholder:"N"`
+	Copies        bool          `help:"Have the clients copy objects too, also onto the same key."`
+	Merge         bool          `help:"After each round, restore into the catalog, which has lost nothing."`
 	Rate          float64       `default:"100" help:"Requests a second."`
 	Rest          time.Duration `help:"Calm after each round. With 30s, the next round meets recoding." placeholder:"DURATION"`
 	Beyond        bool          `help:"Go past the tolerances, where an answer must be right or an error."`
@@ -35,8 +38,10 @@ func (*benchFaultsCmd) Help() string {
 func (c *benchFaultsCmd) Validate() error {
 	ailing := c.Ailing != nil && *c.Ailing > 0
 	switch {
-	case c.Rounds < 0 || c.Rounds == 0 && !ailing || c.Rate <= 0:
-		return errors.New("--rate must be above 0, and so must --rounds or --ailing")
+	case c.Rounds < 0 || c.Rounds == 0 && !ailing && c.Partial <= 0 || c.Rate <= 0:
+		return errors.New("--rate must be above 0, and so must --rounds or --ailing, or --partial")
+	case (c.Partial > 0 || c.Merge) && c.Beyond:
+		return errors.New("--partial and --merge stay within the tolerances; leave out --beyond")
 	case ailing && c.Beyond:
 		return errors.New("--ailing rounds stay within the tolerances; leave out --beyond")
 	}
@@ -47,6 +52,7 @@ func (c *benchFaultsCmd) Run(ctx context.Context) (err error) {
 	var b bars
 	o := faults.Options{
 		Seed: c.seed(), Profile: c.Profile, Rounds: c.Rounds, Rate: c.Rate, Rest: c.Rest, Beyond: c.Beyond, Dir: c.Dir, TinySteps: c.Tiny,
+		Partial: c.Partial, Copies: c.Copies, Merge: c.Merge,
 	}
 	o.Extra, o.Ailing = c.LocalParities-code.UsualParities, c.Rounds/3
 	override(&o.Ailing, c.Ailing)

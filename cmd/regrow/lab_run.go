@@ -50,6 +50,9 @@ func (c *labRunCmd) Run(ctx context.Context) error {
 		}
 		return port, nil
 	}
+	if c.Role == topology.Meta {
+		lab.ObeyHangSyncs()
+	}
 	if c.Role == topology.Node {
 		if p.FS, err = l.Mount(p.Self, c.Dir); err != nil {
 			return err

@@ -56,10 +56,14 @@ func (l *ledger) issue(key string, size int64, multipart bool) content {
 		}
 		c.etag = fmt.Sprintf(`"%x-%d"`, md5.Sum(sums), len(sums)/md5.Size)
 	}
+	l.add(key, c)
+	return c
+}
+
+func (l *ledger) add(key string, c content) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.keys[key] = append(l.keys[key], c)
-	return c
 }
 
 func (c content) md5(offset, length int64) []byte {
@@ -110,7 +114,7 @@ func (c *client) record(e event, request func(*event) error) event {
 		e.Outcome = exists
 	case e.Status/100 == 4:
 		e.Outcome, e.Wrong = refused, e.Verb != tear && !slices.Contains(blameless, refusal.Code)
-	case e.Status == http.StatusInsufficientStorage:
+	case e.Status == http.StatusInsufficientStorage || errors.Is(err, errOutrun):
 		e.Outcome = refused
 	}
 	return c.history.add(e)

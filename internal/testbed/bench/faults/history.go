@@ -22,6 +22,7 @@ const (
 	remove   verb = "delete"
 	get      verb = "get"
 	head     verb = "head"
+	retouch  verb = "copy onto itself"
 	list     verb = "list" // the key is a prefix
 	note     verb = "note" // not a request: a fault, or a step of the run
 )

@@ -88,6 +88,8 @@ func (j *injector) do(f fault) error {
 		switch {
 		case f.Harm == rot && p.Role == topology.Meta: // a flip under a running member may crash it
 			err = errors.Join(err, done(j.lab.Kill(p.Name)), flipBits(r, p.Dir))
+		case f.Harm == hangMember:
+			err = errors.Join(err, j.lab.HangSyncs(context.Background(), p))
 		case f.Harm == rot:
 			err = errors.Join(err, flipBits(r, p.Dir))
 		case p.State != lab.Stopped:
@@ -113,7 +115,7 @@ func (j *injector) undo(f fault) error {
 		return j.lab.Join(f.Targets[0])
 	case cutLink, cutOne:
 		return j.lab.JoinLink(f.Targets[0], f.Targets[1], f.Harm == cutOne)
-	case jam:
+	case jam, hangMember:
 		return j.restart(f.Targets)
 	}
 	j.start(f.Targets)

@@ -69,7 +69,9 @@ func evidence(events ...event) (lines []string) {
 	return lines
 }
 
-func reads(e event) bool { return e.Verb == get || e.Verb == head || e.Verb == list }
+func reads(e event) bool {
+	return e.Verb == get || e.Verb == head || e.Verb == list || e.Verb == retouch
+}
 
 // byKey keeps what says something about a key. A list is a read of every key under its prefix.
 func byKey(events []event) map[string][]event {

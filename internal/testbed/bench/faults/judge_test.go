@@ -41,7 +41,10 @@ func TestJudge(t *testing.T) {
 		"or to a silent winner": {
 			[]event{at(0, 1, create, 1, unknown), at(0, 1, create, 2, unknown), at(2, 3, create, 3, exists), read(4, 2)}, "",
 		},
-		"wrong bytes": {[]event{first, {Verb: get, Key: "k", Wrong: true}}, checkBytes},
+		"a copy onto itself comes first":   {[]event{first, second, at(1, 5, retouch, 1, succeeded), read(6, 2)}, ""},
+		"or undoes a write":                {[]event{first, second, at(1, 5, retouch, 1, succeeded), read(6, 1)}, checkOrder},
+		"or copies what had been replaced": {[]event{first, second, at(4, 5, retouch, 1, succeeded)}, checkOrder},
+		"wrong bytes":                      {[]event{first, {Verb: get, Key: "k", Wrong: true}}, checkBytes},
 	} {
 		var got string
 		for _, b := range judge(test.events) {

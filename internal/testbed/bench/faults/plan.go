@@ -57,9 +57,10 @@ func (f fault) String() string {
 
 // round is a set of faults that may all be in force at once. The next begins when the cluster has healed.
 type round struct {
-	Faults []fault
-	Out    []string // the sites whose clients may be refused throughout
-	Full   bool     // a whole site has no room until the round ends
+	Faults  []fault
+	Out     []string // the sites whose clients may be refused throughout
+	Partial bool     // some processes fail only in part
+	Full    bool     // a whole site has no room until the round ends
 }
 
 // planner draws rounds. Whatever a round touches counts as lost for all of it, however short the fault.

@@ -107,3 +107,20 @@ func TestAilingRoundsStayWithinTheTolerances(t *testing.T) {
 		}
 	}
 }
+
+func TestPartialRoundsStayInOneSite(t *testing.T) {
+	processes := layout()
+	for seed := range uint64(100) {
+		for i, round := range planPartial(seed, processes, 4) {
+			var touched []string
+			for _, f := range round.Faults {
+				touched = append(touched, f.Targets...)
+			}
+			lost := named(processes, touched)
+			if sites := sitesOf(lost); len(sites) != 1 || len(lost) == len(in(processes, "", sites[0])) ||
+				len(round.Out) == 0 && len(in(lost, topology.Node, "")) > 1 {
+				t.Fatalf("seed %d, round %d: %v", seed, i, round)
+			}
+		}
+	}
+}

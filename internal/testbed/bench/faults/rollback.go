@@ -48,7 +48,7 @@ func (r *run) rollBackGroups(ctx context.Context) error {
 		err = r.awaitFence(ctx, groups)
 	}
 	if err == nil {
-		err = r.restore(ctx)
+		err = r.restore(ctx, nil)
 	}
 	stop()
 	writers.Wait()
@@ -85,12 +85,12 @@ func fenced(s *report.Status) (groups []string) {
 	return groups
 }
 
-// restore tries again while nodes are starting, as an operator would.
-func (r *run) restore(ctx context.Context) error {
+// restore tries again while nodes are starting, as an operator would. It also merges into the groups that are named.
+func (r *run) restore(ctx context.Context, merge []string) error {
 	r.step("restoring")
 	for began := time.Now(); ; pace.Sleep(ctx, pollEvery) {
 		err := r.admin.WithMetadata(ctx, func(c recovery.Cluster) error {
-			restored, err := recovery.Restore(ctx, c, recovery.Options{Progress: func(string, int, int) {}})
+			restored, err := recovery.Restore(ctx, c, recovery.Options{Merge: merge, Progress: func(string, int, int) {}})
 			r.history.note("restore: %+v, error %v", restored, err)
 			return err
 		})

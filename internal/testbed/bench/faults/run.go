@@ -14,6 +14,8 @@
 //  5. Once the status is healthy again, look for every fragment on the disks.
 //  6. Judge the record.
 //
+// Copies, merges and failures in part are asked for separately, and have their own random streams, so that a seed keeps its faults.
+//
 // Beyond the tolerances it starts whole etcd groups on old copies and restores them. Then it has only the rounds,
 // a last reading, and the judgement.
 //
@@ -58,6 +60,9 @@ type Options struct {
 	Extra     int // local parities beyond the usual
 	Rounds    int
 	Ailing    int           // more rounds, of failing disks and etcd leaders; none if Beyond
+	Partial   int           // more rounds, of failures in part, and two such faults at the start; none if Beyond
+	Copies    bool          // the clients copy objects too
+	Merge     bool          // after each round, restore into the sound catalog; not if Beyond
 	Rate      float64       // requests a second
 	Rest      time.Duration // between healing and the next round
 	Beyond    bool
@@ -152,7 +157,7 @@ func (r *run) connect(ctx context.Context, l *lab.Lab) error {
 	if err != nil {
 		return err
 	}
-	r.processes, r.inject, r.work = info.Processes, &injector{lab: l}, &workload{history: r.history}
+	r.processes, r.inject, r.work = info.Processes, &injector{lab: l}, &workload{history: r.history, copies: r.Copies}
 	creds := load.Credentials{AccessKey: info.AccessKey, SecretKey: info.SecretKey, Region: info.Region}
 	versions := &ledger{seed: r.Seed, keys: map[string][]content{}}
 	for _, g := range info.Gateways {
@@ -182,6 +187,14 @@ func (r *run) breach(check, what string, evidence ...string) {
 }
 
 func (r *run) steps(ctx context.Context) error {
+	if r.Partial > 0 {
+		if err := r.demandNoticeOfReadOnlyDisks(ctx); err != nil {
+			return err
+		}
+		if err := r.demandServiceBesideHungMembers(ctx); err != nil {
+			return err
+		}
+	}
 	if err := r.store(ctx); err != nil {
 		return err
 	}
@@ -215,6 +228,7 @@ func (r *run) rounds(ctx context.Context) error {
 	rounds := plan(r.Seed, r.processes, r.Rounds, r.Beyond)
 	if !r.Beyond {
 		rounds = append(rounds, planAiling(r.Seed, r.processes, rounds, r.Ailing)...)
+		rounds = append(rounds, planPartial(r.Seed, r.processes, r.Partial)...)
 	}
 	for i, round := range rounds {
 		r.step("round %d: %s, and %d more faults", i+1, round.Faults[0], len(round.Faults)-1)
@@ -222,6 +236,9 @@ func (r *run) rounds(ctx context.Context) error {
 		err := r.play(ctx, round.Faults, roundLength, func() {
 			if !r.Beyond {
 				r.demandService(ctx, round)
+				if round.Partial {
+					r.demandBursts(ctx, round)
+				}
 				stuck = r.demandRebuilding(ctx, round)
 			}
 		})
@@ -232,6 +249,11 @@ func (r *run) rounds(ctx context.Context) error {
 			pace.Sleep(ctx, roundLength) // for repair and reclaim to do their worst
 		} else if err := r.awaitHealing(ctx); err != nil {
 			return err
+		}
+		if r.Merge {
+			if err := r.merge(ctx); err != nil {
+				return err
+			}
 		}
 		pace.Sleep(ctx, r.Rest)
 	}

@@ -29,6 +29,7 @@ const (
 type workload struct {
 	clients []*client
 	history *history
+	copies  bool
 	old     int
 	fresh   atomic.Int64
 }
@@ -38,10 +39,14 @@ func newKey(n int64) string { return fmt.Sprintf("new/%05d", n) }
 
 func isFinal(key string) bool { return strings.HasPrefix(key, "final/") }
 
-// start sends the traffic, and a fifth as much again to the write-once bucket.
+// start sends the traffic, and a fifth as much again to the write-once bucket. Copies, if any, come on top.
 func (w *workload) start(ctx context.Context, seed uint64, rate float64) (stop func()) {
 	stopUsual, stopFinal := w.send(ctx, seed, 100, rate, w.act), w.send(ctx, seed, 200, rate/5, w.actOnFinal)
-	return func() { stopFinal(); stopUsual() }
+	stopCopies := func() {}
+	if w.copies {
+		stopCopies = w.send(ctx, seed, 300, rate/10, w.actOnCopies)
+	}
+	return func() { stopCopies(); stopFinal(); stopUsual() }
 }
 
 // send makes requests at a steady rate, however slow the answers, up to a limit for each gateway.
