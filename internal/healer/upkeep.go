@@ -11,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -134,4 +135,16 @@ func (h *leader) recordTotals(ctx context.Context) error {
 	// They are told first, or a leader that took over just after the write would count their share again.
 	h.rollCall(ctx, time.Now(), 0)
 	return h.term.SetTotals(ctx, totals)
+}
+
+// noteLeaders tells the core in which sites nobody is left to judge the nodes.
+func (h *leader) noteLeaders(ctx context.Context) error {
+	unled, err := h.Map.Unled(ctx, h.Cluster())
+	if err != nil {
+		return err
+	}
+	h.lock()
+	defer h.mu.Unlock()
+	h.step(core.Unled{Sites: unled})
+	return nil
 }

@@ -24,7 +24,7 @@ const (
 	mostSites  = 4
 )
 
-// View is what is wrong in a site, as its healer sees it. Gateways pass it between sites.
+// View is what is wrong in a site, as its healer sees it, or for want of one a gateway. Gateways pass it between sites.
 type View struct {
 	_                struct{} `cbor:",toarray"`
 	Down, Slow, Full []topology.NodeID

@@ -44,8 +44,14 @@ func (r *Relay) lost(began time.Time) bool {
 	return time.Since(began) > lostAfter*r.table.ProbeLimit(time.Now())
 }
 
-// nodeGone says whether a call to a node should be given up. A node is probed only while calls wait for it, and they share the probes.
+// nodeGone says whether a call to a node should be given up. The calls that wait for a node share its probes.
 func (r *Relay) nodeGone(ctx context.Context, node topology.NodeID, began time.Time, extraWait time.Duration) bool {
+	r.probeNode(ctx, node)
+	return r.table.Gone(time.Now(), r.Cluster().NodeName(node), began, extraWait)
+}
+
+// probeNode sends a probe if one is due, and does not wait for it.
+func (r *Relay) probeNode(ctx context.Context, node topology.NodeID) {
 	name := r.Cluster().NodeName(node)
 	if r.table.Ask(time.Now(), name) {
 		go r.ask(context.WithoutCancel(ctx), name, 0, func(ctx context.Context) (time.Duration, error) {
@@ -56,7 +62,6 @@ func (r *Relay) nodeGone(ctx context.Context, node topology.NodeID, began time.T
 			return *stalled, nil
 		})
 	}
-	return r.table.Gone(time.Now(), name, began, extraWait)
 }
 
 // ask sends a probe that is due, and tells the table how it ended.

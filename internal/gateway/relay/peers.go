@@ -21,7 +21,6 @@ const (
 	probeEvery = 500 * time.Millisecond
 	probeExtra = 500 * time.Millisecond // beyond a node's time for a probe, since a whole site may depend on a gateway
 	lateAfter  = 400 * time.Millisecond // with a probe, a gateway is sent no more repair
-	viewLife   = 5 * time.Second        // without a healer, old news is worse than none
 	awaitLimit = 10 * time.Second       // for repair's bytes that a silent gateway has asked for
 
 	// waitPerByte is how much longer a call waits for each byte that giving up would send over the links again.
@@ -53,6 +52,7 @@ func (r *Relay) Run(ctx context.Context) {
 			}
 		}
 		r.mu.Unlock()
+		r.probeNodes(ctx, started)
 		r.refresh()
 		if m.Revision != 0 && time.Since(started) >= 2*probeEvery {
 			settle()
@@ -132,10 +132,12 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 	c := r.Cluster()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	views := map[topology.SiteID]placement.View{r.Site: {}}
+	views := make(map[topology.SiteID]placement.View)
 	sharers := int64(len(c.Sites[r.Site].Gateways))
 	if time.Since(r.toldAt) < viewLife {
 		views[r.Site], sharers = r.told.View, int64(r.told.Gateways)
+	} else {
+		views[r.Site] = r.ownView(c.Sites[r.Site])
 	}
 	for _, site := range c.Sites {
 		for _, g := range site.Gateways {

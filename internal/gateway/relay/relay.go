@@ -73,6 +73,8 @@ type Relay struct {
 	toldAt  time.Time
 	views   map[topology.SiteID]placement.View // what health was made of
 	basis   *topology.Cluster
+
+	refusals map[topology.NodeID]time.Time // each node's last, of a write
 }
 
 // link is one direction, as this gateway uses it.
@@ -100,6 +102,7 @@ func New(c Config, server *wire.Server) *Relay {
 			pace.Recode: buffer.NewBudget(m.RecodeSums / 2),
 		},
 		recent: newRecentPieces(m.RecentPieces), peers: make(map[string]*peer), answers: make(map[string]*buffer.Budget),
+		refusals: make(map[topology.NodeID]time.Time),
 	}
 	r.near = &gather.Site{Help: gather.OverWire(c.Client), Peers: &r.table, Guard: r.guardRead}
 	for range c.Cluster().Sites {

@@ -113,6 +113,9 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, shape code
 			} else if call.Err() != nil && ctx.Err() == nil {
 				outcomes[i] = protocol.Stalled
 			}
+			if call.Err() == nil && (outcomes[i] == protocol.Failed || outcomes[i] == protocol.Full) {
+				r.noteRefusal(q.Nodes[i])
+			}
 		})
 	}
 	wg.Wait()

@@ -23,6 +23,7 @@ type Core struct {
 	byID       map[topology.NodeID]*node
 	gateways   []*gateway
 	sites      []*health.Peer
+	unled      map[topology.SiteID]time.Time // since when
 	unverified map[volume.ID][]mark
 	lastMark   uint64
 	sizes      map[volume.ID]size

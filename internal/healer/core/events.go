@@ -60,6 +60,9 @@ type GatewayPolled struct {
 	Views    map[topology.SiteID]placement.View // of the other sites that it can reach
 }
 
+// Unled lists the sites in which no healer leads now.
+type Unled struct{ Sites []topology.SiteID }
+
 // FoundLacking says that a holder was found to lack a live stripe without knowing it.
 type FoundLacking struct {
 	Volume volume.ID

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -145,6 +146,20 @@ func (e GatewayPolled) applyTo(c *Core) {
 	case missed && !g.Missed() && c.now.Before(g.giveUp):
 		g.giveUp = c.now.Add(c.tuning.GatewayDrain)
 	}
+}
+
+func (e Unled) applyTo(c *Core) {
+	since := make(map[topology.SiteID]time.Time)
+	for _, site := range e.Sites {
+		since[site] = cmp.Or(c.unled[site], c.now)
+	}
+	c.unled = since
+}
+
+// abandoned says that a site has had no healer for dead_after. It counts as out, and records no deaths.
+func (c *Core) abandoned(site topology.SiteID) bool {
+	since, unled := c.unled[site]
+	return unled && c.now.Sub(since) >= c.deadAfter()
 }
 
 // lostByGateway says whether a call should be given up because a gateway hung while it was under way.

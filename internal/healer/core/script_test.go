@@ -197,6 +197,8 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 	case "far-back":
 		delete(m.Standings, topology.NodeIDOf(args[0]))
 		m.publish()
+	case "unled": // site b
+		m.step(core.Unled{Sites: []topology.SiteID{1}})
 	case "cut":
 		delete(m.views, m.Cluster.Site(args[0]).ID)
 	case "gateway":

@@ -143,6 +143,9 @@ func (c *Core) elsewhere() troubles {
 		}
 		for _, id := range views[site.ID].Down {
 			t.nodes[id] = health.Absent
+			if c.abandoned(site.ID) && !c.world.Maintenance[id] { // or repair would wait for it for ever
+				t.nodes[id] = health.Dead
+			}
 		}
 	}
 	for id, standing := range c.world.Standings {

@@ -48,8 +48,30 @@ func (m *Map) Lead(ctx context.Context, self *topology.Process, lead func(contex
 	})
 }
 
+const leaderKeys = "leader/"
+
+// Unled gives the sites in which no healer leads, as far as this site's member knows.
+func (m *Map) Unled(ctx context.Context, c *topology.Cluster) (unled []topology.SiteID, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	got, err := m.etcd.Get(ctx, leaderKeys, clientv3.WithPrefix(), clientv3.WithSerializable())
+	if err != nil {
+		return nil, err
+	}
+	led := make(map[string]bool)
+	for _, kv := range got.Kvs {
+		led[string(kv.Key)] = true
+	}
+	for _, site := range c.Sites {
+		if !led[fmt.Sprint(leaderKeys, site.ID)] {
+			unled = append(unled, site.ID)
+		}
+	}
+	return unled, nil
+}
+
 func (m *Map) campaign(ctx context.Context, self *topology.Process, lead func(context.Context, *Term)) error {
-	key := fmt.Sprint("leader/", self.Site)
+	key := fmt.Sprint(leaderKeys, self.Site)
 	limited, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	got, err := m.etcd.Get(limited, key, clientv3.WithSerializable())

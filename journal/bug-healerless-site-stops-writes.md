@@ -1,0 +1,9 @@
+# A site without a healer stopped writes everywhere
+
+**Fixed.** When one site lost its healers and two or more nodes while a gateway of it still answered, writes failed in every site.
+
+- **How it showed:** PUTs got 503 "12 volumes were tried", or no answer if the nodes were frozen, until a healer was back.
+- **Cause:** Five seconds after its healer's last word a gateway passed on an empty view, which says that every node is well. So volumes on the dead nodes stayed open, and none was opened without them.
+- **Fix:** A gateway that hears from no healer probes its site's nodes, and passes on what it finds. A node that refuses a write, as with a failed or full disk, gets writes only as a last resort for a minute. Other sites' repairs now see those nodes as absent, and nobody records their death, so they count as dead once their site has had no leader for `dead_after`.
+- **Test:** `TestWritesGoOnWhenASiteLosesItsHealersAndSomeNodes` in test/halves_test.go, and `TestNoRepairWaitsForEverForAHelperInASiteWithoutAHealer` in internal/healer/core.
+- **Cost:** One probe a second from each gateway to each node while the site has no healer, and one local read of the map every 2 s by each leader. Writes may still be slow or fail for the first 5 to 7 s.
