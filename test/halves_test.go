@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/ops/monitor"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -45,4 +47,63 @@ func TestWritesGoOnWhenASiteLosesItsHealersAndSomeNodes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A site that has no gateway counts as out: nothing can read its fragments, or repair from them.
+func TestASiteWithoutAGatewayCountsAsOutInTheStatus(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply, func(t *testing.T, c *labtest.Cluster) {
+		objects := c.Fill(20e6, smallFiles)
+		c.Healed()
+
+		c.Lab("kill", labtest.Names(c.Processes("gateway", "d"))...)
+		time.Sleep(30 * time.Second)
+		s := c.Status()
+		if margin, _ := monitor.LowestMargin(s); s.Healthy || margin > 2 {
+			t.Errorf("with one site out the status says %q: healthy is %t, the margins are %v, and the problems %v",
+				monitor.Judge(s).Headline, s.Healthy, s.StripesByMargin, s.Problems)
+		}
+
+		c.Lab("kill", labtest.Names(c.Processes("gateway", "c"))...)
+		time.Sleep(30 * time.Second)
+		read := c.At("a").GetAll(t.Context(), objects, labtest.Batch).Summary()
+		if s = c.Status(); s.Healthy {
+			t.Errorf("with two sites out %d of %d reads fail, and yet healthy is true, the margins are %v, and the problems %v",
+				read.Failed, read.Requests, s.StripesByMargin, s.Problems)
+		}
+	})
+}
+
+func TestTheStatusNamesASiteWithoutAHealerOrAGateway(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply, func(t *testing.T, c *labtest.Cluster) {
+		for _, role := range []string{"healer", "gateway"} {
+			names := labtest.Names(c.Processes(role, "d"))
+			c.Lab("kill", names...)
+			c.Await("its name", func(s *report.Status) bool {
+				return !s.Healthy && slices.ContainsFunc(s.Problems, func(p report.Problem) bool {
+					return string(p.Kind) == "no-"+role && p.Subject == "d"
+				})
+			})
+			c.Lab("start", names...)
+			c.Await("no problem", func(s *report.Status) bool { return s.Healthy && len(s.Problems) == 0 })
+		}
+	})
+}
+
+// Whatever else it misses, the status is not healthy while a gateway fails its clients.
+func TestTheStatusNamesAGatewayWhoseRequestsFail(t *testing.T) {
+	labtest.Simulate(t, "--gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		gone := slices.Concat(c.Nodes("c"), c.Nodes("d"))
+		c.Lab("kill", gone...)
+		c.Await("a refusal", func(s *report.Status) bool { return s.WritesRefused != "" })
+		for range 8 {
+			if err := c.At("a")[0].Put(t.Context(), load.Object{Key: "refused", Size: 1e3}); err == nil {
+				t.Fatal("two sites took a write")
+			}
+		}
+		if s := c.Status(); !warns(s, "requests-fail") {
+			t.Errorf("the problems are %+v", s.Problems)
+		}
+		c.Lab("start", gone...)
+		c.Healed()
+	})
 }

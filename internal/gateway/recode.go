@@ -18,7 +18,8 @@ func (g *Gateway) newRecoder(archive recode.Archive) *recode.Recoder {
 		Narrow: g.narrow, Shards: g.shards, Timing: func() topology.Timing { return g.Cluster().Timing }, Log: g.Log,
 		SitesIn: func() bool { return g.relay.Health().Sites() >= placement.FullWidth(g.Cluster()) },
 		Work: func(ctx context.Context) bool {
-			return compose(g.Cluster(), g.Map.Snapshot(), g.gather(ctx, protocol.StatusRequest{})).ThreeSiteBytes > 0
+			reports, reached := g.gather(ctx, protocol.StatusRequest{})
+			return compose(g.Cluster(), g.Map.Snapshot(), reports, reached).ThreeSiteBytes > 0
 		},
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -29,9 +31,9 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 	var examined sync.WaitGroup
 	examined.Go(func() { groups = g.examineGroups(ctx) })
 	look := func(q protocol.StatusRequest) *report.Status {
-		reports := g.gather(ctx, q)
+		reports, reached := g.gather(ctx, q)
 		c := g.Cluster()
-		s := compose(c, g.Map.Snapshot(), reports)
+		s := compose(c, g.Map.Snapshot(), reports, reached)
 		now := g.clock.Now()
 		s.Time = now.UnixMilli()
 		g.Map.Snapshot().Maintenance.Open(now).Report(c, s)
@@ -40,6 +42,7 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 		for _, group := range groups {
 			s.Add(group.Problems()...)
 		}
+		addHalfSites(s, reached)
 		g.addRecords(ctx, s)
 		naming, cancel := context.WithTimeout(ctx, reportLimit)
 		defer cancel()
@@ -60,19 +63,70 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 	if err != nil {
 		s.WritesRefused = err.Error()
 	}
+	// It is listed only for want of another cause. A full archive is sound, and refuses writes by design.
+	if err != nil && s.Healthy && !errors.Is(err, stripe.ErrNoSpace) {
+		s.Add(report.Problem{
+			Kind: "writes-refused", Severity: report.Error, Text: fmt.Sprintf("Writes are refused: %v.", err),
+			Action: "Start the nodes that are down. `regrow status --detail` lists them.",
+		})
+	}
 	return s, nil
 }
 
-func (g *Gateway) gather(ctx context.Context, q protocol.StatusRequest) []*protocol.SiteReport {
+// gather gives each site's report, and whether this gateway reaches one of that site's.
+func (g *Gateway) gather(ctx context.Context, q protocol.StatusRequest) ([]*protocol.SiteReport, []bool) {
 	c := g.Cluster()
 	q.ExtraWait = min(g.relay.Peers().ProbeLimit(time.Now())-health.LeastProbeLimit, mostExtraWait)
-	reports := make([]*protocol.SiteReport, len(c.Sites))
+	reports, reached := make([]*protocol.SiteReport, len(c.Sites)), make([]bool, len(c.Sites))
 	var wg sync.WaitGroup
 	for _, site := range c.Sites {
 		wg.Go(func() { reports[site.ID] = g.ask(ctx, site, &q) })
+		wg.Go(func() { reached[site.ID] = g.reaches(ctx, site, q.ExtraWait) })
 	}
 	wg.Wait()
-	return reports
+	return reports, reached
+}
+
+// reaches asks again if the last probes failed, since a gateway may have just started.
+func (g *Gateway) reaches(ctx context.Context, site *topology.Site, extraWait time.Duration) bool {
+	if g.relay.Health().Reaches(site.ID) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportLimit+extraWait)
+	defer cancel()
+	answers := make(chan error, len(site.Gateways))
+	for _, p := range site.Gateways {
+		go func() {
+			_, err := protocol.Probe.Call(ctx, g.client, wire.Control, p, new(wire.Empty))
+			answers <- err
+		}()
+	}
+	for range site.Gateways {
+		if err := <-answers; err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// addHalfSites names the sites that have lost their gateways or their healers, but not both.
+func addHalfSites(s *report.Status, reached []bool) {
+	for id, site := range s.Sites {
+		switch {
+		case site.Reachable && (site.Gateways == 0 || !reached[id]):
+			s.Add(report.Problem{
+				Kind: "no-gateway", Severity: report.Error, Subject: site.Name,
+				Text:   fmt.Sprintf("No gateway of site %s answers, so its fragments are out of reach and it counts as out.", site.Name),
+				Action: "Start one with `regrow gateway`. If they run, look at their logs, and at the network between them and the others.",
+			})
+		case !site.Reachable && reached[id] && s.Metadata[0].Quorum:
+			s.Add(report.Problem{
+				Kind: "no-healer", Severity: report.Warning, Subject: site.Name,
+				Text:   fmt.Sprintf("No healer leads site %s, so nothing is repaired or freed there and it counts as out.", site.Name),
+				Action: "Start one with `regrow healer`. A standby takes over by itself within seconds.",
+			})
+		}
+	}
 }
 
 // ask gives nil if no healer of the site leads and answers.
@@ -93,14 +147,18 @@ func (g *Gateway) ask(ctx context.Context, site *topology.Site, q *protocol.Stat
 	return nil
 }
 
-// compose makes one status of the sites' reports. A site without one counts as having lost everything.
-func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.SiteReport) *report.Status {
-	s := &report.Status{Profile: c.Profile, Healthy: !slices.Contains(reports, nil), Problems: []report.Problem{}}
+// compose makes one status of the sites' reports. A site without one, or without a gateway, counts as having lost everything.
+func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.SiteReport, reached []bool) *report.Status {
+	out := make([]bool, len(reports))
+	for id, r := range reports {
+		out[id] = r == nil || r.Site.Gateways == 0 || !reached[id]
+	}
+	s := &report.Status{Profile: c.Profile, Healthy: !slices.Contains(out, true), Problems: []report.Problem{}}
 	shape := c.Shape(placement.FullWidth(c))
 	if cd, err := code.New(shape); err == nil {
 		s.ToleratedFailures = cd.Tolerance()
 	}
-	countStripes(s, m, reports, shape.Sites)
+	countStripes(s, m, reports, out, shape.Sites)
 	countLost(s, reports)
 	var linkWait float32
 	for id, r := range reports {
@@ -146,7 +204,7 @@ func addRepair(sum, r *report.Repair) {
 	}
 }
 
-func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.SiteReport, sites int) {
+func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.SiteReport, out []bool, sites int) {
 	type tally struct {
 		stripes, bytes, lost int64
 		missing              code.Set
@@ -172,7 +230,7 @@ func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.
 			continue
 		}
 		for _, site := range v.Sites {
-			if reports[site] == nil {
+			if out[site] {
 				t.missing = t.missing.Union(v.Positions(site))
 			}
 		}

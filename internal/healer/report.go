@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
@@ -41,6 +42,7 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 	h.reportProcesses(r, asked, q.Detail)
 	h.reportRepair(&r.Repair, q.Detail)
 	h.reportOperator(r)
+	h.reportStandstill(r)
 	for _, v := range h.snapshot.Volumes {
 		usage := h.core.Fullest(v)
 		entry := protocol.VolumeReport{Volume: v.ID, Stripes: usage.Stripes, Bytes: usage.Bytes, Lost: v.Lost()}
@@ -146,6 +148,13 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 			r.Site.Gateways, r.LinkWait = r.Site.Gateways+1, max(r.LinkWait, w.linkWait)
 			r.Site.Refusing = max(r.Site.Refusing, w.gateway.Refusing)
 			r.Site.Requests = r.Site.Requests.Plus(w.gateway.Requests)
+			if w.gateway.Failing != "" {
+				r.Problems = append(r.Problems, report.Problem{
+					Kind: "requests-fail", Severity: report.Error, Subject: p.Name,
+					Text:   fmt.Sprintf("The gateway %s fails most %s.", p.Name, strings.TrimSuffix(w.gateway.Failing, ".")),
+					Action: "Mend the other problems that `regrow status` lists. If there are none, that gateway's log has each failure.",
+				})
+			}
 		}
 		for to, t := range w.gateway.Sent[:min(len(w.gateway.Sent), len(r.Sent))] {
 			r.Sent[to].Foreground += t.Foreground
@@ -225,6 +234,19 @@ func (h *leader) reportRepair(r *report.Repair, detail bool) {
 			r.Queue = append(r.Queue, j.Job)
 		}
 		r.Done = h.core.Finished()
+	}
+}
+
+// reportStandstill names what keeps lost fragments from being rebuilt, if waiting does not seem to cure it.
+func (h *leader) reportStandstill(r *protocol.SiteReport) {
+	stuck := slices.DeleteFunc(h.core.Queue(), func(j core.JobStatus) bool { return j.Stuck == "" || j.Order.Chore })
+	if len(stuck) > 0 {
+		r.Problems = append(r.Problems, report.Problem{
+			Kind: "repair-stuck", Severity: report.Warning, Subject: r.Site.Name,
+			Text: fmt.Sprintf("Repair stands still in site %s for some volumes: %d. The most endangered is volume %d: %s.",
+				r.Site.Name, len(stuck), stuck[0].Volume, stuck[0].Stuck),
+			Action: "Add nodes if it lacks room, and otherwise start what is down. `regrow status --detail` lists the jobs.",
+		})
 	}
 }
 

@@ -49,6 +49,7 @@ type Config struct {
 
 	Refusing func() float32         // the share of S3 requests, which its healer is told
 	Requests func() report.Requests // likewise
+	Failing  func() string          // likewise, if it is not nil
 	Silenced func()                 // is called when another gateway stops answering
 }
 
@@ -170,6 +171,9 @@ func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.Gate
 	r.told, r.toldAt = *q, time.Now()
 	r.mu.Unlock()
 	state := &protocol.GatewayState{Views: r.refresh(), Refusing: r.Refusing(), Requests: r.Requests()}
+	if r.Failing != nil {
+		state.Failing = r.Failing()
+	}
 	state.Meter = protocol.ReadMeter(r.boot, &r.totals, q.Receipt)
 	for to, l := range r.links {
 		state.Sent = append(state.Sent, r.Sent(topology.SiteID(to)))

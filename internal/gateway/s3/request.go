@@ -69,6 +69,11 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 		}
 		writeError(c, told, id)
 		result = told.BaseError().Code
+		// Overload and a full archive are refusals by design, which the status shows in other ways.
+		broken := told.StatusCode() == http.StatusInternalServerError || told.StatusCode() == http.StatusServiceUnavailable
+		if s.Counter != nil && broken && result != "SlowDown" {
+			s.Counter.note(r.began, told.BaseError().Description)
+		}
 	}
 	if w := r.body.wire; w != nil && w.seated {
 		s.stallSeats.Release(1)

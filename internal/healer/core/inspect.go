@@ -128,13 +128,19 @@ type JobStatus struct {
 	State State
 	Waits string // why it does not run, if it does not
 	Order schedule.Job
+	Stuck string // why it gets nowhere, if it has no room or keeps failing
 }
 
 // Queue gives the jobs, most urgent first as of the last Tick.
 func (c *Core) Queue() []JobStatus {
 	queue := make([]JobStatus, len(c.queue))
 	for i, j := range c.queue {
-		queue[i] = JobStatus{c.entry(j), j.state, j.waits, j.order}
+		queue[i] = JobStatus{c.entry(j), j.state, j.waits, j.order, ""}
+		if j.waits == schedule.NoRoom {
+			queue[i].Stuck = j.waits
+		} else if j.setbacks >= c.tuning.Postponements {
+			queue[i].Stuck = j.trouble
+		}
 	}
 	return queue
 }

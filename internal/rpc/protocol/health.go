@@ -111,6 +111,7 @@ type GatewayState struct {
 	LinkWait time.Duration                      // for which its links have held repair back, since it started
 	Refusing float32                            `cbor:",omitzero"` // the share of the last seconds' S3 requests that it had no room for
 	Requests report.Requests
+	Failing  string `cbor:",omitzero"` // which kind of S3 request mostly fails now, and why
 }
 
 // Traffic is the bytes sent over one link.
