@@ -47,7 +47,8 @@ type job struct {
 	trouble   string // its last setback
 	postponed int    // how many of its setbacks a helper caused that seemed well
 
-	lacking code.Set // the positions for which a live stripe has failed since its last swap
+	unreached code.Set // by the last listing that had too few witnesses
+	lacking   code.Set // the positions for which a live stripe has failed since its last swap
 
 	deferred time.Time // since when it has waited for another site's repair
 	finished time.Time // when its last pass ended well

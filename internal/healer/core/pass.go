@@ -143,6 +143,7 @@ func (e Listed) applyTo(c *Core) {
 	witnesses := p.staying(e.Reached)
 	// With fewer, losses within the tolerance could have taken a stripe or the seal from every one of them.
 	if !v.Code().Decodable(v.Everywhere().Minus(witnesses)) {
+		j.unreached = v.Everywhere().Minus(e.Reached)
 		c.stop(j, ListFailed, "too few nodes could be sealed")
 		return
 	}

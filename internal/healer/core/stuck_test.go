@@ -36,3 +36,45 @@ func TestNoRepairWaitsForEverForAHelperInASiteWithoutAHealer(t *testing.T) {
 		t.Fatalf("the job says: %s", m.core.Queue()[0].Waits)
 	}
 }
+
+// The site has one node to spare, and a drain has it already.
+func TestALostSlotTakesTheLastSpareNodeFromADrain(t *testing.T) {
+	m := started("mbr", 4, 5)
+	m.do(t, "pause", nil)
+	m.do(t, "drain", []string{"a1"})
+	m.run(time.Second)
+	m.do(t, "kill", []string{"a2"})
+	m.run(time.Minute)
+	m.do(t, "resume", nil)
+	if m.run(time.Minute); m.hasSlot("a2") {
+		t.Fatalf("the dead node still has its slot:\n%s", &m.out)
+	}
+}
+
+// With a site out, a node that gives no list is one too many to do without, although it answers its polls.
+func TestADrainGivesWayToARepairThatCannotList(t *testing.T) {
+	m := started("mbr", 4, 7)
+	m.do(t, "cut", []string{"d"})
+	m.do(t, "deafen", []string{"a3"})
+	m.do(t, "kill", []string{"a1"})
+	m.run(9 * time.Second)
+	m.do(t, "drain", []string{"a2"})
+	if m.run(time.Minute); m.hasSlot("a1") {
+		t.Fatalf("the dead node still has its slot:\n%s", &m.out)
+	}
+}
+
+func TestAGapIsTriedAgainWhileADeadNodeHasNoReplacement(t *testing.T) {
+	m := started("mbr", 4, 5)
+	m.do(t, "unreadable", []string{"2"})
+	m.do(t, "kill", []string{"a1"})
+	m.run(15 * time.Second)
+	m.do(t, "kill", []string{"a2"})
+	if m.run(time.Minute); m.Volumes[1].Lost() != 1 {
+		t.Fatalf("no gap was recorded:\n%s", &m.out)
+	}
+	m.do(t, "readable", []string{"2"})
+	if m.run(time.Minute); m.Volumes[1].Lost() > 0 {
+		t.Fatalf("the stripe is not rebuilt:\n%s", &m.out)
+	}
+}

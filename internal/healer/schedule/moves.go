@@ -95,29 +95,30 @@ func (d *decision) assign(job *Job) {
 			return d.node(v.Nodes[m.Position]).State.Present() && !slices.Contains(moves, m)
 		})
 	}
-	unplaced := false
-	for p := range job.wanted.All() {
-		holder := d.node(v.Nodes[p])
-		mustMove := holder.State == health.Dead || job.Overruled.Has(p) || d.leaves(v, p)
-		// Under an intent, an emptied slot that has no move is already being rebuilt in place.
-		// So is one that has anything left: it may lack only its peers' garbage, which a move would never find out.
-		mayMove := v.Emptied.Has(p) && v.Done[p] == 0 && (intent == nil || holder.Room < v.Bytes)
-		if !mustMove && !mayMove || slices.ContainsFunc(moves, func(m volume.Move) bool { return m.Position == p }) {
-			continue
-		}
-		switch target := d.target(v, moves, p); {
-		case target == nil:
-			unplaced = true
-		case target != holder:
-			moves = append(moves, volume.Move{Position: p, To: target.ID})
-			fallthrough
-		default:
-			d.give(target, v, d.company(v, moves, p))
+	// What is lost goes first, and no other move may stand in its way.
+	moves, unplaced := d.place(job, moves, job.wanted.Intersect(job.Unusable))
+	for i := len(moves) - 1; i >= 0 && !job.Chore; i-- {
+		if p := moves[i].Position; !job.Unusable.Has(p) && !job.canList(moves, p) {
+			moves = slices.Delete(moves, i, i+1)
 		}
 	}
-	if unplaced && len(moves) == 0 && intent == nil && !d.verifies(v) {
-		job.Blocked = NoRoom
+	why := NoRoom
+	for p := range job.wanted.Minus(job.Unusable).All() {
+		left := code.SetOf(p)
+		if job.canList(moves, p) {
+			moves, left = d.place(job, moves, left)
+		} else if unplaced.Empty() {
+			why = NoWitnesses
+		}
+		unplaced = unplaced.Union(left)
+	}
+	if !unplaced.Empty() && len(moves) == 0 && intent == nil && !v.Due && !d.verifies(v) {
+		job.Blocked = why
 		return
+	}
+	// The job goes on without those slots, so it waits for nothing on their account. An emptied one is filled where it is.
+	for p := range unplaced.Minus(v.Emptied).Minus(moved(moves)).All() {
+		job.wanted, job.Bytes = job.wanted.Without(p), job.Bytes-max(0, v.Bytes-v.Done[p])
 	}
 	if intent != nil && slices.ContainsFunc(intent.Moves, func(m volume.Move) bool { return !d.node(m.To).State.Present() }) {
 		job.Blocked = NoTarget
@@ -128,15 +129,64 @@ func (d *decision) assign(job *Job) {
 	}
 }
 
+// place adds moves for those of the positions that need one and have none, and gives the positions that no node can take.
+func (d *decision) place(job *Job, moves []volume.Move, positions code.Set) (_ []volume.Move, unplaced code.Set) {
+	v := job.from
+	for p := range positions.Minus(moved(moves)).All() {
+		holder := d.node(v.Nodes[p])
+		gone := holder.State == health.Dead || job.Overruled.Has(p)
+		// Under an intent, an emptied slot that has no move is already being rebuilt in place.
+		// So is one that has anything left: it may lack only its peers' garbage, which a move would never find out.
+		mayMove := v.Emptied.Has(p) && v.Done[p] == 0 && (v.IntentOf(d.ID) == nil || holder.Room < v.Bytes)
+		if !gone && !d.leaves(v, p) && !mayMove {
+			continue
+		}
+		target := d.target(v, moves, p)
+		// The last spare node is better used for a lost slot than for one that merely moves.
+		for i := 0; i < len(moves) && target == nil && gone; i++ {
+			if others := slices.Delete(slices.Clone(moves), i, i+1); !job.Missing.Has(moves[i].Position) && d.target(v, others, p) != nil {
+				moves, target = others, d.target(v, others, p)
+			}
+		}
+		switch {
+		case target == nil:
+			unplaced = unplaced.With(p)
+		case target != holder:
+			moves = append(moves, volume.Move{Position: p, To: target.ID})
+			fallthrough
+		default:
+			d.give(target, v, d.company(v, moves, p))
+		}
+	}
+	return moves, unplaced
+}
+
+func moved(moves []volume.Move) (s code.Set) {
+	for _, m := range moves {
+		s = s.With(m.Position)
+	}
+	return s
+}
+
+// canList says whether enough nodes are left to seal and list the volume if p moves too. A holder that is being replaced
+// is not listed, however sound it is.
+func (job *Job) canList(moves []volume.Move, p code.Position) bool {
+	unlisted := job.Unusable.Union(moved(moves)).With(p)
+	if !job.Chore {
+		unlisted = unlisted.Union(job.from.Unreached)
+	}
+	return job.from.Code().Decodable(unlisted)
+}
+
 // leaves says that a position is to go to another node, although its holder may answer.
 func (d *decision) leaves(v *Volume, p code.Position) bool {
 	return d.node(v.Nodes[p]).Leaving || v.Unmendable.Has(p)
 }
 
-// verifies says whether a node that answers has a slot of v to compare.
+// verifies says whether a node that answers has a slot of v to compare, and can take what that lacks.
 func (d *decision) verifies(v *Volume) bool {
 	for p := range v.Unverified.All() {
-		if d.node(v.Nodes[p]).State.Present() && !d.leaves(v, p) && !v.Emptied.Has(p) {
+		if d.node(v.Nodes[p]).State.Present() && !v.Unmendable.Has(p) {
 			return true
 		}
 	}

@@ -47,6 +47,7 @@ type Volume struct {
 	Unverified code.Set                // positions whose holder must be compared with its peers
 	Emptied    code.Set                // positions whose holder answers, but has under half as much as the fullest
 	Unmendable code.Set                // positions whose holder cannot take what the slot lacks
+	Unreached  code.Set                // positions, in all sites, that kept its job from listing it, although they may seem well
 	Due        bool                    // it needs a job even if it lacks nothing: to finish one, or to try the stripes in its gaps again
 	Failing    bool                    // its job has made no progress since a setback, for which a target may be to blame
 
@@ -67,11 +68,12 @@ type Site struct {
 
 // Why a job cannot run.
 const (
-	NoRoom     = "no node has room"
-	NoTarget   = "waiting for its target"
-	NoHelpers  = "too few helpers answer"
-	ForHelper  = "waiting for an absent helper"
-	ForCheaper = "waiting for a cheaper plan" // which another site's repair will bring
+	NoRoom      = "no node has room"
+	NoWitnesses = "waiting for more nodes to answer" // before one that does may leave
+	NoTarget    = "waiting for its target"
+	NoHelpers   = "too few helpers answer"
+	ForHelper   = "waiting for an absent helper"
+	ForCheaper  = "waiting for a cheaper plan" // which another site's repair will bring
 )
 
 // Job is one volume's need for repair.
@@ -86,7 +88,7 @@ type Job struct {
 	Bytes     int64  // left to rebuild
 	Crosses   bool   // the site has lost more than its own parities make up for, so it needs the links
 	Chore     bool   // nothing is lost: it only moves or releases slots
-	Blocked   string // NoRoom, NoTarget, or empty
+	Blocked   string // NoRoom, NoWitnesses, NoTarget, or empty
 	Reseal    bool   // its intent is not the right one, so it is among the Seals
 	Needless  bool   // its intent moves a slot whose holder is back
 

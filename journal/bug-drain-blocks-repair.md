@@ -1,0 +1,9 @@
+# A drain stopped the repair of a dead node
+
+**Fixed.** With a site out, a drain or a rebalancing move kept a dead node's slots from being rebuilt, at a margin of 1.
+
+- **How it showed:** The jobs said "cannot list: too few nodes could be sealed" for as long as the site was out.
+- **Cause:** A holder that is being replaced is not listed, so it counted as lost among the witnesses, however sound it was.
+- **Fix:** The schedule places lost slots first. A sound holder's move is begun, or kept beside a repair, only while enough other nodes are left to list, counting those that a listing has failed to reach. It also gives up its target if a lost slot has no other. The rule for witnesses is as it was.
+- **Test:** `TestADeadNodeIsRebuiltDuringADrainWithASiteOut` in test/stuck_test.go; `TestADrainGivesWayToARepairThatCannotList` and `TestALostSlotTakesTheLastSpareNodeFromADrain` in internal/healer/core.
+- **Cost:** A drain that gives way starts that slot again later. While a volume cannot spare a list, its job says "waiting for more nodes to answer".
