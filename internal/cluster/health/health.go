@@ -112,11 +112,14 @@ func NewBoot(disk, run uint32) Boot { return Boot(disk)<<32 | Boot(run) }
 // Disk changes when a node starts on an empty disk.
 func (b Boot) Disk() uint32 { return uint32(b >> 32) }
 
+// Unverified is the Boot that stands for a disk while some of its slots have yet to be compared. No run has it.
+func (b Boot) Unverified() Boot { return NewBoot(b.Disk(), 0) }
+
 // Standing is what the cluster map records of a node, for the other sites and for the next leader.
 type Standing struct {
 	_       struct{} `cbor:",toarray"`
 	Dead    bool
-	Boot    Boot // the last one whose slots were all compared with their peers'
+	Boot    Boot // the last one whose slots were all compared with their peers', or its Unverified while some are in doubt
 	Absence time.Duration
 }
 

@@ -24,6 +24,7 @@ type Core struct {
 	gateways   []*gateway
 	sites      []*health.Peer
 	unled      map[topology.SiteID]time.Time // since when
+	catchingUp map[topology.NodeID]time.Time // other sites' nodes, likewise
 	unverified map[volume.ID][]mark
 	lastMark   uint64
 	sizes      map[volume.ID]size

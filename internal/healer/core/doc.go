@@ -23,7 +23,8 @@
 // A slot is unverified from when its node restarts, or reports damage, until a job that began later
 // has compared it with its peers and filled it in. It counts as missing, but still serves as a
 // helper. The map records a node's Boot only once none of its slots is unverified, so a new leader
-// checks them again unless that work was finished.
+// checks them again unless that work was finished. Until then it has an unverified Boot, by which the
+// other sites count the node's slots against their margins.
 //
 // # Jobs
 //

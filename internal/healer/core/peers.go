@@ -91,7 +91,7 @@ func (e NodePolled) applyTo(c *Core) {
 	}
 	c.stale = c.stale || n.State() != was || n.Missed() != missed
 	if e.Recovering {
-		n.boot, n.verified = 0, health.NewBoot(n.verified.Disk(), 0) // the new index may lack anything, as after a restart
+		n.boot, n.verified = 0, n.verified.Unverified() // the new index may lack anything, as after a restart
 	}
 	if !n.State().Present() {
 		return // what it last had still gives its volumes' sizes
@@ -197,12 +197,14 @@ func (c *Core) judge() {
 	}
 }
 
-// record tells the other sites of deaths, and the next leader of absences and of nodes that are verified.
+// record tells the other sites of deaths and of nodes that are catching up, and the next leader of absences and of nodes that are verified.
 func (c *Core) record() {
 	changes, due := make(map[topology.NodeID]health.Standing), false
 	for _, n := range c.nodes {
 		if n.marks == 0 && n.boot != 0 {
 			n.verified = n.boot
+		} else if n.marks > 0 {
+			n.verified = n.verified.Unverified()
 		}
 		is := health.Standing{Dead: n.State() == health.Dead, Boot: n.verified, Absence: min(n.Absence(c.now), c.deadAfter())}
 		if was := c.world.Standings[n.ID]; is != was {

@@ -199,6 +199,12 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		m.publish()
 	case "unled": // site b
 		m.step(core.Unled{Sites: []topology.SiteID{1}})
+	case "far-emptied": // in site b, whose healer has an intent on volume 1
+		for _, name := range args {
+			m.Standings[topology.NodeIDOf(name)] = health.Standing{Boot: health.Boot(1).Unverified()}
+		}
+		m.Volumes[1] = m.Volumes[1].Seal(1, nil)
+		m.publish()
 	case "cut":
 		delete(m.views, m.Cluster.Site(args[0]).ID)
 	case "gateway":
@@ -313,8 +319,8 @@ func (m *model) describe(command core.Command) (line string) {
 		for _, id := range slices.SortedFunc(maps.Keys(q.Standings), func(a, b topology.NodeID) int { return strings.Compare(m.name(a), m.name(b)) }) {
 			is, was := q.Standings[id], m.Standings[id]
 			add(is.Dead != was.Dead, " %s dead=%t", m.name(id), is.Dead)
-			add(is.Boot != was.Boot && is.Boot != 0, " %s verified", m.name(id))
-			add(is.Boot != was.Boot && is.Boot == 0, " %s unverified", m.name(id))
+			add(is.Boot != was.Boot && is.Boot != is.Boot.Unverified(), " %s verified", m.name(id))
+			add(is.Boot != was.Boot && is.Boot == is.Boot.Unverified(), " %s unverified", m.name(id))
 		}
 		if line != "" {
 			line = "record" + line

@@ -65,6 +65,7 @@ func (c *Core) situation() *schedule.Site {
 		sv := &s.Volumes[i]
 		sv.Volume, sv.Bytes = v, c.sizeOf(v)
 		sv.DeadElsewhere, sv.AbsentElsewhere = elsewhere.of(v, c.site)
+		sv.UnverifiedElsewhere, sv.LackingElsewhere = elsewhere.unverifiedIn(v)
 		j := c.jobs[v.ID]
 		if j == nil || j.state != Sealing {
 			c.dropIdleMarks(v)
@@ -124,16 +125,26 @@ func (c *Core) describeSlots(v *schedule.Volume) {
 	}
 }
 
-// troubles are the other sites' nodes, and the whole sites, that are absent or dead.
+// troubles are the other sites' nodes, and the whole sites, that are absent or dead, or may lack something.
 type troubles struct {
 	nodes map[topology.NodeID]health.State
 	sites map[topology.SiteID]health.State
+
+	abandoned  []topology.SiteID
+	catchingUp map[topology.NodeID]laggard
+}
+
+// laggard is a node of another site that has unverified slots.
+type laggard struct {
+	long bool // for dead_after, which no mere restart takes
+	full bool // so its site may have no job for a slot that lacks something
 }
 
 // elsewhere takes absences from the gateways, and deaths from the map.
 func (c *Core) elsewhere() troubles {
-	t := troubles{make(map[topology.NodeID]health.State), make(map[topology.SiteID]health.State)}
+	t := troubles{nodes: make(map[topology.NodeID]health.State), sites: make(map[topology.SiteID]health.State)}
 	views, known := c.Views()
+	t.catchingUp = c.laggards(views)
 	for _, site := range c.world.Cluster.Sites {
 		if site.ID == c.site {
 			continue
@@ -141,6 +152,9 @@ func (c *Core) elsewhere() troubles {
 		// A gateway's word may be older than its first contact with a site. So a site, like a node, has a while to answer.
 		if p := c.sites[site.ID]; known && (p.State() == health.Dead || p.State() == health.Absent && p.Absence(c.now) >= health.AnswerLimit) {
 			t.sites[site.ID] = p.State()
+		}
+		if c.abandoned(site.ID) {
+			t.abandoned = append(t.abandoned, site.ID)
 		}
 		for _, id := range views[site.ID].Down {
 			t.nodes[id] = health.Absent
@@ -165,6 +179,42 @@ func (c *Core) elsewhere() troubles {
 		}
 	}
 	return t
+}
+
+// laggards takes from the map which of the other sites' nodes are catching up, and notes since when.
+func (c *Core) laggards(views map[topology.SiteID]placement.View) map[topology.NodeID]laggard {
+	all, since := make(map[topology.NodeID]laggard), make(map[topology.NodeID]time.Time)
+	for _, site := range c.world.Cluster.Sites {
+		for _, n := range site.Nodes {
+			if boot := c.world.Standings[n.ID].Boot; site.ID != c.site && boot == boot.Unverified() {
+				since[n.ID] = cmp.Or(c.catchingUp[n.ID], c.now)
+				all[n.ID] = laggard{c.now.Sub(since[n.ID]) >= c.deadAfter(), slices.Contains(views[site.ID].Full, n.ID)}
+			}
+		}
+	}
+	c.catchingUp = since
+	return all
+}
+
+// unverifiedIn gives the other sites' positions that may lack something, and those of them that have for long. The map
+// says that only of whole nodes, but a site keeps an intent on just the volumes that it has yet to compare or fill.
+func (t troubles) unverifiedIn(v *volume.Volume) (unverified, lacking code.Set) {
+	for _, site := range t.abandoned {
+		unverified = unverified.Union(v.Positions(site))
+	}
+	if len(t.catchingUp) == 0 {
+		return unverified, lacking
+	}
+	for i, id := range v.Nodes {
+		p := code.Position(i)
+		if n, found := t.catchingUp[id]; found && (n.full || v.IntentOf(v.SiteOf(p)) != nil) {
+			unverified = unverified.With(p)
+			if n.long {
+				lacking = lacking.With(p)
+			}
+		}
+	}
+	return unverified, lacking
 }
 
 func (t troubles) of(v *volume.Volume, here topology.SiteID) (dead, absent code.Set) {

@@ -52,6 +52,9 @@ type Volume struct {
 	Failing    bool                    // its job has made no progress since a setback, for which a target may be to blame
 
 	DeadElsewhere, AbsentElsewhere code.Set // positions of other sites
+	// UnverifiedElsewhere count against the margin, but still serve as helpers, or each restart would send bytes over the links.
+	// LackingElsewhere are those of them that have been so for dead_after, as an empty disk is.
+	UnverifiedElsewhere, LackingElsewhere code.Set
 }
 
 // Site is everything that Decide looks at.
@@ -191,7 +194,7 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 	if !needed {
 		return job, false
 	}
-	job.Missing = job.Unusable.Union(unverified)
+	job.Missing = job.Unusable.Union(unverified).Union(v.UnverifiedElsewhere)
 	c, here := v.Code(), job.Unusable.Intersect(v.Positions(d.ID))
 	job.Margin = c.Margin(job.Missing)
 	job.Urgent = job.Margin < SafeMargin && c.Margin(job.Unusable) < SafeMargin
@@ -208,7 +211,7 @@ func (d *decision) overrule(v *Volume) (overruled code.Set) {
 	}
 	var stopped code.Set
 	inMaintenance := v.Where(func(id topology.NodeID) bool { return d.Maintenance[id] })
-	lasting := v.DeadElsewhere.Union(v.AbsentElsewhere.Intersect(inMaintenance)).Union(v.Emptied)
+	lasting := v.DeadElsewhere.Union(v.AbsentElsewhere.Intersect(inMaintenance)).Union(v.Emptied).Union(v.LackingElsewhere)
 	for p := range v.Positions(d.ID).All() {
 		if state := d.node(v.Nodes[p]).State; state == health.Dead {
 			lasting = lasting.With(p)

@@ -1,0 +1,60 @@
+package core_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+var siteB = []string{"b1", "b2", "b3", "b4"}
+
+func TestNodesThatCatchUpElsewhereCountAgainstTheMarginAndMakeNothingUrgent(t *testing.T) {
+	m := started("mbr", 4, 6)
+	m.do(t, "pause", nil)
+	m.do(t, "kill", []string{"a1"})
+	m.run(time.Minute)
+	whole := m.core.Queue()[0].Margin
+
+	// Site b has finished with this volume, and its nodes are catching up on others.
+	m.do(t, "far-emptied", siteB)
+	m.Volumes[1], _ = m.Volumes[1].Swap(1, m.Volumes[1].Epoch, volume.Findings{})
+	m.publish()
+	if m.run(time.Minute); !m.hasSlot("a1") || m.core.Queue()[0].Margin != whole {
+		t.Fatalf("another volume's losses count:\n%s", &m.out)
+	}
+
+	m.do(t, "far-emptied", siteB)
+	if m.run(time.Second); m.hasSlot("a1") || strings.Contains(m.out.String(), "urgent") {
+		t.Fatalf("want a repair that ignores the pause, and does without no helper:\n%s", &m.out)
+	}
+}
+
+func TestASiteThatHasLongHadNoHealerCountsAgainstTheMargin(t *testing.T) {
+	m := started("mbr", 4, 6)
+	m.do(t, "pause", nil)
+	m.do(t, "kill", []string{"a1"})
+	m.run(time.Minute)
+	m.do(t, "unled", nil)
+	if m.run(9 * time.Second); !m.hasSlot("a1") {
+		t.Fatalf("a change of leader elsewhere ended the pause:\n%s", &m.out)
+	}
+	if m.run(2 * time.Second); m.hasSlot("a1") {
+		t.Fatalf("the pause holds, at a margin of %d", m.core.Queue()[0].Margin)
+	}
+}
+
+func TestEmptyDisksElsewhereOverruleMaintenanceAndARestartDoesNot(t *testing.T) {
+	m := started("mbr", 4, 6)
+	m.do(t, "maintenance", []string{"a1"})
+	m.do(t, "kill", []string{"a1"})
+	m.run(time.Minute)
+	m.do(t, "far-emptied", siteB)
+	if m.run(9 * time.Second); !m.hasSlot("a1") {
+		t.Fatalf("a restart elsewhere rebuilt a node in maintenance:\n%s", &m.out)
+	}
+	if m.run(2 * time.Second); m.hasSlot("a1") {
+		t.Fatalf("a node in maintenance is waited for at a margin of 1:\n%s", &m.out)
+	}
+}
