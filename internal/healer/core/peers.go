@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -90,7 +91,7 @@ func (e NodePolled) applyTo(c *Core) {
 	}
 	c.stale = c.stale || n.State() != was || n.Missed() != missed
 	if e.Recovering {
-		n.boot, n.verified = 0, health.NewBoot(n.verified.Disk(), 0) // the new index may lack anything, as after a restart
+		n.boot, n.verified = 0, n.verified.Unverified() // the new index may lack anything, as after a restart
 	}
 	if !n.State().Present() {
 		return // what it last had still gives its volumes' sizes
@@ -147,6 +148,20 @@ func (e GatewayPolled) applyTo(c *Core) {
 	}
 }
 
+func (e Unled) applyTo(c *Core) {
+	since := make(map[topology.SiteID]time.Time)
+	for _, site := range e.Sites {
+		since[site] = cmp.Or(c.unled[site], c.now)
+	}
+	c.unled = since
+}
+
+// abandoned says that a site has had no healer for dead_after. It counts as out, and records no deaths.
+func (c *Core) abandoned(site topology.SiteID) bool {
+	since, unled := c.unled[site]
+	return unled && c.now.Sub(since) >= c.deadAfter()
+}
+
 // lostByGateway says whether a call should be given up because a gateway hung while it was under way.
 func (c *Core) lostByGateway(k *call) bool {
 	return k.batch != nil && slices.ContainsFunc(c.gateways, func(g *gateway) bool {
@@ -182,12 +197,14 @@ func (c *Core) judge() {
 	}
 }
 
-// record tells the other sites of deaths, and the next leader of absences and of nodes that are verified.
+// record tells the other sites of deaths and of nodes that are catching up, and the next leader of absences and of nodes that are verified.
 func (c *Core) record() {
 	changes, due := make(map[topology.NodeID]health.Standing), false
 	for _, n := range c.nodes {
 		if n.marks == 0 && n.boot != 0 {
 			n.verified = n.boot
+		} else if n.marks > 0 {
+			n.verified = n.verified.Unverified()
 		}
 		is := health.Standing{Dead: n.State() == health.Dead, Boot: n.verified, Absence: min(n.Absence(c.now), c.deadAfter())}
 		if was := c.world.Standings[n.ID]; is != was {
