@@ -52,6 +52,7 @@ var answers = []struct {
 	{catalog.ErrBucketExists, http.StatusConflict, "BucketAlreadyOwnedByYou"},
 	{catalog.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
 	{catalog.ErrPrecondition, http.StatusPreconditionFailed, "PreconditionFailed"},
+	{catalog.ErrReplaced, http.StatusConflict, "OperationAborted"},
 	{catalog.ErrWriteOnce, http.StatusForbidden, "AccessDenied"},
 	{catalog.ErrAddOnly, http.StatusForbidden, "AccessDenied"},
 	{catalog.ErrQuota, http.StatusForbidden, "QuotaExceeded"},

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -281,27 +282,40 @@ func (s *server) copyObject(r *request) error {
 	case r.header("X-Amz-Copy-Source-Range") != "":
 		return invalidArgument("Only a part can be copied from a range.")
 	}
+	for range 1 + maxRereads {
+		o, err := s.copyOnce(r, from, directive == "COPY", algorithm)
+		if errors.Is(err, catalog.ErrReplaced) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		return r.writeXML("CopyObjectResult", copyResult{
+			quoted(o.ETag()), xmlTime(o.Modified), checksumElement(o.Checksum, 0), checksumType(o.Checksum),
+		})
+	}
+	return errOvertaken
+}
+
+// copyOnce gives ErrReplaced if a copy onto its own key would undo a change that was made meanwhile.
+func (s *server) copyOnce(r *request, from source, keepHeaders bool, algorithm string) (*catalog.Object, error) {
 	headers, admission, err := s.admit(r)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	original, err := s.openSource(r, from, "")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer original.Close()
-	if directive == "COPY" {
+	if from == (source{r.bucket, r.key}) {
+		admission.Condition.Still = original.object
+	}
+	if keepHeaders {
 		headers = original.object.Headers
 	}
 	body, err := newChecked(original, claim{algorithm: cmp.Or(algorithm, original.object.Checksum.Algorithm)})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	o, err := s.storeObject(r, headers, admission, body, original.rest.length)
-	if err != nil {
-		return err
-	}
-	return r.writeXML("CopyObjectResult", copyResult{
-		quoted(o.ETag()), xmlTime(o.Modified), checksumElement(o.Checksum, 0), checksumType(o.Checksum),
-	})
+	return s.storeObject(r, headers, admission, body, original.rest.length)
 }

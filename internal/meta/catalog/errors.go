@@ -11,6 +11,7 @@ var (
 	ErrNoSuchUpload    = errors.New("no such multipart upload")
 	ErrNoSuchAccessKey = errors.New("no such access key")
 	ErrPrecondition    = errors.New("the precondition does not hold")
+	ErrReplaced        = errors.New("the object was replaced or deleted after it was read")
 	ErrWriteOnce       = errors.New("the bucket forbids overwrites and deletes")
 	ErrAddOnly         = errors.New("this access key may not overwrite an object")
 	ErrPartChanged     = errors.New("a part was replaced while the upload was being completed")

@@ -19,6 +19,8 @@ const peekFor = 250 * time.Millisecond
 // check says whether a key whose version is old (nil if absent) may be replaced or deleted.
 func (cond Condition) check(b bucketRecord, old *Object) error {
 	switch {
+	case cond.Still != nil && (old == nil || !old.sameAs(cond.Still)):
+		return ErrReplaced
 	case old == nil && cond.IfMatch != "":
 		return ErrNoSuchKey
 	case old == nil:

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"reflect"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -114,6 +115,11 @@ func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Wr
 
 // Relocates says that o is the same object as an earlier Version, with some of its writes moved.
 func (o *Object) Relocates(earlier *Object) bool {
-	return o.Version != earlier.Version && o.Modified.Equal(earlier.Modified) &&
-		o.MD5 == earlier.MD5 && o.Size == earlier.Size && o.Upload == earlier.Upload
+	return o.Version != earlier.Version && o.sameAs(earlier)
+}
+
+// sameAs says that no client could tell two objects apart.
+func (o *Object) sameAs(other *Object) bool {
+	return o.Modified.Equal(other.Modified) && o.MD5 == other.MD5 && o.Size == other.Size && o.Upload == other.Upload &&
+		reflect.DeepEqual(o.Headers, other.Headers) && reflect.DeepEqual(o.Checksum, other.Checksum)
 }

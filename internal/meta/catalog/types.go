@@ -77,6 +77,8 @@ type Condition struct {
 	IfNot    string // an ETag without quotes that the key must not have
 	IfMatch  string // an ETag without quotes, or "*" for any; ErrNoSuchKey if the key is absent
 	AddOnly  bool   // the writer may replace nothing; ErrAddOnly if the key exists
+	// Still is a version that the writer has read, and that the key must still have; else ErrReplaced. It may have been recoded.
+	Still *Object
 }
 
 // Upload is a multipart upload in progress.

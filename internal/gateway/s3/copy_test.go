@@ -2,15 +2,13 @@ package s3
 
 import (
 	"bytes"
+	"net/http"
 	"testing"
-
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
 // A copy of a key onto itself is how clients change an object's metadata. Whether it counts as coming before or after
 // another change to that key, that change must stand.
 func TestACopyOntoItselfUndoesNoOtherChange(t *testing.T) {
-	bug.Known(t, "self_copy_undoes_writes")
 	old, newer := random(1000), []byte("newer")
 	for _, c := range []struct {
 		name, method string
@@ -57,4 +55,48 @@ func TestACopyOntoItselfUndoesNoOtherChange(t *testing.T) {
 			}
 		})
 	}
+}
+
+// meanwhile sends a request during each of the archive's next writes, before that reads its body.
+func (f *fixture) meanwhile(times int, request func() *http.Request) {
+	var hook func() error
+	hook = func() error {
+		f.archive.onWrite.Store(nil)
+		answer, err := f.Options().HTTPClient.Do(request())
+		if err != nil {
+			return err
+		}
+		if times--; times > 0 {
+			f.archive.onWrite.Store(&hook)
+		}
+		return answer.Body.Close()
+	}
+	f.archive.onWrite.Store(&hook)
+}
+
+func TestACopyOntoItselfStartsAgainFromTheNewVersion(t *testing.T) {
+	f := start(t)
+	data := random(1000)
+	self := func(status int, headers ...string) {
+		t.Helper()
+		f.want(status, "PUT", "/k", nil, append(headers, "X-Amz-Copy-Source", bucket+"/k", "X-Amz-Checksum-Algorithm", "SHA1")...)
+	}
+	f.want(200, "PUT", "/k", data, "Content-Type", "image/png")
+	f.meanwhile(1, func() *http.Request { return f.request("PUT", "/k", data, "Content-Type", "image/tiff") })
+	self(200)
+	got := f.want(200, "HEAD", "/k", nil, "X-Amz-Checksum-Mode", "ENABLED").Header
+	if got.Get("Content-Type") != "image/tiff" || got.Get("X-Amz-Checksum-Sha1") == "" {
+		t.Errorf("one of two changes is missing from %v", got)
+	}
+
+	for _, condition := range []string{"If-Match", "X-Amz-Copy-Source-If-Match"} {
+		before := data
+		data = random(1000)
+		f.meanwhile(1, func() *http.Request { return f.request("PUT", "/k", data) })
+		self(412, condition, etagOf(before))
+		f.holds("/k", data)
+	}
+
+	f.meanwhile(1+maxRereads, func() *http.Request { return f.request("PUT", "/k", random(10)) })
+	self(503)
 }
