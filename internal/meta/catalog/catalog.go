@@ -34,7 +34,8 @@
 //   - A stripe is dead once a tombstone lists it. Settle writes one only if no reference has
 //     appeared since it looked, and a commit applies only if no tombstone lists its stripes.
 //   - A change applies at most once, however late a copy of it arrives: it writes a receipt (for a
-//     commit, the reference), and requires that there is none yet.
+//     commit, the reference), and requires that there is none yet. A restore writes references too, so a commit
+//     takes one for its own only if the record that was written with it is the one that it sent.
 //   - Tombstones and receipts are forgotten only behind the floor. Only there is a reference moved into a bundle,
 //     in one transaction, and it counts there as it did before.
 //   - A group takes writes for a bucket only while its copy says that the bucket is open.

@@ -8,6 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
@@ -19,6 +20,11 @@ type change struct {
 	extents []stripe.Extent // newly written, if any
 	reads   []span
 	guess   *snapshot // if set, stands in for the first read
+	record  string    // the key that it writes or deletes. Needed with extents or release
+
+	// release, if set, logs the stripes of a version of the record. The transaction does that for the version that
+	// decide saw, and begins with the operation that replaces it. If that was another, apply logs it afterwards.
+	release func(old *keyValue) []clientv3.Op
 
 	// decide makes the transaction from what was read, or refuses. What it is shown may be stale,
 	// so the transaction must check whatever it relies on.
@@ -26,6 +32,8 @@ type change struct {
 
 	blob    stripe.Blob
 	receipt string
+	era     *lineage.Era // before anything was sent
+	sent    []string     // the values that its transactions would give the record
 }
 
 // The spans that every change reads before its own.
@@ -38,26 +46,26 @@ const (
 )
 
 // apply guesses the state by a local read, and sends a transaction that checks the guess. If the
-// guess was wrong, that same call brings back the truth for the next try. It returns the answer
-// to the transaction, or nil if it applied but the answer was lost.
-func (c *Catalog) apply(ctx context.Context, ch change) (*clientv3.TxnResponse, error) {
+// guess was wrong, that same call brings back the truth for the next try.
+func (c *Catalog) apply(ctx context.Context, ch change) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	if err := ch.identify(ctx, c); err != nil {
-		return nil, err
+		return err
 	}
 	g, spans := ch.group, ch.spans()
+	ch.era = g.memory.era.Load()
 	seen, err := ch.firstGuess(ctx)
-	if err == nil && seen.first(seenReceipt) != nil {
-		return nil, fmt.Errorf("%w: these extents were offered before", ErrInvalid)
-	}
 	var inDoubt bool // some transaction went unanswered
 	for err == nil {
-		if receipt := seen.first(seenReceipt); receipt != nil {
-			if string(receipt.Value) != encode(ch.owner) {
-				return nil, ErrAbandoned
-			}
-			return nil, nil
+		switch receipt := seen.first(seenReceipt); {
+		case receipt == nil:
+		case !inDoubt:
+			return errRecordedByAnother
+		case string(receipt.Value) != encode(ch.owner):
+			return ErrAbandoned
+		default:
+			return ch.recognise(ctx, receipt)
 		}
 		var t txn
 		t, err = c.prepare(ctx, &ch, seen)
@@ -69,20 +77,97 @@ func (c *Catalog) apply(ctx context.Context, ch change) (*clientv3.TxnResponse, 
 			break
 		}
 		t.otherwise = gets(linearizable, spans)
-		era := g.memory.era.Load()
 		r, lost, sendErr := g.send(ctx, t)
 		inDoubt, err = inDoubt || lost, sendErr
 		if err == nil && r.Succeeded {
-			g.memory.remember(era, &ch, r.Header.Revision)
-			return r, nil
+			g.memory.remember(ch.era, &ch, r.Header.Revision)
+			ch.releaseSurprise(ctx, r, seen)
+			return nil
 		} else if err == nil {
 			seen = snapshotOf(r, linearizable)
 		}
 	}
 	if inDoubt {
-		return nil, ch.cancel(ctx, err)
+		return ch.cancel(ctx, err)
 	}
-	return nil, err
+	return err
+}
+
+// A restore records the writes that it finds on the nodes, those under way too, with the reference that their commit
+// would have left. What it found may be an attempt that then failed, and lacks a site's fragments.
+var errRecordedByAnother = fmt.Errorf("%w: a restore has recorded this write while it was under way", ErrUnknown)
+
+// recognise is for a change whose receipt is there although no answer said so. It looks back at the transaction
+// that wrote the receipt, to see whether that was this change's own, and what it replaced.
+func (ch *change) recognise(ctx context.Context, receipt *keyValue) error {
+	err := ch.lookBack(ctx, receipt)
+	if errors.Is(err, ErrUnavailable) {
+		ch.postpone()
+		if len(ch.extents) > 0 {
+			return unknown(err)
+		}
+	} else if err != nil {
+		return err
+	}
+	ch.group.memory.remember(ch.era, ch, receipt.CreateRevision)
+	return nil
+}
+
+func (ch *change) lookBack(ctx context.Context, receipt *keyValue) error {
+	if ch.record == "" {
+		return nil
+	}
+	at := receipt.CreateRevision
+	seen, err := ch.group.read(ctx, linearizable, span{from: ch.record, at: at}, span{from: ch.record, at: at - 1})
+	if err != nil {
+		return err
+	}
+	if len(ch.extents) > 0 && !slices.Contains(ch.sent, string(seen.first(0).GetValue())) {
+		return errRecordedByAnother
+	}
+	ch.logReplaced(ctx, seen.first(1))
+	return nil
+}
+
+// releaseSurprise logs what a transaction replaced, unless that was the version which it had seen.
+func (ch *change) releaseSurprise(ctx context.Context, r *clientv3.TxnResponse, seen snapshot) {
+	replaced := r.Responses[0].GetResponsePut().GetPrevKv()
+	if deleted := r.Responses[0].GetResponseDeleteRange().GetPrevKvs(); len(deleted) > 0 {
+		replaced = deleted[0]
+	}
+	at := slices.Index(ch.reads, one(ch.record))
+	if at >= 0 && replaced.GetModRevision() != seen.first(seenOwn+at).GetModRevision() {
+		ch.logReplaced(ctx, replaced)
+	}
+}
+
+func (ch *change) logReplaced(ctx context.Context, replaced *keyValue) {
+	if ch.release != nil && ch.group.writeAll(ctx, ch.release(replaced)) != nil {
+		ch.postpone()
+	}
+}
+
+// postpone leaves it to Watch to find what the change replaced, if it applied.
+func (ch *change) postpone() {
+	if ch.release != nil {
+		ch.group.memory.unsettled.add(mostUnsettled, ch)
+	}
+}
+
+// followUp finishes the postponed changes. One that is behind the floor is left to the audit, since a restore
+// may have brought back what it replaced.
+func (g *group) followUp(ctx context.Context) {
+	changes := g.memory.unsettled.take()
+	for i, ch := range changes {
+		seen, err := g.read(ctx, linearizable, one(ch.receipt), floorsFrom(ch.blob))
+		if err != nil {
+			g.memory.unsettled.add(mostUnsettled, changes[i:]...)
+			return
+		}
+		if receipt := seen.first(0); seen.first(1) == nil && string(receipt.GetValue()) == encode(ch.owner) {
+			_ = ch.lookBack(ctx, receipt) // it fails for good once etcd has dropped that revision
+		}
+	}
 }
 
 func (ch *change) firstGuess(ctx context.Context) (snapshot, error) {
@@ -159,6 +244,11 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 		return txn{}, err
 	}
 	t, err := ch.decide(ctx, b, seen.from(seenOwn))
+	for _, op := range t.then {
+		if op.IsPut() && string(op.KeyBytes()) == ch.record {
+			ch.sent = append(ch.sent, string(op.ValueBytes()))
+		}
+	}
 	t.when = append(append(t.when, ch.firstTime()...),
 		unchanged(blobKey(markSpace, ch.blob), seen.first(seenTombstone)),
 		unchanged(copySpace+ch.bucket, seen.first(seenBucket)))
@@ -183,6 +273,7 @@ func (ch *change) cancel(ctx context.Context, refusal error) error {
 		otherwise: gets(linearizable, []span{one(ch.receipt)}),
 	})
 	if err != nil {
+		ch.postpone()
 		return unknown(refusal)
 	}
 	if r.Succeeded {
@@ -192,7 +283,7 @@ func (ch *change) cancel(ctx context.Context, refusal error) error {
 	case receipt == nil:
 		return unknown(refusal) // behind the floor, where a receipt may have been pruned
 	case string(receipt.Value) == encode(ch.owner):
-		return nil
+		return ch.recognise(ctx, receipt)
 	default:
 		return refusal
 	}

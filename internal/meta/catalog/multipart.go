@@ -64,7 +64,7 @@ func (c *Catalog) CreateUpload(ctx context.Context, u *Upload) error {
 	u.ID, u.Started = hex.EncodeToString(id[:]), id.Time().UTC()
 	siblings := under(uploadKey(u.Bucket, u.Key, ""))
 	siblings.limit = 1
-	_, err = c.apply(ctx, change{
+	return c.apply(ctx, change{
 		group: g, bucket: u.Bucket, reads: []span{siblings},
 		decide: func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 			if seen.count(0) >= maxOpenUploads {
@@ -73,7 +73,6 @@ func (c *Catalog) CreateUpload(ctx context.Context, u *Upload) error {
 			return txn{then: putListed(u.key(), encodeUpload(u, b.Born))}, nil
 		},
 	})
-	return err
 }
 
 // Upload reads an upload in progress. Finding it crosses no link; ErrNoSuchUpload is linearizable.
@@ -101,22 +100,19 @@ func (c *Catalog) PutPart(ctx context.Context, u *Upload, p *Part) error {
 	}
 	c.date(&p.Modified)
 	g, key := c.groupOf(u.Bucket, u.Key), partKey(u.ID, p.Number)
-	var expected *keyValue
-	r, err := c.apply(ctx, change{
+	return c.apply(ctx, change{
 		group: g, bucket: u.Bucket, extents: p.Extents, reads: []span{one(u.key()), one(key)},
-		owner: reference{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: uint16(p.Number)},
+		owner:  reference{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: uint16(p.Number)},
+		record: key, release: func(old *keyValue) []clientv3.Op { return c.releasePart(g, old) },
 		decide: func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 			_, err := openUpload(b, seen.first(0))
-			expected = seen.first(1)
 			put := clientv3.OpPut(key, encodePart(p), clientv3.WithPrevKV())
 			return txn{
 				when: []clientv3.Cmp{unchanged(u.key(), seen.first(0))},
-				then: append([]clientv3.Op{put}, c.releasePart(g, expected)...),
+				then: append([]clientv3.Op{put}, c.releasePart(g, seen.first(1))...),
 			}, err
 		},
 	})
-	_ = g.writeAll(ctx, c.releasePart(g, surprise(r, expected))) // only a hint
-	return err
 }
 
 func (c *Catalog) releasePart(g *group, kv *keyValue) []clientv3.Op {
@@ -182,7 +178,7 @@ func (c *Catalog) Complete(ctx context.Context, u *Upload, chosen []Part, o *Obj
 	})
 	ch.reads = append(ch.reads, one(u.key()))
 	ch.owner, ch.extents = reference{Bucket: u.Bucket, Key: u.Key}, o.Trace
-	return s.apply(ctx, ch)
+	return c.apply(ctx, ch)
 }
 
 func (o *Object) assemble(u *Upload, chosen []Part) error {
@@ -226,7 +222,7 @@ func (g *group) unusedStripes(ctx context.Context, revision int64, u *Upload, ch
 // Abort ends an upload and releases its parts.
 func (c *Catalog) Abort(ctx context.Context, u *Upload) error {
 	g := c.groupOf(u.Bucket, u.Key)
-	_, err := c.apply(ctx, change{
+	return c.apply(ctx, change{
 		group: g, reads: []span{one(u.key())},
 		decide: func(_ context.Context, _ bucketRecord, seen snapshot) (txn, error) {
 			if seen.first(0) == nil {
@@ -238,5 +234,4 @@ func (c *Catalog) Abort(ctx context.Context, u *Upload) error {
 			}, nil
 		},
 	})
-	return err
 }

@@ -118,13 +118,13 @@ func (c *Catalog) commit(ctx context.Context, bucket string, o *Object, cond Con
 	ch := s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) { return s.to(o, b, seen) })
 	ch.owner, ch.extents = reference{Bucket: bucket, Key: o.Key}, slices.Concat(o.Extents, o.Trace)
 	ch.guess = guess
-	return s.apply(ctx, ch)
+	return c.apply(ctx, ch)
 }
 
 // Delete removes a key. Without a condition, an absent key is no error.
 func (c *Catalog) Delete(ctx context.Context, bucket, key string, cond Condition) error {
 	s := replacement{c: c, bucket: bucket, key: key, cond: cond}
-	return s.apply(ctx, s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
+	return c.apply(ctx, s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		return s.to(nil, b, seen)
 	}))
 }
@@ -157,21 +157,23 @@ type replacement struct {
 	c           *Catalog
 	bucket, key string
 	cond        Condition
-	expected    *keyValue
 }
 
 func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot) (txn, error)) change {
+	key := objectKey(s.bucket, s.key)
 	return change{
-		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket,
-		reads: []span{one(objectKey(s.bucket, s.key))}, decide: decide,
+		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: []span{one(key)}, record: key, decide: decide,
+		release: func(kv *keyValue) []clientv3.Op {
+			old, _ := decodeObject(s.key, kv) // an unreadable record names no stripes
+			return s.release(old)
+		},
 	}
 }
 
 // to is the transaction that leaves next, which is nil for a delete.
 func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, err error) {
 	key := objectKey(s.bucket, s.key)
-	s.expected = seen.first(0)
-	old, err := decodeObject(s.key, s.expected)
+	old, err := decodeObject(s.key, seen.first(0))
 	if err != nil {
 		return t, err
 	}
@@ -179,7 +181,7 @@ func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, er
 		return t, err
 	}
 	if s.cond != (Condition{}) || b.WriteOnce || b.Unconfirmed {
-		t.when = append(t.when, unchanged(key, s.expected))
+		t.when = append(t.when, unchanged(key, seen.first(0)))
 	}
 	if next != nil {
 		t.then = putListed(key, encodeObject(next))
@@ -199,32 +201,6 @@ func (s *replacement) release(old *Object) []clientv3.Op {
 	default:
 		return s.c.log(g, logRecord{Refs: stripe.RefsOf(slices.Concat(old.Extents, old.Trace))})
 	}
-}
-
-func (s *replacement) apply(ctx context.Context, ch change) error {
-	r, err := s.c.apply(ctx, ch)
-	if replaced := surprise(r, s.expected); replaced != nil {
-		// The log is only a hint. What does not reach it, an audit finds.
-		if old, err := decodeObject(s.key, replaced); err == nil {
-			_ = ch.group.writeAll(ctx, s.release(old))
-		}
-	}
-	return err
-}
-
-// surprise returns what the first operation of r replaced, unless that was expected.
-func surprise(r *clientv3.TxnResponse, expected *keyValue) *keyValue {
-	if r == nil {
-		return nil
-	}
-	replaced := r.Responses[0].GetResponsePut().GetPrevKv()
-	if deleted := r.Responses[0].GetResponseDeleteRange().GetPrevKvs(); len(deleted) > 0 {
-		replaced = deleted[0]
-	}
-	if replaced.GetModRevision() == expected.GetModRevision() {
-		return nil
-	}
-	return replaced
 }
 
 // Lookup reads a key's current version in one linearizable call. If there is none, the error is

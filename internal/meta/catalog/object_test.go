@@ -73,8 +73,14 @@ func TestBadExtentsAreRefused(t *testing.T) {
 	short.Size++
 	mixed.Extents[1] = good.Extents[0]
 	foreign.Extents[0].Stripe[7] ^= 1
-	for _, o := range []*Object{good, short, mixed, foreign} {
+	for _, o := range []*Object{short, mixed, foreign} {
 		w.want(w.Commit(ctx, bucket, o, Condition{}), ErrInvalid)
+	}
+	// Extents that have a reference already cannot be told from a write that a restore has recorded.
+	before := w.Peek(ctx, bucket, key).Version
+	w.want(w.Commit(ctx, bucket, good, Condition{}), errRecordedByAnother)
+	if w.Peek(ctx, bucket, key).Version != before {
+		t.Error("extents were committed twice")
 	}
 }
 

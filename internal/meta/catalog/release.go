@@ -14,7 +14,7 @@ import (
 // maxLogged is about the most stripes that one log entry names: 100 kB.
 const maxLogged = 4096
 
-const mostUnlogged = 16 * maxLogged
+const mostUnlogged, mostUnsettled = 16 * maxLogged, 1024
 
 // log returns the operation, if one is needed, that appends r to g's log.
 func (c *Catalog) log(g *group, r logRecord) []clientv3.Op {
@@ -45,28 +45,28 @@ func (c *Catalog) release(ctx context.Context, g *group, refs []stripe.Ref) erro
 	}
 	err := g.writeAll(ctx, ops)
 	if err != nil {
-		g.memory.unlogged.add(refs)
+		g.memory.unlogged.add(mostUnlogged, refs...)
 	}
 	return err
 }
 
 // backlog is the releases that wait for their group. An audit finds what does not fit.
-type backlog struct {
-	mu   sync.Mutex
-	refs []stripe.Ref
+type backlog[T any] struct {
+	mu    sync.Mutex
+	items []T
 }
 
-func (b *backlog) add(refs []stripe.Ref) {
+func (b *backlog[T]) add(most int, items ...T) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.refs = append(b.refs, refs[:min(len(refs), mostUnlogged-len(b.refs))]...)
+	b.items = append(b.items, items[:min(len(items), most-len(b.items))]...)
 }
 
-func (b *backlog) take() (refs []stripe.Ref) {
+func (b *backlog[T]) take() (items []T) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	refs, b.refs = b.refs, nil
-	return refs
+	items, b.items = b.items, nil
+	return items
 }
 
 // Cursor is a place in the log of released stripes: for each group, the last entry read.

@@ -79,11 +79,13 @@ func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Wr
 	g, key := c.groupOf(bucket, o.Key), objectKey(bucket, o.Key)
 	ch := change{
 		group: g, bucket: bucket, extents: copied, owner: reference{Bucket: bucket, Key: o.Key}, reads: []span{one(key)},
+		record: key,
 	}
 	inPart := o.paged() && old.Part != TracePart
 	if inPart {
 		ch.owner.Upload, ch.owner.Part = o.Upload, uint16(old.Part)
-		ch.reads = append(ch.reads, one(partKey(o.Upload, old.Part)))
+		ch.record = partKey(o.Upload, old.Part)
+		ch.reads = append(ch.reads, one(ch.record))
 	}
 	ch.decide = func(_ context.Context, _ bucketRecord, seen snapshot) (t txn, err error) {
 		var now Entry
@@ -109,8 +111,7 @@ func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Wr
 		}
 		return t, nil
 	}
-	_, err := c.apply(ctx, ch)
-	return err
+	return c.apply(ctx, ch)
 }
 
 // Relocates says that o is the same object as an earlier Version, with some of its writes moved.

@@ -30,7 +30,8 @@ type memory struct {
 
 	confirmed atomic.Pointer[confirmation] // nil unless Watch runs
 
-	unlogged backlog
+	unlogged  backlog[stripe.Ref]
+	unsettled backlog[*change] // may have replaced a version that is not in the log
 }
 
 type receipt struct {
@@ -71,6 +72,7 @@ func (c *Catalog) Watch(ctx context.Context) {
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { g.watch(ctx) }) })
 		wg.Go(func() { pace.Every(ctx, confirmEvery, func() { g.confirm(ctx) }) })
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { _ = c.release(ctx, g, g.memory.unlogged.take()) }) })
+		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { g.followUp(ctx) }) })
 	}
 	wg.Wait()
 }

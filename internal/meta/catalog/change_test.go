@@ -1,0 +1,139 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// Two clients write one key at about the same time, and the answer to the later commit is lost, as in an election.
+// No gateway dies. The version that it replaced must reach the log, or the audit takes it for a lost object.
+func TestAVersionIsReleasedThoughTheAnswerToItsOverwriteWasLost(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]bool{"answered at once": false, "answered on the retry": true} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t, 1)
+			w.put("contested", "first")
+			var between *Object
+			var writes atomic.Int32
+			gateway := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+				if !c.writes() || writes.Add(1) > 1 {
+					return c.send()
+				}
+				between = w.object("contested", "second", 1)
+				if err := w.Commit(ctx, bucket, between, Condition{}); err != nil {
+					return nil, err
+				}
+				r, err := c.send()
+				if lose {
+					return nil, errLost
+				}
+				return r, err
+			})
+			w.must(gateway.Commit(ctx, bucket, w.object("contested", "third", 1), Condition{}))
+			replaced := between.Extents[0].Stripe
+			if !slices.Contains(w.released(), replaced) {
+				t.Errorf("both writes were acknowledged, and the version that the later one replaced was never released")
+			}
+		})
+	}
+}
+
+func TestWhatAChangeReplacedIsReleasedHoweverLateItIsKnown(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"put", "delete", "part"} {
+		for _, outage := range []bool{false, true} {
+			w := start(t, 1)
+			u := w.upload(key)
+			limited, timeUp := context.WithCancel(ctx)
+			var between []stripe.Extent
+			var sent, down atomic.Bool
+			gateway := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+				if down.Load() {
+					return nil, errLost
+				} else if !c.writes() || sent.Swap(true) {
+					return c.send()
+				}
+				if kind == "part" {
+					between = w.part(u, 1, 1).Extents
+				} else {
+					between = w.put(key, "between").Extents
+				}
+				_, err := c.send()
+				if outage {
+					down.Store(true)
+					timeUp()
+				}
+				return nil, errors.Join(err, errLost)
+			})
+			own := w.object(key, "own", 1)
+			var err error
+			switch kind {
+			case "put":
+				err = gateway.Commit(limited, bucket, own, Condition{})
+			case "delete":
+				err = gateway.Delete(limited, bucket, key, Condition{})
+			case "part":
+				err = gateway.PutPart(limited, u, &Part{Number: 1, Size: own.Size, Extents: own.Extents})
+			}
+			timeUp()
+			if outage != errors.Is(err, ErrUnknown) || !outage && err != nil {
+				t.Fatalf("%s, outage %t: %v", kind, outage, err)
+			}
+			down.Store(false)
+			gateway.home().followUp(ctx)
+			if got := w.released(); !slices.Equal(got, ids(between)) {
+				t.Errorf("%s, outage %t: %v were released, want %v", kind, outage, got, ids(between))
+			}
+		}
+	}
+}
+
+// A restore finds the first attempt of a write on the nodes, and records it. The writer has made another since.
+func TestACommitDoesNotTakeARestoresRecordForItsOwn(t *testing.T) {
+	t.Parallel()
+	for _, when := range []string{"before the commit", "after its first read", "while it is unanswered"} {
+		for _, kind := range []string{"object", "part"} {
+			t.Run(kind+" "+when, func(t *testing.T) {
+				w := start(t, 1)
+				u, attempts := w.upload(key), w.written(key, 2)
+				found := Entry{Bucket: bucket, Object: &Object{Key: key, Size: 100, Extents: attempts[:1]}}
+				if kind == "part" {
+					found = Entry{Bucket: bucket, Upload: u, Parts: []Part{{Number: 1, Size: 100, Extents: attempts[:1]}}}
+				}
+				merge := sync.OnceFunc(func() {
+					w.must(w.home().fence.Fence(ctx, 0, "for a merge"))
+					r, err := w.BeginRestore(ctx, []bool{true})
+					w.must(err)
+					w.must(r.Apply(ctx, adding([]Entry{found})))
+					w.must(r.Finish(ctx))
+				})
+				if when == "before the commit" {
+					merge()
+				}
+				var sent atomic.Bool
+				gateway := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+					if c.writes() && !sent.Swap(true) {
+						merge()
+						if when == "while it is unanswered" {
+							return nil, errLost
+						}
+					}
+					return c.send()
+				})
+				if kind == "part" {
+					w.want(gateway.PutPart(ctx, u, &Part{Number: 1, Size: 100, Extents: attempts[1:]}), ErrUnknown)
+				} else {
+					w.want(gateway.Commit(ctx, bucket, &Object{Key: key, Size: 100, Extents: attempts[1:]}, Condition{}), ErrUnknown)
+				}
+			})
+		}
+	}
+}
