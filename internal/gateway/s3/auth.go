@@ -2,7 +2,9 @@ package s3
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -19,6 +21,8 @@ import (
 )
 
 const maxClockSkew = 15 * time.Minute
+
+var emptyHash = fmt.Sprintf("%x", sha256.Sum256(nil))
 
 // signatures are versitygw's checks, in the four forms that it has them.
 type signatures map[signatureForm]fiber.Handler
@@ -102,6 +106,8 @@ func (s *server) authenticate(r *request) (err error) {
 		if err := r.openBody(form.presigned, payloadHash); err != nil {
 			return err
 		}
+	} else if payloadHash != "" && !utils.IsSpecialPayload(payloadHash) && payloadHash != emptyHash {
+		return s3err.GetContentSHA256MismatchErr(payloadHash, emptyHash) // versitygw has checked that unless it is presigned
 	}
 	if r.who != s.RootAccess {
 		r.caller, err = s.Catalog.AccessKey(s.ctx, r.who)

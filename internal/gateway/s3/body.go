@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/versity/versitygw/s3err"
@@ -124,3 +126,18 @@ func (b *payload) Read(p []byte) (n int, err error) {
 
 // complete says whether the connection has no more of this body to give.
 func (b *payload) complete() bool { return b.decoder != nil && b.err == io.EOF }
+
+// checkLength refuses to store a body whose length is not stated, or is not the one that would be read.
+func (r *request) checkLength() error {
+	// Only the raw headers can tell, since fasthttp makes up a length of zero.
+	const stated = "\ncontent-length:"
+	if !r.hasBody() && !strings.Contains("\n"+strings.ToLower(string(r.http.Request.Header.RawHeaders())), stated) {
+		return s3err.GetAPIError(s3err.ErrMissingContentLength)
+	}
+	if text := r.header("X-Amz-Decoded-Content-Length"); text != "" {
+		if n, err := strconv.ParseInt(text, 10, 64); err != nil || n != r.body.size {
+			return s3err.GetAPIError(s3err.ErrContentLengthMismatch)
+		}
+	}
+	return nil
+}

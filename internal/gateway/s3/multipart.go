@@ -94,6 +94,9 @@ func (s *server) storePart(ctx context.Context, u *catalog.Upload, number int, b
 }
 
 func (s *server) uploadPart(r *request) error {
+	if err := r.checkLength(); err != nil {
+		return err
+	}
 	claim, err := r.claim()
 	if err != nil {
 		return err

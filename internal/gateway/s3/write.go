@@ -121,6 +121,9 @@ func (s *server) admit(r *request) (h catalog.Headers, a *catalog.Admission, err
 }
 
 func (s *server) putObject(r *request) error {
+	if err := r.checkLength(); err != nil {
+		return err
+	}
 	claim, err := r.claim()
 	if err != nil {
 		return err
