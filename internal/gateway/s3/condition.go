@@ -65,16 +65,18 @@ func unquoted(etag string) string { return strings.Trim(etag, `" `) }
 // condition reads the conditional headers of a write or a delete, which the catalog checks as it commits.
 func (r *request) condition() (catalog.Condition, error) {
 	p := r.preconditions("")
-	c := catalog.Condition{IfAbsent: p.noneMatch == "*", IfMatch: unquoted(p.match), AddOnly: !r.may(write, r.key)}
-	if !c.IfAbsent {
-		c.IfNot = unquoted(strings.TrimPrefix(p.noneMatch, "W/"))
+	c := catalog.Condition{IfMatch: unquoted(p.match), AddOnly: !r.may(write, r.key)}
+	if tag := unquoted(strings.TrimPrefix(p.noneMatch, "W/")); tag == "*" {
+		c.IfAbsent = true
+	} else {
+		c.IfNot = tag
 	}
 	switch {
 	case p.modifiedSince != "" || p.unmodifiedSince != "":
 		return c, notImplemented("changes on condition of a date")
 	case strings.Contains(p.match+p.noneMatch, ","):
 		return c, notImplemented("changes on condition of a list of tags")
-	case p.match != "" && c.IfMatch == "":
+	case r.hasHeader("If-Match") && c.IfMatch == "":
 		return c, errPrecondition // no object has an empty tag
 	}
 	return c, nil

@@ -68,8 +68,8 @@ func (s *server) createUpload(r *request) error {
 	return r.writeXML("InitiateMultipartUploadResult", struct{ Bucket, Key, UploadId string }{u.Bucket, u.Key, u.ID})
 }
 
-// partOf finds the upload and the number of the part that a request brings.
-func (s *server) partOf(r *request) (*catalog.Upload, int, error) {
+// partOf finds the upload and the number of the part that a request brings, and gives the claim the upload's algorithm.
+func (s *server) partOf(r *request, c *claim) (*catalog.Upload, int, error) {
 	number, err := r.partNumber()
 	if err != nil {
 		return nil, 0, err
@@ -78,7 +78,16 @@ func (s *server) partOf(r *request) (*catalog.Upload, int, error) {
 		return nil, 0, notImplemented("conditions on a part; put them on the upload's completion")
 	}
 	u, err := s.upload(r)
-	return u, number, cmp.Or(err, s.Catalog.Room(r.bucket, r.key))
+	if err != nil {
+		return nil, 0, err
+	}
+	if want := u.Checksum.Algorithm; want != "" {
+		if c.algorithm != "" && c.algorithm != want {
+			return nil, 0, s3err.GetChecksumTypeMismatchErr(types.ChecksumAlgorithm(want), types.ChecksumAlgorithm(c.algorithm))
+		}
+		c.algorithm = want
+	}
+	return u, number, s.Catalog.Room(r.bucket, r.key)
 }
 
 func (s *server) storePart(ctx context.Context, u *catalog.Upload, number int, body *checked, size int64) (*catalog.Part, error) {
@@ -101,15 +110,9 @@ func (s *server) uploadPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	u, number, err := s.partOf(r)
+	u, number, err := s.partOf(r, &claim)
 	if err != nil {
 		return err
-	}
-	if want := u.Checksum.Algorithm; want != "" {
-		if claim.algorithm != "" && claim.algorithm != want {
-			return s3err.GetChecksumTypeMismatchErr(types.ChecksumAlgorithm(want), types.ChecksumAlgorithm(claim.algorithm))
-		}
-		claim.algorithm = want
 	}
 	body, err := r.checkedBody(claim)
 	if err != nil {
@@ -129,7 +132,11 @@ func (s *server) copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	u, number, err := s.partOf(r)
+	claim, err := r.claim()
+	if err != nil {
+		return err
+	}
+	u, number, err := s.partOf(r, &claim)
 	if err != nil {
 		return err
 	}
@@ -138,7 +145,7 @@ func (s *server) copyPart(r *request) error {
 		return err
 	}
 	defer original.Close()
-	body, err := newChecked(original, claim{algorithm: u.Checksum.Algorithm})
+	body, err := newChecked(original, claim)
 	if err != nil {
 		return err
 	}
@@ -208,7 +215,7 @@ func (s *server) completeUpload(r *request) error {
 		// The client may be asking again because our first answer was lost.
 		done, lookupErr := s.Catalog.Lookup(r.ctx, r.bucket, r.key)
 		switch {
-		case lookupErr == nil && done.Upload == r.query("uploadId") && done.MD5 == joinTags(manifest.Part):
+		case lookupErr == nil && done.Upload != "" && done.Upload == r.query("uploadId") && done.MD5 == joinTags(manifest.Part):
 			o, err = done, r.checkWhole(done.Checksum, len(done.Parts), done.Size)
 		case lookupErr != nil && !errors.Is(lookupErr, catalog.ErrNoSuchKey):
 			err = lookupErr

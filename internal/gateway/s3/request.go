@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -124,6 +125,7 @@ func (s *server) answer(r *request) (err error) {
 	if err := s.authenticate(r); err != nil {
 		return err
 	}
+	r.joinLines()
 	op, err := route(r)
 	if err != nil {
 		return err
@@ -200,6 +202,29 @@ func checkNames(bucket, key string) error {
 func (r *request) header(name string) string { return string(r.http.Request.Header.Peek(name)) }
 func (r *request) query(name string) string  { return string(r.http.QueryArgs().Peek(name)) }
 func (r *request) hasQuery(name string) bool { return r.http.QueryArgs().Has(name) }
+
+func (r *request) hasHeader(name string) bool { return len(r.http.Request.Header.PeekAll(name)) > 0 }
+
+// joinLines makes one line of each header that we read and that came on several, which HTTP says means the same.
+// Everything else reads only a header's first line.
+func (r *request) joinLines() {
+	h := &r.http.Request.Header
+	lines := make(map[string][]string)
+	for name, value := range h.All() {
+		lower := strings.ToLower(string(name))
+		if slices.ContainsFunc(joinedHeaders, func(prefix string) bool { return strings.HasPrefix(lower, prefix) }) {
+			lines[lower] = append(lines[lower], string(value))
+		}
+	}
+	for name, values := range lines {
+		if len(values) > 1 {
+			h.Del(name)
+			h.Set(name, strings.Join(values, ","))
+		}
+	}
+}
+
+var joinedHeaders = []string{"x-amz-", "if-", "content-", "cache-control", "expires", "range"}
 
 func (r *request) hasBody() bool {
 	const chunked = -1

@@ -14,8 +14,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"golang.org/x/net/http/httpguts"
 
@@ -199,10 +197,7 @@ func (r *request) userMetadata() (map[string]string, error) {
 		if !httpguts.ValidHeaderFieldName(name) || !utf8.Valid(value) || !httpguts.ValidHeaderFieldValue(string(value)) {
 			return nil, invalidArgument("x-amz-meta-%s must be a valid header, in UTF-8.", name)
 		}
-		if earlier, repeated := user[name]; repeated {
-			user[name] = earlier + ","
-		}
-		user[name] += string(value)
+		user[name] = string(value)
 	}
 	return user, nil
 }
@@ -272,21 +267,21 @@ func (s *server) copyObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	algorithm := strings.ToUpper(r.header("X-Amz-Checksum-Algorithm"))
-	if err := utils.IsChecksumAlgorithmValid(types.ChecksumAlgorithm(algorithm)); err != nil {
+	claim, err := r.claim()
+	if err != nil {
 		return err
 	}
 	directive := cmp.Or(r.header("X-Amz-Metadata-Directive"), "COPY")
 	switch {
 	case directive != "COPY" && directive != "REPLACE":
 		return s3err.GetInvalidArgumentErr(s3err.InvalidArgMetadataDirective, directive)
-	case directive == "COPY" && algorithm == "" && from == source{r.bucket, r.key}:
+	case directive == "COPY" && claim.algorithm == "" && from == source{r.bucket, r.key}:
 		return s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	case r.header("X-Amz-Copy-Source-Range") != "":
 		return invalidArgument("Only a part can be copied from a range.")
 	}
 	for range 1 + maxRereads {
-		o, err := s.copyOnce(r, from, directive == "COPY", algorithm)
+		o, err := s.copyOnce(r, from, directive == "COPY", claim)
 		if errors.Is(err, catalog.ErrReplaced) {
 			continue
 		} else if err != nil {
@@ -300,7 +295,7 @@ func (s *server) copyObject(r *request) error {
 }
 
 // copyOnce gives ErrReplaced if a copy onto its own key would undo a change that was made meanwhile.
-func (s *server) copyOnce(r *request, from source, keepHeaders bool, algorithm string) (*catalog.Object, error) {
+func (s *server) copyOnce(r *request, from source, keepHeaders bool, checksum claim) (*catalog.Object, error) {
 	headers, admission, err := s.admit(r)
 	if err != nil {
 		return nil, err
@@ -316,7 +311,8 @@ func (s *server) copyOnce(r *request, from source, keepHeaders bool, algorithm s
 	if keepHeaders {
 		headers = original.object.Headers
 	}
-	body, err := newChecked(original, claim{algorithm: cmp.Or(algorithm, original.object.Checksum.Algorithm)})
+	checksum.algorithm = cmp.Or(checksum.algorithm, original.object.Checksum.Algorithm)
+	body, err := newChecked(original, checksum)
 	if err != nil {
 		return nil, err
 	}
