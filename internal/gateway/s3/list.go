@@ -1,10 +1,15 @@
 package s3
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
+	"encoding/xml"
+	"fmt"
 	"net/url"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
@@ -16,20 +21,57 @@ const (
 
 // listHead is what all listings of keys say.
 type listHead struct {
-	Prefix                  string
-	Delimiter, EncodingType string `xml:",omitempty"`
-	IsTruncated             bool
-	CommonPrefixes          []commonPrefix
+	Prefix         keyText
+	Delimiter      keyText `xml:",omitempty"`
+	EncodingType   string  `xml:",omitempty"`
+	IsTruncated    bool
+	CommonPrefixes []commonPrefix
 }
 
-type commonPrefix struct{ Prefix string }
+type commonPrefix struct{ Prefix keyText }
+
+// keyText is a key, or part of one, in an answer. A character that XML 1.0 cannot hold is written by its number, as S3 does.
+// The client's parser then reads it or fails. encoding/xml would put U+FFFD in its place, which names another key.
+type keyText string
+
+func (k keyText) MarshalXML(e *xml.Encoder, start xml.StartElement) error {
+	var escaped struct {
+		Text []byte `xml:",innerxml"`
+	}
+	var text bytes.Buffer
+	for rest := string(k); rest != ""; {
+		at := strings.IndexFunc(rest, beyondXML)
+		if at < 0 {
+			xml.EscapeText(&text, []byte(rest))
+			break
+		}
+		c, size := utf8.DecodeRuneInString(rest[at:])
+		xml.EscapeText(&text, []byte(rest[:at]))
+		fmt.Fprintf(&text, "&#x%x;", c)
+		rest = rest[at+size:]
+	}
+	escaped.Text = text.Bytes()
+	return e.EncodeElement(escaped, start)
+}
+
+func beyondXML(c rune) bool {
+	return c < ' ' && c != '\t' && c != '\n' && c != '\r' || c == 0xfffe || c == 0xffff
+}
+
+// echo is for a key that the client has just named, in an answer that has no encoding. If XML cannot hold it, it is left out.
+func echo(key string) keyText {
+	if strings.ContainsFunc(key, beyondXML) {
+		return ""
+	}
+	return keyText(key)
+}
 
 // encode gives a key in the encoding that the client asked for, since XML cannot hold every character.
-func (h *listHead) encode(key string) string {
+func (h *listHead) encode(key string) keyText {
 	if h.EncodingType == "" {
-		return key
+		return keyText(key)
 	}
-	return urlEncoding.Replace(url.QueryEscape(key))
+	return keyText(urlEncoding.Replace(url.QueryEscape(key)))
 }
 
 var urlEncoding = strings.NewReplacer("+", "%20", "%2F", "/")
@@ -53,6 +95,9 @@ func fetchPage[T any](s *server, r *request, limitParam string, q catalog.Query,
 	if h.EncodingType != "" && h.EncodingType != "url" {
 		return p, invalidArgument("encoding-type can only be url.")
 	}
+	if h.EncodingType == "" && !utf8.ValidString(q.Delimiter) { // it would cut keys inside a character
+		return p, invalidArgument("A delimiter that is not UTF-8 needs encoding-type=url.")
+	}
 	found := &catalog.Page[T]{}
 	if q.Limit == 0 {
 		_, err = s.Catalog.Bucket(r.ctx, r.bucket)
@@ -73,7 +118,7 @@ func fetchPage[T any](s *server, r *request, limitParam string, q catalog.Query,
 }
 
 type objectEntry struct {
-	Key                             string
+	Key                             keyText
 	VersionID                       string `xml:"VersionId,omitempty"`
 	IsLatest                        bool   `xml:",omitempty"`
 	LastModified, ETag              string
@@ -102,12 +147,12 @@ func (s *server) listObjects(r *request) error {
 	if err != nil {
 		return err
 	}
-	p.head.Prefix = r.query("prefix") // S3 does not encode this one, and so clients do not decode it
+	p.head.Prefix = cmp.Or(echo(r.query("prefix")), p.head.Prefix) // S3 does not encode this one, and so clients do not decode it
 	return r.writeXML("ListBucketResult", struct {
 		Name string
 		listHead
-		Marker     string
-		NextMarker string `xml:",omitempty"`
+		Marker     keyText
+		NextMarker keyText `xml:",omitempty"`
 		MaxKeys    int
 		Contents   []objectEntry
 	}{r.bucket, p.head, p.head.encode(after), p.head.encode(p.Next), p.limit, objectEntries(p, theOwner, "")})
@@ -129,10 +174,11 @@ func (s *server) listObjectsV2(r *request) error {
 	result := struct {
 		Name string
 		listHead
-		ContinuationToken                 *string
-		StartAfter, NextContinuationToken string `xml:",omitempty"`
-		KeyCount, MaxKeys                 int
-		Contents                          []objectEntry
+		ContinuationToken     *string
+		StartAfter            keyText `xml:",omitempty"`
+		NextContinuationToken string  `xml:",omitempty"`
+		KeyCount, MaxKeys     int
+		Contents              []objectEntry
 	}{
 		Name: r.bucket, listHead: p.head, StartAfter: p.head.encode(after),
 		NextContinuationToken: base64.RawURLEncoding.EncodeToString([]byte(p.Next)),
@@ -166,10 +212,12 @@ func (s *server) listVersions(r *request) error {
 	return r.writeXML("ListVersionsResult", struct {
 		Name string
 		listHead
-		KeyMarker, VersionIdMarker         string
-		NextKeyMarker, NextVersionIdMarker string `xml:",omitempty"`
-		MaxKeys                            int
-		Version                            []objectEntry
+		KeyMarker           keyText
+		VersionIdMarker     string
+		NextKeyMarker       keyText `xml:",omitempty"`
+		NextVersionIdMarker string  `xml:",omitempty"`
+		MaxKeys             int
+		Version             []objectEntry
 	}{
 		r.bucket, p.head, p.head.encode(after), version, p.head.encode(p.Next), nextVersion, p.limit,
 		objectEntries(p, theOwner, onlyVersion),
@@ -178,13 +226,14 @@ func (s *server) listVersions(r *request) error {
 
 // uploadEntry is what both listings of an upload say about it.
 type uploadEntry struct {
-	Key, UploadId, Initiated        string
+	Key                             keyText `xml:",omitempty"`
+	UploadId, Initiated             string
 	Initiator, Owner                *owner
 	StorageClass                    string
 	ChecksumAlgorithm, ChecksumType string `xml:",omitempty"`
 }
 
-func newUploadEntry(key string, u *catalog.Upload) uploadEntry {
+func newUploadEntry(key keyText, u *catalog.Upload) uploadEntry {
 	return uploadEntry{
 		key, u.ID, xmlTime(u.Started), theOwner, theOwner, storageClass, u.Checksum.Algorithm, checksumType(u.Checksum),
 	}
@@ -206,8 +255,11 @@ func (s *server) listUploads(r *request) error {
 	return r.writeXML("ListMultipartUploadsResult", struct {
 		Bucket string
 		listHead
-		KeyMarker, UploadIdMarker, NextKeyMarker, NextUploadIdMarker string
-		MaxUploads                                                   int
-		Upload                                                       []uploadEntry
+		KeyMarker          keyText
+		UploadIdMarker     string
+		NextKeyMarker      keyText
+		NextUploadIdMarker string
+		MaxUploads         int
+		Upload             []uploadEntry
 	}{r.bucket, p.head, p.head.encode(q.After), q.AfterUpload, p.head.encode(p.Next), p.NextUpload, p.limit, entries})
 }

@@ -3,6 +3,7 @@ package s3
 import (
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
@@ -103,4 +104,50 @@ func TestBuckets(t *testing.T) {
 			t.Errorf("%s: %s", method, r.code)
 		}
 	}
+}
+
+// XML 1.0 cannot hold most control characters, and a key may. A listing that was not asked to encode its keys may then
+// fail, at either end, as it does with S3. It must not give other names, nor a marker that passes over keys.
+func TestAListingWithoutAnEncodingGivesTheTrueKeysOrFails(t *testing.T) {
+	f := start(t)
+	keys := []string{"scene\x01", "scene-1", "scene-2", "scene/3", "z"}
+	for _, key := range keys {
+		f.must(second(f.PutObject(t.Context(), &sdk.PutObjectInput{Bucket: new(bucket), Key: &key})))
+	}
+	list := func(pageSize int32) (got []string, _ error) {
+		in := &sdk.ListObjectsInput{Bucket: new(bucket), MaxKeys: &pageSize}
+		for {
+			page, err := f.ListObjects(t.Context(), in)
+			if err != nil {
+				return nil, err
+			}
+			for _, o := range page.Contents {
+				got = append(got, *o.Key)
+			}
+			if in.Marker = page.NextMarker; !*page.IsTruncated {
+				return got, nil
+			}
+		}
+	}
+	for _, pageSize := range []int32{1000, 1} {
+		if got, err := list(pageSize); err == nil && !slices.Equal(got, keys) {
+			t.Errorf("in pages of %d, the bucket is listed as %+q, but it holds %+q", pageSize, got, keys)
+		}
+	}
+}
+
+func TestNoAnswerGivesAKeyAnotherName(t *testing.T) {
+	f := start(t)
+	const key, written = "a\x01<\uffff/b", "a&#x1;&lt;&#xffff;/"
+	u := f.createUpload(key, "", "")
+	u.put(1, []byte("x"))
+	f.must(second(u.complete()))
+	f.createUpload(key, "", "")
+	f.want(200, "PUT", "/z", nil)
+	for _, query := range []string{"max-keys=1", "list-type=2", "versions&max-keys=1", "uploads", "delimiter=%2F&max-keys=1"} {
+		if got := string(f.want(200, "GET", "?"+query, nil).body); !strings.Contains(got, written) || strings.Contains(got, "\ufffd") {
+			t.Errorf("?%s gives %s", query, got)
+		}
+	}
+	f.want(400, "GET", "?delimiter=%EF", nil)
 }

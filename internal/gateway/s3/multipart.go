@@ -65,7 +65,11 @@ func (s *server) createUpload(r *request) error {
 	}
 	r.set("x-amz-checksum-algorithm", u.Checksum.Algorithm)
 	r.set("x-amz-checksum-type", checksumType(u.Checksum))
-	return r.writeXML("InitiateMultipartUploadResult", struct{ Bucket, Key, UploadId string }{u.Bucket, u.Key, u.ID})
+	return r.writeXML("InitiateMultipartUploadResult", struct {
+		Bucket   string
+		Key      keyText `xml:",omitempty"`
+		UploadId string
+	}{u.Bucket, echo(u.Key), u.ID})
 }
 
 // partOf finds the upload and the number of the part that a request brings, and gives the claim the upload's algorithm.
@@ -226,11 +230,13 @@ func (s *server) completeUpload(r *request) error {
 	}
 	location := url.URL{Scheme: r.fiber.Scheme(), Host: string(r.http.Host()), Path: r.path()}
 	return r.writeXML("CompleteMultipartUploadResult", struct {
-		Location, Bucket, Key, ETag string
-		Checksum                    *element
-		ChecksumType                string `xml:",omitempty"`
+		Location, Bucket string
+		Key              keyText `xml:",omitempty"`
+		ETag             string
+		Checksum         *element
+		ChecksumType     string `xml:",omitempty"`
 	}{
-		location.String(), r.bucket, r.key, quoted(o.ETag()),
+		location.String(), r.bucket, echo(r.key), quoted(o.ETag()),
 		checksumElement(o.Checksum, len(o.Parts)), checksumType(o.Checksum),
 	})
 }
@@ -339,5 +345,5 @@ func (s *server) listParts(r *request) error {
 		PartNumberMarker, NextPartNumberMarker, MaxParts int
 		IsTruncated                                      bool
 		Part                                             []entry
-	}{r.bucket, newUploadEntry(u.Key, u), after, next, limit, more && limit > 0, entries})
+	}{r.bucket, newUploadEntry(echo(u.Key), u), after, next, limit, more && limit > 0, entries})
 }
