@@ -71,13 +71,13 @@ func (r *request) pageOfParts(parts []catalog.PartSize) (*partsAttribute, error)
 	limit, badLimit := parseCount("x-amz-max-parts", r.header("X-Amz-Max-Parts"), maxPage)
 	after, badMarker := parseCount("x-amz-part-number-marker", cmp.Or(r.header("X-Amz-Part-Number-Marker"), "0"), catalog.MaxParts)
 	page := &partsAttribute{PartsCount: len(parts), PartNumberMarker: after, NextPartNumberMarker: after, MaxParts: limit}
-	for _, p := range parts {
-		switch {
-		case p.Number <= after:
+	for i, p := range parts {
+		switch number := i + 1; { // as partSpan counts, whatever gaps the upload left
+		case number <= after:
 		case len(page.Part) == limit:
 			page.IsTruncated = limit > 0
 		default:
-			page.Part, page.NextPartNumberMarker = append(page.Part, partAttribute{p.Number, p.Size}), p.Number
+			page.Part, page.NextPartNumberMarker = append(page.Part, partAttribute{number, p.Size}), number
 		}
 	}
 	return page, cmp.Or(badLimit, badMarker)

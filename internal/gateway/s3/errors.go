@@ -84,6 +84,9 @@ func translate(err error) s3err.S3Error {
 
 func writeError(c *fasthttp.RequestCtx, e s3err.S3Error, requestID string) {
 	c.SetStatusCode(e.StatusCode())
+	if e.StatusCode() == http.StatusNotModified { // it has no body, and a cache gives its headers to the object
+		return
+	}
 	c.SetContentType("application/xml")
 	c.SetBody(e.XMLBody(requestID, ""))
 }

@@ -63,3 +63,26 @@ func TestAnEmptyObjectIsNotTakenForACompletedUpload(t *testing.T) {
 	f.want(200, "PUT", "/k", nil)
 	f.want(404, "POST", "/k?uploadId=", []byte("<C><Part><PartNumber>1</PartNumber><ETag></ETag></Part></C>"))
 }
+
+// A cache replaces the headers that it keeps with those of a 304 (RFC 9111, section 4.3.4).
+func TestNotModifiedMisdescribesNoObject(t *testing.T) {
+	f := start(t)
+	etag := f.want(200, "PUT", "/k", []byte("x"), "Content-Type", "image/tiff").Header.Get("ETag")
+	c := f.dial(f.request("GET", "/k", nil, "If-None-Match", etag))
+	got := f.answerOn(c)
+	if kind := got.Header.Get("Content-Type"); got.StatusCode != 304 || kind != "" && kind != "image/tiff" {
+		t.Errorf("an image/tiff is answered with %s and Content-Type: %s", got.Status, kind)
+	}
+}
+
+func TestNotModifiedSaysHowLongToKeepTheObject(t *testing.T) {
+	f := start(t)
+	const expires = "Fri, 01 Jan 2100 00:00:00 GMT"
+	f.want(200, "PUT", "/k", []byte("x"), "Cache-Control", "max-age=60", "Expires", expires)
+	for _, method := range []string{"GET", "HEAD"} {
+		h := f.want(304, method, "/k", nil, "If-None-Match", "*").Header
+		if h.Get("Cache-Control") != "max-age=60" || h.Get("Expires") != expires || h.Get("ETag") == "" {
+			t.Errorf("%s: %v", method, h)
+		}
+	}
+}

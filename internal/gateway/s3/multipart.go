@@ -215,6 +215,13 @@ func (s *server) completeUpload(r *request) error {
 		return errMalformedXML
 	}
 	o, err := s.complete(r, manifest.Part)
+	// A part that was sent again may have the same bytes, so only chooseParts can blame the client.
+	for tries := 0; errors.Is(err, catalog.ErrPartChanged) && tries < maxRereads; tries++ {
+		o, err = s.complete(r, manifest.Part)
+	}
+	if errors.Is(err, catalog.ErrPartChanged) {
+		return refusal(http.StatusServiceUnavailable, "SlowDown", "The parts are replaced faster than the upload is completed.")
+	}
 	if errors.Is(err, catalog.ErrNoSuchUpload) {
 		// The client may be asking again because our first answer was lost.
 		done, lookupErr := s.Catalog.Lookup(r.ctx, r.bucket, r.key)

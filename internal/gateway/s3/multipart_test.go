@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -165,4 +166,68 @@ func TestMultipartChecksums(t *testing.T) {
 			t.Errorf("%s: got %v, want %s", c.algorithm, h, c.want)
 		}
 	}
+}
+
+// An upload may leave gaps between its part numbers. However the object's parts are numbered afterwards, the
+// attributes and a GET must mean the same part by a number.
+func TestAttributesAndReadsNumberThePartsAlike(t *testing.T) {
+	f := start(t)
+	u := f.createUpload("k", "", "")
+	u.put(2, random(minPartBytes))
+	u.put(3, random(minPartBytes+1))
+	u.put(7, random(10))
+	f.must(second(u.complete()))
+
+	attributes, err := f.GetObjectAttributes(t.Context(), &sdk.GetObjectAttributesInput{
+		Bucket: new(bucket), Key: new("k"), ObjectAttributes: []types.ObjectAttributes{types.ObjectAttributesObjectParts},
+	})
+	f.must(err)
+	for _, p := range attributes.ObjectParts.Parts {
+		got := f.send(f.request("GET", fmt.Sprint("/k?partNumber=", *p.PartNumber), nil))
+		if got.StatusCode != 206 || int64(len(got.body)) != *p.Size {
+			t.Errorf("part %d is said to have %d bytes, and a GET of it gives %s with %d", *p.PartNumber, *p.Size, got.Status, len(got.body))
+		}
+	}
+}
+
+// A part that was sent twice, after a timeout or as a hedge, may be committed again while the upload is being
+// completed. The part that the client names is there all along, and InvalidPart would make it abort the upload.
+func TestAPartThatIsSentAgainUnchangedDoesNotFailTheCompletion(t *testing.T) {
+	f := start(t)
+	data := random(1000)
+	u := f.createUpload("k", "", "")
+	u.put(1, data)
+
+	again := f.request("PUT", "/k?partNumber=1&uploadId="+u.id, data)
+	f.archive.onWrite.Store(new(func() error { // the completion's trace
+		f.archive.onWrite.Store(nil)
+		answer, err := f.Options().HTTPClient.Do(again)
+		if err != nil {
+			return err
+		}
+		return answer.Body.Close()
+	}))
+	manifest := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etagOf(data) + "</ETag></Part></CompleteMultipartUpload>"
+	answer := f.send(f.request("POST", "/k?uploadId="+u.id, []byte(manifest)))
+	if answer.StatusCode == 503 { // which an SDK retries
+		answer = f.send(f.request("POST", "/k?uploadId="+u.id, []byte(manifest)))
+	}
+	if answer.StatusCode != 200 {
+		t.Fatalf("a correct completion got %s %s", answer.Status, answer.code)
+	}
+	f.holds("/k", data)
+}
+
+func TestAPartThatChangesDuringTheCompletionFailsIt(t *testing.T) {
+	f := start(t)
+	u := f.createUpload("k", "", "")
+	u.put(1, []byte("named"))
+	again := func(text string) func() *http.Request {
+		return func() *http.Request { return f.request("PUT", "/k?partNumber=1&uploadId="+u.id, []byte(text)) }
+	}
+	f.meanwhile(1+maxRereads, again("named"))
+	f.refused("SlowDown", second(u.complete()))
+	f.meanwhile(1, again("other"))
+	f.refused("InvalidPart", second(u.complete()))
+	f.want(404, "GET", "/k", nil)
 }

@@ -183,6 +183,9 @@ func (s *server) getObject(r *request) error {
 	if found != nil {
 		r.identify(found.object)
 	}
+	if err == errNotModified {
+		r.describeFreshness(found.object)
+	}
 	if err != nil {
 		return err
 	}
@@ -202,6 +205,9 @@ func (s *server) headObject(r *request) error {
 	}
 	r.identify(o)
 	sp, err := choose(o)
+	if err == errNotModified {
+		r.describeFreshness(o)
+	}
 	if err != nil {
 		return err
 	}
@@ -213,6 +219,12 @@ func (s *server) headObject(r *request) error {
 func (r *request) identify(o *catalog.Object) {
 	r.set("ETag", quoted(o.ETag()))
 	r.set("Last-Modified", o.Modified.UTC().Format(http.TimeFormat))
+}
+
+// describeFreshness gives a 304 the headers by which a cache knows how long to keep the object.
+func (r *request) describeFreshness(o *catalog.Object) {
+	r.set("Cache-Control", cmp.Or(r.query("response-cache-control"), o.Headers.CacheControl))
+	r.set("Expires", cmp.Or(r.query("response-expires"), o.Headers.Expires))
 }
 
 func (r *request) describe(o *catalog.Object, sp span) {
