@@ -23,7 +23,10 @@ const (
 
 // enter follows the guard's decisions until etcd may start.
 func (m *member) enter(ctx context.Context) error {
-	log := m.inspect()
+	log, err := m.inspect()
+	if err != nil {
+		return err
+	}
 	w, complainAt := watch{first: time.Now()}, time.Now().Add(2*patience)
 	for {
 		view := m.look(ctx, log, &w)
@@ -45,11 +48,16 @@ func (m *member) enter(ctx context.Context) error {
 			if err := m.found(d.History); err != nil {
 				return err
 			}
-			log = m.inspect()
+			if log, err = m.inspect(); err != nil {
+				return err
+			}
 			continue
 		case guard.Vote:
 			return m.resume(ctx, d, view.Peers)
 		case guard.Rejoin:
+			if err := m.folder.CheckRoom(); err != nil {
+				return m.hindrance(fmt.Errorf("%s, but %w", d.Why, err))
+			}
 			place, err := call[admission](ctx, m.caller, d.Leader, "readmit", changeTimeout, struct{}{})
 			if err == nil {
 				m.Log.Warn("rejoining the group as a learner", "because", d.Why)
@@ -59,34 +67,49 @@ func (m *member) enter(ctx context.Context) error {
 		}
 		if time.Now().After(complainAt) {
 			m.Log.Warn("waiting to join the group", "because", d.Why)
+			if m.damaged { // a read that failed may work now
+				log, err = m.inspect()
+			}
 			complainAt = time.Now().Add(complainEvery)
+		}
+		if err != nil {
+			return err
 		}
 		select {
 		case <-time.After(min(50*time.Millisecond+time.Since(w.first)/20, time.Second)):
 		case r := <-m.reformations:
 			r.done <- m.reform(ctx, r.generation)
-			log = m.inspect()
+			if log, err = m.inspect(); err != nil {
+				return err
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 }
 
-// inspect checks the folder, so that the member can say what it holds.
-func (m *member) inspect() (log disk.Log) {
-	var err error
+// inspect checks the folder, so that the member can say what it holds. An error means that it cannot tell, and is fatal.
+func (m *member) inspect() (log disk.Log, err error) {
 	if ledger, _ := m.snapshot(); ledger.Voter {
 		var doubtful bool
 		if err = m.folder.Adopt(ledger.History); err == nil {
 			log, doubtful, err = m.folder.Inspect(ledger.History)
 		}
-		if err != nil {
+		if disk.Hindered(err) {
+			return log, m.hindrance(err)
+		} else if err != nil {
 			m.Log.Warn("the folder is damaged", "err", err)
 		}
 		m.doubtful.CompareAndSwap(false, doubtful)
 	}
 	m.noteFolder(log, err != nil)
-	return log
+	return log, nil
+}
+
+// hindrance is the error with which a member ends when its machine keeps it from using files that may be sound.
+// Its supervisor tries again.
+func (m *member) hindrance(err error) error {
+	return fmt.Errorf("cannot use the folder %s, and leaves it as it is; check the disk's free space, the folder's owner and the memory: %w", m.Dir, err)
 }
 
 func (m *member) noteFolder(log disk.Log, damaged bool) {

@@ -34,6 +34,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
 
@@ -57,7 +58,10 @@ type run struct {
 
 func (m *member) startEtcd() (r *run, err error) {
 	defer func() {
-		if p := recover(); p != nil {
+		p := recover()
+		if cause, ok := p.(error); ok {
+			err = cause
+		} else if p != nil {
 			err = fmt.Errorf("%v", p)
 		}
 	}()
@@ -84,7 +88,7 @@ func (m *member) stopEtcd(r *run) {
 func (m *member) etcdConfig() config.ServerConfig {
 	certFile, keyFile, caFile := m.Identity.Etcd()
 	self := etcdMember(0, m.Self)
-	logger := zap.New(etcdLog{log: m.Log}, zap.WithFatalHook(zapcore.WriteThenPanic)) // a panic leaves a crash record
+	logger := zap.New(etcdLog{log: m.Log}, zap.WithFatalHook(lastWords{m}), zap.WithPanicHook(lastWords{m}))
 	return config.ServerConfig{
 		Name:        m.Self.Name,
 		DataDir:     m.Dir,
@@ -188,6 +192,20 @@ func (r *run) status() (raftStatus, error) {
 		s.Matched[id], err = progress.Match, errors.Join(err, badID)
 	}
 	return s, err
+}
+
+// lastWords ends the process when etcd cannot go on. A panic leaves a crash record, which puts the database in doubt.
+// A full disk must not.
+type lastWords struct{ *member }
+
+func (l lastWords) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
+	for _, f := range fields {
+		if err, ok := f.Interface.(error); ok && disk.Hindered(err) {
+			l.Log.Error(l.hindrance(err).Error())
+			os.Exit(1)
+		}
+	}
+	panic(entry.Message)
 }
 
 // etcdLog passes etcd's log to ours, a level lower: it warns of every retry, and the member itself

@@ -67,7 +67,7 @@ type member struct {
 
 	mu        sync.Mutex
 	ledger    disk.Ledger
-	damaged   bool          // not in the ledger: what looks like damage may pass, like a lack of permission or of memory
+	damaged   bool          // not in the ledger: what looks like damage may pass, like an error in reading
 	stopped   *guard.Report // what the folder holds; nil while that is unknown, or etcd may be changing it
 	run       *run          // nil while etcd is stopped
 	trusted   []string      // the peers that may hear from etcd until it has caught up

@@ -23,7 +23,9 @@ var errReenter = errors.New("the member must join its group again")
 // runEtcd runs etcd until ctx ends or the member must enter again. An error is fatal.
 func (m *member) runEtcd(ctx context.Context) error {
 	run, err := m.startEtcd()
-	if err != nil {
+	if disk.Hindered(err) {
+		return m.hindrance(err)
+	} else if err != nil {
 		// What etcd left open cannot be closed, but a learner starts on new files.
 		if m.doubtful.Load() {
 			return err

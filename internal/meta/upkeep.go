@@ -64,7 +64,7 @@ func (m *member) checkLog(ctx context.Context, applied uint64) (err error) {
 		if log, err = m.folder.Tail(); err == nil && log.Last.Index < applied {
 			err = fmt.Errorf("it ends at entry %d, before %d", log.Last.Index, applied)
 		}
-		if err == nil || pace.Sleep(ctx, retryPause) != nil {
+		if err == nil || disk.Hindered(err) || pace.Sleep(ctx, retryPause) != nil {
 			return nil
 		}
 	}

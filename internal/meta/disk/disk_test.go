@@ -94,3 +94,15 @@ func TestInspect(t *testing.T) {
 		}
 	}
 }
+
+// The folder may be another cluster's of the same name, or one of several copies that an operator tries in turn.
+func TestFilesOfAnotherHistoryAreNeverErased(t *testing.T) {
+	f := founded(t)
+	for _, history := range []guard.History{8, 7, 8} {
+		check(t, f.Create(history, 1, nil))
+	}
+	for _, name := range []string{"history-7", "history-7-2", "history-8"} {
+		_, err := os.Stat(f.path(name + "/wal"))
+		check(t, err)
+	}
+}

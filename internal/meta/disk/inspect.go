@@ -12,6 +12,7 @@ import (
 // Inspect checks that etcd can start from the folder as a member of this history. The log has checksums.
 // The database has none, so only its structure is checked, and its content must still be compared with
 // the peers'. It is doubtful if it has applied entries that the log lacks, as a power cut can also cause.
+// An error means damage, unless it is Hindered.
 func (f Folder) Inspect(history guard.History) (l Log, doubtful bool, err error) {
 	if l, err = f.repairedLog(); err != nil {
 		return l, false, fmt.Errorf("the log: %w", err)
@@ -36,7 +37,10 @@ func (f Folder) Inspect(history guard.History) (l Log, doubtful bool, err error)
 
 // recoverDamage turns the panic with which etcd and bbolt meet bad bytes into an error.
 func recoverDamage(err *error) {
-	if r := recover(); r != nil {
+	r := recover()
+	if cause, ok := r.(error); ok && Hindered(cause) {
+		*err = cause
+	} else if r != nil {
 		*err = fmt.Errorf("%w: %v", ErrDamaged, r)
 	}
 }

@@ -163,9 +163,10 @@ func (f Folder) Create(history guard.History, id types.ID, founders []*membershi
 // clear deletes files that the group holds newer copies of, and sets aside those of another history.
 func (f Folder) clear(history guard.History) error {
 	member := datadir.ToMemberDir(string(f))
-	if old, err := f.Tail(); err == nil && old.history != history {
-		aside := f.path(fmt.Sprintf("history-%x", uint64(old.history)))
-		if err := errors.Join(os.RemoveAll(aside), os.Rename(member, aside)); err != nil {
+	if old, err := f.Tail(); Hindered(err) {
+		return err
+	} else if err == nil && old.history != history {
+		if err := os.Rename(member, f.unusedPath(fmt.Sprintf("history-%x", uint64(old.history)))); err != nil {
 			return err
 		}
 	}
@@ -173,4 +174,15 @@ func (f Folder) clear(history guard.History) error {
 		return err
 	}
 	return os.Mkdir(member, 0o700)
+}
+
+// unusedPath numbers a name that is taken.
+func (f Folder) unusedPath(name string) string {
+	path := f.path(name)
+	for n := 2; ; n++ {
+		if _, err := os.Lstat(path); err != nil {
+			return path
+		}
+		path = f.path(fmt.Sprint(name, "-", n))
+	}
 }

@@ -55,7 +55,9 @@ func (f Folder) Stage(name, peerURL, token string) (_ guard.History, err error) 
 
 // Adopt puts the staged files in the place of etcd's, if they are of this history. It can be repeated after a crash.
 func (f Folder) Adopt(history guard.History) error {
-	if l, err := f.staged().Tail(); err != nil || l.history != history {
+	if l, err := f.staged().Tail(); Hindered(err) {
+		return err
+	} else if err != nil || l.history != history {
 		return nil
 	}
 	member := datadir.ToMemberDir(string(f))
