@@ -31,7 +31,7 @@ func Sign(f Folder, e *topology.Edition) error {
 func Verifier(f Folder) (verify func(topology.Edition) error, _ error) {
 	authority, err := readCertificate(f.trust(forCluster))
 	if err != nil {
-		return nil, fmt.Errorf("read the cluster's authority: %w; run `regrow init`, or copy pki/trust from where that was run", err)
+		return nil, fmt.Errorf("read the cluster's authority: %w; copy pki/trust from any machine of the cluster, or for a new cluster run `regrow init`", err)
 	}
 	return func(e topology.Edition) error {
 		if authority.CheckSignature(x509.PureEd25519, e.Signed(), e.Signature) != nil {

@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"fmt"
 	"net"
 	"os"
 	"slices"
@@ -26,11 +27,18 @@ type Issued struct {
 }
 
 // Init makes whatever the cluster still lacks: the authorities, the first S3 key, and certificates for its
-// processes and for operators. It replaces no key that works. Without https, gateways serve plain HTTP.
+// processes and for operators. It replaces no key that works, and writes nothing if an authority has lost its
+// certificate. Without https, gateways serve plain HTTP.
 func Init(f Folder, c *topology.Cluster, https bool) ([]Issued, error) {
 	purposes := []purpose{forCluster, forEtcd}
 	if https {
 		purposes = append(purposes, forS3)
+	}
+	for _, p := range purposes {
+		if missing(f.trust(p)) && !missing(f.signer(p)) {
+			return nil, fmt.Errorf("%s is there, but %s is not; copy pki/trust from any machine of the cluster, "+
+				"or remove that key if no cluster has ever used it", f.signer(p), f.trust(p))
+		}
 	}
 	for _, p := range purposes {
 		if missing(f.trust(p)) {

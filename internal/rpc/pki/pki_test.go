@@ -242,3 +242,36 @@ func BenchmarkHandshake(b *testing.B) {
 		})
 	}
 }
+
+// An operator may have backed up only pki/authority, which holds only keys. With that put back on a new machine,
+// init "never replaces a key that works". It may refuse, or make the
+// authorities' certificates again, but the keys that the running cluster trusts must stay.
+func TestInitKeepsTheAuthoritiesKeysWhenTheirCertificatesAreMissing(t *testing.T) {
+	file, c := newCluster(t, "x", true)
+	keys := Beside(file)
+	before := map[purpose][]byte{}
+	for _, p := range []purpose{forCluster, forEtcd, forS3} {
+		before[p] = must(os.ReadFile(keys.signer(p)))
+	}
+	must(0, os.RemoveAll(filepath.Join(string(keys), "trust")))
+
+	_, err := Init(keys, c, true)
+	for p, key := range before {
+		if !bytes.Equal(must(os.ReadFile(keys.signer(p))), key) {
+			t.Errorf("the key of the %s authority was overwritten, and Init gave the error %v", p, err)
+		}
+	}
+}
+
+// The operator has an etcd of their own, and so no key for its authority.
+func TestAnInitThatIsRefusedWritesNothing(t *testing.T) {
+	file, c := newCluster(t, "x", true)
+	keys := Beside(file)
+	must(0, errors.Join(os.Remove(keys.signer(forEtcd)), os.Remove(keys.trust(forEtcd)), os.Remove(keys.trust(forS3))))
+	if _, err := Init(keys, c, true); err == nil || !strings.Contains(err.Error(), "copy pki/trust") {
+		t.Errorf("Init gave %v", err)
+	}
+	if !missing(keys.trust(forEtcd)) || !missing(keys.trust(forS3)) {
+		t.Error("it made an authority that the cluster does not trust")
+	}
+}
