@@ -43,7 +43,7 @@ func (c *Cluster) Part(name string) (Part, error) {
 // the host in their address. Loopback says nothing: there a whole cluster shares one machine.
 func (part Part) Takes(p *Process) bool {
 	if p.Site != part.Site.ID || p.Role == Node {
-		return slices.Contains(part.Nodes, p)
+		return slices.ContainsFunc(part.Nodes, func(n *Process) bool { return n.Name == p.Name })
 	}
 	host := hostName(p.Addr)
 	if ip, _ := netip.ParseAddr(host); part.WholeSite || ip.IsLoopback() || host == localDomain {

@@ -167,6 +167,9 @@ func (c *Client) NodeState(ctx context.Context, node string) (*protocol.NodeStat
 
 // Drain starts or ends moving every slot off some nodes and racks. It gives the nodes' names.
 func (c *Client) Drain(ctx context.Context, names []string, drain bool) (nodes []string, _ error) {
+	if err := c.catchUp(ctx); err != nil {
+		return nil, err
+	}
 	var ids []topology.NodeID
 	for _, name := range names {
 		part, err := c.Cluster().Part(name)

@@ -11,7 +11,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
-	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 // WithCatalog runs f, which must be safe to repeat, from each site in turn until the catalog answers.
@@ -38,16 +37,18 @@ func (c *Client) catalogFrom(site topology.SiteID, f func(*catalog.Catalog) erro
 	return f(catalog.New(groups))
 }
 
-// WithMetadata runs f once, from the first site that reaches the cluster map.
+// WithMetadata runs f once, on the latest topology, from the first site that reaches the cluster map.
 func (c *Client) WithMetadata(ctx context.Context, f func(recovery.Cluster) error) error {
+	if err := c.catchUp(ctx); err != nil {
+		return err
+	}
 	var failure error
 	err := c.withMap(ctx, func(site topology.SiteID, etcd *clientv3.Client) error {
 		if _, err := clustermap.Load(ctx, etcd); err != nil {
 			return err
 		}
 		failure = c.catalogFrom(site, func(objects *catalog.Catalog) error {
-			via := func(site topology.SiteID) *wire.Client { return c.clients[site] }
-			return f(recovery.Cluster{File: c.Cluster(), Map: etcd, Catalog: objects, Via: via})
+			return f(recovery.Cluster{File: c.Cluster(), Map: etcd, Catalog: objects, Via: c.via, Latest: c.askAround})
 		})
 		return nil
 	})

@@ -15,7 +15,7 @@ const readUpTo = 1 << 30
 
 // Explain describes the current version of an object, as the nodes have it.
 func (c *Client) Explain(ctx context.Context, bucket, key string) (explained *explain.Object, err error) {
-	facts := explain.Facts{Cluster: c.Cluster()}
+	var facts explain.Facts
 	if facts.Status, err = c.Status(ctx, true); err != nil {
 		return nil, err
 	}
@@ -37,7 +37,7 @@ func (c *Client) Explain(ctx context.Context, bucket, key string) (explained *ex
 		if err != nil {
 			return err
 		}
-		facts.Volumes = checker.Map.Snapshot().Volumes
+		facts.Cluster, facts.Volumes = c.Cluster(), checker.Map.Snapshot().Volumes
 		for _, f := range found {
 			if f.Version != o.Version {
 				return errors.New("the object was replaced meanwhile; run this again")

@@ -61,6 +61,7 @@ type Logged struct {
 
 // SearchLogs asks every gateway. A command comes once, with the time of its start and its result.
 func (c *Client) SearchLogs(ctx context.Context, q logbook.Query) (*Logged, error) {
+	_, _ = c.askAround(ctx) // or a gateway that was added would not even count as silent
 	ctx, cancel := context.WithTimeout(ctx, searchLimit)
 	defer cancel()
 	asked, commands := q, slices.Contains(q.Kinds, logbook.Commands)

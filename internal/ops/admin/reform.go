@@ -20,6 +20,9 @@ const serveLimit = 15 * time.Minute
 // Reform re-forms those of the named etcd groups that have lost their majority, or with no names of all groups. It returns
 // once they answer, with the member that each was re-formed from. They are fenced until a restore has run.
 func (c *Client) Reform(ctx context.Context, names []string) (from map[string]string, _ error) {
+	if _, err := c.askAround(ctx); err != nil {
+		return nil, err
+	}
 	groups := slices.DeleteFunc(slices.Clone(c.Cluster().Groups), func(g *topology.Group) bool {
 		return len(g.Members) == 0 || len(names) > 0 && !slices.Contains(names, g.Name)
 	})

@@ -37,6 +37,8 @@ type Cluster struct {
 	Map     *clientv3.Client
 	Catalog *catalog.Catalog
 	Via     func(topology.SiteID) *wire.Client
+	// Latest asks the healers and the nodes for a later topology than File. Only a restore needs it.
+	Latest func(context.Context) (*topology.Cluster, error)
 }
 
 // clock goes by the gateways' clocks if enough of them run, and otherwise by this machine's.

@@ -70,7 +70,11 @@ type restore struct {
 }
 
 // Restore rebuilds whichever of the cluster map and the catalog's groups are empty or behind the nodes.
-func Restore(ctx context.Context, c Cluster, o Options) (*Report, error) {
+func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
+	// Not even a map that seems sound is believed: what lies on nodes that are not asked would seem gone.
+	if c.File, err = c.Latest(ctx); err != nil {
+		return nil, err
+	}
 	c.Catalog = c.Catalog.WithClock(c.clock(ctx))
 	r := &restore{Cluster: c, Options: o}
 	if o.Backup != "" {

@@ -80,6 +80,24 @@ func Testimonies(ctx context.Context, sites []*topology.Site, via func(topology.
 	return said
 }
 
+// Editions gives the nodes' editions that are later than the cluster's own, unchecked, and says how many nodes answered.
+func Editions(ctx context.Context, cluster *topology.Cluster, via func(topology.SiteID) *wire.Client) (later []topology.Edition, answered int) {
+	var mu sync.Mutex
+	each(ctx, cluster.Sites, func(ctx context.Context, n *topology.Process) {
+		e, err := protocol.Latest.Call(ctx, via(n.Site), wire.Control, n, &cluster.Edition.EditionID)
+		if err != nil {
+			return
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		answered++
+		if e.Version != 0 && !slices.ContainsFunc(later, e.Same) {
+			later = append(later, *e)
+		}
+	})
+	return later, answered
+}
+
 // Ask is the fence.Ask of a running process.
 func Ask(client *wire.Client) fence.Ask {
 	return func(ctx context.Context, n *topology.Process, g lineage.Group, old, later lineage.Token) (*lineage.Testimony, error) {

@@ -58,6 +58,7 @@ var doors = []door{
 	opensFor(SealAll, admin),
 	opensFor(PollNode, healer, admin),
 	opensFor(Census, healer, farHealer, admin),
+	opensFor(Latest, admin),
 	opensFor(Spread, gateway),
 	opensFor(Spend, gateway),
 	opensFor(Sum, gateway, node, admin),

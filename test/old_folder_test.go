@@ -3,23 +3,26 @@ package test
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // The operator's pki folder is from before the cluster grew, as is one that was put away beside a backup. The healers and
 // the map both have the later topology. A restore must use that, or refuse: it may not take the new nodes' data for gone.
 func TestARestoreFromAnOldPKIFolderLosesNothing(t *testing.T) {
-	bug.Known(t, "restore_stale_topology")
 	t.Parallel()
 	for name, lose := range map[string]func(*labtest.Cluster, *recovery.Options){
 		"a sound group": func(_ *labtest.Cluster, o *recovery.Options) { o.Backup, o.Merge = "", []string{"catalog1"} },
 		"erased groups": func(c *labtest.Cluster, _ *recovery.Options) { eraseMembers(c, "") },
+		"erased groups, and only the nodes know": func(c *labtest.Cluster, _ *recovery.Options) {
+			c.Lab("kill", gatewaysAndHealers(c)...)
+			eraseMembers(c, "")
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			labtest.Simulate(t, "--nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --profile mbr", func(t *testing.T, c *labtest.Cluster) {
@@ -51,6 +54,10 @@ func TestARestoreFromAnOldPKIFolderLosesNothing(t *testing.T) {
 						return err
 					}))
 				}
+				if strings.Contains(name, "only the nodes") {
+					c.Lab("start", gatewaysAndHealers(c)...)
+					c.Healed()
+				}
 				var lost []load.Object
 				var example error
 				for _, o := range c.Stored {
@@ -64,4 +71,25 @@ func TestARestoreFromAnOldPKIFolderLosesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Any change was applied from another machine, so this operator's pki folder is one version behind. With a site in
+// maintenance already, no further node can be spared, whichever folder the command starts from.
+func TestMaintenanceFromAnOldPKIFolderStillRefuses(t *testing.T) {
+	labtest.Simulate(t, "--nodes-per-site 6 --racks-per-site 1 --fragments-per-site 4 --profile mbr --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(10e6, labtest.Mixed)
+		openOld := copyOperatorsFolder(t, c)
+		c.Lab("add-node", "c")
+		c.Await("all run the new topology", allRun(2))
+		c.Healed()
+		c.Run("maintenance", "a", "--for", "1h")
+
+		const rack = "b/b-rack1" // all of its site's nodes
+		if _, err := c.Try("maintenance", rack, "--for", "1h"); err == nil {
+			t.Fatal("from the current folder, it is allowed")
+		}
+		if v, err := openOld().Maintain(t.Context(), rack, time.Hour); err == nil && v.Safe {
+			t.Errorf("from the older folder, two sites' nodes may be stopped at once: margin %d, writes on %d sites, nodes %v", v.Margin, v.WriteSites, v.Nodes)
+		}
+	})
 }
