@@ -1,154 +1,17 @@
 package test
 
 import (
-	"bytes"
-	"crypto/subtle"
-	"encoding/binary"
 	"fmt"
-	"hash/crc32"
-	"io"
 	"net/http"
 	"testing"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/rpc/protocol"
-	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/internal/testbed/bug"
-	"github.com/regrow-archive/regrow/test/labtest"
 )
-
-// forgedAt is the first byte of an object that the hostile node changes.
-const forgedAt = 100
-
-// A read may fail, or be broken off. It must not succeed with other bytes.
-func TestAHostileNodeChangesNoWholeObjectThatIsRead(t *testing.T) {
-	bug.Known(t, "hostile_node_wrong_bytes")
-	readPastAHostileNode(t, nil, func(o load.Object) (offset, length int64) { return 0, o.Size })
-}
 
 func TestAHostileNodeChangesNoRangeThatIsRead(t *testing.T) {
 	bug.Known(t, "hostile_node_wrong_bytes")
 	const first, last = forgedAt - 50, forgedAt + 50
 	header := http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", first, last)}}
 	readPastAHostileNode(t, header, func(load.Object) (offset, length int64) { return first, last - first + 1 })
-}
-
-func readPastAHostileNode(t *testing.T, header http.Header, span func(load.Object) (offset, length int64)) {
-	labtest.Simulate(t, tinySites, func(t *testing.T, c *labtest.Cluster) {
-		ctx := t.Context()
-		c.Stored = []load.Object{{Key: "small", Seed: 1, Size: 2000}, {Key: "coded", Seed: 2, Size: 3e6}, {Key: "in parts", Seed: 3, Size: 6e6}}
-		for _, o := range c.Stored {
-			if o.Key == "in parts" {
-				u, err := c.Clients[0].StartUpload(ctx, o)
-				c.Must(err)
-				c.Must(u.SendParts(ctx, 5<<20))
-				c.Must(u.Complete(ctx))
-			} else {
-				c.Must(c.Clients[0].Put(ctx, o))
-			}
-		}
-		for _, o := range c.Stored {
-			hostile, others := forgeOwnFragment(t, c, o)
-			offset, length := span(o)
-			wrong := 0
-			for _, node := range others { // so that its site's gateway has no other copy near
-				c.Lab("kill", node)
-			}
-			for _, client := range c.Clients {
-				answer, err := client.Do(ctx, load.Request{Method: http.MethodGet, Key: o.Key, Header: header})
-				if err != nil {
-					continue
-				}
-				body, err := io.ReadAll(answer.Body)
-				answer.Body.Close()
-				if err == nil && o.Verify(bytes.NewReader(body), offset, length) != nil {
-					wrong++
-				}
-			}
-			for _, node := range others {
-				c.Lab("start", node)
-			}
-			if wrong > 0 {
-				t.Errorf("%s: %s has changed its own fragment, and %d of %d gateways gave other bytes as a success", o.Key, hostile, wrong, len(c.Clients))
-			}
-			c.Lab("destroy", hostile)
-			c.Lab("start", hostile)
-			c.Eventually("the object is read without the forgery", func() error { return c.Clients.GetAll(ctx, []load.Object{o}, labtest.Batch).Err() })
-			c.Healed()
-		}
-	})
-}
-
-// forgeOwnFragment has the first node that holds an object's bytes at forgedAt change five of them. The change leaves a CRC-32C as it
-// was, whatever its seed. Other nodes of that site that hold the same bytes are returned too. The certificates only stand in for the
-// node's access to its files.
-func forgeOwnFragment(t *testing.T, c *labtest.Cluster, o load.Object) (hostile string, others []string) {
-	etcd := dialAs(c, "admin", 1)
-	defer etcd.Close()
-	ctx := t.Context()
-	record, err := catalog.New([]*clientv3.Client{etcd}).Lookup(ctx, labtest.Bucket, o.Key)
-	c.Must(err)
-	e := record.Extents[0]
-	v := c.Map().Volumes[e.Volume]
-	plain, err := io.ReadAll(o.Reader(forgedAt, 16))
-	c.Must(err)
-	neutral := binary.LittleEndian.AppendUint32([]byte{1}, crc32.MakeTable(crc32.Castagnoli)[1])
-
-	_, file := stolen(c, "admin")
-	as := func(name string, site topology.SiteID) *wire.Client {
-		identity, _ := stolen(c, name)
-		client := wire.NewClient(func() *topology.Cluster { return file }, site, identity)
-		t.Cleanup(client.Close)
-		return client
-	}
-	for p := range v.Everywhere().All() {
-		node := file.Node(v.Nodes[p])
-		if hostile != "" && node.Site != file.Process(hostile).Site {
-			break
-		}
-		copying, err := v.Code().PlanRepair(code.SetOf(p), code.Situation{Site: v.Code().Site(p)})
-		c.Must(err)
-		whole := &protocol.HelpRequest{Batch: protocol.Batch{
-			Volume: v.ID, Parts: v.Code().Parts(), Manifests: true,
-			Cuts: []protocol.Cut{{Stripe: e.Stripe, PartSize: e.PartSize, Length: e.PartSize}},
-		}}
-		whole.Helper, err = copying.Sources[0].Helpers[0].MarshalBinary()
-		c.Must(err)
-		pieces, err := protocol.Help.Call(ctx, as("admin", node.Site), wire.Bulk, node, whole)
-		c.Must(err)
-		fragment := pieces.Bytes()
-		at := bytes.Index(fragment, plain)
-		if at < 0 {
-			continue
-		}
-		if hostile != "" {
-			others = append(others, node.Name)
-			continue
-		}
-		hostile = node.Name
-		subtle.XORBytes(fragment[at:], fragment[at:], neutral)
-		m, err := stripe.ParseManifest(pieces.Manifests[0])
-		c.Must(err)
-		m.Digests[p] = stripe.DigestOf(fragment)
-
-		site := file.Sites[node.Site]
-		_, err = protocol.Free.Call(ctx, as(site.Healers[0].Name, site.ID), wire.Bulk, node, &protocol.FreeRequest{Slot: v.Slot(p), Stripes: []stripe.ID{e.Stripe}})
-		c.Must(err)
-		q := &protocol.WriteRequest{Slot: v.Slot(p), Epoch: v.Epoch, Manifest: m.Marshal()}
-		q.Chunks = [][]byte{fragment}
-		outcome, err := protocol.Write.Call(ctx, as(site.Gateways[0].Name, site.ID), wire.Bulk, node, q)
-		if err != nil || *outcome != protocol.Durable {
-			t.Fatalf("the forged fragment was not stored: %v, %v", outcome, err)
-		}
-	}
-	if hostile == "" {
-		t.Fatalf("no fragment has the plain bytes of %s", o.Key)
-	}
-	return hostile, others
 }

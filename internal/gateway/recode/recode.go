@@ -5,6 +5,9 @@
 // still has that write. So a client's overwrite or delete always wins, and two recoders, or one that
 // dies, can only waste a copy. Whichever stripes lose are released, and freed like any others.
 //
+// A copy is finished only if its bytes match the catalog's hash, or one node could have its forgery replace every good
+// fragment. A multipart object whose record has no hash for each part is first read whole.
+//
 // A copy's label names the write that it stands for, so that a restore does not take it for a new
 // version. The parts of an unfinished upload are left until it is completed.
 //
@@ -139,17 +142,25 @@ func (r *Recoder) copyAll(ctx context.Context, entries []catalog.Entry) {
 	size := int64(r.Memory / memoryPerByte)
 	room := semaphore.NewWeighted(size)
 	for _, e := range entries {
-		for _, w := range e.Writes() {
+		writes, largest := e.Writes(), int64(0) // any of its copies may be the one that reads them all
+		for _, w := range writes {
+			largest = max(largest, w.Size())
+		}
+		sums := &partSums{turn: make(chan struct{}, 1)}
+		for _, w := range writes {
 			if !r.narrow(w.Extents) {
 				continue
 			}
-			weight := min(max(w.Size(), size/copiesAtOnce), mostWeight, size)
+			weight := min(max(largest, size/copiesAtOnce), mostWeight, size)
+			if w.Part == catalog.TracePart {
+				weight = min(max(w.Size(), size/copiesAtOnce), size)
+			}
 			if room.Acquire(ctx, weight) != nil {
 				return
 			}
 			wg.Go(func() {
 				defer room.Release(weight)
-				switch err := r.recode(ctx, e, w); {
+				switch err := r.recode(ctx, e, w, sums); {
 				case err == nil:
 					r.copied.Add(w.Size())
 				case !errors.Is(err, catalog.ErrPrecondition) && ctx.Err() == nil:
@@ -166,8 +177,8 @@ func (r *Recoder) narrow(extents []stripe.Extent) bool {
 }
 
 // recode copies one write, and puts the copy in its place.
-func (r *Recoder) recode(ctx context.Context, e catalog.Entry, w catalog.Write) error {
-	body, err := r.Archive.Read(ctx, w.Extents, 0, w.Size())
+func (r *Recoder) recode(ctx context.Context, e catalog.Entry, w catalog.Write, sums *partSums) error {
+	body, err := r.open(ctx, e, w, sums)
 	if err != nil {
 		return err
 	}

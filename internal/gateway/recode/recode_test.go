@@ -3,6 +3,7 @@ package recode
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
@@ -78,6 +79,9 @@ func (w *world) store(text string, volumes ...volume.ID) (extents []stripe.Exten
 
 func (w *world) Write(_ context.Context, _ stripe.Group, l stripe.Label, body io.Reader, _ int64) ([]stripe.Extent, error) {
 	data, err := io.ReadAll(body)
+	if err != nil {
+		return nil, err
+	}
 	extents := w.store(string(data), w.target)
 	w.mu.Lock()
 	during := w.during
@@ -86,7 +90,7 @@ func (w *world) Write(_ context.Context, _ stripe.Group, l stripe.Label, body io
 	if during != nil {
 		during()
 	}
-	return extents, err
+	return extents, nil
 }
 
 func (w *world) Read(_ context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error) {
@@ -104,7 +108,7 @@ func (w *world) Read(_ context.Context, extents []stripe.Extent, offset, length 
 
 func (w *world) put(key, text string, volumes ...volume.ID) error {
 	return w.Commit(w.Context(), bucket, &catalog.Object{
-		Key: key, Size: int64(len(text)), MD5: [16]byte{1}, Extents: w.store(text, volumes...),
+		Key: key, Size: int64(len(text)), MD5: md5.Sum([]byte(text)), Extents: w.store(text, volumes...),
 		Headers: catalog.Headers{ContentType: "image/tiff"}, Checksum: catalog.Checksum{Algorithm: "CRC32", Value: []byte{2}},
 	}, catalog.Condition{})
 }
@@ -113,12 +117,18 @@ func (w *world) put(key, text string, volumes ...volume.ID) error {
 func (w *world) upload(key, text string, volumes ...volume.ID) {
 	u := &catalog.Upload{Bucket: bucket, Key: key}
 	w.must(w.CreateUpload(w.Context(), u))
-	parts := make([]catalog.Part, len(volumes))
+	parts, sum := make([]catalog.Part, len(volumes)), md5.Sum([]byte(text))
 	for i, v := range volumes {
-		parts[i] = catalog.Part{Number: 2*i + 1, Size: int64(len(text)), Extents: w.store(text, v)}
+		parts[i] = catalog.Part{Number: 2*i + 1, Size: int64(len(text)), MD5: sum, Extents: w.store(text, v)}
 		w.must(w.PutPart(w.Context(), u, &parts[i]))
 	}
-	w.must(w.Complete(w.Context(), u, parts, &catalog.Object{Trace: w.store("trace", three)}, catalog.Condition{}))
+	o := &catalog.Object{Key: key, MD5: md5.Sum(bytes.Repeat(sum[:], len(parts)))}
+	w.must(w.Complete(w.Context(), u, parts, w.traced(o, parts), catalog.Condition{}))
+}
+
+func (w *world) traced(o *catalog.Object, parts []catalog.Part) *catalog.Object {
+	o.Trace = w.store(string(catalog.EncodeTrace(o, parts)), three)
+	return o
 }
 
 func (w *world) Load(_ context.Context, s Shard) ([]byte, error) {
@@ -194,7 +204,7 @@ var long = strings.Repeat("0123456789", 60)
 func TestOnlyTheStripesChange(t *testing.T) {
 	w := newWorld(t, true)
 	w.must(errors.Join(w.put("narrow", "ab", three), w.put("mixed", "abcdefghij", four, three), w.put("wide", "ab", four)))
-	w.must(w.Commit(t.Context(), bucket, &catalog.Object{Key: "empty", Trace: w.store("t", three)}, catalog.Condition{}))
+	w.must(w.Commit(t.Context(), bucket, w.traced(&catalog.Object{Key: "empty"}, nil), catalog.Condition{}))
 	w.upload("multipart", "abcdef", three, four, three)
 	w.upload("paged", long, four, three, three)
 	before := w.entries()
@@ -353,4 +363,33 @@ func TestItWaitsUntilEverySiteHasBeenInForAWhile(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 	})
+}
+
+func TestForgedBytesAreNotCopied(t *testing.T) {
+	for kind, text := range map[string]string{"whole": "abcdef", "multipart": "abcdef", "paged": long, "trace": "abcdef"} {
+		t.Run(kind, func(t *testing.T) {
+			w, want := newWorld(t, true), text
+			if kind == "whole" {
+				w.must(w.put("k", text, three))
+			} else {
+				w.upload("k", text, four, three, three)
+				want = strings.Repeat(text, 3)
+			}
+			writes := w.entries()[0].Writes()
+			victim := writes[min(1, len(writes)-1)]
+			if kind == "trace" {
+				victim = writes[len(writes)-1]
+			}
+			forge := func() { w.stripes[victim.Extents[1].Stripe][0] ^= 1 }
+			forge()
+			if w.pass() == 0 || !slices.Contains(w.entries()[0].Extents(), victim.Extents[1]) {
+				t.Fatal("the forgery has replaced the write")
+			}
+			forge()
+			if w.pass() > 0 || w.recoder().narrow(w.entries()[0].Extents()) {
+				t.Error("the true bytes were not recoded")
+			}
+			w.holds("k", want)
+		})
+	}
 }

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"io"
 	"net/http"
 	"testing"
 )
@@ -99,4 +100,36 @@ func TestACopyOntoItselfStartsAgainFromTheNewVersion(t *testing.T) {
 
 	f.meanwhile(1+maxRereads, func() *http.Request { return f.request("PUT", "/k", random(10)) })
 	self(503)
+}
+
+func TestAWholeObjectWithOtherBytesIsNeitherReadNorCopied(t *testing.T) {
+	f := start(t)
+	f.want(200, "PUT", "/small", random(10))
+	f.want(200, "PUT", "/large", random(3*pieceBytes))
+	u := f.createUpload("parts", "", "")
+	u.put(2, random(minPartBytes))
+	u.put(5, random(minPartBytes+1))
+	u.put(6, nil)
+	f.must(second(u.complete()))
+	part := "/copy?partNumber=1&uploadId=" + f.createUpload("copy", "", "").id
+	for _, key := range []string{"/small", "/large", "/parts"} {
+		f.archive.onRead.Store(nil)
+		f.want(200, "PUT", "/sound", nil, "X-Amz-Copy-Source", bucket+key)
+		f.holds(key, f.want(200, "GET", "/sound", nil).body)
+
+		f.archive.onRead.Store(new(func(r io.Reader) (io.Reader, error) {
+			data, err := io.ReadAll(r)
+			data[0] ^= 1
+			return bytes.NewReader(data), err
+		}))
+		f.want(503, "PUT", "/copy", nil, "X-Amz-Copy-Source", bucket+key)
+		f.want(503, "PUT", part, nil, "X-Amz-Copy-Source", bucket+key)
+		f.want(404, "HEAD", "/copy", nil)
+		if answer, err := f.Options().HTTPClient.Do(f.request("GET", key, nil)); err == nil {
+			if _, err := io.ReadAll(answer.Body); err == nil {
+				t.Errorf("%s was read to its end", key)
+			}
+			answer.Body.Close()
+		}
+	}
 }

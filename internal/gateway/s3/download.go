@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -26,18 +27,23 @@ type download struct {
 	bucket string
 	object *catalog.Object
 	rest   span
-	whole  *reading // of all the rest; nil once given back
-	seated bool     // among the slow clients that keep theirs
+	whole  *reading        // of all the rest; nil once given back
+	seated bool            // among the slow clients that keep theirs
+	digest *catalog.Digest // nil unless all of the object is wanted
 
 	lapSent   int
 	lapWaited time.Duration
 }
 
 func (s *server) download(ctx context.Context, bucket string, r *reading) *download {
-	return &download{server: s, ctx: ctx, bucket: bucket, object: r.object, rest: r.span, whole: r}
+	d := &download{server: s, ctx: ctx, bucket: bucket, object: r.object, rest: r.span, whole: r}
+	if r.span.length == r.object.Size {
+		d.digest = catalog.NewDigest(r.object)
+	}
+	return d
 }
 
-// Read fills p, or gives all that is left.
+// Read fills p, or gives all that is left. The last bytes of a whole object are kept back unless it has the catalog's hash.
 func (d *download) Read(p []byte) (n int, err error) {
 	if d.rest.length == 0 {
 		return 0, io.EOF
@@ -46,6 +52,15 @@ func (d *download) Read(p []byte) (n int, err error) {
 	n, err = d.fill(p)
 	for moves := 0; err != nil && moves < maxRereads && d.follow(); moves++ {
 		n, err = d.fill(p)
+	}
+	if err == nil && d.digest != nil {
+		d.digest.Write(p)
+		if int64(n) == d.rest.length {
+			_, err = d.digest.Check()
+		}
+	}
+	if errors.Is(err, catalog.ErrWrongBytes) {
+		n = 0
 	}
 	if err != nil {
 		d.server.complain("GetObject", d.bucket, d.object.Key, err)

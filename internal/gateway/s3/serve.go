@@ -9,6 +9,7 @@
 //   - A request to a host that we do not know is refused, since its bucket may be in the host or in the path.
 //   - A body reaches io.EOF only if it is complete and matches every checksum that came with it.
 //   - No byte of an object is sent before a linearizable lookup has confirmed its version, unless it can never change.
+//   - A whole object is neither sent to its end nor copied unless its bytes have the MD5 that the catalog has.
 //   - A read that fails after its first byte breaks the connection.
 //   - A request is admitted or refused before it reads its body or takes memory, and ends when its client has gone.
 //   - Every request is recorded before its answer starts, and never with its query, which may hold a signature.
