@@ -8,3 +8,4 @@
 - **Test:** `TestAPartThatIsSentAgainUnchangedDoesNotFailTheCompletion` and `TestAPartThatChangesDuringTheCompletionFailsIt` in
   internal/gateway/s3/multipart_test.go.
 - **Cost:** None.
+- **Tried to break it:** A second engineer, who wrote none of it, read it against the known wrong fixes, and found nothing.

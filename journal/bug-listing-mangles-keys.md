@@ -8,3 +8,4 @@
   key, leave such a key out. A delimiter that is not UTF-8 needs the encoding.
 - **Test:** `TestAListingWithoutAnEncodingGivesTheTrueKeysOrFails` and `TestNoAnswerGivesAKeyAnotherName` in internal/gateway/s3/list_test.go.
 - **Cost:** A strict parser fails on a page that has such a key, until it asks for `encoding-type=url`.
+- **Tried to break it:** A second engineer, who wrote none of it, read every answer that carries a key. None gives another name, or a marker that skips.

@@ -10,6 +10,8 @@
 - **Test:** `TestAPutThatOutlastsAMergeIsAcknowledgedOnlyWithAllItsFragments` in test/midmerge_test.go, which now stops the healers during the merge so that
   the order does not depend on a stall; `TestACommitDoesNotTakeARestoresRecordForItsOwn` in internal/meta/catalog/change_test.go.
 - **Cost:** One more read after a commit whose answer was lost. If that read fails too, the client gets 503 for a write that took effect.
+- **Tried to break it:** A second engineer, who wrote none of it, read every path: lost answers, a bundled reference, a version set aside, recoding, a compacted
+  revision. No false success, and no live version logged.
 
 Changed test: the two cluster tests relied on a stall that was itself a bug. Their demands are the same. Without the fix they fail in about one run of three, since a healer
 that starts may bundle the restore's reference before the commit meets it. The catalog's test forces each order.

@@ -8,5 +8,7 @@
 - **Test:** `TestAPutThatOutlastsAMergeIsNotRefusedAsInvalid` in test/midmerge_test.go; `TestACommitDoesNotTakeARestoresRecordForItsOwn` in
   internal/meta/catalog/change_test.go.
 - **Cost:** None.
+- **Tried to break it:** A second engineer, who wrote none of it, read every path: lost answers, a bundled reference, a version set aside, recoding, a compacted
+  revision. No false success, and no live version logged.
 
 Changed test: `TestBadExtentsAreRefused` expected `ErrInvalid` for extents that are offered twice. It now expects this error, and also checks that the record is untouched.

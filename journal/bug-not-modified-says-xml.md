@@ -7,3 +7,4 @@
 - **Fix:** It has no content type, and has the object's `Cache-Control` and `Expires`.
 - **Test:** `TestNotModifiedMisdescribesNoObject` and `TestNotModifiedSaysHowLongToKeepTheObject` in internal/gateway/s3/header_test.go.
 - **Cost:** None.
+- **Tried to break it:** A second engineer, who wrote none of it, read it against the known wrong fixes, and found nothing.

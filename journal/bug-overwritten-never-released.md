@@ -10,3 +10,5 @@
 - **Test:** `TestAVersionIsReleasedThoughTheAnswerToItsOverwriteWasLost` and `TestWhatAChangeReplacedIsReleasedHoweverLateItIsKnown` in
   internal/meta/catalog/change_test.go.
 - **Cost:** One more read and one more write after a lost answer. A gateway keeps up to 1,024 such changes for each group; the audit finds the rest.
+- **Tried to break it:** A second engineer, who wrote none of it, read every path: lost answers, a bundled reference, a version set aside, recoding, a compacted
+  revision. No false success, and no live version logged.

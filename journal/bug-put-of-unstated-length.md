@@ -9,3 +9,5 @@
   for an empty body too.
 - **Test:** `TestAPutIsStoredAsItWasMeantOrRefused` and `TestAPartMustStateItsLengthToo` in internal/gateway/s3/body_test.go.
 - **Cost:** An empty object needs `Content-Length: 0`, as with S3.
+- **Tried to break it:** A second engineer, who wrote none of it, tried streaming headers with no body, a trailer with no decoded length, and empty objects and
+  parts. Each was refused or stored as meant.

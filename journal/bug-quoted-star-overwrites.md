@@ -10,3 +10,5 @@
   a list is. An empty `If-Match` on a change gets 412. CopyObject and UploadPartCopy verify a checksum that comes with them.
 - **Test:** `TestAQuotedStarProtectsAKeyAsAPlainOneDoes` and the three after it in internal/gateway/s3/header_test.go.
 - **Cost:** None.
+- **Tried to break it:** A second engineer, who wrote none of it, sent seven headers twice, odd stars and empty tags. A header repeated with the same value was
+  newly refused, which is mended.

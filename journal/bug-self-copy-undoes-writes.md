@@ -9,3 +9,5 @@
   `SlowDown`.
 - **Test:** `TestACopyOntoItselfUndoesNoOtherChange` and `TestACopyOntoItselfStartsAgainFromTheNewVersion` in internal/gateway/s3/copy_test.go.
 - **Cost:** Such a copy is made again for each change that overtakes it.
+- **Tried to break it:** A second engineer, who wrote none of it, raced three such copies against an overwrite or a delete, 120 times at different offsets.
+  Nothing was undone.

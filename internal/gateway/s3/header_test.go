@@ -43,6 +43,9 @@ func TestEveryLineOfAHeaderCounts(t *testing.T) {
 			t.Errorf("a PUT with %q got %s", h, r.Status)
 		}
 	}
+	if r := twice("PUT", nil, "If-None-Match", "*", "*"); r.StatusCode != 412 {
+		t.Errorf("a PUT with one condition, said twice, got %s", r.Status)
+	}
 	f.want(412, "PUT", "/k", nil, "If-Match", "")
 	f.want(412, "PUT", "/k", nil, "If-None-Match", `W/"*"`)
 	f.holds("/k", []byte("first"))

@@ -218,6 +218,9 @@ func (r *request) joinLines() {
 	}
 	for name, values := range lines {
 		if len(values) > 1 {
+			if !strings.HasPrefix(name, "x-amz-meta-") {
+				values = slices.Compact(values) // a proxy may repeat what the client has said
+			}
 			h.Del(name)
 			h.Set(name, strings.Join(values, ","))
 		}
