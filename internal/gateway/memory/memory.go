@@ -1,7 +1,10 @@
 // Package memory divides a gateway's memory among its uses.
 //
 // Each use has a share of its own, so that none can starve another, and no two gateways can wait for each other
-// in a circle. A share is a limit: nothing is allocated before it is needed. Together they come to three quarters
+// in a circle. A request that needs several waits for them in one order, and holds no later one meanwhile: XML, then
+// uploads, then downloads, then coded stripes. So no requests can wait for each other in a circle either.
+//
+// A share is a limit: nothing is allocated before it is needed. Together they come to three quarters
 // of the setting. The rest is for connections, the rounding of buffers' sizes and the garbage collector.
 package memory
 
@@ -20,6 +23,8 @@ type Shares struct {
 	Coded        int // stripes whose fragments are being stored
 	SmallCoded   int // the same for small stripes
 	Received     int // other gateways' fragments for this site's nodes, with their local parities
+
+	XMLText, XMLParsed int // requests' documents as they arrive, and what is made of them
 
 	Downloads      int // up to 16 MiB at a time for each client
 	LargeDownloads int // more than that, and reading ahead
@@ -43,7 +48,7 @@ func Of(c *topology.Cluster) Shares {
 	weights := map[*int]int{
 		&s.Uploads: 12, &s.LargeUploads: 18, &s.SmallUploads: 1, &s.Packs: 12, &s.Coded: 20, &s.SmallCoded: 4, &s.Received: 20,
 		&s.Downloads: 12, &s.SmallDownloads: 2, &s.LargeDownloads: 20, &s.PeerSmall: 2, &s.PeerLarge: 4,
-		&s.Sums: 4, &s.Answers: 8,
+		&s.XMLText: 1, &s.XMLParsed: 2, &s.Sums: 4, &s.Answers: 8,
 		&s.RepairSums: 4, &s.RepairAnswers: 2, &s.RecentPieces: 2, &s.Recoding: 8, &s.RecodeSums: 2,
 	}
 	all := 0

@@ -20,6 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
@@ -63,13 +64,14 @@ type Config struct {
 // Archive writes and reads through one gateway.
 type Archive struct {
 	Config
-	gatherer                *gather.Gatherer
-	packer                  *packer
-	cache                   *cache // nil if there is none
-	uploads, largeUploads   *buffer.Budget
-	coded, smallCoded       *buffer.Budget
-	reads, largeReads       *buffer.Budget
-	smallWrites, smallReads *buffer.Budget
+	gatherer             *gather.Gatherer
+	packer               *packer
+	cache                *cache           // nil if there is none
+	uploads, smallWrites *admission.Share // which clients fill at their own pace
+	largeUploads         *buffer.Budget
+	coded, smallCoded    *buffer.Budget
+	reads, largeReads    *buffer.Budget
+	smallReads           *buffer.Budget
 	// Reads for other gateways do not share the clients' budgets, or two busy gateways would wait for each other.
 	smallPeerReads, largePeerReads *buffer.Budget
 	impatience                     health.Budget
@@ -92,10 +94,10 @@ func New(c Config) *Archive {
 	m := memory.Of(c.Cluster())
 	a := &Archive{
 		Config: c, gatherer: c.Sites.Gatherer(),
-		uploads: buffer.NewBudget(m.Uploads), largeUploads: buffer.NewBudget(m.LargeUploads),
+		uploads: admission.NewShare(m.Uploads), largeUploads: buffer.NewBudget(m.LargeUploads),
 		coded: buffer.NewBudget(m.Coded), smallCoded: buffer.NewBudget(m.SmallCoded),
 		reads: buffer.NewBudget(m.Downloads), largeReads: buffer.NewBudget(m.LargeDownloads),
-		smallWrites: buffer.NewBudget(m.SmallUploads), smallReads: buffer.NewBudget(m.SmallDownloads),
+		smallWrites: admission.NewShare(m.SmallUploads), smallReads: buffer.NewBudget(m.SmallDownloads),
 		smallPeerReads: buffer.NewBudget(m.PeerSmall), largePeerReads: buffer.NewBudget(m.PeerLarge),
 		rotation: rand.N(1 << 20), // or gateways behind one load balancer would all write to the same volume at once
 	}

@@ -20,7 +20,7 @@ import (
 func (a *Archive) writePart(
 	ctx context.Context, group stripe.Group, label stripe.Label, in *source, size int,
 ) ([]stripe.Extent, error) {
-	release, err := a.uploads.Take(ctx, label.Room()+size)
+	release, err := in.reserve(ctx, a.uploads, label.Room()+size)
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func (r *filledRun) free() {
 
 // readRun reads a run of either length, or less at the body's end.
 func (a *Archive) readRun(ctx context.Context, in *source, room, short, long int) (*filledRun, error) {
-	release, err := a.uploads.Take(ctx, room+short)
+	release, err := in.reserve(ctx, a.uploads, room+short)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
@@ -24,7 +25,7 @@ func TestAnImageIsOneStripeWhileThereIsMemory(t *testing.T) {
 		{stripe.MaxRun + 1, stripe.MaxRun + 1, 1 << 30, 2},
 		{longestInLongRuns + 1, longestInLongRuns + 1, 1 << 30, 9},
 	} {
-		a := &Archive{uploads: buffer.NewBudget(ShortRun), largeUploads: buffer.NewBudget(c.spare)}
+		a := &Archive{uploads: admission.NewShare(ShortRun), largeUploads: buffer.NewBudget(c.spare)}
 		in, done, runs := &source{body: bytes.NewReader(data[:c.size])}, 0, 0
 		for last := false; !last; runs++ {
 			short, long := runLengths(int64(c.stated), int64(done), longestRun(&topology.Cluster{Profile: "local", PerSite: 10}))

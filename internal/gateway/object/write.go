@@ -11,6 +11,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
@@ -54,7 +55,7 @@ func (a *Archive) Write(
 func (a *Archive) writeSmall(
 	ctx context.Context, group stripe.Group, label stripe.Label, in *source, size int,
 ) ([]stripe.Extent, error) {
-	release, err := a.smallWrites.Take(ctx, label.Room()+size)
+	release, err := in.reserve(ctx, a.smallWrites, label.Room()+size)
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +118,22 @@ type source struct {
 	body  io.Reader
 	ahead []byte
 	ended bool
+}
+
+// A Yielder is a body that holds memory for reading, as the source of a copy does.
+type Yielder interface {
+	// Yield gives that memory back, until the next Read.
+	Yield()
+}
+
+// reserve waits for the memory of the next run. Those who hold that may be waiting for memory to read with, so the
+// body must hold none meanwhile.
+func (s *source) reserve(ctx context.Context, from *admission.Share, bytes int) (release func(), _ error) {
+	need := admission.Need{Bytes: bytes, Begun: len(s.ahead) > 0}
+	if body, ok := s.body.(Yielder); ok {
+		need.Before = body.Yield
+	}
+	return from.Take(ctx, need)
 }
 
 // fill reads up to limit bytes into blocks, leaving gaps for their checksums.

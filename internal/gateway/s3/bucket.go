@@ -23,7 +23,7 @@ func (s *server) createBucket(r *request) error {
 			LocationConstraint string
 			Other              []element `xml:",any"`
 		}
-		if err := r.readXML(&config, claim); err != nil {
+		if err := s.readXML(r, &config, claim); err != nil {
 			return err
 		}
 		if len(config.Other) > 0 {

@@ -58,10 +58,14 @@ type checked struct {
 	algorithm string
 	checksum  func() string // valid after io.EOF
 	err       error
+	yield     func() // optional
 }
 
 func newChecked(source io.Reader, c claim) (*checked, error) {
 	k := &checked{source: source, md5: sideHash{hash: md5.New()}, algorithm: c.algorithm}
+	if d, ok := source.(*download); ok {
+		k.yield = d.yield
+	}
 	if c.algorithm != "" && !c.trailer {
 		hashed, err := utils.NewHashReader(source, c.value, utils.HashType(strings.ToLower(c.algorithm)))
 		if err != nil {
@@ -101,6 +105,13 @@ func (k *checked) Read(p []byte) (n int, _ error) {
 		}
 	}
 	return n, k.err
+}
+
+// Yield has the source of a copy give back its memory, until the next Read.
+func (k *checked) Yield() {
+	if k.yield != nil {
+		k.yield()
+	}
 }
 
 // finish must be called once reading has stopped. Its results mean something only after io.EOF.

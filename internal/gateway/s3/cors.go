@@ -19,7 +19,7 @@ func (s *server) putCORS(r *request) error {
 		return err
 	}
 	var rules auth.CORSConfiguration
-	if err := r.readXML(&rules, claim); err != nil {
+	if err := s.readXML(r, &rules, claim); err != nil {
 		return err
 	}
 	if err := rules.Validate(); err != nil {

@@ -58,7 +58,7 @@ func (s *server) deleteObjects(r *request) error {
 		Quiet  bool
 		Object []deletion
 	}
-	if err := r.readXML(&batch, claim); err != nil {
+	if err := s.readXML(r, &batch, claim); err != nil {
 		return err
 	}
 	if len(batch.Object) == 0 || len(batch.Object) > maxBatch {

@@ -22,14 +22,15 @@ const (
 
 // download is the body of a GET, or the source of a copy. The HTTP server breaks the connection if it fails.
 type download struct {
-	server *server
-	ctx    context.Context
-	bucket string
-	object *catalog.Object
-	rest   span
-	whole  *reading        // of all the rest; nil once given back
-	seated bool            // among the slow clients that keep theirs
-	digest *catalog.Digest // nil unless all of the object is wanted
+	server  *server
+	ctx     context.Context
+	bucket  string
+	object  *catalog.Object
+	rest    span
+	whole   *reading        // of all the rest; nil once given back
+	seated  bool            // among the slow clients that keep theirs
+	yielded bool            // whole is to be started again
+	digest  *catalog.Digest // nil unless all of the object is wanted
 
 	lapSent   int
 	lapWaited time.Duration
@@ -75,6 +76,9 @@ func (d *download) Read(p []byte) (n int, err error) {
 }
 
 func (d *download) fill(p []byte) (int, error) {
+	if d.yielded {
+		d.whole, d.yielded = d.start(d.rest.length), false
+	}
 	from := d.whole
 	if from == nil {
 		from = d.start(int64(len(p)))
@@ -136,6 +140,12 @@ func (d *download) send(w io.Writer, piece []byte) (n int, err error) {
 		d.lapSent, d.lapWaited = 0, 0
 	}
 	return n, err
+}
+
+// yield is for a copy that has to wait for other memory. What it had read ahead is fetched again.
+func (d *download) yield() {
+	d.Close()
+	d.yielded = true
 }
 
 // Close gives back what the download holds.

@@ -208,7 +208,7 @@ func joinTags(named []namedPart) [md5.Size]byte {
 
 func (s *server) completeUpload(r *request) error {
 	var manifest struct{ Part []namedPart }
-	if err := r.readXML(&manifest, claim{}); err != nil { // checksum headers here speak of the object
+	if err := s.readXML(r, &manifest, claim{}); err != nil { // checksum headers here speak of the object
 		return err
 	}
 	if len(manifest.Part) == 0 || len(manifest.Part) > catalog.MaxParts {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -26,9 +27,11 @@ import (
 )
 
 const (
-	maxKeyBytes = 1024
-	maxXMLBytes = 4 << 20 // enough to name 10,000 parts with their checksums
-	prefetched  = 8 << 10 // the HTTP server has read this much of a body before it calls us
+	maxKeyBytes  = 1024
+	maxXMLBytes  = 4 << 20 // enough to name 10,000 parts with their checksums
+	maxXMLMarks  = 1 << 19 // tags and attributes
+	bytesPerMark = 128     // of memory, to parse one
+	prefetched   = 8 << 10 // the HTTP server has read this much of a body before it calls us
 )
 
 // request is one exchange. It must not be used after its handler returns.
@@ -43,6 +46,7 @@ type request struct {
 	caller      *catalog.AccessKey
 	body        payload
 	ticket      *admission.Ticket
+	releaseXML  func() // nil unless it holds memory for its parsed body
 
 	// For the access log.
 	who, copied string
@@ -65,7 +69,7 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 			err = errClientGone
 		}
 		told := translate(err)
-		if told.StatusCode() >= 500 && told.StatusCode() != http.StatusNotImplemented && err != admission.ErrOverloaded {
+		if told.StatusCode() >= 500 && told.StatusCode() != http.StatusNotImplemented && !errors.Is(err, admission.ErrOverloaded) {
 			s.complain(r.op, r.bucket, r.key, err)
 		}
 		writeError(c, told, id)
@@ -148,6 +152,12 @@ func (s *server) answer(r *request) (err error) {
 		return err
 	}
 	defer r.ticket.Leave()
+	defer func() {
+		if r.releaseXML != nil {
+			r.releaseXML()
+		}
+	}()
+	r.ctx = admission.WithKey(r.ctx, r.caller.ID)
 	r.began = op.changes()
 	return op.run(s, r)
 }
@@ -259,7 +269,7 @@ func (r *request) set(name, value string) {
 }
 
 // readXML decodes the body, which must match its Content-MD5 and the checksum, if there are any.
-func (r *request) readXML(into any, checksum claim) error {
+func (s *server) readXML(r *request, into any, checksum claim) error {
 	if r.body.size > maxXMLBytes {
 		return s3err.GetMaxMessageLengthExceeded(maxXMLBytes)
 	}
@@ -268,11 +278,24 @@ func (r *request) readXML(into any, checksum claim) error {
 		return err
 	}
 	defer body.finish()
-	text, err := io.ReadAll(body)
+	size := int(r.body.size)
+	release, err := s.xmlText.Take(r.ctx, admission.Need{Bytes: size + bytes.MinRead})
 	if err != nil {
 		return err
 	}
-	if xml.Unmarshal(text, into) != nil {
+	defer release()
+	text := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead)) // which never has to grow
+	if _, err := text.ReadFrom(body); err != nil {
+		return err
+	}
+	marks := bytes.Count(text.Bytes(), []byte("<")) + bytes.Count(text.Bytes(), []byte("="))
+	if marks > maxXMLMarks {
+		return errMalformedXML
+	}
+	if r.releaseXML, err = s.xmlParsed.Take(r.ctx, admission.Need{Bytes: 2*size + marks*bytesPerMark}); err != nil {
+		return err
+	}
+	if xml.Unmarshal(text.Bytes(), into) != nil {
 		return errMalformedXML
 	}
 	return nil

@@ -45,6 +45,7 @@ import (
 // Archive stores and fetches objects' bytes.
 type Archive interface {
 	// Write reads body to io.EOF, and returns once the bytes are durable. After an error nothing stays.
+	// If it has to wait for memory, it first calls the body's Yield.
 	Write(ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64) (
 		[]stripe.Extent, error)
 	// Read returns once the first bytes are fetched and verified.
@@ -66,6 +67,8 @@ type Options struct {
 
 	// How many slow clients may keep the archive's memory. Each holds a stripe.
 	SlowUploads, SlowDownloads int
+	// The bytes that requests' XML may take as it arrives, and once it is parsed. Zero is no limit.
+	XMLText, XMLParsed int
 
 	Ready, Live func() error                                    // answer GET /healthz and /livez
 	Observe     func(op string, status int, took time.Duration) // as each answer starts; may be nil
@@ -85,12 +88,13 @@ const (
 
 type server struct {
 	Options
-	ctx        context.Context // outlives Serve's, until requests have drained
-	fiber      *fiber.App      // only lends versitygw its view of a request
-	signatures signatures
-	slowSeats  *semaphore.Weighted // for downloads
-	stallSeats *semaphore.Weighted // for uploads
-	complaints rate.Sometimes
+	ctx                context.Context // outlives Serve's, until requests have drained
+	fiber              *fiber.App      // only lends versitygw its view of a request
+	signatures         signatures
+	slowSeats          *semaphore.Weighted // for downloads
+	stallSeats         *semaphore.Weighted // for uploads
+	xmlText, xmlParsed *admission.Share
+	complaints         rate.Sometimes
 }
 
 // Serve answers S3 requests until ctx ends, and then lets those under way finish, for up to 30 s.
@@ -120,6 +124,8 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		signatures: newSignatures(work, o),
 		slowSeats:  semaphore.NewWeighted(int64(o.SlowDownloads)),
 		stallSeats: semaphore.NewWeighted(int64(o.SlowUploads)),
+		xmlText:    admission.NewShare(o.XMLText),
+		xmlParsed:  admission.NewShare(o.XMLParsed),
 		complaints: rate.Sometimes{First: 20, Interval: time.Second},
 	}
 	http := &fasthttp.Server{

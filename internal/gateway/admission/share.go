@@ -1,0 +1,127 @@
+package admission
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A key may hold so many times what it leaves free. One key alone thus gets three quarters, and leaves the rest for the next.
+	greed = 3
+	// standstill is how long a request waits in a queue that does not move. It is under the minute after which most clients give up.
+	standstill = 45 * time.Second
+)
+
+// A Share is memory that requests hold for as long as their clients take to fill it, so no one access key may have it all.
+// Each key's requests are served in order of arrival, and the key that holds least goes first.
+type Share struct {
+	size int
+
+	mu      sync.Mutex
+	free    int
+	holders map[string]*holder
+}
+
+// holder is one key's part of a Share. It exists while the key holds any, or waits.
+type holder struct {
+	held   int
+	queue  []*waiter
+	served time.Time
+}
+
+type waiter struct {
+	bytes int
+	since time.Time
+	given chan struct{}
+}
+
+type keyOf struct{}
+
+// WithKey says for which access key the work under a context takes memory.
+func WithKey(ctx context.Context, key string) context.Context {
+	return context.WithValue(ctx, keyOf{}, key)
+}
+
+// NewShare returns a share of size bytes.
+func NewShare(size int) *Share {
+	return &Share{size: size, free: size, holders: make(map[string]*holder)}
+}
+
+// Need is what a request wants of a Share.
+type Need struct {
+	Bytes  int    // if it is more than the whole share, the request runs alone
+	Begun  bool   // its client has sent much already, so it is not refused. Those ahead of it are served or refused in time
+	Before func() // optional; called if it has to wait
+}
+
+// Take waits for memory. It gives ErrOverloaded if none of the key's requests has been served for a long time.
+func (s *Share) Take(ctx context.Context, n Need) (release func(), _ error) {
+	key, _ := ctx.Value(keyOf{}).(string)
+	w := &waiter{bytes: min(n.Bytes, s.size), since: time.Now(), given: make(chan struct{})}
+	s.change(key, func(h *holder) { h.queue = append(h.queue, w) })
+	release = func() { s.change(key, func(h *holder) { h.held, s.free = h.held-w.bytes, s.free+w.bytes }) }
+	select {
+	case <-w.given:
+		return release, nil
+	default:
+	}
+	if n.Before != nil {
+		n.Before()
+	}
+	var err error
+	for wait := standstill; err == nil; {
+		select {
+		case <-w.given:
+			return release, nil
+		case <-ctx.Done():
+		case <-time.After(wait):
+		}
+		s.change(key, func(h *holder) {
+			if !n.Begun {
+				wait = standstill - min(time.Since(h.served), time.Since(w.since))
+			}
+			at := slices.Index(h.queue, w)
+			if at < 0 || wait > 0 && ctx.Err() == nil {
+				return
+			}
+			h.queue, err = slices.Delete(h.queue, at, at+1), ErrOverloaded
+			if ctx.Err() != nil {
+				err = ctx.Err()
+			}
+		})
+	}
+	return nil, err
+}
+
+// change edits a key's part, and then serves whoever can be.
+func (s *Share) change(key string, edit func(*holder)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.holders[key] == nil {
+		s.holders[key] = new(holder)
+	}
+	edit(s.holders[key])
+	if h := s.holders[key]; h.held == 0 && len(h.queue) == 0 {
+		delete(s.holders, key)
+	}
+	for h := s.next(); h != nil && h.queue[0].bytes <= s.free; h = s.next() {
+		w := h.queue[0]
+		h.queue, h.held, h.served, s.free = h.queue[1:], h.held+w.bytes, time.Now(), s.free-w.bytes
+		close(w.given)
+	}
+}
+
+// next is the key whose turn it is, or nil. One that holds nothing may take whatever is free.
+func (s *Share) next() (next *holder) {
+	for _, h := range s.holders {
+		if len(h.queue) == 0 || h.held > 0 && h.held+h.queue[0].bytes > greed*(s.free-h.queue[0].bytes) {
+			continue
+		}
+		if next == nil || h.held < next.held || h.held == next.held && h.queue[0].since.Before(next.queue[0].since) {
+			next = h
+		}
+	}
+	return next
+}

@@ -1,0 +1,149 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// A copy needs memory for downloads and memory for uploads. If some copies hold the one while they wait for the other,
+// and the rest do the reverse, none ever ends, and no other client of that gateway gets any memory either.
+func TestManyCopiesAtOnceAllEndAndStopNoOtherClient(t *testing.T) {
+	const flags = "--gateway-memory 2GiB --link 0 --nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --gateways-per-site 1"
+	labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
+		const copies = 32
+		client := c.Clients[0]
+		image := load.Object{Key: "image", Size: 60e6, Parts: load.Together} // in eight parts, as the aws CLI sends it
+		c.Must(client.Put(t.Context(), image))
+
+		ctx, hangUp := context.WithCancel(t.Context())
+		var copying sync.WaitGroup
+		defer copying.Wait()
+		defer hangUp()
+		var answered atomic.Int64
+		for i := range copies {
+			copying.Go(func() {
+				answer, err := client.Do(ctx, load.Request{
+					Method: http.MethodPut, Key: fmt.Sprint("copy-", i),
+					Header: http.Header{"X-Amz-Copy-Source": {labtest.Bucket + "/" + image.Key}},
+				})
+				if err == nil {
+					answer.Body.Close()
+				}
+				if err == nil || load.StatusOf(err) == http.StatusServiceUnavailable { // SlowDown is an answer too
+					answered.Add(1)
+				}
+			})
+		}
+		for end := time.Now().Add(3 * time.Minute); answered.Load() < copies && time.Now().Before(end); {
+			time.Sleep(time.Second)
+		}
+		if n := answered.Load(); n < copies {
+			t.Errorf("after three minutes, %d of %d copies have no answer", copies-n, copies)
+		}
+
+		soon := func(what string, request func(context.Context, load.Object) error, o load.Object) {
+			limited, cancel := context.WithTimeout(ctx, 30*time.Second)
+			defer cancel()
+			if err := request(limited, o); err != nil {
+				t.Errorf("another client's %s: %v", what, err)
+			}
+		}
+		soon("GET", client.Get, image)
+		soon("PUT", client.Put, load.Object{Key: "other", Size: 16 << 20})
+	})
+}
+
+// slowUploadBody gives 40 kB a second, which is just above the least pace that a gateway allows.
+type slowUploadBody struct{ ctx context.Context }
+
+func (b slowUploadBody) Read(p []byte) (int, error) {
+	select {
+	case <-b.ctx.Done():
+		return 0, b.ctx.Err()
+	case <-time.After(100 * time.Millisecond):
+		n := min(len(p), 4000)
+		clear(p[:n])
+		return n, nil
+	}
+}
+
+// A hundred slow uploads are 4 MB a second in all: no flood, but a field station on a poor line.
+func TestOneKeysSlowUploadsLeaveRoomForOtherKeys(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply, func(t *testing.T, c *labtest.Cluster) {
+		key := catalog.NewAccessKey("", map[string]catalog.Access{labtest.Bucket + "/station/": catalog.AddOnly})
+		editCatalog(c, func(cat *catalog.Catalog) error { return cat.CreateAccessKey(t.Context(), key) })
+		f := c.File()
+		station := load.NewClient(f.Gateways[0].URL, labtest.Bucket, load.Credentials{AccessKey: key.ID, SecretKey: key.Secret, Region: f.Region})
+		station.DialWith(c.Sim.DialS3(f.Gateways[0].Site))
+		defer station.Close()
+		c.Must(station.Put(t.Context(), load.Object{Key: "station/first", Size: 1e6}))
+
+		ctx, stop := context.WithCancel(t.Context())
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		defer stop()
+		for i := range 100 {
+			uploads.Go(func() {
+				r := load.Request{Method: http.MethodPut, Key: fmt.Sprint("station/", i), Body: slowUploadBody{ctx}, Size: 60e6}
+				if answer, err := station.Do(ctx, r); err == nil {
+					answer.Body.Close()
+				}
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+		time.Sleep(5 * time.Second)
+
+		limited, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		began := time.Now()
+		if err := c.Clients[0].Put(limited, load.Object{Key: "other", Size: 20e6}); err != nil {
+			t.Errorf("another key's upload of 20 MB, after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+// gateway_memory is "the most that a gateway uses". Each request here is within the limit on XML, and names no real upload.
+func TestXMLFromANarrowKeyStaysWithinTheGatewaysMemory(t *testing.T) {
+	const gatewayMemory, requests = 2 << 30, 48
+	x := startTools(t, "--sites", "3", "--nodes-per-site", "4", "--racks-per-site", "4", "--fragments-per-site", "4", "--profile", "mbr",
+		"--gateways-per-site", "1", "--rtt", "0", "--node-memory", "512MB", "--dead-after", "5m", "--gateway-memory", "2GiB")
+	client := load.NewClient(x.url(0), labtest.Bucket, x.newKey("--add", labtest.Bucket+"/in/"))
+	defer client.Close()
+	var all sync.WaitGroup
+	for i := range 3 * requests {
+		tags := 1<<20 - 10
+		if i >= requests {
+			tags = 1<<19 - 10 // the most that are parsed
+		}
+		body := "<C><Part>" + strings.Repeat("<a/>", tags) + "</Part></C>"
+		all.Go(func() {
+			_, err := client.Do(t.Context(), load.Request{
+				Method: http.MethodPost, Key: "in/k", Query: url.Values{"uploadId": {"none"}}, Body: strings.NewReader(body), Size: int64(len(body)),
+			})
+			if err == nil {
+				t.Error("an upload that does not exist was completed")
+			}
+		})
+	}
+	all.Wait()
+	gateway, err := procfs.NewProc(x.Processes("gateway", x.Sites[0])[0].PID)
+	x.Must(err)
+	status, err := gateway.NewStatus()
+	x.Must(err)
+	if status.VmHWM > gatewayMemory {
+		t.Errorf("%d requests of 4 MiB took the gateway to %d MiB, and its gateway_memory is %d MiB", requests, status.VmHWM>>20, gatewayMemory>>20)
+	}
+}
