@@ -29,6 +29,11 @@ func withChecksum(key, value []byte) []byte {
 	return binary.BigEndian.AppendUint32(slices.Clip(value), checksum(key, value))
 }
 
+func checksumHolds(key, stored []byte) bool {
+	end := len(stored) - crc32.Size
+	return end >= 0 && checksum(key, stored[:end]) == binary.BigEndian.Uint32(stored[end:])
+}
+
 // addChecksums returns a request whose values have checksums. The caller's own may be sent again.
 func addChecksums(req any) any {
 	switch r := req.(type) {
@@ -89,11 +94,10 @@ func strip(pairs ...*mvccpb.KeyValue) bool {
 		if len(kv.GetValue()) == 0 {
 			continue // a deletion, or only keys were asked for
 		}
-		end := len(kv.Value) - crc32.Size
-		if end < 0 || checksum(kv.Key, kv.Value[:end]) != binary.BigEndian.Uint32(kv.Value[end:]) {
+		if !checksumHolds(kv.Key, kv.Value) {
 			return false
 		}
-		kv.Value = kv.Value[:end:end]
+		kv.Value = slices.Clip(kv.Value[:len(kv.Value)-crc32.Size])
 	}
 	return true
 }

@@ -36,7 +36,7 @@ func serveClients(r *run, listener net.Listener, config *tls.Config, a access) (
 	closing, refuse := context.WithCancel(ctx)
 	port := &clientPort{run: r, access: a, closing: closing}
 	port.barrier = newBarrier(ctx, r.untilNewLeader(r.readIndex), r.untilNewLeader(r.commitNothing))
-	server := v3rpc.Server(r.EtcdServer, config, port.call, grpc.ChainStreamInterceptor(a.checkStream, port.endWithPort),
+	server := v3rpc.Server(r.EtcdServer, config, port.call, grpc.ChainStreamInterceptor(a.checkStream, port.endWithPort, port.holdStream),
 		grpc.InitialWindowSize(grpcWindow), grpc.InitialConnWindowSize(grpcWindow),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingEvery / 2}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
@@ -82,6 +82,43 @@ func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo,
 	if err := p.access.check(ctx, req); err != nil {
 		return nil, err
 	}
+	resp, err := p.serve(ctx, req, handle)
+	if err := p.holdWhile(ctx, p.run.suspect); err != nil {
+		return nil, err
+	}
+	return resp, err
+}
+
+// holdWhile keeps an answer back. To be late moves clients to another member if there is one, and fails no call if there is none.
+func (p *clientPort) holdWhile(ctx context.Context, unfit func() bool) error {
+	for unfit() {
+		if p.closing.Err() != nil || pace.Sleep(ctx, heartbeat/10) != nil {
+			return rpctypes.ErrGRPCStopped
+		}
+	}
+	return nil
+}
+
+func (r *run) suspect() bool { return r.suspicion.record.Load() != nil }
+
+// holdStream keeps a suspect's events from its watchers.
+func (p *clientPort) holdStream(srv any, s grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	return handle(srv, heldStream{s, p})
+}
+
+type heldStream struct {
+	grpc.ServerStream
+	port *clientPort
+}
+
+func (s heldStream) SendMsg(m any) error {
+	if err := s.port.holdWhile(s.Context(), s.port.run.suspect); err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(m)
+}
+
+func (p *clientPort) serve(ctx context.Context, req any, handle grpc.UnaryHandler) (any, error) {
 	switch kindOf(req) {
 	case linearizableRead:
 		if p.run.Lead() == 0 {

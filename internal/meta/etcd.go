@@ -53,7 +53,8 @@ type run struct {
 	current     atomic.Bool         // it is a voter, and has applied an entry that it proposed in this run
 	serving     atomic.Bool
 	fetching    chan struct{} // is told when the leader begins to send a whole database
-	readers     sync.Map      // the names of the peers that have opened its stream of messages
+	suspicion   *suspicion
+	readers     sync.Map // the names of the peers that have opened its stream of messages
 }
 
 func (m *member) startEtcd() (r *run, err error) {
@@ -69,7 +70,8 @@ func (m *member) startEtcd() (r *run, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r = &run{EtcdServer: server, writes: semaphore.NewWeighted(maxWrites), fetching: make(chan struct{}, 1)}
+	r = &run{EtcdServer: server, writes: semaphore.NewWeighted(maxWrites), fetching: make(chan struct{}, 1), suspicion: newSuspicion()}
+	takeCare(server, r.suspicion)
 	r.peerHandler = etcdhttp.NewPeerHandler(server.Logger(), server)
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -174,6 +174,7 @@ func (m *member) replayAndFence(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	takeCare(server, newSuspicion()) // there is no peer to settle one with
 	server.Start()
 	defer server.HardStop()
 	ctx, cancel := context.WithTimeout(ctx, reformTimeout)

@@ -36,6 +36,11 @@ func (m *member) awaitChore(ctx context.Context, run *run) chore {
 		case <-run.fetching:
 			m.Log.Warn("not serving until it has fetched the database, since it missed too much")
 			return catchUp
+		case <-run.suspicion.raised:
+			if !m.acquit(ctx, run) {
+				return m.giveUp
+			}
+			continue
 		case <-time.After(scrubEvery):
 		}
 		m.liftAlarms(ctx, run)

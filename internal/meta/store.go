@@ -1,0 +1,105 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+)
+
+// Each member decides a transaction by its own copy of the records that it compares. One that read a flipped bit would
+// take the other branch, and go on answering from a history of its own. A client's checksum comes too late for that.
+
+// carefulStore is etcd's store as requests see it. A record's revisions come from the index in memory, never from the
+// file. A value cannot be had elsewhere, so one that is compared and fails its checksum makes the member a suspect.
+// Range, which the scrub uses, still gives what the file holds.
+type carefulStore struct {
+	mvcc.WatchableKV
+	suspicion *suspicion
+}
+
+// suspicion is a record on which the member may have acted alone. It answers no client until that is settled.
+type suspicion struct {
+	record atomic.Pointer[stretch]
+	raised chan struct{}
+}
+
+func newSuspicion() *suspicion { return &suspicion{raised: make(chan struct{}, 1)} }
+
+func (s *suspicion) raise(key []byte, revision int64) {
+	s.record.CompareAndSwap(nil, &stretch{From: key, To: append(slices.Clip(key), 0), Revision: revision})
+	select {
+	case s.raised <- struct{}{}:
+	default:
+	}
+}
+
+// takeCare gives a carefulStore to a server that has not started. etcd has no hook for that, so two private fields are set.
+func takeCare(server *etcdserver.EtcdServer, s *suspicion) {
+	set := func(name string, value any) {
+		field := reflect.ValueOf(server).Elem().FieldByName(name)
+		reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(value))
+	}
+	set("kv", carefulStore{server.KV(), s})
+	set("uberApply", server.NewUberApplier())
+}
+
+func (s carefulStore) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.TxnRead {
+	read := carefulRead{TxnRead: s.WatchableKV.Read(mode, trace)}
+	if mode == mvcc.SharedBufReadTxMode { // which is how etcd reads the comparisons of a transaction that writes
+		read.suspicion = s.suspicion
+	}
+	return read
+}
+
+func (s carefulStore) Write(trace *traceutil.Trace) mvcc.TxnWrite {
+	return carefulWrite{s.WatchableKV.Write(trace)}
+}
+
+type carefulRead struct {
+	mvcc.TxnRead
+	suspicion *suspicion // nil if the client will check the values
+}
+
+func (t carefulRead) Range(ctx context.Context, key, end []byte, o mvcc.RangeOptions) (*mvcc.RangeResult, error) {
+	r, err := rangeByIndex(ctx, t.TxnRead, key, end, o)
+	if err != nil || t.suspicion == nil || o.FastKeysOnly {
+		return r, err
+	}
+	for _, kv := range r.KVs {
+		if !checksumHolds(kv.Key, kv.Value) {
+			t.suspicion.raise(kv.Key, t.Rev())
+		}
+	}
+	return r, nil
+}
+
+type carefulWrite struct{ mvcc.TxnWrite }
+
+func (t carefulWrite) Range(ctx context.Context, key, end []byte, o mvcc.RangeOptions) (*mvcc.RangeResult, error) {
+	return rangeByIndex(ctx, t.TxnWrite, key, end, o)
+}
+
+// rangeByIndex takes only the values and leases from the file. view must be a transaction, so that both reads see one revision.
+func rangeByIndex(ctx context.Context, view mvcc.ReadView, key, end []byte, o mvcc.RangeOptions) (*mvcc.RangeResult, error) {
+	stored, err := view.Range(ctx, key, end, o)
+	if err != nil || o.FastKeysOnly || len(stored.KVs) == 0 {
+		return stored, err
+	}
+	indexed, err := view.Range(ctx, key, end, mvcc.RangeOptions{Rev: o.Rev, Limit: int64(len(stored.KVs)), FastKeysOnly: true})
+	if err != nil {
+		return nil, err
+	} else if len(indexed.KVs) != len(stored.KVs) {
+		return nil, errors.New("etcd's index has changed within a transaction")
+	}
+	for i, kv := range stored.KVs {
+		known := indexed.KVs[i]
+		kv.Key, kv.CreateRevision, kv.ModRevision, kv.Version = known.Key, known.CreateRevision, known.ModRevision, known.Version
+	}
+	return stored, nil
+}
