@@ -7,3 +7,4 @@
 - **Fix:** It looks at all authorities before it writes anything, and refuses if one has a key and no certificate. The error says to copy `pki/trust` from any machine. deploy/README.md now says to back up all of `pki`.
 - **Test:** `TestInitKeepsTheAuthoritiesKeysWhenTheirCertificatesAreMissing` and `TestAnInitThatIsRefusedWritesNothing` in internal/rpc/pki/pki_test.go.
 - **Cost:** A first `init` that is cut off between a key and its certificate needs that key removed by hand, as the error says.
+- **Tried to break it:** A second engineer, who wrote none of it, read it and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** A member that lacks room [ends](bug-full-disk-erases-sound-log.md), so its supervisor starts it again. One that found damage inspects again each time that it logs its wait, since an error in reading may pass too.
 - **Test:** `TestAGroupComesBackWhenItsFullDisksHaveRoomAgain` in internal/meta/room_test.go.
 - **Cost:** None.
+- **Tried to break it:** A second engineer, who wrote none of it, filled real file systems under running members, with up to 170 restarts in a run. The group came back by itself each time that there was room.

@@ -1,15 +1,22 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"reflect"
+	"syscall"
 	"testing"
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 )
@@ -104,5 +111,31 @@ func TestFilesOfAnotherHistoryAreNeverErased(t *testing.T) {
 	for _, name := range []string{"history-7", "history-7-2", "history-8"} {
 		_, err := os.Stat(f.path(name + "/wal"))
 		check(t, err)
+	}
+}
+
+// A limit on the size of files stands in for the full disk.
+func TestATornLogIsNotDamagedWhileThereIsNoRoomToRepairIt(t *testing.T) {
+	f := founded(t)
+	w, err := wal.Open(zap.NewNop(), datadir.ToWALDir(string(f)), &walpb.Snapshot{})
+	check(t, err)
+	_, _, _, err = w.ReadAll()
+	check(t, err)
+	last := &raftpb.Entry{Term: new(uint64(1)), Index: new(uint64(4)), Data: bytes.Repeat([]byte{1}, 2<<20)}
+	check(t, errors.Join(w.Save(&raftpb.HardState{}, []*raftpb.Entry{last}), w.Close()))
+	segments, err := filepath.Glob(f.path("member/wal/*.wal"))
+	check(t, err)
+	check(t, errors.Join(os.Truncate(segments[0], 1<<20), os.Truncate(segments[0], wal.SegmentSizeBytes)))
+
+	var roomy syscall.Rlimit
+	check(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &roomy))
+	check(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 4 << 20, Max: roomy.Max}))
+	_, _, err = f.Inspect(7)
+	check(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &roomy))
+	if !Hindered(err) {
+		t.Errorf("with no room: %v", err)
+	}
+	if l, _, err := f.Inspect(7); err != nil || l.Last.Index != 3 {
+		t.Errorf("with room: %+v, %v", l, err)
 	}
 }

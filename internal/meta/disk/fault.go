@@ -38,3 +38,9 @@ func (f Folder) CheckRoom() error {
 	}
 	return nil
 }
+
+// trySegment writes as much as a segment of the log, and removes it again.
+func (f Folder) trySegment() error {
+	defer os.Remove(f.path("trial"))
+	return os.WriteFile(f.path("trial"), make([]byte, wal.SegmentSizeBytes), 0o600)
+}

@@ -86,8 +86,17 @@ func (f Folder) Promise(term uint64) (Log, error) {
 // repairedLog reads the log as etcd is about to, cutting off a last record that a crash tore.
 func (f Folder) repairedLog() (Log, error) {
 	l, err := f.withLog(wal.Open, nil)
-	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(zap.NewNop(), datadir.ToWALDir(string(f))) {
-		return f.withLog(wal.Open, nil)
+	if !errors.Is(err, io.ErrUnexpectedEOF) {
+		return l, err
+	}
+	// A full disk tears records too. Repair copies a segment first, and does not say why it fails.
+	for range 2 {
+		if wal.Repair(zap.NewNop(), datadir.ToWALDir(string(f))) {
+			return f.withLog(wal.Open, nil)
+		}
+		if cause := f.trySegment(); Hindered(cause) {
+			return l, cause
+		}
 	}
 	return l, err
 }
