@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
@@ -82,6 +83,12 @@ func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo,
 	if err := p.access.check(ctx, req); err != nil {
 		return nil, err
 	}
+	if _, probe := req.(*pb.StatusRequest); probe && p.run.hung() {
+		_ = grpc.SendHeader(ctx, metadata.Pairs(hungHeader, "")) // which fails only if the client has gone
+		if err := p.holdWhile(ctx, p.run.hung); err != nil {
+			return nil, err
+		}
+	}
 	resp, err := p.serve(ctx, req, handle)
 	if err := p.holdWhile(ctx, p.run.suspect); err != nil {
 		return nil, err
@@ -92,8 +99,11 @@ func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo,
 // holdWhile keeps an answer back. To be late moves clients to another member if there is one, and fails no call if there is none.
 func (p *clientPort) holdWhile(ctx context.Context, unfit func() bool) error {
 	for unfit() {
-		if p.closing.Err() != nil || pace.Sleep(ctx, heartbeat/10) != nil {
+		if p.closing.Err() != nil {
 			return rpctypes.ErrGRPCStopped
+		}
+		if err := pace.Sleep(ctx, heartbeat/10); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -53,6 +53,7 @@ type run struct {
 	current     atomic.Bool         // it is a voter, and has applied an entry that it proposed in this run
 	serving     atomic.Bool
 	fetching    chan struct{} // is told when the leader begins to send a whole database
+	hung        func() bool
 	suspicion   *suspicion
 	readers     sync.Map // the names of the peers that have opened its stream of messages
 }
@@ -70,7 +71,7 @@ func (m *member) startEtcd() (r *run, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r = &run{EtcdServer: server, writes: semaphore.NewWeighted(maxWrites), fetching: make(chan struct{}, 1), suspicion: newSuspicion()}
+	r = &run{EtcdServer: server, writes: semaphore.NewWeighted(maxWrites), fetching: make(chan struct{}, 1), hung: m.hung.Load, suspicion: newSuspicion()}
 	takeCare(server, r.suspicion)
 	r.peerHandler = etcdhttp.NewPeerHandler(server.Logger(), server)
 	m.mu.Lock()
@@ -170,6 +171,7 @@ func (r *run) nameOf(id types.ID) string {
 
 type raftStatus struct {
 	Term    uint64
+	Commit  uint64
 	Leader  types.ID
 	Matched map[types.ID]uint64 // on the leader: the last index that each member acknowledged
 }
@@ -177,9 +179,9 @@ type raftStatus struct {
 // status reads Raft's own state. The server's Term is that of the last entry applied, which lags.
 func (r *run) status() (raftStatus, error) {
 	var raw struct {
-		ID, Lead string
-		Term     uint64
-		Progress map[string]struct{ Match uint64 }
+		ID, Lead     string
+		Term, Commit uint64
+		Progress     map[string]struct{ Match uint64 }
 	}
 	if err := json.Unmarshal([]byte(expvar.Get("raft.status").String()), &raw); err != nil {
 		return raftStatus{}, err
@@ -188,7 +190,7 @@ func (r *run) status() (raftStatus, error) {
 		return raftStatus{}, errStopped
 	}
 	leader, err := types.IDFromString(raw.Lead)
-	s := raftStatus{Term: raw.Term, Leader: leader, Matched: map[types.ID]uint64{}}
+	s := raftStatus{Term: raw.Term, Commit: raw.Commit, Leader: leader, Matched: map[types.ID]uint64{}}
 	for hex, progress := range raw.Progress {
 		id, badID := types.IDFromString(hex)
 		s.Matched[id], err = progress.Match, errors.Join(err, badID)

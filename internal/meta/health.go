@@ -12,6 +12,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -88,7 +90,11 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 	endpoints := c.router.endpoints
 	g := report.Group{Name: c.router.group, External: c.external, Members: len(endpoints)}
 	led, term := false, uint64(0)
-	for i, state := range askAll(ctx, endpoints) {
+	states, hung := askAll(ctx, endpoints)
+	for i, state := range states {
+		if hung[i] && state == nil {
+			g.Hung = append(g.Hung, endpoints[i].name)
+		}
 		if state == nil || state.IsLearner {
 			g.Down = append(g.Down, endpoints[i].name)
 			continue
@@ -103,6 +109,7 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 		}
 	}
 	slices.Sort(g.Down)
+	slices.Sort(g.Hung)
 	if !led && c.Ready() != nil {
 		cancel() // an outage that is known already is not waited out again
 	}
@@ -116,17 +123,21 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 	return g
 }
 
-// askAll gives each member's state, or nil.
-func askAll(ctx context.Context, endpoints []*endpoint) []*pb.StatusResponse {
+// askAll gives each member's state, or nil, and whether it said that its disk hangs.
+func askAll(ctx context.Context, endpoints []*endpoint) (states []*pb.StatusResponse, hung []bool) {
 	ctx, cancel := pace.WithRunningLimit(ctx, askTimeout)
 	defer cancel()
-	states := make([]*pb.StatusResponse, len(endpoints))
+	states, hung = make([]*pb.StatusResponse, len(endpoints)), make([]bool, len(endpoints))
 	var wg sync.WaitGroup
 	for i, e := range endpoints {
-		wg.Go(func() { states[i], _ = pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{}) })
+		wg.Go(func() {
+			var header metadata.MD
+			states[i], _ = pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{}, grpc.Header(&header))
+			_, hung[i] = header[hungHeader]
+		})
 	}
 	wg.Wait()
-	return states
+	return states, hung
 }
 
 // tryWrite sends a put under a condition that never holds. It passes the quota, the alarms and a quorum's logs

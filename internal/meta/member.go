@@ -7,6 +7,7 @@
 //     and Raft for the peers that the member trusts. An operator may only ask there for a report, and to Reform the group.
 //   - The client port is open only while the member is a voter that has caught up since it started, and
 //     whose database has been compared with its peers'. It keeps healers from some of the keys.
+//   - On both, a member whose disk hangs says nothing about itself, and so counts as absent.
 //
 // A process runs one member: etcd publishes its Raft status, and reads its proxy, once for each process.
 package meta
@@ -60,10 +61,12 @@ type member struct {
 
 	reformations chan reformation // taken while etcd is stopped
 
-	doubtful  atomic.Bool // the database should be replaced, if the group can spare this member
-	defragged usage
-	recording sync.Mutex // held while the ledger is written, so that a slow disk does not silence the member
-	changing  sync.Mutex // held by a leader while it changes the membership
+	doubtful    atomic.Bool   // the database should be replaced, if the group can spare this member
+	hung        atomic.Bool   // see watchProgress
+	ledgerSteps atomic.Uint64 // rises when a write of the ledger begins, and again when it ends
+	defragged   usage
+	recording   sync.Mutex // held while the ledger is written, so that a slow disk does not silence the member
+	changing    sync.Mutex // held by a leader while it changes the membership
 
 	mu        sync.Mutex
 	ledger    disk.Ledger
@@ -94,6 +97,9 @@ func Run(ctx context.Context, c Config) error {
 	server := m.peerServer()
 	defer server.Close()
 	go server.Serve(m.tls.listenToPeers(listener))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go m.watchProgress(ctx)
 
 	for ctx.Err() == nil {
 		err := m.enter(ctx)
@@ -177,6 +183,8 @@ func (m *member) record(change func(*disk.Ledger)) (disk.Ledger, error) {
 	if next.History == 0 {
 		return next, nil // a blank folder stays blank
 	}
+	m.ledgerSteps.Add(1)
+	defer m.ledgerSteps.Add(1)
 	if err := m.folder.WriteLedger(next); err != nil {
 		return next, err
 	}
@@ -188,6 +196,8 @@ func (m *member) record(change func(*disk.Ledger)) (disk.Ledger, error) {
 
 func (m *member) health() error {
 	switch _, run := m.snapshot(); {
+	case m.hung.Load():
+		return errHung
 	case run == nil || !run.serving.Load():
 		return errors.New("not serving: it is starting, catching up, or doing upkeep")
 	case run.Leader() == 0:

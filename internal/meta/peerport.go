@@ -166,7 +166,12 @@ func (m *member) trusts(_ context.Context, asker string, _ struct{}) (bool, erro
 	return m.run != nil && (m.trustsAll || slices.Contains(m.trusted, asker)), nil
 }
 
-func (m *member) report(_ context.Context, asker string, _ struct{}) (r guard.Report, err error) {
+func (m *member) report(ctx context.Context, asker string, _ struct{}) (r guard.Report, err error) {
+	for m.hung.Load() { // a refusal would say that it is worth waiting for
+		if err := pace.Sleep(ctx, heartbeat); err != nil {
+			return r, err
+		}
+	}
 	m.mu.Lock()
 	ledger, stopped, run, voter := m.ledger, m.stopped, m.run, m.ledger.Voter && !m.damaged
 	m.mu.Unlock()
@@ -206,6 +211,9 @@ type tally struct {
 
 // hear answers with the latest generation, if the asker is of the same origin.
 func (m *member) hear(_ context.Context, asker string, t tally) (latest guard.Generation, _ error) {
+	if m.hung.Load() { // or the calls would pile up behind the write that hangs
+		return 0, errHung
+	}
 	_, err := m.record(func(l *disk.Ledger) {
 		if l.History == t.History {
 			l.Heard[asker] = max(l.Heard[asker], t.Count)

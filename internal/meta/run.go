@@ -192,33 +192,6 @@ func (m *member) keepCounting(ctx context.Context) error {
 	return nil
 }
 
-// crashIfStuck ends a serving member that no longer applies its log. A flipped bit can send bbolt round a
-// circle of pages while Raft goes on, even as the leader, and only a new process gets out of that.
-func (r *run) crashIfStuck(ctx context.Context) error {
-	if stalls(ctx, func() (uint64, bool) {
-		applied := r.AppliedIndex()
-		return applied, r.serving.Load() && applied < r.CommittedIndex()
-	}) {
-		panic("etcd has stopped applying its log; the member will replace its database at its next start")
-	}
-	return nil
-}
-
-// stalls returns true once work has been waiting at one position for stuckAfter, or false when ctx ends.
-// It counts its own looks and not the clock, so that a pause of the whole process is no stall.
-func stalls(ctx context.Context, look func() (position uint64, waiting bool)) bool {
-	var last uint64
-	for stuck := time.Duration(0); stuck < stuckAfter; stuck += time.Second {
-		if pace.Sleep(ctx, time.Second) != nil {
-			return false
-		}
-		if position, waiting := look(); !waiting || position != last {
-			last, stuck = position, 0
-		}
-	}
-	return true
-}
-
 // follow logs changes of leader, and notices when etcd stops because the group has removed this member.
 func (m *member) follow(ctx context.Context, run *run) error {
 	for {

@@ -13,9 +13,10 @@ type Group struct {
 	MembersUp int      `json:"members_up"`
 	Leader    string   `json:"leader,omitempty"`
 	Down      []string `json:"down,omitempty"`
-	Objects   int64    `json:"objects"`     // exact up to about 50,000, and then estimated from a sample
-	Used      int64    `json:"used_bytes"`  // by the largest member, since any one that is full stops the group
-	Quota     int64    `json:"quota_bytes"` // 0 if no member tells
+	Hung      []string `json:"hung,omitempty"` // those of Down that run, on a disk that does not answer
+	Objects   int64    `json:"objects"`        // exact up to about 50,000, and then estimated from a sample
+	Used      int64    `json:"used_bytes"`     // by the largest member, since any one that is full stops the group
+	Quota     int64    `json:"quota_bytes"`    // 0 if no member tells
 	Quorum    bool     `json:"quorum"`
 	Full      bool     `json:"full,omitempty"`
 	Crowded   bool     `json:"past_soft_limit,omitempty"` // so gateways add nothing to it
@@ -33,6 +34,7 @@ const (
 	NotWritable Kind = "not-writable"
 	Behind      Kind = "metadata-behind"
 	MemberDown  Kind = "member-down"
+	MemberHung  Kind = "member-hung"
 	QuotaLow    Kind = "quota-low"
 )
 
@@ -79,7 +81,11 @@ func (g Group) Problems() (problems []Problem) {
 	case g.Crowded:
 		add(QuotaFull, Error, shrink, "is nearly at its quota, and refuses new objects. Reads, deletes and repair go on.")
 	}
-	if g.Quorum && len(g.Down) > 0 {
+	if len(g.Hung) > 0 {
+		add(MemberHung, Error, "Mend the disk, or start the member on an empty folder on another one.",
+			"has a member whose disk does not answer: %s.", strings.Join(g.Hung, ", "))
+	}
+	if g.Quorum && len(g.Down) > len(g.Hung) {
 		add(MemberDown, Warning, start, "still has its quorum, but only %s.", up)
 	}
 	if !g.Full && !g.Crowded && g.Quota > 0 && 100*g.Used >= quotaWarning*g.Quota {
