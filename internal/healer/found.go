@@ -40,7 +40,7 @@ func (h *leader) found(ctx context.Context, m *clustermap.Snapshot) error {
 	if len(nodes.Holdings) == 0 && len(nodes.Silent) >= c.PerSite {
 		return fmt.Errorf("%d of this site's nodes do not answer yet", len(nodes.Silent))
 	} else if len(nodes.Holdings) == 0 {
-		nodes = census.Take(ctx, c.Sites, via)
+		nodes = census.TakeFrom(ctx, c, h.site, client)
 	}
 	if len(nodes.Holdings) > 0 {
 		return fmt.Errorf("%w. If they are disks of an earlier cluster, as %s may be, empty them", errOrphaned, nodes.Holdings[0].Node.Name)

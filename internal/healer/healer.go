@@ -54,6 +54,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	})
 	orders := &orders{healer: c.Self.Name}
 	protocol.Redeem.Handle(server, orders.redeem)
+	census.Relay(server, c.Cluster, c.Self.Site, client)
 
 	ctx, cancel := context.WithCancel(ctx)
 	if c.Desk != nil {

@@ -74,6 +74,7 @@ var doors = []door{
 	opensFor(Status, admin, console),
 	opensFor(SiteStatus, gateway),
 	opensFor(Redeem, node),
+	opensFor(CensusOf, healer, farHealer),
 	opensFor(CheckIn, node, gateway, healer, member),
 	opensFor(Trade, admin, console),
 }

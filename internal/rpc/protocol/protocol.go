@@ -77,6 +77,7 @@ var (
 var (
 	SiteStatus = endpoint[StatusRequest, SiteReport]("site-status", gateway) // while it leads
 	Redeem     = endpoint[Ticket, Order]("redeem", node)
+	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", healer, farHealer) // one of its site's nodes
 
 	// CheckIn is answered with a later edition as soon as there is one, or with none after a while.
 	CheckIn = endpoint[CheckInRequest, topology.Edition]("check-in", node, gateway, healer, member)

@@ -41,6 +41,7 @@ type Options struct {
 	lab.Options
 	InMemory bool       `help:"Keep the nodes' files in memory, where PowerCut can lose what was not synced."`
 	Squeeze  bool       `help:"Keep fragments on package thin, where objects that are nearly all zeros take no room."`
+	Firewall bool       `help:"Let no process reach another site's nodes, as deploy/README.md has it."`
 	LogLevel slog.Level `default:"info" help:"The least level to log."`
 }
 
@@ -221,6 +222,9 @@ func (c *Cluster) start(p *process) error {
 		PKI: c.PKI(), Name: p.Name, Role: p.Role, Dir: c.dirOf(p), Listen: host.Listen, Network: host, FS: p.files,
 		Wall: func() time.Time { return time.Now().Add(time.Duration(p.skew.Load())) },
 		Log:  slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: c.options.LogLevel})).With("process", p.Name),
+	}
+	if c.options.Firewall {
+		config.Network = behindFirewall(host, c.file, p.Site)
 	}
 	go func() {
 		defer close(ended)
