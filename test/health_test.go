@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -9,8 +10,10 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/meta"
@@ -97,6 +100,36 @@ func TestAnExternalGroupWarnsBeforeItIsFullAndIsNotHealthyAfter(t *testing.T) {
 		t.Error("healthy with the quota full")
 	}
 	awaitHealthz(c, false)
+}
+
+// Before version 3.6 etcd does not tell its quota, and no version holds the catalog's nested transactions to it.
+func TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects(t *testing.T) {
+	tellNoQuota := func(ctx context.Context, q any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		answer, err := handle(ctx, q)
+		if state, ok := answer.(*pb.StatusResponse); ok && err == nil {
+			state.DbSizeQuota = 0
+		}
+		return answer, err
+	}
+	etcd := metatest.Start(t, func(c *embed.Config) {
+		c.QuotaBackendBytes, c.GRPCAdditionalServerOptions = 4<<20, []grpc.ServerOption{grpc.ChainUnaryInterceptor(tellNoQuota)}
+	})
+	c, ctx := labtest.Start(t, append(strings.Fields(smallAndSlowToFree), "--etcd", "http://"+etcd.Endpoints()[0])...), t.Context()
+	client, kept := c.Clients[0], putSmall(t, c, "kept", 1)[0]
+	if g := c.Healed().Metadata[1]; g.Quota != 0 {
+		t.Fatalf("the group tells its quota: %+v", g)
+	}
+	var err error
+	for err == nil {
+		_, err = etcd.Put(ctx, "filler", strings.Repeat("x", 32<<10))
+	}
+	awaitProblem(t, c, report.QuotaFull, "catalog1")
+	awaitHealthz(c, false) // so every gateway has heard the alarm
+	if err := client.Put(ctx, load.Object{Key: "new", Seed: 1, Size: 100}); load.StatusOf(err) != http.StatusInsufficientStorage {
+		t.Errorf("a new object gave %v", err)
+	}
+	c.Must(client.Get(ctx, kept))
+	c.Must(client.Delete(ctx, kept.Key))
 }
 
 func TestStatusNamesSaturatedDisksAndKnowsWhenTheyWillBeDone(t *testing.T) {

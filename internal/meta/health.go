@@ -37,11 +37,15 @@ func (c *Conn) Ready() error {
 	return nil
 }
 
-// Crowded says whether the member in use has passed its soft limit. It goes by the probes too.
+// Crowded says whether the member in use has passed its soft limit, or is full. It goes by the probes too.
+//
+// A full etcd does not stop the catalog by itself: its quota overlooks the puts in nested transactions. And before
+// version 3.6 it tells no quota, so its alarm is all there is to go by.
 func (c *Conn) Crowded() bool {
 	c.router.mu.Lock()
 	defer c.router.mu.Unlock()
-	return c.router.current != nil && c.router.current.crowded
+	e := c.router.current
+	return e != nil && (e.crowded || errors.Is(e.alarm, rpctypes.ErrNoSpace))
 }
 
 func crowded(state *pb.StatusResponse) bool {
