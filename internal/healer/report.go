@@ -101,6 +101,7 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 	}
 	if h.Desk != nil {
 		r.Site.Running = h.Desk.Running(h.site)
+		r.Problems = append(r.Problems, h.Desk.Expiring()...)
 	}
 	space := h.core.Space()
 	r.Site.Room = max(0, space.Limit-space.Needed)

@@ -83,7 +83,8 @@ func Open(ctx context.Context, c Config) (*Process, error) {
 		return nil, err
 	}
 	p.Metrics = metrics.New(metrics.Owner{
-		Cluster: cluster.Name, Site: cluster.Sites[p.Self.Site].Name, Name: c.Name, Role: c.Role, Expiry: p.Identity.Expiry,
+		Cluster: cluster.Name, Site: cluster.Sites[p.Self.Site].Name, Name: c.Name, Role: c.Role,
+		Expiry: func() time.Time { return p.Identity.FirstExpiry(p.Cluster()) },
 	})
 	go func() { p.left <- held.Follow(ctx, cluster, p.Self, p.Identity) }()
 	return p, nil

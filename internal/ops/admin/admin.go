@@ -73,7 +73,7 @@ func (c *Client) Cluster() *topology.Cluster { return c.held.Cluster() }
 func (c *Client) Status(ctx context.Context, detail bool) (*report.Status, error) {
 	s, err := c.askGateways(ctx, detail)
 	if err == nil {
-		s.Add(report.Expiring("this command or console", c.identity.Expiry(), time.Now())...)
+		s.Add(report.Expiring("this command or console", c.identity.FirstExpiry(c.Cluster()), time.Now())...)
 		if topology.Version(s.Topology) > c.Cluster().Edition.Version {
 			c.Trade(ctx)
 		}

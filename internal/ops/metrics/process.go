@@ -57,7 +57,7 @@ func New(o Owner) *Process {
 		ConstLabels: prometheus.Labels{"version": release.Version, "commit": release.Commit()},
 	}, func() float64 { return 1 }))
 	p.gauge("regrow_process_ready", "1 if /healthz answers 200.", func() float64 { return truth(p.check() == nil) })
-	p.gauge("regrow_certificate_expiry_timestamp_seconds", "When the certificate in use runs out.",
+	p.gauge("regrow_certificate_expiry_timestamp_seconds", "When the first of the certificates for the cluster and for etcd runs out.",
 		func() float64 { return float64(o.Expiry().Unix()) })
 	return p
 }

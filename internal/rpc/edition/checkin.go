@@ -1,6 +1,7 @@
 package edition
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ var ErrRemoved = errors.New("the process has been taken out of the topology")
 func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *topology.Process, id *pki.Identity) error {
 	client := wire.NewClient(h.Cluster, self.Site, id)
 	defer client.Close()
+	expires := func() int64 { return unservedExpiry(h.Cluster(), self, id) }
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	for ctx.Err() == nil {
@@ -41,11 +43,11 @@ func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *to
 		if now.cluster.Process(self.Name) == nil {
 			return fmt.Errorf("%w, by version %d; disable its unit", ErrRemoved, e.Version)
 		}
-		q := &protocol.CheckInRequest{Edition: e.EditionID, Runs: running(e)}
+		q := protocol.CheckInRequest{Edition: e.EditionID, Runs: running(e)}
 		q.Runs.Restart = strings.Join(topology.Pending(started, now.cluster, self), ", ")
 		calls, end := context.WithCancel(ctx)
 		for _, healer := range now.cluster.Sites[self.Site].Healers {
-			callers.Go(func() { pace.Every(calls, retryAfter, func() { h.checkIn(calls, client, healer, q) }) })
+			callers.Go(func() { pace.Every(calls, retryAfter, func() { h.checkIn(calls, client, healer, q, expires) }) })
 		}
 		select {
 		case <-now.replaced:
@@ -60,11 +62,24 @@ func running(e topology.Edition) report.Runs {
 	return report.Runs{Version: release.Version, Commit: release.Commit(), Topology: uint64(e.Version)}
 }
 
+// unservedExpiry is a CheckInRequest's Expires. Package expiry sees the other certificates for itself.
+func unservedExpiry(c *topology.Cluster, self *topology.Process, id *pki.Identity) int64 {
+	expires := id.EtcdExpiry(c)
+	if self.Role == topology.Meta {
+		expires = id.Expiry()
+	}
+	if expires.IsZero() || time.Until(expires) > report.CertificateNotice {
+		return 0
+	}
+	return expires.Unix()
+}
+
 // checkIn makes one call after another, until one fails or brings an edition.
-func (h *Holder) checkIn(ctx context.Context, client *wire.Client, healer *topology.Process, q *protocol.CheckInRequest) {
+func (h *Holder) checkIn(ctx context.Context, client *wire.Client, healer *topology.Process, q protocol.CheckInRequest, expires func() int64) {
 	for {
+		q.Expires = expires()
 		limited, cancel := context.WithTimeout(ctx, callLimit)
-		later, err := protocol.CheckIn.Call(limited, client, wire.Control, healer, q)
+		later, err := protocol.CheckIn.Call(limited, client, wire.Control, healer, &q)
 		cancel()
 		if err != nil {
 			return
@@ -85,7 +100,8 @@ type Desk struct {
 
 type visit struct {
 	report.Runs
-	at time.Time
+	expires int64
+	at      time.Time
 }
 
 // NewDesk returns a desk that has heard from nobody.
@@ -98,7 +114,7 @@ func (d *Desk) Serve(open context.Context, s *wire.Server) {
 		return d.after(e.EditionID), err
 	})
 	protocol.CheckIn.Handle(s, func(ctx context.Context, q *protocol.CheckInRequest) (*topology.Edition, error) {
-		caller, v := wire.Caller(ctx), &visit{q.Runs, time.Now()}
+		caller, v := wire.Caller(ctx), &visit{q.Runs, q.Expires, time.Now()}
 		d.mu.Lock()
 		if d.runs(caller).Topology <= v.Topology { // calls can overtake each other
 			d.heard[caller] = v
@@ -156,4 +172,30 @@ func (d *Desk) Running(site topology.SiteID) (groups []report.Running) {
 		}
 	}
 	return groups
+}
+
+// Expiring warns of the first two certificates that run out, of those that a site's processes have reported.
+func (d *Desk) Expiring() (problems []report.Problem) {
+	type ending struct {
+		whose string
+		at    int64
+	}
+	var soon []ending
+	processes := d.held.Cluster().Processes()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, p := range processes {
+		switch v := d.heard[p.Name]; {
+		case v == nil || v.expires == 0 || p.Role == topology.Node: // which has none, and must not raise an error by lying
+		case p.Role == topology.Meta:
+			soon = append(soon, ending{p.Name + " (cluster.pem)", v.expires})
+		default:
+			soon = append(soon, ending{p.Name + " (etcd.pem)", v.expires})
+		}
+	}
+	slices.SortStableFunc(soon, func(a, b ending) int { return cmp.Compare(a.at, b.at) })
+	for _, e := range soon[:min(len(soon), 2)] {
+		problems = append(problems, report.Expiring(e.whose, time.Unix(e.at, 0), time.Now())...)
+	}
+	return problems
 }

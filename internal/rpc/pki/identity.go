@@ -25,6 +25,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -67,6 +69,7 @@ type Identity struct {
 	folder   Folder
 	roots    *x509.CertPool
 	pair     *KeyPair
+	etcd     *KeyPair // nil if it has none
 	sessions tls.ClientSessionCache
 }
 
@@ -93,6 +96,7 @@ func Load(f Folder, name string) (*Identity, error) {
 	if _, err := id.pair.Current().Leaf.Verify(x509.VerifyOptions{Roots: id.roots, DNSName: name}); err != nil {
 		return fail(err)
 	}
+	id.etcd, _ = LoadKeyPair(f.pair(name, forEtcd), f.pair(name, forEtcd)) // whoever needs it says what is wrong
 	return id, nil
 }
 
@@ -140,8 +144,27 @@ func baseConfig() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519}}
 }
 
-// Expiry says when the certificate now in use runs out.
+// Expiry says when the certificate for regrow's own ports runs out.
 func (id *Identity) Expiry() time.Time { return id.pair.Current().Leaf.NotAfter }
+
+// EtcdExpiry says the same of the certificate for etcd. It is zero if there is none, or the cluster has no use for it.
+func (id *Identity) EtcdExpiry(c *topology.Cluster) time.Time {
+	usesTLS := func(g *topology.Group) bool {
+		return len(g.Members) > 0 || slices.ContainsFunc(g.Endpoints, func(url string) bool { return !strings.HasPrefix(url, "http:") })
+	}
+	if id.etcd == nil || !slices.ContainsFunc(c.Groups, usesTLS) {
+		return time.Time{}
+	}
+	return id.etcd.Current().Leaf.NotAfter
+}
+
+// FirstExpiry is the earlier of the two.
+func (id *Identity) FirstExpiry(c *topology.Cluster) time.Time {
+	if etcd := id.EtcdExpiry(c); !etcd.IsZero() && etcd.Before(id.Expiry()) {
+		return etcd
+	}
+	return id.Expiry()
+}
 
 // Etcd names the files for serving or reaching etcd. They do not exist for a storage node.
 func (id *Identity) Etcd() (certFile, keyFile, caFile string) {

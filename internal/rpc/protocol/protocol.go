@@ -89,6 +89,7 @@ var (
 type CheckInRequest struct {
 	Edition topology.EditionID
 	Runs    report.Runs
+	Expires int64 `cbor:",omitempty"` // in Unix seconds: the certificate that it shows at none of its own ports, if that runs out soon
 }
 
 // SpendRequest asks for bytes of the budget of the link to a site. It is answered when they may be sent.
