@@ -89,7 +89,8 @@ func (m *member) stopEtcd(r *run) {
 }
 
 func (m *member) etcdConfig() config.ServerConfig {
-	certFile, keyFile, caFile := m.Identity.Etcd()
+	_, _, caFile := m.Identity.Etcd()
+	pair := m.pairFile.path()
 	self := etcdMember(0, m.Self)
 	logger := zap.New(etcdLog{log: m.Log}, zap.WithFatalHook(lastWords{m}), zap.WithPanicHook(lastWords{m}))
 	return config.ServerConfig{
@@ -97,7 +98,7 @@ func (m *member) etcdConfig() config.ServerConfig {
 		DataDir:     m.Dir,
 		PeerURLs:    types.MustNewURLs(self.PeerURLs),
 		ClientURLs:  types.MustNewURLs(self.ClientURLs),
-		PeerTLSInfo: transport.TLSInfo{CertFile: certFile, KeyFile: keyFile, TrustedCAFile: caFile, Logger: logger},
+		PeerTLSInfo: transport.TLSInfo{CertFile: pair, KeyFile: pair, TrustedCAFile: caFile, Logger: logger},
 
 		TickMs:                     uint(heartbeat.Milliseconds()),
 		ElectionTicks:              int(cmp.Or(m.electionTimeout, electionTimeout) / heartbeat),

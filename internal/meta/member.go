@@ -54,10 +54,11 @@ type Config struct {
 // member lasts as long as its process, over any number of runs of etcd.
 type member struct {
 	Config
-	group  *topology.Group
-	folder disk.Folder
-	tls    *credentials
-	caller *caller
+	group    *topology.Group
+	folder   disk.Folder
+	tls      *credentials
+	pairFile *pairFile
+	caller   *caller
 
 	reformations chan reformation // taken while etcd is stopped
 
@@ -100,6 +101,7 @@ func Run(ctx context.Context, c Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go m.watchProgress(ctx)
+	go m.pairFile.follow(ctx, m.Log)
 
 	for ctx.Err() == nil {
 		err := m.enter(ctx)
@@ -129,6 +131,10 @@ func newMember(c Config) (*member, error) {
 	}
 	var err error
 	if m.tls, err = loadCredentials(c.Identity); err != nil {
+		return nil, err
+	}
+	m.pairFile = &pairFile{pair: m.tls.pair}
+	if err := m.pairFile.refresh(); err != nil {
 		return nil, err
 	}
 	m.caller = newCaller(m.Latest, c.Self.Site, m.peers, m.tls)

@@ -1,14 +1,21 @@
 package meta
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
+	"errors"
 	"fmt"
+	"log/slog"
 	"net"
+	"os"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/tlsutil"
+	"golang.org/x/sys/unix"
 
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -31,6 +38,59 @@ func loadCredentials(id *pki.Identity) (*credentials, error) {
 		return nil, fmt.Errorf("load etcd's authority: %w", err)
 	}
 	return &credentials{pair, roots}, nil
+}
+
+// pairFile is a file in memory with the last certificate and key that could be read. etcd opens its own by name for every
+// connection, and would fail on a renewed one that is half copied or belongs to root.
+type pairFile struct {
+	pair *pki.KeyPair
+	kept *tls.Certificate
+	file *os.File // open for as long as the process runs
+}
+
+func (f *pairFile) path() string { return fmt.Sprint("/proc/self/fd/", f.file.Fd()) }
+
+// refresh puts a renewed pair under the same path, in one step.
+func (f *pairFile) refresh() error {
+	pair := f.pair.Current()
+	if pair == f.kept {
+		return nil
+	}
+	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	if err != nil {
+		return err
+	}
+	text := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})
+	for _, der := range pair.Certificate {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
+	}
+	fd, err := unix.MemfdCreate("etcd.pem", unix.MFD_CLOEXEC)
+	if err != nil {
+		return fmt.Errorf("make a file in memory for etcd's certificate: %w", err)
+	}
+	fresh := os.NewFile(uintptr(fd), "etcd.pem")
+	if _, err := fresh.Write(text); err != nil {
+		return errors.Join(err, fresh.Close())
+	}
+	if f.file == nil {
+		f.file, f.kept = fresh, pair
+		return nil
+	}
+	defer fresh.Close()
+	if err := unix.Dup3(fd, int(f.file.Fd()), unix.O_CLOEXEC); err != nil {
+		return err
+	}
+	f.kept = pair
+	return nil
+}
+
+// follow takes renewed certificates up until ctx ends.
+func (f *pairFile) follow(ctx context.Context, log *slog.Logger) {
+	pace.Every(ctx, time.Second, func() {
+		if err := f.refresh(); err != nil {
+			log.Warn("etcd goes on with its old certificate", "err", err)
+		}
+	})
 }
 
 func (c *credentials) server() *tls.Config {

@@ -1,19 +1,18 @@
 package meta
 
 import (
+	"crypto/tls"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
 // A process whose renewed certificate cannot be read, because it is half copied or belongs to root, goes on with the
 // one that it has (docs/operations.md, "Renew certificates"). So running members must still connect to a peer, whose
 // own files are in order, when that restarts.
 func TestMembersGoOnWithTheirOldCertificatesWhileTheNewOnesCannotBeRead(t *testing.T) {
-	bug.Known(t, "member_rereads_certificate")
 	for name, halfCopied := range map[string]bool{"the files are whole": false, "the files are half copied": true} {
 		t.Run(name, func(t *testing.T) {
 			g := startGroup(t, 0)
@@ -32,5 +31,19 @@ func TestMembersGoOnWithTheirOldCertificatesWhileTheNewOnesCannotBeRead(t *testi
 				}
 			}
 		})
+	}
+}
+
+func TestEtcdFindsARenewedCertificateUnderTheSamePath(t *testing.T) {
+	g := newGroup(t, 0)
+	keys := pki.Beside(g.file())
+	f := &pairFile{pair: must(loadCredentials(must(pki.Load(keys, "m0")))).pair}
+	must(0, f.refresh())
+	path := f.path()
+	old := must(tls.LoadX509KeyPair(path, path)).Leaf
+	must(pki.Renew(keys, g.cluster, pki.All))
+	must(0, f.refresh())
+	if now := must(tls.LoadX509KeyPair(path, path)).Leaf; now.Equal(old) || !now.Equal(f.pair.Current().Leaf) {
+		t.Error("it still has the old one")
 	}
 }
