@@ -25,14 +25,28 @@ type Restrictions struct{ ReadOnly, Secret []string }
 type access struct {
 	namespace string
 	healers   Restrictions
+	latest    func() *topology.Cluster
 }
 
-func (a access) check(ctx context.Context, request any) error {
+// caller gives the role of a certificate that still counts. To take a process out of the topology revokes its own.
+func (a access) caller(ctx context.Context) (topology.Role, error) {
+	var name string
 	var role topology.Role
 	if p, ok := peer.FromContext(ctx); ok {
 		if info, ok := p.AuthInfo.(grpccreds.TLSInfo); ok {
-			_, role = pki.PeerOf(&info.State)
+			name, role = pki.PeerOf(&info.State)
 		}
+	}
+	if p := a.latest().Process(name); role != topology.Admin && (p == nil || p.Role != role) {
+		return "", status.Errorf(codes.PermissionDenied, "this member's topology has no %s named %q", role, name)
+	}
+	return role, nil
+}
+
+func (a access) check(ctx context.Context, request any) error {
+	role, err := a.caller(ctx)
+	if err != nil {
+		return err
 	}
 	if !a.allows(role, request) {
 		return status.Errorf(codes.PermissionDenied, "the certificate of a %s does not allow this request to etcd", role)
@@ -108,4 +122,12 @@ func (s checkedStream) RecvMsg(request any) error {
 		return err
 	}
 	return s.access.check(s.Context(), request)
+}
+
+// SendMsg stops a watch that was opened before its caller was removed.
+func (s checkedStream) SendMsg(answer any) error {
+	if _, err := s.access.caller(s.Context()); err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(answer)
 }

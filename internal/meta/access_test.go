@@ -1,15 +1,22 @@
 package meta
 
 import (
+	"context"
+	"log/slog"
+	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 func TestAHealerHasNoOtherWayToASecret(t *testing.T) {
-	a := access{"c/g/", Restrictions{ReadOnly: []string{"o"}, Secret: []string{"k"}}}
+	a := access{namespace: "c/g/", healers: Restrictions{ReadOnly: []string{"o"}, Secret: []string{"k"}}}
 	watch := func(key, end string) any {
 		return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
 			CreateRequest: &pb.WatchCreateRequest{Key: []byte(key), RangeEnd: []byte(end)},
@@ -23,5 +30,70 @@ func TestAHealerHasNoOtherWayToASecret(t *testing.T) {
 		if a.allows(topology.Healer, request) != allowed || a.allows(topology.Console, request) || !a.allows(topology.Admin, request) {
 			t.Errorf("%T %v: a healer's should be allowed: %v", request, request, allowed)
 		}
+	}
+}
+
+// To remove a process from the topology revokes its certificate. A gateway's opens all the metadata, with the S3 secrets.
+func TestTheCertificateOfARemovedGatewayOpensNoMember(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 0)
+	site := g.cluster.Sites[2]
+	for _, name := range []string{"kept", "removed"} {
+		site.Gateways = append(site.Gateways, &topology.Process{Name: name, Role: topology.Gateway, Site: 2, Addr: "127.0.0.1:1", S3Addr: "127.0.0.1:2"})
+	}
+	must(pki.Init(pki.Beside(g.file()), g.cluster.Index(), false))
+	site.Gateways = site.Gateways[:1]
+	g.cluster.Index()
+	g.start(everyone...)
+	g.awaitServing(everyone...)
+	must(g.dial(0).Put(t.Context(), "secret", "of an S3 key"))
+
+	use := func(name string) (read, write error) {
+		client := must(Dial(g.cluster, g.cluster.Groups[0], 2, must(pki.Load(pki.Beside(g.file()), name)), slog.New(slog.DiscardHandler)))
+		defer client.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		_, read = client.Get(ctx, "secret")
+		_, write = client.Put(ctx, "forged", "record")
+		return read, write
+	}
+	if read, write := use("kept"); read != nil || write != nil {
+		t.Fatalf("a gateway of the topology is refused: %v, %v", read, write)
+	}
+	if read, write := use("removed"); read == nil || write == nil {
+		t.Errorf("a gateway that is no longer in the topology reads the metadata (error: %v) and changes it (error: %v)", read, write)
+	}
+}
+
+// A thief does not use our client, and keeps a connection and a watch open.
+func TestAGatewayThatIsRemovedLosesTheConnectionsThatItHas(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 0)
+	g.cluster.Sites[2].Gateways = []*topology.Process{{Name: "thief", Role: topology.Gateway, Site: 2, Addr: "127.0.0.1:1", S3Addr: "127.0.0.1:2"}}
+	must(pki.Init(pki.Beside(g.file()), g.cluster.Index(), false))
+	g.start(everyone...)
+	g.awaitServing(everyone...)
+	conn := must(endpointsOf(g.cluster, &topology.Group{Members: g.members[2:3]}, 2, must(pki.Load(pki.Beside(g.file()), "thief"))))[0].conn
+	defer conn.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	secret := []byte("test/map/secret")
+	watch := must(pb.NewWatchClient(conn).Watch(ctx))
+	must(0, watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: secret}}}))
+	must(watch.Recv())
+	must(g.dial(0).Put(ctx, "secret", "old"))
+	must(watch.Recv())
+
+	rest, site := *g.cluster, *g.cluster.Sites[2]
+	site.Gateways, rest.Sites = nil, slices.Replace(slices.Clone(rest.Sites), 2, 3, &site)
+	g.cluster = rest.Index()
+	g.publish()
+	must(g.dial(0).Put(ctx, "secret", "new"))
+	if _, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: secret}); status.Code(err) != codes.PermissionDenied {
+		t.Errorf("a read gave %v", err)
+	}
+	time.AfterFunc(3*time.Second, cancel)
+	if got, err := watch.Recv(); err == nil {
+		t.Errorf("the watch gave %v", got)
 	}
 }

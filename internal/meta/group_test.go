@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -86,10 +87,37 @@ func runLaunch() error {
 		},
 	}
 	c.Self = c.Cluster.Process(l.Name)
+	var latest atomic.Pointer[topology.Cluster]
+	latest.Store(c.Cluster)
+	c.Latest = latest.Load
+	go followLaunch(l.Dir+".next", &latest)
 	if l.Unguarded {
 		return runUnguarded(ctx, c)
 	}
 	return Run(ctx, c)
+}
+
+// followLaunch takes the topology from a file at each SIGHUP.
+func followLaunch(file string, latest *atomic.Pointer[topology.Cluster]) {
+	told := make(chan os.Signal, 1)
+	signal.Notify(told, syscall.SIGHUP)
+	for range told {
+		var c topology.Cluster
+		must(0, json.Unmarshal(must(os.ReadFile(file)), &c))
+		latest.Store(c.Index())
+		fmt.Fprintln(os.Stderr, tookTopology)
+	}
+}
+
+const tookTopology = "took another topology"
+
+// publish gives the running members g.cluster as it is now. It works once.
+func (g *group) publish() {
+	for i := range everyone {
+		must(0, os.WriteFile(g.folder(i)+".next", must(json.Marshal(g.cluster)), 0o600))
+		g.signal(syscall.SIGHUP, i)
+		g.await("the member has it", func() bool { return strings.Contains(g.log(i), tookTopology) })
+	}
 }
 
 // runUnguarded believes its disk, as etcd does by itself.
@@ -109,7 +137,7 @@ func runUnguarded(ctx context.Context, c Config) error {
 		return err
 	}
 	go m.peerServer().Serve(m.tls.listenToPeers(peers))
-	serveClients(run, clients, m.tls.server(), access{})
+	serveClients(run, clients, m.tls.server(), access{latest: m.Latest})
 	<-ctx.Done()
 	return nil
 }
