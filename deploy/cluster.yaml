@@ -37,6 +37,7 @@ backups:
   every: 24h             # (default)
   keep: 7                # files in each gateway's folder (default)
   # dir: /mnt/backups    # each gateway writes to DIR/NAME (default: "backups" in its own folder)
+  # The user regrow-gateway must own it. For another path, add it to ReadWritePaths in the gateways' systemd unit.
 
 links:
   rate: 40Gbit           # each way between each pair of sites (default: no cap)
