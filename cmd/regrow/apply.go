@@ -15,6 +15,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/ops/monitor"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/units"
 )
 
@@ -34,13 +35,19 @@ func (*applyCmd) Help() string {
 		example("regrow apply tidewater/cluster.yaml --dry-run", "regrow apply bigger.yaml --dir /tmp/lab --yes")
 }
 
+// keys are beside the file, unless another cluster is named.
+func (c *applyCmd) keys() pki.Folder {
+	flags := c.clusterFlags
+	if flags.Dir == "" {
+		flags.Cluster = cmp.Or(flags.Cluster, os.Getenv("REGROW_CLUSTER"), c.File)
+	}
+	return flags.keys()
+}
+
 func (c *applyCmd) Run(ctx context.Context) error {
 	text, err := os.ReadFile(c.File)
 	if err != nil {
 		return err
-	}
-	if c.Dir == "" {
-		c.Cluster = cmp.Or(c.Cluster, os.Getenv("REGROW_CLUSTER"), c.File)
 	}
 	cluster, err := admin.Open(c.keys())
 	if err != nil {
