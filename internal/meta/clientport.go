@@ -109,7 +109,7 @@ func (p *clientPort) holdWhile(ctx context.Context, unfit func() bool) error {
 	return nil
 }
 
-func (r *run) suspect() bool { return r.suspicion.record.Load() != nil }
+func (r *run) suspect() bool { return r.suspicion.open.Load() > 0 }
 
 // holdStream keeps a suspect's events from its watchers.
 func (p *clientPort) holdStream(srv any, s grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {

@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -141,12 +140,14 @@ func (m *member) compareOne(ctx context.Context, run *run, peer string, s stretc
 }
 
 // compareAll sets a stretch beside those of all the member's peers, and names the ones that have the same.
-// Unless the stretch has a revision, it is taken as it is now.
+// Unless the stretch has a revision that is still kept, it is taken as it is now.
 func (m *member) compareAll(ctx context.Context, run *run, s stretch, timeout time.Duration) (_ verdict, alike []string) {
 	if run.readIndex(ctx) != nil { // or its peers might have compacted its revision
 		return undecided, nil
 	}
-	s.Revision = cmp.Or(s.Revision, run.KV().Rev())
+	if s.Revision == 0 || s.Revision < run.KV().FirstRev() {
+		s.Revision = run.KV().Rev()
+	}
 	began := time.Now()
 	own, err := digest(ctx, run, s)
 	if errors.Is(err, errOutvoted) {
@@ -253,20 +254,6 @@ func (m *member) recheck(s stretch) chore {
 		_, err := m.confirm(ctx, run, s)
 		return m.heed(ctx, run, err)
 	}
-}
-
-// acquit lifts a suspicion if a peer has the same record. It was written so, and every member has acted alike.
-func (m *member) acquit(ctx context.Context, run *run) bool {
-	record := run.suspicion.record.Load()
-	if record == nil {
-		return true
-	}
-	if v, _ := m.compareAll(ctx, run, *record, askTimeout); v != confirmed {
-		m.Log.Error("a record fails its checksum; check this machine's disk and memory")
-		return false
-	}
-	run.suspicion.record.Store(nil)
-	return true
 }
 
 // heed has a member that was outvoted give its database up.

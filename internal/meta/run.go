@@ -68,7 +68,6 @@ func (m *member) work(ctx context.Context, run *run) error {
 	m.trust(guard.Decision{Best: true})
 	ledger, _ := m.snapshot()
 	run.current.Store(ledger.Voter)
-	run.suspicion.record.Store(nil) // every key is about to be compared
 	if err := m.heed(ctx, run, m.verify(ctx, run)); err != nil {
 		return err
 	}

@@ -23,19 +23,23 @@ type carefulStore struct {
 	suspicion *suspicion
 }
 
-// suspicion is a record on which the member may have acted alone. It answers no client until that is settled.
+// maxSuspicions bounds the queue. Rot is found by the first, so only values that every member has wrong can fill it.
+const maxSuspicions = 256
+
+// suspicion is the records on which the member may have acted alone. It answers no client until they are settled.
 type suspicion struct {
-	record atomic.Pointer[stretch]
-	raised chan struct{}
+	records chan stretch
+	open    atomic.Int32 // those in the queue, and the one that is being settled
 }
 
-func newSuspicion() *suspicion { return &suspicion{raised: make(chan struct{}, 1)} }
+func newSuspicion() *suspicion { return &suspicion{records: make(chan stretch, maxSuspicions)} }
 
 func (s *suspicion) raise(key []byte, revision int64) {
-	s.record.CompareAndSwap(nil, &stretch{From: key, To: append(slices.Clip(key), 0), Revision: revision})
+	s.open.Add(1)
 	select {
-	case s.raised <- struct{}{}:
+	case s.records <- stretch{From: key, To: append(slices.Clip(key), 0), Revision: revision}:
 	default:
+		s.open.Add(-1)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -24,8 +25,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
-// holdsRottenRevision says whether a record in a member's database has another revision than the one it is filed under.
-func (g *group) holdsRottenRevision(i int) (rotten bool) {
+// holdsRot says whether a record in a member's database fails its checksum, or has another revision than it is filed under.
+func (g *group) holdsRot(i int) (rotten bool) {
 	g.signal(syscall.SIGSTOP, i)
 	time.Sleep(50 * time.Millisecond)
 	data := must(os.ReadFile(filepath.Join(g.folder(i), "member/snap/db")))
@@ -38,7 +39,7 @@ func (g *group) holdsRottenRevision(i int) (rotten bool) {
 		return tx.Bucket(schema.Key.Name()).ForEach(func(filed, record []byte) error {
 			var kv mvccpb.KeyValue
 			err := proto.Unmarshal(record, &kv)
-			rotten = rotten || !mvcc.IsTombstone(filed) && kv.ModRevision != mvcc.BytesToRev(filed).Main
+			rotten = rotten || !mvcc.IsTombstone(filed) && (kv.ModRevision != mvcc.BytesToRev(filed).Main || !checksumHolds(kv.Key, kv.Value))
 			return err
 		})
 	}))
@@ -85,7 +86,7 @@ func TestAFlippedRevisionInOneMemberLosesNoAcknowledgedWrite(t *testing.T) {
 		_ = near.Delete(ctx, bucket, "another", catalog.Condition{}) // so that the record leaves the member's buffers
 		time.Sleep(3 * heartbeat)
 		g.flipModRevision(rotten, bucket+key)
-		return g.holdsRottenRevision(rotten)
+		return g.holdsRot(rotten)
 	})
 	if err := near.Commit(ctx, bucket, second, catalog.Condition{IfMatch: first.ETag()}); err != nil {
 		t.Logf("the write was not acknowledged: %v", err)
@@ -152,7 +153,7 @@ func TestARottenRevisionInOneMemberLosesNoAcknowledgedCommit(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 		g.rotRevisionOf(rotten, record)
 		g.signal(syscall.SIGCONT, rotten)
-		return g.holdsRottenRevision(rotten)
+		return g.holdsRot(rotten)
 	})
 
 	var lost []string
@@ -188,10 +189,14 @@ func TestAMemberWithARottenRecordGivesNoStaleAnswer(t *testing.T) {
 				must(far.Put(ctx, "another", ""))
 				time.Sleep(heartbeat)
 			}
-			g.signal(syscall.SIGSTOP, rotten)
-			time.Sleep(50 * time.Millisecond)
-			rot(g, rotten)
-			g.signal(syscall.SIGCONT, rotten)
+			g.await("the member has the rot", func() bool {
+				g.signal(syscall.SIGSTOP, rotten)
+				time.Sleep(50 * time.Millisecond)
+				rot(g, rotten)
+				g.signal(syscall.SIGCONT, rotten)
+				time.Sleep(3 * heartbeat) // a commit that was under way may write the page anew
+				return g.holdsRot(rotten) || g.id(rotten) != id
+			})
 
 			for i := range 5 {
 				written := fmt.Sprint("after", i)
@@ -221,10 +226,26 @@ func TestAValueThatWasWrittenWithABadChecksumStopsNoMember(t *testing.T) {
 	for i := range everyone {
 		ids = append(ids, g.id(i))
 	}
-	must(g.dial(0).Txn(ctx).If(clientv3.Compare(clientv3.Version("bad"), ">", 0)).Then(clientv3.OpDelete("bad")).Commit())
+	for range 3 { // so that members are suspects while they have no leader to settle it with
+		leader := g.leader()
+		client := g.dialMember(leader)
+		for range 20 {
+			go client.Txn(ctx).If(clientv3.Compare(clientv3.Version("bad"), ">", 0)).Then(clientv3.OpPut("k", "")).Commit()
+		}
+		_, _ = client.Put(ctx, "k", "")
+		g.signal(syscall.SIGSTOP, leader)
+		time.Sleep(3 * electionTimeout)
+		g.signal(syscall.SIGCONT, leader)
+	}
+	g.await("the record is deleted", func() bool {
+		_, err := g.dial(0).Txn(ctx).If(clientv3.Compare(clientv3.Version("bad"), ">", 0)).Then(clientv3.OpDelete("bad")).Commit()
+		return err == nil
+	})
 	for i, id := range ids {
-		if got := must(g.dialMember(i).Get(ctx, "bad")); len(got.Kvs) > 0 || g.id(i) != id {
-			t.Errorf("member %d has the record still, or was replaced", i)
+		client := g.dialMember(i)
+		g.await("the member answers", func() bool { got, err := client.Get(ctx, "bad"); return err == nil && len(got.Kvs) == 0 })
+		if g.id(i) != id || strings.Contains(g.log(i), "rejoining") {
+			t.Errorf("member %d was replaced", i)
 		}
 	}
 }

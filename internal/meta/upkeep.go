@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -36,10 +37,14 @@ func (m *member) awaitChore(ctx context.Context, run *run) chore {
 		case <-run.fetching:
 			m.Log.Warn("not serving until it has fetched the database, since it missed too much")
 			return catchUp
-		case <-run.suspicion.raised:
-			if !m.acquit(ctx, run) {
+		case record := <-run.suspicion.records:
+			// If a peer has the same, it was written so, and every member has acted alike.
+			if _, err := m.confirm(ctx, run, record); errors.Is(err, errOutvoted) {
 				return m.giveUp
+			} else if err != nil {
+				return nil
 			}
+			run.suspicion.open.Add(-1)
 			continue
 		case <-time.After(scrubEvery):
 		}
