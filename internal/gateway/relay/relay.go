@@ -49,6 +49,7 @@ type Config struct {
 
 	Refusing func() float32         // the share of S3 requests, which its healer is told
 	Requests func() report.Requests // likewise
+	Failing  func() string          // likewise, if it is not nil
 	Silenced func()                 // is called when another gateway stops answering
 }
 
@@ -73,6 +74,8 @@ type Relay struct {
 	toldAt  time.Time
 	views   map[topology.SiteID]placement.View // what health was made of
 	basis   *topology.Cluster
+
+	refusals map[topology.NodeID]time.Time // each node's last, of a write
 }
 
 // link is one direction, as this gateway uses it.
@@ -100,6 +103,7 @@ func New(c Config, server *wire.Server) *Relay {
 			pace.Recode: buffer.NewBudget(m.RecodeSums / 2),
 		},
 		recent: newRecentPieces(m.RecentPieces), peers: make(map[string]*peer), answers: make(map[string]*buffer.Budget),
+		refusals: make(map[topology.NodeID]time.Time),
 	}
 	r.near = &gather.Site{Help: gather.OverWire(c.Client), Peers: &r.table, Guard: r.guardRead}
 	for range c.Cluster().Sites {
@@ -167,6 +171,9 @@ func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.Gate
 	r.told, r.toldAt = *q, time.Now()
 	r.mu.Unlock()
 	state := &protocol.GatewayState{Views: r.refresh(), Refusing: r.Refusing(), Requests: r.Requests()}
+	if r.Failing != nil {
+		state.Failing = r.Failing()
+	}
 	state.Meter = protocol.ReadMeter(r.boot, &r.totals, q.Receipt)
 	for to, l := range r.links {
 		state.Sent = append(state.Sent, r.Sent(topology.SiteID(to)))
