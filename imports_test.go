@@ -35,7 +35,7 @@ var layers = []struct {
 	{pure, "cluster/volume gateway/memory gateway/admission ops/monitor"},
 	{pure, "cluster/stripe"},
 	{pure, "cluster/placement cluster/disktime cluster/lineage"},
-	{pure, "healer/schedule healer/progress ops/forecast"},
+	{pure, "healer/schedule healer/progress ops/forecast cluster/outlook"},
 	{pure, "healer/core ops/change cluster/maintenance"},
 
 	{edge, "meta/fence node/queue node/witness"},

@@ -7,3 +7,4 @@
 - **Fix:** Both ask the same method which cluster is meant.
 - **Test:** `TestApplyWithOnlyItsFileIsLogged` in test/apply_test.go.
 - **Cost:** None.
+- **Tried to break it:** A second engineer, who wrote none of it, read it and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** The unit opens `/mnt/backups` if it exists. deploy/README.md and the starter file say how to open another path.
 - **Test:** `TestTheGatewaysUnitCanWriteToTheFolderThatIsOfferedForBackups` in deploy/package_test.go.
 - **Cost:** None.
+- **Tried to break it:** A second engineer, who wrote none of it, read it and found nothing.

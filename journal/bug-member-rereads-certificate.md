@@ -7,3 +7,4 @@
 - **Fix:** etcd gets a file in memory that holds the last pair that could be read. A renewed one takes its place within a second. No key is written to a disk.
 - **Test:** `TestMembersGoOnWithTheirOldCertificatesWhileTheNewOnesCannotBeRead` and `TestEtcdFindsARenewedCertificateUnderTheSamePath` in internal/meta/tls_test.go.
 - **Cost:** A member needs `/proc`.
+- **Tried to break it:** A second engineer, who wrote none of it, read it and found nothing.

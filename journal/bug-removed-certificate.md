@@ -8,3 +8,4 @@
 - **Test:** `TestTheCertificateOfARemovedGatewayOpensNoMember` and `TestAGatewayThatIsRemovedLosesTheConnectionsThatItHas` in internal/meta/access_test.go.
 - **Cost:** A member hears of a change from its site's healers. Until then it refuses a new gateway or healer, which uses another member, and still admits a removed one; the status lists it as lagging. A leading healer that is removed cannot give its lease back, so its successor waits for that to run out.
 - **Not covered:** Your own etcd, which knows nothing of the topology.
+- **Tried to break it:** A second engineer, who wrote none of it, looked at streams, snapshots, leases and how a removed process learns of its end. They found only that a member whose site has no healer never hears of the removal, which docs/security.md now says.

@@ -7,3 +7,4 @@
 - **Fix:** When it checks in with its healers, each process says when its other certificate runs out, if that is within 30 days. The status warns of it. The metric, and the warning of an operator's own certificate, go by the earlier of the two. A cluster whose etcd is plain HTTP does not use `etcd.pem`, and gets no warning of it.
 - **Test:** `TestCertificatesThatNoPortShowsAreWarnedOfUntilTheyAreRenewed` in test/expiry_test.go.
 - **Cost:** An optional field in the check-in, which an earlier release ignores.
+- **Tried to break it:** A second engineer, who wrote none of it, ran the first case again on real processes, and all three were warned of.

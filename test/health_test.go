@@ -102,7 +102,8 @@ func TestAnExternalGroupWarnsBeforeItIsFullAndIsNotHealthyAfter(t *testing.T) {
 	awaitHealthz(c, false)
 }
 
-// Before version 3.6 etcd does not tell its quota, and no version holds the catalog's nested transactions to it.
+// Before version 3.6 etcd does not tell its quota, and takes the catalog's nested transactions even when it is full.
+// So the gateway must refuse by itself, which 507 shows: a refusal by this etcd would give 503.
 func TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects(t *testing.T) {
 	tellNoQuota := func(ctx context.Context, q any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		answer, err := handle(ctx, q)
@@ -129,7 +130,6 @@ func TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects(t *testing.T) {
 		t.Errorf("a new object gave %v", err)
 	}
 	c.Must(client.Get(ctx, kept))
-	c.Must(client.Delete(ctx, kept.Key))
 }
 
 func TestStatusNamesSaturatedDisksAndKnowsWhenTheyWillBeDone(t *testing.T) {

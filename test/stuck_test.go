@@ -66,7 +66,7 @@ func TestANodeThatCannotBeDrainedYetCatchesUpAfterARestart(t *testing.T) {
 	labtest.Simulate(t, "--nodes-per-site 12 --racks-per-site 6 --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(20e6, labtest.Mixed)
 		node := c.Nodes("b")[0]
-		c.Run("drain", node)
+		c.Run("drain", node, "--force")
 		time.Sleep(10 * time.Second)
 		c.Healed()
 		c.Lab("restart", node)

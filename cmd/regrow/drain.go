@@ -12,11 +12,12 @@ import (
 type drainCmd struct {
 	Names  []string `arg:"" name:"node|rack" help:"Nodes, or racks as SITE/RACK."`
 	Cancel bool     `help:"Stop draining, and use the nodes again."`
+	Force  bool     `help:"Drain even if the site has too few nodes or too little room for that to end, as for a failing disk."`
 	clusterFlags
 }
 
 func (*drainCmd) Help() string {
-	return "The node's slots are copied to others in its site, behind any repair. Once `regrow status --detail` " +
+	return "The node's slots are copied to others in its site, behind any repair. It is refused if the site could not do without the node. Once `regrow status --detail` " +
 		"shows it as drained, take it out of the cluster file, `regrow apply` that, and stop it.\n\n" +
 		example("regrow drain a-node007 --cluster cluster.yaml", "regrow drain a/rack3")
 }
@@ -26,15 +27,23 @@ func (c *drainCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	nodes, err := cluster.Drain(ctx, c.Names, !c.Cancel)
+	var result admin.Drained
+	if c.Cancel {
+		result, err = cluster.CancelDrain(ctx, c.Names)
+	} else {
+		result, err = cluster.Drain(ctx, c.Names, c.Force)
+	}
 	if err != nil {
 		return err
 	}
-	return c.print(map[string]any{"nodes": nodes, "draining": !c.Cancel}, func(w io.Writer) {
+	return c.print(result, func(w io.Writer) {
 		if c.Cancel {
 			fmt.Fprintf(w, "No longer draining %s.\n", strings.Join(c.Names, ", "))
 			return
 		}
 		fmt.Fprintf(w, "Draining %s. Follow it with `regrow status --watch`.\n", strings.Join(c.Names, ", "))
+		for _, note := range result.Notes {
+			fmt.Fprintln(w, note)
+		}
 	})
 }

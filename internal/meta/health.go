@@ -39,7 +39,7 @@ func (c *Conn) Ready() error {
 
 // Crowded says whether the member in use has passed its soft limit, or is full. It goes by the probes too.
 //
-// A full etcd does not stop the catalog by itself: its quota overlooks the puts in nested transactions. And before
+// An old etcd does not stop the catalog when it is full: its quota overlooks the puts in nested transactions. And before
 // version 3.6 it tells no quota, so its alarm is all there is to go by.
 func (c *Conn) Crowded() bool {
 	c.router.mu.Lock()
@@ -104,6 +104,7 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 			continue
 		}
 		g.MembersUp, g.Used, led = g.MembersUp+1, max(g.Used, state.DbSize), led || state.Leader != 0
+		g.Up = append(g.Up, endpoints[i].name)
 		g.Crowded = g.Crowded || crowded(state)
 		if state.Leader != 0 && state.Leader == state.Header.GetMemberId() && state.RaftTerm >= term {
 			g.Leader, term = endpoints[i].name, state.RaftTerm
@@ -112,6 +113,7 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 			g.Quota = quota
 		}
 	}
+	slices.Sort(g.Up)
 	slices.Sort(g.Down)
 	slices.Sort(g.Hung)
 	if !led && c.Ready() != nil {

@@ -67,7 +67,7 @@ func localMembers(keys pki.Folder) (names []string, _ error) {
 	}
 	for _, g := range c.Groups {
 		for _, m := range g.Members {
-			if !pki.Certified(keys, m.Name) { // one whose certificate is no good is started, and says why it cannot run
+			if !pki.HasIdentity(keys, m.Name) { // one whose certificate is no good is started, and says why it cannot run
 				continue
 			}
 			host, _, _ := net.SplitHostPort(route.Local(m.PeerAddr))

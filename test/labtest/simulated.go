@@ -48,9 +48,12 @@ type names struct {
 
 // commands is as much of the command line as a simulated cluster has.
 type commands struct {
-	Status  struct{ JSON, Detail bool } `cmd:""`
-	Drain   names                       `cmd:""`
-	Backup  names                       `cmd:""`
+	Status struct{ JSON, Detail bool } `cmd:""`
+	Drain  struct {
+		Names []string `arg:""`
+		Force bool
+	} `cmd:""`
+	Backup  names `cmd:""`
 	Restore struct {
 		JSON, NoBackup bool
 		Group          []string
@@ -117,7 +120,7 @@ func (c *Cluster) simulate(args []string) ([]byte, error) {
 	case "reclaim":
 		_, err = client.ResumeErasing(ctx, "")
 	case "drain":
-		_, err = client.Drain(ctx, line.Drain.Names, true)
+		_, err = client.Drain(ctx, line.Drain.Names, line.Drain.Force)
 	case "maintenance":
 		if m := line.Maintenance; m.End {
 			_, err = client.EndMaintenance(ctx, m.Name)

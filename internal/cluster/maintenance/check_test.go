@@ -37,7 +37,7 @@ func status(c *topology.Cluster, states map[string]string) *report.Status {
 	for _, site := range c.Sites {
 		r := report.Site{Name: site.Name}
 		if states[site.Name] == "" {
-			r.Reachable, r.Gateways = true, len(site.Gateways)
+			r.Reachable, r.Gateways, r.Running = true, len(site.Gateways), []report.Running{{Runs: report.Runs{Topology: 1}}}
 			for _, n := range site.Nodes {
 				r.Nodes = append(r.Nodes, report.Node{Name: n.Name, State: "up"})
 				if state := states[n.Name]; state != "" {
@@ -48,7 +48,7 @@ func status(c *topology.Cluster, states map[string]string) *report.Status {
 		s.Sites = append(s.Sites, r)
 	}
 	for _, g := range c.Groups {
-		r := report.Group{Name: g.Name}
+		r := report.Group{Name: g.Name, Members: len(g.Members)}
 		for _, m := range g.Members {
 			if states[m.Name] != "" {
 				r.Down = append(r.Down, m.Name)
@@ -107,6 +107,52 @@ func TestAWindowEndsByItself(t *testing.T) {
 	for _, name := range []string{"rack1", "harbor/rack99", "harbor-gateway1", "harbor/", ""} {
 		if part, err := c.Part(name); err == nil {
 			t.Errorf("%q names %s", name, part.Name)
+		}
+	}
+}
+
+// One of mesa's healers shares a machine with rack1, and the other is dead. Without the rack, mesa has no healer and so
+// counts as out. Beside a dead node elsewhere that must be refused, as it is when both healers are in the rack.
+func TestAHealerThatIsDownCannotStandInForOneThatStops(t *testing.T) {
+	_, volumes := example(t)
+	c, err := topology.Parse("cluster.yaml", bytes.ReplaceAll(deploy.ClusterFile, []byte("10.2.0.{21..22}:"), []byte("10.2.{1..2}.1:")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	mesa := c.Site("mesa")
+	part, err := c.Part("mesa/rack1")
+	if err != nil || !part.Takes(mesa.Healers[0]) || part.Takes(mesa.Healers[1]) {
+		t.Fatalf("the rack does not have just the first healer, or %v", err)
+	}
+	s := status(c, map[string]string{"delta-node001": "dead"})
+	site := &s.Sites[mesa.ID]
+	site.Healer, site.Running = mesa.Healers[0].Name, []report.Running{{Runs: report.Runs{Topology: 1}}}
+	if v := maintenance.Check(c, volumes, s, nil, part); !v.Safe {
+		t.Fatalf("with both healers running: %v", v.Refusals)
+	}
+	site.Running = append(site.Running, report.Running{Count: 1, Names: []string{mesa.Healers[1].Name}}) // it has not checked in
+	if v := maintenance.Check(c, volumes, s, nil, part); v.Safe {
+		t.Errorf("the site's only running healer may stop: margin %d, writes on %d sites", v.Margin, v.WriteSites)
+	}
+}
+
+func TestNoWordHidesAFactFromTheCheck(t *testing.T) {
+	c, volumes := example(t)
+	harbor, _ := c.Part("harbor")
+	delta := c.Site("delta")
+	for name, spoil := range map[string]func(*report.Status, *report.Site){
+		"draining and empty": func(_ *report.Status, d *report.Site) { d.Nodes[0].State, d.Nodes[0].Unverified = "draining", true },
+		"a new address": func(_ *report.Status, d *report.Site) {
+			d.Running = append(d.Running, report.Running{Runs: report.Runs{Topology: 1, Restart: "addr, metrics"}, Names: []string{d.Nodes[0].Name}})
+		},
+		"a member that no gateway knows": func(s *report.Status, _ *report.Site) {
+			s.Metadata[0].Up = []string{"map-1", "map-2", "map-4", "map-5", "old"}
+		},
+	} {
+		s := status(c, nil)
+		spoil(s, &s.Sites[delta.ID])
+		if maintenance.Check(c, volumes, s, nil, harbor).Safe {
+			t.Errorf("%s: a site may stop", name)
 		}
 	}
 }

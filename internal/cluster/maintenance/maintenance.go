@@ -33,8 +33,8 @@ func (w Windows) Open(now time.Time) Windows {
 	return open
 }
 
-// parts leaves out those that the cluster no longer has.
-func (w Windows) parts(c *topology.Cluster) (parts []topology.Part) {
+// Parts leaves out those that the cluster no longer has.
+func (w Windows) Parts(c *topology.Cluster) (parts []topology.Part) {
 	for _, name := range slices.Sorted(maps.Keys(w)) {
 		if part, err := c.Part(name); err == nil {
 			parts = append(parts, part)
@@ -46,7 +46,7 @@ func (w Windows) parts(c *topology.Cluster) (parts []topology.Part) {
 // Nodes are those in any of the windows.
 func (w Windows) Nodes(c *topology.Cluster) map[topology.NodeID]bool {
 	nodes := make(map[topology.NodeID]bool)
-	for _, part := range w.parts(c) {
+	for _, part := range w.Parts(c) {
 		for _, n := range part.Nodes {
 			nodes[n.ID] = true
 		}
@@ -56,7 +56,7 @@ func (w Windows) Nodes(c *topology.Cluster) map[topology.NodeID]bool {
 
 // Report adds the windows to a status that has its time and its sites.
 func (w Windows) Report(c *topology.Cluster, s *report.Status) {
-	for _, part := range w.parts(c) {
+	for _, part := range w.Parts(c) {
 		window := report.Window{Name: part.Name, Nodes: len(part.Nodes), Until: w[part.Name], SecondsLeft: float64(w[part.Name]-s.Time) / 1e3}
 		s.Maintenance = append(s.Maintenance, window)
 		s.Add(report.Problem{

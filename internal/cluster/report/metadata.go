@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -12,6 +13,7 @@ type Group struct {
 	Members   int      `json:"members"` // of an external group, the endpoints in the cluster file
 	MembersUp int      `json:"members_up"`
 	Leader    string   `json:"leader,omitempty"`
+	Up        []string `json:"up,omitempty"`
 	Down      []string `json:"down,omitempty"`
 	Hung      []string `json:"hung,omitempty"` // those of Down that run, on a disk that does not answer
 	Objects   int64    `json:"objects"`        // exact up to about 50,000, and then estimated from a sample
@@ -43,6 +45,14 @@ const quotaWarning = 80
 
 // Writable says whether the group took a write.
 func (g Group) Writable() bool { return g.Quorum && g.Refusal == "" && !g.Fenced }
+
+// Has says that a member is up. One that was seated since the gateway started is in neither list.
+func (g Group) Has(member string) bool {
+	if len(g.Up) == 0 && len(g.Down) < g.Members { // release 0.1.0 names only the others
+		return !slices.Contains(g.Down, member)
+	}
+	return slices.Contains(g.Up, member)
+}
 
 // Problems gives what stops the group now, or else what will if nothing is done.
 func (g Group) Problems() (problems []Problem) {

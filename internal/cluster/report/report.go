@@ -2,6 +2,8 @@
 // fields may be added, but never renamed or removed.
 package report
 
+import "slices"
+
 // Status is the whole cluster at one moment.
 type Status struct {
 	// Healthy means that every acknowledged stripe has all its fragments on nodes that answer,
@@ -189,6 +191,29 @@ type Node struct {
 	Used      int64  `json:"used_bytes"`
 	Capacity  int64  `json:"capacity_bytes"`
 	DiskBytes int64  `json:"repair_disk_bytes"` // since the node started
+
+	// State is one word, and may hide any of these.
+	Absent     bool `json:"absent,omitempty"`     // it does not answer
+	Dead       bool `json:"dead,omitempty"`       // for so long that it is given up
+	Unverified bool `json:"unverified,omitempty"` // it may lack fragments
+	ReadOnly   bool `json:"read_only,omitempty"`  // its disk takes no writes
+}
+
+// The methods below also go by the word, since a healer of release 0.1.0 sends nothing else.
+
+// Answers says that the node answers when it is called.
+func (n Node) Answers() bool {
+	return !n.Absent && slices.Contains([]string{"up", "slow", "full", "catching-up", "flapping", "maintenance", "draining", "drained"}, n.State)
+}
+
+// Whole says that the node answers steadily, and is known to have all its fragments.
+func (n Node) Whole() bool {
+	return n.Answers() && !n.Unverified && n.State != "catching-up" && n.State != "flapping"
+}
+
+// Gone says that the node is not expected back with its disk.
+func (n Node) Gone() bool {
+	return n.Dead && n.State != "recovering" || n.State == "dead" || n.State == "failed"
 }
 
 // Link is one direction between two sites, as the sending site's gateways count it.

@@ -165,31 +165,6 @@ func (c *Client) NodeState(ctx context.Context, node string) (*protocol.NodeStat
 	return protocol.PollNode.Call(ctx, c.clients[p.Site], wire.Control, p, new(protocol.NodePoll))
 }
 
-// Drain starts or ends moving every slot off some nodes and racks. It gives the nodes' names.
-func (c *Client) Drain(ctx context.Context, names []string, drain bool) (nodes []string, _ error) {
-	if err := c.catchUp(ctx); err != nil {
-		return nil, err
-	}
-	var ids []topology.NodeID
-	for _, name := range names {
-		part, err := c.Cluster().Part(name)
-		if err != nil {
-			return nil, err
-		}
-		if part.WholeSite {
-			return nil, fmt.Errorf("slots never leave their site, so %s cannot be drained; name nodes or racks, or see `regrow maintenance`", name)
-		}
-		for _, n := range part.Nodes {
-			if !slices.Contains(ids, n.ID) {
-				ids, nodes = append(ids, n.ID), append(nodes, n.Name)
-			}
-		}
-	}
-	return nodes, c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
-		return clustermap.SetDraining(ctx, etcd, ids, drain)
-	})
-}
-
 // withMap runs an idempotent f from each site in turn until it works, since one may be cut off.
 func (c *Client) withMap(ctx context.Context, f func(topology.SiteID, *clientv3.Client) error) (err error) {
 	for _, site := range c.Cluster().Sites {

@@ -97,16 +97,20 @@ func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 	case !ch.Offline && err != nil:
 		return nil, fmt.Errorf("%w. If the map cannot come back without this change, use --offline", err)
 	case !ch.Offline:
-		p.Volumes = seen.Volumes
+		p.Volumes, p.Draining = seen.Volumes, seen.Draining
 	case err == nil:
 		return nil, errors.New("the cluster map can be read; leave out --offline")
 	case !c.most(c.Trade(ctx)):
 		return nil, errors.New("--offline needs a healer in most sites, to be sure of the latest topology; start them, which takes no metadata")
 	}
+	now := time.Now()
 	if status, err := c.Status(ctx, true); err == nil {
-		p.Status = *status
+		p.Status, now = *status, time.UnixMilli(status.Time)
 	}
 	p.Was = c.Cluster()
+	if !ch.Offline {
+		p.Away = seen.Maintenance.Open(now).Parts(p.Was)
+	}
 	r.Review, r.was, r.From = p.Review(), p.Was.Edition, p.Was.Edition.Version
 	return r, nil
 }

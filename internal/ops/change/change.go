@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/outlook"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -18,7 +19,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
 	"github.com/regrow-archive/regrow/internal/ops/forecast"
 	"github.com/regrow-archive/regrow/internal/release"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 // Proposal is a change, and the cluster that it is to be made to.
@@ -27,8 +27,10 @@ type Proposal struct {
 	Abandon []string // nodes that may be removed although they have slots
 	Issued  []string // the names in Is that have a certificate already
 
-	Volumes map[volume.ID]*volume.Volume // nil if the map cannot be read
-	Status  report.Status                // with detail; empty if no gateway answers
+	Volumes  map[volume.ID]*volume.Volume // nil if the map cannot be read
+	Draining map[topology.NodeID]bool
+	Away     []topology.Part // of Was, in maintenance
+	Status   report.Status   // with detail; empty if no gateway answers
 }
 
 // Review is the verdict. Bytes and dollars are estimates, which take each of a site's slots to be as large as the next.
@@ -50,13 +52,13 @@ type Review struct {
 type reviewer struct {
 	Proposal
 	Review
-	nodes map[topology.NodeID]report.Node // of the sites that report
-	slots map[topology.NodeID]int         // held, or on their way
+	now   *outlook.Outlook
+	slots map[topology.NodeID]int // held, or on their way
 }
 
 // Review judges a proposal.
 func (p Proposal) Review() Review {
-	r := &reviewer{Proposal: p, nodes: map[topology.NodeID]report.Node{}, slots: map[topology.NodeID]int{}}
+	r := &reviewer{Proposal: p, slots: map[topology.NodeID]int{}}
 	r.Differences, r.Refusals, r.Notes = append([]topology.Difference{}, topology.Compare(p.Was, p.Is)...), []string{}, []string{}
 	if r.checkFixed(); len(r.Refusals) > 0 {
 		return r.Review
@@ -69,6 +71,7 @@ func (p Proposal) Review() Review {
 	r.checkRemovals()
 	r.checkMargins()
 	r.checkRacks()
+	r.checkWindows()
 	r.checkGroups()
 	for _, site := range p.Is.Sites {
 		r.checkServers(p.Was.Sites[site.ID], site)
@@ -103,11 +106,8 @@ func (r *reviewer) checkFixed() {
 }
 
 func (r *reviewer) takeStock() {
-	for _, site := range r.Status.Sites {
-		for _, n := range site.Nodes {
-			r.nodes[topology.NodeIDOf(n.Name)] = n
-		}
-	}
+	r.now = outlook.New(outlook.Facts{Cluster: r.Was, Status: &r.Status, Volumes: r.Volumes, Draining: r.Draining, Away: r.Away})
+	r.distrustAbandoned()
 	reused := map[string]bool{}
 	for _, v := range r.Volumes {
 		holders := slices.Clone(v.Nodes)
@@ -130,6 +130,23 @@ func (r *reviewer) takeStock() {
 	}
 }
 
+// distrustAbandoned keeps a stolen node from making its site seem too full to do without it.
+func (r *reviewer) distrustAbandoned() {
+	for _, name := range r.Abandon {
+		id := topology.NodeIDOf(name)
+		claimed, reports := r.now.Nodes[id]
+		if !reports || !r.removed(id) {
+			continue
+		}
+		var fullest int64
+		for _, peer := range r.Is.Sites[r.Was.Node(id).Site].Nodes {
+			fullest = max(fullest, r.now.Nodes[peer.ID].Used)
+		}
+		claimed.Used = min(claimed.Used, fullest)
+		r.now.Nodes[id] = claimed
+	}
+}
+
 func some(names map[string]bool) string { return report.Some(slices.Sorted(maps.Keys(names))) }
 
 func (r *reviewer) removed(id topology.NodeID) bool {
@@ -139,30 +156,22 @@ func (r *reviewer) removed(id topology.NodeID) bool {
 // moved says that a node which may be answering gets another address. A wrong one is as bad as its removal.
 func (r *reviewer) moved(id topology.NodeID) bool {
 	was, is := r.Was.Node(id), r.Is.Node(id)
-	_, reports := r.nodes[id]
-	return was != nil && is != nil && was.Addr != is.Addr && (r.sound(id) || !reports)
+	_, reports := r.now.Nodes[id]
+	return was != nil && is != nil && was.Addr != is.Addr && (r.now.Holds(id) || !reports)
 }
 
-// sound says that a node answers, and is known to have all its fragments.
-func (r *reviewer) sound(id topology.NodeID) bool {
-	return slices.Contains([]string{"up", "slow", "full", "draining", "drained"}, r.nodes[id].State)
-}
-
-func (r *reviewer) dead(id topology.NodeID) bool {
-	return r.nodes[id].State == "dead" || r.nodes[id].State == "failed"
-}
+func (r *reviewer) dead(id topology.NodeID) bool { return r.now.Nodes[id].Gone() }
 
 // lost gives the positions that cannot be counted on after the change.
-func (r *reviewer) lost(v *volume.Volume) code.Set {
-	return v.Where(func(id topology.NodeID) bool { return !r.sound(id) || r.Is.Node(id) == nil })
-}
+func (r *reviewer) lost(v *volume.Volume) code.Set { return r.now.Lost(v).Union(v.Where(r.removed)) }
 
-// checkReleases keeps a setting from processes that may not know it.
+// checkReleases keeps a setting from processes that may not know it. Those that it removes have no say: one may be stolen.
 func (r *reviewer) checkReleases() {
 	older := map[string]bool{}
 	for _, site := range r.Status.Sites {
 		for _, group := range site.Running {
-			if group.Version != "" && release.Follows(group.Version) {
+			stays := len(group.Names) == 0 || slices.ContainsFunc(group.Names, func(name string) bool { return r.Is.Process(name) != nil })
+			if stays && group.Version != "" && release.Follows(group.Version) {
 				older[group.Version] = true
 			}
 		}
@@ -296,26 +305,40 @@ func (r *reviewer) checkRacks() {
 	}
 }
 
+// checkWindows keeps each window of maintenance on the nodes that it was checked for. It knows them only by a name.
+func (r *reviewer) checkWindows() {
+	for _, was := range r.Away {
+		is, _ := r.Is.Part(was.Name) // which has no nodes if the name is gone
+		changes := func(n *topology.Process) bool {
+			next := r.Is.Node(n.ID)
+			return next != nil && slices.Contains(was.Nodes, n) != slices.Contains(is.Nodes, next)
+		}
+		if slices.ContainsFunc(was.Site.Nodes, changes) {
+			r.refuse("%s is in maintenance, and this changes which nodes it has. Apply this once that has ended.", was.Name)
+		}
+	}
+}
+
 // checkGroups keeps a majority of each etcd group running. Without the map, this may be the way to get one back.
 func (r *reviewer) checkGroups() {
 	for _, g := range r.Was.Groups {
-		i := slices.IndexFunc(r.Status.Metadata, func(seen report.Group) bool { return seen.Name == g.Name })
+		seen, reports := r.now.Group(g)
 		stay, leave := 0, 0
 		for _, m := range g.Members {
-			if i >= 0 && slices.Contains(r.Status.Metadata[i].Down, m.Name) {
-				continue
-			} else if r.Is.Process(m.Name) != nil {
-				stay++
-			} else {
+			switch goes := r.Is.Process(m.Name) == nil; {
+			case goes && !slices.Contains(seen.Down, m.Name):
 				leave++
+			case !goes && r.now.Votes(g, m):
+				stay++
 			}
 		}
 		switch {
-		case leave == 0 || i < 0 && r.Volumes == nil:
-		case i < 0:
+		case leave == 0 || !reports && r.Volumes == nil:
+		case !reports:
 			r.refuse("Nobody reports which members of group %s are running. Start a gateway, and apply this then.", g.Name)
 		case 2*stay <= len(g.Members):
-			r.refuse("Only %d of the %d members of group %s would stay and be running. Replace fewer at a time.", stay, len(g.Members), g.Name)
+			r.refuse("Only %d of the %d members of group %s would stay and are known to run. Replace fewer at a time. "+
+				"Before the next, start the new ones and restart the gateways.", stay, len(g.Members), g.Name)
 		}
 	}
 }
@@ -325,9 +348,7 @@ func (r *reviewer) checkServers(was, is *topology.Site) {
 	goes := func(p *topology.Process) bool {
 		return r.Is.Process(p.Name) == nil || r.Is.Process(p.Name).Addr != p.Addr
 	}
-	serves := func(p *topology.Process) bool {
-		return !goes(p) && slices.ContainsFunc(r.Status.Sites, func(s report.Site) bool { return s.Name == was.Name && s.Hears(p.Name) })
-	}
+	serves := func(p *topology.Process) bool { return !goes(p) && r.now.Runs(p) }
 	for _, servers := range [][]*topology.Process{was.Gateways, was.Healers} {
 		if slices.ContainsFunc(servers, goes) && !slices.ContainsFunc(servers, serves) {
 			r.refuse("No %s of site %s is known to run and stays where it is. Add and start the new ones first, and remove the old in a second step.",
@@ -336,27 +357,10 @@ func (r *reviewer) checkServers(was, is *topology.Site) {
 	}
 }
 
-// stock is a site's nodes as a topology has them, and as they are now.
-type stock struct{ alive, capacity, deadCapacity, used int64 }
-
-func (r *reviewer) stockOf(site *topology.Site) (s stock) {
-	for _, n := range site.Nodes {
-		s.capacity += n.Capacity
-		if r.dead(n.ID) {
-			s.deadCapacity += n.Capacity
-		} else {
-			s.alive, s.used = s.alive+1, s.used+r.nodes[n.ID].Used
-		}
-	}
-	return s
-}
-
 func (r *reviewer) checkRoom(was, is *topology.Site) {
-	before, after := r.stockOf(was), r.stockOf(is)
-	limitWas, limit := placement.Limit(was, before.deadCapacity), placement.Limit(is, after.deadCapacity)
 	var overfull, unseen []string
 	for _, n := range was.Nodes {
-		seen, reports := r.nodes[n.ID]
+		seen, reports := r.now.Nodes[n.ID]
 		switch next := r.Is.Node(n.ID); {
 		case !reports && (next == nil || next.Capacity < n.Capacity):
 			unseen = append(unseen, n.Name)
@@ -364,26 +368,24 @@ func (r *reviewer) checkRoom(was, is *topology.Site) {
 			overfull = append(overfull, n.Name)
 		}
 	}
-	width := int64(r.Is.Shape(placement.FullWidth(r.Is)).Width())
-	switch {
+	switch refusal, note := r.now.Shortage(r.Is, is); {
 	case len(unseen) > 0:
 		r.refuse("Site %s does not report, so nobody knows if it can spare the room of %s. Apply this once it does.", is.Name, report.Some(unseen))
 	case len(overfull) > 0:
 		r.refuse("There is more on %s than the new capacity allows. Drain them first.", report.Some(overfull))
-	case limit < limitWas && limit < before.used:
-		r.refuse("Site %s holds %s, and could then take only %s and still rebuild a rack. Add nodes first.", is.Name, units.Bytes(before.used), units.Bytes(limit))
-	case after.alive < width && (after.alive < before.alive || r.Is.Shape(3) != r.Was.Shape(3)):
-		r.refuse("Site %s would have %d nodes that are not dead, and a stripe needs %d. Add nodes first.", is.Name, after.alive, width)
+	case refusal != "":
+		r.Refusals = append(r.Refusals, refusal)
+	case note != "":
+		r.Notes = append(r.Notes, note)
 	}
 }
 
 // priceMoves counts what rebalancing brings to the nodes that are new or larger.
 func (r *reviewer) priceMoves(was, is *topology.Site) {
-	before, after := r.stockOf(was), r.stockOf(is)
-	full := float64(before.used) / float64(max(after.capacity-after.deadCapacity, 1))
+	full := float64(r.now.Stock(was).Used) / float64(max(r.now.Stock(is).Capacity, 1))
 	for _, n := range is.Nodes {
 		if old := r.Was.Node(n.ID); old == nil || old.Capacity < n.Capacity && !r.dead(n.ID) {
-			moved := max(0, full*float64(n.Capacity)-float64(r.nodes[n.ID].Used))
+			moved := max(0, full*float64(n.Capacity)-float64(r.now.Nodes[n.ID].Used))
 			r.MovedBytes += moved
 			r.Dollars += moved / 1e9 * r.Is.Links[is.ID][is.ID].PricePerGB
 		}
@@ -399,7 +401,7 @@ func (r *reviewer) priceRebuilding() {
 				slots += r.slots[n.ID]
 			}
 		}
-		slotBytes := float64(r.stockOf(site).used) / float64(max(slots, 1))
+		slotBytes := float64(r.now.Stock(site).Used) / float64(max(slots, 1))
 		for _, v := range r.Volumes {
 			want := v.Where(r.removed).Intersect(v.Positions(site.ID))
 			if want.Empty() {

@@ -48,7 +48,7 @@ func propose(t *testing.T, edit func(*Proposal)) Review {
 	p := Proposal{Was: parse(), Is: parse()}
 	v := &volume.Volume{ID: 1, Shape: p.Was.Shape(4)}
 	for _, s := range p.Was.Sites {
-		seen := report.Site{Name: s.Name, Reachable: true, Running: []report.Running{{Runs: report.Runs{Topology: 1, Version: release.Version}}}}
+		seen := report.Site{Name: s.Name, Reachable: true, Gateways: 1, Running: []report.Running{{Runs: report.Runs{Topology: 1, Version: release.Version}}}}
 		for i, n := range s.Nodes {
 			if seen.Nodes = append(seen.Nodes, report.Node{Name: n.Name, State: "up"}); i < 12 {
 				v.Nodes, seen.Nodes[i].Used = append(v.Nodes, n.ID), 100e9
@@ -56,7 +56,7 @@ func propose(t *testing.T, edit func(*Proposal)) Review {
 		}
 		v.Sites, p.Status.Sites = append(v.Sites, s.ID), append(p.Status.Sites, seen)
 	}
-	p.Volumes, p.Status.Metadata = map[volume.ID]*volume.Volume{1: v}, []report.Group{{Name: "map"}, {Name: "cat"}}
+	p.Volumes, p.Status.Metadata = map[volume.ID]*volume.Volume{1: v}, []report.Group{{Name: "map", Members: 5}, {Name: "cat", Members: 5}}
 	edit(&p)
 	p.Is.Index()
 	return p.Review()
@@ -110,6 +110,20 @@ func readdress(p *Proposal) (names []string) {
 		}
 	}
 	return names
+}
+
+// spareEverywhere gives each site one more node, before the change.
+func spareEverywhere(p *Proposal) {
+	for i := range p.Is.Sites {
+		add(p, i, fmt.Sprint("spare", i))
+		p.Was.Sites[i].Nodes = slices.Clone(p.Is.Sites[i].Nodes)
+	}
+	p.Was.Index()
+}
+
+func away(p *Proposal, name string) {
+	part, _ := p.Was.Part(name)
+	p.Away = append(p.Away, part)
 }
 
 func TestRefusals(t *testing.T) {
@@ -193,7 +207,20 @@ func TestRefusals(t *testing.T) {
 		"the same, while data waits": {func(p *Proposal) { p.Is.Timing.Grace /= 3600; p.Status.Sites[1].Unreferenced.WriteOnce = 1 }, "at most half"},
 		"or a site is silent":        {func(p *Proposal) { p.Is.Timing.Grace /= 3600; p.Status.Sites[1] = report.Site{} }, "at most half"},
 		"half the grace":             {func(p *Proposal) { p.Is.Timing.Grace /= 2; p.Status.Sites[1].Unreferenced.Stripes = 1 }, ""},
-		"an upgrade is under way":    {func(p *Proposal) { p.Status.Sites[2].Running[0].Version = "0.0.9" }, "run regrow 0.0.9"},
+		"the spares go, and one drains": {func(p *Proposal) {
+			remove(p, "a7")
+			p.Draining = map[topology.NodeID]bool{topology.NodeIDOf("a1x"): true}
+		}, "11 nodes that are neither dead nor draining"},
+		"a node is abandoned beside a site's maintenance": {func(p *Proposal) { p.Abandon = remove(p, "a1x"); away(p, "d") }, "fewer than 2 more"},
+		"a member goes beside a site's maintenance":       {func(p *Proposal) { reseat(p, 1); away(p, "a") }, "Only 2 of the 5"},
+		"a node joins a rack's maintenance":               {func(p *Proposal) { p.Is.Process("a7x").Rack = "r1"; away(p, "a/r1") }, "a/r1 is in maintenance"},
+		"another rack is renamed meanwhile":               {func(p *Proposal) { p.Is.Process("a7x").Rack = "z"; away(p, "a/r1") }, ""},
+		"wrong addresses are put back": {func(p *Proposal) {
+			waits := report.Running{Runs: report.Runs{Topology: 2, Restart: "addr"}, Names: readdress(p)}
+			p.Status.Sites[0].Running = append(p.Status.Sites[0].Running, waits)
+		}, ""},
+		"a stolen node claims to be full": {func(p *Proposal) { p.Abandon = remove(p, "a1x"); p.Status.Sites[0].Nodes[0].Used = 1e18 }, ""},
+		"an upgrade is under way":         {func(p *Proposal) { p.Status.Sites[2].Running[0].Version = "0.0.9" }, "run regrow 0.0.9"},
 	} {
 		got := strings.Join(propose(t, c.edit).Refusals, "\n")
 		if (got == "") != (c.refusal == "") || !strings.Contains(got, c.refusal) {
@@ -213,7 +240,53 @@ func TestWhatMovesAndWhatItCosts(t *testing.T) {
 	if r := propose(t, func(p *Proposal) { p.Abandon = remove(p, "a1", "a2x"); add(p, 0, "new") }); r.CrossSiteBytes < 100e9 || r.Dollars < 2 {
 		t.Errorf("a third needs the links: %+v", r)
 	}
-	if r := propose(t, func(p *Proposal) { p.Is.Extra = 1 }); r.YearlyCostWas == 0 || r.YearlyCostIs == r.YearlyCostWas || len(r.Notes) != 1 {
+	if r := propose(t, func(p *Proposal) { spareEverywhere(p); p.Is.Extra = 1 }); r.YearlyCostWas == 0 || r.YearlyCostIs == r.YearlyCostWas || len(r.Notes) != 1 {
 		t.Errorf("another parity: %+v", r)
+	}
+}
+
+// What is stored keeps its code, and needs twelve nodes in each site for good, however narrow new writes have become.
+func TestASiteKeepsEnoughNodesForWhatIsStored(t *testing.T) {
+	elevenNodes := func(p *Proposal) { p.Abandon = remove(p, "a7", "a1x") }
+	if r := propose(t, elevenNodes); len(r.Refusals) == 0 {
+		t.Fatal("eleven nodes are allowed with the code unchanged")
+	}
+	r := propose(t, func(p *Proposal) {
+		p.Was.PerSite, p.Is.PerSite = 6, 6 // by an earlier change, after the volume was written
+		elevenNodes(p)
+	})
+	if len(r.Refusals) == 0 {
+		t.Error("a site is left with eleven nodes, so the twelfth fragment of its volume can never be rebuilt")
+	}
+}
+
+// A node shows as in maintenance while it still answers, and has all its fragments. Once stopped it shows as silent.
+func TestNewAddressesAreJudgedAlikeForNodesInMaintenance(t *testing.T) {
+	moved := []string{"a1x", "a1y", "a2x", "a2y", "a3x", "a3y", "a4x", "a4y", "a5x", "a5y", "a6x", "a6y"}
+	for _, state := range []string{"up", "maintenance"} {
+		r := propose(t, func(p *Proposal) {
+			set(p, "dead", "b1x")
+			set(p, state, moved...)
+			if state == "maintenance" {
+				away(p, "a")
+			}
+			for _, n := range p.Is.Sites[0].Nodes {
+				if slices.Contains(moved, n.Name) {
+					n.Addr = "mistyped-" + n.Addr
+				}
+			}
+		})
+		if len(r.Refusals) == 0 {
+			t.Errorf("with a node dead elsewhere, a whole site's nodes that are %q may get new addresses, though a mistake leaves a margin of 1", state)
+		}
+	}
+}
+
+// A stripe needs 12 nodes in each site. With fewer than those and a rack, a lost rack has nowhere to be rebuilt.
+func TestLeavingASiteNoNodesToRebuildARackOnIsNotPassedInSilence(t *testing.T) {
+	r := propose(t, func(p *Proposal) { remove(p, "a7") }) // which leaves just 12
+	namesRack := func(s string) bool { return strings.Contains(s, "rack") }
+	if !slices.ContainsFunc(slices.Concat(r.Refusals, r.Notes), namesRack) {
+		t.Errorf("site a could not rebuild one node after this, and the review has the refusals %q and the notes %q", r.Refusals, r.Notes)
 	}
 }

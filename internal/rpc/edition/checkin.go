@@ -24,6 +24,7 @@ const (
 	holdFor    = 20 * time.Second // a call, while there is no later edition
 	callLimit  = holdFor + 10*time.Second
 	retryAfter = time.Second
+	mostSaid   = 512 // bytes of text in a check-in, which go into every status
 )
 
 // ErrRemoved ends a process that the topology no longer has.
@@ -114,6 +115,9 @@ func (d *Desk) Serve(open context.Context, s *wire.Server) {
 		return d.after(e.EditionID), err
 	})
 	protocol.CheckIn.Handle(s, func(ctx context.Context, q *protocol.CheckInRequest) (*topology.Edition, error) {
+		if len(q.Runs.Version)+len(q.Runs.Commit)+len(q.Runs.Restart) > mostSaid {
+			return nil, errors.New("a check-in is too long")
+		}
 		caller, v := wire.Caller(ctx), &visit{q.Runs, q.Expires, time.Now()}
 		d.mu.Lock()
 		if d.runs(caller).Topology <= v.Topology { // calls can overtake each other

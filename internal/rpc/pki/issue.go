@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -90,6 +91,9 @@ func Renew(f Folder, c *topology.Cluster, window time.Duration) ([]Issued, error
 
 // Certified says that a certificate was once issued to this name.
 func Certified(f Folder, name string) bool { return !missing(f.pair(name, forCluster)) }
+
+// HasIdentity says that a process has its folder here, whatever is in it.
+func HasIdentity(f Folder, name string) bool { return !missing(filepath.Dir(f.pair(name, forCluster))) }
 
 // due reports whether the certificate at path should be replaced with one like want.
 func (a *authority) due(path string, want *x509.Certificate, validUntil time.Time) bool {

@@ -1,0 +1,10 @@
+# Wrong addresses passed in two steps
+
+**Fixed.** `regrow apply` accepted wrong addresses for one site's nodes after another, and the data became unreadable when the gateways next restarted.
+
+- **How it showed:** The old connections kept working, so each step found every node up.
+- **Cause:** The review saw only the moves of its own step.
+- **Fix:** A process that says that it waits to restart at a new address counts as out of reach, for `apply` and `maintenance`. Its address can always be changed again, or put back.
+- **Test:** `TestApplyCountsANodeAsMovedUntilItHasRestarted` in test/apply_test.go, and a row of `TestRefusals` in internal/ops/change.
+- **Cost:** Moved nodes must be restarted before many more can be moved.
+- **Not covered:** A second `apply` in the moment before the nodes have heard of the first.
