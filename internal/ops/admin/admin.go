@@ -73,7 +73,7 @@ func (c *Client) Cluster() *topology.Cluster { return c.held.Cluster() }
 func (c *Client) Status(ctx context.Context, detail bool) (*report.Status, error) {
 	s, err := c.askGateways(ctx, detail)
 	if err == nil {
-		s.Add(report.Expiring("this command or console", c.identity.Expiry(), time.Now())...)
+		s.Add(report.Expiring("this command or console", c.identity.FirstExpiry(c.Cluster()), time.Now())...)
 		if topology.Version(s.Topology) > c.Cluster().Edition.Version {
 			c.Trade(ctx)
 		}
@@ -163,31 +163,6 @@ func (c *Client) NodeState(ctx context.Context, node string) (*protocol.NodeStat
 	ctx, cancel := context.WithTimeout(ctx, statusLimit)
 	defer cancel()
 	return protocol.PollNode.Call(ctx, c.clients[p.Site], wire.Control, p, new(protocol.NodePoll))
-}
-
-// Drain starts or ends moving every slot off some nodes and racks. It gives the nodes' names.
-func (c *Client) Drain(ctx context.Context, names []string, drain bool) (nodes []string, _ error) {
-	if err := c.catchUp(ctx); err != nil {
-		return nil, err
-	}
-	var ids []topology.NodeID
-	for _, name := range names {
-		part, err := c.Cluster().Part(name)
-		if err != nil {
-			return nil, err
-		}
-		if part.WholeSite {
-			return nil, fmt.Errorf("slots never leave their site, so %s cannot be drained; name nodes or racks, or see `regrow maintenance`", name)
-		}
-		for _, n := range part.Nodes {
-			if !slices.Contains(ids, n.ID) {
-				ids, nodes = append(ids, n.ID), append(nodes, n.Name)
-			}
-		}
-	}
-	return nodes, c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
-		return clustermap.SetDraining(ctx, etcd, ids, drain)
-	})
 }
 
 // withMap runs an idempotent f from each site in turn until it works, since one may be cut off.
