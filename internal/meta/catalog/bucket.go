@@ -103,7 +103,7 @@ func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
 	}
 }
 
-// DeleteBucket removes a bucket that holds no object. Its uploads end with it.
+// DeleteBucket removes a bucket that holds no object, and is not write-once. Its uploads end with it.
 func (c *Catalog) DeleteBucket(ctx context.Context, name string) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
@@ -124,6 +124,9 @@ func (c *Catalog) tryDeleteBucket(ctx context.Context, name string) error {
 	// Look first, so that a mistaken request does not disturb a busy bucket.
 	if err := c.checkEmpty(ctx, name); err != nil {
 		return err
+	}
+	if b.WriteOnce || b.Unconfirmed { // or it could be made again as an ordinary one
+		return fmt.Errorf("%w, and cannot itself be deleted", ErrWriteOnce)
 	}
 	if b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.State = closing }); err != nil {
 		return harmless(err)

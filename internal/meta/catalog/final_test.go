@@ -78,7 +78,12 @@ func TestABucketThatIsMadeAgainIsNoLongerWriteOnce(t *testing.T) {
 	w.must(w.SetWriteOnce(ctx, bucket))
 	c := w.gateway((*call).send)
 	w.confirmAll(c)
-	w.must(w.DeleteBucket(ctx, bucket))
+	w.want(w.DeleteBucket(ctx, bucket), ErrWriteOnce)
+	b, err := w.readBucket(ctx, bucket)
+	w.must(err)
+	b, err = w.advance(ctx, bucket, b, func(b *bucketRecord) { b.State = absent }) // as a gateway of 0.1.0 may
+	w.must(err)
+	w.must(w.spread(ctx, bucket, b))
 	w.must(w.CreateBucket(ctx, bucket, false))
 	w.put("k", "first")
 	w.wantFinal(c, "k", nil)
