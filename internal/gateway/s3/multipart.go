@@ -265,6 +265,11 @@ func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error
 	if err != nil {
 		return nil, err
 	}
+	if s.Catalog.Room(r.bucket, r.key) != nil { // a refused commit leaves an entry in the log, as often as it is tried
+		if _, err := s.Catalog.Admit(r.ctx, r.bucket, r.key, condition); err != nil && !errors.Is(err, catalog.ErrFull) {
+			return nil, err
+		}
+	}
 	o := &catalog.Object{Key: u.Key, MD5: joinTags(named), Headers: u.Headers}
 	if o.Checksum, err = joinChecksums(u.Checksum, chosen); err != nil {
 		return nil, err

@@ -137,3 +137,34 @@ func TestACommitDoesNotTakeARestoresRecordForItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatFreesNothingWritesNothingToACrowdedGroup(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	setRules := func(c *Catalog, rules string) error {
+		return c.Configure(ctx, bucket, func(s *Settings) { s.CORS = rules })
+	}
+	revision := func() int64 {
+		seen, err := w.home().read(ctx, linearizable, one(stampKey))
+		w.must(err)
+		return seen.revision
+	}
+	w.must(setRules(w.Catalog, "old"))
+	crowded := w.lagging()
+	crowded.RequireRoom(func(stripe.Group) bool { return true })
+	w.put("unseen", "")
+	w.must(crowded.Delete(ctx, bucket, "unseen", Condition{}))
+	_, err := w.Lookup(ctx, bucket, "unseen")
+	w.want(err, ErrNoSuchKey)
+	w.must(setRules(crowded, ""))
+	w.must(crowded.Configure(ctx, bucket, func(s *Settings) { s.Quota = 1 }))
+
+	before := revision()
+	w.must(crowded.Delete(ctx, bucket, "absent", Condition{}))
+	w.want(crowded.Delete(ctx, "none", "absent", Condition{}), ErrNoSuchBucket)
+	w.must(setRules(crowded, ""))
+	w.want(setRules(crowded, "new"), ErrFull)
+	if revision() != before {
+		t.Error("the group was written to")
+	}
+}

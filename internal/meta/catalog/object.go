@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -124,10 +125,20 @@ func (c *Catalog) commit(ctx context.Context, bucket string, o *Object, cond Con
 // Delete removes a key. Without a condition, an absent key is no error.
 func (c *Catalog) Delete(ctx context.Context, bucket, key string, cond Condition) error {
 	s := replacement{c: c, bucket: bucket, key: key, cond: cond}
-	return c.apply(ctx, s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
-		return s.to(nil, b, seen)
+	err := c.apply(ctx, s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
+		t, err := s.to(nil, b, seen)
+		if err == nil && seen.first(0) == nil && c.Room(bucket, key) != nil {
+			err = errNothingToDelete // its receipt would take room, and free none. As any refusal, a quorum confirms it
+		}
+		return t, err
 	}))
+	if errors.Is(err, errNothingToDelete) {
+		return nil
+	}
+	return err
 }
+
+var errNothingToDelete = errors.New("the key is absent")
 
 func checkSize(size int64, extents []stripe.Extent) error {
 	var stored int64

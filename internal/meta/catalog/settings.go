@@ -23,10 +23,17 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 		if err != nil {
 			return err
 		}
-		b, err = c.advance(ctx, name, b, func(b *bucketRecord) {
-			edit(&b.Settings)
-			b.Settings.Changed = max(c.now().UnixMilli(), b.Settings.Changed+1)
-		})
+		next := b.Settings
+		edit(&next)
+		// It is written to every group. Only clients set rules, and they must not use up a group's last room.
+		full := c.eachGroup(func(g *group) error { return c.room(g.id) })
+		if full != nil && next.CORS != "" && next.CORS != b.Settings.CORS {
+			return full
+		}
+		if full == nil || next != b.Settings {
+			next.Changed = max(c.now().UnixMilli(), b.Settings.Changed+1)
+			b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.Settings = next })
+		}
 		if errors.Is(err, errReread) {
 			continue
 		} else if err != nil {
