@@ -19,7 +19,7 @@ const (
 	blobsPerCall   = maxOps / 3 // each takes three spans to read, and a nested transaction to bury
 	ownersPerCall  = maxOps / 3
 	settlingAtOnce = 8
-	settleRounds   = 4 // each one lost is another healer's or a writer's progress
+	settleRounds   = 16 // each one lost is another healer's or a writer's progress
 )
 
 // Settle says which of these stripes are dead, and may be freed or skipped for ever. They come back
@@ -179,6 +179,9 @@ func (g *group) settle(
 			}
 		}
 		blobs, since = contested, r.Header.Revision
+	}
+	if len(blobs) > 0 { // to leave them out would say that they are alive
+		return nil, fmt.Errorf("%w: others kept changing %d blobs while they were being buried", ErrUnavailable, len(blobs))
 	}
 	return dead, nil
 }

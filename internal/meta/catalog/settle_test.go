@@ -136,3 +136,30 @@ func TestWritesGoOnUnderAFloorInTheFuture(t *testing.T) {
 	w.must(w.Commit(ctx, bucket, &Object{Key: key, Size: 1, Extents: []stripe.Extent{{Stripe: b.Stripe(0), Length: 1}}}, Condition{}))
 	w.must(w.Delete(ctx, bucket, key, Condition{}))
 }
+
+// A write that was tried on several volumes leaves a stripe in each, and after an outage the healers of four sites bury them
+// all at once. Repair takes a stripe that Settle does not call dead for a live one, and reports it as lost if it cannot be rebuilt.
+func TestSettleNeverPassesOffAnUncommittedStripeAsAlive(t *testing.T) {
+	t.Parallel()
+	for _, attempts := range []int{9, 2 * settleRounds} {
+		contestBurial(t, attempts)
+	}
+}
+
+func contestBurial(t *testing.T, n int) {
+	w := start(t, 1)
+	attempts := ids(w.written("torn", n))
+	asked, others := attempts[:1], attempts[1:]
+	healer := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+		if c.writes() && len(others) > 0 { // another healer comes first
+			if _, err := w.Settle(ctx, []stripe.ID{others[0]}, time.Time{}); err != nil {
+				return nil, err
+			}
+			others = others[1:]
+		}
+		return c.send()
+	})
+	if dead, err := healer.Settle(ctx, asked, time.Time{}); err == nil && len(dead) == 0 {
+		t.Error("a stripe that was never committed is not among the dead, and no error says that it is undecided")
+	}
+}
