@@ -102,7 +102,7 @@ func New(c Config) *Archive {
 		rotation: rand.N(1 << 20), // or gateways behind one load balancer would all write to the same volume at once
 	}
 	a.packer = &packer{
-		longest: longestRun(c.Cluster()), free: m.Packs, packs: make(map[string]*pack),
+		longest: func() int { return longestRun(c.Cluster()) }, free: m.Packs, packs: make(map[string]*pack),
 		store: func(group stripe.Group, data []byte, runs []stripe.Label) ([]stripe.Extent, error) {
 			return a.storeRuns(context.Background(), group, data, runs) // no one part's client may end it
 		},

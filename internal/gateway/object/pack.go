@@ -27,7 +27,7 @@ var errNoRoomToPack = errors.New("the memory for packing parts is taken")
 
 // packer packs the parts that come to one gateway. It never waits for memory: a part that finds none is refused.
 type packer struct {
-	longest int // bytes of parts in one stripe
+	longest func() int // bytes of parts in one stripe. It follows the code, which can change at any time
 	store   func(group stripe.Group, data []byte, runs []stripe.Label) ([]stripe.Extent, error)
 
 	mu    sync.Mutex
@@ -98,15 +98,15 @@ func (k *packer) add(in *part) error {
 	if err := k.reserve(p, in.label.Part, len(in.run)); err != nil {
 		return err
 	}
-	length := int(in.label.Length)
-	if p.length+length > k.longest {
+	length, longest := int(in.label.Length), k.longest()
+	if p.length+length > longest {
 		k.send(p)
 	}
 	if len(p.parts) == 0 {
 		p.due = time.Now().Add(packWait)
 	}
 	p.parts, p.length = append(p.parts, in), p.length+length
-	if p.length == k.longest || len(p.parts) == packRuns {
+	if p.length == longest || len(p.parts) == packRuns {
 		k.send(p)
 	}
 	return nil

@@ -97,7 +97,7 @@ func TestWhenAPackLeaves(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				began, p := time.Now(), &packing{t: t, packer: &packer{longest: 80, free: 200, packs: map[string]*pack{}}}
+				began, p := time.Now(), &packing{t: t, packer: &packer{longest: func() int { return 80 }, free: 200, packs: map[string]*pack{}}}
 				p.store = func(_ stripe.Group, data []byte, runs []stripe.Label) (extents []stripe.Extent, _ error) {
 					p.mu.Lock()
 					defer p.mu.Unlock()

@@ -47,7 +47,8 @@ func (a *Archive) writePart(
 	} else {
 		q := &protocol.PackRequest{Group: group, Label: label}
 		q.Chunks = [][]byte{run}
-		extent, err = a.Sites.PassPart(ctx, owner, q)
+		// The owner stores it even if the client goes, and only its answer says what must then be released.
+		extent, err = a.Sites.PassPart(context.WithoutCancel(ctx), owner, q)
 	}
 	switch {
 	case err == nil:
@@ -75,11 +76,14 @@ func (a *Archive) ServeAnnouncement(_ context.Context, q *protocol.Announcement)
 }
 
 // ServePack stores another gateway's part with its siblings. It never passes the part on.
-func (a *Archive) ServePack(_ context.Context, q *protocol.PackRequest) (*stripe.Extent, error) {
+func (a *Archive) ServePack(ctx context.Context, q *protocol.PackRequest) (*stripe.Extent, error) {
 	if l := q.Label; l.Length == 0 || l.Length > ShortRun || q.Len() != l.Room()+stripe.Framed(int(l.Length)) {
 		return nil, errors.New("a part does not have its label's length")
 	}
 	extent, err := a.packer.join(&part{group: q.Group, label: q.Label, run: q.Bytes(), copied: q.Release})
+	if err == nil && ctx.Err() != nil { // the part's gateway has given up on this one
+		a.release(&blob{tried: stripe.RefsOf([]stripe.Extent{extent})}, nil)
+	}
 	return &extent, err
 }
 
