@@ -3,6 +3,8 @@ package catalog
 import (
 	"context"
 	"errors"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 // Settings are what can be changed about a bucket, and changed back. Each group's copy has them, and is read with
@@ -47,21 +49,30 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 }
 
 // Settings gives a bucket's, from a short-lived cache or this site's member. A bucket that does not exist has none.
+// CORS rules grant something, so as with an access key the member counts only while it is known to be up to date.
 func (c *Catalog) Settings(ctx context.Context, name string) (Settings, error) {
 	now := c.now()
 	if known, _ := c.settings.Get(name); known.fresh(now) {
 		return known.value, nil
 	}
-	seen, err := c.home().read(ctx, local, one(bucketSpace+name))
+	settings, revision, err := c.readSettings(ctx, local, name)
+	if recent := c.home().confirmed(); err == nil && settings.CORS != "" && (recent == 0 || revision < recent) {
+		settings, _, err = c.readSettings(clientv3.WithRequireLeader(ctx), linearizable, name)
+	}
+	if err == nil {
+		c.settings.Add(name, cached[Settings]{settings, now})
+	}
+	return settings, err
+}
+
+func (c *Catalog) readSettings(ctx context.Context, how consistency, name string) (_ Settings, revision int64, _ error) {
+	seen, err := c.home().read(ctx, how, one(bucketSpace+name))
 	if err != nil {
-		return Settings{}, err
+		return Settings{}, 0, err
 	}
 	b, err := decodeBucket(seen.first(0))
-	if err != nil {
-		return Settings{}, err
-	} else if b.State == absent {
-		b.Settings = Settings{}
+	if err != nil || b.State == absent {
+		return Settings{}, seen.revision, err
 	}
-	c.settings.Add(name, cached[Settings]{b.Settings, now})
-	return b.Settings, nil
+	return b.Settings, seen.revision, nil
 }
