@@ -139,7 +139,11 @@ func (c *logAccessCmd) Run(ctx context.Context) error {
 		q.Kinds = append(q.Kinds, logbook.Reads)
 	}
 	return c.show(ctx, q, "REQUEST\tKEY\tCLIENT\tOPERATION\tRESULT\tOBJECT", func(e logbook.Entry) []string {
-		return []string{e.ID, e.Who, e.Client, e.Op, e.Result, e.Bucket + "/" + e.Key}
+		object := e.Bucket + "/" + e.Key
+		if e.Source != "" {
+			object += " from " + e.Source
+		}
+		return []string{e.ID, e.Who, e.Client, e.Op, e.Result, object}
 	})
 }
 

@@ -110,7 +110,9 @@ type Query struct {
 
 func (q *Query) selects(e Entry) bool {
 	is := func(wanted, got string) bool { return wanted == "" || wanted == got }
-	return is(q.ID, e.ID) && is(q.Who, e.Who) && is(q.Bucket, e.Bucket) && strings.HasPrefix(e.Key, q.Prefix)
+	within := func(bucket, key string) bool { return is(q.Bucket, bucket) && strings.HasPrefix(key, q.Prefix) }
+	fromBucket, fromKey, copied := strings.Cut(e.Source, "/")
+	return is(q.ID, e.ID) && is(q.Who, e.Who) && (within(e.Bucket, e.Key) || copied && within(fromBucket, fromKey))
 }
 
 // Found is the result of a search, the oldest first. The JSON names are a public interface.
@@ -159,7 +161,17 @@ func (s *series) search(ctx context.Context, q *Query, limit int) (found Found, 
 	// Looking for some text is far quicker than decoding, and passes over most lines.
 	var quoted bytes.Buffer
 	encode(&quoted, cmp.Or(q.ID, q.Prefix, q.Who, q.Bucket))
-	clue := bytes.TrimSuffix(quoted.Bytes(), []byte("\"\n"))
+	clue := bytes.TrimSuffix(quoted.Bytes(), []byte("\"\n"))[1:] // without its quotes, since a source has both bucket and key
+	s.mu.Lock()
+	unsaid := s.unsaid
+	s.mu.Unlock()
+	tooLate := func(at string) bool { return q.Before != "" && at >= q.Before }
+	addGap := func(e Entry) { found.Gaps = append(found.Gaps[:min(len(found.Gaps), mostGaps)], e) }
+	if gap := unsaid.gap(s.kind); unsaid.entries > 0 && !tooLate(gap.Since) {
+		gap.Version, gap.Time, gap.Gateway = version, now(), s.Gateway
+		addGap(gap)
+	}
+	var next *Entry // a later gap that reaches back to the entry before it, which has yet to be seen
 	var done bool
 	var oldest []byte
 	visit := func(line []byte) bool {
@@ -173,10 +185,18 @@ func (s *series) search(ctx context.Context, q *Query, limit int) (found Found, 
 		switch {
 		case string(at) < q.Since:
 			done = true
-		case q.Before != "" && string(at) >= q.Before:
+		case tooLate(string(at)):
+			next = nil
+			if !bytes.Contains(line, []byte(Gap)) || json.Unmarshal(line, &e) != nil || e.Op != Gap {
+				break
+			} else if e.Since == "" {
+				next = &e
+			} else if !tooLate(e.Since) {
+				addGap(e)
+			}
 		case !bytes.Contains(line, clue) && !bytes.Contains(line, []byte(Gap)), json.Unmarshal(line, &e) != nil:
 		case e.Op == Gap:
-			found.Gaps = append(found.Gaps[:min(len(found.Gaps), mostGaps)], e)
+			addGap(e)
 		case q.selects(e):
 			found.Entries = append(found.Entries, e)
 			done = len(found.Entries) == limit
@@ -192,6 +212,9 @@ func (s *series) search(ctx context.Context, q *Query, limit int) (found Found, 
 			break
 		}
 		read = numbers[i]
+	}
+	if next != nil {
+		addGap(*next)
 	}
 	if !done && read > 1 {
 		why := fmt.Sprintf("earlier %s have been erased to make room", s.kind)

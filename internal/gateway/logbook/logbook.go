@@ -59,6 +59,7 @@ const Gap = "Gap"
 type Entry struct {
 	Version int    `json:"v"`
 	Time    string `json:"time"`
+	Since   string `json:"since,omitempty"` // when a Gap began. Without it, that is at the entry before
 	Gateway string `json:"gateway"`
 	ID      string `json:"id,omitempty"`
 	Who     string `json:"who,omitempty"` // an access key whose signature was right, or an operator's user@host
@@ -95,6 +96,7 @@ type series struct {
 
 	mu     sync.Mutex
 	queued batch
+	unsaid loss // what is missing, and has no Gap on the disk yet
 
 	file    *os.File // nil until it is needed, and after a failure
 	size    int64
@@ -103,10 +105,30 @@ type series struct {
 
 // batch is what one write to the disk takes.
 type batch struct {
-	text          []byte
-	entries, lost int // those in text, and those before or among them that had no room
-	written       chan struct{}
+	text    []byte
+	entries int
+	began   string // the time of the first
+	written chan struct{}
 }
+
+// loss is entries that are missing.
+type loss struct {
+	entries int
+	since   string // the time of the first
+}
+
+func (l loss) plus(more loss) loss {
+	if l.entries == 0 || more.entries > 0 && more.since < l.since {
+		l.since = more.since
+	}
+	return loss{l.entries + more.entries, l.since}
+}
+
+func (l loss) gap(kind Kind) Entry {
+	return Entry{Op: Gap, Since: l.since, Result: fmt.Sprintf("%d %s could not be written", l.entries, kind)}
+}
+
+func now() string { return time.Now().UTC().Format(TimeLayout) }
 
 // New touches no file yet.
 func New(c Config) *Book {
@@ -122,9 +144,9 @@ func (b *Book) Lost() int64 { return b.lost.Load() }
 
 func (b *Book) lines(entries ...Entry) []byte {
 	var text bytes.Buffer
-	now := time.Now().UTC().Format(TimeLayout)
+	at := now()
 	for _, e := range entries {
-		e.Version, e.Time, e.Gateway = version, now, b.Gateway
+		e.Version, e.Time, e.Gateway = version, at, b.Gateway
 		encode(&text, e)
 	}
 	return text.Bytes()
@@ -139,13 +161,15 @@ func encode(text *bytes.Buffer, plainData any) {
 
 // Add dates entries, and appends them.
 func (b *Book) Add(kind Kind, entries ...Entry) {
+	at := now()
 	s, text := b.series[kind], b.lines(entries...)
 	s.mu.Lock()
 	written, fits := s.queued.written, len(s.queued.text)+len(text) <= mostQueued
 	if fits {
 		s.queued.text, s.queued.entries = append(s.queued.text, text...), s.queued.entries+len(entries)
+		s.queued.began = cmp.Or(s.queued.began, at)
 	} else {
-		s.queued.lost += len(entries)
+		s.unsaid = s.unsaid.plus(loss{len(entries), at})
 	}
 	s.mu.Unlock()
 	select {
@@ -176,37 +200,49 @@ func (b *Book) Run(ctx context.Context) {
 		b.lose(0, err)
 	}
 	var all sync.WaitGroup
+	var gapOwed atomic.Bool
 	for _, s := range b.series {
-		all.Go(func() { s.run(ctx, crashed) })
+		all.Go(func() {
+			if err := s.run(ctx, crashed); err != nil {
+				gapOwed.Store(true)
+			}
+		})
 	}
 	all.Wait()
-	os.Remove(running) // or else the next start reports a gap that is none
+	if !gapOwed.Load() { // or else the next start reports it
+		os.Remove(running)
+	}
 }
 
-func (s *series) run(ctx context.Context, crashed bool) {
+// run gives the error of its last write.
+func (s *series) run(ctx context.Context, crashed bool) error {
 	defer s.close()
-	var missing int
 	for ended := false; ; {
 		s.mu.Lock()
-		b := s.queued
+		b, missing := s.queued, s.unsaid
 		s.queued = batch{written: make(chan struct{})}
 		s.mu.Unlock()
-		if missing += b.lost; missing > 0 {
-			b.text = append(s.lines(Entry{Op: Gap, Result: fmt.Sprintf("%d %s could not be written", missing, s.kind)}), b.text...)
+		if missing.entries > 0 { // last, since a search stops at the first entry that is too old
+			b.text = append(b.text, s.lines(missing.gap(s.kind))...)
 		}
 		if crashed {
 			b.text = append(s.lines(Entry{Op: Gap, Result: fmt.Sprintf("the gateway crashed, and its last %s may be missing", s.kind)}), b.text...)
 		}
-		if err := s.write(b.text); err != nil {
-			missing += b.entries
+		err := s.write(b.text)
+		s.mu.Lock()
+		if err != nil {
+			s.unsaid = s.unsaid.plus(loss{b.entries, b.began})
+		} else {
+			s.unsaid.entries, crashed = s.unsaid.entries-missing.entries, false
+		}
+		s.mu.Unlock()
+		if err != nil {
 			s.lose(b.entries, err)
 			s.close()
-		} else {
-			missing, crashed = 0, false
 		}
 		close(b.written)
 		if ended {
-			return
+			return err
 		}
 		select {
 		case <-s.wake:

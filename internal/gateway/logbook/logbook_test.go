@@ -1,6 +1,7 @@
 package logbook
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 )
 
 func book(dir string, space int64) *Book {
@@ -127,5 +129,86 @@ func TestNothingIsLostSilently(t *testing.T) {
 	stop()
 	if got := told(t, b, Query{Limit: 9}); !strings.Contains(got, "1 changes could not be written") || !strings.Contains(got, "kept") {
 		t.Errorf("got %q", got)
+	}
+}
+
+// "Where entries may be missing, the log has one whose op is Gap. Every search of that time shows it, whatever its filters."
+func TestEverySearchOfATimeWithMissingEntriesShowsAGap(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	moment := func() string {
+		time.Sleep(5 * time.Millisecond)
+		defer time.Sleep(5 * time.Millisecond)
+		return time.Now().UTC().Format(TimeLayout)
+	}
+	wantGap := func(b *Book, when string, q Query) {
+		t.Helper()
+		q.Kinds, q.Limit = []Kind{Changes}, 50
+		found, err := b.Search(t.Context(), &q)
+		if must(err); len(found.Gaps) == 0 {
+			t.Errorf("%s, a search since %q and before %q finds %d entries and no gap", when, q.Since, q.Before, len(found.Entries))
+		}
+	}
+
+	b := book(t.TempDir(), 1<<30)
+	path := b.series[Changes].path(1)
+	must(os.Symlink("/dev/full", path))
+	stop := run(t, b)
+	since := moment()
+	for b.Add(Changes, Entry{Op: "DeleteObject", Key: "lost"}); b.Lost() == 0; {
+		time.Sleep(time.Millisecond)
+	}
+	before := moment()
+	wantGap(b, "while the disk is full", Query{Since: since})
+	must(os.Remove(path))
+	b.Add(Changes, Entry{Op: "PutObject", Key: "later"})
+	stop()
+	wantGap(b, "once the disk has room", Query{Since: since})
+	wantGap(b, "once the disk has room", Query{Since: since, Before: before})
+
+	// The gateway crashes, and is started again after the time that is asked about.
+	b = book(t.TempDir(), 1<<30)
+	since = moment()
+	stop = run(t, b)
+	b.Add(Changes, Entry{Op: "PutObject", Key: "the last that was written"})
+	stop()
+	must(os.WriteFile(filepath.Join(b.Dir, runningFile), nil, 0o600))
+	before = moment()
+	b = book(b.Dir, 1<<30)
+	run(t, b)()
+	wantGap(b, "after a crash", Query{Since: since})
+	wantGap(b, "after a crash", Query{Since: since, Before: before})
+}
+
+// A copy reads its source. An operator who asks who has read an object must find it.
+func TestASearchForAnObjectFindsTheCopiesThatReadIt(t *testing.T) {
+	b := book(t.TempDir(), 1<<30)
+	stop := run(t, b)
+	b.Add(Changes, Entry{Who: "thief", Op: "CopyObject", Bucket: "scratch", Key: "x", Source: "imagery/2027/tile.tif", Status: 200, Result: "OK"})
+	stop()
+	found, err := b.Search(t.Context(), &Query{Kinds: []Kind{Changes, Reads}, Bucket: "imagery", Prefix: "2027/tile.tif", Limit: 50})
+	if err != nil || len(found.Entries) != 1 {
+		t.Errorf("the search for imagery/2027/tile.tif found %+v, %v", found.Entries, err)
+	}
+}
+
+func TestAGapIsShownOnlyForItsOwnTime(t *testing.T) {
+	b := book(t.TempDir(), 1<<30)
+	var text bytes.Buffer
+	for _, e := range []Entry{{Time: "2"}, {Time: "4"}, {Time: "5", Op: Gap, Since: "3"}, {Time: "6"}, {Time: "8", Op: Gap}, {Time: "9"}} {
+		encode(&text, e)
+	}
+	if err := os.WriteFile(b.series[Changes].path(1), text.Bytes(), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for times, want := range map[[2]string]int{{"1", "3"}: 0, {"3", "35"}: 1, {"55", "6"}: 0, {"65", "7"}: 1, {"85", ""}: 0, {"", ""}: 2} {
+		found, err := b.Search(t.Context(), &Query{Kinds: []Kind{Changes}, Since: times[0], Before: times[1], Limit: 50})
+		if err != nil || len(found.Gaps) != want {
+			t.Errorf("%q has the gaps %+v, want %d; %v", times, found.Gaps, want, err)
+		}
 	}
 }
