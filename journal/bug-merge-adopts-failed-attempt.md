@@ -13,5 +13,4 @@
 - **Tried to break it:** A second engineer, who wrote none of it, read every path: lost answers, a bundled reference, a version set aside, recoding, a compacted
   revision. No false success, and no live version logged.
 
-Changed test: the two cluster tests relied on a stall that was itself a bug. Their demands are the same. Without the fix they fail in about one run of three, since a healer
-that starts may bundle the restore's reference before the commit meets it. The catalog's test forces each order.
+Changed test: the two cluster tests relied on a stall that was itself a bug. Their demands are the same. They now force the order, and fail every time without the fix.
