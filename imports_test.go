@@ -40,7 +40,7 @@ var layers = []struct {
 
 	{edge, "meta/fence node/queue node/witness"},
 	{edge, "atomicfile rpc/route ops/web node/store meta/catalog ops/metrics"},
-	{edge, "rpc/pki meta/disk ops/explain gateway/recode gateway/logbook"},
+	{edge, "rpc/pki meta/disk ops/explain gateway/recode gateway/logbook gateway/receipts"},
 	{edge, "rpc/wire meta gateway/s3 ops/console"},
 	{edge, "rpc/protocol"},
 	{edge, "rpc/clock rpc/edition rpc/gather rpc/listing rpc/census meta/clustermap"},

@@ -1,8 +1,15 @@
-# A short rollback goes unnoticed once the gateways have restarted
+# A short rollback went unnoticed after a restart
 
-**Open.** If a catalog group goes back by less than the time between two tokens and the gateways restart, acknowledged objects give 404 while the status is healthy.
+**Fixed.** If a catalog group went back by a second or two and the gateways were restarted, acknowledged objects gave 404 and the status stayed healthy.
 
-- **How it showed:** the outside check's scenario `blink`. 30 s after the rollback nothing was fenced, and reads of the lost writes gave `NoSuchKey`.
-- **Cause:** the nodes know only the group's tokens, which are made about every two seconds. A gateway knows its own last write, but only in memory.
-- **Fix to try:** each gateway keeps its last receipt in its folder before it acknowledges, and checks it when it starts.
-- **Test:** `TestARollbackThatLosesNoTokenIsNoticedByRestartedGateways` in test/bug_unnoticed_rollback_test.go, marked as expected to fail.
+- **How it showed:** The outside check's scenario `blink`.
+- **Cause:** No token was made in the lost time, and gateways had their last receipts only in memory.
+- **Fix:** A gateway writes its last receipt for each group to `receipts` in its folder before it answers, and begins from those when it starts. It then fences
+  a group that lacks one. The sync follows at once, but is not waited for; nor is a disk that is over 100 ms late. What is left is a rollback after which no
+  gateway that knows comes back, which nothing could tell from no rollback.
+- **Test:** `TestARollbackThatLosesNoTokenIsNoticedByRestartedGateways` in test/rollback_test.go, `TestARestartedGatewayNoticesTheLossOfAnyKindOfChange` in
+  internal/meta/catalog, and internal/gateway/receipts.
+- **Cost:** A small write to the gateway's disk for each change, shared among those that end together, and syncs in the background.
+
+Changed test: `TestACatalogGoesBackAndTakesMoreWritesThanItLost` and `TestForgedRecordsEraseNoWriteOnceObjectBeforeTheGracePeriod` are about what only the nodes know, and restart the
+gateways to make them forget. They now remove the receipts too. Their demands are the same.

@@ -104,6 +104,7 @@ func TestForgedRecordsEraseNoWriteOnceObjectBeforeTheGracePeriod(t *testing.T) {
 		// A gateway's certificate can delete the objects and the bucket too. Only the nodes remember then.
 		c.Lab("kill", gatewaysAndHealers(c)...)
 		forgeDeaths(t, c, "a-gateway1", refs, "r", "o", "b", "B")
+		forgetReceipts(c)
 		c.Lab("start", gatewaysAndHealers(c)...)
 		awaitNamed(c)
 		restoreMetadata(c, "--no-backup", "--group", "catalog1")

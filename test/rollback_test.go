@@ -21,6 +21,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/gateway/receipts"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -159,6 +160,7 @@ func TestACatalogGoesBackAndTakesMoreWritesThanItLost(t *testing.T) {
 
 		c.Lab("kill", append(gatewaysAndHealers(c), labtest.Names(c.Processes("node", ""))...)...)
 		rollBack()
+		forgetReceipts(c)
 		remember := hideWitnesses(c)
 		c.Lab("start", labtest.Names(slices.Concat(c.Processes("node", ""), c.Processes("gateway", "")))...)
 		putSmall(t, c, "after", 300)
@@ -447,5 +449,40 @@ func TestARestoreNeverWidensAccess(t *testing.T) {
 		c.Must(errors.Join(good.Get(ctx, kept), scratch.Put(ctx, temporary)))
 		forbidden("the revoked key", revoked.Get(ctx, kept))
 		forbidden("a delete in the write-once bucket", good.Delete(ctx, kept.Key))
+	}
+}
+
+// The group goes back by one write, and all gateways restart on their own folders. The healers are stopped just before,
+// so that no token is made in the lost time, as happens by chance in any second.
+func TestARollbackThatLosesNoTokenIsNoticedByRestartedGateways(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+		ctx, lost := t.Context(), load.Object{Key: "lost", Size: 3000}
+		putSmall(t, c, "before", 5)
+		c.Lab("kill", labtest.Names(c.Processes("healer", ""))...)
+		rollBack := c.CopyGroup("catalog1")
+		c.Must(c.Clients[0].Put(ctx, lost))
+		c.Stored = append(c.Stored, lost)
+		c.Lab("kill", labtest.Names(c.Processes("gateway", ""))...)
+		rollBack()
+		c.Lab("start", gatewaysAndHealers(c)...)
+
+		if err := c.Clients[0].Get(ctx, lost); load.StatusOf(err) == http.StatusNotFound {
+			t.Errorf("the gateway that acknowledged the object answers %v", err)
+		}
+		time.Sleep(fenceWithin)
+		if s := c.Status(); !slices.ContainsFunc(s.Metadata, func(g report.Group) bool { return g.Fenced }) {
+			t.Fatalf("%v after the rollback nothing is fenced, healthy is %t, and the acknowledged object gives %v",
+				fenceWithin, s.Healthy, c.Clients[1].Get(ctx, lost))
+		}
+		restoreMetadata(c, "--no-backup")
+		c.Healed()
+		c.Verify(c.Clients)
+	})
+}
+
+// forgetReceipts makes gateways that are down as good as new ones, which know of no change that they have acknowledged.
+func forgetReceipts(c *labtest.Cluster) {
+	for _, g := range c.Processes("gateway", "") {
+		c.Must(os.RemoveAll(filepath.Join(g.Dir, receipts.Folder)))
 	}
 }

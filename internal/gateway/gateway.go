@@ -1,7 +1,7 @@
 // Package gateway is the role that faces clients and other sites. It puts S3 in front of the catalog
 // and the archive, runs the site's relay, and gathers the cluster's status. One gateway in each
 // site also checks the catalog against the nodes, and takes backups, and they share the recoding and the
-// counting of usage. Beside backups, it stores only its logbook.
+// counting of usage. Beside backups, it stores only its logbook and the receipts of its last changes.
 package gateway
 
 import (
@@ -25,6 +25,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/logbook"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
 	"github.com/regrow-archive/regrow/internal/gateway/object"
+	"github.com/regrow-archive/regrow/internal/gateway/receipts"
 	"github.com/regrow-archive/regrow/internal/gateway/recode"
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
@@ -49,7 +50,7 @@ type Config struct {
 	Map      *clustermap.Map
 	S3       s3.Options // with the catalog and the keys; the gateway adds the rest
 	Wall     clock.Wall
-	Dir      string // for backups and the logbook
+	Dir      string // for backups, the logbook and receipts
 	Log      *slog.Logger
 }
 
@@ -69,6 +70,7 @@ type Gateway struct {
 	certificates expiry.Watch
 	backups      recovery.Schedule
 	logbook      *logbook.Book
+	receipts     *receipts.Files
 
 	leaders [256]atomic.Int32             // by site: the healer that answered last
 	saved   atomic.Pointer[report.Totals] // the totals that were last made durable for a status
@@ -85,6 +87,8 @@ func New(c Config) *Gateway {
 		Now: g.clock.AtLeast, Log: c.Log, Standby: true,
 	})
 	g.S3.Catalog.RequireToken(g.watcher.Current)
+	g.receipts = receipts.New(c.Dir, len(c.Groups)-1, c.Log)
+	g.S3.Catalog.KeepReceipts(g.receipts)
 	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
 	g.S3.Counter = new(s3.Counter)
 	g.relay = relay.New(relay.Config{
@@ -167,6 +171,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { g.logbook.Run(rest) })
+	wg.Go(func() { g.receipts.Run(rest) })
 	wg.Go(func() { g.Map.Follow(rest) })
 	wg.Go(func() { g.S3.Catalog.Watch(rest) })
 	wg.Go(func() { g.watcher.Run(rest) })

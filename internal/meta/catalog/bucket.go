@@ -71,7 +71,10 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, writeOnce bool)
 	if err := c.room(c.home().id); err != nil {
 		return err
 	}
-	return c.createBucket(ctx, Bucket{Name: name, Created: c.now(), WriteOnce: writeOnce})
+	if err := c.createBucket(ctx, Bucket{Name: name, Created: c.now(), WriteOnce: writeOnce}); err != nil {
+		return err
+	}
+	return c.leaveReceipt(ctx, c.home())
 }
 
 func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
@@ -143,7 +146,8 @@ func (c *Catalog) tryDeleteBucket(ctx context.Context, name string) error {
 		return err
 	}
 	_ = c.spread(ctx, name, b) // only lets Prune end the uploads sooner
-	return nil
+	// A group that lost its copy's closing would take writes again.
+	return c.eachGroup(func(g *group) error { return c.leaveReceipt(ctx, g) })
 }
 
 // harmless is for a step whose unknown outcome no client could observe.

@@ -54,8 +54,8 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 		return err
 	}
 	g, spans := ch.group, ch.spans()
-	ch.era = g.memory.era.Load()
 	seen, err := ch.firstGuess(ctx)
+	ch.era = g.memory.era.Load()
 	var inDoubt bool // some transaction went unanswered
 	for err == nil {
 		switch receipt := seen.first(seenReceipt); {

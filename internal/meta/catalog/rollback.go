@@ -18,15 +18,16 @@ import (
 
 // The healers' tokens are seconds apart, and a rollback between two of them loses none. But every change
 // writes a receipt, which is as good as a token. So a gateway remembers the receipt of its last change, makes it
-// a condition of all that it asks of a quorum, and fences the group if it is gone.
+// a condition of all that it asks of a quorum, and fences the group if it is gone. A Keeper carries it over a restart.
 
 const recheckEvery = 2 * time.Second
 
 // memory is what this process knows about a group at first hand.
 type memory struct {
-	era    atomic.Pointer[lineage.Era] // as of a moment ago; nil unless Watch runs
-	fenced atomic.Bool                 // likewise
+	era    atomic.Pointer[lineage.Era] // as of a moment ago; nil unless Watch runs or a token is required
+	fenced atomic.Bool                 // false unless Watch runs
 	last   atomic.Pointer[receipt]
+	keep   func() // saves last; optional
 
 	confirmed atomic.Pointer[confirmation] // nil unless Watch runs
 
@@ -39,6 +40,51 @@ type receipt struct {
 	blob     stripe.Blob
 	era      lineage.Era // not later than the one in which it was written
 	revision int64
+}
+
+type receiptRecord struct {
+	Key      []byte      `cbor:"1,keyasint"`
+	Era      lineage.Era `cbor:"2,keyasint"`
+	Revision int64       `cbor:"3,keyasint"`
+}
+
+// Keeper stores a small record for each group, where this process finds it again after a restart.
+type Keeper interface {
+	// Load gives nil if there is none, or it is damaged.
+	Load(stripe.Group) []byte
+	// Save stores what latest gives at some moment after the call began. It may give up, and never waits long.
+	Save(_ stripe.Group, latest func() []byte)
+}
+
+// KeepReceipts has each change's receipt saved before the change is acknowledged, and begins from those that were
+// saved. Call it before the catalog is used.
+func (c *Catalog) KeepReceipts(k Keeper) {
+	for _, g := range c.groups {
+		m := g.memory
+		if r, err := decode[receiptRecord](k.Load(g.id)); err == nil && len(r.Key) > blobLen {
+			m.last.Store(&receipt{string(r.Key), blobOf(r.Key), r.Era, r.Revision})
+		}
+		m.keep = func() {
+			k.Save(g.id, func() []byte {
+				if r := m.last.Load(); r != nil {
+					return []byte(encode(receiptRecord{[]byte(r.key), r.era, r.revision}))
+				}
+				return nil
+			})
+		}
+	}
+}
+
+// leaveReceipt follows a change that wrote none, such as a bucket's. No rollback can undo that and keep this.
+func (c *Catalog) leaveReceipt(ctx context.Context, g *group) error {
+	if g.memory.era.Load() == nil { // nobody would remember it
+		return nil
+	}
+	nothing := func(context.Context, bucketRecord, snapshot) (txn, error) { return txn{}, nil }
+	if err := c.apply(ctx, change{group: g, decide: nothing}); err != nil {
+		return unknown(err)
+	}
+	return nil
 }
 
 // FenceOf gives the history of a catalog group.
@@ -94,9 +140,7 @@ func (g *group) watch(ctx context.Context) {
 		return
 	}
 	g.memory.fenced.Store(h.Fence != "")
-	if known := g.memory.era.Load(); known == nil || *known < h.Head.Era {
-		g.memory.era.Store(&h.Head.Era)
-	}
+	g.memory.noteEra(h.Head.Era)
 	if last := g.memory.last.Load(); last != nil && h.Fence == "" {
 		r, _, err := g.repeat(ctx, txn{then: gets(local, []span{one(last.key)})})
 		if err == nil && (snapshotOf(r, local).first(0) == nil || last.era != h.Head.Era) {
@@ -105,10 +149,19 @@ func (g *group) watch(ctx context.Context) {
 	}
 }
 
+func (m *memory) noteEra(era lineage.Era) {
+	for known := m.era.Load(); known == nil || *known < era; known = m.era.Load() {
+		m.era.CompareAndSwap(known, new(era))
+	}
+}
+
 // remember keeps the latest receipt. era is what memory had before the change was sent.
 func (m *memory) remember(era *lineage.Era, ch *change, revision int64) {
 	for last := m.last.Load(); era != nil && (last == nil || last.revision < revision); last = m.last.Load() {
 		m.last.CompareAndSwap(last, &receipt{ch.receipt, ch.blob, *era, revision})
+	}
+	if m.keep != nil {
+		m.keep()
 	}
 }
 
@@ -147,6 +200,7 @@ func (g *group) guards(ctx context.Context, last *receipt, notBefore time.Time) 
 	if err != nil {
 		return nil, fmt.Errorf("%w: group %d: %v", ErrUnavailable, g.id, err)
 	}
+	g.memory.noteEra(token.Era) // so that the first change after a start is remembered too
 	return append(when, g.fence.Has(token)), nil
 }
 

@@ -32,7 +32,8 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 		if full != nil && next.CORS != "" && next.CORS != b.Settings.CORS {
 			return full
 		}
-		if full == nil || next != b.Settings {
+		writes := full == nil || next != b.Settings
+		if writes {
 			next.Changed = max(c.now().UnixMilli(), b.Settings.Changed+1)
 			b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.Settings = next })
 		}
@@ -43,6 +44,8 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 		}
 		if err := c.spread(ctx, name, b); err != nil {
 			return unknown(err)
+		} else if writes {
+			return c.leaveReceipt(ctx, c.home())
 		}
 		return nil
 	}
