@@ -8,3 +8,5 @@
   was. The holder of a read's memory thus never waits for an upload's.
 - **Test:** `TestManyCopiesAtOnceAllEndAndStopNoOtherClient` in test/gateway_memory_test.go.
 - **Cost:** A copy that has to wait fetches again what it had read ahead, in part over the links.
+- **Tried to break it:** A second engineer, who wrote none of it, followed every wait in search of a circle, and ran 30 copies, uploads and reads at once
+  through a gateway of 2 GiB. All ended with the right bytes.

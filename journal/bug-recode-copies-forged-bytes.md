@@ -12,5 +12,8 @@
 - **Test:** `TestRecodingSpreadsNoForgedBytes` in test/forged_bytes_test.go, `TestForgedBytesAreNotCopied` in internal/gateway/recode, and
   `TestAWholeObjectWithOtherBytesIsNeitherReadNorCopied` in internal/gateway/s3.
 - **Cost:** An MD5 of every byte that is copied. Recoding reads a multipart object of up to 256 extents twice.
+- **Tried to break it:** A second engineer, who wrote none of it, looked for false alarms: empty, tiny, large and packed objects, and ones with empty parts,
+  were restored from fragments, recoded, restored again and read. All matched. A trace could give a wrong place for a part sent in the last second before the
+  completion, which is mended.
 
 Changed test: the fixtures in recode_test.go had made-up MD5s and traces, and now have true ones.

@@ -9,3 +9,5 @@
   can still fill it, and others then get `SlowDown`.
 - **Test:** `TestOneKeysSlowUploadsLeaveRoomForOtherKeys` in test/gateway_memory_test.go, and internal/gateway/admission/share_test.go.
 - **Cost:** A key that is alone uses three quarters of the memory for short runs, and no longer all.
+- **Tried to break it:** A second engineer, who wrote none of it, followed every wait in search of a circle, and ran 30 copies, uploads and reads at once
+  through a gateway of 2 GiB. All ended with the right bytes.

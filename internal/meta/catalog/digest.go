@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash"
 	"slices"
-	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
@@ -65,9 +64,6 @@ func (o *Object) HasPartSums(sums [][md5.Size]byte) bool {
 	return len(sums) == len(o.Parts) && [md5.Size]byte(all.Sum(nil)) == o.MD5
 }
 
-// clockSlack allows for the clocks of two gateways.
-const clockSlack = time.Second
-
 // CheckTrace compares a stored Trace with the entry, since the catalog has no hash of it.
 func (e Entry) CheckTrace(stored []byte) error {
 	o := e.Object
@@ -80,7 +76,7 @@ func (e Entry) CheckTrace(stored []byte) error {
 		first := now[p.Number]
 		// A part that was recoded is no longer where the trace has it. Its copy was made after the upload was completed.
 		here := traced.Blob == first.Stripe.Blob() && traced.Offset == first.Offset
-		moved := traced.Blob != first.Stripe.Blob() && !first.Stripe.Blob().Time().Before(o.Modified.Add(-clockSlack))
+		moved := traced.Blob != first.Stripe.Blob() && !first.Stripe.Blob().Time().Before(o.Modified)
 		return traced.Number == p.Number && traced.Size == p.Size && (here || moved)
 	}
 	sameChecksum := o.Checksum.Algorithm == "" || encode(t.Checksum) == encode(o.Checksum) // a restore may have dropped it
