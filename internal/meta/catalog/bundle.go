@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -176,18 +177,26 @@ func putBundles(name stripe.Blob, refs []bundled) (ops []clientv3.Op) {
 
 // forget takes those of the blobs' references that keep nothing alive out of their bundles. It gives the revision
 // of that, or zero if a bundle has changed meanwhile.
-func (g *group) forget(ctx context.Context, since int64, blobs []stripe.Blob) (int64, error) {
+func (g *group) forget(ctx context.Context, since int64, blobs []stripe.Blob, now time.Time) (int64, error) {
 	histories, _, err := g.histories(ctx, since, blobs)
 	if err != nil {
 		return 0, err
 	}
 	bundles, spent := make(map[string]*keyValue), make(map[string]bool)
+	var orphans []string
 	for _, h := range histories {
 		for _, c := range h.claims {
+			if c.orphan && validUploadID(c.owner.Upload) && !slices.Contains(orphans, c.owner.Upload) {
+				orphans = append(orphans, c.owner.Upload)
+			}
 			if c.bundle != nil && len(c.live) == 0 && !c.garbled {
 				bundles[string(c.bundle.Key)], spent[c.key] = c.bundle, true
 			}
 		}
+	}
+	// Only the log leads to an upload's part keys, and its entry may never have been made.
+	if err := g.writeAll(ctx, logUploads(orphans, now)); err != nil {
+		return 0, err
 	}
 	if len(bundles) == 0 {
 		return since, nil

@@ -89,16 +89,53 @@ func (g *group) trimLog(ctx context.Context, now time.Time) (more bool, err erro
 	if err != nil || seen.first(0) == nil {
 		return false, err
 	}
-	var ops []clientv3.Op
 	var last string
 	for _, kv := range seen.all(0) {
 		r, _ := decode[logRecord](kv.Value) // an unreadable entry stands for nothing
 		last = string(kv.Key)
-		if r.Upload != "" {
-			ops = append(ops, clientv3.OpDelete(partSpace+r.Upload, clientv3.WithPrefix()))
+		if !validUploadID(r.Upload) {
+			continue
+		}
+		if unused, err := g.unusedParts(ctx, seen.revision, r.Upload); err != nil {
+			return false, err
+		} else if !unused {
+			continue
+		}
+		deleted, err := g.write(ctx, txn{
+			when: []clientv3.Cmp{unwrittenSince(under(floorSpace), seen.revision)}, // or a restore may have a use for them
+			then: []clientv3.Op{clientv3.OpDelete(partSpace+r.Upload, clientv3.WithPrefix())},
+		})
+		if err != nil || !deleted.Succeeded {
+			return err == nil, err
 		}
 	}
-	return seen.more(0), g.writeAll(ctx, append(ops, clientv3.OpDelete(logSpace, clientv3.WithRange(after(last)))))
+	return seen.more(0), g.writeAll(ctx, []clientv3.Op{clientv3.OpDelete(logSpace, clientv3.WithRange(after(last)))})
+}
+
+// unusedParts says that an upload has part keys, and that neither it nor an object needs them. The log is only a hint, so
+// it goes by their references: a part that is in use has one.
+func (g *group) unusedParts(ctx context.Context, since int64, upload string) (bool, error) {
+	var blobs []stripe.Blob
+	var found, garbled bool
+	err := g.walk(ctx, since, under(partSpace+upload), func(kv *keyValue) error {
+		p, err := decodePart(kv)
+		blobs, found, garbled = append(blobs, blobsOf(p.Extents)...), true, garbled || err != nil
+		return nil
+	})
+	if err != nil || garbled {
+		return false, err
+	}
+	for some := range slices.Chunk(slices.Compact(blobs), blobsPerCall) {
+		histories, _, err := g.histories(ctx, since, some)
+		if err != nil {
+			return false, err
+		}
+		inUse := func(c claim) bool { return c.garbled || len(c.live) > 0 && c.owner.Upload == upload }
+		if slices.ContainsFunc(histories, func(h *history) bool { return h.garbled || slices.ContainsFunc(h.claims, inUse) }) {
+			return false, nil
+		}
+	}
+	return found, nil
 }
 
 // raiseFloor forgets a page of old marks, and bundles the references behind them. The floor rises only to the last
@@ -126,7 +163,7 @@ func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err e
 	since, err := g.bundle(ctx, r.Header.Revision)
 	for some := range slices.Chunk(buried, blobsPerCall) {
 		if err == nil && since > 0 {
-			since, err = g.forget(ctx, since, some)
+			since, err = g.forget(ctx, since, some, now)
 		}
 	}
 	if err != nil || since == 0 {

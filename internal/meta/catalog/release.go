@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"encoding/hex"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,16 @@ func (c *Catalog) log(g *group, r logRecord) []clientv3.Op {
 		return nil
 	}
 	return []clientv3.Op{clientv3.OpPut(blobKey(logSpace, stripe.NewBlob(g.id, c.now())), encode(r))}
+}
+
+// logUploads logs uploads that have ended. Each has one key for each hour, however many of its parts lead to it.
+func logUploads(ids []string, now time.Time) (ops []clientv3.Op) {
+	hour := timeKey(logSpace, now.Truncate(time.Hour).Add(time.Hour)) // ahead of every cursor
+	for _, id := range ids {
+		blob, _ := hex.DecodeString(id)
+		ops = append(ops, clientv3.OpPut(hour+string(blob[len(hour)-len(logSpace):]), encode(logRecord{Upload: id})))
+	}
+	return ops
 }
 
 // Release logs the stripes of a failed write as probably garbage. Naming a live one does no harm. If the group

@@ -112,6 +112,7 @@ type claim struct {
 	live   []uint16
 	bundle *keyValue // nil if it has a key of its own
 
+	orphan  bool // it is of a part whose key has outlived both its upload and its object
 	garbled bool // it, or its owner's record, cannot be read
 }
 
@@ -271,6 +272,7 @@ func (g *group) askOwners(ctx context.Context, since int64, claims []*claim) err
 	for i, c := range claims {
 		extents, err := c.owner.extents(seen.from(starts[i]))
 		c.garbled = c.garbled || err != nil
+		c.orphan = !c.garbled && c.owner.outlived(seen.from(starts[i]))
 		live := make(map[uint16]bool)
 		for _, e := range extents {
 			if e.Stripe.Blob() == c.blob {
@@ -299,6 +301,15 @@ func (r reference) extents(seen snapshot) ([]stripe.Extent, error) {
 		return nil, nil
 	}
 	return slices.Concat(o.Extents, o.Trace), nil
+}
+
+// outlived is given the same records. What it says stays true, unless a restore comes.
+func (r reference) outlived(seen snapshot) bool {
+	if r.Upload == "" || seen.first(1) != nil || seen.first(2) == nil {
+		return false
+	}
+	o, err := decodeObject(r.Key, seen.first(0))
+	return err == nil && (o == nil || o.Upload != r.Upload)
 }
 
 // Renew says that a long write is still going. A write that is silent for hours is given up.
