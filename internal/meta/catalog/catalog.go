@@ -16,7 +16,7 @@
 //	m blob               a tombstone: the blob's dead stripes
 //	m blob h             a renewal: when its writer last said that it was still going
 //	m blob r             the receipt of a change that brought no stripes
-//	f blob               the floor: no change with a blob at or below it is accepted
+//	f blob               the floor: no change with a blob at or below it is accepted, but for the slow writes that it lists
 //	l blob               the log of released stripes, by time
 //	1 key, 2 key         one in 128 and one in 16,384 of the o, r and u keys, to narrow reads
 //	b bucket             this group's copy of the bucket's record

@@ -227,7 +227,7 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 	for _, floor := range seen.all(seenFloor) {
 		ch.group.floor.Store(blobOf(floor.Key).Time().UnixMilli())
 	}
-	if seen.first(seenFloor) != nil || slices.ContainsFunc(ch.extents, isDead) {
+	if !passes(seen.all(seenFloor), ch.blob) || slices.ContainsFunc(ch.extents, isDead) {
 		return txn{}, ErrAbandoned
 	}
 	b, err := decodeBucket(seen.first(seenBucket))
@@ -249,10 +249,12 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 			ch.sent = append(ch.sent, string(op.ValueBytes()))
 		}
 	}
-	t.when = append(append(t.when, ch.firstTime()...),
+	floors := passFloors(seen.all(seenFloor), ch.blob)
+	t.when = append(append(t.when, floors.when...),
+		unchanged(ch.receipt, nil),
 		unchanged(blobKey(markSpace, ch.blob), seen.first(seenTombstone)),
 		unchanged(copySpace+ch.bucket, seen.first(seenBucket)))
-	t.then = append(t.then, ch.putReceipt(encode(ch.owner))...)
+	t.then = slices.Concat(t.then, ch.putReceipt(encode(ch.owner)), floors.then)
 	return t, err
 }
 

@@ -17,7 +17,8 @@ const (
 	keepUploads = 7 * 24 * time.Hour // since their last part
 
 	prunePage  = 2000
-	prunePages = 100 // in one call; the rest waits for the next
+	mostSpared = prunePage / 4 // slow writes that the floor passes. It waits for any more
+	prunePages = 100           // in one call; the rest waits for the next
 )
 
 // Prune ends abandoned uploads, trims the log, forgets old tombstones, renewals and receipts, and bundles old references.
@@ -141,27 +142,26 @@ func (g *group) unusedParts(ctx context.Context, since int64, upload string) (bo
 // raiseFloor forgets a page of old marks, and bundles the references behind them. The floor rises only to the last
 // blob forgotten, never to the time on this clock, so a clock that is years ahead fails just the writes under way.
 func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err error) {
-	seen, err := g.read(ctx, local, span{from: markSpace, to: timeKey(markSpace, now.Add(-keepMarks)), limit: prunePage})
+	old := span{from: markSpace, to: timeKey(markSpace, now.Add(-keepMarks)), limit: prunePage}
+	seen, err := g.read(ctx, local, old, under(floorSpace))
 	if err != nil {
 		return false, err
 	}
-	blobs, buried, stopped := forgettable(seen.all(0), now)
-	if len(blobs) == 0 {
+	page := sortMarks(seen.all(0), seen.more(0), seen.all(1), now)
+	if len(page.forgotten) == 0 {
 		_, err := g.bundle(ctx, seen.revision) // what a restore wrote, or the last call left
 		return false, err
 	}
-	last := blobs[len(blobs)-1]
-	floor := blobKey(floorSpace, last)
-	raise := txn{
-		when: []clientv3.Cmp{unwrittenSince(floorsFrom(last), 0)}, // burials must look again after each
-		then: []clientv3.Op{clientv3.OpPut(floor, ""), clientv3.OpDelete(floorSpace, clientv3.WithRange(floor))},
+	last, raised := page.forgotten[len(page.forgotten)-1], seen.revision
+	if raise := page.floor(seen.all(1)); len(raise) > 0 { // burials must look again after each
+		r, err := g.write(ctx, txn{when: []clientv3.Cmp{unwrittenSince(under(floorSpace), seen.revision)}, then: raise})
+		if err != nil || !r.Succeeded {
+			return err == nil, err
+		}
+		raised = r.Header.Revision
 	}
-	r, err := g.write(ctx, raise)
-	if err != nil {
-		return false, err
-	}
-	since, err := g.bundle(ctx, r.Header.Revision)
-	for some := range slices.Chunk(buried, blobsPerCall) {
+	since, err := g.bundle(ctx, raised)
+	for some := range slices.Chunk(page.buried, blobsPerCall) {
 		if err == nil && since > 0 {
 			since, err = g.forget(ctx, since, some, now)
 		}
@@ -169,31 +169,84 @@ func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err e
 	if err != nil || since == 0 {
 		return false, err
 	}
-	// A tombstone that came meanwhile has references still to be deleted, so it must be read first.
-	marks := span{from: markSpace, to: beyond(blobKey(markSpace, last))}
-	r, err = g.write(ctx, txn{
-		when: []clientv3.Cmp{unwrittenSince(marks, seen.revision)},
-		then: []clientv3.Op{clientv3.OpDelete(marks.from, clientv3.WithRange(marks.to))},
-	})
-	return err == nil && (!r.Succeeded || seen.more(0) && !stopped), err
+	for spans := range slices.Chunk(marksAround(page.spared, last), maxOps/2) {
+		var t txn
+		for _, marks := range spans {
+			// A tombstone that came meanwhile has references still to be deleted, so it must be read first.
+			t.when = append(t.when, unwrittenSince(marks, seen.revision))
+			t.then = append(t.then, clientv3.OpDelete(marks.from, clientv3.WithRange(marks.to)))
+		}
+		if r, err := g.write(ctx, t); err != nil || !r.Succeeded {
+			return err == nil, err
+		}
+	}
+	return page.more, nil
 }
 
-// forgettable returns the blobs of these marks, and those with a tombstone. It stops short of a
-// write that is still going.
-func forgettable(marks []*keyValue, now time.Time) (blobs, buried []stripe.Blob, stopped bool) {
-	for _, kv := range marks {
-		b := blobOf(kv.Key)
-		switch string(kv.Key[len(markSpace)+blobLen:]) {
-		case "":
-			buried = append(buried, b)
-		case renewalSuffix:
-			renewed, _ := decode[int64](kv.Value) // an unreadable renewal spares nothing
-			if now.Sub(fromMillis(renewed)) < keepMarks && now.Sub(b.Time()) < keepUploads {
-				same := func(other stripe.Blob) bool { return other == b }
-				return slices.DeleteFunc(blobs, same), slices.DeleteFunc(buried, same), true
+// marksPage is the blobs of a page of marks, in order.
+type marksPage struct {
+	forgotten, buried []stripe.Blob // the latter are those of the former that have a tombstone
+	spared            []stripe.Blob // writes that are still going
+	more              bool
+}
+
+func sortMarks(marks []*keyValue, more bool, floors []*keyValue, now time.Time) (p marksPage) {
+	p.more = more
+	for len(marks) > 0 {
+		b := blobOf(marks[0].Key)
+		var buried, going bool
+		for ; len(marks) > 0 && blobOf(marks[0].Key) == b; marks = marks[1:] {
+			switch key := string(marks[0].Key); key {
+			case blobKey(markSpace, b):
+				buried = true
+			case blobKey(markSpace, b) + renewalSuffix:
+				renewed, _ := decode[int64](marks[0].Value) // an unreadable renewal spares nothing
+				going = now.Sub(fromMillis(renewed)) < keepMarks && now.Sub(b.Time()) < keepUploads && passes(floors, b)
 			}
 		}
-		blobs = append(blobs, b)
+		switch {
+		case len(marks) == 0 && more: // its renewal may be on the next page
+		case going && len(p.spared) == mostSpared:
+			p.more = false
+			return p
+		case going:
+			p.spared = append(p.spared, b)
+		case buried:
+			p.forgotten, p.buried = append(p.forgotten, b), append(p.buried, b)
+		default:
+			p.forgotten = append(p.forgotten, b)
+		}
 	}
-	return blobs, buried, false
+	return p
+}
+
+// floor gives the operations, if any are needed, after which no forgotten blob can commit.
+func (p marksPage) floor(floors []*keyValue) []clientv3.Op {
+	last := p.forgotten[len(p.forgotten)-1]
+	if !slices.ContainsFunc(p.forgotten, func(b stripe.Blob) bool { return passes(floors, b) }) {
+		return nil
+	}
+	key := blobKey(floorSpace, last)
+	spared := slices.Clone(p.spared)
+	for _, floor := range floors {
+		key = max(key, string(floor.Key))
+		for _, b := range sparedBy(floor) { // those beyond this page are judged with theirs
+			if blobKey(floorSpace, b) > blobKey(floorSpace, last) && passes(floors, b) && !slices.Contains(spared, b) {
+				spared = append(spared, b)
+			}
+		}
+	}
+	spared = slices.DeleteFunc(spared, func(b stripe.Blob) bool { return blobKey(floorSpace, b) > key })
+	return []clientv3.Op{putFloor(key, spared), clientv3.OpDelete(floorSpace, clientv3.WithRange(key))}
+}
+
+// marksAround gives the marks of all blobs up to last, but for the spared ones, which ascend.
+func marksAround(spared []stripe.Blob, last stripe.Blob) (spans []span) {
+	from, end := markSpace, beyond(blobKey(markSpace, last))
+	for _, b := range spared {
+		if own := blobKey(markSpace, b); own < end {
+			spans, from = append(spans, span{from: from, to: own}), beyond(own)
+		}
+	}
+	return append(spans, span{from: from, to: end})
 }

@@ -1,10 +1,14 @@
 package catalog
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
 // A gateway whose member lags replaces a large object without knowing of it, and dies before it can log that.
@@ -53,5 +57,121 @@ func TestAnEntryInTheLogDeletesNoPartThatIsInUse(t *testing.T) {
 	}
 	if parts, logged := w.count(partSpace), w.count(logSpace); parts != 4 || logged > 0 {
 		t.Errorf("%d of 4 parts are left, and %d entries of the log", parts, logged)
+	}
+}
+
+// docs/metadata.md: a delete leaves a small record for six hours. docs/reclaim.md: a PUT may take seven days.
+func TestOneSlowWriteDoesNotKeepEveryonesRecordsForAWeek(t *testing.T) {
+	t.Parallel()
+	const deletes, age = 200, 6 * 24 * time.Hour
+	for name, renewed := range map[string]bool{"with no slow write": false, "beside a slow write": true} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t, 1)
+			slow := w.object("slow", "", 1)
+			others := w.later(time.Second)
+			for i := range deletes {
+				o := w.object(fmt.Sprint("other", i), "", 1)
+				o.Extents[0].Stripe = stripe.NewBlob(0, others.now()).Stripe(0)
+				w.must(others.Commit(ctx, bucket, o, Condition{}))
+				w.must(others.Delete(ctx, bucket, o.Key, Condition{}))
+				w.wantDead(others, ids(o.Extents), ids(o.Extents))
+			}
+			if renewed {
+				w.must(w.later(age).Renew(ctx, slow.Extents[0].Stripe.Blob()))
+			}
+			w.must(w.later(age + time.Minute).Prune(ctx))
+			if left := w.count(markSpace, refSpace, bundleSpace); left > 10 {
+				t.Errorf("six days after %d objects were deleted and freed, %d of their records are left", deletes, left)
+			}
+			if renewed {
+				w.must(w.Commit(ctx, bucket, slow, Condition{}))
+			}
+		})
+	}
+}
+
+func TestAWriteThatTheFloorHasPassed(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	prune := func(w *world, at time.Duration, renewed ...*Object) {
+		for _, o := range renewed {
+			w.must(w.later(at).Renew(ctx, o.Extents[0].Stripe.Blob()))
+		}
+		w.must(w.later(at-keepMarks-time.Hour).Delete(ctx, bucket, "other", Condition{}))
+		w.must(w.later(at).Prune(ctx))
+	}
+	for name, check := range map[string]func(w *world, slow, second *Object){
+		"commits, and so does the next": func(w *world, slow, second *Object) {
+			prune(w, 2*day, slow, second)
+			w.must(w.Commit(ctx, bucket, slow, Condition{}))
+			prune(w, 3*day, second)
+			w.must(w.Commit(ctx, bucket, second, Condition{}))
+			prune(w, 4*day)
+			w.wantDead(w.Catalog, ids(slow.Extents, second.Extents), nil)
+			if n := w.count(markSpace); n > 0 {
+				w.t.Errorf("%d marks are left", n)
+			}
+		},
+		"loses to a burial": func(w *world, slow, _ *Object) {
+			w.wantDead(w.Catalog, ids(slow.Extents), ids(slow.Extents))
+			prune(w, 2*day, slow)
+			w.want(w.Commit(ctx, bucket, slow, Condition{}), ErrAbandoned)
+		},
+		"cannot come back after a silence": func(w *world, slow, second *Object) {
+			w.wantDead(w.Catalog, ids(slow.Extents), ids(slow.Extents))
+			w.must(w.later(2*day).Renew(ctx, second.Extents[0].Stripe.Blob()))
+			w.must(w.later(2 * day).Prune(ctx)) // which raises the floor no higher
+			prune(w, 3*day, slow, second)
+			w.want(w.Commit(ctx, bucket, slow, Condition{}), ErrAbandoned)
+			w.must(w.Commit(ctx, bucket, second, Condition{}))
+		},
+		"is ended by a restore": func(w *world, slow, _ *Object) {
+			w.must(w.home().fence.Fence(ctx, 0, "for a merge"))
+			r, err := w.later(time.Hour).BeginRestore(ctx, []bool{true})
+			w.must(err)
+			w.must(r.Finish(ctx))
+			prune(w, 2*day, slow)
+			w.want(w.Commit(ctx, bucket, slow, Condition{}), ErrAbandoned)
+		},
+		"applies once": func(w *world, slow, _ *Object) {
+			var echo *call
+			w.must(w.gateway(func(c *call) (*pb.TxnResponse, error) {
+				if c.writes() {
+					echo = c
+				}
+				return c.send()
+			}).Commit(ctx, bucket, slow, Condition{}))
+			w.must(w.later(day).Delete(ctx, bucket, slow.Key, Condition{}))
+			_, err := w.home().bundle(ctx, 0)
+			w.must(err)
+			_, err = echo.send()
+			w.must(err)
+			_, err = w.Lookup(ctx, bucket, slow.Key)
+			w.want(err, ErrNoSuchKey)
+		},
+		"wins against a burial that has not seen it": func(w *world, slow, _ *Object) {
+			commit := sync.OnceFunc(func() {
+				w.must(w.Commit(ctx, bucket, slow, Condition{}))
+				_, err := w.home().bundle(ctx, 0)
+				w.must(err)
+			})
+			healer := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+				if c.writes() {
+					commit()
+				}
+				return c.send()
+			})
+			w.wantDead(healer, ids(slow.Extents), nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t, 1)
+			slow, second := w.object("slow", "", 1), w.object("second", "", 1)
+			prune(w, day, slow, second)
+			if n := w.count(markSpace); n != 2 {
+				t.Fatalf("there are %d marks, want the two renewals", n)
+			}
+			check(w, slow, second)
+		})
 	}
 }
