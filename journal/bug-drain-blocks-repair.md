@@ -7,3 +7,4 @@
 - **Fix:** The schedule places lost slots first. A sound holder's move is begun, or kept beside a repair, only while enough other nodes are left to list, counting those that a listing has failed to reach. It also gives up its target if a lost slot has no other. The rule for witnesses is as it was.
 - **Test:** `TestADeadNodeIsRebuiltDuringADrainWithASiteOut` in test/stuck_test.go; `TestADrainGivesWayToARepairThatCannotList` and `TestALostSlotTakesTheLastSpareNodeFromADrain` in internal/healer/core.
 - **Cost:** A drain that gives way starts that slot again later. While a volume cannot spare a list, its job says "waiting for more nodes to answer".
+- **Tried to break it:** A second engineer, who wrote none of it, tried 12 random clusters in four profiles, each with two drains, a death, a restart, and a site that was cut off, without gateways, without healers or on empty disks, in random order under a pause. The dead node was always rebuilt, and all data read.

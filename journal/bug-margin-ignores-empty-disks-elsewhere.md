@@ -8,3 +8,4 @@
 - **Test:** `TestAPauseGivesWayToEmptyDisksInTwoSites` in test/limit_test.go, and internal/healer/core/elsewhere_test.go.
 - **Cost:** One more write to the map when a node restarts or finds rot. A new leader compares all the slots of a node that still had rot to mend. The record's format is the same, and 0.1.0 already writes such a Boot for a node that rebuilds its index.
 - Changed test: the core's stories gain a line `record NODE unverified`, and for rot the `verified` that follows. No other command changed.
+- **Tried to break it:** A second engineer, who wrote none of it, tried 12 random clusters in four profiles, each with two drains, a death, a restart, and a site that was cut off, without gateways, without healers or on empty disks, in random order under a pause. The dead node was always rebuilt, and all data read.

@@ -8,3 +8,4 @@
 - **Test:** `TestNewDisksAreFilledWhileADeadNodeHasNoReplacement` and `TestANodeThatCannotBeDrainedYetCatchesUpAfterARestart` in test/stuck_test.go; `TestAGapIsTriedAgainWhileADeadNodeHasNoReplacement` in internal/healer/core.
 - **Cost:** None.
 - Changed test: the story `a_full_disk.txt` no longer lists as rebuilt a job whose only bytes were those of the slot that it left out. Its commands are the same.
+- **Tried to break it:** A second engineer, who wrote none of it, tried 12 random clusters in four profiles, each with two drains, a death, a restart, and a site that was cut off, without gateways, without healers or on empty disks, in random order under a pause. The dead node was always rebuilt, and all data read.

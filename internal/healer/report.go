@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
@@ -151,7 +150,7 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 			if w.gateway.Failing != "" {
 				r.Problems = append(r.Problems, report.Problem{
 					Kind: "requests-fail", Severity: report.Error, Subject: p.Name,
-					Text:   fmt.Sprintf("The gateway %s fails most %s.", p.Name, strings.TrimSuffix(w.gateway.Failing, ".")),
+					Text:   fmt.Sprintf("The gateway %s fails most %s.", p.Name, w.gateway.Failing),
 					Action: "Mend the other problems that `regrow status` lists. If there are none, that gateway's log has each failure.",
 				})
 			}

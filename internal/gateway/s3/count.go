@@ -50,7 +50,7 @@ func (c *Counter) Failing() string {
 	defer c.mu.Unlock()
 	for i, o := range []outcomes{c.recentReads, c.recentWrites} {
 		if o.failing > 0.5 && time.Since(o.failedAt) < failureLife {
-			return fmt.Sprintf("%s, the last with: %.300s", []string{"reads", "writes"}[i], o.why)
+			return fmt.Sprintf("%s, the last with: %.300q", []string{"reads", "writes"}[i], o.why)
 		}
 	}
 	return ""
