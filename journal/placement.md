@@ -91,3 +91,18 @@ We had blamed only the choice of target, and then the tiny slices. A dump of the
 so moving a job away took none of them off the disk. Installs also go before reads, and so they starved the one volume that could not do without that disk as a helper.
 
 A job that has sent pieces over a link keeps its slow target for as long as its batches succeed, since starting again would pay for them twice.
+
+## An empty disk's share was left to chance
+
+**Problem.** `TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots` failed now and then, since the empty disk got under a mean disk's share of the new volumes.
+It may have one growing slot more than its peers, so it gets a new volume only as fast as its open ones fill, and which volumes fill first is chance.
+
+Now a node that is behind is due once a mean node would have had a turn, sits out until half of that time has passed, and never has over three growing slots more than a node is meant to.
+Only one node is due for each volume, so that the same ones do not meet again and again. The cluster test is unchanged.
+
+**Computed** by the real placement on 48 nodes, with volumes filling in random order, as `TestAnEmptyDiskGetsItsShareWhicheverVolumesFillFirst` does:
+
+| | runs | share of about 36 new volumes | runs under 1 | runs over 2.2, after the first nine volumes |
+|---|---|---|---|---|
+| by the score alone | 3,000 | 0.7 to 2.2 | 5 | 10 |
+| **with turns** | 1,000 | **1.2 to 2.0** | **0** | **0** |

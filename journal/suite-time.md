@@ -59,4 +59,4 @@ Those loads were several times what fills every core. No run was made beside the
 The first two minutes are the likely weak spot, since five steps begin at once and four have the race detector.
 
 With little else running, `.ci/run` took 9 min 59 s on 30 cores at b444740. One test failed: in `TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots` the empty disk got 0.97 of a mean disk's
-new slots, where the test wants 1 or more. Ten more runs, made to see the spread, gave 1.05 to 1.52. Placement is random and favours an empty disk only a little, so this will recur. Neither was changed.
+new slots, where the test wants 1 or more. Ten more runs, made to see the spread, gave 1.05 to 1.52. Placement is random and favours an empty disk only a little, so this would recur. Placement [has since been mended](placement.md#an-empty-disks-share-was-left-to-chance), and the test is as it was.

@@ -118,7 +118,7 @@ func (h *Health) Open(volumes map[volume.ID]*volume.Volume, next volume.ID, n in
 		}
 		for i := range h.Sites() {
 			site := sites[(int(next)+i)%len(sites)]
-			nodes := h.pick(site, v.Shape.Width(), spreads[site], rng)
+			nodes := h.pick(site, next, v.Shape.Width(), spreads[site], rng)
 			if nodes == nil {
 				return opened
 			}
@@ -130,7 +130,7 @@ func (h *Health) Open(volumes map[volume.ID]*volume.Volume, next volume.ID, n in
 }
 
 // pick chooses one volume's nodes in a site, and counts their new slots.
-func (h *Health) pick(site topology.SiteID, width int, spread *Spread, rng *rand.Rand) []topology.NodeID {
+func (h *Health) pick(site topology.SiteID, id volume.ID, width int, spread *Spread, rng *rand.Rand) []topology.NodeID {
 	var candidates []*topology.Process
 	for _, without := range []trouble{gone | full | leaving | slow, gone | full | leaving, gone | full} {
 		candidates = slices.DeleteFunc(h.nodes(site, without), func(n *topology.Process) bool {
@@ -147,26 +147,29 @@ func (h *Health) pick(site topology.SiteID, width int, spread *Spread, rng *rand
 	type candidate struct {
 		id     topology.NodeID
 		inRack *int // less its share
+		turn   int
 	}
 	racks, left := make(map[string]*int), make([]candidate, len(candidates))
 	for rack, share := range RackShares(rackSizes(h.cluster.Sites[site]), h.shape(h.Sites())) {
 		racks[rack] = new(-share)
 	}
+	turns := spread.turns(candidates, id, width, h.wanted())
 	for i, n := range candidates {
-		left[i] = candidate{n.ID, racks[n.Rack]}
+		left[i] = candidate{n.ID, racks[n.Rack], turns[i]}
 	}
 	chosen, company := make([]topology.NodeID, width), spread.Company()
 	for _, position := range rng.Perm(width) {
 		best, least := 0, company.Score(left[0].id)
 		for i, n := range left {
-			if crowding := *n.inRack - *left[best].inRack; crowding <= 0 {
-				if score := company.Score(n.id); crowding < 0 || score.Compare(least) < 0 {
+			if order := cmp.Or(*n.inRack-*left[best].inRack, n.turn-left[best].turn); order <= 0 {
+				if score := company.Score(n.id); order < 0 || score.Compare(least) < 0 {
 					best, least = i, score
 				}
 			}
 		}
 		chosen[position] = left[best].id
 		company.Add(left[best].id)
+		spread.nodes[left[best].id].newest = id
 		*left[best].inRack++
 		left = slices.Delete(left, best, best+1)
 	}

@@ -191,6 +191,46 @@ func TestAnEmptyDiskFillsFasterButIsNotInEveryNewVolume(t *testing.T) {
 	}
 }
 
+// Volumes fill in any order, and so an empty disk's may be the last to.
+func TestAnEmptyDiskGetsItsShareWhicheverVolumesFillFirst(t *testing.T) {
+	const nodes, width, made = 48, 12, 30
+	c := simulate.Uniform("local", 4, nodes, 6, 1<<30, 0)
+	h, empty := placement.NewHealth(c, views{0: {}, 1: {}, 2: {}, 3: {}}), c.Sites[0].Nodes[0].ID
+	without := placement.NewHealth(c, views{0: {Down: []topology.NodeID{empty}}, 1: {}, 2: {}, 3: {}})
+	old := without.Open(nil, 0, 80, rand.New(rand.NewPCG(1, 2)))
+	for seed := range uint64(150) {
+		rng, volumes := rand.New(rand.NewPCG(seed, 0)), make(map[volume.ID]*volume.Volume)
+		for _, v := range old {
+			volumes[v.ID] = v.WithFull(int(v.ID) < len(old)-16)
+		}
+		var opened, writable []*volume.Volume
+		const mostOpen = 16*width/nodes + 3
+		atMost := false // with so many open slots it rightly gets no more
+		for len(opened) < made {
+			writable, _ = h.Writable(volumes)
+			open, _ := slotsOf(writable)
+			if open[empty] > mostOpen {
+				t.Fatalf("seed %d: the empty disk has %d open slots", seed, open[empty])
+			}
+			atMost = atMost || open[empty] == mostOpen && seed%4 == 0
+			// Half of the seeds are unlucky: the empty disk's volumes tend to fill last, or first.
+			filled := writable[rng.IntN(len(writable))]
+			for try := 0; try < 2 && seed%4 < 2 && slices.Contains(filled.Nodes, empty) == (seed%4 == 0); try++ {
+				filled = writable[rng.IntN(len(writable))]
+			}
+			volumes[filled.ID] = filled.WithFull(true)
+			if n := h.Shortfall(volumes); n > 0 {
+				for _, v := range h.Open(volumes, volume.ID(len(volumes)), n, rng) {
+					volumes[v.ID], opened = v, append(opened, v)
+				}
+			}
+		}
+		if slots, _ := slotsOf(opened); slots[empty]*nodes < len(opened)*width && !atMost || slots[empty]*nodes > 2*(len(opened)+1)*width {
+			t.Fatalf("seed %d: the empty disk is in %d of %d new volumes", seed, slots[empty], len(opened))
+		}
+	}
+}
+
 func TestABulkDeleteReopensFewVolumesAndSpreadsThem(t *testing.T) {
 	_, h, volumes := atSize(1000)
 	reopened := h.Reopen(volumes, slices.Collect(maps.Values(volumes)), h.Shortfall(volumes))

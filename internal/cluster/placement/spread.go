@@ -31,8 +31,12 @@ func RackShares(sizes map[string]int64, shape code.Shape) map[string]int {
 	return shares
 }
 
-// behind is the share of the site's mean under which a node may have one growing slot more than its peers.
-const behind = 0.9
+const (
+	// behind is the share of the site's mean under which a node may have one growing slot more than its peers.
+	behind = 0.9
+	// mostAhead is how many growing slots such a node may have beyond what each is meant to.
+	mostAhead = 3
+)
 
 // Spread is how one site's slots of one kind lie on its nodes. New volumes, repair and rebalancing all choose
 // nodes by its Score. Slots count by number, since those of copies hold little but get a fifth of the reads.
@@ -45,8 +49,9 @@ type tally struct {
 	index    int
 	capacity float64
 	slots    int
-	growing  int   // of those, the ones that take writes or are being rebuilt
-	shared   []int // volumes, by the other node's index
+	growing  int       // of those, the ones that take writes or are being rebuilt
+	newest   volume.ID // of its volumes
+	shared   []int     // volumes, by the other node's index
 }
 
 // NewSpread counts the volumes of the same kind as the shape, where they will be once the site's moves are done.
@@ -68,7 +73,7 @@ func NewSpread(site *topology.Site, shape code.Shape, volumes func(func(*volume.
 		for p := i * v.Width(); p < (i+1)*v.Width(); p++ {
 			if n := s.nodes[destined[p]]; n != nil {
 				s.add(n, members, destined[p] != v.Nodes[p] || !v.Full && v.Shape == shape)
-				members = append(members, n)
+				members, n.newest = append(members, n), max(n.newest, v.ID)
 			}
 		}
 	}
@@ -136,12 +141,39 @@ func (c *Company) Score(id topology.NodeID) Score {
 	for _, other := range c.members {
 		squares += n.shared[other.index] * n.shared[other.index]
 	}
-	nodes := float64(len(c.spread.nodes))
-	size := n.capacity * nodes / c.spread.capacity
-	slots := float64(n.slots+1) / size
-	score := Score{n.growing, slots + float64(squares)/(size*size)}
-	if slots < behind*c.spread.slots/nodes {
+	size := c.spread.size(n)
+	score := Score{n.growing, float64(n.slots+1)/size + float64(squares)/(size*size)}
+	if c.spread.isBehind(n) {
 		score.Growing--
 	}
 	return score
+}
+
+// size is a node's capacity, beside the mean.
+func (s *Spread) size(n *tally) float64 { return n.capacity * float64(len(s.nodes)) / s.capacity }
+
+func (s *Spread) isBehind(n *tally) bool {
+	return float64(n.slots+1)/s.size(n) < behind*s.slots/float64(len(s.nodes))
+}
+
+// turns bounds what nodes that are behind get of the new volumes. By Score alone that depends on which of the open ones
+// happen to fill first. It gives 1 for those that would get over twice their share, or have enough growing slots already.
+// It gives -1 for one that would get less than its share: only for one, or the same nodes would meet again and again.
+func (s *Spread) turns(candidates []*topology.Process, next volume.ID, width, open int) []int {
+	turns, due := make([]int, len(candidates)), -1
+	for i, p := range candidates {
+		n := s.nodes[p.ID]
+		dealt := (int(next) - int(n.newest)) * width // slots, since its last
+		switch {
+		case !s.isBehind(n):
+		case 2*dealt < len(s.nodes) || n.growing >= open*width/len(s.nodes)+mostAhead:
+			turns[i] = 1
+		case dealt >= len(s.nodes) && (due < 0 || n.newest < s.nodes[candidates[due].ID].newest):
+			due = i
+		}
+	}
+	if due >= 0 {
+		turns[due] = -1
+	}
+	return turns
 }
