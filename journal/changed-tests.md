@@ -571,3 +571,9 @@ Both tests were new, and someone who wrote neither has read the changes.
 A node that holds nothing of such a volume may never have been given anything, or may have lost its disk, and the restore cannot tell which. So it asks for `--accept-loss`.
 **That is a limit of the system which we [accepted](out-of-trouble.md#re-forming), and did not mend.** Our first change only avoided the case, and someone who had not written it found that less strict.
 The test now runs twice, as they proposed. With a stripe in every volume, it must not be refused. With the old workload, it must succeed or else give just that refusal, and then succeed with the flag. Every acknowledged object must be there in both.
+
+## A premise that was left to placement
+
+`TestRotInAHelperIsNeverPassedOn` rotted the sixth node of two sites, and waits until half as much again as the lost node held is rebuilt. Repair meets only rot in the lost node's volumes,
+and placement is random, so about one run in a thousand had too little of it. The test now rots, in each of the two sites, the node that shares most with the lost one. That is at least the mean, which is 60% of the lost node's
+bytes. Its limit, its load and the number of flipped bits are the same, and more rot is in repair's way than before.

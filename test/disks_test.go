@@ -128,13 +128,15 @@ func TestRotInAHelperIsNeverPassedOn(t *testing.T) {
 	site := c.Sites[1]
 	lost := c.Nodes(site)[0]
 	held := usedBy(c.Healed(), lost)
-	rot(c, c.Processes("node", site)[5], 200)
-	rot(c, c.Processes("node", c.Sites[2])[5], 200)
+	// Repair meets only the rot in the lost node's volumes. Each of these two has over half of those, however they were placed.
+	rot(c, c.Closest(lost, site), 200)
+	rot(c, c.Closest(lost, c.Sites[2]), 200)
 	traffic := c.Load(c.Clients)
 	c.Lab("destroy", lost)
-	c.Await("the helpers' fragments rebuilt too", func(s *report.Status) bool {
+	s := c.Await("the helpers' fragments rebuilt too", func(s *report.Status) bool {
 		return s.Healthy && s.Repair.RebuiltBytes > held+held/2
 	})
+	c.Note("%d bytes were rebuilt, and the lost node held %d", s.Repair.RebuiltBytes, held)
 	traffic.StopClean()
 	c.Verify(c.Clients)
 }

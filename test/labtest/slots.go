@@ -1,6 +1,7 @@
 package labtest
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -93,4 +94,26 @@ func (c *Cluster) Held(site string) (held map[string]int64) {
 		})
 	})
 	return held
+}
+
+// Closest gives the node of a site, other than this one, that shares volumes with most of this one's bytes.
+func (c *Cluster) Closest(node, site string) (closest Process) {
+	c.t.Helper()
+	shared := make(map[string]int64)
+	c.Must(c.withMap(func(cluster recovery.Cluster, m *clustermap.Snapshot) error {
+		for _, h := range census.Take(c.t.Context(), cluster.File.Sites, cluster.Via).Holdings {
+			if h.Node.Name != node {
+				continue
+			}
+			for _, id := range m.Volumes[h.Slot.Volume].Nodes {
+				if name := cluster.File.NodeName(id); name != node {
+					shared[name] += h.Bytes
+				}
+			}
+		}
+		return nil
+	}))
+	closest = slices.MaxFunc(c.Processes("node", site), func(a, b Process) int { return cmp.Compare(shared[a.Name], shared[b.Name]) })
+	c.Note("%s shares volumes with %d bytes of %s", closest.Name, shared[closest.Name], node)
+	return closest
 }
