@@ -32,7 +32,7 @@ func (c *Core) Node(id topology.NodeID) NodeStatus {
 		return NodeStatus{State: health.Dead}
 	}
 	rate, usual := n.Rates()
-	return NodeStatus{n.State(), n.Fault(), n.Flapping(), n.marks > 0, c.world.Maintenance[id], rate, usual}
+	return NodeStatus{n.State(), n.Fault(), n.Flapping() && !c.siteFlaps, n.marks > 0, c.world.Maintenance[id], rate, usual}
 }
 
 // Mended is the damage that a node may forget, for its next poll.

@@ -182,12 +182,17 @@ func (c *Core) judge() {
 		n.Excuse(c.world.Maintenance[n.ID])
 	}
 	health.Judge(c.now, peers, c.deadAfter())
+	flapping := 0
 	for i, n := range c.nodes {
+		if n.Flapping() {
+			flapping++
+		}
 		if n.State() == health.Dead && was[i] != health.Dead {
 			c.history.lastDeath = c.now
 			c.warn("a node is dead", "node", n.Name, "fault", n.Fault(), "flapping", n.Flapping())
 		}
 	}
+	c.siteFlaps = 2*flapping > len(c.nodes)
 	if views, known := c.Views(); known {
 		for id, site := range c.sites {
 			_, reached := views[topology.SiteID(id)]
@@ -227,7 +232,10 @@ func (c *Core) present(id topology.NodeID) bool {
 }
 
 // leaving says that a node's slots are to go elsewhere.
-func (c *Core) leaving(n *node) bool { return c.world.Draining[n.ID] || n.Flapping() || n.broken }
+func (c *Core) leaving(n *node) bool { return c.retiring(n) || n.Flapping() && !c.siteFlaps }
+
+// retiring says that a node is to get no slot at all.
+func (c *Core) retiring(n *node) bool { return c.world.Draining[n.ID] || n.broken }
 
 // unmendable says that a node cannot take what its slot of a volume lacks.
 func (n *node) unmendable(v volume.ID) bool { return n.broken || n.room == 0 && n.refused[v] }

@@ -251,7 +251,13 @@ func (d *decision) stands(job *Job, moves []volume.Move, m volume.Move) bool {
 		other := d.target(v, moves, m.Position)
 		lost = other != nil && other.State != health.Slow
 	}
-	return (needed || m.Rebalance) && !lost && !target.Leaving && !overbooked
+	return (needed || m.Rebalance) && !lost && d.mayTake(target, v, m.Position) && !overbooked
+}
+
+// mayTake says whether a node is trusted with a position. One that flaps is better than none for a slot that is lost.
+// It never gets one that merely leaves another node, or slots would go round.
+func (d *decision) mayTake(n *load, v *Volume, p code.Position) bool {
+	return !n.Leaving || n.Flapping && d.node(v.Nodes[p]).State == health.Dead
 }
 
 // forecast adds what each disk must read as a helper, and works out the least that the busiest can
@@ -303,8 +309,8 @@ func (l *load) roomAfter(bytes int64) float64 {
 	return float64(l.Room-bytes) / float64(max(l.Capacity, 1))
 }
 
-// target picks the node that is to hold position p, or nil if none can. A node that is slow or in maintenance is the last resort. No rack gets more than
-// its share if that can be helped, and near the limit no node gets much fuller than the rest. Within that, the emptiest rack wins
+// target picks the node that is to hold position p, or nil if none can. A node that is slow, in maintenance or flapping is the last resort.
+// No rack gets more than its share if that can be helped, and near the limit no node gets much fuller than the rest. Within that, the emptiest rack wins
 // unless its node would be the last to finish; rebalancing evens the racks out later. Then placement's score decides.
 func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load {
 	if d.longest == 0 {
@@ -316,6 +322,9 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 	crowding := func(n *load) int { return inRack[n.Rack] - shares[n.Rack] }
 	excess := func(n *load) int { return max(0, inRack[n.Rack]+1-max(equal, shares[n.Rack])) }
 	slow := func(n *load) health.State {
+		if n.Flapping {
+			return health.Dead
+		}
 		if d.Maintenance[n.ID] {
 			return health.Absent // as it soon may be
 		}
@@ -327,7 +336,7 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 	var best *load
 	var least placement.Score
 	for _, n := range d.loads {
-		if taken[n.ID] || !n.State.Present() || n.Leaving || n.Room <= v.Bytes {
+		if taken[n.ID] || !n.State.Present() || !d.mayTake(n, v, p) || n.Room <= v.Bytes {
 			continue
 		}
 		score := company.Score(n.ID)

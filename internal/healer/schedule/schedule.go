@@ -34,6 +34,7 @@ type Node struct {
 	Rack     string
 	State    health.State
 	Leaving  bool // drained, flapping or broken: its slots go elsewhere
+	Flapping bool // only for that reason, so it may still take a lost slot that no other node can
 	Room     int64
 	Capacity int64
 	Rate     float64 // the bytes a second that its disk can move for repair, or zero if that is not known

@@ -330,3 +330,23 @@ func TestADeathElsewhereRebuildsLittleOfASiteInMaintenance(t *testing.T) {
 		t.Error("nothing was in danger")
 	}
 }
+
+func TestAFlappingNodeTakesOnlyALostSlotThatNoOtherCan(t *testing.T) {
+	s := site("local", 1)
+	var spare []*Node
+	for i, n := range s.Nodes {
+		if !slices.Contains(s.Volumes[0].Nodes, n.ID) {
+			s.Nodes[i].Leaving, s.Nodes[i].Flapping, spare = true, true, append(spare, &s.Nodes[i])
+		}
+	}
+	holder(s, 0).Leaving, holder(s, 0).Flapping = true, true
+	expect(t, s, NoRoom)
+
+	holder(s, 1).State, holder(s, 2).State = health.Dead, health.Dead
+	trusted := spare[len(spare)-1]
+	trusted.Leaving, trusted.Flapping = false, false
+	expect(t, s, "")
+	if m := moves(s); len(m) != 2 || m[0].Position != position(s, 1) || m[0].To != trusted.ID || m[1].Position != position(s, 2) {
+		t.Errorf("the moves are %+v", m)
+	}
+}
