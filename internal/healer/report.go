@@ -177,7 +177,7 @@ func (h *leader) reportWeak(r *protocol.SiteReport, p *topology.Process, n core.
 			problem.Text += fmt.Sprintf(" Repair goes round it over the links, which will save %s and cost %s more.", saves, costs)
 		} else {
 			problem.Text += fmt.Sprintf(" Repair waits for it. Going round it over the links would save %s and cost %s.", saves, costs)
-			problem.Action += fmt.Sprintf(" To go round it, set hour_worth in the cluster file to %.0f or more.", math.Ceil(d.Price/d.Seconds*3600))
+			problem.Action += fmt.Sprintf(" To go round it, set hour_worth in the cluster file to %.0f or more.", max(1, math.Ceil(d.Price/d.Seconds*3600)))
 		}
 	}
 	r.Problems = append(r.Problems, problem)

@@ -55,5 +55,6 @@ func (d *decision) around(weak Node) Detour {
 		return Detour{}
 	}
 	price *= crossing * saved / alone
-	return Detour{Node: weak.ID, Seconds: saved, Price: price, Taken: price <= d.Cluster.HourWorth*saved/3600}
+	worth := d.Cluster.HourWorth * saved / 3600 // at zero no byte is sent, even over a link that is free
+	return Detour{Node: weak.ID, Seconds: saved, Price: price, Taken: worth > 0 && price <= worth}
 }
