@@ -199,6 +199,10 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 	c, here := v.Code(), job.Unusable.Intersect(v.Positions(d.ID))
 	job.Margin = c.Margin(job.Missing)
 	job.Urgent = job.Margin < SafeMargin && c.Margin(job.Unusable) < SafeMargin
+	// The stripes in a gap are the most endangered there are. But they may be lost for good, so they make nothing urgent.
+	if len(v.Gaps) > 0 {
+		job.Margin, job.Chore = -1, false
+	}
 	job.Crosses = !job.wanted.Intersect(here).Empty() && c.Width()-here.Len() < c.Share()
 	return job, true
 }
