@@ -87,7 +87,7 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 	if err != nil {
 		return core.Rebuilt{Call: q.Call, Err: err}
 	}
-	return core.Rebuilt{Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Why: a.Reason}
+	return core.Rebuilt{Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Lacking: a.Lacking, Why: a.Reason}
 }
 
 func holders(from []core.Holder) (to []protocol.Holder) {

@@ -55,6 +55,7 @@ func (n *node) rebuild(ctx context.Context, q *protocol.RebuildRequest) (*protoc
 	var lacks []code.Set // for each stripe in those
 	for i, s := range q.Stripes {
 		if errors.Is(result.Errs[i], gather.ErrPostponed) {
+			answer.Lacking = (answer.Lacking || len(answer.Postponed) == 0) && !result.Lacks[i].Empty()
 			answer.Postponed = append(answer.Postponed, s.ID)
 			continue
 		}

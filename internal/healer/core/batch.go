@@ -21,6 +21,7 @@ type batch struct {
 	holders  []*node
 	reads    []diskLoad // of this site's helpers
 	worker   *node      // one of all those, once it is sent
+	unfit    *node      // to be that, or nil
 	size     int64      // in one position
 	memory   int64      // for the pieces that its worker takes in, and the fragments that it makes
 	crossing int64      // the pieces from other sites
@@ -37,7 +38,7 @@ func (c *Core) cutBatch(j *job) {
 	if p.next != nil || len(p.runs) == 0 {
 		return
 	}
-	b := &batch{run: p.runs[0], volume: p.volume, margin: j.order.Margin}
+	b := &batch{run: p.runs[0], volume: p.volume, margin: j.order.Margin, unfit: j.unfit}
 	lost := p.staying(b.wanted)
 	// A node that the job is filling in serves as a helper for the stripes that it has already.
 	filled := p.duties.Minus(b.wanted).Intersect(j.order.Unusable)
@@ -49,6 +50,7 @@ func (c *Core) cutBatch(j *job) {
 	planner := c.plans.For(c.world.Cluster, c.site, b.volume)
 	plan, wait := planner.Choose(b.wanted, b.unusable, b.absent, j.order.Urgent)
 	if wait != "" {
+		j.awaited = b.absent
 		c.stop(j, BatchPostponed, wait)
 		return
 	}
@@ -128,14 +130,31 @@ func (c *Core) sendBatch(j *job, worker *node) {
 // failed may have installed some of it, and sending that twice may cost bytes between sites.
 func (c *Core) rebuilt(j *job, b *batch, e Rebuilt) {
 	p := j.pass
+	installed := e.Err == nil && len(e.Postponed)+len(e.Failed) < len(b.stripes)
+	if installed {
+		for _, n := range b.holders {
+			delete(j.blames, n.ID)
+		}
+	} else if j.setbacks > c.tuning.Postponements { // it may be the worker that reaches no helper
+		j.unfit = b.worker
+	}
 	switch {
 	case e.Err != nil:
 		for _, n := range b.holders {
 			n.refused[j.id] = true
 		}
+		if j.state != Stopping { // batches that fail together count once
+			for _, h := range p.holders(b.wanted) {
+				c.blameFor(j, h)
+			}
+		}
 		p.rewind(b.after)
 		c.stop(j, BatchFailed, e.Err.Error())
 	case len(e.Postponed) > 0:
+		j.awaited = b.helpers
+		if e.Lacking {
+			j.awaited = j.awaited.Union(j.order.Absent)
+		}
 		p.rewind(b.after)
 		c.stop(j, BatchPostponed, cmp.Or(e.Why, "it did not answer the worker"))
 	case len(e.Failed) > 0 && j.state == Stopping: // the reason to stop may be why they failed

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 )
 
@@ -79,11 +81,15 @@ func (c *Core) gettingReady(j *job) bool {
 
 // workerFor gives the holder with the most free memory, or nil. Batches that mostly wait fill a holder's memory long
 // before they keep it busy, so a helper may work in its place, at the cost of passing the fragments on.
+// So it does for one that is unfit.
 func (c *Core) workerFor(b *batch) (best *node) {
-	memory := c.workerMemory()
+	memory, unfit := c.workerMemory(), b.unfit
+	if len(b.holders) == 1 && !slices.ContainsFunc(b.reads, func(r diskLoad) bool { return r.node != unfit && r.node.State() <= health.Weak }) {
+		unfit = nil // there is no other
+	}
 	consider := func(n *node, worst health.State) {
 		fits := n.booked.memory == 0 || n.booked.memory+b.memory <= memory
-		if fits && n.State() <= worst && (best == nil || n.State() < best.State() ||
+		if fits && n != unfit && n.State() <= worst && (best == nil || n.State() < best.State() ||
 			n.State() == best.State() && n.booked.memory < best.booked.memory) {
 			best = n
 		}

@@ -124,6 +124,7 @@ type Rebuilt struct {
 	Failed    []stripe.ID
 	Lacks     []code.Set  // for each of those, the helpers that said they have no good fragment
 	Postponed []stripe.ID // a helper did not answer, and doing without it would send more between sites
+	Lacking   bool        // for each of those some helper said that it has no good fragment, so it may be an absent one that is needed
 	Why       string
 }
 

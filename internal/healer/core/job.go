@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
 )
@@ -46,6 +47,10 @@ type job struct {
 	backoff
 	trouble   string // its last setback
 	postponed int    // how many of its setbacks a helper caused that seemed well
+
+	awaited code.Set // the positions whose absence would explain the last of those
+	blames  map[topology.NodeID]blame
+	unfit   *node // as its worker, since its batches kept coming to nothing there
 
 	unreached code.Set // by the last listing that had too few witnesses
 	lacking   code.Set // the positions for which a live stripe has failed since its last swap
@@ -116,7 +121,7 @@ func (c *Core) takeQueue(queue []schedule.Job) {
 	for _, order := range queue {
 		j := c.jobOf(order.Volume)
 		j.order, needed[j.id] = order, true
-		if !order.Absent.Empty() && j.postponed < c.tuning.Postponements {
+		if !order.Absent.Intersect(j.awaited).Empty() && j.postponed < c.tuning.Postponements {
 			j.postponed = 0 // that explains them, and the helper will be back or dead
 		}
 		c.queue = append(c.queue, j)

@@ -54,6 +54,7 @@ type modelNode struct {
 	boot          health.Boot
 	broken, seeks bool
 	deaf          bool // it answers polls, and nothing else
+	isolated      bool // it reaches no helper
 	full          bool // its disk has no room at all
 	slots         map[volume.Slot]map[byte]bool
 	damage        map[volume.ID]uint64
@@ -318,7 +319,9 @@ func (m *model) rebuild(q core.Rebuild) core.Rebuilt {
 		switch {
 		case m.postponing && !q.Urgent, copied && m.nodes[q.Volume.Nodes[first]].deaf:
 			e.Postponed = append(e.Postponed, s.ID)
-		case m.unreached[s.ID[0]]:
+		case m.nodes[q.Worker].isolated && !q.Urgent:
+			e.Postponed = append(e.Postponed, s.ID)
+		case m.unreached[s.ID[0]], m.nodes[q.Worker].isolated:
 			e.Failed, e.Why = append(e.Failed, s.ID), "no answer"
 		case m.unreadable[s.ID[0]] && !copied:
 			e.Failed, e.Lacks = append(e.Failed, s.ID), append(e.Lacks, q.Volume.Everywhere())

@@ -43,14 +43,14 @@ type run struct {
 }
 
 // newPass answers for every slot that moves, and for those that stay and may lack something. With a gap that is all of
-// them, since any may lack its stripes. A holder that is absent or full is left out, or it would delay the others.
+// them, since any may lack its stripes. A holder that is absent, full or failing is left out, or it would delay the others.
 func (c *Core) newPass(j *job) *pass {
 	v := c.world.Volumes[j.id]
 	p := &pass{volume: v, epoch: v.IntentOf(c.site).Epoch, destined: v.Destined(c.site), entry: c.entry(j)}
 	for at := range v.Positions(c.site).All() {
 		id := p.destined[at]
 		m := c.markOf(v.ID, id)
-		if id != v.Nodes[at] || (m != mark{} || len(v.Gaps) > 0) && c.present(id) && !c.byID[id].unmendable(v.ID) {
+		if id != v.Nodes[at] || (m != mark{} || len(v.Gaps) > 0) && c.present(id) && !c.unmendable(c.byID[id], v.ID) {
 			p.duties, p.marks = p.duties.With(at), append(p.marks, m)
 		}
 	}
@@ -136,6 +136,9 @@ func (e Listed) applyTo(c *Core) {
 	}
 	j, p, v := k.job, k.job.pass, k.job.pass.volume
 	if unlisted := p.duties.Minus(e.Reached); !unlisted.Empty() {
+		for _, h := range p.holders(unlisted) {
+			c.blameFor(j, h)
+		}
 		c.stop(j, ListFailed, fmt.Sprintf("the nodes for positions %v did not answer", unlisted))
 		return
 	}

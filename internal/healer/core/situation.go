@@ -78,7 +78,7 @@ func (c *Core) situation() *schedule.Site {
 		sv.Due = len(v.Gaps) > 0 && (j == nil || c.now.Sub(j.finished) >= v.RetryAfter(c.deadAfter()))
 		if j != nil {
 			sv.Due, sv.Failing = sv.Due || j.state.underWay(), j.setbacks > 0
-			sv.Unreached = j.unreached
+			sv.Unreached, sv.Strikes = j.unreached, j.strikes()
 		}
 	}
 	return s
@@ -116,7 +116,7 @@ func (c *Core) describeSlots(v *schedule.Volume) {
 				v.Emptied = v.Emptied.With(p)
 			}
 		}
-		if n := c.byID[v.Nodes[p]]; n != nil && n.unmendable(v.ID) {
+		if n := c.byID[v.Nodes[p]]; n != nil && c.unmendable(n, v.ID) {
 			v.Unmendable = v.Unmendable.With(p)
 		}
 		if n := c.byID[destined[p]]; n != nil && n.State() != health.Dead && (v.Unverified.Has(p) || n.ID != v.Nodes[p]) {

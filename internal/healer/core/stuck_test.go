@@ -104,3 +104,81 @@ func TestAStripeInAGapIsRebuiltAlthoughRepairIsPaused(t *testing.T) {
 		})
 	}
 }
+
+// The target answers its polls and fails everything else, so it is never absent, slow or dead. Two other nodes are idle and empty.
+func TestATargetThatKeepsFailingIsReplaced(t *testing.T) {
+	m := newModel(code.Shape{Profile: "mbr", Sites: 4, PerSite: 3}, 6, 1, 4)
+	m.elect()
+	m.run(0)
+	m.do(t, "deafen", []string{"a4"})
+	m.do(t, "kill", []string{"a1"})
+	m.run(time.Hour)
+	if m.Volumes[1].Nodes[0] == topology.NodeIDOf("a1") {
+		t.Fatalf("after an hour the dead node still has its slot, and the job says: %s", m.core.Queue()[0].Waits)
+	}
+}
+
+// A helper that seems well and keeps failing is done without after eight attempts. A node of another site that is stopped for
+// maintenance, and that the plan does not use, is no reason to go on trying.
+func TestAFailingHelperIsDoneWithoutWhileAnotherNodeIsInMaintenance(t *testing.T) {
+	for name, stopped := range map[string][]string{"nothing else": nil, "a far node in maintenance": {"b1"}} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(code.Shape{Profile: "local", Sites: 4, PerSite: 4}, 8, 1, 4)
+			m.elect()
+			m.run(0)
+			m.do(t, "maintenance", stopped)
+			m.do(t, "far-absent", stopped)
+			m.do(t, "postpone", nil)
+			m.do(t, "kill", []string{"a1", "a2"})
+			m.run(time.Hour)
+			if m.Volumes[1].Nodes[0] == topology.NodeIDOf("a1") {
+				t.Fatalf("after an hour the dead nodes still have their slots, and the job says: %s", m.core.Queue()[0].Waits)
+			}
+		})
+	}
+}
+
+// Both spare nodes fail, and then the one that was given up first is mended.
+func TestTargetsThatAllFailAreTriedInTurn(t *testing.T) {
+	m := started("mbr", 4, 6)
+	m.do(t, "deafen", []string{"a5", "a6"})
+	m.do(t, "kill", []string{"a1"})
+	if m.run(10 * time.Minute); m.core.Queue()[0].Stuck == "" {
+		t.Errorf("the job is not called stuck: %+v", m.core.Queue()[0])
+	}
+	for _, name := range []string{"a5", "a6"} {
+		if m.Volumes[1].Destined(0)[0] != topology.NodeIDOf(name) {
+			m.do(t, "hear", []string{name})
+		}
+	}
+	if m.run(3 * time.Minute); m.hasSlot("a1") {
+		t.Fatalf("the job says: %s", m.core.Queue()[0].Waits)
+	}
+}
+
+func TestAHolderThatKeepsFailingHoldsUpNoOtherSlot(t *testing.T) {
+	m := started("mbr", 4, 5)
+	m.do(t, "deafen", []string{"a2"})
+	m.do(t, "kill", []string{"a1"})
+	m.run(9 * time.Second)
+	m.do(t, "rot", []string{"a2", "1"})
+	m.do(t, "fill", []string{"a5"}) // so that the dead node's slot is the first to ask for it
+	m.run(2 * time.Second)
+	m.do(t, "free", []string{"a5"})
+	if m.run(5 * time.Minute); m.hasSlot("a1") {
+		t.Fatalf("the job says: %s", m.core.Queue()[0].Waits)
+	}
+	m.do(t, "hear", []string{"a2"})
+	if m.run(5 * time.Minute); !m.core.Missing(m.Volumes[1]).Empty() {
+		t.Fatalf("the holder is not mended once it can be:\n%s", &m.out)
+	}
+}
+
+func TestAHelperWorksForATargetThatReachesNone(t *testing.T) {
+	m := started("mbr", 4, 5)
+	m.nodes[topology.NodeIDOf("a5")].isolated = true
+	m.do(t, "kill", []string{"a1"})
+	if m.run(5 * time.Minute); m.hasSlot("a1") {
+		t.Fatalf("the job says: %s", m.core.Queue()[0].Waits)
+	}
+}

@@ -251,6 +251,10 @@ func (d *decision) stands(job *Job, moves []volume.Move, m volume.Move) bool {
 		other := d.target(v, moves, m.Position)
 		lost = other != nil && other.State != health.Slow
 	}
+	if v.Strikes[m.To] > 0 {
+		other := d.target(v, moves, m.Position)
+		lost = lost || m.Rebalance || other != nil && v.Strikes[other.ID] < v.Strikes[m.To]
+	}
 	return (needed || m.Rebalance) && !lost && d.mayTake(target, v, m.Position) && !overbooked
 }
 
@@ -309,7 +313,7 @@ func (l *load) roomAfter(bytes int64) float64 {
 	return float64(l.Room-bytes) / float64(max(l.Capacity, 1))
 }
 
-// target picks the node that is to hold position p, or nil if none can. A node that is slow, in maintenance or flapping is the last resort.
+// target picks the node that is to hold position p, or nil if none can. A node that has failed this job, or is slow, in maintenance or flapping, is the last resort.
 // No rack gets more than its share if that can be helped, and near the limit no node gets much fuller than the rest. Within that, the emptiest rack wins
 // unless its node would be the last to finish; rebalancing evens the racks out later. Then placement's score decides.
 func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load {
@@ -340,7 +344,8 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 			continue
 		}
 		score := company.Score(n.ID)
-		if best == nil || cmp.Or(cmp.Compare(slow(n), slow(best)), excess(n)-excess(best), cmp.Compare(n.State, best.State),
+		if best == nil || cmp.Or(v.Strikes[n.ID]-v.Strikes[best.ID],
+			cmp.Compare(slow(n), slow(best)), excess(n)-excess(best), cmp.Compare(n.State, best.State),
 			cmp.Compare(shortage(n), shortage(best)), cmp.Compare(overtime(n), overtime(best)), crowding(n)-crowding(best), score.Compare(least)) < 0 {
 			best, least = n, score
 		}

@@ -49,6 +49,7 @@ type Volume struct {
 	Emptied    code.Set                // positions whose holder answers, but has under half as much as the fullest
 	Unmendable code.Set                // positions whose holder cannot take what the slot lacks
 	Unreached  code.Set                // positions, in all sites, that kept its job from listing it, although they may seem well
+	Strikes    map[topology.NodeID]int // how often each node has failed its job for so long that another should be tried
 	Due        bool                    // it needs a job even if it lacks nothing: to finish one, or to try the stripes in its gaps again
 	Failing    bool                    // its job has made no progress since a setback, for which a target may be to blame
 

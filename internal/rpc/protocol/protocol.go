@@ -293,6 +293,7 @@ type Rebuilt struct {
 	Failed    []stripe.ID
 	Lacks     []code.Set  // for each of Failed, the helpers that were found to have no good fragment of it
 	Postponed []stripe.ID // a helper is away, and doing without it would send more between sites
+	Lacking   bool        `cbor:",omitzero"` // some helper was found to have no good fragment of each of those
 	Reason    string
 }
 

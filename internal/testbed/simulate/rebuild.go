@@ -123,6 +123,7 @@ func (b *batch) gather(groups []group, done func()) {
 	patient := b.planner.Plan(b.wanted, gather.Forgone(b.Volume.Code(), b.Unusable.Union(g.lacks), b.Absent))
 	switch {
 	case !b.Urgent && !b.failed.Union(g.lacks).Empty() && patient != nil && (plan == nil || plan.CrossSite > patient.CrossSite+1e-9):
+		b.answer.Lacking = (b.answer.Lacking || len(b.answer.Postponed) == 0) && !g.lacks.Empty()
 		for _, s := range g.stripes {
 			b.answer.Postponed = append(b.answer.Postponed, s.ID)
 		}
