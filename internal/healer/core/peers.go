@@ -90,6 +90,9 @@ func (e NodePolled) applyTo(c *Core) {
 		c.info("a node is back", "node", n.Name, "was", was)
 	}
 	c.stale = c.stale || n.State() != was || n.Missed() != missed
+	if n.State().Present() != was.Present() {
+		clear(c.sizes)
+	}
 	if e.Recovering {
 		n.boot, n.verified = 0, n.verified.Unverified() // the new index may lack anything, as after a restart
 	}

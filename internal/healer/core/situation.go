@@ -25,19 +25,30 @@ func (c *Core) volumes() []*volume.Volume {
 	return all
 }
 
-// size is the bytes in a complete slot of one version of a volume. Few change between two Ticks.
+// size is the bytes in a slot of one version of a volume. Few change between two Ticks.
 type size struct {
-	of    *volume.Volume
-	bytes int64
+	of       *volume.Volume
+	complete int64 // what a repair may have to make
+	usual    int64 // what the site must have room for
 }
 
-func (c *Core) sizeOf(v *volume.Volume) int64 {
-	known := c.sizes[v.ID]
-	if known.of != v {
-		known = size{v, c.Fullest(v).Bytes}
-		c.sizes[v.ID] = known
+func (c *Core) sizeOf(v *volume.Volume) size {
+	if known := c.sizes[v.ID]; known.of == v {
+		return known
 	}
-	return known.bytes
+	fullest := c.Fullest(v).Bytes
+	s := size{v, fullest, fullest}
+	// An absent node's word is old, an unverified one may lack anything, and any one may have garbage.
+	var sound []int64
+	for p := range v.Positions(c.site).Minus(c.Missing(v)).All() {
+		sound = append(sound, c.usage(v.Nodes[p], v.Slot(p)).Bytes)
+	}
+	if len(sound) > 0 {
+		slices.Sort(sound)
+		s.usual = sound[len(sound)/2]
+	}
+	c.sizes[v.ID] = s
+	return s
 }
 
 // leastShare of a disk's time goes to repair, however much clients ask for.
@@ -63,7 +74,7 @@ func (c *Core) situation() *schedule.Site {
 	s.Volumes = make([]schedule.Volume, len(volumes))
 	for i, v := range volumes {
 		sv := &s.Volumes[i]
-		sv.Volume, sv.Bytes = v, c.sizeOf(v)
+		sv.Volume, sv.Bytes = v, c.sizeOf(v).complete
 		sv.DeadElsewhere, sv.AbsentElsewhere = elsewhere.of(v, c.site)
 		sv.UnverifiedElsewhere, sv.LackingElsewhere = elsewhere.unverifiedIn(v)
 		j := c.jobs[v.ID]
@@ -92,7 +103,7 @@ type Space struct {
 
 func (c *Core) measure(volumes []schedule.Volume) (s Space) {
 	for i := range volumes {
-		s.Needed += volumes[i].Bytes * int64(volumes[i].Width())
+		s.Needed += c.sizeOf(volumes[i].Volume).usual * int64(volumes[i].Width())
 	}
 	var dead int64
 	for _, n := range c.nodes {

@@ -31,6 +31,7 @@ func (c *Core) mark(v volume.ID, n *node, damage uint64) {
 	c.unmark(v, c.markOf(v, n.ID))
 	c.lastMark++
 	n.marks++
+	delete(c.sizes, v)
 	c.unverified[v], c.stale = append(c.unverified[v], mark{n, c.lastMark, damage}), true
 }
 
@@ -40,6 +41,7 @@ func (c *Core) unmark(v volume.ID, m mark) bool {
 		return false
 	}
 	m.node.marks--
+	delete(c.sizes, v)
 	c.unverified[v] = without(c.unverified[v], m)
 	if len(c.unverified[v]) == 0 {
 		delete(c.unverified, v)
