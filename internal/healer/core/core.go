@@ -28,6 +28,7 @@ type Core struct {
 	unverified map[volume.ID][]mark
 	lastMark   uint64
 	sizes      map[volume.ID]size
+	slotBytes  int64 // at which a volume has had its share
 
 	// What it is doing.
 	jobs      map[volume.ID]*job

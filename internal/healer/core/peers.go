@@ -54,6 +54,7 @@ func (c *Core) enrol() {
 	site, old, oldGateways := c.world.Cluster.Sites[c.site], c.byID, c.gateways
 	c.nodes, c.byID, c.gateways = nil, make(map[topology.NodeID]*node, len(site.Nodes)), nil
 	clear(c.sizes)
+	c.slotBytes = placement.SlotBytes(c.world.Cluster)
 	for _, p := range site.Nodes {
 		n := old[p.ID]
 		if n == nil {

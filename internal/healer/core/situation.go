@@ -47,8 +47,23 @@ func (c *Core) sizeOf(v *volume.Volume) size {
 		slices.Sort(sound)
 		s.usual = sound[len(sound)/2]
 	}
+	if fullest == 0 && v.Where(c.present).Empty() {
+		s.complete = c.guessSize(v)
+	}
 	c.sizes[v.ID] = s
 	return s
+}
+
+// guessSize is for a volume of which no holder has answered this leader, as in a site that has burnt down. If it counted
+// for nothing, the first new nodes would be given every volume.
+func (c *Core) guessSize(v *volume.Volume) (bytes int64) {
+	if v.Full {
+		bytes = c.slotBytes
+	}
+	for p, id := range v.Destined(c.site) {
+		bytes = max(bytes, c.usage(id, v.Slot(code.Position(p))).Bytes)
+	}
+	return bytes
 }
 
 // leastShare of a disk's time goes to repair, however much clients ask for.
@@ -129,6 +144,9 @@ func (c *Core) describeSlots(v *schedule.Volume) {
 		}
 		if n := c.byID[v.Nodes[p]]; n != nil && c.unmendable(n, v.ID) {
 			v.Unmendable = v.Unmendable.With(p)
+		}
+		if n := c.byID[destined[p]]; n != nil && n.ID != v.Nodes[p] && n.unmendable(v.ID) {
+			v.Refused = v.Refused.With(p)
 		}
 		if n := c.byID[destined[p]]; n != nil && n.State() != health.Dead && (v.Unverified.Has(p) || n.ID != v.Nodes[p]) {
 			v.Done[p] = n.slots[keyOf(v.Slot(p))].Bytes

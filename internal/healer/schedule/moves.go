@@ -238,7 +238,7 @@ func destination(v *Volume, moves []volume.Move, p code.Position) topology.NodeI
 func (d *decision) stands(job *Job, moves []volume.Move, m volume.Move) bool {
 	v, holder, target := job.from, d.node(job.from.Nodes[m.Position]), d.node(m.To)
 	needed := !holder.State.Present() || d.leaves(v, m.Position) || v.Emptied.Has(m.Position)
-	overbooked := target.Room < 0 && v.Failing
+	overbooked := (target.Room < 0 || v.Refused.Has(m.Position)) && v.Failing
 	// An absent target is waited for. Or else, when many nodes restart, the first to return would get every slot.
 	lost := target.State == health.Dead || target.State == health.Absent && (job.Urgent || d.Maintenance[m.To])
 	// A slot stays on a node in maintenance unless it must leave: once the node is stopped, moving it means rebuilding it.

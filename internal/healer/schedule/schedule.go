@@ -48,6 +48,7 @@ type Volume struct {
 	Unverified code.Set                // positions whose holder must be compared with its peers
 	Emptied    code.Set                // positions whose holder answers, but has under half as much as the fullest
 	Unmendable code.Set                // positions whose holder cannot take what the slot lacks
+	Refused    code.Set                // positions whose target cannot
 	Unreached  code.Set                // positions, in all sites, that kept its job from listing it, although they may seem well
 	Strikes    map[topology.NodeID]int // how often each node has failed its job for so long that another should be tried
 	Due        bool                    // it needs a job even if it lacks nothing: to finish one, or to try the stripes in its gaps again
