@@ -139,6 +139,7 @@ type Peer struct {
 	usualWorst, usualStall time.Duration // the medians of its group's
 	rate, usualRate        float64       // its disk's, and the median of its group as last judged
 	excused                bool
+	silent                 bool      // at the last observation
 	failing                time.Time // until when it is on probation
 }
 
@@ -204,12 +205,20 @@ func (p *Peer) Observe(now time.Time, o Observation, deadAfter time.Duration) {
 	case p.fault == "" && now.Before(p.failing) && o.Took > max(wellLatency, slowRatio*p.usual):
 		p.fault, p.stalled = Hung, shortStall
 	}
+	// The time that a poll waits for a frozen peer is absence too. Beyond the poll's limit it was the observer that stood still.
+	waited := min(o.Took, now.Sub(p.at), p.Patience())
 	switch {
-	case (p.misses == 0 || p.excused) && p.Observed():
+	case !p.Observed():
+	case p.misses == 0 && !p.excused && !o.Answered:
+		p.absence = max(0, p.absence-forgiveness*(now.Sub(p.at)-waited)) + waited
+	case p.misses == 0 || p.excused:
 		p.absence -= forgiveness * now.Sub(p.at)
-	case p.misses > 0 && p.fault != "":
+	case p.fault != "":
 		p.absence += now.Sub(p.at)
+	case p.silent && waited > slowLatency:
+		p.absence += waited
 	}
+	p.silent = !o.Answered
 	p.absence, p.at = min(max(p.absence, 0), deadAfter+p.grace), now
 	if p.fault != "" {
 		p.misses++
