@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -225,4 +226,42 @@ func TestAForgedEpochFencesNothingForGood(t *testing.T) {
 		}
 		c.Verify(c.Clients)
 	})
+}
+
+// A healer's certificate cannot "have another site erase a write-once object before the grace period has passed, with a warning".
+// Here it forges the deaths, and then reports more reprieves for its own site than the others have.
+func TestOneHealerCannotHideTheOtherSitesWriteOnceWarning(t *testing.T) {
+	t.Parallel()
+	for name, madeUp := range map[string]int{"honest list": 0, "longer list": 11, "a list without end": 5000} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, forgeable, func(t *testing.T, c *labtest.Cluster) {
+				refs := writeOnce(t, c)
+				const thief = "a-healer1"
+				lie := &protocol.SiteReport{Site: labtest.Site(c.Healed(), "a")}
+				for i := range madeUp {
+					lie.Reprieved = append(lie.Reprieved, protocol.QuarantinedStripe{Ref: stripe.Ref{ID: stripe.ID{byte(i), byte(i >> 8)}, Volume: refs[0].Volume}})
+				}
+				for _, ref := range refs[:min(madeUp, len(refs))] { // the true ones first, with a length by which they cannot be read
+					lie.Reprieved = slices.Insert(lie.Reprieved, 0, protocol.QuarantinedStripe{Ref: ref, Length: 1})
+				}
+				defer takeOver(t, c, thief, func(s *wire.Server) {
+					protocol.SiteStatus.Handle(s, func(context.Context, *protocol.StatusRequest) (*protocol.SiteReport, error) { return lie, nil })
+				})()
+				c.Lab("kill", "a-healer2") // for a moment, since a gateway goes on asking the healer that answered last
+				for range 2 * len(c.Sites) {
+					c.Status()
+				}
+				c.Lab("start", "a-healer2")
+
+				forgeDeaths(t, c, thief, refs, "r")
+				var warned bool
+				for forged := time.Now(); time.Since(forged) < 2*grace; time.Sleep(5 * time.Second) {
+					warned = warned || warns(c.Status(), report.ErasingWriteOnce)
+				}
+				if lost := unreadable(t, c); lost > 0 && !warned {
+					t.Errorf("%d of %d write-once objects are erased, and the status never warned", lost, len(c.Stored))
+				}
+			})
+		})
+	}
 }

@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -16,7 +17,7 @@ import (
 
 const (
 	labelsAtOnce = 16
-	labelsKept   = 4 * protocol.MostQuarantinedReported
+	labelsKept   = 16 * protocol.MostQuarantinedReported
 	rereadAfter  = time.Minute // a stripe that could not be read
 	mostNamed    = 1000
 )
@@ -26,7 +27,7 @@ const (
 type Doomed struct {
 	catalog *catalog.Catalog
 	labels  func(context.Context, protocol.QuarantinedStripe) ([]stripe.Label, error)
-	read    *lru.Cache[stripe.Ref, reading]
+	read    *lru.Cache[protocol.QuarantinedStripe, reading] // not by the stripe alone, since a wrong length makes it unreadable
 }
 
 type reading struct {
@@ -43,23 +44,35 @@ type run struct {
 
 // NewDoomed takes the function that reads a stripe's labels.
 func NewDoomed(c *catalog.Catalog, labels func(context.Context, protocol.QuarantinedStripe) ([]stripe.Label, error)) *Doomed {
-	read, _ := lru.New[stripe.Ref, reading](labelsKept) // fails only for a size below 1
+	read, _ := lru.New[protocol.QuarantinedStripe, reading](labelsKept) // fails only for a size below 1
 	return &Doomed{c, labels, read}
 }
 
 // Report adds them to a status. What it cannot read before ctx ends is left for the next one.
+//
+// A healer may lie, so each site's lists are read on their own: none can displace another's, or use up its time.
 func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *report.Status) {
-	var lost, reprieved []protocol.QuarantinedStripe // the longest of the sites' lists, which are much the same
+	var lost, reprieved, unexplained []run
+	var manyLost bool
+	var mu sync.Mutex
+	var wg sync.WaitGroup
 	for _, r := range sites {
-		if r != nil && len(r.Lost) > len(lost) {
-			lost = r.Lost
+		if r == nil || len(r.Lost)+len(r.Reprieved) == 0 {
+			continue
 		}
-		if r != nil && len(r.Reprieved) > len(reprieved) {
-			reprieved = r.Reprieved
-		}
+		manyLost = manyLost || len(r.Lost) >= protocol.MostQuarantinedReported
+		wg.Go(func() {
+			whole := slices.DeleteFunc(d.runs(ctx, r.Lost), func(r run) bool { return !r.ends })
+			given := d.runs(ctx, r.Reprieved)
+			odd := d.unexplained(ctx, slices.Clone(given))
+			mu.Lock()
+			defer mu.Unlock()
+			lost, reprieved, unexplained = append(lost, whole...), append(reprieved, given...), append(unexplained, odd...)
+		})
 	}
-	s.Check.Unreferenced = namesOf(slices.DeleteFunc(d.runs(ctx, lost), func(r run) bool { return !r.ends }))
-	if names := s.Check.Unreferenced; len(names) > 0 || len(lost) == protocol.MostQuarantinedReported {
+	wg.Wait()
+	s.Check.Unreferenced = namesOf(lost)
+	if names := s.Check.Unreferenced; len(names) > 0 || manyLost {
 		s.Add(report.Problem{
 			Kind: report.UnreferencedObjects, Severity: report.Warning,
 			Text: "Objects that are whole on the nodes, and that no record says were deleted or given up, are not in the catalog. " +
@@ -68,9 +81,8 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 				"If their clients got no success, as when a gateway dies, `regrow reclaim resume` ends this warning.",
 		})
 	}
-	runs := d.runs(ctx, reprieved)
-	s.Check.WriteOnce = namesOf(runs)
-	if names := namesOf(d.unexplained(ctx, runs)); len(names) > 0 {
+	s.Check.WriteOnce = namesOf(reprieved)
+	if names := namesOf(unexplained); len(names) > 0 {
 		s.Add(report.Problem{
 			Kind: report.ErasingWriteOnce, Severity: report.Warning,
 			Text: "The metadata has given up objects of write-once buckets. They are erased when their grace period ends." + among(names),
@@ -119,6 +131,7 @@ func among(names []string) string {
 }
 
 func (d *Doomed) runs(ctx context.Context, stripes []protocol.QuarantinedStripe) []run {
+	stripes = stripes[:min(len(stripes), protocol.MostQuarantinedReported)]
 	found := make([][]run, len(stripes))
 	var reads errgroup.Group
 	reads.SetLimit(labelsAtOnce)
@@ -133,7 +146,7 @@ func (d *Doomed) runs(ctx context.Context, stripes []protocol.QuarantinedStripe)
 }
 
 func (d *Doomed) readOnce(ctx context.Context, s protocol.QuarantinedStripe) reading {
-	r, known := d.read.Get(s.Ref)
+	r, known := d.read.Get(s)
 	if ctx.Err() != nil || known && (r.failed.IsZero() || time.Since(r.failed) < rereadAfter) {
 		return r
 	}
@@ -147,7 +160,7 @@ func (d *Doomed) readOnce(ctx context.Context, s protocol.QuarantinedStripe) rea
 		r.runs = append(r.runs, run{catalog.Name{Bucket: l.Bucket, Key: l.Key}, s.Ref.ID, ends})
 	}
 	if ctx.Err() == nil {
-		d.read.Add(s.Ref, r)
+		d.read.Add(s, r)
 	}
 	return r
 }
