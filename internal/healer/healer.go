@@ -37,6 +37,7 @@ type Config struct {
 	Map      *clustermap.Map
 	Catalog  *catalog.Catalog
 	Wall     clock.Wall
+	Dir      string // optional: its own folder
 	Log      *slog.Logger
 }
 
@@ -70,6 +71,12 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	})
 	wg.Go(func() { watcher.Run(ctx) })
 	reprieves := new(reclaim.Reprieves)
+	if c.Dir != "" {
+		var err error
+		if reprieves, err = reclaim.OpenReprieves(c.Dir, c.Cluster().Name); err != nil {
+			c.Log.Warn("the reprieves of write-once stripes begin again", "error", err)
+		}
+	}
 	wg.Go(func() { c.Map.Follow(ctx) })
 	wg.Go(func() {
 		c.Map.Lead(ctx, c.Self, func(ctx context.Context, term *clustermap.Term) {

@@ -206,7 +206,7 @@ func (p *Process) healer(ctx context.Context) error {
 	})
 	return healer.Run(ctx, l, healer.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Map: clusterMap, Catalog: objects, Wall: p.Wall, Log: p.Log,
-		Desk: edition.NewDesk(p.held),
+		Dir: p.Dir, Desk: edition.NewDesk(p.held),
 	})
 }
 

@@ -15,7 +15,7 @@
 //
 // All records can be forged by whoever has a certificate for etcd. So the last step before erasing a stripe
 // of a write-once bucket believes none. The stripe's manifest names its buckets, the site's nodes remember which buckets
-// were ever write-once, and the process itself counts a grace period, during which the status shows it. See Reprieves.
+// were ever write-once, and the healer itself counts a grace period, during which the status shows it. See Reprieves.
 // A gateway can also write junk under any id to a node that lacks it. So no node's word on a fragment counts for another's,
 // and a moved slot is dropped only if its new holder has the same bytes. See compare.
 //
@@ -153,6 +153,7 @@ func (r *Reclaimer) Run(ctx context.Context) {
 	repeat(tick/2, "drop the slots that have moved", r.dropNext)
 	if r.Clock.Await(ctx) == nil {
 		repeat(tick, "look after write-once stripes", r.endReprieves)
+		repeat(2*tick, "save the reprieves", func(context.Context) error { return r.Reprieves.save(r.Cluster().Timing.Grace) })
 		repeat(2*tick, "free released stripes", (&follower{Reclaimer: r}).follow)
 		repeat(tick, "audit", (&auditor{Reclaimer: r}).audit)
 		repeat(pruneEvery, "prune the catalog", r.prune)

@@ -22,13 +22,18 @@ const (
 	ownersLimit   = 30 * time.Second
 )
 
-// Reprieves are the stripes of write-once buckets that the metadata calls dead. Each is erased only once this process
-// has led the site, and so reported it, for the grace period. They are kept in memory because nobody else can write
-// there. A restart only begins the periods again. The zero value has none.
+// Reprieves are the stripes of write-once buckets that the metadata calls dead. Each is erased only once this healer
+// has led the site, and so reported it, for the grace period. They are kept in its memory and its own folder, because
+// nobody else can write there. The zero value has none, and saves nothing.
 type Reprieves struct {
-	mu      sync.Mutex
-	led     time.Duration
-	stripes map[stripe.Ref]reprieve
+	path, cluster string
+
+	mu        sync.Mutex
+	led       time.Duration
+	stripes   map[stripe.Ref]reprieve
+	writeOnce stripe.Buckets // that this healer has ever known of
+	savedAt   time.Duration
+	outdated  bool // the file says something that is no longer so
 }
 
 type reprieve struct {
@@ -58,6 +63,24 @@ func (r *Reprieves) end(ref stripe.Ref) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.stripes, ref)
+	r.outdated = r.outdated || len(r.stripes) == 0
+}
+
+// revoke ends the reprieve of a stripe that is alive again. After a restart the time that it has had must not count.
+func (r *Reprieves) revoke(ref stripe.Ref) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.stripes, ref)
+	r.outdated = true
+}
+
+// remember adds write-once buckets, and gives all.
+func (r *Reprieves) remember(buckets stripe.Buckets) stripe.Buckets {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all := r.writeOnce.With(buckets...)
+	r.writeOnce, r.outdated = all, r.outdated || !slices.Equal(all, r.writeOnce)
+	return all
 }
 
 func (r *Reprieves) pass(d time.Duration) {
@@ -94,6 +117,9 @@ type knowledge struct {
 func (l *learner) learn(ctx context.Context) error {
 	now, err := l.Catalog.WriteOnce(ctx)
 	all, _ := l.writeOnceBuckets()
+	if l.Reprieves != nil {
+		all = l.Reprieves.remember(all)
+	}
 	q := &protocol.WitnessRequest{WriteOnce: all.With(now...)}
 	all = q.WriteOnce
 
@@ -194,7 +220,7 @@ func (r *Reclaimer) endReprieves(ctx context.Context) error {
 	var due []stripe.Ref
 	for _, ref := range refs {
 		if _, dead := notAlive[ref.ID]; !dead {
-			r.Reprieves.end(ref)
+			r.Reprieves.revoke(ref)
 		} else if _, over := r.Reprieves.state(ref, r.Cluster().Timing.Grace); over {
 			due = append(due, ref)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -181,5 +182,41 @@ func TestAReprieveEndsWhenItsStripeIsAliveAgainButNotWhenErasingFails(t *testing
 	err := r.endReprieves(t.Context())
 	if left, _ := r.Reprieves.some(2); !errors.Is(err, errBehind) || len(left) != 1 || left[0].Ref != dead {
 		t.Errorf("%v are left, want %v: %v", left, dead, err)
+	}
+}
+
+func TestReprievesOutliveARestartUnlessTheyWereRevokedOrTheFileIsBad(t *testing.T) {
+	const grace = time.Hour
+	dir, stays, revived := t.TempDir(), stripe.Ref{ID: kept, Volume: 7}, stripe.Ref{ID: ordinary, Volume: 7}
+	r, _ := OpenReprieves(dir, "test")
+	r.pass(time.Minute)
+	r.begin(protocol.QuarantinedStripe{Ref: stays, Length: 64})
+	r.begin(protocol.QuarantinedStripe{Ref: revived})
+	r.remember(stripe.Buckets{5})
+	r.pass(grace - time.Second)
+	err := r.save(grace)
+	r.revoke(revived)
+	if err = errors.Join(err, r.save(grace)); err != nil {
+		t.Fatal(err)
+	}
+
+	r, err = OpenReprieves(dir, "test")
+	left, _ := r.some(2)
+	if _, over := r.state(stays, grace); err != nil || over || !slices.Equal(left, []protocol.QuarantinedStripe{{Ref: stays, Length: 64}}) {
+		t.Fatalf("after a restart there are %v, and over is %t: %v", left, over, err)
+	}
+	r.pass(time.Second)
+	if _, over := r.state(stays, grace); !over || !r.remember(nil).HasAny(5) {
+		t.Error("the time that it had had, or the buckets, were forgotten")
+	}
+
+	if r, err = OpenReprieves(dir, "another"); err == nil || len(r.stripes) > 0 {
+		t.Errorf("another cluster takes %v: %v", r.stripes, err)
+	}
+	if err := os.Truncate(filepath.Join(dir, reprievesFile), 20); err != nil {
+		t.Fatal(err)
+	}
+	if r, err = OpenReprieves(dir, "test"); err == nil || len(r.stripes) > 0 {
+		t.Errorf("a torn file gives %v: %v", r.stripes, err)
 	}
 }
