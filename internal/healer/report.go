@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
@@ -153,7 +152,7 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 			if w.gateway.Failing != "" {
 				r.Problems = append(r.Problems, report.Problem{
 					Kind: "requests-fail", Severity: report.Error, Subject: p.Name,
-					Text:   fmt.Sprintf("The gateway %s fails most %s.", p.Name, strings.TrimSuffix(w.gateway.Failing, ".")),
+					Text:   fmt.Sprintf("The gateway %s fails most %s.", p.Name, w.gateway.Failing),
 					Action: "Mend the other problems that `regrow status` lists. If there are none, that gateway's log has each failure.",
 				})
 			}
@@ -180,7 +179,7 @@ func (h *leader) reportWeak(r *protocol.SiteReport, p *topology.Process, n core.
 			problem.Text += fmt.Sprintf(" Repair goes round it over the links, which will save %s and cost %s more.", saves, costs)
 		} else {
 			problem.Text += fmt.Sprintf(" Repair waits for it. Going round it over the links would save %s and cost %s.", saves, costs)
-			problem.Action += fmt.Sprintf(" To go round it, set hour_worth in the cluster file to %.0f or more.", math.Ceil(d.Price/d.Seconds*3600))
+			problem.Action += fmt.Sprintf(" To go round it, set hour_worth in the cluster file to %.0f or more.", max(1, math.Ceil(d.Price/d.Seconds*3600)))
 		}
 	}
 	r.Problems = append(r.Problems, problem)
