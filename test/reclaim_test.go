@@ -374,3 +374,26 @@ func TestGarbageInAWriteOnceBucketGoesAlthoughHealersRestartWithinEachGracePerio
 		}
 	})
 }
+
+// Most of a site's nodes are dead, and stay in the cluster file as docs/operations.md asks. The site has healed on the rest.
+func TestSpaceComesBackInASiteThatHasHealedOnFewerThanHalfItsNodes(t *testing.T) {
+	labtest.Simulate(t, "--nodes-per-site 14 --racks-per-site 7 --fragments-per-site 4 --gateways-per-site 1 --audit-every 10s", func(t *testing.T, c *labtest.Cluster) {
+		objects := c.Fill(40e6, load.Sizes{Large: 2e6})
+		dead := c.Nodes("b")[:8]
+		c.Lab("destroy", dead...)
+		c.AwaitState("dead", dead...)
+		c.Healed()
+		replaceLeader(c, "b")
+		passes := labtest.Site(c.Healed(), "b").Audit.Passes
+		c.Await("another audit", func(s *report.Status) bool { return labtest.Site(s, "b").Audit.Passes > passes })
+		used := labtest.Site(c.Healed(), "b").Used
+		for _, o := range objects {
+			c.Must(c.Clients[0].Delete(t.Context(), o.Key))
+		}
+		s, freed := statusWithin(c, time.Minute, func(s *report.Status) bool { return labtest.Site(s, "b").Used < used/4 })
+		if !freed {
+			t.Fatalf("a minute after all was deleted, site b uses %d of the %d bytes that it did, and site a %d; healthy is %t, and the problems are %v",
+				labtest.Site(s, "b").Used, used, labtest.Site(s, "a").Used, s.Healthy, s.Problems)
+		}
+	})
+}

@@ -80,7 +80,11 @@ func (a *auditor) audit(ctx context.Context) error {
 func (a *auditor) mostAnswer() bool {
 	nodes := a.Cluster().Sites[a.Self.Site].Nodes
 	answering := slices.DeleteFunc(slices.Clone(nodes), func(n *topology.Process) bool { return !a.Site.Answers(n.ID) })
-	return 2*len(answering) > len(nodes)
+	if 2*len(answering) > len(nodes) {
+		return true
+	}
+	holders := a.holders() // dead nodes stay in the cluster file, long after their slots have gone
+	return 2*len(slices.DeleteFunc(answering, func(n *topology.Process) bool { return !holders[n.ID] })) > len(holders)
 }
 
 // run compares the sweep's next stripes with the catalog's references.

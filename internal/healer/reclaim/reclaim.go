@@ -99,7 +99,8 @@ type Reclaimer struct {
 	whose func(context.Context, topology.NodeID, *protocol.SlotStripes) (*map[stripe.ID]protocol.Owned, error)
 	vouch func(context.Context, topology.NodeID, *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error)
 
-	needless chan []sighting // from the keeper, to the task that drops them
+	needless    chan []sighting               // from the keeper, to the task that drops them
+	silentSince map[topology.NodeID]time.Time // the learner's own
 
 	mu          sync.Mutex
 	progress    progress
@@ -112,7 +113,7 @@ type Reclaimer struct {
 	drops       map[topology.NodeID][]protocol.Stray
 
 	writeOnce stripe.Buckets // that ever were
-	recalled  bool           // most nodes have been asked for those
+	recalled  bool           // most nodes have been asked for those, or all that are left
 	spared    map[place]comparison
 	reprieved int
 	sample    []protocol.QuarantinedStripe // of the reprieved
@@ -186,6 +187,17 @@ func (r *Reclaimer) answering(v *volume.Volume, nodes []topology.NodeID) (holder
 	for p := range v.Positions(r.Self.Site).All() {
 		if r.Site.Answers(nodes[p]) {
 			holders = append(holders, protocol.Holder{Position: p, Node: nodes[p]})
+		}
+	}
+	return holders
+}
+
+// holders are the site's nodes that have a slot.
+func (r *Reclaimer) holders() map[topology.NodeID]bool {
+	holders := make(map[topology.NodeID]bool)
+	for _, v := range r.Map.Snapshot().Volumes {
+		for p := range v.Positions(r.Self.Site).All() {
+			holders[v.Nodes[p]] = true
 		}
 	}
 	return holders

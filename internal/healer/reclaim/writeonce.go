@@ -1,6 +1,7 @@
 package reclaim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -108,6 +109,24 @@ type learner struct {
 	knows map[topology.NodeID]knowledge
 }
 
+// restAreGone says that every node which has not told what it knows is dead, and that the site has healed without it.
+// The map may be forged, so the silence is timed by this leader itself. Only the learner's task calls it.
+func (l *learner) restAreGone(nodes []*topology.Process) bool {
+	holders, since, gone := l.holders(), make(map[topology.NodeID]time.Time), len(l.knows) > 0
+	for _, n := range nodes {
+		if _, told := l.knows[n.ID]; told {
+			continue
+		}
+		first, seen := l.silentSince[n.ID]
+		if !l.Site.Answers(n.ID) {
+			since[n.ID] = cmp.Or(first, time.Now())
+		}
+		gone = gone && seen && !l.Site.Answers(n.ID) && !holders[n.ID] && time.Since(first) >= l.Cluster().Timing.DeadAfter
+	}
+	l.silentSince = since
+	return gone
+}
+
 // knowledge is how many of them a node has. After a restart it is asked again, since its disk may be new.
 type knowledge struct {
 	boot    protocol.Boot
@@ -144,9 +163,11 @@ func (l *learner) learn(ctx context.Context) error {
 			all, l.knows[nodes[i].ID] = all.With(t.WriteOnce...), knowledge{boots[i], len(t.WriteOnce)}
 		}
 	}
+	_, recalled := l.writeOnceBuckets()
+	enough := recalled || 2*len(l.knows) >= len(nodes) || l.restAreGone(nodes)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.writeOnce, l.recalled = all, l.recalled || err == nil && 2*len(l.knows) >= len(nodes)
+	l.writeOnce, l.recalled = all, recalled || err == nil && enough
 	return err
 }
 

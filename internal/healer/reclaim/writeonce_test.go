@@ -220,3 +220,29 @@ func TestReprievesOutliveARestartUnlessTheyWereRevokedOrTheFileIsBad(t *testing.
 		t.Errorf("a torn file gives %v: %v", r.stripes, err)
 	}
 }
+
+// A forged map may say that the silent nodes have no slots, and that they are dead.
+func TestAMinorityOfNodesSpeaksForASiteOnlyOnceTheRestHaveLongBeenSilent(t *testing.T) {
+	s, _ := newSite(t, 2, 1)
+	s.witnesses(3)
+	s.config.Site, s.config.Cluster().Timing.DeadAfter = partlySilent{answering: 1}, time.Hour
+	l, v := &learner{New(s.config), make(map[topology.NodeID]knowledge)}, s.config.Map.Snapshot().Volumes[1]
+	known := func() bool {
+		s.must(l.learn(t.Context()))
+		_, known := l.writeOnceBuckets()
+		return known
+	}
+	clear(v.Nodes)
+	if first := known(); first || known() {
+		t.Fatal("the map's word was enough")
+	}
+	for id := range l.silentSince {
+		l.silentSince[id] = time.Now().Add(-time.Hour)
+	}
+	if v.Nodes[0] = 2; known() {
+		t.Fatal("a node that still has a slot was not waited for")
+	}
+	if v.Nodes[0] = 0; !known() {
+		t.Fatal("the site waits for nodes that are gone")
+	}
+}
