@@ -3,6 +3,7 @@ package healer
 import (
 	"cmp"
 	"context"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -114,9 +115,10 @@ func (h *leader) lock() {
 		return
 	}
 	h.cluster, h.snapshot, h.windows = c, m, len(open)
+	budget, narrow := linkBudgets(c, m, h.site)
 	h.step(core.MapChanged{
 		Cluster: c, Volumes: m.Volumes, Standings: m.Nodes, Draining: m.Draining, Maintenance: open.Nodes(c),
-		LinkBudget: linkBudget(c, m, h.site), Limit: m.Limits[h.site], Paused: m.Paused[h.site],
+		LinkBudget: budget, Narrow: narrow, Limit: m.Limits[h.site], Paused: m.Paused[h.site],
 	})
 }
 
@@ -134,19 +136,19 @@ func (h *leader) step(e core.Event) {
 	}
 }
 
-// linkBudget is as in core.MapChanged.
-func linkBudget(c *topology.Cluster, m *clustermap.Snapshot, to topology.SiteID) (sum int64) {
+// linkBudgets gives core.MapChanged's LinkBudget and Narrow.
+func linkBudgets(c *topology.Cluster, m *clustermap.Snapshot, to topology.SiteID) (sum int64, narrow map[topology.SiteID]int64) {
+	narrow, links := make(map[topology.SiteID]int64), len(c.Sites)-1
 	for _, from := range c.Sites {
-		if from.ID == to {
-			continue
+		if budget := m.Budget(c, clustermap.Link{From: from.ID, To: to}); from.ID != to && budget > 0 {
+			sum, narrow[from.ID] = sum+budget, budget
 		}
-		budget := m.Budget(c, clustermap.Link{From: from.ID, To: to})
-		if budget == 0 {
-			return 0
-		}
-		sum += budget
 	}
-	return sum
+	if len(narrow) < links {
+		return 0, narrow
+	}
+	maps.DeleteFunc(narrow, func(_ topology.SiteID, budget int64) bool { return budget >= sum/int64(links) })
+	return sum, narrow
 }
 
 func (h *leader) repeat(ctx context.Context, pause time.Duration, what string, f func(context.Context) error) {

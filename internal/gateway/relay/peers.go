@@ -57,7 +57,7 @@ func (r *Relay) Run(ctx context.Context) {
 		if m.Revision != 0 && time.Since(started) >= 2*probeEvery {
 			settle()
 		}
-		r.recent.expire()
+		r.recent.expire(r.Cluster().Timing.DeadAfter)
 		select {
 		case <-changed:
 		case <-time.After(time.Second):

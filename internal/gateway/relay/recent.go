@@ -12,23 +12,22 @@ import (
 )
 
 const (
-	keptFor      = time.Minute
 	forwardLimit = 10 * time.Minute // a small budget makes for a long queue
 	keptOverhead = 200
 )
 
 // recentPieces holds on to the repair pieces that last came into this site. If their target restarts or is
-// replaced before it has installed them, they need not cross again.
+// replaced before it has installed them, or their batch has to wait for a helper, they need not cross again.
 type recentPieces struct {
 	mu          sync.Mutex
 	pieces      map[uint64]*recentPiece // by the tag of one cut
 	order       []*recentPiece
 	size, limit int
+	askedAt     time.Time // for any piece
 }
 
 type recentPiece struct {
 	tag            uint64
-	at             time.Time
 	size           int
 	arrived        chan struct{}
 	rows, manifest []byte // nil if it did not come
@@ -81,7 +80,7 @@ func (k *recentPieces) through(ctx context.Context, q *protocol.SumRequest, fetc
 
 // claim gives an entry for each cut, and says which are new and so the caller's to fill.
 func (k *recentPieces) claim(q *protocol.SumRequest) (entries []*recentPiece, fresh []int) {
-	rows, now := rowsOf(q), time.Now()
+	rows := rowsOf(q)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for i, cut := range q.Batch.Cuts {
@@ -92,25 +91,29 @@ func (k *recentPieces) claim(q *protocol.SumRequest) (entries []*recentPiece, fr
 		}
 		e := k.pieces[tag]
 		if e == nil || q.Batch.Check {
-			e = &recentPiece{tag: tag, at: now, size: rows*int(cut.Length) + keptOverhead, arrived: make(chan struct{})}
+			e = &recentPiece{tag: tag, size: rows*int(cut.Length) + keptOverhead, arrived: make(chan struct{})}
 			k.pieces[tag], k.order, k.size = e, append(k.order, e), k.size+e.size
 			fresh = append(fresh, i)
 		}
 		entries = append(entries, e)
 	}
-	k.trim(now)
+	k.askedAt = time.Now()
+	k.trim(k.limit)
 	return entries, fresh
 }
 
-// expire frees the memory when repair is over.
-func (k *recentPieces) expire() {
+// expire frees the memory when repair is over. It is not while a batch may still be on a slow link, and then wait for a
+// helper to come back or to die.
+func (k *recentPieces) expire(deadAfter time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.trim(time.Now())
+	if time.Since(k.askedAt) > forwardLimit+deadAfter+time.Minute {
+		k.trim(0)
+	}
 }
 
-func (k *recentPieces) trim(now time.Time) {
-	for len(k.order) > 0 && (k.size > k.limit || now.Sub(k.order[0].at) > keptFor) {
+func (k *recentPieces) trim(limit int) {
+	for k.size > limit {
 		k.forget(k.order[0])
 		k.size -= k.order[0].size
 		k.order[0], k.order = nil, k.order[1:]

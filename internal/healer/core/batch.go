@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
@@ -19,12 +20,13 @@ type batch struct {
 
 	helpers  code.Set // in all sites, apart from the nodes that the job is filling in
 	holders  []*node
-	reads    []diskLoad // of this site's helpers
-	worker   *node      // one of all those, once it is sent
-	unfit    *node      // to be that, or nil
-	size     int64      // in one position
-	memory   int64      // for the pieces that its worker takes in, and the fragments that it makes
-	crossing int64      // the pieces from other sites
+	reads    []diskLoad        // of this site's helpers
+	worker   *node             // one of all those, once it is sent
+	unfit    *node             // to be that, or nil
+	size     int64             // in one position
+	memory   int64             // for the pieces that its worker takes in, and the fragments that it makes
+	crossing int64             // the pieces from other sites
+	senders  []topology.SiteID // of those, each about as much
 }
 
 type diskLoad struct {
@@ -61,6 +63,9 @@ func (c *Core) cutBatch(j *job) {
 	intake, crossSite := float64(len(b.volume.Nodes)), 0.0
 	if plan != nil {
 		b.helpers, intake, crossSite = plan.Helpers.Minus(filled), plan.Intake, plan.CrossSite
+		for _, i := range plan.Senders {
+			b.senders = append(b.senders, b.volume.Sites[i])
+		}
 	}
 	memory := intake + float64(b.wanted.Len())
 	c.trim(b, memory, crossSite, c.limitOf(j))
@@ -90,6 +95,11 @@ func (c *Core) trim(b *batch, memory, crossSite float64, limit int64) {
 	enough := most
 	if room := c.linkRoom(); room > 0 && crossSite > 0 {
 		enough = int64(float64(room/t.LinkBatches) / crossSite)
+	}
+	for _, from := range b.senders {
+		if room := c.narrowRoom(from); room > 0 && crossSite > 0 {
+			enough = min(enough, int64(float64(room/t.LinkBatches)*float64(len(b.senders))/crossSite))
+		}
 	}
 	if limit > 0 {
 		enough = min(enough, int64(float64(limit)*t.LimitBurst.Seconds())/int64(b.wanted.Len()))

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
 // margins is more than the most losses that any profile tolerates.
@@ -32,6 +33,9 @@ func (c *Core) book(b *batch, sign int64) {
 		queue(read.node, read.bytes)
 	}
 	c.crossing += sign * b.crossing
+	for _, from := range b.senders {
+		c.inbound[from] += sign * (b.crossing / int64(len(b.senders)))
+	}
 }
 
 // dispatch sends batches for as long as any fits.
@@ -125,9 +129,17 @@ func (c *Core) linkRoom() int64 {
 	return int64(float64(c.world.LinkBudget) * c.tuning.LinkQueue.Seconds())
 }
 
+// narrowRoom is the same for one link that is slower than the others. Batches that were booked against their sum would
+// queue there until they are given up, and then pay again on all.
+func (c *Core) narrowRoom(from topology.SiteID) int64 {
+	return int64(float64(c.world.Narrow[from]) * float64(len(c.world.Cluster.Sites)-1) * c.tuning.LinkQueue.Seconds())
+}
+
 func (c *Core) linksHaveRoom(b *batch) bool {
 	room := c.linkRoom()
-	return b.crossing == 0 || room == 0 || c.crossing < room
+	return b.crossing == 0 || (room == 0 || c.crossing < room) && !slices.ContainsFunc(b.senders, func(from topology.SiteID) bool {
+		return c.world.Narrow[from] > 0 && c.inbound[from] >= c.narrowRoom(from)
+	})
 }
 
 // crossing is what a job's batches under way ask of the links.

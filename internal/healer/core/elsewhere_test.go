@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
@@ -56,5 +57,18 @@ func TestEmptyDisksElsewhereOverruleMaintenanceAndARestartDoesNot(t *testing.T) 
 	}
 	if m.run(2 * time.Second); m.hasSlot("a1") {
 		t.Fatalf("a node in maintenance is waited for at a margin of 1:\n%s", &m.out)
+	}
+}
+
+func TestOneNarrowLinkIsNotBookedLikeTheOthers(t *testing.T) {
+	for budget, want := range map[int64]int{0: 4, 1000: 1} {
+		m := started("mbr", 4, 6)
+		m.tuning.BatchStripes, m.LinkBudget, m.Narrow = 1, 1<<30, map[topology.SiteID]int64{1: budget}
+		m.elect()
+		m.do(t, "delay", []string{"rebuild"})
+		m.do(t, "kill", []string{"a1"})
+		if m.run(time.Minute); len(m.pending) != want {
+			t.Errorf("with %d bytes a second on one link, %d batches are under way, want %d", budget, len(m.pending), want)
+		}
 	}
 }

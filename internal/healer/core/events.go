@@ -25,6 +25,8 @@ type MapChanged struct {
 	Maintenance map[topology.NodeID]bool
 	// LinkBudget is the bytes a second that repair may bring into this site, or zero if any link has no cap.
 	LinkBudget int64
+	// Narrow has the budgets of the links into this site, by sender, that are below the mean of all or the only ones with a cap.
+	Narrow map[topology.SiteID]int64
 	// Limit is the bytes a second that repair may install in this site, or zero for any number. While Paused it may install
 	// none. Neither holds for a job in danger, or for a salvage.
 	Limit  int64

@@ -16,6 +16,7 @@ type Plan struct {
 	Reads     []Read   // in the site that repairs
 	Intake    float64  // by the worker
 	CrossSite float64  // of that
+	Senders   []int    // of that: the other sites, by the code's numbers
 }
 
 // Read is one helper's part.
@@ -68,6 +69,9 @@ func (k *planKey) outline() *Plan {
 	}
 	plan := &Plan{Intake: full.Intake(k.site), CrossSite: full.Cost.CrossSite}
 	for _, source := range full.Sources {
+		if source.Site != k.site && !slices.Contains(plan.Senders, source.Site) {
+			plan.Senders = append(plan.Senders, source.Site)
+		}
 		for _, h := range source.Helpers {
 			plan.Helpers = plan.Helpers.With(h.Position)
 			if source.Site == k.site {
