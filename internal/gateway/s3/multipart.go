@@ -278,7 +278,7 @@ func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error
 	for _, p := range chosen {
 		size += p.Size
 	}
-	if err := cmp.Or(r.checkWhole(o.Checksum, len(chosen), size), s.Catalog.Fits(r.ctx, u.Bucket, u.Quota, size)); err != nil {
+	if err := cmp.Or(r.checkWhole(o.Checksum, len(chosen), size), s.Catalog.FitsCompleted(r.ctx, u.Bucket, u.Quota, size)); err != nil {
 		return nil, err
 	}
 	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Meta: u.Headers.Encode()}

@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
 // A counter that commits wrote would be the one key that they all contend for. So each group's usage is worked out
@@ -19,6 +20,8 @@ import (
 // The totals are exactly those of the objects before Uncounted, as they were at Revision. Changes move Revision on.
 // A recount moves Uncounted on, reading at Revision. Totals and tally are saved together, and only if the tally is as
 // it was read, so any number of gateways may try, and any may die.
+//
+// A part's key does not name its bucket. So the open uploads of buckets with a quota are simply added up again and again.
 
 const (
 	tallyEvery = 2 * time.Second
@@ -44,6 +47,7 @@ type tally struct {
 	g       *group
 	stored  *keyValue // only its revision
 	totals  map[string]Usage
+	parts   map[string]int64 // the bytes in open uploads, by bucket
 	unsaved map[string]bool
 }
 
@@ -53,13 +57,15 @@ var errTallyTaken = errors.New("the tally was changed by another gateway, or by 
 func (c *Catalog) Tally(ctx context.Context, group stripe.Group, wanted func() bool) error {
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
-	t := &tally{c: c, g: c.groups[group], totals: make(map[string]Usage), unsaved: make(map[string]bool)}
+	t := &tally{c: c, g: c.groups[group], totals: make(map[string]Usage), parts: make(map[string]int64), unsaved: make(map[string]bool)}
 	if err := t.load(ctx); err != nil {
 		return err
 	}
 	changes := t.g.watcher.Watch(ctx, objectSpace, clientv3.WithPrefix(), clientv3.WithRev(t.Revision+1), clientv3.WithPrevKV())
 	tick, rested := time.NewTicker(tallyEvery), time.After(0)
 	defer tick.Stop()
+	counted := make(chan map[string]int64)
+	go t.g.keepCountingParts(ctx, counted)
 	var err error
 	for silent := 0; err == nil; {
 		select {
@@ -68,6 +74,8 @@ func (c *Catalog) Tally(ctx context.Context, group stripe.Group, wanted func() b
 				return errors.New("the watch ended")
 			}
 			silent, err = 0, t.follow(ctx, change)
+		case parts := <-counted:
+			err = t.setParts(ctx, parts)
 		case <-rested:
 			if start := time.Now(); t.counting() {
 				err = t.countPage(ctx)
@@ -98,8 +106,10 @@ func (t *tally) load(ctx context.Context) error {
 		t.tallyRecord = tallyRecord{Revision: seen.revision, Uncounted: objectSpace}
 		return t.save(ctx, clientv3.OpDelete(usageSpace, clientv3.WithPrefix()))
 	}
-	err = t.g.walk(ctx, seen.revision, under(usageSpace), func(kv *keyValue) (err error) {
-		t.totals[string(kv.Key[len(usageSpace):])], err = decode[Usage](kv.Value)
+	err = t.g.walk(ctx, seen.revision, under(usageSpace), func(kv *keyValue) error {
+		bucket := string(kv.Key[len(usageSpace):])
+		r, err := decode[usageRecord](kv.Value)
+		t.totals[bucket], t.parts[bucket] = Usage{r.Objects, r.Bytes}, r.Parts
 		return err
 	})
 	if errors.Is(err, ErrCorrupt) {
@@ -172,6 +182,62 @@ func (t *tally) countPage(ctx context.Context) error {
 	return nil
 }
 
+// keepCountingParts asks only this site's member, and rests for longer than it works.
+func (g *group) keepCountingParts(ctx context.Context, counted chan<- map[string]int64) {
+	for rest := time.Duration(0); pace.Sleep(ctx, rest) == nil; {
+		start := time.Now()
+		parts, err := g.countParts(ctx)
+		rest = max(tallyEvery/2, recountRest*time.Since(start))
+		if err != nil {
+			continue // the last figures stand
+		}
+		select {
+		case counted <- parts:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (g *group) countParts(ctx context.Context) (map[string]int64, error) {
+	parts, buckets := make(map[string]int64), make(map[string]bucketRecord)
+	return parts, g.walk(ctx, 0, under(uploadSpace), func(kv *keyValue) error {
+		u, born, err := decodeUpload(kv)
+		if err != nil {
+			return nil // it has no bucket
+		}
+		if _, known := buckets[u.Bucket]; !known {
+			seen, err := g.read(ctx, local, one(copySpace+u.Bucket))
+			if err != nil {
+				return err
+			}
+			buckets[u.Bucket], _ = decodeBucket(seen.first(0))
+		}
+		if b := buckets[u.Bucket]; b.Settings.Quota == 0 || b.State == absent || b.Born != born {
+			return nil
+		}
+		return g.walk(ctx, 0, u.parts(), func(kv *keyValue) error {
+			p, _ := decodePart(kv) // one that cannot be read has no size
+			parts[u.Bucket] += p.Size
+			return nil
+		})
+	})
+}
+
+func (t *tally) setParts(ctx context.Context, parts map[string]int64) error {
+	for _, bucket := range slices.Concat(slices.Collect(maps.Keys(t.parts)), slices.Collect(maps.Keys(parts))) {
+		if t.parts[bucket] == parts[bucket] {
+			continue
+		}
+		if len(t.unsaved) >= mostUnsaved {
+			if err := t.save(ctx); err != nil {
+				return err
+			}
+		}
+		t.parts[bucket], t.unsaved[bucket] = parts[bucket], true
+	}
+	return nil
+}
+
 // keep saves what is due, and asks the watch for a sign of life. Only one that has been heard is taken to be current.
 func (t *tally) keep(ctx context.Context, heard bool) error {
 	if err := t.g.watcher.RequestProgress(ctx); err != nil {
@@ -189,11 +255,12 @@ func (t *tally) keep(ctx context.Context, heard bool) error {
 
 func (t *tally) save(ctx context.Context, ops ...clientv3.Op) error {
 	for _, bucket := range slices.Sorted(maps.Keys(t.unsaved)) {
-		if total := t.totals[bucket]; total != (Usage{}) {
-			ops = append(ops, clientv3.OpPut(usageSpace+bucket, encode(total)))
+		if r := (usageRecord{t.totals[bucket].Objects, t.totals[bucket].Bytes, t.parts[bucket]}); r != (usageRecord{}) {
+			ops = append(ops, clientv3.OpPut(usageSpace+bucket, encode(r)))
 		} else {
 			ops = append(ops, clientv3.OpDelete(usageSpace+bucket))
 			delete(t.totals, bucket)
+			delete(t.parts, bucket)
 		}
 	}
 	clear(t.unsaved)

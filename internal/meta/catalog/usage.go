@@ -16,6 +16,13 @@ type Usage struct {
 	Bytes   int64 `cbor:"2,keyasint"`
 }
 
+// usageRecord is a bucket's in one group.
+type usageRecord struct {
+	Objects int64 `cbor:"1,keyasint"`
+	Bytes   int64 `cbor:"2,keyasint"`
+	Parts   int64 `cbor:"3,keyasint,omitempty"` // the bytes of its open uploads, if it has a quota
+}
+
 func (u Usage) plus(v Usage) Usage { return Usage{u.Objects + v.Objects, u.Bytes + v.Bytes} }
 
 // Usage gives each bucket's, as the groups' tallies last saved it.
@@ -28,7 +35,9 @@ func (c *Catalog) Usage(ctx context.Context) (map[string]Usage, error) {
 			defer mu.Unlock()
 			bucket := string(kv.Key[len(usageSpace):])
 			u, err := decode[Usage](kv.Value)
-			all[bucket] = all[bucket].plus(u)
+			if u != (Usage{}) {
+				all[bucket] = all[bucket].plus(u)
+			}
 			return err
 		})
 	})
@@ -57,27 +66,41 @@ func (c *Catalog) StaleUsage(ctx context.Context) string {
 
 // gauge is the bytes that one bucket had a moment ago.
 type gauge struct {
-	first   sync.Once
-	reading sync.Mutex
-	groups  cached[[]int64]
-	sum     atomic.Int64
+	first          sync.Once
+	reading        sync.Mutex
+	groups         cached[[]usageRecord]
+	objects, parts atomic.Int64
 }
 
 // Fits gives ErrQuota if so many more bytes would put a bucket over its quota. Without one it costs nothing.
 // With one, a caller asks this site's members once a second, and the others do not wait for that.
 func (c *Catalog) Fits(ctx context.Context, bucket string, quota, bytes int64) error {
+	return c.fits(ctx, bucket, quota, bytes, true)
+}
+
+// FitsCompleted is Fits for an upload's completion. The parts of open uploads do not count, since its own are among them.
+func (c *Catalog) FitsCompleted(ctx context.Context, bucket string, quota, bytes int64) error {
+	return c.fits(ctx, bucket, quota, bytes, false)
+}
+
+func (c *Catalog) fits(ctx context.Context, bucket string, quota, bytes int64, withParts bool) error {
 	if quota == 0 {
 		return nil
 	}
 	m, known := c.gauges.Get(bucket)
 	if !known {
-		m = &gauge{groups: cached[[]int64]{value: make([]int64, len(c.groups))}}
+		m = &gauge{groups: cached[[]usageRecord]{value: make([]usageRecord, len(c.groups))}}
 		c.gauges.Add(bucket, m)
 	}
 	m.first.Do(func() { c.refresh(ctx, bucket, m) })
 	c.refresh(ctx, bucket, m)
-	if used := m.sum.Load(); bytes > quota-used {
+	used, parts := m.objects.Load(), m.parts.Load()
+	switch {
+	case bytes > quota-used:
 		return fmt.Errorf("%w: it holds %s of %s, and this needs %s", ErrQuota, units.Bytes(used), units.Bytes(quota), units.Bytes(bytes))
+	case withParts && bytes > quota-used-parts:
+		return fmt.Errorf("%w: it holds %s of %s, its unfinished uploads %s more, and this needs %s",
+			ErrQuota, units.Bytes(used), units.Bytes(quota), units.Bytes(parts), units.Bytes(bytes))
 	}
 	return nil
 }
@@ -96,9 +119,10 @@ func (c *Catalog) refresh(ctx context.Context, bucket string, m *gauge) {
 	_ = c.eachGroup(func(g *group) error {
 		seen, err := g.read(ctx, local, one(usageSpace+bucket))
 		if err == nil {
-			u, _ := decode[Usage](seen.first(0).GetValue()) // an empty bucket has no record
-			m.sum.Add(u.Bytes - m.groups.value[g.id])
-			m.groups.value[g.id] = u.Bytes
+			u, _ := decode[usageRecord](seen.first(0).GetValue()) // an empty bucket has no record
+			m.objects.Add(u.Bytes - m.groups.value[g.id].Bytes)
+			m.parts.Add(u.Parts - m.groups.value[g.id].Parts)
+			m.groups.value[g.id] = u
 		}
 		return err
 	})

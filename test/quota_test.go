@@ -9,13 +9,11 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // A quota may be passed by what is written in a few seconds. This client writes one part in ten seconds.
 func TestUploadsInPartsPassAQuotaByNoMoreThanAFewSecondsOfWrites(t *testing.T) {
-	bug.Known(t, "quota_and_parts")
 	const quota, size = 8_000_000, 6_000_000
 	labtest.Simulate(t, idlesCheaply, func(t *testing.T, c *labtest.Cluster) {
 		ctx, client := t.Context(), c.Clients[0]
@@ -46,5 +44,10 @@ func TestUploadsInPartsPassAQuotaByNoMoreThanAFewSecondsOfWrites(t *testing.T) {
 		if completions.Wait(); held.Load() > quota+size {
 			t.Errorf("the bucket holds %d bytes, with a quota of %d", held.Load(), quota)
 		}
+		if held.Load() == 0 {
+			t.Error("the upload that fits was not completed")
+		}
+		time.Sleep(5 * time.Second)
+		c.Must(client.Put(ctx, load.Object{Key: "rest", Size: quota - size})) // its parts no longer count
 	})
 }
