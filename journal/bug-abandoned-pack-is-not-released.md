@@ -8,3 +8,4 @@
   only a hint, so other parts in the pack are safe.
 - **Test:** `TestAPartWhoseClientHungUpIsFreedWhicheverGatewayStoredIt` in test/pack_limits_test.go.
 - **Cost:** Such a request keeps its memory until the pack is stored.
+- **Tried to break it:** A second engineer, who wrote none of it, read it against the known wrong fixes, and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** It tries 16 times, and then gives an error, so its caller asks again.
 - **Test:** `TestSettleNeverPassesOffAnUncommittedStripeAsAlive` in internal/meta/catalog/settle_test.go.
 - **Cost:** None.
+- **Tried to break it:** A second engineer, who wrote none of it, read it against the known wrong fixes, and found nothing.

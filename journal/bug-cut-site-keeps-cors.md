@@ -7,3 +7,4 @@
 - **Fix:** As for access keys, that member counts only if it has applied what a quorum confirmed in the last 5 s. Otherwise a quorum is asked.
 - **Test:** `TestASiteThatIsCutOffStopsApprovingAnOriginThatWasWithdrawn` in test/cors_test.go.
 - **Cost:** A preflight at a site that is cut off gets 503, as the request after it would.
+- **Tried to break it:** A second engineer, who wrote none of it, read it against the known wrong fixes, and found nothing.

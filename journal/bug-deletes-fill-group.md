@@ -10,3 +10,4 @@
 - **Test:** `TestDeletesOfAbsentKeysDoNotFillACrowdedGroup` in test/crowded_group_test.go, and `TestWhatFreesNothingWritesNothingToACrowdedGroup` in
   internal/meta/catalog/change_test.go.
 - **Cost:** CORS rules can be removed, but not changed, while any group is crowded.
+- **Tried to break it:** A second engineer, who wrote none of it, read it against the known wrong fixes, and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** It is worked out for each part, from the present code.
 - **Test:** `TestUploadsInPartsGoOnAfterTheCodeIsNarrowed` in test/pack_limits_test.go.
 - **Cost:** None.
+- **Tried to break it:** A second engineer, who wrote none of it, read it against the known wrong fixes, and found nothing.

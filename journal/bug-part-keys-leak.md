@@ -9,3 +9,5 @@
 - **Test:** `TestThePartsOfALargeObjectGoAlthoughItsReplacementWasNeverLogged` and `TestAnEntryInTheLogDeletesNoPartThatIsInUse` in
   internal/meta/catalog/prune_test.go.
 - **Cost:** An aborted upload may be logged twice. Pruning reads the references of its parts, from its own site's member.
+- **Tried to break it:** A second engineer, who wrote none of it, went through forged entries, objects that were set aside or recoded, and a restore in between.
+  None deletes a part in use.

@@ -8,3 +8,5 @@
 - **Test:** `TestUploadsInPartsPassAQuotaByNoMoreThanAFewSecondsOfWrites` in test/quota_test.go.
 - **Cost:** A new field in the usage record, which 0.1.0 ignores. That gateway reads the open uploads from its own site's member about once a second. An
   abandoned upload now uses quota until it is aborted or expires.
+- **Tried to break it:** A second engineer, who wrote none of it, found that a completed upload counted twice for up to two seconds, which refused correct
+  writes. That is mended: `TestACompletedUploadCountsOnce`.

@@ -8,3 +8,4 @@
   shown from memory. A gateway that stops while it owes a gap reports one at its next start.
 - **Test:** `TestEverySearchOfATimeWithMissingEntriesShowsAGap` and `TestAGapIsShownOnlyForItsOwnTime` in internal/gateway/logbook.
 - **Cost:** A gap's entry has a new field, `since`.
+- **Tried to break it:** A second engineer, who wrote none of it, read it against the known wrong fixes, and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** It compares the source too, and the table shows it.
 - **Test:** `TestASearchForAnObjectFindsTheCopiesThatReadIt` in internal/gateway/logbook.
 - **Cost:** None.
+- **Tried to break it:** A second engineer, who wrote none of it, read it against the known wrong fixes, and found nothing.

@@ -9,3 +9,5 @@
   That also mends a rare refusal, when a page of marks ended between a slow write's tombstone and its renewal.
 - **Test:** `TestOneSlowWriteDoesNotKeepEveryonesRecordsForAWeek` and `TestAWriteThatTheFloorHasPassed` in internal/meta/catalog/prune_test.go.
 - **Cost:** The floor's value, which was empty, is new. 0.1.0 ignores it, so during an upgrade a PUT of over six hours at a gateway of that release can get 503.
+- **Tried to break it:** A second engineer, who wrote none of it, went through late copies, burials, bundling, a restore's floor, the ends of pages and a pruner
+  of 0.1.0. No buried or forgotten write can commit.

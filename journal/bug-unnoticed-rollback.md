@@ -10,6 +10,8 @@
 - **Test:** `TestARollbackThatLosesNoTokenIsNoticedByRestartedGateways` in test/rollback_test.go, `TestARestartedGatewayNoticesTheLossOfAnyKindOfChange` in
   internal/meta/catalog, and internal/gateway/receipts.
 - **Cost:** A small write to the gateway's disk for each change, shared among those that end together, and syncs in the background.
+- **Tried to break it:** A second engineer, who wrote none of it, looked for false fences: a pruned receipt, a gateway that was off during a restore, and a new
+  cluster on old gateways' folders. There were none.
 
-Changed test: `TestACatalogGoesBackAndTakesMoreWritesThanItLost` and `TestForgedRecordsEraseNoWriteOnceObjectBeforeTheGracePeriod` are about what only the nodes know, and restart the
+Changed test: `TestACatalogGoesBackAndTakesMoreWritesThanItLost` and the tests of forgery are about what only the nodes know, and restart the
 gateways to make them forget. They now remove the receipts too. Their demands are the same.

@@ -9,3 +9,5 @@
 - **Test:** `TestAGatewayNoticesTheLossOfAWriteWhoseFirstAnswerWasLost` and `TestAGatewayNoticesTheLossOfItsChangeToABucket` in
   internal/meta/catalog/rollback_test.go.
 - **Cost:** One more transaction for each change to a bucket. If it fails, the client gets 503 for a change that took effect.
+- **Tried to break it:** A second engineer, who wrote none of it, looked for false fences: a pruned receipt, a gateway that was off during a restore, and a new
+  cluster on old gateways' folders. There were none.

@@ -8,5 +8,6 @@
   name instead, since a backup does not hold deleted buckets.
 - **Test:** `TestAKeyCannotUndoWriteOnceByMakingTheBucketAgain` in internal/gateway/s3/grant_test.go.
 - **Cost:** A write-once bucket that was made by mistake stays, empty.
+- **Tried to break it:** A second engineer, who wrote none of it, read it against the known wrong fixes, and found nothing.
 
 Changed test: `TestABucketThatIsMadeAgainIsNoLongerWriteOnce` now expects the refusal, and then deletes the bucket as 0.1.0 did. What it demands afterwards is the same.

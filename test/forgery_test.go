@@ -34,7 +34,10 @@ func writeOnce(t *testing.T, c *labtest.Cluster) []stripe.Ref { return writeOnce
 func writeOnceOf(t *testing.T, c *labtest.Cluster, objects int) []stripe.Ref {
 	c.Stored = putEach(t, c, "kept/", objects)
 	c.Run("bucket", "write-once", labtest.Bucket, "--yes")
-	c.Lab("restart", labtest.Names(c.Processes("gateway", ""))...) // or they would miss their receipts, and fence the group
+	gateways := labtest.Names(c.Processes("gateway", ""))
+	c.Lab("kill", gateways...) // or they would miss their receipts, and fence the group
+	forgetReceipts(c)
+	c.Lab("start", gateways...)
 	time.Sleep(5 * time.Second)
 	return storedStripes(t, c)
 }

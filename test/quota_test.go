@@ -51,3 +51,25 @@ func TestUploadsInPartsPassAQuotaByNoMoreThanAFewSecondsOfWrites(t *testing.T) {
 		c.Must(client.Put(ctx, load.Object{Key: "rest", Size: quota - size})) // its parts no longer count
 	})
 }
+
+func TestACompletedUploadCountsOnce(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+		ctx, client := t.Context(), c.Clients[0]
+		editCatalog(c, func(cat *catalog.Catalog) error {
+			return cat.Configure(ctx, labtest.Bucket, func(s *catalog.Settings) { s.Quota = 1e6 })
+		})
+		for round := range time.Duration(12) { // each at another moment of the count
+			u, err := client.StartUpload(ctx, load.Object{Key: "large", Size: 600e3})
+			c.Must(err)
+			c.Must(u.SendParts(ctx, 5<<20))
+			time.Sleep(5*time.Second + round*170*time.Millisecond)
+			c.Must(u.Complete(ctx))
+			for range 25 {
+				c.Must(client.Put(ctx, load.Object{Key: "small", Size: 10}))
+				time.Sleep(100 * time.Millisecond)
+			}
+			c.Must(client.Delete(ctx, "large"))
+			time.Sleep(6 * time.Second)
+		}
+	})
+}

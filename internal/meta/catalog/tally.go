@@ -29,6 +29,7 @@ const (
 	tallyAtLeastEvery = time.Minute
 	tallyStaleAfter   = 3 * tallyAtLeastEvery
 	mostUnsaved       = maxOps / 2 // buckets
+	mostCompleted     = 1 << 16
 	mostSilentTicks   = 3
 	recountRest       = 4 // times as long as a page took
 )
@@ -43,12 +44,19 @@ func (r tallyRecord) counting() bool { return r.Uncounted < beyond(objectSpace) 
 
 type tally struct {
 	tallyRecord
-	c       *Catalog
-	g       *group
-	stored  *keyValue // only its revision
-	totals  map[string]Usage
-	parts   map[string]int64 // the bytes in open uploads, by bucket
-	unsaved map[string]bool
+	c         *Catalog
+	g         *group
+	stored    *keyValue // only its revision
+	totals    map[string]Usage
+	parts     map[string]int64      // the bytes in open uploads, by bucket
+	open      map[string]uploadSize // by id
+	completed map[string]bool       // the uploads that have become objects since the last count
+	unsaved   map[string]bool
+}
+
+type uploadSize struct {
+	bucket string
+	bytes  int64
 }
 
 var errTallyTaken = errors.New("the tally was changed by another gateway, or by a restore")
@@ -58,13 +66,14 @@ func (c *Catalog) Tally(ctx context.Context, group stripe.Group, wanted func() b
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	t := &tally{c: c, g: c.groups[group], totals: make(map[string]Usage), parts: make(map[string]int64), unsaved: make(map[string]bool)}
+	t.completed = make(map[string]bool)
 	if err := t.load(ctx); err != nil {
 		return err
 	}
 	changes := t.g.watcher.Watch(ctx, objectSpace, clientv3.WithPrefix(), clientv3.WithRev(t.Revision+1), clientv3.WithPrevKV())
 	tick, rested := time.NewTicker(tallyEvery), time.After(0)
 	defer tick.Stop()
-	counted := make(chan map[string]int64)
+	counted := make(chan map[string]uploadSize)
 	go t.g.keepCountingParts(ctx, counted)
 	var err error
 	for silent := 0; err == nil; {
@@ -74,8 +83,8 @@ func (c *Catalog) Tally(ctx context.Context, group stripe.Group, wanted func() b
 				return errors.New("the watch ended")
 			}
 			silent, err = 0, t.follow(ctx, change)
-		case parts := <-counted:
-			err = t.setParts(ctx, parts)
+		case open := <-counted:
+			err = t.setParts(ctx, open)
 		case <-rested:
 			if start := time.Now(); t.counting() {
 				err = t.countPage(ctx)
@@ -151,9 +160,22 @@ func (t *tally) follow(ctx context.Context, change clientv3.WatchResponse) error
 		}
 		if e.Type == clientv3.EventTypePut {
 			t.add(e.Kv, 1)
+			t.endUpload(e.Kv)
 		}
 	}
 	return nil
+}
+
+// endUpload stops counting the parts that have become an object, in the same step in which that begins to count.
+func (t *tally) endUpload(object *keyValue) {
+	r, _ := decode[objectRecord](object.Value)
+	if u, counted := t.open[r.Upload]; counted {
+		t.parts[u.bucket] -= u.bytes
+		delete(t.open, r.Upload)
+	}
+	if r.Upload != "" && len(t.completed) < mostCompleted {
+		t.completed[r.Upload] = true
+	}
 }
 
 func (t *tally) add(object *keyValue, times int64) {
@@ -183,7 +205,7 @@ func (t *tally) countPage(ctx context.Context) error {
 }
 
 // keepCountingParts asks only this site's member, and rests for longer than it works.
-func (g *group) keepCountingParts(ctx context.Context, counted chan<- map[string]int64) {
+func (g *group) keepCountingParts(ctx context.Context, counted chan<- map[string]uploadSize) {
 	for rest := time.Duration(0); pace.Sleep(ctx, rest) == nil; {
 		start := time.Now()
 		parts, err := g.countParts(ctx)
@@ -198,8 +220,8 @@ func (g *group) keepCountingParts(ctx context.Context, counted chan<- map[string
 	}
 }
 
-func (g *group) countParts(ctx context.Context) (map[string]int64, error) {
-	parts, buckets := make(map[string]int64), make(map[string]bucketRecord)
+func (g *group) countParts(ctx context.Context) (map[string]uploadSize, error) {
+	parts, buckets := make(map[string]uploadSize), make(map[string]bucketRecord)
 	return parts, g.walk(ctx, 0, under(uploadSpace), func(kv *keyValue) error {
 		u, born, err := decodeUpload(kv)
 		if err != nil {
@@ -217,13 +239,20 @@ func (g *group) countParts(ctx context.Context) (map[string]int64, error) {
 		}
 		return g.walk(ctx, 0, u.parts(), func(kv *keyValue) error {
 			p, _ := decodePart(kv) // one that cannot be read has no size
-			parts[u.Bucket] += p.Size
+			parts[u.ID] = uploadSize{u.Bucket, parts[u.ID].bytes + p.Size}
 			return nil
 		})
 	})
 }
 
-func (t *tally) setParts(ctx context.Context, parts map[string]int64) error {
+func (t *tally) setParts(ctx context.Context, open map[string]uploadSize) error {
+	maps.DeleteFunc(open, func(id string, _ uploadSize) bool { return t.completed[id] })
+	clear(t.completed)
+	t.open = open
+	parts := make(map[string]int64)
+	for _, u := range open {
+		parts[u.bucket] += u.bytes
+	}
 	for _, bucket := range slices.Concat(slices.Collect(maps.Keys(t.parts)), slices.Collect(maps.Keys(parts))) {
 		if t.parts[bucket] == parts[bucket] {
 			continue
