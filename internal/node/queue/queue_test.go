@@ -352,12 +352,15 @@ func TestWritesThatEndTogetherDoNotLookLikeAHungDisk(t *testing.T) {
 func TestATurnThatWasOwedGivesWayAfterOneRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, disk := New(0), make(arm, 1)
+		var mu sync.Mutex // when ctx ends, both workers return from Take at once, and neither has the turn
 		var longest time.Duration
 		repair := func(ctx context.Context) {
 			for ctx.Err() == nil {
 				start := time.Now()
 				turn, _ := q.Take(ctx, Priority{Class: Repair})
+				mu.Lock()
 				longest = max(longest, time.Since(start))
+				mu.Unlock()
 				_ = turn.Slice(0, disk.takes(sliceTime))
 				turn.End()
 			}

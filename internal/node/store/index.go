@@ -64,7 +64,7 @@ type progress struct {
 
 // openIndex calls alert when the index has detached or failed in the background, and changed when it has new tables.
 func openIndex(f folder, memory int64, alert, changed func()) (*index, error) {
-	resident := &residentFS{FS: f.fs, room: memory, tables: map[string][]byte{}}
+	resident := &residentFS{FS: f.fs, room: memory, tables: map[string][]byte{}, coming: map[string]bool{}}
 	x := &index{fs: newIndexFS(resident, alert), resident: resident, tally: newTally()}
 	files := pebble.NewFileCache(1, 256)
 	defer files.Unref()
@@ -96,16 +96,40 @@ func openIndex(f folder, memory int64, alert, changed func()) (*index, error) {
 		return pebble.UniformDBCompressionSettings(sstable.NoCompression)
 	})
 	// The default scheduler wakes ten times a second, to notice a change of limits that we never make.
-	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	compactions := &scheduler{ConcurrencyLimitScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+	o.Experimental.CompactionScheduler = compactions
 	var err error
 	if x.db, err = pebble.Open(f.path(indexFolder), o); err != nil {
 		return nil, indexError{err}
 	}
+	compactions.begin()
 	if err := x.load(); err != nil {
 		x.close()
 		return nil, err
 	}
 	return x, nil
+}
+
+// scheduler lets no compaction begin while Pebble opens. That holds a mutex across its syncs, and a compaction which
+// waits for the mutex would stop a virtual clock.
+type scheduler struct {
+	*pebble.ConcurrencyLimitScheduler
+	begun atomic.Bool
+}
+
+func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if !s.begun.Load() {
+		return false, nil
+	}
+	return s.ConcurrencyLimitScheduler.TrySchedule()
+}
+
+// begin starts the compaction that has waited, as the end of an earlier one would.
+func (s *scheduler) begin() {
+	s.begun.Store(true)
+	if ok, grant := s.TrySchedule(); ok {
+		grant.Done()
+	}
 }
 
 // noIndex stands in until a store's first index is ready. It knows of no removal that the disk may lack.

@@ -26,6 +26,7 @@ type residentFS struct {
 
 	mu     sync.RWMutex
 	tables map[string][]byte // by path
+	coming map[string]bool   // created, and not yet seen in use
 }
 
 func (r *residentFS) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
@@ -41,7 +42,19 @@ func (r *residentFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err != nil || !strings.HasSuffix(path, ".sst") {
 		return f, err
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.coming[path] = true
 	return &newTable{File: f, fs: r, path: path}, nil
+}
+
+func (r *residentFS) Remove(path string) error {
+	err := r.FS.Remove(path)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.coming, path)
+	delete(r.tables, path)
+	return err
 }
 
 func (r *residentFS) table(path string) []byte {
@@ -59,11 +72,12 @@ func (r *residentFS) put(path string, table []byte) {
 	}
 }
 
-// keepOnly forgets all other tables, and gives the room that is left.
+// keepOnly forgets all other tables but those that are coming, and gives the room that is left.
 func (r *residentFS) keepOnly(sizes map[string]int64) (free int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(r.tables, func(path string, _ []byte) bool { return sizes[path] == 0 })
+	maps.DeleteFunc(r.coming, func(path string, _ bool) bool { return sizes[path] > 0 })
+	maps.DeleteFunc(r.tables, func(path string, _ []byte) bool { return sizes[path] == 0 && !r.coming[path] })
 	return r.free()
 }
 
