@@ -40,7 +40,7 @@ No mutant showed a fault in the code. These would have lost or wrongly erased da
 - A stripe that one volume had refused did not go to another.
 
 One new test failed with no mutant. After an error of the index, the store makes its unsaved removals again *before* it replays the log. So a fragment whose write and whose deletion were both unflushed comes back, whole, as it may after a crash.
-That costs only space, but the store's invariant 2 promises more. It is not mended, and the test covers only a fragment whose write was flushed.
+That costs only space, but the store's invariant 2 promises more. That has [since been mended](bug-unsaved-removal.md).
 
 ## What still survives
 

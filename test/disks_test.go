@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
@@ -162,4 +165,73 @@ func rot(c *labtest.Cluster, node labtest.Process, bits int64) {
 		_, err = f.WriteAt(b, at-starts[file])
 		c.Must(errors.Join(err, f.Close()))
 	}
+}
+
+// Two sites lose sight of their disks for a moment, and then have them back with every byte on them. Reads fail
+// meanwhile, but nothing may be lost, whether the disks gave errors or their folders were not there.
+func TestDisksThatAreOnlyAwayLoseNoObject(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"errors", "no folder"} {
+		t.Run(way, func(t *testing.T) {
+			flags := "--nodes-per-site 6 --fragments-per-site 4 --gateways-per-site 1 --dead-after 10m --scrub-rate 0 --rtt 1ms --link 0"
+			labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
+				c.Fill(12e6, labtest.Mixed)
+				c.Healed()
+				away := append(c.Processes("node", "a"), c.Processes("node", "b")...)
+				c.Lab("restart", labtest.Names(away)...) // so that their indexes are saved, as after any 256 MiB
+				c.Healed()
+				c.Verify(c.Clients)
+
+				for _, node := range away {
+					if way == "errors" {
+						c.Sim.Disk(node.Name).SetFailed(true)
+					} else {
+						c.Must(os.Rename(node.Dir, node.Dir+".away"))
+					}
+				}
+				c.Clients.GetAll(t.Context(), c.Stored, labtest.Batch) // which may fail
+				for _, node := range away {
+					if way == "errors" {
+						c.Sim.Disk(node.Name).SetFailed(false)
+					} else {
+						c.Must(os.Rename(node.Dir+".away", node.Dir))
+					}
+				}
+				time.Sleep(time.Minute)
+				c.Verify(c.Clients)
+			})
+		})
+	}
+}
+
+// Two disks stop taking writes before any gateway has written to their open volumes. Their site has six more, which is
+// enough for new volumes, so writes must go on once the two have been found out.
+func TestDisksThatGoReadOnlyBeforeTheirFirstWriteStopNoWrites(t *testing.T) {
+	c := labtest.Start(t, "--sites", "3", "--nodes-per-site", "8", "--fragments-per-site", "4", "--gateways-per-site", "1", "--node-memory", "512MB")
+	c.Healed()
+	readOnly := c.Processes("node", "a")[:2]
+	for _, node := range readOnly {
+		c.Must(unix.Prlimit(node.PID, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil)) // as `bench faults` fails a disk's writes
+	}
+	c.Eventually("writes go on", func() error {
+		return c.Clients.PutAll(t.Context(), c.Fresh(8e6, load.Sizes{Large: 1e6}), labtest.Batch).Err()
+	})
+	c.AwaitState("draining", labtest.Names(readOnly)...)
+	c.Await("both disks named", func(s *report.Status) bool {
+		return len(slices.DeleteFunc(s.Problems, func(p report.Problem) bool { return p.Kind != "broken-disk" })) == len(readOnly)
+	})
+}
+
+// The site has no other nodes for their slots, so these stay where no write can reach them.
+func TestReadOnlyDisksThatCannotBeLeftAreNotHealthy(t *testing.T) {
+	c := labtest.Start(t, "--sites", "3", "--nodes-per-site", "6", "--fragments-per-site", "4", "--gateways-per-site", "1", "--node-memory", "512MB")
+	c.Fill(4e6, load.Sizes{Large: 1e6})
+	c.Healed()
+	for _, node := range c.Processes("node", "a")[:2] {
+		c.Must(unix.Prlimit(node.PID, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+	}
+	c.Clients.PutAll(t.Context(), c.Fresh(2e6, load.Sizes{Large: 1e6}), labtest.Batch) // which may fail
+	c.Await("an error that names a disk", func(s *report.Status) bool {
+		return !s.Healthy && slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return p.Kind == "broken-disk" && p.Severity == report.Error })
+	})
 }

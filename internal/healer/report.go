@@ -129,6 +129,9 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		if judged.State == health.Weak {
 			h.reportWeak(r, p, judged)
 		}
+		if w.node.Broken != "" && judged.State.Present() {
+			r.Problems = append(r.Problems, report.BrokenDisk(p.Name, slots[p.ID]))
+		}
 		if detail {
 			r.Site.Nodes = append(r.Site.Nodes, report.Node{
 				Name: p.Name, Rack: p.Rack, State: state, Slots: slots[p.ID], Used: w.node.Used, Capacity: p.Capacity,

@@ -42,7 +42,23 @@ func (n *node) probe(ctx context.Context) {
 			bytes = 1
 		}
 		// If it is refused, there are calls enough.
-		_ = n.disk.Do(ctx, queue.Upkeep, bytes, func() error { n.store.Probe(bytes > 0); return nil })
+		_ = n.disk.Do(ctx, queue.Upkeep, bytes, func() error { n.probeOnce(ctx, bytes > 0); return nil })
+	}
+}
+
+// probeOnce looks at the witness too. A write to a newer volume goes there first, and if that fails the store never hears of it.
+func (n *node) probeOnce(ctx context.Context, read bool) {
+	err := n.witness.Retry(ctx)
+	n.store.Probe(read || err != nil)
+	if n.store.Unreadable() != nil || ctx.Err() != nil {
+		err = nil // such a disk is absent rather than broken, and has until dead_after to come back
+	}
+	n.mu.Lock()
+	first := err != nil && n.unwitnessed == nil
+	n.unwitnessed = err
+	n.mu.Unlock()
+	if first {
+		n.Log.Error("cannot write to the disk; still serving reads", "err", err)
 	}
 }
 
@@ -57,7 +73,20 @@ func (n *node) watchProcessors(ctx context.Context) {
 }
 
 // health is nil if the disk works.
-func (n *node) health() error { return cmp.Or(n.absence(), n.store.Usage().Failed) }
+func (n *node) health() error { return cmp.Or(n.absence(), n.usage().Failed) }
+
+// usage is the store's, with what the last probe learned of the witness.
+func (n *node) usage() store.Usage {
+	u := n.inventory().Usage()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if store.NoRoom(n.unwitnessed) {
+		u.Full = true
+	} else {
+		u.Failed = cmp.Or(u.Failed, n.unwitnessed)
+	}
+	return u
+}
 
 // absence is why the node's fragments cannot be counted on, or nil.
 func (n *node) absence() error {

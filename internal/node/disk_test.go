@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -11,7 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/node/store"
+	"github.com/regrow-archive/regrow/internal/node/witness"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -67,4 +71,104 @@ func TestADiskThatTakesNoWritesIsReportedAsBroken(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The witness lies on the store's disk, and the first write to a newer volume goes to it first. If the disk has become
+// read-only, that write and every later one fail there. The healer must still be told, or it keeps the node in new volumes.
+func TestADiskThatRefusesTheWitnessIsReportedAsBroken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var readOnly atomic.Bool
+		fault := errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if readOnly.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
+				return syscall.EROFS
+			}
+			return nil
+		})
+		l := onDisk(t, fault)
+		l.witness = witness.Open(errorfs.Wrap(vfs.NewMem(), fault), "")
+		go l.probe(t.Context())
+		q := l.writeRequest(l.fragments[0])
+		if _, err := l.write(t.Context(), q); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+
+		readOnly.Store(true)
+		var refusal error
+		for range 60 {
+			q.Slot.Volume++
+			if _, refusal = l.write(t.Context(), q); refusal == nil {
+				t.Fatal("a read-only disk took a write")
+			}
+			time.Sleep(time.Second)
+		}
+		if state, err := l.poll(t.Context(), new(protocol.NodePoll)); err != nil || state.Broken == "" || l.health() == nil {
+			t.Errorf("after a minute in which every write gave %q, Broken is %q and the health is %v: %v", refusal, state.Broken, l.health(), err)
+		}
+	})
+}
+
+// Something else fills the real disk for a moment. Gateways send no write to a node that says it is full, so it must
+// stop saying so by itself once there is room again, however much it holds.
+func TestANodeIsNotFullForEverAfterItsDiskWasOnce(t *testing.T) {
+	for _, percent := range []int{40, 60} {
+		t.Run(fmt.Sprint(percent, " percent used"), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var noRoom atomic.Bool
+				l := onDisk(t, func(op errorfs.Op) error {
+					if noRoom.Load() && op.Kind == errorfs.OpCreate && !strings.Contains(op.Path, "index") {
+						return syscall.ENOSPC
+					}
+					return nil
+				})
+				for i := 0; l.store.Usage().Used < l.store.Usage().Capacity/100*int64(percent); i++ {
+					f := store.Fragment{Slot: volume.Slot{Volume: 9}, Stripe: stripe.ID{2, byte(i)}, PartSize: 1 << 20, Data: make([]byte, 1<<20)}
+					if err := l.store.Write(1, f); err != nil {
+						t.Fatal(err)
+					}
+				}
+
+				noRoom.Store(true)
+				if outcome, err := l.write(t.Context(), l.writeRequest(l.fragments[0])); err != nil || *outcome != protocol.Full {
+					t.Fatalf("a write to a full disk gave %v and %v", outcome, err)
+				}
+				noRoom.Store(false)
+
+				var state *protocol.NodeState
+				for range 600 {
+					time.Sleep(time.Second)
+					state, _ = l.poll(t.Context(), new(protocol.NodePoll))
+				}
+				if state.Full {
+					t.Errorf("after ten minutes the node is still full, with %d bytes used and room for %d", state.Used, state.Room)
+				}
+			})
+		})
+	}
+}
+
+// The store's own files may take writes meanwhile, so its probe must not end the report. Only the witness's does.
+func TestARefusedWitnessIsReportedUntilItCanBeWritten(t *testing.T) {
+	for errno, full := range map[error]bool{syscall.EACCES: false, syscall.ENOSPC: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var refusing atomic.Bool
+			l := onDisk(t, func(op errorfs.Op) error {
+				if refusing.Load() && strings.Contains(op.Path, "witness") {
+					return errno
+				}
+				return nil
+			})
+			l.witness = witness.Open(l.store.Files(), "/disk")
+			go l.probe(t.Context())
+			refusing.Store(true)
+			_, _ = l.write(t.Context(), l.writeRequest(l.fragments[0]))
+			for _, amiss := range []bool{true, false} {
+				refusing.Store(amiss)
+				time.Sleep(10 * time.Second)
+				if state, _ := l.poll(t.Context(), new(protocol.NodePoll)); (state.Broken != "") != (amiss && !full) || state.Full != (amiss && full) {
+					t.Errorf("%v is still given: %t, and the node says %+v", errno, amiss, state)
+				}
+			}
+		})
+	}
 }

@@ -75,20 +75,21 @@ type node struct {
 	totals    report.Counter
 	scrubbed  atomic.Int64 // bytes
 	swept     atomic.Int64
-	refusedAt atomic.Int64 // one more than the bytes in use when a write was last refused for room
+	refusedAt atomic.Int64 // the room that there was when a write was last refused for lack of it
 	strays    chan protocol.Stray
 	vouched   vouched
 
-	mu         sync.Mutex
-	damage     protocol.Damage
-	finds      uint64
-	processors float32
+	mu          sync.Mutex
+	damage      protocol.Damage
+	finds       uint64
+	processors  float32
+	unwitnessed error // why the witness cannot be written, on a disk that can be read
 }
 
 func newNode(c Config, s *store.Store, disk *queue.Queue, boot protocol.Boot) *node {
 	shares := c.Cluster().NodeShares()
 	n := &node{
-		Config: c, boot: boot, store: s, disk: disk, witness: witness.Open(c.FS, c.Dir),
+		Config: c, boot: boot, store: s, disk: disk, witness: witness.Open(s.Files(), c.Dir),
 		client:  wire.NewClient(c.Cluster, c.Self.Site, c.Identity),
 		helping: [2]*buffer.Budget{buffer.NewBudget(clientMemory), buffer.NewBudget(int(shares.Help))},
 		working: buffer.NewBudget(int(shares.Work)),
@@ -184,7 +185,8 @@ func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.O
 	case errors.Is(err, store.ErrSealed):
 		return new(protocol.Sealed), nil
 	case errors.Is(err, store.ErrFull):
-		n.refusedAt.Store(n.store.Usage().Used + 1)
+		// If the store says that it has much more room, the lack was the real disk's, and the store watches that itself.
+		n.refusedAt.Store(min(n.store.Usage().WriteRoom, 2*int64(len(f.Data))))
 		return new(protocol.Full), nil
 	default:
 		return nil, err
@@ -252,15 +254,14 @@ func (n *node) poll(ctx context.Context, q *protocol.NodePoll) (*protocol.NodeSt
 		default: // the healer will ask again
 		}
 	}
-	usage := n.inventory().Usage()
+	usage := n.usage()
 	refusedAt := n.refusedAt.Load()
 	state := &protocol.NodeState{
 		Used: usage.Used, Room: usage.Room,
-		// A node that is nearly full is full, so that writers stop trying it. A real disk that is
-		// full may get room without our using less, so that refusal is reported only once.
-		Full: usage.Full || refusedAt > 0 && usage.Used+1 >= refusedAt,
+		// A node that is nearly full is full, so that writers stop trying it until it has more room.
+		Full: usage.Full || refusedAt > 0 && n.store.Usage().WriteRoom <= refusedAt,
 	}
-	if usage.Used < usage.Capacity/2 {
+	if usage.Used < usage.Capacity/2 { // the write was too large for this node, and smaller ones fit
 		n.refusedAt.CompareAndSwap(refusedAt, 0)
 	}
 	if usage.Failed != nil {

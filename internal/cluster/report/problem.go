@@ -48,6 +48,21 @@ func (s *Status) Add(problems ...Problem) {
 	}
 }
 
+// BrokenDisk is the problem of a node that answers, but cannot write to its disk or is refused some of its files.
+// It is an error until its slots have been moved, since writes to their volumes fail.
+func BrokenDisk(node string, slots int) Problem {
+	p := Problem{
+		Kind: "broken-disk", Severity: Warning, Subject: node,
+		Text:   fmt.Sprintf("The disk of %s takes no writes, or refuses some of its files. It holds no slots.", node),
+		Action: "The node's log has the error. Mend the mount or the files' owner, or replace the disk.",
+	}
+	if slots > 0 {
+		p.Severity = Error
+		p.Text = fmt.Sprintf("The disk of %s takes no writes, or refuses some of its files. Its slots are to move to other nodes: %d.", node, slots)
+	}
+	return p
+}
+
 // Overload gives the site's problem, if it refuses more than one request in a hundred.
 func (s *Site) Overload() []Problem {
 	if s.Refusing <= 0.01 {

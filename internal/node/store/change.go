@@ -57,7 +57,7 @@ func (c *change) find(k key) (p place, found bool) {
 func (c *change) put(k key, p place) {
 	old, found := c.find(k)
 	if found && old.serial >= p.serial {
-		c.skip(p)
+		c.skip(k, p)
 		return
 	}
 	if found {
@@ -77,7 +77,7 @@ func (c *change) add(k key, p place) {
 // move indexes the next record of a segment, a copy of the one at from, unless that has gone meanwhile.
 func (c *change) move(k key, from, to place) {
 	if now, _ := c.find(k); now != from {
-		c.skip(to)
+		c.skip(k, to)
 		return
 	}
 	c.discard(k, from)
@@ -85,8 +85,8 @@ func (c *change) move(k key, from, to place) {
 }
 
 // skip makes the next record of a segment garbage.
-func (c *change) skip(p place) {
-	c.toErase(p)
+func (c *change) skip(k key, p place) {
+	c.toErase(k, p)
 	c.passed(p.segment, p.end())
 	c.step()
 }
@@ -129,9 +129,8 @@ func (c *change) collected(next uint64) {
 }
 
 func (c *change) discard(k key, p place) {
-	c.toErase(p)
+	c.toErase(k, p)
 	c.count(k, p, -1)
-	c.x.unsaved = append(c.x.unsaved, removal{k, p})
 }
 
 // redo makes the removals that an earlier index may not have saved, of which those before garbage number
@@ -146,7 +145,8 @@ func (c *change) redo(removals []removal, erased uint64) {
 	c.progress.nextGarbage = max(c.progress.nextGarbage, erased)
 }
 
-func (c *change) toErase(p place) {
+func (c *change) toErase(k key, p place) {
+	c.x.unsaved = append(c.x.unsaved, removal{k, p})
 	c.garbage = append(c.garbage, encodeValue(uint64(p.segment), uint64(p.offset), uint64(p.size()))...)
 }
 

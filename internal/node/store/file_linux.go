@@ -54,3 +54,10 @@ func uncache(file vfs.File) {
 		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 	}
 }
+
+func idOf(info fs.FileInfo) fileID {
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		return fileID{stat.Dev, stat.Ino}
+	}
+	return fileID{}
+}

@@ -25,6 +25,7 @@ const (
 	scrubPrefix  = "scrubbed-"
 	probePrefix  = "probe-"
 	indexFolder  = "index"
+	lockFile     = "LOCK"
 	pageSize     = 4096
 	anyWrite     = vfs.WriteCategoryUnspecified
 )
@@ -70,23 +71,27 @@ func (f folder) remove(name string) error {
 }
 
 // claim locks the folder, and checks or records its owner.
-func (f folder) claim(cluster, node string) (io.Closer, error) {
+func (f folder) claim(cluster, node string) (*homeFS, io.Closer, error) {
 	if err := f.fs.MkdirAll(f.dir, 0o700); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	lock, err := f.fs.Lock(f.path("LOCK"))
+	lock, err := f.fs.Lock(f.path(lockFile))
 	if err != nil {
-		return nil, fmt.Errorf("cannot lock the folder; is another node using it? %w", err)
+		return nil, nil, fmt.Errorf("cannot lock the folder; is another node using it? %w", err)
 	}
 	owner := ownerPrefix + folderFormat + "," + url.QueryEscape(cluster) + "," + url.QueryEscape(node)
-	if err := f.own(owner); err != nil {
-		return nil, errors.Join(err, lock.Close())
+	locked, err := f.fs.Stat(f.path(lockFile))
+	if err == nil {
+		err = f.own(owner)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
 	}
 	probes, _ := f.names(probePrefix) // left by a crash; at worst they stay
 	for _, name := range probes {
 		_ = f.remove(name)
 	}
-	return lock, nil
+	return &homeFS{FS: f.fs, owner: f.path(owner), lock: f.path(lockFile), locked: idOf(locked)}, lock, nil
 }
 
 func (f folder) own(want string) error {
@@ -140,51 +145,81 @@ func (f folder) setErased(from, to uint64) error {
 	return errors.Join(err, f.sync())
 }
 
-// probe finds out whether the disk works at all.
+// probe finds out whether the disk takes a write, and gives it back.
 func (f folder) probe() error {
 	name := fmt.Sprint(probePrefix, rand.Uint64())
 	file, err := f.fs.Create(f.path(name), anyWrite)
 	if err != nil {
 		return err
 	}
-	page := make([]byte, pageSize)
-	_, writeErr := file.WriteAt(page, 0)
+	_, writeErr := file.WriteAt(make([]byte, pageSize), 0)
 	syncErr := file.SyncData()
-	readErr := errors.Join(file.Close(), f.try(name, func(r vfs.File) error { return readFull(r, page, 0) }))
-	return errors.Join(writeErr, syncErr, readErr, f.remove(name))
+	return errors.Join(writeErr, syncErr, file.Close(), f.readPage(name), f.remove(name))
 }
 
-// sound is nil if the disk gives a page of either seal file, past the page cache. So it is for one that is full
-// or read-only. If both pages are bad, a disk that still takes a write has only lost those.
-func (f folder) sound() (err error) {
+// readPage goes past the page cache, which says nothing of the disk.
+func (f folder) readPage(name string) error {
+	return f.try(name, func(file vfs.File) error {
+		uncache(file)
+		return readFull(file, make([]byte, pageSize), 0)
+	})
+}
+
+// readSeals is nil if the disk gives a page of either seal file. So it is for one that is full or read-only.
+func (f folder) readSeals() (err error) {
 	for _, name := range sealFiles {
-		err = f.try(name, func(file vfs.File) error {
-			uncache(file)
-			return readFull(file, make([]byte, pageSize), 0)
-		})
-		if err == nil || passing(err) {
-			return nil
+		if err = f.readPage(name); err == nil || passing(err) {
+			break
 		}
 	}
-	if f.probe() == nil {
+	return err
+}
+
+// sound is nil unless the disk cannot be read at all. If both seals' pages are bad, a disk that still takes a write has only lost those.
+func (f folder) sound() error {
+	err := f.readSeals()
+	if err == nil || passing(err) && !errors.Is(err, errAway) || f.probe() == nil {
 		return nil
 	}
 	return err
 }
 
-// read runs fn on a file. It returns ErrCorrupt if the file is missing, short, or unreadable on a
-// disk that otherwise works: a loose cable must not be taken for the loss of everything behind it.
-func (f folder) read(name string, fn func(vfs.File) error) error {
-	err := f.try(name, fn)
-	lost := errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)
-	if unreadable(err) && f.probe() == nil {
-		err = f.try(name, fn)
+// works says whether the disk takes a write and gives it back or, if it has no room for one, gives a page that it has.
+func (f folder) works() bool {
+	err := f.probe()
+	if NoRoom(err) {
+		err = f.readSeals()
+	}
+	return err == nil
+}
+
+// judge makes a call on one file, and alone decides between rot and a failed disk. It returns ErrCorrupt if the file is missing
+// or short, or if the call fails again on a disk that has just been seen to work: a loose cable must not be taken for the loss
+// of everything behind it.
+func (f folder) judge(call func() error) error {
+	err := call()
+	lost := false
+	if unreadable(err) && f.works() {
+		err = call()
 		lost = unreadable(err)
 	}
-	if lost {
+	if lost || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
+}
+
+// read runs fn on a file, and judges its error.
+func (f folder) read(name string, fn func(vfs.File) error) error {
+	return f.judge(func() error { return f.try(name, fn) })
+}
+
+// despiteRot is for giving space back. A bad sector or inode must not hold up all other garbage.
+func (f folder) despiteRot(call func() error) error {
+	if err := f.judge(call); !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	return nil
 }
 
 func (f folder) try(name string, fn func(vfs.File) error) error {
@@ -203,14 +238,14 @@ func readFull(file vfs.File, p []byte, offset int64) error {
 	return nil
 }
 
-// unreadable says whether err is what a bad sector gives, or a checksum of the file system's own.
+// unreadable says whether err is what a bad sector gives, a checksum of the file system's own, or a damaged inode.
 func unreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN)
 }
 
 // passing says whether err is the machine's lack of something, or its refusal, and so no fault of the file.
 func passing(err error) bool {
 	return slices.ContainsFunc([]error{
-		syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS, errDetached,
+		syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS, errDetached, errAway,
 	}, func(target error) bool { return errors.Is(err, target) })
 }

@@ -52,6 +52,7 @@ type index struct {
 	fault  atomic.Pointer[indexError]
 }
 
+// A removal is a record that has become garbage: it was deleted, replaced or copied, or was itself a copy that came too late.
 type removal struct {
 	key   key
 	place place

@@ -78,13 +78,18 @@ func (l *log) survey() (map[segmentID]int64, error) {
 		return nil, err
 	}
 	lengths, segments, total := map[segmentID]int64{}, map[segmentID]segment{}, int64(0)
+	var newest segmentID
 	for _, name := range names {
 		id, slot, ok := parseSegment(name)
 		if !ok {
 			continue
 		}
-		info, err := l.folder.fs.Stat(l.folder.path(name))
-		if err != nil {
+		newest = max(newest, id)
+		var info fs.FileInfo
+		err := l.folder.judge(func() (err error) { info, err = l.folder.fs.Stat(l.folder.path(name)); return err })
+		if errors.Is(err, ErrCorrupt) {
+			continue // a bad inode costs its own fragments, and not the disk
+		} else if err != nil {
 			return nil, err
 		}
 		if reservesAhead(info) { // it was a tail when its process died
@@ -97,10 +102,7 @@ func (l *log) survey() (map[segmentID]int64, error) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.segments, l.total = segments, total
-	for id := range segments {
-		l.newest = max(l.newest, id)
-	}
+	l.segments, l.total, l.newest = segments, total, max(l.newest, newest)
 	return lengths, nil
 }
 
@@ -222,8 +224,8 @@ type extent struct {
 // there on may be appended to.
 func (l *log) erase(slot volume.Slot, e extent, settled int64) error {
 	path := l.folder.path(e.segment.name(slot))
-	if _, err := l.folder.fs.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if _, err := l.folder.fs.Stat(path); err != nil { // or opening would make it anew
+		return err
 	}
 	file, err := l.folder.fs.OpenReadWrite(path, anyWrite, vfs.RandomReadsOption)
 	if err != nil {
@@ -243,9 +245,6 @@ func (l *log) erase(slot volume.Slot, e extent, settled int64) error {
 		to = roundUp(to)
 	}
 	punched, err := zero(file, from, to-from)
-	if unreadable(err) && l.folder.probe() == nil {
-		return nil // a bad sector must not hold up all other garbage; compaction frees the space
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if t := l.tailOf(e.segment); t != nil && punched {
@@ -260,7 +259,7 @@ func roundUp(n int64) int64   { return roundDown(n + pageSize - 1) }
 // remove takes away finished segments.
 func (l *log) remove(segments map[segmentID]segment) error {
 	for id, s := range segments {
-		if err := l.folder.remove(id.name(s.slot)); err != nil {
+		if err := l.folder.despiteRot(func() error { return l.folder.remove(id.name(s.slot)) }); err != nil {
 			return err
 		}
 		l.mu.Lock()

@@ -268,14 +268,12 @@ func (s *Store) readSlices(turn *queue.Turn, all []*slice) error {
 			if start := time.Now(); turn != nil {
 				defer func() { s.queue.NoteRead(len(sl.bytes), time.Since(start)) }()
 			}
-			return s.folder.read(sl.segment.name(sl.pieces[0].target.key.slot()), func(f vfs.File) error {
-				return readFull(f, sl.bytes, sl.offset)
-			})
+			name := sl.segment.name(sl.pieces[0].target.key.slot())
+			err := s.folder.read(name, func(f vfs.File) error { return readFull(f, sl.bytes, sl.offset) })
+			s.noteRead(withheld{name, sl.offset}, err)
+			return err
 		})
 		if err != nil && !errors.Is(err, ErrCorrupt) {
-			if unreadable(err) { // and the disk has just failed a write too
-				s.fail(err)
-			}
 			buffer.Put(sl.bytes)
 			return err
 		}

@@ -80,7 +80,11 @@ func (s *Store) tidy() (more bool, err error) {
 
 // resume takes writes again if the disk does.
 func (s *Store) resume(x *index) error {
-	if err := s.folder.probe(); err != nil {
+	err := s.folder.probe()
+	if err == nil {
+		err = s.readWithheld()
+	}
+	if err != nil {
 		s.fail(err)
 		return err
 	}
@@ -133,8 +137,8 @@ func (s *Store) collect(x *index) (bool, error) {
 		if _, removed := empty[e.segment]; removed || !exists {
 			continue
 		}
-		err := turn.Slice(0, func() error { return s.log.erase(segment.slot, e, cmp.Or(settled[e.segment], math.MaxInt64)) })
-		if err != nil {
+		erase := func() error { return s.log.erase(segment.slot, e, cmp.Or(settled[e.segment], math.MaxInt64)) }
+		if err := turn.Slice(0, func() error { return s.folder.despiteRot(erase) }); err != nil {
 			return false, err
 		}
 	}

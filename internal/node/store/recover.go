@@ -144,6 +144,7 @@ func (s *Store) catchUp(fresh bool) error {
 	}
 	old := s.index.Load()
 	err = x.edit(func(c *change) error {
+		dead := map[position]bool{}
 		switch {
 		case fresh:
 			c.progress.firstGarbage, c.progress.nextGarbage = s.erased, s.erased
@@ -151,11 +152,14 @@ func (s *Store) catchUp(fresh bool) error {
 			return indexError{errStale}
 		default:
 			c.redo(old.unsaved, s.erased)
+			for _, r := range old.unsaved {
+				dead[r.place.position] = true
+			}
 		}
 		if err := s.dropCutOff(c, lengths); err != nil {
 			return err
 		}
-		return s.replay(c, lengths)
+		return s.replay(c, lengths, dead)
 	})
 	if err == nil && x.saved < s.erased { // or a crash would find it stale
 		err = x.use(x.flush)
@@ -202,8 +206,9 @@ func (s *Store) dropLost(c *change, slot volume.Slot, lost func(place) bool) err
 	})
 }
 
-// replay indexes each segment from where the index ends.
-func (s *Store) replay(c *change, lengths map[segmentID]int64) error {
+// replay indexes each segment from where the index ends. The dead records are those that the last index had made garbage.
+// To index one and remove it afterwards would not do: meanwhile it would have displaced a compaction's copy of it.
+func (s *Store) replay(c *change, lengths map[segmentID]int64, dead map[position]bool) error {
 	segments := s.log.list()
 	for _, id := range slices.Sorted(maps.Keys(lengths)) {
 		slot := segments[id].slot
@@ -218,7 +223,9 @@ func (s *Store) replay(c *change, lengths map[segmentID]int64) error {
 		}
 		r, p, err := scan.next()
 		for ; err == nil && c.err == nil; r, p, err = scan.next() {
-			if r.key().slot() == slot {
+			if dead[p.position] {
+				c.skip(r.key(), p)
+			} else if r.key().slot() == slot {
 				c.put(r.key(), p)
 			}
 		}

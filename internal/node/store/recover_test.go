@@ -185,3 +185,56 @@ func TestTheIndexOpensAlthoughItsLaterListingsFail(t *testing.T) {
 	})
 	wantStored(t, open(t, memDir, options(disk, 8<<20)), f)
 }
+
+// The index has saved neither the write nor the deletion when it meets an error that passes.
+func TestAFragmentStaysDeletedWhenTheIndexIsReopenedBeforeItsWriteWasSaved(t *testing.T) {
+	disk := newFaultyDisk()
+	s := open(t, memDir, options(disk, 1<<30))
+	var failed atomic.Int64
+	disk.set(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") && failed.Add(1) == 1 {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	gone, kept := fragment(1, 1, 1, 2000), fragment(1, 2, 1, 2000)
+	s.upkeep.Lock() // so that the janitor erases nothing meanwhile
+	must(t, s.Write(0, gone, kept))
+	must(t, s.Delete(gone.Slot, gone.Stripe))
+	x := s.index.Load()
+	err := x.use(x.flush)
+	s.upkeep.Unlock()
+	must(t, err)
+	eventually(t, "the index is reopened", func() bool { return settle(s) == nil && s.index.Load() != x && s.writable() == nil })
+	wantStored(t, s, kept)
+	_, err = s.Length(gone.Slot, gone.Stripe)
+	wantErr(t, err, ErrNotFound)
+}
+
+// A compaction has copied a fragment, and the index has saved neither it nor the copy. Its first reopening saves
+// what it has replayed, and then fails.
+func TestAReopeningThatFailsCostsNoCompactedFragment(t *testing.T) {
+	disk := newFaultyDisk()
+	s, f := open(t, memDir, options(disk, 1<<30)), fragment(1, 1, 1, 2000)
+	func() {
+		s.upkeep.Lock() // so that the janitor erases nothing meanwhile
+		defer s.upkeep.Unlock()
+		must(t, s.Write(0, f))
+		x := s.index.Load()
+		p, _ := whereIs(t, s, f)
+		s.compacting.segment = p.segment
+		_, err := s.compact(x)
+		must(t, err)
+		if now, _ := whereIs(t, s, f); now == p {
+			t.Fatal("the fragment was not copied")
+		}
+
+		must(t, s.replace(x))
+		first := s.index.Swap(x) // a reopening that fails leaves the old index in place
+		must(t, first.use(first.flush))
+		first.close()
+		must(t, s.replace(x))
+	}()
+	must(t, settle(s))
+	wantStored(t, s, f)
+}

@@ -98,8 +98,9 @@ func (s *scanner) view(n int) (record, error) {
 
 // fill reads p, and closes in on pages that cannot be read, so that they cost only their own records.
 func (s *scanner) fill(p []byte, offset int64) error {
-	read := 0
+	read, opened := 0, false
 	err := s.folder.read(s.name, func(f vfs.File) (err error) {
+		opened = true
 		if read, err = f.ReadAt(p, offset); read == len(p) {
 			return nil
 		}
@@ -108,7 +109,7 @@ func (s *scanner) fill(p []byte, offset int64) error {
 	if !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	if len(p) <= pageSize {
+	if len(p) <= pageSize || !opened {
 		s.junk = true
 		clear(p[read:]) // a file that was cut short may hold whole records up to the cut
 		return nil

@@ -1,9 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 )
@@ -37,7 +40,8 @@ type Usage struct {
 	Used, Capacity int64
 	Full           bool  // Write would be refused, perhaps because the real disk is full
 	Room           int64 // what Install could still take; nothing, while the last that it refused would not fit
-	Failed         error // why the disk cannot be written, other than for lack of room
+	WriteRoom      int64 // what Write could still take
+	Failed         error // why the disk cannot be written, other than for lack of room, or why it withholds a file
 }
 
 // Usage does not touch the disk.
@@ -46,7 +50,8 @@ func (s *Store) Usage() Usage {
 	u := Usage{Used: sp.used, Capacity: s.capacity, Full: true}
 	switch err := s.writable(); {
 	case err == nil:
-		u.Full = sp.room(clientLimit) <= min(roomForWrites*s.refused.Load(), usualWrite)
+		u.WriteRoom = sp.room(clientLimit)
+		u.Full = u.WriteRoom <= min(roomForWrites*s.refused.Load(), usualWrite)
 		if room := sp.room(repairLimit); room >= s.refusedRun.Load() {
 			u.Room = room
 		}
@@ -78,7 +83,7 @@ func (s *Store) measureFree() {
 
 // promise counts size bytes as used until release, or says why they do not fit. It needs the turn.
 func (s *Store) promise(size int64, l limit) (release func(), err error) {
-	if err := s.writable(); err != nil {
+	if err := cmp.Or(s.writable(), s.Unreadable()); err != nil {
 		return nil, err
 	}
 	sp := s.space()
@@ -131,9 +136,50 @@ func (s *Store) writable() error {
 	return writeError(err)
 }
 
+// NoRoom says whether err is the real disk's lack of room.
+func NoRoom(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
 func writeError(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if NoRoom(err) {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err
+}
+
+// withheld is a place in a file that the disk refuses to read, for a reason that is not rot, such as the file's owner.
+type withheld struct {
+	name   string
+	offset int64
+}
+
+// noteRead is given the error of a read that judge has not put down to the file. Its fragments may be sound, so they
+// stay. But they are of no use, so the store counts as failed until they can be read, or have been moved away.
+func (s *Store) noteRead(w withheld, err error) {
+	if err == nil || errors.Is(err, ErrCorrupt) || passing(err) {
+		return
+	}
+	s.mu.Lock()
+	s.withheld = w
+	s.mu.Unlock()
+	s.fail(err)
+}
+
+// readWithheld is nil once nothing is withheld.
+func (s *Store) readWithheld() error {
+	s.mu.Lock()
+	w := s.withheld
+	s.mu.Unlock()
+	if w.name == "" {
+		return nil
+	}
+	err := s.folder.read(w.name, func(f vfs.File) error { return readFull(f, make([]byte, 1), w.offset) })
+	if err != nil && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.withheld == w {
+		s.withheld = withheld{}
+	}
+	return nil
 }

@@ -24,13 +24,15 @@
 //  2. The index is a cache of the log. What reaches the disk is always a prefix of its changes, with
 //     how much of each segment this prefix covers. Opening replays the segments from there. An index
 //     that is corrupt, or older than erased-<n>, is rebuilt by replaying all of them. After any other
-//     error it is only reopened, and the removals that it had not saved are made again, unless it had not saved the write either.
+//     error it is only reopened, and the removals that it had not saved are made again.
 //  3. A deletion changes the index alone, so it cannot be replayed against a later copy, and a crash
 //     may undo it. The bytes are erased only after it is durable, so a fragment that comes back is whole.
 //  4. A segment is appended to by one writer in one run of one process, and never after a failed write or sync.
 //  5. Changes to the index and the seals take turns. A client's write is checked against the seals and
 //     indexed within one turn, so a seal comes wholly before it or wholly after it.
 //  6. No byte is returned unless its block's checksum, which is bound to its fragment and place, holds.
+//  7. A fragment is given up only if its own file is at fault, in the folder that was opened (home.go) and on a disk that is seen
+//     to work (folder.judge). If it cannot be read for another reason, it is kept, and the store reports the failure.
 package store
 
 import (
@@ -118,6 +120,7 @@ func (l lock) lockWithin(ctx context.Context) error {
 // Store is safe for concurrent use. Its locks are taken in the order in which they are declared.
 type Store struct {
 	folder   folder
+	home     *homeFS
 	claim    io.Closer
 	capacity int64
 	patience time.Duration
@@ -147,6 +150,7 @@ type Store struct {
 	requests               []*request // waiting for a turn; each has a blocked caller
 	failure                error      // the last failed write, until the disk works again
 	unreadable             error      // as of the last Probe
+	withheld               withheld   // the last read that failed for no fault of the file, until it works
 	damaged                map[volume.ID]struct{}
 	mending                *mending
 	bookmark               key
@@ -179,9 +183,10 @@ func Open(dir string, o Options) (*Store, error) {
 	}
 	s.life, s.end = context.WithCancel(context.Background())
 	var err error
-	if s.claim, err = s.folder.claim(o.Cluster, o.Node); err != nil {
+	if s.home, s.claim, err = s.folder.claim(o.Cluster, o.Node); err != nil {
 		return nil, fmt.Errorf("open store %s: %w", dir, err)
 	}
+	s.folder.fs = s.home
 	if err := s.load(); err != nil && !errors.Is(err, ErrRecovering) {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", dir, err), s.claim.Close())
 	}
@@ -239,6 +244,9 @@ func (s *Store) Close() error {
 
 func (s *Store) closed() bool { return s.life.Err() != nil }
 
+// Files is for the other files in the folder. It refuses calls while the folder is not there.
+func (s *Store) Files() vfs.FS { return s.home }
+
 // Bookmark gives the fragment that SetBookmark last named, in this run or an earlier one.
 func (s *Store) Bookmark() (volume.Slot, stripe.ID) {
 	s.mu.Lock()
@@ -266,10 +274,13 @@ func (s *Store) SetBookmark(slot volume.Slot, id stripe.ID) error {
 // Probe looks at the free space again. If read is set, or anything is amiss, it also reads from the disk itself.
 func (s *Store) Probe(read bool) {
 	s.measureFree()
-	if !read && s.writable() == nil && s.Unreadable() == nil {
+	was, err := s.Unreadable(), s.home.there()
+	if !read && err == nil && was == nil && s.writable() == nil {
 		return
 	}
-	was, err := s.Unreadable(), s.folder.sound()
+	if !errors.Is(err, errAway) {
+		err = s.folder.sound()
+	}
 	switch {
 	case err != nil && was == nil:
 		s.logger.Error("the disk has failed", "err", err)

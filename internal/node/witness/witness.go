@@ -54,6 +54,7 @@ type Witness struct {
 	fs     vfs.FS
 	dir    string
 	saved  atomic.Pointer[record]
+	failed atomic.Bool // the last write
 	turn   chan struct{}
 	synced [len(files)]bool // its name is durable
 }
@@ -139,6 +140,14 @@ func (w *Witness) SealAll(ctx context.Context, e volume.Epoch) error {
 	})
 }
 
+// Retry writes what is known once more if the last write failed. So it gives an error for as long as the cause lasts.
+func (w *Witness) Retry(ctx context.Context) error {
+	if !w.failed.Load() {
+		return nil
+	}
+	return w.change(ctx, func(*record) bool { return true })
+}
+
 func (w *Witness) change(ctx context.Context, edit func(*record) bool) error {
 	select {
 	case w.turn <- struct{}{}:
@@ -156,7 +165,9 @@ func (w *Witness) change(ctx context.Context, edit func(*record) bool) error {
 	end := headerLen + copy(page[headerLen:], body)
 	binary.BigEndian.PutUint32(page[4:], uint32(end-headerLen))
 	binary.BigEndian.PutUint32(page, crc32.Checksum(page[4:end], castagnoli))
-	if err := w.write(int(next.Saves%uint64(len(files))), page); err != nil {
+	err := w.write(int(next.Saves%uint64(len(files))), page)
+	w.failed.Store(err != nil)
+	if err != nil {
 		return err
 	}
 	w.saved.Store(&next)
