@@ -8,3 +8,4 @@
   for `restore` and `reform`, it asks every healer and node, and then those of the edition that it got. Editions are signed, so no process can make one up. If nobody answers, it refuses.
 - **Test:** `TestARestoreFromAnOldPKIFolderLosesNothing` in test/old_folder_test.go, also with the map erased and no healer running.
 - **Cost:** a new call to nodes, `latest`. Those commands read the map once more, and `restore`, `reform` and `log` wait up to 3 s for a process that hangs. While all nodes still run 0.1.0, a restore needs one running healer.
+- **Tried to break it:** a second engineer, who wrote none of it, tried a folder four editions behind with the map rolled back to that edition, no healer, and a node that offered a forged edition. Every object came back.

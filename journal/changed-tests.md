@@ -571,3 +571,4 @@ Both tests were new, and someone who wrote neither has read the changes.
 A node that holds nothing of such a volume may never have been given anything, or may have lost its disk, and the restore cannot tell which. So it asks for `--accept-loss`.
 **That is a limit of the system which we [accepted](out-of-trouble.md#re-forming), and did not mend.** Our first change only avoided the case, and someone who had not written it found that less strict.
 The test now runs twice, as they proposed. With a stripe in every volume, it must not be refused. With the old workload, it must succeed or else give just that refusal, and then succeed with the flag. Every acknowledged object must be there in both.
+The limit has [since been mended](bug-first-write-stops-a-restore.md), and neither run may be refused.

@@ -19,10 +19,13 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/rpc/census"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -115,7 +118,6 @@ func TestGroupsAreReformedAfterLosingASiteAndMore(t *testing.T) {
 }
 
 // The writes under way reach two sites, and so cannot be decoded. The site that stays silent might have completed them.
-// An empty slot may be a lost disk, so a volume's very first write is left to the operator.
 func TestWritesThatWereCutShortDoNotStopAReform(t *testing.T) {
 	t.Parallel()
 	t.Run("every volume holds a stripe", func(t *testing.T) { reformAfterCutWrites(t, true) })
@@ -127,28 +129,22 @@ func reformAfterCutWrites(t *testing.T, fillAll bool) {
 	site := siteOfTwo(c, "catalog1")
 	others := slices.DeleteFunc(slices.Clone(c.Sites), func(s string) bool { return s == site })
 	awaitWrites(t, c)
-	var unwritten []volume.ID
 	c.Eventually("filled", func() error {
 		c.Fill(20e6, load.Sizes{Large: 500 << 10})
-		unwritten = c.Unwritten()
-		if fillAll && len(unwritten) > 0 {
+		if unwritten := c.Unwritten(); fillAll && len(unwritten) > 0 {
 			return fmt.Errorf("volumes %v hold nothing", unwritten)
 		}
 		return nil
 	})
 	writing := c.At(others[0]).Start(t.Context(), load.Mix{Seed: 99, WriteRate: 30, Prefix: "live", Sizes: load.Sizes{Large: 200 << 10}})
-	time.Sleep(time.Second)
 	stalled := slices.Concat(c.Nodes(site), c.Nodes(others[1]))
+	awaitStripeIn(t, c, others[0], time.Now())
 	c.Lab("pause", stalled...)
-	time.Sleep(time.Second)
+	awaitStripeIn(t, c, others[0], time.Now()) // which the paused nodes cannot have taken
 	c.Lab("kill", slices.Concat(labtest.Names(c.Processes("", site)), c.Nodes(others[1]), membersIn(c, "catalog1", others[2]))...)
 	c.Lab("start", c.Nodes(others[1])...)
 
 	out, err := c.Try("reform", "--all", "--json")
-	if len(unwritten) > 0 && strings.Contains(fmt.Sprint(err), "stripes cannot be decoded without") {
-		c.Note("it asks for --accept-loss")
-		out, err = c.Try("reform", "--all", "--json", "--accept-loss")
-	}
 	c.Must(err)
 	var r recovery.Report
 	c.Must(json.Unmarshal(out, &r))
@@ -159,6 +155,24 @@ func reformAfterCutWrites(t *testing.T, fillAll bool) {
 		c.Eventually("", func() error { return client.Put(t.Context(), load.Object{Key: "probe"}) })
 	}
 	c.Verify(c.At(others...))
+}
+
+// awaitStripeIn returns once a node of a site holds a stripe that was begun after some time.
+func awaitStripeIn(t *testing.T, c *labtest.Cluster, site string, after time.Time) {
+	from := stripe.NewBlob(0, after.Add(time.Millisecond)).Stripe(0)
+	c.Must(withMetadata(t, c, func(cluster recovery.Cluster) error {
+		own := cluster.File.Site(site)
+		c.Eventually("a new stripe", func() error {
+			for _, h := range census.Take(t.Context(), []*topology.Site{own}, cluster.Via).Holdings {
+				q := &protocol.ListRequest{Slot: h.Slot, After: from, Limit: 1}
+				if l, err := protocol.List.Call(t.Context(), cluster.Via(own.ID), wire.Control, h.Node, q); err == nil && len(l.Entries) > 0 {
+					return nil
+				}
+			}
+			return fmt.Errorf("site %s has none", site)
+		})
+		return nil
+	}))
 }
 
 func applyEdit(c *labtest.Cluster, edit func(string) string) {

@@ -74,6 +74,7 @@ func describeRestore(w io.Writer, r *recovery.Report, dryRun bool) {
 		{r.Uploads, "multipart uploads still open"},
 		{r.SetAside, "other versions, in the bucket " + recovery.AsideBucket},
 		{r.Gone, "objects that are on no node, as after a delete"},
+		{r.Damaged, "objects that cannot be read, and keep their records"},
 		{r.Partial, "partial stripes, which will be freed"},
 		{r.Malformed, "malformed entries, which were left out"},
 	} {
@@ -81,6 +82,9 @@ func describeRestore(w io.Writer, r *recovery.Report, dryRun bool) {
 	}
 	if r.Gone > 0 {
 		fmt.Fprintf(w, "Among those on no node: %s\n", strings.Join(r.GoneExamples, ", "))
+	}
+	if r.Damaged > 0 {
+		fmt.Fprintf(w, "Among those that cannot be read: %s\n", strings.Join(r.DamagedExamples, ", "))
 	}
 	if len(r.SilentNodes) > 0 {
 		fmt.Fprintf(w, "These nodes did not answer: %s\n", strings.Join(r.SilentNodes, ", "))

@@ -293,7 +293,7 @@ func (n *node) census(context.Context, *wire.Empty) (*protocol.Holdings, error) 
 	}
 	// Tokens of era 0 are made while a new cluster waits to be founded.
 	used := slices.ContainsFunc(slices.Collect(maps.Values(n.witness.Tokens())), func(t lineage.Token) bool { return t.Era != 0 })
-	return &protocol.Holdings{Stamp: n.Cluster().Stamp().Digest(), Slots: n.slots(), Used: used}, nil
+	return &protocol.Holdings{Stamp: n.Cluster().Stamp().Digest(), Slots: n.slots(), Used: used, Disk: n.boot.Disk()}, nil
 }
 
 // damaged has the healer told, until it has mended them, that slots have lost fragments.

@@ -50,7 +50,7 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 			h.Nonces = past.Nonces
 		}
 	}
-	h.Map = m.Saved()
+	h.Map, h.Disks = m.Saved(), disksOf(m)
 	if h.Buckets, err = c.Catalog.Buckets(ctx); err != nil {
 		return nil, err
 	}

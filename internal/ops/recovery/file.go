@@ -14,6 +14,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 )
@@ -33,7 +34,8 @@ type header struct {
 	Groups     int
 	Began      time.Time
 	Map        clustermap.Saved
-	Nonces     lineage.Nonces // read before the buckets and keys
+	Disks      map[topology.NodeID]uint32 // as of the Map: see disksOf. Not in a backup of 0.1.0
+	Nonces     lineage.Nonces             // read before the buckets and keys
 	Buckets    []catalog.Bucket
 	AccessKeys []*catalog.AccessKey
 	Sections   []int64 // where each group's begins, and where the last ends

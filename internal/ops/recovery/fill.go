@@ -92,14 +92,21 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 			p.report.Kept--
 		}
 	}
-	if saved != nil && !p.stock.has(saved.Extents()) {
+	if saved != nil && !p.stands(key, n, saved) {
 		if p.behind {
 			edit.Gone = append(edit.Gone, *saved)
 		}
 		saved = nil
-		if len(n.versions) == 0 {
-			p.report.noteGone(key)
+	}
+	if len(p.report.Doubts) == 0 {
+		for _, x := range n.remains {
+			if p.stock.presence(x) == present {
+				p.unfreed = append(p.unfreed, stripe.Ref{ID: x.Stripe, Volume: x.Volume})
+			}
 		}
+	}
+	if len(n.remains) > 0 && saved == nil && len(n.versions) == 0 && !n.gone {
+		p.report.noteGone(key)
 	}
 	keep, aside := n.resolve(saved, p.writeOnce[key.Bucket])
 	// What is displaced is stored first, so that a restore which fails in between has lost nothing.
@@ -128,6 +135,28 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 	return edit
 }
 
+// stands says whether the nodes leave a key's record standing, before any later version is looked at.
+func (p *pass) stands(key name, n *news, saved *catalog.Entry) bool {
+	extents := saved.Extents()
+	switch is := p.stock.presenceOf(extents); {
+	case is == present && !p.sound && !p.writeOnce[key.Bucket] && p.stock.onlyLeftovers(extents):
+		n.disowned = append(slices.DeleteFunc(n.disowned, func(e catalog.Entry) bool { return same(*saved, e) }), *saved)
+		return false
+	case is == present:
+		return true
+	case p.sound || is == halfFreed && len(n.versions) == 0:
+		p.report.noteDamaged(key)
+		return true
+	case is == freed:
+		n.remains = append(n.remains, extents...)
+	}
+	n.gone = len(n.versions) == 0
+	if n.gone {
+		p.report.noteGone(key)
+	}
+	return false
+}
+
 // ended gives those of a group's uploads that were completed in the history that was lost, and the parts which nothing
 // that stays lists any more.
 func ended(were, stay []catalog.Entry) (closed, parts []catalog.Entry) {
@@ -154,5 +183,12 @@ func (r *Report) noteGone(key name) {
 	r.Gone++
 	if len(r.GoneExamples) < maxExamples {
 		r.GoneExamples = append(r.GoneExamples, key.Bucket+"/"+key.Key)
+	}
+}
+
+func (r *Report) noteDamaged(key name) {
+	r.Damaged++
+	if len(r.DamagedExamples) < maxExamples {
+		r.DamagedExamples = append(r.DamagedExamples, key.Bucket+"/"+key.Key)
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/census"
-	"github.com/regrow-archive/regrow/internal/rpc/listing"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -26,29 +25,31 @@ const callLimit = 2 * time.Minute
 // stock is what the nodes have of one volume.
 type stock struct {
 	*volume.Volume
-	held      code.Set
+	mapped    bool               // it is as a sound map has it
+	held      code.Set           // the positions whose nodes hold anything of it
 	settled   code.Set           // the positions whose nodes, by the map, have been given every stripe
 	summaries []protocol.Summary // by position, at the census
+	rivals    []census.Holding   // copies of its slots on other nodes, from or to which they were being moved
 	contents
 }
 
 // contents are a volume's stripes of the group that is being restored.
 type contents struct {
-	stripes []listed // those that can be decoded, in id order
+	stripes  []listed             // those that can be decoded, in id order
+	borrowed map[stripe.ID]*stock // for those of them that need rivals, the volume with these in the holders' places
+	partial  []partial            // the others, in id order
 
-	partial   int // stripes that cannot be decoded: failed writes, or half freed
-	malformed int // stripes of another group, or of an impossible length
-
-	// The partial stripes that silent nodes might complete, in id order, and how many of those may have been acknowledged.
-	short    []stripe.ID
-	doubtful int
+	older     code.Set // the positions that have any of the stripes noted so far
+	witnessed bool     // a stripe that no node lists has been freed
+	doubtful  int      // partial stripes that may have been acknowledged, and be whole with disks that were not heard
+	malformed int      // stripes of another group, or of an impossible length
 }
 
 type listed struct {
 	stripe.Entry
 	claimed  bool // the backup names an owner
 	complete bool // and that is an object, not an open upload
-	// Most of the nodes that answer lack it. One whole copy decodes, and a failed write or a missed delete leaves some.
+	// More witnesses lack it than nodes have it. One whole copy decodes, and a failed write or a missed delete leaves some.
 	leftover bool
 	released bool // its log says that an owner had let go
 }
@@ -65,14 +66,6 @@ func (in inventory) find(id stripe.ID, v volume.ID) *listed {
 		return &s.stripes[i]
 	}
 	return nil
-}
-
-// awaits says whether an extent's stripe cannot be decoded, but might be with the silent nodes.
-func (in inventory) awaits(x stripe.Extent) (found bool) {
-	if s := in[x.Volume]; s != nil {
-		_, found = slices.BinarySearchFunc(s.short, x.Stripe, stripe.ID.Compare)
-	}
-	return found
 }
 
 func (in inventory) has(extents []stripe.Extent) bool {
@@ -102,51 +95,6 @@ func inParallel[T any](
 		})
 	}
 	return cmp.Or(all.Wait(), outer.Err())
-}
-
-// findVolumes takes a census, and lays out every volume that holds anything.
-func (r *restore) findVolumes(ctx context.Context) error {
-	nodes, was := census.Take(ctx, r.File.Sites, r.Via), r.header.Map.Volumes
-	if err := nodes.Fits(r.File); err != nil {
-		return err
-	}
-	r.header.Map.Stamp, r.nodes, r.stock, r.report.Malformed = r.File.Stamp(), &roster{census: nodes}, make(inventory), 0
-	holdings := make(map[volume.ID][]census.Holding)
-	var ids []volume.ID
-	for _, h := range nodes.Holdings {
-		if id := h.Slot.Volume; holdings[id] == nil {
-			ids, r.stock[id] = append(ids, id), &stock{}
-		}
-		holdings[h.Slot.Volume] = append(holdings[h.Slot.Volume], h)
-	}
-	// A node can have its neighbours store anything, but not another site's.
-	ids = slices.DeleteFunc(ids, func(id volume.ID) bool {
-		elsewhere := func(h census.Holding) bool { return h.Node.Site != holdings[id][0].Node.Site }
-		if was[id] != nil || slices.ContainsFunc(holdings[id], elsewhere) {
-			return false
-		}
-		r.report.Malformed++
-		delete(r.stock, id)
-		return true
-	})
-	r.report.Volumes = len(ids)
-	return inParallel(ctx, "finding the volumes", r.Progress, volumesAtOnce, ids, func(ctx context.Context, id volume.ID) error {
-		shape, err := r.shapeOf(ctx, holdings[id], was[id])
-		s := r.stock[id]
-		if err == nil {
-			s.Volume, s.held, err = layOut(r.File, shape, holdings[id], was[id])
-		}
-		if err != nil {
-			return fmt.Errorf("volume %d: %w", id, err)
-		}
-		s.settled, s.summaries = settled(s.Volume, was[id]), make([]protocol.Summary, len(s.Nodes))
-		for _, h := range holdings[id] {
-			if p := int(h.Slot.Position); p < len(s.Nodes) && s.Nodes[p] == h.Node.ID {
-				s.summaries[p] = protocol.Summary{Stripes: h.Stripes, Bytes: h.Bytes, Digest: h.Digest}
-			}
-		}
-		return nil
-	})
 }
 
 // shapeOf gives the shape that most slots' first manifests have, unless the volume is known.
@@ -198,27 +146,4 @@ func (r *restore) firstManifest(ctx context.Context, h census.Holding) (*stripe.
 func (r *restore) listSlot(ctx context.Context, id topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
 	n := r.File.Node(id)
 	return protocol.List.Call(ctx, r.Via(n.Site), wire.Control, n, q)
-}
-
-// note takes in the next stripe. silent counts each site's nodes that did not answer, and witnesses are the settled slots
-// that did. An acknowledged write reached every node, so if those are enough to decode, a partial stripe was not one.
-func (s *stock) note(found listing.Stripe, silent []int, witnesses code.Set) {
-	c := s.Code()
-	missing := s.Everywhere().Minus(found.Has)
-	hidden := 0
-	for _, site := range s.Sites {
-		hidden += min(silent[site], missing.Intersect(s.Positions(site)).Len())
-	}
-	if c.Decodable(missing) {
-		s.stripes = append(s.stripes, listed{Entry: found.Entry, leftover: 2*found.Has.Len() < c.Fragments()-hidden})
-		return
-	}
-	s.partial++
-	if hidden == 0 || (found.Has.Len()+hidden)*c.Parts() < c.DataParts() {
-		return
-	}
-	s.short = append(s.short, found.ID)
-	if !c.Decodable(s.Everywhere().Minus(witnesses)) {
-		s.doubtful++
-	}
 }

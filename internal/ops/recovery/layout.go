@@ -25,7 +25,12 @@ func layOut(
 	if err != nil {
 		return nil, held, err
 	}
-	v = &volume.Volume{ID: holdings[0].Slot.Volume, Shape: shape, Nodes: make([]topology.NodeID, coder.Fragments())}
+	v = &volume.Volume{Shape: shape, Nodes: make([]topology.NodeID, coder.Fragments())}
+	if was != nil {
+		v.ID = was.ID
+	} else {
+		v.ID = holdings[0].Slot.Volume
+	}
 	holdings = slices.DeleteFunc(slices.Clone(holdings), func(h census.Holding) bool {
 		return int(h.Slot.Position) >= len(v.Nodes)
 	})

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -47,6 +48,14 @@ func (r *restore) callRoll() {
 		r.report.SilentNodes = append(r.report.SilentNodes, n.Name)
 	}
 	slices.Sort(r.report.SilentNodes)
+	if r.mapIsSound() {
+		for _, s := range r.stock {
+			if s.mapped && s.Everywhere().Minus(s.silent(nodes.Silent)).Minus(s.Where(nodes.Emptied)).Empty() {
+				r.doubt("there are volumes of which every node is silent or on an empty disk")
+			}
+		}
+		return
+	}
 	shapes := make(map[code.Shape]bool)
 	for _, v := range r.header.Map.Volumes {
 		shapes[v.Shape] = true
@@ -57,6 +66,12 @@ func (r *restore) callRoll() {
 	if err := nodes.Conclusive(r.File, slices.Collect(maps.Keys(shapes))...); err != nil {
 		r.doubt("%v", err)
 	}
+}
+
+// unheard names the disks that may have what the others lack.
+func (r *restore) unheard() string {
+	nodes := r.nodes.now()
+	return fmt.Sprintf("the %d nodes that do not answer and the %d that are on empty or other disks", len(nodes.Silent), nodes.CountEmptied())
 }
 
 // listStripes fills the inventory with the stripes of one group, in the place of the last one's.
@@ -70,12 +85,12 @@ func (r *restore) listStripes(ctx context.Context, owner stripe.Group) error {
 	})
 	var doubtful int
 	for _, s := range volumes {
-		r.report.Partial, doubtful = r.report.Partial+s.partial, doubtful+s.doubtful
+		r.report.Partial, doubtful = r.report.Partial+len(s.partial), doubtful+s.doubtful
 		r.report.Malformed += s.malformed
 	}
 	r.callRoll()
 	if doubtful > 0 {
-		r.doubt("%d stripes cannot be decoded without the %d nodes that do not answer", doubtful, len(r.report.SilentNodes))
+		r.doubt("%d stripes cannot be decoded without %s", doubtful, r.unheard())
 	}
 	return err
 }
@@ -85,17 +100,22 @@ func (r *restore) listStripes(ctx context.Context, owner stripe.Group) error {
 func (s *stock) list(ctx context.Context, c *topology.Cluster, nodes *roster, owner stripe.Group, ask listing.List) error {
 	var mu sync.Mutex
 	var changing bool
-	askOwned := listing.List(func(ctx context.Context, id topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
+	owned := listing.List(func(ctx context.Context, id topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
 		q.Owner = &owner
 		l, err := ask(ctx, id, q)
 		if err != nil { // a connection may have ended with a restart of the node
 			l, err = ask(ctx, id, q)
 		}
+		return l, err
+	})
+	askOwned := listing.List(func(ctx context.Context, id topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
+		l, err := owned(ctx, id, q)
 		mu.Lock()
 		defer mu.Unlock()
 		changing = changing || err == nil && (l.Summary == nil || *l.Summary != s.summaries[q.Slot.Position])
 		return l, err
 	})
+	others := s.listRivals(ctx, owned, nodes)
 	for after := (stripe.ID{}); after != listing.End; {
 		roll, all := nodes.now(), changing
 		speakFor := s.speakers(roll.Silent, all)
@@ -113,33 +133,32 @@ func (s *stock) list(ctx context.Context, c *topology.Cluster, nodes *roster, ow
 		if page.Reached != q.Needed || changing != all {
 			continue
 		}
-		silent := make([]int, len(c.Sites))
-		for _, n := range roll.Silent {
-			silent[n.Site]++
-		}
-		witnesses := s.answering(roll.Silent).Intersect(s.settled)
+		h := s.hear(c, roll)
 		s.stripes = slices.Grow(s.stripes, len(page.Stripes))
-		for _, found := range page.Stripes {
+		for _, found := range others.addTo(page, after) {
 			for p := range found.Has.All() {
 				found.Has = found.Has.Union(speakFor[p])
 			}
 			if found.ID.Blob().Group() != owner || !found.Possible(s.Code()) {
 				s.malformed++
 			} else {
-				s.note(found, silent, witnesses)
+				s.borrow(&found, others[found.Entry], h)
+				s.note(found, h)
 			}
 		}
 		after = page.Through
 	}
-	s.held = s.answering(nodes.now().Silent)
+	s.witnessed, s.held = s.lackedBy(s.Everywhere(), s.hear(c, nodes.now())), s.answering(nodes.now().Silent)
 	return nil
 }
 
-func (s *stock) answering(silent []*topology.Process) code.Set {
-	return s.held.Minus(s.Where(func(id topology.NodeID) bool {
-		return slices.ContainsFunc(silent, func(n *topology.Process) bool { return n.ID == id })
-	}))
+func (s *stock) silent(nodes []*topology.Process) code.Set {
+	return s.Where(func(id topology.NodeID) bool {
+		return slices.ContainsFunc(nodes, func(n *topology.Process) bool { return n.ID == id })
+	})
 }
+
+func (s *stock) answering(silent []*topology.Process) code.Set { return s.held.Minus(s.silent(silent)) }
 
 // speakers gives the positions to ask, and for each those that it speaks for.
 func (s *stock) speakers(silent []*topology.Process, all bool) map[code.Position]code.Set {

@@ -94,7 +94,7 @@ func TestAFewNodesListForAllThatAreAlike(t *testing.T) {
 			}
 			return l, nil
 		})
-		if got := []int{int(calls.Load()), len(s.stripes), s.partial, len(nodes.now().Silent)}; err != nil ||
+		if got := []int{int(calls.Load()), len(s.stripes), len(s.partial), len(nodes.now().Silent)}; err != nil ||
 			!slices.Equal(got, []int{x.calls, x.found, x.partial, x.silent}) {
 			t.Errorf("%s: calls, stripes, partial ones and silent nodes are %v, error %v", name, got, err)
 		}

@@ -25,6 +25,8 @@ type news struct {
 	disowned []catalog.Entry // deleted without a trace, or lost
 	uploads  []catalog.Entry // never completed
 	were     []catalog.Entry // its uploads as a group that is behind has them
+	remains  []stripe.Extent // of versions that were deleted, and are half freed. Unless released, they look like lost objects
+	gone     bool            // the report counts it so
 }
 
 func about(all map[name]*news, key name) *news {
@@ -40,6 +42,7 @@ type upload struct {
 	written map[catalog.TracedPart]catalog.Part
 	latest  map[int]catalog.Part
 	traces  []*write
+	ended   bool // its group had committed a part of it, and no longer has it
 }
 
 func (u *upload) add(as catalog.TracedPart, p catalog.Part) {
@@ -56,7 +59,7 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 	uploads := make(map[string]*upload)
 	uploadOf := func(u catalog.Upload) *upload {
 		if uploads[u.ID] == nil {
-			uploads[u.ID] = &upload{u, make(map[catalog.TracedPart]catalog.Part), make(map[int]catalog.Part), nil}
+			uploads[u.ID] = &upload{u, make(map[catalog.TracedPart]catalog.Part), make(map[int]catalog.Part), nil, false}
 		}
 		return uploads[u.ID]
 	}
@@ -84,6 +87,7 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 	}
 	for _, id := range slices.Sorted(maps.Keys(uploads)) {
 		u := uploads[id]
+		u.ended = u.ended && !wasOpen[id]
 		if err := u.conclude(about(all, name{Bucket: u.Bucket, Key: u.Key})); err != nil {
 			senseless = fmt.Errorf("an upload to %s/%s: %w", u.Bucket, u.Key, err)
 		}
@@ -114,6 +118,7 @@ func (u *upload) take(w *write) {
 		u.traces = append(u.traces, w)
 		return
 	}
+	u.ended = u.ended || w.disowned
 	origin := catalog.Part{Number: w.label.Part, Size: w.size, Extents: []stripe.Extent{w.origin()}}
 	u.add(origin.Traced(), catalog.Part{
 		Number: w.label.Part, Size: w.size, MD5: w.md5, Modified: w.time(), Extents: w.extents,
@@ -124,7 +129,9 @@ func (u *upload) take(w *write) {
 // conclude makes an object of an upload whose trace and chosen parts are all there. An upload with
 // no trace stays open. With a trace and a part missing, the object was deleted and is half freed.
 func (u *upload) conclude(n *news) error {
-	if len(u.traces) == 0 {
+	if len(u.traces) == 0 && u.ended {
+		return nil
+	} else if len(u.traces) == 0 {
 		parts := slices.SortedFunc(maps.Values(u.latest), func(a, b catalog.Part) int { return a.Number - b.Number })
 		n.uploads = append(n.uploads, catalog.Entry{Bucket: u.Bucket, Upload: &u.Upload, Parts: parts})
 		return nil
@@ -138,6 +145,7 @@ func (u *upload) conclude(n *news) error {
 	for i, traced := range trace.Parts {
 		p, found := u.written[traced]
 		if !found && traced.Size > 0 {
+			n.remains = append(n.remains, w.extents...)
 			return nil
 		}
 		chosen[i], chosen[i].Number = p, traced.Number
@@ -145,6 +153,7 @@ func (u *upload) conclude(n *news) error {
 	e, err := catalog.Assemble(&u.Upload, chosen, &catalog.Object{
 		MD5: trace.MD5, Checksum: trace.Checksum, Modified: w.time(), Headers: u.Headers, Trace: w.extents,
 	})
+	w.disowned = w.disowned || u.ended
 	n.add(w, e)
 	return err
 }

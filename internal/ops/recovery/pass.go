@@ -25,9 +25,10 @@ type pass struct {
 	found     byOrigin         // in the fragments
 	open      []catalog.Entry  // the uploads that it starts from, with those of their parts that are on the nodes
 	were      []catalog.Entry  // the uploads as the group has them
-	gone      []name           // the group's objects that are not on the nodes
+	gone      []name           // the group's objects that are not on the nodes, or only on a few
 	offered   []catalog.Entry  // the backup's objects that the group, if it is behind, does not have
 	unfreed   []stripe.Ref     // the stripes that only the backup has as released, and that the nodes still hold
+	openThen  map[string]bool  // the backup's uploads, if the group is behind
 	recent    map[writeID]bool // the backup's writes that may be read again
 }
 
@@ -35,6 +36,7 @@ func newPass(r *restore, id stripe.Group) *pass {
 	p := &pass{
 		restore: r, group: r.catalog()[id], id: id, live: r.Catalog.ContentsBehindFence(id),
 		writeOnce: make(map[string]bool), buckets: make(map[string]bool), recent: make(map[writeID]bool),
+		openThen: make(map[string]bool),
 	}
 	for _, b := range r.header.Buckets {
 		p.writeOnce[b.Name] = b.WriteOnce
@@ -97,7 +99,7 @@ func (p *pass) surveyLive(ctx context.Context) error {
 			return nil
 		}
 		p.report.Kept++
-		if p.stock.has(e.Extents()) {
+		if p.stock.has(e.Extents()) && !p.stock.onlyLeftovers(e.Extents()) {
 			p.buckets[e.Bucket] = true
 		} else {
 			p.gone = append(p.gone, nameOf(e))
@@ -152,14 +154,36 @@ func (p *pass) claim(e catalog.Entry, ofBackup bool) {
 			if ofBackup && p.isRecent(x.Stripe.Blob()) {
 				p.recent[idOf(x)] = true
 			}
-		} else if p.stock.awaits(x) {
-			p.doubt("some objects that have a record cannot be decoded without the nodes that do not answer")
 		}
+	}
+	// One write that was freed proves nothing of the others, since it may have been recoded.
+	if slices.ContainsFunc(writesOf(e), func(extents []stripe.Extent) bool { return p.stock.presenceOf(extents) == unseen }) {
+		p.doubt("some objects that have a record cannot be decoded without %s, and nothing shows that they were deleted", p.unheard())
 	}
 }
 
+func writesOf(e catalog.Entry) (all [][]stripe.Extent) {
+	if e.Upload != nil {
+		for _, part := range e.Parts {
+			all = append(all, part.Extents)
+		}
+		return all
+	}
+	for _, w := range e.Writes() {
+		all = append(all, w.Extents)
+	}
+	return all
+}
+
+// keeps says that a record stays although its stripes cannot all be decoded. A sound group has lost no delete. Any other
+// gives up what was freed, and what the operator has accepted to lose.
+func (p *pass) keeps(extents []stripe.Extent) bool {
+	is := p.stock.presenceOf(extents)
+	return p.sound || is == present || is == halfFreed
+}
+
 func (p *pass) reopen(e catalog.Entry) {
-	e.Parts = slices.DeleteFunc(slices.Clone(e.Parts), func(part catalog.Part) bool { return !p.stock.has(part.Extents) })
+	e.Parts = slices.DeleteFunc(slices.Clone(e.Parts), func(part catalog.Part) bool { return !p.keeps(part.Extents) })
 	p.open = append(p.open, e)
 }
 
@@ -174,9 +198,16 @@ func (p *pass) takeSaved(i item) error {
 		return p.release(i.Released)
 	}
 	switch e, extents := *i.Entry, i.Entry.Extents(); {
+	case p.behind && e.Upload != nil:
+		p.openThen[e.Upload.ID] = true
+		for _, x := range extents { // the log is only a hint, and the record says that they were in use
+			if l := p.stock.find(x.Stripe, x.Volume); l != nil {
+				l.released = false
+			}
+		}
 	case p.behind:
 		unclaimed := func(x stripe.Extent) bool { return !p.stock.find(x.Stripe, x.Volume).claimed }
-		if e.Object != nil && p.stock.has(extents) && slices.ContainsFunc(extents, unclaimed) {
+		if p.stock.has(extents) && !p.stock.onlyLeftovers(extents) && slices.ContainsFunc(extents, unclaimed) {
 			p.offered = append(p.offered, e)
 		}
 	case e.Upload != nil:
@@ -207,6 +238,10 @@ func (p *pass) collect(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
+	}
+	for _, w := range writes {
+		// A release names a whole stripe, so while an upload was open it may have meant a sibling of this part.
+		w.released = w.released && !(p.openThen[w.label.Upload] && w.extents[0].Stripe.Blob().Shared())
 	}
 	p.found = distinct(writes)
 	p.missing += len(slices.DeleteFunc(p.lacking, p.found.hasAll))

@@ -11,6 +11,8 @@
 // a group before it changes a record there. Until its last step the groups answer no one, so nothing can be freed,
 // and a restore that fails is simply run again.
 //
+// A record is dropped, or a stripe released, only on evidence of a delete: see evidence.go. A sound group loses no record.
+//
 // A restore never widens access. Unless the nodes' tokens show that no such change was lost, S3 keys open nothing and
 // buckets are treated as write-once, until an operator confirms them.
 //

@@ -114,8 +114,8 @@ func TestAStripeThatSilentNodesMightCompleteIsInDoubt(t *testing.T) {
 		for p := range code.Position(c.have) {
 			found.Has = found.Has.With(p)
 		}
-		if s.note(found, c.silent, code.Set{}); len(s.stripes) != c.present || s.partial != c.partial || s.doubtful != c.doubtful {
-			t.Errorf("%+v: got %d, %d, %d", c, len(s.stripes), s.partial, s.doubtful)
+		if s.note(found, hearing{silent: c.silent, emptied: make([]int, 4)}); len(s.stripes) != c.present || len(s.partial) != c.partial || s.doubtful != c.doubtful {
+			t.Errorf("%+v: got %d, %d, %d", c, len(s.stripes), len(s.partial), s.doubtful)
 		}
 	}
 }
@@ -145,16 +145,53 @@ func TestAWriteThatWasCutShortIsNotInDoubt(t *testing.T) {
 		"they have a gap":         {changed(func(was *volume.Volume) { was.Gaps = []volume.Gap{{Positions: third}} }), 1},
 	} {
 		s := &stock{Volume: v}
-		if s.note(found, []int{0, 0, 0, 12}, settled(v, c.was).Minus(v.Positions(3))); s.partial != 1 || s.doubtful != c.doubtful {
-			t.Errorf("%s: %d stripes are partial, and %d in doubt", name, s.partial, s.doubtful)
+		s.note(found, hearing{verified: settled(v, c.was).Minus(v.Positions(3)), silent: []int{0, 0, 0, 12}, emptied: make([]int, 4)})
+		if len(s.partial) != 1 || s.doubtful != c.doubtful {
+			t.Errorf("%s: %d stripes are partial, and %d in doubt", name, len(s.partial), s.doubtful)
 		}
-		p := &pass{restore: &restore{stock: inventory{v.ID: s}}}
-		p.claim(catalog.Entry{Object: &catalog.Object{Extents: []stripe.Extent{{Stripe: found.ID, Volume: v.ID}}}}, false)
-		if p.sure() == nil {
+		p := &pass{restore: &restore{stock: inventory{v.ID: s}, nodes: new(roster)}}
+		e := catalog.Entry{Object: &catalog.Object{Size: 1, Extents: []stripe.Extent{{Stripe: found.ID, Volume: v.ID, Length: 1}}}}
+		p.claim(e, false)
+		if p.sure() == nil && !p.stands(name0, new(news), &e) {
 			t.Errorf("%s: a record names the stripe, and would be dropped", name)
 		}
 	}
 }
+
+var name0 = name{Bucket: "b", Key: "k"}
+
+func TestOnlyWitnessesShowThatAStripeWasFreed(t *testing.T) {
+	c := fourSites()
+	v := must2(layOut(c, code.Shape{Profile: "rs", Sites: 4, PerSite: 10}.Copies(), []census.Holding{holding(c.Sites[0].Nodes[0], 0, 1)}, nil))
+	first := func(n int) (s code.Set) {
+		for p := range code.Position(n) {
+			s = s.With(p)
+		}
+		return s
+	}
+	few, others, none := first(5), v.Everywhere().Minus(first(5)), make([]int, 4)
+	for title, x := range map[string]struct {
+		h               hearing
+		older           code.Set
+		leftover, freed bool // the stripe that a few have, and one that nobody has
+	}{
+		"the others are verified":            {h: hearing{verified: others}, leftover: true, freed: true},
+		"they are on empty disks":            {h: hearing{verified: few}, freed: true},
+		"nothing is known of them":           {},
+		"one is verified":                    {h: hearing{verified: code.SetOf(7)}},
+		"they agree, and hold older ones":    {h: hearing{agreeing: others}, older: others, leftover: true, freed: true},
+		"they agree, but only on later ones": {h: hearing{agreeing: others}, freed: true},
+	} {
+		s := &stock{Volume: v, contents: contents{older: x.older}}
+		x.h.silent, x.h.emptied = none, none
+		s.note(listing.Stripe{Has: few}, x.h)
+		if freed := s.lackedBy(v.Everywhere(), x.h); s.stripes[0].leftover != x.leftover || freed != x.freed {
+			t.Errorf("if %s: leftover %t, freed %t", title, s.stripes[0].leftover, freed)
+		}
+	}
+}
+
+func must2[T, U any](v T, _ U, err error) T { return must(v, err) }
 
 func TestEachGenerationPassesTheLast(t *testing.T) {
 	s := stockOf(fourSites())

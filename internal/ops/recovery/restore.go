@@ -45,6 +45,9 @@ type Report struct {
 	// The backup's or the merged groups' objects that are on no node, and have no later version.
 	Gone         int      `json:"objects_gone"`
 	GoneExamples []string `json:"objects_gone_examples"`
+	// Objects that cannot be read, and keep their records since nothing shows that they were deleted.
+	Damaged         int      `json:"objects_damaged"`
+	DamagedExamples []string `json:"objects_damaged_examples"`
 
 	ReadBytes  int64    `json:"read_bytes"`        // by this run
 	Partial    int      `json:"partial_stripes"`   // which cannot be decoded, and will be freed
@@ -137,7 +140,7 @@ func (r *restore) sure() error {
 	if len(r.report.Doubts) == 0 || r.AcceptLoss || r.DryRun {
 		return nil
 	}
-	return fmt.Errorf("nothing was given up and no group was opened, because %s. Start the nodes that are down, or, "+
+	return fmt.Errorf("nothing was given up and no group was opened, because %s. Start the nodes that are down, each on its own disk, or, "+
 		"if that data is gone for good, add --accept-loss", r.report.Doubts[0])
 }
 
@@ -221,7 +224,7 @@ func (r *restore) restrict(ctx context.Context, into *catalog.Restore) (err erro
 // startFrom takes the map's records from the live one if it has any, and chooses the new era.
 func (r *restore) startFrom(live *clustermap.Snapshot) error {
 	if live.Founded() || r.backup == nil {
-		r.header.Map = live.Saved()
+		r.header.Map, r.header.Disks = live.Saved(), disksOf(live)
 	}
 	var known volume.Epoch // the highest epoch or era on the nodes
 	for _, t := range r.said {

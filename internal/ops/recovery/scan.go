@@ -45,7 +45,7 @@ func (in inventory) unknown(recent, distrusted func(stripe.Blob) bool) map[strip
 	for _, s := range in {
 		for _, l := range s.stripes {
 			if !l.claimed && (!l.released || distrusted(l.ID.Blob())) || mayStraddle(l) {
-				blobs[l.ID.Blob()] = append(blobs[l.ID.Blob()], source{l, s})
+				blobs[l.ID.Blob()] = append(blobs[l.ID.Blob()], source{l, s.holding(l.ID)})
 			}
 		}
 	}

@@ -32,10 +32,43 @@ const (
 type Census struct {
 	Holdings []Holding
 	Silent   []*topology.Process
-	blank    []*topology.Process          // they answered, and hold nothing
+	blank    []*topology.Process          // they answered, and hold nothing or are on other disks
 	used     bool                         // some node has seen metadata before, so a blank one may have lost its disk
 	stamps   map[uint32]*topology.Process // a node for each
+	disks    map[topology.NodeID]uint32   // of those that answered and said which they are on
+	verified map[topology.NodeID]bool     // see Recall
 }
+
+// Recall compares the nodes' disks with those on which they were last known to have all that they should. One that is
+// on another disk then counts as blank whatever it has taken since, and one on the same does not although it holds nothing.
+func (c *Census) Recall(cluster *topology.Cluster, disks map[topology.NodeID]uint32) {
+	c.verified = make(map[topology.NodeID]bool)
+	for id, now := range c.disks {
+		if was, known := disks[id]; known && was == now {
+			c.verified[id] = true
+		} else if known && !c.Emptied(id) {
+			c.blank = append(c.blank, cluster.Node(id))
+		}
+	}
+	c.blank = slices.DeleteFunc(c.blank, func(n *topology.Process) bool { return c.verified[n.ID] })
+}
+
+// Verified says that a node answered from the disk that Recall was given.
+func (c Census) Verified(id topology.NodeID) bool { return c.verified[id] }
+
+// Emptied says that a node answered, but may have lost its disk.
+func (c Census) Emptied(id topology.NodeID) bool {
+	return slices.ContainsFunc(c.blank, func(n *topology.Process) bool { return n.ID == id })
+}
+
+// CountEmptied counts those.
+func (c Census) CountEmptied() int { return len(c.blank) }
+
+// SilentIn counts a site's nodes that did not answer.
+func (c Census) SilentIn(site topology.SiteID) int { return countIn(c.Silent, site) }
+
+// UnheardIn counts those that are silent or Emptied.
+func (c Census) UnheardIn(site topology.SiteID) int { return c.SilentIn(site) + countIn(c.blank, site) }
 
 // Holding is a slot that is not empty.
 type Holding struct {
@@ -45,7 +78,7 @@ type Holding struct {
 
 // Take polls the nodes of some sites. via gives the client by which to reach each.
 func Take(ctx context.Context, sites []*topology.Site, via func(topology.SiteID) *wire.Client) Census {
-	c := Census{stamps: make(map[uint32]*topology.Process)}
+	c := Census{stamps: make(map[uint32]*topology.Process), disks: make(map[topology.NodeID]uint32)}
 	var mu sync.Mutex
 	each(ctx, sites, func(ctx context.Context, n *topology.Process) {
 		state, err := protocol.Census.Call(ctx, via(n.Site), wire.Control, n, new(wire.Empty))
@@ -56,6 +89,9 @@ func Take(ctx context.Context, sites []*topology.Site, via func(topology.SiteID)
 			return
 		}
 		c.stamps[state.Stamp], c.used = n, c.used || state.Used
+		if state.Disk != 0 {
+			c.disks[n.ID] = state.Disk
+		}
 		if len(state.Slots) == 0 {
 			c.blank = append(c.blank, n)
 		}
@@ -177,7 +213,7 @@ func (c Census) Conclusive(cluster *topology.Cluster, known ...code.Shape) error
 			}
 		}
 		if len(hidden) >= enough {
-			return fmt.Errorf("%d nodes do not answer and %d hold nothing, too many in each of the sites %v", len(c.Silent), len(c.blank), hidden)
+			return fmt.Errorf("%d nodes do not answer and %d are on empty or other disks, too many in each of the sites %v", len(c.Silent), len(c.blank), hidden)
 		}
 	}
 	return nil

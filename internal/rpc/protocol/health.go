@@ -84,7 +84,8 @@ type DiskTime struct {
 type Holdings struct {
 	Stamp uint32 // the digest of its disk's topology.Stamp
 	Slots []SlotUsage
-	Used  bool // it has witnessed a founded group, so the cluster is not new
+	Used  bool   // it has witnessed a founded group, so the cluster is not new
+	Disk  uint32 // as in its Boot. A node of 0.1.0 leaves it out
 }
 
 // SlotUsage is what a node has in one slot.

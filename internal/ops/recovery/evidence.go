@@ -1,0 +1,114 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+)
+
+// Not to see a stripe is no evidence that it was deleted: its nodes may be silent, or on other disks. But an acknowledged
+// write reached every position of its volume. So a stripe that witnesses lack was freed, or was never acknowledged.
+// A witness is a holder that is known to have been given every stripe:
+//
+//   - The map or the backup has it in that position, with no repair or gap, and on the disk that it has now.
+//   - Or it holds exactly what most of the volume's positions hold, and is not known to be on another disk.
+//
+// An empty disk, or one that is half refilled, is neither.
+
+// hearing is who can speak for a volume.
+type hearing struct {
+	verified code.Set // witnesses by the map or the backup
+	agreeing code.Set // witnesses by what they hold
+	silent   []int    // by site: how many of the volume's holders may not have answered
+	emptied  []int    // by site: how many may have answered from another disk than the one with its stripes
+}
+
+// presence is what the nodes show of a stripe, or of all of an object's. The later ones count for more.
+type presence uint8
+
+const (
+	present   presence = iota
+	unseen             // it cannot be decoded, and nothing says why
+	halfFreed          // witnesses lack it, but what is left could be completed by nodes that were not heard
+	freed              // witnesses lack it
+)
+
+// partial is a stripe that some nodes have, too few to decode it.
+type partial struct {
+	id stripe.ID
+	is presence
+}
+
+// lackedBy says that enough witnesses are among the positions. One alone may be an old copy of a disk, or lie.
+func (s *stock) lackedBy(missing code.Set, h hearing) bool {
+	witnesses := h.verified.Union(h.agreeing)
+	lacking := witnesses.Intersect(missing).Len()
+	return lacking >= lineage.Quorum || lacking > 0 && !s.Shape.Whole() && s.Code().Decodable(s.Everywhere().Minus(witnesses))
+}
+
+// completable says that disks which were not heard may have enough of the missing positions to decode a stripe.
+func (s *stock) completable(missing code.Set, h hearing) bool {
+	c, hidden := s.Code(), 0
+	for _, site := range s.Sites {
+		hidden += min(h.silent[site]+h.emptied[site], missing.Intersect(s.Positions(site)).Len())
+	}
+	return hidden > 0 && (c.Fragments()-missing.Len()+hidden)*c.Parts() >= c.DataParts()
+}
+
+// note takes in the next stripe, in id order.
+func (s *stock) note(found listing.Stripe, h hearing) {
+	missing := s.Everywhere().Minus(found.Has)
+	// Disks that were emptied together agree on what came afterwards, so they must also hold something from before.
+	against := h.verified.Union(h.agreeing.Intersect(s.older)).Intersect(missing)
+	s.older = s.older.Union(found.Has)
+	switch lacked, completable := s.lackedBy(missing, h), s.completable(missing, h); {
+	case s.Code().Decodable(missing):
+		s.stripes = append(s.stripes, listed{Entry: found.Entry, leftover: against.Len() > found.Has.Len()})
+	case lacked && completable:
+		s.partial = append(s.partial, partial{found.ID, halfFreed})
+	case lacked:
+		s.partial = append(s.partial, partial{found.ID, freed})
+	default:
+		s.partial = append(s.partial, partial{found.ID, unseen})
+		if completable {
+			s.doubtful++
+		}
+	}
+}
+
+// presence is that of one extent's stripe.
+func (in inventory) presence(x stripe.Extent) presence {
+	s := in[x.Volume]
+	if s == nil {
+		return unseen
+	} else if in.find(x.Stripe, x.Volume) != nil {
+		return present
+	}
+	i, some := slices.BinarySearchFunc(s.partial, x.Stripe, func(p partial, id stripe.ID) int { return p.id.Compare(id) })
+	switch {
+	case some:
+		return s.partial[i].is
+	case s.witnessed:
+		return freed
+	}
+	return unseen
+}
+
+// presenceOf is that of an object or a part, whose stripes are freed together.
+func (in inventory) presenceOf(extents []stripe.Extent) (all presence) {
+	for _, x := range extents {
+		all = max(all, in.presence(x))
+	}
+	return all
+}
+
+// onlyLeftovers says that an object is left on just the few nodes that missed its freeing.
+func (in inventory) onlyLeftovers(extents []stripe.Extent) bool {
+	return len(extents) > 0 && !slices.ContainsFunc(extents, func(x stripe.Extent) bool {
+		l := in.find(x.Stripe, x.Volume)
+		return l == nil || !l.leftover
+	})
+}

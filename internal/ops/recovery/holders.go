@@ -1,0 +1,287 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/census"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+// disksOf gives the disk on which each node was last found to have all that it should.
+func disksOf(m *clustermap.Snapshot) map[topology.NodeID]uint32 {
+	disks := make(map[topology.NodeID]uint32)
+	for id, standing := range m.Nodes {
+		if standing.Boot != 0 {
+			disks[id] = standing.Boot.Disk()
+		}
+	}
+	return disks
+}
+
+// mapIsSound says that the live map knows every volume, and who holds each slot.
+func (r *restore) mapIsSound() bool { return len(r.groups) > 0 && !r.groups[0].restored() }
+
+// findVolumes takes a census, and lays out every volume that is known or holds anything.
+func (r *restore) findVolumes(ctx context.Context) error {
+	nodes, was := census.Take(ctx, r.File.Sites, r.Via), r.header.Map.Volumes
+	if err := nodes.Fits(r.File); err != nil {
+		return err
+	}
+	nodes.Recall(r.File, r.header.Disks)
+	r.header.Map.Stamp, r.nodes, r.stock, r.report.Malformed = r.File.Stamp(), &roster{census: nodes}, make(inventory), 0
+	holdings := make(map[volume.ID][]census.Holding)
+	for _, h := range nodes.Holdings {
+		holdings[h.Slot.Volume] = append(holdings[h.Slot.Volume], h)
+	}
+	var lone []volume.ID
+	for id, all := range holdings {
+		if was[id] == nil && !slices.ContainsFunc(all, func(h census.Holding) bool { return h.Node.Site != all[0].Node.Site }) {
+			lone = append(lone, id)
+		}
+		r.stock[id] = new(stock)
+	}
+	for id := range was { // although no slot is seen: its nodes may be silent
+		r.stock[id] = new(stock)
+	}
+	ids := slices.Sorted(maps.Keys(r.stock))
+	err := inParallel(ctx, "finding the volumes", r.Progress, volumesAtOnce, ids, func(ctx context.Context, id volume.ID) error {
+		err := r.findHolders(ctx, r.stock[id], holdings[id], was[id])
+		if err != nil && (len(holdings[id]) > 0 && !slices.Contains(lone, id) || ctx.Err() != nil) {
+			return fmt.Errorf("volume %d: %w", id, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(r.stock, func(_ volume.ID, s *stock) bool { return s.Volume == nil })
+	if err := r.judgeLone(ctx, lone); err != nil {
+		return err
+	}
+	r.report.Volumes = len(slices.DeleteFunc(ids, func(id volume.ID) bool { return r.stock[id] == nil || len(holdings[id]) == 0 }))
+	return nil
+}
+
+// findHolders fills in who holds each of a volume's slots. was is its record, or nil.
+func (r *restore) findHolders(ctx context.Context, s *stock, holdings []census.Holding, was *volume.Volume) error {
+	v := was
+	s.mapped = was != nil && r.mapIsSound()
+	if !s.mapped {
+		shape, err := r.shapeOf(ctx, holdings, was)
+		if err != nil {
+			return err
+		}
+		if v, _, err = layOut(r.File, shape, r.withLatest(ctx, holdings), was); err != nil {
+			return err
+		}
+	}
+	s.Volume, s.summaries = v, make([]protocol.Summary, len(v.Nodes))
+	for _, h := range holdings {
+		switch p := code.Position(h.Slot.Position); {
+		case int(p) >= len(v.Nodes) || v.SiteOf(p) != h.Node.Site:
+		case v.Nodes[p] == h.Node.ID:
+			s.held, s.summaries[p] = s.held.With(p), protocol.Summary{Stripes: h.Stripes, Bytes: h.Bytes, Digest: h.Digest}
+		default:
+			s.rivals = append(s.rivals, h)
+		}
+	}
+	s.settled = settled(v, was)
+	return nil
+}
+
+// withLatest keeps, of the nodes that have one slot, those that have its latest stripe. A node that the slot has
+// left may have more stripes than its holder, if they have been deleted since, but it has none that came later.
+func (r *restore) withLatest(ctx context.Context, holdings []census.Holding) (kept []census.Holding) {
+	bySlot := make(map[volume.Slot][]census.Holding)
+	for _, h := range holdings {
+		bySlot[h.Slot] = append(bySlot[h.Slot], h)
+	}
+	for _, all := range bySlot {
+		var best []census.Holding
+		var latest stripe.ID
+		for _, h := range all {
+			var own stripe.ID
+			if len(all) > 1 {
+				listHolding(ctx, h, r.listSlot, r.nodes, func(e stripe.Entry) { own = e.ID })
+			}
+			if order := own.Compare(latest); order > 0 {
+				best, latest = []census.Holding{h}, own
+			} else if order == 0 {
+				best = append(best, h)
+			}
+		}
+		kept = append(kept, best...)
+	}
+	return kept
+}
+
+// listHolding visits the stripes of one node's slot in order. A node that fails counts as silent.
+func listHolding(ctx context.Context, h census.Holding, ask listing.List, nodes *roster, visit func(stripe.Entry)) {
+	p := code.Position(h.Slot.Position)
+	q := listing.Query{Volume: h.Slot.Volume, Holders: []protocol.Holder{{Position: p, Node: h.Node.ID}}, Needed: code.SetOf(p)}
+	for q.After != listing.End {
+		page := ask.Take(ctx, q)
+		if page.Reached.Empty() {
+			nodes.lose(h.Node)
+			return
+		}
+		for _, s := range page.Stripes {
+			visit(s.Entry)
+		}
+		q.After = page.Through
+	}
+}
+
+// judgeLone decides about the volumes that only one site shows, and no map has. A node can have its neighbours store
+// anything, so that is no proof of a volume. But it is also what is left of one after the other sites' disks were lost.
+func (r *restore) judgeLone(ctx context.Context, lone []volume.ID) error {
+	unnamed := make(map[volume.ID]bool)
+	for _, id := range lone {
+		if r.stock[id] == nil {
+			r.report.Malformed++
+		} else {
+			unnamed[id] = true
+		}
+	}
+	if err := r.strikeNamed(ctx, unnamed); err != nil {
+		return err
+	}
+	recordsLost := len(r.groups) > 0 && !r.mapIsSound() && slices.Contains(r.restoring(), true)
+	for id := range unnamed {
+		if s := r.stock[id]; recordsLost && s.lostElsewhere(r.nodes.now()) {
+			r.doubt("only one site shows volume %d, so either other disks are missing or a node has forged it. Going on would keep it", id)
+		} else {
+			r.report.Malformed++
+			delete(r.stock, id)
+		}
+	}
+	return nil
+}
+
+// lostElsewhere says that there are enough emptied disks to have held all that a volume lacks.
+func (s *stock) lostElsewhere(nodes census.Census) bool {
+	return !slices.ContainsFunc(s.Sites, func(site topology.SiteID) bool {
+		return s.held.Intersect(s.Positions(site)).Empty() && nodes.UnheardIn(site) < s.Width()
+	})
+}
+
+// strikeNamed takes out the volumes that some record of the catalog or the backup names.
+func (r *restore) strikeNamed(ctx context.Context, volumes map[volume.ID]bool) (err error) {
+	strike := func(e catalog.Entry) error {
+		for _, x := range e.Extents() {
+			delete(volumes, x.Volume)
+		}
+		return nil
+	}
+	for id := range stripe.Group(len(r.File.Groups) - home) {
+		if err == nil && len(volumes) > 0 {
+			err = r.Catalog.ContentsBehindFence(id).Export(ctx, strike)
+		}
+		if err == nil && len(volumes) > 0 {
+			err = r.backup.read(id, func(i item) error {
+				if i.Entry == nil {
+					return nil
+				}
+				return strike(*i.Entry)
+			})
+		}
+	}
+	return err
+}
+
+// hear says who can speak for the volume, with the nodes as they are now.
+func (s *stock) hear(c *topology.Cluster, nodes census.Census) hearing {
+	h := hearing{silent: make([]int, len(c.Sites)), emptied: make([]int, len(c.Sites))}
+	silent, emptied := s.silent(nodes.Silent), s.Where(nodes.Emptied)
+	h.verified = s.settled.Intersect(s.Where(nodes.Verified)).Minus(silent)
+	for _, site := range s.Sites {
+		own := s.Positions(site)
+		if s.mapped {
+			h.silent[site], h.emptied[site] = own.Intersect(silent).Len(), own.Intersect(emptied).Len()
+			continue
+		}
+		// Any of the site's nodes may have been given a slot since the record was made.
+		h.silent[site] = nodes.SilentIn(site)
+		h.emptied[site] = min(nodes.UnheardIn(site)-h.silent[site], own.Minus(s.held.Minus(emptied)).Len())
+		if h.silent[site] > 0 {
+			h.verified = h.verified.Minus(own.Minus(s.held))
+		}
+	}
+	alike := make(map[protocol.Summary]code.Set)
+	for p := range s.held.Minus(silent).Minus(emptied).All() {
+		same := alike[s.summaries[p]].With(p)
+		alike[s.summaries[p]] = same
+		if 2*same.Len() > len(s.Nodes) {
+			h.agreeing = same
+		}
+	}
+	return h
+}
+
+// strays are the stripes that rivals have, with the node for each position.
+type strays map[stripe.Entry]map[code.Position]topology.NodeID
+
+// listRivals asks the nodes that have a slot of the volume without being its holder.
+func (s *stock) listRivals(ctx context.Context, ask listing.List, nodes *roster) strays {
+	all := make(strays)
+	for _, h := range s.rivals {
+		listHolding(ctx, h, ask, nodes, func(e stripe.Entry) {
+			if all[e] == nil {
+				all[e] = make(map[code.Position]topology.NodeID)
+			}
+			all[e][code.Position(h.Slot.Position)] = h.Node.ID
+		})
+	}
+	return all
+}
+
+// addTo gives a page's stripes, with those in its range that only rivals have.
+func (all strays) addTo(page listing.Page, after stripe.ID) []listing.Stripe {
+	if len(all) == 0 {
+		return page.Stripes
+	}
+	for e := range all {
+		if e.ID.Compare(after) > 0 && e.ID.Compare(page.Through) <= 0 {
+			page.Stripes = append(page.Stripes, listing.Stripe{Entry: e})
+		}
+	}
+	slices.SortStableFunc(page.Stripes, func(a, b listing.Stripe) int { return a.ID.Compare(b.ID) })
+	return slices.CompactFunc(page.Stripes, func(a, b listing.Stripe) bool { return a.ID == b.ID })
+}
+
+// borrow adds the rivals' fragments to a stripe that its holders cannot decode, unless they have freed it.
+func (s *stock) borrow(found *listing.Stripe, rivals map[code.Position]topology.NodeID, h hearing) {
+	missing := s.Everywhere().Minus(found.Has)
+	if len(rivals) == 0 || s.Code().Decodable(missing) || s.lackedBy(missing, h) {
+		return
+	}
+	v := *s.Volume
+	v.Nodes = slices.Clone(v.Nodes)
+	for p, n := range rivals {
+		if missing.Has(p) {
+			v.Nodes[p], found.Has = n, found.Has.With(p)
+		}
+	}
+	if s.borrowed == nil {
+		s.borrowed = make(map[stripe.ID]*stock)
+	}
+	s.borrowed[found.ID] = &stock{Volume: &v, held: found.Has}
+}
+
+// holding gives the nodes from which to read a stripe.
+func (s *stock) holding(id stripe.ID) *stock {
+	if other := s.borrowed[id]; other != nil {
+		return other
+	}
+	return s
+}

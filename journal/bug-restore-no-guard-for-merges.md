@@ -1,0 +1,13 @@
+# A restore took what it did not see for deleted
+
+**Fixed.** With two sites' nodes on empty folders, a merge deleted the record of every object and exited 0.
+
+- **How it showed:** `restore --group` on a sound group: 20 of 20 records deleted, with no doubt raised. With no records at all, every stripe was left to be freed as a failed write.
+- **Cause:** a stripe that could not be decoded counted as deleted, unless a node was silent. An empty disk answers.
+- **Fix:** only *witnesses* show a delete (`internal/ops/recovery/evidence.go`). A witness is a holder that the map or the backup has in that position, with no repair under way, on the disk that
+  it has now; or one that holds exactly what most of the volume's holders do. A record goes only if two witnesses lack its stripe. Otherwise the restore changes nothing and says why.
+  A sound group loses no record, even with `--accept-loss`: the report counts such objects as damaged.
+- **Test:** `TestAMergeStopsIfMostObjectsAreOnNoNode`, `TestARestoreDoesNotFreeWhatEmptyDisksLack` and `TestASoundGroupKeepsTheRecordsOfLostObjects` in test/evidence_test.go. `TestOnlyWitnessesShowThatAStripeWasFreed` has the rule.
+- **Cost:** a node's census answer and a backup's header each gain a field, for disks. A restore stops in more cases. One is a lost map with a backup of 0.1.0, which names no disks,
+  if every stripe of some volume has been freed since. That takes `--accept-loss`.
+- **Changed test:** `TestAWriteThatWasCutShortIsNotInDoubt` demanded a doubt when a record names a stripe that silent nodes might complete. It now demands a doubt or that the record stays.

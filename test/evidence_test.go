@@ -1,0 +1,448 @@
+package test
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// Two sites' nodes answer from empty folders, as when their disks are not mounted. A restore that finds most of its
+// objects on no node must stop. That holds for an erased group, and must for one that still has the only records of them.
+func TestAMergeStopsIfMostObjectsAreOnNoNode(t *testing.T) {
+	t.Parallel()
+	for name, erase := range map[string]bool{"an erased group": true, "a sound group": false} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+				backup := filepath.Join(t.TempDir(), "backup")
+				c.Fill(20e6, load.Sizes{Large: 1e6})
+				c.Run("backup", backup)
+				nodes := slices.Concat(c.Processes("node", "a"), c.Processes("node", "b"))
+				c.Lab("kill", append(gatewaysAndHealers(c), labtest.Names(nodes)...)...)
+				time.Sleep(time.Second)
+				for _, n := range nodes {
+					c.Must(os.Rename(n.Dir, n.Dir+".unmounted"))
+				}
+				c.Lab("start", labtest.Names(nodes)...)
+				if erase {
+					eraseMembers(c, "catalog1")
+				}
+				time.Sleep(5 * time.Second)
+				if out, err := c.Try("restore", backup, "--group", "catalog1"); err == nil {
+					var r recovery.Report
+					c.Must(json.Unmarshal(out, &r))
+					t.Errorf("the restore deleted the records of %d of %d objects, with doubts %q", r.Gone, len(c.Stored), r.Doubts)
+				}
+			})
+		})
+	}
+}
+
+// Two parts share a stripe, and the client sends one of them again, as after a lost answer. That logs the stripe as
+// released, though the other part still needs it. A backup is taken, the upload is completed, and the group is then started
+// on a copy from before it began.
+func TestARestoreKeepsAnObjectOfWhichAPartWasSentTwice(t *testing.T) {
+	t.Parallel()
+	for name, again := range map[string]bool{"each part once": false, "a part twice": true} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, smallAndEager, func(t *testing.T, c *labtest.Cluster) {
+				const partSize = 5 << 20
+				ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+				o := load.Object{Key: "image", Seed: 1, Size: 2 * partSize}
+				rollBack := c.CopyGroup("catalog1")
+				awaitWrites(t, c)
+
+				var started struct{ UploadId string }
+				answer, err := client.Do(ctx, load.Request{Method: http.MethodPost, Key: o.Key, Query: url.Values{"uploads": {""}}})
+				c.Must(err)
+				c.Must(xml.NewDecoder(answer.Body).Decode(&started))
+				answer.Body.Close()
+				var tags [2]string
+				send := func(ctx context.Context, i int) error {
+					answer, err := client.Do(ctx, load.Request{
+						Method: http.MethodPut, Key: o.Key, Body: o.Reader(int64(i)*partSize, partSize), Size: partSize,
+						Query: url.Values{"uploadId": {started.UploadId}, "partNumber": {strconv.Itoa(i + 1)}},
+					})
+					if err != nil {
+						return err
+					}
+					tags[i] = answer.Header.Get("ETag")
+					return answer.Body.Close()
+				}
+				var together errgroup.Group
+				for i := range tags {
+					together.Go(func() error { return send(ctx, i) })
+				}
+				c.Must(together.Wait())
+				if again {
+					c.Must(send(ctx, 0))
+				}
+				c.Run("backup", backup)
+				list := fmt.Appendf(nil, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part>"+
+					"<Part><PartNumber>2</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>", tags[0], tags[1])
+				c.Must(sendAndClose(ctx, client, load.Request{
+					Method: http.MethodPost, Key: o.Key, Query: url.Values{"uploadId": {started.UploadId}}, Body: bytes.NewReader(list), Size: int64(len(list)),
+				}))
+				c.Must(client.Get(ctx, o))
+
+				rollBack()
+				c.AwaitFence("catalog1")
+				r := restoreMetadata(c, backup)
+				if err := settledRead(t, c, client, o); err != nil {
+					t.Errorf("the acknowledged object gives %v, after a restore with doubts %q, %d gone and %d open uploads", err, r.Doubts, r.Gone, r.Uploads)
+					time.Sleep(chanceForHarm)
+					restoreMetadata(c, "--no-backup", "--group", "catalog1")
+					t.Logf("a second restore, %v later, leaves it at: %v", chanceForHarm, settledRead(t, c, client, o))
+				}
+			})
+		})
+	}
+}
+
+// Nodes went off, one site's at a time, and their slots were rebuilt on others. More has been deleted since than written, so
+// their old disks list more stripes than the slots' real holders do. They are started for a restore, as the guide
+// says. No failure is outstanding.
+func TestARestoreIsNotMisledByFormerHolders(t *testing.T) {
+	t.Parallel()
+	for name, k := range map[string]struct {
+		wipe   bool
+		groups string
+	}{
+		"they return empty":        {true, "catalog"},
+		"they return as they were": {false, "catalog"},
+		"the map is lost too":      {false, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, "--nodes-per-site 8 --racks-per-site 8 --fragments-per-site 4 --profile mbr", func(t *testing.T, c *labtest.Cluster) {
+				ctx := t.Context()
+				write := func(prefix string, n int) (objects []load.Object) {
+					for i := range n {
+						objects = append(objects, load.Object{Key: fmt.Sprint(prefix, i), Seed: 1, Size: 200e3})
+					}
+					c.Must(c.Clients.PutAll(ctx, objects, labtest.Batch).Err())
+					return objects
+				}
+				old := write("old-", 100)
+				var former []string
+				for _, site := range c.Sites {
+					off := c.Nodes(site)[:4]
+					c.Lab("kill", off...)
+					c.AwaitState("dead", off...)
+					c.Healed()
+					former = append(former, off...)
+				}
+				c.Must(c.Clients.DeleteAll(ctx, old, labtest.Batch).Err())
+				time.Sleep(30 * time.Second) // in which they are freed
+				kept := write("new-", 20)
+				c.Healed()
+
+				eraseMembers(c, k.groups)
+				if k.wipe {
+					c.Lab("destroy", former...)
+				}
+				c.Lab("start", former...)
+				time.Sleep(5 * time.Second)
+				r := restoreMetadata(c, "--no-backup")
+				var lost int
+				var example error
+				for _, o := range kept {
+					if err := settledRead(t, c, c.Clients[0], o); err != nil {
+						lost, example = lost+1, err
+					}
+				}
+				if lost > 0 {
+					t.Errorf("%d of %d acknowledged objects are gone (%v), after a restore with doubts %q and %d partial stripes", lost, len(kept), example, r.Doubts, r.Partial)
+				}
+				if k.groups != "" && r.FromFragments+r.SetAside != len(kept) {
+					t.Errorf("deleted objects were taken from the old disks: %+v", r)
+				}
+			})
+		})
+	}
+}
+
+// Fewer disks are lost than the ten that data survives, along with the catalog, and are replaced by empty ones. An empty
+// disk has not freed anything, so it is no evidence that a small object, or a multipart object's trace, was deleted.
+func TestARestoreBringsBackSmallObjectsFromTheCopiesThatAreLeft(t *testing.T) {
+	t.Parallel()
+	small := load.Object{Key: "small", Seed: 1, Size: 3000}
+	for name, k := range map[string]struct {
+		object load.Object
+		disks  int
+	}{
+		"a small object, 6 disks":     {small, 6},
+		"a small object, 7 disks":     {small, 7},
+		"a multipart object, 7 disks": {load.Object{Key: "multipart", Seed: 1, Size: 9e6, Parts: load.Together}, 7},
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, "--nodes-per-site 12 --racks-per-site 6 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+				ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+				c.Run("backup", backup)
+				c.Must(client.Put(ctx, k.object))
+				lost := holdersOfCopies(t, c, k.object.Key)[:k.disks]
+				c.Lab("destroy", lost...)
+				time.Sleep(5 * time.Second)
+				c.Must(client.Get(ctx, k.object)) // it has survived the disks
+
+				eraseMembers(c, "catalog")
+				c.Lab("start", lost...)
+				r := restoreMetadata(c, backup)
+				if err := settledRead(t, c, client, k.object); err != nil {
+					t.Errorf("the acknowledged object gives %v, after a restore with doubts %q, %d set aside and %d open uploads", err, r.Doubts, r.SetAside, r.Uploads)
+				}
+			})
+		})
+	}
+}
+
+// Fewer disks are lost than the ten that data survives, along with the map, and are replaced by empty ones. With nine, a
+// volume of copies is left in one site. The catalog is sound and names it, so a restore must keep it, or else stop.
+func TestARestoreOfTheMapKeepsAVolumeThatOneSiteHas(t *testing.T) {
+	t.Parallel()
+	for _, disks := range []int{8, 9} {
+		t.Run(fmt.Sprint(disks, " disks"), func(t *testing.T) {
+			labtest.Simulate(t, "--nodes-per-site 12 --racks-per-site 6 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+				ctx, client, o := t.Context(), c.Clients[0], load.Object{Key: "small", Seed: 1, Size: 3000}
+				c.Must(client.Put(ctx, o))
+				lost := holdersOfCopies(t, c, o.Key)[:disks]
+				c.Lab("destroy", lost...)
+				time.Sleep(5 * time.Second)
+				c.Must(client.Get(ctx, o)) // it has survived the disks
+
+				eraseMembers(c, "map")
+				c.Lab("start", lost...)
+				if _, err := c.Try("restore", "--no-backup"); err != nil {
+					t.Logf("the restore stopped: %v", err)
+					return
+				}
+				time.Sleep(30 * time.Second)
+				if err := client.Get(ctx, o); err != nil {
+					t.Errorf("after a restore that succeeded, the acknowledged object gives %v", err)
+				}
+			})
+		})
+	}
+}
+
+// Sites free a deleted object one after another, and a large cluster always has some nodes that do not answer. Neither puts
+// any data in doubt, so neither may leave the operator with no way on but to accept its loss.
+func TestThreeSilentNodesAndAHalfFreedObjectStopNoRestore(t *testing.T) {
+	labtest.Simulate(t, "--nodes-per-site 12 --racks-per-site 6 --gateways-per-site 1 --dead-after 1h --reclaim-after 5s", func(t *testing.T, c *labtest.Cluster) {
+		objects := c.Fill(30e6, load.Sizes{Large: 300e3}) // so that every volume holds some
+		deleted := objects[0]
+		c.Stored = slices.DeleteFunc(c.Stored, func(o load.Object) bool { return o.Key == deleted.Key })
+		backup := filepath.Join(t.TempDir(), "backup")
+		c.Run("backup", backup)
+		rollBack := c.CopyGroup("catalog1")
+
+		// Freeing takes the word of two sites, so the others lose their healers only once the delete is confirmed.
+		used := labtest.Site(c.Healed(), "a").Used
+		c.Eventually("deleted", func() error { return c.Clients[0].Delete(t.Context(), deleted.Key) })
+		late := labtest.Names(slices.Concat(c.Processes("healer", "b"), c.Processes("healer", "c"), c.Processes("healer", "d")))
+		c.Lab("kill", late...)
+		c.Await("site a has freed it", func(s *report.Status) bool { return labtest.Site(s, "a").Used < used })
+
+		c.Lab("kill", c.Nodes("b")[:3]...)
+		rollBack()
+		c.Lab("start", late...)
+		c.AwaitFence("catalog1")
+		if _, err := c.Try("restore", backup); err != nil {
+			t.Fatalf("three nodes are down, of the ten that may be, and the archive stays closed: %v", err)
+		}
+		time.Sleep(10 * time.Second)
+		c.Verify(c.Clients)
+	})
+}
+
+// The map is sound, and knows that every node which answers is on the disk that it had. So a stripe that those nodes lack was
+// never acknowledged, also if it was its volume's first.
+func TestAVolumesFirstWriteThatWasCutShortStopsNoRestore(t *testing.T) {
+	labtest.Simulate(t, "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --profile mbr --gateways-per-site 1 --reclaim-after 1h --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(1, load.Sizes{SmallShare: 1}) // as copies, so that the coded volumes hold nothing yet
+		rollBack := c.CopyGroup("catalog1")
+		c.Eventually("", func() error { return c.Clients[0].Put(t.Context(), load.Object{Key: "probe", Size: 1}) })
+		time.Sleep(5 * time.Second)
+
+		// The write reaches sites a and b. Then its gateway dies, and site d is lost.
+		c.Lab("pause", slices.Concat(c.Nodes("c"), c.Nodes("d"))...)
+		ctx, giveUp := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer giveUp()
+		if c.Clients[0].Put(ctx, load.Object{Key: "cut short", Size: 1e6}) == nil {
+			t.Fatal("the write was acknowledged")
+		}
+		gateway := labtest.Names(c.Processes("gateway", "a"))
+		c.Lab("kill", slices.Concat(gateway, c.Nodes("c"), c.Nodes("d"))...)
+		rollBack()
+		c.Lab("start", slices.Concat(gateway, c.Nodes("c"))...)
+		c.AwaitFence("catalog1")
+		if _, err := c.Try("restore", "--no-backup"); err != nil {
+			t.Fatalf("one site is out, no data is lost, and the archive stays closed: %v", err)
+		}
+		time.Sleep(10 * time.Second)
+		c.Verify(c.At("a", "b", "c"))
+	})
+}
+
+// A small object is deleted and freed while one of its twelve nodes is off. That node is started for the restore, as the
+// guide says. Its one copy may be set aside, but the key stays deleted, also if the backup still has it.
+func TestARestoreLeavesAFreedSmallObjectDeleted(t *testing.T) {
+	t.Parallel()
+	for name, inBackup := range map[string]bool{"written after the backup": false, "written before the backup": true} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, smallAndEager, func(t *testing.T, c *labtest.Cluster) {
+				ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+				putSmall(t, c, "kept", 5)
+				c.Run("backup", backup)
+				deleted := load.Object{Key: "deleted", Seed: 1, Size: 3000}
+				if c.Must(client.Put(ctx, deleted)); inBackup {
+					c.Run("backup", backup)
+				}
+				holder := holdersOfCopies(t, c, deleted.Key)[0]
+				c.Lab("kill", holder)
+				c.AwaitState("dead", holder)
+				c.Healed()
+				c.Must(client.Delete(ctx, deleted.Key))
+				time.Sleep(time.Minute) // in which it is freed
+
+				eraseMembers(c, "catalog")
+				c.AwaitFence("catalog1")
+				c.Lab("start", holder)
+				time.Sleep(5 * time.Second)
+				r := restoreMetadata(c, backup)
+				if err := settledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
+					t.Errorf("the deleted and freed object is back: a read gives %v, and %d versions were set aside", err, r.SetAside)
+				}
+			})
+		})
+	}
+}
+
+// Two sites have freed a deleted multipart object when the catalog goes back. Its parts cannot be decoded any more,
+// so the restore rightly leaves it out. But the other two sites still have whole copies of its trace.
+func TestAfterARestoreNoDeletedObjectIsCalledLost(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply+" --reclaim-after 5s --abandon-after 10s --audit-every 10s --grace-period 1h --scrub-rate 0", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(5e6, load.Sizes{Large: 200e3})
+		deleted := load.Object{Key: "deleted", Size: 6e6, Parts: 1}
+		c.Must(c.Clients[0].Put(t.Context(), deleted))
+		backup := filepath.Join(t.TempDir(), "backup")
+		c.Run("backup", backup)
+		rollBack := c.CopyGroup("catalog1")
+
+		before := c.Healed()
+		c.Eventually("deleted", func() error { return c.Clients[0].Delete(t.Context(), deleted.Key) })
+		late := labtest.Names(slices.Concat(c.Processes("healer", "c"), c.Processes("healer", "d")))
+		c.Lab("kill", late...)
+		c.Await("two sites have freed it", func(s *report.Status) bool {
+			return labtest.Site(s, "a").Used < labtest.Site(before, "a").Used-1e6 && labtest.Site(s, "b").Used < labtest.Site(before, "b").Used-1e6
+		})
+		rollBack()
+		c.Lab("start", late...)
+		c.AwaitFence("catalog1")
+		c.Run("restore", backup)
+
+		for range 12 {
+			time.Sleep(10 * time.Second)
+			for _, p := range c.Status().Problems {
+				if p.Kind == "unreferenced-objects" {
+					t.Fatalf("nothing is missing, and the status says: %s %s", p.Text, p.Action)
+				}
+			}
+		}
+		c.Verify(c.Clients)
+	})
+}
+
+// Two sites' nodes answer from empty folders, and nothing has a record of the objects. Their stripes are not failed writes.
+func TestARestoreDoesNotFreeWhatEmptyDisksLack(t *testing.T) {
+	t.Parallel()
+	for _, groups := range []string{"catalog", ""} {
+		t.Run("without "+cmp.Or(groups, "anything"), func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+				c.Fill(5e6, load.Sizes{Large: 1e6})
+				c.Lab("kill", gatewaysAndHealers(c)...)
+				nodes := slices.Concat(c.Processes("node", "a"), c.Processes("node", "b"))
+				swap := func(away, back string) {
+					c.Lab("kill", labtest.Names(nodes)...)
+					time.Sleep(time.Second)
+					for _, n := range nodes {
+						c.Must(os.Rename(n.Dir, n.Dir+away))
+						if back != "" {
+							c.Must(os.Rename(n.Dir+back, n.Dir))
+						}
+					}
+					c.Lab("start", labtest.Names(nodes)...)
+					time.Sleep(5 * time.Second)
+				}
+				swap(".own", "")
+				eraseMembers(c, groups)
+				if out, err := c.Try("restore", "--no-backup"); err == nil {
+					t.Fatalf("the restore went on: %s", out)
+				}
+				swap(".empty", ".own")
+				restoreMetadata(c, "--no-backup")
+				c.Lab("start", gatewaysAndHealers(c)...)
+				c.Healed()
+				c.Verify(c.Clients)
+			})
+		})
+	}
+}
+
+// An object is lost with its disks. Even with the operator's word, a group that has lost nothing keeps its record.
+func TestASoundGroupKeepsTheRecordsOfLostObjects(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+		objects := c.Fill(5e6, load.Sizes{Large: 1e6})
+		c.Lab("kill", gatewaysAndHealers(c)...)
+		lost := slices.Concat(c.Nodes("a"), c.Nodes("b"))
+		c.Lab("destroy", lost...)
+		c.Lab("start", lost...)
+		c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
+			r, err := recovery.Restore(t.Context(), cluster, recovery.Options{Merge: []string{"catalog1"}, AcceptLoss: true, Progress: func(string, int, int) {}})
+			c.Must(err)
+			if r.Gone != 0 || r.Damaged != len(objects) {
+				t.Errorf("%+v", r)
+			}
+			_, err = cluster.Catalog.Lookup(t.Context(), labtest.Bucket, objects[0].Key)
+			return err
+		}))
+	})
+}
+
+// Every holder of a small object is silent. The map knows their volume, so the restore knows what it has not seen.
+func TestARestoreMissesNoVolumeOfCopies(t *testing.T) {
+	labtest.Simulate(t, "--nodes-per-site 12 --racks-per-site 6 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+		o := load.Object{Key: "small", Seed: 1, Size: 3000}
+		c.Must(c.Clients[0].Put(t.Context(), o))
+		holders := holdersOfCopies(t, c, o.Key)
+		c.Lab("kill", holders[0])
+		c.Lab("destroy", holders[1:]...)
+		c.Lab("start", holders[1:]...)
+		time.Sleep(10 * time.Second)
+		c.Fill(10e6, load.Sizes{Large: 300e3}) // so that the new disks are not blank
+		eraseMembers(c, "catalog")
+		if out, err := c.Try("restore", "--no-backup"); err == nil {
+			t.Fatalf("the restore went on: %s", out)
+		}
+		c.Lab("start", holders[0])
+		time.Sleep(5 * time.Second)
+		restoreMetadata(c, "--no-backup")
+		c.Must(settledRead(t, c, c.Clients[0], o))
+	})
+}
