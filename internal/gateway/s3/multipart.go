@@ -65,11 +65,15 @@ func (s *server) createUpload(r *request) error {
 	}
 	r.set("x-amz-checksum-algorithm", u.Checksum.Algorithm)
 	r.set("x-amz-checksum-type", checksumType(u.Checksum))
-	return r.writeXML("InitiateMultipartUploadResult", struct{ Bucket, Key, UploadId string }{u.Bucket, u.Key, u.ID})
+	return r.writeXML("InitiateMultipartUploadResult", struct {
+		Bucket   string
+		Key      keyText `xml:",omitempty"`
+		UploadId string
+	}{u.Bucket, echo(u.Key), u.ID})
 }
 
-// partOf finds the upload and the number of the part that a request brings.
-func (s *server) partOf(r *request) (*catalog.Upload, int, error) {
+// partOf finds the upload and the number of the part that a request brings, and gives the claim the upload's algorithm.
+func (s *server) partOf(r *request, c *claim) (*catalog.Upload, int, error) {
 	number, err := r.partNumber()
 	if err != nil {
 		return nil, 0, err
@@ -78,7 +82,16 @@ func (s *server) partOf(r *request) (*catalog.Upload, int, error) {
 		return nil, 0, notImplemented("conditions on a part; put them on the upload's completion")
 	}
 	u, err := s.upload(r)
-	return u, number, cmp.Or(err, s.Catalog.Room(r.bucket, r.key))
+	if err != nil {
+		return nil, 0, err
+	}
+	if want := u.Checksum.Algorithm; want != "" {
+		if c.algorithm != "" && c.algorithm != want {
+			return nil, 0, s3err.GetChecksumTypeMismatchErr(types.ChecksumAlgorithm(want), types.ChecksumAlgorithm(c.algorithm))
+		}
+		c.algorithm = want
+	}
+	return u, number, s.Catalog.Room(r.bucket, r.key)
 }
 
 func (s *server) storePart(ctx context.Context, u *catalog.Upload, number int, body *checked, size int64) (*catalog.Part, error) {
@@ -94,19 +107,16 @@ func (s *server) storePart(ctx context.Context, u *catalog.Upload, number int, b
 }
 
 func (s *server) uploadPart(r *request) error {
+	if err := r.checkLength(); err != nil {
+		return err
+	}
 	claim, err := r.claim()
 	if err != nil {
 		return err
 	}
-	u, number, err := s.partOf(r)
+	u, number, err := s.partOf(r, &claim)
 	if err != nil {
 		return err
-	}
-	if want := u.Checksum.Algorithm; want != "" {
-		if claim.algorithm != "" && claim.algorithm != want {
-			return s3err.GetChecksumTypeMismatchErr(types.ChecksumAlgorithm(want), types.ChecksumAlgorithm(claim.algorithm))
-		}
-		claim.algorithm = want
 	}
 	body, err := r.checkedBody(claim)
 	if err != nil {
@@ -126,7 +136,11 @@ func (s *server) copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	u, number, err := s.partOf(r)
+	claim, err := r.claim()
+	if err != nil {
+		return err
+	}
+	u, number, err := s.partOf(r, &claim)
 	if err != nil {
 		return err
 	}
@@ -135,7 +149,7 @@ func (s *server) copyPart(r *request) error {
 		return err
 	}
 	defer original.Close()
-	body, err := newChecked(original, claim{algorithm: u.Checksum.Algorithm})
+	body, err := newChecked(original, claim)
 	if err != nil {
 		return err
 	}
@@ -201,11 +215,18 @@ func (s *server) completeUpload(r *request) error {
 		return errMalformedXML
 	}
 	o, err := s.complete(r, manifest.Part)
+	// A part that was sent again may have the same bytes, so only chooseParts can blame the client.
+	for tries := 0; errors.Is(err, catalog.ErrPartChanged) && tries < maxRereads; tries++ {
+		o, err = s.complete(r, manifest.Part)
+	}
+	if errors.Is(err, catalog.ErrPartChanged) {
+		return refusal(http.StatusServiceUnavailable, "SlowDown", "The parts are replaced faster than the upload is completed.")
+	}
 	if errors.Is(err, catalog.ErrNoSuchUpload) {
 		// The client may be asking again because our first answer was lost.
 		done, lookupErr := s.Catalog.Lookup(r.ctx, r.bucket, r.key)
 		switch {
-		case lookupErr == nil && done.Upload == r.query("uploadId") && done.MD5 == joinTags(manifest.Part):
+		case lookupErr == nil && done.Upload != "" && done.Upload == r.query("uploadId") && done.MD5 == joinTags(manifest.Part):
 			o, err = done, r.checkWhole(done.Checksum, len(done.Parts), done.Size)
 		case lookupErr != nil && !errors.Is(lookupErr, catalog.ErrNoSuchKey):
 			err = lookupErr
@@ -216,11 +237,13 @@ func (s *server) completeUpload(r *request) error {
 	}
 	location := url.URL{Scheme: r.fiber.Scheme(), Host: string(r.http.Host()), Path: r.path()}
 	return r.writeXML("CompleteMultipartUploadResult", struct {
-		Location, Bucket, Key, ETag string
-		Checksum                    *element
-		ChecksumType                string `xml:",omitempty"`
+		Location, Bucket string
+		Key              keyText `xml:",omitempty"`
+		ETag             string
+		Checksum         *element
+		ChecksumType     string `xml:",omitempty"`
 	}{
-		location.String(), r.bucket, r.key, quoted(o.ETag()),
+		location.String(), r.bucket, echo(r.key), quoted(o.ETag()),
 		checksumElement(o.Checksum, len(o.Parts)), checksumType(o.Checksum),
 	})
 }
@@ -329,5 +352,5 @@ func (s *server) listParts(r *request) error {
 		PartNumberMarker, NextPartNumberMarker, MaxParts int
 		IsTruncated                                      bool
 		Part                                             []entry
-	}{r.bucket, newUploadEntry(u.Key, u), after, next, limit, more && limit > 0, entries})
+	}{r.bucket, newUploadEntry(echo(u.Key), u), after, next, limit, more && limit > 0, entries})
 }

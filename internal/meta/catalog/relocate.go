@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"reflect"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -78,11 +79,13 @@ func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Wr
 	g, key := c.groupOf(bucket, o.Key), objectKey(bucket, o.Key)
 	ch := change{
 		group: g, bucket: bucket, extents: copied, owner: reference{Bucket: bucket, Key: o.Key}, reads: []span{one(key)},
+		record: key,
 	}
 	inPart := o.paged() && old.Part != TracePart
 	if inPart {
 		ch.owner.Upload, ch.owner.Part = o.Upload, uint16(old.Part)
-		ch.reads = append(ch.reads, one(partKey(o.Upload, old.Part)))
+		ch.record = partKey(o.Upload, old.Part)
+		ch.reads = append(ch.reads, one(ch.record))
 	}
 	ch.decide = func(_ context.Context, _ bucketRecord, seen snapshot) (t txn, err error) {
 		var now Entry
@@ -108,12 +111,16 @@ func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Wr
 		}
 		return t, nil
 	}
-	_, err := c.apply(ctx, ch)
-	return err
+	return c.apply(ctx, ch)
 }
 
 // Relocates says that o is the same object as an earlier Version, with some of its writes moved.
 func (o *Object) Relocates(earlier *Object) bool {
-	return o.Version != earlier.Version && o.Modified.Equal(earlier.Modified) &&
-		o.MD5 == earlier.MD5 && o.Size == earlier.Size && o.Upload == earlier.Upload
+	return o.Version != earlier.Version && o.sameAs(earlier)
+}
+
+// sameAs says that no client could tell two objects apart.
+func (o *Object) sameAs(other *Object) bool {
+	return o.Modified.Equal(other.Modified) && o.MD5 == other.MD5 && o.Size == other.Size && o.Upload == other.Upload &&
+		reflect.DeepEqual(o.Headers, other.Headers) && reflect.DeepEqual(o.Checksum, other.Checksum)
 }
