@@ -110,6 +110,46 @@ func (s Contents) Released(ctx context.Context, visit func([]stripe.Ref) error) 
 	}
 }
 
+// Commits visits the keys to which the group has committed an object that was begun since some time, with when it was
+// begun. It remembers a version that is gone for some hours after its stripes were freed.
+func (s Contents) Commits(ctx context.Context, since time.Time, visit func(Name, time.Time)) error {
+	h, err := s.group.fence.Read(ctx, nil)
+	if err != nil {
+		return err
+	}
+	note := func(key, value []byte) {
+		if owner, err := decode[reference](value); err == nil && owner.Bucket != "" && owner.Upload == "" {
+			visit(Name{Bucket: owner.Bucket, Key: owner.Key}, blobOf(key).Time())
+		}
+	}
+	err = s.group.walkLatest(ctx, span{from: timeKey(refSpace, since), to: beyond(refSpace)}, func(kv *keyValue) error {
+		if h.Fence == "" || kv.CreateRevision < h.FencedAt { // as in Decided
+			note(kv.Key, kv.Value)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.group.walkLatest(ctx, span{from: timeKey(bundleSpace, since), to: beyond(bundleSpace)}, func(kv *keyValue) error {
+		refs, _ := decodeBundle(kv) // in doubt, an object comes back
+		for _, r := range refs {
+			note(r.Key, r.Value)
+		}
+		return nil
+	})
+}
+
+// LastSign is when the group last heard that a write was still going, or else when that began.
+func (s Contents) LastSign(ctx context.Context, b stripe.Blob) (time.Time, error) {
+	seen, err := s.group.read(ctx, linearizable, one(blobKey(markSpace, b)+renewalSuffix))
+	if err != nil || seen.first(0) == nil {
+		return b.Time(), err
+	}
+	at, err := decode[int64](seen.first(0).Value)
+	return fromMillis(at), err
+}
+
 // Decided says, of the writes that begin with these extents, whether the group had committed or refused each before
 // it was fenced. So one that it does not list now was deleted or replaced, and not lost.
 func (s Contents) Decided(ctx context.Context, firsts []stripe.Extent) (decided []bool, _ error) {

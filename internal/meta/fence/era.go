@@ -63,10 +63,24 @@ type Claim struct {
 // Stands is never true. An earlier restore that is still running fails from then on. A pause stays one.
 func (g *Group) Claim(ctx context.Context, founded string) (*Claim, error) {
 	c := &Claim{g, fenceRecord{Reason: "a restore has begun, and not finished", Restore: rand.Uint64() | 1}}
-	_, err := g.do(ctx, nil, clientv3.OpTxn([]clientv3.Cmp{g.Open()},
+	h, err := g.Read(ctx, nil)
+	if err != nil {
+		return nil, err
+	} else if h.Fence != "" && Sound(h) {
+		c.record.Reason = merging
+	}
+	_, err = g.do(ctx, nil, clientv3.OpTxn([]clientv3.Cmp{g.Open()},
 		[]clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{exists(founded)}, nil, []clientv3.Op{c.Pin()})},
 		[]clientv3.Op{clientv3.OpPut(g.fenceKey(), encode(c.record), clientv3.WithIgnoreLease())}))
 	return c, err
+}
+
+// merging is the reason of a fence that was a pause, and so is no evidence against its group.
+const merging = "a restore has begun to merge into it, and not finished"
+
+// Sound says that a group's own records hold no evidence that it has lost anything.
+func Sound(h *lineage.History) bool {
+	return (h.Fence == "" || h.Paused || h.Fence == merging) && len(h.Objections) == 0
 }
 
 // Stands takes the place of Open in the restore's own transactions.

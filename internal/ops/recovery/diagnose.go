@@ -11,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
 	"github.com/regrow-archive/regrow/internal/rpc/census"
@@ -27,6 +28,8 @@ type group struct {
 	sound         bool      // there is no evidence against it, so it is behind only because it is named
 	named         bool      // by the operator, so its records may be wrong in any way
 	savedAt       time.Time // when the records that it starts from were last complete; zero if unknown
+
+	lives map[string]catalog.Life // of the buckets, as it had them before the restore
 }
 
 func (g group) restored() bool { return g.empty || g.behind }
@@ -71,8 +74,8 @@ func (r *restore) diagnose(ctx context.Context) error {
 			return fmt.Errorf("reading group %s: %w", g.name, err)
 		}
 		ahead := r.said.Count(func(t *lineage.Testimony) bool { return g.history.Lacks(t.Tokens[g.name]) || i < home && live.Lacks(t) })
-		g.sound = !g.empty && (g.history.Fence == "" || g.history.Paused) && len(g.history.Objections) == 0 && ahead < lineage.Quorum
-		g.named = slices.Contains(r.Merge, string(g.name))
+		g.sound = !g.empty && fence.Sound(g.history) && ahead < lineage.Quorum
+		g.named = slices.Contains(r.Merge, string(g.name)) || g.sound && g.history.Fence != "" && !g.history.Paused // by a merge that was cut short
 		if i < home && g.named && g.sound {
 			if g.sound, err = r.mapFits(ctx); err != nil {
 				return err

@@ -108,6 +108,9 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 	if len(n.remains) > 0 && saved == nil && len(n.versions) == 0 && !n.gone {
 		p.report.noteGone(key)
 	}
+	if p.sound {
+		n.yield(saved)
+	}
 	keep, aside := n.resolve(saved, p.writeOnce[key.Bucket])
 	// What is displaced is stored first, so that a restore which fails in between has lost nothing.
 	for _, e := range aside {

@@ -236,6 +236,9 @@ func (p *pass) collect(ctx context.Context) error {
 	if err == nil {
 		writes, err = p.stillOpen(ctx, writes)
 	}
+	if err == nil {
+		err = p.disownSuperseded(ctx, writes)
+	}
 	if err != nil {
 		return err
 	}

@@ -68,6 +68,7 @@ type restore struct {
 	epoch         volume.Epoch // the first of the new map, and the era of every group that is restored
 	nodes         *roster
 	stock         inventory
+	lives         map[string]catalog.Life // by bucket
 
 	saved, missing int // the backup's objects in empty groups, and those of them that are on no node
 }
@@ -96,13 +97,18 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 		return &r.report, nil
 	} else if r.NoneEmpty && len(r.report.LostGroups) > 0 {
 		return nil, fmt.Errorf("group %s is empty; run `regrow restore` with the latest backup", r.report.LostGroups[0])
+	}
+	if !r.DryRun {
+		resume, err := r.freeze(ctx)
+		defer resume()
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := r.recallLives(ctx); err != nil {
+		return nil, err
 	} else if r.DryRun {
 		return &r.report, r.rebuild(ctx, rehearsal{})
-	}
-	resume, err := r.freeze(ctx)
-	defer resume()
-	if err != nil {
-		return nil, err
 	}
 	into, err := r.Catalog.BeginRestore(ctx, r.restoring())
 	if err == nil {
@@ -154,7 +160,7 @@ func (r *restore) rebuild(ctx context.Context, into target) error {
 		return err
 	}
 	if r.groups[home].restored() {
-		for _, b := range r.header.Buckets {
+		for _, b := range slices.DeleteFunc(slices.Clone(r.header.Buckets), r.deletedSince) {
 			if err := into.AddBucket(ctx, b); err != nil {
 				return err
 			}

@@ -86,7 +86,7 @@ type write struct {
 	trace    []byte // its bytes, if it is a catalog.Trace
 	released bool   // the backup says that it, or a write in the same stripe, was garbage
 	leftover bool   // as its stripe is
-	disowned bool   // its group committed it, and neither lists nor released it
+	disowned bool   // it may not become current: its group has let go of it, or of its key, without releasing it
 }
 
 // origin is where the client's own write began, also if this is a recoded copy of it.
@@ -96,6 +96,8 @@ func (w *write) origin() stripe.Extent {
 	}
 	return w.extents[0]
 }
+
+func (w *write) name() name { return name{Bucket: w.label.Bucket, Key: w.label.Key} }
 
 func (w *write) time() time.Time { return w.origin().Stripe.Blob().Time().UTC() }
 

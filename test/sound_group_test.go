@@ -1,0 +1,314 @@
+package test
+
+import (
+	"bytes"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// Two writers race with the same condition, and the winner is acknowledged. The loser is stored in full, but its commit
+// finds the group closed. The group has lost nothing, so a merge into it must leave the winner where it is.
+func TestAMergeKeepsTheWinnerOfAConditionalRace(t *testing.T) {
+	t.Parallel()
+	winner, loser := load.Object{Key: "raced", Seed: 1, Size: 100e3}, load.Object{Key: "raced", Seed: 2, Size: 100e3}
+	race := func(t *testing.T, c *labtest.Cluster, condition http.Header) (finishLoser func() error) {
+		finishLoser = putHeldAtItsEnd(t, c.Clients[0], loser, condition)
+		c.Must(sendAndClose(t.Context(), c.Clients[1], load.Request{
+			Method: http.MethodPut, Key: winner.Key, Header: condition, Body: winner.Reader(0, winner.Size), Size: winner.Size,
+		}))
+		return finishLoser
+	}
+	judge := func(t *testing.T, c *labtest.Cluster) {
+		if err := settledRead(t, c, c.Clients[1], winner); err != nil {
+			t.Errorf("the acknowledged winner is no longer current: %v (a read of the loser gives %v)", err, c.Clients[1].Get(t.Context(), loser))
+		}
+	}
+
+	// Nothing fails here: it is the restore's own pause that gives the loser its 503.
+	t.Run("the loser hears 503", func(t *testing.T) {
+		labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+			c.Lab("pause", c.Nodes("b")[0]) // so that the restore takes some seconds between closing the group and listing
+			time.Sleep(10 * time.Second)
+			for i := range 40 { // so that every volume of copies, whose turns last 2 s, is in the restore's census
+				c.Must(c.Clients[0].Put(t.Context(), load.Object{Key: fmt.Sprint("earlier-", i), Size: 1}))
+				time.Sleep(time.Second)
+			}
+			finishLoser := race(t, c, http.Header{"If-None-Match": {"*"}})
+			restored := make(chan error, 1)
+			go func() {
+				_, err := c.Try("restore", "--no-backup", "--group", "catalog1")
+				restored <- err
+			}()
+			c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
+				c.Eventually("the group is closed", func() error {
+					h, err := cluster.Catalog.Fences()[0].Read(t.Context(), nil)
+					if err == nil && !h.Paused {
+						err = errors.New("it is open")
+					}
+					return err
+				})
+				return nil
+			}))
+			if err := finishLoser(); load.StatusOf(err) != http.StatusServiceUnavailable {
+				t.Fatalf("the loser got %v", err)
+			}
+			c.Must(<-restored)
+			judge(t, c)
+		})
+	})
+
+	// The merge comes later, as it does when an operator follows the warning unreferenced-objects.
+	t.Run("the loser hears nothing", func(t *testing.T) {
+		labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+			c.Must(c.Clients[0].Put(t.Context(), load.Object{Key: winner.Key}))
+			finishLoser := race(t, c, http.Header{"If-Match": {`"d41d8cd98f00b204e9800998ecf8427e"`}}) // the empty object's
+			members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return !strings.HasPrefix(name, "catalog1") })
+			c.Lab("kill", members...)
+			answer := make(chan error, 1)
+			go func() { answer <- finishLoser() }()
+			time.Sleep(time.Second) // it is stored, and waits to commit
+			c.Lab("kill", "a-gateway1")
+			if err := <-answer; err == nil || load.StatusOf(err) != 0 {
+				t.Fatalf("the loser got %v", err)
+			}
+			c.Lab("start", append(members, "a-gateway1")...)
+			c.Healed()
+			c.Must(settledRead(t, c, c.Clients[1], winner))
+			restoreMetadata(c, "--no-backup", "--group", "catalog1")
+			judge(t, c)
+		})
+	})
+}
+
+// A PUT with If-None-Match is stored after its rival was acknowledged, and hears 503 since the catalog is down. Its
+// gateway then dies. The group has lost nothing, so a merge into it must leave the rival current.
+func TestAMergeIntoASoundGroupKeepsTheWinnerOfAConditionalRace(t *testing.T) {
+	labtest.Simulate(t, "--abandon-after 6h", func(t *testing.T, c *labtest.Cluster) {
+		ctx, reader, create := t.Context(), c.Clients[2], http.Header{"If-None-Match": {"*"}}
+		members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool {
+			return !strings.HasPrefix(name, "catalog")
+		})
+		other := load.Object{Key: "other", Size: 1e3}
+		c.Must(reader.Put(ctx, other))
+
+		winner, loser := load.Object{Key: "scene", Seed: 1, Size: 1e4}, load.Object{Key: "scene", Seed: 2, Size: 1e4}
+		finishWinner := beginHeldPut(ctx, reader, winner, create)
+		finishLoser := beginHeldPut(ctx, c.Clients[0], loser, create)
+		c.Must(finishWinner())
+		c.Lab("kill", members...)
+		if err := finishLoser(); load.StatusOf(err) != http.StatusServiceUnavailable {
+			t.Fatalf("without a catalog, the second write got %v", err)
+		}
+		c.Lab("kill", "a-gateway1")
+		c.Lab("start", append(members, "a-gateway1")...)
+		c.Healed()
+		c.Eventually("the winner is current", func() error { return reader.Get(ctx, winner) })
+
+		c.Run("restore", "--no-backup", "--group", "catalog1")
+		c.Eventually("reads work", func() error { return reader.Get(ctx, other) })
+		if err := reader.Get(ctx, winner); err != nil {
+			t.Fatalf("the winner is not current: %v; the write whose condition failed is: %t", err, reader.Get(ctx, loser) == nil)
+		}
+	})
+}
+
+// The group has lost nothing, and knows that each of these has ended. A merge must not bring any of them back.
+func TestAMergeIntoASoundGroupRevivesNothingThatHasEnded(t *testing.T) {
+	t.Parallel()
+	o := load.Object{Key: "draft", Seed: 1, Size: 300e3}
+	beginUpload := func(t *testing.T, c *labtest.Cluster) *load.Upload {
+		time.Sleep(20 * time.Second) // past the healers' first pruning; the next is ten minutes later
+		u, err := c.Clients[0].StartUpload(t.Context(), o)
+		c.Must(err)
+		c.Must(u.SendParts(t.Context(), 5<<20))
+		return u
+	}
+	merge := func(t *testing.T, c *labtest.Cluster) error {
+		time.Sleep(5 * time.Second)
+		restoreMetadata(c, "--no-backup", "--group", "catalog1")
+		return settledRead(t, c, c.Clients[0], o)
+	}
+	deleteBucket := load.Request{Method: http.MethodDelete}
+
+	t.Run("a deleted bucket", func(t *testing.T) {
+		labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+			beginUpload(t, c)
+			c.Must(sendAndClose(t.Context(), c.Clients[0], deleteBucket))
+			_ = merge(t, c)
+			if err := sendAndClose(t.Context(), c.Clients[0], load.Request{Method: http.MethodHead}); load.StatusOf(err) != http.StatusNotFound {
+				t.Errorf("the deleted bucket is back: a HEAD gives %v", err)
+			}
+		})
+	})
+	t.Run("a deleted bucket that the backup has", func(t *testing.T) {
+		labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+			backup := filepath.Join(t.TempDir(), "backup")
+			c.Run("backup", backup)
+			c.Must(sendAndClose(t.Context(), c.Clients[0], deleteBucket))
+			restoreMetadata(c, backup, "--group", "catalog1")
+			_ = settledRead(t, c, c.Clients[0], o)
+			if err := sendAndClose(t.Context(), c.Clients[0], load.Request{Method: http.MethodHead}); load.StatusOf(err) != http.StatusNotFound {
+				t.Errorf("the deleted bucket is back: a HEAD gives %v", err)
+			}
+		})
+	})
+	t.Run("an earlier bucket's upload", func(t *testing.T) {
+		labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+			u := beginUpload(t, c)
+			c.Must(errors.Join(sendAndClose(t.Context(), c.Clients[0], deleteBucket), c.Clients[0].CreateBucket(t.Context())))
+			_ = merge(t, c)
+			if n := countOpenUploads(t, c.Clients[0]); n > 0 {
+				t.Errorf("the new bucket lists %d uploads of the deleted one, and completing it gives %v", n, u.Complete(t.Context()))
+			}
+		})
+	})
+	t.Run("an aborted upload in a write-once bucket", func(t *testing.T) {
+		labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+			c.Run("bucket", "write-once", labtest.Bucket, "--yes")
+			c.Must(beginUpload(t, c).Abort(t.Context()))
+			_ = merge(t, c)
+			if n := countOpenUploads(t, c.Clients[0]); n > 0 {
+				t.Errorf("%d aborted uploads are open again", n)
+			}
+		})
+	})
+	t.Run("a refused completion in a write-once bucket", func(t *testing.T) {
+		labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+			ctx, client := t.Context(), c.Clients[0]
+			c.Run("bucket", "write-once", labtest.Bucket, "--yes")
+			u := beginUpload(t, c)
+			answer, err := client.Do(ctx, load.Request{Method: http.MethodGet, Query: url.Values{"uploads": {""}}})
+			c.Must(err)
+			listed, _ := io.ReadAll(answer.Body)
+			answer.Body.Close()
+			id := regexp.MustCompile(`<UploadId>(\w+)<`).FindSubmatch(listed)[1]
+			data, _ := io.ReadAll(o.Reader(0, o.Size))
+			list := fmt.Appendf(nil, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%x</ETag></Part></CompleteMultipartUpload>", md5.Sum(data))
+			err = sendAndClose(ctx, client, load.Request{
+				Method: http.MethodPost, Key: o.Key, Query: url.Values{"uploadId": {string(id)}},
+				Header: http.Header{"If-Match": {"*"}}, Body: bytes.NewReader(list), Size: int64(len(list)),
+			})
+			if load.StatusOf(err) != http.StatusNotFound {
+				t.Fatalf("the completion got %v", err)
+			}
+			c.Must(u.Abort(ctx))
+			if err := merge(t, c); load.StatusOf(err) != http.StatusNotFound {
+				t.Errorf("an upload that was refused and aborted is now an object: a read gives %v, and a delete %v", err, client.Delete(ctx, o.Key))
+			}
+		})
+	})
+}
+
+// Aborts race with completions in a write-once bucket. Where the abort won and the completion got 404, a merge into
+// the sound group must not make an object, which nobody could then delete.
+func TestAMergeDoesNotCompleteAnAbortedUploadInAWriteOnceBucket(t *testing.T) {
+	labtest.Simulate(t, "--grace-period 168h", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client := t.Context(), c.Clients[0]
+		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
+		var aborted []string
+		for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 20 * time.Millisecond {
+			o := load.Object{Key: fmt.Sprint("scene-", delay), Size: 1e5}
+			upload, err := client.StartUpload(ctx, o)
+			c.Must(err)
+			c.Must(upload.SendParts(ctx, o.Size))
+			completed := make(chan error)
+			go func() { completed <- upload.Complete(ctx) }()
+			time.Sleep(delay)
+			if abort, completion := upload.Abort(ctx), <-completed; abort == nil && load.StatusOf(completion) == http.StatusNotFound {
+				aborted = append(aborted, o.Key)
+			}
+		}
+		if len(aborted) == 0 {
+			t.Fatal("no abort won")
+		}
+		time.Sleep(30 * time.Second) // far longer than reclaim_after
+
+		c.Run("restore", "--no-backup", "--group", "catalog1")
+		c.Healed()
+		for _, key := range aborted {
+			if err := client.Get(ctx, load.Object{Key: key, Size: 1e5}); load.StatusOf(err) != http.StatusNotFound {
+				t.Errorf("%s was aborted, and its completion refused, but a read gives error %v", key, err)
+			}
+		}
+	})
+}
+
+// A bucket is deleted, and its unfinished upload ends with it. A merge into the sound group must not make it again.
+func TestAMergeIntoASoundGroupLeavesADeletedBucketDeleted(t *testing.T) {
+	labtest.Simulate(t, "--reclaim-after 15m", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client := t.Context(), c.Clients[0]
+		bucket := func(method string) error {
+			r, err := client.Do(ctx, load.Request{Method: method})
+			if err == nil {
+				err = r.Body.Close()
+			}
+			return err
+		}
+		upload, err := client.StartUpload(ctx, load.Object{Key: "unfinished", Size: 1e6})
+		c.Must(err)
+		c.Must(upload.SendParts(ctx, 1e6))
+		c.Must(bucket(http.MethodDelete))
+		if err := bucket(http.MethodHead); load.StatusOf(err) != http.StatusNotFound {
+			t.Fatalf("the deleted bucket gives error %v", err)
+		}
+
+		c.Run("restore", "--no-backup", "--group", "catalog1")
+		c.Healed()
+		if err := bucket(http.MethodHead); load.StatusOf(err) != http.StatusNotFound {
+			t.Fatalf("after the merge, the deleted bucket gives error %v", err)
+		}
+	})
+}
+
+// A gateway dies between storing an object and committing it. The client writes the object again, and later deletes it.
+// The group knows of both, and loses only what came minutes afterwards.
+func TestARestoreKeepsAKeyDeletedThatItsGroupKnowsAsDeleted(t *testing.T) {
+	t.Parallel()
+	for name, restore := range map[string]func(*testing.T, *labtest.Cluster){
+		"a sound group": func(_ *testing.T, c *labtest.Cluster) { restoreMetadata(c, "--no-backup", "--group", "catalog1") },
+		"a group that has gone back": func(t *testing.T, c *labtest.Cluster) {
+			rollBack := c.CopyGroup("catalog1")
+			putSmall(t, c, "lost", 5)
+			rollBack()
+			c.AwaitFence("catalog1")
+			restoreMetadata(c, "--no-backup")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree+" --grace-period 168h", func(t *testing.T, c *labtest.Cluster) {
+				ctx, client, o := t.Context(), c.At("b")[0], load.Object{Key: "withdrawn", Seed: 1, Size: 100e3}
+				finish := putHeldAtItsEnd(t, c.At("a")[0], o, nil)
+				members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return !strings.HasPrefix(name, "catalog1") })
+				c.Lab("kill", members...)
+				answer := make(chan error, 1)
+				go func() { answer <- finish() }()
+				time.Sleep(time.Second) // it is stored, and waits to commit
+				c.Lab("kill", "a-gateway1")
+				<-answer
+				c.Lab("start", append(members, "a-gateway1")...)
+				c.Eventually("the second attempt", func() error { return client.Put(ctx, o) })
+				c.Must(client.Delete(ctx, o.Key))
+				time.Sleep(2 * time.Minute) // twice abandon_after
+
+				restore(t, c)
+				if err := settledRead(t, c, client, o); load.StatusOf(err) != http.StatusNotFound {
+					t.Errorf("the deleted object is back: a read gives %v", err)
+				}
+			})
+		})
+	}
+}
