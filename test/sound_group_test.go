@@ -312,3 +312,54 @@ func TestARestoreKeepsAKeyDeletedThatItsGroupKnowsAsDeleted(t *testing.T) {
 		})
 	}
 }
+
+// A private bucket is emptied and deleted, and its name goes to a public one. The first group, which has the buckets, is
+// never lost, so the restore can see that the old objects are older than the bucket.
+func TestARestorePutsNoEarlierBucketsObjectsInAPublicOne(t *testing.T) {
+	t.Parallel()
+	t.Run("an erased group", func(t *testing.T) { restoreAfterANewBucket(t, true) })
+	t.Run("a group that has gone back", func(t *testing.T) { restoreAfterANewBucket(t, false) })
+}
+
+func restoreAfterANewBucket(t *testing.T, erase bool) {
+	labtest.Simulate(t, smallAndSlowToFree+" --catalog-groups 2", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+		var secrets []load.Object
+		for i := range 16 {
+			secrets = append(secrets, load.Object{Key: fmt.Sprint("secret-", i), Seed: 1, Size: 3000})
+			if c.Must(client.Put(ctx, secrets[i])); i == 7 {
+				c.Run("backup", backup) // so that half come from there, and half from their fragments
+			}
+		}
+		lose := func() { eraseMembers(c, "catalog2") }
+		if !erase {
+			lose = c.CopyGroup("catalog2")
+			time.Sleep(10 * time.Second)
+		}
+		c.Eventually("emptied", func() error { return c.Clients.DeleteAll(ctx, secrets, labtest.Batch).Err() })
+		c.Must(errors.Join(sendAndClose(ctx, client, load.Request{Method: http.MethodDelete}), client.CreateBucket(ctx)))
+		c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error { return cluster.Catalog.Publish(ctx, labtest.Bucket) }))
+		time.Sleep(10 * time.Second)
+
+		putSmall(t, c, "published", 16)
+		lose()
+		c.AwaitFence("catalog2")
+		restoreMetadata(c, backup)
+		stranger := &http.Client{Transport: &http.Transport{DialContext: c.Sim.DialS3(c.Sites[0])}}
+		defer stranger.CloseIdleConnections()
+		var exposed []string
+		for _, o := range secrets {
+			_ = settledRead(t, c, client, o)
+			answer, err := stranger.Get(c.File().Gateways[0].URL + "/" + labtest.Bucket + "/" + o.Key)
+			c.Must(err)
+			if answer.StatusCode == http.StatusOK && o.Verify(answer.Body, 0, o.Size) == nil {
+				exposed = append(exposed, o.Key)
+			}
+			answer.Body.Close()
+		}
+		if len(exposed) > 0 {
+			t.Errorf("with no key, anyone can read these objects of the private bucket: %v", exposed)
+		}
+		c.Verify(c.Clients)
+	})
+}

@@ -119,6 +119,8 @@ type Label struct {
 	Meta   []byte `cbor:"5,keyasint,omitempty"` // the object's headers, as the catalog encodes them
 	// Origin is set in a copy made by recoding: the first extent of the write that it stands for.
 	Origin *Extent `cbor:"9,keyasint,omitempty"`
+	// Life tells the bucket from others that have had its name: see catalog.Life. It is zero in such a copy, and in 0.1.0.
+	Life int64 `cbor:"10,keyasint,omitempty"`
 
 	// The archive fills in the rest.
 	Start  int64  `cbor:"6,keyasint,omitempty"` // the extent's offset in the object or part

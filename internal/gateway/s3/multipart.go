@@ -99,7 +99,7 @@ func (s *server) storePart(ctx context.Context, u *catalog.Upload, number int, b
 		return nil, err
 	}
 	p := &catalog.Part{Number: number}
-	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: number, Meta: u.Headers.Encode()}
+	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: number, Meta: u.Headers.Encode(), Life: u.Life}
 	return p, s.store(ctx, label, body, size, func(b stored) error {
 		p.Size, p.MD5, p.Checksum, p.Extents = b.size, b.md5, b.checksum, b.extents
 		return s.Catalog.PutPart(s.ctx, u, p)
@@ -276,7 +276,7 @@ func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error
 	if err := cmp.Or(r.checkWhole(o.Checksum, len(chosen), size), s.Catalog.Fits(r.ctx, u.Bucket, u.Quota, size)); err != nil {
 		return nil, err
 	}
-	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Meta: u.Headers.Encode()}
+	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Meta: u.Headers.Encode(), Life: u.Life}
 	return o, s.storeTrace(r.ctx, label, o, chosen, func() error { return s.Catalog.Complete(s.ctx, u, chosen, o, condition) })
 }
 

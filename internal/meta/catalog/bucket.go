@@ -37,6 +37,7 @@ type bucketRecord struct {
 
 	Unconfirmed bool     `cbor:"7,keyasint,omitempty"`
 	Settings    Settings `cbor:"8,keyasint,omitempty"`
+	Guessed     bool     `cbor:"20,keyasint,omitempty"` // see Life
 
 	stored *keyValue
 }
@@ -63,6 +64,7 @@ func (b bucketRecord) public(name string) Bucket {
 	writeOnce := b.WriteOnce && !b.Spreading
 	return Bucket{
 		Name: name, Created: fromMillis(b.Created), WriteOnce: writeOnce, Unconfirmed: b.Unconfirmed && !writeOnce, Settings: b.Settings,
+		Guessed: b.Guessed,
 	}
 }
 
@@ -90,8 +92,9 @@ func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
 		}
 		b, err := c.advance(ctx, name, old, func(b *bucketRecord) {
 			*b = bucketRecord{
-				State: open, Born: old.Version + 1, Created: want.Created.UnixMilli(), WriteOnce: want.WriteOnce,
-				Settings: Settings{Changed: old.Settings.Changed, Quota: old.Settings.Quota}, // or its user could be rid of it
+				State: open, Born: old.Version + 1, Created: max(want.Created.UnixMilli(), old.Created+1), Guessed: want.Guessed,
+				WriteOnce: want.WriteOnce,
+				Settings:  Settings{Changed: old.Settings.Changed, Quota: old.Settings.Quota}, // or its user could be rid of it
 			}
 		})
 		if err == nil {

@@ -1,11 +1,33 @@
 package catalog
 
-import "context"
+import (
+	"context"
+	"time"
+)
+
+// clocksDiffer is the most by which two gateways can disagree about the time.
+const clocksDiffer = 10 * time.Second
 
 // Life is the last that is known of a bucket's name, which may have gone from one bucket to another.
 type Life struct {
-	Created int64 // in milliseconds. It tells a name's buckets apart
+	Created int64 // in milliseconds. It tells a name's buckets apart, and rises from one to the next
 	Ended   bool  // that bucket was deleted
+	Reused  bool  // the name had an earlier one
+	Guessed bool  // a restore made it for objects that it had found, so these are older than it
+}
+
+// Outlives says that something was written to a bucket which has been deleted since. life is that bucket's Created, or
+// zero if that is not on record. The time of the write then tells, unless it is close.
+func (l Life) Outlives(life int64, written time.Time) bool {
+	switch {
+	case l.Ended && life != 0:
+		return life <= l.Created
+	case l.Guessed:
+		return false
+	case life != 0:
+		return life < l.Created
+	}
+	return l.Reused && written.Before(fromMillis(l.Created).Add(-clocksDiffer))
 }
 
 // Later picks between what two groups know.
@@ -16,7 +38,9 @@ func (l Life) Later(other Life) Life {
 	return l
 }
 
-func (b bucketRecord) life() Life { return Life{Created: b.Created, Ended: b.State == absent} }
+func (b bucketRecord) life() Life {
+	return Life{Created: b.Created, Ended: b.State == absent, Reused: b.Born > 1, Guessed: b.Guessed}
+}
 
 // Lives gives what the group knows of each name. Group 0 has the records, and the others have copies.
 func (s Contents) Lives(ctx context.Context) (map[string]Life, error) {

@@ -49,7 +49,7 @@ func openUpload(b bucketRecord, kv *keyValue) (*Upload, error) {
 	if err == nil && born != b.Born {
 		return nil, ErrNoSuchUpload
 	} else if err == nil {
-		u.Quota = b.Settings.Quota
+		u.Quota, u.Life = b.Settings.Quota, b.Created
 	}
 	return u, err
 }

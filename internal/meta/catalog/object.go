@@ -41,6 +41,7 @@ func (cond Condition) check(b bucketRecord, old *Object) error {
 type Admission struct {
 	Condition Condition
 	Quota     int64 // the bucket's, for Fits
+	Life      int64 // the bucket's, for the labels
 
 	c      *Catalog
 	bucket string
@@ -50,7 +51,7 @@ type Admission struct {
 // Commit is the catalog's, for the key that was admitted and extents that are new. If that key was absent, it
 // goes by what Admit saw and does not read again. A key that exists may be a hot one, and worth a fresh look.
 func (a *Admission) Commit(ctx context.Context, o *Object) error {
-	return a.c.commit(ctx, a.bucket, o, a.Condition, a.guess)
+	return a.c.commit(ctx, a.bucket, o, a.Condition, a.guess, a.Life)
 }
 
 // Admit says whether Commit would be refused now, so that a doomed body need not be stored.
@@ -62,7 +63,7 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 		if err != nil {
 			return err
 		}
-		a.Quota = b.Settings.Quota
+		a.Quota, a.Life = b.Settings.Quota, b.Created
 		old, err := decodeObject(key, seen.first(0))
 		if err != nil {
 			return err
@@ -105,17 +106,22 @@ func (c *Catalog) readInBucket(
 // wrong. After any error the caller should Release the stripes; that is safe also after ErrUnknown.
 // Extents can be offered only once, so a copy must write its own.
 func (c *Catalog) Commit(ctx context.Context, bucket string, o *Object, cond Condition) error {
-	return c.commit(ctx, bucket, o, cond, nil)
+	return c.commit(ctx, bucket, o, cond, nil, 0)
 }
 
-func (c *Catalog) commit(ctx context.Context, bucket string, o *Object, cond Condition, guess *snapshot) error {
+func (c *Catalog) commit(ctx context.Context, bucket string, o *Object, cond Condition, guess *snapshot, life int64) error {
 	if err := checkSize(o.Size, o.Extents); err != nil {
 		return err
 	}
 	c.date(&o.Modified)
 	o.Upload, o.Parts = "", nil
 	s := replacement{c: c, bucket: bucket, key: o.Key, cond: cond}
-	ch := s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) { return s.to(o, b, seen) })
+	ch := s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
+		if life != 0 && life != b.Created { // a restore would go by its labels, and take it for deleted
+			return txn{}, fmt.Errorf("%w: its bucket was deleted and made again meanwhile", ErrAbandoned)
+		}
+		return s.to(o, b, seen)
+	})
 	ch.owner, ch.extents = reference{Bucket: bucket, Key: o.Key}, slices.Concat(o.Extents, o.Trace)
 	ch.guess = guess
 	return c.apply(ctx, ch)

@@ -328,7 +328,7 @@ func (r *Restore) operations(ctx context.Context, edit Edit) (g stripe.Group, op
 	}
 	for _, e := range edit.Add {
 		if _, known := r.born[e.Bucket]; !known {
-			if err := r.AddBucket(ctx, Bucket{Name: e.Bucket, Created: r.own.now()}); err != nil {
+			if err := r.AddBucket(ctx, Bucket{Name: e.Bucket, Created: r.own.now(), Guessed: true}); err != nil {
 				return 0, nil, err
 			}
 		}

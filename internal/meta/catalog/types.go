@@ -20,6 +20,7 @@ type Bucket struct {
 	// A restore sets it if it cannot know.
 	Unconfirmed bool
 	Settings    Settings
+	Guessed     bool `json:"-" cbor:",omitempty"` // see Life
 }
 
 // Headers are what a client stores with an object and gets back.
@@ -90,6 +91,7 @@ type Upload struct {
 	Checksum    Checksum // the algorithm and kind asked for, with no value
 	Starter     string   // the access key that began it, if that is AddOnly
 	Quota       int64    // on reads: the bucket's, for Fits
+	Life        int64    // on reads: the bucket's, for the labels
 }
 
 // Part is one uploaded part.

@@ -80,6 +80,11 @@ func (r *restore) recallLives(ctx context.Context) error {
 			}
 		}
 	}
+	for _, b := range r.header.Buckets {
+		if created := b.Created.UnixMilli(); !r.groups[home].sound && created > r.lives[b.Name].Created {
+			r.lives[b.Name] = catalog.Life{Created: created, Guessed: b.Guessed}
+		}
+	}
 	return nil
 }
 
@@ -87,4 +92,32 @@ func (r *restore) recallLives(ctx context.Context) error {
 func (r *restore) deletedSince(b catalog.Bucket) bool {
 	life := r.lives[b.Name]
 	return life.Ended && (r.groups[home].sound || life.Created >= b.Created.UnixMilli())
+}
+
+// outlived says that something was written to a bucket that has been deleted since, and so was deleted itself.
+// Under its name it would be open to whoever may read the bucket that has the name now.
+func (p *pass) outlived(bucket string, life int64, written time.Time) bool {
+	now := p.restore.lives[bucket]
+	return now.Ended && p.groups[home].sound || now.Outlives(life, written)
+}
+
+// recordOutlived is that for a record of the group, or else of the backup.
+func (p *pass) recordOutlived(e catalog.Entry, ofGroup bool) bool {
+	life, written := p.savedLives[e.Bucket], time.Time{}
+	if ofGroup {
+		life = p.group.lives[e.Bucket].Created
+	}
+	if e.Object != nil {
+		written = e.Object.Modified
+	} else {
+		written = e.Upload.Started
+	}
+	switch now := p.restore.lives[e.Bucket]; {
+	case ofGroup && p.sound:
+		return false
+	case !now.Ended && written.UnixMilli() >= now.Created: // a backup reads the buckets before the objects
+		return false
+	}
+	// A restore that failed has given the group the later bucket already, so the time is asked too.
+	return p.outlived(e.Bucket, life, written) || ofGroup && p.outlived(e.Bucket, 0, written)
 }

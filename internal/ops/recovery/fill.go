@@ -61,7 +61,7 @@ func (p *pass) merge(ctx context.Context, into target) error {
 	}
 	for bucket := range p.buckets {
 		if err == nil {
-			err = into.AddBucket(ctx, catalog.Bucket{Name: bucket, Created: time.Now()})
+			err = into.AddBucket(ctx, catalog.Bucket{Name: bucket, Created: time.Now(), Guessed: true})
 		}
 	}
 	for keys := range slices.Chunk(slices.SortedFunc(maps.Keys(p.news), compareNames), editsAtOnce) {
@@ -141,13 +141,14 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 // stands says whether the nodes leave a key's record standing, before any later version is looked at.
 func (p *pass) stands(key name, n *news, saved *catalog.Entry) bool {
 	extents := saved.Extents()
+	outlived := p.recordOutlived(*saved, p.behind)
 	switch is := p.stock.presenceOf(extents); {
-	case is == present && !p.sound && !p.writeOnce[key.Bucket] && p.stock.onlyLeftovers(extents):
-		n.disowned = append(slices.DeleteFunc(n.disowned, func(e catalog.Entry) bool { return same(*saved, e) }), *saved)
+	case is == present && (outlived || !p.sound && !p.writeOnce[key.Bucket] && p.stock.onlyLeftovers(extents)):
+		n.offer(*saved, true)
 		return false
 	case is == present:
 		return true
-	case p.sound || is == halfFreed && len(n.versions) == 0:
+	case p.sound || is == halfFreed && len(n.versions) == 0 && !outlived:
 		p.report.noteDamaged(key)
 		return true
 	case is == freed:

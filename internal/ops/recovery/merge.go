@@ -79,7 +79,7 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 			senseless = fmt.Errorf("the label of %s/%s: %w", l.Bucket, l.Key, err)
 		case w.released && !wasOpen[l.Upload]: // or else it may be a sibling that was released
 		case l.Upload == "":
-			about(all, name{Bucket: l.Bucket, Key: l.Key}).add(w, objectOf(w, headers))
+			about(all, name{Bucket: l.Bucket, Key: l.Key}).add(objectOf(w, headers), w.disowned || w.leftover)
 		case (w.released || w.leftover) && l.Part == catalog.TracePart: // without it the upload stays open, and keeps its parts
 		default:
 			uploadOf(catalog.Upload{Bucket: l.Bucket, Key: l.Key, ID: l.Upload, Started: w.time(), Headers: headers}).take(w)
@@ -95,8 +95,8 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 	return all, senseless
 }
 
-func (n *news) add(w *write, e catalog.Entry) {
-	if w.disowned || w.leftover {
+func (n *news) add(e catalog.Entry, disowned bool) {
+	if disowned {
 		n.disowned = append(n.disowned, e)
 	} else {
 		n.versions = append(n.versions, e)
@@ -153,8 +153,7 @@ func (u *upload) conclude(n *news) error {
 	e, err := catalog.Assemble(&u.Upload, chosen, &catalog.Object{
 		MD5: trace.MD5, Checksum: trace.Checksum, Modified: w.time(), Headers: u.Headers, Trace: w.extents,
 	})
-	w.disowned = w.disowned || u.ended
-	n.add(w, e)
+	n.add(e, w.disowned || u.ended)
 	return err
 }
 
@@ -165,11 +164,11 @@ func same(object, e catalog.Entry) bool {
 }
 
 // offer adds a version whose record is known, in the place of whatever was made of its fragments.
-func (n *news) offer(object catalog.Entry) {
+func (n *news) offer(object catalog.Entry, disowned bool) {
 	for _, list := range []*[]catalog.Entry{&n.versions, &n.disowned, &n.uploads} {
 		*list = slices.DeleteFunc(*list, func(e catalog.Entry) bool { return same(object, e) })
 	}
-	n.versions = append(n.versions, object)
+	n.add(object, disowned)
 }
 
 // resolve picks a key's version: the latest, or in a write-once bucket the first. saved is the

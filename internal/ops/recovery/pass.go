@@ -18,28 +18,29 @@ type pass struct {
 	id   stripe.Group
 	live catalog.Contents // if the group is behind
 
-	news      map[name]*news   // by key: all that is known apart from the records that the group starts from
-	writeOnce map[string]bool  // by bucket
-	buckets   map[string]bool  // of the objects that the group has
-	lacking   [][]writeID      // for each of the backup's objects that is not on the nodes, the writes that it lacks
-	found     byOrigin         // in the fragments
-	open      []catalog.Entry  // the uploads that it starts from, with those of their parts that are on the nodes
-	were      []catalog.Entry  // the uploads as the group has them
-	gone      []name           // the group's objects that are not on the nodes, or only on a few
-	offered   []catalog.Entry  // the backup's objects that the group, if it is behind, does not have
-	unfreed   []stripe.Ref     // the stripes that only the backup has as released, and that the nodes still hold
-	openThen  map[string]bool  // the backup's uploads, if the group is behind
-	recent    map[writeID]bool // the backup's writes that may be read again
+	news       map[name]*news   // by key: all that is known apart from the records that the group starts from
+	writeOnce  map[string]bool  // by bucket
+	buckets    map[string]bool  // of the objects that the group has
+	lacking    [][]writeID      // for each of the backup's objects that is not on the nodes, the writes that it lacks
+	found      byOrigin         // in the fragments
+	open       []catalog.Entry  // the uploads that it starts from, with those of their parts that are on the nodes
+	were       []catalog.Entry  // the uploads as the group has them
+	gone       []name           // the group's objects that are not on the nodes, or only on a few
+	offered    []catalog.Entry  // the backup's objects that the group, if it is behind, does not have
+	unfreed    []stripe.Ref     // the stripes that only the backup has as released, and that the nodes still hold
+	openThen   map[string]bool  // the backup's uploads, if the group is behind
+	savedLives map[string]int64 // of the backup's buckets
+	recent     map[writeID]bool // the backup's writes that may be read again
 }
 
 func newPass(r *restore, id stripe.Group) *pass {
 	p := &pass{
 		restore: r, group: r.catalog()[id], id: id, live: r.Catalog.ContentsBehindFence(id),
 		writeOnce: make(map[string]bool), buckets: make(map[string]bool), recent: make(map[writeID]bool),
-		openThen: make(map[string]bool),
+		openThen: make(map[string]bool), savedLives: make(map[string]int64),
 	}
 	for _, b := range r.header.Buckets {
-		p.writeOnce[b.Name] = b.WriteOnce
+		p.writeOnce[b.Name], p.savedLives[b.Name] = b.WriteOnce, b.Created.UnixMilli()
 	}
 	return p
 }
@@ -99,7 +100,7 @@ func (p *pass) surveyLive(ctx context.Context) error {
 			return nil
 		}
 		p.report.Kept++
-		if p.stock.has(e.Extents()) && !p.stock.onlyLeftovers(e.Extents()) {
+		if p.stock.has(e.Extents()) && !p.stock.onlyLeftovers(e.Extents()) && !p.recordOutlived(e, true) {
 			p.buckets[e.Bucket] = true
 		} else {
 			p.gone = append(p.gone, nameOf(e))
@@ -183,6 +184,9 @@ func (p *pass) keeps(extents []stripe.Extent) bool {
 }
 
 func (p *pass) reopen(e catalog.Entry) {
+	if p.recordOutlived(e, p.behind) {
+		return
+	}
 	e.Parts = slices.DeleteFunc(slices.Clone(e.Parts), func(part catalog.Part) bool { return !p.keeps(part.Extents) })
 	p.open = append(p.open, e)
 }
@@ -243,6 +247,7 @@ func (p *pass) collect(ctx context.Context) error {
 		return err
 	}
 	for _, w := range writes {
+		w.disowned = w.disowned || p.outlived(w.label.Bucket, w.label.Life, w.time())
 		// A release names a whole stripe, so while an upload was open it may have meant a sibling of this part.
 		w.released = w.released && !(p.openThen[w.label.Upload] && w.extents[0].Stripe.Blob().Shared())
 	}
@@ -253,7 +258,7 @@ func (p *pass) collect(ctx context.Context) error {
 	}
 	for _, e := range p.offered {
 		p.found.update(&e)
-		about(p.news, nameOf(e)).offer(e)
+		about(p.news, nameOf(e)).offer(e, p.recordOutlived(e, false))
 	}
 	for _, e := range p.were {
 		n := about(p.news, nameOf(e))
