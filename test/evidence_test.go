@@ -446,3 +446,95 @@ func TestARestoreMissesNoVolumeOfCopies(t *testing.T) {
 		c.Must(settledRead(t, c, c.Clients[0], o))
 	})
 }
+
+// Since the backup, seven of a small object's slots have moved, and their former holders have dropped them. The new
+// holders' disks are then lost with the metadata. The former holders have freed nothing.
+func TestFormerHoldersAreNoWitnesses(t *testing.T) {
+	t.Parallel()
+	for name, o := range map[string]load.Object{
+		"small":     {Key: "small", Seed: 1, Size: 3000},
+		"multipart": {Key: "multipart", Seed: 1, Size: 1e6, Parts: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, "--nodes-per-site 16 --gateways-per-site 1 --scrub-rate 0", func(t *testing.T, c *labtest.Cluster) {
+				ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+				if name == "small" {
+					c.Must(client.Put(ctx, o))
+				}
+				putSmall(t, c, "other", 40)
+				time.Sleep(10 * time.Second)
+				c.Run("backup", backup)
+				if name != "small" {
+					c.Must(client.Put(ctx, o))
+				}
+				former := holdersOfCopies(t, c, o.Key)[:7]
+				c.Run(append([]string{"drain"}, former...)...)
+				c.Eventually("moved", func() error {
+					if slices.ContainsFunc(holdersOfCopies(t, c, o.Key), func(n string) bool { return slices.Contains(former, n) }) {
+						return os.ErrExist
+					}
+					return nil
+				})
+				c.Healed()
+				time.Sleep(20 * time.Second)
+				lost := holdersOfCopies(t, c, o.Key)[:7]
+				c.Lab("kill", labtest.Names(c.Processes("healer", ""))...)
+				c.Lab("destroy", lost...)
+				eraseMembers(c, "")
+				c.Lab("start", append(lost, labtest.Names(c.Processes("healer", ""))...)...)
+				time.Sleep(5 * time.Second)
+				r := restoreMetadata(c, backup)
+				if err := settledRead(t, c, client, o); err != nil {
+					t.Errorf("the acknowledged object gives %v, after %+v", err, r)
+				}
+			})
+		})
+	}
+}
+
+// Two sites answer from empty folders for long enough that the healers take those in, and clients write to them.
+func TestEmptyDisksThatHealersTookInAreNoWitnesses(t *testing.T) {
+	t.Parallel()
+	for _, groups := range []string{"catalog", ""} {
+		t.Run("without "+cmp.Or(groups, "anything"), func(t *testing.T) {
+			labtest.Simulate(t, "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --profile mbr --grace-period 168h", func(t *testing.T, c *labtest.Cluster) {
+				c.Fill(5e6, load.Sizes{Large: 500e3})
+				nodes := slices.Concat(c.Processes("node", "a"), c.Processes("node", "b"))
+				swap := func(away, back string) {
+					c.Lab("kill", labtest.Names(nodes)...)
+					time.Sleep(time.Second)
+					for _, n := range nodes {
+						c.Must(os.Rename(n.Dir, n.Dir+away))
+						if back != "" {
+							c.Must(os.Rename(n.Dir+back, n.Dir))
+						}
+					}
+					c.Lab("start", labtest.Names(nodes)...)
+					time.Sleep(5 * time.Second)
+				}
+				swap(".own", "")
+				time.Sleep(time.Minute)
+				for i := range 30 {
+					_ = c.Clients[0].Put(t.Context(), load.Object{Key: "later", Seed: uint64(i), Size: 300e3})
+				}
+				time.Sleep(time.Minute)
+				eraseMembers(c, groups)
+				_, err := c.Try("restore", "--no-backup")
+				swap(".empty", ".own")
+				if err != nil {
+					restoreMetadata(c, "--no-backup")
+				}
+				time.Sleep(20 * time.Second)
+				var lost int
+				for _, o := range c.Stored {
+					if load.StatusOf(c.Clients[0].Get(t.Context(), o)) == http.StatusNotFound {
+						lost++
+					}
+				}
+				if lost > 0 {
+					t.Errorf("%d of %d are 404", lost, len(c.Stored))
+				}
+			})
+		})
+	}
+}

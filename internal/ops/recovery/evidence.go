@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"slices"
+	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
@@ -16,7 +17,8 @@ import (
 //   - The map or the backup has it in that position, with no repair or gap, and on the disk that it has now.
 //   - Or it holds exactly what most of the volume's positions hold, and is not known to be on another disk.
 //
-// An empty disk, or one that is half refilled, is neither.
+// An empty disk, or one that is half refilled, is neither. And an old map cannot say who has been given a slot since. If that
+// may be a node which was not heard, the holder in the old map speaks only of the stripes from before it.
 
 // hearing is who can speak for a volume.
 type hearing struct {
@@ -24,6 +26,17 @@ type hearing struct {
 	agreeing code.Set // witnesses by what they hold
 	silent   []int    // by site: how many of the volume's holders may not have answered
 	emptied  []int    // by site: how many may have answered from another disk than the one with its stripes
+
+	earlier code.Set  // witnesses by an old map, which may have lost their slots since
+	until   time.Time // when they still had them
+}
+
+// of is the hearing about one stripe.
+func (h hearing) of(id stripe.ID) hearing {
+	if id.Blob().Time().Before(h.until) {
+		h.verified = h.verified.Union(h.earlier)
+	}
+	return h
 }
 
 // presence is what the nodes show of a stripe, or of all of an object's. The later ones count for more.
@@ -49,31 +62,37 @@ func (s *stock) lackedBy(missing code.Set, h hearing) bool {
 	return lacking >= lineage.Quorum || lacking > 0 && !s.Shape.Whole() && s.Code().Decodable(s.Everywhere().Minus(witnesses))
 }
 
-// completable says that disks which were not heard may have enough of the missing positions to decode a stripe.
-func (s *stock) completable(missing code.Set, h hearing) bool {
+// completable says that disks which were not heard may have enough of the missing positions to decode a stripe. Those
+// of the unknown positions may be among them.
+func (s *stock) completable(missing, unknown code.Set, h hearing) bool {
 	c, hidden := s.Code(), 0
 	for _, site := range s.Sites {
-		hidden += min(h.silent[site]+h.emptied[site], missing.Intersect(s.Positions(site)).Len())
+		lacking := missing.Intersect(s.Positions(site))
+		hidden += min(h.silent[site]+max(h.emptied[site], lacking.Intersect(unknown).Len()), lacking.Len())
 	}
 	return hidden > 0 && (c.Fragments()-missing.Len()+hidden)*c.Parts() >= c.DataParts()
 }
 
 // note takes in the next stripe, in id order.
 func (s *stock) note(found listing.Stripe, h hearing) {
-	missing := s.Everywhere().Minus(found.Has)
+	missing, older := s.Everywhere().Minus(found.Has), s.older
+	s.older = older.Union(found.Has)
 	// Disks that were emptied together agree on what came afterwards, so they must also hold something from before.
-	against := h.verified.Union(h.agreeing.Intersect(s.older)).Intersect(missing)
-	s.older = s.older.Union(found.Has)
-	switch lacked, completable := s.lackedBy(missing, h), s.completable(missing, h); {
+	against := h.verified.Union(h.agreeing.Intersect(older)).Intersect(missing)
+	switch lacked := s.lackedBy(missing, h); {
 	case s.Code().Decodable(missing):
 		s.stripes = append(s.stripes, listed{Entry: found.Entry, leftover: against.Len() > found.Has.Len()})
-	case lacked && completable:
+	case lacked && s.completable(missing, code.Set{}, h):
 		s.partial = append(s.partial, partial{found.ID, halfFreed})
 	case lacked:
 		s.partial = append(s.partial, partial{found.ID, freed})
 	default:
 		s.partial = append(s.partial, partial{found.ID, unseen})
-		if completable {
+		if s.mapped {
+			older = older.Intersect(s.settled)
+		}
+		// Healers take in a new disk and record a gap, after which it no longer counts as emptied.
+		if s.completable(missing, missing.Minus(h.verified).Minus(older), h) {
 			s.doubtful++
 		}
 	}
@@ -91,7 +110,7 @@ func (in inventory) presence(x stripe.Extent) presence {
 	switch {
 	case some:
 		return s.partial[i].is
-	case s.witnessed:
+	case s.lackedBy(s.Everywhere(), s.heard.of(x.Stripe)):
 		return freed
 	}
 	return unseen

@@ -96,33 +96,31 @@ func (r *restore) findHolders(ctx context.Context, s *stock, holdings []census.H
 		}
 	}
 	s.settled = settled(v, was)
+	if len(r.groups) > 0 {
+		s.settledAt = r.groups[0].savedAt.Add(-recentFor) // a write is named before it arrives
+	}
 	return nil
 }
 
-// withLatest keeps, of the nodes that have one slot, those that have its latest stripe. A node that the slot has
+// withLatest discounts the stripes of a node if another has a later one in the same slot. A node that the slot has
 // left may have more stripes than its holder, if they have been deleted since, but it has none that came later.
-func (r *restore) withLatest(ctx context.Context, holdings []census.Holding) (kept []census.Holding) {
-	bySlot := make(map[volume.Slot][]census.Holding)
-	for _, h := range holdings {
-		bySlot[h.Slot] = append(bySlot[h.Slot], h)
-	}
-	for _, all := range bySlot {
-		var best []census.Holding
-		var latest stripe.ID
-		for _, h := range all {
-			var own stripe.ID
-			if len(all) > 1 {
-				listHolding(ctx, h, r.listSlot, r.nodes, func(e stripe.Entry) { own = e.ID })
-			}
-			if order := own.Compare(latest); order > 0 {
-				best, latest = []census.Holding{h}, own
-			} else if order == 0 {
-				best = append(best, h)
-			}
+func (r *restore) withLatest(ctx context.Context, holdings []census.Holding) []census.Holding {
+	holdings = slices.Clone(holdings)
+	own, latest := make([]stripe.ID, len(holdings)), make(map[volume.Slot]stripe.ID)
+	for i, h := range holdings {
+		if slices.ContainsFunc(holdings, func(other census.Holding) bool { return other.Slot == h.Slot && other.Node != h.Node }) {
+			listHolding(ctx, h, r.listSlot, r.nodes, func(e stripe.Entry) { own[i] = e.ID })
 		}
-		kept = append(kept, best...)
+		if own[i].Compare(latest[h.Slot]) > 0 {
+			latest[h.Slot] = own[i]
+		}
 	}
-	return kept
+	for i, h := range holdings {
+		if own[i] != latest[h.Slot] {
+			holdings[i].Stripes = 0
+		}
+	}
+	return holdings
 }
 
 // listHolding visits the stripes of one node's slot in order. A node that fails counts as silent.
@@ -201,7 +199,7 @@ func (r *restore) strikeNamed(ctx context.Context, volumes map[volume.ID]bool) (
 
 // hear says who can speak for the volume, with the nodes as they are now.
 func (s *stock) hear(c *topology.Cluster, nodes census.Census) hearing {
-	h := hearing{silent: make([]int, len(c.Sites)), emptied: make([]int, len(c.Sites))}
+	h := hearing{silent: make([]int, len(c.Sites)), emptied: make([]int, len(c.Sites)), until: s.settledAt}
 	silent, emptied := s.silent(nodes.Silent), s.Where(nodes.Emptied)
 	h.verified = s.settled.Intersect(s.Where(nodes.Verified)).Minus(silent)
 	for _, site := range s.Sites {
@@ -213,8 +211,8 @@ func (s *stock) hear(c *topology.Cluster, nodes census.Census) hearing {
 		// Any of the site's nodes may have been given a slot since the record was made.
 		h.silent[site] = nodes.SilentIn(site)
 		h.emptied[site] = min(nodes.UnheardIn(site)-h.silent[site], own.Minus(s.held.Minus(emptied)).Len())
-		if h.silent[site] > 0 {
-			h.verified = h.verified.Minus(own.Minus(s.held))
+		if nodes.UnheardIn(site) > 0 {
+			h.earlier, h.verified = h.earlier.Union(h.verified.Intersect(own).Intersect(s.held)), h.verified.Minus(own)
 		}
 	}
 	alike := make(map[protocol.Summary]code.Set)

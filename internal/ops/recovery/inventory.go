@@ -28,6 +28,7 @@ type stock struct {
 	mapped    bool               // it is as a sound map has it
 	held      code.Set           // the positions whose nodes hold anything of it
 	settled   code.Set           // the positions whose nodes, by the map, have been given every stripe
+	settledAt time.Time          // when an old map said so, or earlier
 	summaries []protocol.Summary // by position, at the census
 	rivals    []census.Holding   // copies of its slots on other nodes, from or to which they were being moved
 	contents
@@ -40,7 +41,7 @@ type contents struct {
 	partial  []partial            // the others, in id order
 
 	older     code.Set // the positions that have any of the stripes noted so far
-	witnessed bool     // a stripe that no node lists has been freed
+	heard     hearing  // at the end of the listing
 	doubtful  int      // partial stripes that may have been acknowledged, and be whole with disks that were not heard
 	malformed int      // stripes of another group, or of an impossible length
 }

@@ -71,6 +71,9 @@ func (r *restore) callRoll() {
 // unheard names the disks that may have what the others lack.
 func (r *restore) unheard() string {
 	nodes := r.nodes.now()
+	if len(nodes.Silent)+nodes.CountEmptied() == 0 {
+		return "disks that some nodes had earlier"
+	}
 	return fmt.Sprintf("the %d nodes that do not answer and the %d that are on empty or other disks", len(nodes.Silent), nodes.CountEmptied())
 }
 
@@ -142,13 +145,13 @@ func (s *stock) list(ctx context.Context, c *topology.Cluster, nodes *roster, ow
 			if found.ID.Blob().Group() != owner || !found.Possible(s.Code()) {
 				s.malformed++
 			} else {
-				s.borrow(&found, others[found.Entry], h)
-				s.note(found, h)
+				s.borrow(&found, others[found.Entry], h.of(found.ID))
+				s.note(found, h.of(found.ID))
 			}
 		}
 		after = page.Through
 	}
-	s.witnessed, s.held = s.lackedBy(s.Everywhere(), s.hear(c, nodes.now())), s.answering(nodes.now().Silent)
+	s.heard, s.held = s.hear(c, nodes.now()), s.answering(nodes.now().Silent)
 	return nil
 }
 
