@@ -44,6 +44,11 @@ func (e Entry) Extents() (extents []stripe.Extent) {
 	return extents
 }
 
+// LacksParts says that some of the records which hold a large object's extents are missing.
+func (e Entry) LacksParts() bool {
+	return e.Object != nil && e.Object.paged() && len(e.Parts) < len(e.Object.Parts)
+}
+
 // UploadID names the upload, or the one that made the object, if any.
 func (e Entry) UploadID() string {
 	if e.Upload != nil {

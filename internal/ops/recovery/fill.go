@@ -87,6 +87,7 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 	if saved != nil {
 		before := saved.Extents()
 		p.found.update(saved)
+		n.mend(saved)
 		stays = p.behind && !p.mayBeForged(key.Bucket) && slices.Equal(before, saved.Extents())
 		if p.behind {
 			p.report.Kept--
@@ -146,6 +147,9 @@ func (p *pass) stands(key name, n *news, saved *catalog.Entry) bool {
 	case is == present && (outlived || !p.sound && !p.writeOnce[key.Bucket] && p.stock.onlyLeftovers(extents)):
 		n.offer(*saved, true)
 		return false
+	case is == present && saved.LacksParts():
+		p.report.noteDamaged(key)
+		return true
 	case is == present:
 		return true
 	case p.sound || is == halfFreed && len(n.versions) == 0 && !outlived:

@@ -171,6 +171,15 @@ func (n *news) offer(object catalog.Entry, disowned bool) {
 	n.add(object, disowned)
 }
 
+// mend gives a record that lacks parts those that its trace names.
+func (n *news) mend(saved *catalog.Entry) {
+	for _, e := range slices.Concat(n.versions, n.disowned) {
+		if saved.LacksParts() && same(*saved, e) && e.Object.MD5 == saved.Object.MD5 && slices.Equal(e.Object.Parts, saved.Object.Parts) {
+			saved.Parts = e.Parts
+		}
+	}
+}
+
 // resolve picks a key's version: the latest, or in a write-once bucket the first. saved is the
 // backup's, or nil. It returns the entries to restore under the key, and those to set aside.
 func (n *news) resolve(saved *catalog.Entry, writeOnce bool) (keep, aside []catalog.Entry) {

@@ -25,11 +25,12 @@ type pass struct {
 	found      byOrigin         // in the fragments
 	open       []catalog.Entry  // the uploads that it starts from, with those of their parts that are on the nodes
 	were       []catalog.Entry  // the uploads as the group has them
-	gone       []name           // the group's objects that are not on the nodes, or only on a few
+	gone       []name           // the group's objects whose records may not stand as they are
 	offered    []catalog.Entry  // the backup's objects that the group, if it is behind, does not have
 	unfreed    []stripe.Ref     // the stripes that only the backup has as released, and that the nodes still hold
 	openThen   map[string]bool  // the backup's uploads, if the group is behind
 	savedLives map[string]int64 // of the backup's buckets
+	torn       map[string]bool  // the uploads that made objects whose records lack parts
 	recent     map[writeID]bool // the backup's writes that may be read again
 }
 
@@ -37,7 +38,7 @@ func newPass(r *restore, id stripe.Group) *pass {
 	p := &pass{
 		restore: r, group: r.catalog()[id], id: id, live: r.Catalog.ContentsBehindFence(id),
 		writeOnce: make(map[string]bool), buckets: make(map[string]bool), recent: make(map[writeID]bool),
-		openThen: make(map[string]bool), savedLives: make(map[string]int64),
+		openThen: make(map[string]bool), torn: make(map[string]bool), savedLives: make(map[string]int64),
 	}
 	for _, b := range r.header.Buckets {
 		p.writeOnce[b.Name], p.savedLives[b.Name] = b.WriteOnce, b.Created.UnixMilli()
@@ -100,7 +101,7 @@ func (p *pass) surveyLive(ctx context.Context) error {
 			return nil
 		}
 		p.report.Kept++
-		if p.stock.has(e.Extents()) && !p.stock.onlyLeftovers(e.Extents()) && !p.recordOutlived(e, true) {
+		if !e.LacksParts() && p.stock.has(e.Extents()) && !p.stock.onlyLeftovers(e.Extents()) && !p.recordOutlived(e, true) {
 			p.buckets[e.Bucket] = true
 		} else {
 			p.gone = append(p.gone, nameOf(e))
@@ -149,6 +150,10 @@ func (p *pass) release(refs []stripe.Ref) error {
 
 // claim marks the stripes that an entry names.
 func (p *pass) claim(e catalog.Entry, ofBackup bool) {
+	if e.LacksParts() { // it is read again, and put together from its trace
+		p.torn[e.UploadID()] = true
+		return
+	}
 	for _, x := range e.Extents() {
 		if l := p.stock.find(x.Stripe, x.Volume); l != nil {
 			l.claimed, l.complete = true, l.complete || e.Object != nil
@@ -211,7 +216,7 @@ func (p *pass) takeSaved(i item) error {
 		}
 	case p.behind:
 		unclaimed := func(x stripe.Extent) bool { return !p.stock.find(x.Stripe, x.Volume).claimed }
-		if p.stock.has(extents) && !p.stock.onlyLeftovers(extents) && slices.ContainsFunc(extents, unclaimed) {
+		if !e.LacksParts() && p.stock.has(extents) && !p.stock.onlyLeftovers(extents) && slices.ContainsFunc(extents, unclaimed) {
 			p.offered = append(p.offered, e)
 		}
 	case e.Upload != nil:
@@ -288,7 +293,7 @@ func (p *pass) stillOpen(ctx context.Context, writes []*write) ([]*write, error)
 
 // scan reads the writes that the records lack.
 func (p *pass) scan(ctx context.Context) (writes []*write, _ error) {
-	distrusted := func(stripe.Blob) bool { return p.named && len(p.everWriteOnce) > 0 }
+	distrusted := func(stripe.Blob) bool { return p.named && len(p.everWriteOnce) > 0 || len(p.torn) > 0 }
 	blobs := slices.Collect(maps.Values(p.stock.unknown(p.isRecent, distrusted)))
 	earlier := openReadings(p.Resume, p.name)
 	defer earlier.close()
@@ -311,9 +316,10 @@ func (p *pass) scan(ctx context.Context) (writes []*write, _ error) {
 			if !known {
 				p.report.ReadBytes += w.size
 			}
+			distrust := p.mayBeForged(w.label.Bucket) || p.torn[w.label.Upload]
 			for _, x := range w.extents {
 				l := p.stock.find(x.Stripe, x.Volume)
-				w.released, w.leftover = w.released || l.released && !p.mayBeForged(w.label.Bucket), l.leftover
+				w.released, w.leftover = w.released || l.released && !distrust, l.leftover
 			}
 			if p.Catalog.Group(w.label.Bucket, w.label.Key) != p.id {
 				p.report.Malformed++
