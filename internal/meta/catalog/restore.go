@@ -78,13 +78,15 @@ type Restore struct {
 	own    *Catalog // the same groups, the claimed ones usable by this restore alone
 	claims []*fence.Claim
 	empty  []bool
-	born   map[string]uint64 // of the buckets
+	packed map[stripe.Group]*packing // of the empty ones, until Flush
+	born   map[string]uint64         // of the buckets
 }
 
 // BeginRestore takes over these groups, which must be Lost or fenced. An earlier restore that is still running
 // fails from then on.
 func (c *Catalog) BeginRestore(ctx context.Context, groups []bool) (_ *Restore, err error) {
 	r := &Restore{public: c, own: &Catalog{now: c.now}, born: make(map[string]uint64), Nonces: make(map[lineage.Restriction]uint64)}
+	r.packed = make(map[stripe.Group]*packing)
 	r.claims, r.empty = make([]*fence.Claim, len(groups)), make([]bool, len(groups))
 	for _, g := range c.groups {
 		own := *g
@@ -332,10 +334,12 @@ func (r *Restore) operations(ctx context.Context, edit Edit) (g stripe.Group, op
 				return 0, nil, err
 			}
 		}
-		if !r.empty[g] { // it may have buried the stripes while it was behind
-			for _, b := range blobsOf(e.Extents()) {
-				ops = append(ops, clientv3.OpDelete(blobKey(markSpace, b)))
-			}
+		if r.empty[g] {
+			ops = append(ops, e.putsWith(r.born[e.Bucket], func(ref bundled) []clientv3.Op { return r.refer(g, ref) })...)
+			continue
+		}
+		for _, b := range blobsOf(e.Extents()) { // it may have buried the stripes while it was behind
+			ops = append(ops, clientv3.OpDelete(blobKey(markSpace, b)))
 		}
 		ops = append(ops, e.puts(r.born[e.Bucket])...)
 	}
@@ -358,6 +362,29 @@ func (r *Restore) operations(ctx context.Context, edit Edit) (g stripe.Group, op
 	return g, unique, nil
 }
 
+// refer writes a reference of an empty group as pruning would have left it. Nobody sees it before Finish.
+func (r *Restore) refer(g stripe.Group, ref bundled) []clientv3.Op {
+	if r.own.now().Sub(ref.blob().Time()) < keepMarks {
+		return putLoose(ref)
+	}
+	if r.packed[g] == nil {
+		r.packed[g] = new(packing)
+	}
+	r.packed[g].add(ref)
+	return nil
+}
+
+// Flush writes what Apply has kept in memory. A group takes no more edits afterwards.
+func (r *Restore) Flush(ctx context.Context) error {
+	for g, refs := range r.packed {
+		if err := refs.write(ctx, r.own.groups[g]); err != nil {
+			return fmt.Errorf("restoring group %d: %w", g, err)
+		}
+		delete(r.packed, g)
+	}
+	return nil
+}
+
 func (e Entry) deleteParts() (ops []clientv3.Op) {
 	for _, p := range e.Parts {
 		ops = append(ops, clientv3.OpDelete(partKey(e.UploadID(), p.Number)))
@@ -373,13 +400,17 @@ func blobsOf(extents []stripe.Extent) (blobs []stripe.Blob) {
 }
 
 // puts writes the entry, with a reference for each of its blobs.
-func (e Entry) puts(born uint64) (ops []clientv3.Op) {
+func (e Entry) puts(born uint64) []clientv3.Op { return e.putsWith(born, putLoose) }
+
+func putLoose(ref bundled) []clientv3.Op { return putListed(string(ref.Key), string(ref.Value)) }
+
+func (e Entry) putsWith(born uint64, put func(bundled) []clientv3.Op) (ops []clientv3.Op) {
 	refer := func(extents []stripe.Extent, owner reference) {
 		referred := make(map[stripe.Blob]bool)
 		for _, x := range extents {
 			if b := x.Stripe.Blob(); !referred[b] {
 				referred[b] = true
-				ops = append(ops, putListed(refKey(x), encode(owner))...)
+				ops = append(ops, put(bundled{Key: []byte(refKey(x)), Value: []byte(encode(owner))})...)
 			}
 		}
 	}
@@ -397,6 +428,9 @@ func (e Entry) puts(born uint64) (ops []clientv3.Op) {
 // Finish opens the groups. From then on, any of their stripes that they do not list is dead. They have lost
 // tombstones, so a floor refuses the writes that began before now.
 func (r *Restore) Finish(ctx context.Context) error {
+	if err := r.Flush(ctx); err != nil {
+		return err
+	}
 	if r.Unconfirmed {
 		buckets, err := r.own.Buckets(ctx)
 		for _, b := range buckets {

@@ -63,6 +63,9 @@ func (p *pass) run(ctx context.Context, into target) error {
 	if err := p.merge(ctx, into); err != nil {
 		return err
 	}
+	if err := into.Flush(ctx); err != nil {
+		return err
+	}
 	return into.Release(ctx, p.unfreed) // or the next restore would take what was deleted for lost
 }
 
