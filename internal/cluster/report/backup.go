@@ -17,14 +17,14 @@ type Backup struct {
 
 const checkBackups = "Read that gateway's log, and check its folder's space and owner. `regrow backup FILE` takes one now."
 
-// Problems warns once two scheduled backups in a row have been missed.
-func (b *Backup) Problems(every time.Duration) []Problem {
-	if b == nil || every == 0 || b.AgeSeconds <= 3*every.Seconds() {
+// BackupsMissed warns of a site that has gone without a scheduled backup for so long that it has missed two.
+func BackupsMissed(site string, without, every time.Duration) []Problem {
+	if without <= 3*every {
 		return nil
 	}
 	return []Problem{{
-		Kind: NoRecentBackup, Severity: Warning, Action: checkBackups,
-		Text: fmt.Sprintf("The last backup, by %s, began %v ago. One is due every %v.", b.By, time.Duration(b.AgeSeconds)*time.Second, every),
+		Kind: NoRecentBackup, Severity: Warning, Subject: site, Action: checkBackups,
+		Text: fmt.Sprintf("Site %s has taken no backup for %v. One is due every %v.", site, without.Round(time.Second), every),
 	}}
 }
 

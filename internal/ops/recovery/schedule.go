@@ -32,6 +32,7 @@ var ownFile = regexp.MustCompile(`^(regrow-\d{8}T\d{6}Z\.backup|\.regrow-\d{8}T\
 type taken struct {
 	Began    time.Time // of the last that succeeded
 	By, File string
+	Due      time.Time `cbor:",omitzero"` // when the first was, until one has succeeded
 
 	Failure, FailedAt string // of the last attempt: why, and the gateway
 }
@@ -69,7 +70,14 @@ func (s Schedule) Run(ctx context.Context) {
 		var all map[string]taken
 		if every == 0 || !s.OnDuty() || records.Read(ctx, backupsRecord, &all) != nil {
 			return
-		} else if last := all[site].Began; !last.IsZero() && s.Now().Sub(last).Abs() < every {
+		}
+		// For every site, since one whose gateways never get that far cannot say so itself.
+		for _, other := range c.File.Sites {
+			if t := all[other.Name]; t.Began.IsZero() && t.Due.IsZero() {
+				_ = note(ctx, records, other.Name, func(t *taken) { t.Due = s.Now() }) // or else next time
+			}
+		}
+		if last := all[site].Began; !last.IsZero() && s.Now().Sub(last).Abs() < every {
 			return
 		}
 		began := time.Now()
@@ -134,15 +142,26 @@ func (s Schedule) Report(ctx context.Context, status *report.Status) error {
 		return err
 	}
 	var latest taken
-	for site, t := range all {
+	for _, t := range all {
 		if t.Began.After(latest.Began) {
 			latest = t
 			status.Backup = &report.Backup{AgeSeconds: max(s.Now().Sub(t.Began).Seconds(), 0), By: t.By, File: t.File}
 		}
-		if t.Failure != "" && c.File.Backups.Every > 0 {
-			status.Add(report.BackupFailed(site, t.FailedAt, t.Failure))
+	}
+	every := c.File.Backups.Every
+	for _, site := range c.File.Sites {
+		t := all[site.Name]
+		since := t.Began
+		if since.IsZero() {
+			since = t.Due
+		}
+		switch {
+		case every == 0:
+		case t.Failure != "":
+			status.Add(report.BackupFailed(site.Name, t.FailedAt, t.Failure))
+		case !since.IsZero(): // an attempt that hangs, or ends its gateway, records no failure
+			status.Add(report.BackupsMissed(site.Name, s.Now().Sub(since), every)...)
 		}
 	}
-	status.Add(status.Backup.Problems(c.File.Backups.Every)...)
 	return nil
 }

@@ -9,13 +9,11 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
 // An attempt that never ends, as on a hung mount, or that takes its gateway down, records no failure. The status must
 // warn of the backups that were missed all the same, whoever else has taken one since.
 func TestASiteWhoseBackupsHaveStoppedIsWarnedOf(t *testing.T) {
-	bug.Known(t, "one_sites_backups_stop")
 	const day = 24 * time.Hour
 	for name, ages := range map[string]map[string]time.Duration{
 		"all have stopped": {"a": 30 * day, "b": 30 * day, "c": 30 * day},
@@ -39,5 +37,18 @@ func TestASiteWhoseBackupsHaveStoppedIsWarnedOf(t *testing.T) {
 				t.Error("site b has missed 29 backups in a row, and the status has no warning")
 			}
 		})
+	}
+}
+
+func TestASiteThatNeverTakesABackupIsWarnedOfInTime(t *testing.T) {
+	const day = 24 * time.Hour
+	c := Cluster{File: &topology.Cluster{Sites: []*topology.Site{{Name: "a"}}, Backups: topology.Backups{Every: day}}, Map: metatest.Start(t)}
+	for age, want := range map[time.Duration]int{time.Hour: 0, 4 * day: 1} {
+		must(0, note(t.Context(), clustermap.SharedRecords(c.Map), "a", func(last *taken) { last.Due = time.Now().Add(-age) }))
+		var status report.Status
+		must(0, Schedule{Cluster: func() Cluster { return c }, Now: time.Now}.Report(t.Context(), &status))
+		if len(status.Problems) != want {
+			t.Errorf("after %v: %+v", age, status.Problems)
+		}
 	}
 }
