@@ -111,6 +111,10 @@ func TestAStripeThatSilentNodesMightCompleteIsInDoubt(t *testing.T) {
 		{3, []int{0, 0, 0, 12}, 0, 1, 0},
 	} {
 		s, found := stockOf(fourSites()), listing.Stripe{}
+		s.older = s.Everywhere().Minus(s.Positions(3)) // so that they are not on new disks
+		if c.silent[3] == 0 {
+			s.older = s.Everywhere()
+		}
 		for p := range code.Position(c.have) {
 			found.Has = found.Has.With(p)
 		}
