@@ -519,11 +519,14 @@ func TestEmptyDisksThatHealersTookInAreNoWitnesses(t *testing.T) {
 				}
 				time.Sleep(time.Minute)
 				eraseMembers(c, groups)
-				_, err := c.Try("restore", "--no-backup")
-				swap(".empty", ".own")
-				if err != nil {
-					restoreMetadata(c, "--no-backup")
+				if out, err := c.Try("restore", "--no-backup"); err == nil {
+					t.Fatalf("the restore went on: %s", out)
 				}
+				swap(".empty", ".own")
+				c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error { // without what went to the other disks
+					_, err := recovery.Restore(t.Context(), cluster, recovery.Options{AcceptLoss: true, Progress: func(string, int, int) {}})
+					return err
+				}))
 				time.Sleep(20 * time.Second)
 				var lost int
 				for _, o := range c.Stored {
