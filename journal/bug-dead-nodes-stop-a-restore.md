@@ -8,3 +8,4 @@
   Nothing is given up: the object is named as damaged, and heals if those nodes return.
 - **Test:** `TestThreeSilentNodesAndAHalfFreedObjectStopNoRestore` in test/evidence_test.go.
 - **Cost:** such an object, which was probably deleted, gives 503 until the nodes return or it is deleted again.
+- **Changed test:** its set-up waited for one site to free the object with no other site's healers, which took luck. It now frees that site's fragments itself.
