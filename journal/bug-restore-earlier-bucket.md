@@ -9,3 +9,4 @@
   A PUT that was admitted to one bucket is not committed to the next: it gets 503.
 - **Test:** `TestARestorePutsNoEarlierBucketsObjectsInAPublicOne` in test/sound_group_test.go, also after a rollback; `TestWhatABucketOutlives`; `TestAWriteDoesNotOutliveItsBucket`.
 - **Cost:** ten more bytes in each label, and a field in the bucket's record. Labels of 0.1.0 lack it, so they go by their date, and pass if they are from the last 10 s before the new bucket.
+- **Tried to break it:** a second engineer, who wrote none of it, made a public bucket again as a private one after the backup, and read the marks through a second loss. Nothing was exposed, and no live object was set aside.

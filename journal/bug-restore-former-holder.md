@@ -9,3 +9,4 @@
 - **Test:** `TestARestoreIsNotMisledByFormerHolders` in test/evidence_test.go. It also loses the map.
 - **Cost:** one more listing for each such copy, and two if the map is lost.
 - **Changed test:** its set-up expected a first restore to ask for the dead nodes. A sound map shows that they hold nothing, so that step is gone.
+- **Tried to break it:** a second engineer, who wrote none of it, found that a slot's true holder was ignored if the node with its latest stripe already had another position. That is mended.

@@ -8,3 +8,4 @@
   (`internal/ops/recovery/ended.go`). A group stays sound for this purpose if a merge into it is cut short and run again.
 - **Test:** `TestAMergeKeepsTheWinnerOfAConditionalRace` and `TestAMergeIntoASoundGroupKeepsTheWinnerOfAConditionalRace` in test/sound_group_test.go.
 - **Cost:** if a rollback that nobody noticed lost an overwrite, `--group` puts that version in `regrow-set-aside`, and no longer under its key.
+- **Tried to break it:** a second engineer, who wrote none of it, read it against recoded copies, slow PUTs that renew, and a merge that is cut short, and found nothing.

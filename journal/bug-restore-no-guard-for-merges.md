@@ -9,7 +9,8 @@
   A sound group loses no record, even with `--accept-loss`: the report counts such objects as damaged.
 - **Test:** `TestAMergeStopsIfMostObjectsAreOnNoNode`, `TestARestoreDoesNotFreeWhatEmptyDisksLack` and `TestASoundGroupKeepsTheRecordsOfLostObjects` in test/evidence_test.go. `TestOnlyWitnessesShowThatAStripeWasFreed` has the rule.
 - **Cost:** a node's census answer and a backup's header each gain a field, for disks. A restore stops in more cases. One is a lost map with a backup of 0.1.0, which names no disks,
-  if every stripe of some volume has been freed since. That takes `--accept-loss`.
+  if every stripe of some volume has been freed since. Another is a catalog that is lost just after the map was restored, when nodes return with fragments that were freed without them.
+  Those take `--accept-loss`.
 - **Tried to break it:** a second engineer, who wrote none of it, found two holes, and both are mended. Nodes that had handed their slots on since the backup passed for witnesses
   (`TestFormerHoldersAreNoWitnesses`). And empty disks that the healers had taken in no longer raised a doubt (`TestEmptyDisksThatHealersTookInAreNoWitnesses`).
 - **Changed test:** `TestAWriteThatWasCutShortIsNotInDoubt` demanded a doubt when a record names a stripe that silent nodes might complete. It now demands a doubt or that the record stays.

@@ -7,3 +7,4 @@
 - **Fix:** a restore into an empty group writes references of over six hours as bundles, as pruning leaves them (`internal/meta/catalog/packing.go`).
 - **Test:** `TestAnErasedGroupIsRestoredWithinTheQuotaThatHeldIt` in internal/meta/catalog/restore_test.go.
 - **Cost:** the command holds one group's references in memory, compressed, so about as much as their bundles take in etcd. That was not measured at full size.
+- **Tried to break it:** a second engineer, who wrote none of it, checked that no period is split between bundles, and that the floor covers them.

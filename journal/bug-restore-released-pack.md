@@ -7,3 +7,4 @@
 - **Fix:** a release does not count against a stripe that an open upload of the backup lists, nor against the parts of such an upload in a shared stripe. An upload whose trace is there and whose parts are not is counted as gone.
 - **Test:** `TestARestoreKeepsAnObjectOfWhichAPartWasSentTwice` in test/evidence_test.go.
 - **Cost:** none.
+- **Tried to break it:** a second engineer, who wrote none of it, read it for every order of the log, the backup and the old copy, and found nothing.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,6 +23,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -572,4 +575,86 @@ func TestEmptyDisksThatHealersTookInAreNoWitnesses(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A recoder died when its copy had reached only some nodes. The original is whole, and the record names it.
+func TestARestoreKeepsAWholeWriteOverAHalfWrittenCopy(t *testing.T) {
+	t.Parallel()
+	for name, k := range map[string]struct {
+		size    int64
+		reached int // sites
+	}{"small": {3000, 1}, "coded": {1e6, 3}} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --profile mbr --reclaim-after 1h", func(t *testing.T, c *labtest.Cluster) {
+				ctx, client, o, backup := t.Context(), c.Clients[0], load.Object{Key: "k", Size: k.size}, filepath.Join(t.TempDir(), "backup")
+				where := func() (x stripe.Extent) {
+					editCatalog(c, func(cat *catalog.Catalog) error {
+						found, err := cat.Lookup(ctx, labtest.Bucket, o.Key)
+						if err == nil {
+							x = found.Extents[0]
+						}
+						return err
+					})
+					return x
+				}
+				c.Lab("cut", "d")
+				time.Sleep(10 * time.Second)
+				c.Eventually("", func() error { return client.Put(ctx, o) })
+				c.Lab("join", "d")
+				c.Await("", func(s *report.Status) bool { return s.Healthy })
+				c.Run("backup", backup)
+				original := where()
+				c.Eventually("recoded", func() error {
+					if where() == original {
+						return errors.New("not yet")
+					}
+					return nil
+				})
+				copied, m := where(), c.Map()
+				c.Lab("kill", gatewaysAndHealers(c)...)
+				v := m.Volumes[copied.Volume]
+				_, file := stolen(c, "admin")
+				for _, id := range v.Sites[k.reached:] { // as if it had never come there
+					identity, _ := stolen(c, file.Sites[id].Healers[0].Name)
+					healer := wire.NewClient(func() *topology.Cluster { return file }, id, identity)
+					for p := range v.Positions(id).All() {
+						_, err := protocol.Free.Call(ctx, healer, wire.Bulk, file.Node(v.Nodes[p]), &protocol.FreeRequest{Slot: v.Slot(p), Stripes: []stripe.ID{copied.Stripe}})
+						c.Must(err)
+					}
+					healer.Close()
+				}
+				eraseMembers(c, "catalog1")
+				r := restoreMetadata(c, backup)
+				c.Lab("start", labtest.Names(c.Processes("gateway", ""))...)
+				if err := settledRead(t, c, client, o); err != nil {
+					t.Fatalf("the acknowledged object gives %v, and %d versions were set aside", err, r.SetAside)
+				}
+				if where() == copied {
+					t.Errorf("the record has left a whole write for a copy that is in %d of 4 sites", k.reached)
+				}
+			})
+		})
+	}
+}
+
+// The earlier cluster held nothing, so no missing object gives its backup away. Its S3 keys must not come to work.
+func TestABackupOfAnEarlierClusterIsRefused(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+		backup, all := filepath.Join(t.TempDir(), "backup"), slices.Concat(gatewaysAndHealers(c), c.Nodes(""))
+		time.Sleep(10 * time.Second)
+		c.Run("backup", backup)
+		c.Lab("destroy", all...)
+		eraseMembers(c, "")
+		c.Lab("start", all...)
+		c.Healed()
+		c.Eventually("a bucket", func() error { return c.Clients[0].CreateBucket(t.Context()) })
+		putSmall(t, c, "kept", 5)
+		eraseMembers(c, "")
+		if out, err := c.Try("restore", backup); !strings.Contains(fmt.Sprint(err), "earlier cluster") {
+			t.Fatalf("%s, error %v", out, err)
+		}
+		restoreMetadata(c, "--no-backup")
+		c.Healed()
+		c.Verify(c.Clients)
+	})
 }

@@ -81,7 +81,7 @@ func (s *stock) note(found listing.Stripe, h hearing) {
 	against := h.verified.Union(h.agreeing.Intersect(older)).Intersect(missing)
 	switch lacked := s.lackedBy(missing, h); {
 	case s.Code().Decodable(missing):
-		s.stripes = append(s.stripes, listed{Entry: found.Entry, leftover: against.Len() > found.Has.Len()})
+		s.stripes = append(s.stripes, listed{Entry: found.Entry, leftover: against.Len() > found.Has.Len(), lacks: uint8(missing.Len())})
 	case lacked && s.completable(missing, code.Set{}, h):
 		s.partial = append(s.partial, partial{found.ID, halfFreed})
 	case lacked:

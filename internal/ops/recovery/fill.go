@@ -88,7 +88,7 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 	var stays bool // saved is in the group already, as it is to be
 	if saved != nil {
 		before := saved.Extents()
-		p.found.update(saved)
+		p.relocate(n, saved)
 		n.mend(saved)
 		stays = p.behind && !p.mayBeForged(key.Bucket) && slices.Equal(before, saved.Extents())
 		if p.behind {

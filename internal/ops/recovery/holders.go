@@ -37,6 +37,9 @@ func (r *restore) findVolumes(ctx context.Context) error {
 	if err := nodes.Fits(r.File); err != nil {
 		return err
 	}
+	if r.backup != nil && nodes.Foreign(r.backup.header.Disks) {
+		r.doubt("no node is on a disk that the backup knows, so it may be of an earlier cluster of this name")
+	}
 	nodes.Recall(r.File, r.header.Disks)
 	r.header.Map.Stamp, r.nodes, r.stock, r.report.Malformed = r.File.Stamp(), &roster{census: nodes}, make(inventory), 0
 	holdings := make(map[volume.ID][]census.Holding)

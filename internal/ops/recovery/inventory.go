@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -52,7 +53,8 @@ type listed struct {
 	complete bool // and that is an object, not an open upload
 	// More witnesses lack it than nodes have it. One whole copy decodes, and a failed write or a missed delete leaves some.
 	leftover bool
-	released bool // its log says that an owner had let go
+	released bool  // its log says that an owner had let go
+	lacks    uint8 // so many positions, for whatever reason
 }
 
 type inventory map[volume.ID]*stock
@@ -67,6 +69,18 @@ func (in inventory) find(id stripe.ID, v volume.ID) *listed {
 		return &s.stripes[i]
 	}
 	return nil
+}
+
+// lacks is the most positions that any stripe of a write lacks.
+func (in inventory) lacks(extents []stripe.Extent) (most int) {
+	for _, x := range extents {
+		l := in.find(x.Stripe, x.Volume)
+		if l == nil {
+			return math.MaxInt
+		}
+		most = max(most, int(l.lacks))
+	}
+	return most
 }
 
 func (in inventory) has(extents []stripe.Extent) bool {

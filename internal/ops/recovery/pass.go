@@ -265,7 +265,7 @@ func (p *pass) collect(ctx context.Context) error {
 		p.doubt("some writes make no sense (%v)", err)
 	}
 	for _, e := range p.offered {
-		p.found.update(&e)
+		p.relocate(about(p.news, nameOf(e)), &e)
 		about(p.news, nameOf(e)).offer(e, p.recordOutlived(e, false))
 	}
 	for _, e := range p.were {
@@ -319,6 +319,7 @@ func (p *pass) scan(ctx context.Context) (writes []*write, _ error) {
 			if !known {
 				p.report.ReadBytes += w.size
 			}
+			w.lacks = p.stock.lacks(w.extents)
 			distrust := p.mayBeForged(w.label.Bucket) || p.torn[w.label.Upload]
 			for _, x := range w.extents {
 				l := p.stock.find(x.Stripe, x.Volume)

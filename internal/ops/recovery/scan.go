@@ -85,6 +85,7 @@ type write struct {
 	md5      [md5.Size]byte
 	trace    []byte // its bytes, if it is a catalog.Trace
 	released bool   // the backup says that it, or a write in the same stripe, was garbage
+	lacks    int    // positions, in the stripe that lacks most
 	leftover bool   // as its stripe is
 	disowned bool   // it may not become current: its group has let go of it, or of its key, without releasing it
 }

@@ -53,6 +53,16 @@ func (c *Census) Recall(cluster *topology.Cluster, disks map[topology.NodeID]uin
 	c.blank = slices.DeleteFunc(c.blank, func(n *topology.Process) bool { return c.verified[n.ID] })
 }
 
+// Foreign says that the nodes have seen metadata before, and that none of them is on any of these disks.
+func (c Census) Foreign(disks map[topology.NodeID]uint32) bool {
+	for id, now := range c.disks {
+		if disks[id] == now {
+			return false
+		}
+	}
+	return c.used && len(c.disks) > 0 && len(disks) > 0
+}
+
 // Verified says that a node answered from the disk that Recall was given.
 func (c Census) Verified(id topology.NodeID) bool { return c.verified[id] }
 
