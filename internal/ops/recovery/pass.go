@@ -18,26 +18,30 @@ type pass struct {
 	id   stripe.Group
 	live catalog.Contents // if the group is behind
 
-	news      map[name]*news   // by key: all that is known apart from the records that the group starts from
-	writeOnce map[string]bool  // by bucket
-	buckets   map[string]bool  // of the objects that the group has
-	lacking   [][]writeID      // for each of the backup's objects that is not on the nodes, the writes that it lacks
-	found     byOrigin         // in the fragments
-	open      []catalog.Entry  // the uploads that it starts from, with those of their parts that are on the nodes
-	were      []catalog.Entry  // the uploads as the group has them
-	gone      []name           // the group's objects that are not on the nodes
-	offered   []catalog.Entry  // the backup's objects that the group, if it is behind, does not have
-	unfreed   []stripe.Ref     // the stripes that only the backup has as released, and that the nodes still hold
-	recent    map[writeID]bool // the backup's writes that may be read again
+	news       map[name]*news   // by key: all that is known apart from the records that the group starts from
+	writeOnce  map[string]bool  // by bucket
+	buckets    map[string]bool  // of the objects that the group has
+	lacking    [][]writeID      // for each of the backup's objects that is not on the nodes, the writes that it lacks
+	found      byOrigin         // in the fragments
+	open       []catalog.Entry  // the uploads that it starts from, with those of their parts that are on the nodes
+	were       []catalog.Entry  // the uploads as the group has them
+	gone       []name           // the group's objects whose records may not stand as they are
+	offered    []catalog.Entry  // the backup's objects that the group, if it is behind, does not have
+	unfreed    []stripe.Ref     // the stripes that only the backup has as released, and that the nodes still hold
+	openThen   map[string]bool  // the backup's uploads, if the group is behind
+	savedLives map[string]int64 // of the backup's buckets
+	torn       map[string]bool  // the uploads that made objects whose records lack parts
+	recent     map[writeID]bool // the backup's writes that may be read again
 }
 
 func newPass(r *restore, id stripe.Group) *pass {
 	p := &pass{
 		restore: r, group: r.catalog()[id], id: id, live: r.Catalog.ContentsBehindFence(id),
 		writeOnce: make(map[string]bool), buckets: make(map[string]bool), recent: make(map[writeID]bool),
+		openThen: make(map[string]bool), torn: make(map[string]bool), savedLives: make(map[string]int64),
 	}
 	for _, b := range r.header.Buckets {
-		p.writeOnce[b.Name] = b.WriteOnce
+		p.writeOnce[b.Name], p.savedLives[b.Name] = b.WriteOnce, b.Created.UnixMilli()
 	}
 	return p
 }
@@ -57,6 +61,9 @@ func (p *pass) run(ctx context.Context, into target) error {
 		return err
 	}
 	if err := p.merge(ctx, into); err != nil {
+		return err
+	}
+	if err := into.Flush(ctx); err != nil {
 		return err
 	}
 	return into.Release(ctx, p.unfreed) // or the next restore would take what was deleted for lost
@@ -97,7 +104,7 @@ func (p *pass) surveyLive(ctx context.Context) error {
 			return nil
 		}
 		p.report.Kept++
-		if p.stock.has(e.Extents()) {
+		if !e.LacksParts() && p.stock.has(e.Extents()) && !p.stock.onlyLeftovers(e.Extents()) && !p.recordOutlived(e, true) {
 			p.buckets[e.Bucket] = true
 		} else {
 			p.gone = append(p.gone, nameOf(e))
@@ -146,20 +153,49 @@ func (p *pass) release(refs []stripe.Ref) error {
 
 // claim marks the stripes that an entry names.
 func (p *pass) claim(e catalog.Entry, ofBackup bool) {
+	if e.LacksParts() { // it is read again, and put together from its trace
+		p.torn[e.UploadID()] = true
+		return
+	}
 	for _, x := range e.Extents() {
 		if l := p.stock.find(x.Stripe, x.Volume); l != nil {
 			l.claimed, l.complete = true, l.complete || e.Object != nil
 			if ofBackup && p.isRecent(x.Stripe.Blob()) {
 				p.recent[idOf(x)] = true
 			}
-		} else if p.stock.awaits(x) {
-			p.doubt("some objects that have a record cannot be decoded without the nodes that do not answer")
 		}
+	}
+	// One write that was freed proves nothing of the others, since it may have been recoded.
+	if slices.ContainsFunc(writesOf(e), func(extents []stripe.Extent) bool { return p.stock.presenceOf(extents) == unseen }) {
+		p.doubt("some objects that have a record cannot be decoded without %s, and nothing shows that they were deleted", p.unheard())
 	}
 }
 
+func writesOf(e catalog.Entry) (all [][]stripe.Extent) {
+	if e.Upload != nil {
+		for _, part := range e.Parts {
+			all = append(all, part.Extents)
+		}
+		return all
+	}
+	for _, w := range e.Writes() {
+		all = append(all, w.Extents)
+	}
+	return all
+}
+
+// keeps says that a record stays although its stripes cannot all be decoded. A sound group has lost no delete. Any other
+// gives up what was freed, and what the operator has accepted to lose.
+func (p *pass) keeps(extents []stripe.Extent) bool {
+	is := p.stock.presenceOf(extents)
+	return p.sound || is == present || is == halfFreed
+}
+
 func (p *pass) reopen(e catalog.Entry) {
-	e.Parts = slices.DeleteFunc(slices.Clone(e.Parts), func(part catalog.Part) bool { return !p.stock.has(part.Extents) })
+	if p.recordOutlived(e, p.behind) {
+		return
+	}
+	e.Parts = slices.DeleteFunc(slices.Clone(e.Parts), func(part catalog.Part) bool { return !p.keeps(part.Extents) })
 	p.open = append(p.open, e)
 }
 
@@ -174,9 +210,16 @@ func (p *pass) takeSaved(i item) error {
 		return p.release(i.Released)
 	}
 	switch e, extents := *i.Entry, i.Entry.Extents(); {
+	case p.behind && e.Upload != nil:
+		p.openThen[e.Upload.ID] = true
+		for _, x := range extents { // the log is only a hint, and the record says that they were in use
+			if l := p.stock.find(x.Stripe, x.Volume); l != nil {
+				l.released = false
+			}
+		}
 	case p.behind:
 		unclaimed := func(x stripe.Extent) bool { return !p.stock.find(x.Stripe, x.Volume).claimed }
-		if e.Object != nil && p.stock.has(extents) && slices.ContainsFunc(extents, unclaimed) {
+		if !e.LacksParts() && p.stock.has(extents) && !p.stock.onlyLeftovers(extents) && slices.ContainsFunc(extents, unclaimed) {
 			p.offered = append(p.offered, e)
 		}
 	case e.Upload != nil:
@@ -205,8 +248,16 @@ func (p *pass) collect(ctx context.Context) error {
 	if err == nil {
 		writes, err = p.stillOpen(ctx, writes)
 	}
+	if err == nil {
+		err = p.disownSuperseded(ctx, writes)
+	}
 	if err != nil {
 		return err
+	}
+	for _, w := range writes {
+		w.disowned = w.disowned || p.outlived(w.label.Bucket, w.label.Life, w.time())
+		// A release names a whole stripe, so while an upload was open it may have meant a sibling of this part.
+		w.released = w.released && !(p.openThen[w.label.Upload] && w.extents[0].Stripe.Blob().Shared())
 	}
 	p.found = distinct(writes)
 	p.missing += len(slices.DeleteFunc(p.lacking, p.found.hasAll))
@@ -214,8 +265,8 @@ func (p *pass) collect(ctx context.Context) error {
 		p.doubt("some writes make no sense (%v)", err)
 	}
 	for _, e := range p.offered {
-		p.found.update(&e)
-		about(p.news, nameOf(e)).offer(e)
+		p.relocate(about(p.news, nameOf(e)), &e)
+		about(p.news, nameOf(e)).offer(e, p.recordOutlived(e, false))
 	}
 	for _, e := range p.were {
 		n := about(p.news, nameOf(e))
@@ -245,7 +296,7 @@ func (p *pass) stillOpen(ctx context.Context, writes []*write) ([]*write, error)
 
 // scan reads the writes that the records lack.
 func (p *pass) scan(ctx context.Context) (writes []*write, _ error) {
-	distrusted := func(stripe.Blob) bool { return p.named && len(p.everWriteOnce) > 0 }
+	distrusted := func(stripe.Blob) bool { return p.named && len(p.everWriteOnce) > 0 || len(p.torn) > 0 }
 	blobs := slices.Collect(maps.Values(p.stock.unknown(p.isRecent, distrusted)))
 	earlier := openReadings(p.Resume, p.name)
 	defer earlier.close()
@@ -268,9 +319,11 @@ func (p *pass) scan(ctx context.Context) (writes []*write, _ error) {
 			if !known {
 				p.report.ReadBytes += w.size
 			}
+			w.lacks = p.stock.lacks(w.extents)
+			distrust := p.mayBeForged(w.label.Bucket) || p.torn[w.label.Upload]
 			for _, x := range w.extents {
 				l := p.stock.find(x.Stripe, x.Volume)
-				w.released, w.leftover = w.released || l.released && !p.mayBeForged(w.label.Bucket), l.leftover
+				w.released, w.leftover = w.released || l.released && !distrust, l.leftover
 			}
 			if p.Catalog.Group(w.label.Bucket, w.label.Key) != p.id {
 				p.report.Malformed++
