@@ -1,10 +1,10 @@
-# One healer's forged records have other sites erase data
+# One healer's forged records had other sites erase data
 
-**Open.** Whoever has one healer's certificate can have every site erase the objects of ordinary buckets in seconds, with no warning.
+**Fixed.** Whoever had one healer's certificate could have every site erase the stored objects of ordinary buckets in seconds, with no warning.
 
-- **How it showed:** with the embedded etcd, a healer's certificate writes a stripe's tombstone or deletes its reference, and logs its release. All sites free it, and a GET gets 503.
-  Or it rewrites a volume's record without one of its sites, and that site drops its live fragments.
-- **Cause:** healers may write references, a tombstone is believed even while the object still lists the stripe, and a site drops a slot that the record gives it no holder for.
-- **Fix:** not made. Keep healers from writing what says that a stripe is in use, let a live reference outweigh a tombstone, and keep live stripes that have no other holder in the site.
-- **Test:** `TestAHealersForgedDeathsEraseNoObject` and `TestAForgedVolumeErasesNoOtherSite` in test/bug_healer_erases_other_sites_test.go.
-- **Cost:** none so far.
+- **How it showed:** With the embedded etcd, a healer's certificate wrote a stripe's tombstone or deleted its reference, and logged its release. All sites freed it. Or it rewrote a volume's record without one of its sites, and that site dropped its live fragments.
+- **Cause:** Healers could write references. A tombstone was believed while the object still listed the stripe. A site dropped a slot that the record gave it no holder for.
+- **Fix:** The members close references, their bundles and the floor to healers, now that [gateways prune](bug-healer-rewrites-parts.md). A stripe that its owner lists is alive, whatever a tombstone says. A site keeps a slot with live stripes that has no holder in it.
+- **Test:** `TestAHealersForgedDeathsEraseNoObject` and `TestAForgedVolumeErasesNoOtherSite` in test/stolen_healer_test.go; `TestWhatAHealerCanForgeOutweighsNoOwner` in internal/meta/catalog.
+- **Cost:** None. It holds once the members and the healers are upgraded.
+- **Not covered:** Your own etcd, which checks no roles. And [a write that is still under way](bug-healer-lifts-tombstone.md).

@@ -1,6 +1,6 @@
 // Package gateway is the role that faces clients and other sites. It puts S3 in front of the catalog
 // and the archive, runs the site's relay, and gathers the cluster's status. One gateway in each
-// site also checks the catalog against the nodes, and takes backups, and they share the recoding and the
+// site also checks the catalog against the nodes, prunes it and takes backups, and they share the recoding and the
 // counting of usage. Beside backups, it stores only its logbook.
 package gateway
 
@@ -179,6 +179,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	for group := range stripe.Group(len(g.Groups) - 1) {
 		wg.Go(func() { g.tally(ctx, group) })
 	}
+	wg.Go(func() { g.prune(ctx) })
 	wg.Go(func() { g.certificates.Run(ctx) })
 	wg.Go(func() { g.backups.Run(ctx) })
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })

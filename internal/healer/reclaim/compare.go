@@ -106,7 +106,7 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting, writeOnce stripe.Bu
 		if err != nil {
 			return found, err
 		}
-		lacksLive = lacksLive || len(notAlive) < len(only) && page.Reached.Has(holder)
+		lacksLive = lacksLive || len(notAlive) < len(only)
 		if len(writeOnce) > 0 {
 			if err := r.compareBytes(ctx, s, all, writeOnce, &found); err != nil {
 				return found, err
@@ -114,7 +114,10 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting, writeOnce stripe.Bu
 		}
 		q.After = page.Through
 	}
-	if lacksLive {
+	if lacksLive && !s.ours(r.Self.Site) { // a volume never changes its sites
+		r.Log.Error("keeping a slot with live stripes, though its volume's record has no place for it in this site; the record may be forged",
+			"volume", s.Slot.Volume, "position", s.Slot.Position)
+	} else if lacksLive {
 		r.Log.Error("keeping a former slot, since its new holder lacks live stripes", "volume", s.Slot.Volume, "position", s.Slot.Position)
 		r.Site.Salvage(s.Slot, s.node)
 	}

@@ -1,5 +1,5 @@
-// Package reclaim is the only part of a healer that erases anything: dead stripes, slots that have
-// moved elsewhere, and the catalog's old records. There are two ways to be erased.
+// Package reclaim is the only part of a healer that erases anything: dead stripes, and slots that have
+// moved elsewhere. There are two ways to be erased.
 //
 //   - By a record. The catalog logs the stripes that a delete, an overwrite, recoding or a failed write lets go,
 //     and they are freed once their readers have had time. A volume names the nodes that a swap left with a copy,
@@ -52,10 +52,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
-const (
-	tick       = 500 * time.Millisecond
-	pruneEvery = 10 * time.Minute
-)
+const tick = 500 * time.Millisecond
 
 // Site is what the rest of the healer knows about its nodes. Any goroutine may call it.
 type Site interface {
@@ -155,7 +152,6 @@ func (r *Reclaimer) Run(ctx context.Context) {
 		repeat(tick, "look after write-once stripes", r.endReprieves)
 		repeat(2*tick, "free released stripes", (&follower{Reclaimer: r}).follow)
 		repeat(tick, "audit", (&auditor{Reclaimer: r}).audit)
-		repeat(pruneEvery, "prune the catalog", r.prune)
 	}
 }
 
@@ -167,17 +163,6 @@ func (r *Reclaimer) logged(ctx context.Context, what string, f func(context.Cont
 			seldom.Do(func() { r.Log.Warn("cannot "+what, "error", err) })
 		}
 	}
-}
-
-// prune confirms first, because an old copy of the catalog would have it abort uploads that were completed since.
-// It waits for that, or a leader that began too early would not prune for minutes.
-func (r *Reclaimer) prune(ctx context.Context) error {
-	for r.Begin()(ctx) != nil {
-		if err := pace.Sleep(ctx, 10*tick); err != nil {
-			return err
-		}
-	}
-	return r.Catalog.Prune(ctx)
 }
 
 // answering picks this site's nodes that answer out of a volume's.

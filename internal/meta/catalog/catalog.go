@@ -32,7 +32,8 @@
 //   - A stripe is alive while the owner that its reference names still lists it. An owner never
 //     takes a stripe back.
 //   - A stripe is dead once a tombstone lists it. Settle writes one only if no reference has
-//     appeared since it looked, and a commit applies only if no tombstone lists its stripes.
+//     appeared since it looked, and a commit applies only if no tombstone lists its stripes. So only a forged tombstone
+//     lists a stripe that is alive, and it counts for nothing.
 //   - A change applies at most once, however late a copy of it arrives: it writes a receipt (for a
 //     commit, the reference), and requires that there is none yet. A restore writes references too, so a commit
 //     takes one for its own only if the record that was written with it is the one that it sent.

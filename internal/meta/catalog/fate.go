@@ -28,12 +28,12 @@ const (
 func (h *history) fate(seq uint16, renewedAfter time.Time) Fate {
 	anyClaim := func(f func(claim) bool) bool { return slices.ContainsFunc(h.claims, f) }
 	switch buried := slices.Contains(h.buried, seq); {
+	case h.garbled || anyClaim(func(c claim) bool { return c.garbled || slices.Contains(c.live, seq) }):
+		return Alive // whatever a tombstone says, which any healer can write
 	case buried && len(h.claims) > 0:
 		return Discarded
 	case buried:
 		return Buried
-	case h.garbled || anyClaim(func(c claim) bool { return c.garbled || slices.Contains(c.live, seq) }):
-		return Alive
 	case anyClaim(func(c claim) bool { return len(c.live) > 0 }):
 		return Discarded
 	case len(h.claims) == 0 && !renewedAfter.IsZero() && h.renewed.After(renewedAfter):

@@ -39,9 +39,10 @@ const (
 	uploadIDLen = 2 * blobLen
 )
 
-// ClientPrefixes hold the records that only gateways and operators change.
+// ClientPrefixes hold the records that only gateways and operators change. They include all that says that a stripe is
+// in use, so one site's healer cannot have the others erase it.
 func ClientPrefixes() []string {
-	return []string{objectSpace, bucketSpace, copySpace, usageSpace, tallyKey}
+	return []string{objectSpace, refSpace, bundleSpace, floorSpace, uploadSpace, partSpace, bucketSpace, copySpace, usageSpace, tallyKey}
 }
 
 // SecretPrefixes hold the S3 secrets.

@@ -21,7 +21,7 @@ const (
 )
 
 // Prune ends abandoned uploads, trims the log, forgets old tombstones, renewals and receipts, and bundles old references.
-// Any number of processes may call it at any time.
+// Any number of gateways may call it at any time.
 func (c *Catalog) Prune(ctx context.Context) error {
 	now := c.now()
 	return c.eachGroup(func(g *group) error {
@@ -89,16 +89,46 @@ func (g *group) trimLog(ctx context.Context, now time.Time) (more bool, err erro
 	if err != nil || seen.first(0) == nil {
 		return false, err
 	}
-	var ops []clientv3.Op
 	var last string
 	for _, kv := range seen.all(0) {
 		r, _ := decode[logRecord](kv.Value) // an unreadable entry stands for nothing
 		last = string(kv.Key)
-		if r.Upload != "" {
-			ops = append(ops, clientv3.OpDelete(partSpace+r.Upload, clientv3.WithPrefix()))
+		if err := g.dropParts(ctx, seen.revision, r.Upload); err != nil {
+			return false, err
 		}
 	}
-	return seen.more(0), g.writeAll(ctx, append(ops, clientv3.OpDelete(logSpace, clientv3.WithRange(after(last)))))
+	return seen.more(0), g.writeAll(ctx, []clientv3.Op{clientv3.OpDelete(logSpace, clientv3.WithRange(after(last)))})
+}
+
+// dropParts deletes an upload's part keys, unless it is open or an object still has them. The log's word is not enough:
+// any healer can write there, and a restore may have brought the object back.
+func (g *group) dropParts(ctx context.Context, since int64, upload string) error {
+	if !validUploadID(upload) {
+		return nil
+	}
+	parts := under(partSpace + upload)
+	var blobs []stripe.Blob
+	var written int64
+	err := g.walk(ctx, since, parts, func(kv *keyValue) error {
+		p, _ := decodePart(kv) // an unreadable part names no stripes
+		blobs, written = append(blobs, blobsOf(p.Extents)...), max(written, kv.ModRevision)
+		return nil
+	})
+	if err != nil || written == 0 {
+		return err
+	}
+	uses := func(c claim) bool { return c.garbled || c.owner.Upload == upload && len(c.live) > 0 }
+	for some := range slices.Chunk(blobs, blobsPerCall) {
+		histories, _, err := g.histories(ctx, max(since, written), some)
+		if err != nil || slices.ContainsFunc(histories, func(h *history) bool { return h.garbled || slices.ContainsFunc(h.claims, uses) }) {
+			return err
+		}
+	}
+	_, err = g.write(ctx, txn{
+		when: []clientv3.Cmp{unwrittenSince(parts, written)},
+		then: []clientv3.Op{clientv3.OpDelete(parts.from, clientv3.WithRange(parts.to))},
+	})
+	return err
 }
 
 // raiseFloor forgets a page of old marks, and bundles the references behind them. The floor rises only to the last

@@ -118,9 +118,11 @@ type claim struct {
 // judge splits the asked stripes that are not alive into those already buried and those to bury.
 func (h *history) judge(asked []uint16, spareRenewedAfter time.Time) (buried, doomed []uint16) {
 	for _, seq := range asked {
-		if slices.Contains(h.buried, seq) {
+		switch {
+		case h.fate(seq, spareRenewedAfter) == Alive:
+		case slices.Contains(h.buried, seq):
 			buried = append(buried, seq)
-		} else if h.fate(seq, spareRenewedAfter) != Alive {
+		default:
 			doomed = append(doomed, seq)
 		}
 	}

@@ -2,10 +2,13 @@ package test
 
 import (
 	"bytes"
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -13,14 +16,78 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
+
+// With the embedded etcd, a healer's certificate cannot "change an object's or bucket's record". But the records of its parts
+// say where a multipart object's bytes are: until it is completed, and for good if it has over 256 extents.
+func TestAHealerChangesNoMultipartObject(t *testing.T) {
+	c := labtest.Start(t, "--sites", "3", "--nodes-per-site", "4", "--racks-per-site", "4", "--fragments-per-site", "4", "--profile", "mbr",
+		"--gateways-per-site", "1", "--rtt", "0", "--node-memory", "512MB", "--dead-after", "5m")
+	c.Run("bucket", "write-once", labtest.Bucket, "--yes")
+	operator, thief := dialAs(c, "admin", 1), dialAs(c, "a-healer1", 1)
+	defer operator.Close()
+	defer thief.Close()
+	ctx, records, client := t.Context(), catalog.New([]*clientv3.Client{operator}), c.Clients[0]
+
+	const partSize = 2000
+	begin := func(key string, parts int64) (load.Object, *load.Upload, *catalog.Upload) {
+		o := load.Object{Key: key, Size: parts * partSize}
+		sent, err := client.StartUpload(ctx, o)
+		c.Must(err)
+		c.Must(sent.SendParts(ctx, partSize))
+		open, err := records.ListUploads(ctx, labtest.Bucket, catalog.Query{Prefix: key, Limit: 1})
+		c.Must(err)
+		return o, sent, open.Entries[0]
+	}
+	firstPart := func(u *catalog.Upload) string { return "p" + u.ID + "\x00\x01" }
+	// repoint gives one part the extents of another, and leaves it its MD5. It may be refused.
+	repoint := func(part, other string) {
+		var values [2][]byte
+		var fields [2]map[int]cbor.RawMessage
+		for i, key := range []string{part, other} {
+			got, err := operator.Get(ctx, key)
+			c.Must(err)
+			values[i] = got.Kvs[0].Value
+			c.Must(cbor.Unmarshal(values[i][1:], &fields[i]))
+		}
+		const extents = 5
+		fields[0][extents] = fields[1][extents]
+		forged, err := cbor.Marshal(fields[0])
+		c.Must(err)
+		_, err = thief.Put(ctx, part, string(slices.Concat(values[0][:1], forged)))
+		t.Logf("the healer's write gave: %v", err)
+	}
+	_, _, decoy := begin("decoy", 1)
+
+	o, sent, u := begin("under way", 1)
+	repoint(firstPart(u), firstPart(decoy))
+	if sent.Complete(ctx) == nil {
+		if err := client.Get(ctx, o); err != nil {
+			t.Errorf("an upload was acknowledged, and then: %v", err)
+		}
+	}
+
+	// This stands for an object of over 2 GiB from the aws CLI. S3 would refuse to complete it with such small parts.
+	o, _, u = begin("large", 257)
+	parts, _, err := records.Parts(ctx, u, 0, catalog.MaxParts)
+	c.Must(err)
+	c.Must(records.Complete(ctx, u, parts, new(catalog.Object), catalog.Condition{}))
+	c.Must(client.Get(ctx, o))
+	repoint(firstPart(u), firstPart(decoy))
+	if err := client.Get(ctx, o); err != nil {
+		t.Errorf("a write-once object, after the healer's write: %v", err)
+	}
+	_, err = thief.Delete(ctx, "p"+u.ID, clientv3.WithPrefix())
+	t.Logf("the healer's delete gave: %v", err)
+	if err := client.Get(ctx, o); err != nil {
+		t.Errorf("a write-once object, after the healer's delete: %v", err)
+	}
+}
 
 // One healer's certificate forges what it can in the catalog, for objects of an ordinary bucket. Any of its writes may be
 // refused. This needs the embedded etcd, since the simulated one checks no roles.
 func TestAHealersForgedDeathsEraseNoObject(t *testing.T) {
-	bug.Known(t, "healer_erases_other_sites")
 	c := labtest.Start(t, strings.Fields("--sites 3 --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --profile mbr "+
 		"--gateways-per-site 1 --rtt 0 --node-memory 512MB --dead-after 5m --reclaim-after 1s")...)
 	operator, thief := dialAs(c, "admin", 1), dialAs(c, "a-healer1", 1)
@@ -86,7 +153,6 @@ func TestAHealersForgedDeathsEraseNoObject(t *testing.T) {
 
 // The forged record of a volume has no place for one site, and says that its nodes have handed their slots on.
 func TestAForgedVolumeErasesNoOtherSite(t *testing.T) {
-	bug.Known(t, "healer_erases_other_sites")
 	labtest.Simulate(t, forgeable, func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = putEach(t, c, "kept/", 1)
 		ref := storedStripes(t, c)[0]
@@ -119,4 +185,25 @@ func fragmentsOf(t *testing.T, c *labtest.Cluster, ref stripe.Ref, v *volume.Vol
 		}
 	}
 	return n
+}
+
+// Healers may not end an upload, so the gateways must.
+func TestGatewaysPruneTheCatalog(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply, func(t *testing.T, c *labtest.Cluster) {
+		etcd := dialAs(c, "admin", 1)
+		defer etcd.Close()
+		old := stripe.NewBlob(0, time.Now().Add(-48*time.Hour))
+		entry := "l" + string(old[:])
+		_, err := etcd.Put(t.Context(), entry, "an old entry of the log")
+		c.Must(err)
+		c.Lab("kill", labtest.Names(c.Processes("healer", ""))...)
+		c.Lab("restart", labtest.Names(c.Processes("gateway", "a"))...)
+		c.Eventually("the entry is gone", func() error {
+			got, err := etcd.Get(t.Context(), entry)
+			if err == nil && len(got.Kvs) > 0 {
+				err = errors.New("it is there")
+			}
+			return err
+		})
+	})
 }

@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+)
+
+const pruneEvery, retryPruneAfter = 10 * time.Minute, 5 * time.Second
+
+// prune has one gateway of each site clear the catalog of old records. Healers may not change those.
+func (g *Gateway) prune(ctx context.Context) {
+	if g.clock.Await(ctx) != nil {
+		return
+	}
+	pace.Every(ctx, retryPruneAfter, func() {
+		// An old copy of the catalog would have it abort uploads that were completed since.
+		if !g.relay.First() || !g.Map.Snapshot().Founded() || g.watcher.Begin()(ctx) != nil {
+			return
+		}
+		if err := g.S3.Catalog.Prune(ctx); err != nil && ctx.Err() == nil {
+			g.Log.Warn("cannot prune the catalog", "error", err)
+		}
+		pace.Sleep(ctx, pruneEvery-retryPruneAfter)
+	})
+}
