@@ -7,3 +7,4 @@
 - **Fix:** The status names the members that are up, and only those count, also for `maintenance`. One in maintenance does not.
 - **Test:** `TestApplyCountsNoMemberThatWasNeverStarted` in test/apply_test.go.
 - **Cost:** A new field in the status, `up`. A new member counts only once the gateways have been restarted.
+- **Tried to break it:** A second engineer, who wrote none of it, read it, ran the cluster's tests of maintenance and drains, and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** `apply` refuses a change that would take nodes out of an open window, or bring others into it.
 - **Test:** `TestRenamingARackDoesNotEndItsMaintenance` in test/apply_test.go, and two rows of `TestRefusals` in internal/ops/change.
 - **Cost:** Such a change waits for the end of the maintenance.
+- **Tried to break it:** A second engineer, who wrote none of it, read it, ran the cluster's tests of maintenance and drains, and found nothing.

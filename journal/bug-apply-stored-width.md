@@ -7,3 +7,4 @@
 - **Fix:** It takes the widest of that and of every volume in the site.
 - **Test:** `TestASiteKeepsEnoughNodesForWhatIsStored` in internal/ops/change/change_test.go.
 - **Cost:** None.
+- **Tried to break it:** A second engineer, who wrote none of it, read it, ran the cluster's tests of maintenance and drains, and found nothing.

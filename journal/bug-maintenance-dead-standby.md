@@ -7,3 +7,4 @@
 - **Fix:** A healer counts only if it leads or has checked in, by [the shared judgement](bug-maintenance-check-trusts-labels.md).
 - **Test:** `TestAHealerThatIsDownCannotStandInForOneThatStops` in internal/cluster/maintenance/check_test.go.
 - **Cost:** None.
+- **Tried to break it:** A second engineer, who wrote none of it, read it, ran the cluster's tests of maintenance and drains, and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** A node that answers with all its fragments is judged when it is moved, whatever its word. When *other* nodes are moved or removed it still counts as lost, on purpose: the operator has been told that it may be stopped.
 - **Test:** `TestNewAddressesAreJudgedAlikeForNodesInMaintenance` in internal/ops/change/change_test.go.
 - **Cost:** None.
+- **Tried to break it:** A second engineer, who wrote none of it, read it, ran the cluster's tests of maintenance and drains, and found nothing.

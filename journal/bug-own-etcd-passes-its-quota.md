@@ -7,4 +7,4 @@
 - **Fix:** The alarm counts as being past that limit, so gateways refuse new objects with 507. They do not hold deletes back.
 - **Test:** `TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects` in test/health_test.go, on an etcd whose quota is hidden.
 - **Cost:** None.
-- **Tried to break it:** A second engineer, who wrote none of it, read it and found nothing.
+- **Tried to break it:** A second engineer, who wrote none of it, ran the first case again with etcd 3.4.23, and no object was taken.

@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"crypto/md5"
 	"errors"
 	"slices"
 	"strings"
@@ -72,7 +73,11 @@ func TestAHealerChangesNoMultipartObject(t *testing.T) {
 	o, _, u = begin("large", 257)
 	parts, _, err := records.Parts(ctx, u, 0, catalog.MaxParts)
 	c.Must(err)
-	c.Must(records.Complete(ctx, u, parts, new(catalog.Object), catalog.Condition{}))
+	var sums []byte
+	for _, p := range parts {
+		sums = append(sums, p.MD5[:]...)
+	}
+	c.Must(records.Complete(ctx, u, parts, &catalog.Object{MD5: md5.Sum(sums)}, catalog.Condition{}))
 	c.Must(client.Get(ctx, o))
 	repoint(firstPart(u), firstPart(decoy))
 	if err := client.Get(ctx, o); err != nil {

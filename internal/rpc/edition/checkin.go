@@ -167,6 +167,9 @@ func (d *Desk) Running(site topology.SiteID) (groups []report.Running) {
 			continue
 		}
 		runs := d.runs(p.Name)
+		if p.Role == topology.Node { // one that claimed a version that nobody has would stop operators' commands
+			runs.Topology = min(runs.Topology, usual.Topology)
+		}
 		i := slices.IndexFunc(groups, func(g report.Running) bool { return g.Runs == runs })
 		if i < 0 {
 			i, groups = len(groups), append(groups, report.Running{Runs: runs})
