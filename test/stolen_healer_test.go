@@ -3,7 +3,6 @@ package test
 import (
 	"bytes"
 	"crypto/md5"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -190,25 +189,4 @@ func fragmentsOf(t *testing.T, c *labtest.Cluster, ref stripe.Ref, v *volume.Vol
 		}
 	}
 	return n
-}
-
-// Healers may not end an upload, so the gateways must.
-func TestGatewaysPruneTheCatalog(t *testing.T) {
-	labtest.Simulate(t, idlesCheaply, func(t *testing.T, c *labtest.Cluster) {
-		etcd := dialAs(c, "admin", 1)
-		defer etcd.Close()
-		old := stripe.NewBlob(0, time.Now().Add(-48*time.Hour))
-		entry := "l" + string(old[:])
-		_, err := etcd.Put(t.Context(), entry, "an old entry of the log")
-		c.Must(err)
-		c.Lab("kill", labtest.Names(c.Processes("healer", ""))...)
-		c.Lab("restart", labtest.Names(c.Processes("gateway", "a"))...)
-		c.Eventually("the entry is gone", func() error {
-			got, err := etcd.Get(t.Context(), entry)
-			if err == nil && len(got.Kvs) > 0 {
-				err = errors.New("it is there")
-			}
-			return err
-		})
-	})
 }

@@ -19,7 +19,7 @@ func (g *Gateway) prune(ctx context.Context) {
 		if !g.relay.First() || !g.Map.Snapshot().Founded() || g.watcher.Begin()(ctx) != nil {
 			return
 		}
-		if err := g.S3.Catalog.Prune(ctx); err != nil && ctx.Err() == nil {
+		if err := g.S3.Catalog.WithReclaimAfter(g.Cluster().Timing.ReclaimAfter).Prune(ctx); err != nil && ctx.Err() == nil {
 			g.Log.Warn("cannot prune the catalog", "error", err)
 		}
 		pace.Sleep(ctx, pruneEvery-retryPruneAfter)

@@ -63,14 +63,15 @@ import (
 // Catalog is safe for concurrent use. No call waits more than about five seconds for a group that
 // does not answer.
 type Catalog struct {
-	groups     []*group
-	accessKeys *lru.Cache[string, cached[*AccessKey]]
-	settings   *lru.Cache[string, cached[Settings]]
-	gauges     *lru.Cache[string, *gauge]
-	writeOnce  *lru.Cache[string, struct{}] // buckets; only a hint
-	now        func() time.Time
-	awaitClock func(context.Context) error // nil if now is the machine's
-	full       func(stripe.Group) bool     // optional
+	groups       []*group
+	accessKeys   *lru.Cache[string, cached[*AccessKey]]
+	settings     *lru.Cache[string, cached[Settings]]
+	gauges       *lru.Cache[string, *gauge]
+	writeOnce    *lru.Cache[string, struct{}] // buckets; only a hint
+	now          func() time.Time
+	reclaimAfter time.Duration               // see WithReclaimAfter
+	awaitClock   func(context.Context) error // nil if now is the machine's
+	full         func(stripe.Group) bool     // optional
 }
 
 // New returns the catalog kept in these etcd groups. Their number and order must never change.

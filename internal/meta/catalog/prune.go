@@ -21,6 +21,13 @@ const (
 	prunePages = 100           // in one call; the rest waits for the next
 )
 
+// WithReclaimAfter gives the same catalog, whose Prune keeps the log for that much longer. Healers read no entry before then.
+func (c *Catalog) WithReclaimAfter(wait time.Duration) *Catalog {
+	patient := *c
+	patient.reclaimAfter = wait
+	return &patient
+}
+
 // Prune ends abandoned uploads, trims the log, forgets old tombstones, renewals and receipts, and bundles old references.
 // Any number of gateways may call it at any time.
 func (c *Catalog) Prune(ctx context.Context) error {
@@ -29,7 +36,10 @@ func (c *Catalog) Prune(ctx context.Context) error {
 		if err := c.expireUploads(ctx, g, now); err != nil {
 			return err
 		}
-		for _, prune := range []func(context.Context, time.Time) (bool, error){g.trimLog, g.raiseFloor} {
+		trimLog := func(ctx context.Context, now time.Time) (bool, error) {
+			return g.trimLog(ctx, now.Add(-c.reclaimAfter))
+		}
+		for _, prune := range []func(context.Context, time.Time) (bool, error){trimLog, g.raiseFloor} {
 			for page, more := 0, true; more && page < prunePages; page++ {
 				var err error
 				if more, err = prune(ctx, now); err != nil {
