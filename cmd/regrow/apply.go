@@ -73,6 +73,8 @@ func (c *applyCmd) Run(ctx context.Context) error {
 		err = admin.ErrRefused
 	case !c.DryRun && !same:
 		result.Applied, err = c.apply(ctx, cluster, result.Reviewed)
+	case !c.DryRun:
+		result.Applied, err = cluster.Resume(ctx)
 	}
 	return errors.Join(err, c.print(result, func(w io.Writer) { printApplied(w, result.Applied) }))
 }

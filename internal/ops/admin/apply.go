@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -181,4 +182,18 @@ func (c *Client) Apply(ctx context.Context, r *Reviewed) (*Applied, error) {
 		return nil, fmt.Errorf("version %d is applied, but: %w. Run `regrow topology` and `regrow certs renew`", e.Version, err)
 	}
 	return a, nil
+}
+
+// Resume finishes an Apply that was cut short once the map had the edition. It gives nil if there is no certificate to issue here.
+func (c *Client) Resume(ctx context.Context) (_ *Applied, err error) {
+	cluster := c.Cluster()
+	lacks := func(p *topology.Process) bool { return !pki.Certified(c.keys, p.Name) }
+	if !pki.CanIssue(c.keys) || !slices.ContainsFunc(cluster.Processes(), lacks) {
+		return nil, nil
+	}
+	a := &Applied{Version: cluster.Edition.Version, Sites: c.Trade(ctx)}
+	if a.Issued, err = pki.Renew(c.keys, cluster, 0); err != nil {
+		return nil, fmt.Errorf("version %d is applied, but some of its processes have no certificate here: %w", a.Version, err)
+	}
+	return a, edition.Save(c.keys, cluster.Edition)
 }

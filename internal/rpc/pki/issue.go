@@ -92,6 +92,9 @@ func Renew(f Folder, c *topology.Cluster, window time.Duration) ([]Issued, error
 // Certified says that a certificate was once issued to this name.
 func Certified(f Folder, name string) bool { return !missing(f.pair(name, forCluster)) }
 
+// CanIssue says that the folder has the key of the cluster's authority.
+func CanIssue(f Folder) bool { return !missing(f.signer(forCluster)) }
+
 // HasIdentity says that a process has its folder here, whatever is in it.
 func HasIdentity(f Folder, name string) bool { return !missing(filepath.Dir(f.pair(name, forCluster))) }
 
