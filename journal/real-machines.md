@@ -42,7 +42,7 @@ overrides. So only TCP's keep-alive, after 30 s, ends the wait. SIGKILL closes c
 The transport is private to etcd, and a proxy of our own in front of it would be one more port and hop. So a member now keeps its
 client port closed until the leader has opened its stream, and the site uses other members meanwhile. Failed small PUTs
 in the three sites fell from 2,659, 2,814 and 2,629 to 1,691, 1,627 and 1,615, all due while their gateways were down or just starting.
-Still open: a member that already serves may get a new leader that is stuck in this way.
+A member that already served could still get a new leader that was stuck in this way, which [is mended](bug-half-open-stream.md).
 
 **After the control, `status` said healthy.** Health compares nodes with each other, and nothing walks from the catalog
 to the nodes. A stripe that every node has lost is noticed only when it is read.

@@ -83,9 +83,11 @@ func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo,
 	if err := p.access.check(ctx, req); err != nil {
 		return nil, err
 	}
-	if _, probe := req.(*pb.StatusRequest); probe && p.run.hung() {
-		_ = grpc.SendHeader(ctx, metadata.Pairs(hungHeader, "")) // which fails only if the client has gone
-		if err := p.holdWhile(ctx, p.run.hung); err != nil {
+	if _, probe := req.(*pb.StatusRequest); probe {
+		if p.run.hung() {
+			_ = grpc.SendHeader(ctx, metadata.Pairs(hungHeader, "")) // which fails only if the client has gone
+		}
+		if err := p.holdWhile(ctx, func() bool { return p.run.hung() || p.run.unheard() }); err != nil {
 			return nil, err
 		}
 	}

@@ -6,6 +6,10 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
 // withholdCloses makes dead members look as if their power was cut: a process that has dialled one learns
@@ -58,4 +62,36 @@ func TestAfterAPowerCutAMemberServesOnlyOnceTheLeaderListens(t *testing.T) {
 	release()
 	g.awaitServing(follower)
 	l.verify()
+}
+
+// Two members lose power. One of them leads next, and hears the other. Then a third takes over, which does not.
+func TestAMemberTurnsClientsAwayWhileANewLeaderDoesNotListen(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, testRTT)
+	release := g.withholdCloses()
+	g.start(everyone...)
+	g.awaitServing(everyone...)
+	const stuck, cut, heir = 1, 2, 3 // each alone in its site
+	moveTo := func(i int, id uint64) {
+		g.await("it leads", func() bool {
+			leader := g.leader()
+			conn := must(endpointsOf(g.cluster, &topology.Group{Members: g.members[leader : leader+1]}, 0, g.admin()))[0].conn
+			defer conn.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), moveTimeout)
+			defer cancel()
+			_, _ = pb.NewMaintenanceClient(conn).MoveLeader(ctx, &pb.MoveLeaderRequest{TargetID: id})
+			return leader == i
+		})
+	}
+	stuckID, heirID := g.id(stuck), g.id(heir)
+	moveTo(stuck, stuckID)
+	g.kill(cut, heir)
+	g.start(cut, heir)
+	moveTo(heir, heirID)
+	g.awaitServing(cut)
+	moveTo(stuck, stuckID)
+	g.await("the member no longer answers probes", func() bool { return g.status(cut) == nil })
+	must(0, readsAndWrites(t.Context(), g.dial(g.members[cut].Site), deadline))
+	release()
+	g.awaitServing(cut)
 }

@@ -124,14 +124,18 @@ func catchUp(ctx context.Context, run *run) error {
 	return ctx.Err()
 }
 
-// awaitStream waits until the leader reads this member's stream. After a power cut it goes on listening
+// unheard says that the leader does not read this member's stream. After a power cut a peer goes on listening
 // to the dead one for 30 s, since etcd's read timeout has no effect. Meanwhile messages go as single posts,
 // a few in each round trip, and most writes proposed here would be dropped. Other members serve better.
+func (r *run) unheard() bool {
+	leader := r.Leader()
+	_, reads := r.readers.Load(r.nameOf(leader))
+	return leader != 0 && leader != r.MemberID() && !reads
+}
+
+// awaitStream waits until there is a leader that hears this member.
 func awaitStream(ctx context.Context, run *run) error {
-	for run.Leader() != run.MemberID() {
-		if _, reads := run.readers.Load(run.nameOf(run.Leader())); reads {
-			return nil
-		}
+	for run.Leader() == 0 || run.unheard() {
 		if pace.Sleep(ctx, heartbeat/10) != nil {
 			return ctx.Err()
 		}
