@@ -7,3 +7,4 @@
 - **Fix:** It then issues the certificates that are missing, if the authority's key is there, and tells the healers.
 - **Test:** `TestAnApplyThatWasCutShortIsFinishedByRunningItAgain` in test/apply_test.go.
 - **Cost:** None.
+- **Tried to break it:** A second engineer, who wrote none of it, read it and found nothing. They ran no attack.

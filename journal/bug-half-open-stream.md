@@ -7,3 +7,4 @@
 - **Fix:** It holds back its answers to probes for as long as the leader does not, so its site uses another member.
 - **Test:** `TestAMemberTurnsClientsAwayWhileANewLeaderDoesNotListen` in internal/meta/power_test.go.
 - **Cost:** The status shows that member as down meanwhile.
+- **Tried to break it:** A second engineer, who wrote none of it, read it and found nothing. They ran no attack.

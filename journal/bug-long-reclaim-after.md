@@ -7,3 +7,4 @@
 - **Fix:** It is kept for a day beyond `reclaim_after`.
 - **Test:** `TestTheLogOfDeletesOutlastsALongReclaimAfter` in test/prune_test.go.
 - **Cost:** The log takes room in the catalog for that much longer.
+- **Tried to break it:** A second engineer, who wrote none of it, read it and found nothing. They ran no attack.

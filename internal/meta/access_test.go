@@ -2,8 +2,8 @@ package meta
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
-	"slices"
 	"testing"
 	"time"
 
@@ -33,17 +33,25 @@ func TestAHealerHasNoOtherWayToASecret(t *testing.T) {
 	}
 }
 
+// setGateways gives site 2 these, with certificates. It changes a copy of the topology, since the links are reading the first.
+func (g *group) setGateways(names ...string) {
+	var c topology.Cluster
+	must(0, json.Unmarshal(must(json.Marshal(g.cluster)), &c))
+	c.Sites[2].Gateways = nil
+	for _, name := range names {
+		gateway := &topology.Process{Name: name, Role: topology.Gateway, Site: 2, Addr: "127.0.0.1:1", S3Addr: "127.0.0.1:2"}
+		c.Sites[2].Gateways = append(c.Sites[2].Gateways, gateway)
+	}
+	g.cluster = c.Index()
+	must(pki.Init(pki.Beside(g.file()), g.cluster, false))
+}
+
 // To remove a process from the topology revokes its certificate. A gateway's opens all the metadata, with the S3 secrets.
 func TestTheCertificateOfARemovedGatewayOpensNoMember(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, 0)
-	site := g.cluster.Sites[2]
-	for _, name := range []string{"kept", "removed"} {
-		site.Gateways = append(site.Gateways, &topology.Process{Name: name, Role: topology.Gateway, Site: 2, Addr: "127.0.0.1:1", S3Addr: "127.0.0.1:2"})
-	}
-	must(pki.Init(pki.Beside(g.file()), g.cluster.Index(), false))
-	site.Gateways = site.Gateways[:1]
-	g.cluster.Index()
+	g.setGateways("kept", "removed")
+	g.setGateways("kept")
 	g.start(everyone...)
 	g.awaitServing(everyone...)
 	must(g.dial(0).Put(t.Context(), "secret", "of an S3 key"))
@@ -69,8 +77,7 @@ func TestTheCertificateOfARemovedGatewayOpensNoMember(t *testing.T) {
 func TestAGatewayThatIsRemovedLosesTheConnectionsThatItHas(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, 0)
-	g.cluster.Sites[2].Gateways = []*topology.Process{{Name: "thief", Role: topology.Gateway, Site: 2, Addr: "127.0.0.1:1", S3Addr: "127.0.0.1:2"}}
-	must(pki.Init(pki.Beside(g.file()), g.cluster.Index(), false))
+	g.setGateways("thief")
 	g.start(everyone...)
 	g.awaitServing(everyone...)
 	conn := must(endpointsOf(g.cluster, &topology.Group{Members: g.members[2:3]}, 2, must(pki.Load(pki.Beside(g.file()), "thief"))))[0].conn
@@ -84,9 +91,7 @@ func TestAGatewayThatIsRemovedLosesTheConnectionsThatItHas(t *testing.T) {
 	must(g.dial(0).Put(ctx, "secret", "old"))
 	must(watch.Recv())
 
-	rest, site := *g.cluster, *g.cluster.Sites[2]
-	site.Gateways, rest.Sites = nil, slices.Replace(slices.Clone(rest.Sites), 2, 3, &site)
-	g.cluster = rest.Index()
+	g.setGateways()
 	g.publish()
 	must(g.dial(0).Put(ctx, "secret", "new"))
 	if _, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: secret}); status.Code(err) != codes.PermissionDenied {
