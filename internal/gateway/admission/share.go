@@ -15,12 +15,13 @@ const (
 )
 
 // A Share is memory that requests hold for as long as their clients take to fill it, so no one access key may have it all.
-// Each key's requests are served in order of arrival, and the key that holds least goes first.
+// Each key's requests are served in order of arrival, and the key that holds least goes first. Equals take turns.
 type Share struct {
 	size int
 
 	mu      sync.Mutex
 	free    int
+	turns   uint64
 	holders map[string]*holder
 }
 
@@ -29,6 +30,7 @@ type holder struct {
 	held   int
 	queue  []*waiter
 	served time.Time
+	turn   uint64 // when it came or was last served
 }
 
 type waiter struct {
@@ -100,7 +102,8 @@ func (s *Share) change(key string, edit func(*holder)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.holders[key] == nil {
-		s.holders[key] = new(holder)
+		s.turns++
+		s.holders[key] = &holder{turn: s.turns}
 	}
 	edit(s.holders[key])
 	if h := s.holders[key]; h.held == 0 && len(h.queue) == 0 {
@@ -109,6 +112,8 @@ func (s *Share) change(key string, edit func(*holder)) {
 	for h := s.next(); h != nil && h.queue[0].bytes <= s.free; h = s.next() {
 		w := h.queue[0]
 		h.queue, h.held, h.served, s.free = h.queue[1:], h.held+w.bytes, time.Now(), s.free-w.bytes
+		s.turns++
+		h.turn = s.turns
 		close(w.given)
 	}
 }
@@ -119,7 +124,7 @@ func (s *Share) next() (next *holder) {
 		if len(h.queue) == 0 || h.held > 0 && h.held+h.queue[0].bytes > greed*(s.free-h.queue[0].bytes) {
 			continue
 		}
-		if next == nil || h.held < next.held || h.held == next.held && h.queue[0].since.Before(next.queue[0].since) {
+		if next == nil || h.held < next.held || h.held == next.held && h.turn < next.turn {
 			next = h
 		}
 	}
