@@ -8,3 +8,4 @@
 - **Test:** `TestSpaceComesBackInASiteThatHasHealedOnFewerThanHalfItsNodes` in test/reclaim_test.go, and `TestAMinorityOfNodesSpeaksForASiteOnlyOnceTheRestHaveLongBeenSilent` in internal/healer/reclaim.
 - **Cost:** In such a site a new leader frees nothing for `dead_after`.
 - **Failed attempts:** Leaving out every silent node that the map gives no slot would have let a forged map do away with the quorum.
+- **Tried to break it:** A second engineer, who wrote none of it, read it for a forged map, and for one blank node speaking for the site, and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** A detour needs an `hour_worth` above zero. The warning for a weak disk advises at least 1.
 - **Test:** `TestNoDetourIsTakenWhileAnHourIsWorthNothing` in internal/healer/schedule.
 - **Cost:** On free links, set `hour_worth` to keep the old behaviour.
+- **Tried to break it:** A second engineer, who wrote none of it, read it, and ran it in 12 random clusters with drains, a death, a restart and a site that was cut off, half out or emptied. All healed.

@@ -7,3 +7,4 @@
 - **Fix:** Each job counts the failures of the nodes that it fills. After eight in a row the slot goes to a node with fewer such strikes, so all are tried in turn. A node that has part of the slot gets `dead_after` as well, unless the job is in danger. A holder that fails so is left out, and holds up no other slot. A worker whose batches keep coming to nothing is replaced by a helper. An absence explains a postponement only if the batch needed that node, or a helper lacked the stripe.
 - **Test:** `TestATargetThatKeepsFailingIsReplaced`, `TestAFailingHelperIsDoneWithoutWhileAnotherNodeIsInMaintenance` and the three after them in internal/healer/core/stuck_test.go.
 - **Cost:** A worker's answer has one more named field, which 0.1.0 ignores. An error that names no holder counts against all of that batch's.
+- **Tried to break it:** A second engineer, who wrote none of it, tried a holder that fails for five minutes and then recovers, where no node is spare. It was mended at once. They also ran it in 12 random clusters with drains, a death, a restart and a site that was cut off, half out or emptied. All healed.

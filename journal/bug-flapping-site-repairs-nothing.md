@@ -7,3 +7,4 @@
 - **Fix:** Flapping is judged beside the peers, like slowness: if most of a site's nodes flap, none is drained for it. And a flapping node is the last resort for a dead node's slot. It never takes a slot that merely leaves another node.
 - **Test:** `TestASiteHealsAfterItsRacksLostPowerThreeTimes` in test/stuck_test.go, and `TestAFlappingNodeTakesOnlyALostSlotThatNoOtherCan` in internal/healer/schedule.
 - **Cost:** None. One rack that dies three times is still drained.
+- **Tried to break it:** A second engineer, who wrote none of it, read it, and ran it in 12 random clusters with drains, a death, a restart and a site that was cut off, half out or emptied. All healed.

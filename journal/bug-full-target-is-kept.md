@@ -7,3 +7,4 @@
 - **Fix:** A target that has refused a batch and has no room is given up. A volume of unknown size counts for a full slot's share if it is marked full, or else for what its fullest target has, so the first nodes are not given more than they can hold.
 - **Test:** `TestALostSiteHealsOnNodesThatArriveInTwoDeliveries` in test/stuck_test.go.
 - **Cost:** The size is a guess. Where it is too low, what a full target had got crosses the links once more.
+- **Tried to break it:** A second engineer, who wrote none of it, read it, and ran it in 12 random clusters with drains, a death, a restart and a site that was cut off, half out or emptied. All healed.

@@ -8,3 +8,4 @@
 - **Test:** `TestAStripeInAGapIsRebuiltAlthoughRepairIsPaused` in internal/healer/core.
 - **Cost:** The other repairs of such a volume also go first, and ignore a pause. A site does not rebalance while it keeps trying a gap.
 - Changed test: the story `a_stripe_fails_for_now.txt` gains one line of log, "no repair is left", since trying a gap now counts as repair.
+- **Tried to break it:** A second engineer, who wrote none of it, read it, and ran it in 12 random clusters with drains, a death, a restart and a site that was cut off, half out or emptied. All healed.

@@ -7,3 +7,4 @@
 - **Fix:** A gateway keeps pieces for as long as they fit in their share of its memory, until repair has asked for none in `dead_after` and eleven minutes. A link that is slower than the others is booked by itself too, and its batches are cut to fit.
 - **Test:** `TestAHelperThatIsAwayForOverAMinuteCostsNoBytes` and `TestAThrottledLinkCostsNoBytesOnTheOthers` in test/budget_test.go; `TestOneNarrowLinkIsNotBookedLikeTheOthers` in internal/healer/core.
 - **Cost:** That share of a gateway's memory, 2%, stays in use for longer. If other repairs push a waiting batch's pieces out of it, they do cross again: a few seconds of the links' budget at most, for each absence.
+- **Tried to break it:** A second engineer, who wrote none of it, read it for a junk piece that stays kept, and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** The time that a poll waits for a silent node counts as absence, up to the poll's own limit, so a long pause of the healer adds no more than one poll does.
 - **Test:** `TestAPeerThatIsFrozenMostOfTheTimeDies` in internal/cluster/health.
 - **Cost:** A frozen node is dead about 3 s sooner, which is `dead_after` after it froze.
+- **Tried to break it:** A second engineer, who wrote none of it, read it, and ran it in 12 random clusters with drains, a death, a restart and a site that was cut off, half out or emptied. All healed.

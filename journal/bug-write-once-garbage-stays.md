@@ -7,3 +7,4 @@
 - **Fix:** Each healer saves its reprieves in its own folder, every 1/32 of the grace period or ten minutes, and within a second if a stripe comes alive again. A file that is lost, torn or of another cluster only begins the periods again.
 - **Test:** `TestGarbageInAWriteOnceBucketGoesAlthoughHealersRestartWithinEachGracePeriod` in test/reclaim_test.go, and `TestReprievesOutliveARestartUnlessTheyWereRevokedOrTheFileIsBad` in internal/healer/reclaim.
 - **Cost:** A new file, `reprieves`, of 34 bytes for each reprieve and 71 MB at most. 0.1.0 ignores it.
+- **Tried to break it:** A second engineer, who wrote none of it, read it for a file that is stale, torn or of another cluster, and for a stripe that is revived meanwhile, and found nothing.

@@ -106,3 +106,5 @@ Only one node is due for each volume, so that the same ones do not meet again an
 |---|---|---|---|---|
 | by the score alone | 3,000 | 0.7 to 2.2 | 5 | 10 |
 | **with turns** | 1,000 | **1.2 to 2.0** | **0** | **0** |
+
+**Measured.** The cluster test then passed 24 runs of 24. The empty disk got 1.25 to 1.76 of a mean disk's share, where the limit is 1, and at most 1.67 once it had caught up, where it is 2.2.

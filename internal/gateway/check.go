@@ -26,6 +26,9 @@ func (g *Gateway) newPatrol() *check.Patrol {
 		Down: func(id topology.NodeID) bool { return g.relay.Health().Down(id) },
 	}
 	protocol.Inspect.Handle(g.server, func(ctx context.Context, q *protocol.InspectRequest) (*protocol.Inspection, error) {
+		if caller := g.Cluster().Process(wire.Caller(ctx)); caller != nil && caller.Role == topology.Healer {
+			return here.Inspect(ctx, &protocol.InspectRequest{Volumes: q.Volumes}) // it needs no more than the nodes' lists say
+		}
 		// An operator reaches a site directly, but its fragments are of no use to clients unless other sites do too.
 		if g.sitesReached() < 2 {
 			return nil, errCutOff

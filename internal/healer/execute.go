@@ -36,8 +36,8 @@ func (h *leader) execute(command core.Command) {
 			for i, s := range q.Stripes {
 				stripes[i] = listing.Stripe{Entry: s.Entry, Has: s.Has}
 			}
-			dead, err := h.reclaim.Sift(ctx, q.Volume, stripes, q.Sound)
-			return core.Settled{Call: q.Call, Err: err, Dead: dead}
+			dead, uncommitted, err := h.reclaim.Sift(ctx, q.Volume, stripes, q.Sound)
+			return core.Settled{Call: q.Call, Err: err, Dead: dead, Uncommitted: h.lookElsewhere(ctx, q, uncommitted)}
 		})
 	case core.Settle:
 		h.call(q.Call, func(ctx context.Context) core.Event {

@@ -3,10 +3,12 @@ package healer
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
@@ -51,19 +53,72 @@ func (h *leader) listSurplus(ctx context.Context, q core.ListSurplus) core.Surpl
 	return e
 }
 
-// askSite tries a site's gateways one after another, starting with the one that answered last. It gives nil if none does.
-func (h *leader) askSite(ctx context.Context, site topology.SiteID, q *protocol.CompareRequest) *protocol.CompareAnswer {
+// lookElsewhere asks the other sites which of their nodes lack some stripes.
+func (h *leader) lookElsewhere(ctx context.Context, q core.Sift, ids []stripe.ID) map[stripe.ID]core.Elsewhere {
+	v, all := q.Volume, make(map[stripe.ID]core.Elsewhere, len(ids))
+	for some := range slices.Chunk(ids, protocol.MaxInspected) {
+		answers := make([]*protocol.Inspection, len(v.Sites))
+		var wg sync.WaitGroup
+		for _, site := range q.Sites {
+			i, first := v.Index(site), v.Index(site)*v.Width()
+			question := protocol.VolumeStripes{Volume: v.ID, First: code.Position(first), Nodes: v.Nodes[first : first+v.Width()], Stripes: some}
+			wg.Go(func() { answers[i] = h.inspect(ctx, site, question) })
+		}
+		wg.Wait()
+		for _, id := range some {
+			e := core.Elsewhere{Asked: true}
+			for i, site := range v.Sites {
+				if there := v.Positions(site); answers[i] != nil {
+					e.Lacking = e.Lacking.Union(answers[i].Lacking[id].Intersect(there))
+					e.Silent = e.Silent.Union(answers[i].Silent[v.ID].Intersect(there))
+				} else if site != h.site {
+					e.Silent = e.Silent.Union(there)
+				}
+			}
+			all[id] = e
+		}
+	}
+	return all
+}
+
+// inspect gives nil if no gateway of the site answers.
+func (h *leader) inspect(ctx context.Context, site topology.SiteID, q protocol.VolumeStripes) (answer *protocol.Inspection) {
+	h.contact(ctx, site, func(ctx context.Context, gateway *topology.Process) (err error) {
+		answer, err = protocol.Inspect.Call(ctx, h.client, wire.Control, gateway, &protocol.InspectRequest{Volumes: []protocol.VolumeStripes{q}})
+		if _, refused := errors.AsType[*wire.RemoteError](err); refused { // as 0.1.0 does; the worker then finds out for itself
+			answer, err = new(protocol.Inspection), nil
+		} else if err != nil {
+			answer = nil
+		}
+		return err
+	})
+	return answer
+}
+
+// askSite gives nil if no gateway of the site answers.
+func (h *leader) askSite(ctx context.Context, site topology.SiteID, q *protocol.CompareRequest) (answer *protocol.CompareAnswer) {
+	h.contact(ctx, site, func(ctx context.Context, gateway *topology.Process) error {
+		a, err := protocol.Compare.Call(ctx, h.client, wire.Control, gateway, q)
+		if err == nil {
+			answer = a
+		}
+		return err
+	})
+	return answer
+}
+
+// contact tries a site's gateways one after another, starting with the one that answered last.
+func (h *leader) contact(ctx context.Context, site topology.SiteID, call func(context.Context, *topology.Process) error) {
 	gateways, first := h.Cluster().Sites[site].Gateways, int(h.contacts[site].Load())
 	for i := first; i < first+len(gateways); i++ {
 		limited, cancel := context.WithTimeout(ctx, siteLimit)
-		answer, err := protocol.Compare.Call(limited, h.client, wire.Control, gateways[i%len(gateways)], q)
+		err := call(limited, gateways[i%len(gateways)])
 		cancel()
 		if err == nil {
 			h.contacts[site].Store(int32(i % len(gateways)))
-			return answer
+			return
 		}
 	}
-	return nil
 }
 
 // warm keeps a connection open to each other site, which saves a repair's first listing two round trips.

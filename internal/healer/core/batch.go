@@ -17,6 +17,7 @@ type batch struct {
 	spared   code.Set
 	avoided  code.Set
 	margin   int
+	urgent   bool
 
 	helpers  code.Set // in all sites, apart from the nodes that the job is filling in
 	holders  []*node
@@ -49,8 +50,14 @@ func (c *Core) cutBatch(j *job) {
 	}
 	b.unusable = j.order.Unusable.Union(lost).Minus(filled)
 	b.absent = j.order.Absent.Minus(lost).Minus(filled)
+	if j.postponed < c.tuning.Postponements {
+		b.absent = b.absent.Union(b.far.Silent.Minus(b.unusable))
+	}
+	b.unusable, b.absent = b.unusable.Union(b.absent).Union(b.far.Lacking), b.absent.Minus(b.far.Lacking)
+	// Nobody was promised a stripe that is not committed. It is urgent only if it would delay the swap of a lost slot.
+	b.urgent = j.order.Urgent && (!b.far.Asked || j.order.Bytes > 0)
 	planner := c.plans.For(c.world.Cluster, c.site, b.volume)
-	plan, wait := planner.Choose(b.wanted, b.unusable, b.absent, j.order.Urgent)
+	plan, wait := planner.Choose(b.wanted, b.unusable, b.absent, b.urgent)
 	if wait != "" {
 		j.awaited = b.absent
 		c.stop(j, BatchPostponed, wait)
@@ -128,7 +135,7 @@ func (c *Core) sendBatch(j *job, worker *node) {
 	p.next, p.begun, p.sentAt, b.worker = nil, true, c.now, worker
 	c.spend(j, b)
 	// A helper that seems well and keeps failing would never be called dead, so patience has an end.
-	urgent := j.order.Urgent || j.postponed >= c.tuning.Postponements
+	urgent := b.urgent || j.postponed >= c.tuning.Postponements
 	c.send(Rebuild{
 		Call: c.begin(j, &call{batch: b}), Worker: worker.ID, Volume: b.volume, Wanted: p.holders(b.wanted), Stripes: b.stripes,
 		Unusable: b.unusable, Absent: b.absent, Spare: b.spared, Avoid: b.avoided, Gateways: c.Gateways(), Margin: b.margin, Urgent: urgent,

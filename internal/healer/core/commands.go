@@ -53,7 +53,8 @@ type Sift struct {
 	Call    Call
 	Volume  *volume.Volume
 	Stripes []Stripe
-	Sound   code.Set // the listed holders that are verified
+	Sound   code.Set          // the listed holders that are verified
+	Sites   []topology.SiteID // the others to ask about those that are neither dead nor committed
 }
 
 // Settle asks the same of stripes that could not be rebuilt. All that are not committed are made dead. Settled answers it.

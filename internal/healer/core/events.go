@@ -109,6 +109,15 @@ type Settled struct {
 	Call Call
 	Err  error
 	Dead []stripe.ID
+	// Uncommitted are those of a Sift's other stripes that no object uses yet.
+	Uncommitted map[stripe.ID]Elsewhere
+}
+
+// Elsewhere is what the other sites say of a stripe. The write of one that is not committed may have been cut short in all of
+// them, and to find that out by fetching pieces costs several times what the repair does.
+type Elsewhere struct {
+	Asked           bool
+	Lacking, Silent code.Set
 }
 
 func (e Settled) dead() map[stripe.ID]bool {

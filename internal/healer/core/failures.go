@@ -27,9 +27,9 @@ func (p *pass) noteFailures(b *batch, answer Rebuilt) {
 	}
 	for _, s := range b.stripes {
 		if i, failed := index[s.ID]; failed {
-			f := failure{Entry: s, after: b.after, wanted: b.wanted, why: answer.Why}
+			f := failure{Entry: s, after: b.after, wanted: b.wanted, lacks: b.far.Lacking, why: answer.Why}
 			if i < len(answer.Lacks) {
-				f.lacks = answer.Lacks[i]
+				f.lacks = f.lacks.Union(answer.Lacks[i])
 			}
 			p.failures = append(p.failures, f)
 		}

@@ -39,6 +39,7 @@ type pass struct {
 type run struct {
 	after   stripe.ID // where to list from to find them again
 	wanted  code.Set
+	far     Elsewhere // if they are not committed
 	stripes []stripe.Entry
 }
 
@@ -119,14 +120,20 @@ func (c *Core) list(j *job) {
 	q.Holders = slices.DeleteFunc(p.holders(v.Positions(c.site)), func(h Holder) bool {
 		return !c.present(h.Node) && !p.duties.Has(h.Position)
 	})
+	q.Sites = c.otherSites(v)
+	q.Call = c.begin(j, new(call))
+	c.send(q)
+}
+
+// otherSites are those of a volume that are worth asking.
+func (c *Core) otherSites(v *volume.Volume) (sites []topology.SiteID) {
 	known := len(c.Gateways()) > 0 // with no gateway to say which sites are cut off, all are tried
 	for _, site := range v.Sites {
 		if site != c.site && (!known || c.sites[site].State().Present()) {
-			q.Sites = append(q.Sites, site)
+			sites = append(sites, site)
 		}
 	}
-	q.Call = c.begin(j, new(call))
-	c.send(q)
+	return sites
 }
 
 func (e Listed) applyTo(c *Core) {
@@ -167,11 +174,11 @@ func (e Listed) applyTo(c *Core) {
 		}
 	}
 	if len(partial) == 0 {
-		c.takePage(j, &e, nil)
+		c.takePage(j, &e, Settled{})
 		return
 	}
 	unverified := v.Where(func(id topology.NodeID) bool { return c.markOf(v.ID, id) != mark{} })
-	c.send(Sift{c.begin(j, &call{page: &e}), v, partial, holders.Minus(unverified)})
+	c.send(Sift{c.begin(j, &call{page: &e}), v, partial, holders.Minus(unverified), c.otherSites(v)})
 }
 
 // withNamed adds to a page the stripes that a gap names, which no list may have any more.
@@ -193,15 +200,15 @@ func (c *Core) settled(j *job, page *Listed, e Settled) {
 	case e.Err != nil:
 		c.stop(j, CatalogFailed, e.Err.Error())
 	case page != nil:
-		c.takePage(j, page, e.dead())
+		c.takePage(j, page, e)
 	default:
 		c.takeFailures(j, e.dead())
 	}
 }
 
 // takePage sorts a page's live stripes into runs, in the order of the disks.
-func (c *Core) takePage(j *job, page *Listed, dead map[stripe.ID]bool) {
-	p, first := j.pass, len(j.pass.runs)
+func (c *Core) takePage(j *job, page *Listed, sifted Settled) {
+	p, first, dead := j.pass, len(j.pass.runs), sifted.dead()
 	others := page.Reached.Intersect(p.volume.Positions(c.site)).Minus(p.duties)
 	var lacking code.Set
 	byArrival := func(a, b Stripe) int { return cmp.Compare(a.Arrival, b.Arrival) }
@@ -214,12 +221,20 @@ func (c *Core) takePage(j *job, page *Listed, dead map[stripe.ID]bool) {
 		if wanted.Empty() {
 			continue
 		}
-		i := first + slices.IndexFunc(p.runs[first:], func(r run) bool { return r.wanted == wanted })
+		far := sifted.Uncommitted[s.ID]
+		if far.Asked { // in this site the lists say the same
+			far.Lacking, far.Silent = far.Lacking.Union(others.Minus(s.Has)), far.Silent.Union(p.volume.Positions(c.site).Minus(page.Reached))
+		}
+		i := first + slices.IndexFunc(p.runs[first:], func(r run) bool { return r.wanted == wanted && r.far == far })
 		if i < first {
-			i, p.runs = len(p.runs), append(p.runs, run{after: p.cursor, wanted: wanted})
+			i, p.runs = len(p.runs), append(p.runs, run{after: p.cursor, wanted: wanted, far: far})
 		}
 		p.runs[i].stripes = append(p.runs[i].stripes, s.Entry)
 	}
+	// What is not committed goes last, since it may wait for helpers that the rest would do without.
+	uncommitted := slices.DeleteFunc(slices.Clone(p.runs[first:]), func(r run) bool { return !r.far.Asked })
+	committed := slices.DeleteFunc(p.runs[first:], func(r run) bool { return r.far.Asked })
+	p.runs = slices.Concat(p.runs[:first], committed, uncommitted)
 	// These passed for verified. This pass does not answer for them, so another must.
 	for _, h := range p.holders(lacking) {
 		FoundLacking{j.id, h.Node}.applyTo(c)

@@ -32,7 +32,7 @@ func TestNothingIsDeadOnTheWordOfACatalogThatIsBehind(t *testing.T) {
 	}
 	// Those attempts have buried the stripes, and that is no proof either.
 	whole := listing.Stripe{Entry: stripe.Entry{ID: uncommitted[0].ID, Length: uint32(v.Code().Parts())}, Has: code.SetOf(0)}
-	if dead, err := r.Sift(ctx, v, []listing.Stripe{whole}, whole.Has); !errors.Is(err, errBehind) || len(dead) > 0 {
+	if dead, _, err := r.Sift(ctx, v, []listing.Stripe{whole}, whole.Has); !errors.Is(err, errBehind) || len(dead) > 0 {
 		t.Errorf("a repair may skip %v: %v", dead, err)
 	}
 }
@@ -44,7 +44,7 @@ func TestARepairSkipsTornWritesAndNoOthers(t *testing.T) {
 		return listing.Stripe{Entry: stripe.Entry{ID: id, Length: uint32(v.Code().Parts())}, Has: code.SetOf(has...)}
 	}
 	torn, slow, committed := line(uncommitted[0].ID, 0), line(uncommitted[1].ID, 0, 1), line(s.lists[1][2], 0)
-	dead, err := r.Sift(t.Context(), v, []listing.Stripe{torn, slow, committed}, code.SetOf(0, 1))
+	dead, _, err := r.Sift(t.Context(), v, []listing.Stripe{torn, slow, committed}, code.SetOf(0, 1))
 	if err != nil || !slices.Equal(dead, []stripe.ID{torn.ID}) {
 		t.Errorf("it skips %v, want %v: %v", dead, torn.ID, err)
 	}

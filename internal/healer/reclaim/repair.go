@@ -15,11 +15,11 @@ import (
 // holders that were sealed and listed, and are verified.
 //
 // A stripe that one of those lacks is of a torn write, unless it is committed, so it is buried. Any other
-// uncommitted stripe may be whole and belong to a slow write, so it is rebuilt like a live one.
+// uncommitted stripe may be whole and belong to a slow write, so it is rebuilt, and Sift gives those too.
 //
 // Torn writes are common, and the nodes bear the catalog out on them. So they are skipped without waiting for the
 // metadata's history to be confirmed, which one site or one group that is down could keep every repair from.
-func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listing.Stripe, sound code.Set) ([]stripe.ID, error) {
+func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listing.Stripe, sound code.Set) (dead, uncommitted []stripe.ID, _ error) {
 	var doomed, others []stripe.ID
 	c := v.Code()
 	for _, s := range lacking {
@@ -31,20 +31,22 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 	}
 	fates, err := r.Catalog.Fates(ctx, others, time.Time{})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	settle := r.Catalog.Settle
 	for id, fate := range fates {
 		if fate != catalog.Unreferenced {
 			doomed = append(doomed, id)
+		} else {
+			uncommitted = append(uncommitted, id)
 		}
 		if fate == catalog.Buried { // perhaps by a Settle that was never confirmed
 			settle = r.settle
 		}
 	}
-	dead, err := settle(ctx, doomed, time.Time{})
+	dead, err = settle(ctx, doomed, time.Time{})
 	r.suspectAll(v.ID, dead)
-	return dead, err
+	return dead, uncommitted, err
 }
 
 // Settle buries those of a volume's stripes that are not committed, so that a repair which failed to rebuild them
