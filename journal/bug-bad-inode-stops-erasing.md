@@ -7,3 +7,4 @@
 - **Fix:** they ask [the same judge](bug-unreadable-stays-listed.md) as reads do, and pass over a file that is at fault on a disk that works. An error of the whole disk still stops them, so no garbage is forgotten.
 - **Test:** `TestOneFileThatCannotBeOpenedHoldsUpNoOtherGarbage` and `TestABadInodeDoesNotKeepAStoreFromStarting` in internal/node/store/judge_test.go.
 - **Cost:** none. The bad file's own space comes back only with a check of the file system.
+- **Tried to break it:** A second engineer, who wrote none of it, found that a file which can be read but not written held up all other garbage in the same way. That is now passed over too (`TestAFileThatCannotBeWrittenHoldsUpNoOtherGarbage`).

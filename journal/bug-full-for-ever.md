@@ -7,3 +7,4 @@
 - **Fix:** it remembers how much *room* it had, and is full only until it has more.
 - **Test:** `TestANodeIsNotFullForEverAfterItsDiskWasOnce` in internal/node/disk_test.go.
 - **Cost:** none.
+- **Tried to break it:** A second engineer, who wrote none of it, read the change and ran the tests under load, and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** a new table is kept until it has been seen in the list, or is removed.
 - **Test:** `TestANewTableStaysInMemoryUntilTheIndexListsIt` in internal/node/store/resident_test.go, which forces the order.
 - **Cost:** none.
+- **Tried to break it:** A second engineer, who wrote none of it, ran the package under the race detector on a heavily loaded machine, and it passed.

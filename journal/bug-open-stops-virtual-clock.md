@@ -7,5 +7,6 @@
 - **Fix:** no compaction is granted until the index has opened. Then the one that waited is started.
 - **Test:** `TestAnIndexThatIsDueForCompactionOpensInVirtualTime` in internal/node/store/resident_test.go.
 - **Cost:** none.
+- **Tried to break it:** A second engineer, who wrote none of it, ran the package under the race detector on a heavily loaded machine, and it passed.
 
 Changed test: `TestATurnThatWasOwedGivesWayAfterOneRun` had a data race of its own, on `longest`, and failed 7 of 100 runs under the detector. That variable now has a mutex, and the test passed 300 of 300. Its demands are the same.

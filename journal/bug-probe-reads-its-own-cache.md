@@ -7,3 +7,4 @@
 - **Fix:** the probe drops the page from the cache first.
 - **Test:** `TestADiskThatFailsEveryReadHasFailedAndLosesNothing` in internal/node/store/judge_test.go.
 - **Cost:** one more access for each probe that writes. Those are made only after an error.
+- **Tried to break it:** A second engineer, who wrote none of it, traced every way in which a fragment is given up, and looked for sound disks that are taken for broken. Nothing was found.

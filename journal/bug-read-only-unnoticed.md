@@ -7,4 +7,5 @@
 - **Fix:** after a failed write of that file the node tries again every second, and reports the disk as broken for as long as that fails while the disk can be read. Tokens are written there too, so an idle node is found out as well. The status has a new problem, `broken-disk`: an error while the node holds slots, and then a warning.
 - **Test:** `TestADiskThatRefusesTheWitnessIsReportedAsBroken` and `TestARefusedWitnessIsReportedUntilItCanBeWritten` in internal/node/disk_test.go; `TestDisksThatGoReadOnlyBeforeTheirFirstWriteStopNoWrites` and `TestReadOnlyDisksThatCannotBeLeftAreNotHealthy` in test/disks_test.go.
 - **Cost:** none.
+- **Tried to break it:** A second engineer, who wrote none of it, looked for sound disks that are taken for broken, and found none.
 - **Failed attempts:** at first the witness's failure was reported at once. A disk that had failed altogether then looked broken for up to a second, and its repair began without waiting for `dead_after`.

@@ -7,3 +7,4 @@
 - **Fix:** the folder must hold the owner's mark, on the device that was opened, or else the very lock file that was taken. That is checked [around every call](bug-folder-away.md), and every second. A node still starts on an empty folder, which is how a disk is replaced.
 - **Test:** `TestAStoreDoesNotMoveToTheMountPointOfItsDisk` and `TestAStoreDoesNotTakeOverAnotherFolderAtItsPath` in internal/node/store/home_test.go.
 - **Cost:** a disk that comes back as another device is used again only after its node is restarted.
+- **Tried to break it:** A second engineer, who wrote none of it, traced every way in which a fragment is given up, and looked for sound disks that are taken for broken. Nothing was found.

@@ -7,4 +7,5 @@
 - **Fix:** the replay is told which records the last index had made garbage, and never indexes them. The store's invariant 2 has lost its exception.
 - **Test:** `TestAFragmentStaysDeletedWhenTheIndexIsReopenedBeforeItsWriteWasSaved` and `TestAReopeningThatFailsCostsNoCompactedFragment` in internal/node/store/recover_test.go.
 - **Cost:** none.
+- **Tried to break it:** A second engineer, who wrote none of it, traced one reopening after another, crashes and compactions, and found nothing.
 - **Rejected:** to make the removals again after the replay. That would drop both copies of a compacted fragment at the first reopening.

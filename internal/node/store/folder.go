@@ -214,12 +214,14 @@ func (f folder) read(name string, fn func(vfs.File) error) error {
 	return f.judge(func() error { return f.try(name, fn) })
 }
 
-// despiteRot is for giving space back. A bad sector or inode must not hold up all other garbage.
+// despiteRot is for giving space back. A bad sector or inode, or one file that may not be changed, must not hold up
+// all other garbage. Compaction frees what it can of that file.
 func (f folder) despiteRot(call func() error) error {
-	if err := f.judge(call); !errors.Is(err, ErrCorrupt) {
-		return err
+	err := f.judge(call)
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrPermission) && f.works() {
+		return nil
 	}
-	return nil
+	return err
 }
 
 func (f folder) try(name string, fn func(vfs.File) error) error {

@@ -207,3 +207,27 @@ func TestABadInodeDoesNotKeepAStoreFromStarting(t *testing.T) {
 		t.Errorf("damaged: %v, slots: %v", damaged, s.Slots())
 	}
 }
+
+// A file can be read and not written: it is root's with mode 0644, or immutable.
+func TestAFileThatCannotBeWrittenHoldsUpNoOtherGarbage(t *testing.T) {
+	disk := newFaultyDisk()
+	s := open(t, memDir, options(disk, 64<<20))
+	a, b, kept, dead := fragment(1, 1, 1, 500), fragment(1, 2, 1, 500), fragment(2, 1, 1, 500), fragment(2, 2, 1, 4<<20)
+	must(t, s.Write(0, a, b, kept, dead))
+	_, path := whereIs(t, s, a)
+	disk.set(func(op errorfs.Op) error {
+		if op.Path == path && op.Kind == errorfs.OpFileWriteAt {
+			return syscall.EACCES
+		}
+		return nil
+	})
+	must(t, s.Delete(a.Slot, a.Stripe))
+	must(t, s.Delete(dead.Slot, dead.Stripe))
+	var err error
+	for range 20 {
+		err = settle(s)
+	}
+	if u := s.Usage(); u.Used > 1<<20 {
+		t.Errorf("still uses %d bytes; upkeep: %v", u.Used, err)
+	}
+}
