@@ -390,7 +390,7 @@ Someone who wrote none of these accepted them. The second is stricter once the s
 |---|---|
 | `bench faults` sends a fifth as many requests again, to a write-once bucket | Reads there take a new path. The old traffic keeps its rate and its random numbers. |
 | `TestOverloadIsRefusedQuicklyAndEverySizeKeepsItsShare` demanded a p99 of 600 ms | A gate now waits for a sign of overload before it refuses, so it lets more in during the first half second, and that p99 became 603 ms. It now demands 500 ms after the first 3 s, and that no request at all takes over a second. |
-| `TestOverloadIsRefusedAndShownAndEndsWithItsCause` was **weakened** before its first commit, after it failed | It was given a warm-up, and judges the median admitted read where it judged the p99, and 150 reads a second where it asked for 300. That is against our rule. The system does miss that p99 when a few disks are hot, at 5 s, and [that is open](overload.md#left-open). |
+| `TestOverloadIsRefusedAndShownAndEndsWithItsCause` was **weakened** before its first commit, after it failed | It was given a warm-up, and judges the median admitted read where it judged the p99, and 150 reads a second where it asked for 300. That is against our rule. The system does miss that p99 when a few disks are hot, at 5 s, and that has [since been mended](bug-overload-tail.md): the test is back in its first form. |
 | The tests of `admission` give a large request 60 MB, where they gave it 6 s | The gate now works the allowance out from the bytes. The limits are the same. |
 | `TestARequestOverTheLimitIsToldToSlowDown...` | One request that is held up no longer makes a gate refuse, so the test overloads it first. It demands the same answers. |
 

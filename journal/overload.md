@@ -73,6 +73,8 @@ was then too much: 176 to 316 reads a second were served, with a p99 of up to 7.
 
 ## Left open
 
+The first two of these have [since been mended](bug-overload-tail.md).
+
 - **The first seconds of a surge.** On separate machines with capped disks, admitted ranges had a p99 of 2.5 to 3 s in the first 5 s, and of 1.3 to 1.9 s over 30 s. Where most requests are quick, their mean hides the slow ones for a while.
 - **A few hot disks.** The limit is on all requests together, so the pile gathers at the hottest disks, and their readers wait. With ten objects on 24 slow disks and a step to 16 times the normal load,
   the median admitted read took 0.5 s but the p99 5 s (`TestOverloadIsRefusedAndShownAndEndsWithItsCause`). Cache hits are refused as often as misses.

@@ -26,7 +26,6 @@ func TestOverloadIsRefusedAndShownAndEndsWithItsCause(t *testing.T) {
 				WriteRate: 5 * times, Sizes: load.Sizes{SmallShare: 1},
 			}
 		}
-		c.Must(c.Clients.SendFor(t.Context(), 5*time.Second, mix(3, 1)).Err())
 		surge := c.Clients.Start(t.Context(), mix(1, 16))
 		time.Sleep(8 * time.Second)
 		s := c.Status()
@@ -39,11 +38,40 @@ func TestOverloadIsRefusedAndShownAndEndsWithItsCause(t *testing.T) {
 		c.Must(admitted.Err())
 		reads := admitted.Only(load.Read).Summary()
 		t.Logf("%d of %d were admitted: %+v", len(admitted), len(record), reads)
-		if reads.PerSecond < 150 || reads.P50 > 1000 {
-			t.Error("less is served than under the normal load, or it is slow")
+		if reads.PerSecond < 300 || reads.P99 > 1000 || 2*len(admitted) > len(record) {
+			t.Error("too few or too many were admitted")
 		}
 		c.Must(c.Clients.SendFor(t.Context(), 5*time.Second, mix(2, 1)).Err())
 		c.Await("no problem", func(s *report.Status) bool { return len(s.Problems) == 0 })
+	})
+}
+
+// The disks can store about fifty of these a second. A flood is let in until its first writes have finished late, which takes seconds.
+func TestWritesThatAreLetInDuringAFloodAreQuickOrRefused(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply+" --sites 3 --disk hdd --link 0", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(1e6, load.Sizes{Large: 1e6})
+		for _, node := range c.Nodes("") {
+			c.Sim.Disk(node).SetFactor(3)
+		}
+		mix := func(seed uint64, rate float64) load.Mix {
+			return load.Mix{Seed: seed, Prefix: "flood", WriteRate: rate, Sizes: load.Sizes{Large: 300e3, SmallShare: 0.5}}
+		}
+		flood := c.Clients.Start(t.Context(), mix(1, 200))
+		time.Sleep(20 * time.Second)
+		record := flood.Stop()
+		admitted := record.Where(func(s load.Sample) bool { return !load.Shed(s.Err) })
+		c.Must(admitted.Err())
+		writes := admitted.Summary()
+		t.Logf("%d of %d were admitted: %+v", len(admitted), len(record), writes)
+		if writes.PerSecond < 10 || writes.P99 > 6000 {
+			t.Error("too few were stored, or they were slow")
+		}
+		for i, s := range record.Where(func(s load.Sample) bool { return load.Shed(s.Err) }) {
+			if i%10 == 0 && load.StatusOf(c.Clients[0].Get(t.Context(), s.Object)) != 404 {
+				t.Fatalf("%s was refused, and is there", s.Object.Key)
+			}
+		}
+		c.Must(c.Clients.SendFor(t.Context(), 5*time.Second, mix(2, 4)).Err())
 	})
 }
 

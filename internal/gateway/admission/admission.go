@@ -13,6 +13,9 @@
 // begins when the last requests to finish were late. Otherwise the pile has another cause, such as
 // an election or a client's sudden burst, and to refuse would turn a delay into an error. So it is let in, and there is
 // room for a pile of that size until it has gone. A client that keeps a fixed number under way thus stays within it.
+//
+// The limit does not bound any one request's wait. A surge is let in until its first requests finish late, and those that are let in
+// gather at the hottest disks. So in overload a request may be turned away later too, while that is still harmless: see Watch.
 package admission
 
 import (
@@ -22,9 +25,11 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
-// ErrOverloaded refuses a request that found no place in time.
+// ErrOverloaded refuses a request that found no place in time, or that a Watch gave up.
 var ErrOverloaded = errors.New("the archive has more requests than it can serve in time")
 
 const (
@@ -70,6 +75,10 @@ type Gate struct {
 	overloadedAt, piledAt, stalledAt time.Time
 	pile                             int // requests
 
+	disks   map[topology.NodeID]*line // see watch.go
+	writes  map[kind]*line
+	credits map[kind]*fading
+
 	refusals, decisions fading
 	refused             int64
 }
@@ -88,12 +97,14 @@ type Ticket struct {
 	underWay bool
 	beside   int
 	since    time.Time // when it was admitted, and later by each wait for its client
+	idle     bool      // it waits for its client now
 }
 
 // New returns a gate that always has room for floor requests, unless they are mostly large and it is overloaded.
 func New(floor func() int) *Gate {
 	return &Gate{
 		floor: floor, keys: make(map[string]*key),
+		disks: make(map[topology.NodeID]*line), writes: make(map[kind]*line), credits: make(map[kind]*fading),
 		beside: fading{memory: limitMemory}, used: fading{memory: limitMemory}, overrun: fading{memory: overrunMemory},
 		refusals: fading{memory: statusMemory}, decisions: fading{memory: statusMemory},
 	}
@@ -161,13 +172,17 @@ func (g *Gate) decide(t *Ticket, gone error) error {
 		g.overloadedAt, g.pile = g.overrun.at, 0
 	}
 	if g.overloaded() {
-		g.refused++
-		g.refusals.add(1)
+		g.refuse()
 		g.decisions.add(1)
 		return ErrOverloaded
 	}
 	g.admit(t)
 	return nil
+}
+
+func (g *Gate) refuse() {
+	g.refused++
+	g.refusals.add(1)
 }
 
 func (g *Gate) limit() int {
@@ -273,8 +288,20 @@ func (t *Ticket) Resize(bytes int64) {
 	}
 }
 
-// Excuse takes off the time since start, for which the request has waited for its client. It must not overlap Leave.
-func (t *Ticket) Excuse(start time.Time) { t.since = t.since.Add(time.Since(start)) }
+// Idle says that the request waits for its client, until Excuse.
+func (t *Ticket) Idle() (start time.Time) {
+	t.gate.mu.Lock()
+	defer t.gate.mu.Unlock()
+	t.idle = true
+	return time.Now()
+}
+
+// Excuse takes off the time since start, for which the request has waited for its client.
+func (t *Ticket) Excuse(start time.Time) {
+	t.gate.mu.Lock()
+	defer t.gate.mu.Unlock()
+	t.since, t.idle = t.since.Add(time.Since(start)), false
+}
 
 // Leave ends the request, whatever its outcome.
 func (t *Ticket) Leave() {

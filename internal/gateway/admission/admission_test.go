@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -328,4 +329,71 @@ func TestRequestsThatWaitedForASilentPeerAreNoSignOfOverload(t *testing.T) {
 			}
 		})
 	}
+}
+
+// watchedSend is send for requests that can be given up. It counts those that were.
+func (w *world) watchedSend(r Request, perSecond float64, length time.Duration, work func(context.Context)) (o *outcome, givenUp *atomic.Int64) {
+	givenUp = new(atomic.Int64)
+	return w.send(r, perSecond, length, func(t *Ticket) {
+		ctx, watch, cancel := t.Watch(context.Background(), 300*time.Millisecond)
+		defer cancel()
+		work(ctx)
+		if watch.Stop() {
+			givenUp.Add(1)
+		}
+	}), givenUp
+}
+
+func takes(d time.Duration) func(context.Context) {
+	return func(ctx context.Context) {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func TestNothingIsGivenUpWithoutOverload(t *testing.T) {
+	inWorld(t, func(w *world) {
+		_, givenUp := w.watchedSend(small, 5, 20*time.Second, func(ctx context.Context) {
+			defer JoinWrites(ctx)()
+			takes(3 * time.Second)(ctx)
+		})
+		w.running.Wait()
+		if givenUp.Load() > 0 {
+			t.Errorf("%d were given up", givenUp.Load())
+		}
+	})
+}
+
+func TestAClusterThatMakesEveryRequestOverdueStillServesHalf(t *testing.T) {
+	inWorld(t, func(w *world) {
+		o, givenUp := w.watchedSend(small, 200, time.Minute, takes(2*time.Second))
+		w.running.Wait()
+		if served := len(o.served) - int(givenUp.Load()); givenUp.Load() == 0 || served < floor*30/2 {
+			t.Errorf("%d were served, and %d given up", served, givenUp.Load())
+		}
+	})
+}
+
+func TestARequestIsNotGivenUpWhileItWaitsForItsClient(t *testing.T) {
+	inWorld(t, func(w *world) {
+		ticket, _ := w.Enter(context.Background(), small)
+		defer ticket.Leave()
+		ctx, watch, cancel := ticket.Watch(context.Background(), time.Second)
+		defer cancel()
+		start := ticket.Idle()
+		w.send(small, 4000, 10*time.Second, w.costs(time.Millisecond))
+		time.Sleep(5 * time.Second)
+		ticket.Excuse(start)
+		time.Sleep(time.Second)
+		if ctx.Err() != nil {
+			t.Error("it was given up for its client's time")
+		}
+		time.Sleep(time.Second)
+		gaveUp := watch.Stop()
+		if !gaveUp || ctx.Err() == nil {
+			t.Error("it was not given up for its own")
+		}
+	})
 }

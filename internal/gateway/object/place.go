@@ -16,6 +16,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -75,6 +76,7 @@ func (a *Archive) release(b *blob, kept []stripe.Extent) {
 func (a *Archive) place(
 	ctx context.Context, b *blob, kind placement.Kind, data []byte, runs []stripe.Label,
 ) ([]stripe.Extent, error) {
+	defer admission.JoinWrites(ctx)()
 	var refused []*volume.Volume
 	var cause error
 	for attempt := range maxAttempts {

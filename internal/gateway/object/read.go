@@ -13,7 +13,9 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/gather"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -274,7 +276,8 @@ func (a *Archive) decode(
 	memory = buffer.Get(size)
 	down, slow := a.Sites.Health().Trouble(v)
 	slow, bottlenecks := slow.Union(a.found(v, health.Absent)), a.Sites.Health().Bottlenecks(v)
-	late, patient := a.found(v, health.Slow).Minus(slow), !a.impatience.Hedge(time.Now(), 0)
+	afford := func(calls int) bool { return !admission.Crowded(ctx) && a.impatience.Hedge(time.Now(), calls) }
+	late, patient := a.found(v, health.Slow).Minus(slow), !afford(0)
 
 	results, free := make([]gather.Result, len(windows)), memory
 	var wg sync.WaitGroup
@@ -282,8 +285,9 @@ func (a *Archive) decode(
 		cut := protocol.Cut{Stripe: e.Stripe, PartSize: e.PartSize, Offset: uint32(w.Offset), Length: uint32(w.Length)}
 		task := gather.Task{
 			Volume: v, Down: down, Slow: slow, Spare: bottlenecks, Out: [][]byte{free[:w.Count*w.Length]}, Slack: w.Slack,
-			Late: late, Patient: patient, Afford: func(calls int) bool { return a.impatience.Hedge(time.Now(), calls) },
-			Batch: protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}},
+			Late: late, Patient: patient, Afford: afford,
+			Asking: func(helpers code.Set) func() { return admission.JoinDisks(ctx, nodesAt(v, helpers)) },
+			Batch:  protocol.Batch{Class: a.Class, Cuts: []protocol.Cut{cut}},
 			Plan: func(s code.Situation) (*code.Plan, error) {
 				s.Pick = uint(e.Stripe.Hash())
 				return c.PlanRead(w.First, w.Count, s)
@@ -304,4 +308,11 @@ func (a *Archive) decode(
 	}
 	a.impatience.Earn(time.Now(), asked.Len())
 	return memory[offset-windows[0].First*partSize-windows[0].Offset:][:length], memory, asked, err
+}
+
+func nodesAt(v *volume.Volume, positions code.Set) (nodes []topology.NodeID) {
+	for p := range positions.All() {
+		nodes = append(nodes, v.Nodes[p])
+	}
+	return nodes
 }

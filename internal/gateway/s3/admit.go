@@ -1,7 +1,9 @@
 package s3
 
 import (
+	"errors"
 	"io"
+	"net/http"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
@@ -14,6 +16,12 @@ const (
 	writeAllowance = 600 * time.Millisecond
 	partAllowance  = 4 * time.Second // it is stored with its siblings
 	roundTrips     = 3               // between sites, on top
+)
+
+// In overload a request is given up when it has taken so much more than its allowance.
+const (
+	readGrace  = 350 * time.Millisecond
+	writeGrace = 2500 * time.Millisecond
 )
 
 // worthSkipping is the longest body of a refused request that costs less to read than a new connection's handshake.
@@ -47,4 +55,36 @@ func (r *request) sizing(choose chooser) chooser {
 		ticket.Resize(sp.length)
 		return sp, err
 	}
+}
+
+// putPromptly is putObject, given up if it becomes overdue in overload. That is like a client that has gone: a commit
+// that has begun goes on, and gives the answer.
+func (s *server) putPromptly(r *request) error {
+	ctx, watch, cancel := r.ticket.Watch(r.ctx, writeGrace)
+	defer cancel()
+	r.ctx = ctx
+	err := s.putObject(r)
+	gaveUp := watch.Stop()
+	if gaveUp && err != nil && !errors.Is(err, catalog.ErrUnknown) && translate(err).StatusCode() >= http.StatusInternalServerError {
+		return admission.ErrOverloaded
+	}
+	return err
+}
+
+// openPromptly is open for a GET, given up if it becomes overdue in overload. Once its first bytes are in hand, it goes on.
+func (s *server) openPromptly(r *request, choose chooser) (*reading, error) {
+	ctx, watch, cancel := r.ticket.Watch(r.ctx, readGrace)
+	found, err := s.open(ctx, r.bucket, r.key, r.sizing(choose))
+	switch gaveUp := watch.Stop(); {
+	case gaveUp && err == nil:
+		found.Close()
+		fallthrough
+	case gaveUp:
+		return nil, admission.ErrOverloaded
+	case err != nil:
+		cancel()
+	default:
+		found.cancel = cancel // which ends the reading's own context too
+	}
+	return found, err
 }

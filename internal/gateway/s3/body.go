@@ -69,7 +69,7 @@ func (w *wire) Read(p []byte) (int, error) {
 
 func (w *wire) receive(p []byte) (n int, err error) {
 	if w.ticket != nil {
-		defer w.ticket.Excuse(time.Now())
+		defer w.ticket.Excuse(w.ticket.Idle())
 	}
 	read := func() { n, err = w.pace.run(w.conn.SetReadDeadline, w.stream.Read, p) }
 	if w.seated {

@@ -179,7 +179,7 @@ func (s *server) getObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	found, err := s.open(r.ctx, r.bucket, r.key, r.sizing(choose))
+	found, err := s.openPromptly(r, choose)
 	if found != nil {
 		r.identify(found.object)
 	}

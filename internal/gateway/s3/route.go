@@ -49,7 +49,7 @@ var operations = []operation{
 	{"HeadObject", "HEAD", onObject, "", false, read, (*server).headObject, readParams},
 	{"UploadPart", "PUT", onObject, "uploadId", false, add, (*server).uploadPart, []string{"partNumber"}},
 	{"UploadPartCopy", "PUT", onObject, "uploadId", true, add, (*server).copyPart, []string{"partNumber"}},
-	{"PutObject", "PUT", onObject, "", false, add, (*server).putObject, nil},
+	{"PutObject", "PUT", onObject, "", false, add, (*server).putPromptly, nil},
 	{"CopyObject", "PUT", onObject, "", true, add, (*server).copyObject, nil},
 	{"CreateMultipartUpload", "POST", onObject, "uploads", false, add, (*server).createUpload, nil},
 	{"CompleteMultipartUpload", "POST", onObject, "uploadId", false, add, (*server).completeUpload, nil},

@@ -62,6 +62,8 @@ type Task struct {
 	Late    code.Set
 	Afford  func(calls int) bool
 	Patient bool
+	// Asking, if set, is told of each round's helpers before they are asked, and of its end.
+	Asking func(helpers code.Set) (done func())
 }
 
 // Result is how a task went.
@@ -138,6 +140,10 @@ func (r *run) complete(ctx context.Context, g group, rounds int) {
 		}
 	}()
 	withManifests, down := r.manifestSource(plan.Sources, g), r.Down
+	done := func() {}
+	if r.Asking != nil {
+		done = r.Asking(Helpers(plan.Sources...))
+	}
 	var wg sync.WaitGroup
 	for i, source := range plan.Sources {
 		slack := r.worthLeavingOff(source, plan.Slack(len(g.have)+i, r.Slack))
@@ -149,6 +155,7 @@ func (r *run) complete(ctx context.Context, g group, rounds int) {
 		}
 	}
 	wg.Wait()
+	done()
 
 	var unlucky []group
 	for at, cut := range g.cuts {

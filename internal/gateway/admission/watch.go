@@ -1,0 +1,213 @@
+package admission
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+const (
+	// overduePerByte lets a large request take long, since to give it up would waste much.
+	overduePerByte = 4 * timePerByte
+
+	lineMemory = time.Second // at least: of its pace, and of its having been too long
+	leastLine  = 2           // requests
+)
+
+// A Watch bounds the wait of a request that has been let in. It does nothing unless the gate is in overload.
+// Then it gives the request up when that is overdue, or sooner if it comes to a line that would make it so.
+// Work that is given up late is wasted, so the lines keep the cluster useful, and the limit in time catches what they miss.
+type Watch struct {
+	ticket *Ticket
+	grace  time.Duration
+	cancel context.CancelFunc
+
+	timer           *time.Timer
+	lines           []*line // that it last joined
+	stopped, gaveUp bool
+}
+
+type watchKey struct{}
+
+// kind is the requests that have one grace, and about one size.
+type kind struct {
+	grace time.Duration
+	size  int
+}
+
+// A line is requests that wait for the same thing.
+type line struct {
+	waiting int
+	served  fading
+	longAt  time.Time // when it last kept a request too long, or turned one away
+}
+
+// Watch gives the context for the request's work, which cancel must end in the end. The request is overdue
+// when it has taken grace more than its allowance. There must be few different graces.
+func (t *Ticket) Watch(ctx context.Context, grace time.Duration) (_ context.Context, w *Watch, cancel context.CancelFunc) {
+	w = &Watch{ticket: t, grace: grace}
+	ctx, w.cancel = context.WithCancel(context.WithValue(ctx, watchKey{}, w))
+	t.gate.mu.Lock()
+	defer t.gate.mu.Unlock()
+	w.timer = time.AfterFunc(w.left(), w.look)
+	return ctx, w, w.cancel
+}
+
+func (w *Watch) limit() time.Duration {
+	return w.ticket.Allowance + w.grace + time.Duration(w.ticket.Bytes)*overduePerByte
+}
+
+func (w *Watch) left() time.Duration { return w.limit() - time.Since(w.ticket.since) }
+
+// kind puts sizes together that are within four times each other, and all up to 256 KiB.
+func (w *Watch) kind() kind { return kind{w.grace, (bits.Len64(uint64(w.ticket.Bytes>>18)) + 1) / 2} }
+
+// credit is how many more of the request's kind have lately been served than given up.
+func (w *Watch) credit() *fading {
+	g := w.ticket.gate
+	if g.credits[w.kind()] == nil {
+		g.credits[w.kind()] = &fading{memory: steadyMemory}
+	}
+	return g.credits[w.kind()]
+}
+
+// room is how many a line serves in half the request's time, which is the longest that it should keep one.
+func (w *Watch) room(l *line) int {
+	return max(leastLine, int(l.served.now()*(w.limit()/2).Seconds()/l.served.memory.Seconds()+1))
+}
+
+// look always thins a pile, at the gate or in a line. Otherwise it gives up no more requests than are served: a cluster
+// that makes every one overdue must still serve some.
+func (w *Watch) look() {
+	t, g := w.ticket, w.ticket.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch due := w.left() <= 0 && !t.idle && g.overloaded(); {
+	case w.stopped:
+	case due && (g.underWay > g.floor() || slices.ContainsFunc(w.lines, func(l *line) bool { return l.waiting > w.room(l) })):
+		w.giveUp()
+	case due && w.credit().now() >= 1:
+		w.credit().add(-1)
+		w.giveUp()
+	default:
+		w.timer.Reset(max(w.left(), patience/2))
+	}
+}
+
+func (w *Watch) giveUp() {
+	w.ticket.gate.refuse()
+	w.stopped, w.gaveUp = true, true
+	w.cancel()
+}
+
+// Stop ends the watch, and says whether it has ended the request's context.
+func (w *Watch) Stop() (gaveUp bool) {
+	g := w.ticket.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !w.stopped {
+		w.credit().add(1)
+	}
+	w.stopped = true
+	w.timer.Stop()
+	return w.gaveUp
+}
+
+// watched calls f with the gate's lock, if ctx is that of a request which may still be given up.
+func watched(ctx context.Context, f func(*Gate, *Watch)) {
+	if w, ok := ctx.Value(watchKey{}).(*Watch); ok {
+		g := w.ticket.gate
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if !w.stopped {
+			f(g, w)
+		}
+	}
+}
+
+// JoinDisks counts a small read in the lines for some nodes' disks, until leave. It may end ctx instead.
+// One gateway's share of a disk is small and uneven, so that is not done while the gate is below its floor.
+func JoinDisks(ctx context.Context, nodes []topology.NodeID) (leave func()) {
+	leave = func() {}
+	watched(ctx, func(g *Gate, w *Watch) {
+		if w.ticket.places() > 1 {
+			return
+		}
+		lines := make([]*line, len(nodes))
+		for i, node := range nodes {
+			lines[i] = lineOf(g.disks, node, lineMemory)
+		}
+		leave = w.join(ctx, g.underWay >= g.floor(), lines...)
+	})
+	return leave
+}
+
+// JoinWrites is the same for a write of one stripe. That needs most disks, so there is one line for each size.
+func JoinWrites(ctx context.Context) (leave func()) {
+	leave = func() {}
+	watched(ctx, func(g *Gate, w *Watch) {
+		if w.ticket.places() < mostPlaces {
+			leave = w.join(ctx, true, lineOf(g.writes, w.kind(), w.limit()/2))
+		}
+	})
+	return leave
+}
+
+func lineOf[K comparable](lines map[K]*line, name K, memory time.Duration) *line {
+	if lines[name] == nil {
+		lines[name] = &line{served: fading{memory: max(memory, lineMemory)}}
+	}
+	return lines[name]
+}
+
+// join needs the lock. A line is held to its room only if it has lately kept a request too long.
+// A key that uses little of its share is not turned away.
+func (w *Watch) join(ctx context.Context, mayRefuse bool, lines ...*line) (leave func()) {
+	g, joined, fair := w.ticket.gate, time.Now(), w.limit()/2
+	mayRefuse = mayRefuse && g.overloaded() && !g.modest(g.keys[w.ticket.Key])
+	for _, l := range lines {
+		if mayRefuse && time.Since(l.longAt) < l.served.memory && l.waiting >= w.room(l) {
+			l.longAt, g.overloadedAt = joined, joined
+			w.giveUp()
+			return func() {}
+		}
+	}
+	w.lines = lines
+	for _, l := range lines {
+		l.waiting++
+	}
+	return func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		for _, l := range lines {
+			l.waiting--
+			if ctx.Err() == nil {
+				l.served.add(1)
+			}
+			if time.Since(joined) > fair {
+				l.longAt = time.Now()
+			}
+		}
+	}
+}
+
+// Crowded says that the gate of ctx is at its limit, and that reads queue for most disks. To go round a late one
+// would then only add to the others' work. At the start of a surge that kept every read from finishing.
+func Crowded(ctx context.Context) (crowded bool) {
+	watched(ctx, func(g *Gate, _ *Watch) {
+		if g.places < g.limit() && !g.overloaded() {
+			return
+		}
+		long := 0
+		for _, l := range g.disks {
+			if l.waiting >= leastLine {
+				long++
+			}
+		}
+		crowded = 2*long > len(g.disks)
+	})
+	return crowded
+}
