@@ -113,6 +113,9 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 		return err
 	}
 	stamp, err := checkStamp(c)
+	if err == nil {
+		err = checkAuthority(c, c.Identity.Authority())
+	}
 	if err != nil {
 		return errors.Join(err, s.Close())
 	}

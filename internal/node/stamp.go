@@ -6,6 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -85,4 +87,29 @@ func writeStamp(files vfs.FS, dir string, s diskStamp) error {
 		return err
 	}
 	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// authorityPrefix begins the name of an empty file in a node's folder. The rest names the cluster's authority.
+const authorityPrefix = "authority-"
+
+// checkAuthority refuses a disk of another cluster, which may have the same names, and marks a disk that has no mark yet.
+// This cluster would take the other's fragments for garbage, and erase them.
+func checkAuthority(c Config, authority string) error {
+	names, err := c.FS.List(c.Dir)
+	if err != nil || slices.Contains(names, authorityPrefix+authority) {
+		return err
+	}
+	if i := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, authorityPrefix) }); i >= 0 {
+		return fmt.Errorf("the disk at %s was used under another authority, so it may belong to another cluster of the same name; "+
+			"give this node its own disk, or an empty one. If this cluster's authorities were replaced, remove %s",
+			c.Dir, c.FS.PathJoin(c.Dir, names[i]))
+	}
+	mark, err := c.FS.Create(c.FS.PathJoin(c.Dir, authorityPrefix+authority), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = mark.Close() // the next sync of the folder makes it durable, and comes before any new segment is used
+	}
+	if err != nil {
+		c.Log.Error("cannot mark the disk with its authority", "error", err)
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,4 +49,20 @@ func TestADiskKeepsToItsStamp(t *testing.T) {
 	rotten.WriteAt([]byte{0xff}, 9)
 	rotten.Close()
 	guards()
+}
+
+func TestADiskOfAnotherClusterOfTheSameNameIsRefused(t *testing.T) {
+	c := Config{Dir: "/", FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler)}
+	for range 2 {
+		if err := checkAuthority(c, "ours"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	err := checkAuthority(c, "theirs")
+	if err == nil || !strings.HasSuffix(err.Error(), "remove /authority-ours") {
+		t.Fatal(err)
+	}
+	if err := errors.Join(c.FS.Remove("/authority-ours"), checkAuthority(c, "theirs")); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -18,6 +18,7 @@ package pki
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -63,11 +64,12 @@ func (f Folder) pair(name string, p purpose) string {
 
 // Identity is what one process, or an operator, shows to the others.
 type Identity struct {
-	name     string
-	folder   Folder
-	roots    *x509.CertPool
-	pair     *KeyPair
-	sessions tls.ClientSessionCache
+	name      string
+	folder    Folder
+	roots     *x509.CertPool
+	authority string
+	pair      *KeyPair
+	sessions  tls.ClientSessionCache
 }
 
 // Load reads the identity of the named process, or of operators or the console if the name is "admin" or "console".
@@ -86,6 +88,7 @@ func Load(f Folder, name string) (*Identity, error) {
 	}
 	id := &Identity{name: name, folder: f, roots: x509.NewCertPool()}
 	id.roots.AddCert(authority)
+	id.authority = fmt.Sprintf("%.8x", sha256.Sum256(authority.RawSubjectPublicKeyInfo))
 	id.sessions = tls.NewLRUClientSessionCache(rememberedSessions)
 	if id.pair, err = LoadKeyPair(f.pair(name, forCluster), f.pair(name, forCluster)); err != nil {
 		return fail(err)
@@ -95,6 +98,9 @@ func Load(f Folder, name string) (*Identity, error) {
 	}
 	return id, nil
 }
+
+// Authority is a short name for the key of the cluster's authority. It tells two clusters of one name apart.
+func (id *Identity) Authority() string { return id.authority }
 
 // Server returns the settings for a port that only this cluster's processes and operators may use.
 func (id *Identity) Server() *tls.Config {
