@@ -157,7 +157,9 @@ func (q *Queue) do(ctx context.Context, c *call, bytes int, f func() error) (err
 	defer func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		if took := q.end(c, !errors.Is(err, context.Canceled)); bytes > 0 {
+		// A probe that reads nothing can take long too, in a process that is starved.
+		served := !errors.Is(err, context.Canceled) && (c.class != Upkeep || bytes > 0)
+		if took := q.end(c, served); bytes > 0 {
 			copy(q.latencies[1:], q.latencies[:])
 			q.latencies[0] = took / time.Duration(max(c.ahead+1, q.ended-c.ended)) // a disk may serve later calls first
 		}

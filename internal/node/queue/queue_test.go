@@ -378,3 +378,17 @@ func TestATurnThatWasOwedGivesWayAfterOneRun(t *testing.T) {
 		}
 	})
 }
+
+func TestAProbeThatReadsNothingHidesNoHungCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := New(0)
+		go q.Do(t.Context(), Client, 1, func() error { <-t.Context().Done(); return nil })
+		for range 20 {
+			time.Sleep(time.Second)
+			_ = q.Do(t.Context(), Upkeep, 0, func() error { time.Sleep(5 * leastAccess); return nil })
+		}
+		if stalled := q.State().Stalled; stalled < 20*time.Second {
+			t.Errorf("after 20 s the disk has stalled for %v", stalled)
+		}
+	})
+}
