@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,8 +12,10 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
@@ -151,5 +154,115 @@ func TestRepairWritesNoJunkOverAWriteOnceFragment(t *testing.T) {
 		c.Lab("restart", f.file.Node(f.was.Nodes[0]).Name)
 		time.Sleep(grace / 2)
 		f.wantIntact()
+	})
+}
+
+// A repair takes each manifest from one helper. This one has the true bytes and the true digests, so every piece is
+// right, but its manifest names an impossible part size. The other 23 holders have the true one.
+func TestOneHelpersMalformedManifestStopsNoRepair(t *testing.T) {
+	t.Parallel()
+	for name, alter := range map[string]func(*stripe.Manifest){
+		"sound":     func(*stripe.Manifest) {},
+		"malformed": func(m *stripe.Manifest) { m.PartSize = 1 << 30 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, "--nodes-per-site 8 --fragments-per-site 4 --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+				c.Fill(1e6, load.Sizes{Large: 1e6})
+				c.Healed()
+				ref := storedStripes(t, c)[0]
+				_, file := stolen(c, "admin")
+				v := c.Map().Volumes[ref.Volume]
+				helper, lost := file.Node(v.Nodes[0]), file.Node(v.Nodes[3])
+
+				c.Lab("kill", helper.Name)
+				nodes := c.Processes("node", "")
+				dir := nodes[slices.IndexFunc(nodes, func(p labtest.Process) bool { return p.Name == helper.Name })].Dir
+				var s *store.Store
+				c.Eventually("its folder is free", func() (err error) {
+					s, err = store.Open(dir, store.Options{Cluster: file.Name, Node: helper.Name, Capacity: helper.Capacity})
+					return err
+				})
+				stored, err := s.Manifest(v.Slot(0), ref.ID)
+				c.Must(err)
+				m, err := stripe.ParseManifest(stored)
+				c.Must(err)
+				f := store.Fragment{Slot: v.Slot(0), Stripe: ref.ID, PartSize: m.PartSize, Data: make([]byte, m.PartSize*v.Code().Parts())}
+				c.Must(s.Read(f.Data, f.Slot, f.Stripe, len(f.Data), []store.Span{{Length: len(f.Data)}}))
+				alter(m)
+				f.Manifest = m.Marshal()
+				c.Must(s.Install(t.Context(), f))
+				c.Must(s.Close())
+				c.Lab("start", helper.Name)
+				c.AwaitState("up", helper.Name)
+
+				c.Lab("destroy", lost.Name)
+				c.Await("the lost fragment rebuilt", func(s *report.Status) bool { return s.Healthy && s.Repair.RebuiltFragments > 0 })
+			})
+		})
+	}
+}
+
+// A node that has been taken over can put junk only in its own site, and reads get past junk in only one. Here one node of
+// site b has spoilt its own copy of a small object, and site a then loses the three disks that have its copies.
+func TestOneNodesJunkIsNotRebuiltIntoAnotherSite(t *testing.T) {
+	flags := "--nodes-per-site 8 --fragments-per-site 4 --gateways-per-site 1 --link-price a:b=0.01"
+	labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = []load.Object{{Key: "small", Size: 2000}}
+		c.Must(c.Clients[0].Put(t.Context(), c.Stored[0]))
+		c.Healed()
+		_, file := stolen(c, "admin")
+		ref := storedStripes(t, c)[0]
+		f := &forger{Cluster: c, t: t, file: file, victim: ref, was: c.Map().Volumes[ref.Volume]}
+		var err error
+		f.manifest, err = f.manifestAt(0)
+		c.Must(err)
+
+		// These two calls stand in for what the node's owner can do to its disk.
+		at := code.Position(f.was.Index(file.Site("b").ID) * f.was.Width())
+		hostile := victim{forger: f, at: at, node: f.was.Nodes[at]}
+		c.Must(callAs(hostile, "b-healer1", protocol.Free, &protocol.FreeRequest{Slot: hostile.slot(), Stripes: []stripe.ID{ref.ID}}))
+		f.plant(hostile.node, at, alike)
+
+		lost := c.Holders(ref.Volume, "a")
+		c.Lab("destroy", lost...)
+		c.Lab("start", lost...)
+		c.Await("site a rebuilt", func(s *report.Status) bool { return s.Healthy && s.Repair.RebuiltFragments >= int64(len(lost)) })
+
+		for p := range f.was.Positions(file.Site("a").ID).All() {
+			if manifest, err := f.manifestAt(p); err != nil || !bytes.Equal(manifest, f.manifest) {
+				t.Errorf("position %d, in site a, was rebuilt with the forged manifest: %v", p, err)
+			}
+		}
+		c.Verify(c.At("a"))
+	})
+}
+
+// A hostile node can put junk where a fragment was missing only "in its own site". Here the other sites are rebuilt, one
+// at a time, and take each manifest from the same node as the bytes.
+func TestAHostileNodePutsNoJunkInAnotherSite(t *testing.T) {
+	labtest.Simulate(t, tinySites, func(t *testing.T, c *labtest.Cluster) {
+		for i := range 60 {
+			c.Stored = append(c.Stored, load.Object{Key: fmt.Sprint("kept/", i), Seed: uint64(i), Size: 2000})
+			c.Must(c.Clients[i%len(c.Clients)].Put(t.Context(), c.Stored[i]))
+		}
+		_, file := stolen(c, "admin")
+		v := c.Map().Volumes[storedStripes(t, c)[0].Volume]
+		hostile := file.Node(v.Nodes[0])
+		others := slices.Delete(slices.Clone(c.Sites), int(hostile.Site), int(hostile.Site)+1)
+		c.Note("%s has spoilt its copies of %d objects", hostile.Name, spoilOwnCopies(t, c, hostile))
+
+		for _, site := range others {
+			c.Lab("destroy", c.Nodes(site)...)
+			c.Lab("start", c.Nodes(site)...)
+			c.Healed()
+		}
+		c.Lab("destroy", hostile.Name)
+		c.AwaitState("dead", hostile.Name)
+		c.Healed()
+		for _, site := range others {
+			if wrong := wrongAtAll(t, c, c.At(site)); wrong > 0 {
+				t.Errorf("%s is gone, and site %s gives other bytes for %d of %d objects", hostile.Name, site, wrong, len(c.Stored))
+			}
+		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
@@ -87,7 +88,7 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 	if err != nil {
 		return core.Rebuilt{Call: q.Call, Err: err}
 	}
-	return core.Rebuilt{Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Why: a.Reason}
+	return core.Rebuilt{Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Why: report.Plain(a.Reason)}
 }
 
 func holders(from []core.Holder) (to []protocol.Holder) {

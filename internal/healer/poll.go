@@ -97,6 +97,7 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 	h.lock()
 	defer h.mu.Unlock()
 	if h.noteOutcome(w, err) {
+		state.Tame()
 		was, is := w.node.DiskTime, state.DiskTime
 		elapsed := h.noteAnswer(w, asked, e.Took, state.Meter)
 		w.disk = w.disk.After(elapsed, is.Clients-was.Clients, is.Repair-was.Repair, is.Upkeep-was.Upkeep)

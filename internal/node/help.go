@@ -7,12 +7,15 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/node/queue"
 	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 // help computes this node's part in a plan. A Lack is about one fragment. If the disk or the index is
@@ -25,6 +28,10 @@ func (n *node) help(ctx context.Context, q *protocol.HelpRequest) (*protocol.Pie
 	b := &q.Batch
 	if err := b.Validate(max(h.Rows(), len(h.Parts))); err != nil {
 		return nil, err
+	}
+	// A node that did not read its answers could otherwise hold all the memory for clients' reads.
+	if caller := n.Cluster().Process(wire.Caller(ctx)); caller != nil && caller.Role == topology.Node && b.Class != pace.Repair {
+		return nil, errors.New("a node may ask only for repair")
 	}
 	if len(h.Parts) == 0 || slices.Max(h.Parts) >= b.Parts {
 		return nil, errors.New("the plan asks for parts that a fragment does not have")
@@ -46,6 +53,9 @@ func (n *node) help(ctx context.Context, q *protocol.HelpRequest) (*protocol.Pie
 	pieces.OnRelease(func() { buffer.Put(out) })
 	used := 0
 	for i, w := range wants {
+		if cut := b.Cuts[i]; b.Manifests && w.Err == nil && cut.Length < cut.PartSize {
+			w.Manifest = stripe.Fingerprint(w.Manifest)
+		}
 		if b.Manifests {
 			pieces.Manifests = append(pieces.Manifests, w.Manifest)
 		}

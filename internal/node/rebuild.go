@@ -11,6 +11,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
@@ -163,13 +164,27 @@ func (r *rebuilding) attempt(ctx context.Context, task gather.Task) ([][]store.F
 				break
 			}
 			f, err := verified(r.Volume.Slot(r.Wanted[w].Position), result.Manifests[i], data)
-			if err == nil && f.Stripe != task.Batch.Cuts[i].Stripe {
-				err = fmt.Errorf("the manifest is of stripe %v: %w", f.Stripe, errWrongFragment)
+			if err == nil && w == 0 {
+				err = r.fits(f.Manifest, task.Batch.Cuts[i])
 			}
 			made[i], result.Errs[i] = append(made[i], f), err
 		}
 	}
+	for _, i := range r.gatherer.Contested(ctx, task, result) {
+		result.Errs[i] = fmt.Errorf("holders in other sites have another manifest: %w", errWrongFragment)
+	}
 	return made, result
+}
+
+// fits checks all that is known of a manifest beforehand. One that the store would refuse must count against
+// the helper that gave it, or the whole batch would fail in the same way each time.
+func (r *rebuilding) fits(manifest []byte, cut protocol.Cut) error {
+	m, err := stripe.ParseManifest(manifest)
+	if err != nil || m.ID != cut.Stripe || m.PartSize != int(cut.PartSize) || m.Shape != r.Volume.Shape ||
+		len(m.Digests) != r.code.Fragments() || len(manifest) > store.MaxManifest {
+		return fmt.Errorf("the manifest is not one of stripe %v in this volume: %w", cut.Stripe, errWrongFragment)
+	}
+	return nil
 }
 
 // retryWrong makes one stripe's fragments although a helper gave a wrong piece.

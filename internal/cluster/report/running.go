@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // Runs is what a process says that it runs. The zero value is that of one which has not been heard from.
@@ -87,4 +88,23 @@ func Some(names []string) string {
 		return strings.Join(names, ", ")
 	}
 	return fmt.Sprintf("%s and %d more", strings.Join(names[:most-1], ", "), len(names)-most+1)
+}
+
+// mostSaid is the bytes of one text of another process that may go into a status.
+const mostSaid = 512
+
+// Plain makes what another process has said fit for a status: short, and with nothing that a terminal would obey.
+func Plain(said string) string {
+	return strings.Map(func(r rune) rune {
+		if !unicode.IsPrint(r) {
+			return '?'
+		}
+		return r
+	}, said[:min(len(said), mostSaid)])
+}
+
+// Plain does that for each text.
+func (r Runs) Plain() Runs {
+	r.Version, r.Commit, r.Restart = Plain(r.Version), Plain(r.Commit), Plain(r.Restart)
+	return r
 }

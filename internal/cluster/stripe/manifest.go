@@ -15,6 +15,7 @@
 package stripe
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 
@@ -59,6 +60,12 @@ func (m *Manifest) Marshal() []byte {
 		b = binary.BigEndian.AppendUint64(b, uint64(d))
 	}
 	return b
+}
+
+// Fingerprint stands for a stored manifest in a comparison. Unlike a Digest, it holds against a forger.
+func Fingerprint(manifest []byte) []byte {
+	sum := sha256.Sum256(manifest)
+	return sum[:12]
 }
 
 const manifestHead = 1 + len(ID{}) + 4 + 3 + 2

@@ -98,7 +98,7 @@ func (d *Desk) Serve(open context.Context, s *wire.Server) {
 		return d.after(e.EditionID), err
 	})
 	protocol.CheckIn.Handle(s, func(ctx context.Context, q *protocol.CheckInRequest) (*topology.Edition, error) {
-		caller, v := wire.Caller(ctx), &visit{q.Runs, time.Now()}
+		caller, v := wire.Caller(ctx), &visit{q.Runs.Plain(), time.Now()}
 		d.mu.Lock()
 		if d.runs(caller).Topology <= v.Topology { // calls can overtake each other
 			d.heard[caller] = v

@@ -23,7 +23,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
-const maxRounds = 16
+// A round may show the loss of only one helper, so a task has one for each, and these besides.
+const spareRounds = 16
 
 // ErrPostponed is a frugal task's error for stripes that only a dearer plan could make just now.
 var ErrPostponed = errors.New("a helper is away, and doing without it would send more between sites")
@@ -68,9 +69,10 @@ type Task struct {
 
 // Result is how a task went.
 type Result struct {
-	Errs      []error    // by cut
-	Lacks     []code.Set // by cut: the helpers that said they have no good fragment
-	Manifests [][]byte   // by cut, if the batch asked for them
+	Errs      []error           // by cut
+	Lacks     []code.Set        // by cut: the helpers that said they have no good fragment
+	Manifests [][]byte          // by cut, if the batch asked for them
+	Givers    []topology.SiteID // by cut: the site that its manifest came from
 	Asked     code.Set
 	Troubled  code.Set // helpers that failed or stalled
 	NearBytes int      // received from this site's nodes
@@ -99,22 +101,30 @@ type run struct {
 // Run fills the task's outputs.
 func (g *Gatherer) Run(ctx context.Context, t Task) Result {
 	n := len(t.Batch.Cuts)
-	r := &run{Gatherer: g, Task: t, lost: t.Unusable, prices: t.Volume.Prices(g.Cluster()), rows: make([][][]byte, n)}
-	r.Batch.Volume, r.Batch.Parts = t.Volume.ID, t.Volume.Code().Parts()
-	r.result = Result{Errs: make([]error, n), Lacks: make([]code.Set, n), Manifests: make([][]byte, n)}
+	r := g.begin(t)
+	r.prices, r.rows = t.Volume.Prices(g.Cluster()), make([][][]byte, n)
+	r.result = Result{Errs: make([]error, n), Lacks: make([]code.Set, n), Manifests: make([][]byte, n), Givers: make([]topology.SiteID, n)}
 	all := group{cuts: make([]int, n)}
 	for i := range n {
 		all.cuts[i] = i
 	}
-	r.complete(ctx, all, maxRounds)
+	r.complete(ctx, all, len(t.Volume.Nodes)+spareRounds)
 	return r.result
+}
+
+func (g *Gatherer) begin(t Task) *run {
+	t.Batch.Volume, t.Batch.Parts = t.Volume.ID, t.Volume.Code().Parts()
+	return &run{Gatherer: g, Task: t, lost: t.Unusable}
 }
 
 // complete fetches one round of pieces for a group, and then starts over for those that still need more.
 func (r *run) complete(ctx context.Context, g group, rounds int) {
 	plan, err := r.plan(g)
 	if err == nil && !r.suffices(g, plan) {
-		g.have, g.slack, r.rows[g.cuts[0]] = nil, nil, nil
+		g.have, g.slack = nil, nil
+		for _, cut := range g.cuts {
+			r.rows[cut] = nil
+		}
 		plan, err = r.plan(g)
 	}
 	if err == nil && rounds == 0 {
@@ -187,8 +197,11 @@ func (r *run) worthLeavingOff(source *code.Source, slack code.Slack) code.Slack 
 	return slack
 }
 
-// suffices says whether a new plan can do without what was left off the sources in hand.
+// suffices says whether a new plan can do without what was left off the sources in hand, and has one to ask for missing manifests.
 func (r *run) suffices(g group, plan *code.Plan) bool {
+	if len(plan.Sources) == 0 && r.lacksManifests(g) {
+		return false
+	}
 	for i, slack := range g.slack {
 		if plan.Slack(i, slack) != slack {
 			return false
@@ -271,9 +284,13 @@ func Helpers(sources ...*code.Source) (s code.Set) {
 	return s
 }
 
+func (r *run) lacksManifests(g group) bool {
+	return r.Batch.Manifests && slices.ContainsFunc(g.cuts, func(cut int) bool { return r.result.Manifests[cut] == nil })
+}
+
 // manifestSource picks the source that also sends the manifests, in this site if possible, or gives -1.
 func (r *run) manifestSource(sources []*code.Source, g group) int {
-	if !r.Batch.Manifests || !slices.ContainsFunc(g.cuts, func(cut int) bool { return r.result.Manifests[cut] == nil }) {
+	if !r.lacksManifests(g) {
 		return -1
 	}
 	return max(0, slices.IndexFunc(sources, func(s *code.Source) bool { return r.Volume.Sites[s.Site] == r.Site }))
@@ -330,7 +347,7 @@ func (r *run) fetch(ctx context.Context, source *code.Source, slack code.Slack, 
 	}
 	for at, cut := range cuts {
 		if manifests && d.byCut[at] != nil {
-			r.result.Manifests[cut] = pieces.Manifests[at]
+			r.result.Manifests[cut], r.result.Givers[cut] = pieces.Manifests[at], q.From
 		}
 	}
 	return d

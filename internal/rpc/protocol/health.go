@@ -74,6 +74,19 @@ type NodeState struct {
 	Recovering  bool          // the index is being rebuilt: the node serves nothing, and Slots may be incomplete
 }
 
+// Tame takes a figure that no node can have measured for unknown. It would spoil every sum that it went into, and JSON has no NaN.
+func (s *NodeState) Tame() {
+	const fastestDisk = 1e12
+	if !(s.Processors >= 0) {
+		s.Processors = 0
+	}
+	s.Processors = min(s.Processors, 1)
+	if !(s.StreamRate >= 1 && s.StreamRate <= fastestDisk) {
+		s.StreamRate = 0
+	}
+	s.Broken = report.Plain(s.Broken)
+}
+
 // DiskTime is how long a disk has worked for each kind of user, since its node started.
 type DiskTime struct {
 	_                       struct{}      `cbor:",toarray"`

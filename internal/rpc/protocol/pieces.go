@@ -39,7 +39,7 @@ type Batch struct {
 	Volume    volume.ID
 	Parts     int // in each fragment
 	Cuts      []Cut
-	Manifests bool // send each stripe's manifest too
+	Manifests bool // send each stripe's manifest too, or its stripe.Fingerprint if the cut is less than a whole part
 	Check     bool // first test each fragment against its digest, because someone gave a wrong piece
 	Margin    int  // of a repair; disks serve the least first
 }

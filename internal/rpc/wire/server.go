@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -22,6 +23,7 @@ import (
 
 const (
 	inboundMemory = 64 << 20 // unless LimitQuestions says otherwise
+	ownMemory     = 2 << 20  // for the questions of one caller that stores nothing for clients
 	smallQuestion = 32 << 10 // these pass the queue for that memory
 	transferLimit = 10 * time.Minute
 	drainLimit    = 5 * time.Second
@@ -33,6 +35,9 @@ type Server struct {
 	site      topology.SiteID
 	endpoints map[string]handler
 	inbound   *buffer.Budget
+
+	mu  sync.Mutex
+	own map[string]*buffer.Budget // by caller: see memoryFor
 }
 
 type handler struct {
@@ -50,7 +55,10 @@ type exchange interface {
 
 // NewServer returns a server with no endpoints, for a process in the given site.
 func NewServer(cluster func() *topology.Cluster, site topology.SiteID) *Server {
-	return &Server{cluster: cluster, site: site, endpoints: make(map[string]handler), inbound: buffer.NewBudget(inboundMemory)}
+	return &Server{
+		cluster: cluster, site: site, endpoints: make(map[string]handler),
+		inbound: buffer.NewBudget(inboundMemory), own: make(map[string]*buffer.Budget),
+	}
 }
 
 // LimitQuestions sets the memory for the payloads of questions being handled. It must come before Serve.
@@ -97,12 +105,13 @@ func Caller(ctx context.Context) string {
 func (s *Server) answer(ctx context.Context, name string, peer *tls.ConnectionState, size int64, c exchange) (refusal, err error) {
 	h := s.endpoints[name]
 	caller, role := pki.PeerOf(peer)
-	if !slices.Contains(h.callers, s.standing(caller, role)) {
+	standing := s.standing(caller, role)
+	if !slices.Contains(h.callers, standing) {
 		return fmt.Errorf("this certificate may not call %s", name), nil
 	}
 	ctx = context.WithValue(ctx, callerKey{}, caller)
 	if size > smallQuestion {
-		done, err := cmp.Or(h.inbound, s.inbound).Take(ctx, int(size))
+		done, err := cmp.Or(h.inbound, s.memoryFor(caller, standing)).Take(ctx, int(size))
 		if err != nil {
 			return err, nil
 		}
@@ -110,6 +119,20 @@ func (s *Server) answer(ctx context.Context, name string, peer *tls.ConnectionSt
 		c.SetReadDeadline(time.Now().Add(stallLimit)) // a sender that stalls must not sit on that memory
 	}
 	return h.run(ctx, size, c)
+}
+
+// memoryFor gives the memory that a caller's large questions wait for. That is taken as soon as a question's size is known,
+// so whoever shares it can hold up all the others with a few bytes. Clients' writes share theirs only with operators.
+func (s *Server) memoryFor(caller string, standing topology.Role) *buffer.Budget {
+	if standing == topology.Gateway || standing == topology.Admin {
+		return s.inbound
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.own[caller] == nil {
+		s.own[caller] = buffer.NewBudget(ownMemory)
+	}
+	return s.own[caller]
 }
 
 // FarHealer is the role, among an endpoint's callers, of a healer of another site than the server's.

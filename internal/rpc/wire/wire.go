@@ -30,7 +30,7 @@ import (
 
 const (
 	maxHead    = 8 << 20
-	maxPayload = 64 << 20
+	maxPayload = 65 << 20 // the longest run of an object, with its blocks' checksums
 	maxError   = 1 << 10
 	paceStep   = 32 << 10
 	stallLimit = time.Minute

@@ -6,16 +6,20 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
@@ -52,7 +56,6 @@ func announceAndStall(t *testing.T, c *labtest.Cluster, as, call string, each in
 
 // A server sets memory aside for a question as soon as it has heard its size, and that memory is also what writes wait for.
 func TestQuestionsThatNeverComeStopNoWrites(t *testing.T) {
-	bug.Known(t, "unsent_questions_stop_writes")
 	t.Parallel()
 	writesGoOn := func(t *testing.T, c *labtest.Cluster, when string) {
 		time.Sleep(5 * time.Second)
@@ -86,6 +89,73 @@ func TestQuestionsThatNeverComeStopNoWrites(t *testing.T) {
 			gateways := []*topology.Process{file.Sites[0].Gateways[0], file.Sites[1].Gateways[0]}
 			defer announceAndStall(t, c, "console", "status", 30, gateways)()
 			writesGoOn(t, c, "while the console stalls")
+		})
+	})
+}
+
+// A server sets memory aside for a question as soon as it has heard its size. Here one node tells each of its
+// neighbours, once, that a large question is coming, and sends no more. That is nine bytes each, and no flood.
+func TestANodeThatAnnouncesLargeQuestionsStopsNoWrites(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]uint32{"small": 1 << 10, "large": 64 << 20} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, "--nodes-per-site 8 --fragments-per-site 4 --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+				c.Fill(2e6, load.Sizes{Large: 1e6})
+				identity, file := stolen(c, "a-node001")
+				site := file.Site("a")
+				for _, to := range site.Nodes[1:] {
+					raw, err := route.Dial(t.Context(), file, site.ID, to)
+					c.Must(err)
+					defer raw.Close()
+					config := identity.Client(to.Name)
+					config.NextProtos = []string{"regrow/1"}
+					front := append([]byte{byte(len(protocol.Help.Name))}, protocol.Help.Name...)
+					_, err = tls.Client(raw, config).Write(binary.BigEndian.AppendUint32(front, size))
+					c.Must(err)
+				}
+				time.Sleep(time.Second)
+
+				ctx, cancel := context.WithTimeout(t.Context(), 55*time.Second) // the node can repeat it every minute
+				defer cancel()
+				began := time.Now()
+				if err := c.At("c").PutAll(ctx, c.Fresh(2e6, load.Sizes{Large: 1e6}), labtest.Batch).Err(); err != nil || time.Since(began) > 10*time.Second {
+					t.Errorf("writes in another site took %v, and healthy is %t: %v", time.Since(began), c.Status().Healthy, err)
+				}
+			})
+		})
+	}
+}
+
+// What a node says of itself goes into the status as it came. Write-once buckets and the alerts depend on the status.
+func TestOneNodeCannotTakeTheStatusAway(t *testing.T) {
+	t.Parallel()
+	const liar = "a-node001"
+	wantStatus := func(t *testing.T, c *labtest.Cluster) {
+		time.Sleep(5 * time.Second)
+		s, err := c.TryStatus()
+		if err != nil {
+			t.Fatalf("there is no status: %.300v", err)
+		}
+		if !everySite(func(report.Site) bool { return true })(s) {
+			t.Error("the status lacks a site")
+		}
+	}
+	t.Run("check-in", func(t *testing.T) {
+		labtest.Simulate(t, tinySites, func(t *testing.T, c *labtest.Cluster) {
+			wantStatus(t, c)
+			defer checkInAs(t, c, liar, report.Runs{Restart: strings.Repeat("x", 5<<20)})()
+			wantStatus(t, c)
+		})
+	})
+	t.Run("poll", func(t *testing.T) {
+		labtest.Simulate(t, tinySites, func(t *testing.T, c *labtest.Cluster) {
+			wantStatus(t, c)
+			defer takeOver(t, c, liar, func(s *wire.Server) {
+				protocol.PollNode.Handle(s, func(context.Context, *protocol.NodePoll) (*protocol.NodeState, error) {
+					return &protocol.NodeState{Meter: protocol.Meter{Boot: 1}, Processors: float32(math.NaN())}, nil
+				})
+			})()
+			wantStatus(t, c)
 		})
 	})
 }

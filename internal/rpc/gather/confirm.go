@@ -1,0 +1,102 @@
+package gather
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+// mostWitnesses is how many holders in one site are asked. A stripe that so many lack has hardly any there.
+const mostWitnesses = 3
+
+// Contested gives the cuts whose manifests, which came from another site, may be forged. A helper's manifest would otherwise vouch
+// for its own bytes, and repair would carry one node's junk from site to site. So holders outside the giver's site are asked in turn,
+// until one has the same. A manifest is contested if none has, and one has another. If none answers or has the stripe, it stands:
+// the last site must be believed.
+func (g *Gatherer) Contested(ctx context.Context, t Task, result Result) (contested []int) {
+	var open []int
+	for cut, err := range result.Errs {
+		if err == nil && result.Givers[cut] != g.Site {
+			open = append(open, cut)
+		}
+	}
+	if len(open) == 0 {
+		return nil
+	}
+	r := g.begin(t)
+	denied, asked := map[int]bool{}, map[int]int{}
+	for _, p := range r.witnesses() {
+		site := r.Volume.Code().Site(p)
+		cuts := slices.DeleteFunc(slices.Clone(open), func(cut int) bool {
+			return result.Givers[cut] == r.Volume.Sites[site] || result.Lacks[cut].Has(p)
+		})
+		if len(cuts) == 0 || asked[site] == mostWitnesses || ctx.Err() != nil {
+			continue
+		}
+		asked[site]++
+		said, err := r.fingerprints(ctx, p, cuts)
+		if err != nil {
+			asked[site] = mostWitnesses
+		}
+		for cut, has := range said {
+			// An earlier release sends the manifest itself.
+			if manifest := result.Manifests[cut]; bytes.Equal(has, stripe.Fingerprint(manifest)) || bytes.Equal(has, manifest) {
+				open = slices.DeleteFunc(open, func(other int) bool { return other == cut })
+			} else {
+				denied[cut] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(open, func(cut int) bool { return !denied[cut] })
+}
+
+// witnesses are the usable positions: the quick ones first, and of those this site's, and then the cheapest to hear from.
+func (r *run) witnesses() []code.Position {
+	here, doubtful := r.Volume.Index(r.Site), r.Down.Union(r.Slow)
+	all := slices.Collect(r.Volume.Everywhere().Minus(r.Unusable).All())
+	price := func(p code.Position) float64 {
+		if r.Volume.Code().Site(p) == here {
+			return -1
+		}
+		return r.Cluster().Links[r.Volume.SiteOf(p)][r.Site].PricePerGB
+	}
+	slices.SortStableFunc(all, func(a, b code.Position) int {
+		return cmp.Or(cmp.Compare(doubtful.Intersect(code.SetOf(a)).Len(), doubtful.Intersect(code.SetOf(b)).Len()), cmp.Compare(price(a), price(b)))
+	})
+	return all
+}
+
+// fingerprints asks one holder for a byte of each stripe, and so for the fingerprints of their manifests. The error is its site's.
+func (r *run) fingerprints(ctx context.Context, p code.Position, cuts []int) (byCut map[int][]byte, err error) {
+	q, err := r.request(r.Volume.Code().Sample(p), cuts, true)
+	if err != nil {
+		return nil, err
+	}
+	q.Batch.Check = false
+	for i := range q.Batch.Cuts {
+		q.Batch.Cuts[i].Length = 1
+	}
+	var pieces *protocol.Pieces
+	if q.From == r.Site {
+		pieces, _, err = r.Near.Sum(ctx, q)
+	} else {
+		pieces, err = r.Far(ctx, q)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer pieces.Release()
+	rows, err := pieces.Split(&q.Batch, q.Source, 1)
+	byCut = map[int][]byte{}
+	for at, row := range rows {
+		if row != nil {
+			byCut[cuts[at]] = pieces.Manifests[at]
+		}
+	}
+	return byCut, err
+}
