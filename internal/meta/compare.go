@@ -140,11 +140,14 @@ func (m *member) compareOne(ctx context.Context, run *run, peer string, s stretc
 }
 
 // compareAll sets a stretch beside those of all the member's peers, and names the ones that have the same.
+// Unless the stretch has a revision that is still kept, it is taken as it is now.
 func (m *member) compareAll(ctx context.Context, run *run, s stretch, timeout time.Duration) (_ verdict, alike []string) {
 	if run.readIndex(ctx) != nil { // or its peers might have compacted its revision
 		return undecided, nil
 	}
-	s.Revision = run.KV().Rev()
+	if s.Revision == 0 || s.Revision < run.KV().FirstRev() {
+		s.Revision = run.KV().Rev()
+	}
 	began := time.Now()
 	own, err := digest(ctx, run, s)
 	if errors.Is(err, errOutvoted) {

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -12,10 +13,12 @@ type Group struct {
 	Members   int      `json:"members"` // of an external group, the endpoints in the cluster file
 	MembersUp int      `json:"members_up"`
 	Leader    string   `json:"leader,omitempty"`
+	Up        []string `json:"up,omitempty"`
 	Down      []string `json:"down,omitempty"`
-	Objects   int64    `json:"objects"`     // exact up to about 50,000, and then estimated from a sample
-	Used      int64    `json:"used_bytes"`  // by the largest member, since any one that is full stops the group
-	Quota     int64    `json:"quota_bytes"` // 0 if no member tells
+	Hung      []string `json:"hung,omitempty"` // those of Down that run, on a disk that does not answer
+	Objects   int64    `json:"objects"`        // exact up to about 50,000, and then estimated from a sample
+	Used      int64    `json:"used_bytes"`     // by the largest member, since any one that is full stops the group
+	Quota     int64    `json:"quota_bytes"`    // 0 if no member tells
 	Quorum    bool     `json:"quorum"`
 	Full      bool     `json:"full,omitempty"`
 	Crowded   bool     `json:"past_soft_limit,omitempty"` // so gateways add nothing to it
@@ -33,6 +36,7 @@ const (
 	NotWritable Kind = "not-writable"
 	Behind      Kind = "metadata-behind"
 	MemberDown  Kind = "member-down"
+	MemberHung  Kind = "member-hung"
 	QuotaLow    Kind = "quota-low"
 )
 
@@ -41,6 +45,14 @@ const quotaWarning = 80
 
 // Writable says whether the group took a write.
 func (g Group) Writable() bool { return g.Quorum && g.Refusal == "" && !g.Fenced }
+
+// Has says that a member is up. One that was seated since the gateway started is in neither list.
+func (g Group) Has(member string) bool {
+	if len(g.Up) == 0 && len(g.Down) < g.Members { // release 0.1.0 names only the others
+		return !slices.Contains(g.Down, member)
+	}
+	return slices.Contains(g.Up, member)
+}
 
 // Problems gives what stops the group now, or else what will if nothing is done.
 func (g Group) Problems() (problems []Problem) {
@@ -79,7 +91,11 @@ func (g Group) Problems() (problems []Problem) {
 	case g.Crowded:
 		add(QuotaFull, Error, shrink, "is nearly at its quota, and refuses new objects. Reads, deletes and repair go on.")
 	}
-	if g.Quorum && len(g.Down) > 0 {
+	if len(g.Hung) > 0 {
+		add(MemberHung, Error, "Mend the disk, or start the member on an empty folder on another one.",
+			"has a member whose disk does not answer: %s.", strings.Join(g.Hung, ", "))
+	}
+	if g.Quorum && len(g.Down) > len(g.Hung) {
 		add(MemberDown, Warning, start, "still has its quorum, but only %s.", up)
 	}
 	if !g.Full && !g.Crowded && g.Quota > 0 && 100*g.Used >= quotaWarning*g.Quota {

@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -21,23 +22,29 @@ const (
 
 // download is the body of a GET, or the source of a copy. The HTTP server breaks the connection if it fails.
 type download struct {
-	server *server
-	ctx    context.Context
-	bucket string
-	object *catalog.Object
-	rest   span
-	whole  *reading // of all the rest; nil once given back
-	seated bool     // among the slow clients that keep theirs
+	server  *server
+	ctx     context.Context
+	bucket  string
+	object  *catalog.Object
+	rest    span
+	whole   *reading        // of all the rest; nil once given back
+	seated  bool            // among the slow clients that keep theirs
+	yielded bool            // whole is to be started again
+	digest  *catalog.Digest // nil unless all of the object is wanted
 
 	lapSent   int
 	lapWaited time.Duration
 }
 
 func (s *server) download(ctx context.Context, bucket string, r *reading) *download {
-	return &download{server: s, ctx: ctx, bucket: bucket, object: r.object, rest: r.span, whole: r}
+	d := &download{server: s, ctx: ctx, bucket: bucket, object: r.object, rest: r.span, whole: r}
+	if r.span.length == r.object.Size {
+		d.digest = catalog.NewDigest(r.object)
+	}
+	return d
 }
 
-// Read fills p, or gives all that is left.
+// Read fills p, or gives all that is left. The last bytes of a whole object are kept back unless it has the catalog's hash.
 func (d *download) Read(p []byte) (n int, err error) {
 	if d.rest.length == 0 {
 		return 0, io.EOF
@@ -46,6 +53,15 @@ func (d *download) Read(p []byte) (n int, err error) {
 	n, err = d.fill(p)
 	for moves := 0; err != nil && moves < maxRereads && d.follow(); moves++ {
 		n, err = d.fill(p)
+	}
+	if err == nil && d.digest != nil {
+		d.digest.Write(p)
+		if int64(n) == d.rest.length {
+			_, err = d.digest.Check()
+		}
+	}
+	if errors.Is(err, catalog.ErrWrongBytes) {
+		n = 0
 	}
 	if err != nil {
 		d.server.complain("GetObject", d.bucket, d.object.Key, err)
@@ -60,6 +76,9 @@ func (d *download) Read(p []byte) (n int, err error) {
 }
 
 func (d *download) fill(p []byte) (int, error) {
+	if d.yielded {
+		d.whole, d.yielded = d.start(d.rest.length), false
+	}
 	from := d.whole
 	if from == nil {
 		from = d.start(int64(len(p)))
@@ -121,6 +140,12 @@ func (d *download) send(w io.Writer, piece []byte) (n int, err error) {
 		d.lapSent, d.lapWaited = 0, 0
 	}
 	return n, err
+}
+
+// yield is for a copy that has to wait for other memory. What it had read ahead is fetched again.
+func (d *download) yield() {
+	d.Close()
+	d.yielded = true
 }
 
 // Close gives back what the download holds.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
@@ -19,11 +20,13 @@ type batch struct {
 
 	helpers  code.Set // in all sites, apart from the nodes that the job is filling in
 	holders  []*node
-	reads    []diskLoad // of this site's helpers
-	worker   *node      // one of all those, once it is sent
-	size     int64      // in one position
-	memory   int64      // for the pieces that its worker takes in, and the fragments that it makes
-	crossing int64      // the pieces from other sites
+	reads    []diskLoad        // of this site's helpers
+	worker   *node             // one of all those, once it is sent
+	unfit    *node             // to be that, or nil
+	size     int64             // in one position
+	memory   int64             // for the pieces that its worker takes in, and the fragments that it makes
+	crossing int64             // the pieces from other sites
+	senders  []topology.SiteID // of those, each about as much
 }
 
 type diskLoad struct {
@@ -37,7 +40,7 @@ func (c *Core) cutBatch(j *job) {
 	if p.next != nil || len(p.runs) == 0 {
 		return
 	}
-	b := &batch{run: p.runs[0], volume: p.volume, margin: j.order.Margin}
+	b := &batch{run: p.runs[0], volume: p.volume, margin: j.order.Margin, unfit: j.unfit}
 	lost := p.staying(b.wanted)
 	// A node that the job is filling in serves as a helper for the stripes that it has already.
 	filled := p.duties.Minus(b.wanted).Intersect(j.order.Unusable)
@@ -49,6 +52,7 @@ func (c *Core) cutBatch(j *job) {
 	planner := c.plans.For(c.world.Cluster, c.site, b.volume)
 	plan, wait := planner.Choose(b.wanted, b.unusable, b.absent, j.order.Urgent)
 	if wait != "" {
+		j.awaited = b.absent
 		c.stop(j, BatchPostponed, wait)
 		return
 	}
@@ -59,6 +63,9 @@ func (c *Core) cutBatch(j *job) {
 	intake, crossSite := float64(len(b.volume.Nodes)), 0.0
 	if plan != nil {
 		b.helpers, intake, crossSite = plan.Helpers.Minus(filled), plan.Intake, plan.CrossSite
+		for _, i := range plan.Senders {
+			b.senders = append(b.senders, b.volume.Sites[i])
+		}
 	}
 	memory := intake + float64(b.wanted.Len())
 	c.trim(b, memory, crossSite, c.limitOf(j))
@@ -88,6 +95,11 @@ func (c *Core) trim(b *batch, memory, crossSite float64, limit int64) {
 	enough := most
 	if room := c.linkRoom(); room > 0 && crossSite > 0 {
 		enough = int64(float64(room/t.LinkBatches) / crossSite)
+	}
+	for _, from := range b.senders {
+		if room := c.narrowRoom(from); room > 0 && crossSite > 0 {
+			enough = min(enough, int64(float64(room/t.LinkBatches)*float64(len(b.senders))/crossSite))
+		}
 	}
 	if limit > 0 {
 		enough = min(enough, int64(float64(limit)*t.LimitBurst.Seconds())/int64(b.wanted.Len()))
@@ -128,14 +140,31 @@ func (c *Core) sendBatch(j *job, worker *node) {
 // failed may have installed some of it, and sending that twice may cost bytes between sites.
 func (c *Core) rebuilt(j *job, b *batch, e Rebuilt) {
 	p := j.pass
+	installed := e.Err == nil && len(e.Postponed)+len(e.Failed) < len(b.stripes)
+	if installed {
+		for _, n := range b.holders {
+			delete(j.blames, n.ID)
+		}
+	} else if j.setbacks > c.tuning.Postponements { // it may be the worker that reaches no helper
+		j.unfit = b.worker
+	}
 	switch {
 	case e.Err != nil:
 		for _, n := range b.holders {
 			n.refused[j.id] = true
 		}
+		if j.state != Stopping { // batches that fail together count once
+			for _, h := range p.holders(b.wanted) {
+				c.blameFor(j, h)
+			}
+		}
 		p.rewind(b.after)
 		c.stop(j, BatchFailed, e.Err.Error())
 	case len(e.Postponed) > 0:
+		j.awaited = b.helpers
+		if e.Lacking {
+			j.awaited = j.awaited.Union(j.order.Absent)
+		}
 		p.rewind(b.after)
 		c.stop(j, BatchPostponed, cmp.Or(e.Why, "it did not answer the worker"))
 	case len(e.Failed) > 0 && j.state == Stopping: // the reason to stop may be why they failed

@@ -1,7 +1,10 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
 // margins is more than the most losses that any profile tolerates.
@@ -30,6 +33,9 @@ func (c *Core) book(b *batch, sign int64) {
 		queue(read.node, read.bytes)
 	}
 	c.crossing += sign * b.crossing
+	for _, from := range b.senders {
+		c.inbound[from] += sign * (b.crossing / int64(len(b.senders)))
+	}
 }
 
 // dispatch sends batches for as long as any fits.
@@ -79,11 +85,15 @@ func (c *Core) gettingReady(j *job) bool {
 
 // workerFor gives the holder with the most free memory, or nil. Batches that mostly wait fill a holder's memory long
 // before they keep it busy, so a helper may work in its place, at the cost of passing the fragments on.
+// So it does for one that is unfit.
 func (c *Core) workerFor(b *batch) (best *node) {
-	memory := c.workerMemory()
+	memory, unfit := c.workerMemory(), b.unfit
+	if len(b.holders) == 1 && !slices.ContainsFunc(b.reads, func(r diskLoad) bool { return r.node != unfit && r.node.State() <= health.Weak }) {
+		unfit = nil // there is no other
+	}
 	consider := func(n *node, worst health.State) {
 		fits := n.booked.memory == 0 || n.booked.memory+b.memory <= memory
-		if fits && n.State() <= worst && (best == nil || n.State() < best.State() ||
+		if fits && n != unfit && n.State() <= worst && (best == nil || n.State() < best.State() ||
 			n.State() == best.State() && n.booked.memory < best.booked.memory) {
 			best = n
 		}
@@ -119,9 +129,17 @@ func (c *Core) linkRoom() int64 {
 	return int64(float64(c.world.LinkBudget) * c.tuning.LinkQueue.Seconds())
 }
 
+// narrowRoom is the same for one link that is slower than the others. Batches that were booked against their sum would
+// queue there until they are given up, and then pay again on all.
+func (c *Core) narrowRoom(from topology.SiteID) int64 {
+	return int64(float64(c.world.Narrow[from]) * float64(len(c.world.Cluster.Sites)-1) * c.tuning.LinkQueue.Seconds())
+}
+
 func (c *Core) linksHaveRoom(b *batch) bool {
 	room := c.linkRoom()
-	return b.crossing == 0 || room == 0 || c.crossing < room
+	return b.crossing == 0 || (room == 0 || c.crossing < room) && !slices.ContainsFunc(b.senders, func(from topology.SiteID) bool {
+		return c.world.Narrow[from] > 0 && c.inbound[from] >= c.narrowRoom(from)
+	})
 }
 
 // crossing is what a job's batches under way ask of the links.

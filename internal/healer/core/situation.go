@@ -25,19 +25,45 @@ func (c *Core) volumes() []*volume.Volume {
 	return all
 }
 
-// size is the bytes in a complete slot of one version of a volume. Few change between two Ticks.
+// size is the bytes in a slot of one version of a volume. Few change between two Ticks.
 type size struct {
-	of    *volume.Volume
-	bytes int64
+	of       *volume.Volume
+	complete int64 // what a repair may have to make
+	usual    int64 // what the site must have room for
 }
 
-func (c *Core) sizeOf(v *volume.Volume) int64 {
-	known := c.sizes[v.ID]
-	if known.of != v {
-		known = size{v, c.Fullest(v).Bytes}
-		c.sizes[v.ID] = known
+func (c *Core) sizeOf(v *volume.Volume) size {
+	if known := c.sizes[v.ID]; known.of == v {
+		return known
 	}
-	return known.bytes
+	fullest := c.Fullest(v).Bytes
+	s := size{v, fullest, fullest}
+	// An absent node's word is old, an unverified one may lack anything, and any one may have garbage.
+	var sound []int64
+	for p := range v.Positions(c.site).Minus(c.Missing(v)).All() {
+		sound = append(sound, c.usage(v.Nodes[p], v.Slot(p)).Bytes)
+	}
+	if len(sound) > 0 {
+		slices.Sort(sound)
+		s.usual = sound[len(sound)/2]
+	}
+	if fullest == 0 && v.Where(c.present).Empty() {
+		s.complete = c.guessSize(v)
+	}
+	c.sizes[v.ID] = s
+	return s
+}
+
+// guessSize is for a volume of which no holder has answered this leader, as in a site that has burnt down. If it counted
+// for nothing, the first new nodes would be given every volume.
+func (c *Core) guessSize(v *volume.Volume) (bytes int64) {
+	if v.Full {
+		bytes = c.slotBytes
+	}
+	for p, id := range v.Destined(c.site) {
+		bytes = max(bytes, c.usage(id, v.Slot(code.Position(p))).Bytes)
+	}
+	return bytes
 }
 
 // leastShare of a disk's time goes to repair, however much clients ask for.
@@ -55,7 +81,7 @@ func (c *Core) situation() *schedule.Site {
 	for _, n := range c.nodes {
 		rate, _ := n.Rates()
 		s.Nodes = append(s.Nodes, schedule.Node{
-			ID: n.ID, Rack: n.Rack, State: n.State(), Leaving: c.leaving(n), Room: n.room, Capacity: n.Capacity,
+			ID: n.ID, Rack: n.Rack, State: n.State(), Leaving: c.leaving(n), Flapping: c.leaving(n) && !c.retiring(n), Room: n.room, Capacity: n.Capacity,
 			Rate: rate * max(1-n.clients, leastShare),
 		})
 	}
@@ -63,7 +89,7 @@ func (c *Core) situation() *schedule.Site {
 	s.Volumes = make([]schedule.Volume, len(volumes))
 	for i, v := range volumes {
 		sv := &s.Volumes[i]
-		sv.Volume, sv.Bytes = v, c.sizeOf(v)
+		sv.Volume, sv.Bytes = v, c.sizeOf(v).complete
 		sv.DeadElsewhere, sv.AbsentElsewhere = elsewhere.of(v, c.site)
 		sv.UnverifiedElsewhere, sv.LackingElsewhere = elsewhere.unverifiedIn(v)
 		j := c.jobs[v.ID]
@@ -78,7 +104,7 @@ func (c *Core) situation() *schedule.Site {
 		sv.Due = len(v.Gaps) > 0 && (j == nil || c.now.Sub(j.finished) >= v.RetryAfter(c.deadAfter()))
 		if j != nil {
 			sv.Due, sv.Failing = sv.Due || j.state.underWay(), j.setbacks > 0
-			sv.Unreached = j.unreached
+			sv.Unreached, sv.Strikes = j.unreached, j.strikes()
 		}
 	}
 	return s
@@ -92,7 +118,7 @@ type Space struct {
 
 func (c *Core) measure(volumes []schedule.Volume) (s Space) {
 	for i := range volumes {
-		s.Needed += volumes[i].Bytes * int64(volumes[i].Width())
+		s.Needed += c.sizeOf(volumes[i].Volume).usual * int64(volumes[i].Width())
 	}
 	var dead int64
 	for _, n := range c.nodes {
@@ -116,8 +142,11 @@ func (c *Core) describeSlots(v *schedule.Volume) {
 				v.Emptied = v.Emptied.With(p)
 			}
 		}
-		if n := c.byID[v.Nodes[p]]; n != nil && n.unmendable(v.ID) {
+		if n := c.byID[v.Nodes[p]]; n != nil && c.unmendable(n, v.ID) {
 			v.Unmendable = v.Unmendable.With(p)
+		}
+		if n := c.byID[destined[p]]; n != nil && n.ID != v.Nodes[p] && n.unmendable(v.ID) {
+			v.Refused = v.Refused.With(p)
 		}
 		if n := c.byID[destined[p]]; n != nil && n.State() != health.Dead && (v.Unverified.Has(p) || n.ID != v.Nodes[p]) {
 			v.Done[p] = n.slots[keyOf(v.Slot(p))].Bytes

@@ -34,6 +34,7 @@ type Node struct {
 	Rack     string
 	State    health.State
 	Leaving  bool // drained, flapping or broken: its slots go elsewhere
+	Flapping bool // only for that reason, so it may still take a lost slot that no other node can
 	Room     int64
 	Capacity int64
 	Rate     float64 // the bytes a second that its disk can move for repair, or zero if that is not known
@@ -47,7 +48,9 @@ type Volume struct {
 	Unverified code.Set                // positions whose holder must be compared with its peers
 	Emptied    code.Set                // positions whose holder answers, but has under half as much as the fullest
 	Unmendable code.Set                // positions whose holder cannot take what the slot lacks
+	Refused    code.Set                // positions whose target cannot
 	Unreached  code.Set                // positions, in all sites, that kept its job from listing it, although they may seem well
+	Strikes    map[topology.NodeID]int // how often each node has failed its job for so long that another should be tried
 	Due        bool                    // it needs a job even if it lacks nothing: to finish one, or to try the stripes in its gaps again
 	Failing    bool                    // its job has made no progress since a setback, for which a target may be to blame
 
@@ -198,6 +201,10 @@ func (d *decision) assess(v *Volume) (job Job, needed bool) {
 	c, here := v.Code(), job.Unusable.Intersect(v.Positions(d.ID))
 	job.Margin = c.Margin(job.Missing)
 	job.Urgent = job.Margin < SafeMargin && c.Margin(job.Unusable) < SafeMargin
+	// The stripes in a gap are the most endangered there are. But they may be lost for good, so they make nothing urgent.
+	if len(v.Gaps) > 0 {
+		job.Margin, job.Chore = -1, false
+	}
 	job.Crosses = !job.wanted.Intersect(here).Empty() && c.Width()-here.Len() < c.Share()
 	return job, true
 }

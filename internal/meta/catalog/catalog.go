@@ -16,7 +16,7 @@
 //	m blob               a tombstone: the blob's dead stripes
 //	m blob h             a renewal: when its writer last said that it was still going
 //	m blob r             the receipt of a change that brought no stripes
-//	f blob               the floor: no change with a blob at or below it is accepted
+//	f blob               the floor: no change with a blob at or below it is accepted, but for the slow writes that it lists
 //	l blob               the log of released stripes, by time
 //	1 key, 2 key         one in 128 and one in 16,384 of the o, r and u keys, to narrow reads
 //	b bucket             this group's copy of the bucket's record
@@ -34,7 +34,8 @@
 //   - A stripe is dead once a tombstone lists it. Settle writes one only if no reference has
 //     appeared since it looked, and a commit applies only if no tombstone lists its stripes.
 //   - A change applies at most once, however late a copy of it arrives: it writes a receipt (for a
-//     commit, the reference), and requires that there is none yet.
+//     commit, the reference), and requires that there is none yet. A restore writes references too, so a commit
+//     takes one for its own only if the record that was written with it is the one that it sent.
 //   - Tombstones and receipts are forgotten only behind the floor. Only there is a reference moved into a bundle,
 //     in one transaction, and it counts there as it did before.
 //   - A group takes writes for a bucket only while its copy says that the bucket is open.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"encoding/hex"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +15,7 @@ import (
 // maxLogged is about the most stripes that one log entry names: 100 kB.
 const maxLogged = 4096
 
-const mostUnlogged = 16 * maxLogged
+const mostUnlogged, mostUnsettled = 16 * maxLogged, 1024
 
 // log returns the operation, if one is needed, that appends r to g's log.
 func (c *Catalog) log(g *group, r logRecord) []clientv3.Op {
@@ -22,6 +23,16 @@ func (c *Catalog) log(g *group, r logRecord) []clientv3.Op {
 		return nil
 	}
 	return []clientv3.Op{clientv3.OpPut(blobKey(logSpace, stripe.NewBlob(g.id, c.now())), encode(r))}
+}
+
+// logUploads logs uploads that have ended. Each has one key for each hour, however many of its parts lead to it.
+func logUploads(ids []string, now time.Time) (ops []clientv3.Op) {
+	hour := timeKey(logSpace, now.Truncate(time.Hour).Add(time.Hour)) // ahead of every cursor
+	for _, id := range ids {
+		blob, _ := hex.DecodeString(id)
+		ops = append(ops, clientv3.OpPut(hour+string(blob[len(hour)-len(logSpace):]), encode(logRecord{Upload: id})))
+	}
+	return ops
 }
 
 // Release logs the stripes of a failed write as probably garbage. Naming a live one does no harm. If the group
@@ -45,28 +56,28 @@ func (c *Catalog) release(ctx context.Context, g *group, refs []stripe.Ref) erro
 	}
 	err := g.writeAll(ctx, ops)
 	if err != nil {
-		g.memory.unlogged.add(refs)
+		g.memory.unlogged.add(mostUnlogged, refs...)
 	}
 	return err
 }
 
 // backlog is the releases that wait for their group. An audit finds what does not fit.
-type backlog struct {
-	mu   sync.Mutex
-	refs []stripe.Ref
+type backlog[T any] struct {
+	mu    sync.Mutex
+	items []T
 }
 
-func (b *backlog) add(refs []stripe.Ref) {
+func (b *backlog[T]) add(most int, items ...T) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.refs = append(b.refs, refs[:min(len(refs), mostUnlogged-len(b.refs))]...)
+	b.items = append(b.items, items[:min(len(items), most-len(b.items))]...)
 }
 
-func (b *backlog) take() (refs []stripe.Ref) {
+func (b *backlog[T]) take() (items []T) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	refs, b.refs = b.refs, nil
-	return refs
+	items, b.items = b.items, nil
+	return items
 }
 
 // Cursor is a place in the log of released stripes: for each group, the last entry read.

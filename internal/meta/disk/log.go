@@ -86,8 +86,17 @@ func (f Folder) Promise(term uint64) (Log, error) {
 // repairedLog reads the log as etcd is about to, cutting off a last record that a crash tore.
 func (f Folder) repairedLog() (Log, error) {
 	l, err := f.withLog(wal.Open, nil)
-	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(zap.NewNop(), datadir.ToWALDir(string(f))) {
-		return f.withLog(wal.Open, nil)
+	if !errors.Is(err, io.ErrUnexpectedEOF) {
+		return l, err
+	}
+	// A full disk tears records too. Repair copies a segment first, and does not say why it fails.
+	for range 2 {
+		if wal.Repair(zap.NewNop(), datadir.ToWALDir(string(f))) {
+			return f.withLog(wal.Open, nil)
+		}
+		if cause := f.trySegment(); Hindered(cause) {
+			return l, cause
+		}
 	}
 	return l, err
 }
@@ -163,9 +172,10 @@ func (f Folder) Create(history guard.History, id types.ID, founders []*membershi
 // clear deletes files that the group holds newer copies of, and sets aside those of another history.
 func (f Folder) clear(history guard.History) error {
 	member := datadir.ToMemberDir(string(f))
-	if old, err := f.Tail(); err == nil && old.history != history {
-		aside := f.path(fmt.Sprintf("history-%x", uint64(old.history)))
-		if err := errors.Join(os.RemoveAll(aside), os.Rename(member, aside)); err != nil {
+	if old, err := f.Tail(); Hindered(err) {
+		return err
+	} else if err == nil && old.history != history {
+		if err := os.Rename(member, f.unusedPath(fmt.Sprintf("history-%x", uint64(old.history)))); err != nil {
 			return err
 		}
 	}
@@ -173,4 +183,15 @@ func (f Folder) clear(history guard.History) error {
 		return err
 	}
 	return os.Mkdir(member, 0o700)
+}
+
+// unusedPath numbers a name that is taken.
+func (f Folder) unusedPath(name string) string {
+	path := f.path(name)
+	for n := 2; ; n++ {
+		if _, err := os.Lstat(path); err != nil {
+			return path
+		}
+		path = f.path(fmt.Sprint(name, "-", n))
+	}
 }

@@ -45,10 +45,16 @@ type Holding struct {
 
 // Take polls the nodes of some sites. via gives the client by which to reach each.
 func Take(ctx context.Context, sites []*topology.Site, via func(topology.SiteID) *wire.Client) Census {
+	return take(ctx, sites, func(ctx context.Context, n *topology.Process) (*protocol.Holdings, error) {
+		return protocol.Census.Call(ctx, via(n.Site), wire.Control, n, new(wire.Empty))
+	})
+}
+
+func take(ctx context.Context, sites []*topology.Site, ask func(context.Context, *topology.Process) (*protocol.Holdings, error)) Census {
 	c := Census{stamps: make(map[uint32]*topology.Process)}
 	var mu sync.Mutex
 	each(ctx, sites, func(ctx context.Context, n *topology.Process) {
-		state, err := protocol.Census.Call(ctx, via(n.Site), wire.Control, n, new(wire.Empty))
+		state, err := ask(ctx, n)
 		mu.Lock()
 		defer mu.Unlock()
 		if err != nil {
@@ -78,6 +84,24 @@ func Testimonies(ctx context.Context, sites []*topology.Site, via func(topology.
 		}
 	})
 	return said
+}
+
+// Editions gives the nodes' editions that are later than the cluster's own, unchecked, and says how many nodes answered.
+func Editions(ctx context.Context, cluster *topology.Cluster, via func(topology.SiteID) *wire.Client) (later []topology.Edition, answered int) {
+	var mu sync.Mutex
+	each(ctx, cluster.Sites, func(ctx context.Context, n *topology.Process) {
+		e, err := protocol.Latest.Call(ctx, via(n.Site), wire.Control, n, &cluster.Edition.EditionID)
+		if err != nil {
+			return
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		answered++
+		if e.Version != 0 && !slices.ContainsFunc(later, e.Same) {
+			later = append(later, *e)
+		}
+	})
+	return later, answered
 }
 
 // Ask is the fence.Ask of a running process.

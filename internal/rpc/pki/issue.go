@@ -3,8 +3,10 @@ package pki
 import (
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -26,11 +28,18 @@ type Issued struct {
 }
 
 // Init makes whatever the cluster still lacks: the authorities, the first S3 key, and certificates for its
-// processes and for operators. It replaces no key that works. Without https, gateways serve plain HTTP.
+// processes and for operators. It replaces no key that works, and writes nothing if an authority has lost its
+// certificate. Without https, gateways serve plain HTTP.
 func Init(f Folder, c *topology.Cluster, https bool) ([]Issued, error) {
 	purposes := []purpose{forCluster, forEtcd}
 	if https {
 		purposes = append(purposes, forS3)
+	}
+	for _, p := range purposes {
+		if missing(f.trust(p)) && !missing(f.signer(p)) {
+			return nil, fmt.Errorf("%s is there, but %s is not; copy pki/trust from any machine of the cluster, "+
+				"or remove that key if no cluster has ever used it", f.signer(p), f.trust(p))
+		}
 	}
 	for _, p := range purposes {
 		if missing(f.trust(p)) {
@@ -82,6 +91,9 @@ func Renew(f Folder, c *topology.Cluster, window time.Duration) ([]Issued, error
 
 // Certified says that a certificate was once issued to this name.
 func Certified(f Folder, name string) bool { return !missing(f.pair(name, forCluster)) }
+
+// HasIdentity says that a process has its folder here, whatever is in it.
+func HasIdentity(f Folder, name string) bool { return !missing(filepath.Dir(f.pair(name, forCluster))) }
 
 // due reports whether the certificate at path should be replaced with one like want.
 func (a *authority) due(path string, want *x509.Certificate, validUntil time.Time) bool {

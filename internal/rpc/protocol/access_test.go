@@ -58,6 +58,7 @@ var doors = []door{
 	opensFor(SealAll, admin),
 	opensFor(PollNode, healer, admin),
 	opensFor(Census, healer, farHealer, admin),
+	opensFor(Latest, admin),
 	opensFor(Spread, gateway),
 	opensFor(Spend, gateway),
 	opensFor(Sum, gateway, node, admin),
@@ -74,6 +75,7 @@ var doors = []door{
 	opensFor(Status, admin, console),
 	opensFor(SiteStatus, gateway),
 	opensFor(Redeem, node),
+	opensFor(CensusOf, healer, farHealer),
 	opensFor(CheckIn, node, gateway, healer, member),
 	opensFor(Trade, admin, console),
 }

@@ -51,6 +51,7 @@ var (
 	SealAll  = endpoint[SealAllRequest, wire.Empty]("seal-all", admin)
 	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
 	Census   = endpoint[wire.Empty, Holdings]("census", healer, farHealer, admin)
+	Latest   = endpoint[topology.EditionID, topology.Edition]("latest", admin) // answers with a later edition, or with none
 
 	ProbeNode = endpoint[wire.Empty, time.Duration]("probe-node", gateway) // answers with NodeState.Stalled
 )
@@ -77,6 +78,7 @@ var (
 var (
 	SiteStatus = endpoint[StatusRequest, SiteReport]("site-status", gateway) // while it leads
 	Redeem     = endpoint[Ticket, Order]("redeem", node)
+	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", healer, farHealer) // one of its site's nodes
 
 	// CheckIn is answered with a later edition as soon as there is one, or with none after a while.
 	CheckIn = endpoint[CheckInRequest, topology.Edition]("check-in", node, gateway, healer, member)
@@ -88,6 +90,7 @@ var (
 type CheckInRequest struct {
 	Edition topology.EditionID
 	Runs    report.Runs
+	Expires int64 `cbor:",omitempty"` // in Unix seconds: the certificate that it shows at none of its own ports, if that runs out soon
 }
 
 // SpendRequest asks for bytes of the budget of the link to a site. It is answered when they may be sent.
@@ -292,6 +295,7 @@ type Rebuilt struct {
 	Failed    []stripe.ID
 	Lacks     []code.Set  // for each of Failed, the helpers that were found to have no good fragment of it
 	Postponed []stripe.ID // a helper is away, and doing without it would send more between sites
+	Lacking   bool        `cbor:",omitzero"` // some helper was found to have no good fragment of each of those
 	Reason    string
 }
 
