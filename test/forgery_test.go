@@ -35,7 +35,10 @@ func writeOnce(t *testing.T, c *labtest.Cluster) []stripe.Ref { return writeOnce
 func writeOnceOf(t *testing.T, c *labtest.Cluster, objects int) []stripe.Ref {
 	c.Stored = putEach(t, c, "kept/", objects)
 	c.Run("bucket", "write-once", labtest.Bucket, "--yes")
-	c.Lab("restart", labtest.Names(c.Processes("gateway", ""))...) // or they would miss their receipts, and fence the group
+	gateways := labtest.Names(c.Processes("gateway", ""))
+	c.Lab("kill", gateways...) // or they would miss their receipts, and fence the group
+	forgetReceipts(c)
+	c.Lab("start", gateways...)
 	time.Sleep(5 * time.Second)
 	return storedStripes(t, c)
 }
@@ -105,6 +108,7 @@ func TestForgedRecordsEraseNoWriteOnceObjectBeforeTheGracePeriod(t *testing.T) {
 		// A gateway's certificate can delete the objects and the bucket too. Only the nodes remember then.
 		c.Lab("kill", gatewaysAndHealers(c)...)
 		forgeDeaths(t, c, "a-gateway1", refs, "r", "o", "b", "B")
+		forgetReceipts(c)
 		c.Lab("start", gatewaysAndHealers(c)...)
 		awaitNamed(c)
 		restoreMetadata(c, "--no-backup", "--group", "catalog1")

@@ -102,6 +102,7 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 	}
 	if h.Desk != nil {
 		r.Site.Running = h.Desk.Running(h.site)
+		r.Problems = append(r.Problems, h.Desk.Expiring()...)
 	}
 	space := h.core.Space()
 	r.Site.Room = max(0, space.Limit-space.Needed)
@@ -130,10 +131,14 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		if judged.State == health.Weak {
 			h.reportWeak(r, p, judged)
 		}
+		if w.node.Broken != "" && judged.State.Present() {
+			r.Problems = append(r.Problems, report.BrokenDisk(p.Name, slots[p.ID]))
+		}
 		if detail {
 			r.Site.Nodes = append(r.Site.Nodes, report.Node{
 				Name: p.Name, Rack: p.Rack, State: state, Slots: slots[p.ID], Used: w.node.Used, Capacity: p.Capacity,
-				DiskBytes: w.meter.Totals.DiskBytes,
+				DiskBytes: w.meter.Totals.DiskBytes, Absent: !judged.State.Present() || w.missed(asked), Dead: judged.State == health.Dead,
+				Unverified: judged.Unverified, ReadOnly: w.node.Broken != "",
 			})
 		}
 	}

@@ -208,7 +208,7 @@ func joinTags(named []namedPart) [md5.Size]byte {
 
 func (s *server) completeUpload(r *request) error {
 	var manifest struct{ Part []namedPart }
-	if err := r.readXML(&manifest, claim{}); err != nil { // checksum headers here speak of the object
+	if err := s.readXML(r, &manifest, claim{}); err != nil { // checksum headers here speak of the object
 		return err
 	}
 	if len(manifest.Part) == 0 || len(manifest.Part) > catalog.MaxParts {
@@ -265,6 +265,11 @@ func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error
 	if err != nil {
 		return nil, err
 	}
+	if s.Catalog.Room(r.bucket, r.key) != nil { // a refused commit leaves an entry in the log, as often as it is tried
+		if _, err := s.Catalog.Admit(r.ctx, r.bucket, r.key, condition); err != nil && !errors.Is(err, catalog.ErrFull) {
+			return nil, err
+		}
+	}
 	o := &catalog.Object{Key: u.Key, MD5: joinTags(named), Headers: u.Headers}
 	if o.Checksum, err = joinChecksums(u.Checksum, chosen); err != nil {
 		return nil, err
@@ -273,7 +278,7 @@ func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error
 	for _, p := range chosen {
 		size += p.Size
 	}
-	if err := cmp.Or(r.checkWhole(o.Checksum, len(chosen), size), s.Catalog.Fits(r.ctx, u.Bucket, u.Quota, size)); err != nil {
+	if err := cmp.Or(r.checkWhole(o.Checksum, len(chosen), size), s.Catalog.FitsCompleted(r.ctx, u.Bucket, u.Quota, size)); err != nil {
 		return nil, err
 	}
 	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Meta: u.Headers.Encode()}

@@ -78,6 +78,7 @@ var (
 var (
 	SiteStatus = endpoint[StatusRequest, SiteReport]("site-status", gateway) // while it leads
 	Redeem     = endpoint[Ticket, Order]("redeem", node)
+	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", healer, farHealer) // one of its site's nodes
 
 	// CheckIn is answered with a later edition as soon as there is one, or with none after a while.
 	CheckIn = endpoint[CheckInRequest, topology.Edition]("check-in", node, gateway, healer, member)
@@ -89,6 +90,7 @@ var (
 type CheckInRequest struct {
 	Edition topology.EditionID
 	Runs    report.Runs
+	Expires int64 `cbor:",omitempty"` // in Unix seconds: the certificate that it shows at none of its own ports, if that runs out soon
 }
 
 // SpendRequest asks for bytes of the budget of the link to a site. It is answered when they may be sent.
