@@ -1,6 +1,7 @@
 package reclaim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -22,13 +23,18 @@ const (
 	ownersLimit   = 30 * time.Second
 )
 
-// Reprieves are the stripes of write-once buckets that the metadata calls dead. Each is erased only once this process
-// has led the site, and so reported it, for the grace period. They are kept in memory because nobody else can write
-// there. A restart only begins the periods again. The zero value has none.
+// Reprieves are the stripes of write-once buckets that the metadata calls dead. Each is erased only once this healer
+// has led the site, and so reported it, for the grace period. They are kept in its memory and its own folder, because
+// nobody else can write there. The zero value has none, and saves nothing.
 type Reprieves struct {
-	mu      sync.Mutex
-	led     time.Duration
-	stripes map[stripe.Ref]reprieve
+	path, cluster string
+
+	mu        sync.Mutex
+	led       time.Duration
+	stripes   map[stripe.Ref]reprieve
+	writeOnce stripe.Buckets // that this healer has ever known of
+	savedAt   time.Duration
+	outdated  bool // the file says something that is no longer so
 }
 
 type reprieve struct {
@@ -58,6 +64,24 @@ func (r *Reprieves) end(ref stripe.Ref) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.stripes, ref)
+	r.outdated = r.outdated || len(r.stripes) == 0
+}
+
+// revoke ends the reprieve of a stripe that is alive again. After a restart the time that it has had must not count.
+func (r *Reprieves) revoke(ref stripe.Ref) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.stripes, ref)
+	r.outdated = true
+}
+
+// remember adds write-once buckets, and gives all.
+func (r *Reprieves) remember(buckets stripe.Buckets) stripe.Buckets {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all := r.writeOnce.With(buckets...)
+	r.writeOnce, r.outdated = all, r.outdated || !slices.Equal(all, r.writeOnce)
+	return all
 }
 
 func (r *Reprieves) pass(d time.Duration) {
@@ -85,6 +109,24 @@ type learner struct {
 	knows map[topology.NodeID]knowledge
 }
 
+// restAreGone says that every node which has not told what it knows is dead, and that the site has healed without it.
+// The map may be forged, so the silence is timed by this leader itself. Only the learner's task calls it.
+func (l *learner) restAreGone(nodes []*topology.Process) bool {
+	holders, since, gone := l.holders(), make(map[topology.NodeID]time.Time), len(l.knows) > 0
+	for _, n := range nodes {
+		if _, told := l.knows[n.ID]; told {
+			continue
+		}
+		first, seen := l.silentSince[n.ID]
+		if !l.Site.Answers(n.ID) {
+			since[n.ID] = cmp.Or(first, time.Now())
+		}
+		gone = gone && seen && !l.Site.Answers(n.ID) && !holders[n.ID] && time.Since(first) >= l.Cluster().Timing.DeadAfter
+	}
+	l.silentSince = since
+	return gone
+}
+
 // knowledge is how many of them a node has. After a restart it is asked again, since its disk may be new.
 type knowledge struct {
 	boot    protocol.Boot
@@ -94,6 +136,9 @@ type knowledge struct {
 func (l *learner) learn(ctx context.Context) error {
 	now, err := l.Catalog.WriteOnce(ctx)
 	all, _ := l.writeOnceBuckets()
+	if l.Reprieves != nil {
+		all = l.Reprieves.remember(all)
+	}
 	q := &protocol.WitnessRequest{WriteOnce: all.With(now...)}
 	all = q.WriteOnce
 
@@ -118,9 +163,11 @@ func (l *learner) learn(ctx context.Context) error {
 			all, l.knows[nodes[i].ID] = all.With(t.WriteOnce...), knowledge{boots[i], len(t.WriteOnce)}
 		}
 	}
+	_, recalled := l.writeOnceBuckets()
+	enough := recalled || 2*len(l.knows) >= len(nodes) || l.restAreGone(nodes)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.writeOnce, l.recalled = all, l.recalled || err == nil && 2*len(l.knows) >= len(nodes)
+	l.writeOnce, l.recalled = all, recalled || err == nil && enough
 	return err
 }
 
@@ -194,7 +241,7 @@ func (r *Reclaimer) endReprieves(ctx context.Context) error {
 	var due []stripe.Ref
 	for _, ref := range refs {
 		if _, dead := notAlive[ref.ID]; !dead {
-			r.Reprieves.end(ref)
+			r.Reprieves.revoke(ref)
 		} else if _, over := r.Reprieves.state(ref, r.Cluster().Timing.Grace); over {
 			due = append(due, ref)
 		}
