@@ -121,6 +121,8 @@ type Label struct {
 	Origin *Extent `cbor:"9,keyasint,omitempty"`
 	// Life tells the bucket from others that have had its name: see catalog.Life. It is zero in such a copy, and in 0.1.0.
 	Life int64 `cbor:"10,keyasint,omitempty"`
+	// Saw is set in an object or a trace that is acknowledged only once its verdict is stored.
+	Saw *Sight `cbor:"11,keyasint,omitempty"`
 
 	// The archive fills in the rest.
 	Start  int64  `cbor:"6,keyasint,omitempty"` // the extent's offset in the object or part

@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// VerdictPart, as the part number in a stripe.Label, says that the run holds verdicts. It is the only run of its stripe,
+// whose id says so too, and they are all of the group that owns the stripe.
+const VerdictPart = -2
+
+// PromptVerdict is how long a restore waits for the verdicts on the changes that a group has lost. A gateway that takes
+// longer over a change and its verdict asks the group whether a restore has begun.
+const PromptVerdict = 2 * time.Second
+
+// VerdictKind says what was decided.
+type VerdictKind uint8
+
+// The kinds.
+const (
+	Committed     VerdictKind = iota // an object: Write, Upload, Modified, MD5 and Checksum are its own
+	Deleted                          // a key
+	Aborted                          // the Upload
+	Refused                          // the Write, which was stored in full, will never be committed. It has no position
+	BucketDeleted                    // in group 0. Modified is when that bucket was created, and there is no Key
+)
+
+// Verdict is a decision of a group. It is put on the nodes before a client hears of it.
+type Verdict struct {
+	Kind   VerdictKind     `cbor:"1,keyasint,omitempty"`
+	Bucket string          `cbor:"2,keyasint"`
+	Key    string          `cbor:"3,keyasint,omitempty"`
+	At     stripe.Position `cbor:"4,keyasint"` // where the change applied
+	// Receipt is the change's key in etcd, unless that is the reference of Write.
+	Receipt []byte `cbor:"5,keyasint,omitempty"`
+	// Write is the first extent of an object's trace if it has one, and otherwise of its bytes.
+	Write    *stripe.Extent `cbor:"6,keyasint,omitempty"`
+	Upload   string         `cbor:"7,keyasint,omitempty"`
+	Modified int64          `cbor:"8,keyasint,omitempty"`
+	MD5      [16]byte       `cbor:"9,keyasint,omitzero"`
+	Checksum Checksum       `cbor:"10,keyasint,omitempty"`
+}
+
+// EncodeVerdicts gives the bytes of a run.
+func EncodeVerdicts(all []Verdict) []byte { return []byte(encode(all)) }
+
+// ParseVerdicts undoes EncodeVerdicts.
+func ParseVerdicts(b []byte) ([]Verdict, error) { return decode[[]Verdict](b) }
