@@ -50,6 +50,13 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 			h.Nonces = past.Nonces
 		}
 	}
+	for g := range stripe.Group(h.Groups) {
+		at, err := c.Catalog.Contents(g).Position(ctx)
+		if err != nil {
+			return nil, err
+		}
+		h.Positions = append(h.Positions, at)
+	}
 	h.Map, h.Disks = m.Saved(), disksOf(m)
 	if h.Buckets, err = c.Catalog.Buckets(ctx); err != nil {
 		return nil, err

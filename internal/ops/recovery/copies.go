@@ -14,7 +14,11 @@ type byOrigin map[writeID]*write
 func distinct(writes []*write) byOrigin {
 	found := make(byOrigin, len(writes))
 	for _, w := range slices.SortedFunc(slices.Values(writes), (*write).compare) {
-		if other := found[idOf(w.origin())]; other == nil || other.released || other.leftover || !w.released && !w.leftover {
+		other := found[idOf(w.origin())]
+		if other != nil && w.label.Saw == nil { // a copy's label does not say it
+			w.label.Saw = other.label.Saw
+		}
+		if other == nil || other.released || other.leftover || !w.released && !w.leftover {
 			found[idOf(w.origin())] = w
 		}
 	}

@@ -50,8 +50,8 @@ func (p *pass) disownSuperseded(ctx context.Context, writes []*write) error {
 	})
 }
 
-// yield leaves a sound group's records of a key as they are. saved is its object, or nil. Nothing on the nodes proves
-// that another write was acknowledged, so only a key that the group has nothing of can get one.
+// yield leaves a sound group's records of a key as they are. saved is its object, or nil. Only a verdict proves
+// that another write was acknowledged, so one without can only get a key that has nothing.
 func (n *news) yield(saved *catalog.Entry) {
 	if saved != nil {
 		n.disowned, n.versions = append(n.disowned, n.versions...), nil

@@ -7,6 +7,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
 )
 
@@ -81,7 +82,8 @@ func (s *stock) note(found listing.Stripe, h hearing) {
 	against := h.verified.Union(h.agreeing.Intersect(older)).Intersect(missing)
 	switch lacked := s.lackedBy(missing, h); {
 	case s.Code().Decodable(missing):
-		s.stripes = append(s.stripes, listed{Entry: found.Entry, leftover: against.Len() > found.Has.Len()})
+		forged := found.ID.Verdict() && lacked && s.inOneSite(found.Has)
+		s.stripes = append(s.stripes, listed{Entry: found.Entry, leftover: forged || against.Len() > found.Has.Len()})
 	case lacked && s.completable(missing, code.Set{}, h):
 		s.partial = append(s.partial, partial{found.ID, halfFreed})
 	case lacked:
@@ -96,6 +98,10 @@ func (s *stock) note(found listing.Stripe, h hearing) {
 			s.doubtful++
 		}
 	}
+}
+
+func (s *stock) inOneSite(positions code.Set) bool {
+	return slices.ContainsFunc(s.Sites, func(site topology.SiteID) bool { return positions.Minus(s.Positions(site)).Empty() })
 }
 
 // presence is that of one extent's stripe.

@@ -38,7 +38,8 @@ type header struct {
 	Nonces     lineage.Nonces             // read before the buckets and keys
 	Buckets    []catalog.Bucket
 	AccessKeys []*catalog.AccessKey
-	Sections   []int64 // where each group's begins, and where the last ends
+	Positions  []stripe.Position `cbor:",omitempty"` // of each group, before its export. Not in a backup of 0.1.0
+	Sections   []int64           // where each group's begins, and where the last ends
 }
 
 // item has one of its fields set.

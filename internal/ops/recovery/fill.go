@@ -16,6 +16,7 @@ const editsAtOnce = 5000
 // target is a catalog.Restore, or a rehearsal of one.
 type target interface {
 	AddBucket(context.Context, catalog.Bucket) error
+	EndBucket(_ context.Context, name string, created int64) error
 	Apply(context.Context, []catalog.Edit) error
 	Flush(context.Context) error
 	Release(context.Context, []stripe.Ref) error
@@ -24,6 +25,7 @@ type target interface {
 type rehearsal struct{}
 
 func (rehearsal) AddBucket(context.Context, catalog.Bucket) error { return nil }
+func (rehearsal) EndBucket(context.Context, string, int64) error  { return nil }
 func (rehearsal) Apply(context.Context, []catalog.Edit) error     { return nil }
 func (rehearsal) Flush(context.Context) error                     { return nil }
 func (rehearsal) Release(context.Context, []stripe.Ref) error     { return nil }
@@ -44,6 +46,11 @@ func (p *pass) merge(ctx context.Context, into target) error {
 			return nil
 		}
 		return flush()
+	}
+	for bucket, created := range p.verdicts.buckets {
+		if err := into.EndBucket(ctx, bucket, created); err != nil {
+			return err
+		}
 	}
 	var err error
 	if p.empty {
@@ -95,10 +102,8 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 			p.report.Kept--
 		}
 	}
+	record := saved
 	if saved != nil && !p.stands(key, n, saved) {
-		if p.behind {
-			edit.Gone = append(edit.Gone, *saved)
-		}
 		saved = nil
 	}
 	if len(p.report.Doubts) == 0 {
@@ -109,12 +114,18 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 		}
 	}
 	if len(n.remains) > 0 && saved == nil && len(n.versions) == 0 && !n.gone {
+		n.gone = true
 		p.report.noteGone(key)
 	}
+	current := p.judge(key, n, saved, record != nil)
+	p.unfreed = append(p.unfreed, stripe.RefsOf(n.garbage)...)
 	if p.sound {
-		n.yield(saved)
+		n.yield(current)
 	}
-	keep, aside := n.resolve(saved, p.writeOnce[key.Bucket])
+	keep, aside := n.resolve(current, p.writeOnce[key.Bucket])
+	if p.behind && record != nil && (saved == nil || current != saved) {
+		edit.Gone = append(edit.Gone, *record)
+	}
 	// What is displaced is stored first, so that a restore which fails in between has lost nothing.
 	for _, e := range aside {
 		p.report.SetAside++
@@ -154,7 +165,7 @@ func (p *pass) stands(key name, n *news, saved *catalog.Entry) bool {
 		return true
 	case is == present:
 		return true
-	case p.sound || is == halfFreed && len(n.versions) == 0 && !outlived:
+	case p.sound || is == halfFreed && len(n.versions) == 0 && !outlived && !p.replaced(*saved):
 		p.report.noteDamaged(key)
 		return true
 	case is == freed:

@@ -11,8 +11,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
-// AsideBucket gets the versions that a restore found whole but did not make current. Fragments do
-// not say which write was committed last, so the guess must not destroy anything.
+// AsideBucket gets the versions that a restore found whole but did not make current. Verdicts may
+// be missing or forged, so its choice must not destroy anything.
 const AsideBucket = "regrow-set-aside"
 
 type name = catalog.Name
@@ -27,11 +27,15 @@ type news struct {
 	were     []catalog.Entry // its uploads as a group that is behind has them
 	remains  []stripe.Extent // of versions that were deleted, and are half freed. Unless released, they look like lost objects
 	gone     bool            // the report counts it so
+	garbage  []stripe.Extent // of uploads that were aborted, and of completions that were not taken
+
+	wrote  map[*catalog.Object]*write        // the versions that were made of fragments
+	unless map[*catalog.Object]catalog.Entry // the open upload that stands if a completion with no verdict does not
 }
 
 func about(all map[name]*news, key name) *news {
 	if all[key] == nil {
-		all[key] = new(news)
+		all[key] = &news{wrote: make(map[*catalog.Object]*write), unless: make(map[*catalog.Object]catalog.Entry)}
 	}
 	return all[key]
 }
@@ -43,6 +47,8 @@ type upload struct {
 	latest  map[int]catalog.Part
 	traces  []*write
 	ended   bool // its group had committed a part of it, and no longer has it
+	aborted bool // by a verdict
+	wasOpen bool // in the records
 }
 
 func (u *upload) add(as catalog.TracedPart, p catalog.Part) {
@@ -59,14 +65,14 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 	uploads := make(map[string]*upload)
 	uploadOf := func(u catalog.Upload) *upload {
 		if uploads[u.ID] == nil {
-			uploads[u.ID] = &upload{u, make(map[catalog.TracedPart]catalog.Part), make(map[int]catalog.Part), nil, false}
+			uploads[u.ID] = &upload{Upload: u, written: make(map[catalog.TracedPart]catalog.Part), latest: make(map[int]catalog.Part)}
 		}
 		return uploads[u.ID]
 	}
 	wasOpen := make(map[string]bool)
 	for _, e := range open {
 		u := uploadOf(*e.Upload)
-		wasOpen[u.ID] = true
+		wasOpen[u.ID], u.wasOpen = true, true
 		for _, p := range e.Parts {
 			u.add(p.Traced(), p)
 		}
@@ -79,7 +85,9 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 			senseless = fmt.Errorf("the label of %s/%s: %w", l.Bucket, l.Key, err)
 		case w.released && !wasOpen[l.Upload]: // or else it may be a sibling that was released
 		case l.Upload == "":
-			about(all, name{Bucket: l.Bucket, Key: l.Key}).add(objectOf(w, headers), w.disowned || w.leftover)
+			n, e := about(all, w.name()), objectOf(w, headers)
+			n.add(e, w.disowned || w.leftover)
+			n.wrote[e.Object] = w
 		case (w.released || w.leftover) && l.Part == catalog.TracePart: // without it the upload stays open, and keeps its parts
 		default:
 			uploadOf(catalog.Upload{Bucket: l.Bucket, Key: l.Key, ID: l.Upload, Started: w.time(), Headers: headers}).take(w)
@@ -87,7 +95,7 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 	}
 	for _, id := range slices.Sorted(maps.Keys(uploads)) {
 		u := uploads[id]
-		u.ended = u.ended && !wasOpen[id]
+		u.ended = u.ended && !wasOpen[id] || u.aborted
 		if err := u.conclude(about(all, name{Bucket: u.Bucket, Key: u.Key})); err != nil {
 			senseless = fmt.Errorf("an upload to %s/%s: %w", u.Bucket, u.Key, err)
 		}
@@ -114,6 +122,7 @@ func objectOf(w *write, headers catalog.Headers) catalog.Entry {
 }
 
 func (u *upload) take(w *write) {
+	u.aborted = u.aborted || w.aborted
 	if w.label.Part == catalog.TracePart {
 		u.traces = append(u.traces, w)
 		return
@@ -129,14 +138,23 @@ func (u *upload) take(w *write) {
 // conclude makes an object of an upload whose trace and chosen parts are all there. An upload with
 // no trace stays open. With a trace and a part missing, the object was deleted and is half freed.
 func (u *upload) conclude(n *news) error {
-	if len(u.traces) == 0 && u.ended {
-		return nil
-	} else if len(u.traces) == 0 {
-		parts := slices.SortedFunc(maps.Values(u.latest), func(a, b catalog.Part) int { return a.Number - b.Number })
-		n.uploads = append(n.uploads, catalog.Entry{Bucket: u.Bucket, Upload: &u.Upload, Parts: parts})
+	parts := slices.SortedFunc(maps.Values(u.latest), func(a, b catalog.Part) int { return a.Number - b.Number })
+	open := catalog.Entry{Bucket: u.Bucket, Upload: &u.Upload, Parts: parts}
+	if len(u.traces) == 0 {
+		if u.aborted {
+			for _, p := range u.written {
+				n.garbage = append(n.garbage, p.Extents...)
+			}
+		} else if !u.ended {
+			n.uploads = append(n.uploads, open)
+		}
 		return nil
 	}
 	w := u.traces[len(u.traces)-1] // an earlier one is of a request that failed, or of the same one
+	if i := slices.IndexFunc(u.traces, func(w *write) bool { return w.committed }); i >= 0 {
+		w = u.traces[i]
+	}
+	undecided := !w.committed && w.label.Saw != nil && !w.disowned && !u.ended
 	trace, err := catalog.ParseTrace(w.trace)
 	if err != nil {
 		return err
@@ -146,6 +164,9 @@ func (u *upload) conclude(n *news) error {
 		p, found := u.written[traced]
 		if !found && traced.Size > 0 {
 			n.remains = append(n.remains, w.extents...)
+			if undecided && u.wasOpen { // a part was replaced meanwhile
+				n.uploads = append(n.uploads, open)
+			}
 			return nil
 		}
 		chosen[i], chosen[i].Number = p, traced.Number
@@ -154,6 +175,10 @@ func (u *upload) conclude(n *news) error {
 		MD5: trace.MD5, Checksum: trace.Checksum, Modified: w.time(), Headers: u.Headers, Trace: w.extents,
 	})
 	n.add(e, w.disowned || u.ended)
+	n.wrote[e.Object] = w
+	if undecided {
+		n.unless[e.Object] = open
+	}
 	return err
 }
 

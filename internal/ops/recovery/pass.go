@@ -32,6 +32,10 @@ type pass struct {
 	savedLives map[string]int64 // of the backup's buckets
 	torn       map[string]bool  // the uploads that made objects whose records lack parts
 	recent     map[writeID]bool // the backup's writes that may be read again
+
+	savedLocked map[string]bool // the backup's write-once buckets
+	unseen      []catalog.Entry // the records whose stripes are missing, with nothing on the nodes' lists to say why
+	verdicts    verdicts
 }
 
 func newPass(r *restore, id stripe.Group) *pass {
@@ -39,9 +43,10 @@ func newPass(r *restore, id stripe.Group) *pass {
 		restore: r, group: r.catalog()[id], id: id, live: r.Catalog.ContentsBehindFence(id),
 		writeOnce: make(map[string]bool), buckets: make(map[string]bool), recent: make(map[writeID]bool),
 		openThen: make(map[string]bool), torn: make(map[string]bool), savedLives: make(map[string]int64),
+		savedLocked: make(map[string]bool),
 	}
 	for _, b := range r.header.Buckets {
-		p.writeOnce[b.Name], p.savedLives[b.Name] = b.WriteOnce, b.Created.UnixMilli()
+		p.writeOnce[b.Name], p.savedLocked[b.Name], p.savedLives[b.Name] = b.WriteOnce, b.WriteOnce, b.Created.UnixMilli()
 	}
 	return p
 }
@@ -167,7 +172,19 @@ func (p *pass) claim(e catalog.Entry, ofBackup bool) {
 	}
 	// One write that was freed proves nothing of the others, since it may have been recoded.
 	if slices.ContainsFunc(writesOf(e), func(extents []stripe.Extent) bool { return p.stock.presenceOf(extents) == unseen }) {
+		p.unseen = append(p.unseen, e)
+	}
+}
+
+// doubtMissing has doubts about what was acknowledged and is not seen, unless a verdict has replaced it.
+func (p *pass) doubtMissing() {
+	if slices.ContainsFunc(p.unseen, func(e catalog.Entry) bool { return !p.replaced(e) }) {
 		p.doubt("some objects that have a record cannot be decoded without %s, and nothing shows that they were deleted", p.unheard())
+	}
+	for _, v := range p.verdicts.last {
+		if v.lacked && v.Kind == catalog.Committed && p.found[idOf(*v.Write)] == nil && p.stock.presence(*v.Write) == unseen {
+			p.doubt("some objects that were acknowledged cannot be decoded without %s", p.unheard())
+		}
 	}
 }
 
@@ -246,6 +263,9 @@ func (p *pass) takeSaved(i item) error {
 func (p *pass) collect(ctx context.Context) error {
 	writes, err := p.scan(ctx)
 	if err == nil {
+		err = p.hearVerdicts(ctx, writes)
+	}
+	if err == nil {
 		writes, err = p.stillOpen(ctx, writes)
 	}
 	if err == nil {
@@ -254,12 +274,14 @@ func (p *pass) collect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.obey(writes)
 	for _, w := range writes {
 		w.disowned = w.disowned || p.outlived(w.label.Bucket, w.label.Life, w.time())
 		// A release names a whole stripe, so while an upload was open it may have meant a sibling of this part.
 		w.released = w.released && !(p.openThen[w.label.Upload] && w.extents[0].Stripe.Blob().Shared())
 	}
 	p.found = distinct(writes)
+	p.doubtMissing()
 	p.missing += len(slices.DeleteFunc(p.lacking, p.found.hasAll))
 	if p.news, err = digest(slices.Collect(maps.Values(p.found)), p.open); err != nil {
 		p.doubt("some writes make no sense (%v)", err)
@@ -274,6 +296,11 @@ func (p *pass) collect(ctx context.Context) error {
 	}
 	for _, key := range p.gone {
 		about(p.news, key)
+	}
+	for key, v := range p.verdicts.last {
+		if v.lacked {
+			about(p.news, key)
+		}
 	}
 	return nil
 }
@@ -298,6 +325,23 @@ func (p *pass) stillOpen(ctx context.Context, writes []*write) ([]*write, error)
 func (p *pass) scan(ctx context.Context) (writes []*write, _ error) {
 	distrusted := func(stripe.Blob) bool { return p.named && len(p.everWriteOnce) > 0 || len(p.torn) > 0 }
 	blobs := slices.Collect(maps.Values(p.stock.unknown(p.isRecent, distrusted)))
+	err := p.readAll(ctx, "reading what the records lack", blobs, func(w *write) {
+		distrust := p.mayBeForged(w.label.Bucket) || p.torn[w.label.Upload]
+		for _, x := range w.extents {
+			l := p.stock.find(x.Stripe, x.Volume)
+			w.released, w.leftover = w.released || l.released && !distrust, l.leftover
+		}
+		if p.Catalog.Group(w.label.Bucket, w.label.Key) != p.id || w.label.Part < catalog.TracePart {
+			p.report.Malformed++
+		} else if !p.recent[idOf(w.extents[0])] {
+			writes = append(writes, w)
+		}
+	})
+	return writes, err
+}
+
+// readAll visits the writes in some blobs, one at a time. It has a doubt if any cannot be read.
+func (p *pass) readAll(ctx context.Context, step string, blobs [][]source, visit func(*write)) error {
 	earlier := openReadings(p.Resume, p.name)
 	defer earlier.close()
 	reader := newReader(p.Cluster)
@@ -316,25 +360,16 @@ func (p *pass) scan(ctx context.Context) (writes []*write, _ error) {
 			p.report.Unreadable, failure = p.report.Unreadable+1, err
 		}
 		for _, w := range found {
-			if !known {
+			if !known && w.label.Part != catalog.VerdictPart {
 				p.report.ReadBytes += w.size
 			}
-			distrust := p.mayBeForged(w.label.Bucket) || p.torn[w.label.Upload]
-			for _, x := range w.extents {
-				l := p.stock.find(x.Stripe, x.Volume)
-				w.released, w.leftover = w.released || l.released && !distrust, l.leftover
-			}
-			if p.Catalog.Group(w.label.Bucket, w.label.Key) != p.id {
-				p.report.Malformed++
-			} else if !p.recent[idOf(w.extents[0])] {
-				writes = append(writes, w)
-			}
+			visit(w)
 		}
 		return ctx.Err()
 	}
-	err := inParallel(ctx, "reading what the records lack", p.Progress, readsAtOnce, blobs, read)
+	err := inParallel(ctx, step, p.Progress, readsAtOnce, blobs, read)
 	if failure != nil {
 		p.doubt("%d writes cannot be read (%v)", p.report.Unreadable, failure)
 	}
-	return writes, err
+	return err
 }

@@ -156,6 +156,7 @@ func TestAWriteThatWasCutShortIsNotInDoubt(t *testing.T) {
 		p := &pass{restore: &restore{stock: inventory{v.ID: s}, nodes: new(roster)}}
 		e := catalog.Entry{Object: &catalog.Object{Size: 1, Extents: []stripe.Extent{{Stripe: found.ID, Volume: v.ID, Length: 1}}}}
 		p.claim(e, false)
+		p.doubtMissing()
 		if p.sure() == nil && !p.stands(name0, new(news), &e) {
 			t.Errorf("%s: a record names the stripe, and would be dropped", name)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
 const maxExamples = 20
@@ -111,6 +112,9 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 		return &r.report, r.rebuild(ctx, rehearsal{})
 	}
 	into, err := r.Catalog.BeginRestore(ctx, r.restoring())
+	if err == nil && slices.ContainsFunc(r.catalog(), func(g group) bool { return g.restored() && !g.sound }) {
+		err = pace.Sleep(ctx, catalog.PromptVerdict+time.Second/2) // for the verdicts on the last changes that were lost
+	}
 	if err == nil {
 		err = r.rebuild(ctx, into)
 	}

@@ -44,6 +44,9 @@ func (in inventory) unknown(recent, distrusted func(stripe.Blob) bool) map[strip
 	blobs := make(map[stripe.Blob][]source)
 	for _, s := range in {
 		for _, l := range s.stripes {
+			if l.ID.Verdict() {
+				continue
+			}
 			if !l.claimed && (!l.released || distrusted(l.ID.Blob())) || mayStraddle(l) {
 				blobs[l.ID.Blob()] = append(blobs[l.ID.Blob()], source{l, s.holding(l.ID)})
 			}
@@ -83,10 +86,13 @@ type write struct {
 	extents  []stripe.Extent
 	size     int64
 	md5      [md5.Size]byte
-	trace    []byte // its bytes, if it is a catalog.Trace
+	trace    []byte // its bytes, if it is a catalog.Trace or verdicts
 	released bool   // the backup says that it, or a write in the same stripe, was garbage
 	leftover bool   // as its stripe is
 	disowned bool   // it may not become current: its group has let go of it, or of its key, without releasing it
+
+	committed bool // by a verdict
+	aborted   bool // by one, its upload
 }
 
 // origin is where the client's own write began, also if this is a recoded copy of it.
@@ -124,7 +130,7 @@ func (a *assembly) absorb(r run) {
 	if r.label.Start == a.hashed {
 		a.hash.Write(r.data)
 		a.hashed += int64(len(r.data))
-		if r.label.Part == catalog.TracePart {
+		if r.label.Part == catalog.TracePart || r.label.Part == catalog.VerdictPart {
 			a.trace = append(a.trace, r.data...)
 		}
 	}

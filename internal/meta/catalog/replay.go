@@ -1,0 +1,96 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// Time is when the change was begun, by its gateway's clock. The verdict may have been stored much later.
+func (v Verdict) Time() time.Time {
+	if len(v.Receipt) > blobLen {
+		return blobOf(v.Receipt).Time()
+	}
+	return fromMillis(v.Modified)
+}
+
+// Fitting says that a verdict is whole, and one that this group can have reached.
+func (c *Catalog) Fitting(v Verdict, g stripe.Group) bool {
+	switch v.Kind {
+	case BucketDeleted:
+		return g == 0
+	case Committed, Refused:
+		if v.Write == nil {
+			return false
+		}
+	case Aborted:
+		if v.Upload == "" {
+			return false
+		}
+	}
+	return v.Kind < BucketDeleted && c.Group(v.Bucket, v.Key) == g
+}
+
+// Position is where the group stands now.
+func (s Contents) Position(ctx context.Context) (stripe.Position, error) {
+	seen, err := s.group.read(ctx, linearizable, under(statePrefix))
+	if err != nil {
+		return stripe.Position{}, err
+	}
+	h, err := s.group.fence.Parse(seen.all(0))
+	if err != nil {
+		return stripe.Position{}, err
+	}
+	return stripe.Position{Era: uint64(h.Head.Era), Revision: seen.revision}, nil
+}
+
+// Knows says of each verdict whether the group had its receipt before it was fenced.
+func (s Contents) Knows(ctx context.Context, verdicts []Verdict) ([]bool, error) {
+	known := make([]bool, len(verdicts))
+	var firsts []stripe.Extent
+	var commits, others []int
+	for i, v := range verdicts {
+		if len(v.Receipt) > 0 {
+			others = append(others, i)
+		} else if v.Write != nil {
+			firsts, commits = append(firsts, *v.Write), append(commits, i)
+		}
+	}
+	decided, err := s.Decided(ctx, firsts)
+	if err != nil {
+		return nil, err
+	}
+	for j, i := range commits {
+		known[i] = decided[j]
+	}
+	for some := range slices.Chunk(others, maxOps/2) {
+		var spans []span
+		for _, i := range some {
+			spans = append(spans, one(string(verdicts[i].Receipt)))
+		}
+		seen, err := s.group.read(ctx, linearizable, spans...)
+		if err != nil {
+			return nil, err
+		}
+		for j, i := range some {
+			known[i] = seen.first(j) != nil && string(seen.first(j).Value) != cancelled
+		}
+	}
+	return known, nil
+}
+
+// EndBucket deletes a bucket, unless it was created later than that. Its objects are for the caller to take away.
+func (r *Restore) EndBucket(ctx context.Context, name string, created int64) error {
+	b, err := r.own.readBucket(ctx, name)
+	if err != nil && !errors.Is(err, ErrNoSuchBucket) {
+		return err
+	} else if b.Created > created {
+		return nil
+	}
+	delete(r.born, name)
+	b.Version, b.State, b.Created, b.Spreading = b.Version+1, absent, created, false
+	return r.reinstate(ctx, name, b)
+}

@@ -1,0 +1,331 @@
+package recovery
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+// No client hears of a commit, a delete, an abort or the refusal of a stored write until its verdict is on the nodes.
+// So a restore gives each key what its last verdict says, if the records that it starts from lack that one:
+//
+//   - Verdicts go by their group's revisions. Clocks count only where a group has used revisions twice.
+//   - A write with no verdict was never acknowledged, or else all verdicts up to its own have been freed. It may have been
+//     committed and read all the same. So it becomes current if it saw the state in which the key ends, and not otherwise.
+//   - A write of 0.1.0 says nothing of what it saw. It goes by its date.
+//   - Whatever loses is set aside. Only what was refused or aborted is released, and not even that in a write-once bucket.
+
+const (
+	// receiptsKept is less than a group keeps the receipt of any change.
+	receiptsKept = 5 * time.Hour
+	// timesBlur is how much later one change may be dated than another that followed it: two clocks, and a call's patience.
+	timesBlur = 15 * time.Second
+	// verdictsBefore is how far back from the time that was lost verdicts are read.
+	verdictsBefore = time.Hour
+)
+
+// verdict is one on a commit or a delete.
+type verdict struct {
+	catalog.Verdict
+	lacked bool // by the records that the group starts from
+}
+
+// verdicts is what the nodes say of a group's decisions. The zero value has none.
+type verdicts struct {
+	last      map[name]verdict
+	committed map[writeID]bool
+	completed map[string]bool // by upload
+	refused   map[writeID]bool
+	aborted   map[string]bool
+	buckets   map[string]int64 // that were deleted in the lost time, by name: when they had been created
+}
+
+// history orders the verdicts of one group.
+type history struct {
+	forkedAt map[uint64]int64 // by era: the first revision that the group is known to have lost, if it went on afterwards
+	reused   map[uint64]bool  // by era: two changes have the same revision
+}
+
+// after says that a was decided later than b.
+func (h history) after(a, b verdict) bool {
+	if a.At.Era != b.At.Era {
+		return a.At.Era > b.At.Era
+	}
+	fork, forked := h.forkedAt[a.At.Era]
+	switch gap := a.Time().Sub(b.Time()); {
+	case forked && a.lacked && !b.lacked:
+		return !h.after(b, a)
+	case forked && b.lacked && !a.lacked: // the group made a before it lost b, or else after it had gone back
+		return a.At.Revision >= fork || gap > timesBlur
+	case h.reused[a.At.Era] && gap.Abs() > timesBlur:
+		return gap > 0
+	}
+	return a.At.Revision > b.At.Revision
+}
+
+// weigh sums verdicts up. live says that those which are not lacked are of a group that may have gone on without the others.
+func weigh(all []verdict, live bool) verdicts {
+	vs := verdicts{
+		last: make(map[name]verdict), committed: make(map[writeID]bool), completed: make(map[string]bool),
+		refused: make(map[writeID]bool), aborted: make(map[string]bool), buckets: make(map[string]int64),
+	}
+	h, times := history{make(map[uint64]int64), make(map[uint64]bool)}, make(map[stripe.Position]time.Time)
+	for _, v := range all {
+		if v.Kind == catalog.Refused {
+			continue
+		}
+		if other, used := times[v.At]; used && !other.Equal(v.Time()) {
+			h.reused[v.At.Era] = true
+		}
+		times[v.At] = v.Time()
+		if fork, known := h.forkedAt[v.At.Era]; live && v.lacked && (!known || v.At.Revision < fork) {
+			h.forkedAt[v.At.Era] = v.At.Revision
+		}
+	}
+	for _, v := range all {
+		switch v.Kind {
+		case catalog.Refused:
+			vs.refused[idOf(*v.Write)] = true
+		case catalog.Aborted:
+			vs.aborted[v.Upload] = true
+		case catalog.BucketDeleted:
+			if v.lacked {
+				vs.buckets[v.Bucket] = max(vs.buckets[v.Bucket], v.Modified)
+			}
+		case catalog.Committed:
+			vs.committed[idOf(*v.Write)], vs.completed[v.Upload] = true, v.Upload != ""
+			fallthrough
+		case catalog.Deleted:
+			key := name{Bucket: v.Bucket, Key: v.Key}
+			if other, known := vs.last[key]; !known || h.after(v, other) {
+				vs.last[key] = v
+			}
+		}
+	}
+	maps.DeleteFunc(vs.aborted, func(upload string, _ bool) bool { return vs.completed[upload] })
+	return vs
+}
+
+// verdictsSince gives, by blob, the stripes of verdicts from some time on. Those that witnesses lack are left out. They were
+// forged in one site, or are what a few nodes kept when they and some later ones were freed.
+func (in inventory) verdictsSince(since time.Time) (blobs [][]source) {
+	for _, s := range in {
+		for _, l := range s.stripes {
+			if l.ID.Verdict() && !l.leftover && !l.ID.Blob().Time().Before(since) {
+				blobs = append(blobs, []source{{l, s.holding(l.ID)}})
+			}
+		}
+	}
+	return blobs
+}
+
+// hearVerdicts reads those that may bear on the time that was lost, or on one of the writes.
+func (p *pass) hearVerdicts(ctx context.Context, writes []*write) error {
+	since := p.savedAt
+	for _, w := range writes {
+		if w.time().Before(since) {
+			since = w.time()
+		}
+	}
+	var all []verdict
+	err := p.readAll(ctx, "reading the verdicts", p.stock.verdictsSince(since.Add(-verdictsBefore)), func(w *write) {
+		some, err := catalog.ParseVerdicts(w.trace)
+		if err != nil || w.label.Part != catalog.VerdictPart {
+			p.report.Malformed++
+			return
+		}
+		for _, v := range some {
+			if p.Catalog.Fitting(v, p.id) {
+				all = append(all, verdict{Verdict: v})
+			} else {
+				p.report.Malformed++
+			}
+		}
+	})
+	if err == nil {
+		err = p.findLacked(ctx, all)
+	}
+	p.verdicts = weigh(all, p.behind)
+	return err
+}
+
+// findLacked marks the verdicts on changes that the backup, or else the group, does not have.
+func (p *pass) findLacked(ctx context.Context, all []verdict) error {
+	if !p.behind {
+		for i, v := range all {
+			all[i].lacked = v.At.Compare(p.savedPosition()) > 0
+		}
+		return nil
+	}
+	era, latest := uint64(p.history.Head.Era), time.Time{}
+	for _, token := range p.history.Tokens {
+		if token.Time().After(latest) {
+			latest = token.Time()
+		}
+	}
+	var asked []catalog.Verdict
+	var places []int
+	for i, v := range all {
+		// The restore that began the group's era has merged all that came before.
+		all[i].lacked = v.At.Era > era
+		if v.At.Era == era && v.Kind != catalog.Refused && v.Time().After(latest.Add(-receiptsKept)) {
+			asked, places = append(asked, v.Verdict), append(places, i)
+		}
+	}
+	known, err := p.live.Knows(ctx, asked)
+	for i, is := range known {
+		all[places[i]].lacked = !is
+	}
+	return err
+}
+
+// savedPosition is one up to which the backup has all of the group's changes.
+func (p *pass) savedPosition() (at stripe.Position) {
+	if int(p.id) < len(p.header.Positions) {
+		at = p.header.Positions[p.id]
+	}
+	return at
+}
+
+// obey marks the writes that the verdicts speak of, and gives up the buckets that they say were deleted.
+func (p *pass) obey(writes []*write) {
+	for _, w := range writes {
+		w.committed = p.verdicts.committed[idOf(w.origin())] || p.verdicts.committed[idOf(w.extents[0])]
+		w.aborted = p.verdicts.aborted[w.label.Upload]
+		switch {
+		case w.committed:
+			w.leftover = false // a delete would have had a verdict
+		case !p.verdicts.refused[idOf(w.origin())]:
+		case p.everWriteOnce.HasAny(stripe.TagOf(w.label.Bucket)): // whoever can write a stripe can write a verdict
+			w.disowned = true
+		case !w.released:
+			w.released, p.unfreed = true, append(p.unfreed, stripe.RefsOf(w.extents)...)
+		}
+	}
+	maps.DeleteFunc(p.verdicts.buckets, func(bucket string, created int64) bool {
+		return p.sound || created < p.restore.lives[bucket].Created
+	})
+	for bucket, created := range p.verdicts.buckets {
+		p.restore.lives[bucket] = catalog.Life{Created: created, Ended: true}
+		delete(p.buckets, bucket)
+	}
+	p.open = slices.DeleteFunc(p.open, func(e catalog.Entry) bool {
+		aborted := p.verdicts.aborted[e.UploadID()]
+		if aborted {
+			p.unfreed = append(p.unfreed, stripe.RefsOf(e.Extents())...)
+		}
+		return aborted || p.recordOutlived(e, p.behind)
+	})
+}
+
+// replaced says that a verdict which the records lack has changed a key since it had this version.
+func (p *pass) replaced(e catalog.Entry) bool {
+	if e.Upload != nil {
+		return p.verdicts.aborted[e.Upload.ID] || p.verdicts.completed[e.Upload.ID]
+	}
+	v := p.verdicts.last[nameOf(e)]
+	return v.lacked && !new(news).names(v, e)
+}
+
+// names says that a verdict committed a version.
+func (n *news) names(v verdict, e catalog.Entry) bool {
+	switch o, w := e.Object, n.wrote[e.Object]; {
+	case v.Kind != catalog.Committed || v.Write == nil:
+		return false
+	case v.Upload != "" || o.Upload != "":
+		return v.Upload == o.Upload
+	case w != nil:
+		return idOf(w.origin()) == idOf(*v.Write)
+	default: // a record, which may have been recoded
+		return o.Modified.UnixMilli() == v.Modified && o.MD5 == v.MD5
+	}
+}
+
+// locked says that a record was known to be write-once. A gateway's certificate can forge a verdict, so none moves it.
+func (p *pass) locked(bucket string) bool {
+	return p.sound && p.writeOnce[bucket] || p.empty && p.savedLocked[bucket]
+}
+
+// byVerdict gives the version that a key has by its last verdict, or nil. saved is its record if that stands, and
+// recorded says that it had one.
+func (p *pass) byVerdict(key name, n *news, saved *catalog.Entry, recorded bool) *catalog.Entry {
+	v, decided := p.verdicts.last[key]
+	missing := p.named && !recorded // since records were deleted by hand, whether or not their receipts were
+	if !decided || !v.lacked && !missing || saved != nil && (p.locked(key.Bucket) || n.names(v, *saved)) {
+		return saved
+	}
+	for _, e := range slices.Concat(n.versions, n.disowned) {
+		if w := n.wrote[e.Object]; n.names(v, e) && (w == nil && !p.recordOutlived(e, false) || w != nil && !p.outlived(key.Bucket, w.label.Life, w.time())) {
+			e.Object.Modified, e.Object.Checksum = time.UnixMilli(v.Modified).UTC(), v.Checksum
+			return &e
+		}
+	}
+	if v.Kind == catalog.Committed && p.sound {
+		return saved
+	} else if v.Kind == catalog.Committed && len(n.versions) == 0 && !n.gone {
+		p.report.noteGone(key)
+	}
+	return nil
+}
+
+// mayFollow says that a write with no verdict saw the state in which its key ends, and so may have been committed next.
+func (p *pass) mayFollow(w *write, current *catalog.Entry) bool {
+	v, decided := p.verdicts.last[w.name()]
+	switch saw := w.label.Saw; {
+	case saw.Modified < 0 || decided && (saw.At.Compare(v.At) < 0 || v.Time().Sub(w.time()) > timesBlur):
+		return false
+	case current == nil:
+		return true
+	case p.sound || p.writeOnce[w.label.Bucket]:
+		return false
+	default: // or it saw a later one, whose verdict has been freed
+		return saw.Modified == current.Object.Modified.UnixMilli() || w.time().Sub(current.Object.Modified) > timesBlur ||
+			p.empty && saw.At.Compare(p.savedPosition()) >= 0
+	}
+}
+
+// judge gives the version that a key has by its verdicts and by what its writes saw, or nil. Of the others it leaves among
+// the news' versions only those that must go by their dates.
+func (p *pass) judge(key name, n *news, saved *catalog.Entry, recorded bool) *catalog.Entry {
+	current := p.byVerdict(key, n, saved, recorded)
+	v, decided := p.verdicts.last[key]
+	var heir *catalog.Entry
+	var dated, others []catalog.Entry
+	for _, e := range n.versions {
+		switch w := n.wrote[e.Object]; {
+		case saved != nil && same(*saved, e) || n.names(v, e) || w != nil && w.committed:
+		case w == nil || w.label.Saw == nil:
+			if !decided || e.Object.Modified.After(v.Time()) {
+				dated = append(dated, e)
+				continue
+			}
+		case p.mayFollow(w, current) && (heir == nil || n.wrote[heir.Object].label.Saw.At.Compare(w.label.Saw.At) <= 0):
+			heir = &e
+		}
+		others = append(others, e)
+	}
+	if heir != nil {
+		current = heir
+	}
+	n.versions = dated
+	for _, e := range others {
+		// Unless it is taken, a completion with no verdict leaves its upload for the client to complete again.
+		if open, undecided := n.unless[e.Object]; undecided && (current == nil || !same(*current, e)) && (!p.sound || n.had(e.UploadID())) {
+			n.uploads, n.garbage = append(n.uploads, open), append(n.garbage, e.Object.Trace...)
+		} else {
+			n.disowned = append(n.disowned, e)
+		}
+	}
+	if saved != nil && current != saved {
+		n.offer(*saved, true)
+	}
+	return current
+}
+
+func (n *news) had(upload string) bool {
+	return slices.ContainsFunc(n.were, func(e catalog.Entry) bool { return e.UploadID() == upload })
+}
