@@ -19,7 +19,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -150,6 +155,11 @@ func TestARestoreIsNotMisledByFormerHolders(t *testing.T) {
 				}
 				c.Must(c.Clients.DeleteAll(ctx, old, labtest.Batch).Err())
 				time.Sleep(30 * time.Second) // in which they are freed
+				from := "--no-backup"
+				if k.groups == "" { // with no map at all, nothing would tell an emptied slot from a lost disk
+					from = filepath.Join(t.TempDir(), "backup")
+					c.Run("backup", from)
+				}
 				kept := write("new-", 20)
 				c.Healed()
 
@@ -159,7 +169,7 @@ func TestARestoreIsNotMisledByFormerHolders(t *testing.T) {
 				}
 				c.Lab("start", former...)
 				time.Sleep(5 * time.Second)
-				r := restoreMetadata(c, "--no-backup")
+				r := restoreMetadata(c, from)
 				var lost int
 				var example error
 				for _, o := range kept {
@@ -252,12 +262,34 @@ func TestThreeSilentNodesAndAHalfFreedObjectStopNoRestore(t *testing.T) {
 		c.Run("backup", backup)
 		rollBack := c.CopyGroup("catalog1")
 
-		// Freeing takes the word of two sites, so the others lose their healers only once the delete is confirmed.
-		used := labtest.Site(c.Healed(), "a").Used
+		// Site a has freed it, as its healer would, when all healers stop.
+		var x stripe.Extent
+		c.Eventually("looked up", func() error {
+			return withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
+				o, err := cluster.Catalog.Lookup(t.Context(), labtest.Bucket, deleted.Key)
+				if err == nil {
+					x = o.Extents[0]
+				}
+				return err
+			})
+		})
+		c.Healed()
 		c.Eventually("deleted", func() error { return c.Clients[0].Delete(t.Context(), deleted.Key) })
-		late := labtest.Names(slices.Concat(c.Processes("healer", "b"), c.Processes("healer", "c"), c.Processes("healer", "d")))
+		late := labtest.Names(c.Processes("healer", ""))
 		c.Lab("kill", late...)
-		c.Await("site a has freed it", func(s *report.Status) bool { return labtest.Site(s, "a").Used < used })
+		v := c.Map().Volumes[x.Volume]
+		c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
+			identity, err := pki.Load(c.PKI(), "a-healer1")
+			c.Must(err)
+			healer := wire.NewClient(func() *topology.Cluster { return cluster.File }, 0, identity)
+			defer healer.Close()
+			for p := range v.Positions(0).All() {
+				q := &protocol.FreeRequest{Slot: v.Slot(p), Stripes: []stripe.ID{x.Stripe}}
+				_, err := protocol.Free.Call(t.Context(), healer, wire.Control, cluster.File.Node(v.Nodes[p]), q)
+				c.Must(err)
+			}
+			return nil
+		}))
 
 		c.Lab("kill", c.Nodes("b")[:3]...)
 		rollBack()

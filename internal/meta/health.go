@@ -12,6 +12,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -35,11 +37,15 @@ func (c *Conn) Ready() error {
 	return nil
 }
 
-// Crowded says whether the member in use has passed its soft limit. It goes by the probes too.
+// Crowded says whether the member in use has passed its soft limit, or is full. It goes by the probes too.
+//
+// An old etcd does not stop the catalog when it is full: its quota overlooks the puts in nested transactions. And before
+// version 3.6 it tells no quota, so its alarm is all there is to go by.
 func (c *Conn) Crowded() bool {
 	c.router.mu.Lock()
 	defer c.router.mu.Unlock()
-	return c.router.current != nil && c.router.current.crowded
+	e := c.router.current
+	return e != nil && (e.crowded || errors.Is(e.alarm, rpctypes.ErrNoSpace))
 }
 
 func crowded(state *pb.StatusResponse) bool {
@@ -88,12 +94,17 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 	endpoints := c.router.endpoints
 	g := report.Group{Name: c.router.group, External: c.external, Members: len(endpoints)}
 	led, term := false, uint64(0)
-	for i, state := range askAll(ctx, endpoints) {
+	states, hung := askAll(ctx, endpoints)
+	for i, state := range states {
+		if hung[i] && state == nil {
+			g.Hung = append(g.Hung, endpoints[i].name)
+		}
 		if state == nil || state.IsLearner {
 			g.Down = append(g.Down, endpoints[i].name)
 			continue
 		}
 		g.MembersUp, g.Used, led = g.MembersUp+1, max(g.Used, state.DbSize), led || state.Leader != 0
+		g.Up = append(g.Up, endpoints[i].name)
 		g.Crowded = g.Crowded || crowded(state)
 		if state.Leader != 0 && state.Leader == state.Header.GetMemberId() && state.RaftTerm >= term {
 			g.Leader, term = endpoints[i].name, state.RaftTerm
@@ -102,7 +113,9 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 			g.Quota = quota
 		}
 	}
+	slices.Sort(g.Up)
 	slices.Sort(g.Down)
+	slices.Sort(g.Hung)
 	if !led && c.Ready() != nil {
 		cancel() // an outage that is known already is not waited out again
 	}
@@ -116,17 +129,21 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 	return g
 }
 
-// askAll gives each member's state, or nil.
-func askAll(ctx context.Context, endpoints []*endpoint) []*pb.StatusResponse {
+// askAll gives each member's state, or nil, and whether it said that its disk hangs.
+func askAll(ctx context.Context, endpoints []*endpoint) (states []*pb.StatusResponse, hung []bool) {
 	ctx, cancel := pace.WithRunningLimit(ctx, askTimeout)
 	defer cancel()
-	states := make([]*pb.StatusResponse, len(endpoints))
+	states, hung = make([]*pb.StatusResponse, len(endpoints)), make([]bool, len(endpoints))
 	var wg sync.WaitGroup
 	for i, e := range endpoints {
-		wg.Go(func() { states[i], _ = pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{}) })
+		wg.Go(func() {
+			var header metadata.MD
+			states[i], _ = pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{}, grpc.Header(&header))
+			_, hung[i] = header[hungHeader]
+		})
 	}
 	wg.Wait()
-	return states
+	return states, hung
 }
 
 // tryWrite sends a put under a condition that never holds. It passes the quota, the alarms and a quorum's logs

@@ -73,7 +73,10 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, writeOnce bool)
 	if err := c.room(c.home().id); err != nil {
 		return err
 	}
-	return c.createBucket(ctx, Bucket{Name: name, Created: c.now(), WriteOnce: writeOnce})
+	if err := c.createBucket(ctx, Bucket{Name: name, Created: c.now(), WriteOnce: writeOnce}); err != nil {
+		return err
+	}
+	return c.leaveReceipt(ctx, c.home())
 }
 
 func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
@@ -106,7 +109,7 @@ func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
 	}
 }
 
-// DeleteBucket removes a bucket that holds no object. Its uploads end with it.
+// DeleteBucket removes a bucket that holds no object, and is not write-once. Its uploads end with it.
 func (c *Catalog) DeleteBucket(ctx context.Context, name string) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
@@ -128,6 +131,9 @@ func (c *Catalog) tryDeleteBucket(ctx context.Context, name string) error {
 	if err := c.checkEmpty(ctx, name); err != nil {
 		return err
 	}
+	if b.WriteOnce || b.Unconfirmed { // or it could be made again as an ordinary one
+		return fmt.Errorf("%w, and cannot itself be deleted", ErrWriteOnce)
+	}
 	if b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.State = closing }); err != nil {
 		return harmless(err)
 	}
@@ -143,7 +149,8 @@ func (c *Catalog) tryDeleteBucket(ctx context.Context, name string) error {
 		return err
 	}
 	_ = c.spread(ctx, name, b) // only lets Prune end the uploads sooner
-	return nil
+	// A group that lost its copy's closing would take writes again.
+	return c.eachGroup(func(g *group) error { return c.leaveReceipt(ctx, g) })
 }
 
 // harmless is for a step whose unknown outcome no client could observe.
