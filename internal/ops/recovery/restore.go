@@ -45,6 +45,9 @@ type Report struct {
 	// The backup's or the merged groups' objects that are on no node, and have no later version.
 	Gone         int      `json:"objects_gone"`
 	GoneExamples []string `json:"objects_gone_examples"`
+	// Objects that cannot be read, and keep their records since nothing shows that they were deleted.
+	Damaged         int      `json:"objects_damaged"`
+	DamagedExamples []string `json:"objects_damaged_examples"`
 
 	ReadBytes  int64    `json:"read_bytes"`        // by this run
 	Partial    int      `json:"partial_stripes"`   // which cannot be decoded, and will be freed
@@ -65,6 +68,7 @@ type restore struct {
 	epoch         volume.Epoch // the first of the new map, and the era of every group that is restored
 	nodes         *roster
 	stock         inventory
+	lives         map[string]catalog.Life // by bucket
 
 	saved, missing int // the backup's objects in empty groups, and those of them that are on no node
 }
@@ -93,13 +97,18 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 		return &r.report, nil
 	} else if r.NoneEmpty && len(r.report.LostGroups) > 0 {
 		return nil, fmt.Errorf("group %s is empty; run `regrow restore` with the latest backup", r.report.LostGroups[0])
+	}
+	if !r.DryRun {
+		resume, err := r.freeze(ctx)
+		defer resume()
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := r.recallLives(ctx); err != nil {
+		return nil, err
 	} else if r.DryRun {
 		return &r.report, r.rebuild(ctx, rehearsal{})
-	}
-	resume, err := r.freeze(ctx)
-	defer resume()
-	if err != nil {
-		return nil, err
 	}
 	into, err := r.Catalog.BeginRestore(ctx, r.restoring())
 	if err == nil {
@@ -137,7 +146,7 @@ func (r *restore) sure() error {
 	if len(r.report.Doubts) == 0 || r.AcceptLoss || r.DryRun {
 		return nil
 	}
-	return fmt.Errorf("nothing was given up and no group was opened, because %s. Start the nodes that are down, or, "+
+	return fmt.Errorf("nothing was given up and no group was opened, because %s. Start the nodes that are down, each on its own disk, or, "+
 		"if that data is gone for good, add --accept-loss", r.report.Doubts[0])
 }
 
@@ -151,7 +160,7 @@ func (r *restore) rebuild(ctx context.Context, into target) error {
 		return err
 	}
 	if r.groups[home].restored() {
-		for _, b := range r.header.Buckets {
+		for _, b := range slices.DeleteFunc(slices.Clone(r.header.Buckets), r.deletedSince) {
 			if err := into.AddBucket(ctx, b); err != nil {
 				return err
 			}
@@ -221,7 +230,7 @@ func (r *restore) restrict(ctx context.Context, into *catalog.Restore) (err erro
 // startFrom takes the map's records from the live one if it has any, and chooses the new era.
 func (r *restore) startFrom(live *clustermap.Snapshot) error {
 	if live.Founded() || r.backup == nil {
-		r.header.Map = live.Saved()
+		r.header.Map, r.header.Disks = live.Saved(), disksOf(live)
 	}
 	var known volume.Epoch // the highest epoch or era on the nodes
 	for _, t := range r.said {
