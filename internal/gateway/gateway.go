@@ -63,6 +63,7 @@ type Gateway struct {
 	watcher      *fence.Watcher
 	relay        *relay.Relay
 	archive      *object.Archive
+	witness      *witness
 	recoder      *recode.Recoder
 	patrol       *check.Patrol
 	doomed       *check.Doomed
@@ -103,6 +104,8 @@ func New(c Config) *Gateway {
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
+	g.witness = &witness{Archive: g.archive}
+	g.S3.Catalog.RequireVerdicts(g.witness)
 	g.recoder = g.newRecoder(archiveFor(pace.Recode))
 	g.patrol, g.doomed = g.newPatrol(), check.NewDoomed(g.S3.Catalog, g.archive.Labels)
 	g.certificates = expiry.Watch{

@@ -132,6 +132,16 @@ func Kinds(c *topology.Cluster) []Kind {
 	return []Kind{Coded, Copies}
 }
 
+// DespiteFull gives the same health as if no disk were full, for the few bytes that let deletes go on.
+func (h *Health) DespiteFull() *Health {
+	other := *h
+	other.trouble = make(map[topology.NodeID]trouble, len(h.trouble))
+	for n, t := range h.trouble {
+		other.trouble[n] = t &^ full
+	}
+	return &other
+}
+
 // For gives the same health, with its answers about one kind of volume. That of NewHealth is Coded.
 func (h *Health) For(k Kind) *Health {
 	other := *h

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -37,7 +36,8 @@ var errStalled = errors.New("was given up")
 
 // blob hands out the ids of one write, and remembers where each went.
 type blob struct {
-	id stripe.Blob
+	id      stripe.Blob
+	verdict bool
 
 	mu    sync.Mutex
 	tried []stripe.Ref
@@ -46,10 +46,13 @@ type blob struct {
 func (b *blob) next(v volume.ID) (stripe.ID, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.tried) > math.MaxUint16 {
+	seq := len(b.tried)
+	if seq == stripe.FirstVerdict {
 		return stripe.ID{}, errors.New("the write has too many stripes")
+	} else if b.verdict {
+		seq += stripe.FirstVerdict // it has one stripe, and maxAttempts
 	}
-	id := b.id.Stripe(uint16(len(b.tried)))
+	id := b.id.Stripe(uint16(seq))
 	b.tried = append(b.tried, stripe.Ref{ID: id, Volume: v})
 	return id, nil
 }
@@ -77,12 +80,16 @@ func (a *Archive) place(
 ) ([]stripe.Extent, error) {
 	var refused []*volume.Volume
 	var cause error
+	writable := a.Writable
+	if b.verdict {
+		writable = a.forVerdicts
+	}
 	for attempt := range maxAttempts {
 		release, err := a.takeCoded(ctx, kind, len(data))
 		if err != nil {
 			return nil, err
 		}
-		v, err := a.choose(ctx, kind, refused)
+		v, err := a.chooseFrom(ctx, kind, refused, writable)
 		if err != nil {
 			release()
 			return nil, errors.Join(err, cause)
@@ -128,8 +135,14 @@ func (a *Archive) takeCoded(ctx context.Context, kind placement.Kind, size int) 
 // choose takes the writable volumes in rotation. It passes over those that refused this stripe or have a
 // node that has just failed a write, but comes back to them if nothing else turns up.
 func (a *Archive) choose(ctx context.Context, kind placement.Kind, refused []*volume.Volume) (*volume.Volume, error) {
+	return a.chooseFrom(ctx, kind, refused, a.Writable)
+}
+
+func (a *Archive) chooseFrom(
+	ctx context.Context, kind placement.Kind, refused []*volume.Volume, writable func(placement.Kind) ([]*volume.Volume, error),
+) (*volume.Volume, error) {
 	for start := time.Now(); ; {
-		volumes, err := a.Writable(kind)
+		volumes, err := writable(kind)
 		a.mu.Lock()
 		a.rotation++
 		rotation := a.Sites.Health().For(kind).Start(a.rotation, time.Now())

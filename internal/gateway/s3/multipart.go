@@ -228,6 +228,9 @@ func (s *server) completeUpload(r *request) error {
 		switch {
 		case lookupErr == nil && done.Upload != "" && done.Upload == r.query("uploadId") && done.MD5 == joinTags(manifest.Part):
 			o, err = done, r.checkWhole(done.Checksum, len(done.Parts), done.Size)
+			if err == nil {
+				err = s.Catalog.Reaffirm(s.ctx, r.bucket, done)
+			}
 		case lookupErr != nil && !errors.Is(lookupErr, catalog.ErrNoSuchKey):
 			err = lookupErr
 		}
@@ -265,10 +268,11 @@ func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error
 	if err != nil {
 		return nil, err
 	}
-	if s.Catalog.Room(r.bucket, r.key) != nil { // a refused commit leaves an entry in the log, as often as it is tried
-		if _, err := s.Catalog.Admit(r.ctx, r.bucket, r.key, condition); err != nil && !errors.Is(err, catalog.ErrFull) {
-			return nil, err
-		}
+	admission, err := s.Catalog.Admit(r.ctx, r.bucket, r.key, condition)
+	if err != nil && !errors.Is(err, catalog.ErrFull) { // a completion goes on in a crowded group
+		// What is in its way may be its own object, which a repeated request is to be told of.
+		_, _, ended := s.Catalog.Parts(r.ctx, u, 0, 0)
+		return nil, cmp.Or(ended, err)
 	}
 	o := &catalog.Object{Key: u.Key, MD5: joinTags(named), Headers: u.Headers}
 	if o.Checksum, err = joinChecksums(u.Checksum, chosen); err != nil {
@@ -281,8 +285,8 @@ func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error
 	if err := cmp.Or(r.checkWhole(o.Checksum, len(chosen), size), s.Catalog.FitsCompleted(r.ctx, u.Bucket, u.Quota, size)); err != nil {
 		return nil, err
 	}
-	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Meta: u.Headers.Encode(), Life: u.Life}
-	return o, s.storeTrace(r.ctx, label, o, chosen, func() error { return s.Catalog.Complete(s.ctx, u, chosen, o, condition) })
+	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Meta: u.Headers.Encode(), Life: u.Life, Saw: admission.Saw}
+	return o, s.storeTrace(r.ctx, label, o, chosen, func() error { return admission.Complete(s.ctx, u, chosen, o) })
 }
 
 // checkWhole compares a multipart object with what the request that completes it says about all of it.

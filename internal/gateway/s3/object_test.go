@@ -373,7 +373,7 @@ func TestARefusalThatCannotBeRecordedIsNotReported(t *testing.T) {
 	stop()
 	s := &server{Options: Options{Catalog: start(t).catalog}, ctx: stopped}
 	extents := []stripe.Extent{{Stripe: stripe.NewBlob(0, time.Now()).Stripe(0), Volume: 1}}
-	if told := translate(s.giveUp(extents, catalog.ErrPrecondition)).BaseError(); told.HTTPStatusCode != 503 {
+	if told := translate(s.giveUp(stripe.Label{}, extents, catalog.ErrPrecondition)).BaseError(); told.HTTPStatusCode != 503 {
 		t.Errorf("the client hears %+v", told)
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 	"golang.org/x/net/http/httpguts"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -53,18 +54,23 @@ func (s *server) store(ctx context.Context, label stripe.Label, body *checked, s
 	default:
 		err = publish(stored{size, sum, checksum, extents})
 	}
-	if err == nil || len(extents) == 0 {
+	if err == nil || len(extents) == 0 || errors.Is(err, catalog.ErrUnwitnessed) {
 		return err
 	}
-	return s.giveUp(extents, err)
+	return s.giveUp(label, extents, err)
 }
 
 // giveUp releases a whole write that has failed, and gives the error for its client. A restore may take such a write
-// for an object unless it has been released, so only then may the client hear that it will never take effect.
-func (s *server) giveUp(extents []stripe.Extent, cause error) error {
+// for an object unless it has been released and has a verdict, so only then may the client hear that it will never take effect.
+func (s *server) giveUp(label stripe.Label, extents []stripe.Extent, cause error) error {
 	if translate(cause).BaseError().HTTPStatusCode >= http.StatusInternalServerError {
 		go s.Catalog.Release(s.ctx, stripe.RefsOf(extents)) // the healers' audit finds what this misses
-	} else if err := s.Catalog.Release(s.ctx, stripe.RefsOf(extents)); err != nil {
+		return cause
+	}
+	var both errgroup.Group
+	both.Go(func() error { return s.Catalog.Refuse(s.ctx, label, extents[0]) })
+	both.Go(func() error { return s.Catalog.Release(s.ctx, stripe.RefsOf(extents)) })
+	if err := both.Wait(); err != nil {
 		return fmt.Errorf("%w: the write was refused (%v), but that could not be recorded: %v", catalog.ErrUnknown, cause, err)
 	}
 	return cause
@@ -78,7 +84,7 @@ func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission
 		return nil, err
 	}
 	o := &catalog.Object{Key: r.key, Headers: h}
-	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode(), Life: a.Life}
+	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode(), Life: a.Life, Saw: a.Saw}
 	return o, s.store(r.ctx, label, body, size, func(b stored) error {
 		o.Size, o.MD5, o.Checksum, o.Extents = b.size, b.md5, b.checksum, b.extents
 		commit := func() error { return a.Commit(s.ctx, o) }

@@ -76,7 +76,7 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, writeOnce bool)
 	if err := c.createBucket(ctx, Bucket{Name: name, Created: c.now(), WriteOnce: writeOnce}); err != nil {
 		return err
 	}
-	return c.leaveReceipt(ctx, c.home())
+	return c.leaveReceipt(ctx, c.home(), nil)
 }
 
 func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
@@ -111,22 +111,44 @@ func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
 
 // DeleteBucket removes a bucket that holds no object, and is not write-once. Its uploads end with it.
 func (c *Catalog) DeleteBucket(ctx context.Context, name string) error {
+	verdict := c.home().ifWanted(nil, Verdict{Kind: BucketDeleted, Bucket: name})
+	if verdict != nil {
+		if err := c.home().awaitRoom(ctx); err != nil {
+			return err
+		}
+	}
+	life, err := c.deleteBucket(ctx, name)
+	if err != nil {
+		return err
+	} else if verdict != nil {
+		verdict.Modified = life
+	}
+	return c.eachGroup(func(g *group) error {
+		if g == c.home() {
+			return c.leaveReceipt(ctx, g, verdict)
+		}
+		return c.leaveReceipt(ctx, g, nil) // if it lost its copy's closing, it would take writes again
+	})
+}
+
+// deleteBucket says when the bucket was created.
+func (c *Catalog) deleteBucket(ctx context.Context, name string) (life int64, _ error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	defer c.accessKeys.Remove(PublicKey(name))
 	defer c.settings.Remove(name)
 	for {
-		if err := c.tryDeleteBucket(ctx, name); !errors.Is(err, errReread) {
-			return err
+		b, err := c.readBucket(ctx, name)
+		if err == nil {
+			err = c.tryDeleteBucket(ctx, name, b)
+		}
+		if !errors.Is(err, errReread) {
+			return b.Created, err
 		}
 	}
 }
 
-func (c *Catalog) tryDeleteBucket(ctx context.Context, name string) error {
-	b, err := c.readBucket(ctx, name)
-	if err != nil {
-		return err
-	}
+func (c *Catalog) tryDeleteBucket(ctx context.Context, name string, b bucketRecord) (err error) {
 	// Look first, so that a mistaken request does not disturb a busy bucket.
 	if err := c.checkEmpty(ctx, name); err != nil {
 		return err
@@ -149,8 +171,7 @@ func (c *Catalog) tryDeleteBucket(ctx context.Context, name string) error {
 		return err
 	}
 	_ = c.spread(ctx, name, b) // only lets Prune end the uploads sooner
-	// A group that lost its copy's closing would take writes again.
-	return c.eachGroup(func(g *group) error { return c.leaveReceipt(ctx, g) })
+	return nil
 }
 
 // harmless is for a step whose unknown outcome no client could observe.

@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -30,6 +32,9 @@ type change struct {
 	// so the transaction must check whatever it relies on.
 	decide func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error)
 
+	verdict *Verdict // if set, it is put on the nodes once the change has applied
+
+	applied stripe.Position // is known only if there is a verdict
 	blob    stripe.Blob
 	receipt string
 	era     *lineage.Era // before anything was sent
@@ -45,9 +50,23 @@ const (
 	seenOwn
 )
 
-// apply guesses the state by a local read, and sends a transaction that checks the guess. If the
-// guess was wrong, that same call brings back the truth for the next try.
+// apply returns once the change is made, and its verdict is stored.
 func (c *Catalog) apply(ctx context.Context, ch change) error {
+	if ch.verdict != nil && len(ch.extents) == 0 {
+		if err := ch.group.awaitRoom(ctx); err != nil {
+			return err
+		}
+	}
+	began := time.Now()
+	if err := c.transact(ctx, &ch); err != nil || ch.verdict == nil {
+		return err
+	}
+	return ch.announce(ctx, began)
+}
+
+// transact guesses the state by a local read, and sends a transaction that checks the guess. If the
+// guess was wrong, that same call brings back the truth for the next try.
+func (c *Catalog) transact(ctx context.Context, ch *change) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	if err := ch.identify(ctx, c); err != nil {
@@ -68,7 +87,7 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 			return ch.recognise(ctx, receipt)
 		}
 		var t txn
-		t, err = c.prepare(ctx, &ch, seen)
+		t, err = c.prepare(ctx, ch, seen)
 		if errors.Is(err, errReread) || (isRefusal(err) && seen.how == local) {
 			seen, err = g.read(ctx, linearizable, spans...)
 			continue
@@ -80,7 +99,8 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 		r, lost, sendErr := g.send(ctx, t)
 		inDoubt, err = inDoubt || lost, sendErr
 		if err == nil && r.Succeeded {
-			g.memory.remember(ch.era, &ch, r.Header.Revision)
+			g.memory.remember(ch.era, ch, r.Header.Revision)
+			ch.applied = stripe.Position{Era: g.eraIn(snapshotOf(r, linearizable).first(len(r.Responses) - 1)), Revision: r.Header.Revision}
 			ch.releaseSurprise(ctx, r, seen)
 			return nil
 		} else if err == nil {
@@ -103,7 +123,7 @@ func (ch *change) recognise(ctx context.Context, receipt *keyValue) error {
 	err := ch.lookBack(ctx, receipt)
 	if errors.Is(err, ErrUnavailable) {
 		ch.postpone()
-		if len(ch.extents) > 0 {
+		if len(ch.extents) > 0 || ch.verdict != nil {
 			return unknown(err)
 		}
 	} else if err != nil {
@@ -114,14 +134,16 @@ func (ch *change) recognise(ctx context.Context, receipt *keyValue) error {
 }
 
 func (ch *change) lookBack(ctx context.Context, receipt *keyValue) error {
-	if ch.record == "" {
+	if ch.record == "" && ch.verdict == nil {
 		return nil
 	}
-	at := receipt.CreateRevision
-	seen, err := ch.group.read(ctx, linearizable, span{from: ch.record, at: at}, span{from: ch.record, at: at - 1})
+	at, record := receipt.CreateRevision, cmp.Or(ch.record, ch.receipt)
+	seen, err := ch.group.read(ctx, linearizable,
+		span{from: record, at: at}, span{from: record, at: at - 1}, span{from: ch.group.fence.EraKey(), at: at})
 	if err != nil {
 		return err
 	}
+	ch.applied = stripe.Position{Era: ch.group.eraIn(seen.first(2)), Revision: at}
 	if len(ch.extents) > 0 && !slices.Contains(ch.sent, string(seen.first(0).GetValue())) {
 		return errRecordedByAnother
 	}
@@ -147,10 +169,10 @@ func (ch *change) logReplaced(ctx context.Context, replaced *keyValue) {
 	}
 }
 
-// postpone leaves it to Watch to find what the change replaced, if it applied.
+// postpone leaves it to Watch to find what the change replaced and to store its verdict, if it applied.
 func (ch *change) postpone() {
-	if ch.release != nil {
-		ch.group.memory.unsettled.add(mostUnsettled, ch)
+	if ch.release != nil || ch.verdict != nil {
+		ch.group.memory.unsettled.add(mostUnsettled, new(*ch))
 	}
 }
 
@@ -165,7 +187,10 @@ func (g *group) followUp(ctx context.Context) {
 			return
 		}
 		if receipt := seen.first(0); seen.first(1) == nil && string(receipt.GetValue()) == encode(ch.owner) {
-			_ = ch.lookBack(ctx, receipt) // it fails for good once etcd has dropped that revision
+			// This fails for good once etcd has dropped that revision.
+			if ch.lookBack(ctx, receipt) == nil && ch.verdict != nil {
+				g.memory.clerk.owed.add(mostOwed, ch.decision())
+			}
 		}
 	}
 }
@@ -255,6 +280,9 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 		unchanged(blobKey(markSpace, ch.blob), seen.first(seenTombstone)),
 		unchanged(copySpace+ch.bucket, seen.first(seenBucket)))
 	t.then = slices.Concat(t.then, ch.putReceipt(encode(ch.owner)), floors.then)
+	if ch.verdict != nil {
+		t.then = append(t.then, clientv3.OpGet(ch.group.fence.EraKey()))
+	}
 	return t, err
 }
 

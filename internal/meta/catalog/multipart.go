@@ -154,6 +154,12 @@ func (c *Catalog) Parts(ctx context.Context, u *Upload, after, limit int) (parts
 // The caller sets o.MD5, Headers, Checksum and Trace; the rest is filled in. ErrPartChanged if a part
 // was replaced meanwhile. A repeated request gets ErrNoSuchUpload: compare Lookup's Object.Upload.
 func (c *Catalog) Complete(ctx context.Context, u *Upload, chosen []Part, o *Object, cond Condition) error {
+	return (&Admission{Condition: cond, c: c}).Complete(ctx, u, chosen, o)
+}
+
+// Complete is the catalog's, for the key that was admitted.
+func (a *Admission) Complete(ctx context.Context, u *Upload, chosen []Part, o *Object) error {
+	c, cond := a.c, a.Condition
 	if err := o.assemble(u, chosen); err != nil {
 		return err
 	}
@@ -178,6 +184,7 @@ func (c *Catalog) Complete(ctx context.Context, u *Upload, chosen []Part, o *Obj
 	})
 	ch.reads = append(ch.reads, one(u.key()))
 	ch.owner, ch.extents = reference{Bucket: u.Bucket, Key: u.Key}, o.Trace
+	ch.verdict = g.ifWanted(a.Saw, committed(u.Bucket, o))
 	return c.apply(ctx, ch)
 }
 
@@ -224,6 +231,7 @@ func (c *Catalog) Abort(ctx context.Context, u *Upload) error {
 	g := c.groupOf(u.Bucket, u.Key)
 	return c.apply(ctx, change{
 		group: g, reads: []span{one(u.key())},
+		verdict: g.ifWanted(nil, Verdict{Kind: Aborted, Bucket: u.Bucket, Key: u.Key, Upload: u.ID}),
 		decide: func(_ context.Context, _ bucketRecord, seen snapshot) (txn, error) {
 			if seen.first(0) == nil {
 				return txn{}, ErrNoSuchUpload

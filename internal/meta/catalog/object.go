@@ -41,8 +41,9 @@ func (cond Condition) check(b bucketRecord, old *Object) error {
 // Admission is a write that was not refused before its body was stored.
 type Admission struct {
 	Condition Condition
-	Quota     int64 // the bucket's, for Fits
-	Life      int64 // the bucket's, for the labels
+	Quota     int64         // the bucket's, for Fits
+	Life      int64         // the bucket's, for the labels
+	Saw       *stripe.Sight // for the labels too; nil if the write will get no verdict
 
 	c      *Catalog
 	bucket string
@@ -52,7 +53,7 @@ type Admission struct {
 // Commit is the catalog's, for the key that was admitted and extents that are new. If that key was absent, it
 // goes by what Admit saw and does not read again. A key that exists may be a hot one, and worth a fresh look.
 func (a *Admission) Commit(ctx context.Context, o *Object) error {
-	return a.c.commit(ctx, a.bucket, o, a.Condition, a.guess, a.Life)
+	return a.c.commit(ctx, o, a)
 }
 
 // Admit says whether Commit would be refused now, so that a doomed body need not be stored.
@@ -60,7 +61,8 @@ func (a *Admission) Commit(ctx context.Context, o *Object) error {
 func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition) (*Admission, error) {
 	a := &Admission{Condition: cond, c: c, bucket: bucket}
 	return a, c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
-		seen, b, err := c.readInBucket(ctx, how, bucket, key, one(objectKey(bucket, key)))
+		g := c.groupOf(bucket, key)
+		seen, b, err := c.readInBucket(ctx, how, bucket, key, one(objectKey(bucket, key)), g.eraSpan())
 		if err != nil {
 			return err
 		}
@@ -69,9 +71,17 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 		if err != nil {
 			return err
 		}
-		if copied, err := decodeBucket(seen.first(1)); old == nil && err == nil && copied.State == open {
+		if g.wantsVerdicts() {
+			a.Saw = &stripe.Sight{At: stripe.Position{Era: g.eraIn(seen.first(1)), Revision: seen.revision}}
+			if cond.check(b, old) != nil {
+				a.Saw.Modified = -1
+			} else if old != nil {
+				a.Saw.Modified = old.Modified.UnixMilli()
+			}
+		}
+		if copied, err := decodeBucket(seen.first(2)); old == nil && err == nil && copied.State == open {
 			a.guess = &snapshot{how: local, spans: make([]*etcdserverpb.ResponseOp, seenOwn+1)}
-			a.guess.spans[seenBucket] = seen.spans[1]
+			a.guess.spans[seenBucket] = seen.spans[2]
 		}
 		return cmp.Or(cond.check(b, old), c.Room(bucket, key))
 	})
@@ -104,13 +114,14 @@ func (c *Catalog) readInBucket(
 }
 
 // Commit publishes o as the current version of o.Key, in one linearizable call unless a guess was
-// wrong. After any error the caller should Release the stripes; that is safe also after ErrUnknown.
+// wrong. After any error but ErrUnwitnessed the caller should Release the stripes; that is safe also after ErrUnknown.
 // Extents can be offered only once, so a copy must write its own.
 func (c *Catalog) Commit(ctx context.Context, bucket string, o *Object, cond Condition) error {
-	return c.commit(ctx, bucket, o, cond, nil, 0)
+	return c.commit(ctx, o, &Admission{Condition: cond, bucket: bucket})
 }
 
-func (c *Catalog) commit(ctx context.Context, bucket string, o *Object, cond Condition, guess *snapshot, life int64) error {
+func (c *Catalog) commit(ctx context.Context, o *Object, a *Admission) error {
+	bucket, cond, life := a.bucket, a.Condition, a.Life
 	if err := checkSize(o.Size, o.Extents); err != nil {
 		return err
 	}
@@ -124,20 +135,22 @@ func (c *Catalog) commit(ctx context.Context, bucket string, o *Object, cond Con
 		return s.to(o, b, seen)
 	})
 	ch.owner, ch.extents = reference{Bucket: bucket, Key: o.Key}, slices.Concat(o.Extents, o.Trace)
-	ch.guess = guess
+	ch.guess, ch.verdict = a.guess, ch.group.ifWanted(a.Saw, committed(bucket, o))
 	return c.apply(ctx, ch)
 }
 
 // Delete removes a key. Without a condition, an absent key is no error.
 func (c *Catalog) Delete(ctx context.Context, bucket, key string, cond Condition) error {
 	s := replacement{c: c, bucket: bucket, key: key, cond: cond}
-	err := c.apply(ctx, s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
+	ch := s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		t, err := s.to(nil, b, seen)
 		if err == nil && seen.first(0) == nil && c.Room(bucket, key) != nil {
 			err = errNothingToDelete // its receipt would take room, and free none. As any refusal, a quorum confirms it
 		}
 		return t, err
-	}))
+	})
+	ch.verdict = ch.group.ifWanted(nil, Verdict{Kind: Deleted, Bucket: bucket, Key: key})
+	err := c.apply(ctx, ch)
 	if errors.Is(err, errNothingToDelete) {
 		return nil
 	}

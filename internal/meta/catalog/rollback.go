@@ -31,6 +31,7 @@ type memory struct {
 
 	confirmed atomic.Pointer[confirmation] // nil unless Watch runs
 
+	clerk     clerk
 	unlogged  backlog[stripe.Ref]
 	unsettled backlog[*change] // may have replaced a version that is not in the log
 }
@@ -76,12 +77,12 @@ func (c *Catalog) KeepReceipts(k Keeper) {
 }
 
 // leaveReceipt follows a change that wrote none, such as a bucket's. No rollback can undo that and keep this.
-func (c *Catalog) leaveReceipt(ctx context.Context, g *group) error {
-	if g.memory.era.Load() == nil { // nobody would remember it
+func (c *Catalog) leaveReceipt(ctx context.Context, g *group, v *Verdict) error {
+	if g.memory.era.Load() == nil && v == nil { // nobody would remember it
 		return nil
 	}
 	nothing := func(context.Context, bucketRecord, snapshot) (txn, error) { return txn{}, nil }
-	if err := c.apply(ctx, change{group: g, decide: nothing}); err != nil {
+	if err := c.apply(ctx, change{group: g, decide: nothing, verdict: v}); err != nil {
 		return unknown(err)
 	}
 	return nil
@@ -119,6 +120,7 @@ func (c *Catalog) Watch(ctx context.Context) {
 		wg.Go(func() { pace.Every(ctx, confirmEvery, func() { g.confirm(ctx) }) })
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { _ = c.release(ctx, g, g.memory.unlogged.take()) }) })
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { g.followUp(ctx) }) })
+		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { g.payOwed(ctx) }) })
 	}
 	wg.Wait()
 }

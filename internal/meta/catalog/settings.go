@@ -45,7 +45,7 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 		if err := c.spread(ctx, name, b); err != nil {
 			return unknown(err)
 		} else if writes {
-			return c.leaveReceipt(ctx, c.home())
+			return c.leaveReceipt(ctx, c.home(), nil)
 		}
 		return nil
 	}

@@ -53,14 +53,14 @@ type batch struct {
 	asked map[stripe.Blob][]uint16
 }
 
-// eachBatch calls f, a few at once, on up to size blobs in the order of ids. It returns the ids that name
+// eachBatch calls f, a few at once, on up to size blobs in the order of ids, but for verdicts. It returns the ids that name
 // a group which does not exist. Only a faulty node can have made those up, and no commit can ever name them.
 func (c *Catalog) eachBatch(
 	ctx context.Context, ids []stripe.ID, size int, f func(context.Context, *group, batch) error,
 ) (ownerless []stripe.ID, _ error) {
 	asked := make(map[stripe.Blob][]uint16)
 	byGroup := make([][]stripe.Blob, len(c.groups))
-	for _, id := range ids {
+	for _, id := range withoutVerdicts(ids) {
 		b := id.Blob()
 		if c.checkOwner(b) != nil {
 			ownerless = append(ownerless, id)

@@ -104,6 +104,9 @@ func (g *Group) Has(t lineage.Token) clientv3.Cmp {
 	return is(g.tokenKey(t.Era, t.Seq), t)
 }
 
+// EraKey is the key from which Parse takes the era.
+func (g *Group) EraKey() string { return g.eraKey() }
+
 // Parse makes a history of some of its keys.
 func (g *Group) Parse(kvs []*mvccpb.KeyValue) (*lineage.History, error) {
 	h := &lineage.History{Vouched: map[topology.SiteID]uint64{}, Objections: map[topology.SiteID]string{}}

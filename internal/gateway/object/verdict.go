@@ -1,0 +1,47 @@
+package object
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// verdictKind is Copies, unless the cluster keeps none.
+func (a *Archive) verdictKind() placement.Kind {
+	kinds := placement.Kinds(a.Cluster())
+	return kinds[len(kinds)-1]
+}
+
+// AwaitRoom is nil once there is a volume for a verdict.
+func (a *Archive) AwaitRoom(ctx context.Context) error {
+	_, err := a.chooseFrom(ctx, a.verdictKind(), nil, a.forVerdicts)
+	return err
+}
+
+// WriteVerdicts stores a few bytes that nothing refers to, under an id that says so.
+func (a *Archive) WriteVerdicts(ctx context.Context, group stripe.Group, label stripe.Label, encoded []byte) error {
+	run := make([]byte, label.Room()+stripe.Framed(len(encoded)))
+	label, err := (&source{body: bytes.NewReader(encoded)}).whole(run, label, len(encoded))
+	if err != nil {
+		return err
+	}
+	id, err := a.Ledger.NewBlob(ctx, group)
+	if err != nil {
+		return err
+	}
+	// An attempt that fails is not released. What it says is true, and the audit frees it with the others.
+	_, err = a.place(ctx, &blob{id: id, verdict: true}, a.verdictKind(), run, []stripe.Label{label})
+	return err
+}
+
+// forVerdicts is Writable, but takes no notice of full disks if it must. Nodes keep room for verdicts, so that deletes go on.
+func (a *Archive) forVerdicts(kind placement.Kind) ([]*volume.Volume, error) {
+	volumes, err := a.Writable(kind)
+	if snapshot := a.Map.Snapshot(); err != nil && snapshot.Refusal() == nil {
+		return a.Sites.Health().DespiteFull().For(kind).Writable(snapshot.Volumes)
+	}
+	return volumes, err
+}
