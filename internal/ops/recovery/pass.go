@@ -287,7 +287,7 @@ func (p *pass) collect(ctx context.Context) error {
 		p.doubt("some writes make no sense (%v)", err)
 	}
 	for _, e := range p.offered {
-		p.found.update(&e)
+		p.relocate(about(p.news, nameOf(e)), &e)
 		about(p.news, nameOf(e)).offer(e, p.recordOutlived(e, false))
 	}
 	for _, e := range p.were {
@@ -326,6 +326,7 @@ func (p *pass) scan(ctx context.Context) (writes []*write, _ error) {
 	distrusted := func(stripe.Blob) bool { return p.named && len(p.everWriteOnce) > 0 || len(p.torn) > 0 }
 	blobs := slices.Collect(maps.Values(p.stock.unknown(p.isRecent, distrusted)))
 	err := p.readAll(ctx, "reading what the records lack", blobs, func(w *write) {
+		w.lacks = p.stock.lacks(w.extents)
 		distrust := p.mayBeForged(w.label.Bucket) || p.torn[w.label.Upload]
 		for _, x := range w.extents {
 			l := p.stock.find(x.Stripe, x.Volume)
