@@ -175,6 +175,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	defer wg.Wait()
 	wg.Go(func() { g.logbook.Run(rest) })
 	wg.Go(func() { g.receipts.Run(rest) })
+	wg.Go(func() { g.awaitUpgrade(rest) })
 	wg.Go(func() { g.Map.Follow(rest) })
 	wg.Go(func() { g.S3.Catalog.Watch(rest) })
 	wg.Go(func() { g.watcher.Run(rest) })

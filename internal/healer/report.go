@@ -43,8 +43,12 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 	h.reportRepair(&r.Repair, q.Detail)
 	h.reportOperator(r)
 	h.reportStandstill(r)
+	data := h.clientsData()
 	for _, v := range h.snapshot.Volumes {
-		usage := h.core.Fullest(v)
+		usage, all := data[v.ID], h.core.Fullest(v)
+		usage.Stripes, usage.Bytes = min(usage.Stripes, all.Stripes), min(usage.Bytes, all.Bytes)
+		r.Site.Verdicts.Stripes += all.Stripes - usage.Stripes
+		r.Site.Verdicts.Bytes += (all.Bytes - usage.Bytes) * int64(v.Width())
 		entry := protocol.VolumeReport{Volume: v.ID, Stripes: usage.Stripes, Bytes: usage.Bytes, Lost: v.Lost()}
 		for p := range h.missing(v, asked).All() {
 			entry.Missing = append(entry.Missing, byte(p))
@@ -54,6 +58,24 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 		}
 	}
 	return r, nil
+}
+
+// clientsData gives the fullest slot of each volume, leaving out verdicts.
+func (h *leader) clientsData() map[volume.ID]protocol.SlotUsage {
+	fullest := make(map[volume.ID]protocol.SlotUsage)
+	for _, n := range h.cluster.Sites[h.site].Nodes {
+		w := h.polled[n.Name]
+		if w == nil {
+			continue
+		}
+		for _, s := range w.node.Data() {
+			v, p := h.snapshot.Volumes[s.Slot.Volume], int(s.Slot.Position)
+			if v != nil && p < len(v.Nodes) && v.Nodes[p] == n.ID && s.Bytes > fullest[v.ID].Bytes {
+				fullest[v.ID] = s
+			}
+		}
+	}
+	return fullest
 }
 
 // rollCall returns when each process has answered a new poll, or is known to fail them.

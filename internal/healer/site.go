@@ -21,6 +21,9 @@ func (h *leader) Boot(id topology.NodeID) protocol.Boot { return h.lastPoll(id).
 // Slots is part of reclaim.Site.
 func (h *leader) Slots(id topology.NodeID) []protocol.SlotUsage { return h.lastPoll(id).Slots }
 
+// Verdicts is part of reclaim.Site.
+func (h *leader) Verdicts(id topology.NodeID) []protocol.SlotUsage { return h.lastPoll(id).Verdicts }
+
 func (h *leader) lastPoll(id topology.NodeID) protocol.NodeState {
 	h.lock()
 	defer h.mu.Unlock()

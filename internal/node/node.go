@@ -270,7 +270,12 @@ func (n *node) poll(ctx context.Context, q *protocol.NodePoll) (*protocol.NodeSt
 	n.describeDisk(state)
 	state.Swept = n.swept.Load()
 	state.Meter = protocol.ReadMeter(n.boot, &n.totals, q.Receipt)
-	state.Slots = n.slots()
+	for _, s := range n.inventory().Slots() {
+		state.Slots = append(state.Slots, usageOf(s))
+		if s.Verdicts > 0 {
+			state.Verdicts = append(state.Verdicts, protocol.SlotUsage{Slot: s.Slot, Stripes: s.Verdicts, Bytes: s.VerdictBytes})
+		}
+	}
 	state.Scrub = n.scrubProgress(state.Slots)
 	n.damaged(n.store.Damaged()...)
 	n.mu.Lock()
@@ -282,9 +287,13 @@ func (n *node) poll(ctx context.Context, q *protocol.NodePoll) (*protocol.NodeSt
 
 func (n *node) slots() (slots []protocol.SlotUsage) {
 	for _, s := range n.inventory().Slots() {
-		slots = append(slots, protocol.SlotUsage{Slot: s.Slot, Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest})
+		slots = append(slots, usageOf(s))
 	}
 	return slots
+}
+
+func usageOf(s store.SlotUsage) protocol.SlotUsage {
+	return protocol.SlotUsage{Slot: s.Slot, Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest}
 }
 
 func (n *node) census(context.Context, *wire.Empty) (*protocol.Holdings, error) {

@@ -82,7 +82,7 @@ func (c *Cluster) Held(site string) (held map[string]int64) {
 				if err != nil {
 					return err
 				}
-				for _, s := range state.Slots {
+				for _, s := range state.Data() {
 					if v := m.Volumes[s.Slot.Volume]; v == nil || v.Nodes[s.Slot.Position] != p.ID {
 						return fmt.Errorf("%s has %+v", name, s)
 					}

@@ -39,6 +39,17 @@ func (h *Health) wanted() int {
 	return want
 }
 
+// LacksRoomForVerdicts says that full disks keep any volume from being opened, and that none is left even for verdicts.
+// Nothing could then be deleted. The health that it gives can open one.
+func (h *Health) LacksRoomForVerdicts(volumes map[volume.ID]*volume.Volume) (*Health, bool) {
+	if h.Refusal() == nil {
+		return nil, false
+	}
+	roomy := h.DespiteFull().For(VerdictKind(h.cluster))
+	_, err := roomy.Writable(volumes)
+	return roomy, err != nil && roomy.Refusal() == nil
+}
+
 // Shortfall is how many volumes to reopen or open. They are topped up in batches. While nodes are in trouble
 // a few will do, since the volumes that those nodes are in come back.
 func (h *Health) Shortfall(volumes map[volume.ID]*volume.Volume) int {

@@ -142,6 +142,14 @@ func (h *Health) DespiteFull() *Health {
 	return &other
 }
 
+// VerdictKind is the kind of volume that takes verdicts: Copies, unless the cluster keeps none.
+func VerdictKind(c *topology.Cluster) Kind {
+	if c.CopiesUpTo == 0 {
+		return Coded
+	}
+	return Copies
+}
+
 // For gives the same health, with its answers about one kind of volume. That of NewHealth is Coded.
 func (h *Health) For(k Kind) *Health {
 	other := *h

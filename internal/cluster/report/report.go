@@ -132,6 +132,13 @@ type Site struct {
 	ClockSkew    int64        `json:"clock_skew_ms"`
 	Unreferenced Unreferenced `json:"unreferenced"`
 	Audit        Audit        `json:"audit"`
+	Verdicts     Verdicts     `json:"verdicts"`
+}
+
+// Verdicts are the stripes in which a site keeps the catalog's recent decisions for a restore. They count as no client's data.
+type Verdicts struct {
+	Stripes int64 `json:"stripes"`
+	Bytes   int64 `json:"bytes"`
 }
 
 // Requests counts the S3 requests that gateways have answered since they started. Each is of one kind.

@@ -9,15 +9,9 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
-// verdictKind is Copies, unless the cluster keeps none.
-func (a *Archive) verdictKind() placement.Kind {
-	kinds := placement.Kinds(a.Cluster())
-	return kinds[len(kinds)-1]
-}
-
 // AwaitRoom is nil once there is a volume for a verdict.
 func (a *Archive) AwaitRoom(ctx context.Context) error {
-	_, err := a.chooseFrom(ctx, a.verdictKind(), nil, a.forVerdicts)
+	_, err := a.chooseFrom(ctx, placement.VerdictKind(a.Cluster()), nil, a.forVerdicts)
 	return err
 }
 
@@ -33,7 +27,7 @@ func (a *Archive) WriteVerdicts(ctx context.Context, group stripe.Group, label s
 		return err
 	}
 	// An attempt that fails is not released. What it says is true, and the audit frees it with the others.
-	_, err = a.place(ctx, &blob{id: id, verdict: true}, a.verdictKind(), run, []stripe.Label{label})
+	_, err = a.place(ctx, &blob{id: id, verdict: true}, placement.VerdictKind(a.Cluster()), run, []stripe.Label{label})
 	return err
 }
 

@@ -35,6 +35,8 @@ type auditor struct {
 	*Reclaimer
 	sweep *sweep    // nil between passes, and after an error
 	due   time.Time // the next run
+
+	leftovers map[stripe.ID]bool // of this pass: on too few nodes for a restore to believe. The Reclaimer's lock guards it
 }
 
 func (a *auditor) audit(ctx context.Context) error {
@@ -46,6 +48,9 @@ func (a *auditor) audit(ctx context.Context) error {
 		between := p.Through == stripe.ID{}
 		if between && p.Served-p.PassBegan < every || time.Now().Before(a.due) || stripes == 0 || !a.mostAnswer() {
 			return nil
+		}
+		if between {
+			a.beginHorizon()
 		}
 		if a.sweep == nil {
 			a.sweep = newSweep(slices.Collect(maps.Keys(a.Map.Snapshot().Volumes)), p.Through)
@@ -63,6 +68,7 @@ func (a *auditor) audit(ctx context.Context) error {
 		a.progress.Through, a.progress.Audited = through, p.Audited+int64(n)
 		if through == listing.End {
 			a.progress.Through, a.progress.Audited, a.progress.Passes, a.sweep = stripe.ID{}, 0, p.Passes+1, nil
+			a.endHorizon()
 		}
 		a.mu.Unlock()
 		if a.sweep == nil {
@@ -106,11 +112,13 @@ func (a *auditor) run(ctx context.Context, sampled func(stripe.Blob) bool) (n in
 		more, through = a.sweep.take()
 		refs = append(refs, more...)
 	}
+	a.freeVerdicts(ctx, refs)
 	unclaimed, err := a.Catalog.Unclaimed(ctx, idsOf(refs))
 	slices.SortFunc(unclaimed, stripe.ID.Compare)
 	for _, ref := range refs {
 		if _, found := slices.BinarySearchFunc(unclaimed, ref.ID, stripe.ID.Compare); found {
 			a.suspect(ref)
+			a.holdFor(ref.ID)
 		}
 	}
 	return len(refs), through, err
@@ -128,14 +136,23 @@ func (a *auditor) page(
 	q.Holders, q.Needed = a.answering(v, v.Nodes), v.Positions(a.Self.Site)
 	now, young := a.Clock.Now(), a.Cluster().Timing.AbandonAfter
 	page := a.list.Take(ctx, q)
+	if 2*page.Reached.Len() <= q.Needed.Len() && !q.Needed.Empty() {
+		a.holdAll(q.After)
+	}
 	lacking := make(map[stripe.ID]code.Set)
 	for _, s := range page.Stripes {
 		if now.Sub(s.ID.Blob().Time()).Abs() <= young {
 			continue
 		}
 		ids = append(ids, s.ID)
+		if s.ID.Verdict() {
+			continue
+		}
 		if lacks := page.Reached.Minus(s.Has); !lacks.Empty() || sampled(s.ID.Blob()) {
 			lacking[s.ID] = lacks
+		}
+		if 2*s.Has.Len() < page.Reached.Len() {
+			a.noteLeftover(s.ID)
 		}
 	}
 	fates, err := a.Catalog.Fates(ctx, slices.Collect(maps.Keys(lacking)), a.abandoned())
@@ -153,6 +170,7 @@ func (a *auditor) conclude(v *volume.Volume, lacking map[stripe.ID]code.Set, fat
 			unverified = unverified.Union(lacks)
 		} else {
 			a.suspect(stripe.Ref{ID: id, Volume: v.ID})
+			a.holdFor(id)
 		}
 	}
 	for p := range unverified.All() {

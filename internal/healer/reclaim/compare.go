@@ -97,8 +97,8 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting, writeOnce stripe.Bu
 		}
 		var all, only []stripe.ID
 		for _, entry := range page.Stripes {
-			all = append(all, entry.ID) // even if the page says that the stray lacks it: it may have another length there
-			if !entry.Has.Has(holder) {
+			all = append(all, entry.ID)                        // even if the page says that the stray lacks it: it may have another length there
+			if !entry.Has.Has(holder) && !entry.ID.Verdict() { // which the holder may have freed
 				only = append(only, entry.ID)
 			}
 		}

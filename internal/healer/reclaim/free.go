@@ -41,7 +41,8 @@ func (f *follower) follow(ctx context.Context) error {
 	}
 	for {
 		through := time.Now().Add(-wait)
-		refs, next, err := f.Catalog.Released(ctx, f.ahead, f.Clock.Now().Add(-wait), releasedPage)
+		before := f.Clock.Now().Add(-wait)
+		refs, next, err := f.Catalog.Released(ctx, f.ahead, before, releasedPage)
 		if err != nil {
 			return err
 		}
@@ -60,6 +61,9 @@ func (f *follower) follow(ctx context.Context) error {
 		}
 		if done {
 			f.followed = through
+		}
+		if done && f.missed.IsZero() {
+			f.progress.Freed = before.UnixMilli()
 		}
 		f.mu.Unlock()
 		if done {

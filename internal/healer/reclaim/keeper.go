@@ -188,7 +188,7 @@ func (k *keeper) weigh() {
 	p := k.saved()
 	t, lost := k.tally(p.Accepted), k.whole(p.Accepted, protocol.MostQuarantinedReported)
 	k.mu.Lock()
-	stopped := t.unusual(k.stripes, p.Stopped)
+	stopped := t.unusual(k.stripes-k.verdicts, p.Stopped)
 	k.quarantined, k.lost, k.progress.Stopped, k.progress.Warns = t, lost, stopped, t.alarming > 0
 	k.mu.Unlock()
 	if stopped && !p.Stopped {

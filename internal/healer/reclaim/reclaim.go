@@ -11,6 +11,10 @@
 //
 // Either way the metadata is asked once more just before, and must not be behind the nodes.
 //
+// # Verdicts
+//
+// Nothing refers to a stripe of verdicts, and it is never quarantined. The audit frees it once no restore could need it. See horizon.
+//
 // # Write-once
 //
 // All records can be forged by whoever has a certificate for etcd. So the last step before erasing a stripe
@@ -65,6 +69,8 @@ type Site interface {
 	Boot(topology.NodeID) protocol.Boot
 	// Slots is what a node held at that poll.
 	Slots(topology.NodeID) []protocol.SlotUsage
+	// Verdicts is the part of that which is verdicts.
+	Verdicts(topology.NodeID) []protocol.SlotUsage
 	// Whole says that each of the site's slots of a volume is on a node that answers, and none is unverified.
 	Whole(*volume.Volume) bool
 	// Unverify has a slot compared with its peers and filled in, unless that is due already.
@@ -107,6 +113,7 @@ type Reclaimer struct {
 	followed    time.Time // all that was released before then has been freed
 	suspects    []suspect // the oldest first
 	stripes     int64     // about how many the site has
+	verdicts    int64     // of those
 	quarantined tally
 	lost        []protocol.QuarantinedStripe // some of the whole ones
 	drops       map[topology.NodeID][]protocol.Stray

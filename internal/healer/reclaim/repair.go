@@ -2,6 +2,7 @@ package reclaim
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
@@ -20,12 +21,15 @@ import (
 // Torn writes are common, and the nodes bear the catalog out on them. So they are skipped without waiting for the
 // metadata's history to be confirmed, which one site or one group that is down could keep every repair from.
 func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listing.Stripe, sound code.Set) ([]stripe.ID, error) {
-	var doomed, others []stripe.ID
+	var doomed, others, verdicts []stripe.ID
 	c := v.Code()
 	for _, s := range lacking {
-		if torn := !sound.Minus(s.Has).Empty(); torn || !s.Possible(c) {
+		switch torn := !sound.Minus(s.Has).Empty() || !s.Possible(c); {
+		case torn && s.ID.Verdict():
+			verdicts = append(verdicts, s.ID)
+		case torn:
 			doomed = append(doomed, s.ID)
-		} else {
+		default:
 			others = append(others, s.ID)
 		}
 	}
@@ -44,7 +48,7 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 	}
 	dead, err := settle(ctx, doomed, time.Time{})
 	r.suspectAll(v.ID, dead)
-	return dead, err
+	return withVerdicts(dead, verdicts), err
 }
 
 // Settle buries those of a volume's stripes that are not committed, so that a repair which failed to rebuild them
@@ -52,7 +56,18 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 func (r *Reclaimer) Settle(ctx context.Context, v volume.ID, ids []stripe.ID) ([]stripe.ID, error) {
 	dead, err := r.settle(ctx, ids, time.Time{})
 	r.suspectAll(v, dead)
-	return dead, err
+	return withVerdicts(dead, ids), err
+}
+
+// withVerdicts adds those of others that are verdicts. One that is not whole was an attempt that failed, or is being freed.
+func withVerdicts(dead, others []stripe.ID) []stripe.ID {
+	for _, id := range others {
+		if id.Verdict() {
+			dead = append(dead, id)
+		}
+	}
+	slices.SortFunc(dead, stripe.ID.Compare)
+	return dead
 }
 
 func (r *Reclaimer) suspectAll(v volume.ID, ids []stripe.ID) {

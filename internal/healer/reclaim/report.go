@@ -45,6 +45,14 @@ func (r *Reclaimer) Report(to *protocol.SiteReport) {
 			Action: "Replace the certificates, with `regrow init` as docs/security.md says. Replace no disk of those volumes.",
 		})
 	}
+	if t, served := r.Cluster().Timing, r.saved(); pilingUp(to.Site.Verdicts.Stripes, served, t) {
+		to.Problems = append(to.Problems, report.Problem{
+			Kind: "verdicts-pile-up", Severity: report.Warning, Subject: site,
+			Text: fmt.Sprintf("Site %s keeps %s stripes of verdicts, %s in all, and some have been held back for over %v.",
+				site, units.Count(to.Site.Verdicts.Stripes), units.Bytes(to.Site.Verdicts.Bytes), longestHold(t)),
+			Action: "They wait for older garbage to be erased, and for the audit. Deal with the site's other problems, above all unreferenced-data.",
+		})
+	}
 	if p.Stopped {
 		to.Problems = append(to.Problems, report.Problem{
 			Kind: "unreferenced-data", Severity: report.Warning, Subject: site,

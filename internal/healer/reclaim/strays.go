@@ -34,10 +34,15 @@ type sighting struct {
 func (k *keeper) findStrays() (all []sighting) {
 	c, volumes := k.Cluster(), k.Map.Snapshot().Volumes
 	var unexplained []stray
-	var stripes float64
+	var stripes, verdicts float64
 	heard := make(map[topology.NodeID]bool)
 	for _, n := range c.Sites[k.Self.Site].Nodes {
 		heard[n.ID] = k.Site.Answers(n.ID)
+		for _, s := range k.Site.Verdicts(n.ID) {
+			if v := volumes[s.Slot.Volume]; v != nil {
+				verdicts += float64(s.Stripes) / float64(v.Width())
+			}
+		}
 		for _, s := range k.Site.Slots(n.ID) {
 			v, p := volumes[s.Slot.Volume], code.Position(s.Slot.Position)
 			switch {
@@ -61,6 +66,7 @@ func (k *keeper) findStrays() (all []sighting) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.stripes = int64(math.Ceil(stripes))
+	k.verdicts = int64(verdicts)
 	return all
 }
 

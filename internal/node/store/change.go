@@ -155,9 +155,12 @@ func (c *change) count(k key, p place, sign int64) {
 	if !ok {
 		slot = c.x.tally.slots[k.slot()]
 	}
-	c.slots[k.slot()] = SlotUsage{
-		k.slot(), slot.Fragments + sign, slot.Bytes + sign*int64(p.length), slot.Digest + uint64(sign)*k.stripe().Hash(),
+	slot.Slot, slot.Digest = k.slot(), slot.Digest+uint64(sign)*k.stripe().Hash()
+	slot.Fragments, slot.Bytes = slot.Fragments+sign, slot.Bytes+sign*int64(p.length)
+	if k.stripe().Verdict() {
+		slot.Verdicts, slot.VerdictBytes = max(0, slot.Verdicts+sign), max(0, slot.VerdictBytes+sign*int64(p.length))
 	}
+	c.slots[k.slot()] = slot
 	t := c.segment(p.segment)
 	c.segments[p.segment] = segmentTally{t.live + sign*p.size(), max(t.end, p.end())}
 }
@@ -193,7 +196,11 @@ func (c *change) apply() {
 		c.progress.nextGarbage++
 	}
 	for slot, u := range c.slots {
-		c.setTally(row(slotRow, slotNumber(slot)), u.Fragments > 0, uint64(u.Fragments), uint64(u.Bytes), u.Digest)
+		fields := []uint64{uint64(u.Fragments), uint64(u.Bytes), u.Digest}
+		if u.Verdicts > 0 {
+			fields = append(fields, uint64(u.Verdicts), uint64(u.VerdictBytes))
+		}
+		c.setTally(row(slotRow, slotNumber(slot)), u.Fragments > 0, fields...)
 	}
 	for id, t := range c.segments {
 		c.setTally(row(segmentRow, uint64(id)), t.end > 0, uint64(t.live), uint64(t.end))
@@ -238,19 +245,23 @@ func newTally() tally {
 
 func (t *tally) load(x *index) (err error) {
 	for row, value := range x.rows([]byte{segmentRow}, []byte{slotRow + 1}, &err) {
-		var f [3]uint64
-		fields := f[:]
+		var f [5]uint64
+		fields := f[:3]
 		if row[0] == segmentRow {
 			fields = f[:2]
 		}
-		if _, err := decodeValue(value, fields); err != nil || len(row) != 9 {
+		rest, malformed := decodeValue(value, fields)
+		if malformed == nil && len(rest) > 0 && row[0] == slotRow {
+			_, malformed = decodeValue(rest, f[3:])
+		}
+		if malformed != nil || len(row) != 9 {
 			return x.failed(errMalformed)
 		}
 		if n := binary.BigEndian.Uint64(row[1:]); row[0] == segmentRow {
 			t.segments[segmentID(n)] = segmentTally{int64(f[0]), int64(f[1])}
 		} else {
 			slot := volume.Slot{Volume: volume.ID(n >> 8), Position: uint8(n)}
-			t.slots[slot] = SlotUsage{slot, int64(f[0]), int64(f[1]), f[2]}
+			t.slots[slot] = SlotUsage{slot, int64(f[0]), int64(f[1]), f[2], int64(f[3]), int64(f[4])}
 			t.total += int64(f[0])
 		}
 	}

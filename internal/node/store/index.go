@@ -18,7 +18,7 @@ const (
 	fragmentRow = 'f' // key → segment, offset, size of the head, length of the data, part size, serial
 	garbageRow  = 'g' // number → segment, offset and size of each of some extents to erase
 	segmentRow  = 's' // segment → bytes of live records, offset up to which it is indexed
-	slotRow     = 't' // volume and position → fragments, bytes of data, digest
+	slotRow     = 't' // volume and position → fragments, bytes of data, digest; and if there are verdicts among them, their number and bytes
 	progressRow = 'z' // → highest serial, first and next garbage number
 )
 

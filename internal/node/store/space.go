@@ -17,6 +17,7 @@ type limit struct {
 var (
 	clientLimit     = limit{percent: placement.ClientPercent, margins: 2}
 	repairLimit     = limit{percent: placement.RepairPercent, margins: 1}
+	verdictLimit    = limit{percent: 99} // so that deletes go on
 	compactionLimit = limit{percent: 100}
 )
 

@@ -93,9 +93,10 @@ type Span struct{ Offset, Length int }
 
 // SlotUsage is what one slot holds.
 type SlotUsage struct {
-	Slot             volume.Slot
-	Fragments, Bytes int64  // of Data
-	Digest           uint64 // the sum of the stripes' hashes
+	Slot                   volume.Slot
+	Fragments, Bytes       int64  // of Data
+	Digest                 uint64 // the sum of the stripes' hashes
+	Verdicts, VerdictBytes int64  // of those. Any that 0.1.0 stored are not counted
 }
 
 // A lock is a mutex that may be held across calls to the disk, and waited for in a select.

@@ -15,7 +15,7 @@ import (
 )
 
 // Write stores a client's fragments, and returns once they are durable. It refuses all of them with
-// ErrSealed if a volume was sealed at a later epoch, and with ErrFull above 97% of the capacity.
+// ErrSealed if a volume was sealed at a later epoch, and with ErrFull above 97% of the capacity, or 99% for verdicts.
 // It replaces stored copies, and does not keep the fragments' bytes. The caller gives it its place
 // in the disk's queue.
 func (s *Store) Write(epoch volume.Epoch, frags ...Fragment) error {
@@ -24,7 +24,9 @@ func (s *Store) Write(epoch volume.Epoch, frags ...Fragment) error {
 		return err
 	}
 	defer release()
-	return s.withIndex(func(*index) error { return s.submit(request{batches: batches, epoch: epoch}) })
+	return s.withIndex(func(*index) error {
+		return s.submit(request{batches: batches, epoch: epoch, verdict: len(frags) == 1 && frags[0].Stripe.Verdict()})
+	})
 }
 
 // Install is Write for repair. It ignores seals, may fill the store to 98%, and takes a turn of its own
@@ -196,6 +198,7 @@ type request struct {
 	batches []*batch
 	epoch   volume.Epoch
 	seal    *seal
+	verdict bool
 
 	err  error
 	done chan struct{}
@@ -253,7 +256,11 @@ func (s *Store) commitWrites(group []*request) {
 			continue
 		}
 		var release func()
-		release, r.err = s.promise(size, clientLimit)
+		limit := clientLimit
+		if r.verdict {
+			limit = verdictLimit
+		}
+		release, r.err = s.promise(size, limit)
 		if r.err != nil {
 			continue
 		}

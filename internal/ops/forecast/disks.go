@@ -31,7 +31,8 @@ func (m *model) peak() disktime.Load {
 	w := m.load
 	writes := lesser(w.WritesPerSecond, w.PeakWriteRate, w.ObjectSize)
 	l := m.perNode(writes, lesser(w.ReadsPerSecond, w.PeakReadRate, w.ReadSize))
-	l.SmallPuts = max(0, w.WritesPerSecond-writes) / float64(m.nodes())
+	small := max(0, w.WritesPerSecond-writes)
+	l.SmallPuts = (small + small + writes) / float64(m.nodes()) // each write's verdict costs as much as a small object
 	return l
 }
 

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/health"
@@ -61,6 +62,7 @@ type NodeState struct {
 	Full        bool   // it refuses writes
 	Broken      string // why its disk cannot be written at all
 	Slots       []SlotUsage
+	Verdicts    []SlotUsage `cbor:",omitempty"` // the part of Slots that is verdicts, with no digests
 	Damage      Damage
 	DiskTime    DiskTime
 	Scrub       report.Scrub
@@ -72,6 +74,17 @@ type NodeState struct {
 	Seeks       bool          // its recent runs were read as slowly as a spinning disk reads
 	Failed      bool          // its disk cannot be read at all, whatever Slots says
 	Recovering  bool          // the index is being rebuilt: the node serves nothing, and Slots may be incomplete
+}
+
+// Data is Slots without the verdicts: what clients have stored.
+func (s NodeState) Data() []SlotUsage {
+	data := slices.Clone(s.Slots)
+	for _, v := range s.Verdicts {
+		if i, found := slices.BinarySearchFunc(data, v.Slot, func(u SlotUsage, slot volume.Slot) int { return u.Slot.Compare(slot) }); found {
+			data[i].Stripes, data[i].Bytes = data[i].Stripes-min(max(v.Stripes, 0), data[i].Stripes), data[i].Bytes-min(max(v.Bytes, 0), data[i].Bytes)
+		}
+	}
+	return data
 }
 
 // DiskTime is how long a disk has worked for each kind of user, since its node started.

@@ -1,0 +1,153 @@
+package reclaim
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+)
+
+const (
+	mostLeftovers = 1 << 20 // any more hold verdicts back as whole stripes do
+	leastPile     = 100_000 // stripes of verdicts that are worth a warning
+)
+
+// horizon is the time before which a site has nothing that a restore could take for an object although no key has it.
+// A verdict is needed only against such a write, which is older than itself. So each pass of the audit finds a horizon, and
+// the next frees the verdicts before it. That takes no record of keys, and no word from other sites.
+//
+// Times are the cluster's, in Unix milliseconds. The zero value frees nothing. It is saved with the audit's progress.
+type horizon struct {
+	All    int64
+	Groups map[stripe.Group]int64 // where one is earlier. The map is shared, and so is replaced and never changed
+}
+
+func (h horizon) of(g stripe.Group) int64 {
+	if at, held := h.Groups[g]; held {
+		return min(at, h.All)
+	}
+	return h.All
+}
+
+// heldBy gives the horizon that a stripe leaves.
+func (h horizon) heldBy(id stripe.ID) horizon {
+	if b := id.Blob(); b.Time().UnixMilli() < h.of(b.Group()) {
+		groups := map[stripe.Group]int64{}
+		maps.Copy(groups, h.Groups)
+		groups[b.Group()], h.Groups = b.Time().UnixMilli(), groups
+	}
+	return h
+}
+
+// passed allows a margin, for clocks that differ and for a write whose stripes arrive long after its date.
+func (h horizon) passed(verdict stripe.ID, margin time.Duration) bool {
+	return verdict.Blob().Time().Add(margin).UnixMilli() < h.of(verdict.Blob().Group())
+}
+
+func (h horizon) earliest() int64 {
+	return slices.Min(append(slices.Collect(maps.Values(h.Groups)), h.All))
+}
+
+// beginHorizon starts at the youngest stripes that the pass will look at.
+func (a *auditor) beginHorizon() {
+	young := a.abandoned().UnixMilli()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.progress.Finding, a.leftovers = horizon{All: young}, nil
+}
+
+// endHorizon adds the garbage that the audit need not meet, since it may still have its reference. The caller holds the lock.
+func (a *auditor) endHorizon() {
+	h := a.progress.Finding
+	h.All = min(h.All, a.progress.Freed)
+	if a.Reprieves != nil {
+		a.Reprieves.mu.Lock()
+		defer a.Reprieves.mu.Unlock()
+		for ref := range a.Reprieves.stripes {
+			h = h.heldBy(ref.ID)
+		}
+	}
+	if h.earliest() > a.progress.Free.earliest() {
+		a.progress.Advanced = a.progress.Served + time.Since(a.loaded)
+	}
+	a.progress.Free, a.progress.Finding, a.leftovers = h, horizon{}, nil
+}
+
+func (a *auditor) noteLeftover(id stripe.ID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.leftovers == nil {
+		a.leftovers = make(map[stripe.ID]bool)
+	}
+	if len(a.leftovers) < mostLeftovers {
+		a.leftovers[id] = true
+	}
+}
+
+// holdFor is told of a stripe that no key has.
+func (a *auditor) holdFor(id stripe.ID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.leftovers[id] {
+		a.progress.Finding = a.progress.Finding.heldBy(id)
+	}
+}
+
+// holdAll is for a volume that cannot be listed after some stripe, and may have anything there.
+func (a *auditor) holdAll(after stripe.ID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.progress.Finding.All = min(a.progress.Finding.All, after.Blob().Time().UnixMilli())
+}
+
+// freeVerdicts frees those among the stripes that the last pass's horizon has passed. The next pass finds any that it misses.
+func (a *auditor) freeVerdicts(ctx context.Context, swept []stripe.Ref) {
+	h, margin := a.saved().Free, a.Cluster().Timing.AbandonAfter
+	due := make(map[volume.ID][]stripe.ID)
+	for _, ref := range swept {
+		if ref.ID.Verdict() && h.passed(ref.ID, margin) {
+			due[ref.Volume] = append(due[ref.Volume], ref.ID)
+		}
+	}
+	if len(due) == 0 || a.Begin()(ctx) != nil { // a group that has gone back needs them all
+		return
+	}
+	var frees errgroup.Group
+	frees.SetLimit(freesAtOnce)
+	for id, stripes := range due {
+		frees.Go(func() error {
+			if v := a.Map.Snapshot().Volumes[id]; v != nil {
+				a.free(ctx, v, stripes)
+			}
+			return nil
+		})
+	}
+	frees.Wait()
+}
+
+// longestHold is the longest that ordinary garbage holds verdicts back: it is found, quarantined and reprieved, and then two passes go by.
+func longestHold(t topology.Timing) time.Duration {
+	return 2*t.Grace + 4*t.AuditEvery + 3*t.AbandonAfter + t.ReclaimAfter
+}
+
+// pilingUp says that verdicts are many, and are held back for longer than that. Garbage can be of any age, so what counts is
+// the time since the horizon last moved on.
+func pilingUp(verdicts int64, p progress, t topology.Timing) bool {
+	return verdicts >= leastPile && p.Served-p.Advanced > longestHold(t)
+}
+
+// KnowsVerdicts says whether a site's last leader would free verdicts. One of 0.1.0 would take them for lost objects.
+// It asks this site's member of the map.
+func KnowsVerdicts(ctx context.Context, etcd clientv3.KV, site topology.SiteID) (bool, error) {
+	var p progress
+	err := clustermap.SiteRecords(etcd, site).Read(ctx, progressRecord, &p)
+	return p.KnowsVerdicts || p.Served == 0, err
+}

@@ -1,0 +1,203 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// nodes are a Witness.
+type nodes struct {
+	unwanted bool
+	noRoom   error
+	onWrite  func() error
+
+	mu      sync.Mutex
+	stripes int
+	stored  []Verdict
+}
+
+func (n *nodes) Wanted() bool                    { return !n.unwanted }
+func (n *nodes) AwaitRoom(context.Context) error { return n.noRoom }
+
+func (n *nodes) WriteVerdicts(_ context.Context, _ stripe.Group, encoded []byte) error {
+	if n.onWrite != nil {
+		if err := n.onWrite(); err != nil {
+			return err
+		}
+	}
+	verdicts, err := ParseVerdicts(encoded)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.stripes, n.stored = n.stripes+1, append(n.stored, verdicts...)
+	return err
+}
+
+func (w *world) witnessed(deliver func(*call) (*pb.TxnResponse, error)) (*Catalog, *nodes) {
+	c, n := w.gateway(deliver), new(nodes)
+	c.RequireVerdicts(n)
+	return c, n
+}
+
+// merge has a restore find nothing to do, and begin a new era.
+func (w *world) merge() {
+	h, err := w.home().fence.State(ctx)
+	w.must(err)
+	w.must(w.home().fence.Fence(ctx, h.Head.Era, "for a merge"))
+	r, err := w.BeginRestore(ctx, []bool{true})
+	w.must(err)
+	w.must(r.Finish(ctx))
+	time.Sleep(2 * time.Millisecond) // past its floor
+}
+
+func TestEveryDecisionHasAVerdictWithItsPlaceInHistory(t *testing.T) {
+	t.Parallel()
+	for _, lossy := range []bool{false, true} {
+		w := start(t, 1)
+		w.merge()
+		var lose atomic.Bool
+		c, n := w.witnessed(func(c *call) (*pb.TxnResponse, error) {
+			r, err := c.send()
+			if c.writes() && lose.Swap(false) {
+				return nil, errLost
+			}
+			return r, err
+		})
+		var last stripe.Position
+		want := func(kind VerdictKind, change func() error) Verdict {
+			t.Helper()
+			lose.Store(lossy)
+			before := len(n.stored)
+			if w.must(change()); len(n.stored) != before+1 || n.stored[before].Kind != kind {
+				t.Fatalf("want a verdict of kind %d, got %+v", kind, n.stored[before:])
+			}
+			v := n.stored[before]
+			if v.At.Era != 1 || v.At.Compare(last) <= 0 || v.Receipt == nil && v.Write == nil {
+				t.Fatalf("%+v comes after %+v", v, last)
+			}
+			last = v.At
+			return v
+		}
+		o := w.object(key, "", 2)
+		v := want(Committed, func() error { return c.Commit(ctx, bucket, o, Condition{}) })
+		if *v.Write != o.Extents[0] || v.At.Revision != w.Peek(ctx, bucket, key).Version || v.Modified != o.Modified.UnixMilli() {
+			t.Errorf("%+v is not of %+v", v, o)
+		}
+		u, done := w.upload(key), &Object{Trace: w.written(key, 1)}
+		parts := []Part{w.part(u, 1, 1)}
+		want(Committed, func() error { return c.Complete(ctx, u, parts, done, Condition{}) })
+		want(Committed, func() error { return c.Reaffirm(ctx, bucket, w.Peek(ctx, bucket, key)) })
+		want(Deleted, func() error { return c.Delete(ctx, bucket, key, Condition{}) })
+		w.want(c.Reaffirm(ctx, bucket, done), ErrAbandoned)
+		u = w.upload(key)
+		want(Aborted, func() error { return c.Abort(ctx, u) })
+		b, err := w.Bucket(ctx, bucket)
+		w.must(err)
+		if v := want(BucketDeleted, func() error { return c.DeleteBucket(ctx, bucket) }); v.Modified != b.Created.UnixMilli() {
+			t.Errorf("%+v is not of %+v", v, b)
+		}
+	}
+}
+
+func TestVerdictsThatWaitTogetherShareAStripe(t *testing.T) {
+	t.Parallel()
+	const many = 100
+	w := start(t, 1)
+	c, n := w.witnessed((*call).send)
+	k := &c.home().memory.clerk
+	var writing atomic.Int32
+	open := make(chan struct{})
+	n.onWrite = func() error { writing.Add(1); <-open; return nil }
+	var all errgroup.Group
+	record := func(i int) { all.Go(func() error { return c.home().record(ctx, Verdict{Key: fmt.Sprint(i)}) }) }
+	for i := range verdictWrites {
+		for record(i); int(writing.Load()) <= i; {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	for i := range many {
+		record(i)
+	}
+	for waiting := 0; waiting < many; time.Sleep(time.Millisecond) {
+		k.mu.Lock()
+		if len(k.waiting) > 0 {
+			waiting = len(k.waiting[0].verdicts)
+		}
+		k.mu.Unlock()
+	}
+	close(open)
+	if w.must(all.Wait()); n.stripes != verdictWrites+1 || len(n.stored) != verdictWrites+many {
+		t.Errorf("%d verdicts are in %d stripes", len(n.stored), n.stripes)
+	}
+}
+
+func TestAChangeWithoutItsVerdictIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	w.put(key, "kept")
+	c, n := w.witnessed((*call).send)
+	n.noRoom = stripe.ErrNoPlacement
+	w.want(c.Delete(ctx, bucket, key, Condition{}), ErrUnavailable)
+	if w.Peek(ctx, bucket, key) == nil {
+		t.Fatal("a delete was made that could not be recorded")
+	}
+
+	for _, restored := range []bool{false, true} {
+		n.noRoom, n.onWrite, n.stored = nil, func() error { return stripe.ErrNoPlacement }, nil
+		w.want(c.Delete(ctx, bucket, key, Condition{}), ErrUnwitnessed)
+		c.home().payOwed(ctx)
+		if n.onWrite = nil; restored {
+			w.merge()
+		}
+		c.home().payOwed(ctx)
+		if len(n.stored) == 1 == restored {
+			t.Errorf("restored meanwhile: %t; the nodes have %+v", restored, n.stored)
+		}
+	}
+}
+
+// A restore waits for PromptVerdict before it lists the nodes.
+func TestAVerdictThatARestoreMayHaveMissedIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
+	for _, restored := range []bool{false, true} {
+		w := start(t, 1)
+		c, n := w.witnessed((*call).send)
+		n.onWrite = func() error {
+			if time.Sleep(PromptVerdict); restored {
+				w.merge()
+			}
+			return nil
+		}
+		err := c.Commit(ctx, bucket, w.object(key, "", 1), Condition{})
+		if errors.Is(err, ErrUnwitnessed) != restored || !restored && err != nil {
+			t.Errorf("restored meanwhile: %t; got %v", restored, err)
+		}
+	}
+}
+
+func TestAWriteWhoseLabelPromisesAVerdictGetsOne(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	old := w.put(key, "old")
+	c, n := w.witnessed((*call).send)
+	a, err := c.Admit(ctx, bucket, key, Condition{})
+	if w.must(err); a.Saw == nil || a.Saw.Modified != old.Modified.UnixMilli() {
+		t.Fatalf("it saw %+v", a.Saw)
+	}
+	n.unwanted = true
+	w.must(a.Commit(ctx, w.object(key, "promised", 1)))
+	a, err = c.Admit(ctx, bucket, key, Condition{})
+	w.must(errors.Join(err, a.Commit(ctx, w.object(key, "during an upgrade", 1))))
+	if a.Saw != nil || len(n.stored) != 1 {
+		t.Errorf("it saw %+v, and the nodes have %+v", a.Saw, n.stored)
+	}
+}
