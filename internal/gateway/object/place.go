@@ -47,7 +47,7 @@ func (b *blob) next(v volume.ID) (stripe.ID, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	seq := len(b.tried)
-	if seq == stripe.FirstVerdict {
+	if seq >= stripe.FirstVerdict {
 		return stripe.ID{}, errors.New("the write has too many stripes")
 	} else if b.verdict {
 		seq += stripe.FirstVerdict // it has one stripe, and maxAttempts

@@ -57,10 +57,11 @@ type withStray struct {
 	silent, broken bool
 }
 
-func (s withStray) Answers(topology.NodeID) bool               { return !s.silent }
-func (s withStray) Slots(topology.NodeID) []protocol.SlotUsage { return []protocol.SlotUsage{s.slot} }
-func (s withStray) Whole(*volume.Volume) bool                  { return !s.broken }
-func (s withStray) Salvage(volume.Slot, topology.NodeID)       {}
+func (s withStray) Answers(topology.NodeID) bool                  { return !s.silent }
+func (s withStray) Slots(topology.NodeID) []protocol.SlotUsage    { return []protocol.SlotUsage{s.slot} }
+func (s withStray) Verdicts(topology.NodeID) []protocol.SlotUsage { return nil }
+func (s withStray) Whole(*volume.Volume) bool                     { return !s.broken }
+func (s withStray) Salvage(volume.Slot, topology.NodeID)          {}
 
 func TestASlotIsDroppedOnlyWhenItIsSurelyNeedless(t *testing.T) {
 	s, _ := newSite(t, 2, 1)
