@@ -352,3 +352,48 @@ func TestForgedFragmentsStopNoRestore(t *testing.T) {
 		c.Verify(c.Clients)
 	})
 }
+
+// With the default grace period of a week, this is a site whose healers' machines are patched and rebooted every five days.
+func TestGarbageInAWriteOnceBucketGoesAlthoughHealersRestartWithinEachGracePeriod(t *testing.T) {
+	const grace = 28 * time.Second
+	labtest.Simulate(t, idlesCheaply+" --grace-period 28s --audit-every 5s --abandon-after 5s --reclaim-after 1s --scrub-rate 0", func(t *testing.T, c *labtest.Cluster) {
+		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
+		time.Sleep(3 * time.Second)
+		u, err := c.Clients[0].StartUpload(t.Context(), load.Object{Key: "aborted", Size: 6e6})
+		c.Must(err)
+		c.Must(u.SendParts(t.Context(), 6e6))
+		c.Must(u.Abort(t.Context()))
+		for range 6 {
+			time.Sleep(grace * 5 / 7)
+			c.Lab("restart", labtest.Names(c.Processes("healer", "a"))...)
+		}
+		time.Sleep(5 * time.Second)
+		s := c.Status()
+		if calm, restarted := labtest.Site(s, "b").Used, labtest.Site(s, "a").Used; restarted > calm+500e3 {
+			t.Errorf("after four grace periods site b holds %d bytes, and site a still %d", calm, restarted)
+		}
+	})
+}
+
+// Most of a site's nodes are dead, and stay in the cluster file as docs/operations.md asks. The site has healed on the rest.
+func TestSpaceComesBackInASiteThatHasHealedOnFewerThanHalfItsNodes(t *testing.T) {
+	labtest.Simulate(t, "--nodes-per-site 14 --racks-per-site 7 --fragments-per-site 4 --gateways-per-site 1 --audit-every 10s", func(t *testing.T, c *labtest.Cluster) {
+		objects := c.Fill(40e6, load.Sizes{Large: 2e6})
+		dead := c.Nodes("b")[:8]
+		c.Lab("destroy", dead...)
+		c.AwaitState("dead", dead...)
+		c.Healed()
+		replaceLeader(c, "b")
+		passes := labtest.Site(c.Healed(), "b").Audit.Passes
+		c.Await("another audit", func(s *report.Status) bool { return labtest.Site(s, "b").Audit.Passes > passes })
+		used := labtest.Site(c.Healed(), "b").Used
+		for _, o := range objects {
+			c.Must(c.Clients[0].Delete(t.Context(), o.Key))
+		}
+		s, freed := statusWithin(c, time.Minute, func(s *report.Status) bool { return labtest.Site(s, "b").Used < used/4 })
+		if !freed {
+			t.Fatalf("a minute after all was deleted, site b uses %d of the %d bytes that it did, and site a %d; healthy is %t, and the problems are %v",
+				labtest.Site(s, "b").Used, used, labtest.Site(s, "a").Used, s.Healthy, s.Problems)
+		}
+	})
+}

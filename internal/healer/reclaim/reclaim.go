@@ -19,7 +19,7 @@
 //
 // All records can be forged by whoever has a certificate for etcd. So the last step before erasing a stripe
 // of a write-once bucket believes none. The stripe's manifest names its buckets, the site's nodes remember which buckets
-// were ever write-once, and the process itself counts a grace period, during which the status shows it. See Reprieves.
+// were ever write-once, and the healer itself counts a grace period, during which the status shows it. See Reprieves.
 // A gateway can also write junk under any id to a node that lacks it. So no node's word on a fragment counts for another's,
 // and a moved slot is dropped only if its new holder has the same bytes. See compare.
 //
@@ -105,7 +105,8 @@ type Reclaimer struct {
 	whose func(context.Context, topology.NodeID, *protocol.SlotStripes) (*map[stripe.ID]protocol.Owned, error)
 	vouch func(context.Context, topology.NodeID, *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error)
 
-	needless chan []sighting // from the keeper, to the task that drops them
+	needless    chan []sighting               // from the keeper, to the task that drops them
+	silentSince map[topology.NodeID]time.Time // the learner's own
 
 	mu          sync.Mutex
 	progress    progress
@@ -119,7 +120,7 @@ type Reclaimer struct {
 	drops       map[topology.NodeID][]protocol.Stray
 
 	writeOnce stripe.Buckets // that ever were
-	recalled  bool           // most nodes have been asked for those
+	recalled  bool           // most nodes have been asked for those, or all that are left
 	spared    map[place]comparison
 	reprieved int
 	sample    []protocol.QuarantinedStripe // of the reprieved
@@ -160,6 +161,7 @@ func (r *Reclaimer) Run(ctx context.Context) {
 	repeat(tick/2, "drop the slots that have moved", r.dropNext)
 	if r.Clock.Await(ctx) == nil {
 		repeat(tick, "look after write-once stripes", r.endReprieves)
+		repeat(2*tick, "save the reprieves", func(context.Context) error { return r.Reprieves.save(r.Cluster().Timing.Grace) })
 		repeat(2*tick, "free released stripes", (&follower{Reclaimer: r}).follow)
 		repeat(tick, "audit", (&auditor{Reclaimer: r}).audit)
 		repeat(pruneEvery, "prune the catalog", r.prune)
@@ -192,6 +194,17 @@ func (r *Reclaimer) answering(v *volume.Volume, nodes []topology.NodeID) (holder
 	for p := range v.Positions(r.Self.Site).All() {
 		if r.Site.Answers(nodes[p]) {
 			holders = append(holders, protocol.Holder{Position: p, Node: nodes[p]})
+		}
+	}
+	return holders
+}
+
+// holders are the site's nodes that have a slot.
+func (r *Reclaimer) holders() map[topology.NodeID]bool {
+	holders := make(map[topology.NodeID]bool)
+	for _, v := range r.Map.Snapshot().Volumes {
+		for p := range v.Positions(r.Self.Site).All() {
+			holders[v.Nodes[p]] = true
 		}
 	}
 	return holders

@@ -238,7 +238,7 @@ func destination(v *Volume, moves []volume.Move, p code.Position) topology.NodeI
 func (d *decision) stands(job *Job, moves []volume.Move, m volume.Move) bool {
 	v, holder, target := job.from, d.node(job.from.Nodes[m.Position]), d.node(m.To)
 	needed := !holder.State.Present() || d.leaves(v, m.Position) || v.Emptied.Has(m.Position)
-	overbooked := target.Room < 0 && v.Failing
+	overbooked := (target.Room < 0 || v.Refused.Has(m.Position)) && v.Failing
 	// An absent target is waited for. Or else, when many nodes restart, the first to return would get every slot.
 	lost := target.State == health.Dead || target.State == health.Absent && (job.Urgent || d.Maintenance[m.To])
 	// A slot stays on a node in maintenance unless it must leave: once the node is stopped, moving it means rebuilding it.
@@ -251,7 +251,17 @@ func (d *decision) stands(job *Job, moves []volume.Move, m volume.Move) bool {
 		other := d.target(v, moves, m.Position)
 		lost = other != nil && other.State != health.Slow
 	}
-	return (needed || m.Rebalance) && !lost && !target.Leaving && !overbooked
+	if v.Strikes[m.To] > 0 {
+		other := d.target(v, moves, m.Position)
+		lost = lost || m.Rebalance || other != nil && v.Strikes[other.ID] < v.Strikes[m.To]
+	}
+	return (needed || m.Rebalance) && !lost && d.mayTake(target, v, m.Position) && !overbooked
+}
+
+// mayTake says whether a node is trusted with a position. One that flaps is better than none for a slot that is lost.
+// It never gets one that merely leaves another node, or slots would go round.
+func (d *decision) mayTake(n *load, v *Volume, p code.Position) bool {
+	return !n.Leaving || n.Flapping && d.node(v.Nodes[p]).State == health.Dead
 }
 
 // forecast adds what each disk must read as a helper, and works out the least that the busiest can
@@ -303,8 +313,8 @@ func (l *load) roomAfter(bytes int64) float64 {
 	return float64(l.Room-bytes) / float64(max(l.Capacity, 1))
 }
 
-// target picks the node that is to hold position p, or nil if none can. A node that is slow or in maintenance is the last resort. No rack gets more than
-// its share if that can be helped, and near the limit no node gets much fuller than the rest. Within that, the emptiest rack wins
+// target picks the node that is to hold position p, or nil if none can. A node that has failed this job, or is slow, in maintenance or flapping, is the last resort.
+// No rack gets more than its share if that can be helped, and near the limit no node gets much fuller than the rest. Within that, the emptiest rack wins
 // unless its node would be the last to finish; rebalancing evens the racks out later. Then placement's score decides.
 func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load {
 	if d.longest == 0 {
@@ -316,6 +326,9 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 	crowding := func(n *load) int { return inRack[n.Rack] - shares[n.Rack] }
 	excess := func(n *load) int { return max(0, inRack[n.Rack]+1-max(equal, shares[n.Rack])) }
 	slow := func(n *load) health.State {
+		if n.Flapping {
+			return health.Dead
+		}
 		if d.Maintenance[n.ID] {
 			return health.Absent // as it soon may be
 		}
@@ -327,11 +340,12 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 	var best *load
 	var least placement.Score
 	for _, n := range d.loads {
-		if taken[n.ID] || !n.State.Present() || n.Leaving || n.Room <= v.Bytes {
+		if taken[n.ID] || !n.State.Present() || !d.mayTake(n, v, p) || n.Room <= v.Bytes {
 			continue
 		}
 		score := company.Score(n.ID)
-		if best == nil || cmp.Or(cmp.Compare(slow(n), slow(best)), excess(n)-excess(best), cmp.Compare(n.State, best.State),
+		if best == nil || cmp.Or(v.Strikes[n.ID]-v.Strikes[best.ID],
+			cmp.Compare(slow(n), slow(best)), excess(n)-excess(best), cmp.Compare(n.State, best.State),
 			cmp.Compare(shortage(n), shortage(best)), cmp.Compare(overtime(n), overtime(best)), crowding(n)-crowding(best), score.Compare(least)) < 0 {
 			best, least = n, score
 		}
