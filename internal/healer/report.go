@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
@@ -43,8 +42,12 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 	h.reportRepair(&r.Repair, q.Detail)
 	h.reportOperator(r)
 	h.reportStandstill(r)
+	data := h.clientsData()
 	for _, v := range h.snapshot.Volumes {
-		usage := h.core.Fullest(v)
+		usage, all := data[v.ID], h.core.Fullest(v)
+		usage.Stripes, usage.Bytes = min(usage.Stripes, all.Stripes), min(usage.Bytes, all.Bytes)
+		r.Site.Verdicts.Stripes += all.Stripes - usage.Stripes
+		r.Site.Verdicts.Bytes += (all.Bytes - usage.Bytes) * int64(v.Width())
 		entry := protocol.VolumeReport{Volume: v.ID, Stripes: usage.Stripes, Bytes: usage.Bytes, Lost: v.Lost()}
 		for p := range h.missing(v, asked).All() {
 			entry.Missing = append(entry.Missing, byte(p))
@@ -54,6 +57,24 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 		}
 	}
 	return r, nil
+}
+
+// clientsData gives the fullest slot of each volume, leaving out verdicts.
+func (h *leader) clientsData() map[volume.ID]protocol.SlotUsage {
+	fullest := make(map[volume.ID]protocol.SlotUsage)
+	for _, n := range h.cluster.Sites[h.site].Nodes {
+		w := h.polled[n.Name]
+		if w == nil {
+			continue
+		}
+		for _, s := range w.node.Data() {
+			v, p := h.snapshot.Volumes[s.Slot.Volume], int(s.Slot.Position)
+			if v != nil && p < len(v.Nodes) && v.Nodes[p] == n.ID && s.Bytes > fullest[v.ID].Bytes {
+				fullest[v.ID] = s
+			}
+		}
+	}
+	return fullest
 }
 
 // rollCall returns when each process has answered a new poll, or is known to fail them.
@@ -132,6 +153,9 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		if judged.State == health.Weak {
 			h.reportWeak(r, p, judged)
 		}
+		if w.node.Broken != "" && judged.State.Present() {
+			r.Problems = append(r.Problems, report.BrokenDisk(p.Name, slots[p.ID]))
+		}
 		if detail {
 			r.Site.Nodes = append(r.Site.Nodes, report.Node{
 				Name: p.Name, Rack: p.Rack, State: state, Slots: slots[p.ID], Used: w.node.Used, Capacity: p.Capacity,
@@ -153,7 +177,7 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 			if w.gateway.Failing != "" {
 				r.Problems = append(r.Problems, report.Problem{
 					Kind: "requests-fail", Severity: report.Error, Subject: p.Name,
-					Text:   fmt.Sprintf("The gateway %s fails most %s.", p.Name, strings.TrimSuffix(w.gateway.Failing, ".")),
+					Text:   fmt.Sprintf("The gateway %s fails most %s.", p.Name, w.gateway.Failing),
 					Action: "Mend the other problems that `regrow status` lists. If there are none, that gateway's log has each failure.",
 				})
 			}
@@ -180,7 +204,7 @@ func (h *leader) reportWeak(r *protocol.SiteReport, p *topology.Process, n core.
 			problem.Text += fmt.Sprintf(" Repair goes round it over the links, which will save %s and cost %s more.", saves, costs)
 		} else {
 			problem.Text += fmt.Sprintf(" Repair waits for it. Going round it over the links would save %s and cost %s.", saves, costs)
-			problem.Action += fmt.Sprintf(" To go round it, set hour_worth in the cluster file to %.0f or more.", math.Ceil(d.Price/d.Seconds*3600))
+			problem.Action += fmt.Sprintf(" To go round it, set hour_worth in the cluster file to %.0f or more.", max(1, math.Ceil(d.Price/d.Seconds*3600)))
 		}
 	}
 	r.Problems = append(r.Problems, problem)

@@ -28,6 +28,7 @@ type Core struct {
 	unverified map[volume.ID][]mark
 	lastMark   uint64
 	sizes      map[volume.ID]size
+	slotBytes  int64 // at which a volume has had its share
 
 	// What it is doing.
 	jobs      map[volume.ID]*job
@@ -39,13 +40,15 @@ type Core struct {
 	recording Call // the Record under way, or zero
 	// crossing is what the batches under way ask of the links into this site. Links know nothing of margins, so
 	// urgent work goes first only as long as this is little.
-	crossing int64
-	ahead    float64 // the bytes by which the batches sent so far are ahead of the operator's limit
-	seeks    bool    // the site's disks do, as of the last Tick
-	burst    bool    // more than one node's slots are being rebuilt, likewise
-	detour   schedule.Detour
-	space    Space // likewise
-	history  history
+	crossing  int64
+	inbound   [256]int64 // the same, by sender
+	ahead     float64    // the bytes by which the batches sent so far are ahead of the operator's limit
+	seeks     bool       // the site's disks do, as of the last Tick
+	burst     bool       // more than one node's slots are being rebuilt, likewise
+	siteFlaps bool       // most nodes do, so the fault is none of their own; likewise
+	detour    schedule.Detour
+	space     Space // likewise
+	history   history
 
 	// The present step.
 	now     time.Time

@@ -57,7 +57,7 @@ func (c *change) find(k key) (p place, found bool) {
 func (c *change) put(k key, p place) {
 	old, found := c.find(k)
 	if found && old.serial >= p.serial {
-		c.skip(p)
+		c.skip(k, p)
 		return
 	}
 	if found {
@@ -77,7 +77,7 @@ func (c *change) add(k key, p place) {
 // move indexes the next record of a segment, a copy of the one at from, unless that has gone meanwhile.
 func (c *change) move(k key, from, to place) {
 	if now, _ := c.find(k); now != from {
-		c.skip(to)
+		c.skip(k, to)
 		return
 	}
 	c.discard(k, from)
@@ -85,8 +85,8 @@ func (c *change) move(k key, from, to place) {
 }
 
 // skip makes the next record of a segment garbage.
-func (c *change) skip(p place) {
-	c.toErase(p)
+func (c *change) skip(k key, p place) {
+	c.toErase(k, p)
 	c.passed(p.segment, p.end())
 	c.step()
 }
@@ -129,9 +129,8 @@ func (c *change) collected(next uint64) {
 }
 
 func (c *change) discard(k key, p place) {
-	c.toErase(p)
+	c.toErase(k, p)
 	c.count(k, p, -1)
-	c.x.unsaved = append(c.x.unsaved, removal{k, p})
 }
 
 // redo makes the removals that an earlier index may not have saved, of which those before garbage number
@@ -146,7 +145,8 @@ func (c *change) redo(removals []removal, erased uint64) {
 	c.progress.nextGarbage = max(c.progress.nextGarbage, erased)
 }
 
-func (c *change) toErase(p place) {
+func (c *change) toErase(k key, p place) {
+	c.x.unsaved = append(c.x.unsaved, removal{k, p})
 	c.garbage = append(c.garbage, encodeValue(uint64(p.segment), uint64(p.offset), uint64(p.size()))...)
 }
 
@@ -155,9 +155,12 @@ func (c *change) count(k key, p place, sign int64) {
 	if !ok {
 		slot = c.x.tally.slots[k.slot()]
 	}
-	c.slots[k.slot()] = SlotUsage{
-		k.slot(), slot.Fragments + sign, slot.Bytes + sign*int64(p.length), slot.Digest + uint64(sign)*k.stripe().Hash(),
+	slot.Slot, slot.Digest = k.slot(), slot.Digest+uint64(sign)*k.stripe().Hash()
+	slot.Fragments, slot.Bytes = slot.Fragments+sign, slot.Bytes+sign*int64(p.length)
+	if k.stripe().Verdict() {
+		slot.Verdicts, slot.VerdictBytes = max(0, slot.Verdicts+sign), max(0, slot.VerdictBytes+sign*int64(p.length))
 	}
+	c.slots[k.slot()] = slot
 	t := c.segment(p.segment)
 	c.segments[p.segment] = segmentTally{t.live + sign*p.size(), max(t.end, p.end())}
 }
@@ -193,7 +196,11 @@ func (c *change) apply() {
 		c.progress.nextGarbage++
 	}
 	for slot, u := range c.slots {
-		c.setTally(row(slotRow, slotNumber(slot)), u.Fragments > 0, uint64(u.Fragments), uint64(u.Bytes), u.Digest)
+		fields := []uint64{uint64(u.Fragments), uint64(u.Bytes), u.Digest}
+		if u.Verdicts > 0 {
+			fields = append(fields, uint64(u.Verdicts), uint64(u.VerdictBytes))
+		}
+		c.setTally(row(slotRow, slotNumber(slot)), u.Fragments > 0, fields...)
 	}
 	for id, t := range c.segments {
 		c.setTally(row(segmentRow, uint64(id)), t.end > 0, uint64(t.live), uint64(t.end))
@@ -238,19 +245,23 @@ func newTally() tally {
 
 func (t *tally) load(x *index) (err error) {
 	for row, value := range x.rows([]byte{segmentRow}, []byte{slotRow + 1}, &err) {
-		var f [3]uint64
-		fields := f[:]
+		var f [5]uint64
+		fields := f[:3]
 		if row[0] == segmentRow {
 			fields = f[:2]
 		}
-		if _, err := decodeValue(value, fields); err != nil || len(row) != 9 {
+		rest, malformed := decodeValue(value, fields)
+		if malformed == nil && len(rest) > 0 && row[0] == slotRow {
+			_, malformed = decodeValue(rest, f[3:])
+		}
+		if malformed != nil || len(row) != 9 {
 			return x.failed(errMalformed)
 		}
 		if n := binary.BigEndian.Uint64(row[1:]); row[0] == segmentRow {
 			t.segments[segmentID(n)] = segmentTally{int64(f[0]), int64(f[1])}
 		} else {
 			slot := volume.Slot{Volume: volume.ID(n >> 8), Position: uint8(n)}
-			t.slots[slot] = SlotUsage{slot, int64(f[0]), int64(f[1]), f[2]}
+			t.slots[slot] = SlotUsage{slot, int64(f[0]), int64(f[1]), f[2], int64(f[3]), int64(f[4])}
 			t.total += int64(f[0])
 		}
 	}
