@@ -1,8 +1,9 @@
-# A restore brings back what was deleted in the lost time
+# What was deleted in the lost time came back
 
-**Open.** An object whose delete was acknowledged after the backup, or after the copy that a group went back to, is current again after a restore unless its space had been freed.
+**Fixed.** After a restore, objects and buckets that had been deleted since the backup or the copy were back, and aborted uploads were open again.
 
-- **How it showed:** delete an object, lose the catalog group within `reclaim_after`, and restore. A read gives the object, and not 404.
-- **Cause:** a delete is recorded only in the catalog group. The nodes still hold the object's stripes, and nothing there says that it was deleted.
-- **Fix to try:** store each delete on the nodes before it is acknowledged, and keep that until the key's older stripes are gone.
-- **Test:** `TestARestoreKeepsDeletedWhatWasDeletedInTheLostTime` in test/bug_deletes_return_test.go, marked as expected to fail.
+- **How it showed:** for any delete whose space had not been freed yet.
+- **Cause:** a delete left nothing on the nodes.
+- **Fix:** each has one of the [verdicts](verdicts.md), which a restore replays. The deleted version is set aside, an aborted upload's parts are released, and a deleted bucket stays deleted. A verdict also counts as evidence that a missing object was deleted.
+- **Test:** `TestARestoreKeepsDeletedWhatWasDeletedInTheLostTime` and `TestARestoreGivesBackWhatClientsWereTold` in test/replay_test.go.
+- **Cost:** that of the [verdicts](verdicts.md).

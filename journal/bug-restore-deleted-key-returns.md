@@ -8,5 +8,4 @@
   before the last confirmed token, and a later write of the key was committed. A slow PUT that kept renewing is not abandoned.
 - **Test:** `TestARestoreKeepsAKeyDeletedThatItsGroupKnowsAsDeleted` in test/sound_group_test.go.
 - **Cost:** a merge that finds such attempts also reads the references.
-- **What is left:** a group forgets a deleted version's reference about six hours after it was written and freed, and an attempt stays for the grace period. After that nothing records the delete,
-  which is the open bug `deletes_return`.
+- **Later on:** a group forgets a deleted version's reference after about six hours. The delete's verdict then [keeps the key deleted](bug-deletes-return.md), since it outlasts the attempt.

@@ -7,5 +7,5 @@
 - **Fix:** nothing on the nodes proves that such a write was acknowledged, so it never displaces a sound group's record, or the parts of its open uploads. It is set aside
   (`internal/ops/recovery/ended.go`). A group stays sound for this purpose if a merge into it is cut short and run again.
 - **Test:** `TestAMergeKeepsTheWinnerOfAConditionalRace` and `TestAMergeIntoASoundGroupKeepsTheWinnerOfAConditionalRace` in test/sound_group_test.go.
-- **Cost:** if a rollback that nobody noticed lost an overwrite, `--group` puts that version in `regrow-set-aside`, and no longer under its key.
+- **Cost:** an overwrite by 0.1.0 that a rollback lost unnoticed is set aside. A later one has a [verdict](bug-restore-picks-wrong-write.md), which is proof.
 - **Tried to break it:** a second engineer, who wrote none of it, read it against recoded copies, slow PUTs that renew, and a merge that is cut short, and found nothing.

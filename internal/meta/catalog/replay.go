@@ -17,6 +17,14 @@ func (v Verdict) Time() time.Time {
 	return fromMillis(v.Modified)
 }
 
+// ReceiptTime is that by which the change's receipt is pruned. A slow write's is long before its commit.
+func (v Verdict) ReceiptTime() time.Time {
+	if len(v.Receipt) == 0 && v.Write != nil {
+		return v.Write.Stripe.Blob().Time()
+	}
+	return v.Time()
+}
+
 // Fitting says that a verdict is whole, and one that this group can have reached.
 func (c *Catalog) Fitting(v Verdict, g stripe.Group) bool {
 	switch v.Kind {

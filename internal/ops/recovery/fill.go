@@ -102,7 +102,7 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 			p.report.Kept--
 		}
 	}
-	record := saved
+	had := saved
 	if saved != nil && !p.stands(key, n, saved) {
 		saved = nil
 	}
@@ -117,14 +117,14 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 		n.gone = true
 		p.report.noteGone(key)
 	}
-	current := p.judge(key, n, saved, record != nil)
+	current := p.judge(key, n, saved, had != nil)
 	p.unfreed = append(p.unfreed, stripe.RefsOf(n.garbage)...)
 	if p.sound {
 		n.yield(current)
 	}
 	keep, aside := n.resolve(current, p.writeOnce[key.Bucket])
-	if p.behind && record != nil && (saved == nil || current != saved) {
-		edit.Gone = append(edit.Gone, *record)
+	if p.behind && had != nil && (saved == nil || current != saved) {
+		edit.Gone = append(edit.Gone, *had)
 	}
 	// What is displaced is stored first, so that a restore which fails in between has lost nothing.
 	for _, e := range aside {

@@ -1,9 +1,9 @@
 // Package recovery backs up the metadata, and rebuilds it from a backup and the nodes.
 //
 // The nodes are the truth about what exists. They say which slots they hold, a fragment's manifest
-// gives its volume's shape, and the label in front of each run of bytes names its object. A backup
-// saves reading every stripe, and has what no fragment does: access keys, settings, and the fact
-// that something was deleted before it was taken.
+// gives its volume's shape, and the label in front of each run of bytes names its object. Verdicts
+// say which writes were committed, and what was deleted: see verdict.go. A backup saves reading every stripe, and has
+// what no fragment does: access keys and settings.
 //
 // A restore fills the etcd groups that are empty, and merges into those that have gone back in time: what
 // such a group still holds takes the place of the backup. It changes no fragment. It takes the catalog's groups one at

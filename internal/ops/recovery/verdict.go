@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"crypto/md5"
 	"maps"
 	"slices"
 	"time"
@@ -38,10 +39,18 @@ type verdict struct {
 type verdicts struct {
 	last      map[name]verdict
 	committed map[writeID]bool
+	records   map[record]bool // that were committed
 	completed map[string]bool // by upload
 	refused   map[writeID]bool
 	aborted   map[string]bool
 	buckets   map[string]int64 // that were deleted in the lost time, by name: when they had been created
+}
+
+// record tells a key's versions apart, wherever their bytes lie now.
+type record struct {
+	name
+	modified int64
+	md5      [md5.Size]byte
 }
 
 // history orders the verdicts of one group.
@@ -60,7 +69,7 @@ func (h history) after(a, b verdict) bool {
 	case forked && a.lacked && !b.lacked:
 		return !h.after(b, a)
 	case forked && b.lacked && !a.lacked: // the group made a before it lost b, or else after it had gone back
-		return a.At.Revision >= fork || gap > timesBlur
+		return a.At.Revision >= fork && gap > -timesBlur || gap > timesBlur
 	case h.reused[a.At.Era] && gap.Abs() > timesBlur:
 		return gap > 0
 	}
@@ -72,6 +81,7 @@ func weigh(all []verdict, live bool) verdicts {
 	vs := verdicts{
 		last: make(map[name]verdict), committed: make(map[writeID]bool), completed: make(map[string]bool),
 		refused: make(map[writeID]bool), aborted: make(map[string]bool), buckets: make(map[string]int64),
+		records: make(map[record]bool),
 	}
 	h, times := history{make(map[uint64]int64), make(map[uint64]bool)}, make(map[stripe.Position]time.Time)
 	for _, v := range all {
@@ -98,6 +108,7 @@ func weigh(all []verdict, live bool) verdicts {
 			}
 		case catalog.Committed:
 			vs.committed[idOf(*v.Write)], vs.completed[v.Upload] = true, v.Upload != ""
+			vs.records[record{name{Bucket: v.Bucket, Key: v.Key}, v.Modified, v.MD5}] = true
 			fallthrough
 		case catalog.Deleted:
 			key := name{Bucket: v.Bucket, Key: v.Key}
@@ -172,7 +183,7 @@ func (p *pass) findLacked(ctx context.Context, all []verdict) error {
 	for i, v := range all {
 		// The restore that began the group's era has merged all that came before.
 		all[i].lacked = v.At.Era > era
-		if v.At.Era == era && v.Kind != catalog.Refused && v.Time().After(latest.Add(-receiptsKept)) {
+		if v.At.Era == era && v.Kind != catalog.Refused && v.ReceiptTime().After(latest.Add(-receiptsKept)) {
 			asked, places = append(asked, v.Verdict), append(places, i)
 		}
 	}
@@ -298,6 +309,7 @@ func (p *pass) judge(key name, n *news, saved *catalog.Entry, recorded bool) *ca
 	for _, e := range n.versions {
 		switch w := n.wrote[e.Object]; {
 		case saved != nil && same(*saved, e) || n.names(v, e) || w != nil && w.committed:
+		case w == nil && p.verdicts.records[record{key, e.Object.Modified.UnixMilli(), e.Object.MD5}]:
 		case w == nil || w.label.Saw == nil:
 			if !decided || e.Object.Modified.After(v.Time()) {
 				dated = append(dated, e)

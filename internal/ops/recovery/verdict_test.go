@@ -1,0 +1,89 @@
+package recovery
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+func position(revision int64) stripe.Position { return stripe.Position{Era: 1, Revision: revision} }
+
+// seeing is a write that saw its key at a revision, with the version of that second or with none.
+func seeing(w *write, revision int64, version int) *write {
+	w.label.Saw = &stripe.Sight{At: position(revision)}
+	if version > 0 {
+		w.label.Saw.Modified = at(version).UnixMilli()
+	}
+	return w
+}
+
+func commitOf(w *write, revision int64, lacked bool) verdict {
+	return verdict{catalog.Verdict{
+		Bucket: "b", Key: "k", At: position(revision), Write: &w.extents[0], Upload: w.label.Upload, Modified: w.time().UnixMilli(),
+	}, lacked}
+}
+
+func deleteAt(second int, revision int64, lacked bool) verdict {
+	receipt := stripe.NewBlob(1, at(second))
+	return verdict{catalog.Verdict{Kind: catalog.Deleted, Bucket: "b", Key: "k", At: position(revision), Receipt: append([]byte("m"), receipt[:]...)}, lacked}
+}
+
+func TestWhatTheVerdictsRestore(t *testing.T) {
+	old, a, b, late := wrote(10, "", 0), seeing(wrote(20, "", 0), 5, 10), seeing(wrote(21, "", 0), 5, 10), seeing(wrote(90, "", 0), 7, 20)
+	part := wrote(30, "u", 1)
+	trace, again := seeing(traced(31, "u", part), 5, 10), seeing(traced(32, "u", part), 5, 10)
+	refusal := verdict{Verdict: catalog.Verdict{Kind: catalog.Refused, Bucket: "b", Key: "k", Write: &b.extents[0]}}
+	abort := verdict{catalog.Verdict{Kind: catalog.Aborted, Bucket: "b", Key: "k", Upload: "u", At: position(9)}, true}
+	erased, behind, sound := group{empty: true}, group{behind: true}, group{behind: true, sound: true, named: true}
+	for title, c := range map[string]struct {
+		group       group
+		saved       bool // the old write has the record
+		locked      bool
+		writes      []*write
+		verdicts    []verdict
+		keep, aside string
+	}{
+		"the last commit, though it began first": {erased, true, false, []*write{a, b}, []verdict{commitOf(b, 6, true), commitOf(a, 7, true)}, "[20]", "[10] [21]"},
+		"a delete":                               {erased, true, false, []*write{a}, []verdict{commitOf(a, 6, true), deleteAt(22, 7, true)}, "", "[10] [20]"},
+		"a delete that the backup has seen":      {erased, true, false, nil, []verdict{deleteAt(5, 2, false)}, "[10]", ""},
+		"a refusal":                              {erased, true, false, []*write{b}, []verdict{refusal}, "[10]", ""},
+		"a loser that heard nothing":             {erased, true, false, []*write{a, b}, []verdict{commitOf(a, 6, true)}, "[20]", "[10] [21]"},
+		"one that may have been read":            {erased, true, false, []*write{a, late}, []verdict{commitOf(a, 6, true)}, "[90]", "[10] [20]"},
+		"an attempt before a delete":             {erased, false, false, []*write{a}, []verdict{deleteAt(22, 7, true)}, "", "[20]"},
+		"its verdict was freed":                  {erased, false, false, []*write{late}, nil, "[90]", ""},
+		"of 0.1.0, before a delete":              {erased, false, false, []*write{old}, []verdict{deleteAt(22, 7, true)}, "", "[10]"},
+		"of 0.1.0, after one":                    {erased, false, false, []*write{old}, []verdict{deleteAt(5, 7, true)}, "[10]", ""},
+		"a forged delete of a locked record":     {erased, true, true, nil, []verdict{deleteAt(22, 7, true)}, "[10]", ""},
+		"a write after the group went back":      {behind, true, false, []*write{a}, []verdict{commitOf(a, 9, true), deleteAt(60, 6, false)}, "[10]", "[20]"},
+		"an old receipt was pruned":              {behind, true, false, []*write{late}, []verdict{deleteAt(2, 3, true), commitOf(old, 6, false), commitOf(late, 9, true)}, "[90]", "[10]"},
+		"a write before it did":                  {behind, true, false, []*write{a}, []verdict{commitOf(a, 9, true), commitOf(old, 6, false)}, "[20]", "[10]"},
+		"revisions that were used twice":         {erased, false, false, []*write{a, b, late}, []verdict{commitOf(b, 6, true), commitOf(a, 7, true), commitOf(late, 6, true)}, "[90]", "[20] [21]"},
+		"a sound group, with proof":              {sound, true, false, []*write{a}, []verdict{commitOf(a, 6, true)}, "[20]", "[10]"},
+		"a sound group, without":                 {sound, true, false, []*write{a}, nil, "[10]", "[20]"},
+		"the completion that was committed":      {erased, false, false, []*write{part, trace, again}, []verdict{commitOf(trace, 6, true)}, "[30 31]", ""},
+		"a completion that was overtaken":        {erased, true, false, []*write{a, part, trace}, []verdict{commitOf(a, 6, true)}, "[20] open[30]", "[10]"},
+		"an abort":                               {erased, true, false, []*write{part}, []verdict{abort}, "[10]", ""},
+		"an abort that beat a completion":        {erased, true, false, []*write{part, trace}, []verdict{abort}, "[10]", "[30 31]"},
+	} {
+		p := &pass{restore: new(restore), group: c.group, verdicts: weigh(c.verdicts, c.group.behind), savedLocked: map[string]bool{"b": c.locked}}
+		p.groups, p.header.Positions = make([]group, 2), []stripe.Position{position(4)}
+		var writes []*write
+		for _, w := range c.writes {
+			writes = append(writes, new(*w))
+		}
+		p.obey(writes)
+		n := about(must(digest(slices.Collect(maps.Values(distinct(writes))), nil)), name0)
+		var saved *catalog.Entry
+		if c.saved {
+			saved = new(objectOf(old, catalog.Headers{}))
+		}
+		keep, aside := n.resolve(p.judge(name0, n, saved, c.saved), c.locked)
+		slices.SortFunc(aside, func(a, b catalog.Entry) int { return a.Object.Modified.Compare(b.Object.Modified) })
+		if seconds(keep) != c.keep || seconds(aside) != c.aside {
+			t.Errorf("%s: kept %q and set aside %q, want %q and %q", title, seconds(keep), seconds(aside), c.keep, c.aside)
+		}
+	}
+}

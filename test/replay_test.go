@@ -1,0 +1,368 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// What a restore makes current in a write-once bucket can never be put right, so it must be the version that was locked.
+func TestARestoreKeepsTheLockedVersionInAWriteOnceBucket(t *testing.T) {
+	t.Parallel()
+	const flags = "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --profile mbr --reclaim-after 15s --grace-period 168h"
+	locked, other := load.Object{Key: "swath", Seed: 1, Size: 300e3}, load.Object{Key: "swath", Seed: 2, Size: 300e3}
+	restoreAndJudge := func(t *testing.T, c *labtest.Cluster, group, backup string) {
+		time.Sleep(time.Minute) // well past reclaim_after
+		c.Must(c.Clients[0].Get(t.Context(), locked))
+		eraseMembers(c, group)
+		restoreMetadata(c, backup)
+		if err := settledRead(t, c, c.Clients[0], locked); err != nil {
+			t.Errorf("the locked version is no longer current: %v. A read of the other gives %v, and writing it again %v",
+				err, c.Clients[0].Get(t.Context(), other), c.Clients[0].Put(t.Context(), locked))
+		}
+	}
+
+	// The sound first group knows that the bucket is write-once, but not that it became so after the second write.
+	t.Run("corrected, and then locked", func(t *testing.T) {
+		labtest.Simulate(t, flags+" --catalog-groups 2", func(t *testing.T, c *labtest.Cluster) {
+			backup := filepath.Join(t.TempDir(), "backup")
+			c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
+				if cluster.Catalog.Group(labtest.Bucket, locked.Key) != 1 {
+					return errors.New("the key is not in the second group")
+				}
+				return nil
+			}))
+			c.Must(c.Clients[0].Put(t.Context(), other))
+			c.Run("backup", backup)
+			c.Must(c.Clients[0].Put(t.Context(), locked))
+			c.Run("bucket", "write-once", labtest.Bucket, "--yes")
+			restoreAndJudge(t, c, "catalog2", backup)
+		})
+	})
+
+	// Only the nodes remember that the bucket is write-once.
+	t.Run("locked, and then a later write was refused", func(t *testing.T) {
+		labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
+			backup := filepath.Join(t.TempDir(), "backup")
+			c.Run("backup", backup)
+			c.Run("bucket", "write-once", labtest.Bucket, "--yes")
+			finishLocked := putHeldAtItsEnd(t, c.Clients[0], locked, nil)
+			finishOther := putHeldAtItsEnd(t, c.Clients[0], other, nil)
+			c.Must(finishLocked())
+			if err := finishOther(); load.StatusOf(err) != http.StatusForbidden {
+				t.Fatalf("the second write got %v", err)
+			}
+			restoreAndJudge(t, c, "catalog1", backup)
+		})
+	})
+
+	// The backup knows that the bucket is write-once. The write that began first is not the one that won.
+	t.Run("locked, and then a slower write was refused", func(t *testing.T) {
+		labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
+			backup := filepath.Join(t.TempDir(), "backup")
+			c.Run("bucket", "write-once", labtest.Bucket, "--yes")
+			c.Run("backup", backup)
+			finishOther := putHeldAtItsEnd(t, c.Clients[0], other, nil)
+			c.Must(c.Clients[0].Put(t.Context(), locked))
+			if err := finishOther(); load.StatusOf(err) != http.StatusForbidden {
+				t.Fatalf("the slower write got %v", err)
+			}
+			restoreAndJudge(t, c, "catalog1", backup)
+		})
+	})
+}
+
+// Two PUTs race for a key of a write-once bucket. The one that began first ends last, and gets 403. Its stripes
+// outlast reclaim_after by a grace period, as all of that bucket do. A restore must not put it in the winner's place.
+func TestARestoreDoesNotReplaceAWriteOnceObjectByTheWriteThatLost(t *testing.T) {
+	labtest.Simulate(t, "--reclaim-after 5s --grace-period 168h", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client := t.Context(), c.Clients[0]
+		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
+		rollBack := c.CopyGroup("catalog1")
+		c.Eventually("writes work", func() error { return client.Put(ctx, load.Object{Key: "other", Size: 1e3}) })
+
+		loser, winner := load.Object{Key: "scene", Seed: 1, Size: 1e6}, load.Object{Key: "scene", Seed: 2, Size: 1e6}
+		finish := beginHeldPut(ctx, client, loser, nil)
+		c.Must(c.Clients[2].Put(ctx, winner))
+		if err := finish(); load.StatusOf(err) != http.StatusForbidden {
+			t.Fatalf("the second write to end got %v", err)
+		}
+		c.Must(client.Get(ctx, winner))
+		time.Sleep(30 * time.Second) // far longer than reclaim_after
+
+		rollBack()
+		c.AwaitFence("catalog1")
+		c.Run("restore", "--no-backup")
+		c.Healed()
+		c.Eventually("reads work", func() error { return client.Get(ctx, load.Object{Key: "other", Size: 1e3}) })
+		if err := client.Get(ctx, winner); err != nil {
+			t.Fatalf("the acknowledged write-once object is gone: %v; the refused write is there: %t", err, client.Get(ctx, loser) == nil)
+		}
+	})
+}
+
+// Two PUTs of a key overlap in the time that a rollback loses, and the one that began first commits first or last.
+// After the restore, a read must give what it gave before.
+func TestARestoreKeepsTheAcknowledgedWriteCurrent(t *testing.T) {
+	first, second := load.Object{Key: "scene", Seed: 1, Size: 1e6}, load.Object{Key: "scene", Seed: 2, Size: 1e6}
+	races := map[string]func(*testing.T, *labtest.Cluster){
+		"the other got 412": func(t *testing.T, c *labtest.Cluster) {
+			create := http.Header{"If-None-Match": {"*"}}
+			finishFirst := beginHeldPut(t.Context(), c.Clients[0], first, create)
+			finishSecond := beginHeldPut(t.Context(), c.Clients[2], second, create)
+			c.Must(finishFirst())
+			if err := finishSecond(); load.StatusOf(err) != http.StatusPreconditionFailed {
+				t.Fatalf("the second write got %v", err)
+			}
+		},
+		"the other was overwritten": func(t *testing.T, c *labtest.Cluster) {
+			finishFirst := beginHeldPut(t.Context(), c.Clients[0], first, nil)
+			c.Must(c.Clients[2].Put(t.Context(), second))
+			c.Must(finishFirst())
+		},
+	}
+	t.Parallel()
+	for name, race := range races {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, "--reclaim-after 15m", func(t *testing.T, c *labtest.Cluster) {
+				ctx, client, other := t.Context(), c.Clients[0], load.Object{Key: "other", Size: 1e3}
+				rollBack := c.CopyGroup("catalog1")
+				c.Eventually("writes work", func() error { return client.Put(ctx, other) })
+				race(t, c)
+				c.Must(client.Get(ctx, first))
+				time.Sleep(10 * time.Second)
+
+				rollBack()
+				c.AwaitFence("catalog1")
+				c.Run("restore", "--no-backup")
+				c.Healed()
+				c.Eventually("reads work", func() error { return client.Get(ctx, other) })
+				if err := client.Get(ctx, first); err != nil {
+					t.Fatalf("the last acknowledged write is not current: %v; the other is: %t", err, client.Get(ctx, second) == nil)
+				}
+			})
+		})
+	}
+}
+
+// One gateway's clock is ahead by less than anything warns of. The second write begins a second after the first was
+// acknowledged, so there is no doubt which is the later.
+func TestARestoreOrdersOverwritesWhateverTheClocksSay(t *testing.T) {
+	t.Parallel()
+	for name, ahead := range map[string]time.Duration{"right clocks": 0, "one is 3 s ahead": 3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+				ctx, backup := t.Context(), filepath.Join(t.TempDir(), "backup")
+				first, second := load.Object{Key: "latest", Seed: 1, Size: 3000}, load.Object{Key: "latest", Seed: 2, Size: 3000}
+				c.Must(c.Sim.Skew(ahead, "a-gateway1"))
+				time.Sleep(time.Minute)
+				c.Run("backup", backup)
+				c.Must(c.At("a")[0].Put(ctx, first))
+				time.Sleep(time.Second)
+				c.Must(c.At("b")[0].Put(ctx, second))
+				if s := c.Healed(); len(s.Problems) > 0 {
+					t.Fatalf("the status warns: %+v", s.Problems)
+				}
+
+				eraseMembers(c, "catalog")
+				restoreMetadata(c, backup)
+				if err := settledRead(t, c, c.Clients[0], second); err != nil {
+					t.Errorf("the last acknowledged write is not current: %v (a read of the one before gives %v)", err, c.Clients[0].Get(ctx, first))
+				}
+			})
+		})
+	}
+}
+
+// The deletes are acknowledged in the time that the group loses, and their space has not been freed yet.
+func TestARestoreKeepsDeletedWhatWasDeletedInTheLostTime(t *testing.T) {
+	t.Parallel()
+	// Each marks the start of the lost time, and gives what loses it and restores the group.
+	for name, mark := range map[string]func(*testing.T, *labtest.Cluster) (loseAndRestore func()){
+		"a group that has gone back": func(_ *testing.T, c *labtest.Cluster) func() {
+			rollBack := c.CopyGroup("catalog1")
+			return func() {
+				rollBack()
+				c.AwaitFence("catalog1")
+				restoreMetadata(c, "--no-backup")
+			}
+		},
+		"an erased group": func(t *testing.T, c *labtest.Cluster) func() {
+			backup := filepath.Join(t.TempDir(), "backup")
+			c.Run("backup", backup)
+			return func() {
+				eraseMembers(c, "catalog1")
+				c.AwaitFence("catalog1")
+				restoreMetadata(c, backup)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+				ctx, client := t.Context(), c.Clients[0]
+				earlier, later := load.Object{Key: "written-earlier", Size: 1e6}, load.Object{Key: "written-in-the-lost-time", Size: 3000}
+				putSmall(t, c, "kept", 5)
+				c.Must(client.Put(ctx, earlier))
+
+				loseAndRestore := mark(t, c)
+				c.Must(client.Put(ctx, later))
+				c.Must(client.Delete(ctx, earlier.Key))
+				c.Must(client.Delete(ctx, later.Key))
+				time.Sleep(10 * time.Second)
+				loseAndRestore()
+
+				for _, o := range []load.Object{earlier, later} {
+					if err := settledRead(t, c, client, o); load.StatusOf(err) != http.StatusNotFound {
+						t.Errorf("%s was deleted, and is back: a read gives %v", o.Key, err)
+					}
+				}
+				c.Verify(c.Clients)
+			})
+		})
+	}
+}
+
+// A gateway dies between a commit and its verdict. Others have read the object, so a restore must keep it current.
+func TestARestoreKeepsWhatWasReadBeforeItsVerdict(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+		ctx, reader := t.Context(), c.At("b")[0]
+		old, o := load.Object{Key: "scene", Seed: 1, Size: 1e6}, load.Object{Key: "scene", Seed: 2, Size: 1e6}
+		c.Must(reader.Put(ctx, old))
+		for delay := 20 * time.Millisecond; ; delay += 10 * time.Millisecond {
+			if delay > 300*time.Millisecond {
+				t.Fatal("no gateway died at the right moment")
+			}
+			c.Eventually("the old version", func() error { return c.At("a")[0].Put(ctx, old) })
+			finish, answer := beginHeldPut(ctx, c.At("a")[0], o, nil), make(chan error, 1)
+			go func() { answer <- finish() }()
+			time.Sleep(delay)
+			c.Lab("kill", "a-gateway1")
+			err := <-answer
+			c.Lab("start", "a-gateway1")
+			if time.Sleep(time.Second); err != nil && reader.Get(ctx, o) == nil {
+				c.Note("it died after %v", delay)
+				break
+			}
+		}
+		eraseMembers(c, "catalog")
+		restoreMetadata(c, "--no-backup")
+		c.Eventually("the version that was read", func() error { return reader.Get(ctx, o) })
+	})
+}
+
+// Two creates are stored alike. One is acknowledged, and the other's gateway dies before it learns that it has lost.
+func TestARestoreTellsAWinnerFromALoserThatHeardNothing(t *testing.T) {
+	t.Parallel()
+	for name, loserFirst := range map[string]bool{"the loser began first": true, "the winner began first": false} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+				ctx, reader, create := t.Context(), c.At("b")[0], http.Header{"If-None-Match": {"*"}}
+				winner, loser := load.Object{Key: "scene", Seed: 1, Size: 1e6}, load.Object{Key: "scene", Seed: 2, Size: 1e6}
+				c.Must(c.At("a")[0].Put(ctx, load.Object{Key: "warm", Size: 1e6}))
+				var finishWinner func() error
+				if !loserFirst {
+					finishWinner = beginHeldPut(ctx, reader, winner, create)
+				}
+				finishLoser := beginHeldPut(ctx, c.At("a")[0], loser, create)
+				if loserFirst {
+					finishWinner = beginHeldPut(ctx, reader, winner, create)
+				}
+				c.Must(finishWinner())
+				eraseMembers(c, "catalog")
+				answer := make(chan error, 1)
+				go func() { answer <- finishLoser() }()
+				time.Sleep(200 * time.Millisecond)
+				c.Lab("kill", "a-gateway1")
+				<-answer
+				restoreMetadata(c, "--no-backup")
+				if err := settledRead(t, c, reader, winner); err != nil {
+					t.Errorf("the winner gives %v", err)
+				}
+			})
+		})
+	}
+}
+
+// An upload is aborted and a bucket deleted in the time that is lost. An object is written, with a checksum.
+func TestARestoreGivesBackWhatClientsWereTold(t *testing.T) {
+	t.Parallel()
+	for name, erase := range map[string]bool{"an erased group": true, "a group that has gone back": false} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+				ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+				doomed := clientOf(c, "doomed", load.Credentials{})
+				defer doomed.Close()
+				o := load.Object{Key: "scene", Size: 3000}
+				c.Must(errors.Join(doomed.CreateBucket(ctx), doomed.Put(ctx, o)))
+				aborted, err := client.StartUpload(ctx, load.Object{Key: "aborted", Size: 1e6})
+				c.Must(err)
+				c.Must(aborted.SendParts(ctx, 1e6))
+				c.Run("backup", backup)
+				lose := func() { eraseMembers(c, "catalog") }
+				if !erase {
+					lose = c.CopyGroup("catalog1")
+				}
+
+				c.Eventually("deleted", func() error { return doomed.Delete(ctx, o.Key) })
+				c.Must(errors.Join(sendAndClose(ctx, doomed, load.Request{Method: http.MethodDelete}), aborted.Abort(ctx)))
+				finish := putHeldAtItsEnd(t, client, o, http.Header{"X-Amz-Sdk-Checksum-Algorithm": {"CRC32"}})
+				time.Sleep(5 * time.Second)
+				c.Must(finish())
+				describe := func() string {
+					answer, err := client.Do(ctx, load.Request{Method: http.MethodHead, Key: o.Key, Header: http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}})
+					c.Must(err)
+					answer.Body.Close()
+					answer.Header.Del("Date")
+					answer.Header.Del("X-Amz-Request-Id")
+					return fmt.Sprint(answer.Header)
+				}
+				told := describe()
+				time.Sleep(10 * time.Second)
+
+				lose()
+				c.AwaitFence("catalog1")
+				restoreMetadata(c, backup)
+				c.Must(settledRead(t, c, client, o))
+				if now := describe(); now != told {
+					t.Errorf("the object was %s, and is %s", told, now)
+				}
+				if n := countOpenUploads(t, client); n > 0 {
+					t.Errorf("%d aborted uploads are open again", n)
+				}
+				if err := sendAndClose(ctx, doomed, load.Request{Method: http.MethodHead}); load.StatusOf(err) != http.StatusNotFound {
+					t.Errorf("the deleted bucket gives %v", err)
+				}
+			})
+		})
+	}
+}
+
+// A rollback loses an overwrite and a delete, and nobody is left who could notice. The verdicts are the proof.
+func TestAMergeIntoASoundGroupReplaysWhatItLost(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+		ctx, client := t.Context(), c.Clients[0]
+		o, deleted := load.Object{Key: "scene", Size: 3000}, load.Object{Key: "deleted", Size: 3000}
+		c.Must(errors.Join(client.Put(ctx, o), client.Put(ctx, deleted)))
+		c.Lab("kill", labtest.Names(c.Processes("healer", ""))...)
+		rollBack := c.CopyGroup("catalog1")
+		o.Seed++
+		c.Eventually("replaced", func() error { return client.Put(ctx, o) })
+		c.Must(client.Delete(ctx, deleted.Key))
+		gateways := labtest.Names(c.Processes("gateway", ""))
+		c.Lab("destroy", gateways...)
+		rollBack()
+		restoreMetadata(c, "--no-backup", "--group", "catalog1")
+		c.Lab("start", gatewaysAndHealers(c)...)
+		c.Eventually("the later version", func() error { return client.Get(ctx, o) })
+		if err := client.Get(ctx, deleted); load.StatusOf(err) != http.StatusNotFound {
+			t.Errorf("the deleted object gives %v", err)
+		}
+	})
+}
