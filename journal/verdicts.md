@@ -1,0 +1,44 @@
+# Verdicts: the nodes record what was decided
+
+**Decided.** No client hears of a commit, a delete, an abort or a refusal until a record of it is on the nodes. The audit frees those records once no restore could need them.
+
+A stripe's label says what was written, and not whether it won. A conditional write that was acknowledged and one that lost, whose gateway then died, leave the same bytes. A delete leaves none.
+So a restore guessed by dates, and was often wrong. This page is about writing and freeing verdicts. [docs/recovery.md](../docs/recovery.md) says how a restore uses them.
+
+## Writing
+
+- A verdict has the era and revision at which its change applied. Both come from the change's own transaction, or from a read at its receipt's revision if the answer was lost.
+- A gateway stores up to four stripes of verdicts at once for each group. Those that wait meanwhile share the next, so a batch delete takes few stripes.
+- A delete or an abort first waits for a volume. Otherwise it could take effect while nothing can be written, and a later restore would undo it.
+- If the verdict fails, the client gets 503 and the write is not released. The gateway keeps up to 65,536 such verdicts for each group, and tries them every two seconds until a restore makes them pointless.
+- A restore waits a little before it lists the nodes. A gateway that took over two seconds asks the group whether one has begun, and answers 503 if so.
+- A repeated completion is answered from the record, so it stores a verdict too.
+- A full archive must take deletes. Nodes take verdicts up to 99%, gateways then ignore which disks are full, and a healer opens a volume on full disks if none is left.
+- A healer of 0.1.0 would quarantine verdicts, and warn. A newer one sets a field in the progress that it saves, and an older one drops it. Gateways read that, and store none while a site that they reach lacks it.
+
+## Freeing
+
+We wanted no record of keys and no word between sites, so verdicts go in order of age, up to a horizon for each group. [docs/reclaim.md](../docs/reclaim.md#verdicts) has the rule.
+One pass finds the horizon and the next uses it. Freeing in the same pass would mean keeping six hours of ids in memory, and losing them with the leader. The horizon is saved with the audit's progress.
+
+The price is that one orphan holds back all of its group's later verdicts for the grace period, although only those of its own key matter. A healer cannot read labels, so it cannot tell which those are.
+
+Repair skips a stripe of verdicts that a sound holder lacks, since it is an attempt that failed or is being freed. So it is never reported as lost.
+
+## What it costs
+
+- One more round trip between sites, and 12 more synced writes, for each PUT, completion, delete and abort. Reads do not change.
+- Deletes need what writes need: three sites, and the cluster map. Otherwise they get 503.
+- `regrow plan` counts a small write for each write. At 2,000 writes a second on 1,200 disks, the clients' share of the disks' time goes from 27% to 31%.
+- Formats: stripe numbers from 0xff00, a field in labels, two more numbers in a node's row for a slot, a field in its answer to a poll, and some in the healer's progress. 0.1.0 ignores them all.
+
+## What is left
+
+- In a catalog group that is over 90% full, a delete of an absent key and a repeated completion write nothing, and so get no verdict of their own.
+- A node counts only the verdicts that it stored since its upgrade. Any from before then show as a few bytes of clients' data until they are freed.
+
+## Tests
+
+internal/meta/catalog/verdict_test.go, internal/healer/reclaim/verdict_test.go and test/verdict_freeing_test.go.
+
+Changed test: the forecast's two sums by hand now include the verdicts' writes, with the same tolerances. `labtest.Held` leaves verdicts out, as the status does.
