@@ -16,6 +16,9 @@ func distinct(writes []*write) byOrigin {
 	found := make(byOrigin, len(writes))
 	for _, w := range slices.SortedFunc(slices.Values(writes), (*write).compare) {
 		other := found[idOf(w.origin())]
+		if other != nil && w.label.Saw == nil { // a copy's label does not say it
+			w.label.Saw = other.label.Saw
+		}
 		if other == nil || other.garbage() && !w.garbage() || other.garbage() == w.garbage() && w.lacks <= other.lacks {
 			found[idOf(w.origin())] = w
 		}
