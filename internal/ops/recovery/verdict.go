@@ -265,17 +265,21 @@ func (p *pass) locked(bucket string) bool {
 // recorded says that it had one.
 func (p *pass) byVerdict(key name, n *news, saved *catalog.Entry, recorded bool) *catalog.Entry {
 	v, decided := p.verdicts.last[key]
-	missing := p.named && !recorded // since records were deleted by hand, whether or not their receipts were
+	missing := p.named && !recorded // it may have been deleted by hand, too long ago to tell by its receipt
 	if !decided || !v.lacked && !missing || saved != nil && (p.locked(key.Bucket) || n.names(v, *saved)) {
 		return saved
 	}
-	for _, e := range slices.Concat(n.versions, n.disowned) {
+	found := n.versions
+	if v.lacked { // or else the group has let go of it, by a delete whose verdict was never stored
+		found = slices.Concat(found, n.disowned)
+	}
+	for _, e := range found {
 		if w := n.wrote[e.Object]; n.names(v, e) && (w == nil && !p.recordOutlived(e, false) || w != nil && !p.outlived(key.Bucket, w.label.Life, w.time())) {
 			e.Object.Modified, e.Object.Checksum = time.UnixMilli(v.Modified).UTC(), v.Checksum
 			return &e
 		}
 	}
-	if v.Kind == catalog.Committed && p.sound {
+	if v.Kind == catalog.Committed && p.sound || !v.lacked {
 		return saved
 	} else if v.Kind == catalog.Committed && len(n.versions) == 0 && !n.gone {
 		p.report.noteGone(key)
