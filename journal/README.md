@@ -149,3 +149,156 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [baseline](baseline.md) | The first heals that ran from start to finish, at 1ae35cf. |
 | [healing-speed](healing-speed.md) | How the first store and healer were tuned, up to c237af1. |
 | [earlier-figures](earlier-figures.md) | Figures that once stood in the documents, with their commits. |
+
+# Bugs
+
+Each entry says how one bug showed, what caused it, how it was fixed, at what cost, and which test shows it. The open ones are also in the [README](../README.md#known-issues).
+
+## Lost data and wrong answers
+
+| entry | state | what went wrong |
+|---|---|---|
+| [self-copy-undoes-writes](bug-self-copy-undoes-writes.md) | fixed | A copy of an object onto itself, which is how tools change metadata, could undo an overwrite or a delete that was acknowledged while it ran. |
+| [restore-stale-topology](bug-restore-stale-topology.md) | fixed | A restore run from a `pki` folder that predated some nodes never asked them, deleted the records of their objects, and exited 0. |
+| [restore-no-guard-for-merges](bug-restore-no-guard-for-merges.md) | fixed | With two sites' nodes on empty folders, a merge deleted the record of every object and exited 0. |
+| [merge-adopts-failed-attempt](bug-merge-adopts-failed-attempt.md) | fixed | A PUT that was under way during `restore --group` could be acknowledged with a quarter of its fragments missing, and was then lost with one more site. |
+| [restore-released-pack](bug-restore-released-pack.md) | fixed | After a rollback, a restore with a newer backup dropped a multipart object of which one part had been sent twice, and released its stripe. |
+| [restore-former-holder](bug-restore-former-holder.md) | fixed | Nodes whose slots had been rebuilt elsewhere came back for a restore, which then dropped 17 of 20 acknowledged objects. |
+| [restore-few-copies](bug-restore-few-copies.md) | fixed | After seven disks were replaced, a restore set a small object aside, and turned a multipart one into an upload that would expire. |
+| [restore-one-site-volume](bug-restore-one-site-volume.md) | fixed | After nine disks and the map were lost, a restore dropped a volume of copies as forged, and its objects gave 503 for good. |
+| [recode-copies-forged-bytes](bug-recode-copies-forged-bytes.md) | fixed | One hostile node could have its forged bytes recoded onto all four sites, after which the good copies were erased, in a write-once bucket too. |
+| [full-disk-erases-sound-log](bug-full-disk-erases-sound-log.md) | fixed | An etcd member took a full disk for damage and deleted its log and database, so disks that filled one after another left a group with no majority. |
+| [init-replaces-authority](bug-init-replaces-authority.md) | fixed | With `pki/trust` missing, `regrow init` replaced the keys of all three authorities, after which no topology could be signed and no certificate renewed. |
+| [folder-away](bug-folder-away.md) | fixed | Fragments that were read while a node's folder was moved or unmounted were taken for lost, and erased once it was back. |
+| [unmounted-disk-is-replaced](bug-unmounted-disk-is-replaced.md) | fixed | A node whose disk was unmounted built a new store on the system's disk and acknowledged writes there, while the status said healthy. |
+| [put-of-unstated-length](bug-put-of-unstated-length.md) | fixed | A hand-made PUT with no length, or with framing or a hash that did not fit its body, got 200 and replaced the object with an empty or garbled one. |
+| [quoted-star-overwrites](bug-quoted-star-overwrites.md) | fixed | A PUT with `If-None-Match: "*"`, or with that header on a second line, overwrote the object that it was meant to protect. |
+| [listing-mangles-keys](bug-listing-mangles-keys.md) | fixed | A listing without `encoding-type=url` gave a wrong name for a key with a control character, and could then skip many ordinary keys with no error. |
+| [merge-refused-put-lands](bug-merge-refused-put-lands.md) | fixed | A PUT, part or completion that was under way during `restore --group` got 400 `InvalidRequest`, which no client retries, and was current all the same. |
+| [rotten-revision](bug-rotten-revision.md) | fixed | A bit that flipped in a revision number in one running etcd member let that member alone apply a write and acknowledge it, after which the whole group was fenced. Also known as `flipped_revision`. |
+| [part-numbers-disagree](bug-part-numbers-disagree.md) | fixed | For an upload with gaps in its part numbers, a client that followed GetObjectAttributes read another part's bytes. |
+| [complete-blames-repeated-part](bug-complete-blames-repeated-part.md) | fixed | If a second copy of a part arrived while its upload was being completed, the completion got 400 `InvalidPart`, and clients then gave up the whole upload. |
+| [not-modified-says-xml](bug-not-modified-says-xml.md) | fixed | A 304 carried `Content-Type: application/xml`, which a cache in front of the archive may copy onto the image that it keeps. |
+
+## After a restore of the metadata
+
+| entry | state | what went wrong |
+|---|---|---|
+| [restore-group-conditional](bug-restore-group-conditional.md) | fixed | `restore --group` on a sound group replaced an acknowledged object by a write whose condition had failed. |
+| [restore-write-once-version](bug-restore-write-once-version.md) | fixed | After the loss of a group, a write-once key had a refused or an older version, for good. |
+| [restore-picks-wrong-write](bug-restore-picks-wrong-write.md) | fixed | After a restore, a refused or overwritten write was current, and the acknowledged one was set aside. |
+| [restore-earlier-bucket](bug-restore-earlier-bucket.md) | fixed | After a restore, anyone could read the deleted objects of a private bucket whose name had gone to a public one. |
+| [restore-clock-order](bug-restore-clock-order.md) | fixed | With one gateway 3 s ahead, a restore made the earlier of two acknowledged writes current. |
+| [restore-group-ended-uploads](bug-restore-group-ended-uploads.md) | fixed | `restore --group` on a sound group brought back deleted buckets and aborted uploads, and made a refused completion an object that nobody could delete. |
+| [restore-deleted-key-returns](bug-restore-deleted-key-returns.md) | fixed | A write whose gateway had died before its commit became current in a restore, although the key had since been written again and deleted. |
+| [restore-freed-from-backup](bug-restore-freed-from-backup.md) | fixed | A small object that was in the backup, and had been deleted and freed while one of its nodes was off, was current again after a restore. |
+| [deletes-return](bug-deletes-return.md) | fixed | After a restore, objects and buckets that had been deleted since the backup or the copy were back, and aborted uploads were open again. |
+| [unnoticed-rollback](bug-unnoticed-rollback.md) | fixed | If a catalog group went back by a second or two and the gateways were restarted, acknowledged objects gave 404 and the status stayed healthy. |
+| [unremembered-write](bug-unremembered-write.md) | fixed | A rollback of a second or two went unnoticed, even by the gateway that had acknowledged the lost change, if that was to a bucket or its first answer had been lost. |
+| [restore-passes-quota](bug-restore-passes-quota.md) | fixed | An erased catalog group that had been over about 77% of its quota could not be restored. |
+| [dead-nodes-stop-a-restore](bug-dead-nodes-stop-a-restore.md) | fixed | With three nodes down and one deleted object half freed, a restore went on only with `--accept-loss`. |
+| [first-write-stops-a-restore](bug-first-write-stops-a-restore.md) | fixed | If a volume's first write was cut short and a site was out, a restore or a re-forming went on only with `--accept-loss`. |
+| [restore-names-deleted-object](bug-restore-names-deleted-object.md) | fixed | After a restore, `unreferenced-objects` named a deleted multipart object, and advised another restore. |
+
+## With a stolen key or certificate
+
+| entry | state | what went wrong |
+|---|---|---|
+| [healer-erases-other-sites](bug-healer-erases-other-sites.md) | fixed | Whoever had one healer's certificate could have every site erase the stored objects of ordinary buckets in seconds, with no warning. |
+| [healer-rewrites-parts](bug-healer-rewrites-parts.md) | fixed | With the embedded etcd, one healer's certificate could point a multipart object's parts at other bytes, or delete them, in a write-once bucket too. |
+| [healer-hides-write-once-warning](bug-healer-hides-write-once-warning.md) | fixed | Someone who had taken over one healer could have every site erase write-once objects after the grace period, with no warning in the status. |
+| [restore-paged-parts](bug-restore-paged-parts.md) | fixed | If the part records of an object of over 256 parts had been deleted, `restore --group` counted it as kept and left it unreadable. |
+| [removed-certificate](bug-removed-certificate.md) | fixed | A gateway that had been taken out of the topology could read every S3 secret and change all metadata until its certificate ran out. |
+| [write-once-undone](bug-write-once-undone.md) | fixed | A key could delete an empty write-once bucket and make it again as an ordinary one, with no warning. |
+| [deletes-fill-group](bug-deletes-fill-group.md) | fixed | A key could fill the last tenth of a crowded catalog group by deleting objects that never existed, after which it could not be revoked and nothing could be deleted. |
+| [slow-uploads-starve-others](bug-slow-uploads-starve-others.md) | fixed | A hundred slow uploads by one key blocked all other uploads at that gateway, with no error, for as long as they lasted. |
+| [xml-bodies-exceed-gateway-memory](bug-xml-bodies-exceed-gateway-memory.md) | fixed | A key that may only add could run a gateway out of memory with a few hundred requests of XML. |
+| [unsent-questions-stop-writes](bug-unsent-questions-stop-writes.md) | fixed | Whoever had a node's or the console's certificate could stop all large writes, under a healthy status, by announcing questions and never sending them. |
+| [stolen-node-vetoes-removal](bug-stolen-node-vetoes-removal.md) | fixed | A thief with a node's certificate could have `regrow apply --abandon` refused, by claiming to run an earlier release. |
+| [node-blinds-status](bug-node-blinds-status.md) | fixed | A node that had been taken over could make `regrow status`, the console and the alerts fail for the whole cluster. |
+| [hostile-node-wrong-bytes](bug-hostile-node-wrong-bytes.md) | **open** | A node that has been taken over can change its own fragment so that the checksums still match, and a GET of a range then returns other bytes as a success. |
+| [repair-exports-forged-bytes](bug-repair-exports-forged-bytes.md) | fixed | When a site had lost all its copies of a small object, repair could fill it with one hostile node's junk, which then outlived that node. |
+| [malformed-manifest-stops-repair](bug-malformed-manifest-stops-repair.md) | fixed | A node that had been taken over could stop a volume's repair for ever with a wrong part size in its own manifest. |
+
+## Serving, healing and the status
+
+| entry | state | what went wrong |
+|---|---|---|
+| [healerless-site-stops-writes](bug-healerless-site-stops-writes.md) | fixed | When one site lost its healers and two or more nodes while a gateway of it still answered, writes failed in every site. |
+| [read-only-unnoticed](bug-read-only-unnoticed.md) | fixed | A disk that went read-only before its first write to a new volume stayed in use, so every write to that volume failed under a healthy status. |
+| [hung-member-disk](bug-hung-member-disk.md) | fixed | When the disk of one etcd member hung, every request in that member's site failed for as long as it hung, and the status said healthy. |
+| [copies-deadlock](bug-copies-deadlock.md) | fixed | About 180 server-side copies at once hung a default gateway for all its clients, while its health checks passed. |
+| [site-without-gateway-is-healthy](bug-site-without-gateway-is-healthy.md) | fixed | With every gateway of one or two sites down, the status said healthy, with full margins, although reads failed. |
+| [maintenance-stale-topology](bug-maintenance-stale-topology.md) | fixed | After an `apply` on another machine, `regrow maintenance` checked nothing, and called a margin of -1 safe. |
+| [drain-blocks-repair](bug-drain-blocks-repair.md) | fixed | With a site out, a drain or a rebalancing move kept a dead node's slots from being rebuilt, at a margin of 1. |
+| [margin-ignores-empty-disks-elsewhere](bug-margin-ignores-empty-disks-elsewhere.md) | fixed | A pause or a limit held repair back at a true margin of 0, and jobs went in the wrong order, if the missing fragments were on empty, old or rotten disks of another site. |
+| [firewall-of-the-guide](bug-firewall-of-the-guide.md) | fixed | With the ports opened as deploy/README.md says, every process ran and the cluster was never founded. |
+| [unplaced-slot-holds-up-others](bug-unplaced-slot-holds-up-others.md) | fixed | While one slot had no node to move to, new disks of the same volume stayed empty, and a restarted node that could not be drained never counted again. |
+| [flapping-site-repairs-nothing](bug-flapping-site-repairs-nothing.md) | fixed | After an outage and two short blinks every node of a site counted as flapping, so none could be a target, and a dead node was not rebuilt for 24 times `dead_after`. |
+| [full-target-is-kept](bug-full-target-is-kept.md) | fixed | When a lost site's new nodes came in two deliveries, the first filled up, and their jobs failed for ever and fetched their pieces again each minute. |
+| [failing-target-is-kept](bug-failing-target-is-kept.md) | fixed | A target that answered its polls and failed every list or batch kept its volume from healing, and a helper of that kind did too while any node of the volume was absent. |
+| [member-gives-up-on-full-disk](bug-member-gives-up-on-full-disk.md) | fixed | Members that had started on full disks called their folders damaged, and went on waiting for a leader after the operator had made room. |
+| [maintenance-check-trusts-labels](bug-maintenance-check-trusts-labels.md) | fixed | `regrow maintenance` called it safe to stop machines while `draining` hid an empty disk, or `drained` a node that was off. Also known as `maintenance_draining_empty`. |
+| [maintenance-dead-standby](bug-maintenance-dead-standby.md) | fixed | `regrow maintenance` let the rack with a site's only running healer stop, if the site had another healer that was dead. |
+| [unreadable-stays-listed](bug-unreadable-stays-listed.md) | fixed | Some fragments that could never be read stayed listed, so they were not repaired and the status said healthy. |
+| [probe-reads-its-own-cache](bug-probe-reads-its-own-cache.md) | fixed | A disk that took writes but failed every read was never called failed, and each fragment asked of it was erased as rot. |
+| [contested-burial](bug-contested-burial.md) | fixed | After a power cut, `status` could report `lost-stripes` for a quarter of an hour although nothing was lost. |
+| [absent-holder-keeps-site-full](bug-absent-holder-keeps-site-full.md) | fixed | After a full archive was emptied while some nodes were stopped, every write still got 507. |
+| [full-for-ever](bug-full-for-ever.md) | fixed | One write that met a full file system left a node `full` until it was restarted, if it was over half used. |
+| [drain-too-few-nodes](bug-drain-too-few-nodes.md) | fixed | `regrow drain` accepted a drain that left a site too few nodes for a stripe, and it never ended. Also known as `endless_drain` and `endless_drain_accepted`. |
+| [apply-members-twice](bug-apply-members-twice.md) | fixed | `regrow apply` let a third member of a group be replaced while two new ones had yet to start, and the group stopped. |
+| [apply-addresses-twice](bug-apply-addresses-twice.md) | fixed | `regrow apply` accepted wrong addresses for one site's nodes after another, and the data became unreadable when the gateways next restarted. |
+| [apply-stored-width](bug-apply-stored-width.md) | fixed | After the code had been narrowed, `regrow apply` let a site shrink below the width of its stored volumes, which could then never be made whole. |
+| [room-for-a-rack](bug-room-for-a-rack.md) | fixed | `regrow apply` said nothing when a change left a site too few nodes to rebuild a lost rack on. |
+| [maintenance-is-sound](bug-maintenance-is-sound.md) | fixed | `regrow apply` let any number of nodes in maintenance get new addresses, though a mistake would have left a margin under 2. |
+| [apply-rack-in-maintenance](bug-apply-rack-in-maintenance.md) | fixed | Renaming a rack that was in maintenance ended its window without a word, and its stopped nodes were rebuilt. |
+| [member-rereads-certificate](bug-member-rereads-certificate.md) | fixed | If the members' renewed certificates could not be read, they opened no new Raft connection, so a peer that restarted never served. |
+| [too-few-rounds](bug-too-few-rounds.md) | fixed | With a site and two nodes back on empty disks, GETs of the widest shapes got 503 although the data could be decoded. |
+| [gap-retry-is-paused](bug-gap-retry-is-paused.md) | fixed | A stripe that had had too few fragments, and could be rebuilt again, went after all other repair, and a pause held it for ever. |
+| [timeouts-count-as-presence](bug-timeouts-count-as-presence.md) | fixed | A node that was frozen for 10 s of every 11 never came to count as dead. |
+| [rebuild-loses-manifest](bug-rebuild-loses-manifest.md) | fixed | A repair could end with all its pieces and no manifest. It then logged a sound node as a forger, and searched for a liar one stripe at a time. |
+| [packs-outgrow-a-new-code](bug-packs-outgrow-a-new-code.md) | fixed | After `regrow apply` narrowed the code to three fragments a site, uploads in parts got 503 until the gateways were restarted. |
+| [restore-empties-unstamped-group](bug-restore-empties-unstamped-group.md) | fixed | If one key of a catalog group, its stamp, had been deleted, a restore took the group for empty and erased all its records, with the S3 keys. |
+| [restore-foreign-backup](bug-restore-foreign-backup.md) | fixed | A restore took the volumes and the S3 keys of a backup that an earlier cluster of the same name had made. |
+| [long-reclaim-after](bug-long-reclaim-after.md) | fixed | With `reclaim_after` of more than a day, the record of a delete was pruned before any healer read it, so deleted objects looked like lost ones. |
+| [foreign-disk](bug-foreign-disk.md) | fixed | A node started on a disk from another cluster with the same cluster and node names. It took that cluster's fragments for garbage, and mixed its own in. |
+| [half-open-stream](bug-half-open-stream.md) | fixed | After a power cut, a member that already served could get a new leader that still listened to its dead stream, and about half of that site's writes failed for up to 30 s. |
+| [healer-lifts-tombstone](bug-healer-lifts-tombstone.md) | **open** | Whoever has one healer's certificate can have the stripes of an upload that is still under way freed in every site, and then let it be acknowledged, so that the object cannot be read. |
+| [apply-is-not-resumed](bug-apply-is-not-resumed.md) | fixed | If `regrow apply` was cut short after the map had the new version, running it again did nothing, and new processes had no certificates. |
+| [restore-half-written-copy](bug-restore-half-written-copy.md) | fixed | If a recoder had died in the middle of a copy, a restore pointed the record at that copy, and the whole original was then erased. |
+| [hung-node-counts-as-back](bug-hung-node-counts-as-back.md) | fixed | On a starved machine a node with a hung disk could count as up again for some seconds, so repair waited for it. |
+
+## Traffic, space, quotas, logs and warnings
+
+| entry | state | what went wrong |
+|---|---|---|
+| [power-cut-pays-for-links](bug-power-cut-pays-for-links.md) | fixed | After every process was killed and restarted, repair sent about four times its plan between sites, all of it for writes that had been cut short. |
+| [paid-pieces-are-fetched-again](bug-paid-pieces-are-fetched-again.md) | fixed | If a helper was away for over a minute, or one link was throttled, repair sent up to twice the bytes that promise 5 allows. |
+| [detour-on-free-links](bug-detour-on-free-links.md) | fixed | With `price_per_gb: 0`, repair read from other sites to spare a weak disk although `hour_worth` was 0, which broke promise 5. |
+| [bad-inode-stops-erasing](bug-bad-inode-stops-erasing.md) | fixed | After one segment's inode had rotted, its node gave no space back, and could not be restarted. |
+| [dead-majority-stops-freeing](bug-dead-majority-stops-freeing.md) | fixed | If over half of a site's nodes in the cluster file were dead, the next leader freed nothing and audited nothing, under a healthy status. |
+| [write-once-garbage-stays](bug-write-once-garbage-stays.md) | fixed | If a site's healers restarted more often than `grace_period`, the garbage of write-once buckets was never freed there. |
+| [slow-put-stops-pruning](bug-slow-put-stops-pruning.md) | fixed | While one PUT trickled in, for up to a week, its catalog group kept the records of everyone's deletes for as long, and not for six hours. |
+| [own-etcd-passes-its-quota](bug-own-etcd-passes-its-quota.md) | fixed | With your own etcd of a version before 3.6, a full catalog went on taking objects, and its database grew without bound. |
+| [quota-and-parts](bug-quota-and-parts.md) | fixed | Unfinished uploads did not count towards a bucket's quota, so a client could store any amount, and complete it all at once. |
+| [unwatched-certificates](bug-unwatched-certificates.md) | fixed | A gateway's or healer's certificate for etcd, and an etcd member's for the cluster, could run out with no warning in the status. |
+| [backups-dir-is-read-only](bug-backups-dir-is-read-only.md) | fixed | With `backups: {dir: /mnt/backups}`, as the starter file offers, every backup failed under the packaged systemd unit. |
+| [one-sites-backups-stop](bug-one-sites-backups-stop.md) | fixed | A site whose backup folder hung missed every backup, and the status listed nothing. |
+| [overwritten-never-released](bug-overwritten-never-released.md) | fixed | If the answer to an overwrite was lost while another client wrote the same key, the replaced version kept its space and `status` warned of a lost object. |
+| [abandoned-pack-is-not-released](bug-abandoned-pack-is-not-released.md) | fixed | If a client hung up while another gateway stored its part, the space came back only after the grace period, and counted as unreferenced data. |
+| [part-keys-leak](bug-part-keys-leak.md) | fixed | If a gateway died just after replacing a large object that it had not expected, that object's part keys stayed in the catalog for ever. |
+| [unsaved-removal](bug-unsaved-removal.md) | fixed | After a passing error of a node's index, a deleted fragment could be back. After two such errors a sound one could be dropped. |
+| [apply-is-not-logged](bug-apply-is-not-logged.md) | fixed | Given only its file, `regrow apply` changed the topology and left no entry in the log of commands. |
+| [search-hides-gap](bug-search-hides-gap.md) | fixed | A search of a time in which the access log had lost entries could show neither entries nor a gap, as if nothing had happened. |
+| [search-misses-copies](bug-search-misses-copies.md) | fixed | A search of the access log for an object did not show who had read it by copying it. |
+| [cache-refuses-full-stripe](bug-cache-refuses-full-stripe.md) | fixed | Whole reads of an object or part of 64 MiB crossed the links again although the site's cache had them. The bytes were right. |
+| [member-is-skipped-silently](bug-member-is-skipped-silently.md) | fixed | `regrow meta --all` did not start a member whose certificate was unreadable, half copied or expired, and logged nothing. |
+| [cut-site-keeps-cors](bug-cut-site-keeps-cors.md) | fixed | A site that was cut off went on approving an origin that had been withdrawn, until it was back. |
+
+## Tests that failed at random
+
+| entry | state | what went wrong |
+|---|---|---|
+| [open-stops-virtual-clock](bug-open-stops-virtual-clock.md) | fixed | A test of the store deadlocked in about one run of ten, and sat until the suite's limit. Real nodes were not affected. |
+| [new-table-forgotten](bug-new-table-forgotten.md) | fixed | A race made a node read back a table that it had just written. That cost a few seeks, and failed a test now and then. |
+| [overload-tail](bug-overload-tail.md) | fixed | In a surge, reads that had been let in took 5 to 7 s, and writes up to half a minute, where they should have been served quickly or refused. |
