@@ -1,0 +1,32 @@
+# Tests that failed now and then
+
+**Problem.** Two runs of `.ci/run` beside other work failed in different ways, and one test could hang until CI's limit. A suite that fails at random blocks sound changes, and teaches people to run it again.
+
+**Decision.** Find each cause, and loosen no test.
+
+| test | cause | what was done |
+|---|---|---|
+| `TestTheIndexIsStreamedIntoMemoryAsFarAsItFits` | A deadlock in virtual time, and a race in the store. | Both mended: [one](bug-open-stops-virtual-clock.md), [two](bug-new-table-forgotten.md). |
+| `TestOverloadIsRefusedAndShownAndEndsWithItsCause` | Requests that were let in could wait for seconds. | [The product](bug-overload-tail.md). |
+| `TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots` | An empty disk's share was left to chance. | [The product](placement.md#an-empty-disks-share-was-left-to-chance). |
+| `TestATurnThatWasOwedGivesWayAfterOneRun` | A data race in the test itself. | Mended in the test. |
+| `TestRotInAHelperIsNeverPassedOn` | Its premise was left to placement. | [The test](changed-tests.md#a-premise-that-was-left-to-placement). |
+| `test/races`, `internal/meta` | Their etcd missed its deadlines beside labs. Linux may share the processors out by session, and each process of a lab is one. | `test/run` starts no lab until they have ended. Their limits are the same. |
+| any simulated test | The watchdog could call the clock stopped while a goroutine had left the bubble to start a collection. | It now counts such a goroutine as running. |
+| any that hangs | The limit was 4 hours, so CI ended first and printed nothing. | It is 25 minutes for each package on 16 cores or more. |
+
+## Looked at, and left as they are
+
+None of these has failed on a machine that ran only the suite, and each proposed cure changes a fault test's timing or limit.
+
+| test | what would fail it |
+|---|---|
+| `TestAStalePieceIsRefused`, `TestPiecesInHandAreKeptWhenAHelperIsReplaced` | Repeated stalls of 4 s, which end a healer's term. They no longer run beside labs. |
+| `TestAHugeObjectStreamsThroughLittleMemory` | A late collection. Ten runs gave 219 to 239 MiB, against a limit of 256. |
+| `TestSpaceComesBack`, and the labs of test/recovery_test.go | A stall as long as their `abandon_after`, which is 15 s and 5 s. |
+| `TestRepairKeepsToABudgetThatChangesLive/real` | A machine too slow to use 80% of the budget. Two runs used 98 and 99%. |
+
+## The tests of open bugs
+
+Package `testing` cannot take a failure back, so a [marked test](../docs/testing.md#the-test-of-an-open-bug) runs in a copy of the test binary, and the first reports how that ended.
+A copy does not share the suite's count of cores, so these tests have a stage of their own, after the rest.
