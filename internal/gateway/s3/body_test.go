@@ -280,8 +280,19 @@ func TestFewStalledUploadsAreWaitedFor(t *testing.T) {
 	}
 }
 
-func TestAnUnusedConnectionIsClosedInSilence(t *testing.T) {
+// A client's pool keeps the spare connections that it has opened, and may use one at any moment.
+func TestAnUnusedConnectionIsKeptAsLongAsAUsedOne(t *testing.T) {
 	f := start(t, func(o *Options) { o.timeout = time.Second })
+	c, err := net.Dial("tcp", f.addr)
+	f.must(err)
+	defer c.Close()
+	time.Sleep(2 * time.Second)
+	f.must(f.request("GET", "/absent", nil).Write(c))
+	f.rejects("a first request that comes late", "NoSuchKey", f.answerOn(c))
+}
+
+func TestAnUnusedConnectionIsClosedInSilence(t *testing.T) {
+	f := start(t, func(o *Options) { o.timeout, o.idle = time.Second, 2*time.Second })
 	c, err := net.Dial("tcp", f.addr)
 	f.must(err)
 	defer c.Close()

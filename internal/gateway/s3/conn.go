@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/valyala/fasthttp"
 )
 
 const (
@@ -66,8 +68,8 @@ func withAlarm(after time.Duration, alarm, wait func()) {
 // listener hands out clientConns.
 type listener struct {
 	net.Listener
-	ctx     context.Context
-	timeout time.Duration
+	ctx           context.Context
+	timeout, idle time.Duration
 }
 
 // Accept waits out a shortage of descriptors or memory, at which fasthttp would stop serving.
@@ -81,7 +83,7 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	ctx, gone := context.WithCancelCause(l.ctx)
-	return &clientConn{Conn: c, ctx: ctx, gone: gone, out: pace{timeout: l.timeout}}, nil
+	return &clientConn{Conn: c, ctx: ctx, gone: gone, out: pace{timeout: l.timeout}, unused: l.idle - l.timeout}, nil
 }
 
 func isShortage(err error) bool {
@@ -97,8 +99,30 @@ type clientConn struct {
 	out    pace
 	unread atomic.Bool // the client may still be sending a body that we refused
 
+	unused time.Duration // is added to deadlines until the first request begins
+
 	unwatch func() // nil unless it is being watched
 	early   []byte // what the watch has read
+}
+
+// SetReadDeadline lets a new connection lie idle as long as a used one. fasthttp gives it only the time for a request's headers,
+// and clients keep spare connections for longer than that, so it would close them under their first requests.
+func (c *clientConn) SetReadDeadline(t time.Time) error {
+	if c.unused > 0 && !t.IsZero() {
+		t = t.Add(c.unused)
+	}
+	return c.Conn.SetReadDeadline(t)
+}
+
+// noteState begins the time for the first request's headers at their first byte.
+func noteState(conn net.Conn, state fasthttp.ConnState) {
+	if state != fasthttp.StateActive {
+		return
+	}
+	if c := underlying(conn); c.unused > 0 {
+		c.unused = 0
+		c.SetReadDeadline(time.Now().Add(c.out.timeout))
+	}
 }
 
 // watch listens for the client hanging up, until stopWatching. Nobody else may read meanwhile. It goes on past the

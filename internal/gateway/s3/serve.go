@@ -76,7 +76,7 @@ type Options struct {
 	Counter     *Counter                                        // may be nil
 	Log         *slog.Logger
 
-	timeout time.Duration // for tests
+	timeout, idle time.Duration // for tests
 }
 
 const (
@@ -103,10 +103,10 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 	if o.RootAccess == "" || o.RootSecret == "" {
 		return errors.New("s3: the root key is empty")
 	}
-	o.timeout = cmp.Or(o.timeout, clientTimeout)
+	o.timeout, o.idle = cmp.Or(o.timeout, clientTimeout), cmp.Or(o.idle, idleTimeout)
 	work, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	defer abandon()
-	l = listener{l, work, o.timeout}
+	l = listener{l, work, o.timeout, o.idle}
 	if o.CertFile != "" {
 		pair, err := pki.LoadKeyPair(o.CertFile, o.KeyFile)
 		if err != nil {
@@ -136,7 +136,8 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		ReadBufferSize:               maxHeaderBytes,
 		WriteBufferSize:              maxHeaderBytes,
 		ReadTimeout:                  o.timeout, // for the headers; a body has its pace
-		IdleTimeout:                  idleTimeout,
+		IdleTimeout:                  o.idle,
+		ConnState:                    noteState,
 		StreamRequestBody:            true,
 		DisablePreParseMultipartForm: true,
 		NoDefaultContentType:         true,
