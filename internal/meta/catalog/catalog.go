@@ -32,7 +32,8 @@
 //   - A stripe is alive while the owner that its reference names still lists it. An owner never
 //     takes a stripe back.
 //   - A stripe is dead once a tombstone lists it. Settle writes one only if no reference has
-//     appeared since it looked, and a commit applies only if no tombstone lists its stripes.
+//     appeared since it looked, and a commit applies only if no tombstone lists its stripes. So only a forged tombstone
+//     lists a stripe that is alive, and it counts for nothing.
 //   - A change applies at most once, however late a copy of it arrives: it writes a receipt (for a
 //     commit, the reference), and requires that there is none yet. A restore writes references too, so a commit
 //     takes one for its own only if the record that was written with it is the one that it sent.
@@ -62,14 +63,15 @@ import (
 // Catalog is safe for concurrent use. No call waits more than about five seconds for a group that
 // does not answer.
 type Catalog struct {
-	groups     []*group
-	accessKeys *lru.Cache[string, cached[*AccessKey]]
-	settings   *lru.Cache[string, cached[Settings]]
-	gauges     *lru.Cache[string, *gauge]
-	writeOnce  *lru.Cache[string, struct{}] // buckets; only a hint
-	now        func() time.Time
-	awaitClock func(context.Context) error // nil if now is the machine's
-	full       func(stripe.Group) bool     // optional
+	groups       []*group
+	accessKeys   *lru.Cache[string, cached[*AccessKey]]
+	settings     *lru.Cache[string, cached[Settings]]
+	gauges       *lru.Cache[string, *gauge]
+	writeOnce    *lru.Cache[string, struct{}] // buckets; only a hint
+	now          func() time.Time
+	reclaimAfter time.Duration               // see WithReclaimAfter
+	awaitClock   func(context.Context) error // nil if now is the machine's
+	full         func(stripe.Group) bool     // optional
 }
 
 // New returns the catalog kept in these etcd groups. Their number and order must never change.
