@@ -10,7 +10,7 @@ twice: the healer [stretched its queue](repair-protocol.md) until every gateway 
 | The sending site's healer hands out the bytes | Its lease would make the budget exact under any fault. But a site without a healer would stop the repair of the others. Not tried. |
 | **One gateway owns the budget, and senders ask it for 20 ms at a time** | Built. The owner is found as a stripe's cache owner is, among the gateways that answer. |
 
-The price: if a site's gateways cannot reach each other, and still reach nodes and links, each side has the whole budget. The shares went over it too in
+The price: if a site's gateways cannot reach each other, and still reach nodes and links, each side had the whole budget ([since mended](suspicions-repair.md)). The shares went over it too in
 that case, by one share. A gateway that returns from a pause may own a link together with its stand-in until the next probe, half a second. And while an owner hangs, its links carry no repair until it
 misses a probe, about 2 s. What clients leave of a link's *rate* is still shared out equally, since clients come to all gateways alike.
 

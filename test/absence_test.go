@@ -47,6 +47,30 @@ func TestADiskThatHangsIsReplaced(t *testing.T) {
 	})
 }
 
+// Just after all disks have stalled, repair waits longer for one that does. The status does not.
+func TestADiskThatHangsJustAfterAStallOfAllIsNotCalledHealthy(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply+" --disk hdd --dead-after 1m", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(1e6, smallFiles)
+		nodes := c.Nodes("b")
+		for _, on := range []bool{true, false} {
+			for _, node := range nodes {
+				c.Sim.Disk(node).SetHung(on)
+			}
+			if on {
+				time.Sleep(8 * time.Second)
+			}
+		}
+		c.Healed()
+		c.Sim.Disk(nodes[0]).SetHung(true)
+		time.Sleep(5 * time.Second) // a node tries its disk once a second
+		if s := c.Status(); s.Healthy || labtest.Node(s, nodes[0]).State != "hung" {
+			t.Errorf("healthy is %t, and the node is %s", s.Healthy, labtest.Node(s, nodes[0]).State)
+		}
+		c.Sim.Disk(nodes[0]).SetHung(false)
+		c.Healed()
+	})
+}
+
 // Disks that share a controller, or a host, can stall together.
 func TestAShortStallOfEveryDiskRefusesNoWrite(t *testing.T) {
 	labtest.Simulate(t, idlesCheaply+" --disk hdd --dead-after 1m", func(t *testing.T, c *labtest.Cluster) {

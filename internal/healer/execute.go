@@ -3,8 +3,11 @@ package healer
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
@@ -32,18 +35,11 @@ func (h *leader) execute(command core.Command) {
 		h.call(q.Call, func(ctx context.Context) core.Event { return h.listSurplus(ctx, q) })
 	case core.Sift:
 		h.call(q.Call, func(ctx context.Context) core.Event {
-			stripes := make([]listing.Stripe, len(q.Stripes))
-			for i, s := range q.Stripes {
-				stripes[i] = listing.Stripe{Entry: s.Entry, Has: s.Has}
-			}
-			dead, uncommitted, err := h.reclaim.Sift(ctx, q.Volume, stripes, q.Sound)
+			dead, uncommitted, err := h.reclaim.Sift(ctx, q.Volume, listed(q.Stripes), q.Sound)
 			return core.Settled{Call: q.Call, Err: err, Dead: dead, Uncommitted: h.lookElsewhere(ctx, q, uncommitted)}
 		})
 	case core.Settle:
-		h.call(q.Call, func(ctx context.Context) core.Event {
-			dead, err := h.reclaim.Settle(ctx, q.Volume, q.Stripes)
-			return core.Settled{Call: q.Call, Err: err, Dead: dead}
-		})
+		h.call(q.Call, func(ctx context.Context) core.Event { return h.settle(ctx, q) })
 	case core.Rebuild:
 		h.call(q.Call, func(ctx context.Context) core.Event { return h.rebuild(ctx, q) })
 	case core.Cancel:
@@ -73,6 +69,28 @@ func (h *leader) call(id core.Call, f func(context.Context) core.Event) {
 
 func (h *leader) update(id core.Call, v volume.ID, change func(*volume.Volume) (*volume.Volume, error)) {
 	h.call(id, func(ctx context.Context) core.Event { return core.Done{Call: id, Err: h.term.Update(ctx, v, change)} })
+}
+
+// settle only asks about the spared stripes, which is a Sift with no sound holder.
+func (h *leader) settle(ctx context.Context, q core.Settle) core.Settled {
+	spared := make(map[stripe.ID]bool, len(q.Spared))
+	for _, s := range q.Spared {
+		spared[s.ID] = true
+	}
+	buried, err := h.reclaim.Settle(ctx, q.Volume.ID, slices.DeleteFunc(slices.Clone(q.Stripes), func(id stripe.ID) bool { return spared[id] }))
+	if err != nil || len(spared) == 0 {
+		return core.Settled{Call: q.Call, Err: err, Dead: buried}
+	}
+	dead, _, err := h.reclaim.Sift(ctx, q.Volume, listed(q.Spared), code.Set{})
+	return core.Settled{Call: q.Call, Err: err, Dead: slices.Concat(buried, dead)}
+}
+
+func listed(from []core.Stripe) []listing.Stripe {
+	to := make([]listing.Stripe, len(from))
+	for i, s := range from {
+		to[i] = listing.Stripe{Entry: s.Entry, Has: s.Has}
+	}
+	return to
 }
 
 func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {

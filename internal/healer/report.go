@@ -76,11 +76,15 @@ func (w *polled) missed(asked time.Time) bool {
 	return w == nil || w.askedAt.Before(asked) && w.took < rollCallLimit/2
 }
 
-// missing gives this site's positions that the core counts as missing, or whose nodes missed the roll call.
+// stalled says that a node's disk has finished nothing for a while. Repair is more patient just after most disks have
+// stalled, since it cannot tell late from hung. But either way the disk does not serve now.
+func (w *polled) stalled() bool { return w.node.Stalled >= health.AnswerLimit }
+
+// missing gives this site's positions that the core counts as missing, or whose nodes missed the roll call or are stalled.
 func (h *leader) missing(v *volume.Volume, asked time.Time) code.Set {
 	s := h.core.Missing(v)
 	for p := range v.Positions(h.site).Minus(s).All() {
-		if h.polled[h.cluster.Node(v.Nodes[p]).Name].missed(asked) {
+		if w := h.polled[h.cluster.Node(v.Nodes[p]).Name]; w.missed(asked) || w.stalled() {
 			s = s.With(p)
 		}
 	}
@@ -201,6 +205,8 @@ func label(w *polled, n core.NodeStatus, asked time.Time, draining bool, slots i
 		return string(n.Fault)
 	case w.missed(asked):
 		return string(health.Silent)
+	case w.stalled():
+		return string(health.Hung)
 	case draining || w.node.Broken != "":
 		return "draining"
 	case n.Flapping:

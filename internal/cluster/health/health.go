@@ -31,6 +31,9 @@ const (
 	forgiveness = 2                // how much faster presence shrinks the account than absence grows it
 	startGrace  = 10 * time.Second // for a peer that nobody has missed before, and that may be starting too
 
+	// Peers that fail at one moment are missed up to so much apart, since one refuses its polls and another lets them time out.
+	together = 2 * AnswerLimit
+
 	slowLatency = 150 * time.Millisecond
 	slowRatio   = 5 // times the group's median
 
@@ -260,7 +263,7 @@ func Judge(now time.Time, group []*Peer, deadAfter time.Duration) {
 		p.usual, p.usualWorst, p.usualStall, p.usualRate = usual, usualWorst, usualStall, rates[len(rates)/2]
 		p.deaths = slices.DeleteFunc(p.deaths, func(at time.Time) bool { return now.Sub(at) > flapWindow*deadAfter })
 		switch lag := min(p.usualRate, ampleRate) / p.rate; {
-		case dying && overdue(p, deadAfter*3/4): // peers that failed together are rebuilt together
+		case dying && overdue(p, deadAfter-min(deadAfter/4, together)): // peers that failed together are rebuilt together
 			p.state, p.deaths = Dead, append(p.deaths, now)
 		case !p.state.Present():
 		case p.Latency() > max(slowLatency, slowRatio*usual) && (p.state == Slow || p.Latency() > 2*usualWorst):

@@ -216,3 +216,17 @@ func TestAPeerThatIsFrozenMostOfTheTimeDies(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerDiesEarlyOnlyBesideOneThatFailedAtTheSameMoment(t *testing.T) {
+	const deadAfter = 15 * time.Minute
+	group, start := []*Peer{New(Standing{}), New(Standing{}), New(Standing{})}, time.Unix(1, 0)
+	for at := time.Duration(0); group[0].State() != Dead; at += pollEvery {
+		for i, fails := range []time.Duration{time.Second, 3 * time.Second, time.Minute} {
+			group[i].Observe(start.Add(at), Observation{Answered: at < fails}, deadAfter)
+		}
+		Judge(start.Add(at), group, deadAfter)
+	}
+	if group[1].State() != Dead || group[2].State() != Absent {
+		t.Errorf("one that failed 2 s later is %v, and one that failed a minute later is %v", group[1].State(), group[2].State())
+	}
+}

@@ -56,7 +56,7 @@ type Finding struct {
 // Examine looks for the objects' fragments in every site, and confirms what it finds. An object that has been
 // replaced meanwhile is examined again, and one that has been deleted is left out.
 func (c *Checker) Examine(ctx context.Context, objects []catalog.Stored, depth protocol.Depth) (found []Finding, err error) {
-	for range looks {
+	for look := range looks {
 		seen := c.Look(ctx, objects, depth, nil)
 		var unsure []Finding
 		var names []catalog.Name
@@ -78,7 +78,10 @@ func (c *Checker) Examine(ctx context.Context, objects []catalog.Stored, depth p
 		}
 		objects = nil
 		for _, f := range unsure {
-			if now := current[f.Name]; now.Version == f.Version && !seen.outdated(f.Stored, m.Volumes) {
+			now, unmoved := current[f.Name], seen.unmoved(f.Stored, m.Volumes)
+			// During a heal some volume of a large object moves at every look. What is amiss in the others stands.
+			f.Grade = seen.grade(unmoved, seen.silent)
+			if now.Version == f.Version && f.Grade > Whole && (len(unmoved.Extents) == len(f.Extents) || look == looks-1) {
 				found = append(found, f)
 			} else if now.Version != 0 {
 				objects = append(objects, now)

@@ -276,3 +276,45 @@ func TestGrades(t *testing.T) {
 		}
 	}
 }
+
+// healing is a map with a second volume, on other nodes, of which a slot moves all the time.
+type healing struct {
+	*world
+	moves volume.Epoch
+}
+
+func (h *healing) Snapshot() *clustermap.Snapshot {
+	m, second := h.world.Snapshot(), *h.volume
+	second.ID, second.Moved, second.Nodes = 2, h.moves, nil
+	for _, id := range h.volume.Nodes {
+		second.Nodes = append(second.Nodes, id+100)
+	}
+	m.Volumes[2] = &second
+	return m
+}
+
+func (h *healing) Sync(context.Context) (*clustermap.Snapshot, error) {
+	h.moves++
+	return h.Snapshot(), nil
+}
+
+func TestALargeUnreadableObjectIsFoundWhileItsOtherVolumesHeal(t *testing.T) {
+	w := start(t)
+	w.Map = &healing{world: w}
+	blob, o := stripe.NewBlob(0, time.Now()), &catalog.Object{Key: "large"}
+	for i := range uint16(2) {
+		e := stripe.Extent{Stripe: blob.Stripe(i), Volume: volume.ID(i + 1), PartSize: 100, Length: uint32(99 * w.volume.Code().DataParts())}
+		o.Size, o.Extents = o.Size+int64(e.Length), append(o.Extents, e)
+	}
+	w.must(w.Catalog.Commit(t.Context(), bucket, o, catalog.Condition{}))
+	name := catalog.Name{Bucket: bucket, Key: o.Key}
+	current, err := w.Catalog.Current(t.Context(), []catalog.Name{name})
+	w.must(err)
+	for lost, want := range []int{1, 0} { // what the moving volume seems to lack may be on its new nodes
+		w.lose(blob.Stripe(uint16(lost)))
+		found, err := w.Examine(t.Context(), []catalog.Stored{current[name]}, protocol.InIndex)
+		if err != nil || len(found) != want || want > 0 && found[0].Grade != Unreadable {
+			t.Errorf("without stripe %d, found %+v: %v", lost, found, err)
+		}
+	}
+}

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -103,13 +105,11 @@ func (s *Sighting) lacks(o catalog.Stored) bool {
 	return s.grade(o, func(*volume.Volume) code.Set { return code.Set{} }) > Whole
 }
 
-// outdated says whether the map has since moved a slot of o, so that the wrong node may have been asked.
-func (s *Sighting) outdated(o catalog.Stored, now map[volume.ID]*volume.Volume) bool {
-	for _, e := range o.Extents {
+// unmoved is o without the stripes of which the map has since moved a slot, so that the wrong node may have been asked.
+func (s *Sighting) unmoved(o catalog.Stored, now map[volume.ID]*volume.Volume) catalog.Stored {
+	o.Extents = slices.DeleteFunc(slices.Clone(o.Extents), func(e stripe.Extent) bool {
 		was, is := s.Volumes[e.Volume], now[e.Volume]
-		if (was == nil) != (is == nil) || was != nil && was.Moved != is.Moved {
-			return true
-		}
-	}
-	return false
+		return (was == nil) != (is == nil) || was != nil && was.Moved != is.Moved
+	})
+	return o
 }

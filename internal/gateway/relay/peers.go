@@ -154,7 +154,7 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 	sharers = max(sharers, 1)
 	for to, l := range r.links {
 		l.spare.SetRate((c.Links[r.Site][to].Rate + sharers - 1) / sharers)
-		l.budget.SetRate(r.budget(topology.SiteID(to)))
+		l.budget.SetRate(r.ownedBudget(c, topology.SiteID(to)))
 	}
 	return views
 }

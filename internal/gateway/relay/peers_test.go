@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 )
 
 func newPeer() *peer { return &peer{Process: &topology.Process{Name: "peer"}} }
@@ -83,4 +84,21 @@ func TestRepairWaitsForALateAskerAndGivesUpOnASilentOne(t *testing.T) {
 		time.Sleep(lateAfter)
 		awaitAsker(errSilent, time.Minute, r.fallSilent)
 	})
+}
+
+func TestGatewaysThatCannotReachEachOtherShareALinksBudget(t *testing.T) {
+	c := &topology.Cluster{RepairShare: 1, Links: [][]topology.Link{{{}, {Rate: 900}}, {{}, {}}}}
+	c.Sites = []*topology.Site{{Gateways: []*topology.Process{{Name: "self"}, {Name: "peer"}, {Name: "other"}}}, {ID: 1}}
+	r := &Relay{Config: Config{Cluster: func() *topology.Cluster { return c }, Name: "self", Map: clustermap.New(nil, nil)}}
+	for _, step := range []struct {
+		then          func()
+		healerReaches int
+		want          int64
+	}{{r.fallSilent, 3, 300}, {r.resume, 3, 600}, {r.resume, 2, 900}, {r.fallSilent, 1, 900}} {
+		step.then()
+		r.told.Gateways, r.toldAt = step.healerReaches, time.Now()
+		if got := r.ownedBudget(c, 1); got != step.want {
+			t.Errorf("it hands out %d, want %d", got, step.want)
+		}
+	}
 }

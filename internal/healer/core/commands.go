@@ -57,11 +57,13 @@ type Sift struct {
 	Sites   []topology.SiteID // the others to ask about those that are neither dead nor committed
 }
 
-// Settle asks the same of stripes that could not be rebuilt. All that are not committed are made dead. Settled answers it.
+// Settle asks the same of stripes that could not be rebuilt. All that are not committed are made dead, but for those that are spared.
+// Settled answers it.
 type Settle struct {
 	Call    Call
-	Volume  volume.ID
+	Volume  *volume.Volume
 	Stripes []stripe.ID
+	Spared  []Stripe // of those, the ones that failed only since helpers were silent
 }
 
 // Rebuild hands a batch to its worker. Rebuilt answers it.

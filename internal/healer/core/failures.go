@@ -18,6 +18,7 @@ type failure struct {
 	after         stripe.ID // as in run
 	wanted, lacks code.Set
 	why           string
+	spared        bool // so it may be neither dead nor committed
 }
 
 func (p *pass) noteFailures(b *batch, answer Rebuilt) {
@@ -48,11 +49,16 @@ func (c *Core) settleFailures(j *job) {
 	failures := j.pass.failures
 	slices.SortFunc(failures, func(a, b failure) int { return a.ID.Compare(b.ID) })
 	ids := make([]stripe.ID, len(failures))
+	var spared []Stripe
 	for i, f := range failures {
 		ids[i] = f.ID
+		// It may be of a slow write. But it may be garbage too, so a helper that stays silent is not waited for without end.
+		if j.setbacks < c.tuning.Postponements && !c.hopeless(j, f) {
+			spared, failures[i].spared = append(spared, Stripe{Entry: f.Entry}), true
+		}
 	}
 	c.enter(j, Settling)
-	c.send(Settle{Call: c.begin(j, new(call)), Volume: j.id, Stripes: ids})
+	c.send(Settle{Call: c.begin(j, new(call)), Volume: j.pass.volume, Stripes: ids, Spared: spared})
 }
 
 // takeFailures goes on from the catalog's answer.
@@ -66,16 +72,21 @@ func (c *Core) takeFailures(j *job, dead map[stripe.ID]bool) {
 	c.enter(j, Rebuilding)
 }
 
+// hopeless says that waiting for silent helpers would not cure a failure.
+func (c *Core) hopeless(j *job, f failure) bool {
+	p := j.pass
+	removed := p.volume.Where(func(id topology.NodeID) bool { return c.world.Cluster.Node(id) == nil })
+	gone := j.order.Unusable.Minus(j.order.Absent).Union(removed).Union(f.lacks).Union(p.staying(f.wanted))
+	return p.volume.Excuses(volume.Stripe{ID: f.ID, Length: f.Length}, f.wanted, gone)
+}
+
 // excuse lets the job go on without the stripes that too few fragments remain of. One whose helpers are
 // only absent delays the swap, but not the other stripes.
 func (c *Core) excuse(j *job) {
 	p, left := j.pass, 0
-	removed := p.volume.Where(func(id topology.NodeID) bool { return c.world.Cluster.Node(id) == nil })
-	lost := j.order.Unusable.Minus(j.order.Absent).Union(removed)
 	for _, f := range p.failures {
-		s := volume.Stripe{ID: f.ID, Length: f.Length}
-		if p.volume.Excuses(s, f.wanted, lost.Union(f.lacks).Union(p.staying(f.wanted))) {
-			p.findings.Add(p.volume, s, f.wanted)
+		if !f.spared && c.hopeless(j, f) {
+			p.findings.Add(p.volume, volume.Stripe{ID: f.ID, Length: f.Length}, f.wanted)
 			continue
 		}
 		left++

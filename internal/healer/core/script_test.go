@@ -301,7 +301,7 @@ func (m *model) describe(command core.Command) (line string) {
 	case core.Sift:
 		add(true, "sift %d stripes of v%d", len(q.Stripes), q.Volume.ID)
 	case core.Settle:
-		add(true, "settle %d stripes of v%d", len(q.Stripes), q.Volume)
+		add(true, "settle %d stripes of v%d", len(q.Stripes), q.Volume.ID)
 	case core.Rebuild:
 		first, last := q.Stripes[0].ID[0], q.Stripes[len(q.Stripes)-1].ID[0]
 		add(true, "rebuild v%d stripe %d", q.Volume.ID, first)

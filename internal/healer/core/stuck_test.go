@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/healer/core"
 )
 
 // started gives a model of one volume, whose leader has polled every node.
@@ -180,5 +181,22 @@ func TestAHelperWorksForATargetThatReachesNone(t *testing.T) {
 	m.do(t, "kill", []string{"a1"})
 	if m.run(5 * time.Minute); m.hasSlot("a1") {
 		t.Fatalf("the job says: %s", m.core.Queue()[0].Waits)
+	}
+}
+
+// Stripe 2 fails since its helpers lack it, and stripe 3 since they are silent. Either may be of a write that has yet to commit.
+func TestAStripeIsNotBuriedAtOnceForSilentHelpers(t *testing.T) {
+	m := started("mbr", 4, 6)
+	for _, line := range [][]string{{"unreadable", "2"}, {"unreached", "3"}, {"kill", "a1"}, {"delay", "settle"}} {
+		m.do(t, line[0], line[1:])
+	}
+	m.run(10 * time.Second)
+	for attempt := range m.tuning.Postponements + 1 {
+		q := m.pending[0].(core.Settle)
+		if spared := len(q.Spared) == 1 && q.Spared[0].ID == id(3); spared != (attempt < m.tuning.Postponements) {
+			t.Fatalf("at attempt %d, %v of %v are spared", attempt, q.Spared, q.Stripes)
+		}
+		m.answer(0, nil)
+		m.run(6 * time.Second)
 	}
 }

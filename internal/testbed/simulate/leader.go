@@ -162,7 +162,9 @@ func (h *leader) carryOut(command core.Command) {
 		h.settle(q.Call, q.Volume.ID, ids, func(id stripe.ID) bool { return torn[id] })
 	case core.Settle:
 		w.note(6, uint64(q.Call), uint64(len(q.Stripes)))
-		h.settle(q.Call, q.Volume, q.Stripes, func(stripe.ID) bool { return true })
+		h.settle(q.Call, q.Volume.ID, q.Stripes, func(id stripe.ID) bool {
+			return !slices.ContainsFunc(q.Spared, func(s core.Stripe) bool { return s.ID == id })
+		})
 	case core.Rebuild:
 		w.note(7, uint64(q.Call), uint64(q.Volume.ID), uint64(q.Worker), uint64(number(q.Stripes[0].ID)), uint64(len(q.Stripes)))
 		w.totals.batches, h.site.repaired = w.totals.batches+1, q.Volume.ID
