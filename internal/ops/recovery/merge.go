@@ -25,6 +25,8 @@ type news struct {
 	disowned []catalog.Entry // deleted without a trace, or lost
 	uploads  []catalog.Entry // never completed
 	were     []catalog.Entry // its uploads as a group that is behind has them
+	remains  []stripe.Extent // of versions that were deleted, and are half freed. Unless released, they look like lost objects
+	gone     bool            // the report counts it so
 }
 
 func about(all map[name]*news, key name) *news {
@@ -40,6 +42,7 @@ type upload struct {
 	written map[catalog.TracedPart]catalog.Part
 	latest  map[int]catalog.Part
 	traces  []*write
+	ended   bool // its group had committed a part of it, and no longer has it
 }
 
 func (u *upload) add(as catalog.TracedPart, p catalog.Part) {
@@ -56,7 +59,7 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 	uploads := make(map[string]*upload)
 	uploadOf := func(u catalog.Upload) *upload {
 		if uploads[u.ID] == nil {
-			uploads[u.ID] = &upload{u, make(map[catalog.TracedPart]catalog.Part), make(map[int]catalog.Part), nil}
+			uploads[u.ID] = &upload{u, make(map[catalog.TracedPart]catalog.Part), make(map[int]catalog.Part), nil, false}
 		}
 		return uploads[u.ID]
 	}
@@ -76,7 +79,7 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 			senseless = fmt.Errorf("the label of %s/%s: %w", l.Bucket, l.Key, err)
 		case w.released && !wasOpen[l.Upload]: // or else it may be a sibling that was released
 		case l.Upload == "":
-			about(all, name{Bucket: l.Bucket, Key: l.Key}).add(w, objectOf(w, headers))
+			about(all, name{Bucket: l.Bucket, Key: l.Key}).add(objectOf(w, headers), w.disowned || w.leftover)
 		case (w.released || w.leftover) && l.Part == catalog.TracePart: // without it the upload stays open, and keeps its parts
 		default:
 			uploadOf(catalog.Upload{Bucket: l.Bucket, Key: l.Key, ID: l.Upload, Started: w.time(), Headers: headers}).take(w)
@@ -84,6 +87,7 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 	}
 	for _, id := range slices.Sorted(maps.Keys(uploads)) {
 		u := uploads[id]
+		u.ended = u.ended && !wasOpen[id]
 		if err := u.conclude(about(all, name{Bucket: u.Bucket, Key: u.Key})); err != nil {
 			senseless = fmt.Errorf("an upload to %s/%s: %w", u.Bucket, u.Key, err)
 		}
@@ -91,8 +95,8 @@ func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseles
 	return all, senseless
 }
 
-func (n *news) add(w *write, e catalog.Entry) {
-	if w.disowned || w.leftover {
+func (n *news) add(e catalog.Entry, disowned bool) {
+	if disowned {
 		n.disowned = append(n.disowned, e)
 	} else {
 		n.versions = append(n.versions, e)
@@ -114,6 +118,7 @@ func (u *upload) take(w *write) {
 		u.traces = append(u.traces, w)
 		return
 	}
+	u.ended = u.ended || w.disowned
 	origin := catalog.Part{Number: w.label.Part, Size: w.size, Extents: []stripe.Extent{w.origin()}}
 	u.add(origin.Traced(), catalog.Part{
 		Number: w.label.Part, Size: w.size, MD5: w.md5, Modified: w.time(), Extents: w.extents,
@@ -124,7 +129,9 @@ func (u *upload) take(w *write) {
 // conclude makes an object of an upload whose trace and chosen parts are all there. An upload with
 // no trace stays open. With a trace and a part missing, the object was deleted and is half freed.
 func (u *upload) conclude(n *news) error {
-	if len(u.traces) == 0 {
+	if len(u.traces) == 0 && u.ended {
+		return nil
+	} else if len(u.traces) == 0 {
 		parts := slices.SortedFunc(maps.Values(u.latest), func(a, b catalog.Part) int { return a.Number - b.Number })
 		n.uploads = append(n.uploads, catalog.Entry{Bucket: u.Bucket, Upload: &u.Upload, Parts: parts})
 		return nil
@@ -138,6 +145,7 @@ func (u *upload) conclude(n *news) error {
 	for i, traced := range trace.Parts {
 		p, found := u.written[traced]
 		if !found && traced.Size > 0 {
+			n.remains = append(n.remains, w.extents...)
 			return nil
 		}
 		chosen[i], chosen[i].Number = p, traced.Number
@@ -145,7 +153,7 @@ func (u *upload) conclude(n *news) error {
 	e, err := catalog.Assemble(&u.Upload, chosen, &catalog.Object{
 		MD5: trace.MD5, Checksum: trace.Checksum, Modified: w.time(), Headers: u.Headers, Trace: w.extents,
 	})
-	n.add(w, e)
+	n.add(e, w.disowned || u.ended)
 	return err
 }
 
@@ -156,11 +164,20 @@ func same(object, e catalog.Entry) bool {
 }
 
 // offer adds a version whose record is known, in the place of whatever was made of its fragments.
-func (n *news) offer(object catalog.Entry) {
+func (n *news) offer(object catalog.Entry, disowned bool) {
 	for _, list := range []*[]catalog.Entry{&n.versions, &n.disowned, &n.uploads} {
 		*list = slices.DeleteFunc(*list, func(e catalog.Entry) bool { return same(object, e) })
 	}
-	n.versions = append(n.versions, object)
+	n.add(object, disowned)
+}
+
+// mend gives a record that lacks parts those that its trace names.
+func (n *news) mend(saved *catalog.Entry) {
+	for _, e := range slices.Concat(n.versions, n.disowned) {
+		if saved.LacksParts() && same(*saved, e) && e.Object.MD5 == saved.Object.MD5 && slices.Equal(e.Object.Parts, saved.Object.Parts) {
+			saved.Parts = e.Parts
+		}
+	}
 }
 
 // resolve picks a key's version: the latest, or in a write-once bucket the first. saved is the
