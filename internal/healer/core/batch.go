@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -54,8 +55,9 @@ func (c *Core) cutBatch(j *job) {
 		b.absent = b.absent.Union(b.far.Silent.Minus(b.unusable))
 	}
 	b.unusable, b.absent = b.unusable.Union(b.absent).Union(b.far.Lacking), b.absent.Minus(b.far.Lacking)
-	// Nobody was promised a stripe that is not committed. It is urgent only if it would delay the swap of a lost slot.
-	b.urgent = j.order.Urgent && (!b.far.Asked || j.order.Bytes > 0)
+	// Nobody was promised a stripe that is not committed. It is urgent only if it would delay another stripe, or a lost slot's swap.
+	last := p.listedAll && !slices.ContainsFunc(p.runs, func(r run) bool { return !r.far.Asked })
+	b.urgent = j.order.Urgent && (!last || j.order.Bytes > 0)
 	planner := c.plans.For(c.world.Cluster, c.site, b.volume)
 	plan, wait := planner.Choose(b.wanted, b.unusable, b.absent, b.urgent)
 	if wait != "" {

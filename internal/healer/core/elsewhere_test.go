@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/core"
 )
 
 var siteB = []string{"b1", "b2", "b3", "b4"}
@@ -69,6 +71,24 @@ func TestOneNarrowLinkIsNotBookedLikeTheOthers(t *testing.T) {
 		m.do(t, "kill", []string{"a1"})
 		if m.run(time.Minute); len(m.pending) != want {
 			t.Errorf("with %d bytes a second on one link, %d batches are under way, want %d", budget, len(m.pending), want)
+		}
+	}
+}
+
+// A node is back on an old disk, which lacks two stripes, while site b is in maintenance.
+func TestAnUncommittedStripeWaitsForHelpersOnlyIfNoOtherWaitsForIt(t *testing.T) {
+	for uncommitted, want := range map[byte]int{1: 4, 4: 3} {
+		m := started("mbr", 4, 6)
+		m.page, m.uncommitted = 2, map[stripe.ID]core.Elsewhere{id(uncommitted): {Asked: true}}
+		m.do(t, "maintenance", siteB)
+		m.do(t, "far-absent", siteB)
+		m.do(t, "far-dead", []string{"c1"})
+		m.do(t, "lose", []string{"a1", "1"})
+		m.do(t, "lose", []string{"a1", "4"})
+		m.do(t, "start", []string{"a1"})
+		m.run(5 * time.Second)
+		if has := m.nodes[topology.NodeIDOf("a1")].slots[m.Volumes[1].Slot(0)]; len(has) != want || !has[1] {
+			t.Errorf("with stripe %d uncommitted, the node has %v:\n%s", uncommitted, has, &m.out)
 		}
 	}
 }

@@ -40,6 +40,7 @@ type model struct {
 	unreadable  map[byte]bool // at all of a volume's holders
 	unreached   map[byte]bool // these fail, and no helper says that it lacks them
 	unlisted    map[byte]bool // no list has these
+	uncommitted map[stripe.ID]core.Elsewhere
 	postponing  bool
 	cancelled   []core.Command // which may yet be answered
 
@@ -215,7 +216,7 @@ func (m *model) answer(i int, err error) {
 	case core.ListSurplus:
 		m.step(m.listSurplus(q))
 	case core.Sift:
-		m.step(core.Settled{Call: q.Call, Err: err, Dead: m.deadStripes()})
+		m.step(core.Settled{Call: q.Call, Err: err, Dead: m.deadStripes(), Uncommitted: m.uncommitted})
 	case core.Settle:
 		m.step(core.Settled{Call: q.Call, Err: err, Dead: m.deadStripes()})
 	case core.Rebuild:
