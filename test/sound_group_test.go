@@ -19,6 +19,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -401,5 +402,37 @@ func TestAMergeMendsALargeObjectWhosePartRecordsWereDeleted(t *testing.T) {
 		if err := readSome(); err != nil {
 			t.Errorf("the object gives %v, after a restore that counted %d as kept, %d set aside and doubts %q", err, r.Kept, r.SetAside, r.Doubts)
 		}
+	})
+}
+
+// A catalog group loses one key, its stamp, which a healer's certificate may delete. It still has every record, and
+// the only ones of the S3 keys. A restore must not erase them.
+func TestARestoreKeepsTheRecordsOfAGroupThatLacksOnlyItsStamp(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, deleted := t.Context(), c.Clients[0], load.Object{Key: "deleted", Size: 3000}
+		putSmall(t, c, "kept", 5)
+		key := catalog.NewAccessKey("", map[string]catalog.Access{labtest.Bucket: catalog.ReadOnly})
+		editCatalog(c, func(cat *catalog.Catalog) error { return cat.CreateAccessKey(ctx, key) })
+		c.Must(client.Put(ctx, deleted))
+		c.Must(client.Delete(ctx, deleted.Key))
+
+		etcd := dialAs(c, c.Processes("healer", "a")[0].Name, 1)
+		defer etcd.Close()
+		gone, err := etcd.Delete(ctx, "g")
+		if c.Must(err); gone.Deleted != 1 {
+			t.Fatal("there was no stamp")
+		}
+		time.Sleep(10 * time.Second)
+
+		restoreMetadata(c, "--no-backup")
+		if err := settledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
+			t.Errorf("the deleted object gives %v", err)
+		}
+		reader := clientOf(c, labtest.Bucket, load.Credentials{AccessKey: key.ID, SecretKey: key.Secret})
+		defer reader.Close()
+		if err := settledRead(t, c, reader, c.Stored[0]); err != nil {
+			t.Errorf("an S3 key that the group had now gets %v", err)
+		}
+		c.Verify(c.Clients)
 	})
 }

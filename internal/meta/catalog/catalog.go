@@ -24,6 +24,7 @@
 //	k id                 an access key (group 0)
 //	n bucket             its objects and bytes in this group
 //	N                    the tally: how far those totals have come
+//	N filling            a restore has begun to fill the group, so the next may throw away what it holds
 //	g                    the stamp: which group of how many this is
 //	~                    package fence's
 //

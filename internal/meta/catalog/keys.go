@@ -25,6 +25,7 @@ const (
 	accessSpace = "k"
 	usageSpace  = "n"
 	tallyKey    = "N"
+	fillingKey  = tallyKey + "filling" // and so among the ClientPrefixes
 	stampKey    = "g"
 
 	fenceSpace    = "~" // which sorts last

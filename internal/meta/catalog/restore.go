@@ -39,23 +39,46 @@ func (c *Catalog) Format(ctx context.Context, era lineage.Era) error {
 // Lost says which groups are empty, or were and have been left by a restore that did not finish.
 func (c *Catalog) Lost(ctx context.Context) ([]bool, error) {
 	lost := make([]bool, len(c.groups))
-	return lost, c.eachGroup(func(g *group) error {
-		r, _, err := g.repeat(ctx, txn{then: gets(linearizable, []span{one(stampKey)})})
-		if err != nil {
-			return err
-		}
-		kv := snapshotOf(r, linearizable).first(0)
-		lost[g.id] = string(kv.GetValue()) != g.stamp
-		if kv == nil || !lost[g.id] {
-			return nil
-		}
-		stamp, err := decode[stampRecord](kv.Value)
-		if err == nil {
-			err = fmt.Errorf("%w: the cluster file's group %d of %d was set up as %d of %d",
-				ErrInvalid, g.id, len(c.groups), stamp.Group, stamp.Of)
-		}
+	return lost, c.eachGroup(func(g *group) (err error) {
+		lost[g.id], _, err = g.lost(ctx)
 		return err
 	})
+}
+
+// Unstamped says that the group lacks its stamp. Unless it is Lost, it needs a merge to answer again.
+func (s Contents) Unstamped(ctx context.Context) (bool, error) {
+	_, unstamped, err := s.group.lost(ctx)
+	return unstamped, err
+}
+
+// lost goes by the records that healers cannot change, since a restore erases all that a lost group has.
+func (g *group) lost(ctx context.Context) (lost, unstamped bool, _ error) {
+	r, _, err := g.repeat(ctx, txn{then: gets(linearizable, []span{one(stampKey), one(fillingKey)})})
+	if err != nil {
+		return false, false, err
+	}
+	seen := snapshotOf(r, linearizable)
+	if kv := seen.first(0); kv != nil && string(kv.Value) == g.stamp {
+		return false, false, nil
+	} else if kv != nil {
+		stamp, err := decode[stampRecord](kv.Value)
+		if err == nil {
+			own, _ := decode[stampRecord]([]byte(g.stamp))
+			err = fmt.Errorf("%w: the cluster file's group %d of %d was set up as %d of %d", ErrInvalid, g.id, own.Of, stamp.Group, stamp.Of)
+		}
+		return false, false, err
+	} else if seen.first(1) != nil {
+		return true, true, nil
+	}
+	var records []span
+	for _, space := range []string{objectSpace, bucketSpace, accessSpace} {
+		records = append(records, span{from: space, to: beyond(space), limit: 1})
+	}
+	if r, _, err = g.repeat(ctx, txn{then: gets(linearizable, records)}); err != nil {
+		return false, true, err
+	}
+	seen = snapshotOf(r, linearizable)
+	return seen.first(0) == nil && seen.first(1) == nil && seen.first(2) == nil, true, nil
 }
 
 // Pause fences a sound group for a restore, until resume is called or this process stops.
@@ -99,10 +122,21 @@ func (c *Catalog) BeginRestore(ctx context.Context, groups []bool) (_ *Restore, 
 		r.own.groups = append(r.own.groups, &own)
 	}
 	err = r.eachClaimed(func(g *group) error {
+		lost, _, err := r.public.groups[g.id].lost(ctx)
+		if err != nil {
+			return err
+		}
+		floor := []clientv3.Op{clientv3.OpPut(timeKey(floorSpace, c.now()), "")} // as in Finish, since a pause may end without it
+		if !lost {
+			return g.writeAll(ctx, floor)
+		}
 		emptied, err := g.write(ctx, txn{
-			when:      []clientv3.Cmp{unchanged(stampKey, nil)},
-			then:      []clientv3.Op{clientv3.OpDelete("\x00", clientv3.WithRange(fenceSpace))},
-			otherwise: []clientv3.Op{clientv3.OpPut(timeKey(floorSpace, c.now()), "")}, // as in Finish, since a pause may end without it
+			when: []clientv3.Cmp{unchanged(stampKey, nil)},
+			then: []clientv3.Op{
+				clientv3.OpDelete("\x00", clientv3.WithRange(fillingKey)), clientv3.OpPut(fillingKey, ""),
+				clientv3.OpDelete(after(fillingKey), clientv3.WithRange(fenceSpace)),
+			},
+			otherwise: floor,
 		})
 		r.empty[g.id] = err == nil && emptied.Succeeded
 		return err
@@ -451,6 +485,7 @@ func (r *Restore) Finish(ctx context.Context) error {
 		era := max(r.Era, h.Head.Era+1)
 		ops := append(r.claims[g.id].Lift(era), clientv3.OpPut(timeKey(floorSpace, r.own.now()), ""), clientv3.OpPut(stampKey, g.stamp))
 		ops = append(ops, clientv3.OpDelete(tallyKey)) // which may have followed the history that was lost
+		ops = append(ops, clientv3.OpDelete(fillingKey))
 		for kind, nonce := range r.Nonces {
 			if g.id == 0 {
 				ops = append(ops, g.fence.SetNonce(kind, nonce))

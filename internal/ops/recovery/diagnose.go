@@ -76,6 +76,11 @@ func (r *restore) diagnose(ctx context.Context) error {
 		ahead := r.said.Count(func(t *lineage.Testimony) bool { return g.history.Lacks(t.Tokens[g.name]) || i < home && live.Lacks(t) })
 		g.sound = !g.empty && fence.Sound(g.history) && ahead < lineage.Quorum
 		g.named = slices.Contains(r.Merge, string(g.name)) || g.sound && g.history.Fence != "" && !g.history.Paused // by a merge that was cut short
+		if i >= home && g.sound && !g.named {
+			if g.named, err = r.Catalog.ContentsBehindFence(stripe.Group(i - home)).Unstamped(ctx); err != nil {
+				return err
+			}
+		}
 		if i < home && g.named && g.sound {
 			if g.sound, err = r.mapFits(ctx); err != nil {
 				return err
