@@ -12,3 +12,7 @@
   test/bug_hostile_node_wrong_bytes_test.go still fails.
 - **Cost:** An MD5 of every whole object that is read, which holds one download to the speed of MD5 on one core, about 600 MB/s. The published read speeds
   predate it.
+
+No fix for ranges has been tried in code. A keyed checksum for each block needs its key in the catalog, so a restore from fragments alone could no longer verify or even open the blocks, unless the CRC stays beside it.
+The blocks' hashes could instead lie at the end of the stripe, with one hash of them in the catalog, at the price of a second read for each range. Either is a new format of stripes, which
+[one release must read before the next writes it](../docs/compatibility.md).
