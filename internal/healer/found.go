@@ -53,7 +53,7 @@ func (h *leader) found(ctx context.Context, m *clustermap.Snapshot) error {
 		return err
 	}
 	// If a catalog group is set up, the map was erased, and what the nodes hold against it must stand.
-	if lost, err := h.Catalog.Lost(ctx); err != nil || slices.Contains(lost, false) {
+	if lost, err := h.Catalog.Blank(ctx); err != nil || slices.Contains(lost, false) {
 		return err
 	}
 	return cmp.Or(h.Map.Found(ctx, lineage.Era(volume.EpochAt(time.Now()))), errNewEra)

@@ -37,22 +37,32 @@ func (c *Catalog) Format(ctx context.Context, era lineage.Era) error {
 }
 
 // Lost says which groups are empty, or were and have been left by a restore that did not finish.
-func (c *Catalog) Lost(ctx context.Context) ([]bool, error) {
+func (c *Catalog) Lost(ctx context.Context) ([]bool, error) { return c.lostBy(ctx, recordSpaces) }
+
+// Blank is Lost for a healer, which may not look at the access keys. Nothing is to be erased on its word.
+func (c *Catalog) Blank(ctx context.Context) ([]bool, error) {
+	return c.lostBy(ctx, []string{objectSpace, bucketSpace})
+}
+
+// recordSpaces are those of which a group that is not lost has something, even without its stamp.
+var recordSpaces = []string{objectSpace, bucketSpace, accessSpace}
+
+func (c *Catalog) lostBy(ctx context.Context, spaces []string) ([]bool, error) {
 	lost := make([]bool, len(c.groups))
 	return lost, c.eachGroup(func(g *group) (err error) {
-		lost[g.id], _, err = g.lost(ctx)
+		lost[g.id], _, err = g.lost(ctx, spaces)
 		return err
 	})
 }
 
 // Unstamped says that the group lacks its stamp. Unless it is Lost, it needs a merge to answer again.
 func (s Contents) Unstamped(ctx context.Context) (bool, error) {
-	_, unstamped, err := s.group.lost(ctx)
+	_, unstamped, err := s.group.lost(ctx, recordSpaces)
 	return unstamped, err
 }
 
 // lost goes by the records that healers cannot change, since a restore erases all that a lost group has.
-func (g *group) lost(ctx context.Context) (lost, unstamped bool, _ error) {
+func (g *group) lost(ctx context.Context, spaces []string) (lost, unstamped bool, _ error) {
 	r, _, err := g.repeat(ctx, txn{then: gets(linearizable, []span{one(stampKey), one(fillingKey)})})
 	if err != nil {
 		return false, false, err
@@ -71,14 +81,19 @@ func (g *group) lost(ctx context.Context) (lost, unstamped bool, _ error) {
 		return true, true, nil
 	}
 	var records []span
-	for _, space := range []string{objectSpace, bucketSpace, accessSpace} {
+	for _, space := range spaces {
 		records = append(records, span{from: space, to: beyond(space), limit: 1})
 	}
 	if r, _, err = g.repeat(ctx, txn{then: gets(linearizable, records)}); err != nil {
 		return false, true, err
 	}
 	seen = snapshotOf(r, linearizable)
-	return seen.first(0) == nil && seen.first(1) == nil && seen.first(2) == nil, true, nil
+	for i := range spaces {
+		if seen.first(i) != nil {
+			return false, true, nil
+		}
+	}
+	return true, true, nil
 }
 
 // Pause fences a sound group for a restore, until resume is called or this process stops.
@@ -122,7 +137,7 @@ func (c *Catalog) BeginRestore(ctx context.Context, groups []bool) (_ *Restore, 
 		r.own.groups = append(r.own.groups, &own)
 	}
 	err = r.eachClaimed(func(g *group) error {
-		lost, _, err := r.public.groups[g.id].lost(ctx)
+		lost, _, err := r.public.groups[g.id].lost(ctx, recordSpaces)
 		if err != nil {
 			return err
 		}
