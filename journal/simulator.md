@@ -100,7 +100,7 @@ with the right words. That is two seeds, one storm each. At first it caught eigh
 ## What it cannot show
 
 The nodes, the listing, the catalog and the driver are models, written from their contracts. A worker in it keeps no pieces over a change of plan, so
-the check of impatience is about the plans chosen, and not about bytes. Disks do not fill up, no volume is opened, and the cluster file never changes.
+the check of impatience is about the plans chosen, and not about bytes. Disks are full only by a fault, no volume is opened, and the cluster file never changes.
 
 ## A batch whose answer is lost
 
@@ -108,9 +108,9 @@ The first run with three parities (`--seed 14 --local-parities 3 --faults 300`) 
 The network lost one batch's answer just before the faults ended, and the worker, the helpers and the leader all stayed well. Only the batch's time limit ends such a call, and that was 15 minutes.
 In other runs a later fault had always stopped the job first.
 
-The limit is now ten minutes, so **such a loss still holds one volume up for that long**. The core has no sooner sign: polls say that a node is well, and not which batches it has.
+The limit is now ten minutes, so such a loss still held one volume up for that long. The core had no sooner sign: polls said that a node is well, and not which batches it has.
 On a real network the connection gives one. Each call has a TCP connection to itself, which either delivers the answer or breaks, and Go's keep-alive finds a silent break in 150 s. The simulator leaves that out, and so is harsher.
-Having polls list the batches would cure a fault that we know only from the model, so we did not. A much shorter limit would end batches that are waiting for a starved link.
+Polls [now list the batches](suspicions-repair.md), which cuts the wait to 30 s. A much shorter limit would end batches that are waiting for a starved link.
 
 ## At the release
 

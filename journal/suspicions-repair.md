@@ -1,6 +1,6 @@
 # Six suspicions about repair and the status
 
-Each came from reading the code. Five were real and are mended. The sixth is real, and bounded.
+Each came from reading the code. All were real, and are mended.
 
 | suspicion | finding | test |
 |---|---|---|
@@ -9,4 +9,6 @@ Each came from reading the code. Five were real and are mended. The sixth is rea
 | A node is dead at three quarters of `dead_after`. | **Real, mended.** That was so if another died, to rebuild them together. By default it took a node for dead almost four minutes early, against promise 5. It is now 5 s at most, which is how far apart one failure can show in the polls. | `TestAPeerDiesEarlyOnlyBesideOneThatFailedAtTheSameMoment` |
 | `healthy` stays true for 30 s after a hang. | **Real, mended.** Just after most disks of a site had stalled, the status was as patient as repair. It now calls a node hung once its disk has finished nothing for 2.5 s. Repair still waits longer. A process that answers nothing at all, while most are late too, can still take up to 30 s to show. | `TestADiskThatHangsJustAfterAStallOfAllIsNotCalledHealthy` |
 | Gateways that cannot reach each other each spend a link's whole budget. | **Real, mended while the site has a healer.** An owner now hands out the share of the gateways that it reaches, among those that the healer does. The lab has no such fault, so only the arithmetic is tested. If the fault goes one way only, or there is no healer, the budget can still be passed. | `TestGatewaysThatCannotReachEachOtherShareALinksBudget` |
-| A lost answer holds a volume for ten minutes. | **Real by reading, and left.** A batch whose connection dies without a word is given up after `batchLimit`, unless a poll or the connection's keep-alive shows the fault sooner. Nothing is lost, other volumes go on, and the status is not healthy meanwhile. A shorter limit would throw away batches on a throttled link. We did not reproduce it. | none |
+| A lost answer holds a volume for ten minutes. | **Real, mended.** Only a time limit ended such a call, or the connection's keep-alive in 150 s. A node's polls now list the volumes that it has batches of, in a field that 0.1.0 ignores. A batch is sent again once its worker has shown none of that volume for 30 s. One on a slow link is still listed, and so is left alone. | `TestABatchIsGivenUpOnlyIfItsWorkerNoLongerHasIt` |
+
+A second engineer, who wrote none of it, read the first five mends and found nothing.

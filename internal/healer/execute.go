@@ -15,7 +15,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
-// batchLimit ends a batch whose answer was lost. A batch on a starved link must fit in it.
+// batchLimit ends a batch that its worker neither finishes nor gives up. A batch on a starved link must fit in it.
 const batchLimit = 10 * time.Minute
 
 // execute carries out one of the core's commands. It needs the mutex, and does not wait.

@@ -83,7 +83,8 @@ type node struct {
 	damage      protocol.Damage
 	finds       uint64
 	processors  float32
-	unwitnessed error // why the witness cannot be written, on a disk that can be read
+	batches     map[volume.ID]int // under way
+	unwitnessed error             // why the witness cannot be written, on a disk that can be read
 }
 
 func newNode(c Config, s *store.Store, disk *queue.Queue, boot protocol.Boot) *node {
@@ -95,6 +96,7 @@ func newNode(c Config, s *store.Store, disk *queue.Queue, boot protocol.Boot) *n
 		working: buffer.NewBudget(int(shares.Work)),
 		strays:  make(chan protocol.Stray, 256),
 		damage:  make(protocol.Damage),
+		batches: make(map[volume.ID]int),
 		finds:   rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing
 	}
 	n.near, n.orderOf = gather.NewSite(gather.OverWire(n.client)), n.askHealer
@@ -277,8 +279,18 @@ func (n *node) poll(ctx context.Context, q *protocol.NodePoll) (*protocol.NodeSt
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	maps.DeleteFunc(n.damage, func(v volume.ID, find uint64) bool { return q.Mended[v] == find })
-	state.Damage, state.Processors = maps.Clone(n.damage), n.processors
+	state.Damage, state.Processors, state.Rebuilding = maps.Clone(n.damage), n.processors, maps.Clone(n.batches)
 	return state, nil
+}
+
+// countBatch keeps the list by which a healer finds out that a question or an answer was lost.
+func (n *node) countBatch(v volume.ID, change int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.batches[v] += change
+	if n.batches[v] == 0 {
+		delete(n.batches, v)
+	}
 }
 
 func (n *node) slots() (slots []protocol.SlotUsage) {

@@ -37,6 +37,8 @@ func (n *node) rebuild(ctx context.Context, q *protocol.RebuildRequest) (*protoc
 	if err != nil {
 		return nil, err
 	}
+	n.countBatch(q.Volume.ID, 1)
+	defer n.countBatch(q.Volume.ID, -1)
 	size := bytesOf(q.Stripes)
 	if plan, err := gather.Planner(r.plan).AvoidSlow(r.situation(q.Unusable.Union(q.Avoid)), q.Slow, pace.Repair); err == nil { // else each stripe fails below
 		r.intake = int(math.Ceil(plan.Intake(q.Volume.Index(n.Self.Site)) * float64(size)))

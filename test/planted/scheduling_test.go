@@ -38,6 +38,12 @@ var schedulingBugs = []bug{
 	},
 	inSimulator("scheduling: no copy from a former holder", "healer/core/salvage.go",
 		"c.wantSalvage(v, at, n)", "_, _ = at, n", `a bad stripe.* the repair does not end`),
+	inSimulator("scheduling: a drain leaves too few nodes to list", "healer/schedule/moves.go",
+		"return job.from.Code().Decodable(unlisted)", "return true", `other faults last.* could be rebuilt`),
+	inSimulator("scheduling: a failing target is kept", "healer/schedule/moves.go",
+		"!slices.Contains(v.GivenUp, n.ID) && ", "", `other faults last.* could be rebuilt`),
+	inSimulator("scheduling: empty disks elsewhere do not count", "healer/schedule/schedule.go",
+		".Union(v.UnverifiedElsewhere)", "", `in two sites.* the pause holds`),
 	inSimulator("scheduling: rebalancing without a gain", "healer/schedule/moves.go",
 		"imbalance = 0.7", "imbalance = 2", "still being sealed|the repair does not end"),
 }

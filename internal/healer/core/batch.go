@@ -24,7 +24,7 @@ type batch struct {
 	holders  []*node
 	reads    []diskLoad        // of this site's helpers
 	worker   *node             // one of all those, once it is sent
-	unfit    *node             // to be that, or nil
+	unfit    []*node           // to be that
 	size     int64             // in one position
 	memory   int64             // for the pieces that its worker takes in, and the fragments that it makes
 	crossing int64             // the pieces from other sites
@@ -42,7 +42,7 @@ func (c *Core) cutBatch(j *job) {
 	if p.next != nil || len(p.runs) == 0 {
 		return
 	}
-	b := &batch{run: p.runs[0], volume: p.volume, margin: j.order.Margin, unfit: j.unfit}
+	b := &batch{run: p.runs[0], volume: p.volume, margin: j.order.Margin}
 	lost := p.staying(b.wanted)
 	// A node that the job is filling in serves as a helper for the stripes that it has already.
 	filled := p.duties.Minus(b.wanted).Intersect(j.order.Unusable)
@@ -93,6 +93,7 @@ func (c *Core) cutBatch(j *job) {
 			}
 		}
 	}
+	b.unfit = j.unfitFor(b)
 	p.next = b
 }
 
@@ -149,23 +150,11 @@ func (c *Core) sendBatch(j *job, worker *node) {
 // failed may have installed some of it, and sending that twice may cost bytes between sites.
 func (c *Core) rebuilt(j *job, b *batch, e Rebuilt) {
 	p := j.pass
-	installed := e.Err == nil && len(e.Postponed)+len(e.Failed) < len(b.stripes)
-	if installed {
-		for _, n := range b.holders {
-			delete(j.blames, n.ID)
-		}
-	} else if j.setbacks > c.tuning.Postponements { // it may be the worker that reaches no helper
-		j.unfit = b.worker
-	}
+	c.weigh(j, b, e)
 	switch {
 	case e.Err != nil:
 		for _, n := range b.holders {
 			n.refused[j.id] = true
-		}
-		if j.state != Stopping { // batches that fail together count once
-			for _, h := range p.holders(b.wanted) {
-				c.blameFor(j, h)
-			}
 		}
 		p.rewind(b.after)
 		c.stop(j, BatchFailed, e.Err.Error())

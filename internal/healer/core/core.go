@@ -67,6 +67,7 @@ type history struct {
 // call is a command that has yet to be answered. It is a job's or a salvage's.
 type call struct {
 	id      Call
+	sentAt  time.Time
 	job     *job
 	salvage *salvage
 	batch   *batch  // for a Rebuild
@@ -163,7 +164,7 @@ func (c *Core) begin(j *job, k *call) Call {
 
 func (c *Core) register(k *call) Call {
 	c.lastCall++
-	k.id = c.lastCall
+	k.id, k.sentAt = c.lastCall, c.now
 	c.calls[k.id] = k
 	if k.batch != nil {
 		c.book(k.batch, 1)

@@ -87,13 +87,10 @@ func (c *Core) gettingReady(j *job) bool {
 // before they keep it busy, so a helper may work in its place, at the cost of passing the fragments on.
 // So it does for one that is unfit.
 func (c *Core) workerFor(b *batch) (best *node) {
-	memory, unfit := c.workerMemory(), b.unfit
-	if len(b.holders) == 1 && !slices.ContainsFunc(b.reads, func(r diskLoad) bool { return r.node != unfit && r.node.State() <= health.Weak }) {
-		unfit = nil // there is no other
-	}
+	memory := c.workerMemory()
 	consider := func(n *node, worst health.State) {
 		fits := n.booked.memory == 0 || n.booked.memory+b.memory <= memory
-		if fits && n != unfit && n.State() <= worst && (best == nil || n.State() < best.State() ||
+		if fits && !slices.Contains(b.unfit, n) && n.State() <= worst && (best == nil || n.State() < best.State() ||
 			n.State() == best.State() && n.booked.memory < best.booked.memory) {
 			best = n
 		}

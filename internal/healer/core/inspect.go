@@ -140,6 +140,8 @@ func (c *Core) Queue() []JobStatus {
 			queue[i].Stuck = j.waits
 		} else if j.setbacks >= c.tuning.Postponements {
 			queue[i].Stuck = j.trouble
+		} else if j.failedBefore || len(j.givenUp) > 0 && j.setbacks > 0 {
+			queue[i].Stuck = "nodes that answer their polls keep failing it"
 		}
 	}
 	return queue

@@ -48,9 +48,11 @@ type job struct {
 	trouble   string // its last setback
 	postponed int    // how many of its setbacks a helper caused that seemed well
 
-	awaited code.Set // the positions whose absence would explain the last of those
-	blames  map[topology.NodeID]blame
-	unfit   *node // as its worker, since its batches kept coming to nothing there
+	awaited      code.Set // the positions whose absence would explain the last of those
+	blames       map[topology.NodeID]blame
+	givenUp      []topology.NodeID // until its swap, after which they are tried again
+	failedBefore bool              // some were, before its last swap
+	unfit        []*node           // as its workers, since its batches came to nothing there
 
 	unreached code.Set // by the last listing that had too few witnesses
 	lacking   code.Set // the positions for which a live stripe has failed since its last swap
@@ -208,7 +210,7 @@ func (c *Core) swapped(j *job, err error) {
 		c.history.done = append(done[max(0, len(done)-c.tuning.RememberedJobs+1):], p.entry)
 	}
 	// It stays until the next Tick, which may find the volume in need of more.
-	*j = job{id: j.id, order: j.order, admission: j.admission, finished: c.now}
+	*j = job{id: j.id, order: j.order, admission: j.admission, finished: c.now, failedBefore: len(j.givenUp) > 0}
 	j.order.Bytes = 0
 	c.enter(j, Waiting)
 }

@@ -59,6 +59,7 @@ type modelNode struct {
 	full          bool // its disk has no room at all
 	slots         map[volume.Slot]map[byte]bool
 	damage        map[volume.ID]uint64
+	batches       map[volume.ID]int // that it says it has
 }
 
 func id(n byte) stripe.ID { return stripe.ID{n} }
@@ -167,7 +168,7 @@ func (m *model) poll() {
 		n, mended := m.nodes[p.ID], m.core.Mended(p.ID)
 		maps.DeleteFunc(n.damage, func(v volume.ID, count uint64) bool { return mended[v] == count })
 		e := core.NodePolled{Node: p.ID, Observation: n.Observation, Boot: n.boot, Room: 1 << 39, Damage: maps.Clone(n.damage)}
-		e.Broken, e.Seeks = n.broken, n.seeks
+		e.Broken, e.Seeks, e.Rebuilding = n.broken, n.seeks, n.batches
 		if n.full {
 			e.Room = 0
 		}

@@ -31,6 +31,8 @@ type node struct {
 	mended   map[volume.ID]uint64 // damage that is repaired, and that it still reports
 	refused  map[volume.ID]bool   // since it last had room: the volumes for which a batch that it was to install failed
 	booked   booking
+	workedOn map[volume.ID]time.Time // when a poll last showed a batch of each, within Tuning.AnswerLost
+	listedAt time.Time               // when one last said which it has
 }
 
 // slotKey is a volume.Slot as one word. A Tick looks up every slot of the site, and a map does that faster for a word.
@@ -60,7 +62,7 @@ func (c *Core) enrol() {
 		if n == nil {
 			was := c.world.Standings[p.ID]
 			n = &node{Peer: health.New(was), verified: was.Boot, slots: map[slotKey]Usage{}, mended: map[volume.ID]uint64{}, refused: map[volume.ID]bool{}}
-			c.history.grownAt = c.now
+			n.workedOn, c.history.grownAt = map[volume.ID]time.Time{}, c.now
 		}
 		n.Process = p
 		c.nodes, c.byID[p.ID] = append(c.nodes, n), n
@@ -108,9 +110,30 @@ func (e NodePolled) applyTo(c *Core) {
 	for _, s := range e.Slots {
 		n.beside -= s.Bytes
 	}
+	c.noteBatches(n, e.Rebuilding)
 	c.noteSlots(n, e.Slots)
 	c.noteBoot(n, e.Boot)
 	c.noteDamage(n, e.Damage)
+}
+
+func (c *Core) noteBatches(n *node, batches map[volume.ID]int) {
+	if batches == nil {
+		return
+	}
+	n.listedAt = c.now
+	maps.DeleteFunc(n.workedOn, func(_ volume.ID, at time.Time) bool { return c.now.Sub(at) >= c.tuning.AnswerLost })
+	for id := range batches {
+		n.workedOn[id] = c.now
+	}
+}
+
+// lostByWorker says that a batch's worker has long had none of that volume, so the question or the answer was lost.
+func (c *Core) lostByWorker(k *call) bool {
+	if k.batch == nil || k.batch.worker.listedAt.Sub(k.sentAt) < c.tuning.AnswerLost {
+		return false
+	}
+	_, works := k.batch.worker.workedOn[k.batch.volume.ID]
+	return !works
 }
 
 // noteSlots takes in what a node holds, and forgets the sizes of the volumes in which that has changed.

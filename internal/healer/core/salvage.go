@@ -2,7 +2,6 @@ package core
 
 import (
 	"slices"
-	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
@@ -32,7 +31,6 @@ type salvage struct {
 	mark  uint64      // the number of to's latest
 
 	call        *call
-	sentAt      time.Time
 	interrupted bool // one of the nodes has been absent since, so the call may be lost
 	backoff
 }
@@ -98,7 +96,7 @@ func (c *Core) reviewSalvage(s *salvage) {
 		s.again, s.mark, s.boot = true, max(mark, s.mark), s.from.boot
 	}
 	s.interrupted = s.interrupted || !c.present(s.from.ID) || !c.present(s.to.ID)
-	if s.call != nil && s.interrupted && c.now.Sub(s.sentAt) >= c.tuning.Grace {
+	if s.call != nil && (s.interrupted && c.now.Sub(s.call.sentAt) >= c.tuning.Grace || c.lostByWorker(s.call)) {
 		c.cancel(s.call)
 	}
 }
@@ -127,13 +125,13 @@ func (c *Core) pursue(s *salvage) {
 }
 
 func (c *Core) beginSalvaging(s *salvage, k *call) Call {
-	k.salvage, s.call, s.sentAt, s.interrupted = s, k, c.now, false
+	k.salvage, s.call, s.interrupted = s, k, false
 	return c.register(k)
 }
 
 // copyNext sends a batch with a margin of zero, so that both disks serve it before any repair.
 func (c *Core) copyNext(s *salvage) {
-	b := &batch{run: run{stripes: s.wanted}, holders: []*node{s.to}, worker: s.to}
+	b := &batch{run: run{stripes: s.wanted}, volume: s.volume, holders: []*node{s.to}, worker: s.to}
 	c.trim(b, 2, 0, 0)
 	b.memory, b.reads = 2*b.size, []diskLoad{{s.from, b.size}}
 	if !c.disksHaveRoom(b) {

@@ -197,6 +197,8 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 	case "far-back":
 		delete(m.Standings, topology.NodeIDOf(args[0]))
 		m.publish()
+	case "no-batches": // their polls say so
+		each(func(n *modelNode) { n.batches = map[volume.ID]int{} })
 	case "unled": // site b
 		m.step(core.Unled{Sites: []topology.SiteID{1}})
 	case "far-emptied": // in site b, whose healer has an intent on volume 1

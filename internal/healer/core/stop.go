@@ -18,6 +18,7 @@ const (
 	TargetAbsent
 	BlocksLinks
 	GatewayHung
+	AnswerLost
 
 	SealFailed
 	ListFailed
@@ -50,6 +51,7 @@ var reasons = [...]struct {
 	TargetAbsent:   {"a node that it fills is absent", cancel, false},
 	BlocksLinks:    {"it keeps a more urgent job off the links", cancel, false},
 	GatewayHung:    {"a gateway may have lost its calls", cancel, false},
+	AnswerLost:     {"a worker no longer has its batch", cancel, false},
 
 	SealFailed:     {"cannot seal", finish, true},
 	ListFailed:     {"cannot list", finish, true},
@@ -88,6 +90,8 @@ func (c *Core) review(j, linkContender *job) {
 		c.stop(j, TargetAbsent, "")
 	case slices.ContainsFunc(j.calls, c.lostByGateway):
 		c.stop(j, GatewayHung, "")
+	case slices.ContainsFunc(j.calls, c.lostByWorker):
+		c.stop(j, AnswerLost, "")
 	case c.blocksLinks(j, linkContender):
 		c.stop(j, BlocksLinks, "")
 	case intent == nil || intent.Epoch != p.epoch || v.Moved > p.volume.Epoch || j.waits == forSeal:

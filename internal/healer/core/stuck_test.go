@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 )
 
@@ -144,8 +145,11 @@ func TestTargetsThatAllFailAreTriedInTurn(t *testing.T) {
 	m := started("mbr", 4, 6)
 	m.do(t, "deafen", []string{"a5", "a6"})
 	m.do(t, "kill", []string{"a1"})
-	if m.run(10 * time.Minute); m.core.Queue()[0].Stuck == "" {
-		t.Errorf("the job is not called stuck: %+v", m.core.Queue()[0])
+	m.run(time.Minute)
+	for range 100 {
+		if m.run(3 * time.Second); m.core.Queue()[0].Stuck == "" {
+			t.Fatalf("the job is not called stuck: %+v", m.core.Queue()[0])
+		}
 	}
 	for _, name := range []string{"a5", "a6"} {
 		if m.Volumes[1].Destined(0)[0] != topology.NodeIDOf(name) {
@@ -198,5 +202,35 @@ func TestAStripeIsNotBuriedAtOnceForSilentHelpers(t *testing.T) {
 		}
 		m.answer(0, nil)
 		m.run(6 * time.Second)
+	}
+}
+
+func TestABatchIsGivenUpOnlyIfItsWorkerNoLongerHasIt(t *testing.T) {
+	m := started("mbr", 4, 5)
+	worker := m.nodes[topology.NodeIDOf("a5")]
+	m.do(t, "delay", []string{"rebuild"})
+	m.do(t, "kill", []string{"a1"})
+	for _, says := range []map[volume.ID]int{nil, {1: 1}} { // as 0.1.0 does, and while the links are slow
+		worker.batches = says
+		if m.run(5 * time.Minute); len(m.cancelled) > 0 || len(m.pending) != 1 {
+			t.Fatalf("its polls say %v:\n%s", says, &m.out)
+		}
+	}
+	worker.batches = map[volume.ID]int{}
+	if m.run(m.tuning.AnswerLost - time.Second); len(m.cancelled) > 0 {
+		t.Fatalf("an answer was given no time:\n%s", &m.out)
+	}
+	if m.run(2 * time.Second); len(m.cancelled) != 1 || len(m.pending) != 1 {
+		t.Fatalf("the batch was not sent again:\n%s", &m.out)
+	}
+}
+
+// Of two spare nodes one fails everything, and two slots are lost.
+func TestATargetThatCannotBeReplacedHoldsUpNoOtherSlot(t *testing.T) {
+	m := started("mbr", 4, 6)
+	m.do(t, "deafen", []string{"a5"})
+	m.do(t, "kill", []string{"a1", "a2"})
+	if m.run(5 * time.Minute); !m.hasSlot("a6") {
+		t.Fatalf("the job says: %s", m.core.Queue()[0].Waits)
 	}
 }

@@ -47,6 +47,8 @@ type Tuning struct {
 	// A gateway that lets a poll time out may have lost the calls that it had. The batches that were under way are
 	// given up GatewayHang later if it is still silent, and otherwise GatewayDrain after its return.
 	GatewayHang, GatewayDrain time.Duration
+	// AnswerLost is for how long a worker's polls must show no batch of a volume before those sent to it are given up.
+	AnswerLost time.Duration
 
 	// RecordEvery is by how much a node's absence must differ from the map's before it is written again.
 	RecordEvery time.Duration
@@ -70,7 +72,7 @@ func Defaults() Tuning {
 		ListsAtOnce: 64, HeadStart: 5 * time.Second, Grace: 5 * time.Second,
 		FirstRest: 100 * time.Millisecond, LongestRest: 5 * time.Second, Postponements: 8,
 
-		GatewayHang: 8 * time.Second, GatewayDrain: 30 * time.Second,
+		GatewayHang: 8 * time.Second, GatewayDrain: 30 * time.Second, AnswerLost: 30 * time.Second,
 
 		RecordEvery: time.Second, CalmAfter: 6, LeastEmptied: 256 << 10, RememberedJobs: 1000,
 	}

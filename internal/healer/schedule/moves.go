@@ -144,7 +144,8 @@ func (d *decision) place(job *Job, moves []volume.Move, positions code.Set) (_ [
 		target := d.target(v, moves, p)
 		// The last spare node is better used for a lost slot than for one that merely moves.
 		for i := 0; i < len(moves) && target == nil && gone; i++ {
-			if others := slices.Delete(slices.Clone(moves), i, i+1); !job.Missing.Has(moves[i].Position) && d.target(v, others, p) != nil {
+			others := slices.Delete(slices.Clone(moves), i, i+1)
+			if d.node(v.Nodes[moves[i].Position]).State.Present() && d.target(v, others, p) != nil {
 				moves, target = others, d.target(v, others, p)
 			}
 		}
@@ -251,17 +252,13 @@ func (d *decision) stands(job *Job, moves []volume.Move, m volume.Move) bool {
 		other := d.target(v, moves, m.Position)
 		lost = other != nil && other.State != health.Slow
 	}
-	if v.Strikes[m.To] > 0 {
-		other := d.target(v, moves, m.Position)
-		lost = lost || m.Rebalance || other != nil && v.Strikes[other.ID] < v.Strikes[m.To]
-	}
 	return (needed || m.Rebalance) && !lost && d.mayTake(target, v, m.Position) && !overbooked
 }
 
 // mayTake says whether a node is trusted with a position. One that flaps is better than none for a slot that is lost.
 // It never gets one that merely leaves another node, or slots would go round.
 func (d *decision) mayTake(n *load, v *Volume, p code.Position) bool {
-	return !n.Leaving || n.Flapping && d.node(v.Nodes[p]).State == health.Dead
+	return !slices.Contains(v.GivenUp, n.ID) && (!n.Leaving || n.Flapping && d.node(v.Nodes[p]).State == health.Dead)
 }
 
 // forecast adds what each disk must read as a helper, and works out the least that the busiest can
@@ -313,7 +310,7 @@ func (l *load) roomAfter(bytes int64) float64 {
 	return float64(l.Room-bytes) / float64(max(l.Capacity, 1))
 }
 
-// target picks the node that is to hold position p, or nil if none can. A node that has failed this job, or is slow, in maintenance or flapping, is the last resort.
+// target picks the node that is to hold position p, or nil if none can. A node that is slow, in maintenance or flapping is the last resort.
 // No rack gets more than its share if that can be helped, and near the limit no node gets much fuller than the rest. Within that, the emptiest rack wins
 // unless its node would be the last to finish; rebalancing evens the racks out later. Then placement's score decides.
 func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load {
@@ -344,8 +341,7 @@ func (d *decision) target(v *Volume, moves []volume.Move, p code.Position) *load
 			continue
 		}
 		score := company.Score(n.ID)
-		if best == nil || cmp.Or(v.Strikes[n.ID]-v.Strikes[best.ID],
-			cmp.Compare(slow(n), slow(best)), excess(n)-excess(best), cmp.Compare(n.State, best.State),
+		if best == nil || cmp.Or(cmp.Compare(slow(n), slow(best)), excess(n)-excess(best), cmp.Compare(n.State, best.State),
 			cmp.Compare(shortage(n), shortage(best)), cmp.Compare(overtime(n), overtime(best)), crowding(n)-crowding(best), score.Compare(least)) < 0 {
 			best, least = n, score
 		}

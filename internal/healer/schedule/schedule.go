@@ -50,7 +50,7 @@ type Volume struct {
 	Unmendable code.Set                // positions whose holder cannot take what the slot lacks
 	Refused    code.Set                // positions whose target cannot
 	Unreached  code.Set                // positions, in all sites, that kept its job from listing it, although they may seem well
-	Strikes    map[topology.NodeID]int // how often each node has failed its job for so long that another should be tried
+	GivenUp    []topology.NodeID       // for failing its job, which so goes on with the other slots
 	Due        bool                    // it needs a job even if it lacks nothing: to finish one, or to try the stripes in its gaps again
 	Failing    bool                    // its job has made no progress since a setback, for which a target may be to blame
 

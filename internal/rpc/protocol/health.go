@@ -72,6 +72,9 @@ type NodeState struct {
 	Seeks       bool          // its recent runs were read as slowly as a spinning disk reads
 	Failed      bool          // its disk cannot be read at all, whatever Slots says
 	Recovering  bool          // the index is being rebuilt: the node serves nothing, and Slots may be incomplete
+
+	// Rebuilding counts the batches that it is the worker of. It is nil only from a node of 0.1.0.
+	Rebuilding map[volume.ID]int `cbor:",omitzero"`
 }
 
 // DiskTime is how long a disk has worked for each kind of user, since its node started.

@@ -156,7 +156,7 @@ var (
 const lease = 4 * time.Second
 
 func (w *world) campaign(s *site) {
-	if s.leader == nil && !s.cut {
+	if s.leader == nil && !s.cut && !s.unled {
 		w.elect(s)
 	}
 }

@@ -93,10 +93,27 @@ func (h *leader) tickIn(d time.Duration) {
 	h.w.after(d, func() {
 		if h.leads() && h.tickAt == h.w.now {
 			h.tickIn(h.w.tickEvery)
+			h.step(h.w.unled())
 			h.step(core.Tick{})
 			h.site.view = h.core.View()
 		}
 	})
+}
+
+// unled also has the gateways of those sites look at their nodes.
+func (w *world) unled() (e core.Unled) {
+	for _, s := range w.sites {
+		if !s.unled {
+			continue
+		}
+		e.Sites, s.view = append(e.Sites, s.ID), placement.View{}
+		for _, n := range s.nodes {
+			if !n.works() {
+				s.view.Down = append(s.view.Down, n.ID)
+			}
+		}
+	}
+	return e
 }
 
 // follow gives the core a map, unless it has a later one.

@@ -35,6 +35,7 @@ type node struct {
 	boot                           health.Boot
 	down, paused, hung, recovering bool
 	failed                         bool
+	deaf, full                     bool // it refuses all but polls; it takes no fragment
 	hungSince                      time.Duration
 	lag                            time.Duration // of each answer
 	calls                          uint64
@@ -47,8 +48,9 @@ type node struct {
 	wellSince                      time.Duration // when the last one ended
 	backup                         *contents     // an old copy of its disk
 
-	intake  int64    // the bytes that it holds as a worker
-	stalled []func() // batches that wait for that memory
+	batches map[volume.ID]int // that it is the worker of
+	intake  int64             // the bytes that it holds as a worker
+	stalled []func()          // batches that wait for that memory
 }
 
 // contents are what a disk holds.
@@ -94,6 +96,7 @@ func (n *node) works() bool { return !n.down && !n.paused && !n.hung && !n.faile
 
 func (n *node) start() {
 	n.down, n.boot, n.damage = false, health.NewBoot(n.stamp, uint32(n.w.rng.Uint64())), make(map[volume.ID]uint64)
+	n.batches = make(map[volume.ID]int)
 }
 
 // kill leaves the disk as it is. Those who wait for the node find their connections closed, sooner or later.
@@ -103,6 +106,7 @@ func (n *node) kill() {
 		n.w.after(n.w.between(0, keepAlive), func() { reply(false) })
 	}
 	clear(n.serving)
+	n.batches = make(map[volume.ID]int)
 	n.down, n.paused, n.recovering, n.boot = true, false, false, 0
 	n.delayed, n.disk.waiting, n.intake, n.stalled = nil, nil, 0, nil
 }
@@ -132,7 +136,7 @@ func (n *node) whenAble(boot health.Boot, f func()) {
 func (n *node) call(from *site, serve func(reply func(ok bool)), answer func(ok bool)) {
 	reply := func(ok bool) { n.w.send(n.site(), from, func() { answer(ok) }) }
 	n.w.send(from, n.site(), func() {
-		if n.down || n.recovering || n.failed {
+		if n.down || n.recovering || n.failed || n.deaf {
 			reply(false)
 			return
 		}
@@ -189,7 +193,7 @@ func (n *node) state(mended map[volume.ID]uint64) core.NodePolled {
 	maps.DeleteFunc(n.damage, func(v volume.ID, find uint64) bool { return mended[v] == find })
 	e := core.NodePolled{Node: n.ID, Boot: n.boot, Seeks: n.w.seeks, Room: n.Capacity * placement.RepairPercent / 100, Damage: maps.Clone(n.damage)}
 	e.Rate, e.Clients = n.model().Rate, n.model().Busy(n.clients)
-	e.Answered, e.Failed, e.Recovering = true, n.failed, n.recovering
+	e.Answered, e.Failed, e.Recovering, e.Rebuilding = true, n.failed, n.recovering, maps.Clone(n.batches)
 	if n.hung {
 		e.Stalled = n.w.now - n.hungSince
 	}
@@ -199,6 +203,9 @@ func (n *node) state(mended map[volume.ID]uint64) core.NodePolled {
 	e.Slots = make([]core.Usage, 0, len(n.slots))
 	for name, s := range n.slots {
 		e.Room, e.Slots = e.Room-s.bytes, append(e.Slots, core.Usage{Slot: name, Stripes: s.stripes, Bytes: s.bytes})
+	}
+	if n.full {
+		e.Room, e.Full = 0, true
 	}
 	slices.SortFunc(e.Slots, func(a, b core.Usage) int { return a.Slot.Compare(b.Slot) })
 	return e

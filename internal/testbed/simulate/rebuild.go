@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
 	"github.com/regrow-archive/regrow/internal/rpc/gather"
@@ -45,7 +47,16 @@ func (h *leader) rebuild(k *call, q core.Rebuild) {
 	for _, holder := range q.Wanted {
 		b.wanted = b.wanted.With(holder.Position)
 	}
-	b.worker.call(h.site, b.run, func(ok bool) {
+	serve := func(reply func(bool)) {
+		batches := b.worker.batches // of this run of the process
+		batches[q.Volume.ID]++
+		b.run(func(ok bool) {
+			batches[q.Volume.ID]--
+			maps.DeleteFunc(batches, func(_ volume.ID, n int) bool { return n <= 0 })
+			reply(ok)
+		})
+	}
+	b.worker.call(h.site, serve, func(ok bool) {
 		if !ok {
 			b.answer = core.Rebuilt{Call: q.Call, Err: errRefused}
 		}
@@ -264,6 +275,10 @@ func (b *batch) install(reply func(bool)) {
 	for _, holder := range b.Wanted {
 		n := w.nodes[holder.Node]
 		n.call(b.worker.site(), func(reply func(bool)) {
+			if n.full {
+				reply(false)
+				return
+			}
 			n.useDisk(installRank, size, func() bool { return true }, func() {
 				for _, s := range b.made {
 					n.store(b.Volume.Slot(holder.Position), number(s.ID))

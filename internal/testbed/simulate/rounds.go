@@ -68,6 +68,10 @@ var lastRounds = []round{
 	{"emptied holders wait for those that are away", (*run).emptiedAndAway},
 	{"a pause holds back all but data in danger", (*run).paused},
 	{"maintenance lasts until data is in danger", (*run).maintained},
+	{"whatever can be rebuilt is, while other faults last", (*run).obstructed},
+	{"a pause gives way to empty disks in two sites", (*run).emptiedInTwoSites},
+	{"a node that keeps freezing is replaced", func(r *run) { r.outlast(freezeLoop) }},
+	{"a site heals after its power has blinked", (*run).blinks},
 }
 
 type run struct {

@@ -12,6 +12,7 @@
 //	clients.go  writes, deletes and the audit
 //	faults.go   what goes wrong, and rounds.go in which order and with what demands
 //	operator.go the rounds in which an operator holds repair back
+//	lasting.go  the faults that last until all is rebuilt that can be
 //	check.go    what must be true at all times, and in the end
 //	project.go  the projection, and load.go what clients take of the disks in it
 //

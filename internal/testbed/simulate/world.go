@@ -74,6 +74,7 @@ type site struct {
 	view     placement.View  // as its gateways last heard it
 	repaired volume.ID       // the last that a batch was sent for
 	cut      bool
+	unled    bool // it has no healer at all
 	noisy    bool // some of its messages are lost, and some very late
 }
 
