@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -129,5 +130,28 @@ func TestADeleteThatCannotBeRecordedIsNotMade(t *testing.T) {
 		c.Lab("start", c.Nodes("c")...)
 		c.Eventually("the object is still there", func() error { return client.Get(ctx, o) })
 		c.Eventually("a delete with one site down", func() error { return client.Delete(ctx, o.Key) })
+	})
+}
+
+// A healer of 0.1.0 would take verdicts for lost objects. All that gateways see of it is the progress that it saves.
+func TestNoVerdictIsStoredBesideAnEarlierHealer(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+		etcd, healers := dialAs(c, "admin", 0), labtest.Names(c.Processes("healer", "d"))
+		defer etcd.Close()
+		c.Lab("kill", healers...)
+		c.Must(clustermap.SiteRecords(etcd, 3).Set(t.Context(), map[string]any{"progress": struct{ Served time.Duration }{time.Hour}}))
+		c.Lab("restart", c.Processes("gateway", "a")[0].Name)
+		c.Eventually("a write just after the start", func() error { return c.At("a")[0].Put(t.Context(), load.Object{Key: "first", Size: 1}) })
+		time.Sleep(15 * time.Second)
+		putSmall(t, c, "during", 5)
+		if n := mostVerdicts(c.Status()); n > 0 {
+			t.Errorf("%d stripes of verdicts were stored", n)
+		}
+		c.Lab("start", healers...)
+		time.Sleep(15 * time.Second)
+		putSmall(t, c, "after", 5)
+		if mostVerdicts(c.Status()) == 0 {
+			t.Error("none are stored once the upgrade is finished")
+		}
 	})
 }

@@ -104,7 +104,7 @@ func New(c Config) *Gateway {
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
-	g.witness = &witness{Archive: g.archive}
+	g.witness = &witness{Archive: g.archive, looked: make(chan struct{})}
 	g.S3.Catalog.RequireVerdicts(g.witness)
 	g.recoder = g.newRecoder(archiveFor(pace.Recode))
 	g.patrol, g.doomed = g.newPatrol(), check.NewDoomed(g.S3.Catalog, g.archive.Labels)
