@@ -78,7 +78,12 @@ func TestAClientThatWritesAloneWaitsForNobody(t *testing.T) {
 	labtest.Simulate(t, quietDisks+"--rtt 0", func(t *testing.T, c *labtest.Cluster) {
 		record := c.Clients[:1].PutAll(t.Context(), c.Fresh(1e6, smallObjects), load.Batch{Workers: 1})
 		c.Must(record.Err())
-		atMost(t, "the median small PUT, in accesses", record.Summary().P50/float64(disk.AccessTime.Milliseconds()), 4)
+		// A PUT stores its stripe and then its verdict. A delete stores only a verdict.
+		deletes := c.Clients[:1].DeleteAll(t.Context(), record.Acknowledged(), load.Batch{Workers: 1})
+		c.Must(deletes.Err())
+		put, verdict, access := record.Summary().P50, deletes.Summary().P50, float64(disk.AccessTime.Milliseconds())
+		atMost(t, "the median small PUT before its verdict, in accesses", (put-verdict)/access, 4)
+		atMost(t, "the median verdict, in accesses", verdict/access, 4)
 	})
 }
 

@@ -62,6 +62,7 @@ func TestAVerdictOutlastsAnOlderOrphan(t *testing.T) {
 	labtest.Simulate(t, freesVerdictsSoon, func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, o := t.Context(), c.At("b")[0], load.Object{Key: "deleted", Size: 1e4}
 		leaveOrphan(t, c, o)
+		time.Sleep(10 * time.Second) // until writes go to its gateway's site again
 		c.Eventually("the second attempt", func() error { return client.Put(ctx, o) })
 		c.Must(client.Delete(ctx, o.Key))
 		s := c.Await("the orphan is in quarantine", func(s *report.Status) bool { return s.Sites[0].Unreferenced.Stripes > 0 })

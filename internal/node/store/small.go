@@ -37,7 +37,7 @@ func (s *Store) WriteSmall(epoch volume.Epoch, f Fragment) error {
 	}
 	defer release()
 	return s.withIndex(func(*index) error {
-		r := &request{batches: batches, epoch: epoch, done: make(chan struct{})}
+		r := &request{batches: batches, epoch: epoch, verdict: f.Stripe.Verdict(), done: make(chan struct{})}
 		if err := s.small.add(r); err != nil {
 			return err
 		}
