@@ -7,3 +7,5 @@
 - **Fix:** `maintenance` and `drain` move to the latest topology before they look up a name, [as a restore does](bug-restore-stale-topology.md). Nodes are compared by name.
 - **Test:** `TestMaintenanceFromAnOldPKIFolderStillRefuses` in test/old_folder_test.go.
 - **Cost:** one more read of the map.
+
+Changed test: `TestWhatAnArchivesUsersExpect` runs `drain nowhere` with all metadata down, and demands that the command is logged with its error. That error was the unknown name. It is now that the latest topology cannot be had.
