@@ -7,3 +7,4 @@
 - **Fix:** a restore marks a group that it has begun to fill, with a key that healers cannot write. A group that has records and no such mark is merged into, and stamped again.
 - **Test:** `TestARestoreKeepsTheRecordsOfAGroupThatLacksOnlyItsStamp` in test/sound_group_test.go.
 - **Cost:** one more key while a restore runs.
+- **Failed attempts:** the first form also had healers look for S3 keys, which they may not read, so no new cluster came up on real members. Simulated members check no roles. Healers now have a call of their own.
