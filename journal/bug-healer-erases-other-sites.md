@@ -7,4 +7,5 @@
 - **Fix:** The members close references, their bundles and the floor to healers, now that [gateways prune](bug-healer-rewrites-parts.md). A stripe that its owner lists is alive, whatever a tombstone says. A site keeps a slot with live stripes that has no holder in it.
 - **Test:** `TestAHealersForgedDeathsEraseNoObject` and `TestAForgedVolumeErasesNoOtherSite` in test/stolen_healer_test.go; `TestWhatAHealerCanForgeOutweighsNoOwner` in internal/meta/catalog.
 - **Cost:** None. It holds once the members and the healers are upgraded.
-- **Not covered:** Your own etcd, which checks no roles. And [a write that is still under way](bug-healer-lifts-tombstone.md).
+- **Not covered:** Your own etcd, which checks no roles.
+- **Tried to break it:** A second engineer, who wrote none of it, swapped every slot's holder back and forth to race the drops, forced a recoding into the thief's own site, and went through the keys that are still open. Nothing was erased. They saw that [undoing a burial](bug-healer-lifts-tombstone.md) reached stored objects too, which is mended.

@@ -1,9 +1,10 @@
-# A healer's certificate can spoil a write that is under way
+# A healer's certificate could undo a burial
 
-**Open.** Whoever has one healer's certificate can have the stripes of an upload that is still under way freed in every site, and then let it be acknowledged, so that the object cannot be read.
+**Fixed.** Whoever had one healer's certificate could have the stripes of a write that was under way freed in every site, and then let the write commit, so that the object could not be read.
 
-- **How it showed:** By reading, and then in the catalog alone: a stripe is buried, the healer's certificate deletes or shortens the tombstone, and the commit succeeds. Stored objects are not affected.
-- **Cause:** Only the tombstone keeps a buried stripe from being committed. Healers must write tombstones, and etcd's port cannot tell a put that adds to one from a put that takes from it.
-- **Fix:** Not made. Give each buried stripe a key of its own that healers may write but not delete, which changes a format, or have gateways bury for healers.
-- **Test:** `TestAHealerCannotUndoABurial` in test/bug_healer_lifts_tombstone_test.go.
-- **Cost:** None so far.
+- **How it showed:** In the catalog: a stripe was buried, the healer's certificate deleted or shortened the tombstone, and the commit succeeded. By reading, stored objects were open to it too, by forging a volume so that gateways recode it.
+- **Cause:** Only the tombstone keeps a buried stripe from being committed, and healers could write tombstones freely.
+- **Fix:** The members let a healer delete no mark, and put only a tombstone that lists all that the old one does. The put must be conditional on the key's being unchanged since a revision that the member has applied, so the value that it was judged against is the one that it replaces. Burials have always had that form.
+- **Test:** `TestAHealerCannotUndoABurial` in test/stolen_healer_test.go.
+- **Cost:** A local read for each burial. No format changes.
+- **Not covered:** Your own etcd, which checks no roles.

@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"crypto/md5"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -189,4 +190,56 @@ func fragmentsOf(t *testing.T, c *labtest.Cluster, ref stripe.Ref, v *volume.Vol
 		}
 	}
 	return n
+}
+
+// A stripe of a write that is under way is buried, so that every site may free it. Nothing that a healer's certificate
+// does after that may let the write commit. This needs the embedded etcd, since the simulated one checks no roles.
+func TestAHealerCannotUndoABurial(t *testing.T) {
+	c := labtest.Start(t, strings.Fields("--sites 3 --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --profile mbr "+
+		"--gateways-per-site 1 --rtt 0 --node-memory 512MB --dead-after 5m")...)
+	operator, thief := dialAs(c, "admin", 1), dialAs(c, "a-healer1", 1)
+	defer operator.Close()
+	defer thief.Close()
+	ctx, records := t.Context(), catalog.New([]*clientv3.Client{operator})
+	unwritten := func(key string, revision int64) clientv3.Cmp {
+		return clientv3.Compare(clientv3.ModRevision(key), "<", revision+1).WithPrefix()
+	}
+	// guarded puts a value in the way that a burial does, as of so many revisions ahead.
+	guarded := func(ahead int64, key, value string, options ...clientv3.OpOption) error {
+		now, err := thief.Get(ctx, key)
+		c.Must(err)
+		_, err = thief.Txn(ctx).If(unwritten(key, now.Header.Revision+ahead)).Then(clientv3.OpPut(key, value, options...)).Commit()
+		return err
+	}
+	for name, lift := range map[string]func(key, other string) error{
+		"deleted":                       func(key, _ string) error { _, err := thief.Delete(ctx, key); return err },
+		"overwritten":                   func(key, other string) error { _, err := thief.Put(ctx, key, other); return err },
+		"overwritten as a burial would": func(key, other string) error { return guarded(0, key, other) },
+		"overwritten as of the future":  func(key, other string) error { return guarded(1e6, key, other) },
+		"overwritten when a condition fails": func(key, other string) error {
+			_, err := thief.Txn(ctx).If(unwritten(key, 1)).Else(clientv3.OpPut(key, other)).Commit()
+			return err
+		},
+		"given a lease that ends": func(key, _ string) error {
+			same, noValue := thief.Get(ctx, key)
+			lease, err := thief.Grant(ctx, 60)
+			c.Must(errors.Join(noValue, err))
+			defer thief.Revoke(ctx, lease.ID)
+			return guarded(0, key, string(same.Kvs[0].Value), clientv3.WithLease(lease.ID))
+		},
+	} {
+		blob, decoy := stripe.NewBlob(0, time.Now()), stripe.NewBlob(0, time.Now())
+		for _, ids := range [][]stripe.ID{{blob.Stripe(1), decoy.Stripe(9)}, {blob.Stripe(0)}} { // a healer may write one, and add to it
+			if dead, err := catalog.New([]*clientv3.Client{thief}).Settle(ctx, ids, time.Time{}); len(dead) != len(ids) {
+				t.Fatalf("a healer buried %v of %v: %v", dead, ids, err)
+			}
+		}
+		other, err := operator.Get(ctx, "m"+string(decoy[:]))
+		c.Must(err)
+		t.Logf("the healer's write gave: %v", lift("m"+string(blob[:]), string(other.Kvs[0].Value)))
+		o := &catalog.Object{Key: name, Size: 100, Extents: []stripe.Extent{{Stripe: blob.Stripe(0), Volume: 1, PartSize: 9, Length: 100}}}
+		if records.Commit(ctx, labtest.Bucket, o, catalog.Condition{}) == nil {
+			t.Errorf("a stripe that was called dead is committed, once its tombstone is %s", name)
+		}
+	}
 }

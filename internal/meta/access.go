@@ -18,7 +18,13 @@ import (
 )
 
 // Restrictions are the prefixes of a group's keys that healers may not change, or not even read.
-type Restrictions struct{ ReadOnly, Secret []string }
+type Restrictions struct {
+	ReadOnly, Secret []string
+
+	// Under the prefixes of Growing a healer deletes nothing, and puts only what Grows accepts. old is nil if there is none.
+	Growing []string
+	Grows   func(key string, old, next []byte) bool
+}
 
 // access decides what a certificate may ask of a member. etcd's own users and roles would do the same, but they
 // live in the database, and a group that was erased would come back open to all.
@@ -83,8 +89,9 @@ func (a access) allowsHealer(request any) bool {
 			parts := []any{op.GetRequestRange(), op.GetRequestPut(), op.GetRequestDeleteRange(), op.GetRequestTxn()}
 			return slices.ContainsFunc(parts, func(part any) bool { return !a.allowsHealer(part) })
 		}
+		refusedThen := func(op *pb.RequestOp) bool { return a.growthIn(r, op) == nil && refused(op) }
 		return !slices.ContainsFunc(r.GetCompare(), guessesSecret) &&
-			!slices.ContainsFunc(r.GetSuccess(), refused) && !slices.ContainsFunc(r.GetFailure(), refused)
+			!slices.ContainsFunc(r.GetSuccess(), refusedThen) && !slices.ContainsFunc(r.GetFailure(), refused)
 	}
 	return false // snapshots, compaction, alarms, membership
 }
@@ -92,7 +99,7 @@ func (a access) allowsHealer(request any) bool {
 func (a access) mayRead(key, end []byte) bool { return !a.touches(a.healers.Secret, key, end) }
 
 func (a access) mayWrite(key, end []byte) bool {
-	return a.mayRead(key, end) && !a.touches(a.healers.ReadOnly, key, end)
+	return a.mayRead(key, end) && !a.touches(a.healers.ReadOnly, key, end) && !a.touches(a.healers.Growing, key, end)
 }
 
 // touches says whether one of etcd's ranges has a key under any of the prefixes.

@@ -83,6 +83,9 @@ func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo,
 	if err := p.access.check(ctx, req); err != nil {
 		return nil, err
 	}
+	if err := p.checkGrowth(ctx, req); err != nil {
+		return nil, err
+	}
 	if _, probe := req.(*pb.StatusRequest); probe {
 		if p.run.hung() {
 			_ = grpc.SendHeader(ctx, metadata.Pairs(hungHeader, "")) // which fails only if the client has gone

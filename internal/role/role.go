@@ -140,7 +140,9 @@ func (p *Process) restrictions() meta.Restrictions {
 	if p.inMapGroup() {
 		return meta.Restrictions{ReadOnly: clustermap.NotHealers()}
 	}
-	return meta.Restrictions{ReadOnly: catalog.ClientPrefixes(), Secret: catalog.SecretPrefixes()}
+	return meta.Restrictions{
+		ReadOnly: catalog.ClientPrefixes(), Secret: catalog.SecretPrefixes(), Growing: catalog.MarkPrefixes(), Grows: catalog.TombstoneGrows,
+	}
 }
 
 func (p *Process) node(ctx context.Context) error {

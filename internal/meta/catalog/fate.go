@@ -29,7 +29,7 @@ func (h *history) fate(seq uint16, renewedAfter time.Time) Fate {
 	anyClaim := func(f func(claim) bool) bool { return slices.ContainsFunc(h.claims, f) }
 	switch buried := slices.Contains(h.buried, seq); {
 	case h.garbled || anyClaim(func(c claim) bool { return c.garbled || slices.Contains(c.live, seq) }):
-		return Alive // whatever a tombstone says, which any healer can write
+		return Alive // whatever a tombstone says, which any healer can add to
 	case buried && len(h.claims) > 0:
 		return Discarded
 	case buried:

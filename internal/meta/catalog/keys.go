@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -43,6 +44,25 @@ const (
 // in use, so one site's healer cannot have the others erase it.
 func ClientPrefixes() []string {
 	return []string{objectSpace, refSpace, bundleSpace, floorSpace, uploadSpace, partSpace, bucketSpace, copySpace, usageSpace, tallyKey}
+}
+
+// MarkPrefixes hold the tombstones. Only those keep a stripe that was freed from being committed, so healers may only add to them.
+func MarkPrefixes() []string { return []string{markSpace} }
+
+// TombstoneGrows says that a key is a tombstone's, and that its next value lists every stripe that the old one does, if there is one.
+func TombstoneGrows(key string, old, next []byte) bool {
+	buried, err := decode[[]uint16](next)
+	if err != nil || len(key) != len(markSpace)+blobLen {
+		return false
+	} else if old == nil {
+		return true
+	}
+	before, err := decode[[]uint16](old)
+	slices.Sort(buried)
+	return err == nil && !slices.ContainsFunc(before, func(seq uint16) bool {
+		_, kept := slices.BinarySearch(buried, seq)
+		return !kept
+	})
 }
 
 // SecretPrefixes hold the S3 secrets.
