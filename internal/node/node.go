@@ -113,6 +113,9 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 		return err
 	}
 	stamp, err := checkStamp(c)
+	if err == nil {
+		err = checkAuthority(c, c.Identity.Authority())
+	}
 	if err != nil {
 		return errors.Join(err, s.Close())
 	}
@@ -271,7 +274,12 @@ func (n *node) poll(ctx context.Context, q *protocol.NodePoll) (*protocol.NodeSt
 	n.describeDisk(state)
 	state.Swept = n.swept.Load()
 	state.Meter = protocol.ReadMeter(n.boot, &n.totals, q.Receipt)
-	state.Slots = n.slots()
+	for _, s := range n.inventory().Slots() {
+		state.Slots = append(state.Slots, usageOf(s))
+		if s.Verdicts > 0 {
+			state.Verdicts = append(state.Verdicts, protocol.SlotUsage{Slot: s.Slot, Stripes: s.Verdicts, Bytes: s.VerdictBytes})
+		}
+	}
 	state.Scrub = n.scrubProgress(state.Slots)
 	n.damaged(n.store.Damaged()...)
 	n.mu.Lock()
@@ -283,9 +291,13 @@ func (n *node) poll(ctx context.Context, q *protocol.NodePoll) (*protocol.NodeSt
 
 func (n *node) slots() (slots []protocol.SlotUsage) {
 	for _, s := range n.inventory().Slots() {
-		slots = append(slots, protocol.SlotUsage{Slot: s.Slot, Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest})
+		slots = append(slots, usageOf(s))
 	}
 	return slots
+}
+
+func usageOf(s store.SlotUsage) protocol.SlotUsage {
+	return protocol.SlotUsage{Slot: s.Slot, Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest}
 }
 
 func (n *node) census(context.Context, *wire.Empty) (*protocol.Holdings, error) {
@@ -294,7 +306,7 @@ func (n *node) census(context.Context, *wire.Empty) (*protocol.Holdings, error) 
 	}
 	// Tokens of era 0 are made while a new cluster waits to be founded.
 	used := slices.ContainsFunc(slices.Collect(maps.Values(n.witness.Tokens())), func(t lineage.Token) bool { return t.Era != 0 })
-	return &protocol.Holdings{Stamp: n.Cluster().Stamp().Digest(), Slots: n.slots(), Used: used}, nil
+	return &protocol.Holdings{Stamp: n.Cluster().Stamp().Digest(), Slots: n.slots(), Used: used, Disk: n.boot.Disk()}, nil
 }
 
 // damaged has the healer told, until it has mended them, that slots have lost fragments.

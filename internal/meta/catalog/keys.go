@@ -26,6 +26,7 @@ const (
 	accessSpace = "k"
 	usageSpace  = "n"
 	tallyKey    = "N"
+	fillingKey  = tallyKey + "filling" // and so among the ClientPrefixes
 	stampKey    = "g"
 
 	fenceSpace    = "~" // which sorts last

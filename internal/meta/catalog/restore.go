@@ -37,25 +37,63 @@ func (c *Catalog) Format(ctx context.Context, era lineage.Era) error {
 }
 
 // Lost says which groups are empty, or were and have been left by a restore that did not finish.
-func (c *Catalog) Lost(ctx context.Context) ([]bool, error) {
+func (c *Catalog) Lost(ctx context.Context) ([]bool, error) { return c.lostBy(ctx, recordSpaces) }
+
+// Blank is Lost for a healer, which may not look at the access keys. Nothing is to be erased on its word.
+func (c *Catalog) Blank(ctx context.Context) ([]bool, error) {
+	return c.lostBy(ctx, []string{objectSpace, bucketSpace})
+}
+
+// recordSpaces are those of which a group that is not lost has something, even without its stamp.
+var recordSpaces = []string{objectSpace, bucketSpace, accessSpace}
+
+func (c *Catalog) lostBy(ctx context.Context, spaces []string) ([]bool, error) {
 	lost := make([]bool, len(c.groups))
-	return lost, c.eachGroup(func(g *group) error {
-		r, _, err := g.repeat(ctx, txn{then: gets(linearizable, []span{one(stampKey)})})
-		if err != nil {
-			return err
-		}
-		kv := snapshotOf(r, linearizable).first(0)
-		lost[g.id] = string(kv.GetValue()) != g.stamp
-		if kv == nil || !lost[g.id] {
-			return nil
-		}
-		stamp, err := decode[stampRecord](kv.Value)
-		if err == nil {
-			err = fmt.Errorf("%w: the cluster file's group %d of %d was set up as %d of %d",
-				ErrInvalid, g.id, len(c.groups), stamp.Group, stamp.Of)
-		}
+	return lost, c.eachGroup(func(g *group) (err error) {
+		lost[g.id], _, err = g.lost(ctx, spaces)
 		return err
 	})
+}
+
+// Unstamped says that the group lacks its stamp. Unless it is Lost, it needs a merge to answer again.
+func (s Contents) Unstamped(ctx context.Context) (bool, error) {
+	_, unstamped, err := s.group.lost(ctx, recordSpaces)
+	return unstamped, err
+}
+
+// lost goes by the records that healers cannot change, since a restore erases all that a lost group has.
+func (g *group) lost(ctx context.Context, spaces []string) (lost, unstamped bool, _ error) {
+	r, _, err := g.repeat(ctx, txn{then: gets(linearizable, []span{one(stampKey), one(fillingKey)})})
+	if err != nil {
+		return false, false, err
+	}
+	seen := snapshotOf(r, linearizable)
+	if kv := seen.first(0); kv != nil && string(kv.Value) == g.stamp {
+		return false, false, nil
+	} else if kv != nil {
+		stamp, err := decode[stampRecord](kv.Value)
+		if err == nil {
+			own, _ := decode[stampRecord]([]byte(g.stamp))
+			err = fmt.Errorf("%w: the cluster file's group %d of %d was set up as %d of %d", ErrInvalid, g.id, own.Of, stamp.Group, stamp.Of)
+		}
+		return false, false, err
+	} else if seen.first(1) != nil {
+		return true, true, nil
+	}
+	var records []span
+	for _, space := range spaces {
+		records = append(records, span{from: space, to: beyond(space), limit: 1})
+	}
+	if r, _, err = g.repeat(ctx, txn{then: gets(linearizable, records)}); err != nil {
+		return false, true, err
+	}
+	seen = snapshotOf(r, linearizable)
+	for i := range spaces {
+		if seen.first(i) != nil {
+			return false, true, nil
+		}
+	}
+	return true, true, nil
 }
 
 // Pause fences a sound group for a restore, until resume is called or this process stops.
@@ -78,13 +116,15 @@ type Restore struct {
 	own    *Catalog // the same groups, the claimed ones usable by this restore alone
 	claims []*fence.Claim
 	empty  []bool
-	born   map[string]uint64 // of the buckets
+	packed map[stripe.Group]*packing // of the empty ones, until Flush
+	born   map[string]uint64         // of the buckets
 }
 
 // BeginRestore takes over these groups, which must be Lost or fenced. An earlier restore that is still running
 // fails from then on.
 func (c *Catalog) BeginRestore(ctx context.Context, groups []bool) (_ *Restore, err error) {
 	r := &Restore{public: c, own: &Catalog{now: c.now}, born: make(map[string]uint64), Nonces: make(map[lineage.Restriction]uint64)}
+	r.packed = make(map[stripe.Group]*packing)
 	r.claims, r.empty = make([]*fence.Claim, len(groups)), make([]bool, len(groups))
 	for _, g := range c.groups {
 		own := *g
@@ -97,10 +137,21 @@ func (c *Catalog) BeginRestore(ctx context.Context, groups []bool) (_ *Restore, 
 		r.own.groups = append(r.own.groups, &own)
 	}
 	err = r.eachClaimed(func(g *group) error {
+		lost, _, err := r.public.groups[g.id].lost(ctx, recordSpaces)
+		if err != nil {
+			return err
+		}
+		floor := []clientv3.Op{clientv3.OpPut(timeKey(floorSpace, c.now()), "")} // as in Finish, since a pause may end without it
+		if !lost {
+			return g.writeAll(ctx, floor)
+		}
 		emptied, err := g.write(ctx, txn{
-			when:      []clientv3.Cmp{unchanged(stampKey, nil)},
-			then:      []clientv3.Op{clientv3.OpDelete("\x00", clientv3.WithRange(fenceSpace))},
-			otherwise: []clientv3.Op{clientv3.OpPut(timeKey(floorSpace, c.now()), "")}, // as in Finish, since a pause may end without it
+			when: []clientv3.Cmp{unchanged(stampKey, nil)},
+			then: []clientv3.Op{
+				clientv3.OpDelete("\x00", clientv3.WithRange(fillingKey)), clientv3.OpPut(fillingKey, ""),
+				clientv3.OpDelete(after(fillingKey), clientv3.WithRange(fenceSpace)),
+			},
+			otherwise: floor,
 		})
 		r.empty[g.id] = err == nil && emptied.Succeeded
 		return err
@@ -328,14 +379,16 @@ func (r *Restore) operations(ctx context.Context, edit Edit) (g stripe.Group, op
 	}
 	for _, e := range edit.Add {
 		if _, known := r.born[e.Bucket]; !known {
-			if err := r.AddBucket(ctx, Bucket{Name: e.Bucket, Created: r.own.now()}); err != nil {
+			if err := r.AddBucket(ctx, Bucket{Name: e.Bucket, Created: r.own.now(), Guessed: true}); err != nil {
 				return 0, nil, err
 			}
 		}
-		if !r.empty[g] { // it may have buried the stripes while it was behind
-			for _, b := range blobsOf(e.Extents()) {
-				ops = append(ops, clientv3.OpDelete(blobKey(markSpace, b)))
-			}
+		if r.empty[g] {
+			ops = append(ops, e.putsWith(r.born[e.Bucket], func(ref bundled) []clientv3.Op { return r.refer(g, ref) })...)
+			continue
+		}
+		for _, b := range blobsOf(e.Extents()) { // it may have buried the stripes while it was behind
+			ops = append(ops, clientv3.OpDelete(blobKey(markSpace, b)))
 		}
 		ops = append(ops, e.puts(r.born[e.Bucket])...)
 	}
@@ -358,6 +411,29 @@ func (r *Restore) operations(ctx context.Context, edit Edit) (g stripe.Group, op
 	return g, unique, nil
 }
 
+// refer writes a reference of an empty group as pruning would have left it. Nobody sees it before Finish.
+func (r *Restore) refer(g stripe.Group, ref bundled) []clientv3.Op {
+	if r.own.now().Sub(ref.blob().Time()) < keepMarks {
+		return putLoose(ref)
+	}
+	if r.packed[g] == nil {
+		r.packed[g] = new(packing)
+	}
+	r.packed[g].add(ref)
+	return nil
+}
+
+// Flush writes what Apply has kept in memory. A group takes no more edits afterwards.
+func (r *Restore) Flush(ctx context.Context) error {
+	for g, refs := range r.packed {
+		if err := refs.write(ctx, r.own.groups[g]); err != nil {
+			return fmt.Errorf("restoring group %d: %w", g, err)
+		}
+		delete(r.packed, g)
+	}
+	return nil
+}
+
 func (e Entry) deleteParts() (ops []clientv3.Op) {
 	for _, p := range e.Parts {
 		ops = append(ops, clientv3.OpDelete(partKey(e.UploadID(), p.Number)))
@@ -373,13 +449,17 @@ func blobsOf(extents []stripe.Extent) (blobs []stripe.Blob) {
 }
 
 // puts writes the entry, with a reference for each of its blobs.
-func (e Entry) puts(born uint64) (ops []clientv3.Op) {
+func (e Entry) puts(born uint64) []clientv3.Op { return e.putsWith(born, putLoose) }
+
+func putLoose(ref bundled) []clientv3.Op { return putListed(string(ref.Key), string(ref.Value)) }
+
+func (e Entry) putsWith(born uint64, put func(bundled) []clientv3.Op) (ops []clientv3.Op) {
 	refer := func(extents []stripe.Extent, owner reference) {
 		referred := make(map[stripe.Blob]bool)
 		for _, x := range extents {
 			if b := x.Stripe.Blob(); !referred[b] {
 				referred[b] = true
-				ops = append(ops, putListed(refKey(x), encode(owner))...)
+				ops = append(ops, put(bundled{Key: []byte(refKey(x)), Value: []byte(encode(owner))})...)
 			}
 		}
 	}
@@ -397,6 +477,9 @@ func (e Entry) puts(born uint64) (ops []clientv3.Op) {
 // Finish opens the groups. From then on, any of their stripes that they do not list is dead. They have lost
 // tombstones, so a floor refuses the writes that began before now.
 func (r *Restore) Finish(ctx context.Context) error {
+	if err := r.Flush(ctx); err != nil {
+		return err
+	}
 	if r.Unconfirmed {
 		buckets, err := r.own.Buckets(ctx)
 		for _, b := range buckets {
@@ -417,6 +500,7 @@ func (r *Restore) Finish(ctx context.Context) error {
 		era := max(r.Era, h.Head.Era+1)
 		ops := append(r.claims[g.id].Lift(era), clientv3.OpPut(timeKey(floorSpace, r.own.now()), ""), clientv3.OpPut(stampKey, g.stamp))
 		ops = append(ops, clientv3.OpDelete(tallyKey)) // which may have followed the history that was lost
+		ops = append(ops, clientv3.OpDelete(fillingKey))
 		for kind, nonce := range r.Nonces {
 			if g.id == 0 {
 				ops = append(ops, g.fence.SetNonce(kind, nonce))

@@ -16,14 +16,18 @@ const editsAtOnce = 5000
 // target is a catalog.Restore, or a rehearsal of one.
 type target interface {
 	AddBucket(context.Context, catalog.Bucket) error
+	EndBucket(_ context.Context, name string, created int64) error
 	Apply(context.Context, []catalog.Edit) error
+	Flush(context.Context) error
 	Release(context.Context, []stripe.Ref) error
 }
 
 type rehearsal struct{}
 
 func (rehearsal) AddBucket(context.Context, catalog.Bucket) error { return nil }
+func (rehearsal) EndBucket(context.Context, string, int64) error  { return nil }
 func (rehearsal) Apply(context.Context, []catalog.Edit) error     { return nil }
+func (rehearsal) Flush(context.Context) error                     { return nil }
 func (rehearsal) Release(context.Context, []stripe.Ref) error     { return nil }
 
 // merge brings the target up to date: every key of the backup if the group is empty, and every key with news.
@@ -43,6 +47,11 @@ func (p *pass) merge(ctx context.Context, into target) error {
 		}
 		return flush()
 	}
+	for bucket, created := range p.verdicts.buckets {
+		if err := into.EndBucket(ctx, bucket, created); err != nil {
+			return err
+		}
+	}
 	var err error
 	if p.empty {
 		err = p.backup.read(p.id, func(i item) error {
@@ -61,7 +70,7 @@ func (p *pass) merge(ctx context.Context, into target) error {
 	}
 	for bucket := range p.buckets {
 		if err == nil {
-			err = into.AddBucket(ctx, catalog.Bucket{Name: bucket, Created: time.Now()})
+			err = into.AddBucket(ctx, catalog.Bucket{Name: bucket, Created: time.Now(), Guessed: true})
 		}
 	}
 	for keys := range slices.Chunk(slices.SortedFunc(maps.Keys(p.news), compareNames), editsAtOnce) {
@@ -86,22 +95,37 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 	var stays bool // saved is in the group already, as it is to be
 	if saved != nil {
 		before := saved.Extents()
-		p.found.update(saved)
+		p.relocate(n, saved)
+		n.mend(saved)
 		stays = p.behind && !p.mayBeForged(key.Bucket) && slices.Equal(before, saved.Extents())
 		if p.behind {
 			p.report.Kept--
 		}
 	}
-	if saved != nil && !p.stock.has(saved.Extents()) {
-		if p.behind {
-			edit.Gone = append(edit.Gone, *saved)
-		}
+	had := saved
+	if saved != nil && !p.stands(key, n, saved) {
 		saved = nil
-		if len(n.versions) == 0 {
-			p.report.noteGone(key)
+	}
+	if len(p.report.Doubts) == 0 {
+		for _, x := range n.remains {
+			if p.stock.presence(x) == present {
+				p.unfreed = append(p.unfreed, stripe.Ref{ID: x.Stripe, Volume: x.Volume})
+			}
 		}
 	}
-	keep, aside := n.resolve(saved, p.writeOnce[key.Bucket])
+	if len(n.remains) > 0 && saved == nil && len(n.versions) == 0 && !n.gone {
+		n.gone = true
+		p.report.noteGone(key)
+	}
+	current := p.judge(key, n, saved, had != nil)
+	p.unfreed = append(p.unfreed, stripe.RefsOf(n.garbage)...)
+	if p.sound {
+		n.yield(current)
+	}
+	keep, aside := n.resolve(current, p.writeOnce[key.Bucket])
+	if p.behind && had != nil && (saved == nil || current != saved) {
+		edit.Gone = append(edit.Gone, *had)
+	}
 	// What is displaced is stored first, so that a restore which fails in between has lost nothing.
 	for _, e := range aside {
 		p.report.SetAside++
@@ -126,6 +150,32 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 	}
 	edit.Closed, edit.Parts = ended(n.were, slices.Concat(keep, aside))
 	return edit
+}
+
+// stands says whether the nodes leave a key's record standing, before any later version is looked at.
+func (p *pass) stands(key name, n *news, saved *catalog.Entry) bool {
+	extents := saved.Extents()
+	outlived := p.recordOutlived(*saved, p.behind)
+	switch is := p.stock.presenceOf(extents); {
+	case is == present && (outlived || !p.sound && !p.writeOnce[key.Bucket] && p.stock.onlyLeftovers(extents)):
+		n.offer(*saved, true)
+		return false
+	case is == present && saved.LacksParts():
+		p.report.noteDamaged(key)
+		return true
+	case is == present:
+		return true
+	case p.sound || is == halfFreed && len(n.versions) == 0 && !outlived && !p.replaced(*saved):
+		p.report.noteDamaged(key)
+		return true
+	case is == freed:
+		n.remains = append(n.remains, extents...)
+	}
+	n.gone = len(n.versions) == 0
+	if n.gone {
+		p.report.noteGone(key)
+	}
+	return false
 }
 
 // ended gives those of a group's uploads that were completed in the history that was lost, and the parts which nothing
@@ -154,5 +204,12 @@ func (r *Report) noteGone(key name) {
 	r.Gone++
 	if len(r.GoneExamples) < maxExamples {
 		r.GoneExamples = append(r.GoneExamples, key.Bucket+"/"+key.Key)
+	}
+}
+
+func (r *Report) noteDamaged(key name) {
+	r.Damaged++
+	if len(r.DamagedExamples) < maxExamples {
+		r.DamagedExamples = append(r.DamagedExamples, key.Bucket+"/"+key.Key)
 	}
 }

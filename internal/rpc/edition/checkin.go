@@ -118,7 +118,7 @@ func (d *Desk) Serve(open context.Context, s *wire.Server) {
 		if len(q.Runs.Version)+len(q.Runs.Commit)+len(q.Runs.Restart) > mostSaid {
 			return nil, errors.New("a check-in is too long")
 		}
-		caller, v := wire.Caller(ctx), &visit{q.Runs, q.Expires, time.Now()}
+		caller, v := wire.Caller(ctx), &visit{q.Runs.Plain(), q.Expires, time.Now()}
 		d.mu.Lock()
 		if d.runs(caller).Topology <= v.Topology { // calls can overtake each other
 			d.heard[caller] = v
