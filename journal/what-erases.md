@@ -80,5 +80,5 @@ These were read and not run. None was shown to lose an acknowledged object withi
    and does not ask whether the other has rebuilt them. That matters only if repair over the links has stood still for as long.
 2. A version that a restore has set aside has an owner, so it holds back no verdict. A second loss, restored without a backup from after the first, can make it current.
    [recovery.md](../docs/recovery.md#limits) says so.
-3. If three members are started on old copies and elect a leader, the other two erase their newer databases and keep no copy. A restore brings back the objects, but not S3 keys that were made in between.
+3. If three members are started on old copies and elect a leader, the other two [keep their newer files aside](bug-member-ahead-is-erased.md), unless the leader's log no longer goes back far enough to tell. A restore brings back the objects, but not S3 keys that were made in between.
 4. `--accept-loss` does what it says. It is the operator's word, in the place of evidence.

@@ -61,7 +61,7 @@ func (m *member) enter(ctx context.Context) error {
 			place, err := call[admission](ctx, m.caller, d.Leader, "readmit", changeTimeout, struct{}{})
 			if err == nil {
 				m.Log.Warn("rejoining the group as a learner", "because", d.Why)
-				return m.rejoin(ctx, place, view)
+				return m.rejoin(ctx, place, view, d.Keep)
 			}
 			d.Why = fmt.Sprintf("%s, and %s did not take it back: %v", d.Why, d.Leader, err)
 		}
@@ -166,6 +166,8 @@ func (m *member) ask(ctx context.Context, d guard.Decision, log disk.Log, timeou
 	switch {
 	case err != nil:
 		return guard.Decision{Why: fmt.Sprintf("%s did not vouch for it: %v", d.Leader, err)}
+	case voucher.Lacks(committed, log.Commit()):
+		return guard.Decision{Step: guard.Rejoin, Leader: d.Leader, Keep: true, Why: "the group has gone back in time, and on without it"}
 	case !voucher.Covers(log.Last):
 		return guard.Decision{Step: guard.Rejoin, Leader: d.Leader, Why: "its log lacks what the leader counts on"}
 	case !voucher.Continues(committed):
@@ -223,7 +225,7 @@ func (m *member) resume(ctx context.Context, d guard.Decision, peers []guard.Rep
 }
 
 // rejoin prepares to start as the learner that the leader has just added.
-func (m *member) rejoin(ctx context.Context, place admission, view guard.View) error {
+func (m *member) rejoin(ctx context.Context, place admission, view guard.View, keep bool) error {
 	_, err := m.record(func(l *disk.Ledger) {
 		clear(l.Heard) // counts from a history that the group has lost would make its sound members seem old
 		if l.Origin() != place.Origin {
@@ -237,6 +239,13 @@ func (m *member) rejoin(ctx context.Context, place admission, view guard.View) e
 	})
 	if err != nil {
 		return err
+	}
+	if keep {
+		aside, err := m.folder.SetAside(view.Self.History)
+		if err != nil {
+			return err
+		}
+		m.Log.Warn("its files have changes that the group has lost, and are kept; delete them when the group has been restored", "folder", aside)
 	}
 	if err := m.folder.Create(place.History, place.ID, nil); err != nil {
 		return err

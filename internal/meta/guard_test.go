@@ -432,3 +432,30 @@ func TestMemberMovesToAnotherAddress(t *testing.T) {
 	rejoined()
 	l.verify()
 }
+
+// What two members alone still have, after the other three went back in time, may be the only copy of an S3 key.
+func TestAMemberThatIsAheadOfItsGroupKeepsItsFiles(t *testing.T) {
+	t.Parallel()
+	const ahead = 3
+	g := startGroup(t, 0)
+	g.stop(everyone...)
+	rollBacks := []func(){g.copyOf(0, ""), g.copyOf(1, ""), g.copyOf(2, "")}
+	g.start(everyone...)
+	g.awaitServing(everyone...)
+	rejoined, client := g.expectRejoin(ahead), g.dialMember(ahead)
+	for range 10 { // the log learns that an entry is committed with a later one
+		g.await("a write is taken", func() bool { _, err := client.Put(t.Context(), "canary", canary); return err == nil })
+	}
+	g.kill(everyone...)
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	g.start(0, 1, 2)
+	g.awaitServing(0, 1, 2)
+	g.start(ahead)
+	rejoined()
+	hasCanary := func(path string) bool { return bytes.Contains(must(os.ReadFile(path)), []byte(canary)) }
+	if !slices.ContainsFunc(must(filepath.Glob(filepath.Join(g.folder(ahead), "history-*/wal/*.wal"))), hasCanary) {
+		t.Error("the last copy of an acknowledged write is erased")
+	}
+}

@@ -62,7 +62,7 @@ func (m *member) vouch(ctx context.Context, asker string, a applicant) (guard.Vo
 	known, listed := run.Cluster().Member(a.ID), etcdMember(a.ID, self)
 	voter := known != nil && !known.IsLearner && slices.Equal(known.PeerURLs, listed.PeerURLs)
 	entry, err := m.folder.Entry(a.Commit)
-	return guard.Voucher{Voter: voter, Term: status.Term, Matched: status.Matched[a.ID], Entry: entry}, err
+	return guard.Voucher{Voter: voter, Term: status.Term, Matched: status.Matched[a.ID], Entry: entry, Commit: status.Commit}, err
 }
 
 // admission is a learner's place in the group.

@@ -4,7 +4,7 @@
 //	crash         Go's report of the last run's crash, if it crashed
 //	member/       etcd's own log and database
 //	reformed/     what is to take its place, while the group is re-formed from this member
-//	history-HEX/  a member/ left from another founding of the group; kept for the operator
+//	history-HEX/  a member/ of another founding of the group, or with changes that it has lost; kept for the operator
 //
 // The ledger is a version byte, a CBOR map, and the CRC-32C of both, big-endian.
 package disk

@@ -175,7 +175,7 @@ func (f Folder) clear(history guard.History) error {
 	if old, err := f.Tail(); Hindered(err) {
 		return err
 	} else if err == nil && old.history != history {
-		if err := os.Rename(member, f.unusedPath(fmt.Sprintf("history-%x", uint64(old.history)))); err != nil {
+		if _, err := f.SetAside(old.history); err != nil {
 			return err
 		}
 	}
@@ -183,6 +183,12 @@ func (f Folder) clear(history guard.History) error {
 		return err
 	}
 	return os.Mkdir(member, 0o700)
+}
+
+// SetAside keeps etcd's files, which are of this history, for the operator, and says where.
+func (f Folder) SetAside(history guard.History) (path string, _ error) {
+	path = f.unusedPath(fmt.Sprintf("history-%x", uint64(history)))
+	return path, os.Rename(datadir.ToMemberDir(string(f)), path)
 }
 
 // unusedPath numbers a name that is taken.

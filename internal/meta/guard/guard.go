@@ -95,6 +95,7 @@ type Decision struct {
 	Leader  string
 	Term    uint64
 	Trusted []string
+	Keep    bool // it rejoins with a log that has committed entries which the group has lost
 	Best    bool // the member's own log is the best: it trusts every peer, also absent ones
 }
 
@@ -235,6 +236,7 @@ type Voucher struct {
 	Term    uint64 // the leader's
 	Matched uint64 // the last index that the member acknowledged to this leader, if any
 	Entry   Entry  // the leader's, at the member's commit index
+	Commit  uint64 // the leader's commit index; zero from release 0.1.0
 }
 
 // Entry is a digest of one entry of a log, or zero if the log does not have it. A Position would not do: after a
@@ -243,6 +245,12 @@ type Entry uint64
 
 // Continues says whether the leader's log goes on from a log with this committed entry.
 func (v Voucher) Continues(committed Entry) bool { return committed != 0 && v.Entry == committed }
+
+// Lacks says that the group has lost an entry that was committed at this index, so it has gone back in time. A leader
+// that has only deleted its old entries cannot tell.
+func (v Voucher) Lacks(committed Entry, index uint64) bool {
+	return v.Commit != 0 && v.Commit < index || v.Entry != 0 && committed != 0 && v.Entry != committed
+}
 
 // Covers says whether a log that ends at last is sure to hold all that the leader counts on.
 func (v Voucher) Covers(last Position) bool {

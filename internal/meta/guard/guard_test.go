@@ -168,11 +168,11 @@ func TestVoucherCovers(t *testing.T) {
 		last    Position
 		want    bool
 	}{
-		{Voucher{true, 5, 0, 0}, Position{2, 3}, true},
-		{Voucher{true, 5, 9, 0}, Position{5, 9}, true},
-		{Voucher{true, 5, 9, 0}, Position{5, 8}, false},
-		{Voucher{true, 5, 9, 0}, Position{4, 20}, false}, // a tail that the leader had overwritten
-		{Voucher{false, 5, 0, 0}, Position{5, 9}, false},
+		{Voucher{true, 5, 0, 0, 0}, Position{2, 3}, true},
+		{Voucher{true, 5, 9, 0, 0}, Position{5, 9}, true},
+		{Voucher{true, 5, 9, 0, 0}, Position{5, 8}, false},
+		{Voucher{true, 5, 9, 0, 0}, Position{4, 20}, false}, // a tail that the leader had overwritten
+		{Voucher{false, 5, 0, 0, 0}, Position{5, 9}, false},
 	} {
 		if got := c.voucher.Covers(c.last); got != c.want {
 			t.Errorf("%+v covers %+v: %v", c.voucher, c.last, got)
