@@ -8,3 +8,4 @@
 - **Test:** `TestAHealerCannotUndoABurial` in test/stolen_healer_test.go.
 - **Cost:** A local read for each burial. No format changes.
 - **Not covered:** Your own etcd, which checks no roles.
+- **Tried to break it:** A second engineer, who wrote none of it, went by reading through nested and repeated puts, racing burials, a lagging member and leases. None shrinks a tombstone, and space still comes back.

@@ -8,5 +8,6 @@
 - **Test:** `TestAMemberThatIsAheadOfItsGroupKeepsItsFiles` in internal/meta/guard_test.go.
 - **Cost:** A second database on that disk until an operator deletes it. A new field in the leader's answer, which an earlier release ignores.
 - **Not covered:** A leader whose log no longer goes back to that entry cannot tell this from a long absence. Nor is a member asked that has crashed or is damaged.
+- **Tried to break it:** A second engineer, who wrote none of it, read it, ran its test under the race detector, and checked the changed test.
 
 Changed test: the vouchers in `TestVoucherCovers` have the new field, as zero.
