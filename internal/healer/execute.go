@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
@@ -105,7 +106,7 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 	if err != nil {
 		return core.Rebuilt{Call: q.Call, Err: err}
 	}
-	return core.Rebuilt{Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Lacking: a.Lacking, Why: a.Reason}
+	return core.Rebuilt{Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Lacking: a.Lacking, Why: report.Plain(a.Reason)}
 }
 
 func holders(from []core.Holder) (to []protocol.Holder) {

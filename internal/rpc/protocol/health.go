@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/health"
@@ -61,6 +62,7 @@ type NodeState struct {
 	Full        bool   // it refuses writes
 	Broken      string // why its disk cannot be written at all
 	Slots       []SlotUsage
+	Verdicts    []SlotUsage `cbor:",omitempty"` // the part of Slots that is verdicts, with no digests
 	Damage      Damage
 	DiskTime    DiskTime
 	Scrub       report.Scrub
@@ -75,6 +77,30 @@ type NodeState struct {
 
 	// Rebuilding counts the batches that it is the worker of. It is nil only from a node of 0.1.0.
 	Rebuilding map[volume.ID]int `cbor:",omitzero"`
+}
+
+// Tame takes a figure that no node can have measured for unknown. It would spoil every sum that it went into, and JSON has no NaN.
+func (s *NodeState) Tame() {
+	const fastestDisk = 1e12
+	if !(s.Processors >= 0) {
+		s.Processors = 0
+	}
+	s.Processors = min(s.Processors, 1)
+	if !(s.StreamRate >= 1 && s.StreamRate <= fastestDisk) {
+		s.StreamRate = 0
+	}
+	s.Broken = report.Plain(s.Broken)
+}
+
+// Data is Slots without the verdicts: what clients have stored.
+func (s NodeState) Data() []SlotUsage {
+	data := slices.Clone(s.Slots)
+	for _, v := range s.Verdicts {
+		if i, found := slices.BinarySearchFunc(data, v.Slot, func(u SlotUsage, slot volume.Slot) int { return u.Slot.Compare(slot) }); found {
+			data[i].Stripes, data[i].Bytes = data[i].Stripes-min(max(v.Stripes, 0), data[i].Stripes), data[i].Bytes-min(max(v.Bytes, 0), data[i].Bytes)
+		}
+	}
+	return data
 }
 
 // DiskTime is how long a disk has worked for each kind of user, since its node started.
