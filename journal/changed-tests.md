@@ -578,3 +578,11 @@ The limit has [since been mended](bug-first-write-stops-a-restore.md), and neith
 `TestRotInAHelperIsNeverPassedOn` rotted the sixth node of two sites, and waits until half as much again as the lost node held is rebuilt. Repair meets only rot in the lost node's volumes,
 and placement is random, so about one run in a thousand had too little of it. The test now rots, in each of the two sites, the node that shares most with the lost one. That is at least the mean, which is 60% of the lost node's
 bytes. Its limit, its load and the number of flipped bits are the same, and more rot is in repair's way than before. Three runs rebuilt 2.5 to 2.6 times what the lost node held. A second person checked the change.
+
+## A move was charged for the new topology
+
+`TestANodeAndARackAreAdded` failed with 0.103 bytes on the links for each byte moved, against 0.1. Metered second by second, at the commit before this round and now, `add-node` itself sends 260 to 380 kB in its first second, and the
+moves of 5 to 6 MB send 120 to 150 kB, 13 s later. Neither has changed. The test charged both to the moves, which is about 0.09. It used to read about 0.05 only because its sample of the idle links, taken just after the fill, was 60 kB/s where
+they really carry 40, and so 20 s of that excess was subtracted. That sample is now about right.
+
+The test now meters the two apart. The moves have the same limit of 0.1, and adding the node has its own, of 600 kB. It also demands that no move had begun before its meter did. Twelve runs gave at most 0.044.

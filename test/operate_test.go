@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
@@ -27,12 +28,18 @@ func TestANodeAndARackAreAdded(t *testing.T) {
 				!slices.ContainsFunc(nodes, func(n report.Node) bool { return n.Used < mean/2 })
 		}
 
-		// With no clients, the meter shows all that a move sends between sites.
-		var s *report.Status
-		crossed := gauge.Measure(func() {
+		// Spreading the new topology costs the same whatever is stored, and is over before the first move.
+		atMost(t, "bytes on the links to add a node", gauge.Measure(func() {
 			c.Lab("add-node", site, "--rack", old[0].Rack)
-			s = c.Await("slots on the new node", filled)
-		})
+			time.Sleep(2 * time.Second)
+		}), 600e3)
+		s := c.Status()
+		if s.Repair.MovedBytes+s.Repair.RemainingBytes > 0 {
+			t.Fatalf("slots move already: %+v", s.Repair)
+		}
+
+		// With no clients, the meter shows all that a move sends between sites.
+		crossed := gauge.Measure(func() { s = c.Await("slots on the new node", filled) })
 		atMost(t, "bytes on the links per byte moved", crossed/float64(s.Repair.MovedBytes), 0.1)
 
 		traffic := c.Load(c.Clients)
