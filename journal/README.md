@@ -91,6 +91,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 |---|---|
 | [recovery](recovery.md) | A restore merges a backup of the records with what the fragments say about themselves. |
 | [rollback](rollback.md) | Nodes remember tokens from each etcd group, so a group that goes back in time is noticed and closed. |
+| [verdicts](verdicts.md) | No client hears of a decision until it is on the nodes, so that a restore gives back what clients were told. |
 | [out-of-trouble](out-of-trouble.md) | A restore works one group at a time and resumes, and a group can be re-formed from one member. |
 | [grace-period](grace-period.md) | Data that nothing refers to is quarantined before it is erased, and an unusual amount stops the erasing. |
 | [audit-in-bulk](audit-in-bulk.md) | The audit compares sorted ranges of stripes with the catalog, and asks about few on their own. |
@@ -155,6 +156,15 @@ An entry's figures are those of the commit at which it was written. Today's figu
 
 Each entry says how one bug showed, what caused it, how it was fixed, at what cost, and which test shows it. The open ones are also in the [README](../README.md#known-issues).
 
+## Reviews
+
+| entry | what was looked at |
+|---|---|
+| [what-erases](what-erases.md) | Every place that erases, releases or overwrites, and the evidence that it acts on. |
+| [restore-suspicions](restore-suspicions.md) | Faults of the restore that were suspected from reading, and what became of each. |
+| [suspicions-metadata](suspicions-metadata.md) | The same for the metadata and `apply`. |
+| [suspicions-repair](suspicions-repair.md) | The same for repair and the status. |
+
 ## Lost data and wrong answers
 
 | entry | state | what went wrong |
@@ -180,6 +190,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [part-numbers-disagree](bug-part-numbers-disagree.md) | fixed | For an upload with gaps in its part numbers, a client that followed GetObjectAttributes read another part's bytes. |
 | [complete-blames-repeated-part](bug-complete-blames-repeated-part.md) | fixed | If a second copy of a part arrived while its upload was being completed, the completion got 400 `InvalidPart`, and clients then gave up the whole upload. |
 | [not-modified-says-xml](bug-not-modified-says-xml.md) | fixed | A 304 carried `Content-Type: application/xml`, which a cache in front of the archive may copy onto the image that it keeps. |
+| [restore-empties-unstamped-group](bug-restore-empties-unstamped-group.md) | fixed | If one key of a catalog group, its stamp, had been deleted, a restore took the group for empty and erased all its records, with the S3 keys. |
+| [foreign-disk](bug-foreign-disk.md) | fixed | A node started on a disk from another cluster with the same cluster and node names. It took that cluster's fragments for garbage, and mixed its own in. |
+| [restore-half-written-copy](bug-restore-half-written-copy.md) | fixed | If a recoder had died in the middle of a copy, a restore pointed the record at that copy, and the whole original was then erased. |
+| [member-ahead-is-erased](bug-member-ahead-is-erased.md) | fixed | When three members of a group were started on old copies, the other two erased their newer databases and kept no copy. |
 
 ## After a restore of the metadata
 
@@ -200,6 +214,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [dead-nodes-stop-a-restore](bug-dead-nodes-stop-a-restore.md) | fixed | With three nodes down and one deleted object half freed, a restore went on only with `--accept-loss`. |
 | [first-write-stops-a-restore](bug-first-write-stops-a-restore.md) | fixed | If a volume's first write was cut short and a site was out, a restore or a re-forming went on only with `--accept-loss`. |
 | [restore-names-deleted-object](bug-restore-names-deleted-object.md) | fixed | After a restore, `unreferenced-objects` named a deleted multipart object, and advised another restore. |
+| [restore-foreign-backup](bug-restore-foreign-backup.md) | fixed | A restore took the volumes and the S3 keys of a backup that an earlier cluster of the same name had made. |
+| [set-aside-of-erased-stripes](bug-set-aside-of-erased-stripes.md) | **open** | `restore --group` can put garbage of a write-once bucket into `regrow-set-aside` while the healers are erasing it, and the status then calls those objects unreadable until they are deleted. |
+| [set-aside-version-returns](bug-set-aside-version-returns.md) | **open** | If a catalog group is lost twice, and the second restore has no backup from after the first, a deleted or refused version that the first put in `regrow-set-aside` can become current under its old key. |
 
 ## With a stolen key or certificate
 
@@ -220,6 +237,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [hostile-node-wrong-bytes](bug-hostile-node-wrong-bytes.md) | **open** | A node that has been taken over can change its own fragment so that the checksums still match, and a GET of a range then returns other bytes as a success. |
 | [repair-exports-forged-bytes](bug-repair-exports-forged-bytes.md) | fixed | When a site had lost all its copies of a small object, repair could fill it with one hostile node's junk, which then outlived that node. |
 | [malformed-manifest-stops-repair](bug-malformed-manifest-stops-repair.md) | fixed | A node that had been taken over could stop a volume's repair for ever with a wrong part size in its own manifest. |
+| [healer-lifts-tombstone](bug-healer-lifts-tombstone.md) | fixed | Whoever had one healer's certificate could have the stripes of a write that was under way freed in every site, and then let the write commit, so that the object could not be read. |
 
 ## Serving, healing and the status
 
@@ -259,14 +277,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [timeouts-count-as-presence](bug-timeouts-count-as-presence.md) | fixed | A node that was frozen for 10 s of every 11 never came to count as dead. |
 | [rebuild-loses-manifest](bug-rebuild-loses-manifest.md) | fixed | A repair could end with all its pieces and no manifest. It then logged a sound node as a forger, and searched for a liar one stripe at a time. |
 | [packs-outgrow-a-new-code](bug-packs-outgrow-a-new-code.md) | fixed | After `regrow apply` narrowed the code to three fragments a site, uploads in parts got 503 until the gateways were restarted. |
-| [restore-empties-unstamped-group](bug-restore-empties-unstamped-group.md) | fixed | If one key of a catalog group, its stamp, had been deleted, a restore took the group for empty and erased all its records, with the S3 keys. |
-| [restore-foreign-backup](bug-restore-foreign-backup.md) | fixed | A restore took the volumes and the S3 keys of a backup that an earlier cluster of the same name had made. |
-| [long-reclaim-after](bug-long-reclaim-after.md) | fixed | With `reclaim_after` of more than a day, the record of a delete was pruned before any healer read it, so deleted objects looked like lost ones. |
-| [foreign-disk](bug-foreign-disk.md) | fixed | A node started on a disk from another cluster with the same cluster and node names. It took that cluster's fragments for garbage, and mixed its own in. |
+| [idle-connection-closed](bug-idle-connection-closed.md) | fixed | A request could fail with no answer, because the gateway closed a connection that had carried no request after only 20 s. |
 | [half-open-stream](bug-half-open-stream.md) | fixed | After a power cut, a member that already served could get a new leader that still listened to its dead stream, and about half of that site's writes failed for up to 30 s. |
-| [healer-lifts-tombstone](bug-healer-lifts-tombstone.md) | **open** | Whoever has one healer's certificate can have the stripes of an upload that is still under way freed in every site, and then let it be acknowledged, so that the object cannot be read. |
 | [apply-is-not-resumed](bug-apply-is-not-resumed.md) | fixed | If `regrow apply` was cut short after the map had the new version, running it again did nothing, and new processes had no certificates. |
-| [restore-half-written-copy](bug-restore-half-written-copy.md) | fixed | If a recoder had died in the middle of a copy, a restore pointed the record at that copy, and the whole original was then erased. |
 | [hung-node-counts-as-back](bug-hung-node-counts-as-back.md) | fixed | On a starved machine a node with a hung disk could count as up again for some seconds, so repair waited for it. |
 
 ## Traffic, space, quotas, logs and warnings
@@ -275,6 +288,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 |---|---|---|
 | [power-cut-pays-for-links](bug-power-cut-pays-for-links.md) | fixed | After every process was killed and restarted, repair sent about four times its plan between sites, all of it for writes that had been cut short. |
 | [paid-pieces-are-fetched-again](bug-paid-pieces-are-fetched-again.md) | fixed | If a helper was away for over a minute, or one link was throttled, repair sent up to twice the bytes that promise 5 allows. |
+| [small-stripes-exceed-promise-5](bug-small-stripes-exceed-promise-5.md) | **open** | With `copies_up_to` lowered, the repair of coded objects of under about 100 kB sends more between sites than promise 5 allows: 1.4 for each byte at 10 kB, against 1.07. |
 | [detour-on-free-links](bug-detour-on-free-links.md) | fixed | With `price_per_gb: 0`, repair read from other sites to spare a weak disk although `hour_worth` was 0, which broke promise 5. |
 | [bad-inode-stops-erasing](bug-bad-inode-stops-erasing.md) | fixed | After one segment's inode had rotted, its node gave no space back, and could not be restarted. |
 | [dead-majority-stops-freeing](bug-dead-majority-stops-freeing.md) | fixed | If over half of a site's nodes in the cluster file were dead, the next leader freed nothing and audited nothing, under a healthy status. |
@@ -295,6 +309,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [cache-refuses-full-stripe](bug-cache-refuses-full-stripe.md) | fixed | Whole reads of an object or part of 64 MiB crossed the links again although the site's cache had them. The bytes were right. |
 | [member-is-skipped-silently](bug-member-is-skipped-silently.md) | fixed | `regrow meta --all` did not start a member whose certificate was unreadable, half copied or expired, and logged nothing. |
 | [cut-site-keeps-cors](bug-cut-site-keeps-cors.md) | fixed | A site that was cut off went on approving an origin that had been withdrawn, until it was back. |
+| [long-reclaim-after](bug-long-reclaim-after.md) | fixed | With `reclaim_after` of more than a day, the record of a delete was pruned before any healer read it, so deleted objects looked like lost ones. |
+| [burst-is-told-full-early](bug-burst-is-told-full-early.md) | **open** | A burst that fills the archive gets 507 while several percent of its room is only held by failed attempts. Nothing is lost, and that room comes back by itself. |
 
 ## Tests that failed at random
 

@@ -585,4 +585,5 @@ bytes. Its limit, its load and the number of flipped bits are the same, and more
 moves of 5 to 6 MB send 120 to 150 kB, 13 s later. Neither has changed. The test charged both to the moves, which is about 0.09. It used to read about 0.05 only because its sample of the idle links, taken just after the fill, was 60 kB/s where
 they really carry 40, and so 20 s of that excess was subtracted. That sample is now about right.
 
-The test now meters the two apart. The moves have the same limit of 0.1, and adding the node has its own, of 600 kB. It also demands that no move had begun before its meter did. Twelve runs gave at most 0.044.
+The test now meters the two apart. Adding the node may cost 500 kB, and the moves 0.075. It also demands that no move had begun before its meter did. Twelve runs gave at most 376 kB and 0.044.
+A second person checked the change, and lowered both limits from 600 kB and 0.1, so that together they allow no more than the old test did with its 400 kB of excess.

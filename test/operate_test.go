@@ -32,7 +32,7 @@ func TestANodeAndARackAreAdded(t *testing.T) {
 		atMost(t, "bytes on the links to add a node", gauge.Measure(func() {
 			c.Lab("add-node", site, "--rack", old[0].Rack)
 			time.Sleep(2 * time.Second)
-		}), 600e3)
+		}), 500e3)
 		s := c.Status()
 		if s.Repair.MovedBytes+s.Repair.RemainingBytes > 0 {
 			t.Fatalf("slots move already: %+v", s.Repair)
@@ -40,7 +40,7 @@ func TestANodeAndARackAreAdded(t *testing.T) {
 
 		// With no clients, the meter shows all that a move sends between sites.
 		crossed := gauge.Measure(func() { s = c.Await("slots on the new node", filled) })
-		atMost(t, "bytes on the links per byte moved", crossed/float64(s.Repair.MovedBytes), 0.1)
+		atMost(t, "bytes on the links per byte moved", crossed/float64(s.Repair.MovedBytes), 0.075)
 
 		traffic := c.Load(c.Clients)
 		c.Lab("add-node", site, "--count", "2")
