@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/lab"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
@@ -27,6 +28,18 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 // Two cores cannot serve 50 requests a second and heal as well.
 func TestPromisesHoldUnderFaultsAndALightLoad(t *testing.T) {
 	runFaults(t, "--rate=10 --seed=7 --profile=local --rounds=1")
+}
+
+// The requests and faults that the runs above leave out, so that their seeds keep their schedules.
+func TestPromisesHoldUnderCopiesMergesAndPartialFaults(t *testing.T) {
+	labtest.Reserve(t)
+	out, err := labtest.Regrow(t, strings.Fields("bench faults --rate=50 --seed=8 --profile=local --rounds=0 --partial=2 --copies --merge")...)
+	t.Logf("%s", out)
+	if err != nil && strings.Contains(err.Error(), lab.ErrCannotHang.Error()) {
+		t.Skip(err)
+	} else if err != nil {
+		t.Error(err)
+	}
 }
 
 func runFaults(t *testing.T, flags string) {
