@@ -488,3 +488,75 @@ Nobody has shown that random faults would catch the first, fourth and fifth. The
 A seed does not fix timing, so 47022 alone proves little, and someone who wrote none of the code forced each case: a PUT that got 412 or 400 stayed out, a completion that got 412 came back
 (if any bucket was write-once) until `0bfcd2a`, and **a conditional PUT that got 503 still displaces the winner**. A first form of that experiment (49010) never reached those cases and is not counted;
 the check's change under K was read, and is as strict.
+
+## The check of the fixes to 0.1.0's known bugs (2027-01-05)
+
+Someone who wrote none of the fixes sharpened both checks, and ran them on real processes while the fixes were being made, at a load of up to 180 on 32 cores.
+Nothing was excused. Each seed was new and ran once, but for seed 8, which is the one in CI. Every run is listed.
+
+**What the checks learned.** A second person read the changes in the first two points, and found nothing weakened.
+
+- The [outside check](../test/outside/check/README.md) races copies onto the same key with overwrites and deletes, and sends the malformed and odd requests of the known bugs.
+  It now fails if a restore undoes a delete or an abort (`revived`). It has 43 doctored histories, up from 33.
+- `bench faults` has `--copies`, `--merge` and `--partial`. They are off by default, so the seeds in CI keep their faults and requests.
+- The outside check has two more scenarios. In `alive`, what fails still answers. In `stale`, commands run from an older copy of the operator's folder.
+
+Builds A, B and C were trial merges of fixes under way. A had the first fixes of the gateway, the members and the healer, and `9f79f5b`. B had the node's too (`e6ab4b3`), but not `9f79f5b`.
+C also had the restore's (`c266aa4`) and the one judgement of a change (`e0c5feb`). None of the three stored verdicts. The builds that are named by a commit do.
+
+| build | what | seed | profile | faults | requests | acknowledged writes | outcome |
+|---|---|---:|---|---:|---:|---:|---|
+| 0.1.0 | `full` | 50001 | local | 2 | 5,779 | 719 | **broken** (answers, bytes, listing, order, refused): as it should: `self_copy_undoes_writes`, `put_of_unstated_length`, `quoted_star_overwrites`, `listing_mangles_keys`, `complete_blames_repeated_part` |
+| 0.1.0 | `bench faults --rounds 1 --copies --merge` | 50002 | mbr | 14 | 4,951 | 988 | **broken**: as it should: `self_copy_undoes_writes` |
+| 0.1.0 | `bench faults --rounds 0 --partial 2` | 50004 | local | 12 | 5,922 | 1,278 | passed, and should not have; see below |
+| 0.1.0 | `bench faults --rounds 0 --partial 2` | 50009 | local | 12 | 5,293 | 1,178 | the same |
+| 0.1.0 | `bench faults --rounds 0 --partial 2` | 50014 | local | 14 | 16,438 | 3,332 | **broken**: as it should: `hung_member_disk`, `healerless_site_stops_writes` |
+| 0.1.0 | `stale` | 51005 | msr | 3 | 12,786 | 1,921 | **broken** (answers, bytes, listing, merge, order, refused): the bugs of the first row, and a merge's; whether the older folder added any was not worked out |
+| A | `halves` | 51002 | hybrid | 6 | 11,202 | 1,827 | held |
+| A | `stale` | 51003 | rs | 3 | 12,547 | 1,883 | held |
+| A | `storm` | 51004 | mbr | 57 | 14,741 | 2,308 | held |
+| A | `alive` | 51001 | local | 10 | 56,277 | 9,508 | **broken** (heals, survives): `folder_away`, not yet fixed: five objects were lost |
+| A | `bench faults --rounds 1 --partial 2 --copies` | 51006 | msr | 18 | 11,765 | 2,733 | held |
+| A | `merge` | 51007 | msr | 7 | 16,346 | 2,150 | **broken** (merge): `merge_revives_conditional_loser`, not yet fixed; also for a copy onto itself that got 503 |
+| B | `alive` | 52001 | msr | 15 | 15,176 | 2,463 | held |
+| B | `drain` | 51008 | hybrid | 6 | 14,726 | 2,410 | **broken** (drain): `drain_too_few_nodes`, not yet fixed |
+| B | `maintenance` | 51009 | local | 5 | 16,608 | 2,681 | held |
+| B | `restore` | 51010 | local | 7 | 14,481 | 1,750 | **broken** (after-loss, revived, write-once): no verdicts yet: `deletes_return`, `restore_picks_wrong_write`, `write_once_loser_restored` |
+| C | `drain` | 54002 | local | 8 | 5,515 | 889 | held |
+| C | `merge` | 54001 | hybrid | 7 | 16,327 | 2,092 | held |
+| C | `bench faults --rounds 2 --merge --copies` | 54004 | local | 23 | 9,670 | 1,906 | held |
+| C | `medley` | 54003 | local | 23 | 21,832 | 3,334 | held |
+| C | `rollback` | 54005 | hybrid | 9 | 12,136 | 1,715 | **broken** (after-loss, revived): no verdicts yet: `deletes_return`, `restore_picks_wrong_write` |
+| C | `reform` | 54006 | hybrid | 5 | 11,093 | 1,368 | **broken** (after-loss, revived): no verdicts yet: `deletes_return`, `restore_picks_wrong_write` |
+| C | `bench faults --rate 50 --rounds 0 --partial 2 --copies --merge` | 8 | local | 14 | 7,983 | 1,846 | held |
+| C | `blink` | 54007 | mbr | 6 | 4,393 | 575 | **broken** (after-loss, revived): no verdicts yet: `deletes_return`, `restore_picks_wrong_write` |
+| C | `refusal` | 54008 | hybrid | 4 | 9,727 | 731 | held |
+| C | `away` | 54009 | hybrid | 7 | 14,190 | 2,296 | held |
+| C | `bench faults --rate 50 --rounds 0 --partial 2 --copies --merge` | 8 | local | 14 | 6,148 | 1,360 | held |
+| C | `access` | 54010 | local | 9 | 18,490 | 2,820 | held |
+| C | `full` | 54012 | rs | 2 | 6,855 | 939 | held |
+| C | `recode` | 54011 | local | 8 | 14,480 | 2,325 | held |
+| C | `traffic` | 54013 | mbr | 3 | 304 | 99 | held |
+| C | `maintenance` | 54014 | rs | 5 | 16,849 | 2,776 | held |
+| C | `storm` | 54015 | local | 58 | 18,393 | 2,555 | held |
+| `6c89eb6` | `restore` | 56001 | msr | 5 | 13,309 | 1,951 | held |
+| `6c89eb6` | `merge` | 56002 | local | 7 | 15,705 | 1,859 | held |
+| `6c89eb6` | `reform` | 56003 | mbr | 5 | 12,545 | 1,342 | held |
+| `6c89eb6` | `rollback` | 56004 | local | 7 | 12,427 | 1,479 | held |
+| `6c89eb6` | `blink` | 56005 | rs | 6 | 4,532 | 509 | held |
+| `6c89eb6` | `full` | 56011 | local | 2 | 6,776 | 846 | held |
+| `6c89eb6` | `medley` | 56008 | hybrid | 30 | 21,711 | 3,277 | held |
+| `6c89eb6` | `bench faults --rate 50 --rounds 0 --partial 2 --copies --merge` | 8 | local | 14 | 6,050 | 1,382 | held |
+| `6c89eb6` | `drain` | 56009 | hybrid | 8 | 4,917 | 805 | held |
+| `6c89eb6` | `halves` | 56007 | hybrid | 8 | 13,010 | 2,167 | held |
+| `6c89eb6` | `maintenance` | 56010 | rs | 5 | 15,958 | 2,537 | held |
+| `6c89eb6` | `storm` | 56014 | mbr | 28 | 15,555 | 1,958 | held |
+| `6c89eb6` | `bench faults --rate 50 --rounds 0 --partial 2 --copies --merge` | 8 | local | 14 | 6,029 | 1,309 | held |
+| `6c89eb6` | `alive` | 56012 | rs | 15 | 14,873 | 2,367 | held |
+| `6c89eb6` | `stale` | 56013 | rs | 3 | 11,611 | 1,751 | held |
+| `f0db349` | `bench faults --rounds 2 --copies --merge` | 56015 | rs | 25 | 9,898 | 1,874 | held |
+
+**The first form of `--partial` was too weak**, and passed twice on 0.1.0. Its nodes died while the healer's last word was still fresh, and its members hung under writes, which shows a hang by luck.
+It now waits 6 s, hangs members while no client writes, and demands eight coded writes at once. Its read-only disks still do not fail on 0.1.0, which notices them after 30 s in a lab of this size.
+
+Not checked: power cuts, wrong clocks, stolen certificates, quotas, upgrades, three-site clusters, wider shapes, and the planted bugs.
