@@ -9,3 +9,4 @@
 - **Test:** `TestThreeSilentNodesAndAHalfFreedObjectStopNoRestore` in test/evidence_test.go.
 - **Cost:** such an object, which was probably deleted, gives 503 until the nodes return or it is deleted again.
 - **Changed test:** its set-up waited for one site to free the object with no other site's healers, which took luck. It now frees that site's fragments itself.
+- **Tried to break it:** a second engineer, who wrote none of it, attacked the rule of witnesses that this shares, and [two holes](bug-restore-no-guard-for-merges.md) were mended. Random runs of losses then lost nothing. The new set-up was found as strict.

@@ -8,3 +8,4 @@
 - **Test:** `TestAVolumesFirstWriteThatWasCutShortStopsNoRestore` in test/evidence_test.go.
 - **Cost:** none.
 - **Changed test:** `TestWritesThatWereCutShortDoNotStopAReform` no longer accepts the refusal. It waits for stripes in the place of two sleeps.
+- **Tried to break it:** a second engineer, who wrote none of it, attacked the rule of witnesses that this shares, and [two holes](bug-restore-no-guard-for-merges.md) were mended. Random runs of losses then lost nothing. The changed test was found as strict.

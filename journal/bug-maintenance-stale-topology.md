@@ -9,3 +9,4 @@
 - **Cost:** one more read of the map.
 
 Changed test: `TestWhatAnArchivesUsersExpect` runs `drain nowhere` with all metadata down, and demands that the command is logged with its error. That error was the unknown name. It is now that the latest topology cannot be had.
+- **Tried to break it:** a second engineer, who wrote none of it, read it, and attacked [the mechanism that it shares](bug-restore-stale-topology.md) through a restore. Nothing was found.

@@ -9,3 +9,4 @@
 - **Test:** `TestARestoreKeepsAKeyDeletedThatItsGroupKnowsAsDeleted` in test/sound_group_test.go.
 - **Cost:** a merge that finds such attempts also reads the references.
 - **Later on:** a group forgets a deleted version's reference after about six hours. The delete's verdict then [keeps the key deleted](bug-deletes-return.md), since it outlasts the attempt.
+- **Tried to break it:** a second engineer, who wrote none of it, read it against slow PUTs that renew and recoded copies, and found nothing.

@@ -8,3 +8,4 @@
 - **Test:** `TestARestoreKeepsTheRecordsOfAGroupThatLacksOnlyItsStamp` in test/sound_group_test.go.
 - **Cost:** one more key while a restore runs.
 - **Failed attempts:** the first form also had healers look for S3 keys, which they may not read, so no new cluster came up on real members. Simulated members check no roles. Healers now have a call of their own.
+- **Tried to break it:** a second engineer, who wrote none of it, had found the bug, and read the fix. No further attack was run.

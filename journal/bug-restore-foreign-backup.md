@@ -7,3 +7,4 @@
 - **Fix:** a backup names the nodes' disks. If no node is on any of them, the restore stops.
 - **Test:** `TestABackupOfAnEarlierClusterIsRefused` in test/evidence_test.go.
 - **Cost:** a backup from before every disk was replaced needs `--accept-loss`. One of 0.1.0 names no disks, and is given away only by its missing objects.
+- **Tried to break it:** a second engineer, who wrote none of it, read the change and found nothing. No attack was run on it alone.

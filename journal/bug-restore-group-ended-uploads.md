@@ -8,3 +8,4 @@
   A sound group gains no upload at all. A bucket that any group knows as deleted is not created from the backup.
 - **Test:** `TestAMergeIntoASoundGroupRevivesNothingThatHasEnded`, `TestAMergeDoesNotCompleteAnAbortedUploadInAWriteOnceBucket` and `TestAMergeIntoASoundGroupLeavesADeletedBucketDeleted` in test/sound_group_test.go.
 - **Cost:** an unfinished upload whose record was deleted by hand must be started again.
+- **Tried to break it:** a second engineer, who wrote none of it, read the change and found nothing. No attack was run on it alone.

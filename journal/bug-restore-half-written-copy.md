@@ -7,3 +7,4 @@
 - **Fix:** a copy does so only if it lacks no more fragments than the original, and in a sound group only if the original cannot be read. Otherwise it is released.
 - **Test:** `TestARestoreKeepsAWholeWriteOverAHalfWrittenCopy` in test/evidence_test.go.
 - **Cost:** four more bytes of memory for each stripe of a group.
+- **Tried to break it:** a second engineer, who wrote none of it, read the fix with the original half freed, a site silent, shared stripes and a sound group, and found nothing.

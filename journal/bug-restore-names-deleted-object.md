@@ -7,3 +7,4 @@
 - **Fix:** what is left of an object that was freed is released, unless the restore had any doubt.
 - **Test:** `TestAfterARestoreNoDeletedObjectIsCalledLost` in test/evidence_test.go.
 - **Cost:** none.
+- **Tried to break it:** a second engineer, who wrote none of it, read it, also for recoded traces, and found nothing. No attack was run on it alone.

@@ -8,3 +8,4 @@
   with `--accept-loss` it keeps the volume. A volume that the old map or the backup has is kept although no slot of it is seen. With a sound map, a volume whose every node is silent or emptied stops the restore.
 - **Test:** `TestARestoreOfTheMapKeepsAVolumeThatOneSiteHas` and `TestARestoreMissesNoVolumeOfCopies` in test/evidence_test.go.
 - **Cost:** if there is such a volume, the restore reads the records once more.
+- **Tried to break it:** a second engineer, who wrote none of it, read the change and found nothing. No attack was run on it alone.

@@ -8,3 +8,4 @@
   If that fails, the record stays and the report names it as damaged.
 - **Test:** `TestAMergeMendsALargeObjectWhosePartRecordsWereDeleted` in test/sound_group_test.go.
 - **Cost:** such a merge reads the whole object, and the released stripes of its group.
+- **Tried to break it:** a second engineer, who wrote none of it, read the change and found nothing. No attack was run on it alone.
