@@ -51,7 +51,7 @@ The labs and benchmarks, which erase only their own folders, are left out.
 
 | place | what it destroys | evidence | verdict |
 |---|---|---|---|
-| rejoining (`meta/disk/log.go`) | a member's log and database | The others have a leader, and its own files are damaged, old or outvoted. A lack of room or permission is no damage. | [mended](bug-full-disk-erases-sound-log.md), with the third weak spot below |
+| rejoining (`meta/disk/log.go`) | a member's log and database | The others have a leader, and its own files are damaged, old or outvoted. A lack of room or permission is no damage, and a log that is ahead of the group's is set aside. | [mended](bug-full-disk-erases-sound-log.md) |
 | re-forming (`meta/disk/reform.go`) | nothing | The old files move to a `history-` folder. | sound |
 | `regrow init` (`rpc/pki`) | keys | It makes only what is missing, and refuses if an authority's key is there without its certificate. | [mended](bug-init-replaces-authority.md) |
 | scheduled backups (`recovery/schedule.go`) | the oldest backup | More than `keep` whole files have its form of name. A group in doubt is not backed up. | sound |
@@ -70,15 +70,14 @@ It changes no fragment. But what it leaves without a record is erased later, by 
 | pointing a record at a recoded copy (`recovery/copies.go`) | the original | The copy is at least as nearly whole. | mended in this review: any copy that decoded was taken, even one that was half written |
 | believing and making releases (`recovery/pass.go`) | stripes | A log or a verdict says so, and no upload that was open can have meant a sibling in the same stripe. | [mended](bug-restore-released-pack.md) |
 | dropping a volume from the map (`recovery/holders.go`) | its stripes | Only one site shows it, no map or record names it, and too few disks are empty to explain that. | [mended](bug-restore-one-site-volume.md) |
-| emptying a group before it is filled (`catalog/restore.go`) | all its records | In 0.1.0, only that its stamp was absent. | [a new bug](bug-restore-empties-unstamped-group.md) |
+| emptying a group before it is filled (`catalog/restore.go`) | all its records | It has no stamp, and either no object, bucket or S3 key, or a restore's mark that it was being filled. In 0.1.0 the absent stamp was enough. | [found in this review, and mended](bug-restore-empties-unstamped-group.md) |
 
 ## Weak spots that remain
 
-These were read and not run. None was shown to lose an acknowledged object within the tolerances.
+Only the second was run. None was shown to lose an acknowledged object within the tolerances.
 
 1. If the map is restored while a site is silent, a volume of three sites that no backup knows may be given to the wrong third site. The true site later drops its slots after the grace period,
    and does not ask whether the other has rebuilt them. That matters only if repair over the links has stood still for as long.
 2. A version that a restore has set aside has an owner, so it holds back no verdict. A second loss, restored without a backup from after the first, can make it current.
-   [recovery.md](../docs/recovery.md#limits) says so.
-3. If three members are started on old copies and elect a leader, the other two [keep their newer files aside](bug-member-ahead-is-erased.md), unless the leader's log no longer goes back far enough to tell. A restore brings back the objects, but not S3 keys that were made in between.
-4. `--accept-loss` does what it says. It is the operator's word, in the place of evidence.
+   That was run, and is [an open bug](bug-set-aside-version-returns.md).
+3. `--accept-loss` does what it says. It is the operator's word, in the place of evidence.
