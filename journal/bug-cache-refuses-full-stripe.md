@@ -7,3 +7,4 @@
 - **Fix:** a message may carry 65 MiB.
 - **Test:** `TestAFullStripeIsSharedThroughTheCacheLikeAnyOther` in test/cache_test.go.
 - **Cost:** none. A gateway of 0.1.0 still refuses such an answer, and reads round it.
+- **Tried to break it:** A second engineer, who wrote none of it, read the change against its cause, and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** a probe that reads nothing is no progress. Clients' reads from the page cache can still hide a hung call if they take a millisecond, for a minute at most. That needs nearly all reads to be cached: the others hang too, and once 32 have, no read begins.
 - **Test:** `TestAProbeThatReadsNothingHidesNoHungCall` in internal/node/queue/queue_test.go.
 - **Cost:** none.
+- **Tried to break it:** A second engineer, who wrote none of it, read the change against its cause, and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** the part size, the shape, the number of digests and the length are checked too. A failure counts as a wrong piece, so each helper is left out in turn.
 - **Test:** `TestOneHelpersMalformedManifestStopsNoRepair` in test/junk_test.go.
 - **Cost:** none.
+- **Tried to break it:** A second engineer, who wrote none of it, read the change against its cause, and found nothing.

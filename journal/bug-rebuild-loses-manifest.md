@@ -7,3 +7,4 @@
 - **Fix:** such a plan does not suffice, and is made again without the pieces in hand.
 - **Test:** `TestAManifestIsFetchedAlthoughThePiecesInHandAreEnough` in internal/rpc/gather/rounds_test.go.
 - **Cost:** in that rare case a piece is fetched twice.
+- **Tried to break it:** A second engineer, who wrote none of it, read the change against its cause, and found nothing.

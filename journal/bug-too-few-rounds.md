@@ -7,3 +7,4 @@
 - **Fix:** a read has one round for each position, and 16 more.
 - **Test:** `TestAReadOutlastsAsManyEmptyDisksAsItsShapeTolerates` in internal/rpc/gather/rounds_test.go, and `TestAWideShapeIsReadWhileASiteAndTwoNodesAreEmpty` in test/wide_test.go.
 - **Cost:** none.
+- **Tried to break it:** A second engineer, who wrote none of it, read the change against its cause, and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** only gateways and operators share it. Every other caller has 2 MiB of its own, and holds up only itself. A node may also ask another only for repair, so it cannot sit on the memory for clients' reads by leaving answers unread. It can still delay installs, and so repair, in its own site, as security.md says.
 - **Test:** `TestQuestionsThatNeverComeStopNoWrites` and `TestANodeThatAnnouncesLargeQuestionsStopsNoWrites` in test/stalling_test.go.
 - **Cost:** none: that memory is only an allowance, and honest callers use little of it.
+- **Tried to break it:** A second engineer, who wrote none of it, read the change against its cause, and found nothing.

@@ -67,8 +67,13 @@ func TestReadsThatAreLetInDuringASurgeOnFewHotDisksAreQuick(t *testing.T) {
 	})
 }
 
-// The disks can store about fifty of these a second. A flood is let in until its first writes have finished late, which takes seconds.
+// A flood is let in until its first writes are seen to be late, which takes seconds. This judges those that come after that.
 func TestWritesThatAreLetInDuringAFloodAreQuickOrRefused(t *testing.T) {
+	floodWithWrites(t, 10*time.Second)
+}
+
+// floodWithWrites sends four times what the disks can store, for 20 s, and judges the wait of the writes from some time on.
+func floodWithWrites(t *testing.T, from time.Duration) {
 	labtest.Simulate(t, idlesCheaply+" --sites 3 --disk hdd --link 0", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(1e6, load.Sizes{Large: 1e6})
 		for _, node := range c.Nodes("") {
@@ -77,12 +82,12 @@ func TestWritesThatAreLetInDuringAFloodAreQuickOrRefused(t *testing.T) {
 		mix := func(seed uint64, rate float64) load.Mix {
 			return load.Mix{Seed: seed, Prefix: "flood", WriteRate: rate, Sizes: load.Sizes{Large: 300e3, SmallShare: 0.5}}
 		}
-		flood := c.Clients.Start(t.Context(), mix(1, 200))
+		began, flood := time.Now(), c.Clients.Start(t.Context(), mix(1, 200))
 		time.Sleep(20 * time.Second)
 		record := flood.Stop()
 		admitted := record.Where(func(s load.Sample) bool { return !load.Shed(s.Err) })
 		c.Must(admitted.Err())
-		writes := admitted.Summary()
+		writes := admitted.Where(func(s load.Sample) bool { return s.Due.Sub(began) >= from }).Summary()
 		t.Logf("%d of %d were admitted: %+v", len(admitted), len(record), writes)
 		if writes.PerSecond < 10 || writes.P99 > 6000 {
 			t.Error("too few were stored, or they were slow")

@@ -303,13 +303,26 @@ func (t *Ticket) Excuse(start time.Time) {
 	t.since, t.idle = t.since.Add(time.Since(start)), false
 }
 
+func (t *Ticket) allowed() time.Duration { return t.Allowance + time.Duration(t.Bytes)*timePerByte }
+
+// used is the share of its allowance that the request has taken.
+func (t *Ticket) used() float64 {
+	return min(time.Since(t.since).Seconds()/t.allowed().Seconds(), mostOverdue)
+}
+
+func (g *Gate) noteOverrun(t *Ticket) {
+	g.overrun.add(t.used() - 1)
+	if t.beside < g.floor() || time.Since(g.stalledAt) < lasts || g.underWay == 1 { // it was not late from load, or that load has gone
+		g.overrun.sum = 0
+	}
+}
+
 // Leave ends the request, whatever its outcome.
 func (t *Ticket) Leave() {
 	g := t.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	allowed := t.Allowance.Seconds() + float64(t.Bytes)*timePerByte.Seconds()
-	used := min(time.Since(t.since).Seconds()/allowed, mostOverdue)
+	used := t.used()
 	memory := limitMemory
 	if g.overloaded() {
 		memory = steadyMemory
@@ -317,10 +330,7 @@ func (t *Ticket) Leave() {
 	g.beside.memory, g.used.memory = memory, memory
 	g.beside.add(float64(t.beside))
 	g.used.add(used)
-	g.overrun.add(used - 1)
-	if t.beside < g.floor() || time.Since(g.stalledAt) < lasts || g.underWay == 1 { // it was not late from load, or that load has gone
-		g.overrun.sum = 0
-	}
+	g.noteOverrun(t)
 
 	t.underWay = false
 	g.underWay--

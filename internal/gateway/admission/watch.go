@@ -23,8 +23,10 @@ const (
 type Watch struct {
 	ticket *Ticket
 	grace  time.Duration
+	ctx    context.Context
 	cancel context.CancelFunc
 
+	leave           func() // the line of writes, in which it stays until its verdict too is stored
 	timer           *time.Timer
 	lines           []*line // that it last joined
 	stopped, gaveUp bool
@@ -49,11 +51,11 @@ type line struct {
 // when it has taken grace more than its allowance. There must be few different graces.
 func (t *Ticket) Watch(ctx context.Context, grace time.Duration) (_ context.Context, w *Watch, cancel context.CancelFunc) {
 	w = &Watch{ticket: t, grace: grace}
-	ctx, w.cancel = context.WithCancel(context.WithValue(ctx, watchKey{}, w))
+	w.ctx, w.cancel = context.WithCancel(context.WithValue(ctx, watchKey{}, w))
 	t.gate.mu.Lock()
 	defer t.gate.mu.Unlock()
 	w.timer = time.AfterFunc(w.left(), w.look)
-	return ctx, w, w.cancel
+	return w.ctx, w, w.cancel
 }
 
 func (w *Watch) limit() time.Duration {
@@ -107,6 +109,10 @@ func (w *Watch) giveUp() {
 func (w *Watch) Stop() (gaveUp bool) {
 	g := w.ticket.gate
 	g.mu.Lock()
+	if w.leave != nil {
+		defer w.leave() // after the lock is released
+		w.leave = nil
+	}
 	defer g.mu.Unlock()
 	if !w.stopped {
 		w.credit().add(1)
@@ -146,14 +152,32 @@ func JoinDisks(ctx context.Context, nodes []topology.NodeID) (leave func()) {
 }
 
 // JoinWrites is the same for a write of one stripe. That needs most disks, so there is one line for each size.
-func JoinWrites(ctx context.Context) (leave func()) {
-	leave = func() {}
+// The write stays in it until Stop, and stored is for the end of its stripe.
+func JoinWrites(ctx context.Context) (stored func()) {
+	stored = func() {}
 	watched(ctx, func(g *Gate, w *Watch) {
-		if w.ticket.places() < mostPlaces {
-			leave = w.join(ctx, true, lineOf(g.writes, w.kind(), w.limit()/2))
+		if w.ticket.places() < mostPlaces && w.leave == nil {
+			joined := time.Now()
+			w.leave = w.join(w.ctx, true, lineOf(g.writes, w.kind(), w.limit()/2))
+			stored = func() {
+				if ctx.Err() == nil && time.Since(joined) > w.ticket.allowed() {
+					time.AfterFunc(w.ticket.allowed(), w.lateAgain)
+				}
+			}
 		}
 	})
-	return leave
+	return stored
+}
+
+// lateAgain is for a write whose stripe was stored late, one more allowance after that. Its verdict is a second write to the same disks, behind
+// all that a flood has brought meanwhile, so it would finish, and show the overload, only much later. A stall holds up only one of the two.
+func (w *Watch) lateAgain() {
+	g := w.ticket.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !w.stopped {
+		g.noteOverrun(w.ticket)
+	}
 }
 
 func lineOf[K comparable](lines map[K]*line, name K, memory time.Duration) *line {
