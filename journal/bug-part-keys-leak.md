@@ -11,3 +11,4 @@
 - **Cost:** An aborted upload may be logged twice. Pruning reads the references of its parts, from its own site's member.
 - **Tried to break it:** A second engineer, who wrote none of it, went through forged entries, objects that were set aside or recoded, and a restore in between.
   None deletes a part in use.
+  A third found that a forged entry for an open upload could delete parts that were replaced and completed during the check. The deletion now requires that no part has been written since.

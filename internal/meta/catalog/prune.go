@@ -113,7 +113,10 @@ func (g *group) trimLog(ctx context.Context, now time.Time) (more bool, err erro
 			continue
 		}
 		deleted, err := g.write(ctx, txn{
-			when: []clientv3.Cmp{unwrittenSince(under(floorSpace), seen.revision)}, // or a restore may have a use for them
+			when: []clientv3.Cmp{
+				unwrittenSince(under(floorSpace), seen.revision),         // or a restore may have a use for them
+				unwrittenSince(under(partSpace+r.Upload), seen.revision), // or they are not the parts that were judged
+			},
 			then: []clientv3.Op{clientv3.OpDelete(partSpace+r.Upload, clientv3.WithPrefix())},
 		})
 		if err != nil || !deleted.Succeeded {

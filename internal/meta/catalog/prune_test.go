@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -174,4 +175,31 @@ func TestAWriteThatTheFloorHasPassed(t *testing.T) {
 			check(w, slow, second)
 		})
 	}
+}
+
+// The log names an open upload. Its only part is replaced, and it is completed, between the pruner's two reads.
+func TestPruningSparesPartsThatWereWrittenWhileItLooked(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	u := w.upload("large")
+	first := w.part(u, 1, 1)
+	w.must(w.home().writeAll(ctx, w.log(w.home(), logRecord{Upload: u.ID})))
+	var chosen []Part
+	marks := blobKey(markSpace, first.Extents[0].Stripe.Blob())
+	pruner := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+		if chosen == nil && !c.writes() && strings.HasSuffix(string(c.Success[0].GetRequestRange().GetKey()), marks) {
+			chosen = []Part{w.part(u, 1, maxInline), w.part(u, 2, 1)}
+			w.must(w.Complete(ctx, u, chosen, &Object{}, Condition{}))
+		}
+		return c.send()
+	})
+	pruner.now = w.later(2 * keepLog).now
+	w.must(pruner.Prune(ctx))
+	if chosen == nil {
+		t.Fatal("the order was not forced")
+	}
+	if n := w.count(partSpace); n != 2 {
+		t.Errorf("an acknowledged object has %d of its 2 part records", n)
+	}
+	w.wantDead(w.Catalog, ids(chosen[0].Extents[:1], chosen[1].Extents), nil)
 }
