@@ -163,4 +163,9 @@ func (r *run) emptiedInTwoSites() {
 		}
 		return ""
 	})
+	// A whole site comes over the links, which on slow ones takes longer than other rounds get. So it has time while it advances.
+	r.endFaults()
+	for before, end := -1.0, r.now+2*healLimit; r.totals.rebuilt > before && r.now < end && r.err == nil; r.pass(deadAfter) {
+		before = r.totals.rebuilt
+	}
 }
