@@ -8,7 +8,7 @@ import (
 	"golang.org/x/mod/semver"
 )
 
-// Version is that of the first entry in CHANGELOG.md. It is a variable so that a test can link a later one.
+// Version is that of the first release in CHANGELOG.md. It is a variable so that a test can link a later one.
 var Version = "0.1.0"
 
 // Commit is what the program was built from, with "-dirty" if files had changed. Outside a clone it is "unknown".
