@@ -13,5 +13,7 @@
   Those take `--accept-loss`.
 - **Tried to break it:** a second engineer, who wrote none of it, found two holes, and both are mended. Nodes that had handed their slots on since the backup passed for witnesses
   (`TestFormerHoldersAreNoWitnesses`). And empty disks that the healers had taken in no longer raised a doubt (`TestEmptyDisksThatHealersTookInAreNoWitnesses`).
+- **A bug that the fix caused:** `TestWhatEachReleaseStoredIsRead` then failed now and then. With a backup of 0.1.0 nobody is a witness, so a deleted object that was half freed raised a doubt.
+  A stripe that a log has released no longer does (`TestAHalfFreedStripeThatTheBackupHasReleasedStopsNoRestore`).
 - **Changed test:** `TestAWriteThatWasCutShortIsNotInDoubt` demanded a doubt when a record names a stripe that silent nodes might complete. It now demands a doubt or that the record stays.
   In `TestAStripeThatSilentNodesMightCompleteIsInDoubt` the nodes that answer now hold older stripes, since without any they too raise a doubt.

@@ -658,3 +658,48 @@ func TestABackupOfAnEarlierClusterIsRefused(t *testing.T) {
 		c.Verify(c.Clients)
 	})
 }
+
+// The backup names no disks, as one of 0.1.0 does not, so nobody is a witness. But its log says that the only stripe of a
+// volume was released, and two sites have since freed it.
+func TestAHalfFreedStripeThatTheBackupHasReleasedStopsNoRestore(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+		ctx, backup, deleted := t.Context(), filepath.Join(t.TempDir(), "backup"), load.Object{Key: "deleted", Size: 1e6}
+		putSmall(t, c, "kept", 5)
+		c.Must(c.Clients[0].Put(ctx, deleted))
+		var x stripe.Extent
+		c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
+			o, err := cluster.Catalog.Lookup(ctx, labtest.Bucket, deleted.Key)
+			c.Must(err)
+			x = o.Extents[0]
+			return nil
+		}))
+		c.Must(c.Clients[0].Delete(ctx, deleted.Key))
+		c.Lab("kill", gatewaysAndHealers(c)...)
+		eraseMembers(c, "map")
+		restoreMetadata(c, "--no-backup") // after which the map knows no disks
+		c.Run("backup", backup)
+
+		v := c.Map().Volumes[x.Volume]
+		c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
+			for _, site := range v.Sites[:2] {
+				identity, err := pki.Load(c.PKI(), cluster.File.Sites[site].Healers[0].Name)
+				c.Must(err)
+				healer := wire.NewClient(func() *topology.Cluster { return cluster.File }, site, identity)
+				defer healer.Close()
+				for p := range v.Positions(site).All() {
+					q := &protocol.FreeRequest{Slot: v.Slot(p), Stripes: []stripe.ID{x.Stripe}}
+					_, err := protocol.Free.Call(ctx, healer, wire.Control, cluster.File.Node(v.Nodes[p]), q)
+					c.Must(err)
+				}
+			}
+			return nil
+		}))
+		eraseMembers(c, "")
+		if r := restoreMetadata(c, backup); r.Partial != 1 {
+			t.Errorf("%+v", r)
+		}
+		c.Lab("start", gatewaysAndHealers(c)...)
+		c.Healed()
+		c.Verify(c.Clients)
+	})
+}

@@ -95,8 +95,20 @@ func (s *stock) note(found listing.Stripe, h hearing) {
 		}
 		// Healers take in a new disk and record a gap, after which it no longer counts as emptied.
 		if s.completable(missing, missing.Minus(h.verified).Minus(older), h) {
-			s.doubtful++
+			s.doubtful = append(s.doubtful, found.ID)
 		}
+	}
+}
+
+// excuse ends the doubt about a partial stripe that a log has released. Had it been whole, it would not have been read
+// either. A record or a verdict that names it raises a doubt of its own.
+func (in inventory) excuse(ref stripe.Ref) {
+	s := in[ref.Volume]
+	if s == nil || ref.ID.Blob().Shared() { // the release may have meant one part of several
+		return
+	}
+	if i, found := slices.BinarySearchFunc(s.doubtful, ref.ID, stripe.ID.Compare); found {
+		s.doubtful = slices.Delete(s.doubtful, i, i+1)
 	}
 }
 

@@ -41,10 +41,10 @@ type contents struct {
 	borrowed map[stripe.ID]*stock // for those of them that need rivals, the volume with these in the holders' places
 	partial  []partial            // the others, in id order
 
-	older     code.Set // the positions that have any of the stripes noted so far
-	heard     hearing  // at the end of the listing
-	doubtful  int      // partial stripes that may have been acknowledged, and be whole with disks that were not heard
-	malformed int      // stripes of another group, or of an impossible length
+	older     code.Set    // the positions that have any of the stripes noted so far
+	heard     hearing     // at the end of the listing
+	doubtful  []stripe.ID // partial stripes that may have been acknowledged, and be whole with disks that were not heard
+	malformed int         // stripes of another group, or of an impossible length
 }
 
 type listed struct {

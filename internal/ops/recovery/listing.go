@@ -86,15 +86,11 @@ func (r *restore) listStripes(ctx context.Context, owner stripe.Group) error {
 	err := inParallel(ctx, "listing the volumes", r.Progress, volumesAtOnce, volumes, func(ctx context.Context, s *stock) error {
 		return s.list(ctx, r.File, r.nodes, owner, r.listSlot)
 	})
-	var doubtful int
 	for _, s := range volumes {
-		r.report.Partial, doubtful = r.report.Partial+len(s.partial), doubtful+s.doubtful
+		r.report.Partial += len(s.partial)
 		r.report.Malformed += s.malformed
 	}
 	r.callRoll()
-	if doubtful > 0 {
-		r.doubt("%d stripes cannot be decoded without %s", doubtful, r.unheard())
-	}
 	return err
 }
 

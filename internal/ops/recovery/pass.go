@@ -151,6 +151,8 @@ func (p *pass) release(refs []stripe.Ref) error {
 	for _, ref := range refs {
 		if l := p.stock.find(ref.ID, ref.Volume); l != nil {
 			l.released = true
+		} else if !p.named || len(p.everWriteOnce) == 0 { // or else the release may be forged
+			p.stock.excuse(ref)
 		}
 	}
 	return nil
@@ -178,6 +180,13 @@ func (p *pass) claim(e catalog.Entry, ofBackup bool) {
 
 // doubtMissing has doubts about what was acknowledged and is not seen, unless a verdict has replaced it.
 func (p *pass) doubtMissing() {
+	var doubtful int
+	for _, s := range p.stock {
+		doubtful += len(s.doubtful)
+	}
+	if doubtful > 0 {
+		p.doubt("%d stripes cannot be decoded without %s", doubtful, p.unheard())
+	}
 	if slices.ContainsFunc(p.unseen, func(e catalog.Entry) bool { return !p.replaced(e) }) {
 		p.doubt("some objects that have a record cannot be decoded without %s, and nothing shows that they were deleted", p.unheard())
 	}

@@ -118,8 +118,8 @@ func TestAStripeThatSilentNodesMightCompleteIsInDoubt(t *testing.T) {
 		for p := range code.Position(c.have) {
 			found.Has = found.Has.With(p)
 		}
-		if s.note(found, hearing{silent: c.silent, emptied: make([]int, 4)}); len(s.stripes) != c.present || len(s.partial) != c.partial || s.doubtful != c.doubtful {
-			t.Errorf("%+v: got %d, %d, %d", c, len(s.stripes), len(s.partial), s.doubtful)
+		if s.note(found, hearing{silent: c.silent, emptied: make([]int, 4)}); len(s.stripes) != c.present || len(s.partial) != c.partial || len(s.doubtful) != c.doubtful {
+			t.Errorf("%+v: got %d, %d, %d", c, len(s.stripes), len(s.partial), len(s.doubtful))
 		}
 	}
 }
@@ -150,8 +150,8 @@ func TestAWriteThatWasCutShortIsNotInDoubt(t *testing.T) {
 	} {
 		s := &stock{Volume: v}
 		s.note(found, hearing{verified: settled(v, c.was).Minus(v.Positions(3)), silent: []int{0, 0, 0, 12}, emptied: make([]int, 4)})
-		if len(s.partial) != 1 || s.doubtful != c.doubtful {
-			t.Errorf("%s: %d stripes are partial, and %d in doubt", name, len(s.partial), s.doubtful)
+		if len(s.partial) != 1 || len(s.doubtful) != c.doubtful {
+			t.Errorf("%s: %d stripes are partial, and %d in doubt", name, len(s.partial), len(s.doubtful))
 		}
 		p := &pass{restore: &restore{stock: inventory{v.ID: s}, nodes: new(roster)}}
 		e := catalog.Entry{Object: &catalog.Object{Size: 1, Extents: []stripe.Extent{{Stripe: found.ID, Volume: v.ID, Length: 1}}}}
