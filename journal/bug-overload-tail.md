@@ -8,7 +8,7 @@
 - **Test:** `TestReadsThatAreLetInDuringASurgeOnFewHotDisksAreQuick` in test/overload_test.go. Beside it are `TestOverloadIsRefusedAndShownAndEndsWithItsCause` and `TestWritesThatAreLetInDuringAFloodAreQuickOrRefused`. The first of those passed 40 of 40 runs on a crowded machine. `TestAClusterThatMakesEveryRequestOverdueStillServesHalf` and its neighbours in internal/gateway/admission.
 - **Cost:** a flood of PUTs stores fewer each second, about 17 with their verdicts, where an unbounded pile stored 56 to 80, since the disks' group commits are smaller and a PUT that is given up has wasted its work. Until overload has been recognised nothing is given up. For writes alone that takes about 4 s, since it must not be mistaken for a stall. Parts and copies are never given up.
 - **Tried to break it:** A second engineer, who wrote none of it, compared the changed test with its first form, and found that verdicts had moved a flood's wait to after the commit, where no line counted it. That is mended, but for the flood's start.
-- **Failed attempts:** a limit in time alone. The disks then worked mostly for requests that had been given up, and stored 5 PUTs a second. Lines without regard to the gate's floor refused a few reads of the normal load after the surge.
+- **Failed attempts:** a limit in time alone. The disks then worked mostly for requests that had been given up, and stored 5 PUTs a second. Lines without regard to the gate's floor refused a few reads of the normal load after the surge. And reads were at first given up also below the floor, where no line turned new ones away. A hot disk then worked only for reads that had been given up, and `TestGoingRoundBusyDisksAddsATenthToTheirWork` failed now and then, with up to 1.48 accesses for each read. Now both begin at the floor, and a line in which a read was given up turns others away.
 
 Changed test: `TestOverloadIsRefusedAndShownAndEndsWithItsCause` is back in its first form, with no warm-up, 300 reads a second and a p99 of 1 s.
 

@@ -45,7 +45,10 @@ type line struct {
 	waiting int
 	served  fading
 	longAt  time.Time // when it last kept a request too long, or turned one away
+	lostAt  time.Time // when one was last given up in it
 }
+
+func (l *line) wastes() bool { return time.Since(l.lostAt) < l.served.memory }
 
 // Watch gives the context for the request's work, which cancel must end in the end. The request is overdue
 // when it has taken grace more than its allowance. There must be few different graces.
@@ -87,7 +90,9 @@ func (w *Watch) look() {
 	t, g := w.ticket, w.ticket.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	switch due := w.left() <= 0 && !t.idle && g.overloaded(); {
+	// Below the floor no line keeps new reads from a hot disk, so to give them up there would waste all of its work.
+	pressed := g.underWay >= g.floor() || w.leave != nil
+	switch due := w.left() <= 0 && !t.idle && g.overloaded() && pressed; {
 	case w.stopped:
 	case due && (g.underWay > g.floor() || slices.ContainsFunc(w.lines, func(l *line) bool { return l.waiting > w.room(l) })):
 		w.giveUp()
@@ -135,7 +140,8 @@ func watched(ctx context.Context, f func(*Gate, *Watch)) {
 }
 
 // JoinDisks counts a small read in the lines for some nodes' disks, until leave. It may end ctx instead.
-// One gateway's share of a disk is small and uneven, so that is not done while the gate is below its floor.
+// One gateway's share of a disk is small and uneven, so that is not done while the gate is below its floor, unless the disk's work is being wasted.
+// Nor is it done to a read that has been in a line already, whose work would be wasted.
 func JoinDisks(ctx context.Context, nodes []topology.NodeID) (leave func()) {
 	leave = func() {}
 	watched(ctx, func(g *Gate, w *Watch) {
@@ -146,7 +152,7 @@ func JoinDisks(ctx context.Context, nodes []topology.NodeID) (leave func()) {
 		for i, node := range nodes {
 			lines[i] = lineOf(g.disks, node, lineMemory)
 		}
-		leave = w.join(ctx, g.underWay >= g.floor(), lines...)
+		leave = w.join(ctx, (g.underWay >= g.floor() || slices.ContainsFunc(lines, (*line).wastes)) && w.lines == nil, lines...)
 	})
 	return leave
 }
@@ -210,6 +216,8 @@ func (w *Watch) join(ctx context.Context, mayRefuse bool, lines ...*line) (leave
 			l.waiting--
 			if ctx.Err() == nil {
 				l.served.add(1)
+			} else if w.gaveUp {
+				l.lostAt = time.Now()
 			}
 			if time.Since(joined) > fair {
 				l.longAt = time.Now()
@@ -218,11 +226,12 @@ func (w *Watch) join(ctx context.Context, mayRefuse bool, lines ...*line) (leave
 	}
 }
 
-// Crowded says that the gate of ctx is at its limit, and that reads queue for most disks. To go round a late one
+// Crowded says that the gate of ctx is in overload, or at its limit while reads queue for most disks. To go round a late one
 // would then only add to the others' work. At the start of a surge that kept every read from finishing.
 func Crowded(ctx context.Context) (crowded bool) {
 	watched(ctx, func(g *Gate, _ *Watch) {
-		if g.places < g.limit() && !g.overloaded() {
+		if g.overloaded() || g.places < g.limit() {
+			crowded = g.overloaded()
 			return
 		}
 		long := 0

@@ -276,7 +276,8 @@ func (a *Archive) decode(
 	memory = buffer.Get(size)
 	down, slow := a.Sites.Health().Trouble(v)
 	slow, bottlenecks := slow.Union(a.found(v, health.Absent)), a.Sites.Health().Bottlenecks(v)
-	afford := func(calls int) bool { return !admission.Crowded(ctx) && a.impatience.Hedge(time.Now(), calls) }
+	// A read that has left a late disk is charged even if it then may not go round, since it must ask that disk again.
+	afford := func(calls int) bool { return a.impatience.Hedge(time.Now(), calls) && !admission.Crowded(ctx) }
 	late, patient := a.found(v, health.Slow).Minus(slow), !afford(0)
 
 	results, free := make([]gather.Result, len(windows)), memory
