@@ -11,6 +11,8 @@
 | `TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots` | An empty disk's share was left to chance. | [The product](placement.md#an-empty-disks-share-was-left-to-chance). |
 | `TestATurnThatWasOwedGivesWayAfterOneRun` | A data race in the test itself. | Mended in the test. |
 | `TestRotInAHelperIsNeverPassedOn` | Its premise was left to placement. | [The test](changed-tests.md#a-premise-that-was-left-to-placement). |
+| `TestGoingRoundBusyDisksAddsATenthToTheirWork` | The first mend of overload gave up reads whose disks had already worked for them. It failed 2 runs of 9. | [The product](bug-overload-tail.md). Then 0 of 23. |
+| `TestWhatEachReleaseStoredIsRead` | A restore that had been made more careful stopped at a half-freed stripe, although the backup had its release. | The product: `TestAHalfFreedStripeThatTheBackupHasReleasedStopsNoRestore`. Then 0 of 12. |
 | `test/races`, `internal/meta` | Their etcd missed its deadlines beside labs. Linux may share the processors out by session, and each process of a lab is one. | `test/run` starts no lab until they have ended. Their limits are the same. |
 | any simulated test | The watchdog could call the clock stopped while a goroutine had left the bubble to start a collection. | It now counts such a goroutine as running. |
 | any that hangs | The limit was 4 hours, so CI ended first and printed nothing. | It is 25 minutes for each package on 16 cores or more. |
