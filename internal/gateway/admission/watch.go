@@ -23,8 +23,10 @@ const (
 type Watch struct {
 	ticket *Ticket
 	grace  time.Duration
+	ctx    context.Context
 	cancel context.CancelFunc
 
+	leave           func() // the line of writes, in which it stays until its verdict too is stored
 	timer           *time.Timer
 	lines           []*line // that it last joined
 	stopped, gaveUp bool
@@ -43,17 +45,20 @@ type line struct {
 	waiting int
 	served  fading
 	longAt  time.Time // when it last kept a request too long, or turned one away
+	lostAt  time.Time // when one was last given up in it
 }
+
+func (l *line) wastes() bool { return time.Since(l.lostAt) < l.served.memory }
 
 // Watch gives the context for the request's work, which cancel must end in the end. The request is overdue
 // when it has taken grace more than its allowance. There must be few different graces.
 func (t *Ticket) Watch(ctx context.Context, grace time.Duration) (_ context.Context, w *Watch, cancel context.CancelFunc) {
 	w = &Watch{ticket: t, grace: grace}
-	ctx, w.cancel = context.WithCancel(context.WithValue(ctx, watchKey{}, w))
+	w.ctx, w.cancel = context.WithCancel(context.WithValue(ctx, watchKey{}, w))
 	t.gate.mu.Lock()
 	defer t.gate.mu.Unlock()
 	w.timer = time.AfterFunc(w.left(), w.look)
-	return ctx, w, w.cancel
+	return w.ctx, w, w.cancel
 }
 
 func (w *Watch) limit() time.Duration {
@@ -85,7 +90,9 @@ func (w *Watch) look() {
 	t, g := w.ticket, w.ticket.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	switch due := w.left() <= 0 && !t.idle && g.overloaded(); {
+	// Below the floor no line keeps new reads from a hot disk, so to give them up there would waste all of its work.
+	pressed := g.underWay >= g.floor() || w.leave != nil
+	switch due := w.left() <= 0 && !t.idle && g.overloaded() && pressed; {
 	case w.stopped:
 	case due && (g.underWay > g.floor() || slices.ContainsFunc(w.lines, func(l *line) bool { return l.waiting > w.room(l) })):
 		w.giveUp()
@@ -107,6 +114,10 @@ func (w *Watch) giveUp() {
 func (w *Watch) Stop() (gaveUp bool) {
 	g := w.ticket.gate
 	g.mu.Lock()
+	if w.leave != nil {
+		defer w.leave() // after the lock is released
+		w.leave = nil
+	}
 	defer g.mu.Unlock()
 	if !w.stopped {
 		w.credit().add(1)
@@ -129,7 +140,8 @@ func watched(ctx context.Context, f func(*Gate, *Watch)) {
 }
 
 // JoinDisks counts a small read in the lines for some nodes' disks, until leave. It may end ctx instead.
-// One gateway's share of a disk is small and uneven, so that is not done while the gate is below its floor.
+// One gateway's share of a disk is small and uneven, so that is not done while the gate is below its floor, unless the disk's work is being wasted.
+// Nor is it done to a read that has been in a line already, whose work would be wasted.
 func JoinDisks(ctx context.Context, nodes []topology.NodeID) (leave func()) {
 	leave = func() {}
 	watched(ctx, func(g *Gate, w *Watch) {
@@ -140,20 +152,38 @@ func JoinDisks(ctx context.Context, nodes []topology.NodeID) (leave func()) {
 		for i, node := range nodes {
 			lines[i] = lineOf(g.disks, node, lineMemory)
 		}
-		leave = w.join(ctx, g.underWay >= g.floor(), lines...)
+		leave = w.join(ctx, (g.underWay >= g.floor() || slices.ContainsFunc(lines, (*line).wastes)) && w.lines == nil, lines...)
 	})
 	return leave
 }
 
 // JoinWrites is the same for a write of one stripe. That needs most disks, so there is one line for each size.
-func JoinWrites(ctx context.Context) (leave func()) {
-	leave = func() {}
+// The write stays in it until Stop, and stored is for the end of its stripe.
+func JoinWrites(ctx context.Context) (stored func()) {
+	stored = func() {}
 	watched(ctx, func(g *Gate, w *Watch) {
-		if w.ticket.places() < mostPlaces {
-			leave = w.join(ctx, true, lineOf(g.writes, w.kind(), w.limit()/2))
+		if w.ticket.places() < mostPlaces && w.leave == nil {
+			joined := time.Now()
+			w.leave = w.join(w.ctx, true, lineOf(g.writes, w.kind(), w.limit()/2))
+			stored = func() {
+				if ctx.Err() == nil && time.Since(joined) > w.ticket.allowed() {
+					time.AfterFunc(w.ticket.allowed(), w.lateAgain)
+				}
+			}
 		}
 	})
-	return leave
+	return stored
+}
+
+// lateAgain is for a write whose stripe was stored late, one more allowance after that. Its verdict is a second write to the same disks, behind
+// all that a flood has brought meanwhile, so it would finish, and show the overload, only much later. A stall holds up only one of the two.
+func (w *Watch) lateAgain() {
+	g := w.ticket.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !w.stopped {
+		g.noteOverrun(w.ticket)
+	}
 }
 
 func lineOf[K comparable](lines map[K]*line, name K, memory time.Duration) *line {
@@ -186,6 +216,8 @@ func (w *Watch) join(ctx context.Context, mayRefuse bool, lines ...*line) (leave
 			l.waiting--
 			if ctx.Err() == nil {
 				l.served.add(1)
+			} else if w.gaveUp {
+				l.lostAt = time.Now()
 			}
 			if time.Since(joined) > fair {
 				l.longAt = time.Now()
@@ -194,11 +226,12 @@ func (w *Watch) join(ctx context.Context, mayRefuse bool, lines ...*line) (leave
 	}
 }
 
-// Crowded says that the gate of ctx is at its limit, and that reads queue for most disks. To go round a late one
+// Crowded says that the gate of ctx is in overload, or at its limit while reads queue for most disks. To go round a late one
 // would then only add to the others' work. At the start of a surge that kept every read from finishing.
 func Crowded(ctx context.Context) (crowded bool) {
 	watched(ctx, func(g *Gate, _ *Watch) {
-		if g.places < g.limit() && !g.overloaded() {
+		if g.overloaded() || g.places < g.limit() {
+			crowded = g.overloaded()
 			return
 		}
 		long := 0
