@@ -491,10 +491,11 @@ the check's change under K was read, and is as strict.
 
 ## The check of the fixes to 0.1.0's known bugs (2027-01-05)
 
-Someone who wrote none of the fixes sharpened both checks, and ran them on real processes while the fixes were being made, at a load of up to 180 on 32 cores.
+Someone who wrote none of the fixes sharpened both checks, and ran them on real processes while the fixes were being made, at a load of up to 190 on 32 cores.
 Nothing was excused. Each seed was new and ran once, but for seed 8, which is the one in CI. Every run is listed.
+**Since verdicts are stored, no run has lost data or given a wrong answer.** One was flagged, by the check's own mistake. Each earlier breach was of a known bug whose fix that build lacked. These are few seeds, and some scenarios last ran before verdicts.
 
-**What the checks learned.** A second person read the changes in the first two points, and found nothing weakened.
+**What the checks learned.** A second person read these changes, and found nothing weakened.
 
 - The [outside check](../test/outside/check/README.md) races copies onto the same key with overwrites and deletes, and sends the malformed and odd requests of the known bugs.
   It now fails if a restore undoes a delete or an abort (`revived`). It has 43 doctored histories, up from 33.
@@ -555,8 +556,26 @@ C also had the restore's (`c266aa4`) and the one judgement of a change (`e0c5feb
 | `6c89eb6` | `alive` | 56012 | rs | 15 | 14,873 | 2,367 | held |
 | `6c89eb6` | `stale` | 56013 | rs | 3 | 11,611 | 1,751 | held |
 | `f0db349` | `bench faults --rounds 2 --copies --merge` | 56015 | rs | 25 | 9,898 | 1,874 | held |
+| `f0db349` | `restore` | 57002 | mbr | 4 | 13,163 | 1,702 | held |
+| `f0db349` | `bench faults --beyond --copies` | 56016 | msr | 48 | 12,287 | 2,169 | held |
+| `f0db349` | `rollback` | 57005 | mbr | 9 | 13,832 | 1,798 | held |
+| `f0db349` | `reform` | 57008 | mbr | 5 | 11,609 | 1,318 | held |
+| `825c253` | `merge` | 58001 | rs | 7 | 16,330 | 1,898 | held |
+| `825c253` | `restore` | 58005 | hybrid | 6 | 13,918 | 1,436 | held |
+| `825c253` | `blink` | 58007 | local | 6 | 4,370 | 516 | held |
+| `825c253` | `medley` | 58003 | local | 24 | 23,995 | 2,833 | held |
+| `825c253` | `rollback` | 58004 | local | 10 | 14,145 | 1,645 | held |
+| `825c253` | `storm` | 58011 | msr | 51 | 20,849 | 2,924 | held |
+| `3755584` | `merge` | 59003 | mbr | 7 | 15,158 | 1,875 | held |
+| `3755584` | `storm` | 59002 | local | 58 | 17,673 | 2,506 | held |
+| `3755584` | `restore` | 59005 | rs | 5 | 28,304 | 2,292 | **broken** (service): the check's own mistake; see below |
+| `3755584` | `blink` | 59006 | hybrid | 6 | 4,214 | 541 | held |
 
 **The first form of `--partial` was too weak**, and passed twice on 0.1.0. Its nodes died while the healer's last word was still fresh, and its members hung under writes, which shows a hang by luck.
 It now waits 6 s, hangs members while no client writes, and demands eight coded writes at once. Its read-only disks still do not fail on 0.1.0, which notices them after 30 s in a lab of this size.
 
-Not checked: power cuts, wrong clocks, stolen certificates, quotas, upgrades, three-site clusters, wider shapes, and the planted bugs.
+**`restore 59005` was flagged for service**, and was not run again. Its only catalog group was restored twice with no backup, so the buckets [refused overwrites until confirmed](../docs/recovery.md#a-restore-never-widens-access).
+The probe of service always writes the same key, and runs before the confirmation. The first time it created the key, and the second time it got 403 for 90 s. No other check failed.
+The probe should write a new key each time. That is not changed yet, so such seeds will be flagged again.
+
+Not run since verdicts: `access`, `away`, `recode`, `refusal` and `traffic`. Not checked at all: power cuts, wrong clocks, stolen certificates, quotas, upgrades, three-site clusters, wider shapes, and the planted bugs.
