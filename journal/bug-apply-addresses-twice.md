@@ -8,4 +8,4 @@
 - **Test:** `TestApplyCountsANodeAsMovedUntilItHasRestarted` in test/apply_test.go, and a row of `TestRefusals` in internal/ops/change.
 - **Cost:** Moved nodes must be restarted before many more can be moved.
 - **Not covered:** A second `apply` in the moment before the nodes have heard of the first.
-- **Tried to break it:** A second engineer, who wrote none of it, tried putting an address back, and moving a site that is stopped. Both work.
+- **Tried to break it:** A second engineer, who wrote none of it, traced by reading what happens if an address is put back, or a site that is stopped is moved. They found nothing.
