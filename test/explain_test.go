@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -23,7 +24,16 @@ func TestExplainForetellsARepair(t *testing.T) {
 		return e.Volumes[0]
 	}
 	whole := ask()
-	victim := whole.Fragments[7]
+	// Repair's totals count all that a lost node held, and the write has also left a verdict on some.
+	var at int
+	c.Eventually("a node that holds nothing else", func() error {
+		held := c.Stripes()
+		if at = slices.IndexFunc(whole.Fragments, func(f explain.Fragment) bool { return held[f.Node] == 1 }); at < 0 {
+			return fmt.Errorf("they hold %v", held)
+		}
+		return nil
+	})
+	victim := whole.Fragments[at]
 	if whole.Missing != 0 || whole.Margin != tolerance {
 		t.Errorf("%d missing and a margin of %d, want 0 and %d", whole.Missing, whole.Margin, tolerance)
 	}
@@ -32,8 +42,8 @@ func TestExplainForetellsARepair(t *testing.T) {
 	c.Lab("destroy", victim.Node)
 	c.AwaitState("dead", victim.Node)
 	hurt := ask()
-	if hurt.Missing != 1 || hurt.Margin != tolerance-1 || !hurt.Fragments[7].Missing {
-		t.Errorf("%d missing and a margin of %d, with %+v", hurt.Missing, hurt.Margin, hurt.Fragments[7])
+	if hurt.Missing != 1 || hurt.Margin != tolerance-1 || !hurt.Fragments[at].Missing {
+		t.Errorf("%d missing and a margin of %d, with %+v", hurt.Missing, hurt.Margin, hurt.Fragments[at])
 	}
 	for _, f := range hurt.Fragments {
 		if slices.ContainsFunc(f.Repair.From, func(s explain.Source) bool { return slices.Contains(s.Helpers, victim.Node) }) {
@@ -53,8 +63,8 @@ func TestExplainForetellsARepair(t *testing.T) {
 	off := func(got, want float64) float64 { return math.Abs(got/want - 1) }
 	atMost(t, "the error in cross-site bytes", off(float64(plan.CrossSiteBytes), float64(done.CrossSiteBytes)), 0.02)
 	atMost(t, "the error in dollars", off(plan.Dollars, 0.02*float64(done.CrossSiteBytes)/1e9), 0.02)
-	if healed := ask(); healed.Missing != 0 || healed.Fragments[7].Node == victim.Node {
-		t.Errorf("after the repair, %d are missing, with %+v", healed.Missing, healed.Fragments[7])
+	if healed := ask(); healed.Missing != 0 || healed.Fragments[at].Node == victim.Node {
+		t.Errorf("after the repair, %d are missing, with %+v", healed.Missing, healed.Fragments[at])
 	}
 	if _, err := c.Try("explain", path+"-absent"); err == nil || !strings.Contains(err.Error(), "has no key") {
 		t.Errorf("an absent key gives %v", err)

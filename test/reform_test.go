@@ -157,15 +157,16 @@ func reformAfterCutWrites(t *testing.T, fillAll bool) {
 	c.Verify(c.At(others...))
 }
 
-// awaitStripeIn returns once a node of a site holds a stripe that was begun after some time.
+// awaitStripeIn returns once a node of a site holds a client's stripe that was begun after some time.
 func awaitStripeIn(t *testing.T, c *labtest.Cluster, site string, after time.Time) {
 	from := stripe.NewBlob(0, after.Add(time.Millisecond)).Stripe(0)
 	c.Must(withMetadata(t, c, func(cluster recovery.Cluster) error {
 		own := cluster.File.Site(site)
 		c.Eventually("a new stripe", func() error {
 			for _, h := range census.Take(t.Context(), []*topology.Site{own}, cluster.Via).Holdings {
-				q := &protocol.ListRequest{Slot: h.Slot, After: from, Limit: 1}
-				if l, err := protocol.List.Call(t.Context(), cluster.Via(own.ID), wire.Control, h.Node, q); err == nil && len(l.Entries) > 0 {
+				q := &protocol.ListRequest{Slot: h.Slot, After: from}
+				l, err := protocol.List.Call(t.Context(), cluster.Via(own.ID), wire.Control, h.Node, q)
+				if err == nil && slices.ContainsFunc(l.Entries, func(e stripe.Entry) bool { return !e.ID.Verdict() }) {
 					return nil
 				}
 			}

@@ -71,6 +71,19 @@ func (c *Cluster) Unwritten() (ids []volume.ID) {
 	return ids
 }
 
+// Stripes counts those of which each node has a fragment, with verdicts and garbage.
+func (c *Cluster) Stripes() map[string]int64 {
+	c.t.Helper()
+	held := make(map[string]int64)
+	c.Must(c.withMap(func(cluster recovery.Cluster, _ *clustermap.Snapshot) error {
+		for _, h := range census.Take(c.t.Context(), cluster.File.Sites, cluster.Via).Holdings {
+			held[h.Node.Name] += h.Stripes
+		}
+		return nil
+	}))
+	return held
+}
+
 // Held gives the bytes of each node's fragments, once no node of the site has a slot that the map gives to another.
 func (c *Cluster) Held(site string) (held map[string]int64) {
 	c.t.Helper()
