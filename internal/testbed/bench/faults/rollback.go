@@ -19,6 +19,8 @@ import (
 const (
 	lostTime   = 8 * time.Second
 	writePause = 200 * time.Millisecond // of each client
+
+	fencePatience = 30 * time.Second // as promised
 )
 
 // rollBackGroups starts every member of the map's group, of a catalog group or of both on an old copy, while clients write.
@@ -67,8 +69,8 @@ func (r *run) awaitFence(ctx context.Context, groups []string) error {
 		if s, err := r.admin.Status(ctx, false); err == nil && !s.Healthy && slices.Equal(fenced(s), groups) {
 			r.report.FenceSeconds = time.Since(began).Seconds()
 			return nil
-		} else if time.Since(began) > servePatience {
-			r.breach(checkFence, fmt.Sprintf("after %v, the status has %v fenced, not %v", servePatience, fenced(s), groups))
+		} else if time.Since(began) > fencePatience {
+			r.breach(checkFence, fmt.Sprintf("after %v, the status has %v fenced, not %v", fencePatience, fenced(s), groups))
 			return errStuck
 		}
 	}
