@@ -19,7 +19,7 @@ var schedulingBugs = []bug{
 	inSimulator("scheduling: a hung disk counts as present", "cluster/health/health.go",
 		"case o.Stalled >= patience:", "case false:", `a hung disk is replaced.* the repair does not end`),
 	inSimulator("scheduling: each answer clears a node's absence", "cluster/health/health.go",
-		"p.absence -= forgiveness * now.Sub(p.at)", "p.absence = 0", `crashes in a loop.* the repair does not end`),
+		"p.silent = !o.Answered\n", "p.silent = !o.Answered\nif p.misses == 0 {\np.absence = 0\n}\n", `crashes in a loop.* the repair does not end`),
 	inSimulator("scheduling: each leader starts the clock again", "cluster/health/health.go",
 		"fault: Silent, absence: was.Absence}", "fault: Silent}", `leaders keep changing.* the repair does not end`),
 	inSimulator("scheduling: a cancelled batch counts as done", "healer/core/stop.go",
