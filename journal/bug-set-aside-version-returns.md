@@ -1,9 +1,11 @@
-# A version that was set aside returns in a later restore
+# A version that was set aside returned in a later restore
 
-**Open.** If a catalog group is lost twice, and the second restore has no backup from after the first, a deleted or refused version that the first put in `regrow-set-aside` can become current under its old key.
+**Fixed.** If a catalog group was lost twice, and the second restore had no backup from after the first, a deleted or refused version that the first had put in `regrow-set-aside` could become current under its old key.
 
 - **How it showed:** in one of eight random runs of writes, deletes and two losses each, a key that had been deleted could be read again.
-- **Cause:** a version that is set aside keeps its stripes, whose labels name its old key. It has an owner, so it does not hold back the [verdicts](verdicts.md) on that key. Once those are freed, it looks like a lone write.
-- **Until it is fixed:** take a backup after each restore, and empty `regrow-set-aside`.
-- **Fix to try:** have the audit hold verdicts back behind the oldest stripe of that bucket, and have the restore store a verdict that says that the version was set aside. Nobody has tried either.
-- **Test:** `TestAVersionThatWasSetAsideDoesNotReturnInTheNextRestore` in test/bug_set_aside_version_returns_test.go, marked as expected to fail.
+- **Cause:** a version that is set aside keeps its stripes, whose labels name its old key. It has an owner, so it did not hold back the [verdicts](verdicts.md) on that key. Once those were freed, it looked like a lone write.
+- **Fix:** a gateway stores a verdict that says "set aside" on each object of that bucket: after a restore, once in `audit_every`, and before the object is deleted or replaced. The group records when it last did, and healers free no verdict
+  from then on. A restore gives such a version no key, also if an old backup or copy has it as current. To hold all verdicts back until the bucket is emptied would have left them without a bound.
+- **Also mended:** a merge can set aside the old copy of a recoded object. If that was then recoded too, a restore took the two copies for one write, and dropped the one that was current.
+- **Test:** `TestAVersionThatWasSetAsideDoesNotReturnInTheNextRestore` in test/replay_test.go, `TestWhatIsSetAsideHasAVerdictUntilItIsGone` in internal/meta/catalog, and `TestACopyStaysCurrentThoughItsOriginalWasSetAside` in internal/ops/recovery.
+- **Cost:** a new kind of verdict, and one key in a catalog group. While the bucket holds anything, verdicts last up to one `audit_every` longer, a delete there takes one more verdict, and the restore of a group that is behind reads its records twice.

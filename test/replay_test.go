@@ -366,3 +366,50 @@ func TestAMergeIntoASoundGroupReplaysWhatItLost(t *testing.T) {
 		}
 	})
 }
+
+// A restore sets a deleted object aside, so its stripe stays while the verdict on its delete is freed. The group is then
+// lost again, and no backup or copy is from after the first restore.
+func TestAVersionThatWasSetAsideDoesNotReturnInTheNextRestore(t *testing.T) {
+	t.Parallel()
+	const flags = "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --profile mbr --gateways-per-site 1 " +
+		"--reclaim-after 15s --abandon-after 5s --audit-every 2s"
+	for _, from := range []string{"no backup", "an old backup", "an old copy"} {
+		t.Run(from, func(t *testing.T) {
+			labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
+				ctx, client, backup := t.Context(), c.Clients[0], "--no-backup"
+				deleted := []load.Object{{Key: "small", Size: 3000}, {Key: "empty"}, {Key: "multipart", Size: 200e3, Parts: 1}}
+				for _, o := range deleted {
+					c.Must(client.Put(ctx, o))
+				}
+				putSmall(t, c, "kept", 20)
+				lose := func() { eraseMembers(c, "catalog1") }
+				switch from {
+				case "an old backup":
+					backup = filepath.Join(t.TempDir(), "backup")
+					c.Run("backup", backup)
+				case "an old copy":
+					rollBack := c.CopyGroup("catalog1")
+					lose = func() { rollBack(); c.AwaitFence("catalog1") }
+				}
+				for _, o := range deleted {
+					c.Eventually("", func() error { return client.Delete(ctx, o.Key) })
+				}
+				for _, restore := range []string{"first", "second"} {
+					lose()
+					restoreMetadata(c, backup)
+					for _, o := range deleted {
+						if err := settledRead(t, c, client, o); load.StatusOf(err) != http.StatusNotFound {
+							t.Fatalf("after the %s restore, %s gives %v", restore, o.Key, err)
+						}
+						wantSetAside(t, c, o)
+					}
+					c.Verify(c.Clients)
+					time.Sleep(90 * time.Second) // in which the verdicts are freed
+					if n := mostVerdicts(c.Status()); n == 0 || n > 40 {
+						t.Fatalf("a site has %d stripes of verdicts", n)
+					}
+				}
+			})
+		})
+	}
+}

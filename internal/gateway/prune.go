@@ -25,3 +25,15 @@ func (g *Gateway) prune(ctx context.Context) {
 		pace.Sleep(ctx, pruneEvery-retryPruneAfter)
 	})
 }
+
+// restateAside has one gateway of each site see to it that the nodes know which versions a restore has set aside.
+func (g *Gateway) restateAside(ctx context.Context) {
+	if g.clock.Await(ctx) != nil {
+		return
+	}
+	pace.Every(ctx, retryPruneAfter, func() {
+		if g.relay.First() { // after a failure the healers keep all verdicts, and the status says if those pile up
+			_ = g.S3.Catalog.RestateAside(ctx, g.Cluster().Timing.AuditEvery)
+		}
+	})
+}

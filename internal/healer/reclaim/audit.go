@@ -125,6 +125,9 @@ func (a *auditor) run(ctx context.Context, sampled func(stripe.Blob) bool) (n in
 			a.holdFor(ref.ID)
 		}
 	}
+	if err == nil && through == listing.End {
+		err = a.holdAside(ctx)
+	}
 	return len(refs), through, err
 }
 

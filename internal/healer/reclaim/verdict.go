@@ -38,11 +38,13 @@ func (h horizon) of(g stripe.Group) int64 {
 }
 
 // heldBy gives the horizon that a stripe leaves.
-func (h horizon) heldBy(id stripe.ID) horizon {
-	if b := id.Blob(); b.Time().UnixMilli() < h.of(b.Group()) {
+func (h horizon) heldBy(id stripe.ID) horizon { return h.heldAt(id.Blob().Group(), id.Blob().Time()) }
+
+func (h horizon) heldAt(g stripe.Group, at time.Time) horizon {
+	if at.UnixMilli() < h.of(g) {
 		groups := map[stripe.Group]int64{}
 		maps.Copy(groups, h.Groups)
-		groups[b.Group()], h.Groups = b.Time().UnixMilli(), groups
+		groups[g], h.Groups = at.UnixMilli(), groups
 	}
 	return h
 }
@@ -99,6 +101,17 @@ func (a *auditor) holdFor(id stripe.ID) {
 	if !a.leftovers[id] {
 		a.progress.Finding = a.progress.Finding.heldBy(id)
 	}
+}
+
+// holdAside keeps the verdicts on the versions that are set aside. It comes after a pass has taken those for objects.
+func (a *auditor) holdAside(ctx context.Context) error {
+	groups, err := a.Catalog.AsideSince(ctx)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for g, since := range groups {
+		a.progress.Finding = a.progress.Finding.heldAt(g, since)
+	}
+	return err
 }
 
 // holdAll is for a volume that cannot be listed after some stripe, and may have anything there.

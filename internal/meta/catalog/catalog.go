@@ -25,6 +25,7 @@
 //	n bucket             its objects and bytes in this group
 //	N                    the tally: how far those totals have come
 //	N filling            a restore has begun to fill the group, so the next may throw away what it holds
+//	N aside              when a verdict was last stored on each version that is set aside
 //	g                    the stamp: which group of how many this is
 //	~                    package fence's
 //

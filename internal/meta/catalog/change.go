@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -55,6 +56,12 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 	if ch.verdict != nil && len(ch.extents) == 0 {
 		if err := ch.group.awaitRoom(ctx); err != nil {
 			return err
+		}
+	}
+	if ch.verdict != nil && strings.HasPrefix(ch.record, asideObjects().from) {
+		// The version's stripes outlast its record, and the last verdict on it may be freed before they are.
+		if err := ch.group.restate(ctx, one(ch.record)); err != nil {
+			return fmt.Errorf("%w: %v", ErrUnavailable, err)
 		}
 	}
 	began := time.Now()

@@ -27,6 +27,7 @@ const (
 	usageSpace  = "n"
 	tallyKey    = "N"
 	fillingKey  = tallyKey + "filling" // and so among the ClientPrefixes
+	asideKey    = tallyKey + "aside"
 	stampKey    = "g"
 
 	fenceSpace    = "~" // which sorts last

@@ -17,6 +17,9 @@ func (v Verdict) Time() time.Time {
 	return fromMillis(v.Modified)
 }
 
+// Placed says that the verdict is on a change, and so has a position and a receipt.
+func (v Verdict) Placed() bool { return v.Kind != Refused && v.Kind != SetAside }
+
 // ReceiptTime is that by which the change's receipt is pruned. A slow write's is long before its commit.
 func (v Verdict) ReceiptTime() time.Time {
 	if len(v.Receipt) == 0 && v.Write != nil {
@@ -38,8 +41,12 @@ func (c *Catalog) Fitting(v Verdict, g stripe.Group) bool {
 		if v.Upload == "" {
 			return false
 		}
+	case SetAside:
+		if v.Bucket != AsideBucket {
+			return false
+		}
 	}
-	return v.Kind < BucketDeleted && c.Group(v.Bucket, v.Key) == g
+	return v.Kind <= SetAside && c.Group(v.Bucket, v.Key) == g
 }
 
 // Position is where the group stands now.

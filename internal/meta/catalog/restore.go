@@ -142,6 +142,7 @@ func (c *Catalog) BeginRestore(ctx context.Context, groups []bool) (_ *Restore, 
 			return err
 		}
 		floor := []clientv3.Op{clientv3.OpPut(timeKey(floorSpace, c.now()), "")} // as in Finish, since a pause may end without it
+		floor = append(floor, clientv3.OpDelete(asideKey))
 		if !lost {
 			return g.writeAll(ctx, floor)
 		}

@@ -201,3 +201,47 @@ func TestAWriteWhoseLabelPromisesAVerdictGetsOne(t *testing.T) {
 		t.Errorf("it saw %+v, and the nodes have %+v", a.Saw, n.stored)
 	}
 }
+
+func TestWhatIsSetAsideHasAVerdictUntilItIsGone(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	c, n := w.witnessed((*call).send)
+	setAside := func(key string) *Object {
+		o := w.object(key, "", 1)
+		h, err := w.home().fence.State(ctx)
+		w.must(errors.Join(err, w.home().fence.Fence(ctx, h.Head.Era, "for a merge")))
+		r, err := w.BeginRestore(ctx, []bool{true})
+		w.must(err)
+		w.must(errors.Join(r.Apply(ctx, []Edit{{Add: []Entry{{Bucket: AsideBucket, Object: o}}}}), r.Finish(ctx)))
+		time.Sleep(2 * time.Millisecond) // past its floor
+		return o
+	}
+	want := func(when string, every time.Duration, verdicts int, keptSince time.Time) {
+		t.Helper()
+		n.stored = nil
+		_ = c.RestateAside(ctx, every)
+		since, err := c.AsideSince(ctx)
+		if w.must(err); len(n.stored) != verdicts || since[0].Before(keptSince) || keptSince.IsZero() && since[0].UnixMilli() > 0 {
+			t.Fatalf("%s, %d verdicts are stored, and all are kept from %v on", when, len(n.stored), since)
+		}
+	}
+	now := func() time.Time { return time.Now().Truncate(time.Millisecond) }
+	want("with nothing set aside", 0, 0, time.Time{})
+	first := setAside("first")
+	n.onWrite = func() error { return stripe.ErrNoPlacement }
+	want("while the nodes take nothing", time.Hour, 0, time.Time{})
+	n.onWrite = sync.OnceValue(func() error { setAside("second"); return nil })
+	want("if a restore comes meanwhile", time.Hour, 1, time.Time{})
+	began := now()
+	want("after that", time.Hour, 2, began)
+	want("just afterwards", time.Hour, 0, began)
+	want("when the time has come", 0, 2, now())
+	setAside("third")
+	want("after one more restore", time.Hour, 3, now())
+
+	n.stored = nil
+	w.must(c.Delete(ctx, AsideBucket, first.Key, Condition{}))
+	if len(n.stored) != 2 || n.stored[0].Kind != SetAside || *n.stored[0].Write != first.Extents[0] || !c.Fitting(n.stored[0], 0) {
+		t.Errorf("its delete has left %+v", n.stored)
+	}
+}

@@ -16,6 +16,10 @@ func distinct(writes []*write) byOrigin {
 	found := make(byOrigin, len(writes))
 	for _, w := range slices.SortedFunc(slices.Values(writes), (*write).compare) {
 		other := found[idOf(w.origin())]
+		if other != nil && other.label.Origin != nil && other.name() != w.name() && !other.setAside && w.label.Upload == "" {
+			found[idOf(w.extents[0])] = w // the original was set aside beside its copy, and then copied again under its new name
+			continue
+		}
 		if other != nil && w.label.Saw == nil { // a copy's label does not say it
 			w.label.Saw = other.label.Saw
 		}
@@ -26,14 +30,15 @@ func distinct(writes []*write) byOrigin {
 	return found
 }
 
-func (w *write) garbage() bool { return w.released || w.leftover }
+func (w *write) garbage() bool { return w.released || w.leftover || w.setAside }
 
 // relocate updates a record, except that it keeps a write which is more nearly whole than its copy. A sound group keeps
 // any that can be read.
 func (p *pass) relocate(n *news, e *catalog.Entry) {
 	for _, old := range e.Writes() {
-		w, lacks := p.found[idOf(old.Extents[0])], p.stock.lacks(old.Extents)
-		if w == nil || w.label.Origin == nil || !p.stock.has(old.Extents) || !p.sound && !w.garbage() && w.lacks <= lacks {
+		w, lacks := p.found.of(*e, old), p.stock.lacks(old.Extents)
+		if w == nil || w.label.Origin == nil || !p.stock.has(old.Extents) ||
+			!p.sound && !w.garbage() && (w.lacks <= lacks || p.verdicts.setAside(*e)) {
 			continue
 		}
 		isCopy := func(other catalog.Entry) bool {
@@ -50,10 +55,18 @@ func (found byOrigin) hasAll(ids []writeID) bool {
 	return !slices.ContainsFunc(ids, func(id writeID) bool { return found[id] == nil })
 }
 
+// of gives what stands for one of a record's writes, or nil. A copy that was made under another name has another record.
+func (found byOrigin) of(e catalog.Entry, old catalog.Write) *write {
+	if w := found[idOf(old.Extents[0])]; w != nil && (w.label.Origin == nil || w.name() == nameOf(e)) {
+		return w
+	}
+	return nil
+}
+
 // update points an object of the backup at the copies that were made since.
 func (found byOrigin) update(e *catalog.Entry) {
 	for _, old := range e.Writes() {
-		if w := found[idOf(old.Extents[0])]; w != nil {
+		if w := found.of(*e, old); w != nil {
 			e.Replace(old, w.extents)
 		}
 	}

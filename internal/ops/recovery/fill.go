@@ -157,7 +157,8 @@ func (p *pass) stands(key name, n *news, saved *catalog.Entry) bool {
 	extents := saved.Extents()
 	outlived := p.recordOutlived(*saved, p.behind)
 	switch is := p.stock.presenceOf(extents); {
-	case is == present && (outlived || !p.sound && !p.writeOnce[key.Bucket] && p.stock.onlyLeftovers(extents)):
+	case is == present && (outlived || !p.sound && !p.writeOnce[key.Bucket] && p.stock.onlyLeftovers(extents)),
+		is == present && !p.sound && !p.locked(key.Bucket) && p.verdicts.setAside(*saved):
 		n.offer(*saved, true)
 		return false
 	case is == present && saved.LacksParts():

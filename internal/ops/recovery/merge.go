@@ -11,9 +11,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
-// AsideBucket gets the versions that a restore found whole but did not make current. Verdicts may
-// be missing or forged, so its choice must not destroy anything.
-const AsideBucket = "regrow-set-aside"
+// AsideBucket gets the versions that a restore found whole but did not make current.
+const AsideBucket = catalog.AsideBucket
 
 type name = catalog.Name
 

@@ -311,7 +311,15 @@ func (p *pass) collect(ctx context.Context) error {
 			about(p.news, key)
 		}
 	}
-	return nil
+	if !p.behind || p.sound || len(p.verdicts.asideWrites)+len(p.verdicts.asideUploads) == 0 {
+		return nil
+	}
+	return p.live.Export(ctx, func(e catalog.Entry) error { // such a verdict does not say whose the version was
+		if p.verdicts.setAside(e) {
+			about(p.news, nameOf(e))
+		}
+		return nil
+	})
 }
 
 // stillOpen drops the writes that a group which is behind had decided. But if nothing says what became of one, it is

@@ -94,6 +94,7 @@ type write struct {
 
 	committed bool // by a verdict
 	aborted   bool // by one, its upload
+	setAside  bool // by one, this very copy
 }
 
 // origin is where the client's own write began, also if this is a recoded copy of it.

@@ -19,6 +19,7 @@ import (
 //     committed and read all the same. So it becomes current if it saw the state in which the key ends, and not otherwise.
 //   - A write of 0.1.0 says nothing of what it saw. It goes by its date.
 //   - Whatever loses is set aside. Only what was refused or aborted is released, and not even that in a write-once bucket.
+//   - What a restore has set aside stays so, whatever else is said of it, and also if older records have it under its key.
 
 const (
 	// receiptsKept is less than a group keeps the receipt of any change.
@@ -44,6 +45,19 @@ type verdicts struct {
 	refused   map[writeID]bool
 	aborted   map[string]bool
 	buckets   map[string]int64 // that were deleted in the lost time, by name: when they had been created
+
+	asideWrites  map[writeID]name // as what they were set aside
+	asideUploads map[string]name
+}
+
+// setAside says that an earlier restore has taken this version from its key. It goes by where the bytes lie, and not by
+// their origin: the old copy of a recoded object can be set aside while the new one is current.
+func (vs verdicts) setAside(e catalog.Entry) bool {
+	as, is := vs.asideUploads[e.UploadID()]
+	if extents := e.Extents(); e.UploadID() == "" && len(extents) > 0 {
+		as, is = vs.asideWrites[idOf(extents[0])]
+	}
+	return is && as != nameOf(e)
 }
 
 // record tells a key's versions apart, wherever their bytes lie now.
@@ -81,11 +95,11 @@ func weigh(all []verdict, live bool) verdicts {
 	vs := verdicts{
 		last: make(map[name]verdict), committed: make(map[writeID]bool), completed: make(map[string]bool),
 		refused: make(map[writeID]bool), aborted: make(map[string]bool), buckets: make(map[string]int64),
-		records: make(map[record]bool),
+		records: make(map[record]bool), asideWrites: make(map[writeID]name), asideUploads: make(map[string]name),
 	}
 	h, times := history{make(map[uint64]int64), make(map[uint64]bool)}, make(map[stripe.Position]time.Time)
 	for _, v := range all {
-		if v.Kind == catalog.Refused {
+		if !v.Placed() {
 			continue
 		}
 		if other, used := times[v.At]; used && !other.Equal(v.Time()) {
@@ -102,6 +116,12 @@ func weigh(all []verdict, live bool) verdicts {
 			vs.refused[idOf(*v.Write)] = true
 		case catalog.Aborted:
 			vs.aborted[v.Upload] = true
+		case catalog.SetAside:
+			if as := (name{Bucket: v.Bucket, Key: v.Key}); v.Upload != "" {
+				vs.asideUploads[v.Upload] = as
+			} else if v.Write != nil {
+				vs.asideWrites[idOf(*v.Write)] = as
+			}
 		case catalog.BucketDeleted:
 			if v.lacked {
 				vs.buckets[v.Bucket] = max(vs.buckets[v.Bucket], v.Modified)
@@ -183,7 +203,7 @@ func (p *pass) findLacked(ctx context.Context, all []verdict) error {
 	for i, v := range all {
 		// The restore that began the group's era has merged all that came before.
 		all[i].lacked = v.At.Era > era
-		if v.At.Era == era && v.Kind != catalog.Refused && v.ReceiptTime().After(latest.Add(-receiptsKept)) {
+		if v.At.Era == era && v.Placed() && v.ReceiptTime().After(latest.Add(-receiptsKept)) {
 			asked, places = append(asked, v.Verdict), append(places, i)
 		}
 	}
@@ -207,6 +227,8 @@ func (p *pass) obey(writes []*write) {
 	for _, w := range writes {
 		w.committed = p.verdicts.committed[idOf(w.origin())] || p.verdicts.committed[idOf(w.extents[0])]
 		w.aborted = p.verdicts.aborted[w.label.Upload]
+		as, isAside := p.verdicts.asideWrites[idOf(w.extents[0])]
+		w.setAside = isAside && as != w.name()
 		switch {
 		case w.committed:
 			w.leftover = false // a delete would have had a verdict
@@ -274,6 +296,9 @@ func (p *pass) byVerdict(key name, n *news, saved *catalog.Entry, recorded bool)
 		found = slices.Concat(found, n.disowned)
 	}
 	for _, e := range found {
+		if p.verdicts.setAside(e) {
+			continue
+		}
 		if w := n.wrote[e.Object]; n.names(v, e) && (w == nil && !p.recordOutlived(e, false) || w != nil && !p.outlived(key.Bucket, w.label.Life, w.time())) {
 			e.Object.Modified, e.Object.Checksum = time.UnixMilli(v.Modified).UTC(), v.Checksum
 			return &e
@@ -312,6 +337,8 @@ func (p *pass) judge(key name, n *news, saved *catalog.Entry, recorded bool) *ca
 	var dated, others []catalog.Entry
 	for _, e := range n.versions {
 		switch w := n.wrote[e.Object]; {
+		case p.verdicts.setAside(e):
+			delete(n.unless, e.Object) // its upload has been closed
 		case saved != nil && same(*saved, e) || n.names(v, e) || w != nil && w.committed:
 		case w == nil && p.verdicts.records[record{key, e.Object.Modified.UnixMilli(), e.Object.MD5}]:
 		case w == nil || w.label.Saw == nil:

@@ -37,6 +37,9 @@ func TestWhatTheVerdictsRestore(t *testing.T) {
 	trace, again := seeing(traced(31, "u", part), 5, 10), seeing(traced(32, "u", part), 5, 10)
 	refusal := verdict{Verdict: catalog.Verdict{Kind: catalog.Refused, Bucket: "b", Key: "k", Write: &b.extents[0]}}
 	abort := verdict{catalog.Verdict{Kind: catalog.Aborted, Bucket: "b", Key: "k", Upload: "u", At: position(9)}, true}
+	aside := func(w *write) verdict {
+		return verdict{Verdict: catalog.Verdict{Kind: catalog.SetAside, Bucket: AsideBucket, Key: "x", Write: &w.extents[0], Upload: w.label.Upload}}
+	}
 	erased, behind, sound := group{empty: true}, group{behind: true}, group{behind: true, sound: true, named: true}
 	for title, c := range map[string]struct {
 		group       group
@@ -54,6 +57,11 @@ func TestWhatTheVerdictsRestore(t *testing.T) {
 		"one that may have been read":            {erased, true, false, []*write{a, late}, []verdict{commitOf(a, 6, true)}, "[90]", "[10] [20]"},
 		"an attempt before a delete":             {erased, false, false, []*write{a}, []verdict{deleteAt(22, 7, true)}, "", "[20]"},
 		"its verdict was freed":                  {erased, false, false, []*write{late}, nil, "[90]", ""},
+		"it was set aside":                       {erased, false, false, []*write{late}, []verdict{aside(late)}, "", "[90]"},
+		"it was committed, and set aside":        {erased, false, false, []*write{a}, []verdict{commitOf(a, 6, true), aside(a)}, "", "[20]"},
+		"its rival was set aside":                {erased, true, false, []*write{a, b}, []verdict{aside(b)}, "[20]", "[10] [21]"},
+		"a completion was set aside":             {erased, false, false, []*write{part, trace}, []verdict{aside(trace)}, "", "[30 31]"},
+		"of 0.1.0, and set aside":                {erased, false, false, []*write{old}, []verdict{aside(old)}, "", "[10]"},
 		"of 0.1.0, before a delete":              {erased, false, false, []*write{old}, []verdict{deleteAt(22, 7, true)}, "", "[10]"},
 		"of 0.1.0, after one":                    {erased, false, false, []*write{old}, []verdict{deleteAt(5, 7, true)}, "[10]", ""},
 		"a forged delete of a locked record":     {erased, true, true, nil, []verdict{deleteAt(22, 7, true)}, "[10]", ""},
@@ -84,6 +92,27 @@ func TestWhatTheVerdictsRestore(t *testing.T) {
 		slices.SortFunc(aside, func(a, b catalog.Entry) int { return a.Object.Modified.Compare(b.Object.Modified) })
 		if seconds(keep) != c.keep || seconds(aside) != c.aside {
 			t.Errorf("%s: kept %q and set aside %q, want %q and %q", title, seconds(keep), seconds(aside), c.keep, c.aside)
+		}
+	}
+}
+
+// A merge can set aside the old copy of a recoded object, which may then be recoded itself.
+func TestACopyStaysCurrentThoughItsOriginalWasSetAside(t *testing.T) {
+	original, current, recoded := wrote(10, "", 0), wrote(20, "", 0), wrote(30, "", 0)
+	current.label.Origin, recoded.label.Origin = &original.extents[0], &original.extents[0]
+	recoded.label.Bucket, recoded.label.Key = AsideBucket, "x"
+	mark := verdict{Verdict: catalog.Verdict{Kind: catalog.SetAside, Bucket: AsideBucket, Key: "x", Write: &original.extents[0]}}
+	for _, writes := range [][]*write{{original, current}, {current, recoded}, {original, current, recoded}} {
+		p := &pass{restore: new(restore), group: group{empty: true}, verdicts: weigh([]verdict{mark}, false)}
+		p.groups = make([]group, 2)
+		p.obey(writes)
+		all := must(digest(slices.Collect(maps.Values(distinct(writes))), nil))
+		n := about(all, name0)
+		if keep, _ := n.resolve(p.judge(name0, n, nil, false), false); seconds(keep) != "[20]" {
+			t.Errorf("of %d copies, %q is kept", len(writes), seconds(keep))
+		}
+		if slices.Contains(writes, recoded) && len(about(all, recoded.name()).versions) != 1 {
+			t.Error("what was set aside is gone")
 		}
 	}
 }
