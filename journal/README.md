@@ -215,7 +215,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [first-write-stops-a-restore](bug-first-write-stops-a-restore.md) | fixed | If a volume's first write was cut short and a site was out, a restore or a re-forming went on only with `--accept-loss`. |
 | [restore-names-deleted-object](bug-restore-names-deleted-object.md) | fixed | After a restore, `unreferenced-objects` named a deleted multipart object, and advised another restore. |
 | [restore-foreign-backup](bug-restore-foreign-backup.md) | fixed | A restore took the volumes and the S3 keys of a backup that an earlier cluster of the same name had made. |
-| [set-aside-of-erased-stripes](bug-set-aside-of-erased-stripes.md) | **open** | `restore --group` can put garbage of a write-once bucket into `regrow-set-aside` while the healers are erasing it, and the status then calls those objects unreadable until they are deleted. |
+| [set-aside-of-erased-stripes](bug-set-aside-of-erased-stripes.md) | fixed | `restore --group` could put garbage of a write-once bucket into `regrow-set-aside` while the healers were erasing it, and the status then called those objects unreadable until they were deleted. |
 | [set-aside-version-returns](bug-set-aside-version-returns.md) | fixed | If a catalog group was lost twice, and the second restore had no backup from after the first, a deleted or refused version that the first had put in `regrow-set-aside` could become current under its old key. |
 
 ## With a stolen key or certificate

@@ -18,10 +18,14 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -434,5 +438,54 @@ func TestARestoreKeepsTheRecordsOfAGroupThatLacksOnlyItsStamp(t *testing.T) {
 			t.Errorf("an S3 key that the group had now gets %v", err)
 		}
 		c.Verify(c.Clients)
+	})
+}
+
+// A refused write of a write-once bucket comes to the end of its grace period just as a merge begins. The healers have
+// decided to erase it, and their calls arrive after the merge has listed it. The test makes those calls, to force the order.
+func TestAMergeSetsNothingAsideThatIsBeingErased(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+		ctx, loser, winner := t.Context(), load.Object{Key: "raced", Seed: 1, Size: 300e3}, load.Object{Key: "raced", Seed: 2, Size: 300e3}
+		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
+		finish := putHeldAtItsEnd(t, c.Clients[0], loser, nil)
+		winnerBegan := stripe.NewBlob(0, time.Now().Add(-time.Second/2)).Stripe(0)
+		if c.Must(c.Clients[1].Put(ctx, winner)); finish() == nil {
+			t.Fatal("a write-once object was overwritten")
+		}
+		time.Sleep(10 * time.Second)
+
+		c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
+			var calls []func()
+			for _, n := range c.Nodes("") {
+				node := cluster.File.Process(n)
+				state, err := protocol.PollNode.Call(ctx, cluster.Via(node.Site), wire.Control, node, new(protocol.NodePoll))
+				c.Must(err)
+				for _, s := range state.Slots {
+					l, err := protocol.List.Call(ctx, cluster.Via(node.Site), wire.Control, node, &protocol.ListRequest{Slot: s.Slot, Limit: 1})
+					if c.Must(err); len(l.Entries) == 0 || l.Entries[0].ID.Verdict() || l.Entries[0].ID.Compare(winnerBegan) > 0 {
+						continue
+					}
+					calls = append(calls, func() {
+						identity, _ := stolen(c, cluster.File.Sites[node.Site].Healers[0].Name)
+						healer := wire.NewClient(func() *topology.Cluster { return cluster.File }, node.Site, identity)
+						defer healer.Close()
+						q := &protocol.FreeRequest{Slot: s.Slot, Stripes: []stripe.ID{l.Entries[0].ID}, Permit: state.Permit}
+						_, err := protocol.Free.Call(ctx, healer, wire.Control, node, q)
+						c.Must(err)
+					})
+				}
+			}
+			if len(calls) == 0 {
+				t.Fatal("the refused write is on no node")
+			}
+			_, err := recovery.Restore(ctx, cluster, recovery.Options{Merge: []string{"catalog1"}, Progress: func(step string, _, _ int) {
+				for ; step == "filling the catalog" && len(calls) > 0; calls = calls[1:] {
+					calls[0]()
+				}
+			}})
+			return err
+		}))
+		c.Must(settledRead(t, c, c.Clients[0], winner))
+		wantSetAside(t, c, loser)
 	})
 }

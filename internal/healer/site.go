@@ -24,6 +24,19 @@ func (h *leader) Slots(id topology.NodeID) []protocol.SlotUsage { return h.lastP
 // Verdicts is part of reclaim.Site.
 func (h *leader) Verdicts(id topology.NodeID) []protocol.SlotUsage { return h.lastPoll(id).Verdicts }
 
+// Permits is part of reclaim.Site.
+func (h *leader) Permits() map[topology.NodeID]protocol.Permit {
+	h.lock()
+	defer h.mu.Unlock()
+	permits := make(map[topology.NodeID]protocol.Permit, len(h.polled))
+	for _, w := range h.polled {
+		if w.Role == topology.Node {
+			permits[w.ID] = w.node.Permit
+		}
+	}
+	return permits
+}
+
 func (h *leader) lastPoll(id topology.NodeID) protocol.NodeState {
 	h.lock()
 	defer h.mu.Unlock()

@@ -78,6 +78,7 @@ type node struct {
 	refusedAt atomic.Int64 // the room that there was when a write was last refused for lack of it
 	strays    chan protocol.Stray
 	vouched   vouched
+	permit    *permit
 
 	mu          sync.Mutex
 	damage      protocol.Damage
@@ -95,6 +96,7 @@ func newNode(c Config, s *store.Store, disk *queue.Queue, boot protocol.Boot) *n
 		helping: [2]*buffer.Budget{buffer.NewBudget(clientMemory), buffer.NewBudget(int(shares.Help))},
 		working: buffer.NewBudget(int(shares.Work)),
 		strays:  make(chan protocol.Stray, 256),
+		permit:  newPermit(),
 		damage:  make(protocol.Damage),
 		batches: make(map[volume.ID]int),
 		finds:   rand.Uint64N(1 << 32), // so that a poll meant for the last run mends nothing
@@ -246,8 +248,12 @@ func (n *node) manifest(_ context.Context, q *protocol.ManifestRequest) (*[]byte
 	return &manifest, err
 }
 
-func (n *node) free(ctx context.Context, q *protocol.FreeRequest) (*wire.Empty, error) {
-	return new(wire.Empty), n.forHealer(ctx, func() error { return n.store.Delete(q.Slot, q.Stripes...) })
+func (n *node) free(ctx context.Context, q *protocol.FreeRequest) (*protocol.Freed, error) {
+	answer := new(protocol.Freed)
+	return answer, n.forHealer(ctx, func() (err error) {
+		answer.Outdated, err = n.permit.use(ctx, q.Permit, func() error { return n.store.Delete(q.Slot, q.Stripes...) })
+		return err
+	})
 }
 
 func (n *node) poll(ctx context.Context, q *protocol.NodePoll) (*protocol.NodeState, error) {
@@ -263,7 +269,7 @@ func (n *node) poll(ctx context.Context, q *protocol.NodePoll) (*protocol.NodeSt
 	usage := n.usage()
 	refusedAt := n.refusedAt.Load()
 	state := &protocol.NodeState{
-		Used: usage.Used, Room: usage.Room,
+		Used: usage.Used, Room: usage.Room, Permit: n.permit.get(),
 		// A node that is nearly full is full, so that writers stop trying it until it has more room.
 		Full: usage.Full || refusedAt > 0 && n.store.Usage().WriteRoom <= refusedAt,
 	}
@@ -312,9 +318,14 @@ func usageOf(s store.SlotUsage) protocol.SlotUsage {
 	return protocol.SlotUsage{Slot: s.Slot, Stripes: s.Fragments, Bytes: s.Bytes, Digest: s.Digest}
 }
 
-func (n *node) census(context.Context, *wire.Empty) (*protocol.Holdings, error) {
+func (n *node) census(ctx context.Context, _ *wire.Empty) (*protocol.Holdings, error) {
 	if n.store.Recovering() {
 		return nil, errors.New("the index is being rebuilt, so the slots are not all known")
+	}
+	if wire.Caller(ctx) == string(topology.Admin) {
+		if err := n.permit.revoke(ctx); err != nil {
+			return nil, err
+		}
 	}
 	// Tokens of era 0 are made while a new cluster waits to be founded.
 	used := slices.ContainsFunc(slices.Collect(maps.Values(n.witness.Tokens())), func(t lineage.Token) bool { return t.Era != 0 })

@@ -40,6 +40,7 @@ type site struct {
 }
 
 func (*site) Answers(topology.NodeID) bool { return true }
+func (*site) Permits() permits             { return nil }
 
 func (s *site) Txn(ctx context.Context, q *etcdserverpb.TxnRequest, o ...grpc.CallOption) (*etcdserverpb.TxnResponse, error) {
 	s.calls.Add(1)

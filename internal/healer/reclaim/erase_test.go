@@ -60,6 +60,7 @@ type withStray struct {
 func (s withStray) Answers(topology.NodeID) bool                  { return !s.silent }
 func (s withStray) Slots(topology.NodeID) []protocol.SlotUsage    { return []protocol.SlotUsage{s.slot} }
 func (s withStray) Verdicts(topology.NodeID) []protocol.SlotUsage { return nil }
+func (s withStray) Permits() permits                              { return nil }
 func (s withStray) Whole(*volume.Volume) bool                     { return !s.broken }
 func (s withStray) Salvage(volume.Slot, topology.NodeID)          {}
 
@@ -206,6 +207,38 @@ func TestAnOperatorCannotAcceptWhatIsYetToBeQuarantined(t *testing.T) {
 		s.must(k.heed(t.Context()))
 		if k.saved().Accepted != want {
 			t.Errorf("on the word %v, all before %v is accepted", word, k.saved().Accepted)
+		}
+	}
+}
+
+// permitting is a site whose nodes all have the same permit.
+type permitting struct {
+	withStray
+	permit *protocol.Permit
+}
+
+func (s permitting) Permits() permits { return permits{0: *s.permit} }
+
+// A restore looks at the nodes just after the catalog has been confirmed, and the healer polls them before it calls them.
+func TestAStripeIsFreedOnlyUnderAPermitFromBeforeTheCatalogWasAsked(t *testing.T) {
+	s, uncommitted := newSite(t, 2, 1)
+	for restores, wantMissed := range map[int]int{0: 0, 1: 0, permitTries: 1} {
+		permit, asked := protocol.Permit(2), 0
+		s.config.Site, s.config.Begin = permitting{permit: &permit}, func() func(context.Context) error {
+			return func(context.Context) error {
+				if asked++; asked <= restores {
+					permit++
+				}
+				return nil
+			}
+		}
+		r := New(s.config)
+		r.recalled, r.order = true, func(_ context.Context, _ topology.NodeID, q *protocol.FreeRequest) (*protocol.Freed, error) {
+			return &protocol.Freed{Outdated: q.Permit != permit}, nil
+		}
+		missed, err := r.erase(t.Context(), uncommitted, time.Time{})
+		if err != nil || len(missed) != wantMissed || asked != min(restores+1, permitTries) {
+			t.Errorf("with %d restores, the catalog was asked %d times, and %v missed it: %v", restores, asked, missed, err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package reclaim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -12,10 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
-	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 const (
@@ -23,6 +24,7 @@ const (
 	freeLimit    = 5 * time.Second
 	freesAtOnce  = 16
 	leastRewind  = 5 * time.Second
+	permitTries  = 3 // a node's new permit is known after its next poll
 )
 
 // follower frees the stripes that the catalog's log releases. The saved cursor stays before the first page that
@@ -75,9 +77,34 @@ func (f *follower) follow(ctx context.Context) error {
 // erase has the catalog record the stripes as dead, and frees those of which it does. It gives the volumes in
 // which most nodes missed that. The audit finds what a few nodes are left with.
 func (r *Reclaimer) erase(ctx context.Context, refs []stripe.Ref, spareRenewedAfter time.Time) (missed []volume.ID, _ error) {
-	if len(refs) == 0 {
-		return nil, nil
+	for try := 1; len(refs) > 0; try++ {
+		outcomes, err := r.eraseOnce(ctx, refs, spareRenewedAfter)
+		if err != nil {
+			return nil, err
+		}
+		again := func(id volume.ID) bool { return outcomes[id].refused && try < permitTries }
+		for id, o := range outcomes {
+			if !o.byMost && !again(id) {
+				missed = append(missed, id)
+			}
+		}
+		refs = slices.DeleteFunc(slices.Clone(refs), func(ref stripe.Ref) bool { return !again(ref.Volume) })
 	}
+	return missed, nil
+}
+
+// freeing is what became of some stripes on a volume's nodes in this site.
+type freeing struct {
+	byMost  bool
+	refused bool // by some, for an outdated permit
+}
+
+type permits = map[topology.NodeID]protocol.Permit
+
+var errOutdated = errors.New("the node has started again, or a restore has looked at it")
+
+func (r *Reclaimer) eraseOnce(ctx context.Context, refs []stripe.Ref, spareRenewedAfter time.Time) (map[volume.ID]freeing, error) {
+	before, outcomes := r.Site.Permits(), make(map[volume.ID]freeing)
 	homes := make(map[stripe.ID][]volume.ID, len(refs)) // several only for a forged stripe
 	for _, ref := range refs {
 		homes[ref.ID] = append(homes[ref.ID], ref.Volume)
@@ -97,15 +124,16 @@ func (r *Reclaimer) erase(ctx context.Context, refs []stripe.Ref, spareRenewedAf
 	frees.SetLimit(freesAtOnce)
 	for id, stripes := range byVolume {
 		frees.Go(func() error {
-			if v := r.Map.Snapshot().Volumes[id]; v != nil && v.Index(r.Self.Site) >= 0 && !r.free(ctx, v, stripes) {
+			if v := r.Map.Snapshot().Volumes[id]; v != nil && v.Index(r.Self.Site) >= 0 {
+				outcome := r.free(ctx, v, stripes, before)
 				mu.Lock()
 				defer mu.Unlock()
-				missed = append(missed, id)
+				outcomes[id] = outcome
 			}
 			return nil
 		})
 	}
-	return missed, frees.Wait()
+	return outcomes, frees.Wait()
 }
 
 // settle is the catalog's, on the word of a catalog that is not behind the nodes.
@@ -121,30 +149,37 @@ func (r *Reclaimer) settle(ctx context.Context, ids []stripe.ID, spareRenewedAft
 	return dead, nil
 }
 
-// free deletes dead stripes, but for the reprieved, and says whether most of the site's nodes did.
-func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID) bool {
+// free deletes dead stripes, but for the reprieved. The permits are from before the metadata said that they may go.
+func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID, before permits) freeing {
 	var done atomic.Int32
+	var refused atomic.Bool
 	var wg sync.WaitGroup
 	for stray := range r.sparedStrays() {
 		if stray.slot.Volume == v.ID { // one that misses this has its reprieve begun again
-			wg.Go(func() { r.freeAt(ctx, stray, dead) })
+			wg.Go(func() { r.freeAt(ctx, stray, dead, before) })
 		}
 	}
 	for _, holder := range r.answering(v, v.Destined(r.Self.Site)) {
 		wg.Go(func() {
-			if r.freeAt(ctx, place{holder.Node, v.Slot(holder.Position)}, dead) == nil {
+			if err := r.freeAt(ctx, place{holder.Node, v.Slot(holder.Position)}, dead, before); err == nil {
 				done.Add(1)
+			} else if errors.Is(err, errOutdated) {
+				refused.Store(true)
 			}
 		})
 	}
 	wg.Wait()
-	return 2*int(done.Load()) > v.Width()
+	return freeing{2*int(done.Load()) > v.Width(), refused.Load()}
 }
 
-func (r *Reclaimer) freeAt(ctx context.Context, at place, dead []stripe.ID) error {
+func (r *Reclaimer) freeAt(ctx context.Context, at place, dead []stripe.ID, before permits) error {
 	dead, unsorted := r.unreprieved(ctx, at, dead)
 	ctx, cancel := context.WithTimeout(ctx, freeLimit)
 	defer cancel()
-	_, err := protocol.Free.CallNode(ctx, r.Client, wire.Control, at.node, &protocol.FreeRequest{Slot: at.slot, Stripes: dead})
+	q := &protocol.FreeRequest{Slot: at.slot, Stripes: dead, Permit: cmp.Or(before[at.node], protocol.UnknownPermit)}
+	answer, err := r.order(ctx, at.node, q)
+	if err == nil && answer.Outdated {
+		err = errOutdated
+	}
 	return errors.Join(unsorted, err)
 }

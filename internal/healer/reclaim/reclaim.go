@@ -9,7 +9,8 @@
 //     they are not buried, and are repaired like any other. If there is an unusual amount, nothing leaves the
 //     quarantine until an operator says so.
 //
-// Either way the metadata is asked once more just before, and must not be behind the nodes.
+// Either way the metadata is asked once more just before, and must not be behind the nodes. A node refuses to free a stripe
+// if a restore has looked at it since then. See protocol.Permit.
 //
 // # Verdicts
 //
@@ -68,6 +69,8 @@ type Site interface {
 	Slots(topology.NodeID) []protocol.SlotUsage
 	// Verdicts is the part of that which is verdicts.
 	Verdicts(topology.NodeID) []protocol.SlotUsage
+	// Permits are those that the nodes gave at their last polls.
+	Permits() map[topology.NodeID]protocol.Permit
 	// Whole says that each of the site's slots of a volume is on a node that answers, and none is unverified.
 	Whole(*volume.Volume) bool
 	// Unverify has a slot compared with its peers and filled in, unless that is due already.
@@ -101,6 +104,7 @@ type Reclaimer struct {
 	list  listing.List
 	whose func(context.Context, topology.NodeID, *protocol.SlotStripes) (*map[stripe.ID]protocol.Owned, error)
 	vouch func(context.Context, topology.NodeID, *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error)
+	order func(context.Context, topology.NodeID, *protocol.FreeRequest) (*protocol.Freed, error)
 
 	needless    chan []sighting               // from the keeper, to the task that drops them
 	silentSince map[topology.NodeID]time.Time // the learner's own
@@ -133,7 +137,12 @@ func New(c Config) *Reclaimer {
 	vouch := func(ctx context.Context, node topology.NodeID, q *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error) {
 		return protocol.Vouch.CallNode(ctx, c.Client, wire.Bulk, node, q)
 	}
-	return &Reclaimer{Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose, vouch: vouch, needless: make(chan []sighting)}
+	order := func(ctx context.Context, node topology.NodeID, q *protocol.FreeRequest) (*protocol.Freed, error) {
+		return protocol.Free.CallNode(ctx, c.Client, wire.Control, node, q)
+	}
+	return &Reclaimer{
+		Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose, vouch: vouch, order: order, needless: make(chan []sighting),
+	}
 }
 
 // Run works until ctx ends.

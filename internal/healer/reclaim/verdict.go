@@ -130,7 +130,11 @@ func (a *auditor) freeVerdicts(ctx context.Context, swept []stripe.Ref) {
 			due[ref.Volume] = append(due[ref.Volume], ref.ID)
 		}
 	}
-	if len(due) == 0 || a.Begin()(ctx) != nil { // a group that has gone back needs them all
+	if len(due) == 0 {
+		return
+	}
+	before := a.Site.Permits()
+	if a.Begin()(ctx) != nil { // a group that has gone back needs them all
 		return
 	}
 	var frees errgroup.Group
@@ -138,7 +142,7 @@ func (a *auditor) freeVerdicts(ctx context.Context, swept []stripe.Ref) {
 	for id, stripes := range due {
 		frees.Go(func() error {
 			if v := a.Map.Snapshot().Volumes[id]; v != nil {
-				a.free(ctx, v, stripes)
+				a.free(ctx, v, stripes, before)
 			}
 			return nil
 		})

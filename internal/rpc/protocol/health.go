@@ -75,6 +75,8 @@ type NodeState struct {
 	Failed      bool          // its disk cannot be read at all, whatever Slots says
 	Recovering  bool          // the index is being rebuilt: the node serves nothing, and Slots may be incomplete
 
+	Permit Permit `cbor:",omitzero"`
+
 	// Rebuilding counts the batches that it is the worker of. It is nil only from a node of 0.1.0.
 	Rebuilding map[volume.ID]int `cbor:",omitzero"`
 }

@@ -46,7 +46,7 @@ var (
 	Vouch    = endpoint[VouchRequest, map[stripe.ID]Fingerprint]("vouch", healer) // likewise
 	Have     = endpoint[HaveRequest, Absent]("have", gateway)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
-	Free     = endpoint[FreeRequest, wire.Empty]("free", healer)
+	Free     = endpoint[FreeRequest, Freed]("free", healer)
 	Witness  = endpoint[WitnessRequest, lineage.Testimony]("witness", gateway, healer, admin)
 	SealAll  = endpoint[SealAllRequest, wire.Empty]("seal-all", admin)
 	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
@@ -303,4 +303,17 @@ type Rebuilt struct {
 type FreeRequest struct {
 	Slot    volume.Slot
 	Stripes []stripe.ID
+	Permit  Permit `cbor:",omitzero"` // the node's, from before the catalog was asked
 }
+
+// Freed is the answer to it.
+type Freed struct {
+	Outdated bool `cbor:",omitzero"` // the permit was, so nothing was deleted
+}
+
+// Permit is a number that a node changes at each start, and whenever an operator takes its census. A restore does that
+// once it has closed the catalog, so a call that was decided before then cannot erase what the restore goes on to find.
+type Permit uint64
+
+// UnknownPermit is no node's. Zero is that of 0.1.0, which has none.
+const UnknownPermit Permit = 1
