@@ -381,7 +381,7 @@ func TestAVersionThatWasSetAsideDoesNotReturnInTheNextRestore(t *testing.T) {
 				for _, o := range deleted {
 					c.Must(client.Put(ctx, o))
 				}
-				putSmall(t, c, "kept", 20)
+				putSmall(t, c, "kept", 5)
 				lose := func() { eraseMembers(c, "catalog1") }
 				switch from {
 				case "an old backup":
@@ -404,9 +404,8 @@ func TestAVersionThatWasSetAsideDoesNotReturnInTheNextRestore(t *testing.T) {
 						wantSetAside(t, c, o)
 					}
 					c.Verify(c.Clients)
-					time.Sleep(90 * time.Second) // in which the verdicts are freed
-					if n := mostVerdicts(c.Status()); n == 0 || n > 40 {
-						t.Fatalf("a site has %d stripes of verdicts", n)
+					if restore == "first" {
+						time.Sleep(time.Minute) // in which the verdicts are freed
 					}
 				}
 			})

@@ -3,7 +3,6 @@ package node
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync"
@@ -138,6 +137,5 @@ func (n *node) fingerprint(turn *queue.Turn, slot volume.Slot, id stripe.ID) (pr
 	if err := errors.Join(n.store.Sweep(turn, slot, w), w[0].Err); err != nil {
 		return protocol.Fingerprint{}, err
 	}
-	data := sha256.Sum256(w[0].Dst)
-	return sha256.Sum256(append(data[:], w[0].Manifest...)), nil
+	return protocol.FingerprintOf(w[0].Manifest, w[0].Dst), nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 func TestAnOrphanHoldsBackTheLaterVerdictsOfItsOwnGroup(t *testing.T) {
@@ -34,5 +35,22 @@ func TestOnlyManyVerdictsThatStandStillAreWarnedOf(t *testing.T) {
 	stuck, moving := progress{Served: 3 * time.Hour}, progress{Served: 3 * time.Hour, Advanced: 2 * time.Hour}
 	if !pilingUp(leastPile, stuck, timing) || pilingUp(leastPile-1, stuck, timing) || pilingUp(leastPile, moving, timing) {
 		t.Error("the warning is wrong")
+	}
+}
+
+func TestVerdictsAreKeptUntilAGatewayHasStoredThoseOnWhatIsSetAside(t *testing.T) {
+	s, _ := newSite(t, 0, 1)
+	s.config.Begin = behind
+	a, _ := s.lead(1)
+	for _, setAside := range []bool{false, true} {
+		if setAside {
+			s.must(s.config.Catalog.CreateBucket(t.Context(), catalog.AsideBucket, false))
+			s.must(s.config.Catalog.Commit(t.Context(), catalog.AsideBucket, &catalog.Object{Key: "x"}, catalog.Condition{}))
+		}
+		a.progress.Freed, a.due = time.Now().UnixMilli(), time.Time{}
+		s.must(a.audit(t.Context()))
+		if held := a.saved().Free.of(0) == 0; held != setAside {
+			t.Errorf("something is set aside: %t; the horizon is %+v", setAside, a.saved().Free)
+		}
 	}
 }

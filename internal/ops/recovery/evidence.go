@@ -82,7 +82,8 @@ func (s *stock) note(found listing.Stripe, h hearing) {
 	against := h.verified.Union(h.agreeing.Intersect(older)).Intersect(missing)
 	switch lacked := s.lackedBy(missing, h); {
 	case s.Code().Decodable(missing):
-		leftover := against.Len() > found.Has.Len() || found.ID.Verdict() && lacked && s.inOneSite(found.Has) // or one node's forgery
+		forged := lacked && (found.Has.Len() == 1 || found.ID.Verdict() && s.inOneSite(found.Has)) // perhaps, by one node
+		leftover := against.Len() > found.Has.Len() || forged
 		s.stripes = append(s.stripes, listed{Entry: found.Entry, leftover: leftover, lacks: uint8(missing.Len())})
 	case lacked && s.completable(missing, code.Set{}, h):
 		s.partial = append(s.partial, partial{found.ID, halfFreed})

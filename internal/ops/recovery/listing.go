@@ -17,7 +17,7 @@ import (
 
 const (
 	volumesAtOnce = 64
-	speakers      = 2 // for the slots that hold the same stripes, so that one faulty node hides none
+	speakers      = 2 // for the slots that hold the same stripes, so that one faulty node hides none, and makes none up
 )
 
 // roster is the census, with the nodes that have stopped answering since.
@@ -95,7 +95,7 @@ func (r *restore) listStripes(ctx context.Context, owner stripe.Group) error {
 }
 
 // list asks a few holders for each set of slots that were alike at the census, and others if those fail. It asks them
-// all if the volume is changing.
+// all if the volume is changing, or if those that should be alike are not.
 func (s *stock) list(ctx context.Context, c *topology.Cluster, nodes *roster, owner stripe.Group, ask listing.List) error {
 	var mu sync.Mutex
 	var changing bool
@@ -129,6 +129,7 @@ func (s *stock) list(ctx context.Context, c *topology.Cluster, nodes *roster, ow
 		for p := range q.Needed.Minus(page.Reached).All() {
 			nodes.lose(c.Node(s.Nodes[p]))
 		}
+		changing = changing || page.Reached == q.Needed && speakersDiffer(page, speakFor)
 		if page.Reached != q.Needed || changing != all {
 			continue
 		}
@@ -177,4 +178,15 @@ func (s *stock) speakers(silent []*topology.Process, all bool) map[code.Position
 		}
 	}
 	return speakFor
+}
+
+func speakersDiffer(page listing.Page, speakFor map[code.Position]code.Set) bool {
+	return slices.ContainsFunc(page.Stripes, func(s listing.Stripe) bool {
+		for p := range s.Has.All() {
+			if !speakFor[p].Intersect(page.Reached).Minus(s.Has).Empty() {
+				return true
+			}
+		}
+		return false
+	})
 }

@@ -75,7 +75,13 @@ func TestAFewNodesListForAllThatAreAlike(t *testing.T) {
 				l.Entries = nil
 			}
 			return nil
-		}, 4, stripes, 0, 0},
+		}, 2 + 2*40, stripes, 0, 0},
+		"one makes a stripe up": {func(q *protocol.ListRequest, l *protocol.Listing) error {
+			if code.Position(q.Slot.Position) == first {
+				*l = *pageOf(q, stripes+1)
+			}
+			return nil
+		}, 4 + 40, stripes, 1, 0},
 		"one has taken a write since": {func(q *protocol.ListRequest, l *protocol.Listing) error {
 			if code.Position(q.Slot.Position) == first {
 				*l = *pageOf(q, stripes+1)

@@ -9,6 +9,7 @@ import (
 	"hash"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -18,8 +19,10 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/gather"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 // The parts of an upload share a stripe and are committed one by one, so a backup may have only some of them. Such
@@ -28,7 +31,7 @@ const recentFor = 10 * time.Minute // allows for clocks that differ
 
 const (
 	readsAtOnce = 256
-	readMemory  = 1 << 30 // for the stripes that are being decoded
+	readMemory  = 2 << 30 // for the stripes that are being decoded, and coded again
 )
 
 // source is a stripe to read.
@@ -222,6 +225,7 @@ func openStripe(id stripe.ID, v volume.ID, partSize int, data []byte) (runs []ru
 type reader struct {
 	gatherer *gather.Gatherer
 	memory   *semaphore.Weighted
+	via      func(topology.SiteID) *wire.Client
 }
 
 // newReader asks every site's nodes itself, since no gateway may be running.
@@ -237,42 +241,86 @@ func newReader(c Cluster) reader {
 			pieces, _, err := sites[q.From].Sum(ctx, q)
 			return pieces, err
 		},
-	}, semaphore.NewWeighted(readMemory)}
+	}, semaphore.NewWeighted(readMemory), c.Via}
 }
 
 func (r reader) read(ctx context.Context, blob []source) ([]*write, error) {
 	var largest int64
 	for _, s := range blob {
 		c := s.volume.Code()
-		largest = max(largest, int64(s.Length)/int64(c.Parts())*int64(c.DataParts()))
+		largest = max(largest, int64(s.Length)/int64(c.Parts())*int64(c.DataParts()+c.Parts()*c.Fragments()))
 	}
 	if err := r.memory.Acquire(ctx, largest); err != nil {
 		return nil, err
 	}
 	defer r.memory.Release(largest)
-	return readBlob(blob, func(from source) ([]run, error) { return readStripe(ctx, r.gatherer, from) })
+	return readBlob(blob, func(from source) ([]run, error) { return r.readStripe(ctx, from) })
 }
 
-// readStripe decodes a whole stripe. After a wrong checksum, it has the nodes examine their fragments.
-func readStripe(ctx context.Context, g *gather.Gatherer, from source) (runs []run, err error) {
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
-	defer cancel()
+// readStripe decodes a whole stripe, and confirms that. After a failure, it has the nodes examine their fragments.
+func (r reader) readStripe(ctx context.Context, from source) (runs []run, err error) {
 	v, c := from.volume, from.volume.Code()
 	partSize := from.Length / uint32(c.Parts())
 	data := make([]byte, c.DataParts()*int(partSize))
-	whole := []protocol.Cut{{Stripe: from.ID, PartSize: partSize, Length: partSize}}
-	for _, check := range []bool{false, true} {
-		err = g.Run(ctx, gather.Task{
+	batch := protocol.Batch{Cuts: []protocol.Cut{{Stripe: from.ID, PartSize: partSize, Length: partSize}}, Manifests: true}
+	decode := func(without code.Set) attempt {
+		ctx, cancel := context.WithTimeout(ctx, callLimit)
+		defer cancel()
+		got := r.gatherer.Run(ctx, gather.Task{
 			Volume: v.Volume, Out: [][]byte{data}, ExtraWait: callLimit / 20,
-			Unusable: v.Everywhere().Minus(v.held),
-			Batch:    protocol.Batch{Cuts: whole, Check: check},
-			Plan:     func(s code.Situation) (*code.Plan, error) { return c.PlanRead(0, c.DataParts(), s) },
-		}).Errs[0]
-		if err == nil {
-			if runs, err = openStripe(from.ID, v.ID, int(partSize), data); err == nil {
-				return runs, nil
-			}
+			Unusable: v.Everywhere().Minus(v.held).Union(without), Batch: batch,
+			Plan: func(s code.Situation) (*code.Plan, error) { return c.PlanRead(0, c.DataParts(), s) },
+		})
+		a := attempt{asked: got.Asked, err: got.Errs[0]}
+		if a.err == nil {
+			a.prints = fingerprints(c, got.Manifests[0], data)
+			runs, a.err = openStripe(from.ID, v.ID, int(partSize), data)
 		}
+		batch.Check = batch.Check || a.err != nil
+		return a
 	}
-	return nil, fmt.Errorf("stripe %v of volume %d cannot be read: %w", from.ID, v.ID, err)
+	err = confirm(v.Volume, v.held, decode, func(some code.Set) map[code.Position]protocol.Fingerprint { return r.vouch(ctx, from, some) })
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return nil, fmt.Errorf("stripe %v of volume %d cannot be read: %w", from.ID, v.ID, err)
+	}
+	return runs, nil
+}
+
+// fingerprints are those that a stripe's holders must have, by position.
+func fingerprints(c *code.Code, manifest, data []byte) (prints []protocol.Fingerprint) {
+	if c.Shape().Whole() {
+		return slices.Repeat([]protocol.Fingerprint{protocol.FingerprintOf(manifest, data)}, c.Fragments())
+	}
+	coded := buffer.Get(len(data) / c.DataParts() * c.Parts() * c.Fragments())
+	defer buffer.Put(coded)
+	c.Encode(coded, data)
+	for _, fragment := range buffer.Rows(coded, c.Fragments()) {
+		prints = append(prints, protocol.FingerprintOf(manifest, fragment))
+	}
+	return prints
+}
+
+func (r reader) vouch(ctx context.Context, from source, positions code.Set) map[code.Position]protocol.Fingerprint {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	said := make(map[code.Position]protocol.Fingerprint)
+	for p := range positions.All() {
+		calls.Go(func() {
+			v := from.volume
+			q := &protocol.VouchRequest{Slot: v.Slot(p), Stripes: []stripe.ID{from.ID}}
+			all, err := protocol.Vouch.CallNode(ctx, r.via(v.SiteOf(p)), wire.Bulk, v.Nodes[p], q)
+			if err != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if mark, has := (*all)[from.ID]; has {
+				said[p] = mark
+			}
+		})
+	}
+	calls.Wait()
+	return said
 }

@@ -50,7 +50,7 @@ var doors = []door{
 	opensFor(List, gateway, healer, admin),
 	opensFor(Manifest, admin),
 	opensFor(Owners, healer),
-	opensFor(Vouch, healer),
+	opensFor(Vouch, healer, admin),
 	opensFor(Have, gateway),
 	opensFor(Rebuild, healer),
 	opensFor(Free, healer),

@@ -6,6 +6,7 @@
 package protocol
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
@@ -42,8 +43,8 @@ var (
 	Help     = endpoint[HelpRequest, Pieces]("help", gateway, node, admin)
 	List     = endpoint[ListRequest, Listing]("list", gateway, healer, admin)
 	Manifest = endpoint[ManifestRequest, []byte]("manifest", admin)
-	Owners   = endpoint[SlotStripes, map[stripe.ID]Owned]("owners", healer)       // of those that it has
-	Vouch    = endpoint[VouchRequest, map[stripe.ID]Fingerprint]("vouch", healer) // likewise
+	Owners   = endpoint[SlotStripes, map[stripe.ID]Owned]("owners", healer)              // of those that it has
+	Vouch    = endpoint[VouchRequest, map[stripe.ID]Fingerprint]("vouch", healer, admin) // likewise
 	Have     = endpoint[HaveRequest, Absent]("have", gateway)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
 	Free     = endpoint[FreeRequest, Freed]("free", healer)
@@ -243,6 +244,12 @@ type VouchRequest struct {
 
 // Fingerprint is the SHA-256 of a fragment's manifest and bytes. Unlike a stripe.Digest, it cannot be forged.
 type Fingerprint [32]byte
+
+// FingerprintOf computes it.
+func FingerprintOf(manifest, fragment []byte) Fingerprint {
+	sum := sha256.Sum256(fragment)
+	return sha256.Sum256(append(sum[:], manifest...))
+}
 
 // Holder is a node with the position that it is asked about.
 type Holder struct {
