@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -407,6 +409,37 @@ func TestAVersionThatWasSetAsideDoesNotReturnInTheNextRestore(t *testing.T) {
 					if restore == "first" {
 						time.Sleep(time.Minute) // in which the verdicts are freed
 					}
+				}
+			})
+		})
+	}
+}
+
+// A PUT may take days. This one is acknowledged in the time that its group then loses.
+func TestARestoreKeepsASlowPutThatWasAcknowledgedInTheLostTime(t *testing.T) {
+	t.Parallel()
+	for _, takes := range []time.Duration{270 * time.Minute, 330 * time.Minute} {
+		t.Run(takes.String(), func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree+" --abandon-after 24h", func(t *testing.T, c *labtest.Cluster) {
+				client, o := c.Clients[0], load.Object{Key: "slow", Size: 140e6, Thin: true}
+				members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return !strings.HasPrefix(name, "catalog1") })
+				c.Must(c.Sim.Skew(-takes, gatewaysAndHealers(c)...)) // the clocks' step stands for the hours
+				time.Sleep(20 * time.Second)
+				finish := putHeldAtItsEnd(t, client, o, nil)
+				time.Sleep(2 * time.Second)
+				c.Must(c.Sim.Skew(0, gatewaysAndHealers(c)...))
+				time.Sleep(12 * time.Second)
+				revision := c.Sim.Etcd("catalog1").Revision()
+				c.Must(finish())
+				time.Sleep(10 * time.Second)
+
+				c.Lab("kill", members...)
+				c.Sim.Etcd("catalog1").RollBack(revision)
+				c.Lab("start", members...)
+				c.AwaitFence("catalog1")
+				restoreMetadata(c, "--no-backup")
+				if err := settledRead(t, c, client, o); err != nil {
+					t.Errorf("the acknowledged object gives %v", err)
 				}
 			})
 		})

@@ -198,20 +198,37 @@ func (p *pass) findLacked(ctx context.Context, all []verdict) error {
 			latest = token.Time()
 		}
 	}
+	recent := latest.Add(-receiptsKept)
 	var asked []catalog.Verdict
 	var places []int
 	for i, v := range all {
 		// The restore that began the group's era has merged all that came before.
 		all[i].lacked = v.At.Era > era
-		if v.At.Era == era && v.Placed() && v.ReceiptTime().After(latest.Add(-receiptsKept)) {
+		if v.At.Era == era && v.Placed() && v.Time().After(recent) {
 			asked, places = append(asked, v.Verdict), append(places, i)
 		}
 	}
 	known, err := p.live.Knows(ctx, asked)
+	slow := make(map[stripe.ID][]int)
 	for i, is := range known {
-		all[places[i]].lacked = !is
+		v := &all[places[i]]
+		if v.lacked = !is; v.lacked && !v.ReceiptTime().After(recent) {
+			slow[v.Write.Stripe] = append(slow[v.Write.Stripe], places[i])
+		}
 	}
-	return err
+	if err != nil || len(slow) == 0 {
+		return err
+	}
+	// A slow write's receipt is as old as its start, so the group may have forgotten it. But only after releasing it,
+	// and the log is kept for longer.
+	return p.live.Released(ctx, func(refs []stripe.Ref) error {
+		for _, ref := range refs {
+			for _, i := range slow[ref.ID] {
+				all[i].lacked = false
+			}
+		}
+		return nil
+	})
 }
 
 // savedPosition is one up to which the backup has all of the group's changes.
