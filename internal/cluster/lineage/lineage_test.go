@@ -77,11 +77,31 @@ func TestWhoseRevocationsAreComplete(t *testing.T) {
 			site := sites[i%2]
 			site.Nodes = append(site.Nodes, &topology.Process{ID: i})
 			if len(site.Nodes) > c.silent {
-				said[i] = &Testimony{Tokens: map[Group]Token{"g": c.held[int(i)%len(c.held)]}}
+				said[i] = &Testimony{Tokens: map[Group]Token{"g": c.held[int(i/2)%len(c.held)]}}
 			}
 		}
 		if own, backup := said.Unchanged(sites, "g", history(), Nonces{Revocation: c.saved}, Revocation); own != c.own || backup != c.backup {
 			t.Errorf("%s: the group's %v, and the backup's %v", name, own, backup)
+		}
+	}
+}
+
+// The group is empty. Two sites know of a revocation that the backup lacks, and the others have not heard of it yet.
+func TestOneSitesTokenMakesNoBackupCurrent(t *testing.T) {
+	const saved, revoked = 3, 7
+	with := func(seq, nonce uint64) Token { return Token{Era: 5, Seq: seq, Nonces: Nonces{Revocation: nonce}} }
+	for liar := range 4 {
+		said, sites := Testimonies{}, []*topology.Site{{}, {}, {}, {}}
+		for i := range 16 {
+			token := []Token{with(14, revoked), with(14, revoked), with(13, saved), with(13, saved)}[i%4]
+			if i%4 == liar {
+				token = with(1000+uint64(i), saved)
+			}
+			sites[i%4].Nodes = append(sites[i%4].Nodes, &topology.Process{ID: topology.NodeID(i)})
+			said[topology.NodeID(i)] = &Testimony{Tokens: map[Group]Token{"g": token}}
+		}
+		if _, backup := said.Unchanged(sites, "g", new(History), Nonces{Revocation: saved}, Revocation); backup {
+			t.Errorf("the nodes of site %d have brought a revoked key back", liar)
 		}
 	}
 }
