@@ -486,3 +486,48 @@ func forgetReceipts(c *labtest.Cluster) {
 		c.Must(os.RemoveAll(filepath.Join(g.Dir, receipts.Folder)))
 	}
 }
+
+// goBackUnnoticed rolls the catalog back while all who could tell are down, or have forgotten. The nodes that
+// hold the lost tokens count as down until remember, and healers stay down.
+func goBackUnnoticed(t *testing.T, c *labtest.Cluster, rollBack func()) (remember func()) {
+	c.Lab("kill", append(gatewaysAndHealers(c), c.Nodes("")...)...)
+	rollBack()
+	forgetReceipts(c)
+	remember = hideWitnesses(c)
+	c.Lab("start", labtest.Names(slices.Concat(c.Processes("node", ""), c.Processes("gateway", "")))...)
+	return remember
+}
+
+// A new gateway believes the old copy, and has it change keys that the lost history changed a few seconds earlier, at
+// higher revisions. Then the group is restored, and lost altogether.
+func TestWhatIsChangedJustAfterARollbackStays(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client := t.Context(), c.Clients[0]
+		rewritten, deleted, revived := load.Object{Key: "rewritten", Size: 3000}, load.Object{Key: "deleted", Size: 3000}, load.Object{Key: "revived", Size: 3000}
+		c.Must(errors.Join(client.Put(ctx, rewritten), client.Put(ctx, revived)))
+		rollBack := c.CopyGroup("catalog1")
+		time.Sleep(time.Minute) // in which tokens take many revisions
+		rewritten.Seed++
+		c.Must(errors.Join(client.Put(ctx, rewritten), client.Put(ctx, deleted), client.Delete(ctx, revived.Key)))
+		lost := load.Object{Key: "lost", Size: 3000}
+		c.Must(client.Put(ctx, lost))
+
+		remember := goBackUnnoticed(t, c, rollBack)
+		rewritten.Seed, revived.Seed = 2, 2
+		c.Eventually("", func() error {
+			return errors.Join(client.Put(ctx, rewritten), client.Put(ctx, revived), client.Delete(ctx, deleted.Key))
+		})
+		c.Stored = append(c.Stored, lost, rewritten, revived)
+		remember()
+		c.Lab("start", labtest.Names(c.Processes("healer", ""))...)
+		c.AwaitFence("catalog1")
+		for _, restore := range []string{"first", "second"} {
+			restoreMetadata(c, "--no-backup")
+			if err := settledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
+				t.Errorf("after the %s restore, the deleted object gives %v", restore, err)
+			}
+			c.Verify(c.Clients)
+			eraseMembers(c, "catalog1")
+		}
+	})
+}

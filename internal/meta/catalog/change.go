@@ -36,6 +36,7 @@ type change struct {
 	verdict *Verdict // if set, it is put on the nodes once the change has applied
 
 	applied stripe.Position // is known only if there is a verdict
+	follows *Link           // likewise
 	blob    stripe.Blob
 	receipt string
 	era     *lineage.Era // before anything was sent
@@ -108,6 +109,9 @@ func (c *Catalog) transact(ctx context.Context, ch *change) error {
 		if err == nil && r.Succeeded {
 			g.memory.remember(ch.era, ch, r.Header.Revision)
 			ch.applied = stripe.Position{Era: g.eraIn(snapshotOf(r, linearizable).first(len(r.Responses) - 1)), Revision: r.Header.Revision}
+			if ch.verdict != nil {
+				ch.follows = linkIn(r.Responses[len(r.Responses)-2].GetResponsePut().GetPrevKv())
+			}
 			ch.releaseSurprise(ctx, r, seen)
 			return nil
 		} else if err == nil {
@@ -146,11 +150,11 @@ func (ch *change) lookBack(ctx context.Context, receipt *keyValue) error {
 	}
 	at, record := receipt.CreateRevision, cmp.Or(ch.record, ch.receipt)
 	seen, err := ch.group.read(ctx, linearizable,
-		span{from: record, at: at}, span{from: record, at: at - 1}, span{from: ch.group.fence.EraKey(), at: at})
+		span{from: record, at: at}, span{from: record, at: at - 1}, span{from: ch.group.fence.EraKey(), at: at}, span{from: lastKey, at: at - 1})
 	if err != nil {
 		return err
 	}
-	ch.applied = stripe.Position{Era: ch.group.eraIn(seen.first(2)), Revision: at}
+	ch.applied, ch.follows = stripe.Position{Era: ch.group.eraIn(seen.first(2)), Revision: at}, linkIn(seen.first(3))
 	if len(ch.extents) > 0 && !slices.Contains(ch.sent, string(seen.first(0).GetValue())) {
 		return errRecordedByAnother
 	}
@@ -288,7 +292,7 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 		unchanged(copySpace+ch.bucket, seen.first(seenBucket)))
 	t.then = slices.Concat(t.then, ch.putReceipt(encode(ch.owner)), floors.then)
 	if ch.verdict != nil {
-		t.then = append(t.then, clientv3.OpGet(ch.group.fence.EraKey()))
+		t.then = append(t.then, clientv3.OpPut(lastKey, encode(hashOf(ch.receipt)), clientv3.WithPrevKV()), clientv3.OpGet(ch.group.fence.EraKey()))
 	}
 	return t, err
 }

@@ -28,6 +28,7 @@ const (
 	tallyKey    = "N"
 	fillingKey  = tallyKey + "filling" // and so among the ClientPrefixes
 	asideKey    = tallyKey + "aside"
+	lastKey     = tallyKey + "last"
 	stampKey    = "g"
 
 	fenceSpace    = "~" // which sorts last

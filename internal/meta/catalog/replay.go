@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
@@ -19,6 +21,23 @@ func (v Verdict) Time() time.Time {
 
 // Placed says that the verdict is on a change, and so has a position and a receipt.
 func (v Verdict) Placed() bool { return v.Kind != Refused && v.Kind != SetAside }
+
+// Link is how the next verdict names this one.
+func (v Verdict) Link() Link {
+	receipt := string(v.Receipt)
+	if receipt == "" && v.Write != nil {
+		receipt = refKey(*v.Write)
+	}
+	return Link{Revision: v.At.Revision, Receipt: hashOf(receipt)}
+}
+
+func hashOf(receipt string) uint32 { return uint32(xxh3.HashString(receipt)) }
+
+// linkIn reads a value of lastKey, or nil.
+func linkIn(kv *keyValue) *Link {
+	receipt, _ := decode[uint32](kv.GetValue())
+	return &Link{Revision: kv.GetModRevision(), Receipt: receipt}
+}
 
 // ReceiptTime is that by which the change's receipt is pruned. A slow write's is long before its commit.
 func (v Verdict) ReceiptTime() time.Time {

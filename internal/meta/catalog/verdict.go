@@ -155,7 +155,7 @@ func (g *group) awaitRoom(ctx context.Context) error {
 // decision is the verdict on a change that has applied.
 func (ch *change) decision() Verdict {
 	v := *ch.verdict
-	v.At = ch.applied
+	v.At, v.Follows = ch.applied, ch.follows
 	if len(ch.extents) == 0 {
 		v.Receipt = []byte(ch.receipt)
 	}

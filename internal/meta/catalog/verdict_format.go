@@ -41,6 +41,15 @@ type Verdict struct {
 	Modified int64          `cbor:"8,keyasint,omitempty"`
 	MD5      [16]byte       `cbor:"9,keyasint,omitzero"`
 	Checksum Checksum       `cbor:"10,keyasint,omitempty"`
+	// Follows is the last change with a verdict before this one. Revisions are used twice after a rollback, and this tells the two histories apart.
+	Follows *Link `cbor:"11,keyasint,omitempty"`
+}
+
+// Link names a change within its era. It is zero before the first.
+type Link struct {
+	_        struct{} `cbor:",toarray"`
+	Revision int64
+	Receipt  uint32 // its hash
 }
 
 // EncodeVerdicts gives the bytes of a run.

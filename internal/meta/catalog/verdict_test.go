@@ -73,6 +73,7 @@ func TestEveryDecisionHasAVerdictWithItsPlaceInHistory(t *testing.T) {
 			return r, err
 		})
 		var last stripe.Position
+		var link Link
 		want := func(kind VerdictKind, change func() error) Verdict {
 			t.Helper()
 			lose.Store(lossy)
@@ -81,10 +82,10 @@ func TestEveryDecisionHasAVerdictWithItsPlaceInHistory(t *testing.T) {
 				t.Fatalf("want a verdict of kind %d, got %+v", kind, n.stored[before:])
 			}
 			v := n.stored[before]
-			if v.At.Era != 1 || v.At.Compare(last) <= 0 || v.Receipt == nil && v.Write == nil {
+			if v.At.Era != 1 || v.At.Compare(last) <= 0 || v.Receipt == nil && v.Write == nil || *v.Follows != link {
 				t.Fatalf("%+v comes after %+v", v, last)
 			}
-			last = v.At
+			last, link = v.At, v.Link()
 			return v
 		}
 		o := w.object(key, "", 2)

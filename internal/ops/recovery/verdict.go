@@ -14,7 +14,8 @@ import (
 // No client hears of a commit, a delete, an abort or the refusal of a stored write until its verdict is on the nodes.
 // So a restore gives each key what its last verdict says, if the records that it starts from lack that one:
 //
-//   - Verdicts go by their group's revisions. Clocks count only where a group has used revisions twice.
+//   - Verdicts go by their group's revisions. Each names the one before it, which shows where a group has used revisions
+//     twice. The history that the group still has is then the later one. Clocks decide only between two that it has lost.
 //   - A write with no verdict was never acknowledged, or else all verdicts up to its own have been freed. It may have been
 //     committed and read all the same. So it becomes current if it saw the state in which the key ends, and not otherwise.
 //   - A write of 0.1.0 says nothing of what it saw. It goes by its date.
@@ -67,10 +68,64 @@ type record struct {
 	md5      [md5.Size]byte
 }
 
+// overruled tells the commits of the versions that a restore has set aside. That has put something else in their place.
+func (vs verdicts) overruled(writes []*write) func(verdict) bool {
+	everyCopy := make(map[writeID]bool) // by origin: is set aside
+	for _, w := range writes {
+		_, isAside := vs.asideWrites[idOf(w.extents[0])]
+		if so, seen := everyCopy[idOf(w.origin())]; len(vs.asideWrites) > 0 && w.label.Bucket != AsideBucket {
+			everyCopy[idOf(w.origin())] = isAside && (so || !seen)
+		}
+	}
+	return func(v verdict) bool {
+		_, is := vs.asideUploads[v.Upload]
+		if so, seen := everyCopy[idOf(*v.Write)]; v.Upload == "" && seen {
+			is = so
+		} else if v.Upload == "" {
+			_, is = vs.asideWrites[idOf(*v.Write)]
+		}
+		return is && v.Bucket != AsideBucket
+	}
+}
+
 // history orders the verdicts of one group.
 type history struct {
-	forkedAt map[uint64]int64 // by era: the first revision that the group is known to have lost, if it went on afterwards
-	reused   map[uint64]bool  // by era: two changes have the same revision
+	forkedAt map[uint64]int64 // by era: the first revision of which the group is known to have lost what it then was, if it went on afterwards
+	before   map[link]catalog.Link
+}
+
+type link struct {
+	era uint64
+	catalog.Link
+}
+
+func historyOf(all []verdict, live bool) history {
+	h := history{make(map[uint64]int64), make(map[link]catalog.Link)}
+	for _, v := range all {
+		if !v.Placed() {
+			continue
+		}
+		era, lost := v.At.Era, v.At.Revision
+		if v.Follows != nil && v.Follows.Revision < lost {
+			h.before[link{era, v.Link()}], lost = *v.Follows, v.Follows.Revision+1
+		}
+		if fork, known := h.forkedAt[era]; live && v.lacked && (!known || lost < fork) {
+			h.forkedAt[era] = lost
+		}
+	}
+	return h
+}
+
+// apart says whether two changes of one era are of different histories. That is not known if a verdict between them is missing.
+func (h history) apart(a, b verdict) (apart, known bool) {
+	if a.At.Revision < b.At.Revision {
+		a, b = b, a
+	}
+	at, known := a.Link(), b.Follows != nil
+	for known && at.Revision > b.At.Revision {
+		at, known = h.before[link{a.At.Era, at}]
+	}
+	return known && at != b.Link(), known
 }
 
 // after says that a was decided later than b.
@@ -84,31 +139,21 @@ func (h history) after(a, b verdict) bool {
 		return !h.after(b, a)
 	case forked && b.lacked && !a.lacked: // the group made a before it lost b, or else after it had gone back
 		return a.At.Revision >= fork && gap > -timesBlur || gap > timesBlur
-	case h.reused[a.At.Era] && gap.Abs() > timesBlur:
-		return gap > 0
+	case (gap > 0) != (a.At.Revision > b.At.Revision):
+		if apart, known := h.apart(a, b); apart || !known && gap.Abs() > timesBlur {
+			return gap > 0
+		}
 	}
 	return a.At.Revision > b.At.Revision
 }
 
 // weigh sums verdicts up. live says that those which are not lacked are of a group that may have gone on without the others.
-func weigh(all []verdict, live bool) verdicts {
+// writes are those that the records lack.
+func weigh(all []verdict, live bool, writes ...*write) verdicts {
 	vs := verdicts{
 		last: make(map[name]verdict), committed: make(map[writeID]bool), completed: make(map[string]bool),
 		refused: make(map[writeID]bool), aborted: make(map[string]bool), buckets: make(map[string]int64),
 		records: make(map[record]bool), asideWrites: make(map[writeID]name), asideUploads: make(map[string]name),
-	}
-	h, times := history{make(map[uint64]int64), make(map[uint64]bool)}, make(map[stripe.Position]time.Time)
-	for _, v := range all {
-		if !v.Placed() {
-			continue
-		}
-		if other, used := times[v.At]; used && !other.Equal(v.Time()) {
-			h.reused[v.At.Era] = true
-		}
-		times[v.At] = v.Time()
-		if fork, known := h.forkedAt[v.At.Era]; live && v.lacked && (!known || v.At.Revision < fork) {
-			h.forkedAt[v.At.Era] = v.At.Revision
-		}
 	}
 	for _, v := range all {
 		switch v.Kind {
@@ -129,12 +174,13 @@ func weigh(all []verdict, live bool) verdicts {
 		case catalog.Committed:
 			vs.committed[idOf(*v.Write)], vs.completed[v.Upload] = true, v.Upload != ""
 			vs.records[record{name{Bucket: v.Bucket, Key: v.Key}, v.Modified, v.MD5}] = true
-			fallthrough
-		case catalog.Deleted:
-			key := name{Bucket: v.Bucket, Key: v.Key}
-			if other, known := vs.last[key]; !known || h.after(v, other) {
-				vs.last[key] = v
-			}
+		}
+	}
+	h, overruled := historyOf(all, live), vs.overruled(writes)
+	for _, v := range all {
+		key := name{Bucket: v.Bucket, Key: v.Key}
+		if other, known := vs.last[key]; (v.Kind == catalog.Deleted || v.Kind == catalog.Committed && !overruled(v)) && (!known || h.after(v, other)) {
+			vs.last[key] = v
 		}
 	}
 	maps.DeleteFunc(vs.aborted, func(upload string, _ bool) bool { return vs.completed[upload] })
@@ -180,7 +226,7 @@ func (p *pass) hearVerdicts(ctx context.Context, writes []*write) error {
 	if err == nil {
 		err = p.findLacked(ctx, all)
 	}
-	p.verdicts = weigh(all, p.behind)
+	p.verdicts = weigh(all, p.behind, writes...)
 	return err
 }
 

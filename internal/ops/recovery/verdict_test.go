@@ -59,6 +59,8 @@ func TestWhatTheVerdictsRestore(t *testing.T) {
 		"its verdict was freed":                  {erased, false, false, []*write{late}, nil, "[90]", ""},
 		"it was set aside":                       {erased, false, false, []*write{late}, []verdict{aside(late)}, "", "[90]"},
 		"it was committed, and set aside":        {erased, false, false, []*write{a}, []verdict{commitOf(a, 6, true), aside(a)}, "", "[20]"},
+		"a later commit was set aside":           {erased, false, false, []*write{a, b}, []verdict{commitOf(a, 6, true), commitOf(b, 7, true), aside(b)}, "[20]", "[21]"},
+		"a lower revision, much later":           {erased, false, false, []*write{late}, []verdict{deleteAt(22, 70, true), commitOf(late, 8, true)}, "[90]", ""},
 		"its rival was set aside":                {erased, true, false, []*write{a, b}, []verdict{aside(b)}, "[20]", "[10] [21]"},
 		"a completion was set aside":             {erased, false, false, []*write{part, trace}, []verdict{aside(trace)}, "", "[30 31]"},
 		"of 0.1.0, and set aside":                {erased, false, false, []*write{old}, []verdict{aside(old)}, "", "[10]"},
@@ -76,7 +78,7 @@ func TestWhatTheVerdictsRestore(t *testing.T) {
 		"an abort":                               {erased, true, false, []*write{part}, []verdict{abort}, "[10]", ""},
 		"an abort that beat a completion":        {erased, true, false, []*write{part, trace}, []verdict{abort}, "[10]", "[30 31]"},
 	} {
-		p := &pass{restore: new(restore), group: c.group, verdicts: weigh(c.verdicts, c.group.behind), savedLocked: map[string]bool{"b": c.locked}}
+		p := &pass{restore: new(restore), group: c.group, verdicts: weigh(c.verdicts, c.group.behind, c.writes...), savedLocked: map[string]bool{"b": c.locked}}
 		p.groups, p.header.Positions = make([]group, 2), []stripe.Position{position(4)}
 		var writes []*write
 		for _, w := range c.writes {
@@ -103,7 +105,7 @@ func TestACopyStaysCurrentThoughItsOriginalWasSetAside(t *testing.T) {
 	recoded.label.Bucket, recoded.label.Key = AsideBucket, "x"
 	mark := verdict{Verdict: catalog.Verdict{Kind: catalog.SetAside, Bucket: AsideBucket, Key: "x", Write: &original.extents[0]}}
 	for _, writes := range [][]*write{{original, current}, {current, recoded}, {original, current, recoded}} {
-		p := &pass{restore: new(restore), group: group{empty: true}, verdicts: weigh([]verdict{mark}, false)}
+		p := &pass{restore: new(restore), group: group{empty: true}, verdicts: weigh([]verdict{deleteAt(5, 2, true), commitOf(original, 6, true), mark}, false, writes...)}
 		p.groups = make([]group, 2)
 		p.obey(writes)
 		all := must(digest(slices.Collect(maps.Values(distinct(writes))), nil))
@@ -113,6 +115,45 @@ func TestACopyStaysCurrentThoughItsOriginalWasSetAside(t *testing.T) {
 		}
 		if slices.Contains(writes, recoded) && len(about(all, recoded.name()).versions) != 1 {
 			t.Error("what was set aside is gone")
+		}
+	}
+}
+
+// A key is written before a fork, in the history that is lost, and in the one that follows, all within seconds.
+func TestTwoHistoriesWithTheSameRevisionsAreToldApart(t *testing.T) {
+	follow := func(v verdict, before ...verdict) verdict {
+		v.Follows = new(catalog.Link)
+		for _, b := range before {
+			*v.Follows = b.Link()
+		}
+		return v
+	}
+	for name, c := range map[string]struct {
+		live                bool
+		common, lost, later int // seconds, by clocks that differ
+		forks               bool
+	}{
+		"the group went on":                {true, 10, 12, 14, true},
+		"by a clock that is behind":        {true, 10, 12, 8, true},
+		"it did not, and a clock is ahead": {true, 14, 12, 0, false},
+		"both histories are lost":          {false, 10, 12, 14, true},
+		"a clock was far out":              {false, 90, 12, 0, false},
+		"there is one, and it is lost":     {false, 14, 12, 0, false},
+	} {
+		common := follow(commitOf(wrote(c.common, "", 0), 5, !c.live))
+		other := follow(deleteAt(c.lost, 20, true), common) // tokens have taken the revisions between
+		other.Key = "other"
+		want := follow(commitOf(wrote(c.lost, "", 0), 30, true), other)
+		all := []verdict{common, other, want}
+		if c.forks {
+			want = follow(deleteAt(c.later, 7, !c.live), common)
+			all = append(all, want)
+		}
+		for range 2 {
+			if got := weigh(all, c.live).last[name0]; got.At != want.At {
+				t.Errorf("%s: the last change is that of revision %d, want %d", name, got.At.Revision, want.At.Revision)
+			}
+			slices.Reverse(all)
 		}
 	}
 }
