@@ -7,5 +7,6 @@
 - **Fix:** it takes each site's latest, and the two latest of those must both show the backup's nonce. Two sites know of each revocation, so one that lies leaves the other. The same holds for write-once.
 - **Test:** `TestOneSitesTokenMakesNoBackupCurrent` in internal/cluster/lineage.
 - **Cost:** keys must also be confirmed if the backup has a revocation that only one site has heard of.
+- **Tried to break it:** a second engineer, who wrote none of it, read the change and the changed test, and found nothing.
 
 Changed test: in `TestWhoseRevocationsAreComplete` each token was on one site's nodes only. It is now in both sites. The answers that it demands are the same.

@@ -7,3 +7,4 @@
 - **Fix:** it asks about every change that was *made* lately. A group forgets a write only after it has released it, so a missing receipt means a lost commit unless the log names the stripe.
 - **Test:** `TestARestoreKeepsASlowPutThatWasAcknowledgedInTheLostTime` in test/replay_test.go.
 - **Cost:** the group's log is read once more if there is such a write.
+- **Tried to break it:** a second engineer, who had found it and wrote none of the fix, read it against a slow write that was replaced or released, and found nothing.

@@ -1,11 +1,15 @@
 package recovery
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -82,4 +86,25 @@ func bestLie(v *volume.Volume, honest code.Set) []protocol.Fingerprint {
 		}
 	}
 	return prints
+}
+
+func TestANodeThatHangsIsNotWaitedForAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := wholeStock(fourSites(), 5), time.Now()
+		r := reader{stalls: new(stalls), ask: func(ctx context.Context, n topology.NodeID, q *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error) {
+			if n == s.Nodes[0] {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return &map[stripe.ID]protocol.Fingerprint{q.Stripes[0]: {}}, nil
+		}}
+		for range 100 {
+			if said := r.vouch(t.Context(), source{volume: s}, s.held); len(said) != len(s.Nodes)-1 {
+				t.Fatalf("%d nodes have answered", len(said))
+			}
+		}
+		if took := time.Since(began); took > vouchLimit {
+			t.Errorf("it took %v", took)
+		}
+	})
 }

@@ -362,7 +362,7 @@ func (p *pass) scan(ctx context.Context) (writes []*write, _ error) {
 func (p *pass) readAll(ctx context.Context, step string, blobs [][]source, visit func(*write)) error {
 	earlier := openReadings(p.Resume, p.name)
 	defer earlier.close()
-	reader := newReader(p.Cluster)
+	reader := newReader(p.Cluster, &p.stalls)
 	var mu sync.Mutex
 	var failure error
 	read := func(ctx context.Context, blob []source) (err error) {

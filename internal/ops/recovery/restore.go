@@ -68,6 +68,7 @@ type restore struct {
 	groups        []group      // as in the cluster file
 	epoch         volume.Epoch // the first of the new map, and the era of every group that is restored
 	nodes         *roster
+	stalls        stalls
 	stock         inventory
 	lives         map[string]catalog.Life // by bucket
 

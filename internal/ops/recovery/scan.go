@@ -32,6 +32,8 @@ const recentFor = 10 * time.Minute // allows for clocks that differ
 const (
 	readsAtOnce = 256
 	readMemory  = 2 << 30 // for the stripes that are being decoded, and coded again
+	vouchLimit  = 30 * time.Second
+	stalledFor  = 20 * vouchLimit // a node that took longer is not asked
 )
 
 // source is a stripe to read.
@@ -225,15 +227,30 @@ func openStripe(id stripe.ID, v volume.ID, partSize int, data []byte) (runs []ru
 type reader struct {
 	gatherer *gather.Gatherer
 	memory   *semaphore.Weighted
-	via      func(topology.SiteID) *wire.Client
+	ask      func(context.Context, topology.NodeID, *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error)
+	stalls   *stalls
+}
+
+// stalls keeps a node that has hung from holding up every stripe. The zero value has none.
+type stalls struct{ at sync.Map }
+
+func (s *stalls) note(n topology.NodeID) { s.at.Store(n, time.Now()) }
+
+func (s *stalls) has(n topology.NodeID) bool {
+	at, ever := s.at.Load(n)
+	return ever && time.Since(at.(time.Time)) < stalledFor
 }
 
 // newReader asks every site's nodes itself, since no gateway may be running.
-func newReader(c Cluster) reader {
+func newReader(c Cluster, stalls *stalls) reader {
 	file := func() *topology.Cluster { return c.File }
 	var sites []*gather.Site
 	for _, s := range c.File.Sites {
 		sites = append(sites, gather.NewSite(gather.OverWire(c.Via(s.ID))))
+	}
+	ask := func(ctx context.Context, id topology.NodeID, q *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error) {
+		n := c.File.Node(id)
+		return protocol.Vouch.Call(ctx, c.Via(n.Site), wire.Bulk, n, q)
 	}
 	return reader{&gather.Gatherer{
 		Cluster: file, Near: sites[0],
@@ -241,7 +258,7 @@ func newReader(c Cluster) reader {
 			pieces, _, err := sites[q.From].Sum(ctx, q)
 			return pieces, err
 		},
-	}, semaphore.NewWeighted(readMemory), c.Via}
+	}, semaphore.NewWeighted(readMemory), ask, stalls}
 }
 
 func (r reader) read(ctx context.Context, blob []source) ([]*write, error) {
@@ -268,7 +285,7 @@ func (r reader) readStripe(ctx context.Context, from source) (runs []run, err er
 		defer cancel()
 		got := r.gatherer.Run(ctx, gather.Task{
 			Volume: v.Volume, Out: [][]byte{data}, ExtraWait: callLimit / 20,
-			Unusable: v.Everywhere().Minus(v.held).Union(without), Batch: batch,
+			Unusable: v.Everywhere().Minus(v.held).Union(without), Down: v.Where(r.stalls.has), Batch: batch,
 			Plan: func(s code.Situation) (*code.Plan, error) { return c.PlanRead(0, c.DataParts(), s) },
 		})
 		a := attempt{asked: got.Asked, err: got.Errs[0]}
@@ -301,17 +318,19 @@ func fingerprints(c *code.Code, manifest, data []byte) (prints []protocol.Finger
 }
 
 func (r reader) vouch(ctx context.Context, from source, positions code.Set) map[code.Position]protocol.Fingerprint {
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	ctx, cancel := context.WithTimeout(ctx, vouchLimit)
 	defer cancel()
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	said := make(map[code.Position]protocol.Fingerprint)
-	for p := range positions.All() {
+	v := from.volume
+	for p := range positions.Minus(v.Where(r.stalls.has)).All() {
 		calls.Go(func() {
-			v := from.volume
-			q := &protocol.VouchRequest{Slot: v.Slot(p), Stripes: []stripe.ID{from.ID}}
-			all, err := protocol.Vouch.CallNode(ctx, r.via(v.SiteOf(p)), wire.Bulk, v.Nodes[p], q)
+			all, err := r.ask(ctx, v.Nodes[p], &protocol.VouchRequest{Slot: v.Slot(p), Stripes: []stripe.ID{from.ID}})
 			if err != nil {
+				if ctx.Err() != nil {
+					r.stalls.note(v.Nodes[p])
+				}
 				return
 			}
 			mu.Lock()
