@@ -1,9 +1,11 @@
 package test
 
 import (
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -444,4 +446,36 @@ func TestARestoreKeepsASlowPutThatWasAcknowledgedInTheLostTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A part is acknowledged, and then replaced through a gateway whose clock is a little behind the first one's.
+func TestARestoreKeepsThePartThatWasAcknowledgedLast(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+		ctx, first, second := t.Context(), load.Object{Key: "scene", Seed: 1, Size: 3000}, load.Object{Key: "scene", Seed: 2, Size: 3000}
+		c.Must(c.Sim.Skew(3*time.Second, "a"))
+		time.Sleep(20 * time.Second)
+		answer, err := c.Clients[0].Do(ctx, load.Request{Method: http.MethodPost, Key: first.Key, Query: url.Values{"uploads": {""}}})
+		c.Must(err)
+		var upload struct{ UploadId string }
+		c.Must(xml.NewDecoder(answer.Body).Decode(&upload))
+		answer.Body.Close()
+		send := func(site string, o load.Object) (tag string) {
+			q := url.Values{"uploadId": {upload.UploadId}, "partNumber": {"1"}}
+			answer, err := c.At(site)[0].Do(ctx, load.Request{Method: http.MethodPut, Key: o.Key, Query: q, Body: o.Reader(0, o.Size), Size: o.Size})
+			c.Must(err)
+			answer.Body.Close()
+			return answer.Header.Get("ETag")
+		}
+		send("a", first)
+		manifest := fmt.Sprintf("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>", send("b", second))
+
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, "--no-backup")
+		c.Eventually("", func() error { return c.Clients[0].Put(ctx, load.Object{Key: "other", Size: 1}) })
+		c.Must(sendAndClose(ctx, c.Clients[0], load.Request{
+			Method: http.MethodPost, Key: first.Key, Query: url.Values{"uploadId": {upload.UploadId}},
+			Body: strings.NewReader(manifest), Size: int64(len(manifest)),
+		}))
+		c.Must(c.Clients[0].Get(ctx, second))
+	})
 }

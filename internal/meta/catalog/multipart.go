@@ -16,6 +16,9 @@ import (
 // over 300,000) leaves them in its part keys.
 const maxInline = 256
 
+// mostReplaced is more versions of a part than one change meets in its tries.
+const mostReplaced = 64
+
 func (u *Upload) key() string { return uploadKey(u.Bucket, u.Key, u.ID) }
 
 func (u *Upload) parts() span { return under(partSpace + u.ID) }
@@ -100,27 +103,38 @@ func (c *Catalog) PutPart(ctx context.Context, u *Upload, p *Part) error {
 	}
 	c.date(&p.Modified)
 	g, key := c.groupOf(u.Bucket, u.Key), partKey(u.ID, p.Number)
-	return c.apply(ctx, change{
+	var replaced backlog[Verdict] // or a restore could tell the later of two parts only by the gateways' clocks
+	release := func(kv *keyValue) []clientv3.Op {
+		if kv == nil {
+			return nil
+		}
+		old, _ := decodePart(kv) // an unreadable part names no stripes
+		if len(old.Extents) > 0 {
+			replaced.add(mostReplaced, Verdict{Kind: PartReplaced, Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Write: &old.Extents[0]})
+		}
+		return c.log(g, logRecord{Refs: stripe.RefsOf(old.Extents)})
+	}
+	err := c.apply(ctx, change{
 		group: g, bucket: u.Bucket, extents: p.Extents, reads: []span{one(u.key()), one(key)},
 		owner:  reference{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: uint16(p.Number)},
-		record: key, release: func(old *keyValue) []clientv3.Op { return c.releasePart(g, old) },
+		record: key, release: release,
 		decide: func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 			_, err := openUpload(b, seen.first(0))
 			put := clientv3.OpPut(key, encodePart(p), clientv3.WithPrevKV())
 			return txn{
 				when: []clientv3.Cmp{unchanged(u.key(), seen.first(0))},
-				then: append([]clientv3.Op{put}, c.releasePart(g, seen.first(1))...),
+				then: append([]clientv3.Op{put}, release(seen.first(1))...),
 			}, err
 		},
 	})
-}
-
-func (c *Catalog) releasePart(g *group, kv *keyValue) []clientv3.Op {
-	if kv == nil {
-		return nil
+	verdicts := replaced.take()
+	if err != nil || len(verdicts) == 0 || !g.wantsVerdicts() {
+		return err
 	}
-	p, _ := decodePart(kv) // an unreadable part names no stripes
-	return c.log(g, logRecord{Refs: stripe.RefsOf(p.Extents)})
+	if err := g.record(ctx, verdicts...); err != nil {
+		return fmt.Errorf("%w: %v", ErrUnwitnessed, err)
+	}
+	return nil
 }
 
 // Parts lists up to limit parts with numbers above after, linearizably. limit may be MaxParts.

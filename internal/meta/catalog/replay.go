@@ -20,7 +20,9 @@ func (v Verdict) Time() time.Time {
 }
 
 // Placed says that the verdict is on a change, and so has a position and a receipt.
-func (v Verdict) Placed() bool { return v.Kind != Refused && v.Kind != SetAside }
+func (v Verdict) Placed() bool {
+	return v.Kind != Refused && v.Kind != SetAside && v.Kind != PartReplaced
+}
 
 // Link is how the next verdict names this one.
 func (v Verdict) Link() Link {
@@ -52,7 +54,7 @@ func (c *Catalog) Fitting(v Verdict, g stripe.Group) bool {
 	switch v.Kind {
 	case BucketDeleted:
 		return g == 0
-	case Committed, Refused:
+	case Committed, Refused, PartReplaced:
 		if v.Write == nil {
 			return false
 		}
@@ -65,7 +67,7 @@ func (c *Catalog) Fitting(v Verdict, g stripe.Group) bool {
 			return false
 		}
 	}
-	return v.Kind <= SetAside && c.Group(v.Bucket, v.Key) == g
+	return v.Kind <= PartReplaced && c.Group(v.Bucket, v.Key) == g
 }
 
 // Position is where the group stands now.

@@ -25,6 +25,7 @@ const (
 	Refused                          // the Write, which was stored in full, will never be committed. It has no position
 	BucketDeleted                    // in group 0. Modified is when that bucket was created, and there is no Key
 	SetAside                         // the Write, or the Upload, is the object Key of AsideBucket. It has no position
+	PartReplaced                     // the Write was a part of the Upload, and has been sent again. It has no position
 )
 
 // Verdict is a decision of a group. It is put on the nodes before a client hears of it.

@@ -246,3 +246,22 @@ func TestWhatIsSetAsideHasAVerdictUntilItIsGone(t *testing.T) {
 		t.Errorf("its delete has left %+v", n.stored)
 	}
 }
+
+func TestOnlyAPartThatReplacesAnotherHasAVerdict(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	u := w.upload(key)
+	behind := w.lagging() // which sees no part, and so learns from its transaction what that has replaced
+	n := new(nodes)
+	behind.RequireVerdicts(n)
+	var last []stripe.Extent
+	for i := range 3 {
+		p := Part{Number: 1, Size: 100, Extents: w.written(key, 1)}
+		if w.must(behind.PutPart(ctx, u, &p)); len(n.stored) != i || i > 0 && *n.stored[i-1].Write != last[0] {
+			t.Fatalf("after %d parts the nodes have %+v", i+1, n.stored)
+		}
+		last = p.Extents
+	}
+	n.onWrite = func() error { return stripe.ErrNoPlacement }
+	w.want(behind.PutPart(ctx, u, &Part{Number: 1, Size: 100, Extents: w.written(key, 1)}), ErrUnwitnessed)
+}

@@ -210,7 +210,7 @@ func BenchmarkALostHour(b *testing.B) {
 			writes = append(writes, &write{label: stripe.Label{Bucket: e.Bucket, Key: e.Key(), Meta: catalog.Headers{}.Encode()}, extents: e.Extents(), size: 2})
 		}
 		p.found = distinct(must(p.stillOpen(ctx, writes)))
-		p.news = must(digest(writes, nil))
+		p.news = must(digest(writes, nil, nil))
 		b.ReportMetric(heap()-before, "MB-live")
 		must(0, p.merge(ctx, into))
 	})

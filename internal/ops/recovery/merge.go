@@ -42,29 +42,30 @@ func about(all map[name]*news, key name) *news {
 // upload collects a multipart upload's parts, from the backup and from fragments.
 type upload struct {
 	catalog.Upload
-	written map[catalog.TracedPart]catalog.Part
-	latest  map[int]catalog.Part
-	traces  []*write
-	ended   bool // its group had committed a part of it, and no longer has it
-	aborted bool // by a verdict
-	wasOpen bool // in the records
+	written  map[catalog.TracedPart]catalog.Part
+	latest   map[int]catalog.Part
+	replaced map[writeID]bool // by a verdict, in any upload
+	traces   []*write
+	ended    bool // its group had committed a part of it, and no longer has it
+	aborted  bool // by a verdict
+	wasOpen  bool // in the records
 }
 
 func (u *upload) add(as catalog.TracedPart, p catalog.Part) {
 	u.written[as] = p
-	if !p.Modified.Before(u.latest[p.Number].Modified) {
+	if !u.replaced[writeID{as.Blob, as.Offset}] && !p.Modified.Before(u.latest[p.Number].Modified) {
 		u.latest[p.Number] = p
 	}
 }
 
 // digest makes objects and uploads of the writes that were found, and of the backup's open uploads.
 // It leaves out those that make no sense, and names one of them in its error.
-func digest(writes []*write, open []catalog.Entry) (all map[name]*news, senseless error) {
+func digest(writes []*write, open []catalog.Entry, replaced map[writeID]bool) (all map[name]*news, senseless error) {
 	all = make(map[name]*news)
 	uploads := make(map[string]*upload)
 	uploadOf := func(u catalog.Upload) *upload {
 		if uploads[u.ID] == nil {
-			uploads[u.ID] = &upload{Upload: u, written: make(map[catalog.TracedPart]catalog.Part), latest: make(map[int]catalog.Part)}
+			uploads[u.ID] = &upload{Upload: u, written: make(map[catalog.TracedPart]catalog.Part), latest: make(map[int]catalog.Part), replaced: replaced}
 		}
 		return uploads[u.ID]
 	}

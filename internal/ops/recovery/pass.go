@@ -292,7 +292,7 @@ func (p *pass) collect(ctx context.Context) error {
 	p.found = distinct(writes)
 	p.doubtMissing()
 	p.missing += len(slices.DeleteFunc(p.lacking, p.found.hasAll))
-	if p.news, err = digest(slices.Collect(maps.Values(p.found)), p.open); err != nil {
+	if p.news, err = digest(slices.Collect(maps.Values(p.found)), p.open, p.verdicts.replaced); err != nil {
 		p.doubt("some writes make no sense (%v)", err)
 	}
 	for _, e := range p.offered {

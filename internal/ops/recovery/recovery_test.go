@@ -320,7 +320,7 @@ func TestWhichVersionIsRestored(t *testing.T) {
 		"completed twice":          {nil, []*write{one, traced(14, "u", one), traced(15, "u", one)}, false, "[11 15]", ""},
 		"completed in the backup":  {&savedUpload, []*write{two}, false, "[11]", ""},
 	} {
-		keep, aside := must(digest(c.writes, nil))[name{Bucket: "b", Key: "k"}].resolve(c.saved, c.writeOnce)
+		keep, aside := must(digest(c.writes, nil, nil))[name{Bucket: "b", Key: "k"}].resolve(c.saved, c.writeOnce)
 		if seconds(keep) != c.keep || seconds(aside) != c.aside {
 			t.Errorf("%s: kept %q and set aside %q, want %q and %q", title, seconds(keep), seconds(aside), c.keep, c.aside)
 		}
@@ -334,7 +334,7 @@ func TestAPartOutlivesASiblingThatWasReleasedBeforeTheBackup(t *testing.T) {
 		Bucket: "b", Upload: &catalog.Upload{Bucket: "b", Key: "k", ID: "u"},
 		Parts: []catalog.Part{{Number: 1, Size: 5, Extents: again.extents, Modified: at(11)}},
 	}
-	keep, _ := must(digest([]*write{replaced, sibling}, []catalog.Entry{open}))[name{Bucket: "b", Key: "k"}].resolve(nil, false)
+	keep, _ := must(digest([]*write{replaced, sibling}, []catalog.Entry{open}, nil))[name{Bucket: "b", Key: "k"}].resolve(nil, false)
 	if got := seconds(keep); got != "open[11 10]" {
 		t.Errorf("kept %s", got)
 	}
@@ -345,7 +345,7 @@ func TestARefusedCompletionLeavesItsUploadOpen(t *testing.T) {
 	refused := traced(11, "u", part)
 	refused.released = true
 	open := catalog.Entry{Bucket: "b", Upload: &catalog.Upload{Bucket: "b", Key: "k", ID: "u"}}
-	keep, _ := must(digest([]*write{part, refused}, []catalog.Entry{open}))[name{Bucket: "b", Key: "k"}].resolve(nil, false)
+	keep, _ := must(digest([]*write{part, refused}, []catalog.Entry{open}, nil))[name{Bucket: "b", Key: "k"}].resolve(nil, false)
 	if got := seconds(keep); got != "open[10]" {
 		t.Errorf("kept %s", got)
 	}
@@ -380,7 +380,7 @@ func TestARecodedCopyStandsForItsOriginal(t *testing.T) {
 		if c.saved != nil {
 			found.update(c.saved)
 		}
-		keep, aside := must(digest(slices.Collect(maps.Values(found)), nil))[name{Bucket: "b", Key: "k"}].resolve(c.saved, false)
+		keep, aside := must(digest(slices.Collect(maps.Values(found)), nil, nil))[name{Bucket: "b", Key: "k"}].resolve(c.saved, false)
 		if seconds(keep) != c.keep || seconds(aside) != c.aside {
 			t.Errorf("%s: kept %q and set aside %q, want %q and %q", title, seconds(keep), seconds(aside), c.keep, c.aside)
 		}

@@ -44,6 +44,7 @@ type verdicts struct {
 	records   map[record]bool // that were committed
 	completed map[string]bool // by upload
 	refused   map[writeID]bool
+	replaced  map[writeID]bool // parts
 	aborted   map[string]bool
 	buckets   map[string]int64 // that were deleted in the lost time, by name: when they had been created
 
@@ -154,11 +155,14 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 		last: make(map[name]verdict), committed: make(map[writeID]bool), completed: make(map[string]bool),
 		refused: make(map[writeID]bool), aborted: make(map[string]bool), buckets: make(map[string]int64),
 		records: make(map[record]bool), asideWrites: make(map[writeID]name), asideUploads: make(map[string]name),
+		replaced: make(map[writeID]bool),
 	}
 	for _, v := range all {
 		switch v.Kind {
 		case catalog.Refused:
 			vs.refused[idOf(*v.Write)] = true
+		case catalog.PartReplaced:
+			vs.replaced[idOf(*v.Write)] = true
 		case catalog.Aborted:
 			vs.aborted[v.Upload] = true
 		case catalog.SetAside:

@@ -85,7 +85,7 @@ func TestWhatTheVerdictsRestore(t *testing.T) {
 			writes = append(writes, new(*w))
 		}
 		p.obey(writes)
-		n := about(must(digest(slices.Collect(maps.Values(distinct(writes))), nil)), name0)
+		n := about(must(digest(slices.Collect(maps.Values(distinct(writes))), nil, nil)), name0)
 		var saved *catalog.Entry
 		if c.saved {
 			saved = new(objectOf(old, catalog.Headers{}))
@@ -108,7 +108,7 @@ func TestACopyStaysCurrentThoughItsOriginalWasSetAside(t *testing.T) {
 		p := &pass{restore: new(restore), group: group{empty: true}, verdicts: weigh([]verdict{deleteAt(5, 2, true), commitOf(original, 6, true), mark}, false, writes...)}
 		p.groups = make([]group, 2)
 		p.obey(writes)
-		all := must(digest(slices.Collect(maps.Values(distinct(writes))), nil))
+		all := must(digest(slices.Collect(maps.Values(distinct(writes))), nil, nil))
 		n := about(all, name0)
 		if keep, _ := n.resolve(p.judge(name0, n, nil, false), false); seconds(keep) != "[20]" {
 			t.Errorf("of %d copies, %q is kept", len(writes), seconds(keep))
