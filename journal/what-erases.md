@@ -76,8 +76,8 @@ It changes no fragment. But what it leaves without a record is erased later, by 
 
 Only the second was run. None was shown to lose an acknowledged object within the tolerances.
 
-1. If the map is restored while a site is silent, a volume of three sites that no backup knows may be given to the wrong third site. The true site later drops its slots after the grace period,
-   and does not ask whether the other has rebuilt them. That matters only if repair over the links has stood still for as long.
+1. If the map is restored while a site is silent, a volume of three sites that no backup knows could be given to the wrong third site.
+   That is [mended](bug-restore-wrong-third-site.md).
 2. A version that a restore has set aside has an owner, so it holds back no verdict. A second loss, restored without a backup from after the first, could make it current.
    That was run, and is [mended](bug-set-aside-version-returns.md).
 3. `--accept-loss` does what it says. It is the operator's word, in the place of evidence.

@@ -84,7 +84,7 @@ func (r *restore) findHolders(ctx context.Context, s *stock, holdings []census.H
 		if err != nil {
 			return err
 		}
-		if v, _, err = layOut(r.File, shape, r.withLatest(ctx, holdings), was); err != nil {
+		if v, _, err = layOut(r.File, r.nodes.now(), shape, r.withLatest(ctx, holdings), was); err != nil {
 			return err
 		}
 	}

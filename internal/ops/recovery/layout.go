@@ -19,7 +19,7 @@ import (
 // have such a node. The others get one that holds nothing, for the healers to fill. was is the
 // record at the backup, or nil. Its slots may have moved since, so it only breaks ties.
 func layOut(
-	c *topology.Cluster, shape code.Shape, holdings []census.Holding, was *volume.Volume,
+	c *topology.Cluster, nodes census.Census, shape code.Shape, holdings []census.Holding, was *volume.Volume,
 ) (v *volume.Volume, held code.Set, err error) {
 	coder, err := code.New(shape)
 	if err != nil {
@@ -46,7 +46,7 @@ func layOut(
 	})
 	if was != nil {
 		v.Sites, v.Full, v.Gaps = was.Sites, was.Full, was.Gaps
-	} else if v.Sites, err = sitesOf(c, coder, holdings); err != nil {
+	} else if v.Sites, err = sitesOf(c, nodes, coder, holdings); err != nil {
 		return nil, held, err
 	}
 	for _, h := range holdings {
@@ -83,8 +83,9 @@ func settled(v, was *volume.Volume) (s code.Set) {
 	return s
 }
 
-// sitesOf finds the real site behind each of the code's. One that holds nothing gets a spare site.
-func sitesOf(c *topology.Cluster, coder *code.Code, holdings []census.Holding) ([]topology.SiteID, error) {
+// sitesOf finds the real site behind each of the code's. One that holds nothing gets the spare site in which its
+// slots are likeliest to turn up. A volume never changes its sites, so any other would have to rebuild them over the links.
+func sitesOf(c *topology.Cluster, nodes census.Census, coder *code.Code, holdings []census.Holding) ([]topology.SiteID, error) {
 	found := make(map[int]topology.SiteID)
 	spare := slices.Clone(c.Sites)
 	for _, h := range holdings {
@@ -93,6 +94,11 @@ func sitesOf(c *topology.Cluster, coder *code.Code, holdings []census.Holding) (
 			found[index], spare = h.Node.Site, slices.Delete(spare, at, at+1)
 		}
 	}
+	slices.SortStableFunc(spare, func(a, b *topology.Site) int {
+		silent := func(s *topology.Site) int { return min(nodes.SilentIn(s.ID), coder.Width()) }
+		couldHide := func(s *topology.Site) int { return min(nodes.UnheardIn(s.ID), coder.Width()) }
+		return cmp.Or(couldHide(b)-couldHide(a), silent(b)-silent(a), nodes.SilentIn(b.ID)*len(a.Nodes)-nodes.SilentIn(a.ID)*len(b.Nodes))
+	})
 	sites := make([]topology.SiteID, coder.Shape().Sites)
 	for index := range sites {
 		if site, known := found[index]; known {

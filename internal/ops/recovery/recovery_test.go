@@ -69,7 +69,7 @@ func TestLayOutFollowsTheNodes(t *testing.T) {
 		holding(c.Sites[2].Nodes[11], 1, 9), // the slot has moved here
 		holding(c.Sites[0].Nodes[11], 2, 1), // in the wrong site
 		holding(c.Sites[0].Nodes[11], 99, 1))
-	v, held, err := layOut(c, shape, holdings, nil)
+	v, held, err := layOut(c, census.Census{}, shape, holdings, nil)
 	if err != nil || v.Check() != nil {
 		t.Fatal(err, v.Check())
 	}
@@ -88,14 +88,14 @@ func TestLayOutFollowsTheNodes(t *testing.T) {
 	}
 
 	// A node that is only silent keeps its slot.
-	again, _, err := layOut(c, shape, slices.Delete(holdings, 5, 6), v)
+	again, _, err := layOut(c, census.Census{}, shape, slices.Delete(holdings, 5, 6), v)
 	if err != nil || !slices.Equal(again.Nodes, v.Nodes) {
 		t.Fatalf("%+v, error %v", again, err)
 	}
 }
 
 func stockOf(c *topology.Cluster) *stock {
-	v, _, err := layOut(c, shape, []census.Holding{holding(c.Sites[0].Nodes[0], 0, 1)}, nil)
+	v, _, err := layOut(c, census.Census{}, shape, []census.Holding{holding(c.Sites[0].Nodes[0], 0, 1)}, nil)
 	return &stock{Volume: must(v, err)}
 }
 
@@ -167,7 +167,7 @@ var name0 = name{Bucket: "b", Key: "k"}
 
 func TestOnlyWitnessesShowThatAStripeWasFreed(t *testing.T) {
 	c := fourSites()
-	v := must2(layOut(c, code.Shape{Profile: "rs", Sites: 4, PerSite: 10}.Copies(), []census.Holding{holding(c.Sites[0].Nodes[0], 0, 1)}, nil))
+	v := must2(layOut(c, census.Census{}, code.Shape{Profile: "rs", Sites: 4, PerSite: 10}.Copies(), []census.Holding{holding(c.Sites[0].Nodes[0], 0, 1)}, nil))
 	first := func(n int) (s code.Set) {
 		for p := range code.Position(n) {
 			s = s.With(p)
@@ -454,4 +454,19 @@ func FuzzBackup(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The volume was opened while site 2 was out. Now site 3 is, and a few nodes of site 2.
+func TestAVolumeOfThreeSitesGetsTheThirdThatIsSilent(t *testing.T) {
+	c := fourSites()
+	var holdings []census.Holding
+	for i := range 20 {
+		holdings = append(holdings, holding(c.Sites[i/10].Nodes[i%10], i, 7))
+	}
+	for _, down := range []int{0, 2, 10} {
+		nodes := census.Census{Silent: slices.Concat(c.Sites[3].Nodes, c.Sites[2].Nodes[:down])}
+		if v := must2(layOut(c, nodes, code.Shape{Profile: "rs", Sites: 3, PerSite: 10}, holdings, nil)); v.Sites[2] != 3 {
+			t.Errorf("with %d nodes of site 2 down, it is given the sites %v", down, v.Sites)
+		}
+	}
 }
