@@ -107,7 +107,8 @@ func New(c Config) *Gateway {
 	g.witness = &witness{Archive: g.archive, looked: make(chan struct{})}
 	g.S3.Catalog.RequireVerdicts(g.witness)
 	g.recoder = g.newRecoder(archiveFor(pace.Recode))
-	g.patrol, g.doomed = g.newPatrol(), check.NewDoomed(g.S3.Catalog, g.archive.Labels)
+	g.patrol = g.newPatrol()
+	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels)
 	g.certificates = expiry.Watch{
 		Cluster: c.Cluster, Site: c.Self.Site, OnDuty: g.relay.First, HTTPS: c.S3.CertFile != "", Records: c.Map.Records(),
 	}

@@ -318,3 +318,36 @@ func TestALargeUnreadableObjectIsFoundWhileItsOtherVolumesHeal(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteOnceStripeThatCannotBeReadIsNotErasedInSilence(t *testing.T) {
+	w := start(t)
+	for name, c := range map[string]struct {
+		lacking, silent int // positions
+		volume          volume.ID
+		warned          bool
+	}{
+		"the nodes have it":            {0, 0, 1, true},
+		"two sites do not answer":      {0, 8, 1, true},
+		"the map lacks its volume":     {0, 0, 2, true},
+		"it is of a write that failed": {8, 0, 1, false},
+	} {
+		w.silent, w.lacks = code.Set{}, func(n topology.NodeID, _ stripe.ID) bool { return int(n) <= c.lacking }
+		for p := range code.Position(c.silent) {
+			w.silent = w.silent.With(p)
+		}
+		d := NewDoomed(w.Checker, func(context.Context, protocol.QuarantinedStripe) ([]stripe.Label, error) {
+			return nil, stripe.ErrChecksum
+		})
+		now := time.Now()
+		d.now = func() time.Time { return now }
+		site := &protocol.SiteReport{Reprieved: []protocol.QuarantinedStripe{{Ref: stripe.Ref{ID: stripe.NewBlob(0, now).Stripe(0), Volume: c.volume}}}}
+		for _, want := range []bool{false, c.warned} {
+			var s report.Status
+			d.Report(t.Context(), []*protocol.SiteReport{site}, &s)
+			if warned := slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return p.Kind == report.ErasingWriteOnce }); warned != want {
+				t.Errorf("if %s, the problems are %+v", name, s.Problems)
+			}
+			now = now.Add(unreadFor)
+		}
+	}
+}

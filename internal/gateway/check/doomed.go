@@ -1,7 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -20,12 +22,15 @@ const (
 	labelsKept   = 16 * protocol.MostQuarantinedReported
 	rereadAfter  = time.Minute // a stripe that could not be read
 	mostNamed    = 1000
+	// unreadFor is how long a write-once stripe must have been unreadable for a warning. One failed read says little.
+	unreadFor = 5 * time.Minute
 )
 
 // Doomed goes the other way, from the disks to the catalog. It names the objects that the healers are going to erase
 // although no record, or none that can be trusted, says to. Only the stripes' own labels still know them.
 type Doomed struct {
-	catalog *catalog.Catalog
+	checker *Checker
+	now     func() time.Time
 	labels  func(context.Context, protocol.QuarantinedStripe) ([]stripe.Label, error)
 	read    *lru.Cache[protocol.QuarantinedStripe, reading] // not by the stripe alone, since a wrong length makes it unreadable
 }
@@ -33,6 +38,7 @@ type Doomed struct {
 type reading struct {
 	runs   []run
 	failed time.Time
+	since  time.Time // it has failed, although the nodes may have enough of it
 }
 
 // run is what a label says.
@@ -43,9 +49,9 @@ type run struct {
 }
 
 // NewDoomed takes the function that reads a stripe's labels.
-func NewDoomed(c *catalog.Catalog, labels func(context.Context, protocol.QuarantinedStripe) ([]stripe.Label, error)) *Doomed {
+func NewDoomed(c *Checker, labels func(context.Context, protocol.QuarantinedStripe) ([]stripe.Label, error)) *Doomed {
 	read, _ := lru.New[protocol.QuarantinedStripe, reading](labelsKept) // fails only for a size below 1
-	return &Doomed{c, labels, read}
+	return &Doomed{c, time.Now, labels, read}
 }
 
 // Report adds them to a status. What it cannot read before ctx ends is left for the next one.
@@ -54,6 +60,7 @@ func NewDoomed(c *catalog.Catalog, labels func(context.Context, protocol.Quarant
 func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *report.Status) {
 	var lost, reprieved, unexplained []run
 	var manyLost bool
+	unread := make(map[stripe.ID]bool)
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, r := range sites {
@@ -67,6 +74,11 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 			odd := d.unexplained(ctx, slices.Clone(given))
 			mu.Lock()
 			defer mu.Unlock()
+			for _, s := range r.Reprieved[:min(len(r.Reprieved), protocol.MostQuarantinedReported)] {
+				if last, _ := d.read.Peek(s); !last.since.IsZero() && last.failed.Sub(last.since) >= unreadFor {
+					unread[s.Ref.ID] = true
+				}
+			}
 			lost, reprieved, unexplained = append(lost, whole...), append(reprieved, given...), append(unexplained, odd...)
 		})
 	}
@@ -82,10 +94,14 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 		})
 	}
 	s.Check.WriteOnce = namesOf(reprieved)
-	if names := namesOf(unexplained); len(names) > 0 {
+	if names := namesOf(unexplained); len(names)+len(unread) > 0 {
+		var nameless string
+		if len(unread) > 0 {
+			nameless = fmt.Sprintf(" Of %d such stripes the labels cannot be read, so nobody can tell whose they are.", len(unread))
+		}
 		s.Add(report.Problem{
 			Kind: report.ErasingWriteOnce, Severity: report.Warning,
-			Text: "The metadata has given up objects of write-once buckets. They are erased when their grace period ends." + among(names),
+			Text: "The metadata has given up objects of write-once buckets. They are erased when their grace period ends." + nameless + among(names),
 			Action: "Unless those writes failed, records were forged. Replace the certificates (docs/security.md), " +
 				"and run `regrow restore --no-backup --group NAME` for each catalog group.",
 		})
@@ -100,7 +116,7 @@ func (d *Doomed) unexplained(ctx context.Context, runs []run) []run {
 	for i, r := range runs {
 		names[i] = r.Name
 	}
-	current, err := d.catalog.Current(ctx, names)
+	current, err := d.checker.Catalog.Current(ctx, names)
 	if err != nil {
 		return runs
 	}
@@ -147,13 +163,17 @@ func (d *Doomed) runs(ctx context.Context, stripes []protocol.QuarantinedStripe)
 
 func (d *Doomed) readOnce(ctx context.Context, s protocol.QuarantinedStripe) reading {
 	r, known := d.read.Get(s)
-	if ctx.Err() != nil || known && (r.failed.IsZero() || time.Since(r.failed) < rereadAfter) {
+	if ctx.Err() != nil || known && (r.failed.IsZero() || d.now().Sub(r.failed) < rereadAfter) {
 		return r
 	}
 	labels, err := d.labels(ctx, s)
+	since := r.since
 	r = reading{}
-	if err != nil {
-		r.failed = time.Now()
+	if err != nil || len(labels) == 0 {
+		r.failed = d.now()
+		if !d.torn(ctx, s.Ref) {
+			r.since = cmp.Or(since, r.failed)
+		}
 	}
 	for _, l := range labels {
 		ends := l.Last && (l.Upload == "" || l.Part == catalog.TracePart)
@@ -163,4 +183,12 @@ func (d *Doomed) readOnce(ctx context.Context, s protocol.QuarantinedStripe) rea
 		d.read.Add(s, r)
 	}
 	return r
+}
+
+// torn says that the nodes lack so much of a stripe that it cannot be of an object, as after a write that failed.
+func (d *Doomed) torn(ctx context.Context, ref stripe.Ref) bool {
+	o := catalog.Stored{Extents: []stripe.Extent{{Stripe: ref.ID, Volume: ref.Volume}}}
+	seen := d.checker.Look(ctx, []catalog.Stored{o}, protocol.InIndex, nil)
+	v := seen.Volumes[ref.Volume]
+	return v != nil && !v.Code().Decodable(seen.Lacking[ref.ID])
 }
