@@ -703,3 +703,39 @@ func TestAHalfFreedStripeThatTheBackupHasReleasedStopsNoRestore(t *testing.T) {
 		c.Verify(c.Clients)
 	})
 }
+
+// Two disks of each site stay from a pilot that had the same cluster file and certificates. They are off until the
+// metadata is lost, and are then started for the restore.
+func TestDisksOfAnEarlierClusterBringNoObjectsIntoARestore(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		var pilots []load.Object
+		for i := range 8 { // in several volumes
+			pilots = append(pilots, load.Object{Key: fmt.Sprint("pilot/", i), Size: 3000})
+			c.Must(c.Clients[0].Put(t.Context(), pilots[i]))
+			time.Sleep(2 * time.Second)
+		}
+		var left []string
+		for _, site := range c.Sites {
+			left = append(left, c.Nodes(site)[:2]...)
+		}
+		wiped := slices.DeleteFunc(append(gatewaysAndHealers(c), c.Nodes("")...), func(name string) bool { return slices.Contains(left, name) })
+		c.Lab("kill", left...)
+		c.Lab("destroy", wiped...)
+		eraseMembers(c, "")
+		c.Lab("start", wiped...)
+		c.Eventually("a bucket", func() error { return c.Clients[0].CreateBucket(t.Context()) })
+		putSmall(t, c, "own", 3)
+		time.Sleep(10 * time.Second)
+
+		eraseMembers(c, "")
+		c.Lab("start", left...)
+		time.Sleep(5 * time.Second)
+		restoreMetadata(c, "--no-backup")
+		for _, o := range pilots {
+			if err := settledRead(t, c, c.Clients[0], o); load.StatusOf(err) != http.StatusNotFound {
+				t.Errorf("%s of the earlier cluster gives %v", o.Key, err)
+			}
+		}
+		c.Verify(c.Clients)
+	})
+}

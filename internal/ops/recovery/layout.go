@@ -88,7 +88,21 @@ func settled(v, was *volume.Volume) (s code.Set) {
 func sitesOf(c *topology.Cluster, nodes census.Census, coder *code.Code, holdings []census.Holding) ([]topology.SiteID, error) {
 	found := make(map[int]topology.SiteID)
 	spare := slices.Clone(c.Sites)
+	// The claims that most nodes make come first. A disk of an earlier cluster may have any slot, and a node may lie.
+	type claim struct {
+		index int
+		site  topology.SiteID
+	}
+	claimOf := func(h census.Holding) claim { return claim{coder.Site(code.Position(h.Slot.Position)), h.Node.Site} }
+	votes := make(map[claim]map[topology.NodeID]bool)
 	for _, h := range holdings {
+		if votes[claimOf(h)] == nil {
+			votes[claimOf(h)] = make(map[topology.NodeID]bool)
+		}
+		votes[claimOf(h)][h.Node.ID] = true
+	}
+	byVotes := func(a, b census.Holding) int { return len(votes[claimOf(b)]) - len(votes[claimOf(a)]) }
+	for _, h := range slices.SortedStableFunc(slices.Values(holdings), byVotes) {
 		index, at := coder.Site(code.Position(h.Slot.Position)), slices.Index(spare, c.Sites[h.Node.Site])
 		if _, known := found[index]; !known && at >= 0 {
 			found[index], spare = h.Node.Site, slices.Delete(spare, at, at+1)

@@ -470,3 +470,14 @@ func TestAVolumeOfThreeSitesGetsTheThirdThatIsSilent(t *testing.T) {
 		}
 	}
 }
+
+func TestOneDiskDoesNotDecideAVolumesSites(t *testing.T) {
+	c := fourSites()
+	holdings := []census.Holding{holding(c.Sites[3].Nodes[11], 0, 1000), holding(c.Sites[3].Nodes[11], 1, 1000)}
+	for i := range 40 {
+		holdings = append(holdings, holding(c.Sites[i/10].Nodes[i%10], i, 7))
+	}
+	if v, held, err := layOut(c, census.Census{}, shape, holdings, nil); err != nil || held.Len() != 40 {
+		t.Errorf("it lies in the sites %v, and %d slots are held: %v", v.Sites, held.Len(), err)
+	}
+}

@@ -64,6 +64,7 @@ type restore struct {
 	header        header
 	report        Report
 	said          lineage.Testimonies
+	mark          lineage.Mark
 	everWriteOnce stripe.Buckets
 	groups        []group      // as in the cluster file
 	epoch         volume.Epoch // the first of the new map, and the era of every group that is restored
@@ -250,6 +251,7 @@ func (r *restore) startFrom(live *clustermap.Snapshot) error {
 		}
 	}
 	r.header.Map.Era = max(r.header.Map.Era, live.Era)
-	r.epoch = firstEpoch(r.header.Map, known, time.Now())
+	r.mark = r.said.Mark()
+	r.epoch = volume.Epoch(lineage.Era(firstEpoch(r.header.Map, known, time.Now())).With(r.mark))
 	return r.header.Map.Stamp.Check(r.File)
 }

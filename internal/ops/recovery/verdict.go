@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
@@ -220,7 +221,7 @@ func (p *pass) hearVerdicts(ctx context.Context, writes []*write) error {
 			return
 		}
 		for _, v := range some {
-			if p.Catalog.Fitting(v, p.id) {
+			if p.Catalog.Fitting(v, p.id) && !p.mark.Foreign(lineage.Era(v.At.Era)) {
 				all = append(all, verdict{Verdict: v})
 			} else {
 				p.report.Malformed++
