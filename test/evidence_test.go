@@ -739,3 +739,32 @@ func TestDisksOfAnEarlierClusterBringNoObjectsIntoARestore(t *testing.T) {
 		c.Verify(c.Clients)
 	})
 }
+
+// All the metadata is lost, with no backup, when two sites have freed a volume's only stripe. So nobody is a witness.
+func TestAHalfFreedStripeWhoseDeleteHasAVerdictStopsNoRestore(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		ctx, deleted := t.Context(), load.Object{Key: "deleted", Size: 1e6}
+		c.Must(c.Clients[0].Put(ctx, deleted))
+		c.Stored = []load.Object{deleted}
+		ref := storedStripes(t, c)[0]
+		c.Stored = nil
+		putSmall(t, c, "kept", 3)
+		c.Must(c.Clients[0].Delete(ctx, deleted.Key))
+		c.Lab("kill", gatewaysAndHealers(c)...)
+		v := c.Map().Volumes[ref.Volume]
+		_, file := stolen(c, "admin")
+		for _, site := range v.Sites[:2] {
+			identity, _ := stolen(c, file.Sites[site].Healers[0].Name)
+			healer := wire.NewClient(func() *topology.Cluster { return file }, site, identity)
+			for p := range v.Positions(site).All() {
+				_, err := protocol.Free.Call(ctx, healer, wire.Control, file.Node(v.Nodes[p]), &protocol.FreeRequest{Slot: v.Slot(p), Stripes: []stripe.ID{ref.ID}})
+				c.Must(err)
+			}
+			healer.Close()
+		}
+		eraseMembers(c, "")
+		if r := restoreMetadata(c, "--no-backup"); r.Partial == 0 || r.FromFragments < len(c.Stored) {
+			t.Errorf("%+v", r)
+		}
+	})
+}

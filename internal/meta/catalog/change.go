@@ -33,7 +33,8 @@ type change struct {
 	// so the transaction must check whatever it relies on.
 	decide func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error)
 
-	verdict *Verdict // if set, it is put on the nodes once the change has applied
+	verdict  *Verdict              // if set, it is put on the nodes once the change has applied
+	released *backlog[stripe.Blob] // optional, for that
 
 	applied stripe.Position // is known only if there is a verdict
 	follows *Link           // likewise

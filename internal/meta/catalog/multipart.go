@@ -16,9 +16,6 @@ import (
 // over 300,000) leaves them in its part keys.
 const maxInline = 256
 
-// mostReplaced is more versions of a part than one change meets in its tries.
-const mostReplaced = 64
-
 func (u *Upload) key() string { return uploadKey(u.Bucket, u.Key, u.ID) }
 
 func (u *Upload) parts() span { return under(partSpace + u.ID) }

@@ -187,12 +187,13 @@ type replacement struct {
 	c           *Catalog
 	bucket, key string
 	cond        Condition
+	released    backlog[stripe.Blob] // of the versions that it has met, which are all gone once it has applied
 }
 
 func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot) (txn, error)) change {
 	key := objectKey(s.bucket, s.key)
 	return change{
-		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: []span{one(key)}, record: key, decide: decide,
+		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: []span{one(key)}, record: key, decide: decide, released: &s.released,
 		release: func(kv *keyValue) []clientv3.Op {
 			old, _ := decodeObject(s.key, kv) // an unreadable record names no stripes
 			return s.release(old)
@@ -223,6 +224,9 @@ func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, er
 }
 
 func (s *replacement) release(old *Object) []clientv3.Op {
+	if old != nil {
+		s.released.add(mostReplaced, blobsOf(slices.Concat(old.Trace, old.Extents))...)
+	}
 	switch g := s.c.groupOf(s.bucket, s.key); {
 	case old == nil:
 		return nil

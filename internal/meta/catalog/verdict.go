@@ -22,6 +22,7 @@ const (
 	verdictBytes  = 32 << 10 // in one, about
 	verdictLimit  = time.Minute
 	mostOwed      = 1 << 16
+	mostReplaced  = 64 // writes that one change names in its verdicts
 )
 
 // ErrUnwitnessed means that the change was made, but that a restore might not know of it. Its stripes must not be released.
@@ -156,6 +157,9 @@ func (g *group) awaitRoom(ctx context.Context) error {
 func (ch *change) decision() Verdict {
 	v := *ch.verdict
 	v.At, v.Follows = ch.applied, ch.follows
+	if ch.released != nil {
+		v.Released = slices.Compact(ch.released.take())
+	}
 	if len(ch.extents) == 0 {
 		v.Receipt = []byte(ch.receipt)
 	}

@@ -44,6 +44,8 @@ type Verdict struct {
 	Checksum Checksum       `cbor:"10,keyasint,omitempty"`
 	// Follows is the last change with a verdict before this one. Revisions are used twice after a rollback, and this tells the two histories apart.
 	Follows *Link `cbor:"11,keyasint,omitempty"`
+	// Released are the blobs of the version that was deleted or replaced, or some. It says why those are half freed, and frees nothing.
+	Released []stripe.Blob `cbor:"12,keyasint,omitempty"`
 }
 
 // Link names a change within its era. It is zero before the first.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -95,7 +96,9 @@ func TestEveryDecisionHasAVerdictWithItsPlaceInHistory(t *testing.T) {
 		}
 		u, done := w.upload(key), &Object{Trace: w.written(key, 1)}
 		parts := []Part{w.part(u, 1, 1)}
-		want(Committed, func() error { return c.Complete(ctx, u, parts, done, Condition{}) })
+		if v := want(Committed, func() error { return c.Complete(ctx, u, parts, done, Condition{}) }); !slices.Equal(v.Released, blobsOf(o.Extents)) {
+			t.Errorf("%+v does not name what it has replaced", v)
+		}
 		want(Committed, func() error { return c.Reaffirm(ctx, bucket, w.Peek(ctx, bucket, key)) })
 		want(Deleted, func() error { return c.Delete(ctx, bucket, key, Condition{}) })
 		w.want(c.Reaffirm(ctx, bucket, done), ErrAbandoned)

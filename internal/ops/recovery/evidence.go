@@ -28,6 +28,8 @@ type hearing struct {
 	silent   []int    // by site: how many of the volume's holders may not have answered
 	emptied  []int    // by site: how many may have answered from another disk than the one with its stripes
 
+	sameDisks code.Set // in the sites whose nodes have had no other disks since before the volume was opened
+
 	earlier code.Set  // witnesses by an old map, which may have lost their slots since
 	until   time.Time // when they still had them
 }
@@ -95,7 +97,7 @@ func (s *stock) note(found listing.Stripe, h hearing) {
 			older = older.Intersect(s.settled)
 		}
 		// Healers take in a new disk and record a gap, after which it no longer counts as emptied.
-		if s.completable(missing, missing.Minus(h.verified).Minus(older), h) {
+		if s.completable(missing, missing.Minus(h.verified).Minus(h.sameDisks).Minus(older), h) {
 			s.doubtful = append(s.doubtful, found.ID)
 		}
 	}

@@ -78,7 +78,7 @@ func (r *restore) findVolumes(ctx context.Context) error {
 // findHolders fills in who holds each of a volume's slots. was is its record, or nil.
 func (r *restore) findHolders(ctx context.Context, s *stock, holdings []census.Holding, was *volume.Volume) error {
 	v := was
-	s.mapped = was != nil && r.mapIsSound()
+	s.mapped, s.unrecorded = was != nil && r.mapIsSound(), was == nil
 	if !s.mapped {
 		shape, err := r.shapeOf(ctx, holdings, was)
 		if err != nil {
@@ -210,6 +210,9 @@ func (s *stock) hear(c *topology.Cluster, nodes census.Census) hearing {
 		if s.mapped {
 			h.silent[site], h.emptied[site] = own.Intersect(silent).Len(), own.Intersect(emptied).Len()
 			continue
+		}
+		if s.unrecorded && nodes.Unchanged(c.Sites[site]) {
+			h.sameDisks = h.sameDisks.Union(own)
 		}
 		// Any of the site's nodes may have been given a slot since the record was made.
 		h.silent[site] = nodes.SilentIn(site)

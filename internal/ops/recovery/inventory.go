@@ -26,12 +26,13 @@ const callLimit = 2 * time.Minute
 // stock is what the nodes have of one volume.
 type stock struct {
 	*volume.Volume
-	mapped    bool               // it is as a sound map has it
-	held      code.Set           // the positions whose nodes hold anything of it
-	settled   code.Set           // the positions whose nodes, by the map, have been given every stripe
-	settledAt time.Time          // when an old map said so, or earlier
-	summaries []protocol.Summary // by position, at the census
-	rivals    []census.Holding   // copies of its slots on other nodes, from or to which they were being moved
+	mapped     bool               // it is as a sound map has it
+	unrecorded bool               // it is later than the map or the backup
+	held       code.Set           // the positions whose nodes hold anything of it
+	settled    code.Set           // the positions whose nodes, by the map, have been given every stripe
+	settledAt  time.Time          // when an old map said so, or earlier
+	summaries  []protocol.Summary // by position, at the census
+	rivals     []census.Holding   // copies of its slots on other nodes, from or to which they were being moved
 	contents
 }
 

@@ -183,7 +183,7 @@ func (p *pass) claim(e catalog.Entry, ofBackup bool) {
 func (p *pass) doubtMissing() {
 	var doubtful int
 	for _, s := range p.stock {
-		doubtful += len(s.doubtful)
+		doubtful += len(slices.DeleteFunc(s.doubtful, func(id stripe.ID) bool { return p.verdicts.released[id.Blob()] }))
 	}
 	if doubtful > 0 {
 		p.doubt("%d stripes cannot be decoded without %s", doubtful, p.unheard())

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"context"
 	"crypto/md5"
 	"fmt"
 	"maps"
@@ -479,5 +480,30 @@ func TestOneDiskDoesNotDecideAVolumesSites(t *testing.T) {
 	}
 	if v, held, err := layOut(c, census.Census{}, shape, holdings, nil); err != nil || held.Len() != 40 {
 		t.Errorf("it lies in the sites %v, and %d slots are held: %v", v.Sites, held.Len(), err)
+	}
+}
+
+// A write was cut short after two sites, and was the first in a volume that the backup does not have.
+func TestAFirstWriteThatWasCutShortIsInNoDoubtIfNoDiskHasChanged(t *testing.T) {
+	c := fourSites().Index()
+	for changed, doubtful := range map[bool]int{false: 0, true: 1} {
+		disks := make(map[topology.NodeID]uint32)
+		nodes := census.Of(t.Context(), c.Sites, func(context.Context, *topology.Process) (*protocol.Holdings, error) {
+			return &protocol.Holdings{Disk: 1, Slots: make([]protocol.SlotUsage, 1)}, nil
+		})
+		for _, site := range c.Sites {
+			for _, n := range site.Nodes {
+				if !changed || site.ID < 2 { // or else the backup cannot tell
+					disks[n.ID] = 1
+				}
+			}
+		}
+		nodes.Recall(c, disks)
+		s := stockOf(c)
+		s.unrecorded, s.summaries = true, make([]protocol.Summary, len(s.Nodes))
+		s.note(listing.Stripe{Has: s.Positions(0).Union(s.Positions(1))}, s.hear(c, nodes))
+		if len(s.doubtful) != doubtful {
+			t.Errorf("disks may have changed: %t; %d stripes are in doubt", changed, len(s.doubtful))
+		}
 	}
 }

@@ -45,7 +45,8 @@ type verdicts struct {
 	records   map[record]bool // that were committed
 	completed map[string]bool // by upload
 	refused   map[writeID]bool
-	replaced  map[writeID]bool // parts
+	replaced  map[writeID]bool     // parts
+	released  map[stripe.Blob]bool // of the versions that were deleted, replaced or refused
 	aborted   map[string]bool
 	buckets   map[string]int64 // that were deleted in the lost time, by name: when they had been created
 
@@ -156,12 +157,15 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 		last: make(map[name]verdict), committed: make(map[writeID]bool), completed: make(map[string]bool),
 		refused: make(map[writeID]bool), aborted: make(map[string]bool), buckets: make(map[string]int64),
 		records: make(map[record]bool), asideWrites: make(map[writeID]name), asideUploads: make(map[string]name),
-		replaced: make(map[writeID]bool),
+		replaced: make(map[writeID]bool), released: make(map[stripe.Blob]bool),
 	}
 	for _, v := range all {
+		for _, b := range v.Released {
+			vs.released[b] = true
+		}
 		switch v.Kind {
 		case catalog.Refused:
-			vs.refused[idOf(*v.Write)] = true
+			vs.refused[idOf(*v.Write)], vs.released[v.Write.Stripe.Blob()] = true, true
 		case catalog.PartReplaced:
 			vs.replaced[idOf(*v.Write)] = true
 		case catalog.Aborted:

@@ -66,6 +66,11 @@ func (c Census) Foreign(disks map[topology.NodeID]uint32) bool {
 // Verified says that a node answered from the disk that Recall was given.
 func (c Census) Verified(id topology.NodeID) bool { return c.verified[id] }
 
+// Unchanged says that all of a site's nodes are silent or Verified.
+func (c Census) Unchanged(site *topology.Site) bool {
+	return !slices.ContainsFunc(site.Nodes, func(n *topology.Process) bool { return !c.verified[n.ID] && !slices.Contains(c.Silent, n) })
+}
+
 // Emptied says that a node answered, but may have lost its disk.
 func (c Census) Emptied(id topology.NodeID) bool {
 	return slices.ContainsFunc(c.blank, func(n *topology.Process) bool { return n.ID == id })
@@ -88,12 +93,13 @@ type Holding struct {
 
 // Take polls the nodes of some sites. via gives the client by which to reach each.
 func Take(ctx context.Context, sites []*topology.Site, via func(topology.SiteID) *wire.Client) Census {
-	return take(ctx, sites, func(ctx context.Context, n *topology.Process) (*protocol.Holdings, error) {
+	return Of(ctx, sites, func(ctx context.Context, n *topology.Process) (*protocol.Holdings, error) {
 		return protocol.Census.Call(ctx, via(n.Site), wire.Control, n, new(wire.Empty))
 	})
 }
 
-func take(ctx context.Context, sites []*topology.Site, ask func(context.Context, *topology.Process) (*protocol.Holdings, error)) Census {
+// Of is Take with any way to ask.
+func Of(ctx context.Context, sites []*topology.Site, ask func(context.Context, *topology.Process) (*protocol.Holdings, error)) Census {
 	c := Census{stamps: make(map[uint32]*topology.Process), disks: make(map[topology.NodeID]uint32)}
 	var mu sync.Mutex
 	each(ctx, sites, func(ctx context.Context, n *topology.Process) {

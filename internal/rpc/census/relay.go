@@ -12,7 +12,7 @@ import (
 // TakeFrom is a healer's census of all sites. A firewall may keep it from other sites' nodes, so it asks each of those both
 // directly and through its own site's healers, and takes the first answer.
 func TakeFrom(ctx context.Context, c *topology.Cluster, home topology.SiteID, client *wire.Client) Census {
-	return take(ctx, c.Sites, func(ctx context.Context, n *topology.Process) (*protocol.Holdings, error) {
+	return Of(ctx, c.Sites, func(ctx context.Context, n *topology.Process) (*protocol.Holdings, error) {
 		type answer struct {
 			holdings *protocol.Holdings
 			err      error
