@@ -8,3 +8,4 @@
 - **Test:** `TestABackupOfAnEarlierClusterIsRefused` in test/evidence_test.go.
 - **Cost:** a backup from before every disk was replaced needs `--accept-loss`. One of 0.1.0 names no disks, and is given away only by its missing objects.
 - **Tried to break it:** a second engineer, who wrote none of it, read the change and found nothing. No attack was run on it alone.
+- **A hole that was left:** the test failed now and then, since nodes counted as used only once they had a token. A cluster can take writes for seconds before that. Holding data now counts too (`TestABackupIsForeignToNodesThatHoldDataAndNoToken`).

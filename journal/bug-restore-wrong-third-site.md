@@ -7,3 +7,4 @@
 - **Fix:** it gets the spare site that has enough unheard nodes to hold it, and of two such the one with more that are silent. If both are wholly silent nothing can tell, and such a volume cannot be decoded then.
 - **Test:** `TestAVolumeOfThreeSitesGetsTheThirdThatIsSilent` in internal/ops/recovery.
 - **Cost:** none.
+- **Tried to break it:** a second engineer, who wrote none of it, read it and found nothing.

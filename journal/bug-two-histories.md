@@ -8,3 +8,4 @@
   Between two lost ones the clocks decide. The commit of a version that a restore has set aside no longer counts as its key's last.
 - **Test:** `TestWhatIsChangedJustAfterARollbackStays` in test/rollback_test.go, and `TestTwoHistoriesWithTheSameRevisionsAreToldApart` in internal/ops/recovery.
 - **Cost:** one more small write inside the transaction of each commit, delete and abort, and about 12 bytes in a verdict.
+- **Tried to break it:** a second engineer, who wrote none of it, had found the case of the second loss. They ran it again with a lost overwrite and a lost delete, and it held.

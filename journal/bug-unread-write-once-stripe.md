@@ -7,3 +7,4 @@
 - **Fix:** after a failed read the gateway asks the nodes. Unless they lack so much that the stripe is of a write that failed, five minutes of failures raise `erasing-write-once`.
 - **Test:** `TestAWriteOnceStripeThatCannotBeReadIsNotErasedInSilence` in internal/gateway/check.
 - **Cost:** one question to each site a minute for each such stripe. While a site is out, a failed write that it might complete raises the warning too.
+- **Tried to break it:** a second engineer, who wrote none of it, read it, and found a false alarm for a large pack of which only the first label is read. That is mended.

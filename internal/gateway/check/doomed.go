@@ -171,7 +171,7 @@ func (d *Doomed) readOnce(ctx context.Context, s protocol.QuarantinedStripe) rea
 	r = reading{}
 	if err != nil || len(labels) == 0 {
 		r.failed = d.now()
-		if !d.torn(ctx, s.Ref) {
+		if len(labels) == 0 && !d.torn(ctx, s.Ref) {
 			r.since = cmp.Or(since, r.failed)
 		}
 	}

@@ -53,14 +53,14 @@ func (c *Census) Recall(cluster *topology.Cluster, disks map[topology.NodeID]uin
 	c.blank = slices.DeleteFunc(c.blank, func(n *topology.Process) bool { return c.verified[n.ID] })
 }
 
-// Foreign says that the nodes have seen metadata before, and that none of them is on any of these disks.
+// Foreign says that the nodes hold data or have seen metadata before, and that none of them is on any of these disks.
 func (c Census) Foreign(disks map[topology.NodeID]uint32) bool {
 	for id, now := range c.disks {
 		if disks[id] == now {
 			return false
 		}
 	}
-	return c.used && len(c.disks) > 0 && len(disks) > 0
+	return (c.used || len(c.Holdings) > 0) && len(c.disks) > 0 && len(disks) > 0
 }
 
 // Verified says that a node answered from the disk that Recall was given.

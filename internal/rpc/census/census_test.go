@@ -1,10 +1,13 @@
 package census
 
 import (
+	"context"
 	"testing"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/census"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
 func TestOnlyOneSiteMayHideAVolume(t *testing.T) {
@@ -70,5 +73,16 @@ func TestWhatElseMayHideAVolume(t *testing.T) {
 		if err := census.Conclusive(cluster, c.known...); (err == nil) != c.conclusive {
 			t.Errorf("if %s: %v", name, err)
 		}
+	}
+}
+
+// A cluster can take writes for a few seconds before its first token reaches a node.
+func TestABackupIsForeignToNodesThatHoldDataAndNoToken(t *testing.T) {
+	sites := []*topology.Site{{Nodes: []*topology.Process{{ID: 1}}}}
+	c := Of(t.Context(), sites, func(context.Context, *topology.Process) (*protocol.Holdings, error) {
+		return &protocol.Holdings{Disk: 7, Slots: make([]protocol.SlotUsage, 1)}, nil
+	})
+	if !c.Foreign(map[topology.NodeID]uint32{1: 8}) || c.Foreign(map[topology.NodeID]uint32{1: 7}) {
+		t.Error("only a backup that knows no disk is foreign")
 	}
 }
