@@ -6,7 +6,6 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/rpc/census"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
