@@ -217,6 +217,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [restore-foreign-backup](bug-restore-foreign-backup.md) | fixed | A restore took the volumes and the S3 keys of a backup that an earlier cluster of the same name had made. |
 | [set-aside-of-erased-stripes](bug-set-aside-of-erased-stripes.md) | fixed | `restore --group` could put garbage of a write-once bucket into `regrow-set-aside` while the healers were erasing it, and the status then called those objects unreadable until they were deleted. |
 | [set-aside-version-returns](bug-set-aside-version-returns.md) | fixed | If a catalog group was lost twice, and the second restore had no backup from after the first, a deleted or refused version that the first had put in `regrow-set-aside` could become current under its old key. |
+| [restore-forgets-empty-bucket](bug-restore-forgets-empty-bucket.md) | **open** | A restore does not bring back a bucket or a multipart upload that was made in the lost time and holds nothing yet. No object is lost, and clients get `NoSuchBucket` or `NoSuchUpload` until they make it again. |
 | [partial-stripe-stops-a-restore](bug-partial-stripe-stops-a-restore.md) | fixed | After the loss of the map, a restore asked for `--accept-loss` if the first stripe of a volume was half freed or half written, although nothing was lost. |
 | [restore-takes-foreign-disks](bug-restore-takes-foreign-disks.md) | fixed | If disks of a pilot with the same cluster file and `pki` were running during a restore of all the metadata, its small objects became current, and one such disk could spoil the layout of a volume. |
 | [unread-write-once-stripe](bug-unread-write-once-stripe.md) | fixed | If the label of a write-once stripe that was about to be erased could not be read, the status counted the stripe and raised no warning. |

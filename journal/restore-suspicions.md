@@ -5,6 +5,9 @@ Each of these had been read in the code, or seen once, and not shown.
 | suspicion | outcome |
 |---|---|
 | A restore passes over a volume of copies whose holders are all silent, or were emptied and used since. | Real. It now stops if the map or a backup can tell: `TestARestoreMissesNoVolumeOfCopies`. With neither, nothing says that a disk which holds data is a new one. That takes the loss of all twelve holders, and is among the [limits](../docs/recovery.md#limits). |
+| It takes disks of an earlier cluster with the same certificates for its own. | Real, and [fixed](bug-restore-takes-foreign-disks.md). |
+| With no map it stops for a half-freed first stripe. | Real, and [fixed](bug-partial-stripe-stops-a-restore.md). |
+| With a silent site it picks the wrong third site. | Real, and [fixed](bug-restore-wrong-third-site.md). |
 | It points a record at a half-written recoded copy. | Real, and [fixed](bug-restore-half-written-copy.md). |
 | It accepts a backup of an earlier cluster of the same name. | Real, and [fixed](bug-restore-foreign-backup.md). |
 | A merge leaves set-aside objects whose stripes are on no node. | Shown with the order forced, and [fixed](bug-set-aside-of-erased-stripes.md). |

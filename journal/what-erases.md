@@ -72,9 +72,9 @@ It changes no fragment. But what it leaves without a record is erased later, by 
 | dropping a volume from the map (`recovery/holders.go`) | its stripes | Only one site shows it, no map or record names it, and too few disks are empty to explain that. | [mended](bug-restore-one-site-volume.md) |
 | emptying a group before it is filled (`catalog/restore.go`) | all its records | It has no stamp, and either no object, bucket or S3 key, or a restore's mark that it was being filled. In 0.1.0 the absent stamp was enough. | [found in this review, and mended](bug-restore-empties-unstamped-group.md) |
 
-## Weak spots that remain
+## Weak spots that it found
 
-Only the second was run. None was shown to lose an acknowledged object within the tolerances.
+None was shown to lose an acknowledged object within the tolerances.
 
 1. If the map is restored while a site is silent, a volume of three sites that no backup knows could be given to the wrong third site.
    That is [mended](bug-restore-wrong-third-site.md).

@@ -489,7 +489,7 @@ func forgetReceipts(c *labtest.Cluster) {
 
 // goBackUnnoticed rolls the catalog back while all who could tell are down, or have forgotten. The nodes that
 // hold the lost tokens count as down until remember, and healers stay down.
-func goBackUnnoticed(t *testing.T, c *labtest.Cluster, rollBack func()) (remember func()) {
+func goBackUnnoticed(c *labtest.Cluster, rollBack func()) (remember func()) {
 	c.Lab("kill", append(gatewaysAndHealers(c), c.Nodes("")...)...)
 	rollBack()
 	forgetReceipts(c)
@@ -512,7 +512,7 @@ func TestWhatIsChangedJustAfterARollbackStays(t *testing.T) {
 		lost := load.Object{Key: "lost", Size: 3000}
 		c.Must(client.Put(ctx, lost))
 
-		remember := goBackUnnoticed(t, c, rollBack)
+		remember := goBackUnnoticed(c, rollBack)
 		rewritten.Seed, revived.Seed = 2, 2
 		c.Eventually("", func() error {
 			return errors.Join(client.Put(ctx, rewritten), client.Put(ctx, revived), client.Delete(ctx, deleted.Key))
@@ -522,12 +522,44 @@ func TestWhatIsChangedJustAfterARollbackStays(t *testing.T) {
 		c.Lab("start", labtest.Names(c.Processes("healer", ""))...)
 		c.AwaitFence("catalog1")
 		for _, restore := range []string{"first", "second"} {
+			if restore == "second" {
+				eraseMembers(c, "catalog1")
+			}
 			restoreMetadata(c, "--no-backup")
 			if err := settledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
 				t.Errorf("after the %s restore, the deleted object gives %v", restore, err)
 			}
 			c.Verify(c.Clients)
-			eraseMembers(c, "catalog1")
 		}
+	})
+}
+
+// A group goes back and takes writes, and then returns to the history that it had left. So it does if two members that
+// were ahead are elected, or if an old majority outlives a re-forming. Each history has writes that were acknowledged.
+func TestAGroupThatReturnsToItsFirstHistoryKeepsTheWritesOfBoth(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, both, deleted := t.Context(), c.Clients[0], load.Object{Key: "both", Size: 3000}, load.Object{Key: "deleted", Size: 3000}
+		rollBack := c.CopyGroup("catalog1")
+		putSmall(t, c, "first", 10)
+		c.Must(errors.Join(client.Put(ctx, both), client.Put(ctx, deleted)))
+		time.Sleep(20 * time.Second)
+		putBack := c.Sim.Etcd("catalog1").Copy()
+
+		goBackUnnoticed(c, rollBack)
+		putSmall(t, c, "second", 3)
+		both.Seed++
+		c.Must(errors.Join(client.Put(ctx, both), client.Delete(ctx, deleted.Key)))
+		c.Stored = append(c.Stored, both)
+
+		members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return !strings.HasPrefix(name, "catalog1") })
+		c.Lab("kill", members...)
+		putBack()
+		c.Lab("start", append(members, labtest.Names(c.Processes("healer", ""))...)...)
+		c.AwaitFence("catalog1")
+		restoreMetadata(c, "--no-backup")
+		if err := settledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
+			t.Errorf("the deleted object gives %v", err)
+		}
+		c.Verify(c.Clients)
 	})
 }

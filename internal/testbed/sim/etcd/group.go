@@ -57,7 +57,23 @@ func (g *Group) Revision() int64 {
 func (g *Group) RollBack(revision int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.store = g.store.until(revision)
+	g.take(g.store, revision)
+}
+
+// Copy keeps the history as it is now. putBack is RollBack to that, also from another history that has branched off before.
+func (g *Group) Copy() (putBack func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	history, revision := g.store, g.store.revision
+	return func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.take(history, revision)
+	}
+}
+
+func (g *Group) take(history *store, revision int64) {
+	g.store = history.until(revision)
 	for _, kv := range g.store.at(revision, nil, []byte{0}) {
 		if kv.Lease != 0 {
 			g.renew(kv.Lease)
