@@ -7,3 +7,4 @@
 - **Fix:** a site whose nodes are all on the disks that the old map or the backup knows has had no others since, so it hides nothing of a later volume. And a verdict now names the blobs that its change has released.
 - **Test:** `TestAHalfFreedStripeWhoseDeleteHasAVerdictStopsNoRestore` in test/evidence_test.go, and `TestAFirstWriteThatWasCutShortIsInNoDoubtIfNoDiskHasChanged` in internal/ops/recovery.
 - **Cost:** 17 bytes in a verdict for each blob that it replaces, up to 64. With neither a map nor a backup, a partial first stripe that no verdict names still [stops a restore](../docs/recovery.md#limits), as it must.
+- **Tried to break it:** a second engineer, who wrote none of it, read it against nodes that were added or removed, shared stripes and forked histories, and found nothing.

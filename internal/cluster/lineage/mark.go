@@ -1,8 +1,10 @@
 package lineage
 
 import (
+	"maps"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
@@ -38,23 +40,37 @@ func (e Era) With(m Mark) Era {
 // Foreign says that an era is known to be of another cluster than the one with this mark.
 func (m Mark) Foreign(e Era) bool { return m != 0 && e.Mark() != 0 && e.Mark() != m }
 
-// Mark is the one that most of the nodes' latest tokens have, or zero.
-func (said Testimonies) Mark() Mark {
-	votes, voters := make(map[Mark]int), 0
-	for _, t := range said {
-		var latest Era
+// Mark is the one that most of the nodes' latest tokens have in Quorum sites, or zero unless there is just one such.
+func (said Testimonies) Mark(sites []*topology.Site) (mark Mark) {
+	inSites := make(map[Mark]int)
+	for _, site := range sites {
+		votes, voters := make(map[Mark]int), 0
+		for _, n := range site.Nodes {
+			if latest := said[n.ID].latestEra(); latest != 0 {
+				votes[latest.Mark()]++
+				voters++
+			}
+		}
+		for m, n := range votes {
+			if 2*n > voters {
+				inSites[m]++
+			}
+		}
+	}
+	maps.DeleteFunc(inSites, func(_ Mark, n int) bool { return n < Quorum })
+	for m := range inSites {
+		if len(inSites) == 1 {
+			mark = m
+		}
+	}
+	return mark
+}
+
+func (t *Testimony) latestEra() (latest Era) {
+	if t != nil {
 		for _, token := range t.Tokens {
 			latest = max(latest, token.Era)
 		}
-		if latest != 0 {
-			votes[latest.Mark()]++
-			voters++
-		}
 	}
-	for m, n := range votes {
-		if 2*n > voters {
-			return m
-		}
-	}
-	return 0
+	return latest
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
@@ -19,11 +20,25 @@ func TestAClusterKeepsItsMarkThroughItsEras(t *testing.T) {
 	if !m.Foreign(pilot) || m.Foreign(old) || m.Foreign(0) || old.Mark().Foreign(own) {
 		t.Error("only another mark is foreign")
 	}
-	with := func(e Era) *Testimony { return &Testimony{Tokens: map[Group]Token{"g": {Era: e}}} }
-	if got := (Testimonies{1: with(own), 2: with(own), 3: with(pilot), 4: with(0)}).Mark(); got != m {
-		t.Errorf("most nodes have the mark %d, not %d", m, got)
-	}
-	if got := (Testimonies{1: with(own), 2: with(pilot)}).Mark(); got != 0 {
-		t.Errorf("half the nodes have decided for %d", got)
+	for name, c := range map[string]struct {
+		sites [][]Era
+		want  Mark
+	}{
+		"a few disks are a pilot's": {[][]Era{{own, own, pilot}, {own, 0, 0}, {}}, m},
+		"the largest site lies":     {[][]Era{{pilot, pilot, pilot, pilot}, {own}, {own}}, m},
+		"only one site speaks":      {[][]Era{{pilot, pilot}, {0}, {}}, 0},
+		"the sites are divided":     {[][]Era{{pilot}, {pilot}, {own}, {own}}, 0},
+	} {
+		said, sites := Testimonies{}, make([]*topology.Site, len(c.sites))
+		for i, eras := range c.sites {
+			sites[i] = new(topology.Site)
+			for _, e := range eras {
+				n := &topology.Process{ID: topology.NodeID(len(said))}
+				sites[i].Nodes, said[n.ID] = append(sites[i].Nodes, n), &Testimony{Tokens: map[Group]Token{"g": {Era: e}}}
+			}
+		}
+		if got := said.Mark(sites); got != c.want {
+			t.Errorf("if %s, the mark is %d, want %d", name, got, c.want)
+		}
 	}
 }

@@ -251,7 +251,10 @@ func (r *restore) startFrom(live *clustermap.Snapshot) error {
 		}
 	}
 	r.header.Map.Era = max(r.header.Map.Era, live.Era)
-	r.mark = r.said.Mark()
+	r.mark = r.said.Mark(r.File.Sites)
+	if r.mark.Foreign(r.header.Map.Era) { // in doubt, nothing is foreign
+		r.mark = 0
+	}
 	r.epoch = volume.Epoch(lineage.Era(firstEpoch(r.header.Map, known, time.Now())).With(r.mark))
 	return r.header.Map.Stamp.Check(r.File)
 }
