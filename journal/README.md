@@ -215,8 +215,18 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [first-write-stops-a-restore](bug-first-write-stops-a-restore.md) | fixed | If a volume's first write was cut short and a site was out, a restore or a re-forming went on only with `--accept-loss`. |
 | [restore-names-deleted-object](bug-restore-names-deleted-object.md) | fixed | After a restore, `unreferenced-objects` named a deleted multipart object, and advised another restore. |
 | [restore-foreign-backup](bug-restore-foreign-backup.md) | fixed | A restore took the volumes and the S3 keys of a backup that an earlier cluster of the same name had made. |
-| [set-aside-of-erased-stripes](bug-set-aside-of-erased-stripes.md) | **open** | `restore --group` can put garbage of a write-once bucket into `regrow-set-aside` while the healers are erasing it, and the status then calls those objects unreadable until they are deleted. |
-| [set-aside-version-returns](bug-set-aside-version-returns.md) | **open** | If a catalog group is lost twice, and the second restore has no backup from after the first, a deleted or refused version that the first put in `regrow-set-aside` can become current under its old key. |
+| [set-aside-of-erased-stripes](bug-set-aside-of-erased-stripes.md) | fixed | `restore --group` could put garbage of a write-once bucket into `regrow-set-aside` while the healers were erasing it, and the status then called those objects unreadable until they were deleted. |
+| [set-aside-version-returns](bug-set-aside-version-returns.md) | fixed | If a catalog group was lost twice, and the second restore had no backup from after the first, a deleted or refused version that the first had put in `regrow-set-aside` could become current under its old key. |
+| [restore-forgets-empty-bucket](bug-restore-forgets-empty-bucket.md) | **open** | A restore does not bring back a bucket or a multipart upload that was made in the lost time and holds nothing yet. No object is lost, and clients get `NoSuchBucket` or `NoSuchUpload` until they make it again. |
+| [partial-stripe-stops-a-restore](bug-partial-stripe-stops-a-restore.md) | fixed | After the loss of the map, a restore asked for `--accept-loss` if the first stripe of a volume was half freed or half written, although nothing was lost. |
+| [restore-takes-foreign-disks](bug-restore-takes-foreign-disks.md) | fixed | If disks of a pilot with the same cluster file and `pki` were running during a restore of all the metadata, its small objects became current, and one such disk could spoil the layout of a volume. |
+| [unread-write-once-stripe](bug-unread-write-once-stripe.md) | fixed | If the label of a write-once stripe that was about to be erased could not be read, the status counted the stripe and raised no warning. |
+| [restore-wrong-third-site](bug-restore-wrong-third-site.md) | fixed | If the map was restored while a site was silent, a volume of three sites that no backup knew could be given to the fourth, which then rebuilt a third of it over the links. |
+| [earlier-part-returns](bug-earlier-part-returns.md) | fixed | If a part was sent again through a gateway whose clock was a little behind, a restore gave the open upload the earlier one, and its completion got `InvalidPart`. |
+| [two-histories](bug-two-histories.md) | fixed | If a group went back and took changes before that was noticed, a restore could undo those in favour of earlier ones that had been lost. |
+| [one-token-revives-a-key](bug-one-token-revives-a-key.md) | fixed | A node or a healer that had been taken over could make an S3 key that was revoked since the backup work again after a restore. |
+| [slow-put-set-aside](bug-slow-put-set-aside.md) | fixed | A PUT that took over five hours, and was acknowledged in the time that a rollback lost, gave 404 after the restore. |
+| [restore-believes-one-node](bug-restore-believes-one-node.md) | fixed | A node that had been taken over could have a restore release acknowledged objects, or record other bytes as theirs. |
 
 ## With a stolen key or certificate
 

@@ -72,12 +72,12 @@ It changes no fragment. But what it leaves without a record is erased later, by 
 | dropping a volume from the map (`recovery/holders.go`) | its stripes | Only one site shows it, no map or record names it, and too few disks are empty to explain that. | [mended](bug-restore-one-site-volume.md) |
 | emptying a group before it is filled (`catalog/restore.go`) | all its records | It has no stamp, and either no object, bucket or S3 key, or a restore's mark that it was being filled. In 0.1.0 the absent stamp was enough. | [found in this review, and mended](bug-restore-empties-unstamped-group.md) |
 
-## Weak spots that remain
+## Weak spots that it found
 
-Only the second was run. None was shown to lose an acknowledged object within the tolerances.
+None was shown to lose an acknowledged object within the tolerances.
 
-1. If the map is restored while a site is silent, a volume of three sites that no backup knows may be given to the wrong third site. The true site later drops its slots after the grace period,
-   and does not ask whether the other has rebuilt them. That matters only if repair over the links has stood still for as long.
-2. A version that a restore has set aside has an owner, so it holds back no verdict. A second loss, restored without a backup from after the first, can make it current.
-   That was run, and is [an open bug](bug-set-aside-version-returns.md).
+1. If the map is restored while a site is silent, a volume of three sites that no backup knows could be given to the wrong third site.
+   That is [mended](bug-restore-wrong-third-site.md).
+2. A version that a restore has set aside has an owner, so it holds back no verdict. A second loss, restored without a backup from after the first, could make it current.
+   That was run, and is [mended](bug-set-aside-version-returns.md).
 3. `--accept-loss` does what it says. It is the operator's word, in the place of evidence.

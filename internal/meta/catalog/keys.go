@@ -27,6 +27,8 @@ const (
 	usageSpace  = "n"
 	tallyKey    = "N"
 	fillingKey  = tallyKey + "filling" // and so among the ClientPrefixes
+	asideKey    = tallyKey + "aside"
+	lastKey     = tallyKey + "last"
 	stampKey    = "g"
 
 	fenceSpace    = "~" // which sorts last

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
@@ -15,6 +17,28 @@ func (v Verdict) Time() time.Time {
 		return blobOf(v.Receipt).Time()
 	}
 	return fromMillis(v.Modified)
+}
+
+// Placed says that the verdict is on a change, and so has a position and a receipt.
+func (v Verdict) Placed() bool {
+	return v.Kind != Refused && v.Kind != SetAside && v.Kind != PartReplaced
+}
+
+// Link is how the next verdict names this one.
+func (v Verdict) Link() Link {
+	receipt := string(v.Receipt)
+	if receipt == "" && v.Write != nil {
+		receipt = refKey(*v.Write)
+	}
+	return Link{Revision: v.At.Revision, Receipt: hashOf(receipt)}
+}
+
+func hashOf(receipt string) uint32 { return uint32(xxh3.HashString(receipt)) }
+
+// linkIn reads a value of lastKey, or nil.
+func linkIn(kv *keyValue) *Link {
+	receipt, _ := decode[uint32](kv.GetValue())
+	return &Link{Revision: kv.GetModRevision(), Receipt: receipt}
 }
 
 // ReceiptTime is that by which the change's receipt is pruned. A slow write's is long before its commit.
@@ -30,7 +54,7 @@ func (c *Catalog) Fitting(v Verdict, g stripe.Group) bool {
 	switch v.Kind {
 	case BucketDeleted:
 		return g == 0
-	case Committed, Refused:
+	case Committed, Refused, PartReplaced:
 		if v.Write == nil {
 			return false
 		}
@@ -38,8 +62,12 @@ func (c *Catalog) Fitting(v Verdict, g stripe.Group) bool {
 		if v.Upload == "" {
 			return false
 		}
+	case SetAside:
+		if v.Bucket != AsideBucket {
+			return false
+		}
 	}
-	return v.Kind < BucketDeleted && c.Group(v.Bucket, v.Key) == g
+	return v.Kind <= PartReplaced && c.Group(v.Bucket, v.Key) == g
 }
 
 // Position is where the group stands now.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -73,6 +74,7 @@ func TestEveryDecisionHasAVerdictWithItsPlaceInHistory(t *testing.T) {
 			return r, err
 		})
 		var last stripe.Position
+		var link Link
 		want := func(kind VerdictKind, change func() error) Verdict {
 			t.Helper()
 			lose.Store(lossy)
@@ -81,10 +83,10 @@ func TestEveryDecisionHasAVerdictWithItsPlaceInHistory(t *testing.T) {
 				t.Fatalf("want a verdict of kind %d, got %+v", kind, n.stored[before:])
 			}
 			v := n.stored[before]
-			if v.At.Era != 1 || v.At.Compare(last) <= 0 || v.Receipt == nil && v.Write == nil {
+			if v.At.Era != 1 || v.At.Compare(last) <= 0 || v.Receipt == nil && v.Write == nil || *v.Follows != link {
 				t.Fatalf("%+v comes after %+v", v, last)
 			}
-			last = v.At
+			last, link = v.At, v.Link()
 			return v
 		}
 		o := w.object(key, "", 2)
@@ -94,7 +96,9 @@ func TestEveryDecisionHasAVerdictWithItsPlaceInHistory(t *testing.T) {
 		}
 		u, done := w.upload(key), &Object{Trace: w.written(key, 1)}
 		parts := []Part{w.part(u, 1, 1)}
-		want(Committed, func() error { return c.Complete(ctx, u, parts, done, Condition{}) })
+		if v := want(Committed, func() error { return c.Complete(ctx, u, parts, done, Condition{}) }); !slices.Equal(v.Released, blobsOf(o.Extents)) {
+			t.Errorf("%+v does not name what it has replaced", v)
+		}
 		want(Committed, func() error { return c.Reaffirm(ctx, bucket, w.Peek(ctx, bucket, key)) })
 		want(Deleted, func() error { return c.Delete(ctx, bucket, key, Condition{}) })
 		w.want(c.Reaffirm(ctx, bucket, done), ErrAbandoned)
@@ -200,4 +204,67 @@ func TestAWriteWhoseLabelPromisesAVerdictGetsOne(t *testing.T) {
 	if a.Saw != nil || len(n.stored) != 1 {
 		t.Errorf("it saw %+v, and the nodes have %+v", a.Saw, n.stored)
 	}
+}
+
+func TestWhatIsSetAsideHasAVerdictUntilItIsGone(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	c, n := w.witnessed((*call).send)
+	setAside := func(key string) *Object {
+		o := w.object(key, "", 1)
+		h, err := w.home().fence.State(ctx)
+		w.must(errors.Join(err, w.home().fence.Fence(ctx, h.Head.Era, "for a merge")))
+		r, err := w.BeginRestore(ctx, []bool{true})
+		w.must(err)
+		w.must(errors.Join(r.Apply(ctx, []Edit{{Add: []Entry{{Bucket: AsideBucket, Object: o}}}}), r.Finish(ctx)))
+		time.Sleep(2 * time.Millisecond) // past its floor
+		return o
+	}
+	want := func(when string, every time.Duration, verdicts int, keptSince time.Time) {
+		t.Helper()
+		n.stored = nil
+		_ = c.RestateAside(ctx, every)
+		since, err := c.AsideSince(ctx)
+		if w.must(err); len(n.stored) != verdicts || since[0].Before(keptSince) || keptSince.IsZero() && since[0].UnixMilli() > 0 {
+			t.Fatalf("%s, %d verdicts are stored, and all are kept from %v on", when, len(n.stored), since)
+		}
+	}
+	now := func() time.Time { return time.Now().Truncate(time.Millisecond) }
+	want("with nothing set aside", 0, 0, time.Time{})
+	first := setAside("first")
+	n.onWrite = func() error { return stripe.ErrNoPlacement }
+	want("while the nodes take nothing", time.Hour, 0, time.Time{})
+	n.onWrite = sync.OnceValue(func() error { setAside("second"); return nil })
+	want("if a restore comes meanwhile", time.Hour, 1, time.Time{})
+	began := now()
+	want("after that", time.Hour, 2, began)
+	want("just afterwards", time.Hour, 0, began)
+	want("when the time has come", 0, 2, now())
+	setAside("third")
+	want("after one more restore", time.Hour, 3, now())
+
+	n.stored = nil
+	w.must(c.Delete(ctx, AsideBucket, first.Key, Condition{}))
+	if len(n.stored) != 2 || n.stored[0].Kind != SetAside || *n.stored[0].Write != first.Extents[0] || !c.Fitting(n.stored[0], 0) {
+		t.Errorf("its delete has left %+v", n.stored)
+	}
+}
+
+func TestOnlyAPartThatReplacesAnotherHasAVerdict(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	u := w.upload(key)
+	behind := w.lagging() // which sees no part, and so learns from its transaction what that has replaced
+	n := new(nodes)
+	behind.RequireVerdicts(n)
+	var last []stripe.Extent
+	for i := range 3 {
+		p := Part{Number: 1, Size: 100, Extents: w.written(key, 1)}
+		if w.must(behind.PutPart(ctx, u, &p)); len(n.stored) != i || i > 0 && *n.stored[i-1].Write != last[0] {
+			t.Fatalf("after %d parts the nodes have %+v", i+1, n.stored)
+		}
+		last = p.Extents
+	}
+	n.onWrite = func() error { return stripe.ErrNoPlacement }
+	w.want(behind.PutPart(ctx, u, &Part{Number: 1, Size: 100, Extents: w.written(key, 1)}), ErrUnwitnessed)
 }

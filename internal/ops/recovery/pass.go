@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
@@ -182,7 +183,7 @@ func (p *pass) claim(e catalog.Entry, ofBackup bool) {
 func (p *pass) doubtMissing() {
 	var doubtful int
 	for _, s := range p.stock {
-		doubtful += len(s.doubtful)
+		doubtful += len(slices.DeleteFunc(s.doubtful, func(id stripe.ID) bool { return p.verdicts.released[id.Blob()] }))
 	}
 	if doubtful > 0 {
 		p.doubt("%d stripes cannot be decoded without %s", doubtful, p.unheard())
@@ -286,13 +287,14 @@ func (p *pass) collect(ctx context.Context) error {
 	p.obey(writes)
 	for _, w := range writes {
 		w.disowned = w.disowned || p.outlived(w.label.Bucket, w.label.Life, w.time())
+		w.disowned = w.disowned || w.label.Saw != nil && p.mark.Foreign(lineage.Era(w.label.Saw.At.Era)) // a disk of an earlier cluster
 		// A release names a whole stripe, so while an upload was open it may have meant a sibling of this part.
 		w.released = w.released && !(p.openThen[w.label.Upload] && w.extents[0].Stripe.Blob().Shared())
 	}
 	p.found = distinct(writes)
 	p.doubtMissing()
 	p.missing += len(slices.DeleteFunc(p.lacking, p.found.hasAll))
-	if p.news, err = digest(slices.Collect(maps.Values(p.found)), p.open); err != nil {
+	if p.news, err = digest(slices.Collect(maps.Values(p.found)), p.open, p.verdicts.replaced); err != nil {
 		p.doubt("some writes make no sense (%v)", err)
 	}
 	for _, e := range p.offered {
@@ -311,7 +313,15 @@ func (p *pass) collect(ctx context.Context) error {
 			about(p.news, key)
 		}
 	}
-	return nil
+	if !p.behind || p.sound || len(p.verdicts.asideWrites)+len(p.verdicts.asideUploads) == 0 {
+		return nil
+	}
+	return p.live.Export(ctx, func(e catalog.Entry) error { // such a verdict does not say whose the version was
+		if p.verdicts.setAside(e) {
+			about(p.news, nameOf(e))
+		}
+		return nil
+	})
 }
 
 // stillOpen drops the writes that a group which is behind had decided. But if nothing says what became of one, it is
@@ -354,7 +364,7 @@ func (p *pass) scan(ctx context.Context) (writes []*write, _ error) {
 func (p *pass) readAll(ctx context.Context, step string, blobs [][]source, visit func(*write)) error {
 	earlier := openReadings(p.Resume, p.name)
 	defer earlier.close()
-	reader := newReader(p.Cluster)
+	reader := newReader(p.Cluster, &p.stalls)
 	var mu sync.Mutex
 	var failure error
 	read := func(ctx context.Context, blob []source) (err error) {

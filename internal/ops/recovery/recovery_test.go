@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"context"
 	"crypto/md5"
 	"fmt"
 	"maps"
@@ -69,7 +70,7 @@ func TestLayOutFollowsTheNodes(t *testing.T) {
 		holding(c.Sites[2].Nodes[11], 1, 9), // the slot has moved here
 		holding(c.Sites[0].Nodes[11], 2, 1), // in the wrong site
 		holding(c.Sites[0].Nodes[11], 99, 1))
-	v, held, err := layOut(c, shape, holdings, nil)
+	v, held, err := layOut(c, census.Census{}, shape, holdings, nil)
 	if err != nil || v.Check() != nil {
 		t.Fatal(err, v.Check())
 	}
@@ -88,14 +89,14 @@ func TestLayOutFollowsTheNodes(t *testing.T) {
 	}
 
 	// A node that is only silent keeps its slot.
-	again, _, err := layOut(c, shape, slices.Delete(holdings, 5, 6), v)
+	again, _, err := layOut(c, census.Census{}, shape, slices.Delete(holdings, 5, 6), v)
 	if err != nil || !slices.Equal(again.Nodes, v.Nodes) {
 		t.Fatalf("%+v, error %v", again, err)
 	}
 }
 
 func stockOf(c *topology.Cluster) *stock {
-	v, _, err := layOut(c, shape, []census.Holding{holding(c.Sites[0].Nodes[0], 0, 1)}, nil)
+	v, _, err := layOut(c, census.Census{}, shape, []census.Holding{holding(c.Sites[0].Nodes[0], 0, 1)}, nil)
 	return &stock{Volume: must(v, err)}
 }
 
@@ -167,7 +168,7 @@ var name0 = name{Bucket: "b", Key: "k"}
 
 func TestOnlyWitnessesShowThatAStripeWasFreed(t *testing.T) {
 	c := fourSites()
-	v := must2(layOut(c, code.Shape{Profile: "rs", Sites: 4, PerSite: 10}.Copies(), []census.Holding{holding(c.Sites[0].Nodes[0], 0, 1)}, nil))
+	v := must2(layOut(c, census.Census{}, code.Shape{Profile: "rs", Sites: 4, PerSite: 10}.Copies(), []census.Holding{holding(c.Sites[0].Nodes[0], 0, 1)}, nil))
 	first := func(n int) (s code.Set) {
 		for p := range code.Position(n) {
 			s = s.With(p)
@@ -320,7 +321,7 @@ func TestWhichVersionIsRestored(t *testing.T) {
 		"completed twice":          {nil, []*write{one, traced(14, "u", one), traced(15, "u", one)}, false, "[11 15]", ""},
 		"completed in the backup":  {&savedUpload, []*write{two}, false, "[11]", ""},
 	} {
-		keep, aside := must(digest(c.writes, nil))[name{Bucket: "b", Key: "k"}].resolve(c.saved, c.writeOnce)
+		keep, aside := must(digest(c.writes, nil, nil))[name{Bucket: "b", Key: "k"}].resolve(c.saved, c.writeOnce)
 		if seconds(keep) != c.keep || seconds(aside) != c.aside {
 			t.Errorf("%s: kept %q and set aside %q, want %q and %q", title, seconds(keep), seconds(aside), c.keep, c.aside)
 		}
@@ -334,7 +335,7 @@ func TestAPartOutlivesASiblingThatWasReleasedBeforeTheBackup(t *testing.T) {
 		Bucket: "b", Upload: &catalog.Upload{Bucket: "b", Key: "k", ID: "u"},
 		Parts: []catalog.Part{{Number: 1, Size: 5, Extents: again.extents, Modified: at(11)}},
 	}
-	keep, _ := must(digest([]*write{replaced, sibling}, []catalog.Entry{open}))[name{Bucket: "b", Key: "k"}].resolve(nil, false)
+	keep, _ := must(digest([]*write{replaced, sibling}, []catalog.Entry{open}, nil))[name{Bucket: "b", Key: "k"}].resolve(nil, false)
 	if got := seconds(keep); got != "open[11 10]" {
 		t.Errorf("kept %s", got)
 	}
@@ -345,7 +346,7 @@ func TestARefusedCompletionLeavesItsUploadOpen(t *testing.T) {
 	refused := traced(11, "u", part)
 	refused.released = true
 	open := catalog.Entry{Bucket: "b", Upload: &catalog.Upload{Bucket: "b", Key: "k", ID: "u"}}
-	keep, _ := must(digest([]*write{part, refused}, []catalog.Entry{open}))[name{Bucket: "b", Key: "k"}].resolve(nil, false)
+	keep, _ := must(digest([]*write{part, refused}, []catalog.Entry{open}, nil))[name{Bucket: "b", Key: "k"}].resolve(nil, false)
 	if got := seconds(keep); got != "open[10]" {
 		t.Errorf("kept %s", got)
 	}
@@ -380,7 +381,7 @@ func TestARecodedCopyStandsForItsOriginal(t *testing.T) {
 		if c.saved != nil {
 			found.update(c.saved)
 		}
-		keep, aside := must(digest(slices.Collect(maps.Values(found)), nil))[name{Bucket: "b", Key: "k"}].resolve(c.saved, false)
+		keep, aside := must(digest(slices.Collect(maps.Values(found)), nil, nil))[name{Bucket: "b", Key: "k"}].resolve(c.saved, false)
 		if seconds(keep) != c.keep || seconds(aside) != c.aside {
 			t.Errorf("%s: kept %q and set aside %q, want %q and %q", title, seconds(keep), seconds(aside), c.keep, c.aside)
 		}
@@ -454,4 +455,55 @@ func FuzzBackup(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The volume was opened while site 2 was out. Now site 3 is, and a few nodes of site 2.
+func TestAVolumeOfThreeSitesGetsTheThirdThatIsSilent(t *testing.T) {
+	c := fourSites()
+	var holdings []census.Holding
+	for i := range 20 {
+		holdings = append(holdings, holding(c.Sites[i/10].Nodes[i%10], i, 7))
+	}
+	for _, down := range []int{0, 2, 10} {
+		nodes := census.Census{Silent: slices.Concat(c.Sites[3].Nodes, c.Sites[2].Nodes[:down])}
+		if v := must2(layOut(c, nodes, code.Shape{Profile: "rs", Sites: 3, PerSite: 10}, holdings, nil)); v.Sites[2] != 3 {
+			t.Errorf("with %d nodes of site 2 down, it is given the sites %v", down, v.Sites)
+		}
+	}
+}
+
+func TestOneDiskDoesNotDecideAVolumesSites(t *testing.T) {
+	c := fourSites()
+	holdings := []census.Holding{holding(c.Sites[3].Nodes[11], 0, 1000), holding(c.Sites[3].Nodes[11], 1, 1000)}
+	for i := range 40 {
+		holdings = append(holdings, holding(c.Sites[i/10].Nodes[i%10], i, 7))
+	}
+	if v, held, err := layOut(c, census.Census{}, shape, holdings, nil); err != nil || held.Len() != 40 {
+		t.Errorf("it lies in the sites %v, and %d slots are held: %v", v.Sites, held.Len(), err)
+	}
+}
+
+// A write was cut short after two sites, and was the first in a volume that the backup does not have.
+func TestAFirstWriteThatWasCutShortIsInNoDoubtIfNoDiskHasChanged(t *testing.T) {
+	c := fourSites().Index()
+	for changed, doubtful := range map[bool]int{false: 0, true: 1} {
+		disks := make(map[topology.NodeID]uint32)
+		nodes := census.Of(t.Context(), c.Sites, func(context.Context, *topology.Process) (*protocol.Holdings, error) {
+			return &protocol.Holdings{Disk: 1, Slots: make([]protocol.SlotUsage, 1)}, nil
+		})
+		for _, site := range c.Sites {
+			for _, n := range site.Nodes {
+				if !changed || site.ID < 2 { // or else the backup cannot tell
+					disks[n.ID] = 1
+				}
+			}
+		}
+		nodes.Recall(c, disks)
+		s := stockOf(c)
+		s.unrecorded, s.summaries = true, make([]protocol.Summary, len(s.Nodes))
+		s.note(listing.Stripe{Has: s.Positions(0).Union(s.Positions(1))}, s.hear(c, nodes))
+		if len(s.doubtful) != doubtful {
+			t.Errorf("disks may have changed: %t; %d stripes are in doubt", changed, len(s.doubtful))
+		}
+	}
 }
