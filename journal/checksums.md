@@ -16,6 +16,8 @@ In the data, they are coded and repaired with everything else, and arrive with a
 with the stripe's id and the block's offset, so a right block of another stripe fails too. The seed goes through a hash because
 a CRC is linear: otherwise some sums of good blocks would pass. The cost is one move of the bytes on a read, to close the gaps.
 
+A checksum does not stop a forger, so blocks now have [tags](bug-hostile-node-wrong-bytes.md) as well.
+
 The object's name is stored the same way, once, and not in 48 manifests.
 
 ## Digests

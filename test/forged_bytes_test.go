@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"net/http"
+	"net/url"
 	"testing"
 	"time"
 
@@ -58,12 +60,31 @@ func TestRecodingSpreadsNoForgedBytes(t *testing.T) {
 // forgedAt is the first byte of an object that the hostile node changes.
 const forgedAt = 100
 
-// A read may fail, or be broken off. It must not succeed with other bytes.
 func TestAHostileNodeChangesNoWholeObjectThatIsRead(t *testing.T) {
-	readPastAHostileNode(t, nil, func(o load.Object) (offset, length int64) { return 0, o.Size })
+	readPastAHostileNode(t, func(client *load.Client, o load.Object) error { return client.Get(t.Context(), o) })
 }
 
-func readPastAHostileNode(t *testing.T, header http.Header, span func(load.Object) (offset, length int64)) {
+func TestAHostileNodeChangesNoRangeThatIsRead(t *testing.T) {
+	const first, last = forgedAt - 50, forgedAt + 50
+	readPastAHostileNode(t, func(client *load.Client, o load.Object) error {
+		get := func(r load.Request, offset, length int64) error {
+			r.Method, r.Key = http.MethodGet, o.Key
+			answer, err := client.Do(t.Context(), r)
+			if err != nil {
+				return err
+			}
+			defer answer.Body.Close()
+			return o.Verify(answer.Body, offset, length)
+		}
+		return errors.Join(
+			get(load.Request{Header: http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", first, last)}}}, first, last-first+1),
+			get(load.Request{Query: url.Values{"partNumber": {"1"}}}, 0, min(o.Size, 5<<20)),
+		)
+	})
+}
+
+// Every read must get the right bytes, from the other holders.
+func readPastAHostileNode(t *testing.T, read func(*load.Client, load.Object) error) {
 	labtest.Simulate(t, tinySites, func(t *testing.T, c *labtest.Cluster) {
 		ctx := t.Context()
 		c.Stored = []load.Object{{Key: "small", Seed: 1, Size: 2000}, {Key: "coded", Seed: 2, Size: 3e6}, {Key: "in parts", Seed: 3, Size: 6e6}}
@@ -79,32 +100,24 @@ func readPastAHostileNode(t *testing.T, header http.Header, span func(load.Objec
 		}
 		for _, o := range c.Stored {
 			hostile, others := forgeOwnFragment(t, c, o)
-			offset, length := span(o)
-			wrong := 0
 			for _, node := range others { // so that its site's gateway has no other copy near
 				c.Lab("kill", node)
 			}
 			for _, client := range c.Clients {
-				answer, err := client.Do(ctx, load.Request{Method: http.MethodGet, Key: o.Key, Header: header})
-				if err != nil {
-					continue
-				}
-				body, err := io.ReadAll(answer.Body)
-				answer.Body.Close()
-				if err == nil && o.Verify(bytes.NewReader(body), offset, length) != nil {
-					wrong++
+				if err := read(client, o); err != nil {
+					t.Errorf("%s: %s has changed its own fragment: %v", o.Key, hostile, err)
 				}
 			}
 			for _, node := range others {
 				c.Lab("start", node)
 			}
-			if wrong > 0 {
-				t.Errorf("%s: %s has changed its own fragment, and %d of %d gateways gave other bytes as a success", o.Key, hostile, wrong, len(c.Clients))
-			}
 			c.Lab("destroy", hostile)
 			c.Lab("start", hostile)
 			c.Eventually("the object is read without the forgery", func() error { return c.Clients.GetAll(ctx, []load.Object{o}, labtest.Batch).Err() })
 			c.Healed()
+		}
+		if c.Logged("a read is right only without some helpers") == 0 {
+			t.Error("no gateway has named a forger")
 		}
 	})
 }

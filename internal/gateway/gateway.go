@@ -101,6 +101,7 @@ func New(c Config) *Gateway {
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
+			Secret: c.S3.RootSecret,
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)

@@ -121,15 +121,25 @@ func (l Load) FragmentBytes(c *code.Code) float64 {
 	return data * float64(c.Parts()) / float64(c.DataParts())
 }
 
-// Reading is the ranges' work for the mean disk: one call for each fragment that they touch. If that fragment is lost,
-// each of the helpers that can make it has the same work.
+// Reading is the ranges' work for the mean disk: one call for each fragment that they touch, and one for their tags unless
+// they are whole objects: a gateway keeps the tags of few. If a fragment is lost, each of the helpers that can make it has the same work.
 func (l Load) Reading(c *code.Code) Work {
 	if l.Ranges == 0 {
 		return Work{}
 	}
 	stripes, _ := Cut(l.ImageBytes)
 	calls := l.Ranges * min(1+l.RangeBytes/l.FragmentBytes(c), stripes*float64(c.DataParts())/float64(c.Parts()))
-	return Work{calls, calls, l.Ranges * l.RangeBytes}
+	reading := Work{calls, calls, l.Ranges * l.RangeBytes}
+	if l.RangeBytes < l.ImageBytes {
+		reading = reading.Plus(l.Ranges, Work{1, 1, TagBytes(l.ImageBytes)})
+	}
+	return reading
+}
+
+// TagBytes is the size of the tags of one of an object's stripes.
+func TagBytes(objectBytes float64) float64 {
+	_, data := Cut(objectBytes)
+	return float64(stripe.BlocksIn(int(data)) * stripe.TagSize)
 }
 
 // Steady is the mean disk's other work, which a loss only moves to other disks: each fragment is written and synced,

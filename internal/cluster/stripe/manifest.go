@@ -12,6 +12,9 @@
 // A block is up to 16 KiB of the object and a checksum (4). Each checksum is a crc32c seeded with
 // the stripe's id and the block's offset. The checksums are coded along with the data, so a reader
 // can check any range end to end, however it was decoded and whoever helped. Numbers are big endian.
+//
+// A checksum catches accidents only. So since 0.1.0 a label's padding ends with a tag (6) for each block: an HMAC-SHA256
+// of the stripe's id, the block's offset and the block with its checksum, under a Key that no node has.
 package stripe
 
 import (

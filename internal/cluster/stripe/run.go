@@ -32,12 +32,12 @@ func checksum(id ID, offset int, block []byte) uint32 {
 }
 
 // Framed is the size of n bytes of an object with their checksums.
-func Framed(n int) int { return n + (n+BlockSize-1)/BlockSize*sumSize }
+func Framed(n int) int { return n + BlocksIn(n)*sumSize }
 
-// Room is the size of the label in a run, whatever its Start, Length and Last turn out to be.
+// Room is the size of the label in a run, with its tags, whatever its Start, Length and Last turn out to be.
 func (l Label) Room() int {
 	l.Start, l.Length, l.Last = math.MaxInt64, math.MaxUint32, true
-	return labelHead + len(l.marshal()) + sumSize
+	return labelHead + len(l.marshal()) + l.Tags*TagSize + sumSize
 }
 
 func (l Label) marshal() []byte {
@@ -102,15 +102,19 @@ func CheckBlocks(id ID, offset int, framed []byte) error {
 	return nil
 }
 
-// OpenBlocks checks blocks, and closes the gaps that their checksums leave. The result shares framed's memory.
+// OpenBlocks checks blocks, and unframes them.
 func OpenBlocks(id ID, offset int, framed []byte) ([]byte, error) {
+	if err := CheckBlocks(id, offset, framed); err != nil {
+		return nil, err
+	}
+	return Unframe(framed), nil
+}
+
+// Unframe closes the gaps that the checksums of checked blocks leave. The result shares framed's memory.
+func Unframe(framed []byte) []byte {
 	n := 0
 	for at := 0; at < len(framed); at += BlockStride {
-		end := min(at+BlockStride, len(framed)) - sumSize
-		if err := CheckBlocks(id, offset+at, framed[at:end+sumSize]); err != nil {
-			return nil, err
-		}
-		n += copy(framed[n:], framed[at:end])
+		n += copy(framed[n:], framed[at:min(at+BlockStride, len(framed))-sumSize])
 	}
-	return framed[:n], nil
+	return framed[:n]
 }

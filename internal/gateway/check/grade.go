@@ -36,7 +36,11 @@ func gradeExtent(c *code.Code, e stripe.Extent, lost code.Set) Grade {
 		return InDanger
 	}
 	// A small object may lie wholly in what is left of its stripe.
-	for _, w := range c.Windows(int(max(e.PartSize, 1)), int(e.Offset), stripe.Framed(int(e.Length))) {
+	from, _ := e.Tags()
+	if !e.Stripe.MayBeTagged() || from < 0 {
+		from = int(e.Offset)
+	}
+	for _, w := range c.Windows(int(max(e.PartSize, 1)), from, int(e.Offset)-from+stripe.Framed(int(e.Length))) {
 		if _, err := c.PlanRead(w.First, w.Count, code.Situation{Unusable: lost}); err != nil {
 			return Unreadable
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // Only a small stripe is shared by several objects. Of a large one, the first label is enough.
-const largestShared, labelBytes = 2 << 20, 32 << 10
+const largestShared, labelBytes = 2 << 20, 40 << 10
 
 // Labels says whose bytes a stripe holds, without the catalog.
 func (a *Archive) Labels(ctx context.Context, s protocol.QuarantinedStripe) (labels []stripe.Label, _ error) {
@@ -26,13 +26,13 @@ func (a *Archive) Labels(ctx context.Context, s protocol.QuarantinedStripe) (lab
 	} else if length > largestShared {
 		length = labelBytes
 	}
-	data, memory, _, err := a.decode(ctx, v, e, 0, length, gather.Distrust{})
-	defer buffer.Put(memory)
+	got, err := a.decode(ctx, v, e, 0, length, gather.Distrust{})
+	defer buffer.Put(got.memory)
 	if err != nil {
 		return nil, err
 	}
 	for offset := 0; ; {
-		label, first, err := stripe.ParseRun(e.Stripe, data, offset)
+		label, first, err := stripe.ParseRun(e.Stripe, got.data, offset)
 		if label == nil {
 			return labels, err
 		}

@@ -3,7 +3,8 @@
 //
 // A write returns only when every fragment of every stripe is durable on its node. If one is not,
 // that stripe is written again to another volume under a new id. A read gives out no byte before
-// its block has matched the checksum that was coded with it.
+// its block has matched the checksum that was coded with it, and has matched its tag or been confirmed by other holders.
+// Only a reader that has a hash of its own (stripe.Hashed) gets blocks without tags on their checksum alone.
 package object
 
 import (
@@ -56,6 +57,7 @@ type Config struct {
 	Map     *clustermap.Map
 	Sites   Sites
 	Ledger  Ledger
+	Secret  string                          // which all gateways have and no node does, for the tags
 	Class   pace.Class                      // of all its reads and writes
 	Dispute func(*volume.Volume, stripe.ID) // is told of a stripe that was right only without fragments that look good
 	Log     *slog.Logger
@@ -65,6 +67,8 @@ type Config struct {
 type Archive struct {
 	Config
 	gatherer             *gather.Gatherer
+	key                  stripe.Key
+	tables               *tables
 	packer               *packer
 	cache                *cache           // nil if there is none
 	uploads, smallWrites *admission.Share // which clients fill at their own pace
@@ -94,6 +98,7 @@ func New(c Config) *Archive {
 	m := memory.Of(c.Cluster())
 	a := &Archive{
 		Config: c, gatherer: c.Sites.Gatherer(),
+		key: stripe.NewKey(c.Secret), tables: &tables{room: m.Tags, kept: make(map[stripe.Extent]*table)},
 		uploads: admission.NewShare(m.Uploads), largeUploads: buffer.NewBudget(m.LargeUploads),
 		coded: buffer.NewBudget(m.Coded), smallCoded: buffer.NewBudget(m.SmallCoded),
 		reads: buffer.NewBudget(m.Downloads), largeReads: buffer.NewBudget(m.LargeDownloads),

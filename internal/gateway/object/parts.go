@@ -77,7 +77,9 @@ func (a *Archive) ServeAnnouncement(_ context.Context, q *protocol.Announcement)
 
 // ServePack stores another gateway's part with its siblings. It never passes the part on.
 func (a *Archive) ServePack(ctx context.Context, q *protocol.PackRequest) (*stripe.Extent, error) {
-	if l := q.Label; l.Length == 0 || l.Length > ShortRun || q.Len() != l.Room()+stripe.Framed(int(l.Length)) {
+	// A part from a gateway of 0.1.0 has no room for tags. That gateway then stores it, under an id that says so.
+	l := q.Label
+	if l.Length == 0 || l.Length > ShortRun || l.Tags != stripe.BlocksIn(int(l.Length)) || q.Len() != l.Room()+stripe.Framed(int(l.Length)) {
 		return nil, errors.New("a part does not have its label's length")
 	}
 	extent, err := a.packer.join(&part{group: q.Group, label: q.Label, run: q.Bytes(), copied: q.Release})
@@ -99,7 +101,7 @@ func (a *Archive) storeRuns(ctx context.Context, group stripe.Group, data []byte
 	} else if int64(runs[0].Length) <= a.Cluster().CopiesUpTo {
 		kind = placement.Copies
 	}
-	b := &blob{id: id}
+	b := &blob{id: id, first: a.key.FirstSeq()}
 	extents, err := a.place(ctx, b, kind, data, runs)
 	a.release(b, extents)
 	return extents, err

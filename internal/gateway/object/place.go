@@ -37,21 +37,21 @@ var errStalled = errors.New("was given up")
 
 // blob hands out the ids of one write, and remembers where each went.
 type blob struct {
-	id      stripe.Blob
-	verdict bool
+	id    stripe.Blob
+	first int // the number of its first stripe
 
 	mu    sync.Mutex
 	tried []stripe.Ref
 }
 
+func (b *blob) verdict() bool { return b.first == stripe.FirstVerdict }
+
 func (b *blob) next(v volume.ID) (stripe.ID, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	seq := len(b.tried)
-	if seq >= stripe.FirstVerdict {
+	seq := b.first + len(b.tried)
+	if seq >= stripe.FirstVerdict && !b.verdict() { // which has one stripe, and maxAttempts
 		return stripe.ID{}, errors.New("the write has too many stripes")
-	} else if b.verdict {
-		seq += stripe.FirstVerdict // it has one stripe, and maxAttempts
 	}
 	id := b.id.Stripe(uint16(seq))
 	b.tried = append(b.tried, stripe.Ref{ID: id, Volume: v})
@@ -83,7 +83,7 @@ func (a *Archive) place(
 	var refused []*volume.Volume
 	var cause error
 	writable := a.Writable
-	if b.verdict {
+	if b.verdict() {
 		writable = a.forVerdicts
 	}
 	for attempt := range maxAttempts {
@@ -190,7 +190,7 @@ func (a *Archive) attempt(
 	manifest := stripe.Manifest{ID: id, PartSize: c.PartSize(len(data)), Shape: v.Shape, Buckets: stripe.BucketsOf(runs)}
 	extents, offset := make([]stripe.Extent, len(runs)), 0
 	for i, label := range runs {
-		offset = stripe.SealRun(id, data, offset, label)
+		offset = a.key.SealRun(id, data, offset, label)
 		extents[i] = stripe.Extent{
 			Stripe: id, Volume: v.ID, PartSize: uint32(manifest.PartSize), Offset: uint32(offset), Length: label.Length,
 		}

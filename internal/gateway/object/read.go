@@ -95,7 +95,7 @@ func (r *reader) advance() error {
 		r.start(release)
 	}
 	for len(r.ahead) <= readsAhead && len(r.todo) > 0 {
-		release, ok := r.archive.largeReads.TryTake(2 * r.todo[0].length)
+		release, ok := r.archive.largeReads.TryTake(r.need())
 		if !ok {
 			break
 		}
@@ -106,17 +106,27 @@ func (r *reader) advance() error {
 	return r.current.err
 }
 
-// reserve waits for the memory of the next span: twice its length, for the pieces and what is made of them. A long
+// toRead is the memory for some of an extent: for the pieces, what is made of them, and without tags the same bytes again.
+func (a *Archive) toRead(ctx context.Context, e stripe.Extent, length int) int {
+	if a.tagged(e) || stripe.IsHashed(ctx) {
+		return 2 * length
+	}
+	return 3 * length
+}
+
+func (r *reader) need() int { return r.archive.toRead(r.ctx, r.todo[0].Extent, r.todo[0].length) }
+
+// reserve waits for the memory of the next span. A long
 // stripe is cheapest to read whole. But if slow clients hold all the memory for those, the span is cut short.
 func (r *reader) reserve() (release func(), err error) {
 	s := r.todo[0]
 	if s.length <= smallRead {
-		return r.archive.smallReads.Take(r.ctx, 2*s.length)
+		return r.archive.smallReads.Take(r.ctx, r.need())
 	}
 	if s.length > ShortRun && !r.cutShort {
 		ctx, cancel := context.WithTimeout(r.ctx, wholeStripeWait)
 		defer cancel()
-		if release, err := r.archive.largeReads.Take(ctx, 2*s.length); err == nil {
+		if release, err := r.archive.largeReads.Take(ctx, r.need()); err == nil {
 			return release, nil
 		}
 		r.cutShort = true
@@ -125,7 +135,7 @@ func (r *reader) reserve() (release func(), err error) {
 		n := evenRun(int64(s.length), ShortRun)
 		r.todo = slices.Replace(r.todo, 0, 1, span{s.Extent, s.offset, n}, span{s.Extent, s.offset + n, s.length - n})
 	}
-	return r.archive.reads.Take(r.ctx, 2*r.todo[0].length)
+	return r.archive.reads.Take(r.ctx, r.need())
 }
 
 func (r *reader) start(release func()) {
@@ -191,8 +201,8 @@ func (a *Archive) readSpan(ctx context.Context, s span) (data, memory []byte, er
 		return nil, nil, err
 	}
 	b := blocks{s.Extent, s.offset / stripe.BlockSize, (s.offset + s.length - 1) / stripe.BlockSize}
-	if a.cache == nil {
-		data, memory, err = a.readBlocks(ctx, v, b, stripe.OpenBlocks)
+	if a.cache == nil || a.leftToHash(ctx, s.Extent) {
+		data, memory, err = a.readBlocks(ctx, v, b)
 	} else {
 		data, memory, err = a.readCached(ctx, v, b)
 	}
@@ -228,52 +238,31 @@ func (b blocks) framed() (offset, length int) { return b.Blocks(b.first, b.last)
 
 func (b blocks) large() bool { return b.count() > smallRead/stripe.BlockSize }
 
-// verifier checks the blocks that lay at offset in a stripe, and gives what is wanted of them.
-type verifier func(id stripe.ID, offset int, framed []byte) ([]byte, error)
-
-// readBlocks gives verified blocks from the nodes.
-func (a *Archive) readBlocks(ctx context.Context, v *volume.Volume, b blocks, verify verifier) (data, memory []byte, err error) {
-	e := b.Extent
-	offset, length := b.framed()
-	attempt := func(d gather.Distrust) (asked code.Set, err error) {
-		if data, memory, asked, err = a.decode(ctx, v, e, offset, length, d); err == nil {
-			data, err = verify(e.Stripe, offset, data)
-		}
-		if err != nil {
-			buffer.Put(memory)
-		}
-		return asked, err
-	}
-	if _, err = attempt(gather.Distrust{}); errors.Is(err, stripe.ErrChecksum) {
-		a.Log.Error("a read did not match its checksum", "stripe", e.Stripe, "volume", v.ID)
-		var faulty code.Set
-		if faulty, err = gather.RetryWrong(v, stripe.ErrChecksum, attempt); !faulty.Empty() {
-			a.Log.Error("a read is right only without some helpers", "volume", v.ID, "positions", faulty)
-			a.Dispute(v, e.Stripe)
-		}
-		if faulty.Len() == 1 { // of a whole site, most nodes may be blameless
-			a.blame(v, faulty, a.Sites.Peers().Failed)
-		}
-	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("%w: stripe %v: %w", stripe.ErrUnreadable, e.Stripe, err)
-	}
-	return data, memory, nil
+// readBlocks is readFramed, without the checksums.
+func (a *Archive) readBlocks(ctx context.Context, v *volume.Volume, b blocks) (data, memory []byte, err error) {
+	data, memory, err = a.readFramed(ctx, v, b)
+	return stripe.Unframe(data), memory, err
 }
 
-// decode gives a range of a stripe's data, not yet verified, and the helpers that it asked.
+// decoded is a range of a stripe's data, not yet verified.
+type decoded struct {
+	data, memory []byte
+	asked        code.Set
+}
+
+// decode gives its memory and its helpers even with an error.
 func (a *Archive) decode(
 	ctx context.Context, v *volume.Volume, e stripe.Extent, offset, length int, d gather.Distrust,
-) (data, memory []byte, asked code.Set, err error) {
+) (_ decoded, err error) {
 	c, partSize := v.Code(), int(e.PartSize)
 	if offset+length > c.DataParts()*partSize {
-		return nil, nil, asked, errors.New("the extent ends after its stripe")
+		return decoded{}, errors.New("the extent ends after its stripe")
 	}
 	windows, size := c.Windows(partSize, offset, length), 0
 	for _, w := range windows {
 		size += w.Count * w.Length
 	}
-	memory = buffer.Get(size)
+	memory, asked := buffer.Get(size), code.Set{}
 	down, slow := a.Sites.Health().Trouble(v)
 	slow, bottlenecks := slow.Union(a.found(v, health.Absent)), a.Sites.Health().Bottlenecks(v)
 	// A read that has left a late disk is charged even if it then may not go round, since it must ask that disk again.
@@ -308,7 +297,14 @@ func (a *Archive) decode(
 		}
 	}
 	a.impatience.Earn(time.Now(), asked.Len())
-	return memory[offset-windows[0].First*partSize-windows[0].Offset:][:length], memory, asked, err
+	return decoded{memory[offset-windows[0].First*partSize-windows[0].Offset:][:length], memory, asked}, err
+}
+
+func (a *Archive) names(v *volume.Volume, positions code.Set) (names []string) {
+	for _, id := range nodesAt(v, positions) {
+		names = append(names, a.Cluster().NodeName(id))
+	}
+	return names
 }
 
 func nodesAt(v *volume.Volume, positions code.Set) (nodes []topology.NodeID) {

@@ -44,6 +44,14 @@ func runLengths(size, done int64, longest int) (short, long int) {
 	return short, max(short, evenRun(left, int64(longest)))
 }
 
+// longestOf bounds the runs of a write.
+func longestOf(size int64, longest int) int {
+	if size < 0 || size > longestInLongRuns {
+		return ShortRun
+	}
+	return int(min(size, int64(longest)))
+}
+
 // evenRun cuts size bytes into runs of equal length, so that none is tiny.
 func evenRun(size, longest int64) int {
 	runs := (size + longest - 1) / longest

@@ -15,13 +15,14 @@ import (
 
 // A site has one cache. Each stripe has a cache owner among the site's gateways, and the others fetch its blocks
 // from there. Blocks travel and are kept with the checksums that were coded with them, and the gateway that
-// has the client checks those. So a cache owner can cost a read time, and nothing else.
+// has the client checks those. So a cache owner can cost a read time, and nothing else. It is the owner that
+// checks their tags, before it keeps them.
 
 // readCached gives verified blocks through the site's cache, or else from the nodes.
 func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (data, memory []byte, err error) {
 	far := a.far(v, b)
 	if !slices.Contains(far, true) {
-		return a.readBlocks(ctx, v, b, stripe.OpenBlocks)
+		return a.readBlocks(ctx, v, b)
 	}
 	offset, length := b.framed()
 	memory = buffer.Get(length)
@@ -40,7 +41,7 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 	}
 	buffer.Put(memory)
 	// Only a read that works without the owner shows that the fault was the owner's.
-	if data, memory, err = a.readBlocks(ctx, v, b, stripe.OpenBlocks); err == nil && owner != nil {
+	if data, memory, err = a.readBlocks(ctx, v, b); err == nil && owner != nil {
 		a.Sites.AvoidOwner(owner)
 	}
 	return data, memory, err
@@ -79,7 +80,7 @@ func (a *Archive) ServeBlocks(ctx context.Context, q *protocol.BlocksRequest) (*
 	if b.large() {
 		budget = a.largePeerReads
 	}
-	release, err := budget.Take(ctx, 2*length)
+	release, err := budget.Take(ctx, a.toRead(ctx, b.Extent, length))
 	if err != nil {
 		return nil, err
 	}
@@ -95,11 +96,8 @@ func (a *Archive) ServeBlocks(ctx context.Context, q *protocol.BlocksRequest) (*
 
 // fill gets framed blocks through this gateway's own part of the cache.
 func (a *Archive) fill(ctx context.Context, v *volume.Volume, b blocks, far []bool, framed []byte) error {
-	keepFrames := func(id stripe.ID, offset int, framed []byte) ([]byte, error) {
-		return framed, stripe.CheckBlocks(id, offset, framed)
-	}
 	return a.cache.through(ctx, b, far, framed, func(ctx context.Context, run blocks, into []byte) error {
-		data, memory, err := a.readBlocks(ctx, v, run, keepFrames)
+		data, memory, err := a.readFramed(ctx, v, run)
 		if err == nil {
 			copy(into, data)
 			buffer.Put(memory)

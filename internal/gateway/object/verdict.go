@@ -27,7 +27,7 @@ func (a *Archive) WriteVerdicts(ctx context.Context, group stripe.Group, label s
 		return err
 	}
 	// An attempt that fails is not released. What it says is true, and the audit frees it with the others.
-	_, err = a.place(ctx, &blob{id: id, verdict: true}, placement.VerdictKind(a.Cluster()), run, []stripe.Label{label})
+	_, err = a.place(ctx, &blob{id: id, first: stripe.FirstVerdict}, placement.VerdictKind(a.Cluster()), run, []stripe.Label{label})
 	return err
 }
 

@@ -24,7 +24,8 @@ const stripesInFlight = 2
 func (a *Archive) Write(
 	ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64,
 ) ([]stripe.Extent, error) {
-	in := &source{body: body}
+	in, longest := &source{body: body}, longestRun(a.Cluster())
+	label.Tags = stripe.BlocksIn(longestOf(size, longest))
 	// Recoding copies parts one by one, and a restore could not tell which of those in a stripe were in use.
 	packed := label.Part > 0 && label.Origin == nil && size > 0 && size <= ShortRun
 	if !packed && size >= 0 && size <= a.Cluster().CopiesUpTo {
@@ -41,12 +42,12 @@ func (a *Archive) Write(
 	if err != nil {
 		return nil, err
 	}
-	b := &blob{id: id}
+	b := &blob{id: id, first: a.key.FirstSeq()}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go a.renew(ctx, b.id)
 
-	extents, err := a.stream(ctx, b, label, in, size)
+	extents, err := a.stream(ctx, b, label, in, size, longest)
 	a.release(b, extents)
 	return extents, err
 }
@@ -78,11 +79,13 @@ func (a *Archive) renew(ctx context.Context, b stripe.Blob) {
 	}
 }
 
-func (a *Archive) stream(ctx context.Context, b *blob, label stripe.Label, in *source, size int64) ([]stripe.Extent, error) {
+func (a *Archive) stream(
+	ctx context.Context, b *blob, label stripe.Label, in *source, size int64, longest int,
+) ([]stripe.Extent, error) {
 	stores, ctx := errgroup.WithContext(ctx)
 	stores.SetLimit(stripesInFlight)
 	var placed []*[]stripe.Extent
-	room, longest := label.Room(), longestRun(a.Cluster())
+	room := label.Room()
 	for !label.Last {
 		label.Start += int64(label.Length)
 		short, long := runLengths(size, label.Start, longest)

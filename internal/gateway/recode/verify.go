@@ -7,6 +7,7 @@ import (
 	"hash"
 	"io"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -43,7 +44,7 @@ func (r *Recoder) readSums(ctx context.Context, e catalog.Entry) ([][md5.Size]by
 		if w.Part == catalog.TracePart {
 			continue
 		}
-		if err := r.readInto(ctx, digest, w); err != nil {
+		if err := r.readInto(stripe.Hashed(ctx), digest, w); err != nil {
 			return nil, err
 		}
 	}
@@ -78,7 +79,7 @@ func (r *Recoder) open(ctx context.Context, e catalog.Entry, w catalog.Write, su
 	if sums.err != nil {
 		return nil, sums.err
 	}
-	body, err := r.Archive.Read(ctx, w.Extents, 0, w.Size())
+	body, err := r.Archive.Read(stripe.Hashed(ctx), w.Extents, 0, w.Size())
 	if err != nil {
 		return nil, err
 	}

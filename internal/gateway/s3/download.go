@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 )
@@ -39,7 +40,7 @@ type download struct {
 func (s *server) download(ctx context.Context, bucket string, r *reading) *download {
 	d := &download{server: s, ctx: ctx, bucket: bucket, object: r.object, rest: r.span, whole: r}
 	if r.span.length == r.object.Size {
-		d.digest = catalog.NewDigest(r.object)
+		d.ctx, d.digest = stripe.Hashed(ctx), catalog.NewDigest(r.object)
 	}
 	return d
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -54,6 +55,9 @@ func (s *server) startReading(ctx context.Context, bucket string, o *catalog.Obj
 		r.err = err
 		if err != nil {
 			return
+		}
+		if r.span.length == o.Size { // see download
+			ctx = stripe.Hashed(ctx)
 		}
 		if body, err := s.Archive.Read(ctx, extents, offset, r.span.length); err != nil {
 			r.err = err

@@ -7,8 +7,8 @@ import (
 
 // What the running system adds to the arithmetic of the codes and the disks. Measured corrections belong here, and nowhere else.
 const (
-	fragmentOverhead = 500   // bytes stored with each fragment: its header and manifest
-	checksumShare    = 0.001 // of a fragment, stored as block checksums
+	fragmentOverhead = 500    // bytes stored with each fragment: its header and manifest
+	checksumShare    = 0.0014 // of a fragment, stored as blocks' checksums and tags
 
 	runBytes = 32 << 20 // that repair reads or writes in one sweep
 

@@ -1,0 +1,326 @@
+package object
+
+import (
+	"bytes"
+	"context"
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/gather"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/testbed/simulate"
+)
+
+// held is one stripe on nodes that do not test what they hold.
+type held struct {
+	t         *testing.T
+	file      *topology.Cluster
+	v         *volume.Volume
+	object    []byte
+	extent    stripe.Extent
+	fragments [][]byte
+	lost      code.Set
+	calls     atomic.Int64
+	disputes  atomic.Int64
+}
+
+const writersSecret, heldBytes = "the writer's", 20*stripe.BlockSize + 5
+
+// hold writes an object with tags, or without them as 0.1.0 did.
+func hold(t *testing.T, shape code.Shape, tags bool) *held {
+	h := &held{t: t, file: simulate.Uniform("mbr", shape.Sites, shape.Width(), 1, 1, 0), v: &volume.Volume{ID: 1, Shape: shape}}
+	for _, site := range h.file.Sites {
+		h.v.Sites = append(h.v.Sites, site.ID)
+		for _, n := range site.Nodes {
+			h.v.Nodes = append(h.v.Nodes, n.ID)
+		}
+	}
+	h.object, h.fragments = make([]byte, heldBytes), make([][]byte, len(h.v.Nodes))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(h.object)
+	a, b, label := h.gateway(0, writersSecret), new(blob), stripe.Label{}
+	if tags {
+		b.first, label.Tags = a.key.FirstSeq(), stripe.BlocksIn(heldBytes)
+	}
+	run := make([]byte, label.Room()+stripe.Framed(heldBytes))
+	label, _ = (&source{body: bytes.NewReader(h.object)}).whole(run, label, heldBytes)
+	extents, err := a.attempt(t.Context(), b, h.v, run, []stripe.Label{label}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.extent = extents[0]
+	return h
+}
+
+// heldSites is what one gateway reaches of them.
+type heldSites struct {
+	Sites
+	*held
+	gatherer *gather.Gatherer
+	health   *placement.Health
+	peers    health.Table
+}
+
+func (s *heldSites) Health() *placement.Health  { return s.health }
+func (s *heldSites) Peers() *health.Table       { return &s.peers }
+func (s *heldSites) Gatherer() *gather.Gatherer { return s.gatherer }
+
+func (s *heldSites) Owner([]byte) *topology.Process { return nil }
+
+func (s *heldSites) Spread(_ context.Context, v *volume.Volume, site topology.SiteID, _, fragments []byte, _ pace.Class, _ time.Duration) ([]protocol.Outcome, error) {
+	c := v.Code()
+	for i, f := range buffer.Rows(bytes.Clone(fragments), c.Width()) {
+		s.fragments[int(site)*c.Width()+i] = f
+	}
+	return slices.Repeat([]protocol.Outcome{protocol.Durable}, c.Width()), nil
+}
+
+func (h *held) gateway(site topology.SiteID, secret string) *Archive {
+	m, near, views := clustermap.New(nil, nil), gather.NewSite(h.help), map[topology.SiteID]placement.View{}
+	m.Snapshot().Volumes[h.v.ID] = h.v
+	for _, id := range h.v.Sites {
+		views[id] = placement.View{}
+	}
+	file := func() *topology.Cluster { return h.file }
+	far := func(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
+		pieces, _, err := near.Sum(ctx, q)
+		return pieces, err
+	}
+	return New(Config{
+		Cluster: file, Map: m, Secret: secret, Dispute: func(*volume.Volume, stripe.ID) { h.disputes.Add(1) }, Log: slog.New(slog.DiscardHandler),
+		Sites: &heldSites{held: h, gatherer: &gather.Gatherer{Site: site, Cluster: file, Near: near, Far: far}, health: placement.NewHealth(h.file, views)},
+	})
+}
+
+func (h *held) help(_ context.Context, _ topology.NodeID, q *protocol.HelpRequest) (*protocol.Pieces, error) {
+	h.calls.Add(1)
+	helper, err := code.ParseHelper(q.Helper)
+	if err != nil || h.lost.Has(helper.Position) {
+		return nil, errors.New("no answer")
+	}
+	cut, pieces := q.Batch.Cuts[0], &protocol.Pieces{Tag: q.Batch.Tag(q.Helper)}
+	var rows [][]byte
+	for _, part := range helper.Parts {
+		rows = append(rows, h.fragments[helper.Position][part*int(cut.PartSize)+int(cut.Offset):][:cut.Length])
+	}
+	pieces.Chunks = [][]byte{slices.Concat(rows...)}
+	if helper.Combine != nil {
+		pieces.Chunks[0] = make([]byte, helper.Rows()*int(cut.Length))
+		helper.Combine.Run(buffer.Rows(pieces.Chunks[0], helper.Rows()), rows)
+	}
+	return pieces, nil
+}
+
+// forge changes five of the object's bytes, and leaves their checksum as it was. It does so at some positions, or if none are given at
+// their first holder, as if the object had been written so.
+func (h *held) forge(at int, positions code.Set) code.Set {
+	c, size := h.v.Code(), int(h.extent.PartSize)
+	change, coded := make([]byte, c.DataParts()*size), make([]byte, c.Fragments()*c.Parts()*size)
+	at = int(h.extent.Offset) + at/stripe.BlockSize*stripe.BlockStride + at%stripe.BlockSize
+	copy(change[at:], binary.LittleEndian.AppendUint32([]byte{1}, crc32.MakeTable(crc32.Castagnoli)[1]))
+	c.Encode(coded, change)
+	if positions.Empty() {
+		positions = code.SetOf(c.Holder(at / size))
+	}
+	for p := range positions.All() {
+		subtle.XORBytes(h.fragments[p], h.fragments[p], buffer.Rows(coded, c.Fragments())[p])
+	}
+	return positions
+}
+
+// read fails the test if it gets wrong bytes.
+func (h *held) read(a *Archive, offset, length int) error {
+	h.t.Helper()
+	body, err := a.Read(h.t.Context(), []stripe.Extent{h.extent}, int64(offset), int64(length))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	got, err := io.ReadAll(body)
+	if !bytes.HasPrefix(h.object[offset:], got) || err == nil && len(got) != length {
+		h.t.Errorf("%d bytes at %d are wrong", length, offset)
+	}
+	return err
+}
+
+const forgedAt = 5*stripe.BlockSize + 100
+
+// readAll reads a range and the whole in every site.
+func (h *held) readAll(secret string) (err error) {
+	h.t.Helper()
+	for _, site := range h.v.Sites {
+		a := h.gateway(site, secret)
+		err = errors.Join(err, h.read(a, forgedAt-50, 100), h.read(a, 0, heldBytes))
+	}
+	return err
+}
+
+// secretOfBand finds another secret, whose key has the writer's band or not.
+func secretOfBand(same bool) string {
+	for i := 0; ; i++ {
+		if secret := fmt.Sprint(i); same == (stripe.NewKey(secret).FirstSeq() == stripe.NewKey(writersSecret).FirstSeq()) {
+			return secret
+		}
+	}
+}
+
+// forEachStripe tries each kind of code, as it is written now, as 0.1.0 wrote it, and after the secret was replaced.
+func forEachStripe(t *testing.T, test func(h *held, secret string, tagged bool)) {
+	local := code.Shape{Profile: "local", Sites: 4, PerSite: 4}
+	for _, shape := range []code.Shape{
+		local, local.Copies(), {Profile: "local", Sites: 3, PerSite: 4}, {Profile: "rs", Sites: 4, PerSite: 3}, {Profile: "mbr", Sites: 4, PerSite: 3},
+	} {
+		for name, secret := range map[string]string{
+			"tags": writersSecret, "no tags": writersSecret, "another key": secretOfBand(false), "another key of the band": secretOfBand(true),
+		} {
+			t.Run(fmt.Sprint(shape, " with ", name), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					h := hold(t, shape, name != "no tags")
+					test(h, secret, stripe.NewKey(secret).Tagged(h.extent.Stripe))
+				})
+			})
+		}
+	}
+}
+
+func TestAReadGetsTheRightBytesPastAForger(t *testing.T) {
+	for name, story := range map[string]func(*held){
+		"a node": func(h *held) { h.forge(forgedAt, code.Set{}) },
+		"a site": func(h *held) { h.forge(forgedAt, h.v.Positions(0)) },
+		"a node, with a site out": func(h *held) {
+			h.forge(forgedAt, code.Set{})
+			h.lost = h.v.Positions(2)
+		},
+		"a helper of a range that is lost": func(h *held) {
+			h.lost = h.forge(forgedAt, code.Set{})
+			h.forge(forgedAt, code.SetOf(code.Position(h.v.Width()-1)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachStripe(t, func(h *held, secret string, _ bool) {
+				story(h)
+				// With an earlier key of the same band, it may be refused.
+				if err := h.readAll(secret); err != nil && secret != secretOfBand(true) {
+					h.t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestForgedTagsChangeNoRead(t *testing.T) {
+	forEachStripe(t, func(h *held, secret string, tagged bool) {
+		if at, size := h.extent.Tags(); at > 0 && secret == writersSecret {
+			for p := range h.v.Positions(0).All() {
+				clear(h.fragments[p][at:][:size])
+			}
+		}
+		if err := h.readAll(secret); err != nil || (tagged && secret == writersSecret) != (h.disputes.Load() > 0) {
+			h.t.Errorf("%d disputes: %v", h.disputes.Load(), err)
+		}
+	})
+}
+
+func TestWhatIsLeftToAHashCostsNoMoreAndMisleadsNoRange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := hold(t, code.Shape{Profile: "rs", Sites: 4, PerSite: 3}, false)
+		h.file.CacheBytes = 1 << 20
+		calls := func(a *Archive, ctx context.Context) int64 {
+			h.calls.Store(0)
+			body, err := a.Read(ctx, []stripe.Extent{h.extent}, forgedAt-50, 100)
+			if err != nil {
+				t.Fatal(err)
+			}
+			body.Close()
+			return h.calls.Load()
+		}
+		confirmed, a := calls(h.gateway(3, writersSecret), t.Context()), h.gateway(3, writersSecret)
+		h.forge(forgedAt, code.Set{})
+		if hashed := calls(a, stripe.Hashed(t.Context())); hashed > 2 || confirmed <= 2 { // the block lies on two nodes
+			t.Errorf("it takes %d calls, and to confirm it %d", hashed, confirmed)
+		}
+		if err := h.read(a, forgedAt-50, 100); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestWithNoFragmentToSpareAllIsReadAndTagsStillHold(t *testing.T) {
+	forEachStripe(t, func(h *held, secret string, tagged bool) {
+		for p := code.Position(len(h.v.Nodes) - 1); p > 0 && h.v.Code().Decodable(h.lost.With(p)); p-- {
+			h.lost = h.lost.With(p)
+		}
+		if !tagged || secret == writersSecret {
+			if err := h.readAll(secret); err != nil {
+				h.t.Error(err)
+			}
+		}
+		if tagged {
+			h.forge(forgedAt, h.v.Positions(0))
+			_ = h.readAll(secret) // but no wrong bytes
+		}
+	})
+}
+
+func TestStaleNewsOfDeadSitesMakesNoForgerBelieved(t *testing.T) {
+	forEachStripe(t, func(h *held, secret string, _ bool) {
+		h.forge(forgedAt, code.Set{})
+		a := h.gateway(0, secret)
+		a.Sites.(*heldSites).health = placement.NewHealth(h.file, map[topology.SiteID]placement.View{0: {}})
+		if err := h.read(a, forgedAt-50, 100); err != nil && secret != secretOfBand(true) {
+			h.t.Error(err)
+		}
+	})
+}
+
+func TestTagsCostAnExtentOneCallAndASmallObjectNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rs := code.Shape{Profile: "rs", Sites: 4, PerSite: 3}
+		for shape, want := range map[code.Shape]int64{rs: 11, rs.Copies(): 10} {
+			h := hold(t, shape, true)
+			a := h.gateway(0, writersSecret)
+			var reads sync.WaitGroup
+			for range 10 {
+				reads.Go(func() {
+					if err := h.read(a, 3*stripe.BlockSize, 100); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			if reads.Wait(); h.calls.Load() != want {
+				t.Errorf("ten ranges of %v took %d calls, not %d", shape, h.calls.Load(), want)
+			}
+		}
+	})
+}
+
+func TestTheTablesOfTagsStayWithinTheirRoom(t *testing.T) {
+	e := stripe.Extent{Length: stripe.MaxRun}
+	all := &tables{room: 3 * tableWeight(e), kept: map[stripe.Extent]*table{}}
+	for e.Offset = range 10 {
+		all.get(t.Context(), e, func() []byte { return []byte{1} })
+	}
+	if all.forget(e); len(all.kept) != 2 || all.room != tableWeight(e) {
+		t.Errorf("%d are kept, with room for %d bytes", len(all.kept), all.room)
+	}
+}
