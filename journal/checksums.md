@@ -24,7 +24,7 @@ The object's name is stored the same way, once, and not in 48 manifests.
 
 A manifest has a digest for each of 48 positions, and every fragment carries it. With 32-byte BLAKE3 that is 1.5 kB, beside
 550 bytes of data for a 16 kB object. We use 8 bytes of XXH3. The digests are there for rot and bugs, which miss once in 2^64.
-A strong hash would not stop a hostile node, since it supplies the manifest as well; [docs/security.md](../docs/security.md) says so.
+A strong hash would not stop a hostile node, while it supplied the manifest as well. Now that other holders confirm a manifest, it has [proofs](bug-junk-matches-digest.md) too.
 
 The writing gateway computes every site's parities only to digest them, and sends just the share. The receiving gateway
 computes them again, and each node checks its fragment before it takes it. That is some wasted arithmetic, but a wrong

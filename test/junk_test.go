@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
@@ -265,4 +266,103 @@ func TestAHostileNodePutsNoJunkInAnotherSite(t *testing.T) {
 			}
 		}
 	})
+}
+
+// copyOn gives what a position's node has of the stripe, which is of whole copies.
+func (f *forger) copyOn(p code.Position) (data, manifest []byte) {
+	m, err := stripe.ParseManifest(f.manifest)
+	f.Must(err)
+	q := &protocol.HelpRequest{Batch: protocol.Batch{
+		Volume: f.was.ID, Parts: 1, Manifests: true, Cuts: []protocol.Cut{{Stripe: m.ID, PartSize: uint32(m.PartSize), Length: uint32(m.PartSize)}},
+	}}
+	q.Helper, err = f.was.Code().Sample(p).Helpers[0].MarshalBinary()
+	f.Must(err)
+	client := f.client("admin", f.was.Nodes[p])
+	defer client.Close()
+	pieces, err := protocol.Help.CallNode(f.t.Context(), client, wire.Bulk, f.was.Nodes[p], q)
+	f.Must(err)
+	return pieces.Bytes(), pieces.Manifests[0]
+}
+
+// replaceCopy stands in for what a node's owner can do to its disk.
+func (f *forger) replaceCopy(p code.Position, data []byte, m *stripe.Manifest) {
+	v, site := victim{forger: f, at: p, node: f.was.Nodes[p]}, f.file.Sites[f.was.SiteOf(p)]
+	f.Must(callAs(v, site.Healers[0].Name, protocol.Free, &protocol.FreeRequest{Slot: v.slot(), Stripes: []stripe.ID{m.ID}}))
+	q := &protocol.WriteRequest{Slot: v.slot(), Epoch: f.was.Epoch, Manifest: m.Marshal()}
+	q.Chunks = [][]byte{data}
+	f.Must(callAs(v, site.Gateways[0].Name, protocol.Write, q))
+}
+
+// sameXXH3 changes four words of the second KiB, and leaves their sum and the sum of their halves' products as they were.
+func sameXXH3(data []byte) []byte {
+	const low = 1<<32 - 1
+	secret, junk := [4]uint64{0xbe4ba423396cfeb8, 0x1cad21f72c81017c, 0xdb979083e96dd4de, 0x1f67b3b7a4a44072}, bytes.Clone(data)
+	var sum, products uint64
+	for i, k := range secret {
+		word := binary.LittleEndian.Uint64(data[1024+64*i:])
+		sum, products = sum+word, products+(word^k)>>32*((word^k)&low)
+	}
+	words := [4]uint64{secret[0] ^ (products/low<<32 | low), secret[1] ^ (products%low<<32 | 1), secret[2] &^ low, secret[3] & low}
+	sum -= words[0] + words[1] + words[2] + words[3]
+	words[2], words[3] = words[2]|sum&low, words[3]|sum&^low
+	for i, word := range words {
+		binary.LittleEndian.PutUint64(junk[1024+64*i:], word)
+	}
+	return junk
+}
+
+// rebuildBesideAForger has the first holder in site b forge its copy of a small object. Then site a loses its copies, and must get true ones.
+// The link from b has this price. If the forger is alone, the only other holders that answer are those of site c.
+func rebuildBesideAForger(t *testing.T, price string, alone bool, forge func(*forger, []byte, *stripe.Manifest) []byte) {
+	labtest.Simulate(t, "--nodes-per-site 8 --fragments-per-site 4 --gateways-per-site 1 --link-price a:b="+price, func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = []load.Object{{Key: "small", Size: 3000}}
+		c.Must(c.Clients[0].Put(t.Context(), c.Stored[0]))
+		c.Healed()
+		_, file := stolen(c, "admin")
+		ref := storedStripes(t, c)[0]
+		f := &forger{Cluster: c, t: t, file: file, victim: ref, was: c.Map().Volumes[ref.Volume]}
+		var err error
+		f.manifest, err = f.manifestAt(0)
+		c.Must(err)
+		m, err := stripe.ParseManifest(f.manifest)
+		c.Must(err)
+		truth, _ := f.copyOn(0)
+
+		at := code.Position(f.was.Index(file.Site("b").ID) * f.was.Width())
+		f.replaceCopy(at, forge(f, truth, m), m)
+		if junk, _ := f.copyOn(at); len(junk) != len(truth) || bytes.Equal(junk, truth) {
+			t.Fatal("the forgery is not in place")
+		}
+		if alone {
+			c.Lab("kill", slices.Concat(c.Holders(ref.Volume, "b")[1:], c.Holders(ref.Volume, "d"))...)
+			c.Lab("kill", labtest.Names(slices.Concat(c.Processes("healer", "b"), c.Processes("healer", "d")))...)
+		}
+
+		lost := c.Holders(ref.Volume, "a")
+		c.Lab("destroy", lost...)
+		c.Lab("start", lost...)
+		for p := range f.was.Positions(file.Site("a").ID).All() {
+			c.Eventually("site a has a copy", func() error { _, err := f.manifestAt(p); return err })
+			if data, _ := f.copyOn(p); !bytes.Equal(data, truth) {
+				t.Errorf("position %d, in site a, was rebuilt from the junk", p)
+			}
+		}
+	})
+}
+
+func TestJunkWithTheTrueDigestIsNotRebuiltIntoAnotherSite(t *testing.T) {
+	rebuildBesideAForger(t, "0.01", false, func(_ *forger, data []byte, _ *stripe.Manifest) []byte { return sameXXH3(data) })
+}
+
+func TestTheOnlyWitnessCannotHaveItsOwnJunkBelieved(t *testing.T) {
+	t.Parallel()
+	for _, price := range []string{"0.01", "0.1"} {
+		t.Run(price, func(t *testing.T) {
+			rebuildBesideAForger(t, price, true, func(_ *forger, data []byte, m *stripe.Manifest) []byte {
+				zeros := make([]byte, len(data))
+				m.Describe(slices.Repeat([][]byte{zeros}, len(m.Digests)))
+				return zeros
+			})
+		})
+	}
 }

@@ -40,7 +40,7 @@ func (n *node) install(ctx context.Context, q *protocol.InstallRequest) (*wire.E
 		if !ordered[entry] {
 			return nil, fmt.Errorf("the order has no stripe %v of that length", m.ID)
 		}
-		f, err := verified(q.Slot, manifest, rest[:entry.Length])
+		f, err := verified(q.Slot, manifest, rest[:entry.Length], forForgery)
 		if err != nil {
 			return nil, err
 		}

@@ -157,13 +157,18 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 	return errors.Join(err, s.Close())
 }
 
+// fragmentTest is forRot where the bytes have not been through another node's hands, and else forForgery.
+type fragmentTest func(*stripe.Manifest, code.Position, []byte) bool
+
+var forRot, forForgery fragmentTest = (*stripe.Manifest).Matches, (*stripe.Manifest).Proves
+
 // verified makes a fragment for the store, if data is what the manifest says belongs in the slot.
-func verified(slot volume.Slot, manifest, data []byte) (store.Fragment, error) {
+func verified(slot volume.Slot, manifest, data []byte, test fragmentTest) (store.Fragment, error) {
 	m, err := stripe.ParseManifest(manifest)
 	if err != nil {
 		return store.Fragment{}, fmt.Errorf("%w: %w", errWrongFragment, err)
 	}
-	if !m.Matches(code.Position(slot.Position), data) {
+	if !test(m, code.Position(slot.Position), data) {
 		return store.Fragment{}, fmt.Errorf("position %d of stripe %v: %w", slot.Position, m.ID, errWrongFragment)
 	}
 	return store.Fragment{Slot: slot, Stripe: m.ID, PartSize: m.PartSize, Manifest: manifest, Data: data}, nil
@@ -172,7 +177,7 @@ func verified(slot volume.Slot, manifest, data []byte) (store.Fragment, error) {
 var errWrongFragment = errors.New("the fragment does not match its write-time digest")
 
 func (n *node) write(ctx context.Context, q *protocol.WriteRequest) (*protocol.Outcome, error) {
-	f, err := verified(q.Slot, q.Manifest, q.Bytes())
+	f, err := verified(q.Slot, q.Manifest, q.Bytes(), forRot)
 	if err != nil {
 		return nil, err
 	}

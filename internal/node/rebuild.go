@@ -166,13 +166,14 @@ func (r *rebuilding) attempt(ctx context.Context, task gather.Task) ([][]store.F
 			if result.Errs[i] != nil {
 				break
 			}
-			f, err := verified(r.Volume.Slot(r.Wanted[w].Position), result.Manifests[i], data)
+			f, err := verified(r.Volume.Slot(r.Wanted[w].Position), result.Manifests[i], data, forForgery)
 			if err == nil && w == 0 {
 				err = r.fits(f.Manifest, task.Batch.Cuts[i])
 			}
 			made[i], result.Errs[i] = append(made[i], f), err
 		}
 	}
+	task.Unusable = r.Unusable // a helper that is left out for being contested is still a witness
 	for _, i := range r.gatherer.Contested(ctx, task, result) {
 		result.Errs[i] = fmt.Errorf("holders in other sites have another manifest: %w", errWrongFragment)
 	}

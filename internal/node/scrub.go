@@ -141,10 +141,11 @@ func (n *node) examine(turn *queue.Turn, slot volume.Slot, against []byte, run .
 		if w.Err != nil {
 			continue
 		}
+		test := forRot
 		if against != nil {
-			w.Manifest = against
+			w.Manifest, test = against, forForgery
 		}
-		if _, err := verified(slot, w.Manifest, w.Dst); errors.Is(err, errWrongFragment) {
+		if _, err := verified(slot, w.Manifest, w.Dst, test); errors.Is(err, errWrongFragment) {
 			n.Log.Error("discarding a fragment", "volume", slot.Volume, "error", err)
 			err = n.store.Delete(slot, w.Stripe)
 			n.damaged(slot.Volume)

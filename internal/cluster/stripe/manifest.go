@@ -3,7 +3,10 @@
 // Every fragment of a stripe carries the same manifest:
 //
 //	version (1) | id (18) | part size (4) | sites + 16 × extra parities (1) | m (1) | length of profile (1) |
-//	number of buckets (2) | profile | a tag for each bucket (8 each) | a digest for each position (8 each)
+//	number of buckets (2) | profile | a tag for each bucket (8 each) | a digest for each position (8 each) |
+//	a proof for each position, or one for whole copies (8 each)
+//
+// 0.1.0 wrote no proofs. It takes them for the digests of further positions, and carries them along.
 //
 // The bytes that are coded are one or more runs, each a piece of some object:
 //
@@ -21,6 +24,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -29,11 +33,29 @@ import (
 
 const formatVersion = 2
 
-// Digest identifies a fragment's bytes. It guards against rot and bugs; TLS guards against forgers.
+// Digest identifies a fragment's bytes. It guards against rot and bugs, but a forger can match it.
 type Digest uint64
 
 // DigestOf hashes a fragment.
 func DigestOf(fragment []byte) Digest { return Digest(xxh3.Hash(fragment)) }
+
+// Proof is a Digest that holds against a forger, and takes longer.
+type Proof uint64
+
+func proofOf(id ID, n int, fragment []byte) Proof {
+	sum := sha256.New()
+	sum.Write(append(id[:], byte(n))) // so that a forger's search can be for only one fragment at a time
+	sum.Write(fragment)
+	return Proof(binary.BigEndian.Uint64(sum.Sum(nil)))
+}
+
+// Proofs is how many a manifest has, unless 0.1.0 wrote it.
+func Proofs(s code.Shape) int {
+	if s.Whole() {
+		return 1
+	}
+	return s.Sites * s.Width()
+}
 
 // Manifest says what a stripe is, and what each of its fragments was when it was written.
 type Manifest struct {
@@ -42,6 +64,18 @@ type Manifest struct {
 	Shape    code.Shape
 	Buckets  Buckets // whose objects it holds. Write-once rests on this, since no record can change it
 	Digests  []Digest
+	Proofs   []Proof
+}
+
+// Describe sets the digests and the proofs, given the fragment of every position.
+func (m *Manifest) Describe(fragments [][]byte) {
+	m.Digests, m.Proofs = nil, nil
+	for p, fragment := range fragments {
+		m.Digests = append(m.Digests, DigestOf(fragment))
+		if p < Proofs(m.Shape) {
+			m.Proofs = append(m.Proofs, proofOf(m.ID, p, fragment))
+		}
+	}
 }
 
 // Matches says whether fragment is what was written at position p.
@@ -49,9 +83,18 @@ func (m *Manifest) Matches(p code.Position, fragment []byte) bool {
 	return p >= 0 && int(p) < len(m.Digests) && m.Digests[p] == DigestOf(fragment)
 }
 
+// Proves is Matches, for a fragment that nodes had a part in.
+func (m *Manifest) Proves(p code.Position, fragment []byte) bool {
+	if len(m.Proofs) == 0 {
+		return m.Matches(p, fragment)
+	}
+	n := int(p) % len(m.Proofs)
+	return m.Matches(p, fragment) && m.Proofs[n] == proofOf(m.ID, n, fragment)
+}
+
 // Marshal gives the stored form.
 func (m *Manifest) Marshal() []byte {
-	b := make([]byte, 0, manifestHead+len(m.Shape.Profile)+8*(len(m.Buckets)+len(m.Digests)))
+	b := make([]byte, 0, manifestHead+len(m.Shape.Profile)+8*(len(m.Buckets)+len(m.Digests)+len(m.Proofs)))
 	b = append(append(b, formatVersion), m.ID[:]...)
 	b = binary.BigEndian.AppendUint32(b, uint32(m.PartSize))
 	b = append(b, byte(m.Shape.Sites+16*m.Shape.Extra), byte(m.Shape.PerSite), byte(len(m.Shape.Profile)))
@@ -61,6 +104,9 @@ func (m *Manifest) Marshal() []byte {
 	}
 	for _, d := range m.Digests {
 		b = binary.BigEndian.AppendUint64(b, uint64(d))
+	}
+	for _, p := range m.Proofs {
+		b = binary.BigEndian.AppendUint64(b, uint64(p))
 	}
 	return b
 }
@@ -86,6 +132,12 @@ func ParseManifest(b []byte) (*Manifest, error) {
 	m.Shape = code.Shape{Profile: string(rest[:name]), Sites: int(b[23] % 16), PerSite: int(b[24]), Extra: int(b[23] / 16)}
 	for rest = rest[name:]; len(m.Buckets) < buckets; rest = rest[8:] {
 		m.Buckets = append(m.Buckets, BucketTag(binary.BigEndian.Uint64(rest)))
+	}
+	if end := 8 * m.Shape.Sites * m.Shape.Width(); len(rest) == end+8*Proofs(m.Shape) {
+		for proof := range slices.Chunk(rest[end:], 8) {
+			m.Proofs = append(m.Proofs, Proof(binary.BigEndian.Uint64(proof)))
+		}
+		rest = rest[:end]
 	}
 	m.Digests = make([]Digest, len(rest)/8)
 	for i := range m.Digests {

@@ -79,3 +79,23 @@ func FuzzRun(f *testing.F) {
 		OpenBlocks(ID{}, int(offset), b)
 	})
 }
+
+func TestProofsFollowTheDigestsAndAreOptional(t *testing.T) {
+	local := code.Shape{Profile: "local", Sites: 4, PerSite: 4}
+	for _, shape := range []code.Shape{local, local.Copies()} {
+		m, fragment := &Manifest{PartSize: 1, Shape: shape}, []byte{1}
+		m.Describe(slices.Repeat([][]byte{fragment}, shape.Sites*shape.Width()))
+		with := m.Marshal()
+		if got, err := ParseManifest(with); err != nil || !reflect.DeepEqual(got, m) || !got.Proves(5, fragment) {
+			t.Errorf("%+v came back as %+v: %v", m, got, err)
+		}
+		m.Digests[5] = DigestOf([]byte{2})
+		if m.Proves(5, []byte{2}) {
+			t.Errorf("%v: a digest is enough", shape)
+		}
+		old, err := ParseManifest(with[:len(with)-8*len(m.Proofs)])
+		if err != nil || len(old.Digests) != len(m.Digests) || !old.Proves(5, fragment) || old.Proves(5, []byte{2}) {
+			t.Errorf("as 0.1.0 wrote it, it is %+v: %v", old, err)
+		}
+	}
+}

@@ -199,9 +199,7 @@ func (a *Archive) attempt(
 	coded := buffer.Get(c.Fragments() * c.Parts() * manifest.PartSize)
 	defer buffer.Put(coded)
 	c.Encode(coded, data)
-	for _, fragment := range buffer.Rows(coded, c.Fragments()) {
-		manifest.Digests = append(manifest.Digests, stripe.DigestOf(fragment))
-	}
+	manifest.Describe(buffer.Rows(coded, c.Fragments()))
 
 	ctx, cancel := context.WithTimeout(ctx, a.stripeLimit())
 	defer cancel()

@@ -3,11 +3,12 @@ package forecast
 import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/disktime"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
 // What the running system adds to the arithmetic of the codes and the disks. Measured corrections belong here, and nowhere else.
 const (
-	fragmentOverhead = 500    // bytes stored with each fragment: its header and manifest
+	fragmentOverhead = 500    // bytes stored with each fragment: its header, and its manifest but for the proofs
 	checksumShare    = 0.0014 // of a fragment, stored as blocks' checksums and tags
 
 	runBytes = 32 << 20 // that repair reads or writes in one sweep
@@ -29,5 +30,6 @@ const (
 func footprint(c *code.Code, objectSize int64) float64 {
 	stripes, data := disktime.Cut(float64(objectSize))
 	fragment := float64(c.Parts() * c.PartSize(int(data)))
-	return stripes * float64(c.Fragments()) * (fragment*(1+checksumShare) + fragmentOverhead) / float64(objectSize)
+	proofs := float64(8 * stripe.Proofs(c.Shape()))
+	return stripes * float64(c.Fragments()) * (fragment*(1+checksumShare) + fragmentOverhead + proofs) / float64(objectSize)
 }

@@ -8,17 +8,18 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
-// mostWitnesses is how many holders in one site are asked. A stripe that so many lack has hardly any there.
+// mostWitnesses is how many holders of a coded stripe are asked in one site. A stripe that so many lack has hardly any there.
 const mostWitnesses = 3
 
 // Contested gives the cuts whose manifests, which came from another site, may be forged. A helper's manifest would otherwise vouch
 // for its own bytes, and repair would carry one node's junk from site to site. So holders outside the giver's site are asked in turn,
 // until one has the same. A manifest is contested if none has, and one has another. If none answers or has the stripe, it stands:
-// the last site must be believed.
-func (g *Gatherer) Contested(ctx context.Context, t Task, result Result) (contested []int) {
+// the last site must be believed. So it does if only one holder has another, and several in the giver's site have this one.
+func (g *Gatherer) Contested(ctx context.Context, t Task, result Result) []int {
 	var open []int
 	for cut, err := range result.Errs {
 		if err == nil && result.Givers[cut] != g.Site {
@@ -29,30 +30,42 @@ func (g *Gatherer) Contested(ctx context.Context, t Task, result Result) (contes
 		return nil
 	}
 	r := g.begin(t)
-	denied, asked := map[int]bool{}, map[int]int{}
+	same, other := r.poll(ctx, result, open, 1, func(cut int, site topology.SiteID) bool { return site != result.Givers[cut] })
+	open = slices.DeleteFunc(open, func(cut int) bool { return same[cut] > 0 || other[cut] == 0 })
+	same, _ = r.poll(ctx, result, open, 2, func(cut int, site topology.SiteID) bool { return site == result.Givers[cut] && other[cut] == 1 })
+	return slices.DeleteFunc(open, func(cut int) bool { return same[cut] > 1 })
+}
+
+// poll counts, by cut, the holders that have the result's manifest and those that have another. It asks those of some sites, until enough have the same.
+func (r *run) poll(ctx context.Context, result Result, open []int, enough int, hear func(int, topology.SiteID) bool) (same, other map[int]int) {
+	same, other = map[int]int{}, map[int]int{}
+	asked, most := map[topology.SiteID]int{}, mostWitnesses
+	if r.Volume.Shape.Whole() { // any one of them may be the last
+		most = r.Volume.Width()
+	}
 	for _, p := range r.witnesses() {
-		site := r.Volume.Code().Site(p)
+		site := r.Volume.SiteOf(p)
 		cuts := slices.DeleteFunc(slices.Clone(open), func(cut int) bool {
-			return result.Givers[cut] == r.Volume.Sites[site] || result.Lacks[cut].Has(p)
+			return same[cut] == enough || !hear(cut, site) || result.Lacks[cut].Has(p)
 		})
-		if len(cuts) == 0 || asked[site] == mostWitnesses || ctx.Err() != nil {
+		if len(cuts) == 0 || asked[site] == most || ctx.Err() != nil {
 			continue
 		}
 		asked[site]++
 		said, err := r.fingerprints(ctx, p, cuts)
 		if err != nil {
-			asked[site] = mostWitnesses
+			asked[site] = most
 		}
 		for cut, has := range said {
 			// An earlier release sends the manifest itself.
 			if manifest := result.Manifests[cut]; bytes.Equal(has, stripe.Fingerprint(manifest)) || bytes.Equal(has, manifest) {
-				open = slices.DeleteFunc(open, func(other int) bool { return other == cut })
+				same[cut]++
 			} else {
-				denied[cut] = true
+				other[cut]++
 			}
 		}
 	}
-	return slices.DeleteFunc(open, func(cut int) bool { return !denied[cut] })
+	return same, other
 }
 
 // witnesses are the usable positions: the quick ones first, and of those this site's, and then the cheapest to hear from.
