@@ -63,7 +63,7 @@ func (f *forger) plant(node topology.NodeID, p code.Position, alter func(*stripe
 	f.Must(err)
 	alter(m)
 	zeros := make([]byte, m.PartSize*f.was.Code().Parts())
-	m.Digests = slices.Repeat([]stripe.Digest{stripe.DigestOf(zeros)}, len(m.Digests))
+	m.Describe(slices.Repeat([][]byte{zeros}, len(m.Digests)))
 	client := f.client(f.file.Sites[f.was.SiteOf(p)].Gateways[0].Name, node)
 	defer client.Close()
 	q := &protocol.WriteRequest{Slot: f.was.Slot(p), Epoch: f.was.Epoch, Manifest: m.Marshal()}

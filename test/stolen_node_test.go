@@ -47,7 +47,7 @@ func firstSite(t *testing.T, c *labtest.Cluster) (all []victim) {
 		m, err := stripe.ParseManifest(f.manifest)
 		c.Must(err)
 		junk := make([]byte, m.PartSize*f.was.Code().Parts())
-		m.Digests = slices.Repeat([]stripe.Digest{stripe.DigestOf(junk)}, len(m.Digests))
+		m.Describe(slices.Repeat([][]byte{junk}, len(m.Digests)))
 		for p := range f.was.Positions(0).All() {
 			all = append(all, victim{f, p, f.was.Nodes[p], junk, m.Marshal()})
 		}
