@@ -1,9 +1,11 @@
-# A stolen healer or gateway can veto its own removal
+# A stolen healer or gateway could veto its own removal
 
-**Open.** A thief who runs a stolen healer or gateway can have the `regrow apply` that removes it refused, so that its certificate can be revoked only by replacing the authorities, which is an outage.
+**Fixed.** A thief who ran a stolen healer or gateway could have the `regrow apply` that removes it refused, so that its certificate could be revoked only by replacing the authorities, which is an outage.
 
-- **How it showed:** By reading, and then in the review alone: the leading healer reports that its site runs an earlier release, or that the other healer is silent, and its own removal is refused. No data is lost.
-- **Cause:** The review goes by the status. A site's part of that is written by its leading healer, and the whole by one gateway, either of which may be the process that is being removed.
-- **Fix:** Not made. To ignore that report would drop the checks that keep an honest mistake from leaving a site without a healer. The review should ask the gateways and healers that stay directly, and take no status from a process that goes. [A node](bug-stolen-node-vetoes-removal.md) no longer has this veto.
-- **Test:** `TestAStolenHealerCannotPreventItsRemoval` in internal/ops/change/bug_stolen_server_vetoes_removal_test.go. The gateway's case has no test of its own.
-- **Cost:** None so far.
+- **How it showed:** The leading healer, or the gateway that gave the status, reported that its site ran an earlier release, or that the other healer was silent. It could also keep rewriting the map's copy of the topology, or forge the map's stamp, which ended every gateway and healer.
+- **Cause:** The review went by the status and the cluster map, and the change had to pass through the map. The process that was being removed could write all of them.
+- **Fix:** A change that only adds or removes gateways and healers is judged by the signed topology, and by calls of the command's own to those that stay. It may be applied with `--offline` while the map can be read. A running process that finds another stamp in the map, or a volume on a site that does not exist, stops following the map and does not end. One that starts on such a map still refuses it.
+- **Test:** `TestAStolenHealerCannotPreventItsRemoval` in internal/ops/change. `TestAStolenGatewayOrHealerIsRemovedWhateverItSays`, `TestAThiefWhoSpoilsTheMapIsRemovedOffline` and `TestASitesLastRunningGatewayOrHealerIsNotRemoved` in test/apply_test.go.
+- **Cost:** Such a change is no longer refused during an upgrade or a site's maintenance. A thief can still have a change refused that also does something else, so the removal goes first, by itself.
+
+Changed test: the fixture of `TestRefusals` now says which servers answer the command, and in "the other was never started" that one does not.

@@ -24,7 +24,7 @@ type applyCmd struct {
 	DryRun  bool     `help:"Only show what it would do."`
 	Yes     bool     `help:"Do not ask."`
 	Abandon []string `help:"Nodes that are stolen or lost for good, and may be removed with their slots." placeholder:"NODE"`
-	Offline bool     `help:"The cluster map is down: tell the healers directly. No node can then be removed or moved."`
+	Offline bool     `help:"The cluster map is down, or a stolen gateway or healer keeps changing it: tell the healers directly. No node can then be removed or moved."`
 	clusterFlags
 }
 

@@ -58,6 +58,29 @@ func Parse(path string, data []byte) (*Cluster, error) {
 	return p.cluster.Index(), nil
 }
 
+// AddsKeys says that one cluster file's text has a key that another's has nowhere.
+func AddsKeys(was, is string) bool {
+	had := keysIn(was)
+	for key := range keysIn(is) {
+		if !had[key] {
+			return true
+		}
+	}
+	return false
+}
+
+func keysIn(text string) map[string]bool {
+	var root yaml.Node
+	_ = yaml.Unmarshal([]byte(text), &root) // what Parse refuses has none
+	keys := make(map[string]bool)
+	for todo := []*yaml.Node{&root}; len(todo) > 0; todo = append(todo[1:], todo[0].Content...) {
+		for i := 0; todo[0].Kind == yaml.MappingNode && i < len(todo[0].Content); i += 2 {
+			keys[todo[0].Content[i].Value] = true
+		}
+	}
+	return keys
+}
+
 type parser struct {
 	cluster Cluster
 	names   map[string]int    // the line of each process

@@ -159,3 +159,12 @@ func BenchmarkParse1200Nodes(b *testing.B) {
 		mustParse(b, string(deploy.ClusterFile))
 	}
 }
+
+func TestAddsKeys(t *testing.T) {
+	const was = "a: 1\nlist: [{b: c}]\n"
+	for is, want := range map[string]bool{"list: [{b: 2}, {a: x}] # d: 1": false, "a: 1\nc: 1": true, "list: [{b: {d: 1}}]": true} {
+		if AddsKeys(was, is) != want {
+			t.Errorf("%q: want %t", is, want)
+		}
+	}
+}

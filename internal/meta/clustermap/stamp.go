@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -17,16 +18,29 @@ const stampKey = "m/stamp"
 func (m *Map) RequireStamp(c *topology.Cluster, refuse func(error)) { m.file, m.refuse = c, refuse }
 
 // admits checks the nodes' sites only at the start. Later the file may have changed, and it guards those itself.
+//
+// A map that has fitted once and does so no longer is spoilt, and is held back as one that cannot be read is. If that
+// ended the process, a thief could end every healer, and leave none to hand out the topology that revokes its certificate.
 func (m *Map) admits(s *Snapshot) bool {
 	if m.file == nil {
 		return true
 	}
+	last := m.Snapshot()
 	err := s.Stamp.Check(m.file)
-	if err == nil && m.Snapshot().Revision == 0 {
+	if err == nil && last.Revision == 0 {
 		err = s.checkSites(m.file)
 	}
-	if err != nil {
+	if err != nil && last.revisions[stampKey] == 0 {
 		m.refuse(fmt.Errorf("the cluster map: %w", err))
+		return false
+	}
+	for id, v := range s.Volumes {
+		if err == nil && v != last.Volumes[id] && int(slices.Max(v.Sites)) >= len(m.file.Sites) {
+			err = fmt.Errorf("volume %d has a site that the cluster has not", id)
+		}
+	}
+	if err != nil {
+		m.log.Error("the cluster map is spoilt, and is not followed", "error", err)
 	}
 	return err == nil
 }

@@ -74,6 +74,8 @@ type Reviewed struct {
 	Change `json:"-"`
 	was    topology.Edition
 	next   *topology.Cluster
+
+	onlyServers bool
 }
 
 // Review says what a change would do to the latest topology.
@@ -91,29 +93,74 @@ func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 			p.Issued = append(p.Issued, process.Name)
 		}
 	}
+	seen, unread := c.loadMap(ctx)
+	compare := func() {
+		p.Was = c.Cluster()
+		p.NewKeys = topology.AddsKeys(p.Was.Edition.Text, string(ch.Text))
+		r.onlyServers = p.OnlyServers()
+	}
+	compare()
 	// Two editions that follow the same one could undo each other unreviewed. The map rules that out. Without it, each
-	// apply hears from most sites, so two of them have a site in common.
-	seen, err := c.loadMap(ctx)
+	// apply hears from most sites, so two of them have a site in common. A thief can keep a map from changing that can be read.
 	switch {
-	case !ch.Offline && err != nil:
-		return nil, fmt.Errorf("%w. If the map cannot come back without this change, use --offline", err)
+	case !ch.Offline && unread != nil:
+		return nil, fmt.Errorf("%w. If the map cannot come back without this change, use --offline", unread)
 	case !ch.Offline:
 		p.Volumes, p.Draining = seen.Volumes, seen.Draining
-	case err == nil:
+	case unread == nil && !r.onlyServers:
 		return nil, errors.New("the cluster map can be read; leave out --offline")
 	case !c.most(c.Trade(ctx)):
 		return nil, errors.New("--offline needs a healer in most sites, to be sure of the latest topology; start them, which takes no metadata")
 	}
 	now := time.Now()
-	if status, err := c.Status(ctx, true); err == nil {
-		p.Status, now = *status, time.UnixMilli(status.Time)
+	if !r.onlyServers {
+		if status, err := c.Status(ctx, true); err == nil {
+			p.Status, now = *status, time.UnixMilli(status.Time)
+		}
 	}
-	p.Was = c.Cluster()
+	unasked := r.onlyServers
+	compare() // those calls may have brought a later edition
+	if unasked && !r.onlyServers {
+		return nil, fmt.Errorf("%w. Run this again", errOvertaken)
+	}
+	p.Running = c.running(ctx, p.Was, next)
 	if !ch.Offline {
 		p.Away = seen.Maintenance.Open(now).Parts(p.Was)
 	}
 	r.Review, r.was, r.From = p.Review(), p.Was.Edition, p.Was.Edition.Version
 	return r, nil
+}
+
+// running names the gateways and healers that answer, of those that stay in a site where another goes or moves.
+func (c *Client) running(ctx context.Context, was, is *topology.Cluster) []string {
+	ctx, cancel := context.WithTimeout(ctx, statusLimit)
+	defer cancel()
+	goes := func(p *topology.Process) bool { return is.Process(p.Name) == nil || is.Process(p.Name).Addr != p.Addr }
+	var asked []*topology.Process
+	for _, site := range was.Sites {
+		for _, servers := range [][]*topology.Process{site.Gateways, site.Healers} {
+			if slices.ContainsFunc(servers, goes) {
+				asked = append(asked, slices.DeleteFunc(slices.Clone(servers), goes)...)
+			}
+		}
+	}
+	names := make([]string, len(asked))
+	var wg sync.WaitGroup
+	for i, p := range asked {
+		wg.Go(func() {
+			var err error
+			if p.Role == topology.Gateway {
+				_, err = protocol.Time.Call(ctx, c.clients[p.Site], wire.Control, p, new(wire.Empty))
+			} else {
+				_, err = protocol.Trade.Call(ctx, c.clients[p.Site], wire.Control, p, &was.Edition)
+			}
+			if err == nil {
+				names[i] = p.Name
+			}
+		})
+	}
+	wg.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
 func (c *Client) most(sites int) bool { return 2*sites > len(c.Cluster().Sites) }
@@ -163,7 +210,9 @@ func (c *Client) Apply(ctx context.Context, r *Reviewed) (*Applied, error) {
 			}
 			return clustermap.SetEdition(ctx, etcd, now, e)
 		})
-		if err != nil {
+		if err != nil && r.onlyServers {
+			return nil, fmt.Errorf("%w. Run this again, and with --offline if a thief may be changing the map", err)
+		} else if err != nil {
 			return nil, fmt.Errorf("%w. Run this again: it shows what is still to be done", err)
 		}
 	}
@@ -171,7 +220,7 @@ func (c *Client) Apply(ctx context.Context, r *Reviewed) (*Applied, error) {
 		return nil, err
 	}
 	a.Version, a.Sites = e.Version, c.Trade(ctx)
-	if r.Offline && !c.Cluster().Edition.Same(e) {
+	if now := c.Cluster().Edition; !now.Same(e) && (r.Offline || now.Version == e.Version) {
 		return nil, fmt.Errorf("%w. Run this again", errOvertaken)
 	} else if r.Offline && !c.most(a.Sites) {
 		return nil, fmt.Errorf("the healers of only %d sites have taken the change. Start the others, and run this again", a.Sites)

@@ -3,9 +3,13 @@
 //
 // No refusal can be overridden. What is not known counts against a change: a site that does not report, or a cluster map
 // that cannot be read, may hold anything.
+//
+// To remove a gateway or a healer revokes its certificate, and whoever has stolen one can forge the status and the map.
+// So a change of nothing but those processes is judged without either.
 package change
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,6 +30,8 @@ type Proposal struct {
 	Was, Is *topology.Cluster
 	Abandon []string // nodes that may be removed although they have slots
 	Issued  []string // the names in Is that have a certificate already
+	Running []string // the gateways and healers that have just answered the operator itself, at their addresses in Was
+	NewKeys bool     // the file spells out a setting that the last one did not, so an earlier release may be unable to read it
 
 	Volumes  map[volume.ID]*volume.Volume // nil if the map cannot be read
 	Draining map[topology.NodeID]bool
@@ -56,8 +62,23 @@ type reviewer struct {
 	slots map[topology.NodeID]int // held, or on their way
 }
 
+// OnlyServers says that the change adds or removes gateways or healers, and does nothing else.
+func (p Proposal) OnlyServers() bool {
+	isOther := func(name string) bool {
+		role := cmp.Or(p.Was.Process(name), p.Is.Process(name)).Role
+		return role != topology.Gateway && role != topology.Healer
+	}
+	all := topology.Compare(p.Was, p.Is)
+	return len(all) > 0 && !p.NewKeys && !slices.ContainsFunc(all, func(d topology.Difference) bool {
+		return d.Setting != "process" || slices.ContainsFunc(d.Of, isOther)
+	})
+}
+
 // Review judges a proposal.
 func (p Proposal) Review() Review {
+	if p.OnlyServers() {
+		p.Volumes, p.Draining, p.Away, p.Status = nil, nil, nil, report.Status{}
+	}
 	r := &reviewer{Proposal: p, slots: map[topology.NodeID]int{}}
 	r.Differences, r.Refusals, r.Notes = append([]topology.Difference{}, topology.Compare(p.Was, p.Is)...), []string{}, []string{}
 	if r.checkFixed(); len(r.Refusals) > 0 {
@@ -348,7 +369,9 @@ func (r *reviewer) checkServers(was, is *topology.Site) {
 	goes := func(p *topology.Process) bool {
 		return r.Is.Process(p.Name) == nil || r.Is.Process(p.Name).Addr != p.Addr
 	}
-	serves := func(p *topology.Process) bool { return !goes(p) && r.now.Runs(p) }
+	serves := func(p *topology.Process) bool {
+		return !goes(p) && slices.Contains(r.Running, p.Name) && r.now.Stays(p.Name)
+	}
 	for _, servers := range [][]*topology.Process{was.Gateways, was.Healers} {
 		if slices.ContainsFunc(servers, goes) && !slices.ContainsFunc(servers, serves) {
 			r.refuse("No %s of site %s is known to run and stays where it is. Add and start the new ones first, and remove the old in a second step.",

@@ -54,6 +54,7 @@ func propose(t *testing.T, edit func(*Proposal)) Review {
 				v.Nodes, seen.Nodes[i].Used = append(v.Nodes, n.ID), 100e9
 			}
 		}
+		p.Running = append(p.Running, s.Gateways[0].Name, s.Healers[0].Name)
 		v.Sites, p.Status.Sites = append(v.Sites, s.ID), append(p.Status.Sites, seen)
 	}
 	p.Volumes, p.Status.Metadata = map[volume.ID]*volume.Volume{1: v}, []report.Group{{Name: "map", Members: 5}, {Name: "cat", Members: 5}}
@@ -100,6 +101,7 @@ func reseat(p *Proposal, members ...int) {
 func replaceHealer(p *Proposal) {
 	second := &topology.Process{Name: "second", Role: topology.Healer, Addr: "a:9"}
 	p.Was.Sites[0].Healers, p.Is.Sites[0].Healers = append(p.Was.Sites[0].Healers, second), []*topology.Process{second}
+	p.Running = append(p.Running, second.Name)
 	p.Was.Index()
 }
 
@@ -189,7 +191,17 @@ func TestRefusals(t *testing.T) {
 		"the other was never started": {func(p *Proposal) {
 			replaceHealer(p)
 			p.Status.Sites[0].Running = append(p.Status.Sites[0].Running, report.Running{Names: []string{"second"}})
+			p.Running = slices.DeleteFunc(p.Running, func(name string) bool { return name == "second" })
 		}, "No healer of site a"},
+		"the same, whatever the status says": {func(p *Proposal) { replaceHealer(p); p.Running = []string{"a-healer"} }, "No healer of site a"},
+		"a healer goes with a setting, during an upgrade": {func(p *Proposal) {
+			replaceHealer(p)
+			p.Is.RepairShare, p.Status.Sites[2].Running[0].Version = 0.1, "0.0.9"
+		}, "run regrow 0.0.9"},
+		"or with a new key at its default": {func(p *Proposal) {
+			replaceHealer(p)
+			p.NewKeys, p.Status.Sites[2].Running[0].Version = true, "0.0.9"
+		}, "run regrow 0.0.9"},
 		"members go, and nobody reports": {func(p *Proposal) { reseat(p, 0); p.Status = report.Status{} }, "Nobody reports"},
 		"the same, without the map":      {func(p *Proposal) { reseat(p, 0); p.Volumes, p.Status = nil, report.Status{} }, ""},
 
@@ -288,5 +300,24 @@ func TestLeavingASiteNoNodesToRebuildARackOnIsNotPassedInSilence(t *testing.T) {
 	namesRack := func(s string) bool { return strings.Contains(s, "rack") }
 	if !slices.ContainsFunc(slices.Concat(r.Refusals, r.Notes), namesRack) {
 		t.Errorf("site a could not rebuild one node after this, and the review has the refusals %q and the notes %q", r.Refusals, r.Notes)
+	}
+}
+
+// A site's report is written by its leading healer, and passed on by a gateway. Here a thief runs that healer, and the change
+// removes it to revoke its certificate. Another healer of the site is running.
+func TestAStolenHealerCannotPreventItsRemoval(t *testing.T) {
+	for lie, tell := range map[string]func(*report.Site){
+		"nothing but the truth":              func(*report.Site) {},
+		"its site runs an earlier release":   func(s *report.Site) { s.Running[0].Version = "0.0.1" },
+		"the other healer has not been seen": func(s *report.Site) { s.Running = append(s.Running, report.Running{Names: []string{"second"}}) },
+	} {
+		r := propose(t, func(p *Proposal) {
+			replaceHealer(p)
+			p.Status.Sites[0].Healer = "a-healer"
+			tell(&p.Status.Sites[0])
+		})
+		if len(r.Refusals) > 0 {
+			t.Errorf("the thief says %q, and its removal is refused: %q", lie, r.Refusals)
+		}
 	}
 }
