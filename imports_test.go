@@ -49,7 +49,7 @@ var layers = []struct {
 	{edge, "gateway ops/admin"},
 	{edge, "role"},
 
-	{scaffolding, "testbed/bug testbed/disk testbed/thin testbed/phantom testbed/link testbed/sim/network testbed/bench/load testbed/bench/keys meta/metatest rpc/wire/wiretest"},
+	{scaffolding, "testbed/bug testbed/syncs testbed/disk testbed/thin testbed/phantom testbed/link testbed/sim/network testbed/bench/load testbed/bench/keys meta/metatest rpc/wire/wiretest"},
 	{scaffolding, "testbed/lab testbed/sim/etcd testbed/simulate"},
 	{scaffolding, "testbed/sim"},
 	{scaffolding, "test/labtest"},

@@ -13,6 +13,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
 	"github.com/regrow-archive/regrow/internal/testbed/link"
 	"github.com/regrow-archive/regrow/internal/testbed/phantom"
+	"github.com/regrow-archive/regrow/internal/testbed/syncs"
 )
 
 // labRunCmd is the only way in which a role gets a lab's disks and ports.
@@ -51,7 +52,7 @@ func (c *labRunCmd) Run(ctx context.Context) error {
 		return port, nil
 	}
 	if c.Role == topology.Meta {
-		lab.ObeyHangSyncs()
+		syncs.Obey()
 	}
 	if c.Role == topology.Node {
 		if p.FS, err = l.Mount(p.Self, c.Dir); err != nil {

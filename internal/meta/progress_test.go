@@ -2,77 +2,37 @@ package meta
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"os"
-	"os/signal"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
-	"unsafe"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sys/unix"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/syncs"
 )
 
-const syncsHang, syncsCannotHang = "syncs hang from now on", "syncs cannot be made to hang"
-
-// A member's disk hangs at SIGUSR1: every later fsync and fdatasync of the process blocks for good.
-// At SIGUSR2 only fdatasync does, which etcd uses and the ledger does not.
 func init() {
-	if os.Getenv(launchEnv) == "" {
-		return
+	if os.Getenv(launchEnv) != "" {
+		syncs.Obey()
 	}
-	asked := make(chan os.Signal, 1)
-	signal.Notify(asked, syscall.SIGUSR1, syscall.SIGUSR2)
-	go func() {
-		other := map[os.Signal]uint32{syscall.SIGUSR1: unix.SYS_FSYNC, syscall.SIGUSR2: unix.SYS_FDATASYNC}[<-asked]
-		if err := blockSyncs(other); err != nil {
-			fmt.Fprintln(os.Stderr, syncsCannotHang, err)
-		} else {
-			fmt.Fprintln(os.Stderr, syncsHang)
-		}
-	}()
-}
-
-// blockSyncs has the kernel hand fdatasync and another call to a listener that never answers.
-func blockSyncs(other uint32) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	filter := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the call's number
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: other, Jt: 2},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FDATASYNC, Jt: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_USER_NOTIF},
-	}
-	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-		return err
-	}
-	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_TSYNC | unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH
-	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program))); errno != 0 {
-		return errno
-	}
-	return nil
 }
 
 // hangDisk is for a group that is quiet, as the map's nearly always is.
-func (g *group) hangDisk(i int) { g.hangSyncs(i, syscall.SIGUSR1) }
+func (g *group) hangDisk(i int) { g.hangSyncs(i, syncs.All) }
 
-func (g *group) hangSyncs(i int, which syscall.Signal) {
+func (g *group) hangSyncs(i int, which syncs.Calls) {
 	time.Sleep(3 * time.Second) // for the database to be written out
-	g.signal(which, i)
+	g.signal(syscall.Signal(which), i)
 	g.await("the disk hangs", func() bool {
-		if strings.Contains(g.log(i), syncsCannotHang) {
-			g.t.Skip(syncsCannotHang)
+		if strings.Contains(g.log(i), syncs.CannotHang) {
+			g.t.Skip(syncs.CannotHang)
 		}
-		return strings.Contains(g.log(i), syncsHang)
+		return strings.Contains(g.log(i), syncs.Hang)
 	})
 }
 
@@ -148,7 +108,7 @@ func TestClientsLeaveAMemberWhoseLogAloneHangs(t *testing.T) {
 	hung := 1 + g.leader()%3
 	near, local := g.dial(g.members[hung].Site), g.id(hung)
 	g.await("the client uses its own site", func() bool { return servedBy(t.Context(), near) == local })
-	g.hangSyncs(hung, syscall.SIGUSR2)
+	g.hangSyncs(hung, syncs.OnlyData)
 	must(0, readsAndWrites(t.Context(), near, deadline))
 }
 

@@ -6,32 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"syscall"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/testbed/syncs"
 )
-
-// What a member writes to its log when it is asked to hang.
-const syncsHang, syncsCannotHang = "lab: syncs hang from now on", "lab: syncs cannot be made to hang:"
 
 // ErrCannotHang is returned where the kernel lets no process filter its own calls.
 var ErrCannotHang = errors.New("this machine cannot hang an etcd member's disk")
-
-// ObeyHangSyncs is called by an etcd member of a lab. Etcd opens its own files, so no model of a disk lies under it.
-func ObeyHangSyncs() {
-	asked := make(chan os.Signal, 1)
-	signal.Notify(asked, syscall.SIGUSR1)
-	go func() {
-		<-asked
-		if err := blockSyncs(); err != nil {
-			fmt.Fprintln(os.Stderr, syncsCannotHang, err)
-		} else {
-			fmt.Fprintln(os.Stderr, syncsHang)
-		}
-	}()
-}
 
 // HangSyncs blocks every later sync of a running etcd member, until it is killed. It still answers the network.
 func (l *Lab) HangSyncs(ctx context.Context, member Process) error {
@@ -39,16 +22,16 @@ func (l *Lab) HangSyncs(ctx context.Context, member Process) error {
 	if err != nil {
 		return err
 	}
-	if err := syscall.Kill(member.PID, syscall.SIGUSR1); err != nil {
+	if err := syscall.Kill(member.PID, syscall.Signal(syncs.All)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, restartGrace)
 	defer cancel()
 	for pace.Sleep(ctx, 20*time.Millisecond) == nil {
 		text, _ := os.ReadFile(l.LogFile(member.Name))
-		if text = bytes.TrimPrefix(text, before); bytes.Contains(text, []byte(syncsHang)) {
+		if text = bytes.TrimPrefix(text, before); bytes.Contains(text, []byte(syncs.Hang)) {
 			return nil
-		} else if bytes.Contains(text, []byte(syncsCannotHang)) {
+		} else if bytes.Contains(text, []byte(syncs.CannotHang)) {
 			return ErrCannotHang
 		}
 	}

@@ -1,4 +1,4 @@
-package lab
+package syncs
 
 import (
 	"runtime"
@@ -7,13 +7,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// blockSyncs has the kernel hand this process's syncs to a listener that never answers.
-func blockSyncs() error {
+// block has the kernel hand the calls to a listener that never answers.
+func block(which Calls) error {
+	other := map[Calls]uint32{All: unix.SYS_FSYNC, OnlyData: unix.SYS_FDATASYNC}[which]
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the call's number
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FSYNC, Jt: 2},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: other, Jt: 2},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FDATASYNC, Jt: 1},
 		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
 		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_USER_NOTIF},

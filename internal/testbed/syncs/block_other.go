@@ -1,0 +1,7 @@
+//go:build !linux
+
+package syncs
+
+import "errors"
+
+func block(Calls) error { return errors.ErrUnsupported }
