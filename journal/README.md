@@ -230,6 +230,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [write-once-undone](bug-write-once-undone.md) | fixed | A key could delete an empty write-once bucket and make it again as an ordinary one, with no warning. |
 | [deletes-fill-group](bug-deletes-fill-group.md) | fixed | A key could fill the last tenth of a crowded catalog group by deleting objects that never existed, after which it could not be revoked and nothing could be deleted. |
 | [slow-uploads-starve-others](bug-slow-uploads-starve-others.md) | fixed | A hundred slow uploads by one key blocked all other uploads at that gateway, with no error, for as long as they lasted. |
+| [several-slow-keys](bug-several-slow-keys.md) | fixed | Four keys that all uploaded slowly, or two at the least `gateway_memory`, held all of a gateway's memory for uploads, and every other key got `SlowDown` for as long as that lasted. |
 | [xml-bodies-exceed-gateway-memory](bug-xml-bodies-exceed-gateway-memory.md) | fixed | A key that may only add could run a gateway out of memory with a few hundred requests of XML. |
 | [unsent-questions-stop-writes](bug-unsent-questions-stop-writes.md) | fixed | Whoever had a node's or the console's certificate could stop all large writes, under a healthy status, by announcing questions and never sending them. |
 | [stolen-node-vetoes-removal](bug-stolen-node-vetoes-removal.md) | fixed | A thief with a node's certificate could have `regrow apply --abandon` refused, by claiming to run an earlier release. |

@@ -115,6 +115,49 @@ func TestOneKeysSlowUploadsLeaveRoomForOtherKeys(t *testing.T) {
 	})
 }
 
+// Each key leaves the next a quarter of what it found, so a few together hold all.
+func TestSeveralKeysSlowUploadsShutNoOtherKeyOut(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply+" --gateway-memory 2GiB", func(t *testing.T, c *labtest.Cluster) {
+		ctx, stop := context.WithCancel(t.Context())
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		defer stop()
+		var slowedDown, failed atomic.Int64
+		f := c.File()
+		for k := range 4 {
+			key := catalog.NewAccessKey("", map[string]catalog.Access{labtest.Bucket + "/station/": catalog.AddOnly})
+			editCatalog(c, func(cat *catalog.Catalog) error { return cat.CreateAccessKey(t.Context(), key) })
+			station := load.NewClient(f.Gateways[0].URL, labtest.Bucket, load.Credentials{AccessKey: key.ID, SecretKey: key.Secret, Region: f.Region})
+			station.DialWith(c.Sim.DialS3(f.Gateways[0].Site))
+			defer station.Close()
+			c.Eventually("", func() error { return station.Put(ctx, load.Object{Key: fmt.Sprint("station/first", k), Size: 10}) })
+			for i := range 6 {
+				uploads.Go(func() {
+					answer, err := station.Do(ctx, load.Request{Method: http.MethodPut, Key: fmt.Sprint("station/", k, i), Body: slowUploadBody{ctx}, Size: 16 << 20})
+					if err == nil {
+						answer.Body.Close()
+					} else if load.StatusOf(err) == http.StatusServiceUnavailable {
+						slowedDown.Add(1)
+					} else if ctx.Err() == nil {
+						failed.Add(1)
+					}
+				})
+				time.Sleep(50 * time.Millisecond)
+			}
+			time.Sleep(7 * time.Second)
+		}
+
+		limited, cancel := context.WithTimeout(ctx, 15*time.Second)
+		defer cancel()
+		if err := c.Clients[0].Put(limited, load.Object{Key: "other", Size: 16 << 20}); err != nil {
+			t.Errorf("another key's upload: %v", err)
+		}
+		if slowedDown.Load() > 3 || failed.Load() > 0 {
+			t.Errorf("to let three keys in, %d uploads were told to slow down, and %d failed otherwise", slowedDown.Load(), failed.Load())
+		}
+	})
+}
+
 // gateway_memory is "the most that a gateway uses". Each request here is within the limit on XML, and names no real upload.
 func TestXMLFromANarrowKeyStaysWithinTheGatewaysMemory(t *testing.T) {
 	const gatewayMemory, requests = 2 << 30, 48

@@ -63,3 +63,46 @@ func TestAnUploadThatHasBegunWaitsUntilItsClientGoes(t *testing.T) {
 		}
 	})
 }
+
+// sender lets go of its memory when it is dropped.
+type sender struct {
+	storing bool // so it does not wait for its client
+	dropped bool
+	release func()
+}
+
+func (s *sender) Drop() bool {
+	s.dropped = !s.storing
+	if s.dropped {
+		go s.release()
+	}
+	return s.dropped
+}
+
+func TestAKeyThatIsShutOutGetsMemoryFromTheOneThatHoldsMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewShare(6)
+		take := func(key string, from *sender, n Need) (err error) {
+			from.release, err = s.Take(WithSender(WithKey(t.Context(), key), from), n)
+			return err
+		}
+		old, young, begun, storing, other := new(sender), new(sender), new(sender), &sender{storing: true}, new(sender)
+		for _, from := range []*sender{old, young, begun, storing} {
+			_ = take("most", from, Need{Bytes: 1, Begun: from == begun})
+		}
+		_ = take("other", other, Need{Bytes: 2})
+		if err := take("other", new(sender), Need{Bytes: 1}); err != ErrOverloaded {
+			t.Fatalf("a key that holds some got %v", err)
+		}
+		for i, victim := range []*sender{young, old, begun} {
+			began := time.Now()
+			if err := take(string(rune('a'+i)), new(sender), Need{Bytes: 1}); err != nil || !victim.dropped || time.Since(began) != shutOut {
+				t.Fatalf("key %d got %v after %v, and the request with least to lose was dropped: %t", i, err, time.Since(began), victim.dropped)
+			}
+		}
+		storing.storing = false
+		if err := take("late", new(sender), Need{Bytes: 1}); err != ErrOverloaded || storing.dropped || other.dropped {
+			t.Errorf("a key lost its last request, or the next got %v", err)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/versity/versitygw/s3err"
@@ -41,6 +42,9 @@ type wire struct {
 	seated  bool
 	ended   bool
 	err     error
+
+	mu               sync.Mutex
+	waiting, dropped bool
 }
 
 func (w *wire) Read(p []byte) (int, error) {
@@ -59,6 +63,8 @@ func (w *wire) Read(p []byte) (int, error) {
 		case err == nil:
 		case err == io.EOF && w.left <= 0:
 			w.ended = true
+		case err == admission.ErrOverloaded:
+			w.err = err
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			w.err = errSlowClient
 		default:
@@ -73,7 +79,15 @@ func (w *wire) receive(p []byte) (n int, err error) {
 	if w.ticket != nil {
 		defer w.ticket.Excuse(w.ticket.Idle())
 	}
-	read := func() { n, err = w.pace.run(w.conn.SetReadDeadline, w.stream.Read, p) }
+	read := func() {
+		n, err = w.pace.run(w.beginWait, w.stream.Read, p)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.waiting = false
+		if w.dropped {
+			err = admission.ErrOverloaded
+		}
+	}
 	if w.seated {
 		read()
 		return n, err
@@ -85,6 +99,24 @@ func (w *wire) receive(p []byte) (n int, err error) {
 		}
 	}, read)
 	return n, err
+}
+
+func (w *wire) beginWait(deadline time.Time) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.waiting = true
+	return w.conn.SetReadDeadline(deadline)
+}
+
+// Drop is part of admission.Sender.
+func (w *wire) Drop() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.waiting {
+		w.dropped = true
+		w.conn.SetReadDeadline(time.Now())
+	}
+	return w.waiting
 }
 
 // payload is the decoded body. It reaches io.EOF only after exactly size bytes that passed all the decoder's checks.

@@ -163,6 +163,9 @@ func (s *server) answer(r *request) (err error) {
 		}
 	}()
 	r.ctx = admission.WithKey(r.ctx, r.caller.ID)
+	if r.body.wire != nil {
+		r.ctx = admission.WithSender(r.ctx, r.body.wire)
+	}
 	r.began = op.changes()
 	return op.run(s, r)
 }
