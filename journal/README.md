@@ -235,6 +235,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [unsent-questions-stop-writes](bug-unsent-questions-stop-writes.md) | fixed | Whoever had a node's or the console's certificate could stop all large writes, under a healthy status, by announcing questions and never sending them. |
 | [stolen-node-vetoes-removal](bug-stolen-node-vetoes-removal.md) | fixed | A thief with a node's certificate could have `regrow apply --abandon` refused, by claiming to run an earlier release. |
 | [node-blinds-status](bug-node-blinds-status.md) | fixed | A node that had been taken over could make `regrow status`, the console and the alerts fail for the whole cluster. |
+| [node-falsifies-totals](bug-node-falsifies-totals.md) | fixed | A node that had been taken over could raise or lower every total of repair, the bytes between sites and their bill included, and the cluster map kept that for good. |
 | [hostile-node-wrong-bytes](bug-hostile-node-wrong-bytes.md) | **open** | A node that has been taken over can change its own fragment so that the checksums still match, and a GET of a range then returns other bytes as a success. |
 | [repair-exports-forged-bytes](bug-repair-exports-forged-bytes.md) | fixed | When a site had lost all its copies of a small object, repair could fill it with one hostile node's junk, which then outlived that node. |
 | [malformed-manifest-stops-repair](bug-malformed-manifest-stops-repair.md) | fixed | A node that had been taken over could stop a volume's repair for ever with a wrong part size in its own manifest. |

@@ -7,4 +7,4 @@
 - **Fix:** its texts are cut to 512 bytes and cleared of control characters, the reason for a failed rebuild too. A load or a disk's rate that cannot be true counts as unknown.
 - **Test:** `TestOneNodeCannotTakeTheStatusAway` in test/stalling_test.go.
 - **Cost:** none.
-- **Tried to break it:** A second engineer, who wrote none of it, had a node send extreme and NaN figures in every field. The status and writes went on. A node can still falsify the totals of repair.
+- **Tried to break it:** A second engineer, who wrote none of it, had a node send extreme and NaN figures in every field. The status and writes went on. It could still [falsify the totals of repair](bug-node-falsifies-totals.md).

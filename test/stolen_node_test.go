@@ -185,3 +185,27 @@ func TestNoVoteHasAWriteOnceFragmentDiscarded(t *testing.T) {
 		f.wantIntact()
 	})
 }
+
+// The totals are the record of what repair has cost, and the cluster map keeps them for good.
+func TestAStolenNodeCannotSetTheRepairTotals(t *testing.T) {
+	labtest.Simulate(t, thiefsSites+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+		const absurd = 1e17
+		for i, lie := range []report.Totals{
+			{CrossSiteBytes: 1e6, ReedSolomonBytes: 1e6, OptimumCrossSiteBytes: 1e6, PlannedCrossSiteBytes: 1e6, RebuiltFragments: 1e6},
+			{RebuiltBytes: absurd, MovedBytes: absurd, SameSiteBytes: absurd, DiskBytes: absurd},
+			{RebuiltBytes: -1, MovedBytes: -1, SameSiteBytes: -1, DiskBytes: -1, CrossSiteBytes: -1},
+		} {
+			before := c.Status().Repair.Totals
+			end := takeOver(t, c, c.Nodes("a")[i], func(s *wire.Server) {
+				protocol.PollNode.Handle(s, func(context.Context, *protocol.NodePoll) (*protocol.NodeState, error) {
+					return &protocol.NodeState{Meter: protocol.Meter{Boot: 1, Reading: report.Reading{Totals: lie}}, Recovering: true}, nil
+				})
+			})
+			time.Sleep(5 * time.Second)
+			if after := c.Status().Repair.Totals; after != before {
+				t.Errorf("nothing is stored, and a node has taken the totals from %+v to %+v", before, after)
+			}
+			end()
+		}
+	})
+}

@@ -42,6 +42,7 @@ func (h *leader) execute(command core.Command) {
 	case core.Settle:
 		h.call(q.Call, func(ctx context.Context) core.Event { return h.settle(ctx, q) })
 	case core.Rebuild:
+		h.noteOrder(q)
 		h.call(q.Call, func(ctx context.Context) core.Event { return h.rebuild(ctx, q) })
 	case core.Cancel:
 		h.calls[q.Call]()

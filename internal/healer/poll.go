@@ -29,8 +29,9 @@ type polled struct {
 	failed   bool          // the last poll of all
 	meter    protocol.Meter
 	receipt  protocol.Receipt
-	disk     report.DiskUse // a node's, lately
-	linkWait float32        // the share of recent time for which a gateway's links have delayed repair
+	allowed  report.Allowance // a node's
+	disk     report.DiskUse   // a node's, lately
+	linkWait float32          // the share of recent time for which a gateway's links have delayed repair
 
 	node    protocol.NodeState
 	gateway protocol.GatewayState
@@ -166,9 +167,22 @@ func (h *leader) noteAnswer(w *polled, asked time.Time, took time.Duration, m pr
 	if m.Boot == w.meter.Boot {
 		since, elapsed = w.meter.Totals, asked.Sub(w.askedAt)
 	}
-	h.totals = h.totals.Plus(m.Totals.Minus(since))
+	claim := m.Totals.Minus(since)
+	if w.Role == topology.Node {
+		claim = w.allowed.Admit(claim, time.Since(h.began))
+	}
+	h.totals = h.totals.Plus(claim)
 	w.askedAt, w.took, w.meter = asked, took, m
 	return elapsed
+}
+
+// noteOrder lets a batch's worker add it to the totals. It needs the mutex.
+func (h *leader) noteOrder(q core.Rebuild) {
+	if w := h.polled[h.cluster.NodeName(q.Worker)]; w != nil {
+		for _, s := range q.Stripes {
+			w.allowed.Order(int64(s.Length) * int64(len(q.Wanted)))
+		}
+	}
 }
 
 func (h *leader) receiptFor(w *polled) protocol.Receipt {

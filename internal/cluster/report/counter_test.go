@@ -1,6 +1,9 @@
 package report
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestWhoeverTakesOverStartsFromTheLatestSavedReading(t *testing.T) {
 	var c Counter
@@ -18,5 +21,23 @@ func TestWhoeverTakesOverStartsFromTheLatestSavedReading(t *testing.T) {
 	}
 	if _, saved := c.Poll(Offer{}, 0); saved.RebuiltBytes != 20 {
 		t.Fatalf("went back to %+v", saved)
+	}
+}
+
+func TestANodeIsBelievedUpToWhatItWasOrderedToDo(t *testing.T) {
+	var a Allowance
+	work := Totals{RebuiltBytes: 1 << 30, RebuiltFragments: 9, ReedSolomonBytes: 30 << 30, MovedBytes: 1 << 30, SameSiteBytes: 5 << 30, DiskBytes: 1 << 30}
+	for i := range 1000 {
+		a.Order(2 << 30)
+		if got := a.Admit(work, time.Duration(i)*time.Second); got != work {
+			t.Fatalf("batch %d counts as %+v", i, got)
+		}
+	}
+	var unordered Totals
+	for range 1000 {
+		unordered = unordered.Plus(a.Admit(work, time.Hour))
+	}
+	if n := unordered.RebuiltBytes + unordered.MovedBytes; n != handedOver || unordered.ReedSolomonBytes != 30*unordered.RebuiltBytes {
+		t.Errorf("with no orders it added %+v", unordered)
 	}
 }
