@@ -37,8 +37,7 @@ type comparison struct {
 // spareLastCopies gives the strays that may be dropped. Any other stays until the holder has its stripes, or they are
 // dead and their reprieves are over.
 func (r *Reclaimer) spareLastCopies(ctx context.Context, strays []sighting) (drop []sighting, _ error) {
-	writeOnce, known := r.writeOnceBuckets()
-	if !known {
+	if _, known := r.writeOnceBuckets(); !known {
 		return nil, nil
 	}
 	before, spared := r.sparedStrays(), make(map[place]comparison)
@@ -51,7 +50,7 @@ func (r *Reclaimer) spareLastCopies(ctx context.Context, strays []sighting) (dro
 			found := before[id]
 			due := !r.mayBeNeeded(s) && (!found.lacks || time.Since(found.at) > r.Cluster().Timing.AuditEvery)
 			if due {
-				found, err = r.compare(ctx, s, writeOnce)
+				found, err = r.compare(ctx, s)
 			}
 			if err != nil {
 				found = before[id]
@@ -81,7 +80,11 @@ func (r *Reclaimer) sparedStrays() map[place]comparison {
 }
 
 // compare goes through a stray and its slot's holder. For ordinary stripes it is enough that the holder lists them.
-func (r *Reclaimer) compare(ctx context.Context, s sighting, writeOnce stripe.Buckets) (found comparison, _ error) {
+func (r *Reclaimer) compare(ctx context.Context, s sighting) (found comparison, _ error) {
+	writeOnce, err := r.writeOnceAt(ctx, s.node)
+	if err != nil {
+		return found, err
+	}
 	const stray, holder = 0, 1
 	q := listing.Query{
 		Volume: s.Slot.Volume, Needed: code.SetOf(stray, holder), Holders: []protocol.Holder{{Position: stray, Node: s.node}},

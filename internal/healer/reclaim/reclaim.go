@@ -116,8 +116,9 @@ type Reclaimer struct {
 	lost        []protocol.QuarantinedStripe // some of the whole ones
 	drops       map[topology.NodeID][]protocol.Stray
 
-	writeOnce stripe.Buckets // that ever were
-	recalled  bool           // most nodes have been asked for those, or all that are left
+	writeOnce stripe.Buckets           // that ever were
+	recalled  bool                     // most nodes have been asked for those, or all that are left
+	unheard   map[topology.NodeID]bool // true for those that have not told this leader
 	spared    map[place]comparison
 	reprieved int
 	sample    []protocol.QuarantinedStripe // of the reprieved

@@ -165,9 +165,14 @@ func (l *learner) learn(ctx context.Context) error {
 	}
 	_, recalled := l.writeOnceBuckets()
 	enough := recalled || 2*len(l.knows) >= len(nodes) || l.restAreGone(nodes)
+	unheard := make(map[topology.NodeID]bool)
+	for _, n := range nodes {
+		_, told := l.knows[n.ID]
+		unheard[n.ID] = !told
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.writeOnce, l.recalled = all, recalled || err == nil && enough
+	l.writeOnce, l.recalled, l.unheard = all, recalled || err == nil && enough, unheard
 	return err
 }
 
@@ -175,6 +180,26 @@ func (r *Reclaimer) writeOnceBuckets() (_ stripe.Buckets, known bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.writeOnce, r.recalled
+}
+
+// writeOnceAt gives the buckets that were ever write-once, to judge one node's fragments by. A node that has just come back
+// may know of one that no other does, so nothing is taken from it before it has been asked.
+func (r *Reclaimer) writeOnceAt(ctx context.Context, node topology.NodeID) (stripe.Buckets, error) {
+	r.mu.Lock()
+	all, known, unheard := r.writeOnce, r.recalled, r.unheard[node]
+	r.mu.Unlock()
+	if !known {
+		return nil, errors.New("the write-once buckets are not known yet")
+	} else if !unheard {
+		return all, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, freeLimit)
+	defer cancel()
+	t, err := protocol.Witness.CallNode(ctx, r.Client, wire.Control, node, &protocol.WitnessRequest{WriteOnce: all})
+	if err != nil {
+		return nil, err
+	}
+	return all.With(t.WriteOnce...), nil
 }
 
 // owners asks a node whose the stripes are, of those that it has. Each call may take up to limit.
@@ -195,9 +220,9 @@ func (r *Reclaimer) owners(ctx context.Context, at place, ids []stripe.ID, limit
 // unreprieved gives the dead stripes that one node may free now, and begins the reprieves of those that are write-once.
 // Each node is asked about its own fragments, since another's may be junk that names any bucket.
 func (r *Reclaimer) unreprieved(ctx context.Context, at place, dead []stripe.ID) (free []stripe.ID, _ error) {
-	writeOnce, known := r.writeOnceBuckets()
-	if !known {
-		return nil, errors.New("the write-once buckets are not known yet")
+	writeOnce, err := r.writeOnceAt(ctx, at.node)
+	if err != nil {
+		return nil, err
 	} else if len(writeOnce) == 0 {
 		return dead, nil
 	}

@@ -246,3 +246,25 @@ func TestAMinorityOfNodesSpeaksForASiteOnlyOnceTheRestHaveLongBeenSilent(t *test
 		t.Fatal("the site waits for nodes that are gone")
 	}
 }
+
+// Those that know were away when a new healer began to lead, the rest have empty disks, and the catalog is forged.
+func TestANodeThatComesBackLosesNothingBeforeItHasToldWhatWasWriteOnce(t *testing.T) {
+	const returning = 2
+	s, _ := newSite(t, 2, 1)
+	s.witnesses(3)
+	vault := stripe.Buckets{stripe.TagOf("vault")}
+	_, err := protocol.Witness.CallNode(t.Context(), s.config.Client, wire.Control, returning, &protocol.WitnessRequest{WriteOnce: vault})
+	s.must(err)
+	s.config.Site, s.config.Reprieves, s.config.Cluster().Timing.Grace = partlySilent{answering: returning}, new(Reprieves), time.Hour
+	l, v := &learner{New(s.config), make(map[topology.NodeID]knowledge)}, s.config.Map.Snapshot().Volumes[1]
+	s.must(l.learn(t.Context()))
+
+	l.Site = partlySilent{answering: returning + 1}
+	l.whose = func(context.Context, topology.NodeID, *protocol.SlotStripes) (*map[stripe.ID]protocol.Owned, error) {
+		return &map[stripe.ID]protocol.Owned{kept: {Buckets: vault}, ordinary: {}}, nil
+	}
+	free, err := l.unreprieved(t.Context(), place{returning, v.Slot(0)}, []stripe.ID{kept, ordinary})
+	if err != nil || !slices.Equal(free, []stripe.ID{ordinary}) {
+		t.Errorf("%v are freed: %v", free, err)
+	}
+}
