@@ -285,6 +285,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [flood-starts-slowly](bug-flood-starts-slowly.md) | **open** | The PUTs of a sudden flood's first seconds can take 8 to 10 s on slow disks. They succeed, and those that come later are quick or get `SlowDown`. |
 | [half-open-stream](bug-half-open-stream.md) | fixed | After a power cut, a member that already served could get a new leader that still listened to its dead stream, and about half of that site's writes failed for up to 30 s. |
 | [apply-is-not-resumed](bug-apply-is-not-resumed.md) | fixed | If `regrow apply` was cut short after the map had the new version, running it again did nothing, and new processes had no certificates. |
+| [operators-race](bug-operators-race.md) | fixed | Two `regrow drain` commands at the same moment, or a drain or a maintenance beside an `apply`, were each found safe alone and all took effect, although together they left too little. |
 | [hung-node-counts-as-back](bug-hung-node-counts-as-back.md) | fixed | On a starved machine a node with a hung disk could count as up again for some seconds, so repair waited for it. |
 
 ## Traffic, space, quotas, logs and warnings

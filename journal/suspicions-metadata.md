@@ -16,8 +16,8 @@ These came from reading the code and the documents. This page says what became o
 and with them the reads and the deletes that make room. The status has an error meanwhile. `TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting` holds both.
 
 **`apply` reviews and changes in two steps.** It reviews again after the operator's answer, and the map refuses a change if another has come between. What is left is the moment between that review and the change.
-A node that gets its first slot just then is removed with it, and the slot is rebuilt. A `maintenance` or `drain` that is given in the same moment is not seen. To close that, the change would have to be conditional
-on every volume, and would never go through during a repair. It could be made conditional on the windows and the drains, and is not.
+A node that gets its first slot just then is removed with it, and the slot is rebuilt. To close that, the change would have to be conditional
+on every volume, and would never go through during a repair. A `maintenance` or `drain` in the same moment [is seen](bug-operators-race.md).
 
 **Two members that are ahead of a leaderless group undo its writes.** Three members went back in time, which is beyond what a group tolerates, and took writes before the other two returned. There are then two logs that
 each hold acknowledged writes, and Raft keeps one, whichever is elected. No rule for the election can keep both. What can be done is to notice: each history lacks the other's tokens, which the nodes hold, so the group is

@@ -14,8 +14,8 @@ const editionKey = "m/topology"
 // judges volumes by a topology that is older than they are: if take says no, the snapshot is held back. It must come before Follow.
 func (m *Map) OnEdition(take func(topology.Edition) bool) { m.take = take }
 
-// SetEdition replaces the edition that a snapshot has, and fails if the map has another by now.
+// SetEdition replaces the edition that a snapshot has, and gives ErrChanged if the map has another by now, or a later drain or window.
 func SetEdition(ctx context.Context, etcd *clientv3.Client, from *Snapshot, e topology.Edition) error {
-	_, err := commit(ctx, etcd, append(unfenced(etcd), unchanged(editionKey, from.revisions[editionKey])), put(editionKey, e))
+	_, err := commit(ctx, etcd, append(noneSince(etcd, from.Revision), unchanged(editionKey, from.revisions[editionKey])), put(editionKey, e))
 	return err
 }

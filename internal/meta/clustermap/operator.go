@@ -25,15 +25,54 @@ func SetPaused(ctx context.Context, etcd *clientv3.Client, sites []topology.Site
 	return setAll(ctx, etcd, pauseKey, sites, paused)
 }
 
-// SetDraining starts or ends moving every slot off some nodes.
+// SetDraining starts or ends moving every slot off some nodes, whatever else has happened.
 func SetDraining(ctx context.Context, etcd *clientv3.Client, nodes []topology.NodeID, draining bool) error {
 	return setAll(ctx, etcd, drainKey, nodes, draining)
 }
 
-// SetMaintenance replaces the windows, unless they have changed since a snapshot. So two operators cannot each be
-// told that their part is safe to stop, when both together are not.
+// A topology, a drain and a window of maintenance are each judged against all three. So each is set only if none has been
+// since the snapshot that it was judged by, and two operators cannot each be told that their change is safe, when both
+// together are not. The end of a drain takes nothing away, and does not count.
+func noneSince(etcd *clientv3.Client, revision int64) []clientv3.Cmp {
+	older := func(key string) clientv3.Cmp { return clientv3.Compare(clientv3.ModRevision(key), "<", revision+1) }
+	return append(unfenced(etcd), older(editionKey), older(windowsKey), older(drainPrefix).WithPrefix())
+}
+
+// TakesMoreThan says that a drain or a window has been set since an earlier snapshot.
+func (s *Snapshot) TakesMoreThan(earlier *Snapshot) bool {
+	for id := range s.Draining {
+		if !earlier.Draining[id] {
+			return true
+		}
+	}
+	for name, until := range s.Maintenance {
+		if until > earlier.Maintenance[name] {
+			return true
+		}
+	}
+	return false
+}
+
+// StartDrains is SetDraining for drains that were judged by a snapshot. It gives ErrChanged if they must be judged again.
+func StartDrains(ctx context.Context, etcd *clientv3.Client, since *Snapshot, nodes []topology.NodeID) error {
+	revision := since.Revision
+	for batch := range slices.Chunk(nodes, 2*maxBatch) {
+		var ops []clientv3.Op
+		for _, id := range batch {
+			ops = append(ops, put(drainKey(id), true))
+		}
+		done, err := commit(ctx, etcd, noneSince(etcd, revision), ops...)
+		if err != nil {
+			return err
+		}
+		revision = done.Header.Revision
+	}
+	return nil
+}
+
+// SetMaintenance replaces the windows of a snapshot. It gives ErrChanged if they must be judged again.
 func SetMaintenance(ctx context.Context, etcd *clientv3.Client, since *Snapshot, windows maintenance.Windows) error {
-	_, err := commit(ctx, etcd, append(unfenced(etcd), unchanged(windowsKey, since.revisions[windowsKey])), put(windowsKey, windows))
+	_, err := commit(ctx, etcd, noneSince(etcd, since.Revision), put(windowsKey, windows))
 	return err
 }
 

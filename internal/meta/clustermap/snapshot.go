@@ -29,13 +29,14 @@ const (
 	tickKey = "m/tick"
 
 	windowsKey     = "m/w"
+	drainPrefix    = "m/d/"
 	standingPrefix = "m/n/"
 	statePrefix    = "m/s/"
 	historyPrefix  = "history/"
 )
 
 func volumeKey(id volume.ID) string         { return fmt.Sprint("m/v/", id) }
-func drainKey(node topology.NodeID) string  { return fmt.Sprint("m/d/", node) }
+func drainKey(node topology.NodeID) string  { return fmt.Sprint(drainPrefix, node) }
 func totalsKey(site topology.SiteID) string { return fmt.Sprint("m/t/", site) }
 func pauseKey(site topology.SiteID) string  { return fmt.Sprint("m/p/", site) }
 func limitKey(site topology.SiteID) string  { return fmt.Sprint("m/l/", site) }
@@ -43,7 +44,12 @@ func budgetKey(l Link) string               { return fmt.Sprint("m/b/", l.From, 
 
 // NotHealers are the prefixes of the records that only operators and gateways change.
 func NotHealers() []string {
-	return []string{"m/d/", "m/b/", "m/p/", "m/l/", windowsKey, sharedRecords}
+	return []string{drainPrefix, "m/b/", "m/p/", "m/l/", windowsKey, sharedRecords}
+}
+
+// OfSite gives the prefixes of the records that no other site's healer changes.
+func OfSite(site topology.SiteID) []string {
+	return []string{SiteRecords(nil, site).prefix, fmt.Sprint(leaderKeys, site), totalsKey(site)}
 }
 
 // Link is one direction between two sites.
@@ -174,6 +180,9 @@ func set[K comparable, V any](m map[K]V, key K, value []byte, deleted bool) erro
 
 func put(key string, value any) clientv3.Op { return clientv3.OpPut(key, string(format.Encode(value))) }
 
+// ErrChanged is the outcome of a change whose conditions no longer hold.
+var ErrChanged = errors.New("the cluster map was changed by another healer or an operator, or is fenced (see `regrow status`)")
+
 // commit is the one way in which the map changes.
 func commit(ctx context.Context, etcd *clientv3.Client, guards []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
@@ -183,7 +192,7 @@ func commit(ctx context.Context, etcd *clientv3.Client, guards []clientv3.Cmp, o
 		return nil, fmt.Errorf("changing the cluster map: %w", err)
 	}
 	if !done.Succeeded {
-		return nil, errors.New("the cluster map was changed by another healer, or is fenced (see `regrow status`)")
+		return nil, ErrChanged
 	}
 	return done, nil
 }

@@ -27,6 +27,8 @@ const (
 	statusLimit = 12 * time.Second
 	// nextGatewayAfter is when a status that has not come is asked for in another site as well.
 	nextGatewayAfter = 2 * time.Second
+	// mostRivals is how many other commands may come first, as when a script drains a rack's nodes all at once.
+	mostRivals = 50
 )
 
 // Client operates one cluster.
@@ -181,6 +183,24 @@ func (c *Client) withMap(ctx context.Context, f func(topology.SiteID, *clientv3.
 		}
 	}
 	return fmt.Errorf("%w; check that most of the map's members are running", err)
+}
+
+// decide runs f on the latest map, and again if another operator's change came between that and what f writes.
+func (c *Client) decide(ctx context.Context, f func(*clientv3.Client, *clustermap.Snapshot) error) error {
+	return c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
+		for tries := 1; ; tries++ {
+			m, err := clustermap.Load(ctx, etcd)
+			if err != nil {
+				return err
+			} else if !m.Edition.Same(c.Cluster().Edition) && !c.held.Supersedes(m.Edition) {
+				return fmt.Errorf("%w; run this again", errOvertaken)
+			}
+			err = f(etcd, m)
+			if !errors.Is(err, clustermap.ErrChanged) || m.Fenced != "" || tries == mostRivals {
+				return err
+			}
+		}
+	})
 }
 
 func (c *Client) dial(g *topology.Group, from topology.SiteID) (*clientv3.Client, error) {

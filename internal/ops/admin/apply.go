@@ -26,7 +26,7 @@ const tradeLimit = 3 * time.Second
 // ErrRefused is the outcome of a change whose review has refusals.
 var ErrRefused = errors.New("the change is refused, and nothing was changed")
 
-var errOvertaken = errors.New("someone else has applied a topology meanwhile")
+var errOvertaken = errors.New("someone else has applied a topology, or begun a drain or maintenance, meanwhile")
 
 // Trade gives this client's edition to every healer, and takes any later one. It says in how many sites one answered.
 func (c *Client) Trade(ctx context.Context) int {
@@ -75,6 +75,7 @@ type Reviewed struct {
 	was    topology.Edition
 	next   *topology.Cluster
 
+	seen        *clustermap.Snapshot // nil if it is offline
 	onlyServers bool
 }
 
@@ -106,7 +107,7 @@ func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 	case !ch.Offline && unread != nil:
 		return nil, fmt.Errorf("%w. If the map cannot come back without this change, use --offline", unread)
 	case !ch.Offline:
-		p.Volumes, p.Draining = seen.Volumes, seen.Draining
+		r.seen, p.Volumes, p.Draining = seen, seen.Volumes, seen.Draining
 	case unread == nil && !r.onlyServers:
 		return nil, errors.New("the cluster map can be read; leave out --offline")
 	case !c.most(c.Trade(ctx)):
@@ -190,7 +191,7 @@ type Applied struct {
 	Sites   int              `json:"sites_told"`
 }
 
-// Apply makes a reviewed change the next edition, unless the map has had another since.
+// Apply makes a reviewed change the next edition, unless the map has had another since, or a drain or a window that the review did not see.
 func (c *Client) Apply(ctx context.Context, r *Reviewed) (*Applied, error) {
 	a := new(Applied)
 	if len(r.Refusals) > 0 {
@@ -205,7 +206,7 @@ func (c *Client) Apply(ctx context.Context, r *Reviewed) (*Applied, error) {
 			now, err := clustermap.Load(ctx, etcd)
 			if err != nil || now.Edition.Same(e) { // an attempt whose answer was lost
 				return err
-			} else if !now.Edition.Same(r.was) && !c.held.Supersedes(now.Edition) {
+			} else if !now.Edition.Same(r.was) && !c.held.Supersedes(now.Edition) || !r.onlyServers && now.TakesMoreThan(r.seen) {
 				return errOvertaken
 			}
 			return clustermap.SetEdition(ctx, etcd, now, e)

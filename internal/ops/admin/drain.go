@@ -32,16 +32,12 @@ func (c *Client) Drain(ctx context.Context, names []string, force bool) (d Drain
 		status = new(report.Status) // a disk may have to be drained while no gateway answers. The map still tells the nodes
 	}
 	var refusals []string
-	err = c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
-		m, err := clustermap.Load(ctx, etcd)
-		if err != nil {
-			return err
-		}
+	err = c.decide(ctx, func(etcd *clientv3.Client, m *clustermap.Snapshot) error {
 		refusals, d.Notes = outlook.New(outlook.Facts{Cluster: c.Cluster(), Status: status, Volumes: m.Volumes, Draining: m.Draining}).Drain(ids)
 		if len(refusals) > 0 && !force {
 			return nil
 		}
-		return clustermap.SetDraining(ctx, etcd, ids, true)
+		return clustermap.StartDrains(ctx, etcd, m, ids)
 	})
 	if err == nil && len(refusals) > 0 && !force {
 		err = fmt.Errorf("the drain is refused, since it might never end. %s To move what can be moved, as off a failing disk, add --force", strings.Join(refusals, " "))

@@ -35,11 +35,7 @@ func (c *Client) Maintain(ctx context.Context, name string, length time.Duration
 	if err != nil {
 		return v, err
 	}
-	err = c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
-		m, err := clustermap.Load(ctx, etcd)
-		if err != nil {
-			return err
-		}
+	err = c.decide(ctx, func(etcd *clientv3.Client, m *clustermap.Snapshot) error {
 		open := m.Maintenance.Open(time.UnixMilli(status.Time))
 		v = maintenance.Check(c.Cluster(), m.Volumes, status, open, part)
 		if !v.Safe || length == 0 {
@@ -84,10 +80,9 @@ func (c *Client) EndMaintenance(ctx context.Context, name string) (had bool, _ e
 	if part, err := c.Cluster().Part(name); err == nil {
 		name = part.Name
 	}
-	err := c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
-		m, err := clustermap.Load(ctx, etcd)
-		if err != nil || m.Maintenance[name] == 0 {
-			return err
+	err := c.decide(ctx, func(etcd *clientv3.Client, m *clustermap.Snapshot) error {
+		if m.Maintenance[name] == 0 {
+			return nil
 		}
 		had = true
 		delete(m.Maintenance, name) // nobody else has this snapshot
