@@ -11,11 +11,15 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -240,6 +244,55 @@ func TestAHealerCannotUndoABurial(t *testing.T) {
 		o := &catalog.Object{Key: name, Size: 100, Extents: []stripe.Extent{{Stripe: blob.Stripe(0), Volume: 1, PartSize: 9, Length: 100}}}
 		if records.Commit(ctx, labtest.Bucket, o, catalog.Condition{}) == nil {
 			t.Errorf("a stripe that was called dead is committed, once its tombstone is %s", name)
+		}
+	}
+}
+
+// The stripes of a long PUT are on the nodes before it commits. Here a healer's certificate says meanwhile that each site has
+// moved every slot to the next node. The PUT may fail, but what is acknowledged must be there.
+func TestASwapForgedDuringAPutLosesNothingAcknowledged(t *testing.T) {
+	labtest.Simulate(t, tinySites+" --rtt 0", func(t *testing.T, c *labtest.Cluster) {
+		o := load.Object{Key: "long", Seed: 1, Size: 130 << 20}
+		finish := putSlowly(t, c.Clients[0], o)
+		time.Sleep(2 * time.Second)
+		for _, v := range c.Map().Volumes {
+			forged := *v
+			forged.Epoch, forged.Moved, forged.Nodes, forged.Former, forged.Intents = v.Epoch+1, v.Epoch+1, nil, nil, nil
+			for site := range slices.Chunk(v.Nodes, v.Width()) {
+				forged.Nodes = slices.Concat(forged.Nodes, site[1:], site[:1])
+			}
+			for p, n := range v.Nodes {
+				forged.Former = append(forged.Former, volume.Former{Position: code.Position(p), Node: n})
+			}
+			forgeVolume(t, c, &forged)
+		}
+		time.Sleep(8 * time.Second)
+		if err := finish(); err != nil {
+			c.Note("the PUT gave: %v", err)
+			return
+		}
+		c.Eventually("the acknowledged object", func() error { return c.Clients[1].Get(t.Context(), o) })
+	})
+}
+
+// A site's records say when its quarantine ends and which verdicts it may free. A group's era orders all verdicts, and its
+// nonces tell a restore that a key was revoked. This needs the embedded etcd, since the simulated one checks no roles.
+func TestAHealerWritesNoOtherSitesRecordsAndNoEra(t *testing.T) {
+	c := labtest.Start(t, strings.Fields("--sites 3 --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --profile mbr "+
+		"--gateways-per-site 1 --rtt 0 --node-memory 512MB --dead-after 5m")...)
+	for group, keys := range [][]string{
+		{"records/1/progress", "records/2/resume", "leader/1", "m/t/2", clustermap.FenceOf(nil).EraKey()},
+		{catalog.FenceOf(nil).EraKey(), catalog.FenceOf(nil).NoncePrefix() + "1"},
+	} {
+		thief := dialAs(c, "a-healer1", group)
+		defer thief.Close()
+		for _, key := range keys {
+			c.Eventually("", func() error { _, err := thief.Get(t.Context(), key); return err })
+			_, put := thief.Put(t.Context(), key, "forged")
+			_, deleted := thief.Delete(t.Context(), key)
+			if status.Code(put) != codes.PermissionDenied || status.Code(deleted) != codes.PermissionDenied {
+				t.Errorf("%s: a put gives %v, and a delete %v", key, put, deleted)
+			}
 		}
 	}
 }

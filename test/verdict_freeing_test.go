@@ -148,6 +148,9 @@ func TestNoVerdictIsStoredBesideAnEarlierHealer(t *testing.T) {
 		if n := mostVerdicts(c.Status()); n > 0 {
 			t.Errorf("%d stripes of verdicts were stored", n)
 		}
+		if !warns(c.Status(), "no-verdicts") { // a stolen healer can pose as an earlier one
+			t.Error("the status does not say so")
+		}
 		c.Lab("start", healers...)
 		time.Sleep(15 * time.Second)
 		putSmall(t, c, "after", 5)

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
@@ -21,6 +22,12 @@ import (
 type Restrictions struct {
 	ReadOnly, Secret []string
 
+	// A healer puts a key of Once only in a transaction that is conditional on its absence, and never deletes it.
+	Once []string
+
+	// OfSite gives the prefixes that are read-only for the healers of all other sites. It may be nil.
+	OfSite func(topology.SiteID) []string
+
 	// Under the prefixes of Growing a healer deletes nothing, and puts only what Grows accepts. old is nil if there is none.
 	Growing []string
 	Grows   func(key string, old, next []byte) bool
@@ -36,6 +43,12 @@ type access struct {
 
 // caller gives the role of a certificate that still counts. To take a process out of the topology revokes its own.
 func (a access) caller(ctx context.Context) (topology.Role, error) {
+	role, _, err := a.callerAt(ctx)
+	return role, err
+}
+
+// callerAt gives a process's site too.
+func (a access) callerAt(ctx context.Context) (topology.Role, topology.SiteID, error) {
 	var name string
 	var role topology.Role
 	if p, ok := peer.FromContext(ctx); ok {
@@ -43,16 +56,23 @@ func (a access) caller(ctx context.Context) (topology.Role, error) {
 			name, role = pki.PeerOf(&info.State)
 		}
 	}
-	if p := a.latest().Process(name); role != topology.Admin && (p == nil || p.Role != role) {
-		return "", status.Errorf(codes.PermissionDenied, "this member's topology has no %s named %q", role, name)
+	if role == topology.Admin {
+		return role, 0, nil
+	} else if p := a.latest().Process(name); p != nil && p.Role == role {
+		return role, p.Site, nil
 	}
-	return role, nil
+	return "", 0, status.Errorf(codes.PermissionDenied, "this member's topology has no %s named %q", role, name)
 }
 
 func (a access) check(ctx context.Context, request any) error {
-	role, err := a.caller(ctx)
+	role, own, err := a.callerAt(ctx)
 	if err != nil {
 		return err
+	}
+	for _, site := range a.latest().Sites {
+		if role == topology.Healer && a.healers.OfSite != nil && site.ID != own {
+			a.healers.ReadOnly = slices.Concat(a.healers.ReadOnly, a.healers.OfSite(site.ID)) // a is a copy
+		}
 	}
 	if !a.allows(role, request) {
 		return status.Errorf(codes.PermissionDenied, "the certificate of a %s does not allow this request to etcd", role)
@@ -89,7 +109,7 @@ func (a access) allowsHealer(request any) bool {
 			parts := []any{op.GetRequestRange(), op.GetRequestPut(), op.GetRequestDeleteRange(), op.GetRequestTxn()}
 			return slices.ContainsFunc(parts, func(part any) bool { return !a.allowsHealer(part) })
 		}
-		refusedThen := func(op *pb.RequestOp) bool { return a.growthIn(r, op) == nil && refused(op) }
+		refusedThen := func(op *pb.RequestOp) bool { return a.growthIn(r, op) == nil && !a.createsOnce(r, op) && refused(op) }
 		return !slices.ContainsFunc(r.GetCompare(), guessesSecret) &&
 			!slices.ContainsFunc(r.GetSuccess(), refusedThen) && !slices.ContainsFunc(r.GetFailure(), refused)
 	}
@@ -99,7 +119,18 @@ func (a access) allowsHealer(request any) bool {
 func (a access) mayRead(key, end []byte) bool { return !a.touches(a.healers.Secret, key, end) }
 
 func (a access) mayWrite(key, end []byte) bool {
-	return a.mayRead(key, end) && !a.touches(a.healers.ReadOnly, key, end) && !a.touches(a.healers.Growing, key, end)
+	guarded := func(prefixes []string) bool { return a.touches(prefixes, key, end) }
+	return a.mayRead(key, end) && !guarded(a.healers.ReadOnly) && !guarded(a.healers.Growing) && !guarded(a.healers.Once)
+}
+
+// createsOnce says that op, which is among the transaction's successes, puts a key of Once that is not there, and for good.
+func (a access) createsOnce(t *pb.TxnRequest, op *pb.RequestOp) bool {
+	put := op.GetRequestPut()
+	absent := func(c *pb.Compare) bool {
+		return bytes.Equal(c.Key, put.Key) && len(c.RangeEnd) == 0 &&
+			c.Target == pb.Compare_CREATE && c.Result == pb.Compare_EQUAL && c.GetCreateRevision() == 0
+	}
+	return put != nil && put.Lease == 0 && a.touches(a.healers.Once, put.Key, nil) && slices.ContainsFunc(t.Compare, absent)
 }
 
 // touches says whether one of etcd's ranges has a key under any of the prefixes.

@@ -102,3 +102,27 @@ func TestAGatewayThatIsRemovedLosesTheConnectionsThatItHas(t *testing.T) {
 		t.Errorf("the watch gave %v", got)
 	}
 }
+
+func TestAHealerPutsAKeyOfOnceOnlyWhileItIsAbsent(t *testing.T) {
+	a, era := access{healers: Restrictions{Once: []string{"era"}}}, []byte("era")
+	put := func(lease int64) []*pb.RequestOp {
+		return []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: era, Lease: lease}}}}
+	}
+	created := func(key []byte, how pb.Compare_CompareResult) []*pb.Compare {
+		return []*pb.Compare{{Key: key, Target: pb.Compare_CREATE, Result: how}}
+	}
+	absent := created(era, pb.Compare_EQUAL)
+	for request, allowed := range map[any]bool{
+		&pb.TxnRequest{Compare: absent, Success: put(0)}:                                 true,
+		&pb.TxnRequest{Compare: absent, Success: put(1)}:                                 false,
+		&pb.TxnRequest{Compare: absent, Failure: put(0)}:                                 false,
+		&pb.TxnRequest{Compare: created(era, pb.Compare_GREATER), Success: put(0)}:       false,
+		&pb.TxnRequest{Compare: created([]byte("x"), pb.Compare_EQUAL), Success: put(0)}: false,
+		&pb.PutRequest{Key: era}:                                                         false,
+		&pb.DeleteRangeRequest{Key: []byte("e"), RangeEnd: []byte("f")}:                  false,
+	} {
+		if a.allows(topology.Healer, request) != allowed {
+			t.Errorf("%v should be allowed: %t", request, allowed)
+		}
+	}
+}

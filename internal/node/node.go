@@ -254,7 +254,7 @@ func (n *node) poll(ctx context.Context, q *protocol.NodePoll) (*protocol.NodeSt
 	if len(q.Strays) > 0 && wire.Caller(ctx) == string(topology.Admin) {
 		return nil, errors.New("only this site's healers may have a slot dropped")
 	}
-	for _, stray := range q.Strays {
+	for _, stray := range q.Drops() {
 		select {
 		case n.strays <- stray:
 		default: // the healer will ask again

@@ -98,11 +98,11 @@ func (v *vouched) raise(slot volume.Slot, e volume.Epoch) {
 func (n *node) dropUnlessVouched(s protocol.Stray) error {
 	n.vouched.mu.Lock()
 	defer n.vouched.mu.Unlock()
-	if e := n.vouched.epochs[s.Slot]; e > 0 && e >= s.Epoch {
+	if e, has := n.vouched.epochs[s.Slot]; has && e >= s.Epoch {
 		return fmt.Errorf("%w: the node has vouched for the slot at epoch %d", store.ErrSealed, e)
 	}
 	delete(n.vouched.epochs, s.Slot)
-	return n.store.DropSlot(s.Slot, s.Epoch)
+	return n.store.DropSlotWith(s.Slot, s.Epoch, s.Digest)
 }
 
 // vouch gives the fingerprints of those of the fragments that are here, and sound.
@@ -111,12 +111,15 @@ func (n *node) vouch(ctx context.Context, q *protocol.VouchRequest) (*map[stripe
 		return nil, errors.New("too many stripes were asked about")
 	}
 	n.vouched.raise(q.Slot, q.Epoch)
+	all := make(map[stripe.ID]protocol.Fingerprint)
+	if len(q.Stripes) == 0 {
+		return &all, nil
+	}
 	turn, err := n.disk.Take(ctx, priority(pace.Recode, 0))
 	if err != nil {
 		return nil, err
 	}
 	defer turn.End()
-	all := make(map[stripe.ID]protocol.Fingerprint)
 	for _, id := range q.Stripes {
 		fingerprint, err := n.fingerprint(turn, q.Slot, id)
 		if err == nil {

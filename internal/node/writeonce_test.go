@@ -43,4 +43,32 @@ func TestTwoNodesNeverDropASlotOnEachOthersWord(t *testing.T) {
 			t.Errorf("after epochs 5 and %d, %v have the slot", second, kept)
 		}
 	}
+	if n := withSlot(); has(n, 0) && n.dropUnlessVouched(protocol.Stray{Slot: slot}) == nil {
+		t.Error("a forger gets round it with the epoch zero")
+	}
+}
+
+// A forged map can send writes back to a slot in the moment between its comparison and the order to drop it.
+func TestASlotThatWasWrittenSinceItWasFoundNeedlessIsNotDropped(t *testing.T) {
+	s, err := store.Open(t.TempDir(), store.Options{Cluster: "test", Node: "node", Capacity: 64 << 20, Queue: queue.New(0)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	n, slot := &node{store: s}, volume.Slot{Volume: 1}
+	var digests []uint64
+	for i := range byte(2) {
+		if err := s.Write(5, store.Fragment{Slot: slot, Stripe: stripe.ID{1 + i}, PartSize: 1, Manifest: []byte{1}, Data: []byte{2}}); err != nil {
+			t.Fatal(err)
+		}
+		digests = append(digests, s.Slot(slot).Digest)
+	}
+	for i, want := range []int64{2, 0} {
+		var sent protocol.NodePoll
+		sent.Drop(protocol.Stray{Slot: slot, Epoch: 5, Digest: &digests[i]})
+		sent.Strays[0].Digest = nil // as it arrives
+		if err := n.dropUnlessVouched(sent.Drops()[0]); s.Slot(slot).Fragments != want {
+			t.Errorf("after order %d there are %d fragments: %v", i, s.Slot(slot).Fragments, err)
+		}
+	}
 }

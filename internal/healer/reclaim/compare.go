@@ -90,7 +90,12 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting) (found comparison, 
 		Volume: s.Slot.Volume, Needed: code.SetOf(stray, holder), Holders: []protocol.Holder{{Position: stray, Node: s.node}},
 	}
 	if s.ours(r.Self.Site) {
-		q.Holders = append(q.Holders, protocol.Holder{Position: holder, Node: s.volume.Nodes[s.Slot.Position]})
+		node := s.volume.Nodes[s.Slot.Position]
+		q.Holders = append(q.Holders, protocol.Holder{Position: holder, Node: node})
+		// An order to drop it may be on its way to the holder itself, from before a forged swap back. From now on it refuses that.
+		if _, err := r.fingerprints(ctx, node, protocol.VouchRequest{Slot: s.Slot, Epoch: s.volume.Epoch}); err != nil {
+			return found, err
+		}
 	}
 	var lacksLive bool
 	for q.After != listing.End {
@@ -105,11 +110,12 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting) (found comparison, 
 				only = append(only, entry.ID)
 			}
 		}
-		notAlive, err := r.Catalog.Fates(ctx, only, time.Time{})
+		// A stripe that nothing refers to may be of a write that is under way. Only its burial keeps that from being acknowledged.
+		dead, err := r.Catalog.Settle(ctx, only, time.Time{})
 		if err != nil {
 			return found, err
 		}
-		lacksLive = lacksLive || len(notAlive) < len(only)
+		lacksLive = lacksLive || len(dead) < len(only)
 		if len(writeOnce) > 0 {
 			if err := r.compareBytes(ctx, s, all, writeOnce, &found); err != nil {
 				return found, err

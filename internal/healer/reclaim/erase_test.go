@@ -94,6 +94,9 @@ func TestASlotIsDroppedOnlyWhenItIsSurelyNeedless(t *testing.T) {
 		s.config.Site, s.config.Cluster = c.site, func() *topology.Cluster { return file }
 		_, k := s.lead(0)
 		k.recalled = !c.forgetful
+		k.vouch = func(context.Context, topology.NodeID, *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error) {
+			return new(map[stripe.ID]protocol.Fingerprint), nil
+		}
 		list := k.list
 		k.list = func(ctx context.Context, id topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
 			page, err := list(ctx, id, q)

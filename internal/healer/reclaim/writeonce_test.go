@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -100,7 +101,11 @@ func TestAStrayStaysIfItMayHaveTheLastOfAWriteOnceStripe(t *testing.T) {
 				if (q.Epoch == v.Epoch) != (node == holder) {
 					t.Errorf("node %d vouches at epoch %d", node, q.Epoch)
 				}
-				return &map[stripe.ID]protocol.Fingerprint{q.Stripes[0]: {byte(node)}}, nil
+				all := make(map[stripe.ID]protocol.Fingerprint)
+				for _, id := range q.Stripes {
+					all[id] = protocol.Fingerprint{byte(node)}
+				}
+				return &all, nil
 			}
 		}
 		v.Epoch = 5
@@ -266,5 +271,29 @@ func TestANodeThatComesBackLosesNothingBeforeItHasToldWhatWasWriteOnce(t *testin
 	free, err := l.unreprieved(t.Context(), place{returning, v.Slot(0)}, []stripe.ID{kept, ordinary})
 	if err != nil || !slices.Equal(free, []stripe.ID{ordinary}) {
 		t.Errorf("%v are freed: %v", free, err)
+	}
+}
+
+// Otherwise a forger could swap a slot back and forth, and have each of two nodes drop it on the other's word.
+func TestAHolderVouchesBeforeItIsListedEvenWithNoWriteOnceBucket(t *testing.T) {
+	const holder, former = 0, 7
+	r, v := withDisks(t, map[topology.NodeID][]stripe.ID{former: {ordinary}, holder: {ordinary}})
+	r.writeOnce, v.Epoch = nil, 5
+	var vouched atomic.Bool
+	list, vouch := r.list, r.vouch
+	r.vouch = func(ctx context.Context, node topology.NodeID, q *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error) {
+		vouched.Store(node == holder && q.Epoch == v.Epoch)
+		return vouch(ctx, node, q)
+	}
+	r.list = func(ctx context.Context, node topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
+		if !vouched.Load() {
+			t.Error("the holder's list is taken before it has vouched")
+		}
+		return list(ctx, node, q)
+	}
+	s := sighting{volume: v}
+	s.node, s.Slot = former, v.Slot(0)
+	if drop, err := r.spareLastCopies(t.Context(), []sighting{s}); len(drop) != 1 || err != nil {
+		t.Errorf("%d are dropped: %v", len(drop), err)
 	}
 }

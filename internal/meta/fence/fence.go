@@ -57,7 +57,7 @@ func (g *Group) fenceKey() string { return g.state + "fence" }
 func (g *Group) eraKey() string   { return g.state + "era" }
 func (g *Group) headKey() string  { return g.log + "a/head" }
 
-func (g *Group) nonceKey(kind lineage.Restriction) string { return fmt.Sprint(g.state, "nonce", kind) }
+func (g *Group) nonceKey(kind lineage.Restriction) string { return fmt.Sprint(g.NoncePrefix(), kind) }
 
 func (g *Group) tokenKey(era lineage.Era, seq uint64) string {
 	return fmt.Sprintf("%st/%016x%016x", g.log, era, seq)
@@ -106,6 +106,9 @@ func (g *Group) Has(t lineage.Token) clientv3.Cmp {
 
 // EraKey is the key from which Parse takes the era.
 func (g *Group) EraKey() string { return g.eraKey() }
+
+// NoncePrefix begins the keys of the nonces.
+func (g *Group) NoncePrefix() string { return g.state + "nonce" }
 
 // Parse makes a history of some of its keys.
 func (g *Group) Parse(kvs []*mvccpb.KeyValue) (*lineage.History, error) {

@@ -146,10 +146,15 @@ func (s *Store) Delete(slot volume.Slot, ids ...stripe.ID) error {
 }
 
 // DropSlot deletes all of a slot, unless its volume was sealed at a later epoch than e. The seal stays.
-func (s *Store) DropSlot(slot volume.Slot, e volume.Epoch) error {
+func (s *Store) DropSlot(slot volume.Slot, e volume.Epoch) error { return s.DropSlotWith(slot, e, nil) }
+
+// DropSlotWith is DropSlot for a slot that must still have this digest, if there is one.
+func (s *Store) DropSlotWith(slot volume.Slot, e volume.Epoch, digest *uint64) error {
 	return s.edit(func(c *change) error {
 		if err := s.checkSeal(slot.Volume, e); err != nil {
 			return err
+		} else if digest != nil && s.Slot(slot).Digest != *digest {
+			return fmt.Errorf("%w: the slot has changed since it was found needless", ErrSealed)
 		}
 		return c.removeWhere(slot, func(key, place) bool { return true })
 	})

@@ -43,9 +43,24 @@ type Damage map[volume.ID]uint64
 
 // NodePoll is a healer's heartbeat to a node.
 type NodePoll struct {
-	Receipt Receipt `cbor:",omitzero"`
-	Mended  Damage  // the node forgets these, unless it has found more
-	Strays  []Stray // slots to delete
+	Receipt Receipt  `cbor:",omitzero"`
+	Mended  Damage   // the node forgets these, unless it has found more
+	Strays  []Stray  // slots to delete
+	Digests []uint64 `cbor:",omitempty"` // those of Strays, which have no room for them. 0.1.0 neither sends nor heeds them
+}
+
+// Drop adds an order to delete a slot.
+func (q *NodePoll) Drop(s Stray) {
+	q.Strays, q.Digests = append(q.Strays, s), append(q.Digests, *s.Digest)
+}
+
+// Drops gives those orders.
+func (q *NodePoll) Drops() []Stray {
+	drops := slices.Clone(q.Strays)
+	for i := range min(len(drops), len(q.Digests)) {
+		drops[i].Digest = &q.Digests[i]
+	}
+	return drops
 }
 
 // Stray is a slot in which the node had no part at the given epoch.
@@ -53,6 +68,9 @@ type Stray struct {
 	_     struct{} `cbor:",toarray"`
 	Slot  volume.Slot
 	Epoch volume.Epoch
+
+	// Digest is the slot's from before it was found needless. If it has another by now, it stays. See SlotUsage.
+	Digest *uint64 `cbor:"-"`
 }
 
 // NodeState is a node's answer to it.
