@@ -15,7 +15,7 @@ groups:
       # These two carry every problem that `regrow status` lists, such as a metadata group without its quorum
       # (no-quorum), a quota that is running out (quota-low) or an object that cannot be read (unreadable).
       - alert: RegrowProblem
-        expr: max by (cluster, kind) (regrow_problems{severity="error"}) > 0
+        expr: max by (cluster, kind) (regrow_problems{severity="error",kind!="archive-full"}) > 0 # which RegrowWritesRefused carries
         for: 1m
         labels: {severity: page}
         annotations:

@@ -1,17 +1,20 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -149,5 +152,25 @@ func TestDeletesMakeRoomWhileTwoNodesAreStopped(t *testing.T) {
 			site := labtest.Site(c.Status(), "b")
 			t.Fatalf("site b uses %d of %d bytes, and writes give: %.300v", site.Used, site.Capacity, err)
 		}
+	})
+}
+
+func TestAFullArchiveIsNotHealthy(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply+" --node-capacity 8MiB --reclaim-after 2s", func(t *testing.T, c *labtest.Cluster) {
+		var stored []load.Object
+		var s *report.Status
+		c.Eventually("a full archive", func() error {
+			stored = append(stored, c.Clients.PutAll(t.Context(), c.Fresh(20e6, load.Sizes{Large: 1e6}), load.Batch{Workers: 2}).Acknowledged()...)
+			s = c.Status()
+			if !strings.Contains(s.WritesRefused, stripe.ErrNoSpace.Error()) {
+				return errors.New("it takes more")
+			}
+			return nil
+		})
+		if s.Healthy || !warns(s, "archive-full") {
+			t.Errorf("writes are refused (%s), healthy is %t, and the problems are %+v", s.WritesRefused, s.Healthy, s.Problems)
+		}
+		c.Must(c.Clients.DeleteAll(t.Context(), stored, labtest.Batch).Err())
+		c.Healed()
 	})
 }

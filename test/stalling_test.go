@@ -159,3 +159,22 @@ func TestOneNodeCannotTakeTheStatusAway(t *testing.T) {
 		})
 	})
 }
+
+// While most of a site's processes are late, its healer gives a poll up to 30 s. The status must not wait for that.
+func TestAProcessThatFallsSilentAmongLateOnesIsNotCalledHealthy(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+		putEach(t, c, "kept/", 3)
+		for _, by := range []string{"2s", "5s"} {
+			c.Lab("slow", append(c.Nodes("b"), "--by", by)...)
+			time.Sleep(20 * time.Second)
+		}
+		c.Healed()
+		node := c.Nodes("b")[0]
+		c.Lab("pause", node)
+		time.Sleep(19 * time.Second) // an answer may be on its way for five of them
+		if s := c.Status(); s.Healthy || labtest.Node(s, node).Answers() {
+			t.Errorf("after 19 s of silence it is %q, and healthy is %t", labtest.Node(s, node).State, s.Healthy)
+		}
+		c.Lab("resume", node)
+	})
+}

@@ -70,8 +70,12 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 	if err != nil {
 		s.WritesRefused = err.Error()
 	}
-	// It is listed only for want of another cause. A full archive is sound, and refuses writes by design.
-	if err != nil && s.Healthy && !errors.Is(err, stripe.ErrNoSpace) {
+	if errors.Is(err, stripe.ErrNoSpace) {
+		s.Add(report.Problem{
+			Kind: "archive-full", Severity: report.Error, Text: fmt.Sprintf("Writes are refused: %v. Reads and deletes go on.", err),
+			Action: "Add nodes with `regrow apply`, or delete objects. `regrow status` shows each site's room.",
+		})
+	} else if err != nil && s.Healthy { // it is listed only for want of another cause
 		s.Add(report.Problem{
 			Kind: "writes-refused", Severity: report.Error, Text: fmt.Sprintf("Writes are refused: %v.", err),
 			Action: "Start the nodes that are down. `regrow status --detail` lists them.",

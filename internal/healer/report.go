@@ -93,9 +93,15 @@ func (h *leader) rollCall(ctx context.Context, asked time.Time, extraWait time.D
 }
 
 // missed says whether a node missed the roll call. One too slow to finish a poll and answer another
-// would miss them all, so it counts as present until a poll fails.
+// would miss them all, so it counts as present until it is overdue.
 func (w *polled) missed(asked time.Time) bool {
-	return w == nil || w.askedAt.Before(asked) && w.took < rollCallLimit/2
+	return w == nil || w.askedAt.Before(asked) && w.took < rollCallLimit/2 || w.overdue(asked)
+}
+
+// overdue says that a process had been silent for much longer than its last answer took. A poll may be far more patient,
+// while most are late, but that is no evidence that the process works.
+func (w *polled) overdue(asked time.Time) bool {
+	return asked.Sub(w.askedAt.Add(w.took)) > health.AnswerLimit+2*w.took
 }
 
 // stalled says that a node's disk has finished nothing for a while. Repair is more patient just after most disks have
@@ -174,7 +180,7 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		if w == nil {
 			continue
 		}
-		if !w.failed && !w.askedAt.IsZero() {
+		if !w.failed && !w.overdue(asked) {
 			r.Site.Gateways, r.LinkWait = r.Site.Gateways+1, max(r.LinkWait, w.linkWait)
 			r.Site.Refusing = max(r.Site.Refusing, w.gateway.Refusing)
 			r.Site.Requests = r.Site.Requests.Plus(w.gateway.Requests)
