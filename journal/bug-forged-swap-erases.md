@@ -8,4 +8,4 @@
 - **Test:** `TestASwapForgedDuringAPutLosesNothingAcknowledged` in test/stolen_healer_test.go, `TestAHolderVouchesBeforeItIsListedEvenWithNoWriteOnceBucket` in internal/healer/reclaim, and `TestASlotThatWasWrittenSinceItWasFoundNeedlessIsNotDropped` in internal/node.
 - **Cost:** One more call for each slot that is dropped, and a tombstone for each deleted stripe that a returning node still has. A poll has a new field, which 0.1.0 ignores.
 
-Changed test: the stand-ins for nodes in `TestASlotIsDroppedOnlyWhenItIsSurelyNeedless` and `TestAStrayStaysIfItMayHaveTheLastOfAWriteOnceStripe` now answer the call for that promise.
+Changed test: the stand-ins for nodes in `TestASlotIsDroppedOnlyWhenItIsSurelyNeedless` and `TestAStrayStaysIfItMayHaveTheLastOfAWriteOnceStripe` now answer the call for that promise, and the proxy of test/races passes it on.

@@ -41,6 +41,7 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener) {
 	pass(x, protocol.List)
 	pass(x, protocol.Rebuild)
 	pass(x, protocol.Free)
+	pass(x, protocol.Vouch)
 	pass(x, protocol.PollNode)
 	pass(x, protocol.Census)
 	pass(x, protocol.Witness)
