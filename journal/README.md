@@ -240,6 +240,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [write-once-undone](bug-write-once-undone.md) | fixed | A key could delete an empty write-once bucket and make it again as an ordinary one, with no warning. |
 | [deletes-fill-group](bug-deletes-fill-group.md) | fixed | A key could fill the last tenth of a crowded catalog group by deleting objects that never existed, after which it could not be revoked and nothing could be deleted. |
 | [slow-uploads-starve-others](bug-slow-uploads-starve-others.md) | fixed | A hundred slow uploads by one key blocked all other uploads at that gateway, with no error, for as long as they lasted. |
+| [several-slow-keys](bug-several-slow-keys.md) | fixed | Four keys that all uploaded slowly, or two at the least `gateway_memory`, held all of a gateway's memory for uploads, and every other key got `SlowDown` for as long as that lasted. |
 | [xml-bodies-exceed-gateway-memory](bug-xml-bodies-exceed-gateway-memory.md) | fixed | A key that may only add could run a gateway out of memory with a few hundred requests of XML. |
 | [unsent-questions-stop-writes](bug-unsent-questions-stop-writes.md) | fixed | Whoever had a node's or the console's certificate could stop all large writes, under a healthy status, by announcing questions and never sending them. |
 | [stolen-node-vetoes-removal](bug-stolen-node-vetoes-removal.md) | fixed | A thief with a node's certificate could have `regrow apply --abandon` refused, by claiming to run an earlier release. |
@@ -248,10 +249,14 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [old-stripes-have-no-proofs](bug-old-stripes-have-no-proofs.md) | **open** | In stripes that 0.1.0 wrote, a hostile node can make junk with a fragment's true digest, and repair may then carry it into another site, after which a range can be read wrong. |
 | [junk-matches-digest](bug-junk-matches-digest.md) | fixed | One hostile node could make junk with a fragment's true digest, and repair then carried it into another site. |
 | [only-witness-is-believed](bug-only-witness-is-believed.md) | fixed | If one hostile node was a stripe's only holder outside one honest site, it could have that site left out of a repair, and its own junk copied. |
+| [node-falsifies-totals](bug-node-falsifies-totals.md) | fixed | A node that had been taken over could raise or lower every total of repair, the bytes between sites and their bill included, and the cluster map kept that for good. |
 | [repair-exports-forged-bytes](bug-repair-exports-forged-bytes.md) | fixed | When a site had lost all its copies of a small object, repair could fill it with one hostile node's junk, which then outlived that node. |
 | [malformed-manifest-stops-repair](bug-malformed-manifest-stops-repair.md) | fixed | A node that had been taken over could stop a volume's repair for ever with a wrong part size in its own manifest. |
 | [healer-lifts-tombstone](bug-healer-lifts-tombstone.md) | fixed | Whoever had one healer's certificate could have the stripes of a write that was under way freed in every site, and then let the write commit, so that the object could not be read. |
-| [stolen-server-vetoes-removal](bug-stolen-server-vetoes-removal.md) | **open** | A thief who runs a stolen healer or gateway can have the `regrow apply` that removes it refused, so that its certificate can be revoked only by replacing the authorities, which is an outage. |
+| [healer-writes-others-records](bug-healer-writes-others-records.md) | fixed | With one healer's certificate, a thief could end every site's quarantine at once, or have a later restore set current objects aside. |
+| [forged-swap-erases](bug-forged-swap-erases.md) | fixed | With one healer's certificate, a thief could have every site drop the fragments of a write that was then acknowledged, or both copies of a stored slot, by saying in the cluster map that slots had moved. |
+| [returning-node-is-not-asked](bug-returning-node-is-not-asked.md) | fixed | If only absent nodes knew that a bucket had been write-once, forged records could have its fragments erased from them in the second after they came back, with no grace period. |
+| [stolen-server-vetoes-removal](bug-stolen-server-vetoes-removal.md) | fixed | A thief who ran a stolen healer or gateway could have the `regrow apply` that removes it refused, so that its certificate could be revoked only by replacing the authorities, which is an outage. |
 
 ## Serving, healing and the status
 
@@ -295,7 +300,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [flood-starts-slowly](bug-flood-starts-slowly.md) | **open** | The PUTs of a sudden flood's first seconds can take 8 to 10 s on slow disks. They succeed, and those that come later are quick or get `SlowDown`. |
 | [half-open-stream](bug-half-open-stream.md) | fixed | After a power cut, a member that already served could get a new leader that still listened to its dead stream, and about half of that site's writes failed for up to 30 s. |
 | [apply-is-not-resumed](bug-apply-is-not-resumed.md) | fixed | If `regrow apply` was cut short after the map had the new version, running it again did nothing, and new processes had no certificates. |
+| [operators-race](bug-operators-race.md) | fixed | Two `regrow drain` commands at the same moment, or a drain or a maintenance beside an `apply`, were each found safe alone and all took effect, although together they left too little. |
 | [hung-node-counts-as-back](bug-hung-node-counts-as-back.md) | fixed | On a starved machine a node with a hung disk could count as up again for some seconds, so repair waited for it. |
+| [full-archive-is-healthy](bug-full-archive-is-healthy.md) | fixed | The status said `healthy` while a full archive refused every write, and for up to 30 s after a node had fallen silent in a site whose nodes were all late. |
 
 ## Traffic, space, quotas, logs and warnings
 

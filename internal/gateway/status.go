@@ -58,13 +58,24 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 			g.saved.Store(new(s.Repair.Totals))
 		}
 	}
+	if g.witness.unwanted.Load() {
+		s.Add(report.Problem{
+			Kind: "no-verdicts", Severity: report.Warning,
+			Text:   "No verdicts are stored, since a site's leading healer seems to be of release 0.1.0. A restore could not tell which of these writes and deletes won.",
+			Action: "Finish the upgrade. If there is none, someone with a healer's certificate is forging its site's records: see docs/security.md.",
+		})
+	}
 	var err error
 	s.WritableVolumes, err = g.writable()
 	if err != nil {
 		s.WritesRefused = err.Error()
 	}
-	// It is listed only for want of another cause. A full archive is sound, and refuses writes by design.
-	if err != nil && s.Healthy && !errors.Is(err, stripe.ErrNoSpace) {
+	if errors.Is(err, stripe.ErrNoSpace) {
+		s.Add(report.Problem{
+			Kind: "archive-full", Severity: report.Error, Text: fmt.Sprintf("Writes are refused: %v. Reads and deletes go on.", err),
+			Action: "Add nodes with `regrow apply`, or delete objects. `regrow status` shows each site's room.",
+		})
+	} else if err != nil && s.Healthy { // it is listed only for want of another cause
 		s.Add(report.Problem{
 			Kind: "writes-refused", Severity: report.Error, Text: fmt.Sprintf("Writes are refused: %v.", err),
 			Action: "Start the nodes that are down. `regrow status --detail` lists them.",
