@@ -23,7 +23,7 @@ type Core struct {
 	byID       map[topology.NodeID]*node
 	gateways   []*gateway
 	sites      []*health.Peer
-	unled      map[topology.SiteID]time.Time // since when
+	unled      map[topology.SiteID]*unledSite
 	catchingUp map[topology.NodeID]time.Time // other sites' nodes, likewise
 	unverified map[volume.ID][]mark
 	lastMark   uint64

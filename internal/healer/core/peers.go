@@ -175,18 +175,48 @@ func (e GatewayPolled) applyTo(c *Core) {
 	}
 }
 
+// unledSite is another site that has no healer. Nobody there keeps its nodes' accounts of absence, so this one does.
+type unledSite struct {
+	since time.Time
+	nodes map[topology.NodeID]*health.Peer
+}
+
 func (e Unled) applyTo(c *Core) {
-	since := make(map[topology.SiteID]time.Time)
+	unled := make(map[topology.SiteID]*unledSite)
 	for _, site := range e.Sites {
-		since[site] = cmp.Or(c.unled[site], c.now)
+		unled[site] = cmp.Or(c.unled[site], &unledSite{c.now, make(map[topology.NodeID]*health.Peer)})
 	}
-	c.unled = since
+	c.unled = unled
+}
+
+// observeUnled takes the gateways' word on the nodes of such sites.
+func (c *Core) observeUnled(views map[topology.SiteID]placement.View) {
+	for _, site := range c.world.Cluster.Sites {
+		u := c.unled[site.ID]
+		view, reached := views[site.ID]
+		if u == nil || !reached {
+			continue
+		}
+		for _, n := range site.Nodes {
+			if u.nodes[n.ID] == nil {
+				u.nodes[n.ID] = health.New(c.world.Standings[n.ID])
+			}
+			u.nodes[n.ID].Excuse(c.world.Maintenance[n.ID])
+			u.nodes[n.ID].Observe(c.now, health.Observation{Answered: !slices.Contains(view.Down, n.ID)}, c.deadAfter())
+		}
+	}
+}
+
+// diedUnled says that a node's absence has added up to dead_after in a site where nobody records that.
+func (c *Core) diedUnled(site topology.SiteID, id topology.NodeID) bool {
+	u := c.unled[site]
+	return u != nil && u.nodes[id] != nil && !c.world.Maintenance[id] && u.nodes[id].Absence(c.now) >= c.deadAfter()
 }
 
 // abandoned says that a site has had no healer for dead_after. It counts as out, and records no deaths.
 func (c *Core) abandoned(site topology.SiteID) bool {
-	since, unled := c.unled[site]
-	return unled && c.now.Sub(since) >= c.deadAfter()
+	u := c.unled[site]
+	return u != nil && c.now.Sub(u.since) >= c.deadAfter()
 }
 
 // lostByGateway says whether a call should be given up because a gateway hung while it was under way.
@@ -226,6 +256,7 @@ func (c *Core) judge() {
 			site.Observe(c.now, health.Observation{Answered: reached}, c.deadAfter())
 		}
 		health.Judge(c.now, c.sites, c.deadAfter())
+		c.observeUnled(views)
 	}
 }
 

@@ -187,7 +187,7 @@ func (c *Core) elsewhere() troubles {
 		}
 		for _, id := range views[site.ID].Down {
 			t.nodes[id] = health.Absent
-			if c.abandoned(site.ID) && !c.world.Maintenance[id] { // or repair would wait for it for ever
+			if c.diedUnled(site.ID, id) { // or repair would wait for it for ever
 				t.nodes[id] = health.Dead
 			}
 		}

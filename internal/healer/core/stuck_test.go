@@ -39,6 +39,40 @@ func TestNoRepairWaitsForEverForAHelperInASiteWithoutAHealer(t *testing.T) {
 	}
 }
 
+func TestRepairWaitsForAHelperThatIsBrieflyAwayInASiteWithoutAHealer(t *testing.T) {
+	m := started("mbr", 4, 6)
+	m.do(t, "unled", nil)
+	m.run(time.Minute)
+	m.do(t, "kill", []string{"a1"})
+	deadAfter := m.Cluster.Timing.DeadAfter
+	m.run(deadAfter / 2)
+	m.do(t, "far-absent", []string{"b1"})
+	if m.run(deadAfter - time.Second); !m.hasSlot("a1") {
+		t.Fatalf("repair did without a helper that has not been away for dead_after:\n%s", &m.out)
+	}
+	m.do(t, "far-absent", nil)
+	if m.run(2 * time.Second); m.hasSlot("a1") {
+		t.Fatalf("the helper is back, and the job says: %s", m.core.Queue()[0].Waits)
+	}
+}
+
+func TestNoRepairWaitsForEverForAHelperThatComesAndGoesInASiteWithoutAHealer(t *testing.T) {
+	m := started("mbr", 4, 6)
+	m.do(t, "pause", nil)
+	m.do(t, "unled", nil)
+	m.do(t, "kill", []string{"a1"})
+	for range 10 {
+		m.do(t, "far-absent", nil)
+		m.run(time.Second)
+		m.do(t, "far-absent", []string{"b1"})
+		m.run(6 * time.Second)
+	}
+	m.do(t, "resume", nil)
+	if m.run(time.Second); m.hasSlot("a1") {
+		t.Fatalf("the job says: %s", m.core.Queue()[0].Waits)
+	}
+}
+
 // The site has one node to spare, and a drain has it already.
 func TestALostSlotTakesTheLastSpareNodeFromADrain(t *testing.T) {
 	m := started("mbr", 4, 5)
