@@ -290,7 +290,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 |---|---|---|
 | [power-cut-pays-for-links](bug-power-cut-pays-for-links.md) | fixed | After every process was killed and restarted, repair sent about four times its plan between sites, all of it for writes that had been cut short. |
 | [paid-pieces-are-fetched-again](bug-paid-pieces-are-fetched-again.md) | fixed | If a helper was away for over a minute, or one link was throttled, repair sent up to twice the bytes that promise 5 allows. |
-| [small-stripes-exceed-promise-5](bug-small-stripes-exceed-promise-5.md) | **open** | With `copies_up_to` lowered, the repair of coded objects of under about 100 kB sends more between sites than promise 5 allows: 1.4 for each byte at 10 kB, against 1.07. |
+| [small-stripes-exceed-promise-5](bug-small-stripes-exceed-promise-5.md) | fixed | With `copies_up_to` lowered, the repair of coded objects of under about 100 kB sent more between sites than promise 5 allows: 1.4 for each byte at 10 kB, against 1.07. |
 | [detour-on-free-links](bug-detour-on-free-links.md) | fixed | With `price_per_gb: 0`, repair read from other sites to spare a weak disk although `hour_worth` was 0, which broke promise 5. |
 | [unled-helper-is-dead-at-once](bug-unled-helper-is-dead-at-once.md) | fixed | Once a site had had no healer for `dead_after`, the other sites' repairs did without any node of it that was away for a moment, and paid for that on the links. |
 | [bad-inode-stops-erasing](bug-bad-inode-stops-erasing.md) | fixed | After one segment's inode had rotted, its node gave no space back, and could not be restarted. |

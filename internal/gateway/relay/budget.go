@@ -85,7 +85,7 @@ func (r *Relay) spend(ctx context.Context, q *protocol.SpendRequest) error {
 		limited, end := r.callOwner(ctx, owner, forwardLimit)
 		_, err := protocol.Spend.Call(limited, r.Client, wire.Bulk, owner, q)
 		end()
-		if _, refused := errors.AsType[*wire.RemoteError](err); err == nil || refused {
+		if err == nil || refused(err) {
 			return err
 		}
 		if err := pace.Sleep(ctx, lookEvery); err != nil {

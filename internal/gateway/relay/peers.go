@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -176,7 +175,7 @@ func (r *Relay) call(
 		r.mu.Unlock()
 		tried[p], err = true, f(limited, p.Process)
 		end()
-		if _, refused := errors.AsType[*wire.RemoteError](err); err == nil || refused {
+		if err == nil || refused(err) {
 			return err
 		}
 	}

@@ -140,6 +140,8 @@ func (k *recentPieces) fill(
 			close(entries[i].arrived)
 		}
 	}()
+	// In the order of the sites' lists, so that they can be named briefly. Each helper sorts them for its own disk.
+	slices.SortFunc(fresh, func(a, b int) int { return q.Batch.Cuts[a].Stripe.Compare(q.Batch.Cuts[b].Stripe) })
 	rest := *q
 	rest.Batch.Cuts = nil
 	for _, i := range fresh {

@@ -119,6 +119,8 @@ func New(c Config, server *wire.Server) *Relay {
 	r.refresh()
 	protocol.Spread.Handle(server, r.serveSpread)
 	protocol.Sum.Handle(server, r.serveSum)
+	protocol.BriefSum.Handle(server, r.serveBriefSum)
+	protocol.Hints.Handle(server, r.serveHints)
 	protocol.Spend.Handle(server, r.serveSpend)
 	protocol.Compare.Handle(server, r.serveCompare)
 	protocol.Probe.Handle(server, func(context.Context, *wire.Empty) (*placement.View, error) { return new(r.view()), nil })
@@ -291,7 +293,14 @@ func (r *Relay) fetch(ctx context.Context, q *protocol.SumRequest) (pieces *prot
 			lane = wire.Quick
 		}
 	}
+	span, briefly := spanOf(q)
 	err = r.call(ctx, q.From, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
+		if briefly {
+			pieces, err = r.fetchBriefly(ctx, gateway, q, span)
+			if err != errOtherList && !refused(err) {
+				return err
+			}
+		}
 		pieces, err = protocol.Sum.Call(ctx, r.Client, lane, gateway, q)
 		return err
 	})

@@ -62,6 +62,8 @@ var doors = []door{
 	opensFor(Spread, gateway),
 	opensFor(Spend, gateway),
 	opensFor(Sum, gateway, node, admin),
+	opensFor(BriefSum, gateway),
+	opensFor(Hints, gateway),
 	opensFor(Blocks, gateway),
 	opensFor(Announce, gateway),
 	opensFor(Pack, gateway),

@@ -101,7 +101,25 @@ type SumRequest struct {
 	Slack code.Slack
 }
 
-// Pieces answers both. The payload has the rows of each cut in turn, leaving out those that some
+// Span is the stripes in a site's list of a volume whose ids are of the time From, or up to For later, in milliseconds.
+type Span struct {
+	_         struct{} `cbor:",toarray"`
+	Volume    volume.ID
+	From, For int64
+	Wanted    int // of them
+}
+
+// BriefRequest is a SumRequest for repair that has no cuts. They are the whole parts of the first wanted stripes
+// of the span that are not skipped. It is refused unless that gives the tag.
+type BriefRequest struct {
+	_    struct{} `cbor:",toarray"`
+	Sum  SumRequest
+	Span Span
+	Skip []byte // a bit for each, the lowest first
+	Tag  uint64
+}
+
+// Pieces answers all three. The payload has the rows of each cut in turn, leaving out those that some
 // helper lacks. If a helper failed or stalled, there is no payload.
 type Pieces struct {
 	_            struct{} `cbor:",toarray"`

@@ -60,6 +60,8 @@ var (
 var (
 	Spread      = endpoint[SpreadRequest, Spreading]("spread", gateway)
 	Sum         = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
+	BriefSum    = endpoint[BriefRequest, Pieces]("brief-sum", gateway)
+	Hints       = endpoint[Span, []byte]("hints", gateway) // answers with a short hash of each stripe's id
 	Spend       = endpoint[SpendRequest, wire.Empty]("spend", gateway)
 	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
 	Announce    = endpoint[Announcement, wire.Empty]("announce", gateway)
