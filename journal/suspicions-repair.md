@@ -8,7 +8,7 @@ Each came from reading the code. All were real, and are mended.
 | Repair fails a slow PUT that could be rebuilt. | **Real, mended.** Every uncommitted stripe of a failed batch was buried, also if its helpers were only silent. Such a stripe now delays the swap as a live one does. It is buried only after eight attempts in a row, since it may be garbage, and the PUT then gets an error. | `TestAStripeIsNotBuriedAtOnceForSilentHelpers` |
 | A node is dead at three quarters of `dead_after`. | **Real, mended.** That was so if another died, to rebuild them together. By default it took a node for dead almost four minutes early, against promise 5. It is now 5 s at most, which is how far apart one failure can show in the polls. | `TestAPeerDiesEarlyOnlyBesideOneThatFailedAtTheSameMoment` |
 | `healthy` stays true for 30 s after a hang. | **Real, mended.** Just after most disks of a site had stalled, the status was as patient as repair. It now calls a node hung once its disk has finished nothing for 2.5 s. Repair still waits longer. A process that answers nothing at all, while most are late too, can still take up to 30 s to show. | `TestADiskThatHangsJustAfterAStallOfAllIsNotCalledHealthy` |
-| Gateways that cannot reach each other each spend a link's whole budget. | **Real, mended while the site has a healer.** An owner now hands out the share of the gateways that it reaches, among those that the healer does. The lab has no such fault, so only the arithmetic is tested. If the fault goes one way only, or there is no healer, the budget can still be passed. | `TestGatewaysThatCannotReachEachOtherShareALinksBudget` |
+| Gateways that cannot reach each other each spend a link's whole budget. | **Real, mended while the site has a healer.** An owner now hands out the share of the gateways that it reaches, among those that the healer does. The lab has no such fault, so only the arithmetic is tested. One-way faults and a site with no healer were [mended later](bug-split-gateways-pass-budget.md). | `TestGatewaysThatCannotReachEachOtherShareALinksBudget` |
 | A lost answer holds a volume for ten minutes. | **Real, mended.** Only a time limit ended such a call, or the connection's keep-alive in 150 s. A node's polls now list the volumes that it has batches of, in a field that 0.1.0 ignores. A batch is sent again once its worker has shown none of that volume for 30 s. One on a slow link is still listed, and so is left alone. | `TestABatchIsGivenUpOnlyIfItsWorkerNoLongerHasIt` |
 
 A second engineer, who wrote none of it, read the first five mends and found nothing.

@@ -13,7 +13,7 @@ func catchers(name, file, old, new string, pairs ...string) (all []bug) {
 // timingBugs break an order, a rate or a timeout. The tests in virtual time must catch them.
 var timingBugs = slices.Concat(
 	catchers("each gateway takes the whole budget", "internal/gateway/relay/budget.go",
-		"name == r.Name || r.Answers(name)", "name == r.Name",
+		"owner != nil && owner.Name == r.Name", "owner != nil",
 		"TestRepairKeepsToABudgetThatChangesLive", "busiest 5 s: .*, want at most",
 		"TestAnErasedSiteIsRebuiltWithinTheBudget", "busiest 5 s: .*, want at most"),
 	catchers("half of the budget goes unused", "internal/gateway/relay/budget.go",

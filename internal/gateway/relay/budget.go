@@ -14,8 +14,7 @@ import (
 
 // One gateway of the sending site owns a link's budget, and the others spend from it before they send. So a single
 // transfer can use all of it, and an owner that dies or hangs costs time, until the probes have shown the next one.
-// While gateways disagree about who answers, a link has more than one owner. Each then hands out the share of the
-// gateways that it reaches, among those that their healer does.
+// While gateways disagree about who answers, a link has more than one owner: see hearing.
 
 // spendAhead is how much of a budget's time a transfer asks for at once, which bounds the calls to the owner.
 const spendAhead = 20 * time.Millisecond
@@ -58,35 +57,23 @@ func (r *Relay) budget(to topology.SiteID) int64 {
 	return r.Map.Snapshot().Budget(r.Cluster(), clustermap.Link{From: r.Site, To: to})
 }
 
-// ownedBudget is what this gateway hands out while it takes itself for a link's owner. It needs the mutex.
-func (r *Relay) ownedBudget(c *topology.Cluster, to topology.SiteID) int64 {
-	budget, reached, all := r.budget(to), int64(0), int64(r.told.Gateways)
-	for _, g := range c.Sites[r.Site].Gateways {
-		if g.Name == r.Name || r.Answers(g.Name) {
-			reached++
-		}
-	}
-	if time.Since(r.toldAt) >= viewLife || reached >= all {
-		return budget
-	}
-	return (budget*max(reached, 1) + all - 1) / all
-}
-
 // spend returns when a link's owner has let the bytes through. What a lost owner had let through is spent again.
 func (r *Relay) spend(ctx context.Context, q *protocol.SpendRequest) error {
 	for {
-		owner := highest([]byte{byte(q.To)}, r.Cluster().Sites[r.Site].Gateways, func(name string) bool {
-			return name == r.Name || r.Answers(name)
-		})
-		if owner == nil || owner.Name == r.Name {
+		r.mu.Lock()
+		owner := r.hearing.owner(r.Name, q.To)
+		r.mu.Unlock()
+		if owner != nil && owner.Name == r.Name {
 			_, err := r.serveSpend(ctx, q)
 			return err
 		}
-		limited, end := r.callOwner(ctx, owner, forwardLimit)
-		_, err := protocol.Spend.Call(limited, r.Client, wire.Bulk, owner, q)
-		end()
-		if err == nil || refused(err) {
-			return err
+		if owner != nil {
+			limited, end := r.callOwner(ctx, owner, forwardLimit)
+			_, err := protocol.Spend.Call(limited, r.Client, wire.Bulk, owner, q)
+			end()
+			if err == nil || refused(err) {
+				return err
+			}
 		}
 		if err := pace.Sleep(ctx, lookEvery); err != nil {
 			return err

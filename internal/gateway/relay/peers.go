@@ -29,8 +29,9 @@ const (
 // peer is another gateway. The relay's mutex guards it.
 type peer struct {
 	*topology.Process
-	view  placement.View
-	calls int // under way
+	view   placement.View
+	missed *[]string // of this site's gateways, if it has said
+	calls  int       // under way
 }
 
 // Run watches the other gateways and the budgets until ctx ends.
@@ -47,6 +48,7 @@ func (r *Relay) Run(ctx context.Context) {
 					p := &peer{Process: g}
 					r.peers[g.Name] = p
 					wg.Go(func() { pace.Every(ctx, probeEvery, func() { r.probe(ctx, p) }) })
+					wg.Go(func() { pace.Every(ctx, probeEvery, func() { r.askMissed(ctx, p) }) })
 				}
 			}
 		}
@@ -133,7 +135,7 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 	defer r.mu.Unlock()
 	views := make(map[topology.SiteID]placement.View)
 	sharers := int64(len(c.Sites[r.Site].Gateways))
-	if time.Since(r.toldAt) < viewLife {
+	if r.led() {
 		views[r.Site], sharers = r.told.View, int64(r.told.Gateways)
 	} else {
 		views[r.Site] = r.ownView(c.Sites[r.Site])
@@ -150,10 +152,10 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 		r.views, r.basis = views, c
 		r.health.Store(placement.NewHealth(c, views))
 	}
-	sharers = max(sharers, 1)
+	sharers, r.hearing = max(sharers, 1), r.hear(c)
 	for to, l := range r.links {
 		l.spare.SetRate((c.Links[r.Site][to].Rate + sharers - 1) / sharers)
-		l.budget.SetRate(r.ownedBudget(c, topology.SiteID(to)))
+		l.budget.SetRate(r.hearing.share(r.budget(topology.SiteID(to)), topology.SiteID(to)))
 	}
 	return views
 }

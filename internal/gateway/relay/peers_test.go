@@ -90,6 +90,11 @@ func TestGatewaysThatCannotReachEachOtherShareALinksBudget(t *testing.T) {
 	c := &topology.Cluster{RepairShare: 1, Links: [][]topology.Link{{{}, {Rate: 900}}, {{}, {}}}}
 	c.Sites = []*topology.Site{{Gateways: []*topology.Process{{Name: "self"}, {Name: "peer"}, {Name: "other"}}}, {ID: 1}}
 	r := &Relay{Config: Config{Cluster: func() *topology.Cluster { return c }, Name: "self", Map: clustermap.New(nil, nil)}}
+	r.peers = map[string]*peer{"peer": {missed: &[]string{"other"}}}
+	link := topology.SiteID(0)
+	for highest([]byte{byte(link)}, c.Sites[0].Gateways, func(string) bool { return true }).Name != "self" {
+		link++
+	}
 	for _, step := range []struct {
 		then          func()
 		healerReaches int
@@ -97,8 +102,60 @@ func TestGatewaysThatCannotReachEachOtherShareALinksBudget(t *testing.T) {
 	}{{r.fallSilent, 3, 300}, {r.resume, 3, 600}, {r.resume, 2, 900}, {r.fallSilent, 1, 900}} {
 		step.then()
 		r.told.Gateways, r.toldAt = step.healerReaches, time.Now()
-		if got := r.ownedBudget(c, 1); got != step.want {
+		if got := r.hear(c).share(r.budget(1), link); got != step.want {
 			t.Errorf("it hands out %d, want %d", got, step.want)
+		}
+	}
+}
+
+// Each bit of a fault cuts the calls from one gateway to another, or from the healer to one. With all of those cut there is no healer.
+func TestNoSplitOfASitesGatewaysPassesALinksBudget(t *testing.T) {
+	const n, budget, healer = 3, 600, 3
+	gateways := []*topology.Process{{Name: "0"}, {Name: "1"}, {Name: "2"}}
+	for fault := range 1 << (n*n + n) {
+		cut := func(from, to int) bool { return from != to && fault&(1<<(from*n+to)) != 0 }
+		missedBy := func(from int) (names []string) {
+			for to, g := range gateways {
+				if cut(from, to) {
+					names = append(names, g.Name)
+				}
+			}
+			return names
+		}
+		// The other site reaches all, or all but one that nobody else reaches either, and that can still call out.
+		farMisses := [][]string{nil}
+		if cut(1, 0) && cut(2, 0) && cut(healer, 0) {
+			farMisses = append(farMisses, []string{"0"})
+		}
+		for _, far := range farMisses {
+			hearings := map[string]hearing{}
+			for i, g := range gateways {
+				h := hearing{self: g.Name, gateways: gateways, missed: map[string][]string{"far": far}}
+				for j, other := range gateways {
+					if !cut(i, j) {
+						h.missed[other.Name] = missedBy(j)
+					}
+				}
+				if !cut(healer, i) {
+					h.polled = n - len(missedBy(healer))
+				}
+				hearings[g.Name] = h
+			}
+			for link := range topology.SiteID(6) {
+				handed, sum := map[string]bool{}, int64(0)
+				for name, h := range hearings {
+					owner := h.owner(name, link)
+					if owner == nil && far == nil {
+						t.Fatalf("with fault %b, gateway %s has nobody to spend from", fault, name)
+					}
+					if owner != nil && !handed[owner.Name] {
+						handed[owner.Name], sum = true, sum+hearings[owner.Name].share(budget, link)
+					}
+				}
+				if sum > budget || fault < 1<<(n*n) && len(missedBy(0))+len(missedBy(1))+len(missedBy(2)) == 0 && sum < budget {
+					t.Fatalf("with fault %b, and the other site missing %v, link %d carries %d of %d", fault, far, link, sum, budget)
+				}
+			}
 		}
 	}
 }

@@ -74,6 +74,7 @@ type Relay struct {
 	toldAt  time.Time
 	views   map[topology.SiteID]placement.View // what health was made of
 	basis   *topology.Cluster
+	hearing hearing
 
 	refusals map[topology.NodeID]time.Time // each node's last, of a write
 }
@@ -122,6 +123,7 @@ func New(c Config, server *wire.Server) *Relay {
 	protocol.BriefSum.Handle(server, r.serveBriefSum)
 	protocol.Hints.Handle(server, r.serveHints)
 	protocol.Spend.Handle(server, r.serveSpend)
+	protocol.Missed.Handle(server, r.serveMissed)
 	protocol.Compare.Handle(server, r.serveCompare)
 	protocol.Probe.Handle(server, func(context.Context, *wire.Empty) (*placement.View, error) { return new(r.view()), nil })
 	protocol.PollGateway.Handle(server, r.poll)
@@ -159,8 +161,11 @@ func (r *Relay) Peers() *health.Table { return &r.table }
 func (r *Relay) First() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.told.First && time.Since(r.toldAt) < viewLife
+	return r.told.First && r.led()
 }
+
+// led says that a healer's word is in force. It needs the mutex.
+func (r *Relay) led() bool { return time.Since(r.toldAt) < viewLife }
 
 // Sent is what this gateway has sent to a site since it started.
 func (r *Relay) Sent(to topology.SiteID) protocol.Traffic {
