@@ -8,10 +8,10 @@
 - **Fix:** A gateway names small stripes by their places in the volume's list, which the other site has too: a span of time, a bit for each entry that is skipped, and the batch's tag (relay/brief.go).
   If the lists differ it fetches three bytes for each entry of the other's, and picks again. If that fails too it names them in full. The healer no longer asks about verdicts.
   For 2,567 fragments of 486 kB, all questions to other sites now took 11 kB, and 3 kB of that grows with the stripes.
-- **Test:** `TestRepairOfSmallCodedObjectsKeepsPromise5` in test/small_repair_test.go, and `TestBriefNamesGiveTheSameStripesWhateverTheListsAre` in internal/gateway/relay.
+- **Test:** `TestRepairOfSmallCodedObjectsKeepsPromise5` and `TestSmallStripesAreNamedInFullToAGatewayOfAnEarlierRelease` in test/races/small_test.go, and `TestBriefNamesGiveTheSameStripesWhateverTheListsAre` in internal/gateway/relay.
 - **Cost:** Two new calls between gateways, `brief-sum` and `hints`. 0.1.0 refuses them, and is then asked as before. For each such question both gateways have four of their nodes list the span.
 - **What no fix can reach:** The sites must agree on which stripes there are, which takes about a byte for each, or ten while their lists differ. And a site that has no fragment of a stripe left must be sent its
   manifest, of about 450 bytes, or it could not check what it rebuilds. Neither shrinks with the object, so some size is always too small. By arithmetic that is about 1 kB, 4 kB and 20 kB, and the README says so.
 
-Changed test: it took the difference of two repairs of different nodes, less an estimate of idle links and status calls. That was wrong by up to 0.35, with a limit of 0.07. It now empties the same disk each time,
-reads the bare meter over equal times, and takes the least of four repairs. Its cluster is narrower and its objects are smaller, so that the fragments are about as long. The limit is the same.
+Changed test: it took the difference of two repairs on the link meter, less an estimate of idle links and status calls. With the fix that still gave 1.35 and 1.23, although the calls had grown by 1.009 for each byte:
+the status and etcd's traffic vary by more than the limit allows. It now adds up every call of one whole repair, with nothing subtracted, for fragments of the same length. The limit is the same. It gives 1.013, and 1.034 if a site's list differs.

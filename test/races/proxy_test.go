@@ -22,7 +22,7 @@ import (
 )
 
 // proxy stands in for a process, with its certificate, and passes each call on in a role that may make it.
-func (c *cluster) proxy(p *topology.Process, l net.Listener) {
+func (c *cluster) proxy(p *topology.Process, l net.Listener, o options) {
 	site := c.full.Sites[p.Site]
 	x := &proxy{c, p, wire.NewServer(c.file.Load, p.Site), map[topology.Role]*wire.Client{}}
 	caller := p
@@ -50,6 +50,11 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener) {
 	pass(x, protocol.Probe)
 	pass(x, protocol.Time)
 	pass(x, protocol.PollGateway)
+	if o.brief {
+		pass(x, protocol.BriefSum)
+		pass(x, protocol.Hints)
+		pass(x, protocol.Inspect)
+	}
 	id, log := c.identity(p.Name), c.log(p.Name)
 	c.run("proxy of "+p.Name, func(ctx context.Context) error { return x.server.Serve(ctx, l, id, log) })
 }
