@@ -314,7 +314,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [member-is-skipped-silently](bug-member-is-skipped-silently.md) | fixed | `regrow meta --all` did not start a member whose certificate was unreadable, half copied or expired, and logged nothing. |
 | [cut-site-keeps-cors](bug-cut-site-keeps-cors.md) | fixed | A site that was cut off went on approving an origin that had been withdrawn, until it was back. |
 | [long-reclaim-after](bug-long-reclaim-after.md) | fixed | With `reclaim_after` of more than a day, the record of a delete was pruned before any healer read it, so deleted objects looked like lost ones. |
-| [burst-is-told-full-early](bug-burst-is-told-full-early.md) | **open** | A burst that fills the archive gets 507 while several percent of its room is only held by failed attempts. Nothing is lost, and that room comes back by itself. |
+| [burst-is-told-full-early](bug-burst-is-told-full-early.md) | fixed | A burst that filled the archive got 507 while several percent of its room was only held by failed attempts. Nothing was lost, and that room came back by itself. |
 
 ## Tests that failed at random
 

@@ -100,7 +100,7 @@ func New(c Config) *Gateway {
 	g.disputes = dispute.NewQueue()
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
-			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
+			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Discard: g.discard, Log: c.Log,
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)

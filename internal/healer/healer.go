@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/healer/reclaim"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -52,6 +53,12 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 			return h.report(ctx, q)
 		}
 		return nil, errors.New("this healer is a standby")
+	})
+	protocol.Discard.Handle(server, func(_ context.Context, ref *stripe.Ref) (*wire.Empty, error) {
+		if h := current.Load(); h != nil {
+			h.reclaim.Failed(*ref)
+		}
+		return new(wire.Empty), nil
 	})
 	orders := &orders{healer: c.Self.Name}
 	protocol.Redeem.Handle(server, orders.redeem)

@@ -58,6 +58,7 @@ type Config struct {
 	Ledger  Ledger
 	Class   pace.Class                      // of all its reads and writes
 	Dispute func(*volume.Volume, stripe.ID) // is told of a stripe that was right only without fragments that look good
+	Discard func(*volume.Volume, stripe.ID) // if it is not nil, has the room of an attempt freed that a full node refused
 	Log     *slog.Logger
 }
 
@@ -79,6 +80,7 @@ type Archive struct {
 	mu       sync.Mutex
 	choices  [2]choices // by kind
 	rotation int
+	roomBy   time.Time // when the room of the last such attempt should be seen to be back
 }
 
 // choices are the writable volumes, with what they were worked out from.

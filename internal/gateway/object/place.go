@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,10 @@ const (
 	// fullNews is how long the healers take to say which nodes are full. Where one is, others are close,
 	// and each blind attempt leaves fragments that fill more of them.
 	fullNews = 700 * time.Millisecond
+	// roomNews is how long it takes to free those fragments, and for the healers to say that there is room again.
+	roomNews = 4 * time.Second
+	// roomSpread keeps the writes that have waited for room from all going for it at once, and failing together again.
+	roomSpread = time.Second
 )
 
 var errStalled = errors.New("was given up")
@@ -143,13 +148,21 @@ func (a *Archive) choose(ctx context.Context, kind placement.Kind, refused []*vo
 func (a *Archive) chooseFrom(
 	ctx context.Context, kind placement.Kind, refused []*volume.Volume, writable func(placement.Kind) ([]*volume.Volume, error),
 ) (*volume.Volume, error) {
-	for start := time.Now(); ; {
+	for start, wasFull := time.Now(), false; ; {
 		volumes, err := writable(kind)
 		a.mu.Lock()
 		a.rotation++
 		rotation := a.Sites.Health().For(kind).Start(a.rotation, time.Now())
+		roomComes := time.Now().Before(a.roomBy)
 		a.mu.Unlock()
 		waited := time.Since(start)
+		if wasFull && err == nil {
+			wasFull = false
+			if err := pace.Sleep(ctx, rand.N(roomSpread)); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		if waited > health.Memory && len(volumes) > 0 {
 			return volumes[rotation%len(volumes)], nil
 		}
@@ -157,7 +170,10 @@ func (a *Archive) chooseFrom(
 			return v, nil
 		}
 		// The refusal is later news than err, which may not know yet that the disks are full.
-		if refusal := a.Sites.Health().Refusal(); err != nil && refusal != nil && waited > refusalWait {
+		refusal := a.Sites.Health().Refusal()
+		full := err != nil && errors.Is(refusal, stripe.ErrNoSpace)
+		wasFull = wasFull || full
+		if err != nil && refusal != nil && waited > refusalWait && (!full || !roomComes || waited > volumeWait) {
 			return nil, refusal
 		}
 		if err != nil && (waited > volumeWait || a.Map.Snapshot().Fenced != "") {
@@ -217,9 +233,23 @@ func (a *Archive) attempt(
 		})
 	}
 	if err := sites.Wait(); err != nil {
+		if errors.Is(err, stripe.ErrNoSpace) && !b.verdict {
+			a.discard(v, id)
+		}
 		return nil, err
 	}
 	return extents, nil
+}
+
+// discard gives back the room that a refused stripe has on the other nodes, once the fragments on their way have arrived.
+func (a *Archive) discard(v *volume.Volume, id stripe.ID) {
+	if a.Discard == nil {
+		return
+	}
+	time.AfterFunc(fullNews, func() { a.Discard(v, id) })
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.roomBy = time.Now().Add(roomNews)
 }
 
 // judge is nil only if every node of the site has its fragment durable.

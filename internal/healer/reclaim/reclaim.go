@@ -2,7 +2,7 @@
 // moved elsewhere. There are two ways to be erased.
 //
 //   - By a record. The catalog logs the stripes that a delete, an overwrite, recoding or a failed write lets go,
-//     and they are freed once their readers have had time. A volume names the nodes that a swap left with a copy,
+//     and they are freed once their readers have had time, or at once if a full node refused them. A volume names the nodes that a swap left with a copy,
 //     and those drop it once the volume is whole without them.
 //   - By silence. The audit and repair find stripes that nothing refers to, and polls find slots that no swap
 //     explains. That is also what lost metadata looks like, so they go into quarantine for the grace period. There
@@ -103,6 +103,7 @@ type Reclaimer struct {
 	vouch func(context.Context, topology.NodeID, *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error)
 
 	needless    chan []sighting               // from the keeper, to the task that drops them
+	failed      chan stripe.Ref               // from gateways, to the task that frees them
 	silentSince map[topology.NodeID]time.Time // the learner's own
 
 	mu          sync.Mutex
@@ -133,7 +134,10 @@ func New(c Config) *Reclaimer {
 	vouch := func(ctx context.Context, node topology.NodeID, q *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error) {
 		return protocol.Vouch.CallNode(ctx, c.Client, wire.Bulk, node, q)
 	}
-	return &Reclaimer{Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose, vouch: vouch, needless: make(chan []sighting)}
+	return &Reclaimer{
+		Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose, vouch: vouch,
+		needless: make(chan []sighting), failed: make(chan stripe.Ref, mostFailed),
+	}
 }
 
 // Run works until ctx ends.
@@ -160,6 +164,7 @@ func (r *Reclaimer) Run(ctx context.Context) {
 		repeat(tick, "look after write-once stripes", r.endReprieves)
 		repeat(2*tick, "save the reprieves", func(context.Context) error { return r.Reprieves.save(r.Cluster().Timing.Grace) })
 		repeat(2*tick, "free released stripes", (&follower{Reclaimer: r}).follow)
+		repeat(tick/2, "free the attempts that full nodes refused", r.freeFailed)
 		repeat(tick, "audit", (&auditor{Reclaimer: r}).audit)
 	}
 }

@@ -77,6 +77,7 @@ var doors = []door{
 	opensFor(SearchLog, admin),
 	opensFor(Status, admin, console),
 	opensFor(SiteStatus, gateway),
+	opensFor(Discard, gateway),
 	opensFor(Redeem, node),
 	opensFor(CensusOf, healer, farHealer),
 	opensFor(CheckIn, node, gateway, healer, member),

@@ -80,6 +80,7 @@ var (
 // What a healer answers. Editions are signed, so it does not matter who brings one.
 var (
 	SiteStatus = endpoint[StatusRequest, SiteReport]("site-status", gateway) // while it leads
+	Discard    = endpoint[stripe.Ref, wire.Empty]("discard", gateway)        // an attempt that a full node refused
 	Redeem     = endpoint[Ticket, Order]("redeem", node)
 	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", healer, farHealer) // one of its site's nodes
 
