@@ -4,14 +4,13 @@
 
 - **How it showed:** With `mbr` and one dead node, the link meter gave 1.04 for objects of 132 kB, 1.29 at 20 kB and about 1.4 at 10 kB. `status` showed 1.001, since it counts only the answers.
 - **Cause:** Each question named every stripe, in about 28 bytes, to each of three sites. A fragment of a 10 kB object has a few hundred bytes, and the promise leaves 7% of that for everything else.
-  The healer also asked every site about each verdict by name, as it does about any stripe that is not committed. It did that with the default settings too.
 - **Fix:** A gateway names small stripes by their places in the volume's list, which the other site has too: a span of time, a bit for each entry that is skipped, and the batch's tag (relay/brief.go).
-  If the lists differ it fetches three bytes for each entry of the other's, and picks again. If that fails too it names them in full. The healer no longer asks about verdicts.
+  If the lists differ it fetches three bytes for each entry of the other's, and picks again. If that fails too it names them in full.
   For 2,567 fragments of 486 kB, all questions to other sites now took 11 kB, and 3 kB of that grows with the stripes.
 - **Test:** `TestRepairOfSmallCodedObjectsKeepsPromise5` and `TestSmallStripesAreNamedInFullToAGatewayOfAnEarlierRelease` in test/races/small_test.go, and `TestBriefNamesGiveTheSameStripesWhateverTheListsAre` in internal/gateway/relay.
 - **Cost:** Two new calls between gateways, `brief-sum` and `hints`. 0.1.0 refuses them, and is then asked as before. For each such question both gateways have four of their nodes list the span.
 - **What no fix can reach:** The sites must agree on which stripes there are, which takes about a byte for each, or ten while their lists differ. And a site that has no fragment of a stripe left must be sent its
   manifest, of about 450 bytes, or it could not check what it rebuilds. Neither shrinks with the object, so some size is always too small. By arithmetic that is about 1 kB, 4 kB and 20 kB, and the README says so.
 
-Changed test: it took the difference of two repairs on the link meter, less an estimate of idle links and status calls. With the fix that still gave 1.35 and 1.23, although the calls had grown by 1.009 for each byte:
-the status and etcd's traffic vary by more than the limit allows. It now adds up every call of one whole repair, with nothing subtracted, for fragments of the same length. The limit is the same. It gives 1.013, and 1.034 if a site's list differs.
+Changed test: it took the difference of two repairs on the link meter, less an estimate of idle links and status calls. With the fix that still gave about 1.2 to 1.35, although the calls had grown by 1.009 for each byte:
+the status and etcd's traffic vary by more than the limit allows. It now adds up every call of one whole repair, with nothing subtracted, for fragments of the same length. The limit is the same. It gives 1.465 without the fix, 1.013 with it, and 1.034 if a site's list differs.

@@ -56,11 +56,7 @@ func (h *leader) listSurplus(ctx context.Context, q core.ListSurplus) core.Surpl
 // lookElsewhere asks the other sites which of their nodes lack some stripes.
 func (h *leader) lookElsewhere(ctx context.Context, q core.Sift, ids []stripe.ID) map[stripe.ID]core.Elsewhere {
 	v, all := q.Volume, make(map[stripe.ID]core.Elsewhere, len(ids))
-	for _, id := range ids {
-		all[id] = core.Elsewhere{Asked: true}
-	}
-	// No verdict is ever committed, and to name them all would cost more than to let the worker find the few torn ones.
-	for some := range slices.Chunk(slices.DeleteFunc(slices.Clone(ids), stripe.ID.Verdict), protocol.MaxInspected) {
+	for some := range slices.Chunk(ids, protocol.MaxInspected) {
 		answers := make([]*protocol.Inspection, len(v.Sites))
 		var wg sync.WaitGroup
 		for _, site := range q.Sites {
