@@ -7,6 +7,7 @@
 - **Fix:** each gateway lends its equal share to the one that it takes for the owner, and an owner hands out only what it is lent. To know that, gateways ask each other whom they miss (relay/hearing.go).
   A share is given away only if a healer leads, and neither it nor any gateway of any site that answers can reach the share's gateway. One that learns this of itself sends nothing.
 - **Test:** `TestNoSplitOfASitesGatewaysPassesALinksBudget` in internal/gateway/relay/peers_test.go tries every set of one-way faults among three gateways and a healer. The lab has no such fault, so it tests the rule and not the calls.
+  `TestTheShareOfADeadGatewayIsUsedByTheOthers` in test/budget_test.go has those.
 - **Cost:** a new call, `missed`, twice a second between a site's gateways, and to other sites' only while one of them is missed. 0.1.0 refuses it. While a site has no healer, a dead gateway's share is not used.
 - **What no fix can reach:** two gateways of different sites that reach each other and their nodes, and that no other gateway or healer reaches, look dead to the rest. The one that sends keeps its share, on top of the budget.
   Only never using a dead gateway's share would prevent that, at a cost to every repair that loses a gateway. News of a change also takes up to a second.

@@ -97,6 +97,25 @@ func TestABudgetOutlivesItsOwner(t *testing.T) {
 	})
 }
 
+func TestTheShareOfADeadGatewayIsUsedByTheOthers(t *testing.T) {
+	const budget = 400e3
+	labtest.Simulate(t, "--nodes-per-site 8 --fragments-per-site 4 "+twoGateways, func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(400e6, load.Sizes{Large: 4e6})
+		setBudget(c, budget)
+		for _, site := range c.Sites[1:] {
+			c.Lab("kill", c.Processes("gateway", site)[1].Name)
+		}
+		c.Lab("destroy", c.Nodes(c.Sites[0])[:2]...)
+		c.Await("repair under way", func(s *report.Status) bool { return s.Repair.RebuiltBytes > 0 })
+		var readings []labtest.Reading
+		for range 40 {
+			readings = append(readings, c.Meter())
+			time.Sleep(200 * time.Millisecond)
+		}
+		atMost(t, "the share of its budget that repair left unused", 1-busiest(t, readings)/budget, 0.2)
+	})
+}
+
 // repairReading is like the meter's, but for repair alone, as the gateways count it.
 func repairReading(c *labtest.Cluster) labtest.Reading {
 	r := labtest.Reading{Before: time.Now()}
