@@ -61,7 +61,10 @@ var (
 var (
 	Spread      = endpoint[SpreadRequest, Spreading]("spread", gateway)
 	Sum         = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
+	BriefSum    = endpoint[BriefRequest, Pieces]("brief-sum", gateway)
+	Hints       = endpoint[Span, []byte]("hints", gateway) // answers with a short hash of each stripe's id
 	Spend       = endpoint[SpendRequest, wire.Empty]("spend", gateway)
+	Missed      = endpoint[wire.Empty, []string]("missed", gateway) // answers with those gateways of the caller's site that fail its probes
 	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
 	Announce    = endpoint[Announcement, wire.Empty]("announce", gateway)
 	Pack        = endpoint[PackRequest, stripe.Extent]("pack", gateway)
@@ -78,6 +81,7 @@ var (
 // What a healer answers. Editions are signed, so it does not matter who brings one.
 var (
 	SiteStatus = endpoint[StatusRequest, SiteReport]("site-status", gateway) // while it leads
+	Discard    = endpoint[stripe.Ref, wire.Empty]("discard", gateway)        // an attempt that a full node refused
 	Redeem     = endpoint[Ticket, Order]("redeem", node)
 	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", healer, farHealer) // one of its site's nodes
 
