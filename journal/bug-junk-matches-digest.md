@@ -8,5 +8,6 @@
   the node that takes it, and so must one whose manifest has lost a vote. 0.1.0 takes the proofs for more digests, and carries them along. [What it wrote has none](bug-old-stripes-have-no-proofs.md).
 - **Test:** `TestJunkWithTheTrueDigestIsNotRebuiltIntoAnotherSite` in test/junk_test.go, and `TestProofsFollowTheDigestsAndAreOptional`.
 - **Cost:** SHA-256 of every fragment when it is written or rebuilt. 384 more bytes with each of 48 fragments, or 8 with each copy, on disk and wherever a manifest is sent.
+- **Tried to break it:** A second engineer, who wrote none of it, read the change and 0.1.0's parser of manifests, and found nothing.
 
 Changed test: the forgers in test/junk_test.go and test/stolen_node_test.go forge the proofs as well as the digests, so that their junk gets as far as before.

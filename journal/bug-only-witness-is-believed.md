@@ -7,3 +7,4 @@
 - **Fix:** Helpers that are left out are still asked for their manifests. One holder's denial does not outweigh two holders in the giver's site. Every holder of a whole copy may be asked, where it was three in a site.
 - **Test:** `TestTheOnlyWitnessCannotHaveItsOwnJunkBelieved` in test/junk_test.go.
 - **Cost:** If just two holders are left, in two sites, and they disagree, neither is copied to a third. Both are kept, and a read tells the true one by its tags.
+- **Tried to break it:** A second engineer, who wrote none of it, read the change, and found nothing.

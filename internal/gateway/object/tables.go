@@ -27,23 +27,26 @@ func tableWeight(e stripe.Extent) int {
 
 // get gives an extent's tags, which it reads unless they are kept or on their way.
 func (t *tables) get(ctx context.Context, e stripe.Extent, read func() []byte) []byte {
-	found, mine := t.claim(e)
-	if mine {
-		defer close(found.read)
-		if found.tags = read(); found.tags == nil {
-			t.forget(e)
+	for range 2 { // the reader that is waited for may go away
+		found, mine := t.claim(e)
+		if mine {
+			found.tags = read()
+			if found.tags == nil {
+				t.forget(e)
+			}
+			close(found.read)
+			return found.tags
 		}
-		return found.tags
+		select {
+		case <-found.read:
+		case <-ctx.Done():
+			return nil
+		}
+		if found.tags != nil {
+			return found.tags
+		}
 	}
-	select {
-	case <-found.read:
-	case <-ctx.Done():
-		return nil
-	}
-	if found.tags == nil { // its reader may have gone away
-		return read()
-	}
-	return found.tags
+	return read()
 }
 
 // claim makes room by dropping tables at random.

@@ -132,7 +132,11 @@ func (a *Archive) withTags(ctx context.Context, v *volume.Volume, b blocks, d ga
 	}
 	var tagsFrom code.Set
 	read := func() []byte {
-		table, err := a.decode(ctx, v, b.Extent, at, size, d)
+		// Admission judges a read by the disks of its blocks. If it turned reads away from the tags' disk, no tags would come to relieve that.
+		unwatched, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		defer context.AfterFunc(ctx, cancel)()
+		table, err := a.decode(unwatched, v, b.Extent, at, size, d)
 		defer buffer.Put(table.memory)
 		if tagsFrom = table.asked; err != nil {
 			return nil
