@@ -171,9 +171,9 @@ func TestAProcessThatFallsSilentAmongLateOnesIsNotCalledHealthy(t *testing.T) {
 		c.Healed()
 		node := c.Nodes("b")[0]
 		c.Lab("pause", node)
-		time.Sleep(19 * time.Second) // an answer may be on its way for five of them
+		time.Sleep(13 * time.Second)
 		if s := c.Status(); s.Healthy || labtest.Node(s, node).Answers() {
-			t.Errorf("after 19 s of silence it is %q, and healthy is %t", labtest.Node(s, node).State, s.Healthy)
+			t.Errorf("after 13 s of silence it is %q, and healthy is %t", labtest.Node(s, node).State, s.Healthy)
 		}
 		c.Lab("resume", node)
 	})
