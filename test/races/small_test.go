@@ -58,7 +58,7 @@ func (c *cluster) putTiny(objects int) {
 }
 
 // Promise 5 names no least size of object. With copies_up_to: 0, small ones are coded like any other.
-func TestRepairOfSmallCodedObjectsKeepsPromise5(t *testing.T) {
+func TestTheCallsOfARepairOfSmallObjectsKeepPromise5(t *testing.T) {
 	t.Parallel()
 	for name, differ := range map[string]bool{"the lists agree": false, "one site has yet to free a stripe": true} {
 		t.Run(name, func(t *testing.T) {

@@ -116,7 +116,7 @@ func (r *Relay) listSpan(ctx context.Context, span protocol.Span) (list []stripe
 			q.Holders = append(q.Holders, protocol.Holder{Position: p, Node: v.Nodes[p]})
 		}
 	}
-	for q.After != listing.End {
+	for q.After != listing.End { // which a page reaches if nobody answers, and otherwise it ends after it begins
 		page := r.list.Take(ctx, q)
 		for _, s := range page.Stripes {
 			if millis(s.ID)-span.From > span.For {
