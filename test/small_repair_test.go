@@ -10,7 +10,7 @@ import (
 
 // Promise 5 names no least size of object. With copies_up_to: 0, small ones are coded like any other. These have fragments of about 350 bytes.
 // The same disk is emptied again when its volumes have many more stripes, so the difference leaves out what each volume costs.
-// Each repair opens new volumes, which the next must compare too. That counts against the limit, and is about 0.02 here.
+// Each repair opens new volumes, which the next must compare too. That counts against the limit, and is about 0.01 here.
 func TestRepairOfSmallCodedObjectsKeepsPromise5(t *testing.T) {
 	flags := "--profile mbr --copies-up-to 0 --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --gateways-per-site 1" +
 		" --node-capacity 64GiB --audit-every 1000h --scrub-rate 0"
@@ -36,7 +36,7 @@ func TestRepairOfSmallCodedObjectsKeepsPromise5(t *testing.T) {
 		c.Fill(100*size, load.Sizes{Large: size})
 		repair() // opens the connections
 		crossedFew, few := repair()
-		c.Fill(4000*size, load.Sizes{Large: size})
+		c.Fill(7000*size, load.Sizes{Large: size})
 		crossedMany, many := repair()
 		const optimum = 1
 		further := float64(crossedMany-crossedFew) / float64(many-few)
