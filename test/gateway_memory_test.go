@@ -186,7 +186,5 @@ func TestXMLFromANarrowKeyStaysWithinTheGatewaysMemory(t *testing.T) {
 	x.Must(err)
 	status, err := gateway.NewStatus()
 	x.Must(err)
-	if status.VmHWM > gatewayMemory {
-		t.Errorf("%d requests of 4 MiB took the gateway to %d MiB, and its gateway_memory is %d MiB", requests, status.VmHWM>>20, gatewayMemory>>20)
-	}
+	atMost(t, "peak MiB of the gateway", float64(status.VmHWM)/(1<<20), gatewayMemory>>20)
 }
