@@ -40,7 +40,10 @@ func (c *Cluster) Gauge() Gauge {
 	c.t.Helper()
 	g := Gauge{c: c}
 	c.Status() // opens the connections that a status call needs
-	const wait, polls = 4 * time.Second, 5
+	wait, polls := 4*time.Second, 5
+	if c.Sim != nil { // whose timers keep in step, so that one second carries four times the next. All come round in ten
+		wait, polls = 10*time.Second, 21
+	}
 	g.perSecond = g.Measure(func() { time.Sleep(wait) }) / wait.Seconds()
 	var costs []float64
 	for range polls {
