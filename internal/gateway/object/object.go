@@ -84,7 +84,8 @@ type Archive struct {
 	mu       sync.Mutex
 	choices  [2]choices // by kind
 	rotation int
-	roomBy   time.Time // when the room of the last such attempt should be seen to be back
+	full     bool      // the archive was, when a write last looked
+	roomBy   time.Time // when the room that failed attempts hold should be seen to be back
 }
 
 // choices are the writable volumes, with what they were worked out from.

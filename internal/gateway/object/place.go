@@ -36,6 +36,7 @@ const (
 	roomNews = 4 * time.Second
 	// roomSpread keeps the writes that have waited for room from all going for it at once, and failing together again.
 	roomSpread = time.Second
+	roomWait   = 30 * time.Second // while room comes and others take it
 )
 
 var errStalled = errors.New("was given up")
@@ -149,11 +150,13 @@ func (a *Archive) chooseFrom(
 	ctx context.Context, kind placement.Kind, refused []*volume.Volume, writable func(placement.Kind) ([]*volume.Volume, error),
 ) (*volume.Volume, error) {
 	for start, wasFull := time.Now(), false; ; {
+		refusal := a.Sites.Health().Refusal()
+		full := errors.Is(refusal, stripe.ErrNoSpace)
+		roomMayCome := a.roomMayCome(full)
 		volumes, err := writable(kind)
 		a.mu.Lock()
 		a.rotation++
 		rotation := a.Sites.Health().For(kind).Start(a.rotation, time.Now())
-		roomComes := time.Now().Before(a.roomBy)
 		a.mu.Unlock()
 		waited := time.Since(start)
 		if wasFull && err == nil {
@@ -170,19 +173,29 @@ func (a *Archive) chooseFrom(
 			return v, nil
 		}
 		// The refusal is later news than err, which may not know yet that the disks are full.
-		refusal := a.Sites.Health().Refusal()
-		full := err != nil && errors.Is(refusal, stripe.ErrNoSpace)
-		wasFull = wasFull || full
-		if err != nil && refusal != nil && waited > refusalWait && (!full || !roomComes || waited > volumeWait) {
+		wasFull = wasFull || err != nil && full
+		patient := wasFull && roomMayCome && waited < roomWait
+		if err != nil && refusal != nil && waited > refusalWait && !(full && patient) {
 			return nil, refusal
 		}
-		if err != nil && (waited > volumeWait || a.Map.Snapshot().Fenced != "") {
+		if err != nil && (waited > volumeWait && !patient || a.Map.Snapshot().Fenced != "") {
 			return nil, err
 		}
 		if err := pace.Sleep(ctx, volumePoll); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// roomMayCome is false once the archive has been full for long enough that no gateway's failed attempts can be the cause.
+func (a *Archive) roomMayCome(full bool) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if full && !a.full {
+		a.roomBy = time.Now().Add(roomNews)
+	}
+	a.full = full
+	return !full || time.Now().Before(a.roomBy)
 }
 
 // trusted gives the next volume that is not to be passed over, or nil. A node that was late for a read is no reason.
