@@ -9,4 +9,5 @@
 - **Test:** `TestABurstIsToldFullOnlyWhenTheArchiveIs` in test/full_burst_test.go.
 - **Cost:** a new call from gateways to healers, `discard`. A healer of 0.1.0 refuses it, and frees the attempt after `reclaim_after`. Just as the archive fills, a 507 takes four seconds, and up to 30 while others take the room that comes back.
   In a write-once bucket a failed attempt still keeps its room for the [extra grace period](../docs/reclaim.md#write-once-buckets), since no gateway is believed there.
+- **Tried to break it:** A second engineer, who wrote none of it, read its first form and found nothing. The full suite then showed the fault below.
 - **Failed attempts:** a gateway at first waited only after its own failed attempts. It then said "full" for room that another's held, and the test failed about one run in twenty.

@@ -10,9 +10,10 @@
 - **Test:** `TestRepairOfSmallCodedObjectsKeepsPromise5` in test/small_repair_test.go. `TestTheCallsOfARepairOfSmallObjectsKeepPromise5` in test/races/small_test.go gives 1.465 without the fix, 1.013 with it, and 1.034 if a site's list differs.
   Beside it is `TestSmallStripesAreNamedInFullToAGatewayOfAnEarlierRelease`, and there is `TestBriefNamesGiveTheSameStripesWhateverTheListsAre` in internal/gateway/relay.
 - **Cost:** Two new calls between gateways, `brief-sum` and `hints`. 0.1.0 refuses them, and is then asked as before. For each such question both gateways have four of their nodes list the span.
+- **Tried to break it:** A second engineer, who wrote none of it, read it, and found that the first replacement of the test counted only chosen calls, and so was less strict. The test on the link meter is back.
 - **What no fix can reach:** The sites must agree on which stripes there are, which takes about a byte for each, or ten while their lists differ. And a site that has no fragment of a stripe left must be sent its
   manifest, of about 450 bytes, or it could not check what it rebuilds. Neither shrinks with the object, so some size is always too small. By arithmetic that is about 1 kB, 4 kB and 20 kB, and the README says so.
 
 Changed test: it takes the difference of two repairs on the link meter, so that what each volume costs drops out. It did not: the first repair opens new volumes, the second was of another node, in another site,
-and the estimate for status calls was too low, since they grow with each repair. With the fix it still gave 1.2 to 1.35. Counting the bytes by call showed that those which grow with the stripes were 1.009 for each byte, and that etcd's did not grow with them.
-It now empties the same disk each time, reads the bare meter over equal times with no status call, and has more objects, in a narrower cluster and with fragments as long. Its limit is the same.
+and the estimate for status calls was too low, since they grow with each repair. With the fix that first form, of 500 and 1,500 objects, still gives 1.2 to 1.35. Counting the bytes by call showed that those which grow with the stripes were 1.009 for each byte, and counting etcd's by key that they go by the volumes alone.
+It now empties the same disk each time, reads the meter over equal times with no status call and, as `bench faults` does, without etcd's bytes, and has more objects, in a narrower cluster and with fragments as long. Its limit is the same.

@@ -9,6 +9,7 @@
 - **Test:** `TestNoSplitOfASitesGatewaysPassesALinksBudget` in internal/gateway/relay/peers_test.go tries every set of one-way faults among three gateways and a healer. The lab has no such fault, so it tests the rule and not the calls.
   `TestTheShareOfADeadGatewayIsUsedByTheOthers` in test/budget_test.go has those.
 - **Cost:** a new call, `missed`, twice a second between a site's gateways, and to other sites' only while one of them is missed. 0.1.0 refuses it. While a site has no healer, a dead gateway's share is not used.
+- **Tried to break it:** A second engineer, who wrote none of it, read it and found nothing.
 - **What no fix can reach:** two gateways of different sites that reach each other and their nodes, and that no other gateway or healer reaches, look dead to the rest. The one that sends keeps its share, on top of the budget.
   Only never using a dead gateway's share would prevent that, at a cost to every repair that loses a gateway. News of a change also takes up to a second.
 

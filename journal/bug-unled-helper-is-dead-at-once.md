@@ -7,3 +7,4 @@
 - **Fix:** the other sites' healers keep the same account for each node of such a site, from what the gateways see, and begin with the last one in the map. The exception is gone.
 - **Test:** `TestRepairWaitsForAHelperThatIsBrieflyAwayInASiteWithoutAHealer` and `TestNoRepairWaitsForEverForAHelperThatComesAndGoesInASiteWithoutAHealer` in internal/healer/core/stuck_test.go.
 - **Cost:** those accounts are in memory, so a new leader waits for up to `dead_after` again, as it did before.
+- **Tried to break it:** A second engineer, who wrote none of it, read it and found nothing.

@@ -10,21 +10,22 @@ import (
 
 // Promise 5 names no least size of object. With copies_up_to: 0, small ones are coded like any other. These have fragments of about 350 bytes.
 // The same disk is emptied again when its volumes have many more stripes, so the difference leaves out what each volume costs.
-// Each repair opens new volumes, which the next must compare too. That counts against the limit, and is about 0.01 here.
+// As in `bench faults`, etcd's bytes are left out. They go by the volumes, of which each repair opens more, and not by the stripes.
 func TestRepairOfSmallCodedObjectsKeepsPromise5(t *testing.T) {
 	flags := "--profile mbr --copies-up-to 0 --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --gateways-per-site 1" +
 		" --node-capacity 64GiB --audit-every 1000h --scrub-rate 0"
 	labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
 		const size, period = 3e3, 4 * time.Second
 		node := c.Nodes(c.Sites[1])[0]
+		meter := func() int64 { return c.Meter().Total - c.Sim.Network.Charged() }
 		repair := func() (crossed, rebuilt int64) {
 			before := c.Healed().Repair
 			time.Sleep(period - time.Since(time.Now().Truncate(period)))
-			start := c.Meter().Total
+			start := meter()
 			c.Lab("destroy", node)
 			c.Lab("start", node)
 			time.Sleep(3 * time.Second) // with no status call: one costs as much as 30 of these stripes, and more after each repair
-			end, after := c.Meter().Total, c.Status()
+			end, after := meter(), c.Status()
 			if !after.Healthy {
 				t.Fatal("the repair has not ended")
 			}
@@ -36,7 +37,7 @@ func TestRepairOfSmallCodedObjectsKeepsPromise5(t *testing.T) {
 		c.Fill(100*size, load.Sizes{Large: size})
 		repair() // opens the connections
 		crossedFew, few := repair()
-		c.Fill(7000*size, load.Sizes{Large: size})
+		c.Fill(3000*size, load.Sizes{Large: size})
 		crossedMany, many := repair()
 		const optimum = 1
 		further := float64(crossedMany-crossedFew) / float64(many-few)

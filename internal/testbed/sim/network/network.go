@@ -26,6 +26,7 @@ type Network struct {
 
 	mu        sync.Mutex // guards all hosts, links and connections too
 	links     [][]*link
+	charged   int64
 	isolated  map[topology.SiteID]bool
 	listeners map[string]*listener
 	slowed    map[string]time.Duration
@@ -79,7 +80,15 @@ func (n *Network) Charge(from, to topology.SiteID, bytes int) {
 	defer n.mu.Unlock()
 	if from != to {
 		n.links[from][to].carried += int64(bytes)
+		n.charged += int64(bytes)
 	}
+}
+
+// Charged is the part of all the meters that came from Charge, which is etcd's.
+func (n *Network) Charged() int64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.charged
 }
 
 // Joined says whether bytes pass both ways between two sites.
