@@ -159,3 +159,46 @@ func TestNoVerdictIsStoredBesideAnEarlierHealer(t *testing.T) {
 		}
 	})
 }
+
+// Two PUTs overlap. The verdict on the one that was replaced has the later date, as when it was stored late or its
+// gateway's clock is a little ahead. So it is freed last, and the group is lost when only that one is left.
+func TestARestoreKeepsAWriteWhoseVerdictWasFreedBeforeAnEarlierOne(t *testing.T) {
+	labtest.Simulate(t, freesVerdictsSoon+" --abandon-after 15s", func(t *testing.T, c *labtest.Cluster) {
+		ctx, first, last := t.Context(), load.Object{Key: "scene", Seed: 1, Size: 100e3}, load.Object{Key: "scene", Seed: 2, Size: 100e3}
+		c.Must(c.Sim.Skew(4*time.Second, "a-gateway1"))
+		c.Must(c.Sim.Skew(-4*time.Second, "b-gateway1"))
+		time.Sleep(20 * time.Second)
+		finish := putHeldAtItsEnd(t, c.At("b")[0], last, nil)
+		c.Must(c.At("a")[0].Put(ctx, first))
+		c.Must(finish())
+		c.Await("two verdicts", func(s *report.Status) bool { return mostVerdicts(s) >= 2 })
+		c.Await("one verdict", func(s *report.Status) bool { return mostVerdicts(s) < 2 })
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, "--no-backup")
+		if err := settledRead(t, c, c.Clients[0], last); err != nil {
+			t.Errorf("the acknowledged object gives %v", err)
+		}
+	})
+}
+
+// One of three sites has freed nothing for long, and has both a deleted object and the verdict on it. Another is silent.
+func TestARestoreLeavesDeletedWhatOneSiteHasNotFreed(t *testing.T) {
+	labtest.Simulate(t, freesVerdictsSoon+" --sites 3 --reclaim-after 5s", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, o := t.Context(), c.Clients[0], load.Object{Key: "deleted", Size: 3000}
+		putSmall(t, c, "kept", 3)
+		c.Must(client.Put(ctx, o))
+		c.Must(client.Delete(ctx, o.Key))
+		c.Lab("kill", labtest.Names(c.Processes("healer", "c"))...)
+		time.Sleep(time.Minute)
+		c.Await("two sites have no verdicts", func(s *report.Status) bool {
+			return !slices.ContainsFunc(s.Sites[:2], func(site report.Site) bool { return site.Verdicts.Stripes > 0 })
+		})
+		c.Lab("kill", c.Nodes("b")...)
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, "--no-backup")
+		c.Lab("start", c.Nodes("b")...)
+		if err := settledRead(t, c, client, o); load.StatusOf(err) != http.StatusNotFound {
+			t.Errorf("the deleted object gives %v", err)
+		}
+	})
+}

@@ -50,6 +50,8 @@ type verdicts struct {
 	aborted   map[string]bool
 	buckets   map[string]int64 // that were deleted in the lost time, by name: when they had been created
 
+	oldest time.Time // of their stripes
+
 	asideWrites  map[writeID]name // as what they were set aside
 	asideUploads map[string]name
 }
@@ -209,6 +211,18 @@ func (in inventory) verdictsSince(since time.Time) (blobs [][]source) {
 	return blobs
 }
 
+// oldestVerdict is zero if there is none.
+func (in inventory) oldestVerdict() (oldest time.Time) {
+	for _, s := range in {
+		if i := slices.IndexFunc(s.stripes, func(l listed) bool { return l.ID.Verdict() && !l.leftover }); i >= 0 {
+			if at := s.stripes[i].ID.Blob().Time(); oldest.IsZero() || at.Before(oldest) {
+				oldest = at
+			}
+		}
+	}
+	return oldest
+}
+
 // hearVerdicts reads those that may bear on the time that was lost, or on one of the writes.
 func (p *pass) hearVerdicts(ctx context.Context, writes []*write) error {
 	since := p.savedAt
@@ -236,6 +250,7 @@ func (p *pass) hearVerdicts(ctx context.Context, writes []*write) error {
 		err = p.findLacked(ctx, all)
 	}
 	p.verdicts = weigh(all, p.behind, writes...)
+	p.verdicts.oldest = p.stock.oldestVerdict()
 	return err
 }
 
@@ -387,6 +402,12 @@ func (p *pass) byVerdict(key name, n *news, saved *catalog.Entry, recorded bool)
 // mayFollow says that a write with no verdict saw the state in which its key ends, and so may have been committed next.
 func (p *pass) mayFollow(w *write, current *catalog.Entry) bool {
 	v, decided := p.verdicts.last[w.name()]
+	// Verdicts are freed by their dates, so one can outlast the next for a while. If its version has gone, there was a next,
+	// and that may have been this write's if no verdict is as old as the write.
+	if decided && v.lacked && v.Kind == catalog.Committed && w.time().Before(p.verdicts.oldest) &&
+		p.found[idOf(*v.Write)] == nil && p.stock.presence(*v.Write) >= halfFreed {
+		decided = false
+	}
 	switch saw := w.label.Saw; {
 	case saw.Modified < 0 || decided && (saw.At.Compare(v.At) < 0 || v.Time().Sub(w.time()) > timesBlur):
 		return false
