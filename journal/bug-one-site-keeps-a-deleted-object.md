@@ -7,3 +7,4 @@
 - **Fix:** a stripe that is in one site only, and that as many witnesses lack, is a leftover too. It is set aside, unless a verdict says that it was committed.
 - **Test:** `TestARestoreLeavesDeletedWhatOneSiteHasNotFreed` in test/verdict_freeing_test.go.
 - **Cost:** none.
+- **Tried to break it:** a second engineer, who had found it and wrote none of the fix, read whether a live object can meet the new rule, and found no way short of verified holders losing it.

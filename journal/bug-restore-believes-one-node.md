@@ -10,7 +10,7 @@
 - **Cost:** the nodes read each coded stripe once more, whole, and two of them each copied one. The restore's machine codes and hashes 1.6 times what it reads. An operator may now call `vouch`. Nodes of 0.1.0 refuse that, and are believed as before.
   A node does that reading behind its clients and repair. One that takes over 30 s is left out for ten minutes.
 - **Tried to break it:** a second engineer, who wrote none of it, froze one node after the listing, which then cost two minutes for each stripe. That is mended (`TestANodeThatHangsIsNotWaitedForAgain`).
-  They read what happens with a site out, and with a node that lies only in its fingerprint, and found nothing.
+  They read what happens with a site out, and with a node that lies only in its fingerprint, and found nothing. A third ran the forged verdicts and copies again on real processes, and every object came back.
 - **Failed attempts:** to decode twice and compare. With `mbr` and `msr` the two plans use the same pieces of a node, so a lie gave the same bytes twice.
 
 Changed test: in `TestAFewNodesListForAllThatAreAlike`, a node that hides its stripes now has all the others asked, so the exact number of calls is 82 and not 4.
