@@ -194,23 +194,31 @@ func (c *Code) newProbe() [][]byte {
 // passesProbe runs a plan, with the very programs that will be used, on a stripe of random data.
 // It shares no reasoning with the planner, and lets a wrong plan through once in 2^64.
 func (c *Code) passesProbe(plan *Plan, want []address, s Situation) bool {
+	for _, source := range plan.Sources {
+		if slices.ContainsFunc(source.Helpers, func(h *Helper) bool { return s.Unusable.Has(h.Position) }) {
+			return false
+		}
+	}
 	stripe := c.probe()
+	outputs := c.follow(slices.Concat(s.Have, plan.Sources), plan.Finish, stripe, probeSize)
+	return slices.EqualFunc(outputs, want, func(row []byte, a address) bool { return bytes.Equal(row, stripe[a]) })
+}
+
+// follow runs a plan on parts of one size that are in memory, by address.
+func (c *Code) follow(sources []*Source, finish *Program, stripe [][]byte, size int) [][]byte {
 	run := func(p *Program, in [][]byte) [][]byte {
 		if p == nil {
 			return in
 		}
-		out := split(make([]byte, p.Outputs()*probeSize), probeSize)
+		out := split(make([]byte, p.Outputs()*size), size)
 		p.Run(out, in)
 		return out
 	}
-	received := make([][]byte, 0, plan.Finish.Inputs())
+	received := make([][]byte, 0, finish.Inputs())
 	var sent, read [][]byte
-	for i, source := range slices.Concat(s.Have, plan.Sources) {
+	for _, source := range sources {
 		sent = sent[:0]
 		for _, h := range source.Helpers {
-			if i >= len(s.Have) && s.Unusable.Has(h.Position) {
-				return false
-			}
 			read = slices.Grow(read[:0], len(h.Parts))
 			for _, part := range h.Parts {
 				read = append(read, stripe[c.address(h.Position, part)])
@@ -219,7 +227,5 @@ func (c *Code) passesProbe(plan *Plan, want []address, s Situation) bool {
 		}
 		received = append(received, run(source.Sum, sent)...)
 	}
-	return slices.EqualFunc(run(plan.Finish, received), want, func(row []byte, a address) bool {
-		return bytes.Equal(row, stripe[a])
-	})
+	return run(finish, received)
 }

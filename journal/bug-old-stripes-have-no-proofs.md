@@ -1,9 +1,12 @@
-# Junk with the true digest passes repair's check in 0.1.0's stripes
+# Junk with the true digest passed repair's check in 0.1.0's stripes
 
-**Open.** In stripes that 0.1.0 wrote, a hostile node can make junk with a fragment's true digest, and repair may then carry it into another site, after which a range can be read wrong.
+**Fixed.** In stripes that 0.1.0 wrote, a hostile node could make junk with a fragment's true digest, and repair then carried it into another site, after which a range could be read wrong.
 
-- **How it showed:** As [for new stripes](bug-junk-matches-digest.md), with manifests that have no proofs. It takes a repair that reads from the hostile node's site, and so the loss of three of a stripe's holders in one site with the default code.
-- **Cause:** Their manifests have only XXH3, and their blocks have no [tags](bug-hostile-node-wrong-bytes.md). Reads of them are confirmed by a second site, which may then have the same junk. A whole object still fails its MD5.
-- **Why it is open:** Nothing that a node can check was stored, and a stripe never changes. Repair could rebuild each fragment twice, from other helpers, but that at least doubles its bytes between sites, against promise 5,
-  and a whole site needs all three others. A pass that writes old objects again, as recoding does, would end it. That was not attempted. Until then, copy an object to give it proofs and tags.
-- **Test:** `TestJunkWithTheTrueDigestOfAnOldStripeIsNotRebuiltIntoAnotherSite` in test/bug_old_stripes_have_no_proofs_test.go, which is expected to fail.
+- **How it showed:** As [for new stripes](bug-junk-matches-digest.md), with manifests that have no proofs. It takes a repair that reads from the hostile node's site.
+- **Cause:** Their manifests have only XXH3, and their blocks have no [tags](bug-hostile-node-wrong-bytes.md). Reads of them are confirmed by a second site, which could then have the same junk.
+- **Fix:** When such a stripe is rebuilt with another site's help, the worker then draws a seed, and every holder *folds* each part of its fragment into four random combinations of its bytes. The code works byte by byte,
+  so the folds are a tiny stripe themselves. The rebuilt fragments' folds must fit with those of all the holders but one, or else the result counts as wrong, and is made again without each helper in turn.
+- **Not covered:** A stripe that has fewer than two fragments to spare among the holders that answer. Nodes and gateways of 0.1.0 do not answer.
+- **Test:** `TestJunkWithTheTrueDigestOfAnOldStripeIsNotRebuiltIntoAnotherSite` and `TestNoHelperHasJunkRebuiltInACodedStripeWithoutProofs` in test/junk_test.go, and `TestFoldsShowAWrongFragmentDespiteOneLiar` in code.
+- **Cost:** Only for stripes of 0.1.0, in repairs that cross a link: every other holder reads its whole fragment once more. By arithmetic that is about 1.2 kB more on the links for each stripe with `mbr`, and 10 kB with `local`,
+  so promise 5 does not hold for such stripes of under about 1 MB. A cut with the top bit of its offset set asks for folds.

@@ -268,14 +268,15 @@ func TestAHostileNodePutsNoJunkInAnotherSite(t *testing.T) {
 	})
 }
 
-// copyOn gives what a position's node has of the stripe, which is of whole copies.
+// copyOn gives what a position's node has of the stripe.
 func (f *forger) copyOn(p code.Position) (data, manifest []byte) {
 	m, err := stripe.ParseManifest(f.manifest)
 	f.Must(err)
 	q := &protocol.HelpRequest{Batch: protocol.Batch{
-		Volume: f.was.ID, Parts: 1, Manifests: true, Cuts: []protocol.Cut{{Stripe: m.ID, PartSize: uint32(m.PartSize), Length: uint32(m.PartSize)}},
+		Volume: f.was.ID, Parts: f.was.Code().Parts(), Manifests: true,
+		Cuts: []protocol.Cut{{Stripe: m.ID, PartSize: uint32(m.PartSize), Length: uint32(m.PartSize)}},
 	}}
-	q.Helper, err = f.was.Code().Sample(p).Helpers[0].MarshalBinary()
+	q.Helper, err = f.was.Code().Copy(p).Helpers[0].MarshalBinary()
 	f.Must(err)
 	client := f.client("admin", f.was.Nodes[p])
 	defer client.Close()
@@ -352,6 +353,66 @@ func rebuildBesideAForger(t *testing.T, price string, alone bool, forge func(*fo
 
 func TestJunkWithTheTrueDigestIsNotRebuiltIntoAnotherSite(t *testing.T) {
 	rebuildBesideAForger(t, "0.01", false, func(_ *forger, data []byte, _ *stripe.Manifest) []byte { return sameXXH3(data) })
+}
+
+func TestJunkWithTheTrueDigestOfAnOldStripeIsNotRebuiltIntoAnotherSite(t *testing.T) {
+	rebuildBesideAForger(t, "0.01", false, func(f *forger, data []byte, m *stripe.Manifest) []byte {
+		m.Proofs = nil
+		for p := range f.was.Everywhere().All() {
+			f.replaceCopy(p, data, m)
+		}
+		return sameXXH3(data)
+	})
+}
+
+// In "rs" a rebuilt fragment is a sum, to which each helper adds its own times some factor. So a helper can choose the result.
+func TestNoHelperHasJunkRebuiltInACodedStripeWithoutProofs(t *testing.T) {
+	labtest.Simulate(t, "--profile rs --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 3 --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = []load.Object{{Key: "coded", Size: 200e3}}
+		c.Must(c.Clients[0].Put(t.Context(), c.Stored[0]))
+		c.Healed()
+		_, file := stolen(c, "admin")
+		ref := storedStripes(t, c)[0]
+		f := &forger{Cluster: c, t: t, file: file, victim: ref, was: c.Map().Volumes[ref.Volume]}
+		var err error
+		f.manifest, err = f.manifestAt(0)
+		c.Must(err)
+		m, err := stripe.ParseManifest(f.manifest)
+		c.Must(err)
+		m.Proofs = nil
+		var fragments [][]byte
+		for p := range f.was.Everywhere().All() {
+			data, _ := f.copyOn(p)
+			f.replaceCopy(p, data, m)
+			fragments = append(fragments, data)
+		}
+
+		plan, err := f.was.Code().PlanRepair(code.SetOf(0), code.Situation{Unusable: code.SetOf(0), Prices: f.was.Prices(file)})
+		c.Must(err)
+		last := plan.Sources[len(plan.Sources)-1].Helpers
+		hostile, in, out := last[len(last)-1].Position, make([][]byte, plan.Finish.Inputs()), [][]byte{make([]byte, 256)}
+		for i := range in {
+			in[i] = make([]byte, 256)
+		}
+		for b := range 256 {
+			in[len(in)-1][b] = byte(b)
+		}
+		plan.Finish.Run(out, in) // what each change in its fragment does to the result
+		junk := bytes.Clone(fragments[hostile])
+		for i, b := range sameXXH3(fragments[0]) {
+			junk[i] ^= byte(bytes.IndexByte(out[0], b^fragments[0][i]))
+		}
+		m.Digests[hostile] = stripe.DigestOf(junk)
+		f.replaceCopy(hostile, junk, m)
+
+		lost := file.Node(f.was.Nodes[0]).Name
+		c.Lab("destroy", lost)
+		c.Lab("start", lost)
+		c.Eventually("it is rebuilt", func() error { _, err := f.manifestAt(0); return err })
+		if data, _ := f.copyOn(0); !bytes.Equal(data, fragments[0]) {
+			t.Errorf("position 0 was rebuilt from the junk of position %d", hostile)
+		}
+	})
 }
 
 func TestTheOnlyWitnessCannotHaveItsOwnJunkBelieved(t *testing.T) {

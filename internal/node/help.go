@@ -39,6 +39,9 @@ func (n *node) help(ctx context.Context, q *protocol.HelpRequest) (*protocol.Pie
 	if n.store.Recovering() {
 		return nil, store.ErrRecovering
 	}
+	if slices.ContainsFunc(b.Cuts, func(c protocol.Cut) bool { return c.Offset&protocol.Folded != 0 }) {
+		return n.fold(ctx, q, h)
+	}
 	pieces := &protocol.Pieces{Tag: b.Tag(q.Helper)}
 	wants, parts, err := n.readParts(ctx, pieces, b, h)
 	if err != nil {
@@ -72,6 +75,35 @@ func (n *node) help(ctx context.Context, q *protocol.HelpRequest) (*protocol.Pie
 		used += len(piece)
 	}
 	pieces.Chunks = [][]byte{out[:used]}
+	return pieces, nil
+}
+
+// fold is help for a batch that asks only for folded parts.
+func (n *node) fold(ctx context.Context, q *protocol.HelpRequest, h *code.Helper) (*protocol.Pieces, error) {
+	b := &q.Batch
+	if h.Combine != nil || b.Manifests || slices.ContainsFunc(b.Cuts, func(c protocol.Cut) bool { return c.Offset&protocol.Folded == 0 }) {
+		return nil, errors.New("a batch asks for folds and for more")
+	}
+	read := new(protocol.Pieces)
+	defer read.Release()
+	wants, parts, err := n.readParts(ctx, read, b.Unfolded(), h)
+	if err != nil {
+		return nil, err
+	}
+	defer buffer.Put(parts)
+	pieces := &protocol.Pieces{Tag: b.Tag(q.Helper)}
+	var out []byte
+	for i, w := range wants {
+		if w.Err != nil {
+			pieces.Lacks = append(pieces.Lacks, protocol.Lack{Cut: i, Position: h.Position})
+			continue
+		}
+		for _, part := range buffer.Rows(w.Dst, len(h.Parts)) {
+			fold := code.Fold(part, b.Cuts[i].Offset)
+			out = append(out, fold[:]...)
+		}
+	}
+	pieces.Chunks = [][]byte{out}
 	return pieces, nil
 }
 

@@ -173,11 +173,29 @@ func (r *rebuilding) attempt(ctx context.Context, task gather.Task) ([][]store.F
 			made[i], result.Errs[i] = append(made[i], f), err
 		}
 	}
+	contradicted, witnesses := r.gatherer.Contradicted(ctx, task, r.wanted, r.unproven(result))
+	for _, i := range contradicted {
+		result.Errs[i] = fmt.Errorf("it does not fit with what the other holders have: %w", errWrongFragment)
+	}
+	result.Asked = result.Asked.Union(witnesses)
 	task.Unusable = r.Unusable // a helper that is left out for being contested is still a witness
 	for _, i := range r.gatherer.Contested(ctx, task, result) {
 		result.Errs[i] = fmt.Errorf("holders in other sites have another manifest: %w", errWrongFragment)
 	}
 	return made, result
+}
+
+// unproven gives the cuts that were made with another site's help, and whose manifests have no proofs.
+func (r *rebuilding) unproven(result gather.Result) (cuts []int) {
+	if result.Asked.Minus(r.Volume.Positions(r.Self.Site)).Empty() {
+		return nil
+	}
+	for i, manifest := range result.Manifests {
+		if m, err := stripe.ParseManifest(manifest); err == nil && result.Errs[i] == nil && len(m.Proofs) == 0 {
+			cuts = append(cuts, i)
+		}
+	}
+	return cuts
 }
 
 // fits checks all that is known of a manifest beforehand. One that the store would refuse must count against

@@ -84,6 +84,15 @@ func (r *run) witnesses() []code.Position {
 	return all
 }
 
+// sum asks a site, this one or another.
+func (r *run) sum(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
+	if q.From != r.Site {
+		return r.Far(ctx, q)
+	}
+	pieces, _, err := r.Near.Sum(ctx, q)
+	return pieces, err
+}
+
 // fingerprints asks one holder for a byte of each stripe, and so for the fingerprints of their manifests. The error is its site's.
 func (r *run) fingerprints(ctx context.Context, p code.Position, cuts []int) (byCut map[int][]byte, err error) {
 	q, err := r.request(r.Volume.Code().Sample(p), cuts, true)
@@ -94,12 +103,7 @@ func (r *run) fingerprints(ctx context.Context, p code.Position, cuts []int) (by
 	for i := range q.Batch.Cuts {
 		q.Batch.Cuts[i].Length = 1
 	}
-	var pieces *protocol.Pieces
-	if q.From == r.Site {
-		pieces, _, err = r.Near.Sum(ctx, q)
-	} else {
-		pieces, err = r.Far(ctx, q)
-	}
+	pieces, err := r.sum(ctx, q)
 	if err != nil {
 		return nil, err
 	}

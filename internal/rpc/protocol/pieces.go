@@ -32,6 +32,20 @@ type Cut struct {
 	PartSize, Offset, Length uint32
 }
 
+// Folded is set in the Offset of a cut that wants each whole part as code.Fold gives it, with that Offset as the seed. 0.1.0 refuses it.
+const Folded = 1 << 31
+
+// Unfolded gives the batch that must be read from the disk for this one.
+func (b Batch) Unfolded() *Batch {
+	b.Cuts = slices.Clone(b.Cuts)
+	for i, c := range b.Cuts {
+		if c.Offset&Folded != 0 {
+			b.Cuts[i].Offset, b.Cuts[i].Length = 0, c.PartSize
+		}
+	}
+	return &b
+}
+
 // Batch is what the helpers of one plan are all asked about.
 type Batch struct {
 	_         struct{} `cbor:",toarray"`
@@ -57,12 +71,16 @@ func (b *Batch) Validate(rows int) error {
 	if len(b.Cuts) > MaxCuts || b.Parts < 1 || b.Parts > maxParts || b.Class > pace.Recode {
 		return errors.New("a batch is out of bounds")
 	}
-	for _, c := range b.Cuts {
+	if slices.ContainsFunc(b.Cuts, func(c Cut) bool { return c.Offset&Folded != 0 && c.Length != code.FoldSize }) {
+		return errors.New("a fold has another length")
+	}
+	read := b.Unfolded()
+	for _, c := range read.Cuts {
 		if c.Length == 0 || int(c.PartSize)*b.Parts > maxPartSize || int(c.Offset)+int(c.Length) > int(c.PartSize) {
 			return errors.New("a cut lies outside its part")
 		}
 	}
-	if rows*b.RowBytes() > MaxPieceBytes {
+	if rows*max(b.RowBytes(), read.RowBytes()) > MaxPieceBytes {
 		return errors.New("a batch is too large")
 	}
 	return nil

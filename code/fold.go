@@ -1,0 +1,89 @@
+package code
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/regrow-archive/regrow/code/internal/gf"
+)
+
+// FoldSize is the length of a folded part. Each of its bytes misses a given change with odds of 1 in 128 at most.
+const FoldSize = 4
+
+// foldWidth is long enough for the field's vector routines.
+const foldWidth = 512
+
+// Fold gives random linear combinations of a part's bytes, which the seed chooses. The code works byte by byte, so a stripe whose
+// parts are all folded with one seed is a stripe too. A change that was made before the seed was drawn shows in it.
+func Fold(part []byte, seed uint32) (folded [FoldSize]byte) {
+	var key [32]byte
+	binary.BigEndian.PutUint32(key[:], seed)
+	random := rand.New(rand.NewChaCha8(key))
+	var sum [foldWidth]byte
+	for i := range folded {
+		clear(sum[:])
+		for chunk := range slices.Chunk(part, foldWidth) {
+			gf.AddScaled(sum[:len(chunk)], byte(random.Uint32()), chunk)
+		}
+		for _, b := range sum[:min(len(part), foldWidth)] {
+			folded[i] ^= gf.Mul(byte(random.Uint32()), b)
+		}
+	}
+	return folded
+}
+
+// Copy returns the source that is one fragment, as it is.
+func (c *Code) Copy(p Position) *Source {
+	o := order{code: c, site: c.Site(p)}
+	for part := range c.Parts() {
+		o.plain = append(o.plain, c.address(p, part))
+	}
+	return o.source()
+}
+
+// Contradicts says whether some fragments of a stripe show that the claimed ones are wrong. They are given by position, have one
+// length, and are nil if unknown. One of the others may be wrong itself. If they cannot be decoded, nothing is shown.
+func (c *Code) Contradicts(fragments [][]byte, claimed Set) bool {
+	if decodable, fit := c.fit(fragments, claimed); !decodable || fit {
+		return false
+	}
+	for p, fragment := range fragments {
+		if fragment == nil || claimed.Has(Position(p)) {
+			continue
+		}
+		rest := slices.Clone(fragments)
+		rest[p] = nil
+		if _, fit := c.fit(rest, claimed); fit {
+			return false
+		}
+	}
+	return true
+}
+
+// fit decodes a stripe from the fragments that are not claimed, and compares all of them with it.
+func (c *Code) fit(fragments [][]byte, claimed Set) (decodable, fit bool) {
+	unusable, size := claimed, 0
+	parts := make([][]byte, c.Fragments()*c.Parts())
+	for p, fragment := range fragments {
+		if fragment == nil {
+			unusable = unusable.With(Position(p))
+			continue
+		}
+		size = len(fragment) / c.Parts()
+		copy(parts[p*c.Parts():], split(fragment, size))
+	}
+	plan, err := c.PlanRead(0, c.DataParts(), Situation{Unusable: unusable})
+	if err != nil {
+		return false, false
+	}
+	coded := make([]byte, len(parts)*size)
+	c.Encode(coded, slices.Concat(c.follow(plan.Sources, plan.Finish, parts, size)...))
+	for p, fragment := range split(coded, c.Parts()*size) {
+		if fragments[p] != nil && !bytes.Equal(fragments[p], fragment) {
+			return true, false
+		}
+	}
+	return true, true
+}
