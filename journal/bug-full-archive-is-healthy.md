@@ -7,3 +7,4 @@
 - **Fix:** A full archive is the error `archive-full`. A node or a gateway that has been silent for 2.5 s more than twice what its last answer took no longer counts in the status. Repair is as patient as before.
 - **Test:** `TestAFullArchiveIsNotHealthy` in test/placement_test.go, and `TestAProcessThatFallsSilentAmongLateOnesIsNotCalledHealthy` in test/stalling_test.go.
 - **Cost:** Whatever waits for `healthy`, such as the steps of an upgrade, now waits for room too. A node whose answers take 14 s or more can still be silent for 30 s before it shows.
+- **Tried to break it:** A second engineer, who wrote none of it, read what waits for `healthy`, ran its tests, and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** A topology, a drain or a window is written only if none of the three has been since it was judged. `drain` and `maintenance` then judge again by themselves, and `apply` asks to be run again.
 - **Test:** `TestOfDrainsAtOnceOnlyThoseStartThatTheSitesCanSpareTogether` and `TestAChangeIsNotAppliedAfterADrainOrAWindowThatItsReviewDidNotSee` in test/apply_test.go.
 - **Cost:** Drains that are given at once take effect one after another, a round trip to the map apart.
+- **Tried to break it:** A second engineer, who wrote none of it, read it with operators' outdated folders in mind, ran its tests, and found nothing.

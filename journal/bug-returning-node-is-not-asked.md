@@ -7,3 +7,4 @@
 - **Fix:** Before it frees or drops anything on a node that has not told it yet, it asks that node.
 - **Test:** `TestANodeThatComesBackLosesNothingBeforeItHasToldWhatWasWriteOnce` in internal/healer/reclaim.
 - **Cost:** One more call for each volume that is freed on such a node, for about a second. A site that has lost every disk and healer that knew can only go by the catalog, as a new site does.
+- **Tried to break it:** A second engineer, who wrote none of it, read the change, ran its tests, and found nothing.

@@ -7,3 +7,4 @@
 - **Fix:** When a key that holds nothing has waited 5 s, the key that holds most loses a request, with `SlowDown`. It is the newest that is waiting for its client, and never that key's last. Small uploads and XML go by the same rule.
 - **Test:** `TestSeveralKeysSlowUploadsShutNoOtherKeyOut` in test/gateway_memory_test.go, and `TestAKeyThatIsShutOutGetsMemoryFromTheOneThatHoldsMost` in internal/gateway/admission.
 - **Cost:** A slow upload that has begun can now be broken off, one for each key that is let in. With more busy keys than there is memory for one upload each (57 by default), the rest still wait for their turn.
+- **Tried to break it:** A second engineer, who wrote none of it, read the order of the locks and who is dropped, ran its tests, and found nothing.

@@ -248,23 +248,28 @@ func TestAHealerCannotUndoABurial(t *testing.T) {
 	}
 }
 
-// The stripes of a long PUT are on the nodes before it commits. Here a healer's certificate says meanwhile that each site has
-// moved every slot to the next node. The PUT may fail, but what is acknowledged must be there.
+// forgeRotation says, with a healer's certificate, that each site has moved every slot of a volume to the next node.
+func forgeRotation(t *testing.T, c *labtest.Cluster, v *volume.Volume) {
+	forged := *v
+	forged.Epoch, forged.Moved, forged.Nodes, forged.Former, forged.Intents = v.Epoch+1, v.Epoch+1, nil, nil, nil
+	for site := range slices.Chunk(v.Nodes, v.Width()) {
+		forged.Nodes = slices.Concat(forged.Nodes, site[1:], site[:1])
+	}
+	for p, n := range v.Nodes {
+		forged.Former = append(forged.Former, volume.Former{Position: code.Position(p), Node: n})
+	}
+	forgeVolume(t, c, &forged)
+}
+
+// The stripes of a long PUT are on the nodes before it commits, and here their slots are said to move meanwhile.
+// The PUT may fail, but what is acknowledged must be there.
 func TestASwapForgedDuringAPutLosesNothingAcknowledged(t *testing.T) {
 	labtest.Simulate(t, tinySites+" --rtt 0", func(t *testing.T, c *labtest.Cluster) {
 		o := load.Object{Key: "long", Seed: 1, Size: 130 << 20}
 		finish := putSlowly(t, c.Clients[0], o)
 		time.Sleep(2 * time.Second)
 		for _, v := range c.Map().Volumes {
-			forged := *v
-			forged.Epoch, forged.Moved, forged.Nodes, forged.Former, forged.Intents = v.Epoch+1, v.Epoch+1, nil, nil, nil
-			for site := range slices.Chunk(v.Nodes, v.Width()) {
-				forged.Nodes = slices.Concat(forged.Nodes, site[1:], site[:1])
-			}
-			for p, n := range v.Nodes {
-				forged.Former = append(forged.Former, volume.Former{Position: code.Position(p), Node: n})
-			}
-			forgeVolume(t, c, &forged)
+			forgeRotation(t, c, v)
 		}
 		time.Sleep(8 * time.Second)
 		if err := finish(); err != nil {
@@ -282,7 +287,7 @@ func TestAHealerWritesNoOtherSitesRecordsAndNoEra(t *testing.T) {
 		"--gateways-per-site 1 --rtt 0 --node-memory 512MB --dead-after 5m")...)
 	for group, keys := range [][]string{
 		{"records/1/progress", "records/2/resume", "leader/1", "m/t/2", clustermap.FenceOf(nil).EraKey()},
-		{catalog.FenceOf(nil).EraKey(), catalog.FenceOf(nil).NoncePrefix() + "1"},
+		{catalog.FenceOf(nil).EraKey(), catalog.FenceOf(nil).NoncePrefix() + "1", "l in the log of releases"},
 	} {
 		thief := dialAs(c, "a-healer1", group)
 		defer thief.Close()

@@ -46,7 +46,7 @@ const (
 // ClientPrefixes hold the records that only gateways and operators change. They include all that says that a stripe is
 // in use, so one site's healer cannot have the others erase it.
 func ClientPrefixes() []string {
-	return []string{objectSpace, refSpace, bundleSpace, floorSpace, uploadSpace, partSpace, bucketSpace, copySpace, usageSpace, tallyKey}
+	return []string{objectSpace, refSpace, bundleSpace, floorSpace, uploadSpace, partSpace, bucketSpace, copySpace, usageSpace, tallyKey, logSpace}
 }
 
 // MarkPrefixes hold the tombstones. Only those keep a stripe that was freed from being committed, so healers may only add to them.

@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -116,6 +117,14 @@ func (g *Group) Parse(kvs []*mvccpb.KeyValue) (*lineage.History, error) {
 	for _, kv := range kvs {
 		if err := g.parse(h, kv); err != nil {
 			return nil, err
+		}
+	}
+	// Any healer writes the head, and none may change the era. A head of another era is forged, and counts as none.
+	if i := slices.IndexFunc(kvs, func(kv *mvccpb.KeyValue) bool { return string(kv.Key) == g.eraKey() }); i >= 0 {
+		var era lineage.Era
+		_ = decode(kvs[i], &era) // which has worked above
+		if h.Head.Era != era {
+			h.Head, h.Tokens = lineage.Token{Era: era}, nil
 		}
 	}
 	return h, nil
