@@ -327,6 +327,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [abandoned-pack-is-not-released](bug-abandoned-pack-is-not-released.md) | fixed | If a client hung up while another gateway stored its part, the space came back only after the grace period, and counted as unreferenced data. |
 | [part-keys-leak](bug-part-keys-leak.md) | fixed | If a gateway died just after replacing a large object that it had not expected, that object's part keys stayed in the catalog for ever. |
 | [unsaved-removal](bug-unsaved-removal.md) | fixed | After a passing error of a node's index, a deleted fragment could be back. After two such errors a sound one could be dropped. |
+| [unsent-bytes-are-counted](bug-unsent-bytes-are-counted.md) | fixed | When a write failed in one site, the links' counters charged clients for the other sites' shares, although those had not been sent. |
 | [apply-is-not-logged](bug-apply-is-not-logged.md) | fixed | Given only its file, `regrow apply` changed the topology and left no entry in the log of commands. |
 | [search-hides-gap](bug-search-hides-gap.md) | fixed | A search of a time in which the access log had lost entries could show neither entries nor a gap, as if nothing had happened. |
 | [search-misses-copies](bug-search-misses-copies.md) | fixed | A search of the access log for an object did not show who had read it by copying it. |

@@ -123,3 +123,18 @@ func atMost(t *testing.T, what string, got, limit float64) {
 		t.Errorf("%s: %.5g, want at most %.5g", what, got, limit)
 	}
 }
+
+// The writer's own site refuses at once, which ends the calls to the other sites while they still connect.
+func TestBytesThatAFailedAttemptNeverSentAreNotCounted(t *testing.T) {
+	labtest.Simulate(t, idlesCheaply, func(t *testing.T, c *labtest.Cluster) {
+		before := c.Meter().Total
+		c.Lab("kill", c.Nodes("a")...)
+		written := load.TotalSize(c.FillAt(c.At("a"), 32e6, load.Sizes{Large: 4e6})) // more at once than it has connections
+		var counted int64
+		for _, l := range c.Status().Links {
+			counted += l.ForegroundBytes
+		}
+		atMost(t, "bytes written for each one counted", float64(written)/float64(counted), 1)
+		atMost(t, "bytes counted for each one that crossed", float64(counted)/float64(c.Meter().Total-before), 1.05) // a call may end in its last step
+	})
+}
