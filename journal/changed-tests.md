@@ -587,3 +587,17 @@ they really carry 40, and so 20 s of that excess was subtracted. That sample is 
 
 The test now meters the two apart. Adding the node may cost 500 kB, and the moves 0.075. It also demands that no move had begun before its meter did. Twelve runs gave at most 376 kB and 0.044.
 A second person checked the change, and lowered both limits from 600 kB and 0.1, so that together they allow no more than the old test did with its 400 kB of excess.
+
+## A verdict on the lost node
+
+`TestExplainForetellsARepair` destroyed the node of its object's eighth fragment, and demands that exactly the foretold bytes are rebuilt. Repair's totals count all that a node held, and in one run of five that was also a verdict of 135 bytes.
+With a verdict on every volume it failed at once. It now destroys the first node that holds nothing else. Its demands are the same, and a second person checked the change.
+
+`TestWritesThatWereCutShortDoNotStopAReform` waits for a stripe that paused nodes cannot have taken. A verdict no longer counts as one, since it is no client's write. It had not failed for that.
+
+## The idle links in virtual time
+
+A gauge takes the idle links' rate off what it meters. In virtual time all timers keep in step, and one second carries from 18 to 75 kB. Samples of 4 s gave 35 to 46 kB/s, and so `TestANodeAndARackAreAdded` read from -0.006 to 0.050 in five runs, against 0.075.
+A simulated cluster is now sampled for 10 s, and for 21 status calls in the place of 5. Nine runs gave 0.009 to 0.046. No limit has changed, and labs are sampled as before.
+
+`TestXMLFromANarrowKeyStaysWithinTheGatewaysMemory` now logs its peak. Its limit is the same.

@@ -13,6 +13,10 @@
 | `TestRotInAHelperIsNeverPassedOn` | Its premise was left to placement. | [The test](changed-tests.md#a-premise-that-was-left-to-placement). |
 | `TestGoingRoundBusyDisksAddsATenthToTheirWork` | The first mend of overload gave up reads whose disks had already worked for them. It failed 2 runs of 9. | [The product](bug-overload-tail.md). Then 0 of 23. |
 | `TestWhatEachReleaseStoredIsRead` | A restore that had been made more careful stopped at a half-freed stripe, although the backup had its release. | The product: `TestAHalfFreedStripeThatTheBackupHasReleasedStopsNoRestore`. Then 0 of 12. |
+| `TestExplainForetellsARepair` | The node that it destroyed could also hold the write's verdict. That is 3 nodes of a site's 16, so one run in five. | [The test](changed-tests.md#a-verdict-on-the-lost-node). |
+| `TestABackupOfAnEarlierClusterIsRefused` | A new cluster was known only by a token that might not have reached a node yet. | [The product](bug-restore-foreign-backup.md). |
+| `TestBenchHeal`, which came near its limit | Gateways counted bytes that a failed attempt never sent. | [The product](bug-unsent-bytes-are-counted.md). |
+| `TestANodeAndARackAreAdded`, likewise | Its sample of the idle links was too short. | [The gauge](changed-tests.md#the-idle-links-in-virtual-time). |
 | `test/races`, `internal/meta` | Their etcd missed its deadlines beside labs. Linux may share the processors out by session, and each process of a lab is one. | `test/run` starts no lab until they have ended. Their limits are the same. |
 | any simulated test | The watchdog could call the clock stopped while a goroutine had left the bubble to start a collection. | It now counts such a goroutine as running. |
 | any that hangs | The limit was 4 hours, so CI ended first and printed nothing. | It is 25 minutes for each package on 16 cores or more. |
@@ -24,9 +28,23 @@ None of these has failed on a machine that ran only the suite, and each proposed
 | test | what would fail it |
 |---|---|
 | `TestAStalePieceIsRefused`, `TestPiecesInHandAreKeptWhenAHelperIsReplaced` | Repeated stalls of 4 s, which end a healer's term. They no longer run beside labs. |
-| `TestAHugeObjectStreamsThroughLittleMemory` | A late collection. Ten runs gave 219 to 239 MiB, against a limit of 256. |
+| `TestAHugeObjectStreamsThroughLittleMemory` | Eighteen runs gave 219 to 246 MiB, against a limit of 256. The PUT takes about 185, and the GET adds the rest. To give dropped buffers back to the kernel at once changed nothing. |
 | `TestSpaceComesBack`, and the labs of test/recovery_test.go | A stall as long as their `abandon_after`, which is 15 s and 5 s. |
 | `TestRepairKeepsToABudgetThatChangesLive/real` | A machine too slow to use 80% of the budget. Two runs used 98 and 99%. |
+
+## Looking for more that verdicts could break
+
+Every test in `test` and `test/races` was read for premises that a verdict can break. Then chance was helped along, in two builds that were thrown away:
+
+| the gateways also | tests | failed |
+|---|---|---|
+| stored a verdict on every volume of copies | `TestExplainForetellsARepair`, and about 40 simulated ones that count, damage or restore stripes | only the first |
+| kept verdicts under way for as long as clients wrote | ten simulated ones that bound or forbid repair under load | none |
+
+Beside other work, at load averages of 100 to 340 on 32 cores, every simulated test and 65 labs then passed once, `test/races` twice and `internal/meta` seven times.
+So few runs can miss a test that fails one time in twenty, and missed `TestABackupOfAnEarlierClusterIsRefused`. The figures that `atMost` logs showed more: to compare them across runs found the two tests above that had not failed yet.
+
+One case is known, and was not seen. A verdict's failed attempt is not released, so a node that alone lacks it has it rebuilt after a restart. `TestAnUpgradeFailsNoRequestAndRepairsNothing` would count those bytes.
 
 ## The tests of open bugs
 
