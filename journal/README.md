@@ -164,6 +164,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [restore-suspicions](restore-suspicions.md) | Faults of the restore that were suspected from reading, and what became of each. |
 | [suspicions-metadata](suspicions-metadata.md) | The same for the metadata and `apply`. |
 | [suspicions-repair](suspicions-repair.md) | The same for repair and the status. |
+| [random-histories](random-histories.md) | Racing clients, faults, power cuts and repeated restores, held against what the clients were told. |
 | [security-review](security-review.md) | Each "cannot" of the security page, tried again with stolen certificates. |
 
 ## Lost data and wrong answers

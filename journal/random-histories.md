@@ -1,0 +1,36 @@
+# Random histories against the restore
+
+An engineer who wrote none of the restore had clients race in a simulated cluster, lost its metadata again and again, and held every answer against the others.
+
+    REGROW_TEST_SEEDS=1-20 go test ./test -v -run TestRandomHistories
+
+- **Clients:** one to three requests at once on a key. PUTs with and without conditions, deletes, copies and multipart uploads, in an ordinary bucket, a write-once one, and one that is deleted and made again.
+- **Faults:** gateways and healers killed, nodes killed or emptied, a site off or cut off, clocks that are wrong, power cuts of a node, a site or all, and merges into a sound group.
+- **Losses:** three in each run, of one group or several, under load or not. A group is erased, goes back to any earlier copy, or goes back unnoticed and takes changes. The restore has any earlier backup or none, and may be broken off or repeated.
+  In half the runs verdicts are freed within a minute.
+- **Judge:** each key's answers must be linearizable, with only the first two [limits of a restore](../docs/recovery.md#limits) allowed. Open uploads must complete, aborted ones stay closed, and what is set aside must be readable.
+
+A run takes about two minutes of one core and does not replay exactly, so it is not in the suite. The judge's own test is.
+
+## What was found
+
+About 55 runs were made while the fixes came in, 13 of them with nearly all in place. That is too few to find a fault that needs a rare moment, and most were found by reading.
+
+| how | what |
+|---|---|
+| in one run | A write that had got 403 [replaced a write-once object](bug-set-aside-version-returns.md). |
+| in two runs | A torn write [stopped a restore](bug-partial-stripe-stops-a-restore.md). |
+| by reading, and then a test | [A slow PUT](bug-slow-put-set-aside.md), [a part sent twice](bug-earlier-part-returns.md), [two histories](bug-two-histories.md), [verdicts freed out of order](bug-verdict-outlasts-the-next.md), and [a site that had freed nothing](bug-one-site-keeps-a-deleted-object.md). |
+
+In a few runs a restore changed a key within its limits. The most surprising: a PUT that had got 503, and that reads had not seen for a minute, was current after a restore from an old copy.
+
+## Power cuts
+
+Verdicts lie on the nodes, where `c.Sim.PowerCut` loses what was not synced. No run lost one, and `TestWhatClientsWereToldOutlastsAPowerCutThatTakesTheCatalog` cuts every site's power at the instant of an acknowledgement.
+
+The simulation cannot cut the power of a gateway's or a healer's folder, so those were only read. A receipt is synced just after its change is acknowledged, so a cut can lose the last. That matters only if the
+group goes back too, by less than a token. To lose the file of reprieves only makes them longer.
+
+## Not tried
+
+`regrow reform`, which needs real etcd members, data of 0.1.0, objects of several stripes or parts, and more than two catalog groups.
