@@ -38,7 +38,7 @@ Every test in `test` and `test/races` was read for premises that a verdict can b
 
 | the gateways also | tests | failed |
 |---|---|---|
-| stored a verdict on every volume of copies | `TestExplainForetellsARepair`, and about 40 simulated ones that count, damage or restore stripes | only the first |
+| stored a verdict on every volume of copies | `TestExplainForetellsARepair`, and 48 simulated ones that count, damage or restore stripes | only the first |
 | kept verdicts under way for as long as clients wrote | ten simulated ones that bound or forbid repair under load | none |
 
 Beside other work, at load averages of 100 to 340 on 32 cores, every simulated test and 65 labs then passed once, `test/races` twice and `internal/meta` seven times.
