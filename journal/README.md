@@ -215,8 +215,18 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [first-write-stops-a-restore](bug-first-write-stops-a-restore.md) | fixed | If a volume's first write was cut short and a site was out, a restore or a re-forming went on only with `--accept-loss`. |
 | [restore-names-deleted-object](bug-restore-names-deleted-object.md) | fixed | After a restore, `unreferenced-objects` named a deleted multipart object, and advised another restore. |
 | [restore-foreign-backup](bug-restore-foreign-backup.md) | fixed | A restore took the volumes and the S3 keys of a backup that an earlier cluster of the same name had made. |
-| [set-aside-of-erased-stripes](bug-set-aside-of-erased-stripes.md) | **open** | `restore --group` can put garbage of a write-once bucket into `regrow-set-aside` while the healers are erasing it, and the status then calls those objects unreadable until they are deleted. |
-| [set-aside-version-returns](bug-set-aside-version-returns.md) | **open** | If a catalog group is lost twice, and the second restore has no backup from after the first, a deleted or refused version that the first put in `regrow-set-aside` can become current under its old key. |
+| [set-aside-of-erased-stripes](bug-set-aside-of-erased-stripes.md) | fixed | `restore --group` could put garbage of a write-once bucket into `regrow-set-aside` while the healers were erasing it, and the status then called those objects unreadable until they were deleted. |
+| [set-aside-version-returns](bug-set-aside-version-returns.md) | fixed | If a catalog group was lost twice, and the second restore had no backup from after the first, a deleted or refused version that the first had put in `regrow-set-aside` could become current under its old key. |
+| [restore-forgets-empty-bucket](bug-restore-forgets-empty-bucket.md) | **open** | A restore does not bring back a bucket or a multipart upload that was made in the lost time and holds nothing yet. No object is lost, and clients get `NoSuchBucket` or `NoSuchUpload` until they make it again. |
+| [partial-stripe-stops-a-restore](bug-partial-stripe-stops-a-restore.md) | fixed | After the loss of the map, a restore asked for `--accept-loss` if the first stripe of a volume was half freed or half written, although nothing was lost. |
+| [restore-takes-foreign-disks](bug-restore-takes-foreign-disks.md) | fixed | If disks of a pilot with the same cluster file and `pki` were running during a restore of all the metadata, its small objects became current, and one such disk could spoil the layout of a volume. |
+| [unread-write-once-stripe](bug-unread-write-once-stripe.md) | fixed | If the label of a write-once stripe that was about to be erased could not be read, the status counted the stripe and raised no warning. |
+| [restore-wrong-third-site](bug-restore-wrong-third-site.md) | fixed | If the map was restored while a site was silent, a volume of three sites that no backup knew could be given to the fourth, which then rebuilt a third of it over the links. |
+| [earlier-part-returns](bug-earlier-part-returns.md) | fixed | If a part was sent again through a gateway whose clock was a little behind, a restore gave the open upload the earlier one, and its completion got `InvalidPart`. |
+| [two-histories](bug-two-histories.md) | fixed | If a group went back and took changes before that was noticed, a restore could undo those in favour of earlier ones that had been lost. |
+| [one-token-revives-a-key](bug-one-token-revives-a-key.md) | fixed | A node or a healer that had been taken over could make an S3 key that was revoked since the backup work again after a restore. |
+| [slow-put-set-aside](bug-slow-put-set-aside.md) | fixed | A PUT that took over five hours, and was acknowledged in the time that a rollback lost, gave 404 after the restore. |
+| [restore-believes-one-node](bug-restore-believes-one-node.md) | fixed | A node that had been taken over could have a restore release acknowledged objects, or record other bytes as theirs. |
 
 ## With a stolen key or certificate
 
@@ -230,15 +240,23 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [write-once-undone](bug-write-once-undone.md) | fixed | A key could delete an empty write-once bucket and make it again as an ordinary one, with no warning. |
 | [deletes-fill-group](bug-deletes-fill-group.md) | fixed | A key could fill the last tenth of a crowded catalog group by deleting objects that never existed, after which it could not be revoked and nothing could be deleted. |
 | [slow-uploads-starve-others](bug-slow-uploads-starve-others.md) | fixed | A hundred slow uploads by one key blocked all other uploads at that gateway, with no error, for as long as they lasted. |
+| [several-slow-keys](bug-several-slow-keys.md) | fixed | Four keys that all uploaded slowly, or two at the least `gateway_memory`, held all of a gateway's memory for uploads, and every other key got `SlowDown` for as long as that lasted. |
 | [xml-bodies-exceed-gateway-memory](bug-xml-bodies-exceed-gateway-memory.md) | fixed | A key that may only add could run a gateway out of memory with a few hundred requests of XML. |
 | [unsent-questions-stop-writes](bug-unsent-questions-stop-writes.md) | fixed | Whoever had a node's or the console's certificate could stop all large writes, under a healthy status, by announcing questions and never sending them. |
 | [stolen-node-vetoes-removal](bug-stolen-node-vetoes-removal.md) | fixed | A thief with a node's certificate could have `regrow apply --abandon` refused, by claiming to run an earlier release. |
 | [node-blinds-status](bug-node-blinds-status.md) | fixed | A node that had been taken over could make `regrow status`, the console and the alerts fail for the whole cluster. |
-| [hostile-node-wrong-bytes](bug-hostile-node-wrong-bytes.md) | **open** | A node that has been taken over can change its own fragment so that the checksums still match, and a GET of a range then returns other bytes as a success. |
+| [hostile-node-wrong-bytes](bug-hostile-node-wrong-bytes.md) | fixed | A node that had been taken over could change its own fragment so that the checksums still matched, and a GET of a range then returned other bytes as a success. |
+| [old-stripes-have-no-proofs](bug-old-stripes-have-no-proofs.md) | **open** | In stripes that 0.1.0 wrote, a hostile node can make junk with a fragment's true digest, and repair may then carry it into another site, after which a range can be read wrong. |
+| [junk-matches-digest](bug-junk-matches-digest.md) | fixed | One hostile node could make junk with a fragment's true digest, and repair then carried it into another site. |
+| [only-witness-is-believed](bug-only-witness-is-believed.md) | fixed | If one hostile node was a stripe's only holder outside one honest site, it could have that site left out of a repair, and its own junk copied. |
+| [node-falsifies-totals](bug-node-falsifies-totals.md) | fixed | A node that had been taken over could raise or lower every total of repair, the bytes between sites and their bill included, and the cluster map kept that for good. |
 | [repair-exports-forged-bytes](bug-repair-exports-forged-bytes.md) | fixed | When a site had lost all its copies of a small object, repair could fill it with one hostile node's junk, which then outlived that node. |
 | [malformed-manifest-stops-repair](bug-malformed-manifest-stops-repair.md) | fixed | A node that had been taken over could stop a volume's repair for ever with a wrong part size in its own manifest. |
 | [healer-lifts-tombstone](bug-healer-lifts-tombstone.md) | fixed | Whoever had one healer's certificate could have the stripes of a write that was under way freed in every site, and then let the write commit, so that the object could not be read. |
-| [stolen-server-vetoes-removal](bug-stolen-server-vetoes-removal.md) | **open** | A thief who runs a stolen healer or gateway can have the `regrow apply` that removes it refused, so that its certificate can be revoked only by replacing the authorities, which is an outage. |
+| [healer-writes-others-records](bug-healer-writes-others-records.md) | fixed | With one healer's certificate, a thief could end every site's quarantine at once, or have a later restore set current objects aside. |
+| [forged-swap-erases](bug-forged-swap-erases.md) | fixed | With one healer's certificate, a thief could have every site drop the fragments of a write that was then acknowledged, or both copies of a stored slot, by saying in the cluster map that slots had moved. |
+| [returning-node-is-not-asked](bug-returning-node-is-not-asked.md) | fixed | If only absent nodes knew that a bucket had been write-once, forged records could have its fragments erased from them in the second after they came back, with no grace period. |
+| [stolen-server-vetoes-removal](bug-stolen-server-vetoes-removal.md) | fixed | A thief who ran a stolen healer or gateway could have the `regrow apply` that removes it refused, so that its certificate could be revoked only by replacing the authorities, which is an outage. |
 
 ## Serving, healing and the status
 
@@ -282,7 +300,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [flood-starts-slowly](bug-flood-starts-slowly.md) | **open** | The PUTs of a sudden flood's first seconds can take 8 to 10 s on slow disks. They succeed, and those that come later are quick or get `SlowDown`. |
 | [half-open-stream](bug-half-open-stream.md) | fixed | After a power cut, a member that already served could get a new leader that still listened to its dead stream, and about half of that site's writes failed for up to 30 s. |
 | [apply-is-not-resumed](bug-apply-is-not-resumed.md) | fixed | If `regrow apply` was cut short after the map had the new version, running it again did nothing, and new processes had no certificates. |
+| [operators-race](bug-operators-race.md) | fixed | Two `regrow drain` commands at the same moment, or a drain or a maintenance beside an `apply`, were each found safe alone and all took effect, although together they left too little. |
 | [hung-node-counts-as-back](bug-hung-node-counts-as-back.md) | fixed | On a starved machine a node with a hung disk could count as up again for some seconds, so repair waited for it. |
+| [full-archive-is-healthy](bug-full-archive-is-healthy.md) | fixed | The status said `healthy` while a full archive refused every write, and for up to 30 s after a node had fallen silent in a site whose nodes were all late. |
 
 ## Traffic, space, quotas, logs and warnings
 
@@ -290,8 +310,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 |---|---|---|
 | [power-cut-pays-for-links](bug-power-cut-pays-for-links.md) | fixed | After every process was killed and restarted, repair sent about four times its plan between sites, all of it for writes that had been cut short. |
 | [paid-pieces-are-fetched-again](bug-paid-pieces-are-fetched-again.md) | fixed | If a helper was away for over a minute, or one link was throttled, repair sent up to twice the bytes that promise 5 allows. |
-| [small-stripes-exceed-promise-5](bug-small-stripes-exceed-promise-5.md) | **open** | With `copies_up_to` lowered, the repair of coded objects of under about 100 kB sends more between sites than promise 5 allows: 1.4 for each byte at 10 kB, against 1.07. |
+| [small-stripes-exceed-promise-5](bug-small-stripes-exceed-promise-5.md) | fixed | With `copies_up_to` lowered, the repair of coded objects of under about 100 kB sent more between sites than promise 5 allows: 1.4 for each byte at 10 kB, against 1.07. |
 | [detour-on-free-links](bug-detour-on-free-links.md) | fixed | With `price_per_gb: 0`, repair read from other sites to spare a weak disk although `hour_worth` was 0, which broke promise 5. |
+| [split-gateways-pass-budget](bug-split-gateways-pass-budget.md) | fixed | If a site's gateways could not reach each other, and the fault went one way only or the site had no healer, repair sent up to a budget for each side. |
+| [unled-helper-is-dead-at-once](bug-unled-helper-is-dead-at-once.md) | fixed | Once a site had had no healer for `dead_after`, the other sites' repairs did without any node of it that was away for a moment, and paid for that on the links. |
 | [bad-inode-stops-erasing](bug-bad-inode-stops-erasing.md) | fixed | After one segment's inode had rotted, its node gave no space back, and could not be restarted. |
 | [dead-majority-stops-freeing](bug-dead-majority-stops-freeing.md) | fixed | If over half of a site's nodes in the cluster file were dead, the next leader freed nothing and audited nothing, under a healthy status. |
 | [write-once-garbage-stays](bug-write-once-garbage-stays.md) | fixed | If a site's healers restarted more often than `grace_period`, the garbage of write-once buckets was never freed there. |
@@ -312,7 +334,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [member-is-skipped-silently](bug-member-is-skipped-silently.md) | fixed | `regrow meta --all` did not start a member whose certificate was unreadable, half copied or expired, and logged nothing. |
 | [cut-site-keeps-cors](bug-cut-site-keeps-cors.md) | fixed | A site that was cut off went on approving an origin that had been withdrawn, until it was back. |
 | [long-reclaim-after](bug-long-reclaim-after.md) | fixed | With `reclaim_after` of more than a day, the record of a delete was pruned before any healer read it, so deleted objects looked like lost ones. |
-| [burst-is-told-full-early](bug-burst-is-told-full-early.md) | **open** | A burst that fills the archive gets 507 while several percent of its room is only held by failed attempts. Nothing is lost, and that room comes back by itself. |
+| [burst-is-told-full-early](bug-burst-is-told-full-early.md) | fixed | A burst that filled the archive got 507 while several percent of its room was only held by failed attempts. Nothing was lost, and that room came back by itself. |
 
 ## Tests that failed at random
 

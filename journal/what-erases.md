@@ -33,7 +33,7 @@ The labs and benchmarks, which erase only their own folders, are left out.
 | the end of a quarantine (`reclaim/keeper.go`) | a stripe that nothing refers to | **Silence**, for the grace period, during which the status warns. Then as above. An unusual amount stops it. | by design. It is the one place that erases on absence alone |
 | the end of a reprieve (`reclaim/writeonce.go`) | a dead write-once stripe | As for a release, and the healer has itself reported it for the grace period. | sound |
 | `Sift` (`reclaim/repair.go`) | nothing at once: repair skips a stripe, and it is buried | A verified holder lacks it, and it is not committed. The freeing still waits for a confirmed history. | sound |
-| dropping a slot that has moved (`reclaim/strays.go`) | a former holder's slot | The site's part of the volume is whole without it, and the new holder lists its live stripes. Write-once ones are compared byte for byte. | sound, with the first weak spot below |
+| dropping a slot that has moved (`reclaim/strays.go`) | a former holder's slot | The site's part of the volume is whole without it, and the new holder has promised to keep its slot, and lists every stripe that is not buried. The slot has not changed since. Write-once ones are compared byte for byte. | sound, with the first weak spot below |
 | freeing verdicts (`reclaim/verdict.go`) | verdicts | A whole pass of the audit found nothing older that a restore could take for an object. | sound, with the second weak spot below |
 
 ## Nodes
@@ -72,12 +72,12 @@ It changes no fragment. But what it leaves without a record is erased later, by 
 | dropping a volume from the map (`recovery/holders.go`) | its stripes | Only one site shows it, no map or record names it, and too few disks are empty to explain that. | [mended](bug-restore-one-site-volume.md) |
 | emptying a group before it is filled (`catalog/restore.go`) | all its records | It has no stamp, and either no object, bucket or S3 key, or a restore's mark that it was being filled. In 0.1.0 the absent stamp was enough. | [found in this review, and mended](bug-restore-empties-unstamped-group.md) |
 
-## Weak spots that remain
+## Weak spots that it found
 
-Only the second was run. None was shown to lose an acknowledged object within the tolerances.
+None was shown to lose an acknowledged object within the tolerances.
 
-1. If the map is restored while a site is silent, a volume of three sites that no backup knows may be given to the wrong third site. The true site later drops its slots after the grace period,
-   and does not ask whether the other has rebuilt them. That matters only if repair over the links has stood still for as long.
-2. A version that a restore has set aside has an owner, so it holds back no verdict. A second loss, restored without a backup from after the first, can make it current.
-   That was run, and is [an open bug](bug-set-aside-version-returns.md).
+1. If the map is restored while a site is silent, a volume of three sites that no backup knows could be given to the wrong third site.
+   That is [mended](bug-restore-wrong-third-site.md).
+2. A version that a restore has set aside has an owner, so it holds back no verdict. A second loss, restored without a backup from after the first, could make it current.
+   That was run, and is [mended](bug-set-aside-version-returns.md).
 3. `--accept-loss` does what it says. It is the operator's word, in the place of evidence.

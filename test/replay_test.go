@@ -1,10 +1,14 @@
 package test
 
 import (
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -364,5 +368,114 @@ func TestAMergeIntoASoundGroupReplaysWhatItLost(t *testing.T) {
 		if err := client.Get(ctx, deleted); load.StatusOf(err) != http.StatusNotFound {
 			t.Errorf("the deleted object gives %v", err)
 		}
+	})
+}
+
+// A restore sets a deleted object aside, so its stripe stays while the verdict on its delete is freed. The group is then
+// lost again, and no backup or copy is from after the first restore.
+func TestAVersionThatWasSetAsideDoesNotReturnInTheNextRestore(t *testing.T) {
+	t.Parallel()
+	const flags = "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --profile mbr --gateways-per-site 1 " +
+		"--reclaim-after 15s --abandon-after 5s --audit-every 2s"
+	for _, from := range []string{"no backup", "an old backup", "an old copy"} {
+		t.Run(from, func(t *testing.T) {
+			labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
+				ctx, client, backup := t.Context(), c.Clients[0], "--no-backup"
+				deleted := []load.Object{{Key: "small", Size: 3000}, {Key: "empty"}, {Key: "multipart", Size: 200e3, Parts: 1}}
+				for _, o := range deleted {
+					c.Must(client.Put(ctx, o))
+				}
+				putSmall(t, c, "kept", 5)
+				lose := func() { eraseMembers(c, "catalog1") }
+				switch from {
+				case "an old backup":
+					backup = filepath.Join(t.TempDir(), "backup")
+					c.Run("backup", backup)
+				case "an old copy":
+					rollBack := c.CopyGroup("catalog1")
+					lose = func() { rollBack(); c.AwaitFence("catalog1") }
+				}
+				for _, o := range deleted {
+					c.Eventually("", func() error { return client.Delete(ctx, o.Key) })
+				}
+				for _, restore := range []string{"first", "second"} {
+					lose()
+					restoreMetadata(c, backup)
+					for _, o := range deleted {
+						if err := settledRead(t, c, client, o); load.StatusOf(err) != http.StatusNotFound {
+							t.Fatalf("after the %s restore, %s gives %v", restore, o.Key, err)
+						}
+						wantSetAside(t, c, o)
+					}
+					c.Verify(c.Clients)
+					if restore == "first" {
+						time.Sleep(time.Minute) // in which the verdicts are freed
+					}
+				}
+			})
+		})
+	}
+}
+
+// A PUT may take days. This one is acknowledged in the time that its group then loses.
+func TestARestoreKeepsASlowPutThatWasAcknowledgedInTheLostTime(t *testing.T) {
+	t.Parallel()
+	for _, takes := range []time.Duration{270 * time.Minute, 330 * time.Minute} {
+		t.Run(takes.String(), func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree+" --abandon-after 24h", func(t *testing.T, c *labtest.Cluster) {
+				client, o := c.Clients[0], load.Object{Key: "slow", Size: 140e6, Thin: true}
+				members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return !strings.HasPrefix(name, "catalog1") })
+				c.Must(c.Sim.Skew(-takes, gatewaysAndHealers(c)...)) // the clocks' step stands for the hours
+				time.Sleep(20 * time.Second)
+				finish := putHeldAtItsEnd(t, client, o, nil)
+				time.Sleep(2 * time.Second)
+				c.Must(c.Sim.Skew(0, gatewaysAndHealers(c)...))
+				time.Sleep(12 * time.Second)
+				revision := c.Sim.Etcd("catalog1").Revision()
+				c.Must(finish())
+				time.Sleep(10 * time.Second)
+
+				c.Lab("kill", members...)
+				c.Sim.Etcd("catalog1").RollBack(revision)
+				c.Lab("start", members...)
+				c.AwaitFence("catalog1")
+				restoreMetadata(c, "--no-backup")
+				if err := settledRead(t, c, client, o); err != nil {
+					t.Errorf("the acknowledged object gives %v", err)
+				}
+			})
+		})
+	}
+}
+
+// A part is acknowledged, and then replaced through a gateway whose clock is a little behind the first one's.
+func TestARestoreKeepsThePartThatWasAcknowledgedLast(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+		ctx, first, second := t.Context(), load.Object{Key: "scene", Seed: 1, Size: 3000}, load.Object{Key: "scene", Seed: 2, Size: 3000}
+		c.Must(c.Sim.Skew(3*time.Second, "a"))
+		time.Sleep(20 * time.Second)
+		answer, err := c.Clients[0].Do(ctx, load.Request{Method: http.MethodPost, Key: first.Key, Query: url.Values{"uploads": {""}}})
+		c.Must(err)
+		var upload struct{ UploadId string }
+		c.Must(xml.NewDecoder(answer.Body).Decode(&upload))
+		answer.Body.Close()
+		send := func(site string, o load.Object) (tag string) {
+			q := url.Values{"uploadId": {upload.UploadId}, "partNumber": {"1"}}
+			answer, err := c.At(site)[0].Do(ctx, load.Request{Method: http.MethodPut, Key: o.Key, Query: q, Body: o.Reader(0, o.Size), Size: o.Size})
+			c.Must(err)
+			answer.Body.Close()
+			return answer.Header.Get("ETag")
+		}
+		send("a", first)
+		manifest := fmt.Sprintf("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>", send("b", second))
+
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, "--no-backup")
+		c.Eventually("", func() error { return c.Clients[0].Put(ctx, load.Object{Key: "other", Size: 1}) })
+		c.Must(sendAndClose(ctx, c.Clients[0], load.Request{
+			Method: http.MethodPost, Key: first.Key, Query: url.Values{"uploadId": {upload.UploadId}},
+			Body: strings.NewReader(manifest), Size: int64(len(manifest)),
+		}))
+		c.Must(c.Clients[0].Get(ctx, second))
 	})
 }

@@ -101,13 +101,15 @@ func New(c Config) *Gateway {
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
+			Secret: c.S3.RootSecret, Discard: g.discard,
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
 	g.witness = &witness{Archive: g.archive, looked: make(chan struct{})}
 	g.S3.Catalog.RequireVerdicts(g.witness)
 	g.recoder = g.newRecoder(archiveFor(pace.Recode))
-	g.patrol, g.doomed = g.newPatrol(), check.NewDoomed(g.S3.Catalog, g.archive.Labels)
+	g.patrol = g.newPatrol()
+	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels)
 	g.certificates = expiry.Watch{
 		Cluster: c.Cluster, Site: c.Self.Site, OnDuty: g.relay.First, HTTPS: c.S3.CertFile != "", Records: c.Map.Records(),
 	}
@@ -189,6 +191,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 		wg.Go(func() { g.tally(ctx, group) })
 	}
 	wg.Go(func() { g.prune(ctx) })
+	wg.Go(func() { g.restateAside(ctx) })
 	wg.Go(func() { g.certificates.Run(ctx) })
 	wg.Go(func() { g.backups.Run(ctx) })
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })

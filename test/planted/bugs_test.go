@@ -84,8 +84,8 @@ var bugs = []bug{{
 }, {
 	name: "an install without verification",
 	file: "internal/node/node.go",
-	old:  "if !m.Matches(code.Position(slot.Position), data) {",
-	new:  "if false && !m.Matches(code.Position(slot.Position), data) {",
+	old:  "if !test(m, code.Position(slot.Position), data) {",
+	new:  "if false && !test(m, code.Position(slot.Position), data) {",
 	pkg:  "test/races", test: "TestARepairGoesRoundAHelperThatComputesWrongly", says: "wrong pieces, positions",
 }, {
 	name: "a leader that stops without a handover",

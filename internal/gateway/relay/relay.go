@@ -74,6 +74,7 @@ type Relay struct {
 	toldAt  time.Time
 	views   map[topology.SiteID]placement.View // what health was made of
 	basis   *topology.Cluster
+	hearing hearing
 
 	refusals map[topology.NodeID]time.Time // each node's last, of a write
 }
@@ -119,7 +120,10 @@ func New(c Config, server *wire.Server) *Relay {
 	r.refresh()
 	protocol.Spread.Handle(server, r.serveSpread)
 	protocol.Sum.Handle(server, r.serveSum)
+	protocol.BriefSum.Handle(server, r.serveBriefSum)
+	protocol.Hints.Handle(server, r.serveHints)
 	protocol.Spend.Handle(server, r.serveSpend)
+	protocol.Missed.Handle(server, r.serveMissed)
 	protocol.Compare.Handle(server, r.serveCompare)
 	protocol.Probe.Handle(server, func(context.Context, *wire.Empty) (*placement.View, error) { return new(r.view()), nil })
 	protocol.PollGateway.Handle(server, r.poll)
@@ -157,8 +161,11 @@ func (r *Relay) Peers() *health.Table { return &r.table }
 func (r *Relay) First() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.told.First && time.Since(r.toldAt) < viewLife
+	return r.told.First && r.led()
 }
+
+// led says that a healer's word is in force. It needs the mutex.
+func (r *Relay) led() bool { return time.Since(r.toldAt) < viewLife }
 
 // Sent is what this gateway has sent to a site since it started.
 func (r *Relay) Sent(to topology.SiteID) protocol.Traffic {
@@ -291,7 +298,14 @@ func (r *Relay) fetch(ctx context.Context, q *protocol.SumRequest) (pieces *prot
 			lane = wire.Quick
 		}
 	}
+	span, briefly := spanOf(q)
 	err = r.call(ctx, q.From, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
+		if briefly {
+			pieces, err = r.fetchBriefly(ctx, gateway, q, span)
+			if err != errOtherList && !refused(err) {
+				return err
+			}
+		}
 		pieces, err = protocol.Sum.Call(ctx, r.Client, lane, gateway, q)
 		return err
 	})

@@ -37,8 +37,7 @@ type comparison struct {
 // spareLastCopies gives the strays that may be dropped. Any other stays until the holder has its stripes, or they are
 // dead and their reprieves are over.
 func (r *Reclaimer) spareLastCopies(ctx context.Context, strays []sighting) (drop []sighting, _ error) {
-	writeOnce, known := r.writeOnceBuckets()
-	if !known {
+	if _, known := r.writeOnceBuckets(); !known {
 		return nil, nil
 	}
 	before, spared := r.sparedStrays(), make(map[place]comparison)
@@ -51,7 +50,7 @@ func (r *Reclaimer) spareLastCopies(ctx context.Context, strays []sighting) (dro
 			found := before[id]
 			due := !r.mayBeNeeded(s) && (!found.lacks || time.Since(found.at) > r.Cluster().Timing.AuditEvery)
 			if due {
-				found, err = r.compare(ctx, s, writeOnce)
+				found, err = r.compare(ctx, s)
 			}
 			if err != nil {
 				found = before[id]
@@ -81,13 +80,22 @@ func (r *Reclaimer) sparedStrays() map[place]comparison {
 }
 
 // compare goes through a stray and its slot's holder. For ordinary stripes it is enough that the holder lists them.
-func (r *Reclaimer) compare(ctx context.Context, s sighting, writeOnce stripe.Buckets) (found comparison, _ error) {
+func (r *Reclaimer) compare(ctx context.Context, s sighting) (found comparison, _ error) {
+	writeOnce, err := r.writeOnceAt(ctx, s.node)
+	if err != nil {
+		return found, err
+	}
 	const stray, holder = 0, 1
 	q := listing.Query{
 		Volume: s.Slot.Volume, Needed: code.SetOf(stray, holder), Holders: []protocol.Holder{{Position: stray, Node: s.node}},
 	}
 	if s.ours(r.Self.Site) {
-		q.Holders = append(q.Holders, protocol.Holder{Position: holder, Node: s.volume.Nodes[s.Slot.Position]})
+		node := s.volume.Nodes[s.Slot.Position]
+		q.Holders = append(q.Holders, protocol.Holder{Position: holder, Node: node})
+		// An order to drop it may be on its way to the holder itself, from before a forged swap back. From now on it refuses that.
+		if _, err := r.fingerprints(ctx, node, protocol.VouchRequest{Slot: s.Slot, Epoch: s.volume.Epoch}); err != nil {
+			return found, err
+		}
 	}
 	var lacksLive bool
 	for q.After != listing.End {
@@ -102,11 +110,12 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting, writeOnce stripe.Bu
 				only = append(only, entry.ID)
 			}
 		}
-		notAlive, err := r.Catalog.Fates(ctx, only, time.Time{})
+		// A stripe that nothing refers to may be of a write that is under way. Only its burial keeps that from being acknowledged.
+		dead, err := r.Catalog.Settle(ctx, only, time.Time{})
 		if err != nil {
 			return found, err
 		}
-		lacksLive = lacksLive || len(notAlive) < len(only)
+		lacksLive = lacksLive || len(dead) < len(only)
 		if len(writeOnce) > 0 {
 			if err := r.compareBytes(ctx, s, all, writeOnce, &found); err != nil {
 				return found, err

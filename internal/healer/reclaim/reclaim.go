@@ -2,14 +2,15 @@
 // moved elsewhere. There are two ways to be erased.
 //
 //   - By a record. The catalog logs the stripes that a delete, an overwrite, recoding or a failed write lets go,
-//     and they are freed once their readers have had time. A volume names the nodes that a swap left with a copy,
+//     and they are freed once their readers have had time, or at once if a full node refused them. A volume names the nodes that a swap left with a copy,
 //     and those drop it once the volume is whole without them.
 //   - By silence. The audit and repair find stripes that nothing refers to, and polls find slots that no swap
 //     explains. That is also what lost metadata looks like, so they go into quarantine for the grace period. There
 //     they are not buried, and are repaired like any other. If there is an unusual amount, nothing leaves the
 //     quarantine until an operator says so.
 //
-// Either way the metadata is asked once more just before, and must not be behind the nodes.
+// Either way the metadata is asked once more just before, and must not be behind the nodes. A node refuses to free a stripe
+// if a restore has looked at it since then. See protocol.Permit.
 //
 // # Verdicts
 //
@@ -68,6 +69,8 @@ type Site interface {
 	Slots(topology.NodeID) []protocol.SlotUsage
 	// Verdicts is the part of that which is verdicts.
 	Verdicts(topology.NodeID) []protocol.SlotUsage
+	// Permits are those that the nodes gave at their last polls.
+	Permits() map[topology.NodeID]protocol.Permit
 	// Whole says that each of the site's slots of a volume is on a node that answers, and none is unverified.
 	Whole(*volume.Volume) bool
 	// Unverify has a slot compared with its peers and filled in, unless that is due already.
@@ -101,8 +104,10 @@ type Reclaimer struct {
 	list  listing.List
 	whose func(context.Context, topology.NodeID, *protocol.SlotStripes) (*map[stripe.ID]protocol.Owned, error)
 	vouch func(context.Context, topology.NodeID, *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error)
+	order func(context.Context, topology.NodeID, *protocol.FreeRequest) (*protocol.Freed, error)
 
 	needless    chan []sighting               // from the keeper, to the task that drops them
+	failed      chan stripe.Ref               // from gateways, to the task that frees them
 	silentSince map[topology.NodeID]time.Time // the learner's own
 
 	mu          sync.Mutex
@@ -116,8 +121,9 @@ type Reclaimer struct {
 	lost        []protocol.QuarantinedStripe // some of the whole ones
 	drops       map[topology.NodeID][]protocol.Stray
 
-	writeOnce stripe.Buckets // that ever were
-	recalled  bool           // most nodes have been asked for those, or all that are left
+	writeOnce stripe.Buckets           // that ever were
+	recalled  bool                     // most nodes have been asked for those, or all that are left
+	unheard   map[topology.NodeID]bool // true for those that have not told this leader
 	spared    map[place]comparison
 	reprieved int
 	sample    []protocol.QuarantinedStripe // of the reprieved
@@ -133,7 +139,13 @@ func New(c Config) *Reclaimer {
 	vouch := func(ctx context.Context, node topology.NodeID, q *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error) {
 		return protocol.Vouch.CallNode(ctx, c.Client, wire.Bulk, node, q)
 	}
-	return &Reclaimer{Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose, vouch: vouch, needless: make(chan []sighting)}
+	order := func(ctx context.Context, node topology.NodeID, q *protocol.FreeRequest) (*protocol.Freed, error) {
+		return protocol.Free.CallNode(ctx, c.Client, wire.Control, node, q)
+	}
+	return &Reclaimer{
+		Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose, vouch: vouch, order: order,
+		needless: make(chan []sighting), failed: make(chan stripe.Ref, mostFailed),
+	}
 }
 
 // Run works until ctx ends.
@@ -160,6 +172,7 @@ func (r *Reclaimer) Run(ctx context.Context) {
 		repeat(tick, "look after write-once stripes", r.endReprieves)
 		repeat(2*tick, "save the reprieves", func(context.Context) error { return r.Reprieves.save(r.Cluster().Timing.Grace) })
 		repeat(2*tick, "free released stripes", (&follower{Reclaimer: r}).follow)
+		repeat(tick/2, "free the attempts that full nodes refused", r.freeFailed)
 		repeat(tick, "audit", (&auditor{Reclaimer: r}).audit)
 	}
 }

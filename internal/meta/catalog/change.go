@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -32,9 +33,11 @@ type change struct {
 	// so the transaction must check whatever it relies on.
 	decide func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error)
 
-	verdict *Verdict // if set, it is put on the nodes once the change has applied
+	verdict  *Verdict              // if set, it is put on the nodes once the change has applied
+	released *backlog[stripe.Blob] // optional, for that
 
 	applied stripe.Position // is known only if there is a verdict
+	follows *Link           // likewise
 	blob    stripe.Blob
 	receipt string
 	era     *lineage.Era // before anything was sent
@@ -55,6 +58,12 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 	if ch.verdict != nil && len(ch.extents) == 0 {
 		if err := ch.group.awaitRoom(ctx); err != nil {
 			return err
+		}
+	}
+	if ch.verdict != nil && strings.HasPrefix(ch.record, asideObjects().from) {
+		// The version's stripes outlast its record, and the last verdict on it may be freed before they are.
+		if err := ch.group.restate(ctx, one(ch.record)); err != nil {
+			return fmt.Errorf("%w: %v", ErrUnavailable, err)
 		}
 	}
 	began := time.Now()
@@ -101,6 +110,9 @@ func (c *Catalog) transact(ctx context.Context, ch *change) error {
 		if err == nil && r.Succeeded {
 			g.memory.remember(ch.era, ch, r.Header.Revision)
 			ch.applied = stripe.Position{Era: g.eraIn(snapshotOf(r, linearizable).first(len(r.Responses) - 1)), Revision: r.Header.Revision}
+			if ch.verdict != nil {
+				ch.follows = linkIn(r.Responses[len(r.Responses)-2].GetResponsePut().GetPrevKv())
+			}
 			ch.releaseSurprise(ctx, r, seen)
 			return nil
 		} else if err == nil {
@@ -139,11 +151,11 @@ func (ch *change) lookBack(ctx context.Context, receipt *keyValue) error {
 	}
 	at, record := receipt.CreateRevision, cmp.Or(ch.record, ch.receipt)
 	seen, err := ch.group.read(ctx, linearizable,
-		span{from: record, at: at}, span{from: record, at: at - 1}, span{from: ch.group.fence.EraKey(), at: at})
+		span{from: record, at: at}, span{from: record, at: at - 1}, span{from: ch.group.fence.EraKey(), at: at}, span{from: lastKey, at: at - 1})
 	if err != nil {
 		return err
 	}
-	ch.applied = stripe.Position{Era: ch.group.eraIn(seen.first(2)), Revision: at}
+	ch.applied, ch.follows = stripe.Position{Era: ch.group.eraIn(seen.first(2)), Revision: at}, linkIn(seen.first(3))
 	if len(ch.extents) > 0 && !slices.Contains(ch.sent, string(seen.first(0).GetValue())) {
 		return errRecordedByAnother
 	}
@@ -281,7 +293,7 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 		unchanged(copySpace+ch.bucket, seen.first(seenBucket)))
 	t.then = slices.Concat(t.then, ch.putReceipt(encode(ch.owner)), floors.then)
 	if ch.verdict != nil {
-		t.then = append(t.then, clientv3.OpGet(ch.group.fence.EraKey()))
+		t.then = append(t.then, clientv3.OpPut(lastKey, encode(hashOf(ch.receipt)), clientv3.WithPrevKV()), clientv3.OpGet(ch.group.fence.EraKey()))
 	}
 	return t, err
 }

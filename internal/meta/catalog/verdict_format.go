@@ -24,6 +24,8 @@ const (
 	Aborted                          // the Upload
 	Refused                          // the Write, which was stored in full, will never be committed. It has no position
 	BucketDeleted                    // in group 0. Modified is when that bucket was created, and there is no Key
+	SetAside                         // the Write, or the Upload, is the object Key of AsideBucket. It has no position
+	PartReplaced                     // the Write was a part of the Upload, and has been sent again. It has no position
 )
 
 // Verdict is a decision of a group. It is put on the nodes before a client hears of it.
@@ -40,6 +42,17 @@ type Verdict struct {
 	Modified int64          `cbor:"8,keyasint,omitempty"`
 	MD5      [16]byte       `cbor:"9,keyasint,omitzero"`
 	Checksum Checksum       `cbor:"10,keyasint,omitempty"`
+	// Follows is the last change with a verdict before this one. Revisions are used twice after a rollback, and this tells the two histories apart.
+	Follows *Link `cbor:"11,keyasint,omitempty"`
+	// Released are the blobs of the version that was deleted or replaced, or some. It says why those are half freed, and frees nothing.
+	Released []stripe.Blob `cbor:"12,keyasint,omitempty"`
+}
+
+// Link names a change within its era. It is zero before the first.
+type Link struct {
+	_        struct{} `cbor:",toarray"`
+	Revision int64
+	Receipt  uint32 // its hash
 }
 
 // EncodeVerdicts gives the bytes of a run.

@@ -28,6 +28,8 @@ type hearing struct {
 	silent   []int    // by site: how many of the volume's holders may not have answered
 	emptied  []int    // by site: how many may have answered from another disk than the one with its stripes
 
+	sameDisks code.Set // in the sites whose nodes have had no other disks since before the volume was opened
+
 	earlier code.Set  // witnesses by an old map, which may have lost their slots since
 	until   time.Time // when they still had them
 }
@@ -82,7 +84,8 @@ func (s *stock) note(found listing.Stripe, h hearing) {
 	against := h.verified.Union(h.agreeing.Intersect(older)).Intersect(missing)
 	switch lacked := s.lackedBy(missing, h); {
 	case s.Code().Decodable(missing):
-		leftover := against.Len() > found.Has.Len() || found.ID.Verdict() && lacked && s.inOneSite(found.Has) // or one node's forgery
+		forged := lacked && (found.Has.Len() == 1 || found.ID.Verdict() && s.inOneSite(found.Has)) // perhaps, by one node
+		leftover := against.Len() > found.Has.Len() || forged
 		s.stripes = append(s.stripes, listed{Entry: found.Entry, leftover: leftover, lacks: uint8(missing.Len())})
 	case lacked && s.completable(missing, code.Set{}, h):
 		s.partial = append(s.partial, partial{found.ID, halfFreed})
@@ -94,7 +97,7 @@ func (s *stock) note(found listing.Stripe, h hearing) {
 			older = older.Intersect(s.settled)
 		}
 		// Healers take in a new disk and record a gap, after which it no longer counts as emptied.
-		if s.completable(missing, missing.Minus(h.verified).Minus(older), h) {
+		if s.completable(missing, missing.Minus(h.verified).Minus(h.sameDisks).Minus(older), h) {
 			s.doubtful = append(s.doubtful, found.ID)
 		}
 	}

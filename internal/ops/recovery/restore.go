@@ -64,10 +64,12 @@ type restore struct {
 	header        header
 	report        Report
 	said          lineage.Testimonies
+	mark          lineage.Mark
 	everWriteOnce stripe.Buckets
 	groups        []group      // as in the cluster file
 	epoch         volume.Epoch // the first of the new map, and the era of every group that is restored
 	nodes         *roster
+	stalls        stalls
 	stock         inventory
 	lives         map[string]catalog.Life // by bucket
 
@@ -249,6 +251,10 @@ func (r *restore) startFrom(live *clustermap.Snapshot) error {
 		}
 	}
 	r.header.Map.Era = max(r.header.Map.Era, live.Era)
-	r.epoch = firstEpoch(r.header.Map, known, time.Now())
+	r.mark = r.said.Mark(r.File.Sites)
+	if r.mark.Foreign(r.header.Map.Era) { // in doubt, nothing is foreign
+		r.mark = 0
+	}
+	r.epoch = volume.Epoch(lineage.Era(firstEpoch(r.header.Map, known, time.Now())).With(r.mark))
 	return r.header.Map.Stamp.Check(r.File)
 }

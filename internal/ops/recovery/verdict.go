@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
@@ -14,11 +15,13 @@ import (
 // No client hears of a commit, a delete, an abort or the refusal of a stored write until its verdict is on the nodes.
 // So a restore gives each key what its last verdict says, if the records that it starts from lack that one:
 //
-//   - Verdicts go by their group's revisions. Clocks count only where a group has used revisions twice.
+//   - Verdicts go by their group's revisions. Each names the one before it, which shows where a group has used revisions
+//     twice. The history that the group still has is then the later one. Clocks decide only between two that it has lost.
 //   - A write with no verdict was never acknowledged, or else all verdicts up to its own have been freed. It may have been
 //     committed and read all the same. So it becomes current if it saw the state in which the key ends, and not otherwise.
 //   - A write of 0.1.0 says nothing of what it saw. It goes by its date.
 //   - Whatever loses is set aside. Only what was refused or aborted is released, and not even that in a write-once bucket.
+//   - What a restore has set aside stays so, whatever else is said of it, and also if older records have it under its key.
 
 const (
 	// receiptsKept is less than a group keeps the receipt of any change.
@@ -42,8 +45,23 @@ type verdicts struct {
 	records   map[record]bool // that were committed
 	completed map[string]bool // by upload
 	refused   map[writeID]bool
+	replaced  map[writeID]bool     // parts
+	released  map[stripe.Blob]bool // of the versions that were deleted, replaced or refused
 	aborted   map[string]bool
 	buckets   map[string]int64 // that were deleted in the lost time, by name: when they had been created
+
+	asideWrites  map[writeID]name // as what they were set aside
+	asideUploads map[string]name
+}
+
+// setAside says that an earlier restore has taken this version from its key. It goes by where the bytes lie, and not by
+// their origin: the old copy of a recoded object can be set aside while the new one is current.
+func (vs verdicts) setAside(e catalog.Entry) bool {
+	as, is := vs.asideUploads[e.UploadID()]
+	if extents := e.Extents(); e.UploadID() == "" && len(extents) > 0 {
+		as, is = vs.asideWrites[idOf(extents[0])]
+	}
+	return is && as != nameOf(e)
 }
 
 // record tells a key's versions apart, wherever their bytes lie now.
@@ -53,10 +71,64 @@ type record struct {
 	md5      [md5.Size]byte
 }
 
+// overruled tells the commits of the versions that a restore has set aside. That has put something else in their place.
+func (vs verdicts) overruled(writes []*write) func(verdict) bool {
+	everyCopy := make(map[writeID]bool) // by origin: is set aside
+	for _, w := range writes {
+		_, isAside := vs.asideWrites[idOf(w.extents[0])]
+		if so, seen := everyCopy[idOf(w.origin())]; len(vs.asideWrites) > 0 && w.label.Bucket != AsideBucket {
+			everyCopy[idOf(w.origin())] = isAside && (so || !seen)
+		}
+	}
+	return func(v verdict) bool {
+		_, is := vs.asideUploads[v.Upload]
+		if so, seen := everyCopy[idOf(*v.Write)]; v.Upload == "" && seen {
+			is = so
+		} else if v.Upload == "" {
+			_, is = vs.asideWrites[idOf(*v.Write)]
+		}
+		return is && v.Bucket != AsideBucket
+	}
+}
+
 // history orders the verdicts of one group.
 type history struct {
-	forkedAt map[uint64]int64 // by era: the first revision that the group is known to have lost, if it went on afterwards
-	reused   map[uint64]bool  // by era: two changes have the same revision
+	forkedAt map[uint64]int64 // by era: the first revision of which the group is known to have lost what it then was, if it went on afterwards
+	before   map[link]catalog.Link
+}
+
+type link struct {
+	era uint64
+	catalog.Link
+}
+
+func historyOf(all []verdict, live bool) history {
+	h := history{make(map[uint64]int64), make(map[link]catalog.Link)}
+	for _, v := range all {
+		if !v.Placed() {
+			continue
+		}
+		era, lost := v.At.Era, v.At.Revision
+		if v.Follows != nil && v.Follows.Revision < lost {
+			h.before[link{era, v.Link()}], lost = *v.Follows, v.Follows.Revision+1
+		}
+		if fork, known := h.forkedAt[era]; live && v.lacked && (!known || lost < fork) {
+			h.forkedAt[era] = lost
+		}
+	}
+	return h
+}
+
+// apart says whether two changes of one era are of different histories. That is not known if a verdict between them is missing.
+func (h history) apart(a, b verdict) (apart, known bool) {
+	if a.At.Revision < b.At.Revision {
+		a, b = b, a
+	}
+	at, known := a.Link(), b.Follows != nil
+	for known && at.Revision > b.At.Revision {
+		at, known = h.before[link{a.At.Era, at}]
+	}
+	return known && at != b.Link(), known
 }
 
 // after says that a was decided later than b.
@@ -70,38 +142,40 @@ func (h history) after(a, b verdict) bool {
 		return !h.after(b, a)
 	case forked && b.lacked && !a.lacked: // the group made a before it lost b, or else after it had gone back
 		return a.At.Revision >= fork && gap > -timesBlur || gap > timesBlur
-	case h.reused[a.At.Era] && gap.Abs() > timesBlur:
-		return gap > 0
+	case (gap > 0) != (a.At.Revision > b.At.Revision):
+		if apart, known := h.apart(a, b); apart || !known && gap.Abs() > timesBlur {
+			return gap > 0
+		}
 	}
 	return a.At.Revision > b.At.Revision
 }
 
 // weigh sums verdicts up. live says that those which are not lacked are of a group that may have gone on without the others.
-func weigh(all []verdict, live bool) verdicts {
+// writes are those that the records lack.
+func weigh(all []verdict, live bool, writes ...*write) verdicts {
 	vs := verdicts{
 		last: make(map[name]verdict), committed: make(map[writeID]bool), completed: make(map[string]bool),
 		refused: make(map[writeID]bool), aborted: make(map[string]bool), buckets: make(map[string]int64),
-		records: make(map[record]bool),
-	}
-	h, times := history{make(map[uint64]int64), make(map[uint64]bool)}, make(map[stripe.Position]time.Time)
-	for _, v := range all {
-		if v.Kind == catalog.Refused {
-			continue
-		}
-		if other, used := times[v.At]; used && !other.Equal(v.Time()) {
-			h.reused[v.At.Era] = true
-		}
-		times[v.At] = v.Time()
-		if fork, known := h.forkedAt[v.At.Era]; live && v.lacked && (!known || v.At.Revision < fork) {
-			h.forkedAt[v.At.Era] = v.At.Revision
-		}
+		records: make(map[record]bool), asideWrites: make(map[writeID]name), asideUploads: make(map[string]name),
+		replaced: make(map[writeID]bool), released: make(map[stripe.Blob]bool),
 	}
 	for _, v := range all {
+		for _, b := range v.Released {
+			vs.released[b] = true
+		}
 		switch v.Kind {
 		case catalog.Refused:
-			vs.refused[idOf(*v.Write)] = true
+			vs.refused[idOf(*v.Write)], vs.released[v.Write.Stripe.Blob()] = true, true
+		case catalog.PartReplaced:
+			vs.replaced[idOf(*v.Write)] = true
 		case catalog.Aborted:
 			vs.aborted[v.Upload] = true
+		case catalog.SetAside:
+			if as := (name{Bucket: v.Bucket, Key: v.Key}); v.Upload != "" {
+				vs.asideUploads[v.Upload] = as
+			} else if v.Write != nil {
+				vs.asideWrites[idOf(*v.Write)] = as
+			}
 		case catalog.BucketDeleted:
 			if v.lacked {
 				vs.buckets[v.Bucket] = max(vs.buckets[v.Bucket], v.Modified)
@@ -109,12 +183,13 @@ func weigh(all []verdict, live bool) verdicts {
 		case catalog.Committed:
 			vs.committed[idOf(*v.Write)], vs.completed[v.Upload] = true, v.Upload != ""
 			vs.records[record{name{Bucket: v.Bucket, Key: v.Key}, v.Modified, v.MD5}] = true
-			fallthrough
-		case catalog.Deleted:
-			key := name{Bucket: v.Bucket, Key: v.Key}
-			if other, known := vs.last[key]; !known || h.after(v, other) {
-				vs.last[key] = v
-			}
+		}
+	}
+	h, overruled := historyOf(all, live), vs.overruled(writes)
+	for _, v := range all {
+		key := name{Bucket: v.Bucket, Key: v.Key}
+		if other, known := vs.last[key]; (v.Kind == catalog.Deleted || v.Kind == catalog.Committed && !overruled(v)) && (!known || h.after(v, other)) {
+			vs.last[key] = v
 		}
 	}
 	maps.DeleteFunc(vs.aborted, func(upload string, _ bool) bool { return vs.completed[upload] })
@@ -150,7 +225,7 @@ func (p *pass) hearVerdicts(ctx context.Context, writes []*write) error {
 			return
 		}
 		for _, v := range some {
-			if p.Catalog.Fitting(v, p.id) {
+			if p.Catalog.Fitting(v, p.id) && !p.mark.Foreign(lineage.Era(v.At.Era)) {
 				all = append(all, verdict{Verdict: v})
 			} else {
 				p.report.Malformed++
@@ -160,7 +235,7 @@ func (p *pass) hearVerdicts(ctx context.Context, writes []*write) error {
 	if err == nil {
 		err = p.findLacked(ctx, all)
 	}
-	p.verdicts = weigh(all, p.behind)
+	p.verdicts = weigh(all, p.behind, writes...)
 	return err
 }
 
@@ -178,20 +253,37 @@ func (p *pass) findLacked(ctx context.Context, all []verdict) error {
 			latest = token.Time()
 		}
 	}
+	recent := latest.Add(-receiptsKept)
 	var asked []catalog.Verdict
 	var places []int
 	for i, v := range all {
 		// The restore that began the group's era has merged all that came before.
 		all[i].lacked = v.At.Era > era
-		if v.At.Era == era && v.Kind != catalog.Refused && v.ReceiptTime().After(latest.Add(-receiptsKept)) {
+		if v.At.Era == era && v.Placed() && v.Time().After(recent) {
 			asked, places = append(asked, v.Verdict), append(places, i)
 		}
 	}
 	known, err := p.live.Knows(ctx, asked)
+	slow := make(map[stripe.ID][]int)
 	for i, is := range known {
-		all[places[i]].lacked = !is
+		v := &all[places[i]]
+		if v.lacked = !is; v.lacked && !v.ReceiptTime().After(recent) {
+			slow[v.Write.Stripe] = append(slow[v.Write.Stripe], places[i])
+		}
 	}
-	return err
+	if err != nil || len(slow) == 0 {
+		return err
+	}
+	// A slow write's receipt is as old as its start, so the group may have forgotten it. But only after releasing it,
+	// and the log is kept for longer.
+	return p.live.Released(ctx, func(refs []stripe.Ref) error {
+		for _, ref := range refs {
+			for _, i := range slow[ref.ID] {
+				all[i].lacked = false
+			}
+		}
+		return nil
+	})
 }
 
 // savedPosition is one up to which the backup has all of the group's changes.
@@ -207,6 +299,8 @@ func (p *pass) obey(writes []*write) {
 	for _, w := range writes {
 		w.committed = p.verdicts.committed[idOf(w.origin())] || p.verdicts.committed[idOf(w.extents[0])]
 		w.aborted = p.verdicts.aborted[w.label.Upload]
+		as, isAside := p.verdicts.asideWrites[idOf(w.extents[0])]
+		w.setAside = isAside && as != w.name()
 		switch {
 		case w.committed:
 			w.leftover = false // a delete would have had a verdict
@@ -274,6 +368,9 @@ func (p *pass) byVerdict(key name, n *news, saved *catalog.Entry, recorded bool)
 		found = slices.Concat(found, n.disowned)
 	}
 	for _, e := range found {
+		if p.verdicts.setAside(e) {
+			continue
+		}
 		if w := n.wrote[e.Object]; n.names(v, e) && (w == nil && !p.recordOutlived(e, false) || w != nil && !p.outlived(key.Bucket, w.label.Life, w.time())) {
 			e.Object.Modified, e.Object.Checksum = time.UnixMilli(v.Modified).UTC(), v.Checksum
 			return &e
@@ -312,6 +409,8 @@ func (p *pass) judge(key name, n *news, saved *catalog.Entry, recorded bool) *ca
 	var dated, others []catalog.Entry
 	for _, e := range n.versions {
 		switch w := n.wrote[e.Object]; {
+		case p.verdicts.setAside(e):
+			delete(n.unless, e.Object) // its upload has been closed
 		case saved != nil && same(*saved, e) || n.names(v, e) || w != nil && w.committed:
 		case w == nil && p.verdicts.records[record{key, e.Object.Modified.UnixMilli(), e.Object.MD5}]:
 		case w == nil || w.label.Saw == nil:

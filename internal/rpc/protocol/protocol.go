@@ -6,6 +6,7 @@
 package protocol
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
@@ -42,11 +43,11 @@ var (
 	Help     = endpoint[HelpRequest, Pieces]("help", gateway, node, admin)
 	List     = endpoint[ListRequest, Listing]("list", gateway, healer, admin)
 	Manifest = endpoint[ManifestRequest, []byte]("manifest", admin)
-	Owners   = endpoint[SlotStripes, map[stripe.ID]Owned]("owners", healer)       // of those that it has
-	Vouch    = endpoint[VouchRequest, map[stripe.ID]Fingerprint]("vouch", healer) // likewise
+	Owners   = endpoint[SlotStripes, map[stripe.ID]Owned]("owners", healer)              // of those that it has
+	Vouch    = endpoint[VouchRequest, map[stripe.ID]Fingerprint]("vouch", healer, admin) // likewise
 	Have     = endpoint[HaveRequest, Absent]("have", gateway)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
-	Free     = endpoint[FreeRequest, wire.Empty]("free", healer)
+	Free     = endpoint[FreeRequest, Freed]("free", healer)
 	Witness  = endpoint[WitnessRequest, lineage.Testimony]("witness", gateway, healer, admin)
 	SealAll  = endpoint[SealAllRequest, wire.Empty]("seal-all", admin)
 	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
@@ -60,7 +61,10 @@ var (
 var (
 	Spread      = endpoint[SpreadRequest, Spreading]("spread", gateway)
 	Sum         = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
+	BriefSum    = endpoint[BriefRequest, Pieces]("brief-sum", gateway)
+	Hints       = endpoint[Span, []byte]("hints", gateway) // answers with a short hash of each stripe's id
 	Spend       = endpoint[SpendRequest, wire.Empty]("spend", gateway)
+	Missed      = endpoint[wire.Empty, []string]("missed", gateway) // answers with those gateways of the caller's site that fail its probes
 	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
 	Announce    = endpoint[Announcement, wire.Empty]("announce", gateway)
 	Pack        = endpoint[PackRequest, stripe.Extent]("pack", gateway)
@@ -77,6 +81,7 @@ var (
 // What a healer answers. Editions are signed, so it does not matter who brings one.
 var (
 	SiteStatus = endpoint[StatusRequest, SiteReport]("site-status", gateway) // while it leads
+	Discard    = endpoint[stripe.Ref, wire.Empty]("discard", gateway)        // an attempt that a full node refused
 	Redeem     = endpoint[Ticket, Order]("redeem", node)
 	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", healer, farHealer) // one of its site's nodes
 
@@ -244,6 +249,12 @@ type VouchRequest struct {
 // Fingerprint is the SHA-256 of a fragment's manifest and bytes. Unlike a stripe.Digest, it cannot be forged.
 type Fingerprint [32]byte
 
+// FingerprintOf computes it.
+func FingerprintOf(manifest, fragment []byte) Fingerprint {
+	sum := sha256.Sum256(fragment)
+	return sha256.Sum256(append(sum[:], manifest...))
+}
+
 // Holder is a node with the position that it is asked about.
 type Holder struct {
 	_        struct{} `cbor:",toarray"`
@@ -303,4 +314,17 @@ type Rebuilt struct {
 type FreeRequest struct {
 	Slot    volume.Slot
 	Stripes []stripe.ID
+	Permit  Permit `cbor:",omitzero"` // the node's, from before the catalog was asked
 }
+
+// Freed is the answer to it.
+type Freed struct {
+	Outdated bool `cbor:",omitzero"` // the permit was, so nothing was deleted
+}
+
+// Permit is a number that a node changes at each start, and whenever an operator takes its census. A restore does that
+// once it has closed the catalog, so a call that was decided before then cannot erase what the restore goes on to find.
+type Permit uint64
+
+// UnknownPermit is no node's. Zero is that of 0.1.0, which has none.
+const UnknownPermit Permit = 1
