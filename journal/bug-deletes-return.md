@@ -7,4 +7,4 @@
 - **Fix:** each has one of the [verdicts](verdicts.md), which a restore replays. The deleted version is set aside, an aborted upload's parts are released, and a deleted bucket stays deleted. A verdict also counts as evidence that a missing object was deleted.
 - **Test:** `TestARestoreKeepsDeletedWhatWasDeletedInTheLostTime` and `TestARestoreGivesBackWhatClientsWereTold` in test/replay_test.go.
 - **Cost:** that of the [verdicts](verdicts.md).
-- **Tried to break it:** a second engineer, who wrote none of it, read the replay and ran fourteen random runs of writes, deletes and losses against it. [What that found](bug-restore-picks-wrong-write.md) is mended, but for one open bug.
+- **Tried to break it:** a second engineer, who wrote none of it, read the replay and ran fourteen random runs of writes, deletes and losses against it. [What that found](bug-restore-picks-wrong-write.md) is mended.

@@ -7,4 +7,4 @@
 - **Fix:** they are ordered by the revisions in their [verdicts](verdicts.md). Times count only where a group went back and used revisions twice, and then only if they are 15 s apart.
 - **Test:** `TestARestoreOrdersOverwritesWhateverTheClocksSay` in test/replay_test.go.
 - **Cost:** that of the [verdicts](verdicts.md).
-- **Tried to break it:** a second engineer, who wrote none of it, read the replay and ran fourteen random runs of writes, deletes and losses against it. [What that found](bug-restore-picks-wrong-write.md) is mended, but for one open bug.
+- **Tried to break it:** a second engineer, who wrote none of it, read the replay and ran fourteen random runs of writes, deletes and losses against it. [What that found](bug-restore-picks-wrong-write.md) is mended.

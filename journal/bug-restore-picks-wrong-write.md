@@ -9,4 +9,4 @@
 - **Test:** `TestARestoreKeepsTheAcknowledgedWriteCurrent`, `TestARestoreTellsAWinnerFromALoserThatHeardNothing`, `TestARestoreKeepsWhatWasReadBeforeItsVerdict` and `TestAMergeIntoASoundGroupReplaysWhatItLost` in test/replay_test.go. `TestWhatTheVerdictsRestore` has the rules.
 - **Cost:** that of the [verdicts](verdicts.md). A restore waits 2.5 s before it lists, and reads the verdicts from an hour before the lost time on. A backup records each group's position.
 - **Tried to break it:** a second engineer, who wrote none of it, found that a slow PUT's pruned receipt could make older verdicts beat lost ones, and that a backup's record could beat its own delete by a fast clock.
-  Both are mended. Fourteen random runs of writes, deletes and losses were then exact, but for one thing: what is set aside outlasts its verdicts, which is [still open](bug-set-aside-version-returns.md).
+  Both are mended. Fourteen random runs of writes, deletes and losses were then exact, but for one thing: what is set aside outlasted its verdicts, which is [mended too](bug-set-aside-version-returns.md).

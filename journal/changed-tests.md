@@ -581,7 +581,7 @@ bytes. Its limit, its load and the number of flipped bits are the same, and more
 
 ## A move was charged for the new topology
 
-`TestANodeAndARackAreAdded` failed with 0.103 bytes on the links for each byte moved, against 0.1. Metered second by second, at the commit before this round and now, `add-node` itself sends 260 to 380 kB in its first second, and the
+`TestANodeAndARackAreAdded` failed with 0.103 bytes on the links for each byte moved, against 0.1. Metered second by second, at an earlier commit and now, `add-node` itself sends 260 to 380 kB in its first second, and the
 moves of 5 to 6 MB send 120 to 150 kB, 13 s later. Neither has changed. The test charged both to the moves, which is about 0.09. It used to read about 0.05 only because its sample of the idle links, taken just after the fill, was 60 kB/s where
 they really carry 40, and so 20 s of that excess was subtracted. That sample is now about right.
 

@@ -224,7 +224,7 @@ does no harm; `TestAGatewayHangsUnderARepairThatChangedItsPlan`, which does reac
 
 Someone who wrote none of the code checked it on real processes, on one machine of 32 cores that was busy with other work. "Load" is its
 load average at a run's start and end. **No run gave a wrong byte or lost an acknowledged object. Repair missed its time limit in five runs,
-and one etcd group stopped for good.** The first was mended, and the second is open. A seed ran again only after the code had changed.
+and one etcd group stopped for good.** The first was mended then, and the second later. A seed ran again only after the code had changed.
 
 | commit | seed | how | load | faults | requests | outcome |
 |---|---|---|---|---:|---:|---|
@@ -417,8 +417,8 @@ Afterwards a read gave the one that had got 412. By the code, a refused write is
 The winner was set aside. [recovery.md](../docs/recovery.md#limits) allows that in the time that was lost, but here none was. A write-once bucket keeps its record first, and so is spared.
 It was mended afterwards, in the gateway: a client hears a refusal only once the release is in the catalog, and otherwise gets 503. The check proposed that a paused group never give up a record instead.
 But a short rollback looks just the same, and there the later write was acknowledged. `TestAWriteThatLosesItsCommitIsReleased` no longer waits for the release, although the old code usually won that race. `TestARefusalThatCannotBeRecordedIsNotReported` has the 503.
-A reading of that mend found two more ways. A refused completion of an upload was still taken for an object, which is mended too. **One is open:** a conditional write whose client hears 503, or nothing,
-can still displace the winner. Fragments do not record the condition, so the restore cannot tell it from a lost write. recovery.md warns of it.
+A reading of that mend found two more ways. A refused completion of an upload was still taken for an object, which is mended too. **One was left:** a conditional write whose client heard 503, or nothing,
+could still displace the winner. Fragments do not record the condition, so the restore could not tell it from a lost write. It has since been [mended](bug-restore-group-conditional.md).
 
 **K. Three dead nodes stopped a restore** (a limit). It asked for `--accept-loss`, and went on once they were started. An experiment showed that they alone do not stop it. They do if one site has already freed
 an object that was deleted after the backup. recovery.md allowed the stop, and now names this cause. That run then ended early, by the check's own mistake: a restore that it killed had already opened the group, and it took

@@ -212,7 +212,7 @@ We did not plan this run. A mistake in our script had killed all of one site's n
 | and a rack of another site, for 88 s | 8.3 s, 32 s | 136 | **0.6** |
 
 None of 52,401 requests failed or was wrong, and a node took up to 515 MB. But degraded reads alone use up the operations, and clients go first. So repair got a
-thirtieth of its rate just when stripes lacked 14 fragments, and reads fell further and further behind. Nothing sheds load. This is open.
+thirtieth of its rate just when stripes lacked 14 fragments, and reads fell further and further behind. Nothing shed load then. Gateways [now do](overload.md).
 
 ### Power cuts on the new store
 
