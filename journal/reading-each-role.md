@@ -34,8 +34,8 @@ the program cannot reach, and the simulator and tests use it. The second finds f
 
 ## Faults found
 
-None that loses data or gives a wrong answer. One small one is not mended: if the catalog's answer to `regrow key create` is
-lost, the command tries again with a new id. That can leave a second key, whose secret nobody has seen. `regrow key list` shows it.
+None that loses data or gives a wrong answer. One small one has since been mended: if the catalog's answer to `regrow key create` was
+lost, the command tried again with a new id. That could leave a second key, whose secret nobody had seen.
 
 The healer's scripts had lost a case when salvage became a job of its own: the former holder dies in the middle of the copy, and
 restarts later. It is back, as the last story in `a_former_holder_returns.txt`. The core needed no change.
