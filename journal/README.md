@@ -297,7 +297,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [rebuild-loses-manifest](bug-rebuild-loses-manifest.md) | fixed | A repair could end with all its pieces and no manifest. It then logged a sound node as a forger, and searched for a liar one stripe at a time. |
 | [packs-outgrow-a-new-code](bug-packs-outgrow-a-new-code.md) | fixed | After `regrow apply` narrowed the code to three fragments a site, uploads in parts got 503 until the gateways were restarted. |
 | [idle-connection-closed](bug-idle-connection-closed.md) | fixed | A request could fail with no answer, because the gateway closed a connection that had carried no request after only 20 s. |
-| [flood-starts-slowly](bug-flood-starts-slowly.md) | **open** | The PUTs of a sudden flood's first seconds can take 8 to 10 s on slow disks. They succeed, and those that come later are quick or get `SlowDown`. |
+| [flood-starts-slowly](bug-flood-starts-slowly.md) | fixed | The PUTs of a sudden flood's first seconds took 8 to 10 s on slow disks, and the flood then stored only about 17 a second, where it had stored 56 to 80 before there were verdicts. |
 | [half-open-stream](bug-half-open-stream.md) | fixed | After a power cut, a member that already served could get a new leader that still listened to its dead stream, and about half of that site's writes failed for up to 30 s. |
 | [apply-is-not-resumed](bug-apply-is-not-resumed.md) | fixed | If `regrow apply` was cut short after the map had the new version, running it again did nothing, and new processes had no certificates. |
 | [operators-race](bug-operators-race.md) | fixed | Two `regrow drain` commands at the same moment, or a drain or a maintenance beside an `apply`, were each found safe alone and all took effect, although together they left too little. |

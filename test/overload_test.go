@@ -67,13 +67,21 @@ func TestReadsThatAreLetInDuringASurgeOnFewHotDisksAreQuick(t *testing.T) {
 	})
 }
 
-// A flood is let in until its first writes are seen to be late, which takes seconds. This judges those that come after that.
 func TestWritesThatAreLetInDuringAFloodAreQuickOrRefused(t *testing.T) {
-	floodWithWrites(t, 10*time.Second)
+	floodWithWrites(t, 200, 20*time.Second, 6*time.Second)
 }
 
-// floodWithWrites sends four times what the disks can store, for 20 s, and judges the wait of the writes from some time on.
-func floodWithWrites(t *testing.T, from time.Duration) {
+func TestTheFirstWritesOfAFloodAreQuickOrRefused(t *testing.T) {
+	floodWithWrites(t, 200, 8*time.Second, 6*time.Second)
+}
+
+// This is four times what the disks can store even when the writes share their syncs. Nearly all that are stored are among the first.
+func TestALargerFloodIsHeldBackAtTheGateways(t *testing.T) {
+	floodWithWrites(t, 600, 8*time.Second, 7*time.Second)
+}
+
+// floodWithWrites sends more than the disks can store, from an idle cluster, and judges the wait of all the writes.
+func floodWithWrites(t *testing.T, rate float64, length, p99 time.Duration) {
 	labtest.Simulate(t, idlesCheaply+" --sites 3 --disk hdd --link 0", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(1e6, load.Sizes{Large: 1e6})
 		for _, node := range c.Nodes("") {
@@ -82,14 +90,14 @@ func floodWithWrites(t *testing.T, from time.Duration) {
 		mix := func(seed uint64, rate float64) load.Mix {
 			return load.Mix{Seed: seed, Prefix: "flood", WriteRate: rate, Sizes: load.Sizes{Large: 300e3, SmallShare: 0.5}}
 		}
-		began, flood := time.Now(), c.Clients.Start(t.Context(), mix(1, 200))
-		time.Sleep(20 * time.Second)
+		flood := c.Clients.Start(t.Context(), mix(1, rate))
+		time.Sleep(length)
 		record := flood.Stop()
 		admitted := record.Where(func(s load.Sample) bool { return !load.Shed(s.Err) })
 		c.Must(admitted.Err())
-		writes := admitted.Where(func(s load.Sample) bool { return s.Due.Sub(began) >= from }).Summary()
+		writes := admitted.Summary()
 		t.Logf("%d of %d were admitted: %+v", len(admitted), len(record), writes)
-		if writes.PerSecond < 10 || writes.P99 > 6000 {
+		if writes.PerSecond < 56 || writes.P99 > float64(p99.Milliseconds()) {
 			t.Error("too few were stored, or they were slow")
 		}
 		for i, s := range record.Where(func(s load.Sample) bool { return load.Shed(s.Err) }) {

@@ -164,10 +164,10 @@ const (
 	copyingFor      = 2 * time.Second
 )
 
-// Start says at which of the Writable volumes, counting round, a gateway's n-th write starts to look. For copies
-// it is one of a few on which all gateways agree. If their clocks differ, that only costs syncs.
-func (h *Health) Start(n int, now time.Time) int {
-	if !h.whole {
+// Start says at which of the Writable volumes, counting round, a gateway's n-th write starts to look. For writes that
+// go together, as copies do, it is one of a few on which all gateways agree. If their clocks differ, that only costs syncs.
+func (h *Health) Start(n int, together bool, now time.Time) int {
+	if !together {
 		return n
 	}
 	nodes := 0

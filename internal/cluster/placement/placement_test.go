@@ -144,7 +144,7 @@ func TestFewVolumesTakeCopiesAtATimeAndAllDisksTakeTurns(t *testing.T) {
 	for second := int64(0); second < 200; second += 2 {
 		active := map[*volume.Volume]bool{}
 		for n := range 1000 {
-			active[writable[copies.Start(n, time.Unix(1e9+second, int64(n)*1e6))%len(writable)]] = true
+			active[writable[copies.Start(n, true, time.Unix(1e9+second, int64(n)*1e6))%len(writable)]] = true
 		}
 		if len(active) != 15 {
 			t.Fatalf("%d volumes take writes at once", len(active))

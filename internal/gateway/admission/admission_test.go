@@ -397,3 +397,73 @@ func TestARequestIsNotGivenUpWhileItWaitsForItsClient(t *testing.T) {
 		}
 	})
 }
+
+func TestABurstOfWritesGoesToTheDisksAFewAtATimeAndNoneIsLost(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var atDisks, most, stored atomic.Int64
+		write := func(ctx context.Context) {
+			ticket, _ := w.Enter(context.Background(), small)
+			defer ticket.Leave()
+			ctx, watch, cancel := ticket.Watch(ctx, time.Second)
+			defer cancel()
+			defer watch.Stop()
+			JoinWrites(ctx)
+			if Hold(ctx, true) != nil {
+				return
+			}
+			now := atDisks.Add(1)
+			w.mu.Lock()
+			most.Store(max(most.Load(), now))
+			w.mu.Unlock()
+			time.Sleep(5 * time.Second)
+			atDisks.Add(-1)
+			stored.Add(1)
+		}
+		hangsUp, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+		defer cancel()
+		for range 5 * floor {
+			w.running.Go(func() { write(context.Background()) })
+		}
+		time.Sleep(time.Second)
+		for range floor {
+			w.running.Go(func() { write(hangsUp) })
+		}
+		w.running.Wait()
+		if most.Load() != floor/2 || stored.Load() != 5*floor {
+			t.Errorf("%d were stored, and up to %d at once", stored.Load(), most.Load())
+		}
+		for _, l := range w.writes {
+			if l.waiting+len(w.held)+l.sent != 0 {
+				t.Errorf("%d still wait, and %d are held", l.waiting, len(w.held))
+			}
+		}
+	})
+}
+
+func TestWholeCopiesAreHeldOnlyBehindCodedWrites(t *testing.T) {
+	inWorld(t, func(w *world) {
+		write := func(n int, coded bool, heldFor time.Duration) {
+			for range n {
+				w.running.Go(func() {
+					ticket, _ := w.Enter(context.Background(), small)
+					defer ticket.Leave()
+					ctx, watch, cancel := ticket.Watch(context.Background(), time.Minute)
+					defer cancel()
+					defer watch.Stop()
+					JoinWrites(ctx)
+					began := time.Now()
+					if err := Hold(ctx, coded); err != nil || time.Since(began).Round(time.Minute) != heldFor {
+						t.Errorf("coded: %t, and it was held for %v, with %v", coded, time.Since(began), err)
+					}
+					time.Sleep(time.Minute)
+				})
+			}
+			time.Sleep(time.Second)
+		}
+		write(2*floor, false, 0)
+		write(floor/2, true, 0)
+		write(1, false, 0)
+		write(1, true, time.Minute)
+		write(1, false, time.Minute)
+	})
+}

@@ -17,7 +17,7 @@ const (
 	leastLine  = 2           // requests
 )
 
-// A Watch bounds the wait of a request that has been let in. It does nothing unless the gate is in overload.
+// A Watch bounds the wait of a request that has been let in. It gives none up unless the gate is in overload.
 // Then it gives the request up when that is overdue, or sooner if it comes to a line that would make it so.
 // Work that is given up late is wasted, so the lines keep the cluster useful, and the limit in time catches what they miss.
 type Watch struct {
@@ -28,7 +28,9 @@ type Watch struct {
 
 	leave           func() // the line of writes, in which it stays until its verdict too is stored
 	timer           *time.Timer
-	lines           []*line // that it last joined
+	lines           []*line       // that it last joined
+	turn            chan struct{} // while it is held. It is closed when the write may go to the disks
+	coded, sent     bool
 	stopped, gaveUp bool
 }
 
@@ -46,7 +48,10 @@ type line struct {
 	served  fading
 	longAt  time.Time // when it last kept a request too long, or turned one away
 	lostAt  time.Time // when one was last given up in it
+	sent    int       // of the waiting writes, the coded ones that have gone to the disks
 }
+
+func (l *line) long() bool { return time.Since(l.longAt) < l.served.memory }
 
 func (l *line) wastes() bool { return time.Since(l.lostAt) < l.served.memory }
 
@@ -65,7 +70,13 @@ func (w *Watch) limit() time.Duration {
 	return w.ticket.Allowance + w.grace + time.Duration(w.ticket.Bytes)*overduePerByte
 }
 
-func (w *Watch) left() time.Duration { return w.limit() - time.Since(w.ticket.since) }
+// left is less for a write that is held, which has all its work before it, and costs nothing to give up.
+func (w *Watch) left() time.Duration {
+	if w.turn != nil {
+		return w.limit()/2 - time.Since(w.ticket.since)
+	}
+	return w.limit() - time.Since(w.ticket.since)
+}
 
 // kind puts sizes together that are within four times each other, and all up to 256 KiB.
 func (w *Watch) kind() kind { return kind{w.grace, (bits.Len64(uint64(w.ticket.Bytes>>18)) + 1) / 2} }
@@ -175,6 +186,55 @@ func JoinWrites(ctx context.Context) (stored func()) {
 	return stored
 }
 
+// Hold keeps a small write that has joined its line until the disks can soon store it. A flood cannot be told from a burst until
+// its writes are late, and a pile at the disks could not be taken back then: the verdicts of all before it would wait behind it.
+//
+// Only coded writes count: a pile of whole copies costs its few disks hardly more than one does. But those keep their place
+// behind the others, or their being on time would hide the overload.
+func Hold(ctx context.Context, coded bool) error {
+	var turn chan struct{}
+	watched(ctx, func(g *Gate, w *Watch) {
+		if w.leave == nil || w.sent || w.ticket.places() > 1 || g.modest(g.keys[w.ticket.Key]) || !coded && len(g.held) == 0 {
+			return
+		}
+		turn = make(chan struct{})
+		w.turn, w.coded, g.held = turn, coded, append(g.held, w)
+		g.send()
+		w.timer.Reset(w.left())
+	})
+	if turn != nil {
+		select {
+		case <-turn:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// send lets held writes go while the disks have fewer than their line's room, or than half the floor.
+func (g *Gate) send() {
+	for len(g.held) > 0 {
+		w, l := g.held[0], g.held[0].lines[0]
+		if w.coded && l.sent >= max(g.floor()/2, w.room(l)) {
+			return
+		}
+		if w.coded {
+			w.sent, l.sent = true, l.sent+1
+		}
+		close(w.turn)
+		w.turn, g.held = nil, g.held[1:]
+	}
+}
+
+// Piled says that the write of ctx is small, and one of many that wait together. They are stored much sooner if they share their syncs.
+func Piled(ctx context.Context) (piled bool) {
+	watched(ctx, func(g *Gate, w *Watch) {
+		l := g.writes[w.kind()]
+		piled = w.ticket.places() == 1 && l != nil && (l.waiting > g.floor()/4 || g.overloaded() && l.long())
+	})
+	return piled
+}
+
 // lateAgain is for a write whose stripe was stored late, one more allowance after that. Its verdict is a second write to the same disks, behind
 // all that a flood has brought meanwhile, so it would finish, and show the overload, only much later. A stall holds up only one of the two.
 func (w *Watch) lateAgain() {
@@ -199,7 +259,7 @@ func (w *Watch) join(ctx context.Context, mayRefuse bool, lines ...*line) (leave
 	g, joined, fair := w.ticket.gate, time.Now(), w.limit()/2
 	mayRefuse = mayRefuse && g.overloaded() && !g.modest(g.keys[w.ticket.Key])
 	for _, l := range lines {
-		if mayRefuse && time.Since(l.longAt) < l.served.memory && l.waiting >= w.room(l) {
+		if mayRefuse && l.long() && l.waiting >= w.room(l) {
 			l.longAt, g.overloadedAt = joined, joined
 			w.giveUp()
 			return func() {}
@@ -222,6 +282,12 @@ func (w *Watch) join(ctx context.Context, mayRefuse bool, lines ...*line) (leave
 			if time.Since(joined) > fair {
 				l.longAt = time.Now()
 			}
+			if w.sent {
+				l.sent--
+			} else if w.turn != nil {
+				g.held = slices.DeleteFunc(g.held, func(other *Watch) bool { return other == w })
+			}
+			g.send()
 		}
 	}
 }

@@ -86,6 +86,9 @@ func (a *Archive) place(
 	ctx context.Context, b *blob, kind placement.Kind, data []byte, runs []stripe.Label,
 ) ([]stripe.Extent, error) {
 	defer admission.JoinWrites(ctx)()
+	if err := admission.Hold(ctx, kind == placement.Coded); err != nil {
+		return nil, err
+	}
 	var refused []*volume.Volume
 	var cause error
 	writable := a.Writable
@@ -154,9 +157,10 @@ func (a *Archive) chooseFrom(
 		full := errors.Is(refusal, stripe.ErrNoSpace)
 		roomMayCome := a.roomMayCome(full)
 		volumes, err := writable(kind)
+		together := kind == placement.Copies || admission.Piled(ctx)
 		a.mu.Lock()
 		a.rotation++
-		rotation := a.Sites.Health().For(kind).Start(a.rotation, time.Now())
+		rotation := a.Sites.Health().Start(a.rotation, together, time.Now())
 		a.mu.Unlock()
 		waited := time.Since(start)
 		if wasFull && err == nil {
