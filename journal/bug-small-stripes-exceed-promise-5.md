@@ -15,5 +15,6 @@
   manifest, of about 450 bytes, or it could not check what it rebuilds. Neither shrinks with the object, so some size is always too small. By arithmetic that is about 1 kB, 4 kB and 20 kB, and the README says so.
 
 Changed test: it takes the difference of two repairs on the link meter, so that what each volume costs drops out. It did not: the first repair opens new volumes, the second was of another node, in another site,
-and the estimate for status calls was too low, since they grow with each repair. With the fix that first form, of 500 and 1,500 objects, still gives 1.2 to 1.35. Counting the bytes by call showed that those which grow with the stripes were 1.009 for each byte, and counting etcd's by key that they go by the volumes alone.
+and the estimate for status calls was too low, since they grow with each repair. With the fix that first form, of 500 and 1,500 objects, still gives 1.2 to 1.35. Counting the bytes by call showed that those which grow with the stripes were 1.009 for each byte.
+Counting etcd's bytes by key showed that they grow with the volumes, and not with the stripes.
 It now empties the same disk each time, reads the meter over equal times with no status call and, as `bench faults` does, without etcd's bytes, and has more objects, in a narrower cluster and with fragments as long. Its limit is the same.
