@@ -12,7 +12,7 @@
 - **Cost:** Two new calls between gateways, `brief-sum` and `hints`. 0.1.0 refuses them, and is then asked as before. For each such question both gateways have four of their nodes list the span.
 - **Tried to break it:** A second engineer, who wrote none of it, read it, and found that the first replacement of the test counted only chosen calls, and so was less strict. The test on the link meter is back.
 - **What no fix can reach:** The sites must agree on which stripes there are, which takes about a byte for each, or ten while their lists differ. And a site that has no fragment of a stripe left must be sent its
-  manifest, of about 450 bytes, or it could not check what it rebuilds. Neither shrinks with the object, so some size is always too small. By arithmetic that is about 1 kB, 4 kB and 20 kB, and the README says so.
+  manifest, of about 830 bytes, or it could not check what it rebuilds. Neither shrinks with the object, so some size is always too small. By arithmetic that is about 1 kB, 4 kB and 40 kB, and the README says so.
 
 Changed test: it takes the difference of two repairs on the link meter, so that what each volume costs drops out. It did not: the first repair opens new volumes, the second was of another node, in another site,
 and the estimate for status calls was too low, since they grow with each repair. With the fix that first form, of 500 and 1,500 objects, still gives 1.2 to 1.35. Counting the bytes by call showed that those which grow with the stripes were 1.009 for each byte.
