@@ -623,6 +623,11 @@ Someone who wrote none of the fixes ran both checks while they were being made, 
 | `c68fba8` | `blink` | 60043 | hybrid | 6 | 4,476 | 529 | held |
 | `c68fba8` | `bench faults --beyond --copies` | 60026 | msr | 46 | 10,159 | 1,814 | held |
 | `c68fba8` | `restore --shape three-sites` | 60036 | rs | 1 | 2,070 | 399 | proves nothing: the check tried to kill eight of six gateways, and is mended |
+| `c68fba8` | `upgrade` | 60041 | rs | 92 | 34,737 | 2,818 | held |
+| `c68fba8` | `removal` | 60044 | local | 9 | 22,640 | 3,747 | held |
+| `c68fba8` | `bench faults --beyond --rounds 1 --rate 50 --json` | 60058 | hybrid | 14 | 2,557 | 524 | held: fenced after 1.5 s |
+| `c68fba8` | `restore --shape three-sites` | 60059 | local | 3 | 11,288 | 1,402 | held |
+| `c68fba8` | `ranges --shape five-sites` | 60039 | local | 13 | 25,425 | 2,543 | held |
 
 **In `upgrade 60010`, four empty buckets gave `NoSuchBucket` after a restore with no backup.** They had been made seconds before the catalog was erased, and that was acknowledged. No object was lost.
 It is one of a restore's [limits](../docs/recovery.md#limits), and it is not mended. The older scenarios never met it, since their clients make no buckets before a loss. The new ones now do the same.
