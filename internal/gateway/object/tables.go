@@ -18,6 +18,9 @@ type tables struct {
 type table struct {
 	read chan struct{}
 	tags []byte // valid once it is read, and nil if that failed
+
+	waiters int
+	cancel  func()
 }
 
 func tableWeight(e stripe.Extent) int {
@@ -25,36 +28,48 @@ func tableWeight(e stripe.Extent) int {
 	return size + size/8 + 2*blockOverhead
 }
 
-// get gives an extent's tags, which it reads unless they are kept or on their way.
-func (t *tables) get(ctx context.Context, e stripe.Extent, read func() []byte) []byte {
-	for range 2 { // the reader that is waited for may go away
-		found, mine := t.claim(e)
-		if mine {
-			found.tags = read()
-			if found.tags == nil {
-				t.forget(e)
-			}
-			close(found.read)
-			return found.tags
-		}
-		select {
-		case <-found.read:
-		case <-ctx.Done():
-			return nil
-		}
-		if found.tags != nil {
-			return found.tags
-		}
+// get gives an extent's tags, which it reads unless they are kept or on their way. That read goes on while anyone waits
+// for it. In overload most readers are given up, and if it ended with the one that began it, the tags would never come.
+func (t *tables) get(ctx context.Context, e stripe.Extent, read func(context.Context) []byte) []byte {
+	found := t.claim(e, read)
+	defer t.leave(e, found)
+	select {
+	case <-found.read:
+		return found.tags
+	case <-ctx.Done():
+		return nil
 	}
-	return read()
+}
+
+// leave ends a read that nobody waits for any more, and forgets one that has failed.
+func (t *tables) leave(e stripe.Extent, found *table) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	found.waiters--
+	select {
+	case <-found.read:
+		if found.tags != nil {
+			return
+		}
+	default:
+		if found.waiters > 0 {
+			return
+		}
+		found.cancel()
+	}
+	if t.kept[e] == found {
+		t.room += tableWeight(e)
+		delete(t.kept, e)
+	}
 }
 
 // claim makes room by dropping tables at random.
-func (t *tables) claim(e stripe.Extent) (_ *table, mine bool) {
+func (t *tables) claim(e stripe.Extent, read func(context.Context) []byte) *table {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if found := t.kept[e]; found != nil {
-		return found, false
+		found.waiters++
+		return found
 	}
 	t.room -= tableWeight(e)
 	for other := range t.kept {
@@ -64,8 +79,15 @@ func (t *tables) claim(e stripe.Extent) (_ *table, mine bool) {
 		t.room += tableWeight(other)
 		delete(t.kept, other)
 	}
-	t.kept[e] = &table{read: make(chan struct{})}
-	return t.kept[e], true
+	ctx, cancel := context.WithCancel(context.Background())
+	found := &table{read: make(chan struct{}), waiters: 1, cancel: cancel}
+	t.kept[e] = found
+	go func() {
+		defer cancel()
+		found.tags = read(ctx)
+		close(found.read)
+	}()
+	return found
 }
 
 func (t *tables) forget(e stripe.Extent) {

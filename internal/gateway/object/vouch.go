@@ -130,30 +130,30 @@ func (a *Archive) withTags(ctx context.Context, v *volume.Volume, b blocks, d ga
 		}
 		return got, tags, err
 	}
-	var tagsFrom code.Set
-	read := func() []byte {
-		// Admission judges a read by the disks of its blocks. If it turned reads away from the tags' disk, no tags would come to relieve that.
-		unwatched, cancel := context.WithCancel(context.Background())
-		defer cancel()
-		defer context.AfterFunc(ctx, cancel)()
+	tagsFrom := make(chan code.Set, 1) // a read that others wait for may outlast this one
+	// Admission judges a read by the disks of its blocks. If it turned reads away from the tags' disk, no tags would come to relieve that.
+	read := func(unwatched context.Context) []byte {
 		table, err := a.decode(unwatched, v, b.Extent, at, size, d)
 		defer buffer.Put(table.memory)
-		if tagsFrom = table.asked; err != nil {
+		tagsFrom <- table.asked
+		if err != nil {
 			return nil
 		}
 		return bytes.Clone(table.data)
 	}
+	shared := a.tables
+	if d != (gather.Distrust{}) {
+		shared = &tables{kept: make(map[stripe.Extent]*table)} // with nobody
+	}
 	var wg sync.WaitGroup
-	wg.Go(func() {
-		if d == (gather.Distrust{}) {
-			tags = a.tables.get(ctx, b.Extent, read)
-		} else {
-			tags = read()
-		}
-	})
+	wg.Go(func() { tags = shared.get(ctx, b.Extent, read) })
 	got, err = a.decode(ctx, v, b.Extent, offset, length, d)
 	wg.Wait()
-	got.asked = got.asked.Union(tagsFrom)
+	select {
+	case asked := <-tagsFrom:
+		got.asked = got.asked.Union(asked)
+	default:
+	}
 	return got, tags, err
 }
 

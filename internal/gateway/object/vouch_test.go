@@ -318,9 +318,43 @@ func TestTheTablesOfTagsStayWithinTheirRoom(t *testing.T) {
 	e := stripe.Extent{Length: stripe.MaxRun}
 	all := &tables{room: 3 * tableWeight(e), kept: map[stripe.Extent]*table{}}
 	for e.Offset = range 10 {
-		all.get(t.Context(), e, func() []byte { return []byte{1} })
+		all.get(t.Context(), e, func(context.Context) []byte { return []byte{1} })
 	}
 	if all.forget(e); len(all.kept) != 2 || all.room != tableWeight(e) {
 		t.Errorf("%d are kept, with room for %d bytes", len(all.kept), all.room)
 	}
+}
+
+func TestAReadOfTagsLastsWhileAnyoneWaitsForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := stripe.Extent{Length: stripe.MaxRun}
+		all := &tables{room: tableWeight(e), kept: map[stripe.Extent]*table{}}
+		var begun, ended atomic.Int32
+		get := func(patience time.Duration) []byte {
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			return all.get(ctx, e, func(ctx context.Context) []byte {
+				begun.Add(1)
+				select {
+				case <-time.After(time.Second):
+					return []byte{1}
+				case <-ctx.Done():
+					ended.Add(1)
+					return nil
+				}
+			})
+		}
+		get(time.Millisecond)
+		synctest.Wait()
+		if ended.Load() != 1 || len(all.kept) != 0 || all.room != tableWeight(e) {
+			t.Fatal("a read that nobody waits for goes on, or is kept")
+		}
+		for range 15 { // none waits for as long as the read takes
+			go get(350 * time.Millisecond)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if get(time.Millisecond) == nil || begun.Load() != 2 {
+			t.Errorf("after %d reads there are no tags", begun.Load())
+		}
+	})
 }
