@@ -320,6 +320,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [paid-pieces-are-fetched-again](bug-paid-pieces-are-fetched-again.md) | fixed | If a helper was away for over a minute, or one link was throttled, repair sent up to twice the bytes that promise 5 allows. |
 | [small-stripes-exceed-promise-5](bug-small-stripes-exceed-promise-5.md) | fixed | With `copies_up_to` lowered, the repair of coded objects of under about 100 kB sent more between sites than promise 5 allows: 1.4 for each byte at 10 kB, against 1.07. |
 | [detour-on-free-links](bug-detour-on-free-links.md) | fixed | With `price_per_gb: 0`, repair read from other sites to spare a weak disk although `hour_worth` was 0, which broke promise 5. |
+| [tags-never-come-in-overload](bug-tags-never-come-in-overload.md) | fixed | In about one surge of reads in twenty, a gateway served half as many as usual, some of them after 1.5 s. |
 | [split-gateways-pass-budget](bug-split-gateways-pass-budget.md) | fixed | If a site's gateways could not reach each other, and the fault went one way only or the site had no healer, repair sent up to a budget for each side. |
 | [unled-helper-is-dead-at-once](bug-unled-helper-is-dead-at-once.md) | fixed | Once a site had had no healer for `dead_after`, the other sites' repairs did without any node of it that was away for a moment, and paid for that on the links. |
 | [bad-inode-stops-erasing](bug-bad-inode-stops-erasing.md) | fixed | After one segment's inode had rotted, its node gave no space back, and could not be restarted. |

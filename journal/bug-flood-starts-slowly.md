@@ -10,6 +10,9 @@
   At 600 a second it stores 100 to 130, with a p99 of 4.1 to 5.3 s over the first 8 s.
 - **Test:** `TestTheFirstWritesOfAFloodAreQuickOrRefused` and `TestALargerFloodIsHeldBackAtTheGateways` in test/overload_test.go, and `TestABurstOfWritesGoesToTheDisksAFewAtATimeAndNoneIsLost` in internal/gateway/admission.
 - **Cost:** a sudden burst of hundreds of small coded writes at one gateway takes a few rounds to reach its full pace, and so does the pile after a stall. Writes of 4 MiB or more, and parts, are not held.
+  A write keeps its place until its commit and verdict end, so a slow catalog group can hold up small writes to the others.
+- **Tried to break it:** Two other engineers read it, for a write that is held for ever or counted twice, and found only that last cost. Neither ran anything.
+  The tests of overload, stalls and cost were run 5 to 13 times each with it, and kept their margins, but for [a fault in reads](bug-tags-never-come-in-overload.md) that is there without it too.
 - **Failed attempts:** nodes put small writes ahead of those that wait, and gateways stored 32 verdicts at once: 7.5 to 8.2 s. Holding the pile alone gave 5.7 to 10.7 s, and no more writes. Sharing volumes alone gave 8 s at 600 a second.
   Counting whole copies too slowed a client with 500 under way until it was refused, in 2 runs of 6. Letting them pass the coded writes hid the overload, and gave up to 11 s.
 
