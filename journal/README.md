@@ -262,7 +262,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-lifts-tombstone](bug-healer-lifts-tombstone.md) | fixed | Whoever had one healer's certificate could have the stripes of a write that was under way freed in every site, and then let the write commit, so that the object could not be read. |
 | [healer-writes-others-records](bug-healer-writes-others-records.md) | fixed | With one healer's certificate, a thief could end every site's quarantine at once, or have a later restore set current objects aside. |
 | [forged-swap-erases](bug-forged-swap-erases.md) | fixed | With one healer's certificate, a thief could have every site drop the fragments of a write that was then acknowledged, or both copies of a stored slot, by saying in the cluster map that slots had moved. |
-| [forged-swap-erases-verdicts](bug-forged-swap-erases-verdicts.md) | **open** | With one healer's certificate, a thief can have every site drop its verdicts, with no warning. No object is erased, but if the catalog is then lost, a restore can bring back a deleted object or make an older version current. |
+| [forged-swap-erases-verdicts](bug-forged-swap-erases-verdicts.md) | fixed | With one healer's certificate, a thief could have every site drop its verdicts, with no warning, so that a later restore could bring back a deleted object. |
 | [returning-node-is-not-asked](bug-returning-node-is-not-asked.md) | fixed | If only absent nodes knew that a bucket had been write-once, forged records could have its fragments erased from them in the second after they came back, with no grace period. |
 | [stolen-server-vetoes-removal](bug-stolen-server-vetoes-removal.md) | fixed | A thief who ran a stolen healer or gateway could have the `regrow apply` that removes it refused, so that its certificate could be revoked only by replacing the authorities, which is an outage. |
 

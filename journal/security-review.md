@@ -1,6 +1,6 @@
 # Each "cannot" of the security page, tried again
 
-An engineer who wrote none of the code went through [docs/security.md](../docs/security.md) with a lab's own certificates and keys. Ten attacks worked. Eight are mended, one now raises a warning, and [one is open](bug-forged-swap-erases-verdicts.md).
+An engineer who wrote none of the code went through [docs/security.md](../docs/security.md) with a lab's own certificates and keys. Ten attacks worked. Nine are mended, and one now raises a warning.
 
 "Real" means processes on loopback with the embedded etcd. "Virtual" means the simulation, whose etcd checks no roles. "Read" means that nothing was run for this review, although the suite may test it.
 
@@ -17,7 +17,7 @@ An engineer who wrote none of the code went through [docs/security.md](../docs/s
 | a healer | Logged quarantined objects as released, with the same effect. | real | the same |
 | a healer | Changed the catalog's era, in its key or in the head token, and fenced the group. The restore set current objects aside. | real | the same |
 | a healer | Turned verdicts off, under a healthy status. | real | It still can, and the status warns. |
-| a healer | Forged a move of slots that held only verdicts, and every site dropped them. | virtual | [**open**](bug-forged-swap-erases-verdicts.md) |
+| a healer | Forged a move of slots that held only verdicts, and every site dropped them. | virtual | [mended](bug-forged-swap-erases-verdicts.md) |
 
 ## What held
 

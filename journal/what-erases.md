@@ -33,7 +33,7 @@ The labs and benchmarks, which erase only their own folders, are left out.
 | the end of a quarantine (`reclaim/keeper.go`) | a stripe that nothing refers to | **Silence**, for the grace period, during which the status warns. Then as above. An unusual amount stops it. | by design. It is the one place that erases on absence alone |
 | the end of a reprieve (`reclaim/writeonce.go`) | a dead write-once stripe | As for a release, and the healer has itself reported it for the grace period. | sound |
 | `Sift` (`reclaim/repair.go`) | nothing at once: repair skips a stripe, and it is buried | A verified holder lacks it, and it is not committed. The freeing still waits for a confirmed history. | sound |
-| dropping a slot that has moved (`reclaim/strays.go`) | a former holder's slot | The site's part of the volume is whole without it, and the new holder has promised to keep its slot, and lists every stripe that is not buried. The slot has not changed since. Write-once ones are compared byte for byte. | sound for objects, now that the first weak spot below is mended. Verdicts are not compared, which is [an open bug](bug-forged-swap-erases-verdicts.md) |
+| dropping a slot that has moved (`reclaim/strays.go`) | a former holder's slot | The site's part of the volume is whole without it, and the new holder has promised to keep its slot, and lists every stripe that is not buried. The slot has not changed since. Write-once ones are compared byte for byte. | sound for objects, now that the first weak spot below is mended. Verdicts are [copied to the new holder first](bug-forged-swap-erases-verdicts.md) |
 | freeing verdicts (`reclaim/verdict.go`) | verdicts | A whole pass of the audit found nothing older that a restore could take for an object. | sound, now that the second weak spot below is mended |
 
 ## Nodes

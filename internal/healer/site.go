@@ -1,7 +1,11 @@
 package healer
 
 import (
+	"context"
+	"fmt"
+
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
@@ -65,4 +69,20 @@ func (h *leader) Salvage(slot volume.Slot, from topology.NodeID) {
 	h.lock()
 	defer h.mu.Unlock()
 	h.step(core.Stranded{Volume: slot.Volume, Position: code.Position(slot.Position), Node: from})
+}
+
+// Copy is part of reclaim.Site.
+func (h *leader) Copy(ctx context.Context, v *volume.Volume, p code.Position, from topology.NodeID, stripes []stripe.Entry) error {
+	q := core.Rebuild{
+		Worker: v.Nodes[p], Volume: v.Through(p, from), Wanted: []core.Holder{{Position: p, Node: v.Nodes[p]}}, Stripes: stripes,
+		Unusable: v.Everywhere().Without(p),
+	}
+	h.lock()
+	h.noteOrder(q)
+	h.mu.Unlock()
+	done := h.rebuild(ctx, q)
+	if left := len(done.Failed) + len(done.Postponed); left > 0 {
+		return fmt.Errorf("%d stripes of volume %d were not copied from a former holder: %s", left, v.ID, done.Why)
+	}
+	return done.Err
 }

@@ -104,11 +104,19 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting) (found comparison, 
 			return found, errors.New("a stray slot cannot be compared with its holder's")
 		}
 		var all, only []stripe.ID
+		var verdicts []stripe.Entry
 		for _, entry := range page.Stripes {
-			all = append(all, entry.ID)                        // even if the page says that the stray lacks it: it may have another length there
-			if !entry.Has.Has(holder) && !entry.ID.Verdict() { // which the holder may have freed
+			all = append(all, entry.ID) // even if the page says that the stray lacks it: it may have another length there
+			switch {
+			case entry.Has.Has(holder):
+			case entry.ID.Verdict():
+				verdicts = append(verdicts, entry.Entry)
+			default:
 				only = append(only, entry.ID)
 			}
+		}
+		if err := r.handOver(ctx, s, verdicts); err != nil {
+			return found, err
 		}
 		// A stripe that nothing refers to may be of a write that is under way. Only its burial keeps that from being acknowledged.
 		dead, err := r.Catalog.Settle(ctx, only, time.Time{})

@@ -15,6 +15,7 @@
 // # Verdicts
 //
 // Nothing refers to a stripe of verdicts, and it is never quarantined. The audit frees it once no restore could need it. See horizon.
+// A slot that has moved is dropped only once its holder has the verdicts that the site still keeps. See handOver.
 //
 // # Write-once
 //
@@ -77,6 +78,8 @@ type Site interface {
 	Unverify(*volume.Volume, code.Position)
 	// Salvage does the same, and also has what the slot lacks copied from a node that has lost it to another.
 	Salvage(slot volume.Slot, from topology.NodeID)
+	// Copy returns once a position's holder has a few stripes from such a node.
+	Copy(_ context.Context, _ *volume.Volume, _ code.Position, from topology.NodeID, _ []stripe.Entry) error
 }
 
 // Config is what a Reclaimer needs from outside.
