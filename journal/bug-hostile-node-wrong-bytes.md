@@ -17,7 +17,7 @@
   A range without tags reads up to 30 more disks, and a whole object without them does not use the cache. That also holds for all that was stored before the first S3 key was replaced.
   Beyond the tolerances, a range is refused if its tags are lost. During an upgrade, parts are not packed across releases. The published speeds predate all this.
 - **Tried to break it:** A second engineer, who wrote none of it, read ranges of 11 sizes in two codes: healthy, with a site frozen, and with two more nodes dead, and again after replacing the first S3 key. All were right.
-  They noted that one new key in 59 makes old data unreadable while a site is out, which is [an open bug](bug-new-key-shares-band.md). An upgrade from 0.1.0 under load passed, and 0.1.0 read tagged stripes and rebuilt a site of them.
+  They noted that one new key in 59 made old data unreadable while a site was out, which is [mended](bug-new-key-shares-band.md). An upgrade from 0.1.0 under load passed, and 0.1.0 read tagged stripes and rebuilt a site of them.
 - **Failed attempts:** Tags were first fetched as part of the client's request. In overload, `TestOverloadIsRefusedAndShownAndEndsWithItsCause` then had a p99 of 1.7 s: admission judged a read by the disk
   of its tags, and no longer by those of its blocks. Before that, each block's checksum was replaced by four bytes of an HMAC. A gateway of 0.1.0 could not read that, and the secret would have been the first whose loss loses data.
 

@@ -15,27 +15,31 @@ const TagSize = 6
 const (
 	firstBand = 4096
 	bandWidth = 1024
-	bands     = (FirstVerdict - firstBand) / bandWidth
+	// Bands is how many keys can be told apart.
+	Bands = (FirstVerdict - firstBand) / bandWidth
 )
 
 // Key makes and checks tags, which a node cannot forge as it can a checksum. Nothing is lost with it: blocks can be read without tags.
-type Key struct{ secret [sha256.Size]byte }
+type Key struct {
+	secret [sha256.Size]byte
+	band   int
+}
+
+// BandOf gives a key's band from the SHA-256 of its secret.
+func BandOf(hash [sha256.Size]byte) int { return int(binary.BigEndian.Uint32(hash[:]) % Bands) }
 
 // NewKey derives a key from a secret that no node has.
 func NewKey(secret string) Key {
 	mac := hmac.New(sha256.New, []byte(secret))
 	mac.Write([]byte("regrow: the tags of blocks"))
-	return Key{[sha256.Size]byte(mac.Sum(nil))}
+	return Key{[sha256.Size]byte(mac.Sum(nil)), BandOf(sha256.Sum256([]byte(secret)))}
 }
 
 // FirstSeq is the number of the first stripe of a write that is tagged with this key.
-func (k Key) FirstSeq() int {
-	public := sha256.Sum256(k.secret[:])
-	return firstBand + int(binary.BigEndian.Uint32(public[:])%bands)*bandWidth
-}
+func (k Key) FirstSeq() int { return firstBand + k.band*bandWidth }
 
 // Tagged says whether a stripe should have this key's tags. The id comes from the catalog, so no node has a say in that.
-// Another key may share the band.
+// Another key may share the band, though `regrow init` makes none that does.
 func (k Key) Tagged(id ID) bool {
 	n := int(id.Seq()) - k.FirstSeq()
 	return n >= 0 && n < bandWidth

@@ -11,6 +11,8 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +30,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/gather"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/testbed/simulate"
 )
@@ -49,6 +52,10 @@ const writersSecret, heldBytes = "the writer's", 20*stripe.BlockSize + 5
 
 // hold writes an object with tags, or without them as 0.1.0 did.
 func hold(t *testing.T, shape code.Shape, tags bool) *held {
+	return holdUnder(t, shape, tags, writersSecret)
+}
+
+func holdUnder(t *testing.T, shape code.Shape, tags bool, secret string) *held {
 	h := &held{t: t, file: simulate.Uniform("mbr", shape.Sites, shape.Width(), 1, 1, 0), v: &volume.Volume{ID: 1, Shape: shape}}
 	for _, site := range h.file.Sites {
 		h.v.Sites = append(h.v.Sites, site.ID)
@@ -58,7 +65,7 @@ func hold(t *testing.T, shape code.Shape, tags bool) *held {
 	}
 	h.object, h.fragments = make([]byte, heldBytes), make([][]byte, len(h.v.Nodes))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(h.object)
-	a, b, label := h.gateway(0, writersSecret), new(blob), stripe.Label{}
+	a, b, label := h.gateway(0, secret), new(blob), stripe.Label{}
 	if tags {
 		b.first, label.Tags = a.key.FirstSeq(), stripe.BlocksIn(heldBytes)
 	}
@@ -280,6 +287,39 @@ func TestWithNoFragmentToSpareAllIsReadAndTagsStillHold(t *testing.T) {
 			_ = h.readAll(secret) // but no wrong bytes
 		}
 	})
+}
+
+// Such a key would take true tags for forged. So `regrow init` makes none, in all the bands that there are.
+func TestWhatAnEarlierKeyOfTheSameBandTaggedIsReadWithASiteOut(t *testing.T) {
+	dir := t.TempDir()
+	next := func() string {
+		_ = os.Remove(pki.RootKeyFile(pki.Folder(dir)))
+		_, err := pki.Init(pki.Folder(dir), (&topology.Cluster{Name: "test"}).Index(), false)
+		access, secret, unread := pki.RootKey(pki.Folder(dir))
+		if err := errors.Join(err, unread); err != nil {
+			t.Fatal(err)
+		}
+		return pki.TagSecret(access, secret)
+	}
+	secrets := []string{next()}
+	_ = os.Remove(filepath.Join(dir, "root-key.used")) // as if 0.1.0 had made the folder
+	for len(secrets) < stripe.Bands {
+		secrets = append(secrets, next())
+	}
+	synctest.Test(t, func(t *testing.T) {
+		for i, earlier := range secrets {
+			h := holdUnder(t, code.Shape{Profile: "rs", Sites: 4, PerSite: 3}, true, earlier)
+			h.lost = h.v.Positions(2)
+			for j, later := range secrets[i+1:] {
+				if i == 0 || stripe.NewKey(later).Tagged(h.extent.Stripe) {
+					if err := h.readAll(later); err != nil {
+						t.Fatalf("key %d does not read what key %d wrote: %v", i+1+j, i, err)
+					}
+				}
+			}
+		}
+	})
+	next() // which has to share a band, and must not look for a free one for ever
 }
 
 func TestStaleNewsOfDeadSitesMakesNoForgerBelieved(t *testing.T) {

@@ -49,11 +49,8 @@ func Init(f Folder, c *topology.Cluster, https bool) ([]Issued, error) {
 		}
 	}
 	issued, err := Renew(f, c, 0)
-	if err == nil && missing(f.rootKey()) {
-		err = f.createRootKey()
-	}
 	if err == nil {
-		err = writeLogin(f)
+		err = f.initRootKey()
 	}
 	return issued, err
 }

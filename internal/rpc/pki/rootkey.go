@@ -4,11 +4,17 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
@@ -20,8 +26,35 @@ type rootKey struct {
 	Secret  string `json:"secret_key"`
 }
 
-func (f Folder) createRootKey() error {
-	key := rootKey{Version: rootKeyVersion, Access: "RG" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40]}
+// initRootKey makes the first S3 key if there is none, and notes it among the used ones before the login forgets the last.
+func (f Folder) initRootKey() error {
+	used, err := f.logins()
+	if err == nil && missing(f.rootKey()) {
+		err = f.createRootKey(used)
+	}
+	if err != nil {
+		return err
+	}
+	access, secret, err := RootKey(f)
+	if err != nil {
+		return err
+	}
+	login := loginOf(access, secret)
+	used = append(slices.DeleteFunc(used, func(old string) bool { return old == login }), login)
+	if err := write(f.usedKeys(), []byte(strings.Join(used, "\n")+"\n"), secretMode); err != nil {
+		return err
+	}
+	return write(f.login(), []byte(login+"\n"), secretMode)
+}
+
+// createRootKey draws a key of another band than the earlier ones. Gateways would take their tags for forged.
+func (f Folder) createRootKey(earlier []string) error {
+	earlier = earlier[max(0, len(earlier)-(stripe.Bands-1)):]
+	var key rootKey
+	for taken := true; taken; {
+		key = rootKey{Version: rootKeyVersion, Access: "RG" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40]}
+		taken = slices.ContainsFunc(earlier, func(old string) bool { return bandOf(old) == bandOf(loginOf(key.Access, key.Secret)) })
+	}
 	data, err := json.MarshalIndent(key, "", "  ")
 	if err != nil {
 		return err
@@ -52,16 +85,8 @@ func (f Folder) login() string {
 }
 
 // loginOf needs no salt and no slow hash, since the secret is 200 random bits.
-func loginOf(access, secret string) []byte {
-	return fmt.Appendf(nil, "sha256:%x\n", sha256.Sum256(fmt.Appendf(nil, "%q %q", access, secret)))
-}
-
-func writeLogin(f Folder) error {
-	access, secret, err := RootKey(f)
-	if err != nil {
-		return err
-	}
-	return write(f.login(), loginOf(access, secret), secretMode)
+func loginOf(access, secret string) string {
+	return fmt.Sprintf("sha256:%x", sha256.Sum256([]byte(TagSecret(access, secret))))
 }
 
 // Login gives the console its test of the first S3 key. The key itself would let it delete everything.
@@ -72,6 +97,35 @@ func Login(f Folder) (fits func(access, secret string) bool, err error) {
 			"and copy pki/identity/console to this machine", err)
 	}
 	return func(access, secret string) bool {
-		return subtle.ConstantTimeCompare(loginOf(access, secret), want) == 1
+		return subtle.ConstantTimeCompare([]byte(loginOf(access, secret)+"\n"), want) == 1
 	}, nil
+}
+
+// TagSecret is what gateways derive the key of the tags from. Its band follows from the same hash as the console's login,
+// so the band of a key that was removed is still known, even if 0.1.0 made it.
+func TagSecret(access, secret string) string { return fmt.Sprintf("%q %q", access, secret) }
+
+func (f Folder) usedKeys() string { return filepath.Join(string(f), "root-key.used") }
+
+// logins gives those of all the first S3 keys that the folder has had, the oldest first.
+func (f Folder) logins() (all []string, _ error) {
+	for _, path := range []string{f.usedKeys(), f.login()} {
+		text, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, login := range strings.Fields(string(text)) {
+			if !slices.Contains(all, login) {
+				all = append(all, login)
+			}
+		}
+	}
+	return all, nil
+}
+
+func bandOf(login string) int {
+	var hash [sha256.Size]byte
+	sum, _ := hex.DecodeString(strings.TrimPrefix(login, "sha256:")) // a garbled line only rules out some other band
+	copy(hash[:], sum)
+	return stripe.BandOf(hash)
 }
