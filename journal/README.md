@@ -230,6 +230,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [earlier-part-returns](bug-earlier-part-returns.md) | fixed | If a part was sent again through a gateway whose clock was a little behind, a restore gave the open upload the earlier one, and its completion got `InvalidPart`. |
 | [two-histories](bug-two-histories.md) | fixed | If a group went back and took changes before that was noticed, a restore could undo those in favour of earlier ones that had been lost. |
 | [one-token-revives-a-key](bug-one-token-revives-a-key.md) | fixed | A node or a healer that had been taken over could make an S3 key that was revoked since the backup work again after a restore. |
+| [forged-token-revives-a-key](bug-forged-token-revives-a-key.md) | fixed | A thief with a healer's certificate who kept forging tokens could make a revoked S3 key work again after a restore. |
 | [slow-put-set-aside](bug-slow-put-set-aside.md) | fixed | A PUT that took over five hours, and was acknowledged in the time that a rollback lost, gave 404 after the restore. |
 | [restore-believes-one-node](bug-restore-believes-one-node.md) | fixed | A node that had been taken over could have a restore release acknowledged objects, or record other bytes as theirs. |
 

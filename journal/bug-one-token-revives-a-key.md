@@ -8,7 +8,6 @@
 - **Test:** `TestOneSitesTokenMakesNoBackupCurrent` in internal/cluster/lineage.
 - **Cost:** keys must also be confirmed if the backup has a revocation that only one site has heard of.
 - **Tried to break it:** a second engineer, who wrote none of it, read the change and the changed test, and found nothing. A third ran the first case again on real processes, and the key stayed held back.
-  By reading only, they saw that a stolen healer can still write tokens with an old nonce into the group itself, which every site hands on. It would have to keep that up until the group is lost. That has no test yet.
-  To try: hand out no token whose nonces are not the group's.
+  By reading only, they saw that a stolen healer could write tokens with an old nonce into the group itself, which every site handed on. That is [mended too](bug-forged-token-revives-a-key.md).
 
 Changed test: in `TestWhoseRevocationsAreComplete` each token was on one site's nodes only. It is now in both sites. The answers that it demands are the same.

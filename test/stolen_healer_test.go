@@ -319,5 +319,12 @@ func TestAHealerWritesNoOtherSitesRecordsAndNoEra(t *testing.T) {
 				t.Errorf("%s: a put gives %v, and a delete %v", key, put, deleted)
 			}
 		}
+		// The command that revokes a key succeeds once two sites vouch that their nodes know of it.
+		vouches := []string{clustermap.FenceOf(nil).VouchPrefix(), catalog.FenceOf(nil).VouchPrefix()}[group]
+		for _, site := range []string{"1", "01", "0/1", "77"} {
+			if _, err := thief.Put(t.Context(), vouches+site, "forged"); status.Code(err) != codes.PermissionDenied {
+				t.Errorf("to vouch for site %s gives %v", site, err)
+			}
+		}
 	}
 }

@@ -3,6 +3,7 @@ package meta
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -28,6 +29,9 @@ type Restrictions struct {
 	// OfSite gives the prefixes that are read-only for the healers of all other sites. It may be nil.
 	OfSite func(topology.SiteID) []string
 
+	// Under the prefixes of PerSite a healer puts only the key that ends in its own site's number. It may delete any.
+	PerSite []string
+
 	// Under the prefixes of Growing a healer deletes nothing, and puts only what Grows accepts. old is nil if there is none.
 	Growing []string
 	Grows   func(key string, old, next []byte) bool
@@ -39,6 +43,7 @@ type access struct {
 	namespace string
 	healers   Restrictions
 	latest    func() *topology.Cluster
+	site      topology.SiteID // the caller's, in the copy that checks a request
 }
 
 // caller gives the role of a certificate that still counts. To take a process out of the topology revokes its own.
@@ -69,6 +74,7 @@ func (a access) check(ctx context.Context, request any) error {
 	if err != nil {
 		return err
 	}
+	a.site = own
 	for _, site := range a.latest().Sites {
 		if role == topology.Healer && a.healers.OfSite != nil && site.ID != own {
 			a.healers.ReadOnly = slices.Concat(a.healers.ReadOnly, a.healers.OfSite(site.ID)) // a is a copy
@@ -97,7 +103,7 @@ func (a access) allowsHealer(request any) bool {
 	case *pb.RangeRequest:
 		return r == nil || a.mayRead(r.Key, r.RangeEnd)
 	case *pb.PutRequest:
-		return r == nil || a.mayWrite(r.Key, nil)
+		return r == nil || a.mayWrite(r.Key, nil) && !a.speaksForAnother(r.Key)
 	case *pb.DeleteRangeRequest:
 		return r == nil || a.mayWrite(r.Key, r.RangeEnd)
 	case *pb.WatchRequest:
@@ -121,6 +127,11 @@ func (a access) mayRead(key, end []byte) bool { return !a.touches(a.healers.Secr
 func (a access) mayWrite(key, end []byte) bool {
 	guarded := func(prefixes []string) bool { return a.touches(prefixes, key, end) }
 	return a.mayRead(key, end) && !guarded(a.healers.ReadOnly) && !guarded(a.healers.Growing) && !guarded(a.healers.Once)
+}
+
+func (a access) speaksForAnother(key []byte) bool {
+	own := func(prefix string) bool { return string(key) == fmt.Sprint(a.namespace, prefix, a.site) }
+	return a.touches(a.healers.PerSite, key, nil) && !slices.ContainsFunc(a.healers.PerSite, own)
 }
 
 // createsOnce says that op, which is among the transaction's successes, puts a key of Once that is not there, and for good.

@@ -138,12 +138,15 @@ func (p *Process) fenceReformed(ctx context.Context, kv clientv3.KV) error {
 // restrictions are what this etcd member keeps healers from.
 func (p *Process) restrictions() meta.Restrictions {
 	if p.inMapGroup() {
-		return meta.Restrictions{ReadOnly: clustermap.NotHealers(), OfSite: clustermap.OfSite, Once: []string{clustermap.FenceOf(nil).EraKey()}}
+		history := clustermap.FenceOf(nil)
+		return meta.Restrictions{
+			ReadOnly: clustermap.NotHealers(), OfSite: clustermap.OfSite, Once: []string{history.EraKey()}, PerSite: []string{history.VouchPrefix()},
+		}
 	}
 	history := catalog.FenceOf(nil) // whose era orders the verdicts, and whose nonces tell a restore that a key was revoked
 	return meta.Restrictions{
 		ReadOnly: append(catalog.ClientPrefixes(), history.NoncePrefix()), Secret: catalog.SecretPrefixes(), Once: []string{history.EraKey()},
-		Growing: catalog.MarkPrefixes(), Grows: catalog.TombstoneGrows,
+		Growing: catalog.MarkPrefixes(), Grows: catalog.TombstoneGrows, PerSite: []string{history.VouchPrefix()},
 	}
 }
 

@@ -111,6 +111,9 @@ func (g *Group) EraKey() string { return g.eraKey() }
 // NoncePrefix begins the keys of the nonces.
 func (g *Group) NoncePrefix() string { return g.state + "nonce" }
 
+// VouchPrefix begins the key in which a site vouches for a token. Its number follows.
+func (g *Group) VouchPrefix() string { return g.log + "a/v/" }
+
 // Parse makes a history of some of its keys.
 func (g *Group) Parse(kvs []*mvccpb.KeyValue) (*lineage.History, error) {
 	h := &lineage.History{Vouched: map[topology.SiteID]uint64{}, Objections: map[topology.SiteID]string{}}
@@ -146,7 +149,7 @@ func (g *Group) parse(h *lineage.History, kv *mvccpb.KeyValue) (err error) {
 		err = decode(kv, &h.Nonces[lineage.Revocation])
 	case key == g.headKey():
 		err = decode(kv, &h.Head)
-	case strings.HasPrefix(key, g.log+"a/v/"):
+	case strings.HasPrefix(key, g.VouchPrefix()):
 		var seq uint64
 		err = decode(kv, &seq)
 		h.Vouched[topology.SiteID(site)] = seq
@@ -239,7 +242,7 @@ func (g *Group) mint(ctx context.Context, h *lineage.History, now time.Time) err
 
 // vouch records that the group, up to t, lacks nothing that a site's nodes hold, and that they have t.
 func (g *Group) vouch(ctx context.Context, site topology.SiteID, t lineage.Token) error {
-	_, err := g.do(ctx, []clientv3.Cmp{g.Has(t)}, clientv3.OpPut(fmt.Sprint(g.log, "a/v/", site), encode(t.Seq)))
+	_, err := g.do(ctx, []clientv3.Cmp{g.Has(t)}, clientv3.OpPut(fmt.Sprint(g.VouchPrefix(), site), encode(t.Seq)))
 	return err
 }
 

@@ -286,3 +286,25 @@ func TestHalfASitesNodesKnowOfARestrictionBeforeItVouches(t *testing.T) {
 		t.Errorf("%d nodes know", len(w.held))
 	}
 }
+
+// A healer's certificate writes the next token, with the nonce from before a revocation.
+func TestAForgedTokenMakesNoNodeForgetARevocation(t *testing.T) {
+	w := start(t)
+	_, err := w.group.do(t.Context(), nil, w.group.SetNonce(lineage.Revocation, 7))
+	w.must(err)
+	w.mint()
+	w.step(0, 1, 2, 0, 1, 2)
+	for site := range 6 {
+		forged := lineage.Token{Seq: w.read().Head.Seq + 1}
+		_, err = w.group.do(t.Context(), nil, set(w.group.headKey(), forged), set(w.group.tokenKey(0, forged.Seq), forged))
+		w.must(err)
+		w.step(site % 3)
+	}
+	said := make(lineage.Testimonies)
+	for n, token := range w.held {
+		said[n.ID] = &lineage.Testimony{Tokens: map[lineage.Group]lineage.Token{"0": token}}
+	}
+	if _, current := said.Unchanged(w.cluster.Sites, "0", new(lineage.History), lineage.Nonces{}, lineage.Revocation); current {
+		t.Error("once the group is lost, a backup from before the revocation passes for current")
+	}
+}
