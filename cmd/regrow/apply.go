@@ -23,7 +23,7 @@ type applyCmd struct {
 	File    string   `arg:"" type:"existingfile" help:"The cluster file, as it should be."`
 	DryRun  bool     `help:"Only show what it would do."`
 	Yes     bool     `help:"Do not ask."`
-	Abandon []string `help:"Nodes that are stolen or lost for good, and may be removed with their slots." placeholder:"NODE"`
+	Abandon []string `help:"Processes that are stolen or lost for good: nodes, which may be removed with their slots, or a site's last gateway or healer." placeholder:"NAME"`
 	Offline bool     `help:"The cluster map is down, or a stolen gateway or healer keeps changing it: tell the healers directly. No node can then be removed or moved."`
 	clusterFlags
 }

@@ -28,7 +28,7 @@ import (
 // Proposal is a change, and the cluster that it is to be made to.
 type Proposal struct {
 	Was, Is *topology.Cluster
-	Abandon []string // nodes that may be removed although they have slots
+	Abandon []string // nodes that may be removed although they have slots, and gateways or healers although no other runs
 	Issued  []string // the names in Is that have a certificate already
 	Running []string // the gateways and healers that have just answered the operator itself, at their addresses in Was
 	NewKeys bool     // the file spells out a setting that the last one did not, so an earlier release may be unable to read it
@@ -249,8 +249,8 @@ func (r *reviewer) checkProxies() {
 
 func (r *reviewer) checkRemovals() {
 	for _, name := range r.Abandon {
-		if !r.removed(topology.NodeIDOf(name)) {
-			r.refuse("--abandon names %s, which is not a node that this file removes.", name)
+		if was := r.Was.Process(name); was == nil || was.Role == topology.Meta || r.Is.Process(name) != nil {
+			r.refuse("--abandon names %s, which is not a node that this file removes, nor such a gateway or healer.", name)
 		}
 	}
 	unseen, holding := map[string]bool{}, map[string]bool{}
@@ -365,6 +365,7 @@ func (r *reviewer) checkGroups() {
 }
 
 // checkServers keeps one of a site's gateways and one of its healers running where they are. Its processes hear of the change from that healer.
+// One that is abandoned is not waited for to be replaced, since a thief can spoil the map so that no other starts.
 func (r *reviewer) checkServers(was, is *topology.Site) {
 	goes := func(p *topology.Process) bool {
 		return r.Is.Process(p.Name) == nil || r.Is.Process(p.Name).Addr != p.Addr
@@ -373,9 +374,15 @@ func (r *reviewer) checkServers(was, is *topology.Site) {
 		return !goes(p) && slices.Contains(r.Running, p.Name) && r.now.Stays(p.Name)
 	}
 	for _, servers := range [][]*topology.Process{was.Gateways, was.Healers} {
-		if slices.ContainsFunc(servers, goes) && !slices.ContainsFunc(servers, serves) {
-			r.refuse("No %s of site %s is known to run and stays where it is. Add and start the new ones first, and remove the old in a second step.",
-				servers[0].Role, is.Name)
+		switch {
+		case !slices.ContainsFunc(servers, goes) || slices.ContainsFunc(servers, serves):
+		case slices.ContainsFunc(servers, func(p *topology.Process) bool { return goes(p) && !slices.Contains(r.Abandon, p.Name) }):
+			r.refuse("No %s of site %s is known to run and stays where it is. Add and start the new ones first, and remove the old in a second step. "+
+				"One that is stolen can be named with --abandon.", servers[0].Role, is.Name)
+		case servers[0].Role == topology.Healer:
+			r.note("No healer is left to tell site %s of this. Copy pki/trust to all its machines, and restart their processes, the etcd members first.", is.Name)
+		default:
+			r.note("Site %s serves nothing until its new gateway runs.", is.Name)
 		}
 	}
 }
