@@ -20,6 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -297,6 +298,42 @@ func TestAForgedSwapErasesNoVerdicts(t *testing.T) {
 		if s := c.Status(); labtest.Site(s, "b").Verdicts.Stripes < before {
 			t.Errorf("site b has %d of %d stripes of verdicts left, and the problems are %v", labtest.Site(s, "b").Verdicts.Stripes, before, s.Problems)
 		}
+	})
+}
+
+// The forged record says that each site is moving all its positions to one node. The thief calls off any move away from there.
+func TestAForgedVolumeGathersNoSiteOnOneDisk(t *testing.T) {
+	labtest.Simulate(t, tinySites+" --rtt 0", func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = putEach(t, c, "kept/", 1)
+		v := c.Map().Volumes[storedStripes(t, c)[0].Volume]
+		forged := *v
+		forged.Epoch, forged.Intents = v.Epoch+1, nil
+		for i, site := range v.Sites {
+			in, first := volume.Intent{Site: site, Epoch: forged.Epoch}, code.Position(i*v.Width())
+			for p := range v.Positions(site).Without(first).All() {
+				in.Moves = append(in.Moves, volume.Move{Position: p, To: v.Nodes[first], Rebalance: true})
+			}
+			forged.Intents = append(forged.Intents, in)
+		}
+		forgeVolume(t, c, &forged)
+		operator, err := c.Admin()
+		c.Must(err)
+		defer operator.Close()
+		for range 200 {
+			time.Sleep(100 * time.Millisecond)
+			var disks int
+			for _, name := range c.Nodes("b") {
+				state, err := operator.NodeState(t.Context(), name)
+				c.Must(err)
+				if slices.ContainsFunc(state.Slots, func(s protocol.SlotUsage) bool { return s.Slot.Volume == v.ID && s.Stripes > 0 }) {
+					disks++
+				}
+			}
+			if disks < v.Width() {
+				t.Fatalf("site b has its %d copies on %d disks", v.Width(), disks)
+			}
+		}
+		c.Verify(c.Clients)
 	})
 }
 

@@ -91,6 +91,14 @@ func (v *Volume) Check() error {
 	return nil
 }
 
+// Doubled says that some node has two positions, or is about to. No healer and no restore brings that about.
+func (v *Volume) Doubled() bool {
+	doubled := func(nodes []topology.NodeID) bool {
+		return len(slices.Compact(slices.Sorted(slices.Values(nodes)))) < len(nodes)
+	}
+	return doubled(v.Nodes) || slices.ContainsFunc(v.Intents, func(in Intent) bool { return doubled(v.Destined(in.Site)) })
+}
+
 // Code is the code of a volume that passed Check.
 func (v *Volume) Code() *code.Code {
 	c, err := code.New(v.Shape)

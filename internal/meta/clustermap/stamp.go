@@ -35,8 +35,12 @@ func (m *Map) admits(s *Snapshot) bool {
 		return false
 	}
 	for id, v := range s.Volumes {
-		if err == nil && v != last.Volumes[id] && int(slices.Max(v.Sites)) >= len(m.file.Sites) {
+		switch {
+		case err != nil || v == last.Volumes[id]:
+		case int(slices.Max(v.Sites)) >= len(m.file.Sites):
 			err = fmt.Errorf("volume %d has a site that the cluster has not", id)
+		case v.Doubled(): // repair would gather its fragments on one disk, and then drop them from the others
+			err = fmt.Errorf("volume %d gives one node two positions", id)
 		}
 	}
 	if err != nil {
