@@ -148,6 +148,49 @@ func TestAFewLostObjectsAreNamedAndBroughtBack(t *testing.T) {
 	})
 }
 
+// The catalog has lost some objects, and a healer's certificate then says that they are dead, or that their slots have moved.
+func TestAHealerNeitherErasesNorHidesLostObjects(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct{ references, rotate bool }{
+		"tombstones": {}, "tombstones with no references": {references: true}, "a swap": {references: true, rotate: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, eager+" --grace-period 10m", func(t *testing.T, c *labtest.Cluster) {
+				c.Stored = putEach(t, c, "lost/", 5)
+				refs := storedStripes(t, c)
+				gateways := labtest.Names(c.Processes("gateway", ""))
+				c.Lab("kill", gateways...) // or they would miss their receipts, and fence the group
+				forgetReceipts(c)
+				c.Lab("start", gateways...)
+				loseRecords(t, c, "lost/", story.references)
+				thief := dialAs(c, "a-healer1", 1)
+				defer thief.Close()
+				for _, ref := range refs {
+					_, err := catalog.New([]*clientv3.Client{thief}).Settle(t.Context(), []stripe.ID{ref.ID}, time.Time{})
+					c.Must(err)
+				}
+				for _, v := range c.Map().Volumes {
+					if story.rotate {
+						forgeRotation(t, c, v)
+					}
+				}
+				time.Sleep(20 * time.Second)
+				for _, ref := range refs {
+					if v := c.Map().Volumes[ref.Volume]; fragmentsOf(t, c, ref, v) < len(v.Nodes) {
+						t.Fatalf("%d of a lost object's %d fragments are left", fragmentsOf(t, c, ref, v), len(v.Nodes))
+					}
+				}
+				c.Await("they are named", func(s *report.Status) bool {
+					return warns(s, report.UnreferencedObjects) && slices.Equal(s.Check.Unreferenced, pathsOf(c.Stored...))
+				})
+				if r := restoreMetadata(c, "--no-backup", "--group", "catalog1"); r.FromFragments+r.SetAside != len(refs) {
+					t.Errorf("restored %+v", r)
+				}
+			})
+		})
+	}
+}
+
 func TestFailedWritesAreNotTakenForLostObjects(t *testing.T) {
 	labtest.Simulate(t, eager+" --grace-period 10m --abandon-after 30s", func(t *testing.T, c *labtest.Cluster) {
 		members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return !strings.HasPrefix(name, "catalog1-") })

@@ -104,26 +104,27 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting) (found comparison, 
 			return found, errors.New("a stray slot cannot be compared with its holder's")
 		}
 		var all, only []stripe.ID
-		var verdicts []stripe.Entry
+		var unlisted []stripe.Entry
 		for _, entry := range page.Stripes {
 			all = append(all, entry.ID) // even if the page says that the stray lacks it: it may have another length there
-			switch {
-			case entry.Has.Has(holder):
-			case entry.ID.Verdict():
-				verdicts = append(verdicts, entry.Entry)
-			default:
-				only = append(only, entry.ID)
+			if !entry.Has.Has(holder) {
+				only, unlisted = append(only, entry.ID), append(unlisted, entry.Entry)
 			}
-		}
-		if err := r.handOver(ctx, s, verdicts); err != nil {
-			return found, err
 		}
 		// A stripe that nothing refers to may be of a write that is under way. Only its burial keeps that from being acknowledged.
 		dead, err := r.Catalog.Settle(ctx, only, time.Time{})
 		if err != nil {
 			return found, err
 		}
+		dead = withVerdicts(dead, only)
 		lacksLive = lacksLive || len(dead) < len(only)
+		err = r.handOver(ctx, s, slices.DeleteFunc(unlisted, func(e stripe.Entry) bool {
+			_, isDead := slices.BinarySearchFunc(dead, e.ID, stripe.ID.Compare)
+			return !isDead
+		}))
+		if err != nil {
+			return found, err
+		}
 		if len(writeOnce) > 0 {
 			if err := r.compareBytes(ctx, s, all, writeOnce, &found); err != nil {
 				return found, err

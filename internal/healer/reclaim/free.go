@@ -58,6 +58,9 @@ func (f *follower) follow(ctx context.Context) error {
 		done := slices.Equal(next, f.ahead)
 		f.ahead = next
 		f.mu.Lock()
+		for _, id := range missed {
+			f.unfreed[id] = true
+		}
 		if f.missed.IsZero() {
 			f.progress.Log = next
 		}
@@ -66,6 +69,7 @@ func (f *follower) follow(ctx context.Context) error {
 		}
 		if done && f.missed.IsZero() {
 			f.progress.Freed = before.UnixMilli()
+			clear(f.unfreed)
 		}
 		f.mu.Unlock()
 		if done {

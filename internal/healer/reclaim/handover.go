@@ -7,18 +7,24 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
-// handOver has a slot's holder copy the verdicts that only the stray has, since no record says whether they are needed.
-// The site's other nodes do. A verdict that none of them has was never acknowledged, has been freed, or is the stray's own invention.
+// handOver has a slot's holder copy those of the stray's stripes that no record keeps, if the site's other nodes show that they count:
+//
+//   - A verdict that another node has too. Any other was never acknowledged, has been freed, or is the stray's own invention.
+//   - A dead stripe that all the other positions have. It is neither torn nor freed, so it is for the audit to judge.
 func (r *Reclaimer) handOver(ctx context.Context, s sighting, unlisted []stripe.Entry) error {
-	copies, err := r.otherCopies(ctx, s, unlisted)
+	copies, err := r.copies(ctx, s.volume, unlisted, &place{s.node, s.Slot})
 	if err != nil {
 		return err
 	}
-	wanted := slices.DeleteFunc(slices.Clone(unlisted), func(e stripe.Entry) bool { return copies[e].Empty() })
+	others := s.volume.Positions(r.Self.Site).Without(code.Position(s.Slot.Position))
+	wanted := slices.DeleteFunc(slices.Clone(unlisted), func(e stripe.Entry) bool {
+		return copies[e].Empty() || !e.ID.Verdict() && !others.Minus(copies[e]).Empty()
+	})
 	if len(wanted) > 0 && !s.ours(r.Self.Site) {
 		return errors.New("a slot is kept, though its volume's record has no place for it in this site; the record may be forged")
 	}
@@ -38,18 +44,19 @@ func (r *Reclaimer) handOver(ctx context.Context, s sighting, unlisted []stripe.
 // handedAtOnce is in bytes. These copies are not in the schedule of repair, so they are kept small.
 const handedAtOnce = 1 << 20
 
-// otherCopies gives the positions in which the site's other nodes have some ascending stripes, whether they hold those positions or not.
-func (r *Reclaimer) otherCopies(ctx context.Context, s sighting, stripes []stripe.Entry) (map[stripe.Entry]code.Set, error) {
+// copies gives the positions in which the site's nodes have some ascending stripes, whether the map gives them those or not.
+// It leaves out the node and the slot of except, unless that is nil.
+func (r *Reclaimer) copies(ctx context.Context, v *volume.Volume, stripes []stripe.Entry, except *place) (map[stripe.Entry]code.Set, error) {
 	if len(stripes) == 0 {
 		return nil, nil
 	}
 	places := make(map[place]bool)
-	for _, h := range r.answering(s.volume, s.volume.Nodes) { // whose last polls may be from before a copy
-		places[place{h.Node, s.volume.Slot(h.Position)}] = true
+	for _, h := range r.answering(v, v.Nodes) { // whose last polls may be from before a copy
+		places[place{h.Node, v.Slot(h.Position)}] = true
 	}
 	for _, n := range r.Cluster().Sites[r.Self.Site].Nodes {
 		for _, u := range r.Site.Slots(n.ID) {
-			if u.Slot.Volume == s.Slot.Volume && int(u.Slot.Position) < len(s.volume.Nodes) && r.Site.Answers(n.ID) {
+			if u.Slot.Volume == v.ID && int(u.Slot.Position) < len(v.Nodes) && r.Site.Answers(n.ID) {
 				places[place{n.ID, u.Slot}] = true
 			}
 		}
@@ -59,12 +66,15 @@ func (r *Reclaimer) otherCopies(ctx context.Context, s sighting, stripes []strip
 		copies[e] = code.Set{}
 	}
 	for at := range places {
-		for rest := stripes; len(rest) > 0 && at.node != s.node && at.slot != s.Slot; {
+		if except != nil && (at.node == except.node || at.slot == except.slot) {
+			continue
+		}
+		for rest := stripes; len(rest) > 0; {
 			page := r.list.OfSlot(at.slot).Take(ctx, listing.Query{
 				After: before(rest[0].ID), Limit: firstPage + len(rest), Holders: []protocol.Holder{{Node: at.node}}, Needed: code.SetOf(0),
 			})
 			if page.Reached.Empty() {
-				return nil, errors.New("a stray slot cannot be compared with the volume's others")
+				return nil, errors.New("one of a volume's slots cannot be listed")
 			}
 			for _, found := range page.Stripes {
 				if has, asked := copies[found.Entry]; asked {

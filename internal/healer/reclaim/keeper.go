@@ -3,7 +3,6 @@ package reclaim
 import (
 	"context"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -78,7 +77,7 @@ func (k *keeper) round(ctx context.Context) error {
 	return errors.Join(append(errs, k.expire(ctx, due))...)
 }
 
-// examine frees the suspects whose death is on record, and quarantines those that nothing refers to.
+// examine frees the suspects that are left over from a delete or a second attempt, and quarantines the others.
 func (k *keeper) examine(ctx context.Context, suspects []stripe.Ref) error {
 	discarded, found, err := k.investigate(ctx, suspects)
 	if err != nil {
@@ -121,50 +120,101 @@ func (r *Reclaimer) investigate(
 	if err != nil {
 		return nil, nil, err
 	}
-	silent := make(map[volume.ID]map[stripe.ID]bool)
+	silent := make(map[volume.ID][]stripe.ID)
 	for _, ref := range refs {
 		if fate := fates[ref.ID]; fate == catalog.Discarded {
 			discarded = append(discarded, ref)
 		} else if fate != catalog.Alive {
-			if silent[ref.Volume] == nil {
-				silent[ref.Volume] = make(map[stripe.ID]bool)
-			}
-			silent[ref.Volume][ref.ID] = fate == catalog.Buried
+			silent[ref.Volume] = append(silent[ref.Volume], ref.ID)
 		}
 	}
 	unreferenced = make(map[volume.ID][]quarantinedStripe)
 	var mu sync.Mutex
 	var lists errgroup.Group
 	lists.SetLimit(listsAtOnce)
-	for id, buried := range silent {
+	for id, ids := range silent {
 		lists.Go(func() error {
-			found, err := r.find(ctx, id, buried)
+			found, err := r.find(ctx, id, ids, fates)
 			mu.Lock()
 			defer mu.Unlock()
-			unreferenced[id] = found
+			for _, s := range found {
+				if fates[s.ID] == catalog.Disowned && !s.Whole {
+					discarded = append(discarded, stripe.Ref{ID: s.ID, Volume: id})
+				} else {
+					unreferenced[id] = append(unreferenced[id], s)
+				}
+			}
 			return err
 		})
 	}
 	return discarded, unreferenced, lists.Wait()
 }
 
-// find gives those of the stripes that some node has. Each comes with whether the catalog has buried it.
-func (r *Reclaimer) find(ctx context.Context, id volume.ID, buried map[stripe.ID]bool) (found []quarantinedStripe, _ error) {
+// find gives those of the stripes that some node has, but for any that cannot be judged yet.
+func (r *Reclaimer) find(ctx context.Context, id volume.ID, ids []stripe.ID, fates map[stripe.ID]catalog.Fate) (found []quarantinedStripe, _ error) {
 	v := r.Map.Snapshot().Volumes[id]
-	for ids := slices.SortedFunc(maps.Keys(buried), stripe.ID.Compare); len(ids) > 0 && v != nil; {
+	for slices.SortFunc(ids, stripe.ID.Compare); len(ids) > 0 && v != nil; {
 		q := listing.Query{
 			Volume: id, After: before(ids[0]), Limit: firstPage + len(ids), Holders: r.answering(v, v.Nodes), Needed: v.Positions(r.Self.Site),
 		}
 		page := r.list.Take(ctx, q)
+		var buried []listing.Stripe
 		for _, s := range page.Stripes {
-			if isBuried, asked := buried[s.ID]; asked {
-				whole := !isBuried && 2*s.Has.Len() > page.Reached.Len()
-				found = append(found, quarantinedStripe{ID: s.ID, Bytes: int64(s.Length) * int64(s.Has.Len()), Length: s.Length, Whole: whole})
+			if _, asked := slices.BinarySearchFunc(ids, s.ID, stripe.ID.Compare); !asked {
+				continue
+			} else if fates[s.ID] == catalog.Unreferenced {
+				found = append(found, toQuarantine(s, 2*s.Has.Len() > page.Reached.Len()))
+			} else {
+				buried = append(buried, s)
 			}
 		}
+		found = append(found, r.doubtTombstones(ctx, v, buried)...)
 		ids = slices.DeleteFunc(ids, func(id stripe.ID) bool { return id.Compare(page.Through) <= 0 })
 	}
 	return found, ctx.Err()
+}
+
+func toQuarantine(s listing.Stripe, whole bool) quarantinedStripe {
+	return quarantinedStripe{ID: s.ID, Bytes: int64(s.Length) * int64(s.Has.Len()), Length: s.Length, Whole: whole}
+}
+
+// doubtTombstones judges stripes that only a tombstone calls dead. What was deleted or given up is in the log too, which no healer
+// can write, and so has left most of its nodes. One that has not may be of an object that the catalog has lost.
+// A later audit finds those that it leaves out.
+func (r *Reclaimer) doubtTombstones(ctx context.Context, v *volume.Volume, buried []listing.Stripe) (judged []quarantinedStripe) {
+	entries := make([]stripe.Entry, len(buried))
+	for i, s := range buried {
+		entries[i] = s.Entry
+	}
+	copies, err := r.copies(ctx, v, entries, nil) // the map may be forged too
+	if err != nil {
+		return nil
+	}
+	intact := make(map[place][]listing.Stripe) // by one of their holders
+	for _, s := range buried {
+		if 2*s.Has.Len() > v.Width() || v.Positions(r.Self.Site).Minus(copies[s.Entry]).Empty() {
+			p := slices.Collect(s.Has.All())[0]
+			at := place{v.Nodes[p], v.Slot(p)}
+			intact[at] = append(intact[at], s)
+		} else {
+			judged = append(judged, toQuarantine(s, false))
+		}
+	}
+	r.mu.Lock()
+	unfreed := r.unfreed[v.ID]
+	r.mu.Unlock()
+	for at, stripes := range intact {
+		writeOnce, err := r.writeOnceAmong(ctx, at, stripes)
+		for _, s := range stripes {
+			if writeOnce[s.ID] { // which waits for its reprieve, and has that warning
+				judged = append(judged, toQuarantine(s, false))
+			} else if err == nil && !unfreed && s.ID.Blob().Time().Before(r.abandoned()) { // or else its release may be yet to come
+				judged = append(judged, toQuarantine(s, true))
+			}
+		}
+	}
+	slices.SortFunc(judged, func(a, b quarantinedStripe) int { return a.ID.Compare(b.ID) })
+	return judged
 }
 
 // before is the id just before this one.

@@ -41,8 +41,8 @@ type quarantinedStripe struct {
 	Bytes  int64  // in this site
 	Length uint32 // of a fragment
 	Since  time.Duration
-	// Whole says that it is on most nodes and not recorded as dead, like an object that the catalog has lost. Any
-	// other is a leftover: of a torn write, or of a delete that a node missed.
+	// Whole says that it is on most nodes although the log has been followed, like an object that the catalog has lost.
+	// Any other is a leftover: of a torn write, or of a delete that a node missed.
 	Whole bool
 }
 

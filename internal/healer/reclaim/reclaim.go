@@ -9,6 +9,8 @@
 //     they are not buried, and are repaired like any other. If there is an unusual amount, nothing leaves the
 //     quarantine until an operator says so.
 //
+// Any site's healer can write a tombstone. So one alone neither erases a stripe that the site still has whole, nor hides it.
+//
 // Either way the metadata is asked once more just before, and must not be behind the nodes. A node refuses to free a stripe
 // if a restore has looked at it since then. See protocol.Permit.
 //
@@ -115,11 +117,12 @@ type Reclaimer struct {
 
 	mu          sync.Mutex
 	progress    progress
-	loaded      time.Time // when progress.Served was as the last leader left it
-	followed    time.Time // all that was released before then has been freed
-	suspects    []suspect // the oldest first
-	stripes     int64     // about how many the site has
-	verdicts    int64     // of those
+	loaded      time.Time          // when progress.Served was as the last leader left it
+	followed    time.Time          // all that was released before then has been freed
+	unfreed     map[volume.ID]bool // but in these, where most nodes missed some
+	suspects    []suspect          // the oldest first
+	stripes     int64              // about how many the site has
+	verdicts    int64              // of those
 	quarantined tally
 	lost        []protocol.QuarantinedStripe // some of the whole ones
 	drops       map[topology.NodeID][]protocol.Stray
@@ -147,7 +150,7 @@ func New(c Config) *Reclaimer {
 	}
 	return &Reclaimer{
 		Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose, vouch: vouch, order: order,
-		needless: make(chan []sighting), failed: make(chan stripe.Ref, mostFailed),
+		needless: make(chan []sighting), failed: make(chan stripe.Ref, mostFailed), unfreed: make(map[volume.ID]bool),
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -215,6 +216,23 @@ func (r *Reclaimer) owners(ctx context.Context, at place, ids []stripe.ID, limit
 		maps.Copy(all, *owners)
 	}
 	return all, nil
+}
+
+// writeOnceAmong asks one node which of its stripes are of write-once buckets.
+func (r *Reclaimer) writeOnceAmong(ctx context.Context, at place, stripes []listing.Stripe) (map[stripe.ID]bool, error) {
+	buckets, err := r.writeOnceAt(ctx, at.node)
+	if len(buckets) == 0 {
+		return nil, err
+	}
+	ids, among := make([]stripe.ID, len(stripes)), make(map[stripe.ID]bool)
+	for i, s := range stripes {
+		ids[i] = s.ID
+	}
+	owners, err := r.owners(ctx, at, ids, ownersLimit)
+	for id, o := range owners {
+		among[id] = buckets.HasAny(o.Buckets...)
+	}
+	return among, err
 }
 
 // unreprieved gives the dead stripes that one node may free now, and begins the reprieves of those that are write-once.

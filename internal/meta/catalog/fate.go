@@ -21,7 +21,9 @@ const (
 	Unreferenced
 	// Buried was never committed, as far as is known, and is recorded as dead.
 	Buried
-	// Discarded was committed and then recorded as dead, or its write was committed without it.
+	// Disowned was committed, and then recorded as dead. As with Buried, any healer can have made that record.
+	Disowned
+	// Discarded is of a write that was committed without it.
 	Discarded
 )
 
@@ -30,12 +32,12 @@ func (h *history) fate(seq uint16, renewedAfter time.Time) Fate {
 	switch buried := slices.Contains(h.buried, seq); {
 	case h.garbled || anyClaim(func(c claim) bool { return c.garbled || slices.Contains(c.live, seq) }):
 		return Alive // whatever a tombstone says, which any healer can add to
-	case buried && len(h.claims) > 0:
-		return Discarded
-	case buried:
-		return Buried
 	case anyClaim(func(c claim) bool { return len(c.live) > 0 }):
 		return Discarded
+	case buried && len(h.claims) > 0:
+		return Disowned
+	case buried:
+		return Buried
 	case len(h.claims) == 0 && !renewedAfter.IsZero() && h.renewed.After(renewedAfter):
 		return Alive
 	}

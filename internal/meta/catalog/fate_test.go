@@ -27,7 +27,7 @@ func TestFatesTellARecordedDeathFromMereSilence(t *testing.T) {
 	got, err := w.Fates(ctx, ids(tried, deleted, fresh, torn, silent, slow), time.Now().Add(-time.Hour))
 	w.must(err)
 	want := map[stripe.ID]Fate{
-		tried[0].Stripe: Discarded, deleted[0].Stripe: Discarded, torn[0].Stripe: Buried,
+		tried[0].Stripe: Discarded, deleted[0].Stripe: Disowned, torn[0].Stripe: Buried,
 		fresh[0].Stripe: Unreferenced, silent[0].Stripe: Unreferenced,
 	}
 	if !maps.Equal(got, want) {
