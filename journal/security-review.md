@@ -43,7 +43,7 @@ An engineer who wrote none of the code went through [docs/security.md](../docs/s
 - If the catalog has lost an object's record but kept its reference, a healer's tombstone makes that look like a delete, and the audit frees it with no quarantine. That was real, and is [mended](bug-tombstone-skips-quarantine.md).
 - Nothing checks that a volume's nodes differ. A healer might gather a site's fragments on one disk, which erases no stripe but lowers its margin. That was real, and is [mended](bug-forged-volume-doubles-a-node.md).
 - A node that lists made-up stripes during a repair has each recorded as dead, and nothing bounds how many.
-- A delete of an absent key stores a verdict, which no quota counts.
+- A delete of an absent key stores a verdict, which no quota counts. That was real, and is [mended](bug-verdicts-fill-the-disks.md).
 
 ## Not looked at
 

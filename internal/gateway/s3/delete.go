@@ -22,10 +22,22 @@ func (s *server) deleteObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.Catalog.Delete(s.ctx, r.bucket, r.key, condition); err != nil {
+	if err := s.deleteKey(r, r.key, condition); err != nil {
 		return err
 	}
 	return r.noContent()
+}
+
+// deleteKey is never refused for its ration if it frees something. Such deletes are no more than the writes that were counted.
+func (s *server) deleteKey(r *request, key string, condition catalog.Condition) error {
+	if refusal := s.ration(r, key); refusal != nil {
+		if _, err := s.Catalog.Lookup(s.ctx, r.bucket, key); errors.Is(err, catalog.ErrNoSuchKey) {
+			return refusal
+		} else if err != nil {
+			return err
+		}
+	}
+	return s.Catalog.Delete(s.ctx, r.bucket, key, condition)
 }
 
 // deletion is one key of a batch delete.
@@ -109,7 +121,7 @@ func (s *server) deleteAll(r *request, keys []deletion) []error {
 		g.Go(func() error {
 			errs[i] = catalog.ErrUnavailable
 			if !down.Load() {
-				errs[i] = s.Catalog.Delete(s.ctx, r.bucket, d.Key, catalog.Condition{IfMatch: unquoted(d.ETag)})
+				errs[i] = s.deleteKey(r, d.Key, catalog.Condition{IfMatch: unquoted(d.ETag)})
 			}
 			if errors.Is(errs[i], catalog.ErrUnavailable) || errors.Is(errs[i], catalog.ErrUnknown) {
 				down.Store(true)

@@ -74,6 +74,7 @@ type Options struct {
 	Observe     func(op string, status int, took time.Duration) // as each answer starts; may be nil
 	Record      func(logbook.Kind, ...logbook.Entry)            // likewise
 	Counter     *Counter                                        // may be nil
+	Rations     *Rations                                        // may be nil
 	Log         *slog.Logger
 
 	timeout, idle time.Duration // for tests
