@@ -219,7 +219,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [restore-foreign-backup](bug-restore-foreign-backup.md) | fixed | A restore took the volumes and the S3 keys of a backup that an earlier cluster of the same name had made. |
 | [set-aside-of-erased-stripes](bug-set-aside-of-erased-stripes.md) | fixed | `restore --group` could put garbage of a write-once bucket into `regrow-set-aside` while the healers were erasing it, and the status then called those objects unreadable until they were deleted. |
 | [set-aside-version-returns](bug-set-aside-version-returns.md) | fixed | If a catalog group was lost twice, and the second restore had no backup from after the first, a deleted or refused version that the first had put in `regrow-set-aside` could become current under its old key. |
-| [delete-outlasts-a-later-put](bug-delete-outlasts-a-later-put.md) | **open** | If a key was deleted while a PUT of it was under way, and the catalog is lost with no recent backup just when only the delete's verdict is left, a restore puts the acknowledged object in `regrow-set-aside`. |
+| [delete-outlasts-a-later-put](bug-delete-outlasts-a-later-put.md) | fixed | If a key was deleted while a PUT of it was under way, and the catalog was lost with no recent backup just when only the delete's verdict was left, a restore put the acknowledged object in `regrow-set-aside`. |
 | [one-site-keeps-a-deleted-object](bug-one-site-keeps-a-deleted-object.md) | fixed | With three sites, of which one had freed nothing for days and another was silent, a restore brought a deleted small object back. |
 | [verdict-outlasts-the-next](bug-verdict-outlasts-the-next.md) | fixed | If two PUTs of a key had overlapped, and only the earlier one's verdict was left, a restore with no recent backup set the later one aside. |
 | [restore-forgets-empty-bucket](bug-restore-forgets-empty-bucket.md) | **open** | A restore does not bring back a bucket or a multipart upload that was made in the lost time and holds nothing yet. No object is lost, and clients get `NoSuchBucket` or `NoSuchUpload` until they make it again. |

@@ -8,8 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -177,6 +183,92 @@ func TestARestoreKeepsAWriteWhoseVerdictWasFreedBeforeAnEarlierOne(t *testing.T)
 		restoreMetadata(c, "--no-backup")
 		if err := settledRead(t, c, c.Clients[0], last); err != nil {
 			t.Errorf("the acknowledged object gives %v", err)
+		}
+	})
+}
+
+// freeAsHealers has each site's healer free the stripes that are chosen, on each of the nodes.
+func freeAsHealers(t *testing.T, c *labtest.Cluster, chosen func(stripe.ID, code.Position) bool) {
+	_, file := stolen(c, "admin")
+	volumes := c.Map().Volumes
+	for _, site := range file.Sites {
+		identity, _ := stolen(c, site.Healers[0].Name)
+		healer := wire.NewClient(func() *topology.Cluster { return file }, site.ID, identity)
+		for _, v := range volumes {
+			for p := range v.Positions(site.ID).All() {
+				l, err := protocol.List.CallNode(t.Context(), healer, wire.Control, v.Nodes[p], &protocol.ListRequest{Slot: v.Slot(p)})
+				c.Must(err)
+				for _, e := range l.Entries {
+					if chosen(e.ID, p) {
+						_, err := protocol.Free.CallNode(t.Context(), healer, wire.Control, v.Nodes[p], &protocol.FreeRequest{Slot: v.Slot(p), Stripes: []stripe.ID{e.ID}})
+						c.Must(err)
+					}
+				}
+			}
+		}
+		healer.Close()
+	}
+}
+
+// A key is deleted while a PUT of it is under way, by a gateway whose clock is ahead. The audit frees verdicts by their
+// dates, and here it stops between the two. The test frees the earlier one itself, since that takes a rare chance.
+func TestARestoreKeepsAPutWhoseVerdictWasFreedBeforeAnEarlierDeletes(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		ctx, o := t.Context(), load.Object{Key: "scene", Size: 100e3}
+		c.Must(c.Sim.Skew(4*time.Second, "a-gateway1"))
+		time.Sleep(20 * time.Second)
+		finish := putHeldAtItsEnd(t, c.At("b")[0], o, nil)
+		c.Must(c.At("a")[0].Delete(ctx, o.Key))
+		c.Must(finish())
+		horizon := time.Now().Add(time.Second)
+		freeAsHealers(t, c, func(id stripe.ID, _ code.Position) bool { return id.Verdict() && id.Blob().Time().Before(horizon) })
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, "--no-backup")
+		if err := settledRead(t, c, c.Clients[1], o); err != nil {
+			t.Errorf("the acknowledged object gives %v", err)
+		}
+	})
+}
+
+// The other way round: the commit's verdict outlasts that of the delete, and one node has missed the freeing of the object.
+func TestARestoreLeavesDeletedWhatOnlyAnEarlierVerdictSpeaksFor(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		ctx, o := t.Context(), load.Object{Key: "deleted", Size: 3000}
+		c.Must(c.Sim.Skew(4*time.Second, "a-gateway1"))
+		time.Sleep(20 * time.Second)
+		c.Must(errors.Join(c.At("a")[0].Put(ctx, o), c.At("b")[0].Delete(ctx, o.Key)))
+		horizon := time.Now().Add(time.Second)
+		freeAsHealers(t, c, func(id stripe.ID, p code.Position) bool {
+			return id.Verdict() && id.Blob().Time().Before(horizon) || !id.Verdict() && p > 0
+		})
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, "--no-backup")
+		if err := settledRead(t, c, c.Clients[1], o); load.StatusOf(err) != http.StatusNotFound {
+			t.Errorf("the deleted object gives %v", err)
+		}
+	})
+}
+
+// The group has no verdict from before an orphan. Its key is then written, and deleted with no verdict, as by a gateway that died.
+func TestAnOrphanDoesNotFollowALaterWriteInAQuietGroup(t *testing.T) {
+	labtest.Simulate(t, freesVerdictsSoon+" --grace-period 1h --audit-every 30s", func(t *testing.T, c *labtest.Cluster) {
+		ctx, o := t.Context(), load.Object{Key: "deleted", Size: 1e4}
+		freeAsHealers(t, c, func(id stripe.ID, _ code.Position) bool { return id.Verdict() })
+		time.Sleep(10 * time.Second)
+		leaveOrphan(t, c, o)
+		time.Sleep(10 * time.Second)
+		c.Eventually("the second attempt", func() error { return c.At("b")[0].Put(ctx, o) })
+		both := c.Await("both are stored", func(s *report.Status) bool { return s.StripesByMissing[0] >= 2 }).StoredBytes
+		operator, err := c.Admin()
+		c.Must(err)
+		defer operator.Close()
+		c.Must(operator.WithCatalog(func(all *catalog.Catalog) error { return all.Delete(ctx, labtest.Bucket, o.Key, catalog.Condition{}) }))
+		c.Await("one is freed", func(s *report.Status) bool { return s.StoredBytes <= both*3/5 })
+		time.Sleep(10 * time.Second)
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, "--no-backup")
+		if err := settledRead(t, c, c.Clients[1], o); load.StatusOf(err) != http.StatusNotFound {
+			t.Errorf("the key gives %v", err)
 		}
 	})
 }

@@ -256,7 +256,12 @@ func (n *node) manifest(_ context.Context, q *protocol.ManifestRequest) (*[]byte
 func (n *node) free(ctx context.Context, q *protocol.FreeRequest) (*protocol.Freed, error) {
 	answer := new(protocol.Freed)
 	return answer, n.forHealer(ctx, func() (err error) {
-		answer.Outdated, err = n.permit.use(ctx, q.Permit, func() error { return n.store.Delete(q.Slot, q.Stripes...) })
+		answer.Outdated, err = n.permit.use(ctx, q.Permit, func() error {
+			if err := n.witness.NoteFreeing(ctx, q.Stripes); err != nil {
+				return err
+			}
+			return n.store.Delete(q.Slot, q.Stripes...)
+		})
 		return err
 	})
 }

@@ -3,6 +3,7 @@ package lineage
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -16,6 +17,7 @@ type Testimony struct {
 	Newest     Written
 	FirstEpoch volume.Epoch // of the last restore of the map
 	WriteOnce  stripe.Buckets
+	Freed      stripe.Freed `cbor:",omitempty"`
 }
 
 // Written is a volume that a gateway has written to, and the epoch of that write.
@@ -41,6 +43,24 @@ func (said Testimonies) Count(test func(*Testimony) bool) (n int) {
 		}
 	}
 	return n
+}
+
+// Freed gives, for each site that answers, the date up to which it has freed a group's verdicts, by the word of Quorum nodes.
+// Dates that are still to come do not count.
+func (said Testimonies) Freed(sites []*topology.Site, g stripe.Group, now time.Time) map[topology.SiteID]time.Time {
+	freed := make(map[topology.SiteID]time.Time)
+	for _, site := range sites {
+		var dates []int64
+		for _, n := range site.Nodes {
+			if t := said[n.ID]; t != nil && t.Freed[g] <= now.UnixMilli() {
+				dates = append(dates, t.Freed[g])
+			}
+		}
+		if slices.Sort(dates); len(dates) >= Quorum {
+			freed[site.ID] = time.UnixMilli(dates[len(dates)-Quorum])
+		}
+	}
+	return freed
 }
 
 // Ahead counts the nodes whose token the group lacks.

@@ -1,11 +1,12 @@
 // Package witness is a node's memory of the metadata's history: the last token that it was given for each
 // etcd group, the newest volume that a gateway has written to, and the epoch at which a restore sealed all
-// volumes. Package lineage says what they are for. It also keeps the buckets that were ever write-once, for package reclaim.
+// volumes. Package lineage says what they are for. It also keeps the buckets that were ever write-once, for package reclaim,
+// and how far it has freed verdicts, for a restore.
 //
 // They are kept in the files witness.a and witness.b, in the node's folder, which are overwritten in turn. That
-// takes one access and no new room, and a torn write leaves the other. A file is a CRC-32C (4 bytes) of the
-// length (4) and the body that follow it. The body is a version byte and CBOR. Loading takes the later
-// sound one. If there is none the node knows nothing, as on a new disk, and other nodes must speak.
+// takes one access and no new room, and a torn write leaves the other. A file has two sections, of which 0.1.0 knows
+// only the first. Each is a CRC-32C (4 bytes) of the length (4) and the body that follow it. The body is a version byte
+// and CBOR. Loading takes the later sound one. If there is none the node knows nothing, as on a new disk, and other nodes must speak.
 package witness
 
 import (
@@ -15,7 +16,9 @@ import (
 	"hash/crc32"
 	"io"
 	"maps"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -47,6 +50,7 @@ type record struct {
 	FirstEpoch volume.Epoch
 	Newest     lineage.Written
 	WriteOnce  stripe.Buckets
+	Freed      stripe.Freed `cbor:"-"` // is the second section
 }
 
 // Witness is safe for concurrent use. It tells only what is durable.
@@ -63,16 +67,23 @@ type Witness struct {
 func Open(fs vfs.FS, dir string) *Witness {
 	w := &Witness{fs: fs, dir: dir, turn: make(chan struct{}, 1)}
 	w.saved.Store(&record{Tokens: map[lineage.Group]lineage.Token{}})
+	var freed stripe.Freed
 	for _, name := range files {
 		var r record
-		if format.Decode(w.read(name), &r) == nil && r.Saves > w.saved.Load().Saves {
+		first, rest := cutSection(w.read(name))
+		later := format.Decode(first, &r) == nil && r.Saves > w.saved.Load().Saves
+		if later {
 			w.saved.Store(&r)
 		}
+		if second, _ := cutSection(rest); format.Decode(second, &r.Freed) == nil && (later || freed == nil) {
+			freed = r.Freed
+		}
 	}
+	w.saved.Load().Freed = freed
 	return w
 }
 
-// read gives nil for a file that is missing, unreadable or torn.
+// read gives nil for a file that is missing or unreadable.
 func (w *Witness) read(name string) []byte {
 	file, err := w.fs.Open(w.fs.PathJoin(w.dir, name))
 	if err != nil {
@@ -80,14 +91,24 @@ func (w *Witness) read(name string) []byte {
 	}
 	defer file.Close()
 	b, _ := io.ReadAll(io.LimitReader(file, maxFile))
+	return b
+}
+
+// cutSection gives nil for one that is torn.
+func cutSection(b []byte) (body, rest []byte) {
 	if len(b) < headerLen {
-		return nil
+		return nil, nil
 	}
 	end := headerLen + int(binary.BigEndian.Uint32(b[4:]))
 	if end > len(b) || crc32.Checksum(b[4:end], castagnoli) != binary.BigEndian.Uint32(b) {
-		return nil
+		return nil, nil
 	}
-	return b[headerLen:end]
+	return b[headerLen:end], b[end:]
+}
+
+func appendSection(b, body []byte) []byte {
+	checked := append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...)
+	return append(binary.BigEndian.AppendUint32(b, crc32.Checksum(checked, castagnoli)), checked...)
 }
 
 // Tokens are the last of each group. The result is shared.
@@ -132,6 +153,22 @@ func (w *Witness) AddWriteOnce(ctx context.Context, buckets stripe.Buckets) erro
 	})
 }
 
+// Freed is how far the node has freed verdicts. The result is shared.
+func (w *Witness) Freed() stripe.Freed { return w.saved.Load().Freed }
+
+// NoteFreeing comes before stripes are freed.
+func (w *Witness) NoteFreeing(ctx context.Context, ids []stripe.ID) error {
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id stripe.ID) bool { return !id.Verdict() || id.Blob().Group() >= maxGroups })
+	if len(ids) == 0 {
+		return nil
+	}
+	return w.change(ctx, func(r *record) bool {
+		before := r.Freed
+		r.Freed = before.With(ids, time.Now())
+		return !maps.Equal(before, r.Freed)
+	})
+}
+
 // SealAll raises FirstEpoch.
 func (w *Witness) SealAll(ctx context.Context, e volume.Epoch) error {
 	return w.change(ctx, func(r *record) bool {
@@ -160,11 +197,8 @@ func (w *Witness) change(ctx context.Context, edit func(*record) bool) error {
 	if !edit(&next) {
 		return nil
 	}
-	body := format.Encode(next)
-	page := make([]byte, ((headerLen+len(body))/pageSize+1)*pageSize)
-	end := headerLen + copy(page[headerLen:], body)
-	binary.BigEndian.PutUint32(page[4:], uint32(end-headerLen))
-	binary.BigEndian.PutUint32(page, crc32.Checksum(page[4:end], castagnoli))
+	page := appendSection(appendSection(nil, format.Encode(next)), format.Encode(next.Freed))
+	page = append(page, make([]byte, pageSize-len(page)%pageSize)...)
 	err := w.write(int(next.Saves%uint64(len(files))), page)
 	w.failed.Store(err != nil)
 	if err != nil {

@@ -87,7 +87,7 @@ func (s *stock) note(found listing.Stripe, h hearing) {
 		forged := lacked && (found.Has.Len() == 1 || found.ID.Verdict() && s.inOneSite(found.Has)) // perhaps, by one node
 		// As a verdict in one site is, so must the write be that it has deleted.
 		leftover := against.Len() > found.Has.Len() || forged || against.Len() == found.Has.Len() && lacked && s.inOneSite(found.Has)
-		s.stripes = append(s.stripes, listed{Entry: found.Entry, leftover: leftover, lacks: uint8(missing.Len())})
+		s.stripes = append(s.stripes, listed{Entry: found.Entry, leftover: leftover, lacks: uint8(missing.Len()), sites: s.sitesWith(found.Has)})
 	case lacked && s.completable(missing, code.Set{}, h):
 		s.partial = append(s.partial, partial{found.ID, halfFreed})
 	case lacked:
@@ -118,6 +118,28 @@ func (in inventory) excuse(ref stripe.Ref) {
 
 func (s *stock) inOneSite(positions code.Set) bool {
 	return slices.ContainsFunc(s.Sites, func(site topology.SiteID) bool { return positions.Minus(s.Positions(site)).Empty() })
+}
+
+// sitesWith is for listed.sites.
+func (s *stock) sitesWith(positions code.Set) (bits uint8) {
+	for i, site := range s.Sites {
+		if 2*positions.Intersect(s.Positions(site)).Len() > s.Width() {
+			bits |= 1 << i
+		}
+	}
+	return bits
+}
+
+// keepers are the sites that have not freed an extent's stripe.
+func (in inventory) keepers(x stripe.Extent) (sites []topology.SiteID) {
+	if l := in.find(x.Stripe, x.Volume); l != nil {
+		for i, site := range in[x.Volume].Sites {
+			if l.sites&(1<<i) != 0 {
+				sites = append(sites, site)
+			}
+		}
+	}
+	return sites
 }
 
 // presence is that of one extent's stripe.

@@ -56,6 +56,7 @@ type listed struct {
 	leftover bool
 	released bool  // its log says that an owner had let go
 	lacks    uint8 // so many positions, for whatever reason
+	sites    uint8 // a bit for each of the volume's, if most of its positions have it
 }
 
 type inventory map[volume.ID]*stock

@@ -37,6 +37,7 @@ type pass struct {
 	savedLocked map[string]bool // the backup's write-once buckets
 	unseen      []catalog.Entry // the records whose stripes are missing, with nothing on the nodes' lists to say why
 	verdicts    verdicts
+	horizons    horizons
 }
 
 func newPass(r *restore, id stripe.Group) *pass {

@@ -60,7 +60,8 @@ type Report struct {
 type restore struct {
 	Cluster
 	Options
-	backup        *backup // nil if there is none
+	now           func() time.Time // the cluster's
+	backup        *backup          // nil if there is none
 	header        header
 	report        Report
 	said          lineage.Testimonies
@@ -82,8 +83,9 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 	if c.File, err = c.Latest(ctx); err != nil {
 		return nil, err
 	}
-	c.Catalog = c.Catalog.WithClock(c.clock(ctx))
-	r := &restore{Cluster: c, Options: o}
+	clock := c.clock(ctx)
+	c.Catalog = c.Catalog.WithClock(clock)
+	r := &restore{Cluster: c, Options: o, now: clock.Now}
 	if o.Backup != "" {
 		file, err := os.Open(o.Backup) // once, since its name may meanwhile go to a newer one
 		if err != nil {

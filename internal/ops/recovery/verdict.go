@@ -9,6 +9,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -19,6 +20,8 @@ import (
 //     twice. The history that the group still has is then the later one. Clocks decide only between two that it has lost.
 //   - A write with no verdict was never acknowledged, or else all verdicts up to its own have been freed. It may have been
 //     committed and read all the same. So it becomes current if it saw the state in which the key ends, and not otherwise.
+//   - Verdicts are freed by their dates, so one can outlast the next for a while. The nodes say how far they have freed. A
+//     verdict that is as old as that keeps nothing from its key, since those sites have freed all that it was needed against.
 //   - A write of 0.1.0 says nothing of what it saw. It goes by its date.
 //   - Whatever loses is set aside. Only what was refused or aborted is released, and not even that in a write-once bucket.
 //   - What a restore has set aside stays so, whatever else is said of it, and also if older records have it under its key.
@@ -28,6 +31,8 @@ const (
 	receiptsKept = 5 * time.Hour
 	// timesBlur is how much later one change may be dated than another that followed it: two clocks, and a call's patience.
 	timesBlur = 15 * time.Second
+	// clocksDiffer is the most by which two gateways disagree about the time.
+	clocksDiffer = 10 * time.Second
 	// verdictsBefore is how far back from the time that was lost verdicts are read.
 	verdictsBefore = time.Hour
 )
@@ -49,8 +54,6 @@ type verdicts struct {
 	released  map[stripe.Blob]bool // of the versions that were deleted, replaced or refused
 	aborted   map[string]bool
 	buckets   map[string]int64 // that were deleted in the lost time, by name: when they had been created
-
-	oldest time.Time // of their stripes
 
 	asideWrites  map[writeID]name // as what they were set aside
 	asideUploads map[string]name
@@ -211,16 +214,27 @@ func (in inventory) verdictsSince(since time.Time) (blobs [][]source) {
 	return blobs
 }
 
-// oldestVerdict is zero if there is none.
-func (in inventory) oldestVerdict() (oldest time.Time) {
-	for _, s := range in {
-		if i := slices.IndexFunc(s.stripes, func(l listed) bool { return l.ID.Verdict() && !l.leftover }); i >= 0 {
-			if at := s.stripes[i].ID.Blob().Time(); oldest.IsZero() || at.Before(oldest) {
-				oldest = at
-			}
+// horizons has, for each site that answers, the time before which a change may have been followed by one whose verdict it
+// has freed. What it still holds from before then had a key when it did that: see package reclaim.
+type horizons map[topology.SiteID]time.Time
+
+func (r *restore) horizonsOf(g stripe.Group) horizons {
+	h := r.said.Freed(r.File.Sites, g, r.now())
+	for site, freed := range h {
+		h[site] = freed.Add(min(clocksDiffer, r.File.Timing.AbandonAfter))
+	}
+	return h
+}
+
+// passed says that half of some sites are beyond a verdict. Fewer could not have hidden the next, and one may be a thief's.
+func (h horizons) passed(v verdict, sites []topology.SiteID) bool {
+	var beyond int
+	for _, site := range sites {
+		if v.Time().Before(h[site]) {
+			beyond++
 		}
 	}
-	return oldest
+	return beyond > 0 && 2*beyond >= len(sites)
 }
 
 // hearVerdicts reads those that may bear on the time that was lost, or on one of the writes.
@@ -231,6 +245,7 @@ func (p *pass) hearVerdicts(ctx context.Context, writes []*write) error {
 			since = w.time()
 		}
 	}
+	p.horizons = p.horizonsOf(p.id)
 	var all []verdict
 	err := p.readAll(ctx, "reading the verdicts", p.stock.verdictsSince(since.Add(-verdictsBefore)), func(w *write) {
 		some, err := catalog.ParseVerdicts(w.trace)
@@ -246,12 +261,18 @@ func (p *pass) hearVerdicts(ctx context.Context, writes []*write) error {
 			}
 		}
 	})
+	all = slices.DeleteFunc(all, p.stale)
 	if err == nil {
 		err = p.findLacked(ctx, all)
 	}
 	p.verdicts = weigh(all, p.behind, writes...)
-	p.verdicts.oldest = p.stock.oldestVerdict()
 	return err
+}
+
+// stale says that a verdict may have outlasted the one that undid it, and would bring back what has been freed since.
+func (p *pass) stale(v verdict) bool {
+	return v.Kind == catalog.Committed && p.stock.onlyLeftovers([]stripe.Extent{*v.Write}) &&
+		p.horizons.passed(v, slices.Collect(maps.Keys(p.horizons)))
 }
 
 // findLacked marks the verdicts on changes that the backup, or else the group, does not have.
@@ -399,15 +420,22 @@ func (p *pass) byVerdict(key name, n *news, saved *catalog.Entry, recorded bool)
 	return nil
 }
 
-// mayFollow says that a write with no verdict saw the state in which its key ends, and so may have been committed next.
-func (p *pass) mayFollow(w *write, current *catalog.Entry) bool {
-	v, decided := p.verdicts.last[w.name()]
-	// Verdicts are freed by their dates, so one can outlast the next for a while. If its version has gone, there was a next,
-	// and that may have been this write's if no verdict is as old as the write.
-	if decided && v.lacked && v.Kind == catalog.Committed && w.time().Before(p.verdicts.oldest) &&
-		p.found[idOf(*v.Write)] == nil && p.stock.presence(*v.Write) >= halfFreed {
-		decided = false
+// bar gives the verdict that a version with none of its own must have come after, if there is one.
+func (p *pass) bar(e catalog.Entry) (_ verdict, decided bool) {
+	v, decided := p.verdicts.last[nameOf(e)]
+	extents := e.Extents()
+	if !decided || len(extents) == 0 || !p.horizons.passed(v, p.stock.keepers(extents[0])) {
+		return v, decided
 	}
+	if v.Kind == catalog.Committed && (p.found[idOf(*v.Write)] != nil || p.stock.presence(*v.Write) < halfFreed) {
+		return v, true // had there been a next change, this version would have been freed
+	}
+	return v, slices.Contains(v.Released, extents[0].Stripe.Blob())
+}
+
+// mayFollow says that a write with no verdict saw the state in which its key ends, and so may have been committed next.
+func (p *pass) mayFollow(w *write, e catalog.Entry, current *catalog.Entry) bool {
+	v, decided := p.bar(e)
 	switch saw := w.label.Saw; {
 	case saw.Modified < 0 || decided && (saw.At.Compare(v.At) < 0 || v.Time().Sub(w.time()) > timesBlur):
 		return false
@@ -425,7 +453,7 @@ func (p *pass) mayFollow(w *write, current *catalog.Entry) bool {
 // the news' versions only those that must go by their dates.
 func (p *pass) judge(key name, n *news, saved *catalog.Entry, recorded bool) *catalog.Entry {
 	current := p.byVerdict(key, n, saved, recorded)
-	v, decided := p.verdicts.last[key]
+	v := p.verdicts.last[key]
 	var heir *catalog.Entry
 	var dated, others []catalog.Entry
 	for _, e := range n.versions {
@@ -435,11 +463,11 @@ func (p *pass) judge(key name, n *news, saved *catalog.Entry, recorded bool) *ca
 		case saved != nil && same(*saved, e) || n.names(v, e) || w != nil && w.committed:
 		case w == nil && p.verdicts.records[record{key, e.Object.Modified.UnixMilli(), e.Object.MD5}]:
 		case w == nil || w.label.Saw == nil:
-			if !decided || e.Object.Modified.After(v.Time()) {
+			if _, decided := p.bar(e); !decided || e.Object.Modified.After(v.Time()) {
 				dated = append(dated, e)
 				continue
 			}
-		case p.mayFollow(w, current) && (heir == nil || n.wrote[heir.Object].label.Saw.At.Compare(w.label.Saw.At) <= 0):
+		case p.mayFollow(w, e, current) && (heir == nil || n.wrote[heir.Object].label.Saw.At.Compare(w.label.Saw.At) <= 0):
 			heir = &e
 		}
 		others = append(others, e)

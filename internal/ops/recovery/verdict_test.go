@@ -4,8 +4,11 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -154,6 +157,29 @@ func TestTwoHistoriesWithTheSameRevisionsAreToldApart(t *testing.T) {
 				t.Errorf("%s: the last change is that of revision %d, want %d", name, got.At.Revision, want.At.Revision)
 			}
 			slices.Reverse(all)
+		}
+	}
+}
+
+func TestAVerdictIsPassedOnlyByHalfOfTheSites(t *testing.T) {
+	c, said := fourSites(), make(lineage.Testimonies)
+	c.Timing.AbandonAfter = time.Hour
+	r := &restore{Cluster: Cluster{File: c}, said: said, now: func() time.Time { return at(1000) }}
+	for site, freedTo := range [][]int{{100, 95, 1}, {100, 1}, {100, 100}, {2000, 2000, 1}} { // by node
+		for i, second := range freedTo {
+			said[c.Sites[site].Nodes[i].ID] = &lineage.Testimony{Freed: stripe.Freed{1: at(second).UnixMilli()}}
+		}
+	}
+	for _, c := range []struct {
+		second int
+		sites  []topology.SiteID
+		passed bool
+	}{
+		{104, []topology.SiteID{0, 1, 2, 3}, true}, {105, []topology.SiteID{0, 1, 2, 3}, false}, {105, []topology.SiteID{0, 2}, true},
+		{104, []topology.SiteID{0, 1, 3}, false}, {104, []topology.SiteID{1, 3}, false}, {104, nil, false},
+	} {
+		if r.horizonsOf(1).passed(deleteAt(c.second, 1, true), c.sites) != c.passed {
+			t.Errorf("%+v", c)
 		}
 	}
 }
