@@ -1,7 +1,7 @@
 package code
 
 import (
-	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -64,6 +64,12 @@ func (c *Code) Contradicts(fragments [][]byte, claimed Set) bool {
 
 // fit decodes a stripe from the fragments that are not claimed, and compares all of them with it.
 func (c *Code) fit(fragments [][]byte, claimed Set) (decodable, fit bool) {
+	differences, decodable := c.differences(fragments, claimed)
+	return decodable, decodable && !slices.ContainsFunc(differences, func(b byte) bool { return b != 0 })
+}
+
+// differences is the known fragments, less those of the stripe that the unclaimed ones decode to.
+func (c *Code) differences(fragments [][]byte, claimed Set) (all []byte, decodable bool) {
 	unusable, size := claimed, 0
 	parts := make([][]byte, c.Fragments()*c.Parts())
 	for p, fragment := range fragments {
@@ -76,14 +82,30 @@ func (c *Code) fit(fragments [][]byte, claimed Set) (decodable, fit bool) {
 	}
 	plan, err := c.PlanRead(0, c.DataParts(), Situation{Unusable: unusable})
 	if err != nil {
-		return false, false
+		return nil, false
 	}
 	coded := make([]byte, len(parts)*size)
 	c.Encode(coded, slices.Concat(c.follow(plan.Sources, plan.Finish, parts, size)...))
 	for p, fragment := range split(coded, c.Parts()*size) {
-		if fragments[p] != nil && !bytes.Equal(fragments[p], fragment) {
-			return true, false
+		all = append(all, fragment[:subtle.XORBytes(fragment, fragment, fragments[p])]...)
+	}
+	return all, true
+}
+
+// Residue is a hash of how far some folded fragments are from being a stripe. It is zero if they are one.
+type Residue [2 * FoldSize]byte
+
+// Residue gives the share of some of those fragments, by position; the others are nil. Shares are added up by XOR, so each site can
+// compute its own. Whoever knows the key can make a wrong fold that does not show. It fails if the positions are too few to decode.
+func (c *Code) Residue(some [][]byte, among Set, key uint32) (r Residue, ok bool) {
+	fragments := make([][]byte, c.Fragments())
+	for p := range fragments {
+		if among.Has(Position(p)) {
+			fragments[p] = make([]byte, c.Parts()*FoldSize)
+			copy(fragments[p], some[p])
 		}
 	}
-	return true, true
+	differences, ok := c.differences(fragments, Set{})
+	first, second := Fold(differences, key), Fold(differences, ^key)
+	return Residue(append(first[:], second[:]...)), ok
 }

@@ -2,6 +2,7 @@ package code
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"math/rand/v2"
 	"testing"
 )
@@ -46,6 +47,48 @@ func TestFoldsShowAWrongFragmentDespiteOneLiar(t *testing.T) {
 					}
 				}
 			}
+		}
+	}
+}
+
+func TestTheSitesResiduesAddUpToZeroOnlyForAStripe(t *testing.T) {
+	local := Shape{Profile: "local", Sites: 4, PerSite: 10}
+	shapes := []Shape{local, local.Copies()}
+	for _, profile := range []string{"rs", "msr", "mbr", "hybrid"} {
+		shapes = append(shapes, Shape{Profile: profile, Sites: 4, PerSite: 4})
+	}
+	for _, shape := range shapes {
+		c, err := New(shape)
+		if err != nil {
+			t.Fatal(err)
+		}
+		data, coded := make([]byte, c.DataParts()*FoldSize), make([]byte, c.Fragments()*c.Parts()*FoldSize)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+		c.Encode(coded, data)
+		fragments := split(coded, c.Parts()*FoldSize)
+		among := c.SiteSet(0).Union(c.SiteSet(1)).Union(c.SiteSet(2)).Union(c.SiteSet(3)).Without(1)
+		total := func() (sum Residue) {
+			for site := range shape.Sites {
+				some := make([][]byte, c.Fragments())
+				copy(some[site*c.Width():], fragments[site*c.Width():][:c.Width()])
+				r, ok := c.Residue(some, among, 7)
+				if !ok {
+					t.Fatalf("%v does not decode", shape)
+				}
+				subtle.XORBytes(sum[:], sum[:], r[:])
+			}
+			return sum
+		}
+		if total() != (Residue{}) {
+			t.Errorf("%v: a stripe has a residue", shape)
+		}
+		for p := range among.All() {
+			wrong := &fragments[p][int(p)%len(fragments[p])]
+			*wrong ^= 1
+			if total() == (Residue{}) {
+				t.Errorf("%v: a wrong bit at position %d does not show", shape, p)
+			}
+			*wrong ^= 1
 		}
 	}
 }

@@ -252,7 +252,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [node-blinds-status](bug-node-blinds-status.md) | fixed | A node that had been taken over could make `regrow status`, the console and the alerts fail for the whole cluster. |
 | [hostile-node-wrong-bytes](bug-hostile-node-wrong-bytes.md) | fixed | A node that had been taken over could change its own fragment so that the checksums still matched, and a GET of a range then returned other bytes as a success. |
 | [new-key-shares-band](bug-new-key-shares-band.md) | **open** | One time in 59, after the first S3 key is replaced, what was stored before cannot be read while a site is out. Nothing is lost, and replacing the key once more ends it. |
-| [old-stripes-exceed-promise-5](bug-old-stripes-exceed-promise-5.md) | **open** | The repair of stripes that 0.1.0 wrote, if they are under about 1 MB and need another site's help, sends more between sites than promise 5 allows. |
+| [old-stripes-exceed-promise-5](bug-old-stripes-exceed-promise-5.md) | fixed | The repair of stripes that 0.1.0 wrote, if they were under about 1 MB and needed another site's help, sent more between sites than promise 5 allows. |
 | [old-stripes-have-no-proofs](bug-old-stripes-have-no-proofs.md) | fixed | In stripes that 0.1.0 wrote, a hostile node could make junk with a fragment's true digest, and repair then carried it into another site, after which a range could be read wrong. |
 | [junk-matches-digest](bug-junk-matches-digest.md) | fixed | One hostile node could make junk with a fragment's true digest, and repair then carried it into another site. |
 | [only-witness-is-believed](bug-only-witness-is-believed.md) | fixed | If one hostile node was a stripe's only holder outside one honest site, it could have that site left out of a repair, and its own junk copied. |

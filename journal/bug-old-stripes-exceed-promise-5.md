@@ -1,8 +1,16 @@
-# Repair of 0.1.0's small stripes passes promise 5
+# Repair of 0.1.0's small stripes passed promise 5
 
-**Open.** The repair of stripes that 0.1.0 wrote, if they are under about 1 MB and need another site's help, sends more between sites than promise 5 allows.
+**Fixed.** The repair of stripes that 0.1.0 wrote, if they were under about 1 MB and needed another site's help, sent more between sites than promise 5 allows.
 
-- **How it showed:** By arithmetic, from the [fix for forged repairs](bug-old-stripes-have-no-proofs.md) of such stripes. That fix is kept, since a wrong answer is worse.
-- **Cause:** Every holder in the other sites is asked for its folds, by the stripe's full name. That is about 1.2 kB for each stripe with `mbr`, and 10 kB with `local`, however small the stripe is.
-- **Why it is open:** The folds of a whole batch could be added up into one, and taken apart only if it does not fit. Holders that lack some of the stripes make that harder. It was not attempted.
-- **Test:** `TestRepairOfAStripeWithoutProofsKeepsPromise5` in test/bug_old_stripes_exceed_promise_5_test.go, which is expected to fail.
+- **Found by:** The author of the [fix for forged repairs](bug-old-stripes-have-no-proofs.md) of such stripes, by arithmetic.
+- **Cause:** Every holder in the other sites was asked for its folds of each stripe, by the stripe's full name. That was about 1.2 kB for each stripe with `mbr`, and 10 kB with `local`, however small the stripe.
+- **Fix:** A new call, `fold`, asks each site once for a whole batch, and names its stripes [briefly](bug-small-stripes-exceed-promise-5.md). Each stripe is folded with a seed of its own, and the site's gateway adds up each holder's folds.
+  The sums are a tiny stripe too, and how far they are from a true one is linear in them. So each gateway sends only 8 bytes of a hash of its share of that, under a key that no holder is told.
+  If the shares add up to zero, every holder fits in every stripe. Otherwise a second round fetches the sums, for each set of stripes that the same holders have, and judges them by the old rule. A set that fails is taken apart in a third.
+  So a stripe passes only if the old rule would have passed it, but for odds of about one in 100 million.
+- **Test:** `TestRepairOfAStripeWithoutProofsKeepsPromise5` in test/small_repair_test.go, unchanged, now gives 1.050 against its limit of 1.07. In `TestTheCallsOfARepairOfSmallStripesWithoutProofsKeepPromise5` in test/races, 500 objects of 2 kB
+  cost 1.018 with the questions, and all their folds under 1 kB. `TestABatchsFoldsShowEachWrongStripe` in internal/rpc/gather has holders that lie, lack stripes or keep changing, and two changes that would cancel.
+  `TestTheSitesResiduesAddUpToZeroOnlyForAStripe` is in code. The tests of forged repairs are as they were.
+- **Cost:** A gateway decodes one tiny stripe for each batch. If any holder is silent, lacks a stripe or lies, all holders read the batch twice, or three times if something is wrong, and a frozen one delays each round.
+  The second round sends 4 bytes for each part of each holder: 360 for a batch with `mbr`, and 9 kB with `local`. A hostile holder can force the third, which sends that for each stripe. 0.1.0 refuses the call, as it did the folds.
+- **Failed attempt:** The sums alone, as this entry first proposed, gave 1.079 in the first test. Its heal is a single stripe, so what each batch costs counts in full.

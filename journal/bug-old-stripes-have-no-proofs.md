@@ -9,8 +9,8 @@
 - **Not covered:** A stripe that has fewer than three fragments to spare among the holders that answer: the forger, a holder that a retry leaves out, and the one that need not fit.
   When a whole site of the default code is rebuilt, each other site has only two, though the forger must then match twelve digests at once. Nodes and gateways of 0.1.0 do not answer.
 - **Test:** `TestJunkWithTheTrueDigestOfAnOldStripeIsNotRebuiltIntoAnotherSite` and `TestNoHelperHasJunkRebuiltInACodedStripeWithoutProofs` in test/junk_test.go, and `TestFoldsShowAWrongFragmentDespiteOneLiar` in code.
-- **Cost:** Only for stripes of 0.1.0, in repairs that cross a link: every other holder reads its whole fragment once more. By arithmetic that is about 1.2 kB more on the links for each stripe with `mbr`, and 10 kB with `local`,
-  so [promise 5 does not hold](bug-old-stripes-exceed-promise-5.md) for such stripes of under about 1 MB. A frozen holder delays each batch until it counts as down. How much slower such a heal is was not measured.
+- **Cost:** Only for stripes of 0.1.0, in repairs that cross a link: every other holder reads its whole fragment once more. At first that also sent so much for each stripe
+  that it [broke promise 5](bug-old-stripes-exceed-promise-5.md), and now the folds of a batch are added up. A frozen holder delays each batch until it counts as down. How much slower such a heal is was not measured.
   A cut with the top bit of its offset set asks for folds.
 - **Tried to break it:** A second engineer, who wrote none of it, only read it: the bounds on a batch, holders that lack a stripe or fail, and 0.1.0's refusal. They found that it takes three spare fragments, and not two.
   Its writer had 0.1.0 fill labs of `local` and `mbr`, and this code rebuild a site of each. No fragment was refused, and all was read.

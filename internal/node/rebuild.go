@@ -102,7 +102,7 @@ func (n *node) prepare(q *protocol.RebuildRequest) (*rebuilding, error) {
 			return nil, errors.New("the stripes have impossible lengths")
 		}
 	}
-	r.gatherer = gather.Gatherer{Site: n.Self.Site, Cluster: n.Cluster, Near: n.near, Far: r.far}
+	r.gatherer = gather.Gatherer{Site: n.Self.Site, Cluster: n.Cluster, Near: n.near, Far: r.farSum, FarFolds: r.farFolds}
 	return r, nil
 }
 
@@ -114,18 +114,26 @@ func (r *rebuilding) plan(s code.Situation) (*code.Plan, error) {
 	return r.code.PlanRepair(r.wanted, s)
 }
 
+func (r *rebuilding) farSum(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
+	return far(ctx, r, protocol.Sum, q.From, q)
+}
+
+func (r *rebuilding) farFolds(ctx context.Context, q *protocol.FoldRequest) (*protocol.Folds, error) {
+	return far(ctx, r, protocol.Fold, q.Of.Sum.From, q)
+}
+
 // far asks another site through one of this site's gateways. A stripe always goes by the same one,
 // which keeps recent pieces in case this node restarts or is replaced.
-func (r *rebuilding) far(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
+func far[Q, A any](ctx context.Context, r *rebuilding, call wire.Endpoint[Q, A], from topology.SiteID, q *Q) (*A, error) {
 	err := errors.New("no gateway of this site answers")
 	for i := range r.Gateways {
-		gateway := r.Cluster().Process(r.Gateways[(int(q.Batch.Volume)+int(q.From)+i)%len(r.Gateways)])
+		gateway := r.Cluster().Process(r.Gateways[(int(r.Volume.ID)+int(from)+i)%len(r.Gateways)])
 		if gateway == nil {
 			continue
 		}
-		var pieces *protocol.Pieces
-		if pieces, err = protocol.Sum.Call(ctx, r.client, wire.Bulk, gateway, q); err == nil {
-			return pieces, nil
+		var answer *A
+		if answer, err = call.Call(ctx, r.client, wire.Bulk, gateway, q); err == nil {
+			return answer, nil
 		}
 	}
 	return nil, err

@@ -54,6 +54,7 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener, o options) {
 	if o.brief {
 		pass(x, protocol.BriefSum)
 		pass(x, protocol.Hints)
+		pass(x, protocol.Fold)
 		pass(x, protocol.Inspect)
 	}
 	id, log := c.identity(p.Name), c.log(p.Name)

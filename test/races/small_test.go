@@ -24,6 +24,9 @@ func meter[Q, A any](c *cluster, e wire.Endpoint[Q, A], crossed *atomic.Int64) {
 		if pieces, ok := message.(*protocol.Pieces); ok && pieces != nil {
 			crossed.Add(int64(pieces.Len()))
 		}
+		if folds, ok := message.(*protocol.Folds); ok && folds != nil {
+			crossed.Add(int64(folds.Len()))
+		}
 	}
 	intercept(c, e, func(to *topology.Process, _ *Q) bool { return to.Site != siteA }, func(q *Q, deliver func() (*A, error)) (*A, error) {
 		add(q)
@@ -92,6 +95,37 @@ func TestTheCallsOfARepairOfSmallObjectsKeepPromise5(t *testing.T) {
 			c.verify()
 		})
 	}
+}
+
+// 0.1.0 wrote no proofs, so what is rebuilt of its stripes is tested against the folds of all the other holders.
+func TestTheCallsOfARepairOfSmallStripesWithoutProofsKeepPromise5(t *testing.T) {
+	c := start(t, options{brief: true})
+	intercept(c, protocol.Write, every, func(q *protocol.WriteRequest, deliver func() (*protocol.Outcome, error)) (*protocol.Outcome, error) {
+		m, err := stripe.ParseManifest(q.Manifest)
+		if err != nil {
+			return nil, err
+		}
+		m.Proofs = nil
+		q.Manifest = m.Marshal()
+		return deliver()
+	})
+	c.putTiny(500)
+	var crossed, folded atomic.Int64
+	meter(c, protocol.Sum, &crossed)
+	meter(c, protocol.BriefSum, &crossed)
+	meter(c, protocol.Hints, &crossed)
+	meter(c, protocol.Compare, &crossed)
+	meter(c, protocol.Inspect, &crossed)
+	meter(c, protocol.Fold, &folded)
+	c.lose(0)()
+	sent, rebuilt := crossed.Load()+folded.Load(), c.poll(c.holder(0)).Slots[0].Bytes
+	const optimum = 1
+	each := float64(sent) / float64(rebuilt)
+	t.Logf("%d bytes crossed, %d of them for folds, and %d were rebuilt: %.3f", sent, folded.Load(), rebuilt, each)
+	if each > 1.05*optimum+0.02 || each < optimum || folded.Load() == 0 {
+		t.Error("that is outside promise 5, or the pieces or the folds were not counted")
+	}
+	c.verify()
 }
 
 func TestSmallStripesAreNamedInFullToAGatewayOfAnEarlierRelease(t *testing.T) {

@@ -53,20 +53,18 @@ func spanOf(q *protocol.SumRequest) (_ protocol.Span, worth bool) {
 func millis(id stripe.ID) int64 { return id.Blob().Time().UnixMilli() }
 
 // fetchBriefly gives errOtherList or a refusal if the stripes must be named in full.
-func (r *Relay) fetchBriefly(ctx context.Context, gateway *topology.Process, q *protocol.SumRequest, span protocol.Span) (*protocol.Pieces, error) {
+func fetchBriefly[A any](
+	ctx context.Context, r *Relay, gateway *topology.Process, q *protocol.SumRequest, span protocol.Span, sum func(*protocol.BriefRequest) (*A, error),
+) (*A, error) {
 	own, _ := r.listSpan(ctx, span) // without it there are only the hints
-	return askBriefly(q, span, own, func(brief *protocol.BriefRequest) (*protocol.Pieces, error) {
-		return protocol.BriefSum.Call(ctx, r.Client, wire.Bulk, gateway, brief)
-	}, func() (*[]byte, error) {
-		return protocol.Hints.Call(ctx, r.Client, wire.Bulk, gateway, &span)
-	})
+	return askBriefly(q, span, own, sum, func() (*[]byte, error) { return protocol.Hints.Call(ctx, r.Client, wire.Bulk, gateway, &span) })
 }
 
-func askBriefly(
+func askBriefly[A any](
 	q *protocol.SumRequest, span protocol.Span, own []stripe.Entry,
-	sum func(*protocol.BriefRequest) (*protocol.Pieces, error), theirHints func() (*[]byte, error),
-) (*protocol.Pieces, error) {
-	ask := func(hints []byte) (*protocol.Pieces, error) {
+	sum func(*protocol.BriefRequest) (*A, error), theirHints func() (*[]byte, error),
+) (*A, error) {
+	ask := func(hints []byte) (*A, error) {
 		skip, found := skipped(hints, q.Batch.Cuts)
 		if !found {
 			return nil, errOtherList
@@ -75,9 +73,9 @@ func askBriefly(
 		brief.Sum.Batch.Cuts = nil
 		return sum(brief)
 	}
-	pieces, err := ask(hintsOf(own))
+	answer, err := ask(hintsOf(own))
 	if err != errOtherList && !refused(err) {
-		return pieces, err
+		return answer, err
 	}
 	hints, err := theirHints()
 	if err != nil {
@@ -87,15 +85,20 @@ func askBriefly(
 }
 
 func (r *Relay) serveBriefSum(ctx context.Context, q *protocol.BriefRequest) (*protocol.Pieces, error) {
-	list, err := r.listSpan(ctx, q.Span)
-	if err != nil {
-		return nil, err
-	}
-	full, err := spellOut(q, list)
+	full, err := r.spell(ctx, q)
 	if err != nil {
 		return nil, err
 	}
 	return r.serveSum(ctx, full)
+}
+
+// spell is spellOut with this site's list.
+func (r *Relay) spell(ctx context.Context, q *protocol.BriefRequest) (*protocol.SumRequest, error) {
+	list, err := r.listSpan(ctx, q.Span)
+	if err != nil {
+		return nil, err
+	}
+	return spellOut(q, list)
 }
 
 func (r *Relay) serveHints(ctx context.Context, span *protocol.Span) (*[]byte, error) {

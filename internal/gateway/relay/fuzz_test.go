@@ -53,6 +53,20 @@ func FuzzHandlers(f *testing.F) {
 		wiretest.Handle(func(ctx context.Context, q *protocol.CompareRequest) (*protocol.CompareAnswer, error) {
 			return r.list.Answer(ctx, q, nil)
 		}, &protocol.CompareRequest{Nodes: make([]topology.NodeID, 6), After: []byte{1}, Digests: []uint64{1}}),
+		wiretest.Handle(r.serveFolds, &protocol.FoldRequest{
+			Of: protocol.BriefRequest{Sum: protocol.SumRequest{
+				Batch: protocol.Batch{Class: pace.Repair, Parts: cd.Parts(), Cuts: []protocol.Cut{{PartSize: 300, Length: 300}, {PartSize: 1, Length: 1}}},
+				Nodes: make([]topology.NodeID, 2), To: 1,
+			}},
+			Shape: shape, Holders: code.SetOf(0, 1), Groups: []uint16{0, 1},
+		}),
+		wiretest.Handle(r.serveFolds, &protocol.FoldRequest{
+			Of: protocol.BriefRequest{Sum: protocol.SumRequest{
+				Batch: protocol.Batch{Class: pace.Repair, Parts: cd.Parts(), Cuts: []protocol.Cut{{PartSize: 300, Length: 300}}},
+				Nodes: make([]topology.NodeID, 2), To: 1,
+			}},
+			Shape: shape, Holders: code.SetOf(0, 1), Test: &protocol.FoldTest{Among: cd.SiteSet(0).Union(cd.SiteSet(1))},
+		}),
 		wiretest.Handle(r.poll, &protocol.GatewayPoll{Gateways: 1}),
 	}
 	for _, source := range plan.Sources {

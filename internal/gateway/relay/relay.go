@@ -6,6 +6,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -121,6 +122,7 @@ func New(c Config, server *wire.Server) *Relay {
 	protocol.Spread.Handle(server, r.serveSpread)
 	protocol.Sum.Handle(server, r.serveSum)
 	protocol.BriefSum.Handle(server, r.serveBriefSum)
+	protocol.Fold.Handle(server, r.serveFolds)
 	protocol.Hints.Handle(server, r.serveHints)
 	protocol.Spend.Handle(server, r.serveSpend)
 	protocol.Missed.Handle(server, r.serveMissed)
@@ -190,33 +192,50 @@ func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.Gate
 }
 
 // serveSum answers for this site, or passes a node's question on to another.
-func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
+func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (pieces *protocol.Pieces, err error) {
 	needed, err := gather.Memory(q)
-	caller := r.Cluster().Process(wire.Caller(ctx))
-	switch {
-	case err != nil:
+	if err = cmp.Or(err, r.checkRoute(ctx, q)); err != nil {
 		return nil, err
-	case int(q.From) >= len(r.links) || int(q.To) >= len(r.links) || q.From != r.Site && q.To != r.Site:
-		return nil, errors.New("the pieces are neither from this site nor for it")
-	case caller != nil && caller.Role == topology.Node && (q.Batch.Class != pace.Repair || q.To != r.Site):
-		return nil, errors.New("a node may ask only for its own site's repair") // which keeps it to the links' budget
-	case q.From != r.Site:
+	}
+	if q.From != r.Site {
 		return r.recent.through(ctx, q, r.fetch)
 	}
+	err = r.answer(ctx, q, answerBytes(q), func() (_ *wire.Payload, err error) {
+		if pieces, err = r.sum(ctx, q, needed); err != nil {
+			return nil, err
+		}
+		return &pieces.Payload, nil
+	})
+	return pieces, err
+}
+
+func (r *Relay) checkRoute(ctx context.Context, q *protocol.SumRequest) error {
+	caller := r.Cluster().Process(wire.Caller(ctx))
+	switch {
+	case int(q.From) >= len(r.links) || int(q.To) >= len(r.links) || q.From != r.Site && q.To != r.Site:
+		return errors.New("the pieces are neither from this site nor for it")
+	case caller != nil && caller.Role == topology.Node && (q.Batch.Class != pace.Repair || q.To != r.Site):
+		return errors.New("a node may ask only for its own site's repair") // which keeps it to the links' budget
+	}
+	return nil
+}
+
+// answer has an answer of this size made once there is room for it, and then paced and counted on its link.
+func (r *Relay) answer(ctx context.Context, q *protocol.SumRequest, size int, produce func() (*wire.Payload, error)) (err error) {
 	l, class := r.links[q.To], q.Batch.Class
 	leave := func() {}
-	if size := answerBytes(q); class != pace.Foreground {
+	if class != pace.Foreground {
 		leave, err = l.queues[class].made.Take(ctx, size)
 	} else if size > smallAnswer {
 		leave, err = r.answersTo(wire.Caller(ctx)).Take(ctx, size)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	pieces, err := r.sum(ctx, q, needed)
+	pieces, err := produce()
 	if err != nil {
 		leave()
-		return nil, err
+		return err
 	}
 	pieces.OnRelease(leave)
 	switch {
@@ -247,7 +266,7 @@ func (r *Relay) serveSum(ctx context.Context, q *protocol.SumRequest) (*protocol
 			return err
 		}
 	}
-	return pieces, nil
+	return nil
 }
 
 // answersTo is one asker's part of the memory for answers. One that stops reading then holds up nobody else.
@@ -301,7 +320,9 @@ func (r *Relay) fetch(ctx context.Context, q *protocol.SumRequest) (pieces *prot
 	span, briefly := spanOf(q)
 	err = r.call(ctx, q.From, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
 		if briefly {
-			pieces, err = r.fetchBriefly(ctx, gateway, q, span)
+			pieces, err = fetchBriefly(ctx, r, gateway, q, span, func(brief *protocol.BriefRequest) (*protocol.Pieces, error) {
+				return protocol.BriefSum.Call(ctx, r.Client, wire.Bulk, gateway, brief)
+			})
 			if err != errOtherList && !refused(err) {
 				return err
 			}

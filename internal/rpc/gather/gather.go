@@ -39,6 +39,8 @@ type Gatherer struct {
 	Near    *Site
 	// Far asks another site, through the gateways.
 	Far func(context.Context, *protocol.SumRequest) (*protocol.Pieces, error)
+	// FarFolds does the same for Contradicted.
+	FarFolds func(context.Context, *protocol.FoldRequest) (*protocol.Folds, error)
 }
 
 // Task is the same outputs of several stripes of one volume.

@@ -64,6 +64,7 @@ var doors = []door{
 	opensFor(Sum, gateway, node, admin),
 	opensFor(BriefSum, gateway),
 	opensFor(Hints, gateway),
+	opensFor(Fold, gateway, node),
 	opensFor(Missed, gateway),
 	opensFor(Blocks, gateway),
 	opensFor(Announce, gateway),

@@ -63,6 +63,7 @@ var (
 	Sum         = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
 	BriefSum    = endpoint[BriefRequest, Pieces]("brief-sum", gateway)
 	Hints       = endpoint[Span, []byte]("hints", gateway) // answers with a short hash of each stripe's id
+	Fold        = endpoint[FoldRequest, Folds]("fold", gateway, node)
 	Spend       = endpoint[SpendRequest, wire.Empty]("spend", gateway)
 	Missed      = endpoint[wire.Empty, []string]("missed", gateway) // answers with those gateways of the caller's site that fail its probes
 	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
