@@ -255,6 +255,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [old-stripes-exceed-promise-5](bug-old-stripes-exceed-promise-5.md) | fixed | The repair of stripes that 0.1.0 wrote, if they were under about 1 MB and needed another site's help, sent more between sites than promise 5 allows. |
 | [old-stripes-have-no-proofs](bug-old-stripes-have-no-proofs.md) | fixed | In stripes that 0.1.0 wrote, a hostile node could make junk with a fragment's true digest, and repair then carried it into another site, after which a range could be read wrong. |
 | [junk-matches-digest](bug-junk-matches-digest.md) | fixed | One hostile node could make junk with a fragment's true digest, and repair then carried it into another site. |
+| [made-up-stripes-fill-catalog](bug-made-up-stripes-fill-catalog.md) | fixed | A node that had been taken over could have repair write any number of tombstones, by listing stripes that nobody wrote. |
 | [only-witness-is-believed](bug-only-witness-is-believed.md) | fixed | If one hostile node was a stripe's only holder outside one honest site, it could have that site left out of a repair, and its own junk copied. |
 | [node-falsifies-totals](bug-node-falsifies-totals.md) | fixed | A node that had been taken over could raise or lower every total of repair, the bytes between sites and their bill included, and the cluster map kept that for good. |
 | [repair-exports-forged-bytes](bug-repair-exports-forged-bytes.md) | fixed | When a site had lost all its copies of a small object, repair could fill it with one hostile node's junk, which then outlived that node. |

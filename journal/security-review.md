@@ -42,7 +42,7 @@ An engineer who wrote none of the code went through [docs/security.md](../docs/s
 - A restore goes by the tokens' dates to tell which receipts may have been pruned. With forged dates, an old delete could count as lost. That misleads only about a key that was written since with verdicts off.
 - If the catalog has lost an object's record but kept its reference, a healer's tombstone makes that look like a delete, and the audit frees it with no quarantine.
 - Nothing checks that a volume's nodes differ. A healer might gather a site's fragments on one disk, which erases no stripe but lowers its margin.
-- A node that lists made-up stripes during a repair has each recorded as dead, and nothing bounds how many.
+- A node that listed made-up stripes during a repair had each recorded as dead, and nothing bounded how many. That was since shown and [mended](bug-made-up-stripes-fill-catalog.md).
 - A delete of an absent key stores a verdict, which no quota counts.
 
 ## Not looked at

@@ -4,15 +4,19 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -198,6 +202,66 @@ func TestOneHelpersMalformedManifestStopsNoRepair(t *testing.T) {
 
 				c.Lab("destroy", lost.Name)
 				c.Await("the lost fragment rebuilt", func(s *report.Status) bool { return s.Healthy && s.Repair.RebuiltFragments > 0 })
+			})
+		})
+	}
+}
+
+// A node in site b has stripes that nobody wrote, dated so far ahead that their tombstones would never be pruned. It can make up any number.
+func TestOneNodesMadeUpStripesMakeNoTombstones(t *testing.T) {
+	t.Parallel()
+	for name, loss := range map[string]struct {
+		size  int64
+		site  string
+		whole bool
+	}{
+		"a neighbour":              {1e6, "b", false},
+		"a node elsewhere":         {1e6, "a", false},
+		"a whole site":             {1e6, "a", true},
+		"a neighbour with copies":  {2000, "b", false},
+		"a whole site with copies": {2000, "a", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			flags := "--profile mbr --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --gateways-per-site 1 --grace-period 1000h"
+			labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
+				c.Stored = []load.Object{{Key: "kept", Size: loss.size}}
+				c.Must(c.Clients[0].Put(t.Context(), c.Stored[0]))
+				c.Healed()
+				_, file := stolen(c, "admin")
+				ref := storedStripes(t, c)[0]
+				f := &forger{Cluster: c, t: t, file: file, victim: ref, was: c.Map().Volumes[ref.Volume]}
+				var err error
+				f.manifest, err = f.manifestAt(0)
+				c.Must(err)
+				at := code.Position(f.was.Index(file.Site("b").ID) * f.was.Width())
+				var madeUp []stripe.ID
+				for range 20 {
+					id := stripe.NewBlob(0, time.Now().AddDate(100, 0, 0)).Stripe(0)
+					f.plant(f.was.Nodes[at], at, func(m *stripe.Manifest) {
+						if m.ID = id; f.was.Shape.Whole() {
+							m.Shape = code.Shape{Profile: "mbr", Sites: 4, PerSite: 4} // or repair would copy it
+						}
+					})
+					madeUp = append(madeUp, id)
+				}
+
+				lost := slices.DeleteFunc(c.Holders(ref.Volume, loss.site), func(n string) bool { return n == file.Node(f.was.Nodes[at]).Name })
+				if !loss.whole {
+					lost = lost[:1]
+				}
+				c.Lab("destroy", lost...)
+				c.Lab("start", lost...)
+				c.Await("it is rebuilt", func(s *report.Status) bool { return s.Healthy && s.Repair.RebuiltFragments >= int64(len(lost)) })
+				f.wantIntact()
+
+				etcd := dialAs(c, "admin", 1)
+				defer etcd.Close()
+				fates, err := catalog.New([]*clientv3.Client{etcd}).Fates(t.Context(), madeUp, time.Time{})
+				c.Must(err)
+				maps.DeleteFunc(fates, func(_ stripe.ID, fate catalog.Fate) bool { return fate != catalog.Buried })
+				if len(fates) > 0 {
+					t.Errorf("%d of %d made-up stripes have tombstones", len(fates), len(madeUp))
+				}
 			})
 		})
 	}

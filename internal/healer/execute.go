@@ -79,7 +79,7 @@ func (h *leader) settle(ctx context.Context, q core.Settle) core.Settled {
 	for _, s := range q.Spared {
 		spared[s.ID] = true
 	}
-	buried, err := h.reclaim.Settle(ctx, q.Volume.ID, slices.DeleteFunc(slices.Clone(q.Stripes), func(id stripe.ID) bool { return spared[id] }))
+	buried, err := h.reclaim.Settle(ctx, q.Volume, slices.DeleteFunc(slices.Clone(q.Stripes), func(id stripe.ID) bool { return spared[id] }))
 	if err != nil || len(spared) == 0 {
 		return core.Settled{Call: q.Call, Err: err, Dead: buried}
 	}

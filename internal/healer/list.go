@@ -10,7 +10,9 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
+	"github.com/regrow-archive/regrow/internal/healer/reclaim"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -55,23 +57,32 @@ func (h *leader) listSurplus(ctx context.Context, q core.ListSurplus) core.Surpl
 
 // lookElsewhere asks the other sites which of their nodes lack some stripes.
 func (h *leader) lookElsewhere(ctx context.Context, q core.Sift, ids []stripe.ID) map[stripe.ID]core.Elsewhere {
-	v, all := q.Volume, make(map[stripe.ID]core.Elsewhere, len(ids))
+	all, here := make(map[stripe.ID]core.Elsewhere, len(ids)), q.Volume.Positions(h.site)
+	for id, p := range h.lookAt(ctx, q.Volume, q.Sites, ids) {
+		all[id] = core.Elsewhere{Asked: true, Lacking: p.Lacking, Silent: p.Silent.Minus(here)}
+	}
+	return all
+}
+
+// lookAt asks some sites which of their nodes lack some stripes. The nodes of any other count as silent.
+func (h *leader) lookAt(ctx context.Context, v *volume.Volume, sites []topology.SiteID, ids []stripe.ID) map[stripe.ID]reclaim.Presence {
+	all := make(map[stripe.ID]reclaim.Presence, len(ids))
 	for some := range slices.Chunk(ids, protocol.MaxInspected) {
 		answers := make([]*protocol.Inspection, len(v.Sites))
 		var wg sync.WaitGroup
-		for _, site := range q.Sites {
+		for _, site := range sites {
 			i, first := v.Index(site), v.Index(site)*v.Width()
 			question := protocol.VolumeStripes{Volume: v.ID, First: code.Position(first), Nodes: v.Nodes[first : first+v.Width()], Stripes: some}
 			wg.Go(func() { answers[i] = h.inspect(ctx, site, question) })
 		}
 		wg.Wait()
 		for _, id := range some {
-			e := core.Elsewhere{Asked: true}
+			var e reclaim.Presence
 			for i, site := range v.Sites {
 				if there := v.Positions(site); answers[i] != nil {
 					e.Lacking = e.Lacking.Union(answers[i].Lacking[id].Intersect(there))
 					e.Silent = e.Silent.Union(answers[i].Silent[v.ID].Intersect(there))
-				} else if site != h.site {
+				} else {
 					e.Silent = e.Silent.Union(there)
 				}
 			}

@@ -1,10 +1,14 @@
 package healer
 
 import (
+	"context"
+
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
+	"github.com/regrow-archive/regrow/internal/healer/reclaim"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -65,4 +69,15 @@ func (h *leader) Salvage(slot volume.Slot, from topology.NodeID) {
 	h.lock()
 	defer h.mu.Unlock()
 	h.step(core.Stranded{Volume: slot.Volume, Position: code.Position(slot.Position), Node: from})
+}
+
+// Inspect is part of reclaim.Site.
+func (h *leader) Inspect(ctx context.Context, v *volume.Volume, ids []stripe.ID) map[stripe.ID]reclaim.Presence {
+	if len(ids) == 0 {
+		return nil
+	}
+	h.lock()
+	sites := append(h.core.OtherSites(v), h.site)
+	h.mu.Unlock()
+	return h.lookAt(ctx, v, sites, ids)
 }

@@ -48,7 +48,7 @@ type Holder struct {
 }
 
 // Sift asks the catalog which of some stripes, that a holder lacks, are dead for good and so need no repair. One that is
-// not committed is made dead if a sound holder lacks it, since the seal has cut its write short. Settled answers it.
+// not committed is given up if a sound holder lacks it, since the seal has cut its write short. Settled answers it.
 type Sift struct {
 	Call    Call
 	Volume  *volume.Volume
@@ -57,7 +57,7 @@ type Sift struct {
 	Sites   []topology.SiteID // the others to ask about those that are neither dead nor committed
 }
 
-// Settle asks the same of stripes that could not be rebuilt. All that are not committed are made dead, but for those that are spared.
+// Settle asks the same of stripes that could not be rebuilt. All that are not committed are given up, but for those that are spared.
 // Settled answers it.
 type Settle struct {
 	Call    Call

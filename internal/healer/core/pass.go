@@ -120,13 +120,13 @@ func (c *Core) list(j *job) {
 	q.Holders = slices.DeleteFunc(p.holders(v.Positions(c.site)), func(h Holder) bool {
 		return !c.present(h.Node) && !p.duties.Has(h.Position)
 	})
-	q.Sites = c.otherSites(v)
+	q.Sites = c.OtherSites(v)
 	q.Call = c.begin(j, new(call))
 	c.send(q)
 }
 
-// otherSites are those of a volume that are worth asking.
-func (c *Core) otherSites(v *volume.Volume) (sites []topology.SiteID) {
+// OtherSites are those of a volume that are worth asking.
+func (c *Core) OtherSites(v *volume.Volume) (sites []topology.SiteID) {
 	known := len(c.Gateways()) > 0 // with no gateway to say which sites are cut off, all are tried
 	for _, site := range v.Sites {
 		if site != c.site && (!known || c.sites[site].State().Present()) {
@@ -178,7 +178,7 @@ func (e Listed) applyTo(c *Core) {
 		return
 	}
 	unverified := v.Where(func(id topology.NodeID) bool { return c.markOf(v.ID, id) != mark{} })
-	c.send(Sift{c.begin(j, &call{page: &e}), v, partial, holders.Minus(unverified), c.otherSites(v)})
+	c.send(Sift{c.begin(j, &call{page: &e}), v, partial, holders.Minus(unverified), c.OtherSites(v)})
 }
 
 // withNamed adds to a page the stripes that a gap names, which no list may have any more.

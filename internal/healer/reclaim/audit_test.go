@@ -35,12 +35,17 @@ type site struct {
 	tb     testing.TB
 	config Config
 	lists  map[volume.ID][]stripe.ID
+	seen   map[stripe.ID]Presence // any other stripe is on all nodes
 
 	reads, calls, pages atomic.Int64 // ranges and keys asked of the catalog, its transactions, and lists
 }
 
 func (*site) Answers(topology.NodeID) bool { return true }
 func (*site) Permits() permits             { return nil }
+
+func (s *site) Inspect(context.Context, *volume.Volume, []stripe.ID) map[stripe.ID]Presence {
+	return s.seen
+}
 
 func (s *site) Txn(ctx context.Context, q *etcdserverpb.TxnRequest, o ...grpc.CallOption) (*etcdserverpb.TxnResponse, error) {
 	s.calls.Add(1)

@@ -21,6 +21,9 @@ import (
 // compareLimit is for one call. Those wait behind clients and repair, and one that fails wastes all before it.
 const compareLimit = 10 * time.Minute
 
+// mostBurials is far more than the writes that a node can have been left with when it lost its slots. Older ones need no tombstone.
+const mostBurials = protocol.ListPage
+
 // place is one node's copy of a slot.
 type place struct {
 	node topology.NodeID
@@ -111,11 +114,21 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting) (found comparison, 
 			}
 		}
 		// A stripe that nothing refers to may be of a write that is under way. Only its burial keeps that from being acknowledged.
-		dead, err := r.Catalog.Settle(ctx, only, time.Time{})
+		dead, open, err := r.Catalog.Appraise(ctx, only)
 		if err != nil {
 			return found, err
 		}
-		lacksLive = lacksLive || len(dead) < len(only)
+		if !r.mayBury(s.node, len(open)) {
+			r.Log.Warn("keeping a former slot, whose node lists too many stripes that nothing refers to",
+				"node", r.Cluster().NodeName(s.node), "volume", s.Slot.Volume, "position", s.Slot.Position)
+			found.lacks = true
+			break
+		}
+		buried, err := r.Catalog.Settle(ctx, open, time.Time{})
+		if err != nil {
+			return found, err
+		}
+		lacksLive = lacksLive || len(dead)+len(buried) < len(only)
 		if len(writeOnce) > 0 {
 			if err := r.compareBytes(ctx, s, all, writeOnce, &found); err != nil {
 				return found, err
@@ -132,6 +145,27 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting) (found comparison, 
 	}
 	found.at, found.lacks = time.Now(), found.lacks || lacksLive
 	return found, nil
+}
+
+// burials counts the tombstones that a node's word has made since some time.
+type burials struct {
+	since time.Time
+	count int
+}
+
+// mayBury allows each node mostBurials in a grace period. Only its own list says what a stray has, and that may be made up.
+func (r *Reclaimer) mayBury(node topology.NodeID, stripes int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.burials[node]
+	if time.Since(b.since) > r.Cluster().Timing.Grace {
+		b = burials{since: time.Now()}
+	}
+	if b.count += stripes; b.count > mostBurials {
+		return false
+	}
+	r.burials[node] = b
+	return true
 }
 
 // ours says whether the site has a holder for the stray's position at all.

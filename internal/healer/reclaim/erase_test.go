@@ -12,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
@@ -27,7 +28,7 @@ func TestNothingIsDeadOnTheWordOfACatalogThatIsBehind(t *testing.T) {
 	if _, err := r.erase(ctx, uncommitted, time.Time{}); !errors.Is(err, errBehind) {
 		t.Errorf("erasing gives %v", err)
 	}
-	if dead, err := r.Settle(ctx, v.ID, idsOf(uncommitted)); !errors.Is(err, errBehind) || len(dead) > 0 {
+	if dead, err := r.Settle(ctx, v, idsOf(uncommitted)); !errors.Is(err, errBehind) || len(dead) > 0 {
 		t.Errorf("a repair may skip %v: %v", dead, err)
 	}
 	// Those attempts have buried the stripes, and that is no proof either.
@@ -47,6 +48,71 @@ func TestARepairSkipsTornWritesAndNoOthers(t *testing.T) {
 	dead, _, err := r.Sift(t.Context(), v, []listing.Stripe{torn, slow, committed}, code.SetOf(0, 1))
 	if err != nil || !slices.Equal(dead, []stripe.ID{torn.ID}) {
 		t.Errorf("it skips %v, want %v: %v", dead, torn.ID, err)
+	}
+}
+
+func TestARepairBuriesWhatItSkipsUnlessThatIsOneNodesWord(t *testing.T) {
+	s, _ := newSite(t, 2, 1)
+	s.config.Begin = func() func(context.Context) error { return func(context.Context) error { return nil } }
+	r, v := New(s.config), s.config.Map.Snapshot().Volumes[1]
+	all, siteB := v.Everywhere(), v.Positions(1)
+	for name, c := range map[string]struct {
+		seen   Presence
+		buried bool
+	}{
+		"one node has it":              {Presence{Lacking: all.Without(5)}, false},
+		"only a silent site may":       {Presence{Lacking: all.Minus(siteB), Silent: siteB}, false},
+		"two nodes have it":            {Presence{Lacking: all.Without(5).Without(9)}, true},
+		"half of the nodes are silent": {Presence{Lacking: code.SetOf(0, 1, 2, 3, 8, 9), Silent: siteB.With(10).With(11)}, true},
+	} {
+		torn, failed, committed := stripe.NewBlob(0, time.Now()).Stripe(0), stripe.NewBlob(0, time.Now()).Stripe(0), s.lists[1][2]
+		s.seen = map[stripe.ID]Presence{torn: c.seen, failed: c.seen, committed: c.seen}
+		line := func(id stripe.ID) listing.Stripe {
+			return listing.Stripe{Entry: stripe.Entry{ID: id, Length: uint32(v.Code().Parts())}}
+		}
+		sifted, _, err := r.Sift(t.Context(), v, []listing.Stripe{line(committed), line(torn)}, code.SetOf(0, 1))
+		s.must(err)
+		settled, err := r.Settle(t.Context(), v, []stripe.ID{committed, failed})
+		s.must(err)
+		dead := slices.Concat(sifted, settled)
+		if !slices.Equal(dead, []stripe.ID{torn, failed}) {
+			t.Errorf("if %s, it skips %v, and not %v and %v", name, dead, torn, failed)
+		}
+		if n := s.tombstones(dead); (n == 2) != c.buried || n == 1 {
+			t.Errorf("if %s, %d of 2 are buried", name, n)
+		}
+	}
+}
+
+func (s *site) tombstones(ids []stripe.ID) (n int) {
+	fates, err := s.config.Catalog.Fates(s.tb.Context(), ids, time.Time{})
+	s.must(err)
+	for _, fate := range fates {
+		if fate == catalog.Buried {
+			n++
+		}
+	}
+	return n
+}
+
+// The node says again and again that it has a slot which it once held, each time with other stripes.
+func TestMadeUpStripesOnAStrayMakeFewTombstones(t *testing.T) {
+	const holder, former, each = 0, 7, mostBurials/2 + 1
+	disks := map[topology.NodeID][]stripe.ID{holder: nil}
+	r, v := withDisks(t, disks)
+	r.writeOnce = nil
+	s := &site{tb: t, config: r.Config}
+	for claim, allowed := range []bool{true, false, false} {
+		blob := stripe.NewBlob(0, time.Now().Add(time.Hour))
+		disks[former] = nil
+		for seq := range uint16(each) {
+			disks[former] = append(disks[former], blob.Stripe(seq))
+		}
+		found, err := r.compare(t.Context(), sighting{stray{former, protocol.SlotUsage{Slot: v.Slot(0)}}, v, true})
+		s.must(err)
+		if n := s.tombstones(disks[former]); (n > 0) != allowed || found.lacks != (n < each) {
+			t.Errorf("claim %d has %d of %d stripes buried, and the slot is kept is %t", claim, n, each, found.lacks)
+		}
 	}
 }
 

@@ -77,6 +77,8 @@ type Site interface {
 	Unverify(*volume.Volume, code.Position)
 	// Salvage does the same, and also has what the slot lacks copied from a node that has lost it to another.
 	Salvage(slot volume.Slot, from topology.NodeID)
+	// Inspect asks a volume's holders, in every site that answers, whether they have some stripes.
+	Inspect(context.Context, *volume.Volume, []stripe.ID) map[stripe.ID]Presence
 }
 
 // Config is what a Reclaimer needs from outside.
@@ -125,6 +127,7 @@ type Reclaimer struct {
 	recalled  bool                     // most nodes have been asked for those, or all that are left
 	unheard   map[topology.NodeID]bool // true for those that have not told this leader
 	spared    map[place]comparison
+	burials   map[topology.NodeID]burials // on the word of each one's strays
 	reprieved int
 	sample    []protocol.QuarantinedStripe // of the reprieved
 	sampled   time.Time
@@ -144,7 +147,7 @@ func New(c Config) *Reclaimer {
 	}
 	return &Reclaimer{
 		Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose, vouch: vouch, order: order,
-		needless: make(chan []sighting), failed: make(chan stripe.Ref, mostFailed),
+		needless: make(chan []sighting), failed: make(chan stripe.Ref, mostFailed), burials: make(map[topology.NodeID]burials),
 	}
 }
 

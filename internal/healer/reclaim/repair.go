@@ -15,15 +15,16 @@ import (
 // Sift says, in id order, which stripes a repair need not rebuild, out of those that some holder lacks. sound are the
 // holders that were sealed and listed, and are verified.
 //
-// A stripe that one of those lacks is of a torn write, unless it is committed, so it is buried. Any other
+// A stripe that one of those lacks is of a torn write, unless it is committed, so it is given up. Any other
 // uncommitted stripe may be whole and belong to a slow write, so it is rebuilt, and Sift gives those too.
 //
 // Torn writes are common, and the nodes bear the catalog out on them. So they are skipped without waiting for the
 // metadata's history to be confirmed, which one site or one group that is down could keep every repair from.
 func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listing.Stripe, sound code.Set) (dead, uncommitted []stripe.ID, _ error) {
 	var doomed, others, verdicts []stripe.ID
-	c := v.Code()
+	c, shared := v.Code(), make(map[stripe.ID]bool)
 	for _, s := range lacking {
+		shared[s.ID] = s.Has.Len() > 1
 		switch torn := !sound.Minus(s.Has).Empty() || !s.Possible(c); {
 		case torn && s.ID.Verdict():
 			verdicts = append(verdicts, s.ID)
@@ -37,7 +38,7 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 	if err != nil {
 		return nil, nil, err
 	}
-	settle := r.Catalog.Settle
+	confirm := func(context.Context) error { return nil }
 	for id, fate := range fates {
 		if fate != catalog.Unreferenced {
 			doomed = append(doomed, id)
@@ -45,20 +46,65 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 			uncommitted = append(uncommitted, id)
 		}
 		if fate == catalog.Buried { // perhaps by a Settle that was never confirmed
-			settle = r.settle
+			confirm = r.Begin()
 		}
 	}
-	dead, err = settle(ctx, doomed, time.Time{})
-	r.suspectAll(v.ID, dead)
+	dead, err = r.giveUp(ctx, v, doomed, shared, confirm)
 	return withVerdicts(dead, verdicts), uncommitted, err
 }
 
-// Settle buries those of a volume's stripes that are not committed, so that a repair which failed to rebuild them
-// may skip them for ever. It gives them in id order, and sees to their freeing.
-func (r *Reclaimer) Settle(ctx context.Context, v volume.ID, ids []stripe.ID) ([]stripe.ID, error) {
-	dead, err := r.settle(ctx, ids, time.Time{})
-	r.suspectAll(v, dead)
+// Settle gives up those of a volume's stripes that are not committed, so that a repair which failed to rebuild them
+// may skip them for ever. It gives them in id order.
+func (r *Reclaimer) Settle(ctx context.Context, v *volume.Volume, ids []stripe.ID) ([]stripe.ID, error) {
+	dead, err := r.giveUp(ctx, v, ids, nil, r.Begin())
 	return withVerdicts(dead, ids), err
+}
+
+// giveUp gives those of the stripes that are not committed, and sees to their freeing. It buries them, so that no write is
+// acknowledged with one that repair has skipped. But one node's word makes no tombstone, or a node could fill the catalog by
+// listing stripes that it has made up. shared are those that several nodes are known to have.
+func (r *Reclaimer) giveUp(
+	ctx context.Context, v *volume.Volume, ids []stripe.ID, shared map[stripe.ID]bool, confirm func(context.Context) error,
+) ([]stripe.ID, error) {
+	var attested, doubtful []stripe.ID
+	for _, id := range ids {
+		if shared[id] {
+			attested = append(attested, id)
+		} else {
+			doubtful = append(doubtful, id)
+		}
+	}
+	dead, open, err := r.Catalog.Appraise(ctx, doubtful)
+	if err != nil {
+		return nil, err
+	}
+	seen := r.Site.Inspect(ctx, v, open)
+	for _, id := range open {
+		if seen[id].hearsay(v) {
+			dead = append(dead, id)
+		} else {
+			attested = append(attested, id)
+		}
+	}
+	buried, err := r.Catalog.Settle(ctx, attested, time.Time{})
+	if dead = append(dead, buried...); err == nil && len(dead) > 0 {
+		err = confirm(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range dead {
+		r.suspect(stripe.Ref{ID: id, Volume: v.ID})
+	}
+	return dead, nil
+}
+
+// Presence is what the holders in all sites say of a stripe.
+type Presence struct{ Lacking, Silent code.Set }
+
+// hearsay says that most holders lack a stripe, and no two have it. No gateway will commit that: it waits for every holder.
+func (p Presence) hearsay(v *volume.Volume) bool {
+	return 2*p.Lacking.Len() > len(v.Nodes) && v.Everywhere().Minus(p.Lacking).Minus(p.Silent).Len() < 2
 }
 
 // withVerdicts adds those of others that are verdicts. One that is not whole was an attempt that failed, or is being freed.
@@ -70,10 +116,4 @@ func withVerdicts(dead, others []stripe.ID) []stripe.ID {
 	}
 	slices.SortFunc(dead, stripe.ID.Compare)
 	return dead
-}
-
-func (r *Reclaimer) suspectAll(v volume.ID, ids []stripe.ID) {
-	for _, id := range ids {
-		r.suspect(stripe.Ref{ID: id, Volume: v})
-	}
 }

@@ -43,7 +43,7 @@ func (h *history) fate(seq uint16, renewedAfter time.Time) Fate {
 }
 
 // Fates gives the fate of each of these stripes that is not Alive. It takes four reads for each blob, changes
-// nothing, and may be behind: only Settle allows a stripe to be freed or skipped. renewedAfter is as there.
+// nothing, and may be behind: only Settle allows a stripe to be freed, and Appraise to be skipped. renewedAfter is as there.
 func (c *Catalog) Fates(ctx context.Context, ids []stripe.ID, renewedAfter time.Time) (map[stripe.ID]Fate, error) {
 	var mu sync.Mutex
 	fates := make(map[stripe.ID]Fate)

@@ -47,6 +47,47 @@ func (c *Catalog) Settle(ctx context.Context, ids []stripe.ID, spareRenewedAfter
 	return slices.Compact(dead), nil
 }
 
+// Appraise says what Settle would find, and changes nothing. dead are the stripes that a tombstone or a floor already keeps
+// from being committed. open are those that nothing owns now, but that only a burial would keep so. The rest are alive.
+func (c *Catalog) Appraise(ctx context.Context, ids []stripe.ID) (dead, open []stripe.ID, _ error) {
+	var mu sync.Mutex
+	ownerless, err := c.eachBatch(ctx, ids, blobsPerCall, func(ctx context.Context, g *group, b batch) error {
+		histories, _, err := g.histories(ctx, 0, b.blobs)
+		unburied := func(h *history) bool {
+			_, doomed := h.judge(b.asked[h.blob], time.Time{})
+			return len(doomed) > 0
+		}
+		var floors []*keyValue
+		if err == nil && slices.ContainsFunc(histories, unburied) { // this site's member may have yet to hear of their commits
+			var latest snapshot
+			if latest, err = g.read(ctx, linearizable, under(floorSpace)); err != nil {
+				return err
+			}
+			floors = latest.all(0)
+			histories, _, err = g.histories(ctx, latest.revision, b.blobs)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for _, h := range histories {
+			buried, doomed := h.judge(b.asked[h.blob], time.Time{})
+			if !passes(floors, h.blob) {
+				buried, doomed = append(buried, doomed...), nil
+			}
+			for _, seq := range buried {
+				dead = append(dead, h.blob.Stripe(seq))
+			}
+			for _, seq := range doomed {
+				open = append(open, h.blob.Stripe(seq))
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return append(dead, ownerless...), open, nil
+}
+
 // batch is some blobs of one group, and the stripes of each that were asked about.
 type batch struct {
 	blobs []stripe.Blob

@@ -113,6 +113,28 @@ func TestTheFloorStandsInForPrunedTombstones(t *testing.T) {
 	w.must(w.later(time.Second).Commit(ctx, bucket, &Object{Key: key}, Condition{}))
 }
 
+func TestAppraiseBuriesNothingAndMissesNoCommit(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	old := w.object("old", "", 1)
+	w.wantDead(w.Catalog, ids(old.Extents), ids(old.Extents))
+	w.must(w.later(24 * time.Hour).Prune(ctx))
+	fresh := func() []stripe.Extent {
+		return []stripe.Extent{{Stripe: stripe.NewBlob(0, time.Now().Add(time.Second)).Stripe(0), Volume: 1, Length: 100}}
+	}
+	buried, committed, going := fresh(), fresh(), fresh()
+	w.wantDead(w.Catalog, ids(buried), ids(buried))
+	behind := w.lagging()
+	w.must(w.Commit(ctx, bucket, &Object{Key: "committed", Size: 100, Extents: committed}, Condition{}))
+
+	dead, open, err := behind.Appraise(ctx, ids(old.Extents, buried, committed, going))
+	w.must(err)
+	if slices.SortFunc(dead, stripe.ID.Compare); !slices.Equal(dead, ids(old.Extents, buried)) || !slices.Equal(open, ids(going)) {
+		t.Errorf("%v are dead, and %v open", dead, open)
+	}
+	w.must(w.Commit(ctx, bucket, &Object{Key: "going", Size: 100, Extents: going}, Condition{}))
+}
+
 func TestTheFloorWaitsForAWriteThatIsRenewed(t *testing.T) {
 	t.Parallel()
 	w := start(t, 1)

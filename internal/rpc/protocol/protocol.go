@@ -71,7 +71,7 @@ var (
 	Pack        = endpoint[PackRequest, stripe.Extent]("pack", gateway)
 	Compare     = endpoint[CompareRequest, CompareAnswer]("compare", healer, farHealer)
 	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer, farHealer)
-	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin, farHealer)
+	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin, healer, farHealer)
 	Time        = endpoint[wire.Empty, int64]("time", gateway, healer, farHealer, admin) // by its own clock, in Unix milliseconds
 	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
 	LogCommand  = endpoint[logbook.Entry, wire.Empty]("log-command", admin)
