@@ -7,6 +7,8 @@
  * for any time between two steps. A node that is dead or cut off is one that is never reached.
  *
  * Each WITHOUT_ flag takes one safeguard out, and must make the check fail.
+ * That shows that the safeguard is needed, and that the model can see it. They are off because the product has them all,
+ * and `go test ./model` turns each on in turn. There is no gain to measure. See journal/model.md.
  */
 
 #define SITES 3

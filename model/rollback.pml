@@ -8,6 +8,8 @@
  * so is a history. No healer or gateway remembers anything from before a rollback, which is the worst case.
  *
  * Each WITHOUT_ flag takes one safeguard out, and must make the check fail.
+ * That shows that the safeguard is needed, and that the model can see it. They are off because the product has them all,
+ * and `go test ./model` turns each on in turn. There is no gain to measure. See journal/rollback.md.
  */
 
 #define SITES 3

@@ -331,6 +331,8 @@ func (p *plot) round() {
 
 // Each seed is three rounds of racing clients, faults, a loss of metadata and a restore. It takes about two minutes of one
 // core, and does not replay exactly, so it is not part of the suite.
+// Set REGROW_TEST_SEEDS after any change to the restore. journal/random-histories.md has what it found; there is no other gain to
+// measure.
 func TestRandomHistories(t *testing.T) {
 	var first, last uint64
 	if _, err := fmt.Sscanf(os.Getenv("REGROW_TEST_SEEDS"), "%d-%d", &first, &last); err != nil {

@@ -1,5 +1,8 @@
 //go:build projection
 
+// The tag checks that the projection is within 15% of a cluster of the real code. It is off because that judges a model and not the
+// product, and some cases miss. Use it after changing the model or the speed of repair. See journal/projection.md.
+
 package test
 
 import (

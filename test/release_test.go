@@ -112,6 +112,8 @@ func record(t *testing.T) {
 }
 
 func TestWhatEachReleaseStoredIsRead(t *testing.T) {
+	// REGROW_TEST_RECORD saves what later releases must still read. It is off because it overwrites this version's recording. Set it
+	// once, when making a release. There is no gain to measure. See journal/releases.md.
 	if os.Getenv("REGROW_TEST_RECORD") != "" {
 		record(t)
 		return

@@ -20,11 +20,16 @@ import (
 )
 
 type applyCmd struct {
-	File    string   `arg:"" type:"existingfile" help:"The cluster file, as it should be."`
-	DryRun  bool     `help:"Only show what it would do."`
-	Yes     bool     `help:"Do not ask."`
+	File   string `arg:"" type:"existingfile" help:"The cluster file, as it should be."`
+	DryRun bool   `help:"Only show what it would do."`
+	Yes    bool   `help:"Do not ask."`
+	// Abandon removes a node without waiting for its slots to move. It is off because their fragments are lost until they are rebuilt.
+	// Name only a node that is stolen or gone for good. There is no gain to measure. See journal/topology.md.
 	Abandon []string `help:"Nodes that are stolen or lost for good, and may be removed with their slots." placeholder:"NODE"`
-	Offline bool     `help:"The cluster map is down, or a stolen gateway or healer keeps changing it: tell the healers directly. No node can then be removed or moved."`
+	// Offline changes the topology without the cluster map. It is off because the review then cannot see the volumes. Use it only
+	// while the map is down, or to remove a thief who keeps changing it. There is no gain to measure. See journal/topology.md and
+	// journal/bug-stolen-server-vetoes-removal.md.
+	Offline bool `help:"The cluster map is down, or a stolen gateway or healer keeps changing it: tell the healers directly. No node can then be removed or moved."`
 	clusterFlags
 }
 

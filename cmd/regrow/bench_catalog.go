@@ -20,7 +20,8 @@ import (
 )
 
 type benchCatalogCmd struct {
-	Images   int           `help:"How many images the catalog holds." default:"1000000"`
+	Images int `help:"How many images the catalog holds." default:"1000000"`
+	// Fill is needed once for a cluster, and is off because the records stay. 10 million took 3.5 minutes: journal/catalog-at-size.md.
 	Fill     bool          `help:"Write their records first."`
 	Site     string        `help:"The site that this machine is in (default: the first)."`
 	Duration time.Duration `help:"How long to keep the load up." default:"60s"`

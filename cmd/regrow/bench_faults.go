@@ -12,19 +12,27 @@ import (
 	"github.com/regrow-archive/regrow/internal/testbed/bench/faults"
 )
 
+// benchFaultsCmd has modes that are off so that the usual run stays short. Each finds other bugs, which is not a gain that was
+// measured. docs/promises.md describes them, and journal/promise-checks.md lists their runs.
 type benchFaultsCmd struct {
-	Profile       string        `default:"by-seed" enum:"by-seed,rs,msr,mbr,hybrid,local" help:"The code. With by-seed, any five seeds in a row cover all five."`
-	LocalParities int           `default:"2" help:"With --profile local: the parities in each site."`
-	Rounds        int           `default:"4" help:"Rounds of about ten faults each."`
-	Ailing        *int          `help:"More rounds, of hung, failed, slow and rotten disks and of faults for etcd leaders (default: a third of --rounds)." placeholder:"N"`
-	Partial       int           `help:"More rounds, in which a site loses only some of its roles, or its etcd members' disks hang. The run then begins with read-only and hung disks." placeholder:"N"`
-	Copies        bool          `help:"Have the clients copy objects too, also onto the same key."`
-	Merge         bool          `help:"After each round, restore into the catalog, which has lost nothing."`
-	Rate          float64       `default:"100" help:"Requests a second."`
-	Rest          time.Duration `help:"Calm after each round. With 30s, the next round meets recoding." placeholder:"DURATION"`
-	Beyond        bool          `help:"Go past the tolerances, where an answer must be right or an error."`
-	Tiny          bool          `name:"tiny-steps" help:"As for lab up."`
-	Dir           string        `help:"An empty folder for the lab, its logs and the record (default: kept only on failure)." placeholder:"D" type:"path"`
+	Profile       string `default:"by-seed" enum:"by-seed,rs,msr,mbr,hybrid,local" help:"The code. With by-seed, any five seeds in a row cover all five."`
+	LocalParities int    `default:"2" help:"With --profile local: the parities in each site."`
+	Rounds        int    `default:"4" help:"Rounds of about ten faults each."`
+	Ailing        *int   `help:"More rounds, of hung, failed, slow and rotten disks and of faults for etcd leaders (default: a third of --rounds)." placeholder:"N"`
+	// Partial is for changes to how writes get past a site that has failed in part.
+	Partial int `help:"More rounds, in which a site loses only some of its roles, or its etcd members' disks hang. The run then begins with read-only and hung disks." placeholder:"N"`
+	// Copies is for changes to CopyObject or to conditional commits.
+	Copies bool `help:"Have the clients copy objects too, also onto the same key."`
+	// Merge is for changes to the restore, which must then alter no answer.
+	Merge bool    `help:"After each round, restore into the catalog, which has lost nothing."`
+	Rate  float64 `default:"100" help:"Requests a second."`
+	// Rest is for changes to recoding, which runs only in calm.
+	Rest time.Duration `help:"Calm after each round. With 30s, the next round meets recoding." placeholder:"DURATION"`
+	// Beyond is for changes to the fence and to reads that must fail. It cannot demand that nothing is lost. See journal/rollback.md.
+	Beyond bool `help:"Go past the tolerances, where an answer must be right or an error."`
+	// Tiny is for changes to repair's pages and batches: see lab.Options.TinySteps.
+	Tiny bool   `name:"tiny-steps" help:"As for lab up."`
+	Dir  string `help:"An empty folder for the lab, its logs and the record (default: kept only on failure)." placeholder:"D" type:"path"`
 	seedFlag
 	outputFlags
 }

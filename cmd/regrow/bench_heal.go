@@ -17,24 +17,38 @@ import (
 	"github.com/regrow-archive/regrow/internal/units"
 )
 
+// benchHealCmd measures the plainest heal by default, so that runs compare. Turn a mode below on to measure that case; none is a gain
+// for the product. docs/benchmarks.md describes them all.
 type benchHealCmd struct {
-	Scenario       bench.Scenario `default:"node" enum:"node,rack,two-racks,random" help:"A node, a rack, half of each of two racks, or a random 40 in 300."`
-	Load           bench.Load     `default:"ranges" enum:"ranges,tidewater,none" help:"The clients: ranges at the rates below, Tidewater's peak for each node, or none."`
-	LargeOnly      bool           `help:"Leave the small objects, and the images sent in parts, out of --load tidewater."`
-	Data           units.Size     `default:"8GiB" help:"How much to store first (with --disk hdd: 2 GiB a core, up to 64)."`
-	ObjectSize     units.Size     `default:"60MB" help:"The size of a large object."`
-	SmallShare     float64        `help:"The share of objects that are under 64 KiB, such as 0.7." placeholder:"SHARE"`
-	PartsShare     float64        `help:"The share of large objects that are uploaded in 8 MiB parts (with all of --load tidewater: 0.5)." placeholder:"SHARE"`
-	Aged           bool           `help:"First delete a third at random, write as much again, and heal once."`
-	Dense          bool           `help:"With --disk hdd: store incompressible data, which takes 1.5 times --data of the machine's disk."`
-	HalfSpeedDisks int            `help:"With --disk hdd: how many surviving disks of the damaged site run at half speed." placeholder:"N"`
-	SlowShare      float64        `help:"The share of nodes that are slow throughout, such as 0.02." placeholder:"SHARE"`
-	SlowBy         time.Duration  `default:"500ms" help:"By how much they delay each request."`
-	ReadRate       *float64       `help:"Range reads a second (default: 12.5 a core, up to 400)." placeholder:"N"`
-	WriteRate      float64        `default:"2" help:"Writes a second."`
-	WriteSize      units.Size     `default:"4MB" help:"The size of those writes."`
-	Cold           bool           `help:"Take the fragments out of the page cache before the loss, and count what the disk reads."`
-	Quiet          time.Duration  `default:"3s" help:"The length of each of the four steps that measure the quiet cluster."`
+	Scenario bench.Scenario `default:"node" enum:"node,rack,two-racks,random" help:"A node, a rack, half of each of two racks, or a random 40 in 300."`
+	Load     bench.Load     `default:"ranges" enum:"ranges,tidewater,none" help:"The clients: ranges at the rates below, Tidewater's peak for each node, or none."`
+	// LargeOnly shows a heal beside images alone, as the figures in journal/modelled-disk.md do.
+	LargeOnly  bool       `help:"Leave the small objects, and the images sent in parts, out of --load tidewater."`
+	Data       units.Size `default:"8GiB" help:"How much to store first (with --disk hdd: 2 GiB a core, up to 64)."`
+	ObjectSize units.Size `default:"60MB" help:"The size of a large object."`
+	// SmallShare shows what many small stripes cost repair. See journal/small-objects.md.
+	SmallShare float64 `help:"The share of objects that are under 64 KiB, such as 0.7." placeholder:"SHARE"`
+	// PartsShare shows a heal of what the aws CLI stores. With --slow-share 0.02 it gave 17.2 MB/s for each disk (modelled):
+	// journal/earlier-figures.md.
+	PartsShare float64 `help:"The share of large objects that are uploaded in 8 MiB parts (with all of --load tidewater: 0.5)." placeholder:"SHARE"`
+	// Aged shows whether a used store heals as fast, and takes two heals. The first gave 19.8 MB/s for each disk (modelled):
+	// journal/earlier-figures.md.
+	Aged bool `help:"First delete a third at random, write as much again, and heal once."`
+	// Dense checks that thin data does not flatter. It gave 2.28 MB/s against 2.32, and took 13 GB of disk against 0.7:
+	// journal/modelled-disk.md.
+	Dense bool `help:"With --disk hdd: store incompressible data, which takes 1.5 times --data of the machine's disk."`
+	// HalfSpeedDisks shows whether one disk holds up a heal. See journal/weak-disk.md.
+	HalfSpeedDisks int `help:"With --disk hdd: how many surviving disks of the damaged site run at half speed." placeholder:"N"`
+	// SlowShare shows the same for late nodes. With 0.02 a rack took 1.09 times as long: journal/healing-speed.md.
+	SlowShare float64       `help:"The share of nodes that are slow throughout, such as 0.02." placeholder:"SHARE"`
+	SlowBy    time.Duration `default:"500ms" help:"By how much they delay each request."`
+	ReadRate  *float64      `help:"Range reads a second (default: 12.5 a core, up to 400)." placeholder:"N"`
+	WriteRate float64       `default:"2" help:"Writes a second."`
+	WriteSize units.Size    `default:"4MB" help:"The size of those writes."`
+	// Cold counts the real disk's requests, which the page cache hides. Use it with no clients and no scrub. See
+	// journal/healing-speed.md.
+	Cold  bool          `help:"Take the fragments out of the page cache before the loss, and count what the disk reads."`
+	Quiet time.Duration `default:"3s" help:"The length of each of the four steps that measure the quiet cluster."`
 	seedFlag
 	lab.Options
 	outputFlags

@@ -13,11 +13,17 @@ import (
 	"github.com/regrow-archive/regrow/internal/units"
 )
 
+// benchProjectCmd projects even disks and no clients by default, which is the best case. Turn a mode below on to project another.
 type benchProjectCmd struct {
-	Scenario         string      `help:"What is lost: one node, one rack, as many nodes from two racks or at random, or all the disks of a site." enum:"node,rack,two-racks,random,site" default:"rack"`
-	Load             string      `help:"What clients ask for meanwhile: Tidewater's peak, or nothing." enum:"tidewater,none" default:"none"`
-	LargeOnly        bool        `help:"Of that load, only the ranges and the images that come as one PUT."`
-	HalfSpeedDisks   int         `help:"How many of the damaged site's last disks run at half speed." placeholder:"N"`
+	Scenario string `help:"What is lost: one node, one rack, as many nodes from two racks or at random, or all the disks of a site." enum:"node,rack,two-racks,random,site" default:"rack"`
+	// Load gives the hours to plan with, since clients take their share of the disks. See journal/projection.md.
+	Load string `help:"What clients ask for meanwhile: Tidewater's peak, or nothing." enum:"tidewater,none" default:"none"`
+	// LargeOnly is for comparing with `bench heal --large-only`. See journal/projection.md.
+	LargeOnly bool `help:"Of that load, only the ranges and the images that come as one PUT."`
+	// HalfSpeedDisks shows whether a weak disk ends last. At full size it ended after 45 hours, and the others after 48:
+	// journal/weak-disk.md.
+	HalfSpeedDisks int `help:"How many of the damaged site's last disks run at half speed." placeholder:"N"`
+	// HourWorth tries topology.Cluster.HourWorth before you set it. At full size it found nothing to gain: journal/weak-disk.md.
 	HourWorth        float64     `help:"The dollars that repair may spend on the links to end an hour sooner." placeholder:"DOLLARS"`
 	Profile          string      `help:"The code." default:"local"`
 	FragmentsPerSite int         `help:"Fragments of a stripe in each site, before local parities." default:"10"`

@@ -24,8 +24,12 @@ type benchServeCmd struct {
 	ReadRate   *float64      `help:"Reads a second (default: the preset's)." placeholder:"N"`
 	WriteRate  *float64      `help:"Writes a second (default: the preset's)." placeholder:"N"`
 	Zipf       *float64      `help:"The skew of the keys read; 0 is none (default: the preset's)." placeholder:"S"`
-	Record     string        `help:"Keep what was written, and save every request here for bench verify." placeholder:"FILE"`
-	Reuse      bool          `help:"Send only new traffic, to the data that a run with --record and the same --seed and sizes left."`
+	// Record lets `bench verify` judge a power cut. It is off because it leaves the data behind. It has no gain to measure. See
+	// journal/real-machines.md.
+	Record string `help:"Keep what was written, and save every request here for bench verify." placeholder:"FILE"`
+	// Reuse saves filling a large store for each run, by how much was not measured. It is off because it needs such a store. See
+	// journal/real-machines.md.
+	Reuse bool `help:"Send only new traffic, to the data that a run with --record and the same --seed and sizes left."`
 	seedFlag
 
 	endpointFlags
@@ -35,6 +39,8 @@ type benchServeCmd struct {
 
 // endpointFlags name S3 servers.
 type endpointFlags struct {
+	// Endpoint measures a real cluster, or another S3 server. It is off because a lab needs no setting up. See
+	// journal/real-machines.md.
 	Endpoint  []string `help:"An S3 server; repeat it for several. HTTPS trusts $$SSL_CERT_FILE." placeholder:"URL"`
 	Bucket    string   `default:"regrow-bench" help:"The bucket there; bench serve makes it if need be."`
 	AccessKey string   `env:"AWS_ACCESS_KEY_ID" help:"The key for it."`

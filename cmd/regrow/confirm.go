@@ -75,7 +75,9 @@ func (f clusterFlags) confirm(
 type keyConfirmCmd struct {
 	clusterFlags
 	Keys []string `arg:"" optional:"" help:"The keys' ids."`
-	All  bool     `help:"Every key but those of public buckets. First revoke again those that were revoked before the restore."`
+	// All saves naming each key. It is off because it also revives those that were revoked in the lost time, so revoke them again
+	// first. There is no gain to measure. See journal/grants.md and docs/recovery.md.
+	All bool `help:"Every key but those of public buckets. First revoke again those that were revoked before the restore."`
 }
 
 func (*keyConfirmCmd) Help() string {
@@ -98,7 +100,9 @@ func (c *keyConfirmCmd) Run(ctx context.Context) error {
 type bucketConfirmCmd struct {
 	clusterFlags
 	Buckets []string `arg:"" optional:"" help:"The buckets' names."`
-	All     bool     `help:"Every bucket. First make write-once again those that were so before the restore."`
+	// All saves naming each bucket. It is off because it also opens those that became write-once in the lost time, so set them again
+	// first. There is no gain to measure. No journal entry covers it; see docs/recovery.md.
+	All bool `help:"Every bucket. First make write-once again those that were so before the restore."`
 }
 
 func (*bucketConfirmCmd) Help() string {

@@ -12,7 +12,9 @@ import (
 type drainCmd struct {
 	Names  []string `arg:"" name:"node|rack" help:"Nodes, or racks as SITE/RACK."`
 	Cancel bool     `help:"Stop draining, and use the nodes again."`
-	Force  bool     `help:"Drain even if the site has too few nodes or too little room for that to end, as for a failing disk."`
+	// Force moves what it can off a node. It is off because such a drain may never end. Use it for a failing disk in a site that is
+	// short of nodes or room. There is no gain to measure. See journal/bug-drain-too-few-nodes.md.
+	Force bool `help:"Drain even if the site has too few nodes or too little room for that to end, as for a failing disk."`
 	clusterFlags
 }
 

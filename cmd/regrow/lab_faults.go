@@ -79,9 +79,11 @@ func (c *labSlowCmd) Run() error {
 
 // labLinkFlags names all the links of a site, or one of them.
 type labLinkFlags struct {
-	Site   string `arg:"" help:"The site."`
-	To     string `help:"Only its link with this site." placeholder:"SITE"`
-	OneWay bool   `help:"With --to: only what the first site sends."`
+	Site string `arg:"" help:"The site."`
+	To   string `help:"Only its link with this site." placeholder:"SITE"`
+	// OneWay is for faults that only one end sees; a cut is usually both ways. It is no gain. No journal entry covers it; see
+	// docs/lab.md.
+	OneWay bool `help:"With --to: only what the first site sends."`
 	labFlags
 }
 

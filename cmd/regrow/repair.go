@@ -44,6 +44,8 @@ func (f repairFlags) pause(ctx context.Context, paused bool, say string) error {
 	return f.print(map[string]any{"repair_paused": paused, "site": f.Site}, func(w io.Writer) { fmt.Fprintf(w, say, f.where()) })
 }
 
+// repairPauseCmd leaves the disks to clients. Repair is not paused by default, since stripes then stay short of fragments. Use it
+// briefly, when clients must come first. What they gain was not measured. See journal/pause-and-limit.md.
 type repairPauseCmd struct{ repairFlags }
 
 func (*repairPauseCmd) Help() string {
@@ -66,6 +68,8 @@ func (c *repairResumeCmd) Run(ctx context.Context) error {
 	return c.pause(ctx, false, "Repair goes on in %s.\n")
 }
 
+// repairLimitCmd slows repair down inside a site. There is no limit by default, since it makes heals longer. Set one if a heal hurts
+// clients. Repair ran at 0.995 of a limit on real processes; what clients gain was not measured. See journal/pause-and-limit.md.
 type repairLimitCmd struct {
 	Rate  units.Speed `arg:"" help:"Bytes a second, such as 500MB or 10Gbit. 0 lifts a site's limit, and gives a link the cluster file's share."`
 	Links bool        `help:"Set the budget of the links between sites instead."`

@@ -14,15 +14,23 @@ import (
 )
 
 type restoreCmd struct {
-	File     string   `arg:"" optional:"" help:"The latest file from 'regrow backup'." type:"existingfile"`
-	NoBackup bool     `help:"There is no backup: read every stripe instead."`
-	Group    []string `help:"Also merge into these etcd groups, although they do not seem to be behind." placeholder:"NAME"`
-	DryRun   bool     `help:"Report what would be restored, and change nothing."`
+	File string `arg:"" optional:"" help:"The latest file from 'regrow backup'." type:"existingfile"`
+	// NoBackup restores from the fragments alone: 5,000 objects of 20 kB took 2.7 s in a lab. It is off so that nobody forgets a
+	// backup by mistake, and has every stripe of an empty group read. Use it if there is none, or a group is only behind. See
+	// journal/out-of-trouble.md.
+	NoBackup bool `help:"There is no backup: read every stripe instead."`
+	// Group brings back records that a group has lost unnoticed. It is off because the group is closed meanwhile. Use it after records
+	// were deleted or forged, as when the status names unreferenced objects. There is no gain to measure. See
+	// journal/out-of-trouble.md.
+	Group  []string `help:"Also merge into these etcd groups, although they do not seem to be behind." placeholder:"NAME"`
+	DryRun bool     `help:"Report what would be restored, and change nothing."`
 	lossFlag
 	clusterFlags
 }
 
 type lossFlag struct {
+	// AcceptLoss lets a restore finish without some nodes. It is off because what is left out is then lost. Use it only if they are
+	// gone for good. There is no gain to measure. See journal/out-of-trouble.md.
 	AcceptLoss bool `help:"Go on although some data may be on nodes that do not answer. If they return, it is freed."`
 }
 

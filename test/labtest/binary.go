@@ -53,6 +53,8 @@ func Main(m *testing.M) {
 }
 
 // Raced says that the labs' processes have the race detector, and so take several times their memory and time.
+// REGROW_TEST_RACE finds races in whole clusters. It is off because all of them should then take 32 cores about an hour. Use it after
+// changing how goroutines share data. See journal/virtual-time.md and docs/testing.md.
 func Raced() bool { return os.Getenv("REGROW_TEST_RACE") != "" }
 
 // Binary builds regrow once, and gives its path.
@@ -69,6 +71,8 @@ func Binary(t *testing.T) string {
 func NextBinary(t *testing.T) string {
 	t.Helper()
 	Binary(t) // so that only linking is left
+	// REGROW_TEST_NEXT tries an upgrade between two true builds. It is off because it needs the second. Set it before a release. There
+	// is no gain to measure. See journal/releases.md.
 	path, err := os.Getenv("REGROW_TEST_NEXT"), error(nil)
 	if path == "" {
 		path, err = compile("regrow-next", "-ldflags", "-X github.com/regrow-archive/regrow/internal/release.Version=99.0.0")
@@ -105,6 +109,8 @@ func compile(name string, flags ...string) (string, error) {
 // Reserve makes the test parallel, and waits until there is room for one more lab.
 func Reserve(t *testing.T) {
 	t.Parallel()
+	// REGROW_TEST_LABS is off because the cores usually say how many labs fit. Set it on a shared machine. No gain was measured. No
+	// journal entry covers it; see docs/testing.md.
 	if labs, _ := strconv.Atoi(os.Getenv("REGROW_TEST_LABS")); labs > 0 {
 		reserve(t, max(runtime.GOMAXPROCS(0)/labs, 1))
 	} else {

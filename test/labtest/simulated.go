@@ -22,6 +22,9 @@ import (
 // those of `regrow lab up` and sim.Options. The cluster has one empty bucket.
 func Simulate(t *testing.T, flags string, body func(*testing.T, *Cluster)) {
 	t.Helper()
+	// REGROW_TEST_REAL=1 shows whether the simulation is at fault. It is off because a busy machine then fails tests of timing. Use it
+	// if you doubt a figure: a write sent 1.0017 between sites on real processes, and 1.0018 in virtual time. See
+	// journal/virtual-time.md.
 	if os.Getenv("REGROW_TEST_REAL") == "1" {
 		flags = strings.ReplaceAll(flags, "--squeeze", "--disk hdd") // which is where a real lab squeezes
 		body(t, Start(t, strings.Fields(flags)...))

@@ -1,5 +1,8 @@
 //go:build planted
 
+// The tag shows that the tests catch each planted bug: all 47 at cbd8cb0. It is off because it builds and runs a test anew for each.
+// Use it after changing those tests. See journal/simulator.md.
+
 package planted
 
 import (

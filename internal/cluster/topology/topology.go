@@ -41,30 +41,48 @@ const (
 
 // Cluster is a parsed and checked cluster file.
 type Cluster struct {
-	Name    string
-	Region  string   // the S3 region
+	Name   string
+	Region string // the S3 region
+	// Domains (`domains`) lets clients use a load balancer's name, and put the bucket in the host, as the JavaScript SDK does. It is
+	// empty by default because the names are the operator's, and a guess can misread a request. Set it before clients use any name but
+	// a gateway's own. There is no gain to measure. See journal/virtual-hosts.md.
 	Domains []string // the names by which S3 clients reach the gateways; BUCKET.DOMAIN is a virtual host
 	Profile string   // the code for new writes
 	PerSite int      // the code's m: fragments in each site, before local parities
-	Extra   int      // local parities beyond two
-	Sites   []*Site
-	Groups  []*Group // etcd: the cluster map first, then the catalog's groups
-	Links   [][]Link // by sending site, then receiving site; the diagonal prices traffic inside a site
-	Timing  Timing
-	Steps   Steps
+	// Extra (`local_parities` above 2) makes bursts of failures cheaper. With 10+3, 40 nodes at random sent 0.212 bytes between sites
+	// for each byte rebuilt, against 0.515 (one run each). It is off because that takes 8% more storage, which Tidewater would earn
+	// back only at 18 bursts a year. Raise it if `regrow plan` recommends that for your losses. See journal/wider-shapes.md.
+	Extra  int // local parities beyond two
+	Sites  []*Site
+	Groups []*Group // etcd: the cluster map first, then the catalog's groups
+	Links  [][]Link // by sending site, then receiving site; the diagonal prices traffic inside a site
+	Timing Timing
+	// Steps (`steps`) gains nothing in production, so it is off. It is for tests: see lab.Options.TinySteps.
+	Steps Steps
+	// Backups (`backups`) spares a restore of an empty group from reading every stripe, and saves the S3 keys, which no stripe has.
+	// The time saved was not measured. It is off without that section, and its files hold the S3 secrets. The file that `regrow init`
+	// writes has the section: keep it, unless you run `regrow backup` yourself. See journal/recovery.md and docs/recovery.md.
 	Backups Backups
 
 	Workload Workload
 
-	RepairShare   float64 // of each link, until an operator sets a budget
-	HourWorth     float64 // the dollars that repair may spend on the links to end an hour sooner
-	CopiesUpTo    int64   // the size of the largest object that is kept as whole copies; zero codes them all
-	CacheBytes    int64   // each gateway's part of its site's cache of data from other sites
-	GatewayMemory int64   // what each gateway may use beside its cache
-	AccessLog     int64   // the disk space for each gateway's logs of requests and commands
-	NodeMemory    int64   // what each node may use, its index included
-	Quota         int64   // bytes that the database of each etcd member may take
-	ScrubRate     int64   // bytes a second that each node reads to find rot
+	RepairShare float64 // of each link, until an operator sets a budget
+	// HourWorth (`hour_worth`) lets repair read from other sites in place of a weak disk. In a site of 14 nodes that took a quarter
+	// off a heal, for 0.16 bytes between sites for each byte rebuilt (modelled, one pair of runs). At full size the projection gains
+	// nothing. It is zero because those bytes cost money and are outside promise 5. Set it if `regrow status` shows a trade that is
+	// worth it to you. See journal/weak-disk.md.
+	HourWorth  float64 // the dollars that repair may spend on the links to end an hour sooner
+	CopiesUpTo int64   // the size of the largest object that is kept as whole copies; zero codes them all
+	// CacheBytes (`cache`) keeps popular ranges from crossing a link again. With a tenth of the data cached and Zipf 1.1, a byte read
+	// cost 0.178 to 0.359 between sites, by the number of objects, against 0.81 with none (single runs). It is zero without the
+	// setting because it takes memory on top of GatewayMemory; the file that `regrow init` writes has 32GiB. Set it if the same data
+	// is read often. See journal/cache.md.
+	CacheBytes    int64 // each gateway's part of its site's cache of data from other sites
+	GatewayMemory int64 // what each gateway may use beside its cache
+	AccessLog     int64 // the disk space for each gateway's logs of requests and commands
+	NodeMemory    int64 // what each node may use, its index included
+	Quota         int64 // bytes that the database of each etcd member may take
+	ScrubRate     int64 // bytes a second that each node reads to find rot
 
 	Edition Edition // that it was parsed from, if any
 	Network Network // not in the file; nil is TCP
@@ -109,8 +127,10 @@ const (
 
 // Site is one data centre.
 type Site struct {
-	ID       SiteID
-	Name     string
+	ID   SiteID
+	Name string
+	// Proxy (`proxy`) is off because sites usually reach each other directly. Set it if this one cannot. No gain was measured. It came
+	// with the lab, which meters its links that way: see journal/lab-links.md.
 	Proxy    string // if set, the HTTP CONNECT proxy by which this site reaches the others
 	Nodes    []*Process
 	Gateways []*Process
@@ -127,17 +147,24 @@ type Process struct {
 	ID       NodeID // Node only
 	Rack     string // Node only: its power domain
 	Capacity int64  // Node only: bytes
-	DiskRate int64  // Node only: bytes a second, or 0 for no cap
+	// DiskRate (`disk_rate`) leaves some of a disk to other users, and is off because it slows clients and repair. Set it for a shared
+	// disk, or to make a heal last in a trial, as in journal/real-machines.md. No gain was measured, and no entry is about it.
+	DiskRate int64 // Node only: bytes a second, or 0 for no cap
 
-	S3Addr      string // Gateway only
-	PeerAddr    string // Meta only: etcd's peer port
+	S3Addr   string // Gateway only
+	PeerAddr string // Meta only: etcd's peer port
+	// MetricsAddr (`metrics`) serves the process's figures to Prometheus. It is off because that port asks for no credentials. Set it
+	// where a firewall admits only Prometheus. There is no gain to measure. See journal/console.md and deploy/README.md.
 	MetricsAddr string // optional
 }
 
 // Group is one etcd cluster: embedded Members, or the user's own Endpoints.
 type Group struct {
-	Name      string
-	Members   []*Process
+	Name    string
+	Members []*Process
+	// Endpoints (`endpoints`) saves running the members. It is off because your own etcd enforces none of the rules for healers, and
+	// reads under load take longer. Set it if you must use an etcd that you already run. No gain was measured. See
+	// journal/etcd-latency.md and docs/metadata.md.
 	Endpoints []string
 }
 

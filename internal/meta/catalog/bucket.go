@@ -27,13 +27,16 @@ const (
 )
 
 type bucketRecord struct {
-	Version   uint64      `cbor:"-"` // stored in front, where etcd can compare it
-	State     bucketState `cbor:"1,keyasint"`
-	Born      uint64      `cbor:"2,keyasint"` // the version that created it
-	Created   int64       `cbor:"3,keyasint"`
-	WriteOnce bool        `cbor:"4,keyasint,omitempty"`
-	Spreading bool        `cbor:"5,keyasint,omitempty"` // some group may not enforce WriteOnce yet
-	Writer    uint64      `cbor:"6,keyasint"`           // random, so that a retry knows its own work
+	Version uint64      `cbor:"-"` // stored in front, where etcd can compare it
+	State   bucketState `cbor:"1,keyasint"`
+	Born    uint64      `cbor:"2,keyasint"` // the version that created it
+	Created int64       `cbor:"3,keyasint"`
+	// WriteOnce forbids overwrites and deletes, and spares reads the quorum: a small object took 3.6 ms at the median, against 70
+	// (single runs, sites 30 ms apart). It is off because it cannot be undone, and the bucket can never be deleted. Set it for data
+	// that must never change. See journal/write-once.md and journal/write-once-reads.md.
+	WriteOnce bool   `cbor:"4,keyasint,omitempty"`
+	Spreading bool   `cbor:"5,keyasint,omitempty"` // some group may not enforce WriteOnce yet
+	Writer    uint64 `cbor:"6,keyasint"`           // random, so that a retry knows its own work
 
 	Unconfirmed bool     `cbor:"7,keyasint,omitempty"`
 	Settings    Settings `cbor:"8,keyasint,omitempty"`

@@ -10,9 +10,13 @@ import (
 // Settings are what can be changed about a bucket, and changed back. Each group's copy has them, and is read with
 // every key, so they must stay small.
 type Settings struct {
-	Changed int64  `cbor:"1,keyasint,omitempty"` // in Unix milliseconds. It only grows, so a restore can tell the latest
-	CORS    string `cbor:"2,keyasint,omitempty"` // S3's document
-	Quota   int64  `cbor:"3,keyasint,omitempty"` // in bytes; zero for none
+	Changed int64 `cbor:"1,keyasint,omitempty"` // in Unix milliseconds. It only grows, so a restore can tell the latest
+	// CORS lets pages of other origins use the bucket. A new one has no rules, as in S3. Put some for a web map or for uploads from a
+	// browser. There is no gain to measure. See journal/grants.md.
+	CORS string `cbor:"2,keyasint,omitempty"` // S3's document
+	// Quota keeps one bucket from filling the archive. There is none at first, since only its owner knows the size. Set it where
+	// several share a cluster. In three runs, writes went on for 1.2 to 2.9 s after it was reached. See journal/usage.md.
+	Quota int64 `cbor:"3,keyasint,omitempty"` // in bytes; zero for none
 }
 
 // Configure changes a bucket's settings. After ErrUnknown they may hold for some keys only, until the call is repeated.

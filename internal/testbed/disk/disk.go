@@ -42,8 +42,12 @@ type Options struct {
 	Panel *Panel // its controls and counters, which may outlive it
 
 	// KeepLayout saves the layout in Dir/platter. Without it, each start finds every file in one piece.
+	// It is off because it adds a file to Dir. A lab turns it on, so that a restart makes no store as good as new. Its effect was not
+	// measured. See journal/modelled-disk.md.
 	KeepLayout bool
 	// SkipSync keeps syncs from the file system below, whose own delays would otherwise pass for the model's.
+	// It is off because nothing is then durable. Turn it on to time the model, and not to cut the power. Its effect was not measured.
+	// See journal/modelled-disk.md.
 	SkipSync bool
 }
 

@@ -24,30 +24,48 @@ import (
 type Options struct {
 	Dir string `help:"The lab's folder." placeholder:"D" type:"path"`
 
-	Sites            int         `default:"4" help:"Number of sites, named a, b, c and so on."`
-	NodesPerSite     int         `default:"16" help:"Storage nodes in each site."`
-	RacksPerSite     int         `default:"8" help:"Racks (power domains) in each site."`
-	GatewaysPerSite  int         `default:"2" help:"Gateways in each site."`
-	CatalogGroups    int         `default:"1" help:"etcd groups for the catalog, of five members each."`
-	Etcd             []string    `help:"Use this etcd for all groups, and start none." placeholder:"URL"`
-	Quota            units.Size  `default:"8GiB" help:"What the database of each etcd member may take."`
-	Profile          string      `default:"local" help:"The code: rs, msr, mbr, hybrid or local."`
-	FragmentsPerSite int         `default:"10" help:"Fragments of a stripe in each site, before local parities."`
-	LocalParities    int         `default:"2" help:"Parities that profile local adds in each site."`
-	CopiesUpTo       units.Size  `default:"128KiB" help:"Objects up to this size are kept as whole copies; 0 codes them all."`
-	NodeCapacity     units.Size  `default:"2GiB" help:"What each node may store."`
-	Disk             DiskKind    `default:"own" enum:"own,hdd" help:"Each node's disk: the machine's own, or hdd, a model of a spinning one."`
-	NodeRate         units.Speed `default:"0" help:"Cap on each node's disk, such as 100MB a second; 0 is none."`
-	Cache            units.Size  `default:"0" help:"Each gateway's part of its site's cache."`
-	GatewayMemory    units.Size  `default:"16GiB" help:"The most that each gateway uses beside its cache, and only under load."`
-	NodeMemory       units.Size  `help:"The most that each node uses (default: what the machine has room for, up to 3GB)." placeholder:"SIZE"`
-	FullSize         bool        `help:"Give each node 15 TB and its true number of stripes, which are listed but have no bytes."`
-	TinySteps        bool        `help:"Make listings, batches and calls to the disks tiny, so that every repair has many."`
-	Metrics          bool        `help:"Give every process a port for Prometheus, which needs no certificate."`
+	Sites           int `default:"4" help:"Number of sites, named a, b, c and so on."`
+	NodesPerSite    int `default:"16" help:"Storage nodes in each site."`
+	RacksPerSite    int `default:"8" help:"Racks (power domains) in each site."`
+	GatewaysPerSite int `default:"2" help:"Gateways in each site."`
+	CatalogGroups   int `default:"1" help:"etcd groups for the catalog, of five members each."`
+	// Etcd tries topology.Group.Endpoints. It is off because it needs a running etcd. It is no gain. No journal entry covers it; see
+	// docs/metadata.md.
+	Etcd             []string   `help:"Use this etcd for all groups, and start none." placeholder:"URL"`
+	Quota            units.Size `default:"8GiB" help:"What the database of each etcd member may take."`
+	Profile          string     `default:"local" help:"The code: rs, msr, mbr, hybrid or local."`
+	FragmentsPerSite int        `default:"10" help:"Fragments of a stripe in each site, before local parities."`
+	LocalParities    int        `default:"2" help:"Parities that profile local adds in each site."`
+	CopiesUpTo       units.Size `default:"128KiB" help:"Objects up to this size are kept as whole copies; 0 codes them all."`
+	NodeCapacity     units.Size `default:"2GiB" help:"What each node may store."`
+	// Disk hdd shows what seeks cost, which a fast disk and the page cache hide. It is off because it is slow. Use it to judge a
+	// layout or a heal's rate. See journal/modelled-disk.md.
+	Disk DiskKind `default:"own" enum:"own,hdd" help:"Each node's disk: the machine's own, or hdd, a model of a spinning one."`
+	// NodeRate makes the disks the limit, so that a heal lasts long enough to watch. It is off because it only slows a lab down. See
+	// journal/healing-speed.md.
+	NodeRate units.Speed `default:"0" help:"Cap on each node's disk, such as 100MB a second; 0 is none."`
+	// Cache is topology.Cluster.CacheBytes, which has the figures. It is off so that every read reaches the nodes. Set it to measure
+	// the cache: journal/cache.md.
+	Cache         units.Size `default:"0" help:"Each gateway's part of its site's cache."`
+	GatewayMemory units.Size `default:"16GiB" help:"The most that each gateway uses beside its cache, and only under load."`
+	NodeMemory    units.Size `help:"The most that each node uses (default: what the machine has room for, up to 3GB)." placeholder:"SIZE"`
+	// FullSize shows what a restart costs with true lists: 5.6 s for one node of 1,200 (one run). It is off because those stripes can
+	// be neither read nor rebuilt. See journal/modelled-disk.md.
+	FullSize bool `help:"Give each node 15 TB and its true number of stripes, which are listed but have no bytes."`
+	// TinySteps finds bugs that need a second page, batch or slice, such as the one in journal/placement.md. It is off because it
+	// slows repair. Use it after changing any of those. No gain was measured, and no entry is about it.
+	TinySteps bool `help:"Make listings, batches and calls to the disks tiny, so that every repair has many."`
+	// Metrics is topology.Process.MetricsAddr, and off for the same reason. Use it to try the dashboards and alerts. See
+	// journal/console.md.
+	Metrics bool `help:"Give every process a port for Prometheus, which needs no certificate."`
 
-	Link      units.Speed        `default:"1Gbit" help:"Cap on each direction between two sites; 0 is none."`
-	RTT       time.Duration      `default:"30ms" help:"Round-trip time between sites."`
-	HourWorth float64            `help:"The dollars that repair may spend on the links to end an hour sooner." placeholder:"DOLLARS"`
+	Link units.Speed   `default:"1Gbit" help:"Cap on each direction between two sites; 0 is none."`
+	RTT  time.Duration `default:"30ms" help:"Round-trip time between sites."`
+	// HourWorth is topology.Cluster.HourWorth, which has the figures. It is off as it is there. Try it with a slow disk:
+	// journal/weak-disk.md.
+	HourWorth float64 `help:"The dollars that repair may spend on the links to end an hour sooner." placeholder:"DOLLARS"`
+	// LinkPrice shows whether plans avoid a dear link. It is off because Tidewater's cost the same. No gain was measured. See
+	// journal/code-planner.md.
 	LinkPrice map[string]float64 `help:"Dollars a GB, each way, between two sites; the rest cost 0.02." placeholder:"a:d=0.08"`
 
 	DeadAfter    time.Duration `default:"5s" help:"Silence after which a node is rebuilt."`
@@ -57,7 +75,9 @@ type Options struct {
 	AuditEvery   time.Duration `default:"60s" help:"How often fragments are compared with the catalog."`
 	ScrubRate    units.Speed   `default:"2MB" help:"What each node reads a second to find rot."`
 
-	Platter  int64     `kong:"-"` // the size of a modelled disk, if it is not NodeCapacity
+	Platter int64 `kong:"-"` // the size of a modelled disk, if it is not NodeCapacity
+	// Thin let a lab of 64 GiB fit in 4.9 GB. It is off because it helps only objects that are nearly all zeros. The benchmarks turn
+	// it on for modelled disks. See journal/modelled-disk.md.
 	Thin     bool      `kong:"-"` // the nodes' fragments lie on package thin
 	Binary   string    `kong:"-"` // the regrow program; by default, the running one
 	Progress io.Writer `kong:"-"` // gets a line for each step, if set

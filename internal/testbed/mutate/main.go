@@ -52,6 +52,8 @@ var targets = []target{
 
 func main() {
 	jobs := flag.Int("j", runtime.NumCPU()/2+1, "tests to run at once")
+	// -quick saves the slower suites, which can take minutes for each mutant. It is off because more mutants then survive. Use it
+	// while you write a package's own tests. See journal/mutation.md.
 	quick := flag.Bool("quick", false, "run only each package's first suite")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

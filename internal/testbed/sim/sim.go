@@ -37,10 +37,15 @@ import (
 )
 
 // Options describes a new cluster.
+//
+// The switches are off because few tests need them, and none has a measured gain.
 type Options struct {
 	lab.Options
-	InMemory bool       `help:"Keep the nodes' files in memory, where PowerCut can lose what was not synced."`
-	Squeeze  bool       `help:"Keep fragments on package thin, where objects that are nearly all zeros take no room."`
+	// InMemory is for tests of power cuts, and holds all their data in memory. No journal entry covers it; see docs/testing.md.
+	InMemory bool `help:"Keep the nodes' files in memory, where PowerCut can lose what was not synced."`
+	// Squeeze is lab.Options.Thin, for tests that store more than the machine has room for. See journal/modelled-disk.md.
+	Squeeze bool `help:"Keep fragments on package thin, where objects that are nearly all zeros take no room."`
+	// Firewall is for showing that a cluster works behind the guide's. See journal/bug-firewall-of-the-guide.md.
 	Firewall bool       `help:"Let no process reach another site's nodes, as deploy/README.md has it."`
 	LogLevel slog.Level `default:"info" help:"The least level to log."`
 }
