@@ -219,7 +219,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [restore-foreign-backup](bug-restore-foreign-backup.md) | fixed | A restore took the volumes and the S3 keys of a backup that an earlier cluster of the same name had made. |
 | [set-aside-of-erased-stripes](bug-set-aside-of-erased-stripes.md) | fixed | `restore --group` could put garbage of a write-once bucket into `regrow-set-aside` while the healers were erasing it, and the status then called those objects unreadable until they were deleted. |
 | [set-aside-version-returns](bug-set-aside-version-returns.md) | fixed | If a catalog group was lost twice, and the second restore had no backup from after the first, a deleted or refused version that the first had put in `regrow-set-aside` could become current under its old key. |
-| [delete-outlasts-a-later-put](bug-delete-outlasts-a-later-put.md) | **open** | If a key was deleted while a PUT of it was under way, and the catalog is lost with no recent backup just when only the delete's verdict is left, a restore puts the acknowledged object in `regrow-set-aside`. |
+| [delete-outlasts-a-later-put](bug-delete-outlasts-a-later-put.md) | fixed | If a key was deleted while a PUT of it was under way, and the catalog was lost with no recent backup just when only the delete's verdict was left, a restore put the acknowledged object in `regrow-set-aside`. |
 | [one-site-keeps-a-deleted-object](bug-one-site-keeps-a-deleted-object.md) | fixed | With three sites, of which one had freed nothing for days and another was silent, a restore brought a deleted small object back. |
 | [verdict-outlasts-the-next](bug-verdict-outlasts-the-next.md) | fixed | If two PUTs of a key had overlapped, and only the earlier one's verdict was left, a restore with no recent backup set the later one aside. |
 | [restore-forgets-empty-bucket](bug-restore-forgets-empty-bucket.md) | **open** | A restore does not bring back a bucket or a multipart upload that was made in the lost time and holds nothing yet. No object is lost, and clients get `NoSuchBucket` or `NoSuchUpload` until they make it again. |
@@ -254,9 +254,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [node-blinds-status](bug-node-blinds-status.md) | fixed | A node that had been taken over could make `regrow status`, the console and the alerts fail for the whole cluster. |
 | [hostile-node-wrong-bytes](bug-hostile-node-wrong-bytes.md) | fixed | A node that had been taken over could change its own fragment so that the checksums still matched, and a GET of a range then returned other bytes as a success. |
 | [new-key-shares-band](bug-new-key-shares-band.md) | fixed | One time in 59, after the first S3 key was replaced, what had been stored before could not be read while a site was out. |
-| [old-stripes-exceed-promise-5](bug-old-stripes-exceed-promise-5.md) | **open** | The repair of stripes that 0.1.0 wrote, if they are under about 1 MB and need another site's help, sends more between sites than promise 5 allows. |
+| [old-stripes-exceed-promise-5](bug-old-stripes-exceed-promise-5.md) | fixed | The repair of stripes that 0.1.0 wrote, if they were under about 1 MB and needed another site's help, sent more between sites than promise 5 allows. |
 | [old-stripes-have-no-proofs](bug-old-stripes-have-no-proofs.md) | fixed | In stripes that 0.1.0 wrote, a hostile node could make junk with a fragment's true digest, and repair then carried it into another site, after which a range could be read wrong. |
 | [junk-matches-digest](bug-junk-matches-digest.md) | fixed | One hostile node could make junk with a fragment's true digest, and repair then carried it into another site. |
+| [made-up-stripes-fill-catalog](bug-made-up-stripes-fill-catalog.md) | fixed | A node that had been taken over could have repair write any number of tombstones, by listing stripes that nobody wrote. |
 | [only-witness-is-believed](bug-only-witness-is-believed.md) | fixed | If one hostile node was a stripe's only holder outside one honest site, it could have that site left out of a repair, and its own junk copied. |
 | [node-falsifies-totals](bug-node-falsifies-totals.md) | fixed | A node that had been taken over could raise or lower every total of repair, the bytes between sites and their bill included, and the cluster map kept that for good. |
 | [repair-exports-forged-bytes](bug-repair-exports-forged-bytes.md) | fixed | When a site had lost all its copies of a small object, repair could fill it with one hostile node's junk, which then outlived that node. |

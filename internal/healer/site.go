@@ -9,6 +9,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
+	"github.com/regrow-archive/regrow/internal/healer/reclaim"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -85,4 +86,15 @@ func (h *leader) Copy(ctx context.Context, v *volume.Volume, p code.Position, fr
 		return fmt.Errorf("%d stripes of volume %d were not copied from a former holder: %s", left, v.ID, done.Why)
 	}
 	return done.Err
+}
+
+// Inspect is part of reclaim.Site.
+func (h *leader) Inspect(ctx context.Context, v *volume.Volume, ids []stripe.ID) map[stripe.ID]reclaim.Presence {
+	if len(ids) == 0 {
+		return nil
+	}
+	h.lock()
+	sites := append(h.core.OtherSites(v), h.site)
+	h.mu.Unlock()
+	return h.lookAt(ctx, v, sites, ids)
 }

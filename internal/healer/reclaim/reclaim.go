@@ -82,6 +82,8 @@ type Site interface {
 	Salvage(slot volume.Slot, from topology.NodeID)
 	// Copy returns once a position's holder has a few stripes from such a node.
 	Copy(_ context.Context, _ *volume.Volume, _ code.Position, from topology.NodeID, _ []stripe.Entry) error
+	// Inspect asks a volume's holders, in every site that answers, whether they have some stripes.
+	Inspect(context.Context, *volume.Volume, []stripe.ID) map[stripe.ID]Presence
 }
 
 // Config is what a Reclaimer needs from outside.
@@ -131,6 +133,7 @@ type Reclaimer struct {
 	recalled  bool                     // most nodes have been asked for those, or all that are left
 	unheard   map[topology.NodeID]bool // true for those that have not told this leader
 	spared    map[place]comparison
+	burials   map[topology.NodeID]burials // on the word of each one's strays
 	reprieved int
 	sample    []protocol.QuarantinedStripe // of the reprieved
 	sampled   time.Time
@@ -150,7 +153,8 @@ func New(c Config) *Reclaimer {
 	}
 	return &Reclaimer{
 		Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose, vouch: vouch, order: order,
-		needless: make(chan []sighting), failed: make(chan stripe.Ref, mostFailed), unfreed: make(map[volume.ID]bool),
+		needless: make(chan []sighting), failed: make(chan stripe.Ref, mostFailed), burials: make(map[topology.NodeID]burials),
+		unfreed: make(map[volume.ID]bool),
 	}
 }
 
