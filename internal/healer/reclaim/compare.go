@@ -107,10 +107,11 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting) (found comparison, 
 			return found, errors.New("a stray slot cannot be compared with its holder's")
 		}
 		var all, only []stripe.ID
+		var unlisted []stripe.Entry
 		for _, entry := range page.Stripes {
-			all = append(all, entry.ID)                        // even if the page says that the stray lacks it: it may have another length there
-			if !entry.Has.Has(holder) && !entry.ID.Verdict() { // which the holder may have freed
-				only = append(only, entry.ID)
+			all = append(all, entry.ID) // even if the page says that the stray lacks it: it may have another length there
+			if !entry.Has.Has(holder) {
+				only, unlisted = append(only, entry.ID), append(unlisted, entry.Entry)
 			}
 		}
 		// A stripe that nothing refers to may be of a write that is under way. Only its burial keeps that from being acknowledged.
@@ -128,7 +129,15 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting) (found comparison, 
 		if err != nil {
 			return found, err
 		}
-		lacksLive = lacksLive || len(dead)+len(buried) < len(only)
+		dead = withVerdicts(append(dead, buried...), only)
+		lacksLive = lacksLive || len(dead) < len(only)
+		err = r.handOver(ctx, s, slices.DeleteFunc(unlisted, func(e stripe.Entry) bool {
+			_, isDead := slices.BinarySearchFunc(dead, e.ID, stripe.ID.Compare)
+			return !isDead
+		}))
+		if err != nil {
+			return found, err
+		}
 		if len(writeOnce) > 0 {
 			if err := r.compareBytes(ctx, s, all, writeOnce, &found); err != nil {
 				return found, err
