@@ -1,9 +1,17 @@
-# A restore forgets an empty bucket
+# A restore forgot an empty bucket
 
-**Open.** A restore does not bring back a bucket or a multipart upload that was made in the lost time and holds nothing yet. No object is lost, and clients get `NoSuchBucket` or `NoSuchUpload` until they make it again.
+**Fixed.** A restore did not bring back a bucket or a multipart upload that was made in the lost time and held nothing yet. No object was lost, and clients got `NoSuchBucket` or `NoSuchUpload` until they made it again.
 
-- **How it showed:** the outside check created four buckets ten seconds before all the metadata was lost, and they were gone after `restore --no-backup`.
-- **Cause:** neither leaves anything on the nodes. A bucket survives only if a backup or another catalog group has it.
-- **Fix to try:** store a verdict on each, and for a bucket store it again as for what is [set aside](bug-set-aside-version-returns.md). Nobody has tried it. Creating a bucket would then need three sites, an upload would take one more round trip,
-  and a cluster with a bucket would no longer count as empty when its metadata is erased. That last rule is in the way: a new cluster starts only on nodes that hold nothing.
-- **Test:** `TestARestoreGivesBackABucketAndAnUploadThatHoldNothing` in test/bug_restore_forgets_empty_bucket_test.go, marked as expected to fail.
+- **How it showed:** four buckets were created ten seconds before all the metadata was lost, and they were gone after `restore --no-backup`.
+- **Found by:** the outside check.
+- **Cause:** neither left anything on the nodes. A bucket survived only if a backup or another catalog group had it.
+- **Fix:** each gets a [verdict](verdicts.md) before its client hears of it. Gateways store it again once in `audit_every`, by the mechanism for what is [set aside](bug-set-aside-version-returns.md), so it lasts as long as the bucket or the upload.
+  A restore makes what such a verdict names, unless the records know better, a verdict has ended it, or the nodes [have freed so far](bug-delete-outlasts-a-later-put.md) that one may have. A bucket keeps its date, and an upload its id, date, headers and owner.
+- **The obstacle** was that a new cluster starts only on nodes that hold nothing. That rule stays. A cluster with a bucket has something to lose, so it is right that it now waits for a restore.
+- **Test:** `TestARestoreGivesBackABucketAndAnUploadThatHoldNothing` and `TestBucketsAndUploadsThatHoldNothingAreAsClientsWereTold` in test/empty_test.go, and `TestABucketAndAnUploadHaveAVerdictUntilTheyAreGone` in internal/meta/catalog.
+- **Cost:** making a bucket or beginning an upload takes one more round trip between sites, and needs three sites. Verdicts last up to one `audit_every` longer, and a cluster always has a few.
+  Each group's open uploads are read once in `audit_every`. There are two more kinds of verdict.
+- **Changed test:** in test/verdict_freeing_test.go, three tests waited for a site to have no verdict at all. They now wait until no node has one from before that moment, which the same fault would prevent.
+  `TestAVerdictOutlastsAnOlderOrphan` lists the key's own two verdicts, since the bucket's would make up the count. `TestNoVerdictIsStoredBesideAnEarlierHealer` counts from the bucket's, and wants five more at the end, where it wanted one.
+  `TestARestoreKeepsAWriteWhoseVerdictWasFreedBeforeAnEarlierOne` frees the earlier verdict itself, since the audit now moves in steps that could pass both, and checks that just one is left.
+  `TestWhatIsSetAsideHasAVerdictUntilItIsGone` leaves the verdicts on buckets out of its counts, and expects a time to be recorded even when nothing is set aside.

@@ -12,7 +12,7 @@ So a restore guessed by dates, and was often wrong. This page is about writing a
 - A delete or an abort first waits for a volume. Otherwise it could take effect while nothing can be written, and a later restore would undo it.
 - If the verdict fails, the client gets 503 and the write is not released. The gateway keeps up to 65,536 such verdicts for each group, and tries them every two seconds until a restore makes them pointless.
 - A restore waits a little before it lists the nodes. A gateway that took over two seconds asks the group whether one has begun, and answers 503 if so.
-- Each verdict names the one before it, so a restore can tell [two histories](bug-two-histories.md) apart. There are also verdicts on a [part that was replaced](bug-earlier-part-returns.md), and on what is [set aside](bug-set-aside-version-returns.md).
+- Each verdict names the one before it, so a restore can tell [two histories](bug-two-histories.md) apart. There are also verdicts on a [part that was replaced](bug-earlier-part-returns.md), on what is [set aside](bug-set-aside-version-returns.md), and on [buckets and open uploads](bug-restore-forgets-empty-bucket.md).
 - A repeated completion is answered from the record, so it stores a verdict too.
 - A full archive must take deletes. Nodes take verdicts up to 99%, gateways then ignore which disks are full, and a healer opens a volume on full disks if none is left.
 - A healer of 0.1.0 would quarantine verdicts, and warn. A newer one sets a field in the progress that it saves, and an older one drops it. Gateways read that, and store none while a site that they reach lacks it.
@@ -21,6 +21,8 @@ So a restore guessed by dates, and was often wrong. This page is about writing a
 
 We wanted no record of keys and no word between sites, so verdicts go in order of age, up to a horizon for each group. [docs/reclaim.md](../docs/reclaim.md#verdicts) has the rule.
 One pass finds the horizon and the next uses it. Freeing in the same pass would mean keeping six hours of ids in memory, and losing them with the leader. The horizon is saved with the audit's progress.
+
+Dates are not quite in the order of revisions, so nodes [remember how far they have freed](bug-delete-outlasts-a-later-put.md).
 
 The price is that one orphan holds back all of its group's later verdicts for the grace period, although only those of its own key matter. A healer cannot read labels, so it cannot tell which those are.
 

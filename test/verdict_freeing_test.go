@@ -31,6 +31,45 @@ func mostVerdicts(s *report.Status) (most int64) {
 	return most
 }
 
+// freeAsHealers has each site's healer free the stripes that are chosen, on each of the nodes.
+func freeAsHealers(t *testing.T, c *labtest.Cluster, chosen func(stripe.ID, topology.SiteID, code.Position) bool) {
+	_, file := stolen(c, "admin")
+	volumes := c.Map().Volumes
+	for _, site := range file.Sites {
+		identity, _ := stolen(c, site.Healers[0].Name)
+		healer := wire.NewClient(func() *topology.Cluster { return file }, site.ID, identity)
+		for _, v := range volumes {
+			for p := range v.Positions(site.ID).All() {
+				l, err := protocol.List.CallNode(t.Context(), healer, wire.Control, v.Nodes[p], &protocol.ListRequest{Slot: v.Slot(p)})
+				c.Must(err)
+				for _, e := range l.Entries {
+					if chosen(e.ID, site.ID, p) {
+						_, err := protocol.Free.CallNode(t.Context(), healer, wire.Control, v.Nodes[p], &protocol.FreeRequest{Slot: v.Slot(p), Stripes: []stripe.ID{e.ID}})
+						c.Must(err)
+					}
+				}
+			}
+		}
+		healer.Close()
+	}
+}
+
+func verdictBefore(id stripe.ID, t time.Time) bool { return id.Verdict() && id.Blob().Time().Before(t) }
+
+// freeVerdictsBefore is an audit that stops just there.
+func freeVerdictsBefore(t *testing.T, c *labtest.Cluster, horizon time.Time) {
+	freeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool { return verdictBefore(id, horizon) })
+}
+
+// keepsVerdictsBefore says whether any node of the first so many sites has such a stripe. There are always later ones, on the buckets.
+func keepsVerdictsBefore(t *testing.T, c *labtest.Cluster, when time.Time, sites int) (keeps bool) {
+	freeAsHealers(t, c, func(id stripe.ID, site topology.SiteID, _ code.Position) bool {
+		keeps = keeps || int(site) < sites && verdictBefore(id, when)
+		return false
+	})
+	return keeps
+}
+
 // leaveOrphan stores a whole write of o that is never committed or released, and whose client hears nothing.
 func leaveOrphan(t *testing.T, c *labtest.Cluster, o load.Object) {
 	members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return name[0] != 'c' })
@@ -54,11 +93,12 @@ func TestVerdictsAreNoClientsDataAndAreFreed(t *testing.T) {
 		if n := mostVerdicts(s); n < 2*objects || s.StripesByMissing[0] > 0 {
 			t.Errorf("there are %d stripes of verdicts, and %v of data", n, s.StripesByMissing)
 		}
-		c.Await("no verdicts", func(s *report.Status) bool {
+		now := time.Now()
+		c.Await("none of those verdicts", func(s *report.Status) bool {
 			if len(s.Problems) > 0 {
 				t.Fatalf("they raise %+v", s.Problems)
 			}
-			return mostVerdicts(s) == 0
+			return !keepsVerdictsBefore(t, c, now, 4)
 		})
 	})
 }
@@ -71,16 +111,29 @@ func TestAVerdictOutlastsAnOlderOrphan(t *testing.T) {
 		time.Sleep(10 * time.Second) // until writes go to its gateway's site again
 		c.Eventually("the second attempt", func() error { return client.Put(ctx, o) })
 		c.Must(client.Delete(ctx, o.Key))
+		deleted := time.Now()
+		// The bucket's verdicts count too, so the status could not tell.
+		ofTheKey := func() map[topology.SiteID]map[stripe.ID]bool {
+			all := map[topology.SiteID]map[stripe.ID]bool{0: {}, 1: {}, 2: {}, 3: {}}
+			freeAsHealers(t, c, func(id stripe.ID, site topology.SiteID, _ code.Position) bool {
+				if verdictBefore(id, deleted) && !verdictBefore(id, deleted.Add(-time.Second)) {
+					all[site][id] = true
+				}
+				return false
+			})
+			return all
+		}
+		before := ofTheKey()
 		s := c.Await("the orphan is in quarantine", func(s *report.Status) bool { return s.Sites[0].Unreferenced.Stripes > 0 })
 		for ; s.StoredBytes > 0; s = c.Status() {
-			for _, site := range s.Sites {
-				if site.Unreferenced.Stripes > 0 && site.Verdicts.Stripes < 2 {
-					t.Fatalf("site %s has the orphan, and %d verdicts", site.Name, site.Verdicts.Stripes)
+			for site, now := range ofTheKey() {
+				if s.Sites[site].Unreferenced.Stripes > 0 && len(now) < max(2, len(before[site])) {
+					t.Fatalf("site %s has the orphan, and %d verdicts", s.Sites[site].Name, len(now))
 				}
 			}
 			time.Sleep(2 * time.Second)
 		}
-		c.Await("no verdicts", func(s *report.Status) bool { return mostVerdicts(s) == 0 })
+		c.Await("none of those verdicts", func(*report.Status) bool { return !keepsVerdictsBefore(t, c, deleted, 4) })
 	})
 }
 
@@ -145,13 +198,14 @@ func TestNoVerdictIsStoredBesideAnEarlierHealer(t *testing.T) {
 	labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
 		etcd, healers := dialAs(c, "admin", 0), labtest.Names(c.Processes("healer", "d"))
 		defer etcd.Close()
+		before := mostVerdicts(c.Await("the bucket's verdict", func(s *report.Status) bool { return mostVerdicts(s) > 0 }))
 		c.Lab("kill", healers...)
 		c.Must(clustermap.SiteRecords(etcd, 3).Set(t.Context(), map[string]any{"progress": struct{ Served time.Duration }{time.Hour}}))
 		c.Lab("restart", c.Processes("gateway", "a")[0].Name)
 		c.Eventually("a write just after the start", func() error { return c.At("a")[0].Put(t.Context(), load.Object{Key: "first", Size: 1}) })
 		time.Sleep(15 * time.Second)
 		putSmall(t, c, "during", 5)
-		if n := mostVerdicts(c.Status()); n > 0 {
+		if n := mostVerdicts(c.Status()) - before; n > 0 {
 			t.Errorf("%d stripes of verdicts were stored", n)
 		}
 		if !warns(c.Status(), "no-verdicts") { // a stolen healer can pose as an earlier one
@@ -160,7 +214,7 @@ func TestNoVerdictIsStoredBesideAnEarlierHealer(t *testing.T) {
 		c.Lab("start", healers...)
 		time.Sleep(15 * time.Second)
 		putSmall(t, c, "after", 5)
-		if mostVerdicts(c.Status()) == 0 {
+		if mostVerdicts(c.Status()) < before+5 {
 			t.Error("none are stored once the upgrade is finished")
 		}
 	})
@@ -169,7 +223,7 @@ func TestNoVerdictIsStoredBesideAnEarlierHealer(t *testing.T) {
 // Two PUTs overlap. The verdict on the one that was replaced has the later date, as when it was stored late or its
 // gateway's clock is a little ahead. So it is freed last, and the group is lost when only that one is left.
 func TestARestoreKeepsAWriteWhoseVerdictWasFreedBeforeAnEarlierOne(t *testing.T) {
-	labtest.Simulate(t, freesVerdictsSoon+" --abandon-after 15s", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, freesVerdictsSoon+" --abandon-after 15s --audit-every 1h", func(t *testing.T, c *labtest.Cluster) {
 		ctx, first, last := t.Context(), load.Object{Key: "scene", Seed: 1, Size: 100e3}, load.Object{Key: "scene", Seed: 2, Size: 100e3}
 		c.Must(c.Sim.Skew(4*time.Second, "a-gateway1"))
 		c.Must(c.Sim.Skew(-4*time.Second, "b-gateway1"))
@@ -177,37 +231,16 @@ func TestARestoreKeepsAWriteWhoseVerdictWasFreedBeforeAnEarlierOne(t *testing.T)
 		finish := putHeldAtItsEnd(t, c.At("b")[0], last, nil)
 		c.Must(c.At("a")[0].Put(ctx, first))
 		c.Must(finish())
-		c.Await("two verdicts", func(s *report.Status) bool { return mostVerdicts(s) >= 2 })
-		c.Await("one verdict", func(s *report.Status) bool { return mostVerdicts(s) < 2 })
+		between := time.Now()
+		time.Sleep(30 * time.Second) // the first version is freed
+		freeVerdictsBefore(t, c, between)
+		c.Await("one verdict, and one version", func(s *report.Status) bool { return mostVerdicts(s) == 1 && s.StripesByMissing[0] == 1 })
 		eraseMembers(c, "catalog1")
 		restoreMetadata(c, "--no-backup")
 		if err := settledRead(t, c, c.Clients[0], last); err != nil {
 			t.Errorf("the acknowledged object gives %v", err)
 		}
 	})
-}
-
-// freeAsHealers has each site's healer free the stripes that are chosen, on each of the nodes.
-func freeAsHealers(t *testing.T, c *labtest.Cluster, chosen func(stripe.ID, code.Position) bool) {
-	_, file := stolen(c, "admin")
-	volumes := c.Map().Volumes
-	for _, site := range file.Sites {
-		identity, _ := stolen(c, site.Healers[0].Name)
-		healer := wire.NewClient(func() *topology.Cluster { return file }, site.ID, identity)
-		for _, v := range volumes {
-			for p := range v.Positions(site.ID).All() {
-				l, err := protocol.List.CallNode(t.Context(), healer, wire.Control, v.Nodes[p], &protocol.ListRequest{Slot: v.Slot(p)})
-				c.Must(err)
-				for _, e := range l.Entries {
-					if chosen(e.ID, p) {
-						_, err := protocol.Free.CallNode(t.Context(), healer, wire.Control, v.Nodes[p], &protocol.FreeRequest{Slot: v.Slot(p), Stripes: []stripe.ID{e.ID}})
-						c.Must(err)
-					}
-				}
-			}
-		}
-		healer.Close()
-	}
 }
 
 // A key is deleted while a PUT of it is under way, by a gateway whose clock is ahead. The audit frees verdicts by their
@@ -220,8 +253,7 @@ func TestARestoreKeepsAPutWhoseVerdictWasFreedBeforeAnEarlierDeletes(t *testing.
 		finish := putHeldAtItsEnd(t, c.At("b")[0], o, nil)
 		c.Must(c.At("a")[0].Delete(ctx, o.Key))
 		c.Must(finish())
-		horizon := time.Now().Add(time.Second)
-		freeAsHealers(t, c, func(id stripe.ID, _ code.Position) bool { return id.Verdict() && id.Blob().Time().Before(horizon) })
+		freeVerdictsBefore(t, c, time.Now().Add(time.Second))
 		eraseMembers(c, "catalog1")
 		restoreMetadata(c, "--no-backup")
 		if err := settledRead(t, c, c.Clients[1], o); err != nil {
@@ -238,8 +270,8 @@ func TestARestoreLeavesDeletedWhatOnlyAnEarlierVerdictSpeaksFor(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		c.Must(errors.Join(c.At("a")[0].Put(ctx, o), c.At("b")[0].Delete(ctx, o.Key)))
 		horizon := time.Now().Add(time.Second)
-		freeAsHealers(t, c, func(id stripe.ID, p code.Position) bool {
-			return id.Verdict() && id.Blob().Time().Before(horizon) || !id.Verdict() && p > 0
+		freeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, p code.Position) bool {
+			return verdictBefore(id, horizon) || !id.Verdict() && p > 0
 		})
 		eraseMembers(c, "catalog1")
 		restoreMetadata(c, "--no-backup")
@@ -251,9 +283,9 @@ func TestARestoreLeavesDeletedWhatOnlyAnEarlierVerdictSpeaksFor(t *testing.T) {
 
 // The group has no verdict from before an orphan. Its key is then written, and deleted with no verdict, as by a gateway that died.
 func TestAnOrphanDoesNotFollowALaterWriteInAQuietGroup(t *testing.T) {
-	labtest.Simulate(t, freesVerdictsSoon+" --grace-period 1h --audit-every 30s", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, freesVerdictsSoon+" --grace-period 1h --audit-every 1h", func(t *testing.T, c *labtest.Cluster) {
 		ctx, o := t.Context(), load.Object{Key: "deleted", Size: 1e4}
-		freeAsHealers(t, c, func(id stripe.ID, _ code.Position) bool { return id.Verdict() })
+		freeVerdictsBefore(t, c, time.Now())
 		time.Sleep(10 * time.Second)
 		leaveOrphan(t, c, o)
 		time.Sleep(10 * time.Second)
@@ -280,11 +312,10 @@ func TestARestoreLeavesDeletedWhatOneSiteHasNotFreed(t *testing.T) {
 		putSmall(t, c, "kept", 3)
 		c.Must(client.Put(ctx, o))
 		c.Must(client.Delete(ctx, o.Key))
+		deleted := time.Now()
 		c.Lab("kill", labtest.Names(c.Processes("healer", "c"))...)
 		time.Sleep(time.Minute)
-		c.Await("two sites have no verdicts", func(s *report.Status) bool {
-			return !slices.ContainsFunc(s.Sites[:2], func(site report.Site) bool { return site.Verdicts.Stripes > 0 })
-		})
+		c.Await("two sites have none of its verdicts", func(*report.Status) bool { return !keepsVerdictsBefore(t, c, deleted, 2) })
 		c.Lab("kill", c.Nodes("b")...)
 		eraseMembers(c, "catalog1")
 		restoreMetadata(c, "--no-backup")

@@ -191,7 +191,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 		wg.Go(func() { g.tally(ctx, group) })
 	}
 	wg.Go(func() { g.prune(ctx) })
-	wg.Go(func() { g.restateAside(ctx) })
+	wg.Go(func() { g.restate(ctx) })
 	wg.Go(func() { g.certificates.Run(ctx) })
 	wg.Go(func() { g.backups.Run(ctx) })
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })

@@ -26,14 +26,15 @@ func (g *Gateway) prune(ctx context.Context) {
 	})
 }
 
-// restateAside has one gateway of each site see to it that the nodes know which versions a restore has set aside.
-func (g *Gateway) restateAside(ctx context.Context) {
+// restate has one gateway of each site see to it that the nodes know of the buckets, the open uploads, and the versions that
+// a restore has set aside. Each site waits a little longer than the one before, so that one usually does it for all.
+func (g *Gateway) restate(ctx context.Context) {
 	if g.clock.Await(ctx) != nil {
 		return
 	}
 	pace.Every(ctx, retryPruneAfter, func() {
 		if g.relay.First() { // after a failure the healers keep all verdicts, and the status says if those pile up
-			_ = g.S3.Catalog.RestateAside(ctx, g.Cluster().Timing.AuditEvery)
+			_ = g.S3.Catalog.Restate(ctx, g.Cluster().Timing.AuditEvery+time.Duration(g.Self.Site)*retryPruneAfter)
 		}
 	})
 }

@@ -126,7 +126,7 @@ func (a *auditor) run(ctx context.Context, sampled func(stripe.Blob) bool) (n in
 		}
 	}
 	if err == nil && through == listing.End {
-		err = a.holdAside(ctx)
+		err = a.holdRestated(ctx)
 	}
 	return len(refs), through, err
 }

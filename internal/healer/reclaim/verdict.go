@@ -103,9 +103,10 @@ func (a *auditor) holdFor(id stripe.ID) {
 	}
 }
 
-// holdAside keeps the verdicts on the versions that are set aside. It comes after a pass has taken those for objects.
-func (a *auditor) holdAside(ctx context.Context) error {
-	groups, err := a.Catalog.AsideSince(ctx)
+// holdRestated keeps the verdicts on buckets, open uploads and the versions that are set aside. It comes after a pass has
+// taken those versions for objects.
+func (a *auditor) holdRestated(ctx context.Context) error {
+	groups, err := a.Catalog.RestatedSince(ctx)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for g, since := range groups {

@@ -73,25 +73,37 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, writeOnce bool)
 	if err := c.room(c.home().id); err != nil {
 		return err
 	}
-	if err := c.createBucket(ctx, Bucket{Name: name, Created: c.now(), WriteOnce: writeOnce}); err != nil {
-		return err
+	verdict := c.home().ifWanted(nil, Verdict{Kind: BucketMade, Bucket: name})
+	if verdict != nil {
+		if err := c.home().awaitRoom(ctx); err != nil {
+			return err
+		}
 	}
-	return c.leaveReceipt(ctx, c.home(), nil)
+	life, err := c.createBucket(ctx, Bucket{Name: name, Created: c.now(), WriteOnce: writeOnce})
+	if err != nil {
+		return err
+	} else if verdict != nil {
+		verdict.Life = life
+	}
+	return c.leaveReceipt(ctx, c.home(), verdict)
 }
 
-func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
+func validBucketName(name string) bool { return name != "" && name != AnyBucket }
+
+// createBucket says when the bucket was created.
+func (c *Catalog) createBucket(ctx context.Context, want Bucket) (life int64, _ error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	name := want.Name
-	if name == "" || name == AnyBucket {
-		return fmt.Errorf("%w: %q cannot name a bucket", ErrInvalid, name)
+	if !validBucketName(name) {
+		return 0, fmt.Errorf("%w: %q cannot name a bucket", ErrInvalid, name)
 	}
 	for {
 		old, err := c.readBucket(ctx, name)
 		if err == nil {
-			return ErrBucketExists
+			return 0, ErrBucketExists
 		} else if !errors.Is(err, ErrNoSuchBucket) {
-			return err
+			return 0, err
 		}
 		b, err := c.advance(ctx, name, old, func(b *bucketRecord) {
 			*b = bucketRecord{
@@ -104,7 +116,7 @@ func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
 			_ = c.spread(ctx, name, b) // only saves the first writers a trip
 		}
 		if !errors.Is(err, errReread) {
-			return err
+			return b.Created, err
 		}
 	}
 }

@@ -25,7 +25,7 @@
 //	n bucket             its objects and bytes in this group
 //	N                    the tally: how far those totals have come
 //	N filling            a restore has begun to fill the group, so the next may throw away what it holds
-//	N aside              when a verdict was last stored on each version that is set aside
+//	N restated           the time from which verdicts cover every bucket, every open upload, and each version that is set aside
 //	N last               which change with a verdict was the last, so that each verdict can name the one before it
 //	g                    the stamp: which group of how many this is
 //	~                    package fence's

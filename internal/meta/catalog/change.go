@@ -62,7 +62,7 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 	}
 	if ch.verdict != nil && strings.HasPrefix(ch.record, asideObjects().from) {
 		// The version's stripes outlast its record, and the last verdict on it may be freed before they are.
-		if err := ch.group.restate(ctx, one(ch.record)); err != nil {
+		if err := ch.group.restateAside(ctx, ch.record); err != nil {
 			return fmt.Errorf("%w: %v", ErrUnavailable, err)
 		}
 	}

@@ -27,7 +27,7 @@ const (
 	usageSpace  = "n"
 	tallyKey    = "N"
 	fillingKey  = tallyKey + "filling" // and so among the ClientPrefixes
-	asideKey    = tallyKey + "aside"
+	restatedKey = tallyKey + "restated"
 	lastKey     = tallyKey + "last"
 	stampKey    = "g"
 

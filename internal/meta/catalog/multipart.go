@@ -64,11 +64,15 @@ func (c *Catalog) CreateUpload(ctx context.Context, u *Upload) error {
 	u.ID, u.Started = hex.EncodeToString(id[:]), id.Time().UTC()
 	siblings := under(uploadKey(u.Bucket, u.Key, ""))
 	siblings.limit = 1
+	verdict := g.ifWanted(nil, begun(u))
 	return c.apply(ctx, change{
-		group: g, bucket: u.Bucket, reads: []span{siblings},
+		group: g, bucket: u.Bucket, reads: []span{siblings}, verdict: verdict,
 		decide: func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 			if seen.count(0) >= maxOpenUploads {
 				return txn{}, fmt.Errorf("%w: this key has %d uploads open; complete or abort some", ErrInvalid, maxOpenUploads)
+			}
+			if verdict != nil {
+				verdict.Life = b.Created
 			}
 			return txn{then: putListed(u.key(), encodeUpload(u, b.Born))}, nil
 		},

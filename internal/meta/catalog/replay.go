@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"slices"
 	"time"
@@ -21,7 +22,19 @@ func (v Verdict) Time() time.Time {
 
 // Placed says that the verdict is on a change, and so has a position and a receipt.
 func (v Verdict) Placed() bool {
-	return v.Kind != Refused && v.Kind != SetAside && v.Kind != PartReplaced
+	return v.Kind != Refused && v.Kind != SetAside && v.Kind != PartReplaced && !v.Restated()
+}
+
+// Restated says that the verdict is on a bucket or an upload that was seen to exist, and not on the change that made it.
+func (v Verdict) Restated() bool {
+	return (v.Kind == BucketMade || v.Kind == UploadBegun) && len(v.Receipt) == 0
+}
+
+// Begun is the upload of a verdict that says UploadBegun, and is Fitting.
+func (v Verdict) Begun() *Upload {
+	var id stripe.Blob
+	_, _ = hex.Decode(id[:], []byte(v.Upload))
+	return &Upload{Bucket: v.Bucket, Key: v.Key, ID: v.Upload, Started: id.Time().UTC(), Headers: v.Headers, Checksum: v.Checksum, Starter: v.Starter}
 }
 
 // Link is how the next verdict names this one.
@@ -54,6 +67,12 @@ func (c *Catalog) Fitting(v Verdict, g stripe.Group) bool {
 	switch v.Kind {
 	case BucketDeleted:
 		return g == 0
+	case BucketMade:
+		return g == 0 && validBucketName(v.Bucket)
+	case UploadBegun:
+		if !validUploadID(v.Upload) || !validBucketName(v.Bucket) {
+			return false
+		}
 	case Committed, Refused, PartReplaced:
 		if v.Write == nil {
 			return false
@@ -67,7 +86,7 @@ func (c *Catalog) Fitting(v Verdict, g stripe.Group) bool {
 			return false
 		}
 	}
-	return v.Kind <= PartReplaced && c.Group(v.Bucket, v.Key) == g
+	return v.Kind <= UploadBegun && c.Group(v.Bucket, v.Key) == g
 }
 
 // Position is where the group stands now.

@@ -142,7 +142,8 @@ func (c *Catalog) BeginRestore(ctx context.Context, groups []bool) (_ *Restore, 
 			return err
 		}
 		floor := []clientv3.Op{clientv3.OpPut(timeKey(floorSpace, c.now()), "")} // as in Finish, since a pause may end without it
-		floor = append(floor, clientv3.OpDelete(asideKey))
+		unstated := clientv3.OpPut(restatedKey, "")
+		floor = append(floor, unstated)
 		if !lost {
 			return g.writeAll(ctx, floor)
 		}
@@ -154,7 +155,9 @@ func (c *Catalog) BeginRestore(ctx context.Context, groups []bool) (_ *Restore, 
 			},
 			otherwise: floor,
 		})
-		r.empty[g.id] = err == nil && emptied.Succeeded
+		if r.empty[g.id] = err == nil && emptied.Succeeded; r.empty[g.id] {
+			err = g.writeAll(ctx, []clientv3.Op{unstated}) // etcd lets no transaction delete a key and put it
+		}
 		return err
 	})
 	if err == nil && slices.Contains(groups, true) {
@@ -243,7 +246,7 @@ func laterBucket(a, b bucketRecord) bucketRecord {
 
 // AddBucket creates a bucket, or gives the one that exists the restrictions that want has.
 func (r *Restore) AddBucket(ctx context.Context, want Bucket) error {
-	if err := r.own.createBucket(ctx, want); err != nil && !errors.Is(err, ErrBucketExists) {
+	if _, err := r.own.createBucket(ctx, want); err != nil && !errors.Is(err, ErrBucketExists) {
 		return err
 	}
 	b, err := r.own.readBucket(ctx, want.Name)

@@ -14,7 +14,8 @@ import (
 )
 
 // The stripes of a write say what was stored, and not whether it won. So no client hears of a commit, a delete, an
-// abort or a refusal until a Verdict on it is on the nodes too, where a restore finds it. Nothing in the catalog
+// abort, a refusal, a new bucket or a new upload until a Verdict on it is on the nodes too, where a restore finds it.
+// Nothing in the catalog
 // refers to a stripe of verdicts. It is never buried, and each site's audit frees it.
 
 const (
@@ -209,6 +210,10 @@ func committed(bucket string, o *Object) Verdict {
 		v.Write = &extents[0]
 	}
 	return v
+}
+
+func begun(u *Upload) Verdict {
+	return Verdict{Kind: UploadBegun, Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Life: u.Life, Checksum: u.Checksum, Headers: u.Headers, Starter: u.Starter}
 }
 
 // Refuse records that a write which was stored in full will never be committed.

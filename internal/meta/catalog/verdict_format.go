@@ -26,6 +26,8 @@ const (
 	BucketDeleted                    // in group 0. Modified is when that bucket was created, and there is no Key
 	SetAside                         // the Write, or the Upload, is the object Key of AsideBucket. It has no position
 	PartReplaced                     // the Write was a part of the Upload, and has been sent again. It has no position
+	BucketMade                       // in group 0. Life is when, and there is no Key
+	UploadBegun                      // the Upload, with its Checksum, Headers and Starter. Life is its bucket's
 )
 
 // Verdict is a decision of a group. It is put on the nodes before a client hears of it.
@@ -46,6 +48,11 @@ type Verdict struct {
 	Follows *Link `cbor:"11,keyasint,omitempty"`
 	// Released are the blobs of the version that was deleted or replaced, or some. It says why those are half freed, and frees nothing.
 	Released []stripe.Blob `cbor:"12,keyasint,omitempty"`
+
+	// A verdict on a bucket or an upload is stored again from time to time. It then has no Receipt, and At and Modified say when it was seen.
+	Life    int64   `cbor:"13,keyasint,omitempty"`
+	Headers Headers `cbor:"14,keyasint,omitempty"`
+	Starter string  `cbor:"15,keyasint,omitempty"`
 }
 
 // Link names a change within its era. It is zero before the first.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -102,12 +103,18 @@ func TestEveryDecisionHasAVerdictWithItsPlaceInHistory(t *testing.T) {
 		want(Committed, func() error { return c.Reaffirm(ctx, bucket, w.Peek(ctx, bucket, key)) })
 		want(Deleted, func() error { return c.Delete(ctx, bucket, key, Condition{}) })
 		w.want(c.Reaffirm(ctx, bucket, done), ErrAbandoned)
-		u = w.upload(key)
+		u = &Upload{Bucket: bucket, Key: key, Checksum: Checksum{Algorithm: "CRC32"}, Starter: "someone"}
+		if v := want(UploadBegun, func() error { return c.CreateUpload(ctx, u) }); !reflect.DeepEqual(v.Begun(), u) || v.Life == 0 {
+			t.Errorf("%+v is not of %+v", v, u)
+		}
 		want(Aborted, func() error { return c.Abort(ctx, u) })
 		b, err := w.Bucket(ctx, bucket)
 		w.must(err)
 		if v := want(BucketDeleted, func() error { return c.DeleteBucket(ctx, bucket) }); v.Modified != b.Created.UnixMilli() {
 			t.Errorf("%+v is not of %+v", v, b)
+		}
+		if v := want(BucketMade, func() error { return c.CreateBucket(ctx, bucket, false) }); v.Life <= b.Created.UnixMilli() || !c.Fitting(v, 0) {
+			t.Errorf("%+v is not of a later bucket than %+v", v, b)
 		}
 	}
 }
@@ -209,6 +216,7 @@ func TestAWriteWhoseLabelPromisesAVerdictGetsOne(t *testing.T) {
 func TestWhatIsSetAsideHasAVerdictUntilItIsGone(t *testing.T) {
 	t.Parallel()
 	w := start(t, 1)
+	w.must(w.DeleteBucket(ctx, bucket)) // whose first verdict would have to be kept
 	c, n := w.witnessed((*call).send)
 	setAside := func(key string) *Object {
 		o := w.object(key, "", 1)
@@ -223,14 +231,15 @@ func TestWhatIsSetAsideHasAVerdictUntilItIsGone(t *testing.T) {
 	want := func(when string, every time.Duration, verdicts int, keptSince time.Time) {
 		t.Helper()
 		n.stored = nil
-		_ = c.RestateAside(ctx, every)
-		since, err := c.AsideSince(ctx)
+		_ = c.Restate(ctx, every)
+		since, err := c.RestatedSince(ctx)
+		n.stored = slices.DeleteFunc(n.stored, func(v Verdict) bool { return v.Kind == BucketMade })
 		if w.must(err); len(n.stored) != verdicts || since[0].Before(keptSince) || keptSince.IsZero() && since[0].UnixMilli() > 0 {
 			t.Fatalf("%s, %d verdicts are stored, and all are kept from %v on", when, len(n.stored), since)
 		}
 	}
 	now := func() time.Time { return time.Now().Truncate(time.Millisecond) }
-	want("with nothing set aside", 0, 0, time.Time{})
+	want("with nothing set aside", 0, 0, now())
 	first := setAside("first")
 	n.onWrite = func() error { return stripe.ErrNoPlacement }
 	want("while the nodes take nothing", time.Hour, 0, time.Time{})
@@ -248,6 +257,42 @@ func TestWhatIsSetAsideHasAVerdictUntilItIsGone(t *testing.T) {
 	if len(n.stored) != 2 || n.stored[0].Kind != SetAside || *n.stored[0].Write != first.Extents[0] || !c.Fitting(n.stored[0], 0) {
 		t.Errorf("its delete has left %+v", n.stored)
 	}
+}
+
+func TestABucketAndAnUploadHaveAVerdictUntilTheyAreGone(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	c, n := w.witnessed((*call).send)
+	u := w.upload(key)
+	b, err := w.Bucket(ctx, bucket)
+	w.must(err)
+	want := func(when string, every time.Duration, kinds ...VerdictKind) time.Time {
+		t.Helper()
+		n.stored = nil
+		w.must(c.Restate(ctx, every))
+		if !slices.EqualFunc(n.stored, kinds, func(v Verdict, kind VerdictKind) bool {
+			return v.Kind == kind && v.Life == b.Created.UnixMilli() && v.Restated() && v.At.Revision > 0 && c.Fitting(v, 0)
+		}) {
+			t.Fatalf("%s, the nodes get %+v", when, n.stored)
+		}
+		since, err := c.RestatedSince(ctx)
+		w.must(err)
+		return since[0]
+	}
+	if since := want("while they are young", time.Hour); !since.Equal(b.Created) {
+		t.Errorf("verdicts are kept from %v on, and the bucket's first is of %v", since, b.Created)
+	}
+	want("when the time has come", 0, BucketMade, UploadBegun)
+	w.must(w.Abort(ctx, u))
+	want("after an abort", 0, BucketMade)
+	w.upload(key)
+	w.must(w.DeleteBucket(ctx, bucket))
+	want("once the bucket is deleted", 0)
+
+	n.noRoom = stripe.ErrNoPlacement
+	w.want(c.CreateBucket(ctx, bucket, false), ErrUnavailable)
+	_, err = w.Bucket(ctx, bucket)
+	w.want(err, ErrNoSuchBucket)
 }
 
 func TestOnlyAPartThatReplacesAnotherHasAVerdict(t *testing.T) {

@@ -51,14 +51,20 @@ func (p *pass) disownSuperseded(ctx context.Context, writes []*write) error {
 }
 
 // yield leaves a sound group's records of a key as they are. saved is its object, or nil. Only a verdict proves
-// that another write was acknowledged, so one without can only get a key that has nothing.
-func (n *news) yield(saved *catalog.Entry) {
+// that another write was acknowledged, so one without can only get a key that has nothing. begun are the uploads that
+// the group is proved to have lost.
+func (n *news) yield(saved *catalog.Entry, begun map[string]catalog.Verdict) {
 	if saved != nil {
 		n.disowned, n.versions = append(n.disowned, n.versions...), nil
 	}
+	lost := slices.DeleteFunc(slices.Clone(n.uploads), func(e catalog.Entry) bool {
+		_, proved := begun[e.UploadID()]
+		return !proved
+	})
 	n.uploads = slices.DeleteFunc(slices.Clone(n.were), func(was catalog.Entry) bool {
 		return !slices.ContainsFunc(n.uploads, func(e catalog.Entry) bool { return e.UploadID() == was.UploadID() })
 	})
+	n.uploads = append(n.uploads, lost...)
 }
 
 // recallLives finds the last that is known of each bucket's name. It comes before the restore spreads any bucket.

@@ -52,6 +52,11 @@ func (p *pass) merge(ctx context.Context, into target) error {
 			return err
 		}
 	}
+	for bucket, created := range p.verdicts.made { // objects may be older than a bucket that an earlier restore has guessed
+		if err := into.AddBucket(ctx, catalog.Bucket{Name: bucket, Created: time.UnixMilli(created), Guessed: true}); err != nil {
+			return err
+		}
+	}
 	var err error
 	if p.empty {
 		err = p.backup.read(p.id, func(i item) error {
@@ -120,7 +125,7 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 	current := p.judge(key, n, saved, had != nil)
 	p.unfreed = append(p.unfreed, stripe.RefsOf(n.garbage)...)
 	if p.sound {
-		n.yield(current)
+		n.yield(current, p.verdicts.begun)
 	}
 	keep, aside := n.resolve(current, p.writeOnce[key.Bucket])
 	if p.behind && had != nil && (saved == nil || current != saved) {

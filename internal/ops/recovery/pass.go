@@ -298,6 +298,7 @@ func (p *pass) collect(ctx context.Context) error {
 	if p.news, err = digest(slices.Collect(maps.Values(p.found)), p.open, p.verdicts.replaced); err != nil {
 		p.doubt("some writes make no sense (%v)", err)
 	}
+	p.reopenBegun(writes)
 	for _, e := range p.offered {
 		p.relocate(about(p.news, nameOf(e)), &e)
 		about(p.news, nameOf(e)).offer(e, p.recordOutlived(e, false))

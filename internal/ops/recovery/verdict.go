@@ -24,6 +24,7 @@ import (
 //     verdict that is as old as that keeps nothing from its key, since those sites have freed all that it was needed against.
 //   - A write of 0.1.0 says nothing of what it saw. It goes by its date.
 //   - Whatever loses is set aside. Only what was refused or aborted is released, and not even that in a write-once bucket.
+//   - A bucket or an upload that a verdict has made comes back although it holds nothing, unless one has ended it.
 //   - What a restore has set aside stays so, whatever else is said of it, and also if older records have it under its key.
 
 const (
@@ -53,7 +54,9 @@ type verdicts struct {
 	replaced  map[writeID]bool     // parts
 	released  map[stripe.Blob]bool // of the versions that were deleted, replaced or refused
 	aborted   map[string]bool
-	buckets   map[string]int64 // that were deleted in the lost time, by name: when they had been created
+	buckets   map[string]int64           // that were deleted in the lost time, by name: when they had been created
+	made      map[string]int64           // the same of those that the records may lack, and that were not deleted
+	begun     map[string]catalog.Verdict // by id: the uploads that the records may lack, and that have not ended
 
 	asideWrites  map[writeID]name // as what they were set aside
 	asideUploads map[string]name
@@ -163,7 +166,9 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 		refused: make(map[writeID]bool), aborted: make(map[string]bool), buckets: make(map[string]int64),
 		records: make(map[record]bool), asideWrites: make(map[writeID]name), asideUploads: make(map[string]name),
 		replaced: make(map[writeID]bool), released: make(map[stripe.Blob]bool),
+		made: make(map[string]int64), begun: make(map[string]catalog.Verdict),
 	}
+	ended := make(map[string]int64)
 	for _, v := range all {
 		for _, b := range v.Released {
 			vs.released[b] = true
@@ -181,7 +186,16 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 			} else if v.Write != nil {
 				vs.asideWrites[idOf(*v.Write)] = as
 			}
+		case catalog.BucketMade:
+			if v.lacked {
+				vs.made[v.Bucket] = max(vs.made[v.Bucket], v.Life)
+			}
+		case catalog.UploadBegun:
+			if v.lacked {
+				vs.begun[v.Upload] = v.Verdict
+			}
 		case catalog.BucketDeleted:
+			ended[v.Bucket] = max(ended[v.Bucket], v.Modified)
 			if v.lacked {
 				vs.buckets[v.Bucket] = max(vs.buckets[v.Bucket], v.Modified)
 			}
@@ -198,6 +212,8 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 		}
 	}
 	maps.DeleteFunc(vs.aborted, func(upload string, _ bool) bool { return vs.completed[upload] })
+	maps.DeleteFunc(vs.begun, func(upload string, _ catalog.Verdict) bool { return vs.completed[upload] || vs.aborted[upload] })
+	maps.DeleteFunc(vs.made, func(bucket string, created int64) bool { return created <= ended[bucket] })
 	return vs
 }
 
@@ -269,10 +285,11 @@ func (p *pass) hearVerdicts(ctx context.Context, writes []*write) error {
 	return err
 }
 
-// stale says that a verdict may have outlasted the one that undid it, and would bring back what has been freed since.
+// stale says that a verdict may have outlasted the one that undid it, and would bring back what has ended since.
 func (p *pass) stale(v verdict) bool {
-	return v.Kind == catalog.Committed && p.stock.onlyLeftovers([]stripe.Extent{*v.Write}) &&
-		p.horizons.passed(v, slices.Collect(maps.Keys(p.horizons)))
+	revives := v.Kind == catalog.BucketMade || v.Kind == catalog.UploadBegun || // what still exists has a later one
+		v.Kind == catalog.Committed && p.stock.onlyLeftovers([]stripe.Extent{*v.Write})
+	return revives && p.horizons.passed(v, slices.Collect(maps.Keys(p.horizons)))
 }
 
 // findLacked marks the verdicts on changes that the backup, or else the group, does not have.
@@ -294,7 +311,7 @@ func (p *pass) findLacked(ctx context.Context, all []verdict) error {
 	var places []int
 	for i, v := range all {
 		// The restore that began the group's era has merged all that came before.
-		all[i].lacked = v.At.Era > era
+		all[i].lacked = v.At.Era > era || v.At.Era == era && v.Restated() && !p.sound
 		if v.At.Era == era && v.Placed() && v.Time().After(recent) {
 			asked, places = append(asked, v.Verdict), append(places, i)
 		}
@@ -354,6 +371,7 @@ func (p *pass) obey(writes []*write) {
 		p.restore.lives[bucket] = catalog.Life{Created: created, Ended: true}
 		delete(p.buckets, bucket)
 	}
+	maps.DeleteFunc(p.verdicts.made, func(bucket string, created int64) bool { return created <= p.restore.lives[bucket].Created })
 	p.open = slices.DeleteFunc(p.open, func(e catalog.Entry) bool {
 		aborted := p.verdicts.aborted[e.UploadID()]
 		if aborted {
@@ -361,6 +379,34 @@ func (p *pass) obey(writes []*write) {
 		}
 		return aborted || p.recordOutlived(e, p.behind)
 	})
+}
+
+// reopenBegun adds to the news the uploads that only verdicts know of. It comes after their parts have been looked for.
+func (p *pass) reopenBegun(writes []*write) {
+	begun := p.verdicts.begun
+	for _, e := range slices.Concat(p.were, p.open) {
+		delete(begun, e.UploadID())
+	}
+	traced := make(map[string]bool) // what becomes of those is up to their completions
+	for _, w := range writes {
+		if w.label.Part == catalog.TracePart && !w.released && !w.leftover {
+			traced[w.label.Upload] = true
+		} else if w.label.Part > 0 && w.disowned {
+			delete(begun, w.label.Upload)
+		}
+	}
+	for id, v := range begun {
+		u := v.Begun()
+		if traced[id] || p.outlived(u.Bucket, v.Life, u.Started) {
+			continue
+		}
+		n := about(p.news, name{Bucket: u.Bucket, Key: u.Key})
+		if i := slices.IndexFunc(n.uploads, func(e catalog.Entry) bool { return e.UploadID() == id }); i >= 0 {
+			n.uploads[i].Upload.Started, n.uploads[i].Upload.Starter = u.Started, u.Starter
+		} else {
+			n.uploads = append(n.uploads, catalog.Entry{Bucket: u.Bucket, Upload: u})
+		}
+	}
 }
 
 // replaced says that a verdict which the records lack has changed a key since it had this version.

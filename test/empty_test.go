@@ -1,0 +1,132 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// A bucket is created and an upload is begun in the time that is lost. Neither has stored anything on the nodes.
+func TestARestoreGivesBackABucketAndAnUploadThatHoldNothing(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		ctx, kept, empty := t.Context(), putSmall(t, c, "kept", 1)[0], clientOf(c, "empty", load.Credentials{})
+		defer empty.Close()
+		c.Must(empty.CreateBucket(ctx))
+		_, err := c.Clients[0].StartUpload(ctx, load.Object{Key: "begun"})
+		c.Must(err)
+		eraseMembers(c, "catalog")
+		restoreMetadata(c, "--no-backup")
+		c.Must(settledRead(t, c, c.Clients[0], kept))
+		if err := sendAndClose(ctx, empty, load.Request{Method: http.MethodHead}); err != nil {
+			t.Errorf("the bucket gives %v", err)
+		}
+		if n := countOpenUploads(t, c.Clients[0]); n != 1 {
+			t.Errorf("%d uploads are open", n)
+		}
+	})
+}
+
+// Of the buckets and uploads that hold nothing, some are ended before the loss and some are not. The cluster has no object at all.
+func TestBucketsAndUploadsThatHoldNothingAreAsClientsWereTold(t *testing.T) {
+	t.Parallel()
+	groups := []string{"catalog1", "catalog2"}
+	for name, prepare := range map[string]func(*testing.T, *labtest.Cluster) (lose func()){
+		"all is erased, twice": func(_ *testing.T, c *labtest.Cluster) func() {
+			return func() {
+				for range 2 {
+					eraseMembers(c, "")
+					time.Sleep(15 * time.Second) // in which no healer may take the cluster for a new one
+					restoreMetadata(c, "--no-backup")
+				}
+			}
+		},
+		"from an earlier backup": func(_ *testing.T, c *labtest.Cluster) func() {
+			file := filepath.Join(c.Dir, "backup")
+			c.Run("backup", file)
+			return func() {
+				eraseMembers(c, "catalog")
+				restoreMetadata(c, file)
+			}
+		},
+		"the groups go back": func(_ *testing.T, c *labtest.Cluster) func() {
+			revisions := []int64{c.Sim.Etcd(groups[0]).Revision(), c.Sim.Etcd(groups[1]).Revision()}
+			return func() {
+				time.Sleep(10 * time.Second)
+				members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return name[0] != 'c' })
+				c.Lab("kill", members...)
+				for i, g := range groups {
+					c.Sim.Etcd(g).RollBack(revisions[i])
+				}
+				c.Lab("start", members...)
+				restoreMetadata(c)
+			}
+		},
+		"their first verdicts have been freed": func(t *testing.T, c *labtest.Cluster) func() {
+			return func() {
+				now := time.Now()
+				c.Await("none of them", func(*report.Status) bool { return !keepsVerdictsBefore(t, c, now, 4) })
+				eraseMembers(c, "catalog")
+				restoreMetadata(c, "--no-backup")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, freesVerdictsSoon+" --catalog-groups 2 --abandon-after 20s", func(t *testing.T, c *labtest.Cluster) {
+				ctx, lose := t.Context(), prepare(t, c)
+				buckets := make(map[string]*load.Client)
+				for _, name := range []string{"kept", "deleted", "again"} {
+					buckets[name] = clientOf(c, name, load.Credentials{})
+					defer buckets[name].Close()
+					c.Must(buckets[name].CreateBucket(ctx))
+					_, err := buckets[name].StartUpload(ctx, load.Object{Key: "begun"})
+					c.Must(err)
+				}
+				remove := load.Request{Method: http.MethodDelete}
+				c.Must(errors.Join(sendAndClose(ctx, buckets["deleted"], remove), sendAndClose(ctx, buckets["again"], remove), buckets["again"].CreateBucket(ctx)))
+				for i := range 6 {
+					u, err := c.Clients[0].StartUpload(ctx, load.Object{Key: fmt.Sprint(i)})
+					c.Must(err)
+					if i%2 == 1 {
+						c.Must(u.Abort(ctx))
+					}
+				}
+				describe := func() (all string, _ error) {
+					for _, client := range []*load.Client{c.Clients[0], buckets["kept"], buckets["deleted"], buckets["again"]} {
+						answer, err := client.Do(ctx, load.Request{Method: http.MethodGet, Query: url.Values{"uploads": {""}}})
+						if load.StatusOf(err) == http.StatusNotFound {
+							all += "no bucket\n"
+							continue
+						} else if err != nil {
+							return "", err
+						}
+						text, _ := io.ReadAll(answer.Body)
+						answer.Body.Close()
+						all += string(text) + "\n"
+					}
+					return all, nil
+				}
+				before, err := describe()
+				if c.Must(err); strings.Count(before, "<Upload>") != 4 {
+					t.Fatalf("before the loss there are\n%s", before)
+				}
+				lose()
+				var after string
+				c.Eventually("", func() (err error) { after, err = describe(); return err })
+				if after != before {
+					t.Fatalf("there were\n%s\nand there are\n%s", before, after)
+				}
+			})
+		})
+	}
+}
