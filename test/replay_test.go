@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -477,5 +478,37 @@ func TestARestoreKeepsThePartThatWasAcknowledgedLast(t *testing.T) {
 			Body: strings.NewReader(manifest), Size: int64(len(manifest)),
 		}))
 		c.Must(c.Clients[0].Get(ctx, second))
+	})
+}
+
+// A backup reads the buckets first. Before it has come to the second group, one of them is deleted, made again and written to.
+func TestABackupMayStraddleTwoBucketsOfOneName(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1 --catalog-groups 2", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, backup := t.Context(), clientOf(c, "again", load.Credentials{}), filepath.Join(t.TempDir(), "backup")
+		defer client.Close()
+		putSmall(t, c, "kept", 8)
+		c.Must(client.CreateBucket(ctx))
+		var objects []load.Object
+		remake := sync.OnceFunc(func() {
+			c.Must(errors.Join(sendAndClose(ctx, client, load.Request{Method: http.MethodDelete}), client.CreateBucket(ctx)))
+			for i := range 8 {
+				objects = append(objects, load.Object{Key: fmt.Sprint(i), Seed: uint64(i), Size: 3000})
+				c.Must(client.Put(ctx, objects[i]))
+			}
+		})
+		c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
+			saved, err := recovery.Backup(ctx, cluster, backup, func(string, int, int) { remake() })
+			if err == nil && saved.Objects <= 8 {
+				err = errors.New("the backup has nothing of the later bucket")
+			}
+			return err
+		}))
+		eraseMembers(c, "catalog")
+		if r := restoreMetadata(c, backup); r.SetAside > 0 {
+			t.Errorf("%d versions were set aside", r.SetAside)
+		}
+		for _, o := range objects {
+			c.Must(settledRead(t, c, client, o))
+		}
 	})
 }

@@ -72,7 +72,7 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 			if err := group.Released(ctx, func(refs []stripe.Ref) error { return add(item{Released: refs}) }); err != nil {
 				return err
 			}
-			return group.Export(ctx, func(e catalog.Entry) error {
+			err := group.Export(ctx, func(e catalog.Entry) error {
 				if e.Object != nil {
 					saved.Objects++
 				} else {
@@ -81,6 +81,25 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 				progress("saving the catalog", saved.Objects, 0)
 				return add(item{Entry: &e})
 			})
+			if err == nil && int(g) == h.Groups-1 {
+				h.Ended, err = endedOf(ctx, c.Catalog, h.Buckets)
+			}
+			return err
 		})
 	})
+}
+
+// endedOf names those of some buckets that have been deleted by now.
+func endedOf(ctx context.Context, c *catalog.Catalog, buckets []catalog.Bucket) (ended []string, _ error) {
+	now, err := c.Buckets(ctx)
+	created := make(map[string]time.Time, len(now))
+	for _, b := range now {
+		created[b.Name] = b.Created
+	}
+	for _, b := range buckets {
+		if !created[b.Name].Equal(b.Created) {
+			ended = append(ended, b.Name)
+		}
+	}
+	return ended, err
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -39,7 +40,10 @@ type header struct {
 	Buckets    []catalog.Bucket
 	AccessKeys []*catalog.AccessKey
 	Positions  []stripe.Position `cbor:",omitempty"` // of each group, before its export. Not in a backup of 0.1.0
-	Sections   []int64           // where each group's begins, and where the last ends
+	// Ended are those of the Buckets that were deleted while the backup ran. Their entries may be of a later bucket of the name, and
+	// are not read. Whatever is still under that name was written after Began, so the nodes tell of it.
+	Ended    []string `cbor:",omitempty"`
+	Sections []int64  // where each group's begins, and where the last ends
 }
 
 // item has one of its fields set.
@@ -120,6 +124,8 @@ func (b *backup) read(g stripe.Group, visit func(item) error) error {
 			var i item
 			if err := decode(&i); err != nil || i.End {
 				return err
+			} else if i.Entry != nil && slices.Contains(b.header.Ended, i.Entry.Bucket) {
+				continue
 			} else if err := visit(i); err != nil {
 				return err
 			}
