@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,7 +39,6 @@ func TestARestoreGivesBackABucketAndAnUploadThatHoldNothing(t *testing.T) {
 // Of the buckets and uploads that hold nothing, some are ended before the loss and some are not. The cluster has no object at all.
 func TestBucketsAndUploadsThatHoldNothingAreAsClientsWereTold(t *testing.T) {
 	t.Parallel()
-	groups := []string{"catalog1", "catalog2"}
 	for name, prepare := range map[string]func(*testing.T, *labtest.Cluster) (lose func()){
 		"all is erased, twice": func(_ *testing.T, c *labtest.Cluster) func() {
 			return func() {
@@ -60,15 +58,10 @@ func TestBucketsAndUploadsThatHoldNothingAreAsClientsWereTold(t *testing.T) {
 			}
 		},
 		"the groups go back": func(_ *testing.T, c *labtest.Cluster) func() {
-			revisions := []int64{c.Sim.Etcd(groups[0]).Revision(), c.Sim.Etcd(groups[1]).Revision()}
+			revisions := []int64{c.Sim.Etcd("catalog1").Revision(), c.Sim.Etcd("catalog2").Revision()}
 			return func() {
 				time.Sleep(10 * time.Second)
-				members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return name[0] != 'c' })
-				c.Lab("kill", members...)
-				for i, g := range groups {
-					c.Sim.Etcd(g).RollBack(revisions[i])
-				}
-				c.Lab("start", members...)
+				rollBackCatalog(c, revisions...)
 				restoreMetadata(c)
 			}
 		},

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -511,4 +512,36 @@ func TestABackupMayStraddleTwoBucketsOfOneName(t *testing.T) {
 			c.Must(settledRead(t, c, client, o))
 		}
 	})
+}
+
+// The upload is open in the backup, or in the copy to which its group goes back. By the loss its object has been freed.
+func TestARestoreDoesNotReopenAnUploadThatWasCompleted(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []string{"erased", "gone back"} {
+		t.Run(loss, func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1 --reclaim-after 1s", func(t *testing.T, c *labtest.Cluster) {
+				ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+				u, err := client.StartUpload(ctx, load.Object{Key: "scene", Size: 300e3})
+				c.Must(err)
+				c.Must(u.SendParts(ctx, 300e3))
+				c.Run("backup", backup)
+				revision := c.Sim.Etcd("catalog1").Revision()
+				c.Must(errors.Join(u.Complete(ctx), client.Delete(ctx, "scene")))
+				time.Sleep(20 * time.Second)
+				c.Await("it is freed", func(s *report.Status) bool { return s.StoredBytes == 0 })
+				if loss == "erased" {
+					eraseMembers(c, "catalog1")
+				} else {
+					rollBackCatalog(c, revision)
+				}
+				restoreMetadata(c, backup)
+				if err := settledRead(t, c, client, load.Object{Key: "scene"}); load.StatusOf(err) != http.StatusNotFound {
+					t.Errorf("the deleted object gives %v", err)
+				}
+				if n := countOpenUploads(t, client); n > 0 {
+					t.Errorf("%d uploads are open", n)
+				}
+			})
+		})
+	}
 }

@@ -409,6 +409,15 @@ func (p *pass) reopenBegun(writes []*write) {
 	}
 }
 
+// closeCompleted keeps the uploads that a verdict has completed from being open, also if their objects have been freed since.
+func (p *pass) closeCompleted() {
+	completed := func(e catalog.Entry) bool { return p.verdicts.completed[e.UploadID()] }
+	for _, n := range p.news {
+		n.uploads = slices.DeleteFunc(n.uploads, completed)
+		maps.DeleteFunc(n.unless, func(_ *catalog.Object, open catalog.Entry) bool { return completed(open) })
+	}
+}
+
 // replaced says that a verdict which the records lack has changed a key since it had this version.
 func (p *pass) replaced(e catalog.Entry) bool {
 	if e.Upload != nil {
