@@ -225,6 +225,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [restore-forgets-empty-bucket](bug-restore-forgets-empty-bucket.md) | fixed | A restore did not bring back a bucket or a multipart upload that was made in the lost time and held nothing yet. No object was lost, and clients got `NoSuchBucket` or `NoSuchUpload` until they made it again. |
 | [backup-straddles-bucket](bug-backup-straddles-bucket.md) | fixed | If a bucket was deleted and made again while a backup ran, a restore from that backup put the new bucket's objects in `regrow-set-aside`. |
 | [restore-reopens-completed-upload](bug-restore-reopens-completed-upload.md) | fixed | An upload that was open in the backup, and whose object had since been completed, deleted and freed, was open again after a restore, and could be completed a second time. |
+| [restore-spoils-open-upload](bug-restore-spoils-open-upload.md) | fixed | After a restore, a key that may only add got 403 for an upload that it had begun in the lost time, and a completion that named a part of no bytes got `InvalidPart`. |
 | [partial-stripe-stops-a-restore](bug-partial-stripe-stops-a-restore.md) | fixed | After the loss of the map, a restore asked for `--accept-loss` if the first stripe of a volume was half freed or half written, although nothing was lost. |
 | [restore-takes-foreign-disks](bug-restore-takes-foreign-disks.md) | fixed | If disks of a pilot with the same cluster file and `pki` were running during a restore of all the metadata, its small objects became current, and one such disk could spoil the layout of a volume. |
 | [unread-write-once-stripe](bug-unread-write-once-stripe.md) | fixed | If the label of a write-once stripe that was about to be erased could not be read, the status counted the stripe and raised no warning. |

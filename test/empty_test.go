@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -119,6 +121,35 @@ func TestBucketsAndUploadsThatHoldNothingAreAsClientsWereTold(t *testing.T) {
 				if after != before {
 					t.Fatalf("there were\n%s\nand there are\n%s", before, after)
 				}
+			})
+		})
+	}
+}
+
+// A key that may only add begins an upload in the lost time. Its last part has no bytes.
+func TestAnUploadGoesOnAfterARestoreAsItsClientLeftIt(t *testing.T) {
+	t.Parallel()
+	for _, when := range []string{"at once", "once the first verdicts are freed"} {
+		t.Run(when, func(t *testing.T) {
+			labtest.Simulate(t, freesVerdictsSoon+" --abandon-after 20s", func(t *testing.T, c *labtest.Cluster) {
+				ctx, o, backup := t.Context(), load.Object{Key: "scene", Size: 5 << 20}, filepath.Join(t.TempDir(), "backup")
+				key := &catalog.AccessKey{ID: "ADDER", Secret: "secret", Grants: map[string]catalog.Access{labtest.Bucket: catalog.AddOnly}}
+				c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error { return cluster.Catalog.CreateAccessKey(ctx, key) }))
+				time.Sleep(10 * time.Second)
+				c.Run("backup", backup)
+				adder := clientOf(c, labtest.Bucket, load.Credentials{AccessKey: key.ID, SecretKey: key.Secret})
+				defer adder.Close()
+				u, err := adder.StartUpload(ctx, o)
+				c.Must(err)
+				c.Must(errors.Join(u.SendPart(ctx, o.Size), u.SendPart(ctx, 0)))
+				if now := time.Now(); when != "at once" {
+					c.Await("none of them", func(*report.Status) bool { return !keepsVerdictsBefore(t, c, now, 4) })
+				}
+				eraseMembers(c, "catalog1")
+				restoreMetadata(c, backup)
+				_ = settledRead(t, c, adder, o)
+				c.Must(u.Complete(ctx))
+				c.Must(adder.Get(ctx, o))
 			})
 		})
 	}

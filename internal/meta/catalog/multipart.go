@@ -115,10 +115,14 @@ func (c *Catalog) PutPart(ctx context.Context, u *Upload, p *Part) error {
 		}
 		return c.log(g, logRecord{Refs: stripe.RefsOf(old.Extents)})
 	}
+	var verdict *Verdict
+	if len(p.Extents) == 0 {
+		verdict = g.ifWanted(nil, emptyPart(u, p))
+	}
 	err := c.apply(ctx, change{
 		group: g, bucket: u.Bucket, extents: p.Extents, reads: []span{one(u.key()), one(key)},
 		owner:  reference{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: uint16(p.Number)},
-		record: key, release: release,
+		record: key, release: release, verdict: verdict,
 		decide: func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 			_, err := openUpload(b, seen.first(0))
 			put := clientv3.OpPut(key, encodePart(p), clientv3.WithPrevKV())

@@ -25,9 +25,14 @@ func (v Verdict) Placed() bool {
 	return v.Kind != Refused && v.Kind != SetAside && v.Kind != PartReplaced && !v.Restated()
 }
 
-// Restated says that the verdict is on a bucket or an upload that was seen to exist, and not on the change that made it.
+// Restated says that the verdict is on a bucket, an upload or a part that was seen to exist, and not on the change that made it.
 func (v Verdict) Restated() bool {
-	return (v.Kind == BucketMade || v.Kind == UploadBegun) && len(v.Receipt) == 0
+	return v.Lasts() && len(v.Receipt) == 0
+}
+
+// Lasts says that the verdict is of a kind that is stored again for as long as it is true.
+func (v Verdict) Lasts() bool {
+	return v.Kind == BucketMade || v.Kind == UploadBegun || v.Kind == PartEmpty
 }
 
 // Begun is the upload of a verdict that says UploadBegun, and is Fitting.
@@ -73,6 +78,10 @@ func (c *Catalog) Fitting(v Verdict, g stripe.Group) bool {
 		if !validUploadID(v.Upload) || !validBucketName(v.Bucket) {
 			return false
 		}
+	case PartEmpty:
+		if v.Part < 1 || v.Part > MaxParts {
+			return false
+		}
 	case Committed, Refused, PartReplaced:
 		if v.Write == nil {
 			return false
@@ -86,7 +95,7 @@ func (c *Catalog) Fitting(v Verdict, g stripe.Group) bool {
 			return false
 		}
 	}
-	return v.Kind <= UploadBegun && c.Group(v.Bucket, v.Key) == g
+	return v.Kind <= PartEmpty && c.Group(v.Bucket, v.Key) == g
 }
 
 // Position is where the group stands now.

@@ -98,7 +98,7 @@ func (s *statement) store(ctx context.Context) (err error) {
 	return err
 }
 
-// exists adds a verdict on a bucket or an upload. made is when its first was stored, or zero if there was none.
+// exists adds a verdict that Lasts. made is when its first was stored, or zero if there was none.
 func (s *statement) exists(ctx context.Context, v Verdict, made time.Time) error {
 	if !made.After(s.young) {
 		v.At, v.Modified = s.at, s.now.UnixMilli()
@@ -144,7 +144,15 @@ func (s *statement) uploads(ctx context.Context) error {
 			return nil
 		}
 		u.Life = b.Created
-		return s.exists(ctx, begun(u), u.Started)
+		if err := s.exists(ctx, begun(u), u.Started); err != nil {
+			return err
+		}
+		return s.group.walk(ctx, s.at.Revision, u.parts(), func(kv *keyValue) error {
+			if p, err := decodePart(kv); err == nil && len(p.Extents) == 0 {
+				return s.exists(ctx, emptyPart(u, &p), p.Modified)
+			}
+			return nil
+		})
 	})
 }
 

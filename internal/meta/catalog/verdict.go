@@ -216,6 +216,10 @@ func begun(u *Upload) Verdict {
 	return Verdict{Kind: UploadBegun, Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Life: u.Life, Checksum: u.Checksum, Headers: u.Headers, Starter: u.Starter}
 }
 
+func emptyPart(u *Upload, p *Part) Verdict {
+	return Verdict{Kind: PartEmpty, Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: p.Number, Checksum: p.Checksum}
+}
+
 // Refuse records that a write which was stored in full will never be committed.
 func (c *Catalog) Refuse(ctx context.Context, l stripe.Label, first stripe.Extent) error {
 	g := c.groupOf(l.Bucket, l.Key)

@@ -28,6 +28,7 @@ const (
 	PartReplaced                     // the Write was a part of the Upload, and has been sent again. It has no position
 	BucketMade                       // in group 0. Life is when, and there is no Key
 	UploadBegun                      // the Upload, with its Checksum, Headers and Starter. Life is its bucket's
+	PartEmpty                        // the Part of the Upload, with its Checksum. It has no bytes, and so no stripe
 )
 
 // Verdict is a decision of a group. It is put on the nodes before a client hears of it.
@@ -49,10 +50,11 @@ type Verdict struct {
 	// Released are the blobs of the version that was deleted or replaced, or some. It says why those are half freed, and frees nothing.
 	Released []stripe.Blob `cbor:"12,keyasint,omitempty"`
 
-	// A verdict on a bucket or an upload is stored again from time to time. It then has no Receipt, and At and Modified say when it was seen.
+	// A verdict on a bucket, an upload or an empty part is stored again from time to time. It then has no Receipt, and At and Modified say when it was seen.
 	Life    int64   `cbor:"13,keyasint,omitempty"`
 	Headers Headers `cbor:"14,keyasint,omitempty"`
 	Starter string  `cbor:"15,keyasint,omitempty"`
+	Part    int     `cbor:"16,keyasint,omitempty"`
 }
 
 // Link names a change within its era. It is zero before the first.

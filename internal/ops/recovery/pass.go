@@ -299,7 +299,7 @@ func (p *pass) collect(ctx context.Context) error {
 		p.doubt("some writes make no sense (%v)", err)
 	}
 	p.reopenBegun(writes)
-	p.closeCompleted()
+	p.settleUploads()
 	for _, e := range p.offered {
 		p.relocate(about(p.news, nameOf(e)), &e)
 		about(p.news, nameOf(e)).offer(e, p.recordOutlived(e, false))

@@ -54,9 +54,10 @@ type verdicts struct {
 	replaced  map[writeID]bool     // parts
 	released  map[stripe.Blob]bool // of the versions that were deleted, replaced or refused
 	aborted   map[string]bool
-	buckets   map[string]int64           // that were deleted in the lost time, by name: when they had been created
-	made      map[string]int64           // the same of those that the records may lack, and that were not deleted
-	begun     map[string]catalog.Verdict // by id: the uploads that the records may lack, and that have not ended
+	buckets   map[string]int64             // that were deleted in the lost time, by name: when they had been created
+	made      map[string]int64             // the same of those that the records may lack, and that were not deleted
+	begun     map[string]catalog.Verdict   // by id: the uploads that the records may lack, and that have not ended
+	empty     map[string][]catalog.Verdict // by upload: on the parts without bytes that the records may lack
 
 	asideWrites  map[writeID]name // as what they were set aside
 	asideUploads map[string]name
@@ -166,7 +167,7 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 		refused: make(map[writeID]bool), aborted: make(map[string]bool), buckets: make(map[string]int64),
 		records: make(map[record]bool), asideWrites: make(map[writeID]name), asideUploads: make(map[string]name),
 		replaced: make(map[writeID]bool), released: make(map[stripe.Blob]bool),
-		made: make(map[string]int64), begun: make(map[string]catalog.Verdict),
+		made: make(map[string]int64), begun: make(map[string]catalog.Verdict), empty: make(map[string][]catalog.Verdict),
 	}
 	ended := make(map[string]int64)
 	for _, v := range all {
@@ -193,6 +194,10 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 		case catalog.UploadBegun:
 			if v.lacked {
 				vs.begun[v.Upload] = v.Verdict
+			}
+		case catalog.PartEmpty:
+			if v.lacked {
+				vs.empty[v.Upload] = append(vs.empty[v.Upload], v.Verdict)
 			}
 		case catalog.BucketDeleted:
 			ended[v.Bucket] = max(ended[v.Bucket], v.Modified)
@@ -287,7 +292,7 @@ func (p *pass) hearVerdicts(ctx context.Context, writes []*write) error {
 
 // stale says that a verdict may have outlasted the one that undid it, and would bring back what has ended since.
 func (p *pass) stale(v verdict) bool {
-	revives := v.Kind == catalog.BucketMade || v.Kind == catalog.UploadBegun || // what still exists has a later one
+	revives := v.Lasts() || // what still exists has a later one
 		v.Kind == catalog.Committed && p.stock.onlyLeftovers([]stripe.Extent{*v.Write})
 	return revives && p.horizons.passed(v, slices.Collect(maps.Keys(p.horizons)))
 }
@@ -409,13 +414,31 @@ func (p *pass) reopenBegun(writes []*write) {
 	}
 }
 
-// closeCompleted keeps the uploads that a verdict has completed from being open, also if their objects have been freed since.
-func (p *pass) closeCompleted() {
+// settleUploads keeps those that a verdict has completed from being open, also if their objects have been freed since.
+// It gives the others their empty parts.
+func (p *pass) settleUploads() {
 	completed := func(e catalog.Entry) bool { return p.verdicts.completed[e.UploadID()] }
 	for _, n := range p.news {
 		n.uploads = slices.DeleteFunc(n.uploads, completed)
 		maps.DeleteFunc(n.unless, func(_ *catalog.Object, open catalog.Entry) bool { return completed(open) })
+		for i, open := range n.uploads {
+			n.uploads[i] = p.verdicts.withEmptyParts(open)
+		}
+		for completion, open := range n.unless {
+			n.unless[completion] = p.verdicts.withEmptyParts(open)
+		}
 	}
+}
+
+// withEmptyParts displaces no other part. One that an empty part has replaced is gone already, by its own verdict.
+func (vs verdicts) withEmptyParts(open catalog.Entry) catalog.Entry {
+	for _, v := range vs.empty[open.UploadID()] {
+		if i, taken := slices.BinarySearchFunc(open.Parts, v.Part, func(p catalog.Part, n int) int { return p.Number - n }); !taken {
+			part := catalog.Part{Number: v.Part, MD5: md5.Sum(nil), Modified: v.Time().UTC(), Checksum: v.Checksum}
+			open.Parts = slices.Insert(slices.Clone(open.Parts), i, part)
+		}
+	}
+	return open
 }
 
 // replaced says that a verdict which the records lack has changed a key since it had this version.
