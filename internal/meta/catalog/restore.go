@@ -180,7 +180,8 @@ func (r *Restore) eachClaimed(f func(*group) error) error {
 }
 
 // recallBuckets makes each bucket's record and copies agree. If group 0 is among those restored, its own may be
-// behind the others' copies.
+// behind the others' copies. Otherwise its own replace those of the groups that are, whatever their versions: those may
+// have been counted before an earlier restore began again from one.
 func (r *Restore) recallBuckets(ctx context.Context) error {
 	latest := make(map[string]bucketRecord)
 	recall := func(g *group, space string) error {
@@ -197,6 +198,9 @@ func (r *Restore) recallBuckets(ctx context.Context) error {
 			err = recall(g, copySpace)
 		}
 	}
+	if err == nil && r.claims[0] == nil {
+		err = r.eachClaimed(func(g *group) error { return g.replaceCopies(ctx, latest) })
+	}
 	for name, b := range latest {
 		switch {
 		case err != nil:
@@ -207,6 +211,22 @@ func (r *Restore) recallBuckets(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+func (g *group) replaceCopies(ctx context.Context, records map[string]bucketRecord) error {
+	var ops []clientv3.Op
+	err := g.walkLatest(ctx, under(copySpace), func(kv *keyValue) error {
+		if b, known := records[string(kv.Key[len(copySpace):])]; known {
+			ops = append(ops, clientv3.OpPut(string(kv.Key), b.encode()))
+		} else {
+			ops = append(ops, clientv3.OpDelete(string(kv.Key)))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return g.writeAll(ctx, ops)
 }
 
 // reinstate makes b a bucket's record in group 0, and spreads it.
@@ -228,20 +248,27 @@ func (r *Restore) reinstate(ctx context.Context, name string, b bucketRecord) er
 	return record()
 }
 
-// laterBucket merges two records of a name. After a rollback their versions may be of different histories, so
-// a bucket that both have stays write-once if either says so, and has the settings that were made last.
+// laterBucket merges two records of a name. Their versions may be of different histories, so those decide last.
 func laterBucket(a, b bucketRecord) bucketRecord {
-	if b.Version > a.Version {
+	version := max(a.Version, b.Version)
+	if sameStage := a.Created == b.Created && a.life().Ended == b.life().Ended; sameStage && b.Version > a.Version ||
+		!sameStage && a.life().Later(b.life()) == b.life() {
 		a, b = b, a
 	}
-	if a.State != absent && b.State != absent && b.WriteOnce && !a.WriteOnce {
-		a.WriteOnce = a.Created == b.Created
-		a.Unconfirmed = !a.WriteOnce
+	a.Version = version
+	return a.heeding(b)
+}
+
+// heeding gives a bucket that both records have the settings that were made last, and keeps it write-once if either says so.
+func (b bucketRecord) heeding(other bucketRecord) bucketRecord {
+	if b.State != absent && other.State != absent && other.WriteOnce && !b.WriteOnce {
+		b.WriteOnce = b.Created == other.Created
+		b.Unconfirmed = !b.WriteOnce
 	}
-	if a.Created == b.Created && b.Settings.Changed > a.Settings.Changed {
-		a.Settings = b.Settings
+	if b.Created == other.Created && other.Settings.Changed > b.Settings.Changed {
+		b.Settings = other.Settings
 	}
-	return a
+	return b
 }
 
 // AddBucket creates a bucket, or gives the one that exists the restrictions that want has.
@@ -254,7 +281,7 @@ func (r *Restore) AddBucket(ctx context.Context, want Bucket) error {
 		return err
 	}
 	r.born[want.Name] = b.Born
-	next := laterBucket(b, bucketRecord{State: open, Created: want.Created.UnixMilli(), WriteOnce: want.WriteOnce, Settings: want.Settings})
+	next := b.heeding(bucketRecord{State: open, Created: want.Created.UnixMilli(), WriteOnce: want.WriteOnce, Settings: want.Settings})
 	next.Unconfirmed = cmp.Or(next.Unconfirmed, want.Unconfirmed)
 	if next == b {
 		return nil

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -274,4 +275,48 @@ func TestAnErasedGroupIsRestoredWithinTheQuotaThatHeldIt(t *testing.T) {
 	}
 	w.must(into.Finish(ctx))
 	empty.put("one more", "")
+}
+
+// A restore into empty groups counts a bucket's versions from one again. Afterwards one group is started on a copy from before it.
+func TestAnOldCopyOfABucketDoesNotWinByItsVersion(t *testing.T) {
+	t.Parallel()
+	for old := range 2 {
+		w := start(t, 2)
+		now := make(map[string]bucketRecord)
+		w.must(errors.Join(w.SetWriteOnce(ctx, bucket), w.CreateBucket(ctx, "again", true)))
+		for _, name := range []string{bucket, "again"} {
+			b, err := w.readBucket(ctx, name)
+			w.must(err)
+			now[name] = b
+		}
+		stale := map[string]bucketRecord{
+			bucket:  {Version: 50, State: open, Born: 1, Created: now[bucket].Created},
+			"again": {Version: 50, State: absent, Born: 1, Created: now["again"].Created - 1000},
+		}
+		if old > 0 {
+			stale["deleted"] = bucketRecord{Version: 50, State: open, Born: 1, Created: 1000}
+		}
+		g := w.groups[old]
+		for name, b := range stale {
+			ops := []clientv3.Op{clientv3.OpPut(copySpace+name, b.encode())}
+			if old == 0 {
+				ops = append(ops, clientv3.OpPut(bucketSpace+name, b.encode()))
+			}
+			w.must(g.writeAll(ctx, ops))
+		}
+		h, err := g.fence.State(ctx)
+		w.must(errors.Join(err, g.fence.Fence(ctx, h.Head.Era, "it has gone back")))
+		r, err := w.BeginRestore(ctx, []bool{old == 0, old == 1})
+		w.must(err)
+		w.must(r.Finish(ctx))
+		for _, g := range w.groups {
+			for name := range stale {
+				seen, err := g.read(ctx, linearizable, one(copySpace+name))
+				w.must(err)
+				if b, _ := decodeBucket(seen.first(0)); b.State != now[name].State || b.Created != now[name].Created || b.WriteOnce != now[name].WriteOnce {
+					t.Errorf("after group %d has gone back, group %d has %s as %+v", old, g.id, name, b)
+				}
+			}
+		}
+	}
 }
