@@ -545,3 +545,21 @@ func TestARestoreDoesNotReopenAnUploadThatWasCompleted(t *testing.T) {
 		})
 	}
 }
+
+// The group goes back to before a bucket was deleted and made again. The backup has the later one.
+func TestARestoreTakesTheLaterBucketOfANameFromTheBackup(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+		before, after := load.Object{Key: "before", Size: 3000}, load.Object{Key: "after", Size: 3000}
+		revision := c.Sim.Etcd("catalog1").Revision()
+		c.Must(errors.Join(sendAndClose(ctx, client, load.Request{Method: http.MethodDelete}), client.CreateBucket(ctx), client.Put(ctx, before)))
+		c.Run("backup", backup)
+		time.Sleep(10 * time.Second)
+		rollBackCatalog(c, revision)
+		restoreMetadata(c, backup)
+		c.Eventually("a write after the restore", func() error { return client.Put(ctx, after) })
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, backup)
+		c.Must(errors.Join(settledRead(t, c, client, before), settledRead(t, c, client, after)))
+	})
+}

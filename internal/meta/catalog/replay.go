@@ -158,3 +158,15 @@ func (r *Restore) EndBucket(ctx context.Context, name string, created int64) err
 	b.Version, b.State, b.Created, b.Spreading = b.Version+1, absent, created, false
 	return r.reinstate(ctx, name, b)
 }
+
+// EndEarlierBucket deletes the bucket that had a name before a later one. One that is write-once cannot have been deleted, so
+// the later is what an earlier restore has guessed for it.
+func (r *Restore) EndEarlierBucket(ctx context.Context, later Bucket) error {
+	b, err := r.own.readBucket(ctx, later.Name)
+	if errors.Is(err, ErrNoSuchBucket) {
+		return nil
+	} else if err != nil || b.WriteOnce || b.Created >= later.Created.UnixMilli() {
+		return err
+	}
+	return r.EndBucket(ctx, later.Name, b.Created)
+}

@@ -17,6 +17,7 @@ const editsAtOnce = 5000
 type target interface {
 	AddBucket(context.Context, catalog.Bucket) error
 	EndBucket(_ context.Context, name string, created int64) error
+	EndEarlierBucket(context.Context, catalog.Bucket) error
 	Apply(context.Context, []catalog.Edit) error
 	Flush(context.Context) error
 	Release(context.Context, []stripe.Ref) error
@@ -24,11 +25,12 @@ type target interface {
 
 type rehearsal struct{}
 
-func (rehearsal) AddBucket(context.Context, catalog.Bucket) error { return nil }
-func (rehearsal) EndBucket(context.Context, string, int64) error  { return nil }
-func (rehearsal) Apply(context.Context, []catalog.Edit) error     { return nil }
-func (rehearsal) Flush(context.Context) error                     { return nil }
-func (rehearsal) Release(context.Context, []stripe.Ref) error     { return nil }
+func (rehearsal) AddBucket(context.Context, catalog.Bucket) error        { return nil }
+func (rehearsal) EndBucket(context.Context, string, int64) error         { return nil }
+func (rehearsal) EndEarlierBucket(context.Context, catalog.Bucket) error { return nil }
+func (rehearsal) Apply(context.Context, []catalog.Edit) error            { return nil }
+func (rehearsal) Flush(context.Context) error                            { return nil }
+func (rehearsal) Release(context.Context, []stripe.Ref) error            { return nil }
 
 // merge brings the target up to date: every key of the backup if the group is empty, and every key with news.
 func (p *pass) merge(ctx context.Context, into target) error {

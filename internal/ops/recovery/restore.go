@@ -169,6 +169,11 @@ func (r *restore) rebuild(ctx context.Context, into target) error {
 	}
 	if r.groups[home].restored() {
 		for _, b := range slices.DeleteFunc(slices.Clone(r.header.Buckets), r.deletedSince) {
+			if !r.groups[home].sound {
+				if err := into.EndEarlierBucket(ctx, b); err != nil {
+					return err
+				}
+			}
 			if err := into.AddBucket(ctx, b); err != nil {
 				return err
 			}
