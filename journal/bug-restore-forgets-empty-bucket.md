@@ -12,6 +12,8 @@
 - **Cost:** making a bucket or beginning an upload takes one more round trip between sites, and needs three sites. Verdicts last up to one `audit_every` longer, and a cluster always has a few.
   Each group's open uploads are read once in `audit_every`. There are two more kinds of verdict.
 - **Changed test:** in test/verdict_freeing_test.go, three tests waited for a site to have no verdict at all. They now wait until no node has one from before that moment, which the same fault would prevent.
-  `TestAVerdictOutlastsAnOlderOrphan` lists the key's own two verdicts, since the bucket's would make up the count. `TestNoVerdictIsStoredBesideAnEarlierHealer` counts from the bucket's, and wants five more at the end, where it wanted one.
+  `TestAVerdictOutlastsAnOlderOrphan` lists the key's own two verdicts, since the bucket's would make up the count.
   `TestARestoreKeepsAWriteWhoseVerdictWasFreedBeforeAnEarlierOne` frees the earlier verdict itself, since the audit now moves in steps that could pass both, and checks that just one is left.
   `TestWhatIsSetAsideHasAVerdictUntilItIsGone` leaves the verdicts on buckets out of its counts, and expects a time to be recorded even when nothing is set aside.
+  `labtest` makes its bucket as an operator, which stores no verdict. So every test begins as it did, with nodes that hold nothing. The tests above and the outside check make theirs through gateways.
+- **Changed check:** the outside check's clients now make and delete buckets in `restore`, `rollback`, `reform`, `blink`, `twice` and `ranges` too.

@@ -198,14 +198,13 @@ func TestNoVerdictIsStoredBesideAnEarlierHealer(t *testing.T) {
 	labtest.Simulate(t, smallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
 		etcd, healers := dialAs(c, "admin", 0), labtest.Names(c.Processes("healer", "d"))
 		defer etcd.Close()
-		before := mostVerdicts(c.Await("the bucket's verdict", func(s *report.Status) bool { return mostVerdicts(s) > 0 }))
 		c.Lab("kill", healers...)
 		c.Must(clustermap.SiteRecords(etcd, 3).Set(t.Context(), map[string]any{"progress": struct{ Served time.Duration }{time.Hour}}))
 		c.Lab("restart", c.Processes("gateway", "a")[0].Name)
 		c.Eventually("a write just after the start", func() error { return c.At("a")[0].Put(t.Context(), load.Object{Key: "first", Size: 1}) })
 		time.Sleep(15 * time.Second)
 		putSmall(t, c, "during", 5)
-		if n := mostVerdicts(c.Status()) - before; n > 0 {
+		if n := mostVerdicts(c.Status()); n > 0 {
 			t.Errorf("%d stripes of verdicts were stored", n)
 		}
 		if !warns(c.Status(), "no-verdicts") { // a stolen healer can pose as an earlier one
@@ -214,7 +213,7 @@ func TestNoVerdictIsStoredBesideAnEarlierHealer(t *testing.T) {
 		c.Lab("start", healers...)
 		time.Sleep(15 * time.Second)
 		putSmall(t, c, "after", 5)
-		if mostVerdicts(c.Status()) < before+5 {
+		if mostVerdicts(c.Status()) == 0 {
 			t.Error("none are stored once the upgrade is finished")
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/internal/testbed/sim"
 )
@@ -93,7 +95,14 @@ func (c *Cluster) connect() {
 			c.Sites = append(c.Sites, g.Site)
 		}
 	}
-	c.Must(c.Clients[0].CreateBucket(c.t.Context()))
+	// A gateway would store a verdict on the bucket, and tests begin with nodes that hold nothing.
+	operator, err := c.Admin()
+	c.Must(err)
+	defer operator.Close()
+	err = operator.WithCatalog(func(all *catalog.Catalog) error { return all.CreateBucket(c.t.Context(), Bucket, false) })
+	if !errors.Is(err, catalog.ErrBucketExists) {
+		c.Must(err)
+	}
 }
 
 func (c *Cluster) stop() {
