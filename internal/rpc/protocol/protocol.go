@@ -63,6 +63,7 @@ var (
 	Sum         = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
 	BriefSum    = endpoint[BriefRequest, Pieces]("brief-sum", gateway)
 	Hints       = endpoint[Span, []byte]("hints", gateway) // answers with a short hash of each stripe's id
+	Fold        = endpoint[FoldRequest, Folds]("fold", gateway, node)
 	Spend       = endpoint[SpendRequest, wire.Empty]("spend", gateway)
 	Missed      = endpoint[wire.Empty, []string]("missed", gateway) // answers with those gateways of the caller's site that fail its probes
 	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
@@ -70,7 +71,7 @@ var (
 	Pack        = endpoint[PackRequest, stripe.Extent]("pack", gateway)
 	Compare     = endpoint[CompareRequest, CompareAnswer]("compare", healer, farHealer)
 	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer, farHealer)
-	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin, farHealer)
+	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin, healer, farHealer)
 	Time        = endpoint[wire.Empty, int64]("time", gateway, healer, farHealer, admin) // by its own clock, in Unix milliseconds
 	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
 	LogCommand  = endpoint[logbook.Entry, wire.Empty]("log-command", admin)
