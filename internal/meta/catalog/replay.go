@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"slices"
 	"time"
@@ -21,7 +22,24 @@ func (v Verdict) Time() time.Time {
 
 // Placed says that the verdict is on a change, and so has a position and a receipt.
 func (v Verdict) Placed() bool {
-	return v.Kind != Refused && v.Kind != SetAside && v.Kind != PartReplaced
+	return v.Kind != Refused && v.Kind != SetAside && v.Kind != PartReplaced && !v.Restated()
+}
+
+// Restated says that the verdict is on a bucket, an upload or a part that was seen to exist, and not on the change that made it.
+func (v Verdict) Restated() bool {
+	return v.Lasts() && len(v.Receipt) == 0
+}
+
+// Lasts says that the verdict is of a kind that is stored again for as long as it is true.
+func (v Verdict) Lasts() bool {
+	return v.Kind == BucketMade || v.Kind == UploadBegun || v.Kind == PartEmpty
+}
+
+// Begun is the upload of a verdict that says UploadBegun, and is Fitting.
+func (v Verdict) Begun() *Upload {
+	var id stripe.Blob
+	_, _ = hex.Decode(id[:], []byte(v.Upload))
+	return &Upload{Bucket: v.Bucket, Key: v.Key, ID: v.Upload, Started: id.Time().UTC(), Headers: v.Headers, Checksum: v.Checksum, Starter: v.Starter}
 }
 
 // Link is how the next verdict names this one.
@@ -54,6 +72,16 @@ func (c *Catalog) Fitting(v Verdict, g stripe.Group) bool {
 	switch v.Kind {
 	case BucketDeleted:
 		return g == 0
+	case BucketMade:
+		return g == 0 && validBucketName(v.Bucket)
+	case UploadBegun:
+		if !validUploadID(v.Upload) || !validBucketName(v.Bucket) {
+			return false
+		}
+	case PartEmpty:
+		if v.Part < 1 || v.Part > MaxParts {
+			return false
+		}
 	case Committed, Refused, PartReplaced:
 		if v.Write == nil {
 			return false
@@ -67,7 +95,7 @@ func (c *Catalog) Fitting(v Verdict, g stripe.Group) bool {
 			return false
 		}
 	}
-	return v.Kind <= PartReplaced && c.Group(v.Bucket, v.Key) == g
+	return v.Kind <= PartEmpty && c.Group(v.Bucket, v.Key) == g
 }
 
 // Position is where the group stands now.
@@ -129,4 +157,16 @@ func (r *Restore) EndBucket(ctx context.Context, name string, created int64) err
 	delete(r.born, name)
 	b.Version, b.State, b.Created, b.Spreading = b.Version+1, absent, created, false
 	return r.reinstate(ctx, name, b)
+}
+
+// EndEarlierBucket deletes the bucket that had a name before a later one. One that is write-once cannot have been deleted, so
+// the later is what an earlier restore has guessed for it.
+func (r *Restore) EndEarlierBucket(ctx context.Context, later Bucket) error {
+	b, err := r.own.readBucket(ctx, later.Name)
+	if errors.Is(err, ErrNoSuchBucket) {
+		return nil
+	} else if err != nil || b.WriteOnce || b.Created >= later.Created.UnixMilli() {
+		return err
+	}
+	return r.EndBucket(ctx, later.Name, b.Created)
 }
