@@ -601,3 +601,9 @@ A gauge takes the idle links' rate off what it meters. In virtual time all timer
 A simulated cluster is now sampled for 10 s, and for 21 status calls in the place of 5. Nine runs gave 0.009 to 0.046. No limit has changed, and labs are sampled as before.
 
 `TestXMLFromANarrowKeyStaysWithinTheGatewaysMemory` now logs its peak. Its limit is the same.
+
+## More writes than were lost
+
+`TestACatalogGoesBackAndTakesMoreWritesThanItLost` needs the group to pass its old revision, and made 300 PUTs for that. It failed once on that premise, with 383 against 388.
+The lost history has 111 revisions of clients, one for each write, and the healers' tokens. With an audit every second those came to 112 to 206 in ten runs, by how the eight healers' timers fall.
+The test now makes as many PUTs as there are revisions to pass, and at least 300. It still checks the premise, and its demands are the same.

@@ -163,7 +163,8 @@ func TestACatalogGoesBackAndTakesMoreWritesThanItLost(t *testing.T) {
 		forgetReceipts(c)
 		remember := hideWitnesses(c)
 		c.Lab("start", labtest.Names(slices.Concat(c.Processes("node", ""), c.Processes("gateway", "")))...)
-		putSmall(t, c, "after", 300)
+		// A PUT takes one revision. The healers' tokens took the rest of those that were lost, and their number varies.
+		putSmall(t, c, "after", max(300, int(lostRevision-c.Sim.Etcd("catalog1").Revision())))
 		c.Must(client.Put(ctx, liveSide))
 		c.Stored = append(c.Stored, liveSide)
 		if now := c.Sim.Etcd("catalog1").Revision(); now <= lostRevision {
