@@ -319,21 +319,24 @@ func (g *Gate) noteOverrun(t *Ticket) {
 	}
 }
 
-// Leave ends the request, whatever its outcome.
-func (t *Ticket) Leave() {
-	g := t.gate
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	used := t.used()
+// learn takes in how long a request has taken.
+func (g *Gate) learn(t *Ticket) {
 	memory := limitMemory
 	if g.overloaded() {
 		memory = steadyMemory
 	}
 	g.beside.memory, g.used.memory = memory, memory
 	g.beside.add(float64(t.beside))
-	g.used.add(used)
+	g.used.add(t.used())
 	g.noteOverrun(t)
+}
 
+// Leave ends the request, whatever its outcome.
+func (t *Ticket) Leave() {
+	g := t.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.learn(t)
 	t.underWay = false
 	g.underWay--
 	g.charge(t, -t.places())

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
 const (
@@ -394,6 +396,24 @@ func TestARequestIsNotGivenUpWhileItWaitsForItsClient(t *testing.T) {
 		gaveUp := watch.Stop()
 		if !gaveUp || ctx.Err() == nil {
 			t.Error("it was not given up for its own")
+		}
+	})
+}
+
+func TestQuickRequestsDoNotHideThatMostDisksHaveALine(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for i := range 2 * floor {
+			hit, _ := w.Enter(context.Background(), small)
+			hit.Leave()
+			ticket, _ := w.Enter(context.Background(), small)
+			defer ticket.Leave()
+			ctx, watch, cancel := ticket.Watch(context.Background(), time.Second)
+			defer cancel()
+			defer watch.Stop()
+			defer JoinDisks(ctx, []topology.NodeID{topology.NodeID(i % 8)})()
+			if want := i+1 >= floor; Crowded(ctx) != want || Crowded(Shared(ctx)) != want {
+				t.Fatalf("with %d reads at 8 disks, crowded is not %t", i+1, want)
+			}
 		}
 	})
 }

@@ -34,7 +34,10 @@ type Watch struct {
 	stopped, gaveUp bool
 }
 
-type watchKey struct{}
+type (
+	watchKey struct{}
+	gateKey  struct{} // of Shared work
+)
 
 // kind is the requests that have one grace, and about one size.
 type kind struct {
@@ -292,21 +295,46 @@ func (w *Watch) join(ctx context.Context, mayRefuse bool, lines ...*line) (leave
 	}
 }
 
-// Crowded says that the gate of ctx is in overload, or at its limit while reads queue for most disks. To go round a late one
-// would then only add to the others' work. At the start of a surge that kept every read from finishing.
-func Crowded(ctx context.Context) (crowded bool) {
-	watched(ctx, func(g *Gate, _ *Watch) {
-		if g.overloaded() || g.places < g.limit() {
-			crowded = g.overloaded()
-			return
+// Shared gives the context for work that the request of ctx begins, and that others will wait for. It does not end with ctx, joins
+// no line and is never given up. But it is Crowded when the gate is.
+func Shared(ctx context.Context) context.Context {
+	shared := context.Background()
+	watched(ctx, func(g *Gate, _ *Watch) { shared = context.WithValue(shared, gateKey{}, g) })
+	return shared
+}
+
+// Served says that the read of ctx has had its own work done, and waits only for Shared work. If it is late, that counts now:
+// many such reads end together, and until then nothing would show an overload.
+func Served(ctx context.Context) {
+	watched(ctx, func(g *Gate, w *Watch) {
+		if w.ticket.used() > 1 {
+			g.learn(w.ticket)
 		}
-		long := 0
-		for _, l := range g.disks {
-			if l.waiting >= leastLine {
-				long++
-			}
-		}
-		crowded = 2*long > len(g.disks)
 	})
+}
+
+// Crowded says that the gate of ctx is in overload, or past its floor while reads queue for most disks. To go round a late one
+// would then only add to the others' work. At the start of a surge that kept every read from finishing. The limit is no measure
+// then: only cache hits finish, and they keep it ahead of the pile.
+func Crowded(ctx context.Context) (crowded bool) {
+	if g, ok := ctx.Value(gateKey{}).(*Gate); ok {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return g.crowded()
+	}
+	watched(ctx, func(g *Gate, _ *Watch) { crowded = g.crowded() })
 	return crowded
+}
+
+func (g *Gate) crowded() bool {
+	if g.overloaded() || g.places < g.floor() {
+		return g.overloaded()
+	}
+	long := 0
+	for _, l := range g.disks {
+		if l.waiting >= leastLine {
+			long++
+		}
+	}
+	return 2*long > len(g.disks)
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 )
 
 // tables keeps the tags of extents that were read of late. They lie on one disk, which every range of a popular image
@@ -28,14 +29,17 @@ func tableWeight(e stripe.Extent) int {
 	return size + size/8 + 2*blockOverhead
 }
 
-// get gives an extent's tags, which it reads unless they are kept or on their way. That read goes on while anyone waits
-// for it. In overload most readers are given up, and if it ended with the one that began it, the tags would never come.
-func (t *tables) get(ctx context.Context, e stripe.Extent, read func(context.Context) []byte) []byte {
-	found := t.claim(e, read)
-	defer t.leave(e, found)
+// await gives the tags to a read that has its blocks, or nil.
+func (t *table) await(ctx context.Context) []byte {
 	select {
-	case <-found.read:
-		return found.tags
+	case <-t.read:
+		return t.tags
+	default:
+		admission.Served(ctx)
+	}
+	select {
+	case <-t.read:
+		return t.tags
 	case <-ctx.Done():
 		return nil
 	}
@@ -63,8 +67,10 @@ func (t *tables) leave(e stripe.Extent, found *table) {
 	}
 }
 
-// claim makes room by dropping tables at random.
-func (t *tables) claim(e stripe.Extent, read func(context.Context) []byte) *table {
+// claim begins to read an extent's tags, unless they are kept or on their way. That read goes on until all who claimed it leave.
+// In overload most readers are given up, and if it ended with the one that began it, the tags would never come.
+// Room is made by dropping tables at random.
+func (t *tables) claim(ctx context.Context, e stripe.Extent, read func(context.Context) []byte) *table {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if found := t.kept[e]; found != nil {
@@ -79,7 +85,7 @@ func (t *tables) claim(e stripe.Extent, read func(context.Context) []byte) *tabl
 		t.room += tableWeight(other)
 		delete(t.kept, other)
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(admission.Shared(ctx))
 	found := &table{read: make(chan struct{}), waiters: 1, cancel: cancel}
 	t.kept[e] = found
 	go func() {

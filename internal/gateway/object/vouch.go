@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -133,6 +132,8 @@ func (a *Archive) withTags(ctx context.Context, v *volume.Volume, b blocks, d ga
 	tagsFrom := make(chan code.Set, 1) // a read that others wait for may outlast this one
 	// Admission judges a read by the disks of its blocks. If it turned reads away from the tags' disk, no tags would come to relieve that.
 	read := func(unwatched context.Context) []byte {
+		unwatched, cancel := context.WithTimeout(unwatched, a.stripeLimit())
+		defer cancel()
 		table, err := a.decode(unwatched, v, b.Extent, at, size, d)
 		defer buffer.Put(table.memory)
 		tagsFrom <- table.asked
@@ -145,10 +146,13 @@ func (a *Archive) withTags(ctx context.Context, v *volume.Volume, b blocks, d ga
 	if d != (gather.Distrust{}) {
 		shared = &tables{kept: make(map[stripe.Extent]*table)} // with nobody
 	}
-	var wg sync.WaitGroup
-	wg.Go(func() { tags = shared.get(ctx, b.Extent, read) })
+	found := shared.claim(ctx, b.Extent, read)
+	defer shared.leave(b.Extent, found)
 	got, err = a.decode(ctx, v, b.Extent, offset, length, d)
-	wg.Wait()
+	if err != nil {
+		return got, nil, err
+	}
+	tags = found.await(ctx)
 	select {
 	case asked := <-tagsFrom:
 		got.asked = got.asked.Union(asked)

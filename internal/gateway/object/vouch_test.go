@@ -24,6 +24,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/gather"
@@ -43,6 +44,7 @@ type held struct {
 	lost      code.Set
 	calls     atomic.Int64
 	disputes  atomic.Int64
+	takes     func(code.Position) time.Duration // if it is not nil
 }
 
 const writersSecret, heldBytes = "the writer's", 20*stripe.BlockSize + 5
@@ -101,6 +103,9 @@ func (h *held) gateway(site topology.SiteID, secret string) *Archive {
 	for _, id := range h.v.Sites {
 		views[id] = placement.View{}
 	}
+	near.Guard = func(ctx context.Context, _ topology.NodeID, _ time.Duration) (context.Context, context.CancelFunc) {
+		return context.WithCancel(ctx)
+	}
 	file := func() *topology.Cluster { return h.file }
 	far := func(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
 		pieces, _, err := near.Sum(ctx, q)
@@ -112,11 +117,14 @@ func (h *held) gateway(site topology.SiteID, secret string) *Archive {
 	})
 }
 
-func (h *held) help(_ context.Context, _ topology.NodeID, q *protocol.HelpRequest) (*protocol.Pieces, error) {
+func (h *held) help(ctx context.Context, _ topology.NodeID, q *protocol.HelpRequest) (*protocol.Pieces, error) {
 	h.calls.Add(1)
 	helper, err := code.ParseHelper(q.Helper)
 	if err != nil || h.lost.Has(helper.Position) {
 		return nil, errors.New("no answer")
+	}
+	if h.takes != nil && pace.Sleep(ctx, h.takes(helper.Position)) != nil {
+		return nil, ctx.Err()
 	}
 	cut, pieces := q.Batch.Cuts[0], &protocol.Pieces{Tag: q.Batch.Tag(q.Helper)}
 	var rows [][]byte
@@ -312,6 +320,59 @@ func TestTagsCostAnExtentOneCallAndASmallObjectNone(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Every disk is slow, and that of the tags slowest, so no read ends for seconds.
+func TestReadsThatWaitForTagsHideNoOverloadAndAddNoWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := hold(t, code.Shape{Profile: "rs", Sites: 4, PerSite: 3}, true)
+		a, gate := h.gateway(0, writersSecret), admission.New(func() int { return 4 })
+		var mu sync.Mutex
+		var asked code.Set
+		h.takes = func(p code.Position) time.Duration {
+			mu.Lock()
+			defer mu.Unlock()
+			asked = asked.With(p)
+			if p == h.v.Code().Holder(0) {
+				return 5 * time.Second
+			}
+			return 300 * time.Millisecond
+		}
+		const at = 10 * stripe.BlockSize
+		var reads sync.WaitGroup
+		for range 200 {
+			reads.Go(func() {
+				ticket, err := gate.Enter(t.Context(), admission.Request{Allowance: 100 * time.Millisecond})
+				if err != nil {
+					return
+				}
+				defer ticket.Leave()
+				ctx, watch, cancel := ticket.Watch(t.Context(), time.Minute)
+				defer cancel()
+				defer watch.Stop()
+				if r, err := a.Read(ctx, []stripe.Extent{h.extent}, at, 100); err != nil {
+					t.Error(err)
+				} else {
+					r.Close()
+				}
+			})
+			time.Sleep(5 * time.Millisecond)
+		}
+		if gate.State().Refused == 0 {
+			t.Error("after a second of overload, none has been refused")
+		}
+		reads.Wait()
+		if asked.Len() != 2 {
+			t.Errorf("positions %v were asked for one block and its tags", asked)
+		}
+	})
+}
+
+// get waits for an extent's tags, as a read does that has its blocks.
+func (t *tables) get(ctx context.Context, e stripe.Extent, read func(context.Context) []byte) []byte {
+	found := t.claim(ctx, e, read)
+	defer t.leave(e, found)
+	return found.await(ctx)
 }
 
 func TestTheTablesOfTagsStayWithinTheirRoom(t *testing.T) {
