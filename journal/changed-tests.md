@@ -606,4 +606,21 @@ A simulated cluster is now sampled for 10 s, and for 21 status calls in the plac
 
 `TestACatalogGoesBackAndTakesMoreWritesThanItLost` needs the group to pass its old revision, and made 300 PUTs for that. It failed once on that premise, with 383 against 388.
 The lost history has 111 revisions of clients, one for each write, and the healers' tokens. With an audit every second those came to 112 to 206 in ten runs, by how the eight healers' timers fall.
-The test now makes as many PUTs as there are revisions to pass, and at least 300. It still checks the premise, and its demands are the same.
+The test now makes as many PUTs as there are revisions to pass, and at least 300. It still checks the premise, and its demands are the same. A second person checked the change.
+
+## What became of the tests that were loosened
+
+At 0.1.0 these had been made easier after they failed.
+
+| test | now |
+|---|---|
+| `TestOverloadIsRefusedAndShownAndEndsWithItsCause` | [Back in its first form](bug-overload-tail.md). |
+| `TestWritesThatWereCutShortDoNotStopAReform` | [Accepts no refusal](bug-first-write-stops-a-restore.md). |
+| the store's test of unsaved removals | [Covers a write that was not flushed](bug-unsaved-removal.md). |
+| `TestFlippedBitInARunningLeader` | [Rot in a revision](bug-rotten-revision.md) has tests of its own. |
+| the fence in `bench faults` | Must come within the 30 s that are promised. |
+| `TestAnImageFromTheCLIKeepsUnderTwoKeysAndIsStillFreed` | Its 550 bytes had become 700, since on a busy machine the CLI's parts come apart and share fewer stripes. That is the machine's doing. `TestAnImageWhosePartsComeTogetherKeeps550Bytes` demands the 550 again, in virtual time, where an image has about 400. |
+| `TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots` | As it was [reviewed](#with-one-forecast-and-wider-shapes). It still leaves the first new volumes out of its upper limit, since an empty disk is meant to catch up. |
+| `TestRepairInsideASiteIsPausedAndLimited` | **Still measures over 48 s.** A fragment shows all at once, and is a fifth of 20 s. From the moment of resuming, one run used 1.17 of the limit in its first half minute. |
+| a whole site in maintenance | **Still no cluster test bounds its bytes.** In a small cluster one node shares a volume with nearly all of a site, so the test of the schedule on 300 nodes stands in. |
+| the simulator's excuse of lost stripes, and `labtest.Images` | **As they were.** |
