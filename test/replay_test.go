@@ -563,3 +563,27 @@ func TestARestoreTakesTheLaterBucketOfANameFromTheBackup(t *testing.T) {
 		c.Must(errors.Join(settledRead(t, c, client, before), settledRead(t, c, client, after)))
 	})
 }
+
+// A bucket is deleted with an upload open, whose part stays on the nodes for the grace period, and its name is taken again.
+func TestADeletedBucketsUploadStaysOutOfTheNextThroughTwoRestores(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1 --grace-period 168h", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+		o := load.Object{Key: "later", Size: 3000}
+		u, err := client.StartUpload(ctx, load.Object{Key: "secret", Size: 300e3})
+		c.Must(err)
+		c.Must(u.SendParts(ctx, 300e3))
+		c.Run("backup", backup)
+		_, err = client.StartUpload(ctx, load.Object{Key: "begun"})
+		c.Must(errors.Join(err, u.SendPart(ctx, 0)))
+		c.Must(errors.Join(sendAndClose(ctx, client, load.Request{Method: http.MethodDelete}), client.CreateBucket(ctx), client.Put(ctx, o)))
+		for round := range 2 {
+			eraseMembers(c, "catalog1")
+			restoreMetadata(c, backup)
+			c.Must(settledRead(t, c, client, o))
+			if n := countOpenUploads(t, client); n > 0 {
+				t.Fatalf("after %d restores the later bucket has %d uploads", round+1, n)
+			}
+			c.Run("backup", backup)
+		}
+	})
+}

@@ -120,7 +120,7 @@ func (s *statement) buckets(ctx context.Context) error {
 		if b.Guessed {
 			made = time.Time{}
 		}
-		return s.exists(ctx, Verdict{Kind: BucketMade, Bucket: string(kv.Key[len(bucketSpace):]), Life: b.Created}, made)
+		return s.exists(ctx, Verdict{Kind: BucketMade, Bucket: string(kv.Key[len(bucketSpace):]), Life: b.Created, Guessed: b.Guessed}, made)
 	})
 }
 

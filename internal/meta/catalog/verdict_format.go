@@ -55,6 +55,7 @@ type Verdict struct {
 	Headers Headers `cbor:"14,keyasint,omitempty"`
 	Starter string  `cbor:"15,keyasint,omitempty"`
 	Part    int     `cbor:"16,keyasint,omitempty"`
+	Guessed bool    `cbor:"17,keyasint,omitempty"` // see Life
 }
 
 // Link names a change within its era. It is zero before the first.

@@ -54,8 +54,8 @@ func (p *pass) merge(ctx context.Context, into target) error {
 			return err
 		}
 	}
-	for bucket, created := range p.verdicts.made { // objects may be older than a bucket that an earlier restore has guessed
-		if err := into.AddBucket(ctx, catalog.Bucket{Name: bucket, Created: time.UnixMilli(created), Guessed: true}); err != nil {
+	for bucket, life := range p.verdicts.made {
+		if err := into.AddBucket(ctx, catalog.Bucket{Name: bucket, Created: time.UnixMilli(life.Created), Guessed: life.Guessed}); err != nil {
 			return err
 		}
 	}

@@ -55,7 +55,7 @@ type verdicts struct {
 	released  map[stripe.Blob]bool // of the versions that were deleted, replaced or refused
 	aborted   map[string]bool
 	buckets   map[string]int64             // that were deleted in the lost time, by name: when they had been created
-	made      map[string]int64             // the same of those that the records may lack, and that were not deleted
+	made      map[string]catalog.Life      // by name: the buckets that the records may lack, and that were not deleted
 	begun     map[string]catalog.Verdict   // by id: the uploads that the records may lack, and that have not ended
 	empty     map[string][]catalog.Verdict // by upload: on the parts without bytes that the records may lack
 
@@ -167,9 +167,8 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 		refused: make(map[writeID]bool), aborted: make(map[string]bool), buckets: make(map[string]int64),
 		records: make(map[record]bool), asideWrites: make(map[writeID]name), asideUploads: make(map[string]name),
 		replaced: make(map[writeID]bool), released: make(map[stripe.Blob]bool),
-		made: make(map[string]int64), begun: make(map[string]catalog.Verdict), empty: make(map[string][]catalog.Verdict),
+		made: bucketsMade(all), begun: make(map[string]catalog.Verdict), empty: make(map[string][]catalog.Verdict),
 	}
-	ended := make(map[string]int64)
 	for _, v := range all {
 		for _, b := range v.Released {
 			vs.released[b] = true
@@ -187,10 +186,6 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 			} else if v.Write != nil {
 				vs.asideWrites[idOf(*v.Write)] = as
 			}
-		case catalog.BucketMade:
-			if v.lacked {
-				vs.made[v.Bucket] = max(vs.made[v.Bucket], v.Life)
-			}
 		case catalog.UploadBegun:
 			if v.lacked {
 				vs.begun[v.Upload] = v.Verdict
@@ -200,7 +195,6 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 				vs.empty[v.Upload] = append(vs.empty[v.Upload], v.Verdict)
 			}
 		case catalog.BucketDeleted:
-			ended[v.Bucket] = max(ended[v.Bucket], v.Modified)
 			if v.lacked {
 				vs.buckets[v.Bucket] = max(vs.buckets[v.Bucket], v.Modified)
 			}
@@ -218,8 +212,24 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 	}
 	maps.DeleteFunc(vs.aborted, func(upload string, _ bool) bool { return vs.completed[upload] })
 	maps.DeleteFunc(vs.begun, func(upload string, _ catalog.Verdict) bool { return vs.completed[upload] || vs.aborted[upload] })
-	maps.DeleteFunc(vs.made, func(bucket string, created int64) bool { return created <= ended[bucket] })
 	return vs
+}
+
+// bucketsMade is for verdicts.made. If two buckets of a name were not deleted, as in two histories, the later takes the
+// objects of both.
+func bucketsMade(all []verdict) map[string]catalog.Life {
+	ended, made := make(map[string]int64), make(map[string]catalog.Life)
+	for _, v := range all {
+		if v.Kind == catalog.BucketDeleted {
+			ended[v.Bucket] = max(ended[v.Bucket], v.Modified)
+		}
+	}
+	for _, v := range all {
+		if other, seen := made[v.Bucket]; v.Kind == catalog.BucketMade && v.lacked && v.Life > ended[v.Bucket] {
+			made[v.Bucket] = catalog.Life{Created: max(other.Created, v.Life), Guessed: v.Guessed || other.Guessed || seen && other.Created != v.Life}
+		}
+	}
+	return made
 }
 
 // verdictsSince gives, by blob, the stripes of verdicts from some time on. Those that witnesses lack are left out. They were
@@ -352,7 +362,7 @@ func (p *pass) savedPosition() (at stripe.Position) {
 	return at
 }
 
-// obey marks the writes that the verdicts speak of, and gives up the buckets that they say were deleted.
+// obey marks the writes that the verdicts speak of, and takes their word on which buckets there are.
 func (p *pass) obey(writes []*write) {
 	for _, w := range writes {
 		w.committed = p.verdicts.committed[idOf(w.origin())] || p.verdicts.committed[idOf(w.extents[0])]
@@ -376,7 +386,13 @@ func (p *pass) obey(writes []*write) {
 		p.restore.lives[bucket] = catalog.Life{Created: created, Ended: true}
 		delete(p.buckets, bucket)
 	}
-	maps.DeleteFunc(p.verdicts.made, func(bucket string, created int64) bool { return created <= p.restore.lives[bucket].Created })
+	for bucket, made := range p.verdicts.made {
+		if known := p.restore.lives[bucket]; made.Created <= known.Created || known.Created != 0 && !known.Ended {
+			delete(p.verdicts.made, bucket)
+		} else if !made.Guessed {
+			p.restore.lives[bucket] = made
+		}
+	}
 	p.open = slices.DeleteFunc(p.open, func(e catalog.Entry) bool {
 		aborted := p.verdicts.aborted[e.UploadID()]
 		if aborted {

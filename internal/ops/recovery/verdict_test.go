@@ -183,3 +183,24 @@ func TestAVerdictIsPassedOnlyByHalfOfTheSites(t *testing.T) {
 		}
 	}
 }
+
+func TestWhichBucketTheVerdictsMake(t *testing.T) {
+	made := func(life int64, guessed bool) verdict {
+		return verdict{catalog.Verdict{Kind: catalog.BucketMade, Bucket: "b", Life: life, Guessed: guessed}, true}
+	}
+	deleted := verdict{Verdict: catalog.Verdict{Kind: catalog.BucketDeleted, Bucket: "b", Modified: 1}}
+	for name, c := range map[string]struct {
+		all  []verdict
+		want catalog.Life
+	}{
+		"stored twice":     {[]verdict{made(1, false), made(1, false)}, catalog.Life{Created: 1}},
+		"deleted":          {[]verdict{made(1, false), deleted}, catalog.Life{}},
+		"made again":       {[]verdict{made(2, false), made(1, false), deleted}, catalog.Life{Created: 2}},
+		"in two histories": {[]verdict{made(2, false), made(1, false), made(2, false)}, catalog.Life{Created: 2, Guessed: true}},
+		"by a restore":     {[]verdict{made(2, true)}, catalog.Life{Created: 2, Guessed: true}},
+	} {
+		if got := bucketsMade(c.all)["b"]; got != c.want {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}
