@@ -7,4 +7,6 @@
 - **Cause:** records and copies were ordered by their versions, which a restore into empty groups counts from one again.
 - **Fix:** if the first group is not being restored, its records replace the copies of the groups that are. If it is, the later bucket of a name wins, then a deleted one over an open one, and only then the higher version.
 - **Test:** `TestAnOldCopyOfABucketDoesNotWinByItsVersion` in internal/meta/catalog.
-- **Cost:** the restore of a group that has gone back writes its open uploads again.
+- **Cost:** an optional field in an upload's record.
+- **Tried to break it:** a tester of restores found that open uploads then vanished, if their bucket's name had been used before: they named it by the version that created it. They now also have its date, which a restore keeps.
+  `TestAnUploadOutlastsAnotherCountOfItsBucketsVersions` shows that.

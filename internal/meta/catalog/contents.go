@@ -44,7 +44,7 @@ func (s Contents) Export(ctx context.Context, visit func(Entry) error) error {
 		if err != nil {
 			return nil, err
 		}
-		if b, err := decodeBucket(seen.first(0)); err != nil || b.State == absent || b.Born != born {
+		if b, err := decodeBucket(seen.first(0)); err != nil || b.State == absent || !b.began(u, born) {
 			return nil, err
 		}
 		e := &Entry{Bucket: u.Bucket, Upload: u}

@@ -139,6 +139,7 @@ type uploadRecord struct {
 	Headers  Headers  `cbor:"3,keyasint,omitempty"`
 	Checksum Checksum `cbor:"4,keyasint,omitempty"`
 	Starter  string   `cbor:"5,keyasint,omitempty"`
+	Life     int64    `cbor:"20,keyasint,omitempty"` // its bucket's Created. Not in one of 0.1.0
 }
 
 // reference names the owner of the stripes that one commit brought.

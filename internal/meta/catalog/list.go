@@ -30,7 +30,7 @@ func (c *Catalog) ListUploads(ctx context.Context, bucket string, q Query) (*Pag
 		if u == nil {
 			return row{key: q.Prefix} // so that it is decoded, and fails the listing
 		}
-		return row{key: u.Key, upload: u.ID, hidden: err == nil && born != b.Born}
+		return row{key: u.Key, upload: u.ID, hidden: err == nil && !b.began(u, born)}
 	}, func(_ string, kv *keyValue) (*Upload, error) {
 		u, _, err := decodeUpload(kv)
 		return u, err

@@ -21,7 +21,7 @@ func (u *Upload) key() string { return uploadKey(u.Bucket, u.Key, u.ID) }
 func (u *Upload) parts() span { return under(partSpace + u.ID) }
 
 func encodeUpload(u *Upload, born uint64) string {
-	return encode(uploadRecord{born, u.Started.UnixMilli(), u.Headers, u.Checksum, u.Starter})
+	return encode(uploadRecord{born, u.Started.UnixMilli(), u.Headers, u.Checksum, u.Starter, u.Life})
 }
 
 // decodeUpload also says which life of its bucket the upload belongs to.
@@ -36,8 +36,13 @@ func decodeUpload(kv *keyValue) (u *Upload, born uint64, err error) {
 	r, err := decode[uploadRecord](kv.Value)
 	return &Upload{
 		Bucket: string(rest[width:keyStart]), Key: string(rest[keyStart:keyEnd]), ID: string(rest[keyEnd+1:]),
-		Started: fromMillis(r.Started), Headers: r.Headers, Checksum: r.Checksum, Starter: r.Starter,
+		Started: fromMillis(r.Started), Headers: r.Headers, Checksum: r.Checksum, Starter: r.Starter, Life: r.Life,
 	}, r.Born, err
+}
+
+// began says that an upload is of this bucket, and not of another of its name. A restore into empty groups counts Born anew.
+func (b bucketRecord) began(u *Upload, born uint64) bool {
+	return born == b.Born || u.Life != 0 && u.Life == b.Created
 }
 
 // openUpload returns the upload in kv, unless it has ended or belongs to an earlier bucket.
@@ -46,7 +51,7 @@ func openUpload(b bucketRecord, kv *keyValue) (*Upload, error) {
 		return nil, ErrNoSuchUpload
 	}
 	u, born, err := decodeUpload(kv)
-	if err == nil && born != b.Born {
+	if err == nil && !b.began(u, born) {
 		return nil, ErrNoSuchUpload
 	} else if err == nil {
 		u.Quota, u.Life = b.Settings.Quota, b.Created
@@ -71,8 +76,9 @@ func (c *Catalog) CreateUpload(ctx context.Context, u *Upload) error {
 			if seen.count(0) >= maxOpenUploads {
 				return txn{}, fmt.Errorf("%w: this key has %d uploads open; complete or abort some", ErrInvalid, maxOpenUploads)
 			}
+			u.Life = b.Created
 			if verdict != nil {
-				verdict.Life = b.Created
+				verdict.Life = u.Life
 			}
 			return txn{then: putListed(u.key(), encodeUpload(u, b.Born))}, nil
 		},

@@ -70,7 +70,7 @@ func (c *Catalog) expireUploads(ctx context.Context, g *group, now time.Time) er
 			}
 			buckets[u.Bucket] = b
 		}
-		if orphan := b.Version > born && (b.State == absent || b.Born != born); !orphan {
+		if orphan := b.Version > born && (b.State == absent || !b.began(u, born)); !orphan {
 			if busy, err := g.activeSince(ctx, u, now.Add(-keepUploads)); busy || err != nil {
 				return err
 			}

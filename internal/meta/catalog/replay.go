@@ -39,7 +39,7 @@ func (v Verdict) Lasts() bool {
 func (v Verdict) Begun() *Upload {
 	var id stripe.Blob
 	_, _ = hex.Decode(id[:], []byte(v.Upload))
-	return &Upload{Bucket: v.Bucket, Key: v.Key, ID: v.Upload, Started: id.Time().UTC(), Headers: v.Headers, Checksum: v.Checksum, Starter: v.Starter}
+	return &Upload{Bucket: v.Bucket, Key: v.Key, ID: v.Upload, Started: id.Time().UTC(), Headers: v.Headers, Checksum: v.Checksum, Starter: v.Starter, Life: v.Life}
 }
 
 // Link is how the next verdict names this one.

@@ -140,7 +140,7 @@ func (s *statement) uploads(ctx context.Context) error {
 			bucket = u.Bucket
 			b, _ = decodeBucket(seen.first(0))
 		}
-		if b.State == absent || b.Born != born {
+		if b.State == absent || !b.began(u, born) {
 			return nil
 		}
 		u.Life = b.Created

@@ -320,3 +320,29 @@ func TestAnOldCopyOfABucketDoesNotWinByItsVersion(t *testing.T) {
 		}
 	}
 }
+
+// The first group has the same bucket as the second, but as it was counted before or after a restore into empty groups.
+func TestAnUploadOutlastsAnotherCountOfItsBucketsVersions(t *testing.T) {
+	t.Parallel()
+	for old := range 2 {
+		w := start(t, 2)
+		var u *Upload
+		for i := 0; u == nil || w.Group(bucket, u.Key) != 1; i++ {
+			u = w.upload(fmt.Sprint(i))
+		}
+		b, err := w.readBucket(ctx, bucket)
+		w.must(err)
+		b.Version, b.Born = 50, 4
+		w.must(w.home().writeAll(ctx, []clientv3.Op{clientv3.OpPut(bucketSpace+bucket, b.encode())}))
+		h, err := w.groups[old].fence.State(ctx)
+		w.must(errors.Join(err, w.groups[old].fence.Fence(ctx, h.Head.Era, "it has gone back")))
+		r, err := w.BeginRestore(ctx, []bool{old == 0, old == 1})
+		w.must(err)
+		w.must(r.Finish(ctx))
+		w.must(w.Prune(ctx))
+		_, err = w.Upload(ctx, bucket, u.Key, u.ID)
+		if exported := slices.ContainsFunc(w.export(), func(e Entry) bool { return e.UploadID() == u.ID }); err != nil || !exported {
+			t.Errorf("after group %d has gone back the upload gives %v, and is exported: %t", old, err, exported)
+		}
+	}
+}

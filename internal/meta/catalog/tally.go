@@ -234,7 +234,7 @@ func (g *group) countParts(ctx context.Context) (map[string]uploadSize, error) {
 			}
 			buckets[u.Bucket], _ = decodeBucket(seen.first(0))
 		}
-		if b := buckets[u.Bucket]; b.Settings.Quota == 0 || b.State == absent || b.Born != born {
+		if b := buckets[u.Bucket]; b.Settings.Quota == 0 || b.State == absent || !b.began(u, born) {
 			return nil
 		}
 		return g.walk(ctx, 0, u.parts(), func(kv *keyValue) error {

@@ -91,7 +91,7 @@ type Upload struct {
 	Checksum    Checksum // the algorithm and kind asked for, with no value
 	Starter     string   // the access key that began it, if that is AddOnly
 	Quota       int64    // on reads: the bucket's, for Fits
-	Life        int64    // on reads: the bucket's, for the labels
+	Life        int64    // the bucket's Created, for the labels
 }
 
 // Part is one uploaded part.

@@ -150,9 +150,8 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 		default:
 			p.report.FromFragments++
 		}
-		// Otherwise an upload is written again, since its record names its bucket by a version that may have changed.
 		asItWas := func(was catalog.Entry) bool {
-			return p.sound && reflect.DeepEqual(e, was) && !p.mayBeForged(key.Bucket)
+			return reflect.DeepEqual(e, was) && !p.mayBeForged(key.Bucket)
 		}
 		if !(isSaved && stays) && !slices.ContainsFunc(n.were, asItWas) {
 			edit.Add = append(edit.Add, e)

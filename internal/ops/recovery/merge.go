@@ -90,7 +90,7 @@ func digest(writes []*write, open []catalog.Entry, replaced map[writeID]bool) (a
 			n.wrote[e.Object] = w
 		case (w.released || w.leftover) && l.Part == catalog.TracePart: // without it the upload stays open, and keeps its parts
 		default:
-			uploadOf(catalog.Upload{Bucket: l.Bucket, Key: l.Key, ID: l.Upload, Started: w.time(), Headers: headers}).take(w)
+			uploadOf(catalog.Upload{Bucket: l.Bucket, Key: l.Key, ID: l.Upload, Started: w.time(), Headers: headers, Life: l.Life}).take(w)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(uploads)) {
