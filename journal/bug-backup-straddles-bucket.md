@@ -8,3 +8,5 @@
 - **Fix:** the backup reads the buckets again at its end, and names those that have ended. Their records are not read. A bucket is empty when it is deleted, so all that matters of the name is in the lost time, and the labels say which bucket it is of.
 - **Test:** `TestABackupMayStraddleTwoBucketsOfOneName` in test/replay_test.go.
 - **Cost:** an optional field in a backup's header.
+- **Tried to break it:** a tester of restores made a bucket and began an upload while the backup ran, and deleted the bucket afterwards. The upload then brought it back, or turned up in the next bucket of its name.
+  A restore now goes by the bucket's date in the upload's own record. `TestABucketThatWasMadeDuringABackupStaysDeleted` shows that.

@@ -587,3 +587,42 @@ func TestADeletedBucketsUploadStaysOutOfTheNextThroughTwoRestores(t *testing.T) 
 		}
 	})
 }
+
+// The backup has uploads of the second group, and not their buckets. Those are then deleted, and one is made again.
+func TestABucketThatWasMadeDuringABackupStaysDeleted(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1 --catalog-groups 2", func(t *testing.T, c *labtest.Cluster) {
+		ctx, backup := t.Context(), filepath.Join(t.TempDir(), "backup")
+		deleted, again := clientOf(c, "deleted", load.Credentials{}), clientOf(c, "again", load.Credentials{})
+		defer load.Clients{deleted, again}.Close()
+		kept := putSmall(t, c, "kept", 8)
+		begin := sync.OnceFunc(func() {
+			for _, client := range []*load.Client{deleted, again} {
+				c.Must(client.CreateBucket(ctx))
+				for i := range 8 {
+					_, err := client.StartUpload(ctx, load.Object{Key: fmt.Sprint(i)})
+					c.Must(err)
+				}
+			}
+		})
+		c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
+			saved, err := recovery.Backup(ctx, cluster, backup, func(string, int, int) { begin() })
+			if err == nil && saved.Uploads == 0 {
+				err = errors.New("the backup has none of the uploads")
+			}
+			return err
+		}))
+		remove := load.Request{Method: http.MethodDelete}
+		c.Must(errors.Join(sendAndClose(ctx, deleted, remove), sendAndClose(ctx, again, remove), again.CreateBucket(ctx)))
+		eraseMembers(c, "catalog")
+		restoreMetadata(c, backup)
+		for _, o := range kept { // until both groups answer
+			c.Must(settledRead(t, c, c.Clients[0], o))
+		}
+		if err := sendAndClose(ctx, deleted, load.Request{Method: http.MethodHead}); load.StatusOf(err) != http.StatusNotFound {
+			t.Errorf("the deleted bucket gives %v", err)
+		}
+		if n := countOpenUploads(t, again); n > 0 {
+			t.Errorf("the later bucket has %d uploads", n)
+		}
+	})
+}

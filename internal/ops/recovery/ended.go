@@ -121,6 +121,8 @@ func (p *pass) recordOutlived(e catalog.Entry, ofGroup bool) bool {
 	switch now := p.restore.lives[e.Bucket]; {
 	case ofGroup && p.sound:
 		return false
+	case e.Upload != nil && e.Upload.Life != 0: // its bucket may be later than the backup's list
+		return p.outlived(e.Bucket, e.Upload.Life, written)
 	case !now.Ended && written.UnixMilli() >= now.Created: // a backup reads the buckets before the objects
 		return false
 	}
