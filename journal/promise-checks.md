@@ -635,3 +635,40 @@ It is one of a restore's [limits](../docs/recovery.md#limits), and it is not men
 **In `manners 60011`, a PUT that announced over 5 GiB got no answer in 20 s.** The check had sent none of its body, and a gateway reads the first kilobytes before it looks at a request. It now sends 64 KiB.
 
 Not checked from outside: power cuts, wrong clocks, stolen certificates, forged fragments, a replaced first S3 key, the grace period, seating members elsewhere, and the order of repair.
+
+## The check with faults in a stream (2027-01-06)
+
+Someone who wrote none of the code ran both checks at `20479fb`, at a load of up to 280 on 32 cores. Nothing was excused, each seed was new and ran once, and every run is listed.
+**No run lost data or gave a wrong answer. Service failed in three ways, each when one site answered but took no writes.** These are few runs.
+
+**What the check learned.** It has three more scenarios. In `churn` faults overlap for 100 s with no wait for healing, and processes also run out of file descriptors. `brim` does that on disks that stay all but full.
+In `patient`, slow uploads outlast repair, and slow downloads outlast recoding, one of them of an object of 258 parts. Each ends by reading the nodes' files, which must hold every fragment where `explain` says, and no garbage.
+The rows in plain type used the check's clients and judge, with scenarios that are not kept. Those with full file systems gave each node a tmpfs of 40 MB, which takes root.
+
+| what | seed | profile | faults | requests | acknowledged writes | outcome |
+|---|---:|---|---:|---:|---:|---|
+| `flood` | 70001 | msr | 3 | 21,099 | 5,892 | held: the slowest write took 3.5 s, and none was refused |
+| `churn` | 70020 | local | 64 | 18,772 | 2,982 | held |
+| full file systems, with garbage freed at once | 70024 | local | 20 | 12,188 | 1,719 | held |
+| `brim` | 70021 | local | 44 | 7,933 | 1,035 | held |
+| full file systems, with the default `reclaim_after` | 70025 | local | 9 | 448 | 83 | **broken** (full): **M** |
+| `patient` | 70022 | msr | 14 | 30,034 | 4,763 | held |
+| `bench faults` | 70101 | msr | 61 | 19,571 | 4,152 | held: 57 s at most to heal |
+| read-only disks in one site | 70026 | local | 4 | 634 | 127 | **broken** (service): **N** |
+| `churn --shape six-sites` | 70031 | rs | 53 | 20,195 | 3,153 | **broken** (disks): the check's own mistake; see below |
+| six ways for a site to half work | 70027 | local | 10 | 646 | 158 | **broken** (service): **O**, and N for nodes out of file descriptors. Hung disks, slow nodes and starved healers held |
+| starved gateways | 70028 | local | 5 | 280 | 75 | **broken** (service): O |
+
+**M. With one site's file systems full, every delete got 503** (system). It took 9 s, and the delete was made all the same. Verdicts go to four-site volumes whatever is full, and that site's nodes had no byte left for them.
+All 24 deletes failed, and all 16 passed with room. Where garbage is freed at once, that makes room and hides it.
+
+**N. Five read-only disks in one site stopped coded writes in every site** (system), with 507 and `archive-full`. With the same five nodes killed, writes went to three sites. A healer lists a broken disk as a full one, so its site never counted as out.
+With all 16 read-only, small writes and deletes failed too.
+
+**O. Gateways that reached none of their nodes stopped writes and deletes in every site** (system), and the status was healthy. Both of one site's were out of file descriptors when its nodes restarted.
+They still answered probes, and passed on their healer's word that all was well. With those gateways killed, or only one starved, every request succeeded.
+
+**In `churn 70031` the disks held one small stripe too many.** The history has just one part that was acknowledged in a bucket which was then deleted. No client can abort such an upload, and gateways do so only every ten minutes.
+The check now allows a stripe for each such part, which is one in that history. The seed was not run again, nor was any other in that form.
+
+Not checked: the older scenarios but `flood`, a second seed of `bench faults`, power cuts, wrong clocks, stolen certificates, upgrades, and the order of repair.
