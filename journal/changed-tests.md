@@ -619,7 +619,7 @@ At 0.1.0 these had been made easier after they failed.
 | the store's test of unsaved removals | [Covers a write that was not flushed](bug-unsaved-removal.md). |
 | `TestFlippedBitInARunningLeader` | [Rot in a revision](bug-rotten-revision.md) has tests of its own. |
 | the fence in `bench faults` | Must come within the 30 s that are promised. |
-| `TestAnImageFromTheCLIKeepsUnderTwoKeysAndIsStillFreed` | Its 550 bytes had become 700, since on a busy machine the CLI's parts come apart and share fewer stripes. That is the machine's doing. `TestAnImageWhosePartsComeTogetherKeeps550Bytes` demands the 550 again, in virtual time, where an image has about 400. |
+| `TestAnImageFromTheCLIKeepsUnderTwoKeysAndIsStillFreed` | Its 550 bytes had become 700, since on a busy machine the CLI's parts come apart and share fewer stripes. That is the machine's doing. `TestAnImageWhosePartsComeTogetherKeeps550Bytes` demands the 550 again, in virtual time, where an image has about 400. A second person checked it. |
 | `TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots` | As it was [reviewed](#with-one-forecast-and-wider-shapes). It still leaves the first new volumes out of its upper limit, since an empty disk is meant to catch up. |
 | `TestRepairInsideASiteIsPausedAndLimited` | **Still measures over 48 s.** A fragment shows all at once, and is a fifth of 20 s. From the moment of resuming, one run used 1.17 of the limit in its first half minute. |
 | a whole site in maintenance | **Still no cluster test bounds its bytes.** In a small cluster one node shares a volume with nearly all of a site, so the test of the schedule on 300 nodes stands in. |

@@ -15,6 +15,8 @@
 | `TestWhatEachReleaseStoredIsRead` | A restore that had been made more careful stopped at a half-freed stripe, although the backup had its release. | The product: `TestAHalfFreedStripeThatTheBackupHasReleasedStopsNoRestore`. Then 0 of 12. |
 | `TestExplainForetellsARepair` | The node that it destroyed could also hold the write's verdict. That is 3 nodes of a site's 16, so one run in five. | [The test](changed-tests.md#a-verdict-on-the-lost-node). |
 | `TestABackupOfAnEarlierClusterIsRefused` | A new cluster was known only by a token that might not have reached a node yet. | [The product](bug-restore-foreign-backup.md). |
+| `TestReadsThatAreLetInDuringASurgeOnFewHotDisksAreQuick` | Reads that waited for tags hid the start of the overload. | [The product](bug-tags-hide-overload.md). |
+| `TestACatalogGoesBackAndTakesMoreWritesThanItLost` | Its premise was left to the number of tokens that the healers made. | [The test](changed-tests.md#more-writes-than-were-lost). |
 | `TestBenchHeal`, which came near its limit | Gateways counted bytes that a failed attempt never sent. | [The product](bug-unsent-bytes-are-counted.md). |
 | `TestANodeAndARackAreAdded`, likewise | Its sample of the idle links was too short. | [The gauge](changed-tests.md#the-idle-links-in-virtual-time). |
 | `test/races`, `internal/meta` | Their etcd missed its deadlines beside labs. Linux may share the processors out by session, and each process of a lab is one. | `test/run` starts no lab until they have ended. Their limits are the same. |
@@ -28,7 +30,8 @@ None of these has failed on a machine that ran only the suite, and each proposed
 | test | what would fail it |
 |---|---|
 | `TestAStalePieceIsRefused`, `TestPiecesInHandAreKeptWhenAHelperIsReplaced` | Repeated stalls of 4 s, which end a healer's term. They no longer run beside labs. |
-| `TestAHugeObjectStreamsThroughLittleMemory` | Eighteen runs gave 219 to 246 MiB, against a limit of 256. The PUT takes about 185, and the GET adds the rest. To give dropped buffers back to the kernel at once changed nothing. |
+| `TestAHugeObjectStreamsThroughLittleMemory` | Helpers that stall for seconds during its GET. The limit is 256 MiB, and plain runs give 214 to 246. The program is 41, the PUT's buffers 116, and the rest of the heap brings that to 190. The GET reuses 60 of those and adds 55 of pieces, so it is 245 if the PUT's other buffers are collected late. With nodes paused four times for 2 s, two runs gave 242 and 253. |
+| `TestSmallObjectsCostTheDisksLittle` | Chance, by our reckoning about one run in a thousand. Five samples gave 1.12 to 1.16 accesses for a GET, against 1.2. About 0.2 is the idle cluster's, mostly the witnesses' tokens, whose number in 5 s varies. |
 | `TestSpaceComesBack`, and the labs of test/recovery_test.go | A stall as long as their `abandon_after`, which is 15 s and 5 s. |
 | `TestRepairKeepsToABudgetThatChangesLive/real` | A machine too slow to use 80% of the budget. Two runs used 98 and 99%. |
 

@@ -60,3 +60,18 @@ The first two minutes are the likely weak spot, since five steps begin at once a
 
 With little else running, `.ci/run` took 9 min 59 s on 30 cores at b444740. One test failed: in `TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots` the empty disk got 0.97 of a mean disk's
 new slots, where the test wants 1 or more. Ten more runs, made to see the spread, gave 1.05 to 1.52. Placement is random and favours an empty disk only a little, so this would recur. Placement [has since been mended](placement.md#an-empty-disks-share-was-left-to-chance), and the test is as it was.
+
+## After the fixes of 0.1.0's bugs
+
+`.ci/run` took 21 min 28 s on 32 idle cores, with its packages to install, and 19,900 processor-seconds. The unit tests took 6 minutes, the labs 8 and the simulations 5.5. No one test is the cause.
+
+On two cores `./test/run` had grown to about 7 minutes of unit tests and over 25 of clusters. So the line for a long cluster is now 10 s, which moved 29 more to `--all`. Each simulation that was left was run alone,
+on a full machine, where a test takes about twice the processor time that it takes on an idle one.
+
+| on that machine | processor-seconds |
+|---|---|
+| compiling and the unit tests, with an empty cache | 1,546, in 20 minutes on two cores that others used too |
+| the simulations, before | 1,956 |
+| the simulations, now | 1,175 |
+
+The labs were not timed again. From these figures we expect 25 to 30 minutes on two idle cores. **No whole run has shown that.**
