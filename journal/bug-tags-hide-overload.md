@@ -10,7 +10,7 @@
   3. A read whose blocks had come late was not heard of until its tags came too, and then hundreds ended at once.
   4. The disks counted as crowded only at the gate's limit. While only cache hits finish, the limit stays ahead of the pile, so reads went round for up to 400 ms, and added to the backlog.
 - **Fix:** the read of tags lasts while anyone waits for it, up to the limit for a stripe, and asks the gate as any read does. A late read counts when it has its blocks. The disks count as crowded from the gate's floor.
-  In 144 gates, overload was then seen after 0.37 to 0.82 s. Without the last of these changes it took up to 1.16 s in 90.
+  In 144 gates, overload was then seen after 0.37 to 0.82 s. Without the last of these changes, and with reads counted that were on time too, it took up to 1.16 s in 90.
 - **Test:** `TestAReadOfTagsLastsWhileAnyoneWaitsForIt` and `TestReadsThatWaitForTagsHideNoOverloadAndAddNoWork` in internal/gateway/object, and `TestQuickRequestsDoNotHideThatMostDisksHaveALine` in internal/gateway/admission. The cluster's test is unchanged.
 - **Cost:** a gateway that is past its floor, with two or more reads waiting for most disks, waits for a late disk even if it is not overloaded.
 - **Tried to break it:** a second engineer read the first change, and found that the shared read had no limit in time.
