@@ -129,7 +129,10 @@ func TestAFewLostObjectsAreNamedAndBroughtBack(t *testing.T) {
 		c.Must(err)
 		c.Must(errors.Join(c.Clients[0].Put(t.Context(), large), u.SendParts(t.Context(), 5<<20), u.Complete(t.Context())))
 		c.Stored, lost = append(c.Stored, large, parts), append(lost, large, parts)
-		c.Lab("restart", labtest.Names(c.Processes("gateway", ""))...) // which forget their receipts
+		gateways := labtest.Names(c.Processes("gateway", ""))
+		c.Lab("kill", gateways...) // or they would miss their receipts, and fence the group
+		forgetReceipts(c)
+		c.Lab("start", gateways...)
 		loseRecords(t, c, "lost/", true)
 		s := c.Await("they are named", func(s *report.Status) bool { return slices.Equal(s.Check.Unreferenced, pathsOf(lost...)) })
 		if !warns(s, report.UnreferencedObjects) {
