@@ -17,24 +17,35 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
+// deleteInBatch takes no notice of the answer.
+func deleteInBatch(t *testing.T, client *load.Client, keys int, key func(int) string) {
+	body := "<Delete><Quiet>true</Quiet>"
+	for i := range keys {
+		body += "<Object><Key>" + key(i) + "</Key></Object>"
+	}
+	body += "</Delete>"
+	sum := md5.Sum([]byte(body))
+	if answer, err := client.Do(t.Context(), load.Request{
+		Method: http.MethodPost, Query: url.Values{"delete": {""}}, Body: strings.NewReader(body), Size: int64(len(body)),
+		Header: http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum[:])}},
+	}); err == nil {
+		answer.Body.Close()
+	}
+}
+
 // Neither a delete of an absent key nor an overwrite adds to a bucket's usage, but each leaves a verdict for a day or two.
 func TestOneKeysVerdictsDoNotFillTheDisks(t *testing.T) {
 	t.Parallel()
 	name := strings.Repeat("x", 1000)
 	for what, flood := range map[string]func(*testing.T, *load.Client, int){
 		"deletes": func(t *testing.T, client *load.Client, round int) {
-			body := "<Delete><Quiet>true</Quiet>"
-			for i := range 200 {
-				body += fmt.Sprintf("<Object><Key>%s-%d-%d</Key></Object>", name, round, i)
+			deleteInBatch(t, client, 200, func(i int) string { return fmt.Sprint(name, "-", round, "-", i) })
+		},
+		"one object deleted many times at once": func(t *testing.T, client *load.Client, round int) {
+			for i := 0; i < 30 && round == 0; i++ {
+				_ = client.Put(t.Context(), load.Object{Key: fmt.Sprint(name, i), Size: 1})
 			}
-			body += "</Delete>"
-			sum := md5.Sum([]byte(body))
-			if answer, err := client.Do(t.Context(), load.Request{
-				Method: http.MethodPost, Query: url.Values{"delete": {""}}, Body: strings.NewReader(body), Size: int64(len(body)),
-				Header: http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum[:])}},
-			}); err == nil {
-				answer.Body.Close()
-			}
+			deleteInBatch(t, client, 100, func(int) string { return fmt.Sprint(name, round) })
 		},
 		"overwrites": func(t *testing.T, client *load.Client, _ int) {
 			for range 30 {

@@ -30,14 +30,16 @@ func (s *server) deleteObject(r *request) error {
 
 // deleteKey is never refused for its ration if it frees something. Such deletes are no more than the writes that were counted.
 func (s *server) deleteKey(r *request, key string, condition catalog.Condition) error {
-	if refusal := s.ration(r, key); refusal != nil {
-		if _, err := s.Catalog.Lookup(s.ctx, r.bucket, key); errors.Is(err, catalog.ErrNoSuchKey) {
-			return refusal
-		} else if err != nil {
-			return err
-		}
+	refusal := s.ration(r, key)
+	mustExist := refusal != nil && condition.IfMatch == ""
+	if mustExist { // in the transaction itself, so that only one of many at once leaves a verdict
+		condition.IfMatch = "*"
 	}
-	return s.Catalog.Delete(s.ctx, r.bucket, key, condition)
+	err := s.Catalog.Delete(s.ctx, r.bucket, key, condition)
+	if mustExist && errors.Is(err, catalog.ErrNoSuchKey) {
+		return refusal
+	}
+	return err
 }
 
 // deletion is one key of a batch delete.
