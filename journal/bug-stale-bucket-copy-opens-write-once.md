@@ -10,3 +10,4 @@
 - **Cost:** an optional field in an upload's record.
 - **Tried to break it:** a tester of restores found that open uploads then vanished, if their bucket's name had been used before: they named it by the version that created it. They now also have its date, which a restore keeps.
   `TestAnUploadOutlastsAnotherCountOfItsBucketsVersions` shows that.
+  They also found that an old record could open a bucket that awaited confirmation. It now stays closed if any record says so: `TestAnOldRecordDoesNotConfirmABucket`.

@@ -256,6 +256,9 @@ func laterBucket(a, b bucketRecord) bucketRecord {
 		a, b = b, a
 	}
 	a.Version = version
+	if a.State != absent && b.State != absent && b.Unconfirmed && !a.WriteOnce { // at worst the operator confirms it once more
+		a.Unconfirmed = true
+	}
 	return a.heeding(b)
 }
 

@@ -346,3 +346,10 @@ func TestAnUploadOutlastsAnotherCountOfItsBucketsVersions(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldRecordDoesNotConfirmABucket(t *testing.T) {
+	old, now := bucketRecord{Version: 50, State: open, Created: 1}, bucketRecord{Version: 2, State: open, Created: 1, Unconfirmed: true}
+	if !laterBucket(old, now).Unconfirmed || !laterBucket(now, old).Unconfirmed {
+		t.Error("it takes overwrites")
+	}
+}
