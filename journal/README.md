@@ -196,6 +196,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [foreign-disk](bug-foreign-disk.md) | fixed | A node started on a disk from another cluster with the same cluster and node names. It took that cluster's fragments for garbage, and mixed its own in. |
 | [restore-half-written-copy](bug-restore-half-written-copy.md) | fixed | If a recoder had died in the middle of a copy, a restore pointed the record at that copy, and the whole original was then erased. |
 | [member-ahead-is-erased](bug-member-ahead-is-erased.md) | fixed | When three members of a group were started on old copies, the other two erased their newer databases and kept no copy. |
+| [closed-request-lands](bug-closed-request-lands.md) | fixed | A gateway that woke from a stall ran the writes and deletes whose clients had hung up long before, and so undid later writes. |
 
 ## After a restore of the metadata
 

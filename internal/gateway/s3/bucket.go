@@ -33,7 +33,7 @@ func (s *server) createBucket(r *request) error {
 			return s3err.GetInvalidLocationConstraintErr(c)
 		}
 	}
-	if err := s.Catalog.CreateBucket(s.ctx, r.bucket, false); err != nil {
+	if err := s.Catalog.CreateBucket(r.commit, r.bucket, false); err != nil {
 		return err
 	}
 	r.set("Location", "/"+r.bucket)
@@ -41,7 +41,7 @@ func (s *server) createBucket(r *request) error {
 }
 
 func (s *server) deleteBucket(r *request) error {
-	if err := s.Catalog.DeleteBucket(s.ctx, r.bucket); err != nil {
+	if err := s.Catalog.DeleteBucket(r.commit, r.bucket); err != nil {
 		return err
 	}
 	return r.noContent()

@@ -157,6 +157,27 @@ func (c *clientConn) stopWatching() {
 	}
 }
 
+// present gives errClientGone if the client's close has arrived, and then ends c.ctx. The watch would find that only later,
+// or never if more requests lie before it. Anyone may call this at any time, since it reads nothing.
+func (c *clientConn) present() error {
+	if hungUp(c.Conn) {
+		c.gone(errClientGone)
+	}
+	return context.Cause(c.ctx)
+}
+
+func hungUp(conn net.Conn) (closed bool) {
+	switch c := conn.(type) {
+	case syscall.Conn:
+		if socket, err := c.SyscallConn(); err == nil {
+			socket.Control(func(fd uintptr) { closed = peerClosed(fd) })
+		}
+	case interface{ HungUp() bool }: // a network without sockets
+		closed = c.HungUp()
+	}
+	return closed
+}
+
 func (c *clientConn) Read(b []byte) (int, error) {
 	if len(c.early) == 0 {
 		return c.Conn.Read(b)

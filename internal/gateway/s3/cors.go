@@ -31,11 +31,11 @@ func (s *server) putCORS(r *request) error {
 	} else if len(text) > maxCORSBytes {
 		return s3err.GetMaxMessageLengthExceeded(maxCORSBytes)
 	}
-	return s.Catalog.Configure(s.ctx, r.bucket, func(b *catalog.Settings) { b.CORS = string(text) })
+	return s.Catalog.Configure(r.commit, r.bucket, func(b *catalog.Settings) { b.CORS = string(text) })
 }
 
 func (s *server) deleteCORS(r *request) error {
-	if err := s.Catalog.Configure(s.ctx, r.bucket, func(b *catalog.Settings) { b.CORS = "" }); err != nil {
+	if err := s.Catalog.Configure(r.commit, r.bucket, func(b *catalog.Settings) { b.CORS = "" }); err != nil {
 		return err
 	}
 	return r.noContent()

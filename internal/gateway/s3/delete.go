@@ -22,7 +22,7 @@ func (s *server) deleteObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.Catalog.Delete(s.ctx, r.bucket, r.key, condition); err != nil {
+	if err := s.Catalog.Delete(r.commit, r.bucket, r.key, condition); err != nil {
 		return err
 	}
 	return r.noContent()
@@ -109,7 +109,7 @@ func (s *server) deleteAll(r *request, keys []deletion) []error {
 		g.Go(func() error {
 			errs[i] = catalog.ErrUnavailable
 			if !down.Load() {
-				errs[i] = s.Catalog.Delete(s.ctx, r.bucket, d.Key, catalog.Condition{IfMatch: unquoted(d.ETag)})
+				errs[i] = s.Catalog.Delete(r.commit, r.bucket, d.Key, catalog.Condition{IfMatch: unquoted(d.ETag)})
 			}
 			if errors.Is(errs[i], catalog.ErrUnavailable) || errors.Is(errs[i], catalog.ErrUnknown) {
 				down.Store(true)

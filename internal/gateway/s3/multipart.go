@@ -2,7 +2,6 @@ package s3
 
 import (
 	"cmp"
-	"context"
 	"crypto/md5"
 	"encoding/hex"
 	"errors"
@@ -60,7 +59,7 @@ func (s *server) createUpload(r *request) error {
 	if admission.Condition.AddOnly {
 		u.Starter = r.caller.ID
 	}
-	if err := s.Catalog.CreateUpload(s.ctx, u); err != nil {
+	if err := s.Catalog.CreateUpload(r.commit, u); err != nil {
 		return err
 	}
 	r.set("x-amz-checksum-algorithm", u.Checksum.Algorithm)
@@ -94,15 +93,15 @@ func (s *server) partOf(r *request, c *claim) (*catalog.Upload, int, error) {
 	return u, number, s.Catalog.Room(r.bucket, r.key)
 }
 
-func (s *server) storePart(ctx context.Context, u *catalog.Upload, number int, body *checked, size int64) (*catalog.Part, error) {
-	if err := s.Catalog.Fits(ctx, u.Bucket, u.Quota, size); err != nil {
+func (s *server) storePart(r *request, u *catalog.Upload, number int, body *checked, size int64) (*catalog.Part, error) {
+	if err := s.Catalog.Fits(r.ctx, u.Bucket, u.Quota, size); err != nil {
 		return nil, err
 	}
 	p := &catalog.Part{Number: number}
 	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: number, Meta: u.Headers.Encode(), Life: u.Life}
-	return p, s.store(ctx, label, body, size, func(b stored) error {
+	return p, s.store(r.ctx, label, body, size, func(b stored) error {
 		p.Size, p.MD5, p.Checksum, p.Extents = b.size, b.md5, b.checksum, b.extents
-		return s.Catalog.PutPart(s.ctx, u, p)
+		return s.Catalog.PutPart(r.commit, u, p)
 	})
 }
 
@@ -122,7 +121,7 @@ func (s *server) uploadPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	p, err := s.storePart(r.ctx, u, number, body, r.body.size)
+	p, err := s.storePart(r, u, number, body, r.body.size)
 	if err != nil {
 		return err
 	}
@@ -153,7 +152,7 @@ func (s *server) copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	p, err := s.storePart(r.ctx, u, number, body, original.rest.length)
+	p, err := s.storePart(r, u, number, body, original.rest.length)
 	if err != nil {
 		return err
 	}
@@ -286,7 +285,7 @@ func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error
 		return nil, err
 	}
 	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Meta: u.Headers.Encode(), Life: u.Life, Saw: admission.Saw}
-	return o, s.storeTrace(r.ctx, label, o, chosen, func() error { return admission.Complete(s.ctx, u, chosen, o) })
+	return o, s.storeTrace(r.ctx, label, o, chosen, func() error { return admission.Complete(r.commit, u, chosen, o) })
 }
 
 // checkWhole compares a multipart object with what the request that completes it says about all of it.
@@ -317,7 +316,7 @@ func (s *server) abortUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.Catalog.Abort(s.ctx, u); err != nil {
+	if err := s.Catalog.Abort(r.commit, u); err != nil {
 		return err
 	}
 	return r.noContent()

@@ -39,7 +39,9 @@ type request struct {
 	http  *fasthttp.RequestCtx
 	fiber fiber.Ctx
 	conn  *clientConn
-	ctx   context.Context // ends when the client has gone. A change to the catalog, once begun, does not heed it
+	ctx   context.Context // ends when the client has gone
+	// commit is for changes to the catalog. None is sent once the client has gone, but one that was sent is seen through.
+	commit context.Context
 
 	op          string
 	bucket, key string
@@ -65,7 +67,7 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 
 	result := succeeded
 	if err := s.answer(r); err != nil {
-		if context.Cause(r.ctx) == errClientGone {
+		if context.Cause(r.ctx) == errClientGone && !errors.Is(err, catalog.ErrUnknown) {
 			err = errClientGone
 		}
 		told := translate(err)
@@ -149,9 +151,15 @@ func (s *server) answer(r *request) (err error) {
 		}
 	}
 	defer r.conn.stopWatching()
-	r.body.atEnd = r.conn.watch
-	if !r.hasBody() {
+	r.commit = catalog.WhileWanted(s.ctx, r.conn.present)
+	r.body.atEnd = func() {
+		if op.changes() {
+			r.conn.present() // so that nothing is stored in vain
+		}
 		r.conn.watch()
+	}
+	if !r.hasBody() {
+		r.body.atEnd()
 	}
 	if err := s.enter(r, op); err != nil {
 		return err

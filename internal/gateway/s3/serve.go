@@ -12,6 +12,7 @@
 //   - A whole object is neither sent to its end nor copied unless its bytes have the MD5 that the catalog has.
 //   - A read that fails after its first byte breaks the connection.
 //   - A request is admitted or refused before it reads its body or takes memory, and ends when its client has gone.
+//   - No change is sent to the catalog once its client's close has arrived.
 //   - Every request is recorded before its answer starts, and never with its query, which may hold a signature.
 //
 // docs/s3.md lists the operations and the limits.

@@ -60,24 +60,25 @@ func TestStoppingLetsRequestsFinish(t *testing.T) {
 	}
 }
 
+func writeCertificate(file string, serial int64) {
+	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	template := &x509.Certificate{SerialNumber: big.NewInt(serial)}
+	cert, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	private, _ := x509.MarshalPKCS8PrivateKey(key)
+	os.WriteFile(file, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})...), 0o600)
+}
+
 func TestARenewedCertificateIsServed(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "s3.pem")
-	renew := func(serial int64) {
-		key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-		template := &x509.Certificate{SerialNumber: big.NewInt(serial)}
-		cert, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-		private, _ := x509.MarshalPKCS8PrivateKey(key)
-		os.WriteFile(file, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}),
-			pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})...), 0o600)
-	}
-	renew(1)
+	writeCertificate(file, 1)
 	f := start(t, func(o *Options) { o.CertFile, o.KeyFile = file, file })
 	client := &http.Client{Transport: &http.Transport{
 		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true,
 	}}
 	data := random(1 << 20)
 	for serial := int64(1); serial <= 2; serial++ {
-		renew(serial)
+		writeCertificate(file, serial)
 		f.eventually("the certificate is served", func() bool {
 			request := f.request("PUT", "/k", data)
 			request.URL.Scheme = "https"

@@ -49,6 +49,8 @@ func (s *server) store(ctx context.Context, label stripe.Label, body *checked, s
 	switch {
 	case body.err != io.EOF || written != size:
 		err = fmt.Errorf("the archive took %d of %d bytes, and left the body at %w", written, size, body.err)
+	case context.Cause(ctx) == errClientGone:
+		err = errClientGone // which is a refusal, so that no restore brings the write back
 	case ctx.Err() != nil:
 		err = ctx.Err()
 	default:
@@ -87,7 +89,7 @@ func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission
 	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode(), Life: a.Life, Saw: a.Saw}
 	return o, s.store(r.ctx, label, body, size, func(b stored) error {
 		o.Size, o.MD5, o.Checksum, o.Extents = b.size, b.md5, b.checksum, b.extents
-		commit := func() error { return a.Commit(s.ctx, o) }
+		commit := func() error { return a.Commit(r.commit, o) }
 		if o.Size == 0 {
 			return s.storeTrace(r.ctx, label, o, nil, commit)
 		}

@@ -315,6 +315,7 @@ func (c *Catalog) advance(
 		when:      []clientv3.Cmp{unchanged(key, old.stored)},
 		then:      append(then, get),
 		otherwise: []clientv3.Op{get},
+		wanted:    wantedIn(ctx),
 	})
 	if err != nil && lost {
 		return old, unknown(err)

@@ -104,7 +104,7 @@ func (c *Catalog) transact(ctx context.Context, ch *change) error {
 		if err != nil {
 			break
 		}
-		t.otherwise = gets(linearizable, spans)
+		t.otherwise, t.wanted = gets(linearizable, spans), wantedIn(ctx)
 		r, lost, sendErr := g.send(ctx, t)
 		inDoubt, err = inDoubt || lost, sendErr
 		if err == nil && r.Succeeded {

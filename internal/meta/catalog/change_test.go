@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
@@ -166,5 +167,41 @@ func TestWhatFreesNothingWritesNothingToACrowdedGroup(t *testing.T) {
 	w.want(setRules(crowded, "new"), ErrFull)
 	if revision() != before {
 		t.Error("the group was written to")
+	}
+}
+
+// The client goes while its delete waits for a leader, or for an answer.
+func TestNoCopyOfAChangeIsSentOnceItIsNotWanted(t *testing.T) {
+	t.Parallel()
+	errGone := errors.New("the client has gone")
+	for _, c := range []struct {
+		failure error
+		applies bool
+		want    error
+	}{{rpctypes.ErrGRPCNoLeader, false, errGone}, {errLost, false, errGone}, {errLost, true, nil}} {
+		w := start(t, 1)
+		w.put(key, "old")
+		var first atomic.Pointer[call]
+		gateway := w.gateway(func(sent *call) (*pb.TxnResponse, error) {
+			if !sent.writes() || !first.CompareAndSwap(nil, sent) {
+				return sent.send()
+			} else if c.applies {
+				sent.send()
+			}
+			return nil, c.failure
+		})
+		w.want(gateway.Delete(WhileWanted(ctx, func() error {
+			if first.Load() != nil {
+				return errGone
+			}
+			return nil
+		}), bucket, key, Condition{}), c.want)
+		if c.failure == errLost { // it turns up after all
+			_, err := first.Load().send()
+			w.must(err)
+		}
+		if gone := w.Peek(ctx, bucket, key) == nil; gone != c.applies {
+			t.Errorf("%+v: the key is gone: %t", c, gone)
+		}
 	}
 }

@@ -109,6 +109,7 @@ func (s snapshot) from(i int) snapshot {
 type txn struct {
 	when            []clientv3.Cmp
 	then, otherwise []clientv3.Op
+	wanted          func() error // optional; no copy is sent after it has given an error
 }
 
 // unchanged holds while key is as it was read. kv is nil if it was absent.
@@ -128,7 +129,7 @@ func (g *group) errUnstamped() error {
 
 // send repeats t until it is answered. lost says that an unanswered copy may have applied, or may yet.
 func (g *group) send(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost bool, err error) {
-	r, lost, err = g.guarded(ctx, clientv3.OpTxn(t.when, t.then, t.otherwise))
+	r, lost, err = g.guarded(ctx, t.wanted, clientv3.OpTxn(t.when, t.then, t.otherwise))
 	if err != nil {
 		return nil, lost, err
 	}
@@ -156,6 +157,11 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 	answers, awaited := make(chan answer, mostCopies), 0
 	for ctx.Err() == nil || awaited > 0 {
 		if ctx.Err() == nil && awaited < mostCopies {
+			if t.wanted != nil {
+				if err := t.wanted(); err != nil {
+					return nil, lost || awaited > 0, err
+				}
+			}
 			awaited++
 			copies.Go(func() {
 				r, err := g.kv.Txn(ctx).If(t.when...).Then(t.then...).Else(t.otherwise...).Commit()
@@ -223,7 +229,7 @@ func (g *group) read(ctx context.Context, how consistency, spans ...span) (snaps
 			return snapshotOf(r, local), nil
 		}
 	}
-	r, _, err := g.guarded(ctx, gets(linearizable, spans)...)
+	r, _, err := g.guarded(ctx, nil, gets(linearizable, spans)...)
 	if err != nil {
 		return snapshot{}, err
 	}

@@ -82,7 +82,7 @@ func (c *Catalog) leaveReceipt(ctx context.Context, g *group, v *Verdict) error 
 		return nil
 	}
 	nothing := func(context.Context, bucketRecord, snapshot) (txn, error) { return txn{}, nil }
-	if err := c.apply(ctx, change{group: g, decide: nothing, verdict: v}); err != nil {
+	if err := c.apply(WhileWanted(ctx, nil), change{group: g, decide: nothing, verdict: v}); err != nil {
 		return unknown(err)
 	}
 	return nil
@@ -168,14 +168,14 @@ func (m *memory) remember(era *lineage.Era, ch *change, revision int64) {
 }
 
 // guarded has a quorum apply operations, if the group is usable and has not gone back.
-func (g *group) guarded(ctx context.Context, ops ...clientv3.Op) (_ *clientv3.TxnResponse, lost bool, _ error) {
+func (g *group) guarded(ctx context.Context, wanted func() error, ops ...clientv3.Op) (_ *clientv3.TxnResponse, lost bool, _ error) {
 	for refusedAt := (time.Time{}); ; refusedAt = time.Now() {
 		last := g.memory.last.Load()
 		when, err := g.guards(ctx, last, refusedAt)
 		if err != nil {
 			return nil, lost, err
 		}
-		r, unanswered, err := g.repeat(ctx, txn{when: when, then: ops})
+		r, unanswered, err := g.repeat(ctx, txn{when: when, then: ops, wanted: wanted})
 		lost = lost || unanswered
 		if err != nil || r.Succeeded {
 			return r, lost, err

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -105,6 +106,9 @@ func (c *slowConn) SetReadDeadline(t time.Time) error {
 
 // CloseWrite lets net/http get an error response to a client that is still sending.
 func (c *slowConn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+
+// SyscallConn lets a gateway see that its client has closed.
+func (c *slowConn) SyscallConn() (syscall.RawConn, error) { return c.Conn.(*net.TCPConn).SyscallConn() }
 
 func (c *slowConn) Close() error {
 	c.mu.Lock()

@@ -135,6 +135,14 @@ func (c *conn) receive(most int) ([]byte, error) {
 	}
 }
 
+// HungUp says whether the other end's close has arrived, as a kernel does before all has been read.
+func (c *conn) HungUp() bool {
+	c.host.n.mu.Lock()
+	defer c.host.n.mu.Unlock()
+	n := len(c.in.arriving)
+	return n > 0 && c.in.arriving[n-1].data == nil && passed(c.in.arriving[n-1].at)
+}
+
 func (c *conn) Write(b []byte) (sent int, err error) {
 	for sent < len(b) {
 		data := bytes.Clone(b[sent:min(len(b), sent+window/16)])

@@ -1,0 +1,140 @@
+package s3
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sys/unix"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/metatest"
+)
+
+// hookedKV calls a function before each call to etcd.
+type hookedKV struct {
+	clientv3.KV
+	before func()
+}
+
+func (kv hookedKV) Txn(ctx context.Context) clientv3.Txn {
+	kv.before()
+	return kv.KV.Txn(ctx)
+}
+
+// hangUp closes a connection for sending, and returns once the other end's kernel has acknowledged that.
+func (f *fixture) hangUp(c *net.TCPConn) {
+	f.must(c.CloseWrite())
+	socket, err := c.SyscallConn()
+	f.must(err)
+	f.eventually("the close has arrived", func() bool {
+		var unacknowledged int
+		f.must(socket.Control(func(fd uintptr) { unacknowledged, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }))
+		return unacknowledged == 0
+	})
+}
+
+// The gateway stalls, before it has looked at a request or in the middle of it, and the client closes meanwhile.
+func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
+	for _, scheme := range []string{"http", "https"} {
+		etcd, answered := metatest.Start(t), make(chan int, 100)
+		var stallAt atomic.Value
+		stalled, resume := make(chan struct{}), make(chan struct{})
+		reach := func(place string) {
+			if stallAt.CompareAndSwap(place, "") {
+				stalled <- struct{}{}
+				<-resume
+			}
+		}
+		f := start(t, func(o *Options) {
+			o.Catalog = catalog.New([]*clientv3.Client{{KV: hookedKV{etcd.KV, func() { reach("the catalog") }}}})
+			o.Cluster = func() *topology.Cluster { reach("the start"); return new(topology.Cluster) }
+			o.Observe = func(_ string, status int, _ time.Duration) { answered <- status }
+			if scheme == "https" {
+				o.CertFile = filepath.Join(t.TempDir(), "s3.pem")
+				o.KeyFile = o.CertFile
+				writeCertificate(o.CertFile, 1)
+			}
+		})
+		send := func(requests ...*http.Request) *net.TCPConn {
+			socket, err := net.Dial("tcp", f.addr)
+			f.must(err)
+			t.Cleanup(func() { socket.Close() })
+			c := socket
+			if scheme == "https" {
+				c = tls.Client(socket, &tls.Config{InsecureSkipVerify: true})
+			}
+			var all bytes.Buffer
+			for _, r := range requests {
+				f.must(r.Write(&all))
+			}
+			f.must(second(c.Write(all.Bytes())))
+			return socket.(*net.TCPConn)
+		}
+		records := func() (all string) {
+			for _, space := range []string{"o", "u", "p", "B"} {
+				r, err := etcd.Get(t.Context(), space, clientv3.WithPrefix())
+				f.must(err)
+				all += fmt.Sprint(r.Kvs)
+			}
+			return all
+		}
+		u := &catalog.Upload{Bucket: bucket, Key: "k"}
+		f.must(f.catalog.CreateUpload(t.Context(), u))
+		f.must(f.catalog.CreateBucket(t.Context(), bucket+"-empty", false))
+		for _, path := range []string{"/k", "/k?partNumber=1&uploadId=" + u.ID} {
+			send(f.request("PUT", path, []byte("kept")))
+			if status := <-answered; status != 200 {
+				t.Fatalf("PUT %s: %d", path, status)
+			}
+		}
+		before, part := records(), "/k?partNumber=2&uploadId="+u.ID
+		for _, change := range [][]string{
+			{"PUT", "/k", "stale"},
+			{"PUT", "/k", ""},
+			{"PUT", "/copy", "", "X-Amz-Copy-Source", bucket + "/k"},
+			{"DELETE", "/k", ""},
+			{"POST", "?delete", "<Delete><Object><Key>k</Key></Object></Delete>"},
+			{"POST", "/k?uploads", ""},
+			{"PUT", part, "stale"},
+			{"PUT", part, "", "X-Amz-Copy-Source", bucket + "/k"},
+			{"POST", "/k?uploadId=" + u.ID, fmt.Sprintf("<C><Part><PartNumber>1</PartNumber><ETag>%x</ETag></Part></C>", md5.Sum([]byte("kept")))},
+			{"DELETE", "/k?uploadId=" + u.ID, ""},
+			{"PUT", "?cors", "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"},
+			{"DELETE", "?cors", ""},
+			{"PUT", "-new", ""},
+			{"DELETE", "-empty", ""},
+		} {
+			for _, place := range []string{"the start", "the catalog"} {
+				// Behind it come more bytes than the HTTP server and the watch together have read.
+				for _, pipelined := range []int{0, 3} {
+					requests := []*http.Request{f.request(change[0], change[1], []byte(change[2]), change[3:]...)}
+					for range pipelined {
+						requests = append(requests, f.request("DELETE", "/k", nil, "Padding", strings.Repeat("x", maxHeaderBytes/2)))
+					}
+					stallAt.Store(place)
+					c := send(requests...)
+					<-stalled
+					f.hangUp(c)
+					resume <- struct{}{}
+					for range requests {
+						if status := <-answered; status != 499 && change[1] != "?delete" || records() != before {
+							t.Fatalf("%s %q, stalled at %s with %d requests behind it: got %d, or something was changed", scheme, change, place, pipelined, status)
+						}
+					}
+				}
+			}
+		}
+	}
+}

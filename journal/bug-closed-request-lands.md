@@ -1,0 +1,12 @@
+# A stalled gateway ran requests whose clients had hung up
+
+**Fixed.** A gateway that woke from a stall ran the writes and deletes whose clients had hung up long before, and so undid later writes.
+
+- **How it showed:** boto3 sent a DELETE to a paused gateway, timed out, closed, deleted the key at another, and wrote it again. The first gateway woke and deleted the new object. Small PUTs brought old bytes back (6 of 6).
+- **Found by:** a tester of the S3 clients.
+- **Cause:** A connection was watched only from 200 ms after its request, and only if little else was waiting on it. Only writes of bytes heeded the watch at all.
+- **Fix:** The catalog asks whether a change is still wanted just before each copy of its transaction. The gateway answers by asking the kernel for the close (`POLLRDHUP`), which needs no read, so TLS and pipelining make no difference.
+  A copy that is already out is cancelled, as after any lost answer. A write that was stored whole gets a verdict that it was refused, so no restore brings it back. A client that has closed only for sending hears 503, not 499, if the outcome is unknown.
+- **What remains:** A close that has not arrived, and a stall after the last look: see [S3](../docs/s3.md#giving-up-on-a-change). No look can close that, since the close and the commit happen on different machines. Off Linux there is only the watch.
+- **Tests:** `TestNoChangeIsMadeOnceItsClientHasClosed` in internal/gateway/s3, `TestNoCopyOfAChangeIsSentOnceItIsNotWanted` in internal/meta/catalog, and `TestAGatewayThatWakesUndoesNoLaterWrite` in test/hangup_test.go.
+- **Cost:** Two system calls for each change. A client that closes for sending straight after a change now always gets 499, where a quick change used to succeed.
