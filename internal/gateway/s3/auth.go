@@ -126,7 +126,7 @@ func (s *server) asAnyone(r *request) (err error) {
 	if errors.Is(err, catalog.ErrNoSuchAccessKey) {
 		return errAccessDenied
 	} else if err == nil {
-		r.who = r.caller.ID
+		r.who, r.ctx = r.caller.ID, catalog.AsAnyone(r.ctx, r.caller)
 	}
 	return err
 }

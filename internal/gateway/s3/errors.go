@@ -54,6 +54,7 @@ var answers = []struct {
 	{catalog.ErrPrecondition, http.StatusPreconditionFailed, "PreconditionFailed"},
 	{catalog.ErrReplaced, http.StatusConflict, "OperationAborted"},
 	{catalog.ErrWriteOnce, http.StatusForbidden, "AccessDenied"},
+	{catalog.ErrNotPublic, http.StatusForbidden, "AccessDenied"},
 	{catalog.ErrAddOnly, http.StatusForbidden, "AccessDenied"},
 	{catalog.ErrQuota, http.StatusForbidden, "QuotaExceeded"},
 	{catalog.ErrPartChanged, http.StatusBadRequest, "InvalidPart"},

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"strings"
 	"testing"
@@ -10,8 +11,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
 // answers demands a status for each request, written as "METHOD path [header value]...", made with a key.
@@ -146,6 +149,34 @@ func TestAPublicBucketGivesItsObjectsAndNothingElse(t *testing.T) {
 	f.answers(root, 204, "DELETE /k", "DELETE")
 	f.answers(root, 200, "PUT", "PUT /k")
 	f.answers(anyone, 403, "GET /k")
+}
+
+// stoppedClock keeps a gateway's caches fresh for ever.
+type stoppedClock struct{ time.Time }
+
+func (c stoppedClock) Now() time.Time            { return c.Time }
+func (stoppedClock) Await(context.Context) error { return nil }
+
+func TestABucketThatIsMadeAgainIsPrivateAtEveryGatewayAtOnce(t *testing.T) {
+	groups := []*clientv3.Client{metatest.Start(t)}
+	elsewhere := catalog.New(groups)
+	f := start(t, func(o *Options) { o.Catalog = catalog.New(groups).WithClock(stoppedClock{time.Now()}) })
+	for _, c := range []struct {
+		request   string
+		writeOnce bool
+	}{{"GET /k", false}, {"HEAD /k", false}, {"GET /absent", false}, {"GET /k", true}} {
+		f.must(f.catalog.Publish(t.Context(), bucket))
+		f.answers(anyone, 404, "GET /absent")
+		f.must(elsewhere.Delete(t.Context(), bucket, "k", catalog.Condition{}))
+		f.must(elsewhere.DeleteBucket(t.Context(), bucket))
+		f.must(elsewhere.CreateBucket(t.Context(), bucket, c.writeOnce))
+		f.want(200, "PUT", "/k", []byte("private"))
+		if c.writeOnce {
+			go f.catalog.Watch(t.Context())
+			f.eventually("reads need no quorum", func() bool { return f.catalog.Final(t.Context(), bucket, "k") != nil })
+		}
+		f.answers(anyone, 403, c.request)
+	}
 }
 
 func TestCORS(t *testing.T) {

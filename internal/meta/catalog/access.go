@@ -81,7 +81,7 @@ func (c *Catalog) Publish(ctx context.Context, bucket string) error {
 		if err != nil {
 			return err
 		}
-		k.Created = fromMillis(b.Created) // by which a restore tells whose it is
+		k.Created = fromMillis(b.Created) // by which a read or a restore tells whose it is
 		seen, err := c.home().read(ctx, linearizable, one(key))
 		if err != nil {
 			return err
@@ -109,6 +109,29 @@ func (c *Catalog) Public(ctx context.Context, bucket string) (*AccessKey, error)
 		}
 	}
 	return c.AccessKey(ctx, id)
+}
+
+type anyoneKey struct{}
+
+// AsAnyone gives the context for reads that k, a bucket's PublicKey, allows. They give ErrNotPublic in a later bucket of that name.
+func AsAnyone(ctx context.Context, k *AccessKey) context.Context {
+	return context.WithValue(ctx, anyoneKey{}, k)
+}
+
+// checkReader ties a public key, which was read earlier and from a cache, to the bucket that a read has found.
+func (c *Catalog) checkReader(ctx context.Context, bucket string, b bucketRecord) error {
+	k, anonymous := ctx.Value(anyoneKey{}).(*AccessKey)
+	if !anonymous || b.Created <= k.Created.UnixMilli() {
+		return nil
+	}
+	c.forgetBucket(bucket)
+	return ErrNotPublic
+}
+
+// forgetBucket drops what is cached of a bucket that has been deleted.
+func (c *Catalog) forgetBucket(name string) {
+	c.accessKeys.Remove(PublicKey(name))
+	c.settings.Remove(name)
 }
 
 var revoked = encode(accessRecord{})

@@ -135,8 +135,7 @@ func (c *Catalog) DeleteBucket(ctx context.Context, name string) error {
 func (c *Catalog) deleteBucket(ctx context.Context, name string) (life int64, _ error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	defer c.accessKeys.Remove(PublicKey(name))
-	defer c.settings.Remove(name)
+	defer c.forgetBucket(name)
 	for {
 		b, err := c.readBucket(ctx, name)
 		if err == nil {

@@ -10,6 +10,7 @@ var (
 	ErrNoSuchKey       = errors.New("no such key")
 	ErrNoSuchUpload    = errors.New("no such multipart upload")
 	ErrNoSuchAccessKey = errors.New("no such access key")
+	ErrNotPublic       = errors.New("the bucket is not public")
 	ErrPrecondition    = errors.New("the precondition does not hold")
 	ErrReplaced        = errors.New("the object was replaced or deleted after it was read")
 	ErrWriteOnce       = errors.New("the bucket forbids overwrites and deletes")

@@ -54,7 +54,7 @@ func (c *Catalog) Final(ctx context.Context, bucket, key string) *Object {
 	if err != nil {
 		return nil
 	}
-	if b, err := decodeBucket(seen.first(1)); err != nil || b.State != open || !b.WriteOnce {
+	if b, err := decodeBucket(seen.first(1)); err != nil || b.State != open || !b.WriteOnce || c.checkReader(ctx, bucket, b) != nil {
 		return nil
 	}
 	o, _ := decodeObject(key, seen.first(0))

@@ -109,6 +109,7 @@ func (c *Catalog) readInBucket(
 	b, err := c.resolveBucket(ctx, g, bucket, seen.first(len(spans)))
 	if err == nil {
 		c.noteBucket(bucket, b)
+		err = c.checkReader(ctx, bucket, b)
 	}
 	return seen, b, err
 }

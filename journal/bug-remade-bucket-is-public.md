@@ -1,0 +1,11 @@
+# A bucket that was made again was public for a second
+
+**Fixed.** If a public bucket was deleted and made again, other gateways gave the new bucket's objects to anyone for up to a second.
+
+- **How it showed:** An unsigned GET at a second gateway got 200 and the bytes of an object in a bucket that had never been public (2 of 2).
+- **Found by:** a tester of the S3 clients.
+- **Cause:** Gateways cache the public key by the bucket's name, and nothing tied it to one bucket of that name.
+- **Fix:** The key has always held the time at which its bucket was made. Each lookup for an anonymous reader compares that with the bucket that it finds, in the same read as the object. So a request that stalls is covered too.
+  CORS rules, which give no access, still follow a deletion as they do any change, within about a second. To be exact there, anyone's preflight would have to cross a link.
+- **Test:** `TestABucketThatIsMadeAgainIsPrivateAtEveryGatewayAtOnce` in internal/gateway/s3.
+- **Cost:** None.
