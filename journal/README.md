@@ -198,6 +198,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [member-ahead-is-erased](bug-member-ahead-is-erased.md) | fixed | When three members of a group were started on old copies, the other two erased their newer databases and kept no copy. |
 | [closed-request-lands](bug-closed-request-lands.md) | fixed | A gateway that woke from a stall ran the writes and deletes whose clients had hung up long before, and so undid later writes. |
 | [remade-bucket-is-public](bug-remade-bucket-is-public.md) | fixed | If a public bucket was deleted and made again, other gateways gave the new bucket's objects to anyone for up to a second. |
+| [stale-quota-refuses](bug-stale-quota-refuses.md) | fixed | Writes that reached a gateway together got 403 `QuotaExceeded` from a bucket that had been full once, and was long since empty. |
 
 ## After a restore of the metadata
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/units"
@@ -66,14 +65,17 @@ func (c *Catalog) StaleUsage(ctx context.Context) string {
 
 // gauge is the bytes that one bucket had a moment ago.
 type gauge struct {
-	first          sync.Once
-	reading        sync.Mutex
-	groups         cached[[]usageRecord]
-	objects, parts atomic.Int64
+	mu     sync.Mutex
+	groups []usageRecord
+	last   cached[survey]
 }
 
+// survey is one reading of every group's figure. Both channels are closed when all have answered, or else after their time.
+type survey struct{ brief, whole <-chan struct{} }
+
 // Fits gives ErrQuota if so many more bytes would put a bucket over its quota. Without one it costs nothing.
-// With one, a caller asks this site's members once a second, and the others do not wait for that.
+// With one, this site's members are asked once a second, and the callers share the answer. A slow member holds up a write
+// only briefly, but a refusal for longer, since clients do not try that again.
 func (c *Catalog) Fits(ctx context.Context, bucket string, quota, bytes int64) error {
 	return c.fits(ctx, bucket, quota, bytes, true)
 }
@@ -89,12 +91,27 @@ func (c *Catalog) fits(ctx context.Context, bucket string, quota, bytes int64, w
 	}
 	m, known := c.gauges.Get(bucket)
 	if !known {
-		m = &gauge{groups: cached[[]usageRecord]{value: make([]usageRecord, len(c.groups))}}
-		c.gauges.Add(bucket, m)
+		m = &gauge{groups: make([]usageRecord, len(c.groups))}
+		if first, raced, _ := c.gauges.PeekOrAdd(bucket, m); raced {
+			m = first
+		}
 	}
-	m.first.Do(func() { c.refresh(ctx, bucket, m) })
-	c.refresh(ctx, bucket, m)
-	used, parts := m.objects.Load(), m.parts.Load()
+	s := c.survey(ctx, bucket, m)
+	<-s.brief
+	if m.fits(quota, bytes, withParts) == nil {
+		return nil
+	}
+	<-s.whole
+	return m.fits(quota, bytes, withParts)
+}
+
+func (m *gauge) fits(quota, bytes int64, withParts bool) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var used, parts int64
+	for _, u := range m.groups {
+		used, parts = used+u.Bytes, parts+u.Parts
+	}
 	switch {
 	case bytes > quota-used:
 		return fmt.Errorf("%w: it holds %s of %s, and this needs %s", ErrQuota, units.Bytes(used), units.Bytes(quota), units.Bytes(bytes))
@@ -105,26 +122,28 @@ func (c *Catalog) fits(ctx context.Context, bucket string, quota, bytes int64, w
 	return nil
 }
 
-// refresh keeps the last word of a group that is slow.
-func (c *Catalog) refresh(ctx context.Context, bucket string, m *gauge) {
-	if !m.reading.TryLock() {
-		return
+// survey gives the one that began in the last second, or begins one. A group that does not answer keeps its last word.
+func (c *Catalog) survey(ctx context.Context, bucket string, m *gauge) survey {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.last.fresh(c.now()) {
+		return m.last.value
 	}
-	defer m.reading.Unlock()
-	if m.groups.fresh(c.now()) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), peekFor) // others will go by the result
-	defer cancel()
-	_ = c.eachGroup(func(g *group) error {
-		seen, err := g.read(ctx, local, one(usageSpace+bucket))
-		if err == nil {
-			u, _ := decode[usageRecord](seen.first(0).GetValue()) // an empty bucket has no record
-			m.objects.Add(u.Bytes - m.groups.value[g.id].Bytes)
-			m.parts.Add(u.Parts - m.groups.value[g.id].Parts)
-			m.groups.value[g.id] = u
-		}
-		return err
-	})
-	m.groups.read = c.now()
+	whole, finish := context.WithTimeout(context.WithoutCancel(ctx), cacheFor) // others will go by the result
+	brief, release := context.WithTimeout(whole, peekFor)
+	m.last = cached[survey]{survey{brief.Done(), whole.Done()}, c.now()}
+	go func() {
+		defer release()
+		defer finish()
+		_ = c.eachGroup(func(g *group) error {
+			seen, err := g.read(whole, local, one(usageSpace+bucket))
+			if err == nil {
+				m.mu.Lock()
+				defer m.mu.Unlock()
+				m.groups[g.id], _ = decode[usageRecord](seen.first(0).GetValue()) // an empty bucket has no record
+			}
+			return err
+		})
+	}()
+	return m.last.value
 }

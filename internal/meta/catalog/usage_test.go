@@ -1,0 +1,50 @@
+package catalog
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// No write has reached a gateway for an hour, and then several come together.
+func TestAQuotaIsNotJudgedByAnOldFigure(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var used, delay atomic.Int64
+		member := network{deliver: func(*call) (*pb.TxnResponse, error) {
+			time.Sleep(time.Duration(delay.Load()))
+			found := &pb.RangeResponse{Kvs: []*keyValue{{Value: []byte(encode(usageRecord{Bytes: used.Load()}))}}}
+			return &pb.TxnResponse{
+				Header: new(pb.ResponseHeader), Succeeded: true,
+				Responses: []*pb.ResponseOp{{Response: &pb.ResponseOp_ResponseRange{ResponseRange: found}}},
+			}, nil
+		}}
+		c := New([]*clientv3.Client{{KV: clientv3.NewKVFromKVClient(member, nil)}})
+		for _, step := range []struct {
+			used  int64
+			delay time.Duration
+			want  error
+		}{
+			{1000, 0, ErrQuota}, {0, time.Millisecond, nil}, {1000, time.Millisecond, ErrQuota}, {0, 2 * peekFor, nil},
+		} {
+			used.Store(step.used)
+			delay.Store(int64(step.delay))
+			var all sync.WaitGroup
+			for range 10 {
+				all.Go(func() {
+					if err := c.Fits(ctx, bucket, 1000, 1); !errors.Is(err, step.want) {
+						t.Errorf("%+v: got %v", step, err)
+					}
+				})
+			}
+			all.Wait()
+			time.Sleep(time.Hour)
+		}
+	})
+}

@@ -1,0 +1,10 @@
+# A quota was judged by a figure of any age
+
+**Fixed.** Writes that reached a gateway together got 403 `QuotaExceeded` from a bucket that had been full once, and was long since empty.
+
+- **How it showed:** 15 s after the bucket was emptied, 33 of 80 small PUTs were refused, at 8 of 8 gateways. Likewise a burst was let into a bucket that had long been full.
+- **Found by:** a tester of the S3 clients.
+- **Cause:** Only a write refreshes a gateway's figure. One did so, and those that came meanwhile did not wait for it.
+- **Fix:** All share one reading, which began at most a second ago, and wait for it: up to 250 ms to be let in, and up to a second to be refused.
+- **Test:** `TestAQuotaIsNotJudgedByAnOldFigure` in internal/meta/catalog.
+- **Cost:** While a catalog group does not answer, a quarter of the writes to buckets with quotas wait for up to 250 ms, where one a second did.
