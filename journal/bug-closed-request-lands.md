@@ -7,6 +7,7 @@
 - **Cause:** A connection was watched only from 200 ms after its request, and only if little else was waiting on it. Only writes of bytes heeded the watch at all.
 - **Fix:** The catalog asks whether a change is still wanted just before each copy of its transaction. The gateway answers by asking the kernel for the close (`POLLRDHUP`), which needs no read, so TLS and pipelining make no difference.
   A copy that is already out is cancelled, as after any lost answer. A write that was stored whole gets a verdict that it was refused, so no restore brings it back. A client that has closed only for sending hears 503, not 499, if the outcome is unknown.
-- **What remains:** A close that has not arrived, and a stall after the last look: see [S3](../docs/s3.md#giving-up-on-a-change). No look can close that, since the close and the commit happen on different machines. Off Linux there is only the watch.
-- **Tests:** `TestNoChangeIsMadeOnceItsClientHasClosed` in internal/gateway/s3, `TestNoCopyOfAChangeIsSentOnceItIsNotWanted` in internal/meta/catalog, and `TestAGatewayThatWakesUndoesNoLaterWrite` in test/hangup_test.go.
+  No look can cover a stall after it. So the transaction also [requires the version](bug-last-modified-goes-back.md) that was seen before the look, and a second try looks again.
+- **What remains:** A close that has not arrived, and three narrow cases of a stall after the last look: see [S3](../docs/s3.md#giving-up-on-a-change). Off Linux there is only the watch.
+- **Tests:** `TestNoChangeIsMadeOnceItsClientHasClosed` in internal/gateway/s3, `TestNoCopyOfAChangeIsSentOnceItIsNotWanted` and `TestAChangeThatIsHeldUpAfterTheLastLookUndoesNoLaterOne` in internal/meta/catalog, and `TestAGatewayThatWakesUndoesNoLaterWrite` in test/hangup_test.go.
 - **Cost:** Two system calls for each change. A client that closes for sending straight after a change now always gets 499, where a quick change used to succeed.

@@ -27,6 +27,7 @@
 //	N filling            a restore has begun to fill the group, so the next may throw away what it holds
 //	N aside              when a verdict was last stored on each version that is set aside
 //	N last               which change with a verdict was the last, so that each verdict can name the one before it
+//	N second time        some key was changed under a date in this second. Each change removes the earlier seconds
 //	g                    the stamp: which group of how many this is
 //	~                    package fence's
 //
@@ -40,6 +41,7 @@
 //   - A change applies at most once, however late a copy of it arrives: it writes a receipt (for a
 //     commit, the reference), and requires that there is none yet. A restore writes references too, so a commit
 //     takes one for its own only if the record that was written with it is the one that it sent.
+//   - A version is not dated in an earlier second than the one that it replaces, unless that one's date is in the future.
 //   - Tombstones and receipts are forgotten only behind the floor. Only there is a reference moved into a bundle,
 //     in one transaction, and it counts there as it did before.
 //   - A group takes writes for a bucket only while its copy says that the bucket is open.

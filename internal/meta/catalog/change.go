@@ -113,6 +113,9 @@ func (c *Catalog) transact(ctx context.Context, ch *change) error {
 			if ch.verdict != nil {
 				ch.follows = linkIn(r.Responses[len(r.Responses)-2].GetResponsePut().GetPrevKv())
 			}
+			if len(ch.sent) > 0 {
+				ch.noteDate(&keyValue{Value: []byte(ch.sent[len(ch.sent)-1])})
+			}
 			ch.releaseSurprise(ctx, r, seen)
 			return nil
 		} else if err == nil {
@@ -159,8 +162,19 @@ func (ch *change) lookBack(ctx context.Context, receipt *keyValue) error {
 	if len(ch.extents) > 0 && !slices.Contains(ch.sent, string(seen.first(0).GetValue())) {
 		return errRecordedByAnother
 	}
+	ch.noteDate(seen.first(0))
 	ch.logReplaced(ctx, seen.first(1))
 	return nil
+}
+
+// noteDate gives a commit's verdict the date of the record that it wrote, since each try has its own.
+func (ch *change) noteDate(record *keyValue) {
+	if ch.verdict == nil || ch.verdict.Kind != Committed || ch.record == "" {
+		return
+	}
+	if o, _ := decodeObject(ch.verdict.Key, record); o != nil {
+		ch.verdict.Modified = o.Modified.UnixMilli()
+	}
 }
 
 // releaseSurprise logs what a transaction replaced, unless that was the version which it had seen.

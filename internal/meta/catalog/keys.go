@@ -29,6 +29,7 @@ const (
 	fillingKey  = tallyKey + "filling" // and so among the ClientPrefixes
 	asideKey    = tallyKey + "aside"
 	lastKey     = tallyKey + "last"
+	secondSpace = tallyKey + "second"
 	stampKey    = "g"
 
 	fenceSpace    = "~" // which sorts last

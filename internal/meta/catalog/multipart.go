@@ -174,9 +174,8 @@ func (a *Admission) Complete(ctx context.Context, u *Upload, chosen []Part, o *O
 	if err := o.assemble(u, chosen); err != nil {
 		return err
 	}
-	c.date(&o.Modified)
 	g := c.groupOf(u.Bucket, u.Key)
-	s := replacement{c: c, bucket: u.Bucket, key: u.Key, cond: cond}
+	s := replacement{c: c, bucket: u.Bucket, key: u.Key, cond: cond, date: o.Modified}
 	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		if _, err := openUpload(b, seen.first(1)); err != nil {
 			return txn{}, err

@@ -80,7 +80,7 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 			}
 		}
 		if copied, err := decodeBucket(seen.first(2)); old == nil && err == nil && copied.State == open {
-			a.guess = &snapshot{how: local, spans: make([]*etcdserverpb.ResponseOp, seenOwn+1)}
+			a.guess = &snapshot{revision: seen.revision, how: local, spans: make([]*etcdserverpb.ResponseOp, seenOwn+1)}
 			a.guess.spans[seenBucket] = seen.spans[2]
 		}
 		return cmp.Or(cond.check(b, old), c.Room(bucket, key))
@@ -126,9 +126,8 @@ func (c *Catalog) commit(ctx context.Context, o *Object, a *Admission) error {
 	if err := checkSize(o.Size, o.Extents); err != nil {
 		return err
 	}
-	c.date(&o.Modified)
 	o.Upload, o.Parts = "", nil
-	s := replacement{c: c, bucket: bucket, key: o.Key, cond: cond}
+	s := replacement{c: c, bucket: bucket, key: o.Key, cond: cond, date: o.Modified}
 	ch := s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		if life != 0 && life != b.Created { // a restore would go by its labels, and take it for deleted
 			return txn{}, fmt.Errorf("%w: its bucket was deleted and made again meanwhile", ErrAbandoned)
@@ -181,14 +180,19 @@ func (c *Catalog) date(t *time.Time) {
 
 // replacement puts one version of a key in the place of another, or none.
 //
-// Without a condition it does not compare the old version at all, so writers of a hot key cannot
-// starve each other. It logs the version that it expects to replace, and if etcd reports another,
-// logs that one afterwards.
+// Each try is dated anew, and applies only to the version that it saw. So one that is held up on its way does not land
+// on later writes, under an old date or after its client has gone.
+//
+// But then the writers of a hot key would starve each other. So without a condition, a try that follows a lost race
+// asks only that nothing has been changed under a later second. It logs the version that it expects to replace, and if
+// etcd reports another, logs that one afterwards.
 type replacement struct {
 	c           *Catalog
 	bucket, key string
 	cond        Condition
+	date        time.Time            // zero unless the caller has chosen it
 	released    backlog[stripe.Blob] // of the versions that it has met, which are all gone once it has applied
+	tried       *int64               // the version that its last try saw
 }
 
 func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot) (txn, error)) change {
@@ -212,16 +216,46 @@ func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, er
 	if err := s.cond.check(b, old); err != nil {
 		return t, err
 	}
-	if s.cond != (Condition{}) || b.WriteOnce || b.Unconfirmed {
-		t.when = append(t.when, unchanged(key, seen.first(0)))
-	}
+	date := cmp.Or(s.date, dateAfter(old, s.c.now()))
+	t.when = s.guards(b, seen, date)
 	if next != nil {
+		next.Modified = fromMillis(date.UnixMilli())
 		t.then = putListed(key, encodeObject(next))
 	} else {
 		t.then = deleteListed(key)
 	}
+	t.then = append(t.then, clientv3.OpDelete(secondSpace, clientv3.WithRange(secondKey(date))), clientv3.OpPut(secondKey(date), ""))
 	t.then = append(t.then, s.release(old)...)
 	return t, nil
+}
+
+// guards gives the conditions of the next try.
+func (s *replacement) guards(b bucketRecord, seen snapshot, date time.Time) []clientv3.Cmp {
+	version, tried := seen.first(0).GetModRevision(), s.tried
+	s.tried = &version
+	same := unchanged(objectKey(s.bucket, s.key), seen.first(0))
+	nothingAfter := func(t time.Time) clientv3.Cmp {
+		return unwrittenSince(span{from: after(secondKey(t)), to: beyond(secondSpace)}, seen.revision)
+	}
+	switch {
+	case tried == nil && version == 0:
+		// A key that was written and deleted looks the same. The slack spares new keys a second try in a busy group.
+		return []clientv3.Cmp{same, nothingAfter(date.Add(time.Second))}
+	case tried != nil && *tried != version && s.cond == (Condition{}) && !b.WriteOnce && !b.Unconfirmed:
+		return []clientv3.Cmp{nothingAfter(date)}
+	}
+	return []clientv3.Cmp{same}
+}
+
+func secondKey(t time.Time) string { return timeKey(secondSpace, t.Truncate(time.Second)) }
+
+// dateAfter is now, unless old is dated a little later. A date that is further ahead is wrong, and restores and
+// recoding would be misled if it were handed on.
+func dateAfter(old *Object, now time.Time) time.Time {
+	if old != nil && old.Modified.After(now.Add(-time.Millisecond)) && old.Modified.Before(now.Add(clocksDiffer)) {
+		return old.Modified.Add(time.Millisecond)
+	}
+	return now
 }
 
 func (s *replacement) release(old *Object) []clientv3.Op {

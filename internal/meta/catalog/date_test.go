@@ -1,0 +1,143 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// shareClock gives gateways one clock, which stands half way through a second until it is moved.
+func shareClock(gateways ...*Catalog) (move func(time.Duration)) {
+	now := time.Now().Truncate(time.Second).Add(time.Second / 2)
+	for _, c := range gateways {
+		c.now = func() time.Time { return now }
+	}
+	return func(by time.Duration) { now = now.Add(by) }
+}
+
+// Each try of a write is held up for some time on its way to etcd, and another write then overtakes it.
+func TestAVersionIsNotDatedBeforeTheOneThatItReplaces(t *testing.T) {
+	t.Parallel()
+	for _, stalls := range [][]time.Duration{{time.Second}, {0, time.Second}, {0, 0}, {0, time.Second, time.Minute, 0}} {
+		for _, kind := range []string{"put", "completion", "put whose answer is lost"} {
+			t.Run(fmt.Sprint(kind, stalls), func(t *testing.T) {
+				w := start(t, 1)
+				u, stalls := w.upload(key), stalls
+				parts, others := []Part{w.part(u, 1, 1)}, w.put(key, "first").Extents
+				var move func(time.Duration)
+				var last *Object
+				var applied bool
+				held, n := w.witnessed(func(c *call) (*pb.TxnResponse, error) {
+					if !c.writes() || applied {
+						return c.send()
+					} else if len(stalls) > 0 {
+						move(stalls[0])
+						stalls, last = stalls[1:], w.put(key, "other")
+						others = append(others, last.Extents...)
+					}
+					r, err := c.send()
+					if applied = err == nil && succeeded(r); applied && kind == "put whose answer is lost" {
+						return nil, errLost
+					}
+					return r, err
+				})
+				move = shareClock(w.Catalog, held)
+				move(time.Second)
+				own := w.object(key, "own", 1)
+				if kind == "completion" {
+					own = &Object{Trace: w.written(key, 1)}
+					w.must(held.Complete(ctx, u, parts, own, Condition{}))
+				} else {
+					w.must(held.Commit(ctx, bucket, own, Condition{}))
+				}
+				now := w.Peek(ctx, bucket, key)
+				if now.Modified.Unix() < last.Modified.Unix() {
+					t.Errorf("a version of %v has replaced one of %v", now.Modified, last.Modified)
+				}
+				if !now.sameAs(own) || n.stored[0].Modified != now.Modified.UnixMilli() {
+					t.Errorf("the record is %+v, the writer has %+v, and the verdict is %+v", now, own, n.stored[0])
+				}
+				if got := w.released(); !slices.Equal(got, ids(others)) {
+					t.Errorf("%d stripes were released, of %d that were replaced", len(got), len(others))
+				}
+				if n := w.count(secondSpace); n != 1 {
+					t.Errorf("the group keeps %d seconds", n)
+				}
+			})
+		}
+	}
+}
+
+func TestADateFollowsAClockThatIsALittleAheadAndNotOneThatIsWrong(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	move := shareClock(w.Catalog)
+	for ahead, followed := range map[time.Duration]bool{0: true, clocksDiffer / 2: true, time.Hour: false} {
+		key := ahead.String()
+		move(ahead)
+		old := w.put(key, "old")
+		move(-ahead)
+		if next := w.put(key, "next"); next.Modified.After(old.Modified) != followed {
+			t.Errorf("at %v, a version of %v was followed by one of %v", w.now(), old.Modified, next.Modified)
+		}
+	}
+}
+
+// The transaction has left, and is held up. Its client gives up, and goes on at another gateway.
+func TestAChangeThatIsHeldUpAfterTheLastLookUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	errGone := errors.New("the client has gone")
+	for _, c := range []struct {
+		held, later string
+		exists      bool
+		stall       time.Duration
+	}{
+		{"delete", "put", true, 0}, {"delete", "put", false, 0}, {"put", "put", true, 0}, {"put", "put", false, 0},
+		{"put", "delete", true, 0}, {"complete", "put", true, 0}, {"put", "put, delete", false, 2 * time.Second},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			w := start(t, 1)
+			u := w.upload(key)
+			parts := []Part{w.part(u, 1, 1)}
+			if c.exists {
+				w.put(key, "first")
+			}
+			var move func(time.Duration)
+			var gone error
+			var want []stripe.Extent
+			held := w.gateway(func(sent *call) (*pb.TxnResponse, error) {
+				if sent.writes() && gone == nil {
+					gone = errGone
+					move(c.stall)
+					if c.later != "delete" {
+						want = w.put(key, "later").Extents
+					}
+					if c.later != "put" {
+						w.must(w.Delete(ctx, bucket, key, Condition{}))
+						want = nil
+					}
+				}
+				return sent.send()
+			})
+			move = shareClock(w.Catalog, held)
+			asked := WhileWanted(ctx, func() error { return gone })
+			switch c.held {
+			case "delete":
+				w.want(held.Delete(asked, bucket, key, Condition{}), errGone)
+			case "put":
+				w.want(held.Commit(asked, bucket, w.object(key, "stale", 1), Condition{}), errGone)
+			case "complete":
+				w.want(held.Complete(asked, u, parts, &Object{Trace: w.written(key, 1)}, Condition{}), errGone)
+			}
+			if now := w.Peek(ctx, bucket, key); (now == nil) != (want == nil) || now != nil && !slices.Equal(now.Extents, want) {
+				t.Errorf("the key has %+v", now)
+			}
+		})
+	}
+}

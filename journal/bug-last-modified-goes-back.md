@@ -1,0 +1,14 @@
+# A newer version had an earlier date
+
+**Fixed.** A write whose commit was held up replaced a later one under an earlier `Last-Modified`, so `If-Modified-Since` got 304 for replaced bytes, for good.
+
+- **How it showed:** One site's catalog members were paused for a second while a PUT there was about to commit, and another site wrote the key meanwhile (3 of 3).
+- **Found by:** a tester of the S3 clients.
+- **Cause:** The date was fixed before the transaction, and a write without a condition compared nothing with the version that it replaced.
+- **Fix:** Each try is dated anew, after the version that it sees, and requires that version. The verdict takes its date from the record that was written.
+  A plain compare would let a near site starve a far one on a hot key. So each change also leaves its second in a key of the group, and a try that follows a lost race requires only that no later second has been written.
+  A date over 10 s ahead is not handed on, since restores and the check of recoded parts compare dates with other times.
+- **What remains:** A deleted version leaves no date. If a key is written and deleted while a PUT of it is held up, that PUT can be dated a second before the deleted version, or more if it is held up twice. Gateways of 0.1.0 date as they did.
+- **Tests:** `TestAVersionIsNotDatedBeforeTheOneThatItReplaces` and `TestADateFollowsAClockThatIsALittleAheadAndNotOneThatIsWrong` in internal/meta/catalog.
+- **Cost:** One more small put in each commit and delete. A write that loses a race takes one more round trip, and another if the second changes on its way.
+  If others rewrite a key without pause, a gateway that needs half a second or more longer than they to reach the catalog's leader may get 503 for that key.
