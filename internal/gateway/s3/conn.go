@@ -18,6 +18,7 @@ const (
 	// An idle timeout alone would let a byte now and then hold a write's buffers for ever.
 	stride        = 64 << 10
 	clientTimeout = 20 * time.Second
+	writeTries    = 20
 
 	// linger is how long we read and drop the rest of a refused upload. Most clients send the whole body before
 	// they look for an answer, and closing on them would replace our error with "connection reset".
@@ -187,11 +188,16 @@ func (c *clientConn) Read(b []byte) (int, error) {
 	return n, nil
 }
 
+// Write tries again several times within the pace's timeout. A kernel takes as many more bytes as the client has taken, but
+// wakes a writer only once much of its buffer is free, which may be megabytes later.
 func (c *clientConn) Write(b []byte) (int, error) {
+	soon := func(deadline time.Time) error {
+		return c.SetWriteDeadline(time.Now().Add(min(time.Until(deadline), c.out.timeout/writeTries)))
+	}
 	for sent := 0; ; {
-		n, err := c.out.run(c.SetWriteDeadline, c.Conn.Write, b[sent:])
+		n, err := c.out.run(soon, c.Conn.Write, b[sent:])
 		sent += n
-		if onPace := c.out.waited == 0; !onPace || !errors.Is(err, os.ErrDeadlineExceeded) {
+		if c.out.waited >= c.out.timeout || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return sent, err
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // failingListener gives its errors in turn, and a connection for each nil.
@@ -21,6 +23,51 @@ func (l *failingListener) Accept() (net.Conn, error) {
 	}
 	conn, _ := net.Pipe()
 	return conn, nil
+}
+
+// sendBuffer is a socket as Linux has it: it takes what fits, and wakes a writer once a third of it is free.
+type sendBuffer struct {
+	net.Conn
+	rate     int // at which the client reads, in bytes a second
+	began    time.Time
+	taken    int
+	deadline time.Time
+}
+
+func (s *sendBuffer) SetWriteDeadline(t time.Time) error { s.deadline = t; return nil }
+
+func (s *sendBuffer) Write(b []byte) (sent int, _ error) {
+	const size = 4 << 20
+	free := func() int { return size - s.taken + int(time.Since(s.began).Seconds()*float64(s.rate)) }
+	for awake := true; time.Now().Before(s.deadline); awake = free() >= size/3 {
+		if awake {
+			n := min(len(b)-sent, free())
+			sent, s.taken = sent+n, s.taken+n
+		}
+		if sent == len(b) {
+			return sent, nil
+		}
+		time.Sleep(min(time.Second, time.Until(s.deadline)))
+	}
+	return sent, os.ErrDeadlineExceeded
+}
+
+func TestADownloadIsCutOnlyIfItsClientReadsTooSlowly(t *testing.T) {
+	for rate, cut := range map[int]bool{0: true, 3000: true, 4000: false, 50_000: false} {
+		for _, piece := range []int{16 << 10, pieceBytes} { // with TLS and without
+			synctest.Test(t, func(t *testing.T) {
+				began, b := time.Now(), make([]byte, piece)
+				c := &clientConn{Conn: &sendBuffer{rate: rate, began: began}, out: pace{timeout: clientTimeout}}
+				var err error
+				for sent := 0; sent < 8<<20 && err == nil; sent += piece {
+					_, err = c.Write(b)
+				}
+				if took := time.Since(began); cut != (err != nil) || cut && took > clientTimeout {
+					t.Errorf("at %d bytes a second, in pieces of %d: %v after %v", rate, piece, err, took)
+				}
+			})
+		}
+	}
 }
 
 func TestRunningOutOfDescriptorsDoesNotEndServing(t *testing.T) {
