@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"strings"
+
 	"cmp"
 
 	"github.com/versity/versitygw/s3api/utils"
@@ -35,6 +37,8 @@ type partAttribute struct {
 }
 
 func (s *server) getAttributes(r *request) error {
+	const list = "X-Amz-Object-Attributes"
+	r.http.Request.Header.Set(list, strings.Join(strings.Fields(r.header(list)), "")) // versitygw allows no space after a comma
 	wanted, err := utils.ParseObjectAttributes(r.fiber)
 	if err != nil {
 		return err

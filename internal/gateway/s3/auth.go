@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
@@ -87,7 +89,7 @@ func (s *server) authenticate(r *request) (err error) {
 		}
 		utils.ContextKeyBodyReader.Set(r.fiber, r.body.wire)
 	}
-	if err := s.signatures[form](r.fiber); err != nil {
+	if err := r.checkSignature(s.signatures[form]); err != nil {
 		return err
 	}
 	// Only now: what a client that failed gave as its key's id may be its secret.
@@ -115,6 +117,27 @@ func (s *server) authenticate(r *request) (err error) {
 	}
 	r.caller = rootKey
 	return nil
+}
+
+// checkSignature allows for both ways of signing a tab in a header: most SDKs sign it as a space, and some as it is.
+func (r *request) checkSignature(check fiber.Handler) error {
+	err := check(r.fiber)
+	if err == nil || translate(err).BaseError().Code != "SignatureDoesNotMatch" {
+		return err
+	}
+	h := &r.http.Request.Header
+	if !bytes.ContainsRune(h.RawHeaders(), '\t') {
+		return err
+	}
+	var sent fasthttp.RequestHeader
+	h.CopyTo(&sent)
+	defer sent.CopyTo(h)
+	for name, value := range sent.All() {
+		if bytes.ContainsRune(value, '\t') && len(h.PeekAll(string(name))) == 1 { // or Set would hide the other lines
+			h.SetBytesKV(name, bytes.ReplaceAll(value, []byte("\t"), []byte(" ")))
+		}
+	}
+	return check(r.fiber)
 }
 
 // asAnyone gives an unsigned request its bucket's public key, if that has one.

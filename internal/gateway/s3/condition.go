@@ -47,6 +47,9 @@ func parseDate(text string) (time.Time, bool) {
 		return time.Time{}, false
 	}
 	t, err := http.ParseTime(text)
+	if err != nil { // Java writes a day without its zero
+		t, err = time.Parse("Mon, 2 Jan 2006 15:04:05 GMT", text)
+	}
 	return t, err == nil
 }
 

@@ -28,6 +28,12 @@ func (s *server) deleteObject(r *request) error {
 	return r.noContent()
 }
 
+// deletions is a batch delete. Its text is shielded.
+type deletions struct {
+	Quiet  bool
+	Object []deletion
+}
+
 // deletion is one key of a batch delete.
 type deletion struct {
 	Key, ETag              string
@@ -54,27 +60,27 @@ func (s *server) deleteObjects(r *request) error {
 	if err != nil {
 		return err
 	}
-	var batch struct {
-		Quiet  bool
-		Object []deletion
-	}
+	var batch deletions
 	if err := s.readXML(r, &batch, claim); err != nil {
 		return err
 	}
 	if len(batch.Object) == 0 || len(batch.Object) > maxBatch {
 		return errMalformedXML
 	}
+	for i, d := range batch.Object {
+		batch.Object[i].Key = unshield.Replace(d.Key)
+	}
 
 	type outcome struct {
-		Key           string
+		Key           keyText
 		VersionID     string `xml:"VersionId,omitempty"`
 		Code, Message string `xml:",omitempty"`
 	}
 	var result struct{ Deleted, Error []outcome }
 	var gone error
 	for i, err := range s.deleteAll(r, batch.Object) {
-		o := outcome{Key: batch.Object[i].Key, VersionID: batch.Object[i].VersionID}
-		logged := logbook.Entry{Key: o.Key, Status: http.StatusOK, Result: succeeded}
+		o := outcome{Key: echo(batch.Object[i].Key), VersionID: batch.Object[i].VersionID}
+		logged := logbook.Entry{Key: batch.Object[i].Key, Status: http.StatusOK, Result: succeeded}
 		if errors.Is(err, catalog.ErrNoSuchBucket) {
 			gone = err
 		}

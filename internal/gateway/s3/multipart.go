@@ -49,9 +49,6 @@ func (s *server) createUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	if r.preconditions("") != (preconditions{}) {
-		return notImplemented("conditions on the start of an upload; put them on its completion")
-	}
 	u := &catalog.Upload{
 		Bucket: r.bucket, Key: r.key, Headers: headers,
 		Checksum: catalog.Checksum{Algorithm: string(algorithm), Composite: kind == types.ChecksumTypeComposite},
@@ -76,9 +73,6 @@ func (s *server) partOf(r *request, c *claim) (*catalog.Upload, int, error) {
 	number, err := r.partNumber()
 	if err != nil {
 		return nil, 0, err
-	}
-	if r.preconditions("") != (preconditions{}) {
-		return nil, 0, notImplemented("conditions on a part; put them on the upload's completion")
 	}
 	u, err := s.upload(r)
 	if err != nil {

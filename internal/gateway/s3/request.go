@@ -311,7 +311,11 @@ func (s *server) readXML(r *request, into any, checksum claim) error {
 	if r.releaseXML, err = s.xmlParsed.Take(r.ctx, admission.Need{Bytes: 2*size + marks*bytesPerMark}); err != nil {
 		return err
 	}
-	if xml.Unmarshal(text.Bytes(), into) != nil {
+	document := text.Bytes()
+	if _, namesKeys := into.(*deletions); namesKeys {
+		document = shield(document)
+	}
+	if xml.Unmarshal(document, into) != nil {
 		return errMalformedXML
 	}
 	return nil

@@ -128,8 +128,14 @@ func route(r *request) (*operation, error) {
 	if err := checkVersion(r.query("versionId")); err != nil {
 		return nil, err
 	}
+	if op.changes() && !slices.Contains(conditional, op.name) && (r.hasHeader("If-Match") || r.preconditions("") != preconditions{}) {
+		return nil, notImplemented("conditions on %s, but only on %s", op.name, strings.Join(conditional, ", "))
+	}
 	return op, checkHeaders(r)
 }
+
+// conditional are the changes that honour If-Match and If-None-Match.
+var conditional = []string{"PutObject", "CopyObject", "CompleteMultipartUpload", "DeleteObject"}
 
 func checkHeaders(r *request) error {
 	if r.header("Content-Range") != "" {

@@ -1,0 +1,19 @@
+# Six small wrong answers to S3 clients
+
+**Fixed.** A batch delete ignored `If-Match` and could delete the wrong key, a copy ignored a date as Java writes it, and three kinds of correct request got a 4xx.
+
+Found by: a tester of the S3 clients. Each showed every time, with no fault.
+
+| how it showed | cause | fix |
+|---|---|---|
+| A batch delete with a false `If-Match` header deleted its keys. | Each operation had to refuse conditions by itself, and most did not. | Routing refuses them for every change that does not honour them. |
+| A batch that named `&#xD83D;&#xDE00;` deleted the key of two U+FFFD. | encoding/xml substitutes for surrogates. | `MalformedXML`. |
+| A batch that named a key as the listing writes it, `a&#x1;`, got `MalformedXML`. | XML 1.0 has no such character. | The parser is shown a stand-in. |
+| A copy went on despite `x-amz-copy-source-if-unmodified-since: Wed, 1 Jan ...`. | A date that does not parse is ignored. | A day may have one digit. |
+| GetObjectAttributes from the JavaScript SDK got 400. | It has a space after each comma. | Spaces are dropped. |
+| A tab in metadata got 403 from boto3. | It signs a tab as a space, and Go's SDK as it is. | Either signature is good. |
+
+- **Tests:** `TestAConditionThatAChangeWouldIgnoreIsRefused`, `TestABatchDeletesTheKeysThatItNamesAndNoOthers` and `TestHeadersAreTakenAsOtherSDKsWriteThem` in internal/gateway/s3.
+- **Not changed:** rclone's presigned upload, the only one before its version 1.59, sends `Content-Length` twice and gets 400. RFC 9110 allows that answer. Our HTTP server gives it before we see the request,
+  and a second parser in front of that one would invite request smuggling. [S3](../docs/s3.md) now names the version.
+- **Cost:** None.
