@@ -10,5 +10,7 @@
   A date over 10 s ahead is not handed on, since restores and the check of recoded parts compare dates with other times.
 - **What remains:** A deleted version leaves no date. If a key is written and deleted while a PUT of it is held up, that PUT can be dated a second before the deleted version, or more if it is held up twice. Gateways of 0.1.0 date as they did.
 - **Tests:** `TestAVersionIsNotDatedBeforeTheOneThatItReplaces` and `TestADateFollowsAClockThatIsALittleAheadAndNotOneThatIsWrong` in internal/meta/catalog.
+- **Changed tests:** `TestAVersionIsReleasedThoughTheAnswerToItsOverwriteWasLost`, `TestWhatAChangeReplacedIsReleasedHoweverLateItIsKnown` and `TestThePartsOfALargeObjectGoAlthoughItsReplacementWasNeverLogged` need a write
+  to replace a version that it has not seen. Only a second try does that now, so each first has it lose a race. What they then do and demand is the same.
 - **Cost:** One more small put in each commit and delete. A write that loses a race takes one more round trip, and another if the second changes on its way.
   If others rewrite a key without pause, a gateway that needs half a second or more longer than they to reach the catalog's leader may get 503 for that key.

@@ -25,7 +25,10 @@ func TestAVersionIsReleasedThoughTheAnswerToItsOverwriteWasLost(t *testing.T) {
 			var between *Object
 			var writes atomic.Int32
 			gateway := w.gateway(func(c *call) (*pb.TxnResponse, error) {
-				if !c.writes() || writes.Add(1) > 1 {
+				if !c.writes() || writes.Add(1) > 2 {
+					return c.send()
+				} else if writes.Load() == 1 { // only a second try replaces what it has not seen
+					w.put("contested", "earlier")
 					return c.send()
 				}
 				between = w.object("contested", "second", 1)
@@ -38,6 +41,7 @@ func TestAVersionIsReleasedThoughTheAnswerToItsOverwriteWasLost(t *testing.T) {
 				}
 				return r, err
 			})
+			shareClock(w.Catalog, gateway)
 			w.must(gateway.Commit(ctx, bucket, w.object("contested", "third", 1), Condition{}))
 			replaced := between.Extents[0].Stripe
 			if !slices.Contains(w.released(), replaced) {
@@ -54,11 +58,14 @@ func TestWhatAChangeReplacedIsReleasedHoweverLateItIsKnown(t *testing.T) {
 			w := start(t, 1)
 			u := w.upload(key)
 			limited, timeUp := context.WithCancel(ctx)
-			var between []stripe.Extent
+			var first, between []stripe.Extent
 			var sent, down atomic.Bool
 			gateway := w.gateway(func(c *call) (*pb.TxnResponse, error) {
 				if down.Load() {
 					return nil, errLost
+				} else if c.writes() && kind != "part" && first == nil { // only a second try replaces what it has not seen
+					first = w.put(key, "first").Extents
+					return c.send()
 				} else if !c.writes() || sent.Swap(true) {
 					return c.send()
 				}
@@ -74,6 +81,7 @@ func TestWhatAChangeReplacedIsReleasedHoweverLateItIsKnown(t *testing.T) {
 				}
 				return nil, errors.Join(err, errLost)
 			})
+			shareClock(w.Catalog, gateway)
 			own := w.object(key, "own", 1)
 			var err error
 			switch kind {
@@ -90,8 +98,8 @@ func TestWhatAChangeReplacedIsReleasedHoweverLateItIsKnown(t *testing.T) {
 			}
 			down.Store(false)
 			gateway.home().followUp(ctx)
-			if got := w.released(); !slices.Equal(got, ids(between)) {
-				t.Errorf("%s, outage %t: %v were released, want %v", kind, outage, got, ids(between))
+			if got := w.released(); !slices.Equal(got, ids(first, between)) {
+				t.Errorf("%s, outage %t: %v were released, want %v", kind, outage, got, ids(first, between))
 			}
 		}
 	}

@@ -20,16 +20,21 @@ func TestThePartsOfALargeObjectGoAlthoughItsReplacementWasNeverLogged(t *testing
 	w.must(err)
 	u := w.upload("large")
 	parts := []Part{w.part(u, 1, maxInline), w.part(u, 2, 1)}
-	w.must(w.Complete(ctx, u, parts, &Object{Trace: w.written("large", 1)}, Condition{}))
+	w.put("large", "small") // only a second try replaces what it has not seen
 
-	committed := false
+	tries := 0
 	dying := w.gateway(func(c *call) (*pb.TxnResponse, error) {
-		if committed {
+		if tries == 2 {
 			return nil, errLost
+		} else if c.writes() {
+			tries++
 		}
-		committed = c.writes()
+		if tries == 2 {
+			w.must(w.Complete(ctx, u, parts, &Object{Trace: w.written("large", 1)}, Condition{}))
+		}
 		return c.sendAt(stale.revision)
 	}).waiting(2 * time.Second)
+	shareClock(w.Catalog, dying)
 	w.must(dying.Commit(ctx, bucket, w.object("large", "", 1), Condition{}))
 
 	w.wantDead(w.Catalog, ids(parts[0].Extents, parts[1].Extents), ids(parts[0].Extents, parts[1].Extents)) // as the audit finds
