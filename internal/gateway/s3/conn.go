@@ -161,42 +161,59 @@ func (c *clientConn) stopWatching() {
 // present gives errClientGone if the client's close has arrived, and then ends c.ctx. The watch would find that only later,
 // or never if more requests lie before it. Anyone may call this at any time, since it reads nothing.
 func (c *clientConn) present() error {
-	if hungUp(c.Conn) {
+	if _, closed := look(c.Conn); closed {
 		c.gone(errClientGone)
 	}
 	return context.Cause(c.ctx)
 }
 
-func hungUp(conn net.Conn) (closed bool) {
+// look says what has arrived on a connection.
+func look(conn net.Conn) (readable, closed bool) {
 	switch c := conn.(type) {
 	case syscall.Conn:
 		if socket, err := c.SyscallConn(); err == nil {
-			socket.Control(func(fd uintptr) { closed = peerClosed(fd) })
+			socket.Control(func(fd uintptr) { readable, closed = poll(fd) })
 		}
 	case interface{ HungUp() bool }: // a network without sockets
 		closed = c.HungUp()
 	}
-	return closed
+	return readable, closed
 }
 
 func (c *clientConn) Read(b []byte) (int, error) {
 	if len(c.early) == 0 {
-		return c.Conn.Read(b)
+		return c.receive(b)
 	}
 	n := copy(b, c.early)
 	c.early = c.early[n:]
 	return n, nil
 }
 
+// receive takes what has arrived, even after the deadline. That may have passed while this process stood still.
+func (c *clientConn) receive(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	for n == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+		if readable, _ := look(c.Conn); !readable {
+			break
+		}
+		c.Conn.SetReadDeadline(time.Now().Add(stallTime))
+		n, err = c.Conn.Read(b)
+		c.Conn.SetReadDeadline(time.Unix(1, 0))
+	}
+	return n, err
+}
+
 // Write tries again several times within the pace's timeout. A kernel takes as many more bytes as the client has taken, but
 // wakes a writer only once much of its buffer is free, which may be megabytes later.
 func (c *clientConn) Write(b []byte) (int, error) {
+	try := c.out.timeout / writeTries
 	soon := func(deadline time.Time) error {
-		return c.SetWriteDeadline(time.Now().Add(min(time.Until(deadline), c.out.timeout/writeTries)))
+		return c.SetWriteDeadline(time.Now().Add(min(time.Until(deadline), try)))
 	}
 	for sent := 0; ; {
+		most := c.out.waited + try // beyond that, it is this process that has stood still
 		n, err := c.out.run(soon, c.Conn.Write, b[sent:])
-		sent += n
+		sent, c.out.waited = sent+n, min(c.out.waited, most)
 		if c.out.waited >= c.out.timeout || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return sent, err
 		}

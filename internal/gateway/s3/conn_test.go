@@ -32,6 +32,7 @@ type sendBuffer struct {
 	began    time.Time
 	taken    int
 	deadline time.Time
+	stall    time.Duration // of the writer's process, when it first waits
 }
 
 func (s *sendBuffer) SetWriteDeadline(t time.Time) error { s.deadline = t; return nil }
@@ -47,7 +48,8 @@ func (s *sendBuffer) Write(b []byte) (sent int, _ error) {
 		if sent == len(b) {
 			return sent, nil
 		}
-		time.Sleep(min(time.Second, time.Until(s.deadline)))
+		time.Sleep(min(time.Second, time.Until(s.deadline)) + s.stall)
+		s.stall = 0
 	}
 	return sent, os.ErrDeadlineExceeded
 }
@@ -68,6 +70,17 @@ func TestADownloadIsCutOnlyIfItsClientReadsTooSlowly(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestADownloadOutlastsAStallOfItsGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &clientConn{Conn: &sendBuffer{rate: 1e6, began: time.Now(), stall: 2 * clientTimeout}, out: pace{timeout: clientTimeout}}
+		for range 64 {
+			if _, err := c.Write(make([]byte, pieceBytes)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
 }
 
 func TestRunningOutOfDescriptorsDoesNotEndServing(t *testing.T) {

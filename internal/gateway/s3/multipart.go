@@ -88,7 +88,7 @@ func (s *server) partOf(r *request, c *claim) (*catalog.Upload, int, error) {
 }
 
 func (s *server) storePart(r *request, u *catalog.Upload, number int, body *checked, size int64) (*catalog.Part, error) {
-	if err := s.Catalog.Fits(r.ctx, u.Bucket, u.Quota, size); err != nil {
+	if err := s.checkQuota(r, s.Catalog.Fits, u.Quota, size); err != nil {
 		return nil, err
 	}
 	p := &catalog.Part{Number: number}
@@ -275,7 +275,7 @@ func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error
 	for _, p := range chosen {
 		size += p.Size
 	}
-	if err := cmp.Or(r.checkWhole(o.Checksum, len(chosen), size), s.Catalog.FitsCompleted(r.ctx, u.Bucket, u.Quota, size)); err != nil {
+	if err := cmp.Or(r.checkWhole(o.Checksum, len(chosen), size), s.checkQuota(r, s.Catalog.FitsCompleted, u.Quota, size)); err != nil {
 		return nil, err
 	}
 	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Meta: u.Headers.Encode(), Life: u.Life, Saw: admission.Saw}

@@ -78,11 +78,26 @@ func (s *server) giveUp(label stripe.Label, extents []stripe.Extent, cause error
 	return cause
 }
 
+// checkQuota refuses only by a quota that a quorum confirms. The one given is from this site's member, which may be cut off.
+func (s *server) checkQuota(r *request, fits func(_ context.Context, bucket string, quota, bytes int64) error, quota, bytes int64) error {
+	refusal := fits(r.ctx, r.bucket, quota, bytes)
+	if refusal == nil {
+		return nil
+	}
+	b, err := s.Catalog.Bucket(r.ctx, r.bucket)
+	if err != nil {
+		return err
+	} else if b.Settings.Quota == quota {
+		return refusal
+	}
+	return fits(r.ctx, r.bucket, b.Settings.Quota, bytes)
+}
+
 // storeObject makes a body the new version of the request's key.
 func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission, body *checked, size int64) (
 	*catalog.Object, error,
 ) {
-	if err := s.Catalog.Fits(r.ctx, r.bucket, a.Quota, size); err != nil {
+	if err := s.checkQuota(r, s.Catalog.Fits, a.Quota, size); err != nil {
 		return nil, err
 	}
 	o := &catalog.Object{Key: r.key, Headers: h}

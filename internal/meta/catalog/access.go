@@ -96,11 +96,12 @@ func (c *Catalog) Publish(ctx context.Context, bucket string) error {
 	}
 }
 
-// Public is AccessKey for a bucket's PublicKey. Anyone can make a gateway ask, so a refusal crosses no link, and is cached.
+// Public is AccessKey for a bucket's PublicKey. Anyone can make a gateway ask, so a refusal is cached, and crosses no link
+// while this site's member is known to be up to date.
 func (c *Catalog) Public(ctx context.Context, bucket string) (*AccessKey, error) {
 	id, now := PublicKey(bucket), c.now()
 	if known, _ := c.accessKeys.Get(id); !known.fresh(now) {
-		seen, err := c.home().read(ctx, local, one(accessSpace+id))
+		seen, err := c.home().readRecent(ctx, one(accessSpace+id))
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,8 @@ package catalog
 import (
 	"context"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 // An object in a write-once bucket needs no quorum to be read. Every change to a key is conditional on its group's
@@ -38,6 +40,15 @@ func (g *group) confirmed() int64 {
 		return c.revision
 	}
 	return 0
+}
+
+// readRecent sees all that was acknowledged a few seconds ago. It crosses a link only if this site's member may not have that.
+func (g *group) readRecent(ctx context.Context, spans ...span) (snapshot, error) {
+	ctx = clientv3.WithRequireLeader(ctx)
+	if revision := g.confirmed(); revision > 0 {
+		return g.readSince(ctx, revision, spans...)
+	}
+	return g.read(ctx, linearizable, spans...)
 }
 
 // Final gives an object that can never change, without crossing a link. In any doubt it gives nil, and only

@@ -3,8 +3,6 @@ package catalog
 import (
 	"context"
 	"errors"
-
-	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 // Settings are what can be changed about a bucket, and changed back. Each group's copy has them, and is read with
@@ -52,30 +50,22 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 }
 
 // Settings gives a bucket's, from a short-lived cache or this site's member. A bucket that does not exist has none.
-// CORS rules grant something, so as with an access key the member counts only while it is known to be up to date.
+// As with an access key the member counts only while it is known to be up to date.
 func (c *Catalog) Settings(ctx context.Context, name string) (Settings, error) {
 	now := c.now()
 	if known, _ := c.settings.Get(name); known.fresh(now) {
 		return known.value, nil
 	}
-	settings, revision, err := c.readSettings(ctx, local, name)
-	if recent := c.home().confirmed(); err == nil && settings.CORS != "" && (recent == 0 || revision < recent) {
-		settings, _, err = c.readSettings(clientv3.WithRequireLeader(ctx), linearizable, name)
-	}
-	if err == nil {
-		c.settings.Add(name, cached[Settings]{settings, now})
-	}
-	return settings, err
-}
-
-func (c *Catalog) readSettings(ctx context.Context, how consistency, name string) (_ Settings, revision int64, _ error) {
-	seen, err := c.home().read(ctx, how, one(bucketSpace+name))
+	seen, err := c.home().readRecent(ctx, one(bucketSpace+name))
 	if err != nil {
-		return Settings{}, 0, err
+		return Settings{}, err
 	}
 	b, err := decodeBucket(seen.first(0))
-	if err != nil || b.State == absent {
-		return Settings{}, seen.revision, err
+	if err != nil {
+		return Settings{}, err
+	} else if b.State == absent {
+		b.Settings = Settings{}
 	}
-	return b.Settings, seen.revision, nil
+	c.settings.Add(name, cached[Settings]{b.Settings, now})
+	return b.Settings, nil
 }

@@ -5,9 +5,11 @@ import (
 	"context"
 	"crypto/md5"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -17,6 +19,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sys/unix"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
@@ -137,4 +140,59 @@ func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The gateway has stood still for longer than it waits for a client, whose bytes have arrived meanwhile.
+func TestBytesThatHaveArrivedAreNeverLate(t *testing.T) {
+	f := &fixture{TB: t}
+	port, err := net.Listen("tcp", "127.0.0.1:0")
+	f.must(err)
+	defer port.Close()
+	client, err := net.Dial("tcp", port.Addr().String())
+	f.must(err)
+	defer client.Close()
+	c, err := listener{Listener: port, ctx: t.Context()}.Accept()
+	f.must(err)
+	defer c.Close()
+	f.must(second(client.Write([]byte("ab"))))
+	f.eventually("they have arrived", func() bool { readable, _ := look(underlying(c).Conn); return readable })
+	p := pace{timeout: clientTimeout, waited: 2 * clientTimeout}
+	for i, want := range []error{nil, nil, os.ErrDeadlineExceeded} {
+		if _, err := p.run(c.SetReadDeadline, c.Read, make([]byte, 1)); !errors.Is(err, want) {
+			t.Errorf("read %d gave %v, want %v", i, err, want)
+		}
+	}
+}
+
+// A client that has closed only for sending still hears the answer, and would take a 4xx to mean that nothing has changed.
+func TestAChangeInDoubtIsNotRefusedForItsClientsClose(t *testing.T) {
+	w := &failingWitness{begun: make(chan struct{}), fail: make(chan struct{})}
+	f := start(t, func(o *Options) {
+		o.Catalog = catalog.New([]*clientv3.Client{metatest.Start(t)})
+		o.Catalog.RequireVerdicts(w)
+	})
+	w.wanted.Store(true)
+	c := f.dial(f.request("DELETE", "/k", nil))
+	<-w.begun
+	f.hangUp(c)
+	time.Sleep(2 * watchAfter)
+	close(w.fail)
+	if r := f.answerOn(c); r.StatusCode != 503 {
+		t.Errorf("got %s", r.Status)
+	}
+}
+
+// failingWitness fails one verdict.
+type failingWitness struct {
+	wanted      atomic.Bool
+	begun, fail chan struct{}
+}
+
+func (w *failingWitness) Wanted() bool                  { return w.wanted.Load() }
+func (*failingWitness) AwaitRoom(context.Context) error { return nil }
+
+func (w *failingWitness) WriteVerdicts(context.Context, stripe.Group, []byte) error {
+	close(w.begun)
+	<-w.fail
+	return stripe.ErrNoPlacement
 }
