@@ -9,12 +9,15 @@
 //     they are not buried, and are repaired like any other. If there is an unusual amount, nothing leaves the
 //     quarantine until an operator says so.
 //
+// Any site's healer can write a tombstone. So one alone neither erases a stripe that the site still has whole, nor hides it.
+//
 // Either way the metadata is asked once more just before, and must not be behind the nodes. A node refuses to free a stripe
 // if a restore has looked at it since then. See protocol.Permit.
 //
 // # Verdicts
 //
 // Nothing refers to a stripe of verdicts, and it is never quarantined. The audit frees it once no restore could need it. See horizon.
+// A slot that has moved is dropped only once its holder has the verdicts that the site still keeps. See handOver.
 //
 // # Write-once
 //
@@ -77,6 +80,8 @@ type Site interface {
 	Unverify(*volume.Volume, code.Position)
 	// Salvage does the same, and also has what the slot lacks copied from a node that has lost it to another.
 	Salvage(slot volume.Slot, from topology.NodeID)
+	// Copy returns once a position's holder has a few stripes from such a node.
+	Copy(_ context.Context, _ *volume.Volume, _ code.Position, from topology.NodeID, _ []stripe.Entry) error
 	// Inspect asks a volume's holders, in every site that answers, whether they have some stripes.
 	Inspect(context.Context, *volume.Volume, []stripe.ID) map[stripe.ID]Presence
 }
@@ -114,11 +119,12 @@ type Reclaimer struct {
 
 	mu          sync.Mutex
 	progress    progress
-	loaded      time.Time // when progress.Served was as the last leader left it
-	followed    time.Time // all that was released before then has been freed
-	suspects    []suspect // the oldest first
-	stripes     int64     // about how many the site has
-	verdicts    int64     // of those
+	loaded      time.Time          // when progress.Served was as the last leader left it
+	followed    time.Time          // all that was released before then has been freed
+	unfreed     map[volume.ID]bool // but in these, where most nodes missed some
+	suspects    []suspect          // the oldest first
+	stripes     int64              // about how many the site has
+	verdicts    int64              // of those
 	quarantined tally
 	lost        []protocol.QuarantinedStripe // some of the whole ones
 	drops       map[topology.NodeID][]protocol.Stray
@@ -148,6 +154,7 @@ func New(c Config) *Reclaimer {
 	return &Reclaimer{
 		Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose, vouch: vouch, order: order,
 		needless: make(chan []sighting), failed: make(chan stripe.Ref, mostFailed), burials: make(map[topology.NodeID]burials),
+		unfreed: make(map[volume.ID]bool),
 	}
 }
 
