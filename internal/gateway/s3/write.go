@@ -81,8 +81,8 @@ func (s *server) giveUp(label stripe.Label, extents []stripe.Extent, cause error
 // checkQuota refuses only by a quota that a quorum confirms. The one given is from this site's member, which may be cut off.
 func (s *server) checkQuota(r *request, fits func(_ context.Context, bucket string, quota, bytes int64) error, quota, bytes int64) error {
 	refusal := fits(r.ctx, r.bucket, quota, bytes)
-	if refusal == nil {
-		return nil
+	if !errors.Is(refusal, catalog.ErrQuota) {
+		return refusal
 	}
 	b, err := s.Catalog.Bucket(r.ctx, r.bucket)
 	if err != nil {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -63,19 +64,21 @@ func (c *Catalog) StaleUsage(ctx context.Context) string {
 	return ""
 }
 
-// gauge is the bytes that one bucket had a moment ago.
+// gauge has the last surveys of one bucket.
 type gauge struct {
-	mu     sync.Mutex
-	groups []usageRecord
-	last   cached[survey]
+	mu            sync.Mutex
+	guess, quorum cached[*survey]
 }
 
-// survey is one reading of every group's figure. Both channels are closed when all have answered, or else after their time.
-type survey struct{ brief, whole <-chan struct{} }
+// survey is one reading of every group's figure, which all callers within a second share.
+type survey struct {
+	done   chan struct{}
+	groups []usageRecord
+	err    error // of a group that did not answer
+}
 
 // Fits gives ErrQuota if so many more bytes would put a bucket over its quota. Without one it costs nothing.
-// With one, this site's members are asked once a second, and the callers share the answer. A slow member holds up a write
-// only briefly, but a refusal for longer, since clients do not try that again.
+// With one, this site's members are asked once a second. As with Admit, they can say yes, but only quorums say no.
 func (c *Catalog) Fits(ctx context.Context, bucket string, quota, bytes int64) error {
 	return c.fits(ctx, bucket, quota, bytes, true)
 }
@@ -86,30 +89,16 @@ func (c *Catalog) FitsCompleted(ctx context.Context, bucket string, quota, bytes
 }
 
 func (c *Catalog) fits(ctx context.Context, bucket string, quota, bytes int64, withParts bool) error {
-	if quota == 0 {
+	if quota == 0 || c.survey(ctx, local, bucket).fits(quota, bytes, withParts) == nil {
 		return nil
 	}
-	m, known := c.gauges.Get(bucket)
-	if !known {
-		m = &gauge{groups: make([]usageRecord, len(c.groups))}
-		if first, raced, _ := c.gauges.PeekOrAdd(bucket, m); raced {
-			m = first
-		}
-	}
-	s := c.survey(ctx, bucket, m)
-	<-s.brief
-	if m.fits(quota, bytes, withParts) == nil {
-		return nil
-	}
-	<-s.whole
-	return m.fits(quota, bytes, withParts)
+	s := c.survey(ctx, linearizable, bucket)
+	return cmp.Or(s.fits(quota, bytes, withParts), s.err)
 }
 
-func (m *gauge) fits(quota, bytes int64, withParts bool) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+func (s *survey) fits(quota, bytes int64, withParts bool) error {
 	var used, parts int64
-	for _, u := range m.groups {
+	for _, u := range s.groups {
 		used, parts = used+u.Bytes, parts+u.Parts
 	}
 	switch {
@@ -122,28 +111,43 @@ func (m *gauge) fits(quota, bytes int64, withParts bool) error {
 	return nil
 }
 
-// survey gives the one that began in the last second, or begins one. A group that does not answer keeps its last word.
-func (c *Catalog) survey(ctx context.Context, bucket string, m *gauge) survey {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.last.fresh(c.now()) {
-		return m.last.value
+// survey waits for the one that began in the last second, or makes one. In a local one a group that is slow keeps its
+// last word. Otherwise it counts for nothing.
+func (c *Catalog) survey(ctx context.Context, how consistency, bucket string) *survey {
+	m := new(gauge)
+	if known, found := c.gauges.Get(bucket); found {
+		m = known
+	} else if first, raced, _ := c.gauges.PeekOrAdd(bucket, m); raced {
+		m = first
 	}
-	whole, finish := context.WithTimeout(context.WithoutCancel(ctx), cacheFor) // others will go by the result
-	brief, release := context.WithTimeout(whole, peekFor)
-	m.last = cached[survey]{survey{brief.Done(), whole.Done()}, c.now()}
-	go func() {
-		defer release()
-		defer finish()
-		_ = c.eachGroup(func(g *group) error {
-			seen, err := g.read(whole, local, one(usageSpace+bucket))
-			if err == nil {
-				m.mu.Lock()
-				defer m.mu.Unlock()
-				m.groups[g.id], _ = decode[usageRecord](seen.first(0).GetValue()) // an empty bucket has no record
-			}
-			return err
-		})
-	}()
-	return m.last.value
+	last, limit := &m.quorum, c.home().patience
+	if how == local {
+		last, limit = &m.guess, peekFor
+	}
+	m.mu.Lock()
+	before, shared := last.value, last.fresh(c.now())
+	if !shared {
+		*last = cached[*survey]{&survey{done: make(chan struct{}), groups: make([]usageRecord, len(c.groups))}, c.now()}
+	}
+	s := last.value
+	m.mu.Unlock()
+	if shared {
+		<-s.done
+		return s
+	}
+	defer close(s.done)
+	if before != nil && how == local {
+		<-before.done
+		copy(s.groups, before.groups)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit) // others will go by the result
+	defer cancel()
+	s.err = c.eachGroup(func(g *group) error {
+		seen, err := g.read(ctx, how, one(usageSpace+bucket))
+		if err == nil {
+			s.groups[g.id], _ = decode[usageRecord](seen.first(0).GetValue()) // an empty bucket has no record
+		}
+		return err
+	})
+	return s
 }
