@@ -141,3 +141,30 @@ func TestAChangeThatIsHeldUpAfterTheLastLookUndoesNoLaterOne(t *testing.T) {
 		})
 	}
 }
+
+// A third gateway, whose clock is ahead, writes other keys all the time.
+func TestAClockThatIsAheadStarvesNoWriter(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	ahead, tries := w.gateway((*call).send), 0
+	distant := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+		if c.writes() {
+			tries++
+			w.put(key, "near")
+		}
+		w.must(ahead.Delete(ctx, bucket, "other", Condition{}))
+		return c.send()
+	})
+	shareClock(w.Catalog, distant)
+	ahead.now = func() time.Time { return w.now().Add(clocksDiffer / 2) }
+	limited := WhileWanted(ctx, func() error {
+		if tries == 3 {
+			return errors.New("a new key takes one try, and a hot one two")
+		}
+		return nil
+	})
+	a, err := distant.Admit(ctx, bucket, "new", Condition{})
+	w.must(err)
+	w.must(a.Commit(limited, w.object("new", "", 1)))
+	w.must(distant.Commit(limited, bucket, w.object(key, "far", 1), Condition{}))
+}

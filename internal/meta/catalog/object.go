@@ -62,7 +62,7 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 	a := &Admission{Condition: cond, c: c, bucket: bucket}
 	return a, c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
 		g := c.groupOf(bucket, key)
-		seen, b, err := c.readInBucket(ctx, how, bucket, key, one(objectKey(bucket, key)), g.eraSpan())
+		seen, b, err := c.readInBucket(ctx, how, bucket, key, one(objectKey(bucket, key)), g.eraSpan(), under(secondSpace))
 		if err != nil {
 			return err
 		}
@@ -79,9 +79,9 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 				a.Saw.Modified = old.Modified.UnixMilli()
 			}
 		}
-		if copied, err := decodeBucket(seen.first(2)); old == nil && err == nil && copied.State == open {
-			a.guess = &snapshot{revision: seen.revision, how: local, spans: make([]*etcdserverpb.ResponseOp, seenOwn+1)}
-			a.guess.spans[seenBucket] = seen.spans[2]
+		if copied, err := decodeBucket(seen.first(3)); old == nil && err == nil && copied.State == open {
+			a.guess = &snapshot{revision: seen.revision, how: local, spans: make([]*etcdserverpb.ResponseOp, seenOwn+2)}
+			a.guess.spans[seenBucket], a.guess.spans[seenOwn+1] = seen.spans[3], seen.spans[2]
 		}
 		return cmp.Or(cond.check(b, old), c.Room(bucket, key))
 	})
@@ -198,7 +198,7 @@ type replacement struct {
 func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot) (txn, error)) change {
 	key := objectKey(s.bucket, s.key)
 	return change{
-		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: []span{one(key)}, record: key, decide: decide, released: &s.released,
+		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: []span{one(key), under(secondSpace)}, record: key, decide: decide, released: &s.released,
 		release: func(kv *keyValue) []clientv3.Op {
 			old, _ := decodeObject(s.key, kv) // an unreadable record names no stripes
 			return s.release(old)
@@ -216,8 +216,8 @@ func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, er
 	if err := s.cond.check(b, old); err != nil {
 		return t, err
 	}
-	date := cmp.Or(s.date, dateAfter(old, s.c.now()))
-	t.when = s.guards(b, seen, date)
+	date, when := s.try(b, old, seen)
+	date, t.when = cmp.Or(s.date, date), when
 	if next != nil {
 		next.Modified = fromMillis(date.UnixMilli())
 		t.then = putListed(key, encodeObject(next))
@@ -229,10 +229,18 @@ func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, er
 	return t, nil
 }
 
-// guards gives the conditions of the next try.
-func (s *replacement) guards(b bucketRecord, seen snapshot, date time.Time) []clientv3.Cmp {
-	version, tried := seen.first(0).GetModRevision(), s.tried
+// try gives the date and the conditions of the next one.
+func (s *replacement) try(b bucketRecord, old *Object, seen snapshot) (time.Time, []clientv3.Cmp) {
+	now, version, tried := s.c.now(), seen.first(0).GetModRevision(), s.tried
 	s.tried = &version
+	date := now
+	if old != nil {
+		date = follow(now, date, old.Modified.Add(time.Millisecond))
+	}
+	latest := date // or another gateway's clock, if that is ahead
+	for _, kv := range seen.all(1) {
+		latest = follow(now, latest, secondOf(kv.Key))
+	}
 	same := unchanged(objectKey(s.bucket, s.key), seen.first(0))
 	nothingAfter := func(t time.Time) clientv3.Cmp {
 		return unwrittenSince(span{from: after(secondKey(t)), to: beyond(secondSpace)}, seen.revision)
@@ -240,22 +248,28 @@ func (s *replacement) guards(b bucketRecord, seen snapshot, date time.Time) []cl
 	switch {
 	case tried == nil && version == 0:
 		// A key that was written and deleted looks the same. The slack spares new keys a second try in a busy group.
-		return []clientv3.Cmp{same, nothingAfter(date.Add(time.Second))}
+		return date, []clientv3.Cmp{same, nothingAfter(latest.Add(time.Second))}
 	case tried != nil && *tried != version && s.cond == (Condition{}) && !b.WriteOnce && !b.Unconfirmed:
-		return []clientv3.Cmp{nothingAfter(date)}
+		return latest, []clientv3.Cmp{nothingAfter(latest)}
 	}
-	return []clientv3.Cmp{same}
+	return date, []clientv3.Cmp{same}
 }
 
 func secondKey(t time.Time) string { return timeKey(secondSpace, t.Truncate(time.Second)) }
 
-// dateAfter is now, unless old is dated a little later. A date that is further ahead is wrong, and restores and
-// recoding would be misled if it were handed on.
-func dateAfter(old *Object, now time.Time) time.Time {
-	if old != nil && old.Modified.After(now.Add(-time.Millisecond)) && old.Modified.Before(now.Add(clocksDiffer)) {
-		return old.Modified.Add(time.Millisecond)
+func secondOf(key []byte) time.Time {
+	var b stripe.Blob
+	copy(b[:], key[len(secondSpace):])
+	return b.Time()
+}
+
+// follow gives the later of two dates, unless the other is further ahead of now than clocks can differ. That one is
+// wrong, and restores and recoding would be misled if it were handed on.
+func follow(now, date, other time.Time) time.Time {
+	if other.After(date) && other.Before(now.Add(clocksDiffer)) {
+		return other
 	}
-	return now
+	return date
 }
 
 func (s *replacement) release(old *Object) []clientv3.Op {
