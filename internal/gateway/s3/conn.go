@@ -20,6 +20,10 @@ const (
 	clientTimeout = 20 * time.Second
 	writeTries    = 20
 
+	// Linux opens a closed window once a sixteenth of the receive buffer is free, and lets that buffer grow to 32 MiB.
+	stepsPerBuffer = 16
+	longestStep    = 2 << 20
+
 	// linger is how long we read and drop the rest of a refused upload. Most clients send the whole body before
 	// they look for an answer, and closing on them would replace our error with "connection reset".
 	linger = 10 * time.Second
@@ -31,7 +35,7 @@ const (
 	watchBytes = 4 << 10
 )
 
-// pace is one direction's account of waiting and progress.
+// pace is an upload's account of waiting and progress.
 type pace struct {
 	timeout time.Duration
 	waited  time.Duration
@@ -51,6 +55,23 @@ func (p *pace) run(setDeadline func(time.Time) error, move func([]byte) (int, er
 		p.moved, p.waited = 0, 0
 	}
 	return n, err
+}
+
+// outflow is the account of a client that takes answers. Its TCP shows nothing of its reading until it has room for a
+// whole step, so it may be ahead of the least pace by so much, and then seem to stand still.
+type outflow struct {
+	timeout time.Duration
+	taken   int64
+	ahead   time.Duration
+}
+
+// note says whether the client is less than a timeout behind.
+func (o *outflow) note(bytes int, waited time.Duration) bool {
+	perByte := o.timeout / stride
+	o.taken += int64(bytes)
+	step := min(o.taken/stepsPerBuffer, longestStep) // its buffer holds no more than it has taken
+	o.ahead = min(max(o.ahead-waited, -o.timeout)+time.Duration(bytes)*perByte, time.Duration(step)*perByte)
+	return o.ahead > -o.timeout
 }
 
 // withAlarm runs wait, and alarm beside it if it takes too long. Both have ended when it returns.
@@ -84,7 +105,7 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	ctx, gone := context.WithCancelCause(l.ctx)
-	return &clientConn{Conn: c, ctx: ctx, gone: gone, out: pace{timeout: l.timeout}, unused: l.idle - l.timeout}, nil
+	return &clientConn{Conn: c, ctx: ctx, gone: gone, out: outflow{timeout: l.timeout}, unused: l.idle - l.timeout}, nil
 }
 
 func isShortage(err error) bool {
@@ -97,7 +118,7 @@ type clientConn struct {
 	net.Conn
 	ctx    context.Context // ends when the client has gone
 	gone   context.CancelCauseFunc
-	out    pace
+	out    outflow
 	unread atomic.Bool // the client may still be sending a body that we refused
 
 	unused time.Duration // is added to deadlines until the first request begins
@@ -203,18 +224,19 @@ func (c *clientConn) receive(b []byte) (int, error) {
 	return n, err
 }
 
-// Write tries again several times within the pace's timeout. A kernel takes as many more bytes as the client has taken, but
+// Write tries again several times within the timeout. A kernel takes as many more bytes as the client has taken, but
 // wakes a writer only once much of its buffer is free, which may be megabytes later.
 func (c *clientConn) Write(b []byte) (int, error) {
 	try := c.out.timeout / writeTries
-	soon := func(deadline time.Time) error {
-		return c.SetWriteDeadline(time.Now().Add(min(time.Until(deadline), try)))
-	}
 	for sent := 0; ; {
-		most := c.out.waited + try // beyond that, it is this process that has stood still
-		n, err := c.out.run(soon, c.Conn.Write, b[sent:])
-		sent, c.out.waited = sent+n, min(c.out.waited, most)
-		if c.out.waited >= c.out.timeout || !errors.Is(err, os.ErrDeadlineExceeded) {
+		start := time.Now()
+		if err := c.SetWriteDeadline(start.Add(try)); err != nil {
+			return sent, err
+		}
+		n, err := c.Conn.Write(b[sent:])
+		sent += n
+		onPace := c.out.note(n, min(time.Since(start), try)) // beyond that, it is this process that has stood still
+		if !onPace || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return sent, err
 		}
 	}

@@ -29,6 +29,7 @@ func (l *failingListener) Accept() (net.Conn, error) {
 type sendBuffer struct {
 	net.Conn
 	rate     int // at which the client reads, in bytes a second
+	step     int // in which its TCP shows that
 	began    time.Time
 	taken    int
 	deadline time.Time
@@ -39,7 +40,10 @@ func (s *sendBuffer) SetWriteDeadline(t time.Time) error { s.deadline = t; retur
 
 func (s *sendBuffer) Write(b []byte) (sent int, _ error) {
 	const size = 4 << 20
-	free := func() int { return size - s.taken + int(time.Since(s.began).Seconds()*float64(s.rate)) }
+	free := func() int {
+		read := int(time.Since(s.began).Seconds() * float64(s.rate))
+		return size + stepsPerBuffer*s.step - s.taken + read - read%max(s.step, 1)
+	}
 	for awake := true; time.Now().Before(s.deadline); awake = free() >= size/3 {
 		if awake {
 			n := min(len(b)-sent, free())
@@ -55,17 +59,17 @@ func (s *sendBuffer) Write(b []byte) (sent int, _ error) {
 }
 
 func TestADownloadIsCutOnlyIfItsClientReadsTooSlowly(t *testing.T) {
-	for rate, cut := range map[int]bool{0: true, 3000: true, 4000: false, 50_000: false} {
-		for _, piece := range []int{16 << 10, pieceBytes} { // with TLS and without
+	for rate, cut := range map[int]bool{0: true, 2000: true, 4000: false, 50_000: false} {
+		for piece, step := range map[int]int{1000: 0, 16 << 10: 100_000, pieceBytes: longestStep} {
 			synctest.Test(t, func(t *testing.T) {
 				began, b := time.Now(), make([]byte, piece)
-				c := &clientConn{Conn: &sendBuffer{rate: rate, began: began}, out: pace{timeout: clientTimeout}}
+				c := &clientConn{Conn: &sendBuffer{rate: rate, step: step, began: began}, out: outflow{timeout: clientTimeout}}
 				var err error
-				for sent := 0; sent < 8<<20 && err == nil; sent += piece {
+				for sent := 0; sent < 48<<20 && err == nil; sent += piece {
 					_, err = c.Write(b)
 				}
-				if took := time.Since(began); cut != (err != nil) || cut && took > clientTimeout {
-					t.Errorf("at %d bytes a second, in pieces of %d: %v after %v", rate, piece, err, took)
+				if took := time.Since(began); cut != (err != nil) || rate == 0 && took > clientTimeout*time.Duration(2+(step+256<<10)/stride) {
+					t.Errorf("at %d bytes a second, in steps of %d: %v after %v", rate, step, err, took)
 				}
 			})
 		}
@@ -74,7 +78,7 @@ func TestADownloadIsCutOnlyIfItsClientReadsTooSlowly(t *testing.T) {
 
 func TestADownloadOutlastsAStallOfItsGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &clientConn{Conn: &sendBuffer{rate: 1e6, began: time.Now(), stall: 2 * clientTimeout}, out: pace{timeout: clientTimeout}}
+		c := &clientConn{Conn: &sendBuffer{rate: 1e6, began: time.Now(), stall: 2 * clientTimeout}, out: outflow{timeout: clientTimeout}}
 		for range 64 {
 			if _, err := c.Write(make([]byte, pieceBytes)); err != nil {
 				t.Fatal(err)
