@@ -200,7 +200,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [remade-bucket-is-public](bug-remade-bucket-is-public.md) | fixed | If a public bucket was deleted and made again, other gateways gave the new bucket's objects to anyone for up to a second. |
 | [stale-quota-refuses](bug-stale-quota-refuses.md) | fixed | Writes that reached a gateway together got 403 `QuotaExceeded` from a bucket that had been full once, and was long since empty. |
 | [last-modified-goes-back](bug-last-modified-goes-back.md) | fixed | A write whose commit was held up replaced a later one under an earlier `Last-Modified`, so `If-Modified-Since` got 304 for replaced bytes, for good. |
-| [small-false-refusals](bug-small-false-refusals.md) | fixed | A batch delete ignored `If-Match` and could delete the wrong key, a copy ignored a date as Java writes it, and three kinds of correct request got a 4xx. |
+| [small-false-refusals](bug-small-false-refusals.md) | fixed | A batch delete ignored `If-Match` and could delete the wrong key, a copy ignored a date as Java writes it, and four kinds of correct request got a 4xx. |
 | [fault-is-blamed-on-client](bug-fault-is-blamed-on-client.md) | fixed | A cut link, a lost verdict or a gateway's own stall could give a correct client a 4xx, which clients do not try again. |
 
 ## After a restore of the metadata

@@ -1,6 +1,6 @@
-# Six small wrong answers to S3 clients
+# Seven small wrong answers to S3 clients
 
-**Fixed.** A batch delete ignored `If-Match` and could delete the wrong key, a copy ignored a date as Java writes it, and three kinds of correct request got a 4xx.
+**Fixed.** A batch delete ignored `If-Match` and could delete the wrong key, a copy ignored a date as Java writes it, and four kinds of correct request got a 4xx.
 
 Found by: a tester of the S3 clients. Each showed every time, with no fault.
 
@@ -12,8 +12,7 @@ Found by: a tester of the S3 clients. Each showed every time, with no fault.
 | A copy went on despite `x-amz-copy-source-if-unmodified-since: Wed, 1 Jan ...`. | A date that does not parse is ignored. | A day may have one digit. |
 | GetObjectAttributes from the JavaScript SDK got 400. | It has a space after each comma. | Spaces are dropped. |
 | A tab in metadata got 403 from boto3. | It signs a tab as a space, and Go's SDK as it is. | Either signature is good. |
+| rclone's presigned upload, its only kind before 1.59, got 400. | It sends `Content-Length` twice, and our HTTP server refuses any repeat. | An exact repeat is left out before the server sees it. That is done only where a head certainly begins, so not for a pipelined request. |
 
-- **Tests:** `TestAConditionThatAChangeWouldIgnoreIsRefused`, `TestABatchDeletesTheKeysThatItNamesAndNoOthers` and `TestHeadersAreTakenAsOtherSDKsWriteThem` in internal/gateway/s3.
-- **Not changed:** rclone's presigned upload, the only one before its version 1.59, sends `Content-Length` twice and gets 400. RFC 9110 allows that answer. Our HTTP server gives it before we see the request,
-  and a second parser in front of that one would invite request smuggling. [S3](../docs/s3.md) now names the version.
-- **Cost:** None.
+- **Tests:** `TestAConditionThatAChangeWouldIgnoreIsRefused`, `TestABatchDeletesTheKeysThatItNamesAndNoOthers`, `TestHeadersAreTakenAsOtherSDKsWriteThem` and `TestAContentLengthMayBeRepeatedButNotContradicted` in internal/gateway/s3. `TestRclone` has one more step.
+- **Cost:** The first bytes of each request are copied once more.

@@ -202,6 +202,7 @@ func TestRclone(t *testing.T) {
 	x.Must(os.WriteFile(filepath.Join(x.home, "in/x/y/z/one"), []byte("changed"), 0o600))
 	x.Must(os.Chtimes(filepath.Join(x.home, "in/scene.tif"), time.Time{}, time.Unix(1e9, 0))) // a copy onto itself
 	rclone(1, "sync", "in", remote+"/a")
+	rclone(1, "copyto", "--s3-use-presigned-request", "in/x/y/z/one", remote+"/presigned") // as before its version 1.59
 	rclone(2, "sync", remote+"/a", remote+"/b")
 	rclone(3, "check", "--download", "in", remote+"/b")
 	rclone(0, "sync", remote+"/b", "out")

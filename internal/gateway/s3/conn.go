@@ -136,11 +136,12 @@ func (c *clientConn) SetReadDeadline(t time.Time) error {
 	return c.Conn.SetReadDeadline(t)
 }
 
-// noteState begins the time for the first request's headers at their first byte.
+// noteState tells a connection where its requests begin, and begins the time for the first one's headers at their first byte.
 func noteState(conn net.Conn, state fasthttp.ConnState) {
-	if state != fasthttp.StateActive {
+	if state != fasthttp.StateActive && state != fasthttp.StateIdle {
 		return
 	}
+	headOf(conn).expecting = state == fasthttp.StateIdle
 	if c := underlying(conn); c.unused > 0 {
 		c.unused = 0
 		c.SetReadDeadline(time.Now().Add(c.out.timeout))
@@ -254,8 +255,8 @@ func (c *clientConn) Close() error {
 
 // underlying returns the clientConn beneath a connection that the HTTP server holds.
 func underlying(c net.Conn) *clientConn {
-	if secure, ok := c.(interface{ NetConn() net.Conn }); ok {
-		c = secure.NetConn()
+	if secure, ok := c.(secureConn); ok {
+		return secure.secure.NetConn().(*clientConn)
 	}
-	return c.(*clientConn)
+	return headOf(c).Conn.(*clientConn)
 }

@@ -147,7 +147,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		Logger:                       log.New(io.Discard, "", 0), // it quotes requests, signatures included
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- http.Serve(l) }()
+	go func() { failed <- http.Serve(headListener{l}) }()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("s3: %w", cmp.Or(err, net.ErrClosed))

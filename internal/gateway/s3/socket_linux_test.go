@@ -155,7 +155,7 @@ func TestBytesThatHaveArrivedAreNeverLate(t *testing.T) {
 	f.must(err)
 	defer c.Close()
 	f.must(second(client.Write([]byte("ab"))))
-	f.eventually("they have arrived", func() bool { readable, _ := look(underlying(c).Conn); return readable })
+	f.eventually("they have arrived", func() bool { readable, _ := look(c.(*clientConn).Conn); return readable })
 	p := pace{timeout: clientTimeout, waited: 2 * clientTimeout}
 	for i, want := range []error{nil, nil, os.ErrDeadlineExceeded} {
 		if _, err := p.run(c.SetReadDeadline, c.Read, make([]byte, 1)); !errors.Is(err, want) {
