@@ -9,9 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -477,5 +479,111 @@ func TestARestoreKeepsThePartThatWasAcknowledgedLast(t *testing.T) {
 			Body: strings.NewReader(manifest), Size: int64(len(manifest)),
 		}))
 		c.Must(c.Clients[0].Get(ctx, second))
+	})
+}
+
+// A backup reads the buckets first. Before it has come to the second group, one of them is deleted, made again and written to.
+func TestABackupMayStraddleTwoBucketsOfOneName(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1 --catalog-groups 2", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, backup := t.Context(), clientOf(c, "again", load.Credentials{}), filepath.Join(t.TempDir(), "backup")
+		defer client.Close()
+		putSmall(t, c, "kept", 8)
+		c.Must(client.CreateBucket(ctx))
+		var objects []load.Object
+		remake := sync.OnceFunc(func() {
+			c.Must(errors.Join(sendAndClose(ctx, client, load.Request{Method: http.MethodDelete}), client.CreateBucket(ctx)))
+			for i := range 8 {
+				objects = append(objects, load.Object{Key: fmt.Sprint(i), Seed: uint64(i), Size: 3000})
+				c.Must(client.Put(ctx, objects[i]))
+			}
+		})
+		c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
+			saved, err := recovery.Backup(ctx, cluster, backup, func(string, int, int) { remake() })
+			if err == nil && saved.Objects <= 8 {
+				err = errors.New("the backup has nothing of the later bucket")
+			}
+			return err
+		}))
+		eraseMembers(c, "catalog")
+		if r := restoreMetadata(c, backup); r.SetAside > 0 {
+			t.Errorf("%d versions were set aside", r.SetAside)
+		}
+		for _, o := range objects {
+			c.Must(settledRead(t, c, client, o))
+		}
+	})
+}
+
+// The upload is open in the backup, or in the copy to which its group goes back. By the loss its object has been freed.
+func TestARestoreDoesNotReopenAnUploadThatWasCompleted(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []string{"erased", "gone back"} {
+		t.Run(loss, func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1 --reclaim-after 1s", func(t *testing.T, c *labtest.Cluster) {
+				ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+				u, err := client.StartUpload(ctx, load.Object{Key: "scene", Size: 300e3})
+				c.Must(err)
+				c.Must(u.SendParts(ctx, 300e3))
+				c.Run("backup", backup)
+				revision := c.Sim.Etcd("catalog1").Revision()
+				c.Must(errors.Join(u.Complete(ctx), client.Delete(ctx, "scene")))
+				time.Sleep(20 * time.Second)
+				c.Await("it is freed", func(s *report.Status) bool { return s.StoredBytes == 0 })
+				if loss == "erased" {
+					eraseMembers(c, "catalog1")
+				} else {
+					rollBackCatalog(c, revision)
+				}
+				restoreMetadata(c, backup)
+				if err := settledRead(t, c, client, load.Object{Key: "scene"}); load.StatusOf(err) != http.StatusNotFound {
+					t.Errorf("the deleted object gives %v", err)
+				}
+				if n := countOpenUploads(t, client); n > 0 {
+					t.Errorf("%d uploads are open", n)
+				}
+			})
+		})
+	}
+}
+
+// The group goes back to before a bucket was deleted and made again. The backup has the later one.
+func TestARestoreTakesTheLaterBucketOfANameFromTheBackup(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+		before, after := load.Object{Key: "before", Size: 3000}, load.Object{Key: "after", Size: 3000}
+		revision := c.Sim.Etcd("catalog1").Revision()
+		c.Must(errors.Join(sendAndClose(ctx, client, load.Request{Method: http.MethodDelete}), client.CreateBucket(ctx), client.Put(ctx, before)))
+		c.Run("backup", backup)
+		time.Sleep(10 * time.Second)
+		rollBackCatalog(c, revision)
+		restoreMetadata(c, backup)
+		c.Eventually("a write after the restore", func() error { return client.Put(ctx, after) })
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, backup)
+		c.Must(errors.Join(settledRead(t, c, client, before), settledRead(t, c, client, after)))
+	})
+}
+
+// A bucket is deleted with an upload open, whose part stays on the nodes for the grace period, and its name is taken again.
+func TestADeletedBucketsUploadStaysOutOfTheNextThroughTwoRestores(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1 --grace-period 168h", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+		o := load.Object{Key: "later", Size: 3000}
+		u, err := client.StartUpload(ctx, load.Object{Key: "secret", Size: 300e3})
+		c.Must(err)
+		c.Must(u.SendParts(ctx, 300e3))
+		c.Run("backup", backup)
+		_, err = client.StartUpload(ctx, load.Object{Key: "begun"})
+		c.Must(errors.Join(err, u.SendPart(ctx, 0)))
+		c.Must(errors.Join(sendAndClose(ctx, client, load.Request{Method: http.MethodDelete}), client.CreateBucket(ctx), client.Put(ctx, o)))
+		for round := range 2 {
+			eraseMembers(c, "catalog1")
+			restoreMetadata(c, backup)
+			c.Must(settledRead(t, c, client, o))
+			if n := countOpenUploads(t, client); n > 0 {
+				t.Fatalf("after %d restores the later bucket has %d uploads", round+1, n)
+			}
+			c.Run("backup", backup)
+		}
 	})
 }
