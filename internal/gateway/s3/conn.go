@@ -70,7 +70,7 @@ func (o *outflow) note(bytes int, waited time.Duration) bool {
 	perByte := o.timeout / stride
 	o.taken += int64(bytes)
 	step := min(o.taken/stepsPerBuffer, longestStep) // its buffer holds no more than it has taken
-	o.ahead = min(max(o.ahead-waited, -o.timeout)+time.Duration(bytes)*perByte, time.Duration(step)*perByte)
+	o.ahead = min(max(o.ahead-waited+time.Duration(bytes)*perByte, -o.timeout), time.Duration(step)*perByte)
 	return o.ahead > -o.timeout
 }
 
