@@ -311,6 +311,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [apply-is-not-resumed](bug-apply-is-not-resumed.md) | fixed | If `regrow apply` was cut short after the map had the new version, running it again did nothing, and new processes had no certificates. |
 | [operators-race](bug-operators-race.md) | fixed | Two `regrow drain` commands at the same moment, or a drain or a maintenance beside an `apply`, were each found safe alone and all took effect, although together they left too little. |
 | [hung-node-counts-as-back](bug-hung-node-counts-as-back.md) | fixed | On a starved machine a node with a hung disk could count as up again for some seconds, so repair waited for it. |
+| [full-site-fails-deletes](bug-full-site-fails-deletes.md) | fixed | When other files had taken the last byte of one site's disks, every delete in every site got 503 after 9 s, and was made all the same. |
+| [crowded-disks-refuse-deletes](bug-crowded-disks-refuse-deletes.md) | **open** | If other files take the last byte of nearly all disks in two or more sites, deletes get 503, and are not made, until some room is cleared. |
 | [full-archive-is-healthy](bug-full-archive-is-healthy.md) | fixed | The status said `healthy` while a full archive refused every write, and for up to 30 s after a node had fallen silent in a site whose nodes were all late. |
 
 ## Traffic, space, quotas, logs and warnings

@@ -176,3 +176,46 @@ func TestAFullArchiveIsNotHealthy(t *testing.T) {
 		c.Healed()
 	})
 }
+
+// deleteBesideCrowdedDisks has other files take all the room of some sites' disks, and then deletes an object at each gateway.
+func deleteBesideCrowdedDisks(t *testing.T, flags string, sites []string, judge func(t *testing.T, c *labtest.Cluster, deleted error, stays bool)) {
+	labtest.Simulate(t, "--nodes-per-site 8 --fragments-per-site 4 --gateways-per-site 1 --reclaim-after 1h "+flags, func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(int64(len(c.Clients))*300e3, load.Sizes{Large: 300e3})
+		for _, site := range sites {
+			for _, node := range c.Nodes(site) {
+				c.Sim.Disk(node).SetCrowded(true)
+			}
+		}
+		c.Await("a full archive", func(s *report.Status) bool { return warns(s, "archive-full") })
+		time.Sleep(5 * time.Second)
+		for i, client := range c.Clients {
+			deleted := client.Delete(t.Context(), c.Stored[i].Key)
+			judge(t, c, deleted, client.Get(t.Context(), c.Stored[i]) == nil)
+		}
+	})
+}
+
+func wantDeleted(t *testing.T, _ *labtest.Cluster, deleted error, stays bool) {
+	if deleted != nil || stays {
+		t.Errorf("the delete gave %v, and the object stays is %t", deleted, stays)
+	}
+}
+
+func TestDeletesGoOnWhileOneSitesDisksHaveNoByteLeft(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string]string{"copies": "", "coded": "--copies-up-to 0"} {
+		t.Run(name, func(t *testing.T) { deleteBesideCrowdedDisks(t, flags, []string{"b"}, wantDeleted) })
+	}
+}
+
+func TestADeleteThatNoThreeSitesCanRecordIsNotMade(t *testing.T) {
+	deleteBesideCrowdedDisks(t, "", []string{"b", "c"}, func(t *testing.T, c *labtest.Cluster, deleted error, stays bool) {
+		if stays != (deleted != nil) {
+			t.Errorf("the delete gave %v, and the object stays is %t", deleted, stays)
+		}
+		goOn := func(p report.Problem) bool { return strings.Contains(p.Text, "deletes go on") }
+		if problems := c.Status().Problems; slices.ContainsFunc(problems, goOn) != (deleted == nil) {
+			t.Errorf("the delete gave %v, and the status says %+v", deleted, problems)
+		}
+	})
+}

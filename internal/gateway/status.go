@@ -71,10 +71,11 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 		s.WritesRefused = err.Error()
 	}
 	if errors.Is(err, stripe.ErrNoSpace) {
-		s.Add(report.Problem{
-			Kind: "archive-full", Severity: report.Error, Text: fmt.Sprintf("Writes are refused: %v. Reads and deletes go on.", err),
-			Action: "Add nodes with `regrow apply`, or delete objects. `regrow status` shows each site's room.",
-		})
+		rest, action := "Reads and deletes go on.", "Add nodes with `regrow apply`, or delete objects. `regrow status` shows each site's room."
+		if g.relay.Health().ForVerdicts().Refusal() != nil {
+			rest, action = "So are deletes, since too many disks take no byte at all. Reads go on.", "Remove other files from the nodes' disks, or add nodes with `regrow apply`."
+		}
+		s.Add(report.Problem{Kind: "archive-full", Severity: report.Error, Text: fmt.Sprintf("Writes are refused: %v. %s", err, rest), Action: action})
 	} else if err != nil && s.Healthy { // it is listed only for want of another cause
 		s.Add(report.Problem{
 			Kind: "writes-refused", Severity: report.Error, Text: fmt.Sprintf("Writes are refused: %v.", err),

@@ -80,6 +80,7 @@ func (n *node) usage() store.Usage {
 	u := n.inventory().Usage()
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	u.Spent = u.Spent || n.unwitnessed != nil
 	if store.NoRoom(n.unwitnessed) {
 		u.Full = true
 	} else {

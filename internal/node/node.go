@@ -279,7 +279,7 @@ func (n *node) poll(ctx context.Context, q *protocol.NodePoll) (*protocol.NodeSt
 	usage := n.usage()
 	refusedAt := n.refusedAt.Load()
 	state := &protocol.NodeState{
-		Used: usage.Used, Room: usage.Room, Permit: n.permit.get(),
+		Used: usage.Used, Room: usage.Room, Spent: usage.Spent, Permit: n.permit.get(),
 		// A node that is nearly full is full, so that writers stop trying it until it has more room.
 		Full: usage.Full || refusedAt > 0 && n.store.Usage().WriteRoom <= refusedAt,
 	}

@@ -45,7 +45,7 @@ func (h *Health) LacksRoomForVerdicts(volumes map[volume.ID]*volume.Volume) (*He
 	if h.Refusal() == nil {
 		return nil, false
 	}
-	roomy := h.DespiteFull().For(VerdictKind(h.cluster))
+	roomy := h.ForVerdicts()
 	_, err := roomy.Writable(volumes)
 	return roomy, err != nil && roomy.Refusal() == nil
 }

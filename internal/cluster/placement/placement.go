@@ -34,6 +34,12 @@ type View struct {
 	AtLimit          bool              // the site holds all that Limit allows
 }
 
+// AddSpent lists a node that takes not even verdicts. A view cannot get another field, so it is named as both full and leaving,
+// which no other is. To 0.1.0 it is then simply full.
+func (v *View) AddSpent(n topology.NodeID) {
+	v.Full, v.Leaving = append(v.Full, n), append(v.Leaving, n)
+}
+
 // Equal says whether two views list the same nodes in the same order.
 func (v View) Equal(w View) bool {
 	return slices.Equal(v.Down, w.Down) && slices.Equal(v.Slow, w.Slow) &&
@@ -49,6 +55,7 @@ const (
 	full
 	leaving
 	stopping // in maintenance
+	spent    // it is full, and refuses verdicts too
 
 	gone = down | stopping // as far as writes are concerned
 )
@@ -82,6 +89,11 @@ func newHealth(c *topology.Cluster, views map[topology.SiteID]View, maintenance 
 		for t, nodes := range lists {
 			for _, n := range nodes {
 				h.trouble[n] |= t
+			}
+		}
+		for _, n := range view.Full {
+			if h.trouble[n]&leaving != 0 {
+				h.trouble[n] |= spent
 			}
 		}
 		for _, n := range view.Maintenance {
@@ -132,14 +144,24 @@ func Kinds(c *topology.Cluster) []Kind {
 	return []Kind{Coded, Copies}
 }
 
-// DespiteFull gives the same health as if no disk were full, for the few bytes that let deletes go on.
-func (h *Health) DespiteFull() *Health {
-	other := *h
+// ForVerdicts gives the health for the few bytes that let deletes go on. Full nodes keep room for those, unless they are spent.
+// A site that has too few others counts as out, so that three will do.
+func (h *Health) ForVerdicts() *Health {
+	other := h.For(VerdictKind(h.cluster))
 	other.trouble = make(map[topology.NodeID]trouble, len(h.trouble))
 	for n, t := range h.trouble {
-		other.trouble[n] = t &^ full
+		if t&spent == 0 {
+			t &^= full
+		}
+		other.trouble[n] = t
 	}
-	return &other
+	for sites := h.Sites(); sites >= leastSites; sites-- {
+		other.in, other.width = h.in, other.shape(sites).Width()
+		if other.in = other.roomy(); len(other.in) >= sites {
+			break
+		}
+	}
+	return other
 }
 
 // VerdictKind is the kind of volume that takes verdicts: Copies, unless the cluster keeps none.

@@ -280,3 +280,36 @@ func TestASmallRackGetsLessButNoRackMoreThanItsSiteCanRepair(t *testing.T) {
 		}
 	}
 }
+
+func TestWhereVerdictsGoWhenDisksAreFull(t *testing.T) {
+	spent := func(site, n int) (v placement.View) {
+		for _, id := range first(site, n) {
+			v.AddSpent(id)
+		}
+		return v
+	}
+	for name, c := range map[string]struct {
+		views views
+		sites int // zero if they are refused
+	}{
+		"a site is full":                   {views{0: {Full: first(0, 16)}, 1: {}, 2: {}, 3: {}}, 4},
+		"one at its limit is drained":      {views{0: {AtLimit: true, Leaving: first(0, 16)}, 1: {}, 2: {}, 3: {}}, 4},
+		"three nodes are left in each":     {views{0: spent(0, 13), 1: spent(1, 13), 2: spent(2, 13), 3: spent(3, 13)}, 4},
+		"a site is spent":                  {views{0: spent(0, 14), 1: {}, 2: {AtLimit: true}, 3: {}}, 3},
+		"a site is spent, and another out": {views{0: spent(0, 16), 1: {}, 2: {}}, 0},
+		"two are spent":                    {views{0: spent(0, 16), 1: spent(1, 16), 2: {}, 3: {}}, 0},
+	} {
+		withCopies := *cluster
+		withCopies.CopiesUpTo = topology.DefaultCopiesUpTo
+		h, volumes := placement.NewHealth(&withCopies, c.views), fresh()
+		if roomy, lacks := h.LacksRoomForVerdicts(volumes); lacks {
+			for _, v := range roomy.Open(volumes, 1000, 1, rand.New(rand.NewPCG(1, 2))) {
+				volumes[v.ID] = v
+			}
+		}
+		writable, err := h.ForVerdicts().Writable(volumes)
+		if (err != nil) != (c.sites == 0) || err == nil && len(writable[0].Sites) != c.sites {
+			t.Errorf("if %s, they go to %v: %v", name, writable, err)
+		}
+	}
+}

@@ -31,11 +31,11 @@ func (a *Archive) WriteVerdicts(ctx context.Context, group stripe.Group, label s
 	return err
 }
 
-// forVerdicts is Writable, but takes no notice of full disks if it must. Nodes keep room for verdicts, so that deletes go on.
+// forVerdicts is Writable, but uses full disks, or three sites, if it must. Nodes keep room for verdicts, so that deletes go on.
 func (a *Archive) forVerdicts(kind placement.Kind) ([]*volume.Volume, error) {
 	volumes, err := a.Writable(kind)
 	if snapshot := a.Map.Snapshot(); err != nil && snapshot.Refusal() == nil {
-		return a.Sites.Health().DespiteFull().For(kind).Writable(snapshot.Volumes)
+		return a.Sites.Health().ForVerdicts().Writable(snapshot.Volumes)
 	}
 	return volumes, err
 }

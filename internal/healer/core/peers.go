@@ -18,13 +18,13 @@ type node struct {
 	*health.Peer
 
 	// As of the last poll that found it present.
-	boot         health.Boot
-	room         int64
-	beside       int64 // the bytes that it uses beyond its slots' own: headers, the index, and garbage
-	full, broken bool
-	seeks        bool
-	clients      float64
-	slots        map[slotKey]Usage
+	boot                health.Boot
+	room                int64
+	beside              int64 // the bytes that it uses beyond its slots' own: headers, the index, and garbage
+	full, spent, broken bool
+	seeks               bool
+	clients             float64
+	slots               map[slotKey]Usage
 
 	verified health.Boot          // the last boot whose slots were all compared with their peers'
 	marks    int                  // its unverified slots
@@ -102,7 +102,7 @@ func (e NodePolled) applyTo(c *Core) {
 	if !n.State().Present() {
 		return // what it last had still gives its volumes' sizes
 	}
-	n.room, n.full, n.broken, n.seeks, n.clients = e.Room, e.Full, e.Broken, e.Seeks, e.Clients
+	n.room, n.full, n.spent, n.broken, n.seeks, n.clients = e.Room, e.Full, e.Spent, e.Broken, e.Seeks, e.Clients
 	if n.room > 0 {
 		clear(n.refused)
 	}

@@ -30,8 +30,9 @@ const (
 	indexBytesPerFragment = 96
 	fixedBytes            = 64 << 10
 
-	maxMargin  = 32 << 20
-	usualWrite = 1 << 20 // with this much room the store is not full, whatever it has refused
+	maxMargin    = 32 << 20
+	usualVerdict = 8 << 10 // or less, with its share of the index
+	usualWrite   = 1 << 20 // with this much room the store is not full, whatever it has refused
 	// Writers come several at a time, so after a refusal the store is full until it has room for this many such.
 	roomForWrites = 3
 )
@@ -40,6 +41,7 @@ const (
 type Usage struct {
 	Used, Capacity int64
 	Full           bool  // Write would be refused, perhaps because the real disk is full
+	Spent          bool  // so would a verdict
 	Room           int64 // what Install could still take; nothing, while the last that it refused would not fit
 	WriteRoom      int64 // what Write could still take
 	Failed         error // why the disk cannot be written, other than for lack of room, or why it withholds a file
@@ -48,11 +50,12 @@ type Usage struct {
 // Usage does not touch the disk.
 func (s *Store) Usage() Usage {
 	sp := s.space()
-	u := Usage{Used: sp.used, Capacity: s.capacity, Full: true}
+	u := Usage{Used: sp.used, Capacity: s.capacity, Full: true, Spent: true}
 	switch err := s.writable(); {
 	case err == nil:
 		u.WriteRoom = sp.room(clientLimit)
 		u.Full = u.WriteRoom <= min(roomForWrites*s.refused.Load(), usualWrite)
+		u.Spent = u.Full && sp.room(verdictLimit) < usualVerdict
 		if room := sp.room(repairLimit); room >= s.refusedRun.Load() {
 			u.Room = room
 		}

@@ -94,6 +94,7 @@ type NodeState struct {
 	Recovering  bool          // the index is being rebuilt: the node serves nothing, and Slots may be incomplete
 
 	Permit Permit `cbor:",omitzero"`
+	Spent  bool   `cbor:",omitzero"` // it is full or broken, and refuses verdicts too
 
 	// Rebuilding counts the batches that it is the worker of. It is nil only from a node of 0.1.0.
 	Rebuilding map[volume.ID]int `cbor:",omitzero"`

@@ -27,6 +27,8 @@ type Panel struct {
 	bad     [256]atomic.Uint64 // a hash of the file's name above the number of its block; 0 if unused
 
 	accesses, syncs, skips, read, written, seeking, moving atomic.Int64
+
+	crowded atomic.Bool
 }
 
 // Reference returns the panel of a sound reference disk.
@@ -81,6 +83,9 @@ func (p *Panel) SetFailed(failed bool) { p.failed.Store(failed) }
 
 // Failed returns what SetFailed set.
 func (p *Panel) Failed() bool { return p.failed.Load() }
+
+// SetCrowded has the file system report no free space, as if other files had taken it. Writes are not refused.
+func (p *Panel) SetCrowded(crowded bool) { p.crowded.Store(crowded) }
 
 // Resume ends a hang and a failure.
 func (p *Panel) Resume() {

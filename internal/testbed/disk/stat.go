@@ -32,3 +32,11 @@ type fileInfo struct {
 }
 
 func (i fileInfo) Sys() any { return &syscall.Stat_t{Size: i.Size(), Blocks: i.allocated / 512} }
+
+// GetDiskUsage is part of vfs.FS.
+func (d *Disk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if size := uint64(d.options.Size); d.panel.crowded.Load() {
+		return vfs.DiskUsage{TotalBytes: size, UsedBytes: size}, nil
+	}
+	return d.FS.GetDiskUsage(path)
+}
