@@ -237,3 +237,35 @@ func TestReadOnlyDisksThatCannotBeLeftAreNotHealthy(t *testing.T) {
 		return !s.Healthy && slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return p.Kind == "broken-disk" && p.Severity == report.Error })
 	})
 }
+
+// A site has too few other nodes for a volume. Had those been killed, writes would go to the other three sites.
+func TestReadOnlyDisksInOneSiteStopNoWrites(t *testing.T) {
+	t.Parallel()
+	for name, disks := range map[string]int{"a few": 3, "all": 8} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, "--nodes-per-site 8 --fragments-per-site 4 --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+				c.Fill(4e6, load.Sizes{Large: 1e6})
+				readOnly := c.Nodes("b")[:disks]
+				for _, node := range readOnly {
+					c.Sim.Disk(node).SetReadOnly(true)
+				}
+				c.Clients.PutAll(t.Context(), c.Fresh(8e6, load.Sizes{Large: 1e6}), labtest.Batch) // which may fail
+				c.AwaitState("draining", readOnly...)
+				time.Sleep(5 * time.Second)
+
+				c.Fill(4e6, load.Sizes{Large: 1e6})
+				c.Fill(8e3, load.Sizes{Large: 2e3})
+				c.Must(c.Clients.DeleteAll(t.Context(), c.Stored[:4], labtest.Batch).Err())
+				if s := c.Status(); warns(s, "archive-full") || !warns(s, "broken-disk") {
+					t.Errorf("the problems are %+v", s.Problems)
+				}
+				for _, node := range readOnly {
+					c.Sim.Disk(node).SetReadOnly(false)
+				}
+				c.Stored = c.Stored[4:]
+				c.Healed()
+				c.Verify(c.Clients)
+			})
+		})
+	}
+}

@@ -40,6 +40,12 @@ func (v *View) AddSpent(n topology.NodeID) {
 	v.Full, v.Leaving = append(v.Full, n), append(v.Leaving, n)
 }
 
+// AddBroken lists a spent node that does not merely lack room. Like one in maintenance it is read from, and its site must do without it.
+func (v *View) AddBroken(n topology.NodeID) {
+	v.AddSpent(n)
+	v.Maintenance = append(v.Maintenance, n)
+}
+
 // Equal says whether two views list the same nodes in the same order.
 func (v View) Equal(w View) bool {
 	return slices.Equal(v.Down, w.Down) && slices.Equal(v.Slow, w.Slow) &&
@@ -56,6 +62,7 @@ const (
 	leaving
 	stopping // in maintenance
 	spent    // it is full, and refuses verdicts too
+	broken   // it is spent, and room would not help
 
 	gone = down | stopping // as far as writes are concerned
 )
@@ -72,13 +79,17 @@ type Health struct {
 
 // NewHealth takes a view of each site that can be reached.
 func NewHealth(c *topology.Cluster, views map[topology.SiteID]View) *Health {
-	if h := newHealth(c, views, stopping); h.Refusal() == nil {
+	if h := newHealth(c, views, stopping, stopping); h.Refusal() == nil {
 		return h
 	}
-	return newHealth(c, views, leaving)
+	if h := newHealth(c, views, leaving, stopping); h.Refusal() == nil {
+		return h
+	}
+	return newHealth(c, views, leaving, leaving) // in which copies may still fit
 }
 
-func newHealth(c *topology.Cluster, views map[topology.SiteID]View, maintenance trouble) *Health {
+// newHealth is told how to count the nodes in maintenance, and the broken ones.
+func newHealth(c *topology.Cluster, views map[topology.SiteID]View, maintenance, ifBroken trouble) *Health {
 	h := &Health{cluster: c, reachable: views, trouble: make(map[topology.NodeID]trouble), width: c.PerSite}
 	if cd, err := code.New(h.shape(FullWidth(c))); err == nil {
 		h.width = cd.Width()
@@ -97,7 +108,11 @@ func newHealth(c *topology.Cluster, views map[topology.SiteID]View, maintenance 
 			}
 		}
 		for _, n := range view.Maintenance {
-			h.trouble[n] |= maintenance
+			if h.trouble[n]&spent != 0 {
+				h.trouble[n] |= broken | ifBroken
+			} else {
+				h.trouble[n] |= maintenance
+			}
 		}
 		if view.AtLimit {
 			for _, n := range site.Nodes {
@@ -304,6 +319,11 @@ func (h *Health) Refusal() error {
 	if len(h.in) < leastSites {
 		return fmt.Errorf("%w: it needs %d sites with %d nodes that answer in each, and has %d",
 			stripe.ErrNoPlacement, leastSites, h.width, len(h.in))
+	}
+	sound := slices.DeleteFunc(slices.Clone(h.in), func(s topology.SiteID) bool { return len(h.nodes(s, gone|broken)) < h.width })
+	if len(sound) < leastSites {
+		return fmt.Errorf("%w: it needs %d sites with %d nodes whose disks can be written in each, and has %d",
+			stripe.ErrNoPlacement, leastSites, h.width, len(sound))
 	}
 	if roomy := h.roomy(); len(roomy) < h.Sites() {
 		return fmt.Errorf("%w: a write needs %d sites with %d nodes that have room in each, and has %d; "+

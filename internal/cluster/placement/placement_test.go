@@ -66,6 +66,12 @@ func TestVolumesSpreadEvenlyOverRacksNodesAndSites(t *testing.T) {
 }
 
 func TestWhereWritesGo(t *testing.T) {
+	broken := func(site, n int) (v placement.View) {
+		for _, id := range first(site, n) {
+			v.AddBroken(id)
+		}
+		return v
+	}
 	for name, c := range map[string]struct {
 		views   views
 		sites   int
@@ -81,6 +87,10 @@ func TestWhereWritesGo(t *testing.T) {
 		"a site cut off":        {views: views{0: {}, 2: {}, 3: {}}, sites: 3, avoid: first(1, 16)},
 		"a site short":          {views: views{0: {Down: first(0, 5)}, 1: {}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
 		"two sites out":         {views: views{0: {Down: first(0, 5)}, 1: {}, 2: {}}, refusal: stripe.ErrNoPlacement},
+		"a few read-only disks": {views: views{0: broken(0, 4), 1: {}, 2: {}, 3: {}}, sites: 4, avoid: first(0, 4)},
+		"too many read-only":    {views: views{0: broken(0, 5), 1: {}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
+		"beside maintenance":    {views: views{0: broken(0, 5), 1: {Maintenance: first(1, 16)}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
+		"in two sites":          {views: views{0: broken(0, 5), 1: broken(1, 5), 2: {}, 3: {}}, refusal: stripe.ErrNoPlacement},
 		"a site at its limit":   {views: views{0: {AtLimit: true}, 1: {}, 2: {}, 3: {}}, refusal: stripe.ErrNoSpace},
 		"a site without room":   {views: views{0: {Full: first(0, 5)}, 1: {}, 2: {}, 3: {}}, refusal: stripe.ErrNoSpace},
 	} {

@@ -72,6 +72,8 @@ func (c *Core) View() (v placement.View) {
 			v.Slow = append(v.Slow, n.ID)
 		case n.Missed():
 			v.Down = append(v.Down, n.ID)
+		case n.spent && n.broken:
+			v.AddBroken(n.ID)
 		case n.spent:
 			v.AddSpent(n.ID)
 		case n.full || n.broken:

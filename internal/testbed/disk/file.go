@@ -81,6 +81,9 @@ func (f *file) write(offset int64, write func() (int, error)) (int, error) {
 	if err := f.disk.panel.reach(); err != nil {
 		return 0, err
 	}
+	if f.disk.panel.readOnly.Load() {
+		return 0, syscall.EROFS
+	}
 	d, came := f.disk, time.Now()
 	n, err := write()
 	end := offset + int64(n)

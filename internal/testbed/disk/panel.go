@@ -28,7 +28,7 @@ type Panel struct {
 
 	accesses, syncs, skips, read, written, seeking, moving atomic.Int64
 
-	crowded atomic.Bool
+	crowded, readOnly atomic.Bool
 }
 
 // Reference returns the panel of a sound reference disk.
@@ -86,6 +86,9 @@ func (p *Panel) Failed() bool { return p.failed.Load() }
 
 // SetCrowded has the file system report no free space, as if other files had taken it. Writes are not refused.
 func (p *Panel) SetCrowded(crowded bool) { p.crowded.Store(crowded) }
+
+// SetReadOnly makes every write to a file fail.
+func (p *Panel) SetReadOnly(readOnly bool) { p.readOnly.Store(readOnly) }
 
 // Resume ends a hang and a failure.
 func (p *Panel) Resume() {
