@@ -287,6 +287,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [failing-target-is-kept](bug-failing-target-is-kept.md) | fixed | A target that answered its polls and failed every list or batch kept its volume from healing, and a helper of that kind did too while any node of the volume was absent. |
 | [member-gives-up-on-full-disk](bug-member-gives-up-on-full-disk.md) | fixed | Members that had started on full disks called their folders damaged, and went on waiting for a leader after the operator had made room. |
 | [maintenance-check-trusts-labels](bug-maintenance-check-trusts-labels.md) | fixed | `regrow maintenance` called it safe to stop machines while `draining` hid an empty disk, or `drained` a node that was off. Also known as `maintenance_draining_empty`. |
+| [maintenance-refuses-writes](bug-maintenance-refuses-writes.md) | fixed | `regrow maintenance` let one of a site's last nodes with room be stopped, and `regrow apply` let the code be widened beside a stopped node. |
 | [maintenance-dead-standby](bug-maintenance-dead-standby.md) | fixed | `regrow maintenance` let the rack with a site's only running healer stop, if the site had another healer that was dead. |
 | [unreadable-stays-listed](bug-unreadable-stays-listed.md) | fixed | Some fragments that could never be read stayed listed, so they were not repaired and the status said healthy. |
 | [probe-reads-its-own-cache](bug-probe-reads-its-own-cache.md) | fixed | A disk that took writes but failed every read was never called failed, and each fragment asked of it was erased as rot. |

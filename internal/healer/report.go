@@ -170,7 +170,7 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 			r.Site.Nodes = append(r.Site.Nodes, report.Node{
 				Name: p.Name, Rack: p.Rack, State: state, Slots: slots[p.ID], Used: w.node.Used, Capacity: p.Capacity,
 				DiskBytes: w.meter.Totals.DiskBytes, Absent: !judged.State.Present() || w.missed(asked), Dead: judged.State == health.Dead,
-				Unverified: judged.Unverified, ReadOnly: w.node.Broken != "",
+				Unverified: judged.Unverified, ReadOnly: w.node.Broken != "", Full: w.node.Full && w.node.Broken == "",
 			})
 		}
 	}

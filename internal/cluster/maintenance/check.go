@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/outlook"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
@@ -52,9 +54,11 @@ func Check(c *topology.Cluster, volumes map[volume.ID]*volume.Volume, s *report.
 		}
 	}
 	k.data()
-	writes := now.Writes()
+	writes := now.Writes(c)
 	k.WriteSites = writes.Sites()
-	if err := writes.Refusal(); err != nil {
+	before := outlook.New(outlook.Facts{Cluster: c, Status: s, Away: open.Parts(c)}).Writes(c)
+	fullAlready := errors.Is(before.Refusal(), stripe.ErrNoSpace) // which must not keep its disks from being replaced
+	if err := writes.Refusal(); err != nil && !(fullAlready && errors.Is(err, stripe.ErrNoSpace)) {
 		k.refuse("Writes would be refused: %v.", err)
 	}
 	for _, g := range c.Groups {

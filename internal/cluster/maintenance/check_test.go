@@ -156,3 +156,20 @@ func TestNoWordHidesAFactFromTheCheck(t *testing.T) {
 		}
 	}
 }
+
+// A site without room refuses writes for all, so it does not help that the other three have some.
+func TestTheLastNodesWithRoomAreNotStopped(t *testing.T) {
+	c, volumes := example(t)
+	part, _ := c.Part("harbor-node300")
+	for roomy, safe := range map[int]bool{13: true, 12: false, 11: true} { // with 11, writes are refused already
+		for _, word := range []string{"full", "slow"} {
+			s := status(c, nil)
+			for i := range s.Sites[0].Nodes[:300-roomy] {
+				s.Sites[0].Nodes[i].State, s.Sites[0].Nodes[i].Full = word, word != "full"
+			}
+			if v := maintenance.Check(c, volumes, s, nil, part); v.Safe != safe {
+				t.Errorf("with %d nodes that have room, and the others called %s, safe is %t: %q", roomy, word, v.Safe, v.Refusals)
+			}
+		}
+	}
+}

@@ -106,19 +106,25 @@ func (o *Outlook) keepsServers(site *topology.Site) bool {
 	return gateways > 0 && slices.ContainsFunc(site.Gateways, stays) && slices.ContainsFunc(site.Healers, o.Runs)
 }
 
-// Writes says where new objects could go.
-func (o *Outlook) Writes() *placement.Health {
+// Writes says where new objects could go under a topology, and without some nodes. A node that it adds is taken to have started.
+func (o *Outlook) Writes(c *topology.Cluster, without ...string) *placement.Health {
 	views := make(map[topology.SiteID]placement.View)
-	for _, site := range o.Cluster.Sites {
+	for _, site := range c.Sites {
 		var view placement.View
 		for _, n := range site.Nodes {
-			if now := o.Nodes[n.ID]; !o.serves[site.ID] || !now.Answers() || now.ReadOnly || !o.Stays(n.Name) {
+			switch now, was := o.Nodes[n.ID], o.Cluster.Node(n.ID); {
+			case !o.serves[site.ID]:
 				view.Down = append(view.Down, n.ID)
+			case was == nil:
+			case !now.Answers() || now.ReadOnly || !o.Stays(n.Name) || slices.Contains(without, n.Name):
+				view.Down = append(view.Down, n.ID)
+			case now.Full || now.State == "full":
+				view.Full = append(view.Full, n.ID)
 			}
 		}
 		views[site.ID] = view
 	}
-	return placement.NewHealth(o.Cluster, views)
+	return placement.NewHealth(c, views)
 }
 
 // Group is an etcd group's report, if there is one.

@@ -204,6 +204,7 @@ type Node struct {
 	Dead       bool `json:"dead,omitempty"`       // for so long that it is given up
 	Unverified bool `json:"unverified,omitempty"` // it may lack fragments
 	ReadOnly   bool `json:"read_only,omitempty"`  // its disk takes no writes
+	Full       bool `json:"full,omitempty"`       // it has no room for them
 }
 
 // The methods below also go by the word, since a healer of release 0.1.0 sends nothing else.

@@ -99,6 +99,7 @@ func (p Proposal) Review() Review {
 		r.checkRoom(p.Was.Sites[site.ID], site)
 		r.priceMoves(p.Was.Sites[site.ID], site)
 	}
+	r.checkWrites()
 	r.priceRebuilding()
 	r.compareCodes()
 	return r.Review
@@ -400,6 +401,17 @@ func (r *reviewer) checkRoom(was, is *topology.Site) {
 		r.Refusals = append(r.Refusals, refusal)
 	case note != "":
 		r.Notes = append(r.Notes, note)
+	}
+}
+
+// checkWrites counts the nodes that take writes now, which may be fewer than a site has. It adds no second reason to a refusal,
+// and does not keep a stolen node in.
+func (r *reviewer) checkWrites() {
+	if len(r.Refusals) > 0 || r.now.Writes(r.Was, r.Abandon...).Refusal() != nil {
+		return
+	}
+	if err := r.now.Writes(r.Is).Refusal(); err != nil {
+		r.refuse("Writes would be refused: %v. Add nodes first, or wait for those that are away.", err)
 	}
 }
 

@@ -139,6 +139,12 @@ func TestRefusals(t *testing.T) {
 		"a new node":         {func(p *Proposal) { add(p, 0, "new") }, ""},
 		"an empty rack goes": {func(p *Proposal) { remove(p, "a7") }, ""},
 
+		"a wider code": {func(p *Proposal) { p.Is.Extra = 2 }, ""},
+		"a wider code beside maintenance in one site": {func(p *Proposal) { p.Is.Extra = 2; away(p, "a7x") }, ""},
+		"a wider code beside maintenance in two":      {func(p *Proposal) { p.Is.Extra = 2; away(p, "a7x"); away(p, "b7x") }, "Writes would be refused"},
+		"the last nodes with room go":                 {func(p *Proposal) { set(p, "full", "a1x"); remove(p, "a7") }, "Writes would be refused"},
+		"the same, but they are stolen":               {func(p *Proposal) { set(p, "full", "a1x"); p.Abandon = remove(p, "a7") }, ""},
+
 		"a rack's lines are deleted":   {func(p *Proposal) { remove(p, "a1") }, "still slots on a1x, a1y"},
 		"a dead rack, not yet rebuilt": {func(p *Proposal) { set(p, "dead", remove(p, "a1")...) }, "still slots on a1x, a1y"},
 		"a node that a slot is moving to": {func(p *Proposal) {
