@@ -230,6 +230,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [earlier-part-returns](bug-earlier-part-returns.md) | fixed | If a part was sent again through a gateway whose clock was a little behind, a restore gave the open upload the earlier one, and its completion got `InvalidPart`. |
 | [two-histories](bug-two-histories.md) | fixed | If a group went back and took changes before that was noticed, a restore could undo those in favour of earlier ones that had been lost. |
 | [one-token-revives-a-key](bug-one-token-revives-a-key.md) | fixed | A node or a healer that had been taken over could make an S3 key that was revoked since the backup work again after a restore. |
+| [forged-token-revives-a-key](bug-forged-token-revives-a-key.md) | fixed | A thief with a healer's certificate who kept forging tokens could make a revoked S3 key work again after a restore. |
 | [slow-put-set-aside](bug-slow-put-set-aside.md) | fixed | A PUT that took over five hours, and was acknowledged in the time that a rollback lost, gave 404 after the restore. |
 | [restore-believes-one-node](bug-restore-believes-one-node.md) | fixed | A node that had been taken over could have a restore release acknowledged objects, or record other bytes as theirs. |
 
@@ -244,6 +245,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [removed-certificate](bug-removed-certificate.md) | fixed | A gateway that had been taken out of the topology could read every S3 secret and change all metadata until its certificate ran out. |
 | [write-once-undone](bug-write-once-undone.md) | fixed | A key could delete an empty write-once bucket and make it again as an ordinary one, with no warning. |
 | [deletes-fill-group](bug-deletes-fill-group.md) | fixed | A key could fill the last tenth of a crowded catalog group by deleting objects that never existed, after which it could not be revoked and nothing could be deleted. |
+| [verdicts-fill-the-disks](bug-verdicts-fill-the-disks.md) | fixed | A key whose bucket has a quota could still fill the disks, with deletes of absent keys or with overwrites. |
 | [slow-uploads-starve-others](bug-slow-uploads-starve-others.md) | fixed | A hundred slow uploads by one key blocked all other uploads at that gateway, with no error, for as long as they lasted. |
 | [several-slow-keys](bug-several-slow-keys.md) | fixed | Four keys that all uploaded slowly, or two at the least `gateway_memory`, held all of a gateway's memory for uploads, and every other key got `SlowDown` for as long as that lasted. |
 | [xml-bodies-exceed-gateway-memory](bug-xml-bodies-exceed-gateway-memory.md) | fixed | A key that may only add could run a gateway out of memory with a few hundred requests of XML. |
@@ -251,7 +253,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [stolen-node-vetoes-removal](bug-stolen-node-vetoes-removal.md) | fixed | A thief with a node's certificate could have `regrow apply --abandon` refused, by claiming to run an earlier release. |
 | [node-blinds-status](bug-node-blinds-status.md) | fixed | A node that had been taken over could make `regrow status`, the console and the alerts fail for the whole cluster. |
 | [hostile-node-wrong-bytes](bug-hostile-node-wrong-bytes.md) | fixed | A node that had been taken over could change its own fragment so that the checksums still matched, and a GET of a range then returned other bytes as a success. |
-| [new-key-shares-band](bug-new-key-shares-band.md) | **open** | One time in 59, after the first S3 key is replaced, what was stored before cannot be read while a site is out. Nothing is lost, and replacing the key once more ends it. |
+| [new-key-shares-band](bug-new-key-shares-band.md) | fixed | One time in 59, after the first S3 key was replaced, what had been stored before could not be read while a site was out. |
 | [old-stripes-exceed-promise-5](bug-old-stripes-exceed-promise-5.md) | fixed | The repair of stripes that 0.1.0 wrote, if they were under about 1 MB and needed another site's help, sent more between sites than promise 5 allows. |
 | [old-stripes-have-no-proofs](bug-old-stripes-have-no-proofs.md) | fixed | In stripes that 0.1.0 wrote, a hostile node could make junk with a fragment's true digest, and repair then carried it into another site, after which a range could be read wrong. |
 | [junk-matches-digest](bug-junk-matches-digest.md) | fixed | One hostile node could make junk with a fragment's true digest, and repair then carried it into another site. |
@@ -263,9 +265,12 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-lifts-tombstone](bug-healer-lifts-tombstone.md) | fixed | Whoever had one healer's certificate could have the stripes of a write that was under way freed in every site, and then let the write commit, so that the object could not be read. |
 | [healer-writes-others-records](bug-healer-writes-others-records.md) | fixed | With one healer's certificate, a thief could end every site's quarantine at once, or have a later restore set current objects aside. |
 | [forged-swap-erases](bug-forged-swap-erases.md) | fixed | With one healer's certificate, a thief could have every site drop the fragments of a write that was then acknowledged, or both copies of a stored slot, by saying in the cluster map that slots had moved. |
-| [forged-swap-erases-verdicts](bug-forged-swap-erases-verdicts.md) | **open** | With one healer's certificate, a thief can have every site drop its verdicts, with no warning. No object is erased, but if the catalog is then lost, a restore can bring back a deleted object or make an older version current. |
+| [forged-swap-erases-verdicts](bug-forged-swap-erases-verdicts.md) | fixed | With one healer's certificate, a thief could have every site drop its verdicts, with no warning, so that a later restore could bring back a deleted object. |
+| [tombstone-skips-quarantine](bug-tombstone-skips-quarantine.md) | fixed | If the catalog had lost some objects' records, one healer's certificate could have every site erase them at once, or keep the warning from being raised. |
+| [forged-volume-doubles-a-node](bug-forged-volume-doubles-a-node.md) | fixed | With one healer's certificate, a thief could have every site move all its fragments of a volume to one node. |
 | [returning-node-is-not-asked](bug-returning-node-is-not-asked.md) | fixed | If only absent nodes knew that a bucket had been write-once, forged records could have its fragments erased from them in the second after they came back, with no grace period. |
 | [stolen-server-vetoes-removal](bug-stolen-server-vetoes-removal.md) | fixed | A thief who ran a stolen healer or gateway could have the `regrow apply` that removes it refused, so that its certificate could be revoked only by replacing the authorities, which is an outage. |
+| [only-server-vetoes-removal](bug-only-server-vetoes-removal.md) | fixed | A thief who had a site's only healer or gateway could keep it from being removed, by forging the map's stamp. |
 
 ## Serving, healing and the status
 

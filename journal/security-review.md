@@ -1,6 +1,6 @@
 # Each "cannot" of the security page, tried again
 
-An engineer who wrote none of the code went through [docs/security.md](../docs/security.md) with a lab's own certificates and keys. Ten attacks worked. Eight are mended, one now raises a warning, and [one is open](bug-forged-swap-erases-verdicts.md).
+An engineer who wrote none of the code went through [docs/security.md](../docs/security.md) with a lab's own certificates and keys. Ten attacks worked. Nine are mended, and one now raises a warning.
 
 "Real" means processes on loopback with the embedded etcd. "Virtual" means the simulation, whose etcd checks no roles. "Read" means that nothing was run for this review, although the suite may test it.
 
@@ -17,7 +17,7 @@ An engineer who wrote none of the code went through [docs/security.md](../docs/s
 | a healer | Logged quarantined objects as released, with the same effect. | real | the same |
 | a healer | Changed the catalog's era, in its key or in the head token, and fenced the group. The restore set current objects aside. | real | the same |
 | a healer | Turned verdicts off, under a healthy status. | real | It still can, and the status warns. |
-| a healer | Forged a move of slots that held only verdicts, and every site dropped them. | virtual | [**open**](bug-forged-swap-erases-verdicts.md) |
+| a healer | Forged a move of slots that held only verdicts, and every site dropped them. | virtual | [mended](bug-forged-swap-erases-verdicts.md) |
 
 ## What held
 
@@ -38,12 +38,12 @@ An engineer who wrote none of the code went through [docs/security.md](../docs/s
 
 ## Weak spots that were only read
 
-- A healer may write any token of the group's own era, and all sites hand those to their nodes. If it keeps writing old nonces until the group is lost, a restore might take a backup's keys for current.
+- A healer may write any token of the group's own era, and all sites hand those to their nodes. If it keeps writing old nonces until the group is lost, a restore might take a backup's keys for current. That was real, and is [mended](bug-forged-token-revives-a-key.md).
 - A restore goes by the tokens' dates to tell which receipts may have been pruned. With forged dates, an old delete could count as lost. That misleads only about a key that was written since with verdicts off.
-- If the catalog has lost an object's record but kept its reference, a healer's tombstone makes that look like a delete, and the audit frees it with no quarantine.
-- Nothing checks that a volume's nodes differ. A healer might gather a site's fragments on one disk, which erases no stripe but lowers its margin.
+- If the catalog has lost an object's record but kept its reference, a healer's tombstone makes that look like a delete, and the audit frees it with no quarantine. That was real, and is [mended](bug-tombstone-skips-quarantine.md).
+- Nothing checks that a volume's nodes differ. A healer might gather a site's fragments on one disk, which erases no stripe but lowers its margin. That was real, and is [mended](bug-forged-volume-doubles-a-node.md).
 - A node that listed made-up stripes during a repair had each recorded as dead, and nothing bounded how many. That was since shown and [mended](bug-made-up-stripes-fill-catalog.md).
-- A delete of an absent key stores a verdict, which no quota counts.
+- A delete of an absent key stores a verdict, which no quota counts. That was real, and is [mended](bug-verdicts-fill-the-disks.md).
 
 ## Not looked at
 

@@ -20,6 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -280,6 +281,62 @@ func TestASwapForgedDuringAPutLosesNothingAcknowledged(t *testing.T) {
 	})
 }
 
+// In an archive of large objects, the volumes of copies hold nothing but verdicts.
+func TestAForgedSwapErasesNoVerdicts(t *testing.T) {
+	labtest.Simulate(t, tinySites+" --rtt 0", func(t *testing.T, c *labtest.Cluster) {
+		for i := range 5 {
+			c.Must(c.Clients[0].Put(t.Context(), load.Object{Key: "large", Seed: uint64(i), Size: 1e6}))
+		}
+		time.Sleep(3 * time.Second)
+		before := labtest.Site(c.Status(), "b").Verdicts.Stripes
+		for _, v := range c.Map().Volumes {
+			if v.Shape.Whole() {
+				forgeRotation(t, c, v)
+			}
+		}
+		time.Sleep(20 * time.Second)
+		if s := c.Status(); labtest.Site(s, "b").Verdicts.Stripes < before {
+			t.Errorf("site b has %d of %d stripes of verdicts left, and the problems are %v", labtest.Site(s, "b").Verdicts.Stripes, before, s.Problems)
+		}
+	})
+}
+
+// The forged record says that each site is moving all its positions to one node. The thief calls off any move away from there.
+func TestAForgedVolumeGathersNoSiteOnOneDisk(t *testing.T) {
+	labtest.Simulate(t, tinySites+" --rtt 0", func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = putEach(t, c, "kept/", 1)
+		v := c.Map().Volumes[storedStripes(t, c)[0].Volume]
+		forged := *v
+		forged.Epoch, forged.Intents = v.Epoch+1, nil
+		for i, site := range v.Sites {
+			in, first := volume.Intent{Site: site, Epoch: forged.Epoch}, code.Position(i*v.Width())
+			for p := range v.Positions(site).Without(first).All() {
+				in.Moves = append(in.Moves, volume.Move{Position: p, To: v.Nodes[first], Rebalance: true})
+			}
+			forged.Intents = append(forged.Intents, in)
+		}
+		forgeVolume(t, c, &forged)
+		operator, err := c.Admin()
+		c.Must(err)
+		defer operator.Close()
+		for range 200 {
+			time.Sleep(100 * time.Millisecond)
+			var disks int
+			for _, name := range c.Nodes("b") {
+				state, err := operator.NodeState(t.Context(), name)
+				c.Must(err)
+				if slices.ContainsFunc(state.Slots, func(s protocol.SlotUsage) bool { return s.Slot.Volume == v.ID && s.Stripes > 0 }) {
+					disks++
+				}
+			}
+			if disks < v.Width() {
+				t.Fatalf("site b has its %d copies on %d disks", v.Width(), disks)
+			}
+		}
+		c.Verify(c.Clients)
+	})
+}
+
 // A site's records say when its quarantine ends and which verdicts it may free. A group's era orders all verdicts, and its
 // nonces tell a restore that a key was revoked. This needs the embedded etcd, since the simulated one checks no roles.
 func TestAHealerWritesNoOtherSitesRecordsAndNoEra(t *testing.T) {
@@ -297,6 +354,13 @@ func TestAHealerWritesNoOtherSitesRecordsAndNoEra(t *testing.T) {
 			_, deleted := thief.Delete(t.Context(), key)
 			if status.Code(put) != codes.PermissionDenied || status.Code(deleted) != codes.PermissionDenied {
 				t.Errorf("%s: a put gives %v, and a delete %v", key, put, deleted)
+			}
+		}
+		// The command that revokes a key succeeds once two sites vouch that their nodes know of it.
+		vouches := []string{clustermap.FenceOf(nil).VouchPrefix(), catalog.FenceOf(nil).VouchPrefix()}[group]
+		for _, site := range []string{"1", "01", "0/1", "77"} {
+			if _, err := thief.Put(t.Context(), vouches+site, "forged"); status.Code(err) != codes.PermissionDenied {
+				t.Errorf("to vouch for site %s gives %v", site, err)
 			}
 		}
 	}

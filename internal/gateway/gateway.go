@@ -91,7 +91,7 @@ func New(c Config) *Gateway {
 	g.receipts = receipts.New(c.Dir, len(c.Groups)-1, c.Log)
 	g.S3.Catalog.KeepReceipts(g.receipts)
 	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
-	g.S3.Counter = new(s3.Counter)
+	g.S3.Counter, g.S3.Rations = new(s3.Counter), new(s3.Rations)
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
 		Refusing: func() float32 { return g.S3.Gate.State().Refusing }, Silenced: g.S3.Gate.Stalled,
@@ -101,7 +101,7 @@ func New(c Config) *Gateway {
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
-			Secret: c.S3.RootSecret, Discard: g.discard,
+			Secret: pki.TagSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard,
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
