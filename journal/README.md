@@ -284,6 +284,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 |---|---|---|
 | [healerless-site-stops-writes](bug-healerless-site-stops-writes.md) | fixed | When one site lost its healers and two or more nodes while a gateway of it still answered, writes failed in every site. |
 | [read-only-unnoticed](bug-read-only-unnoticed.md) | fixed | A disk that went read-only before its first write to a new volume stayed in use, so every write to that volume failed under a healthy status. |
+| [read-only-disks-stop-all-writes](bug-read-only-disks-stop-all-writes.md) | fixed | When read-only disks left one site fewer writable nodes than a volume is wide, every coded PUT in every site got 507, and the status called the archive full. |
 | [hung-member-disk](bug-hung-member-disk.md) | fixed | When the disk of one etcd member hung, every request in that member's site failed for as long as it hung, and the status said healthy. |
 | [copies-deadlock](bug-copies-deadlock.md) | fixed | About 180 server-side copies at once hung a default gateway for all its clients, while its health checks passed. |
 | [site-without-gateway-is-healthy](bug-site-without-gateway-is-healthy.md) | fixed | With every gateway of one or two sites down, the status said healthy, with full margins, although reads failed. |
@@ -297,6 +298,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [failing-target-is-kept](bug-failing-target-is-kept.md) | fixed | A target that answered its polls and failed every list or batch kept its volume from healing, and a helper of that kind did too while any node of the volume was absent. |
 | [member-gives-up-on-full-disk](bug-member-gives-up-on-full-disk.md) | fixed | Members that had started on full disks called their folders damaged, and went on waiting for a leader after the operator had made room. |
 | [maintenance-check-trusts-labels](bug-maintenance-check-trusts-labels.md) | fixed | `regrow maintenance` called it safe to stop machines while `draining` hid an empty disk, or `drained` a node that was off. Also known as `maintenance_draining_empty`. |
+| [maintenance-refuses-writes](bug-maintenance-refuses-writes.md) | fixed | `regrow maintenance` let one of a site's last nodes with room be stopped, and `regrow apply` let the code be widened beside a stopped node. |
 | [maintenance-dead-standby](bug-maintenance-dead-standby.md) | fixed | `regrow maintenance` let the rack with a site's only running healer stop, if the site had another healer that was dead. |
 | [unreadable-stays-listed](bug-unreadable-stays-listed.md) | fixed | Some fragments that could never be read stayed listed, so they were not repaired and the status said healthy. |
 | [probe-reads-its-own-cache](bug-probe-reads-its-own-cache.md) | fixed | A disk that took writes but failed every read was never called failed, and each fragment asked of it was erased as rot. |
@@ -322,6 +324,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [apply-is-not-resumed](bug-apply-is-not-resumed.md) | fixed | If `regrow apply` was cut short after the map had the new version, running it again did nothing, and new processes had no certificates. |
 | [operators-race](bug-operators-race.md) | fixed | Two `regrow drain` commands at the same moment, or a drain or a maintenance beside an `apply`, were each found safe alone and all took effect, although together they left too little. |
 | [hung-node-counts-as-back](bug-hung-node-counts-as-back.md) | fixed | On a starved machine a node with a hung disk could count as up again for some seconds, so repair waited for it. |
+| [full-site-fails-deletes](bug-full-site-fails-deletes.md) | fixed | When other files had taken the last byte of one site's disks, every delete in every site got 503 after 9 s, and was made all the same. |
+| [crowded-disks-refuse-deletes](bug-crowded-disks-refuse-deletes.md) | **open** | If other files take the last byte of nearly all disks in two or more sites, deletes get 503, and are not made, until some room is cleared. |
 | [full-archive-is-healthy](bug-full-archive-is-healthy.md) | fixed | The status said `healthy` while a full archive refused every write, and for up to 30 s after a node had fallen silent in a site whose nodes were all late. |
 
 ## Traffic, space, quotas, logs and warnings
