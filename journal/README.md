@@ -196,6 +196,12 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [foreign-disk](bug-foreign-disk.md) | fixed | A node started on a disk from another cluster with the same cluster and node names. It took that cluster's fragments for garbage, and mixed its own in. |
 | [restore-half-written-copy](bug-restore-half-written-copy.md) | fixed | If a recoder had died in the middle of a copy, a restore pointed the record at that copy, and the whole original was then erased. |
 | [member-ahead-is-erased](bug-member-ahead-is-erased.md) | fixed | When three members of a group were started on old copies, the other two erased their newer databases and kept no copy. |
+| [closed-request-lands](bug-closed-request-lands.md) | fixed | A gateway that woke from a stall ran the writes and deletes whose clients had hung up long before, and so undid later writes. |
+| [remade-bucket-is-public](bug-remade-bucket-is-public.md) | fixed | If a public bucket was deleted and made again, other gateways gave the new bucket's objects to anyone for up to a second. |
+| [stale-quota-refuses](bug-stale-quota-refuses.md) | fixed | Writes that reached a gateway together got 403 `QuotaExceeded` from a bucket that had been full once, and was long since empty. |
+| [last-modified-goes-back](bug-last-modified-goes-back.md) | fixed | A write whose commit was held up replaced a later one under an earlier `Last-Modified`, so `If-Modified-Since` got 304 for replaced bytes, for good. |
+| [small-false-refusals](bug-small-false-refusals.md) | fixed | A batch delete ignored `If-Match` and could delete the wrong key, a copy ignored a date as Java writes it, and four kinds of correct request got a 4xx. |
+| [fault-is-blamed-on-client](bug-fault-is-blamed-on-client.md) | fixed | A cut link, a lost verdict or a gateway's own stall could give a correct client a 4xx, which clients do not try again. |
 
 ## After a restore of the metadata
 
@@ -328,6 +334,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [full-site-fails-deletes](bug-full-site-fails-deletes.md) | fixed | When other files had taken the last byte of one site's disks, every delete in every site got 503 after 9 s, and was made all the same. |
 | [crowded-disks-refuse-deletes](bug-crowded-disks-refuse-deletes.md) | **open** | If other files take the last byte of nearly all disks in two or more sites, deletes get 503, and are not made, until some room is cleared. |
 | [full-archive-is-healthy](bug-full-archive-is-healthy.md) | fixed | The status said `healthy` while a full archive refused every write, and for up to 30 s after a node had fallen silent in a site whose nodes were all late. |
+| [steady-download-is-cut](bug-steady-download-is-cut.md) | fixed | A download that was read steadily at up to 50 kB/s, 15 times the least pace, was cut after its first 4 MB. |
 
 ## Traffic, space, quotas, logs and warnings
 

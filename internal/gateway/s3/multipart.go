@@ -2,7 +2,6 @@ package s3
 
 import (
 	"cmp"
-	"context"
 	"crypto/md5"
 	"encoding/hex"
 	"errors"
@@ -50,9 +49,6 @@ func (s *server) createUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	if r.preconditions("") != (preconditions{}) {
-		return notImplemented("conditions on the start of an upload; put them on its completion")
-	}
 	u := &catalog.Upload{
 		Bucket: r.bucket, Key: r.key, Headers: headers,
 		Checksum: catalog.Checksum{Algorithm: string(algorithm), Composite: kind == types.ChecksumTypeComposite},
@@ -60,7 +56,7 @@ func (s *server) createUpload(r *request) error {
 	if admission.Condition.AddOnly {
 		u.Starter = r.caller.ID
 	}
-	if err := s.Catalog.CreateUpload(s.ctx, u); err != nil {
+	if err := s.Catalog.CreateUpload(r.commit, u); err != nil {
 		return err
 	}
 	r.set("x-amz-checksum-algorithm", u.Checksum.Algorithm)
@@ -78,9 +74,6 @@ func (s *server) partOf(r *request, c *claim) (*catalog.Upload, int, error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	if r.preconditions("") != (preconditions{}) {
-		return nil, 0, notImplemented("conditions on a part; put them on the upload's completion")
-	}
 	u, err := s.upload(r)
 	if err != nil {
 		return nil, 0, err
@@ -94,15 +87,15 @@ func (s *server) partOf(r *request, c *claim) (*catalog.Upload, int, error) {
 	return u, number, s.Catalog.Room(r.bucket, r.key)
 }
 
-func (s *server) storePart(ctx context.Context, u *catalog.Upload, number int, body *checked, size int64) (*catalog.Part, error) {
-	if err := s.Catalog.Fits(ctx, u.Bucket, u.Quota, size); err != nil {
+func (s *server) storePart(r *request, u *catalog.Upload, number int, body *checked, size int64) (*catalog.Part, error) {
+	if err := s.checkQuota(r, s.Catalog.Fits, u.Quota, size); err != nil {
 		return nil, err
 	}
 	p := &catalog.Part{Number: number}
 	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: number, Meta: u.Headers.Encode(), Life: u.Life}
-	return p, s.store(ctx, label, body, size, func(b stored) error {
+	return p, s.store(r.ctx, label, body, size, func(b stored) error {
 		p.Size, p.MD5, p.Checksum, p.Extents = b.size, b.md5, b.checksum, b.extents
-		return s.Catalog.PutPart(s.ctx, u, p)
+		return s.Catalog.PutPart(r.commit, u, p)
 	})
 }
 
@@ -122,7 +115,7 @@ func (s *server) uploadPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	p, err := s.storePart(r.ctx, u, number, body, r.body.size)
+	p, err := s.storePart(r, u, number, body, r.body.size)
 	if err != nil {
 		return err
 	}
@@ -153,7 +146,7 @@ func (s *server) copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	p, err := s.storePart(r.ctx, u, number, body, original.rest.length)
+	p, err := s.storePart(r, u, number, body, original.rest.length)
 	if err != nil {
 		return err
 	}
@@ -282,11 +275,11 @@ func (s *server) complete(r *request, named []namedPart) (*catalog.Object, error
 	for _, p := range chosen {
 		size += p.Size
 	}
-	if err := cmp.Or(r.checkWhole(o.Checksum, len(chosen), size), s.Catalog.FitsCompleted(r.ctx, u.Bucket, u.Quota, size)); err != nil {
+	if err := cmp.Or(r.checkWhole(o.Checksum, len(chosen), size), s.checkQuota(r, s.Catalog.FitsCompleted, u.Quota, size)); err != nil {
 		return nil, err
 	}
 	label := stripe.Label{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Meta: u.Headers.Encode(), Life: u.Life, Saw: admission.Saw}
-	return o, s.storeTrace(r.ctx, label, o, chosen, func() error { return admission.Complete(s.ctx, u, chosen, o) })
+	return o, s.storeTrace(r.ctx, label, o, chosen, func() error { return admission.Complete(r.commit, u, chosen, o) })
 }
 
 // checkWhole compares a multipart object with what the request that completes it says about all of it.
@@ -317,7 +310,7 @@ func (s *server) abortUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.Catalog.Abort(s.ctx, u); err != nil {
+	if err := s.Catalog.Abort(r.commit, u); err != nil {
 		return err
 	}
 	return r.noContent()

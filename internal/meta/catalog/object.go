@@ -62,7 +62,7 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 	a := &Admission{Condition: cond, c: c, bucket: bucket}
 	return a, c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
 		g := c.groupOf(bucket, key)
-		seen, b, err := c.readInBucket(ctx, how, bucket, key, one(objectKey(bucket, key)), g.eraSpan())
+		seen, b, err := c.readInBucket(ctx, how, bucket, key, one(objectKey(bucket, key)), g.eraSpan(), under(secondSpace))
 		if err != nil {
 			return err
 		}
@@ -79,9 +79,9 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 				a.Saw.Modified = old.Modified.UnixMilli()
 			}
 		}
-		if copied, err := decodeBucket(seen.first(2)); old == nil && err == nil && copied.State == open {
-			a.guess = &snapshot{how: local, spans: make([]*etcdserverpb.ResponseOp, seenOwn+1)}
-			a.guess.spans[seenBucket] = seen.spans[2]
+		if copied, err := decodeBucket(seen.first(3)); old == nil && err == nil && copied.State == open {
+			a.guess = &snapshot{revision: seen.revision, how: local, spans: make([]*etcdserverpb.ResponseOp, seenOwn+2)}
+			a.guess.spans[seenBucket], a.guess.spans[seenOwn+1] = seen.spans[3], seen.spans[2]
 		}
 		return cmp.Or(cond.check(b, old), c.Room(bucket, key))
 	})
@@ -109,6 +109,7 @@ func (c *Catalog) readInBucket(
 	b, err := c.resolveBucket(ctx, g, bucket, seen.first(len(spans)))
 	if err == nil {
 		c.noteBucket(bucket, b)
+		err = c.checkReader(ctx, bucket, b)
 	}
 	return seen, b, err
 }
@@ -125,9 +126,8 @@ func (c *Catalog) commit(ctx context.Context, o *Object, a *Admission) error {
 	if err := checkSize(o.Size, o.Extents); err != nil {
 		return err
 	}
-	c.date(&o.Modified)
 	o.Upload, o.Parts = "", nil
-	s := replacement{c: c, bucket: bucket, key: o.Key, cond: cond}
+	s := replacement{c: c, bucket: bucket, key: o.Key, cond: cond, date: o.Modified}
 	ch := s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		if life != 0 && life != b.Created { // a restore would go by its labels, and take it for deleted
 			return txn{}, fmt.Errorf("%w: its bucket was deleted and made again meanwhile", ErrAbandoned)
@@ -180,20 +180,25 @@ func (c *Catalog) date(t *time.Time) {
 
 // replacement puts one version of a key in the place of another, or none.
 //
-// Without a condition it does not compare the old version at all, so writers of a hot key cannot
-// starve each other. It logs the version that it expects to replace, and if etcd reports another,
-// logs that one afterwards.
+// Each try is dated anew, and applies only to the version that it saw. So one that is held up on its way does not land
+// on later writes, under an old date or after its client has gone.
+//
+// But then the writers of a hot key would starve each other. So without a condition, a try that follows a lost race
+// asks only that nothing has been changed under a later second. It logs the version that it expects to replace, and if
+// etcd reports another, logs that one afterwards.
 type replacement struct {
 	c           *Catalog
 	bucket, key string
 	cond        Condition
+	date        time.Time            // zero unless the caller has chosen it
 	released    backlog[stripe.Blob] // of the versions that it has met, which are all gone once it has applied
+	tried       *int64               // the version that its last try saw
 }
 
 func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot) (txn, error)) change {
 	key := objectKey(s.bucket, s.key)
 	return change{
-		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: []span{one(key)}, record: key, decide: decide, released: &s.released,
+		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: []span{one(key), under(secondSpace)}, record: key, decide: decide, released: &s.released,
 		release: func(kv *keyValue) []clientv3.Op {
 			old, _ := decodeObject(s.key, kv) // an unreadable record names no stripes
 			return s.release(old)
@@ -211,16 +216,60 @@ func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, er
 	if err := s.cond.check(b, old); err != nil {
 		return t, err
 	}
-	if s.cond != (Condition{}) || b.WriteOnce || b.Unconfirmed {
-		t.when = append(t.when, unchanged(key, seen.first(0)))
-	}
+	date, when := s.try(b, old, seen)
+	date, t.when = cmp.Or(s.date, date), when
 	if next != nil {
+		next.Modified = fromMillis(date.UnixMilli())
 		t.then = putListed(key, encodeObject(next))
 	} else {
 		t.then = deleteListed(key)
 	}
+	t.then = append(t.then, clientv3.OpDelete(secondSpace, clientv3.WithRange(secondKey(date))), clientv3.OpPut(secondKey(date), ""))
 	t.then = append(t.then, s.release(old)...)
 	return t, nil
+}
+
+// try gives the date and the conditions of the next one.
+func (s *replacement) try(b bucketRecord, old *Object, seen snapshot) (time.Time, []clientv3.Cmp) {
+	now, version, tried := s.c.now(), seen.first(0).GetModRevision(), s.tried
+	s.tried = &version
+	date := now
+	if old != nil {
+		date = follow(now, date, old.Modified.Add(time.Millisecond))
+	}
+	latest := date // or another gateway's clock, if that is ahead
+	for _, kv := range seen.all(1) {
+		latest = follow(now, latest, secondOf(kv.Key))
+	}
+	same := unchanged(objectKey(s.bucket, s.key), seen.first(0))
+	nothingAfter := func(t time.Time) clientv3.Cmp {
+		return unwrittenSince(span{from: after(secondKey(t)), to: beyond(secondSpace)}, seen.revision)
+	}
+	switch {
+	case tried == nil && version == 0:
+		// A key that was written and deleted looks the same. The slack spares new keys a second try in a busy group.
+		return date, []clientv3.Cmp{same, nothingAfter(latest.Add(time.Second))}
+	case tried != nil && *tried != version && s.cond == (Condition{}) && !b.WriteOnce && !b.Unconfirmed:
+		return latest, []clientv3.Cmp{nothingAfter(latest)}
+	}
+	return date, []clientv3.Cmp{same}
+}
+
+func secondKey(t time.Time) string { return timeKey(secondSpace, t.Truncate(time.Second)) }
+
+func secondOf(key []byte) time.Time {
+	var b stripe.Blob
+	copy(b[:], key[len(secondSpace):])
+	return b.Time()
+}
+
+// follow gives the later of two dates, unless the other is further ahead of now than clocks can differ. That one is
+// wrong, and restores and recoding would be misled if it were handed on.
+func follow(now, date, other time.Time) time.Time {
+	if other.After(date) && other.Before(now.Add(clocksDiffer)) {
+		return other
+	}
+	return date
 }
 
 func (s *replacement) release(old *Object) []clientv3.Op {
