@@ -17,6 +17,7 @@ const editsAtOnce = 5000
 type target interface {
 	AddBucket(context.Context, catalog.Bucket) error
 	EndBucket(_ context.Context, name string, created int64) error
+	EndEarlierBucket(context.Context, catalog.Bucket) error
 	Apply(context.Context, []catalog.Edit) error
 	Flush(context.Context) error
 	Release(context.Context, []stripe.Ref) error
@@ -24,11 +25,12 @@ type target interface {
 
 type rehearsal struct{}
 
-func (rehearsal) AddBucket(context.Context, catalog.Bucket) error { return nil }
-func (rehearsal) EndBucket(context.Context, string, int64) error  { return nil }
-func (rehearsal) Apply(context.Context, []catalog.Edit) error     { return nil }
-func (rehearsal) Flush(context.Context) error                     { return nil }
-func (rehearsal) Release(context.Context, []stripe.Ref) error     { return nil }
+func (rehearsal) AddBucket(context.Context, catalog.Bucket) error        { return nil }
+func (rehearsal) EndBucket(context.Context, string, int64) error         { return nil }
+func (rehearsal) EndEarlierBucket(context.Context, catalog.Bucket) error { return nil }
+func (rehearsal) Apply(context.Context, []catalog.Edit) error            { return nil }
+func (rehearsal) Flush(context.Context) error                            { return nil }
+func (rehearsal) Release(context.Context, []stripe.Ref) error            { return nil }
 
 // merge brings the target up to date: every key of the backup if the group is empty, and every key with news.
 func (p *pass) merge(ctx context.Context, into target) error {
@@ -49,6 +51,11 @@ func (p *pass) merge(ctx context.Context, into target) error {
 	}
 	for bucket, created := range p.verdicts.buckets {
 		if err := into.EndBucket(ctx, bucket, created); err != nil {
+			return err
+		}
+	}
+	for bucket, life := range p.verdicts.made {
+		if err := into.AddBucket(ctx, catalog.Bucket{Name: bucket, Created: time.UnixMilli(life.Created), Guessed: life.Guessed}); err != nil {
 			return err
 		}
 	}
@@ -120,7 +127,7 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 	current := p.judge(key, n, saved, had != nil)
 	p.unfreed = append(p.unfreed, stripe.RefsOf(n.garbage)...)
 	if p.sound {
-		n.yield(current)
+		n.yield(current, p.verdicts.begun)
 	}
 	keep, aside := n.resolve(current, p.writeOnce[key.Bucket])
 	if p.behind && had != nil && (saved == nil || current != saved) {
@@ -143,7 +150,10 @@ func (p *pass) decide(key name, saved *catalog.Entry) (edit catalog.Edit) {
 		default:
 			p.report.FromFragments++
 		}
-		asItWas := func(was catalog.Entry) bool { return reflect.DeepEqual(e, was) && !p.mayBeForged(key.Bucket) }
+		// Otherwise an upload is written again, since its record names its bucket by a version that may have changed.
+		asItWas := func(was catalog.Entry) bool {
+			return p.sound && reflect.DeepEqual(e, was) && !p.mayBeForged(key.Bucket)
+		}
 		if !(isSaved && stays) && !slices.ContainsFunc(n.were, asItWas) {
 			edit.Add = append(edit.Add, e)
 		}
