@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -44,6 +45,41 @@ func TestWritesGoOnWhenASiteLosesItsHealersAndSomeNodes(t *testing.T) {
 						t.Fatalf("a PUT of %d bytes in another site failed: %v", size, err)
 					}
 				}
+			})
+		})
+	}
+}
+
+// Gateways of site d answer everybody, and cannot reach their nodes, which their healer does.
+func TestWritesGoOnWhenASitesGatewaysCannotReachItsNodes(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]struct {
+		gateways int
+		silently bool
+	}{"both are refused": {2, false}, "both get no answer": {2, true}, "one is refused": {1, false}} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, tinySites+" --gateways-per-site 2", func(t *testing.T, c *labtest.Cluster) {
+				client, cut := c.At("b")[0], labtest.Names(c.Processes("gateway", "d"))[:fault.gateways]
+				c.Stored = putEach(t, c, "before/", 1)
+				c.Must(c.Sim.Bar(cut, c.Nodes("d"), fault.silently))
+				for began := time.Now(); time.Since(began) < 20*time.Second; time.Sleep(200 * time.Millisecond) {
+					_ = client.Put(t.Context(), load.Object{Key: "meanwhile", Size: 1e3})
+				}
+
+				ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+				defer cancel()
+				for i, size := range []int64{1e6, 1e3} {
+					c.Stored = append(c.Stored, load.Object{Key: fmt.Sprint("after/", i), Size: size})
+					if err := client.Put(ctx, c.Stored[len(c.Stored)-1]); err != nil {
+						t.Fatalf("a PUT of %d bytes in another site failed: %v", size, err)
+					}
+				}
+				c.Must(client.Delete(ctx, "meanwhile"))
+				awaitProblem(t, c, "requests-fail", cut[0])
+
+				c.Must(c.Sim.Bar(cut, nil, false))
+				c.Await("all is well", func(s *report.Status) bool { return s.Healthy && len(s.Problems) == 0 })
+				c.Verify(c.Clients)
 			})
 		})
 	}

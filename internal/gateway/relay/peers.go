@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -54,6 +55,7 @@ func (r *Relay) Run(ctx context.Context) {
 		}
 		r.mu.Unlock()
 		r.probeNodes(ctx, started)
+		r.checkReach(ctx)
 		r.refresh()
 		if m.Revision != 0 && time.Since(started) >= 2*probeEvery {
 			settle()
@@ -136,7 +138,9 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 	views := make(map[topology.SiteID]placement.View)
 	sharers := int64(len(c.Sites[r.Site].Gateways))
 	if r.led() {
-		views[r.Site], sharers = r.told.View, int64(r.told.Gateways)
+		own := r.told.View
+		own.Down = append(slices.Clip(own.Down), r.unreached...)
+		views[r.Site], sharers = own, int64(r.told.Gateways)
 	} else {
 		views[r.Site] = r.ownView(c.Sites[r.Site])
 	}

@@ -78,6 +78,9 @@ type Relay struct {
 	hearing hearing
 
 	refusals map[topology.NodeID]time.Time // each node's last, of a write
+
+	doubtedSince time.Time         // see checkReach
+	unreached    []topology.NodeID // nil unless they are most of those that the healer reaches
 }
 
 // link is one direction, as this gateway uses it.
@@ -127,7 +130,7 @@ func New(c Config, server *wire.Server) *Relay {
 	protocol.Spend.Handle(server, r.serveSpend)
 	protocol.Missed.Handle(server, r.serveMissed)
 	protocol.Compare.Handle(server, r.serveCompare)
-	protocol.Probe.Handle(server, func(context.Context, *wire.Empty) (*placement.View, error) { return new(r.view()), nil })
+	protocol.Probe.Handle(server, r.serveProbe)
 	protocol.PollGateway.Handle(server, r.poll)
 	return r
 }
@@ -178,9 +181,12 @@ func (r *Relay) Sent(to topology.SiteID) protocol.Traffic {
 func (r *Relay) poll(_ context.Context, q *protocol.GatewayPoll) (*protocol.GatewayState, error) {
 	r.mu.Lock()
 	r.told, r.toldAt = *q, time.Now()
+	cutOff := r.unreached != nil
 	r.mu.Unlock()
 	state := &protocol.GatewayState{Views: r.refresh(), Refusing: r.Refusing(), Requests: r.Requests()}
-	if r.Failing != nil {
+	if cutOff {
+		state.Failing = cutOffText
+	} else if r.Failing != nil {
 		state.Failing = r.Failing()
 	}
 	state.Meter = protocol.ReadMeter(r.boot, &r.totals, q.Receipt)

@@ -123,6 +123,18 @@ func (c *Cluster) setState(names []string, state lab.State) error {
 	})
 }
 
+// Bar keeps running processes from some others, as a firewall or a want of file descriptors would. With none it ends that.
+func (c *Cluster) Bar(names, from []string, silently bool) error {
+	addrs := make(map[string]bool)
+	for _, name := range from {
+		addrs[c.processes[name].Addr] = true
+	}
+	return c.each(names, func(p *process) error {
+		p.host.Bar(addrs, silently)
+		return nil
+	})
+}
+
 // Slow delays each request to the processes by this much, until it is called with 0.
 func (c *Cluster) Slow(by time.Duration, names ...string) error {
 	return c.each(names, func(p *process) error {

@@ -19,6 +19,8 @@ type Host struct {
 
 	conns        map[*conn]bool
 	paused, dead bool
+	barred       map[string]bool // addresses that it cannot reach
+	silently     bool
 }
 
 // Host adds a process to a site.
@@ -60,6 +62,18 @@ func (h *Host) SetPaused(paused bool) {
 	}
 }
 
+// Bar ends the host's connections to some addresses, and fails new ones: at once, or with no answer. It replaces the last call.
+func (h *Host) Bar(addrs map[string]bool, silently bool) {
+	h.n.mu.Lock()
+	defer h.n.mu.Unlock()
+	h.barred, h.silently = addrs, silently
+	for c := range h.conns {
+		if !c.accepted && addrs[c.addr] {
+			c.close()
+		}
+	}
+}
+
 // Answers says whether the host is neither dead nor paused.
 func (h *Host) Answers() bool {
 	h.n.mu.Lock()
@@ -76,7 +90,7 @@ func (h *Host) Dial(ctx context.Context, from topology.SiteID, addr string) (net
 		if l := n.listeners[addr]; l != nil {
 			to = l.host.site
 		}
-		joined, mended := n.joined(from, to), n.mended
+		joined, mended := n.joined(from, to) && !(h.barred[addr] && h.silently), n.mended
 		n.mu.Unlock()
 		if joined {
 			if err := pace.Sleep(ctx, 2*n.Delay(from, to)); err != nil {
@@ -97,7 +111,7 @@ func (h *Host) connect(from topology.SiteID, addr string) (net.Conn, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	l := n.listeners[addr]
-	if l == nil || l.closed || len(l.pending) == backlog || h.dead {
+	if l == nil || l.closed || len(l.pending) == backlog || h.dead || h.barred[addr] {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Addr: address(addr), Err: syscall.ECONNREFUSED}
 	}
 	caller, callee := &conn{host: h, addr: addr}, &conn{host: l.host, addr: addr, accepted: true}
