@@ -66,6 +66,12 @@ func TestVolumesSpreadEvenlyOverRacksNodesAndSites(t *testing.T) {
 }
 
 func TestWhereWritesGo(t *testing.T) {
+	broken := func(site, n int) (v placement.View) {
+		for _, id := range first(site, n) {
+			v.AddBroken(id)
+		}
+		return v
+	}
 	for name, c := range map[string]struct {
 		views   views
 		sites   int
@@ -81,6 +87,10 @@ func TestWhereWritesGo(t *testing.T) {
 		"a site cut off":        {views: views{0: {}, 2: {}, 3: {}}, sites: 3, avoid: first(1, 16)},
 		"a site short":          {views: views{0: {Down: first(0, 5)}, 1: {}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
 		"two sites out":         {views: views{0: {Down: first(0, 5)}, 1: {}, 2: {}}, refusal: stripe.ErrNoPlacement},
+		"a few read-only disks": {views: views{0: broken(0, 4), 1: {}, 2: {}, 3: {}}, sites: 4, avoid: first(0, 4)},
+		"too many read-only":    {views: views{0: broken(0, 5), 1: {}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
+		"beside maintenance":    {views: views{0: broken(0, 5), 1: {Maintenance: first(1, 16)}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
+		"in two sites":          {views: views{0: broken(0, 5), 1: broken(1, 5), 2: {}, 3: {}}, refusal: stripe.ErrNoPlacement},
 		"a site at its limit":   {views: views{0: {AtLimit: true}, 1: {}, 2: {}, 3: {}}, refusal: stripe.ErrNoSpace},
 		"a site without room":   {views: views{0: {Full: first(0, 5)}, 1: {}, 2: {}, 3: {}}, refusal: stripe.ErrNoSpace},
 	} {
@@ -277,6 +287,39 @@ func TestASmallRackGetsLessButNoRackMoreThanItsSiteCanRepair(t *testing.T) {
 		}
 		if shares := placement.RackShares(sizes, c.shape); shares["0"] != c.share || shares["last"] != c.lastsShare {
 			t.Errorf("%v on %v: %v", c.shape, sizes, shares)
+		}
+	}
+}
+
+func TestWhereVerdictsGoWhenDisksAreFull(t *testing.T) {
+	spent := func(site, n int) (v placement.View) {
+		for _, id := range first(site, n) {
+			v.AddSpent(id)
+		}
+		return v
+	}
+	for name, c := range map[string]struct {
+		views views
+		sites int // zero if they are refused
+	}{
+		"a site is full":                   {views{0: {Full: first(0, 16)}, 1: {}, 2: {}, 3: {}}, 4},
+		"one at its limit is drained":      {views{0: {AtLimit: true, Leaving: first(0, 16)}, 1: {}, 2: {}, 3: {}}, 4},
+		"three nodes are left in each":     {views{0: spent(0, 13), 1: spent(1, 13), 2: spent(2, 13), 3: spent(3, 13)}, 4},
+		"a site is spent":                  {views{0: spent(0, 14), 1: {}, 2: {AtLimit: true}, 3: {}}, 3},
+		"a site is spent, and another out": {views{0: spent(0, 16), 1: {}, 2: {}}, 0},
+		"two are spent":                    {views{0: spent(0, 16), 1: spent(1, 16), 2: {}, 3: {}}, 0},
+	} {
+		withCopies := *cluster
+		withCopies.CopiesUpTo = topology.DefaultCopiesUpTo
+		h, volumes := placement.NewHealth(&withCopies, c.views), fresh()
+		if roomy, lacks := h.LacksRoomForVerdicts(volumes); lacks {
+			for _, v := range roomy.Open(volumes, 1000, 1, rand.New(rand.NewPCG(1, 2))) {
+				volumes[v.ID] = v
+			}
+		}
+		writable, err := h.ForVerdicts().Writable(volumes)
+		if (err != nil) != (c.sites == 0) || err == nil && len(writable[0].Sites) != c.sites {
+			t.Errorf("if %s, they go to %v: %v", name, writable, err)
 		}
 	}
 }

@@ -35,11 +35,17 @@ func (s *server) deleteKey(r *request, key string, condition catalog.Condition) 
 	if mustExist { // in the transaction itself, so that only one of many at once leaves a verdict
 		condition.IfMatch = "*"
 	}
-	err := s.Catalog.Delete(s.ctx, r.bucket, key, condition)
+	err := s.Catalog.Delete(r.commit, r.bucket, key, condition)
 	if mustExist && errors.Is(err, catalog.ErrNoSuchKey) {
 		return refusal
 	}
 	return err
+}
+
+// deletions is a batch delete. Its text is shielded.
+type deletions struct {
+	Quiet  bool
+	Object []deletion
 }
 
 // deletion is one key of a batch delete.
@@ -68,27 +74,27 @@ func (s *server) deleteObjects(r *request) error {
 	if err != nil {
 		return err
 	}
-	var batch struct {
-		Quiet  bool
-		Object []deletion
-	}
+	var batch deletions
 	if err := s.readXML(r, &batch, claim); err != nil {
 		return err
 	}
 	if len(batch.Object) == 0 || len(batch.Object) > maxBatch {
 		return errMalformedXML
 	}
+	for i, d := range batch.Object {
+		batch.Object[i].Key = unshield.Replace(d.Key)
+	}
 
 	type outcome struct {
-		Key           string
+		Key           keyText
 		VersionID     string `xml:"VersionId,omitempty"`
 		Code, Message string `xml:",omitempty"`
 	}
 	var result struct{ Deleted, Error []outcome }
 	var gone error
 	for i, err := range s.deleteAll(r, batch.Object) {
-		o := outcome{Key: batch.Object[i].Key, VersionID: batch.Object[i].VersionID}
-		logged := logbook.Entry{Key: o.Key, Status: http.StatusOK, Result: succeeded}
+		o := outcome{Key: echo(batch.Object[i].Key), VersionID: batch.Object[i].VersionID}
+		logged := logbook.Entry{Key: batch.Object[i].Key, Status: http.StatusOK, Result: succeeded}
 		if errors.Is(err, catalog.ErrNoSuchBucket) {
 			gone = err
 		}

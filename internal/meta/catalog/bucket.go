@@ -150,8 +150,7 @@ func (c *Catalog) DeleteBucket(ctx context.Context, name string) error {
 func (c *Catalog) deleteBucket(ctx context.Context, name string) (life int64, _ error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	defer c.accessKeys.Remove(PublicKey(name))
-	defer c.settings.Remove(name)
+	defer c.forgetBucket(name)
 	for {
 		b, err := c.readBucket(ctx, name)
 		if err == nil {
@@ -330,6 +329,7 @@ func (c *Catalog) advance(
 		when:      []clientv3.Cmp{unchanged(key, old.stored)},
 		then:      append(then, get),
 		otherwise: []clientv3.Op{get},
+		wanted:    wantedIn(ctx),
 	})
 	if err != nil && lost {
 		return old, unknown(err)
