@@ -11,6 +11,9 @@
 - **Test:** `TestARestoreGivesBackABucketAndAnUploadThatHoldNothing` and `TestBucketsAndUploadsThatHoldNothingAreAsClientsWereTold` in test/empty_test.go, and `TestABucketAndAnUploadHaveAVerdictUntilTheyAreGone` in internal/meta/catalog.
 - **Cost:** making a bucket or beginning an upload takes one more round trip between sites, and needs three sites. Verdicts last up to one `audit_every` longer, and a cluster always has a few.
   Each group's open uploads are read once in `audit_every`. There are two more kinds of verdict.
+- **Tried to break it:** a tester of restores, with real processes. An upload that a gateway of 0.1.0 had aborted came back, although the group's old copy knew of that. A group now lacks only what was seen after its copy:
+  `TestAGroupDoesNotLackAnUploadThatWasSeenBeforeItsCopy`. Their other finds are under [a backup that straddles](bug-backup-straddles-bucket.md) and [an old copy of a record](bug-stale-bucket-copy-opens-write-once.md).
+  The outside check's six scenarios held on one new seed each, with clients that made and deleted buckets.
 - **Changed test:** in test/verdict_freeing_test.go, three tests waited for a site to have no verdict at all. They now wait until no node has one from before that moment, which the same fault would prevent.
   `TestAVerdictOutlastsAnOlderOrphan` lists the key's own two verdicts, since the bucket's would make up the count.
   `TestARestoreKeepsAWriteWhoseVerdictWasFreedBeforeAnEarlierOne` frees the earlier verdict itself, since the audit now moves in steps that could pass both, and checks that just one is left.

@@ -326,7 +326,7 @@ func (p *pass) findLacked(ctx context.Context, all []verdict) error {
 	var places []int
 	for i, v := range all {
 		// The restore that began the group's era has merged all that came before.
-		all[i].lacked = v.At.Era > era || v.At.Era == era && v.Restated() && !p.sound
+		all[i].lacked = v.At.Era > era || v.At.Era == era && p.seenInLostTime(v)
 		if v.At.Era == era && v.Placed() && v.Time().After(recent) {
 			asked, places = append(asked, v.Verdict), append(places, i)
 		}
@@ -352,6 +352,11 @@ func (p *pass) findLacked(ctx context.Context, all []verdict) error {
 		}
 		return nil
 	})
+}
+
+// seenInLostTime is for a verdict that was stored again, and so has no receipt to ask a group about.
+func (g group) seenInLostTime(v verdict) bool {
+	return v.Restated() && !g.sound && v.Time().After(g.savedAt)
 }
 
 // savedPosition is one up to which the backup has all of the group's changes.

@@ -204,3 +204,13 @@ func TestWhichBucketTheVerdictsMake(t *testing.T) {
 		}
 	}
 }
+
+// The upload may since have been aborted with no verdict, as through a gateway of 0.1.0, and the group knows that.
+func TestAGroupDoesNotLackAnUploadThatWasSeenBeforeItsCopy(t *testing.T) {
+	g := group{behind: true, savedAt: at(100)}
+	for second, lost := range map[int]bool{99: false, 101: true} {
+		if g.seenInLostTime(verdict{Verdict: catalog.Verdict{Kind: catalog.UploadBegun, Modified: at(second).UnixMilli()}}) != lost {
+			t.Errorf("it was seen at %d s", second)
+		}
+	}
+}
