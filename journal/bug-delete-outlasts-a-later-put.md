@@ -13,3 +13,4 @@
 - **Test:** `TestARestoreKeepsAPutWhoseVerdictWasFreedBeforeAnEarlierDeletes`, `TestARestoreLeavesDeletedWhatOnlyAnEarlierVerdictSpeaksFor` and `TestAnOrphanDoesNotFollowALaterWriteInAQuietGroup` in test/verdict_freeing_test.go,
   `TestAVerdictIsPassedOnlyByHalfOfTheSites` in internal/ops/recovery, and `TestHowFarVerdictsWereFreedSurvivesAPowerCut` in internal/node/witness.
 - **Cost:** one more synced write when a node frees verdicts. A second section in its `witness` files and a field in its testimony, both of which 0.1.0 ignores.
+- **Tried to break it:** a tester of restores, on real processes, read every path that frees a verdict, and ran four restores and three minutes of random faults with verdicts freed within seconds. They found nothing. They did not try wrong clocks.

@@ -8,3 +8,4 @@
 - **Fix:** the bucket's [verdict](bug-restore-forgets-empty-bucket.md) says when. It is now guessed only if there is none, as for one of 0.1.0, or if two of the name were made and neither deleted.
 - **Test:** `TestADeletedBucketsUploadStaysOutOfTheNextThroughTwoRestores` in test/replay_test.go, and `TestWhichBucketTheVerdictsMake` in internal/ops/recovery.
 - **Cost:** none.
+- **Tried to break it:** a tester of restores, on real processes, followed a deleted bucket's uploads through two restores, and found nothing more than what is under [a backup that straddles](bug-backup-straddles-bucket.md).

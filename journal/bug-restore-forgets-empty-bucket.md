@@ -11,7 +11,7 @@
 - **Test:** `TestARestoreGivesBackABucketAndAnUploadThatHoldNothing` and `TestBucketsAndUploadsThatHoldNothingAreAsClientsWereTold` in test/empty_test.go, and `TestABucketAndAnUploadHaveAVerdictUntilTheyAreGone` in internal/meta/catalog.
 - **Cost:** making a bucket or beginning an upload takes one more round trip between sites, and needs three sites. Verdicts last up to one `audit_every` longer, and a cluster always has a few.
   Each group's open uploads are read once in `audit_every`. There are two more kinds of verdict.
-- **Tried to break it:** a tester of restores, with real processes. An upload that a gateway of 0.1.0 had aborted came back, although the group's old copy knew of that. A group now lacks only what was seen after its copy:
+- **Tried to break it:** a tester of restores, on real processes, compared listings around 13 restores, and upgraded from 0.1.0 and back. They did not try full disks. An upload that a gateway of 0.1.0 had aborted came back, although the group's old copy knew of that. A group now lacks only what was seen after its copy:
   `TestAGroupDoesNotLackAnUploadThatWasSeenBeforeItsCopy`. Their other finds are under [a backup that straddles](bug-backup-straddles-bucket.md) and [an old copy of a record](bug-stale-bucket-copy-opens-write-once.md).
   The outside check's six scenarios held on one new seed each, with clients that made and deleted buckets.
 - **Changed test:** in test/verdict_freeing_test.go, three tests waited for a site to have no verdict at all. They now wait until no node has one from before that moment, which the same fault would prevent.
@@ -20,3 +20,4 @@
   `TestWhatIsSetAsideHasAVerdictUntilItIsGone` leaves the verdicts on buckets out of its counts, and expects a time to be recorded even when nothing is set aside.
   `labtest` makes its bucket as an operator, which stores no verdict. So every test begins as it did, with nodes that hold nothing. The tests above and the outside check make theirs through gateways.
 - **Changed check:** the outside check's clients now make and delete buckets in `restore`, `rollback`, `reform`, `blink`, `twice` and `ranges` too.
+  That tester read the changed tests and the changed check, and found them as strict as before.

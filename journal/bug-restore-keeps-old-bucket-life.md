@@ -8,3 +8,4 @@
 - **Fix:** a bucket of the backup ends an earlier one of its name, unless that is write-once or the group is sound.
 - **Test:** `TestARestoreTakesTheLaterBucketOfANameFromTheBackup` in test/replay_test.go.
 - **Cost:** none.
+- **Tried to break it:** a tester of restores, on real processes, made buckets again around the copies and backups of 13 restores, and found nothing.

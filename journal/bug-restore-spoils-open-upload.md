@@ -8,3 +8,4 @@
 - **Fix:** the upload's [verdict](bug-restore-forgets-empty-bucket.md) says who began it. An empty part gets one too, which is stored again with the upload's.
 - **Test:** `TestAnUploadGoesOnAfterARestoreAsItsClientLeftIt` in test/empty_test.go.
 - **Cost:** one more kind of verdict. An empty part needs three sites, as any other does. The open uploads' parts are read once in `audit_every`.
+- **Tried to break it:** a tester of restores, on real processes, had empty, replaced and spoilt parts in 13 restores, and found nothing. For keys that may only add, they only read the code.
