@@ -273,6 +273,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [forged-swap-erases](bug-forged-swap-erases.md) | fixed | With one healer's certificate, a thief could have every site drop the fragments of a write that was then acknowledged, or both copies of a stored slot, by saying in the cluster map that slots had moved. |
 | [forged-swap-erases-verdicts](bug-forged-swap-erases-verdicts.md) | fixed | With one healer's certificate, a thief could have every site drop its verdicts, with no warning, so that a later restore could bring back a deleted object. |
 | [tombstone-skips-quarantine](bug-tombstone-skips-quarantine.md) | fixed | If the catalog had lost some objects' records, one healer's certificate could have every site erase them at once, or keep the warning from being raised. |
+| [drain-makes-deletes-look-lost](bug-drain-makes-deletes-look-lost.md) | fixed | The fix above made objects that were deleted during a drain of several nodes look lost, with a warning and a stop of the erasing. |
 | [forged-volume-doubles-a-node](bug-forged-volume-doubles-a-node.md) | fixed | With one healer's certificate, a thief could have every site move all its fragments of a volume to one node. |
 | [returning-node-is-not-asked](bug-returning-node-is-not-asked.md) | fixed | If only absent nodes knew that a bucket had been write-once, forged records could have its fragments erased from them in the second after they came back, with no grace period. |
 | [stolen-server-vetoes-removal](bug-stolen-server-vetoes-removal.md) | fixed | A thief who ran a stolen healer or gateway could have the `regrow apply` that removes it refused, so that its certificate could be revoked only by replacing the authorities, which is an outage. |

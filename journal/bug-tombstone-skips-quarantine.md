@@ -9,6 +9,7 @@
   That waits until it is older than `abandon_after` and the site has carried out the volume's releases. Write-once stripes have their reprieve instead. A former holder hands a dead stripe to the new one if all the site's other positions have it too.
 - **Not covered:** repair does not rebuild a stripe that has a tombstone, and a site that has lost one of its fragments drops the others after a forged move. The other sites keep theirs.
 - **Test:** `TestAHealerNeitherErasesNorHidesLostObjects` in test/reclaim_test.go.
+- **Tried to break it:** a tester of the core, on real processes, who found [false warnings during a drain](bug-drain-makes-deletes-look-lost.md). The warning now also needs the other sites' word.
 - **Cost:** what a node has kept of deleted objects is listed on the site's other nodes before it is freed. A site that was away for longer than the log is kept quarantines more, and may warn.
 
 Changed test: `TestFatesTellARecordedDeathFromMereSilence` expects the new fate `Disowned` for a deleted stripe with a tombstone. `Discarded` now means only a stripe that its write was committed without.

@@ -10,5 +10,5 @@
 - **Not covered:** a gateway that restarts or gets a new topology forgets what was used. And a quota counts bytes, so it does not limit the number of empty objects. The catalog's [own limit](../docs/metadata.md#when-a-group-fills) does, for all keys together.
 - **Test:** `TestOneKeysVerdictsDoNotFillTheDisks` in test/ration_test.go.
 - **Tried to break it:** a tester of the S3 face, on real processes, and did. The first fix looked the key up and then deleted it, so 600 deletes of one object at once each left a verdict, and took 48% of the disks.
-  The delete's own transaction now demands that the key exists, and the test has that case.
+  The delete's own transaction now demands that the key exists, and the test has that case. Run again, the attack got 52 deletes through for 50 objects, where it had got 30,549.
 - **Cost:** in such buckets one key can keep up about 30 changes a second for each TB of disks, spread over the gateways, and can run 2.5 days ahead of that.

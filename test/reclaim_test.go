@@ -284,6 +284,47 @@ func TestDeletesAndSwapsAreNotHeld(t *testing.T) {
 	})
 }
 
+// A delete is carried out on a slot's new node, and the move then copies the stripe there again from the old one.
+func TestDeletesDuringADrainOfManyNodesDoNotLookLost(t *testing.T) {
+	t.Parallel()
+	for name, newLeader := range map[string]bool{"one leader": false, "a new leader": true} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, eager+" --nodes-per-site 6 --racks-per-site 6 --grace-period 1000h", func(t *testing.T, c *labtest.Cluster) {
+				doomed := make([]load.Object, 40)
+				for i := range doomed {
+					doomed[i] = load.Object{Key: fmt.Sprint(i), Seed: uint64(i), Size: 100e3}
+					c.Must(c.Clients[0].Put(t.Context(), doomed[i]))
+				}
+				c.Stored = doomed[len(doomed)/2:][:1]
+				v := storedStripes(t, c)[0].Volume
+				doomed = slices.DeleteFunc(slices.Clone(doomed), func(o load.Object) bool { return o.Key == c.Stored[0].Key })
+				c.Run("repair", "limit", "10kB")
+				c.Run(append([]string{"drain"}, c.Holders(v, "a")...)...)
+				time.Sleep(2 * time.Second)
+				for _, o := range doomed {
+					c.Must(c.Clients[0].Delete(t.Context(), o.Key))
+				}
+				time.Sleep(5 * time.Second)
+				if newLeader {
+					replaceLeader(c, "a")
+				}
+				for i := range 30 {
+					if time.Sleep(time.Second); i == 10 {
+						c.Run("repair", "limit", "0")
+					}
+					if s := c.Status(); warns(s, report.UnreferencedObjects) || !newLeader && labtest.Site(s, "a").Unreferenced.Stripes > 0 {
+						t.Fatalf("%+v, with %+v", s.Problems, labtest.Site(s, "a").Unreferenced)
+					}
+				}
+				if !newLeader {
+					c.Await("the deleted objects are freed", has(int64(len(c.Stored))))
+				}
+				c.Verify(c.Clients)
+			})
+		})
+	}
+}
+
 func TestOneSitesClockExpiresNothingAndStopsNobody(t *testing.T) {
 	labtest.Simulate(t, eager+" --grace-period 1ms", func(t *testing.T, c *labtest.Cluster) {
 		ctx := t.Context()

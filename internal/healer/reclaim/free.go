@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -20,11 +21,12 @@ import (
 )
 
 const (
-	releasedPage = 8000
-	freeLimit    = 5 * time.Second
-	freesAtOnce  = 16
-	leastRewind  = 5 * time.Second
-	permitTries  = 3 // a node's new permit is known after its next poll
+	releasedPage    = 8000
+	freeLimit       = 5 * time.Second
+	freesAtOnce     = 16
+	leastRewind     = 5 * time.Second
+	mostFreedInMove = 256 << 10 // any that are forgotten wait out the grace period
+	permitTries     = 3         // a node's new permit is known after its next poll
 )
 
 // follower frees the stripes that the catalog's log releases. The saved cursor stays before the first page that
@@ -48,6 +50,7 @@ func (f *follower) follow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		f.noteFreed(refs)
 		missed, err := f.erase(ctx, refs, time.Time{})
 		if err != nil {
 			return err
@@ -76,6 +79,37 @@ func (f *follower) follow(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// noteFreed remembers the released stripes of the volumes in which most of the site's slots are moving. They are freed on the
+// new nodes only, and the move may copy them there again. The audit must not take that for an object which the catalog has lost.
+func (f *follower) noteFreed(refs []stripe.Ref) {
+	volumes, moving := f.Map.Snapshot().Volumes, make(map[volume.ID]bool)
+	for _, ref := range refs {
+		if _, known := moving[ref.Volume]; !known {
+			v := volumes[ref.Volume]
+			moving[ref.Volume] = v != nil && 2*f.leftBehind(v).Len() > v.Width()
+		}
+		if moving[ref.Volume] {
+			f.freedInMove.Add(ref.ID, struct{}{})
+		}
+	}
+}
+
+// leftBehind gives the site's positions that are moving, or whose former holders have yet to drop them.
+func (f *follower) leftBehind(v *volume.Volume) (positions code.Set) {
+	if in := v.IntentOf(f.Self.Site); in != nil {
+		for _, m := range in.Moves {
+			positions = positions.With(m.Position)
+		}
+	}
+	for _, former := range v.Former {
+		is := func(u protocol.SlotUsage) bool { return u.Slot == v.Slot(former.Position) }
+		if v.Positions(f.Self.Site).Has(former.Position) && slices.ContainsFunc(f.Site.Slots(former.Node), is) {
+			positions = positions.With(former.Position)
+		}
+	}
+	return positions
 }
 
 // erase has the catalog record the stripes as dead, and frees those of which it does. It gives the volumes in

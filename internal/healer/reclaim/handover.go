@@ -23,7 +23,7 @@ func (r *Reclaimer) handOver(ctx context.Context, s sighting, unlisted []stripe.
 	}
 	others := s.volume.Positions(r.Self.Site).Without(code.Position(s.Slot.Position))
 	wanted := slices.DeleteFunc(slices.Clone(unlisted), func(e stripe.Entry) bool {
-		return copies[e].Empty() || !e.ID.Verdict() && !others.Minus(copies[e]).Empty()
+		return copies[e].Empty() || r.freedInMove.Contains(e.ID) || !e.ID.Verdict() && !others.Minus(copies[e]).Empty()
 	})
 	if len(wanted) > 0 && !s.ours(r.Self.Site) {
 		return errors.New("a slot is kept, though its volume's record has no place for it in this site; the record may be forged")

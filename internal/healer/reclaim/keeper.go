@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
@@ -138,7 +139,7 @@ func (r *Reclaimer) investigate(
 			mu.Lock()
 			defer mu.Unlock()
 			for _, s := range found {
-				if fates[s.ID] == catalog.Disowned && !s.Whole {
+				if fates[s.ID] == catalog.Disowned && !s.Whole && !s.doubted {
 					discarded = append(discarded, stripe.Ref{ID: s.ID, Volume: id})
 				} else {
 					unreferenced[id] = append(unreferenced[id], s)
@@ -192,7 +193,8 @@ func (r *Reclaimer) doubtTombstones(ctx context.Context, v *volume.Volume, burie
 	}
 	intact := make(map[place][]listing.Stripe) // by one of their holders
 	for _, s := range buried {
-		if 2*s.Has.Len() > v.Width() || v.Positions(r.Self.Site).Minus(copies[s.Entry]).Empty() {
+		onMost := 2*s.Has.Len() > v.Width() || v.Positions(r.Self.Site).Minus(copies[s.Entry]).Empty()
+		if onMost && !r.freedInMove.Contains(s.ID) {
 			p := slices.Collect(s.Has.All())[0]
 			at := place{v.Nodes[p], v.Slot(p)}
 			intact[at] = append(intact[at], s)
@@ -203,18 +205,40 @@ func (r *Reclaimer) doubtTombstones(ctx context.Context, v *volume.Volume, burie
 	r.mu.Lock()
 	unfreed := r.unfreed[v.ID]
 	r.mu.Unlock()
+	var doubted []listing.Stripe
 	for at, stripes := range intact {
 		writeOnce, err := r.writeOnceAmong(ctx, at, stripes)
 		for _, s := range stripes {
 			if writeOnce[s.ID] { // which waits for its reprieve, and has that warning
 				judged = append(judged, toQuarantine(s, false))
 			} else if err == nil && !unfreed && s.ID.Blob().Time().Before(r.abandoned()) { // or else its release may be yet to come
-				judged = append(judged, toQuarantine(s, true))
+				doubted = append(doubted, s)
 			}
 		}
 	}
+	ids := make([]stripe.ID, len(doubted))
+	for i, s := range doubted {
+		ids[i] = s.ID
+	}
+	// A repair can have brought a deleted stripe back to this site, but not to the others. Their word decides only on the
+	// warning, since a forged map can point at nodes that lack it.
+	var everywhere map[stripe.ID]Presence
+	if len(ids) > 0 {
+		everywhere = r.Site.Inspect(ctx, v, ids)
+	}
+	for _, s := range doubted {
+		kept := toQuarantine(s, everywhere[s.ID].unfreed(v))
+		kept.doubted = true
+		judged = append(judged, kept)
+	}
 	slices.SortFunc(judged, func(a, b quarantinedStripe) int { return a.ID.Compare(b.ID) })
 	return judged
+}
+
+// unfreed says that most holders have a stripe, and that those who lack it are all in one site, which may lie.
+func (p Presence) unfreed(v *volume.Volume) bool {
+	oneSite := slices.ContainsFunc(v.Sites, func(site topology.SiteID) bool { return p.Lacking.Minus(v.Positions(site)).Empty() })
+	return oneSite && 2*p.Lacking.Union(p.Silent).Len() < len(v.Nodes)
 }
 
 // before is the id just before this one.

@@ -44,6 +44,8 @@ type quarantinedStripe struct {
 	// Whole says that it is on most nodes although the log has been followed, like an object that the catalog has lost.
 	// Any other is a leftover: of a torn write, or of a delete that a node missed.
 	Whole bool
+	// doubted says that it has a tombstone, and yet most of the site's nodes have it. That is not saved.
+	doubted bool
 }
 
 type quarantinedSlot struct {
@@ -83,10 +85,16 @@ func (q *quarantine) of(id volume.ID) *record {
 
 // add begins the grace period of the stripes that are not quarantined yet, as far as there is room, and gives those.
 func (q *quarantine) add(id volume.ID, stripes []quarantinedStripe, now time.Duration) (added []quarantinedStripe) {
-	known := make(map[stripe.ID]bool)
+	known, wholeAfterAll := make(map[stripe.ID]bool), make(map[stripe.ID]bool)
+	for _, s := range stripes {
+		wholeAfterAll[s.ID] = s.doubted && s.Whole // the other sites may have been silent, or been moving it
+	}
 	if rec := q.volumes[id]; rec != nil {
-		for _, s := range rec.Stripes {
+		for i, s := range rec.Stripes {
 			known[s.ID] = true
+			if !s.Whole && wholeAfterAll[s.ID] {
+				q.of(id).Stripes[i].Whole = true
+			}
 		}
 	}
 	for _, s := range stripes {

@@ -45,6 +45,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/regrow-archive/regrow/code"
@@ -113,9 +114,10 @@ type Reclaimer struct {
 	vouch func(context.Context, topology.NodeID, *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error)
 	order func(context.Context, topology.NodeID, *protocol.FreeRequest) (*protocol.Freed, error)
 
-	needless    chan []sighting               // from the keeper, to the task that drops them
-	failed      chan stripe.Ref               // from gateways, to the task that frees them
-	silentSince map[topology.NodeID]time.Time // the learner's own
+	needless    chan []sighting                 // from the keeper, to the task that drops them
+	failed      chan stripe.Ref                 // from gateways, to the task that frees them
+	silentSince map[topology.NodeID]time.Time   // the learner's own
+	freedInMove *lru.Cache[stripe.ID, struct{}] // see noteFreed
 
 	mu          sync.Mutex
 	progress    progress
@@ -151,10 +153,11 @@ func New(c Config) *Reclaimer {
 	order := func(ctx context.Context, node topology.NodeID, q *protocol.FreeRequest) (*protocol.Freed, error) {
 		return protocol.Free.CallNode(ctx, c.Client, wire.Control, node, q)
 	}
+	freedInMove, _ := lru.New[stripe.ID, struct{}](mostFreedInMove) // fails only for a size below 1
 	return &Reclaimer{
 		Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose, vouch: vouch, order: order,
 		needless: make(chan []sighting), failed: make(chan stripe.Ref, mostFailed), burials: make(map[topology.NodeID]burials),
-		unfreed: make(map[volume.ID]bool),
+		unfreed: make(map[volume.ID]bool), freedInMove: freedInMove,
 	}
 }
 

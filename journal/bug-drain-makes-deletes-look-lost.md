@@ -1,0 +1,10 @@
+# Deletes during a drain of several nodes looked like lost objects
+
+**Fixed.** With no fault at all, the status could name deleted objects as lost, advise a restore, and stop the erasing. No release had this.
+
+- **How it showed:** 1,500 objects were deleted while 6 of a site's 12 nodes were drained. 624 stripes went into quarantine with both warnings, and 386 stayed on the new nodes.
+- **Found by:** a tester of the core, on real processes, while attacking [the fix that caused it](bug-tombstone-skips-quarantine.md).
+- **Cause:** that fix takes a stripe with a tombstone for lost if most of the site's nodes have it. But a delete is carried out on a moving slot's new node only, and the move may then copy the stripe there again.
+- **Fix:** the leader remembers what the log released while most of a volume's slots were moving, and frees that as it did before. For any other such stripe it asks the other sites. It warns only if they have it too, and otherwise quarantines it with no warning.
+- **Test:** `TestDeletesDuringADrainOfManyNodesDoNotLookLost` in test/reclaim_test.go.
+- **Cost:** the leader remembers 262,144 stripes, and its successor none. The space of any others comes back after `grace_period`, and not at the next audit. A thief who also forges the map can keep the warning from being raised, but the data still stays for that period.
