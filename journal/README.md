@@ -196,6 +196,12 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [foreign-disk](bug-foreign-disk.md) | fixed | A node started on a disk from another cluster with the same cluster and node names. It took that cluster's fragments for garbage, and mixed its own in. |
 | [restore-half-written-copy](bug-restore-half-written-copy.md) | fixed | If a recoder had died in the middle of a copy, a restore pointed the record at that copy, and the whole original was then erased. |
 | [member-ahead-is-erased](bug-member-ahead-is-erased.md) | fixed | When three members of a group were started on old copies, the other two erased their newer databases and kept no copy. |
+| [closed-request-lands](bug-closed-request-lands.md) | fixed | A gateway that woke from a stall ran the writes and deletes whose clients had hung up long before, and so undid later writes. |
+| [remade-bucket-is-public](bug-remade-bucket-is-public.md) | fixed | If a public bucket was deleted and made again, other gateways gave the new bucket's objects to anyone for up to a second. |
+| [stale-quota-refuses](bug-stale-quota-refuses.md) | fixed | Writes that reached a gateway together got 403 `QuotaExceeded` from a bucket that had been full once, and was long since empty. |
+| [last-modified-goes-back](bug-last-modified-goes-back.md) | fixed | A write whose commit was held up replaced a later one under an earlier `Last-Modified`, so `If-Modified-Since` got 304 for replaced bytes, for good. |
+| [small-false-refusals](bug-small-false-refusals.md) | fixed | A batch delete ignored `If-Match` and could delete the wrong key, a copy ignored a date as Java writes it, and four kinds of correct request got a 4xx. |
+| [fault-is-blamed-on-client](bug-fault-is-blamed-on-client.md) | fixed | A cut link, a lost verdict or a gateway's own stall could give a correct client a 4xx, which clients do not try again. |
 
 ## After a restore of the metadata
 
@@ -229,6 +235,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [stale-bucket-copy-opens-write-once](bug-stale-bucket-copy-opens-write-once.md) | fixed | If a group was started on copies from before an earlier restore, and restored, it could keep its old record of a bucket, so that write-once objects could be overwritten and deleted. |
 | [restore-keeps-old-bucket-life](bug-restore-keeps-old-bucket-life.md) | fixed | If the first catalog group went back to before a bucket was deleted and made again, a restore with a later backup kept the deleted bucket's record, and the next restore set aside what had been written since. |
 | [deleted-buckets-upload-returns](bug-deleted-buckets-upload-returns.md) | fixed | After two restores with a backup between them, an upload that was open when its bucket was deleted could be listed and completed in a later bucket of that name, whose owner then read its bytes. |
+| [restore-disowns-absent-site](bug-restore-disowns-absent-site.md) | **open** | If the cluster map is restored while a site's nodes are off, and no backup has their volumes, the site's fragments are rebuilt over the links when it returns, although it still has them. Nothing is lost, but until then those objects have a margin of 2. |
 | [partial-stripe-stops-a-restore](bug-partial-stripe-stops-a-restore.md) | fixed | After the loss of the map, a restore asked for `--accept-loss` if the first stripe of a volume was half freed or half written, although nothing was lost. |
 | [restore-takes-foreign-disks](bug-restore-takes-foreign-disks.md) | fixed | If disks of a pilot with the same cluster file and `pki` were running during a restore of all the metadata, its small objects became current, and one such disk could spoil the layout of a volume. |
 | [unread-write-once-stripe](bug-unread-write-once-stripe.md) | fixed | If the label of a write-once stripe that was about to be erased could not be read, the status counted the stripe and raised no warning. |
@@ -286,6 +293,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healerless-site-stops-writes](bug-healerless-site-stops-writes.md) | fixed | When one site lost its healers and two or more nodes while a gateway of it still answered, writes failed in every site. |
 | [starved-gateways-stop-all-writes](bug-starved-gateways-stop-all-writes.md) | fixed | If one site's gateways still answered, but could not reach that site's nodes, all writes and deletes failed in every site, under a healthy status. |
 | [read-only-unnoticed](bug-read-only-unnoticed.md) | fixed | A disk that went read-only before its first write to a new volume stayed in use, so every write to that volume failed under a healthy status. |
+| [read-only-disks-stop-all-writes](bug-read-only-disks-stop-all-writes.md) | fixed | When read-only disks left one site fewer writable nodes than a volume is wide, every coded PUT in every site got 507, and the status called the archive full. |
 | [hung-member-disk](bug-hung-member-disk.md) | fixed | When the disk of one etcd member hung, every request in that member's site failed for as long as it hung, and the status said healthy. |
 | [copies-deadlock](bug-copies-deadlock.md) | fixed | About 180 server-side copies at once hung a default gateway for all its clients, while its health checks passed. |
 | [site-without-gateway-is-healthy](bug-site-without-gateway-is-healthy.md) | fixed | With every gateway of one or two sites down, the status said healthy, with full margins, although reads failed. |
@@ -299,6 +307,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [failing-target-is-kept](bug-failing-target-is-kept.md) | fixed | A target that answered its polls and failed every list or batch kept its volume from healing, and a helper of that kind did too while any node of the volume was absent. |
 | [member-gives-up-on-full-disk](bug-member-gives-up-on-full-disk.md) | fixed | Members that had started on full disks called their folders damaged, and went on waiting for a leader after the operator had made room. |
 | [maintenance-check-trusts-labels](bug-maintenance-check-trusts-labels.md) | fixed | `regrow maintenance` called it safe to stop machines while `draining` hid an empty disk, or `drained` a node that was off. Also known as `maintenance_draining_empty`. |
+| [maintenance-refuses-writes](bug-maintenance-refuses-writes.md) | fixed | `regrow maintenance` let one of a site's last nodes with room be stopped, and `regrow apply` let the code be widened beside a stopped node. |
 | [maintenance-dead-standby](bug-maintenance-dead-standby.md) | fixed | `regrow maintenance` let the rack with a site's only running healer stop, if the site had another healer that was dead. |
 | [unreadable-stays-listed](bug-unreadable-stays-listed.md) | fixed | Some fragments that could never be read stayed listed, so they were not repaired and the status said healthy. |
 | [probe-reads-its-own-cache](bug-probe-reads-its-own-cache.md) | fixed | A disk that took writes but failed every read was never called failed, and each fragment asked of it was erased as rot. |
@@ -324,7 +333,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [apply-is-not-resumed](bug-apply-is-not-resumed.md) | fixed | If `regrow apply` was cut short after the map had the new version, running it again did nothing, and new processes had no certificates. |
 | [operators-race](bug-operators-race.md) | fixed | Two `regrow drain` commands at the same moment, or a drain or a maintenance beside an `apply`, were each found safe alone and all took effect, although together they left too little. |
 | [hung-node-counts-as-back](bug-hung-node-counts-as-back.md) | fixed | On a starved machine a node with a hung disk could count as up again for some seconds, so repair waited for it. |
+| [full-site-fails-deletes](bug-full-site-fails-deletes.md) | fixed | When other files had taken the last byte of one site's disks, every delete in every site got 503 after 9 s, and was made all the same. |
+| [crowded-disks-refuse-deletes](bug-crowded-disks-refuse-deletes.md) | **open** | If other files take the last byte of nearly all disks in two or more sites, deletes get 503, and are not made, until some room is cleared. |
 | [full-archive-is-healthy](bug-full-archive-is-healthy.md) | fixed | The status said `healthy` while a full archive refused every write, and for up to 30 s after a node had fallen silent in a site whose nodes were all late. |
+| [steady-download-is-cut](bug-steady-download-is-cut.md) | fixed | A download that was read steadily at up to 50 kB/s, 15 times the least pace, was cut after its first 4 MB. |
 
 ## Traffic, space, quotas, logs and warnings
 

@@ -18,6 +18,11 @@ const (
 	// An idle timeout alone would let a byte now and then hold a write's buffers for ever.
 	stride        = 64 << 10
 	clientTimeout = 20 * time.Second
+	writeTries    = 20
+
+	// Linux opens a closed window once a sixteenth of the receive buffer is free, and lets that buffer grow to 32 MiB.
+	stepsPerBuffer = 16
+	longestStep    = 2 << 20
 
 	// linger is how long we read and drop the rest of a refused upload. Most clients send the whole body before
 	// they look for an answer, and closing on them would replace our error with "connection reset".
@@ -30,7 +35,7 @@ const (
 	watchBytes = 4 << 10
 )
 
-// pace is one direction's account of waiting and progress.
+// pace is an upload's account of waiting and progress.
 type pace struct {
 	timeout time.Duration
 	waited  time.Duration
@@ -50,6 +55,23 @@ func (p *pace) run(setDeadline func(time.Time) error, move func([]byte) (int, er
 		p.moved, p.waited = 0, 0
 	}
 	return n, err
+}
+
+// outflow is the account of a client that takes answers. Its TCP shows nothing of its reading until it has room for a
+// whole step, so it may be ahead of the least pace by so much, and then seem to stand still.
+type outflow struct {
+	timeout time.Duration
+	taken   int64
+	ahead   time.Duration
+}
+
+// note says whether the client is less than a timeout behind.
+func (o *outflow) note(bytes int, waited time.Duration) bool {
+	perByte := o.timeout / stride
+	o.taken += int64(bytes)
+	step := min(o.taken/stepsPerBuffer, longestStep) // its buffer holds no more than it has taken
+	o.ahead = min(max(o.ahead-waited+time.Duration(bytes)*perByte, -o.timeout), time.Duration(step)*perByte)
+	return o.ahead > -o.timeout
 }
 
 // withAlarm runs wait, and alarm beside it if it takes too long. Both have ended when it returns.
@@ -83,7 +105,7 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	ctx, gone := context.WithCancelCause(l.ctx)
-	return &clientConn{Conn: c, ctx: ctx, gone: gone, out: pace{timeout: l.timeout}, unused: l.idle - l.timeout}, nil
+	return &clientConn{Conn: c, ctx: ctx, gone: gone, out: outflow{timeout: l.timeout}, unused: l.idle - l.timeout}, nil
 }
 
 func isShortage(err error) bool {
@@ -96,7 +118,7 @@ type clientConn struct {
 	net.Conn
 	ctx    context.Context // ends when the client has gone
 	gone   context.CancelCauseFunc
-	out    pace
+	out    outflow
 	unread atomic.Bool // the client may still be sending a body that we refused
 
 	unused time.Duration // is added to deadlines until the first request begins
@@ -114,11 +136,12 @@ func (c *clientConn) SetReadDeadline(t time.Time) error {
 	return c.Conn.SetReadDeadline(t)
 }
 
-// noteState begins the time for the first request's headers at their first byte.
+// noteState tells a connection where its requests begin, and begins the time for the first one's headers at their first byte.
 func noteState(conn net.Conn, state fasthttp.ConnState) {
-	if state != fasthttp.StateActive {
+	if state != fasthttp.StateActive && state != fasthttp.StateIdle {
 		return
 	}
+	headOf(conn).expecting = state == fasthttp.StateIdle
 	if c := underlying(conn); c.unused > 0 {
 		c.unused = 0
 		c.SetReadDeadline(time.Now().Add(c.out.timeout))
@@ -157,20 +180,64 @@ func (c *clientConn) stopWatching() {
 	}
 }
 
+// present gives errClientGone if the client's close has arrived, and then ends c.ctx. The watch would find that only later,
+// or never if more requests lie before it. Anyone may call this at any time, since it reads nothing.
+func (c *clientConn) present() error {
+	if _, closed := look(c.Conn); closed {
+		c.gone(errClientGone)
+	}
+	return context.Cause(c.ctx)
+}
+
+// look says what has arrived on a connection.
+func look(conn net.Conn) (readable, closed bool) {
+	switch c := conn.(type) {
+	case syscall.Conn:
+		if socket, err := c.SyscallConn(); err == nil {
+			socket.Control(func(fd uintptr) { readable, closed = poll(fd) })
+		}
+	case interface{ HungUp() bool }: // a network without sockets
+		closed = c.HungUp()
+	}
+	return readable, closed
+}
+
 func (c *clientConn) Read(b []byte) (int, error) {
 	if len(c.early) == 0 {
-		return c.Conn.Read(b)
+		return c.receive(b)
 	}
 	n := copy(b, c.early)
 	c.early = c.early[n:]
 	return n, nil
 }
 
+// receive takes what has arrived, even after the deadline. That may have passed while this process stood still.
+func (c *clientConn) receive(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	for n == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+		if readable, _ := look(c.Conn); !readable {
+			break
+		}
+		c.Conn.SetReadDeadline(time.Now().Add(stallTime))
+		n, err = c.Conn.Read(b)
+		c.Conn.SetReadDeadline(time.Unix(1, 0))
+	}
+	return n, err
+}
+
+// Write tries again several times within the timeout. A kernel takes as many more bytes as the client has taken, but
+// wakes a writer only once much of its buffer is free, which may be megabytes later.
 func (c *clientConn) Write(b []byte) (int, error) {
+	try := c.out.timeout / writeTries
 	for sent := 0; ; {
-		n, err := c.out.run(c.SetWriteDeadline, c.Conn.Write, b[sent:])
+		start := time.Now()
+		if err := c.SetWriteDeadline(start.Add(try)); err != nil {
+			return sent, err
+		}
+		n, err := c.Conn.Write(b[sent:])
 		sent += n
-		if onPace := c.out.waited == 0; !onPace || !errors.Is(err, os.ErrDeadlineExceeded) {
+		onPace := c.out.note(n, min(time.Since(start), try)) // beyond that, it is this process that has stood still
+		if !onPace || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return sent, err
 		}
 	}
@@ -188,8 +255,8 @@ func (c *clientConn) Close() error {
 
 // underlying returns the clientConn beneath a connection that the HTTP server holds.
 func underlying(c net.Conn) *clientConn {
-	if secure, ok := c.(interface{ NetConn() net.Conn }); ok {
-		c = secure.NetConn()
+	if secure, ok := c.(secureConn); ok {
+		return secure.secure.NetConn().(*clientConn)
 	}
-	return c.(*clientConn)
+	return headOf(c).Conn.(*clientConn)
 }

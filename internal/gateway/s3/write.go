@@ -49,6 +49,8 @@ func (s *server) store(ctx context.Context, label stripe.Label, body *checked, s
 	switch {
 	case body.err != io.EOF || written != size:
 		err = fmt.Errorf("the archive took %d of %d bytes, and left the body at %w", written, size, body.err)
+	case context.Cause(ctx) == errClientGone:
+		err = errClientGone // which is a refusal, so that no restore brings the write back
 	case ctx.Err() != nil:
 		err = ctx.Err()
 	default:
@@ -76,18 +78,33 @@ func (s *server) giveUp(label stripe.Label, extents []stripe.Extent, cause error
 	return cause
 }
 
+// checkQuota refuses only by a quota that a quorum confirms. The one given is from this site's member, which may be cut off.
+func (s *server) checkQuota(r *request, fits func(_ context.Context, bucket string, quota, bytes int64) error, quota, bytes int64) error {
+	refusal := fits(r.ctx, r.bucket, quota, bytes)
+	if !errors.Is(refusal, catalog.ErrQuota) {
+		return refusal
+	}
+	b, err := s.Catalog.Bucket(r.ctx, r.bucket)
+	if err != nil {
+		return err
+	} else if b.Settings.Quota == quota {
+		return refusal
+	}
+	return fits(r.ctx, r.bucket, b.Settings.Quota, bytes)
+}
+
 // storeObject makes a body the new version of the request's key.
 func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission, body *checked, size int64) (
 	*catalog.Object, error,
 ) {
-	if err := s.Catalog.Fits(r.ctx, r.bucket, a.Quota, size); err != nil {
+	if err := s.checkQuota(r, s.Catalog.Fits, a.Quota, size); err != nil {
 		return nil, err
 	}
 	o := &catalog.Object{Key: r.key, Headers: h}
 	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode(), Life: a.Life, Saw: a.Saw}
 	return o, s.store(r.ctx, label, body, size, func(b stored) error {
 		o.Size, o.MD5, o.Checksum, o.Extents = b.size, b.md5, b.checksum, b.extents
-		commit := func() error { return a.Commit(s.ctx, o) }
+		commit := func() error { return a.Commit(r.commit, o) }
 		if o.Size == 0 {
 			return s.storeTrace(r.ctx, label, o, nil, commit)
 		}

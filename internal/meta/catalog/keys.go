@@ -29,6 +29,7 @@ const (
 	fillingKey  = tallyKey + "filling" // and so among the ClientPrefixes
 	restatedKey = tallyKey + "restated"
 	lastKey     = tallyKey + "last"
+	secondSpace = tallyKey + "second"
 	stampKey    = "g"
 
 	fenceSpace    = "~" // which sorts last

@@ -1,10 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/units"
@@ -64,16 +64,21 @@ func (c *Catalog) StaleUsage(ctx context.Context) string {
 	return ""
 }
 
-// gauge is the bytes that one bucket had a moment ago.
+// gauge has the last surveys of one bucket.
 type gauge struct {
-	first          sync.Once
-	reading        sync.Mutex
-	groups         cached[[]usageRecord]
-	objects, parts atomic.Int64
+	mu            sync.Mutex
+	guess, quorum cached[*survey]
+}
+
+// survey is one reading of every group's figure, which all callers within a second share.
+type survey struct {
+	done   chan struct{}
+	groups []usageRecord
+	err    error // of a group that did not answer
 }
 
 // Fits gives ErrQuota if so many more bytes would put a bucket over its quota. Without one it costs nothing.
-// With one, a caller asks this site's members once a second, and the others do not wait for that.
+// With one, this site's members are asked once a second. As with Admit, they can say yes, but only quorums say no.
 func (c *Catalog) Fits(ctx context.Context, bucket string, quota, bytes int64) error {
 	return c.fits(ctx, bucket, quota, bytes, true)
 }
@@ -84,17 +89,18 @@ func (c *Catalog) FitsCompleted(ctx context.Context, bucket string, quota, bytes
 }
 
 func (c *Catalog) fits(ctx context.Context, bucket string, quota, bytes int64, withParts bool) error {
-	if quota == 0 {
+	if quota == 0 || c.survey(ctx, local, bucket).fits(quota, bytes, withParts) == nil {
 		return nil
 	}
-	m, known := c.gauges.Get(bucket)
-	if !known {
-		m = &gauge{groups: cached[[]usageRecord]{value: make([]usageRecord, len(c.groups))}}
-		c.gauges.Add(bucket, m)
+	s := c.survey(ctx, linearizable, bucket)
+	return cmp.Or(s.fits(quota, bytes, withParts), s.err)
+}
+
+func (s *survey) fits(quota, bytes int64, withParts bool) error {
+	var used, parts int64
+	for _, u := range s.groups {
+		used, parts = used+u.Bytes, parts+u.Parts
 	}
-	m.first.Do(func() { c.refresh(ctx, bucket, m) })
-	c.refresh(ctx, bucket, m)
-	used, parts := m.objects.Load(), m.parts.Load()
 	switch {
 	case bytes > quota-used:
 		return fmt.Errorf("%w: it holds %s of %s, and this needs %s", ErrQuota, units.Bytes(used), units.Bytes(quota), units.Bytes(bytes))
@@ -105,26 +111,43 @@ func (c *Catalog) fits(ctx context.Context, bucket string, quota, bytes int64, w
 	return nil
 }
 
-// refresh keeps the last word of a group that is slow.
-func (c *Catalog) refresh(ctx context.Context, bucket string, m *gauge) {
-	if !m.reading.TryLock() {
-		return
+// survey waits for the one that began in the last second, or makes one. In a local one a group that is slow keeps its
+// last word. Otherwise it counts for nothing.
+func (c *Catalog) survey(ctx context.Context, how consistency, bucket string) *survey {
+	m := new(gauge)
+	if known, found := c.gauges.Get(bucket); found {
+		m = known
+	} else if first, raced, _ := c.gauges.PeekOrAdd(bucket, m); raced {
+		m = first
 	}
-	defer m.reading.Unlock()
-	if m.groups.fresh(c.now()) {
-		return
+	last, limit := &m.quorum, c.home().patience
+	if how == local {
+		last, limit = &m.guess, peekFor
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), peekFor) // others will go by the result
+	m.mu.Lock()
+	before, shared := last.value, last.fresh(c.now())
+	if !shared {
+		*last = cached[*survey]{&survey{done: make(chan struct{}), groups: make([]usageRecord, len(c.groups))}, c.now()}
+	}
+	s := last.value
+	m.mu.Unlock()
+	if shared {
+		<-s.done
+		return s
+	}
+	defer close(s.done)
+	if before != nil && how == local {
+		<-before.done
+		copy(s.groups, before.groups)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit) // others will go by the result
 	defer cancel()
-	_ = c.eachGroup(func(g *group) error {
-		seen, err := g.read(ctx, local, one(usageSpace+bucket))
+	s.err = c.eachGroup(func(g *group) error {
+		seen, err := g.read(ctx, how, one(usageSpace+bucket))
 		if err == nil {
-			u, _ := decode[usageRecord](seen.first(0).GetValue()) // an empty bucket has no record
-			m.objects.Add(u.Bytes - m.groups.value[g.id].Bytes)
-			m.parts.Add(u.Parts - m.groups.value[g.id].Parts)
-			m.groups.value[g.id] = u
+			s.groups[g.id], _ = decode[usageRecord](seen.first(0).GetValue()) // an empty bucket has no record
 		}
 		return err
 	})
-	m.groups.read = c.now()
+	return s
 }
