@@ -320,6 +320,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [flood-starts-slowly](bug-flood-starts-slowly.md) | fixed | The PUTs of a sudden flood's first seconds took 8 to 10 s on slow disks, and the flood then stored only about 17 a second, where it had stored 56 to 80 before there were verdicts. |
 | [half-open-stream](bug-half-open-stream.md) | fixed | After a power cut, a member that already served could get a new leader that still listened to its dead stream, and about half of that site's writes failed for up to 30 s. |
 | [apply-is-not-resumed](bug-apply-is-not-resumed.md) | fixed | If `regrow apply` was cut short after the map had the new version, running it again did nothing, and new processes had no certificates. |
+| [fixed-build-passes-for-old](bug-fixed-build-passes-for-old.md) | fixed | During an upgrade from 0.1.0, `regrow apply` did not refuse changes as it should, since old and new processes gave the same version. |
 | [operators-race](bug-operators-race.md) | fixed | Two `regrow drain` commands at the same moment, or a drain or a maintenance beside an `apply`, were each found safe alone and all took effect, although together they left too little. |
 | [hung-node-counts-as-back](bug-hung-node-counts-as-back.md) | fixed | On a starved machine a node with a hung disk could count as up again for some seconds, so repair waited for it. |
 | [full-archive-is-healthy](bug-full-archive-is-healthy.md) | fixed | The status said `healthy` while a full archive refused every write, and for up to 30 s after a node had fallen silent in a site whose nodes were all late. |

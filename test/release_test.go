@@ -140,6 +140,12 @@ func readRelease(t *testing.T, file string) {
 		if err := lab.WriteCluster(filepath.Join(dir, "cluster.yaml"), cluster); err != nil { // with new keys, which have not expired
 			t.Fatal(err)
 		}
+		marks, _ := filepath.Glob(filepath.Join(dir, "data", "*", "authority-*"))
+		for _, mark := range marks { // as an operator does who replaces the authorities
+			if err := os.Remove(mark); err != nil {
+				t.Fatal(err)
+			}
+		}
 	})
 	c.Stored = has.Objects
 	keyed := clientOf(c, labtest.Bucket, load.Credentials{AccessKey: has.Key.ID, SecretKey: has.Key.Secret})

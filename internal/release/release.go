@@ -9,7 +9,7 @@ import (
 )
 
 // Version is that of the first release in CHANGELOG.md. It is a variable so that a test can link a later one.
-var Version = "0.1.0"
+var Version = "0.1.1"
 
 // Commit is what the program was built from, with "-dirty" if files had changed. Outside a clone it is "unknown".
 var Commit = sync.OnceValue(func() string {
