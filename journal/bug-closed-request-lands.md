@@ -11,3 +11,4 @@
 - **What remains:** A close that has not arrived, and three narrow cases of a stall after the last look: see [S3](../docs/s3.md#giving-up-on-a-change). Off Linux there is only the watch.
 - **Tests:** `TestNoChangeIsMadeOnceItsClientHasClosed` in internal/gateway/s3, `TestNoCopyOfAChangeIsSentOnceItIsNotWanted` and `TestAChangeThatIsHeldUpAfterTheLastLookUndoesNoLaterOne` in internal/meta/catalog, and `TestAGatewayThatWakesUndoesNoLaterWrite` in test/hangup_test.go.
 - **Cost:** Two system calls for each change. A client that closes for sending straight after a change now always gets 499, where a quick change used to succeed.
+- **Tried to break it:** A second tester closed 12 kinds of request at a real gateway that was paused for 23 s, pipelined ones among them, twice. None took effect. TLS was tried only by the unit test.

@@ -12,3 +12,4 @@ Found by: a tester of the S3 clients.
 
 - **Tests:** `TestASiteThatIsCutOffDoesNotRefuseWhatHasBeenAllowedSince` in test/cors_test.go. `TestAChangeInDoubtIsNotRefusedForItsClientsClose`, `TestBytesThatHaveArrivedAreNeverLate` and `TestADownloadOutlastsAStallOfItsGateway` in internal/gateway/s3.
 - **Cost:** A refusal for a quota takes a round trip between sites. While the first catalog group has no quorum, it gets 503, as does any request with an `Origin`.
+- **Tried to break it:** A second tester paused a gateway for 23 s, twice, under seven uploads, a half-sent head and a download. All went on. That tester also found a [false refusal for a quota](bug-stale-quota-refuses.md) as a cut ended, which is fixed.

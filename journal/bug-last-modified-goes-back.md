@@ -11,7 +11,9 @@
 - **What remains:** Two versions can share a second, which is all that HTTP's dates can tell. A deleted version leaves no date. If a key is written and deleted while a PUT of it is held up, that PUT can be dated a second before the deleted version, or more if it is held up twice. Gateways of 0.1.0 date as they did.
 - **Tests:** `TestAVersionIsNotDatedBeforeTheOneThatItReplaces`, `TestAClockThatIsAheadStarvesNoWriter` and `TestADateFollowsAClockThatIsALittleAheadAndNotOneThatIsWrong` in internal/meta/catalog.
 - **Changed tests:** `TestAVersionIsReleasedThoughTheAnswerToItsOverwriteWasLost`, `TestWhatAChangeReplacedIsReleasedHoweverLateItIsKnown` and `TestThePartsOfALargeObjectGoAlthoughItsReplacementWasNeverLogged` need a write
-  to replace a version that it has not seen. Only a second try does that now, so each first has it lose a race. What they then do and demand is the same.
+  to replace a version that it has not seen. Only a second try does that now, so each first has it lose a race. What they then do and demand is the same, as that tester confirmed by reading.
 - **Tried to break it:** The author had 32 writers at eight gateways of a lab rewrite one key for 40 s. All 3,622 PUTs succeeded, the slowest in 0.8 s, and no reader saw the date go back.
+  A second tester raced 7,400 writes and deletes with members and gateways paused: no 5xx, no date that went back in 12,000 reads, and the same dates after two restores. With a member slowed by 700 ms a PUT of a hot key took 4.6 to 6.6 s,
+  against 3.8 s before. Clocks that differ were tried only by the unit tests.
 - **Cost:** One more small put in each commit and delete. A write that loses a race takes one more round trip, and another if the second changes on its way.
   If others rewrite a key without pause, a gateway that needs half a second or more longer than they to reach the catalog's leader may get 503 for that key.

@@ -9,3 +9,4 @@
   CORS rules, which give no access, still follow a deletion as they do any change, within about a second. To be exact there, anyone's preflight would have to cross a link.
 - **Test:** `TestABucketThatIsMadeAgainIsPrivateAtEveryGatewayAtOnce` in internal/gateway/s3.
 - **Cost:** None.
+- **Tried to break it:** A second tester sent 8,000 anonymous reads to three gateways while a bucket was made again six times. None got 200. Publishing again works, also after a restore.
