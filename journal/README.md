@@ -280,6 +280,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [forged-swap-erases](bug-forged-swap-erases.md) | fixed | With one healer's certificate, a thief could have every site drop the fragments of a write that was then acknowledged, or both copies of a stored slot, by saying in the cluster map that slots had moved. |
 | [forged-swap-erases-verdicts](bug-forged-swap-erases-verdicts.md) | fixed | With one healer's certificate, a thief could have every site drop its verdicts, with no warning, so that a later restore could bring back a deleted object. |
 | [tombstone-skips-quarantine](bug-tombstone-skips-quarantine.md) | fixed | If the catalog had lost some objects' records, one healer's certificate could have every site erase them at once, or keep the warning from being raised. |
+| [drain-makes-deletes-look-lost](bug-drain-makes-deletes-look-lost.md) | fixed | The fix above made objects that were deleted during a drain of several nodes look lost, with a warning and a stop of the erasing. |
 | [forged-volume-doubles-a-node](bug-forged-volume-doubles-a-node.md) | fixed | With one healer's certificate, a thief could have every site move all its fragments of a volume to one node. |
 | [returning-node-is-not-asked](bug-returning-node-is-not-asked.md) | fixed | If only absent nodes knew that a bucket had been write-once, forged records could have its fragments erased from them in the second after they came back, with no grace period. |
 | [stolen-server-vetoes-removal](bug-stolen-server-vetoes-removal.md) | fixed | A thief who ran a stolen healer or gateway could have the `regrow apply` that removes it refused, so that its certificate could be revoked only by replacing the authorities, which is an outage. |
@@ -330,6 +331,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [flood-starts-slowly](bug-flood-starts-slowly.md) | fixed | The PUTs of a sudden flood's first seconds took 8 to 10 s on slow disks, and the flood then stored only about 17 a second, where it had stored 56 to 80 before there were verdicts. |
 | [half-open-stream](bug-half-open-stream.md) | fixed | After a power cut, a member that already served could get a new leader that still listened to its dead stream, and about half of that site's writes failed for up to 30 s. |
 | [apply-is-not-resumed](bug-apply-is-not-resumed.md) | fixed | If `regrow apply` was cut short after the map had the new version, running it again did nothing, and new processes had no certificates. |
+| [fixed-build-passes-for-old](bug-fixed-build-passes-for-old.md) | fixed | During an upgrade from 0.1.0, `regrow apply` did not refuse changes as it should, since old and new processes gave the same version. |
 | [operators-race](bug-operators-race.md) | fixed | Two `regrow drain` commands at the same moment, or a drain or a maintenance beside an `apply`, were each found safe alone and all took effect, although together they left too little. |
 | [hung-node-counts-as-back](bug-hung-node-counts-as-back.md) | fixed | On a starved machine a node with a hung disk could count as up again for some seconds, so repair waited for it. |
 | [full-site-fails-deletes](bug-full-site-fails-deletes.md) | fixed | When other files had taken the last byte of one site's disks, every delete in every site got 503 after 9 s, and was made all the same. |
