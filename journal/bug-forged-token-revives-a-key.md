@@ -8,4 +8,5 @@
 - **Fix:** no process hands out or vouches for a token whose nonces are not the group's, which no healer can write. It makes a new token instead. The embedded etcd lets a healer vouch only for its own site.
   So a thief can still keep a revocation from reaching the nodes, but the command then says so.
 - **Test:** `TestAForgedTokenMakesNoNodeForgetARevocation` in internal/meta/fence, and `TestAHealerWritesNoOtherSitesRecordsAndNoEra` in test/stolen_healer_test.go, which now also tries to vouch.
+- **Tried to break it:** a tester of the core, by reading only, and found nothing.
 - **Cost:** none. Your own etcd does not check who vouches.

@@ -8,6 +8,7 @@
 - **Fix:** `regrow init` keeps a hash of each first key in `pki/root-key.used`, and draws a new key until its band is none of the last 58 keys'. The band now follows from that hash, which is also the console's login. So it is known for a key that 0.1.0 made, too.
 - **Not covered:** a 60th key shares the band of the first, and a key that was not made by `regrow init` in the cluster's own `pki` folder may share any.
 - **Test:** `TestWhatAnEarlierKeyOfTheSameBandTaggedIsReadWithASiteOut` in internal/gateway/object/vouch_test.go.
+- **Tried to break it:** a tester of the core, by reading only, and found nothing. They found the changed test as strict.
 - **Cost:** one more small file with the operator. No release has written tags, so none has the earlier bands.
 - **A design that was dropped:** to let the gateway do with a weaker confirmation when all tags are wrong. A forger can make them all wrong, and would so turn the check off.
 

@@ -10,6 +10,7 @@
 - **Not covered:** repair does not rebuild a stripe that has a tombstone, and a site that has lost one of its fragments drops the others after a forged move. The other sites keep theirs.
 - **Test:** `TestAHealerNeitherErasesNorHidesLostObjects` in test/reclaim_test.go.
 - **Tried to break it:** a tester of the core, on real processes, who found [false warnings during a drain](bug-drain-makes-deletes-look-lost.md). The warning now also needs the other sites' word.
+  Slow and torn PUTs and 1,672 deletes, with nodes destroyed, paused and killed, sites cut off and healers killed, put nothing in quarantine. They found the changed test as strict.
 - **Cost:** what a node has kept of deleted objects is listed on the site's other nodes before it is freed. A site that was away for longer than the log is kept quarantines more, and may warn.
 
 Changed test: `TestFatesTellARecordedDeathFromMereSilence` expects the new fate `Disowned` for a deleted stripe with a tombstone. `Discarded` now means only a stripe that its write was committed without.
