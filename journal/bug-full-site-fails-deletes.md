@@ -8,3 +8,4 @@
   If [no three sites are left](bug-crowded-disks-refuse-deletes.md), the delete is refused before it is made, and the status says so.
 - **Test:** `TestDeletesGoOnWhileOneSitesDisksHaveNoByteLeft` and `TestADeleteThatNoThreeSitesCanRecordIsNotMade` in test/placement_test.go, and `TestWhereVerdictsGoWhenDisksAreFull` in internal/cluster/placement.
 - **Cost:** A node's answer to a poll has a new field, which 0.1.0 ignores. A site's view cannot have one, so it lists a spent node as both full and leaving. Those verdicts are on three sites, as during an outage.
+- **Tried to break it:** A second engineer, who wrote none of it, read it, and ran its verdicts on three sites only by way of read-only disks. The author reran the first case, on file systems that were really full.

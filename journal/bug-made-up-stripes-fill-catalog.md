@@ -11,10 +11,12 @@
   and `TestAppraiseBuriesNothingAndMissesNoCommit` in internal/meta/catalog.
 - **Cost:** Such a stripe takes a question to each site and a read of the catalog's quorum, in place of a write. A site's own healer may now call `inspect`, as those of other sites could. A gateway of 0.1.0 refuses that, and the stripe is buried as before.
   If all holders but one lose a stripe while its PUT is still going, which is far beyond the tolerance, the PUT is no longer refused. That was already so if all of them lost it.
+- **Tried to break it:** A second engineer, who wrote none of it, ran slow, torn and small PUTs and deletes on real processes, while nodes were destroyed, paused and killed, and sites cut off.
+  All 600 objects that were kept were right and had all their fragments. They ran no hostile node.
 - **What remains:** All of this is by reading.
   - The quarantine buries what it erases: at most 262,144 such stripes for each site in a grace period.
   - Repair still buries them while half of a volume's holders do not answer.
   - A site that has no verified holder of a volume of whole copies takes a well-formed made-up copy for a slow write, and rebuilds it. Several nodes then have it.
   - A list that never ends holds up the repair and the audit of that node's volumes, until it is removed.
 
-Changed test: `TestEachEndpointOpensForItsRolesAlone` lists the site's own healer for `inspect`. `TestNothingIsDeadOnTheWordOfACatalogThatIsBehind` passes a volume in place of its id, and the stand-in for a site answers the new question.
+Changed test: `TestEachEndpointOpensForItsRolesAlone` lists the site's own healer for `inspect`. `TestNothingIsDeadOnTheWordOfACatalogThatIsBehind` passes a volume in place of its id, and the stand-in for a site answers the new question. A second person found them as strict.

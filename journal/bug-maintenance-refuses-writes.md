@@ -8,3 +8,4 @@
   `maintenance` is not refused for lack of room while writes are refused for that anyway.
 - **Test:** `TestTheLastNodesWithRoomAreNotStopped` in internal/cluster/maintenance, and five new cases of `TestRefusals` in internal/ops/change.
 - **Cost:** A node in the status has a new field, `full`, since its one word may hide that. A disk that fills up during the maintenance is not foreseen.
+- **Tried to break it:** A second engineer, who wrote none of it, read it, and saw that beside a read-only site another site is refused and single nodes are allowed. They ran neither full disks nor `apply`. The author reran both first cases.

@@ -13,4 +13,6 @@
   `TestTheSitesResiduesAddUpToZeroOnlyForAStripe` is in code. The tests of forged repairs are as they were.
 - **Cost:** A gateway decodes one tiny stripe for each batch. If any holder is silent, lacks a stripe or lies, all holders read the batch twice, or three times if something is wrong, and a frozen one delays each round.
   The second round sends 4 bytes for each part of each holder: 360 for a batch with `mbr`, and 9 kB with `local`. A hostile holder can force the third, which sends that for each stripe. 0.1.0 refuses the call, as it did the folds.
+- **Tried to break it:** A second engineer, who wrote none of it, had 0.1.0 write 900 objects of up to 40 kB with `mbr` on real processes, and upgraded. One lost disk cost 1.002 times the optimum, by the status.
+  Disks in two sites, with a frozen holder, deletes and a cut site, were rebuilt right too. They did not try a lying holder, or `local`.
 - **Failed attempt:** The sums alone, as this entry first proposed, gave 1.079 in the first test. Its heal is a single stripe, so what each batch costs counts in full.
