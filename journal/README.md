@@ -381,6 +381,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 |---|---|---|
 | [open-stops-virtual-clock](bug-open-stops-virtual-clock.md) | fixed | A test of the store deadlocked in about one run of ten, and sat until the suite's limit. Real nodes were not affected. |
 | [new-table-forgotten](bug-new-table-forgotten.md) | fixed | A race made a node read back a table that it had just written. That cost a few seeks, and failed a test now and then. |
+| [ended-call-is-retried](bug-ended-call-is-retried.md) | fixed | Rarely, the race detector failed every test that was running in `test/races`. Real clusters were not harmed. |
 | [lost-objects-test-races-the-fence](bug-lost-objects-test-races-the-fence.md) | fixed | A test of the quarantine passed only if it was quicker than a fence that it had not meant to cause. Real clusters were not affected. |
 | [overload-tail](bug-overload-tail.md) | fixed | In a surge, reads that had been let in took 5 to 7 s, and writes up to half a minute, where they should have been served quickly or refused. |
 | [tags-hide-overload](bug-tags-hide-overload.md) | fixed | Reads that waited for their tags kept a gateway from seeing the start of an overload. |

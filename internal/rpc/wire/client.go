@@ -183,7 +183,8 @@ func post(ctx context.Context, t *http.Transport, to, name string, question enco
 		URL:           &url.URL{Scheme: "https", Host: to, Path: "/v1/" + name},
 		ContentLength: int64(question.size),
 		Body:          &loanReader{loan: loan},
-		GetBody:       func() (io.ReadCloser, error) { return &loanReader{loan: loan}, nil },
+		// Once ctx has ended, net/http no longer waits for the first try's body, and a second would race with it.
+		GetBody: func() (io.ReadCloser, error) { return &loanReader{loan: loan}, ctx.Err() },
 		// Neither is sent. The first lets net/http try again when a pooled connection has died.
 		Header: http.Header{"Idempotency-Key": nil, "User-Agent": nil},
 	}).WithContext(ctx)
