@@ -15,5 +15,7 @@
 - **Tried to break it:** The author had 32 writers at eight gateways of a lab rewrite one key for 40 s. All 3,622 PUTs succeeded, the slowest in 0.8 s, and no reader saw the date go back.
   A second tester raced 7,400 writes and deletes with members and gateways paused: no 5xx, no date that went back in 12,000 reads, and the same dates after two restores. With a member slowed by 700 ms a PUT of a hot key took 4.6 to 6.6 s,
   against 3.8 s before. Clocks that differ were tried only by the unit tests.
+- **Changed test:** `keepsLittle` in test/records_test.go charged five images with the keys that a group has once, and two new ones put it over its limit. It now leaves one each of `N`, `N last`, `N restated` and `N second` out of the count of keys.
+  A second of any counts, and so do their bytes. The limits are the same, and one key too many for each image still fails. It has room for one stray key, where it had none. It needs that on real processes, whose images may fall into two periods and so two bundles.
 - **Cost:** One more small put in each commit and delete. A write that loses a race takes one more round trip, and another if the second changes on its way.
   If others rewrite a key without pause, a gateway that needs half a second or more longer than they to reach the catalog's leader may get 503 for that key.

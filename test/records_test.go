@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -24,6 +25,9 @@ func (hoursLater) Await(context.Context) error { return nil }
 
 const sceneKey, scenes = "scenes/2026/LC09_L2SP_042034_2026010%d_B4.tif", 5
 
+// onePerGroup matches the keys of which a group has one each, whatever it holds. They appear at times of their own.
+var onePerGroup = regexp.MustCompile(`^N($|last$|restated$|second)`)
+
 // keepsLittle uploads the scenes, and waits until each has under two keys in the catalog, and at most so many bytes.
 func keepsLittle(t *testing.T, c *labtest.Cluster, most int, upload func(i int)) {
 	ctx, etcd := t.Context(), dialAs(c, "admin", 1)
@@ -31,10 +35,16 @@ func keepsLittle(t *testing.T, c *labtest.Cluster, most int, upload func(i int))
 	count := func() (keys, size int) {
 		all, err := etcd.Get(ctx, "\x00", clientv3.WithRange("~"))
 		c.Must(err)
+		seen := make(map[string]bool)
 		for _, kv := range all.Kvs {
 			size += len(kv.Key) + len(kv.Value)
+			if name := onePerGroup.FindString(string(kv.Key)); name != "" && !seen[name] {
+				seen[name] = true
+			} else {
+				keys++
+			}
 		}
-		return len(all.Kvs), size
+		return keys, size
 	}
 	keysBefore, sizeBefore := count()
 	for i := range scenes {
