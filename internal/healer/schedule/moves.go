@@ -21,6 +21,10 @@ const (
 	mostArriving = 4
 	// A node with this share of its capacity left for repair is far from full, whatever its peers have.
 	roomy = 0.13
+	// leeway is the share of its capacity by which a target may at first get fuller than the usual node, so that it matters who is busy.
+	leeway = 0.01
+	// levellings bounds how often the new moves are gone over.
+	levellings = 8
 )
 
 // load is a node with what it holds and is about to.
@@ -160,6 +164,47 @@ func (d *decision) place(job *Job, moves []volume.Move, positions code.Set) (_ [
 		}
 	}
 	return moves, unplaced
+}
+
+// level looks again at the new moves whose targets would be short of room. Those that were placed last had little choice, and
+// nothing takes a slot off a node that is merely fuller than the rest, though a few such nodes stop the whole site's writes.
+func (d *decision) level() {
+	defer func(enough float64) { d.enough = enough }(d.enough)
+	d.enough = min(roomy, d.enough+leeway) // so that those just above the usual make way for the fullest
+	fresh := make(map[volume.ID]*Volume)
+	for _, job := range d.Queue {
+		if job.from.IntentOf(d.ID) == nil {
+			fresh[job.Volume] = job.from
+		}
+	}
+	for round, changed := 0, true; round < levellings && changed; round++ {
+		changed = false
+		for _, seal := range d.Seals {
+			v := fresh[seal.Volume]
+			for i := 0; v != nil && i < len(seal.Moves); i++ {
+				changed = d.retarget(v, seal.Moves, i) || changed
+			}
+		}
+	}
+}
+
+// retarget gives a move that was just booked to a node with more room, if its own would have too little.
+func (d *decision) retarget(v *Volume, moves []volume.Move, i int) bool {
+	was, p := d.node(moves[i].To), moves[i].Position
+	if v.Bytes == 0 || was.roomAfter(0) >= d.enough {
+		return false
+	}
+	booked := *was
+	was.held[v.kind()] -= v.weight()
+	was.arriving, was.Room, was.work = was.arriving-1, was.Room+v.Bytes, was.work-float64(v.Bytes)
+	to := d.target(v, moves, p)
+	if to == nil || to.ID == v.Nodes[p] || to.roomAfter(v.Bytes) <= booked.roomAfter(0) {
+		*was = booked
+		return false
+	}
+	moves[i].To = to.ID
+	d.give(to, v, d.company(v, moves, p))
+	return true
 }
 
 func moved(moves []volume.Move) (s code.Set) {
@@ -303,7 +348,7 @@ func (d *decision) enoughRoom() float64 {
 	if capacity == 0 {
 		return 0
 	}
-	return min(roomy, rooms[len(rooms)/2]-float64(unplaced)/float64(capacity)-0.01)
+	return min(roomy, rooms[len(rooms)/2]-float64(unplaced)/float64(capacity)-leeway)
 }
 
 func (l *load) roomAfter(bytes int64) float64 {

@@ -148,6 +148,7 @@ func Decide(s *Site) Orders {
 	for i := range d.Queue {
 		d.assign(&d.Queue[i])
 	}
+	d.level()
 	d.Detour = d.detour()
 	if s.Calm && !slices.ContainsFunc(d.Queue, func(j Job) bool { return !j.Chore }) {
 		d.rebalance()

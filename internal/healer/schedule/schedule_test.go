@@ -372,3 +372,50 @@ func TestNoDetourIsTakenWhileAnHourIsWorthNothing(t *testing.T) {
 		}
 	}
 }
+
+// With three of the 14 survivors full, the site takes no write. Clients may fill it to 96%, and a node to 97%.
+func TestARackThatIsLostNearTheLimitLeavesTheSurvivorsLevel(t *testing.T) {
+	const capacity, object, trials = 32 << 20, 134e3, 300
+	worst, over := 0.0, 0
+	for seed := range uint64(trials) {
+		s, rng := site("local", 64), rand.New(rand.NewPCG(seed, 1))
+		used := make(map[topology.NodeID]int64)
+		for i := range s.Volumes {
+			s.Volumes[i].Bytes = 0
+		}
+		for range 267 { // which fill 80%
+			v := &s.Volumes[rng.IntN(len(s.Volumes))]
+			v.Bytes += object
+			for p := range v.Positions(0).All() {
+				used[v.Nodes[p]] += object
+			}
+		}
+		for i := range s.Nodes {
+			n := &s.Nodes[i]
+			n.Capacity, n.Room = capacity, capacity/100*placement.RepairPercent-used[n.ID]
+			if n.Rack == s.Nodes[0].Rack {
+				n.State = health.Dead
+			}
+		}
+		for _, seal := range Decide(s).Seals {
+			for _, m := range seal.Moves {
+				used[m.To] += s.Volumes[seal.Volume].Bytes
+			}
+		}
+		var survivors []int64
+		for _, n := range s.Nodes {
+			if n.State != health.Dead {
+				survivors = append(survivors, used[n.ID])
+			}
+		}
+		slices.Sort(survivors)
+		ahead := (float64(survivors[len(survivors)-3]) - 267*12*object/14) / capacity
+		if worst = max(worst, ahead); ahead > 0.015 {
+			over++
+		}
+	}
+	t.Logf("the third fullest node is at most %.4f of its capacity ahead of the mean", worst)
+	if over > 0 {
+		t.Errorf("it is over 1.5%% ahead in %d of %d trials", over, trials)
+	}
+}
