@@ -31,6 +31,9 @@ Verdicts lie on the nodes, where `c.Sim.PowerCut` loses what was not synced. No 
 The simulation cannot cut the power of a gateway's or a healer's folder, so those were only read. A receipt is synced just after its change is acknowledged, so a cut can lose the last. That matters only if the
 group goes back too, by less than a token. To lose the file of reprieves only makes them longer.
 
+Later, seeds 1001 to 1008 ran with the verdicts on buckets and uploads in place, and found nothing. For the last four, a change to the test that was not kept stood in for such a cut: it left each of those files
+as it was, as it had been at an earlier cut, empty, or cut in half. That touched files in three of the runs. It does not show whether a real disk keeps what was synced.
+
 ## Not tried
 
 `regrow reform`, which needs real etcd members, data of 0.1.0, objects of several stripes or parts, and more than two catalog groups.
