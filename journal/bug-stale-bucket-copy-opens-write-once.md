@@ -11,4 +11,4 @@
 - **Tried to break it:** a tester of restores found that open uploads then vanished, if their bucket's name had been used before: they named it by the version that created it. They now also have its date, which a restore keeps.
   `TestAnUploadOutlastsAnotherCountOfItsBucketsVersions` shows that.
   They also found that an old record could open a bucket that awaited confirmation. It now stays closed if any record says so: `TestAnOldRecordDoesNotConfirmABucket`.
-- **What is left:** by reading, an upload that 0.1.0 began has no such date. It can still vanish if its bucket's name was used before, the catalog is erased and restored, and a group then goes back to before that, all while it is open.
+  Another tester showed that uploads which 0.1.0 had begun still vanished, since they have no date. A restore now gives them one before it changes the count, and the same test covers that.

@@ -16,7 +16,6 @@ Each of these had been read in the code, or seen once, and not shown.
 
 A tester saw these by reading, after [buckets and uploads got verdicts](bug-restore-forgets-empty-bucket.md). None has been shown or mended.
 
-- An upload that 0.1.0 began does not know its bucket's date, so it [can vanish](bug-stale-bucket-copy-opens-write-once.md) in a second restore.
 - A full archive still takes `CreateMultipartUpload`, whose verdicts may use up the room that nodes keep for those of deletes.
 - An upload that was begun in the lost time, and stays open after a completion that got no verdict, may not get its owner back. A key that may only add would then get 403 for it.
 

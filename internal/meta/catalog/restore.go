@@ -198,6 +198,9 @@ func (r *Restore) recallBuckets(ctx context.Context) error {
 			err = recall(g, copySpace)
 		}
 	}
+	if err == nil {
+		err = r.own.eachGroup(func(g *group) error { return g.dateUploads(ctx, latest) })
+	}
 	if err == nil && r.claims[0] == nil {
 		err = r.eachClaimed(func(g *group) error { return g.replaceCopies(ctx, latest) })
 	}
@@ -211,6 +214,30 @@ func (r *Restore) recallBuckets(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// dateUploads comes before a group's copy gives way to another count of the same bucket's versions. An upload that 0.1.0
+// began knows its bucket only by the old count.
+func (g *group) dateUploads(ctx context.Context, records map[string]bucketRecord) error {
+	return g.walkLatest(ctx, under(copySpace), func(kv *keyValue) error {
+		bucket := string(kv.Key[len(copySpace):])
+		old, err := decodeBucket(kv)
+		if next := records[bucket]; err != nil || old.State == absent || old.Created != next.Created || old.Born == next.Born {
+			return nil
+		}
+		return g.walkLatest(ctx, under(uploadSpace+name(bucket, "")), func(kv *keyValue) error {
+			u, born, err := decodeUpload(kv)
+			if err != nil || born != old.Born || u.Life != 0 {
+				return nil
+			}
+			u.Life = old.Created
+			_, err = g.write(ctx, txn{ // in a sound group it may end meanwhile
+				when: []clientv3.Cmp{unchanged(u.key(), kv)},
+				then: []clientv3.Op{clientv3.OpPut(u.key(), encodeUpload(u, born))},
+			})
+			return err
+		})
+	})
 }
 
 func (g *group) replaceCopies(ctx context.Context, records map[string]bucketRecord) error {

@@ -324,14 +324,18 @@ func TestAnOldCopyOfABucketDoesNotWinByItsVersion(t *testing.T) {
 // The first group has the same bucket as the second, but as it was counted before or after a restore into empty groups.
 func TestAnUploadOutlastsAnotherCountOfItsBucketsVersions(t *testing.T) {
 	t.Parallel()
-	for old := range 2 {
-		w := start(t, 2)
+	for round := range 4 {
+		w, old, dated := start(t, 2), round%2, round < 2
 		var u *Upload
 		for i := 0; u == nil || w.Group(bucket, u.Key) != 1; i++ {
 			u = w.upload(fmt.Sprint(i))
 		}
 		b, err := w.readBucket(ctx, bucket)
 		w.must(err)
+		if !dated { // as 0.1.0 wrote it
+			u.Life = 0
+			w.must(w.groups[1].writeAll(ctx, []clientv3.Op{clientv3.OpPut(u.key(), encodeUpload(u, b.Born))}))
+		}
 		b.Version, b.Born = 50, 4
 		w.must(w.home().writeAll(ctx, []clientv3.Op{clientv3.OpPut(bucketSpace+bucket, b.encode())}))
 		h, err := w.groups[old].fence.State(ctx)
@@ -342,7 +346,7 @@ func TestAnUploadOutlastsAnotherCountOfItsBucketsVersions(t *testing.T) {
 		w.must(w.Prune(ctx))
 		_, err = w.Upload(ctx, bucket, u.Key, u.ID)
 		if exported := slices.ContainsFunc(w.export(), func(e Entry) bool { return e.UploadID() == u.ID }); err != nil || !exported {
-			t.Errorf("after group %d has gone back the upload gives %v, and is exported: %t", old, err, exported)
+			t.Errorf("after group %d has gone back the upload (dated: %t) gives %v, and is exported: %t", old, dated, err, exported)
 		}
 	}
 }
