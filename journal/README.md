@@ -294,6 +294,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 |---|---|---|
 | [healerless-site-stops-writes](bug-healerless-site-stops-writes.md) | fixed | When one site lost its healers and two or more nodes while a gateway of it still answered, writes failed in every site. |
 | [starved-gateways-stop-all-writes](bug-starved-gateways-stop-all-writes.md) | fixed | If one site's gateways still answered, but could not reach that site's nodes, all writes and deletes failed in every site, under a healthy status. |
+| [slow-nodes-put-sound-sites-out](bug-slow-nodes-put-sound-sites-out.md) | fixed | The fix above had gateways stand aside when their nodes were merely slow, so that two slow sites stopped all writes. |
 | [read-only-unnoticed](bug-read-only-unnoticed.md) | fixed | A disk that went read-only before its first write to a new volume stayed in use, so every write to that volume failed under a healthy status. |
 | [read-only-disks-stop-all-writes](bug-read-only-disks-stop-all-writes.md) | fixed | When read-only disks left one site fewer writable nodes than a volume is wide, every coded PUT in every site got 507, and the status called the archive full. |
 | [hung-member-disk](bug-hung-member-disk.md) | fixed | When the disk of one etcd member hung, every request in that member's site failed for as long as it hung, and the status said healthy. |

@@ -85,6 +85,20 @@ func TestWritesGoOnWhenASitesGatewaysCannotReachItsNodes(t *testing.T) {
 	}
 }
 
+// The nodes answer later than a gateway's probes wait, and soon enough for their healers. Their gateways do reach them.
+func TestSlowNodesPutNoSiteOut(t *testing.T) {
+	labtest.Simulate(t, tinySites, func(t *testing.T, c *labtest.Cluster) {
+		c.Must(c.Sim.Slow(2*time.Second, slices.Concat(c.Nodes("b"), c.Nodes("c"))...))
+		for began := time.Now(); time.Since(began) < 40*time.Second; time.Sleep(time.Second) {
+			_ = c.At("a")[0].Put(t.Context(), load.Object{Key: "meanwhile", Size: 1e3})
+		}
+		c.Stored = putEach(t, c, "after/", 4)
+		if s := c.Status(); warns(s, "no-gateway") {
+			t.Errorf("the problems are %+v", s.Problems)
+		}
+	})
+}
+
 // A site that has no gateway counts as out: nothing can read its fragments, or repair from them.
 func TestASiteWithoutAGatewayCountsAsOutInTheStatus(t *testing.T) {
 	labtest.Simulate(t, idlesCheaply, func(t *testing.T, c *labtest.Cluster) {

@@ -4,55 +4,98 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 // A gateway may answer everybody and yet not reach the nodes that its healer does, as behind a wrong firewall or with no file
 // descriptor left. It is then no way into its site, and stops answering probes. The others do without it, and if need be without the site.
 
-const leastUnreached = 3 // fewer are the nodes' own trouble
+const (
+	leastUnreached = 3                // fewer are the nodes' own trouble
+	reachLimit     = 10 * time.Second // a node that answers within this is only slow
+)
 
 const cutOffText = "calls to its site's nodes, which the healer reaches. Look at its firewall and its limit of open files"
 
 var errCutOff = errors.New("this gateway fails most " + cutOffText)
 
-// checkReach probes the nodes that the healer calls well, for as long as several of them fail this gateway's calls.
+// checkReach asks the nodes that the healer calls well, for as long as several of them fail this gateway's calls. The table's
+// probes would not do: they are less patient than the healer's polls, and a node that is merely slow fails them.
 func (r *Relay) checkReach(ctx context.Context) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	now, told := time.Now(), r.told.View
-	well := slices.DeleteFunc(slices.Clone(r.Cluster().Sites[r.Site].Nodes), func(n *topology.Process) bool {
-		return !r.led() || slices.Contains(told.Down, n.ID) || slices.Contains(told.Slow, n.ID) || slices.Contains(told.Full, n.ID)
-	})
+	began, well, doubted := time.Now(), r.well(), !r.doubtedSince.IsZero()
 	failing := slices.DeleteFunc(slices.Clone(well), func(n *topology.Process) bool {
-		return now.Sub(r.refusals[n.ID]) > viewLife && !r.table.Gone(now, n.Name, time.Time{}, 0)
+		return began.Sub(r.refusals[n.ID]) > viewLife && !r.table.Gone(began, n.Name, time.Time{}, 0)
 	})
-	was := r.unreached != nil
-	r.unreached = nil
-	if len(failing) < leastUnreached {
-		r.doubtedSince = time.Time{}
-		return
-	} else if r.doubtedSince.IsZero() {
-		r.doubtedSince = now
+	r.mu.Unlock()
+	var silent map[topology.NodeID]bool
+	if doubted || len(failing) >= leastUnreached {
+		for _, n := range failing {
+			r.probeNode(ctx, n.ID) // so that the table learns when they are well again
+		}
+		silent = r.silentAmong(ctx, well)
 	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	var gone []topology.NodeID
+	well = r.well()
 	for _, n := range well {
-		r.probeNode(ctx, n.ID)
-		if r.table.Gone(now, n.Name, r.doubtedSince, health.Grace) { // by when the healer would know, if the fault were the node's
+		if silent[n.ID] && time.Since(r.wrote[n.ID]) > reachLimit {
 			gone = append(gone, n.ID)
 		}
 	}
-	if len(gone) >= leastUnreached && 2*len(gone) > len(well) {
+	switch {
+	case len(gone) < leastUnreached || 2*len(gone) <= len(well):
+		r.doubtedSince, r.unreached = time.Time{}, nil
+	case !doubted:
+		r.doubtedSince = time.Now()
+	case time.Since(r.doubtedSince) >= health.Grace: // by when the healer would know, if the fault were the nodes'
+		if r.unreached == nil {
+			r.Log.Error(errCutOff.Error(), "nodes", len(gone))
+		}
 		r.unreached = gone
 	}
-	if r.unreached != nil && !was {
-		r.Log.Error(errCutOff.Error(), "nodes", len(gone))
+}
+
+// well gives the nodes of which a healer has nothing bad to say. It needs the mutex.
+func (r *Relay) well() []*topology.Process {
+	told := r.told.View
+	return slices.DeleteFunc(slices.Clone(r.Cluster().Sites[r.Site].Nodes), func(n *topology.Process) bool {
+		return !r.led() || slices.Contains(told.Down, n.ID) || slices.Contains(told.Slow, n.ID) || slices.Contains(told.Full, n.ID)
+	})
+}
+
+// silentAmong gives the nodes that give no answer at all.
+func (r *Relay) silentAmong(ctx context.Context, nodes []*topology.Process) map[topology.NodeID]bool {
+	ctx, cancel := pace.WithRunningLimit(ctx, reachLimit)
+	defer cancel()
+	errs := make([]error, len(nodes))
+	var wg sync.WaitGroup
+	for i, n := range nodes {
+		wg.Go(func() { _, errs[i] = protocol.ProbeNode.CallNode(ctx, r.Client, wire.Control, n.ID, new(wire.Empty)) })
 	}
+	wg.Wait()
+	silent := make(map[topology.NodeID]bool)
+	for i, n := range nodes {
+		silent[n.ID] = errs[i] != nil && !refused(errs[i])
+	}
+	return silent
+}
+
+// noteWritten takes in that a node has answered a write.
+func (r *Relay) noteWritten(node topology.NodeID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.wrote[node] = time.Now()
 }
 
 func (r *Relay) serveProbe(context.Context, *wire.Empty) (*placement.View, error) {

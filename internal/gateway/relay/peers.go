@@ -40,6 +40,7 @@ func (r *Relay) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	started, settle := time.Now(), sync.OnceFunc(func() { close(r.settled) })
+	wg.Go(func() { pace.Every(ctx, time.Second, func() { r.checkReach(ctx) }) })
 	for ctx.Err() == nil {
 		m, changed := r.Map.Get()
 		r.mu.Lock()
@@ -55,7 +56,6 @@ func (r *Relay) Run(ctx context.Context) {
 		}
 		r.mu.Unlock()
 		r.probeNodes(ctx, started)
-		r.checkReach(ctx)
 		r.refresh()
 		if m.Revision != 0 && time.Since(started) >= 2*probeEvery {
 			settle()

@@ -78,6 +78,7 @@ type Relay struct {
 	hearing hearing
 
 	refusals map[topology.NodeID]time.Time // each node's last, of a write
+	wrote    map[topology.NodeID]time.Time // and its last answer to one
 
 	doubtedSince time.Time         // see checkReach
 	unreached    []topology.NodeID // nil unless they are most of those that the healer reaches
@@ -108,7 +109,7 @@ func New(c Config, server *wire.Server) *Relay {
 			pace.Recode: buffer.NewBudget(m.RecodeSums / 2),
 		},
 		recent: newRecentPieces(m.RecentPieces), peers: make(map[string]*peer), answers: make(map[string]*buffer.Budget),
-		refusals: make(map[topology.NodeID]time.Time),
+		refusals: make(map[topology.NodeID]time.Time), wrote: make(map[topology.NodeID]time.Time),
 	}
 	r.near = &gather.Site{Help: gather.OverWire(c.Client), Peers: &r.table, Guard: r.guardRead}
 	for range c.Cluster().Sites {
