@@ -8,3 +8,4 @@
 - **Fix:** a call whose context has ended gives net/http no second body, so it is not tried again (wire/client.go).
 - **Test:** `TestACallThatEndsAsItsServerStopsIsNotSentAgain` in internal/rpc/wire, with `-race`. It gave the same report before, and passed 15 of 15 runs after.
 - **Cost:** none.
+- **Tried to break it:** a tester read it against the source of net/http, ran nothing, and found no other way to that flag.

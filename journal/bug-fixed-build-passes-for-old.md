@@ -8,5 +8,6 @@
 - **Fix:** the program is 0.1.1, and what it stores and sends is [recorded](../docs/compatibility.md#making-a-release). Until it is out, it may be recorded again.
 - **Test:** `TestTheProgramIsOfTheFirstEntryInTheChangelog` in internal/release.
 - **Cost:** none.
+- **Tried to break it:** a tester read it, and found the changed test as strict. No recording's `authority-*` file is read, so a change of its form would go unseen.
 
 Changed test: `TestWhatEachReleaseStoredIsRead` starts each recording under new authorities. So it now removes the nodes' `authority-*` files, as an operator must then do. The recording of 0.1.0 has none, and its test is as it was.

@@ -19,3 +19,4 @@
   A second of any counts, and so do their bytes. The limits are the same, and one key too many for each image still fails. It has room for one stray key, where it had none. It needs that on real processes, whose images may fall into two periods and so two bundles.
 - **Cost:** One more small put in each commit and delete. A write that loses a race takes one more round trip, and another if the second changes on its way.
   If others rewrite a key without pause, a gateway that needs half a second or more longer than they to reach the catalog's leader may get 503 for that key.
+- **A later tester:** 2,815 writes and deletes of hot keys in a lab gave no 5xx, and no date went back in 1,667 reads. No clock was wrong.

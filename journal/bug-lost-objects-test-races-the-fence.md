@@ -8,5 +8,6 @@
   So the group was fenced in every run (4 of 4 that were looked at), and the test passed only if all the objects were quarantined first.
 - **Fix:** the test removes the receipts while the gateways are down, as its neighbours do.
 - **Cost:** none.
+- **Checked:** a second person read the change, and found the test as strict.
 
 Changed test: only that step. It demands the same, and now shows it with no help from the fence, as its comment says.

@@ -9,3 +9,4 @@
 - **Test:** `TestAQuotaIsNotJudgedByAnOldFigure` and `TestOnlyAQuorumSaysThatABucketIsFull` in internal/meta/catalog.
 - **Cost:** While a catalog group does not answer, a quarter of the writes to buckets with quotas wait for up to 250 ms, where one a second did. A refusal then takes 5 s, and is a 503 if that group's figure matters.
 - **Tried to break it:** A second tester got a false 403 from the first fix, which believed the site's members: a PUT waited out the end of a cut, 12 s after the bucket was emptied. Hence the quorums. That PUT now gets 200.
+- **A later tester:** 112 of 112 answers of a full and then emptied bucket were right, half of them with a member paused.

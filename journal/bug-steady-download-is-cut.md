@@ -11,3 +11,4 @@
 - **Cost:** One system call a second for each blocked download. A client that stops looks like one between two steps, so it is cut after about 100 s, or up to 11 minutes, and not 20 s. It holds no more than a slow one may hold for ever.
 - **Tried to break it:** With only the retries, a second tester's downloads were still cut at 4 and 5 kB/s, and at 8 to 32 kB/s after a fast start, which had grown their receive buffers to 3 to 11 MB. Hence the credit, with which all 20 were whole.
   The new test was eased with it: the pace that must be cut went from 3,000 to 2,000 bytes a second, and only a client that has stopped has a time limit. That a stopped client is cut is shown by `TestSlowClientsAreDropped`, on real sockets, and was not seen in a lab.
+- **A later tester:** 150 stopped downloads did not slow other clients of a lab. Their cut was not awaited.

@@ -78,12 +78,14 @@ func TestSeveralLossesCostWhatWasPlanned(t *testing.T) {
 // It checks repair's own counters against the meter and against what the nodes held.
 func meterRepair(t *testing.T, c *labtest.Cluster, gauge labtest.Gauge, lost []string) (float64, report.Totals) {
 	t.Helper()
-	held := usedBy(c.Healed(), lost...)
+	before := c.Healed()
+	held := usedBy(before, lost...)
 	var repair report.Totals
 	crossed := gauge.Measure(func() {
 		c.Lab("destroy", lost...)
 		repair = c.Healed().Repair.Totals
 	})
+	c.Note("the nodes used %d bytes; %d are rebuilt, %d of them before the loss", held, repair.RebuiltBytes, before.Repair.RebuiltBytes)
 	atMost(t, "share by which the bytes rebuilt differ from those lost", math.Abs(1/perRebuilt(repair, held)-1), 0.05)
 	metered, counted := perRebuilt(repair, int64(crossed)), perRebuilt(repair, repair.CrossSiteBytes)
 	atMost(t, "distance between the meter and repair's counter", math.Abs(metered-counted), 0.02+0.02*counted)
