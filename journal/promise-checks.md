@@ -672,3 +672,16 @@ They still answered probes, and passed on their healer's word that all was well.
 The check now allows a stripe for each such part, which is one in that history. The seed was not run again, nor was any other in that form.
 
 Not checked: the older scenarios but `flood`, a second seed of `bench faults`, power cuts, wrong clocks, stolen certificates, upgrades, and the order of repair.
+
+## The check of the fixes for sites that half work (2027-01-06)
+
+Someone who wrote none of the fixes ran the outside check, unchanged, at a load of up to 200 on 32 cores. Nothing was excused, each seed was new and ran once, and every run is listed.
+**No run broke a promise.** These are few runs. Build E was a trial merge of `cafe722` and `bbcf7b1`.
+
+| build | what | seed | profile | faults | requests | acknowledged writes | outcome |
+|---|---|---:|---|---:|---:|---:|---|
+| E | `restore` | 71001 | local | 7 | 16,077 | 1,894 | held |
+| `51683ef` | `rollback` | 71002 | local | 10 | 15,002 | 1,957 | held |
+| `51683ef` | `medley` | 71003 | local | 39 | 15,901 | 2,261 | held |
+
+Not checked: the other scenarios, `bench faults`, power cuts, wrong clocks, stolen certificates, upgrades, and the order of repair.
