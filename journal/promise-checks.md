@@ -683,5 +683,7 @@ Someone who wrote none of the fixes ran the outside check, unchanged, at a load 
 | E | `restore` | 71001 | local | 7 | 16,077 | 1,894 | held |
 | `51683ef` | `rollback` | 71002 | local | 10 | 15,002 | 1,957 | held |
 | `51683ef` | `medley` | 71003 | local | 39 | 15,901 | 2,261 | held |
+| `8b96524` | `storm` | 71006 | local | 39 | 12,082 | 1,509 | held |
+| `8b96524` | `upgrade` | 71011 | | | | | cut off after 340 s to free the machine, so not judged |
 
 Not checked: the other scenarios, `bench faults`, power cuts, wrong clocks, stolen certificates, upgrades, and the order of repair.
