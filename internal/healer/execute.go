@@ -23,7 +23,7 @@ const batchLimit = 10 * time.Minute
 func (h *leader) execute(command core.Command) {
 	switch q := command.(type) {
 	case core.Seal:
-		h.update(q.Call, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Seal(h.site, q.Moves), nil })
+		h.update(q.Call, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return q.Apply(v, h.site), nil })
 	case core.Swap:
 		h.update(q.Call, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Swap(h.site, q.Listed, q.Findings) })
 	case core.Record:

@@ -22,10 +22,11 @@ func (v *Volume) Explains(p code.Position, node topology.NodeID) bool {
 
 // formerAfter adds the nodes, by position, that these moves leave behind.
 func (v *Volume) formerAfter(moves []Move, left []topology.NodeID) []Former {
-	all := slices.Clone(v.Former)
+	guesses := slices.DeleteFunc(slices.Clone(v.Former), func(f Former) bool { return !f.isGuess() })
+	all := slices.DeleteFunc(slices.Clone(v.Former), Former.isGuess)
 	for _, m := range moves {
 		f := Former{Position: m.Position, Node: left[m.Position]}
 		all = append(slices.DeleteFunc(all, func(old Former) bool { return old == f }), f)
 	}
-	return all[max(0, len(all)-len(v.Nodes)):]
+	return append(guesses, all[max(0, len(all)-len(v.Nodes)):]...)
 }

@@ -19,6 +19,8 @@
 // holds a slot, or is about to, has its own epoch. So an order to drop a slot can name the epoch
 // at which the node had no part in the volume, and a node that was sealed since then refuses it.
 //
+// Only after a restore can a slot change hands without a swap: see Adopt.
+//
 // A Volume is never changed in place.
 package volume
 
@@ -42,7 +44,7 @@ type Volume struct {
 	Moved   Epoch             // when Nodes last changed
 	Intents []Intent
 	Gaps    []Gap
-	Former  []Former // the latest last
+	Former  []Former // the latest last; see also Guessed
 	Full    bool     // it has had its share of data; only a hint to writers
 }
 
@@ -201,7 +203,7 @@ func (v *Volume) Swap(site topology.SiteID, listed Epoch, found Findings) (*Volu
 		next.Nodes, next.Moved = v.Destined(site), next.Epoch
 		next.Former = v.formerAfter(in.Moves, v.Nodes)
 	}
-	return next, nil
+	return next.WithGuessed(v.Guessed().Minus(found.Compared)), nil
 }
 
 // WithFull sets the hint to writers.

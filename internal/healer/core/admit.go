@@ -110,6 +110,9 @@ func (c *Core) obstacle(j *job) string {
 	if j.state == Resting && c.now.Before(j.retry) {
 		return j.trouble
 	}
+	if c.awaitsUnheard(j) {
+		return forUnheard
+	}
 	var deferred time.Duration
 	if !j.deferred.IsZero() {
 		deferred = c.now.Sub(j.deferred)

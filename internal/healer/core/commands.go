@@ -14,11 +14,20 @@ type Command interface{ isCommand() }
 // Call ties an answer to its command. One Core never uses a number twice.
 type Call uint64
 
-// Seal applies volume.Volume.Seal to the map's record, if this healer still leads. Done answers it.
+// Seal applies volume.Volume.Seal to the map's record, or Adopt if there are Claims, if this healer still leads. Done answers it.
 type Seal struct {
 	Call   Call
 	Volume volume.ID
 	Moves  []volume.Move
+	Claims []volume.Claim
+}
+
+// Apply gives the record as the command leaves it.
+func (q Seal) Apply(v *volume.Volume, site topology.SiteID) *volume.Volume {
+	if len(q.Claims) > 0 {
+		return v.Adopt(site, q.Claims)
+	}
+	return v.Seal(site, q.Moves)
 }
 
 // List seals the volume's nodes at Epoch, and takes one page of the union of their lists. Listed answers it.

@@ -105,7 +105,7 @@ func (c *Core) follow(orders schedule.Orders) {
 		if j := c.jobOf(s.Volume); j.state == Waiting || j.state == Resting && !c.now.Before(j.retry) {
 			j.pass = nil // its lists were final only under the old intent
 			c.enter(j, Sealing)
-			c.send(Seal{c.begin(j, new(call)), s.Volume, s.Moves})
+			c.send(Seal{c.begin(j, new(call)), s.Volume, s.Moves, s.Claims})
 		}
 	}
 	for _, j := range start {

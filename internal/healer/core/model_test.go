@@ -198,7 +198,7 @@ func (m *model) answer(i int, err error) {
 	m.pending = slices.Delete(m.pending, i, i+1)
 	switch q := command.(type) {
 	case core.Seal:
-		m.Volumes[q.Volume] = m.Volumes[q.Volume].Seal(0, q.Moves)
+		m.Volumes[q.Volume] = q.Apply(m.Volumes[q.Volume], 0)
 		m.publish()
 		m.step(core.Done{Call: q.Call, Err: err})
 	case core.Swap:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -26,10 +27,11 @@ type node struct {
 	clients             float64
 	slots               map[slotKey]Usage
 
-	verified health.Boot          // the last boot whose slots were all compared with their peers'
-	marks    int                  // its unverified slots
-	mended   map[volume.ID]uint64 // damage that is repaired, and that it still reports
-	refused  map[volume.ID]bool   // since it last had room: the volumes for which a batch that it was to install failed
+	verified health.Boot                 // the last boot whose slots were all compared with their peers'
+	marks    int                         // its unverified slots
+	claims   map[volume.ID]code.Position // the guessed positions whose slots it came with
+	mended   map[volume.ID]uint64        // damage that is repaired, and that it still reports
+	refused  map[volume.ID]bool          // since it last had room: the volumes for which a batch that it was to install failed
 	booked   booking
 	workedOn map[volume.ID]time.Time // when a poll last showed a batch of each, within Tuning.AnswerLost
 	listedAt time.Time               // when one last said which it has
@@ -62,7 +64,7 @@ func (c *Core) enrol() {
 		if n == nil {
 			was := c.world.Standings[p.ID]
 			n = &node{Peer: health.New(was), verified: was.Boot, slots: map[slotKey]Usage{}, mended: map[volume.ID]uint64{}, refused: map[volume.ID]bool{}}
-			n.workedOn, c.history.grownAt = map[volume.ID]time.Time{}, c.now
+			n.workedOn, n.claims, c.history.grownAt = map[volume.ID]time.Time{}, map[volume.ID]code.Position{}, c.now
 		}
 		n.Process = p
 		c.nodes, c.byID[p.ID] = append(c.nodes, n), n

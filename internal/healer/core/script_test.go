@@ -226,6 +226,18 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 	case "pause", "resume":
 		m.Paused = verb == "pause"
 		m.publish()
+	case "restore": // the map, with these nodes as guesses for the site's positions of volume 1; "-" is one that was seen
+		v := m.Volumes[1]
+		for p, name := range args {
+			if at := code.Position(p); name != "-" {
+				v = v.Through(at, topology.NodeIDOf(name)).WithGuessed(v.Guessed().With(at))
+			}
+		}
+		m.Volumes[1] = v
+		clear(m.Standings)
+		m.elect()
+	case "forge": // NODE POSITION, of volume 1
+		m.install(topology.NodeIDOf(args[0]), m.Volumes[1].Slot(code.Position(number(1))), 1)
 	case "elect":
 		m.elect()
 	case "delay", "release": // a kind of command
@@ -291,6 +303,9 @@ func (m *model) describe(command core.Command) (line string) {
 		add(true, "seal v%d", q.Volume)
 		for _, move := range q.Moves {
 			add(true, ", %s moves to %s", m.name(m.Volumes[q.Volume].Nodes[move.Position]), m.name(move.To))
+		}
+		for _, claim := range q.Claims {
+			add(true, ", %s gets position %d", m.name(claim.Node), claim.Position)
 		}
 	case core.List:
 		add(true, "list v%d", q.Volume.ID)

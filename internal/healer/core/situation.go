@@ -100,6 +100,7 @@ func (c *Core) situation() *schedule.Site {
 		}
 		if len(c.unverified[v.ID]) > 0 || v.IntentOf(c.site) != nil {
 			c.describeSlots(sv)
+			sv.Claims = c.claimsOn(v)
 		}
 		sv.Due = len(v.Gaps) > 0 && (j == nil || c.now.Sub(j.finished) >= v.RetryAfter(c.deadAfter()))
 		if j != nil {

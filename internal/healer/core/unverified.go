@@ -55,6 +55,7 @@ func (c *Core) noteBoot(n *node, boot health.Boot) {
 	if boot != n.boot && boot != n.verified {
 		clear(n.mended)
 		for _, v := range c.volumes() {
+			c.noteClaim(n, v)
 			if c.involves(v, n.ID) {
 				c.mark(v.ID, n, 0)
 			}
@@ -94,8 +95,13 @@ func (c *Core) dropIdleMarks(v *volume.Volume) {
 	}
 }
 
-// involves says whether a node has a slot of the volume, or is to get one.
+// involves says whether a node has a slot of the volume, is to get one, or claims one.
 func (c *Core) involves(v *volume.Volume, id topology.NodeID) bool {
+	if n := c.byID[id]; n != nil {
+		if _, stands := c.claimOf(n, v); stands {
+			return true
+		}
+	}
 	intent := v.IntentOf(c.site)
 	return slices.Contains(v.Nodes, id) ||
 		intent != nil && slices.ContainsFunc(intent.Moves, func(m volume.Move) bool { return m.To == id })

@@ -92,6 +92,11 @@ func (d *decision) node(id topology.NodeID) *load {
 // assign settles where a job's slots go, and asks for a seal if that is not what the intent says.
 func (d *decision) assign(job *Job) {
 	v, intent := job.from, job.from.IntentOf(d.ID)
+	if len(v.Claims) > 0 {
+		job.Reseal, job.Needless = true, true
+		d.Seals = append(d.Seals, Seal{Volume: v.ID, Claims: v.Claims})
+		return
+	}
 	var moves []volume.Move
 	if intent != nil {
 		moves = slices.DeleteFunc(slices.Clone(intent.Moves), func(m volume.Move) bool { return !d.stands(job, intent.Moves, m) })
@@ -129,7 +134,7 @@ func (d *decision) assign(job *Job) {
 	}
 	job.Reseal = intent == nil || !slices.Equal(moves, intent.Moves)
 	if job.Reseal {
-		d.Seals = append(d.Seals, Seal{v.ID, moves})
+		d.Seals = append(d.Seals, Seal{Volume: v.ID, Moves: moves})
 	}
 }
 
@@ -445,7 +450,8 @@ func (d *decision) rebalance() {
 		if s, ok := d.improvement(shifts[i].Volume, racks[shifts[i].kind()]); ok {
 			d.node(s.Nodes[s.position]).held[s.kind()] -= s.weight()
 			d.give(s.to, s.Volume, d.company(s.Volume, nil, s.position))
-			d.Seals, places = append(d.Seals, Seal{s.ID, []volume.Move{{Position: s.position, To: s.to.ID, Rebalance: true}}}), places-1
+			move := volume.Move{Position: s.position, To: s.to.ID, Rebalance: true}
+			d.Seals, places = append(d.Seals, Seal{Volume: s.ID, Moves: []volume.Move{move}}), places-1
 		}
 	}
 }

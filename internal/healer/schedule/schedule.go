@@ -51,6 +51,7 @@ type Volume struct {
 	Refused    code.Set                // positions whose target cannot
 	Unreached  code.Set                // positions, in all sites, that kept its job from listing it, although they may seem well
 	GivenUp    []topology.NodeID       // for failing its job, which so goes on with the other slots
+	Claims     []volume.Claim          // on its guessed positions, which are granted before anything else is done
 	Due        bool                    // it needs a job even if it lacks nothing: to finish one, or to try the stripes in its gaps again
 	Failing    bool                    // its job has made no progress since a setback, for which a target may be to blame
 
@@ -107,10 +108,11 @@ type Job struct {
 // only the job can find out what they lack.
 func (job Job) InDanger() bool { return job.Margin < SafeMargin }
 
-// Seal asks for an intent with these moves.
+// Seal asks for an intent with these moves, or else for these claims to be granted.
 type Seal struct {
 	Volume volume.ID
 	Moves  []volume.Move
+	Claims []volume.Claim
 }
 
 // Orders are what to do now.
@@ -170,7 +172,7 @@ func (a Job) Urgency(b Job) int {
 // assess says what a volume lacks, and whether this site has anything to do about it.
 func (d *decision) assess(v *Volume) (job Job, needed bool) {
 	job = Job{Volume: v.ID, site: d.Site, from: v, Unusable: v.DeadElsewhere.Union(v.AbsentElsewhere), Absent: v.AbsentElsewhere, Chore: true}
-	needed = v.IntentOf(d.ID) != nil || v.Due
+	needed = v.IntentOf(d.ID) != nil || v.Due || len(v.Claims) > 0
 	destined := v.Destined(d.ID)
 	job.Overruled = d.overrule(v)
 	var unverified code.Set

@@ -16,8 +16,8 @@ import (
 )
 
 // layOut works out a volume's record from the nodes that hold its slots, and says which positions
-// have such a node. The others get one that holds nothing, for the healers to fill. was is the
-// record at the backup, or nil. Its slots may have moved since, so it only breaks ties.
+// have such a node. The others get one that holds nothing, for the healers to fill, unless a silent node
+// returns with the slot. was is the record at the backup, or nil. Its slots may have moved since, so it only breaks ties.
 func layOut(
 	c *topology.Cluster, nodes census.Census, shape code.Shape, holdings []census.Holding, was *volume.Volume,
 ) (v *volume.Volume, held code.Set, err error) {
@@ -55,13 +55,17 @@ func layOut(
 			v.Nodes[p], held = h.Node.ID, held.With(p)
 		}
 	}
+	var guessed code.Set
 	for p := range v.Where(func(n topology.NodeID) bool { return n == 0 }).All() {
+		if !held.Empty() && nodes.SilentIn(v.SiteOf(p)) > 0 {
+			guessed = guessed.With(p)
+		}
 		v.Nodes[p] = standIn(c, v, p, was)
 		if v.Nodes[p] == 0 {
 			return nil, held, fmt.Errorf("the cluster file has too few nodes in one of the sites of volume %d", v.ID)
 		}
 	}
-	return v, held, nil
+	return v.WithGuessed(guessed), held, nil
 }
 
 // settled gives the positions that are where the record has them, and that it does not show as being rebuilt or incomplete.
@@ -80,7 +84,7 @@ func settled(v, was *volume.Volume) (s code.Set) {
 	for _, g := range was.Gaps {
 		s = s.Minus(g.Positions)
 	}
-	return s
+	return s.Minus(was.Guessed())
 }
 
 // sitesOf finds the real site behind each of the code's. One that holds nothing gets the spare site in which its

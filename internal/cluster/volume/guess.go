@@ -1,0 +1,76 @@
+package volume
+
+import (
+	"slices"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+// A restore of the map names a stand-in for a slot that no node shows. If the slot's site has silent nodes, that is a guess,
+// and one of those may return with the slot. A guessed position has never been complete, so it can go to such a node
+// at once, without a move. The guess ends with that, or with the swap of a repair that made the position complete.
+// So a position changes hands in this way once at most, and only after a restore.
+//
+// The record's fields cannot change, so a guess is kept as a Former with no node.
+
+// Claim says that a node has come with the slot of a guessed position.
+type Claim struct {
+	Position code.Position
+	Node     topology.NodeID
+	Refuted  bool // the stand-in has come without it, so whatever that has now is repair's work
+}
+
+func (f Former) isGuess() bool { return f.Node == 0 }
+
+// Guessed gives the positions whose nodes are guesses.
+func (v *Volume) Guessed() (s code.Set) {
+	for _, f := range v.Former {
+		if f.isGuess() && f.Position >= 0 && int(f.Position) < len(v.Nodes) {
+			s = s.With(f.Position)
+		}
+	}
+	return s
+}
+
+// WithGuessed is v with these guesses and no others.
+func (v *Volume) WithGuessed(positions code.Set) *Volume {
+	next := *v
+	next.Former = nil
+	for p := range positions.All() {
+		next.Former = append(next.Former, Former{Position: p})
+	}
+	next.Former = append(next.Former, slices.DeleteFunc(slices.Clone(v.Former), Former.isGuess)...)
+	return &next
+}
+
+// Admits says whether a node may take a position by its own word. One that is a stand-in elsewhere may.
+func (v *Volume) Admits(site topology.SiteID, c Claim) bool {
+	guessed, own := v.Guessed().Intersect(v.Positions(site)), slices.Index(v.Nodes, c.Node)
+	return guessed.Has(c.Position) && (own < 0 || guessed.Has(code.Position(own)))
+}
+
+// Adopt gives positions to the nodes that claim them, and the site a new intent under which to compare them. A claimant
+// that was a stand-in changes places with the one that it displaces.
+func (v *Volume) Adopt(site topology.SiteID, claims []Claim) *Volume {
+	next := v.Seal(site, nil)
+	next.Nodes = slices.Clone(v.Nodes)
+	for _, c := range claims {
+		if !next.Admits(site, c) {
+			continue
+		}
+		own := slices.Index(next.Nodes, c.Node)
+		if own != int(c.Position) {
+			next.Moved = next.Epoch
+			if c.Refuted {
+				next.Former = next.formerAfter([]Move{{Position: c.Position}}, v.Nodes)
+			}
+		}
+		if own >= 0 {
+			next.Nodes[own] = next.Nodes[c.Position]
+		}
+		next.Nodes[c.Position] = c.Node
+		next = next.WithGuessed(next.Guessed().Without(c.Position))
+	}
+	return next
+}
