@@ -1,6 +1,8 @@
 package test
 
 import (
+	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -149,6 +151,93 @@ func TestAnUploadGoesOnAfterARestoreAsItsClientLeftIt(t *testing.T) {
 				restoreMetadata(c, backup)
 				_ = settledRead(t, c, adder, o)
 				c.Must(u.Complete(ctx))
+				c.Must(adder.Get(ctx, o))
+			})
+		})
+	}
+}
+
+// rawUpload is a multipart upload of one part, which can be sent again, and has a checksum if the upload has an algorithm.
+type rawUpload struct {
+	UploadID string `xml:"UploadId"`
+	client   *load.Client
+	o        load.Object
+	list     string
+}
+
+func beginRawUpload(t *testing.T, c *labtest.Cluster, client *load.Client, o load.Object, h http.Header) *rawUpload {
+	u := &rawUpload{client: client, o: o}
+	answer, err := client.Do(t.Context(), load.Request{Method: http.MethodPost, Key: o.Key, Header: h, Query: url.Values{"uploads": {""}}})
+	c.Must(err)
+	defer answer.Body.Close()
+	c.Must(xml.NewDecoder(answer.Body).Decode(u))
+	return u
+}
+
+func (u *rawUpload) send(ctx context.Context) error {
+	query := url.Values{"uploadId": {u.UploadID}, "partNumber": {"1"}}
+	answer, err := u.client.Do(ctx, load.Request{Method: http.MethodPut, Key: u.o.Key, Query: query, Body: u.o.Reader(0, u.o.Size), Size: u.o.Size})
+	if err != nil {
+		return err
+	}
+	u.list = "<PartNumber>1</PartNumber><ETag>" + answer.Header.Get("ETag") + "</ETag>"
+	if sum := answer.Header.Get("X-Amz-Checksum-Sha256"); sum != "" {
+		u.list += "<ChecksumSHA256>" + sum + "</ChecksumSHA256>"
+	}
+	return answer.Body.Close()
+}
+
+func (u *rawUpload) complete(ctx context.Context) error {
+	list := "<CompleteMultipartUpload><Part>" + u.list + "</Part></CompleteMultipartUpload>"
+	query := url.Values{"uploadId": {u.UploadID}}
+	return sendAndClose(ctx, u.client, load.Request{Method: http.MethodPost, Key: u.o.Key, Query: query, Body: strings.NewReader(list), Size: int64(len(list))})
+}
+
+// A key that may only add begins an upload in the lost time. A gateway stores its completion, and dies before the commit.
+// The key is then written and deleted, so the restore cannot take that completion.
+func TestAnUploadWhoseCompletionWasCutShortGoesOnAfterARestore(t *testing.T) {
+	t.Parallel()
+	for name, again := range map[string]bool{"with the same part": false, "with its part replaced and freed": true} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1 --reclaim-after 1s", func(t *testing.T, c *labtest.Cluster) {
+				ctx, o, backup := t.Context(), load.Object{Key: "scene", Size: 300e3}, filepath.Join(t.TempDir(), "backup")
+				key := &catalog.AccessKey{ID: "ADDER", Secret: "secret", Grants: map[string]catalog.Access{labtest.Bucket: catalog.AddOnly}}
+				c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error { return cluster.Catalog.CreateAccessKey(ctx, key) }))
+				time.Sleep(10 * time.Second)
+				c.Run("backup", backup)
+				adder := clientOf(c, labtest.Bucket, load.Credentials{AccessKey: key.ID, SecretKey: key.Secret})
+				defer adder.Close()
+				u := beginRawUpload(t, c, adder, o, nil)
+				c.Must(u.send(ctx))
+
+				hang := func(hung bool) {
+					for _, node := range c.Nodes("d") {
+						c.Sim.Disk(node).SetHung(hung)
+					}
+				}
+				hang(true)
+				answer := make(chan error, 1)
+				go func() { answer <- u.complete(ctx) }()
+				time.Sleep(500 * time.Millisecond)
+				c.Lab("kill", "a-gateway1")
+				if <-answer == nil {
+					t.Fatal("the completion did not wait for the disks")
+				}
+				hang(false)
+				c.Lab("start", "a-gateway1")
+				time.Sleep(20 * time.Second)
+				c.Must(errors.Join(c.Clients[0].Put(ctx, load.Object{Key: o.Key, Size: 1e3}), c.Clients[0].Delete(ctx, o.Key)))
+				if again {
+					c.Must(u.send(ctx))
+					time.Sleep(30 * time.Second)
+				}
+
+				eraseMembers(c, "catalog1")
+				restoreMetadata(c, backup)
+				if err := settledRead(t, c, adder, o); load.StatusOf(err) != http.StatusNotFound {
+					t.Fatalf("the deleted key gives %v", err)
+				}
+				c.Must(u.complete(ctx))
 				c.Must(adder.Get(ctx, o))
 			})
 		})

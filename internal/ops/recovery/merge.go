@@ -48,7 +48,7 @@ type upload struct {
 	traces   []*write
 	ended    bool // its group had committed a part of it, and no longer has it
 	aborted  bool // by a verdict
-	wasOpen  bool // in the records
+	wasOpen  bool // in the records, or by a verdict
 }
 
 func (u *upload) add(as catalog.TracedPart, p catalog.Part) {
@@ -58,7 +58,7 @@ func (u *upload) add(as catalog.TracedPart, p catalog.Part) {
 	}
 }
 
-// digest makes objects and uploads of the writes that were found, and of the backup's open uploads.
+// digest makes objects and uploads of the writes that were found, and of the uploads that were open.
 // It leaves out those that make no sense, and names one of them in its error.
 func digest(writes []*write, open []catalog.Entry, replaced map[writeID]bool) (all map[name]*news, senseless error) {
 	all = make(map[name]*news)

@@ -295,10 +295,10 @@ func (p *pass) collect(ctx context.Context) error {
 	p.found = distinct(writes)
 	p.doubtMissing()
 	p.missing += len(slices.DeleteFunc(p.lacking, p.found.hasAll))
+	p.reopenBegun(writes)
 	if p.news, err = digest(slices.Collect(maps.Values(p.found)), p.open, p.verdicts.replaced); err != nil {
 		p.doubt("some writes make no sense (%v)", err)
 	}
-	p.reopenBegun(writes)
 	p.settleUploads()
 	for _, e := range p.offered {
 		p.relocate(about(p.news, nameOf(e)), &e)

@@ -407,30 +407,20 @@ func (p *pass) obey(writes []*write) {
 	})
 }
 
-// reopenBegun adds to the news the uploads that only verdicts know of. It comes after their parts have been looked for.
+// reopenBegun adds the uploads that only verdicts know of to those that the records have open.
 func (p *pass) reopenBegun(writes []*write) {
 	begun := p.verdicts.begun
 	for _, e := range slices.Concat(p.were, p.open) {
 		delete(begun, e.UploadID())
 	}
-	traced := make(map[string]bool) // what becomes of those is up to their completions
 	for _, w := range writes {
-		if w.label.Part == catalog.TracePart && !w.released && !w.leftover {
-			traced[w.label.Upload] = true
-		} else if w.label.Part > 0 && w.disowned {
+		if w.label.Part > 0 && w.disowned {
 			delete(begun, w.label.Upload)
 		}
 	}
-	for id, v := range begun {
-		u := v.Begun()
-		if traced[id] || p.outlived(u.Bucket, v.Life, u.Started) {
-			continue
-		}
-		n := about(p.news, name{Bucket: u.Bucket, Key: u.Key})
-		if i := slices.IndexFunc(n.uploads, func(e catalog.Entry) bool { return e.UploadID() == id }); i >= 0 {
-			n.uploads[i].Upload.Started, n.uploads[i].Upload.Starter = u.Started, u.Starter
-		} else {
-			n.uploads = append(n.uploads, catalog.Entry{Bucket: u.Bucket, Upload: u})
+	for _, v := range begun {
+		if u := v.Begun(); !p.outlived(u.Bucket, v.Life, u.Started) {
+			p.open = append(p.open, catalog.Entry{Bucket: u.Bucket, Upload: u})
 		}
 	}
 }
