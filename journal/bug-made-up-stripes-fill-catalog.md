@@ -17,6 +17,6 @@
   - The quarantine buries what it erases: at most 262,144 such stripes for each site in a grace period.
   - Repair still buries them while half of a volume's holders do not answer.
   - A site that has no verified holder of a volume of whole copies takes a well-formed made-up copy for a slow write, and rebuilds it. Several nodes then have it.
-  - A list that never ends holds up the repair and the audit of that node's volumes, until it is removed.
+  - A list that never ends held up repair and the audit. That is [mended](bug-endless-list-holds-up-repair.md), which also bounds the last two in each pass, unless the repair cannot do without that node.
 
 Changed test: `TestEachEndpointOpensForItsRolesAlone` lists the site's own healer for `inspect`. `TestNothingIsDeadOnTheWordOfACatalogThatIsBehind` passes a volume in place of its id, and the stand-in for a site answers the new question. A second person found them as strict.

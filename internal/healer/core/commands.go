@@ -30,6 +30,7 @@ type List struct {
 	Holders  []Holder          // this site's nodes to ask
 	Needed   code.Set          // the positions among those to wait for, even if they lag
 	Sites    []topology.SiteID // the other sites to ask
+	Unasked  code.Set          // the positions that those are to leave out
 	Thorough bool              // wait for every node, and leave no stripe out
 }
 

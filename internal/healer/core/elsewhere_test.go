@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -90,5 +91,40 @@ func TestAnUncommittedStripeWaitsForHelpersOnlyIfNoOtherWaitsForIt(t *testing.T)
 		if has := m.nodes[topology.NodeIDOf("a1")].slots[m.Volumes[1].Slot(0)]; len(has) != want || !has[1] {
 			t.Errorf("with stripe %d uncommitted, the node has %v:\n%s", uncommitted, has, &m.out)
 		}
+	}
+}
+
+// Site a rebuilds a node while b1 fills every page by itself. Before the third page, as many other nodes may go as can be spared.
+func TestANodeThatFillsPagesByItselfIsLeftOutOnlyWhileOthersSuffice(t *testing.T) {
+	for _, othersGo := range []bool{false, true} {
+		m := started("mbr", 4, 6)
+		m.tuning.IdlePages, m.page, m.lone = 2, 1, code.SetOf(4)
+		m.elect()
+		m.do(t, "delay", []string{"list"})
+		m.do(t, "kill", []string{"a1"})
+		m.run(time.Minute)
+		var asked []bool
+		for ; len(m.pending) > 0; m.run(0) {
+			asked = append(asked, m.pending[0].(core.List).Unasked.Empty())
+			if v, gone := m.Volumes[1], code.SetOf(0); othersGo && len(asked) == 3 {
+				for p := code.Position(len(v.Nodes) - 1); v.Code().Decodable(gone.With(4)); p-- {
+					gone, m.nodes[v.Nodes[p]].Answered = gone.With(p), false
+				}
+			}
+			m.answer(0, nil)
+		}
+		if m.hasSlot("a1") || !asked[1] || asked[2] || asked[3] != othersGo || asked[len(asked)-1] != othersGo {
+			t.Errorf("if others go is %t, b1 is asked for the pages %v:\n%s", othersGo, asked, &m.out)
+		}
+	}
+}
+
+func TestTheLastHolderOfStripesInUseIsNotGivenUpForFillingPages(t *testing.T) {
+	m := started("mbr", 4, 6)
+	m.tuning.IdlePages, m.tuning.Postponements, m.page, m.lone, m.Cluster.Timing.DeadAfter = 1, 1, 1, code.SetOf(0), 0
+	m.elect()
+	m.do(t, "start", []string{"a1"})
+	if m.run(time.Minute); !m.hasSlot("a1") || len(m.core.Queue()) > 0 || strings.Contains(m.out.String(), "keeps failing") {
+		t.Errorf("want the slot verified where it is:\n%s", &m.out)
 	}
 }

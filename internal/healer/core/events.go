@@ -87,6 +87,7 @@ type Listed struct {
 	Boots   map[code.Position]health.Boot // that gave those lists; in other sites only if the List was thorough
 	Through stripe.ID
 	Last    bool     // no list goes on after Through
+	Lone    code.Set // those whose lists ended the page, mostly with stripes that no other of their site has
 	Stripes []Stripe // in order; unless the List was thorough, those that all of Holders have may be left out
 }
 

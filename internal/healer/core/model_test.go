@@ -41,6 +41,7 @@ type model struct {
 	unreached   map[byte]bool // these fail, and no helper says that it lacks them
 	unlisted    map[byte]bool // no list has these
 	uncommitted map[stripe.ID]core.Elsewhere
+	lone        code.Set // end every page that they are asked for
 	postponing  bool
 	cancelled   []core.Command // which may yet be answered
 
@@ -273,7 +274,7 @@ func (m *model) list(q core.List) core.Listed {
 	last := min(int(q.After[0])+m.page, int(m.stripes))
 	e := core.Listed{Call: q.Call, Through: id(byte(last)), Last: last == int(m.stripes), Boots: map[code.Position]health.Boot{}}
 	for _, site := range q.Sites {
-		for p := range q.Volume.Positions(site).All() {
+		for p := range q.Volume.Positions(site).Minus(q.Unasked).All() {
 			if n := m.nodes[q.Volume.Nodes[p]]; n.Answered {
 				e.Reached = e.Reached.With(p)
 				if q.Thorough {
@@ -297,6 +298,7 @@ func (m *model) list(q core.List) core.Listed {
 			e.Stripes = append(e.Stripes, line)
 		}
 	}
+	e.Lone = m.lone.Intersect(e.Reached)
 	return e
 }
 

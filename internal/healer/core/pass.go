@@ -30,6 +30,9 @@ type pass struct {
 	stuck     string // why some stripe delays the swap
 	findings  volume.Findings
 
+	idlePages map[code.Position]int // see weighLone
+	unasked   code.Set
+
 	entry  report.Job
 	begun  bool      // it has sent a batch since it was last started
 	sentAt time.Time // the last one
@@ -47,7 +50,7 @@ type run struct {
 // them, since any may lack its stripes. A holder that is absent, full or failing is left out, or it would delay the others.
 func (c *Core) newPass(j *job) *pass {
 	v := c.world.Volumes[j.id]
-	p := &pass{volume: v, epoch: v.IntentOf(c.site).Epoch, destined: v.Destined(c.site), entry: c.entry(j)}
+	p := &pass{volume: v, epoch: v.IntentOf(c.site).Epoch, destined: v.Destined(c.site), entry: c.entry(j), idlePages: map[code.Position]int{}}
 	for at := range v.Positions(c.site).All() {
 		id := p.destined[at]
 		m := c.markOf(v.ID, id)
@@ -110,14 +113,16 @@ func (j *job) awaitsPage() bool {
 }
 
 // list asks for the next page. At first it does without nodes that lag, so that one slow disk delays no repair. After a
-// setback or with a gap it waits for all, since what is missing may be known to just those.
+// setback or with a gap it waits for all, since what is missing may be known to just those. So it does when it may
+// have to do without a node, for which it needs the others' boots.
 func (c *Core) list(j *job) {
 	p, v := j.pass, j.pass.volume
-	q := List{Volume: v, Epoch: p.epoch, After: p.cursor, Needed: p.duties, Thorough: j.setbacks > 0 || len(v.Gaps) > 0}
+	q := List{Volume: v, Epoch: p.epoch, After: p.cursor, Needed: p.duties, Unasked: p.unasked}
+	q.Thorough = j.setbacks > 0 || len(v.Gaps) > 0 || len(p.idlePages) > 0
 	if q.Thorough {
 		q.Needed = v.Positions(c.site)
 	}
-	q.Holders = slices.DeleteFunc(p.holders(v.Positions(c.site)), func(h Holder) bool {
+	q.Holders = slices.DeleteFunc(p.holders(v.Positions(c.site).Minus(p.unasked)), func(h Holder) bool {
 		return !c.present(h.Node) && !p.duties.Has(h.Position)
 	})
 	q.Sites = c.OtherSites(v)
@@ -151,8 +156,12 @@ func (e Listed) applyTo(c *Core) {
 	}
 	// A target is sealed too, but it never took the writes, so it is no witness.
 	witnesses := p.staying(e.Reached)
-	// With fewer, losses within the tolerance could have taken a stripe or the seal from every one of them.
-	if !v.Code().Decodable(v.Everywhere().Minus(witnesses)) {
+	if !p.unasked.Empty() && !c.suffice(v, witnesses, e.Boots) { // others have gone since
+		p.unasked = code.Set{}
+		c.list(j)
+		return
+	}
+	if !enough(v, witnesses) {
 		j.unreached = v.Everywhere().Minus(e.Reached)
 		c.stop(j, ListFailed, "too few nodes could be sealed")
 		return
@@ -169,7 +178,7 @@ func (e Listed) applyTo(c *Core) {
 	})
 	var partial []Stripe
 	for _, s := range e.Stripes {
-		if siftAll || !holders.Minus(s.Has).Empty() {
+		if siftAll || !e.Lone.Intersect(v.Positions(c.site)).Empty() || !holders.Minus(s.Has).Empty() {
 			partial = append(partial, s)
 		}
 	}
@@ -242,5 +251,30 @@ func (c *Core) takePage(j *job, page *Listed, sifted Settled) {
 	p.cursor, p.listedAll = page.Through, page.Last
 	if j.state == Listing {
 		c.enter(j, Rebuilding)
+	}
+	c.weighLone(j, page, sifted)
+}
+
+// weighLone keeps a list that never ends from delaying a repair for longer than its node's silence would. A node that has
+// filled too many pages by itself is no longer asked, or is given up if the pass answers for it. That needs enough other
+// witnesses, since it may be the last that has those stripes. Pages of this site's nodes do not count if most is in use.
+func (c *Core) weighLone(j *job, page *Listed, sifted Settled) {
+	p, inUse := j.pass, 2*(len(sifted.Dead)+len(sifted.Uncommitted)) < len(page.Stripes)
+	for _, h := range p.holders(page.Lone) {
+		if inUse && p.volume.SiteOf(h.Position) == c.site {
+			continue
+		}
+		p.idlePages[h.Position]++
+		switch {
+		case p.idlePages[h.Position] < c.tuning.IdlePages || !c.suffice(p.volume, p.staying(page.Reached).Minus(page.Lone), page.Boots):
+		case !p.duties.Has(h.Position):
+			c.warn("a repair goes on without a node that lists too many stripes of its own", "volume", j.id, "node", c.world.Cluster.NodeName(h.Node))
+			p.unasked = p.unasked.With(h.Position)
+		default:
+			c.blameFor(j, h)
+			if slices.Contains(j.givenUp, h.Node) {
+				c.stop(j, ListFailed, "a node lists too many stripes of its own")
+			}
+		}
 	}
 }

@@ -32,6 +32,8 @@ type Tuning struct {
 
 	// ListsAtOnce is how many jobs may be on their first page, for which all of a volume's nodes sync a seal.
 	ListsAtOnce int
+	// IdlePages is how many pages of a pass one node may fill with stripes that need no repair, before the pass does without it.
+	IdlePages int
 	// HeadStart is how long a job that is being sealed or listed keeps less urgent ones from beginning.
 	HeadStart time.Duration
 	// Grace is how long the batches of a job that gives way may go on, to use pieces that are paid for.
@@ -69,7 +71,7 @@ func Defaults() Tuning {
 
 		LinkQueue: 4 * time.Second, LinkBatches: 16, LeastRun: 64 << 10, LimitBurst: time.Second,
 
-		ListsAtOnce: 64, HeadStart: 5 * time.Second, Grace: 5 * time.Second,
+		ListsAtOnce: 64, IdlePages: 32, HeadStart: 5 * time.Second, Grace: 5 * time.Second,
 		FirstRest: 100 * time.Millisecond, LongestRest: 5 * time.Second, Postponements: 8,
 
 		GatewayHang: 8 * time.Second, GatewayDrain: 30 * time.Second, AnswerLost: 30 * time.Second,

@@ -9,6 +9,16 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
+// enough says that losses within the tolerance cannot have taken a stripe or the seal from every one of the witnesses.
+func enough(v *volume.Volume, witnesses code.Set) bool {
+	return v.Code().Decodable(v.Everywhere().Minus(witnesses))
+}
+
+// suffice says that a swap may rest on these witnesses' lists alone.
+func (c *Core) suffice(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) bool {
+	return enough(v, witnesses) && c.doubt(v, witnesses, boots) == ""
+}
+
 // doubt says why the witnesses' lists may lack a stripe that can still be read, or nothing if they have them all.
 // Any number of witnesses may be on empty disks, and a holder that counts as dead may only be away. So it takes a
 // witness that is verified, or most holders on the disks that they were verified on, or too few others to decode.

@@ -16,6 +16,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
 const (
@@ -27,6 +28,10 @@ const (
 	// about inDepth stripes, in rotation, and none waits more than longestRotation passes.
 	inDepth         = 100_000
 	longestRotation = 64
+
+	// mostLone is how many stripes one node may add to a pass, in pages that it fills by itself, if the catalog knows nothing of them.
+	// After that such pages are taken without it, since its list may never end. Later passes find the rest of its garbage.
+	mostLone = mostSuspects / 2
 )
 
 // auditor goes through all the site's stripes once in AuditEvery. It finds those that nothing refers to, and
@@ -36,7 +41,8 @@ type auditor struct {
 	sweep *sweep    // nil between passes, and after an error
 	due   time.Time // the next run
 
-	leftovers map[stripe.ID]bool // of this pass: on too few nodes for a restore to believe. The Reclaimer's lock guards it
+	leftovers map[stripe.ID]bool      // of this pass: on too few nodes for a restore to believe. The Reclaimer's lock guards it
+	lone      map[topology.NodeID]int // likewise: see mostLone
 }
 
 func (a *auditor) audit(ctx context.Context) error {
@@ -116,6 +122,13 @@ func (a *auditor) run(ctx context.Context, sampled func(stripe.Blob) bool) (n in
 		more, through = a.sweep.take()
 		refs = append(refs, more...)
 	}
+	a.mu.Lock()
+	for _, ref := range refs {
+		if !a.leftovers[ref.ID] { // which may be made up, and so must not set the pace
+			n++
+		}
+	}
+	a.mu.Unlock()
 	a.freeVerdicts(ctx, refs)
 	unclaimed, err := a.Catalog.Unclaimed(ctx, idsOf(refs))
 	slices.SortFunc(unclaimed, stripe.ID.Compare)
@@ -128,7 +141,7 @@ func (a *auditor) run(ctx context.Context, sampled func(stripe.Blob) bool) (n in
 	if err == nil && through == listing.End {
 		err = a.holdRestated(ctx)
 	}
-	return len(refs), through, err
+	return n, through, err
 }
 
 // page lists part of a volume, but for the writes that may still be going. It asks the catalog at once about
@@ -143,6 +156,10 @@ func (a *auditor) page(
 	q.Holders, q.Needed = a.answering(v, v.Nodes), v.Positions(a.Self.Site)
 	now, young := a.Clock.Now(), a.Cluster().Timing.AbandonAfter
 	page := a.list.Take(ctx, q)
+	if spent := a.charge(q.Holders, page.Lone, 0); !spent.Empty() {
+		q.Holders = slices.DeleteFunc(q.Holders, func(h protocol.Holder) bool { return spent.Has(h.Position) })
+		page = a.list.Take(ctx, q)
+	}
 	if 2*page.Reached.Len() <= q.Needed.Len() && !q.Needed.Empty() {
 		a.holdAll(q.After)
 	}
@@ -152,14 +169,14 @@ func (a *auditor) page(
 			continue
 		}
 		ids = append(ids, s.ID)
+		if 2*s.Has.Len() < page.Reached.Len() {
+			a.noteLeftover(s.ID)
+		}
 		if s.ID.Verdict() {
 			continue
 		}
-		if lacks := page.Reached.Minus(s.Has); !lacks.Empty() || sampled(s.ID.Blob()) {
+		if lacks := page.Reached.Minus(s.Has); !lacks.Empty() || sampled(s.ID.Blob()) || !page.Lone.Empty() {
 			lacking[s.ID] = lacks
-		}
-		if 2*s.Has.Len() < page.Reached.Len() {
-			a.noteLeftover(s.ID)
 		}
 	}
 	fates, err := a.Catalog.Fates(ctx, slices.Collect(maps.Keys(lacking)), a.abandoned())
@@ -167,7 +184,32 @@ func (a *auditor) page(
 		return nil, q.After, err
 	}
 	a.conclude(v, lacking, fates)
+	unknown := len(page.Stripes)
+	for id := range lacking {
+		if fates[id] == catalog.Alive || fates[id] == catalog.Disowned {
+			unknown--
+		}
+	}
+	a.charge(q.Holders, page.Lone, unknown)
 	return ids, page.Through, ctx.Err()
+}
+
+// charge counts stripes against the holders at some positions, and gives those of them that have had mostLone.
+func (a *auditor) charge(holders []protocol.Holder, lone code.Set, stripes int) (spent code.Set) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.lone == nil {
+		a.lone = make(map[topology.NodeID]int)
+	}
+	for _, h := range holders {
+		if lone.Has(h.Position) {
+			a.lone[h.Node] += stripes
+			if a.lone[h.Node] >= mostLone {
+				spent = spent.With(h.Position)
+			}
+		}
+	}
+	return spent
 }
 
 func (a *auditor) conclude(v *volume.Volume, lacking map[stripe.ID]code.Set, fates map[stripe.ID]catalog.Fate) {

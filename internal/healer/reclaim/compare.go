@@ -24,6 +24,9 @@ const compareLimit = 10 * time.Minute
 // mostBurials is far more than the writes that a node can have been left with when it lost its slots. Older ones need no tombstone.
 const mostBurials = protocol.ListPage
 
+// lonePages is how many pages one of the two nodes may fill by itself before a comparison lets the others finish, since its list may never end.
+const lonePages = 8
+
 // place is one node's copy of a slot.
 type place struct {
 	node topology.NodeID
@@ -35,7 +38,14 @@ type comparison struct {
 	at       time.Time
 	lacks    bool // the holder lacks live or write-once stripes that the stray has, as after a mistaken or forged swap
 	replaced bool // it has other bytes under the id of a write-once one, which only a forger brings about
+
+	// If it is not finished: what it is of, how far it has come, and whether the holder lacks live stripes up to there.
+	of        sighting
+	after     stripe.ID
+	lacksLive bool
 }
+
+func (c comparison) unfinished() bool { return c.after != stripe.ID{} }
 
 // spareLastCopies gives the strays that may be dropped. Any other stays until the holder has its stripes, or they are
 // dead and their reprieves are over.
@@ -51,8 +61,10 @@ func (r *Reclaimer) spareLastCopies(ctx context.Context, strays []sighting) (dro
 		checks.Go(func() (err error) {
 			id := place{s.node, s.Slot}
 			found := before[id]
-			due := !r.mayBeNeeded(s) && (!found.lacks || time.Since(found.at) > r.Cluster().Timing.AuditEvery)
-			if due {
+			due := !r.mayBeNeeded(s) && (!found.lacks || found.unfinished() || time.Since(found.at) > r.Cluster().Timing.AuditEvery)
+			if due && found.unfinished() && found.of == s {
+				found, err = r.compareOn(ctx, s, found)
+			} else if due {
 				found, err = r.compare(ctx, s)
 			}
 			if err != nil {
@@ -60,7 +72,7 @@ func (r *Reclaimer) spareLastCopies(ctx context.Context, strays []sighting) (dro
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if found.lacks {
+			if found.lacks || found.unfinished() {
 				spared[id] = found
 			} else if due && err == nil {
 				drop = append(drop, s)
@@ -83,14 +95,20 @@ func (r *Reclaimer) sparedStrays() map[place]comparison {
 }
 
 // compare goes through a stray and its slot's holder. For ordinary stripes it is enough that the holder lists them.
-func (r *Reclaimer) compare(ctx context.Context, s sighting) (found comparison, _ error) {
+func (r *Reclaimer) compare(ctx context.Context, s sighting) (comparison, error) {
+	return r.compareOn(ctx, s, comparison{})
+}
+
+// compareOn goes on from where the last call left off.
+func (r *Reclaimer) compareOn(ctx context.Context, s sighting, last comparison) (comparison, error) {
+	found, lacksLive := comparison{lacks: last.lacks, replaced: last.replaced}, last.lacksLive
 	writeOnce, err := r.writeOnceAt(ctx, s.node)
 	if err != nil {
 		return found, err
 	}
 	const stray, holder = 0, 1
 	q := listing.Query{
-		Volume: s.Slot.Volume, Needed: code.SetOf(stray, holder), Holders: []protocol.Holder{{Position: stray, Node: s.node}},
+		Volume: s.Slot.Volume, After: last.after, Needed: code.SetOf(stray, holder), Holders: []protocol.Holder{{Position: stray, Node: s.node}},
 	}
 	if s.ours(r.Self.Site) {
 		node := s.volume.Nodes[s.Slot.Position]
@@ -100,9 +118,13 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting) (found comparison, 
 			return found, err
 		}
 	}
-	var lacksLive bool
-	for q.After != listing.End {
+	for lone := 0; q.After != listing.End; {
+		if lone >= lonePages {
+			found.of, found.after, found.lacksLive = s, q.After, lacksLive
+			return found, nil
+		}
 		page := r.list.OfSlot(s.Slot).Take(ctx, q)
+		lone += page.Lone.Len()
 		if page.Reached.Len() < len(q.Holders) {
 			return found, errors.New("a stray slot cannot be compared with its holder's")
 		}

@@ -192,8 +192,8 @@ func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID
 	var done atomic.Int32
 	var refused atomic.Bool
 	var wg sync.WaitGroup
-	for stray := range r.sparedStrays() {
-		if stray.slot.Volume == v.ID { // one that misses this has its reprieve begun again
+	for stray, found := range r.sparedStrays() {
+		if found.lacks && stray.slot.Volume == v.ID { // one that misses this has its reprieve begun again
 			wg.Go(func() { r.freeAt(ctx, stray, dead, before) })
 		}
 	}

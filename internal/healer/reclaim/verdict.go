@@ -63,7 +63,7 @@ func (a *auditor) beginHorizon() {
 	young := a.abandoned().UnixMilli()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.progress.Finding, a.leftovers = horizon{All: young}, nil
+	a.progress.Finding, a.leftovers, a.lone = horizon{All: young}, nil, nil
 }
 
 // endHorizon adds the garbage that the audit need not meet, since it may still have its reference. The caller holds the lock.

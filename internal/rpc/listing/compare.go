@@ -23,6 +23,8 @@ type Comparison struct {
 	Query
 	Of    *volume.Volume
 	Sites []topology.SiteID // the others
+	// Unasked are the positions that those leave out.
+	Unasked code.Set
 	// Ask has one of them call Answer, and gives nil if it cannot be reached.
 	Ask func(context.Context, topology.SiteID, *protocol.CompareRequest) *protocol.CompareAnswer
 	// Thorough has them wait for every node, and the page filled in even if all slots agree.
@@ -136,17 +138,21 @@ func (q Query) of(replies []reply) Query {
 // consult adds what the other sites have and the page does not. Without digests it only learns whether there is any.
 func (p *Page) consult(ctx context.Context, c Comparison, digests []uint64) (differ bool) {
 	answers := make([]*protocol.CompareAnswer, len(c.Sites))
+	nodes := slices.Clone(c.Of.Nodes)
+	for at := range c.Unasked.All() {
+		nodes[at] = 0 // which is no node's id
+	}
 	var wg sync.WaitGroup
 	for i, site := range c.Sites {
 		first := c.Of.Index(site) * c.Of.Width()
 		question := &protocol.CompareRequest{
-			Volume: c.Volume, Epoch: c.Epoch, First: code.Position(first), Nodes: c.Of.Nodes[first : first+c.Of.Width()],
+			Volume: c.Volume, Epoch: c.Epoch, First: code.Position(first), Nodes: nodes[first : first+c.Of.Width()],
 			After: abridge(c.After, stripe.ID{}), Through: abridge(p.Through, End), Known: p.known, Digests: digests, Thorough: c.Thorough,
 		}
 		wg.Go(func() { answers[i] = c.Ask(ctx, site, question) })
 	}
 	wg.Wait()
-	for _, a := range answers {
+	for i, a := range answers {
 		if a == nil {
 			continue
 		}
@@ -155,7 +161,13 @@ func (p *Page) consult(ctx context.Context, c Comparison, digests []uint64) (dif
 		}
 		p.Reached, differ = p.Reached.Union(a.Reached), differ || a.Differs
 		maps.Copy(p.Boots, a.Boots)
-		p.trim(expand(a.Through, End))
+		var lone code.Set
+		for at := range c.Of.Positions(c.Sites[i]).All() {
+			if len(a.Through) > len(End) && slices.Contains(a.Through[len(End):], byte(at)) {
+				lone = lone.With(at)
+			}
+		}
+		p.trim(expand(a.Through, End), lone)
 	}
 	return differ
 }
@@ -181,9 +193,12 @@ func (list List) Answer(ctx context.Context, r *protocol.CompareRequest, down []
 	page := Page{Reached: positions(slots), Boots: boots(slots), Through: End}
 	if differs && len(r.Digests) > 0 {
 		page = list.takeDistinct(ctx, q, slots)
-		page.trim(expand(r.Through, End))
+		page.trim(expand(r.Through, End), code.Set{})
 	}
 	answer := &protocol.CompareAnswer{Reached: page.Reached, Differs: differs, Through: abridge(page.Through, End)}
+	for at := range page.Lone.All() {
+		answer.Through = append(answer.Through, byte(at))
+	}
 	if r.Thorough {
 		answer.Boots = page.Boots
 	}

@@ -9,6 +9,8 @@
 // bucket of its entries. Only a site that has some other slot lists, and it answers with the buckets that differ.
 //
 // Whatever a faulty node or site answers, a page ascends, has each stripe once, and ends after it begins.
+// But one node can make each page end almost where it began, by listing stripes that it has made up. Such a page names
+// it as Lone, and whoever goes through a whole volume must bound those pages.
 package listing
 
 import (
@@ -73,6 +75,9 @@ type Page struct {
 	Reached code.Set
 	Through stripe.ID
 	Stripes []Stripe
+	// Lone are the positions whose lists ended the page, and had mostly stripes that no other of its site has.
+	// Such a node has missed many deletes, or is the last to have them, or lies.
+	Lone code.Set
 	// Arrivals is the order in which the stripes lie on one node's disk. A stripe reaches all its nodes at about the
 	// same time, so it holds for the others too. That of the ids does not: a write is named long before it arrives.
 	Arrivals map[stripe.ID]uint64
@@ -153,14 +158,25 @@ func union(lists map[code.Position][]stripe.Entry, q Query) Page {
 			page.Stripes[i].votes++
 		}
 	}
-	page.trim(page.Through)
+	for p, entries := range lists {
+		alone := 0
+		for _, e := range entries {
+			if page.Stripes[index[e]].votes == 1 {
+				alone++
+			}
+		}
+		if n := len(entries); n >= protocol.PageOf(q.Limit) && entries[n-1].ID == page.Through && page.Through != End && 2*alone > n {
+			page.Lone = page.Lone.With(p)
+		}
+	}
+	page.trim(page.Through, code.Set{})
 	return page
 }
 
-// trim sorts the page, leaves each stripe once, and ends it at through if that is earlier.
-func (p *Page) trim(through stripe.ID) {
+// trim sorts the page, leaves each stripe once, and ends it at through if that is earlier. lone is who ends it there.
+func (p *Page) trim(through stripe.ID, lone code.Set) {
 	if through.Compare(p.Through) < 0 && through.Compare(p.after) > 0 {
-		p.Through = through
+		p.Through, p.Lone = through, lone
 	}
 	outside := func(s Stripe) bool { return s.ID.Compare(p.after) <= 0 || s.ID.Compare(p.Through) > 0 }
 	p.Stripes, p.outvoted = elect(slices.DeleteFunc(append(p.Stripes, p.outvoted...), outside))

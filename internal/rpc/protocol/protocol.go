@@ -282,7 +282,7 @@ type CompareAnswer struct {
 	_       struct{} `cbor:",toarray"`
 	Reached code.Set
 	Differs bool   // some slot is neither known nor empty
-	Through []byte // earlier than asked, if the lists were too long
+	Through []byte // earlier than asked, if the lists were too long. After the id comes a byte for each of listing.Page.Lone, which 0.1.0 ignores
 	Entries []stripe.Entry
 	Boots   map[code.Position]Boot // as in each Listing, if the request was thorough
 }

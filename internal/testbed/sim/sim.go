@@ -26,6 +26,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/node"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/role"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
@@ -69,6 +70,7 @@ type process struct {
 	panel *disk.Panel
 	skew  atomic.Int64 // by which its wall clock is ahead
 	group *etcd.Group  // of a member
+	lies  func(node.Inventory) node.Inventory
 
 	host  *network.Host // the rest is of its latest run
 	stop  context.CancelFunc
@@ -211,6 +213,11 @@ func (c *Cluster) Etcd(group string) *etcd.Group { return c.groups[group] }
 // Disk gives the faults and counters of a node's disk. They outlast the node's restarts.
 func (c *Cluster) Disk(node string) *disk.Panel { return c.processes[node].panel }
 
+// Misstate has a node, from its next start on, say through lies what it holds.
+func (c *Cluster) Misstate(name string, lies func(node.Inventory) node.Inventory) {
+	c.processes[name].lies = lies
+}
+
 func (c *Cluster) start(p *process) error {
 	if p.state != lab.Stopped {
 		return nil
@@ -224,7 +231,7 @@ func (c *Cluster) start(p *process) error {
 	host, ended := c.Network.Host(p.Site), make(chan struct{})
 	p.host, p.stop, p.ended, p.state = host, stop, ended, lab.Running
 	config := role.Config{
-		PKI: c.PKI(), Name: p.Name, Role: p.Role, Dir: c.dirOf(p), Listen: host.Listen, Network: host, FS: p.files,
+		PKI: c.PKI(), Name: p.Name, Role: p.Role, Dir: c.dirOf(p), Listen: host.Listen, Network: host, FS: p.files, Inventory: p.lies,
 		Wall: func() time.Time { return time.Now().Add(time.Duration(p.skew.Load())) },
 		Log:  slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: c.options.LogLevel})).With("process", p.Name),
 	}
