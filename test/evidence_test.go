@@ -768,3 +768,22 @@ func TestAHalfFreedStripeWhoseDeleteHasAVerdictStopsNoRestore(t *testing.T) {
 		}
 	})
 }
+
+// Most of the backup's objects have been deleted or replaced since, and freed. Their verdicts say so.
+func TestObjectsThatWereDeletedSinceTheBackupStopNoRestore(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1 --reclaim-after 1s", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+		objects := c.Fill(3e6, load.Sizes{Large: 300e3})
+		c.Run("backup", backup)
+		replaced := load.Object{Key: objects[0].Key, Seed: 99, Size: 1e3}
+		c.Must(errors.Join(client.Put(ctx, replaced), c.Clients.DeleteAll(ctx, objects[2:], labtest.Batch).Err()))
+		c.Stored = []load.Object{replaced, objects[1]}
+		c.Await("they are freed", func(s *report.Status) bool { return s.StoredBytes < 2e6 })
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, backup)
+		if err := settledRead(t, c, client, objects[2]); load.StatusOf(err) != http.StatusNotFound {
+			t.Errorf("a deleted object gives %v", err)
+		}
+		c.Verify(c.Clients)
+	})
+}

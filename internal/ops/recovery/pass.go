@@ -19,20 +19,20 @@ type pass struct {
 	id   stripe.Group
 	live catalog.Contents // if the group is behind
 
-	news       map[name]*news   // by key: all that is known apart from the records that the group starts from
-	writeOnce  map[string]bool  // by bucket
-	buckets    map[string]bool  // of the objects that the group has
-	lacking    [][]writeID      // for each of the backup's objects that is not on the nodes, the writes that it lacks
-	found      byOrigin         // in the fragments
-	open       []catalog.Entry  // the uploads that it starts from, with those of their parts that are on the nodes
-	were       []catalog.Entry  // the uploads as the group has them
-	gone       []name           // the group's objects whose records may not stand as they are
-	offered    []catalog.Entry  // the backup's objects that the group, if it is behind, does not have
-	unfreed    []stripe.Ref     // the stripes that only the backup has as released, and that the nodes still hold
-	openThen   map[string]bool  // the backup's uploads, if the group is behind
-	savedLives map[string]int64 // of the backup's buckets
-	torn       map[string]bool  // the uploads that made objects whose records lack parts
-	recent     map[writeID]bool // the backup's writes that may be read again
+	news       map[name]*news     // by key: all that is known apart from the records that the group starts from
+	writeOnce  map[string]bool    // by bucket
+	buckets    map[string]bool    // of the objects that the group has
+	lacking    map[name][]writeID // for each of the backup's objects that is not on the nodes, the writes that it lacks
+	found      byOrigin           // in the fragments
+	open       []catalog.Entry    // the uploads that it starts from, with those of their parts that are on the nodes
+	were       []catalog.Entry    // the uploads as the group has them
+	gone       []name             // the group's objects whose records may not stand as they are
+	offered    []catalog.Entry    // the backup's objects that the group, if it is behind, does not have
+	unfreed    []stripe.Ref       // the stripes that only the backup has as released, and that the nodes still hold
+	openThen   map[string]bool    // the backup's uploads, if the group is behind
+	savedLives map[string]int64   // of the backup's buckets
+	torn       map[string]bool    // the uploads that made objects whose records lack parts
+	recent     map[writeID]bool   // the backup's writes that may be read again
 
 	savedLocked map[string]bool // the backup's write-once buckets
 	unseen      []catalog.Entry // the records whose stripes are missing, with nothing on the nodes' lists to say why
@@ -45,7 +45,7 @@ func newPass(r *restore, id stripe.Group) *pass {
 		restore: r, group: r.catalog()[id], id: id, live: r.Catalog.ContentsBehindFence(id),
 		writeOnce: make(map[string]bool), buckets: make(map[string]bool), recent: make(map[writeID]bool),
 		openThen: make(map[string]bool), torn: make(map[string]bool), savedLives: make(map[string]int64),
-		savedLocked: make(map[string]bool),
+		savedLocked: make(map[string]bool), lacking: make(map[name][]writeID),
 	}
 	for _, b := range r.header.Buckets {
 		p.writeOnce[b.Name], p.savedLocked[b.Name], p.savedLives[b.Name] = b.WriteOnce, b.WriteOnce, b.Created.UnixMilli()
@@ -263,7 +263,7 @@ func (p *pass) takeSaved(i item) error {
 					lacks = append(lacks, idOf(w.Extents[0]))
 				}
 			}
-			p.lacking = append(p.lacking, lacks)
+			p.lacking[nameOf(e)] = lacks
 		}
 		p.Progress("reading the backup", p.saved, 0)
 	}
@@ -294,7 +294,11 @@ func (p *pass) collect(ctx context.Context) error {
 	}
 	p.found = distinct(writes)
 	p.doubtMissing()
-	p.missing += len(slices.DeleteFunc(p.lacking, p.found.hasAll))
+	for key, lacks := range p.lacking {
+		if !p.found.hasAll(lacks) && !p.verdicts.last[key].lacked {
+			p.missing++
+		}
+	}
 	p.reopenBegun(writes)
 	if p.news, err = digest(slices.Collect(maps.Values(p.found)), p.open, p.verdicts.replaced); err != nil {
 		p.doubt("some writes make no sense (%v)", err)

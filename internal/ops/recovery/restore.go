@@ -74,7 +74,7 @@ type restore struct {
 	stock         inventory
 	lives         map[string]catalog.Life // by bucket
 
-	saved, missing int // the backup's objects in empty groups, and those of them that are on no node
+	saved, missing int // the backup's objects in empty groups, and those of them that are on no node, with no verdict to say why
 }
 
 // Restore rebuilds whichever of the cluster map and the catalog's groups are empty or behind the nodes.
@@ -188,7 +188,7 @@ func (r *restore) rebuild(ctx context.Context, into target) error {
 		}
 	}
 	if 2*r.missing > r.saved {
-		r.doubt("%d of the backup's %d objects are on no node", r.missing, r.saved)
+		r.doubt("%d of the backup's %d objects are on no node, and no verdict says that they were deleted or replaced", r.missing, r.saved)
 	}
 	return r.sure()
 }
