@@ -239,6 +239,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [deleted-buckets-upload-returns](bug-deleted-buckets-upload-returns.md) | fixed | After two restores with a backup between them, an upload that was open when its bucket was deleted could be listed and completed in a later bucket of that name, whose owner then read its bytes. |
 | [cut-completion-spoils-upload](bug-cut-completion-spoils-upload.md) | fixed | If a gateway died while completing an upload that was begun in the lost time, a restore could leave that upload without its owner, or drop it with its parts. |
 | [deletes-stop-a-restore](bug-deletes-stop-a-restore.md) | fixed | If over half of a backup's objects had been deleted or replaced since, the restore opened nothing without `--accept-loss`. |
+| [audit-misses-verdict](bug-audit-misses-verdict.md) | fixed | If a node lacked a verdict without knowing it, nothing gave it one, and later repairs in that site skipped the verdict. |
 | [restore-disowns-absent-site](bug-restore-disowns-absent-site.md) | fixed | If the cluster map was restored while a site's nodes were off, and no backup had their volumes, the site's fragments were rebuilt over the links when it returned, although it still had them. |
 | [partial-stripe-stops-a-restore](bug-partial-stripe-stops-a-restore.md) | fixed | After the loss of the map, a restore asked for `--accept-loss` if the first stripe of a volume was half freed or half written, although nothing was lost. |
 | [restore-takes-foreign-disks](bug-restore-takes-foreign-disks.md) | fixed | If disks of a pilot with the same cluster file and `pki` were running during a restore of all the metadata, its small objects became current, and one such disk could spoil the layout of a volume. |

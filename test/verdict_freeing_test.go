@@ -324,3 +324,34 @@ func TestARestoreLeavesDeletedWhatOneSiteHasNotFreed(t *testing.T) {
 		}
 	})
 }
+
+// One node of each site loses a verdict without knowing it. Left so, it would dwindle: repair skips a verdict that a sound node lacks.
+func TestTheAuditFindsAMissingCopyOfAVerdict(t *testing.T) {
+	labtest.Simulate(t, freesVerdictsSoon+" --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
+		leaveOrphan(t, c, load.Object{Key: "holds verdicts back", Size: 1e4})
+		time.Sleep(20 * time.Second)
+		began := time.Now()
+		c.Eventually("a delete", func() error { return c.At("b")[0].Delete(t.Context(), "absent") })
+		ended := time.Now()
+		copies, spoilt := 0, make(map[topology.SiteID]bool)
+		count := func(spoil bool) {
+			copies = 0
+			freeAsHealers(t, c, func(id stripe.ID, site topology.SiteID, _ code.Position) (frees bool) {
+				if verdictBefore(id, ended) && !verdictBefore(id, began.Add(-time.Millisecond)) {
+					copies++
+					frees, spoilt[site] = spoil && !spoilt[site], true
+				}
+				return frees
+			})
+		}
+		count(true)
+		whole := copies
+		if count(false); copies != whole-len(spoilt) || len(spoilt) < 3 {
+			t.Fatalf("%d copies of %d are left in %d sites", copies, whole, len(spoilt))
+		}
+		time.Sleep(30 * time.Second)
+		if count(false); copies != whole {
+			t.Errorf("there are %d copies of %d", copies, whole)
+		}
+	})
+}

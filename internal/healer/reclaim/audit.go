@@ -146,6 +146,7 @@ func (a *auditor) page(
 	if 2*page.Reached.Len() <= q.Needed.Len() && !q.Needed.Empty() {
 		a.holdAll(q.After)
 	}
+	a.completeVerdicts(ctx, v, page)
 	lacking := make(map[stripe.ID]code.Set)
 	for _, s := range page.Stripes {
 		if now.Sub(s.ID.Blob().Time()).Abs() <= young {

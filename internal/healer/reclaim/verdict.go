@@ -9,10 +9,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/listing"
 )
 
 const (
@@ -120,6 +122,28 @@ func (a *auditor) holdAll(after stripe.ID) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.progress.Finding.All = min(a.progress.Finding.All, after.Blob().Time().UnixMilli())
+}
+
+// completeVerdicts has repair give a holder the verdicts that it lacks, if they are not due to be freed and most of the
+// volume's nodes have them, as a restore demands. Or else every later repair would skip them, as attempts that failed.
+func (a *auditor) completeVerdicts(ctx context.Context, v *volume.Volume, page listing.Page) {
+	h, margin, young := a.saved().Free, a.Cluster().Timing.AbandonAfter, a.abandoned()
+	lacking := make(map[stripe.ID]code.Set)
+	for _, s := range page.Stripes {
+		lacks := page.Reached.Minus(s.Has)
+		if s.ID.Verdict() && !lacks.Empty() && lacks.Len() <= s.Has.Len() && s.ID.Blob().Time().Before(young) && !h.passed(s.ID, margin) {
+			lacking[s.ID] = lacks
+		}
+	}
+	var unverified code.Set
+	for id, seen := range a.Site.Inspect(ctx, v, slices.Collect(maps.Keys(lacking))) {
+		if missing := seen.Lacking.Union(seen.Silent); 2*missing.Len() < len(v.Nodes) && v.Code().Decodable(missing) {
+			unverified = unverified.Union(lacking[id])
+		}
+	}
+	for p := range unverified.All() {
+		a.Site.Unverify(v, p)
+	}
 }
 
 // freeVerdicts frees those among the stripes that the last pass's horizon has passed. The next pass finds any that it misses.
