@@ -243,3 +243,27 @@ func TestAnUploadWhoseCompletionWasCutShortGoesOnAfterARestore(t *testing.T) {
 		})
 	}
 }
+
+// Nothing can be stored in them, and their verdicts would stay in the room that nodes keep for those of deletes.
+func TestAFullArchiveTakesNoNewBucketOrUpload(t *testing.T) {
+	labtest.Simulate(t, "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --gateways-per-site 1 --node-capacity 8MiB", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, bucket := t.Context(), c.Clients[0], clientOf(c, "another", load.Credentials{})
+		defer bucket.Close()
+		open, err := client.StartUpload(ctx, load.Object{Key: "open"})
+		c.Must(err)
+		c.Eventually("a full archive", func() error {
+			c.Stored = append(c.Stored, c.Clients.PutAll(ctx, c.Fresh(20e6, load.Sizes{Large: 1e6}), labtest.Batch).Acknowledged()...)
+			if time.Sleep(10 * time.Second); !warns(c.Status(), "archive-full") {
+				return errors.New("it has room")
+			}
+			return nil
+		})
+		_, begun := client.StartUpload(ctx, load.Object{Key: "new"})
+		for what, err := range map[string]error{"an upload": begun, "an empty part": open.SendPart(ctx, 0), "a bucket": bucket.CreateBucket(ctx)} {
+			if load.StatusOf(err) != http.StatusInsufficientStorage {
+				t.Errorf("%s gives %v", what, err)
+			}
+		}
+		c.Must(errors.Join(open.Abort(ctx), client.Delete(ctx, c.Stored[0].Key)))
+	})
+}

@@ -3,15 +3,20 @@ package object
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
-// AwaitRoom is nil once there is a volume for a verdict.
-func (a *Archive) AwaitRoom(ctx context.Context) error {
-	_, err := a.chooseFrom(ctx, placement.VerdictKind(a.Cluster()), nil, a.forVerdicts)
+// AwaitRoom is nil once there is a volume for a verdict. One that lasts needs room as a client's data does.
+func (a *Archive) AwaitRoom(ctx context.Context, lasts bool) error {
+	writable := a.forVerdicts
+	if lasts && errors.Is(a.Sites.Health().Refusal(), stripe.ErrNoSpace) {
+		writable = a.Writable
+	}
+	_, err := a.chooseFrom(ctx, placement.VerdictKind(a.Cluster()), nil, writable)
 	return err
 }
 

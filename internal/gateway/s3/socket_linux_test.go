@@ -188,8 +188,8 @@ type failingWitness struct {
 	begun, fail chan struct{}
 }
 
-func (w *failingWitness) Wanted() bool                  { return w.wanted.Load() }
-func (*failingWitness) AwaitRoom(context.Context) error { return nil }
+func (w *failingWitness) Wanted() bool                        { return w.wanted.Load() }
+func (*failingWitness) AwaitRoom(context.Context, bool) error { return nil }
 
 func (w *failingWitness) WriteVerdicts(context.Context, stripe.Group, []byte) error {
 	close(w.begun)

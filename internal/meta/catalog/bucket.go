@@ -78,7 +78,7 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, writeOnce bool)
 	}
 	verdict := c.home().ifWanted(nil, Verdict{Kind: BucketMade, Bucket: name})
 	if verdict != nil {
-		if err := c.home().awaitRoom(ctx); err != nil {
+		if err := c.home().awaitRoom(ctx, verdict); err != nil {
 			return err
 		}
 	}
@@ -128,7 +128,7 @@ func (c *Catalog) createBucket(ctx context.Context, want Bucket) (life int64, _ 
 func (c *Catalog) DeleteBucket(ctx context.Context, name string) error {
 	verdict := c.home().ifWanted(nil, Verdict{Kind: BucketDeleted, Bucket: name})
 	if verdict != nil {
-		if err := c.home().awaitRoom(ctx); err != nil {
+		if err := c.home().awaitRoom(ctx, verdict); err != nil {
 			return err
 		}
 	}

@@ -56,7 +56,7 @@ const (
 // apply returns once the change is made, and its verdict is stored.
 func (c *Catalog) apply(ctx context.Context, ch change) error {
 	if ch.verdict != nil && len(ch.extents) == 0 {
-		if err := ch.group.awaitRoom(ctx); err != nil {
+		if err := ch.group.awaitRoom(ctx, ch.verdict); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -33,8 +34,9 @@ var ErrUnwitnessed = fmt.Errorf("%w: it could not be recorded on the nodes", Err
 type Witness interface {
 	// Wanted is false while some healer would take them for lost objects.
 	Wanted() bool
-	// AwaitRoom is nil once one could be stored.
-	AwaitRoom(context.Context) error
+	// AwaitRoom is nil once one could be stored. One that Lasts gets stripe.ErrNoSpace from a full archive, whose last
+	// room is for deletes.
+	AwaitRoom(_ context.Context, lasts bool) error
 	WriteVerdicts(_ context.Context, _ stripe.Group, encoded []byte) error
 }
 
@@ -147,8 +149,10 @@ func (g *group) payOwed(ctx context.Context) {
 }
 
 // awaitRoom comes before a change that has stored nothing itself. It must not take effect if a restore would undo it.
-func (g *group) awaitRoom(ctx context.Context) error {
-	if err := g.memory.clerk.witness.AwaitRoom(ctx); err != nil {
+func (g *group) awaitRoom(ctx context.Context, v *Verdict) error {
+	if err := g.memory.clerk.witness.AwaitRoom(ctx, v.Lasts()); v.Lasts() && errors.Is(err, stripe.ErrNoSpace) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%w: the change could not be recorded on the nodes, so it was not made: %v", ErrUnavailable, err)
 	}
 	return nil

@@ -28,8 +28,8 @@ type nodes struct {
 	stored  []Verdict
 }
 
-func (n *nodes) Wanted() bool                    { return !n.unwanted }
-func (n *nodes) AwaitRoom(context.Context) error { return n.noRoom }
+func (n *nodes) Wanted() bool                          { return !n.unwanted }
+func (n *nodes) AwaitRoom(context.Context, bool) error { return n.noRoom }
 
 func (n *nodes) WriteVerdicts(_ context.Context, _ stripe.Group, encoded []byte) error {
 	if n.onWrite != nil {

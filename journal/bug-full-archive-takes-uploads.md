@@ -1,0 +1,10 @@
+# A full archive took new uploads and buckets
+
+**Fixed.** A full archive still took `CreateMultipartUpload`, empty parts and new buckets. Their verdicts went into the room that nodes keep for those of deletes, and are stored again for as long as they last. Clients that kept trying to upload could so have stopped deletes in the end.
+
+- **Found by:** a tester, by reading. The author showed that they were taken, and did not use the room up: that takes about 13 million of them for each terabyte of disks.
+- **Cause:** every change that has a verdict and no data was treated as a delete is.
+- **Fix:** those three get 507 while a PUT does, after the same wait for room.
+- **What remains:** a delete of an absent key has a verdict too, since it may repeat one that had none. Those are freed in two or three days.
+- **Test:** `TestAFullArchiveTakesNoNewBucketOrUpload` in test/empty_test.go.
+- **Cost:** a client hears of a full archive when it begins an upload, and not at its first part. No bucket can be made until there is room.
