@@ -244,6 +244,33 @@ func TestAnUploadWhoseCompletionWasCutShortGoesOnAfterARestore(t *testing.T) {
 	}
 }
 
+// The client names each part's checksum when it completes the upload, as the aws CLI does.
+func TestAnUploadWithChecksumsGoesOnAfterARestore(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+		sha256 := http.Header{"X-Amz-Checksum-Algorithm": {"SHA256"}}
+		uploads := []*rawUpload{beginRawUpload(t, c, client, load.Object{Key: "in the backup", Size: 20e6}, sha256)}
+		c.Run("backup", backup)
+		uploads = append(uploads, beginRawUpload(t, c, client, load.Object{Key: "later", Size: 1e3}, sha256))
+		for _, u := range uploads {
+			c.Must(u.send(ctx))
+		}
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, backup)
+		for _, u := range uploads {
+			_ = settledRead(t, c, client, u.o)
+			c.Must(u.complete(ctx))
+			answer, err := client.Do(ctx, load.Request{Method: http.MethodHead, Key: u.o.Key, Header: http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}})
+			c.Must(err)
+			answer.Body.Close()
+			if answer.Header.Get("X-Amz-Checksum-Sha256") == "" {
+				t.Errorf("%s has no checksum", u.o.Key)
+			}
+			c.Must(client.Get(ctx, u.o))
+		}
+	})
+}
+
 // Nothing can be stored in them, and their verdicts would stay in the room that nodes keep for those of deletes.
 func TestAFullArchiveTakesNoNewBucketOrUpload(t *testing.T) {
 	labtest.Simulate(t, "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --gateways-per-site 1 --node-capacity 8MiB", func(t *testing.T, c *labtest.Cluster) {

@@ -123,6 +123,17 @@ func (k *checked) finish() (sum [md5.Size]byte, checksum catalog.Checksum) {
 	return [md5.Size]byte(k.md5.sum()), checksum
 }
 
+// ChecksumOf reads source to its end.
+func ChecksumOf(algorithm string, source io.Reader) (catalog.Checksum, error) {
+	k, err := newChecked(source, claim{algorithm: algorithm})
+	if err != nil {
+		return catalog.Checksum{}, err
+	}
+	_, err = io.Copy(io.Discard, k)
+	_, checksum := k.finish()
+	return checksum, err
+}
+
 // joinChecksums gives a multipart object's checksum, of the kind that its upload asked for.
 func joinChecksums(kind catalog.Checksum, parts []catalog.Part) (catalog.Checksum, error) {
 	if kind.Algorithm == "" {
@@ -133,12 +144,7 @@ func joinChecksums(kind catalog.Checksum, parts []catalog.Part) (catalog.Checksu
 		for _, p := range parts {
 			sums = append(sums, p.Checksum.Value...)
 		}
-		k, err := newChecked(bytes.NewReader(sums), claim{algorithm: kind.Algorithm})
-		if err != nil {
-			return kind, err
-		}
-		_, err = io.Copy(io.Discard, k)
-		_, joined := k.finish()
+		joined, err := ChecksumOf(kind.Algorithm, bytes.NewReader(sums))
 		kind.Value = joined.Value
 		return kind, err
 	}

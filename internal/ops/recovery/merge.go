@@ -132,7 +132,6 @@ func (u *upload) take(w *write) {
 	u.add(origin.Traced(), catalog.Part{
 		Number: w.label.Part, Size: w.size, MD5: w.md5, Modified: w.time(), Extents: w.extents,
 	})
-	u.Checksum = catalog.Checksum{} // the part has none to contribute
 }
 
 // conclude makes an object of an upload whose trace and chosen parts are all there. An upload with
