@@ -13,7 +13,7 @@ So a restore guessed by dates, and was often wrong. This page is about writing a
 - If the verdict fails, the client gets 503 and the write is not released. The gateway keeps up to 65,536 such verdicts for each group, and tries them every two seconds until a restore makes them pointless.
 - A restore waits a little before it lists the nodes. A gateway that took over two seconds asks the group whether one has begun, and answers 503 if so.
 - Each verdict names the one before it, so a restore can tell [two histories](bug-two-histories.md) apart. There are also verdicts on a [part that was replaced](bug-earlier-part-returns.md), on what is [set aside](bug-set-aside-version-returns.md), and on [buckets and open uploads](bug-restore-forgets-empty-bucket.md).
-- A repeated completion is answered from the record, so it stores a verdict too.
+- A repeated completion is answered from the record, so it stores a verdict too, [also in a crowded group](bug-repeat-in-crowded-group.md).
 - A full archive must take deletes. Nodes take verdicts up to 99%, gateways then ignore which disks are full, and a healer opens a volume on full disks if none is left.
 - A healer of 0.1.0 would quarantine verdicts, and warn. A newer one sets a field in the progress that it saves, and an older one drops it. Gateways read that, and store none while a site that they reach lacks it.
 
@@ -39,7 +39,6 @@ Repair skips a stripe of verdicts that a sound holder lacks, since it is an atte
 
 ## What is left
 
-- In a catalog group that is over 90% full, a delete of an absent key and a repeated completion write nothing, and so get no verdict of their own.
 - A node counts only the verdicts that it stored since its upgrade. Any from before then show as a few bytes of clients' data until they are freed.
 
 ## Tests

@@ -151,10 +151,12 @@ func (c *Catalog) Delete(ctx context.Context, bucket, key string, cond Condition
 	})
 	ch.verdict = ch.group.ifWanted(nil, Verdict{Kind: Deleted, Bucket: bucket, Key: key})
 	err := c.apply(ctx, ch)
-	if errors.Is(err, errNothingToDelete) {
+	if !errors.Is(err, errNothingToDelete) {
+		return err
+	} else if ch.verdict == nil {
 		return nil
 	}
-	return err
+	return c.restateKey(ctx, *ch.verdict, nil)
 }
 
 var errNothingToDelete = errors.New("the key is absent")

@@ -25,9 +25,10 @@ func (v Verdict) Placed() bool {
 	return v.Kind != Refused && v.Kind != SetAside && v.Kind != PartReplaced && !v.Restated()
 }
 
-// Restated says that the verdict is on a bucket, an upload or a part that was seen to exist, and not on the change that made it.
+// Restated says that the verdict is on what was seen, and not on the change that made it so: a bucket, an upload or a part
+// that exists, or a key that does not.
 func (v Verdict) Restated() bool {
-	return v.Lasts() && len(v.Receipt) == 0
+	return (v.Lasts() || v.Kind == Deleted) && len(v.Receipt) == 0
 }
 
 // Lasts says that the verdict is of a kind that is stored again for as long as it is true.

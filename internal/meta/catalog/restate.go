@@ -173,6 +173,28 @@ func (s *statement) asideIn(ctx context.Context, objects span) error {
 	})
 }
 
+// restateKey stores the verdict on a request that finds its key as it would leave it, with the version o or with none. It is
+// for a group with no room for a receipt. The request may repeat one whose gateway died before its verdict.
+func (c *Catalog) restateKey(ctx context.Context, v Verdict, o *Object) error {
+	g, began := c.groupOf(v.Bucket, v.Key), time.Now()
+	if o == nil {
+		v.Modified = c.now().UnixMilli()
+	}
+	seen, err := g.read(ctx, linearizable, g.eraSpan(), one(objectKey(v.Bucket, v.Key)))
+	if err != nil {
+		return err
+	}
+	now, err := decodeObject(v.Key, seen.first(1))
+	if err != nil || (now == nil) != (o == nil) || o != nil && !now.sameAs(o) {
+		return err // a later change has its own
+	}
+	ch := change{group: g, verdict: &v, applied: stripe.Position{Era: g.eraIn(seen.first(0)), Revision: seen.revision}}
+	if o != nil { // just as its first verdict would have been
+		ch.applied.Revision = now.Version
+	}
+	return ch.announce(ctx, began)
+}
+
 // restateAside stores the verdict on one record of AsideBucket.
 func (g *group) restateAside(ctx context.Context, record string) error {
 	s := statement{group: g}

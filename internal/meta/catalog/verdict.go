@@ -238,8 +238,10 @@ func (c *Catalog) Refuse(ctx context.Context, l stripe.Label, first stripe.Exten
 func (c *Catalog) Reaffirm(ctx context.Context, bucket string, o *Object) error {
 	g, key := c.groupOf(bucket, o.Key), objectKey(bucket, o.Key)
 	ch := change{group: g, reads: []span{one(key)}, verdict: g.ifWanted(nil, committed(bucket, o))}
-	if ch.verdict == nil || c.room(g.id) != nil { // it could be asked for without end
+	if ch.verdict == nil {
 		return nil
+	} else if c.room(g.id) != nil { // it could be asked for without end
+		return c.restateKey(ctx, *ch.verdict, o)
 	}
 	ch.decide = func(_ context.Context, _ bucketRecord, seen snapshot) (txn, error) {
 		if now, err := decodeObject(o.Key, seen.first(0)); err != nil || now == nil || !now.sameAs(o) {

@@ -51,6 +51,7 @@ type Verdict struct {
 	Released []stripe.Blob `cbor:"12,keyasint,omitempty"`
 
 	// A verdict on a bucket, an upload or an empty part is stored again from time to time. It then has no Receipt, and At and Modified say when it was seen.
+	// So they do for a delete that found nothing in a crowded group.
 	Life    int64   `cbor:"13,keyasint,omitempty"`
 	Headers Headers `cbor:"14,keyasint,omitempty"`
 	Starter string  `cbor:"15,keyasint,omitempty"`

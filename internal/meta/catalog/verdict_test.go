@@ -259,6 +259,39 @@ func TestWhatIsSetAsideHasAVerdictUntilItIsGone(t *testing.T) {
 	}
 }
 
+// The first request's gateway has died between the change and its verdict.
+func TestARepeatedChangeInACrowdedGroupHasAVerdict(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	w.merge()
+	c, n := w.witnessed(func(c *call) (*pb.TxnResponse, error) {
+		if c.writes() {
+			t.Error("the group was written to")
+		}
+		return c.send()
+	})
+	c.RequireRoom(func(stripe.Group) bool { return true })
+	u, done := w.upload(key), &Object{Trace: w.written(key, 1)}
+	w.must(w.Complete(ctx, u, []Part{w.part(u, 1, 1)}, done, Condition{}))
+	o := w.Peek(ctx, bucket, key)
+	w.must(c.Reaffirm(ctx, bucket, o))
+	w.must(w.Delete(ctx, bucket, key, Condition{}))
+	w.must(c.Delete(ctx, bucket, key, Condition{}))
+	if len(n.stored) != 2 {
+		t.Fatalf("the verdicts are %+v", n.stored)
+	}
+	first, second := n.stored[0], n.stored[1]
+	known, err := c.ContentsBehindFence(0).Knows(ctx, n.stored[:1])
+	if w.must(err); first.Kind != Committed || first.At.Revision != o.Version || first.At.Era == 0 || !known[0] {
+		t.Errorf("the completion has %+v", first)
+	}
+	if second.Kind != Deleted || !second.Restated() || second.At.Compare(first.At) <= 0 || second.Modified == 0 {
+		t.Errorf("the delete has %+v", second)
+	}
+	n.onWrite = func() error { return errLost }
+	w.want(c.Delete(ctx, bucket, key, Condition{}), ErrUnwitnessed)
+}
+
 func TestABucketAndAnUploadHaveAVerdictUntilTheyAreGone(t *testing.T) {
 	t.Parallel()
 	w := start(t, 1)

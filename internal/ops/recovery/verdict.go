@@ -206,7 +206,16 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 	h, overruled := historyOf(all, live), vs.overruled(writes)
 	for _, v := range all {
 		key := name{Bucket: v.Bucket, Key: v.Key}
-		if other, known := vs.last[key]; (v.Kind == catalog.Deleted || v.Kind == catalog.Committed && !overruled(v)) && (!known || h.after(v, other)) {
+		decides := v.Kind == catalog.Deleted && !v.Restated() || v.Kind == catalog.Committed && !overruled(v)
+		if other, known := vs.last[key]; decides && (!known || h.after(v, other)) {
+			vs.last[key] = v
+		}
+	}
+	// That a key was seen absent has no receipt and no link to place it in a history. So it counts only if it is last by every measure.
+	for _, v := range all {
+		key := name{Bucket: v.Bucket, Key: v.Key}
+		other, known := vs.last[key]
+		if v.Kind == catalog.Deleted && v.Restated() && v.lacked && (!known || v.At.Compare(other.At) > 0 && v.Time().After(other.Time())) {
 			vs.last[key] = v
 		}
 	}

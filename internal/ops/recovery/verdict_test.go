@@ -205,6 +205,32 @@ func TestWhichBucketTheVerdictsMake(t *testing.T) {
 	}
 }
 
+func TestAKeyThatWasSeenAbsentIsDeletedOnlyIfNothingElseIsLater(t *testing.T) {
+	on := func(kind catalog.VerdictKind, revision int64, second int, lacked bool) verdict {
+		return verdict{catalog.Verdict{
+			Kind: kind, Bucket: "b", Key: "k", At: position(revision), Modified: at(second).UnixMilli(), Write: new(stripe.Extent),
+		}, lacked}
+	}
+	lost := on(catalog.Committed, 30, 110, true)
+	lost.Key = "another"
+	for what, c := range map[string]struct {
+		put          verdict
+		lacked, wins bool
+	}{
+		"an earlier put":                       {on(catalog.Committed, 10, 99, false), true, true},
+		"an earlier put that was lost":         {on(catalog.Committed, 10, 99, true), true, true},
+		"the same, if the group may know":      {on(catalog.Committed, 10, 99, true), false, false},
+		"a later put, before the fork":         {on(catalog.Committed, 25, 101, false), true, false},
+		"a later put, by a clock that is slow": {on(catalog.Committed, 25, 99, false), true, false},
+		"a put in a second history":            {on(catalog.Committed, 15, 101, false), true, false},
+	} {
+		vs := weigh([]verdict{on(catalog.Deleted, 20, 100, c.lacked), c.put, lost}, true)
+		if wins := vs.last[name{Bucket: "b", Key: "k"}].Kind == catalog.Deleted; wins != c.wins {
+			t.Errorf("against %s, the delete wins is %t", what, wins)
+		}
+	}
+}
+
 // The upload may since have been aborted with no verdict, as through a gateway of 0.1.0, and the group knows that.
 func TestAGroupDoesNotLackAnUploadThatWasSeenBeforeItsCopy(t *testing.T) {
 	g := group{behind: true, savedAt: at(100)}

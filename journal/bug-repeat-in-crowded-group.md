@@ -1,0 +1,11 @@
+# A repeated delete in a crowded group could be undone by a restore
+
+**Fixed.** In a catalog group that is over 90% full, a delete of an absent key and a repeated completion were acknowledged with no verdict. If the first request's gateway had died before its own, a restore brought the deleted object back.
+
+- **Found by:** the author of [verdicts](verdicts.md), who listed it as left to do.
+- **Cause:** a verdict came only with a transaction, whose receipt takes room that such a group must keep.
+- **Fix:** the gateway reads the key from a quorum, and stores a verdict on what it saw. A completion's is the same as its first would have been. A delete's has no receipt, so a restore
+  obeys it only if it is from the lost time, and later than the key's other verdicts both by revision and by the clock.
+- **What remains:** a merge into a group that does not seem to be behind ignores such a delete, and so does any restore if the clocks put it before the write that it deleted.
+- **Test:** `TestARepeatedChangeInACrowdedGroupHasAVerdict` in internal/meta/catalog, and `TestAKeyThatWasSeenAbsentIsDeletedOnlyIfNothingElseIsLater` in internal/ops/recovery. The author also ran the whole case on real processes, where it failed before the fix.
+- **Cost:** such a request takes one more read and its verdict, and gets 503 if that cannot be stored.
