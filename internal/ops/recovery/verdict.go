@@ -206,7 +206,16 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 	h, overruled := historyOf(all, live), vs.overruled(writes)
 	for _, v := range all {
 		key := name{Bucket: v.Bucket, Key: v.Key}
-		if other, known := vs.last[key]; (v.Kind == catalog.Deleted || v.Kind == catalog.Committed && !overruled(v)) && (!known || h.after(v, other)) {
+		decides := v.Kind == catalog.Deleted && !v.Restated() || v.Kind == catalog.Committed && !overruled(v)
+		if other, known := vs.last[key]; decides && (!known || h.after(v, other)) {
+			vs.last[key] = v
+		}
+	}
+	// That a key was seen absent has no receipt and no link to place it in a history. So it counts only if it is last by every measure.
+	for _, v := range all {
+		key := name{Bucket: v.Bucket, Key: v.Key}
+		other, known := vs.last[key]
+		if v.Kind == catalog.Deleted && v.Restated() && v.lacked && (!known || v.At.Compare(other.At) > 0 && v.Time().After(other.Time())) {
 			vs.last[key] = v
 		}
 	}
@@ -407,30 +416,20 @@ func (p *pass) obey(writes []*write) {
 	})
 }
 
-// reopenBegun adds to the news the uploads that only verdicts know of. It comes after their parts have been looked for.
+// reopenBegun adds the uploads that only verdicts know of to those that the records have open.
 func (p *pass) reopenBegun(writes []*write) {
 	begun := p.verdicts.begun
 	for _, e := range slices.Concat(p.were, p.open) {
 		delete(begun, e.UploadID())
 	}
-	traced := make(map[string]bool) // what becomes of those is up to their completions
 	for _, w := range writes {
-		if w.label.Part == catalog.TracePart && !w.released && !w.leftover {
-			traced[w.label.Upload] = true
-		} else if w.label.Part > 0 && w.disowned {
+		if w.label.Part > 0 && w.disowned {
 			delete(begun, w.label.Upload)
 		}
 	}
-	for id, v := range begun {
-		u := v.Begun()
-		if traced[id] || p.outlived(u.Bucket, v.Life, u.Started) {
-			continue
-		}
-		n := about(p.news, name{Bucket: u.Bucket, Key: u.Key})
-		if i := slices.IndexFunc(n.uploads, func(e catalog.Entry) bool { return e.UploadID() == id }); i >= 0 {
-			n.uploads[i].Upload.Started, n.uploads[i].Upload.Starter = u.Started, u.Starter
-		} else {
-			n.uploads = append(n.uploads, catalog.Entry{Bucket: u.Bucket, Upload: u})
+	for _, v := range begun {
+		if u := v.Begun(); !p.outlived(u.Bucket, v.Life, u.Started) {
+			p.open = append(p.open, catalog.Entry{Bucket: u.Bucket, Upload: u})
 		}
 	}
 }
