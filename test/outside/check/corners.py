@@ -9,13 +9,14 @@ import shutil
 import subprocess
 import time
 
+import content
 import judge
 import s3
 from clients import MAIN, MIB, ok, together
 from edges import expect
 from endurance import beside
 from lab import ProvesNothing
-from scenarios import repaired, restore, scenario
+from scenarios import lose, repaired, restore, scenario
 from trial import FENCE, SERVICE, wait
 
 
@@ -118,6 +119,65 @@ def absent(t):
         t.confirm()
     c.start()
     t.sleep(10)
+
+
+def open_upload(t, key):
+    """Begins an upload with checksums, and sends its parts, one of them twice. Returns what completes it at a gateway."""
+    c, name, parts = t.clients, f"race/open/{next(t.history.numbers)}", {}
+    write, headers = c.version(MAIN, name, [], "")
+    note, began = {"upload": write["v"], "adds": key.name == "adder"}, {}
+
+    def begin(gateway):
+        record, _, began["body"] = c.send("create-upload", gateway, "POST", MAIN, name, key, note, query={"uploads": ""},
+                                          headers={**headers, "x-amz-checksum-algorithm": "SHA256"})
+        return t.history.add(record)
+
+    t.insist(begin)
+    upload = {"uploadId": s3.parse(began["body"]).findtext("UploadId")}
+    for number, size in [(1, 5 * MIB)] * (write["v"] % 2) + [(2, random.choice([100, 300_000]))] * 2:
+        pieces = c.fresh(size)
+        body = content.render(pieces)
+        parts[number] = pieces, hashlib.md5(body).hexdigest(), base64.b64encode(hashlib.sha256(body).digest()).decode()
+        t.insist(lambda g: c.simple("part", g, "PUT", MAIN, name, key=key, note=note, query={**upload, "partNumber": number},
+                                    body=body, headers={"x-amz-checksum-sha256": parts[number][2]}))
+    pieces, etags, sums = zip(*parts.values())
+    write.update(etag=f"{hashlib.md5(bytes.fromhex(''.join(etags))).hexdigest()}-{len(parts)}", content=sum(pieces, []), parts=list(map(content.size, pieces)))
+    named = "".join(f"<Part><PartNumber>{n}</PartNumber><ETag>{e}</ETag><ChecksumSHA256>{s}</ChecksumSHA256></Part>" for n, e, s in zip(parts, etags, sums))
+
+    def complete(gateway):
+        record, _, answer = c.send("complete", gateway, "POST", MAIN, name, key, {**note, "write": write, "if": None}, query=upload,
+                                   body=f"<CompleteMultipartUpload>{named}</CompleteMultipartUpload>".encode())
+        if ok(record):
+            record["etag"] = s3.parse(answer).findtext("ETag").strip('"')
+        return c.wrote(record)
+
+    return complete
+
+
+@scenario("--reclaim-after", "1s", eager=False, clients=False)
+def resumed(t):
+    """After a backup most objects are deleted, and uploads with checksums are begun, some completed by gateways that die. After a restore all must complete."""
+    lab, rng, c = t.lab, t.rng, t.clients
+    names, backup = [f"early/{n}" for n in range(40)], os.path.join(lab.folder, "early")
+    together(*(lambda name=name: t.insist(lambda g: c.put(g, MAIN, name, c.size(random))) for name in names))
+    t.must("backup", backup)
+    for name in names[:34]:
+        t.insist(lambda g: c.delete(g, MAIN, name) if rng.random() < .7 else c.put(g, MAIN, name, 5000))
+    c.large = False
+    c.start()
+    t.sleep(judge.FEW_SECONDS)
+    uploads = together(*(lambda key=key: open_upload(t, key) for key in [c.root, c.keys["adder"]] * 20))
+    victims = rng.sample(lab.gateways, 3)
+    with t.span("apart", site=None):
+        first = together(lambda: (time.sleep(.5), lab.do("kill", *(g.name for g in victims))),
+                         *(lambda u=u: (time.sleep(random.uniform(.3, .7)), u(random.choice(victims)))[1] for u in uploads[:30]))[1:]
+        t.start_all()
+    t.history.event("figure", text=f"{sum(judge.outcome(r) == 'unknown' for r in first)} completions were cut short")
+    lose(t, 1, erase=True, groups=rng.choice([lab.groups, [g for g in lab.groups if g != "map"]]), source=rng.choice([backup, backup, "--no-backup"]))
+    for complete in [u for u, r in zip(uploads, first) if not ok(r)] + uploads[30:]:
+        record = wait(SERVICE, lambda: (r := complete(c.gateway(rng)))["status"] in range(200, 500) and r)
+        if not record or not ok(record):
+            t.breach("uploads", f"an upload cannot be completed after a restore: {record and (judge.describe(record), record.get('message'))}")
 
 
 @contextlib.contextmanager
