@@ -211,15 +211,7 @@ func (r *Reclaimer) answering(v *volume.Volume, nodes []topology.NodeID) (holder
 }
 
 // holders are the site's nodes that have a slot.
-func (r *Reclaimer) holders() map[topology.NodeID]bool {
-	holders := make(map[topology.NodeID]bool)
-	for _, v := range r.Map.Snapshot().Volumes {
-		for p := range v.Positions(r.Self.Site).All() {
-			holders[v.Nodes[p]] = true
-		}
-	}
-	return holders
-}
+func (r *Reclaimer) holders() map[topology.NodeID]bool { return r.Map.Holders(r.Self.Site) }
 
 // abandoned is the time before which a write must have been last heard of to count as given up.
 func (r *Reclaimer) abandoned() time.Time { return r.Clock.Now().Add(-r.Cluster().Timing.AbandonAfter) }

@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
 )
@@ -111,6 +112,17 @@ func (m *Map) Ahead(ctx context.Context, era lineage.Era, said lineage.Testimoni
 		return 0, errors.Join(err, errors.New("the map is being read again"))
 	}
 	return said.Count(s.Lacks), nil
+}
+
+// Holders are the nodes of a site that have a slot in the latest snapshot.
+func (m *Map) Holders(site topology.SiteID) map[topology.NodeID]bool {
+	holders := make(map[topology.NodeID]bool)
+	for _, v := range m.Snapshot().Volumes {
+		for p := range v.Positions(site).All() {
+			holders[v.Nodes[p]] = true
+		}
+	}
+	return holders
 }
 
 // OpenIn says that the latest snapshot is of this era, and not fenced.

@@ -24,6 +24,8 @@ type Map interface {
 	RequireToken(func(context.Context) (lineage.Token, error))
 	// Ahead counts the nodes that know of a volume id or an epoch which the map, in this era, has yet to give out.
 	Ahead(context.Context, lineage.Era, lineage.Testimonies) (int, error)
+	// Holders are the nodes of a site that have a slot, as far as the process knows.
+	Holders(topology.SiteID) map[topology.NodeID]bool
 	// OpenIn says that the process has the map of this era, and that it is not fenced.
 	OpenIn(lineage.Era) bool
 }

@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,7 @@ type witnesses struct {
 
 	mu       sync.Mutex
 	nodes    map[topology.NodeID]*witness
+	holders  map[topology.NodeID]bool // nil unless only they count when they are silent
 	rotation int
 }
 
@@ -46,8 +48,10 @@ func newWitnesses(c Config) *witnesses {
 
 func (w *witnesses) run(ctx context.Context) {
 	pace.Every(ctx, retryEvery, func() {
+		holders := w.thoseWhoCount()
 		w.mu.Lock()
 		defer w.mu.Unlock()
+		w.holders = holders
 		for _, p := range w.Cluster().Sites[w.Site].Nodes {
 			if w.nodes[p.ID] == nil {
 				w.nodes[p.ID] = new(witness)
@@ -57,6 +61,32 @@ func (w *witnesses) run(ctx context.Context) {
 			}
 		}
 	})
+}
+
+// thoseWhoCount is for witnesses.holders. The topology also lists nodes that are yet to be installed, or are long dead, and
+// they may be most. They have no slots. The map that says so may itself have gone back. But if that is by long enough for
+// the holders to have changed, any two nodes that answer have tokens which it lacks.
+func (w *witnesses) thoseWhoCount() map[topology.NodeID]bool {
+	said, _ := w.testimonies()
+	all := w.Cluster().Sites[w.Site].Nodes
+	if 2*len(said) >= len(all) || len(said) < lineage.Quorum {
+		return nil
+	}
+	if holders := w.Map.Holders(w.Site); slices.ContainsFunc(all, func(p *topology.Process) bool { return holders[p.ID] }) {
+		return holders
+	}
+	return nil
+}
+
+// half says whether so many are half of the nodes that count. It needs the lock.
+func (w *witnesses) half(n int, said lineage.Testimonies) bool {
+	var counted int
+	for _, p := range w.Cluster().Sites[w.Site].Nodes {
+		if w.holders == nil || w.holders[p.ID] || said[p.ID] != nil {
+			counted++
+		}
+	}
+	return 2*n >= counted
 }
 
 // call needs the lock, and returns at once. done gets nil if the node does not answer.
@@ -92,18 +122,18 @@ func (w *witnesses) testimonies() (said lineage.Testimonies, enough bool) {
 			said[p.ID] = n.said
 		}
 	}
-	return said, 2*len(said) >= len(all)
+	return said, w.half(len(said), said)
 }
 
 // inform says whether half the nodes have a token with the nonces of h's Head. If not, it sends that to all the others.
 func (w *witnesses) inform(ctx context.Context, g lineage.Group, h *lineage.History, said lineage.Testimonies) bool {
 	all := w.Cluster().Sites[w.Site].Nodes
 	informed := func(t *lineage.Testimony) bool { return t.Tokens[g].Nonces == h.Head.Nonces }
-	if h.Head.Seq == 0 || 2*said.Count(informed) >= len(all) {
-		return true
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if h.Head.Seq == 0 || w.half(said.Count(informed), said) {
+		return true
+	}
 	for _, p := range all {
 		if t := said[p.ID]; t != nil && !informed(t) && !h.Lacks(t.Tokens[g]) && w.nodes[p.ID].calls == 0 {
 			w.call(ctx, p, g, t.Tokens[g], h.Head, func(*lineage.Testimony) {})
