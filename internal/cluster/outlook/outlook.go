@@ -7,6 +7,7 @@ package outlook
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -147,25 +148,47 @@ type Stock struct {
 	Nodes       int
 	LargestRack int   // in nodes
 	Capacity    int64 // theirs
-	Limit       int64 // see placement.Limit
 	Used        int64 // on them now
 }
 
 // Stock counts a site's nodes, as some topology has them, that are not known to be dead.
 func (o *Outlook) Stock(site *topology.Site) (s Stock) {
-	var deadCapacity int64
 	racks := make(map[string]int)
 	for _, n := range site.Nodes {
 		if o.Nodes[n.ID].Gone() {
-			deadCapacity += n.Capacity
 			continue
 		}
 		racks[n.Rack]++
 		s.Nodes, s.LargestRack = s.Nodes+1, max(s.LargestRack, racks[n.Rack])
 		s.Capacity, s.Used = s.Capacity+n.Capacity, s.Used+o.Nodes[n.ID].Used
 	}
-	s.Limit = placement.Limit(site, deadCapacity)
 	return s
+}
+
+// limit is placement.Limit, with no more of a disk than it can be given. Each volume has width nodes in the site, so
+// none can have more than that share of what they all have.
+func (o *Outlook) limit(site *topology.Site, width int) int64 {
+	var sizes []int64
+	var rest int64
+	for _, n := range site.Nodes {
+		if !o.Nodes[n.ID].Gone() {
+			sizes, rest = append(sizes, n.Capacity), rest+n.Capacity
+		}
+	}
+	slices.Sort(sizes)
+	most := int64(math.MaxInt64)
+	for large := 0; len(sizes) >= width && sizes[len(sizes)-1-large] > rest/int64(width-large); {
+		rest, large = rest-sizes[len(sizes)-1-large], large+1
+		most = rest / int64(width-large)
+	}
+	usable, dead := &topology.Site{}, int64(0)
+	for _, n := range site.Nodes {
+		usable.Nodes = append(usable.Nodes, &topology.Process{Rack: n.Rack, Capacity: min(n.Capacity, most)})
+		if o.Nodes[n.ID].Gone() {
+			dead += min(n.Capacity, most)
+		}
+	}
+	return placement.Limit(usable, dead)
 }
 
 // without gives a copy of a site that lacks some nodes.
@@ -197,11 +220,12 @@ func (o *Outlook) Shortage(next *topology.Cluster, is *topology.Site) (refusal, 
 		{func(id topology.NodeID) bool { return o.Draining[id] || o.Nodes[id].ReadOnly }, "neither dead nor draining"},
 	} {
 		before, after := o.Stock(without(was, when.gone)), o.Stock(without(is, when.gone))
+		limitWas, limit := o.limit(without(was, when.gone), widthWas), o.limit(without(is, when.gone), widthWas)
 		fewer := after.Nodes < before.Nodes || width > widthWas
 		switch {
-		case after.Limit < before.Limit && after.Limit < used:
+		case limit < limitWas && limit < used:
 			return fmt.Sprintf("Site %s holds %s, and could then take only %s and still rebuild a rack. Add nodes first.",
-				is.Name, units.Bytes(used), units.Bytes(after.Limit)), ""
+				is.Name, units.Bytes(used), units.Bytes(limit)), ""
 		case fewer && after.Nodes < width:
 			return fmt.Sprintf("Site %s would have %d nodes that are %s, and a stripe needs %d. Add nodes first.", is.Name, after.Nodes, when.are, width), ""
 		case (fewer || after.LargestRack > before.LargestRack) && after.Nodes-after.LargestRack < width:

@@ -51,3 +51,27 @@ func TestWhichDrainsCanEnd(t *testing.T) {
 		}
 	}
 }
+
+// A node takes one slot of a volume at most. So two large disks cannot take what the small ones beside them have no room for.
+func TestLargeDisksDoNotMakeUpForTooFewNodes(t *testing.T) {
+	for percent, refused := range map[int64]bool{60: false, 90: true} {
+		c, err := topology.Parse("cluster.yaml", deploy.ClusterFile)
+		if err != nil {
+			t.Fatal(err)
+		}
+		site := c.Sites[0]
+		site.Nodes = site.Nodes[:14]
+		var nodes []report.Node
+		for i, n := range site.Nodes {
+			used := n.Capacity / 100 * percent
+			if n.Rack = string(rune('a' + i)); i >= 12 {
+				n.Capacity *= 5
+			}
+			nodes = append(nodes, report.Node{Name: n.Name, State: "up", Capacity: n.Capacity, Used: used})
+		}
+		f := outlook.Facts{Cluster: c.Index(), Status: &report.Status{Sites: []report.Site{{Nodes: nodes}}}}
+		if refusals, _ := outlook.New(f).Drain([]topology.NodeID{site.Nodes[0].ID, site.Nodes[1].ID}); len(refusals) > 0 != refused {
+			t.Errorf("with the small disks %d%% full, the refusals are %q", percent, refusals)
+		}
+	}
+}
