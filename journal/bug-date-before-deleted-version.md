@@ -1,9 +1,18 @@
-# A version can be dated before one that was deleted
+# A version could be dated before one that was deleted
 
-**Open.** If a key is written, read and deleted while another PUT of it is committing, that PUT can be dated a second before the deleted version, or more if it is held up twice. A reader of the deleted one then gets 304 for `If-Modified-Since`. ETags are right.
+**Fixed.** If a key was written, read and deleted while another PUT of it was committing, that PUT could be dated before the deleted version. A reader of the deleted one then got 304 for `If-Modified-Since`.
+For the same reason a PUT of a new key whose client had hung up could land after a later delete.
 
 - **Found by:** the author, by reading, while fixing [dates that went back](bug-last-modified-goes-back.md).
-- **Cause:** A commit requires the version that it saw. But a deleted key leaves no record, so it looks just as it did before it was written.
-- **What was tried:** The first try on a new key also requires that nothing in its group has been dated two or more seconds later. That leaves one second, and later tries. Without that slack, a few percent of all new keys in a busy group
-  would need a second round trip, and with it on every try a slow site could write nothing. An exact fix needs a record of each deleted key for a while, and its pruning. That was not attempted.
-- **Test:** `TestAVersionIsNotDatedBeforeOneThatWasDeleted` in internal/meta/catalog, which is expected to fail.
+- **Cause:** A commit requires the version that it saw. But a deleted key left no record, so it looked just as it did before it was written.
+- **Fix:** Each delete, of an absent key too, writes one of its group's 65,536 empty *cells*, chosen by a hash of the key. A commit on an absent key requires that its cell is as it saw it. If the cell has ever been written,
+  the commit is dated no earlier than the group's latest second, so a clock that is behind does no harm either. Cells are never removed, so nothing depends on pruning or on a clock.
+  A cell that changes again under the second try may be a hot one. The next try then requires an absent key and no later second, as on a hot key. That keeps dates in order, and starves nobody.
+- **Failed attempt:** Requiring that nothing in the group was dated two seconds later left one second open, and all later tries. Without that slack a slow site could write nothing. It is gone.
+  A record for each deleted key was weighed: to prune those makes "absent" ambiguous again.
+- **What remains:** Gateways of 0.1.0 write no cell, and date as they did.
+- **Tests:** `TestAVersionIsNotDatedBeforeOneThatWasDeleted`, `TestAKeyThatKeepsComingAndGoingStarvesNoWriterAndKeepsItsDates`, `TestANewKeyIsNotDatedBeforeWhatAClockThatIsAheadHasDeleted`, `TestDeletesOfOtherKeysStarveNoWriter`
+  and three new cases of `TestAChangeThatIsHeldUpAfterTheLastLookUndoesNoLaterOne`, in internal/meta/catalog. All failed before.
+- **Changed test:** `keepsLittle` in test/records_test.go sends one delete of its own, to raise the floor. It now leaves one cell out of the count of keys, and still counts its bytes. A second cell counts, so one for each image would fail. The limits are the same.
+- **Cost:** One more empty put in each delete, and up to 65,536 keys of 10 bytes in a group, for good. A new key takes a second round trip if a key of its cell was deleted during its upload: 1.5% of them, for 1,000 deletes in the group meanwhile.
+  Once a group has had many deletes, new keys too go by the fastest clock among the gateways.

@@ -8,7 +8,7 @@
 - **Fix:** Each try is dated anew, after the version that it sees, and requires that version. The verdict takes its date from the record that was written.
   A plain compare would let a near site starve a far one on a hot key. So each change also leaves its second in a key of the group, and a try that follows a lost race requires only that no later second has been written.
   That try is dated in the latest such second, or a gateway whose clock is ahead would starve it, as a review of the first fix found. A date over 10 s ahead is not handed on, since restores and the check of recoded parts compare dates with other times.
-- **What remains:** Two versions can share a second, which is all that HTTP's dates can tell. A deleted version leaves no date, which is [an open bug](bug-date-before-deleted-version.md). Gateways of 0.1.0 date as they did.
+- **What remains:** Two versions can share a second, which is all that HTTP's dates can tell. A deleted version left no date, which was [mended later](bug-date-before-deleted-version.md). Gateways of 0.1.0 date as they did.
 - **Tests:** `TestAVersionIsNotDatedBeforeTheOneThatItReplaces`, `TestAClockThatIsAheadStarvesNoWriter` and `TestADateFollowsAClockThatIsALittleAheadAndNotOneThatIsWrong` in internal/meta/catalog.
 - **Changed tests:** `TestAVersionIsReleasedThoughTheAnswerToItsOverwriteWasLost`, `TestWhatAChangeReplacedIsReleasedHoweverLateItIsKnown` and `TestThePartsOfALargeObjectGoAlthoughItsReplacementWasNeverLogged` need a write
   to replace a version that it has not seen. Only a second try does that now, so each first has it lose a race. What they then do and demand is the same, as that tester confirmed by reading.

@@ -26,7 +26,8 @@ func (hoursLater) Await(context.Context) error { return nil }
 const sceneKey, scenes = "scenes/2026/LC09_L2SP_042034_2026010%d_B4.tif", 5
 
 // onePerGroup matches the keys of which a group has one each, whatever it holds. They appear at times of their own.
-var onePerGroup = regexp.MustCompile(`^N($|last$|restated$|second)`)
+// It also matches the cell that the test's one delete writes.
+var onePerGroup = regexp.MustCompile(`^N($|last$|restated$|second|deleted)`)
 
 // keepsLittle uploads the scenes, and waits until each has under two keys in the catalog, and at most so many bytes.
 func keepsLittle(t *testing.T, c *labtest.Cluster, most int, upload func(i int)) {

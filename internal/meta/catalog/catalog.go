@@ -28,6 +28,7 @@
 //	N restated           the time from which verdicts cover every bucket, every open upload, and each version that is set aside
 //	N last               which change with a verdict was the last, so that each verdict can name the one before it
 //	N second time        some key was changed under a date in this second. Each change removes the earlier seconds
+//	N deleted hash       a cell: its revision is that of the last delete of any key with this hash of two bytes
 //	g                    the stamp: which group of how many this is
 //	~                    package fence's
 //
@@ -41,7 +42,7 @@
 //   - A change applies at most once, however late a copy of it arrives: it writes a receipt (for a
 //     commit, the reference), and requires that there is none yet. A restore writes references too, so a commit
 //     takes one for its own only if the record that was written with it is the one that it sent.
-//   - A version is not dated in an earlier second than the one that it replaces, unless that one's date is in the future.
+//   - A version is not dated in an earlier second than any that its key has had, unless that one's date is in the future.
 //   - Tombstones and receipts are forgotten only behind the floor. Only there is a reference moved into a bundle,
 //     in one transaction, and it counts there as it did before.
 //   - A group takes writes for a bucket only while its copy says that the bucket is open.

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
 // shareClock gives gateways one clock, which stands half way through a second until it is moved.
@@ -74,6 +75,115 @@ func TestAVersionIsNotDatedBeforeTheOneThatItReplaces(t *testing.T) {
 	}
 }
 
+// The commit of a new key is held up, while another client writes that key, reads it and deletes it.
+func TestAVersionIsNotDatedBeforeOneThatWasDeleted(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	var move func(time.Duration)
+	var deleted *Object
+	held := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+		if c.writes() && deleted == nil {
+			move(time.Second)
+			deleted = w.put(key, "deleted")
+			w.must(w.Delete(ctx, bucket, key, Condition{}))
+		}
+		return c.send()
+	})
+	move = shareClock(w.Catalog, held)
+	w.must(held.Commit(ctx, bucket, w.object(key, "held", 1), Condition{}))
+	if now := w.Peek(ctx, bucket, key); now.Modified.Unix() < deleted.Modified.Unix() {
+		t.Errorf("a version of %v has followed one of %v", now.Modified, deleted.Modified)
+	}
+}
+
+// Each try is held up while the key is written and deleted, by a gateway whose clock may be ahead.
+func TestAKeyThatKeepsComingAndGoingStarvesNoWriterAndKeepsItsDates(t *testing.T) {
+	t.Parallel()
+	etcd := metatest.Start(t)
+	for _, cond := range []Condition{{}, {IfAbsent: true}} {
+		for _, ahead := range []time.Duration{0, clocksDiffer / 2} {
+			for _, stalls := range [][]time.Duration{{}, {0, time.Second}, {time.Second, time.Minute, time.Second}} {
+				w := newWorld(t, etcd, 1)
+				other, tries := w.gateway((*call).send), 0
+				var move func(time.Duration)
+				var deleted *Object
+				held := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+					if c.writes() {
+						if tries < len(stalls) {
+							move(stalls[tries])
+						}
+						tries++
+						deleted = w.object(key, "deleted", 1)
+						w.must(other.Commit(ctx, bucket, deleted, Condition{}))
+						w.must(other.Delete(ctx, bucket, key, Condition{}))
+					}
+					return c.send()
+				})
+				move = shareClock(w.Catalog, held)
+				other.now = func() time.Time { return w.now().Add(ahead) }
+				w.must(held.Commit(ctx, bucket, w.object(key, "held", 1), cond))
+				if now := w.Peek(ctx, bucket, key); now.Modified.Unix() < deleted.Modified.Unix() || tries > 4 {
+					t.Errorf("%+v, %v ahead, stalls %v: after %d tries, %v has followed %v", cond, ahead, stalls, tries, now.Modified, deleted.Modified)
+				}
+			}
+		}
+	}
+}
+
+func TestANewKeyIsNotDatedBeforeWhatAClockThatIsAheadHasDeleted(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	move := shareClock(w.Catalog)
+	move(clocksDiffer / 2)
+	deleted := w.put(key, "deleted")
+	w.must(w.Delete(ctx, bucket, key, Condition{}))
+	move(-clocksDiffer / 2)
+	for range 2 {
+		move(time.Millisecond)
+		next := w.put(key, "next")
+		if next.Modified.Unix() < deleted.Modified.Unix() || next.Modified.Equal(deleted.Modified) {
+			t.Errorf("a version of %v has followed one of %v", next.Modified, deleted.Modified)
+		}
+		w.must(w.Delete(ctx, bucket, key, Condition{}))
+		deleted = next
+	}
+}
+
+// Other keys are deleted before each try of a distant gateway, in some cases one that shares the new key's cell.
+func TestDeletesOfOtherKeysStarveNoWriter(t *testing.T) {
+	t.Parallel()
+	neighbour := "0"
+	for n := 0; cellOf(bucket, neighbour) != cellOf(bucket, key); n++ {
+		neighbour = fmt.Sprint(n)
+	}
+	for _, c := range []struct {
+		collisions, tries int
+		slow              time.Duration
+	}{{0, 1, time.Minute}, {1, 2, time.Minute}, {2, 4, time.Minute}, {100, 3, 0}} {
+		w := start(t, 1)
+		var move func(time.Duration)
+		tries := 0
+		distant := w.gateway(func(sent *call) (*pb.TxnResponse, error) {
+			if sent.writes() {
+				move(c.slow)
+				w.must(w.Delete(ctx, bucket, fmt.Sprint("other", tries), Condition{}))
+				if tries < c.collisions {
+					w.must(w.Delete(ctx, bucket, neighbour, Condition{}))
+				}
+				tries++
+			}
+			return sent.send()
+		})
+		move = shareClock(w.Catalog, distant)
+		a, err := distant.Admit(ctx, bucket, key, Condition{IfAbsent: true})
+		w.must(err)
+		w.must(a.Commit(ctx, w.object(key, "far", 1)))
+		if tries > c.tries {
+			t.Errorf("%+v: it took %d tries", c, tries)
+		}
+	}
+}
+
 func TestADateFollowsAClockThatIsALittleAheadAndNotOneThatIsWrong(t *testing.T) {
 	t.Parallel()
 	w := start(t, 1)
@@ -100,6 +210,7 @@ func TestAChangeThatIsHeldUpAfterTheLastLookUndoesNoLaterOne(t *testing.T) {
 	}{
 		{"delete", "put", true, 0}, {"delete", "put", false, 0}, {"put", "put", true, 0}, {"put", "put", false, 0},
 		{"put", "delete", true, 0}, {"complete", "put", true, 0}, {"put", "put, delete", false, 2 * time.Second},
+		{"put", "put, delete", false, 0}, {"put", "delete", false, 0}, {"complete", "put, delete", false, 0},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			w := start(t, 1)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -30,6 +31,7 @@ const (
 	restatedKey = tallyKey + "restated"
 	lastKey     = tallyKey + "last"
 	secondSpace = tallyKey + "second"
+	cellSpace   = tallyKey + "deleted"
 	stampKey    = "g"
 
 	fenceSpace    = "~" // which sorts last
@@ -80,6 +82,13 @@ func name(bucket, key string) string {
 func objectKey(bucket, key string) string        { return objectSpace + name(bucket, key) }
 func uploadKey(bucket, key, id string) string    { return uploadSpace + name(bucket, key) + "\x00" + id }
 func blobKey(space string, b stripe.Blob) string { return space + string(b[:]) }
+
+// cellOf is written by each delete of this key, which would otherwise leave no trace. Keys share a group's 65,536 cells,
+// so that those need no pruning.
+func cellOf(bucket, key string) string {
+	const seed = sampleSeed + 1 // independent of the group and of the samples
+	return string(binary.BigEndian.AppendUint16([]byte(cellSpace), uint16(xxh3.HashStringSeed(name(bucket, key), seed))))
+}
 
 func partKey(upload string, number int) string {
 	return string(binary.BigEndian.AppendUint16([]byte(partSpace+upload), uint16(number)))

@@ -191,7 +191,7 @@ func (a *Admission) Complete(ctx context.Context, u *Upload, chosen []Part, o *O
 	g := c.groupOf(u.Bucket, u.Key)
 	s := replacement{c: c, bucket: u.Bucket, key: u.Key, cond: cond, date: o.Modified}
 	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
-		if _, err := openUpload(b, seen.first(2)); err != nil {
+		if _, err := openUpload(b, seen.first(seenMore)); err != nil {
 			return txn{}, err
 		}
 		unused, err := g.unusedStripes(ctx, seen.revision, u, chosen)
@@ -199,7 +199,7 @@ func (a *Admission) Complete(ctx context.Context, u *Upload, chosen []Part, o *O
 			return txn{}, err
 		}
 		t, err := s.to(o, b, seen)
-		t.when = append(t.when, unchanged(u.key(), seen.first(2)), unwrittenSince(u.parts(), seen.revision))
+		t.when = append(t.when, unchanged(u.key(), seen.first(seenMore)), unwrittenSince(u.parts(), seen.revision))
 		t.then = slices.Concat(t.then, deleteListed(u.key()), c.log(g, logRecord{Refs: unused}))
 		if !o.paged() {
 			t.then = append(t.then, clientv3.OpDelete(u.parts().from, clientv3.WithPrefix()))

@@ -62,26 +62,26 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 	a := &Admission{Condition: cond, c: c, bucket: bucket}
 	return a, c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
 		g := c.groupOf(bucket, key)
-		seen, b, err := c.readInBucket(ctx, how, bucket, key, one(objectKey(bucket, key)), g.eraSpan(), under(secondSpace))
+		seen, b, err := c.readInBucket(ctx, how, bucket, key, append(replacementReads(bucket, key), g.eraSpan())...)
 		if err != nil {
 			return err
 		}
 		a.Quota, a.Life = b.Settings.Quota, b.Created
-		old, err := decodeObject(key, seen.first(0))
+		old, err := decodeObject(key, seen.first(seenRecord))
 		if err != nil {
 			return err
 		}
 		if g.wantsVerdicts() {
-			a.Saw = &stripe.Sight{At: stripe.Position{Era: g.eraIn(seen.first(1)), Revision: seen.revision}}
+			a.Saw = &stripe.Sight{At: stripe.Position{Era: g.eraIn(seen.first(seenMore)), Revision: seen.revision}}
 			if cond.check(b, old) != nil {
 				a.Saw.Modified = -1
 			} else if old != nil {
 				a.Saw.Modified = old.Modified.UnixMilli()
 			}
 		}
-		if copied, err := decodeBucket(seen.first(3)); old == nil && err == nil && copied.State == open {
-			a.guess = &snapshot{revision: seen.revision, how: local, spans: make([]*etcdserverpb.ResponseOp, seenOwn+2)}
-			a.guess.spans[seenBucket], a.guess.spans[seenOwn+1] = seen.spans[3], seen.spans[2]
+		if copied, err := decodeBucket(seen.first(seenMore + 1)); old == nil && err == nil && copied.State == open {
+			a.guess = &snapshot{revision: seen.revision, how: local, spans: append(make([]*etcdserverpb.ResponseOp, seenOwn), seen.spans[:seenMore]...)}
+			a.guess.spans[seenBucket] = seen.spans[seenMore+1]
 		}
 		return cmp.Or(cond.check(b, old), c.Room(bucket, key))
 	})
@@ -144,7 +144,7 @@ func (c *Catalog) Delete(ctx context.Context, bucket, key string, cond Condition
 	s := replacement{c: c, bucket: bucket, key: key, cond: cond}
 	ch := s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		t, err := s.to(nil, b, seen)
-		if err == nil && seen.first(0) == nil && c.Room(bucket, key) != nil {
+		if err == nil && seen.first(seenRecord) == nil && c.Room(bucket, key) != nil {
 			err = errNothingToDelete // its receipt would take room, and free none. As any refusal, a quorum confirms it
 		}
 		return t, err
@@ -180,25 +180,37 @@ func (c *Catalog) date(t *time.Time) {
 
 // replacement puts one version of a key in the place of another, or none.
 //
-// Each try is dated anew, and applies only to the version that it saw. So one that is held up on its way does not land
-// on later writes, under an old date or after its client has gone.
+// Each try is dated anew, and applies only to the version that it saw, or if there was none, only while the key's cell
+// shows no delete since. So one that is held up on its way does not land on later changes, under an old date or after its client has gone.
 //
 // But then the writers of a hot key would starve each other. So without a condition, a try that follows a lost race
 // asks only that nothing has been changed under a later second. It logs the version that it expects to replace, and if
-// etcd reports another, logs that one afterwards.
+// etcd reports another, logs that one afterwards. The same goes for a cell that keeps changing, perhaps for another key.
 type replacement struct {
 	c           *Catalog
 	bucket, key string
 	cond        Condition
 	date        time.Time            // zero unless the caller has chosen it
 	released    backlog[stripe.Blob] // of the versions that it has met, which are all gone once it has applied
-	tried       *int64               // the version that its last try saw
+	tried       *snapshot            // what its last try saw
+}
+
+// The spans that a replacement reads.
+const (
+	seenRecord = iota
+	seenSeconds
+	seenCell
+	seenMore // the first of its caller's
+)
+
+func replacementReads(bucket, key string) []span {
+	return []span{seenRecord: one(objectKey(bucket, key)), seenSeconds: under(secondSpace), seenCell: one(cellOf(bucket, key))}
 }
 
 func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot) (txn, error)) change {
 	key := objectKey(s.bucket, s.key)
 	return change{
-		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: []span{one(key), under(secondSpace)}, record: key, decide: decide, released: &s.released,
+		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: replacementReads(s.bucket, s.key), record: key, decide: decide, released: &s.released,
 		release: func(kv *keyValue) []clientv3.Op {
 			old, _ := decodeObject(s.key, kv) // an unreadable record names no stripes
 			return s.release(old)
@@ -209,20 +221,20 @@ func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot
 // to is the transaction that leaves next, which is nil for a delete.
 func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, err error) {
 	key := objectKey(s.bucket, s.key)
-	old, err := decodeObject(s.key, seen.first(0))
+	old, err := decodeObject(s.key, seen.first(seenRecord))
 	if err != nil {
 		return t, err
 	}
 	if err := s.cond.check(b, old); err != nil {
 		return t, err
 	}
-	date, when := s.try(b, old, seen)
+	date, when := s.try(b, old, next, seen)
 	date, t.when = cmp.Or(s.date, date), when
 	if next != nil {
 		next.Modified = fromMillis(date.UnixMilli())
 		t.then = putListed(key, encodeObject(next))
 	} else {
-		t.then = deleteListed(key)
+		t.then = append(deleteListed(key), clientv3.OpPut(cellOf(s.bucket, s.key), ""))
 	}
 	t.then = append(t.then, clientv3.OpDelete(secondSpace, clientv3.WithRange(secondKey(date))), clientv3.OpPut(secondKey(date), ""))
 	t.then = append(t.then, s.release(old)...)
@@ -230,29 +242,36 @@ func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, er
 }
 
 // try gives the date and the conditions of the next one.
-func (s *replacement) try(b bucketRecord, old *Object, seen snapshot) (time.Time, []clientv3.Cmp) {
-	now, version, tried := s.c.now(), seen.first(0).GetModRevision(), s.tried
-	s.tried = &version
+func (s *replacement) try(b bucketRecord, old, next *Object, seen snapshot) (time.Time, []clientv3.Cmp) {
+	now, tried := s.c.now(), s.tried
+	s.tried = &seen
+	changed := func(i int) bool {
+		return tried != nil && tried.first(i).GetModRevision() != seen.first(i).GetModRevision()
+	}
 	date := now
 	if old != nil {
 		date = follow(now, date, old.Modified.Add(time.Millisecond))
 	}
-	latest := date // or another gateway's clock, if that is ahead
-	for _, kv := range seen.all(1) {
+	latest := date // or another gateway's clock, if that is ahead. No deleted version has a later second
+	for _, kv := range seen.all(seenSeconds) {
 		latest = follow(now, latest, secondOf(kv.Key))
 	}
-	same := unchanged(objectKey(s.bucket, s.key), seen.first(0))
-	nothingAfter := func(t time.Time) clientv3.Cmp {
-		return unwrittenSince(span{from: after(secondKey(t)), to: beyond(secondSpace)}, seen.revision)
+	if latest.After(date) { // versions must not all fall on that second's start: a restore tells them apart by their dates
+		latest = latest.Add(time.Duration(now.Nanosecond()))
 	}
+	same := unchanged(objectKey(s.bucket, s.key), seen.first(seenRecord))
+	nothingLater := unwrittenSince(span{from: after(secondKey(latest)), to: beyond(secondSpace)}, seen.revision)
 	switch {
-	case tried == nil && version == 0:
-		// A key that was written and deleted looks the same. The slack spares new keys a second try in a busy group.
-		return date, []clientv3.Cmp{same, nothingAfter(latest.Add(time.Second))}
-	case tried != nil && *tried != version && s.cond == (Condition{}) && !b.WriteOnce && !b.Unconfirmed:
-		return latest, []clientv3.Cmp{nothingAfter(latest)}
+	case changed(seenRecord) && s.cond == (Condition{}) && !b.WriteOnce && !b.Unconfirmed:
+		return latest, []clientv3.Cmp{nothingLater}
+	case old != nil || next == nil:
+		return date, []clientv3.Cmp{same}
+	case changed(seenCell) && tried.how == linearizable: // a guess may be as old as the upload, and is no sign of a race
+		return latest, []clientv3.Cmp{same, nothingLater}
+	case seen.first(seenCell) != nil:
+		date = latest
 	}
-	return date, []clientv3.Cmp{same}
+	return date, []clientv3.Cmp{same, unchanged(cellOf(s.bucket, s.key), seen.first(seenCell))}
 }
 
 func secondKey(t time.Time) string { return timeKey(secondSpace, t.Truncate(time.Second)) }
