@@ -66,12 +66,13 @@ func TestWhatAChangeReplacedIsReleasedHoweverLateItIsKnown(t *testing.T) {
 				} else if c.writes() && kind != "part" && first == nil { // only a second try replaces what it has not seen
 					first = w.put(key, "first").Extents
 					return c.send()
+				} else if c.writes() && first == nil { // and no try of a part does
+					first = w.part(u, 1, 1).Extents
+					return c.send()
 				} else if !c.writes() || sent.Swap(true) {
 					return c.send()
 				}
-				if kind == "part" {
-					between = w.part(u, 1, 1).Extents
-				} else {
+				if kind != "part" {
 					between = w.put(key, "between").Extents
 				}
 				_, err := c.send()

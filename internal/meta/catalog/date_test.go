@@ -253,6 +253,35 @@ func TestAChangeThatIsHeldUpAfterTheLastLookUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
+func TestAPartThatIsHeldUpReplacesALaterOneOnlyIfItIsStillWanted(t *testing.T) {
+	t.Parallel()
+	for _, refusal := range []error{nil, errors.New("the client has gone")} {
+		for _, exists := range []bool{false, true} {
+			w := start(t, 1)
+			u := w.upload(key)
+			if exists {
+				w.part(u, 1, 1)
+			}
+			var gone error
+			var want []stripe.Extent
+			held := w.gateway(func(sent *call) (*pb.TxnResponse, error) {
+				if sent.writes() && want == nil {
+					gone, want = refusal, w.part(u, 1, 1).Extents
+				}
+				return sent.send()
+			})
+			own := Part{Number: 1, Size: 100, Extents: w.written(key, 1)}
+			w.want(held.PutPart(WhileWanted(ctx, func() error { return gone }), u, &own), refusal)
+			if refusal == nil {
+				want = own.Extents
+			}
+			if parts, _, err := w.Parts(ctx, u, 0, 1); err != nil || !slices.Equal(parts[0].Extents, want) {
+				t.Errorf("%v, exists %t: the upload has %+v, %v", refusal, exists, parts, err)
+			}
+		}
+	}
+}
+
 // A third gateway, whose clock is ahead, writes other keys all the time.
 func TestAClockThatIsAheadStarvesNoWriter(t *testing.T) {
 	t.Parallel()

@@ -100,7 +100,8 @@ func (c *Catalog) Upload(ctx context.Context, bucket, key, id string) (u *Upload
 	return u, err
 }
 
-// PutPart adds or replaces a part. After an error the caller should Release the stripes.
+// PutPart adds a part, or replaces the one that it has seen, so that a try which is held up undoes no later one.
+// After an error the caller should Release the stripes.
 func (c *Catalog) PutPart(ctx context.Context, u *Upload, p *Part) error {
 	if p.Number < 1 || p.Number > MaxParts {
 		return fmt.Errorf("%w: part %d is not between 1 and %d", ErrInvalid, p.Number, MaxParts)
@@ -128,13 +129,12 @@ func (c *Catalog) PutPart(ctx context.Context, u *Upload, p *Part) error {
 	err := c.apply(ctx, change{
 		group: g, bucket: u.Bucket, extents: p.Extents, reads: []span{one(u.key()), one(key)},
 		owner:  reference{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: uint16(p.Number)},
-		record: key, release: release, verdict: verdict,
+		record: key, verdict: verdict,
 		decide: func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 			_, err := openUpload(b, seen.first(0))
-			put := clientv3.OpPut(key, encodePart(p), clientv3.WithPrevKV())
 			return txn{
-				when: []clientv3.Cmp{unchanged(u.key(), seen.first(0))},
-				then: append([]clientv3.Op{put}, release(seen.first(1))...),
+				when: []clientv3.Cmp{unchanged(u.key(), seen.first(0)), unchanged(key, seen.first(1))},
+				then: append([]clientv3.Op{clientv3.OpPut(key, encodePart(p))}, release(seen.first(1))...),
 			}, err
 		},
 	})
