@@ -204,7 +204,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [fault-is-blamed-on-client](bug-fault-is-blamed-on-client.md) | fixed | A cut link, a lost verdict or a gateway's own stall could give a correct client a 4xx, which clients do not try again. |
 | [late-part-replaces-a-later-one](bug-late-part-replaces-a-later-one.md) | fixed | An UploadPart whose client had hung up could replace a later part of its number, so that the completion got `InvalidPart`. |
 | [date-before-deleted-version](bug-date-before-deleted-version.md) | fixed | If a key was written and deleted while another PUT of it was committing, that PUT could be dated before the deleted version, or land although its client had hung up. |
-| [remade-bucket-keeps-cors](bug-remade-bucket-keeps-cors.md) | open | For about a second after a bucket is deleted and made again, other gateways may still apply the old one's CORS rules. That gives no access to an object. |
+| [remade-bucket-keeps-cors](bug-remade-bucket-keeps-cors.md) | fixed | For about a second after a bucket was deleted and made again, other gateways still applied the old one's CORS rules. |
 
 ## After a restore of the metadata
 

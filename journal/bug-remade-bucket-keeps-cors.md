@@ -1,9 +1,11 @@
-# A bucket that is made again keeps its CORS rules for a second
+# A bucket that was made again kept its CORS rules for a second
 
-**Open.** For about a second after a bucket is deleted and made again, other gateways may still apply the old one's CORS rules. That gives no access to an object.
+**Fixed.** For about a second after a bucket was deleted and made again, other gateways still applied the old one's CORS rules. That gave no access to an object.
 
-- **Found by:** a tester of the S3 clients, with [the same fault for public buckets](bug-remade-bucket-is-public.md), which is fixed.
-- **Cause:** Gateways cache the rules by the bucket's name, and a preflight reads nothing else.
-- **What was tried:** A gateway drops the rules when an anonymous read finds the new bucket, which does not help a preflight. An exact answer needs a quorum, so anyone could have a gateway cross a link with each preflight,
-  and every request from a page would take a round trip longer. That was not attempted.
-- **Test:** `TestABucketThatIsMadeAgainHasNoCORSRulesAtAnyGateway` in internal/gateway/s3, which is expected to fail.
+- **Found by:** a tester of the S3 clients, with [the same fault for public buckets](bug-remade-bucket-is-public.md).
+- **Cause:** Gateways cache the rules by the bucket's name, and a preflight read nothing else.
+- **Fix:** Before a cached rule approves anything, a quorum of the key's group says which bucket has the name now. If that is another, its own rules decide. For any request but a preflight this goes on beside the request's own calls.
+  If no quorum answers, a preflight gets 503, and another answer has no CORS headers and may not be cached. Nothing is asked if no rule matches, or if the bucket is write-once and so cannot be deleted.
+- **Weighed:** To hold up CreateBucket until all caches have lapsed takes 6 s, for a member that lags, and rests on clocks. An earlier try dropped the rules when an anonymous read met the new bucket, which does not help a preflight.
+- **Tests:** `TestABucketThatIsMadeAgainHasNoCORSRulesAtAnyGateway` and `TestAPageIsShownAnswersOnlyByTheRulesOfTheBucketThatExists` in internal/gateway/s3.
+- **Cost:** An approved preflight takes a round trip between sites, and waits out an election. Any other approved request makes one more read of the catalog, in parallel. Anyone can cause that read, as they already could with an unknown access key.

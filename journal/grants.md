@@ -26,7 +26,7 @@ The price of the last is that there is no key which can write and not read.
 ## CORS
 
 The rules are in the bucket's record, so backups and restores carry them. Each group's copy of that record is read with every key, which is why they are limited to 4 KiB.
-Only a request with an `Origin` looks them up, at its own site and at most once a second. A restore does not hold them back as it does keys, since they open nothing without a key.
+Only a request with an `Origin` looks them up, at its own site and at most once a second. A rule that matches is [confirmed to be this bucket's](bug-remade-bucket-keeps-cors.md). A restore does not hold them back as it does keys, since they open nothing without a key.
 
 ## Real clients
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3err"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
@@ -68,40 +69,72 @@ func (s *server) preflight(r *request) error {
 	case !method.IsValid():
 		return s3err.GetInvalidCORSMethodErr(method.String())
 	}
-	allowed, err := s.applyCORS(r, method, headers)
-	if err == nil && !allowed {
+	await, err := s.findRule(r, method, headers)
+	if err != nil {
+		return err
+	}
+	rule, err := await()
+	if err != nil {
+		return err
+	} else if rule == nil {
 		return s3err.GetAPIError(s3err.ErrCORSForbidden)
 	}
-	return err
+	r.applyRule(rule)
+	return nil
 }
 
 // allowOrigin lets the page that made a request see the answer, even a refusal, if the bucket's rules say so.
-func (s *server) allowOrigin(r *request) error {
+// finish must be called before the answer starts.
+func (s *server) allowOrigin(r *request) (finish func(), _ error) {
 	r.set("Vary", "Origin") // also without one, or a cache would give that answer to a page
 	if r.header("Origin") == "" {
-		return nil
+		return func() {}, nil
 	}
-	_, err := s.applyCORS(r, auth.CORSHTTPMethod(r.http.Method()), nil)
-	return err
+	await, err := s.findRule(r, auth.CORSHTTPMethod(r.http.Method()), nil)
+	return func() {
+		if rule, err := await(); err != nil {
+			r.set("Cache-Control", "no-store") // the page cannot see this answer, and may see the next
+		} else if rule != nil {
+			r.applyRule(rule)
+		}
+	}, err
 }
 
-// applyCORS sets the headers of the first rule that matches, if any does.
-func (s *server) applyCORS(r *request, method auth.CORSHTTPMethod, headers []auth.CORSHeader) (matched bool, _ error) {
-	if !ValidBucketName(r.bucket) {
-		return false, nil
+// findRule looks for the first rule that matches. A cached one may be a deleted bucket's, so a quorum is asked before
+// it counts. That goes on beside the request's own calls, and await gives the outcome, which is nil if no rule matches.
+func (s *server) findRule(r *request, method auth.CORSHTTPMethod, headers []auth.CORSHeader) (
+	await func() (*auth.CORSAllowanceConfig, error), err error,
+) {
+	ctx, bucket, key, origin := r.ctx, r.bucket, r.key, r.header("Origin")
+	match := func(settings catalog.Settings, err error) (*auth.CORSAllowanceConfig, error) {
+		if err != nil || settings.CORS == "" {
+			return nil, err
+		}
+		rules, err := auth.ParseCORSOutput([]byte(settings.CORS))
+		if err != nil {
+			return nil, err
+		}
+		rule, _ := rules.IsAllowed(origin, method, headers, "")
+		return rule, nil
 	}
-	settings, err := s.Catalog.Settings(r.ctx, r.bucket)
-	if err != nil || settings.CORS == "" {
-		return false, err
+	var rule *auth.CORSAllowanceConfig
+	if ValidBucketName(bucket) {
+		rule, err = match(s.Catalog.Settings(ctx, bucket))
 	}
-	rules, err := auth.ParseCORSOutput([]byte(settings.CORS))
-	if err != nil {
-		return false, err
+	var quorum errgroup.Group
+	if rule != nil {
+		quorum.Go(func() (err error) {
+			rule, err = match(s.Catalog.OwnSettings(ctx, bucket, key))
+			return err
+		})
 	}
-	rule, _ := rules.IsAllowed(r.header("Origin"), method, headers, "")
-	if rule == nil {
-		return false, nil
-	}
+	return func() (*auth.CORSAllowanceConfig, error) {
+		err := quorum.Wait()
+		return rule, err
+	}, err
+}
+
+func (r *request) applyRule(rule *auth.CORSAllowanceConfig) {
 	r.set("Access-Control-Allow-Origin", rule.Origin)
 	r.set("Access-Control-Allow-Methods", rule.Methods)
 	r.set("Access-Control-Allow-Headers", rule.AllowHeaders)
@@ -112,5 +145,4 @@ func (s *server) applyCORS(r *request, method auth.CORSHTTPMethod, headers []aut
 	if rule.MaxAge != nil {
 		r.set("Access-Control-Max-Age", strconv.Itoa(int(*rule.MaxAge)))
 	}
-	return true, nil
 }

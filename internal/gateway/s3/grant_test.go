@@ -3,6 +3,7 @@ package s3
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -217,6 +218,47 @@ func TestCORS(t *testing.T) {
 	told(200, "/k", "", "")
 	f.answers(root, 204, "DELETE ?cors")
 	told(200, "/k", page, "")
+}
+
+func TestABucketThatIsMadeAgainHasNoCORSRulesAtAnyGateway(t *testing.T) {
+	const rules = "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"
+	const preflight = "OPTIONS /k Origin https://maps.example.org Access-Control-Request-Method GET"
+	groups := []*clientv3.Client{metatest.Start(t)}
+	elsewhere := catalog.New(groups)
+	f := start(t, func(o *Options) { o.Catalog = catalog.New(groups).WithClock(stoppedClock{time.Now()}) })
+	f.want(200, "PUT", "?cors", []byte(rules))
+	f.answers(anyone, 200, preflight)
+	f.must(elsewhere.DeleteBucket(t.Context(), bucket))
+	f.must(elsewhere.CreateBucket(t.Context(), bucket, false))
+	f.answers(anyone, 403, preflight)
+}
+
+func TestAPageIsShownAnswersOnlyByTheRulesOfTheBucketThatExists(t *testing.T) {
+	const rules = "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod>" +
+		"<ExposeHeader>%s</ExposeHeader></CORSRule></CORSConfiguration>"
+	groups := []*clientv3.Client{metatest.Start(t)}
+	elsewhere := catalog.New(groups)
+	f := start(t, func(o *Options) { o.Catalog = catalog.New(groups).WithClock(stoppedClock{time.Now()}) })
+	shown := func(want string) {
+		t.Helper()
+		if h := f.want(404, "GET", "/k", nil, "Origin", "https://maps.example.org").Header; h.Get("Access-Control-Expose-Headers") != want {
+			t.Errorf("got %v, want the rule that exposes %q", h, want)
+		}
+	}
+	for _, next := range []string{"", "New", "no bucket"} {
+		f.want(200, "PUT", "?cors", fmt.Appendf(nil, rules, "Old"))
+		shown("Old")
+		f.must(elsewhere.DeleteBucket(t.Context(), bucket))
+		if next == "no bucket" {
+			shown("")
+			break
+		}
+		f.must(elsewhere.CreateBucket(t.Context(), bucket, false))
+		if next != "" {
+			f.must(elsewhere.Configure(t.Context(), bucket, func(s *catalog.Settings) { s.CORS = fmt.Sprintf(rules, next) }))
+		}
+		shown(next)
+	}
 }
 
 func TestObjectAttributes(t *testing.T) {

@@ -130,9 +130,11 @@ func (s *server) answer(r *request) (err error) {
 		r.op = "Preflight"
 		return s.preflight(r)
 	}
-	if err := s.allowOrigin(r); err != nil {
+	finishCORS, err := s.allowOrigin(r)
+	if err != nil {
 		return err
 	}
+	defer finishCORS()
 	if err := s.authenticate(r); err != nil {
 		return err
 	}

@@ -71,7 +71,7 @@ import (
 type Catalog struct {
 	groups       []*group
 	accessKeys   *lru.Cache[string, cached[*AccessKey]]
-	settings     *lru.Cache[string, cached[Settings]]
+	settings     *lru.Cache[string, cached[bucketRecord]]
 	gauges       *lru.Cache[string, *gauge]
 	writeOnce    *lru.Cache[string, struct{}] // buckets; only a hint
 	now          func() time.Time
@@ -93,7 +93,7 @@ func New(groups []*clientv3.Client) *Catalog {
 		})
 	}
 	c.accessKeys, _ = lru.New[string, cached[*AccessKey]](mostCached) // fails only for a size below 1
-	c.settings, _ = lru.New[string, cached[Settings]](mostCached)
+	c.settings, _ = lru.New[string, cached[bucketRecord]](mostCached)
 	c.gauges, _ = lru.New[string, *gauge](mostCached)
 	c.writeOnce, _ = lru.New[string, struct{}](writeOnceBuckets)
 	return c

@@ -56,20 +56,45 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 // Settings gives a bucket's, from a short-lived cache or this site's member. A bucket that does not exist has none.
 // As with an access key the member counts only while it is known to be up to date.
 func (c *Catalog) Settings(ctx context.Context, name string) (Settings, error) {
+	b, err := c.recentBucket(ctx, name)
+	return b.Settings, err
+}
+
+// OwnSettings is Settings, but never gives those of an earlier bucket of that name. For that it asks a quorum of the
+// key's group, unless the bucket cannot be deleted.
+func (c *Catalog) OwnSettings(ctx context.Context, bucket, key string) (Settings, error) {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	recent, err := c.recentBucket(ctx, bucket)
+	if err != nil || recent.WriteOnce {
+		return recent.Settings, err
+	}
+	switch _, now, err := c.readInBucket(ctx, linearizable, bucket, key); {
+	case errors.Is(err, ErrNoSuchBucket):
+		return Settings{}, nil
+	case err != nil || now.Created != recent.Created:
+		return now.Settings, err
+	}
+	return recent.Settings, nil
+}
+
+// recentBucket gives the zero record for a bucket that does not exist.
+func (c *Catalog) recentBucket(ctx context.Context, name string) (bucketRecord, error) {
 	now := c.now()
 	if known, _ := c.settings.Get(name); known.fresh(now) {
 		return known.value, nil
 	}
 	seen, err := c.home().readRecent(ctx, one(bucketSpace+name))
 	if err != nil {
-		return Settings{}, err
+		return bucketRecord{}, err
 	}
 	b, err := decodeBucket(seen.first(0))
 	if err != nil {
-		return Settings{}, err
+		return bucketRecord{}, err
 	} else if b.State == absent {
-		b.Settings = Settings{}
+		b = bucketRecord{}
 	}
-	c.settings.Add(name, cached[Settings]{b.Settings, now})
-	return b.Settings, nil
+	b.stored = nil // which would double the cache
+	c.settings.Add(name, cached[bucketRecord]{b, now})
+	return b, nil
 }
