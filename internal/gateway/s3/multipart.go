@@ -45,6 +45,11 @@ func (s *server) createUpload(r *request) error {
 	if err != nil {
 		return err
 	}
+	if values, err := utils.ParseCalculatedChecksumHeaders(r.fiber); err != nil {
+		return err
+	} else if len(values) > 0 {
+		return notImplemented("checksum values at the start of an upload, but only with its parts and its completion")
+	}
 	headers, admission, err := s.admit(r)
 	if err != nil {
 		return err

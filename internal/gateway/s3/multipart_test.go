@@ -168,6 +168,15 @@ func TestMultipartChecksums(t *testing.T) {
 	}
 }
 
+func TestAChecksumThatWouldNeverBeVerifiedBeginsNoUpload(t *testing.T) {
+	f := start(t)
+	f.answers(root, 501, "POST /k?uploads X-Amz-Checksum-Crc32 AAAAAQ==", "POST /k?uploads X-Amz-Checksum-Algorithm CRC32 X-Amz-Checksum-Crc32 AAAAAQ==")
+	f.answers(root, 400, "POST /k?uploads X-Amz-Checksum-Unknown AAAAAQ==")
+	if open := f.want(200, "GET", "?uploads", nil).body; bytes.Contains(open, []byte("<Upload>")) {
+		t.Errorf("got %s", open)
+	}
+}
+
 // An upload may leave gaps between its part numbers. However the object's parts are numbered afterwards, the
 // attributes and a GET must mean the same part by a number.
 func TestAttributesAndReadsNumberThePartsAlike(t *testing.T) {
