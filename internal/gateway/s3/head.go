@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"net"
+	"slices"
 )
 
 // headConn leaves out a Content-Length that only repeats the request's first, as rclone's presigned uploads have.
@@ -18,11 +19,14 @@ type headConn struct {
 	length    []byte // the head's first Content-Length, once that has come. Later lines are passed on only when whole
 	line      []byte // so far
 	ready     []byte
+
+	size, dropped int // bytes of the head's lines so far
 }
 
 func (c *headConn) Read(b []byte) (int, error) {
 	if c.expecting {
 		c.expecting, c.inHead, c.length, c.line = false, len(c.ready) == 0, nil, nil
+		c.size, c.dropped = 0, 0
 	}
 	for len(c.ready) == 0 {
 		n, err := c.Conn.Read(b)
@@ -54,12 +58,19 @@ func (c *headConn) sift(arrived []byte) {
 		}
 		name, value, _ := bytes.Cut(c.line, []byte(":"))
 		isLength := bytes.EqualFold(name, []byte("Content-Length"))
-		if held && !(isLength && bytes.Equal(value, c.length)) {
-			c.ready = append(c.ready, c.line...)
-		} else if !held && isLength {
+		c.size += len(c.line)
+		switch {
+		case !held && isLength:
 			c.length = bytes.Clone(value)
+		case !held:
+		case c.size > maxHeaderBytes: // fasthttp refuses that, once it is given as much as has come
+			c.ready = slices.Concat(c.ready, bytes.Repeat([]byte("x"), c.dropped), c.line)
+		case isLength && bytes.Equal(value, c.length):
+			c.dropped += len(c.line)
+		default:
+			c.ready = append(c.ready, c.line...)
 		}
-		c.inHead, c.line = whole && len(bytes.TrimSpace(c.line)) > 0, c.line[:0]
+		c.inHead, c.line = c.size <= maxHeaderBytes && len(bytes.TrimSpace(c.line)) > 0, c.line[:0]
 	}
 	c.ready = append(c.ready, arrived...)
 }

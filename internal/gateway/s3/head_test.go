@@ -54,6 +54,29 @@ func TestAContentLengthMayBeRepeatedButNotContradicted(t *testing.T) {
 	}
 }
 
+func TestRepeatsCountTowardsTheLimitOnAHead(t *testing.T) {
+	f := start(t)
+	var request strings.Builder
+	f.must(f.request("PUT", "/k", []byte("x")).Write(&request))
+	head := strings.TrimSuffix(request.String(), "\r\nx")
+	const repeat, tooLarge = "content-length: 1\r\n", "RequestHeaderSectionTooLarge"
+	for _, repeats := range []int{0, 1, 500} {
+		for size, want := range map[int]string{maxHeaderBytes: "", maxHeaderBytes + 1: tooLarge, maxHeaderBytes + 5000: tooLarge} {
+			lines := strings.Repeat(repeat, repeats)
+			padding := "Padding: " + strings.Repeat("x", size-len(head+lines+"Padding: \r\n\r\n")) + "\r\n"
+			for _, rest := range []string{lines + padding, padding + lines} {
+				c, err := net.Dial("tcp", f.addr)
+				f.must(err)
+				f.must(second(io.WriteString(c, head+rest+"\r\nx")))
+				if r := f.answerOn(c); r.code != want {
+					t.Errorf("a head of %d bytes with %d repeats got %s %s", size, repeats, r.Status, r.code)
+				}
+				c.Close()
+			}
+		}
+	}
+}
+
 // pieces gives its text a few bytes at a time.
 type pieces struct {
 	net.Conn
