@@ -79,3 +79,28 @@ func TestOneKeysVerdictsDoNotFillTheDisks(t *testing.T) {
 		})
 	}
 }
+
+// The quota belongs to the name, and so does the ration.
+func TestMakingABucketAgainAndAgainDoesNotFillTheDisks(t *testing.T) {
+	labtest.Simulate(t, tinySites+" --rtt 0 --reclaim-after 1s --node-capacity 2MB", func(t *testing.T, c *labtest.Cluster) {
+		name := strings.Repeat("x", 63)
+		client := clientOf(c, name, load.Credentials{})
+		defer client.Close()
+		c.Must(client.CreateBucket(t.Context()))
+		editCatalog(c, func(cat *catalog.Catalog) error {
+			return cat.Configure(t.Context(), name, func(s *catalog.Settings) { s.Quota = 1e6 })
+		})
+		time.Sleep(2 * time.Second)
+		for range 1000 {
+			c.Must(client.Delete(t.Context(), "")) // the bucket, which is never refused
+			err := client.CreateBucket(t.Context())
+			if load.StatusOf(err) == http.StatusServiceUnavailable {
+				break
+			}
+			c.Must(err)
+		}
+		time.Sleep(5 * time.Second)
+		site := labtest.Site(c.Status(), "b")
+		atMost(t, "the verdicts' share of a site's disks", float64(site.Verdicts.Bytes)/float64(site.Capacity), 0.05)
+	})
+}

@@ -53,8 +53,8 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 	}
 }
 
-// Settings gives a bucket's, from a short-lived cache or this site's member. A bucket that does not exist has none.
-// As with an access key the member counts only while it is known to be up to date.
+// Settings gives a bucket's, from a short-lived cache or this site's member. A bucket that does not exist has only
+// its name's quota. As with an access key the member counts only while it is known to be up to date.
 func (c *Catalog) Settings(ctx context.Context, name string) (Settings, error) {
 	b, err := c.recentBucket(ctx, name)
 	return b.Settings, err
@@ -78,7 +78,6 @@ func (c *Catalog) OwnSettings(ctx context.Context, bucket, key string) (Settings
 	return recent.Settings, nil
 }
 
-// recentBucket gives the zero record for a bucket that does not exist.
 func (c *Catalog) recentBucket(ctx context.Context, name string) (bucketRecord, error) {
 	now := c.now()
 	if known, _ := c.settings.Get(name); known.fresh(now) {
@@ -92,7 +91,7 @@ func (c *Catalog) recentBucket(ctx context.Context, name string) (bucketRecord, 
 	if err != nil {
 		return bucketRecord{}, err
 	} else if b.State == absent {
-		b = bucketRecord{}
+		b = bucketRecord{Settings: Settings{Quota: b.Settings.Quota}}
 	}
 	b.stored = nil // which would double the cache
 	c.settings.Add(name, cached[bucketRecord]{b, now})
