@@ -3,7 +3,7 @@
 **Fixed.** Deleting a bucket and making it each leave a verdict, and neither counted against the [ration](bug-verdicts-fill-the-disks.md) of a key whose bucket has a quota.
 
 - **How it showed:** 1,000 such pairs took 9.8% of a tiny cluster's disks, where a key's ration is 5%.
-- **Found by:** a tester of the S3 clients, as a lead.
+- **Found by:** an earlier review, which left it as a lead. The author showed it.
 - **Cause:** Only changes of objects were rationed. And a gateway took a deleted bucket to have no quota, although the name keeps it.
 - **Fix:** CreateBucket is rationed as a write is, by the name's quota. DeleteBucket is never refused, since there can be no more of those than of new buckets.
 - **Test:** `TestMakingABucketAgainAndAgainDoesNotFillTheDisks` in test/ration_test.go. The same flood now takes 0.6%.

@@ -147,7 +147,10 @@ func (s *server) listObjects(r *request) error {
 	if err != nil {
 		return err
 	}
-	p.head.Prefix = cmp.Or(echo(r.query("prefix")), p.head.Prefix) // S3 does not encode this one, and so clients do not decode it
+	// Some clients decode this one and ask for the next page by it, and others do not decode it. Both can read most as they are.
+	if prefix := r.query("prefix"); utf8.ValidString(prefix) && !strings.ContainsAny(prefix, "+%") {
+		p.head.Prefix = cmp.Or(echo(prefix), p.head.Prefix)
+	}
 	return r.writeXML("ListBucketResult", struct {
 		Name string
 		listHead

@@ -151,3 +151,16 @@ func TestNoAnswerGivesAKeyAnotherName(t *testing.T) {
 	}
 	f.want(400, "GET", "?delimiter=%EF", nil)
 }
+
+// Some clients decode it, and ask for the next page by it. Others take it as it is.
+func TestThePrefixOfAListingSurvivesDecoding(t *testing.T) {
+	f := start(t)
+	for prefix, want := range map[string]string{
+		"a+b/": "a%2Bb/", "hour=08%3A00/": "hour%3D08%253A00/", "\xc3": "%C3", "\x01": "%01", "é a=b/\n": "é a=b/\n",
+	} {
+		page, err := f.ListObjects(t.Context(), &sdk.ListObjectsInput{Bucket: new(bucket), Prefix: &prefix, EncodingType: "url"})
+		if f.must(err); *page.Prefix != want {
+			t.Errorf("%q came back as %q, want %q", prefix, *page.Prefix, want)
+		}
+	}
+}
