@@ -229,6 +229,9 @@ func (s *server) completeUpload(r *request) error {
 			if err == nil {
 				err = s.Catalog.Reaffirm(s.ctx, r.bucket, done)
 			}
+			if errors.Is(err, catalog.ErrReplaced) { // as if the lookup had come after that
+				err = catalog.ErrNoSuchUpload
+			}
 		case lookupErr != nil && !errors.Is(lookupErr, catalog.ErrNoSuchKey):
 			err = lookupErr
 		}

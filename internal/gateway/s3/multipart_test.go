@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"context"
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/binary"
@@ -9,10 +10,16 @@ import (
 	"hash/crc32"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
 type testUpload struct {
@@ -239,4 +246,31 @@ func TestAPartThatChangesDuringTheCompletionFailsIt(t *testing.T) {
 	f.meanwhile(1, again("other"))
 	f.refused("InvalidPart", second(u.complete()))
 	f.want(404, "GET", "/k", nil)
+}
+
+// witness takes every verdict, and has a hook just before a change that has stored nothing.
+type witness struct{ before atomic.Pointer[func() error] }
+
+func (*witness) Wanted() bool                                              { return true }
+func (*witness) WriteVerdicts(context.Context, stripe.Group, []byte) error { return nil }
+
+func (w *witness) AwaitRoom(context.Context) error {
+	if hook := w.before.Swap(nil); hook != nil {
+		return (*hook)()
+	}
+	return nil
+}
+
+func TestARepeatedCompletionThatIsOvertakenIsToldThatTheUploadHasEnded(t *testing.T) {
+	w := new(witness)
+	f := start(t, func(o *Options) {
+		o.Catalog = catalog.New([]*clientv3.Client{metatest.Start(t)})
+		o.Catalog.RequireVerdicts(w)
+	})
+	u := f.createUpload("k", "", "")
+	u.put(1, []byte("part"))
+	f.must(second(u.complete()))
+	f.must(second(u.complete()))
+	w.before.Store(new(func() error { return f.catalog.Delete(t.Context(), bucket, "k", catalog.Condition{}) }))
+	f.refused("NoSuchUpload", second(u.complete()))
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -230,7 +231,7 @@ func (c *Catalog) Refuse(ctx context.Context, l stripe.Label, first stripe.Exten
 }
 
 // Reaffirm stores a verdict on a version that Lookup gave, before a client is told again that it was committed. The
-// first request may have died before its own. If the key has changed since, the error is ErrAbandoned.
+// first request may have died before its own. If the key has changed since, the error is ErrReplaced.
 func (c *Catalog) Reaffirm(ctx context.Context, bucket string, o *Object) error {
 	g, key := c.groupOf(bucket, o.Key), objectKey(bucket, o.Key)
 	ch := change{group: g, reads: []span{one(key)}, verdict: g.ifWanted(nil, committed(bucket, o))}
@@ -239,7 +240,7 @@ func (c *Catalog) Reaffirm(ctx context.Context, bucket string, o *Object) error 
 	}
 	ch.decide = func(_ context.Context, _ bucketRecord, seen snapshot) (txn, error) {
 		if now, err := decodeObject(o.Key, seen.first(0)); err != nil || now == nil || !now.sameAs(o) {
-			return txn{}, ErrAbandoned
+			return txn{}, cmp.Or(err, ErrReplaced)
 		}
 		return txn{when: []clientv3.Cmp{unchanged(key, seen.first(0))}}, nil
 	}

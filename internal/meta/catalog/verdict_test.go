@@ -102,7 +102,7 @@ func TestEveryDecisionHasAVerdictWithItsPlaceInHistory(t *testing.T) {
 		}
 		want(Committed, func() error { return c.Reaffirm(ctx, bucket, w.Peek(ctx, bucket, key)) })
 		want(Deleted, func() error { return c.Delete(ctx, bucket, key, Condition{}) })
-		w.want(c.Reaffirm(ctx, bucket, done), ErrAbandoned)
+		w.want(c.Reaffirm(ctx, bucket, done), ErrReplaced)
 		u = &Upload{Bucket: bucket, Key: key, Checksum: Checksum{Algorithm: "CRC32"}, Starter: "someone"}
 		if v := want(UploadBegun, func() error { return c.CreateUpload(ctx, u) }); !reflect.DeepEqual(v.Begun(), u) || v.Life == 0 {
 			t.Errorf("%+v is not of %+v", v, u)
