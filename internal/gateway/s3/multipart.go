@@ -45,6 +45,11 @@ func (s *server) createUpload(r *request) error {
 	if err != nil {
 		return err
 	}
+	if values, err := utils.ParseCalculatedChecksumHeaders(r.fiber); err != nil {
+		return err
+	} else if len(values) > 0 {
+		return notImplemented("checksum values at the start of an upload, but only with its parts and its completion")
+	}
 	headers, admission, err := s.admit(r)
 	if err != nil {
 		return err
@@ -223,6 +228,9 @@ func (s *server) completeUpload(r *request) error {
 			o, err = done, r.checkWhole(done.Checksum, len(done.Parts), done.Size)
 			if err == nil {
 				err = s.Catalog.Reaffirm(s.ctx, r.bucket, done)
+			}
+			if errors.Is(err, catalog.ErrReplaced) { // as if the lookup had come after that
+				err = catalog.ErrNoSuchUpload
 			}
 		case lookupErr != nil && !errors.Is(lookupErr, catalog.ErrNoSuchKey):
 			err = lookupErr
