@@ -11,12 +11,9 @@ Each of these had been read in the code, or seen once, and not shown.
 | It points a record at a half-written recoded copy. | Real, and [fixed](bug-restore-half-written-copy.md). |
 | It accepts a backup of an earlier cluster of the same name. | Real, and [fixed](bug-restore-foreign-backup.md). |
 | A merge leaves set-aside objects whose stripes are on no node. | Shown with the order forced, and [fixed](bug-set-aside-of-erased-stripes.md). |
-
-## Not tested yet
-
-A tester saw these by reading, after [buckets and uploads got verdicts](bug-restore-forgets-empty-bucket.md). None has been shown or mended.
-
-- A full archive still takes `CreateMultipartUpload`, whose verdicts may use up the room that nodes keep for those of deletes.
-- An upload that was begun in the lost time, and stays open after a completion that got no verdict, may not get its owner back. A key that may only add would then get 403 for it.
+| An upload whose completion got no verdict does not get its owner back. | Real, and [fixed](bug-cut-completion-spoils-upload.md). |
+| A full archive still takes `CreateMultipartUpload`, whose verdicts use the room that is kept for deletes. | Real, and [fixed](bug-full-archive-takes-uploads.md). |
+| It asks for `--accept-loss` if most of the backup has merely been deleted since. | Real, and [fixed](bug-deletes-stop-a-restore.md). |
+| The copies of a verdict can dwindle unseen. | Real, and [fixed](bug-audit-misses-verdict.md). |
 
 The bucket that `labtest` makes has no verdict until the first `audit_every` is over. So most cluster tests do not exercise one. Those in test/empty_test.go and the outside check do.
