@@ -254,7 +254,7 @@ type witness struct{ before atomic.Pointer[func() error] }
 func (*witness) Wanted() bool                                              { return true }
 func (*witness) WriteVerdicts(context.Context, stripe.Group, []byte) error { return nil }
 
-func (w *witness) AwaitRoom(context.Context) error {
+func (w *witness) AwaitRoom(context.Context, bool) error {
 	if hook := w.before.Swap(nil); hook != nil {
 		return (*hook)()
 	}
