@@ -7,7 +7,7 @@
 - **Cause:** a tombstone was taken for the record of a delete, although any healer can write one. And a former holder dropped whatever nothing referred to.
 - **Fix:** a true delete is also in the log, which no healer can write, and every site frees what is logged. So a stripe with a tombstone that most of the site's nodes still have is quarantined as a whole one, with the warning.
   That waits until it is older than `abandon_after` and the site has carried out the volume's releases. Write-once stripes have their reprieve instead. A former holder hands a dead stripe to the new one if all the site's other positions have it too.
-- **Not covered:** repair does not rebuild a stripe that has a tombstone, and a site that has lost one of its fragments drops the others after a forged move. The other sites keep theirs.
+- **Not covered:** repair does not rebuild a stripe that has a tombstone. A site that had lost one of its fragments dropped the others after a forged move, which is [mended](bug-forged-moves-hide-lost-objects.md).
 - **Test:** `TestAHealerNeitherErasesNorHidesLostObjects` in test/reclaim_test.go.
 - **Tried to break it:** a tester of the core, on real processes, who found [false warnings during a drain](bug-drain-makes-deletes-look-lost.md). The warning now also needs the other sites' word.
   Slow and torn PUTs and 1,672 deletes, with nodes destroyed, paused and killed, sites cut off and healers killed, put nothing in quarantine. They found the changed test as strict.

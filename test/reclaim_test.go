@@ -285,6 +285,84 @@ func TestDeletesAndSwapsAreNotHeld(t *testing.T) {
 }
 
 // A delete is carried out on a slot's new node, and the move then copies the stripe there again from the old one.
+// The thief has taken the place of site a's healers. It gives slots to nodes that lack them, and forges a gap, so that no site hands them over.
+func TestForgedMovesHideNoLostObject(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct {
+		sites      string
+		tombstones bool
+	}{
+		"in all sites but one": {"abc", true}, "in all sites": {"abcd", true}, "with no tombstones": {"abcd", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, eager+" --grace-period 1000h", func(t *testing.T, c *labtest.Cluster) {
+				c.Stored = putEach(t, c, "lost/", 1)
+				ref := storedStripes(t, c)[0]
+				was := c.Map().Volumes[ref.Volume]
+				forged := *was
+				forged.Nodes, forged.Former = slices.Clone(was.Nodes), nil
+				_, file := stolen(c, "admin")
+				var moved []topology.SiteID
+				for _, name := range story.sites {
+					moved = append(moved, file.Site(string(name)).ID)
+					site := forged.Nodes[was.Index(moved[len(moved)-1])*was.Width():][:was.Width()]
+					copy(site, slices.Concat(site[1:], site[:1]))
+				}
+				for p, n := range was.Nodes {
+					forged.Former = append(forged.Former, volume.Former{Position: code.Position(p), Node: n})
+				}
+				forged.Epoch, forged.Moved = was.Epoch+1, was.Epoch+1
+				forged.Gaps = []volume.Gap{{Site: moved[0], Positions: was.Positions(moved[0])}}
+
+				gateways := labtest.Names(c.Processes("gateway", ""))
+				c.Lab("kill", gateways...) // or they would miss their receipts, and fence the group
+				forgetReceipts(c)
+				c.Lab("start", gateways...)
+				healers := labtest.Names(c.Processes("healer", ""))
+				c.Lab("kill", healers...) // so that no audit comes between the loss and the forgery
+				loseRecords(t, c, "lost/", true)
+				if story.tombstones {
+					thief := dialAs(c, "a-healer1", 1)
+					defer thief.Close()
+					_, err := catalog.New([]*clientv3.Client{thief}).Settle(t.Context(), []stripe.ID{ref.ID}, time.Time{})
+					c.Must(err)
+				}
+				forgeVolume(t, c, &forged)
+				c.Lab("start", slices.DeleteFunc(healers, func(name string) bool { return name[0] == 'a' })...)
+				c.Await("the warning", func(s *report.Status) bool { return warns(s, report.UnreferencedObjects) })
+			})
+		})
+	}
+}
+
+// Repair does not replace the fragment of a stripe that has a tombstone, so each site has only two of three.
+func TestAForgedMoveErasesNoLostObjectThatLacksAFragment(t *testing.T) {
+	labtest.Simulate(t, eager+" --grace-period 1000h", func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = putEach(t, c, "lost/", 1)
+		ref := storedStripes(t, c)[0]
+		gateways := labtest.Names(c.Processes("gateway", ""))
+		c.Lab("kill", gateways...) // or they would miss their receipts, and fence the group
+		forgetReceipts(c)
+		c.Lab("start", gateways...)
+		loseRecords(t, c, "lost/", true)
+		thief := dialAs(c, "a-healer1", 1)
+		defer thief.Close()
+		_, err := catalog.New([]*clientv3.Client{thief}).Settle(t.Context(), []stripe.ID{ref.ID}, time.Time{})
+		c.Must(err)
+		for _, site := range c.Sites {
+			c.Lab("destroy", c.Holders(ref.Volume, site)[0])
+			c.Lab("start", c.Holders(ref.Volume, site)[0])
+		}
+		time.Sleep(10 * time.Second)
+		forgeRotation(t, c, c.Map().Volumes[ref.Volume])
+		time.Sleep(20 * time.Second)
+		if left := fragmentsOf(t, c, ref, c.Map().Volumes[ref.Volume]); left < 2*len(c.Sites) {
+			t.Fatalf("%d fragments are left", left)
+		}
+		c.Await("it is named", func(s *report.Status) bool { return slices.Equal(s.Check.Unreferenced, pathsOf(c.Stored...)) })
+	})
+}
+
 func TestDeletesDuringADrainOfManyNodesDoNotLookLost(t *testing.T) {
 	t.Parallel()
 	for name, newLeader := range map[string]bool{"one leader": false, "a new leader": true} {

@@ -60,6 +60,12 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 		}
 		return new(wire.Empty), nil
 	})
+	protocol.Kept.Handle(server, func(ctx context.Context, q *protocol.KeptRequest) (*[]stripe.ID, error) {
+		if h := current.Load(); h != nil {
+			return h.reclaim.Kept(ctx, q)
+		}
+		return nil, errors.New("this healer is a standby")
+	})
 	orders := &orders{healer: c.Self.Name}
 	protocol.Redeem.Handle(server, orders.redeem)
 	census.Relay(server, c.Cluster, c.Self.Site, client)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -60,7 +61,7 @@ func NewDoomed(c *Checker, labels func(context.Context, protocol.QuarantinedStri
 func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *report.Status) {
 	var lost, reprieved, unexplained []run
 	var manyLost bool
-	unread := make(map[stripe.ID]bool)
+	unread, hidden := make(map[stripe.ID]bool), make(map[stripe.Ref]int)
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, r := range sites {
@@ -79,12 +80,20 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 					unread[s.Ref.ID] = true
 				}
 			}
+			for ref := range d.unreadable(r.Lost) {
+				hidden[ref]++
+			}
 			lost, reprieved, unexplained = append(lost, whole...), append(reprieved, given...), append(unexplained, odd...)
 		})
 	}
 	wg.Wait()
+	// Labels are read from the nodes that the map names, and a healer can forge that. What all sites but one have is not torn.
+	maps.DeleteFunc(hidden, func(ref stripe.Ref, sites int) bool {
+		v := d.checker.Map.Snapshot().Volumes[ref.Volume]
+		return v == nil || sites < len(v.Sites)-1
+	})
 	s.Check.Unreferenced = namesOf(lost)
-	if names := s.Check.Unreferenced; len(names) > 0 || manyLost {
+	if names := s.Check.Unreferenced; len(names) > 0 || manyLost || len(hidden) > 0 {
 		s.Add(report.Problem{
 			Kind: report.UnreferencedObjects, Severity: report.Warning,
 			Text: "Objects that are whole on the nodes, and that no record says were deleted or given up, are not in the catalog. " +
@@ -106,6 +115,18 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 				"and run `regrow restore --no-backup --group NAME` for each catalog group.",
 		})
 	}
+}
+
+// unreadable gives those of the stripes whose labels the map's nodes lack, or have not given for long.
+func (d *Doomed) unreadable(stripes []protocol.QuarantinedStripe) map[stripe.Ref]bool {
+	refs := make(map[stripe.Ref]bool)
+	for _, s := range stripes[:min(len(stripes), protocol.MostQuarantinedReported)] {
+		last, _ := d.read.Peek(s)
+		if len(last.runs) == 0 && !last.failed.IsZero() && (last.since.IsZero() || last.failed.Sub(last.since) >= unreadFor) {
+			refs[s.Ref] = true
+		}
+	}
+	return refs
 }
 
 // unexplained leaves out what is ordinary in a write-once bucket: a piece of a write that was never finished, and

@@ -153,14 +153,16 @@ func (a *auditor) page(
 	if v == nil {
 		return nil, listing.End, nil
 	}
-	q.Holders, q.Needed = a.answering(v, v.Nodes), v.Positions(a.Self.Site)
+	ours := v.Positions(a.Self.Site)
+	list, _ := a.survey(v, &q)
 	now, young := a.Clock.Now(), a.Cluster().Timing.AbandonAfter
-	page := a.list.Take(ctx, q)
+	page := list.Take(ctx, q)
 	if spent := a.charge(q.Holders, page.Lone, 0); !spent.Empty() {
 		q.Holders = slices.DeleteFunc(q.Holders, func(h protocol.Holder) bool { return spent.Has(h.Position) })
-		page = a.list.Take(ctx, q)
+		page = list.Take(ctx, q)
 	}
-	if 2*page.Reached.Len() <= q.Needed.Len() && !q.Needed.Empty() {
+	page.Reached = page.Reached.Intersect(ours)
+	if 2*page.Reached.Len() <= ours.Len() && !ours.Empty() {
 		a.holdAll(q.After)
 	}
 	lacking := make(map[stripe.ID]code.Set)

@@ -40,8 +40,9 @@ type site struct {
 	reads, calls, pages atomic.Int64 // ranges and keys asked of the catalog, its transactions, and lists
 }
 
-func (*site) Answers(topology.NodeID) bool { return true }
-func (*site) Permits() permits             { return nil }
+func (*site) Answers(topology.NodeID) bool               { return true }
+func (*site) Slots(topology.NodeID) []protocol.SlotUsage { return nil }
+func (*site) Permits() permits                           { return nil }
 
 func (s *site) Inspect(context.Context, *volume.Volume, []stripe.ID) map[stripe.ID]Presence {
 	return s.seen

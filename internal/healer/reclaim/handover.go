@@ -16,15 +16,19 @@ import (
 //
 //   - A verdict that another node has too. Any other was never acknowledged, has been freed, or is the stray's own invention.
 //   - A dead stripe that all the other positions have. It is neither torn nor freed, so it is for the audit to judge.
+//     So is one that most have, if the other sites have it too: repair does not replace its lost fragments.
 func (r *Reclaimer) handOver(ctx context.Context, s sighting, unlisted []stripe.Entry) error {
 	copies, err := r.copies(ctx, s.volume, unlisted, &place{s.node, s.Slot})
 	if err != nil {
 		return err
 	}
 	others := s.volume.Positions(r.Self.Site).Without(code.Position(s.Slot.Position))
+	sure := func(e stripe.Entry) bool { return e.ID.Verdict() || others.Minus(copies[e]).Empty() }
 	wanted := slices.DeleteFunc(slices.Clone(unlisted), func(e stripe.Entry) bool {
-		return copies[e].Empty() || r.freedInMove.Contains(e.ID) || !e.ID.Verdict() && !others.Minus(copies[e]).Empty()
+		return copies[e].Empty() || r.freedInMove.Contains(e.ID) || !sure(e) && 2*(copies[e].Len()+1) <= s.volume.Width()
 	})
+	lost, _ := r.hearOthers(ctx, s.volume, slices.DeleteFunc(slices.Clone(wanted), sure))
+	wanted = slices.DeleteFunc(wanted, func(e stripe.Entry) bool { return !sure(e) && !lost[e.ID] })
 	if len(wanted) > 0 && !s.ours(r.Self.Site) {
 		return errors.New("a slot is kept, though its volume's record has no place for it in this site; the record may be forged")
 	}
@@ -54,12 +58,8 @@ func (r *Reclaimer) copies(ctx context.Context, v *volume.Volume, stripes []stri
 	for _, h := range r.answering(v, v.Nodes) { // whose last polls may be from before a copy
 		places[place{h.Node, v.Slot(h.Position)}] = true
 	}
-	for _, n := range r.Cluster().Sites[r.Self.Site].Nodes {
-		for _, u := range r.Site.Slots(n.ID) {
-			if u.Slot.Volume == v.ID && int(u.Slot.Position) < len(v.Nodes) && r.Site.Answers(n.ID) {
-				places[place{n.ID, u.Slot}] = true
-			}
-		}
+	for _, at := range r.places(v) {
+		places[at] = true
 	}
 	copies := make(map[stripe.Entry]code.Set, len(stripes))
 	for _, e := range stripes {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -155,21 +156,25 @@ func (r *Reclaimer) investigate(
 func (r *Reclaimer) find(ctx context.Context, id volume.ID, ids []stripe.ID, fates map[stripe.ID]catalog.Fate) (found []quarantinedStripe, _ error) {
 	v := r.Map.Snapshot().Volumes[id]
 	for slices.SortFunc(ids, stripe.ID.Compare); len(ids) > 0 && v != nil; {
-		q := listing.Query{
-			Volume: id, After: before(ids[0]), Limit: firstPage + len(ids), Holders: r.answering(v, v.Nodes), Needed: v.Positions(r.Self.Site),
-		}
-		page := r.list.Take(ctx, q)
-		var buried []listing.Stripe
+		q := listing.Query{Volume: id, After: before(ids[0]), Limit: firstPage + len(ids)}
+		list, places := r.survey(v, &q)
+		page, ours := list.Take(ctx, q), v.Positions(r.Self.Site)
+		var doubtful []listing.Stripe
+		onlyStrays := make(map[stripe.ID]bool)
 		for _, s := range page.Stripes {
 			if _, asked := slices.BinarySearchFunc(ids, s.ID, stripe.ID.Compare); !asked {
 				continue
-			} else if fates[s.ID] == catalog.Unreferenced {
-				found = append(found, toQuarantine(s, 2*s.Has.Len() > page.Reached.Len()))
+			}
+			held := s.Has.Intersect(ours)
+			if whole := 2*held.Len() > page.Reached.Intersect(ours).Len(); fates[s.ID] == catalog.Unreferenced && (whole || held == s.Has) {
+				found = append(found, toQuarantine(s, whole))
 			} else {
-				buried = append(buried, s)
+				doubtful, onlyStrays[s.ID] = append(doubtful, s), held.Empty()
 			}
 		}
-		found = append(found, r.doubtTombstones(ctx, v, buried)...)
+		// What only former holders have goes with their slots, unless it may be an object.
+		judged := r.doubt(ctx, v, doubtful, places)
+		found = append(found, slices.DeleteFunc(judged, func(s quarantinedStripe) bool { return onlyStrays[s.ID] && !s.Whole })...)
 		ids = slices.DeleteFunc(ids, func(id stripe.ID) bool { return id.Compare(page.Through) <= 0 })
 	}
 	return found, ctx.Err()
@@ -179,24 +184,19 @@ func toQuarantine(s listing.Stripe, whole bool) quarantinedStripe {
 	return quarantinedStripe{ID: s.ID, Bytes: int64(s.Length) * int64(s.Has.Len()), Length: s.Length, Whole: whole}
 }
 
-// doubtTombstones judges stripes that only a tombstone calls dead. What was deleted or given up is in the log too, which no healer
-// can write, and so has left most of its nodes. One that has not may be of an object that the catalog has lost.
+// doubt judges stripes that only a tombstone calls dead, or that only the map says are on few nodes. What was deleted or given up is
+// in the log too, which no healer can write, and so has left most of its nodes. One that has not may be of an object that the catalog has lost.
 // A later audit finds those that it leaves out.
-func (r *Reclaimer) doubtTombstones(ctx context.Context, v *volume.Volume, buried []listing.Stripe) (judged []quarantinedStripe) {
-	entries := make([]stripe.Entry, len(buried))
-	for i, s := range buried {
-		entries[i] = s.Entry
-	}
-	copies, err := r.copies(ctx, v, entries, nil) // the map may be forged too
+func (r *Reclaimer) doubt(ctx context.Context, v *volume.Volume, stripes []listing.Stripe, places map[code.Position]place) (judged []quarantinedStripe) {
+	copies, err := r.copies(ctx, v, entriesOf(stripes), nil)
 	if err != nil {
 		return nil
 	}
 	intact := make(map[place][]listing.Stripe) // by one of their holders
-	for _, s := range buried {
-		onMost := 2*s.Has.Len() > v.Width() || v.Positions(r.Self.Site).Minus(copies[s.Entry]).Empty()
+	for _, s := range stripes {
+		onMost := 2*max(s.Has.Intersect(v.Everywhere()).Len(), copies[s.Entry].Len()) > v.Width()
 		if onMost && !r.freedInMove.Contains(s.ID) {
-			p := slices.Collect(s.Has.All())[0]
-			at := place{v.Nodes[p], v.Slot(p)}
+			at := places[slices.Collect(s.Has.All())[0]]
 			intact[at] = append(intact[at], s)
 		} else {
 			judged = append(judged, toQuarantine(s, false))
@@ -220,19 +220,30 @@ func (r *Reclaimer) doubtTombstones(ctx context.Context, v *volume.Volume, burie
 	for i, s := range doubted {
 		ids[i] = s.ID
 	}
-	// A repair can have brought a deleted stripe back to this site, but not to the others. Their word decides only on the
-	// warning, since a forged map can point at nodes that lack it.
+	// A repair can have brought a deleted stripe back to this site, but not to the others. Their holders' word is enough for the
+	// warning. To do without it takes their leaders', since a forged map can point at nodes that lack the stripe.
 	var everywhere map[stripe.ID]Presence
 	if len(ids) > 0 {
 		everywhere = r.Site.Inspect(ctx, v, ids)
 	}
+	onHolders := func(s listing.Stripe) bool { return everywhere[s.ID].unfreed(v) }
+	lost, freed := r.hearOthers(ctx, v, entriesOf(slices.DeleteFunc(slices.Clone(doubted), onHolders)))
 	for _, s := range doubted {
-		kept := toQuarantine(s, everywhere[s.ID].unfreed(v))
-		kept.doubted = true
-		judged = append(judged, kept)
+		if kept := toQuarantine(s, onHolders(s) || lost[s.ID]); kept.Whole || freed[s.ID] {
+			kept.doubted = true
+			judged = append(judged, kept)
+		}
 	}
 	slices.SortFunc(judged, func(a, b quarantinedStripe) int { return a.ID.Compare(b.ID) })
 	return judged
+}
+
+func entriesOf(stripes []listing.Stripe) []stripe.Entry {
+	entries := make([]stripe.Entry, len(stripes))
+	for i, s := range stripes {
+		entries[i] = s.Entry
+	}
+	return entries
 }
 
 // unfreed says that most holders have a stripe, and that those who lack it are all in one site, which may lie.

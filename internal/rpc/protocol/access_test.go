@@ -81,6 +81,7 @@ var doors = []door{
 	opensFor(Discard, gateway),
 	opensFor(Redeem, node),
 	opensFor(CensusOf, healer, farHealer),
+	opensFor(Kept, healer, farHealer),
 	opensFor(CheckIn, node, gateway, healer, member),
 	opensFor(Trade, admin, console),
 }

@@ -86,11 +86,20 @@ var (
 	Redeem     = endpoint[Ticket, Order]("redeem", node)
 	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", healer, farHealer) // one of its site's nodes
 
+	// Kept is answered by a leader, with those of the stripes that its site has in most positions, on whichever nodes.
+	Kept = endpoint[KeptRequest, []stripe.ID]("kept", healer, farHealer)
+
 	// CheckIn is answered with a later edition as soon as there is one, or with none after a while.
 	CheckIn = endpoint[CheckInRequest, topology.Edition]("check-in", node, gateway, healer, member)
 	// Trade gives the healer an edition, and is answered at once with a later one, or with none.
 	Trade = endpoint[topology.Edition, topology.Edition]("trade", admin, console)
 )
+
+// KeptRequest names at most MaxInspected stripes of one volume.
+type KeptRequest struct {
+	Volume  volume.ID
+	Stripes []stripe.Entry
+}
 
 // CheckInRequest says what a process runs.
 type CheckInRequest struct {
