@@ -202,8 +202,14 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [last-modified-goes-back](bug-last-modified-goes-back.md) | fixed | A write whose commit was held up replaced a later one under an earlier `Last-Modified`, so `If-Modified-Since` got 304 for replaced bytes, for good. |
 | [small-false-refusals](bug-small-false-refusals.md) | fixed | A batch delete ignored `If-Match` and could delete the wrong key, a copy ignored a date as Java writes it, and four kinds of correct request got a 4xx. |
 | [fault-is-blamed-on-client](bug-fault-is-blamed-on-client.md) | fixed | A cut link, a lost verdict or a gateway's own stall could give a correct client a 4xx, which clients do not try again. |
-| [date-before-deleted-version](bug-date-before-deleted-version.md) | open | If a key is written, read and deleted while another PUT of it is committing, that PUT can be dated a second before the deleted version, or more if it is held up twice. A reader of the deleted one then gets 304 for `If-Modified-Since`. ETags are right. |
-| [remade-bucket-keeps-cors](bug-remade-bucket-keeps-cors.md) | open | For about a second after a bucket is deleted and made again, other gateways may still apply the old one's CORS rules. That gives no access to an object. |
+| [late-part-replaces-a-later-one](bug-late-part-replaces-a-later-one.md) | fixed | An UploadPart whose client had hung up could replace a later part of its number, so that the completion got `InvalidPart`. |
+| [date-before-deleted-version](bug-date-before-deleted-version.md) | fixed | If a key was written and deleted while another PUT of it was committing, that PUT could be dated before the deleted version, or land although its client had hung up. |
+| [remade-bucket-keeps-cors](bug-remade-bucket-keeps-cors.md) | fixed | For about a second after a bucket was deleted and made again, other gateways still applied the old one's CORS rules. |
+| [repeated-completion-gets-503](bug-repeated-completion-gets-503.md) | fixed | A repeated completion got a false 503 if its key was changed at that moment. |
+| [listing-prefix-is-not-encoded](bug-listing-prefix-is-not-encoded.md) | fixed | ListObjects left its `Prefix` unencoded, so a client that decodes it could skip all pages but the first. |
+| [remade-buckets-fill-the-disks](bug-remade-buckets-fill-the-disks.md) | fixed | A key could fill the disks with verdicts by deleting its bucket and making it again, whatever its quota. |
+| [repeats-pass-head-limit](bug-repeats-pass-head-limit.md) | fixed | Repeats of `Content-Length` did not count towards the 16 KiB of a request's head. |
+| [upload-ignores-checksum](bug-upload-ignores-checksum.md) | fixed | CreateMultipartUpload took a checksum's value, and never verified it. |
 
 ## After a restore of the metadata
 
@@ -289,6 +295,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-writes-others-records](bug-healer-writes-others-records.md) | fixed | With one healer's certificate, a thief could end every site's quarantine at once, or have a later restore set current objects aside. |
 | [forged-swap-erases](bug-forged-swap-erases.md) | fixed | With one healer's certificate, a thief could have every site drop the fragments of a write that was then acknowledged, or both copies of a stored slot, by saying in the cluster map that slots had moved. |
 | [forged-swap-erases-verdicts](bug-forged-swap-erases-verdicts.md) | fixed | With one healer's certificate, a thief could have every site drop its verdicts, with no warning, so that a later restore could bring back a deleted object. |
+| [endless-list-holds-up-repair](bug-endless-list-holds-up-repair.md) | fixed | A node that had been taken over could stop the repair of its volumes in every site, and its site's audit, with a list that never ends. |
+| [forged-moves-hide-lost-objects](bug-forged-moves-hide-lost-objects.md) | fixed | A healer's certificate could keep the warning about an object that the catalog had lost from being raised, by forging moves of its slots. |
 | [tombstone-skips-quarantine](bug-tombstone-skips-quarantine.md) | fixed | If the catalog had lost some objects' records, one healer's certificate could have every site erase them at once, or keep the warning from being raised. |
 | [drain-makes-deletes-look-lost](bug-drain-makes-deletes-look-lost.md) | fixed | The fix above made objects that were deleted during a drain of several nodes look lost, with a warning and a stop of the erasing. |
 | [forged-volume-doubles-a-node](bug-forged-volume-doubles-a-node.md) | fixed | With one healer's certificate, a thief could have every site move all its fragments of a volume to one node. |
