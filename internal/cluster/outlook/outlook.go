@@ -2,7 +2,7 @@
 // majorities. `regrow apply`, `maintenance` and `drain` all go by it. It is pure.
 //
 // It goes by the facts in the status, and not by a node's one word. Earlier changes that are still under way count as
-// done: a node in maintenance as stopped, one that drains as gone, and a new address as wrong until its process has restarted.
+// done: a node in maintenance as stopped, one that drains as gone, and a new address or proxy as wrong until its process has restarted.
 package outlook
 
 import (
@@ -46,7 +46,8 @@ func New(f Facts) *Outlook {
 			o.Nodes[topology.NodeIDOf(n.Name)] = n
 		}
 		for _, group := range site.Running {
-			waits := slices.Contains(strings.Split(group.Restart, ", "), "addr")
+			pending := strings.Split(group.Restart, ", ")
+			waits := slices.Contains(pending, "addr") || slices.Contains(pending, "proxy")
 			for _, name := range group.Names {
 				o.readdressed[name] = waits
 			}
@@ -61,8 +62,8 @@ func New(f Facts) *Outlook {
 	return o
 }
 
-// Stays says that no earlier change is taking a process out of reach. One with a new address may answer only on
-// connections that were made before.
+// Stays says that no earlier change is taking a process out of reach. One with a new address or proxy may answer
+// only on connections that were made before.
 func (o *Outlook) Stays(name string) bool { return !o.away[name] && !o.readdressed[name] }
 
 // Holds says that a node has all its fragments, and can be reached at the address that the topology has for it.
@@ -94,6 +95,9 @@ func (o *Outlook) Runs(p *topology.Process) bool {
 	return o.Stays(p.Name) && (now.Healer == p.Name || now.Hears(p.Name))
 }
 
+// Serves says that a site can be counted on to have a gateway and a healer.
+func (o *Outlook) Serves(site topology.SiteID) bool { return o.serves[site] }
+
 // keepsServers says that a site keeps a gateway and a healer. Its nodes are of no use without them.
 func (o *Outlook) keepsServers(site *topology.Site) bool {
 	now := o.site(site)
@@ -107,17 +111,14 @@ func (o *Outlook) keepsServers(site *topology.Site) bool {
 	return gateways > 0 && slices.ContainsFunc(site.Gateways, stays) && slices.ContainsFunc(site.Healers, o.Runs)
 }
 
-// Writes says where new objects could go under a topology, and without some nodes. A node that it adds is taken to have started.
+// Writes says where new objects could go under a topology, and without some nodes. A node that it adds cannot have started.
 func (o *Outlook) Writes(c *topology.Cluster, without ...string) *placement.Health {
 	views := make(map[topology.SiteID]placement.View)
 	for _, site := range c.Sites {
 		var view placement.View
 		for _, n := range site.Nodes {
-			switch now, was := o.Nodes[n.ID], o.Cluster.Node(n.ID); {
-			case !o.serves[site.ID]:
-				view.Down = append(view.Down, n.ID)
-			case was == nil:
-			case !now.Answers() || now.ReadOnly || !o.Stays(n.Name) || slices.Contains(without, n.Name):
+			switch now := o.Nodes[n.ID]; {
+			case !o.serves[site.ID] || !now.Answers() || now.ReadOnly || !o.Stays(n.Name) || slices.Contains(without, n.Name):
 				view.Down = append(view.Down, n.ID)
 			case now.Full || now.State == "full":
 				view.Full = append(view.Full, n.ID)

@@ -189,7 +189,8 @@ func Compare(was, is *Cluster) []Difference {
 // Pending names the settings that wait for a restart of a process, which started with one topology and now has another.
 func Pending(started, now *Cluster, p *Process) (settings []string) {
 	for _, d := range Compare(started, now) {
-		if slices.Contains(d.Restart, p.Role) || d.Own && slices.Contains(d.Of, p.Name) {
+		elsewhere := d.Setting == "proxy" && !slices.Contains(d.Of, started.Sites[p.Site].Name)
+		if slices.Contains(d.Restart, p.Role) && !elsewhere || d.Own && slices.Contains(d.Of, p.Name) {
 			settings = append(settings, d.Setting)
 		}
 	}

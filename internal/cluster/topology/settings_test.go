@@ -68,3 +68,13 @@ func TestWhoMustRestart(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASitesOwnProcessesWaitForItsProxy(t *testing.T) {
+	started, now := mustParse(t, small), mustParse(t, small)
+	now.Site("a").Proxy = "another:1"
+	for name, want := range map[string]string{"a-gw1": "proxy", "b-healer": ""} {
+		if got := strings.Join(Pending(started, now, started.Process(name)), " "); got != want {
+			t.Errorf("%s waits for %q, want %q", name, got, want)
+		}
+	}
+}

@@ -23,6 +23,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
 	"github.com/regrow-archive/regrow/internal/ops/forecast"
 	"github.com/regrow-archive/regrow/internal/release"
+	"github.com/regrow-archive/regrow/internal/units"
 )
 
 // Proposal is a change, and the cluster that it is to be made to.
@@ -89,6 +90,7 @@ func (p Proposal) Review() Review {
 	r.checkNames()
 	r.checkTiming()
 	r.checkProxies()
+	r.checkQuota()
 	r.checkRemovals()
 	r.checkMargins()
 	r.checkRacks()
@@ -235,16 +237,38 @@ func (r *reviewer) checkTiming() {
 
 // checkProxies lets a wrong proxy cut off no more than one site.
 func (r *reviewer) checkProxies() {
-	var sites []string
+	var sites, out []string
+	var serves bool // or else there is nothing to lose, and this may be what it needs
 	for _, site := range r.Is.Sites {
 		if site.Proxy != r.Was.Sites[site.ID].Proxy {
-			sites = append(sites, site.Name)
+			sites, serves = append(sites, site.Name), r.now.Serves(site.ID)
+		} else if !r.now.Serves(site.ID) {
+			out = append(out, site.Name)
 		}
 	}
-	if len(sites) > 1 {
+	switch {
+	case len(sites) > 1:
 		r.refuse("A wrong proxy cuts its site off, and this changes those of %s. Change one at a time.", report.Some(sites))
-	} else if len(sites) == 1 {
+	case serves && len(out) > 0:
+		r.refuse("A wrong proxy would cut site %s off, and site %s is out, in maintenance, or yet to restart after a change. Apply this once it is back.",
+			sites[0], report.Some(out))
+	case len(sites) == 1:
 		r.note("Site %s uses its new proxy at once for new connections. Only those to etcd wait for the restart.", sites[0])
+	}
+}
+
+// checkQuota guards against a wrong unit. A group that starts above its quota takes no change, and the map none that would undo this.
+func (r *reviewer) checkQuota() {
+	for _, g := range r.Is.Groups {
+		switch now, _ := r.now.Group(g); {
+		case r.Is.Quota >= r.Was.Quota || len(g.Members) == 0:
+		case now.Used == 0:
+			r.refuse("Nobody reports how much group %s holds. Lower the quota once its members and a gateway run.", g.Name)
+			return
+		case now.Used >= topology.SoftLimit(r.Is.Quota):
+			r.refuse("Group %s holds %s, and with a quota of %s it would refuse writes. Choose a larger one.", g.Name, units.Bytes(now.Used), units.Bytes(r.Is.Quota))
+			return
+		}
 	}
 }
 
@@ -418,7 +442,7 @@ func (r *reviewer) checkWrites() {
 		return
 	}
 	if err := r.now.Writes(r.Is).Refusal(); err != nil {
-		r.refuse("Writes would be refused: %v. Add nodes first, or wait for those that are away.", err)
+		r.refuse("Writes would be refused: %v. Add and start nodes first, or wait for those that are away.", err)
 	}
 }
 

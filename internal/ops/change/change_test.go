@@ -128,6 +128,16 @@ func away(p *Proposal, name string) {
 	p.Away = append(p.Away, part)
 }
 
+func lowerQuota(p *Proposal, used int64) {
+	p.Is.Quota, p.Status.Metadata[0].Used, p.Status.Metadata[1].Used = 1e9, 1e6, used
+}
+
+// awaitProxy has a site's gateway say that its proxy has changed since it started.
+func awaitProxy(p *Proposal, site int) {
+	waits := report.Running{Runs: report.Runs{Topology: 1, Version: release.Version, Restart: "proxy"}, Names: []string{p.Was.Sites[site].Gateways[0].Name}}
+	p.Status.Sites[site].Running = append(p.Status.Sites[site].Running, waits)
+}
+
 func TestRefusals(t *testing.T) {
 	twoRacksEverywhere := strings.Fields("a1 a2 b1 b2 c1 c2 d1 d2")
 	for name, c := range map[string]struct {
@@ -138,6 +148,20 @@ func TestRefusals(t *testing.T) {
 		"a live setting":     {func(p *Proposal) { p.Is.RepairShare = 0.1 }, ""},
 		"a new node":         {func(p *Proposal) { add(p, 0, "new") }, ""},
 		"an empty rack goes": {func(p *Proposal) { remove(p, "a7") }, ""},
+
+		"a wider code, and the nodes for it": {func(p *Proposal) {
+			p.Is.Profile, p.Is.PerSite = "rs", 15
+			for site := range p.Is.Sites {
+				add(p, site, fmt.Sprint("new", site))
+			}
+		}, "Writes would be refused"},
+		"a smaller quota":                   {func(p *Proposal) { lowerQuota(p, 8e8) }, ""},
+		"one that a group is past":          {func(p *Proposal) { lowerQuota(p, 9e8) }, "Group cat holds"},
+		"one while a group does not report": {func(p *Proposal) { lowerQuota(p, 0) }, "how much group cat holds"},
+		"a proxy after another":             {func(p *Proposal) { awaitProxy(p, 1); p.Is.Sites[0].Proxy = "x:1" }, "site b is"},
+		"a proxy again":                     {func(p *Proposal) { awaitProxy(p, 0); p.Is.Sites[0].Proxy = "x:1" }, ""},
+		"a proxy while a site is out":       {func(p *Proposal) { p.Status.Sites[3] = report.Site{}; p.Is.Sites[0].Proxy = "x:1" }, "site d is"},
+		"a proxy while all is down":         {func(p *Proposal) { p.Status = report.Status{}; p.Is.Sites[0].Proxy = "x:1" }, ""},
 
 		"a wider code": {func(p *Proposal) { p.Is.Extra = 2 }, ""},
 		"a wider code beside maintenance in one site": {func(p *Proposal) { p.Is.Extra = 2; away(p, "a7x") }, ""},
