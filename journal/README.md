@@ -247,7 +247,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [deletes-stop-a-restore](bug-deletes-stop-a-restore.md) | fixed | If over half of a backup's objects had been deleted or replaced since, the restore opened nothing without `--accept-loss`. |
 | [audit-misses-verdict](bug-audit-misses-verdict.md) | fixed | If a node lacked a verdict without knowing it, nothing gave it one, and later repairs in that site skipped the verdict. |
 | [full-archive-takes-uploads](bug-full-archive-takes-uploads.md) | fixed | A full archive still took new uploads, empty parts and buckets, whose verdicts went into the room that is kept for those of deletes. |
-| [restore-drops-part-checksums](bug-restore-drops-part-checksums.md) | fixed | A part that was sent in the lost time came back without its checksum, so a completion that named it got `InvalidPart`. |
+| [restore-drops-part-checksums](bug-restore-drops-part-checksums.md) | fixed | A part, or an object with no verdict, came back from a restore without its checksum. A completion that named the part's got `InvalidPart`. |
 | [repeat-in-crowded-group](bug-repeat-in-crowded-group.md) | fixed | In a catalog group that is over 90% full, a repeated delete was acknowledged with no verdict, so a restore could undo it if the first one's gateway had died. |
 | [unstarted-nodes-stop-service](bug-unstarted-nodes-stop-service.md) | fixed | If over half of the nodes in the topology were yet to be installed, or long dead, a restarted gateway gave 503, nothing was freed, and a new healer repaired nothing. |
 | [drain-on-unequal-disks](bug-drain-on-unequal-disks.md) | fixed | With a few large disks among barely enough nodes, `drain` and `apply` accepted a change that filled the small ones, so that every write got 507. |

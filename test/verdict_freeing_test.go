@@ -355,3 +355,31 @@ func TestTheAuditFindsAMissingCopyOfAVerdict(t *testing.T) {
 		}
 	})
 }
+
+// No verdict has these objects' checksums any more, just as none has that of a PUT whose gateway died.
+func TestARestoreGivesAnObjectItsChecksumWithoutAVerdict(t *testing.T) {
+	labtest.Simulate(t, freesVerdictsSoon+" --audit-every 1h", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client := t.Context(), c.Clients[0]
+		checksumOf := func(r load.Request, algorithm string) string {
+			answer, err := client.Do(ctx, r)
+			c.Must(err)
+			defer answer.Body.Close()
+			return answer.Header.Get("X-Amz-Checksum-" + algorithm)
+		}
+		sizes, told := map[string]int64{"CRC32": 0, "SHA256": 1e3, "CRC64NVME": 20e6}, make(map[string]string)
+		for algorithm, size := range sizes {
+			o, h := load.Object{Key: algorithm, Size: size}, http.Header{"X-Amz-Checksum-Algorithm": {algorithm}}
+			told[algorithm] = checksumOf(load.Request{Method: http.MethodPut, Key: o.Key, Header: h, Body: o.Reader(0, size), Size: size}, algorithm)
+		}
+		freeVerdictsBefore(t, c, time.Now())
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, "--no-backup")
+		for algorithm, want := range told {
+			c.Must(settledRead(t, c, client, load.Object{Key: algorithm, Size: sizes[algorithm]}))
+			head := load.Request{Method: http.MethodHead, Key: algorithm, Header: http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}}
+			if got := checksumOf(head, algorithm); got != want || want == "" {
+				t.Errorf("the %s was %q, and is %q", algorithm, want, got)
+			}
+		}
+	})
+}

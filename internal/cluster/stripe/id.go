@@ -123,6 +123,8 @@ type Label struct {
 	Life int64 `cbor:"10,keyasint,omitempty"`
 	// Saw is set in an object or a trace that is acknowledged only once its verdict is stored.
 	Saw *Sight `cbor:"11,keyasint,omitempty"`
+	// Sum names the algorithm of the S3 checksum that is taken of the object or part, if any is.
+	Sum string `cbor:"13,keyasint,omitempty"`
 
 	// The archive fills in the rest.
 	Start  int64  `cbor:"6,keyasint,omitempty"` // the extent's offset in the object or part

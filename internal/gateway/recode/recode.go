@@ -187,6 +187,9 @@ func (r *Recoder) recode(ctx context.Context, e catalog.Entry, w catalog.Write, 
 	label := stripe.Label{
 		Bucket: e.Bucket, Key: o.Key, Upload: o.Upload, Part: w.Part, Meta: o.Headers.Encode(), Origin: &w.Extents[0],
 	}
+	if w.Part != catalog.TracePart { // which holds the checksum itself
+		label.Sum = o.Checksum.Algorithm
+	}
 	copied, err := r.Archive.Write(ctx, r.Catalog.Group(e.Bucket, o.Key), label, body, w.Size())
 	if err != nil {
 		return err

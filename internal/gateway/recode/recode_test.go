@@ -225,6 +225,9 @@ func TestOnlyTheStripesChange(t *testing.T) {
 				Bucket: bucket, Key: was.Key, Upload: was.Upload, Part: writes[j].Part, Meta: was.Headers.Encode(),
 				Origin: &writes[j].Extents[0],
 			}
+			if want.Part != catalog.TracePart {
+				want.Sum = was.Checksum.Algorithm
+			}
 			if got, copied := w.labels[write.Extents[0].Stripe]; copied && !reflect.DeepEqual(got, want) {
 				t.Errorf("a copy is labelled %+v, want %+v", got, want)
 			}

@@ -123,15 +123,33 @@ func (k *checked) finish() (sum [md5.Size]byte, checksum catalog.Checksum) {
 	return [md5.Size]byte(k.md5.sum()), checksum
 }
 
-// ChecksumOf reads source to its end.
-func ChecksumOf(algorithm string, source io.Reader) (catalog.Checksum, error) {
-	k, err := newChecked(source, claim{algorithm: algorithm})
-	if err != nil {
-		return catalog.Checksum{}, err
+// Summer takes a checksum of all that is added to it.
+type Summer struct {
+	algorithm string
+	next      bytes.Reader
+	hashed    *utils.HashReader
+}
+
+// NewSummer takes an algorithm as a catalog.Checksum names it.
+func NewSummer(algorithm string) (s *Summer, err error) {
+	s = &Summer{algorithm: algorithm}
+	if s.hashed, err = utils.NewHashReader(&s.next, "", utils.HashType(strings.ToLower(algorithm))); err != nil {
+		return nil, err
 	}
-	_, err = io.Copy(io.Discard, k)
-	_, checksum := k.finish()
-	return checksum, err
+	return s, nil
+}
+
+// Add does not keep p.
+func (s *Summer) Add(p []byte) {
+	s.next.Reset(p)
+	_, _ = io.Copy(io.Discard, s.hashed) // which cannot fail, since no value is expected
+	s.next.Reset(nil)
+}
+
+// Checksum is that of the bytes so far.
+func (s *Summer) Checksum() catalog.Checksum {
+	value, _ := b64.DecodeString(s.hashed.Sum())
+	return catalog.Checksum{Algorithm: s.algorithm, Value: value}
 }
 
 // joinChecksums gives a multipart object's checksum, of the kind that its upload asked for.
@@ -140,13 +158,15 @@ func joinChecksums(kind catalog.Checksum, parts []catalog.Part) (catalog.Checksu
 		return kind, nil
 	}
 	if kind.Composite {
-		var sums []byte
-		for _, p := range parts {
-			sums = append(sums, p.Checksum.Value...)
+		joined, err := NewSummer(kind.Algorithm)
+		if err != nil {
+			return kind, err
 		}
-		joined, err := ChecksumOf(kind.Algorithm, bytes.NewReader(sums))
-		kind.Value = joined.Value
-		return kind, err
+		for _, p := range parts {
+			joined.Add(p.Checksum.Value)
+		}
+		kind.Value = joined.Checksum().Value
+		return kind, nil
 	}
 	var err error
 	crc := b64.EncodeToString(parts[0].Checksum.Value)

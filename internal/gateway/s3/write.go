@@ -37,6 +37,7 @@ type stored struct {
 
 // store writes a body to the archive and publishes it, or leaves nothing behind.
 func (s *server) store(ctx context.Context, label stripe.Label, body *checked, size int64, publish func(stored) error) error {
+	label.Sum = body.algorithm
 	extents, err := s.Archive.Write(ctx, s.Catalog.Group(label.Bucket, label.Key), label, body, size)
 	sum, checksum := body.finish()
 	if err != nil {

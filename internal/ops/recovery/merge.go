@@ -114,9 +114,10 @@ func (n *news) add(e catalog.Entry, disowned bool) {
 func objectOf(w *write, headers catalog.Headers) catalog.Entry {
 	o := &catalog.Object{Key: w.label.Key, Modified: w.time(), Headers: headers}
 	if w.label.Part == catalog.TracePart {
-		o.MD5, o.Trace = md5.Sum(nil), w.extents
+		trace, _ := catalog.ParseTrace(w.trace) // an empty object needs nothing else of it
+		o.MD5, o.Checksum, o.Trace = md5.Sum(nil), trace.Checksum, w.extents
 	} else {
-		o.MD5, o.Size, o.Extents = w.md5, w.size, w.extents
+		o.MD5, o.Checksum, o.Size, o.Extents = w.md5, w.checksum, w.size, w.extents
 	}
 	return catalog.Entry{Bucket: w.label.Bucket, Object: o}
 }
@@ -130,7 +131,7 @@ func (u *upload) take(w *write) {
 	u.ended = u.ended || w.disowned
 	origin := catalog.Part{Number: w.label.Part, Size: w.size, Extents: []stripe.Extent{w.origin()}}
 	u.add(origin.Traced(), catalog.Part{
-		Number: w.label.Part, Size: w.size, MD5: w.md5, Modified: w.time(), Extents: w.extents,
+		Number: w.label.Part, Size: w.size, MD5: w.md5, Checksum: w.checksum, Modified: w.time(), Extents: w.extents,
 	})
 }
 
@@ -138,6 +139,9 @@ func (u *upload) take(w *write) {
 // no trace stays open. With a trace and a part missing, the object was deleted and is half freed.
 func (u *upload) conclude(n *news) error {
 	parts := slices.SortedFunc(maps.Values(u.latest), func(a, b catalog.Part) int { return a.Number - b.Number })
+	if slices.ContainsFunc(parts, func(p catalog.Part) bool { return p.Checksum.Algorithm != u.Checksum.Algorithm }) {
+		u.Checksum = catalog.Checksum{} // a part of 0.1.0 has none to contribute
+	}
 	open := catalog.Entry{Bucket: u.Bucket, Upload: &u.Upload, Parts: parts}
 	if len(u.traces) == 0 {
 		if u.aborted {

@@ -304,9 +304,6 @@ func (p *pass) collect(ctx context.Context) error {
 		p.doubt("some writes make no sense (%v)", err)
 	}
 	p.settleUploads()
-	if err := p.sumParts(ctx); err != nil {
-		return err
-	}
 	for _, e := range p.offered {
 		p.relocate(about(p.news, nameOf(e)), &e)
 		about(p.news, nameOf(e)).offer(e, p.recordOutlived(e, false))

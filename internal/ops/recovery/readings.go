@@ -10,11 +10,12 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // Reading stripes is the one slow step of a restore that does not depend on the metadata. A stripe never changes, so what
 // an earlier run found in it holds for good. Each group has a file of such readings, to which they are appended: the
-// length of a body (4 bytes), its XXH3 (8), and the body, which is CBOR. The name has the format's version.
+// length of a body (4 bytes), its XXH3 (8), and the body, which is CBOR. One whose bodies have other fields is read as empty.
 const (
 	readingsSuffix = ".readings1"
 	readingHeader  = 12
@@ -39,6 +40,7 @@ type writeRecord struct {
 	Size    int64
 	MD5     [md5.Size]byte
 	Trace   []byte
+	Sum     catalog.Checksum
 }
 
 func openReadings(dir string, g lineage.Group) *readings {
@@ -75,7 +77,7 @@ func identify(blob []source) xxh3.Uint128 {
 func (r *readings) get(blob []source) (writes []*write, known bool) {
 	records, known := r.known[identify(blob)]
 	for _, w := range records {
-		writes = append(writes, &write{label: w.Label, extents: w.Extents, size: w.Size, md5: w.MD5, trace: w.Trace})
+		writes = append(writes, &write{label: w.Label, extents: w.Extents, size: w.Size, md5: w.MD5, trace: w.Trace, checksum: w.Sum})
 	}
 	return writes, known
 }
@@ -83,7 +85,7 @@ func (r *readings) get(blob []source) (writes []*write, known bool) {
 func (r *readings) add(blob []source, writes []*write) {
 	one := reading{Sources: identify(blob)}
 	for _, w := range writes {
-		one.Writes = append(one.Writes, writeRecord{Label: w.label, Extents: w.extents, Size: w.size, MD5: w.md5, Trace: w.trace})
+		one.Writes = append(one.Writes, writeRecord{Label: w.label, Extents: w.extents, Size: w.size, MD5: w.md5, Trace: w.trace, Sum: w.checksum})
 	}
 	if body, err := encoding.Marshal(one); err == nil {
 		head := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(len(body))), xxh3.Hash(body))

@@ -18,6 +18,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/gateway/s3"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/gather"
@@ -91,11 +92,12 @@ type write struct {
 	extents  []stripe.Extent
 	size     int64
 	md5      [md5.Size]byte
-	trace    []byte // its bytes, if it is a catalog.Trace or verdicts
-	released bool   // the backup says that it, or a write in the same stripe, was garbage
-	lacks    int    // positions, in the stripe that lacks most
-	leftover bool   // as its stripe is
-	disowned bool   // it may not become current: its group has let go of it, or of its key, without releasing it
+	checksum catalog.Checksum // if its label names an algorithm
+	trace    []byte           // its bytes, if it is a catalog.Trace or verdicts
+	released bool             // the backup says that it, or a write in the same stripe, was garbage
+	lacks    int              // positions, in the stripe that lacks most
+	leftover bool             // as its stripe is
+	disowned bool             // it may not become current: its group has let go of it, or of its key, without releasing it
 
 	committed bool // by a verdict
 	aborted   bool // by one, its upload
@@ -123,6 +125,7 @@ func (w *write) compare(other *write) int {
 type assembly struct {
 	pieces map[int64]piece // by start
 	hash   hash.Hash
+	summer *s3.Summer // nil unless the label names an algorithm that there is
 	hashed int64
 	trace  []byte
 }
@@ -136,6 +139,9 @@ type piece struct {
 func (a *assembly) absorb(r run) {
 	if r.label.Start == a.hashed {
 		a.hash.Write(r.data)
+		if a.summer != nil {
+			a.summer.Add(r.data)
+		}
 		a.hashed += int64(len(r.data))
 		if r.label.Part == catalog.TracePart || r.label.Part == catalog.VerdictPart {
 			a.trace = append(a.trace, r.data...)
@@ -156,6 +162,9 @@ func readBlob(sources []source, read func(source) ([]run, error)) (writes []*wri
 			a := assemblies[r.extent.Offset]
 			if a == nil {
 				a = &assembly{pieces: make(map[int64]piece), hash: md5.New()}
+				if r.label.Sum != "" {
+					a.summer, _ = s3.NewSummer(r.label.Sum)
+				}
 				assemblies[r.extent.Offset] = a
 			}
 			a.absorb(r)
@@ -199,6 +208,9 @@ func (a *assembly) finish(read func(source) ([]run, error)) (*write, error) {
 		}
 	}
 	w.md5, w.trace = [md5.Size]byte(a.hash.Sum(nil)), a.trace
+	if a.summer != nil {
+		w.checksum = a.summer.Checksum()
+	}
 	return w, nil
 }
 
