@@ -17,4 +17,4 @@ Found by: a tester of the S3 clients. Each showed every time, with no fault.
 - **Tests:** `TestAConditionThatAChangeWouldIgnoreIsRefused`, `TestABatchDeletesTheKeysThatItNamesAndNoOthers`, `TestHeadersAreTakenAsOtherSDKsWriteThem` and `TestAContentLengthMayBeRepeatedButNotContradicted` in internal/gateway/s3. `TestRclone` has one more step.
 - **Cost:** The first bytes of each request are copied once more.
 - **Tried to break it:** A second tester named odd keys in 16 encodings, and each deleted exactly that key or none. 2,411 split and pipelined PUTs, many with the repeat and with bodies that look like heads, were read back exactly.
-- **A later tester:** 2,119 split or pipelined PUTs, 1,457 of them over TLS, read back exactly. Unequal lengths get 400, and so does a repeat that differs only in spacing. Exact repeats do not count towards the head's 16 KiB.
+- **A later tester:** 2,119 split or pipelined PUTs, 1,457 of them over TLS, read back exactly. Unequal lengths get 400, and so does a repeat that differs only in spacing. Exact repeats did not count towards the head's 16 KiB, which is [mended](bug-repeats-pass-head-limit.md).

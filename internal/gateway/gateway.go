@@ -123,6 +123,7 @@ func New(c Config) *Gateway {
 	m := memory.Of(c.Cluster()) // slow clients may hold half
 	g.S3.SlowUploads, g.S3.SlowDownloads = m.Uploads/2/object.ShortRun, max(m.LargeDownloads/2/(2*stripe.MaxRun), 1)
 	g.S3.XMLText, g.S3.XMLParsed = m.XMLText, m.XMLParsed
+	g.S3.SlowAnswers = m.XMLParsed // as much again, of what the shares leave for connections
 	protocol.Blocks.Handle(g.server, g.archive.ServeBlocks)
 	protocol.Announce.Handle(g.server, g.archive.ServeAnnouncement)
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each

@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -183,7 +184,7 @@ func chooseParts(uploadID string, named []namedPart, uploaded []catalog.Part) ([
 		}
 		at, ok := slices.BinarySearchFunc(uploaded, n.PartNumber, func(p catalog.Part, n int) int { return p.Number - n })
 		if !ok || !n.matches(&uploaded[at]) {
-			return nil, s3err.GetInvalidPartErr(uploadID, int32(n.PartNumber), n.ETag)
+			return nil, s3err.GetInvalidPartErr(uploadID, int32(n.PartNumber), fmt.Sprintf("%.100s", n.ETag))
 		}
 		chosen[i] = uploaded[at]
 	}

@@ -98,6 +98,7 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 	if s.Observe != nil && r.op != "" {
 		s.Observe(r.op, c.Response.StatusCode(), time.Since(start))
 	}
+	s.detachDocument(r)
 }
 
 func (s *server) answer(r *request) (err error) {

@@ -70,6 +70,7 @@ type Options struct {
 	SlowUploads, SlowDownloads int
 	// The bytes that requests' XML may take as it arrives, and once it is parsed. Zero is no limit.
 	XMLText, XMLParsed int
+	SlowAnswers        int // the bytes of XML that may wait for slow clients
 
 	Ready, Live func() error                                    // answer GET /healthz and /livez
 	Observe     func(op string, status int, took time.Duration) // as each answer starts; may be nil
@@ -95,6 +96,7 @@ type server struct {
 	signatures         signatures
 	slowSeats          *semaphore.Weighted // for downloads
 	stallSeats         *semaphore.Weighted // for uploads
+	slowAnswers        *semaphore.Weighted // in bytes
 	xmlText, xmlParsed *admission.Share
 	complaints         rate.Sometimes
 }
@@ -120,15 +122,16 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 	}
 
 	s := &server{
-		Options:    o,
-		ctx:        work,
-		fiber:      fiber.New(fiber.Config{Immutable: true}),
-		signatures: newSignatures(work, o),
-		slowSeats:  semaphore.NewWeighted(int64(o.SlowDownloads)),
-		stallSeats: semaphore.NewWeighted(int64(o.SlowUploads)),
-		xmlText:    admission.NewShare(o.XMLText),
-		xmlParsed:  admission.NewShare(o.XMLParsed),
-		complaints: rate.Sometimes{First: 20, Interval: time.Second},
+		Options:     o,
+		ctx:         work,
+		fiber:       fiber.New(fiber.Config{Immutable: true}),
+		signatures:  newSignatures(work, o),
+		slowSeats:   semaphore.NewWeighted(int64(o.SlowDownloads)),
+		stallSeats:  semaphore.NewWeighted(int64(o.SlowUploads)),
+		slowAnswers: semaphore.NewWeighted(int64(o.SlowAnswers)),
+		xmlText:     admission.NewShare(o.XMLText),
+		xmlParsed:   admission.NewShare(o.XMLParsed),
+		complaints:  rate.Sometimes{First: 20, Interval: time.Second},
 	}
 	http := &fasthttp.Server{
 		Name:                         "regrow",

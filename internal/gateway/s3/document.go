@@ -1,0 +1,44 @@
+package s3
+
+import (
+	"bytes"
+	"sync"
+	"time"
+)
+
+// keptBytes is the most that a connection keeps of its answers' buffer, which the HTTP server never shrinks.
+const keptBytes = 16 << 10
+
+// document is a large answer in XML, until it is sent. Those that take longer than stallTime share SlowAnswers,
+// and one that finds no room there is cut off. So a client that is quick never waits for memory, nor is it refused.
+type document struct {
+	*bytes.Reader
+	close func()
+}
+
+func (d document) Close() error {
+	d.close()
+	return nil
+}
+
+// detachDocument takes a large answer out of the connection's buffer, and has it sent as a document.
+func (s *server) detachDocument(r *request) {
+	answer := &r.http.Response
+	if answer.IsBodyStream() || cap(answer.Body()) <= keptBytes {
+		return
+	}
+	text, socket := answer.SwapBody(nil), r.conn.Conn
+	size, hasRoom := int64(cap(text)), make(chan bool, 1)
+	alarm := time.AfterFunc(stallTime, func() {
+		room := s.slowAnswers.TryAcquire(size)
+		if !room {
+			socket.Close()
+		}
+		hasRoom <- room
+	})
+	answer.SetBodyStream(document{bytes.NewReader(text), sync.OnceFunc(func() {
+		if !alarm.Stop() && <-hasRoom {
+			s.slowAnswers.Release(size)
+		}
+	})}, len(text))
+}

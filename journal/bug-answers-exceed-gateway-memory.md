@@ -1,0 +1,11 @@
+# Answers in XML could take a gateway past its memory
+
+**Fixed.** Each connection kept the buffer of its largest answer, and answers that waited for slow clients were not counted. A key that may only read could run a gateway out of memory, one request at a time.
+
+- **How it showed:** 456 listings of long keys on connections that then lay idle took a gateway of 2 GiB to 2.6 GiB. 181 refused completions that echoed an ETag of 4 MB took it to 3.5 GiB, whether they were read at once or slowly.
+- **Found by:** a tester of the S3 clients.
+- **Cause:** The [earlier fix](bug-xml-bodies-exceed-gateway-memory.md) counted only requests. The HTTP server never shrinks a connection's buffer.
+- **Fix:** An answer of over 16 KiB is taken out of that buffer, and freed once it is sent. If that takes over 2 s it needs room, as a slow upload needs a seat, or its connection is cut. So no quick client waits or is refused,
+  which matters for the answer to a change. The room is 1% of `gateway_memory`, out of what the shares leave for connections. An ETag is echoed up to 100 characters.
+- **Tests:** `TestAnIdleConnectionKeepsNoLargeAnswer` and `TestFewSlowReadersHoldLargeAnswers` in internal/gateway/s3.
+- **Cost:** While that room is full, a client that takes over 2 s for a listing loses its connection. The answers of the last 2 s are not counted, so a flood can still pass the setting.
