@@ -2,7 +2,9 @@ package s3
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -121,6 +124,41 @@ func TestPresignedURLs(t *testing.T) {
 		got.Header.Get("X-Amz-Meta-Via") != "url" {
 		t.Errorf("got %s %v", got.Status, got.Header)
 	}
+}
+
+func TestAPresignedURLMaySignItsBodysHash(t *testing.T) {
+	f := start(t)
+	data := []byte("pinned")
+	hashOf := func(b []byte) string { return fmt.Sprintf("%x", sha256.Sum256(b)) }
+	put := func(key aws.Credentials, at time.Time, body []byte) *http.Request {
+		r, err := http.NewRequest("PUT", "http://"+f.addr+"/"+bucket+"/k?X-Amz-Expires=600", nil)
+		f.must(err)
+		r.Header.Set("X-Amz-Content-Sha256", hashOf(data))
+		signed, _, err := signer().PresignHTTP(f.Context(), key, r, hashOf(data), "s3", region, at, func(o *v4.SignerOptions) { o.DisableHeaderHoisting = true })
+		f.must(err)
+		r, err = http.NewRequest("PUT", signed, bytes.NewReader(body))
+		f.must(err)
+		r.Header.Set("X-Amz-Content-Sha256", hashOf(data))
+		return r
+	}
+	now, forged := time.Now(), aws.Credentials{AccessKeyID: root.AccessKeyID, SecretAccessKey: "another"}
+	f.rejects("another body", "XAmzContentSHA256Mismatch", f.send(put(root, now, []byte("other"))))
+	f.rejects("another secret", "SignatureDoesNotMatch", f.send(put(forged, now, data)))
+	f.rejects("expired", "AccessDenied", f.send(put(root, now.Add(-time.Hour), data)))
+	f.rejects("no grant", "AccessDenied", f.send(put(f.key(map[string]catalog.Access{bucket: read}), now, data)))
+	for _, hash := range []string{hashOf([]byte("other")), unsigned} {
+		r := put(root, now, []byte("other"))
+		r.Header.Set("X-Amz-Content-Sha256", hash)
+		f.rejects("another hash", "SignatureDoesNotMatch", f.send(r))
+	}
+	r := put(root, now, data)
+	r.ContentLength = maxWriteBytes + 1
+	c := f.dial(r)
+	f.must(second(c.Write(make([]byte, prefetched))))
+	f.rejects("too large", "EntityTooLarge", f.answerOn(c))
+
+	f.send(put(f.key(map[string]catalog.Access{bucket: add}), now, data))
+	f.holds("/k", data)
 }
 
 func TestWhatIsNotOfferedIsRefused(t *testing.T) {

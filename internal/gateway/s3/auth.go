@@ -3,7 +3,9 @@ package s3
 import (
 	"bytes"
 	"context"
+	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -85,11 +87,15 @@ func (s *server) authenticate(r *request) (err error) {
 	if form.body {
 		r.body.wire = &wire{
 			stream: r.http.RequestBodyStream(), conn: r.http.Conn(), pace: pace{timeout: s.timeout},
-			left: length, framed: framed, seats: s.stallSeats,
+			left: length, framed: framed, signed: payloadHash == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER", seats: s.stallSeats,
 		}
 		utils.ContextKeyBodyReader.Set(r.fiber, r.body.wire)
 	}
-	if err := r.checkSignature(s.signatures[form]); err != nil {
+	check := s.signatures[form]
+	if form.presigned && payloadHash != "" && !utils.IsSpecialPayload(payloadHash) {
+		check = orWithPayload(check, payloadHash)
+	}
+	if err := r.checkSignature(check); err != nil {
 		return err
 	}
 	// Only now: what a client that failed gave as its key's id may be its secret.
@@ -138,6 +144,34 @@ func (r *request) checkSignature(check fiber.Handler) error {
 		}
 	}
 	return check(r.fiber)
+}
+
+// orWithPayload also accepts a presigned URL that signs its body's hash, where versitygw expects UNSIGNED-PAYLOAD.
+// That is the last line of the canonical request, whose own hash is the last line of what is signed.
+func orWithPayload(check fiber.Handler, payloadHash string) fiber.Handler {
+	withLast := func(lines, last string) string { return lines[:strings.LastIndexByte(lines, '\n')+1] + last }
+	return func(view fiber.Ctx) error {
+		err := check(view)
+		tried, mismatch := errors.AsType[s3err.SignatureDoesNotMatchError](err)
+		if !mismatch {
+			return err
+		}
+		text := withLast(tried.StringToSign, fmt.Sprintf("%x", sha256.Sum256([]byte(withLast(tried.CanonicalRequest, payloadHash)))))
+		scope := strings.Split(text, "\n")[2]
+		sum := []byte("AWS4" + utils.ContextKeyAccount.Get(view).(auth.Account).Secret)
+		for _, step := range append(strings.Split(scope, "/"), text) {
+			mac := hmac.New(sha256.New, sum)
+			mac.Write([]byte(step))
+			sum = mac.Sum(nil)
+		}
+		if !hmac.Equal(hex.AppendEncode(nil, sum), []byte(tried.SignatureProvided)) {
+			return err
+		}
+		if length := int64(view.Request().Header.ContentLength()); length > maxWriteBytes { // which versitygw checks next
+			return s3err.GetEntityTooLargeErr(length, maxWriteBytes)
+		}
+		return nil
+	}
 }
 
 // asAnyone gives an unsigned request its bucket's public key, if that has one.

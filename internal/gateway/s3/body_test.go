@@ -140,6 +140,27 @@ func TestChunkedUploads(t *testing.T) {
 	}
 }
 
+// As minio-go sends it.
+func TestASignedTrailerMayEndInOneMoreLineFeed(t *testing.T) {
+	f := start(t)
+	send := func(data []byte, crc string) reply {
+		r, body := f.chunked(signedTrailer, data, crc)
+		return f.sendWith(r, bytes.Replace(body, []byte(crc+"\r\n"), []byte(crc+"\n\r\n"), 1))
+	}
+	f.rejects("a wrong trailer", "BadDigest", send([]byte("x"), crcOf(nil)))
+	sizes := []int{0, 1, 1<<20 + 3}
+	for size := prefetched - 330; size < prefetched-190; size++ { // so that a read ends at each place in the trailer
+		sizes = append(sizes, size)
+	}
+	for _, size := range sizes {
+		data := bytes.Repeat([]byte("\n"), size)
+		if got := send(data, crcOf(data)); got.StatusCode != 200 {
+			t.Fatalf("%d bytes: %s", size, got.body)
+		}
+		f.holds("/k", data)
+	}
+}
+
 func TestSpoiltChunksStoreNothing(t *testing.T) {
 	f := start(t)
 	data := random(200_000)

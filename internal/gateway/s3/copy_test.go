@@ -133,3 +133,13 @@ func TestAWholeObjectWithOtherBytesIsNeitherReadNorCopied(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlusInACopysSourceIsASpace(t *testing.T) {
+	f := start(t)
+	f.want(200, "PUT", "/a%20b", []byte("space"))
+	f.want(200, "PUT", "/a%2Bb", []byte("plus"))
+	for source, want := range map[string]string{"/a+b": "space", "%2Fa+b": "space", "/a%20b": "space", "/a%2Bb": "plus"} {
+		f.want(200, "PUT", "/k", nil, "X-Amz-Copy-Source", bucket+source)
+		f.holds("/k", []byte(want))
+	}
+}

@@ -89,3 +89,12 @@ func TestNotModifiedSaysHowLongToKeepTheObject(t *testing.T) {
 		}
 	}
 }
+
+// minio-go takes one for a sign that the server has answered a plain GET.
+func TestAttributesComeWithoutAnETagHeader(t *testing.T) {
+	f := start(t)
+	f.want(200, "PUT", "/k", nil)
+	if h := f.want(200, "GET", "/k?attributes", nil, "X-Amz-Object-Attributes", "ETag").Header; h.Get("ETag") != "" || h.Get("Last-Modified") == "" {
+		t.Errorf("got %v", h)
+	}
+}

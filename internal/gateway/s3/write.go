@@ -230,7 +230,7 @@ type source struct{ bucket, key string }
 
 func (r *request) source() (source, error) {
 	path, version, _ := strings.Cut(r.header("X-Amz-Copy-Source"), "?versionId=")
-	path, err := url.PathUnescape(path)
+	path, err := url.QueryUnescape(path) // S3 takes a plus for a space here
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	switch {
 	case err != nil || key == "" || checkNames(bucket, key) != nil:
