@@ -12,5 +12,5 @@ Found by: a tester of the S3 clients, with minio-go 7 and aws-sdk-go 1. Each sho
 | A presigned PUT that pins its body's SHA-256 got 403. | aws-sdk-go signs that hash, where versitygw expects `UNSIGNED-PAYLOAD`. | Either signature is good. The body is checked against the hash, as before. |
 
 - **Tests:** `TestAPlusInACopysSourceIsASpace`, `TestASignedTrailerMayEndInOneMoreLineFeed`, `TestAttributesComeWithoutAnETagHeader` and `TestAPresignedURLMaySignItsBodysHash` in internal/gateway/s3.
-- **Cost:** A client that leaves a plus in a copy's source unencoded must now write `%2B`, as for S3. The five clients that we test do.
+- **Cost:** A client that leaves a plus in a copy's source unencoded must now write `%2B`, as for S3.
 - **Left as they are:** A presigned URL of the JavaScript SDK carries, by default, the checksum of an empty body. We verify every checksum, so [S3](../docs/s3.md) names the setting. minio-go sends a conditional upload's `If-None-Match` at its start too, and gets 501.
