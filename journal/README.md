@@ -205,6 +205,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [late-part-replaces-a-later-one](bug-late-part-replaces-a-later-one.md) | fixed | An UploadPart whose client had hung up could replace a later part of its number, so that the completion got `InvalidPart`. |
 | [date-before-deleted-version](bug-date-before-deleted-version.md) | fixed | If a key was written and deleted while another PUT of it was committing, that PUT could be dated before the deleted version, or land although its client had hung up. |
 | [remade-bucket-keeps-cors](bug-remade-bucket-keeps-cors.md) | fixed | For about a second after a bucket was deleted and made again, other gateways still applied the old one's CORS rules. |
+| [sdk-false-refusals](bug-sdk-false-refusals.md) | fixed | A copy took a `+` in its source for a plus, and three kinds of correct request from Go SDKs failed. |
+| [answers-exceed-gateway-memory](bug-answers-exceed-gateway-memory.md) | fixed | Idle or slow connections kept large XML answers, so a narrow key could take a gateway past its memory. |
 | [repeated-completion-gets-503](bug-repeated-completion-gets-503.md) | fixed | A repeated completion got a false 503 if its key was changed at that moment. |
 | [listing-prefix-is-not-encoded](bug-listing-prefix-is-not-encoded.md) | fixed | ListObjects left its `Prefix` unencoded, so a client that decodes it could skip all pages but the first. |
 | [remade-buckets-fill-the-disks](bug-remade-buckets-fill-the-disks.md) | fixed | A key could fill the disks with verdicts by deleting its bucket and making it again, whatever its quota. |
@@ -247,10 +249,11 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [deletes-stop-a-restore](bug-deletes-stop-a-restore.md) | fixed | If over half of a backup's objects had been deleted or replaced since, the restore opened nothing without `--accept-loss`. |
 | [audit-misses-verdict](bug-audit-misses-verdict.md) | fixed | If a node lacked a verdict without knowing it, nothing gave it one, and later repairs in that site skipped the verdict. |
 | [full-archive-takes-uploads](bug-full-archive-takes-uploads.md) | fixed | A full archive still took new uploads, empty parts and buckets, whose verdicts went into the room that is kept for those of deletes. |
-| [restore-drops-part-checksums](bug-restore-drops-part-checksums.md) | fixed | A part that was sent in the lost time came back without its checksum, so a completion that named it got `InvalidPart`. |
+| [restore-drops-part-checksums](bug-restore-drops-part-checksums.md) | fixed | A part, or an object with no verdict, came back from a restore without its checksum. A completion that named the part's got `InvalidPart`. |
 | [repeat-in-crowded-group](bug-repeat-in-crowded-group.md) | fixed | In a catalog group that is over 90% full, a repeated delete was acknowledged with no verdict, so a restore could undo it if the first one's gateway had died. |
 | [unstarted-nodes-stop-service](bug-unstarted-nodes-stop-service.md) | fixed | If over half of the nodes in the topology were yet to be installed, or long dead, a restarted gateway gave 503, nothing was freed, and a new healer repaired nothing. |
 | [drain-on-unequal-disks](bug-drain-on-unequal-disks.md) | fixed | With a few large disks among barely enough nodes, `drain` and `apply` accepted a change that filled the small ones, so that every write got 507. |
+| [apply-accepts-outage](bug-apply-accepts-outage.md) | fixed | `apply` accepted a wider code together with its nodes, a quota below what a group holds, and wrong proxies for one site after another. Each stopped writes. |
 | [restore-disowns-absent-site](bug-restore-disowns-absent-site.md) | fixed | If the cluster map was restored while a site's nodes were off, and no backup had their volumes, the site's fragments were rebuilt over the links when it returned, although it still had them. |
 | [partial-stripe-stops-a-restore](bug-partial-stripe-stops-a-restore.md) | fixed | After the loss of the map, a restore asked for `--accept-loss` if the first stripe of a volume was half freed or half written, although nothing was lost. |
 | [restore-takes-foreign-disks](bug-restore-takes-foreign-disks.md) | fixed | If disks of a pilot with the same cluster file and `pki` were running during a restore of all the metadata, its small objects became current, and one such disk could spoil the layout of a volume. |
@@ -296,6 +299,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [forged-swap-erases](bug-forged-swap-erases.md) | fixed | With one healer's certificate, a thief could have every site drop the fragments of a write that was then acknowledged, or both copies of a stored slot, by saying in the cluster map that slots had moved. |
 | [forged-swap-erases-verdicts](bug-forged-swap-erases-verdicts.md) | fixed | With one healer's certificate, a thief could have every site drop its verdicts, with no warning, so that a later restore could bring back a deleted object. |
 | [endless-list-holds-up-repair](bug-endless-list-holds-up-repair.md) | fixed | A node that had been taken over could stop the repair of its volumes in every site, and its site's audit, with a list that never ends. |
+| [forged-moves-hide-lost-objects](bug-forged-moves-hide-lost-objects.md) | fixed | A healer's certificate could keep the warning about an object that the catalog had lost from being raised, by forging moves of its slots. |
 | [tombstone-skips-quarantine](bug-tombstone-skips-quarantine.md) | fixed | If the catalog had lost some objects' records, one healer's certificate could have every site erase them at once, or keep the warning from being raised. |
 | [drain-makes-deletes-look-lost](bug-drain-makes-deletes-look-lost.md) | fixed | The fix above made objects that were deleted during a drain of several nodes look lost, with a warning and a stop of the erasing. |
 | [forged-volume-doubles-a-node](bug-forged-volume-doubles-a-node.md) | fixed | With one healer's certificate, a thief could have every site move all its fragments of a volume to one node. |

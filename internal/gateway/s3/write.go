@@ -37,6 +37,7 @@ type stored struct {
 
 // store writes a body to the archive and publishes it, or leaves nothing behind.
 func (s *server) store(ctx context.Context, label stripe.Label, body *checked, size int64, publish func(stored) error) error {
+	label.Sum = body.algorithm
 	extents, err := s.Archive.Write(ctx, s.Catalog.Group(label.Bucket, label.Key), label, body, size)
 	sum, checksum := body.finish()
 	if err != nil {
@@ -230,7 +231,7 @@ type source struct{ bucket, key string }
 
 func (r *request) source() (source, error) {
 	path, version, _ := strings.Cut(r.header("X-Amz-Copy-Source"), "?versionId=")
-	path, err := url.PathUnescape(path)
+	path, err := url.QueryUnescape(path) // S3 takes a plus for a space here
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	switch {
 	case err != nil || key == "" || checkNames(bucket, key) != nil:
