@@ -205,6 +205,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [late-part-replaces-a-later-one](bug-late-part-replaces-a-later-one.md) | fixed | An UploadPart whose client had hung up could replace a later part of its number, so that the completion got `InvalidPart`. |
 | [date-before-deleted-version](bug-date-before-deleted-version.md) | fixed | If a key was written and deleted while another PUT of it was committing, that PUT could be dated before the deleted version, or land although its client had hung up. |
 | [remade-bucket-keeps-cors](bug-remade-bucket-keeps-cors.md) | fixed | For about a second after a bucket was deleted and made again, other gateways still applied the old one's CORS rules. |
+| [unsent-header-holds-downloads](bug-unsent-header-holds-downloads.md) | fixed | A GET whose header waited for its client held shared download memory without a slow client's seat. |
 | [sdk-false-refusals](bug-sdk-false-refusals.md) | fixed | A copy took a `+` in its source for a plus, and three kinds of correct request from Go SDKs failed. |
 | [answers-exceed-gateway-memory](bug-answers-exceed-gateway-memory.md) | fixed | Idle or slow connections kept large XML answers, so a narrow key could take a gateway past its memory. |
 | [repeated-completion-gets-503](bug-repeated-completion-gets-503.md) | fixed | A repeated completion got a false 503 if its key was changed at that moment. |

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -267,6 +268,47 @@ func TestFewSlowReadersHoldTheArchivesMemory(t *testing.T) {
 		if got, err := io.ReadAll(r.Body); err != nil || !bytes.Equal(got, data[7:]) {
 			t.Errorf("reader %d got %d bytes, %v", i, len(got), err)
 		}
+	}
+}
+
+// pipes hands out connections that have no buffers, as if those were full of earlier answers.
+type pipes struct {
+	net.Listener
+	conns chan net.Conn
+	close func()
+}
+
+func (l pipes) Accept() (net.Conn, error) {
+	if c, open := <-l.conns; open {
+		return c, nil
+	}
+	return nil, io.EOF
+}
+
+func (l pipes) Close() error {
+	l.close()
+	return nil
+}
+
+// After pipelined requests any header may overflow the HTTP server's buffer. This one does by itself.
+func TestAReaderThatTakesNoHeaderHoldsNoneOfTheArchivesMemory(t *testing.T) {
+	f := start(t, func(o *Options) { o.timeout, o.SlowDownloads = time.Hour, 0 })
+	data := random(1 << 20)
+	f.want(200, "PUT", "/k", data, "X-Amz-Meta-Long", strings.Repeat("x", 2000))
+	l := pipes{conns: make(chan net.Conn)}
+	l.close = sync.OnceFunc(func() { close(l.conns) })
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	serving.Go(func() { _ = Serve(t.Context(), l, f.options) })
+	c, other := net.Pipe()
+	defer c.Close()
+	l.conns <- other
+	f.must(f.request("GET", "/k?response-content-disposition="+strings.Repeat("x", 15000), nil).Write(c))
+	first := make([]byte, 1)
+	f.must(second(c.Read(first)))
+	f.eventually("it has let go", func() bool { return f.archive.open.Load() == 0 })
+	if got := f.read(http.ReadResponse(bufio.NewReader(io.MultiReader(bytes.NewReader(first), c)), nil)); !bytes.Equal(got.body, data) {
+		t.Errorf("got %s and %d bytes", got.Status, len(got.body))
 	}
 }
 

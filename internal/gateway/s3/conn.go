@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -76,15 +77,22 @@ func (o *outflow) note(bytes int, waited time.Duration) bool {
 
 // withAlarm runs wait, and alarm beside it if it takes too long. Both have ended when it returns.
 func withAlarm(after time.Duration, alarm, wait func()) {
+	defer setAlarm(after, alarm)()
+	wait()
+}
+
+// setAlarm runs alarm after a time, unless stop comes first. That may be repeated, and waits for an alarm that has begun.
+func setAlarm(after time.Duration, alarm func()) (stop func()) {
 	rung := make(chan struct{})
 	timer := time.AfterFunc(after, func() {
 		defer close(rung)
 		alarm()
 	})
-	wait()
-	if !timer.Stop() {
-		<-rung
-	}
+	return sync.OnceFunc(func() {
+		if !timer.Stop() {
+			<-rung
+		}
+	})
 }
 
 // listener hands out clientConns.

@@ -3,7 +3,6 @@ package s3
 import (
 	"bytes"
 	"sync"
-	"time"
 )
 
 // keptBytes is the most that a connection keeps of its answers' buffer, which the HTTP server never shrinks.
@@ -28,16 +27,16 @@ func (s *server) detachDocument(r *request) {
 		return
 	}
 	text, socket := answer.SwapBody(nil), r.conn.Conn
-	size, hasRoom := int64(cap(text)), make(chan bool, 1)
-	alarm := time.AfterFunc(stallTime, func() {
-		room := s.slowAnswers.TryAcquire(size)
-		if !room {
+	size, hasRoom := int64(cap(text)), false
+	stop := setAlarm(stallTime, func() {
+		hasRoom = s.slowAnswers.TryAcquire(size)
+		if !hasRoom {
 			socket.Close()
 		}
-		hasRoom <- room
 	})
 	answer.SetBodyStream(document{bytes.NewReader(text), sync.OnceFunc(func() {
-		if !alarm.Stop() && <-hasRoom {
+		stop()
+		if hasRoom {
 			s.slowAnswers.Release(size)
 		}
 	})}, len(text))

@@ -129,18 +129,44 @@ func (d *download) send(w io.Writer, piece []byte) (n int, err error) {
 		return w.Write(piece)
 	}
 	start := time.Now()
-	withAlarm(lapTime-d.lapWaited, func() {
-		d.seated = d.server.slowSeats.TryAcquire(1)
-		if !d.seated {
-			d.Close()
-		}
-	}, func() { n, err = w.Write(piece) })
+	withAlarm(lapTime-d.lapWaited, d.seat, func() { n, err = w.Write(piece) })
 	d.lapWaited += time.Since(start)
 	d.lapSent += n
 	if d.lapSent >= lapBytes {
 		d.lapSent, d.lapWaited = 0, 0
 	}
 	return n, err
+}
+
+// seat is for a client that has turned out slow.
+func (d *download) seat() {
+	d.seated = d.server.slowSeats.TryAcquire(1)
+	if !d.seated {
+		d.Close()
+	}
+}
+
+// queued is a download whose answer's header is still to be sent. That waits for the client too, behind earlier answers.
+type queued struct {
+	d     *download
+	begin func()
+}
+
+func (d *download) queue() queued { return queued{d, setAlarm(lapTime, d.seat)} }
+
+func (q queued) Read(p []byte) (int, error) {
+	q.begin()
+	return q.d.Read(p)
+}
+
+func (q queued) WriteTo(w io.Writer) (int64, error) {
+	q.begin()
+	return q.d.WriteTo(w)
+}
+
+func (q queued) Close() error {
+	q.begin()
+	return q.d.Close()
 }
 
 // yield is for a copy that has to wait for other memory. What it had read ahead is fetched again.

@@ -103,6 +103,7 @@ type fixture struct {
 	addr    string
 	catalog *catalog.Catalog
 	archive *memory
+	options Options
 	stop    func() error
 }
 
@@ -129,7 +130,7 @@ func start(t testing.TB, configure ...func(*Options)) *fixture {
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() { served <- Serve(ctx, l, o) }()
-	f.catalog, f.Client = o.Catalog, f.as(root)
+	f.options, f.catalog, f.Client = o, o.Catalog, f.as(root)
 	f.stop = sync.OnceValue(func() error { cancel(); return <-served })
 	t.Cleanup(func() {
 		f.must(f.stop())

@@ -194,7 +194,7 @@ func (s *server) getObject(r *request) error {
 		return err
 	}
 	r.describe(found.object, found.span)
-	r.http.SetBodyStream(s.download(r.ctx, r.bucket, found), int(found.span.length))
+	r.http.SetBodyStream(s.download(r.ctx, r.bucket, found).queue(), int(found.span.length))
 	return nil
 }
 
