@@ -340,7 +340,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [operators-race](bug-operators-race.md) | fixed | Two `regrow drain` commands at the same moment, or a drain or a maintenance beside an `apply`, were each found safe alone and all took effect, although together they left too little. |
 | [hung-node-counts-as-back](bug-hung-node-counts-as-back.md) | fixed | On a starved machine a node with a hung disk could count as up again for some seconds, so repair waited for it. |
 | [full-site-fails-deletes](bug-full-site-fails-deletes.md) | fixed | When other files had taken the last byte of one site's disks, every delete in every site got 503 after 9 s, and was made all the same. |
-| [crowded-disks-refuse-deletes](bug-crowded-disks-refuse-deletes.md) | **open** | If other files take the last byte of nearly all disks in two or more sites, deletes get 503, and are not made, until some room is cleared. |
+| [crowded-disks-refuse-deletes](bug-crowded-disks-refuse-deletes.md) | fixed | If other files took the last byte of nearly all disks in two or more sites, deletes got 503, and were not made, until some room was cleared. |
 | [rebuilt-rack-fills-nodes](bug-rebuilt-rack-fills-nodes.md) | fixed | After a rack was rebuilt in a nearly full site, a few nodes could be so much fuller than the rest that writes got 507 while the site had room. |
 | [full-archive-is-healthy](bug-full-archive-is-healthy.md) | fixed | The status said `healthy` while a full archive refused every write, and for up to 30 s after a node had fallen silent in a site whose nodes were all late. |
 | [steady-download-is-cut](bug-steady-download-is-cut.md) | fixed | A download that was read steadily at up to 50 kB/s, 15 times the least pace, was cut after its first 4 MB. |

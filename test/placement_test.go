@@ -178,12 +178,15 @@ func TestAFullArchiveIsNotHealthy(t *testing.T) {
 }
 
 // deleteBesideCrowdedDisks has other files take all the room of some sites' disks, and then deletes an object at each gateway.
-func deleteBesideCrowdedDisks(t *testing.T, flags string, sites []string, judge func(t *testing.T, c *labtest.Cluster, deleted error, stays bool)) {
+func deleteBesideCrowdedDisks(t *testing.T, flags string, sites []string, reserve bool, judge func(t *testing.T, c *labtest.Cluster, deleted error, stays bool)) {
 	labtest.Simulate(t, "--nodes-per-site 8 --fragments-per-site 4 --gateways-per-site 1 --reclaim-after 1h "+flags, func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(int64(len(c.Clients))*300e3, load.Sizes{Large: 300e3})
 		for _, site := range sites {
-			for _, node := range c.Nodes(site) {
-				c.Sim.Disk(node).SetCrowded(true)
+			for _, node := range c.Processes("node", site) {
+				c.Sim.Disk(node.Name).SetCrowded(true)
+				if !reserve { // as when it has been used up
+					c.Must(os.Truncate(filepath.Join(node.Dir, "reserve"), 0))
+				}
 			}
 		}
 		c.Await("a full archive", func(s *report.Status) bool { return warns(s, "archive-full") })
@@ -204,12 +207,16 @@ func wantDeleted(t *testing.T, _ *labtest.Cluster, deleted error, stays bool) {
 func TestDeletesGoOnWhileOneSitesDisksHaveNoByteLeft(t *testing.T) {
 	t.Parallel()
 	for name, flags := range map[string]string{"copies": "", "coded": "--copies-up-to 0"} {
-		t.Run(name, func(t *testing.T) { deleteBesideCrowdedDisks(t, flags, []string{"b"}, wantDeleted) })
+		t.Run(name, func(t *testing.T) { deleteBesideCrowdedDisks(t, flags, []string{"b"}, false, wantDeleted) })
 	}
 }
 
+func TestDeletesGoOnWhileTwoSitesDisksHaveNoByteLeft(t *testing.T) {
+	deleteBesideCrowdedDisks(t, "", []string{"b", "c"}, true, wantDeleted)
+}
+
 func TestADeleteThatNoThreeSitesCanRecordIsNotMade(t *testing.T) {
-	deleteBesideCrowdedDisks(t, "", []string{"b", "c"}, func(t *testing.T, c *labtest.Cluster, deleted error, stays bool) {
+	deleteBesideCrowdedDisks(t, "", []string{"b", "c"}, false, func(t *testing.T, c *labtest.Cluster, deleted error, stays bool) {
 		if stays != (deleted != nil) {
 			t.Errorf("the delete gave %v, and the object stays is %t", deleted, stays)
 		}

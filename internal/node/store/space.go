@@ -55,7 +55,7 @@ func (s *Store) Usage() Usage {
 	case err == nil:
 		u.WriteRoom = sp.room(clientLimit)
 		u.Full = u.WriteRoom <= min(roomForWrites*s.refused.Load(), usualWrite)
-		u.Spent = u.Full && sp.room(verdictLimit) < usualVerdict
+		u.Spent = u.Full && sp.with(s.reserve.Load()).room(verdictLimit) < usualVerdict
 		if room := sp.room(repairLimit); room >= s.refusedRun.Load() {
 			u.Room = room
 		}
@@ -90,6 +90,9 @@ func (s *Store) promise(size int64, l limit) (release func(), err error) {
 	if err := cmp.Or(s.writable(), s.Unreadable()); err != nil {
 		return nil, err
 	}
+	if sp := s.space(); l == verdictLimit && size+verdictSlack > sp.free && size <= sp.with(s.reserve.Load()).room(l) {
+		s.spendReserve(size + verdictSlack - sp.free)
+	}
 	sp := s.space()
 	if room := sp.room(l); size > room {
 		s.refused.Store(size)
@@ -111,6 +114,12 @@ func (s *Store) promise(size int64, l limit) (release func(), err error) {
 	}
 	add(size)
 	return func() { add(-size) }, nil
+}
+
+// with adds to the real disk's room.
+func (sp space) with(bytes int64) space {
+	sp.free += bytes
+	return sp
 }
 
 func (sp space) room(l limit) int64 {

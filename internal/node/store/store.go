@@ -12,6 +12,7 @@
 //	erased-<n>                       empty; the index's garbage up to number n may be gone from the log
 //	scrubbed-<key>                   empty; the scrub's bookmark
 //	seals.a, seals.b                 two copies of the seal table (seals.go)
+//	reserve                          room that is given up for verdicts when the disk has no other (reserve.go)
 //	LOCK
 //
 // Facts that must outlive rot are kept in names, where a flipped bit or a truncation cannot reach.
@@ -147,6 +148,9 @@ type Store struct {
 	refused    atomic.Int64 // size of the last request that did not fit
 	refusedRun atomic.Int64 // and of the last such install
 
+	reserving lock
+	reserve   atomic.Int64 // its size
+
 	mu                     sync.Mutex
 	requests               []*request // waiting for a turn; each has a blocked caller
 	failure                error      // the last failed write, until the disk works again
@@ -177,7 +181,7 @@ func Open(dir string, o Options) (*Store, error) {
 		capacity: o.Capacity, patience: o.Patience, indexMemory: o.IndexMemory,
 		logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		queue:  cmp.Or(o.Queue, queue.New(0)),
-		upkeep: make(lock, 1), installing: make(lock, 1), turn: make(lock, 1),
+		upkeep: make(lock, 1), installing: make(lock, 1), turn: make(lock, 1), reserving: make(lock, 1),
 		small:   smallWrites{leading: make(lock, 1)},
 		damaged: map[volume.ID]struct{}{},
 		wake:    make(chan struct{}, 1), newTables: make(chan struct{}, 1),
@@ -272,9 +276,10 @@ func (s *Store) SetBookmark(slot volume.Slot, id stripe.ID) error {
 	return err
 }
 
-// Probe looks at the free space again. If read is set, or anything is amiss, it also reads from the disk itself.
+// Probe looks at the free space and the reserve again. If read is set, or anything is amiss, it also reads from the disk itself.
 func (s *Store) Probe(read bool) {
 	s.measureFree()
+	s.keepReserve()
 	was, err := s.Unreadable(), s.home.there()
 	if !read && err == nil && was == nil && s.writable() == nil {
 		return
