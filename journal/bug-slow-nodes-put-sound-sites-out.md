@@ -8,4 +8,4 @@
 - **Fix:** that question has its own probes, which wait 10 s, and for which any answer will do. A node that has answered a write in the last 10 s counts as reached too.
 - **Test:** `TestSlowNodesPutNoSiteOut` in test/halves_test.go.
 - **Cost:** a gateway that really is cut off takes 5 to 15 s longer to say so.
-- **A later tester:** reran both cases on real processes, once each, and every request succeeded. Not settled: gateways with no file descriptors may go unnoticed if only half of the nodes restart. Writes then took up to 7 s.
+- **A later tester:** reran both cases on real processes, once each, and every request succeeded. Not settled: gateways with no file descriptors may go unnoticed if only half of the nodes restart. Writes then took up to 7 s. Idle connections [no longer bring that about](bug-idle-connections-starve-gateways.md).

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/ecdsa"
@@ -18,6 +19,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
@@ -38,6 +40,32 @@ func TestHealthAndObservation(t *testing.T) {
 	f.want(404, "GET", "/k", nil)
 	if got := <-observed; got != "GetObject Not Found" {
 		t.Errorf("observed %q", got)
+	}
+}
+
+func TestClientsLeaveHalfOfTheDescriptorsForCallsToNodes(t *testing.T) {
+	const limit = 400
+	var was syscall.Rlimit
+	if err := errors.Join(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &was), syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: limit, Max: was.Max})); err != nil {
+		t.Fatal(err)
+	}
+	restore := func() { syscall.Setrlimit(syscall.RLIMIT_NOFILE, &was) }
+	defer restore()
+	f := start(t)
+	f.want(404, "GET", "/k", nil)
+	restore() // the clients are in this process too
+	served := 0
+	for range limit * 3 / 4 {
+		c, err := net.Dial("tcp", f.addr)
+		f.must(err)
+		defer c.Close()
+		fmt.Fprintf(c, "GET /livez HTTP/1.1\r\nHost: %s\r\n\r\n", f.addr)
+		if answer, err := http.ReadResponse(bufio.NewReader(c), nil); err == nil && answer.StatusCode == http.StatusOK {
+			served++
+		}
+	}
+	if served > limit/2 || served < limit/4 {
+		t.Errorf("%d connections are kept, with %d descriptors", served, limit)
 	}
 }
 

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -22,6 +23,7 @@ type pool struct {
 	dial        func(name string) (*line, error)
 	dialsAtOnce int
 	idleLimit   time.Duration
+	mostIdle    int // if that is less than idleInAll
 
 	mu       sync.Mutex
 	peers    map[string]*peer // that have a line or a call
@@ -134,7 +136,7 @@ func (p *pool) offer(to *peer, l *line) {
 			p.sweeping = true
 			time.AfterFunc(p.idleLimit/4, p.sweep)
 		}
-		if p.idle > idleInAll {
+		if p.idle > cmp.Or(p.mostIdle, idleInAll) {
 			p.evict(to)
 		}
 	}

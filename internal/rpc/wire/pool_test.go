@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -151,6 +152,29 @@ func TestWhatABurstLeftBehindMakesRoomForLinesInUse(t *testing.T) {
 			t.Errorf("%d dialled, %d open", p.dialled.Load(), p.open.Load())
 		}
 		checkCounts(t, &p.pool, int(p.open.Load()))
+	})
+}
+
+func TestIdleLinesLeaveMostDescriptorsToOthers(t *testing.T) {
+	const limit = 400
+	var was syscall.Rlimit
+	if err := errors.Join(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &was), syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: limit, Max: was.Max})); err != nil {
+		t.Fatal(err)
+	}
+	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &was)
+	synctest.Test(t, func(t *testing.T) {
+		client, mute := NewClient(nil, 0, nil), newMutePool()
+		defer client.Close()
+		for _, p := range []*pool{client.near, client.far} {
+			p.dial = mute.dial
+			for node := range 300 {
+				first, _ := p.take(t.Context(), fmt.Sprint(node))
+				p.give(fmt.Sprint(node), first)
+			}
+			if open := mute.open.Load(); open > limit/4 {
+				t.Errorf("%d of %d descriptors are idle lines", open, limit)
+			}
+		}
 	})
 }
 
