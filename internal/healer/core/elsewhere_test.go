@@ -128,3 +128,16 @@ func TestTheLastHolderOfStripesInUseIsNotGivenUpForFillingPages(t *testing.T) {
 		t.Errorf("want the slot verified where it is:\n%s", &m.out)
 	}
 }
+
+// a2 starts on an empty disk, and is listed before a poll has shown that. What it lacks must not pass for a torn write.
+func TestAHolderThatHasRestartedSinceItsLastPollIsNotSound(t *testing.T) {
+	m := started("mbr", 4, 6)
+	m.do(t, "delay", []string{"list", "sift"})
+	m.do(t, "kill", []string{"a1"})
+	m.run(time.Minute)
+	m.do(t, "new-disk", []string{"a2"})
+	m.answer(0, nil)
+	if sound := m.pending[0].(core.Sift).Sound; sound != code.SetOf(2, 3) {
+		t.Errorf("positions %v count as sound", sound)
+	}
+}

@@ -186,8 +186,13 @@ func (e Listed) applyTo(c *Core) {
 		c.takePage(j, &e, Settled{})
 		return
 	}
-	unverified := v.Where(func(id topology.NodeID) bool { return c.markOf(v.ID, id) != mark{} })
-	c.send(Sift{c.begin(j, &call{page: &e}), v, partial, holders.Minus(unverified), c.OtherSites(v)})
+	var sound code.Set
+	for at := range holders.All() {
+		if c.verified(v, at, e.Boots[at]) {
+			sound = sound.With(at)
+		}
+	}
+	c.send(Sift{c.begin(j, &call{page: &e}), v, partial, sound, c.OtherSites(v)})
 }
 
 // withNamed adds to a page the stripes that a gap names, which no list may have any more.

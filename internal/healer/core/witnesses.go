@@ -19,6 +19,15 @@ func (c *Core) suffice(v *volume.Volume, witnesses code.Set, boots map[code.Posi
 	return enough(v, witnesses) && c.doubt(v, witnesses, boots) == ""
 }
 
+// verified says that a position's list, which its holder gave under this boot, is of a slot that is known to be complete.
+// The holder may have restarted since its last poll.
+func (c *Core) verified(v *volume.Volume, p code.Position, boot health.Boot) bool {
+	if n := c.byID[v.Nodes[p]]; n != nil { // of this site we know more, and sooner
+		return boot != 0 && boot == n.boot && c.markOf(v.ID, n.ID) == mark{}
+	}
+	return boot != 0 && boot == c.world.Standings[v.Nodes[p]].Boot
+}
+
 // doubt says why the witnesses' lists may lack a stripe that can still be read, or nothing if they have them all.
 // Any number of witnesses may be on empty disks, and a holder that counts as dead may only be away. So it takes a
 // witness that is verified, or most holders on the disks that they were verified on, or too few others to decode.
@@ -26,13 +35,9 @@ func (c *Core) doubt(v *volume.Volume, witnesses code.Set, boots map[code.Positi
 	sameDisk := 0
 	for p := range witnesses.All() {
 		boot, last := boots[p], c.world.Standings[v.Nodes[p]].Boot
-		verified := boot == last
-		if n := c.byID[v.Nodes[p]]; n != nil { // of this site we know more, and sooner
-			verified = boot == n.boot && c.markOf(v.ID, n.ID) == mark{}
-		}
 		switch {
 		case boot == 0:
-		case verified:
+		case c.verified(v, p, boot):
 			return ""
 		case boot.Disk() == last.Disk() || last == 0: // a restored map knows no disks
 			sameDisk++
