@@ -311,3 +311,19 @@ func TestAStripeIsFreedOnlyUnderAPermitFromBeforeTheCatalogWasAsked(t *testing.T
 		}
 	}
 }
+
+// Repair buries the torn attempt of a write that goes on for hours, and its gateway releases that only at the end.
+func TestATornAttemptOfAWriteThatIsStillGoingIsNotQuarantined(t *testing.T) {
+	s, _ := newSite(t, 2, 1)
+	torn := stripe.NewBlob(0, time.Now().Add(-2*s.config.Cluster().Timing.AbandonAfter)).Stripe(0)
+	s.lists[1] = append(s.lists[1], torn)
+	_, k := s.lead(0)
+	k.recalled = true
+	s.must(k.Catalog.Renew(t.Context(), torn.Blob()))
+	_, err := k.Catalog.Settle(t.Context(), []stripe.ID{torn}, time.Time{})
+	s.must(err)
+	s.must(k.examine(t.Context(), []stripe.Ref{{ID: torn, Volume: 1}}))
+	if found := k.tally(0); found.stripes > 0 {
+		t.Errorf("in quarantine: %+v", found)
+	}
+}

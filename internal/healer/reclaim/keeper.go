@@ -126,7 +126,7 @@ func (r *Reclaimer) investigate(
 	for _, ref := range refs {
 		if fate := fates[ref.ID]; fate == catalog.Discarded {
 			discarded = append(discarded, ref)
-		} else if fate != catalog.Alive {
+		} else if fate != catalog.Alive && fate != catalog.Torn {
 			silent[ref.Volume] = append(silent[ref.Volume], ref.ID)
 		}
 	}

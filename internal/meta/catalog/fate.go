@@ -25,10 +25,13 @@ const (
 	Disowned
 	// Discarded is of a write that was committed without it.
 	Discarded
+	// Torn is Buried, but its writer says that it is still going. So no object had it, and it is yet to be released.
+	Torn
 )
 
 func (h *history) fate(seq uint16, renewedAfter time.Time) Fate {
 	anyClaim := func(f func(claim) bool) bool { return slices.ContainsFunc(h.claims, f) }
+	going := len(h.claims) == 0 && !renewedAfter.IsZero() && h.renewed.After(renewedAfter)
 	switch buried := slices.Contains(h.buried, seq); {
 	case h.garbled || anyClaim(func(c claim) bool { return c.garbled || slices.Contains(c.live, seq) }):
 		return Alive // whatever a tombstone says, which any healer can add to
@@ -36,9 +39,11 @@ func (h *history) fate(seq uint16, renewedAfter time.Time) Fate {
 		return Discarded
 	case buried && len(h.claims) > 0:
 		return Disowned
+	case buried && going:
+		return Torn
 	case buried:
 		return Buried
-	case len(h.claims) == 0 && !renewedAfter.IsZero() && h.renewed.After(renewedAfter):
+	case going:
 		return Alive
 	}
 	return Unreferenced
