@@ -39,7 +39,7 @@ An engineer who wrote none of the code went through [docs/security.md](../docs/s
 ## Weak spots that were only read
 
 - A healer may write any token of the group's own era, and all sites hand those to their nodes. If it keeps writing old nonces until the group is lost, a restore might take a backup's keys for current. That was real, and is [mended](bug-forged-token-revives-a-key.md).
-- A restore goes by the tokens' dates to tell which receipts may have been pruned. With forged dates, an old delete could count as lost. That misleads only about a key that was written since with verdicts off.
+- A restore goes by the tokens' dates to tell which receipts may have been pruned. With forged dates, an old delete could count as lost. That misleads only about a key that was written since with verdicts off. But a date in the future undid deletes, which is [mended](bug-forged-date-undoes-deletes.md).
 - If the catalog has lost an object's record but kept its reference, a healer's tombstone makes that look like a delete, and the audit frees it with no quarantine. That was real, and is [mended](bug-tombstone-skips-quarantine.md).
 - Nothing checks that a volume's nodes differ. A healer might gather a site's fragments on one disk, which erases no stripe but lowers its margin. That was real, and is [mended](bug-forged-volume-doubles-a-node.md).
 - A node that listed made-up stripes during a repair had each recorded as dead, and nothing bounded how many. That was since shown and [mended](bug-made-up-stripes-fill-catalog.md).

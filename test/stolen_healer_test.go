@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/md5"
 	"errors"
+	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +24,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/versioned"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
@@ -339,6 +342,40 @@ func TestAForgedVolumeGathersNoSiteOnOneDisk(t *testing.T) {
 
 // A site's records say when its quarantine ends and which verdicts it may free. A group's era orders all verdicts, and its
 // nonces tell a restore that a key was revoked. This needs the embedded etcd, since the simulated one checks no roles.
+func TestATokenWithAForgedDateUndoesNoDeleteInARestore(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, deleted := t.Context(), c.Clients[0], load.Object{Key: "deleted", Size: 3000}
+		c.Must(client.Put(ctx, deleted))
+		thief := dialAs(c, "a-healer1", 1)
+		defer thief.Close()
+		history := catalog.FenceOf(thief)
+		c.Eventually("", func() error {
+			h, err := history.Read(ctx, nil)
+			c.Must(err)
+			forged := h.Head
+			forged.Seq, forged.Millis = forged.Seq+1, time.Now().AddDate(1, 0, 0).UnixMilli()
+			log, value := strings.TrimSuffix(history.VouchPrefix(), "a/v/"), string(versioned.Format(1).Encode(forged))
+			key := fmt.Sprintf("%st/%016x%016x", log, forged.Era, forged.Seq)
+			done, err := thief.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
+				Then(clientv3.OpPut(key, value), clientv3.OpPut(log+"a/head", value)).Commit()
+			if err == nil && !done.Succeeded {
+				err = errors.New("another has made that token")
+			}
+			return err
+		})
+		time.Sleep(20 * time.Second)
+		rollBack := c.CopyGroup("catalog1")
+		c.Eventually("", func() error { return client.Delete(ctx, deleted.Key) })
+		time.Sleep(20 * time.Second)
+		rollBack()
+		c.AwaitFence("catalog1")
+		restoreMetadata(c, "--no-backup")
+		if err := settledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
+			t.Errorf("the deleted object gives %v", err)
+		}
+	})
+}
+
 func TestAHealerWritesNoOtherSitesRecordsAndNoEra(t *testing.T) {
 	c := labtest.Start(t, strings.Fields("--sites 3 --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --profile mbr "+
 		"--gateways-per-site 1 --rtt 0 --node-memory 512MB --dead-after 5m")...)

@@ -62,7 +62,7 @@ type Token struct {
 	Seq    uint64
 	Random uint64
 	Nonces Nonces
-	Millis int64 // when it was made. Safety never depends on it
+	Millis int64 // when it was made. No site vouches for one that is dated ahead
 }
 
 // Time is when the token was made, by the cluster's time. It is long ago if the maker did not know that yet.

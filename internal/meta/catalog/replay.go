@@ -111,6 +111,24 @@ func (s Contents) Position(ctx context.Context) (stripe.Position, error) {
 	return stripe.Position{Era: uint64(h.Head.Era), Revision: seen.revision}, nil
 }
 
+// Floor is a time after which the group had pruned no receipt when it was fenced. No healer can change it.
+func (s Contents) Floor(ctx context.Context) (floor time.Time, _ error) {
+	h, err := s.group.fence.Read(ctx, nil)
+	if err != nil {
+		return floor, err
+	}
+	seen, err := s.group.read(ctx, linearizable, under(floorSpace))
+	if err != nil {
+		return floor, err
+	}
+	for _, kv := range seen.all(0) { // which ascend
+		if h.Fence == "" || kv.CreateRevision < h.FencedAt { // a later one is the restore's own
+			floor = blobOf(kv.Key).Time()
+		}
+	}
+	return floor, nil
+}
+
 // Knows says of each verdict whether the group had its receipt before it was fenced.
 func (s Contents) Knows(ctx context.Context, verdicts []Verdict) ([]bool, error) {
 	known := make([]bool, len(verdicts))

@@ -308,3 +308,13 @@ func TestAForgedTokenMakesNoNodeForgetARevocation(t *testing.T) {
 		t.Error("once the group is lost, a backup from before the revocation passes for current")
 	}
 }
+
+// A restore reads the verdicts from the date of the confirmed token on.
+func TestATokenOfTheFutureIsNotConfirmed(t *testing.T) {
+	w := start(t)
+	w.must(w.group.mint(t.Context(), w.read(), time.Now().Add(2*time.Hour)))
+	w.step(0, 1, 2, 0, 1, 2)
+	if confirmed := w.read().Confirmed(3); confirmed.Seq == 0 || confirmed.Time().After(time.Now()) {
+		t.Errorf("token %d of %v is confirmed", confirmed.Seq, confirmed.Time())
+	}
+}

@@ -24,6 +24,7 @@ const (
 	// After a longer gap between two looks, tokens may have come and been rolled back unseen.
 	gapLimit  = 5 * time.Second
 	warnEvery = time.Minute
+	mostAhead = time.Minute // that a token may be dated
 )
 
 // watch is that on one etcd group.
@@ -106,6 +107,9 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 		return nil
 	case h.Head.Seq > 0 && h.Head.Nonces != h.Nonces:
 		// It is from before a restriction, or forged. On the nodes it could outrank the tokens that show the restriction.
+		return g.etcd.mint(ctx, h, g.Now())
+	case g.Now().UnixMilli() > 0 && h.Head.Time().Sub(g.Now()) > mostAhead:
+		// A restore takes a group to lack nothing from before its confirmed token's date.
 		return g.etcd.mint(ctx, h, g.Now())
 	case !g.nodes.inform(ctx, g.id, h, said):
 		return nil

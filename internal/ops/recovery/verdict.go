@@ -321,7 +321,12 @@ func (p *pass) findLacked(ctx context.Context, all []verdict) error {
 			latest = token.Time()
 		}
 	}
-	recent := latest.Add(-receiptsKept)
+	recent, err := p.live.Floor(ctx) // any healer can date a token ahead, but not this
+	if err != nil {
+		return err
+	} else if byTokens := latest.Add(-receiptsKept); byTokens.Before(recent) { // a restore raises the floor, and prunes nothing
+		recent = byTokens
+	}
 	var asked []catalog.Verdict
 	var places []int
 	for i, v := range all {
