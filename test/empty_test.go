@@ -1,6 +1,8 @@
 package test
 
 import (
+	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -153,4 +155,142 @@ func TestAnUploadGoesOnAfterARestoreAsItsClientLeftIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// rawUpload is a multipart upload of one part, which can be sent again, and has a checksum if the upload has an algorithm.
+type rawUpload struct {
+	UploadID string `xml:"UploadId"`
+	client   *load.Client
+	o        load.Object
+	list     string
+}
+
+func beginRawUpload(t *testing.T, c *labtest.Cluster, client *load.Client, o load.Object, h http.Header) *rawUpload {
+	u := &rawUpload{client: client, o: o}
+	answer, err := client.Do(t.Context(), load.Request{Method: http.MethodPost, Key: o.Key, Header: h, Query: url.Values{"uploads": {""}}})
+	c.Must(err)
+	defer answer.Body.Close()
+	c.Must(xml.NewDecoder(answer.Body).Decode(u))
+	return u
+}
+
+func (u *rawUpload) send(ctx context.Context) error {
+	query := url.Values{"uploadId": {u.UploadID}, "partNumber": {"1"}}
+	answer, err := u.client.Do(ctx, load.Request{Method: http.MethodPut, Key: u.o.Key, Query: query, Body: u.o.Reader(0, u.o.Size), Size: u.o.Size})
+	if err != nil {
+		return err
+	}
+	u.list = "<PartNumber>1</PartNumber><ETag>" + answer.Header.Get("ETag") + "</ETag>"
+	if sum := answer.Header.Get("X-Amz-Checksum-Sha256"); sum != "" {
+		u.list += "<ChecksumSHA256>" + sum + "</ChecksumSHA256>"
+	}
+	return answer.Body.Close()
+}
+
+func (u *rawUpload) complete(ctx context.Context) error {
+	list := "<CompleteMultipartUpload><Part>" + u.list + "</Part></CompleteMultipartUpload>"
+	query := url.Values{"uploadId": {u.UploadID}}
+	return sendAndClose(ctx, u.client, load.Request{Method: http.MethodPost, Key: u.o.Key, Query: query, Body: strings.NewReader(list), Size: int64(len(list))})
+}
+
+// A key that may only add begins an upload in the lost time. A gateway stores its completion, and dies before the commit.
+// The key is then written and deleted, so the restore cannot take that completion.
+func TestAnUploadWhoseCompletionWasCutShortGoesOnAfterARestore(t *testing.T) {
+	t.Parallel()
+	for name, again := range map[string]bool{"with the same part": false, "with its part replaced and freed": true} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1 --reclaim-after 1s", func(t *testing.T, c *labtest.Cluster) {
+				ctx, o, backup := t.Context(), load.Object{Key: "scene", Size: 300e3}, filepath.Join(t.TempDir(), "backup")
+				key := &catalog.AccessKey{ID: "ADDER", Secret: "secret", Grants: map[string]catalog.Access{labtest.Bucket: catalog.AddOnly}}
+				c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error { return cluster.Catalog.CreateAccessKey(ctx, key) }))
+				time.Sleep(10 * time.Second)
+				c.Run("backup", backup)
+				adder := clientOf(c, labtest.Bucket, load.Credentials{AccessKey: key.ID, SecretKey: key.Secret})
+				defer adder.Close()
+				u := beginRawUpload(t, c, adder, o, nil)
+				c.Must(u.send(ctx))
+
+				hang := func(hung bool) {
+					for _, node := range c.Nodes("d") {
+						c.Sim.Disk(node).SetHung(hung)
+					}
+				}
+				hang(true)
+				answer := make(chan error, 1)
+				go func() { answer <- u.complete(ctx) }()
+				time.Sleep(500 * time.Millisecond)
+				c.Lab("kill", "a-gateway1")
+				if <-answer == nil {
+					t.Fatal("the completion did not wait for the disks")
+				}
+				hang(false)
+				c.Lab("start", "a-gateway1")
+				time.Sleep(20 * time.Second)
+				c.Must(errors.Join(c.Clients[0].Put(ctx, load.Object{Key: o.Key, Size: 1e3}), c.Clients[0].Delete(ctx, o.Key)))
+				if again {
+					c.Must(u.send(ctx))
+					time.Sleep(30 * time.Second)
+				}
+
+				eraseMembers(c, "catalog1")
+				restoreMetadata(c, backup)
+				if err := settledRead(t, c, adder, o); load.StatusOf(err) != http.StatusNotFound {
+					t.Fatalf("the deleted key gives %v", err)
+				}
+				c.Must(u.complete(ctx))
+				c.Must(adder.Get(ctx, o))
+			})
+		})
+	}
+}
+
+// The client names each part's checksum when it completes the upload, as the aws CLI does.
+func TestAnUploadWithChecksumsGoesOnAfterARestore(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+		sha256 := http.Header{"X-Amz-Checksum-Algorithm": {"SHA256"}}
+		uploads := []*rawUpload{beginRawUpload(t, c, client, load.Object{Key: "in the backup", Size: 20e6}, sha256)}
+		c.Run("backup", backup)
+		uploads = append(uploads, beginRawUpload(t, c, client, load.Object{Key: "later", Size: 1e3}, sha256))
+		for _, u := range uploads {
+			c.Must(u.send(ctx))
+		}
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, backup)
+		for _, u := range uploads {
+			_ = settledRead(t, c, client, u.o)
+			c.Must(u.complete(ctx))
+			answer, err := client.Do(ctx, load.Request{Method: http.MethodHead, Key: u.o.Key, Header: http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}})
+			c.Must(err)
+			answer.Body.Close()
+			if answer.Header.Get("X-Amz-Checksum-Sha256") == "" {
+				t.Errorf("%s has no checksum", u.o.Key)
+			}
+			c.Must(client.Get(ctx, u.o))
+		}
+	})
+}
+
+// Nothing can be stored in them, and their verdicts would stay in the room that nodes keep for those of deletes.
+func TestAFullArchiveTakesNoNewBucketOrUpload(t *testing.T) {
+	labtest.Simulate(t, "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --gateways-per-site 1 --node-capacity 8MiB", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, bucket := t.Context(), c.Clients[0], clientOf(c, "another", load.Credentials{})
+		defer bucket.Close()
+		open, err := client.StartUpload(ctx, load.Object{Key: "open"})
+		c.Must(err)
+		c.Eventually("a full archive", func() error {
+			c.Stored = append(c.Stored, c.Clients.PutAll(ctx, c.Fresh(20e6, load.Sizes{Large: 1e6}), labtest.Batch).Acknowledged()...)
+			if time.Sleep(10 * time.Second); !warns(c.Status(), "archive-full") {
+				return errors.New("it has room")
+			}
+			return nil
+		})
+		_, begun := client.StartUpload(ctx, load.Object{Key: "new"})
+		for what, err := range map[string]error{"an upload": begun, "an empty part": open.SendPart(ctx, 0), "a bucket": bucket.CreateBucket(ctx)} {
+			if load.StatusOf(err) != http.StatusInsufficientStorage {
+				t.Errorf("%s gives %v", what, err)
+			}
+		}
+		c.Must(errors.Join(open.Abort(ctx), client.Delete(ctx, c.Stored[0].Key)))
+	})
 }

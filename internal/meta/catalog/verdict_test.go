@@ -28,8 +28,8 @@ type nodes struct {
 	stored  []Verdict
 }
 
-func (n *nodes) Wanted() bool                    { return !n.unwanted }
-func (n *nodes) AwaitRoom(context.Context) error { return n.noRoom }
+func (n *nodes) Wanted() bool                          { return !n.unwanted }
+func (n *nodes) AwaitRoom(context.Context, bool) error { return n.noRoom }
 
 func (n *nodes) WriteVerdicts(_ context.Context, _ stripe.Group, encoded []byte) error {
 	if n.onWrite != nil {
@@ -102,7 +102,7 @@ func TestEveryDecisionHasAVerdictWithItsPlaceInHistory(t *testing.T) {
 		}
 		want(Committed, func() error { return c.Reaffirm(ctx, bucket, w.Peek(ctx, bucket, key)) })
 		want(Deleted, func() error { return c.Delete(ctx, bucket, key, Condition{}) })
-		w.want(c.Reaffirm(ctx, bucket, done), ErrAbandoned)
+		w.want(c.Reaffirm(ctx, bucket, done), ErrReplaced)
 		u = &Upload{Bucket: bucket, Key: key, Checksum: Checksum{Algorithm: "CRC32"}, Starter: "someone"}
 		if v := want(UploadBegun, func() error { return c.CreateUpload(ctx, u) }); !reflect.DeepEqual(v.Begun(), u) || v.Life == 0 {
 			t.Errorf("%+v is not of %+v", v, u)
@@ -257,6 +257,39 @@ func TestWhatIsSetAsideHasAVerdictUntilItIsGone(t *testing.T) {
 	if len(n.stored) != 2 || n.stored[0].Kind != SetAside || *n.stored[0].Write != first.Extents[0] || !c.Fitting(n.stored[0], 0) {
 		t.Errorf("its delete has left %+v", n.stored)
 	}
+}
+
+// The first request's gateway has died between the change and its verdict.
+func TestARepeatedChangeInACrowdedGroupHasAVerdict(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	w.merge()
+	c, n := w.witnessed(func(c *call) (*pb.TxnResponse, error) {
+		if c.writes() {
+			t.Error("the group was written to")
+		}
+		return c.send()
+	})
+	c.RequireRoom(func(stripe.Group) bool { return true })
+	u, done := w.upload(key), &Object{Trace: w.written(key, 1)}
+	w.must(w.Complete(ctx, u, []Part{w.part(u, 1, 1)}, done, Condition{}))
+	o := w.Peek(ctx, bucket, key)
+	w.must(c.Reaffirm(ctx, bucket, o))
+	w.must(w.Delete(ctx, bucket, key, Condition{}))
+	w.must(c.Delete(ctx, bucket, key, Condition{}))
+	if len(n.stored) != 2 {
+		t.Fatalf("the verdicts are %+v", n.stored)
+	}
+	first, second := n.stored[0], n.stored[1]
+	known, err := c.ContentsBehindFence(0).Knows(ctx, n.stored[:1])
+	if w.must(err); first.Kind != Committed || first.At.Revision != o.Version || first.At.Era == 0 || !known[0] {
+		t.Errorf("the completion has %+v", first)
+	}
+	if second.Kind != Deleted || !second.Restated() || second.At.Compare(first.At) <= 0 || second.Modified == 0 {
+		t.Errorf("the delete has %+v", second)
+	}
+	n.onWrite = func() error { return errLost }
+	w.want(c.Delete(ctx, bucket, key, Condition{}), ErrUnwitnessed)
 }
 
 func TestABucketAndAnUploadHaveAVerdictUntilTheyAreGone(t *testing.T) {
