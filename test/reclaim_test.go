@@ -335,6 +335,32 @@ func TestForgedMovesHideNoLostObject(t *testing.T) {
 	}
 }
 
+// While a node is off, the volume's other slots move more often than it has positions.
+func TestANodeThatReturnsAfterManyMovesLeavesNothingInQuarantine(t *testing.T) {
+	labtest.Simulate(t, tinySites+" --nodes-per-site 8 --racks-per-site 8 --grace-period 1000h", func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = putEach(t, c, "kept/", 1)
+		ref := storedStripes(t, c)[0]
+		away := c.Holders(ref.Volume, "a")[0]
+		c.Lab("kill", away)
+		c.AwaitState("dead", away)
+		c.Healed()
+		for range 4 {
+			var drained []string
+			for _, site := range c.Sites {
+				drained = append(drained, c.Holders(ref.Volume, site)[0])
+			}
+			c.Run(append([]string{"drain"}, drained...)...)
+			c.AwaitState("drained", drained...)
+		}
+		c.Lab("start", away)
+		c.AwaitState("up", away)
+		time.Sleep(10 * time.Second)
+		if kept := labtest.Site(c.Status(), "a").Unreferenced; kept.Slots > 0 {
+			t.Errorf("in quarantine: %+v", kept)
+		}
+	})
+}
+
 // Repair does not replace the fragment of a stripe that has a tombstone, so each site has only two of three.
 func TestAForgedMoveErasesNoLostObjectThatLacksAFragment(t *testing.T) {
 	labtest.Simulate(t, eager+" --grace-period 1000h", func(t *testing.T, c *labtest.Cluster) {

@@ -111,3 +111,18 @@ func TestATargetThatIsCalledOffIsRemembered(t *testing.T) {
 		t.Errorf("nothing explains what it was sent: %+v", v.Former)
 	}
 }
+
+func TestAFormerHolderIsRememberedUntilItsCopyIsGoneOrVeryManyFollow(t *testing.T) {
+	for _, othersKeepCopies := range []bool{false, true} {
+		v := example()
+		first := Former{Position: 3, Node: v.Nodes[3]}
+		for i := range topology.NodeID(2 * mostFormer) {
+			v = v.Forget(2, func(f Former) bool { return f != first && !othersKeepCopies }).Seal(2, []Move{{Position: 3, To: 100 + i}})
+			v, _ = v.Swap(2, v.Epoch, Findings{})
+		}
+		most := map[bool]int{false: v.Width() + 2, true: mostFormer}[othersKeepCopies]
+		if v.Explains(first.Position, first.Node) == othersKeepCopies || len(v.Former) != most {
+			t.Errorf("if others keep copies is %t, it remembers %v", othersKeepCopies, v.Former)
+		}
+	}
+}
