@@ -41,7 +41,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/logbook"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
-	rpc "github.com/regrow-archive/regrow/internal/rpc/wire"
+	dialing "github.com/regrow-archive/regrow/internal/rpc/route"
 )
 
 // Archive stores and fetches objects' bytes.
@@ -135,7 +135,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		Name:                         "regrow",
 		Handler:                      s.handle,
 		ErrorHandler:                 refuseUnparsed,
-		Concurrency:                  min(maxConnections, rpc.Descriptors()/2),
+		Concurrency:                  min(maxConnections, dialing.Descriptors()/2),
 		ReadBufferSize:               maxHeaderBytes,
 		WriteBufferSize:              maxHeaderBytes,
 		ReadTimeout:                  o.timeout, // for the headers; a body has its pace

@@ -63,7 +63,7 @@ func NewClient(cluster func() *topology.Cluster, site topology.SiteID, id *pki.I
 		t.HTTP2.SendPingTimeout, t.HTTP2.PingTimeout = 15*time.Second, 15*time.Second
 		c.shared[lane] = t
 	}
-	mostIdle := min(idleInAll, Descriptors()/8)
+	mostIdle := min(idleInAll, route.Descriptors()/8)
 	c.near = &pool{dial: c.dialLine, dialsAtOnce: dialsAtOnce, idleLimit: nearIdle, mostIdle: mostIdle, peers: make(map[string]*peer)}
 	c.far = &pool{dial: c.dialLine, dialsAtOnce: linesToOne, idleLimit: farIdle, mostIdle: mostIdle, peers: make(map[string]*peer)}
 	return c
