@@ -54,13 +54,14 @@ One case is known, and was not seen. A verdict's failed attempt is not released,
 Package `testing` cannot take a failure back, so a [marked test](../docs/testing.md#the-test-of-an-open-bug) runs in a copy of the test binary, and the first reports how that ended.
 A copy does not share the suite's count of cores, so these tests have a stage of their own, after the rest.
 
-## Rebuilt bytes that differ from the lost ones: cause not found
+## Rebuilt bytes that differ from the lost ones
 
 `TestSeveralLossesCostWhatWasPlanned/local/rack/real` failed once in a full run, on a starved machine. Repair's total differed by 14% from what the lost nodes had used, which is three fragments, and the log did not say in which direction.
-No data was lost, and no byte crossed a link. Three causes were tried in simulated clusters:
+No data was lost, and no byte crossed a link. The same steps were run in simulated clusters, with seven kinds of lateness during the fill or during the repair. That showed two causes, one in each direction. Which one that run met cannot be known.
 
-- The totals come by polls, and might lag behind `healthy`. In 16 runs with slow nodes they never did.
-- The nodes' use might include a failed attempt at a write. Two runs with a paused node left none.
-- Repair might have done more than the loss needed. That showed with nodes 2 s slow, and with a node that was paused during the fill. But the failed run gave up on no node besides the lost ones.
+| lateness | difference | cause | what was done | then |
+|---|---|---|---|---|
+| Some nodes are slow during the repair. | 5 to 28% more was rebuilt. | A slow target was left with its slot already done. | [The product](bug-slow-target-loses-its-work.md). | under 1% in 10 runs |
+| Some nodes are slow or paused during the fill. | The nodes used 11 to 66% more. | They still held the failed attempts of writes, which repair rightly skips. | [The test](changed-tests.md#failed-attempts-counted-as-lost-bytes) waits until those are freed. | under 1% in 10 runs |
 
-The test's demands are unchanged, so it can fail again. It now logs the three figures that tell these apart.
+A paused healer, gateway or helper during the repair made no difference. A target that is slow for over 5 s, with under half of its slot done, is still left, and that could fail the test on a machine that is starved enough.

@@ -29,6 +29,7 @@ type pass struct {
 	failures  []failure
 	stuck     string // why some stripe delays the swap
 	findings  volume.Findings
+	delivered map[code.Position]int64 // bytes, by its workers' word
 
 	entry  report.Job
 	begun  bool      // it has sent a batch since it was last started
@@ -48,6 +49,7 @@ type run struct {
 func (c *Core) newPass(j *job) *pass {
 	v := c.world.Volumes[j.id]
 	p := &pass{volume: v, epoch: v.IntentOf(c.site).Epoch, destined: v.Destined(c.site), entry: c.entry(j)}
+	p.delivered = make(map[code.Position]int64)
 	for at := range v.Positions(c.site).All() {
 		id := p.destined[at]
 		m := c.markOf(v.ID, id)

@@ -105,6 +105,9 @@ func (c *Core) situation() *schedule.Site {
 		if j != nil {
 			sv.Due, sv.Failing = sv.Due || j.state.underWay(), j.setbacks > 0
 			sv.Unreached, sv.GivenUp = j.unreached, j.givenUp
+			if j.pass != nil {
+				sv.Delivered = j.pass.delivered
+			}
 		}
 	}
 	return s

@@ -293,7 +293,7 @@ func (d *decision) stands(job *Job, moves []volume.Move, m volume.Move) bool {
 		return false
 	}
 	// A slow one is left for one that is not, if it fails, or if starting again wastes little and nothing between sites.
-	if target.State == health.Slow && (v.Failing || !job.Crosses && 2*v.Done[m.Position] < v.Bytes) {
+	if target.State == health.Slow && (v.Failing || !job.Crosses && 2*max(v.Done[m.Position], v.Delivered[m.Position]) < v.Bytes) {
 		other := d.target(v, moves, m.Position)
 		lost = other != nil && other.State != health.Slow
 	}

@@ -45,6 +45,7 @@ type Volume struct {
 	*volume.Volume
 	Bytes      int64                   // in a complete slot
 	Done       map[code.Position]int64 // of those, already on each move's target
+	Delivered  map[code.Position]int64 // to those targets by its job. A slow one's polls show that late
 	Unverified code.Set                // positions whose holder must be compared with its peers
 	Emptied    code.Set                // positions whose holder answers, but has under half as much as the fullest
 	Unmendable code.Set                // positions whose holder cannot take what the slot lacks
