@@ -87,6 +87,12 @@ once two ties were broken alike in the old code: targets are no longer chosen fo
 Seeds 770020, 1083280549 and 967636314 passed at 6f74635 with 1,000 faults each, and no excuse. As before, a changed core draws other faults from a seed, so the evidence for the fix is the story of
 the moment's absence in `testdata/a_node_answers_only_polls.txt`. A source can still lose its disk before the copy is made, if the slot's own node stays away or a message is lost and no poll with it.
 
+## No loss is excused
+
+The excuse made up for an injector that went past the tolerance. So the injector was mended, and the excuse is gone: every acknowledged stripe must be whole at the end of each round.
+The same two proofs now hold a fault back. It may not take the disk of a former holder whose fragment a stripe cannot spare, until that node has been back for `dead_after`. After that it may, so a slow salvage
+still fails the run. A stripe that used to be excused must now be salvaged and repaired.
+
 ## Can it fail?
 
 `go test -tags planted ./test/planted -run Caught/scheduling` plants ten bugs, and `TestTheCoreWithstandsFaults` must catch each

@@ -76,7 +76,6 @@ func (c *benchSimulateCmd) Run(ctx context.Context) error {
 			fmt.Fprintln(w)
 		}
 		fmt.Fprintf(w, "%d writes were acknowledged, %d batches sent and %d swaps made.\n", sum.Writes, sum.Batches, sum.Swaps)
-		fmt.Fprintf(w, "Faults destroyed more of %d stripes than the code survives.\n", sum.Excused)
 		fmt.Fprintf(w, "The trace's digest is %s.\n", sum.TraceDigest)
 	}), errors.Join(failures...))
 }
@@ -92,7 +91,6 @@ func addUp(outcomes []*simulate.Outcome) *simulate.Outcome {
 	for _, o := range outcomes {
 		sum.Faults, sum.Seconds = sum.Faults+o.Faults, sum.Seconds+o.Seconds
 		sum.Writes, sum.Batches, sum.Swaps = sum.Writes+o.Writes, sum.Batches+o.Batches, sum.Swaps+o.Swaps
-		sum.Excused += o.Excused
 		for name, n := range o.ByKind {
 			sum.ByKind[name] += n
 		}

@@ -77,24 +77,36 @@ func (w *world) mayLose(n *node) bool {
 			return false
 		}
 	}
-	return true
+	return w.now-n.wellSince >= deadAfter || !w.indispensable(n)
 }
 
-// destroyed notes that a fault has erased a node's fragment. It is the only place where a loss is excused, by deleting the
-// stripe as an operator would. That takes two proofs. The faults alone have passed the tolerance: the fragments whose last
-// copies they erased, and that were not rebuilt since, are too many to decode without. And this one was not there for the
-// taking: its node was back for less than dead_after. Any other loss fails the round, since the volume never heals.
-func (w *world) destroyed(n *node, name volume.Slot, stripe int) {
-	l := w.catalog[name.Volume]
-	if !l.alive.has(stripe) || slices.ContainsFunc(n.site().nodes, func(m *node) bool { return m.stripes(name).has(stripe) }) {
-		return
+// indispensable says that faults have left some stripe no fragment to spare, and that n has one of the rest, as a former
+// holder may. A salvage gets dead_after to copy that. Fragments that the system itself dropped count for nothing here.
+func (w *world) indispensable(n *node) bool {
+	for name := range n.slots {
+		l, v := w.catalog[name.Volume], w.latest.volumes[name.Volume]
+		for stripe, gone := range l.destroyed {
+			for p := range v.Positions(n.Site).All() {
+				if n.stripes(v.Slot(p)).has(stripe) && !n.copiedElsewhere(v.Slot(p), stripe) {
+					gone = gone.With(p)
+				}
+			}
+			if !v.Code().Decodable(gone) {
+				return true
+			}
+		}
 	}
-	gone := l.destroyed[stripe].With(code.Position(name.Position))
-	l.destroyed[stripe] = gone
-	if !w.latest.volumes[name.Volume].Code().Decodable(gone) && w.now-n.wellSince < deadAfter {
-		w.say("EXCUSED stripe %d of volume %d, since faults have destroyed the positions %v", stripe, name.Volume, gone)
-		w.totals.excused++
-		l.bury(stripe)
+	return false
+}
+
+func (n *node) copiedElsewhere(name volume.Slot, stripe int) bool {
+	return slices.ContainsFunc(n.site().nodes, func(m *node) bool { return m != n && m.stripes(name).has(stripe) })
+}
+
+// destroyed notes that a fault has erased a node's fragment. No loss is excused: its volume never heals, which fails the round.
+func (w *world) destroyed(n *node, name volume.Slot, stripe int) {
+	if l := w.catalog[name.Volume]; l.alive.has(stripe) && !n.copiedElsewhere(name, stripe) {
+		l.destroyed[stripe] = l.destroyed[stripe].With(code.Position(name.Position))
 	}
 }
 

@@ -35,7 +35,6 @@ type Outcome struct {
 	Writes      int            `json:"acknowledged_writes"`
 	Batches     int            `json:"batches"`
 	Swaps       int            `json:"swaps"`
-	Excused     int            `json:"stripes_lost_past_the_tolerance"`
 	Violation   string         `json:"violation,omitempty"`
 }
 
@@ -116,7 +115,7 @@ func Run(ctx context.Context, seed uint64, extra, faults int, log io.Writer) (*O
 		}
 	}
 	o.TraceDigest, o.Seconds = fmt.Sprintf("%016x", r.trace.Sum64()), r.now.Seconds()
-	o.Writes, o.Batches, o.Swaps, o.Excused = r.totals.writes, r.totals.batches, r.totals.swaps, r.totals.excused
+	o.Writes, o.Batches, o.Swaps = r.totals.writes, r.totals.batches, r.totals.swaps
 	return o, ctx.Err()
 }
 

@@ -51,37 +51,37 @@ func TestSeedsThatFoundFaults(t *testing.T) {
 			}
 			for _, next := range rounds[:played] {
 				r.play(next)
-				if r.err != nil || r.totals.excused > 0 {
-					t.Fatalf("in the round %q, %d losses are excused: %v", next.name, r.totals.excused, r.err)
+				if r.err != nil {
+					t.Fatalf("in the round %q: %v", next.name, r.err)
 				}
 			}
 		})
 	}
 }
 
-// A stripe loses one fragment after another, until it cannot be decoded.
-func TestALossIsExcusedOnlyPastTheTolerance(t *testing.T) {
+// A stripe loses one fragment after another, until it has none to spare. One of the rest is with a former holder.
+func TestFaultsSpareAFormerHolderOnlyPastTheTolerance(t *testing.T) {
 	for name, c := range map[string]struct {
-		first   func(w *world, n *node, slot volume.Slot) // becomes of the first fragment; faults erase the others
-		excused int
+		first  func(w *world, n *node, slot volume.Slot) // becomes of the first fragment; faults erase the others
+		spared bool
 	}{
-		"faults erased them all": {func(w *world, n *node, slot volume.Slot) { w.destroyed(n, slot, 0) }, 1},
-		"the system erased one":  {func(*world, *node, volume.Slot) {}, 0},
+		"faults erased them all": {func(w *world, n *node, slot volume.Slot) { w.destroyed(n, slot, 0) }, true},
+		"the system erased one":  {func(*world, *node, volume.Slot) {}, false},
 		"it erased one that it had rebuilt": {func(w *world, n *node, slot volume.Slot) {
 			w.destroyed(n, slot, 0)
 			n.store(slot, 0)
 			n.erase(slot, 0)
-		}, 0},
+		}, false},
 		"it erased a former holder's copy": {func(w *world, n *node, slot volume.Slot) {
 			former := n.site().nodes[(slices.Index(n.site().nodes, n)+1)%len(n.site().nodes)]
 			former.store(slot, 0)
 			w.destroyed(n, slot, 0)
 			former.erase(slot, 0)
-		}, 0},
+		}, false},
 		"there was time to copy": {func(w *world, n *node, slot volume.Slot) {
 			w.destroyed(n, slot, 0)
 			w.now += deadAfter
-		}, 0},
+		}, false},
 	} {
 		r, err := newRun(770020, 0, nil)
 		if err != nil {
@@ -89,11 +89,12 @@ func TestALossIsExcusedOnlyPastTheTolerance(t *testing.T) {
 		}
 		v := r.latest.volumes[0]
 		var gone code.Set
-		for p := code.Position(0); v.Code().Decodable(gone); p++ {
-			if r.totals.excused > 0 {
-				t.Errorf("%s: the loss of %v is excused", name, gone)
-			}
+		p := code.Position(0)
+		for ; v.Code().Decodable(gone.With(p)); p++ {
 			n := r.nodes[v.Nodes[p]]
+			if r.indispensable(n) {
+				t.Errorf("%s: position %d is spared after the loss of %v", name, p, gone)
+			}
 			n.erase(v.Slot(p), 0)
 			gone = gone.With(p)
 			if p == 0 {
@@ -102,8 +103,12 @@ func TestALossIsExcusedOnlyPastTheTolerance(t *testing.T) {
 				r.destroyed(n, v.Slot(p), 0)
 			}
 		}
-		if r.totals.excused != c.excused {
-			t.Errorf("%s: %d losses are excused", name, r.totals.excused)
+		holder := r.nodes[v.Nodes[p]]
+		former := holder.site().nodes[slices.IndexFunc(holder.site().nodes, func(n *node) bool { return !slices.Contains(v.Nodes, n.ID) })]
+		former.store(v.Slot(p), 0)
+		holder.erase(v.Slot(p), 0)
+		if r.mayLose(former) == c.spared {
+			t.Errorf("%s: a fault may take the former holder's disk: %t", name, c.spared)
 		}
 	}
 }

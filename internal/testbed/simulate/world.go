@@ -61,8 +61,8 @@ type pacing struct {
 }
 
 type totals struct {
-	rebuilt, download, crossSite, disk     float64 // bytes
-	seals, swaps, batches, writes, excused int
+	rebuilt, download, crossSite, disk float64 // bytes
+	seals, swaps, batches, writes      int
 }
 
 type site struct {
