@@ -66,12 +66,15 @@ func (r *run) rollBackGroups(ctx context.Context) error {
 
 func (r *run) awaitFence(ctx context.Context, groups []string) error {
 	for began := time.Now(); pace.Sleep(ctx, pollEvery) == nil; {
-		if s, err := r.admin.Status(ctx, false); err == nil && !s.Healthy && slices.Equal(fenced(s), groups) {
-			r.report.FenceSeconds = time.Since(began).Seconds()
-			return nil
-		} else if time.Since(began) > fencePatience {
-			r.breach(checkFence, fmt.Sprintf("after %v, the status has %v fenced, not %v", fencePatience, fenced(s), groups))
+		s, err := r.admin.Status(ctx, false)
+		took := time.Since(began)
+		if took > fencePatience {
+			r.breach(checkFence, fmt.Sprintf("%v were not fenced within %v; after %v the status has %v fenced", groups, fencePatience, took, fenced(s)))
 			return errStuck
+		}
+		if err == nil && !s.Healthy && slices.Equal(fenced(s), groups) {
+			r.report.FenceSeconds = took.Seconds()
+			return nil
 		}
 	}
 	return ctx.Err()
