@@ -618,9 +618,19 @@ At 0.1.0 these had been made easier after they failed.
 | `TestWritesThatWereCutShortDoNotStopAReform` | [Accepts no refusal](bug-first-write-stops-a-restore.md). |
 | the store's test of unsaved removals | [Covers a write that was not flushed](bug-unsaved-removal.md). |
 | `TestFlippedBitInARunningLeader` | [Rot in a revision](bug-rotten-revision.md) has tests of its own. |
-| the fence in `bench faults` | Must come within the 30 s that are promised. |
+| the fence in `bench faults` | Must come within the 30 s that are promised. They run from the members' start until a status that says so has arrived. |
 | `TestAnImageFromTheCLIKeepsUnderTwoKeysAndIsStillFreed` | Its 550 bytes had become 700, since on a busy machine the CLI's parts come apart and share fewer stripes. That is the machine's doing. `TestAnImageWhosePartsComeTogetherKeeps550Bytes` demands the 550 again, in virtual time, where an image has about 400. A second person checked it. |
 | `TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots` | As it was [reviewed](#with-one-forecast-and-wider-shapes). It still leaves the first new volumes out of its upper limit, since an empty disk is meant to catch up. |
-| `TestRepairInsideASiteIsPausedAndLimited` | **Still measures over 48 s.** A fragment shows all at once, and is a fifth of 20 s. From the moment of resuming, one run used 1.17 of the limit in its first half minute. |
-| a whole site in maintenance | **Still no cluster test bounds its bytes.** In a small cluster one node shares a volume with nearly all of a site, so the test of the schedule on 300 nodes stands in. |
-| the simulator's excuse of lost stripes, and `labtest.Images` | **As they were.** |
+| `TestRepairInsideASiteIsPausedAndLimited` | It keeps its 48 s, since its first form was wrong: a batch of two of its fragments shows all at once, and is two fifths of 20 s, where the bound is one fifth. `TestRepairKeepsToItsLimitFromTheMomentItResumes` has the 20 s and the same bounds, with fragments of a quarter of that size. It begins as repair resumes, so a first burst counts. |
+| a whole site in maintenance | `TestADeathDuringASitesMaintenanceDoesNotRebuildTheSite` is back, word for word. It is blunt, since its two running nodes can take only a sixth of the site: it passed five times with a planted bug that overrules all maintenance. So the test of the schedule stays. |
+| the simulator's excuse of lost stripes | [Gone](simulator.md#no-loss-is-excused). Its test became `TestFaultsSpareAFormerHolderOnlyPastTheTolerance`, with the same five cases. |
+| `labtest.Images` | Four tests of repair had lost three quarters of their stripes. `TestRepairOfShortStripes` runs their bodies again, with the same bytes and limits, in as many stripes as at first. The fifth, in test/s3port_test.go, only asks whether a large write gets through. |
+
+## Failed attempts counted as lost bytes
+
+`TestSeveralLossesCostWhatWasPlanned` demands that repair rebuilds what the lost nodes had used, within 5%. If a node was late during the fill, they also held [failed attempts](random-failures.md#rebuilt-bytes-that-differ-from-the-lost-ones) for some seconds, and repair is right to skip those.
+The test now first waits until the cluster has one stripe for each object. Its demands are the same, and it makes them even if that wait runs out.
+
+## A planted bug that was caught by luck
+
+With "each gateway takes the whole budget", `TestRepairKeepsToABudgetThatChangesLive` passed 1 run of 6 in virtual time, and two more were within 0.04 of passing its first bound. Its 16 stripes may leave all of a link's traffic to one gateway. The list now names `TestRepairOfShortStripes/budget`, which has 64.

@@ -28,43 +28,45 @@ func setBudget(c *labtest.Cluster, bytesPerSecond int64) {
 }
 
 func TestRepairKeepsToABudgetThatChangesLive(t *testing.T) {
+	labtest.Both(t, "--profile mbr --metrics", func(t *testing.T, c *labtest.Cluster) { changeBudget(t, c, labtest.Images) })
+}
+
+func changeBudget(t *testing.T, c *labtest.Cluster, sizes load.Sizes) {
 	const first, second = 2e6, 1e6
-	labtest.Both(t, "--profile mbr --metrics", func(t *testing.T, c *labtest.Cluster) {
-		c.Fill(960e6, labtest.Images)
-		site := c.Sites[1]
-		setBudget(c, first)
-		c.Lab("destroy", slices.Concat(c.Rack(site, 0), c.Rack(site, 1))...)
-		c.Await("repair limited by its budget, with a finish time", func(s *report.Status) bool {
-			return strings.Contains(s.Repair.LimitedBy, "budget") && s.Repair.SecondsLeft > 0 && s.Repair.RebuiltBytes > 0
-		})
-
-		watch := func(budget float64, read func() labtest.Reading) {
-			t.Helper()
-			var readings []labtest.Reading
-			for start := time.Now(); time.Since(start) < 8*time.Second; time.Sleep(200 * time.Millisecond) {
-				readings = append(readings, read())
-			}
-			share := busiest(t, readings) / budget
-			atMost(t, "repair's share of its budget in the busiest 5 s", share, 1.05)
-			atMost(t, "the share that it left unused", 1-share, 0.2)
-		}
-		// Without clients the meter shows repair and heartbeats alone. With them, the gateways' counters tell which is which.
-		watch(first, c.Meter)
-		traffic := c.Load(c.Clients)
-		setBudget(c, second)
-		time.Sleep(time.Second)
-		watch(second, func() labtest.Reading {
-			if c.Sim == nil {
-				return gatewayReading(c)
-			}
-			return repairReading(c)
-		})
-
-		setBudget(c, plenty)
-		c.Healed()
-		traffic.StopClean()
-		c.Verify(c.Clients)
+	c.Fill(960e6, sizes)
+	site := c.Sites[1]
+	setBudget(c, first)
+	c.Lab("destroy", slices.Concat(c.Rack(site, 0), c.Rack(site, 1))...)
+	c.Await("repair limited by its budget, with a finish time", func(s *report.Status) bool {
+		return strings.Contains(s.Repair.LimitedBy, "budget") && s.Repair.SecondsLeft > 0 && s.Repair.RebuiltBytes > 0
 	})
+
+	watch := func(budget float64, read func() labtest.Reading) {
+		t.Helper()
+		var readings []labtest.Reading
+		for start := time.Now(); time.Since(start) < 8*time.Second; time.Sleep(200 * time.Millisecond) {
+			readings = append(readings, read())
+		}
+		share := busiest(t, readings) / budget
+		atMost(t, "repair's share of its budget in the busiest 5 s", share, 1.05)
+		atMost(t, "the share that it left unused", 1-share, 0.2)
+	}
+	// Without clients the meter shows repair and heartbeats alone. With them, the gateways' counters tell which is which.
+	watch(first, c.Meter)
+	traffic := c.Load(c.Clients)
+	setBudget(c, second)
+	time.Sleep(time.Second)
+	watch(second, func() labtest.Reading {
+		if c.Sim == nil {
+			return gatewayReading(c)
+		}
+		return repairReading(c)
+	})
+
+	setBudget(c, plenty)
+	c.Healed()
+	traffic.StopClean()
+	c.Verify(c.Clients)
 }
 
 // Each of a site's gateways dies and returns, and so the owner of each link's budget does. None is paused: in virtual

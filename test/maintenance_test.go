@@ -106,3 +106,40 @@ func TestMaintenanceRebuildsNothingUntilItEndsOrDataIsInDanger(t *testing.T) {
 		c.Verify(c.Clients)
 	})
 }
+
+// A site in maintenance leaves a margin of just 2, so any death elsewhere puts some volumes in danger.
+func TestADeathDuringASitesMaintenanceDoesNotRebuildTheSite(t *testing.T) {
+	labtest.Simulate(t, "--profile local --nodes-per-site 24", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(100e6, labtest.Mixed)
+		site, victim := c.Sites[1], c.Nodes(c.Sites[2])[0]
+		nodes, whole := c.Nodes(site), c.Healed()
+		c.Run("maintenance", site, "--for", "1h")
+		c.Lab("kill", nodes...)
+		c.Lab("destroy", victim)
+		c.AwaitState("dead", victim)
+		c.Await("the victim rebuilt", func(s *report.Status) bool { return labtest.Node(s, victim).Slots == 0 })
+		time.Sleep(10 * time.Second) // for the totals to settle
+		rebuilt := c.Status().Repair.RebuiltBytes
+		c.Lab("start", nodes[:12]...) // these could be targets for the rest
+		time.Sleep(20 * time.Second)
+		s := c.Status()
+		if states := labtest.Site(s, site).States; states["dead"] > 0 || s.Repair.RebuiltBytes > rebuilt {
+			t.Errorf("the site is %v, and %d bytes of it were rebuilt", states, s.Repair.RebuiltBytes-rebuilt)
+		}
+		c.Lab("start", nodes[12:]...)
+		c.Healed()
+
+		// With two nodes left running as targets, only what the next death endangers goes to them.
+		victim = c.Nodes(c.Sites[3])[0]
+		c.Lab("kill", nodes[2:]...)
+		c.Lab("destroy", victim)
+		c.AwaitState("dead", victim)
+		c.Await("the victim rebuilt, and no more to do", func(s *report.Status) bool {
+			return labtest.Node(s, victim).Slots == 0 && s.Repair.RemainingBytes == 0 && !warnsOf(s, "maintenance-overruled", site)
+		})
+		c.Lab("start", nodes[2:]...)
+		share := float64(c.Healed().Repair.RebuiltBytes-rebuilt) / float64(labtest.Site(whole, site).Used)
+		atMost(t, "bytes rebuilt, as a share of what the site holds", share, 0.2)
+		c.Verify(c.Clients)
+	})
+}

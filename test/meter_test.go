@@ -4,45 +4,53 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
+// The bounds for one lost fragment are typed in, so that the cluster does not mark its own work.
+var optimums = map[string]float64{"rs": 1.5, "msr": 1.5, "mbr": 1, "hybrid": 0, "local": 0}
+
 // TestCrossSiteBytes meters each profile's writes, reads and repair of one node, and then proves the repair.
 func TestCrossSiteBytes(t *testing.T) {
 	t.Parallel()
-	// The bounds for one lost fragment are typed in, so that the cluster does not mark its own work.
-	for profile, optimum := range map[string]float64{"rs": 1.5, "msr": 1.5, "mbr": 1, "hybrid": 0, "local": 0} {
+	for profile := range optimums {
 		t.Run(profile, func(t *testing.T) {
 			labtest.Simulate(t, "--profile "+profile, func(t *testing.T, c *labtest.Cluster) {
-				c.Fill(240e6, labtest.Images) // opens the connections
-				gauge := c.Gauge()
-
-				var objects []load.Object
-				written := gauge.Measure(func() { objects = c.Fill(720e6, labtest.Images) })
-				atMost(t, "cross-site bytes per byte written", written/720e6, 1.12)
-				read := gauge.Measure(func() { c.Must(c.Clients.GetAll(t.Context(), objects, labtest.Batch).Err()) })
-				atMost(t, "cross-site bytes per byte read whole", read/720e6, 0.72)
-				for _, length := range []int64{64 << 10, 200_000, 1 << 20} {
-					t.Logf("ranges of %d bytes", length)
-					atMost(t, "cross-site bytes per byte of a range", rangeCost(t, c, gauge, length), 2)
-				}
-
-				metered, repair := meterRepair(t, c, gauge, c.Nodes(c.Sites[1])[:1])
-				if got := perRebuilt(repair, repair.OptimumCrossSiteBytes); math.Abs(got-optimum) > 0.001 {
-					t.Errorf("status gives the optimum as %.3f, want %.3f", got, optimum)
-				}
-				if profile == "rs" {
-					atMost(t, "distance from 19 per byte rebuilt", math.Abs(metered-19), 1)
-				} else {
-					atMost(t, "cross-site bytes per byte rebuilt", metered, 1.05*optimum+0.02)
-				}
-				c.VerifyAtTolerance(c.Sites[1])
+				meterProfile(t, c, profile, labtest.Images)
 			})
 		})
 	}
+}
+
+func meterProfile(t *testing.T, c *labtest.Cluster, profile string, sizes load.Sizes) {
+	c.Fill(240e6, sizes) // opens the connections
+	gauge := c.Gauge()
+
+	var objects []load.Object
+	written := gauge.Measure(func() { objects = c.Fill(720e6, sizes) })
+	atMost(t, "cross-site bytes per byte written", written/720e6, 1.12)
+	read := gauge.Measure(func() { c.Must(c.Clients.GetAll(t.Context(), objects, labtest.Batch).Err()) })
+	atMost(t, "cross-site bytes per byte read whole", read/720e6, 0.72)
+	for _, length := range []int64{64 << 10, 200_000, 1 << 20} {
+		t.Logf("ranges of %d bytes", length)
+		atMost(t, "cross-site bytes per byte of a range", rangeCost(t, c, gauge, length), 2)
+	}
+
+	optimum := optimums[profile]
+	metered, repair := meterRepair(t, c, gauge, c.Nodes(c.Sites[1])[:1])
+	if got := perRebuilt(repair, repair.OptimumCrossSiteBytes); math.Abs(got-optimum) > 0.001 {
+		t.Errorf("status gives the optimum as %.3f, want %.3f", got, optimum)
+	}
+	if profile == "rs" {
+		atMost(t, "distance from 19 per byte rebuilt", math.Abs(metered-19), 1)
+	} else {
+		atMost(t, "cross-site bytes per byte rebuilt", metered, 1.05*optimum+0.02)
+	}
+	c.VerifyAtTolerance(c.Sites[1])
 }
 
 // TestSeveralLossesCostWhatWasPlanned loses a rack, or nodes at random, of a site with 24 nodes in 8 racks.
@@ -52,26 +60,41 @@ func TestSeveralLossesCostWhatWasPlanned(t *testing.T) {
 		for _, scenario := range []string{"rack", "random"} {
 			t.Run(profile+"/"+scenario, func(t *testing.T) {
 				labtest.Both(t, "--profile "+profile+" --nodes-per-site 24", func(t *testing.T, c *labtest.Cluster) {
-					c.Fill(840e6, labtest.Images)
-					site := c.Sites[2]
-					lost := c.Rack(site, 0)
-					if scenario == "random" {
-						lost = c.Nodes(site)
-						rand.New(rand.NewPCG(1, 1)).Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] })
-						lost = lost[:4]
-					}
-					metered, repair := meterRepair(t, c, c.Gauge(), lost)
-					planned := perRebuilt(repair, repair.PlannedCrossSiteBytes)
-					atMost(t, "cross-site bytes per byte rebuilt", metered, 1.05*planned+0.02)
-					if scenario == "rack" {
-						// A rack holds at most two fragments of a stripe, and those are repaired together.
-						atMost(t, "planned cost", planned, map[string]float64{"mbr": 1.5, "local": 0}[profile]+0.001)
-					}
-					c.VerifyAtTolerance(site)
+					loseSeveral(t, c, profile, scenario, labtest.Images)
 				})
 			})
 		}
 	}
+}
+
+func loseSeveral(t *testing.T, c *labtest.Cluster, profile, scenario string, sizes load.Sizes) {
+	c.Fill(840e6, sizes)
+	awaitNoGarbage(c)
+	site := c.Sites[2]
+	lost := c.Rack(site, 0)
+	if scenario == "random" {
+		lost = c.Nodes(site)
+		rand.New(rand.NewPCG(1, 1)).Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] })
+		lost = lost[:4]
+	}
+	metered, repair := meterRepair(t, c, c.Gauge(), lost)
+	planned := perRebuilt(repair, repair.PlannedCrossSiteBytes)
+	atMost(t, "cross-site bytes per byte rebuilt", metered, 1.05*planned+0.02)
+	if scenario == "rack" {
+		// A rack holds at most two fragments of a stripe, and those are repaired together.
+		atMost(t, "planned cost", planned, map[string]float64{"mbr": 1.5, "local": 0}[profile]+0.001)
+	}
+	c.VerifyAtTolerance(site)
+}
+
+// awaitNoGarbage waits until the nodes hold only the stored objects, which have a stripe each. A write that meets a late
+// node is made again elsewhere, and until its first attempt is freed, that takes room which repair need not rebuild.
+// A fragment that arrives after that is left to the audit, which can take minutes. The test then goes on regardless.
+func awaitNoGarbage(c *labtest.Cluster) {
+	s, _ := statusWithin(c, 3*time.Minute, func(s *report.Status) bool {
+		return s.Healthy && s.StripesByMissing[0] == int64(len(c.Stored))
+	})
+	c.Note("%d objects have the stripes %v", len(c.Stored), s.StripesByMissing)
 }
 
 // meterRepair destroys nodes of an idle cluster, and gives the meter's cross-site bytes per byte rebuilt.

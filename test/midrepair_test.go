@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
@@ -115,21 +116,23 @@ func disturbRepair(t *testing.T, c *labtest.Cluster, name string) float64 {
 }
 
 func TestAGatewayThatStallsForSecondsWastesNoBytes(t *testing.T) {
-	labtest.Simulate(t, "--profile rs", func(t *testing.T, c *labtest.Cluster) {
-		c.Fill(480e6, labtest.Images)
-		site := c.Sites[1]
-		setBudget(c, 8e6)
-		c.Lab("destroy", c.Nodes(site)[0])
-		c.Await("bytes on the links", func(s *report.Status) bool { return s.Repair.CrossSiteBytes > 10e6 })
-		gateway := c.Processes("gateway", site)[0].Name
-		c.Lab("pause", gateway)
-		time.Sleep(4 * time.Second) // past the limits of a poll and a probe
-		c.Lab("resume", gateway)
-		setBudget(c, plenty)
-		repair := c.Healed().Repair
-		atMost(t, "cross-site bytes for each one planned", float64(repair.CrossSiteBytes)/float64(repair.PlannedCrossSiteBytes), 1.02)
-		c.Verify(c.Clients)
-	})
+	labtest.Simulate(t, "--profile rs", func(t *testing.T, c *labtest.Cluster) { stallGateway(t, c, labtest.Images) })
+}
+
+func stallGateway(t *testing.T, c *labtest.Cluster, sizes load.Sizes) {
+	c.Fill(480e6, sizes)
+	site := c.Sites[1]
+	setBudget(c, 8e6)
+	c.Lab("destroy", c.Nodes(site)[0])
+	c.Await("bytes on the links", func(s *report.Status) bool { return s.Repair.CrossSiteBytes > 10e6 })
+	gateway := c.Processes("gateway", site)[0].Name
+	c.Lab("pause", gateway)
+	time.Sleep(4 * time.Second) // past the limits of a poll and a probe
+	c.Lab("resume", gateway)
+	setBudget(c, plenty)
+	repair := c.Healed().Repair
+	atMost(t, "cross-site bytes for each one planned", float64(repair.CrossSiteBytes)/float64(repair.PlannedCrossSiteBytes), 1.02)
+	c.Verify(c.Clients)
 }
 
 func TestSlowNodesCostFewCrossSiteBytes(t *testing.T) {

@@ -14,7 +14,7 @@ func catchers(name, file, old, new string, pairs ...string) (all []bug) {
 var timingBugs = slices.Concat(
 	catchers("each gateway takes the whole budget", "internal/gateway/relay/budget.go",
 		"owner != nil && owner.Name == r.Name", "owner != nil",
-		"TestRepairKeepsToABudgetThatChangesLive", "busiest 5 s: .*, want at most",
+		"TestRepairOfShortStripes/budget", "busiest 5 s: .*, want at most", // with images, one gateway may carry all of a link
 		"TestAnErasedSiteIsRebuiltWithinTheBudget", "busiest 5 s: .*, want at most"),
 	catchers("half of the budget goes unused", "internal/gateway/relay/budget.go",
 		"budget.Fill(ctx, q.Bytes,", "budget.Fill(ctx, 2*q.Bytes,",
