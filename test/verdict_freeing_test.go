@@ -324,3 +324,62 @@ func TestARestoreLeavesDeletedWhatOneSiteHasNotFreed(t *testing.T) {
 		}
 	})
 }
+
+// One node of each site loses a verdict without knowing it. Left so, it would dwindle: repair skips a verdict that a sound node lacks.
+func TestTheAuditFindsAMissingCopyOfAVerdict(t *testing.T) {
+	labtest.Simulate(t, freesVerdictsSoon+" --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
+		leaveOrphan(t, c, load.Object{Key: "holds verdicts back", Size: 1e4})
+		time.Sleep(20 * time.Second)
+		began := time.Now()
+		c.Eventually("a delete", func() error { return c.At("b")[0].Delete(t.Context(), "absent") })
+		ended := time.Now()
+		copies, spoilt := 0, make(map[topology.SiteID]bool)
+		count := func(spoil bool) {
+			copies = 0
+			freeAsHealers(t, c, func(id stripe.ID, site topology.SiteID, _ code.Position) (frees bool) {
+				if verdictBefore(id, ended) && !verdictBefore(id, began.Add(-time.Millisecond)) {
+					copies++
+					frees, spoilt[site] = spoil && !spoilt[site], true
+				}
+				return frees
+			})
+		}
+		count(true)
+		whole := copies
+		if count(false); copies != whole-len(spoilt) || len(spoilt) < 3 {
+			t.Fatalf("%d copies of %d are left in %d sites", copies, whole, len(spoilt))
+		}
+		time.Sleep(30 * time.Second)
+		if count(false); copies != whole {
+			t.Errorf("there are %d copies of %d", copies, whole)
+		}
+	})
+}
+
+// No verdict has these objects' checksums any more, just as none has that of a PUT whose gateway died.
+func TestARestoreGivesAnObjectItsChecksumWithoutAVerdict(t *testing.T) {
+	labtest.Simulate(t, freesVerdictsSoon+" --audit-every 1h", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client := t.Context(), c.Clients[0]
+		checksumOf := func(r load.Request, algorithm string) string {
+			answer, err := client.Do(ctx, r)
+			c.Must(err)
+			defer answer.Body.Close()
+			return answer.Header.Get("X-Amz-Checksum-" + algorithm)
+		}
+		sizes, told := map[string]int64{"CRC32": 0, "SHA256": 1e3, "CRC64NVME": 20e6}, make(map[string]string)
+		for algorithm, size := range sizes {
+			o, h := load.Object{Key: algorithm, Size: size}, http.Header{"X-Amz-Checksum-Algorithm": {algorithm}}
+			told[algorithm] = checksumOf(load.Request{Method: http.MethodPut, Key: o.Key, Header: h, Body: o.Reader(0, size), Size: size}, algorithm)
+		}
+		freeVerdictsBefore(t, c, time.Now())
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, "--no-backup")
+		for algorithm, want := range told {
+			c.Must(settledRead(t, c, client, load.Object{Key: algorithm, Size: sizes[algorithm]}))
+			head := load.Request{Method: http.MethodHead, Key: algorithm, Header: http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}}
+			if got := checksumOf(head, algorithm); got != want || want == "" {
+				t.Errorf("the %s was %q, and is %q", algorithm, want, got)
+			}
+		}
+	})
+}

@@ -2,11 +2,12 @@
 // majorities. `regrow apply`, `maintenance` and `drain` all go by it. It is pure.
 //
 // It goes by the facts in the status, and not by a node's one word. Earlier changes that are still under way count as
-// done: a node in maintenance as stopped, one that drains as gone, and a new address as wrong until its process has restarted.
+// done: a node in maintenance as stopped, one that drains as gone, and a new address or proxy as wrong until its process has restarted.
 package outlook
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -45,7 +46,8 @@ func New(f Facts) *Outlook {
 			o.Nodes[topology.NodeIDOf(n.Name)] = n
 		}
 		for _, group := range site.Running {
-			waits := slices.Contains(strings.Split(group.Restart, ", "), "addr")
+			pending := strings.Split(group.Restart, ", ")
+			waits := slices.Contains(pending, "addr") || slices.Contains(pending, "proxy")
 			for _, name := range group.Names {
 				o.readdressed[name] = waits
 			}
@@ -60,8 +62,8 @@ func New(f Facts) *Outlook {
 	return o
 }
 
-// Stays says that no earlier change is taking a process out of reach. One with a new address may answer only on
-// connections that were made before.
+// Stays says that no earlier change is taking a process out of reach. One with a new address or proxy may answer
+// only on connections that were made before.
 func (o *Outlook) Stays(name string) bool { return !o.away[name] && !o.readdressed[name] }
 
 // Holds says that a node has all its fragments, and can be reached at the address that the topology has for it.
@@ -93,6 +95,9 @@ func (o *Outlook) Runs(p *topology.Process) bool {
 	return o.Stays(p.Name) && (now.Healer == p.Name || now.Hears(p.Name))
 }
 
+// Serves says that a site can be counted on to have a gateway and a healer.
+func (o *Outlook) Serves(site topology.SiteID) bool { return o.serves[site] }
+
 // keepsServers says that a site keeps a gateway and a healer. Its nodes are of no use without them.
 func (o *Outlook) keepsServers(site *topology.Site) bool {
 	now := o.site(site)
@@ -106,17 +111,14 @@ func (o *Outlook) keepsServers(site *topology.Site) bool {
 	return gateways > 0 && slices.ContainsFunc(site.Gateways, stays) && slices.ContainsFunc(site.Healers, o.Runs)
 }
 
-// Writes says where new objects could go under a topology, and without some nodes. A node that it adds is taken to have started.
+// Writes says where new objects could go under a topology, and without some nodes. A node that it adds cannot have started.
 func (o *Outlook) Writes(c *topology.Cluster, without ...string) *placement.Health {
 	views := make(map[topology.SiteID]placement.View)
 	for _, site := range c.Sites {
 		var view placement.View
 		for _, n := range site.Nodes {
-			switch now, was := o.Nodes[n.ID], o.Cluster.Node(n.ID); {
-			case !o.serves[site.ID]:
-				view.Down = append(view.Down, n.ID)
-			case was == nil:
-			case !now.Answers() || now.ReadOnly || !o.Stays(n.Name) || slices.Contains(without, n.Name):
+			switch now := o.Nodes[n.ID]; {
+			case !o.serves[site.ID] || !now.Answers() || now.ReadOnly || !o.Stays(n.Name) || slices.Contains(without, n.Name):
 				view.Down = append(view.Down, n.ID)
 			case now.Full || now.State == "full":
 				view.Full = append(view.Full, n.ID)
@@ -147,25 +149,47 @@ type Stock struct {
 	Nodes       int
 	LargestRack int   // in nodes
 	Capacity    int64 // theirs
-	Limit       int64 // see placement.Limit
 	Used        int64 // on them now
 }
 
 // Stock counts a site's nodes, as some topology has them, that are not known to be dead.
 func (o *Outlook) Stock(site *topology.Site) (s Stock) {
-	var deadCapacity int64
 	racks := make(map[string]int)
 	for _, n := range site.Nodes {
 		if o.Nodes[n.ID].Gone() {
-			deadCapacity += n.Capacity
 			continue
 		}
 		racks[n.Rack]++
 		s.Nodes, s.LargestRack = s.Nodes+1, max(s.LargestRack, racks[n.Rack])
 		s.Capacity, s.Used = s.Capacity+n.Capacity, s.Used+o.Nodes[n.ID].Used
 	}
-	s.Limit = placement.Limit(site, deadCapacity)
 	return s
+}
+
+// limit is placement.Limit, with no more of a disk than it can be given. Each volume has width nodes in the site, so
+// none can have more than that share of what they all have.
+func (o *Outlook) limit(site *topology.Site, width int) int64 {
+	var sizes []int64
+	var rest int64
+	for _, n := range site.Nodes {
+		if !o.Nodes[n.ID].Gone() {
+			sizes, rest = append(sizes, n.Capacity), rest+n.Capacity
+		}
+	}
+	slices.Sort(sizes)
+	most := int64(math.MaxInt64)
+	for large := 0; len(sizes) >= width && sizes[len(sizes)-1-large] > rest/int64(width-large); {
+		rest, large = rest-sizes[len(sizes)-1-large], large+1
+		most = rest / int64(width-large)
+	}
+	usable, dead := &topology.Site{}, int64(0)
+	for _, n := range site.Nodes {
+		usable.Nodes = append(usable.Nodes, &topology.Process{Rack: n.Rack, Capacity: min(n.Capacity, most)})
+		if o.Nodes[n.ID].Gone() {
+			dead += min(n.Capacity, most)
+		}
+	}
+	return placement.Limit(usable, dead)
 }
 
 // without gives a copy of a site that lacks some nodes.
@@ -197,11 +221,12 @@ func (o *Outlook) Shortage(next *topology.Cluster, is *topology.Site) (refusal, 
 		{func(id topology.NodeID) bool { return o.Draining[id] || o.Nodes[id].ReadOnly }, "neither dead nor draining"},
 	} {
 		before, after := o.Stock(without(was, when.gone)), o.Stock(without(is, when.gone))
+		limitWas, limit := o.limit(without(was, when.gone), widthWas), o.limit(without(is, when.gone), widthWas)
 		fewer := after.Nodes < before.Nodes || width > widthWas
 		switch {
-		case after.Limit < before.Limit && after.Limit < used:
+		case limit < limitWas && limit < used:
 			return fmt.Sprintf("Site %s holds %s, and could then take only %s and still rebuild a rack. Add nodes first.",
-				is.Name, units.Bytes(used), units.Bytes(after.Limit)), ""
+				is.Name, units.Bytes(used), units.Bytes(limit)), ""
 		case fewer && after.Nodes < width:
 			return fmt.Sprintf("Site %s would have %d nodes that are %s, and a stripe needs %d. Add nodes first.", is.Name, after.Nodes, when.are, width), ""
 		case (fewer || after.LargestRack > before.LargestRack) && after.Nodes-after.LargestRack < width:

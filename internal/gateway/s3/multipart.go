@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -44,6 +45,11 @@ func (s *server) createUpload(r *request) error {
 	algorithm, kind, err := utils.ParseCreateMpChecksumHeaders(r.fiber)
 	if err != nil {
 		return err
+	}
+	if values, err := utils.ParseCalculatedChecksumHeaders(r.fiber); err != nil {
+		return err
+	} else if len(values) > 0 {
+		return notImplemented("checksum values at the start of an upload, but only with its parts and its completion")
 	}
 	headers, admission, err := s.admit(r)
 	if err != nil {
@@ -178,7 +184,7 @@ func chooseParts(uploadID string, named []namedPart, uploaded []catalog.Part) ([
 		}
 		at, ok := slices.BinarySearchFunc(uploaded, n.PartNumber, func(p catalog.Part, n int) int { return p.Number - n })
 		if !ok || !n.matches(&uploaded[at]) {
-			return nil, s3err.GetInvalidPartErr(uploadID, int32(n.PartNumber), n.ETag)
+			return nil, s3err.GetInvalidPartErr(uploadID, int32(n.PartNumber), fmt.Sprintf("%.100s", n.ETag))
 		}
 		chosen[i] = uploaded[at]
 	}
@@ -223,6 +229,9 @@ func (s *server) completeUpload(r *request) error {
 			o, err = done, r.checkWhole(done.Checksum, len(done.Parts), done.Size)
 			if err == nil {
 				err = s.Catalog.Reaffirm(s.ctx, r.bucket, done)
+			}
+			if errors.Is(err, catalog.ErrReplaced) { // as if the lookup had come after that
+				err = catalog.ErrNoSuchUpload
 			}
 		case lookupErr != nil && !errors.Is(lookupErr, catalog.ErrNoSuchKey):
 			err = lookupErr

@@ -98,6 +98,7 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 	if s.Observe != nil && r.op != "" {
 		s.Observe(r.op, c.Response.StatusCode(), time.Since(start))
 	}
+	s.detachDocument(r)
 }
 
 func (s *server) answer(r *request) (err error) {
@@ -130,9 +131,11 @@ func (s *server) answer(r *request) (err error) {
 		r.op = "Preflight"
 		return s.preflight(r)
 	}
-	if err := s.allowOrigin(r); err != nil {
+	finishCORS, err := s.allowOrigin(r)
+	if err != nil {
 		return err
 	}
+	defer finishCORS()
 	if err := s.authenticate(r); err != nil {
 		return err
 	}

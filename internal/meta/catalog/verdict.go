@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -33,8 +35,9 @@ var ErrUnwitnessed = fmt.Errorf("%w: it could not be recorded on the nodes", Err
 type Witness interface {
 	// Wanted is false while some healer would take them for lost objects.
 	Wanted() bool
-	// AwaitRoom is nil once one could be stored.
-	AwaitRoom(context.Context) error
+	// AwaitRoom is nil once one could be stored. One that Lasts gets stripe.ErrNoSpace from a full archive, whose last
+	// room is for deletes.
+	AwaitRoom(_ context.Context, lasts bool) error
 	WriteVerdicts(_ context.Context, _ stripe.Group, encoded []byte) error
 }
 
@@ -147,8 +150,10 @@ func (g *group) payOwed(ctx context.Context) {
 }
 
 // awaitRoom comes before a change that has stored nothing itself. It must not take effect if a restore would undo it.
-func (g *group) awaitRoom(ctx context.Context) error {
-	if err := g.memory.clerk.witness.AwaitRoom(ctx); err != nil {
+func (g *group) awaitRoom(ctx context.Context, v *Verdict) error {
+	if err := g.memory.clerk.witness.AwaitRoom(ctx, v.Lasts()); v.Lasts() && errors.Is(err, stripe.ErrNoSpace) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%w: the change could not be recorded on the nodes, so it was not made: %v", ErrUnavailable, err)
 	}
 	return nil
@@ -230,16 +235,18 @@ func (c *Catalog) Refuse(ctx context.Context, l stripe.Label, first stripe.Exten
 }
 
 // Reaffirm stores a verdict on a version that Lookup gave, before a client is told again that it was committed. The
-// first request may have died before its own. If the key has changed since, the error is ErrAbandoned.
+// first request may have died before its own. If the key has changed since, the error is ErrReplaced.
 func (c *Catalog) Reaffirm(ctx context.Context, bucket string, o *Object) error {
 	g, key := c.groupOf(bucket, o.Key), objectKey(bucket, o.Key)
 	ch := change{group: g, reads: []span{one(key)}, verdict: g.ifWanted(nil, committed(bucket, o))}
-	if ch.verdict == nil || c.room(g.id) != nil { // it could be asked for without end
+	if ch.verdict == nil {
 		return nil
+	} else if c.room(g.id) != nil { // it could be asked for without end
+		return c.restateKey(ctx, *ch.verdict, o)
 	}
 	ch.decide = func(_ context.Context, _ bucketRecord, seen snapshot) (txn, error) {
 		if now, err := decodeObject(o.Key, seen.first(0)); err != nil || now == nil || !now.sameAs(o) {
-			return txn{}, ErrAbandoned
+			return txn{}, cmp.Or(err, ErrReplaced)
 		}
 		return txn{when: []clientv3.Cmp{unchanged(key, seen.first(0))}}, nil
 	}

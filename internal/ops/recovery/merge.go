@@ -48,7 +48,7 @@ type upload struct {
 	traces   []*write
 	ended    bool // its group had committed a part of it, and no longer has it
 	aborted  bool // by a verdict
-	wasOpen  bool // in the records
+	wasOpen  bool // in the records, or by a verdict
 }
 
 func (u *upload) add(as catalog.TracedPart, p catalog.Part) {
@@ -58,7 +58,7 @@ func (u *upload) add(as catalog.TracedPart, p catalog.Part) {
 	}
 }
 
-// digest makes objects and uploads of the writes that were found, and of the backup's open uploads.
+// digest makes objects and uploads of the writes that were found, and of the uploads that were open.
 // It leaves out those that make no sense, and names one of them in its error.
 func digest(writes []*write, open []catalog.Entry, replaced map[writeID]bool) (all map[name]*news, senseless error) {
 	all = make(map[name]*news)
@@ -114,9 +114,10 @@ func (n *news) add(e catalog.Entry, disowned bool) {
 func objectOf(w *write, headers catalog.Headers) catalog.Entry {
 	o := &catalog.Object{Key: w.label.Key, Modified: w.time(), Headers: headers}
 	if w.label.Part == catalog.TracePart {
-		o.MD5, o.Trace = md5.Sum(nil), w.extents
+		trace, _ := catalog.ParseTrace(w.trace) // an empty object needs nothing else of it
+		o.MD5, o.Checksum, o.Trace = md5.Sum(nil), trace.Checksum, w.extents
 	} else {
-		o.MD5, o.Size, o.Extents = w.md5, w.size, w.extents
+		o.MD5, o.Checksum, o.Size, o.Extents = w.md5, w.checksum, w.size, w.extents
 	}
 	return catalog.Entry{Bucket: w.label.Bucket, Object: o}
 }
@@ -130,15 +131,17 @@ func (u *upload) take(w *write) {
 	u.ended = u.ended || w.disowned
 	origin := catalog.Part{Number: w.label.Part, Size: w.size, Extents: []stripe.Extent{w.origin()}}
 	u.add(origin.Traced(), catalog.Part{
-		Number: w.label.Part, Size: w.size, MD5: w.md5, Modified: w.time(), Extents: w.extents,
+		Number: w.label.Part, Size: w.size, MD5: w.md5, Checksum: w.checksum, Modified: w.time(), Extents: w.extents,
 	})
-	u.Checksum = catalog.Checksum{} // the part has none to contribute
 }
 
 // conclude makes an object of an upload whose trace and chosen parts are all there. An upload with
 // no trace stays open. With a trace and a part missing, the object was deleted and is half freed.
 func (u *upload) conclude(n *news) error {
 	parts := slices.SortedFunc(maps.Values(u.latest), func(a, b catalog.Part) int { return a.Number - b.Number })
+	if slices.ContainsFunc(parts, func(p catalog.Part) bool { return p.Checksum.Algorithm != u.Checksum.Algorithm }) {
+		u.Checksum = catalog.Checksum{} // a part of 0.1.0 has none to contribute
+	}
 	open := catalog.Entry{Bucket: u.Bucket, Upload: &u.Upload, Parts: parts}
 	if len(u.traces) == 0 {
 		if u.aborted {
