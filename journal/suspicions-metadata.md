@@ -6,18 +6,17 @@ These came from reading the code and the documents. This page says what became o
 |---|---|
 | `reclaim_after` over a day is accepted | [A bug, and fixed.](bug-long-reclaim-after.md) |
 | An `apply` that was cut short cannot be resumed | [A bug, and fixed.](bug-apply-is-not-resumed.md) |
+| `apply` reviews and changes in two steps | [A bug, and fixed.](bug-apply-removes-new-holder.md) |
 | A half-open stream fails writes for 30 s | [A bug, and fixed.](bug-half-open-stream.md) |
 | Members that are ahead of their group erase their files | [A bug, and fixed.](bug-member-ahead-is-erased.md) |
 | A member takes another cluster's folder for its own | [It is set aside](bug-full-disk-erases-sound-log.md), and never votes with this group's logs. |
 
 ## Left as they are
 
+The last three can give a wrong answer. Each is beyond what a group tolerates, no design can mend it for the reason given, and it is among the exceptions that the README names.
+
 **`/healthz` is 200 while a group refuses new objects.** That is right, and docs/s3.md was wrong. The limit strikes every gateway alike, so a failing check would take all of them out of the load balancer,
 and with them the reads and the deletes that make room. The status has an error meanwhile. `TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting` holds both.
-
-**`apply` reviews and changes in two steps.** It reviews again after the operator's answer, and the map refuses a change if another has come between. What is left is the moment between that review and the change.
-A node that gets its first slot just then is removed with it, and the slot is rebuilt. To close that, the change would have to be conditional
-on every volume, and would never go through during a repair. A `maintenance` or `drain` in the same moment [is seen](bug-operators-race.md).
 
 **Two members that are ahead of a leaderless group undo its writes.** Three members went back in time, which is beyond what a group tolerates, and took writes before the other two returned. There are then two logs that
 each hold acknowledged writes, and Raft keeps one, whichever is elected. No rule for the election can keep both. What can be done is to notice: each history lacks the other's tokens, which the nodes hold, so the group is

@@ -14,8 +14,9 @@ const editionKey = "m/topology"
 // judges volumes by a topology that is older than they are: if take says no, the snapshot is held back. It must come before Follow.
 func (m *Map) OnEdition(take func(topology.Edition) bool) { m.take = take }
 
-// SetEdition replaces the edition that a snapshot has, and gives ErrChanged if the map has another by now, or a later drain or window.
+// SetEdition replaces the edition that a snapshot has, and gives ErrChanged if the map has another by now, or a later drain, window or volume.
 func SetEdition(ctx context.Context, etcd *clientv3.Client, from *Snapshot, e topology.Edition) error {
-	_, err := commit(ctx, etcd, append(noneSince(etcd, from.Revision), unchanged(editionKey, from.revisions[editionKey])), put(editionKey, e))
+	guards := append(noneSince(etcd, from.Revision), unchanged(editionKey, from.revisions[editionKey]), unchanged(nextKey, from.revisions[nextKey]))
+	_, err := commit(ctx, etcd, guards, put(editionKey, e))
 	return err
 }

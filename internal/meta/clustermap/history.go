@@ -116,8 +116,13 @@ func (m *Map) Ahead(ctx context.Context, era lineage.Era, said lineage.Testimoni
 
 // Holders are the nodes of a site that have a slot in the latest snapshot.
 func (m *Map) Holders(site topology.SiteID) map[topology.NodeID]bool {
+	return m.Snapshot().Holders(site)
+}
+
+// Holders are the nodes of a site that have a slot.
+func (s *Snapshot) Holders(site topology.SiteID) map[topology.NodeID]bool {
 	holders := make(map[topology.NodeID]bool)
-	for _, v := range m.Snapshot().Volumes {
+	for _, v := range s.Volumes {
 		for p := range v.Positions(site).All() {
 			holders[v.Nodes[p]] = true
 		}

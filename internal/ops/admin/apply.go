@@ -26,7 +26,7 @@ const tradeLimit = 3 * time.Second
 // ErrRefused is the outcome of a change whose review has refusals.
 var ErrRefused = errors.New("the change is refused, and nothing was changed")
 
-var errOvertaken = errors.New("someone else has applied a topology, or begun a drain or maintenance, meanwhile")
+var errOvertaken = errors.New("someone else has applied a topology, or begun a drain or maintenance, or a node that is to go has been given slots, meanwhile")
 
 // Trade gives this client's edition to every healer, and takes any later one. It says in how many sites one answered.
 func (c *Client) Trade(ctx context.Context) int {
@@ -191,7 +191,20 @@ type Applied struct {
 	Sites   int              `json:"sites_told"`
 }
 
-// Apply makes a reviewed change the next edition, unless the map has had another since, or a drain or a window that the review did not see.
+// outdated says that the map has a drain or a window that the review did not see, or slots on a node that it took for empty and removes.
+func (r *Reviewed) outdated(now *clustermap.Snapshot) bool {
+	for _, site := range r.next.Sites {
+		had := r.seen.Holders(site.ID)
+		for id := range now.Holders(site.ID) {
+			if !had[id] && r.next.Node(id) == nil {
+				return true
+			}
+		}
+	}
+	return now.TakesMoreThan(r.seen)
+}
+
+// Apply makes a reviewed change the next edition, unless the map has had another since, or the review is outdated.
 func (c *Client) Apply(ctx context.Context, r *Reviewed) (*Applied, error) {
 	a := new(Applied)
 	if len(r.Refusals) > 0 {
@@ -206,7 +219,7 @@ func (c *Client) Apply(ctx context.Context, r *Reviewed) (*Applied, error) {
 			now, err := clustermap.Load(ctx, etcd)
 			if err != nil || now.Edition.Same(e) { // an attempt whose answer was lost
 				return err
-			} else if !now.Edition.Same(r.was) && !c.held.Supersedes(now.Edition) || !r.onlyServers && now.TakesMoreThan(r.seen) {
+			} else if !now.Edition.Same(r.was) && !c.held.Supersedes(now.Edition) || !r.onlyServers && r.outdated(now) {
 				return errOvertaken
 			}
 			return clustermap.SetEdition(ctx, etcd, now, e)
