@@ -201,3 +201,18 @@ func TestReadingFindsRotThatTheIndexDoesNotShow(t *testing.T) {
 		c.Await("rebuilt", func(s *report.Status) bool { return s.Repair.RebuiltFragments == 4 && s.Healthy })
 	})
 }
+
+// The runbook says to delete unreadable objects, or to upload them again. These need only a restore.
+func TestWithoutTheMapACheckCallsNoObjectUnreadable(t *testing.T) {
+	labtest.Simulate(t, oneToSpare, func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(1e6, load.Sizes{Large: 500e3})
+		eraseMembers(c, "map")
+		time.Sleep(10 * time.Second)
+		operator, err := c.Admin()
+		c.Must(err)
+		defer operator.Close()
+		if result, err := operator.Check(t.Context(), "", "", 0, func(int64) {}); !strings.Contains(fmt.Sprint(err), "regrow restore") {
+			t.Errorf("it gives %+v, and the error %v", result, err)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 
@@ -17,6 +18,9 @@ func (c *Client) Check(
 	ctx context.Context, bucket, prefix string, depth protocol.Depth, progress func(checked int64),
 ) (result *check.Result, err error) {
 	err = c.withChecker(ctx, func(checker *check.Checker, register check.Register) error {
+		if m := checker.Map.Snapshot(); !m.Founded() || m.Refusal() != nil {
+			return errors.New("the cluster map is empty or has gone back, so nothing says where objects lie; see `regrow restore --help`")
+		}
 		if bucket != "" {
 			if _, err := checker.Catalog.Bucket(ctx, bucket); err != nil {
 				return err
