@@ -14,6 +14,7 @@ Each of these had been read in the code, or seen once, and not shown.
 | An upload whose completion got no verdict does not get its owner back. | Real, and [fixed](bug-cut-completion-spoils-upload.md). |
 | A full archive still takes `CreateMultipartUpload`, whose verdicts use the room that is kept for deletes. | Real, and [fixed](bug-full-archive-takes-uploads.md). |
 | It asks for `--accept-loss` if most of the backup has merely been deleted since. | Real, and [fixed](bug-deletes-stop-a-restore.md). |
+| A dozen dead nodes that are left in the cluster file make a restore of the map ask for `--accept-loss`. | So it is, by reading, if each site has three. That is right: they could be the twelve holders of a volume, and with no map nothing says that they never returned. It is among the [limits](../docs/recovery.md#limits). |
 | The copies of a verdict can dwindle unseen. | Real, and [fixed](bug-audit-misses-verdict.md). |
 
 The bucket that `labtest` makes has no verdict until the first `audit_every` is over. So most cluster tests do not exercise one. Those in test/empty_test.go and the outside check do.

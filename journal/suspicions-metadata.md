@@ -7,6 +7,7 @@ These came from reading the code and the documents. This page says what became o
 | `reclaim_after` over a day is accepted | [A bug, and fixed.](bug-long-reclaim-after.md) |
 | An `apply` that was cut short cannot be resumed | [A bug, and fixed.](bug-apply-is-not-resumed.md) |
 | `apply` reviews and changes in two steps | [A bug, and fixed.](bug-apply-removes-new-holder.md) |
+| Replacing the authorities as the guide says deletes that of your own etcd | The guide was wrong, and now says to keep that file. |
 | A half-open stream fails writes for 30 s | [A bug, and fixed.](bug-half-open-stream.md) |
 | Members that are ahead of their group erase their files | [A bug, and fixed.](bug-member-ahead-is-erased.md) |
 | A member takes another cluster's folder for its own | [It is set aside](bug-full-disk-erases-sound-log.md), and never votes with this group's logs. |

@@ -15,10 +15,16 @@ import (
 
 // WithCatalog runs f, which must be safe to repeat, from each site in turn until the catalog answers.
 func (c *Client) WithCatalog(f func(*catalog.Catalog) error) (err error) {
-	for _, site := range c.Cluster().Sites {
+	had := c.Cluster()
+	for _, site := range had.Sites {
 		err = c.catalogFrom(site.ID, f)
 		if !errors.Is(err, catalog.ErrUnavailable) && !errors.Is(err, catalog.ErrUnknown) {
 			return err
+		} else if site != had.Sites[0] {
+			continue
+		}
+		if latest, _ := c.askAround(context.Background()); latest != nil && latest != had { // the members may have been replaced
+			return c.WithCatalog(f)
 		}
 	}
 	return fmt.Errorf("%w; check that most of the catalog's members are running", err)
