@@ -29,6 +29,7 @@ type pass struct {
 	failures  []failure
 	stuck     string // why some stripe delays the swap
 	findings  volume.Findings
+	delivered map[code.Position]int64 // bytes, by its workers' word
 
 	idlePages map[code.Position]int // see weighLone
 	unasked   code.Set
@@ -51,6 +52,7 @@ type run struct {
 func (c *Core) newPass(j *job) *pass {
 	v := c.world.Volumes[j.id]
 	p := &pass{volume: v, epoch: v.IntentOf(c.site).Epoch, destined: v.Destined(c.site), entry: c.entry(j), idlePages: map[code.Position]int{}}
+	p.delivered = make(map[code.Position]int64)
 	for at := range v.Positions(c.site).All() {
 		id := p.destined[at]
 		m := c.markOf(v.ID, id)
@@ -186,8 +188,13 @@ func (e Listed) applyTo(c *Core) {
 		c.takePage(j, &e, Settled{})
 		return
 	}
-	unverified := v.Where(func(id topology.NodeID) bool { return c.markOf(v.ID, id) != mark{} })
-	c.send(Sift{c.begin(j, &call{page: &e}), v, partial, holders.Minus(unverified), c.OtherSites(v)})
+	var sound code.Set
+	for at := range holders.All() {
+		if c.verified(v, at, e.Boots[at]) {
+			sound = sound.With(at)
+		}
+	}
+	c.send(Sift{c.begin(j, &call{page: &e}), v, partial, sound, c.OtherSites(v)})
 }
 
 // withNamed adds to a page the stripes that a gap names, which no list may have any more.
