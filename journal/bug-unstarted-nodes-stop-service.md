@@ -8,5 +8,6 @@
 - **Fix:** if fewer answer, silent nodes without a slot are left out of the count. Two must still answer, and a map that has no holder in the site leaves none out.
 - **Why that is safe:** the map may itself have gone back. But if the holders have changed meanwhile, the nodes that answer have tokens which it lacks. A restore still goes by half of the topology when it asks whether a key was revoked,
   so it distrusts the keys until those nodes run. It could be misled only if they were started after the loss, while the nodes that ran before were silent. Emptied disks could do that already.
+- **What remains:** a restore of the map cannot tell such nodes from holders that are off, so with that many it [asks](../docs/recovery.md#limits) for `--accept-loss`. A tester of restores met that.
 - **Test:** `TestNodesThatAreAddedAndNotYetStartedStopNothing` in test/apply_test.go.
 - **Cost:** while that many are silent, each gateway and healer goes through the map twice a second.
