@@ -9,4 +9,5 @@
   which matters for the answer to a change. The room is 1% of `gateway_memory`, out of what the shares leave for connections. An ETag is echoed up to 100 characters.
 - **Tests:** `TestAnIdleConnectionKeepsNoLargeAnswer` and `TestFewSlowReadersHoldLargeAnswers` in internal/gateway/s3.
 - **Run again:** On real processes 612 such listings left the gateway at 117 MiB, and 400 that were read slowly at 172 MiB.
+- **Tried to break it:** A second tester left 82 listings of 5 MB on idle connections of a real gateway, which then had 114 MiB, and 154 unread, with a peak of 329 MiB. Quick clients and those at 1 MB/s got whole answers, and later requests on a connection were right. Both tests fail without the fix.
 - **Cost:** While that room is full, a client that takes over 2 s for a listing loses its connection. The answers of the last 2 s are not counted, so a flood can still pass the setting.

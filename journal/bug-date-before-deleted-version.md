@@ -15,5 +15,6 @@ For the same reason a PUT of a new key whose client had hung up could land after
   and three new cases of `TestAChangeThatIsHeldUpAfterTheLastLookUndoesNoLaterOne`, in internal/meta/catalog. All failed before.
 - **Changed test:** `keepsLittle` in test/records_test.go sends one delete of its own, to raise the floor. It now leaves one cell out of the count of keys, and still counts its bytes. A second cell counts, so one for each image would fail. The limits are the same.
 - **Tried to break it:** The outside check's `moments` held on real processes.
+  A second tester raced PUTs and deletes of five keys on real processes, while gateways were paused for up to 1.8 s: none of 681 reads went back in date. A key that was deleted without pause starved no site, at 60 ms between sites. Load beside two gateways of 0.1.0, restores of an erased and of a rolled-back group, and deletes in a group at 90% gave no wrong answer. Clocks were not skewed. Three of the tests fail without the cell's condition, and `keepsLittle` was read and is as strict.
 - **Cost:** One more empty put in each delete, and up to 65,536 keys of 10 bytes in a group, for good. A new key takes a second round trip if a key of its cell was deleted during its upload: 1.5% of them, for 1,000 deletes in the group meanwhile.
   Once a group has had many deletes, new keys too go by the fastest clock among the gateways.

@@ -7,4 +7,5 @@
 - **Cause:** boto3 does not decode that field, and we had concluded that S3 does not encode it.
 - **Fix:** It is encoded whenever decoding would not give it back: if it has `+` or `%`, or is not UTF-8. Any other stays as it is, which both kinds of client read rightly.
 - **Test:** `TestThePrefixOfAListingSurvivesDecoding` in internal/gateway/s3.
+- **Tried to break it:** A second tester paged by the decoded prefix on real processes, under 12 prefixes with `+`, `%`, spaces and control characters, and missed no key. The test fails without the fix.
 - **Cost:** boto3 shows such a prefix encoded. It does not page by it.

@@ -7,6 +7,7 @@
 - **Cause:** Only changes of objects were rationed. And a gateway took a deleted bucket to have no quota, although the name keeps it.
 - **Fix:** CreateBucket is rationed as a write is, by the name's quota. DeleteBucket is never refused, since there can be no more of those than of new buckets.
 - **Test:** `TestMakingABucketAgainAndAgainDoesNotFillTheDisks` in test/ration_test.go. The same flood now takes 0.6%.
+- **Tried to break it:** A second tester read the change, and saw the test fail without it. It was not tried on real processes.
 - **Cost:** A key that has used up its ration gets `SlowDown` for CreateBucket, if the name has a quota.
 
 **Empty objects** were looked at too, and are left as they are. A quota is defined as a sum of sizes, so to refuse one that fits would be a false 403, and a least size for each would not help: 400 million objects fill the largest catalog, and at 4 KiB

@@ -8,4 +8,5 @@
   obeys it only if it is from the lost time, and later than the key's other verdicts both by revision and by the clock.
 - **What remains:** a merge into a group that does not seem to be behind ignores such a delete, and so does any restore if the clocks put it before the write that it deleted.
 - **Test:** `TestARepeatedChangeInACrowdedGroupHasAVerdict` in internal/meta/catalog, and `TestAKeyThatWasSeenAbsentIsDeletedOnlyIfNothingElseIsLater` in internal/ops/recovery. The author also ran the whole case on real processes, where it failed before the fix.
+- **Tried to break it:** A second tester filled a group on real processes, repeated completions and deletes, deleted absent keys whose admitted PUTs then landed, and erased and restored the group. All 41 keys were right. No gateway was killed. The catalog's test fails without the fix.
 - **Cost:** such a request takes one more read and its verdict, and gets 503 if that cannot be stored.

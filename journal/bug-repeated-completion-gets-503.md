@@ -8,4 +8,5 @@
 - **Fix:** That has an error of its own, and the answer is 404 `NoSuchUpload`, as it is if the change comes a moment sooner.
 - **Test:** `TestARepeatedCompletionThatIsOvertakenIsToldThatTheUploadHasEnded` in internal/gateway/s3.
 - **Changed test:** `TestEveryDecisionHasAVerdictWithItsPlaceInHistory` demands the new error in place of the old, and nothing else differs.
+- **Tried to break it:** A second tester raced 192 repeats with a PUT or a delete on real processes. 13 got 200 and the rest `NoSuchUpload`, and none undid its rival. The test fails without the fix, and the changed one was read and is as strict.
 - **Cost:** None.

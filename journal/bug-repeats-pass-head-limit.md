@@ -6,4 +6,5 @@
 - **Cause:** Repeats are [left out](bug-small-false-refusals.md) before the HTTP server, which enforces the limit, sees them.
 - **Fix:** Their bytes are counted. Once the head is over 16 KiB, the server is given as many in their place, and refuses it as any other.
 - **Test:** `TestRepeatsCountTowardsTheLimitOnAHead` in internal/gateway/s3, at the limit and one byte over.
+- **Tried to break it:** A second tester sent real gateways heads of up to 950 kB of repeats, whole and in pieces. Those of up to 16,373 bytes were served, and those from 16,392 got 400. The test fails without the fix.
 - **Cost:** None.
