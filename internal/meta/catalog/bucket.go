@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -73,6 +74,9 @@ func (b bucketRecord) public(name string) Bucket {
 
 // CreateBucket makes a bucket, or returns ErrBucketExists.
 func (c *Catalog) CreateBucket(ctx context.Context, name string, writeOnce bool) error {
+	if _, err := c.readBucket(ctx, name); !errors.Is(err, ErrNoSuchBucket) { // before any lack of room
+		return cmp.Or(err, ErrBucketExists)
+	}
 	if err := c.room(c.home().id); err != nil {
 		return err
 	}

@@ -346,3 +346,16 @@ func TestOnlyAPartThatReplacesAnotherHasAVerdict(t *testing.T) {
 	n.onWrite = func() error { return stripe.ErrNoPlacement }
 	w.want(behind.PutPart(ctx, u, &Part{Number: 1, Size: 100, Extents: w.written(key, 1)}), ErrUnwitnessed)
 }
+
+// Tools such as rclone make their bucket first, and go on only if they hear that it exists.
+func TestABucketThatExistsIsToldSoThoughThereIsNoRoomForANewOne(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	for _, lack := range []error{stripe.ErrNoSpace, ErrFull} {
+		c, n := w.witnessed((*call).send)
+		c.RequireRoom(func(stripe.Group) bool { return lack == ErrFull })
+		n.noRoom = stripe.ErrNoSpace
+		w.want(c.CreateBucket(ctx, bucket, false), ErrBucketExists)
+		w.want(c.CreateBucket(ctx, "new", false), lack)
+	}
+}
