@@ -215,7 +215,8 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 	for _, v := range all {
 		key := name{Bucket: v.Bucket, Key: v.Key}
 		other, known := vs.last[key]
-		if v.Kind == catalog.Deleted && v.Restated() && v.lacked && (!known || v.At.Compare(other.At) > 0 && v.Time().After(other.Time())) {
+		adds := v.Kind == catalog.Deleted && v.Restated() && v.lacked && !(other.Kind == catalog.Deleted && other.lacked)
+		if adds && (!known || v.At.Compare(other.At) > 0 && v.Time().After(other.Time())) {
 			vs.last[key] = v
 		}
 	}
@@ -494,12 +495,17 @@ func (p *pass) locked(bucket string) bool {
 	return p.sound && p.writeOnce[bucket] || p.empty && p.savedLocked[bucket]
 }
 
+// sawBefore says that a key was seen absent before a record was written, which need not have a verdict of its own.
+func (p *pass) sawBefore(v verdict, o *catalog.Object) bool {
+	return v.Restated() && (o.Modified.After(v.Time()) || p.behind && o.Version > v.At.Revision)
+}
+
 // byVerdict gives the version that a key has by its last verdict, or nil. saved is its record if that stands, and
 // recorded says that it had one.
 func (p *pass) byVerdict(key name, n *news, saved *catalog.Entry, recorded bool) *catalog.Entry {
 	v, decided := p.verdicts.last[key]
 	missing := p.named && !recorded // it may have been deleted by hand, too long ago to tell by its receipt
-	if !decided || !v.lacked && !missing || saved != nil && (p.locked(key.Bucket) || n.names(v, *saved)) {
+	if !decided || !v.lacked && !missing || saved != nil && (p.locked(key.Bucket) || n.names(v, *saved) || p.sawBefore(v, saved.Object)) {
 		return saved
 	}
 	found := n.versions

@@ -43,6 +43,9 @@ func TestWhatTheVerdictsRestore(t *testing.T) {
 	aside := func(w *write) verdict {
 		return verdict{Verdict: catalog.Verdict{Kind: catalog.SetAside, Bucket: AsideBucket, Key: "x", Write: &w.extents[0], Upload: w.label.Upload}}
 	}
+	absentAt := func(second int) verdict {
+		return verdict{catalog.Verdict{Kind: catalog.Deleted, Bucket: "b", Key: "k", At: position(7), Modified: at(second).UnixMilli()}, true}
+	}
 	erased, behind, sound := group{empty: true}, group{behind: true}, group{behind: true, sound: true, named: true}
 	for title, c := range map[string]struct {
 		group       group
@@ -55,6 +58,9 @@ func TestWhatTheVerdictsRestore(t *testing.T) {
 		"the last commit, though it began first": {erased, true, false, []*write{a, b}, []verdict{commitOf(b, 6, true), commitOf(a, 7, true)}, "[20]", "[10] [21]"},
 		"a delete":                               {erased, true, false, []*write{a}, []verdict{commitOf(a, 6, true), deleteAt(22, 7, true)}, "", "[10] [20]"},
 		"a delete that the backup has seen":      {erased, true, false, nil, []verdict{deleteAt(5, 2, false)}, "[10]", ""},
+		"the key was seen absent later":          {behind, true, false, nil, []verdict{absentAt(22)}, "", "[10]"},
+		"it was seen absent earlier":             {behind, true, false, nil, []verdict{absentAt(5)}, "[10]", ""},
+		"and deleted, by a slow clock":           {behind, true, false, nil, []verdict{deleteAt(4, 6, true), absentAt(5)}, "", "[10]"},
 		"a refusal":                              {erased, true, false, []*write{b}, []verdict{refusal}, "[10]", ""},
 		"a loser that heard nothing":             {erased, true, false, []*write{a, b}, []verdict{commitOf(a, 6, true)}, "[20]", "[10] [21]"},
 		"one that may have been read":            {erased, true, false, []*write{a, late}, []verdict{commitOf(a, 6, true)}, "[90]", "[10] [20]"},
