@@ -3,7 +3,8 @@
 **Fixed.** Removing a name revokes its certificate, so `apply` refuses to add it again. But it knew only the names for which its own folder had a certificate. A copy from before the name was first added accepted it, and the stolen certificate worked again.
 
 - **Found by:** a tester of the operator's tools.
-- **Fix:** `apply` leaves a record beside the cluster map for each name that it removes, and asks for those of the names that it adds.
-- **What remains:** no backup has these records, and 0.1.0 wrote none, nor does `--offline` while the map is down. Then only the folder knows, as before. Putting the names in the signed topology would close that. It changes what is signed, and was not tried.
+- **Fix:** `apply` ends the text that it signs with a comment, which lists every name that has been removed. It takes those from the last edition, whatever the operator's file says. So they outlast a folder and the map, and no certificate can change them.
+- **First attempt:** a record for each beside the cluster map. Those were lost with the map.
+- **What remains:** 0.1.0 recorded no names, so only the folder that issued their certificates knows those that it removed.
 - **Test:** `TestARemovedNameIsRefusedFromAnOlderFolderToo` in test/apply_test.go.
-- **Cost:** a small record for each removed name, for good. A stolen gateway can write them too, and so bar a name, but not one that it cannot guess.
+- **Cost:** the topology grows by each name, about 13 kB a year at three deaths a day, of the 1 MiB that it may have.

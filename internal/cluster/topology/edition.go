@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Version counts a cluster's editions, from 1.
@@ -26,6 +27,38 @@ type Edition struct {
 	EditionID
 	Text      string
 	Signature []byte // of Signed, by the cluster's authority
+}
+
+// A removed name must never return, since its certificate would work again. So an edition ends with a comment that lists
+// them, where they are signed, and outlast any operator's folder and the cluster map.
+const removedMark = "\n# regrow has removed: "
+
+func cutRemoved(text string) (authored string, names []string) {
+	at := strings.LastIndex(text, removedMark)
+	if at < 0 || strings.Contains(strings.TrimSpace(text[at+len(removedMark):]), "\n") {
+		return text, nil
+	}
+	return text[:at], strings.Fields(text[at+len(removedMark):])
+}
+
+// Authored is a cluster file without that comment.
+func Authored(text string) string {
+	authored, _ := cutRemoved(text)
+	return authored
+}
+
+// WithRemoved is a cluster file whose comment has these names and no others.
+func WithRemoved(text string, names []string) string {
+	if len(names) == 0 {
+		return Authored(text)
+	}
+	return Authored(text) + removedMark + strings.Join(names, " ") + "\n"
+}
+
+// Removed gives the names that earlier editions had.
+func (e Edition) Removed() []string {
+	_, names := cutRemoved(e.Text)
+	return names
 }
 
 // Signed gives the bytes that the signature is of.

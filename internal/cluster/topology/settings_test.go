@@ -78,3 +78,12 @@ func TestOnlyASitesOwnProcessesWaitForItsProxy(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRemovedNamesLeaveTheOperatorsTextAsItWas(t *testing.T) {
+	for _, text := range []string{small, strings.TrimSpace(small), WithRemoved(small, []string{"stale"}) + "# a later line\n"} {
+		e := Edition{Text: WithRemoved(WithRemoved(text, []string{"forged"}), []string{"a-n9", "b-n9"})}
+		if _, err := e.Parse(); err != nil || Authored(e.Text) != text || strings.Join(e.Removed(), ",") != "a-n9,b-n9" {
+			t.Errorf("%v, %v, from\n%s", err, e.Removed(), e.Text)
+		}
+	}
+}

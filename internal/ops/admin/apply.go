@@ -77,8 +77,7 @@ type Reviewed struct {
 
 	seen        *clustermap.Snapshot // nil if it is offline
 	onlyServers bool
-	mapRead     bool
-	removes     []string
+	removed     []string // the names that have ever left the topology, with those that do now
 }
 
 // Review says what a change would do to the latest topology.
@@ -92,18 +91,6 @@ func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 	}
 	r, p := &Reviewed{Change: ch, next: next}, change.Proposal{Is: next, Abandon: ch.Abandon}
 	seen, unread := c.loadMap(ctx)
-	var removed []string
-	r.mapRead = unread == nil
-	if r.mapRead {
-		if removed, err = c.removedBefore(ctx, next); err != nil && !ch.Offline {
-			return nil, err
-		}
-	}
-	for _, process := range next.Processes() {
-		if pki.Certified(c.keys, process.Name) || slices.Contains(removed, process.Name) {
-			p.Issued = append(p.Issued, process.Name)
-		}
-	}
 	compare := func() {
 		p.Was = c.Cluster()
 		p.NewKeys = topology.AddsKeys(p.Was.Edition.Text, string(ch.Text))
@@ -137,46 +124,19 @@ func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 	if !ch.Offline {
 		p.Away = seen.Maintenance.Open(now).Parts(p.Was)
 	}
+	r.removed = p.Was.Edition.Removed()
+	for _, process := range next.Processes() {
+		if pki.Certified(c.keys, process.Name) || slices.Contains(r.removed, process.Name) {
+			p.Issued = append(p.Issued, process.Name)
+		}
+	}
 	for _, process := range p.Was.Processes() {
 		if next.Process(process.Name) == nil {
-			r.removes = append(r.removes, process.Name)
+			r.removed = append(r.removed, process.Name)
 		}
 	}
 	r.Review, r.was, r.From = p.Review(), p.Was.Edition, p.Was.Edition.Version
 	return r, nil
-}
-
-// removedPrefix is that of a record for each name that has left the topology. A copy of the pki folder knows only of the
-// certificates that were issued before it was made.
-const removedPrefix = "removed/"
-
-// removedBefore gives those of the names that a topology adds which have such a record.
-func (c *Client) removedBefore(ctx context.Context, next *topology.Cluster) (names []string, err error) {
-	err = c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
-		for _, p := range next.Processes() {
-			var removed bool
-			if c.Cluster().Process(p.Name) != nil {
-				continue
-			} else if err := clustermap.SharedRecords(etcd).Read(ctx, removedPrefix+p.Name, &removed); err != nil {
-				return err
-			} else if removed {
-				names = append(names, p.Name)
-			}
-		}
-		return nil
-	})
-	return names, err
-}
-
-// noteRemovals comes before the change. A record does no harm while its name is in the topology.
-func (c *Client) noteRemovals(ctx context.Context, names []string) error {
-	records := make(map[string]any)
-	for _, name := range names {
-		records[removedPrefix+name] = true
-	}
-	return c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
-		return clustermap.SharedRecords(etcd).Set(ctx, records)
-	})
 }
 
 // running names the gateways and healers that answer, of those that stay in a site where another goes or moves.
@@ -257,14 +217,9 @@ func (c *Client) Apply(ctx context.Context, r *Reviewed) (*Applied, error) {
 	if len(r.Refusals) > 0 {
 		return nil, ErrRefused
 	}
-	e, err := edition.Sign(c.keys, r.From, r.Text)
+	e, err := edition.Sign(c.keys, r.From, []byte(topology.WithRemoved(string(r.Text), r.removed)))
 	if err != nil {
 		return nil, err
-	}
-	if r.mapRead && len(r.removes) > 0 {
-		if err := c.noteRemovals(ctx, r.removes); err != nil && !r.Offline {
-			return nil, err
-		}
 	}
 	if !r.Offline {
 		err = c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
