@@ -19,5 +19,5 @@ A second engineer, who wrote none of it, read the first five mends and found not
 |---|---|---|
 | A holder that has just been emptied counts as sound. | **Real, mended.** If it was listed before a poll had shown its restart, what it lacked passed for torn, so a sound PUT that was under way could get 503, and the slots that were being filled were left without the verdicts. A holder is now sound only if its list has the boot that was verified. | `TestAHolderThatHasRestartedSinceItsLastPollIsNotSound` |
 | A long PUT's torn attempt counts toward what stops the erasing. | **Real, mended.** Repair buries such an attempt, and its gateway releases it only at the end. After `abandon_after` it looked like a lost object with a forged tombstone. It is now left alone while its gateway renews the write, which no healer can forge. | `TestATornAttemptOfAWriteThatIsStillGoingIsNotQuarantined` |
-| After a healer restarts in mid-move, deleted stripes wait out the grace period. | **Real, harmless, and left.** It takes a move of most of a volume's slots in one site, deletes in that volume meanwhile, and a new leader. Only that site's space comes back late, with no warning, and none of it counts toward the stop. To free it sooner would be to erase on two other sites' word, of which one may be a thief's and the other may really have lost the stripe. | `TestDeletesDuringADrainOfManyNodesDoNotLookLost/a_new_leader` |
+| After a healer restarts in mid-move, deleted stripes wait out the grace period. | **Real, mended.** The author first thought it harmless, but a tester showed that in three sites at once it [raised a false warning](bug-missed-deletes-look-lost.md). Only what a batch was copying at that moment still waits. | `TestDeletesThatFormerHoldersMissedInManySitesDoNotLookLost` |
 | Forged dates of tokens mislead a restore. | **Real, and worse than was thought.** It has [its own entry](bug-forged-date-undoes-deletes.md). | `TestATokenWithAForgedDateUndoesNoDeleteInARestore` |

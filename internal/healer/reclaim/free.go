@@ -81,8 +81,8 @@ func (f *follower) follow(ctx context.Context) error {
 	}
 }
 
-// noteFreed remembers the released stripes of the volumes in which most of the site's slots are moving. They are freed on the
-// new nodes only, and the move may copy them there again. The audit must not take that for an object which the catalog has lost.
+// noteFreed remembers the released stripes of the volumes in which most of the site's slots are moving. A batch that is under
+// way may copy them again, and former holders keep those that are released after the swap. The audit must not take that for an object which the catalog has lost.
 func (f *follower) noteFreed(refs []stripe.Ref) {
 	volumes, moving := f.Map.Snapshot().Volumes, make(map[volume.ID]bool)
 	for _, ref := range refs {
@@ -97,15 +97,15 @@ func (f *follower) noteFreed(refs []stripe.Ref) {
 }
 
 // leftBehind gives the site's positions that are moving, or whose former holders have yet to drop them.
-func (f *follower) leftBehind(v *volume.Volume) (positions code.Set) {
-	if in := v.IntentOf(f.Self.Site); in != nil {
+func (r *Reclaimer) leftBehind(v *volume.Volume) (positions code.Set) {
+	if in := v.IntentOf(r.Self.Site); in != nil {
 		for _, m := range in.Moves {
 			positions = positions.With(m.Position)
 		}
 	}
 	for _, former := range v.Former {
 		is := func(u protocol.SlotUsage) bool { return u.Slot == v.Slot(former.Position) }
-		if v.Positions(f.Self.Site).Has(former.Position) && slices.ContainsFunc(f.Site.Slots(former.Node), is) {
+		if v.Positions(r.Self.Site).Has(former.Position) && slices.ContainsFunc(r.Site.Slots(former.Node), is) {
 			positions = positions.With(former.Position)
 		}
 	}
@@ -195,6 +195,13 @@ func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID
 	for stray, found := range r.sparedStrays() {
 		if found.lacks && stray.slot.Volume == v.ID { // one that misses this has its reprieve begun again
 			wg.Go(func() { r.freeAt(ctx, stray, dead, before) })
+		}
+	}
+	if in := v.IntentOf(r.Self.Site); in != nil && 2*r.leftBehind(v).Len() > v.Width() { // or the move would bring them back whole
+		for _, m := range in.Moves {
+			if from := v.Nodes[m.Position]; r.Site.Answers(from) {
+				wg.Go(func() { r.freeAt(ctx, place{from, v.Slot(m.Position)}, dead, before) })
+			}
 		}
 	}
 	for _, holder := range r.answering(v, v.Destined(r.Self.Site)) {

@@ -16,7 +16,7 @@ import (
 //
 //   - A verdict that another node has too. Any other was never acknowledged, has been freed, or is the stray's own invention.
 //   - A dead stripe that all the other positions have. It is neither torn nor freed, so it is for the audit to judge.
-//     So is one that most have, if the other sites have it too: repair does not replace its lost fragments.
+//     So is one that nearly all have, if the other sites have it too: repair does not replace its lost fragments.
 func (r *Reclaimer) handOver(ctx context.Context, s sighting, unlisted []stripe.Entry) error {
 	copies, err := r.copies(ctx, s.volume, unlisted, &place{s.node, s.Slot})
 	if err != nil {
@@ -25,7 +25,7 @@ func (r *Reclaimer) handOver(ctx context.Context, s sighting, unlisted []stripe.
 	others := s.volume.Positions(r.Self.Site).Without(code.Position(s.Slot.Position))
 	sure := func(e stripe.Entry) bool { return e.ID.Verdict() || others.Minus(copies[e]).Empty() }
 	wanted := slices.DeleteFunc(slices.Clone(unlisted), func(e stripe.Entry) bool {
-		return copies[e].Empty() || r.freedInMove.Contains(e.ID) || !sure(e) && 2*(copies[e].Len()+1) <= s.volume.Width()
+		return copies[e].Empty() || r.freedInMove.Contains(e.ID) || !sure(e) && !nearlyAll(s.volume, copies[e].Len()+1)
 	})
 	lost, _ := r.hearOthers(ctx, s.volume, slices.DeleteFunc(slices.Clone(wanted), sure))
 	wanted = slices.DeleteFunc(wanted, func(e stripe.Entry) bool { return !sure(e) && !lost[e.ID] })

@@ -194,7 +194,7 @@ func (r *Reclaimer) doubt(ctx context.Context, v *volume.Volume, stripes []listi
 	}
 	intact := make(map[place][]listing.Stripe) // by one of their holders
 	for _, s := range stripes {
-		onMost := 2*max(s.Has.Intersect(v.Everywhere()).Len(), copies[s.Entry].Len()) > v.Width()
+		onMost := 2*s.Has.Intersect(v.Everywhere()).Len() > v.Width() || nearlyAll(v, copies[s.Entry].Len())
 		if onMost && !r.freedInMove.Contains(s.ID) {
 			at := places[slices.Collect(s.Has.All())[0]]
 			intact[at] = append(intact[at], s)

@@ -61,7 +61,11 @@ func (r *Reclaimer) survey(v *volume.Volume, q *listing.Query) (listing.List, ma
 	}, asked
 }
 
-// Kept tells another site which of some stripes this one has in most of a volume's positions.
+// nearlyAll says that so many of a site's positions have a stripe, on whichever nodes, that it cannot have been freed there.
+// Most would not do: two of three copies may be on nodes that were off when it was deleted.
+func nearlyAll(v *volume.Volume, positions int) bool { return 4*(v.Width()-positions) < v.Width() }
+
+// Kept tells another site which of some stripes this one has in nearly all of a volume's positions.
 func (r *Reclaimer) Kept(ctx context.Context, q *protocol.KeptRequest) (*[]stripe.ID, error) {
 	v := r.Map.Snapshot().Volumes[q.Volume]
 	if v == nil || len(q.Stripes) > protocol.MaxInspected || !r.mostAnswerFor(v.ID) {
@@ -71,7 +75,7 @@ func (r *Reclaimer) Kept(ctx context.Context, q *protocol.KeptRequest) (*[]strip
 	copies, err := r.copies(ctx, v, q.Stripes, nil)
 	var kept []stripe.ID
 	for e, positions := range copies {
-		if 2*positions.Len() > v.Width() {
+		if nearlyAll(v, positions.Len()) {
 			kept = append(kept, e.ID)
 		}
 	}

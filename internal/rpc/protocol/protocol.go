@@ -86,7 +86,7 @@ var (
 	Redeem     = endpoint[Ticket, Order]("redeem", node)
 	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", healer, farHealer) // one of its site's nodes
 
-	// Kept is answered by a leader, with those of the stripes that its site has in most positions, on whichever nodes.
+	// Kept is answered by a leader, with those of the stripes that its site has in nearly all positions, on whichever nodes.
 	Kept = endpoint[KeptRequest, []stripe.ID]("kept", healer, farHealer)
 
 	// CheckIn is answered with a later edition as soon as there is one, or with none after a while.
