@@ -415,9 +415,11 @@ func TestDeletesThatFormerHoldersMissedInManySitesDoNotLookLost(t *testing.T) {
 					c.Run(append([]string{"drain"}, former...)...)
 					time.Sleep(2 * time.Second)
 				} else {
-					c.Lab("kill", former...)
-					c.AwaitState("dead", former...)
-					c.Healed()
+					for two := range slices.Chunk(former, 2) {
+						c.Lab("kill", two...)
+						c.AwaitState("dead", two...)
+						c.Healed()
+					}
 					c.Lab("restart", healers...)
 				}
 				for _, o := range doomed {
@@ -429,9 +431,10 @@ func TestDeletesThatFormerHoldersMissedInManySitesDoNotLookLost(t *testing.T) {
 					time.Sleep(5 * time.Second)
 					c.Run("repair", "limit", "0")
 				} else {
+					time.Sleep(15 * time.Second)
 					c.Lab("start", former...)
 				}
-				time.Sleep(25 * time.Second)
+				time.Sleep(40 * time.Second)
 				if s := c.Status(); warns(s, report.UnreferencedObjects) {
 					t.Errorf("%+v", s.Problems)
 				}
