@@ -205,6 +205,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [late-part-replaces-a-later-one](bug-late-part-replaces-a-later-one.md) | fixed | An UploadPart whose client had hung up could replace a later part of its number, so that the completion got `InvalidPart`. |
 | [date-before-deleted-version](bug-date-before-deleted-version.md) | fixed | If a key was written and deleted while another PUT of it was committing, that PUT could be dated before the deleted version, or land although its client had hung up. |
 | [remade-bucket-keeps-cors](bug-remade-bucket-keeps-cors.md) | fixed | For about a second after a bucket was deleted and made again, other gateways still applied the old one's CORS rules. |
+| [unsent-header-holds-downloads](bug-unsent-header-holds-downloads.md) | fixed | A GET whose header waited for its client held shared download memory without a slow client's seat. |
 | [sdk-false-refusals](bug-sdk-false-refusals.md) | fixed | A copy took a `+` in its source for a plus, and three kinds of correct request from Go SDKs failed. |
 | [answers-exceed-gateway-memory](bug-answers-exceed-gateway-memory.md) | fixed | Idle or slow connections kept large XML answers, so a narrow key could take a gateway past its memory. |
 | [repeated-completion-gets-503](bug-repeated-completion-gets-503.md) | fixed | A repeated completion got a false 503 if its key was changed at that moment. |
@@ -254,6 +255,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [unstarted-nodes-stop-service](bug-unstarted-nodes-stop-service.md) | fixed | If over half of the nodes in the topology were yet to be installed, or long dead, a restarted gateway gave 503, nothing was freed, and a new healer repaired nothing. |
 | [drain-on-unequal-disks](bug-drain-on-unequal-disks.md) | fixed | With a few large disks among barely enough nodes, `drain` and `apply` accepted a change that filled the small ones, so that every write got 507. |
 | [apply-accepts-outage](bug-apply-accepts-outage.md) | fixed | `apply` accepted a wider code together with its nodes, a quota below what a group holds, and wrong proxies for one site after another. Each stopped writes. |
+| [apply-removes-new-holder](bug-apply-removes-new-holder.md) | fixed | A node that got its first slot between `apply`'s last review and its change was removed with it. |
+| [removed-name-returns](bug-removed-name-returns.md) | fixed | From a copy of `pki` that never had its certificate, `apply` accepted a name that had been removed, so that a revoked certificate worked again. |
+| [key-commands-miss-new-members](bug-key-commands-miss-new-members.md) | fixed | If a catalog group's members had all been replaced since `pki/trust` was copied, `regrow key revoke` and its like failed. |
+| [check-without-map](bug-check-without-map.md) | fixed | With the map erased, `regrow check` called every object unreadable. |
 | [restore-disowns-absent-site](bug-restore-disowns-absent-site.md) | fixed | If the cluster map was restored while a site's nodes were off, and no backup had their volumes, the site's fragments were rebuilt over the links when it returned, although it still had them. |
 | [partial-stripe-stops-a-restore](bug-partial-stripe-stops-a-restore.md) | fixed | After the loss of the map, a restore asked for `--accept-loss` if the first stripe of a volume was half freed or half written, although nothing was lost. |
 | [restore-takes-foreign-disks](bug-restore-takes-foreign-disks.md) | fixed | If disks of a pilot with the same cluster file and `pki` were running during a restore of all the metadata, its small objects became current, and one such disk could spoil the layout of a volume. |
@@ -321,6 +326,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [read-only-unnoticed](bug-read-only-unnoticed.md) | fixed | A disk that went read-only before its first write to a new volume stayed in use, so every write to that volume failed under a healthy status. |
 | [read-only-disks-stop-all-writes](bug-read-only-disks-stop-all-writes.md) | fixed | When read-only disks left one site fewer writable nodes than a volume is wide, every coded PUT in every site got 507, and the status called the archive full. |
 | [hung-member-disk](bug-hung-member-disk.md) | fixed | When the disk of one etcd member hung, every request in that member's site failed for as long as it hung, and the status said healthy. |
+| [unheard-member-passes-for-healthy](bug-unheard-member-passes-for-healthy.md) | open | If a link drops only what a site sends to its catalog's leader, that site's gateways answer 503 while their `/healthz` says 200. Other sites go on. |
 | [copies-deadlock](bug-copies-deadlock.md) | fixed | About 180 server-side copies at once hung a default gateway for all its clients, while its health checks passed. |
 | [site-without-gateway-is-healthy](bug-site-without-gateway-is-healthy.md) | fixed | With every gateway of one or two sites down, the status said healthy, with full margins, although reads failed. |
 | [maintenance-stale-topology](bug-maintenance-stale-topology.md) | fixed | After an `apply` on another machine, `regrow maintenance` checked nothing, and called a margin of -1 safe. |
@@ -399,6 +405,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [cut-site-keeps-cors](bug-cut-site-keeps-cors.md) | fixed | A site that was cut off went on approving an origin that had been withdrawn, until it was back. |
 | [long-reclaim-after](bug-long-reclaim-after.md) | fixed | With `reclaim_after` of more than a day, the record of a delete was pruned before any healer read it, so deleted objects looked like lost ones. |
 | [burst-is-told-full-early](bug-burst-is-told-full-early.md) | fixed | A burst that filled the archive got 507 while several percent of its room was only held by failed attempts. Nothing was lost, and that room came back by itself. |
+| [slow-target-loses-its-work](bug-slow-target-loses-its-work.md) | fixed | If a repair's target turned slow, fragments that it had just stored could be rebuilt again on another node. |
 
 ## Tests that failed at random
 
