@@ -9,13 +9,11 @@
   - A stripe that a site has kept goes into quarantine quietly only if the leaders of two other sites say that theirs have not. The new call `kept` asks them. If all sites but one have it, it raises the warning. Otherwise it is left for a later audit, and not erased.
   - A former holder also hands over a stripe that over three quarters of the site's positions have, if those leaders have it too.
   - The status warns, with no name, of a stripe that all sites but one report and whose label it cannot read.
-- **Test:** `TestForgedMovesHideNoLostObject` and `TestAForgedMoveErasesNoLostObjectThatLacksAFragment` in test/reclaim_test.go.
+- **Test:** `TestForgedMovesHideNoLostObject` and `TestAForgedMoveErasesNoLostObjectWithFourFragmentsOfFive` in test/reclaim_test.go.
 - **Tried to break it:** A tester, on real processes, and did. The first fix counted a site as having kept a stripe if most positions had it, on any nodes. That gave [false warnings](bug-missed-deletes-look-lost.md).
 - **Cost:** One new call, made only for such stripes. While most of a volume's slots move, its audit lists twice as many. While two other sites have no leader, or one of 0.1.0, a deleted stripe that a move has brought back is not freed.
   A write that was cut short with most of its fragments stored in three sites, and whose gateway then died, now raises the warning even if it cannot be read.
-- **What remains:** By reading. A thief that keeps deposing the leaders stops the audit, and so delays both the warning and the erasing. One that forges a volume's code or sites can make a whole stripe look like a leftover, which may be erased at once.
-  That makes every other object of the volume unreadable, which the status shows. And a site that has really lost a quarter of a stripe, which is one copy of three, drops the rest after a forged move.
-  With the thief's own it then counts as two that have freed it. Nothing that outlasts the log of deletes tells that from nodes which missed a delete.
+- **What remains:** By reading. A thief that keeps deposing the leaders stops the audit, and so delays both the warning and the erasing. One that forges a volume's code or sites might make a whole stripe look like a leftover, which could be erased at once. One such forgery, in virtual time, erased nothing in 30 s, and it was not found out why.
+  That makes every other object of the volume unreadable, which the status shows. A site that has also lost a quarter of the fragments is [an open bug](bug-forged-move-erases-thinned-object.md).
 
 Changed test: the stand-in for a site in internal/healer/reclaim answers `Slots`, with none, and `TestEachEndpointOpensForItsRolesAlone` lists the new call.
-`TestAForgedMoveErasesNoLostObjectThatLacksAFragment` first had two copies of three left in each site, and now has four fragments of five. The first case is among what remains.

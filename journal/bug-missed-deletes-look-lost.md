@@ -9,4 +9,4 @@
 - **Test:** `TestDeletesThatFormerHoldersMissedInManySitesDoNotLookLost` in test/reclaim_test.go.
 - **Run again:** both of the tester's cases, once each on real processes, raised no warning. The drain left up to 12 of 1,200 stripes in a site's quarantine, which batches had been copying.
 - **Cost:** In such a move, a batch may find that a stripe is gone, and asks the other helpers before the catalog says that it is dead, as in any repair.
-- **What remains:** By reading. If nearly all of a volume's holders in three sites miss a delete and return under new leaders, the warning is still false. `regrow reclaim resume` ends it.
+- **What remains:** Two open bugs lie on either side of that line: [a false warning](bug-all-holders-missed-deletes.md) above it, and [a forged move that erases](bug-forged-move-erases-thinned-object.md) below.

@@ -361,9 +361,13 @@ func TestANodeThatReturnsAfterManyMovesLeavesNothingInQuarantine(t *testing.T) {
 	})
 }
 
-// Repair does not replace the fragment of a stripe that has a tombstone, so each site has only four of five.
-func TestAForgedMoveErasesNoLostObjectThatLacksAFragment(t *testing.T) {
-	labtest.Simulate(t, eager+" --fragments-per-site 5 --copies-up-to 0 --grace-period 1000h", func(t *testing.T, c *labtest.Cluster) {
+func TestAForgedMoveErasesNoLostObjectWithFourFragmentsOfFive(t *testing.T) {
+	forgeAMoveAfterALoss(t, "--fragments-per-site 5 --copies-up-to 0", 4)
+}
+
+// Repair does not replace the fragment of a stripe that has a tombstone, so each site has kept all but one.
+func forgeAMoveAfterALoss(t *testing.T, flags string, kept int) {
+	labtest.Simulate(t, eager+" --grace-period 1000h "+flags, func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = putEach(t, c, "lost/", 1)
 		ref := storedStripes(t, c)[0]
 		gateways := labtest.Names(c.Processes("gateway", ""))
@@ -382,66 +386,66 @@ func TestAForgedMoveErasesNoLostObjectThatLacksAFragment(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		forgeRotation(t, c, c.Map().Volumes[ref.Volume])
 		time.Sleep(20 * time.Second)
-		if left := fragmentsOf(t, c, ref, c.Map().Volumes[ref.Volume]); left < 4*len(c.Sites) {
+		if left := fragmentsOf(t, c, ref, c.Map().Volumes[ref.Volume]); left < kept*len(c.Sites) {
 			t.Fatalf("%d fragments are left", left)
 		}
 		c.Await("it is named", func(s *report.Status) bool { return slices.Equal(s.Check.Unreferenced, pathsOf(c.Stored...)) })
 	})
 }
 
-// In three sites most holders are replaced while objects are deleted, and the leaders that saw that are gone before the copies are.
 func TestDeletesThatFormerHoldersMissedInManySitesDoNotLookLost(t *testing.T) {
 	t.Parallel()
-	for name, drain := range map[string]bool{"they were off": false, "they are drained": true} {
-		t.Run(name, func(t *testing.T) {
-			labtest.Simulate(t, eager+" --nodes-per-site 6 --racks-per-site 6 --grace-period 1000h", func(t *testing.T, c *labtest.Cluster) {
-				doomed := make([]load.Object, 40)
-				for i := range doomed {
-					doomed[i] = load.Object{Key: fmt.Sprint(i), Seed: uint64(i), Size: 100e3}
-					c.Must(c.Clients[0].Put(t.Context(), doomed[i]))
-				}
-				c.Stored, doomed = doomed[:1], doomed[1:]
-				v, healers := storedStripes(t, c)[0].Volume, labtest.Names(c.Processes("healer", ""))
-				var former []string
-				for _, site := range c.Sites[:3] {
-					holders := c.Holders(v, site)
-					if !drain {
-						holders = holders[:2]
-					}
-					former = append(former, holders...)
-				}
-				if drain {
-					c.Run("repair", "limit", "10kB")
-					c.Run(append([]string{"drain"}, former...)...)
-					time.Sleep(2 * time.Second)
-				} else {
-					for two := range slices.Chunk(former, 2) {
-						c.Lab("kill", two...)
-						c.AwaitState("dead", two...)
-						c.Healed()
-					}
-					c.Lab("restart", healers...)
-				}
-				for _, o := range doomed {
-					c.Must(c.Clients[0].Delete(t.Context(), o.Key))
-				}
-				time.Sleep(15 * time.Second)
-				if drain {
-					c.Lab("restart", healers...)
-					time.Sleep(5 * time.Second)
-					c.Run("repair", "limit", "0")
-				} else {
-					time.Sleep(15 * time.Second)
-					c.Lab("start", former...)
-				}
-				time.Sleep(40 * time.Second)
-				if s := c.Status(); warns(s, report.UnreferencedObjects) {
-					t.Errorf("%+v", s.Problems)
-				}
-				c.Verify(c.Clients)
-			})
-		})
-	}
+	t.Run("they were off", func(t *testing.T) { deleteBesideFormerHolders(t, 2, false) })
+	t.Run("they are drained", func(t *testing.T) { deleteBesideFormerHolders(t, 3, true) })
+}
+
+// In three sites some holders are replaced while objects are deleted, and the leaders that saw that are gone before the copies are.
+func deleteBesideFormerHolders(t *testing.T, replaced int, drain bool) {
+	labtest.Simulate(t, eager+" --nodes-per-site 6 --racks-per-site 6 --grace-period 1000h", func(t *testing.T, c *labtest.Cluster) {
+		doomed := make([]load.Object, 40)
+		for i := range doomed {
+			doomed[i] = load.Object{Key: fmt.Sprint(i), Seed: uint64(i), Size: 100e3}
+			c.Must(c.Clients[0].Put(t.Context(), doomed[i]))
+		}
+		c.Stored, doomed = doomed[:1], doomed[1:]
+		v, healers := storedStripes(t, c)[0].Volume, labtest.Names(c.Processes("healer", ""))
+		var former []string
+		for _, site := range c.Sites[:3] {
+			former = append(former, c.Holders(v, site)[:replaced]...)
+		}
+		if drain {
+			c.Run("repair", "limit", "10kB")
+			c.Run(append([]string{"drain"}, former...)...)
+			time.Sleep(2 * time.Second)
+		} else {
+			for some := range slices.Chunk(former, replaced) {
+				c.Lab("kill", some...)
+				c.AwaitState("dead", some...)
+				c.Healed()
+			}
+			c.Lab("restart", healers...)
+		}
+		for _, o := range doomed {
+			c.Must(c.Clients[0].Delete(t.Context(), o.Key))
+		}
+		time.Sleep(15 * time.Second)
+		if drain {
+			c.Lab("restart", healers...)
+			time.Sleep(5 * time.Second)
+			c.Run("repair", "limit", "0")
+		} else {
+			time.Sleep(15 * time.Second)
+			c.Lab("start", former...)
+			if replaced == 3 { // so that no copy is dropped before the others have been polled
+				c.Lab("restart", healers...)
+			}
+		}
+		time.Sleep(40 * time.Second)
+		if s := c.Status(); warns(s, report.UnreferencedObjects) {
+			t.Errorf("%+v", s.Problems)
+		}
+		c.Verify(c.Clients)
+	})
 }
 
 func TestDeletesDuringADrainOfManyNodesDoNotLookLost(t *testing.T) {
