@@ -11,6 +11,7 @@
   - The status warns, with no name, of a stripe that all sites but one report and whose label it cannot read.
 - **Test:** `TestForgedMovesHideNoLostObject` and `TestAForgedMoveErasesNoLostObjectThatLacksAFragment` in test/reclaim_test.go.
 - **Tried to break it:** A tester, on real processes, and did. The first fix counted a site as having kept a stripe if most positions had it, on any nodes. That gave [false warnings](bug-missed-deletes-look-lost.md).
+  That tester forged nothing on real processes. `TestForgedMovesHideNoLostObject` fails if the audit lists no former holders.
 - **Cost:** One new call, made only for such stripes. While most of a volume's slots move, its audit lists twice as many. While two other sites have no leader, or one of 0.1.0, a deleted stripe that a move has brought back is not freed.
   A write that was cut short with most of its fragments stored in three sites, and whose gateway then died, now raises the warning even if it cannot be read.
 - **What remains:** By reading. A thief that keeps deposing the leaders stops the audit, and so delays both the warning and the erasing. One that forges a volume's code or sites can make a whole stripe look like a leftover, which may be erased at once.

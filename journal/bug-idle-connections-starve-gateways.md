@@ -9,5 +9,6 @@
 - **Cause:** Those numbers took no notice of the limit, and no document named one. Below about 19,000, idle connections alone could use it up.
 - **Fix:** Clients get at most half of the limit, and each pool's idle lines an eighth. docs/operations.md names the limit to set.
 - **Test:** `TestIdleLinesLeaveMostDescriptorsToOthers` in internal/rpc/wire, and `TestClientsLeaveHalfOfTheDescriptorsForCallsToNodes` in internal/gateway/s3.
+- **Tried to break it:** A second tester only read it, and saw the test of idle lines fail without the fix.
 - **Cost:** None at a limit of 32,768 or more. Below that a gateway dials more often, and below 20,000 it refuses clients sooner.
 - **Not covered:** Calls under way can still use up a low limit, for as long as that load lasts. A limit that is lowered while the gateway runs is not noticed.

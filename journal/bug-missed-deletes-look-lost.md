@@ -8,5 +8,7 @@
 - **Fix:** Former holders' copies count only if over three quarters of the site's positions have the stripe, which for whole copies means all. And while most of a site's slots move, a delete is carried out on the old nodes too.
 - **Test:** `TestDeletesThatFormerHoldersMissedInManySitesDoNotLookLost` in test/reclaim_test.go.
 - **Run again:** both of the tester's cases, once each on real processes, raised no warning. The drain left up to 12 of 1,200 stripes in a site's quarantine, which batches had been copying.
+- **Tried to break it:** A second tester, who had found it, drained 8 of 14 nodes in every site again, once, on real processes. There was no warning, the drains ended, and 5 to 19 of 1,200 deleted stripes waited in each site's quarantine.
+  In virtual time such a drain of coded objects ended too. That tester did not run the first way again.
 - **Cost:** In such a move, a batch may find that a stripe is gone, and asks the other helpers before the catalog says that it is dead, as in any repair.
 - **What remains:** By reading. If nearly all of a volume's holders in three sites miss a delete and return under new leaders, the warning is still false. `regrow reclaim resume` ends it.

@@ -7,5 +7,7 @@
 - **Fix:** Before new moves are sealed, each one whose target would be near its limit, and fuller than the usual node, goes to a node with more room if there is one. That is repeated up to eight times.
   In that test, the third fullest node had 31.2 to 31.8 MB in 16 runs, and now 31.1 to 31.5 MB in 32. Writes stop from about 32.0 MB, by arithmetic.
 - **Test:** That one, unchanged, and `TestARackThatIsLostNearTheLimitLeavesTheSurvivorsLevel` in internal/healer/schedule.
-- **Cost:** Near the limit, room counts for more than which disk is busy. What that does to the speed of a heal was not measured. Nobody else has tried to break it.
+- **Tried to break it:** A second tester, once, on real processes. Sites of 16 nodes, two thirds full, each lost a rack of two. The survivors were then 71 to 79% full, and 91 to 97% when writes got 507. Every object was readable.
+  Unequal disks and racks were not tried. The test in internal/healer/schedule fails without the fix.
+- **Cost:** Near the limit, room counts for more than which disk is busy. What that does to the speed of a heal was not measured.
 - **Failed attempt:** Always choosing the emptiest node, in the one pass, made little difference.

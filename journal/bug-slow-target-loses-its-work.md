@@ -6,4 +6,5 @@
 - **Cause:** A [slow target](placement.md#a-target-that-turns-slow) is left if under half of its slot is done, and the job first waits 5 s for its batches. But what was done came from the target's own polls, and those are what is late.
 - **Fix:** The decision also counts the batches that the workers have confirmed. Ten runs of the same case then rebuilt nothing twice.
 - **Test:** The script `a_slow_target_gets_its_batch` in internal/healer/core. A target with under half of its slot is left as before.
+- **Tried to break it:** A second tester only read it, and saw the script fail without the fix.
 - **Cost:** None. A slow target is kept in the cases in which it was meant to be.

@@ -634,3 +634,15 @@ The test now first waits until the cluster has one stripe for each object. Its d
 ## A planted bug that was caught by luck
 
 With "each gateway takes the whole budget", `TestRepairKeepsToABudgetThatChangesLive` passed 1 run of 6 in virtual time, and two more were within 0.04 of passing its first bound. Its 16 stripes may leave all of a link's traffic to one gateway. The list now names `TestRepairOfShortStripes/budget`, which has 64.
+
+## A second reading of the last changes to tests of repair
+
+By a second tester, who wrote none of them.
+
+| test | verdict |
+|---|---|
+| `awaitNoGarbage`, in `TestSeveralLossesCostWhatWasPlanned` | As strict, by reading. No bound changed, and a wait that runs out excuses nothing. The loss no longer comes while failed attempts are on the nodes. |
+| the simulator's injector | Stricter in what it demands, by reading: no loss is excused. The fault that it holds back is the one whose loss was excused, so a salvage that loses its last source within `dead_after` is no longer played. Its test keeps all five cases. |
+| the planted "each gateway takes the whole budget" | As strict. The test that it now names failed 3 runs of 3 with the bug, at 1.26 to 1.51 of the budget, where the bound is 1.05. The old test keeps its demands. |
+| the two tests of crowded disks that empty the reserve, and the stand-ins in internal/healer | As strict, by reading. |
+| `TestAForgedMoveErasesNoLostObjectThatLacksAFragment` | **Weaker.** Four fragments of five are an easier case than two copies of three. The product [no longer passes the first form](bug-forged-moves-hide-lost-objects.md). |
