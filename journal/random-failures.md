@@ -65,3 +65,11 @@ No data was lost, and no byte crossed a link. The same steps were run in simulat
 | Some nodes are slow or paused during the fill. | The nodes used 11 to 66% more. | They still held the failed attempts of writes, which repair rightly skips. | [The test](changed-tests.md#failed-attempts-counted-as-lost-bytes) waits until those are freed. | under 1% in 10 runs |
 
 A paused healer, gateway or helper during the repair made no difference. A target that is slow for over 5 s, with under half of its slot done, is still left, and that could fail the test on a machine that is starved enough.
+
+## The race detector and the planted bugs, at 986c76e
+
+The simulated clusters ran under the race detector for 93 minutes, six at a time, on a crowded machine. 147 of the 325 tests in `test` ended, with no race and no failure. 68 need real processes or were skipped for other reasons, and **110 had not ended** when time ran out.
+
+Of the 50 planted bugs, 49 were caught at once. The other was [left to luck](changed-tests.md#a-planted-bug-that-was-caught-by-luck), and its new test caught it five times of five.
+
+The two tests above that are near their limits are as they were. The gateway's peak comes from buffers of a PUT that are still on the shelf when its GET begins, and every way that we saw to lower it changes how all requests get their memory.

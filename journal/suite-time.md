@@ -75,3 +75,21 @@ on a full machine, where a test takes about twice the processor time that it tak
 | the simulations, now | 1,175 |
 
 The labs were not timed again. From these figures we expect 25 to 30 minutes on two idle cores. **No whole run has shown that.**
+
+## Two cores of a busy machine, again
+
+At 986c76e `./test/run` took 34 min 49 s on two cores, while the other 30 kept the load average between 100 and 380. **It failed**, in two tests.
+
+- `TestWhatEachReleaseStoredIsRead` met another copy of itself on the recording's fixed addresses. Only one can run on a machine at a time.
+- The light fault run met its nine minutes, during its last reads. That is about six minutes more than it takes when it passes.
+
+To see whether the fixes had made that run dearer, it was given the same two cores alone, with this program and with 0.1.0.
+
+| | 0.1.0 | now |
+|---|---|---|
+| an idle lab, in cores, at a load average of about 170 | 1.55 | 1.55 |
+| until the first round begins | 99 s | 56 s |
+| the load average meanwhile | 150 to 420 | 150 to 430 |
+| the end | still going after nine minutes | broke **heals** after three minutes: a site had silent nodes or no healer at too many looks, and no fragment was missing at the last |
+
+So nothing shows that it got dearer. On a busy host an idle lab leaves under half a core for the run, and 0.1.0 fails there too. These are single runs. Nothing was mended, and **two cores of an idle machine have still not been tried**.

@@ -1,6 +1,6 @@
 //go:build planted
 
-// The tag shows that the tests catch each planted bug: all 47 at cbd8cb0. It is off because it builds and runs a test anew for each.
+// The tag shows that the tests catch each planted bug: all 50 at 986c76e, with one test replaced. It is off because it builds and runs a test anew for each.
 // Use it after changing those tests. See journal/simulator.md.
 
 package planted
