@@ -41,6 +41,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/logbook"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	dialing "github.com/regrow-archive/regrow/internal/rpc/route"
 )
 
 // Archive stores and fetches objects' bytes.
@@ -137,7 +138,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		Name:                         "regrow",
 		Handler:                      s.handle,
 		ErrorHandler:                 refuseUnparsed,
-		Concurrency:                  maxConnections,
+		Concurrency:                  min(maxConnections, dialing.Descriptors()/2),
 		ReadBufferSize:               maxHeaderBytes,
 		WriteBufferSize:              maxHeaderBytes,
 		ReadTimeout:                  o.timeout, // for the headers; a body has its pace

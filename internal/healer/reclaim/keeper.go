@@ -126,7 +126,7 @@ func (r *Reclaimer) investigate(
 	for _, ref := range refs {
 		if fate := fates[ref.ID]; fate == catalog.Discarded {
 			discarded = append(discarded, ref)
-		} else if fate != catalog.Alive {
+		} else if fate != catalog.Alive && fate != catalog.Torn {
 			silent[ref.Volume] = append(silent[ref.Volume], ref.ID)
 		}
 	}
@@ -194,7 +194,7 @@ func (r *Reclaimer) doubt(ctx context.Context, v *volume.Volume, stripes []listi
 	}
 	intact := make(map[place][]listing.Stripe) // by one of their holders
 	for _, s := range stripes {
-		onMost := 2*max(s.Has.Intersect(v.Everywhere()).Len(), copies[s.Entry].Len()) > v.Width()
+		onMost := 2*s.Has.Intersect(v.Everywhere()).Len() > v.Width() || nearlyAll(v, copies[s.Entry].Len())
 		if onMost && !r.freedInMove.Contains(s.ID) {
 			at := places[slices.Collect(s.Has.All())[0]]
 			intact[at] = append(intact[at], s)

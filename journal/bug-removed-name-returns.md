@@ -1,0 +1,10 @@
+# From an older `pki` folder, `apply` accepted a name that had been removed
+
+**Fixed.** Removing a name revokes its certificate, so `apply` refuses to add it again. But it knew only the names for which its own folder had a certificate. A copy from before the name was first added accepted it, and the stolen certificate worked again.
+
+- **Found by:** a tester of the operator's tools.
+- **Fix:** `apply` ends the text that it signs with a comment, which lists every name that has been removed. It takes those from the last edition, whatever the operator's file says. So they outlast a folder and the map, and no certificate can change them.
+- **First attempt:** a record for each beside the cluster map. Those were lost with the map.
+- **What remains:** 0.1.0 recorded no names, so only the folder that issued their certificates knows those that it removed.
+- **Test:** `TestARemovedNameIsRefusedFromAnOlderFolderToo` in test/apply_test.go.
+- **Cost:** the topology grows by each name, about 13 kB a year at three deaths a day, of the 1 MiB that it may have.
