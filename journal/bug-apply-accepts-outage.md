@@ -7,5 +7,6 @@
 - **Fix:** an added node counts as down. A lower quota must leave every group under its soft limit. A process that waits to restart with a new proxy counts as out of reach, and a working site's proxy cannot change while another site is out.
   Only that site's processes now say that they wait.
 - **Test:** rows of `TestRefusals` in internal/ops/change, and `TestOnlyASitesOwnProcessesWaitForItsProxy` in internal/cluster/topology.
+- **Tried to break it:** A second tester read the change, and ran nothing on real processes. `TestRefusals` fails without the check of the quota.
 - **Cost:** a wider code takes two steps if it needs more nodes. After a new proxy, the site must be restarted before another is changed or put into maintenance.
 - **Not covered:** a second `apply` in the moment before the processes have heard of the first.

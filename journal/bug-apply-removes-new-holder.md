@@ -7,4 +7,5 @@
 - **Fix:** `apply` looks at the holders once more in the map that it changes, and the change is conditional on no volume having been opened since. A volume that is opened later reaches each gateway after the new topology, so it takes no write on such a node.
 - **What remains:** a move that ends within that last round trip. Its slot is rebuilt, as for a node that has died.
 - **Test:** `TestANodeThatGetsSlotsAfterTheReviewIsNotRemoved` in test/apply_test.go. It does not force a volume into that round trip.
+- **Tried to break it:** A second tester read the change, and ran nothing on real processes. Its test fails without the fix.
 - **Cost:** `apply` may ask to be run again.

@@ -6,4 +6,5 @@
 - **Cause:** uploads that only a verdict knows were added after the fragments had been gone through, and not at all if they had a completion's trace.
 - **Fix:** they are added before, and are then treated just as the open uploads of a backup are.
 - **Test:** `TestAnUploadWhoseCompletionWasCutShortGoesOnAfterARestore` in test/empty_test.go.
+- **Tried to break it:** A second tester read the change, and ran nothing on real processes. Its test fails without the fix.
 - **Cost:** none.

@@ -7,4 +7,5 @@
 - **Fix:** an object does not count if a verdict that the backup lacks has changed its key.
 - **What remains:** verdicts last for two or three days. With an older backup the restore still asks, since nodes that were put back to before the backup would look the same.
 - **Test:** `TestObjectsThatWereDeletedSinceTheBackupStopNoRestore` in test/evidence_test.go.
+- **Tried to break it:** A second tester read the change, and ran nothing on real processes. Its test fails without the fix.
 - **Cost:** the restore keeps the names of those objects in memory, beside the ids that it kept already.

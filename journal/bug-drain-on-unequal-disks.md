@@ -8,4 +8,5 @@
 - **Fix:** the review counts no disk for more than a volume's share of the site's room. That changes nothing unless one disk is over a twelfth of its site, with the default code.
 - **What remains:** the room that `status` gives such a site is still the sum, and the 507 comes when its small disks are full. The healers go by that sum on purpose, since copies of small objects can use the rest.
 - **Test:** `TestLargeDisksDoNotMakeUpForTooFewNodes` in internal/cluster/outlook.
+- **Tried to break it:** A second tester read the change, and ran nothing on real processes. Its test fails without the fix.
 - **Cost:** such a site may be refused a change that its small objects would have fitted.

@@ -7,4 +7,5 @@
 - **Fix:** those three get 507 while a PUT does, after the same wait for room.
 - **What remains:** a delete of an absent key has a verdict too, since it may repeat one that had none. Those are freed in two or three days.
 - **Test:** `TestAFullArchiveTakesNoNewBucketOrUpload` in test/empty_test.go.
+- **Tried to break it:** A second tester read the change, and ran nothing on real processes. Its test fails without the fix.
 - **Cost:** a client hears of a full archive when it begins an upload, and not at its first part. No bucket can be made until there is room.

@@ -6,4 +6,5 @@
 - **Cause:** those commands need no cluster map, and so never asked for the latest topology.
 - **Fix:** when the first attempt finds no catalog, they ask the healers and nodes for it, and begin again if it is later.
 - **Test:** `TestACommandOnKeysFindsTheCatalogFromAnOlderFolder` in test/apply_test.go.
+- **Tried to break it:** A second tester read the change, and saw on real processes that `key list` still ends when the catalog is down. No members were replaced. Its test fails without the fix.
 - **Cost:** a few seconds more when the catalog is down.

@@ -7,4 +7,5 @@
 - **First attempt:** a record for each beside the cluster map. Those were lost with the map.
 - **What remains:** 0.1.0 recorded no names, so only the folder that issued their certificates knows those that it removed.
 - **Test:** `TestARemovedNameIsRefusedFromAnOlderFolderToo` in test/apply_test.go.
+- **Tried to break it:** On real processes, a second tester found that the first attempt refused the name from an older folder. The fix that replaced it was only read: an `apply` by 0.1.0 of a file without the comment would drop the list.
 - **Cost:** the topology grows by each name, about 13 kB a year at three deaths a day, of the 1 MiB that it may have.

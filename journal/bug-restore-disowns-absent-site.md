@@ -12,5 +12,6 @@
 - **Weighed and dropped:** to copy from any node that has the slot, before rebuilding. One node could then have its junk taken for another's fragments. To stop the restore while a site is off, when it may be needed most.
   And to name no node at all, and have an ordinary move fill the position. A move's target is no witness, so the site's fragments would not count if another site were lost first.
 - **Test:** `TestASiteThatWasOffDuringARestoreIsNotRebuilt` and `TestASiteThatReturnsSlowlyAfterARestoreGetsItsSlotsBack` in test/absent_site_test.go, `a_restore_has_guessed.txt` in internal/healer/core, and `TestAGuessEndsWithOneClaimOrOneRepair` in internal/cluster/volume.
+- **Tried to break it:** A second tester restored the map on real processes under writes and deletes, in three runs: twice while a site came back slowly and its healers were killed; with former holders returning first; and with a paused node in each site and repair paused. Another site was erased just after each. No key was wrong or lost. Both tests in test/ fail without the fix. By reading, a healer of 0.1.0 ends no guess, so one can outlast its repair; that was not run.
 - **Cost:** a guess is stored in the volume's record as a former holder with no node, which 0.1.0 ignores. After a restore, a site that has lost its disks and has a silent node waits up to `dead_after` before it is rebuilt.
   Nodes that count as dead are not waited for. If those return one by one, repair begins on the first, and is called off for each slot that turns up, just as with a map that was never lost.

@@ -10,4 +10,5 @@
   so it distrusts the keys until those nodes run. It could be misled only if they were started after the loss, while the nodes that ran before were silent. Emptied disks could do that already.
 - **What remains:** a restore of the map cannot tell such nodes from holders that are off, so with that many it [asks](../docs/recovery.md#limits) for `--accept-loss`. A tester of restores met that.
 - **Test:** `TestNodesThatAreAddedAndNotYetStartedStopNothing` in test/apply_test.go.
+- **Tried to break it:** A second tester added 10 unstarted nodes beside 8 in each site on real processes, revoked a key, and rolled both groups back with new gateways and 3, 4 and then all 8 nodes up. Both were fenced, and neither the key nor a lost write got any answer but 503. The restore then asked for `--accept-loss`, and was not taken further. Its test fails without the fix.
 - **Cost:** while that many are silent, each gateway and healer goes through the map twice a second.
