@@ -255,6 +255,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [unstarted-nodes-stop-service](bug-unstarted-nodes-stop-service.md) | fixed | If over half of the nodes in the topology were yet to be installed, or long dead, a restarted gateway gave 503, nothing was freed, and a new healer repaired nothing. |
 | [drain-on-unequal-disks](bug-drain-on-unequal-disks.md) | fixed | With a few large disks among barely enough nodes, `drain` and `apply` accepted a change that filled the small ones, so that every write got 507. |
 | [apply-accepts-outage](bug-apply-accepts-outage.md) | fixed | `apply` accepted a wider code together with its nodes, a quota below what a group holds, and wrong proxies for one site after another. Each stopped writes. |
+| [apply-removes-new-holder](bug-apply-removes-new-holder.md) | fixed | A node that got its first slot between `apply`'s last review and its change was removed with it. |
+| [removed-name-returns](bug-removed-name-returns.md) | fixed | From a copy of `pki` that never had its certificate, `apply` accepted a name that had been removed, so that a revoked certificate worked again. |
+| [key-commands-miss-new-members](bug-key-commands-miss-new-members.md) | fixed | If a catalog group's members had all been replaced since `pki/trust` was copied, `regrow key revoke` and its like failed. |
+| [check-without-map](bug-check-without-map.md) | fixed | With the map erased, `regrow check` called every object unreadable. |
 | [restore-disowns-absent-site](bug-restore-disowns-absent-site.md) | fixed | If the cluster map was restored while a site's nodes were off, and no backup had their volumes, the site's fragments were rebuilt over the links when it returned, although it still had them. |
 | [partial-stripe-stops-a-restore](bug-partial-stripe-stops-a-restore.md) | fixed | After the loss of the map, a restore asked for `--accept-loss` if the first stripe of a volume was half freed or half written, although nothing was lost. |
 | [restore-takes-foreign-disks](bug-restore-takes-foreign-disks.md) | fixed | If disks of a pilot with the same cluster file and `pki` were running during a restore of all the metadata, its small objects became current, and one such disk could spoil the layout of a volume. |
@@ -303,6 +307,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [forged-moves-hide-lost-objects](bug-forged-moves-hide-lost-objects.md) | fixed | A healer's certificate could keep the warning about an object that the catalog had lost from being raised, by forging moves of its slots. |
 | [forged-date-undoes-deletes](bug-forged-date-undoes-deletes.md) | fixed | After a healer's certificate had dated one token ahead, the restore of a group that had gone back brought deleted objects back. |
 | [returning-node-stops-erasing](bug-returning-node-stops-erasing.md) | fixed | After many moves in one volume, a former holder's copy raised a false `unreferenced-data`, and the erasing stopped. |
+| [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
+| [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | **open** | A forged move has a site erase an object that the catalog has lost, if the site lacks a quarter of its fragments. |
+| [all-holders-missed-deletes](bug-all-holders-missed-deletes.md) | **open** | Deletes that nearly all holders missed in three sites look like lost objects when those return. |
 | [tombstone-skips-quarantine](bug-tombstone-skips-quarantine.md) | fixed | If the catalog had lost some objects' records, one healer's certificate could have every site erase them at once, or keep the warning from being raised. |
 | [drain-makes-deletes-look-lost](bug-drain-makes-deletes-look-lost.md) | fixed | The fix above made objects that were deleted during a drain of several nodes look lost, with a warning and a stop of the erasing. |
 | [forged-volume-doubles-a-node](bug-forged-volume-doubles-a-node.md) | fixed | With one healer's certificate, a thief could have every site move all its fragments of a volume to one node. |
@@ -321,6 +328,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [read-only-unnoticed](bug-read-only-unnoticed.md) | fixed | A disk that went read-only before its first write to a new volume stayed in use, so every write to that volume failed under a healthy status. |
 | [read-only-disks-stop-all-writes](bug-read-only-disks-stop-all-writes.md) | fixed | When read-only disks left one site fewer writable nodes than a volume is wide, every coded PUT in every site got 507, and the status called the archive full. |
 | [hung-member-disk](bug-hung-member-disk.md) | fixed | When the disk of one etcd member hung, every request in that member's site failed for as long as it hung, and the status said healthy. |
+| [unheard-member-passes-for-healthy](bug-unheard-member-passes-for-healthy.md) | open | If a link drops only what a site sends to its catalog's leader, that site's gateways answer 503 while their `/healthz` says 200. Other sites go on. |
 | [copies-deadlock](bug-copies-deadlock.md) | fixed | About 180 server-side copies at once hung a default gateway for all its clients, while its health checks passed. |
 | [site-without-gateway-is-healthy](bug-site-without-gateway-is-healthy.md) | fixed | With every gateway of one or two sites down, the status said healthy, with full margins, although reads failed. |
 | [maintenance-stale-topology](bug-maintenance-stale-topology.md) | fixed | After an `apply` on another machine, `regrow maintenance` checked nothing, and called a margin of -1 safe. |
