@@ -220,6 +220,8 @@ func (c *Client) Apply(ctx context.Context, r *Reviewed) (*Applied, error) {
 	e, err := edition.Sign(c.keys, r.From, []byte(topology.WithRemoved(string(r.Text), r.removed)))
 	if err != nil {
 		return nil, err
+	} else if _, err := e.Parse(); err != nil { // once it is in the map, nothing could read it, nor replace it
+		return nil, fmt.Errorf("the list of removed names cannot be added to %s; save it as UTF-8: %w", r.File, err)
 	}
 	if !r.Offline {
 		err = c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
