@@ -34,6 +34,8 @@ group goes back too, by less than a token. To lose the file of reprieves only ma
 Later, seeds 1001 to 1008 ran with the verdicts on buckets and uploads in place, and found nothing. For the last four, a change to the test that was not kept stood in for such a cut: it left each of those files
 as it was, as it had been at an earlier cut, empty, or cut in half. That touched files in three of the runs. It does not show whether a real disk keeps what was synced.
 
+Seeds 2011 to 2020 ran once each at `364020f`, after the fixes for uploads, checksums and absent sites, and found nothing.
+
 ## Not tried
 
 `regrow reform`, which needs real etcd members, data of 0.1.0, objects of several stripes or parts, and more than two catalog groups.

@@ -46,6 +46,8 @@ type verdict struct {
 
 // verdicts is what the nodes say of a group's decisions. The zero value has none.
 type verdicts struct {
+	deleted map[name]bool // a lost delete came before the last verdict, which only saw the key absent
+
 	last      map[name]verdict
 	committed map[writeID]bool
 	records   map[record]bool // that were committed
@@ -163,7 +165,7 @@ func (h history) after(a, b verdict) bool {
 // writes are those that the records lack.
 func weigh(all []verdict, live bool, writes ...*write) verdicts {
 	vs := verdicts{
-		last: make(map[name]verdict), committed: make(map[writeID]bool), completed: make(map[string]bool),
+		deleted: make(map[name]bool), last: make(map[name]verdict), committed: make(map[writeID]bool), completed: make(map[string]bool),
 		refused: make(map[writeID]bool), aborted: make(map[string]bool), buckets: make(map[string]int64),
 		records: make(map[record]bool), asideWrites: make(map[writeID]name), asideUploads: make(map[string]name),
 		replaced: make(map[writeID]bool), released: make(map[stripe.Blob]bool),
@@ -215,8 +217,11 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 	for _, v := range all {
 		key := name{Bucket: v.Bucket, Key: v.Key}
 		other, known := vs.last[key]
-		adds := v.Kind == catalog.Deleted && v.Restated() && v.lacked && !(other.Kind == catalog.Deleted && other.lacked)
+		adds := v.Kind == catalog.Deleted && v.Restated() && v.lacked
 		if adds && (!known || v.At.Compare(other.At) > 0 && v.Time().After(other.Time())) {
+			if other.Kind == catalog.Deleted && other.lacked && !other.Restated() {
+				vs.deleted[key] = true
+			}
 			vs.last[key] = v
 		}
 	}
@@ -505,7 +510,7 @@ func (p *pass) sawBefore(v verdict, o *catalog.Object) bool {
 func (p *pass) byVerdict(key name, n *news, saved *catalog.Entry, recorded bool) *catalog.Entry {
 	v, decided := p.verdicts.last[key]
 	missing := p.named && !recorded // it may have been deleted by hand, too long ago to tell by its receipt
-	if !decided || !v.lacked && !missing || saved != nil && (p.locked(key.Bucket) || n.names(v, *saved) || p.sawBefore(v, saved.Object)) {
+	if !decided || !v.lacked && !missing || saved != nil && (p.locked(key.Bucket) || n.names(v, *saved) || !p.verdicts.deleted[key] && p.sawBefore(v, saved.Object)) {
 		return saved
 	}
 	found := n.versions

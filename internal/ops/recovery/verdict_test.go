@@ -46,6 +46,11 @@ func TestWhatTheVerdictsRestore(t *testing.T) {
 	absentAt := func(second int) verdict {
 		return verdict{catalog.Verdict{Kind: catalog.Deleted, Bucket: "b", Key: "k", At: position(7), Modified: at(second).UnixMilli()}, true}
 	}
+	absentIn := func(second int, revision int64) verdict {
+		v := absentAt(second)
+		v.At = position(revision)
+		return v
+	}
 	erased, behind, sound := group{empty: true}, group{behind: true}, group{behind: true, sound: true, named: true}
 	for title, c := range map[string]struct {
 		group       group
@@ -61,6 +66,11 @@ func TestWhatTheVerdictsRestore(t *testing.T) {
 		"the key was seen absent later":          {behind, true, false, nil, []verdict{absentAt(22)}, "", "[10]"},
 		"it was seen absent earlier":             {behind, true, false, nil, []verdict{absentAt(5)}, "[10]", ""},
 		"and deleted, by a slow clock":           {behind, true, false, nil, []verdict{deleteAt(4, 6, true), absentAt(5)}, "", "[10]"},
+		"deleted, written, and seen absent":      {erased, false, false, []*write{old}, []verdict{deleteAt(5, 6, true), absentIn(22, 9)}, "", "[10]"},
+		"absent, written, and absent":            {behind, true, false, nil, []verdict{absentIn(5, 7), absentIn(22, 9)}, "", "[10]"},
+		"the same, read in the other order":      {behind, true, false, nil, []verdict{absentIn(22, 9), absentIn(5, 7)}, "", "[10]"},
+		"of 0.1.0, and seen absent":              {erased, false, false, []*write{old}, []verdict{absentIn(22, 9)}, "", "[10]"},
+		"a later write, seen absent":             {erased, false, false, []*write{late}, []verdict{deleteAt(22, 7, true), absentIn(100, 9)}, "", "[90]"},
 		"a refusal":                              {erased, true, false, []*write{b}, []verdict{refusal}, "[10]", ""},
 		"a loser that heard nothing":             {erased, true, false, []*write{a, b}, []verdict{commitOf(a, 6, true)}, "[20]", "[10] [21]"},
 		"one that may have been read":            {erased, true, false, []*write{a, late}, []verdict{commitOf(a, 6, true)}, "[90]", "[10] [20]"},
