@@ -34,7 +34,8 @@ group goes back too, by less than a token. To lose the file of reprieves only ma
 Later, seeds 1001 to 1008 ran with the verdicts on buckets and uploads in place, and found nothing. For the last four, a change to the test that was not kept stood in for such a cut: it left each of those files
 as it was, as it had been at an earlier cut, empty, or cut in half. That touched files in three of the runs. It does not show whether a real disk keeps what was synced.
 
-Seeds 2011 to 2020 ran once each at `364020f`, after the fixes for uploads, checksums and absent sites, and found nothing.
+Seeds 2001 to 2020 ran once each at `364020f`, after the fixes for uploads, checksums and absent sites. Eighteen found nothing. In 2003 a restore [made a torn write current](bug-restore-takes-unmapped-write.md).
+In 2004 the judge was still searching after half an hour, so that run proves nothing: its history may or may not have been linearizable.
 
 ## Not tried
 

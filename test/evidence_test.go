@@ -20,11 +20,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/rpc/census"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -785,5 +787,45 @@ func TestObjectsThatWereDeletedSinceTheBackupStopNoRestore(t *testing.T) {
 			t.Errorf("a deleted object gives %v", err)
 		}
 		c.Verify(c.Clients)
+	})
+}
+
+// A PUT is cut short in a volume that holds nothing else, and the map is restored while the two nodes that have it are off.
+func TestATornWriteInAVolumeThatTheMapLacksIsLeftOut(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1 --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
+		ctx, reader := t.Context(), c.At("b")[0]
+		kept := c.Fill(6e6, load.Sizes{Large: 1e6})[0]
+		time.Sleep(time.Second)
+		began := time.Now()
+		leaveOrphan(t, c, load.Object{Key: kept.Key, Seed: 99, Size: 5e4})
+		has := make(map[topology.SiteID]bool)
+		freeAsHealers(t, c, func(id stripe.ID, site topology.SiteID, _ code.Position) (frees bool) {
+			if id.Verdict() || id.Blob().Time().Before(began.Add(-time.Millisecond)) {
+				return id.Verdict() // which lie in the volumes of copies too
+			}
+			frees, has[site] = has[site] || site > 1, true
+			return frees
+		})
+		var off []string
+		volumes := c.Map().Volumes
+		c.Must(withSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
+			for _, h := range census.Take(ctx, cluster.File.Sites, cluster.Via).Holdings {
+				if volumes[h.Slot.Volume].Shape.Whole() {
+					off = append(off, h.Node.Name)
+				}
+			}
+			return nil
+		}))
+		if len(off) != 2 {
+			t.Fatalf("the torn write is on %v", off)
+		}
+		c.Lab("kill", off...)
+		eraseMembers(c, "map")
+		restoreMetadata(c, "--no-backup")
+		c.Lab("start", off...)
+		c.Healed()
+		eraseMembers(c, "catalog")
+		restoreMetadata(c, "--no-backup")
+		c.Must(settledRead(t, c, reader, kept))
 	})
 }

@@ -286,6 +286,9 @@ func (p *pass) collect(ctx context.Context) error {
 		return err
 	}
 	p.obey(writes)
+	found := len(writes)
+	writes = slices.DeleteFunc(writes, p.missedTheMap)
+	p.report.Malformed += found - len(writes)
 	for _, w := range writes {
 		w.disowned = w.disowned || p.outlived(w.label.Bucket, w.label.Life, w.time())
 		w.disowned = w.disowned || w.label.Saw != nil && p.mark.Foreign(lineage.Era(w.label.Saw.At.Era)) // a disk of an earlier cluster
@@ -329,6 +332,13 @@ func (p *pass) collect(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// missedTheMap says that a write was cut short in a volume which a sound map lacks, so that no gateway could read it. A
+// gateway that still has a lost map can leave one on the nodes that were off during that map's restore.
+func (p *pass) missedTheMap(w *write) bool {
+	unmapped := func(x stripe.Extent) bool { return p.stock[x.Volume] != nil && p.stock[x.Volume].unrecorded }
+	return p.mapIsSound() && slices.ContainsFunc(w.extents, unmapped) && w.lacks > 0 && w.label.Saw != nil && !w.committed
 }
 
 // stillOpen drops the writes that a group which is behind had decided. But if nothing says what became of one, it is
