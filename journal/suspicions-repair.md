@@ -21,3 +21,13 @@ A second engineer, who wrote none of it, read the first five mends and found not
 | A long PUT's torn attempt counts toward what stops the erasing. | **Real, mended.** Repair buries such an attempt, and its gateway releases it only at the end. After `abandon_after` it looked like a lost object with a forged tombstone. It is now left alone while its gateway renews the write, which no healer can forge. | `TestATornAttemptOfAWriteThatIsStillGoingIsNotQuarantined` |
 | After a healer restarts in mid-move, deleted stripes wait out the grace period. | **Real, mended.** The author first thought it harmless, but a tester showed that in three sites at once it [raised a false warning](bug-missed-deletes-look-lost.md). Only what a batch was copying at that moment still waits. | `TestDeletesThatFormerHoldersMissedInManySitesDoNotLookLost` |
 | Forged dates of tokens mislead a restore. | **Real, and worse than was thought.** It has [its own entry](bug-forged-date-undoes-deletes.md). | `TestATokenWithAForgedDateUndoesNoDeleteInARestore` |
+
+## Not settled
+
+None of these has a test or a mend.
+
+| suspicion | what is known |
+|---|---|
+| A cluster of 0.1.0 that is upgraded in its first seconds stores verdicts too early. | Seen twice, with a false warning. `KnowsVerdicts` takes a site with no saved progress (`Served == 0`) for a new one, and a leader of 0.1.0 saves its first only after 10 s. It then takes the verdicts for lost objects. |
+| A node that runs without its disk may be forgotten as a former holder. | By reading. On an empty mount point its polls show no slot, so a later move in the volume can [remove its entry](bug-returning-node-stops-erasing.md). When the disk is back, its copy goes into quarantine and may raise `unreferenced-data`. |
+| `a node has lost fragments` is logged just after a restore. | Seen, and not explained. |
