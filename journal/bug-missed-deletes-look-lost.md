@@ -10,5 +10,6 @@
 - **Run again:** both of the tester's cases, once each on real processes, raised no warning. The drain left up to 12 of 1,200 stripes in a site's quarantine, which batches had been copying.
 - **Tried to break it:** A second tester, who had found it, drained 8 of 14 nodes in every site again, once, on real processes. There was no warning, the drains ended, and 5 to 19 of 1,200 deleted stripes waited in each site's quarantine.
   In virtual time such a drain of coded objects ended too. That tester did not run the first way again.
+  Another drained 9 of 16 nodes in every site under load, once, on real processes, while 1,000 objects were deleted, one drain was cancelled and begun again, a node each was paused, hung and destroyed, and all healers were killed. The drains ended with no warning, and with the old nodes off every object was right.
 - **Cost:** In such a move, a batch may find that a stripe is gone, and asks the other helpers before the catalog says that it is dead, as in any repair.
 - **What remains:** Two open bugs lie on either side of that line: [a false warning](bug-all-holders-missed-deletes.md) above it, and [a forged move that erases](bug-forged-move-erases-thinned-object.md) below.
