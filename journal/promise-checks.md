@@ -691,7 +691,7 @@ Not checked: the other scenarios, `bench faults`, power cuts, wrong clocks, stol
 ## The check of dates, checksums and uploads (2027-01-06)
 
 Someone who wrote none of the code ran both checks while the last open bugs were being fixed, at a load of up to 430 on 32 cores. `--excuse` was never given, each seed was new and ran once, and every run is listed.
-**No run lost data or gave wrong bytes. Two small bugs were new, and all four that were open at `986c76e` showed.** Each of the six was then fixed, and its case held on a new seed. Most scenarios ran only once.
+**No run lost data or gave wrong bytes. Two small bugs were new, and all four that were open at `986c76e` showed.** Each of the six was then fixed, and its case held on a new seed. Every scenario ran, but most only once, and some before the last fixes.
 
 **What the check learned.** From 72003 on it compares two more headers, the SHA-256 and `Last-Modified` of each read, and lists parts and uploads. It has 53 doctored histories, and four more scenarios.
 `moments` makes buckets again under preflights, repeats completions under overwrites (from 72016 on), and writes and deletes keys during a slow commit. `absent` restores the map while a site's nodes are off.
@@ -739,6 +739,13 @@ Someone who wrote none of the code ran both checks while the last open bugs were
 | `fcb5934` | `away` | 72038 | hybrid | 7 | 12,538 | 1,925 | held |
 | `fcb5934` | `refusal` | 72039 | local | 4 | 7,317 | 713 | held |
 | `fcb5934` | `rollback` | 72040 | local | 9 | 14,810 | 1,706 | held |
+| `dfdf081` | `medley` | 72041 | mbr | 49 | 28,291 | 3,311 | held |
+| `71982c8` | `ranges --shape five-sites` | 72042 | rs | 13 | 23,397 | 2,366 | held |
+| `fcaa2e4` | `bench faults --beyond --copies --rounds 2` | 72043 | hybrid | 28 | 5,045 | 854 | held |
+| `fcaa2e4` | `restore` | 72044 | mbr | 3 | 16,053 | 1,466 | held |
+| `fcaa2e4` | `patient` | 72045 | local | 18 | 26,218 | 4,128 | held |
+| `fcaa2e4` | `flood` | 72046 | local | 3 | 21,108 | 3,209 | held: the slowest write took 13.5 s |
+| `6660c35` | `crumbs` | 72047 | msr | 2 | 24,023 | 8,003 | held: 1.513 bytes crossed for each one rebuilt, at 20 kB |
 
 **P. A repeated completion got a false 503** (system), [if its key was overwritten at that moment](bug-repeated-completion-gets-503.md). That failed one request during a maintenance.
 With no fault, 10 of 120 repeats beside an overwrite got it, and none of 120 without one. `moments 72016` had the fix.
@@ -753,4 +760,4 @@ In `absent 72008`, repair sent 191 MB over the links for [a site that had lost n
 The list promises an object's bytes, ETag and headers after a restore, and not its date. So the new check of dates now only counts those of writes that may have had no verdict, and that history then holds.
 It also only counts the checksums that gateways of 0.1.0 took. Those are lost in such a restore, against P19, since nothing on the nodes names them: about 300 reads in `upgrade 72035`.
 
-Not checked: `medley`, `ranges`, `flood`, `patient`, `crumbs`, power cuts, wrong clocks, stolen certificates, the grace period, seating members elsewhere, and the order of repair.
+Not checked: the bugs that were found and left open meanwhile, power cuts, wrong clocks, stolen certificates, the grace period, seating members elsewhere, and the order of repair.
