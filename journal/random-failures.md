@@ -9,6 +9,7 @@
 | `TestTheIndexIsStreamedIntoMemoryAsFarAsItFits` | A deadlock in virtual time, and a race in the store. | Both mended: [one](bug-open-stops-virtual-clock.md), [two](bug-new-table-forgotten.md). |
 | `TestOverloadIsRefusedAndShownAndEndsWithItsCause` | Requests that were let in could wait for seconds. | [The product](bug-overload-tail.md). |
 | `TestABulkDeleteAndAnEmptyDiskLeaveFewOpenSlots` | An empty disk's share was left to chance. | [The product](placement.md#an-empty-disks-share-was-left-to-chance). |
+| the same test, later | Of more open volumes than were wanted, gateways took those with the lowest ids, however they lay. | [The product](bug-open-slots-crowd-a-node.md). |
 | `TestATurnThatWasOwedGivesWayAfterOneRun` | A data race in the test itself. | Mended in the test. |
 | `TestRotInAHelperIsNeverPassedOn` | Its premise was left to placement. | [The test](changed-tests.md#a-premise-that-was-left-to-placement). |
 | `TestGoingRoundBusyDisksAddsATenthToTheirWork` | The first mend of overload gave up reads whose disks had already worked for them. It failed 2 runs of 9. | [The product](bug-overload-tail.md). Then 0 of 23. |

@@ -3,6 +3,7 @@
 // A write goes to four sites whenever four can take it, to three while one is out, and otherwise
 // nowhere. Inside a site a volume is spread over racks by RackShares, because a rack
 // that holds fewer of its fragments is cheaper to rebuild. Within that, Score chooses the nodes.
+// However the volumes came to lie, those that take writes give no node over three slots more than its share of them.
 //
 // Small objects go to volumes of whole copies, on the same sites. Few of those take writes at a time, so that many
 // writes share each sync, and which they are moves on with the clock, so that no disk stays busy with them.
@@ -291,7 +292,7 @@ func (h *Health) grade(v *volume.Volume, shape code.Shape) int {
 }
 
 // Writable gives the best of the volumes that take writes, by id, or says why none does. Of more than are wanted,
-// as after trouble, the later ones wait until the earlier are full.
+// as after trouble, or than one of their nodes should have, the later ones wait until the earlier are full.
 func (h *Health) Writable(volumes map[volume.ID]*volume.Volume) ([]*volume.Volume, error) {
 	if len(h.in) < leastSites {
 		return nil, h.Refusal()
@@ -305,13 +306,32 @@ func (h *Health) Writable(volumes map[volume.ID]*volume.Volume) ([]*volume.Volum
 	for _, best := range byGrade[:unwritable] {
 		if len(best) > 0 {
 			slices.SortFunc(best, func(a, b *volume.Volume) int { return int(a.ID) - int(b.ID) })
-			return best[:min(len(best), h.wanted())], nil
+			return h.uncrowded(best, shape), nil
 		}
 	}
 	if err := h.Refusal(); err != nil {
 		return nil, err
 	}
 	return nil, fmt.Errorf("%w: no volume is open on nodes that all answer", stripe.ErrNoPlacement)
+}
+
+// uncrowded takes the first volumes, up to as many as are wanted, in which no node has over mostAhead slots more than its share.
+// Opening, reopening, repair and rebalancing all aim at that. But they choose among few, and healers act at once, so none can ensure it.
+func (h *Health) uncrowded(volumes []*volume.Volume, shape code.Shape) (taken []*volume.Volume) {
+	want, most, slots := h.wanted(), make(map[topology.SiteID]int), make(map[topology.NodeID]int)
+	for _, s := range h.cluster.Sites {
+		most[s.ID] = mostGrowing(want, shape.Width(), len(h.nodes(s.ID, gone|full|slow|leaving)))
+	}
+	crowded := func(n topology.NodeID) bool { return slots[n] >= most[h.cluster.Node(n).Site] }
+	for _, v := range volumes {
+		if len(taken) < want && !slices.ContainsFunc(v.Nodes, crowded) {
+			taken = append(taken, v)
+			for _, n := range v.Nodes {
+				slots[n]++
+			}
+		}
+	}
+	return taken
 }
 
 // Refusal says why not even a new volume could take a write, or is nil.

@@ -249,6 +249,25 @@ func TestABulkDeleteReopensFewVolumesAndSpreadsThem(t *testing.T) {
 	}
 }
 
+// Volumes that return from repair, or that two healers reopen at once, may leave any number of open ones on a node.
+func TestVolumesWaitWhileOneOfTheirNodesHasEnoughOpenSlots(t *testing.T) {
+	h, volumes := placement.NewHealth(simulate.Uniform("local", 4, 48, 6, 1<<30, 0), views{0: {}, 1: {}, 2: {}, 3: {}}), map[volume.ID]*volume.Volume{}
+	opened, left := h.Open(nil, 0, 80, rand.New(rand.NewPCG(1, 2))), 0
+	for _, v := range opened {
+		volumes[v.ID] = v.WithFull(!slices.Contains(v.Nodes, opened[0].Nodes[0]))
+		if !volumes[v.ID].Full {
+			left++
+		}
+	}
+	for ; left > 0; left-- {
+		writable, err := h.Writable(volumes)
+		if len(writable) != min(7, left) || writable[0].Full {
+			t.Fatalf("%d of the node's %d open volumes take writes, where the mean node is meant to have 4: %v", len(writable), left, err)
+		}
+		volumes[writable[0].ID] = writable[0].WithFull(true)
+	}
+}
+
 func TestFewVolumesTakeWritesHoweverManyCould(t *testing.T) {
 	_, h, volumes := atSize(1000)
 	for _, full := range []bool{true, false} {

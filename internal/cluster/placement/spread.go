@@ -34,9 +34,12 @@ func RackShares(sizes map[string]int64, shape code.Shape) map[string]int {
 const (
 	// behind is the share of the site's mean under which a node may have one growing slot more than its peers.
 	behind = 0.9
-	// mostAhead is how many growing slots such a node may have beyond what each is meant to.
+	// mostAhead is how many growing slots a node may have beyond what each is meant to.
 	mostAhead = 3
 )
+
+// mostGrowing is how many slots one of so many nodes may have in so many open volumes.
+func mostGrowing(open, width, nodes int) int { return open*width/max(nodes, 1) + mostAhead }
 
 // Spread is how one site's slots of one kind lie on its nodes. New volumes, repair and rebalancing all choose
 // nodes by its Score. Slots count by number, since those of copies hold little but get a fifth of the reads.
@@ -166,7 +169,7 @@ func (s *Spread) turns(candidates []*topology.Process, next volume.ID, width, op
 		dealt := (int(next) - int(n.newest)) * width // slots, since its last
 		switch {
 		case !s.isBehind(n):
-		case 2*dealt < len(s.nodes) || n.growing >= open*width/len(s.nodes)+mostAhead:
+		case 2*dealt < len(s.nodes) || n.growing >= mostGrowing(open, width, len(s.nodes)):
 			turns[i] = 1
 		case dealt >= len(s.nodes) && (due < 0 || n.newest < s.nodes[candidates[due].ID].newest):
 			due = i
