@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
@@ -65,9 +67,9 @@ func describeKey(k *catalog.AccessKey) keyInfo {
 
 type keyCreateCmd struct {
 	clusterFlags
-	Read  []string `help:"What the key may read and list; '*' for all." placeholder:"BUCKET[/PREFIX]"`
-	Add   []string `help:"Where it may also write new objects, but not overwrite or delete." placeholder:"BUCKET[/PREFIX]"`
-	Write []string `help:"Where it may do everything. With a whole bucket, that includes making and removing it." placeholder:"BUCKET[/PREFIX]"`
+	Read  []string `help:"What the key may read and list; '*' for all." placeholder:"BUCKET[/PREFIX]" sep:"none"`
+	Add   []string `help:"Where it may also write new objects, but not overwrite or delete." placeholder:"BUCKET[/PREFIX]" sep:"none"`
+	Write []string `help:"Where it may do everything. With a whole bucket, that includes making and removing it." placeholder:"BUCKET[/PREFIX]" sep:"none"`
 	Note  string   `help:"Whose key it is."`
 }
 
@@ -78,9 +80,24 @@ func (*keyCreateCmd) Help() string {
 		"regrow key create --read '*' --write incoming,scratch --json")
 }
 
+// splitGrants takes lists apart at their commas. One after a prefix may be meant as a part of it, and a split there would widen the key.
+func splitGrants(lists []string) (names []string, err error) {
+	for _, list := range lists {
+		if _, prefix, _ := strings.Cut(list, "/"); strings.Contains(strings.ReplaceAll(prefix, `\,`, ""), ",") {
+			return nil, fmt.Errorf(`%s has a comma after a prefix; give each grant a flag of its own, or write '\,' for a comma in the prefix`, list)
+		}
+		names = append(names, kong.SplitEscaped(list, ',')...)
+	}
+	return names, nil
+}
+
 func (c *keyCreateCmd) grants() (map[string]catalog.Access, error) {
 	grants := map[string]catalog.Access{}
-	for access, names := range map[catalog.Access][]string{catalog.ReadOnly: c.Read, catalog.AddOnly: c.Add, catalog.ReadWrite: c.Write} {
+	for access, lists := range map[catalog.Access][]string{catalog.ReadOnly: c.Read, catalog.AddOnly: c.Add, catalog.ReadWrite: c.Write} {
+		names, err := splitGrants(lists)
+		if err != nil {
+			return nil, err
+		}
 		for _, name := range names {
 			bucket, prefix, _ := strings.Cut(name, "/")
 			switch {
@@ -141,8 +158,8 @@ func (c *keyListCmd) Run(ctx context.Context) error {
 			fmt.Fprintln(w, "KEY\tSTATE\tREAD-ONLY\tADD-ONLY\tREAD-WRITE\tCREATED\tNOTE")
 			state := map[bool]string{false: "works", true: "unconfirmed"}
 			for _, k := range infos {
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", k.AccessKey, state[k.Unconfirmed], strings.Join(k.Read, ","),
-					strings.Join(k.Add, ","), strings.Join(k.Write, ","), k.Created.Format(time.DateOnly), k.Note)
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", k.AccessKey, state[k.Unconfirmed], kong.JoinEscaped(k.Read, ','),
+					kong.JoinEscaped(k.Add, ','), kong.JoinEscaped(k.Write, ','), k.Created.Format(time.DateOnly), k.Note)
 			}
 		})
 	})

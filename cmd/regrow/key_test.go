@@ -1,0 +1,30 @@
+package main
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+)
+
+func TestACommaInAPrefixNeverWidensAKey(t *testing.T) {
+	for flags, want := range map[string][]string{ // nil if they are refused
+		`--write incoming,scratch`:                 {"incoming", "scratch"},
+		`--write incoming,photos/2024/`:            {"incoming", "photos/2024/"},
+		`--write photos/2024/ --write photos/raw/`: {"photos/2024/", "photos/raw/"},
+		`--write photos/2024\,2025/`:               {"photos/2024,2025/"},
+		`--write photos/2024,2025/`:                nil,
+		`--read photos/2024,`:                      nil,
+		`--add incoming,photos/,raw`:               nil,
+	} {
+		var c keyCreateCmd
+		if _, err := kong.Must(&c).Parse(strings.Fields(flags)); err != nil {
+			t.Fatal(err)
+		}
+		if grants, err := c.grants(); !slices.Equal(slices.Sorted(maps.Keys(grants)), want) || (err != nil) != (want == nil) {
+			t.Errorf("%s gives %v, %v", flags, grants, err)
+		}
+	}
+}
