@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 // LogCommand sends an entry to every gateway's logbook. It needs no metadata, so it works in a recovery too.
 // It waits until enough sites have it, and fails only if none has.
 func (c *Client) LogCommand(ctx context.Context, e logbook.Entry) error {
+	for _, text := range []*string{&e.Who, &e.Op, &e.Result} {
+		*text = strings.ToValidUTF8(*text, "\uFFFD") // or gateways would refuse the call
+	}
 	sites := c.Cluster().Sites
 	answers := make(chan error, len(sites))
 	for _, site := range sites {
