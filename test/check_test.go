@@ -216,3 +216,42 @@ func TestWithoutTheMapACheckCallsNoObjectUnreadable(t *testing.T) {
 		}
 	})
 }
+
+// The operator reaches every site. What counts is whether any gateway reaches enough of them.
+func TestACheckNamesWhatNoGatewayCanReadInASplitNetwork(t *testing.T) {
+	labtest.Simulate(t, fewNodes+" --gateways-per-site 1 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+		coded := c.Fill(2e6, load.Sizes{Large: 1e6})
+		c.Fill(2e3, load.Sizes{Large: 1e3}) // copies, which either half can read
+		c.Healed()
+		operator, err := c.Admin()
+		c.Must(err)
+		defer operator.Close()
+		cut := func(links ...string) *check.Result {
+			for _, l := range links {
+				a, b := topology.SiteID(l[0]-'a'), topology.SiteID(l[1]-'a')
+				c.Sim.Network.SetCut(a, b, true)
+				c.Sim.Network.SetCut(b, a, true)
+			}
+			time.Sleep(20 * time.Second)
+			var r *check.Result
+			c.Eventually("a check", func() (err error) {
+				r, err = operator.Check(t.Context(), "", "", protocol.InIndex, func(int64) {})
+				return err
+			})
+			return r
+		}
+		if r := cut("ad", "bd"); len(r.Unreachable)+len(r.Unreadable) > 0 {
+			t.Errorf("only site d cannot read them, and the check gives %+v", r)
+		}
+		if r := cut("ac", "bc"); !slices.Equal(r.Unreachable, pathsOf(coded...)) || len(r.Unreadable) > 0 {
+			t.Errorf("no site can read %v, and the check gives %+v", pathsOf(coded...), r)
+		}
+		c.Eventually("an explanation", func() error {
+			e, err := operator.Explain(t.Context(), labtest.Bucket, coded[0].Key)
+			if err == nil && e.Readable {
+				t.Errorf("explain gives %+v", e)
+			}
+			return err
+		})
+	})
+}

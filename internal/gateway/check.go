@@ -33,7 +33,11 @@ func (g *Gateway) newPatrol() *check.Patrol {
 		if g.sitesReached() < 2 {
 			return nil, errCutOff
 		}
-		return here.Inspect(ctx, q)
+		answer, err := here.Inspect(ctx, q)
+		if err == nil && wire.Caller(ctx) == string(topology.Admin) {
+			g.addCutOff(q, answer)
+		}
+		return answer, err
 	})
 	elsewhere := &check.Gateways{Cluster: g.Cluster, Via: func(topology.SiteID) *wire.Client { return g.client }}
 	inspect := func(ctx context.Context, site topology.SiteID, q *protocol.InspectRequest) (*protocol.Inspection, error) {
@@ -48,6 +52,26 @@ func (g *Gateway) newPatrol() *check.Patrol {
 		Checker:  check.Checker{Cluster: g.Cluster, Catalog: g.S3.Catalog, Map: g.Map, Inspect: inspect},
 		Register: check.Register{Records: g.Map.Records()},
 		Site:     g.Self.Site, OnDuty: g.relay.First, Down: g.knownDown, Log: g.Log,
+	}
+}
+
+// addCutOff lists as silent the sites that this gateway does not reach, in each volume that it cannot read without them.
+func (g *Gateway) addCutOff(q *protocol.InspectRequest, answer *protocol.Inspection) {
+	volumes, health := g.Map.Snapshot().Volumes, g.relay.Health()
+	for _, asked := range q.Volumes {
+		v := volumes[asked.Volume]
+		if v == nil {
+			continue
+		}
+		var cutOff code.Set
+		for _, site := range v.Sites {
+			if !health.Reaches(site) {
+				cutOff = cutOff.Union(v.Positions(site))
+			}
+		}
+		if !cutOff.Empty() && !v.Code().Decodable(cutOff) {
+			answer.Silent[v.ID] = answer.Silent[v.ID].Union(cutOff)
+		}
 	}
 }
 

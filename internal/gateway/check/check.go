@@ -15,6 +15,7 @@ package check
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -114,6 +115,8 @@ func (c *Checker) Look(ctx context.Context, objects []catalog.Stored, depth prot
 	}
 	var mu sync.Mutex
 	var sites sync.WaitGroup
+	// An answer also lists the sites that its gateway would need and does not reach. The best placed gateway counts.
+	cutOff := make(map[volume.ID]code.Set)
 	for site, refs := range bySite {
 		sites.Go(func() {
 			for some := range slices.Chunk(refs, atOnce) {
@@ -123,12 +126,24 @@ func (c *Checker) Look(ctx context.Context, objects []catalog.Stored, depth prot
 					answer = unanswered(seen.Volumes, site, q)
 				}
 				mu.Lock()
+				for _, asked := range q.Volumes {
+					id, silent := asked.Volume, answer.Silent[asked.Volume]
+					others := silent.Minus(seen.Volumes[id].Positions(site))
+					if least, told := cutOff[id]; err == nil && (!told || others.Len() < least.Len()) {
+						cutOff[id] = others
+					}
+					if !others.Empty() {
+						answer.Silent[id] = silent.Minus(others)
+					}
+				}
 				seen.merge(answer)
 				mu.Unlock()
 			}
 		})
 	}
 	sites.Wait()
+	maps.DeleteFunc(cutOff, func(_ volume.ID, s code.Set) bool { return s.Empty() })
+	seen.merge(&protocol.Inspection{Silent: cutOff})
 	return seen
 }
 
