@@ -22,7 +22,8 @@ type barrier struct {
 	readIndex, commit func(context.Context) error
 
 	reading atomic.Bool
-	trip    atomic.Int64 // the shortest recent ReadIndex round: the network's share, without the queueing
+	trip    atomic.Int64  // the shortest recent ReadIndex round: the network's share, without the queueing
+	passed  atomic.Uint64 // counts the rounds that have succeeded
 	wake    chan struct{}
 
 	mu   sync.Mutex
@@ -40,14 +41,19 @@ func newBarrier(ctx context.Context, readIndex, commit func(context.Context) err
 	return b
 }
 
-func (b *barrier) wait(ctx context.Context) error {
+// join gives a round that has yet to begin.
+func (b *barrier) join() *round {
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	if b.next == nil {
 		b.next = &round{done: make(chan struct{})}
 		b.wake <- struct{}{}
 	}
-	r := b.next
-	b.mu.Unlock()
+	return b.next
+}
+
+func (b *barrier) wait(ctx context.Context) error {
+	r := b.join()
 	select {
 	case <-r.done:
 		return r.err
@@ -80,7 +86,12 @@ func (b *barrier) run(ctx context.Context) {
 }
 
 func (b *barrier) play(ctx context.Context, r *round) {
-	defer close(r.done)
+	defer func() {
+		if r.err == nil {
+			b.passed.Add(1)
+		}
+		close(r.done)
+	}()
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	if !b.reading.CompareAndSwap(false, true) {

@@ -42,6 +42,7 @@ func serveClients(r *run, listener net.Listener, config *tls.Config, a access) (
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingEvery / 2}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
 	go server.Serve(listener)
+	go r.watchLeader(ctx, port.barrier)
 	r.serving.Store(true)
 	return func() {
 		defer cancel()
@@ -95,6 +96,9 @@ func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo,
 		}
 	}
 	resp, err := p.serve(ctx, req, handle)
+	if state, probe := resp.(*pb.StatusResponse); probe && err == nil && p.run.ignored() {
+		state.Leader = 0 // as if it were cut off: clients go elsewhere, or read here what needs no leader
+	}
 	if err := p.holdWhile(ctx, p.run.suspect); err != nil {
 		return nil, err
 	}

@@ -55,7 +55,8 @@ type run struct {
 	fetching    chan struct{} // is told when the leader begins to send a whole database
 	hung        func() bool
 	suspicion   *suspicion
-	readers     sync.Map // the names of the peers that have opened its stream of messages
+	readers     sync.Map      // the names of the peers that have opened its stream of messages
+	ignoredBy   atomic.Uint64 // a leader that does not answer, or 0; see watchLeader
 }
 
 func (m *member) startEtcd() (r *run, err error) {

@@ -208,6 +208,8 @@ func (m *member) health() error {
 		return errors.New("not serving: it is starting, catching up, or doing upkeep")
 	case run.Leader() == 0:
 		return errors.New("its group has no leader")
+	case run.ignored():
+		return errors.New("its group's leader does not answer it; check the link to that site")
 	case len(run.Alarms()) > 0:
 		return errors.New("its group refuses writes, since a member has reached its quota or is corrupt")
 	}
