@@ -4,6 +4,9 @@
 
 - **Found by:** a tester of [the fix that added the list](bug-removed-name-returns.md), on real processes, with a cluster file that had not changed.
 - **Cause:** the list is a comment in the signed text, and 0.1.0 signs the operator's file as it is.
-- **Until it is fixed:** once 0.1.1 has removed a process, apply only with 0.1.1, or add names only from the folder that issued the certificates.
-- **Fix to try:** keep a record of each name beside the cluster map as well, as the first attempt did, and go by both. Only a loss of the map together with such an apply would then forget one. It was found too late to test that.
+- **What was mended:** `apply` now also lists each name for which its own folder has a certificate, and which the topology lacks. So the next change from the folder that issued them puts the list back, with the names that 0.1.0 itself removed: `TestTheIssuingFolderPutsBackTheRemovedNames` in test/apply_test.go.
+- **Until it is fixed:** after an `apply` with 0.1.0, add names only from the folder that issued the certificates, until 0.1.1 has applied a change from there. A new comment in the file is change enough.
+- **Why it is open:** it takes a new stored record. The map, the processes and `pki/trust` keep only the latest edition, so the other folder sees just what it would if the editions between had changed a setting. etcd's history lasts half an hour at most, and backups may not have met the name.
+- **Weighed and dropped:** Processes could refuse an edition that drops names, but those of 0.1.0 would take it, and the cluster would run two topologies. Members could refuse to store one, but not those of 0.1.0, nor your own etcd, nor with `--offline`.
+- **Fix to try:** keep a record of each name beside the cluster map as well, as the first attempt did, and go by both. Only a loss of the map together with such an apply would then forget one.
 - **Test:** `TestARemovedNameStaysRefusedAfterAnApplyByAnEarlierRelease` in test/bug_old_apply_drops_removed_names_test.go, marked as expected to fail.

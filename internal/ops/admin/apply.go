@@ -130,9 +130,13 @@ func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 			p.Issued = append(p.Issued, process.Name)
 		}
 	}
+	known := pki.CertifiedProcesses(c.keys) // 0.1.0 lists no name that it removes, and drops the list
 	for _, process := range p.Was.Processes() {
-		if next.Process(process.Name) == nil {
-			r.removed = append(r.removed, process.Name)
+		known = append(known, process.Name)
+	}
+	for _, name := range known {
+		if next.Process(name) == nil && !slices.Contains(r.removed, name) {
+			r.removed = append(r.removed, name)
 		}
 	}
 	r.Review, r.was, r.From = p.Review(), p.Was.Edition, p.Was.Edition.Version

@@ -89,6 +89,17 @@ func Renew(f Folder, c *topology.Cluster, window time.Duration) ([]Issued, error
 // Certified says that a certificate was once issued to this name.
 func Certified(f Folder, name string) bool { return !missing(f.pair(name, forCluster)) }
 
+// CertifiedProcesses names, in order, the processes that are Certified.
+func CertifiedProcesses(f Folder) (names []string) {
+	entries, _ := os.ReadDir(filepath.Join(string(f), "identity")) // what cannot be listed is not known
+	for _, e := range entries {
+		if name := e.Name(); name != string(topology.Admin) && name != string(topology.Console) && Certified(f, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // CanIssue says that the folder has the key of the cluster's authority.
 func CanIssue(f Folder) bool { return !missing(f.signer(forCluster)) }
 
