@@ -71,6 +71,13 @@ func Connect(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *p
 	return &Conn{client, conn, len(g.Endpoints) > 0}, nil
 }
 
+// Follow has the client take a member for down once the latest topology lacks it, whatever it says.
+func (c *Conn) Follow(latest func() *topology.Cluster) {
+	if !c.external {
+		c.router.latest.Store(&latest)
+	}
+}
+
 func namespaceOf(c *topology.Cluster, g *topology.Group) string { return c.Name + "/" + g.Name + "/" }
 
 // endpointsOf makes idle connections, in random order so that a site's clients spread over its members.

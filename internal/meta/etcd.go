@@ -26,6 +26,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.uber.org/zap"
@@ -55,8 +56,9 @@ type run struct {
 	fetching    chan struct{} // is told when the leader begins to send a whole database
 	hung        func() bool
 	suspicion   *suspicion
-	readers     sync.Map      // the names of the peers that have opened its stream of messages
-	ignoredBy   atomic.Uint64 // a leader that does not answer, or 0; see watchLeader
+	readers     sync.Map                   // the names of the peers that have opened its stream of messages
+	ignoredBy   atomic.Uint64              // a leader that does not answer, or 0; see watchLeader
+	dropped     map[types.ID]rafthttp.Peer // see dropRemoved
 }
 
 func (m *member) startEtcd() (r *run, err error) {
@@ -74,6 +76,8 @@ func (m *member) startEtcd() (r *run, err error) {
 	}
 	r = &run{EtcdServer: server, writes: semaphore.NewWeighted(maxWrites), fetching: make(chan struct{}, 1), hung: m.hung.Load, suspicion: newSuspicion()}
 	takeCare(server, r.suspicion)
+	r.dropped = map[types.ID]rafthttp.Peer{}
+	m.dropRemoved(r)
 	r.peerHandler = etcdhttp.NewPeerHandler(server.Logger(), server)
 	m.mu.Lock()
 	defer m.mu.Unlock()

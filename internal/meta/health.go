@@ -94,7 +94,7 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 	endpoints := c.router.endpoints
 	g := report.Group{Name: c.router.group, External: c.external, Members: len(endpoints)}
 	led, term := false, uint64(0)
-	states, hung := askAll(ctx, endpoints)
+	states, hung := c.router.askAll(ctx)
 	for i, state := range states {
 		if hung[i] && state == nil {
 			g.Hung = append(g.Hung, endpoints[i].name)
@@ -130,12 +130,15 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 }
 
 // askAll gives each member's state, or nil, and whether it said that its disk hangs.
-func askAll(ctx context.Context, endpoints []*endpoint) (states []*pb.StatusResponse, hung []bool) {
+func (r *router) askAll(ctx context.Context) (states []*pb.StatusResponse, hung []bool) {
 	ctx, cancel := pace.WithRunningLimit(ctx, askTimeout)
 	defer cancel()
-	states, hung = make([]*pb.StatusResponse, len(endpoints)), make([]bool, len(endpoints))
+	states, hung = make([]*pb.StatusResponse, len(r.endpoints)), make([]bool, len(r.endpoints))
 	var wg sync.WaitGroup
-	for i, e := range endpoints {
+	for i, e := range r.endpoints {
+		if r.removed(e) {
+			continue
+		}
 		wg.Go(func() {
 			var header metadata.MD
 			states[i], _ = pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{}, grpc.Header(&header))

@@ -7,7 +7,8 @@
 //     and Raft for the peers that the member trusts. An operator may only ask there for a report, and to Reform the group.
 //   - The client port is open only while the member is a voter that has caught up since it started, and
 //     whose database has been compared with its peers'. It keeps healers from some of the keys.
-//   - On both, a member whose disk hangs says nothing about itself, and so counts as absent.
+//   - etcd neither sends to nor hears from a member that has left the topology.
+//   - On both ports, a member whose disk hangs says nothing about itself, and so counts as absent.
 //
 // A process runs one member: etcd publishes its Raft status, and reads its proxy, once for each process.
 package meta
@@ -66,8 +67,9 @@ type member struct {
 	hung        atomic.Bool   // see watchProgress
 	ledgerSteps atomic.Uint64 // rises when a write of the ledger begins, and again when it ends
 	defragged   usage
-	recording   sync.Mutex // held while the ledger is written, so that a slow disk does not silence the member
-	changing    sync.Mutex // held by a leader while it changes the membership
+	listed      map[string]bool // the members that its topologies have had; see hasLeft
+	recording   sync.Mutex      // held while the ledger is written, so that a slow disk does not silence the member
+	changing    sync.Mutex      // held by a leader while it changes the membership
 
 	mu        sync.Mutex
 	ledger    disk.Ledger
@@ -116,7 +118,7 @@ func Run(ctx context.Context, c Config) error {
 }
 
 func newMember(c Config) (*member, error) {
-	m := &member{Config: c, folder: disk.Folder(c.Dir), reformations: make(chan reformation)}
+	m := &member{Config: c, folder: disk.Folder(c.Dir), reformations: make(chan reformation), listed: map[string]bool{}}
 	if c.Latest == nil {
 		m.Latest = func() *topology.Cluster { return c.Cluster }
 	}
@@ -128,6 +130,9 @@ func newMember(c Config) (*member, error) {
 	}
 	if m.group == nil {
 		return nil, fmt.Errorf("%s is in no etcd group of the cluster file", c.Self.Name)
+	}
+	for _, p := range m.group.Members {
+		m.listed[p.Name] = true
 	}
 	var err error
 	if m.tls, err = loadCredentials(c.Identity); err != nil {

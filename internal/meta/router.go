@@ -2,9 +2,11 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -13,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
@@ -56,7 +59,10 @@ type endpoint struct {
 	reads   scope     // the same, and when another member is chosen
 }
 
-var errLate = status.FromContextError(context.DeadlineExceeded).Err()
+var (
+	errLate    = status.FromContextError(context.DeadlineExceeded).Err()
+	errRemoved = errors.New("it has left the topology")
+)
 
 func (e *endpoint) late() bool {
 	return e.health == unknown || status.Code(e.problem) == codes.DeadlineExceeded
@@ -94,6 +100,8 @@ type router struct {
 	news    scope     // ends when any endpoint's health changes
 	led     time.Time // when current was last known to have a leader
 	stalled time.Time // see noteStall
+
+	latest atomic.Pointer[func() *topology.Cluster] // see Conn.Follow
 }
 
 func newRouter(ctx context.Context, group string, endpoints []*endpoint, log *slog.Logger) *router {
@@ -130,6 +138,9 @@ func (r *router) probe(ctx context.Context, e *endpoint) {
 // ask makes one probe. After probeTimeout the member counts as silent, so that calls move on, but its answer
 // is still awaited: when all members are starved of processor time, a slow one is better than none.
 func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, error) {
+	if r.removed(e) {
+		return silent, errRemoved
+	}
 	ctx, cancel := context.WithTimeout(ctx, outageAfter)
 	defer cancel()
 	var state *pb.StatusResponse
@@ -161,6 +172,11 @@ func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, erro
 	defer r.mu.Unlock()
 	e.alarm, e.crowded = alarmOf(state), crowded(state)
 	return h, nil
+}
+
+func (r *router) removed(e *endpoint) bool {
+	latest := r.latest.Load()
+	return latest != nil && (*latest)().Process(e.name) == nil
 }
 
 // wants says whether to probe e. Other sites' members are left alone while this site's will do.

@@ -40,6 +40,7 @@ func (m *member) runEtcd(ctx context.Context) error {
 		func(ctx context.Context) error { return m.work(ctx, run) },
 		m.widenTrust,
 		func(ctx context.Context) error { return m.follow(ctx, run) },
+		func(ctx context.Context) error { return m.keepRemovedOut(ctx, run) },
 		m.keepCounting,
 		m.stopIfRetired,
 		run.crashIfStuck,

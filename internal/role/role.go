@@ -248,6 +248,7 @@ func (p *Process) metadata() (groups meta.Conns, _ *clustermap.Map, _ *catalog.C
 			groups.Close()
 			return nil, nil, nil, err
 		}
+		conn.Follow(p.Cluster)
 		groups, clients = append(groups, conn), append(clients, conn.Client)
 	}
 	clusterMap := clustermap.New(clients[0], p.Log)
