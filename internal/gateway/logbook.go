@@ -15,7 +15,7 @@ import (
 // newLogbook also has the gateway take operators' commands into it, and answer their searches.
 func (g *Gateway) newLogbook() *logbook.Book {
 	book := logbook.New(logbook.Config{
-		Dir: filepath.Join(g.Dir, "logbook"), Gateway: g.Self.Name, Log: g.Log,
+		Dir: filepath.Join(g.Dir, "logbook"), Gateway: g.Self.Name, Now: g.clock.Now, Log: g.Log,
 		Space: func() int64 { return cmp.Or(g.Cluster().AccessLog, topology.DefaultAccessLog) },
 	})
 	protocol.LogCommand.Handle(g.server, func(_ context.Context, e *logbook.Entry) (*wire.Empty, error) {

@@ -168,10 +168,13 @@ func (s *series) search(ctx context.Context, q *Query, limit int) (found Found, 
 	tooLate := func(at string) bool { return q.Before != "" && at >= q.Before }
 	addGap := func(e Entry) { found.Gaps = append(found.Gaps[:min(len(found.Gaps), mostGaps)], e) }
 	if gap := unsaid.gap(s.kind); unsaid.entries > 0 && !tooLate(gap.Since) {
-		gap.Version, gap.Time, gap.Gateway = version, now(), s.Gateway
+		gap.Version, gap.Time, gap.Gateway = version, s.now(), s.Gateway
 		addGap(gap)
 	}
-	var next *Entry // a later gap that reaches back to the entry before it, which has yet to be seen
+	// Lines are in the order of their writing. Their times need not be, since a clock may have been wrong, so all are read.
+	var next *Entry    // a later gap that reaches back to the entry before it, which has yet to be seen
+	var early *Entry   // a gap that is dated before the search begins
+	var resumed []byte // the latest of the dates so far that are before the search begins
 	var done bool
 	var oldest []byte
 	visit := func(line []byte) bool {
@@ -181,25 +184,36 @@ func (s *series) search(ctx context.Context, q *Query, limit int) (found Found, 
 			return true
 		}
 		oldest = append(oldest[:0], at...)
-		var e Entry
+		if !tooLate(string(at)) {
+			if next != nil {
+				addGap(*next)
+			}
+			if early != nil && bytes.Compare(at, resumed) > 0 { // it is misdated, and may have lasted into the search
+				addGap(*early)
+			}
+		}
+		next, early = nil, nil
 		switch {
 		case string(at) < q.Since:
-			done = true
-		case tooLate(string(at)):
-			next = nil
-			if !bytes.Contains(line, []byte(Gap)) || json.Unmarshal(line, &e) != nil || e.Op != Gap {
-				break
-			} else if e.Since == "" {
-				next = &e
-			} else if !tooLate(e.Since) {
-				addGap(e)
+			if early = gapIn(line); bytes.Compare(at, resumed) > 0 {
+				resumed = append(resumed[:0], at...)
 			}
-		case !bytes.Contains(line, clue) && !bytes.Contains(line, []byte(Gap)), json.Unmarshal(line, &e) != nil:
-		case e.Op == Gap:
-			addGap(e)
-		case q.selects(e):
-			found.Entries = append(found.Entries, e)
-			done = len(found.Entries) == limit
+		case tooLate(string(at)):
+			if gap := gapIn(line); gap != nil && gap.Since == "" {
+				next = gap
+			} else if gap != nil && !tooLate(gap.Since) {
+				addGap(*gap)
+			}
+		case bytes.Contains(line, clue) || bytes.Contains(line, []byte(Gap)):
+			var e Entry
+			if json.Unmarshal(line, &e) != nil {
+				break
+			} else if e.Op == Gap {
+				addGap(e)
+			} else if q.selects(e) {
+				found.Entries = append(found.Entries, e)
+				done = len(found.Entries) == limit
+			}
 		}
 		return !done
 	}
@@ -216,11 +230,23 @@ func (s *series) search(ctx context.Context, q *Query, limit int) (found Found, 
 	if next != nil {
 		addGap(*next)
 	}
-	if !done && read > 1 {
+	if !done && read > 1 && string(oldest) >= q.Since {
 		why := fmt.Sprintf("earlier %s have been erased to make room", s.kind)
 		found.Gaps = append(found.Gaps, Entry{Version: version, Time: string(oldest), Gateway: s.Gateway, Op: Gap, Result: why})
 	}
 	return found, err
+}
+
+// gapIn gives a line's entry if that is a Gap.
+func gapIn(line []byte) *Entry {
+	if !bytes.Contains(line, []byte(Gap)) {
+		return nil
+	}
+	e := new(Entry)
+	if json.Unmarshal(line, e) != nil || e.Op != Gap {
+		return nil
+	}
+	return e
 }
 
 // backwards visits a file's lines from the last, for as long as visit wants more.

@@ -78,6 +78,7 @@ type Entry struct {
 type Config struct {
 	Dir, Gateway string
 	Space        func() int64 // in bytes
+	Now          func() time.Time
 	Log          *slog.Logger
 }
 
@@ -128,7 +129,7 @@ func (l loss) gap(kind Kind) Entry {
 	return Entry{Op: Gap, Since: l.since, Result: fmt.Sprintf("%d %s could not be written", l.entries, kind)}
 }
 
-func now() string { return time.Now().UTC().Format(TimeLayout) }
+func (b *Book) now() string { return b.Now().UTC().Format(TimeLayout) }
 
 // New touches no file yet.
 func New(c Config) *Book {
@@ -144,7 +145,7 @@ func (b *Book) Lost() int64 { return b.lost.Load() }
 
 func (b *Book) lines(entries ...Entry) []byte {
 	var text bytes.Buffer
-	at := now()
+	at := b.now()
 	for _, e := range entries {
 		e.Version, e.Time, e.Gateway = version, at, b.Gateway
 		encode(&text, e)
@@ -161,7 +162,7 @@ func encode(text *bytes.Buffer, plainData any) {
 
 // Add dates entries, and appends them.
 func (b *Book) Add(kind Kind, entries ...Entry) {
-	at := now()
+	at := b.now()
 	s, text := b.series[kind], b.lines(entries...)
 	s.mu.Lock()
 	written, fits := s.queued.written, len(s.queued.text)+len(text) <= mostQueued
@@ -222,7 +223,7 @@ func (s *series) run(ctx context.Context, crashed bool) error {
 		b, missing := s.queued, s.unsaid
 		s.queued = batch{written: make(chan struct{})}
 		s.mu.Unlock()
-		if missing.entries > 0 { // last, since a search stops at the first entry that is too old
+		if missing.entries > 0 { // last, since it is dated now
 			b.text = append(b.text, s.lines(missing.gap(s.kind))...)
 		}
 		if crashed {

@@ -14,7 +14,7 @@ import (
 )
 
 func book(dir string, space int64) *Book {
-	return New(Config{Dir: dir, Gateway: "gw", Space: func() int64 { return space }, Log: slog.New(slog.DiscardHandler)})
+	return New(Config{Dir: dir, Gateway: "gw", Now: time.Now, Space: func() int64 { return space }, Log: slog.New(slog.DiscardHandler)})
 }
 
 func run(t *testing.T, b *Book) (stop func()) {
@@ -210,5 +210,33 @@ func TestAGapIsShownOnlyForItsOwnTime(t *testing.T) {
 		if err != nil || len(found.Gaps) != want {
 			t.Errorf("%q has the gaps %+v, want %d; %v", times, found.Gaps, want, err)
 		}
+	}
+}
+
+// A gateway that has just started goes by its machine's clock, which may be behind.
+func TestAnEntryThatIsDatedTooEarlyHidesNothing(t *testing.T) {
+	b := book(t.TempDir(), 1<<30)
+	var text bytes.Buffer
+	for _, e := range []Entry{{Time: "4", Key: "a"}, {Time: "5", Key: "b"}, {Time: "1", Op: Gap, Result: "crash"}, {Time: "2"}, {Time: "7", Key: "c"}, {Time: "9", Key: "d"}} {
+		encode(&text, e)
+	}
+	if err := os.WriteFile(b.series[Changes].path(1), text.Bytes(), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for times, want := range map[[2]string]string{{"3", ""}: "a; b; c; d; crash", {"3", "45"}: "a", {"6", "8"}: "c; crash", {"8", ""}: "d"} {
+		if got := told(t, b, Query{Since: times[0], Before: times[1], Limit: 50}); got != want {
+			t.Errorf("%q gives %q, and not %q", times, got, want)
+		}
+	}
+}
+
+func TestEntriesAreDatedByTheClockThatIsGiven(t *testing.T) {
+	b := book(t.TempDir(), 1<<30)
+	b.Now = func() time.Time { return time.Date(1999, 1, 1, 0, 0, 0, 0, time.UTC) }
+	stop := run(t, b)
+	b.Add(Changes, Entry{Key: "k"})
+	stop()
+	if got := told(t, b, Query{Since: "1999", Before: "2000", Limit: 9}); got != "k" {
+		t.Errorf("got %q", got)
 	}
 }
