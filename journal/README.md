@@ -282,6 +282,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-hides-write-once-warning](bug-healer-hides-write-once-warning.md) | fixed | Someone who had taken over one healer could have every site erase write-once objects after the grace period, with no warning in the status. |
 | [restore-paged-parts](bug-restore-paged-parts.md) | fixed | If the part records of an object of over 256 parts had been deleted, `restore --group` counted it as kept and left it unreadable. |
 | [removed-certificate](bug-removed-certificate.md) | fixed | A gateway that had been taken out of the topology could read every S3 secret and change all metadata until its certificate ran out. |
+| [healer-pauses-for-good](bug-healer-pauses-for-good.md) | fixed | A healer could pause another site's repair under a misspelt key, which `repair resume` did not delete. |
 | [removed-member-still-votes](bug-removed-member-still-votes.md) | fixed | An etcd member that `apply` had removed could read new S3 secrets and delete objects until its successor was started. |
 | [write-once-undone](bug-write-once-undone.md) | fixed | A key could delete an empty write-once bucket and make it again as an ordinary one, with no warning. |
 | [deletes-fill-group](bug-deletes-fill-group.md) | fixed | A key could fill the last tenth of a crowded catalog group by deleting objects that never existed, after which it could not be revoked and nothing could be deleted. |

@@ -35,12 +35,13 @@ const (
 	historyPrefix  = "history/"
 )
 
-func volumeKey(id volume.ID) string         { return fmt.Sprint("m/v/", id) }
-func drainKey(node topology.NodeID) string  { return fmt.Sprint(drainPrefix, node) }
-func totalsKey(site topology.SiteID) string { return fmt.Sprint("m/t/", site) }
-func pauseKey(site topology.SiteID) string  { return fmt.Sprint("m/p/", site) }
-func limitKey(site topology.SiteID) string  { return fmt.Sprint("m/l/", site) }
-func budgetKey(l Link) string               { return fmt.Sprint("m/b/", l.From, "/", l.To) }
+func volumeKey(id volume.ID) string           { return fmt.Sprint("m/v/", id) }
+func standingKey(node topology.NodeID) string { return fmt.Sprint(standingPrefix, node) }
+func drainKey(node topology.NodeID) string    { return fmt.Sprint(drainPrefix, node) }
+func totalsKey(site topology.SiteID) string   { return fmt.Sprint("m/t/", site) }
+func pauseKey(site topology.SiteID) string    { return fmt.Sprint("m/p/", site) }
+func limitKey(site topology.SiteID) string    { return fmt.Sprint("m/l/", site) }
+func budgetKey(l Link) string                 { return fmt.Sprint("m/b/", l.From, "/", l.To) }
 
 // NotHealers are the prefixes of the records that only operators and gateways change.
 func NotHealers() []string {
@@ -109,50 +110,55 @@ func (s *Snapshot) Budget(c *topology.Cluster, l Link) int64 {
 	return int64(c.RepairShare * float64(c.Links[l.From][l.To].Rate))
 }
 
+// apply heeds a record only under its own key. Another spelling would escape the rules about who writes what, and would never be deleted.
 func (s *Snapshot) apply(kv *mvccpb.KeyValue, deleted bool) error {
 	key := string(kv.Key)
 	s.revisions[key] = kv.ModRevision
 	fields := append(strings.Split(key, "/"), "", "")
 	id, _ := strconv.ParseUint(fields[2], 10, 32)
+	to, _ := strconv.ParseUint(fields[3], 10, 8)
+	node, site := topology.NodeID(id), topology.SiteID(id)
+	link := Link{site, topology.SiteID(to)}
 	var err error
-	switch fields[1] {
-	case "v":
+	switch key {
+	case volumeKey(volume.ID(id)):
 		if err = set(s.Volumes, volume.ID(id), kv.Value, deleted); err == nil && !deleted {
 			err = check(s.Volumes[volume.ID(id)], volume.ID(id))
 		}
-	case "n":
-		err = set(s.Nodes, topology.NodeID(id), kv.Value, deleted)
-	case "d":
-		err = set(s.Draining, topology.NodeID(id), kv.Value, deleted)
-	case "p":
-		err = set(s.Paused, topology.SiteID(id), kv.Value, deleted)
-	case "l":
-		err = set(s.Limits, topology.SiteID(id), kv.Value, deleted)
-	case "t":
-		err = set(s.Totals, topology.SiteID(id), kv.Value, deleted)
-	case "b":
-		to, _ := strconv.ParseUint(fields[3], 10, 8)
-		err = set(s.budgets, Link{topology.SiteID(id), topology.SiteID(to)}, kv.Value, deleted)
-	case "stamp":
+	case standingKey(node):
+		err = set(s.Nodes, node, kv.Value, deleted)
+	case drainKey(node):
+		err = set(s.Draining, node, kv.Value, deleted)
+	case pauseKey(site):
+		err = set(s.Paused, site, kv.Value, deleted)
+	case limitKey(site):
+		err = set(s.Limits, site, kv.Value, deleted)
+	case totalsKey(site):
+		err = set(s.Totals, site, kv.Value, deleted)
+	case budgetKey(link):
+		err = set(s.budgets, link, kv.Value, deleted)
+	case stampKey:
 		var stamp topology.Stamp // not into the last one, whose lists earlier snapshots share
 		if !deleted {
 			err = format.Decode(kv.Value, &stamp)
 		}
 		s.Stamp = stamp
-	case "topology":
+	case editionKey:
 		s.Edition = topology.Edition{}
 		_ = format.Decode(kv.Value, &s.Edition) // junk fails its signature, and a healer replaces it
-	case "w":
+	case windowsKey:
 		s.Maintenance = nil // earlier snapshots share the last one
 		if !deleted {
 			err = format.Decode(kv.Value, &s.Maintenance)
 		}
-	case "tick":
+	case tickKey:
 		s.tick = kv
-	case "s":
-		err = s.applyState(kv, deleted)
-	case "next":
+	case nextKey:
 		err = format.Decode(kv.Value, &s.NextVolume)
+	default:
+		if strings.HasPrefix(key, statePrefix) {
+			err = s.applyState(kv, deleted)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("the cluster map's record %s: %w", key, err)

@@ -160,7 +160,7 @@ func (t *Term) Create(ctx context.Context, from *Snapshot, volumes []*volume.Vol
 func (t *Term) SetStandings(ctx context.Context, standings map[topology.NodeID]health.Standing) error {
 	var ops []clientv3.Op
 	for id, s := range standings {
-		ops = append(ops, put(fmt.Sprint(standingPrefix, id), s))
+		ops = append(ops, put(standingKey(id), s))
 	}
 	for batch := range slices.Chunk(ops, 2*maxBatch) {
 		if _, err := t.commit(ctx, nil, batch...); err != nil {
