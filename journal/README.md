@@ -332,6 +332,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [read-only-unnoticed](bug-read-only-unnoticed.md) | fixed | A disk that went read-only before its first write to a new volume stayed in use, so every write to that volume failed under a healthy status. |
 | [read-only-disks-stop-all-writes](bug-read-only-disks-stop-all-writes.md) | fixed | When read-only disks left one site fewer writable nodes than a volume is wide, every coded PUT in every site got 507, and the status called the archive full. |
 | [hung-member-disk](bug-hung-member-disk.md) | fixed | When the disk of one etcd member hung, every request in that member's site failed for as long as it hung, and the status said healthy. |
+| [unseated-member-panics](bug-unseated-member-panics.md) | fixed | An etcd member that had just lost its seat panicked if it was asked for its status. |
 | [unheard-member-passes-for-healthy](bug-unheard-member-passes-for-healthy.md) | fixed | If a link dropped only what a site sent to its catalog's leader, that site's gateways answered 503 while their `/healthz` said 200. |
 | [copies-deadlock](bug-copies-deadlock.md) | fixed | About 180 server-side copies at once hung a default gateway for all its clients, while its health checks passed. |
 | [site-without-gateway-is-healthy](bug-site-without-gateway-is-healthy.md) | fixed | With every gateway of one or two sites down, the status said healthy, with full margins, although reads failed. |

@@ -38,6 +38,7 @@ func serveClients(r *run, listener net.Listener, config *tls.Config, a access) (
 	port := &clientPort{run: r, access: a, closing: closing}
 	port.barrier = newBarrier(ctx, r.untilNewLeader(r.readIndex), r.untilNewLeader(r.commitNothing))
 	server := v3rpc.Server(r.EtcdServer, config, port.call, grpc.ChainStreamInterceptor(a.checkStream, port.endWithPort, port.holdStream),
+		grpc.UnaryInterceptor(callUnseated), grpc.StreamInterceptor(streamUnseated), // these come before etcd's own
 		grpc.InitialWindowSize(grpcWindow), grpc.InitialConnWindowSize(grpcWindow),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingEvery / 2}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))

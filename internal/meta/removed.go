@@ -5,8 +5,10 @@ import (
 	"reflect"
 	"slices"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"google.golang.org/grpc"
 
 	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
@@ -52,4 +54,24 @@ func (m *member) keepRemovedOut(ctx context.Context, r *run) error {
 func transportOf(server *etcdserver.EtcdServer) *rafthttp.Transport {
 	field := reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("transport")
 	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(*rafthttp.Transport)
+}
+
+// refuseUnseated recovers from one panic alone. etcd serves on for a second after it has applied its own removal, and
+// panics if a call then makes it look itself up. No look beforehand could rule that out.
+func refuseUnseated(err *error) {
+	if p := recover(); p == "failed to find local ID in cluster members" {
+		*err = rpctypes.ErrGRPCStopped
+	} else if p != nil {
+		panic(p)
+	}
+}
+
+func callUnseated(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (_ any, err error) {
+	defer refuseUnseated(&err)
+	return handle(ctx, req)
+}
+
+func streamUnseated(srv any, s grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) (err error) {
+	defer refuseUnseated(&err)
+	return handle(srv, s)
 }

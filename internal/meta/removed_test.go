@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -88,4 +89,24 @@ func TestClientsLeaveARemovedMember(t *testing.T) {
 	if state := conn.Examine(t.Context()); !slices.Contains(state.Down, g.members[removed].Name) {
 		t.Errorf("the members that are up are %q", state.Up)
 	}
+}
+
+// etcd goes on for a second after it has applied its own removal, and panics if it is asked how it is.
+func TestAMemberThatHasLostItsSeatSurvivesAProbe(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 0)
+	i := g.leader() // which is sure to hear of it
+	id := g.id(i)
+	conn := must(endpointsOf(g.cluster, &topology.Group{Members: g.members[i : i+1]}, g.members[i].Site, g.admin()))[0].conn
+	defer conn.Close()
+	g.await("it has another seat", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, _ = pb.NewClusterClient(conn).MemberRemove(ctx, &pb.MemberRemoveRequest{ID: id})
+		state, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
+		if g.processes[i].gone() {
+			t.Fatal("it has crashed")
+		}
+		return err == nil && state.Header.MemberId != id
+	})
 }
