@@ -355,6 +355,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [full-for-ever](bug-full-for-ever.md) | fixed | One write that met a full file system left a node `full` until it was restarted, if it was over half used. |
 | [drain-too-few-nodes](bug-drain-too-few-nodes.md) | fixed | `regrow drain` accepted a drain that left a site too few nodes for a stripe, and it never ended. Also known as `endless_drain` and `endless_drain_accepted`. |
 | [apply-members-twice](bug-apply-members-twice.md) | fixed | `regrow apply` let a third member of a group be replaced while two new ones had yet to start, and the group stopped. |
+| [apply-strands-healers](bug-apply-strands-healers.md) | fixed | `apply` removed the last etcd member that gateways and healers knew, if only some had been restarted. |
 | [apply-addresses-twice](bug-apply-addresses-twice.md) | fixed | `regrow apply` accepted wrong addresses for one site's nodes after another, and the data became unreadable when the gateways next restarted. |
 | [apply-stored-width](bug-apply-stored-width.md) | fixed | After the code had been narrowed, `regrow apply` let a site shrink below the width of its stored volumes, which could then never be made whole. |
 | [room-for-a-rack](bug-room-for-a-rack.md) | fixed | `regrow apply` said nothing when a change left a site too few nodes to rebuild a lost rack on. |

@@ -34,13 +34,14 @@ type Outlook struct {
 	Nodes map[topology.NodeID]report.Node // of the sites that report
 
 	readdressed map[string]bool
+	oldMembers  map[string]bool
 	away        map[string]bool
 	serves      []bool // by site
 }
 
 // New sorts the facts.
 func New(f Facts) *Outlook {
-	o := &Outlook{Facts: f, Nodes: map[topology.NodeID]report.Node{}, readdressed: map[string]bool{}, away: map[string]bool{}}
+	o := &Outlook{Facts: f, Nodes: map[topology.NodeID]report.Node{}, readdressed: map[string]bool{}, oldMembers: map[string]bool{}, away: map[string]bool{}}
 	for _, site := range f.Status.Sites {
 		for _, n := range site.Nodes {
 			o.Nodes[topology.NodeIDOf(n.Name)] = n
@@ -49,7 +50,7 @@ func New(f Facts) *Outlook {
 			pending := strings.Split(group.Restart, ", ")
 			waits := slices.Contains(pending, "addr") || slices.Contains(pending, "proxy")
 			for _, name := range group.Names {
-				o.readdressed[name] = waits
+				o.readdressed[name], o.oldMembers[name] = waits, slices.Contains(pending, "members")
 			}
 		}
 	}
@@ -142,6 +143,18 @@ func (o *Outlook) Group(g *topology.Group) (_ report.Group, reports bool) {
 func (o *Outlook) Votes(g *topology.Group, member *topology.Process) bool {
 	now, reports := o.Group(g)
 	return reports && now.Has(member.Name) && o.Stays(member.Name)
+}
+
+// KnowsOldMembers names the gateways and healers that have started before some members of etcd were replaced, and cannot use the new ones.
+func (o *Outlook) KnowsOldMembers() (names []string) {
+	for _, site := range o.Cluster.Sites {
+		for _, p := range slices.Concat(site.Gateways, site.Healers) {
+			if o.oldMembers[p.Name] {
+				names = append(names, p.Name)
+			}
+		}
+	}
+	return names
 }
 
 // Stock is the nodes that a site can put slots on.

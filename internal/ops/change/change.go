@@ -365,8 +365,9 @@ func (r *reviewer) checkWindows() {
 	}
 }
 
-// checkGroups keeps a majority of each etcd group running. Without the map, this may be the way to get one back.
+// checkGroups keeps a majority of each etcd group running, and known to its clients. Without the map, this may be the way to get one back.
 func (r *reviewer) checkGroups() {
+	unaware := slices.DeleteFunc(r.now.KnowsOldMembers(), func(name string) bool { return r.Is.Process(name) == nil })
 	for _, g := range r.Was.Groups {
 		seen, reports := r.now.Group(g)
 		stay, leave := 0, 0
@@ -384,7 +385,10 @@ func (r *reviewer) checkGroups() {
 			r.refuse("Nobody reports which members of group %s are running. Start a gateway, and apply this then.", g.Name)
 		case 2*stay <= len(g.Members):
 			r.refuse("Only %d of the %d members of group %s would stay and are known to run. Replace fewer at a time. "+
-				"Before the next, start the new ones and restart the gateways.", stay, len(g.Members), g.Name)
+				"Before the next, start the new ones and restart the gateways and healers.", stay, len(g.Members), g.Name)
+		case len(unaware) > 0:
+			r.refuse("This takes a running member from group %s, and some processes cannot yet use those that were added earlier. Restart %s first.",
+				g.Name, report.Some(unaware))
 		}
 	}
 }
