@@ -406,6 +406,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [unsaved-removal](bug-unsaved-removal.md) | fixed | After a passing error of a node's index, a deleted fragment could be back. After two such errors a sound one could be dropped. |
 | [unsent-bytes-are-counted](bug-unsent-bytes-are-counted.md) | fixed | When a write failed in one site, the links' counters charged clients for the other sites' shares, although those had not been sent. |
 | [apply-is-not-logged](bug-apply-is-not-logged.md) | fixed | Given only its file, `regrow apply` changed the topology and left no entry in the log of commands. |
+| [renew-from-older-folder](bug-renew-from-older-folder.md) | fixed | `certs renew` from an older `pki` folder left out the processes that had been added since. |
 | [log-search-stops-at-wrong-clock](bug-log-search-stops-at-wrong-clock.md) | fixed | One request under a wrong clock hid all earlier ones from a search of the log with `--since`. |
 | [search-hides-gap](bug-search-hides-gap.md) | fixed | A search of a time in which the access log had lost entries could show neither entries nor a gap, as if nothing had happened. |
 | [search-misses-copies](bug-search-misses-copies.md) | fixed | A search of the access log for an object did not show who had read it by copying it. |

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -28,10 +31,21 @@ func (*certsRenewCmd) Help() string {
 			"regrow certs renew --cluster tidewater/cluster.yaml --within 2160h")
 }
 
-func (c *certsRenewCmd) Run() error {
+func (c *certsRenewCmd) Run(ctx context.Context) error {
+	sites := 0
+	if client, err := admin.Open(c.keys()); err == nil { // it must work without an operator's certificate too, to make one
+		defer client.Close()
+		if sites, err = client.Fetch(ctx); err != nil {
+			return err
+		}
+	}
 	cluster, err := c.applied()
 	if err != nil {
 		return err
+	}
+	if sites == 0 {
+		fmt.Fprintf(os.Stderr, "No healer answers, so this goes by version %d of the topology, in pki/trust. "+
+			"If a later one has been applied, run this again once they do.\n", cluster.Edition.Version)
 	}
 	window := pki.All
 	if c.Within != nil {
