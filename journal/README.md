@@ -282,6 +282,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-hides-write-once-warning](bug-healer-hides-write-once-warning.md) | fixed | Someone who had taken over one healer could have every site erase write-once objects after the grace period, with no warning in the status. |
 | [restore-paged-parts](bug-restore-paged-parts.md) | fixed | If the part records of an object of over 256 parts had been deleted, `restore --group` counted it as kept and left it unreadable. |
 | [removed-certificate](bug-removed-certificate.md) | fixed | A gateway that had been taken out of the topology could read every S3 secret and change all metadata until its certificate ran out. |
+| [healer-pauses-for-good](bug-healer-pauses-for-good.md) | fixed | A healer could pause another site's repair under a misspelt key, which `repair resume` did not delete. |
+| [removed-member-still-votes](bug-removed-member-still-votes.md) | fixed | An etcd member that `apply` had removed could read new S3 secrets and delete objects until its successor was started. |
 | [write-once-undone](bug-write-once-undone.md) | fixed | A key could delete an empty write-once bucket and make it again as an ordinary one, with no warning. |
 | [deletes-fill-group](bug-deletes-fill-group.md) | fixed | A key could fill the last tenth of a crowded catalog group by deleting objects that never existed, after which it could not be revoked and nothing could be deleted. |
 | [verdicts-fill-the-disks](bug-verdicts-fill-the-disks.md) | fixed | A key whose bucket has a quota could still fill the disks, with deletes of absent keys or with overwrites. |
@@ -330,7 +332,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [read-only-unnoticed](bug-read-only-unnoticed.md) | fixed | A disk that went read-only before its first write to a new volume stayed in use, so every write to that volume failed under a healthy status. |
 | [read-only-disks-stop-all-writes](bug-read-only-disks-stop-all-writes.md) | fixed | When read-only disks left one site fewer writable nodes than a volume is wide, every coded PUT in every site got 507, and the status called the archive full. |
 | [hung-member-disk](bug-hung-member-disk.md) | fixed | When the disk of one etcd member hung, every request in that member's site failed for as long as it hung, and the status said healthy. |
-| [unheard-member-passes-for-healthy](bug-unheard-member-passes-for-healthy.md) | open | If a link drops only what a site sends to its catalog's leader, that site's gateways answer 503 while their `/healthz` says 200. Other sites go on. |
+| [unseated-member-panics](bug-unseated-member-panics.md) | fixed | An etcd member that had just lost its seat panicked if it was asked for its status. |
+| [unheard-member-passes-for-healthy](bug-unheard-member-passes-for-healthy.md) | fixed | If a link dropped only what a site sent to its catalog's leader, that site's gateways answered 503 while their `/healthz` said 200. |
 | [copies-deadlock](bug-copies-deadlock.md) | fixed | About 180 server-side copies at once hung a default gateway for all its clients, while its health checks passed. |
 | [site-without-gateway-is-healthy](bug-site-without-gateway-is-healthy.md) | fixed | With every gateway of one or two sites down, the status said healthy, with full margins, although reads failed. |
 | [maintenance-stale-topology](bug-maintenance-stale-topology.md) | fixed | After an `apply` on another machine, `regrow maintenance` checked nothing, and called a margin of -1 safe. |
@@ -352,6 +355,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [full-for-ever](bug-full-for-ever.md) | fixed | One write that met a full file system left a node `full` until it was restarted, if it was over half used. |
 | [drain-too-few-nodes](bug-drain-too-few-nodes.md) | fixed | `regrow drain` accepted a drain that left a site too few nodes for a stripe, and it never ended. Also known as `endless_drain` and `endless_drain_accepted`. |
 | [apply-members-twice](bug-apply-members-twice.md) | fixed | `regrow apply` let a third member of a group be replaced while two new ones had yet to start, and the group stopped. |
+| [apply-strands-healers](bug-apply-strands-healers.md) | fixed | `apply` removed the last etcd member that gateways and healers knew, if only some had been restarted. |
 | [apply-addresses-twice](bug-apply-addresses-twice.md) | fixed | `regrow apply` accepted wrong addresses for one site's nodes after another, and the data became unreadable when the gateways next restarted. |
 | [apply-stored-width](bug-apply-stored-width.md) | fixed | After the code had been narrowed, `regrow apply` let a site shrink below the width of its stored volumes, which could then never be made whole. |
 | [room-for-a-rack](bug-room-for-a-rack.md) | fixed | `regrow apply` said nothing when a change left a site too few nodes to rebuild a lost rack on. |
@@ -402,6 +406,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [unsaved-removal](bug-unsaved-removal.md) | fixed | After a passing error of a node's index, a deleted fragment could be back. After two such errors a sound one could be dropped. |
 | [unsent-bytes-are-counted](bug-unsent-bytes-are-counted.md) | fixed | When a write failed in one site, the links' counters charged clients for the other sites' shares, although those had not been sent. |
 | [apply-is-not-logged](bug-apply-is-not-logged.md) | fixed | Given only its file, `regrow apply` changed the topology and left no entry in the log of commands. |
+| [renew-from-older-folder](bug-renew-from-older-folder.md) | fixed | `certs renew` from an older `pki` folder left out the processes that had been added since. |
+| [log-search-stops-at-wrong-clock](bug-log-search-stops-at-wrong-clock.md) | fixed | One request under a wrong clock hid all earlier ones from a search of the log with `--since`. |
 | [search-hides-gap](bug-search-hides-gap.md) | fixed | A search of a time in which the access log had lost entries could show neither entries nor a gap, as if nothing had happened. |
 | [search-misses-copies](bug-search-misses-copies.md) | fixed | A search of the access log for an object did not show who had read it by copying it. |
 | [cache-refuses-full-stripe](bug-cache-refuses-full-stripe.md) | fixed | Whole reads of an object or part of 64 MiB crossed the links again although the site's cache had them. The bytes were right. |
