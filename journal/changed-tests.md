@@ -646,3 +646,9 @@ By a second tester, who wrote none of them.
 | the planted "each gateway takes the whole budget" | As strict. The test that it now names failed 3 runs of 3 with the bug, at 1.26 to 1.51 of the budget, where the bound is 1.05. The old test keeps its demands. |
 | the two tests of crowded disks that empty the reserve, and the stand-ins in internal/healer | As strict, by reading. |
 | `TestAForgedMoveErasesNoLostObjectThatLacksAFragment` | **Weaker.** Four fragments of five are an easier case than two copies of three. So the first form was put back under this name, as the test of [an open bug](bug-forged-move-erases-thinned-object.md), and the easier one is `TestAForgedMoveErasesNoLostObjectWithFourFragmentsOfFive`. |
+
+## A rolling restart that did not wait
+
+`TestCertificatesAreRenewedAndEveryProcessRestarted` [depended on the machine's speed](random-failures.md#a-rolling-restart-that-sent-bytes-between-sites). It now has a `dead_after` of 15 minutes, and waits until each node has been compared. Its load, its order and its demands are the same.
+
+What it gave up is in `TestNodesThatRestartOneAfterAnotherAreNotDeadAndCostTheLinksNothing`, in virtual time: the same cluster, data and rates, 5 s, and no wait between restarts. That has the same demands, and also forbids any death, which the old test let pass.

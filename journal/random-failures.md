@@ -21,7 +21,7 @@
 | `TestANodeAndARackAreAdded`, likewise | Its sample of the idle links was too short. | [The gauge](changed-tests.md#the-idle-links-in-virtual-time). |
 | `test/races`, `internal/meta` | Their etcd missed its deadlines beside labs. Linux may share the processors out by session, and each process of a lab is one. | `test/run` starts no lab until they have ended. Their limits are the same. |
 | any simulated test | The watchdog could call the clock stopped while a goroutine had left the bubble to start a collection. | It now counts such a goroutine as running. |
-| any that hangs | The limit was 4 hours, so CI ended first and printed nothing. | It is 25 minutes for each package on 16 cores or more. |
+| any that hangs | The limit was 4 hours, so CI ended first and printed nothing. | On 32 cores it is 25 minutes for each package, and 55 for the clusters. |
 
 ## Looked at, and left as they are
 
@@ -73,3 +73,26 @@ The simulated clusters ran under the race detector for 93 minutes, six at a time
 Of the 50 planted bugs, 49 were caught at once. The other was [left to luck](changed-tests.md#a-planted-bug-that-was-caught-by-luck), and its new test caught it five times of five.
 
 The two tests above that are near their limits are as they were. The gateway's peak comes from buffers of a PUT that are still on the shelf when its GET begins, and every way that we saw to lower it changes how all requests get their memory.
+
+## A rolling restart that sent bytes between sites
+
+`TestCertificatesAreRenewedAndEveryProcessRestarted` failed once in CI, at a load average of about 300 on 32 cores. Ten nodes had been called dead, and 7,976 bytes of repair had crossed.
+
+**The deaths were true, and were not the cause.** A node takes a second to stop, and at nice 10 on a starved machine several to start. On eight cores beside ten busy loops, most restarts took 2 to 4 s, and a node was called dead only once it had been away for 5.2 s.
+But all 85 fragments that CI's run rebuilt had about 148 bytes, so they were [verdicts](../docs/reclaim.md#verdicts), and no dead node's slot was among them.
+
+The test restarted each node as soon as the last one listened, which is before the healer has compared it. Once the healer lags by a few restarts, none of a site's three holders of a volume of copies is verified. CI's log shows such a volume.
+Each site frees verdicts in its own audit, so in a run of several minutes one lacks some that others still have. A verified holder shows that those are not lost. Without one, all three disks might be old copies, and repair is right to fetch them.
+
+| in virtual time | deaths | bytes between sites |
+|---|---|---|
+| 32 nodes are each down for 6 s, one after another | 32 | 0 |
+| A site has freed verdicts that another still has. Its nodes restart, each once the last is compared. | 0 | 0 |
+| The same, with the site's healers paused until all have restarted | 0 | 1,692, all for verdicts that its three holders lacked |
+
+So the test was wrong, and was [replaced](changed-tests.md#a-rolling-restart-that-did-not-wait). [The steps for an upgrade](../docs/operations.md#upgrading) wait for `healthy`, as it now does.
+The same happens after a power cut of a whole site: it may fetch verdicts that it had freed, and frees them again in its next audits. That is left as it is.
+
+The suite also ran more labs than the cores bear. An idle one takes 1.3 to 1.7 cores, and had four. It now has six, so 32 cores run five at once and not eight.
+
+Every other test on real processes was read for a restart, pause or step that must end within `dead_after`. Those that restart nodes either set it to minutes, put them in maintenance, or demand nothing of repair's totals. `test/races` sets it to 1,000 hours, except where it wants a death or a retry.

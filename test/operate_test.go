@@ -104,8 +104,10 @@ func folderBytes(dir string) (bytes int64) {
 	return bytes
 }
 
+// How long a real restart and its comparison take is up to the machine. So this has a cluster's usual dead_after, and waits
+// between nodes as docs/operations.md says. The next test does neither.
 func TestCertificatesAreRenewedAndEveryProcessRestarted(t *testing.T) {
-	c := labtest.Start(t)
+	c := labtest.Start(t, "--dead-after", "15m")
 	c.Fill(60e6, labtest.Mixed)
 	// Clients use one gateway of each site while the other restarts, as behind a load balancer.
 	var halves [2]load.Clients
@@ -122,8 +124,13 @@ func TestCertificatesAreRenewedAndEveryProcessRestarted(t *testing.T) {
 	c.Run("certs", "renew")
 	c.Await("a running node serves its new certificate", func(*report.Status) bool { return servedSerial(c, node) != serial })
 
-	others := labtest.Names(slices.Concat(c.Processes("meta", ""), c.Processes("healer", ""), c.Processes("node", "")))
-	for _, name := range append(others, spare[0]...) {
+	for _, p := range slices.Concat(c.Processes("meta", ""), c.Processes("healer", ""), c.Processes("node", "")) {
+		c.Run("lab", "restart", p.Name)
+		if p.Role == "node" {
+			c.Await("", func(s *report.Status) bool { return labtest.Node(s, p.Name).Whole() })
+		}
+	}
+	for _, name := range spare[0] {
 		c.Run("lab", "restart", name)
 	}
 	next := c.Load(halves[1])
@@ -137,6 +144,21 @@ func TestCertificatesAreRenewedAndEveryProcessRestarted(t *testing.T) {
 		t.Errorf("restarts sent %d bytes of repair between sites", s.Repair.CrossSiteBytes)
 	}
 	c.Verify(c.Clients)
+}
+
+func TestNodesThatRestartOneAfterAnotherAreNotDeadAndCostTheLinksNothing(t *testing.T) {
+	labtest.Simulate(t, "", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(60e6, labtest.Mixed)
+		traffic := c.Load(c.Clients)
+		for _, name := range slices.Concat(labtest.Names(c.Processes("healer", "")), c.Nodes("")) {
+			c.Run("lab", "restart", name)
+		}
+		s := c.Healed()
+		traffic.StopClean()
+		atMost(t, "deaths", float64(c.Logged("a node is dead")), 0)
+		atMost(t, "bytes of repair between sites", float64(s.Repair.CrossSiteBytes), 0)
+		c.Verify(c.Clients)
+	})
 }
 
 func servedSerial(c *labtest.Cluster, p labtest.Process) string {

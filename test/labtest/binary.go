@@ -29,7 +29,8 @@ import (
 )
 
 // The cores that a cluster keeps busy. A lab is about a hundred processes, which mostly wait, but must not wait for a core.
-const labCores, simulationCores = 4, 2
+// It takes up to two with no clients at all.
+const labCores, simulationCores = 6, 2
 
 var (
 	binDir string
@@ -128,7 +129,7 @@ func reserveSimulation(t *testing.T) {
 
 func withDetector(cores int) int {
 	if Raced() {
-		return 3 * cores // a lab then keeps up to 13 cores busy, and one simulation took 14 GB
+		return min(3*cores, 12) // a lab then keeps up to 13 cores busy, and one simulation took 14 GB
 	}
 	return cores
 }
