@@ -6,7 +6,7 @@
 - **Cause:** a verdict came only with a transaction, whose receipt takes room that such a group must keep.
 - **Fix:** the gateway reads the key from a quorum, and stores a verdict on what it saw. A completion's is the same as its first would have been. A delete's has no receipt, so a restore
   obeys it only if it is from the lost time, and later than the key's other verdicts both by revision and by the clock.
-- **What remains:** a merge into a group that does not seem to be behind ignores such a delete, and so does any restore if the clocks put it before the write that it deleted.
+- **What remained:** a merge into a group that did not seem to be behind ignored such a delete, and so did any restore if the clocks put it before the write that it deleted. Both were [mended later](bug-crowded-delete-loses-to-lost-put.md).
 - **Tried to break it:** a tester of restores found that the first fix took away a later record that had no verdict, as one from a gateway of 0.1.0. Such a delete now leaves a record that is later by revision or by the clock: rows of `TestWhatTheVerdictsRestore`. That case failed twice on real processes before, and passed in one run after.
   Another found, in such rows only, that this mend ignored the second of two such deletes, and gave the fix and five more rows. With that fix, the key stayed deleted on real processes, once, after a rollback and after an erasure.
   After the erasure, a PUT through 0.1.0 that began before a delete and ended after it was set aside. So it is in a group that is not crowded, since such a write goes by its date.

@@ -22,6 +22,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/gateway/receipts"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -532,6 +533,69 @@ func TestWhatIsChangedJustAfterARollbackStays(t *testing.T) {
 			}
 			c.Verify(c.Clients)
 		}
+	})
+}
+
+// A delete of an absent key writes nothing to a crowded group. Here the key is absent because the group has lost its PUT,
+// which had a higher revision than the delete sees.
+func TestADeleteInACrowdedGroupOutlastsAPutThatWasLostUnnoticed(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"a merge", "an erasure", "an erasure after a backup"} {
+		t.Run(how, func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+				ctx, client, deleted := t.Context(), c.Clients[0], load.Object{Key: "deleted", Size: 3000}
+				rollBack := c.CopyGroup("catalog1")
+				putSmall(t, c, "lost", 50)
+				c.Must(client.Put(ctx, deleted))
+				c.Sim.Etcd("catalog1").SetCrowded(true)
+				goBackUnnoticed(c, rollBack)
+				time.Sleep(20 * time.Second)
+				c.Eventually("", func() error { return client.Delete(ctx, deleted.Key) })
+
+				args := []string{"--no-backup"}
+				switch how {
+				case "a merge":
+					args = append(args, "--group", "catalog1")
+				case "an erasure after a backup":
+					args[0] = filepath.Join(t.TempDir(), "backup")
+					c.Run("backup", args[0])
+					fallthrough
+				default:
+					eraseMembers(c, "catalog1")
+				}
+				restoreMetadata(c, args...)
+				if err := settledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
+					t.Errorf("the deleted object gives %v", err)
+				}
+				c.Verify(c.Clients)
+			})
+		})
+	}
+}
+
+// A delete is made with no verdict, as by a gateway that then dies, and is repeated in a crowded group. The group loses it unnoticed.
+func TestAMergeRepeatsADeleteThatHasNoReceipt(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client := t.Context(), c.Clients[0]
+		deleted, later := load.Object{Key: "deleted", Size: 3000}, load.Object{Key: "later", Size: 100e3}
+		c.Must(client.Put(ctx, deleted))
+		finishLater := putHeldAtItsEnd(t, client, later, nil)
+		c.Sim.Etcd("catalog1").SetCrowded(true)
+		time.Sleep(5 * time.Second)
+		c.Must(errors.Join(client.Delete(ctx, later.Key), finishLater()))
+		c.Stored = append(c.Stored, later)
+		rollBack := c.CopyGroup("catalog1")
+		editCatalog(c, func(all *catalog.Catalog) error {
+			return all.Delete(ctx, labtest.Bucket, deleted.Key, catalog.Condition{})
+		})
+		time.Sleep(5 * time.Second)
+		c.Must(client.Delete(ctx, deleted.Key))
+		goBackUnnoticed(c, rollBack)
+		restoreMetadata(c, "--no-backup", "--group", "catalog1")
+		if err := settledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
+			t.Errorf("the deleted object gives %v", err)
+		}
+		c.Verify(c.Clients)
 	})
 }
 

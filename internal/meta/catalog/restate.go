@@ -177,10 +177,8 @@ func (s *statement) asideIn(ctx context.Context, objects span) error {
 // for a group with no room for a receipt. The request may repeat one whose gateway died before its verdict.
 func (c *Catalog) restateKey(ctx context.Context, v Verdict, o *Object) error {
 	g, began := c.groupOf(v.Bucket, v.Key), time.Now()
-	if o == nil {
-		v.Modified = c.now().UnixMilli()
-	}
-	seen, err := g.read(ctx, linearizable, g.eraSpan(), one(objectKey(v.Bucket, v.Key)))
+	asked := c.now()
+	seen, err := g.read(ctx, linearizable, g.eraSpan(), one(objectKey(v.Bucket, v.Key)), under(secondSpace))
 	if err != nil {
 		return err
 	}
@@ -191,6 +189,12 @@ func (c *Catalog) restateKey(ctx context.Context, v Verdict, o *Object) error {
 	ch := change{group: g, verdict: &v, applied: stripe.Position{Era: g.eraIn(seen.first(0)), Revision: seen.revision}}
 	if o != nil { // just as its first verdict would have been
 		ch.applied.Revision = now.Version
+	} else { // after any version that was deleted, also one from a clock that is ahead
+		date := asked
+		for _, kv := range seen.all(2) {
+			date = follow(asked, date, secondOf(kv.Key).Add(time.Second))
+		}
+		v.Modified = date.UnixMilli()
 	}
 	return ch.announce(ctx, began)
 }

@@ -292,6 +292,22 @@ func TestARepeatedChangeInACrowdedGroupHasAVerdict(t *testing.T) {
 	w.want(c.Delete(ctx, bucket, key, Condition{}), ErrUnwitnessed)
 }
 
+// A restore ignores such a delete if its date is before the version's.
+func TestARepeatedDeleteInACrowdedGroupIsDatedAfterWhatWasDeleted(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	c, n := w.witnessed((*call).send)
+	c.RequireRoom(func(stripe.Group) bool { return true })
+	now := time.Now()
+	c.now, w.now = func() time.Time { return now }, func() time.Time { return now.Add(clocksDiffer / 2) }
+	deleted := w.put(key, "deleted")
+	w.must(w.Delete(ctx, bucket, key, Condition{}))
+	w.must(c.Delete(ctx, bucket, key, Condition{}))
+	if len(n.stored) != 1 || !n.stored[0].Time().After(deleted.Modified) {
+		t.Errorf("a version of %d has the verdicts %+v", deleted.Modified.UnixMilli(), n.stored)
+	}
+}
+
 func TestABucketAndAnUploadHaveAVerdictUntilTheyAreGone(t *testing.T) {
 	t.Parallel()
 	w := start(t, 1)

@@ -161,6 +161,13 @@ func (h history) after(a, b verdict) bool {
 	return a.At.Revision > b.At.Revision
 }
 
+// sawAfter is after for a key that was seen absent, which has no receipt and no link to place it in a history. It must be
+// later by every measure, or else so much later by the clock that the other is of a history which the group had lost.
+func (v verdict) sawAfter(other verdict) bool {
+	gap := v.Time().Sub(other.Time())
+	return v.lacked && gap > 0 && v.At.Compare(other.At) > 0 || other.lacked && gap > timesBlur && v.At.Era == other.At.Era
+}
+
 // weigh sums verdicts up. live says that those which are not lacked are of a group that may have gone on without the others.
 // writes are those that the records lack.
 func weigh(all []verdict, live bool, writes ...*write) verdicts {
@@ -213,16 +220,14 @@ func weigh(all []verdict, live bool, writes ...*write) verdicts {
 			vs.last[key] = v
 		}
 	}
-	// That a key was seen absent has no receipt and no link to place it in a history. So it counts only if it is last by every measure.
 	for _, v := range all {
 		key := name{Bucket: v.Bucket, Key: v.Key}
 		other, known := vs.last[key]
-		adds := v.Kind == catalog.Deleted && v.Restated() && v.lacked
-		if adds && (!known || v.At.Compare(other.At) > 0 && v.Time().After(other.Time())) {
+		if v.Kind == catalog.Deleted && v.Restated() && (!known && v.lacked || known && v.sawAfter(other)) {
 			if other.Kind == catalog.Deleted && other.lacked && !other.Restated() {
 				vs.deleted[key] = true
 			}
-			vs.last[key] = v
+			vs.last[key] = verdict{v.Verdict, true}
 		}
 	}
 	maps.DeleteFunc(vs.aborted, func(upload string, _ bool) bool { return vs.completed[upload] })
@@ -374,9 +379,10 @@ func (p *pass) findLacked(ctx context.Context, all []verdict) error {
 	})
 }
 
-// seenInLostTime is for a verdict that was stored again, and so has no receipt to ask a group about.
+// seenInLostTime is for a verdict that was stored again, and so has no receipt to ask a group about. That a key was absent
+// may be so at any time, since the key's own record shows whether it came later.
 func (g group) seenInLostTime(v verdict) bool {
-	return v.Restated() && !g.sound && v.Time().After(g.savedAt)
+	return v.Restated() && (v.Kind == catalog.Deleted || !g.sound && v.Time().After(g.savedAt))
 }
 
 // savedPosition is one up to which the backup has all of the group's changes.
@@ -478,7 +484,7 @@ func (p *pass) replaced(e catalog.Entry) bool {
 		return p.verdicts.aborted[e.Upload.ID] || p.verdicts.completed[e.Upload.ID]
 	}
 	v := p.verdicts.last[nameOf(e)]
-	return v.lacked && !new(news).names(v, e)
+	return v.lacked && !new(news).names(v, e) && !p.sawBefore(v, e)
 }
 
 // names says that a verdict committed a version.
@@ -501,8 +507,9 @@ func (p *pass) locked(bucket string) bool {
 }
 
 // sawBefore says that a key was seen absent before a record was written, which need not have a verdict of its own.
-func (p *pass) sawBefore(v verdict, o *catalog.Object) bool {
-	return v.Restated() && (o.Modified.After(v.Time()) || p.behind && o.Version > v.At.Revision)
+func (p *pass) sawBefore(v verdict, e catalog.Entry) bool {
+	later := e.Object.Modified.After(v.Time()) || p.behind && e.Object.Version > v.At.Revision
+	return v.Restated() && later && !p.verdicts.deleted[nameOf(e)]
 }
 
 // byVerdict gives the version that a key has by its last verdict, or nil. saved is its record if that stands, and
@@ -510,7 +517,7 @@ func (p *pass) sawBefore(v verdict, o *catalog.Object) bool {
 func (p *pass) byVerdict(key name, n *news, saved *catalog.Entry, recorded bool) *catalog.Entry {
 	v, decided := p.verdicts.last[key]
 	missing := p.named && !recorded // it may have been deleted by hand, too long ago to tell by its receipt
-	if !decided || !v.lacked && !missing || saved != nil && (p.locked(key.Bucket) || n.names(v, *saved) || !p.verdicts.deleted[key] && p.sawBefore(v, saved.Object)) {
+	if !decided || !v.lacked && !missing || saved != nil && (p.locked(key.Bucket) || n.names(v, *saved) || p.sawBefore(v, *saved)) {
 		return saved
 	}
 	found := n.versions

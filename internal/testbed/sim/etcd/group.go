@@ -33,6 +33,7 @@ type Group struct {
 	members []*member
 	leader  *member
 	elected time.Time // when the leader starts to lead
+	crowded bool
 }
 
 type lease struct {

@@ -89,7 +89,17 @@ func (m *member) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse,
 		return new(pb.StatusResponse), nil
 	}
 	m.apply(m.g.store.revision)
+	if m.g.crowded {
+		return &pb.StatusResponse{Leader: 1, DbSize: 95 << 20, DbSizeInUse: 95 << 20, DbSizeQuota: 100 << 20}, nil
+	}
 	return &pb.StatusResponse{Leader: 1}, nil
+}
+
+// SetCrowded has the members say that they are past their soft limit.
+func (g *Group) SetCrowded(crowded bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.crowded = crowded
 }
 
 // agree runs f under the group's lock, once an entry of this size has reached the leader and a majority has answered.
