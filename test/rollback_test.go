@@ -599,6 +599,30 @@ func TestAMergeRepeatsADeleteThatHasNoReceipt(t *testing.T) {
 	})
 }
 
+// The changes after the rollback have lower revisions than the backup, which lacks them all the same.
+func TestABackupOfALostHistoryHidesNoLaterChange(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+		rewritten, deleted := load.Object{Key: "rewritten", Size: 3000}, load.Object{Key: "deleted", Size: 3000}
+		c.Must(errors.Join(client.Put(ctx, rewritten), client.Put(ctx, deleted)))
+		rollBack := c.CopyGroup("catalog1")
+		putSmall(t, c, "lost", 50)
+		c.Run("backup", backup)
+		goBackUnnoticed(c, rollBack)
+		rewritten.Seed++
+		c.Eventually("", func() error { return errors.Join(client.Put(ctx, rewritten), client.Delete(ctx, deleted.Key)) })
+		c.Stored = append(c.Stored, rewritten)
+		putSmall(t, c, "later", 3)
+
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, backup)
+		if err := settledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
+			t.Errorf("the deleted object gives %v", err)
+		}
+		c.Verify(c.Clients)
+	})
+}
+
 // A group goes back and takes writes, and then returns to the history that it had left. So it does if two members that
 // were ahead are elected, or if an old majority outlives a re-forming. Each history has writes that were acknowledged.
 func TestAGroupThatReturnsToItsFirstHistoryKeepsTheWritesOfBoth(t *testing.T) {

@@ -330,8 +330,9 @@ func (p *pass) stale(v verdict) bool {
 // findLacked marks the verdicts on changes that the backup, or else the group, does not have.
 func (p *pass) findLacked(ctx context.Context, all []verdict) error {
 	if !p.behind {
-		for i, v := range all {
-			all[i].lacked = v.At.Compare(p.savedPosition()) > 0
+		saved := p.savedPosition()
+		for i, v := range all { // if the group has gone back since the backup, later changes have used its revisions again
+			all[i].lacked = v.At.Compare(saved) > 0 || v.At.Era == saved.Era && v.Time().After(p.savedAt)
 		}
 		return nil
 	}
