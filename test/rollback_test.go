@@ -559,6 +559,7 @@ func TestADeleteInACrowdedGroupOutlastsAPutThatWasLostUnnoticed(t *testing.T) {
 				case "an erasure after a backup":
 					args[0] = filepath.Join(t.TempDir(), "backup")
 					c.Run("backup", args[0])
+					c.Stored = nil // it stands for every change up to its revision, so some of the lost ones are set aside
 					fallthrough
 				default:
 					eraseMembers(c, "catalog1")
