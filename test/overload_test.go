@@ -2,7 +2,11 @@ package test
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -182,4 +186,44 @@ func TestAStallIsNotTakenForOverload(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One site's disks are slow, so PUTs are given up when the others have them already. Then the catalog is lost.
+func TestARestoreBringsBackNoPutThatWasToldToSlowDown(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1 --disk hdd --in-memory", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
+		putSmall(t, c, "before", 1)
+		c.Run("backup", backup)
+		slow := func(factor float64) {
+			for _, node := range c.Nodes("d") {
+				c.Sim.Disk(node).SetFactor(factor)
+			}
+		}
+		slow(40)
+		var puts sync.WaitGroup
+		late := make(chan load.Object, 600)
+		for i := range cap(late) {
+			puts.Go(func() {
+				o, began := load.Object{Key: fmt.Sprint(i), Size: 20e3}, time.Now()
+				if load.Shed(client.Put(ctx, o)) && time.Since(began) > 3*time.Second {
+					late <- o
+				}
+			})
+			time.Sleep(25 * time.Millisecond)
+		}
+		puts.Wait()
+		close(late)
+		if t.Logf("%d were given up late", len(late)); len(late) == 0 {
+			t.Fatal("none was given up at the disks")
+		}
+		slow(1)
+		time.Sleep(10 * time.Second)
+		eraseMembers(c, "catalog1")
+		restoreMetadata(c, backup)
+		for o := range late {
+			if err := settledRead(t, c, client, o); load.StatusOf(err) != http.StatusNotFound {
+				t.Fatalf("%s was refused, and a read gives %v", o.Key, err)
+			}
+		}
+	})
 }

@@ -103,6 +103,5 @@ func (a *Archive) storeRuns(ctx context.Context, group stripe.Group, data []byte
 	}
 	b := &blob{id: id, first: a.key.FirstSeq()}
 	extents, err := a.place(ctx, b, kind, data, runs)
-	a.release(b, extents)
-	return extents, err
+	return a.conclude(b, extents, err)
 }

@@ -48,6 +48,7 @@ type blob struct {
 
 	mu    sync.Mutex
 	tried []stripe.Ref
+	last  []stripe.Extent // of an object's or a trace's last run, once that has been sent
 }
 
 func (b *blob) verdict() bool { return b.first == stripe.FirstVerdict }
@@ -78,6 +79,14 @@ func (a *Archive) release(b *blob, kept []stripe.Extent) {
 			a.Log.Warn("cannot release the stripes of a failed write", "error", err)
 		}
 	}()
+}
+
+// conclude gives the outcome of a write, as Write does, and releases the rest.
+func (a *Archive) conclude(b *blob, extents []stripe.Extent, err error) ([]stripe.Extent, error) {
+	if a.release(b, extents); err != nil {
+		return b.last, err
+	}
+	return extents, nil
 }
 
 // place makes one stripe durable. Its data is the labelled runs, with room for their labels and
@@ -228,6 +237,9 @@ func (a *Archive) attempt(
 			Stripe: id, Volume: v.ID, PartSize: uint32(manifest.PartSize), Offset: uint32(offset), Length: label.Length,
 		}
 		offset += stripe.Framed(int(label.Length))
+	}
+	if runs[0].Last && runs[0].Part <= 0 { // one run at most is the last, and its attempts follow each other
+		b.last = extents
 	}
 	coded := buffer.Get(c.Fragments() * c.Parts() * manifest.PartSize)
 	defer buffer.Put(coded)

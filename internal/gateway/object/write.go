@@ -21,6 +21,9 @@ const stripesInFlight = 2
 
 // Write reads body to its end, and returns once every stripe is durable. size is the expected
 // length, or -1. The extents belong to one blob, which group owns. The caller commits or releases them.
+//
+// Nodes finish what they were sent, so an object can be whole on them although its write has failed. The error then comes with
+// one of its extents, which has been released.
 func (a *Archive) Write(
 	ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64,
 ) ([]stripe.Extent, error) {
@@ -48,8 +51,7 @@ func (a *Archive) Write(
 	go a.renew(ctx, b.id)
 
 	extents, err := a.stream(ctx, b, label, in, size, longest)
-	a.release(b, extents)
-	return extents, err
+	return a.conclude(b, extents, err)
 }
 
 // writeSmall stores a small object as whole copies. A read is then one access to one disk of the reader's site.

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -65,7 +64,7 @@ func (s *server) putPromptly(r *request) error {
 	r.ctx = ctx
 	err := s.putObject(r)
 	gaveUp := watch.Stop()
-	if gaveUp && err != nil && !errors.Is(err, catalog.ErrUnknown) && translate(err).StatusCode() >= http.StatusInternalServerError {
+	if gaveUp && err != nil && !inDoubt(err) && translate(err).StatusCode() >= http.StatusInternalServerError {
 		return admission.ErrOverloaded
 	}
 	return err

@@ -67,7 +67,7 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 
 	result := succeeded
 	if err := s.answer(r); err != nil {
-		if context.Cause(r.ctx) == errClientGone && !errors.Is(err, catalog.ErrUnknown) {
+		if context.Cause(r.ctx) == errClientGone && !inDoubt(err) {
 			err = errClientGone
 		}
 		told := translate(err)

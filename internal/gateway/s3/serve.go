@@ -46,7 +46,8 @@ import (
 
 // Archive stores and fetches objects' bytes.
 type Archive interface {
-	// Write reads body to io.EOF, and returns once the bytes are durable. After an error nothing stays.
+	// Write reads body to io.EOF, and returns once the bytes are durable. After an error nothing stays for long,
+	// and an extent is given only if the object may be whole on the nodes until then.
 	// If it has to wait for memory, it first calls the body's Yield.
 	Write(ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64) (
 		[]stripe.Extent, error)

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -195,4 +196,40 @@ func (w *failingWitness) WriteVerdicts(context.Context, stripe.Group, []byte) er
 	close(w.begun)
 	<-w.fail
 	return stripe.ErrNoPlacement
+}
+
+// brokenOff is an Archive whose writes fail when the nodes have them. With no error of its own, it waits for the request's end.
+type brokenOff struct {
+	Archive
+	err  error
+	sent chan struct{}
+}
+
+func (b brokenOff) Write(ctx context.Context, g stripe.Group, l stripe.Label, body io.Reader, size int64) ([]stripe.Extent, error) {
+	extents, _ := b.Archive.Write(ctx, g, l, body, size)
+	if close(b.sent); b.err != nil {
+		return extents, b.err
+	}
+	<-ctx.Done()
+	return extents, ctx.Err()
+}
+
+func TestAWriteThatTheNodesMayHaveIsRefusedOnlyAfterItsVerdict(t *testing.T) {
+	for _, cause := range []error{nil, stripe.ErrNoSpace} {
+		w, sent := &failingWitness{begun: make(chan struct{}), fail: make(chan struct{})}, make(chan struct{})
+		f := start(t, func(o *Options) {
+			o.Catalog, o.Archive = catalog.New([]*clientv3.Client{metatest.Start(t)}), brokenOff{o.Archive, cause, sent}
+			o.Catalog.RequireVerdicts(w)
+		})
+		w.wanted.Store(true)
+		close(w.fail)
+		c := f.dial(f.request("PUT", "/k", []byte("body")))
+		f.must(second(c.Write([]byte("body"))))
+		if <-sent; cause == nil {
+			f.hangUp(c)
+		}
+		if r := f.answerOn(c); r.StatusCode != 503 {
+			t.Errorf("after %v, and with no verdict, it got %s", cause, r.Status)
+		}
+	}
 }

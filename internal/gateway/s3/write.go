@@ -40,18 +40,14 @@ func (s *server) store(ctx context.Context, label stripe.Label, body *checked, s
 	label.Sum = body.algorithm
 	extents, err := s.Archive.Write(ctx, s.Catalog.Group(label.Bucket, label.Key), label, body, size)
 	sum, checksum := body.finish()
-	if err != nil {
-		return err
-	}
 	var written int64
 	for _, e := range extents {
 		written += int64(e.Length)
 	}
 	switch {
+	case err != nil:
 	case body.err != io.EOF || written != size:
 		err = fmt.Errorf("the archive took %d of %d bytes, and left the body at %w", written, size, body.err)
-	case context.Cause(ctx) == errClientGone:
-		err = errClientGone // which is a refusal, so that no restore brings the write back
 	case ctx.Err() != nil:
 		err = ctx.Err()
 	default:
@@ -60,15 +56,18 @@ func (s *server) store(ctx context.Context, label stripe.Label, body *checked, s
 	if err == nil || len(extents) == 0 || errors.Is(err, catalog.ErrUnwitnessed) {
 		return err
 	}
+	if ctx.Err() != nil && !inDoubt(err) && !isRefusal(err) {
+		err = ctx.Err()
+	}
 	return s.giveUp(label, extents, err)
 }
 
-// giveUp releases a whole write that has failed, and gives the error for its client. A restore may take such a write
+// giveUp releases a write that has failed and may be whole, and gives the error for its client. A restore may take such a write
 // for an object unless it has been released and has a verdict, so only then may the client hear that it will never take effect.
 func (s *server) giveUp(label stripe.Label, extents []stripe.Extent, cause error) error {
-	if translate(cause).BaseError().HTTPStatusCode >= http.StatusInternalServerError {
+	if !isRefusal(cause) {
 		go s.Catalog.Release(s.ctx, stripe.RefsOf(extents)) // the healers' audit finds what this misses
-		return cause
+		return unrecorded{cause}
 	}
 	var both errgroup.Group
 	both.Go(func() error { return s.Catalog.Refuse(s.ctx, label, extents[0]) })
@@ -77,6 +76,24 @@ func (s *server) giveUp(label stripe.Label, extents []stripe.Extent, cause error
 		return fmt.Errorf("%w: the write was refused (%v), but that could not be recorded: %v", catalog.ErrUnknown, cause, err)
 	}
 	return cause
+}
+
+// unrecorded is the error of a write that a restore may yet make current.
+type unrecorded struct{ error }
+
+func (u unrecorded) Unwrap() error { return u.error }
+
+// inDoubt says that a change may still take effect, so that no refusal may be put in the place of its error.
+func inDoubt(err error) bool {
+	_, is := errors.AsType[unrecorded](err)
+	return is || errors.Is(err, catalog.ErrUnknown)
+}
+
+// isRefusal says that an error's answer promises that nothing has changed. A request that was given up gets SlowDown or 499.
+func isRefusal(err error) bool {
+	told := translate(err).BaseError()
+	return told.HTTPStatusCode < http.StatusInternalServerError || told.HTTPStatusCode == http.StatusInsufficientStorage ||
+		told.Code == "SlowDown" || errors.Is(err, context.Canceled) && !inDoubt(err)
 }
 
 // checkQuota refuses only by a quota that a quorum confirms. The one given is from this site's member, which may be cut off.
