@@ -4,11 +4,13 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -141,4 +143,41 @@ func TestOneNodesForgedCopiesBecomeNoObjectsInARestore(t *testing.T) {
 				spoilt, wrong, failing)
 		}
 	})
+}
+
+// A thief fences the catalog, which also stops repair, and forges where the volumes lie. The operator then restores.
+func TestARestoreGivesUpNoObjectOnAForgedVolumesWord(t *testing.T) {
+	t.Parallel()
+	for name, forge := range map[string]func(*testing.T, *labtest.Cluster, *volume.Volume){
+		"nodes": forgeRotation,
+		"sites": func(t *testing.T, c *labtest.Cluster, v *volume.Volume) {
+			forged := *v
+			forged.Sites, forged.Nodes = slices.Concat(v.Sites[1:], v.Sites[:1]), slices.Concat(v.Nodes[v.Width():], v.Nodes[:v.Width()])
+			forged.Epoch++
+			forgeVolume(t, c, &forged)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+				c.Fill(2e6, load.Sizes{Large: 300e3})
+				putSmall(t, c, "small", 5)
+				thief := dialAs(c, "a-healer1", 1)
+				defer thief.Close()
+				history, err := catalog.FenceOf(thief).Read(t.Context(), nil)
+				c.Must(err)
+				c.Must(catalog.FenceOf(thief).Fence(t.Context(), history.Head.Era, "for no reason"))
+				c.Lab("kill", labtest.Names(c.Processes("healer", ""))...) // so that nothing is put right meanwhile
+				for _, v := range c.Map().Volumes {
+					forge(t, c, v)
+				}
+				if _, err := c.Try("restore", "--no-backup"); err == nil || !strings.Contains(err.Error(), "--group map") {
+					t.Fatalf("the restore gives %v", err)
+				}
+				restoreMetadata(c, "--no-backup", "--group", "map")
+				c.Lab("start", labtest.Names(c.Processes("healer", ""))...)
+				c.Healed()
+				c.Verify(c.Clients)
+			})
+		})
+	}
 }

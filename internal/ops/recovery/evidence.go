@@ -20,6 +20,7 @@ import (
 //
 // An empty disk, or one that is half refilled, is neither. And an old map cannot say who has been given a slot since. If that
 // may be a node which was not heard, the holder in the old map speaks only of the stripes from before it.
+// Nor does a record make witnesses against most of the nodes that have a stripe, since it may be forged: see stock.disputes.
 
 // hearing is who can speak for a volume.
 type hearing struct {

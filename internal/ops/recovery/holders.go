@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -89,16 +90,21 @@ func (r *restore) findHolders(ctx context.Context, s *stock, holdings []census.H
 		}
 	}
 	s.Volume, s.summaries = v, make([]protocol.Summary, len(v.Nodes))
+	misplaced := make(map[topology.SiteID]bool)
 	for _, h := range holdings {
 		switch p := code.Position(h.Slot.Position); {
-		case int(p) >= len(v.Nodes) || v.SiteOf(p) != h.Node.Site:
+		case !fitsSites(h, v.Sites, v.Width()):
+			misplaced[h.Node.Site] = true
 		case v.Nodes[p] == h.Node.ID:
 			s.held, s.summaries[p] = s.held.With(p), protocol.Summary{Stripes: h.Stripes, Bytes: h.Bytes, Digest: h.Digest}
 		default:
 			s.rivals = append(s.rivals, h)
 		}
 	}
-	s.settled = settled(v, was)
+	// A volume never changes its sites, so such a record may be forged, and makes nobody a witness.
+	if s.disputed = len(misplaced) >= lineage.Quorum; !s.disputed {
+		s.settled = settled(v, was)
+	}
 	if len(r.groups) > 0 {
 		s.settledAt = r.groups[0].savedAt.Add(-recentFor) // a write is named before it arrives
 	}
@@ -261,6 +267,21 @@ func (all strays) addTo(page listing.Page, after stripe.ID) []listing.Stripe {
 	}
 	slices.SortStableFunc(page.Stripes, func(a, b listing.Stripe) int { return a.ID.Compare(b.ID) })
 	return slices.CompactFunc(page.Stripes, func(a, b listing.Stripe) bool { return a.ID == b.ID })
+}
+
+// disputes says that a stripe which would count as freed is whole on rivals, or that most holders have it although it cannot be
+// of this volume's shape. Any healer can forge the record that says so. But old nodes can also outlast a delete.
+func (s *stock) disputes(found listing.Stripe, rivals map[code.Position]topology.NodeID, h hearing) bool {
+	if !found.Possible(s.Code()) {
+		return 2*found.Has.Len() > len(s.Nodes)
+	}
+	missing, anywhere := s.Everywhere().Minus(found.Has), found.Has
+	for p := range rivals {
+		anywhere = anywhere.With(p)
+	}
+	outvoted := h.verified.Union(h.agreeing).Intersect(missing).Len() >= found.Has.Len()
+	freed := s.lackedBy(missing, h) && (outvoted || !s.Code().Decodable(missing))
+	return freed && 2*anywhere.Len() > len(s.Nodes) && s.Code().Decodable(s.Everywhere().Minus(anywhere))
 }
 
 // borrow adds the rivals' fragments to a stripe that its holders cannot decode, unless they have freed it.

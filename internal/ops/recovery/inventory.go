@@ -33,6 +33,7 @@ type stock struct {
 	settledAt  time.Time          // when an old map said so, or earlier
 	summaries  []protocol.Summary // by position, at the census
 	rivals     []census.Holding   // copies of its slots on other nodes, from or to which they were being moved
+	disputed   bool               // the nodes have some of it in other places than its record says, or in another shape
 	contents
 }
 

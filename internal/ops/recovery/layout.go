@@ -44,10 +44,14 @@ func layOut(
 	slices.SortFunc(holdings, func(a, b census.Holding) int {
 		return cmp.Or(cmp.Compare(b.Stripes, a.Stripes), moved(a)-moved(b), cmp.Compare(a.Node.ID, b.Node.ID))
 	})
-	if was != nil {
-		v.Sites, v.Full, v.Gaps = was.Sites, was.Full, was.Gaps
-	} else if v.Sites, err = sitesOf(c, nodes, coder, holdings); err != nil {
+	if v.Sites, err = sitesOf(c, nodes, coder, holdings); err != nil && was == nil {
 		return nil, held, err
+	} else if was != nil {
+		v.Full, v.Gaps = was.Full, was.Gaps
+		// Any healer can forge a record's sites, so they yield to what most of the volume's slots show.
+		if shown := positionsIn(v.Sites, coder.Width(), holdings); 2*shown <= len(v.Nodes) || shown <= positionsIn(was.Sites, coder.Width(), holdings) {
+			v.Sites = was.Sites
+		}
 	}
 	for _, h := range holdings {
 		p := code.Position(h.Slot.Position)
@@ -66,6 +70,23 @@ func layOut(
 		}
 	}
 	return v.WithGuessed(guessed), held, nil
+}
+
+// fitsSites says that a slot is in the site where a volume with these sites has it.
+func fitsSites(h census.Holding, sites []topology.SiteID, width int) bool {
+	index := int(h.Slot.Position) / width
+	return index < len(sites) && sites[index] == h.Node.Site
+}
+
+// positionsIn counts those that have a slot in their site.
+func positionsIn(sites []topology.SiteID, width int, holdings []census.Holding) int {
+	var have code.Set
+	for _, h := range holdings {
+		if fitsSites(h, sites, width) {
+			have = have.With(code.Position(h.Slot.Position))
+		}
+	}
+	return have.Len()
 }
 
 // settled gives the positions that are where the record has them, and that it does not show as being rebuilt or incomplete.

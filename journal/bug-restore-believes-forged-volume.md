@@ -1,0 +1,13 @@
+# A forged volume's record made a restore drop stored objects
+
+**Fixed.** A thief with one healer's certificate could fence a catalog group, and rewrite which nodes or sites have some volumes. The restore that the status then asked for dropped those volumes' objects, write-once ones too, and reported no doubt.
+
+- **How it showed:** 31 of 31 objects in the forged volumes gave `NoSuchKey`, and the status was healthy.
+- **Found by:** a tester of the operator's tools, on real processes.
+- **Cause:** the nodes that a sound map names are witnesses, and a stripe that witnesses lack was freed. The restore ignored that other nodes had all of it.
+- **Fix:** a stripe does not count as freed if most of its positions have it on some node, enough to decode it, nor if most holders have it in another shape than the record's. And a record makes no witnesses if two sites have its slots in the wrong site.
+  Unless a verdict explains such an object, the restore stops, and advises `--group map`. That lays the volumes out from the nodes, and now takes their sites from most of the slots too.
+- **Weighed and dropped:** to take such a stripe for present. Nodes from which a volume was moved keep what has been deleted since, which would then come back.
+- **What remains:** by reading, `--group map` keeps a forged shape. The restore then stops again, and the map has to be erased and restored.
+- **Test:** `TestARestoreGivesUpNoObjectOnAForgedVolumesWord` in test/forged_restore_test.go.
+- **Cost:** a restore asks for `--accept-loss` if most of a volume's slots have moved, their old nodes still have them, and an object of it was deleted since with no verdict left to say so.
