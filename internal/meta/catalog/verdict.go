@@ -154,9 +154,17 @@ func (g *group) awaitRoom(ctx context.Context, v *Verdict) error {
 	if err := g.memory.clerk.witness.AwaitRoom(ctx, v.Lasts()); v.Lasts() && errors.Is(err, stripe.ErrNoSpace) {
 		return err
 	} else if err != nil {
-		return fmt.Errorf("%w: the change could not be recorded on the nodes, so it was not made: %v", ErrUnavailable, err)
+		return fmt.Errorf("%w: the change could not be recorded on the nodes, so it was not made: %v", ErrUnavailable, whyUnstored(err))
 	}
 	return nil
+}
+
+// whyUnstored gives the client advice that it can follow. A full archive's own is to delete objects, which takes a verdict too.
+func whyUnstored(err error) error {
+	if errors.Is(err, stripe.ErrNoSpace) {
+		return errors.New("they have no room even for that; clear other files from their disks, or add or replace nodes")
+	}
+	return err
 }
 
 // decision is the verdict on a change that has applied.
@@ -177,7 +185,7 @@ func (ch *change) announce(ctx context.Context, began time.Time) error {
 	v, g := ch.decision(), ch.group
 	if err := g.record(ctx, v); err != nil {
 		g.memory.clerk.owed.add(mostOwed, v)
-		return fmt.Errorf("%w: %v", ErrUnwitnessed, err)
+		return fmt.Errorf("%w: %v", ErrUnwitnessed, whyUnstored(err))
 	}
 	if time.Since(began) <= PromptVerdict {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -373,5 +374,20 @@ func TestABucketThatExistsIsToldSoThoughThereIsNoRoomForANewOne(t *testing.T) {
 		n.noRoom = stripe.ErrNoSpace
 		w.want(c.CreateBucket(ctx, bucket, false), ErrBucketExists)
 		w.want(c.CreateBucket(ctx, "new", false), lack)
+	}
+}
+
+func TestADeleteThatFindsNoRoomIsNotToldToDelete(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	c, n := w.witnessed((*call).send)
+	full := fmt.Errorf("%w: so delete objects", stripe.ErrNoSpace)
+	n.onWrite = func() error { return full }
+	for want, noRoom := range map[error]error{ErrUnavailable: full, ErrUnwitnessed: nil} {
+		n.noRoom = noRoom
+		err := c.Delete(ctx, bucket, key, Condition{})
+		if w.want(err, want); strings.Contains(err.Error(), "delete objects") || !strings.Contains(err.Error(), "no room") {
+			t.Errorf("it is told: %v", err)
+		}
 	}
 }
