@@ -16,15 +16,16 @@ Each of these had been read in the code, or seen once, and not shown.
 | It asks for `--accept-loss` if most of the backup has merely been deleted since. | Real, and [fixed](bug-deletes-stop-a-restore.md). |
 | A dozen dead nodes that are left in the cluster file make a restore of the map ask for `--accept-loss`. | So it is, by reading, if each site has three. That is right: they could be the twelve holders of a volume, and with no map nothing says that they never returned. It is among the [limits](../docs/recovery.md#limits). |
 | A delete without a receipt can lose to a PUT that an unnoticed rollback has lost. | Real, and [fixed](bug-crowded-delete-loses-to-lost-put.md). |
+| Writers can pass a tiny catalog quota, and deletes then get 503. | Real, and [open](bug-writers-pass-a-tiny-quota.md). |
+| A bucket that was made in the lost time comes back without its settings, and so may be less safe. | It is not. It is private, and if it was write-once it refuses changes: `TestAWriteOnceBucketThatWasMadeInTheLostTimeIsNotOpened`. Only its quota and CORS rules are gone, as [the guide](../docs/recovery.md#what-only-a-backup-has) says. |
 | The copies of a verdict can dwindle unseen. | Real, and [fixed](bug-audit-misses-verdict.md). |
 
 The bucket that `labtest` makes has no verdict until the first `audit_every` is over, so most cluster tests do not exercise one. With it made through a gateway instead, all 77 simulated tests that restore passed, once each.
 
-## Not mended
+## True, but no promise is broken
 
-A tester of restores raised these last. What follows is from reading, and none has a test.
+A tester of restores raised these. Neither has a test.
 
-- **A healer of 0.1.0 never ends a [guess](bug-restore-disowns-absent-site.md).** True, if the map is restored with 0.1.1 before the healers are upgraded. The guess then lasts until the position is next compared, as when its node restarts.
-  Until then a node with an old copy of the slot, or one that lies, can claim it. The slot is compared afterwards, and the displaced copy stays until the volume is whole, so that costs one fragment at most.
-- **0.1.0's own restore stops on data of 0.1.1,** with "some writes make no sense". Seen on real processes. It does not know verdicts. Use the restore of 0.1.1.
-- **24 writers passed a catalog quota of 4 MiB, and deletes got 503 for 35 s.** Seen on real processes. Gateways learn of the soft limit by polling, and the tenth above it is only 400 kB there. At the default of 8 GiB it is 800 MB.
+- **A healer of 0.1.0 never ends a [guess](bug-restore-disowns-absent-site.md).** By reading, that is so if the map is restored with 0.1.1 before the healers are upgraded. The guess then lasts until the position is next compared, as when its node restarts.
+  Until then a node with an old copy of the slot, or one that lies, can claim it. The slot is compared afterwards and completed, and the displaced copy stays until the volume is whole. So no fragment is erased, and a liar gains no more than by being a repair's target.
+- **0.1.0's own restore stops on data of 0.1.1,** with "some writes make no sense". Seen on real processes. It does not know verdicts, and gives nothing up. Use the restore of 0.1.1.
