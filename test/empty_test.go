@@ -294,3 +294,40 @@ func TestAFullArchiveTakesNoNewBucketOrUpload(t *testing.T) {
 		c.Must(errors.Join(open.Abort(ctx), client.Delete(ctx, c.Stored[0].Key)))
 	})
 }
+
+// The bucket comes back without its settings. That must not open it.
+func TestAWriteOnceBucketThatWasMadeInTheLostTimeIsNotOpened(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"no backup", "an earlier backup", "an old copy", "a second group"} {
+		t.Run(how, func(t *testing.T) {
+			flags := smallAndSlowToFree + " --gateways-per-site 1"
+			if how == "a second group" {
+				flags += " --catalog-groups 2"
+			}
+			labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
+				ctx, o, locked := t.Context(), load.Object{Key: "scene", Size: 1e3}, clientOf(c, "locked", load.Credentials{})
+				defer locked.Close()
+				from, lose := "--no-backup", func() { eraseMembers(c, "catalog1") }
+				switch how {
+				case "an earlier backup":
+					from = filepath.Join(t.TempDir(), "backup")
+					c.Run("backup", from)
+				case "an old copy":
+					lose = c.CopyGroup("catalog1")
+				}
+				c.Eventually("", func() error { return locked.CreateBucket(ctx) })
+				c.Run("bucket", "write-once", "locked", "--yes")
+				c.Must(locked.Put(ctx, o))
+				time.Sleep(10 * time.Second)
+				lose()
+				restoreMetadata(c, from)
+				c.Must(settledRead(t, c, locked, o))
+				for _, err := range []error{locked.Delete(ctx, o.Key), locked.Put(ctx, load.Object{Key: o.Key, Size: 1})} {
+					if load.StatusOf(err) != http.StatusForbidden {
+						t.Errorf("a change of the object gets %v", err)
+					}
+				}
+			})
+		})
+	}
+}
