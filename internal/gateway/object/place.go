@@ -237,9 +237,9 @@ func (a *Archive) attempt(
 			Stripe: id, Volume: v.ID, PartSize: uint32(manifest.PartSize), Offset: uint32(offset), Length: label.Length,
 		}
 		offset += stripe.Framed(int(label.Length))
-	}
-	if runs[0].Last && runs[0].Part <= 0 { // one run at most is the last, and its attempts follow each other
-		b.last = extents
+		if label.Last && label.Part <= 0 { // one run at most is the last, and its attempts follow each other
+			b.last = extents[i : i+1]
+		}
 	}
 	coded := buffer.Get(c.Fragments() * c.Parts() * manifest.PartSize)
 	defer buffer.Put(coded)
