@@ -85,9 +85,9 @@ func (r *request) checkedBody(c claim) (*checked, error) {
 	if c.trailer {
 		k.checksum = r.body.decoder.(middlewares.ChecksumReader).Checksum // which the decoder verifies
 	}
-	if text := r.http.Request.Header.Peek("Content-Md5"); text != nil {
-		if k.wantMD5, err = b64.DecodeString(string(text)); err != nil || len(k.wantMD5) != md5.Size {
-			return nil, s3err.GetInvalidDigestErr(string(text))
+	if text := r.header("Content-Md5"); r.hasHeader("Content-Md5") {
+		if k.wantMD5, err = b64.DecodeString(text); err != nil || len(k.wantMD5) != md5.Size {
+			return nil, s3err.GetInvalidDigestErr(text)
 		}
 	}
 	return k, nil

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"testing"
@@ -141,5 +142,30 @@ func TestAPlusInACopysSourceIsASpace(t *testing.T) {
 	for source, want := range map[string]string{"/a+b": "space", "%2Fa+b": "space", "/a%20b": "space", "/a%2Bb": "plus"} {
 		f.want(200, "PUT", "/k", nil, "X-Amz-Copy-Source", bucket+source)
 		f.holds("/k", []byte(want))
+	}
+}
+
+// As from an unset shell variable. The HTTP server gives nil for an empty value or not, depending on the header's place.
+func TestAnEmptyHeaderIsNotTakenForAnAbsentOne(t *testing.T) {
+	f := start(t)
+	data := []byte("kept")
+	f.want(200, "PUT", "/k", data)
+	for name, code := range map[string]string{"X-Amz-Copy-Source": "InvalidArgument", "Content-Md5": "InvalidDigest"} {
+		var headers []string
+		for i := range 20 {
+			headers = append(headers, fmt.Sprint("A-", name, i), "x", fmt.Sprint("B-", name, i), "x")
+			r := f.request("PUT", "/k", nil, append(headers, name, "")...)
+			r.Close = true
+			if got := f.send(r); got.code != code {
+				t.Fatalf("an empty %s after %d headers gives %s %s", name, len(headers)/2, got.Status, got.code)
+			}
+			f.holds("/k", data)
+		}
+	}
+	for _, tag := range []string{"<ETag></ETag>", "<ETag/>"} {
+		if r := f.want(200, "POST", "?delete", []byte("<Delete><Object><Key>k</Key>"+tag+"</Object></Delete>")); !bytes.Contains(r.body, []byte("PreconditionFailed")) {
+			t.Errorf("%s gives %s", tag, r.body)
+		}
+		f.holds("/k", data)
 	}
 }

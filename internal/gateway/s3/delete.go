@@ -50,9 +50,17 @@ type deletions struct {
 
 // deletion is one key of a batch delete.
 type deletion struct {
-	Key, ETag              string
+	Key                    string
+	ETag                   *string
 	VersionID              string `xml:"VersionId"`
 	Size, LastModifiedTime string
+}
+
+func (d deletion) ifMatch() string {
+	if d.ETag == nil {
+		return ""
+	}
+	return unquoted(*d.ETag)
 }
 
 func (d deletion) check(r *request) error {
@@ -63,7 +71,7 @@ func (d deletion) check(r *request) error {
 		return errAccessDenied
 	case d.Size != "" || d.LastModifiedTime != "":
 		return notImplemented("deletes on condition of a size or a date")
-	case d.ETag != "" && unquoted(d.ETag) == "":
+	case d.ETag != nil && d.ifMatch() == "":
 		return errPrecondition
 	}
 	return cmp.Or(checkNames(r.bucket, d.Key), checkVersion(d.VersionID))
@@ -129,7 +137,7 @@ func (s *server) deleteAll(r *request, keys []deletion) []error {
 		g.Go(func() error {
 			errs[i] = catalog.ErrUnavailable
 			if !down.Load() {
-				errs[i] = s.deleteKey(r, d.Key, catalog.Condition{IfMatch: unquoted(d.ETag)})
+				errs[i] = s.deleteKey(r, d.Key, catalog.Condition{IfMatch: d.ifMatch()})
 			}
 			if errors.Is(errs[i], catalog.ErrUnavailable) || errors.Is(errs[i], catalog.ErrUnknown) {
 				down.Store(true)

@@ -107,7 +107,7 @@ func route(r *request) (*operation, error) {
 			target = onService
 		}
 	}
-	method, copies := string(r.http.Method()), r.http.Request.Header.Peek("X-Amz-Copy-Source") != nil
+	method, copies := string(r.http.Method()), r.hasHeader("X-Amz-Copy-Source")
 	i := slices.IndexFunc(operations, func(op operation) bool {
 		return op.target == target && op.method == method && op.copies == copies &&
 			(op.selector == "" || r.hasQuery(op.selector))
