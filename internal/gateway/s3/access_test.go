@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -205,5 +207,28 @@ func TestSecretsReachNoLogAndNoAnswer(t *testing.T) {
 		if strings.Contains(log.String(), secret) {
 			t.Errorf("%s leaked:\n%s", secret, &log)
 		}
+	}
+}
+
+// The HTTP server keeps a header apart if the request has announced it as a trailer.
+func TestNoUnsignedHeaderTurnsOffWhatAPresignedURLPins(t *testing.T) {
+	f := start(t)
+	data := []byte("approved")
+	put := func(query string, body []byte) reply {
+		c, err := net.Dial("tcp", f.addr)
+		f.must(err)
+		defer c.Close()
+		fmt.Fprintf(c, "PUT %s HTTP/1.1\r\nHost: %s\r\nTrailer: x-amz-checksum-crc32, x-amz-meta-by, x-amz-acl\r\nContent-Length: %d\r\n\r\n%s",
+			f.presigned("PUT", "/k?"+query, nil, time.Now()).URL.RequestURI(), f.addr, len(body), body)
+		return f.answerOn(c)
+	}
+	pins := "x-amz-meta-by=ana&x-amz-checksum-crc32=" + url.QueryEscape(crcOf(data))
+	f.rejects("other bytes", "BadDigest", put(pins, []byte("other")))
+	f.rejects("an ACL", "NotImplemented", put("x-amz-acl=public-read", data))
+	if r := put(pins, data); r.StatusCode != 200 {
+		t.Fatalf("%s", r.body)
+	}
+	if by := f.want(200, "HEAD", "/k", nil).Header.Get("X-Amz-Meta-By"); by != "ana" {
+		t.Errorf("the metadata is %q", by)
 	}
 }

@@ -98,6 +98,8 @@ func (s *server) authenticate(r *request) (err error) {
 	if err := r.checkSignature(check); err != nil {
 		return err
 	}
+	// Or the names that it lists would be set apart from the other headers, where most checks do not look.
+	r.http.Request.Header.Del(fasthttp.HeaderTrailer)
 	// Only now: what a client that failed gave as its key's id may be its secret.
 	r.who = utils.ContextKeyAccount.Get(r.fiber).(auth.Account).Access
 	if form.presigned {
