@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -190,6 +191,7 @@ func (a *Admission) Complete(ctx context.Context, u *Upload, chosen []Part, o *O
 	}
 	g := c.groupOf(u.Bucket, u.Key)
 	s := replacement{c: c, bucket: u.Bucket, key: u.Key, cond: cond, date: o.Modified}
+	var unlogged []stripe.Ref // the unused stripes for which the transaction has no room
 	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		if _, err := openUpload(b, seen.first(seenMore)); err != nil {
 			return txn{}, err
@@ -198,6 +200,8 @@ func (a *Admission) Complete(ctx context.Context, u *Upload, chosen []Part, o *O
 		if err != nil {
 			return txn{}, err
 		}
+		fit := min(len(unused), maxLogged)
+		unused, unlogged = unused[:fit], unused[fit:]
 		t, err := s.to(o, b, seen)
 		t.when = append(t.when, unchanged(u.key(), seen.first(seenMore)), unwrittenSince(u.parts(), seen.revision))
 		t.then = slices.Concat(t.then, deleteListed(u.key()), c.log(g, logRecord{Refs: unused}))
@@ -209,7 +213,13 @@ func (a *Admission) Complete(ctx context.Context, u *Upload, chosen []Part, o *O
 	ch.reads = append(ch.reads, one(u.key()))
 	ch.owner, ch.extents = reference{Bucket: u.Bucket, Key: u.Key}, o.Trace
 	ch.verdict = g.ifWanted(a.Saw, committed(u.Bucket, o))
-	return c.apply(ctx, ch)
+	err := c.apply(ctx, ch)
+	if len(unlogged) > 0 && (err == nil || errors.Is(err, ErrUnknown)) {
+		ctx, cancel := c.bound(context.WithoutCancel(ctx))
+		defer cancel()
+		_ = c.release(ctx, g, unlogged) // Watch tries again
+	}
+	return err
 }
 
 func (o *Object) assemble(u *Upload, chosen []Part) error {
@@ -231,15 +241,14 @@ func (o *Object) assemble(u *Upload, chosen []Part) error {
 	return nil
 }
 
-// unusedStripes checks that the chosen parts are the stored ones, and returns as many of the
-// others' stripes as fit in a log entry.
+// unusedStripes checks that the chosen parts are the stored ones, and returns the others' stripes.
 func (g *group) unusedStripes(ctx context.Context, revision int64, u *Upload, chosen []Part) ([]stripe.Ref, error) {
 	var unused []stripe.Ref
 	err := g.walk(ctx, revision, u.parts(), func(kv *keyValue) error {
 		p, err := decodePart(kv)
 		if len(chosen) > 0 && chosen[0].Number == p.Number && slices.Equal(chosen[0].Extents, p.Extents) {
 			chosen = chosen[1:]
-		} else if len(unused) < maxLogged {
+		} else {
 			unused = append(unused, stripe.RefsOf(p.Extents)...)
 		}
 		return err

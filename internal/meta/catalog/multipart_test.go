@@ -116,3 +116,25 @@ func TestAKeysOpenUploadsAreBounded(t *testing.T) {
 	w.must(w.Abort(ctx, last))
 	w.must(behind.CreateUpload(ctx, &Upload{Bucket: bucket, Key: key}))
 }
+
+// Stripes that no entry of the log explains would look like objects that the catalog has lost.
+func TestACompletionReleasesAllUnusedPartsHoweverMany(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	u := w.upload(key)
+	chosen := w.part(u, 1, 1)
+	var unused []stripe.Extent
+	for number := 2; len(unused) <= 2*maxLogged; number++ {
+		unused = append(unused, w.part(u, number, maxInline).Extents...)
+	}
+	complete := func(cond Condition) error {
+		return w.Complete(ctx, u, []Part{chosen}, &Object{Trace: w.written(key, 1)}, cond)
+	}
+	if err := complete(Condition{IfMatch: "another"}); err == nil || len(w.released()) > 0 {
+		t.Fatalf("a refused completion gives %v, and releases %d stripes", err, len(w.released()))
+	}
+	w.must(complete(Condition{}))
+	if released := w.released(); !slices.Equal(released, ids(unused)) {
+		t.Errorf("%d of %d unused stripes are released", len(released), len(unused))
+	}
+}
