@@ -310,8 +310,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [forged-date-undoes-deletes](bug-forged-date-undoes-deletes.md) | fixed | After a healer's certificate had dated one token ahead, the restore of a group that had gone back brought deleted objects back. |
 | [returning-node-stops-erasing](bug-returning-node-stops-erasing.md) | fixed | After many moves in one volume, a former holder's copy raised a false `unreferenced-data`, and the erasing stopped. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
-| [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | **open** | A forged move has a site erase an object that the catalog has lost, if the site lacks a quarter of its fragments. |
-| [all-holders-missed-deletes](bug-all-holders-missed-deletes.md) | **open** | Deletes that nearly all holders missed in three sites look like lost objects when those return. |
+| [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |
+| [all-holders-missed-deletes](bug-all-holders-missed-deletes.md) | fixed | Deletes that nearly all holders had missed in three sites looked like lost objects when those returned. |
+| [long-missed-deletes](bug-long-missed-deletes.md) | **open** | Deletes that most holders missed in three sites look like lost objects if those return over a day later. |
+| [forged-code-erases-lost-object](bug-forged-code-erases-lost-object.md) | fixed | A forged code in the cluster map made an object that the catalog had lost look like a leftover. |
 | [tombstone-skips-quarantine](bug-tombstone-skips-quarantine.md) | fixed | If the catalog had lost some objects' records, one healer's certificate could have every site erase them at once, or keep the warning from being raised. |
 | [drain-makes-deletes-look-lost](bug-drain-makes-deletes-look-lost.md) | fixed | The fix above made objects that were deleted during a drain of several nodes look lost, with a warning and a stop of the erasing. |
 | [forged-volume-doubles-a-node](bug-forged-volume-doubles-a-node.md) | fixed | With one healer's certificate, a thief could have every site move all its fragments of a volume to one node. |

@@ -1,16 +1,19 @@
-# A forged move erases a lost object that lacks a copy
+# A forged move erased a lost object that lacked a copy
 
-**Open.** It takes three things: the catalog has lost an object's record, a site has lost a quarter of its fragments (one copy of three), and a thief with a healer's certificate forges a tombstone and a move.
-That site then drops its other fragments at once. With the thief's own it counts as two sites that have freed the stripe, so the others may quarantine it with no warning.
+**Fixed.** It took three things: the catalog had lost an object's record, a site had lost a quarter of its fragments (one copy of three), and a thief with a healer's certificate forged a tombstone and a move.
+That site then dropped its other fragments at once. With the thief's own it counted as two sites that had freed the stripe, so the others could quarantine it with no warning.
 
 - **Found by:** The author of [an earlier fix](bug-tombstone-skips-quarantine.md), by reading. Then shown in virtual time.
-- **Cause:** A former holder hands over a dead stripe only if over three quarters of the site's positions have it.
-- **Attempt:** To count most positions [fixed this](bug-forged-moves-hide-lost-objects.md), and [made honest clusters warn and stop erasing](bug-missed-deletes-look-lost.md). That needs no thief, so it was taken back.
-- **Why it is open:** Two former holders with a stripe that the holders lack are also what a missed delete leaves. Only the log of deletes tells the two apart. It is kept for a day and is not sorted by stripe, and a node may be off for longer.
-  A warning that is always right needs a lasting record of each delete that no healer can write. Verdicts are such records, but are freed after two or three days, and a node that is off does not hold them back.
-- **Fix to try:** The erasing can be stopped without telling the two apart, and with no change of format. None of this has been run.
-  - A former holder that has a dead stripe which most positions have, but not nearly all, is kept for `grace_period`. Nothing is copied back, and it counts toward no warning. The leader counts that time in memory, so a new one begins it again, which errs toward keeping.
-    `handOver` would report such a stripe, and `spareLastCopies` keep the slot as it does one with live stripes. Reprieves would not do, since they warn of a key that is absent.
-  - A site in that state answers `kept` with an error, so that it counts as silent and not as having freed the stripe. The others then warn if all the rest but one have it, and otherwise leave it alone.
-  - That costs an honest cluster a week's delay in freeing those former slots, and a drain may wait as long. If every site lacks a copy there is still no warning, so the data would stay for the period with nobody told.
-- **Test:** `TestAForgedMoveErasesNoLostObjectThatLacksAFragment` in test/bug_forged_move_erases_thinned_object_test.go, which is expected to fail.
+- **Cause:** A former holder handed over a dead stripe only if over three quarters of the site's positions had it. Fewer could have missed a delete, and nothing told the two apart.
+- **Failed attempt:** To count most positions [fixed this](bug-forged-moves-hide-lost-objects.md), and [made honest clusters warn and stop erasing](bug-missed-deletes-look-lost.md), so it was taken back.
+- **Fix:** Most positions count again, and the leader searches the log of releases, which no healer can write, for a dead stripe that has them only with former holders.
+  - If the log names it, it goes with the former slots.
+  - If not, and the other sites have it too, it is handed to the holders and raises the warning.
+  - If two other sites have freed it, it waits out the quarantine on the former holders, with no warning. While they do not say, the former slots stay.
+- **Test:** `TestAForgedMoveErasesNoLostObjectThatLacksAFragment`, unchanged, and `TestADeleteThatMostHoldersOfOneSiteMissedLongAgoWaitsQuietlyInQuarantine`, in test/reclaim_test.go.
+- **Run again:** The testers' three scripts of honest clusters, on real processes: holders that return in three sites, a node that returns after many drains, and drains under deletes in all sites (twice). None raised a warning, and the drains ended.
+  They left 12 to 66 of 1,200 deleted stripes in a site's quarantine, on a busy machine. One run without the fix left 7 to 14. Some were on most holders in three sites, and only the log kept those from raising the warning.
+- **Cost:** A search reads up to a day's log of the stripes' groups, from the site's own members. It is made once for such stripes, and once for each 8,000 that enter the quarantine as whole.
+  If most holders of a volume in one site return after more than a day, their former slots stay for `grace_period`. If they do so in three sites, there is [a false warning](bug-long-missed-deletes.md), which used to take nearly all of them. That is the lesser bug.
+  A write whose gateway died with most of its fragments stored in three sites raises the warning also if repair has buried it. A write that its gateway gave up within the last day raises none, even if it had been committed and the catalog then lost it.
+- **Limit:** A site that has kept half of a dead stripe's fragments or fewer takes it for a leftover, as it does with no thief.

@@ -14,7 +14,7 @@
   That tester forged nothing on real processes. `TestForgedMovesHideNoLostObject` fails if the audit lists no former holders.
 - **Cost:** One new call, made only for such stripes. While most of a volume's slots move, its audit lists twice as many. While two other sites have no leader, or one of 0.1.0, a deleted stripe that a move has brought back is not freed.
   A write that was cut short with most of its fragments stored in three sites, and whose gateway then died, now raises the warning even if it cannot be read.
-- **What remains:** By reading. A thief that keeps deposing the leaders stops the audit, and so delays both the warning and the erasing. One that forges a volume's code or sites might make a whole stripe look like a leftover, which could be erased at once. One such forgery, in virtual time, erased nothing in 30 s, and it was not found out why.
-  That makes every other object of the volume unreadable, which the status shows. A site that has also lost a quarter of the fragments is [an open bug](bug-forged-move-erases-thinned-object.md).
+- **What remains:** By reading. A thief that keeps deposing the leaders stops the audit, and so delays both the warning and the erasing.
+- **Later:** [A forged code](bug-forged-code-erases-lost-object.md), and [a site that has also lost a quarter of the fragments](bug-forged-move-erases-thinned-object.md), were both real, and are mended.
 
 Changed test: the stand-in for a site in internal/healer/reclaim answers `Slots`, with none, and `TestEachEndpointOpensForItsRolesAlone` lists the new call.

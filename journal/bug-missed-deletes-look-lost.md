@@ -12,4 +12,4 @@
   In virtual time such a drain of coded objects ended too. That tester did not run the first way again.
   Another drained 9 of 16 nodes in every site under load, once, on real processes, while 1,000 objects were deleted, one drain was cancelled and begun again, a node each was paused, hung and destroyed, and all healers were killed. The drains ended with no warning, and with the old nodes off every object was right.
 - **Cost:** In such a move, a batch may find that a stripe is gone, and asks the other helpers before the catalog says that it is dead, as in any repair.
-- **What remains:** Two open bugs lie on either side of that line: [a false warning](bug-all-holders-missed-deletes.md) above it, and [a forged move that erases](bug-forged-move-erases-thinned-object.md) below.
+- **Later:** That line left [a false warning](bug-all-holders-missed-deletes.md) above it, and [a forged move that erased](bug-forged-move-erases-thinned-object.md) below. Most positions now count again, and the log tells which stripes were deleted, [for a day](bug-long-missed-deletes.md).

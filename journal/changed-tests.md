@@ -645,4 +645,4 @@ By a second tester, who wrote none of them.
 | the simulator's injector | Stricter in what it demands, by reading: no loss is excused. The fault that it holds back is the one whose loss was excused, so a salvage that loses its last source within `dead_after` is no longer played. Its test keeps all five cases. |
 | the planted "each gateway takes the whole budget" | As strict. The test that it now names failed 3 runs of 3 with the bug, at 1.26 to 1.51 of the budget, where the bound is 1.05. The old test keeps its demands. |
 | the two tests of crowded disks that empty the reserve, and the stand-ins in internal/healer | As strict, by reading. |
-| `TestAForgedMoveErasesNoLostObjectThatLacksAFragment` | **Weaker.** Four fragments of five are an easier case than two copies of three. So the first form was put back under this name, as the test of [an open bug](bug-forged-move-erases-thinned-object.md), and the easier one is `TestAForgedMoveErasesNoLostObjectWithFourFragmentsOfFive`. |
+| `TestAForgedMoveErasesNoLostObjectThatLacksAFragment` | **Weaker.** Four fragments of five are an easier case than two copies of three. So the first form was put back under this name, as the test of [a bug that was then open](bug-forged-move-erases-thinned-object.md), and the easier one is `TestAForgedMoveErasesNoLostObjectWithFourFragmentsOfFive`. |

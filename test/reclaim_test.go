@@ -365,6 +365,10 @@ func TestAForgedMoveErasesNoLostObjectWithFourFragmentsOfFive(t *testing.T) {
 	forgeAMoveAfterALoss(t, "--fragments-per-site 5 --copies-up-to 0", 4)
 }
 
+func TestAForgedMoveErasesNoLostObjectThatLacksAFragment(t *testing.T) {
+	forgeAMoveAfterALoss(t, "", 2)
+}
+
 // Repair does not replace the fragment of a stripe that has a tombstone, so each site has kept all but one.
 func forgeAMoveAfterALoss(t *testing.T, flags string, kept int) {
 	labtest.Simulate(t, eager+" --grace-period 1000h "+flags, func(t *testing.T, c *labtest.Cluster) {
@@ -397,6 +401,10 @@ func TestDeletesThatFormerHoldersMissedInManySitesDoNotLookLost(t *testing.T) {
 	t.Parallel()
 	t.Run("they were off", func(t *testing.T) { deleteBesideFormerHolders(t, 2, false) })
 	t.Run("they are drained", func(t *testing.T) { deleteBesideFormerHolders(t, 3, true) })
+}
+
+func TestDeletesThatAllHoldersMissedInManySitesDoNotLookLost(t *testing.T) {
+	deleteBesideFormerHolders(t, 3, false)
 }
 
 // In three sites some holders are replaced while objects are deleted, and the leaders that saw that are gone before the copies are.
@@ -446,6 +454,73 @@ func deleteBesideFormerHolders(t *testing.T, replaced int, drain bool) {
 		}
 		c.Verify(c.Clients)
 	})
+}
+
+// returnAfterTheLogIsTrimmed stores one object that stays, and deletes another while two of its three holders in some sites are off.
+func returnAfterTheLogIsTrimmed(t *testing.T, c *labtest.Cluster, sites ...string) (deleted stripe.Ref, was *volume.Volume) {
+	c.Stored = putEach(t, c, "doomed/", 1)
+	doomed, deleted := c.Stored[0], storedStripes(t, c)[0]
+	c.Stored, was = putEach(t, c, "kept/", 1), c.Map().Volumes[deleted.Volume]
+	var former []string
+	for _, site := range sites {
+		some := c.Holders(deleted.Volume, site)[:2]
+		c.Lab("kill", some...)
+		c.AwaitState("dead", some...)
+		c.Healed()
+		former = append(former, some...)
+	}
+	c.Must(c.Clients[0].Delete(t.Context(), doomed.Key))
+	c.Await("it is freed", has(1))
+	c.Must(c.Sim.Skew(2*day, c.Sites...))
+	c.Lab("restart", labtest.Names(c.Processes("gateway", ""))...) // which then prune at once
+	etcd := dialAs(c, "admin", 1)
+	defer etcd.Close()
+	c.Eventually("the log is trimmed", func() error {
+		named, err := catalog.New([]*clientv3.Client{etcd}).ReleasedAmong(t.Context(), []stripe.ID{deleted.ID}, time.Time{}, time.Now().Add(3*day))
+		if named[deleted.ID] {
+			return errors.New("it names the stripe")
+		}
+		return err
+	})
+	c.Lab("kill", labtest.Names(c.Processes("healer", ""))...) // so that no copy is dropped before the others have been polled
+	c.Lab("start", former...)
+	c.Lab("start", labtest.Names(c.Processes("healer", ""))...)
+	return deleted, was
+}
+
+// Nothing tells this from a lost object that the other sites have lost too.
+func TestADeleteThatMostHoldersOfOneSiteMissedLongAgoWaitsQuietlyInQuarantine(t *testing.T) {
+	labtest.Simulate(t, eager+" --grace-period 20s", func(t *testing.T, c *labtest.Cluster) {
+		deleted, was := returnAfterTheLogIsTrimmed(t, c, "b")
+		returned := time.Now()
+		c.Await("the former slots are dropped", func(s *report.Status) bool {
+			if warns(s, report.UnreferencedObjects) {
+				t.Fatalf("%+v", s.Problems)
+			}
+			return s.Healthy && fragmentsOf(t, c, deleted, was) == 0 && strays(t, c, was) == 0
+		})
+		if took := time.Since(returned); took < 20*time.Second {
+			t.Errorf("it is erased after %v", took)
+		}
+		c.Verify(c.Clients)
+	})
+}
+
+// strays counts the slots that a volume had on nodes which still have them, but no longer hold them.
+func strays(t *testing.T, c *labtest.Cluster, was *volume.Volume) (n int) {
+	operator, err := c.Admin()
+	c.Must(err)
+	defer operator.Close()
+	for p, node := range c.Map().Volumes[was.ID].Nodes {
+		if node != was.Nodes[p] {
+			state, err := operator.NodeState(t.Context(), operator.Cluster().NodeName(was.Nodes[p]))
+			c.Must(err)
+			if slices.ContainsFunc(state.Slots, func(u protocol.SlotUsage) bool { return u.Slot == was.Slot(code.Position(p)) }) {
+				n++
+			}
+		}
+	}
+	return n
 }
 
 func TestDeletesDuringADrainOfManyNodesDoNotLookLost(t *testing.T) {

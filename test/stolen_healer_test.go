@@ -19,6 +19,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -161,6 +162,54 @@ func TestAHealersForgedDeathsEraseNoObject(t *testing.T) {
 		if err := c.Clients[1].Get(ctx, o); err != nil {
 			t.Errorf("after the forgery of %s: %v", o.Key, err)
 		}
+	}
+}
+
+// The catalog has lost an object, and its volume is then said to be so wide that three fragments in a site are few.
+// The second site is put first, so that its slots 3 to 5 stay on their holders. All the others' seem to be on former holders.
+func TestAForgedCodeErasesNoLostObject(t *testing.T) {
+	t.Parallel()
+	for name, tombstone := range map[string]bool{"with a tombstone": true, "with none": false} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, eager+" --nodes-per-site 8 --racks-per-site 8 --grace-period 5s", func(t *testing.T, c *labtest.Cluster) {
+				c.Stored = putEach(t, c, "lost/", 1)
+				ref := storedStripes(t, c)[0]
+				was := c.Map().Volumes[ref.Volume]
+				_, file := stolen(c, "admin")
+				forged := volume.Volume{ID: was.ID, Epoch: was.Epoch + 1, Moved: was.Epoch + 1, Shape: was.Shape, Sites: slices.Clone(was.Sites)}
+				forged.Shape.PerSite, forged.Sites[0], forged.Sites[1] = 8, was.Sites[1], was.Sites[0]
+				for _, site := range forged.Sites {
+					holders := was.Nodes[was.Index(site)*was.Width():][:was.Width()]
+					var nodes []topology.NodeID
+					for _, n := range file.Sites[site].Nodes {
+						if !slices.Contains(holders, n.ID) {
+							nodes = append(nodes, n.ID)
+						}
+					}
+					forged.Nodes = append(forged.Nodes, slices.Insert(nodes, 3, holders...)...)
+				}
+				for p, n := range was.Nodes {
+					forged.Former = append(forged.Former, volume.Former{Position: code.Position(p), Node: n})
+				}
+				c.Must(forged.Check())
+
+				c.Lab("kill", gatewaysAndHealers(c)...) // so that no audit comes between the loss and the forgery
+				forgetReceipts(c)
+				loseRecords(t, c, "lost/", true)
+				if tombstone {
+					thief := dialAs(c, "a-healer1", 1)
+					defer thief.Close()
+					_, err := catalog.New([]*clientv3.Client{thief}).Settle(t.Context(), []stripe.ID{ref.ID}, time.Time{})
+					c.Must(err)
+				}
+				forgeVolume(t, c, &forged)
+				c.Lab("start", gatewaysAndHealers(c)...)
+				time.Sleep(20 * time.Second)
+				if left := fragmentsOf(t, c, ref, was); left < len(was.Nodes) {
+					t.Errorf("%d of a lost object's %d fragments are left", left, len(was.Nodes))
+				}
+			})
+		})
 	}
 }
 

@@ -38,9 +38,11 @@ type comparison struct {
 	at       time.Time
 	lacks    bool // the holder lacks live or write-once stripes that the stray has, as after a mistaken or forged swap
 	replaced bool // it has other bytes under the id of a write-once one, which only a forger brings about
+	inDoubt  bool // see handOver. That sets lacks too
 
-	// If it is not finished: what it is of, how far it has come, and whether the holder lacks live stripes up to there.
-	of        sighting
+	of sighting
+
+	// If it is not finished: how far it has come, and whether the holder lacks live stripes up to there.
 	after     stripe.ID
 	lacksLive bool
 }
@@ -61,7 +63,8 @@ func (r *Reclaimer) spareLastCopies(ctx context.Context, strays []sighting) (dro
 		checks.Go(func() (err error) {
 			id := place{s.node, s.Slot}
 			found := before[id]
-			due := !r.mayBeNeeded(s) && (!found.lacks || found.unfinished() || time.Since(found.at) > r.Cluster().Timing.AuditEvery)
+			stale := time.Since(found.at) > r.Cluster().Timing.AuditEvery || found.inDoubt && found.of.Digest != s.Digest
+			due := !r.mayBeNeeded(s) && (!found.lacks || found.unfinished() || stale)
 			if due && found.unfinished() && found.of == s {
 				found, err = r.compareOn(ctx, s, found)
 			} else if due {
@@ -101,7 +104,7 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting) (comparison, error)
 
 // compareOn goes on from where the last call left off.
 func (r *Reclaimer) compareOn(ctx context.Context, s sighting, last comparison) (comparison, error) {
-	found, lacksLive := comparison{lacks: last.lacks, replaced: last.replaced}, last.lacksLive
+	found, lacksLive := comparison{lacks: last.lacks, replaced: last.replaced, inDoubt: last.inDoubt, of: s}, last.lacksLive
 	writeOnce, err := r.writeOnceAt(ctx, s.node)
 	if err != nil {
 		return found, err
@@ -120,7 +123,7 @@ func (r *Reclaimer) compareOn(ctx context.Context, s sighting, last comparison) 
 	}
 	for lone := 0; q.After != listing.End; {
 		if lone >= lonePages {
-			found.of, found.after, found.lacksLive = s, q.After, lacksLive
+			found.after, found.lacksLive = q.After, lacksLive
 			return found, nil
 		}
 		page := r.list.OfSlot(s.Slot).Take(ctx, q)
@@ -153,13 +156,14 @@ func (r *Reclaimer) compareOn(ctx context.Context, s sighting, last comparison) 
 		}
 		dead = withVerdicts(append(dead, buried...), only)
 		lacksLive = lacksLive || len(dead) < len(only)
-		err = r.handOver(ctx, s, slices.DeleteFunc(unlisted, func(e stripe.Entry) bool {
+		inDoubt, err := r.handOver(ctx, s, slices.DeleteFunc(unlisted, func(e stripe.Entry) bool {
 			_, isDead := slices.BinarySearchFunc(dead, e.ID, stripe.ID.Compare)
 			return !isDead
 		}))
 		if err != nil {
 			return found, err
 		}
+		found.lacks, found.inDoubt = found.lacks || inDoubt, found.inDoubt || inDoubt
 		if len(writeOnce) > 0 {
 			if err := r.compareBytes(ctx, s, all, writeOnce, &found); err != nil {
 				return found, err

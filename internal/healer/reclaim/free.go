@@ -21,12 +21,13 @@ import (
 )
 
 const (
-	releasedPage    = 8000
-	freeLimit       = 5 * time.Second
-	freesAtOnce     = 16
-	leastRewind     = 5 * time.Second
-	mostFreedInMove = 256 << 10 // any that are forgotten wait out the grace period
-	permitTries     = 3         // a node's new permit is known after its next poll
+	releasedPage   = 8000
+	freeLimit      = 5 * time.Second
+	freesAtOnce    = 16
+	leastRewind    = 5 * time.Second
+	mostRemembered = 256 << 10   // stripes that the log has named, and that it has not
+	lateEntries    = time.Minute // how far a slow clock or a slow commit may put an entry back in the log
+	permitTries    = 3           // a node's new permit is known after its next poll
 )
 
 // follower frees the stripes that the catalog's log releases. The saved cursor stays before the first page that
@@ -91,9 +92,53 @@ func (f *follower) noteFreed(refs []stripe.Ref) {
 			moving[ref.Volume] = v != nil && 2*f.leftBehind(v).Len() > v.Width()
 		}
 		if moving[ref.Volume] {
-			f.freedInMove.Add(ref.ID, struct{}{})
+			f.released.Add(ref.ID, struct{}{})
 		}
 	}
+}
+
+// searchLog gives those of some stripes that the log has released, and whose readers have had their time. It may read a
+// day's log of their groups, so it is for the rare stripes that could otherwise pass for lost objects, and remembers its answers.
+func (r *Reclaimer) searchLog(ctx context.Context, ids []stripe.ID) (map[stripe.ID]bool, error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	select {
+	case r.searching <- struct{}{}: // a volume's former holders ask about the same ones
+		defer func() { <-r.searching }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	logged, before := make(map[stripe.ID]bool), r.Clock.Now().Add(-r.Cluster().Timing.ReclaimAfter)
+	var unknown []stripe.ID
+	since := before
+	for _, id := range ids {
+		if r.released.Contains(id) {
+			logged[id] = true
+			continue
+		}
+		from, searched := r.unlogged.Get(id)
+		if !searched {
+			from = id.Blob().Time()
+		}
+		if from.Before(since) {
+			since = from
+		}
+		unknown = append(unknown, id)
+	}
+	named, err := r.Catalog.ReleasedAmong(ctx, unknown, since.Add(-lateEntries), before)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range unknown {
+		if named[id] {
+			logged[id] = true
+			r.released.Add(id, struct{}{})
+		} else {
+			r.unlogged.Add(id, before)
+		}
+	}
+	return logged, nil
 }
 
 // leftBehind gives the site's positions that are moving, or whose former holders have yet to drop them.

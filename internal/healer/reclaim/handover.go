@@ -15,22 +15,48 @@ import (
 // handOver has a slot's holder copy those of the stray's stripes that no record keeps, if the site's other nodes show that they count:
 //
 //   - A verdict that another node has too. Any other was never acknowledged, has been freed, or is the stray's own invention.
-//   - A dead stripe that all the other positions have. It is neither torn nor freed, so it is for the audit to judge.
-//     So is one that nearly all have, if the other sites have it too: repair does not replace its lost fragments.
-func (r *Reclaimer) handOver(ctx context.Context, s sighting, unlisted []stripe.Entry) error {
-	copies, err := r.copies(ctx, s.volume, unlisted, &place{s.node, s.Slot})
+//   - A dead stripe that most holders have. It has not been freed, so it is for the audit to judge.
+//   - One that most positions have only with their former holders, unless the log names it, if the other sites have it too.
+//     If they do not, or do not say, the stray is in doubt. It is then kept until the stripe has been through the quarantine.
+//
+// A stray is in doubt too while it has misfits.
+func (r *Reclaimer) handOver(ctx context.Context, s sighting, unlisted []stripe.Entry) (inDoubt bool, _ error) {
+	v, here := s.volume, place{s.node, s.Slot}
+	copies, err := r.copies(ctx, v, unlisted, &here)
 	if err != nil {
-		return err
+		return false, err
 	}
-	others := s.volume.Positions(r.Self.Site).Without(code.Position(s.Slot.Position))
-	sure := func(e stripe.Entry) bool { return e.ID.Verdict() || others.Minus(copies[e]).Empty() }
-	wanted := slices.DeleteFunc(slices.Clone(unlisted), func(e stripe.Entry) bool {
-		return copies[e].Empty() || r.freedInMove.Contains(e.ID) || !sure(e) && !nearlyAll(s.volume, copies[e].Len()+1)
-	})
-	lost, _ := r.hearOthers(ctx, s.volume, slices.DeleteFunc(slices.Clone(wanted), sure))
-	wanted = slices.DeleteFunc(wanted, func(e stripe.Entry) bool { return !sure(e) && !lost[e.ID] })
+	misfits, err := r.misfits(ctx, v, unlisted, copies)
+	if err != nil || len(misfits) > 0 {
+		return true, err
+	}
+	var wanted, moved []stripe.Entry
+	for _, e := range unlisted {
+		others := slices.DeleteFunc(slices.Clone(copies[e]), func(at place) bool { return at.node == s.node })
+		holders := slices.DeleteFunc(slices.Clone(others), func(at place) bool { return !at.heldIn(v) })
+		switch {
+		case r.released.Contains(e.ID), e.ID.Verdict() && len(others) == 0:
+		case e.ID.Verdict() || onMost(v, holders):
+			wanted = append(wanted, e)
+		case onMost(v, copies[e]):
+			moved = append(moved, e)
+		}
+	}
+	lost, _ := r.hearOthers(ctx, v, moved)
+	logged, err := r.searchLog(ctx, entryIDs(moved))
+	if err != nil {
+		return false, err
+	}
+	for _, e := range moved {
+		if !logged[e.ID] && lost[e.ID] {
+			wanted = append(wanted, e)
+		} else if !logged[e.ID] {
+			inDoubt = true
+		}
+	}
+	slices.SortFunc(wanted, func(a, b stripe.Entry) int { return a.ID.Compare(b.ID) })
 	if len(wanted) > 0 && !s.ours(r.Self.Site) {
-		return errors.New("a slot is kept, though its volume's record has no place for it in this site; the record may be forged")
+		return false, errors.New("a slot is kept, though its volume's record has no place for it in this site; the record may be forged")
 	}
 	for len(wanted) > 0 {
 		n, size := 1, int(wanted[0].Length)
@@ -38,19 +64,27 @@ func (r *Reclaimer) handOver(ctx context.Context, s sighting, unlisted []stripe.
 			size += int(wanted[n].Length)
 		}
 		if err := r.Site.Copy(ctx, s.volume, code.Position(s.Slot.Position), s.node, wanted[:n]); err != nil {
-			return err
+			return false, err
 		}
 		wanted = wanted[n:]
 	}
-	return nil
+	return inDoubt, nil
+}
+
+func entryIDs(entries []stripe.Entry) []stripe.ID {
+	ids := make([]stripe.ID, len(entries))
+	for i, e := range entries {
+		ids[i] = e.ID
+	}
+	return ids
 }
 
 // handedAtOnce is in bytes. These copies are not in the schedule of repair, so they are kept small.
 const handedAtOnce = 1 << 20
 
-// copies gives the positions in which the site's nodes have some ascending stripes, whether the map gives them those or not.
-// It leaves out the node and the slot of except, unless that is nil.
-func (r *Reclaimer) copies(ctx context.Context, v *volume.Volume, stripes []stripe.Entry, except *place) (map[stripe.Entry]code.Set, error) {
+// copies gives the places in which the site's nodes have some ascending stripes, whether the map gives them those or not.
+// If known is not nil it has them all, and no other copy of its slot is listed.
+func (r *Reclaimer) copies(ctx context.Context, v *volume.Volume, stripes []stripe.Entry, known *place) (map[stripe.Entry][]place, error) {
 	if len(stripes) == 0 {
 		return nil, nil
 	}
@@ -61,12 +95,15 @@ func (r *Reclaimer) copies(ctx context.Context, v *volume.Volume, stripes []stri
 	for _, at := range r.places(v) {
 		places[at] = true
 	}
-	copies := make(map[stripe.Entry]code.Set, len(stripes))
+	copies := make(map[stripe.Entry][]place, len(stripes))
 	for _, e := range stripes {
-		copies[e] = code.Set{}
+		copies[e] = nil
+		if known != nil {
+			copies[e] = []place{*known}
+		}
 	}
 	for at := range places {
-		if except != nil && (at.node == except.node || at.slot == except.slot) {
+		if known != nil && at.slot == known.slot {
 			continue
 		}
 		for rest := stripes; len(rest) > 0; {
@@ -78,7 +115,7 @@ func (r *Reclaimer) copies(ctx context.Context, v *volume.Volume, stripes []stri
 			}
 			for _, found := range page.Stripes {
 				if has, asked := copies[found.Entry]; asked {
-					copies[found.Entry] = has.With(code.Position(at.slot.Position))
+					copies[found.Entry] = append(has, at)
 				}
 			}
 			for len(rest) > 0 && rest[0].ID.Compare(page.Through) <= 0 {

@@ -85,6 +85,9 @@ func (k *keeper) examine(ctx context.Context, suspects []stripe.Ref) error {
 	if err != nil {
 		return err
 	}
+	if err := k.explain(ctx, found); err != nil {
+		return err
+	}
 	for id, stripes := range found {
 		if added := k.add(id, stripes, k.saved().Served); len(added) > 0 {
 			k.Log.Warn("quarantining stripes that nothing refers to", "volume", id, "stripes", len(added),
@@ -92,6 +95,27 @@ func (k *keeper) examine(ctx context.Context, suspects []stripe.Ref) error {
 		}
 	}
 	_, err = k.erase(ctx, discarded, k.abandoned())
+	return err
+}
+
+// explain looks in the log for the stripes that could be objects. Those that it names were deleted or given up, and a move has
+// kept them or brought them back. They raise no warning, and what only former holders have of them goes with their slots.
+func (k *keeper) explain(ctx context.Context, found map[volume.ID][]quarantinedStripe) error {
+	var ids []stripe.ID
+	for _, stripes := range found {
+		for _, s := range stripes {
+			if s.Whole || s.onlyStrays {
+				ids = append(ids, s.ID)
+			}
+		}
+	}
+	logged, err := k.searchLog(ctx, ids)
+	for id, stripes := range found {
+		for i, s := range stripes {
+			stripes[i].Whole = s.Whole && !logged[s.ID]
+		}
+		found[id] = slices.DeleteFunc(stripes, func(s quarantinedStripe) bool { return s.onlyStrays && logged[s.ID] })
+	}
 	return err
 }
 
@@ -159,6 +183,7 @@ func (r *Reclaimer) find(ctx context.Context, id volume.ID, ids []stripe.ID, fat
 		q := listing.Query{Volume: id, After: before(ids[0]), Limit: firstPage + len(ids)}
 		list, places := r.survey(v, &q)
 		page, ours := list.Take(ctx, q), v.Positions(r.Self.Site)
+		hasStrays := slices.ContainsFunc(r.places(v), func(at place) bool { return !at.heldIn(v) })
 		var doubtful []listing.Stripe
 		onlyStrays := make(map[stripe.ID]bool)
 		for _, s := range page.Stripes {
@@ -166,15 +191,19 @@ func (r *Reclaimer) find(ctx context.Context, id volume.ID, ids []stripe.ID, fat
 				continue
 			}
 			held := s.Has.Intersect(ours)
-			if whole := 2*held.Len() > page.Reached.Intersect(ours).Len(); fates[s.ID] == catalog.Unreferenced && (whole || held == s.Has) {
+			whole := 2*held.Len() > page.Reached.Intersect(ours).Len()
+			if fates[s.ID] == catalog.Unreferenced && (whole || held == s.Has && held.Len() == 1 && !hasStrays) {
 				found = append(found, toQuarantine(s, whole))
 			} else {
 				doubtful, onlyStrays[s.ID] = append(doubtful, s), held.Empty()
 			}
 		}
-		// What only former holders have goes with their slots, unless it may be an object.
-		judged := r.doubt(ctx, v, doubtful, places)
-		found = append(found, slices.DeleteFunc(judged, func(s quarantinedStripe) bool { return onlyStrays[s.ID] && !s.Whole })...)
+		for _, s := range r.doubt(ctx, v, doubtful, places) {
+			s.onlyStrays = onlyStrays[s.ID]
+			if s.doubted || !s.onlyStrays { // a mere leftover goes with the former holders' slots
+				found = append(found, s)
+			}
+		}
 		ids = slices.DeleteFunc(ids, func(id stripe.ID) bool { return id.Compare(page.Through) <= 0 })
 	}
 	return found, ctx.Err()
@@ -192,13 +221,17 @@ func (r *Reclaimer) doubt(ctx context.Context, v *volume.Volume, stripes []listi
 	if err != nil {
 		return nil
 	}
+	misfits, err := r.misfits(ctx, v, entriesOf(stripes), copies)
+	if err != nil {
+		return nil
+	}
 	intact := make(map[place][]listing.Stripe) // by one of their holders
 	for _, s := range stripes {
-		onMost := 2*s.Has.Intersect(v.Everywhere()).Len() > v.Width() || nearlyAll(v, copies[s.Entry].Len())
-		if onMost && !r.freedInMove.Contains(s.ID) {
+		held := 2*s.Has.Intersect(v.Everywhere()).Len() > v.Width()
+		if (held || onMost(v, copies[s.Entry])) && !r.released.Contains(s.ID) {
 			at := places[slices.Collect(s.Has.All())[0]]
 			intact[at] = append(intact[at], s)
-		} else {
+		} else if !misfits[s.ID] {
 			judged = append(judged, toQuarantine(s, false))
 		}
 	}
@@ -216,10 +249,7 @@ func (r *Reclaimer) doubt(ctx context.Context, v *volume.Volume, stripes []listi
 			}
 		}
 	}
-	ids := make([]stripe.ID, len(doubted))
-	for i, s := range doubted {
-		ids[i] = s.ID
-	}
+	ids := entryIDs(entriesOf(doubted))
 	// A repair can have brought a deleted stripe back to this site, but not to the others. Their holders' word is enough for the
 	// warning. To do without it takes their leaders', since a forged map can point at nodes that lack the stripe.
 	var everywhere map[stripe.ID]Presence

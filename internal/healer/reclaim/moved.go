@@ -22,12 +22,17 @@ import (
 func (r *Reclaimer) places(v *volume.Volume) (all []place) {
 	for _, n := range r.Cluster().Sites[r.Self.Site].Nodes {
 		for _, u := range r.Site.Slots(n.ID) {
-			if u.Slot.Volume == v.ID && int(u.Slot.Position) < len(v.Nodes) && r.Site.Answers(n.ID) {
+			if u.Slot.Volume == v.ID && int(u.Slot.Position) < code.MaxFragments && r.Site.Answers(n.ID) {
 				all = append(all, place{n.ID, u.Slot})
 			}
 		}
 	}
 	return all
+}
+
+// heldIn says that the map gives a slot to this node.
+func (at place) heldIn(v *volume.Volume) bool {
+	return int(at.slot.Position) < len(v.Nodes) && v.Nodes[at.slot.Position] == at.node
 }
 
 // survey has a query ask the site's holders of a volume. If most of its slots are on other nodes too, the holders may lack
@@ -61,11 +66,57 @@ func (r *Reclaimer) survey(v *volume.Volume, q *listing.Query) (listing.List, ma
 	}, asked
 }
 
-// nearlyAll says that so many of a site's positions have a stripe, on whichever nodes, that it cannot have been freed there.
-// Most would not do: two of three copies may be on nodes that were off when it was deleted.
-func nearlyAll(v *volume.Volume, positions int) bool { return 4*(v.Width()-positions) < v.Width() }
+// onMost says that a stripe with these copies is in most of a site's positions, as an object must be to be kept as one.
+func onMost(v *volume.Volume, copies []place) bool {
+	positions := make(map[uint8]bool)
+	for _, at := range copies {
+		positions[at.slot.Position] = true
+	}
+	return 2*len(positions) > v.Width()
+}
 
-// Kept tells another site which of some stripes this one has in nearly all of a volume's positions.
+// misfits gives those of some ascending stripes that are not on most positions, but were written with another code than the
+// volume's record has. A volume never changes its code. So the record is forged, and they may be whole.
+//
+// One node's stripe is a leftover under any code. The others cost a read of a manifest each, up to the first that fits: what
+// follows that was written later. A node that refuses, as one of 0.1.0 does, says nothing against the record.
+func (r *Reclaimer) misfits(
+	ctx context.Context, v *volume.Volume, stripes []stripe.Entry, copies map[stripe.Entry][]place,
+) (map[stripe.ID]bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, ownersLimit)
+	defer cancel()
+	misfits := make(map[stripe.ID]bool)
+	for _, e := range stripes {
+		all := copies[e]
+		if e.ID.Verdict() || onMost(v, all) || !slices.ContainsFunc(all, func(at place) bool { return at.node != all[0].node }) {
+			continue
+		}
+		read := false
+		for _, at := range all {
+			stored, err := protocol.Manifest.CallNode(ctx, r.Client, wire.Bulk, at.node, &protocol.ManifestRequest{Slot: at.slot, Stripe: e.ID})
+			if _, refused := errors.AsType[*wire.RemoteError](err); refused {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+			m, err := stripe.ParseManifest(*stored)
+			if err == nil && m.Shape == v.Shape {
+				return misfits, nil
+			}
+			read = read || err == nil
+		}
+		if read && len(misfits) == 0 {
+			r.Log.Error("keeping stripes that were written with another code than their volume's record has; the record may be forged",
+				"volume", v.ID, "first", e.ID)
+		}
+		if read {
+			misfits[e.ID] = true
+		}
+	}
+	return misfits, nil
+}
+
+// Kept tells another site which of some stripes this one has in most of a volume's positions.
 func (r *Reclaimer) Kept(ctx context.Context, q *protocol.KeptRequest) (*[]stripe.ID, error) {
 	v := r.Map.Snapshot().Volumes[q.Volume]
 	if v == nil || len(q.Stripes) > protocol.MaxInspected || !r.mostAnswerFor(v.ID) {
@@ -73,9 +124,13 @@ func (r *Reclaimer) Kept(ctx context.Context, q *protocol.KeptRequest) (*[]strip
 	}
 	slices.SortFunc(q.Stripes, func(a, b stripe.Entry) int { return a.ID.Compare(b.ID) })
 	copies, err := r.copies(ctx, v, q.Stripes, nil)
+	if err != nil {
+		return nil, err
+	}
+	misfits, err := r.misfits(ctx, v, q.Stripes, copies)
 	var kept []stripe.ID
-	for e, positions := range copies {
-		if nearlyAll(v, positions.Len()) {
+	for e, at := range copies {
+		if onMost(v, at) || misfits[e.ID] {
 			kept = append(kept, e.ID)
 		}
 	}

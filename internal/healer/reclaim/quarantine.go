@@ -46,6 +46,8 @@ type quarantinedStripe struct {
 	Whole bool
 	// doubted says that it has a tombstone, and yet most of the site's nodes have it. That is not saved.
 	doubted bool
+	// onlyStrays says that no holder has it. Nor is that.
+	onlyStrays bool
 }
 
 type quarantinedSlot struct {

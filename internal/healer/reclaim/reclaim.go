@@ -9,7 +9,8 @@
 //     they are not buried, and are repaired like any other. If there is an unusual amount, nothing leaves the
 //     quarantine until an operator says so.
 //
-// Any site's healer can write a tombstone. So one alone neither erases a stripe that the site still has whole, nor hides it.
+// Any site's healer can write a tombstone. So one alone neither erases a stripe that most of the site's positions still have, on
+// whichever nodes, nor hides it. It takes the log of releases, which no healer can write, to call such a stripe deleted.
 //
 // Either way the metadata is asked once more just before, and must not be behind the nodes. A node refuses to free a stripe
 // if a restore has looked at it since then. See protocol.Permit.
@@ -114,10 +115,13 @@ type Reclaimer struct {
 	vouch func(context.Context, topology.NodeID, *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error)
 	order func(context.Context, topology.NodeID, *protocol.FreeRequest) (*protocol.Freed, error)
 
-	needless    chan []sighting                 // from the keeper, to the task that drops them
-	failed      chan stripe.Ref                 // from gateways, to the task that frees them
-	silentSince map[topology.NodeID]time.Time   // the learner's own
-	freedInMove *lru.Cache[stripe.ID, struct{}] // see noteFreed
+	needless    chan []sighting               // from the keeper, to the task that drops them
+	failed      chan stripe.Ref               // from gateways, to the task that frees them
+	silentSince map[topology.NodeID]time.Time // the learner's own
+
+	released  *lru.Cache[stripe.ID, struct{}]  // some that the log has named: see noteFreed and searchLog
+	unlogged  *lru.Cache[stripe.ID, time.Time] // some that it had not, up to that time
+	searching chan struct{}                    // taken for a search of the log
 
 	mu          sync.Mutex
 	progress    progress
@@ -153,11 +157,12 @@ func New(c Config) *Reclaimer {
 	order := func(ctx context.Context, node topology.NodeID, q *protocol.FreeRequest) (*protocol.Freed, error) {
 		return protocol.Free.CallNode(ctx, c.Client, wire.Control, node, q)
 	}
-	freedInMove, _ := lru.New[stripe.ID, struct{}](mostFreedInMove) // fails only for a size below 1
+	released, _ := lru.New[stripe.ID, struct{}](mostRemembered) // fails only for a size below 1
+	unlogged, _ := lru.New[stripe.ID, time.Time](mostRemembered)
 	return &Reclaimer{
 		Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose, vouch: vouch, order: order,
 		needless: make(chan []sighting), failed: make(chan stripe.Ref, mostFailed), burials: make(map[topology.NodeID]burials),
-		unfreed: make(map[volume.ID]bool), freedInMove: freedInMove,
+		unfreed: make(map[volume.ID]bool), released: released, unlogged: unlogged, searching: make(chan struct{}, 1),
 	}
 }
 

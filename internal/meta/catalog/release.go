@@ -103,6 +103,37 @@ func (c *Catalog) Released(
 	return slices.Concat(found...), next, nil
 }
 
+// ReleasedAmong gives those of some stripes that the log names in its entries from since up to before. It reads all such
+// entries of the stripes' groups, without crossing a link.
+func (c *Catalog) ReleasedAmong(ctx context.Context, ids []stripe.ID, since, before time.Time) (map[stripe.ID]bool, error) {
+	asked, owners := make(map[stripe.ID]bool), make(map[stripe.Group]bool)
+	for _, id := range ids {
+		asked[id], owners[id.Blob().Group()] = true, true
+	}
+	var mu sync.Mutex
+	named := make(map[stripe.ID]bool)
+	err := c.eachGroup(func(g *group) error {
+		at := stripe.NewBlob(g.id, time.UnixMilli(max(since.UnixMilli()-1, 0)))
+		for more := owners[g.id]; more; {
+			from := at
+			refs, err := g.released(ctx, &at, before, maxLogged)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			for _, ref := range refs {
+				if asked[ref.ID] {
+					named[ref.ID] = true
+				}
+			}
+			mu.Unlock()
+			more = at != from
+		}
+		return nil
+	})
+	return named, err
+}
+
 func (g *group) released(ctx context.Context, at *stripe.Blob, before time.Time, limit int) ([]stripe.Ref, error) {
 	seen, err := g.read(ctx, local, span{from: after(blobKey(logSpace, *at)), to: timeKey(logSpace, before), limit: limit})
 	if err != nil {

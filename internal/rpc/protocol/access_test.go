@@ -48,7 +48,7 @@ var doors = []door{
 	opensFor(Install, node),
 	opensFor(Help, gateway, node, admin),
 	opensFor(List, gateway, healer, admin),
-	opensFor(Manifest, admin),
+	opensFor(Manifest, healer, admin),
 	opensFor(Owners, healer),
 	opensFor(Vouch, healer, admin),
 	opensFor(Have, gateway),

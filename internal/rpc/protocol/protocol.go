@@ -42,7 +42,7 @@ var (
 	Install  = endpoint[InstallRequest, wire.Empty]("install", node)
 	Help     = endpoint[HelpRequest, Pieces]("help", gateway, node, admin)
 	List     = endpoint[ListRequest, Listing]("list", gateway, healer, admin)
-	Manifest = endpoint[ManifestRequest, []byte]("manifest", admin)
+	Manifest = endpoint[ManifestRequest, []byte]("manifest", healer, admin)
 	Owners   = endpoint[SlotStripes, map[stripe.ID]Owned]("owners", healer)              // of those that it has
 	Vouch    = endpoint[VouchRequest, map[stripe.ID]Fingerprint]("vouch", healer, admin) // likewise
 	Have     = endpoint[HaveRequest, Absent]("have", gateway)
@@ -86,7 +86,7 @@ var (
 	Redeem     = endpoint[Ticket, Order]("redeem", node)
 	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", healer, farHealer) // one of its site's nodes
 
-	// Kept is answered by a leader, with those of the stripes that its site has in nearly all positions, on whichever nodes.
+	// Kept is answered by a leader, with those of the stripes that its site has in most positions, on whichever nodes.
 	Kept = endpoint[KeptRequest, []stripe.ID]("kept", healer, farHealer)
 
 	// CheckIn is answered with a later edition as soon as there is one, or with none after a while.
