@@ -22,12 +22,10 @@ A second engineer, who wrote none of it, read the first five mends and found not
 | After a healer restarts in mid-move, deleted stripes wait out the grace period. | **Real, mended.** The author first thought it harmless, but a tester showed that in three sites at once it [raised a false warning](bug-missed-deletes-look-lost.md). Only what a batch was copying at that moment still waits. | `TestDeletesThatFormerHoldersMissedInManySitesDoNotLookLost` |
 | Forged dates of tokens mislead a restore. | **Real, and worse than was thought.** It has [its own entry](bug-forged-date-undoes-deletes.md). | `TestATokenWithAForgedDateUndoesNoDeleteInARestore` |
 
-## Not settled
+## The last three
 
-None of these has a test or a mend.
-
-| suspicion | what is known |
-|---|---|
-| A cluster of 0.1.0 that is upgraded in its first seconds stores verdicts too early. | Seen twice, with a false warning. `KnowsVerdicts` takes a site with no saved progress (`Served == 0`) for a new one, and a leader of 0.1.0 saves its first only after 10 s. It then takes the verdicts for lost objects. |
-| A node that runs without its disk may be forgotten as a former holder. | By reading. On an empty mount point its polls show no slot, so a later move in the volume can [remove its entry](bug-returning-node-stops-erasing.md). When the disk is back, its copy goes into quarantine and may raise `unreferenced-data`. |
-| `a node has lost fragments` is logged just after a restore. | Seen, and not explained. |
+| suspicion | finding | test |
+|---|---|---|
+| A cluster of 0.1.0 that is upgraded in its first seconds stores verdicts too early. | **Real, and [open](bug-early-verdicts.md).** | `TestALeaderThatHasSavedNothingIsNotTakenToKnowVerdicts` |
+| A node that runs without its disk may be forgotten as a former holder. | **Real, and [mended](bug-diskless-node-is-forgotten.md).** | `TestANodeThatRanWithoutItsDiskDuringManyMovesLeavesNothingInQuarantine` |
+| `a node has lost fragments` is logged just after a restore. | **No bug.** Every report of damage was traced in ten tests of restores. Two had any, and each came from the gateway's patrol. In both, the restore had kept a stripe that some sites had already freed. The patrol then tells those nodes that they lack fragments of an object, which is true, and so has them repaired. The first sighting's logs are gone, so it could not be compared. | `TestCopiesThatMissedADeleteAreSetAsideByARestore` shows it |

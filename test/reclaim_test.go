@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -354,6 +355,35 @@ func TestANodeThatReturnsAfterManyMovesLeavesNothingInQuarantine(t *testing.T) {
 		}
 		c.Lab("start", away)
 		c.AwaitState("up", away)
+		time.Sleep(10 * time.Second)
+		if kept := labtest.Site(c.Status(), "a").Unreferenced; kept.Slots > 0 {
+			t.Errorf("in quarantine: %+v", kept)
+		}
+	})
+}
+
+// While it runs on the empty mount point of its disk, it shows no slot, just as if it had dropped it.
+func TestANodeThatRanWithoutItsDiskDuringManyMovesLeavesNothingInQuarantine(t *testing.T) {
+	labtest.Simulate(t, tinySites+" --nodes-per-site 8 --racks-per-site 8 --grace-period 1000h", func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = putEach(t, c, "kept/", 1)
+		ref := storedStripes(t, c)[0]
+		away := c.Holders(ref.Volume, "a")[0]
+		nodes := c.Processes("node", "a")
+		dir := nodes[slices.Index(labtest.Names(nodes), away)].Dir
+		c.Lab("kill", away)
+		c.AwaitState("dead", away)
+		c.Healed()
+		c.Run("drain", away) // so that it is given nothing
+		c.Must(os.Rename(dir, dir+".disk"))
+		c.Lab("start", away)
+		for range 4 {
+			drained := c.Holders(ref.Volume, "a")[0]
+			c.Run("drain", drained)
+			c.AwaitState("drained", drained)
+		}
+		c.Lab("kill", away)
+		c.Must(errors.Join(os.RemoveAll(dir), os.Rename(dir+".disk", dir)))
+		c.Lab("start", away)
 		time.Sleep(10 * time.Second)
 		if kept := labtest.Site(c.Status(), "a").Unreferenced; kept.Slots > 0 {
 			t.Errorf("in quarantine: %+v", kept)

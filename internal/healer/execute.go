@@ -70,10 +70,8 @@ func (h *leader) call(id core.Call, f func(context.Context) core.Event) {
 }
 
 func (h *leader) update(id core.Call, v volume.ID, change func(*volume.Volume) (*volume.Volume, error)) {
-	noCopy := func(f volume.Former) bool {
-		is := func(u protocol.SlotUsage) bool { return u.Slot == volume.Slot{Volume: v, Position: uint8(f.Position)} }
-		return h.Cluster().Node(f.Node) == nil || h.Answers(f.Node) && !slices.ContainsFunc(h.Slots(f.Node), is)
-	}
+	// A poll that shows no such slot would prove nothing: the node may be running without its disk.
+	noCopy := func(f volume.Former) bool { return h.Cluster().Node(f.Node) == nil }
 	h.call(id, func(ctx context.Context) core.Event {
 		err := h.term.Update(ctx, v, func(v *volume.Volume) (*volume.Volume, error) { return change(v.Forget(h.site, noCopy)) })
 		return core.Done{Call: id, Err: err}

@@ -11,7 +11,7 @@ import (
 const mostFormer = 48
 
 // Former records that a swap took a position from a node, or that a move to the node was called off. That explains
-// the copy which the node may still have. It is kept until the node's site has seen that go.
+// the copy which the node may still have. It is kept until the node has left the cluster file.
 type Former struct {
 	_        struct{} `cbor:",toarray"`
 	Position code.Position
