@@ -382,6 +382,7 @@ func TestANodeThatRanWithoutItsDiskDuringManyMovesLeavesNothingInQuarantine(t *t
 			c.AwaitState("drained", drained)
 		}
 		c.Lab("kill", away)
+		time.Sleep(2 * time.Second) // in which a simulated node closes its files
 		c.Must(errors.Join(os.RemoveAll(dir), os.Rename(dir+".disk", dir)))
 		c.Lab("start", away)
 		time.Sleep(10 * time.Second)
