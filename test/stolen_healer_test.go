@@ -213,6 +213,36 @@ func TestAForgedCodeErasesNoLostObject(t *testing.T) {
 	}
 }
 
+// The thief has been removed by now. It has left its site's leader key behind, under a lease that outlasts everyone, or none.
+func TestAForgedLeaderKeyLeavesNoSiteWithoutALeader(t *testing.T) {
+	labtest.Simulate(t, tinySites, func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = putEach(t, c, "kept/", 1)
+		etcd := dialAs(c, "d-healer2", 0)
+		defer etcd.Close()
+		c.Lab("kill", "d-healer2")
+		long, err := etcd.Grant(t.Context(), 1e6)
+		c.Must(err)
+		for _, forged := range []struct {
+			name  string
+			lease clientv3.LeaseID
+		}{{"d-healer3", long.ID}, {"d-healer2", clientv3.NoLease}, {"d-healer1", long.ID}} {
+			c.Await("site d has a leader", func(s *report.Status) bool { return labtest.Site(s, "d").Healer == "d-healer1" })
+			put, err := etcd.Put(t.Context(), "leader/3", forged.name, clientv3.WithLease(forged.lease))
+			c.Must(err)
+			time.Sleep(10 * time.Second)
+			got, err := etcd.Get(t.Context(), "leader/3")
+			c.Must(err)
+			if len(got.Kvs) == 0 || got.Kvs[0].ModRevision == put.Header.Revision {
+				t.Fatalf("nobody has been elected in the place of %+v", forged)
+			}
+		}
+		lost := c.Holders(storedStripes(t, c)[0].Volume, "d")[0]
+		c.Lab("destroy", lost)
+		c.AwaitState("dead", lost)
+		c.Await("the site heals", has(1))
+	})
+}
+
 // The forged record of a volume has no place for one site, and says that its nodes have handed their slots on.
 func TestAForgedVolumeErasesNoOtherSite(t *testing.T) {
 	labtest.Simulate(t, forgeable, func(t *testing.T, c *labtest.Cluster) {

@@ -91,6 +91,7 @@ func Run(ctx context.Context, l net.Listener, c Config) error {
 			c.Log.Warn("the reprieves of write-once stripes begin again", "error", err)
 		}
 	}
+	c.Map.RequireHealers(c.Cluster)
 	wg.Go(func() { c.Map.Follow(ctx) })
 	wg.Go(func() {
 		c.Map.Lead(ctx, c.Self, func(ctx context.Context, term *clustermap.Term) {

@@ -47,6 +47,7 @@ type Map struct {
 	etcd     *clientv3.Client
 	log      *slog.Logger
 	required func(context.Context) (lineage.Token, error)
+	latest   func() *topology.Cluster // nil if any name may lead
 
 	file   *topology.Cluster // as it was at the start; nil if nothing is required
 	refuse func(error)

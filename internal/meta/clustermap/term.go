@@ -30,7 +30,7 @@ const (
 
 // Term is one healer's time as its site's leader. Each change that it makes is conditional on its
 // still leading, so a healer that was paused and wakes up much later changes nothing. A term also ends when the
-// map is fenced or restored. In a fenced map a healer still leads, and so reports, but changes nothing.
+// map is fenced or restored, or someone else has written the site's leader key. In a fenced map a healer still leads, and so reports, but changes nothing.
 type Term struct {
 	m       *Map
 	site    topology.SiteID
@@ -38,6 +38,9 @@ type Term struct {
 	began   *Snapshot
 	updates chan *update
 }
+
+// RequireHealers has Lead give way only to a healer that the latest topology has in the same site. Call it before Lead.
+func (m *Map) RequireHealers(latest func() *topology.Cluster) { m.latest = latest }
 
 // Lead calls lead each time that the healer is elected, with a context that ends with the term.
 func (m *Map) Lead(ctx context.Context, self *topology.Process, lead func(context.Context, *Term)) {
@@ -80,10 +83,10 @@ func (m *Map) campaign(ctx context.Context, self *topology.Process, lead func(co
 	}
 	var old int64
 	if len(got.Kvs) > 0 {
-		if string(got.Kvs[0].Value) != self.Name {
+		if name := string(got.Kvs[0].Value); name != self.Name && got.Kvs[0].Lease != 0 && m.mayLead(name, self.Site) {
 			return nil
 		}
-		old = got.Kvs[0].ModRevision // our own last term, which we need not wait out
+		old = got.Kvs[0].ModRevision // our own last term, which we need not wait out, or a thief's, which may never end
 	}
 	lease, err := m.etcd.Grant(limited, leaseSeconds)
 	if err != nil {
@@ -122,8 +125,29 @@ func (m *Map) campaign(ctx context.Context, self *topology.Process, lead func(co
 			}
 		}
 	})
+	wg.Go(func() {
+		defer end()
+		for pace.Sleep(ctx, checkEvery) == nil && !m.deposed(ctx, key, won.Header.Revision) {
+		}
+	})
 	lead(ctx, t)
 	return nil
+}
+
+func (m *Map) mayLead(name string, site topology.SiteID) bool {
+	if m.latest == nil {
+		return true
+	}
+	p := m.latest().Process(name)
+	return p != nil && p.Role == topology.Healer && p.Site == site
+}
+
+// deposed says that a leader key is no longer as an election left it, by a member that has heard of that election.
+func (m *Map) deposed(ctx context.Context, key string, won int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	got, err := m.etcd.Get(ctx, key, clientv3.WithSerializable())
+	return err == nil && got.Header.Revision >= won && (len(got.Kvs) == 0 || got.Kvs[0].ModRevision != won)
 }
 
 func unchanged(key string, revision int64) clientv3.Cmp {
