@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -292,6 +293,22 @@ func TestARepeatedChangeInACrowdedGroupHasAVerdict(t *testing.T) {
 	w.want(c.Delete(ctx, bucket, key, Condition{}), ErrUnwitnessed)
 }
 
+// A restore ignores such a delete if its date is before the version's.
+func TestARepeatedDeleteInACrowdedGroupIsDatedAfterWhatWasDeleted(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	c, n := w.witnessed((*call).send)
+	c.RequireRoom(func(stripe.Group) bool { return true })
+	now := time.Now()
+	c.now, w.now = func() time.Time { return now }, func() time.Time { return now.Add(clocksDiffer / 2) }
+	deleted := w.put(key, "deleted")
+	w.must(w.Delete(ctx, bucket, key, Condition{}))
+	w.must(c.Delete(ctx, bucket, key, Condition{}))
+	if len(n.stored) != 1 || !n.stored[0].Time().After(deleted.Modified) {
+		t.Errorf("a version of %d has the verdicts %+v", deleted.Modified.UnixMilli(), n.stored)
+	}
+}
+
 func TestABucketAndAnUploadHaveAVerdictUntilTheyAreGone(t *testing.T) {
 	t.Parallel()
 	w := start(t, 1)
@@ -357,5 +374,20 @@ func TestABucketThatExistsIsToldSoThoughThereIsNoRoomForANewOne(t *testing.T) {
 		n.noRoom = stripe.ErrNoSpace
 		w.want(c.CreateBucket(ctx, bucket, false), ErrBucketExists)
 		w.want(c.CreateBucket(ctx, "new", false), lack)
+	}
+}
+
+func TestADeleteThatFindsNoRoomIsNotToldToDelete(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	c, n := w.witnessed((*call).send)
+	full := fmt.Errorf("%w: so delete objects", stripe.ErrNoSpace)
+	n.onWrite = func() error { return full }
+	for want, noRoom := range map[error]error{ErrUnavailable: full, ErrUnwitnessed: nil} {
+		n.noRoom = noRoom
+		err := c.Delete(ctx, bucket, key, Condition{})
+		if w.want(err, want); strings.Contains(err.Error(), "delete objects") || !strings.Contains(err.Error(), "no room") {
+			t.Errorf("it is told: %v", err)
+		}
 	}
 }
