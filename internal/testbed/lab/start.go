@@ -22,7 +22,12 @@ import (
 
 const (
 	// largeLab is the number of processes above which nodes get as few threads as will do.
-	largeLab     = 200
+	largeLab = 200
+	// On fewer cores than ampleCores, merely waking a lab's processes takes over half a core. So each gets one
+	// thread, which wakes no other to look for work, and timers that may be late by timerSlack.
+	ampleCores = 4
+	timerSlack = time.Millisecond
+
 	probeTimeout = 2 * time.Second
 	logTail      = 2 << 10
 )
@@ -59,7 +64,11 @@ func (s *session) spawn(p *Process) error {
 	}
 	cmd.Env, cmd.Dir, cmd.Stdout, cmd.Stderr = s.environment(p), s.Dir, log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := cmd.Start(); err != nil {
+	var slack time.Duration // the system's own
+	if runtime.NumCPU() < ampleCores {
+		slack = timerSlack
+	}
+	if err := startWithSlack(cmd, slack); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	p.PID, p.State = cmd.Process.Pid, Running
@@ -87,13 +96,15 @@ func (s *session) environment(p *Process) []string {
 	// Left alone, each process would spin and collect garbage on every core.
 	threads := 4
 	switch {
+	case runtime.NumCPU() < ampleCores:
+		threads = 1
 	case p.Role == topology.Gateway || p.Role == Link:
 		threads = max(4, runtime.NumCPU()/4)
 	case p.Role == topology.Node && len(s.info.Processes) > largeLab:
 		threads = 2
 	}
 	// First, so that the caller's own setting wins.
-	env := []string{fmt.Sprintf("GOMAXPROCS=%d", min(threads, runtime.NumCPU()))}
+	env := []string{fmt.Sprintf("GOMAXPROCS=%d", threads)}
 	for _, v := range os.Environ() {
 		if name, _, _ := strings.Cut(v, "="); !strings.HasSuffix(strings.ToUpper(name), "_PROXY") {
 			env = append(env, v)
