@@ -322,6 +322,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [diskless-node-is-forgotten](bug-diskless-node-is-forgotten.md) | fixed | A node that ran without its disk was forgotten as a former holder, so its copies later raised a false warning. |
 | [early-verdicts](bug-early-verdicts.md) | **open** | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
 | [removed-healer-leads](bug-removed-healer-leads.md) | fixed | A stolen healer could leave its site without a leader for good, even after it had been removed. |
+| [little-used-gateway-fails-unseen](bug-little-used-gateway-fails-unseen.md) | fixed | Under a light load the status was healthy while gateways that reached no etcd member failed every request. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
 | [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |
 | [all-holders-missed-deletes](bug-all-holders-missed-deletes.md) | fixed | Deletes that nearly all holders had missed in three sites looked like lost objects when those returned. |

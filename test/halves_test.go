@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,6 +155,26 @@ func TestTheStatusNamesAGatewayWhoseRequestsFail(t *testing.T) {
 			t.Errorf("the problems are %+v", s.Problems)
 		}
 		c.Lab("start", gone...)
+		c.Healed()
+	})
+}
+
+// Its requests are too few, and too far apart, to show by themselves that most fail.
+func TestTheStatusNamesALittleUsedGatewayThatReachesNoMember(t *testing.T) {
+	labtest.Simulate(t, tinySites, func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = putEach(t, c, "kept/", 1)
+		cut := []string{"d-gateway1"}
+		members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return !strings.HasPrefix(name, "catalog1-") })
+		c.Must(c.Sim.Bar(cut, members, false))
+		time.Sleep(10 * time.Second)
+		if c.At("d")[0].Get(t.Context(), c.Stored[0]) == nil {
+			t.Fatal("it reads without the catalog")
+		}
+		time.Sleep(10 * time.Second)
+		if s := c.Status(); s.Healthy || !warns(s, "requests-fail") {
+			t.Errorf("healthy is %t, with %+v", s.Healthy, s.Problems)
+		}
+		c.Must(c.Sim.Bar(cut, nil, false))
 		c.Healed()
 	})
 }

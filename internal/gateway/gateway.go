@@ -7,10 +7,12 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -95,7 +97,7 @@ func New(c Config) *Gateway {
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
 		Refusing: func() float32 { return g.S3.Gate.State().Refusing }, Silenced: g.S3.Gate.Stalled,
-		Requests: g.S3.Counter.Requests, Failing: g.S3.Counter.Failing,
+		Requests: g.S3.Counter.Requests, Failing: g.failing,
 	}, g.server)
 	g.disputes = dispute.NewQueue()
 	archiveFor := func(class pace.Class) *object.Archive {
@@ -152,6 +154,18 @@ func (g *Gateway) Live() error {
 func (g *Gateway) Ready() error {
 	_, err := g.writable()
 	return errors.Join(g.Groups.Ready(), g.S3.Catalog.Ready(), err)
+}
+
+// failing says which requests mostly fail. A few that are far apart do not show that by themselves. But one failure is
+// enough while the gateway cannot use an etcd group, which the gateway that gives the status may be able to.
+func (g *Gateway) failing() string {
+	if most := g.S3.Counter.Failing(); most != "" {
+		return most
+	}
+	if err := g.Groups.Ready(); err != nil && g.S3.Counter.FailedWithin(time.Minute) {
+		return fmt.Sprintf("requests that need etcd: %v", err)
+	}
+	return ""
 }
 
 // writable counts the coded volumes that take writes, and says why if a write of some size would be refused.

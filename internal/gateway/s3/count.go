@@ -56,6 +56,13 @@ func (c *Counter) Failing() string {
 	return ""
 }
 
+// FailedWithin says whether the archive has failed any request in so long.
+func (c *Counter) FailedWithin(d time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.recentReads.failedAt) < d || time.Since(c.recentWrites.failedAt) < d
+}
+
 func (c *Counter) count(change bool, status int) {
 	if status < 400 {
 		c.note(change, "")

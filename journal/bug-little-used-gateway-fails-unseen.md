@@ -1,0 +1,10 @@
+# The status was healthy while little-used gateways failed every request
+
+**Fixed.** Seven of eight gateways [knew no running member](bug-apply-strands-healers.md) of the catalog, and answered 503. The status came from the eighth, and said `healthy`.
+
+- **Found by:** A tester of the operator's tools, on real processes.
+- **Cause:** `requests-fail` took six failures in a row, the last within 5 s. The load was light, and each request hung for seconds.
+- **Fix:** One failure in the last minute is enough while the gateway's own probes say that it cannot use an etcd group.
+- **Test:** `TestTheStatusNamesALittleUsedGatewayThatReachesNoMember` in test/halves_test.go. The tester's own steps are now refused by `apply`, so they were not run again.
+- **Cost:** When a group is out for all, more gateways are named beside it.
+- **Limit:** A gateway that has had no request for a minute fails none, and is not named. Its `/healthz` says 503.
