@@ -12,7 +12,10 @@ import (
 // An overload must not pass for such a link. A leader that is starved misses heartbeats, so that it is no longer named, and a
 // member that is starved has entries to apply, or takes no looks. None of that time counts, and a leader never doubts itself.
 
-const ignoredAfter = 2 * roundTimeout
+const (
+	lookEvery    = time.Second
+	ignoredAfter = 2 * roundTimeout
+)
 
 // look is what a member sees of itself, once a second.
 type look struct {
@@ -35,7 +38,7 @@ func (s *silence) note(l look) (ask bool, ignoredBy uint64) {
 		return false, 0
 	}
 	if s.asked && !l.behind {
-		s.lasted += time.Second
+		s.lasted += lookEvery
 	}
 	s.asked = true
 	if s.lasted < ignoredAfter {
@@ -51,7 +54,7 @@ func (r *run) ignored() bool { return r.Lead() != 0 && r.Lead() == r.ignoredBy.L
 func (r *run) watchLeader(ctx context.Context, b *barrier) {
 	defer r.ignoredBy.Store(0)
 	var s silence
-	for pace.Sleep(ctx, time.Second) == nil {
+	for pace.Sleep(ctx, lookEvery) == nil {
 		l := look{passed: b.passed.Load(), behind: r.AppliedIndex() < r.CommittedIndex()}
 		if leader := r.Leader(); leader != r.MemberID() {
 			l.leader = uint64(leader)
