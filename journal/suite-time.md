@@ -93,3 +93,22 @@ To see whether the fixes had made that run dearer, it was given the same two cor
 | the end | still going after nine minutes | broke **heals** after three minutes: a site had silent nodes or no healer at too many looks, and no fragment was missing at the last |
 
 So nothing shows that it got dearer. On a busy host an idle lab leaves under half a core for the run, and 0.1.0 fails there too. These are single runs. Nothing was mended, and **two cores of an idle machine have still not been tried**.
+
+## What an idle lab spends
+
+Nothing spins. An idle lab switched threads 43,000 times a second, and in profiles of its members, healers and gateways about half of the time was Go's scheduler and the kernel's: each message or timer wakes a thread, which wakes another to look for work,
+and the runtime's monitor, which then naps for 20 µs at a time. The rest is spread over the polls, probes and heartbeats that the product needs. We changed none of those.
+
+| an idle lab on two cores, single runs of 6 s | cores | switches a second |
+|---|---|---|
+| as it was | 1.33 | 43,000 |
+| one thread for each process | 1.23 | 30,000 |
+| timers that may be 1 ms late | 0.94 | 22,000 |
+| **both** | **0.73** | 12,000 |
+| both, with 5 ms | 0.71 | 7,000 |
+
+A lab now does both on fewer than four cores. On more it is as it was, so the benchmarks and CI are too. The light fault run is unchanged, and passed on two cores in 219 s. Its longest wait to heal was 32 s, of the 180 allowed. That is one run.
+
+That run was part of a whole `./test/run` on two cores, with an empty build cache, while the other 30 kept the load average between 45 and 260. Other work also used those two for the first minutes. **It passed, in 39 min 23 s**: 13.5 minutes to compile and run the unit tests, and 25.5 for the clusters.
+
+So the healer's simulator (213 s) and 15 more clusters of 10 s or longer (441 s) now run only with `--all`. That leaves 28.5 minutes by subtraction. **The shorter suite has not been timed.**
