@@ -8,3 +8,4 @@
 - **Fix:** No running member may go while a gateway or a healer that stays waits for a restart after an earlier change of members. Members that are down can still be replaced.
 - **Test:** rows of `TestRefusals` in internal/ops/change.
 - **Cost:** The status does not say for which group a process waits. So running members of several groups are replaced in one step, or with restarts in between.
+- **Tried to break it:** A second tester, on real processes, restarted everything but one standby healer. `apply` refused to take a running member, and named that healer. It did not hinder replacing lost members after a re-forming.

@@ -7,3 +7,4 @@
 - **Fix:** A record counts only under its own key. Any other is ignored, also one that is already there.
 - **Test:** `TestARecordCountsOnlyUnderItsOwnKey` in internal/meta/clustermap.
 - **Cost:** None. A healer of 0.1.0 still heeds such a key.
+- **Tried to break it:** A second tester found, by reading, that 0.1.0 spells every key as this release does. On real processes, a pause, a limit and a maintenance that 0.1.0 had written still held after the upgrade, and the pause and the maintenance could be ended.

@@ -10,3 +10,4 @@
 - **Weighed and dropped:** Processes could refuse an edition that drops names, but those of 0.1.0 would take it, and the cluster would run two topologies. Members could refuse to store one, but not those of 0.1.0, nor your own etcd, nor with `--offline`.
 - **Fix to try:** keep a record of each name beside the cluster map as well, as the first attempt did, and go by both. Only a loss of the map together with such an apply would then forget one.
 - **Test:** `TestARemovedNameStaysRefusedAfterAnApplyByAnEarlierRelease` in test/bug_old_apply_drops_removed_names_test.go, marked as expected to fail.
+- **Tried to break it:** A second tester, on real processes, removed four members with 0.1.0 and then four with 0.1.1, from the issuing folder. The list then had those eight names and no other.

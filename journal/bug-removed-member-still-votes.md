@@ -10,3 +10,4 @@
 - **Weighed and dropped:** To have the leader give up the seat at once. A removed leader would not, and the rules for a member's return count on five seats.
 - **Tests:** `TestARemovedMemberNeitherLearnsNorChangesAnything` and `TestClientsLeaveARemovedMember` in internal/meta/removed_test.go.
 - **Cost:** Removing a running leader costs an election. A member that has restarted knows the removed names from the topology's list, which [0.1.0's `apply` drops](bug-old-apply-drops-removed-names.md). What a thief did before the removal stays, so [a theft](../docs/security.md#after-a-theft) still calls for new authorities.
+- **Tried to break it:** A second tester, on real processes under load, looked for harm to honest clusters and found none. The leader and one more of each group were replaced at once: beside members of 0.1.0, with another member killed before the successors started, and while frozen. So were three lost members after a re-forming. Every successor got its seat, and no answer was wrong. The thief's case was not run again.

@@ -8,3 +8,4 @@
 - **Fix:** The client port answers that one panic with "stopped". A look before the call would race with the removal.
 - **Test:** `TestAMemberThatHasLostItsSeatSurvivesAProbe` in internal/meta/removed_test.go.
 - **Cost:** None.
+- **Tried to break it:** A second tester, on real processes, thawed four members that had been seated elsewhere, among them two leaders, while asking for the status. None panicked. That is one run.

@@ -652,3 +652,13 @@ By a second tester, who wrote none of them.
 `TestCertificatesAreRenewedAndEveryProcessRestarted` [depended on the machine's speed](random-failures.md#a-rolling-restart-that-sent-bytes-between-sites). It now has a `dead_after` of 15 minutes, and waits until each node has been compared. Its load, its order and its demands are the same.
 
 What it gave up is in `TestNodesThatRestartOneAfterAnotherAreNotDeadAndCostTheLinksNothing`, in virtual time: the same cluster, data and rates, 5 s, and no wait between restarts. That has the same demands, and also forbids any death, which the old test let pass.
+
+## Second reading of the unheard member and the rolling restart
+
+By a second tester, who wrote neither.
+
+| test | verdict |
+|---|---|
+| `TestAClientWhoseMemberIsNotHeardIsServedOrNotReady` | Stricter in its outcome, but at first **weaker** in time. With the member looking every 3 s, it and its two companions passed, and only the first form failed. So one constant, `lookEvery`, now sets both the pause and the count, and `TestOnlyALeaderThatIsHeardAndDoesNotAnswerIsGivenUp` fails with that change. Both forms passed 5 runs of 5 on the fixed code on a starved machine, and both fail with the fix turned off. No race was found: a change of leader can only make it pass. |
+| `TestCertificatesAreRenewedAndEveryProcessRestarted` | As strict together with its twin, by reading. No status is cached, and each begins with new polls. A node can still pass for whole from before its restart, but only if its last answer took 0.75 s or more, and no poll of it then ends until the status gives up. That skips one wait, where the failure needs all three holders of a volume unverified. |
+| `TestNodesThatRestartOneAfterAnotherAreNotDeadAndCostTheLinksNothing` | Stricter about deaths. It restarts no etcd member or gateway, which the real test still does. It passed 4 runs of 4. |
