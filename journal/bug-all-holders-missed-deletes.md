@@ -6,5 +6,6 @@
 - **Cause:** A stripe with a tombstone that three sites have in every position, on former holders, is just what a [forged move](bug-forged-moves-hide-lost-objects.md) leaves of an object that the catalog has lost. Only the old leaders remembered the delete.
 - **Fix:** The leader [searches the log](bug-forged-move-erases-thinned-object.md) before it hands such a stripe over, and before any stripe counts as whole in the quarantine.
 - **Test:** `TestDeletesThatAllHoldersMissedInManySitesDoNotLookLost` in test/reclaim_test.go, unchanged.
+- **Tried to break it:** Once, on real processes, two of three holders in three sites missed 1,200 deletes and some aborts, and returned after the catalog had been erased and restored. No warning came, nothing came back, and up to 723 stripes went into a site's quarantine. All three holders were not tried.
 - **Cost:** That of the search.
 - **What remains:** Holders that return after more than a day are [an open bug](bug-long-missed-deletes.md).

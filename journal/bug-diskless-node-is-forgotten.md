@@ -6,4 +6,5 @@
 - **Cause:** A poll with no such slot was taken to prove that the copy was gone.
 - **Fix:** A former holder is forgotten only once it has left the cluster file, or when 48 later ones of its site have followed.
 - **Test:** `TestANodeThatRanWithoutItsDiskDuringManyMovesLeavesNothingInQuarantine` in test/reclaim_test.go.
+- **Tried to break it:** A second tester only read it, and saw no fault.
 - **Cost:** A volume's record grows by about 8 bytes with each move, up to 48 in each site.

@@ -8,6 +8,7 @@
 - **Fix:** Before a stripe that two nodes have counts as a leftover, the leader reads a manifest, which has the code that it was written with. If that is not the record's, the stripe and its slots are left alone for as long as the record stands, the leader logs an error, and it tells other sites that it has kept the stripe.
   A forged list of sites changes no count, and a slot with such a stripe was already kept.
 - **Test:** `TestAForgedCodeErasesNoLostObject` in test/stolen_healer_test.go.
+- **Tried to break it:** A second tester only read it, and forged nothing. Honest clusters gave [no false warning](bug-forged-move-erases-thinned-object.md).
 - **Cost:** Nodes answer the call `manifest` for their own site's healers too. That is one disk read for each page of such leftovers: the oldest speaks for the rest. A node of 0.1.0 refuses it, and is then not protected.
   The status does not name the object while the record is forged. It shows that the volume's other objects are unreadable.
 

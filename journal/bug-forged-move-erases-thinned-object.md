@@ -13,6 +13,8 @@ That site then dropped its other fragments at once. With the thief's own it coun
 - **Test:** `TestAForgedMoveErasesNoLostObjectThatLacksAFragment`, unchanged, and `TestADeleteThatMostHoldersOfOneSiteMissedLongAgoWaitsQuietlyInQuarantine`, in test/reclaim_test.go.
 - **Run again:** The testers' three scripts of honest clusters, on real processes: holders that return in three sites, a node that returns after many drains, and drains under deletes in all sites (twice). None raised a warning, and the drains ended.
   They left 12 to 66 of 1,200 deleted stripes in a site's quarantine, on a busy machine. One run without the fix left 7 to 14. Some were on most holders in three sites, and only the log kept those from raising the warning.
+- **Tried to break it:** A second tester forged nothing, and ran honest clusters on real processes, once each. 8 of 14 nodes in every site were drained three times while 1,800 objects were deleted, with the status read twice a second. No warning came, where the build before the fix raised one. 12 to 54 deleted stripes stayed in each site's quarantine. With two sites on 0.1.0, such a drain of one site ended and emptied its disks.
+  By reading, the log can name a stripe that is still in use: one that packs a used part with an unused or replaced one. If the catalog loses that object within a day, a forged move could have that stripe dropped at once.
 - **Cost:** A search reads up to a day's log of the stripes' groups, from the site's own members. It is made once for such stripes, and once for each 8,000 that enter the quarantine as whole.
   If most holders of a volume in one site return after more than a day, their former slots stay for `grace_period`. If they do so in three sites, there is [a false warning](bug-long-missed-deletes.md), which used to take nearly all of them. That is the lesser bug.
   A write whose gateway died with most of its fragments stored in three sites raises the warning also if repair has buried it. A write that its gateway gave up within the last day raises none, even if it had been committed and the catalog then lost it.

@@ -7,4 +7,5 @@
 - **Cause:** the entry is sent as CBOR text, which gateways refuse unless it is UTF-8.
 - **Fix:** the command replaces such bytes by U+FFFD in its arguments, its result and the operator's name.
 - **Test:** `TestACommandThatIsNotUTF8IsLogged`.
+- **Tried to break it:** On real processes, with notes of up to 60 kB, valid and not, and a node's name that is not UTF-8. All five commands were logged.
 - **Cost:** none.

@@ -7,4 +7,5 @@
 - **Fix:** A healer takes over a key that has no lease, or that names no healer of its site in the topology. A leader reads its key every 3 s, and stands for election again if that has changed.
   If the thief has written the name of a healer that is in the cluster file but does not run, under a long lease, start that healer or remove it.
 - **Test:** `TestAForgedLeaderKeyLeavesNoSiteWithoutALeader` in test/stolen_healer_test.go.
+- **Tried to break it:** A second tester only read it, and saw no fault. Elections during an `apply` were not tried.
 - **Cost:** That read. A standby that has yet to hear of a new healer may take the lead from it once.

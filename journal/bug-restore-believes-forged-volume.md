@@ -10,4 +10,5 @@
 - **Weighed and dropped:** to take such a stripe for present. Nodes from which a volume was moved keep what has been deleted since, which would then come back.
 - **What remains:** by reading, `--group map` keeps a forged shape. The restore then stops again, and the map has to be erased and restored.
 - **Test:** `TestARestoreGivesUpNoObjectOnAForgedVolumesWord` in test/forged_restore_test.go.
+- **Tried to break it:** That broke it, on real processes and with no thief. If most of a volume's former holders return with the parts of aborted uploads, or with a completion's unused parts, the restore stops and calls the map forged, although every verdict is there. It did so in 4 runs of 4, and not in one run without this fix. The advised `--group map` lost nothing, but raised `unreferenced-data` and set deleted objects aside.
 - **Cost:** a restore asks for `--accept-loss` if most of a volume's slots have moved, their old nodes still have them, and an object of it was deleted since with no verdict left to say so.

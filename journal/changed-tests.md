@@ -652,3 +652,11 @@ By a second tester, who wrote none of them.
 `TestCertificatesAreRenewedAndEveryProcessRestarted` [depended on the machine's speed](random-failures.md#a-rolling-restart-that-sent-bytes-between-sites). It now has a `dead_after` of 15 minutes, and waits until each node has been compared. Its load, its order and its demands are the same.
 
 What it gave up is in `TestNodesThatRestartOneAfterAnotherAreNotDeadAndCostTheLinksNothing`, in virtual time: the same cluster, data and rates, 5 s, and no wait between restarts. That has the same demands, and also forbids any death, which the old test let pass.
+
+## A healer may read a manifest
+
+`TestEachEndpointOpensForItsRolesAlone` lists the healer for `manifest`, since [a forged code](bug-forged-code-erases-lost-object.md) is told by it. A second tester, who did not write the change, read it and did not run it.
+
+**As strict.** One entry of its table changed, with the design. It still calls every endpoint as every role, and demands that another site's healer, a node, a gateway and a removed process are refused this one.
+The call changes nothing that is sound. A manifest has a stripe's code, digests and hashes of bucket names, and no key, tag or byte of an object. A site's healer could already have its nodes fetch any fragment, so it gains nothing,
+and [what a healer can still do](../docs/security.md#what-a-healer-can-still-do) stays true of this call.
