@@ -662,3 +662,11 @@ By a second tester, who wrote neither.
 | `TestAClientWhoseMemberIsNotHeardIsServedOrNotReady` | Stricter in its outcome, but at first **weaker** in time. With the member looking every 3 s, it and its two companions passed, and only the first form failed. So one constant, `lookEvery`, now sets both the pause and the count, and `TestOnlyALeaderThatIsHeardAndDoesNotAnswerIsGivenUp` fails with that change. Both forms passed 5 runs of 5 on the fixed code on a starved machine, and both fail with the fix turned off. No race was found: a change of leader can only make it pass. |
 | `TestCertificatesAreRenewedAndEveryProcessRestarted` | As strict together with its twin, by reading. No status is cached, and each begins with new polls. A node can still pass for whole from before its restart, but only if its last answer took 0.75 s or more, and no poll of it then ends until the status gives up. That skips one wait, where the failure needs all three holders of a volume unverified. |
 | `TestNodesThatRestartOneAfterAnotherAreNotDeadAndCostTheLinksNothing` | Stricter about deaths. It restarts no etcd member or gateway, which the real test still does. It passed 4 runs of 4. |
+
+## A healer may read a manifest
+
+`TestEachEndpointOpensForItsRolesAlone` lists the healer for `manifest`, since [a forged code](bug-forged-code-erases-lost-object.md) is told by it. A second tester, who did not write the change, read it and did not run it.
+
+**As strict.** One entry of its table changed, with the design. It still calls every endpoint as every role, and demands that another site's healer, a node, a gateway and a removed process are refused this one.
+The call changes nothing that is sound. A manifest has a stripe's code, digests and hashes of bucket names, and no key, tag or byte of an object. A site's healer could already have its nodes fetch any fragment, so it gains nothing,
+and [what a healer can still do](../docs/security.md#what-a-healer-can-still-do) stays true of this call.
