@@ -19,5 +19,6 @@
   | its share once it has caught up | at most 2.2 | 0.84 to 1.89 | the same |
   | its open slots | 7 | 1 to 7 | the same |
 
+  The cluster's test then passed 20 runs of 20, in which the empty disk's share was 1.18 to 1.63.
 - **Cost:** for a while, fewer volumes may take writes than are open. A rack so small that one of its nodes is in every volume now keeps that number at the node's bound. That node takes a part of every write either way.
 - **Considered:** a limit in `Reopen` alone. It would have had to bound all 28, and so to open new volumes beside a hundred empty ones.

@@ -97,3 +97,21 @@ The same happens after a power cut of a whole site: it may fetch verdicts that i
 The suite also ran more labs than the cores bear. An idle one takes 1.3 to 1.7 cores, and had four. It now has six, so 32 cores run five at once and not eight.
 
 Every other test on real processes was read for a restart, pause or step that must end within `dead_after`. Those that restart nodes either set it to minutes, put them in maintenance, or demand nothing of repair's totals. `test/races` sets it to 1,000 hours, except where it wants a death or a retry.
+
+## A search after the second failure of the bulk delete
+
+With [that fix](bug-open-slots-crowd-a-node.md), or just before it, 287 of the 291 simulated tests ran 464 times in all, at load averages of 60 to 300 on 32 cores. None failed. Most ran only once or twice, so this
+can miss a test that fails one time in twenty. The newest tests of internal/gateway/s3 and internal/rpc/wire ran eight times under the race detector, and those of internal/meta four times.
+
+These figures came nearest to their limits. None of the tests was changed.
+
+| test | figure | runs | range | limit |
+|---|---|---|---|---|
+| `TestSmallObjectsCostTheDisksLittle` | accesses for a GET | 7, and 7 more readings in one cluster | 1.13 to 1.18 | 1.2 |
+| `TestANodeAndARackAreAdded` | bytes on the links for each one moved | 14 | 0.005 to 0.050 | 0.075 |
+| `TestAHugeObjectStreamsThroughLittleMemory` | MiB | 6 | 218 to 233 | 256 |
+| `TestRepairKeepsToItsLimitFromTheMomentItResumes` | share of the limit in the first 20 s | 6 | 1.091 to 1.092 | 1.2 |
+| `TestWritesGoOnAfterARackIsLostAtFourFifthsFull` | MB of room left | 7 | 17.5 to 20.9 | at least 12 |
+
+The first is the likeliest to fail. Its idle cluster makes 587 accesses in 5 s, with a standard deviation of 44, and the limit is 3.7 of those away. So the reckoning of one run in a thousand stands.
+To take the idle accesses off would steady it, but would loosen the test.
