@@ -97,3 +97,6 @@ The same happens after a power cut of a whole site: it may fetch verdicts that i
 The suite also ran more labs than the cores bear. An idle one takes 1.3 to 1.7 cores, and had four. It now has six, so 32 cores run five at once and not eight.
 
 Every other test on real processes was read for a restart, pause or step that must end within `dead_after`. Those that restart nodes either set it to minutes, put them in maintenance, or demand nothing of repair's totals. `test/races` sets it to 1,000 hours, except where it wants a death or a retry.
+
+The new form passed its one run beside the ten busy loops, in 529 s. The old form had passed its one run there too, in 305 s, so the cause rests on the table above and on CI's figures. The test in virtual time passed 22 runs of 22.
+`TestAnUpgradeFailsNoRequestAndRepairsNothing` passed once beside the same loops, with no failed attempt at a write, so its [known case](#looking-for-more-that-verdicts-could-break) did not arise.
