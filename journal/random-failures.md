@@ -98,6 +98,9 @@ The suite also ran more labs than the cores bear. An idle one takes 1.3 to 1.7 c
 
 Every other test on real processes was read for a restart, pause or step that must end within `dead_after`. Those that restart nodes either set it to minutes, put them in maintenance, or demand nothing of repair's totals. `test/races` sets it to 1,000 hours, except where it wants a death or a retry.
 
+The new form passed its one run beside the ten busy loops, in 529 s. The old form had passed its one run there too, in 305 s, so the cause rests on the table above and on CI's figures. The test in virtual time passed 22 runs of 22.
+`TestAnUpgradeFailsNoRequestAndRepairsNothing` passed once beside the same loops, with no failed attempt at a write, so its [known case](#looking-for-more-that-verdicts-could-break) did not arise.
+
 ## A search after the second failure of the bulk delete
 
 With [that fix](bug-open-slots-crowd-a-node.md), or just before it, 287 of the 291 simulated tests ran 464 times in all, at load averages of 60 to 300 on 32 cores. None failed. Most ran only once or twice, so this
