@@ -761,3 +761,47 @@ The list promises an object's bytes, ETag and headers after a restore, and not i
 It also only counts the checksums that gateways of 0.1.0 took. Those are lost in such a restore, against P19, since nothing on the nodes names them: about 300 reads in `upgrade 72035`.
 
 Not checked: the bugs that were found and left open meanwhile, power cuts, wrong clocks, stolen certificates, the grace period, seating members elsewhere, and the order of repair.
+
+## The check with wrong clocks (2027-01-06)
+
+Someone who wrote none of the code ran both checks, unchanged, at a load of up to 280 on 32 cores. `--excuse` was never given, each seed was new and ran once, and every run is listed.
+The first three were run by the engineer who had merged the fixes. **Three bugs were new. One of them undid deletes.**
+
+**What was new.** Running processes were given wrong clocks through their own copies of the kernel's clock page, so the program was unchanged. Operators' commands had the wrong site's clock.
+The rows in plain type used that, or scenarios that are not kept. Where all clocks leapt, a 403 for a request that had been signed before the leap counted as a refusal. Each change of clocks counts as a fault.
+
+| build | what | seed | profile | faults | requests | acknowledged writes | outcome |
+|---|---|---:|---|---:|---:|---:|---|
+| `a436242` | `restore` | 72101 | local | 6 | 15,278 | 2,042 | held |
+| `a436242` | `rollback` | 72102 | rs | 10 | 16,222 | 1,701 | held |
+| `a436242` | `stale` | 72103 | local | 3 | 13,622 | 1,935 | held |
+| `a436242` | `churn --shape three-sites` | 73001 | mbr | 63 | 11,719 | 1,760 | held |
+| `a436242` | nine days pass in three leaps, and the catalog is rolled back over one | 73002 | mbr | 21 | 14,309 | 1,972 | held |
+| `a436242` | a search of the log after a wrong clock | 73003 | local | | | | **broken** (log): **R** |
+| `a436242` | a frozen site's members are seated elsewhere, and it returns | 73004 | local | 21 | 9,285 | 1,463 | **broken** (crash): **S** |
+| `a436242` | rollback, while one site's clock steps by up to 700 s | 73005 | msr | 18 | 16,223 | 1,678 | held |
+| `a436242` | members return that have lost their seats | 73006 | local | | | | **broken** (crash): S |
+| `a436242` | writes into volumes that a restored map lacks, and then a restore of the catalog | 73007 | local | 13 | 396 | 75 | held: the restores left out 5 and 14 entries |
+| `a436242` | holders miss 1,400 deletes, and return as the last of their sites, with pages of 3 stripes | 73008 | local | 19 | 6,073 | 1,511 | held: twice a repair met the [bound on a list](bug-endless-list-holds-up-repair.md) |
+| `a436242` | churn, with one site 30 days ahead | 73009 | msr | 58 | 10,689 | 1,690 | held |
+| `a436242` | rollback, while all clocks leap to and fro by up to 30 hours | 73010 | msr | 17 | 13,506 | 1,576 | **broken** (dates): see below |
+| `a436242` | churn, likewise | 73011 | hybrid | 70 | 14,678 | 2,234 | **broken** (dates): likewise |
+| `2f2efe6` | restore, likewise | 73012 | local | 11 | 16,429 | 1,871 | **broken** (dates): likewise |
+| `2f2efe6` | restore, with one site's clocks 4.7 s ahead or behind | 73013 | msr | 16 | 15,607 | 1,860 | held |
+| `2f2efe6` | four racks are rebuilt, three of them beside [slow nodes](bug-slow-target-loses-its-work.md) | 73014 | local | 8 | 256 | 83 | held: no more was rebuilt than had been lost |
+| `2f2efe6` | a backup by a wrong clock | 73015 | local | | | | **broken** (revived): **T** |
+| `2f2efe6` | `bench faults --copies --partial 1 --rounds 3` | 73016 | msr | 55 | 23,650 | 5,462 | held: 63 s at most to heal |
+| `eba9ebe` | `merge` | 73017 | msr | 7 | 17,060 | 1,934 | held |
+| `eba9ebe` | restore, with every clock up to 2.4 s out | 73018 | hybrid | 14 | 17,792 | 1,823 | held |
+| `410a83f` | a site's members are seated elsewhere, and it returns | 73019 | rs | 21 | 10,437 | 1,612 | held |
+
+**R. One request under a wrong clock [hid earlier changes from a search](bug-log-search-stops-at-wrong-clock.md)** (system), with no gap. That was so in three tries of three, and in none at a gateway whose clock was right.
+
+**S. A member that had lost its seat [panicked when it returned](bug-unseated-member-panics.md)** (system). Three of twelve did, and none of eight that had kept their seats. No client noticed.
+
+**T. A restore from a backup that was dated ahead undid deletes** (system). The backup had been taken with the gateways stopped, on a machine that was two hours ahead, and nothing was written after it.
+The restore did not read the verdicts from before its date, so two deleted objects came back and a new bucket did not. That was so in two tries of two, and not with the right time.
+
+**When all sites' clocks went back together, so did `Last-Modified`.** [docs/s3.md](../docs/s3.md) excepts a version that a wrong clock has dated over 10 s ahead, and the list promises only that one site's clock does no harm. No other check failed in those runs.
+
+Not checked: power cuts, stolen certificates, a node that lies about its list, the grace period, and the order of repair.
