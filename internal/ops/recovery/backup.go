@@ -28,7 +28,9 @@ type Saved struct {
 // Backup writes the metadata to a file, while the cluster serves. The file holds every change that
 // was acknowledged before the call, and secrets. A failed backup leaves an older file as it was.
 func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Saved, error) {
-	h := &header{Cluster: c.File.Name, Groups: len(c.File.Groups) - 1, Began: c.clock(ctx).Now()}
+	// A restore looks for what the backup lacks from its date on, so that must not be ahead, as this machine's clock may be.
+	clock := c.clock(ctx)
+	began, h := clock.Now(), &header{Cluster: c.File.Name, Groups: len(c.File.Groups) - 1, Began: clock.AtLeast()}
 	m, err := clustermap.Load(ctx, c.Map)
 	if err != nil {
 		return nil, err
@@ -49,6 +51,9 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 		} else if i == home {
 			h.Nonces = past.Nonces
 		}
+		if confirmed := past.Confirmed(len(c.File.Sites)).Time(); confirmed.After(h.Began) && confirmed.Before(began) {
+			h.Began = confirmed
+		}
 	}
 	for g := range stripe.Group(h.Groups) {
 		at, err := c.Catalog.Contents(g).Position(ctx)
@@ -64,7 +69,7 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 	if h.AccessKeys, err = c.Catalog.AccessKeys(ctx); err != nil {
 		return nil, err
 	}
-	saved := &Saved{Began: h.Began, Volumes: len(m.Volumes), Buckets: len(h.Buckets), AccessKeys: len(h.AccessKeys)}
+	saved := &Saved{Began: began, Volumes: len(m.Volumes), Buckets: len(h.Buckets), AccessKeys: len(h.AccessKeys)}
 	return saved, atomicfile.Stream(path, 0o600, func(w io.Writer) error {
 		return writeBackup(w, h, func(g stripe.Group, add func(item) error) error {
 			group := c.Catalog.Contents(g)

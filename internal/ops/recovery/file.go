@@ -33,7 +33,7 @@ var (
 type header struct {
 	Cluster    string
 	Groups     int
-	Began      time.Time
+	Began      time.Time // or earlier
 	Map        clustermap.Saved
 	Disks      map[topology.NodeID]uint32 // as of the Map: see disksOf. Not in a backup of 0.1.0
 	Nonces     lineage.Nonces             // read before the buckets and keys

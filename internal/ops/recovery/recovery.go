@@ -41,6 +41,7 @@ type Cluster struct {
 	Via     func(topology.SiteID) *wire.Client
 	// Latest asks the healers and the nodes for a later topology than File. Only a restore needs it.
 	Latest func(context.Context) (*topology.Cluster, error)
+	Wall   clock.Wall // optional: stands for this machine's clock
 }
 
 // clock goes by the gateways' clocks if enough of them run, and otherwise by this machine's.
@@ -48,7 +49,7 @@ func (c Cluster) clock(ctx context.Context) *clock.Clock {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	sites := clock.New(clock.Config{
-		Cluster: func() *topology.Cluster { return c.File },
+		Cluster: func() *topology.Cluster { return c.File }, Wall: c.Wall,
 		Read: func(ctx context.Context, g *topology.Process) (time.Time, error) {
 			return clock.OverWire(c.Via(g.Site))(ctx, g)
 		},
