@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,8 +13,11 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/node"
+	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -381,5 +385,53 @@ func TestARestoreGivesAnObjectItsChecksumWithoutAVerdict(t *testing.T) {
 				t.Errorf("the %s was %q, and is %q", algorithm, want, got)
 			}
 		}
+	})
+}
+
+// manyVerdicts has a node count each of its verdicts as very many, and fail to list its slots when told to.
+type manyVerdicts struct {
+	node.Inventory
+	unlisted *atomic.Bool
+}
+
+func (m manyVerdicts) ListArrivals(slot volume.Slot, after stripe.ID, limit int) ([]stripe.Entry, []uint64, error) {
+	if m.unlisted.Load() {
+		return nil, nil, errors.New("it cannot be listed")
+	}
+	return m.Inventory.ListArrivals(slot, after, limit)
+}
+
+func (m manyVerdicts) Slots() []store.SlotUsage {
+	slots := m.Inventory.Slots()
+	for i := range slots {
+		slots[i] = m.Slot(slots[i].Slot)
+	}
+	return slots
+}
+
+func (m manyVerdicts) Slot(slot volume.Slot) store.SlotUsage {
+	s := m.Inventory.Slot(slot)
+	more := s.Verdicts * 100_000
+	s.Fragments, s.Verdicts = s.Fragments+more, s.Verdicts+more
+	return s
+}
+
+// Verdicts wait for the audit, which here can list nothing for a while.
+func TestTheStatusSaysWhenVerdictsPileUp(t *testing.T) {
+	labtest.Simulate(t, freesVerdictsSoon+" --grace-period 10s", func(t *testing.T, c *labtest.Cluster) {
+		var unlisted atomic.Bool
+		for _, name := range c.Nodes("a") {
+			c.Sim.Misstate(name, func(own node.Inventory) node.Inventory { return manyVerdicts{own, &unlisted} })
+		}
+		c.Lab("restart", c.Nodes("a")...)
+		c.Healed()
+		putSmall(t, c, "scene", 1)
+		unlisted.Store(true)
+		if s := c.Status(); mostVerdicts(s) < 100_000 || warns(s, "verdicts-pile-up") {
+			t.Fatalf("%d stripes of new verdicts raise %+v", mostVerdicts(s), s.Problems)
+		}
+		awaitProblem(t, c, "verdicts-pile-up", "a")
+		unlisted.Store(false)
+		c.Await("the warning ends", func(s *report.Status) bool { return !warns(s, "verdicts-pile-up") })
 	})
 }
