@@ -829,3 +829,31 @@ func TestATornWriteInAVolumeThatTheMapLacksIsLeftOut(t *testing.T) {
 		c.Must(settledRead(t, c, reader, kept))
 	})
 }
+
+// Most of a volume's holders were replaced, and come back for the restore with what has since been freed, verdicts too.
+func TestFormerHoldersOfWhatWasFreedStopNoRestore(t *testing.T) {
+	labtest.Simulate(t, freesVerdictsSoon+" --grace-period 10s", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, deleted := t.Context(), c.Clients[0], load.Object{Key: "deleted", Size: 3000}
+		c.Must(client.Put(ctx, deleted))
+		var former []string
+		for site := range slices.Chunk(holdersOfCopies(t, c, deleted.Key), 3) {
+			former = append(former, site[:2]...)
+		}
+		c.Lab("kill", former...)
+		c.AwaitState("dead", former...)
+		c.Healed()
+		c.Eventually("", func() error { return client.Delete(ctx, deleted.Key) })
+		now := time.Now()
+		c.Await("none of its verdicts", func(*report.Status) bool { return !keepsVerdictsBefore(t, c, now, 4) })
+		putSmall(t, c, "kept", 1)
+
+		eraseMembers(c, "catalog1")
+		c.Lab("start", former...)
+		time.Sleep(5 * time.Second)
+		restoreMetadata(c, "--no-backup")
+		if err := settledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
+			t.Errorf("the deleted object gives %v", err)
+		}
+		c.Verify(c.Clients)
+	})
+}

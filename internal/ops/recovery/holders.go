@@ -279,7 +279,7 @@ func (s *stock) disputes(found listing.Stripe, rivals map[code.Position]topology
 	for p := range rivals {
 		anywhere = anywhere.With(p)
 	}
-	outvoted := h.verified.Union(h.agreeing).Intersect(missing).Len() >= found.Has.Len()
+	outvoted := h.verified.Union(h.agreeing).Intersect(missing).Len() > found.Has.Len()
 	freed := s.lackedBy(missing, h) && (outvoted || !s.Code().Decodable(missing))
 	return freed && 2*anywhere.Len() > len(s.Nodes) && s.Code().Decodable(s.Everywhere().Minus(anywhere))
 }

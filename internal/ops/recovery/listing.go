@@ -71,11 +71,6 @@ func (r *restore) callRoll() {
 // unheard names the disks that may have what the others lack.
 func (r *restore) unheard() string {
 	nodes := r.nodes.now()
-	for _, s := range r.stock {
-		if s.disputed {
-			return "nodes that have them otherwise than the cluster map says (it may be forged: try again with --group map)"
-		}
-	}
 	if len(nodes.Silent)+nodes.CountEmptied() == 0 {
 		return "disks that some nodes had earlier"
 	}
@@ -145,8 +140,8 @@ func (s *stock) list(ctx context.Context, c *topology.Cluster, nodes *roster, ow
 				found.Has = found.Has.Union(speakFor[p])
 			}
 			switch own := found.ID.Blob().Group() == owner; {
-			case own && s.disputes(found, others[found.Entry], h.of(found.ID)):
-				s.disputed, s.partial, s.doubtful = true, append(s.partial, partial{found.ID, unseen}), append(s.doubtful, found.ID)
+			case own && !found.ID.Verdict() && s.disputes(found, others[found.Entry], h.of(found.ID)):
+				s.disputed, s.partial = true, append(s.partial, partial{found.ID, unseen}) // a doubt only if a record or a verdict names it
 			case !own || !found.Possible(s.Code()):
 				s.malformed++
 			default:

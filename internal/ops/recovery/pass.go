@@ -182,6 +182,11 @@ func (p *pass) claim(e catalog.Entry, ofBackup bool) {
 
 // doubtMissing has doubts about what was acknowledged and is not seen, unless a verdict has replaced it.
 func (p *pass) doubtMissing() {
+	disputed := func(x stripe.Extent) bool { return p.stock[x.Volume] != nil && p.stock[x.Volume].disputed }
+	if slices.ContainsFunc(p.unseen, func(e catalog.Entry) bool { return !p.replaced(e) && slices.ContainsFunc(e.Extents(), disputed) }) {
+		p.doubt("some objects that have a record are on other nodes than the cluster map says, and nothing shows that they were deleted. " +
+			"If nodes have come back that were replaced, stop those. If none have, the map may be forged: add --group map")
+	}
 	var doubtful int
 	for _, s := range p.stock {
 		doubtful += len(slices.DeleteFunc(s.doubtful, func(id stripe.ID) bool { return p.verdicts.released[id.Blob()] }))
