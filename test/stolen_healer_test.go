@@ -19,6 +19,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -162,6 +163,84 @@ func TestAHealersForgedDeathsEraseNoObject(t *testing.T) {
 			t.Errorf("after the forgery of %s: %v", o.Key, err)
 		}
 	}
+}
+
+// The catalog has lost an object, and its volume is then said to be so wide that three fragments in a site are few.
+// The second site is put first, so that its slots 3 to 5 stay on their holders. All the others' seem to be on former holders.
+func TestAForgedCodeErasesNoLostObject(t *testing.T) {
+	t.Parallel()
+	for name, tombstone := range map[string]bool{"with a tombstone": true, "with none": false} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, eager+" --nodes-per-site 8 --racks-per-site 8 --grace-period 5s", func(t *testing.T, c *labtest.Cluster) {
+				c.Stored = putEach(t, c, "lost/", 1)
+				ref := storedStripes(t, c)[0]
+				was := c.Map().Volumes[ref.Volume]
+				_, file := stolen(c, "admin")
+				forged := volume.Volume{ID: was.ID, Epoch: was.Epoch + 1, Moved: was.Epoch + 1, Shape: was.Shape, Sites: slices.Clone(was.Sites)}
+				forged.Shape.PerSite, forged.Sites[0], forged.Sites[1] = 8, was.Sites[1], was.Sites[0]
+				for _, site := range forged.Sites {
+					holders := was.Nodes[was.Index(site)*was.Width():][:was.Width()]
+					var nodes []topology.NodeID
+					for _, n := range file.Sites[site].Nodes {
+						if !slices.Contains(holders, n.ID) {
+							nodes = append(nodes, n.ID)
+						}
+					}
+					forged.Nodes = append(forged.Nodes, slices.Insert(nodes, 3, holders...)...)
+				}
+				for p, n := range was.Nodes {
+					forged.Former = append(forged.Former, volume.Former{Position: code.Position(p), Node: n})
+				}
+				c.Must(forged.Check())
+
+				c.Lab("kill", gatewaysAndHealers(c)...) // so that no audit comes between the loss and the forgery
+				forgetReceipts(c)
+				loseRecords(t, c, "lost/", true)
+				if tombstone {
+					thief := dialAs(c, "a-healer1", 1)
+					defer thief.Close()
+					_, err := catalog.New([]*clientv3.Client{thief}).Settle(t.Context(), []stripe.ID{ref.ID}, time.Time{})
+					c.Must(err)
+				}
+				forgeVolume(t, c, &forged)
+				c.Lab("start", gatewaysAndHealers(c)...)
+				time.Sleep(20 * time.Second)
+				if left := fragmentsOf(t, c, ref, was); left < len(was.Nodes) {
+					t.Errorf("%d of a lost object's %d fragments are left", left, len(was.Nodes))
+				}
+			})
+		})
+	}
+}
+
+// The thief has been removed by now. It has left its site's leader key behind, under a lease that outlasts everyone, or none.
+func TestAForgedLeaderKeyLeavesNoSiteWithoutALeader(t *testing.T) {
+	labtest.Simulate(t, tinySites, func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = putEach(t, c, "kept/", 1)
+		etcd := dialAs(c, "d-healer2", 0)
+		defer etcd.Close()
+		c.Lab("kill", "d-healer2")
+		long, err := etcd.Grant(t.Context(), 1e6)
+		c.Must(err)
+		for _, forged := range []struct {
+			name  string
+			lease clientv3.LeaseID
+		}{{"d-healer3", long.ID}, {"d-healer2", clientv3.NoLease}, {"d-healer1", long.ID}} {
+			c.Await("site d has a leader", func(s *report.Status) bool { return labtest.Site(s, "d").Healer == "d-healer1" })
+			put, err := etcd.Put(t.Context(), "leader/3", forged.name, clientv3.WithLease(forged.lease))
+			c.Must(err)
+			time.Sleep(10 * time.Second)
+			got, err := etcd.Get(t.Context(), "leader/3")
+			c.Must(err)
+			if len(got.Kvs) == 0 || got.Kvs[0].ModRevision == put.Header.Revision {
+				t.Fatalf("nobody has been elected in the place of %+v", forged)
+			}
+		}
+		lost := c.Holders(storedStripes(t, c)[0].Volume, "d")[0]
+		c.Lab("destroy", lost)
+		c.AwaitState("dead", lost)
+		c.Await("the site heals", has(1))
+	})
 }
 
 // The forged record of a volume has no place for one site, and says that its nodes have handed their slots on.
