@@ -837,11 +837,11 @@ func TestFormerHoldersOfWhatWasFreedStopNoRestore(t *testing.T) {
 		c.Must(client.Put(ctx, deleted))
 		var former []string
 		for site := range slices.Chunk(holdersOfCopies(t, c, deleted.Key), 3) {
+			c.Lab("kill", site[:2]...)
+			c.AwaitState("dead", site[:2]...)
+			c.Healed()
 			former = append(former, site[:2]...)
 		}
-		c.Lab("kill", former...)
-		c.AwaitState("dead", former...)
-		c.Healed()
 		c.Eventually("", func() error { return client.Delete(ctx, deleted.Key) })
 		now := time.Now()
 		c.Await("none of its verdicts", func(*report.Status) bool { return !keepsVerdictsBefore(t, c, now, 4) })
