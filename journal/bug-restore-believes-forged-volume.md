@@ -9,7 +9,7 @@
   If such an object has a record, and no verdict explains it, the restore stops, and advises `--group map`. That lays the volumes out from the nodes, and now takes their sites from most of the slots too.
 - **Weighed and dropped:** to take such a stripe for present. Nodes from which a volume was moved keep what has been deleted since, which would then come back.
 - **What remains:** by reading, `--group map` keeps a forged shape. The restore then stops again, and the map has to be erased and restored.
-  If the catalog has really lost changes too, those can still be hidden: that is [an open bug](bug-forged-volume-hides-lost-time.md).
+  If the catalog has really lost changes too, those could still be hidden, which was [mended next](bug-forged-volume-hides-lost-time.md).
 - **Tried to break it:** a second tester, on real processes, found that the first fix stopped an honest restore once most of a volume's former holders had come back, with verdicts and objects that had been freed since. Only what a record or a verdict names now stops it, and stripes of verdicts are judged as before.
 - **Test:** `TestFormerHoldersOfWhatWasFreedStopNoRestore` and `TestARestoreGivesUpNoObjectOnAForgedVolumesWord` in test/forged_restore_test.go.
 - **Cost:** a restore stops if most of a volume's slots have moved, their old nodes still have them, and an object that the backup has was deleted since, with no verdict left to say so. Those nodes must then be stopped.

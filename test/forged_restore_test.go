@@ -145,18 +145,21 @@ func TestOneNodesForgedCopiesBecomeNoObjectsInARestore(t *testing.T) {
 	})
 }
 
+// misplacings forge where a volume lies.
+var misplacings = map[string]func(*testing.T, *labtest.Cluster, *volume.Volume){
+	"nodes": forgeRotation,
+	"sites": func(t *testing.T, c *labtest.Cluster, v *volume.Volume) {
+		forged := *v
+		forged.Sites, forged.Nodes = slices.Concat(v.Sites[1:], v.Sites[:1]), slices.Concat(v.Nodes[v.Width():], v.Nodes[:v.Width()])
+		forged.Epoch++
+		forgeVolume(t, c, &forged)
+	},
+}
+
 // A thief fences the catalog, which also stops repair, and forges where the volumes lie. The operator then restores.
 func TestARestoreGivesUpNoObjectOnAForgedVolumesWord(t *testing.T) {
 	t.Parallel()
-	for name, forge := range map[string]func(*testing.T, *labtest.Cluster, *volume.Volume){
-		"nodes": forgeRotation,
-		"sites": func(t *testing.T, c *labtest.Cluster, v *volume.Volume) {
-			forged := *v
-			forged.Sites, forged.Nodes = slices.Concat(v.Sites[1:], v.Sites[:1]), slices.Concat(v.Nodes[v.Width():], v.Nodes[:v.Width()])
-			forged.Epoch++
-			forgeVolume(t, c, &forged)
-		},
-	} {
+	for name, forge := range misplacings {
 		t.Run(name, func(t *testing.T) {
 			labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
 				c.Fill(2e6, load.Sizes{Large: 300e3})
@@ -167,6 +170,30 @@ func TestARestoreGivesUpNoObjectOnAForgedVolumesWord(t *testing.T) {
 				c.Must(err)
 				c.Must(catalog.FenceOf(thief).Fence(t.Context(), history.Head.Era, "for no reason"))
 				c.Lab("kill", labtest.Names(c.Processes("healer", ""))...) // so that nothing is put right meanwhile
+				for _, v := range c.Map().Volumes {
+					forge(t, c, v)
+				}
+				if _, err := c.Try("restore", "--no-backup"); err == nil || !strings.Contains(err.Error(), "--group map") {
+					t.Fatalf("the restore gives %v", err)
+				}
+				restoreMetadata(c, "--no-backup", "--group", "map")
+				c.Lab("start", labtest.Names(c.Processes("healer", ""))...)
+				c.Healed()
+				c.Verify(c.Clients)
+			})
+		})
+	}
+}
+
+// No record names the objects, and the verdicts that do lie in volumes that are forged too.
+func TestAForgedVolumeHidesNothingFromARestoreOfAnErasedCatalog(t *testing.T) {
+	t.Parallel()
+	for name, forge := range misplacings {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+				putSmall(t, c, "scene", 5)
+				c.Lab("kill", labtest.Names(c.Processes("healer", ""))...)
+				eraseMembers(c, "catalog1")
 				for _, v := range c.Map().Volumes {
 					forge(t, c, v)
 				}

@@ -90,11 +90,11 @@ func (r *restore) findHolders(ctx context.Context, s *stock, holdings []census.H
 		}
 	}
 	s.Volume, s.summaries = v, make([]protocol.Summary, len(v.Nodes))
-	misplaced := make(map[topology.SiteID]bool)
+	misplaced := make(map[topology.SiteID]int)
 	for _, h := range holdings {
 		switch p := code.Position(h.Slot.Position); {
 		case !fitsSites(h, v.Sites, v.Width()):
-			misplaced[h.Node.Site] = true
+			misplaced[h.Node.Site]++
 		case v.Nodes[p] == h.Node.ID:
 			s.held, s.summaries[p] = s.held.With(p), protocol.Summary{Stripes: h.Stripes, Bytes: h.Bytes, Digest: h.Digest}
 		default:
@@ -105,6 +105,11 @@ func (r *restore) findHolders(ctx context.Context, s *stock, holdings []census.H
 	if s.disputed = len(misplaced) >= lineage.Quorum; !s.disputed {
 		s.settled = settled(v, was)
 	}
+	var slots int
+	for _, n := range misplaced {
+		slots += min(n, v.Width())
+	}
+	s.misplaced = s.disputed && 2*slots >= len(v.Nodes) && 2*s.held.Len() <= len(v.Nodes)
 	if len(r.groups) > 0 {
 		s.settledAt = r.groups[0].savedAt.Add(-recentFor) // a write is named before it arrives
 	}

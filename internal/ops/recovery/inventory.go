@@ -34,6 +34,7 @@ type stock struct {
 	summaries  []protocol.Summary // by position, at the census
 	rivals     []census.Holding   // copies of its slots on other nodes, from or to which they were being moved
 	disputed   bool               // the nodes have some of it in other places than its record says, or in another shape
+	misplaced  bool               // most of its slots are in other sites than that says
 	contents
 }
 
@@ -47,6 +48,8 @@ type contents struct {
 	heard     hearing     // at the end of the listing
 	doubtful  []stripe.ID // partial stripes that may have been acknowledged, and be whole with disks that were not heard
 	malformed int         // stripes of another group, or of an impossible length
+
+	strayVerdict time.Time // of the latest stripe of verdicts that is disputed
 }
 
 type listed struct {

@@ -139,8 +139,13 @@ func (s *stock) list(ctx context.Context, c *topology.Cluster, nodes *roster, ow
 			for p := range found.Has.All() {
 				found.Has = found.Has.Union(speakFor[p])
 			}
-			switch own := found.ID.Blob().Group() == owner; {
-			case own && !found.ID.Verdict() && s.disputes(found, others[found.Entry], h.of(found.ID)):
+			own := found.ID.Blob().Group() == owner
+			disputed := own && s.disputes(found, others[found.Entry], h.of(found.ID))
+			if disputed && found.ID.Verdict() {
+				s.strayVerdict = found.ID.Blob().Time()
+			}
+			switch {
+			case disputed && !found.ID.Verdict():
 				s.disputed, s.partial = true, append(s.partial, partial{found.ID, unseen}) // a doubt only if a record or a verdict names it
 			case !own || !found.Possible(s.Code()):
 				s.malformed++

@@ -180,15 +180,22 @@ func (p *pass) claim(e catalog.Entry, ofBackup bool) {
 	}
 }
 
+const ifMisplaced = "If nodes have come back that were replaced, stop those. If none have, the map may be forged: add --group map"
+
 // doubtMissing has doubts about what was acknowledged and is not seen, unless a verdict has replaced it.
 func (p *pass) doubtMissing() {
 	disputed := func(x stripe.Extent) bool { return p.stock[x.Volume] != nil && p.stock[x.Volume].disputed }
 	if slices.ContainsFunc(p.unseen, func(e catalog.Entry) bool { return !p.replaced(e) && slices.ContainsFunc(e.Extents(), disputed) }) {
-		p.doubt("some objects that have a record are on other nodes than the cluster map says, and nothing shows that they were deleted. " +
-			"If nodes have come back that were replaced, stop those. If none have, the map may be forged: add --group map")
+		p.doubt("some objects that have a record are on other nodes than the cluster map says, and nothing shows that they were deleted. " + ifMisplaced)
 	}
 	var doubtful int
 	for _, s := range p.stock {
+		// Former holders keep verdicts that have been freed since, but only from before the sites' horizons.
+		stray := verdict{Verdict: catalog.Verdict{Modified: s.strayVerdict.UnixMilli()}}
+		hidden := !s.strayVerdict.IsZero() && !p.horizons.passed(stray, slices.Collect(maps.Keys(p.horizons)))
+		if !p.sound && (hidden || s.misplaced) {
+			p.doubt("a volume is on other nodes than the cluster map says. " + ifMisplaced)
+		}
 		doubtful += len(slices.DeleteFunc(s.doubtful, func(id stripe.ID) bool { return p.verdicts.released[id.Blob()] }))
 	}
 	if doubtful > 0 {
