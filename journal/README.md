@@ -262,6 +262,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [writers-pass-a-tiny-quota](bug-writers-pass-a-tiny-quota.md) | open | With an etcd quota of a few MiB, fast writers can fill a catalog group, and deletes then get 503 for a while. |
 | [misdated-backup](bug-misdated-backup.md) | fixed | A backup from a machine whose clock was over an hour ahead, with no gateway to tell the time, made a restore undo later deletes. |
 | [forged-volume-hides-lost-time](bug-forged-volume-hides-lost-time.md) | fixed | If a catalog group had lost changes, a stolen healer's certificate could hide them from its restore by forging where volumes lie. |
+| [forged-volume-that-is-written-to](bug-forged-volume-that-is-written-to.md) | open | A thief that forges a volume's nodes, and has clients write to them, can still make a restore drop the volume's earlier objects. |
+| [refused-part-returns](bug-refused-part-returns.md) | open | A part that got 499 or 507 can take an acknowledged one's place in a restore, and the completion then gets `InvalidPart`. |
 | [unstarted-nodes-stop-service](bug-unstarted-nodes-stop-service.md) | fixed | If over half of the nodes in the topology were yet to be installed, or long dead, a restarted gateway gave 503, nothing was freed, and a new healer repaired nothing. |
 | [drain-on-unequal-disks](bug-drain-on-unequal-disks.md) | fixed | With a few large disks among barely enough nodes, `drain` and `apply` accepted a change that filled the small ones, so that every write got 507. |
 | [apply-accepts-outage](bug-apply-accepts-outage.md) | fixed | `apply` accepted a wider code together with its nodes, a quota below what a group holds, and wrong proxies for one site after another. Each stopped writes. |

@@ -834,7 +834,17 @@ func TestATornWriteInAVolumeThatTheMapLacksIsLeftOut(t *testing.T) {
 func TestFormerHoldersOfWhatWasFreedStopNoRestore(t *testing.T) {
 	labtest.Simulate(t, freesVerdictsSoon+" --grace-period 10s", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, deleted := t.Context(), c.Clients[0], load.Object{Key: "deleted", Size: 3000}
-		c.Must(client.Put(ctx, deleted))
+		backup := filepath.Join(t.TempDir(), "backup")
+		c.Eventually("a neighbour in its volume", func() error {
+			neighbour := load.Object{Key: "neighbour", Size: 3000}
+			c.Must(errors.Join(client.Put(ctx, deleted), client.Put(ctx, neighbour)))
+			if !slices.Equal(holdersOfCopies(t, c, deleted.Key), holdersOfCopies(t, c, neighbour.Key)) {
+				return errors.New("it is in another")
+			}
+			c.Stored = append(c.Stored, neighbour)
+			return nil
+		})
+		c.Run("backup", backup)
 		var former []string
 		for site := range slices.Chunk(holdersOfCopies(t, c, deleted.Key), 3) {
 			c.Lab("kill", site[:2]...)
@@ -850,7 +860,7 @@ func TestFormerHoldersOfWhatWasFreedStopNoRestore(t *testing.T) {
 		eraseMembers(c, "catalog1")
 		c.Lab("start", former...)
 		time.Sleep(5 * time.Second)
-		restoreMetadata(c, "--no-backup")
+		restoreMetadata(c, backup)
 		if err := settledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
 			t.Errorf("the deleted object gives %v", err)
 		}

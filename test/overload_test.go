@@ -199,23 +199,28 @@ func TestARestoreBringsBackNoPutThatWasToldToSlowDown(t *testing.T) {
 				c.Sim.Disk(node).SetFactor(factor)
 			}
 		}
-		slow(40)
-		var puts sync.WaitGroup
 		late := make(chan load.Object, 600)
-		for i := range cap(late) {
-			puts.Go(func() {
-				o, began := load.Object{Key: fmt.Sprint(i), Size: 20e3}, time.Now()
-				if load.Shed(client.Put(ctx, o)) && time.Since(began) > 3*time.Second {
-					late <- o
-				}
-			})
-			time.Sleep(25 * time.Millisecond)
+		for round := 0; len(late) == 0; round++ { // about one flood in ten brings none
+			if round == 6 {
+				t.Fatal("none was given up at the disks")
+			}
+			slow(40)
+			var puts sync.WaitGroup
+			for i := range cap(late) {
+				puts.Go(func() {
+					o, began := load.Object{Key: fmt.Sprint(round, "/", i), Size: 20e3}, time.Now()
+					if load.Shed(client.Put(ctx, o)) && time.Since(began) > 3*time.Second {
+						late <- o
+					}
+				})
+				time.Sleep(25 * time.Millisecond)
+			}
+			puts.Wait()
+			slow(1)
+			time.Sleep(20 * time.Second)
 		}
-		puts.Wait()
 		close(late)
-		t.Logf("%d were given up late", len(late)) // hundreds, but none in about one run of twenty
-		slow(1)
-		time.Sleep(10 * time.Second)
+		t.Logf("%d were given up late", len(late))
 		eraseMembers(c, "catalog1")
 		restoreMetadata(c, backup)
 		for o := range late {

@@ -275,14 +275,17 @@ func (all strays) addTo(page listing.Page, after stripe.ID) []listing.Stripe {
 }
 
 // disputes says that a stripe which would count as freed is whole on rivals, or that most holders have it although it cannot be
-// of this volume's shape. Any healer can forge the record that says so. But old nodes can also outlast a delete.
+// of this volume's shape. Any healer can forge the record that says so. But old nodes can also outlast a delete, so one counts
+// only against a holder that has nothing at all of its slot.
 func (s *stock) disputes(found listing.Stripe, rivals map[code.Position]topology.NodeID, h hearing) bool {
 	if !found.Possible(s.Code()) {
 		return 2*found.Has.Len() > len(s.Nodes)
 	}
 	missing, anywhere := s.Everywhere().Minus(found.Has), found.Has
 	for p := range rivals {
-		anywhere = anywhere.With(p)
+		if !s.held.Has(p) {
+			anywhere = anywhere.With(p)
+		}
 	}
 	outvoted := h.verified.Union(h.agreeing).Intersect(missing).Len() > found.Has.Len()
 	freed := s.lackedBy(missing, h) && (outvoted || !s.Code().Decodable(missing))
