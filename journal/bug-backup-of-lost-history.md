@@ -7,4 +7,5 @@
 - **Fix:** a backup also lacks every change of its era that is dated after it began. If it has one all the same, the verdict only says what the record does.
 - **What remains:** a gateway whose clock is behind dates a change before the backup, if the group goes back and serves again within those few seconds of it.
 - **Test:** `TestABackupOfALostHistoryHidesNoLaterChange` in test/rollback_test.go.
+- **Tried to break it:** a second tester restored on real processes with one gateway 10 minutes ahead and two killed under load. Every PUT was kept. The test fails without the fix.
 - **Cost:** none.

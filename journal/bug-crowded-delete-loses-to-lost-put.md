@@ -12,4 +12,5 @@
   And the gateway dates it after the group's latest second, which no deleted version is beyond.
 - **What remains:** within 15 s of the lost PUT, the PUT wins. The verdicts are then the same as those of a delete that came just before a slow PUT. That is among the [limits](../docs/recovery.md#limits) for a key that was changed in two histories.
 - **Test:** `TestADeleteInACrowdedGroupOutlastsAPutThatWasLostUnnoticed` and `TestAMergeRepeatsADeleteThatHasNoReceipt` in test/rollback_test.go, `TestARepeatedDeleteInACrowdedGroupIsDatedAfterWhatWasDeleted` in internal/meta/catalog, and rows of `TestWhatTheVerdictsRestore`.
+- **Tried to break it:** a second tester read it for wrong clocks, and saw the tests fail without the fix. No run on real processes reached a restore.
 - **Cost:** such a verdict may be dated up to a second ahead. A lost write of 0.1.0 that began within that second goes by its date, and is set aside.

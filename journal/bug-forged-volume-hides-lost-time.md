@@ -8,4 +8,5 @@
 - **Fix:** the restore stops for such a stripe of verdicts, unless half of the sites [have freed so far](bug-delete-outlasts-a-later-put.md). It also stops for a volume with half of its slots in the wrong sites. It advises `--group map`.
 - **What remains:** by reading. With forged nodes, and a backup that is older than the verdicts, an object that neither of those names is still left out. It stays in quarantine for the grace period. So after a theft, always restore with `--group map`.
 - **Test:** `TestAForgedVolumeHidesNothingFromARestoreOfAnErasedCatalog` in test/forged_restore_test.go.
+- **Tried to break it:** that tester ran both forgeries again, and the restore stopped for each. Honest restores with returned nodes went through.
 - **Cost:** disks of an earlier cluster in half of a volume's places stop a restore, until they are off.

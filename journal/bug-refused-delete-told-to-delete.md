@@ -6,4 +6,5 @@
 - **Cause:** the error carried the text of a full archive, which is meant for writes.
 - **Fix:** it says to clear other files from the disks, or to add or replace nodes.
 - **Test:** `TestADeleteThatFindsNoRoomIsNotToldToDelete` in internal/meta/catalog.
+- **Tried to break it:** a second tester read it, and saw the test fail without the fix.
 - **Cost:** none.

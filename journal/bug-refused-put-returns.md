@@ -9,5 +9,6 @@
 - **Weighed and dropped:** to answer `ServiceUnavailable` at once. That is true and costs nothing, but overload would then look like a fault, to clients and in the status.
 - **What remains:** a part has no such verdict, so one that got 499 or 507 [may come back](bug-refused-part-returns.md) into its open upload. A completion names each part's ETag, and gets `InvalidPart` rather than the wrong bytes.
 - **Test:** `TestARestoreBringsBackNoPutThatWasToldToSlowDown` in test/overload_test.go, and `TestAWriteThatTheNodesMayHaveIsRefusedOnlyAfterItsVerdict` in internal/gateway/s3.
+- **Tried to break it:** a second tester, on real processes. None of 1,392 PUTs that got `SlowDown` came back, nor did small, coded, empty, copied or completing writes that got 499. A part did. The late refusals took 5 to 13 s. The cluster test repeats its flood until some are late, since one in twenty brought none.
 - **Cost:** such a refusal waits for a verdict, behind the same slow disks, and holds its place at the gateway meanwhile. With one site's disks 40 times slower, 20 of 600 PUTs were stored where about 95 had been, in one run each.
   A PUT that is refused before it goes to the disks, as most in a flood are, costs nothing more.

@@ -40,3 +40,10 @@ In 2004 the judge was still searching after half an hour, so that run proves not
 ## Not tried
 
 `regrow reform`, which needs real etcd members, data of 0.1.0, objects of several stripes or parts, and more than two catalog groups.
+
+## Not explained
+
+Six more seeds were run to their end or stopped, on the last day. Four passed, as did twelve of a second tester.
+
+- In one run of seed 3015, an acknowledged object of a write-once bucket gave `NoSuchKey` after its second restore, a merge with a backup into a group that had gone back twice to the same copy. Its PUT had taken 2 s, while a gateway was killed. The cause was not found.
+- In seed 3009, twice, the judge was still searching after 20 minutes. That may mean a history that is wrong, or only one with many unanswered requests.
