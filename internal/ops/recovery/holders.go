@@ -90,11 +90,11 @@ func (r *restore) findHolders(ctx context.Context, s *stock, holdings []census.H
 		}
 	}
 	s.Volume, s.summaries = v, make([]protocol.Summary, len(v.Nodes))
-	misplaced := make(map[topology.SiteID]bool)
+	misplaced := make(map[topology.SiteID]int)
 	for _, h := range holdings {
 		switch p := code.Position(h.Slot.Position); {
 		case !fitsSites(h, v.Sites, v.Width()):
-			misplaced[h.Node.Site] = true
+			misplaced[h.Node.Site]++
 		case v.Nodes[p] == h.Node.ID:
 			s.held, s.summaries[p] = s.held.With(p), protocol.Summary{Stripes: h.Stripes, Bytes: h.Bytes, Digest: h.Digest}
 		default:
@@ -105,6 +105,11 @@ func (r *restore) findHolders(ctx context.Context, s *stock, holdings []census.H
 	if s.disputed = len(misplaced) >= lineage.Quorum; !s.disputed {
 		s.settled = settled(v, was)
 	}
+	var slots int
+	for _, n := range misplaced {
+		slots += min(n, v.Width())
+	}
+	s.misplaced = s.disputed && 2*slots >= len(v.Nodes) && 2*s.held.Len() <= len(v.Nodes)
 	if len(r.groups) > 0 {
 		s.settledAt = r.groups[0].savedAt.Add(-recentFor) // a write is named before it arrives
 	}
@@ -270,16 +275,19 @@ func (all strays) addTo(page listing.Page, after stripe.ID) []listing.Stripe {
 }
 
 // disputes says that a stripe which would count as freed is whole on rivals, or that most holders have it although it cannot be
-// of this volume's shape. Any healer can forge the record that says so. But old nodes can also outlast a delete.
+// of this volume's shape. Any healer can forge the record that says so. But old nodes can also outlast a delete, so one counts
+// only against a holder that has nothing at all of its slot.
 func (s *stock) disputes(found listing.Stripe, rivals map[code.Position]topology.NodeID, h hearing) bool {
 	if !found.Possible(s.Code()) {
 		return 2*found.Has.Len() > len(s.Nodes)
 	}
 	missing, anywhere := s.Everywhere().Minus(found.Has), found.Has
 	for p := range rivals {
-		anywhere = anywhere.With(p)
+		if !s.held.Has(p) {
+			anywhere = anywhere.With(p)
+		}
 	}
-	outvoted := h.verified.Union(h.agreeing).Intersect(missing).Len() >= found.Has.Len()
+	outvoted := h.verified.Union(h.agreeing).Intersect(missing).Len() > found.Has.Len()
 	freed := s.lackedBy(missing, h) && (outvoted || !s.Code().Decodable(missing))
 	return freed && 2*anywhere.Len() > len(s.Nodes) && s.Code().Decodable(s.Everywhere().Minus(anywhere))
 }
