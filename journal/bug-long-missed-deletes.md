@@ -5,6 +5,7 @@
 - **Found by:** The author of [the fix for the first day](bug-all-holders-missed-deletes.md), by reading. Then shown in virtual time.
 - **Cause:** The log of releases is kept for a day beyond `reclaim_after`. After that no record of the delete is left in the catalog.
   By reading, the few deleted stripes that a drain of most holders copies back look lost too, if the audit comes to them that late.
+  A stripe that small parts of an upload share needs no day, only a new leader, since [the log proves nothing of it](bug-log-hides-lost-pack.md).
 - **Why it is open:** The nodes, the map and the catalog are then just as a [forged move](bug-forged-move-erases-thinned-object.md) leaves them for an object that the catalog has lost. A leader that kept quiet in one case would in the other, and that loses data.
   - Tombstones and the map prove nothing, since any healer can write them.
   - The delete's verdict would add a day or two. But it is freed too, a node that is off does not hold it back, and it can be found only by reading all verdicts.

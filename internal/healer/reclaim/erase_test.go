@@ -327,3 +327,49 @@ func TestATornAttemptOfAWriteThatIsStillGoingIsNotQuarantined(t *testing.T) {
 		t.Errorf("in quarantine: %+v", found)
 	}
 }
+
+// When a part is sent again, the log names its stripe, although other parts of the upload may still be in that.
+func TestTheLogDoesNotExplainTheLossOfAStripeThatPartsShare(t *testing.T) {
+	s, _ := newSite(t, 2, 1)
+	s.config.Cluster().Timing.ReclaimAfter = -time.Minute // so that every entry has had its time
+	for i, shared := range []bool{false, true} {
+		blob := stripe.NewBlob(0, time.Now().Add(time.Duration(i-3)*time.Hour))
+		if shared {
+			blob = blob.AsShared()
+		}
+		refs := []stripe.Ref{{ID: blob.Stripe(0), Volume: 1}}
+		s.lists[1] = append(s.lists[1], refs[0].ID)
+		_, k := s.lead(0)
+		s.must(k.Catalog.Release(t.Context(), refs))
+		s.must(k.examine(t.Context(), refs))
+		if found := k.tally(0); found.stripes != 1 || (found.alarming == 1) != shared {
+			t.Errorf("if shared is %t, in quarantine: %+v", shared, found)
+		}
+	}
+}
+
+// leaving is a site whose every node has the first three slots of volume 1.
+type leaving struct{ *site }
+
+func (leaving) Slots(topology.NodeID) (all []protocol.SlotUsage) {
+	for p := range uint8(3) {
+		all = append(all, protocol.SlotUsage{Slot: volume.Slot{Volume: 1, Position: p}})
+	}
+	return all
+}
+
+func TestAReleaseDuringAMoveIsRememberedOnlyIfTheStripeIsDead(t *testing.T) {
+	s, uncommitted := newSite(t, 2, 1)
+	s.config.Cluster().Timing.ReclaimAfter = -time.Minute
+	s.config.Site, s.config.Begin = leaving{s}, func() func(context.Context) error { return func(context.Context) error { return nil } }
+	s.config.Map.Snapshot().Volumes[1].Former = []volume.Former{{Position: 0, Node: 7}, {Position: 1, Node: 8}, {Position: 2, Node: 9}}
+	r, dead, live := New(s.config), uncommitted[0], stripe.Ref{ID: s.lists[1][2], Volume: 1}
+	r.recalled, r.order = true, func(context.Context, topology.NodeID, *protocol.FreeRequest) (*protocol.Freed, error) {
+		return new(protocol.Freed), nil
+	}
+	s.must(r.Catalog.Release(t.Context(), []stripe.Ref{dead, live}))
+	s.must((&follower{Reclaimer: r}).follow(t.Context()))
+	if !r.released.Contains(dead.ID) || r.released.Contains(live.ID) {
+		t.Errorf("it remembers %v, and only %v is dead", r.released.Keys(), dead.ID)
+	}
+}

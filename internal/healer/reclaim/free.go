@@ -51,7 +51,6 @@ func (f *follower) follow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		f.noteFreed(refs)
 		missed, err := f.erase(ctx, refs, time.Time{})
 		if err != nil {
 			return err
@@ -82,23 +81,20 @@ func (f *follower) follow(ctx context.Context) error {
 	}
 }
 
-// noteFreed remembers the released stripes of the volumes in which most of the site's slots are moving. A batch that is under
+// noteFreed remembers the stripes that are being erased in a volume, if most of the site's slots of it are moving. A batch that is under
 // way may copy them again, and former holders keep those that are released after the swap. The audit must not take that for an object which the catalog has lost.
-func (f *follower) noteFreed(refs []stripe.Ref) {
-	volumes, moving := f.Map.Snapshot().Volumes, make(map[volume.ID]bool)
-	for _, ref := range refs {
-		if _, known := moving[ref.Volume]; !known {
-			v := volumes[ref.Volume]
-			moving[ref.Volume] = v != nil && 2*f.leftBehind(v).Len() > v.Width()
-		}
-		if moving[ref.Volume] {
-			f.released.Add(ref.ID, struct{}{})
+func (r *Reclaimer) noteFreed(v *volume.Volume, dead []stripe.ID) {
+	if 2*r.leftBehind(v).Len() > v.Width() {
+		for _, id := range dead {
+			r.released.Add(id, struct{}{})
 		}
 	}
 }
 
 // searchLog gives those of some stripes that the log has released, and whose readers have had their time. It may read a
 // day's log of their groups, so it is for the rare stripes that could otherwise pass for lost objects, and remembers its answers.
+//
+// It does not look for a stripe that parts share, since an entry may be for one part of several.
 func (r *Reclaimer) searchLog(ctx context.Context, ids []stripe.ID) (map[stripe.ID]bool, error) {
 	if len(ids) == 0 {
 		return nil, nil
@@ -115,6 +111,8 @@ func (r *Reclaimer) searchLog(ctx context.Context, ids []stripe.ID) (map[stripe.
 	for _, id := range ids {
 		if r.released.Contains(id) {
 			logged[id] = true
+			continue
+		} else if id.Blob().Shared() {
 			continue
 		}
 		from, searched := r.unlogged.Get(id)
@@ -208,6 +206,7 @@ func (r *Reclaimer) eraseOnce(ctx context.Context, refs []stripe.Ref, spareRenew
 	for id, stripes := range byVolume {
 		frees.Go(func() error {
 			if v := r.Map.Snapshot().Volumes[id]; v != nil && v.Index(r.Self.Site) >= 0 {
+				r.noteFreed(v, stripes)
 				outcome := r.free(ctx, v, stripes, before)
 				mu.Lock()
 				defer mu.Unlock()

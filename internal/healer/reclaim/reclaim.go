@@ -119,7 +119,7 @@ type Reclaimer struct {
 	failed      chan stripe.Ref               // from gateways, to the task that frees them
 	silentSince map[topology.NodeID]time.Time // the learner's own
 
-	released  *lru.Cache[stripe.ID, struct{}]  // some that the log has named: see noteFreed and searchLog
+	released  *lru.Cache[stripe.ID, struct{}]  // some that are known to be garbage: see noteFreed and searchLog
 	unlogged  *lru.Cache[stripe.ID, time.Time] // some that it had not, up to that time
 	searching chan struct{}                    // taken for a search of the log
 
