@@ -83,7 +83,7 @@ func (*keyCreateCmd) Help() string {
 // splitGrants takes lists apart at their commas. One after a prefix may be meant as a part of it, and a split there would widen the key.
 func splitGrants(lists []string) (names []string, err error) {
 	for _, list := range lists {
-		if _, prefix, _ := strings.Cut(list, "/"); strings.Contains(strings.ReplaceAll(prefix, `\,`, ""), ",") {
+		if _, prefix, _ := strings.Cut(list, "/"); len(kong.SplitEscaped(prefix+"/", ',')) > 1 { // the slash shows a last comma
 			return nil, fmt.Errorf(`%s has a comma after a prefix; give each grant a flag of its own, or write '\,' for a comma in the prefix`, list)
 		}
 		names = append(names, kong.SplitEscaped(list, ',')...)

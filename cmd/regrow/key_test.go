@@ -16,6 +16,7 @@ func TestACommaInAPrefixNeverWidensAKey(t *testing.T) {
 		`--write photos/2024/ --write photos/raw/`: {"photos/2024/", "photos/raw/"},
 		`--write photos/2024\,2025/`:               {"photos/2024,2025/"},
 		`--write photos/2024,2025/`:                nil,
+		`--write photos/a\\,two`:                   nil,
 		`--read photos/2024,`:                      nil,
 		`--add incoming,photos/,raw`:               nil,
 	} {
