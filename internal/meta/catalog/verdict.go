@@ -236,10 +236,14 @@ func emptyPart(u *Upload, p *Part) Verdict {
 // Refuse records that a write which was stored in full will never be committed.
 func (c *Catalog) Refuse(ctx context.Context, l stripe.Label, first stripe.Extent) error {
 	g := c.groupOf(l.Bucket, l.Key)
-	if v := g.ifWanted(l.Saw, Verdict{Kind: Refused, Bucket: l.Bucket, Key: l.Key, Write: &first}); v != nil && l.Part <= 0 {
-		return g.record(ctx, *v)
+	v := Verdict{Kind: Refused, Bucket: l.Bucket, Key: l.Key, Write: &first}
+	if l.Part > 0 { // Refused would release the other parts in its stripe
+		v.Kind, v.Upload = PartReplaced, l.Upload
 	}
-	return nil
+	if g.ifWanted(l.Saw, v) == nil {
+		return nil
+	}
+	return g.record(ctx, v)
 }
 
 // Reaffirm stores a verdict on a version that Lookup gave, before a client is told again that it was committed. The

@@ -25,7 +25,7 @@ const (
 	Refused                          // the Write, which was stored in full, will never be committed. It has no position
 	BucketDeleted                    // in group 0. Modified is when that bucket was created, and there is no Key
 	SetAside                         // the Write, or the Upload, is the object Key of AsideBucket. It has no position
-	PartReplaced                     // the Write was a part of the Upload, and has been sent again. It has no position
+	PartReplaced                     // the Write was a part of the Upload, and has been sent again or was refused. It has no position
 	BucketMade                       // in group 0. Life is when, and there is no Key
 	UploadBegun                      // the Upload, with its Checksum, Headers and Starter. Life is its bucket's
 	PartEmpty                        // the Part of the Upload, with its Checksum. It has no bytes, and so no stripe

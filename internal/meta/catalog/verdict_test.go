@@ -391,3 +391,20 @@ func TestADeleteThatFindsNoRoomIsNotToldToDelete(t *testing.T) {
 		}
 	}
 }
+
+// Or a restore would put it in the place of the part that was acknowledged. Refused would release the parts that share its stripe.
+func TestARefusedPartHasAVerdict(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	c, n := w.witnessed((*call).send)
+	u, first := w.upload(key), w.written(key, 1)[0]
+	label := stripe.Label{Bucket: bucket, Key: key, Upload: u.ID, Part: 1}
+	w.must(c.Refuse(ctx, label, first))
+	if len(n.stored) != 1 || n.stored[0].Kind != PartReplaced || *n.stored[0].Write != first || n.stored[0].Upload != u.ID {
+		t.Fatalf("the nodes have %+v", n.stored)
+	}
+	n.onWrite = func() error { return stripe.ErrNoPlacement }
+	if c.Refuse(ctx, label, first) == nil {
+		t.Error("it was refused with no verdict")
+	}
+}
