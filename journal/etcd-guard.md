@@ -107,7 +107,7 @@ committed entries that it lacked, so they voted and never caught up. `TestMember
 | **Compare the entry at the member's commit index** | Chosen. If the leader's files no longer go back so far, the member rejoins too. It would soon have needed a whole database anyway. |
 
 A member that rejoins also forgets its peers' counts. Those of the lost history would make each of the three look like an old copy at its next start.
-With no leader there is nobody to compare with, so that case is [still open](../docs/recovery.md#limits).
+With no leader there is nobody to compare with, so that case [cannot be mended](suspicions-metadata.md#left-as-they-are), and the [guide](../docs/recovery.md#restore) says how to avoid it.
 
 ## The handover that no test missed
 
