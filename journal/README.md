@@ -213,7 +213,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [remade-buckets-fill-the-disks](bug-remade-buckets-fill-the-disks.md) | fixed | A key could fill the disks with verdicts by deleting its bucket and making it again, whatever its quota. |
 | [repeats-pass-head-limit](bug-repeats-pass-head-limit.md) | fixed | Repeats of `Content-Length` did not count towards the 16 KiB of a request's head. |
 | [upload-ignores-checksum](bug-upload-ignores-checksum.md) | fixed | CreateMultipartUpload took a checksum's value, and never verified it. |
-| [empty-header-is-ignored](bug-empty-header-is-ignored.md) | fixed | A copy from an empty source got 200, and emptied its destination. |
 
 ## After a restore of the metadata
 
@@ -324,7 +323,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [forged-moves-hide-lost-objects](bug-forged-moves-hide-lost-objects.md) | fixed | A healer's certificate could keep the warning about an object that the catalog had lost from being raised, by forging moves of its slots. |
 | [forged-date-undoes-deletes](bug-forged-date-undoes-deletes.md) | fixed | After a healer's certificate had dated one token ahead, the restore of a group that had gone back brought deleted objects back. |
 | [returning-node-stops-erasing](bug-returning-node-stops-erasing.md) | fixed | After many moves in one volume, a former holder's copy raised a false `unreferenced-data`, and the erasing stopped. |
+| [diskless-node-is-forgotten](bug-diskless-node-is-forgotten.md) | fixed | A node that ran without its disk was forgotten as a former holder, so its copies later raised a false warning. |
+| [early-verdicts](bug-early-verdicts.md) | **open** | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
 | [removed-healer-leads](bug-removed-healer-leads.md) | fixed | A stolen healer could leave its site without a leader for good, even after it had been removed. |
+| [little-used-gateway-fails-unseen](bug-little-used-gateway-fails-unseen.md) | fixed | Under a light load the status was healthy while gateways that reached no etcd member failed every request. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
 | [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |
 | [all-holders-missed-deletes](bug-all-holders-missed-deletes.md) | fixed | Deletes that nearly all holders had missed in three sites looked like lost objects when those returned. |
@@ -336,8 +338,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [returning-node-is-not-asked](bug-returning-node-is-not-asked.md) | fixed | If only absent nodes knew that a bucket had been write-once, forged records could have its fragments erased from them in the second after they came back, with no grace period. |
 | [stolen-server-vetoes-removal](bug-stolen-server-vetoes-removal.md) | fixed | A thief who ran a stolen healer or gateway could have the `regrow apply` that removes it refused, so that its certificate could be revoked only by replacing the authorities, which is an outage. |
 | [only-server-vetoes-removal](bug-only-server-vetoes-removal.md) | fixed | A thief who had a site's only healer or gateway could keep it from being removed, by forging the map's stamp. |
-| [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
-| [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
 
 ## Serving, healing and the status
 
@@ -397,8 +397,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [rebuilt-rack-fills-nodes](bug-rebuilt-rack-fills-nodes.md) | fixed | After a rack was rebuilt in a nearly full site, a few nodes could be so much fuller than the rest that writes got 507 while the site had room. |
 | [full-archive-is-healthy](bug-full-archive-is-healthy.md) | fixed | The status said `healthy` while a full archive refused every write, and for up to 30 s after a node had fallen silent in a site whose nodes were all late. |
 | [steady-download-is-cut](bug-steady-download-is-cut.md) | fixed | A download that was read steadily at up to 50 kB/s, 15 times the least pace, was cut after its first 4 MB. |
-| [check-misses-split](bug-check-misses-split.md) | fixed | With the sites split two and two, `regrow check` found nothing wrong while nobody could read. |
-| [little-used-gateway-fails-unseen](bug-little-used-gateway-fails-unseen.md) | fixed | Under a light load the status was healthy while gateways that reached no etcd member failed every request. |
 
 ## Traffic, space, quotas, logs and warnings
 
@@ -436,10 +434,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [long-reclaim-after](bug-long-reclaim-after.md) | fixed | With `reclaim_after` of more than a day, the record of a delete was pruned before any healer read it, so deleted objects looked like lost ones. |
 | [burst-is-told-full-early](bug-burst-is-told-full-early.md) | fixed | A burst that filled the archive got 507 while several percent of its room was only held by failed attempts. Nothing was lost, and that room came back by itself. |
 | [slow-target-loses-its-work](bug-slow-target-loses-its-work.md) | fixed | If a repair's target turned slow, fragments that it had just stored could be rebuilt again on another node. |
-| [unused-parts-look-lost](bug-unused-parts-look-lost.md) | fixed | Over 4,096 unused parts of one upload raised the alarm for lost records. |
-| [latin1-command-is-not-logged](bug-latin1-command-is-not-logged.md) | fixed | A command with an argument that was not UTF-8 was not logged. |
-| [early-verdicts](bug-early-verdicts.md) | **open** | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
-| [diskless-node-is-forgotten](bug-diskless-node-is-forgotten.md) | fixed | A node that ran without its disk was forgotten as a former holder, so its copies later raised a false warning. |
 
 ## Tests that failed at random
 
@@ -452,3 +446,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [overload-tail](bug-overload-tail.md) | fixed | In a surge, reads that had been let in took 5 to 7 s, and writes up to half a minute, where they should have been served quickly or refused. |
 | [tags-hide-overload](bug-tags-hide-overload.md) | fixed | Reads that waited for their tags kept a gateway from seeing the start of an overload. |
 | [open-slots-crowd-a-node](bug-open-slots-crowd-a-node.md) | fixed | After a bulk delete, one node could take over twice its share of the writes. |
+| [unused-parts-look-lost](bug-unused-parts-look-lost.md) | fixed | Over 4,096 unused parts of one upload raised the alarm for lost records. |
+| [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
+| [empty-header-is-ignored](bug-empty-header-is-ignored.md) | fixed | A copy from an empty source got 200, and emptied its destination. |
+| [check-misses-split](bug-check-misses-split.md) | fixed | With the sites split two and two, `regrow check` found nothing wrong while nobody could read. |
+| [latin1-command-is-not-logged](bug-latin1-command-is-not-logged.md) | fixed | A command with an argument that was not UTF-8 was not logged. |
+| [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
