@@ -45,5 +45,5 @@ In 2004 the judge was still searching after half an hour, so that run proves not
 
 Six more seeds were run to their end or stopped, on the last day. Four passed, as did twelve of a second tester.
 
-- In one run of seed 3015, an acknowledged object of a write-once bucket gave `NoSuchKey` after its second restore, a merge with a backup into a group that had gone back twice to the same copy. Its PUT had taken 2 s, while a gateway was killed. The cause was not found.
+- In one run of seed 3015, an acknowledged object of a write-once bucket gave `NoSuchKey` after its second restore, a merge with a backup into a group that had gone back twice to the same copy. Its PUT had taken 2 s, while a gateway was killed. A [bug that fits](bug-backups-copy-set-aside.md) was then found by reading, and fixed.
 - In seed 3009, twice, the judge was still searching after 20 minutes. That may mean a history that is wrong, or only one with many unanswered requests.

@@ -489,3 +489,31 @@ func TestAMergeSetsNothingAsideThatIsBeingErased(t *testing.T) {
 		wantSetAside(t, c, loser)
 	})
 }
+
+// A write-once object is recoded, and a merge sets its old copy aside. The group then goes back to before the PUT, so that
+// only the backup has the record of the new copy.
+func TestABackupsRecodedObjectStaysThoughItsOldCopyWasSetAside(t *testing.T) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, o, backup := t.Context(), c.Clients[0], load.Object{Key: "scene", Size: 3000}, filepath.Join(t.TempDir(), "backup")
+		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
+		rollBack := c.CopyGroup("catalog1")
+		c.Lab("kill", "d-gateway1")
+		time.Sleep(10 * time.Second)
+		c.Eventually("", func() error { return client.Put(ctx, o) })
+		c.Lab("start", "d-gateway1")
+		c.Eventually("it is recoded", func() error {
+			if time.Sleep(5 * time.Second); len(holdersOfCopies(t, c, o.Key)) < 12 {
+				return errors.New("it is on three sites")
+			}
+			return nil
+		})
+		if r := restoreMetadata(c, "--no-backup", "--group", "catalog1"); r.SetAside == 0 {
+			t.Fatalf("the merge gives %+v", r)
+		}
+		time.Sleep(30 * time.Second) // in which that gets its verdict
+		c.Run("backup", backup)
+		rollBack()
+		restoreMetadata(c, backup)
+		c.Must(settledRead(t, c, client, o))
+	})
+}

@@ -316,8 +316,25 @@ func (p *pass) hearVerdicts(ctx context.Context, writes []*write) error {
 	if err == nil {
 		err = p.findLacked(ctx, all)
 	}
-	p.verdicts = weigh(all, p.behind, writes...)
+	p.verdicts = weigh(all, p.behind, slices.Concat(writes, copiesAmong(p.offered, all))...)
 	return err
+}
+
+// copiesAmong gives the writes of those records that a commit made. They are not read, and may be recoded copies of it.
+func copiesAmong(records []catalog.Entry, all []verdict) (copies []*write) {
+	origins := make(map[record]*stripe.Extent)
+	for _, v := range all {
+		if v.Kind == catalog.Committed && v.Upload == "" {
+			origins[record{name{Bucket: v.Bucket, Key: v.Key}, v.Modified, v.MD5}] = v.Write
+		}
+	}
+	for _, e := range records {
+		origin, extents := origins[record{nameOf(e), e.Object.Modified.UnixMilli(), e.Object.MD5}], e.Extents()
+		if origin != nil && len(extents) > 0 {
+			copies = append(copies, &write{label: stripe.Label{Bucket: e.Bucket, Key: e.Key(), Origin: origin}, extents: extents})
+		}
+	}
+	return copies
 }
 
 // stale says that a verdict may have outlasted the one that undid it, and would bring back what has ended since.
