@@ -266,6 +266,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [refused-part-returns](bug-refused-part-returns.md) | open | A part that got 499 or 507 can take an acknowledged one's place in a restore, and the completion then gets `InvalidPart`. |
 | [backups-copy-set-aside](bug-backups-copy-set-aside.md) | fixed | A merge with a backup set a recoded object aside, if an earlier merge had done so with its old copy. |
 | [slow-clock-behind-a-backup](bug-slow-clock-behind-a-backup.md) | open | If a group goes back within seconds of a backup, a restore from that can undo a change that a slow clock dated before it. |
+| [old-nodes-outlast-deletes](bug-old-nodes-outlast-deletes.md) | open | If most of an emptied volume's former holders are started for a restore, it stops, or with a lost map brings deleted objects back. |
 | [unstarted-nodes-stop-service](bug-unstarted-nodes-stop-service.md) | fixed | If over half of the nodes in the topology were yet to be installed, or long dead, a restarted gateway gave 503, nothing was freed, and a new healer repaired nothing. |
 | [drain-on-unequal-disks](bug-drain-on-unequal-disks.md) | fixed | With a few large disks among barely enough nodes, `drain` and `apply` accepted a change that filled the small ones, so that every write got 507. |
 | [apply-accepts-outage](bug-apply-accepts-outage.md) | fixed | `apply` accepted a wider code together with its nodes, a quota below what a group holds, and wrong proxies for one site after another. Each stopped writes. |

@@ -1,6 +1,6 @@
 # Many writers can fill a catalog group that has a tiny quota
 
-**Open.** With an etcd quota of a few MiB, fast writers go from 90% to 100% before gateways refuse them. Deletes then get 503 until the members have defragmented, which took 35 s. Nothing is lost.
+**Open.** With an etcd quota of a few MiB, fast writers go from 90% to 100% before gateways refuse them. Deletes then get 503 until the members have made room. That took 35 s in one run, and had not happened after 3.5 minutes in another, at 8 MiB. Nothing is lost.
 
 - **Found by:** a tester of restores, on real processes, with 24 writers and a quota of 4 MiB.
 - **Cause:** gateways learn the group's size four times a second, and writes that were admitted go on. The last tenth of 4 MiB holds a few hundred. That of the default, 8 GiB, is 800 MB.
