@@ -263,7 +263,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [misdated-backup](bug-misdated-backup.md) | fixed | A backup from a machine whose clock was over an hour ahead, with no gateway to tell the time, made a restore undo later deletes. |
 | [forged-volume-hides-lost-time](bug-forged-volume-hides-lost-time.md) | fixed | If a catalog group had lost changes, a stolen healer's certificate could hide them from its restore by forging where volumes lie. |
 | [forged-volume-that-is-written-to](bug-forged-volume-that-is-written-to.md) | open | A thief that forges a volume's nodes, and has clients write to them, can still make a restore drop the volume's earlier objects. |
-| [refused-part-returns](bug-refused-part-returns.md) | open | A part that got 499 or 507 can take an acknowledged one's place in a restore, and the completion then gets `InvalidPart`. |
 | [backups-copy-set-aside](bug-backups-copy-set-aside.md) | fixed | A merge with a backup set a recoded object aside, if an earlier merge had done so with its old copy. |
 | [slow-clock-behind-a-backup](bug-slow-clock-behind-a-backup.md) | open | If a group goes back within seconds of a backup, a restore from that can undo a change that a slow clock dated before it. |
 | [old-nodes-outlast-deletes](bug-old-nodes-outlast-deletes.md) | open | If most of an emptied volume's former holders are started for a restore, it stops, or with a lost map brings deleted objects back. |
@@ -330,6 +329,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [early-verdicts](bug-early-verdicts.md) | **open** | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
 | [removed-healer-leads](bug-removed-healer-leads.md) | fixed | A stolen healer could leave its site without a leader for good, even after it had been removed. |
 | [little-used-gateway-fails-unseen](bug-little-used-gateway-fails-unseen.md) | fixed | Under a light load the status was healthy while gateways that reached no etcd member failed every request. |
+| [log-hides-lost-pack](bug-log-hides-lost-pack.md) | fixed | The release of one part could pass for the delete of a stripe that it shared, if the catalog then lost the object. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
 | [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |
 | [all-holders-missed-deletes](bug-all-holders-missed-deletes.md) | fixed | Deletes that nearly all holders had missed in three sites looked like lost objects when those returned. |
@@ -449,6 +449,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [overload-tail](bug-overload-tail.md) | fixed | In a surge, reads that had been let in took 5 to 7 s, and writes up to half a minute, where they should have been served quickly or refused. |
 | [tags-hide-overload](bug-tags-hide-overload.md) | fixed | Reads that waited for their tags kept a gateway from seeing the start of an overload. |
 | [open-slots-crowd-a-node](bug-open-slots-crowd-a-node.md) | fixed | After a bulk delete, one node could take over twice its share of the writes. |
+| [refused-part-returns](bug-refused-part-returns.md) | fixed | A part that had been refused replaced the acknowledged one in a restore. |
 | [unused-parts-look-lost](bug-unused-parts-look-lost.md) | fixed | Over 4,096 unused parts of one upload raised the alarm for lost records. |
 | [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
 | [empty-header-is-ignored](bug-empty-header-is-ignored.md) | fixed | A copy from an empty source got 200, and emptied its destination. |

@@ -1,8 +1,10 @@
-# A refused part can come back in a restore
+# A refused part replaced the acknowledged one in a restore
 
-**Open.** A part that got 499 or 507 after it was stored has no verdict. If the catalog is lost before it is freed, a restore puts it in the place of an acknowledged part of that number. The completion then gets `InvalidPart` until that is sent again. No object has wrong bytes.
+**Fixed.**
 
-- **Found by:** a tester of [the fix for PUTs](bug-refused-put-returns.md), on real processes, 4 times of 4.
-- **Cause:** a refusal's verdict is stored only for objects and completions.
-- **Fix to try:** store the verdict that says that a part was replaced, or answer 503. It was found too late to test either.
-- **Test:** `TestARefusedPartHasAVerdict` in internal/meta/catalog/bug_refused_part_returns_test.go, marked as expected to fail.
+- **How it showed:** part 1 of an upload was acknowledged, and a second part 1 got 499. After the catalog was erased and restored, the upload had the refused part, and completing it with the acknowledged one gave `InvalidPart`.
+- **Found by:** a tester on real processes, who attacked [the same fix for PUTs](bug-refused-put-returns.md).
+- **Cause:** no verdict was stored on a refused part, and a restore takes the latest part of each number that it finds whole.
+- **Fix:** such a part gets the verdict that a replaced part has, before its client hears of the refusal. A restore already passes those over. The verdict of a refused PUT would not do, since it releases a whole stripe, which other parts may share.
+- **Test:** `TestARefusedPartHasAVerdict` in internal/meta/catalog.
+- **Cost:** the refusal of a part that has reached the disks waits for a verdict, and becomes `ServiceUnavailable` if none can be stored.

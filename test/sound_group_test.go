@@ -493,7 +493,7 @@ func TestAMergeSetsNothingAsideThatIsBeingErased(t *testing.T) {
 // A write-once object is recoded, and a merge sets its old copy aside. The group then goes back to before the PUT, so that
 // only the backup has the record of the new copy.
 func TestABackupsRecodedObjectStaysThoughItsOldCopyWasSetAside(t *testing.T) {
-	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, smallAndSlowToFree+" --gateways-per-site 1 --dead-after 5s", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, o, backup := t.Context(), c.Clients[0], load.Object{Key: "scene", Size: 3000}, filepath.Join(t.TempDir(), "backup")
 		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
 		rollBack := c.CopyGroup("catalog1")
