@@ -213,6 +213,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [remade-buckets-fill-the-disks](bug-remade-buckets-fill-the-disks.md) | fixed | A key could fill the disks with verdicts by deleting its bucket and making it again, whatever its quota. |
 | [repeats-pass-head-limit](bug-repeats-pass-head-limit.md) | fixed | Repeats of `Content-Length` did not count towards the 16 KiB of a request's head. |
 | [upload-ignores-checksum](bug-upload-ignores-checksum.md) | fixed | CreateMultipartUpload took a checksum's value, and never verified it. |
+| [empty-header-is-ignored](bug-empty-header-is-ignored.md) | fixed | A copy from an empty source got 200, and emptied its destination. |
 
 ## After a restore of the metadata
 
@@ -257,15 +258,15 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [refused-put-returns](bug-refused-put-returns.md) | fixed | A PUT that got `SlowDown` or 499 while it was at the disks could become current in a restore, also over an acknowledged object. |
 | [restore-believes-forged-volume](bug-restore-believes-forged-volume.md) | fixed | With a healer's certificate, a thief could forge where a volume lies, so that the next restore dropped its objects. |
 | [refused-delete-told-to-delete](bug-refused-delete-told-to-delete.md) | fixed | The 503 of a delete whose verdict found no room advised deleting objects. |
-| [restore-moves-dates](bug-restore-moves-dates.md) | open | An object that neither a backup nor a verdict has comes back from a restore dated when its write began. |
-| [restore-drops-old-checksums](bug-restore-drops-old-checksums.md) | open | An object that 0.1.0 wrote after the last backup comes back from a restore without its checksum. |
-| [writers-pass-a-tiny-quota](bug-writers-pass-a-tiny-quota.md) | open | With an etcd quota of a few MiB, fast writers can fill a catalog group, and deletes then get 503 for a while. |
+| [restore-moves-dates](bug-restore-moves-dates.md) | **open** | An object that neither a backup nor a verdict has comes back from a restore dated when its write began. |
+| [restore-drops-old-checksums](bug-restore-drops-old-checksums.md) | **open** | An object that 0.1.0 wrote after the last backup comes back from a restore without its checksum. |
+| [writers-pass-a-tiny-quota](bug-writers-pass-a-tiny-quota.md) | **open** | With an etcd quota of a few MiB, fast writers can fill a catalog group, and deletes then get 503 for a while. |
 | [misdated-backup](bug-misdated-backup.md) | fixed | A backup from a machine whose clock was over an hour ahead, with no gateway to tell the time, made a restore undo later deletes. |
 | [forged-volume-hides-lost-time](bug-forged-volume-hides-lost-time.md) | fixed | If a catalog group had lost changes, a stolen healer's certificate could hide them from its restore by forging where volumes lie. |
-| [forged-volume-that-is-written-to](bug-forged-volume-that-is-written-to.md) | open | A thief that forges a volume's nodes, and has clients write to them, can still make a restore drop the volume's earlier objects. |
+| [forged-volume-that-is-written-to](bug-forged-volume-that-is-written-to.md) | **open** | A thief that forges a volume's nodes, and has clients write to them, can still make a restore drop the volume's earlier objects. |
 | [backups-copy-set-aside](bug-backups-copy-set-aside.md) | fixed | A merge with a backup set a recoded object aside, if an earlier merge had done so with its old copy. |
-| [slow-clock-behind-a-backup](bug-slow-clock-behind-a-backup.md) | open | If a group goes back within seconds of a backup, a restore from that can undo a change that a slow clock dated before it. |
-| [old-nodes-outlast-deletes](bug-old-nodes-outlast-deletes.md) | open | If most of an emptied volume's former holders are started for a restore, it stops, or with a lost map brings deleted objects back. |
+| [slow-clock-behind-a-backup](bug-slow-clock-behind-a-backup.md) | **open** | If a group goes back within seconds of a backup, a restore from that can undo a change that a slow clock dated before it. |
+| [old-nodes-outlast-deletes](bug-old-nodes-outlast-deletes.md) | **open** | If most of an emptied volume's former holders are started for a restore, it stops, or with a lost map brings deleted objects back. |
 | [unstarted-nodes-stop-service](bug-unstarted-nodes-stop-service.md) | fixed | If over half of the nodes in the topology were yet to be installed, or long dead, a restarted gateway gave 503, nothing was freed, and a new healer repaired nothing. |
 | [drain-on-unequal-disks](bug-drain-on-unequal-disks.md) | fixed | With a few large disks among barely enough nodes, `drain` and `apply` accepted a change that filled the small ones, so that every write got 507. |
 | [apply-accepts-outage](bug-apply-accepts-outage.md) | fixed | `apply` accepted a wider code together with its nodes, a quota below what a group holds, and wrong proxies for one site after another. Each stopped writes. |
@@ -325,10 +326,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [forged-moves-hide-lost-objects](bug-forged-moves-hide-lost-objects.md) | fixed | A healer's certificate could keep the warning about an object that the catalog had lost from being raised, by forging moves of its slots. |
 | [forged-date-undoes-deletes](bug-forged-date-undoes-deletes.md) | fixed | After a healer's certificate had dated one token ahead, the restore of a group that had gone back brought deleted objects back. |
 | [returning-node-stops-erasing](bug-returning-node-stops-erasing.md) | fixed | After many moves in one volume, a former holder's copy raised a false `unreferenced-data`, and the erasing stopped. |
-| [diskless-node-is-forgotten](bug-diskless-node-is-forgotten.md) | fixed | A node that ran without its disk was forgotten as a former holder, so its copies later raised a false warning. |
-| [early-verdicts](bug-early-verdicts.md) | **open** | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
 | [removed-healer-leads](bug-removed-healer-leads.md) | fixed | A stolen healer could leave its site without a leader for good, even after it had been removed. |
-| [little-used-gateway-fails-unseen](bug-little-used-gateway-fails-unseen.md) | fixed | Under a light load the status was healthy while gateways that reached no etcd member failed every request. |
 | [log-hides-lost-pack](bug-log-hides-lost-pack.md) | fixed | The release of one part could pass for the delete of a stripe that it shared, if the catalog then lost the object. |
 | [backdated-tokens](bug-backdated-tokens.md) | **open** | A stolen healer that turns verdicts off and backdates a group's tokens has a restore repeat an old delete. |
 | [healer-lifts-fence](bug-healer-lifts-fence.md) | **open** | A healer's certificate can delete a group's fence. |
@@ -343,6 +341,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [returning-node-is-not-asked](bug-returning-node-is-not-asked.md) | fixed | If only absent nodes knew that a bucket had been write-once, forged records could have its fragments erased from them in the second after they came back, with no grace period. |
 | [stolen-server-vetoes-removal](bug-stolen-server-vetoes-removal.md) | fixed | A thief who ran a stolen healer or gateway could have the `regrow apply` that removes it refused, so that its certificate could be revoked only by replacing the authorities, which is an outage. |
 | [only-server-vetoes-removal](bug-only-server-vetoes-removal.md) | fixed | A thief who had a site's only healer or gateway could keep it from being removed, by forging the map's stamp. |
+| [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
+| [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
 
 ## Serving, healing and the status
 
@@ -402,6 +402,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [rebuilt-rack-fills-nodes](bug-rebuilt-rack-fills-nodes.md) | fixed | After a rack was rebuilt in a nearly full site, a few nodes could be so much fuller than the rest that writes got 507 while the site had room. |
 | [full-archive-is-healthy](bug-full-archive-is-healthy.md) | fixed | The status said `healthy` while a full archive refused every write, and for up to 30 s after a node had fallen silent in a site whose nodes were all late. |
 | [steady-download-is-cut](bug-steady-download-is-cut.md) | fixed | A download that was read steadily at up to 50 kB/s, 15 times the least pace, was cut after its first 4 MB. |
+| [check-misses-split](bug-check-misses-split.md) | fixed | With the sites split two and two, `regrow check` found nothing wrong while nobody could read. |
+| [little-used-gateway-fails-unseen](bug-little-used-gateway-fails-unseen.md) | fixed | Under a light load the status was healthy while gateways that reached no etcd member failed every request. |
 
 ## Traffic, space, quotas, logs and warnings
 
@@ -439,6 +441,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [long-reclaim-after](bug-long-reclaim-after.md) | fixed | With `reclaim_after` of more than a day, the record of a delete was pruned before any healer read it, so deleted objects looked like lost ones. |
 | [burst-is-told-full-early](bug-burst-is-told-full-early.md) | fixed | A burst that filled the archive got 507 while several percent of its room was only held by failed attempts. Nothing was lost, and that room came back by itself. |
 | [slow-target-loses-its-work](bug-slow-target-loses-its-work.md) | fixed | If a repair's target turned slow, fragments that it had just stored could be rebuilt again on another node. |
+| [unused-parts-look-lost](bug-unused-parts-look-lost.md) | fixed | Over 4,096 unused parts of one upload raised the alarm for lost records. |
+| [latin1-command-is-not-logged](bug-latin1-command-is-not-logged.md) | fixed | A command with an argument that was not UTF-8 was not logged. |
+| [early-verdicts](bug-early-verdicts.md) | **open** | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
+| [diskless-node-is-forgotten](bug-diskless-node-is-forgotten.md) | fixed | A node that ran without its disk was forgotten as a former holder, so its copies later raised a false warning. |
 
 ## Tests that failed at random
 
@@ -452,9 +458,3 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [tags-hide-overload](bug-tags-hide-overload.md) | fixed | Reads that waited for their tags kept a gateway from seeing the start of an overload. |
 | [open-slots-crowd-a-node](bug-open-slots-crowd-a-node.md) | fixed | After a bulk delete, one node could take over twice its share of the writes. |
 | [refused-part-returns](bug-refused-part-returns.md) | fixed | A part that had been refused replaced the acknowledged one in a restore. |
-| [unused-parts-look-lost](bug-unused-parts-look-lost.md) | fixed | Over 4,096 unused parts of one upload raised the alarm for lost records. |
-| [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
-| [empty-header-is-ignored](bug-empty-header-is-ignored.md) | fixed | A copy from an empty source got 200, and emptied its destination. |
-| [check-misses-split](bug-check-misses-split.md) | fixed | With the sites split two and two, `regrow check` found nothing wrong while nobody could read. |
-| [latin1-command-is-not-logged](bug-latin1-command-is-not-logged.md) | fixed | A command with an argument that was not UTF-8 was not logged. |
-| [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
