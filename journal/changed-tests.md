@@ -675,3 +675,10 @@ and [what a healer can still do](../docs/security.md#what-a-healer-can-still-do)
 
 `TestARestoreBringsBackNoPutThatWasToldToSlowDown` was new, and failed 1 run of 20 because its flood had left no PUT to be given up at the disks. Its author first let it pass in that case.
 A tester found that **weaker**: without the fix it passed 1 run of 3. It now repeats the same flood, up to six times, and fails if none brings such a PUT. The tester read that as being as strict as the first form, and did not run it.
+
+## A refused part has a verdict
+
+`TestARefusedPartHasAVerdict` was marked as expected to fail, and was replaced with [its fix](bug-refused-part-returns.md). A tester who wrote neither read both.
+
+**Stricter.** It refuses the same part. The marked test took any verdict. This one demands exactly one, of the right kind, write and upload, and that the refusal fails if none can be stored.
+It fails with the fix taken out, and passes with it. Neither form runs a restore: that was tried on real processes.
