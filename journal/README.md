@@ -327,7 +327,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [removed-healer-leads](bug-removed-healer-leads.md) | fixed | A stolen healer could leave its site without a leader for good, even after it had been removed. |
 | [little-used-gateway-fails-unseen](bug-little-used-gateway-fails-unseen.md) | fixed | Under a light load the status was healthy while gateways that reached no etcd member failed every request. |
 | [log-hides-lost-pack](bug-log-hides-lost-pack.md) | fixed | The release of one part could pass for the delete of a stripe that it shared, if the catalog then lost the object. |
-| [backdated-tokens](bug-backdated-tokens.md) | **open** | A stolen healer that turns verdicts off and backdates a group's tokens has a restore repeat an old delete. |
+| [backdated-tokens](bug-backdated-tokens.md) | fixed | A stolen healer that turned verdicts off and backdated a group's tokens had a restore repeat an old delete. |
 | [healer-lifts-fence](bug-healer-lifts-fence.md) | **open** | A healer's certificate can delete a group's fence. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
 | [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |

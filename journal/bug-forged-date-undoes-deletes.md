@@ -9,5 +9,5 @@
 - **Test:** `TestATokenWithAForgedDateUndoesNoDeleteInARestore` in test/stolen_healer_test.go, and `TestATokenOfTheFutureIsNotConfirmed` in internal/meta/fence.
 - **Tried to break it:** A second tester read the change for a way to stop an honest cluster, and found none. Rollbacks and restores on real processes worked with it, but no clock was wrong and no token forged. Both tests fail without the fix.
 - **Cost:** Two more reads for each group in a restore.
-- **What remains:** A thief that dates all 1,024 tokens long ago can have an old delete count as lost, which misleads only about a key that was written since with verdicts off. That is [an open bug](bug-backdated-tokens.md).
+- **What remains:** A thief that dates all 1,024 tokens long ago can have an old delete count as lost, which misleads only about a key that was written since with verdicts off. That was real, and is [mended](bug-backdated-tokens.md).
   A process that does not know the cluster's time yet still vouches for any date.

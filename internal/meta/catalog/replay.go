@@ -113,21 +113,22 @@ func (s Contents) Position(ctx context.Context) (stripe.Position, error) {
 }
 
 // Floor is a time after which the group had pruned no receipt when it was fenced. No healer can change it.
-func (s Contents) Floor(ctx context.Context) (floor time.Time, _ error) {
+// pruned says that pruning has raised it, so that it is no later than it must be. A restore's names a time and no blob.
+func (s Contents) Floor(ctx context.Context) (floor time.Time, pruned bool, _ error) {
 	h, err := s.group.fence.Read(ctx, nil)
 	if err != nil {
-		return floor, err
+		return floor, false, err
 	}
 	seen, err := s.group.read(ctx, linearizable, under(floorSpace))
 	if err != nil {
-		return floor, err
+		return floor, false, err
 	}
 	for _, kv := range seen.all(0) { // which ascend
 		if h.Fence == "" || kv.CreateRevision < h.FencedAt { // a later one is the restore's own
-			floor = blobOf(kv.Key).Time()
+			floor, pruned = blobOf(kv.Key).Time(), len(kv.Key) == len(floorSpace)+blobLen
 		}
 	}
-	return floor, nil
+	return floor, pruned, nil
 }
 
 // Knows says of each verdict whether the group had its receipt before it was fenced.

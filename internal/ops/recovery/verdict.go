@@ -342,10 +342,10 @@ func (p *pass) findLacked(ctx context.Context, all []verdict) error {
 			latest = token.Time()
 		}
 	}
-	recent, err := p.live.Floor(ctx) // any healer can date a token ahead, but not this
+	recent, pruned, err := p.live.Floor(ctx) // any healer can misdate the tokens, but not this
 	if err != nil {
 		return err
-	} else if byTokens := latest.Add(-receiptsKept); byTokens.Before(recent) { // a restore raises the floor, and prunes nothing
+	} else if byTokens := latest.Add(-receiptsKept); !pruned && byTokens.Before(recent) { // a restore raises the floor, and prunes nothing
 		recent = byTokens
 	}
 	var asked []catalog.Verdict
