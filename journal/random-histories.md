@@ -47,3 +47,10 @@ Six more seeds were run to their end or stopped, on the last day. Four passed, a
 
 - In one run of seed 3015, an acknowledged object of a write-once bucket gave `NoSuchKey` after its second restore, a merge with a backup into a group that had gone back twice to the same copy. Its PUT had taken 2 s, while a gateway was killed. A [bug that fits](bug-backups-copy-set-aside.md) was then found by reading, and fixed.
 - In seed 3009, twice, the judge was still searching after 20 minutes. That may mean a history that is wrong, or only one with many unanswered requests.
+
+With that fix, 8 more new seeds passed, and a few were cut off after three or four minutes. Seed 3015 was run four more times: three were cut off, after four to eight minutes, and **one failed in another way, which is not mended**.
+
+- An acknowledged object of an ordinary bucket gave `NoSuchKey` after the map and the catalog had gone back. Two later PUTs of its key had got no answer, two nodes were off, and the restore was broken off three times.
+  The first two attempts set one version aside and gave nothing up. The third reported the key as on no node.
+- A guess, not checked: one attempt made an unanswered, half-stored PUT current and set the acknowledged version aside, and the next could no longer read that PUT. The bytes would then be in `regrow-set-aside`.
+- It has no marked test. The seed does not replay exactly, and its runs can outlast any limit.
