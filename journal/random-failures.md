@@ -118,3 +118,12 @@ These figures came nearest to their limits. None of the tests was changed.
 
 The first is the likeliest to fail. Its idle cluster makes 587 accesses in 5 s, with a standard deviation of 44, and the limit is 3.7 of those away. So the reckoning of one run in a thousand stands.
 To take the idle accesses off would steady it, but would loosen the test.
+
+## The planted bugs, at d92f8e4
+
+Each ran once. Of the 50, 48 were caught by the test that the list names. The two whose tests have both forms ran only in virtual time. The other two:
+
+| planted bug | missed by | caught by | what was done |
+|---|---|---|---|
+| a drain leaves too few nodes to list | the five seeds of `TestTheCoreWithstandsFaults` | `TestADrainGivesWayToARepairThatCannotList`, which has no chance in it | The list now names that test. Nobody else has checked this. |
+| a stale catalog read | `TestPromisesHoldUnderFaults/mbr`, which passed | `TestOneSiteCutOff`, `TestALaggingMemberCausesNoWrongAnswer` and four more in `internal/meta/catalog` | Nothing. **The fault run may have become blunter to stale reads.** Perhaps members catch up while a write stores its verdict, but that was not tested. |

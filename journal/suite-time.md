@@ -112,3 +112,7 @@ A lab now does both on fewer than four cores. On more it is as it was, so the be
 That run was part of a whole `./test/run` on two cores, with an empty build cache, while the other 30 kept the load average between 45 and 260. Other work also used those two for the first minutes. **It passed, in 39 min 23 s**: 13.5 minutes to compile and run the unit tests, and 25.5 for the clusters.
 
 So the healer's simulator (213 s) and 15 more clusters of 10 s or longer (441 s) now run only with `--all`. That leaves 28.5 minutes by subtraction. **The shorter suite has not been timed.**
+
+## Five labs at once
+
+With six cores for each lab, `.ci/run` passed in 23 min 40 s on 32 cores. With four it had taken 19 to 23 minutes, and had fewer tests.

@@ -38,8 +38,11 @@ var schedulingBugs = []bug{
 	},
 	inSimulator("scheduling: no copy from a former holder", "healer/core/salvage.go",
 		"c.wantSalvage(v, at, n)", "_, _ = at, n", `a bad stripe.* the repair does not end`),
-	inSimulator("scheduling: a drain leaves too few nodes to list", "healer/schedule/moves.go",
-		"return job.from.Code().Decodable(unlisted)", "return true", `other faults last.* could be rebuilt`),
+	{ // the simulator's seeds catch this one only by luck
+		name: "scheduling: a drain leaves too few nodes to list", file: "internal/healer/schedule/moves.go",
+		old: "return job.from.Code().Decodable(unlisted)", new: "return true",
+		pkg: "internal/healer/core", test: "TestADrainGivesWayToARepairThatCannotList", says: "the dead node still has its slot",
+	},
 	inSimulator("scheduling: a failing target is kept", "healer/schedule/moves.go",
 		"!slices.Contains(v.GivenUp, n.ID) && ", "", `other faults last.* could be rebuilt`),
 	inSimulator("scheduling: empty disks elsewhere do not count", "healer/schedule/schedule.go",
