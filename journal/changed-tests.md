@@ -670,3 +670,15 @@ By a second tester, who wrote neither.
 **As strict.** One entry of its table changed, with the design. It still calls every endpoint as every role, and demands that another site's healer, a node, a gateway and a removed process are refused this one.
 The call changes nothing that is sound. A manifest has a stripe's code, digests and hashes of bucket names, and no key, tag or byte of an object. A site's healer could already have its nodes fetch any fragment, so it gains nothing,
 and [what a healer can still do](../docs/security.md#what-a-healer-can-still-do) stays true of this call.
+
+## A flood that sometimes brought no late refusal
+
+`TestARestoreBringsBackNoPutThatWasToldToSlowDown` was new, and failed 1 run of 20 because its flood had left no PUT to be given up at the disks. Its author first let it pass in that case.
+A tester found that **weaker**: without the fix it passed 1 run of 3. It now repeats the same flood, up to six times, and fails if none brings such a PUT. The tester read that as being as strict as the first form, and did not run it.
+
+## A refused part has a verdict
+
+`TestARefusedPartHasAVerdict` was marked as expected to fail, and was replaced with [its fix](bug-refused-part-returns.md). A tester who wrote neither read both.
+
+**Stricter.** It refuses the same part. The marked test took any verdict. This one demands exactly one, of the right kind, write and upload, and that the refusal fails if none can be stored.
+It fails with the fix taken out, and passes with it. Neither form runs a restore: that was tried on real processes.
