@@ -794,14 +794,50 @@ The rows in plain type used that, or scenarios that are not kept. Where all cloc
 | `eba9ebe` | `merge` | 73017 | msr | 7 | 17,060 | 1,934 | held |
 | `eba9ebe` | restore, with every clock up to 2.4 s out | 73018 | hybrid | 14 | 17,792 | 1,823 | held |
 | `410a83f` | a site's members are seated elsewhere, and it returns | 73019 | rs | 21 | 10,437 | 1,612 | held |
+| `d92f8e4` | the scripts of R, S and T, after their fixes | 73020 | local | | | | held: three searches of three, no panic in eight members, and two restores of two |
 
 **R. One request under a wrong clock [hid earlier changes from a search](bug-log-search-stops-at-wrong-clock.md)** (system), with no gap. That was so in three tries of three, and in none at a gateway whose clock was right.
 
 **S. A member that had lost its seat [panicked when it returned](bug-unseated-member-panics.md)** (system). Three of twelve did, and none of eight that had kept their seats. No client noticed.
 
-**T. A restore from a backup that was dated ahead undid deletes** (system). The backup had been taken with the gateways stopped, on a machine that was two hours ahead, and nothing was written after it.
+**T. A restore from a backup that was dated ahead [undid deletes](bug-misdated-backup.md)** (system). The backup had been taken with the gateways stopped, on a machine that was two hours ahead, and nothing was written after it.
 The restore did not read the verdicts from before its date, so two deleted objects came back and a new bucket did not. That was so in two tries of two, and not with the right time.
 
 **When all sites' clocks went back together, so did `Last-Modified`.** [docs/s3.md](../docs/s3.md) excepts a version that a wrong clock has dated over 10 s ahead, and the list promises only that one site's clock does no harm. No other check failed in those runs.
 
 Not checked: power cuts, stolen certificates, a node that lies about its list, the grace period, and the order of repair.
+
+## The check of the final code (2027-01-06)
+
+Someone who wrote none of the code ran the outside check, unchanged. Nothing was excused, each seed was new and ran once, and every run is listed. The product is final at `7582d27`, and the three builds differ only by two small changes to the restore.
+**Not every run held.** Two seeds for each of the 33 scenarios were planned, and time ran out: 4 had two, 17 had one, and 12 had none.
+
+| build | what | seed | profile | faults | requests | acknowledged writes | outcome |
+|---|---|---:|---|---:|---:|---:|---|
+| `d92f8e4` | `storm` | 74001 | rs | 58 | 17,388 | 2,493 | held |
+| `d92f8e4` | `crowded` | 74002 | local | 6 | 3,663 | 354 | held |
+| `d92f8e4` | `full` | 74003 | hybrid | 2 | 8,441 | 1,184 | held |
+| `d92f8e4` | `away` | 74004 | hybrid | 7 | 12,467 | 1,931 | held |
+| `d92f8e4` | `halves` | 74005 | local | 7 | 11,249 | 1,743 | held |
+| `d92f8e4` | `alive` | 74006 | local | 15 | 16,439 | 2,500 | held |
+| `d92f8e4` | `recode` | 74007 | mbr | 8 | 12,666 | 1,985 | held |
+| `d92f8e4` | `moments` | 74008 | mbr | 3 | 10,706 | 1,944 | held |
+| `9b087db` | `medley` | 74101 | local | 42 | 21,855 | 3,025 | held |
+| `9b087db` | `merge` | 74102 | msr | 7 | 19,522 | 2,303 | held |
+| `9b087db` | `restore` | 74103 | local | 6 | 14,702 | 1,912 | held |
+| `9b087db` | `reform` | 74104 | hybrid | 4 | 13,553 | 1,497 | held |
+| `9b087db` | `rollback` | 74105 | local | 7 | 14,096 | 1,943 | held |
+| `9b087db` | `blink` | 74106 | mbr | 6 | 4,709 | 564 | held |
+| `9b087db` | `resumed` | 74107 | local | 3 | 9,888 | 1,062 | BROKEN uploads |
+| `9b087db` | `stale` | 74108 | local | 3 | 13,369 | 1,911 | held |
+| `9b087db` | `absent` | 74109 | local | 3 | 4,125 | 638 | held |
+| `7582d27` | `merge` | 74201 | hybrid | 7 | 16,324 | 1,815 | held |
+| `7582d27` | `rollback` | 74202 | local | 11 | 13,813 | 1,604 | held |
+| `7582d27` | `restore` | 74203 | rs | 3 | 15,513 | 1,803 | held |
+| `7582d27` | `blink` | 74204 | local | 6 | 5,893 | 674 | held |
+| `7582d27` | `manners` | 74205 | rs | 2 | 13,620 | 1,926 | held |
+| `7582d27` | `ranges` | 74206 | mbr | 13 | 25,361 | 2,691 | held |
+| `7582d27` | `drain` | 74207 | local | 6 | 5,306 | 854 | held |
+| `7582d27` | `refusal` | 74208 | msr | 4 | 8,257 | 676 | held |
+
+Not run on these builds: `upgrade`, `twice`, `churn`, `access`, `maintenance`, `brim`, `removal`, `patient`, `flood`, `calm`, `traffic`, `crumbs`, `bench faults`, other shapes, and wrong clocks but for the scripts above.
