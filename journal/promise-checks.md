@@ -810,7 +810,7 @@ Not checked: power cuts, stolen certificates, a node that lies about its list, t
 ## The check of the final code (2027-01-06)
 
 Someone who wrote none of the code ran the outside check, unchanged. Nothing was excused, each seed was new and ran once, and every run is listed. The product is final at `7582d27`, and the three builds differ only by two small changes to the restore.
-**Not every run held.** Two seeds for each of the 33 scenarios were planned, and time ran out: 4 had two, 17 had one, and 12 had none.
+**No run lost data or gave wrong bytes. One failed, by a mistake of the check.** Two seeds for each of the 33 scenarios were planned, and time ran out: 4 had two, 19 had one, and 10 had none.
 
 | build | what | seed | profile | faults | requests | acknowledged writes | outcome |
 |---|---|---:|---|---:|---:|---:|---|
@@ -828,7 +828,7 @@ Someone who wrote none of the code ran the outside check, unchanged. Nothing was
 | `9b087db` | `reform` | 74104 | hybrid | 4 | 13,553 | 1,497 | held |
 | `9b087db` | `rollback` | 74105 | local | 7 | 14,096 | 1,943 | held |
 | `9b087db` | `blink` | 74106 | mbr | 6 | 4,709 | 564 | held |
-| `9b087db` | `resumed` | 74107 | local | 3 | 9,888 | 1,062 | BROKEN uploads |
+| `9b087db` | `resumed` | 74107 | local | 3 | 9,888 | 1,062 | **broken** (uploads): see below |
 | `9b087db` | `stale` | 74108 | local | 3 | 13,369 | 1,911 | held |
 | `9b087db` | `absent` | 74109 | local | 3 | 4,125 | 638 | held |
 | `7582d27` | `merge` | 74201 | hybrid | 7 | 16,324 | 1,815 | held |
@@ -839,5 +839,10 @@ Someone who wrote none of the code ran the outside check, unchanged. Nothing was
 | `7582d27` | `ranges` | 74206 | mbr | 13 | 25,361 | 2,691 | held |
 | `7582d27` | `drain` | 74207 | local | 6 | 5,306 | 854 | held |
 | `7582d27` | `refusal` | 74208 | msr | 4 | 8,257 | 676 | held |
+| `7582d27` | `maintenance` | 74209 | local | 5 | 14,863 | 2,407 | held |
+| `7582d27` | `access` | 74210 | mbr | 7 | 15,846 | 2,372 | held |
 
-Not run on these builds: `upgrade`, `twice`, `churn`, `access`, `maintenance`, `brim`, `removal`, `patient`, `flood`, `calm`, `traffic`, `crumbs`, `bench faults`, other shapes, and wrong clocks but for the scripts above.
+**In `resumed 74107`, 20 completions got 403 `InvalidAccessKeyId`.** The seed chose a restore with no backup, and S3 keys are [only in a backup](../docs/recovery.md#what-only-a-backup-has). The scenario went on signing with one that was gone.
+The root key's uploads all completed. The scenario is not mended, and the seed was not run again.
+
+Not run on these builds: `upgrade`, `twice`, `churn`, `brim`, `removal`, `patient`, `flood`, `calm`, `traffic`, `crumbs`, `bench faults`, other shapes, and wrong clocks but for the scripts above.
