@@ -810,7 +810,7 @@ Not checked: power cuts, stolen certificates, a node that lies about its list, t
 ## The check of the final code (2027-01-06)
 
 Someone who wrote none of the code ran the outside check, unchanged. Nothing was excused, each seed was new and ran once, and every run is listed. The product is final at `7582d27`, and the three builds differ only by two small changes to the restore.
-**No run lost data or gave wrong bytes. One failed, by a mistake of the check.** Two seeds for each of the 33 scenarios were planned, and time ran out: 4 had two, 19 had one, and 10 had none.
+**No run lost data or gave wrong bytes. One failed, by a mistake of the check.** Two seeds for each of the 33 scenarios were planned, and time ran out: 4 had two, 20 had one, and 9 had none.
 
 | build | what | seed | profile | faults | requests | acknowledged writes | outcome |
 |---|---|---:|---|---:|---:|---:|---|
@@ -841,8 +841,9 @@ Someone who wrote none of the code ran the outside check, unchanged. Nothing was
 | `7582d27` | `refusal` | 74208 | msr | 4 | 8,257 | 676 | held |
 | `7582d27` | `maintenance` | 74209 | local | 5 | 14,863 | 2,407 | held |
 | `7582d27` | `access` | 74210 | mbr | 7 | 15,846 | 2,372 | held |
+| `7582d27` | `churn` | 74211 | local | 58 | 12,107 | 1,881 | held |
 
 **In `resumed 74107`, 20 completions got 403 `InvalidAccessKeyId`.** The seed chose a restore with no backup, and S3 keys are [only in a backup](../docs/recovery.md#what-only-a-backup-has). The scenario went on signing with one that was gone.
 The root key's uploads all completed. The scenario is not mended, and the seed was not run again.
 
-Not run on these builds: `upgrade`, `twice`, `churn`, `brim`, `removal`, `patient`, `flood`, `calm`, `traffic`, `crumbs`, `bench faults`, other shapes, and wrong clocks but for the scripts above.
+Not run on these builds: `upgrade`, `twice`, `brim`, `removal`, `patient`, `flood`, `calm`, `traffic`, `crumbs`, `bench faults`, other shapes, and wrong clocks but for the scripts above.
