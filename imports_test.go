@@ -30,7 +30,7 @@ var layers = []struct {
 	packages string
 }{
 	{pure, "code/internal/gf code/internal/simplex"},
-	{pure, "code units release versioned cluster/report cluster/health rpc/buffer rpc/pace meta/guard deploy"},
+	{pure, "code base/units release base/versioned cluster/report cluster/health base/buffer base/pace meta/guard deploy"},
 	{described, "cluster/topology"},
 	{pure, "cluster/volume gateway/memory gateway/admission ops/monitor"},
 	{pure, "cluster/stripe"},
@@ -39,12 +39,12 @@ var layers = []struct {
 	{pure, "healer/core ops/change cluster/maintenance"},
 
 	{edge, "meta/fence node/queue node/witness"},
-	{edge, "atomicfile rpc/route ops/web node/store meta/catalog ops/metrics"},
-	{edge, "rpc/pki meta/disk ops/explain gateway/recode gateway/logbook gateway/receipts"},
+	{edge, "base/atomicfile rpc/route ops/web node/store meta/catalog ops/metrics"},
+	{edge, "rpc/pki meta/disk ops/explain gateway/recode logbook gateway/receipts"},
 	{edge, "rpc/wire meta gateway/s3 ops/console"},
 	{edge, "rpc/protocol"},
-	{edge, "rpc/clock rpc/edition rpc/gather rpc/listing rpc/census meta/clustermap"},
-	{edge, "healer/reclaim gateway/check gateway/dispute gateway/expiry"},
+	{edge, "control/clock control/edition stripeio/gather stripeio/listing stripeio/census meta/clustermap"},
+	{edge, "healer/reclaim check gateway/dispute gateway/certwatch"},
 	{edge, "node gateway/relay gateway/object healer ops/recovery"},
 	{edge, "gateway ops/admin"},
 	{edge, "role"},

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/atomicfile"
+	"github.com/regrow-archive/regrow/internal/base/atomicfile"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -50,8 +50,8 @@ func TestCertificatesThatNoPortShowsAreWarnedOfUntilTheyAreRenewed(t *testing.T)
 		for name := range ending {
 			c.Await("a warning of "+name, func(s *report.Status) bool { return warnsOf(s, name) })
 		}
-		if identity, file := stolen(c, gateway); time.Until(identity.FirstExpiry(file)) > 24*time.Hour {
-			t.Errorf("the gateway's metric says %v", identity.FirstExpiry(file))
+		if identity, file := stolen(c, gateway); time.Until(identity.FirstNotAfter(file)) > 24*time.Hour {
+			t.Errorf("the gateway's metric says %v", identity.FirstNotAfter(file))
 		}
 
 		_, err := pki.Renew(c.PKI(), c.Sim.Topology(), report.CertificateNotice)

@@ -11,12 +11,12 @@ import (
 	"reflect"
 	"strings"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/ops/monitor"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type applyCmd struct {

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type backupCmd struct {

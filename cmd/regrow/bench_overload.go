@@ -11,10 +11,10 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/testbed/bench"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type benchOverloadCmd struct {

@@ -8,10 +8,10 @@ import (
 	"os"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/testbed/bench"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type benchServeCmd struct {

@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/testbed/simulate"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type benchSimulateCmd struct {

@@ -7,9 +7,9 @@ import (
 	"io"
 	"os"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/testbed/bench"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type benchVerifyCmd struct {

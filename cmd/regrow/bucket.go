@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type bucketCmd struct {

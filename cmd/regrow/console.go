@@ -56,7 +56,7 @@ func (c *consoleCmd) Run(ctx context.Context) error {
 	// Half the page's interval, so that a page that asks on time never gets the same answer twice.
 	o.Latest = monitor.New(ctx, func(ctx context.Context) (*report.Status, error) { return client.Status(ctx, true) }, pollEvery/2).Latest
 
-	m := metrics.New(metrics.Owner{Cluster: o.Cluster, Name: "console", Role: topology.Console, Expiry: identity.Expiry})
+	m := metrics.New(metrics.Owner{Cluster: o.Cluster, Name: "console", Role: topology.Console, NotAfter: identity.NotAfter})
 	m.SetHealth(func() error { return nil }) // whether the cluster answers is regrow_cluster_up
 	m.Cluster(o.Cluster, o.Latest)
 	m.Targets(client.Cluster)

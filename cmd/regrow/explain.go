@@ -7,10 +7,10 @@ import (
 	"io"
 	"strings"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/ops/explain"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type explainCmd struct {

@@ -9,12 +9,12 @@ import (
 	"path/filepath"
 	"runtime/debug"
 
+	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/ops/metrics"
 	"github.com/regrow-archive/regrow/internal/ops/web"
 	"github.com/regrow-archive/regrow/internal/role"
-	"github.com/regrow-archive/regrow/internal/rpc/buffer"
-	"github.com/regrow-archive/regrow/internal/rpc/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )

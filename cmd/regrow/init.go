@@ -10,7 +10,7 @@ import (
 
 	"github.com/regrow-archive/regrow/deploy"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/rpc/edition"
+	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 

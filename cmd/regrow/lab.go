@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type labCmd struct {

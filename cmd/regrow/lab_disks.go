@@ -5,8 +5,8 @@ import (
 	"io"
 	"math/rand/v2"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type labHangCmd struct{ labTargets }

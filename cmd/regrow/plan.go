@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"github.com/regrow-archive/regrow/deploy"
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/forecast"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type planCmd struct {

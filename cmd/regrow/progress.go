@@ -9,7 +9,7 @@ import (
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 
-	"github.com/regrow-archive/regrow/internal/units"
+	"github.com/regrow-archive/regrow/internal/base/units"
 )
 
 // bars shows each stage of a long command on standard error: as a bar on a terminal, and otherwise as a line.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type repairCmd struct {

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type restoreCmd struct {

@@ -11,11 +11,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/ops/monitor"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 type statusCmd struct {

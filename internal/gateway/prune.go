@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/base/pace"
 )
 
 const pruneEvery, retryPruneAfter = 10 * time.Minute, 5 * time.Second

@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/gateway/recode"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
 // tally keeps a catalog group's usage whenever that is this gateway's job, until ctx ends.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/base/pace"
 )
 
 // Raft stops with the disk, and etcd then names its last leader for ever. So a member's word counts only while its work

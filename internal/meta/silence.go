@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/base/pace"
 )
 
 // Raft names a leader for as long as its heartbeats arrive, even if nothing reaches it from here. Only an answer shows that.

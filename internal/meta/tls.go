@@ -15,7 +15,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/tlsutil"
 	"golang.org/x/sys/unix"
 
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 

@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/rpc/edition"
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )

@@ -17,8 +17,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/control/clock"
+	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/gateway"
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
 	"github.com/regrow-archive/regrow/internal/healer"
@@ -28,9 +31,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/node"
 	"github.com/regrow-archive/regrow/internal/ops/metrics"
 	"github.com/regrow-archive/regrow/internal/release"
-	"github.com/regrow-archive/regrow/internal/rpc/clock"
-	"github.com/regrow-archive/regrow/internal/rpc/edition"
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -84,7 +84,7 @@ func Open(ctx context.Context, c Config) (*Process, error) {
 	}
 	p.Metrics = metrics.New(metrics.Owner{
 		Cluster: cluster.Name, Site: cluster.Sites[p.Self.Site].Name, Name: c.Name, Role: c.Role,
-		Expiry: func() time.Time { return p.Identity.FirstExpiry(p.Cluster()) },
+		NotAfter: func() time.Time { return p.Identity.FirstNotAfter(p.Cluster()) },
 	})
 	go func() { p.left <- held.Follow(ctx, cluster, p.Self, p.Identity) }()
 	return p, nil

@@ -11,11 +11,11 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/testbed/sim"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 // Simulate makes the test parallel, and runs its body on a cluster in virtual time (see package sim). The flags are

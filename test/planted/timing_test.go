@@ -67,7 +67,7 @@ var timingBugs = slices.Concat(
 		"case dead || v.Emptied.Has(p):", "case dead || v.Emptied.Has(p) || !stays:",
 		"TestANodeAndARackAreAdded", "no fragment was lost",
 		"TestANodeIsDrainedAndRemoved", "no fragment was lost"),
-	catchers("a late helper is given up", "internal/rpc/gather/site.go",
+	catchers("a late helper is given up", "internal/stripeio/gather/site.go",
 		"health.Run, extraWait+runWaitPerByte*time.Duration(size)", "health.Run, 300*time.Millisecond-s.Peers.Patience(health.Run)",
 		"TestSlowNodesCostFewCrossSiteBytes/local", "over the plan.*, want at most|never saw: healthy",
 		"TestHelpersThatQueueForTheirDisksAreNotTakenForStalled", "per byte rebuilt: .*, want at most|never saw: (healthy|repair limited by the disks)"),

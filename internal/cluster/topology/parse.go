@@ -11,7 +11,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/units"
+	"github.com/regrow-archive/regrow/internal/base/units"
 )
 
 // Format is that of the cluster files which this program reads.

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/units"
+	"github.com/regrow-archive/regrow/internal/base/units"
 )
 
 // Effect is how a setting's new value comes into force. The zero value is at once.

@@ -3,7 +3,7 @@ package topology
 import (
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/units"
+	"github.com/regrow-archive/regrow/internal/base/units"
 )
 
 // Workload is what a cluster is expected to hold and to suffer. Only `regrow plan` reads it.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 )
 
 // A stripe costs a sync on every one of its nodes, and the smaller it is, the more of them a range touches. So the parts

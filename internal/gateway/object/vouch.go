@@ -9,10 +9,10 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/rpc/buffer"
-	"github.com/regrow-archive/regrow/internal/rpc/gather"
+	"github.com/regrow-archive/regrow/internal/stripeio/gather"
 )
 
 // A node can forge a checksum, so blocks need more before they are given out. Their tags are enough. Blocks without tags

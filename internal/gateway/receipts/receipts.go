@@ -24,7 +24,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/regrow-archive/regrow/internal/atomicfile"
+	"github.com/regrow-archive/regrow/internal/base/atomicfile"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/base/pace"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	clock "github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
-	clock "github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
 // stuck is an Archive that takes a body, and then waits until its context ends or it is let go.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/gateway/logbook"
+	"github.com/regrow-archive/regrow/internal/logbook"
 )
 
 const (

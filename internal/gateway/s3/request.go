@@ -22,7 +22,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
-	"github.com/regrow-archive/regrow/internal/gateway/logbook"
+	"github.com/regrow-archive/regrow/internal/logbook"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/stripeio/listing"
 )
 
 // Sift says, in id order, which stripes a repair need not rebuild, out of those that some holder lacks. sound are the

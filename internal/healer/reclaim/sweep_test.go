@@ -9,7 +9,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/rpc/listing"
+	"github.com/regrow-archive/regrow/internal/stripeio/listing"
 )
 
 // archive is each volume's stripes in order. A few volumes are open at a time, and some are opened again later.

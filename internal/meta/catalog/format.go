@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/versioned"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/versioned"
 )
 
 const format versioned.Format = 2

@@ -10,10 +10,10 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
 // The healers' tokens are seconds apart, and a rollback between two of them loses none. But every change

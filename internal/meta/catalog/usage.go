@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/units"
+	"github.com/regrow-archive/regrow/internal/base/units"
 )
 
 // Usage is what a bucket holds, in the sizes that clients see. Uploads count once they are completed.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/node/queue"
-	"github.com/regrow-archive/regrow/internal/rpc/buffer"
 )
 
 const (

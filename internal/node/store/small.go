@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/node/queue"
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
 // A sync costs a disk that seeks as much for one small write as for a hundred. Group commit alone would still keep it

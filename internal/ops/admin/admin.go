@@ -15,9 +15,9 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
-	"github.com/regrow-archive/regrow/internal/rpc/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -75,7 +75,7 @@ func (c *Client) Cluster() *topology.Cluster { return c.held.Cluster() }
 func (c *Client) Status(ctx context.Context, detail bool) (*report.Status, error) {
 	s, err := c.askGateways(ctx, detail)
 	if err == nil {
-		s.Add(report.Expiring("this command or console", c.identity.FirstExpiry(c.Cluster()), time.Now())...)
+		s.Add(report.Expiring("this command or console", c.identity.FirstNotAfter(c.Cluster()), time.Now())...)
 		if topology.Version(s.Topology) > c.Cluster().Edition.Version {
 			c.Trade(ctx)
 		}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/regrow-archive/regrow/internal/gateway/check"
+	"github.com/regrow-archive/regrow/internal/check"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/explain"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"

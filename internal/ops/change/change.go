@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/outlook"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -23,7 +24,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
 	"github.com/regrow-archive/regrow/internal/ops/forecast"
 	"github.com/regrow-archive/regrow/internal/release"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 // Proposal is a change, and the cluster that it is to be made to.

@@ -12,9 +12,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/ops/monitor"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 const access, secret = "ROOTKEY", "a-long-secret"

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/ops/monitor"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 const queueRows = 6

@@ -3,8 +3,8 @@ package forecast
 import (
 	"math"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 // What an object takes in each member of its group, as measured in journal/catalog-at-size.md: an image that came in

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/units"
+	"github.com/regrow-archive/regrow/internal/base/units"
 )
 
 // shaped is the profile that has a choice of shapes.

@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 // warnings lists the ways in which the workload does not fit the cluster, even with profile p.

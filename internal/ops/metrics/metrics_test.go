@@ -15,7 +15,7 @@ import (
 )
 
 func gateway() *Process {
-	return New(Owner{Cluster: "t", Site: "a", Name: "g1", Role: topology.Gateway, Expiry: func() time.Time { return time.Unix(99, 0) }})
+	return New(Owner{Cluster: "t", Site: "a", Name: "g1", Role: topology.Gateway, NotAfter: func() time.Time { return time.Unix(99, 0) }})
 }
 
 func get(p *Process, path string) *httptest.ResponseRecorder {

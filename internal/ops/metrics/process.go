@@ -34,7 +34,7 @@ type Process struct {
 type Owner struct {
 	Cluster, Site, Name string
 	Role                topology.Role
-	Expiry              func() time.Time // of its certificate
+	NotAfter            func() time.Time // of its certificate
 }
 
 // New returns the metrics of a process that is still starting.
@@ -58,7 +58,7 @@ func New(o Owner) *Process {
 	}, func() float64 { return 1 }))
 	p.gauge("regrow_process_ready", "1 if /healthz answers 200.", func() float64 { return truth(p.check() == nil) })
 	p.gauge("regrow_certificate_expiry_timestamp_seconds", "When the first of the certificates for the cluster and for etcd runs out.",
-		func() float64 { return float64(o.Expiry().Unix()) })
+		func() float64 { return float64(o.NotAfter().Unix()) })
 	return p
 }
 

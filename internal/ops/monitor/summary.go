@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 // States lists what a node can be, from well to gone.

@@ -14,7 +14,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
-	"github.com/regrow-archive/regrow/internal/rpc/census"
+	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
 // home is the place, among the cluster file's groups, of the one that holds buckets and keys. The map comes before it.

@@ -12,7 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
-	"github.com/regrow-archive/regrow/internal/rpc/census"
+	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
 // layOut works out a volume's record from the nodes that hold its slots, and says which positions

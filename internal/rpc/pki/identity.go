@@ -151,11 +151,11 @@ func baseConfig() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519}}
 }
 
-// Expiry says when the certificate for regrow's own ports runs out.
-func (id *Identity) Expiry() time.Time { return id.pair.Current().Leaf.NotAfter }
+// NotAfter says when the certificate for regrow's own ports runs out.
+func (id *Identity) NotAfter() time.Time { return id.pair.Current().Leaf.NotAfter }
 
-// EtcdExpiry says the same of the certificate for etcd. It is zero if there is none, or the cluster has no use for it.
-func (id *Identity) EtcdExpiry(c *topology.Cluster) time.Time {
+// EtcdNotAfter says the same of the certificate for etcd. It is zero if there is none, or the cluster has no use for it.
+func (id *Identity) EtcdNotAfter(c *topology.Cluster) time.Time {
 	usesTLS := func(g *topology.Group) bool {
 		return len(g.Members) > 0 || slices.ContainsFunc(g.Endpoints, func(url string) bool { return !strings.HasPrefix(url, "http:") })
 	}
@@ -165,12 +165,12 @@ func (id *Identity) EtcdExpiry(c *topology.Cluster) time.Time {
 	return id.etcd.Current().Leaf.NotAfter
 }
 
-// FirstExpiry is the earlier of the two.
-func (id *Identity) FirstExpiry(c *topology.Cluster) time.Time {
-	if etcd := id.EtcdExpiry(c); !etcd.IsZero() && etcd.Before(id.Expiry()) {
+// FirstNotAfter is the earlier of the two.
+func (id *Identity) FirstNotAfter(c *topology.Cluster) time.Time {
+	if etcd := id.EtcdNotAfter(c); !etcd.IsZero() && etcd.Before(id.NotAfter()) {
 		return etcd
 	}
-	return id.Expiry()
+	return id.NotAfter()
 }
 
 // Etcd names the files for serving or reaching etcd. They do not exist for a storage node.

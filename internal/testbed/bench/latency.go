@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 )
 

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/testbed/syncs"
 )
 

@@ -11,12 +11,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/atomicfile"
+	"github.com/regrow-archive/regrow/internal/base/atomicfile"
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/rpc/edition"
+	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/testbed/link"
-	"github.com/regrow-archive/regrow/internal/units"
 )
 
 const (

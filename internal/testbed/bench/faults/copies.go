@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 )
 

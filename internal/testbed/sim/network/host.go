@@ -5,8 +5,8 @@ import (
 	"net"
 	"syscall"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
 const backlog = 4096

@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/release"
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -35,7 +35,7 @@ var ErrRemoved = errors.New("the process has been taken out of the topology")
 func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *topology.Process, id *pki.Identity) error {
 	client := wire.NewClient(h.Cluster, self.Site, id)
 	defer client.Close()
-	expires := func() int64 { return unservedExpiry(h.Cluster(), self, id) }
+	expires := func() int64 { return unservedNotAfter(h.Cluster(), self, id) }
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	for ctx.Err() == nil {
@@ -63,11 +63,11 @@ func running(e topology.Edition) report.Runs {
 	return report.Runs{Version: release.Version, Commit: release.Commit(), Topology: uint64(e.Version)}
 }
 
-// unservedExpiry is a CheckInRequest's Expires. Package expiry sees the other certificates for itself.
-func unservedExpiry(c *topology.Cluster, self *topology.Process, id *pki.Identity) int64 {
-	expires := id.EtcdExpiry(c)
+// unservedNotAfter is a CheckInRequest's Expires. Package certwatch sees the other certificates for itself.
+func unservedNotAfter(c *topology.Cluster, self *topology.Process, id *pki.Identity) int64 {
+	expires := id.EtcdNotAfter(c)
 	if self.Role == topology.Meta {
-		expires = id.Expiry()
+		expires = id.NotAfter()
 	}
 	if expires.IsZero() || time.Until(expires) > report.CertificateNotice {
 		return 0

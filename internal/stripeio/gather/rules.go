@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
 )
 
 // Planner makes the plan for a situation.

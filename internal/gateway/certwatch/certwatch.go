@@ -1,8 +1,8 @@
-// Package expiry warns of certificates that are running out.
+// Package certwatch warns of certificates that are running out.
 //
 // A file may have been renewed and never copied, so it asks the ports themselves: one gateway in each site shakes
 // hands with each of the site's processes, and records in the map's group the certificates that end soonest.
-package expiry
+package certwatch
 
 import (
 	"cmp"
@@ -15,10 +15,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
-	"github.com/regrow-archive/regrow/internal/rpc/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
 
@@ -69,7 +69,7 @@ func (w Watch) look(ctx context.Context) []certificate {
 	all.SetLimit(looksAtOnce)
 	for i, port := range ports {
 		all.Go(func() error {
-			if expires, err := w.expiry(ctx, port); err == nil && time.Until(expires) <= report.CertificateNotice {
+			if expires, err := w.notAfter(ctx, port); err == nil && time.Until(expires) <= report.CertificateNotice {
 				seen[i] = certificate{Whose: port.Name, Expires: expires.Unix()}
 			}
 			return nil
@@ -108,7 +108,7 @@ func (w Watch) ports() (ports []*topology.Process) {
 	return ports
 }
 
-func (w Watch) expiry(ctx context.Context, port *topology.Process) (time.Time, error) {
+func (w Watch) notAfter(ctx context.Context, port *topology.Process) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookLimit)
 	defer cancel()
 	conn, err := route.Dial(ctx, w.Cluster(), w.Site, port)
