@@ -120,7 +120,7 @@ func TestPartsThatComeTogetherThroughALoadBalancerShareAStripe(t *testing.T) {
 		site, images := c.At("a"), inParts(c.Fresh(240e6, labtest.Images))
 		site.Balance()
 		c.Must(site.PutAll(t.Context(), images, load.Batch{Workers: 2}).Err())
-		// Among the first 2,000 ranges, each of 8 gateways also fetches the tags of each of 32 parts.
+		// Among the first 2,000 ranges, each of 8 gateways also fetches the MACs of each of 32 parts.
 		atMost(t, "accesses for the first ranges of 1 MB", rangeAccesses(t, c, images, 1e6), 1.7+8*32/2000.0)
 		atMost(t, "accesses for a range of 1 MB", rangeAccesses(t, c, images, 1e6), 1.7)
 		if stripes := c.Healed().StripesByMargin; stripes[10] != 4 || stripes[11] != 4 {

@@ -144,7 +144,7 @@ func TestJunkOnTheTargetOfADrainErasesNoWriteOnceFragment(t *testing.T) {
 func TestJunkCannotSayWhoseAnotherNodesFragmentIs(t *testing.T) {
 	labtest.Simulate(t, forgeable, func(t *testing.T, c *labtest.Cluster) {
 		f := newForger(t, c)
-		f.swapInJunk(1, func(m *stripe.Manifest) { m.Buckets = stripe.Buckets{stripe.TagOf("ordinary")} })
+		f.swapInJunk(1, func(m *stripe.Manifest) { m.Buckets = stripe.Buckets{stripe.HashBucket("ordinary")} })
 		forgeDeaths(t, c, "a-gateway1", []stripe.Ref{f.victim}, "r")
 		time.Sleep(grace / 2)
 		f.wantIntact()

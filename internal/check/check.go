@@ -82,9 +82,9 @@ func (c *Checker) Examine(ctx context.Context, objects []catalog.Stored, depth p
 			now, unmoved := current[f.Name], seen.unmoved(f.Stored, m.Volumes)
 			// During a heal some volume of a large object moves at every look. What is amiss in the others stands.
 			f.Grade = seen.grade(unmoved, seen.silent)
-			if now.Version == f.Version && f.Grade > Whole && (len(unmoved.Extents) == len(f.Extents) || look == looks-1) {
+			if now.Revision == f.Revision && f.Grade > Whole && (len(unmoved.Extents) == len(f.Extents) || look == looks-1) {
 				found = append(found, f)
-			} else if now.Version != 0 {
+			} else if now.Revision != 0 {
 				objects = append(objects, now)
 			}
 		}

@@ -143,7 +143,7 @@ func (d *Doomed) unexplained(ctx context.Context, runs []run) []run {
 	}
 	return slices.DeleteFunc(runs, func(r run) bool {
 		o := current[r.Name]
-		if o.Version == 0 {
+		if o.Revision == 0 {
 			return !r.ends
 		}
 		return !slices.ContainsFunc(o.Extents, func(e stripe.Extent) bool { return e.Stripe == r.stripe })

@@ -36,8 +36,8 @@ func gradeExtent(c *code.Code, e stripe.Extent, lost code.Set) Grade {
 		return InDanger
 	}
 	// A small object may lie wholly in what is left of its stripe.
-	from, _ := e.Tags()
-	if !e.Stripe.MayBeTagged() || from < 0 {
+	from, _ := e.MACs()
+	if !e.Stripe.MayHaveMACs() || from < 0 {
 		from = int(e.Offset)
 	}
 	for _, w := range c.Windows(int(max(e.PartSize, 1)), from, int(e.Offset)-from+stripe.Framed(int(e.Length))) {

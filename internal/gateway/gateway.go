@@ -103,7 +103,7 @@ func New(c Config) *Gateway {
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
-			Secret: pki.TagSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard,
+			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard,
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)

@@ -130,6 +130,6 @@ type Label struct {
 	Start  int64  `cbor:"6,keyasint,omitempty"` // the extent's offset in the object or part
 	Length uint32 `cbor:"7,keyasint,omitempty"`
 	Last   bool   `cbor:"8,keyasint,omitempty"`
-	// Tags is how many the padding has room for. It is the same in all runs of a write: a restore knows them by their offset.
-	Tags int `cbor:"12,keyasint,omitempty"`
+	// MACs is how many the padding has room for. It is the same in all runs of a write: a restore knows them by their offset.
+	MACs int `cbor:"12,keyasint,omitempty"`
 }

@@ -16,7 +16,7 @@
 //
 // The limit does not bound any one request's wait. A surge is let in until its first requests finish late, and those that are let in
 // gather at the hottest disks. So in overload a request may be turned away later too, while that is still harmless: see Watch.
-// And a pile of writes waits here, where that is free, and not at the disks: see Hold.
+// And a pile of writes waits here, where that is free, and not at the disks: see AwaitDisks.
 package admission
 
 import (

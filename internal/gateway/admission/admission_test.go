@@ -428,7 +428,7 @@ func TestABurstOfWritesGoesToTheDisksAFewAtATimeAndNoneIsLost(t *testing.T) {
 			defer cancel()
 			defer watch.Stop()
 			JoinWrites(ctx)
-			if Hold(ctx, true) != nil {
+			if AwaitDisks(ctx, true) != nil {
 				return
 			}
 			now := atDisks.Add(1)
@@ -472,7 +472,7 @@ func TestWholeCopiesAreHeldOnlyBehindCodedWrites(t *testing.T) {
 					defer watch.Stop()
 					JoinWrites(ctx)
 					began := time.Now()
-					if err := Hold(ctx, coded); err != nil || time.Since(began).Round(time.Minute) != heldFor {
+					if err := AwaitDisks(ctx, coded); err != nil || time.Since(began).Round(time.Minute) != heldFor {
 						t.Errorf("coded: %t, and it was held for %v, with %v", coded, time.Since(began), err)
 					}
 					time.Sleep(time.Minute)

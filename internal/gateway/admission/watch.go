@@ -189,12 +189,12 @@ func JoinWrites(ctx context.Context) (stored func()) {
 	return stored
 }
 
-// Hold keeps a small write that has joined its line until the disks can soon store it. A flood cannot be told from a burst until
+// AwaitDisks keeps a small write that has joined its line until the disks can soon store it. A flood cannot be told from a burst until
 // its writes are late, and a pile at the disks could not be taken back then: the verdicts of all before it would wait behind it.
 //
 // Only coded writes count: a pile of whole copies costs its few disks hardly more than one does. But those keep their place
 // behind the others, or their being on time would hide the overload.
-func Hold(ctx context.Context, coded bool) error {
+func AwaitDisks(ctx context.Context, coded bool) error {
 	var turn chan struct{}
 	watched(ctx, func(g *Gate, w *Watch) {
 		if w.leave == nil || w.sent || w.ticket.places() > 1 || g.modest(g.keys[w.ticket.Key]) || !coded && len(g.held) == 0 {

@@ -31,7 +31,7 @@ type Shares struct {
 	SmallDownloads int
 	PeerSmall      int // reads through this gateway's cache, for the site's other gateways
 	PeerLarge      int
-	Tags           int // of the extents that were read of late
+	MACs           int // of the extents that were read of late
 
 	Sums    int // pieces being added up for other sites' reads
 	Answers int // those sums until they are sent
@@ -49,7 +49,7 @@ func Of(c *topology.Cluster) Shares {
 	weights := map[*int]int{
 		&s.Uploads: 12, &s.LargeUploads: 18, &s.SmallUploads: 1, &s.Packs: 12, &s.Coded: 20, &s.SmallCoded: 4, &s.Received: 20,
 		&s.Downloads: 12, &s.SmallDownloads: 2, &s.LargeDownloads: 20, &s.PeerSmall: 2, &s.PeerLarge: 4,
-		&s.XMLText: 1, &s.XMLParsed: 2, &s.Sums: 4, &s.Answers: 7, &s.Tags: 1,
+		&s.XMLText: 1, &s.XMLParsed: 2, &s.Sums: 4, &s.Answers: 7, &s.MACs: 1,
 		&s.RepairSums: 4, &s.RepairAnswers: 2, &s.RecentPieces: 2, &s.Recoding: 8, &s.RecodeSums: 2,
 	}
 	all := 0

@@ -3,8 +3,8 @@
 //
 // A write returns only when every fragment of every stripe is durable on its node. If one is not,
 // that stripe is written again to another volume under a new id. A read gives out no byte before
-// its block has matched the checksum that was coded with it, and has matched its tag or been confirmed by other holders.
-// Only a reader that has a hash of its own (stripe.Hashed) gets blocks without tags on their checksum alone.
+// its block has matched the checksum that was coded with it, and has matched its MAC or been confirmed by other holders.
+// Only a reader that has a hash of its own (stripe.Hashed) gets blocks without MACs on their checksum alone.
 package object
 
 import (
@@ -57,7 +57,7 @@ type Config struct {
 	Map     *clustermap.Map
 	Sites   Sites
 	Ledger  Ledger
-	Secret  string                          // which all gateways have and no node does, for the tags
+	Secret  string                          // which all gateways have and no node does, for the MACs
 	Class   pace.Class                      // of all its reads and writes
 	Dispute func(*volume.Volume, stripe.ID) // is told of a stripe that was right only without fragments that look good
 	Discard func(*volume.Volume, stripe.ID) // if it is not nil, has the room of an attempt freed that a full node refused
@@ -101,7 +101,7 @@ func New(c Config) *Archive {
 	m := memory.Of(c.Cluster())
 	a := &Archive{
 		Config: c, gatherer: c.Sites.Gatherer(),
-		key: stripe.NewKey(c.Secret), tables: &tables{room: m.Tags, kept: make(map[stripe.Extent]*table)},
+		key: stripe.NewKey(c.Secret), tables: &tables{room: m.MACs, kept: make(map[stripe.Extent]*table)},
 		uploads: admission.NewShare(m.Uploads), largeUploads: buffer.NewBudget(m.LargeUploads),
 		coded: buffer.NewBudget(m.Coded), smallCoded: buffer.NewBudget(m.SmallCoded),
 		reads: buffer.NewBudget(m.Downloads), largeReads: buffer.NewBudget(m.LargeDownloads),

@@ -16,7 +16,7 @@ import (
 // A site has one cache. Each stripe has a cache owner among the site's gateways, and the others fetch its blocks
 // from there. Blocks travel and are kept with the checksums that were coded with them, and the gateway that
 // has the client checks those. So a cache owner can cost a read time, and nothing else. It is the owner that
-// checks their tags, before it keeps them.
+// checks their MACs, before it keeps them.
 
 // readCached gives verified blocks through the site's cache, or else from the nodes.
 func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (data, memory []byte, err error) {

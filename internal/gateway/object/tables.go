@@ -8,8 +8,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
 )
 
-// tables keeps the tags of extents that were read of late. They lie on one disk, which every range of a popular image
-// would otherwise ask. Nothing here is trusted: a wrong tag matches no block.
+// tables keeps the MACs of extents that were read of late. They lie on one disk, which every range of a popular image
+// would otherwise ask. Nothing here is trusted: a wrong MAC matches no block.
 type tables struct {
 	mu   sync.Mutex
 	room int
@@ -18,28 +18,28 @@ type tables struct {
 
 type table struct {
 	read chan struct{}
-	tags []byte // valid once it is read, and nil if that failed
+	macs []byte // valid once it is read, and nil if that failed
 
 	waiters int
 	cancel  func()
 }
 
 func tableWeight(e stripe.Extent) int {
-	_, size := e.Tags()
+	_, size := e.MACs()
 	return size + size/8 + 2*blockOverhead
 }
 
-// await gives the tags to a read that has its blocks, or nil.
+// await gives the MACs to a read that has its blocks, or nil.
 func (t *table) await(ctx context.Context) []byte {
 	select {
 	case <-t.read:
-		return t.tags
+		return t.macs
 	default:
 		admission.Served(ctx)
 	}
 	select {
 	case <-t.read:
-		return t.tags
+		return t.macs
 	case <-ctx.Done():
 		return nil
 	}
@@ -52,7 +52,7 @@ func (t *tables) leave(e stripe.Extent, found *table) {
 	found.waiters--
 	select {
 	case <-found.read:
-		if found.tags != nil {
+		if found.macs != nil {
 			return
 		}
 	default:
@@ -67,8 +67,8 @@ func (t *tables) leave(e stripe.Extent, found *table) {
 	}
 }
 
-// claim begins to read an extent's tags, unless they are kept or on their way. That read goes on until all who claimed it leave.
-// In overload most readers are given up, and if it ended with the one that began it, the tags would never come.
+// claim begins to read an extent's MACs, unless they are kept or on their way. That read goes on until all who claimed it leave.
+// In overload most readers are given up, and if it ended with the one that began it, the MACs would never come.
 // Room is made by dropping tables at random.
 func (t *tables) claim(ctx context.Context, e stripe.Extent, read func(context.Context) []byte) *table {
 	t.mu.Lock()
@@ -90,7 +90,7 @@ func (t *tables) claim(ctx context.Context, e stripe.Extent, read func(context.C
 	t.kept[e] = found
 	go func() {
 		defer cancel()
-		found.tags = read(ctx)
+		found.macs = read(ctx)
 		close(found.read)
 	}()
 	return found

@@ -15,24 +15,24 @@ import (
 	"github.com/regrow-archive/regrow/internal/stripeio/gather"
 )
 
-// A node can forge a checksum, so blocks need more before they are given out. Their tags are enough. Blocks without tags
+// A node can forge a checksum, so blocks need more before they are given out. Their MACs are enough. Blocks without MACs
 // of this gateway's key are confirmed: no helper that had a part in them is believed until they have come out the same without it.
 
 var (
-	errWrongTag    = fmt.Errorf("%w: it does not have its tag", stripe.ErrChecksum)
+	errWrongMAC    = fmt.Errorf("%w: it does not have its MAC", stripe.ErrChecksum)
 	errDiffers     = fmt.Errorf("%w: other holders give other bytes", stripe.ErrChecksum)
 	errUnconfirmed = fmt.Errorf("%w: too few other holders are left to confirm it", stripe.ErrChecksum)
-	errNoTags      = errors.New("its tags cannot be read")
+	errNoMACs      = errors.New("its MACs cannot be read")
 )
 
 // readFramed gives blocks from the nodes, which no one node can have forged, unless the caller has a hash to find that out.
 func (a *Archive) readFramed(ctx context.Context, v *volume.Volume, b blocks) (data, memory []byte, err error) {
 	var got decoded
-	if a.tagged(b.Extent) {
-		got, err = a.pastJunk(v, b.Stripe, func(d gather.Distrust) (decoded, error) { return a.byTags(ctx, v, b, d) })
+	if a.hasMACs(b.Extent) {
+		got, err = a.pastJunk(v, b.Stripe, func(d gather.Distrust) (decoded, error) { return a.byMACs(ctx, v, b, d) })
 	}
-	// The tags may be of an earlier key with the same band. That must lose no data.
-	if !a.tagged(b.Extent) || errors.Is(err, errWrongTag) || errors.Is(err, errNoTags) {
+	// The MACs may be of an earlier key with the same band. That must lose no data.
+	if !a.hasMACs(b.Extent) || errors.Is(err, errWrongMAC) || errors.Is(err, errNoMACs) {
 		got, err = a.pastJunk(v, b.Stripe, func(d gather.Distrust) (decoded, error) { return a.confirmed(ctx, v, b, d) })
 	}
 	if err != nil {
@@ -64,19 +64,19 @@ func (a *Archive) pastJunk(v *volume.Volume, id stripe.ID, read func(gather.Dist
 	return got, err
 }
 
-func (a *Archive) byTags(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust) (decoded, error) {
+func (a *Archive) byMACs(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust) (decoded, error) {
 	offset, _ := b.framed()
-	got, tags, err := a.withTags(ctx, v, b, d)
+	got, macs, err := a.withMACs(ctx, v, b, d)
 	if err == nil {
 		err = stripe.CheckBlocks(b.Stripe, offset, got.data)
 	}
 	switch {
 	case err != nil:
-	case tags == nil:
-		err = errNoTags
-	case !a.key.Vouches(b.Stripe, offset, got.data, tags[b.first*stripe.TagSize:]):
+	case macs == nil:
+		err = errNoMACs
+	case !a.key.Vouches(b.Stripe, offset, got.data, macs[b.first*stripe.MACSize:]):
 		a.tables.forget(b.Extent)
-		err = errWrongTag
+		err = errWrongMAC
 	}
 	return got, err
 }
@@ -99,7 +99,7 @@ func (a *Archive) confirmed(ctx context.Context, v *volume.Volume, b blocks, d g
 		}
 		return again.asked, cmp.Or(ctx.Err(), err)
 	}}
-	if a.tagged(b.Extent) {
+	if a.hasMACs(b.Extent) {
 		c.doubt = ofSites
 	} else if d != (gather.Distrust{}) {
 		c.doubt = ofNodes
@@ -111,32 +111,32 @@ func (a *Archive) confirmed(ctx context.Context, v *volume.Volume, b blocks, d g
 
 // leftToHash says whether an extent's blocks are given out on their checksums alone. They must then stay out of the cache.
 func (a *Archive) leftToHash(ctx context.Context, e stripe.Extent) bool {
-	return stripe.IsHashed(ctx) && !a.tagged(e)
+	return stripe.IsHashed(ctx) && !a.hasMACs(e)
 }
 
-func (a *Archive) tagged(e stripe.Extent) bool {
-	at, _ := e.Tags()
-	return at > 0 && a.key.Tagged(e.Stripe)
+func (a *Archive) hasMACs(e stripe.Extent) bool {
+	at, _ := e.MACs()
+	return at > 0 && a.key.Authenticates(e.Stripe)
 }
 
-// withTags gives blocks, and all the tags of their extent, or nil if those cannot be read.
-func (a *Archive) withTags(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust) (got decoded, tags []byte, err error) {
+// withMACs gives blocks, and all the MACs of their extent, or nil if those cannot be read.
+func (a *Archive) withMACs(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust) (got decoded, macs []byte, err error) {
 	offset, length := b.framed()
-	at, size := b.Tags()
+	at, size := b.MACs()
 	if v.Shape.Whole() || b.first == 0 { // one access brings both
 		if got, err = a.decode(ctx, v, b.Extent, at, offset+length-at, d); err == nil {
-			tags, got.data = got.data[:size], got.data[offset-at:]
+			macs, got.data = got.data[:size], got.data[offset-at:]
 		}
-		return got, tags, err
+		return got, macs, err
 	}
-	tagsFrom := make(chan code.Set, 1) // a read that others wait for may outlast this one
-	// Admission judges a read by the disks of its blocks. If it turned reads away from the tags' disk, no tags would come to relieve that.
+	macsFrom := make(chan code.Set, 1) // a read that others wait for may outlast this one
+	// Admission judges a read by the disks of its blocks. If it turned reads away from the MACs' disk, no MACs would come to relieve that.
 	read := func(unwatched context.Context) []byte {
 		unwatched, cancel := context.WithTimeout(unwatched, a.stripeLimit())
 		defer cancel()
 		table, err := a.decode(unwatched, v, b.Extent, at, size, d)
 		defer buffer.Put(table.memory)
-		tagsFrom <- table.asked
+		macsFrom <- table.asked
 		if err != nil {
 			return nil
 		}
@@ -152,13 +152,13 @@ func (a *Archive) withTags(ctx context.Context, v *volume.Volume, b blocks, d ga
 	if err != nil {
 		return got, nil, err
 	}
-	tags = found.await(ctx)
+	macs = found.await(ctx)
 	select {
-	case asked := <-tagsFrom:
+	case asked := <-macsFrom:
 		got.asked = got.asked.Union(asked)
 	default:
 	}
-	return got, tags, err
+	return got, macs, err
 }
 
 // doubt is what a confirmation will not take the word of.
@@ -167,7 +167,7 @@ type doubt int
 const (
 	ofNone  doubt = iota // nothing hints at forgery, and the blocks must stay readable when the last spare fragment is lost
 	ofNodes              // they have been wrong
-	ofSites              // they should have had tags
+	ofSites              // they should have had MACs
 )
 
 // confirmation clears the helpers of one read. It holds against a site while the others can decode, and else against a node.

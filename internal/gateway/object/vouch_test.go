@@ -52,12 +52,12 @@ type held struct {
 
 const writersSecret, heldBytes = "the writer's", 20*stripe.BlockSize + 5
 
-// hold writes an object with tags, or without them as 0.1.0 did.
-func hold(t *testing.T, shape code.Shape, tags bool) *held {
-	return holdUnder(t, shape, tags, writersSecret)
+// hold writes an object with MACs, or without them as 0.1.0 did.
+func hold(t *testing.T, shape code.Shape, macs bool) *held {
+	return holdUnder(t, shape, macs, writersSecret)
 }
 
-func holdUnder(t *testing.T, shape code.Shape, tags bool, secret string) *held {
+func holdUnder(t *testing.T, shape code.Shape, macs bool, secret string) *held {
 	h := &held{t: t, file: simulate.Uniform("mbr", shape.Sites, shape.Width(), 1, 1, 0), v: &volume.Volume{ID: 1, Shape: shape}}
 	for _, site := range h.file.Sites {
 		h.v.Sites = append(h.v.Sites, site.ID)
@@ -68,8 +68,8 @@ func holdUnder(t *testing.T, shape code.Shape, tags bool, secret string) *held {
 	h.object, h.fragments = make([]byte, heldBytes), make([][]byte, len(h.v.Nodes))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(h.object)
 	a, b, label := h.gateway(0, secret), new(blob), stripe.Label{}
-	if tags {
-		b.first, label.Tags = a.key.FirstSeq(), stripe.BlocksIn(heldBytes)
+	if macs {
+		b.first, label.MACs = a.key.FirstSeq(), stripe.BlocksIn(heldBytes)
 	}
 	run := make([]byte, label.Room()+stripe.Framed(heldBytes))
 	label, _ = (&source{body: bytes.NewReader(h.object)}).whole(run, label, heldBytes)
@@ -133,7 +133,7 @@ func (h *held) help(ctx context.Context, _ topology.NodeID, q *protocol.HelpRequ
 	if h.takes != nil && pace.Sleep(ctx, h.takes(helper.Position)) != nil {
 		return nil, ctx.Err()
 	}
-	cut, pieces := q.Batch.Cuts[0], &protocol.Pieces{Tag: q.Batch.Tag(q.Helper)}
+	cut, pieces := q.Batch.Cuts[0], &protocol.Pieces{RequestHash: q.Batch.RequestHash(q.Helper)}
 	var rows [][]byte
 	for _, part := range helper.Parts {
 		rows = append(rows, h.fragments[helper.Position][part*int(cut.PartSize)+int(cut.Offset):][:cut.Length])
@@ -200,18 +200,18 @@ func secretOfBand(same bool) string {
 }
 
 // forEachStripe tries each kind of code, as it is written now, as 0.1.0 wrote it, and after the secret was replaced.
-func forEachStripe(t *testing.T, test func(h *held, secret string, tagged bool)) {
+func forEachStripe(t *testing.T, test func(h *held, secret string, hasMACs bool)) {
 	local := code.Shape{Profile: "local", Sites: 4, PerSite: 4}
 	for _, shape := range []code.Shape{
 		local, local.Copies(), {Profile: "local", Sites: 3, PerSite: 4}, {Profile: "rs", Sites: 4, PerSite: 3}, {Profile: "mbr", Sites: 4, PerSite: 3},
 	} {
 		for name, secret := range map[string]string{
-			"tags": writersSecret, "no tags": writersSecret, "another key": secretOfBand(false), "another key of the band": secretOfBand(true),
+			"MACs": writersSecret, "no MACs": writersSecret, "another key": secretOfBand(false), "another key of the band": secretOfBand(true),
 		} {
 			t.Run(fmt.Sprint(shape, " with ", name), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					h := hold(t, shape, name != "no tags")
-					test(h, secret, stripe.NewKey(secret).Tagged(h.extent.Stripe))
+					h := hold(t, shape, name != "no MACs")
+					test(h, secret, stripe.NewKey(secret).Authenticates(h.extent.Stripe))
 				})
 			})
 		}
@@ -244,13 +244,13 @@ func TestAReadGetsTheRightBytesPastAForger(t *testing.T) {
 }
 
 func TestForgedTagsChangeNoRead(t *testing.T) {
-	forEachStripe(t, func(h *held, secret string, tagged bool) {
-		if at, size := h.extent.Tags(); at > 0 && secret == writersSecret {
+	forEachStripe(t, func(h *held, secret string, hasMACs bool) {
+		if at, size := h.extent.MACs(); at > 0 && secret == writersSecret {
 			for p := range h.v.Positions(0).All() {
 				clear(h.fragments[p][at:][:size])
 			}
 		}
-		if err := h.readAll(secret); err != nil || (tagged && secret == writersSecret) != (h.disputes.Load() > 0) {
+		if err := h.readAll(secret); err != nil || (hasMACs && secret == writersSecret) != (h.disputes.Load() > 0) {
 			h.t.Errorf("%d disputes: %v", h.disputes.Load(), err)
 		}
 	})
@@ -281,23 +281,23 @@ func TestWhatIsLeftToAHashCostsNoMoreAndMisleadsNoRange(t *testing.T) {
 }
 
 func TestWithNoFragmentToSpareAllIsReadAndTagsStillHold(t *testing.T) {
-	forEachStripe(t, func(h *held, secret string, tagged bool) {
+	forEachStripe(t, func(h *held, secret string, hasMACs bool) {
 		for p := code.Position(len(h.v.Nodes) - 1); p > 0 && h.v.Code().Decodable(h.lost.With(p)); p-- {
 			h.lost = h.lost.With(p)
 		}
-		if !tagged || secret == writersSecret {
+		if !hasMACs || secret == writersSecret {
 			if err := h.readAll(secret); err != nil {
 				h.t.Error(err)
 			}
 		}
-		if tagged {
+		if hasMACs {
 			h.forge(forgedAt, h.v.Positions(0))
 			_ = h.readAll(secret) // but no wrong bytes
 		}
 	})
 }
 
-// Such a key would take true tags for forged. So `regrow init` makes none, in all the bands that there are.
+// Such a key would take true MACs for forged. So `regrow init` makes none, in all the bands that there are.
 func TestWhatAnEarlierKeyOfTheSameBandTaggedIsReadWithASiteOut(t *testing.T) {
 	dir := t.TempDir()
 	next := func() string {
@@ -307,7 +307,7 @@ func TestWhatAnEarlierKeyOfTheSameBandTaggedIsReadWithASiteOut(t *testing.T) {
 		if err := errors.Join(err, unread); err != nil {
 			t.Fatal(err)
 		}
-		return pki.TagSecret(access, secret)
+		return pki.MACSecret(access, secret)
 	}
 	secrets := []string{next()}
 	_ = os.Remove(filepath.Join(dir, "root-key.used")) // as if 0.1.0 had made the folder
@@ -319,7 +319,7 @@ func TestWhatAnEarlierKeyOfTheSameBandTaggedIsReadWithASiteOut(t *testing.T) {
 			h := holdUnder(t, code.Shape{Profile: "rs", Sites: 4, PerSite: 3}, true, earlier)
 			h.lost = h.v.Positions(2)
 			for j, later := range secrets[i+1:] {
-				if i == 0 || stripe.NewKey(later).Tagged(h.extent.Stripe) {
+				if i == 0 || stripe.NewKey(later).Authenticates(h.extent.Stripe) {
 					if err := h.readAll(later); err != nil {
 						t.Fatalf("key %d does not read what key %d wrote: %v", i+1+j, i, err)
 					}
@@ -362,7 +362,7 @@ func TestTagsCostAnExtentOneCallAndASmallObjectNone(t *testing.T) {
 	})
 }
 
-// Every disk is slow, and that of the tags slowest, so no read ends for seconds.
+// Every disk is slow, and that of the MACs slowest, so no read ends for seconds.
 func TestReadsThatWaitForTagsHideNoOverloadAndAddNoWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := hold(t, code.Shape{Profile: "rs", Sites: 4, PerSite: 3}, true)
@@ -403,12 +403,12 @@ func TestReadsThatWaitForTagsHideNoOverloadAndAddNoWork(t *testing.T) {
 		}
 		reads.Wait()
 		if asked.Len() != 2 {
-			t.Errorf("positions %v were asked for one block and its tags", asked)
+			t.Errorf("positions %v were asked for one block and its MACs", asked)
 		}
 	})
 }
 
-// get waits for an extent's tags, as a read does that has its blocks.
+// get waits for an extent's MACs, as a read does that has its blocks.
 func (t *tables) get(ctx context.Context, e stripe.Extent, read func(context.Context) []byte) []byte {
 	found := t.claim(ctx, e, read)
 	defer t.leave(e, found)
@@ -455,7 +455,7 @@ func TestAReadOfTagsLastsWhileAnyoneWaitsForIt(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		if get(time.Millisecond) == nil || begun.Load() != 2 {
-			t.Errorf("after %d reads there are no tags", begun.Load())
+			t.Errorf("after %d reads there are no MACs", begun.Load())
 		}
 	})
 }

@@ -213,7 +213,7 @@ func TestOnlyTheStripesChange(t *testing.T) {
 	}
 	for i, e := range w.entries() {
 		was, writes := *before[i].Object, before[i].Writes()
-		was.Extents, was.Trace, was.Version = e.Object.Extents, e.Object.Trace, e.Object.Version
+		was.Extents, was.Trace, was.Revision = e.Object.Extents, e.Object.Trace, e.Object.Revision
 		if !reflect.DeepEqual(&was, e.Object) || w.recoder().narrow(e.Extents()) {
 			t.Errorf("%+v became %+v", before[i].Object, e.Object)
 		}

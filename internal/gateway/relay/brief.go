@@ -17,7 +17,7 @@ import (
 // To name a small stripe costs about as much as its piece. But every site has a list of a volume's stripes, so repair
 // names them by their places in that list, at one bit each. It takes the other site's list to be the same as its own. If
 // that is refused it asks for a hint of each entry, and picks again. If that fails too, as with 0.1.0, it names them in full.
-// The batch's tag is checked at both ends, so a wrong list costs only bytes.
+// The batch's hash is checked at both ends, so a wrong list costs only bytes.
 
 const (
 	cutBytes  = 28  // about, in a question
@@ -69,7 +69,7 @@ func askBriefly[A any](
 		if !found {
 			return nil, errOtherList
 		}
-		brief := &protocol.BriefRequest{Sum: *q, Span: span, Skip: skip, Tag: q.Batch.Tag(q.Source)}
+		brief := &protocol.BriefRequest{Sum: *q, Span: span, Skip: skip, RequestHash: q.Batch.RequestHash(q.Source)}
 		brief.Sum.Batch.Cuts = nil
 		return sum(brief)
 	}
@@ -170,7 +170,7 @@ func spellOut(q *protocol.BriefRequest, list []stripe.Entry) (*protocol.SumReque
 			b.Cuts = append(b.Cuts, protocol.Cut{Stripe: e.ID, PartSize: size, Length: size})
 		}
 	}
-	if b.Tag(full.Source) != q.Tag {
+	if b.RequestHash(full.Source) != q.RequestHash {
 		return nil, errOtherList
 	}
 	return &full, nil

@@ -23,7 +23,7 @@ func obliging(_ context.Context, _ topology.NodeID, q *protocol.HelpRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	p := &protocol.Pieces{Tag: q.Batch.Tag(q.Helper), Manifests: make([][]byte, len(q.Batch.Cuts))}
+	p := &protocol.Pieces{RequestHash: q.Batch.RequestHash(q.Helper), Manifests: make([][]byte, len(q.Batch.Cuts))}
 	p.Chunks = [][]byte{p.Borrow(h.Rows() * q.Batch.RowBytes())}
 	return p, nil
 }

@@ -20,14 +20,14 @@ const (
 // replaced before it has installed them, or their batch has to wait for a helper, they need not cross again.
 type recentPieces struct {
 	mu          sync.Mutex
-	pieces      map[uint64]*recentPiece // by the tag of one cut
+	pieces      map[uint64]*recentPiece // by the hash of one cut
 	order       []*recentPiece
 	size, limit int
 	askedAt     time.Time // for any piece
 }
 
 type recentPiece struct {
-	tag            uint64
+	hash           uint64
 	size           int
 	arrived        chan struct{}
 	rows, manifest []byte // nil if it did not come
@@ -52,7 +52,7 @@ func answerBytes(q *protocol.SumRequest) int { return rowsOf(q) * q.Batch.RowByt
 // through answers q from what is kept or on its way, and fetches the rest.
 func (k *recentPieces) through(ctx context.Context, q *protocol.SumRequest, fetch fetcher) (*protocol.Pieces, error) {
 	entries, fresh := k.claim(q)
-	answer := &protocol.Pieces{Tag: q.Batch.Tag(q.Source)}
+	answer := &protocol.Pieces{RequestHash: q.Batch.RequestHash(q.Source)}
 	if len(fresh) > 0 {
 		if err := k.fill(ctx, q, fetch, entries, fresh, answer); err != nil {
 			return nil, err
@@ -85,14 +85,14 @@ func (k *recentPieces) claim(q *protocol.SumRequest) (entries []*recentPiece, fr
 	defer k.mu.Unlock()
 	for i, cut := range q.Batch.Cuts {
 		one := protocol.Batch{Volume: q.Batch.Volume, Cuts: []protocol.Cut{cut}}
-		tag := one.Tag(q.Source)
+		hash := one.RequestHash(q.Source)
 		if q.Batch.Manifests {
-			tag = ^tag
+			hash = ^hash
 		}
-		e := k.pieces[tag]
+		e := k.pieces[hash]
 		if e == nil || q.Batch.Check {
-			e = &recentPiece{tag: tag, size: rows*int(cut.Length) + keptOverhead, arrived: make(chan struct{})}
-			k.pieces[tag], k.order, k.size = e, append(k.order, e), k.size+e.size
+			e = &recentPiece{hash: hash, size: rows*int(cut.Length) + keptOverhead, arrived: make(chan struct{})}
+			k.pieces[hash], k.order, k.size = e, append(k.order, e), k.size+e.size
 			fresh = append(fresh, i)
 		}
 		entries = append(entries, e)
@@ -121,8 +121,8 @@ func (k *recentPieces) trim(limit int) {
 }
 
 func (k *recentPieces) forget(e *recentPiece) {
-	if k.pieces[e.tag] == e {
-		delete(k.pieces, e.tag)
+	if k.pieces[e.hash] == e {
+		delete(k.pieces, e.hash)
 	}
 }
 

@@ -98,7 +98,7 @@ func (s *server) lookAhead(ctx context.Context, bucket, key string, choose choos
 	}()
 	o, err := s.Catalog.Lookup(ctx, bucket, key)
 	race.Do(func() {})
-	if r != nil && (err != nil || r.object.Version != o.Version) {
+	if r != nil && (err != nil || r.object.Revision != o.Revision) {
 		go r.Close()
 		r = nil
 	}
@@ -123,7 +123,7 @@ func (s *server) open(ctx context.Context, bucket, key string, choose chooser) (
 		// The stripes of a version that was replaced or recoded since the lookup may have been freed.
 		switch o, err = s.Catalog.Lookup(ctx, bucket, key); {
 		case err != nil:
-		case o.Version == r.object.Version:
+		case o.Revision == r.object.Revision:
 			err = r.err
 		case rereads == maxRereads:
 			err = errOvertaken

@@ -48,7 +48,7 @@ func withDisks(t *testing.T, disks map[topology.NodeID][]stripe.ID) (*Reclaimer,
 		owners := make(map[stripe.ID]protocol.Owned)
 		for _, id := range q.Stripes {
 			if slices.Contains(disks[node], id) {
-				owners[id] = protocol.Owned{Buckets: stripe.Buckets{stripe.BucketTag(id[0])}}
+				owners[id] = protocol.Owned{Buckets: stripe.Buckets{stripe.BucketHash(id[0])}}
 			}
 		}
 		return &owners, nil
@@ -171,7 +171,7 @@ func TestTheNodesRememberAWriteOnceBucketThatTheCatalogForgets(t *testing.T) {
 	for answering, enough := range map[topology.NodeID]bool{1: false, 2: true} {
 		next := leader(answering)
 		s.must(next.learn(t.Context()))
-		if buckets, known := next.writeOnceBuckets(); known != enough || !buckets.HasAny(stripe.TagOf("vault")) {
+		if buckets, known := next.writeOnceBuckets(); known != enough || !buckets.HasAny(stripe.HashBucket("vault")) {
 			t.Errorf("if %d of 3 answer, the buckets are %v, and known is %t", answering, buckets, known)
 		}
 	}
@@ -257,7 +257,7 @@ func TestANodeThatComesBackLosesNothingBeforeItHasToldWhatWasWriteOnce(t *testin
 	const returning = 2
 	s, _ := newSite(t, 2, 1)
 	s.witnesses(3)
-	vault := stripe.Buckets{stripe.TagOf("vault")}
+	vault := stripe.Buckets{stripe.HashBucket("vault")}
 	_, err := protocol.Witness.CallNode(t.Context(), s.config.Client, wire.Control, returning, &protocol.WitnessRequest{WriteOnce: vault})
 	s.must(err)
 	s.config.Site, s.config.Reprieves, s.config.Cluster().Timing.Grace = partlySilent{answering: returning}, new(Reprieves), time.Hour

@@ -277,14 +277,14 @@ func (c *Catalog) Buckets(ctx context.Context) (buckets []Bucket, err error) {
 
 // WriteOnce gives the buckets that this site's member takes to be write-once.
 func (c *Catalog) WriteOnce(ctx context.Context) (stripe.Buckets, error) {
-	var tags []stripe.BucketTag
+	var hashes []stripe.BucketHash
 	err := c.home().walk(ctx, 0, under(bucketSpace), func(kv *keyValue) error {
 		if b, _ := decodeBucket(kv); b.WriteOnce { // one spoilt record must not hide the others
-			tags = append(tags, stripe.TagOf(string(kv.Key[len(bucketSpace):])))
+			hashes = append(hashes, stripe.HashBucket(string(kv.Key[len(bucketSpace):])))
 		}
 		return nil
 	})
-	return stripe.Buckets{}.With(tags...), err
+	return stripe.Buckets{}.With(hashes...), err
 }
 
 // readBucket returns the record also with ErrNoSuchBucket.

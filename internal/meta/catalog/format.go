@@ -90,7 +90,7 @@ func decodeObject(key string, kv *keyValue) (*Object, error) {
 	}
 	o := &Object{
 		Key: key, Size: r.Size, MD5: r.MD5, Modified: fromMillis(r.Modified), Headers: r.Headers,
-		Checksum: r.Checksum, Upload: r.Upload, Trace: r.Trace, Version: kv.ModRevision,
+		Checksum: r.Checksum, Upload: r.Upload, Trace: r.Trace, Revision: kv.ModRevision,
 	}
 	for _, run := range r.Extents {
 		e := run.First

@@ -365,7 +365,7 @@ func (c *Catalog) Extents(
 	}
 	var extents []stripe.Extent
 	keys := span{from: partKey(o.Upload, wanted[0].Number), to: partKey(o.Upload, wanted[len(wanted)-1].Number+1)}
-	err := c.groupOf(bucket, o.Key).walk(ctx, o.Version, keys, func(kv *keyValue) error {
+	err := c.groupOf(bucket, o.Key).walk(ctx, o.Revision, keys, func(kv *keyValue) error {
 		p, err := decodePart(kv)
 		if len(wanted) > 0 && wanted[0] == (PartSize{p.Number, p.Size}) {
 			extents, wanted = append(extents, p.Extents...), wanted[1:]

@@ -25,7 +25,7 @@ func TestAnObjectComesBackAsCommitted(t *testing.T) {
 	w.must(w.Commit(ctx, bucket, o, Condition{}))
 	got, err := w.Lookup(ctx, bucket, o.Key)
 	w.must(err)
-	if o.Version = w.Peek(ctx, bucket, o.Key).Version; !reflect.DeepEqual(got, o) {
+	if o.Revision = w.Peek(ctx, bucket, o.Key).Revision; !reflect.DeepEqual(got, o) {
 		t.Fatalf("got %+v, want %+v", got, o)
 	}
 	if want := fmt.Sprintf("%x", md5.Sum([]byte("content"))); got.ETag() != want {
@@ -77,9 +77,9 @@ func TestBadExtentsAreRefused(t *testing.T) {
 		w.want(w.Commit(ctx, bucket, o, Condition{}), ErrInvalid)
 	}
 	// Extents that have a reference already cannot be told from a write that a restore has recorded.
-	before := w.Peek(ctx, bucket, key).Version
+	before := w.Peek(ctx, bucket, key).Revision
 	w.want(w.Commit(ctx, bucket, good, Condition{}), errRecordedByAnother)
-	if w.Peek(ctx, bucket, key).Version != before {
+	if w.Peek(ctx, bucket, key).Revision != before {
 		t.Error("extents were committed twice")
 	}
 }
@@ -173,7 +173,7 @@ func TestALaggingMemberCausesNoWrongAnswer(t *testing.T) {
 	w.must(err)
 
 	got, err := behind.Lookup(ctx, bucket, "kept")
-	if w.must(err); got.ETag() != newer.ETag() || behind.Peek(ctx, bucket, "kept").Version == got.Version {
+	if w.must(err); got.ETag() != newer.ETag() || behind.Peek(ctx, bucket, "kept").Revision == got.Revision {
 		t.Fatal("Lookup is stale, or Peek is not")
 	}
 	w.wantDead(behind, ids(newer.Extents), nil)

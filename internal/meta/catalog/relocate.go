@@ -114,9 +114,9 @@ func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Wr
 	return c.apply(ctx, ch)
 }
 
-// Relocates says that o is the same object as an earlier Version, with some of its writes moved.
+// Relocates says that o is the same object as an earlier Revision, with some of its writes moved.
 func (o *Object) Relocates(earlier *Object) bool {
-	return o.Version != earlier.Version && o.sameAs(earlier)
+	return o.Revision != earlier.Revision && o.sameAs(earlier)
 }
 
 // sameAs says that no client could tell two objects apart.

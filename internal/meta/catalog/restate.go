@@ -188,7 +188,7 @@ func (c *Catalog) restateKey(ctx context.Context, v Verdict, o *Object) error {
 	}
 	ch := change{group: g, verdict: &v, applied: stripe.Position{Era: g.eraIn(seen.first(0)), Revision: seen.revision}}
 	if o != nil { // just as its first verdict would have been
-		ch.applied.Revision = now.Version
+		ch.applied.Revision = now.Revision
 	} else { // after any version that was deleted, also one from a clock that is ahead
 		date := asked
 		for _, kv := range seen.all(2) {

@@ -53,9 +53,9 @@ type Object struct {
 	Trace    []stripe.Extent // where its Trace is stored, if it is multipart or empty
 
 	// The catalog fills in the rest.
-	Upload  string     // the multipart upload that made it, if any
-	Parts   []PartSize // that upload's chosen parts, in order
-	Version int64      // on reads: equal for two reads of a key only if they saw the same version
+	Upload   string     // the multipart upload that made it, if any
+	Parts    []PartSize // that upload's chosen parts, in order
+	Revision int64      // on reads: equal for two reads of a key only if they saw the same version
 }
 
 // PartSize is one part of a completed object.

@@ -93,7 +93,7 @@ func TestEveryDecisionHasAVerdictWithItsPlaceInHistory(t *testing.T) {
 		}
 		o := w.object(key, "", 2)
 		v := want(Committed, func() error { return c.Commit(ctx, bucket, o, Condition{}) })
-		if *v.Write != o.Extents[0] || v.At.Revision != w.Peek(ctx, bucket, key).Version || v.Modified != o.Modified.UnixMilli() {
+		if *v.Write != o.Extents[0] || v.At.Revision != w.Peek(ctx, bucket, key).Revision || v.Modified != o.Modified.UnixMilli() {
 			t.Errorf("%+v is not of %+v", v, o)
 		}
 		u, done := w.upload(key), &Object{Trace: w.written(key, 1)}
@@ -283,7 +283,7 @@ func TestARepeatedChangeInACrowdedGroupHasAVerdict(t *testing.T) {
 	}
 	first, second := n.stored[0], n.stored[1]
 	known, err := c.ContentsBehindFence(0).Knows(ctx, n.stored[:1])
-	if w.must(err); first.Kind != Committed || first.At.Revision != o.Version || first.At.Era == 0 || !known[0] {
+	if w.must(err); first.Kind != Committed || first.At.Revision != o.Revision || first.At.Era == 0 || !known[0] {
 		t.Errorf("the completion has %+v", first)
 	}
 	if second.Kind != Deleted || !second.Restated() || second.At.Compare(first.At) <= 0 || second.Modified == 0 {

@@ -20,9 +20,9 @@ func (n Name) String() string { return n.Bucket + "/" + n.Key }
 // Stored is where one version of an object has its bytes.
 type Stored struct {
 	Name
-	Version int64 // as in Object; zero if there is no such object
-	Extents []stripe.Extent
-	Corrupt bool // its record cannot be read, so nobody knows
+	Revision int64 // as in Object; zero if there is no such object
+	Extents  []stripe.Extent
+	Corrupt  bool // its record cannot be read, so nobody knows
 }
 
 // Place is how far a walk has come. The zero value is the start.
@@ -151,7 +151,7 @@ func (g *group) eachRecord(ctx context.Context, names []Name, visit func(_ Name,
 }
 
 func (g *group) stored(ctx context.Context, revision int64, n Name, kv *keyValue) (Stored, error) {
-	s := Stored{Name: n, Version: kv.GetModRevision()}
+	s := Stored{Name: n, Revision: kv.GetModRevision()}
 	e, err := g.objectEntry(ctx, revision, n, kv)
 	if e != nil {
 		e.Object.Trace = nil // no read needs it

@@ -24,7 +24,7 @@ func (c *Client) Explain(ctx context.Context, bucket, key string) (explained *ex
 		if err != nil {
 			return err
 		}
-		stored := catalog.Stored{Name: catalog.Name{Bucket: bucket, Key: key}, Version: o.Version}
+		stored := catalog.Stored{Name: catalog.Name{Bucket: bucket, Key: key}, Revision: o.Revision}
 		if stored.Extents, _, err = checker.Catalog.Extents(ctx, bucket, o, 0, o.Size); err != nil {
 			return err
 		}
@@ -39,7 +39,7 @@ func (c *Client) Explain(ctx context.Context, bucket, key string) (explained *ex
 		}
 		facts.Cluster, facts.Volumes = c.Cluster(), checker.Map.Snapshot().Volumes
 		for _, f := range found {
-			if f.Version != o.Version {
+			if f.Revision != o.Revision {
 				return errors.New("the object was replaced meanwhile; run this again")
 			}
 			facts.Volumes, facts.Silent, facts.Lacking = f.Seen.Volumes, f.Seen.Silent, f.Seen.Lacking

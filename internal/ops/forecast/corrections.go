@@ -9,7 +9,7 @@ import (
 // What the running system adds to the arithmetic of the codes and the disks. Measured corrections belong here, and nowhere else.
 const (
 	fragmentOverhead = 500    // bytes stored with each fragment: its header, and its manifest but for the proofs
-	checksumShare    = 0.0014 // of a fragment, stored as blocks' checksums and tags
+	checksumShare    = 0.0014 // of a fragment, stored as blocks' checksums and MACs
 
 	runBytes = 32 << 20 // that repair reads or writes in one sweep
 

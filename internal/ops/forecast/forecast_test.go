@@ -116,7 +116,7 @@ func TestBillsAndTimesAgreeWithSumsDoneByHand(t *testing.T) {
 	if rs := f.Profile("rs"); rs.Rack.LimitedBy != "links" || local.Node.LimitedBy != "disks" {
 		t.Errorf("the limits are %s and %s", rs.Rack.LimitedBy, local.Node.LimitedBy)
 	}
-	// An image is 48 fragments, each written and synced. A fragment holds 2 MB, so a range touches one and a half, and one for its tags.
+	// An image is 48 fragments, each written and synced. A fragment holds 2 MB, so a range touches one and a half, and one for its MACs.
 	// The other writes are small, and share their syncs. So does the verdict on each write.
 	const images = 5e9 / 60e6
 	writes, reads := images*(48*3*0.008+60e6*1.6/200e6)+(2000-images+2000)*0.85*3*0.008, 9000*(2.5*0.008+1.022e6/200e6)
@@ -130,7 +130,7 @@ func TestBillsAndTimesAgreeWithSumsDoneByHand(t *testing.T) {
 
 func TestReadsAreBilledAtTheFilesOwnRate(t *testing.T) {
 	local := asItIs().Profile("local")
-	// Each range of 1 MB brings its image's 22 kB of tags.
+	// Each range of 1 MB brings its image's 22 kB of MACs.
 	near(t, "a year of reads", local.Bill.Reads, 9000*1.022e6*yearSeconds*0.75*0.02/1e9, 50_000)
 	// Four gateways with 32 GiB each keep the other sites' three quarters of the most popular images.
 	var hits, all float64

@@ -95,8 +95,8 @@ func (m *model) readCost(c *code.Code) (crossSite, perGB float64, err error) {
 	for site := range m.sites {
 		for i := range offsets {
 			windows := c.Windows(partSize, (data-length)*(2*i+1)/(2*offsets), length)
-			if length < data { // its tags are at the stripe's start
-				windows = append(windows, c.Windows(partSize, 0, int(disktime.TagBytes(float64(m.load.ObjectSize))))...)
+			if length < data { // its MACs are at the stripe's start
+				windows = append(windows, c.Windows(partSize, 0, int(disktime.MACBytes(float64(m.load.ObjectSize))))...)
 			}
 			for _, w := range windows {
 				plan, err := c.PlanRead(w.First, w.Count, code.Situation{Site: site, Prices: m.prices})

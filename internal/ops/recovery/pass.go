@@ -146,7 +146,7 @@ func (p *pass) isRecent(b stripe.Blob) bool { return b.Time().After(p.savedAt.Ad
 
 // mayBeForged says that the group's word is not enough to give up what a bucket holds.
 func (p *pass) mayBeForged(bucket string) bool {
-	return p.named && p.everWriteOnce.HasAny(stripe.TagOf(bucket))
+	return p.named && p.everWriteOnce.HasAny(stripe.HashBucket(bucket))
 }
 
 func (p *pass) release(refs []stripe.Ref) error {

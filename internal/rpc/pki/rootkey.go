@@ -47,7 +47,7 @@ func (f Folder) initRootKey() error {
 	return write(f.login(), []byte(login+"\n"), secretMode)
 }
 
-// createRootKey draws a key of another band than the earlier ones. Gateways would take their tags for forged.
+// createRootKey draws a key of another band than the earlier ones. Gateways would take their MACs for forged.
 func (f Folder) createRootKey(earlier []string) error {
 	earlier = earlier[max(0, len(earlier)-(stripe.Bands-1)):]
 	var key rootKey
@@ -86,7 +86,7 @@ func (f Folder) login() string {
 
 // loginOf needs no salt and no slow hash, since the secret is 200 random bits.
 func loginOf(access, secret string) string {
-	return fmt.Sprintf("sha256:%x", sha256.Sum256([]byte(TagSecret(access, secret))))
+	return fmt.Sprintf("sha256:%x", sha256.Sum256([]byte(MACSecret(access, secret))))
 }
 
 // Login gives the console its test of the first S3 key. The key itself would let it delete everything.
@@ -101,9 +101,9 @@ func Login(f Folder) (fits func(access, secret string) bool, err error) {
 	}, nil
 }
 
-// TagSecret is what gateways derive the key of the tags from. Its band follows from the same hash as the console's login,
+// MACSecret is what gateways derive the key of the MACs from. Its band follows from the same hash as the console's login,
 // so the band of a key that was removed is still known, even if 0.1.0 made it.
-func TagSecret(access, secret string) string { return fmt.Sprintf("%q %q", access, secret) }
+func MACSecret(access, secret string) string { return fmt.Sprintf("%q %q", access, secret) }
 
 func (f Folder) usedKeys() string { return filepath.Join(string(f), "root-key.used") }
 

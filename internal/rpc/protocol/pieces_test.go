@@ -23,7 +23,7 @@ func question() *Batch {
 }
 
 func answer() *Pieces {
-	p := &Pieces{Tag: question().Tag(recipe), Lacks: []Lack{{Cut: 1}}, Manifests: make([][]byte, 3)}
+	p := &Pieces{RequestHash: question().RequestHash(recipe), Lacks: []Lack{{Cut: 1}}, Manifests: make([][]byte, 3)}
 	p.Chunks = [][]byte{[]byte("aaaacc")}
 	return p
 }
@@ -41,7 +41,7 @@ func TestStaleOrMislabelledPiecesAreRefused(t *testing.T) {
 		"another volume":           func(b *Batch, _ *Pieces) { b.Volume++ },
 		"another range":            func(b *Batch, _ *Pieces) { b.Cuts[0].Offset++ },
 		"another order":            func(b *Batch, _ *Pieces) { slices.Reverse(b.Cuts) },
-		"another position or plan": func(b *Batch, p *Pieces) { p.Tag = b.Tag([]byte("position 4 of some plan")) },
+		"another position or plan": func(b *Batch, p *Pieces) { p.RequestHash = b.RequestHash([]byte("position 4 of some plan")) },
 		"too short":                func(_ *Batch, p *Pieces) { p.Chunks[0] = p.Chunks[0][1:] },
 		"too long":                 func(_ *Batch, p *Pieces) { p.Chunks[0] = []byte("aaaabbbbbbcc") },
 		"a chunk too many":         func(_ *Batch, p *Pieces) { p.Chunks = append(p.Chunks, []byte("d")) },

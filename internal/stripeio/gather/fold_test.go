@@ -69,7 +69,7 @@ func TestABatchsFoldsShowEachWrongStripe(t *testing.T) {
 			if err != nil {
 				return nil, err
 			}
-			pieces := &protocol.Pieces{Tag: q.Batch.Tag(q.Helper)}
+			pieces := &protocol.Pieces{RequestHash: q.Batch.RequestHash(q.Helper)}
 			var out []byte
 			for i, cut := range q.Batch.Cuts {
 				if c.lacks(h.Position, int(cut.Stripe[1])) {

@@ -28,7 +28,7 @@ func TestPiecesWithoutTheirSlackDecodeNothingElse(t *testing.T) {
 		if err != nil || c.Site(h.Position) == 1 {
 			return nil, errors.New("no answer")
 		}
-		pieces := &protocol.Pieces{Tag: q.Batch.Tag(q.Helper)}
+		pieces := &protocol.Pieces{RequestHash: q.Batch.RequestHash(q.Helper)}
 		pieces.Chunks = [][]byte{bytes.Clone(fragments[int(h.Position)*partSize:][:partSize])}
 		return pieces, nil
 	})

@@ -72,7 +72,7 @@ func readPastEmptyDisks(t *testing.T, v *volume.Volume, reader topology.SiteID, 
 		if err != nil {
 			return nil, err
 		}
-		pieces := &protocol.Pieces{Tag: q.Batch.Tag(q.Helper)}
+		pieces := &protocol.Pieces{RequestHash: q.Batch.RequestHash(q.Helper)}
 		if lost.Has(h.Position) {
 			pieces.Lacks = []protocol.Lack{{Position: h.Position}}
 			return pieces, nil
@@ -123,7 +123,7 @@ func TestAManifestIsFetchedAlthoughThePiecesInHandAreEnough(t *testing.T) {
 	}
 	data := []byte("a small object")
 	help := func(_ context.Context, node topology.NodeID, q *protocol.HelpRequest) (*protocol.Pieces, error) {
-		pieces, manifest := &protocol.Pieces{Tag: q.Batch.Tag(q.Helper)}, []byte("its manifest")
+		pieces, manifest := &protocol.Pieces{RequestHash: q.Batch.RequestHash(q.Helper)}, []byte("its manifest")
 		if node == v.Nodes[lacking] {
 			pieces.Lacks, manifest = []protocol.Lack{{Position: lacking}}, nil
 		} else {
