@@ -54,6 +54,7 @@ var layers = []struct {
 	{scaffolding, "testbed/sim"},
 	{scaffolding, "test/labtest"},
 	{scaffolding, "testbed/bench testbed/bench/faults"},
+	{scaffolding, "test/fixture"},
 	{command, "cmd/regrow testbed/mutate"},
 }
 

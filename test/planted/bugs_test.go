@@ -14,7 +14,10 @@ import (
 	"testing"
 )
 
-const root = "../.."
+const (
+	root     = "../.."
+	clusters = "test/*/*"
+)
 
 type bug struct {
 	name           string
@@ -32,7 +35,7 @@ var bugs = []bug{{
 			continue
 		}
 `,
-	pkg: "test", test: "TestNoWriteIsAcknowledgedWithoutItsLastFragment", says: "were acknowledged with a node dead",
+	pkg: clusters, test: "TestNoWriteIsAcknowledgedWithoutItsLastFragment", says: "were acknowledged with a node dead",
 }, {
 	name: "a missing fsync",
 	file: "internal/node/store/tail.go",
@@ -56,25 +59,25 @@ var bugs = []bug{{
 	file: "internal/node/store/tail.go",
 	old:  "case at == end:",
 	new:  "case at == end && t.stream.writer != repair:",
-	pkg:  "test", test: "TestRepairInTinyStepsThroughPowerCuts", says: "fragments are missing",
+	pkg:  clusters, test: "TestRepairInTinyStepsThroughPowerCuts", says: "fragments are missing",
 }, {
 	name: "a swap after the first page of a listing",
 	file: "internal/healer/list.go",
 	old:  "Boots: page.Boots, Through: page.Through, Last: page.Through == listing.End",
 	new:  "Boots: page.Boots, Through: page.Through, Last: true",
-	pkg:  "test", test: "TestRepairInTinyStepsThroughPowerCuts", says: "fragments are missing",
+	pkg:  clusters, test: "TestRepairInTinyStepsThroughPowerCuts", says: "fragments are missing",
 }, {
 	name: "a stale catalog read",
 	file: "internal/meta/catalog/object.go",
 	old:  "c.readInBucket(ctx, linearizable, bucket, key, one(objectKey(bucket, key)))",
 	new:  "c.readInBucket(ctx, local, bucket, key, one(objectKey(bucket, key)))",
-	pkg:  "test", test: "TestPromisesHoldUnderFaults/mbr", says: "linearizable: no order explains",
+	pkg:  clusters, test: "TestPromisesHoldUnderFaults/mbr", says: "linearizable: no order explains",
 }, {
 	name: "a node that hides its hung disk",
 	file: "internal/node/disk.go",
 	old:  "= s.Stalled, ",
 	new:  "= 0, ",
-	pkg:  "test", test: "TestPromisesHoldUnderFaults/ailing", says: "heals: after 3m0s",
+	pkg:  clusters, test: "TestPromisesHoldUnderFaults/ailing", says: "heals: after 3m0s",
 }, {
 	name: "repair without the seal",
 	file: "internal/node/node.go",
@@ -104,7 +107,7 @@ var bugs = []bug{{
 	file: "internal/healer/reclaim/free.go",
 	old:  "dead, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareRenewedAfter)",
 	new:  "dead, err := slices.Collect(maps.Keys(homes)), error(nil)",
-	pkg:  "test", test: "TestAReleaseOfLiveStripesErasesNothing", says: "too few fragments",
+	pkg:  clusters, test: "TestAReleaseOfLiveStripesErasesNothing", says: "too few fragments",
 }}
 
 // plant gives the file's text with the bug in it.
@@ -119,18 +122,22 @@ func (b bug) plant(t *testing.T) string {
 	return strings.Replace(string(text), b.old, b.new, 1)
 }
 
+// folder finds the package of the bug's test, among those that match its pkg.
+func (b bug) folder(t *testing.T) string {
+	name, _, _ := strings.Cut(b.test, "/")
+	files, _ := filepath.Glob(filepath.Join(root, b.pkg, "*_test.go"))
+	for _, file := range files {
+		if text, _ := os.ReadFile(file); strings.Contains(string(text), "func "+name+"(") {
+			return "." + strings.TrimPrefix(filepath.Dir(file), root)
+		}
+	}
+	t.Fatalf("%s has no %s to say %q about %s", b.pkg, name, b.says, b.name)
+	return ""
+}
+
 func TestEveryBugHasItsPlaceAndItsTest(t *testing.T) {
 	for _, b := range slices.Concat(bugs, timingBugs, schedulingBugs) {
 		b.plant(t)
-		name, _, _ := strings.Cut(b.test, "/")
-		files, _ := filepath.Glob(filepath.Join(root, b.pkg, "*_test.go"))
-		found := false
-		for _, file := range files {
-			text, _ := os.ReadFile(file)
-			found = found || strings.Contains(string(text), "func "+name+"(")
-		}
-		if !found {
-			t.Errorf("%s has no %s to say %q about %s", b.pkg, name, b.says, b.name)
-		}
+		b.folder(t)
 	}
 }

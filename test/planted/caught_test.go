@@ -28,7 +28,7 @@ func TestEveryBugIsCaught(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			cmd := exec.CommandContext(t.Context(), "go", "test", "-count=1", "-run", b.test, "./"+b.pkg)
+			cmd := exec.CommandContext(t.Context(), "go", "test", "-count=1", "-run", b.test, b.folder(t))
 			// In the environment, the overlay also reaches the binary that a test builds for its lab.
 			cmd.Dir = root
 			cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay, "TMPDIR="+dir)

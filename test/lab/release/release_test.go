@@ -1,0 +1,258 @@
+package release_test
+
+import (
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/control/edition"
+	"github.com/regrow-archive/regrow/internal/release"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/lab"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+const releases = "testdata/releases/"
+
+// contents says what a recorded lab holds.
+type contents struct {
+	Objects []load.Object
+	Deleted string
+	Key     struct { // that may read only the second of them
+		ID     string `json:"access_key"`
+		Secret string `json:"secret_key"`
+	}
+	WriteOnce load.Object // in a bucket that is also public, and has a CORS rule and a quota
+	Topology  topology.Version
+}
+
+const writeOnceBucket, allowedOrigin = "write-once", "https://map.example"
+
+func run(t *testing.T, command ...string) []byte {
+	t.Helper()
+	cmd := exec.Command(command[0], command[1:]...)
+	cmd.Stderr = new(strings.Builder)
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", command, err, cmd.Stderr)
+	}
+	return out
+}
+
+// record stores something of each kind in a lab, and packs its disks. It leaves out the lab's private keys.
+func record(t *testing.T) {
+	c := labtest.Start(t, "--nodes-per-site", "12", "--racks-per-site", "6", "--rtt", "0", "--copies-up-to", "2KiB")
+	ctx, client, has := t.Context(), c.Clients[0], contents{Deleted: "deleted", WriteOnce: load.Object{Key: "kept", Size: 100}}
+	put := func(o load.Object) {
+		c.Eventually("", func() error { return client.Put(ctx, o) })
+		has.Objects = append(has.Objects, o)
+	}
+	for i, profile := range []string{"rs", "msr", "mbr", "hybrid", "local"} {
+		fixture.ApplyEdit(c, func(text string) string {
+			return regexp.MustCompile(`(?m)^profile: .*`).ReplaceAllString(text, "profile: "+profile)
+		})
+		has.Topology = topology.Version(i + 2)
+		c.Await("all run the profile", fixture.AllRun(uint64(has.Topology)))
+		o := load.Object{Key: profile, Size: 20_000}
+		c.Eventually("it is in use", func() error {
+			if err := client.Put(ctx, o); err != nil {
+				return err
+			} else if out := c.Run("explain", labtest.Bucket+"/"+o.Key, "--json"); !strings.Contains(string(out), `"profile": "`+profile+`"`) {
+				return errors.New(string(out))
+			}
+			return nil
+		})
+		has.Objects = append(has.Objects, o)
+	}
+	put(load.Object{Key: "empty"})
+	put(load.Object{Key: "copied", Size: 1000})
+	put(load.Object{Key: "in parts", Size: 6e6, Thin: true, Parts: load.Together})
+	once := fixture.ClientOf(c, writeOnceBucket, load.Credentials{})
+	defer once.Close()
+	c.Must(errors.Join(client.Put(ctx, load.Object{Key: has.Deleted, Size: 3000}), client.Delete(ctx, has.Deleted), once.CreateBucket(ctx)))
+	c.Run("bucket", "write-once", writeOnceBucket, "--yes")
+	c.Must(once.Put(ctx, has.WriteOnce))
+	c.Run("bucket", "public", writeOnceBucket)
+	c.Run("bucket", "quota", writeOnceBucket, "1KB")
+	cors := "<CORSConfiguration><CORSRule><AllowedOrigin>" + allowedOrigin + "</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"
+	sum := md5.Sum([]byte(cors))
+	answer, err := once.Do(ctx, load.Request{
+		Method: http.MethodPut, Query: url.Values{"cors": {""}}, Body: strings.NewReader(cors), Size: int64(len(cors)),
+		Header: http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum[:])}},
+	})
+	c.Must(err)
+	answer.Body.Close()
+	c.Must(json.Unmarshal(c.Run("key", "create", "--read", labtest.Bucket+"/"+has.Objects[1].Key, "--json"), &has.Key))
+	c.Healed()
+	c.Run("backup", filepath.Join(c.Dir, "backup"))
+	c.Lab("down")
+
+	text, _ := json.Marshal(has)
+	c.Must(os.WriteFile(filepath.Join(c.Dir, "contents.json"), text, 0o600))
+	c.Must(os.Rename(string(c.PKI()), filepath.Join(c.Dir, "public")))
+	c.Must(os.WriteFile(filepath.Join(c.Dir, "lab.json"), []byte(`{"version": 1}`), 0o600))
+	run(t, "tar", "--create", "--sparse", "--hole-detection=raw", "--owner=0", "--group=0", "--xz", "--file", releases+release.Version+".tar.xz",
+		"--directory", c.Dir, "data", "backup", "public/trust", "contents.json", "lab.json")
+	c.Must(os.Rename(filepath.Join(c.Dir, "public"), string(c.PKI())))
+}
+
+func TestWhatEachReleaseStoredIsRead(t *testing.T) {
+	// REGROW_TEST_RECORD saves what later releases must still read. It is off because it overwrites this version's recording. Set it
+	// once, when making a release. There is no gain to measure. See journal/releases.md.
+	if os.Getenv("REGROW_TEST_RECORD") != "" {
+		record(t)
+		return
+	}
+	t.Parallel()
+	files, _ := filepath.Glob(releases + "*.tar.xz")
+	if !slices.Contains(files, releases+release.Version+".tar.xz") {
+		t.Errorf("release %s has not been recorded; see docs/compatibility.md", release.Version)
+	}
+	for _, file := range files {
+		t.Run(filepath.Base(file), func(t *testing.T) { readRelease(t, file) })
+	}
+}
+
+func readRelease(t *testing.T, file string) {
+	var has contents
+	c := labtest.StartIn(t, func(dir string) {
+		run(t, "tar", "--extract", "--no-same-owner", "--file", file, "--directory", dir)
+		text, _ := os.ReadFile(filepath.Join(dir, "contents.json"))
+		cluster, err := edition.Read(pki.Folder(filepath.Join(dir, "public")))
+		if err = errors.Join(err, json.Unmarshal(text, &has)); err != nil || cluster.Edition.Version != has.Topology {
+			t.Fatalf("its topology is not version %d: %v", has.Topology, err)
+		}
+		if err := lab.WriteCluster(filepath.Join(dir, "cluster.yaml"), cluster); err != nil { // with new keys, which have not expired
+			t.Fatal(err)
+		}
+		marks, _ := filepath.Glob(filepath.Join(dir, "data", "*", "authority-*"))
+		for _, mark := range marks { // as an operator does who replaces the authorities
+			if err := os.Remove(mark); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+	c.Stored = has.Objects
+	keyed := fixture.ClientOf(c, labtest.Bucket, load.Credentials{AccessKey: has.Key.ID, SecretKey: has.Key.Secret})
+	once := fixture.ClientOf(c, writeOnceBucket, load.Credentials{})
+	defer load.Clients{keyed, once}.Close()
+	check := func() {
+		t.Helper()
+		fixture.AwaitWrites(t, c)
+		c.Verify(c.Clients)
+		c.Must(errors.Join(keyed.Get(t.Context(), has.Objects[1]), once.Get(t.Context(), has.WriteOnce)))
+		if names, err := c.Clients[0].List(t.Context(), has.Deleted); err != nil || len(names) > 0 || once.Delete(t.Context(), has.WriteOnce.Key) == nil {
+			t.Errorf("a deleted object is listed (%v, %v), or a write-once one could be deleted", names, err)
+		}
+		if err := keyed.Get(t.Context(), has.Objects[0]); load.StatusOf(err) != http.StatusForbidden {
+			t.Errorf("outside its prefix, the key gets %v", err)
+		}
+		if err := once.Put(t.Context(), load.Object{Key: "large", Size: 2000}); !strings.Contains(fmt.Sprint(err), "QuotaExceeded") {
+			t.Errorf("a write past the quota gets %v", err)
+		}
+		unsigned, _ := http.NewRequest(http.MethodGet, c.File().Gateways[0].URL+"/"+writeOnceBucket+"/"+has.WriteOnce.Key, nil)
+		unsigned.Header.Set("Origin", allowedOrigin)
+		answer, err := http.DefaultClient.Do(unsigned)
+		c.Must(err)
+		defer answer.Body.Close()
+		if answer.StatusCode != http.StatusOK || answer.Header.Get("Access-Control-Allow-Origin") != allowedOrigin {
+			t.Errorf("a browser with no key gets %s, %v", answer.Status, answer.Header)
+		}
+	}
+	check()
+	if s := c.Healed(); s.Repair.RebuiltBytes > 0 { // which would hide a disk that could not be read
+		t.Errorf("repair counts %+v", s.Repair.Totals)
+	}
+
+	fixture.EraseMembers(c, "")
+	if r := fixture.RestoreMetadata(c, filepath.Join(c.Dir, "backup")); int(r.FromBackup) != len(has.Objects)+1 {
+		t.Errorf("%+v", r)
+	}
+	check()
+	c.VerifyAtTolerance(c.Sites[0]) // the parities too are as they were
+}
+
+// The steps are those of docs/operations.md.
+func TestAnUpgradeFailsNoRequestAndRepairsNothing(t *testing.T) {
+	c := labtest.Start(t, "--nodes-per-site", "14", "--racks-per-site", "7", "--rtt", "0")
+	next := labtest.NextBinary(t)
+	var want report.Runs
+	c.Must(json.Unmarshal(run(t, next, "version", "--json"), &want))
+	upgraded := func(s *report.Status) (n int) {
+		for _, site := range s.Sites {
+			for _, r := range site.Running {
+				if r.Version == want.Version && r.Commit == want.Commit {
+					n += r.Count
+				}
+			}
+		}
+		return n
+	}
+	if n := upgraded(c.Await("all have checked in", fixture.AllRun(1))); n > 0 {
+		t.Fatalf("%d processes run %+v already", n, want)
+	}
+	done := 0
+	upgrade := func(names ...string) {
+		t.Helper()
+		run(t, slices.Concat([]string{next, "lab", "restart", "--dir", c.Dir}, names)...)
+		done += len(names)
+		c.Await(fmt.Sprint(names, " are upgraded"), func(s *report.Status) bool {
+			return s.Healthy && upgraded(s) == done && fixture.MembersUp(5)(s)
+		})
+	}
+	c.Fill(40e6, labtest.Mixed)
+	traffic := c.Load(c.Clients)
+
+	for _, site := range c.Sites {
+		for n := range 7 {
+			nodes := c.Rack(site, n)
+			rack := fmt.Sprintf("%s/%[1]s-rack%d", site, n+1)
+			c.Run("maintenance", rack, "--for", "1h")
+			if n == 0 { // as a machine that reboots, for longer than dead_after
+				c.Lab("kill", nodes...)
+				time.Sleep(8 * time.Second)
+			}
+			upgrade(nodes...)
+			c.Run("maintenance", rack, "--end")
+		}
+	}
+	// As behind a load balancer, clients leave a gateway before it restarts.
+	for i := range 2 {
+		var others load.Clients
+		for _, site := range c.Sites {
+			others = append(others, c.At(site)[1-i])
+		}
+		last := traffic
+		traffic = c.Load(others)
+		last.StopClean()
+		for _, site := range c.Sites {
+			upgrade(c.Processes("gateway", site)[i].Name)
+		}
+	}
+	for _, p := range slices.Concat(c.Processes("healer", ""), c.Processes("meta", "")) {
+		upgrade(p.Name)
+	}
+	traffic.StopClean()
+	s := c.Healed()
+	t.Logf("rebalancing moved %d bytes", s.Repair.MovedBytes)
+	if s.Repair.RebuiltBytes+s.Repair.CrossSiteBytes > 0 || s.ThreeSiteBytes > 0 {
+		t.Errorf("repair counts %+v, and %d bytes are on three sites", s.Repair.Totals, s.ThreeSiteBytes)
+	}
+	c.Verify(c.Clients)
+}

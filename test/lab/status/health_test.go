@@ -1,0 +1,169 @@
+package status_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// awaitHealthz waits until every gateway's /healthz fails, or passes.
+func awaitHealthz(c *labtest.Cluster, passes bool) {
+	c.Eventually(fmt.Sprint("/healthz passes: ", passes), func() error {
+		for _, g := range c.File().Gateways {
+			if _, err := fixture.Fetch(g.URL + "/healthz"); (err == nil) != passes {
+				return fmt.Errorf("%s: %v", g.URL, err)
+			}
+		}
+		return nil
+	})
+}
+
+func TestAGroupWithoutItsQuorumIsNotHealthy(t *testing.T) {
+	c := labtest.Start(t)
+	objects := c.Fill(5e6, labtest.Mixed)
+	for i, group := range []string{"map", "catalog1"} {
+		members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool {
+			return !strings.HasPrefix(name, group+"-")
+		})
+		g := c.Await("all members", func(s *report.Status) bool { return s.Healthy && len(s.Problems) == 0 }).Metadata[i]
+		if g.Name != group || g.Members != 5 || g.MembersUp != 5 || g.Objects != int64(i*len(objects)) || g.Used == 0 || g.Quota != 8<<30 {
+			t.Errorf("with %d objects: %+v", len(objects), g)
+		}
+
+		c.Lab("kill", members[0])
+		fixture.AwaitProblem(t, c, report.MemberDown, group)
+		c.Await("healthy with 4 members", func(s *report.Status) bool { return s.Healthy && s.Metadata[i].MembersUp == 4 })
+
+		c.Lab("kill", members[1:3]...)
+		if c.Status().Healthy {
+			t.Errorf("healthy with 3 of %s's 5 members down", group)
+		}
+		awaitHealthz(c, false)
+		if s := fixture.AwaitProblem(t, c, report.NoQuorum, group); s.Healthy || s.Metadata[i].MembersUp > 2 {
+			t.Errorf("healthy %v, with %+v", s.Healthy, s.Metadata[i])
+		}
+		c.Lab("start", members[:3]...)
+		awaitHealthz(c, true)
+	}
+}
+
+func TestAnExternalGroupWarnsBeforeItIsFullAndIsNotHealthyAfter(t *testing.T) {
+	const quota = 8 << 20
+	etcd := metatest.Start(t, func(c *embed.Config) { c.QuotaBackendBytes = quota })
+	c := labtest.Start(t, "--etcd", "http://"+etcd.Endpoints()[0])
+	if g := c.Healed().Metadata[1]; g.Members != 1 || g.MembersUp != 1 || g.Quota != quota {
+		t.Errorf("%+v", g)
+	}
+	fillTo := func(size int64) {
+		for {
+			state, err := etcd.Status(t.Context(), etcd.Endpoints()[0])
+			if c.Must(err); state.DbSize >= size || len(state.Errors) > 0 {
+				return
+			}
+			_, _ = etcd.Put(t.Context(), "filler", strings.Repeat("x", 32<<10)) // a refusal raises the alarm
+			_, _ = etcd.HashKV(t.Context(), etcd.Endpoints()[0], 0)             // commits, so that the size is up to date
+		}
+	}
+	fillTo(quota * 82 / 100)
+	fixture.AwaitProblem(t, c, report.QuotaLow, "catalog1")
+	c.Healed()
+
+	fillTo(2 * quota)
+	if s := fixture.AwaitProblem(t, c, report.QuotaFull, "catalog1"); s.Healthy {
+		t.Error("healthy with the quota full")
+	}
+	awaitHealthz(c, false)
+}
+
+// Before version 3.6 etcd does not tell its quota, and takes the catalog's nested transactions even when it is full.
+// So the gateway must refuse by itself, which 507 shows: a refusal by this etcd would give 503.
+func TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects(t *testing.T) {
+	tellNoQuota := func(ctx context.Context, q any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		answer, err := handle(ctx, q)
+		if state, ok := answer.(*pb.StatusResponse); ok && err == nil {
+			state.DbSizeQuota = 0
+		}
+		return answer, err
+	}
+	etcd := metatest.Start(t, func(c *embed.Config) {
+		c.QuotaBackendBytes, c.GRPCAdditionalServerOptions = 4<<20, []grpc.ServerOption{grpc.ChainUnaryInterceptor(tellNoQuota)}
+	})
+	c, ctx := labtest.Start(t, append(strings.Fields(fixture.SmallAndSlowToFree), "--etcd", "http://"+etcd.Endpoints()[0])...), t.Context()
+	client, kept := c.Clients[0], fixture.PutSmall(t, c, "kept", 1)[0]
+	if g := c.Healed().Metadata[1]; g.Quota != 0 {
+		t.Fatalf("the group tells its quota: %+v", g)
+	}
+	var err error
+	for err == nil {
+		_, err = etcd.Put(ctx, "filler", strings.Repeat("x", 32<<10))
+	}
+	fixture.AwaitProblem(t, c, report.QuotaFull, "catalog1")
+	awaitHealthz(c, false) // so every gateway has heard the alarm
+	if err := client.Put(ctx, load.Object{Key: "new", Seed: 1, Size: 100}); load.StatusOf(err) != http.StatusInsufficientStorage {
+		t.Errorf("a new object gave %v", err)
+	}
+	c.Must(client.Get(ctx, kept))
+}
+
+func TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting(t *testing.T) {
+	c, ctx := labtest.Start(t, "--quota", "16MiB"), t.Context()
+	client, doomed := c.Clients[0], c.Fill(20e6, labtest.Mixed)
+	fresh := c.Fresh(20e6, labtest.Mixed)
+	upload, err := client.StartUpload(ctx, fresh[0])
+	c.Must(err)
+	identity, file := fixture.Stolen(c, "admin")
+	etcd, err := meta.Connect(file, file.Groups[1], 0, identity, slog.New(slog.DiscardHandler))
+	c.Must(err)
+	defer etcd.Close()
+	for n := 0; !etcd.Examine(ctx).Crowded; n++ {
+		var puts []clientv3.Op
+		for i := range 500 {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint("z", n, "/", i), strings.Repeat("x", 700)))
+		}
+		_, err := etcd.Txn(ctx).Then(puts...).Commit()
+		c.Must(err)
+		time.Sleep(100 * time.Millisecond) // for the size to be brought up to date
+	}
+	fixture.AwaitProblem(t, c, report.QuotaFull, "catalog1")
+	c.Eventually("new objects, uploads and parts are refused", func() error {
+		_, errStart := client.StartUpload(ctx, fresh[1])
+		for _, err := range []error{client.Put(ctx, fresh[1]), errStart, upload.SendPart(ctx, 1)} {
+			if load.StatusOf(err) != http.StatusInsufficientStorage || !strings.Contains(err.Error(), "the catalog is full") {
+				return fmt.Errorf("got %v", err)
+			}
+		}
+		return nil
+	})
+	awaitHealthz(c, true)
+	c.Verify(c.Clients)
+	stored := func(s *report.Status) int64 { return labtest.Site(s, "a").Used }
+	before := stored(c.Status())
+	c.Must(upload.Abort(ctx))
+	for _, o := range doomed {
+		c.Must(client.Delete(ctx, o.Key))
+	}
+	c.Await("the space is freed", func(s *report.Status) bool { return stored(s) < before/2 })
+
+	gone, err := etcd.Delete(ctx, "z", clientv3.WithPrefix())
+	c.Must(err)
+	_, err = etcd.Compact(ctx, gone.Header.Revision) // as the members would within half an hour
+	c.Must(err)
+	c.Eventually("new objects are taken again", func() error { return client.Put(ctx, fresh[1]) })
+}

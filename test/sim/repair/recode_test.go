@@ -1,0 +1,121 @@
+package repair_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func TestThreeSiteWritesAreRecodedToFour(t *testing.T) {
+	const budget = 5e6
+	// With one gateway in a site, the recoder has the whole budget to break.
+	labtest.Simulate(t, "--gateways-per-site 1 --reclaim-after 1s", func(t *testing.T, c *labtest.Cluster) {
+		ctx, backup := t.Context(), filepath.Join(t.TempDir(), "backup")
+		out, majority := c.Sites[3], c.At(c.Sites[:3]...)
+		c.Fill(20e6, labtest.Mixed)
+		straddling, large := load.Object{Key: "straddling", Size: 8e6}, load.Object{Key: "large", Size: 90e6}
+		upload, err := majority[0].StartUpload(ctx, straddling)
+		c.Must(err)
+		c.Must(upload.SendPart(ctx, 5<<20))
+
+		c.Lab("cut", out)
+		c.Eventually("a write on three sites", func() error { return majority[0].Put(ctx, load.Object{Key: "probe", Size: 1}) })
+		c.Must(errors.Join(upload.SendParts(ctx, 5<<20), upload.Complete(ctx), majority[0].Put(ctx, large)))
+		c.Stored = append(c.Stored, straddling, large)
+		c.FillAt(majority, 20e6, labtest.Mixed)
+		fixture.WriteOddObjects(t, c, "narrow")
+		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
+		c.Run("backup", backup)
+		fixture.SetBudget(c, budget)
+		objects, narrow := c.Stored, c.Status().ThreeSiteBytes
+		described := heads(t, c, objects)
+
+		traffic, finishRead := c.Load(majority), readSlowly(t, c, large)
+		c.Lab("join", out)
+		joined := time.Now()
+		var readings []labtest.Reading
+		s := c.Await("nothing on three sites", func(s *report.Status) bool {
+			if readings = append(readings, fixture.RepairReading(c)); time.Since(joined) < 6*fixture.DeadAfter && fixture.RepairSent(s) > 0 {
+				t.Fatalf("recoding began %s after the site was back", time.Since(joined))
+			}
+			return s.Healthy && s.ThreeSiteBytes == 0
+		})
+		traffic.StopClean()
+		c.Must(finishRead())
+		c.Note("recoded %d bytes, and sent %d", narrow, fixture.RepairSent(s))
+		fixture.AtMost(t, "recoding's share of the budget in the busiest 5 s", fixture.Busiest(t, readings)/budget, 1.05)
+		fixture.AtMost(t, "bytes recoded per byte that the links count as repair", float64(narrow)/float64(fixture.RepairSent(s)), 1)
+		// Rebalancing may copy a slot meanwhile, which is one read and one write inside a site.
+		if n := s.Repair.MovedBytes; s.Repair.Totals != (report.Totals{MovedBytes: n, SameSiteBytes: n, DiskBytes: 2 * n}) {
+			t.Errorf("nothing was lost, yet repair counts %+v", s.Repair.Totals)
+		}
+		if got := heads(t, c, objects); !maps.Equal(got, described) {
+			t.Fatalf("the objects were\n%v\nand after recoding are\n%v", described, got)
+		}
+
+		// The backup names stripes that are gone now.
+		fixture.EraseMembers(c, "catalog")
+		if r := fixture.RestoreMetadata(c, backup); r.Gone+r.SetAside+r.Uploads > 0 {
+			t.Errorf("%+v", r)
+		}
+		if got := heads(t, c, objects); !maps.Equal(got, described) {
+			t.Fatalf("the objects were\n%v\nand after a restore are\n%v", described, got)
+		}
+
+		c.Healed()
+		c.Lab("cut", c.Sites[1])
+		c.Lab("destroy", c.Nodes(c.Sites[0])[0], c.Nodes(c.Sites[2])[0])
+		c.Verify(c.At(c.Sites[0], c.Sites[2], out))
+	})
+}
+
+func heads(t *testing.T, c *labtest.Cluster, objects []load.Object) map[string]string {
+	described := make(map[string]string)
+	for _, o := range objects {
+		r, err := c.Clients[0].Do(t.Context(), load.Request{Method: http.MethodHead, Key: o.Key})
+		c.Must(err)
+		r.Body.Close()
+		h := r.Header
+		described[o.Key] = fmt.Sprint(r.ContentLength, h["Etag"], h["Last-Modified"], h["Content-Type"], h["X-Amz-Meta-Band"])
+	}
+	return described
+}
+
+// readSlowly starts a download that only trickles until finish is called.
+func readSlowly(t *testing.T, c *labtest.Cluster, o load.Object) (finish func() error) {
+	r, err := c.Clients[1].Do(t.Context(), load.Request{Method: http.MethodGet, Key: o.Key})
+	c.Must(err)
+	hurry, done := make(chan struct{}), make(chan error, 1)
+	go func() {
+		defer r.Body.Close()
+		done <- o.Verify(trickle{r.Body, hurry}, 0, o.Size)
+	}()
+	return func() error {
+		close(hurry)
+		return <-done
+	}
+}
+
+type trickle struct {
+	io.Reader
+	hurry chan struct{}
+}
+
+func (t trickle) Read(p []byte) (int, error) {
+	select {
+	case <-t.hurry:
+	case <-time.After(100 * time.Millisecond):
+		p = p[:min(len(p), 16<<10)]
+	}
+	return t.Reader.Read(p)
+}

@@ -1,0 +1,211 @@
+package restore_test
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// rewriteOwnVerdicts has one node change each stripe of verdicts on its own disk, with checksums to match. The healer's and
+// the gateway's certificates only stand in for the node's access to its files.
+func rewriteOwnVerdicts(t *testing.T, c *labtest.Cluster, node *topology.Process, change func([]catalog.Verdict) []catalog.Verdict) (rewritten int) {
+	_, file := fixture.Stolen(c, "admin")
+	as := func(p *topology.Process) *wire.Client {
+		identity, _ := fixture.Stolen(c, p.Name)
+		return wire.NewClient(func() *topology.Cluster { return file }, node.Site, identity)
+	}
+	healer, gateway := as(file.Sites[node.Site].Healers[0]), as(file.Sites[node.Site].Gateways[0])
+	defer healer.Close()
+	defer gateway.Close()
+	ctx := t.Context()
+	for _, v := range c.Map().Volumes {
+		p := code.Position(slices.Index(v.Nodes, node.ID))
+		if p < 0 || !v.Shape.Whole() {
+			continue
+		}
+		listed, err := protocol.List.Call(ctx, healer, wire.Control, node, &protocol.ListRequest{Slot: v.Slot(p)})
+		c.Must(err)
+		for _, e := range slices.DeleteFunc(listed.Entries, func(e stripe.Entry) bool { return !e.ID.Verdict() }) {
+			partSize := e.Length / uint32(v.Code().Parts())
+			copying, err := v.Code().PlanRepair(code.SetOf(p), code.Situation{Site: v.Code().Site(p)})
+			c.Must(err)
+			whole := &protocol.HelpRequest{Batch: protocol.Batch{
+				Volume: v.ID, Parts: v.Code().Parts(), Cuts: []protocol.Cut{{Stripe: e.ID, PartSize: partSize, Length: partSize}},
+			}}
+			whole.Helper, err = copying.Sources[0].Helpers[0].MarshalBinary()
+			c.Must(err)
+			pieces, err := protocol.Help.Call(ctx, gateway, wire.Bulk, node, whole)
+			c.Must(err)
+			label, first, err := stripe.ParseRun(e.ID, pieces.Bytes(), 0)
+			c.Must(err)
+			verdicts, err := catalog.ParseVerdicts(pieces.Bytes()[first:][:label.Length])
+			c.Must(err)
+
+			encoded, copied := catalog.EncodeVerdicts(change(verdicts)), make([]byte, e.Length)
+			label.Length = uint32(len(encoded))
+			copy(copied[label.Room():], encoded)
+			stripe.SealRun(e.ID, copied, 0, *label)
+			m := stripe.Manifest{
+				ID: e.ID, PartSize: int(partSize), Shape: v.Shape, Buckets: stripe.BucketsOf([]stripe.Label{*label}),
+				Digests: slices.Repeat([]stripe.Digest{stripe.DigestOf(copied)}, len(v.Nodes)),
+			}
+			_, err = protocol.Free.Call(ctx, healer, wire.Bulk, node, &protocol.FreeRequest{Slot: v.Slot(p), Stripes: []stripe.ID{e.ID}})
+			c.Must(err)
+			q := &protocol.WriteRequest{Slot: v.Slot(p), Epoch: v.Epoch, Manifest: m.Marshal()}
+			q.Chunks = [][]byte{copied}
+			if outcome, err := protocol.Write.Call(ctx, gateway, wire.Bulk, node, q); err != nil || *outcome != protocol.Durable {
+				t.Fatalf("the copy was not stored: %v, %v", outcome, err)
+			}
+			rewritten++
+		}
+	}
+	return rewritten
+}
+
+// One node changes its own copies of the verdicts, so that they say of each write that it was refused, or of each key that it
+// was deleted. All other copies are sound.
+func TestOneNodesForgedVerdictsMisleadNoRestore(t *testing.T) {
+	t.Parallel()
+	for name, forge := range map[string]func(catalog.Verdict) catalog.Verdict{
+		"refused": func(v catalog.Verdict) catalog.Verdict {
+			return catalog.Verdict{Kind: catalog.Refused, Bucket: v.Bucket, Key: v.Key, Write: v.Write}
+		},
+		"deleted": func(v catalog.Verdict) catalog.Verdict {
+			return catalog.Verdict{Kind: catalog.Deleted, Bucket: v.Bucket, Key: v.Key, At: stripe.Position{Era: v.At.Era, Revision: math.MaxInt32}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, threeCopiers, func(t *testing.T, c *labtest.Cluster) {
+				c.Stored = fixture.PutEach(t, c, "kept/", 30)
+				_, file := fixture.Stolen(c, "admin")
+				rewritten := rewriteOwnVerdicts(t, c, firstCopier(t, c, file), func(all []catalog.Verdict) []catalog.Verdict {
+					for i, v := range all {
+						all[i] = forge(v)
+					}
+					return all
+				})
+				fixture.EraseMembers(c, "catalog")
+				r := fixture.RestoreMetadata(c, "--no-backup")
+				var missing int
+				for _, o := range c.Stored {
+					if fixture.SettledRead(t, c, c.Clients[1], o) != nil {
+						missing++
+					}
+				}
+				if missing > 0 {
+					t.Errorf("one node changed %d copies, and %d of %d objects are missing after the restore, which set aside %d",
+						rewritten, missing, len(c.Stored), r.SetAside)
+				}
+			})
+		})
+	}
+}
+
+const threeCopiers = fixture.TinySites + " --rtt 0 --node-memory 512MB --reclaim-after 1s"
+
+// firstCopier has the first copy of the first object.
+func firstCopier(t *testing.T, c *labtest.Cluster, file *topology.Cluster) *topology.Process {
+	v := c.Map().Volumes[fixture.StoredStripes(t, c)[0].Volume]
+	return file.Node(v.Nodes[v.Index(0)*v.Width()])
+}
+
+// One node changes its own copies of small objects. A restore must not take their hashes from those.
+func TestOneNodesForgedCopiesBecomeNoObjectsInARestore(t *testing.T) {
+	labtest.Simulate(t, threeCopiers, func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = fixture.PutEach(t, c, "kept/", 30)
+		_, file := fixture.Stolen(c, "admin")
+		spoilt := fixture.SpoilOwnCopies(t, c, firstCopier(t, c, file))
+		fixture.EraseMembers(c, "catalog")
+		fixture.RestoreMetadata(c, "--no-backup")
+		var wrong, failing int
+		for _, o := range c.Stored {
+			if errors.Is(fixture.SettledRead(t, c, c.Clients[0], o), load.ErrWrong) {
+				wrong++
+			}
+			if fixture.SettledRead(t, c, c.Clients[1], o) != nil {
+				failing++
+			}
+		}
+		if wrong+failing > 0 {
+			t.Errorf("one node changed %d copies. After the restore, %d whole objects are read with wrong bytes in its site, and %d cannot be read in another",
+				spoilt, wrong, failing)
+		}
+	})
+}
+
+// misplacings forge where a volume lies.
+var misplacings = map[string]func(*testing.T, *labtest.Cluster, *volume.Volume){
+	"nodes": fixture.ForgeRotation,
+	"sites": func(t *testing.T, c *labtest.Cluster, v *volume.Volume) {
+		forged := *v
+		forged.Sites, forged.Nodes = slices.Concat(v.Sites[1:], v.Sites[:1]), slices.Concat(v.Nodes[v.Width():], v.Nodes[:v.Width()])
+		forged.Epoch++
+		fixture.ForgeVolume(t, c, &forged)
+	},
+}
+
+// A thief fences the catalog, which also stops repair, and forges where the volumes lie. The operator then restores.
+func TestARestoreGivesUpNoObjectOnAForgedVolumesWord(t *testing.T) {
+	t.Parallel()
+	for name, forge := range misplacings {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+				c.Fill(2e6, load.Sizes{Large: 300e3})
+				fixture.PutSmall(t, c, "small", 5)
+				thief := fixture.DialAs(c, "a-healer1", 1)
+				defer thief.Close()
+				history, err := catalog.FenceOf(thief).Read(t.Context(), nil)
+				c.Must(err)
+				c.Must(catalog.FenceOf(thief).Fence(t.Context(), history.Head.Era, "for no reason"))
+				c.Lab("kill", labtest.Names(c.Processes("healer", ""))...) // so that nothing is put right meanwhile
+				for _, v := range c.Map().Volumes {
+					forge(t, c, v)
+				}
+				if _, err := c.Try("restore", "--no-backup"); err == nil || !strings.Contains(err.Error(), "--group map") {
+					t.Fatalf("the restore gives %v", err)
+				}
+				fixture.RestoreMetadata(c, "--no-backup", "--group", "map")
+				c.Lab("start", labtest.Names(c.Processes("healer", ""))...)
+				c.Healed()
+				c.Verify(c.Clients)
+			})
+		})
+	}
+}
+
+// No record names the objects, and the verdicts that do lie in volumes that are forged too.
+func TestAForgedVolumeHidesNothingFromARestoreOfAnErasedCatalog(t *testing.T) {
+	t.Parallel()
+	for name, forge := range misplacings {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+				fixture.PutSmall(t, c, "scene", 5)
+				c.Lab("kill", labtest.Names(c.Processes("healer", ""))...)
+				fixture.EraseMembers(c, "catalog1")
+				for _, v := range c.Map().Volumes {
+					forge(t, c, v)
+				}
+				if _, err := c.Try("restore", "--no-backup"); err == nil || !strings.Contains(err.Error(), "--group map") {
+					t.Fatalf("the restore gives %v", err)
+				}
+				fixture.RestoreMetadata(c, "--no-backup", "--group", "map")
+				c.Lab("start", labtest.Names(c.Processes("healer", ""))...)
+				c.Healed()
+				c.Verify(c.Clients)
+			})
+		})
+	}
+}
