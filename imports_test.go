@@ -40,10 +40,11 @@ var layers = []struct {
 
 	{edge, "meta/fence node/queue node/witness"},
 	{edge, "base/atomicfile rpc/route ops/web node/store meta/catalog ops/metrics"},
-	{edge, "rpc/pki meta/disk ops/explain gateway/recode logbook gateway/receipts"},
+	{edge, "rpc/pki meta/disk ops/explain gateway/recode logbook gateway/receipts gateway/checksum"},
 	{edge, "rpc/wire meta gateway/s3 ops/console"},
 	{edge, "rpc/protocol"},
 	{edge, "control/clock control/edition stripeio/gather stripeio/listing stripeio/census meta/clustermap"},
+	{edge, "backup"},
 	{edge, "healer/reclaim check gateway/dispute gateway/certwatch"},
 	{edge, "node gateway/relay gateway/object healer ops/recovery"},
 	{edge, "gateway ops/admin"},

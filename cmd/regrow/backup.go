@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
@@ -40,10 +41,10 @@ func (f clusterFlags) withMetadata(ctx context.Context, run func(recovery.Cluste
 }
 
 func (c *backupCmd) Run(ctx context.Context) error {
-	var saved *recovery.Saved
+	var saved *backup.Saved
 	err := c.withMetadata(ctx, func(cluster recovery.Cluster, progress recovery.Progress) (err error) {
 		if saved, err = recovery.Backup(ctx, cluster, c.File, progress); err == nil {
-			_ = saved.Note(ctx, cluster, c.File) // the backup is good without that
+			_ = saved.Note(ctx, cluster.Map, c.File) // the backup is good without that
 		}
 		return err
 	})

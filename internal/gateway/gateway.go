@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/check"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
@@ -36,7 +37,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
-	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -71,7 +71,7 @@ type Gateway struct {
 	doomed       *check.Doomed
 	disputes     dispute.Queue
 	certificates certwatch.Watch
-	backups      recovery.Schedule
+	backups      backup.Schedule
 	logbook      *logbook.Book
 	receipts     *receipts.Files
 
@@ -115,7 +115,7 @@ func New(c Config) *Gateway {
 	g.certificates = certwatch.Watch{
 		Cluster: c.Cluster, Site: c.Self.Site, OnDuty: g.relay.First, HTTPS: c.S3.CertFile != "", Records: c.Map.Records(),
 	}
-	g.backups = recovery.Schedule{
+	g.backups = backup.Schedule{
 		Cluster: g.metadata, Self: c.Self, Dir: c.Dir, Now: g.clock.Now, Log: c.Log,
 		OnDuty: func() bool { return g.relay.First() && c.Map.Snapshot().Founded() },
 	}

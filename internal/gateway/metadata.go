@@ -7,19 +7,17 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
-	"github.com/regrow-archive/regrow/internal/ops/recovery"
-	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 var errMapEmpty = errors.New("it is empty, so the cluster is new or the map was erased")
 
-func (g *Gateway) metadata() recovery.Cluster {
-	via := func(topology.SiteID) *wire.Client { return g.client }
-	return recovery.Cluster{File: g.Cluster(), Map: g.Groups[0].Client, Catalog: g.S3.Catalog, Via: via}
+func (g *Gateway) metadata() backup.Source {
+	return backup.Source{File: g.Cluster(), Map: g.Groups[0].Client, Catalog: g.S3.Catalog, Clock: g.clock}
 }
 
 // examineGroups tries every etcd group. One that takes writes but is not in use, as when it was erased,

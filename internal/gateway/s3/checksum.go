@@ -16,6 +16,7 @@ import (
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 
+	"github.com/regrow-archive/regrow/internal/gateway/checksum"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -123,42 +124,13 @@ func (k *checked) finish() (sum [md5.Size]byte, checksum catalog.Checksum) {
 	return [md5.Size]byte(k.md5.sum()), checksum
 }
 
-// Summer takes a checksum of all that is added to it.
-type Summer struct {
-	algorithm string
-	next      bytes.Reader
-	hashed    *utils.HashReader
-}
-
-// NewSummer takes an algorithm as a catalog.Checksum names it.
-func NewSummer(algorithm string) (s *Summer, err error) {
-	s = &Summer{algorithm: algorithm}
-	if s.hashed, err = utils.NewHashReader(&s.next, "", utils.HashType(strings.ToLower(algorithm))); err != nil {
-		return nil, err
-	}
-	return s, nil
-}
-
-// Add does not keep p.
-func (s *Summer) Add(p []byte) {
-	s.next.Reset(p)
-	_, _ = io.Copy(io.Discard, s.hashed) // which cannot fail, since no value is expected
-	s.next.Reset(nil)
-}
-
-// Checksum is that of the bytes so far.
-func (s *Summer) Checksum() catalog.Checksum {
-	value, _ := b64.DecodeString(s.hashed.Sum())
-	return catalog.Checksum{Algorithm: s.algorithm, Value: value}
-}
-
 // joinChecksums gives a multipart object's checksum, of the kind that its upload asked for.
 func joinChecksums(kind catalog.Checksum, parts []catalog.Part) (catalog.Checksum, error) {
 	if kind.Algorithm == "" {
 		return kind, nil
 	}
 	if kind.Composite {
-		joined, err := NewSummer(kind.Algorithm)
+		joined, err := checksum.NewSummer(kind.Algorithm)
 		if err != nil {
 			return kind, err
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
@@ -61,7 +62,7 @@ func (p *pass) merge(ctx context.Context, into target) error {
 	}
 	var err error
 	if p.empty {
-		err = p.backup.read(p.id, func(i item) error {
+		err = p.backup.Read(p.id, func(i backup.Item) error {
 			if e := i.Entry; e != nil && e.Object != nil {
 				return add(p.decide(nameOf(*e), e))
 			}

@@ -7,27 +7,16 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
 )
-
-// disksOf gives the disk on which each node was last found to have all that it should.
-func disksOf(m *clustermap.Snapshot) map[topology.NodeID]uint32 {
-	disks := make(map[topology.NodeID]uint32)
-	for id, standing := range m.Nodes {
-		if standing.Boot != 0 {
-			disks[id] = standing.Boot.Disk()
-		}
-	}
-	return disks
-}
 
 // mapIsSound says that the live map knows every volume, and who holds each slot.
 func (r *restore) mapIsSound() bool { return len(r.groups) > 0 && !r.groups[0].restored() }
@@ -38,7 +27,7 @@ func (r *restore) findVolumes(ctx context.Context) error {
 	if err := nodes.Fits(r.File); err != nil {
 		return err
 	}
-	if r.backup != nil && nodes.Foreign(r.backup.header.Disks) {
+	if r.backup != nil && nodes.Foreign(r.backup.Header.Disks) {
 		r.doubt("no node is on a disk that the backup knows, so it may be of an earlier cluster of this name")
 	}
 	nodes.Recall(r.File, r.header.Disks)
@@ -200,7 +189,7 @@ func (r *restore) strikeNamed(ctx context.Context, volumes map[volume.ID]bool) (
 			err = r.Catalog.ContentsBehindFence(id).Export(ctx, strike)
 		}
 		if err == nil && len(volumes) > 0 {
-			err = r.backup.read(id, func(i item) error {
+			err = r.backup.Read(id, func(i backup.Item) error {
 				if i.Entry == nil {
 					return nil
 				}

@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -133,18 +134,6 @@ func TestReadingsAreKeptAsFarAsTheyAreSound(t *testing.T) {
 	}
 }
 
-func TestOnlyOldScheduledBackupsAreDeleted(t *testing.T) {
-	dir := t.TempDir()
-	day := func(n int) string { return epoch.AddDate(0, 0, n).Format(backupName) }
-	for _, name := range []string{day(1), day(2), day(3), day(9), "." + day(4) + ".123", "mine.backup"} {
-		must(0, os.WriteFile(filepath.Join(dir, name), nil, 0o600))
-	}
-	must(0, prune(dir, 2, day(2)))
-	if left := must(filepath.Glob(filepath.Join(dir, "*"))); len(left) != 3 || filepath.Base(left[1]) != day(2) || filepath.Base(left[2]) != day(9) {
-		t.Errorf("%v are left", left)
-	}
-}
-
 var objects = flag.Int("objects", 1_000_000, "in the group of BenchmarkALostHour, of 9.4 million at full size")
 
 // BenchmarkALostHour times the steps of a restore of one of 32 groups, at 600 million stripes in 5,115 volumes, after
@@ -189,7 +178,7 @@ func BenchmarkALostHour(b *testing.B) {
 
 	ask := listing.List(func(_ context.Context, _ topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
 		l := new(protocol.Listing)
-		return l, decoding.Unmarshal(must(encoding.Marshal(pageOf(q, stripes))), l)
+		return l, backup.Decoding.Unmarshal(must(backup.Encoding.Marshal(pageOf(q, stripes))), l)
 	})
 	var all []*stock
 	for v := range volume.ID(volumes) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -88,7 +89,7 @@ func (p *pass) survey(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := p.backup.read(p.id, p.takeSaved); err != nil {
+	if err := p.backup.Read(p.id, p.takeSaved); err != nil {
 		return err
 	}
 	// The backup may be older than the group, and have what was deleted since.
@@ -240,7 +241,7 @@ func (p *pass) reopen(e catalog.Entry) {
 }
 
 // takeSaved takes in an item of the backup.
-func (p *pass) takeSaved(i item) error {
+func (p *pass) takeSaved(i backup.Item) error {
 	if i.Entry == nil {
 		for _, ref := range i.Released {
 			if l := p.stock.find(ref.ID, ref.Volume); l != nil && !l.released {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -55,7 +56,7 @@ func openReadings(dir string, g lineage.Group) *readings {
 		var one reading
 		end := readingHeader + int(binary.BigEndian.Uint32(rest))
 		if end > len(rest) || xxh3.Hash(rest[readingHeader:end]) != binary.BigEndian.Uint64(rest[4:]) ||
-			decoding.Unmarshal(rest[readingHeader:end], &one) != nil {
+			backup.Decoding.Unmarshal(rest[readingHeader:end], &one) != nil {
 			break
 		}
 		r.known[one.Sources], rest = one.Writes, rest[end:]
@@ -87,7 +88,7 @@ func (r *readings) add(blob []source, writes []*write) {
 	for _, w := range writes {
 		one.Writes = append(one.Writes, writeRecord{Label: w.label, Extents: w.extents, Size: w.size, MD5: w.md5, Trace: w.trace, Sum: w.checksum})
 	}
-	if body, err := encoding.Marshal(one); err == nil {
+	if body, err := backup.Encoding.Marshal(one); err == nil {
 		head := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(len(body))), xxh3.Hash(body))
 		_, _ = r.file.Write(append(head, body...))
 	}

@@ -15,10 +15,6 @@
 //
 // A restore never widens access. Unless the nodes' tokens show that no such change was lost, S3 keys open nothing and
 // buckets are treated as write-once, until an operator confirms them.
-//
-// A backup file is a line of text with the format's version, a section for each catalog group, one for the header, and the
-// offset of that (8 bytes, big-endian). A section is gzip of CBOR values. A group's has the stripes that had been released,
-// its entries, and an end mark.
 package recovery
 
 import (
@@ -27,6 +23,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -60,3 +57,9 @@ func (c Cluster) clock(ctx context.Context) *clock.Clock {
 
 // Progress is told how far a step has come, by one caller at a time. A total of zero is unknown.
 type Progress func(step string, done, total int)
+
+// Backup is backup.Take for an operator.
+func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*backup.Saved, error) {
+	source := backup.Source{File: c.File, Map: c.Map, Catalog: c.Catalog, Clock: c.clock(ctx)}
+	return backup.Take(ctx, source, path, func(objects int) { progress("saving the catalog", objects, 0) })
+}

@@ -1,12 +1,10 @@
 package recovery
 
 import (
-	"bytes"
 	"context"
 	"crypto/md5"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -395,66 +393,6 @@ func TestASetAsideKeyStaysInItsGroup(t *testing.T) {
 	if got := setAside(e, groupOf); groupOf(got.Bucket, got.Key()) != 1 || len(got.Key()) > 1024 || got.Key() == e.Key() {
 		t.Fatalf("set aside as %s", got.Key())
 	}
-}
-
-func sampleBackup() (file []byte, h *header, items []item) {
-	e := objectOf(wrote(1, "", 0), catalog.Headers{ContentType: "image/tiff"})
-	h = &header{
-		Cluster: "c", Groups: 2, Began: at(2).Add(time.Millisecond), Buckets: []catalog.Bucket{{Name: "b", Created: epoch}},
-		Map: clustermap.Saved{
-			Volumes: map[volume.ID]*volume.Volume{5: stockOf(fourSites()).Volume},
-			Budgets: map[clustermap.Link]int64{{From: 1, To: 2}: 3},
-		},
-	}
-	items = []item{{Released: []stripe.Ref{{Volume: 5}}}, {Entry: &e}}
-	var b bytes.Buffer
-	must(0, writeBackup(&b, h, func(g stripe.Group, add func(item) error) error { return add(items[g]) }))
-	return b.Bytes(), h, items
-}
-
-func readAll(file []byte) (h *header, items []item, err error) {
-	b, err := openBackup(bytes.NewReader(file), int64(len(file)))
-	if err != nil {
-		return nil, nil, err
-	}
-	for g := 0; g < b.header.Groups && err == nil; g++ {
-		err = b.read(stripe.Group(g), func(i item) error { items = append(items, i); return nil })
-	}
-	return &b.header, items, err
-}
-
-func TestADamagedBackupIsNeverMisread(t *testing.T) {
-	file, wantHeader, wantItems := sampleBackup()
-	right := func(file []byte) (bool, error) {
-		h, items, err := readAll(file)
-		return reflect.DeepEqual(h, wantHeader) && reflect.DeepEqual(items, wantItems), err
-	}
-	if ok, err := right(file); !ok || err != nil {
-		t.Fatalf("the whole file is not read back; error %v", err)
-	}
-	for i := range file {
-		if _, err := right(file[:i]); err == nil {
-			t.Fatalf("the first %d bytes of %d passed for a backup", i, len(file))
-		}
-		flipped := bytes.Clone(file)
-		flipped[i] ^= 4
-		if ok, err := right(flipped); !ok && err == nil {
-			t.Fatalf("a flip in byte %d was misread", i)
-		}
-	}
-}
-
-func FuzzBackup(f *testing.F) {
-	file, _, _ := sampleBackup()
-	f.Add(file)
-	f.Fuzz(func(_ *testing.T, file []byte) {
-		_, items, _ := readAll(file)
-		for _, i := range items {
-			if i.Entry != nil {
-				i.Entry.Key()
-			}
-		}
-	})
 }
 
 // The volume was opened while site 2 was out. Now site 3 is, and a few nodes of site 2.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -61,8 +62,8 @@ type restore struct {
 	Cluster
 	Options
 	now           func() time.Time // the cluster's
-	backup        *backup          // nil if there is none
-	header        header
+	backup        *backup.File     // nil if there is none
+	header        backup.Header
 	report        Report
 	said          lineage.Testimonies
 	mark          lineage.Mark
@@ -133,10 +134,10 @@ func (r *restore) openBackup(file *os.File) error {
 	if err != nil {
 		return err
 	}
-	if r.backup, err = openBackup(file, info.Size()); err != nil {
+	if r.backup, err = backup.Open(file, info.Size()); err != nil {
 		return err
 	}
-	r.header = r.backup.header
+	r.header = r.backup.Header
 	if h, groups := r.header, len(r.File.Groups)-home; h.Cluster != r.File.Name || h.Groups != groups {
 		return fmt.Errorf("the backup is of cluster %q with %d catalog groups, not of %q with %d", h.Cluster, h.Groups, r.File.Name, groups)
 	}
@@ -243,7 +244,7 @@ func (r *restore) restrict(ctx context.Context, into *catalog.Restore) (err erro
 // startFrom takes the map's records from the live one if it has any, and chooses the new era.
 func (r *restore) startFrom(live *clustermap.Snapshot) error {
 	if live.Founded() || r.backup == nil {
-		r.header.Map, r.header.Disks = live.Saved(), disksOf(live)
+		r.header.Map, r.header.Disks = live.Saved(), backup.DisksOf(live)
 	}
 	var known volume.Epoch // the highest epoch or era on the nodes
 	for _, t := range r.said {

@@ -19,7 +19,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/gateway/s3"
+	"github.com/regrow-archive/regrow/internal/gateway/checksum"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -125,7 +125,7 @@ func (w *write) compare(other *write) int {
 type assembly struct {
 	pieces map[int64]piece // by start
 	hash   hash.Hash
-	summer *s3.Summer // nil unless the label names an algorithm that there is
+	summer *checksum.Summer // nil unless the label names an algorithm that there is
 	hashed int64
 	trace  []byte
 }
@@ -163,7 +163,7 @@ func readBlob(sources []source, read func(source) ([]run, error)) (writes []*wri
 			if a == nil {
 				a = &assembly{pieces: make(map[int64]piece), hash: md5.New()}
 				if r.label.Sum != "" {
-					a.summer, _ = s3.NewSummer(r.label.Sum)
+					a.summer, _ = checksum.NewSummer(r.label.Sum)
 				}
 				assemblies[r.extent.Offset] = a
 			}

@@ -1,4 +1,4 @@
-package recovery
+package backup
 
 import (
 	"bufio"
@@ -22,20 +22,21 @@ import (
 
 const magic = "regrow backup 3\n"
 
-// The options are constant and valid.
+// Encoding and Decoding keep times exact, and take any text and any length. The options are constant and valid.
 var (
-	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
-	decoding, _ = cbor.DecOptions{
+	Encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
+	Decoding, _ = cbor.DecOptions{
 		UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32,
 	}.DecMode()
 )
 
-type header struct {
+// Header is all that a backup holds apart from the objects and uploads.
+type Header struct {
 	Cluster    string
 	Groups     int
 	Began      time.Time // or earlier
 	Map        clustermap.Saved
-	Disks      map[topology.NodeID]uint32 // as of the Map: see disksOf. Not in a backup of 0.1.0
+	Disks      map[topology.NodeID]uint32 // as of the Map: see DisksOf. Not in a backup of 0.1.0
 	Nonces     lineage.Nonces             // read before the buckets and keys
 	Buckets    []catalog.Bucket
 	AccessKeys []*catalog.AccessKey
@@ -46,8 +47,8 @@ type header struct {
 	Sections []int64  // where each group's begins, and where the last ends
 }
 
-// item has one of its fields set.
-type item struct {
+// Item has one of its fields set.
+type Item struct {
 	Released []stripe.Ref   `cbor:"1,keyasint,omitempty"`
 	Entry    *catalog.Entry `cbor:"2,keyasint,omitempty"`
 	End      bool           `cbor:"3,keyasint,omitempty"`
@@ -63,18 +64,18 @@ func (w *countingWriter) Write(b []byte) (int, error) {
 	return w.Writer.Write(b)
 }
 
-// writeBackup frames the items that fill passes to add, for each of the header's groups.
-func writeBackup(w io.Writer, h *header, fill func(_ stripe.Group, add func(item) error) error) error {
+// write frames the items that fill passes to add, for each of the header's groups.
+func write(w io.Writer, h *Header, fill func(_ stripe.Group, add func(Item) error) error) error {
 	out := &countingWriter{Writer: bufio.NewWriterSize(w, 1<<20)}
 	out.Write([]byte(magic)) // Flush reports any error
 	section := func(write func(*cbor.Encoder) error) error {
 		zipped, _ := gzip.NewWriterLevel(out, gzip.BestSpeed)
-		return errors.Join(write(encoding.NewEncoder(zipped)), zipped.Close())
+		return errors.Join(write(Encoding.NewEncoder(zipped)), zipped.Close())
 	}
 	h.Sections = []int64{out.n}
 	for g := range stripe.Group(h.Groups) {
 		err := section(func(items *cbor.Encoder) error {
-			return errors.Join(fill(g, func(i item) error { return items.Encode(i) }), items.Encode(item{End: true}))
+			return errors.Join(fill(g, func(i Item) error { return items.Encode(i) }), items.Encode(Item{End: true}))
 		})
 		if err != nil {
 			return err
@@ -82,49 +83,50 @@ func writeBackup(w io.Writer, h *header, fill func(_ stripe.Group, add func(item
 		h.Sections = append(h.Sections, out.n)
 	}
 	err := section(func(e *cbor.Encoder) error { return e.Encode(h) })
-	return errors.Join(err, binary.Write(out, binary.BigEndian, last(h.Sections)), out.Flush())
+	return errors.Join(err, binary.Write(out, binary.BigEndian, h.Sections[h.Groups]), out.Flush())
 }
 
 var errDamaged = errors.New("the backup is damaged or cut short")
 
-// backup is a file whose header has been read.
-type backup struct {
+// File is a backup whose header has been read.
+type File struct {
 	file   io.ReaderAt
-	header header
+	Header Header
 }
 
-func openBackup(file io.ReaderAt, size int64) (*backup, error) {
+// Open reads the header.
+func Open(file io.ReaderAt, size int64) (*File, error) {
 	line := make([]byte, len(magic))
 	if n, _ := file.ReadAt(line, 0); string(line[:n]) != magic {
 		return nil, errors.New("the file is not a backup, or is from another version of regrow")
 	}
-	b, end := &backup{file: file}, size-8
+	b, end := &File{file: file}, size-8
 	var start int64
 	if err := binary.Read(io.NewSectionReader(file, end, 8), binary.BigEndian, &start); err != nil {
 		return nil, fmt.Errorf("%w: %v", errDamaged, err)
 	}
 	return b, b.section(start, end, func(decode func(any) error) error {
-		if err := decode(&b.header); err != nil {
+		if err := decode(&b.Header); err != nil {
 			return err
-		} else if err := b.header.check(); err != nil {
+		} else if err := b.Header.check(); err != nil {
 			return fmt.Errorf("%w: %v", errDamaged, err)
 		}
 		return nil
 	})
 }
 
-// read returns nil only if a group's section is whole. What it has shown before an error is worthless.
-// A nil backup has nothing.
-func (b *backup) read(g stripe.Group, visit func(item) error) error {
+// Read returns nil only if a group's section is whole. What it has shown before an error is worthless.
+// A nil File has nothing.
+func (b *File) Read(g stripe.Group, visit func(Item) error) error {
 	if b == nil {
 		return nil
 	}
-	return b.section(b.header.Sections[g], b.header.Sections[g+1], func(decode func(any) error) error {
+	return b.section(b.Header.Sections[g], b.Header.Sections[g+1], func(decode func(any) error) error {
 		for {
-			var i item
+			var i Item
 			if err := decode(&i); err != nil || i.End {
 				return err
-			} else if i.Entry != nil && slices.Contains(b.header.Ended, i.Entry.Bucket) {
+			} else if i.Entry != nil && slices.Contains(b.Header.Ended, i.Entry.Bucket) {
 				continue
 			} else if err := visit(i); err != nil {
 				return err
@@ -133,7 +135,7 @@ func (b *backup) read(g stripe.Group, visit func(item) error) error {
 	})
 }
 
-func (b *backup) section(start, end int64, read func(decode func(any) error) error) error {
+func (b *File) section(start, end int64, read func(decode func(any) error) error) error {
 	damaged := func(err error) error {
 		if err != nil {
 			return fmt.Errorf("%w: %v", errDamaged, err)
@@ -147,7 +149,7 @@ func (b *backup) section(start, end int64, read func(decode func(any) error) err
 	if err != nil {
 		return damaged(err)
 	}
-	in := decoding.NewDecoder(zipped)
+	in := Decoding.NewDecoder(zipped)
 	if err := read(func(v any) error { return damaged(in.Decode(v)) }); err != nil {
 		return err
 	}
@@ -155,7 +157,7 @@ func (b *backup) section(start, end int64, read func(decode func(any) error) err
 	return damaged(err)
 }
 
-func (h *header) check() error {
+func (h *Header) check() error {
 	if len(h.Sections) != h.Groups+1 {
 		return errors.New("it lacks a section")
 	}

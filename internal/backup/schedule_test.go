@@ -1,6 +1,8 @@
-package recovery
+package backup
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -22,7 +24,7 @@ func TestASiteWhoseBackupsHaveStoppedIsWarnedOf(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			file := &topology.Cluster{Sites: []*topology.Site{{Name: "a"}, {Name: "b"}, {Name: "c"}}, Backups: topology.Backups{Every: day, Keep: 7}}
-			c := Cluster{File: file, Map: metatest.Start(t)}
+			c := Source{File: file, Map: metatest.Start(t)}
 			for site, age := range ages {
 				err := note(t.Context(), clustermap.SharedRecords(c.Map), site, func(last *taken) { last.Began = time.Now().Add(-age) })
 				if err != nil {
@@ -30,7 +32,7 @@ func TestASiteWhoseBackupsHaveStoppedIsWarnedOf(t *testing.T) {
 				}
 			}
 			var status report.Status
-			if err := (Schedule{Cluster: func() Cluster { return c }, Now: time.Now}).Report(t.Context(), &status); err != nil {
+			if err := (Schedule{Cluster: func() Source { return c }, Now: time.Now}).Report(t.Context(), &status); err != nil {
 				t.Fatal(err)
 			}
 			if !slices.ContainsFunc(status.Problems, func(p report.Problem) bool { return p.Kind == report.NoRecentBackup }) {
@@ -42,13 +44,25 @@ func TestASiteWhoseBackupsHaveStoppedIsWarnedOf(t *testing.T) {
 
 func TestASiteThatNeverTakesABackupIsWarnedOfInTime(t *testing.T) {
 	const day = 24 * time.Hour
-	c := Cluster{File: &topology.Cluster{Sites: []*topology.Site{{Name: "a"}}, Backups: topology.Backups{Every: day}}, Map: metatest.Start(t)}
+	c := Source{File: &topology.Cluster{Sites: []*topology.Site{{Name: "a"}}, Backups: topology.Backups{Every: day}}, Map: metatest.Start(t)}
 	for age, want := range map[time.Duration]int{time.Hour: 0, 4 * day: 1} {
 		must(0, note(t.Context(), clustermap.SharedRecords(c.Map), "a", func(last *taken) { last.Due = time.Now().Add(-age) }))
 		var status report.Status
-		must(0, Schedule{Cluster: func() Cluster { return c }, Now: time.Now}.Report(t.Context(), &status))
+		must(0, Schedule{Cluster: func() Source { return c }, Now: time.Now}.Report(t.Context(), &status))
 		if len(status.Problems) != want {
 			t.Errorf("after %v: %+v", age, status.Problems)
 		}
+	}
+}
+
+func TestOnlyOldScheduledBackupsAreDeleted(t *testing.T) {
+	dir := t.TempDir()
+	day := func(n int) string { return epoch.AddDate(0, 0, n).Format(backupName) }
+	for _, name := range []string{day(1), day(2), day(3), day(9), "." + day(4) + ".123", "mine.backup"} {
+		must(0, os.WriteFile(filepath.Join(dir, name), nil, 0o600))
+	}
+	must(0, prune(dir, 2, day(2)))
+	if left := must(filepath.Glob(filepath.Join(dir, "*"))); len(left) != 3 || filepath.Base(left[1]) != day(2) || filepath.Base(left[2]) != day(9) {
+		t.Errorf("%v are left", left)
 	}
 }

@@ -1,4 +1,9 @@
-package recovery
+// Package backup saves the metadata to files, on a schedule and on demand, and reads them. Package recovery restores from them.
+//
+// A backup file is a line of text with the format's version, a section for each catalog group, one for the header, and the
+// offset of that (8 bytes, big-endian). A section is gzip of CBOR values. A group's has the stripes that had been released,
+// its entries, and an end mark.
+package backup
 
 import (
 	"context"
@@ -8,12 +13,24 @@ import (
 	"slices"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/regrow-archive/regrow/internal/base/atomicfile"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
 )
+
+// Source is the cluster that a backup is taken of.
+type Source struct {
+	File    *topology.Cluster
+	Map     *clientv3.Client
+	Catalog *catalog.Catalog
+	Clock   *clock.Clock
+}
 
 // Saved says what a backup holds.
 type Saved struct {
@@ -25,12 +42,11 @@ type Saved struct {
 	Uploads    int       `json:"uploads"`
 }
 
-// Backup writes the metadata to a file, while the cluster serves. The file holds every change that
+// Take writes the metadata to a file, while the cluster serves. The file holds every change that
 // was acknowledged before the call, and secrets. A failed backup leaves an older file as it was.
-func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Saved, error) {
+func Take(ctx context.Context, c Source, path string, progress func(objects int)) (*Saved, error) {
 	// A restore looks for what the backup lacks from its date on, so that must not be ahead, as this machine's clock may be.
-	clock := c.clock(ctx)
-	began, h := clock.Now(), &header{Cluster: c.File.Name, Groups: len(c.File.Groups) - 1, Began: clock.AtLeast()}
+	began, h := c.Clock.Now(), &Header{Cluster: c.File.Name, Groups: len(c.File.Groups) - 1, Began: c.Clock.AtLeast()}
 	m, err := clustermap.Load(ctx, c.Map)
 	if err != nil {
 		return nil, err
@@ -42,13 +58,13 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 	if !m.Founded() || slices.Contains(lost, true) {
 		return nil, errors.New("the cluster is not set up yet, or has lost metadata and needs `regrow restore`")
 	}
-	for i, g := range c.fences() {
+	for i, g := range append([]*fence.Group{clustermap.FenceOf(c.Map)}, c.Catalog.Fences()...) {
 		past, err := g.Read(ctx, nil)
 		if err != nil {
 			return nil, err
 		} else if past.Doubt() != "" {
 			return nil, fmt.Errorf("group %s: %s", c.File.Groups[i].Name, fence.Describe(past))
-		} else if i == home {
+		} else if i == 1 { // the first of the catalog, which has the buckets and keys
 			h.Nonces = past.Nonces
 		}
 		if confirmed := past.Confirmed(len(c.File.Sites)).Time(); confirmed.After(h.Began) && confirmed.Before(began) {
@@ -62,7 +78,7 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 		}
 		h.Positions = append(h.Positions, at)
 	}
-	h.Map, h.Disks = m.Saved(), disksOf(m)
+	h.Map, h.Disks = m.Saved(), DisksOf(m)
 	if h.Buckets, err = c.Catalog.Buckets(ctx); err != nil {
 		return nil, err
 	}
@@ -71,10 +87,10 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 	}
 	saved := &Saved{Began: began, Volumes: len(m.Volumes), Buckets: len(h.Buckets), AccessKeys: len(h.AccessKeys)}
 	return saved, atomicfile.Stream(path, 0o600, func(w io.Writer) error {
-		return writeBackup(w, h, func(g stripe.Group, add func(item) error) error {
+		return write(w, h, func(g stripe.Group, add func(Item) error) error {
 			group := c.Catalog.Contents(g)
 			// The log comes first. A stripe released later may hold an object that the export misses.
-			if err := group.Released(ctx, func(refs []stripe.Ref) error { return add(item{Released: refs}) }); err != nil {
+			if err := group.Released(ctx, func(refs []stripe.Ref) error { return add(Item{Released: refs}) }); err != nil {
 				return err
 			}
 			err := group.Export(ctx, func(e catalog.Entry) error {
@@ -83,8 +99,8 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 				} else {
 					saved.Uploads++
 				}
-				progress("saving the catalog", saved.Objects, 0)
-				return add(item{Entry: &e})
+				progress(saved.Objects)
+				return add(Item{Entry: &e})
 			})
 			if err == nil && int(g) == h.Groups-1 {
 				h.Ended, err = endedOf(ctx, c.Catalog, h.Buckets)
@@ -107,4 +123,15 @@ func endedOf(ctx context.Context, c *catalog.Catalog, buckets []catalog.Bucket) 
 		}
 	}
 	return ended, err
+}
+
+// DisksOf gives the disk on which each node was last found to have all that it should.
+func DisksOf(m *clustermap.Snapshot) map[topology.NodeID]uint32 {
+	disks := make(map[topology.NodeID]uint32)
+	for id, standing := range m.Nodes {
+		if standing.Boot != 0 {
+			disks[id] = standing.Boot.Disk()
+		}
+	}
+	return disks
 }

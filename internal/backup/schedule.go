@@ -1,4 +1,4 @@
-package recovery
+package backup
 
 import (
 	"cmp"
@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -48,13 +50,13 @@ func note(ctx context.Context, records clustermap.Records, site string, change f
 }
 
 // Note lets the status show an operator's backup.
-func (s *Saved) Note(ctx context.Context, c Cluster, path string) error {
-	return note(ctx, clustermap.SharedRecords(c.Map), "", func(t *taken) { *t = taken{Began: s.Began, By: string(topology.Admin), File: path} })
+func (s *Saved) Note(ctx context.Context, etcd clientv3.KV, path string) error {
+	return note(ctx, clustermap.SharedRecords(etcd), "", func(t *taken) { *t = taken{Began: s.Began, By: string(topology.Admin), File: path} })
 }
 
 // Schedule takes a site's backups, so that each site has its own. It runs in the gateways, which may read the S3 keys.
 type Schedule struct {
-	Cluster func() Cluster
+	Cluster func() Source
 	Self    *topology.Process
 	Dir     string      // the gateway's own folder
 	OnDuty  func() bool // true of one gateway in the site, once the cluster is set up
@@ -100,7 +102,7 @@ func (s Schedule) Run(ctx context.Context) {
 	})
 }
 
-func (s Schedule) take(ctx context.Context, c Cluster) (taken, error) {
+func (s Schedule) take(ctx context.Context, c Source) (taken, error) {
 	dir := filepath.Join(s.Dir, "backups")
 	if c.File.Backups.Dir != "" {
 		dir = filepath.Join(c.File.Backups.Dir, s.Self.Name)
@@ -109,7 +111,7 @@ func (s Schedule) take(ctx context.Context, c Cluster) (taken, error) {
 		return taken{}, err
 	}
 	name := s.Now().UTC().Format(backupName)
-	saved, err := Backup(ctx, c, filepath.Join(dir, name), func(string, int, int) {})
+	saved, err := Take(ctx, c, filepath.Join(dir, name), func(int) {})
 	if err != nil {
 		return taken{}, err
 	}
