@@ -29,7 +29,7 @@ var layers = []struct {
 	kind     kind
 	packages string
 }{
-	{pure, "code/internal/gf code/internal/simplex"},
+	{pure, "code/internal/gf code/internal/simplex ledger/consensus"},
 	{pure, "code base/units release base/versioned cluster/report cluster/health base/buffer base/pace meta/guard deploy"},
 	{described, "cluster/topology"},
 	{pure, "cluster/volume gateway/memory gateway/admission ops/monitor"},

@@ -1,12 +1,14 @@
-// Package model checks protocol.pml and rollback.pml exhaustively with spin.
+// Package model checks the models in this folder exhaustively with spin.
 package model
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -22,6 +24,10 @@ func repairs(name string, healers, seals, restarts, takeovers int, needs []strin
 	return world{name, "protocol.pml", bounds, needs}
 }
 
+func ledgers(name, bounds string, needs ...string) world {
+	return world{name, "ledger.pml", "-D" + strings.Join(strings.Fields(bounds), " -D"), needs}
+}
+
 var worlds = []world{
 	repairs("one site repairs", 1, 3, 2, 0, []string{
 		"SEAL", "SWAP_GUARD", "TOMBSTONE", "SETTLE", "QUORUM", "DROP_GUARD", "DOUBT_NUMBERS", "GAP",
@@ -34,13 +40,35 @@ var worlds = []world{
 	}},
 	{"it goes back again", "rollback.pml", "-DTOKENS=2 -DROLLBACKS=2 -DERASING=1", nil},
 	{"the map goes back", "rollback.pml", "-DTOKENS=2 -DROLLBACKS=1 -DERASING=0", nil},
+	{"etcd splits under the ledgers", "ledger_watch.pml", "-DPUTS=4", []string{"MARKER", "NEW_MARKER", "PUTTING_ONCE"}},
+	ledgers("three epochs", "LEDGERS=3 EPOCHS=3 LENGTH=2 CANDIDATES=1 RESTARTS=0 FORGETFUL=0 CHANGES=0",
+		"SECOND_SITE", "ALL_BUT_ONE", "PROMISE", "LATEST_LOG", "EPOCH_ORDER"),
+	ledgers("a ledger's disk is old", "LEDGERS=4 EPOCHS=2 LENGTH=2 CANDIDATES=3 RESTARTS=1 FORGETFUL=1 CHANGES=0",
+		"VOUCH_LATER", "PROMISE_LATER", "EVERY_MEMBER", "CATCH_UP", "SESSIONS"),
+	ledgers("a standby ledger takes over", "LEDGERS=4 EPOCHS=2 LENGTH=3 CANDIDATES=11 RESTARTS=0 FORGETFUL=0 CHANGES=1", "JOINT", "STABLE_JOINT"),
+}
+
+// -large also shows that these worlds are safe. It is off because they take some minutes. Give it after a change to
+// ledger.pml. Their counterexamples are always looked for. See journal/ledger-consensus.md.
+var large = flag.Bool("large", false, "search the largest worlds too")
+
+var largeWorlds = []world{
+	ledgers("three epochs and an old disk", "LEDGERS=3 EPOCHS=3 LENGTH=2 CANDIDATES=3 RESTARTS=1 FORGETFUL=1 CHANGES=0", "PASSING_ON"),
+	ledgers("an old disk and a longer log", "LEDGERS=4 EPOCHS=2 LENGTH=3 CANDIDATES=8 RESTARTS=1 FORGETFUL=4 CHANGES=0", "OWN_ENTRY", "ASKING_TWICE"),
+	ledgers("two old disks in turn", "LEDGERS=3 EPOCHS=2 LENGTH=3 CANDIDATES=1 RESTARTS=2 FORGETFUL=7 CHANGES=0"),
+	ledgers("three epochs in four sites", "LEDGERS=4 EPOCHS=3 LENGTH=2 CANDIDATES=1 RESTARTS=0 FORGETFUL=0 CHANGES=0"),
+	ledgers("an old disk during a takeover", "LEDGERS=4 EPOCHS=2 LENGTH=3 CANDIDATES=15 RESTARTS=1 FORGETFUL=2 CHANGES=1"),
 }
 
 var states = regexp.MustCompile(`\d+ states, stored`)
 
 func TestTheProtocolIsSafe(t *testing.T) {
 	t.Parallel()
-	for _, w := range worlds {
+	chosen := worlds
+	if *large {
+		chosen = slices.Concat(worlds, largeWorlds)
+	}
+	for _, w := range chosen {
 		t.Run(w.name, func(t *testing.T) {
 			t.Parallel()
 			out := w.search(t)
@@ -55,7 +83,7 @@ func TestTheProtocolIsSafe(t *testing.T) {
 
 func TestEachSafeguardIsNeeded(t *testing.T) {
 	t.Parallel()
-	for _, w := range worlds {
+	for _, w := range slices.Concat(worlds, largeWorlds) {
 		for _, safeguard := range w.needs {
 			t.Run(safeguard, func(t *testing.T) {
 				t.Parallel()

@@ -1,0 +1,78 @@
+package consensus
+
+import "slices"
+
+// In ticks.
+const (
+	leastPatience = 5
+	stagger       = 3 // between members, so that the first has finished before the second begins
+	mostDoublings = 4
+)
+
+// campaign is this ledger's attempt to open the epoch that it has promised.
+type campaign struct {
+	// first has the boot of each ledger whose promise was part of a quorum. It is nil until there has been one.
+	first map[ID]uint64
+}
+
+// patience is how many ticks a ledger lets pass before it tries something else. It doubles with each further epoch
+// that has made nothing stable, so that ledgers on slow disks or links stop outbidding each other.
+func (m *Machine) patience() int {
+	rank := max(0, slices.Index(m.members().all(), m.config.Self))
+	failed := max(1, m.promised.round()-m.log.stable.Epoch.round()) - 1
+	return (leastPatience + stagger*rank) << min(failed, mostDoublings)
+}
+
+func (m *Machine) promise(e Epoch) {
+	if e > m.promised {
+		m.promised, m.campaign = e, nil
+		m.out.Sync, m.progressed = true, m.now
+	}
+}
+
+// canCampaign keeps a ledger that could not open an epoch from ending one in which two others still serve.
+func (m *Machine) canCampaign() bool {
+	member := slices.Contains(m.members().all(), m.config.Self)
+	return member && !m.recovering && m.members().epochQuorum(m.available) && !slices.ContainsFunc(m.peers, m.ahead)
+}
+
+func (m *Machine) beginCampaign() {
+	m.promise(m.promised.next(m.config.Self))
+	m.campaign = &campaign{}
+}
+
+func (m *Machine) advanceCampaign() {
+	switch c := m.campaign; {
+	case c == nil:
+	case c.first == nil:
+		if m.members().epochQuorum(m.selfOr(m.hasPromised)) {
+			m.askAgain()
+		}
+	case m.members().epochQuorum(m.selfOr(m.supports)):
+		if latest, ok := m.watch.last(); ok {
+			m.extend(Entry{Event: latest, Members: new(m.members())})
+			m.campaign = nil
+		}
+	}
+}
+
+func (m *Machine) hasPromised(p *peer) bool {
+	return p.echoed && !p.state.Recovering && p.state.Promised == m.promised
+}
+
+func (m *Machine) askAgain() {
+	m.campaign.first = make(map[ID]uint64)
+	for _, p := range m.peers {
+		if m.hasPromised(p) {
+			m.campaign.first[p.id] = p.theirs.Boot
+			p.ours, p.echoed = m.nonce(), false
+		}
+	}
+}
+
+// supports says that a peer has promised twice, and can have vouched for no stable entry that this log lacks.
+func (m *Machine) supports(p *peer) bool {
+	boot, asked := m.campaign.first[p.id]
+	twice := asked && boot == p.theirs.Boot && m.hasPromised(p)
+	return twice && !m.end().Before(p.state.End)
+}

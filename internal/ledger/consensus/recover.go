@@ -1,0 +1,25 @@
+package consensus
+
+import "slices"
+
+// Trust ends recovery, for a caller with other evidence that the disk is as this ledger last wrote it. The ledgers
+// alone cannot show that while one voter is away and no two others serve: an entry may be stable on only the absent
+// voter and this one. If the disk is old after all, stable entries can be lost.
+func (m *Machine) Trust() { m.recovering = false }
+
+// isOwn says that an entry was proposed since this start, and so comes after all that the ledger can have forgotten.
+func (m *Machine) isOwn(e Entry) bool { return e.Event.Proposal.Boot == m.config.Boot }
+
+func (m *Machine) needsOwnEntry() bool {
+	return m.recovering && !slices.ContainsFunc(m.log.unstable, m.isOwn)
+}
+
+// recoverFromAll relies on a second ledger having whatever this one has promised or made stable.
+func (m *Machine) recoverFromAll() {
+	if !m.recovering {
+		return
+	}
+	reached := func(p *peer) bool { return p.firstEnd != nil && !m.end().Before(*p.firstEnd) }
+	all := m.members().all()
+	m.recovering = count(all, m.selfOr(reached)) < len(all)
+}
