@@ -1,6 +1,6 @@
 /*
- * The ledgers' log: rules 3 to 9 of internal/ledger/consensus. It takes from ledger_watch.pml that each epoch has one
- * chain of entries. README.md says what is checked.
+ * The ledgers' log: rules 3 to 9 of internal/ledger/consensus. Each epoch has one chain of entries
+ * here, and ledger_fork.pml has the other case. README.md says what is checked.
  *
  * Each epoch owns LENGTH bits, one for each of its entries, and a log is the set of its entries. So of two logs, the
  * greater number ends later. Epoch 0 is open at the start, and its first entry is stable.
@@ -35,18 +35,18 @@
 #endif
 #define members(log) (voters(log) | next(log))
 
-#ifdef WITHOUT_SECOND_SITE
-#define VOUCHERS 1
+#define most(set, who) (2 * size(set & who) > LEDGERS - CHANGES)
+#define majority(log, who) (most(voters(log), who) && most(next(log), who))
+#ifdef WITHOUT_VOUCH_MAJORITY
+#define vouch_quorum(log, who) who
 #else
-#define VOUCHERS 2
+#define vouch_quorum(log, who) majority(log, who)
 #endif
-#ifdef WITHOUT_ALL_BUT_ONE
-#define ABSENT 2
+#ifdef WITHOUT_EPOCH_MAJORITY
+#define epoch_quorum(log, who) who
 #else
-#define ABSENT 1
+#define epoch_quorum(log, who) majority(log, who)
 #endif
-#define vouch_quorum(log, who) (size(voters(log) & who) >= VOUCHERS && size(next(log) & who) >= VOUCHERS)
-#define epoch_quorum(log, who) (size(voters(log) & ~who) <= ABSENT && size(next(log) & ~who) <= ABSENT)
 
 short chain[EPOCHS]; /* zero until the epoch is open */
 short joints, finals; /* the entries that begin and end the change */
@@ -175,11 +175,7 @@ inline note_answer(i) {
 }
 #define would_agree(i) (i < LEDGERS && promised[i % LEDGERS] <= promised[me] && may_promise(i))
 inline ask(i) { promise_by(i % LEDGERS, promised[me]); first = first | 1 << i }
-#ifdef WITHOUT_ASKING_TWICE
-#define ASK(i) d_step { first && !has(first, i) && would_agree(i) -> ask(i); note_answer(i) }
-#else
 #define ASK(i) d_step { first && !second && !has(first, i) && would_agree(i) -> ask(i) }
-#endif
 #define ASK_AGAIN(i) d_step { i != me && has(first & ~second, i) && epoch_quorum(log[me], first) && agrees(i) -> note_answer(i) }
 
 #define MEET(i) d_step { \
@@ -189,14 +185,16 @@ inline ask(i) { promise_by(i % LEDGERS, promised[me]); first = first | 1 << i }
 
 /* The old disk has the entries below bit n, and no promise beyond them. */
 #define RESTART(n) d_step { \
-	restarts && has(FORGETFUL, me) && forgetful == NOBODY && has(log[me], n) -> \
+	restarts && has(FORGETFUL, me) && forgetful == NOBODY && !forgot[me] && has(log[me], n) -> \
 	restarts--; forgetful = me; met = 1 << me; end_campaign(me); \
 	forgot[me] = forgot[me] | vouched[me]; vouched[me] = 0; \
 	log[me] = upto(log[me], n); promised[me] = epoch_of(log[me]); \
 	before = chain[0] | chain[1 % EPOCHS] | chain[2 % EPOCHS] }
 
 inline recover() {
-	forgot[me] = (in_old_session(0) || in_old_session(1) || in_old_session(2) || in_old_session(LEDGERS - 1) -> forgot[me] : 0);
+#ifndef WITHOUT_SESSIONS
+	forgot[me] = (met == ALL -> 0 : forgot[me]); /* which only saves states */
+#endif
 	forgetful = NOBODY; met = (forgot[me] -> met : 0); target = 0; before = 0; proof = 0;
 	vouch()
 }

@@ -1,5 +1,6 @@
 /*
  * Markers: rules 1 and 2 of internal/ledger/consensus. etcd is copied once, at any moment, and then both groups run.
+ * No watch passes from one to the other.
  * One ledger opens an epoch, and all who follow it must see one chain. README.md says what is checked.
  *
  * Each put has its own bit, and a history or a chain is a set of them.

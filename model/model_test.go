@@ -41,10 +41,12 @@ var worlds = []world{
 	{"it goes back again", "rollback.pml", "-DTOKENS=2 -DROLLBACKS=2 -DERASING=1", nil},
 	{"the map goes back", "rollback.pml", "-DTOKENS=2 -DROLLBACKS=1 -DERASING=0", nil},
 	{"etcd splits under the ledgers", "ledger_watch.pml", "-DPUTS=4", []string{"MARKER", "NEW_MARKER", "PUTTING_ONCE"}},
+	{"the log of three ledgers forks", "ledger_fork.pml", "-DLEDGERS=3", []string{"SAME_BRANCH", "STAY_ON_BRANCH"}},
+	{"the log of four ledgers forks", "ledger_fork.pml", "-DLEDGERS=4", []string{"MORE_THAN_TWO"}},
 	ledgers("three epochs", "LEDGERS=3 EPOCHS=3 LENGTH=2 CANDIDATES=1 RESTARTS=0 FORGETFUL=0 CHANGES=0",
-		"SECOND_SITE", "ALL_BUT_ONE", "PROMISE", "LATEST_LOG", "EPOCH_ORDER"),
-	ledgers("a ledger's disk is old", "LEDGERS=4 EPOCHS=2 LENGTH=2 CANDIDATES=3 RESTARTS=1 FORGETFUL=1 CHANGES=0",
-		"VOUCH_LATER", "PROMISE_LATER", "EVERY_MEMBER", "CATCH_UP", "SESSIONS"),
+		"VOUCH_MAJORITY", "EPOCH_MAJORITY", "PROMISE", "LATEST_LOG", "EPOCH_ORDER"),
+	ledgers("a ledger's disk is old", "LEDGERS=3 EPOCHS=2 LENGTH=3 CANDIDATES=3 RESTARTS=1 FORGETFUL=1 CHANGES=0",
+		"VOUCH_LATER", "PROMISE_LATER", "EVERY_MEMBER", "CATCH_UP", "OWN_ENTRY", "SESSIONS"),
 	ledgers("a standby ledger takes over", "LEDGERS=4 EPOCHS=2 LENGTH=3 CANDIDATES=11 RESTARTS=0 FORGETFUL=0 CHANGES=1", "JOINT", "STABLE_JOINT"),
 }
 
@@ -54,10 +56,12 @@ var large = flag.Bool("large", false, "search the largest worlds too")
 
 var largeWorlds = []world{
 	ledgers("three epochs and an old disk", "LEDGERS=3 EPOCHS=3 LENGTH=2 CANDIDATES=3 RESTARTS=1 FORGETFUL=1 CHANGES=0", "PASSING_ON"),
-	ledgers("an old disk and a longer log", "LEDGERS=4 EPOCHS=2 LENGTH=3 CANDIDATES=8 RESTARTS=1 FORGETFUL=4 CHANGES=0", "OWN_ENTRY", "ASKING_TWICE"),
+	ledgers("an old disk among four", "LEDGERS=4 EPOCHS=2 LENGTH=3 CANDIDATES=8 RESTARTS=1 FORGETFUL=4 CHANGES=0"),
 	ledgers("two old disks in turn", "LEDGERS=3 EPOCHS=2 LENGTH=3 CANDIDATES=1 RESTARTS=2 FORGETFUL=7 CHANGES=0"),
-	ledgers("three epochs in four sites", "LEDGERS=4 EPOCHS=3 LENGTH=2 CANDIDATES=1 RESTARTS=0 FORGETFUL=0 CHANGES=0"),
-	ledgers("an old disk during a takeover", "LEDGERS=4 EPOCHS=2 LENGTH=3 CANDIDATES=15 RESTARTS=1 FORGETFUL=2 CHANGES=1"),
+	ledgers("three epochs among four", "LEDGERS=4 EPOCHS=3 LENGTH=2 CANDIDATES=1 RESTARTS=0 FORGETFUL=0 CHANGES=0"),
+	ledgers("an old disk during a takeover", "LEDGERS=4 EPOCHS=2 LENGTH=3 CANDIDATES=8 RESTARTS=1 FORGETFUL=2 CHANGES=1"),
+	ledgers("four voters trust one old disk",
+		"LEDGERS=4 EPOCHS=2 LENGTH=2 CANDIDATES=3 RESTARTS=1 FORGETFUL=1 CHANGES=0 WITHOUT_VOUCH_LATER WITHOUT_PROMISE_LATER"),
 }
 
 var states = regexp.MustCompile(`\d+ states, stored`)

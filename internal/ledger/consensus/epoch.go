@@ -11,7 +11,7 @@ const (
 
 // campaign is this ledger's attempt to open the epoch that it has promised.
 type campaign struct {
-	// first has the boot of each ledger whose promise was part of a quorum. It is nil until there has been one.
+	// first has the boot of each ledger whose promise was part of a majority. It is nil until there has been one.
 	first map[ID]uint64
 }
 
@@ -30,10 +30,10 @@ func (m *Machine) promise(e Epoch) {
 	}
 }
 
-// canCampaign keeps a ledger that could not open an epoch from ending one in which two others still serve.
+// canCampaign keeps a ledger that could not open an epoch from ending one in which the others still serve.
 func (m *Machine) canCampaign() bool {
 	member := slices.Contains(m.members().all(), m.config.Self)
-	return member && !m.recovering && m.members().epochQuorum(m.available) && !slices.ContainsFunc(m.peers, m.ahead)
+	return member && !m.recovering && m.wins(m.counts)
 }
 
 func (m *Machine) beginCampaign() {
@@ -45,10 +45,10 @@ func (m *Machine) advanceCampaign() {
 	switch c := m.campaign; {
 	case c == nil:
 	case c.first == nil:
-		if m.members().epochQuorum(m.selfOr(m.hasPromised)) {
+		if m.wins(m.hasPromised) {
 			m.askAgain()
 		}
-	case m.members().epochQuorum(m.selfOr(m.supports)):
+	case m.wins(m.promisedTwice):
 		if latest, ok := m.watch.last(); ok {
 			m.extend(Entry{Event: latest, Members: new(m.members())})
 			m.campaign = nil
@@ -70,9 +70,21 @@ func (m *Machine) askAgain() {
 	}
 }
 
-// supports says that a peer has promised twice, and can have vouched for no stable entry that this log lacks.
-func (m *Machine) supports(p *peer) bool {
+func (m *Machine) promisedTwice(p *peer) bool {
 	boot, asked := m.campaign.first[p.id]
-	twice := asked && boot == p.theirs.Boot && m.hasPromised(p)
-	return twice && !m.end().Before(p.state.End)
+	return asked && boot == p.theirs.Boot && m.hasPromised(p)
+}
+
+// wins says whether the logs of the peers that pass a test show that this one has every stable entry.
+func (m *Machine) wins(test func(*peer) bool) bool {
+	noLater := func(p *peer) bool { return test(p) && !m.end().Before(p.state.End) }
+	sameBranch := func(p *peer) bool { return noLater(p) && !m.forksFrom(p.state.End) }
+	return m.members().majority(m.selfOr(noLater)) && m.members().half(m.selfOr(sameBranch))
+}
+
+// forksFrom says that a log which ends no later than this one is on another branch of the same epoch. It cannot tell
+// if that log ends before the last stable entry, but such a branch has lost anyway.
+func (m *Machine) forksFrom(end Position) bool {
+	own, known := m.log.at(end.Index)
+	return known && end.Epoch == m.end().Epoch && own != end
 }

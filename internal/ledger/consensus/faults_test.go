@@ -14,6 +14,8 @@ func serving(t *testing.T, sites, standbys int) *world {
 	return w
 }
 
+func (w *world) three() (a, b, c *ledger) { return w.ledgers[0], w.ledgers[1], w.ledgers[2] }
+
 func (w *world) four() (a, b, c, d *ledger) {
 	return w.ledgers[0], w.ledgers[1], w.ledgers[2], w.ledgers[3]
 }
@@ -89,7 +91,7 @@ func TestLosingEtcdAndASiteCostsUnderTwoSeconds(t *testing.T) {
 }
 
 func TestRestartsInTurnNeedNoNewEpoch(t *testing.T) {
-	w := serving(t, 4, 0)
+	w := serving(t, 5, 0)
 	w.ledgers[3].stop()
 	epochs := len(w.opened)
 	for _, l := range w.running() {
@@ -104,11 +106,10 @@ func TestRestartsInTurnNeedNoNewEpoch(t *testing.T) {
 	}
 }
 
-func TestTwoVotersServeWhileOneOfThemHasItsWatch(t *testing.T) {
-	w := serving(t, 4, 0)
-	a, b, c, d := w.four()
+func TestAVoterWithoutAWatchStillVouches(t *testing.T) {
+	w := serving(t, 3, 0)
+	a, b, c := w.three()
 	c.stop()
-	d.stop()
 	w.run(2 * deadAfter)
 	b.deaf = true
 	w.run(2 * deadAfter)
@@ -132,19 +133,22 @@ func TestLedgersThatFollowFetchNothing(t *testing.T) {
 }
 
 func TestAnOldDiskCannotOutvoteTheOnlyOtherCopy(t *testing.T) {
-	w := serving(t, 4, 0)
-	a, b, c, d := w.four()
+	w := serving(t, 3, 0)
+	a, b, c := w.three()
 	old := b.disk.clone()
+	w.mustServe(c) // so that c has a stable entry which the old disk lacks, but which is not the last
 	w.isolate(a, b)
-	deafen(true, c, d)
+	deafen(true, c)
 	w.mustServe(a)
 
 	clear(w.cut)
 	w.isolate(a)
 	w.restartOn(b, old)
-	moveTo(new(history), b, c, d)
-	deafen(false, c, d)
-	w.mustWait(b, c, d)
+	moveTo(new(history), b, c)
+	deafen(false, c)
+	w.mustWait(b, c)
+	c.beginCampaign()
+	w.mustWait(b, c)
 	w.allServe()
 }
 
@@ -161,14 +165,14 @@ func TestAStartWithASiteAwayWaitsForTrust(t *testing.T) {
 	w.mustServe(w.running()...)
 }
 
-// b helps c and d to a new epoch, restarts, and meets a, which still follows the old etcd.
+// b helps c to a new epoch, restarts, and meets a, which still follows the old etcd.
 func TestAPromiseHoldsAcrossARestart(t *testing.T) {
 	for _, forgets := range []bool{false, true} {
-		w := serving(t, 4, 0)
-		a, b, c, d := w.four()
+		w := serving(t, 3, 0)
+		a, b, c := w.three()
 		old, epochs := b.disk.clone(), len(w.opened)
 		w.isolate(a)
-		moveTo(new(history), c, d)
+		moveTo(new(history), c)
 		w.within(100, func() bool { return len(w.opened) > epochs })
 
 		clear(w.cut)
@@ -180,18 +184,19 @@ func TestAPromiseHoldsAcrossARestart(t *testing.T) {
 			w.start(b)
 			b.Trust()
 		}
-		w.mustWait(a, b)
-		w.mustServe(c, d)
+		if w.serves(a, 100) == forgets {
+			t.Error("a and b should serve in a third epoch if b can be trusted, and else not at all")
+		}
 		w.allServe()
 	}
 }
 
 func TestAVouchDoesNotOutliveItsDisk(t *testing.T) {
 	for _, late := range []bool{false, true} {
-		w := serving(t, 4, 0)
-		a, b, c, d := w.four()
+		w := serving(t, 3, 0)
+		a, b, c := w.three()
 		old := b.disk.clone()
-		deafen(true, a, c, d)
+		deafen(true, a, c)
 		w.propose(b)
 		w.hop()
 		w.hop()
@@ -212,16 +217,16 @@ func TestAVouchDoesNotOutliveItsDisk(t *testing.T) {
 		a.deaf = false
 		a.hear(1)
 		w.act(a)
-		deafen(false, b, c, d)
+		deafen(false, b, c)
 		w.allServe()
 	}
 }
 
 // b promises, forgets that, and recovers with the help of d, which promises only afterwards.
 func TestAQuorumOfPromisesHeldAtOneMoment(t *testing.T) {
-	w := serving(t, 4, 0)
+	w := serving(t, 5, 0)
 	a, b, c, d := w.four()
-	old := b.disk.clone()
+	e, old := w.ledgers[4], b.disk.clone()
 	w.isolate(b, c)
 	c.deaf = true
 	c.beginCampaign()
@@ -231,11 +236,12 @@ func TestAQuorumOfPromisesHeldAtOneMoment(t *testing.T) {
 	w.isolate(c)
 	w.intercept(b, a)
 	w.intercept(b, d)
+	w.intercept(b, e)
 	w.restartOn(b, old)
 	w.mustServe(b)
 
 	clear(w.cut)
-	w.isolate(a, b)
+	w.isolate(a, b, e)
 	w.run(3)
 	w.mustServe(a, b)
 	c.deaf = false
@@ -244,7 +250,7 @@ func TestAQuorumOfPromisesHeldAtOneMoment(t *testing.T) {
 
 func TestALateSupplyUndoesNoVouch(t *testing.T) {
 	w := serving(t, 3, 0)
-	a, b, c := w.ledgers[0], w.ledgers[1], w.ledgers[2]
+	a, b, c := w.three()
 	w.isolate(a)
 	moveTo(new(history), b, c)
 	w.propose(a)
@@ -292,13 +298,12 @@ func TestOldAndNewVotersCannotBothGoOn(t *testing.T) {
 	old, next := w.ledgers[:3], w.ledgers[3:]
 	w.mustChange(old[0], next)
 	w.isolate(old...)
-	w.run(5) // All have the entry that names both, but neither set hears the other.
-	moveTo(new(history), next...)
-	w.mustWait(w.ledgers...)
-	w.allServe()
-	for _, l := range old {
-		l.stop()
-	}
+	deafen(true, old...)
+	w.run(5) // Only the new voters have the entry that names both.
+	moveTo(new(history), old...)
+	deafen(false, old...)
+	w.mustServe(old...)
+	w.mustWait(next...)
 	w.allServe()
 }
 
@@ -344,22 +349,53 @@ func TestChangesThatWouldStopTheLogAreRefused(t *testing.T) {
 	}
 }
 
-func TestAWatchThatShowsTwoHistoriesStopsItsLedger(t *testing.T) {
+// fork has some ledgers, cut off with their members of etcd, miss an entry. The other members then go back, and the
+// laggards follow the new history further than the old one went.
+func (w *world) fork(laggards ...*ledger) {
+	w.run(1)
+	w.isolate(laggards...)
+	deafen(true, laggards...)
+	last := w.ledgers[len(w.ledgers)-1]
+	w.propose(last)
+	w.run(2)
+	w.rollBackUnder(last.etcd, laggards[0].delivered)
+	for range 3 {
+		w.propose(laggards[0])
+	}
+	w.run(1)
+}
+
+func TestAForkedEpochHasOneStableBranch(t *testing.T) {
+	for _, c := range []struct{ sites, laggards int }{{3, 1}, {3, 2}, {4, 1}, {4, 2}, {5, 2}} {
+		w := serving(t, c.sites, 0)
+		w.fork(w.ledgers[:c.laggards]...)
+		w.allServe()
+	}
+}
+
+// Only c knows that the entry on b and c is stable, and c is away.
+func TestTheLongerBranchDoesNotWinByItsLength(t *testing.T) {
 	w := serving(t, 3, 0)
-	a, b := w.ledgers[0], w.ledgers[1]
-	b.deaf = true
-	b.Watched(Proposal{ID: Nonce{Boot: 99}}, int64(b.delivered+1))
-	w.propose(a)
-	w.act(a)
-	w.intercept(a, nil)[0].deliver()
-	a.hear(1)
-	w.act(a)
-	for _, p := range w.intercept(a, b) {
-		p.deliver()
-	}
-	if _, err := b.Output(); !errors.Is(err, ErrDiverged) {
-		t.Errorf("got %v", err)
-	}
+	a, b, c := w.three()
+	w.cut[[2]ID{c.id, b.id}] = true
+	w.fork(a)
+	clear(w.cut)
+	w.isolate(c)
+	a.closeWatch()
+	w.mustWait(a, b)
+	w.allServe()
+}
+
+func TestAnOldDiskDoesNotRecoverOnTheWrongBranch(t *testing.T) {
+	w := serving(t, 3, 0)
+	a, b, c := w.three()
+	old := b.disk.clone()
+	w.fork(a)
+	clear(w.cut)
+	w.isolate(c)
+	w.restartOn(b, old)
+	w.run(10)
+	w.allServe()
 }
 
 func TestTheDiskOfAnotherClusterStopsItsLedger(t *testing.T) {

@@ -1,6 +1,9 @@
 package consensus
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // Fetch asks a peer for entries.
 type Fetch struct {
@@ -64,7 +67,12 @@ func (m *Machine) Trimmed(index uint64) { m.fetcher.trimmed = index }
 
 func (m *Machine) ahead(p *peer) bool { return m.audible(p) && m.end().Before(p.state.End) }
 
-func (m *Machine) canSupply(p *peer) bool { return m.ahead(p) && p.state.Trimmed <= m.end().Index }
+// lostTo says that a peer has a stable entry on another branch.
+func (m *Machine) lostTo(p *peer) bool { return m.audible(p) && m.forksFrom(p.state.Stable) }
+
+func (m *Machine) canSupply(p *peer) bool {
+	return (m.ahead(p) || m.lostTo(p)) && p.state.Trimmed <= m.end().Index
+}
 
 func (m *Machine) stranded() bool {
 	hasAll := func(p *peer) bool { return m.ahead(p) && p.state.Trimmed <= m.log.stable.Index }
@@ -86,7 +94,7 @@ func (m *Machine) fetch() {
 	if f.asked != nil && m.audible(f.asked) {
 		return
 	}
-	if m.following() && !m.end().Before(f.overdue) {
+	if m.following() && !m.end().Before(f.overdue) && !slices.ContainsFunc(m.peers, m.lostTo) {
 		return // the watch is about to bring the same entries, and they should cross the links once
 	}
 	f.asked = m.supplier()
@@ -124,7 +132,7 @@ func (m *Machine) FetchFailed() {
 // Fetched takes a peer's answer. A late one does no harm.
 func (m *Machine) Fetched(from ID, s Supply) {
 	if s.Conflict {
-		m.diverged(from, s.After)
+		m.err = fmt.Errorf("%w: ledger %v has another stable entry in the place of %v", ErrDiverged, from, s.After)
 	}
 	entries := m.usable(s)
 	if len(entries) == 0 {
@@ -133,21 +141,16 @@ func (m *Machine) Fetched(from ID, s Supply) {
 	}
 	m.promise(s.State.Promised) // which is no earlier than the epoch in which its entries became stable
 	for _, e := range entries {
-		own, known := m.log.at(e.Index)
-		if own == e.Position {
-			continue
+		if !m.log.holds(e.Position) {
+			m.write(e)
 		}
-		if known && own.Epoch == e.Epoch {
-			m.diverged(from, own)
-		}
-		m.write(e)
 	}
 	last := entries[len(entries)-1].Position
 	m.fetcher.asked, m.fetcher.matched = nil, last
 	m.stabilize(min(s.State.Stable.Index, last.Index))
 }
 
-// usable gives the supplied entries that are not stable here, if they are whole, join this log and come from a later one.
+// usable gives the supplied entries that are not stable here, if they are whole, join this log and prevail over it.
 func (m *Machine) usable(s Supply) []Entry {
 	joint, previous, entries := s.After, s.After, s.Entries
 	for _, e := range s.Entries {
@@ -159,8 +162,16 @@ func (m *Machine) usable(s Supply) []Entry {
 			joint, entries = e.Position, entries[1:]
 		}
 	}
-	if !m.log.holds(joint) || !m.end().Before(s.State.End) {
+	if !m.log.holds(joint) || !m.yieldsTo(s.State, entries) {
 		return nil
 	}
 	return entries
+}
+
+func (m *Machine) yieldsTo(other State, entries []Entry) bool {
+	fork := slices.IndexFunc(entries, func(e Entry) bool { return m.forksFrom(e.Position) })
+	if fork >= 0 && other.End.Epoch == m.end().Epoch {
+		return entries[fork].Index <= other.Stable.Index // whichever branch is longer
+	}
+	return m.end().Before(other.End)
 }

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 )
@@ -28,7 +27,8 @@ type Saved struct {
 	Unstable []Entry // all after Stable. Their data is not needed
 }
 
-// Output is what the machine wants done. The caller must save Promised and Entries, atomically, before it acts on the rest.
+// Output is what the machine wants done. The caller must save Promised and Entries, atomically, before it acts on
+// Stable or Reports.
 type Output struct {
 	Sync     bool // Promised or Entries are new, and must reach the disk
 	Promised Epoch
@@ -157,8 +157,4 @@ func (m *Machine) write(e Entry) {
 	}
 	m.log.add(e)
 	m.out.Entries, m.out.Sync, m.progressed = append(m.out.Entries, e), true, m.now
-}
-
-func (m *Machine) diverged(from ID, own Position) {
-	m.err = fmt.Errorf("%w: ledger %v has another entry in the place of this one's %v", ErrDiverged, from, own)
 }

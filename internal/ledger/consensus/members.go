@@ -6,15 +6,12 @@ import (
 	"slices"
 )
 
-const (
-	vouchers     = 2 // that make an entry stable
-	fewestVoters = 3
-)
+const fewestVoters = 3
 
 // These refuse a change of the voters for now.
 var (
 	ErrChanging = errors.New("the ledgers have not yet agreed on their present voters")
-	ErrUnheard  = errors.New("more than one of the new voters is silent or still recovering")
+	ErrUnheard  = errors.New("too many of the new voters are silent or still recovering")
 )
 
 // Members are the ledgers whose word counts.
@@ -28,14 +25,14 @@ func (m Members) changing() bool { return len(m.Next) > 0 }
 
 func (m Members) all() []ID { return slices.Concat(m.Voters, m.Next) }
 
-// vouchQuorum says whether those who agree are enough to make an entry stable.
-func (m Members) vouchQuorum(agrees func(ID) bool) bool {
-	return m.inEachSet(func(set []ID) bool { return count(set, agrees) >= vouchers })
+// majority says whether more than half of the voters agree.
+func (m Members) majority(agrees func(ID) bool) bool {
+	return m.inEachSet(func(set []ID) bool { return 2*count(set, agrees) > len(set) })
 }
 
-// epochQuorum says whether those who agree include one of every vouchQuorum.
-func (m Members) epochQuorum(agrees func(ID) bool) bool {
-	return m.inEachSet(func(set []ID) bool { return count(set, agrees) >= len(set)-1 })
+// half says whether so many agree that the others are no majority.
+func (m Members) half(agrees func(ID) bool) bool {
+	return m.inEachSet(func(set []ID) bool { return 2*count(set, agrees) >= len(set) })
 }
 
 func (m Members) inEachSet(enough func([]ID) bool) bool {
@@ -53,11 +50,15 @@ func count(set []ID, agrees func(ID) bool) (n int) {
 
 func checkVoters(voters []ID) error {
 	if len(voters) < fewestVoters {
-		return fmt.Errorf("%d voters are too few: at least %d sites need one", len(voters), fewestVoters)
+		return fmt.Errorf("%d voters are too few: at least %d are needed", len(voters), fewestVoters)
 	}
 	for _, id := range voters {
-		if count(voters, func(other ID) bool { return other.Site() == id.Site() }) > 1 {
-			return fmt.Errorf("site %d has more than one voter", id.Site())
+		if count(voters, func(other ID) bool { return other == id }) > 1 {
+			return fmt.Errorf("ledger %v is named twice", id)
+		}
+		// So every majority spans two sites, and one is left when a site is lost.
+		if (Members{Voters: voters}).half(func(other ID) bool { return other.Site() == id.Site() }) {
+			return fmt.Errorf("site %d has half of the voters, or more", id.Site())
 		}
 	}
 	return nil
@@ -72,7 +73,7 @@ func (m *Machine) ChangeVoters(voters []ID) error {
 	if now.changing() || !m.log.membersAreStable() {
 		return ErrChanging
 	}
-	if !(Members{Voters: voters}).epochQuorum(m.available) {
+	if !(Members{Voters: voters}).majority(m.available) {
 		return ErrUnheard
 	}
 	m.put(Proposal{Members: &Members{Index: now.Index, Voters: now.Voters, Next: slices.Clone(voters)}})

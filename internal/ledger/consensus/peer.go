@@ -79,12 +79,14 @@ func (m *Machine) passes(id ID, test func(*peer) bool) bool {
 
 func (m *Machine) audible(p *peer) bool { return p.firstEnd != nil && m.now-p.heard <= silentAfter }
 
-// available says that a ledger's word would count, as far as this one knows.
+// counts says that a peer's word would count, as far as this ledger knows.
+func (m *Machine) counts(p *peer) bool { return m.audible(p) && !p.state.Recovering }
+
 func (m *Machine) available(id ID) bool {
 	if id == m.config.Self {
 		return !m.recovering
 	}
-	return m.passes(id, func(p *peer) bool { return m.audible(p) && !p.state.Recovering })
+	return m.passes(id, m.counts)
 }
 
 // Receive takes a report. The caller must have checked that it comes from the ledger that it names.
@@ -102,7 +104,7 @@ func (m *Machine) Receive(r Report) {
 		return
 	}
 	p.echoed, p.state, p.heard = true, r.State, m.now
-	if p.firstEnd == nil {
+	if p.firstEnd == nil || m.forksFrom(*p.firstEnd) {
 		p.firstEnd = new(r.State.End)
 	}
 	m.promise(r.State.Promised)

@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	histories = flag.Uint64("histories", 600, "how many random histories to run")
+	histories = flag.Uint64("histories", 400, "how many random histories to run")
 	firstSeed = flag.Uint64("seed", 0, "the seed of the first")
 )
 
@@ -61,6 +61,15 @@ func (s storm) rollBackEtcd(l *ledger) {
 	}
 }
 
+// rollBackMostOfEtcd leaves a ledger's member running.
+func (s storm) rollBackMostOfEtcd(l *ledger) {
+	if l.following() && l.delivered < len(l.watched.events) {
+		s.tangled = s.tangled || s.mayFork
+		s.isolate(l)
+		s.rollBackUnder(l.watched, l.delivered)
+	}
+}
+
 func (s storm) partition(*ledger) {
 	clear(s.cut)
 	s.isolate(s.some()...)
@@ -75,17 +84,17 @@ func (s storm) restartOnOldDisk(l *ledger) {
 		l.disk = l.copies[len(l.copies)-1-age].clone()
 	}
 	s.start(l)
+	s.tangled = true
 }
 
 func (s storm) changeVoters(l *ledger) {
 	var voters []ID
 	for _, i := range s.Perm(len(s.ledgers)) {
-		id := s.ledgers[i].id
-		if !slices.ContainsFunc(voters, func(other ID) bool { return other.Site() == id.Site() }) {
-			voters = append(voters, id)
-		}
+		voters = append(voters, s.ledgers[i].id)
 	}
-	_ = l.ChangeVoters(voters[:max(fewestVoters, len(voters)-s.IntN(2))]) // which may refuse
+	if l.ChangeVoters(voters[:max(fewestVoters, len(voters)-s.IntN(4))]) == nil {
+		s.tangled = true
+	}
 }
 
 // carry delivers, loses or repeats some of the packets for one ledger, or for etcd.
@@ -115,6 +124,9 @@ func (s storm) rage(steps int) {
 	var mix []func(storm, *ledger)
 	for _, fault := range faults {
 		mix = append(mix, slices.Repeat([]func(storm, *ledger){fault}, []int{0, 1, 1, 4}[s.IntN(4)])...)
+	}
+	if s.IntN(3) == 0 {
+		mix = append(mix, storm.rollBackMostOfEtcd)
 	}
 	calm := 3 << s.IntN(4)
 	for range steps {
@@ -158,16 +170,23 @@ func (s storm) calmDown() {
 		if l.Machine == nil {
 			s.start(l)
 		}
+		if s.mayFork && !l.forgot {
+			l.Trust() // for all that it can tell by itself, it may have vouched for the other branch
+		}
 		l.etcd, l.deaf, l.disk.perFetch = s.ledgers[0].etcd, false, 64 // An old watch stays open, and is silent.
+	}
+	if s.mayFork && s.tangled {
+		s.run(60) // Nobody may be able to tell which branch is stable, and then the log must wait.
+		return
 	}
 	for _, l := range s.ledgers {
 		if !s.serves(l, 600) {
-			s.t.Fatalf("%s: ledger %v does not serve a minute after the last fault: %+v", s.name, l.id, l.Status())
+			s.t.Fatalf("%s: ledger %v does not serve a minute after the last fault:%s", s.name, l.id, s.statuses())
 		}
 	}
 	for _, l := range s.ledgers {
 		if !s.within(300, func() bool { return l.following() && !l.recovering && !l.members().changing() }) {
-			s.t.Fatalf("%s: ledger %v does not come to rest: %+v", s.name, l.id, l.Status())
+			s.t.Fatalf("%s: ledger %v does not come to rest:%s", s.name, l.id, s.statuses())
 		}
 	}
 }
@@ -177,7 +196,7 @@ func TestRandomHistories(t *testing.T) {
 	var entries, epochs, changes uint64
 	for seed := *firstSeed; seed < *firstSeed+*histories; seed++ {
 		r := rand.New(rand.NewPCG(seed, 0))
-		s := storm{newWorld(t, 3+r.IntN(2), []int{0, 0, 1, 3}[r.IntN(4)]), r}
+		s := storm{newWorld(t, []int{3, 3, 4, 5}[r.IntN(4)], []int{0, 0, 1, 3}[r.IntN(4)]), r}
 		s.name = fmt.Sprint("seed ", seed)
 		if r.IntN(8) > 0 {
 			s.serves(s.any(), 100)

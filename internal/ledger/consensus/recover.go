@@ -3,8 +3,8 @@ package consensus
 import "slices"
 
 // Trust ends recovery, for a caller with other evidence that the disk is as this ledger last wrote it. The ledgers
-// alone cannot show that while one voter is away and no two others serve: an entry may be stable on only the absent
-// voter and this one. If the disk is old after all, stable entries can be lost.
+// alone cannot show that while a voter is away and the others are no majority. If the disk is old after all, stable entries
+// can be lost. With four voters that takes two old disks, since any two majorities share two ledgers.
 func (m *Machine) Trust() { m.recovering = false }
 
 // isOwn says that an entry was proposed since this start, and so comes after all that the ledger can have forgotten.
@@ -19,7 +19,9 @@ func (m *Machine) recoverFromAll() {
 	if !m.recovering {
 		return
 	}
-	reached := func(p *peer) bool { return p.firstEnd != nil && !m.end().Before(*p.firstEnd) }
+	reached := func(p *peer) bool {
+		return p.firstEnd != nil && !m.end().Before(*p.firstEnd) && !m.forksFrom(*p.firstEnd)
+	}
 	all := m.members().all()
 	m.recovering = count(all, m.selfOr(reached)) < len(all)
 }

@@ -18,18 +18,13 @@ func (c *claims) add(p Position) {
 }
 
 // match checks the claims that the log has reached, and gives the index of the last one that it holds.
-func (m *Machine) match(from ID, c *claims) uint64 {
+func (m *Machine) match(c *claims) uint64 {
 	if !m.log.holds(c.matched) {
 		c.matched = Position{}
 	}
 	c.ahead = slices.DeleteFunc(c.ahead, func(claim Position) bool {
-		own, known := m.log.at(claim.Index)
-		switch {
-		case !known:
-		case own == claim && claim.Index > c.matched.Index:
+		if m.log.holds(claim) && claim.Index > c.matched.Index {
 			c.matched = claim
-		case own != claim && own.Epoch == claim.Epoch:
-			m.diverged(from, own)
 		}
 		return !m.end().Before(claim)
 	})
@@ -43,14 +38,14 @@ func (m *Machine) advanceStable() {
 		vouched[m.config.Self] = m.end().Index
 	}
 	for _, p := range m.peers {
-		vouched[p.id] = m.match(p.id, &p.vouched)
-		stable = max(stable, m.match(p.id, &p.stable))
+		vouched[p.id] = m.match(&p.vouched)
+		stable = max(stable, m.match(&p.stable))
 	}
 	// A recovering ledger takes back its vouches only from the members that it knows, so nobody else may count them.
 	if members := m.members(); slices.Contains(members.Voters, m.config.Self) {
 		for _, index := range vouched {
 			// An epoch's first entry names the members, so this also leaves out the entries of earlier epochs.
-			if index >= members.Index && members.vouchQuorum(func(id ID) bool { return vouched[id] >= index }) {
+			if index >= members.Index && members.majority(func(id ID) bool { return vouched[id] >= index }) {
 				stable = max(stable, index)
 			}
 		}

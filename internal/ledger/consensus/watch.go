@@ -4,7 +4,7 @@ import "slices"
 
 const (
 	// A watch that has shown nothing for so many ticks is tried with markers, and then given up. That takes longer than
-	// etcd's elections, since a new watch may need a new epoch, and so more ledgers than are running.
+	// etcd's elections, since new watches would need a new epoch, and so make the pause longer.
 	idleAfter = 50
 	deadAfter = 150
 
@@ -131,7 +131,7 @@ func (m *Machine) checkWatch() {
 	switch {
 	case m.now-w.heard >= deadAfter:
 		m.rewatch()
-	case w.marked > longAgo:
+	case w.marked > max(longAgo, m.now-idleAfter):
 	case w.working && m.progressed <= longAgo && m.canCampaign():
 		m.beginCampaign()
 		w.working = false

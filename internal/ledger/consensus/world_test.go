@@ -76,6 +76,9 @@ type world struct {
 	packets []packet
 	cut     map[[2]ID]bool // packets wait, from one to the other
 	boots   uint64
+	mayFork bool              // a watch has outlived a rollback
+	tangled bool              // that happened twice, or a disk was old, or the voters changed
+	made    map[Position]Hash // by epoch and index
 
 	last      Prefix         // of the chain
 	chain     []Entry        // all that any ledger has called stable
@@ -86,7 +89,7 @@ type world struct {
 
 // newWorld starts a voter in each site, and a standby in the first few.
 func newWorld(t testing.TB, sites, standbys int) *world {
-	w := &world{t: t, cut: map[[2]ID]bool{}, committed: map[uint64]bool{}, opened: map[Epoch]disk{}}
+	w := &world{t: t, cut: map[[2]ID]bool{}, committed: map[uint64]bool{}, opened: map[Epoch]disk{}, made: map[Position]Hash{}}
 	etcd := new(history)
 	for i := range sites + standbys {
 		id := NewID(uint8(i%sites), uint8(i/sites))
@@ -103,7 +106,7 @@ func newWorld(t testing.TB, sites, standbys int) *world {
 
 func (w *world) broken(format string, args ...any) {
 	w.t.Helper()
-	w.t.Fatalf("%s: broken promise: %s", w.name, fmt.Sprintf(format, args...))
+	w.t.Fatalf("%s: broken promise: %s%s", w.name, fmt.Sprintf(format, args...), w.statuses())
 }
 
 func (w *world) ledger(id ID) *ledger {
@@ -162,6 +165,13 @@ func (w *world) act(l *ledger) {
 		if len(out.Entries) > 0 {
 			l.disk.entries = append(l.disk.entries[:out.Entries[0].Index-1], out.Entries...)
 		}
+	}
+	for _, e := range out.Entries {
+		place := Position{Epoch: e.Epoch, Index: e.Index}
+		if other, made := w.made[place]; made && other != e.Hash && !w.mayFork {
+			w.broken("the log has forked at %v, although no watch showed two histories", e.Position)
+		}
+		w.made[place] = e.Hash
 	}
 	w.check(l, out.Stable)
 	l.disk.stable, l.forgot = out.Stable, l.forgot && l.recovering
@@ -235,8 +245,8 @@ func (w *world) checkKept() {
 			keepers++
 		}
 	}
-	if keepers < 2 {
-		w.broken("only one ledger has %v, which is stable", last)
+	if last.Index > 0 && 2*keepers <= len(w.last.Members.Voters) {
+		w.broken("only %d ledgers have %v, which is stable", keepers, last)
 	}
 }
 
@@ -293,6 +303,13 @@ func (w *world) hop() {
 	}
 }
 
+func (w *world) statuses() (all string) {
+	for _, l := range w.running() {
+		all += fmt.Sprintf("\n%v has promised %d: %+v", l.id, l.promised.round(), l.Status())
+	}
+	return all
+}
+
 func (w *world) running() []*ledger {
 	return slices.DeleteFunc(slices.Clone(w.ledgers), func(l *ledger) bool { return l.Machine == nil })
 }
@@ -331,6 +348,22 @@ func (w *world) isolate(some ...*ledger) {
 			}
 		}
 	}
+}
+
+// rollBackUnder starts a copy of a history's first events for all who use it. Watches that have come no further go on in the copy.
+func (w *world) rollBackUnder(old *history, kept int) {
+	h := &history{slices.Clone(old.events[:kept])}
+	for _, l := range w.ledgers {
+		if l.watched == old && l.delivered <= kept {
+			l.watched, l.deaf = h, false
+		} else if l.watched == old {
+			l.closeWatch()
+		}
+		if l.etcd == old {
+			l.etcd = h
+		}
+	}
+	w.mayFork = true
 }
 
 // moveTo gives some ledgers another etcd.
