@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -63,8 +64,11 @@ func (s secrets) GetUserAccount(id string) (auth.Account, error) {
 
 var rootKey = &catalog.AccessKey{Grants: map[string]catalog.Access{catalog.AnyBucket: catalog.ReadWrite}}
 
-func (r *request) signed() bool {
-	return r.header("Authorization") != "" || utils.IsPresignedURLAuth(r.fiber)
+func (r *request) signed() bool { return r.header("Authorization") != "" || r.presigned() }
+
+// presigned does not go by Expires or Signature alone, which a CDN's own signed links have too.
+func (r *request) presigned() bool {
+	return cmp.Or(r.query("X-Amz-Credential"), r.query("X-Amz-Signature"), r.query("X-Amz-Algorithm"), r.query("AWSAccessKeyId")) != ""
 }
 
 // authenticate checks the signature without reading the body, and sets r.caller and r.body.
@@ -78,7 +82,7 @@ func (s *server) authenticate(r *request) (err error) {
 		return s3err.GetAPIError(s3err.ErrUnsupportedAuthorizationMechanism)
 	}
 	length := int64(r.http.Request.Header.ContentLength())
-	form := signatureForm{presigned: utils.IsPresignedURLAuth(r.fiber), body: r.hasBody()}
+	form := signatureForm{presigned: r.presigned(), body: r.hasBody()}
 	payloadHash := r.header("X-Amz-Content-Sha256")
 	framed := utils.IsStreamingPayload(payloadHash)
 	if form.presigned && framed {

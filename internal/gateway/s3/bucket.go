@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"encoding/xml"
 	"strings"
 
 	"github.com/versity/versitygw/s3err"
@@ -21,13 +22,18 @@ func (s *server) createBucket(r *request) error {
 		}
 		var config struct {
 			LocationConstraint string
-			Other              []element `xml:",any"`
+			Other              []struct {
+				XMLName xml.Name
+				Content string `xml:",innerxml"`
+			} `xml:",any"`
 		}
 		if err := s.readXML(r, &config, claim); err != nil {
 			return err
 		}
-		if len(config.Other) > 0 {
-			return notImplemented("buckets with %s", config.Other[0].XMLName.Local)
+		for _, other := range config.Other {
+			if strings.TrimSpace(other.Content) != "" {
+				return notImplemented("buckets with %s", other.XMLName.Local)
+			}
 		}
 		if c := config.LocationConstraint; c != "" && c != s.Region {
 			return s3err.GetInvalidLocationConstraintErr(c)
@@ -83,6 +89,9 @@ func (s *server) listBuckets(r *request) error {
 	all, err := s.Catalog.Buckets(r.ctx)
 	if err != nil {
 		return err
+	}
+	if region := r.query("bucket-region"); region != "" && region != s.Region {
+		all = nil
 	}
 	type entry struct{ Name, CreationDate, BucketRegion string }
 	var result struct {

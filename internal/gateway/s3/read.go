@@ -3,14 +3,12 @@ package s3
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"strconv"
 	"strings"
 	"sync"
 
-	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -19,12 +17,6 @@ import (
 
 // maxRereads bounds how often a read starts again because its object was replaced under it.
 const maxRereads = 4
-
-// span is the bytes of an object that are wanted.
-type span struct {
-	offset, length int64
-	partial        bool
-}
 
 // A chooser picks the span of a version, or refuses that version. It may be called on any goroutine, at any time.
 type chooser func(*catalog.Object) (span, error)
@@ -137,7 +129,7 @@ func (s *server) open(ctx context.Context, bucket, key string, choose chooser) (
 func (r *request) chooser() (chooser, error) {
 	conditions, byteRange, ifRange := r.preconditions(""), r.header("Range"), r.header("If-Range")
 	var part int
-	if r.hasQuery("partNumber") {
+	if r.query("partNumber") != "" {
 		var err error
 		if part, err = r.partNumber(); err != nil {
 			return nil, err
@@ -157,25 +149,8 @@ func (r *request) chooser() (chooser, error) {
 		if ifRange != "" && unquoted(ifRange) != o.ETag() {
 			return span{length: o.Size}, nil
 		}
-		offset, length, partial, err := backend.ParseObjectRange(o.Size, byteRange)
-		return span{offset, length, partial}, err
+		return rangeSpan(o.Size, byteRange)
 	}, nil
-}
-
-// partSpan finds the nth part. An object that was written in one piece has one.
-func partSpan(o *catalog.Object, n int) (span, error) {
-	parts := o.Parts
-	if len(parts) == 0 {
-		parts = []catalog.PartSize{{Size: o.Size}}
-	}
-	if n > len(parts) {
-		return span{}, s3err.GetInvalidPartNumberRangeErr(int32(len(parts)), int32(n))
-	}
-	sp := span{length: parts[n-1].Size, partial: parts[n-1].Size > 0}
-	for _, p := range parts[:n-1] {
-		sp.offset += p.Size
-	}
-	return sp, nil
 }
 
 func (s *server) getObject(r *request) error {
@@ -186,9 +161,7 @@ func (s *server) getObject(r *request) error {
 	found, err := s.openPromptly(r, choose)
 	if found != nil {
 		r.identify(found.object)
-	}
-	if err == errNotModified {
-		r.describeFreshness(found.object)
+		r.describeRefusal(found.object, err)
 	}
 	if err != nil {
 		return err
@@ -209,10 +182,8 @@ func (s *server) headObject(r *request) error {
 	}
 	r.identify(o)
 	sp, err := choose(o)
-	if err == errNotModified {
-		r.describeFreshness(o)
-	}
 	if err != nil {
+		r.describeRefusal(o, err)
 		return err
 	}
 	r.describe(o, sp)
@@ -225,10 +196,15 @@ func (r *request) identify(o *catalog.Object) {
 	r.set("Last-Modified", o.Modified.UTC().Format(http.TimeFormat))
 }
 
-// describeFreshness gives a 304 the headers by which a cache knows how long to keep the object.
-func (r *request) describeFreshness(o *catalog.Object) {
-	r.set("Cache-Control", cmp.Or(r.query("response-cache-control"), o.Headers.CacheControl))
-	r.set("Expires", cmp.Or(r.query("response-expires"), o.Headers.Expires))
+// describeRefusal adds what a client needs to act on a chooser's error: how long a cache may keep the object, or its size.
+func (r *request) describeRefusal(o *catalog.Object, err error) {
+	switch {
+	case err == errNotModified:
+		r.set("Cache-Control", cmp.Or(r.query("response-cache-control"), o.Headers.CacheControl))
+		r.set("Expires", cmp.Or(r.query("response-expires"), o.Headers.Expires))
+	case err != nil && translate(err).StatusCode() == http.StatusRequestedRangeNotSatisfiable:
+		r.set("Content-Range", "bytes */"+strconv.FormatInt(o.Size, 10))
+	}
 }
 
 func (r *request) describe(o *catalog.Object, sp span) {
@@ -241,12 +217,12 @@ func (r *request) describe(o *catalog.Object, sp span) {
 	for name, value := range h.User {
 		r.http.Response.Header.Set("x-amz-meta-"+name, value)
 	}
-	if r.hasQuery("partNumber") && len(o.Parts) > 0 {
+	if r.query("partNumber") != "" && len(o.Parts) > 0 {
 		r.set("x-amz-mp-parts-count", strconv.Itoa(len(o.Parts)))
 	}
 	if sp.partial {
 		r.http.SetStatusCode(http.StatusPartialContent)
-		r.set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", sp.offset, sp.offset+sp.length-1, o.Size))
+		r.set("Content-Range", contentRange(sp, o.Size))
 	}
 	if sp.length == o.Size && strings.EqualFold(r.header("X-Amz-Checksum-Mode"), "ENABLED") {
 		r.setChecksum(o.Checksum, len(o.Parts))
@@ -260,4 +236,15 @@ func (s *server) getTagging(r *request) error {
 		return err
 	}
 	return r.writeXML("Tagging", struct{ TagSet struct{} }{})
+}
+
+// listAnnotations says that an object has none. The aws CLI asks if it is told to copy all properties.
+func (s *server) listAnnotations(r *request) error {
+	if _, err := s.lookup(r.ctx, r.bucket, r.key); err != nil {
+		return err
+	}
+	return r.writeXML("ListObjectAnnotationsOutput", struct {
+		Annotations     struct{}
+		AnnotationCount int
+	}{})
 }

@@ -1,9 +1,7 @@
 package s3
 
 import (
-	"bytes"
 	"context"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -27,11 +25,8 @@ import (
 )
 
 const (
-	maxKeyBytes  = 1024
-	maxXMLBytes  = 4 << 20 // enough to name 10,000 parts with their checksums
-	maxXMLMarks  = 1 << 19 // tags and attributes
-	bytesPerMark = 128     // of memory, to parse one
-	prefetched   = 8 << 10 // the HTTP server has read this much of a body before it calls us
+	maxKeyBytes = 1024
+	prefetched  = 8 << 10 // the HTTP server has read this much of a body before it calls us
 )
 
 // request is one exchange. It must not be used after its handler returns.
@@ -75,6 +70,7 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 			s.complain(r.op, r.bucket, r.key, err)
 		}
 		writeError(c, told, id)
+		r.set("x-amz-bucket-region", s.Region) // a client that has signed for another finds ours here, since a HEAD gets no body
 		result = told.BaseError().Code
 		// Overload and a full archive are refusals by design, which the status shows in other ways.
 		broken := told.StatusCode() == http.StatusInternalServerError || told.StatusCode() == http.StatusServiceUnavailable
@@ -246,7 +242,7 @@ func (r *request) joinLines() {
 	lines := make(map[string][]string)
 	for name, value := range h.All() {
 		lower := strings.ToLower(string(name))
-		if slices.ContainsFunc(joinedHeaders, func(prefix string) bool { return strings.HasPrefix(lower, prefix) }) {
+		if hasAnyPrefix(lower, joinedHeaders...) {
 			lines[lower] = append(lines[lower], string(value))
 		}
 	}
@@ -292,58 +288,9 @@ func (r *request) set(name, value string) {
 	}
 }
 
-// readXML decodes the body, which must match its Content-MD5 and the checksum, if there are any.
-func (s *server) readXML(r *request, into any, checksum claim) error {
-	if r.body.size > maxXMLBytes {
-		return s3err.GetMaxMessageLengthExceeded(maxXMLBytes)
-	}
-	body, err := r.checkedBody(checksum)
-	if err != nil {
-		return err
-	}
-	defer body.finish()
-	size := int(r.body.size)
-	release, err := s.xmlText.Take(r.ctx, admission.Need{Bytes: size + bytes.MinRead})
-	if err != nil {
-		return err
-	}
-	defer release()
-	text := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead)) // which never has to grow
-	if _, err := text.ReadFrom(body); err != nil {
-		return err
-	}
-	marks := bytes.Count(text.Bytes(), []byte("<")) + bytes.Count(text.Bytes(), []byte("="))
-	if marks > maxXMLMarks {
-		return errMalformedXML
-	}
-	if r.releaseXML, err = s.xmlParsed.Take(r.ctx, admission.Need{Bytes: 2*size + marks*bytesPerMark}); err != nil {
-		return err
-	}
-	document := text.Bytes()
-	if _, namesKeys := into.(*deletions); namesKeys {
-		document = shield(document)
-	}
-	if xml.Unmarshal(document, into) != nil {
-		return errMalformedXML
-	}
-	return nil
-}
-
-// writeXML answers with a document whose root has the given name.
-func (r *request) writeXML(root string, document any) error {
-	r.http.SetContentType("application/xml")
-	r.http.SetBodyString(xml.Header)
-	e := xml.NewEncoder(r.http)
-	name := xml.Name{Space: "http://s3.amazonaws.com/doc/2006-03-01/", Local: root}
-	return errors.Join(e.EncodeElement(document, xml.StartElement{Name: name}), e.Close())
-}
-
 func (r *request) noContent() error {
 	r.http.SetStatusCode(http.StatusNoContent)
 	return nil
 }
 
 func quoted(etag string) string { return `"` + etag + `"` }
-
-// xmlTime keeps whole seconds only, so that listings agree with Last-Modified.
-func xmlTime(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05") + ".000Z" }

@@ -44,6 +44,8 @@ var operations = []operation{
 	{"ListParts", "GET", onObject, "uploadId", false, read, (*server).listParts,
 		[]string{"max-parts", "part-number-marker"}},
 	{"GetObjectTagging", "GET", onObject, "tagging", false, read, (*server).getTagging, []string{"versionId"}},
+	{"ListObjectAnnotations", "GET", onObject, "annotation", false, read, (*server).listAnnotations,
+		[]string{"versionId", "max-annotation-results", "annotation-prefix"}},
 	{"GetObjectAttributes", "GET", onObject, "attributes", false, read, (*server).getAttributes, []string{"versionId"}},
 	{"GetObject", "GET", onObject, "", false, read, (*server).getObject, readParams},
 	{"HeadObject", "HEAD", onObject, "", false, read, (*server).headObject, readParams},
@@ -74,29 +76,10 @@ var operations = []operation{
 	{"DeleteBucket", "DELETE", onBucket, "", false, write, (*server).deleteBucket, nil},
 
 	{"ListBuckets", "GET", onService, "", false, catalog.NoAccess, (*server).listBuckets,
-		[]string{"prefix", "max-buckets", "continuation-token"}},
+		[]string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
 }
 
 func (op *operation) changes() bool { return op.needs == add || op.needs == write }
-
-// amzHeaders are the x-amz headers that we honour, with the only values that we honour where that matters.
-// Names under x-amz-meta- and x-amz-checksum- are judged by the operations.
-var amzHeaders = map[string][]string{
-	"content-sha256": nil, "date": nil, "decoded-content-length": nil, "trailer": nil,
-	"sdk-checksum-algorithm": nil, "metadata-directive": nil, "mp-object-size": nil,
-	"copy-source": nil, "copy-source-range": nil, "copy-source-if-match": nil, "copy-source-if-none-match": nil,
-	"copy-source-if-modified-since": nil, "copy-source-if-unmodified-since": nil,
-	"object-attributes": nil, "max-parts": nil, "part-number-marker": nil,
-
-	// These ask for nothing, or for what is so anyway.
-	"user-agent": nil, "api-version": nil, "te": nil, "request-payer": nil, "bypass-governance-retention": nil,
-	"tagging-directive":          nil,
-	"tagging":                    {""},
-	"acl":                        {"", "private", "bucket-owner-full-control"},
-	"storage-class":              {"", "STANDARD"},
-	"object-ownership":           {"BucketOwnerEnforced"},
-	"bucket-object-lock-enabled": {"false", "False"},
-}
 
 // route finds the operation that a request asks for, and refuses one that asks for more than we do.
 func route(r *request) (*operation, error) {
@@ -116,46 +99,17 @@ func route(r *request) (*operation, error) {
 		return nil, notImplemented("this operation")
 	}
 	op := &operations[i]
-	for param := range r.http.QueryArgs().All() {
-		// Parameters that start with "x-" are a client's own, or were taken as a signature or as headers.
-		name := string(param)
-		lower := strings.ToLower(name)
-		ignored := strings.HasPrefix(lower, "x-") && (r.hasQuery("X-Amz-Signature") || !strings.HasPrefix(lower, "x-amz-"))
-		if !ignored && name != op.selector && !slices.Contains(op.params, name) {
-			return nil, notImplemented("%s with ?%s", method, name)
-		}
-	}
-	if err := checkVersion(r.query("versionId")); err != nil {
+	if err := checkQuery(r, op); err != nil {
 		return nil, err
 	}
 	if op.changes() && !slices.Contains(conditional, op.name) && (r.hasHeader("If-Match") || r.preconditions("") != preconditions{}) {
 		return nil, notImplemented("conditions on %s, but only on %s", op.name, strings.Join(conditional, ", "))
 	}
-	return op, checkHeaders(r)
+	return op, checkHeaders(r, op)
 }
 
 // conditional are the changes that honour If-Match and If-None-Match.
 var conditional = []string{"PutObject", "CopyObject", "CompleteMultipartUpload", "DeleteObject"}
-
-func checkHeaders(r *request) error {
-	if r.header("Content-Range") != "" {
-		return notImplemented("writes to a part of an object")
-	}
-	for header, value := range r.http.Request.Header.All() {
-		name, ours := strings.CutPrefix(strings.ToLower(string(header)), "x-amz-")
-		if !ours || strings.HasPrefix(name, "meta-") || strings.HasPrefix(name, "checksum-") {
-			continue
-		}
-		values, known := amzHeaders[name]
-		if !known {
-			return notImplemented("x-amz-%s", name)
-		}
-		if values != nil && !slices.Contains(values, string(value)) {
-			return notImplemented("x-amz-%s: %s", name, value)
-		}
-	}
-	return nil
-}
 
 // onlyVersion is S3's name for an object's version in a bucket that never had versioning.
 const onlyVersion = "null"

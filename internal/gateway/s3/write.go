@@ -278,25 +278,6 @@ func (s *server) openSource(r *request, from source, byteRange string) (*downloa
 	return s.download(r.ctx, from.bucket, found), nil
 }
 
-func copySpan(size int64, byteRange string) (span, error) {
-	sp := span{length: size}
-	if byteRange != "" {
-		var first, last int64
-		fmt.Sscanf(byteRange, "bytes=%d-%d", &first, &last)
-		if first < 0 || last < first || byteRange != fmt.Sprintf("bytes=%d-%d", first, last) {
-			return sp, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceRange, byteRange)
-		}
-		if last >= size {
-			return sp, s3err.GetInvalidRangeErr(byteRange, size)
-		}
-		sp = span{offset: first, length: last - first + 1}
-	}
-	if sp.length > maxWriteBytes {
-		return sp, s3err.GetCopySourceObjectTooLargeErr(maxWriteBytes)
-	}
-	return sp, nil
-}
-
 type copyResult struct {
 	ETag, LastModified string
 	Checksum           *element
