@@ -33,9 +33,8 @@ var honouredHeaders = strings.Fields("content-sha256 date decoded-content-length
 
 // idleHeaders ask for nothing, or with the values listed for what is so anyway.
 var idleHeaders = map[string][]string{
-	"user-agent": nil, "api-version": nil, "te": nil, "request-payer": nil, "bypass-governance-retention": nil,
+	"user-agent": nil, "api-version": nil, "te": nil, "mfa": nil, "request-payer": nil, "bypass-governance-retention": nil,
 	"cf-id": nil, "request-id": nil, "id-2": nil, "source-account": nil, "source-arn": nil, // which proxies add
-	"security-token": nil, "mfa": nil, // no key here needs more proof than its secret
 
 	"acl":                          {"private", "bucket-owner-read", "bucket-owner-full-control"},
 	"grant-full-control":           {"id=" + theOwner.ID, "id=" + quoted(theOwner.ID)},

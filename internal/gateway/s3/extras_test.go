@@ -18,7 +18,7 @@ func TestAHeaderThatAsksForNothingIsAccepted(t *testing.T) {
 		{"X-Amz-Acl", "bucket-owner-read"}, {"X-Amz-Grant-Full-Control", `id="regrow"`},
 		{"X-Amz-Expected-Bucket-Owner", "regrow"}, {"X-Amz-Source-Expected-Bucket-Owner", "regrow"},
 		{"X-Amz-Object-Ownership", "ObjectWriter"}, {"X-Amz-Bucket-Namespace", "global"},
-		{"X-Amz-Cf-Id", "abc"}, {"X-Amz-Request-Id", "abc"}, {"X-Amz-Security-Token", "abc"}, {"X-Amz-Mfa", "device 123456"},
+		{"X-Amz-Cf-Id", "abc"}, {"X-Amz-Request-Id", "abc"}, {"X-Amz-Mfa", "device 123456"},
 	} {
 		f.want(200, "PUT", "/k", data, h...)
 		f.want(200, "PUT", "/copy", nil, append(h, "X-Amz-Copy-Source", bucket+"/k")...)

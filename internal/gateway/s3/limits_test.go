@@ -123,8 +123,7 @@ func TestTheMostPartsWithTheLongestChecksums(t *testing.T) {
 		p := &catalog.Part{Number: n, Size: partSize, Checksum: catalog.Checksum{Algorithm: "SHA512", Value: random(sha512.Size)}}
 		fmt.Fprintf(manifest, "  <Part>\n    <PartNumber>%d</PartNumber>\n    <ETag>&quot;%s&quot;</ETag>\n    <ChecksumSHA512>%s</ChecksumSHA512>\n  </Part>\n",
 			n, partTag(p), checksumText(p.Checksum, 0))
-		w, _ := void{}.Write(t.Context(), 0, stripe.Label{}, http.NoBody, p.Size)
-		p.Extents = w.Extents
+		p.Extents, _ = void{}.Write(t.Context(), 0, stripe.Label{}, http.NoBody, p.Size)
 		puts.Go(func() error { return f.catalog.PutPart(t.Context(), u, p) })
 	}
 	f.must(puts.Wait())

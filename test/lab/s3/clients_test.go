@@ -28,6 +28,7 @@ import (
 type tools struct {
 	*labtest.Cluster
 	t    *testing.T
+	bin  string // where the clients are
 	home string
 	key  load.Credentials
 }
@@ -35,7 +36,7 @@ type tools struct {
 func startTools(t *testing.T, flags ...string) tools {
 	c := labtest.Start(t, flags...)
 	f := c.File()
-	return tools{c, t, t.TempDir(), load.Credentials{AccessKey: f.AccessKey, SecretKey: f.SecretKey, Region: f.Region}}
+	return tools{c, t, "/usr/bin", t.TempDir(), load.Credentials{AccessKey: f.AccessKey, SecretKey: f.SecretKey, Region: f.Region}}
 }
 
 // url is the first gateway of the nth site.
@@ -49,7 +50,7 @@ func (x tools) try(env []string, program string, args ...string) (string, error)
 	ctx, cancel := context.WithTimeout(x.t.Context(), 5*time.Minute)
 	defer cancel()
 	var stderr bytes.Buffer
-	cmd := exec.CommandContext(ctx, "/usr/bin/"+program, args...)
+	cmd := exec.CommandContext(ctx, filepath.Join(x.bin, program), args...)
 	cmd.Dir, cmd.Stderr = x.home, &stderr
 	cmd.Env = append(env, "HOME="+x.home, "PATH=/usr/bin:/bin", "LC_ALL=C.UTF-8",
 		"AWS_ACCESS_KEY_ID="+x.key.AccessKey, "AWS_SECRET_ACCESS_KEY="+x.key.SecretKey,
@@ -184,10 +185,11 @@ func TestBoto3(t *testing.T) {
 	x.empty()
 }
 
-func TestRclone(t *testing.T) {
-	x := startTools(t)
+func TestRclone(t *testing.T) { startTools(t).useRclone() }
+
+func (x tools) useRclone() {
 	rclone := func(site int, args ...string) {
-		t.Helper()
+		x.t.Helper()
 		x.run([]string{
 			"RCLONE_CONFIG_LAB_TYPE=s3", "RCLONE_CONFIG_LAB_PROVIDER=Other", "RCLONE_CONFIG_LAB_ENV_AUTH=true",
 			"RCLONE_CONFIG_LAB_REGION=" + x.key.Region, "RCLONE_CONFIG_LAB_ENDPOINT=" + x.url(site),
