@@ -5,7 +5,7 @@
 //
 // It keeps to these rules:
 //   - Nothing is read or revealed, health and CORS rules aside, before the signature and the key's grant are checked.
-//   - A request with a parameter or an x-amz header that we do not honour is answered NotImplemented.
+//   - A request whose parameters or x-amz headers ask for something that would not be done is answered NotImplemented.
 //   - A request to a host that we do not know is refused, since its bucket may be in the host or in the path.
 //   - A body reaches io.EOF only if it is complete and matches every checksum that came with it.
 //   - No byte of an object is sent before a linearizable lookup has confirmed its version, unless it can never change.
