@@ -51,7 +51,7 @@ func (s *server) getAttributes(r *request) error {
 	if err := r.preconditions("").check(o); err != nil {
 		return err
 	}
-	r.http.Response.Header.Del("ETag") // by which clients tell a server that has answered a plain GET
+	r.response.Header.Del("ETag") // by which clients tell a server that has answered a plain GET
 	var a objectAttributes
 	for name := range wanted {
 		switch {

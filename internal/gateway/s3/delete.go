@@ -100,6 +100,7 @@ func (s *server) deleteObjects(r *request) error {
 	}
 	var result struct{ Deleted, Error []outcome }
 	var gone error
+	r.keepAlive()
 	for i, err := range s.deleteAll(r, batch.Object) {
 		o := outcome{Key: echo(batch.Object[i].Key), VersionID: batch.Object[i].VersionID}
 		logged := logbook.Entry{Key: batch.Object[i].Key, Status: http.StatusOK, Result: succeeded}

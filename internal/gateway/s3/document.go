@@ -26,18 +26,22 @@ func (s *server) detachDocument(r *request) {
 	if answer.IsBodyStream() || cap(answer.Body()) <= keptBytes {
 		return
 	}
-	text, socket := answer.SwapBody(nil), r.conn.Conn
+	text := answer.SwapBody(nil)
+	answer.SetBodyStream(s.newDocument(r.conn, text), len(text))
+}
+
+func (s *server) newDocument(conn *clientConn, text []byte) document {
 	size, hasRoom := int64(cap(text)), false
 	stop := setAlarm(stallTime, func() {
 		hasRoom = s.slowAnswers.TryAcquire(size)
 		if !hasRoom {
-			socket.Close()
+			conn.Conn.Close()
 		}
 	})
-	answer.SetBodyStream(document{bytes.NewReader(text), sync.OnceFunc(func() {
+	return document{bytes.NewReader(text), sync.OnceFunc(func() {
 		stop()
 		if hasRoom {
 			s.slowAnswers.Release(size)
 		}
-	})}, len(text))
+	})}
 }

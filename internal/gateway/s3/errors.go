@@ -83,13 +83,13 @@ func translate(err error) s3err.S3Error {
 	return s3err.GetAPIError(s3err.ErrInternalError)
 }
 
-func writeError(c *fasthttp.RequestCtx, e s3err.S3Error, requestID string) {
-	c.SetStatusCode(e.StatusCode())
+func writeError(answer *fasthttp.Response, e s3err.S3Error, requestID string) {
+	answer.SetStatusCode(e.StatusCode())
 	if e.StatusCode() == http.StatusNotModified { // it has no body, and a cache gives its headers to the object
 		return
 	}
-	c.SetContentType("application/xml")
-	c.SetBody(e.XMLBody(requestID, ""))
+	answer.Header.SetContentType("application/xml")
+	answer.SetBody(e.XMLBody(requestID, ""))
 }
 
 // refuseUnparsed answers a request that never reached handle.
@@ -109,5 +109,5 @@ func refuseUnparsed(c *fasthttp.RequestCtx, err error) {
 	} else if errors.Is(err, io.ErrUnexpectedEOF) {
 		answer = s3err.GetAPIError(s3err.ErrIncompleteBody)
 	}
-	writeError(c, answer, "")
+	writeError(&c.Response, answer, "")
 }

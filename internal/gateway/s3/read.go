@@ -21,7 +21,7 @@ const maxRereads = 4
 // A chooser picks the span of a version, or refuses that version. It may be called on any goroutine, at any time.
 type chooser func(*catalog.Object) (span, error)
 
-// reading is a span of one version on its way from the archive. Its other fields are valid once done is closed.
+// reading is a span of one version on its way from the archive. Its body and err are valid once done is closed.
 type reading struct {
 	object *catalog.Object
 	cancel context.CancelFunc
@@ -36,10 +36,10 @@ type reading struct {
 func (s *server) startReading(ctx context.Context, bucket string, o *catalog.Object, choose chooser) *reading {
 	ctx, cancel := context.WithCancel(ctx)
 	r := &reading{object: o, cancel: cancel, done: make(chan struct{}), body: http.NoBody}
+	r.span, r.err = choose(o)
+	r.refused = r.err != nil
 	go func() {
 		defer close(r.done)
-		r.span, r.err = choose(o)
-		r.refused = r.err != nil
 		if r.refused || r.span.length == 0 {
 			return
 		}
@@ -98,11 +98,15 @@ func (s *server) lookAhead(ctx context.Context, bucket, key string, choose choos
 }
 
 // open starts to read a key's current version. If the chooser refuses it, open returns the reading with the error, closed.
-func (s *server) open(ctx context.Context, bucket, key string, choose chooser) (*reading, error) {
+// Otherwise it calls accepted, before it waits for the first bytes.
+func (s *server) open(ctx context.Context, bucket, key string, choose chooser, accepted func()) (*reading, error) {
 	o, r, err := s.lookAhead(ctx, bucket, key, choose)
 	for rereads := 0; err == nil; rereads++ {
 		if r == nil {
 			r = s.startReading(ctx, bucket, o, choose)
+		}
+		if !r.refused {
+			accepted()
 		}
 		<-r.done
 		if r.err == nil {
@@ -167,7 +171,7 @@ func (s *server) getObject(r *request) error {
 		return err
 	}
 	r.describe(found.object, found.span)
-	r.http.SetBodyStream(s.download(r.ctx, r.bucket, found).queue(), int(found.span.length))
+	r.response.SetBodyStream(s.download(r.ctx, r.bucket, found).queue(), int(found.span.length))
 	return nil
 }
 
@@ -187,7 +191,7 @@ func (s *server) headObject(r *request) error {
 		return err
 	}
 	r.describe(o, sp)
-	r.http.Response.Header.SetContentLength(int(sp.length))
+	r.response.Header.SetContentLength(int(sp.length))
 	return nil
 }
 
@@ -215,13 +219,13 @@ func (r *request) describe(o *catalog.Object, sp span) {
 		r.set(f.name, cmp.Or(r.query(f.override), *f.value))
 	}
 	for name, value := range h.User {
-		r.http.Response.Header.Set("x-amz-meta-"+name, value)
+		r.response.Header.Set("x-amz-meta-"+name, value)
 	}
 	if r.query("partNumber") != "" && len(o.Parts) > 0 {
 		r.set("x-amz-mp-parts-count", strconv.Itoa(len(o.Parts)))
 	}
 	if sp.partial {
-		r.http.SetStatusCode(http.StatusPartialContent)
+		r.response.SetStatusCode(http.StatusPartialContent)
 		r.set("Content-Range", contentRange(sp, o.Size))
 	}
 	if sp.length == o.Size && strings.EqualFold(r.header("X-Amz-Checksum-Mode"), "ENABLED") {

@@ -18,13 +18,13 @@ func (s *server) record(r *request, id, result string, took time.Duration) {
 	cut := func(name string, most int) string { return name[:min(len(name), most)] }
 	e := logbook.Entry{
 		ID: id, Who: r.who, Client: r.http.RemoteIP().String(), Op: r.op, Bucket: cut(r.bucket, 64), Key: cut(r.key, maxKeyBytes),
-		Source: r.copied, Status: r.http.Response.StatusCode(), Result: result, Bytes: r.body.size, Millis: took.Milliseconds(),
+		Source: r.copied, Status: r.response.StatusCode(), Result: result, Bytes: r.body.size, Millis: took.Milliseconds(),
 	}
 	if r.op == unrouted && slices.ContainsFunc(operations, func(op operation) bool { return op.method == string(r.http.Method()) }) {
 		e.Op = string(r.http.Method())
 	}
-	if r.http.Response.IsBodyStream() {
-		e.Bytes = int64(r.http.Response.Header.ContentLength())
+	if r.response.IsBodyStream() {
+		e.Bytes = int64(r.response.Header.ContentLength())
 	}
 	var changes, others []logbook.Entry
 	add := func(e logbook.Entry) {

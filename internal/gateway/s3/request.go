@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -29,7 +30,7 @@ const (
 	prefetched  = 8 << 10 // the HTTP server has read this much of a body before it calls us
 )
 
-// request is one exchange. It must not be used after its handler returns.
+// request is one exchange. It must not be used after its answer is complete.
 type request struct {
 	http  *fasthttp.RequestCtx
 	fiber fiber.Ctx
@@ -37,6 +38,10 @@ type request struct {
 	ctx   context.Context // ends when the client has gone
 	// commit is for changes to the catalog. None is sent once the client has gone, but one that was sent is seen through.
 	commit context.Context
+
+	response   *fasthttp.Response // that of http, until keepAlive
+	finishCORS func()
+	working    chan struct{} // is closed by keepAlive; nil if the answer may not begin early
 
 	op          string
 	bucket, key string
@@ -52,12 +57,22 @@ type request struct {
 }
 
 func (s *server) handle(c *fasthttp.RequestCtx) {
-	start, id := time.Now(), utils.NewS3RequestID()
-	view := s.fiber.AcquireCtx(c)
-	defer s.fiber.ReleaseCtx(view)
 	conn := underlying(c.Conn())
-	r := &request{http: c, fiber: view, conn: conn, ctx: conn.ctx, op: unrouted, body: payload{err: io.EOF}}
-	c.Response.Header.DisableNormalizing() // clients keep the case of user metadata's names
+	r := &request{http: c, response: &c.Response, conn: conn, ctx: conn.ctx, op: unrouted, body: payload{err: io.EOF}}
+	if r.mayBeKeptAlive() {
+		s.serveKeptAlive(r)
+	} else {
+		s.serve(r)
+	}
+	s.detachDocument(r)
+}
+
+// serve makes a request's response, and records it.
+func (s *server) serve(r *request) {
+	start, id := time.Now(), utils.NewS3RequestID()
+	r.fiber = s.fiber.AcquireCtx(r.http)
+	defer s.fiber.ReleaseCtx(r.fiber)
+	r.response.Header.DisableNormalizing() // clients keep the case of user metadata's names
 	r.set("x-amz-request-id", id)
 
 	result := succeeded
@@ -69,7 +84,7 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 		if told.StatusCode() >= 500 && told.StatusCode() != http.StatusNotImplemented && !errors.Is(err, admission.ErrOverloaded) {
 			s.complain(r.op, r.bucket, r.key, err)
 		}
-		writeError(c, told, id)
+		writeError(r.response, told, id)
 		r.set("x-amz-bucket-region", s.Region) // a client that has signed for another finds ours here, since a HEAD gets no body
 		result = told.BaseError().Code
 		// Overload and a full archive are refusals by design, which the status shows in other ways.
@@ -81,20 +96,19 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 	if w := r.body.wire; w != nil && w.seated {
 		s.stallSeats.Release(1)
 	}
-	if n := c.Request.Header.ContentLength(); r.hasBody() && (n < 0 || n > prefetched) && !r.body.complete() {
-		c.SetConnectionClose()
-		conn.unread.Store(true)
+	if n := r.http.Request.Header.ContentLength(); r.hasBody() && (n < 0 || n > prefetched) && !r.body.complete() {
+		r.response.SetConnectionClose()
+		r.conn.unread.Store(true)
 	}
 	if s.Record != nil && r.op != "" {
 		s.record(r, id, result, time.Since(start))
 	}
 	if s.Counter != nil && r.op != "" {
-		s.Counter.count(r.began, c.Response.StatusCode())
+		s.Counter.count(r.began, r.response.StatusCode())
 	}
 	if s.Observe != nil && r.op != "" {
-		s.Observe(r.op, c.Response.StatusCode(), time.Since(start))
+		s.Observe(r.op, r.response.StatusCode(), time.Since(start))
 	}
-	s.detachDocument(r)
 }
 
 func (s *server) answer(r *request) (err error) {
@@ -131,7 +145,8 @@ func (s *server) answer(r *request) (err error) {
 	if err != nil {
 		return err
 	}
-	defer finishCORS()
+	r.finishCORS = sync.OnceFunc(finishCORS)
+	defer r.finishCORS()
 	if err := s.authenticate(r); err != nil {
 		return err
 	}
@@ -202,13 +217,13 @@ func (s *server) healthCheck(r *request) func() error {
 }
 
 func (r *request) health(err error) {
-	r.http.SetContentType("text/plain; charset=utf-8")
+	r.response.Header.SetContentType("text/plain; charset=utf-8")
 	if err != nil {
-		r.http.SetStatusCode(http.StatusServiceUnavailable)
-		fmt.Fprintln(r.http, err)
+		r.response.SetStatusCode(http.StatusServiceUnavailable)
+		fmt.Fprintln(r.response.BodyWriter(), err)
 		return
 	}
-	fmt.Fprintln(r.http, "ok")
+	fmt.Fprintln(r.response.BodyWriter(), "ok")
 }
 
 // ValidBucketName says whether S3 allows a bucket to have this name.
@@ -284,12 +299,12 @@ func parseCount(name, text string, most int) (int, error) {
 // set adds a header to the answer, unless its value is empty.
 func (r *request) set(name, value string) {
 	if value != "" {
-		r.http.Response.Header.Set(name, value)
+		r.response.Header.Set(name, value)
 	}
 }
 
 func (r *request) noContent() error {
-	r.http.SetStatusCode(http.StatusNoContent)
+	r.response.SetStatusCode(http.StatusNoContent)
 	return nil
 }
 

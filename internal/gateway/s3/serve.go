@@ -11,9 +11,10 @@
 //   - No byte of an object is sent before a linearizable lookup has confirmed its version, unless it can never change.
 //   - A whole object is neither sent to its end nor copied unless its bytes have the MD5 that the catalog has.
 //   - A read that fails after its first byte breaks the connection.
+//   - An answer says 200 before its outcome is known only to a client that then looks for a failure in its body.
 //   - A request is admitted or refused before it reads its body or takes memory, and ends when its client has gone.
 //   - No change is sent to the catalog once its client's close has arrived.
-//   - Every request is recorded before its answer starts, and never with its query, which may hold a signature.
+//   - Every request is recorded before its client hears the outcome, and never with its query, which may hold a signature.
 //
 // docs/s3.md lists the operations and the limits.
 package s3
@@ -75,7 +76,7 @@ type Options struct {
 	SlowAnswers        int // the bytes of XML that may wait for slow clients
 
 	Ready, Live func() error                                    // answer GET /healthz and /livez
-	Observe     func(op string, status int, took time.Duration) // as each answer starts; may be nil
+	Observe     func(op string, status int, took time.Duration) // as each outcome is known; may be nil
 	Record      func(logbook.Kind, ...logbook.Entry)            // likewise
 	Counter     *Counter                                        // may be nil
 	Rations     *Rations                                        // may be nil

@@ -271,7 +271,7 @@ func (s *server) openSource(r *request, from source, byteRange string) (*downloa
 			return span{}, errPrecondition
 		}
 		return copySpan(o.Size, byteRange)
-	}))
+	}), r.keepAlive)
 	if err != nil {
 		return nil, err
 	}

@@ -74,9 +74,9 @@ func decodeXML(document []byte, into any) error {
 
 // writeXML answers with a document whose root has the given name.
 func (r *request) writeXML(root string, document any) error {
-	r.http.SetContentType("application/xml")
-	r.http.SetBodyString(xml.Header)
-	e := xml.NewEncoder(r.http)
+	r.response.Header.SetContentType("application/xml")
+	r.response.SetBodyString(xml.Header)
+	e := xml.NewEncoder(r.response.BodyWriter())
 	name := xml.Name{Space: "http://s3.amazonaws.com/doc/2006-03-01/", Local: root}
 	return errors.Join(e.EncodeElement(document, xml.StartElement{Name: name}), e.Close())
 }

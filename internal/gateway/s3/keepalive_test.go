@@ -1,0 +1,206 @@
+package s3
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/metatest"
+)
+
+// slowNodes store no verdict, and so end no change, until the test says how that has gone.
+type slowNodes struct {
+	slow   atomic.Bool
+	ended  chan struct{}
+	err    error
+	status atomic.Int64 // that was last observed
+}
+
+func (n *slowNodes) Wanted() bool                        { return n.slow.Load() }
+func (*slowNodes) AwaitRoom(context.Context, bool) error { return nil }
+
+func (n *slowNodes) WriteVerdicts(ctx context.Context, _ stripe.Group, _ []byte) error {
+	select {
+	case <-n.ended:
+		return n.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (n *slowNodes) end(err error) {
+	n.err = err
+	close(n.ended)
+}
+
+var fromSDK = []string{"Amz-Sdk-Invocation-Id", "1", "Origin", "https://maps.example.org"}
+
+// startSlow gives a request of each kind that may take long, by the root of its answer.
+func startSlow(t *testing.T, headers ...string) (*fixture, *slowNodes, map[string]*http.Request) {
+	t.Parallel()
+	n := &slowNodes{ended: make(chan struct{})}
+	f := start(t, func(o *Options) {
+		o.Catalog = catalog.New([]*clientv3.Client{metatest.Start(t)})
+		o.Catalog.RequireVerdicts(n)
+		o.Observe = func(_ string, status int, _ time.Duration) { n.status.Store(int64(status)) }
+	})
+	f.want(200, "PUT", "?cors", []byte("<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>"+
+		"<AllowedMethod>PUT</AllowedMethod><AllowedMethod>POST</AllowedMethod></CORSRule></CORSConfiguration>"))
+	f.want(200, "PUT", "/k", []byte("scene"))
+	upload := "/up?uploadId=" + f.beginUpload(root, "up")
+	tag := f.want(200, "PUT", upload+"&partNumber=1", []byte("part")).Header.Get("ETag")
+	n.slow.Store(true)
+	copying := append([]string{"X-Amz-Copy-Source", bucket + "/k"}, headers...)
+	return f, n, map[string]*http.Request{
+		"CopyObjectResult": f.request("PUT", "/copy", nil, copying...),
+		"CopyPartResult":   f.request("PUT", upload+"&partNumber=1", nil, copying...),
+		"DeleteResult":     f.request("POST", "?delete", longBatch(), headers...),
+		"CompleteMultipartUploadResult": f.request("POST", upload,
+			[]byte("<C><Part><PartNumber>1</PartNumber><ETag>"+tag+"</ETag></Part></C>"), headers...),
+	}
+}
+
+// longBatch has more keys than are deleted at once, and an answer of more than keptBytes.
+func longBatch() []byte {
+	batch := []byte("<Delete>")
+	for i := range deletesAtOnce + 1 {
+		batch = fmt.Appendf(batch, "<Object><Key>%0200d</Key></Object>", i)
+	}
+	return append(batch, "</Delete>"...)
+}
+
+// awaitSpaces returns once an answer has begun and been kept alive. Its whole body is still to be read.
+func (f *fixture) awaitSpaces(answer *http.Response, err error) *http.Response {
+	f.Helper()
+	f.must(err)
+	body := bufio.NewReader(answer.Body)
+	if start, _ := body.Peek(len(xml.Header) + 2); answer.StatusCode != 200 || string(start) != xml.Header+"  " {
+		f.Fatalf("the answer begins with %s %q", answer.Status, start)
+	}
+	answer.Body = io.NopCloser(body)
+	return answer
+}
+
+func TestALongAnswerIsKeptAliveAndThenTellsTheOutcome(t *testing.T) {
+	for _, result := range []string{"CopyObjectResult", "CopyPartResult", "CompleteMultipartUploadResult", "DeleteResult"} {
+		for _, failure := range []error{nil, stripe.ErrNoPlacement} {
+			t.Run(fmt.Sprint(result, " ", failure), func(t *testing.T) {
+				f, nodes, requests := startSlow(t, fromSDK...)
+				answer := f.awaitSpaces(f.Options().HTTPClient.Do(requests[result]))
+				if h := answer.Header; h.Get("Access-Control-Allow-Origin") != "*" || h.Get("X-Amz-Request-Id") == "" {
+					t.Errorf("its headers are %v", h)
+				}
+				nodes.end(failure)
+				var doc struct {
+					XMLName        xml.Name
+					Code, ETag     string
+					Deleted, Error []struct{}
+				}
+				f.must(xml.Unmarshal(f.read(answer, nil).body, &doc))
+				right := doc.XMLName.Local == result && nodes.status.Load() == 200
+				switch {
+				case failure == nil:
+					right = right && (doc.ETag != "" || len(doc.Deleted) == deletesAtOnce+1)
+				case result == "DeleteResult":
+					right = right && len(doc.Error) == deletesAtOnce+1
+				default:
+					right = doc.XMLName.Local == "Error" && doc.Code == "ServiceUnavailable" && nodes.status.Load() == 503
+				}
+				if !right {
+					t.Errorf("it says %+v, and counts as %d", doc, nodes.status.Load())
+				}
+				f.holds("/k", []byte("scene")) // on the same connection
+			})
+		}
+	}
+}
+
+func TestAClientThatMayLookOnlyAtTheStatusWaitsForIt(t *testing.T) {
+	f, nodes, requests := startSlow(t, "User-Agent", "GDAL/3.9.0")
+	time.AfterFunc(3*keepAliveEvery, func() { nodes.end(stripe.ErrNoPlacement) })
+	if r := f.send(requests["CopyObjectResult"]); r.StatusCode != 503 {
+		t.Errorf("got %s", r.Status)
+	}
+}
+
+// Older SDKs would read an Error document as a batch in which no key has failed.
+func TestABatchThatFailsAsAWholeAfterItsAnswerHasBegunBreaksTheConnection(t *testing.T) {
+	f, nodes, _ := startSlow(t)
+	nodes.slow.Store(false)
+	f.answers(root, 200, "PUT -new")
+	nodes.slow.Store(true)
+	answer := f.awaitSpaces(f.Options().HTTPClient.Do(f.request("POST", "-new?delete", longBatch(), fromSDK...)))
+	nodes.slow.Store(false)
+	f.answers(root, 204, "DELETE -new")
+	nodes.end(nil)
+	if body, err := io.ReadAll(answer.Body); !errors.Is(err, io.ErrUnexpectedEOF) || bytes.Contains(body, []byte("<Error")) {
+		t.Errorf("got %q, %v", body, err)
+	}
+}
+
+func TestAnAnswerThatIsKeptAliveKeepsItsPlaceInAPipeline(t *testing.T) {
+	f, nodes, requests := startSlow(t, "User-Agent", "rclone/v1.60.1")
+	var pipeline bytes.Buffer
+	for _, r := range []*http.Request{f.request("GET", "/k", nil), requests["CopyObjectResult"], f.request("GET", "/copy", nil)} {
+		f.must(r.Write(&pipeline))
+	}
+	c := f.dial(f.request("GET", "/k", nil))
+	f.must(second(c.Write(pipeline.Bytes())))
+	answers := bufio.NewReader(c)
+	for _, want := range []string{"scene", "scene", "</CopyObjectResult>", "scene"} {
+		answer, err := http.ReadResponse(answers, nil)
+		if want != "scene" {
+			answer = f.awaitSpaces(answer, err)
+			nodes.end(nil)
+		}
+		if got := f.read(answer, err).body; !bytes.HasSuffix(got, []byte(want)) {
+			t.Fatalf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestACopyThatIsKeptAliveEndsWhenItsClientHasGone(t *testing.T) {
+	f, archive := startStuck(t, func(*Options) {})
+	copying := append([]string{"X-Amz-Copy-Source", bucket + "/free"}, fromSDK...)
+	f.want(404, "PUT", "/copy", nil, copying...)
+	f.want(200, "PUT", "/free", []byte("scene"))
+	f.want(412, "PUT", "/copy", nil, append(copying, "X-Amz-Copy-Source-If-Match", "other")...)
+	c := f.dial(f.request("PUT", "/copy", nil, copying...)) // which waits for its source's first bytes
+	<-archive.entered
+	f.awaitSpaces(http.ReadResponse(bufio.NewReader(c), nil))
+	f.must(c.Close())
+	<-archive.ended
+	f.eventually("its place is free", func() bool { return f.options.Gate.State().Admitted == 0 })
+	f.want(404, "HEAD", "/copy", nil)
+}
+
+// onAnswer is an HTTP client that shows each answer to a test before the SDK reads it.
+type onAnswer func(*http.Response, error) *http.Response
+
+func (see onAnswer) Do(r *http.Request) (*http.Response, error) {
+	return see(http.DefaultClient.Do(r)), nil
+}
+
+func TestAnSDKReportsALateFailureByItsCode(t *testing.T) {
+	f, nodes, _ := startSlow(t)
+	in := &sdk.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new(bucket + "/k")}
+	f.refused("ServiceUnavailable", second(f.CopyObject(t.Context(), in, func(o *sdk.Options) {
+		o.HTTPClient = onAnswer(func(answer *http.Response, err error) *http.Response {
+			defer nodes.end(stripe.ErrNoPlacement)
+			return f.awaitSpaces(answer, err)
+		})
+	})))
+}
