@@ -29,7 +29,7 @@ timing:
   dead_after: 15m        # silence after which a node's fragments are rebuilt elsewhere (default)
   reclaim_after: 15m     # how long a deleted or replaced object stays, for reads under way (default)
   abandon_after: 6h      # age at which an unfinished write counts as abandoned (default)
-  grace_period: 168h     # how long data that nothing refers to is kept before it is erased (default)
+  grace_period: 7d       # how long data that nothing refers to is kept before it is erased (default)
   audit_every: 24h       # how often stored fragments are compared with the catalog (default)
 
 # One gateway of each site saves the metadata, with the S3 keys' secrets. Without this section none does.

@@ -65,24 +65,17 @@ func (*logCmd) Help() string { return example("regrow log access imagery/2027/ -
 
 type logFlags struct {
 	clusterFlags
-	Since  moment `help:"From this time on: so long ago, such as 2h, or in UTC, such as 2027-01-05T10:30." placeholder:"TIME"`
-	Before moment `help:"Up to this time." placeholder:"TIME"`
-	Limit  int    `help:"Show only so many of the latest; at most 1,000." default:"50"`
+	Since  time.Time `help:"From this time on: so long ago, such as 2h, or in UTC, such as 2027-01-05T10:30." placeholder:"TIME"`
+	Before time.Time `help:"Up to this time." placeholder:"TIME"`
+	Limit  int       `help:"Show only so many of the latest; at most 1,000." default:"50"`
 }
 
-// moment is a beginning of a time in the logbook's layout.
-type moment string
-
-func (m *moment) UnmarshalText(text []byte) error {
-	if ago, err := time.ParseDuration(string(text)); err == nil {
-		*m = moment(time.Now().Add(-ago).UTC().Format(logbook.TimeLayout))
-		return nil
+// logTime writes a time as the logs do, and the zero time as no bound.
+func logTime(t time.Time) string {
+	if t.IsZero() {
+		return ""
 	}
-	if _, err := time.Parse(logbook.TimeLayout[:min(len(text), len(logbook.TimeLayout))], string(text)); err != nil {
-		return fmt.Errorf("%q is no time; write 2h, 2027-01-05 or 2027-01-05T10:30", text)
-	}
-	*m = moment(text)
-	return nil
+	return t.UTC().Format(logbook.TimeLayout)
 }
 
 // show prints what a query finds, with cells for what follows each entry's time.
@@ -95,7 +88,7 @@ func (f logFlags) show(ctx context.Context, q logbook.Query, heading string, cel
 		return err
 	}
 	defer cluster.Close()
-	q.Since, q.Before, q.Limit = string(f.Since), string(f.Before), f.Limit
+	q.Since, q.Before, q.Limit = logTime(f.Since), logTime(f.Before), f.Limit
 	found, err := cluster.SearchLogs(ctx, q)
 	if err != nil {
 		return err

@@ -73,7 +73,7 @@ func (e Edition) Same(o Edition) bool {
 
 // Parse does not check the signature.
 func (e Edition) Parse() (*Cluster, error) {
-	c, err := Parse(fmt.Sprint("topology version ", e.Version), []byte(e.Text))
+	c, err := parseSigned(fmt.Sprint("topology version ", e.Version), []byte(e.Text))
 	if err == nil {
 		c.Edition = e
 	}

@@ -1,17 +1,21 @@
 package topology
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/base/units"
 )
 
 // Format is that of the cluster files which this program reads.
@@ -23,12 +27,17 @@ const MaxSites = code.MaxSites
 const (
 	maxProcesses = 20_000
 	maxGroups    = 256
+
+	leastCapacity = 1e6
 )
 
 var (
 	// A name goes into certificates as a host name, and into paths.
 	nameSyntax = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
 	hostSyntax = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?$`)
+	// No host name ends in a number, so one that does is meant for an IP address.
+	endsInNumber = regexp.MustCompile(`(^|\.)\d+$`)
+	regionSyntax = regexp.MustCompile(`^[\w.-]+$`)
 )
 
 // Load reads and checks a cluster file.
@@ -40,16 +49,45 @@ func Load(path string) (*Cluster, error) {
 	return Parse(path, data)
 }
 
-// Parse checks the text of a cluster file. The path only appears in errors.
+// Parse checks the text of a cluster file that a person has written. The path only appears in errors.
 func Parse(path string, data []byte) (*Cluster, error) {
+	if !utf8.Valid(data) { // the text itself is signed, stored and printed
+		return nil, fmt.Errorf("%s: the file is not in UTF-8; save it in that encoding", path)
+	}
+	if err := checkOneDocument(path, data); err != nil {
+		return nil, err
+	}
+	return parse(&document{path: path}, data)
+}
+
+// checkOneDocument refuses settings after a ---, where YAML begins a document that nothing would read.
+func checkOneDocument(path string, data []byte) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	for first := true; ; first = false {
+		var root yaml.Node
+		switch err := decoder.Decode(&root); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return syntaxError(path, err)
+		case !first && root.Content[0].ShortTag() != "!!null":
+			return fmt.Errorf("%s:%d: the --- begins a second YAML document, and a cluster file is one; remove that line", path, root.Line)
+		}
+	}
+}
+
+func syntaxError(path string, err error) error {
+	return fmt.Errorf("%s: %w; check the indentation, which takes spaces and no tabs, and quote values that have braces", path, err)
+}
+
+func parse(doc *document, data []byte) (*Cluster, error) {
 	var root yaml.Node
 	if err := yaml.Unmarshal(data, &root); err != nil {
-		return nil, fmt.Errorf("%s: %w; check the indentation, and quote values that have braces", path, err)
+		return nil, syntaxError(doc.path, err)
 	}
 	if len(root.Content) == 0 {
-		return nil, fmt.Errorf("%s:1: the file is empty; remove it, and `regrow init` writes one to start from", path)
+		return nil, fmt.Errorf("%s:1: the file is empty; remove it, and `regrow init` writes one to start from", doc.path)
 	}
-	doc := &document{path: path}
 	p := parser{names: map[string]int{}, addrs: map[string]string{}, ids: map[NodeID]string{}}
 	p.file(value{doc: doc}.child("the file", root.Content[0]))
 	if doc.failed() {
@@ -92,37 +130,36 @@ func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "local_parities", "repair_share", "cache", "scrub_rate",
 		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload", "backups",
 		"access_log")
-	if version := v.need("version", "1"); version.text("") != strconv.Itoa(Format) {
-		if version.present() {
-			v.doc.problems = nil // another version has other settings
-			version.errorf("version is %q, and this regrow reads %d; upgrade regrow", version.text(""), Format)
-		}
+	if !v.need("version", "1").isFormat() {
 		return
 	}
 	c := &p.cluster
 	c.Name = v.need("name", "archive").name()
 	c.Region = v.get("region").text("us-east-1")
+	if !regionSyntax.MatchString(c.Region) {
+		v.get("region").slipf("clients cannot sign for the region %q; use letters, digits and hyphens, such as us-east-1", c.Region)
+	}
 	c.Profile = v.get("profile").text("local")
 	c.PerSite = v.get("fragments_per_site").integer(10, 1, 64)
 	c.Extra = v.get("local_parities").integer(code.UsualParities, 0, 64) - code.UsualParities
 	small := v.get("copies_up_to")
-	c.CopiesUpTo = amount[units.Size](small, DefaultCopiesUpTo)
+	c.CopiesUpTo = small.size(DefaultCopiesUpTo)
 	if c.CopiesUpTo > mostCopiesUpTo {
 		small.errorf("copies_up_to is %s; use 1MiB or less, since each such object is stored 12 times or more", small.text(""))
 	}
-	c.CacheBytes = amount[units.Size](v.get("cache"), 0)
+	c.CacheBytes = v.get("cache").size(0)
 	memory := v.get("gateway_memory")
-	c.GatewayMemory = amount[units.Size](memory, DefaultGatewayMemory)
+	c.GatewayMemory = memory.size(DefaultGatewayMemory)
 	if c.GatewayMemory < leastGatewayMemory {
 		memory.errorf("gateway_memory is %s; use 2GiB or more, which is taken only as it is needed", memory.text(""))
 	}
 	memory = v.get("node_memory")
-	c.NodeMemory = amount[units.Size](memory, DefaultNodeMemory)
+	c.NodeMemory = memory.size(DefaultNodeMemory)
 	if c.NodeMemory < LeastNodeMemory {
 		memory.errorf("node_memory is %s; use 512MB or more, and 3GB for a large disk that seeks", memory.text(""))
 	}
 	space := v.get("access_log")
-	c.AccessLog = amount[units.Size](space, DefaultAccessLog)
+	c.AccessLog = space.size(DefaultAccessLog)
 	if c.AccessLog < leastAccessLog {
 		space.errorf("access_log is %s; use 100MB or more", space.text(""))
 	}
@@ -158,13 +195,27 @@ func (p *parser) file(v value) {
 	for _, s := range sites {
 		p.site(s)
 	}
-	c.ScrubRate = amount[units.Speed](v.get("scrub_rate"), c.usualScrubRate())
+	c.ScrubRate = v.get("scrub_rate").speed(c.usualScrubRate())
 	p.domains(v.get("domains"))
 	p.links(v.get("links"))
 	p.etcd(v.need("etcd", "{map: ..., catalog: [...]}"))
 	if !v.doc.failed() {
 		p.checkProfile(v.get("profile"), sites)
 	}
+}
+
+// isFormat checks the file's version.
+func (v value) isFormat() bool {
+	version, ok := numbers.read(v)
+	switch {
+	case !ok:
+	case version > Format:
+		v.doc.problems = nil // another version has other settings
+		v.errorf("version is %q, and this regrow reads cluster files of version %d; write that, or upgrade regrow", v.text(""), Format)
+	case version < Format:
+		v.errorf("version is %q; it is that of the file's format and not of regrow, so write %d", v.text(""), Format)
+	}
+	return version == Format
 }
 
 // usualScrubRate gets through the largest disk in twelve days, which leaves two for the heals that come first.
@@ -210,9 +261,11 @@ func (p *parser) site(v value) {
 func (p *parser) nodes(v value, site SiteID, rack string) []*Process {
 	v = v.only("name", "addr", "capacity", "disk_rate", "metrics")
 	size := v.need("capacity", "15TB")
-	capacity, rate := amount[units.Size](size, 1), amount[units.Speed](v.get("disk_rate"), 0)
+	capacity, rate := size.size(leastCapacity), v.get("disk_rate").speed(0)
 	if capacity == 0 {
 		size.errorf("capacity is 0; give the bytes that each of these nodes may use, such as 15TB")
+	} else if capacity < leastCapacity {
+		size.slipf("capacity is %s, which holds nothing; give the bytes that each of these nodes may use, such as 15TB", size.text(""))
 	}
 	nodes := p.processes(v, Node, site)
 	for _, n := range nodes {
@@ -297,7 +350,7 @@ func (p *parser) links(v value) {
 
 func readLink(v value, otherwise Link) Link {
 	return Link{
-		Rate:       amount[units.Speed](v.get("rate"), otherwise.Rate),
+		Rate:       v.get("rate").speed(otherwise.Rate),
 		PricePerGB: v.get("price_per_gb").number(otherwise.PricePerGB),
 	}
 }
@@ -328,6 +381,10 @@ func (v value) checkAddr(addr string) string {
 	switch {
 	case err != nil || number == 0 || strconv.FormatUint(number, 10) != port || ip == nil && !hostSyntax.MatchString(host):
 		v.errorf("%q is not an address; write host:port, such as 10.1.0.1:7400", addr)
+	case ip == nil && endsInNumber.MatchString(host):
+		v.slipf("%s is not an IP address, which has four numbers from 0 to 255 with no leading zeros", host)
+	case strings.Contains(host, ".."):
+		v.slipf("the host %s has two dots in a row; a range needs braces, as in {1..40}", host)
 	case everyInterface(addr) && v.key != "s3" && v.key != "metrics":
 		v.errorf("other processes cannot dial %s; use the address by which they reach this machine", addr)
 	}

@@ -82,7 +82,7 @@ func collidingNames() (string, string) {
 
 func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 	first, second := collidingNames()
-	collision := fmt.Sprintf(`2GiB}, {name: %s, addr: "x:1", capacity: 1}, {name: %s, addr: "x:2", capacity: 1}`, first, second)
+	collision := fmt.Sprintf(`2GiB}, {name: %s, addr: "x:1", capacity: 1GB}, {name: %s, addr: "x:2", capacity: 1GB}`, first, second)
 	for _, c := range []struct{ old, new, where, says string }{
 		{"version: 1", "version: 2\nfuture: x", ":1:", "upgrade regrow"},
 		{"version: 1", "", ":2:", "add one, such as version: 1"},
@@ -93,7 +93,7 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{"profile: mbr", "timing: {dead_after: 15}", ":3:", "such as 30s"},
 		{"rate: 1Gbit", "rate: 1Gb", ":5:", "bits or bytes"},
 		{"to: c,", "to: z,", ":7:", `no site named "z"`},
-		{"0.09", "NaN", ":7:", "use a number"},
+		{"0.09", "NaN", ":7:", "does not begin with a number"},
 		{"{7001..7012}", "{7001..7013}", ":14:", "equally long"},
 		{"- name: b\n", "- name: a\n", ":15:", "two sites"},
 		{"name: b-gw", "name: a-gw2", ":17:", "on line 10"},
@@ -111,6 +111,22 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{"https://etcd", "etcd", ":30:", "not an endpoint"},
 		{"site: c,", "site: b,", ":32:", "would not survive"},
 		{`"cat{1..2}"`, `"cat{1..3}"`, ":34:", "range of the groups' name"},
+		{"version: 1", "version: 0.2", ":1:", "so write 1"},
+		{"rate: 1Gbit", "rate: 2,5Gbit", ":5:", "as 2.5Gbit"},
+		{"rate: 1Gbit", "rate: 40G", ":5:", "write 40Gbit or 40GB"},
+		{"profile: mbr", "node_memory: 1,5GB", ":3:", "as 1.5GB"},
+		{"profile: mbr", "repair_share: 50%", ":3:", "0.5 for 50%"},
+		{"profile: mbr", "region: us east", ":3:", "cannot sign"},
+		{"profile: mbr", "---\nprofile: mbr", ":3:", "second YAML document"},
+		{"profile: mbr", "# Z\xfcrich", "c.yaml:", "not in UTF-8"},
+		{"0.09", "0,09", ":7:", "the comma in 0,09 ends the value of price_per_gb"},
+		{"2GiB}", "1,5TB}", ":27:", "the comma in 1,5TB ends the value of capacity"},
+		{"2GiB}", "15}", ":27:", "has no unit"},
+		{"2GiB}", "15kB}", ":27:", "holds nothing"},
+		{"10.2.1.{1..12}", "10.2.1.{251..262}", ":21:", "10.2.1.256 is not an IP address"},
+		{"10.2.1.{1..12}", "10.2.1.{01..12}", ":21:", "no leading zeros"},
+		{"10.2.1.{1..12}", "10.2.{1..12}", ":21:", "four numbers"},
+		{"10.2.1.{1..12}", "10.2.1.{1-12}", ":21:", "braces that are no range"},
 		{"links:", "links: [", "line ", "check the indentation"},
 	} {
 		_, err := Parse("c.yaml", []byte(strings.Replace(small, c.old, c.new, 1)))

@@ -41,6 +41,9 @@ func (v value) pattern() pattern {
 		p.count, p.ranges, done = last-first+1, append(p.ranges, r), m[1]
 	}
 	p.tail = text[done:]
+	if strings.ContainsAny(p.at(0), "{}") {
+		v.errorf("%q has braces that are no range; write one like {1..40}, with two dots and no spaces", text)
+	}
 	return p
 }
 

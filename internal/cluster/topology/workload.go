@@ -2,8 +2,6 @@ package topology
 
 import (
 	"time"
-
-	"github.com/regrow-archive/regrow/internal/base/units"
 )
 
 // Workload is what a cluster is expected to hold and to suffer. Only `regrow plan` reads it.
@@ -34,16 +32,16 @@ func workload(v value) Workload {
 		"written_per_year", "read_per_year", "node_losses_per_day", "rack_losses_per_year", "two_rack_losses_per_year",
 		"random_losses_per_year", "heal_node_within", "heal_rack_within", "disk_access", "price_per_tb_month")
 	return Workload{
-		StoredBytes:          amount[units.Size](v.get("stored"), 0),
-		ObjectSize:           amount[units.Size](v.get("object_size"), 0),
-		ReadSize:             amount[units.Size](v.get("read_size"), 0),
+		StoredBytes:          v.get("stored").size(0),
+		ObjectSize:           v.get("object_size").size(0),
+		ReadSize:             v.get("read_size").size(0),
 		SmallObjects:         v.get("small_objects").number(0),
 		WritesPerSecond:      v.get("writes_per_second").number(0),
 		ReadsPerSecond:       v.get("reads_per_second").number(0),
-		PeakWriteRate:        amount[units.Speed](v.get("peak_write"), 0),
-		PeakReadRate:         amount[units.Speed](v.get("peak_read"), 0),
-		WrittenPerYear:       amount[units.Size](v.get("written_per_year"), 0),
-		ReadPerYear:          amount[units.Size](v.get("read_per_year"), 0),
+		PeakWriteRate:        v.get("peak_write").speed(0),
+		PeakReadRate:         v.get("peak_read").speed(0),
+		WrittenPerYear:       v.get("written_per_year").size(0),
+		ReadPerYear:          v.get("read_per_year").size(0),
 		NodeLossesPerDay:     v.get("node_losses_per_day").number(0),
 		RackLossesPerYear:    v.get("rack_losses_per_year").number(0),
 		TwoRackLossesPerYear: v.get("two_rack_losses_per_year").number(0),

@@ -1,12 +1,9 @@
 package topology
 
 import (
-	"encoding"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -21,6 +18,7 @@ const (
 // document gathers the problems of one file, so that reading goes on and reports several at once.
 type document struct {
 	path     string
+	signed   bool // see parseSigned
 	problems []error
 	values   int
 }
@@ -46,6 +44,13 @@ func (v value) errorf(format string, args ...any) {
 	err := fmt.Errorf("%s:%d: %s", d.path, v.line, fmt.Sprintf(format, args...))
 	if !slices.ContainsFunc(d.problems, func(e error) bool { return e.Error() == err.Error() }) {
 		d.problems = append(d.problems, err)
+	}
+}
+
+// slipf refuses what a person is unlikely to have meant, unless a cluster runs by it already.
+func (v value) slipf(format string, args ...any) {
+	if !v.doc.signed {
+		v.errorf(format, args...)
 	}
 }
 
@@ -78,6 +83,9 @@ func (v value) only(keys ...string) value {
 		key := v.node.Content[i]
 		at := value{doc: v.doc, line: key.Line}
 		switch k := slices.Index(keys, key.Value); {
+		case k < 0 && i > 0 && strings.IndexAny(key.Value, "0123456789") == 0:
+			at.errorf("the comma in %s,%s ends the value of %s; write decimals with a point, and thousands with no comma",
+				v.node.Content[i-1].Value, key.Value, v.node.Content[i-2].Value)
 		case k < 0:
 			at.errorf("unknown setting %q in %s; use one of %s", key.Value, v.key, strings.Join(keys, ", "))
 		case seen[k]:
@@ -134,52 +142,48 @@ func (v value) text(otherwise string) string {
 	return v.node.Value
 }
 
-func (v value) integer(otherwise, least, most int) int {
+// read gives a setting's value, or false if it is left out or cannot be read.
+func (q quantity[T]) read(v value) (x T, ok bool) {
 	if !v.present() {
-		return otherwise
+		return x, false
 	}
-	n, err := strconv.Atoi(v.text(""))
-	if err != nil || n < least || n > most {
+	x, err := q.typed(v.text(""))
+	if err != nil && v.doc.signed {
+		x, err = q.signed(v.text(""))
+	}
+	if err != nil {
+		v.errorf("%s: %v", v.key, err)
+	}
+	return x, err == nil
+}
+
+func (q quantity[T]) or(v value, otherwise T) T {
+	if x, ok := q.read(v); ok {
+		return x
+	}
+	return otherwise
+}
+
+func (v value) size(otherwise int64) int64       { return sizes.or(v, otherwise) }
+func (v value) speed(otherwise int64) int64      { return speeds.or(v, otherwise) }
+func (v value) number(otherwise float64) float64 { return numbers.or(v, otherwise) }
+
+func (v value) integer(otherwise, least, most int) int {
+	n := integers.or(v, otherwise)
+	if n < least || n > most {
 		v.errorf("%s is %q; use a whole number from %d to %d", v.key, v.text(""), least, most)
 		return otherwise
 	}
 	return n
 }
 
-func (v value) number(otherwise float64) float64 {
-	if !v.present() {
-		return otherwise
-	}
-	x, err := strconv.ParseFloat(v.text(""), 64)
-	if err != nil || x < 0 || math.IsNaN(x) || math.IsInf(x, 0) {
-		v.errorf("%s is %q; use a number that is not negative, with no unit", v.key, v.text(""))
-		return otherwise
-	}
-	return x
-}
-
 func (v value) duration(otherwise time.Duration) time.Duration {
-	if !v.present() {
+	d, ok := durations.read(v)
+	if !ok {
 		return otherwise
 	}
-	d, err := time.ParseDuration(v.text(""))
-	if err != nil || d <= 0 {
+	if d <= 0 {
 		v.errorf("%s is %q; use a time above zero, such as 30s, 15m or 6h", v.key, v.text(""))
-		return otherwise
 	}
 	return d
-}
-
-// amount reads a units.Size or a units.Speed.
-func amount[T ~int64, P interface {
-	*T
-	encoding.TextUnmarshaler
-}](v value, otherwise int64) int64 {
-	n := T(otherwise)
-	if v.present() {
-		if err := P(&n).UnmarshalText([]byte(v.text(""))); err != nil {
-			v.errorf("%s: %v", v.key, err)
-		}
-	}
-	return int64(n)
 }

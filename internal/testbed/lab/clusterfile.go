@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
@@ -18,10 +19,10 @@ func format(c *topology.Cluster) []byte {
 	fmt.Fprintf(w, "# A lab's cluster file. `regrow lab add-node` and `remove-node` write it anew.\n")
 	fmt.Fprintf(w, "version: %d\nname: %s\nregion: %s\n", topology.Format, c.Name, c.Region)
 	fmt.Fprintf(w, "domains: [%s]\n", strings.Join(c.Domains, ", "))
-	fmt.Fprintf(w, "profile: %q\nfragments_per_site: %d\nlocal_parities: %d\ncopies_up_to: %d\n",
-		c.Profile, c.PerSite, code.UsualParities+c.Extra, c.CopiesUpTo)
-	fmt.Fprintf(w, "repair_share: %v\nscrub_rate: %d\ncache: %d\n", c.RepairShare, c.ScrubRate, c.CacheBytes)
-	fmt.Fprintf(w, "gateway_memory: %d\nnode_memory: %d\nhour_worth: %v\n", c.GatewayMemory, c.NodeMemory, c.HourWorth)
+	fmt.Fprintf(w, "profile: %q\nfragments_per_site: %d\nlocal_parities: %d\ncopies_up_to: %s\n",
+		c.Profile, c.PerSite, code.UsualParities+c.Extra, units.Exact(c.CopiesUpTo))
+	fmt.Fprintf(w, "repair_share: %v\nscrub_rate: %s\ncache: %s\n", c.RepairShare, units.Exact(c.ScrubRate), units.Exact(c.CacheBytes))
+	fmt.Fprintf(w, "gateway_memory: %s\nnode_memory: %s\nhour_worth: %v\n", units.Exact(c.GatewayMemory), units.Exact(c.NodeMemory), c.HourWorth)
 	fmt.Fprintf(w, "timing: {dead_after: %v, reclaim_after: %v, abandon_after: %v, grace_period: %v, audit_every: %v}\n",
 		t.DeadAfter, t.ReclaimAfter, t.AbandonAfter, t.Grace, t.AuditEvery)
 	fmt.Fprintf(w, "steps: {page: %d, batch: %d, slice: %d}\n", c.Steps.Page, c.Steps.Batch, c.Steps.Slice)
@@ -30,7 +31,7 @@ func format(c *topology.Cluster) []byte {
 	for _, s := range c.Sites {
 		formatSite(w, s)
 	}
-	fmt.Fprintf(w, "etcd:\n  quota: %d\n  map:\n", c.Quota)
+	fmt.Fprintf(w, "etcd:\n  quota: %s\n  map:\n", units.Exact(c.Quota))
 	formatGroup(w, "    ", c, c.Groups[0])
 	fmt.Fprintln(w, "  catalog:")
 	for _, g := range c.Groups[1:] {
@@ -42,13 +43,13 @@ func format(c *topology.Cluster) []byte {
 
 func formatLinks(w io.Writer, c *topology.Cluster) {
 	usual := topology.Link{Rate: c.Links[0][1].Rate, PricePerGB: pricePerGB}
-	fmt.Fprintf(w, "links:\n  rate: %d\n  price_per_gb: %v\n  inside_price_per_gb: %v\n  except:\n",
-		usual.Rate, usual.PricePerGB, c.Links[0][0].PricePerGB)
+	fmt.Fprintf(w, "links:\n  rate: %s\n  price_per_gb: %v\n  inside_price_per_gb: %v\n  except:\n",
+		units.Exact(usual.Rate), usual.PricePerGB, c.Links[0][0].PricePerGB)
 	for _, from := range c.Sites {
 		for _, to := range c.Sites {
 			if l := c.Links[from.ID][to.ID]; from != to && l != usual {
-				fmt.Fprintf(w, "    - {from: %s, to: %s, rate: %d, price_per_gb: %v}\n",
-					from.Name, to.Name, l.Rate, l.PricePerGB)
+				fmt.Fprintf(w, "    - {from: %s, to: %s, rate: %s, price_per_gb: %v}\n",
+					from.Name, to.Name, units.Exact(l.Rate), l.PricePerGB)
 			}
 		}
 	}
@@ -79,8 +80,8 @@ func formatSite(w io.Writer, s *topology.Site) {
 				entry.Name = fmt.Sprintf("%s-node{%03d..%03d}", s.Name, nodeNumber(s, &entry), nodeNumber(s, last))
 				entry.Addr = fmt.Sprintf("%s:{%d..%d}", host, port, port+count-1)
 			}
-			fmt.Fprintf(w, "          - {%s, capacity: %d, disk_rate: %d}\n",
-				formatProcess(&entry), entry.Capacity, entry.DiskRate)
+			fmt.Fprintf(w, "          - {%s, capacity: %s, disk_rate: %s}\n",
+				formatProcess(&entry), units.Exact(entry.Capacity), units.Exact(entry.DiskRate))
 			nodes = nodes[count:]
 		}
 	}

@@ -28,7 +28,7 @@ var larger = os.Getenv("REGROW_TEST_LARGER")
 
 var thinImages = load.Sizes{Large: 4e6, Thin: true}
 
-const smallDisks = "--squeeze --node-capacity 32MiB --link 200Mbit --gateways-per-site 1 --scrub-rate 1 --audit-every 1000h --reclaim-after 2s "
+const smallDisks = "--squeeze --node-capacity 32MiB --link 200Mbit --gateways-per-site 1 --scrub-rate 1B --audit-every 1000h --reclaim-after 2s "
 
 func TestWritesGoOnAfterARackIsLostAtFourFifthsFull(t *testing.T) {
 	labtest.Simulate(t, smallDisks+larger, func(t *testing.T, c *labtest.Cluster) {

@@ -11,7 +11,7 @@ import (
 )
 
 // quietDisks are spinning ones, without the scrub.
-const quietDisks = "--disk hdd --scrub-rate 1 --audit-every 1000h --dead-after 1000h "
+const quietDisks = "--disk hdd --scrub-rate 1B --audit-every 1000h --dead-after 1000h "
 
 func runFor(t *testing.T, clients load.Clients, d time.Duration, m load.Mix) load.Record {
 	t.Helper()
