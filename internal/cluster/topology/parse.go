@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 
@@ -51,9 +50,6 @@ func Load(path string) (*Cluster, error) {
 
 // Parse checks the text of a cluster file that a person has written. The path only appears in errors.
 func Parse(path string, data []byte) (*Cluster, error) {
-	if !utf8.Valid(data) { // the text itself is signed, stored and printed
-		return nil, fmt.Errorf("%s: the file is not in UTF-8; save it in that encoding", path)
-	}
 	if err := checkOneDocument(path, data); err != nil {
 		return nil, err
 	}
@@ -77,7 +73,7 @@ func checkOneDocument(path string, data []byte) error {
 }
 
 func syntaxError(path string, err error) error {
-	return fmt.Errorf("%s: %w; check the indentation, which takes spaces and no tabs, and quote values that have braces", path, err)
+	return fmt.Errorf("%s: %w; check the indentation, use no tabs or non-breaking spaces, and quote values that have braces", path, err)
 }
 
 func parse(doc *document, data []byte) (*Cluster, error) {

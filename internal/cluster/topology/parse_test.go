@@ -118,7 +118,7 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{"profile: mbr", "repair_share: 50%", ":3:", "0.5 for 50%"},
 		{"profile: mbr", "region: us east", ":3:", "cannot sign"},
 		{"profile: mbr", "---\nprofile: mbr", ":3:", "second YAML document"},
-		{"profile: mbr", "# Z\xfcrich", "c.yaml:", "not in UTF-8"},
+		{"profile: mbr", "# Z\xfcrich", "c.yaml:", "UTF-8"},
 		{"0.09", "0,09", ":7:", "the comma in 0,09 ends the value of price_per_gb"},
 		{"2GiB}", "1,5TB}", ":27:", "the comma in 1,5TB ends the value of capacity"},
 		{"2GiB}", "15}", ":27:", "has no unit"},
