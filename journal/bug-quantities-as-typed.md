@@ -29,4 +29,5 @@ Refusing them all would break scripts, and every lab's cluster file, which have 
 - `FuzzNoSpellingChangesItsMeaning` ran 109,000 texts through the old and the new readers. None that both accept differed.
 - Two cluster files were each rewritten in 31 ways, as editors and people change them. None was misread. A non-breaking space after a key was blamed on the indentation, and the message now names it.
 - **A wrong guess:** that a file in UTF-16 could not be signed, so that refusing it would cost nothing. `regrow init` of 0.1.1 takes one, so it is still read.
+- A reviewer found that `regrow init`, run again to replace keys, refused the very text that the cluster was signed with. It now goes by the signed topology.
 - **Tests:** `TestSizesAsTyped` and its neighbours, `TestErrorsNameTheLineAndTheFix`, `TestASignedTopologyKeepsItsMeaning`, `TestEveryNumericFlagNamesWhatIsWrongWithAValue`.

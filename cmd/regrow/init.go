@@ -33,10 +33,6 @@ func (c *initCmd) Run() error {
 	} else if err != nil {
 		return err
 	}
-	cluster, err := topology.Parse(c.Cluster, text)
-	if err != nil {
-		return err
-	}
 	keys := pki.Beside(c.Cluster)
 	applied, unsigned := edition.Read(keys)
 	if unsigned != nil && !errors.Is(unsigned, fs.ErrNotExist) && !errors.Is(unsigned, pki.ErrUnsigned) {
@@ -45,6 +41,12 @@ func (c *initCmd) Run() error {
 	if unsigned == nil && topology.Authored(applied.Edition.Text) != topology.Authored(string(text)) {
 		return fmt.Errorf("%s differs from version %d of the topology; change a cluster with `regrow apply %[1]s`. "+
 			"To begin again before it has held any data, remove all of %[3]s and run this again", c.Cluster, applied.Edition.Version, keys)
+	}
+	cluster := applied // as it was signed, even if its spelling would be refused now
+	if unsigned != nil {
+		if cluster, err = topology.Parse(c.Cluster, text); err != nil {
+			return err
+		}
 	}
 	issued, err := pki.Init(keys, cluster, true)
 	if err != nil {

@@ -33,7 +33,7 @@ func cutDecimal(text, example string) (number, rest string, err error) {
 		return number, rest, nil
 	case loneComma && thousands.MatchString(number):
 		return "", "", fmt.Errorf("has a comma that could mark thousands or decimals; write %s or %s", bare+rest, withPoint+rest)
-	case loneComma:
+	case loneComma && decimal.MatchString(withPoint):
 		return "", "", fmt.Errorf("has a decimal comma; write it with a point, as %s", withPoint+rest)
 	case thousands.MatchString(number):
 		return bare, rest, nil

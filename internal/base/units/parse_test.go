@@ -82,7 +82,7 @@ func TestDurationsAsTyped(t *testing.T) {
 		"15 min": 15 * time.Minute, "4H": 4 * time.Hour, "168h0m0s": 7 * day, "100µs": 100 * time.Microsecond, "8 ms ": 8 * time.Millisecond,
 	}, map[string]string{
 		"15": "no unit after 15", "1h30": "no unit after 30", "1:30": "no unit after 1", "1,5h": "as 1.5h", "1M": "m for minutes",
-		"1 month": `unit "month"`, "1y": `unit "y"`, "-5s": "negative", "": "does not begin", "200000d": "too long", "100000d100000d": "too long",
+		"1h, 30m": "misplaced", "1 month": `unit "month"`, "1y": `unit "y"`, "-5s": "negative", "": "does not begin", "200000d": "too long", "100000d100000d": "too long",
 	})
 }
 
@@ -95,7 +95,8 @@ func TestTimesAsTyped(t *testing.T) {
 	asTyped(t, parse, map[string]string{
 		"2h": "Jan 8 10:00:00", "1.5h": "Jan 8 10:30:00", "7 days ago": "Jan 1 12:00:00", "2027-01": "Jan 1 00:00:00", "2027-01-05": "Jan 5 00:00:00",
 		"2027-01-05T9": "Jan 5 09:00:00", "2027-01-05 9:30": "Jan 5 09:30:00", "2027-01-05 10:30 UTC": "Jan 5 10:30:00",
-		"2027-01-05T10:30+01:00": "Jan 5 09:30:00", "2027-01-05 10:30:07 -0800": "Jan 5 18:30:07", "2027-01-05T10:30:07.250Z": "Jan 5 10:30:07.25",
+		"2027-01-05T10:30 +01:00": "Jan 5 09:30:00",
+		"2027-01-05T10:30+01:00":  "Jan 5 09:30:00", "2027-01-05 10:30:07 -0800": "Jan 5 18:30:07", "2027-01-05T10:30:07.250Z": "Jan 5 10:30:07.25",
 	}, map[string]string{
 		"2": "no unit", "3600": "no unit", "01/05/2027": "year-month-day", "5.1.2027": "year-month-day", "2027-13-01": "year-month-day",
 		"2027-01-05 10:30 PST": "year-month-day", "yesterday": "give a date", "-2h": "negative",

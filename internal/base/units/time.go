@@ -77,7 +77,10 @@ func cutDuration(text string) (_ time.Duration, rest string, _ error) {
 	return 0, "", fmt.Errorf("has the unit %q; use ms, s, m for minutes, h, d or w", name)
 }
 
-var beginsWithDate = regexp.MustCompile(`^\d+([-/]|\.\d+\.)\d`)
+var (
+	timeAfterSpace = regexp.MustCompile(`^([\d-]+) (\d)`)
+	beginsWithDate = regexp.MustCompile(`^\d+([-/]|\.\d+\.)\d`)
+)
 
 // ParseTime reads a moment: so long before now, or a date that begins with its year. It is in UTC unless it has an offset.
 func ParseTime(text string, now time.Time) (time.Time, error) {
@@ -89,8 +92,8 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 		}
 		return now.Add(-ago), nil
 	}
-	joined := strings.ToUpper(words[0] + "T" + strings.Join(words[1:], ""))
-	joined = strings.TrimSuffix(strings.TrimSuffix(joined, "UTC"), "T")
+	joined := timeAfterSpace.ReplaceAllString(strings.ToUpper(strings.Join(words, " ")), "${1}T$2")
+	joined = strings.TrimSuffix(strings.ReplaceAll(joined, " ", ""), "UTC")
 	for _, layout := range []string{
 		"2006-01", time.DateOnly, "2006-01-02T15", "2006-01-02T15:04", "2006-01-02T15:04:05",
 		"2006-01-02T15:04Z07:00", "2006-01-02T15:04Z0700", time.RFC3339, "2006-01-02T15:04:05Z0700",

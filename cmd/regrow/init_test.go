@@ -1,0 +1,32 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/regrow-archive/regrow/internal/control/edition"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+)
+
+// Running it again is the way to replace keys, so it must not depend on today's rules of spelling.
+func TestInitTakesTheTextThatTheClusterIsSignedWith(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	c := initCmd{Cluster: filepath.Join(t.TempDir(), "cluster.yaml")}
+	text, err := os.ReadFile("../../internal/cluster/topology/testdata/small.yaml")
+	must(err)
+	must(os.WriteFile(c.Cluster, text, 0o600))
+	must(c.Run())
+
+	text = append(text, "copies_up_to: 65536\n"...)
+	signed, err := edition.Sign(pki.Beside(c.Cluster), 1, text)
+	must(err)
+	must(edition.Save(pki.Beside(c.Cluster), signed))
+	must(os.WriteFile(c.Cluster, text, 0o600))
+	must(c.Run())
+}
