@@ -78,13 +78,15 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 				return err
 			}
 			err := group.Export(ctx, func(e catalog.Entry) error {
+				i := item{Entry: &e}
 				if e.Object != nil {
+					i.Revision = e.Object.Revision
 					saved.Objects++
 				} else {
 					saved.Uploads++
 				}
 				progress("saving the catalog", saved.Objects, 0)
-				return add(item{Entry: &e})
+				return add(i)
 			})
 			if err == nil && int(g) == h.Groups-1 {
 				h.Ended, err = endedOf(ctx, c.Catalog, h.Buckets)

@@ -28,6 +28,7 @@ type group struct {
 	sound         bool      // there is no evidence against it, so it is behind only because it is named
 	named         bool      // by the operator, so its records may be wrong in any way
 	savedAt       time.Time // when the records that it starts from were last complete; zero if unknown
+	fencedAt      int64     // the revision, if it was fenced before this restore began, and not only paused
 
 	lives map[string]catalog.Life // of the buckets, as it had them before the restore
 }
@@ -72,6 +73,9 @@ func (r *restore) diagnose(ctx context.Context) error {
 		g := group{name: lineage.Group(r.File.Groups[i].Name), empty: slices.Concat([]bool{!live.Founded()}, lost)[i]}
 		if g.history, err = etcd.Read(ctx, nil); err != nil {
 			return fmt.Errorf("reading group %s: %w", g.name, err)
+		}
+		if !g.history.Paused {
+			g.fencedAt = g.history.FencedAt
 		}
 		ahead := r.said.Count(func(t *lineage.Testimony) bool { return g.history.Lacks(t.Tokens[g.name]) || i < home && live.Lacks(t) })
 		g.sound = !g.empty && fence.Sound(g.history) && ahead < lineage.Quorum

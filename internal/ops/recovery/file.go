@@ -46,11 +46,12 @@ type header struct {
 	Sections []int64  // where each group's begins, and where the last ends
 }
 
-// item has one of its fields set.
+// item has one of its first three fields set.
 type item struct {
 	Released []stripe.Ref   `cbor:"1,keyasint,omitempty"`
 	Entry    *catalog.Entry `cbor:"2,keyasint,omitempty"`
 	End      bool           `cbor:"3,keyasint,omitempty"`
+	Revision int64          `cbor:"4,keyasint,omitempty"` // at which the Entry's object was written. Not in a backup of 0.1
 }
 
 type countingWriter struct {
@@ -126,7 +127,10 @@ func (b *backup) read(g stripe.Group, visit func(item) error) error {
 				return err
 			} else if i.Entry != nil && slices.Contains(b.header.Ended, i.Entry.Bucket) {
 				continue
-			} else if err := visit(i); err != nil {
+			} else if i.Entry != nil && i.Entry.Object != nil {
+				i.Entry.Object.Revision = i.Revision
+			}
+			if err := visit(i); err != nil {
 				return err
 			}
 		}

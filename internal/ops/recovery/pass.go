@@ -191,8 +191,7 @@ func (p *pass) doubtMissing() {
 	var doubtful int
 	for _, s := range p.stock {
 		// Former holders keep verdicts that have been freed since, but only from before the sites' horizons.
-		stray := verdict{Verdict: catalog.Verdict{Modified: s.strayVerdict.UnixMilli()}}
-		hidden := !s.strayVerdict.IsZero() && !p.horizons.passed(stray, slices.Collect(maps.Keys(p.horizons)))
+		hidden := !s.strayVerdict.IsZero() && !p.horizons.mayHaveFreed(s.strayVerdict)
 		if !p.sound && (hidden || s.misplaced) {
 			p.doubt("a volume is on other nodes than the cluster map says. " + ifMisplaced)
 		}

@@ -197,7 +197,7 @@ func TestAVerdictIsPassedOnlyByHalfOfTheSites(t *testing.T) {
 		{104, []topology.SiteID{0, 1, 2, 3}, true}, {105, []topology.SiteID{0, 1, 2, 3}, false}, {105, []topology.SiteID{0, 2}, true},
 		{104, []topology.SiteID{0, 1, 3}, false}, {104, []topology.SiteID{1, 3}, false}, {104, nil, false},
 	} {
-		if r.horizonsOf(1).passed(deleteAt(c.second, 1, true), c.sites) != c.passed {
+		if r.horizonsOf(1).passed(deleteAt(c.second, 1, true).Time(), c.sites) != c.passed {
 			t.Errorf("%+v", c)
 		}
 	}
