@@ -1,9 +1,12 @@
-# A backup of a lost history can hide a change from a clock that is behind
+# A backup of a lost history hid a change from a clock that is behind
 
-**Open.** A catalog group goes back within seconds of a backup, unnoticed, and at once takes a change from a gateway whose clock is behind. If it is then erased and filled from that backup, the change is undone. An object is then in `regrow-set-aside`.
+**Fixed.** A catalog group went back within seconds of a backup, unnoticed, and at once took a change from a gateway whose clock was behind. When it was then erased and filled from that backup, the change was undone, and the object was in `regrow-set-aside`.
 
-- **Found by:** the author, as what is left of [a wider bug](bug-backup-of-lost-history.md).
-- **Cause:** the change has a lower revision than the backup, and an earlier date too.
-- **Fix to try:** take a backup to lack all that is dated up to 10 s before it. That changes how every restore treats its backup's last seconds, and was too late to test. Or have the backup name the group's last verdict, which is a new format.
-- **Until then:** merge into a group that has gone back, as the guide says, and do not erase it.
-- **Test:** `TestABackupOfALostHistoryHidesNoChangeFromAClockThatIsBehind` in test/bug_slow_clock_behind_a_backup_test.go, marked as expected to fail.
+- **Found by:** the author, as what was left of [a wider bug](bug-backup-of-lost-history.md).
+- **Cause:** the change had a lower revision than the backup, and an earlier date too.
+- **Fix:** a backup names each group's last change that has a verdict, in the same read as its revision. Each verdict names the one before it, so the restore walks back from there. The backup lacks every change that is not on that chain, whatever its date.
+- **Weighed and dropped:** to take a backup to lack all that is dated up to 10 s before it, or all that the chain does not reach. To replay a verdict that the backup has is not harmless: if a change with no verdict came next, the version that it names has been freed.
+- **What remains:** the chain ends where a gateway died between its change and the verdict, and a backup of 0.1 names no verdict. Below that point the dates still decide, as before. To go wrong, that needs the gap between the fork and the backup as well as the slow clock.
+  It is a limit on two histories, and is left to the catalog's planned ledger, whose log has only one.
+- **Test:** `TestABackupOfALostHistoryHidesNoChangeFromAClockThatIsBehind` in test/sim/metadata, and `TestWhichVerdictsABackupLacks`.
+- **Cost:** about ten bytes for each group in a backup.

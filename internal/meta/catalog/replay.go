@@ -99,17 +99,17 @@ func (c *Catalog) Fitting(v Verdict, g stripe.Group) bool {
 	return v.Kind <= PartEmpty && c.Group(v.Bucket, v.Key) == g
 }
 
-// Position is where the group stands now.
-func (s Contents) Position(ctx context.Context) (stripe.Position, error) {
-	seen, err := s.group.read(ctx, linearizable, under(statePrefix))
+// Position is where the group stands now, and the last change up to there that has a verdict.
+func (s Contents) Position(ctx context.Context) (at stripe.Position, last Link, _ error) {
+	seen, err := s.group.read(ctx, linearizable, under(statePrefix), one(lastKey))
 	if err != nil {
-		return stripe.Position{}, err
+		return at, last, err
 	}
 	h, err := s.group.fence.Parse(seen.all(0))
 	if err != nil {
-		return stripe.Position{}, err
+		return at, last, err
 	}
-	return stripe.Position{Era: uint64(h.Head.Era), Revision: seen.revision}, nil
+	return stripe.Position{Era: uint64(h.Head.Era), Revision: seen.revision}, *linkIn(seen.first(1)), nil
 }
 
 // Floor is a time after which the group had pruned no receipt when it was fenced. No healer can change it.

@@ -56,11 +56,11 @@ func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*Sa
 		}
 	}
 	for g := range stripe.Group(h.Groups) {
-		at, err := c.Catalog.Contents(g).Position(ctx)
+		at, last, err := c.Catalog.Contents(g).Position(ctx)
 		if err != nil {
 			return nil, err
 		}
-		h.Positions = append(h.Positions, at)
+		h.Positions, h.Last = append(h.Positions, at), append(h.Last, last)
 	}
 	h.Map, h.Disks = m.Saved(), disksOf(m)
 	if h.Buckets, err = c.Catalog.Buckets(ctx); err != nil {

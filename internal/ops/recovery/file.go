@@ -40,6 +40,7 @@ type header struct {
 	Buckets    []catalog.Bucket
 	AccessKeys []*catalog.AccessKey
 	Positions  []stripe.Position `cbor:",omitempty"` // of each group, before its export. Not in a backup of 0.1.0
+	Last       []catalog.Link    `cbor:",omitempty"` // each group's last change with a verdict, as of its position. Not in a backup of 0.1
 	// Ended are those of the Buckets that were deleted while the backup ran. Their entries may be of a later bucket of the name, and
 	// are not read. Whatever is still under that name was written after Began, so the nodes tell of it.
 	Ended    []string `cbor:",omitempty"`
