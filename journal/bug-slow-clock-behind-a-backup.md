@@ -6,6 +6,8 @@
 - **Cause:** the change had a lower revision than the backup, and an earlier date too.
 - **Fix:** a backup names each group's last change that has a verdict, in the same read as its revision. Each verdict names the one before it, so the restore walks back from there. The backup lacks every change that is not on that chain, whatever its date.
 - **Weighed and dropped:** to take a backup to lack all that is dated up to 10 s before it, or all that the chain does not reach. To replay a verdict that the backup has is not harmless: if a change with no verdict came next, the version that it names has been freed.
+- **Tried to break it:** a second reader took the backup in the later history. The lost one's verdicts were now replayed, and one that deleted a bucket set aside what had been written to it since. Deletes of buckets had never been ordered against writes.
+  One now yields to a later write of another history (`TestABucketThatALostHistoryDeletedKeepsItsLaterObjects`).
 - **What remains:** the chain ends where a gateway died between its change and the verdict, and a backup of 0.1 names no verdict. Below that point the dates still decide, as before. To go wrong, that needs the gap between the fork and the backup as well as the slow clock.
   It is a limit on two histories, and is left to the catalog's planned ledger, whose log has only one.
 - **Test:** `TestABackupOfALostHistoryHidesNoChangeFromAClockThatIsBehind` in test/sim/metadata, and `TestWhichVerdictsABackupLacks`.

@@ -44,6 +44,7 @@ type upload struct {
 	catalog.Upload
 	written  map[catalog.TracedPart]catalog.Part
 	latest   map[int]catalog.Part
+	torn     map[int]bool     // by number: the latest is
 	replaced map[writeID]bool // by a verdict, in any upload
 	traces   []*write
 	ended    bool // its group had committed a part of it, and no longer has it
@@ -51,10 +52,14 @@ type upload struct {
 	wasOpen  bool // in the records, or by a verdict
 }
 
-func (u *upload) add(as catalog.TracedPart, p catalog.Part) {
+// add takes the later of two parts of a number, unless only that one is torn. Had it been acknowledged, a verdict would have
+// replaced the other.
+func (u *upload) add(as catalog.TracedPart, p catalog.Part, torn bool) {
 	u.written[as] = p
-	if !u.replaced[writeID{as.Blob, as.Offset}] && !p.Modified.Before(u.latest[p.Number].Modified) {
-		u.latest[p.Number] = p
+	other, taken := u.latest[p.Number]
+	loses := taken && (p.Modified.Before(other.Modified) || torn && !u.torn[p.Number])
+	if !loses && !u.replaced[writeID{as.Blob, as.Offset}] {
+		u.latest[p.Number], u.torn[p.Number] = p, torn
 	}
 }
 
@@ -65,7 +70,10 @@ func digest(writes []*write, open []catalog.Entry, replaced map[writeID]bool) (a
 	uploads := make(map[string]*upload)
 	uploadOf := func(u catalog.Upload) *upload {
 		if uploads[u.ID] == nil {
-			uploads[u.ID] = &upload{Upload: u, written: make(map[catalog.TracedPart]catalog.Part), latest: make(map[int]catalog.Part), replaced: replaced}
+			uploads[u.ID] = &upload{
+				Upload: u, replaced: replaced,
+				written: make(map[catalog.TracedPart]catalog.Part), latest: make(map[int]catalog.Part), torn: make(map[int]bool),
+			}
 		}
 		return uploads[u.ID]
 	}
@@ -74,7 +82,7 @@ func digest(writes []*write, open []catalog.Entry, replaced map[writeID]bool) (a
 		u := uploadOf(*e.Upload)
 		wasOpen[u.ID], u.wasOpen = true, true
 		for _, p := range e.Parts {
-			u.add(p.Traced(), p)
+			u.add(p.Traced(), p, false)
 		}
 	}
 	for _, w := range slices.SortedFunc(slices.Values(writes), (*write).compare) {
@@ -132,7 +140,7 @@ func (u *upload) take(w *write) {
 	origin := catalog.Part{Number: w.label.Part, Size: w.size, Extents: []stripe.Extent{w.origin()}}
 	u.add(origin.Traced(), catalog.Part{
 		Number: w.label.Part, Size: w.size, MD5: w.md5, Checksum: w.checksum, Modified: w.time(), Extents: w.extents,
-	})
+	}, w.torn)
 }
 
 // conclude makes an object of an upload whose trace and chosen parts are all there. An upload with

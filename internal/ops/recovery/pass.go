@@ -374,7 +374,7 @@ func (p *pass) scan(ctx context.Context) (writes []*write, _ error) {
 	distrusted := func(stripe.Blob) bool { return p.named && len(p.everWriteOnce) > 0 || len(p.torn) > 0 }
 	blobs := slices.Collect(maps.Values(p.stock.unknown(p.isRecent, distrusted)))
 	err := p.readAll(ctx, "reading what the records lack", blobs, func(w *write) {
-		w.lacks = p.stock.lacks(w.extents)
+		w.lacks, w.torn = p.stock.lacks(w.extents), p.stock.some(w.extents, isTorn)
 		distrust := p.mayBeForged(w.label.Bucket) || p.torn[w.label.Upload]
 		for _, x := range w.extents {
 			l := p.stock.find(x.Stripe, x.Volume)

@@ -97,6 +97,7 @@ type write struct {
 	released bool             // the backup says that it, or a write in the same stripe, was garbage
 	lacks    int              // positions, in the stripe that lacks most
 	leftover bool             // as its stripe is
+	torn     bool             // as one of its stripes is
 	disowned bool             // it may not become current: its group has let go of it, or of its key, without releasing it
 
 	committed bool // by a verdict

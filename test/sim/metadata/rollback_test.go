@@ -469,3 +469,24 @@ func TestABackupOfALostHistoryHidesNoChangeFromAClockThatIsBehind(t *testing.T) 
 		c.Must(fixture.SettledRead(t, c, client, o))
 	})
 }
+
+// An empty bucket is deleted, the group goes back unnoticed, and clients write to the bucket that is there again.
+func TestABucketThatALostHistoryDeletedKeepsItsLaterObjects(t *testing.T) {
+	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		ctx, client := t.Context(), fixture.ClientOf(c, "other", load.Credentials{})
+		o, backup := load.Object{Key: "later", Size: 3000}, filepath.Join(t.TempDir(), "backup")
+		c.Must(client.CreateBucket(ctx))
+		time.Sleep(10 * time.Second)
+		rollBack := c.CopyGroup("catalog1")
+		c.Eventually("", func() error { return fixture.SendAndClose(ctx, client, load.Request{Method: http.MethodDelete}) })
+		fixture.GoBackUnnoticed(c, rollBack)
+		time.Sleep(time.Minute)
+		c.Eventually("", func() error { return client.Put(ctx, o) })
+		fixture.PutSmall(t, c, "more", 50) // so that the backup is past the delete's revision
+		time.Sleep(20 * time.Second)
+		c.Run("backup", backup)
+		fixture.EraseMembers(c, "catalog1")
+		fixture.RestoreMetadata(c, backup)
+		c.Must(fixture.SettledRead(t, c, client, o))
+	})
+}

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -203,7 +206,7 @@ func TestARestoreThatIsRunAgainDecidesAsBefore(t *testing.T) {
 
 // leaveOrphans is fixture.LeaveOrphan for many keys at once. It returns when the cluster serves again.
 func leaveOrphans(t *testing.T, c *labtest.Cluster, objects []load.Object) {
-	members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return name[0] != 'c' })
+	members := catalogMembers(c)
 	var begun, ended sync.WaitGroup
 	down := make(chan struct{})
 	begun.Add(len(objects))
@@ -230,6 +233,15 @@ func leaveTornOrphan(t *testing.T, c *labtest.Cluster, o load.Object) {
 	time.Sleep(time.Second)
 	began := time.Now().Add(-time.Millisecond)
 	fixture.LeaveOrphan(t, c, o)
+	takeFromLastSite(t, c, began)
+}
+
+func catalogMembers(c *labtest.Cluster) []string {
+	return slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return !strings.HasPrefix(name, "catalog") })
+}
+
+// takeFromLastSite frees there what clients have written since some time.
+func takeFromLastSite(t *testing.T, c *labtest.Cluster, began time.Time) {
 	fixture.FreeAsHealers(t, c, func(id stripe.ID, site topology.SiteID, _ code.Position) bool {
 		return !id.Verdict() && !id.Blob().Time().Before(began) && int(site) == len(c.Sites)-1
 	})
@@ -326,5 +338,41 @@ func TestAWriteWithNoVerdictThatABackupCaughtKeepsItsKey(t *testing.T) {
 		fixture.EraseMembers(c, "catalog2")
 		fixture.RestoreMetadata(c, backup)
 		hasOneOf(t, c, unanswered)
+	})
+}
+
+// A part is acknowledged, and is then sent again and cut short. The client completes the upload with the first.
+func TestATornPartDisplacesNoAcknowledgedPart(t *testing.T) {
+	labtest.Simulate(t, twoCatalogGroups, func(t *testing.T, c *labtest.Cluster) {
+		ctx, client := t.Context(), c.At("b")[0]
+		o, torn := load.Object{Key: "scene", Seed: 1, Size: 300e3}, load.Object{Key: "scene", Seed: 2, Size: 300e3}
+		u := beginRawUpload(t, c, client, o, nil)
+		c.Must(u.send(ctx))
+		rollBack := copyBothGroups(c)
+
+		began, members := time.Now(), catalogMembers(c)
+		rest, open := io.Pipe()
+		var sending sync.WaitGroup
+		sending.Go(func() {
+			_ = fixture.SendAndClose(ctx, c.At("a")[0], load.Request{
+				Method: http.MethodPut, Key: o.Key, Query: url.Values{"uploadId": {u.UploadID}, "partNumber": {"1"}},
+				Size: o.Size, Body: io.MultiReader(torn.Reader(0, o.Size-1), rest),
+			})
+		})
+		time.Sleep(time.Second)
+		c.Lab("kill", members...)
+		_, err := io.Copy(open, torn.Reader(o.Size-1, 1))
+		c.Must(errors.Join(err, open.Close()))
+		time.Sleep(2 * time.Second)
+		c.Lab("kill", "a-gateway1")
+		sending.Wait()
+		c.Lab("start", append(members, "a-gateway1")...)
+		takeFromLastSite(t, c, began)
+		rollBack()
+
+		fixture.RestoreMetadata(c, "--no-backup")
+		time.Sleep(15 * time.Second)
+		c.Must(u.complete(ctx))
+		c.Must(client.Get(ctx, o))
 	})
 }
