@@ -41,17 +41,19 @@ type Header struct {
 	Buckets    []catalog.Bucket
 	AccessKeys []*catalog.AccessKey
 	Positions  []stripe.Position `cbor:",omitempty"` // of each group, before its export. Not in a backup of 0.1.0
+	Last       []catalog.Link    `cbor:",omitempty"` // each group's last change with a verdict, as of its position. Not in a backup of 0.1
 	// Ended are those of the Buckets that were deleted while the backup ran. Their entries may be of a later bucket of the name, and
 	// are not read. Whatever is still under that name was written after Began, so the nodes tell of it.
 	Ended    []string `cbor:",omitempty"`
 	Sections []int64  // where each group's begins, and where the last ends
 }
 
-// Item has one of its fields set.
+// Item has one of its first three fields set.
 type Item struct {
 	Released []stripe.Ref   `cbor:"1,keyasint,omitempty"`
 	Entry    *catalog.Entry `cbor:"2,keyasint,omitempty"`
 	End      bool           `cbor:"3,keyasint,omitempty"`
+	Revision int64          `cbor:"4,keyasint,omitempty"` // at which the Entry's object was written. Not in a backup of 0.1
 }
 
 type countingWriter struct {
@@ -128,7 +130,10 @@ func (b *File) Read(g stripe.Group, visit func(Item) error) error {
 				return err
 			} else if i.Entry != nil && slices.Contains(b.Header.Ended, i.Entry.Bucket) {
 				continue
-			} else if err := visit(i); err != nil {
+			} else if i.Entry != nil && i.Entry.Object != nil {
+				i.Entry.Object.Revision = i.Revision
+			}
+			if err := visit(i); err != nil {
 				return err
 			}
 		}
