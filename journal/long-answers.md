@@ -8,6 +8,7 @@
 | Send `100 Continue` or `102 Processing` now and then | It keeps the true status. But Python's client skips only the first kind, and older Go clients give up after five. Not built. |
 | Say 200 early to every client, and put a failure in the body, as S3 does | It loses data. Against a mock that answered so, `gdal.Rename` of GDAL 3.6.2 took the failed copy for a success, deleted the source and returned 0. |
 | The same, except for GDAL | That GDAL sends no `User-Agent`, and any script may make the same mistake. |
+| Only to clients that send `amz-sdk-invocation-id` | That is every current SDK of AWS, but also old copies of those for C++ and Rust, which other programs bundle. We could not show that those read the body. |
 | **Say 200 early only to clients that are known to read the body** | Taken. At worst another client times out, as before, which is an error that it sees. |
 
 Older releases of botocore look for an `Error` document only after the two copies and a completion. They would read one after a batch delete as a batch without failures. So that breaks the connection.

@@ -19,19 +19,17 @@ import (
 
 const keepAliveEvery = time.Second
 
+// readLateErrors are the user agents of those clients. AWS's SDKs for C++ and Rust are not known to have always done so.
+var readLateErrors = []string{"aws-cli/", "boto3/", "botocore/", "aiobotocore/", "rclone/", "aws-sdk-go", "aws-sdk-java/", "aws-sdk-js/", "aws-sdk-nodejs/"}
+
 // failInBody are the operations whose answer every such client searches for an error. For others the connection is broken.
 var failInBody = []string{"CopyObject", "UploadPartCopy", "CompleteMultipartUpload"}
 
 // mayBeKeptAlive is decided before the request is routed, so that most need no goroutine of their own.
 func (r *request) mayBeKeptAlive() bool {
 	mayTakeLong := r.http.IsPost() || r.hasHeader("X-Amz-Copy-Source")
-	return mayTakeLong && r.fromAWSSDK() && r.http.Request.Header.IsHTTP11() // without chunks, a broken answer looks whole
-}
-
-// fromAWSSDK goes by a header that current SDKs send, or by the names of older ones and of rclone, which is built on one.
-func (r *request) fromAWSSDK() bool {
-	return r.hasHeader("Amz-Sdk-Invocation-Id") ||
-		hasAnyPrefix(strings.ToLower(r.header("User-Agent")), "aws-sdk-", "aws-cli/", "boto3/", "botocore/", "rclone/")
+	chunked := r.http.Request.Header.IsHTTP11() // or a broken answer would look whole
+	return mayTakeLong && chunked && hasAnyPrefix(strings.ToLower(r.header("User-Agent")), readLateErrors...)
 }
 
 // keepAlive is for an operation that has passed its checks, so that a refusal keeps its own status. Its answer may begin

@@ -46,7 +46,7 @@ func (n *slowNodes) end(err error) {
 	close(n.ended)
 }
 
-var fromSDK = []string{"Amz-Sdk-Invocation-Id", "1", "Origin", "https://maps.example.org"}
+var fromSDK = []string{"User-Agent", "aws-cli/2.36.47", "Origin", "https://maps.example.org"}
 
 // startSlow gives a request of each kind that may take long, by the root of its answer.
 func startSlow(t *testing.T, headers ...string) (*fixture, *slowNodes, map[string]*http.Request) {
@@ -129,7 +129,7 @@ func TestALongAnswerIsKeptAliveAndThenTellsTheOutcome(t *testing.T) {
 }
 
 func TestAClientThatMayLookOnlyAtTheStatusWaitsForIt(t *testing.T) {
-	f, nodes, requests := startSlow(t, "User-Agent", "GDAL/3.9.0")
+	f, nodes, requests := startSlow(t, "User-Agent", "GDAL/3.9.0", "Amz-Sdk-Invocation-Id", "1")
 	time.AfterFunc(3*keepAliveEvery, func() { nodes.end(stripe.ErrNoPlacement) })
 	if r := f.send(requests["CopyObjectResult"]); r.StatusCode != 503 {
 		t.Errorf("got %s", r.Status)
